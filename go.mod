@@ -1,0 +1,3 @@
+module floodlight.example/floodlight
+
+go 1.26

@@ -1,0 +1,120 @@
+// Package radio is the boundary between a Floodlight node and whatever carries its frames.
+//
+// A radio offers beacons, dials and ordered links. It protects nobody: keeping to one link a pair,
+// and within the cap, is the node's job.
+package radio
+
+// Addr names a phone's radio in beacons, dials and links. It is never zero, and it survives restarts.
+type Addr uint64
+
+// Link names one dial, and the link that it becomes, at one end. It is never zero and never reused.
+type Link uint64
+
+// Sizes that hold for every radio.
+const (
+	// QueueBytes is the most that a node leaves in the radio, for each link, without a Drained event.
+	QueueBytes = 16 << 10
+	// MinFrameBytes and MinBeaconBytes are the smallest limits that a node can work with.
+	MinFrameBytes  = 128
+	MinBeaconBytes = 20
+)
+
+// Limits is what a radio says about itself.
+type Limits struct {
+	Addr          Addr
+	MaxLinks      int // slots: links, and dials under way in either direction
+	FrameBytes    int // largest frame
+	BeaconBytes   int // largest beacon
+	BitsPerSecond int // nominal rate, shared by all links and both directions
+}
+
+// WindowBytes is two milliseconds of airtime, and at least 1 KiB. A node never waits for a link that
+// has less than this unreported, so until then a radio may hold Drained events back to save wake-ups.
+func (l Limits) WindowBytes() int {
+	return min(max(l.BitsPerSecond/8/500, 1<<10), QueueBytes/2)
+}
+
+// Filter narrows a scan. The zero Filter passes every beacon.
+type Filter struct {
+	Value, Mask []byte // of equal length, compared with the start of a beacon
+	Differ      bool   // pass the beacons that do not match, instead of those that do
+}
+
+// Passes reports whether a scan may return the beacon. Missing bytes count as zero.
+func (f Filter) Passes(beacon []byte) bool {
+	for i, mask := range f.Mask {
+		var b byte
+		if i < len(beacon) {
+			b = beacon[i]
+		}
+		if (b^f.Value[i])&mask != 0 {
+			return f.Differ
+		}
+	}
+	return !f.Differ || len(f.Mask) == 0
+}
+
+// Sighting is one beacon heard in a scan.
+type Sighting struct {
+	Peer      Addr
+	SignalDBm float32
+	Beacon    []byte
+}
+
+// EventKind says what an Event reports.
+type EventKind uint8
+
+// The kinds of event, with the fields that each one sets.
+const (
+	// Scanned (Sightings) ends each scan period, even an empty one.
+	Scanned EventKind = iota + 1
+	// Asked (Link, Peer) is a dial from Peer. The node answers at once, with Accept or Close.
+	Asked
+	// Up (Link) says that a dial, made or accepted, has become a link.
+	Up
+	// Down (Link) says that a dial has failed or a link has ended, and that its slot is free.
+	// It need not follow the node's own Close. Events for a closed link are ignored.
+	Down
+	// Received (Link, Frame) is the link's next frame.
+	Received
+	// Drained (Link, Bytes) says that this many more bytes of frames have left the link's queue.
+	Drained
+)
+
+// Event is something that a radio tells its node. Its slices are valid only during the call that delivers it.
+type Event struct {
+	Kind      EventKind
+	Link      Link
+	Peer      Addr
+	Bytes     int
+	Frame     []byte
+	Sightings []Sighting
+}
+
+// Port is what a node tells its radio. Calls come one at a time. None may block, deliver an event
+// before it returns, or keep a slice that it was given. A call on an unknown link does nothing.
+type Port interface {
+	SetBeacon(beacon []byte)
+	SetFilter(filter Filter)
+	// Dial takes a slot. Up or Down follows.
+	Dial(peer Addr) Link
+	// Accept takes a slot for a dial that was Asked. Up or Down follows.
+	Accept(link Link)
+	// Close refuses a dial, fails one that is under way, or ends a link. The slot is free at once.
+	Close(link Link)
+	// Send queues a frame on a link that is up.
+	Send(link Link, frame []byte)
+}
+
+// Radio is what a driver implements.
+type Radio interface {
+	Port
+	Limits() Limits
+	// Start switches the radio on. It passes events to deliver, in order for each link, from any
+	// goroutine. The node calls the Port from inside deliver, so the driver must hold no lock there.
+	Start(deliver func([]Event)) error
+	// Flush follows each run of Port calls, so that a driver can batch its work. It must not block.
+	Flush()
+	// Stop ends every link. No event is delivered after it returns.
+	Stop() error
+}
