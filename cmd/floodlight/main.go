@@ -1,0 +1,111 @@
+// Command floodlight runs a node of the mesh, talks to one, and tests meshes in the lab.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// commands lists the subcommands, one a line, in the order that the help shows them.
+func commands() []*cobra.Command {
+	return []*cobra.Command{
+		// A node and its clients.
+
+		// The crew's calls.
+
+		// The simulator.
+
+		// Real processes.
+
+		// Scenarios and reports.
+	}
+}
+
+// Exit codes, beside 0 for success.
+const (
+	exitFailed      = 1
+	exitUsage       = 2
+	exitInterrupted = 130
+)
+
+// exitError ends the program with a code of its own.
+type exitError struct {
+	code int
+	err  error
+}
+
+func (e *exitError) Error() string { return e.err.Error() }
+func (e *exitError) Unwrap() error { return e.err }
+
+// usageErrorf reports a command line that makes no sense.
+func usageErrorf(format string, args ...any) error {
+	return &exitError{exitUsage, fmt.Errorf(format, args...)}
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal cancels the command's context. A second one ends the process at once.
+	context.AfterFunc(ctx, stop)
+	os.Exit(execute(ctx, newRootCommand()))
+}
+
+func newRootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:   "floodlight",
+		Short: "Carry emergency messages between phones, with no towers, servers or internet",
+		Example: `  floodlight demo                          watch a small mesh on this machine
+  floodlight node                          join the mesh on this Wi-Fi or Ethernet
+  floodlight send --sos "Two on the roof"  send an SOS through that node
+  floodlight history --follow              watch messages arrive`,
+		Version:       version(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.AddCommand(commands()...)
+	return root
+}
+
+// execute runs the command line, prints its error if it has one, and returns the exit code.
+func execute(ctx context.Context, root *cobra.Command) int {
+	parsed := false
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		// Cobra checks these only after this hook, where they would pass for the command's own errors.
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		parsed = err == nil
+		return err
+	}
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return exitInterrupted
+	}
+	code := exitFailed
+	if exit, ok := errors.AsType[*exitError](err); ok {
+		code = exit.code
+	} else if !parsed {
+		code = exitUsage
+	}
+	root.PrintErrln("floodlight:", err)
+	if code == exitUsage {
+		root.PrintErrf("Run '%s --help' for usage.\n", cmd.CommandPath())
+	}
+	return code
+}
+
+// version is the module's version, which the Go tool derives from the tag or the commit.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
