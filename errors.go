@@ -1,0 +1,34 @@
+package floodlight
+
+import (
+	"errors"
+
+	"floodlight.example/floodlight/internal/core"
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/message"
+)
+
+// Errors to test for with errors.Is.
+var (
+	// ErrEmpty refuses a send that has no body.
+	ErrEmpty = message.ErrEmpty
+	// ErrTooLong refuses a body of more than MaxBodyBytes.
+	ErrTooLong = message.ErrTooLong
+	// ErrKind refuses a kind other than KindSOS and KindStatus.
+	ErrKind = errors.New("the kind is neither sos nor status")
+	// ErrDiskFull says that there is no room for a write. Status is refused before SOS is.
+	ErrDiskFull = keeper.ErrDiskFull
+	// ErrFolderInUse says that another node has the data folder open.
+	ErrFolderInUse = errors.New("another node is using the data folder")
+	// ErrUnknownReceipt says that the folder is older than the application's receipt, or was wiped or
+	// damaged. Nothing is handed over until Resume has said which ids the application has.
+	ErrUnknownReceipt = keeper.ErrUnknownReceipt
+	// ErrInboxBusy says that another Take or Resume is under way.
+	ErrInboxBusy = keeper.ErrInboxBusy
+	// ErrClosed says that Close has been called.
+	ErrClosed = errors.New("the node is closed")
+)
+
+// MeshFullError refuses a status, because saved messages are on course to miss their deadline. Its
+// field RetryAfter says when to try again. Test for it with errors.AsType[*MeshFullError].
+type MeshFullError = core.MeshFullError

@@ -1,0 +1,127 @@
+package floodlight
+
+import (
+	"context"
+	"iter"
+	"math"
+
+	"floodlight.example/floodlight/internal/keeper"
+)
+
+// Cursor is a place in one node's history, which is in order of arrival. It is an unsigned number that
+// grows, though not by ones. It stays good across restarts, and means nothing to another node.
+type Cursor = keeper.Cursor
+
+// The two ends of history.
+const (
+	Start Cursor = 0
+	End   Cursor = math.MaxUint64
+)
+
+// MaxPage is the most messages in one page of history.
+const MaxPage = 1000
+
+// readStep is the most messages read in one hold of the lock, so that a viewer does not delay relaying.
+const readStep = 64
+
+// Entry is a message in history.
+type Entry struct {
+	Message
+	// At is the cursor just before the message, and Next is the one just after it.
+	At, Next Cursor
+}
+
+// Page is a stretch of history. If it has fewer entries than were asked for, there are no more for now.
+type Page struct {
+	Entries []Entry
+	// Next is the cursor that asks for the following page, in the same direction.
+	Next Cursor
+}
+
+// History returns up to most messages from a cursor on, oldest first (MaxPage if most is zero or more
+// than that). It shows only what is synced, never waits, and leaves the inbox as it is.
+func (n *Node) History(from Cursor, most int) (Page, error) {
+	return n.page(from, most, n.readForwards)
+}
+
+// Newest is like History, but returns the messages before a cursor, newest first. Begin with End.
+func (n *Node) Newest(before Cursor, most int) (Page, error) {
+	return n.page(before, most, n.readBackwards)
+}
+
+func (n *Node) page(at Cursor, most int, read func(page *Page, most int) error) (Page, error) {
+	if most <= 0 || most > MaxPage {
+		most = MaxPage
+	}
+	page := Page{Next: at}
+	for len(page.Entries) < most {
+		want := min(most, len(page.Entries)+readStep)
+		n.mu.Lock()
+		err := ErrClosed
+		if !n.closed {
+			err = read(&page, want-len(page.Entries))
+		}
+		n.mu.Unlock()
+		if err != nil {
+			return Page{}, err
+		}
+		if len(page.Entries) < want {
+			break
+		}
+	}
+	return page, nil
+}
+
+// Wait returns nil once history goes on past the cursor.
+func (n *Node) Wait(ctx context.Context, after Cursor) error {
+	for {
+		n.mu.Lock()
+		closed, grown, syncEnd := n.closed, n.historyEnd() > after, n.nextSyncEnd()
+		n.mu.Unlock()
+		switch {
+		case closed:
+			return ErrClosed
+		case grown:
+			return nil
+		}
+		select {
+		case <-syncEnd:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Follow yields history from a cursor on, and then each new message as it is synced. From End it yields
+// only new ones. It stops with an error when ctx ends or the node closes.
+//
+// Nothing is queued for a follower: it reads the store at its own pace, so a slow one misses nothing
+// and holds up nobody.
+func (n *Node) Follow(ctx context.Context, from Cursor) iter.Seq2[Entry, error] {
+	from = min(from, n.Status().End)
+	return func(yield func(Entry, error) bool) {
+		for at := from; ; {
+			page, err := n.nextPage(ctx, at)
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			for _, entry := range page.Entries {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+			at = page.Next
+		}
+	}
+}
+
+func (n *Node) nextPage(ctx context.Context, from Cursor) (Page, error) {
+	if err := ctx.Err(); err != nil {
+		return Page{}, err
+	}
+	if err := n.Wait(ctx, from); err != nil {
+		return Page{}, err
+	}
+	return n.History(from, readStep)
+}

@@ -1,0 +1,116 @@
+package floodlight
+
+import (
+	"time"
+
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/radio"
+)
+
+func (n *Node) now() time.Duration { return time.Since(n.started) }
+
+// call runs one of the application's requests on the core.
+func (n *Node) call(request func() error) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.closed {
+		return ErrClosed
+	}
+	defer n.flush()
+	return request()
+}
+
+// deliver is the radio's way in.
+func (n *Node) deliver(events []radio.Event) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.closed {
+		return
+	}
+	now := n.now()
+	for i := range events {
+		n.core.Radio(now, &events[i])
+	}
+	n.flush()
+}
+
+func (n *Node) tick() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.closed {
+		n.timerAt = keeper.Never
+		n.flush()
+	}
+}
+
+// flush ends each run of calls on the core. A deadline that has moved later is left to fire early,
+// which costs less than moving the timer for every message.
+func (n *Node) flush() {
+	now := n.now()
+	next := n.core.Flush(now)
+	n.radio.Flush()
+	if next < n.timerAt && !n.closed {
+		n.timerAt = next
+		n.timer.Reset(next - now)
+	}
+}
+
+// nextSyncEnd makes its channel on demand, so that a node with no viewers allocates none.
+func (n *Node) nextSyncEnd() <-chan struct{} {
+	if n.syncEnded == nil {
+		n.syncEnded = make(chan struct{})
+	}
+	return n.syncEnded
+}
+
+func (n *Node) wakeWaiters() {
+	if n.syncEnded != nil {
+		close(n.syncEnded)
+		n.syncEnded = nil
+	}
+}
+
+// host is the core's keeper.Host. The core calls it with the lock held.
+type host struct{ *Node }
+
+func (h host) StartSync() {
+	h.syncing = true
+	h.syncWanted <- struct{}{} // never blocks: there is one sync at a time
+}
+
+func (h host) Saved(ticket uint64, m *message.Message, err error) {
+	answer := saved{err: err}
+	if err == nil {
+		answer.id = m.ID
+		h.counters.Saved++
+	}
+	h.senders[ticket] <- answer
+	delete(h.senders, ticket)
+}
+
+func (h host) Handed(from keeper.Batch, err error) {
+	batch := Batch{Receipt: Receipt(from.Receipt), Skipped: Gap(from.Skipped), Messages: make([]Message, len(from.Messages))}
+	for i, m := range from.Messages {
+		batch.Messages[i] = export(m)
+	}
+	h.counters.Handed += uint64(len(batch.Messages))
+	h.taker <- handed{batch, err}
+	h.taker = nil
+}
+
+// noRadio is the radio of a node that is alone. It never hears anyone.
+type noRadio struct{}
+
+func (noRadio) Limits() radio.Limits {
+	return radio.Limits{Addr: 1, MaxLinks: 4, FrameBytes: 1 << 10, BeaconBytes: radio.MinBeaconBytes, BitsPerSecond: 1e6}
+}
+func (noRadio) Start(func([]radio.Event)) error { return nil }
+func (noRadio) Stop() error                     { return nil }
+func (noRadio) Flush()                          {}
+func (noRadio) SetBeacon([]byte)                {}
+func (noRadio) SetFilter(radio.Filter)          {}
+func (noRadio) Dial(radio.Addr) radio.Link      { return 0 }
+func (noRadio) Accept(radio.Link)               {}
+func (noRadio) Close(radio.Link)                {}
+func (noRadio) Send(radio.Link, []byte)         {}

@@ -1,0 +1,167 @@
+package floodlight
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"floodlight.example/floodlight/internal/keeper"
+)
+
+// MaxBatch is the most messages in one hand-over, and so the most that a crash can skip.
+const MaxBatch = keeper.MaxBatch
+
+// Receipt is the unguessable token of one hand-over. The zero Receipt means that the application has
+// never had one. As text it is 32 hex digits, or empty if it is zero.
+type Receipt [16]byte
+
+func (r Receipt) String() string {
+	if r == (Receipt{}) {
+		return ""
+	}
+	return hex.EncodeToString(r[:])
+}
+
+// ParseReceipt reads what String writes.
+func ParseReceipt(text string) (Receipt, error) {
+	if text == "" {
+		return Receipt{}, nil
+	}
+	raw, err := hex.DecodeString(text)
+	if err != nil || len(raw) != len(Receipt{}) {
+		return Receipt{}, fmt.Errorf("a receipt is 32 hex digits, not %.40q", text)
+	}
+	return Receipt(raw), nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (r Receipt) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *Receipt) UnmarshalText(text []byte) (err error) {
+	*r, err = ParseReceipt(string(text))
+	return err
+}
+
+// Gap is the stretch of history from From up to, but not including, To.
+type Gap struct{ From, To Cursor }
+
+// Empty reports whether the gap holds nothing.
+func (g Gap) Empty() bool { return g.From == g.To }
+
+// Batch is one hand-over.
+type Batch struct {
+	// Messages are in order of arrival, and include the node's own.
+	Messages []Message
+	// Receipt is what to show next time. Keep it together with the messages.
+	Receipt Receipt
+	// Skipped was handed over after the receipt shown, so a crash kept it from the application.
+	// It is never handed over again, but History has it.
+	Skipped Gap
+}
+
+// Inbox is a node's at-most-once inbox. A *Node is one.
+type Inbox interface {
+	Take(ctx context.Context, shown Receipt, most int) (Batch, error)
+	Resume(ctx context.Context, have []ID) (Receipt, error)
+}
+
+// Take waits for messages that have never been handed over, and hands over up to most of them (MaxBatch
+// if most is zero or more than that). shown is the receipt of the last batch that the application kept.
+//
+// Take returns either a batch or an error. If ctx ends while a batch is being synced, Take waits for
+// that sync and returns the batch, so cancelling loses nothing.
+func (n *Node) Take(ctx context.Context, shown Receipt, most int) (Batch, error) {
+	if most <= 0 {
+		most = MaxBatch
+	}
+	return n.handOver(ctx, func(k *keeper.Keeper) error {
+		_, err := k.Take(keeper.Receipt(shown), most)
+		return err
+	})
+}
+
+// Resume follows ErrUnknownReceipt. have is every id that the application has been handed. None of
+// them is handed over again, whether or not the node holds it yet. The receipt opens the inbox.
+func (n *Node) Resume(ctx context.Context, have []ID) (Receipt, error) {
+	batch, err := n.handOver(ctx, func(k *keeper.Keeper) error { return k.Resume(have) })
+	return batch.Receipt, err
+}
+
+type handed struct {
+	batch Batch
+	err   error
+}
+
+func (n *Node) handOver(ctx context.Context, begin func(*keeper.Keeper) error) (Batch, error) {
+	if err := ctx.Err(); err != nil {
+		return Batch{}, err
+	}
+	answer := make(chan handed, 1)
+	err := n.call(func() error {
+		if err := begin(n.core.Inbox()); err != nil {
+			return err
+		}
+		n.taker = answer
+		return nil
+	})
+	if err != nil {
+		return Batch{}, err
+	}
+	var got handed
+	select {
+	case got = <-answer:
+	case <-ctx.Done():
+		n.mu.Lock()
+		if n.taker == answer {
+			n.cancelTake(ctx.Err())
+		}
+		n.mu.Unlock()
+		got = <-answer
+	}
+	return got.batch, got.err
+}
+
+// cancelTake answers a waiting Take with err, unless its batch is already on the way.
+func (n *Node) cancelTake(err error) {
+	if n.core.Inbox().CancelTake() {
+		host{n}.Handed(keeper.Batch{}, err)
+	}
+}
+
+// Consumer is an application, as Consume sees it.
+type Consumer struct {
+	// Receipt is the last one that Keep stored, or zero at the first start.
+	Receipt Receipt
+	// Keep stores a batch's messages and its receipt, in one step that a crash cannot split.
+	// A batch may have no messages.
+	Keep func(Batch) error
+	// Have lists the id of every message that Keep has ever stored. It is called only when the node's
+	// folder turns out to be an old copy, wiped or damaged.
+	Have func() ([]ID, error)
+}
+
+// Consume hands batches to c until ctx ends or something fails, and returns the cause. It shows each
+// receipt, and resumes when the node does not know one.
+func Consume(ctx context.Context, inbox Inbox, c Consumer) error {
+	if c.Keep == nil || c.Have == nil {
+		return errors.New("a Consumer needs both Keep and Have")
+	}
+	for {
+		batch, err := inbox.Take(ctx, c.Receipt, MaxBatch)
+		if errors.Is(err, ErrUnknownReceipt) {
+			var have []ID
+			if have, err = c.Have(); err == nil {
+				batch.Receipt, err = inbox.Resume(ctx, have)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if err := c.Keep(batch); err != nil {
+			return err
+		}
+		c.Receipt = batch.Receipt
+	}
+}

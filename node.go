@@ -1,0 +1,192 @@
+package floodlight
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"floodlight.example/floodlight/internal/core"
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/radio"
+)
+
+// Config says how to open a node. Only Dir is required.
+type Config struct {
+	// Dir is the data folder. It is made if it is missing, and only one node can have it open.
+	Dir string
+	// Radio links the node to others. The node starts and stops it. With none, the node is alone.
+	Radio radio.Radio
+	// Logger hears of damage and disk trouble. With none, nothing is logged.
+	Logger *slog.Logger
+	// MaxBytes limits the size of the folder. Zero leaves only the disk's own limit.
+	MaxBytes int64
+	// Clock gives the wall time that sends are stamped with, and is time.Now by default.
+	// Delivery never depends on it.
+	Clock func() time.Time
+}
+
+// Node is one phone in the mesh. Its methods may be called from any goroutine.
+type Node struct {
+	radio    radio.Radio
+	log      *slog.Logger
+	clock    func() time.Time
+	identity ed25519.PublicKey
+	started  time.Time
+
+	syncWanted chan struct{}
+	quit       chan struct{} // closed once nothing waits for the disk any more
+	workers    sync.WaitGroup
+	closeOnce  sync.Once
+	closeErr   error
+
+	// mu guards the rest. The protocol runs under it, on whichever goroutine brought the event,
+	// so that a message is relayed without waking a second one.
+	mu         sync.Mutex
+	core       *core.Node
+	store      *disk
+	closed     bool
+	timer      *time.Timer
+	timerAt    time.Duration
+	lastTicket uint64
+	senders    map[uint64]chan<- saved
+	taker      chan<- handed
+	counters   Counters // those that the core does not keep
+	syncing    bool
+	syncEnded  chan struct{} // nil, or closed at the end of the next sync and by Close
+}
+
+// Open starts a node. It fails with ErrFolderInUse if another node has the folder open.
+func Open(cfg Config) (*Node, error) {
+	if cfg.Dir == "" {
+		return nil, errors.New("a node needs a data folder")
+	}
+	n := &Node{
+		radio: cfg.Radio, log: cfg.Logger, clock: cfg.Clock, started: time.Now(),
+		syncWanted: make(chan struct{}, 1), quit: make(chan struct{}),
+		timerAt: keeper.Never, senders: map[uint64]chan<- saved{},
+	}
+	if n.radio == nil {
+		n.radio = noRadio{}
+	}
+	if n.log == nil {
+		n.log = slog.New(slog.DiscardHandler)
+	}
+	if n.clock == nil {
+		n.clock = time.Now
+	}
+	var err error
+	if n.store, err = openDisk(cfg.Dir, cfg.MaxBytes, n.log); err != nil {
+		return nil, err
+	}
+	if err := n.start(); err != nil {
+		return nil, errors.Join(err, n.store.Close())
+	}
+	return n, nil
+}
+
+// start holds the lock throughout, so that the radio's first events wait for the core.
+func (n *Node) start() error {
+	n.mu.Lock()
+	if err := n.radio.Start(n.deliver); err != nil {
+		n.mu.Unlock()
+		return fmt.Errorf("start the radio: %w", err)
+	}
+	signer := n.store.Signer()
+	n.identity = ed25519.PublicKey(signer[ed25519.SeedSize:])
+	var err error
+	n.core, err = core.New(n.now(), core.Config{
+		Signer: signer, Port: n.radio, Limits: n.radio.Limits(),
+		Store: n.store, Host: host{n}, Checker: message.Direct{}, Entropy: rand.Reader,
+	})
+	if err != nil {
+		n.closed = true
+		n.mu.Unlock()
+		return errors.Join(err, n.radio.Stop())
+	}
+	n.timer = time.AfterFunc(keeper.Never, n.tick)
+	n.workers.Go(n.runSyncs)
+	n.workers.Go(n.runScrub)
+	n.flush()
+	n.mu.Unlock()
+	return nil
+}
+
+// Close leaves the mesh and frees the folder. Sends and hand-overs that wait only for the disk are
+// answered first. Other calls that are waiting, and all later ones, fail with ErrClosed.
+func (n *Node) Close() error {
+	n.closeOnce.Do(func() {
+		n.mu.Lock()
+		n.closed = true
+		n.timer.Stop()
+		n.cancelTake(ErrClosed)
+		n.wakeWaiters()
+		for n.syncing {
+			ended := n.nextSyncEnd()
+			n.mu.Unlock()
+			<-ended
+			n.mu.Lock()
+		}
+		n.mu.Unlock()
+		close(n.quit)
+		n.workers.Wait()
+		n.closeErr = errors.Join(n.radio.Stop(), n.store.Close())
+	})
+	return n.closeErr
+}
+
+type saved struct {
+	id  ID
+	err error
+}
+
+// Send saves a message, and returns its id once it is durable on this node's disk. From then on the
+// mesh carries it to every node that can be reached, now or later.
+//
+// A retry with the same idempotency key, kind and body is the same message, across restarts too.
+// An empty key makes every send a new message.
+//
+// ErrEmpty, ErrTooLong, ErrKind, ErrDiskFull, ErrClosed and *MeshFullError mean that nothing was saved.
+// If ctx ends while the disk is syncing, the message may yet be saved: retry with the same key.
+func (n *Node) Send(ctx context.Context, kind Kind, body []byte, idempotencyKey string) (ID, error) {
+	if kind != KindSOS && kind != KindStatus {
+		return ID{}, ErrKind
+	}
+	if err := ctx.Err(); err != nil {
+		return ID{}, err
+	}
+	request := core.SendRequest{Kind: kind, Body: body, IdempotencyKey: idempotencyKey, UnixSeconds: n.clock().Unix()}
+	answer := make(chan saved, 1)
+	err := n.call(func() error {
+		n.lastTicket++
+		request.Ticket = n.lastTicket
+		n.senders[request.Ticket] = answer
+		err := n.core.Send(n.now(), request)
+		if err != nil {
+			delete(n.senders, request.Ticket)
+		}
+		return err
+	})
+	if err != nil {
+		return ID{}, err
+	}
+	select {
+	case got := <-answer:
+		return got.id, got.err
+	case <-ctx.Done():
+		return ID{}, ctx.Err()
+	}
+}
+
+// Passed reports whether a message that was sent here since Open has gone out to a neighbour.
+// That is not delivery: the neighbour may be the only other phone that has it.
+func (n *Node) Passed(m Message) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.closed && n.core.Passed(message.NewKey(m.Kind, uint32(m.Sent.Unix()), m.ID.Tag()))
+}

@@ -1,0 +1,87 @@
+package floodlight
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"time"
+
+	"floodlight.example/floodlight/radio"
+)
+
+// Status is a snapshot of a node.
+type Status struct {
+	Identity    ed25519.PublicKey // the Origin of the node's own messages
+	Fingerprint string
+	Addr        radio.Addr // zero with no radio
+	Uptime      time.Duration
+
+	Links    []Link
+	MaxLinks int
+	Alone    bool // no link is up, so what is saved stays here for now
+	// CatchingUp says that the node has not compared notes with a neighbour since Open, or knows that
+	// it is behind. Sending never waits for that.
+	CatchingUp bool
+	Missing    int  // messages that the node knows of and lacks
+	MeshFull   bool // status is being refused with *MeshFullError
+
+	Cluster uint64 // the label of the broadcast tree, shared by nodes that are one mesh
+	Root    bool   // this node is the tree's root
+	Hops    int    // roughly, from the root
+
+	Messages  int    // how many the node holds
+	End       Cursor // the end of history
+	DiskBytes int64
+	DiskFull  bool // status, at least, is being refused with ErrDiskFull
+	Damaged   int  // corrupt records found; their messages are fetched again
+
+	Counters
+}
+
+// Link describes a link that is up.
+type Link struct {
+	Peer      radio.Addr
+	Eager     bool // whole messages go along it at once; other links carry announcements
+	Parent    bool // it leads toward the tree's root
+	RoundTrip time.Duration
+	Age       time.Duration
+	Queued    int // messages waiting to go out
+}
+
+// Counters only ever grow, from zero at Open.
+type Counters struct {
+	Saved, Handed                 uint64 // sends answered with an id, and messages handed over
+	Received, Duplicates, Invalid uint64 // messages from links: new, already held, and badly signed
+	Pulled                        uint64 // messages that had to be asked for
+	Refused                       uint64 // status sends, because the mesh was full
+	Dials                         uint64
+	BytesSent, BytesReceived      uint64 // in frames
+	Syncs, FailedSyncs            uint64
+}
+
+// Status describes the node. After Close it gives only the identity.
+func (n *Node) Status() Status {
+	s := Status{Identity: bytes.Clone(n.identity), Fingerprint: Fingerprint(n.identity), Alone: true}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.closed {
+		return s
+	}
+	if _, none := n.radio.(noRadio); !none {
+		limits := n.radio.Limits()
+		s.Addr, s.MaxLinks = limits.Addr, limits.MaxLinks
+	}
+	s.Uptime = n.now()
+	mesh := n.core.Status(s.Uptime)
+	for _, l := range mesh.Links {
+		s.Links = append(s.Links, Link{Peer: l.Peer, Eager: l.Eager, Parent: l.Parent, RoundTrip: l.RoundTrip, Age: l.Age, Queued: l.Queued})
+	}
+	s.Alone = len(s.Links) == 0
+	s.CatchingUp, s.Missing, s.MeshFull = mesh.CatchingUp, mesh.Missing, mesh.MeshFull
+	s.Cluster, s.Root, s.Hops = mesh.Cluster, mesh.Root, mesh.Hops
+	s.Counters = n.counters
+	s.Received, s.Duplicates, s.Invalid = mesh.Received, mesh.Duplicates, mesh.Invalid
+	s.Pulled, s.Refused, s.Dials = mesh.Pulled, mesh.Refused, mesh.Dials
+	s.BytesSent, s.BytesReceived = mesh.BytesSent, mesh.BytesReceived
+	n.describeDisk(&s)
+	return s
+}
