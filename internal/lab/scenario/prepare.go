@@ -1,0 +1,140 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"floodlight.example/floodlight/internal/message"
+)
+
+// Limits of a scenario. Anything past them is refused.
+const (
+	MaxPhones        = 1_000_000
+	MaxCap           = 1000
+	MaxDuration      = 7 * 24 * time.Hour
+	MaxMetres        = 1e8
+	MaxRows          = 5_000_000 // in one file, blank ones included
+	MaxFileBytes     = 256 << 20 // of one table, once unzipped
+	MaxLineBytes     = 64 << 10
+	MaxSettingsBytes = 64 << 10
+
+	maxTimeS  = 1e9
+	maxClockS = 9e9 // what fits a time.Duration: 285 years
+)
+
+// rowError blames one row of a table, so that Read can turn it into a line number.
+type rowError struct {
+	table string
+	row   int
+	cause error
+}
+
+func (e *rowError) Error() string { return fmt.Sprintf("%s[%d]: %v", e.table, e.row, e.cause) }
+
+// Prepare checks a scenario that was filled in by hand, sorts its rows and builds its indexes.
+func (s *Scenario) Prepare() error {
+	if len(s.Phones) == 0 {
+		return errors.New("there are no phones")
+	}
+	err := cmp.Or(
+		s.check(),
+		between("the number of phones", len(s.Phones), 1, MaxPhones),
+		checkRows("phones", s.Phones, checkPhone),
+		checkRows("moves", s.Moves, s.checkMove),
+		checkRows("contacts", s.Contacts, s.checkContact),
+		checkRows("sends", s.Sends, s.checkSend),
+		checkRows("faults", s.Faults, s.checkFault),
+	)
+	if err == nil {
+		err = s.checkDiskFaults()
+	}
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(s.Moves, func(a, b Move) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(s.Sends, func(a, b Send) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	s.paths, s.touches, s.places = s.buildPaths(), nil, nil
+	if s.Contacts != nil {
+		s.touches = s.buildTouches()
+	} else {
+		s.places = s.buildPlaces()
+	}
+	return nil
+}
+
+func checkRows[Row any](table string, rows []Row, check func(Row) error) error {
+	if len(rows) >= MaxRows {
+		return fmt.Errorf("%s: more than the limit of %d rows", table, MaxRows)
+	}
+	for i, row := range rows {
+		if err := check(row); err != nil {
+			return &rowError{table, i, err}
+		}
+	}
+	return nil
+}
+
+func checkPlace(x, y float64) error {
+	return cmp.Or(between("x_m", x, -MaxMetres, MaxMetres), between("y_m", y, -MaxMetres, MaxMetres))
+}
+
+func checkTime(name string, t time.Duration) error { return between(name, t.Seconds(), 0, maxTimeS) }
+
+func checkPhone(p Phone) error { return cmp.Or(checkPlace(p.X, p.Y), between("cap", p.Cap, 1, MaxCap)) }
+
+func (s *Scenario) checkNumber(name string, phone int) error {
+	return between(name, phone, 0, len(s.Phones)-1)
+}
+
+func (s *Scenario) checkMove(m Move) error {
+	return cmp.Or(checkTime("t_s", m.At), s.checkNumber("phone", m.Phone), checkPlace(m.X, m.Y))
+}
+
+func (s *Scenario) checkContact(c Contact) error {
+	switch {
+	case c.A == c.B:
+		return fmt.Errorf("a and b are the same phone, %d", c.A)
+	case c.To < c.From:
+		return errors.New("to_s is before from_s")
+	}
+	return cmp.Or(checkTime("from_s", c.From), checkTime("to_s", c.To), s.checkNumber("a", c.A), s.checkNumber("b", c.B))
+}
+
+func (s *Scenario) checkSend(send Send) error {
+	return cmp.Or(checkTime("t_s", send.At), s.checkNumber("phone", send.Phone),
+		between("bytes", send.Bytes, 1, message.MaxBodyBytes))
+}
+
+func (s *Scenario) checkFault(f Fault) error {
+	if !slices.Contains(FaultKinds(), f.Kind) {
+		return fmt.Errorf("fault must be one of %v, not %.40q", FaultKinds(), f.Kind)
+	}
+	return cmp.Or(checkTime("t_s", f.At), s.checkNumber("phone", f.Phone), between("value", f.Value, -maxClockS, maxClockS))
+}
+
+// checkDiskFaults refuses a disk that is swapped under a running program, or for a copy never made.
+func (s *Scenario) checkDiskFaults() error {
+	order := make([]int, len(s.Faults))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(s.Faults[a].At, s.Faults[b].At) })
+	crashed, copied := map[int]bool{}, map[int]bool{}
+	for _, row := range order {
+		switch f := s.Faults[row]; {
+		case f.Kind == Crash || f.Kind == Start:
+			crashed[f.Phone] = f.Kind == Crash
+		case f.Kind == Backup:
+			copied[f.Phone] = true
+		case (f.Kind == Wipe || f.Kind == Restore) && !crashed[f.Phone]:
+			return &rowError{"faults", row, fmt.Errorf("phone %d must be crashed before a %s", f.Phone, f.Kind)}
+		case f.Kind == Restore && !copied[f.Phone]:
+			return &rowError{"faults", row, fmt.Errorf("phone %d has no backup to restore", f.Phone)}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/BurntSushi/toml"
+
+	"floodlight.example/floodlight/internal/message"
+)
+
+// Read loads and prepares the scenario in dir. An error names the file, the line and the cause.
+func Read(dir string) (*Scenario, error) {
+	if _, err := os.Stat(dir); err != nil {
+		return nil, err
+	}
+	return readFolder(&folder{files: os.DirFS(dir), dir: dir})
+}
+
+// folder remembers where each row came from, for errors that show only when all has been read.
+type folder struct {
+	files   fs.FS
+	dir     string
+	origins map[string]origin // by table
+}
+
+type origin struct {
+	file  string
+	lines []int32 // by row
+}
+
+func (f *folder) blame(file string, line int, cause error) error {
+	if line == 0 {
+		return fmt.Errorf("%s: %w", filepath.Join(f.dir, file), cause)
+	}
+	return fmt.Errorf("%s, line %d: %w", filepath.Join(f.dir, file), line, cause)
+}
+
+func readFolder(f *folder) (*Scenario, error) {
+	f.origins = map[string]origin{}
+	s := New()
+	err := f.readSettings(&s.Settings)
+	if err != nil {
+		return nil, f.blame(settingsFile, 0, err)
+	}
+	if s.Phones, err = f.readPhones(); err != nil {
+		return nil, err
+	}
+	if s.Moves, err = readTable(f, movesTable, parseMove); err != nil {
+		return nil, err
+	}
+	if s.Contacts, err = readTable(f, contactsTable, parseContact); err != nil {
+		return nil, err
+	}
+	if s.Sends, err = readTable(f, sendsTable, parseSend); err != nil {
+		return nil, err
+	}
+	if s.Faults, err = readTable(f, faultsTable, parseFault); err != nil {
+		return nil, err
+	}
+	err = s.Prepare()
+	if bad, ok := errors.AsType[*rowError](err); ok {
+		from := f.origins[bad.table]
+		err = f.blame(from.file, int(from.lines[bad.row]), bad.cause)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// readSettings ignores keys that it does not know, because other tools may add their own.
+func (f *folder) readSettings(settings *Settings) error {
+	file, err := f.files.Open(settingsFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return errors.New("missing; a scenario is a folder with scenario.toml and phones.csv")
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(asText(file, MaxSettingsBytes))
+	if err != nil {
+		return err
+	}
+	if err := toml.Unmarshal(text, settings); err != nil {
+		return err
+	}
+	return settings.check()
+}
+
+func (f *folder) readPhones() ([]Phone, error) {
+	type numbered struct {
+		number int
+		Phone
+	}
+	rows, err := readTable(f, phonesTable, func(r *row) numbered {
+		p := numbered{r.whole(0), Phone{r.number(1), r.number(2), r.whole(3), r.word(4)}}
+		r.fail(between("phone", p.number, 0, MaxPhones-1))
+		return p
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) == 0 {
+		return nil, f.blame("phones.csv", 0, errors.New("missing, or it lists no phones"))
+	}
+	from := f.origins[phonesTable.name]
+	phones, lines := make([]Phone, len(rows)), make([]int32, len(rows))
+	for i, p := range rows {
+		switch {
+		case p.number >= len(rows):
+			err = fmt.Errorf("phones are numbered from 0 with no gaps, and there are %d, so none can be %d", len(rows), p.number)
+		case lines[p.number] != 0:
+			err = fmt.Errorf("phone %d is also on line %d", p.number, lines[p.number])
+		}
+		if err != nil {
+			return nil, f.blame(from.file, int(from.lines[i]), err)
+		}
+		phones[p.number], lines[p.number] = p.Phone, from.lines[i]
+	}
+	f.origins[phonesTable.name] = origin{from.file, lines}
+	return phones, nil
+}
+
+func parseMove(r *row) Move { return Move{r.time(0), r.whole(1), r.number(2), r.number(3)} }
+
+func parseContact(r *row) Contact { return Contact{Span{r.time(0), r.time(1)}, r.whole(2), r.whole(3)} }
+
+func parseSend(r *row) Send {
+	kind, err := message.ParseKind(r.word(2))
+	r.fail(err)
+	return Send{r.time(0), r.whole(1), kind, r.whole(3)}
+}
+
+func parseFault(r *row) Fault {
+	f := Fault{At: r.time(0), Phone: r.whole(1), Kind: FaultKind(r.word(2))}
+	if f.Kind == Clock {
+		f.Value = r.number(3)
+	}
+	return f
+}

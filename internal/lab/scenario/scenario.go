@@ -1,0 +1,106 @@
+// Package scenario is the ground truth of a lab run: where the phones are, how they move, what they
+// send and what breaks. docs/scenarios.md describes the files.
+//
+// Get a Scenario from Read, or fill one in from New and call Prepare. After that it must not be
+// changed, and every method is safe to call from many goroutines.
+package scenario
+
+import (
+	"math"
+	"time"
+
+	"floodlight.example/floodlight/internal/message"
+)
+
+// Never is a time after every other.
+const Never = time.Duration(math.MaxInt64)
+
+// The roles that a phone may have. They are labels for reports.
+const (
+	Resident = "resident"
+	Crew     = "crew"
+	Boat     = "boat"
+)
+
+// Phone is one row of phones.csv. Its number is its place in Scenario.Phones.
+type Phone struct {
+	X, Y float64 // metres, at time 0
+	Cap  int
+	Role string
+}
+
+// Move is a waypoint: the phone arrives here at this time, in a straight line from its last one.
+type Move struct {
+	At    time.Duration
+	Phone int
+	X, Y  float64
+}
+
+// Span is a period, with both of its ends.
+type Span struct{ From, To time.Duration }
+
+// Contact puts two phones in range for a period.
+type Contact struct {
+	Span
+	A, B int
+}
+
+// Send is one message from a phone's application.
+type Send struct {
+	At    time.Duration
+	Phone int
+	Kind  message.Kind
+	Bytes int
+}
+
+// FaultKind is the name of a fault, as faults.csv spells it.
+type FaultKind string
+
+// The kinds of fault.
+const (
+	Crash    FaultKind = "crash"
+	Start    FaultKind = "start"
+	Pause    FaultKind = "pause"
+	Resume   FaultKind = "resume"
+	RadioOff FaultKind = "radio_off"
+	RadioOn  FaultKind = "radio_on"
+	Wipe     FaultKind = "wipe"
+	Backup   FaultKind = "backup"
+	Restore  FaultKind = "restore"
+	Clock    FaultKind = "clock"
+)
+
+// FaultKinds lists every kind of fault.
+func FaultKinds() []FaultKind {
+	return []FaultKind{Crash, Start, Pause, Resume, RadioOff, RadioOn, Wipe, Backup, Restore, Clock}
+}
+
+// Fault is one row of faults.csv. One that changes nothing, such as a crash of a crashed phone, is
+// allowed. A start also ends a pause.
+type Fault struct {
+	At    time.Duration
+	Phone int
+	Kind  FaultKind
+	Value float64 // for Clock, the wall clock's error in seconds
+}
+
+// Scenario is a parsed scenario folder. Prepare sorts Moves, Sends and Faults by time, keeping the
+// order of equal times. Rows may lie after the end of the run.
+type Scenario struct {
+	Settings
+	Phones   []Phone
+	Moves    []Move
+	Contacts []Contact // nil when positions say who is in range
+	Sends    []Send
+	Faults   []Fault
+
+	paths   [][]waypoint // by phone; the first is its start position
+	touches [][]touch    // by phone, sorted by peer and time; nil without Contacts
+	places  *places      // nil with Contacts
+}
+
+// New returns a scenario with default settings and no phones.
+func New() *Scenario { return &Scenario{Settings: DefaultSettings()} }
+
+// Seconds converts a time as the files give it.
+func Seconds(s float64) time.Duration { return time.Duration(math.Round(s * 1e9)) }

@@ -1,0 +1,106 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"floodlight.example/floodlight/radio"
+)
+
+// Settings is scenario.toml.
+type Settings struct {
+	Name      string  `toml:"name"`
+	Seed      int64   `toml:"seed"`
+	DurationS float64 `toml:"duration_s"`
+	Radio     Radio   `toml:"radio"`
+	Disk      Disk    `toml:"disk"`
+}
+
+// Radio is the [radio] table. docs/scenarios.md explains each setting.
+type Radio struct {
+	RangeM             float64    `toml:"range_m"`
+	DeviceMbitS        float64    `toml:"device_mbit_s"`
+	FrameOverheadBytes int        `toml:"frame_overhead_bytes"`
+	FrameBytes         int        `toml:"frame_bytes"`
+	LatencyMS          float64    `toml:"latency_ms"`
+	JitterMS           float64    `toml:"jitter_ms"`
+	LossNear           float64    `toml:"loss_near"`
+	LossEdge           float64    `toml:"loss_edge"`
+	RetryMS            float64    `toml:"retry_ms"`
+	DialS              [2]float64 `toml:"dial_s"`
+	DialFailure        float64    `toml:"dial_failure"`
+	LinkTimeoutS       float64    `toml:"link_timeout_s"`
+	LinkMeanLifeS      float64    `toml:"link_mean_life_s"` // 0 means that links never break by chance
+	ScanS              float64    `toml:"scan_s"`
+	ScanBeacons        int        `toml:"scan_beacons"`
+	BeaconBytes        int        `toml:"beacon_bytes"`
+	SignalNoiseDB      float64    `toml:"signal_noise_db"`
+}
+
+// Disk is the [disk] table.
+type Disk struct {
+	SyncMS float64 `toml:"sync_ms"`
+}
+
+// DefaultSettings is what an empty scenario.toml means.
+func DefaultSettings() Settings {
+	return Settings{
+		Name: "unnamed", Seed: 1, DurationS: 120,
+		Radio: Radio{
+			RangeM: 120, DeviceMbitS: 20, FrameOverheadBytes: 40, FrameBytes: 4096,
+			LatencyMS: 10, JitterMS: 4, LossNear: 0.01, LossEdge: 0.20, RetryMS: 10,
+			DialS: [2]float64{1, 3}, DialFailure: 0.10, LinkTimeoutS: 5, LinkMeanLifeS: 1800,
+			ScanS: 1, ScanBeacons: 24, BeaconBytes: 64, SignalNoiseDB: 6,
+		},
+		Disk: Disk{SyncMS: 8},
+	}
+}
+
+// Duration is the length of the run.
+func (s *Settings) Duration() time.Duration { return Seconds(s.DurationS) }
+
+// Loss is the chance that one try of a frame is lost over this distance.
+func (r *Radio) Loss(distanceM float64) float64 {
+	share := min(distanceM/r.RangeM, 1)
+	return r.LossNear + (r.LossEdge-r.LossNear)*(share*share)*(share*share)
+}
+
+// HopS is the mean time of one hop on an idle radio, which is the unit of the floor.
+func (r *Radio) HopS() float64 { return (r.LatencyMS + r.JitterMS/2) / 1000 }
+
+func (s *Settings) check() error {
+	const maxMS, maxFrameBytes = 60_000, 1 << 20
+	r := &s.Radio
+	return cmp.Or(
+		between("duration_s", s.DurationS, 0.001, MaxDuration.Seconds()),
+		between("range_m", r.RangeM, 0.01, MaxMetres),
+		between("device_mbit_s", r.DeviceMbitS, 0.001, 1e6),
+		between("frame_overhead_bytes", r.FrameOverheadBytes, 0, maxFrameBytes),
+		between("frame_bytes", r.FrameBytes, radio.MinFrameBytes, maxFrameBytes),
+		between("latency_ms", r.LatencyMS, 0, maxMS),
+		between("jitter_ms", r.JitterMS, 0, maxMS),
+		between("loss_near", r.LossNear, 0, 1),
+		between("loss_edge", r.LossEdge, 0, 1),
+		between("retry_ms", r.RetryMS, 0, maxMS),
+		between("the first number of dial_s", r.DialS[0], 0, 3600),
+		between("the second number of dial_s", r.DialS[1], r.DialS[0], 3600),
+		between("dial_failure", r.DialFailure, 0, 1),
+		between("link_timeout_s", r.LinkTimeoutS, 0, 3600),
+		between("link_mean_life_s", r.LinkMeanLifeS, 0, 1e9),
+		between("scan_s", r.ScanS, 0.001, 3600),
+		between("scan_beacons", r.ScanBeacons, 1, MaxPhones),
+		between("beacon_bytes", r.BeaconBytes, radio.MinBeaconBytes, math.MaxUint16),
+		between("signal_noise_db", r.SignalNoiseDB, 0, 1000),
+		between("sync_ms", s.Disk.SyncMS, 0, maxMS),
+	)
+}
+
+// between also refuses NaN.
+func between[T int | float64](name string, value, low, high T) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return fmt.Errorf("%s must be from %s to %s, not %v", name, decimal(float64(low)), decimal(float64(high)), value)
+}

@@ -1,0 +1,228 @@
+package scenario
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// headerLines is how far down a file its header may be, under titles and blank rows.
+const headerLines = 20
+
+// bounded fails once a stream passes a limit, so that no file, zipped or not, can fill the memory.
+type bounded struct {
+	source                  io.Reader
+	maxBytes                int
+	bytes, lines, lineBytes int
+}
+
+func (b *bounded) Read(p []byte) (int, error) {
+	n, err := b.source.Read(p)
+	b.bytes += n
+	for line := range bytes.Lines(p[:n]) {
+		if b.lineBytes += len(line); b.lineBytes > MaxLineBytes {
+			return 0, fmt.Errorf("line %d is longer than the limit of %d bytes", b.lines+1, MaxLineBytes)
+		}
+		if line[len(line)-1] == '\n' {
+			b.lines, b.lineBytes = b.lines+1, 0
+		}
+	}
+	switch {
+	case b.bytes > b.maxBytes:
+		return 0, fmt.Errorf("longer than the limit of %d bytes", b.maxBytes)
+	case b.lines > MaxRows:
+		return 0, fmt.Errorf("longer than the limit of %d lines", MaxRows)
+	}
+	return n, err
+}
+
+// asText reads UTF-8, or whatever a byte order mark announces.
+func asText(source io.Reader, maxBytes int) io.Reader {
+	return &bounded{source: transform.NewReader(source, unicode.BOMOverride(transform.Nop)), maxBytes: maxBytes}
+}
+
+// readTable returns nil if the table has no file, and never otherwise.
+func readTable[Row any](f *folder, table layout, parse func(*row) Row) ([]Row, error) {
+	name, file, err := f.open(table)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, f.blame(name, 0, err)
+	}
+	defer file.Close()
+	var source io.Reader = file
+	if strings.HasSuffix(name, ".gz") {
+		if source, err = gzip.NewReader(file); err != nil {
+			return nil, f.blame(name, 0, err)
+		}
+	}
+	r, err := findHeader(asText(source, MaxFileBytes), table)
+	if err != nil {
+		return nil, f.blame(name, 0, err)
+	}
+	rows, lines := []Row{}, []int32{}
+	for r.next() {
+		rows, lines = append(rows, parse(r)), append(lines, int32(r.line))
+	}
+	if r.err != nil {
+		return nil, f.blame(name, r.line, r.err)
+	}
+	f.origins[table.name] = origin{name, lines}
+	return rows, nil
+}
+
+func (f *folder) open(table layout) (name string, file fs.File, err error) {
+	name = table.name + ".csv"
+	_, plainErr := fs.Stat(f.files, name)
+	if _, zippedErr := fs.Stat(f.files, name+".gz"); zippedErr == nil {
+		if plainErr == nil {
+			return name, nil, fmt.Errorf("%s.gz is there too; remove one of the two", name)
+		}
+		name += ".gz"
+	}
+	file, err = f.files.Open(name)
+	return name, file, err
+}
+
+// row is a cursor over a table. Its getters take a column's place in the layout, and the first
+// one that fails ends the table.
+type row struct {
+	table      layout
+	reader     *csv.Reader
+	places     []int // by column of the layout: its place in the file, or -1
+	width      int   // of the header
+	headerLine int
+	line       int
+	fields     []string
+	err        error
+}
+
+// findHeader takes the first line that names the required columns, with any separator that
+// spreadsheets use.
+func findHeader(source io.Reader, table layout) (*row, error) {
+	text := bufio.NewReader(source)
+	lacking := table.columns[:table.required]
+	for number := 1; number <= headerLines; number++ {
+		line, err := text.ReadString('\n')
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		if strings.Contains(strings.TrimSpace(line), "\r") {
+			return nil, errors.New("its lines end in a bare carriage return; save it as CSV UTF-8, not as Macintosh CSV")
+		}
+		for _, separator := range ",;\t|" {
+			header, _ := newReader(strings.NewReader(line), separator).Read() // what does not parse is no header
+			for i := range header {
+				header[i] = asWord(header[i])
+			}
+			absent := slices.DeleteFunc(slices.Clone(table.columns[:table.required]), func(c string) bool { return slices.Contains(header, c) })
+			if len(absent) == 0 {
+				r := &row{table: table, reader: newReader(text, separator), width: len(header), headerLine: number}
+				return r, r.placeColumns(header)
+			}
+			if len(absent) < len(lacking) {
+				lacking = absent
+			}
+		}
+	}
+	return nil, fmt.Errorf("the header lacks %s; line 1 should be %s", strings.Join(lacking, ", "), strings.Join(table.columns, ","))
+}
+
+func newReader(source io.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(source)
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = separator, -1, true
+	reader.TrimLeadingSpace = separator != '\t'
+	return reader
+}
+
+func (r *row) placeColumns(header []string) error {
+	for _, column := range r.table.columns {
+		place := slices.Index(header, column)
+		if place >= 0 && slices.Contains(header[place+1:], column) {
+			return fmt.Errorf("the header on line %d has two columns named %s", r.headerLine, column)
+		}
+		r.places = append(r.places, place)
+	}
+	return nil
+}
+
+// next moves to the next row that is not blank.
+func (r *row) next() bool {
+	filled := func(field string) bool { return strings.TrimSpace(field) != "" }
+	for r.err == nil {
+		fields, err := r.reader.Read()
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			r.line, r.err = r.headerLine+bad.StartLine, bad.Err
+			return false
+		} else if errors.Is(err, io.EOF) {
+			return false
+		} else if err != nil {
+			r.line, r.err = 0, err
+			return false
+		}
+		line, _ := r.reader.FieldPos(0)
+		r.line, r.fields = r.headerLine+line, fields
+		if len(fields) > r.width && slices.ContainsFunc(fields[r.width:], filled) {
+			r.fail(fmt.Errorf("%d fields under a header of %d; is there a comma inside a number?", len(fields), r.width))
+		} else if slices.ContainsFunc(fields, filled) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *row) fail(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+func (r *row) text(column int) string {
+	if place := r.places[column]; place >= 0 && place < len(r.fields) {
+		return strings.TrimSpace(r.fields[place])
+	}
+	return ""
+}
+
+func asWord(text string) string { return strings.ToLower(strings.TrimSpace(text)) }
+
+func (r *row) word(column int) string { return asWord(r.text(column)) }
+
+func (r *row) number(column int) float64 {
+	name, text := r.table.columns[column], r.text(column)
+	value, err := strconv.ParseFloat(text, 64)
+	switch {
+	case text == "":
+		r.fail(fmt.Errorf("%s is empty", name))
+	case err != nil || math.IsNaN(value) || math.IsInf(value, 0):
+		r.fail(fmt.Errorf("%s must be a plain number with a decimal point, such as 1234.5, not %.40q", name, text))
+	}
+	return value
+}
+
+func (r *row) whole(column int) int {
+	value := r.number(column)
+	if value != math.Trunc(value) || math.Abs(value) > math.MaxInt32 {
+		r.fail(fmt.Errorf("%s must be a whole number under two billion, not %.40q", r.table.columns[column], r.text(column)))
+	}
+	return int(value)
+}
+
+func (r *row) time(column int) time.Duration {
+	value := r.number(column)
+	r.fail(between(r.table.columns[column], value, 0, maxTimeS))
+	return Seconds(value)
+}

@@ -1,0 +1,94 @@
+package scenario
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/BurntSushi/toml"
+)
+
+// layout names a table's file and its columns.
+type layout struct {
+	name     string
+	columns  []string
+	required int // this many of the first columns must be there
+}
+
+var (
+	phonesTable   = layout{"phones", []string{"phone", "x_m", "y_m", "cap", "role"}, 4}
+	movesTable    = layout{"moves", []string{"t_s", "phone", "x_m", "y_m"}, 4}
+	contactsTable = layout{"contacts", []string{"from_s", "to_s", "a", "b"}, 4}
+	sendsTable    = layout{"sends", []string{"t_s", "phone", "kind", "bytes"}, 4}
+	faultsTable   = layout{"faults", []string{"t_s", "phone", "fault", "value"}, 3}
+)
+
+const settingsFile = "scenario.toml"
+
+// Write saves the scenario in dir, which it makes if need be. It replaces any scenario that is there.
+func (s *Scenario) Write(dir string) error {
+	var settings bytes.Buffer
+	encoder := toml.NewEncoder(&settings)
+	encoder.Indent = ""
+	if err := errors.Join(encoder.Encode(s.Settings), os.MkdirAll(dir, 0o755)); err != nil {
+		return err
+	}
+	itoa := strconv.Itoa
+	return errors.Join(
+		os.WriteFile(filepath.Join(dir, settingsFile), settings.Bytes(), 0o644),
+		writeTable(dir, phonesTable, s.Phones, func(i int, p Phone) []string {
+			return []string{itoa(i), decimal(p.X), decimal(p.Y), itoa(p.Cap), p.Role}
+		}),
+		writeTable(dir, movesTable, s.Moves, func(_ int, m Move) []string {
+			return []string{FormatSeconds(m.At), itoa(m.Phone), decimal(m.X), decimal(m.Y)}
+		}),
+		writeTable(dir, contactsTable, s.Contacts, func(_ int, c Contact) []string {
+			return []string{FormatSeconds(c.From), FormatSeconds(c.To), itoa(c.A), itoa(c.B)}
+		}),
+		writeTable(dir, sendsTable, s.Sends, func(_ int, send Send) []string {
+			return []string{FormatSeconds(send.At), itoa(send.Phone), send.Kind.String(), itoa(send.Bytes)}
+		}),
+		WriteFaults(dir, s.Faults),
+	)
+}
+
+// WriteFaults replaces dir's faults.csv. Nil removes it.
+func WriteFaults(dir string, faults []Fault) error {
+	return writeTable(dir, faultsTable, faults, func(_ int, f Fault) []string {
+		value := ""
+		if f.Kind == Clock {
+			value = decimal(f.Value)
+		}
+		return []string{FormatSeconds(f.At), strconv.Itoa(f.Phone), string(f.Kind), value}
+	})
+}
+
+func writeTable[Row any](dir string, table layout, rows []Row, fields func(int, Row) []string) error {
+	path := filepath.Join(dir, table.name+".csv")
+	for _, stale := range []string{path, path + ".gz"} {
+		if err := os.Remove(stale); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if rows == nil {
+		return nil
+	}
+	var text bytes.Buffer
+	out := csv.NewWriter(&text)
+	_ = out.Write(table.columns) // a bytes.Buffer cannot fail
+	for i, row := range rows {
+		_ = out.Write(fields(i, row))
+	}
+	out.Flush()
+	return os.WriteFile(path, text.Bytes(), 0o644)
+}
+
+func decimal(v float64) string { return strconv.FormatFloat(v, 'f', -1, 64) }
+
+// FormatSeconds spells a time as the files give it.
+func FormatSeconds(t time.Duration) string { return decimal(float64(t) / 1e9) }
