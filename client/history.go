@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"net/http"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/api/schema"
+)
+
+// History returns up to most messages from a cursor on, oldest first, as [floodlight.Node.History] does.
+func (c *Client) History(ctx context.Context, from floodlight.Cursor, most int) (floodlight.Page, error) {
+	return c.page(ctx, from, most, "")
+}
+
+// Newest is like History, but returns the messages before a cursor, newest first.
+// Begin with [floodlight.End].
+func (c *Client) Newest(ctx context.Context, before floodlight.Cursor, most int) (floodlight.Page, error) {
+	return c.page(ctx, before, most, "&order=newest")
+}
+
+// Follow yields history from a cursor on, and then each new message. From [floodlight.End] it yields
+// only new ones. It stops with an error when ctx ends or the node goes away; to go on, follow from the
+// last entry's Next.
+func (c *Client) Follow(ctx context.Context, from floodlight.Cursor) iter.Seq2[floodlight.Entry, error] {
+	return c.entries(ctx, from, floodlight.End, "&wait="+seconds(schema.MaxWait))
+}
+
+// Between yields the messages from one cursor up to another, or to the present end of history.
+// Given a batch's Skipped, it finds what a crash kept from the application. That stretch may also hold
+// messages that the application already has, if it has resumed or has read the stretch before.
+func (c *Client) Between(ctx context.Context, from, to floodlight.Cursor) iter.Seq2[floodlight.Entry, error] {
+	return c.entries(ctx, from, to, "")
+}
+
+func (c *Client) entries(ctx context.Context, from, to floodlight.Cursor, waitQuery string) iter.Seq2[floodlight.Entry, error] {
+	return func(yield func(floodlight.Entry, error) bool) {
+		for at := from; at < to || waitQuery != ""; {
+			page, err := c.page(ctx, at, floodlight.MaxPage, waitQuery)
+			if err != nil {
+				yield(floodlight.Entry{}, err)
+				return
+			}
+			for _, entry := range page.Entries {
+				if entry.At >= to || !yield(entry, nil) {
+					return
+				}
+			}
+			if waitQuery == "" && len(page.Entries) < floodlight.MaxPage {
+				return
+			}
+			at = page.Next
+		}
+	}
+}
+
+func (c *Client) page(ctx context.Context, at floodlight.Cursor, most int, query string) (floodlight.Page, error) {
+	var doc schema.Page
+	path := fmt.Sprintf("/v1/messages?cursor=%d&limit=%d%s", at, limit(most, floodlight.MaxPage), query)
+	if err := c.call(ctx, http.MethodGet, path, nil, nil, &doc); err != nil {
+		return floodlight.Page{}, err
+	}
+	page := floodlight.Page{Entries: make([]floodlight.Entry, len(doc.Messages)), Next: doc.Next}
+	for i, entry := range doc.Messages {
+		m, err := entry.Decode()
+		if err != nil {
+			return floodlight.Page{}, err
+		}
+		page.Entries[i] = floodlight.Entry{Message: m, At: entry.At, Next: entry.Next}
+	}
+	return page, nil
+}

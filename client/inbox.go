@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/api/schema"
+)
+
+var _ floodlight.Inbox = (*Client)(nil)
+
+// Take waits for messages that have never been handed over, as [floodlight.Node.Take] does.
+//
+// A batch that is on its way when ctx ends or the connection breaks is not handed over again.
+// The next batch names it in Skipped, and [Client.Between] reads it from history.
+func (c *Client) Take(ctx context.Context, shown floodlight.Receipt, most int) (floodlight.Batch, error) {
+	for {
+		batch, err := c.Poll(ctx, shown, most, schema.MaxWait)
+		if err != nil || len(batch.Messages) > 0 {
+			return batch, err
+		}
+	}
+}
+
+// Poll is like Take, but waits no longer than wait (a minute at most) for a new message. If none comes,
+// the batch has no messages and the receipt that was shown.
+func (c *Client) Poll(ctx context.Context, shown floodlight.Receipt, most int, wait time.Duration) (floodlight.Batch, error) {
+	path := fmt.Sprintf("/v1/inbox?receipt=%s&limit=%d&wait=%s", shown, limit(most, floodlight.MaxBatch), seconds(wait))
+	var doc schema.Batch
+	if err := c.call(ctx, http.MethodPost, path, nil, nil, &doc); err != nil {
+		return floodlight.Batch{}, err
+	}
+	return doc.Decode()
+}
+
+// Resume follows [floodlight.ErrUnknownReceipt], as [floodlight.Node.Resume] does.
+func (c *Client) Resume(ctx context.Context, have []floodlight.ID) (floodlight.Receipt, error) {
+	doc := schema.Resume{Have: make([]schema.ID, len(have))}
+	for i, id := range have {
+		doc.Have[i] = schema.ID(id)
+	}
+	body, err := json.Marshal(doc)
+	if err != nil {
+		return floodlight.Receipt{}, err
+	}
+	var resumed schema.Resumed
+	err = c.call(ctx, http.MethodPost, "/v1/inbox/resume", http.Header{"Content-Type": {"application/json"}}, body, &resumed)
+	return resumed.Receipt, err
+}
+
+// limit follows the library, where zero or too much means as much as possible.
+func limit(most, highest int) int {
+	if most <= 0 {
+		return highest
+	}
+	return min(most, highest)
+}
+
+func seconds(wait time.Duration) string {
+	return fmt.Sprintf("%.3f", min(max(wait, 0), schema.MaxWait).Seconds())
+}

@@ -1,0 +1,143 @@
+// Package schema holds the JSON documents of the HTTP API, for both its server and its client.
+package schema
+
+import (
+	"encoding/hex"
+	"errors"
+	"time"
+	"unicode/utf8"
+
+	"floodlight.example/floodlight"
+)
+
+// The API's default address, and the prefix that marks an address as a Unix socket.
+const (
+	DefaultAddr = "127.0.0.1:7911"
+	UnixPrefix  = "unix:"
+)
+
+// BinaryType is the media type of a request whose body is the message's body.
+const BinaryType = "application/octet-stream"
+
+// MaxWait is the longest that one request waits for a message.
+const MaxWait = time.Minute
+
+// ID is a message's id, as hex digits.
+type ID floodlight.ID
+
+// MarshalText implements encoding.TextMarshaler.
+func (id ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *ID) UnmarshalText(text []byte) error {
+	parsed, err := floodlight.ParseID(string(text))
+	*id = ID(parsed)
+	return err
+}
+
+// Draft is a message to send. It has Text or Base64, not both.
+type Draft struct {
+	Kind   string  `json:"kind"`
+	Text   *string `json:"text"`
+	Base64 []byte  `json:"base64"`
+}
+
+// Saved answers a send.
+type Saved struct {
+	ID ID `json:"id"`
+}
+
+// Message has its body in Text if that is valid UTF-8, and in Base64 otherwise.
+type Message struct {
+	ID     ID        `json:"id"`
+	Kind   string    `json:"kind"`
+	Origin string    `json:"origin"`
+	Sent   time.Time `json:"sent"`
+	Text   string    `json:"text,omitzero"`
+	Base64 []byte    `json:"base64,omitzero"`
+}
+
+// FromMessage makes a message's document.
+func FromMessage(m floodlight.Message) Message {
+	doc := Message{ID: ID(m.ID), Kind: m.Kind.String(), Origin: hex.EncodeToString(m.Origin), Sent: m.Sent}
+	if utf8.Valid(m.Body) {
+		doc.Text = string(m.Body)
+	} else {
+		doc.Base64 = m.Body
+	}
+	return doc
+}
+
+// Decode is the inverse of FromMessage.
+func (doc Message) Decode() (floodlight.Message, error) {
+	kind, kindErr := floodlight.ParseKind(doc.Kind)
+	origin, originErr := hex.DecodeString(doc.Origin)
+	m := floodlight.Message{ID: floodlight.ID(doc.ID), Kind: kind, Origin: origin, Sent: doc.Sent, Body: doc.Base64}
+	if doc.Text != "" {
+		m.Body = []byte(doc.Text)
+	}
+	return m, errors.Join(kindErr, originErr)
+}
+
+// Entry is a message in history. Cursors are strings, because JavaScript's numbers stop at 53 bits.
+type Entry struct {
+	Message
+	At   floodlight.Cursor `json:"at,string"`
+	Next floodlight.Cursor `json:"next,string"`
+}
+
+// FromEntry makes an entry's document.
+func FromEntry(e floodlight.Entry) Entry { return Entry{FromMessage(e.Message), e.At, e.Next} }
+
+// Page is a stretch of history.
+type Page struct {
+	Messages []Entry           `json:"messages"`
+	Next     floodlight.Cursor `json:"next,string"`
+}
+
+// Gap is a stretch of history that was handed over and never arrived.
+type Gap struct {
+	From floodlight.Cursor `json:"from,string"`
+	To   floodlight.Cursor `json:"to,string"`
+}
+
+// Batch is one hand-over.
+type Batch struct {
+	Messages []Message          `json:"messages"`
+	Receipt  floodlight.Receipt `json:"receipt"`
+	Skipped  Gap                `json:"skipped,omitzero"`
+}
+
+// FromBatch makes a batch's document.
+func FromBatch(b floodlight.Batch) Batch {
+	doc := Batch{Messages: make([]Message, len(b.Messages)), Receipt: b.Receipt}
+	for i, m := range b.Messages {
+		doc.Messages[i] = FromMessage(m)
+	}
+	if !b.Skipped.Empty() {
+		doc.Skipped = Gap(b.Skipped)
+	}
+	return doc
+}
+
+// Decode is the inverse of FromBatch.
+func (doc Batch) Decode() (floodlight.Batch, error) {
+	b := floodlight.Batch{Messages: make([]floodlight.Message, len(doc.Messages)), Receipt: doc.Receipt, Skipped: floodlight.Gap(doc.Skipped)}
+	for i, m := range doc.Messages {
+		var err error
+		if b.Messages[i], err = m.Decode(); err != nil {
+			return floodlight.Batch{}, err
+		}
+	}
+	return b, nil
+}
+
+// Resume lists every id that the application has.
+type Resume struct {
+	Have []ID `json:"have"`
+}
+
+// Resumed answers a Resume.
+type Resumed struct {
+	Receipt floodlight.Receipt `json:"receipt"`
+}

@@ -1,0 +1,87 @@
+package schema
+
+import (
+	"encoding/hex"
+	"fmt"
+
+	"floodlight.example/floodlight"
+)
+
+// Status is a snapshot of a node. Its fields are those of floodlight.Status.
+type Status struct {
+	Version       string  `json:"version"`
+	Identity      string  `json:"identity"`
+	Fingerprint   string  `json:"fingerprint"`
+	Addr          string  `json:"addr"`
+	UptimeSeconds float64 `json:"uptime_s"`
+
+	Links      []Link `json:"links"`
+	MaxLinks   int    `json:"max_links"`
+	Alone      bool   `json:"alone"`
+	CatchingUp bool   `json:"catching_up"`
+	Missing    int    `json:"missing"`
+	MeshFull   bool   `json:"mesh_full"`
+
+	Cluster string `json:"cluster"`
+	Root    bool   `json:"root"`
+	Hops    int    `json:"hops"`
+
+	Messages  int               `json:"messages"`
+	End       floodlight.Cursor `json:"end,string"`
+	DiskBytes int64             `json:"disk_bytes"`
+	DiskFull  bool              `json:"disk_full"`
+	Damaged   int               `json:"damaged"`
+
+	Counters Counters `json:"counters"`
+}
+
+// Link describes a link that is up.
+type Link struct {
+	Peer             string  `json:"peer"`
+	Eager            bool    `json:"eager"`
+	Parent           bool    `json:"parent"`
+	RoundTripSeconds float64 `json:"round_trip_s"`
+	AgeSeconds       float64 `json:"age_s"`
+	Queued           int     `json:"queued"`
+}
+
+// Counters only ever grow, from zero at the node's start.
+type Counters struct {
+	Saved         uint64 `json:"saved"`
+	Handed        uint64 `json:"handed"`
+	Received      uint64 `json:"received"`
+	Duplicates    uint64 `json:"duplicates"`
+	Invalid       uint64 `json:"invalid"`
+	Pulled        uint64 `json:"pulled"`
+	Refused       uint64 `json:"refused"`
+	Dials         uint64 `json:"dials"`
+	BytesSent     uint64 `json:"bytes_sent"`
+	BytesReceived uint64 `json:"bytes_received"`
+	Syncs         uint64 `json:"syncs"`
+	FailedSyncs   uint64 `json:"failed_syncs"`
+}
+
+// FromStatus makes the document of a node's status.
+func FromStatus(s floodlight.Status, version string) Status {
+	doc := Status{
+		Version: version, Identity: hex.EncodeToString(s.Identity), Fingerprint: s.Fingerprint,
+		Addr: hex64(uint64(s.Addr)), UptimeSeconds: s.Uptime.Seconds(),
+		MaxLinks: s.MaxLinks, Alone: s.Alone, CatchingUp: s.CatchingUp, Missing: s.Missing, MeshFull: s.MeshFull,
+		Cluster: hex64(s.Cluster), Root: s.Root, Hops: s.Hops,
+		Messages: s.Messages, End: s.End, DiskBytes: s.DiskBytes, DiskFull: s.DiskFull, Damaged: s.Damaged,
+		Counters: Counters{
+			Saved: s.Saved, Handed: s.Handed, Received: s.Received, Duplicates: s.Duplicates, Invalid: s.Invalid,
+			Pulled: s.Pulled, Refused: s.Refused, Dials: s.Dials, BytesSent: s.BytesSent, BytesReceived: s.BytesReceived,
+			Syncs: s.Syncs, FailedSyncs: s.FailedSyncs,
+		},
+	}
+	for _, l := range s.Links {
+		doc.Links = append(doc.Links, Link{
+			Peer: hex64(uint64(l.Peer)), Eager: l.Eager, Parent: l.Parent,
+			RoundTripSeconds: l.RoundTrip.Seconds(), AgeSeconds: l.Age.Seconds(), Queued: l.Queued,
+		})
+	}
+	return doc
+}
+
+func hex64(n uint64) string { return fmt.Sprintf("%016x", n) }
