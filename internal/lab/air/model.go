@@ -1,0 +1,132 @@
+// Package air is the simulated radio, which the simulator runs in virtual time and a drill in real time.
+//
+// Each phone's radio is an actor, a Phone, that does no I/O and has its own random source. Phones
+// know of each other only through timestamped Signals and through beacons, and their Host carries
+// both. docs/simulator.md lists what is modelled, and where the model approximates.
+package air
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"floodlight.example/floodlight/internal/lab/scenario"
+	"floodlight.example/floodlight/radio"
+)
+
+// Bounds of the lookahead. The upper one bounds how late a Drained event can be.
+const (
+	mostLookahead  = time.Millisecond
+	leastLookahead = 50 * time.Microsecond
+)
+
+// Model is what the phones of one process share: the scenario, and every phone's beacon.
+// Phones may run at the same time as each other, but not at the same time as SetBeacon.
+type Model struct {
+	world   *scenario.Scenario
+	radio   *scenario.Radio
+	seed    uint64
+	outages [][]time.Duration // for each phone, the scheduled faults that break its links
+	beacons [][]byte
+	scans   sync.Pool
+
+	lookahead, latency, jitter, retry            time.Duration
+	dialLeast, dialMost, timeout, meanLife, scan time.Duration
+	nanosecondsPerByte                           float64
+	frameBytes, overheadBytes                    int
+	windowBytes                                  int32
+}
+
+// NewModel returns the radio of a prepared scenario, with every phone silent. Links break on time
+// for the scenario's faults, which the host must still apply to each Phone.
+func NewModel(world *scenario.Scenario, seed int64) *Model {
+	r := &world.Radio
+	m := &Model{
+		world: world, radio: r, seed: uint64(seed),
+		outages: make([][]time.Duration, len(world.Phones)), beacons: make([][]byte, len(world.Phones)),
+		scans:   sync.Pool{New: func() any { return new(scanRoom) }},
+		latency: seconds(r.LatencyMS / 1000), jitter: seconds(r.JitterMS / 1000), retry: seconds(r.RetryMS / 1000),
+		dialLeast: seconds(r.DialS[0]), dialMost: seconds(r.DialS[1]),
+		timeout: seconds(r.LinkTimeoutS), meanLife: seconds(r.LinkMeanLifeS), scan: max(seconds(r.ScanS), 1),
+		nanosecondsPerByte: 8000 / r.DeviceMbitS, overheadBytes: r.FrameOverheadBytes,
+		// A full frame must fit in the queue beside a window of bytes whose Drained event is held back.
+		frameBytes: min(r.FrameBytes, radio.QueueBytes/2),
+	}
+	m.lookahead = min(max(m.latency, leastLookahead), mostLookahead)
+	m.windowBytes = int32(m.radioLimits().WindowBytes())
+	for _, f := range world.Faults {
+		if f.Kind == scenario.Crash || f.Kind == scenario.Pause || f.Kind == scenario.RadioOff {
+			m.outages[f.Phone] = append(m.outages[f.Phone], f.At)
+		}
+	}
+	return m
+}
+
+func seconds(s float64) time.Duration { return scenario.Seconds(min(s, never.Seconds())) }
+
+// Lookahead is the least time between a phone's posting a signal and another phone's handling it.
+// For that long, phones can run without regard to each other.
+func (m *Model) Lookahead() time.Duration { return m.lookahead }
+
+// SetBeacon copies what a phone has announced, be it a local phone or a remote one.
+func (m *Model) SetBeacon(phone int, beacon []byte) {
+	m.beacons[phone] = append(m.beacons[phone][:0], beacon...)
+}
+
+// Limits is what a phone's radio tells its node about itself.
+func (m *Model) Limits(phone int) radio.Limits {
+	limits := m.radioLimits()
+	limits.Addr, limits.MaxLinks = AddrOf(phone), m.world.Phones[phone].Cap
+	return limits
+}
+
+func (m *Model) radioLimits() radio.Limits {
+	return radio.Limits{
+		FrameBytes: m.frameBytes, BeaconBytes: m.radio.BeaconBytes,
+		BitsPerSecond: int(min(m.radio.DeviceMbitS*1e6, math.MaxInt32)),
+	}
+}
+
+// AddrOf is a phone's radio address. The order of addresses says nothing about place or role.
+func AddrOf(phone int) radio.Addr { return radio.Addr(scramble(uint64(phone) + 1)) }
+
+// PhoneAt returns the phone that has an address, if any has.
+func (m *Model) PhoneAt(addr radio.Addr) (int, bool) {
+	number := unscramble(uint64(addr)) - 1
+	return int(number), number < uint64(len(m.world.Phones))
+}
+
+// The two factors are each other's inverse modulo 2^64.
+const (
+	factor        = 0x9e3779b97f4a7c15
+	inverseFactor = 0xf1de83e19937733d
+)
+
+// scramble permutes the 64-bit numbers, and leaves zero in place.
+func scramble(x uint64) uint64 { return fold(fold(x*factor) * factor) }
+
+func unscramble(x uint64) uint64 { return fold(fold(x)*inverseFactor) * inverseFactor }
+
+// fold is its own inverse.
+func fold(x uint64) uint64 { return x ^ x>>32 }
+
+func (m *Model) airtime(bytes int) time.Duration {
+	return time.Duration(math.Ceil(float64(bytes) * m.nanosecondsPerByte))
+}
+
+func (m *Model) retryWait(tries int) time.Duration { return time.Duration(tries-1) * m.retry }
+
+// loss is the chance that one try is lost. Ends that have parted keep the chance of the range's edge.
+func (m *Model) loss(distanceM float64) float64 { return m.radio.Loss(min(distanceM, m.radio.RangeM)) }
+
+// steadyUntil is when range or a scheduled fault will next come between two phones.
+func (m *Model) steadyUntil(a, b int, now time.Duration) time.Duration {
+	until := min(m.world.LeavesRange(a, b, now), never)
+	for _, outages := range [...][]time.Duration{m.outages[a], m.outages[b]} {
+		if i, _ := slices.BinarySearch(outages, now+1); i < len(outages) {
+			until = min(until, outages[i])
+		}
+	}
+	return until
+}

@@ -1,0 +1,93 @@
+package air
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"floodlight.example/floodlight/radio"
+)
+
+// SetBeacon replaces the phone's beacon. An empty one is not sent.
+func (p *Phone) SetBeacon(beacon []byte) {
+	switch {
+	case len(beacon) > p.model.radio.BeaconBytes:
+		p.misused(ErrBeaconTooLong, len(beacon))
+	case !bytes.Equal(beacon, p.beacon):
+		p.beacon = append(p.beacon[:0], beacon...)
+		p.announce()
+	}
+}
+
+// SetFilter replaces the phone's scan filter.
+func (p *Phone) SetFilter(filter radio.Filter) {
+	if len(filter.Value) != len(filter.Mask) {
+		p.misused(ErrBadFilter, len(filter.Value))
+		return
+	}
+	p.filter.Value = append(p.filter.Value[:0], filter.Value...)
+	p.filter.Mask = append(p.filter.Mask[:0], filter.Mask...)
+	p.filter.Differ = filter.Differ
+}
+
+func (p *Phone) announce() {
+	if p.audible() {
+		p.host.Announce(p.beacon)
+	} else {
+		p.host.Announce(nil)
+	}
+}
+
+func (p *Phone) scan(due time.Duration) {
+	m := p.model
+	if p.power == crashed {
+		p.scanning = false
+		return
+	}
+	p.remind(kindScan, max(due+m.scan, p.now), 0)
+	if p.power == paused {
+		return
+	}
+	if len(p.beacon) > 0 {
+		cost := len(p.beacon) + m.overheadBytes
+		p.sentBytes += int64(cost)
+		p.spend(cost)
+	}
+	room := m.scans.Get().(*scanRoom)
+	room.sightings = room.sightings[:0]
+	if !p.radioOff {
+		p.listen(room)
+	}
+	p.deliver(radio.Event{Kind: radio.Scanned, Sightings: room.sightings})
+	m.scans.Put(room)
+	p.reportHeld()
+}
+
+// scanRoom is working space for one scan. Phones share it, so that it stays in the cache.
+type scanRoom struct {
+	near      []int32
+	sightings []radio.Sighting
+}
+
+// listen draws among the beacons in range that pass the filter, and then loses some.
+func (p *Phone) listen(room *scanRoom) {
+	m := p.model
+	room.near = m.world.AppendNeighbours(room.near[:0], int(p.number), p.now)
+	left := room.near
+	for drawn := 0; drawn < m.radio.ScanBeacons && len(left) > 0; {
+		i := int(p.draw() * float64(len(left)))
+		peer := left[i]
+		left[i], left = left[len(left)-1], left[:len(left)-1]
+		beacon := m.beacons[peer]
+		if len(beacon) == 0 || !p.filter.Passes(beacon) {
+			continue
+		}
+		distanceM := m.world.Distance(int(p.number), int(peer), p.now)
+		if drawn++; p.draw() < m.loss(distanceM) {
+			continue
+		}
+		signal := -40 - 25*math.Log10(max(distanceM, 1)) + p.random.NormFloat64()*m.radio.SignalNoiseDB
+		room.sightings = append(room.sightings,
+			radio.Sighting{Peer: AddrOf(int(peer)), SignalDBm: float32(signal), Beacon: beacon})
+	}
+}
