@@ -1,0 +1,79 @@
+// Builds elements. Strings only ever become text nodes.
+
+/**
+ * @template {Element} T
+ * @param {string} selector
+ * @param {new () => T} type
+ * @param {ParentNode} [within]
+ * @returns {T}
+ */
+export function find(selector, type, within = document) {
+  const found = within.querySelector(selector);
+  if (!(found instanceof type)) throw new Error(`no ${type.name} at ${selector}`);
+  return found;
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} K
+ * @param {K} tag
+ * @param {string} className
+ * @param {...(Node | string | false | undefined)} children
+ * @returns {HTMLElementTagNameMap[K]}
+ */
+export function make(tag, className, ...children) {
+  const element = document.createElement(tag);
+  if (className) element.className = className;
+  element.append(...children.filter((child) => child !== false && child !== undefined));
+  return element;
+}
+
+/**
+ * @param {string} label
+ * @param {string} className
+ * @param {() => void} action
+ */
+export function button(label, className, action) {
+  const element = make("button", className, label);
+  element.type = "button";
+  element.addEventListener("click", action);
+  return element;
+}
+
+/**
+ * Leaves equal text alone, because a screen reader repeats whatever is rewritten.
+ * @param {Element} element
+ * @param {string} text
+ */
+export function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/**
+ * Makes parent's children equal to fresh, touching only what differs, so that focus, selections
+ * and presses survive. A child that has a data-key is matched by it.
+ * @param {Element} parent
+ * @param {HTMLElement[]} fresh
+ */
+export function patch(parent, fresh) {
+  const old = [...parent.children];
+  const wanted = fresh.map((element) => {
+    const key = element.dataset.key;
+    const twin = old.find((o) => (key ? o.getAttribute("data-key") === key : o.isEqualNode(element)));
+    if (!twin) return element;
+    old.splice(old.indexOf(twin), 1);
+    if (key) {
+      twin.className = element.className;
+      patch(twin, [...element.children].filter((child) => child instanceof HTMLElement));
+    }
+    return twin;
+  });
+  for (const element of old) element.remove();
+  wanted.forEach((element, i) => {
+    if (parent.children[i] !== element) parent.insertBefore(element, parent.children[i] ?? null);
+  });
+}
+
+/** @param {string} text what a screen reader should say next */
+export function announce(text) {
+  find("#announcer", HTMLElement).textContent = text;
+}

@@ -1,0 +1,119 @@
+// Package page is the crew's page: its files, and the one request that it polls.
+//
+// The page sends through the ordinary HTTP API, and reads a board that the node folds from its history.
+// Nothing here runs, or holds memory, unless a page has been open in the last few minutes.
+package page
+
+import (
+	"embed"
+	"encoding/json"
+	"io/fs"
+	"net/http"
+	"path"
+	"sync"
+	"time"
+
+	"floodlight.example/floodlight"
+)
+
+//go:embed assets
+var assets embed.FS
+
+// idleTime is how long the index outlives the last request.
+const idleTime = 3 * time.Minute
+
+// policy lets the page load only its own files, talk only to its own node, and never turn a string into markup.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+
+// contentTypes is used instead of the machine's own table, which on some systems calls a script plain text.
+var contentTypes = map[string]string{
+	".html": "text/html; charset=utf-8",
+	".js":   "text/javascript; charset=utf-8",
+	".css":  "text/css; charset=utf-8",
+	".svg":  "image/svg+xml",
+}
+
+// Node is the part of a *floodlight.Node that the page reads.
+type Node interface {
+	Status() floodlight.Status
+	History(from floodlight.Cursor, most int) (floodlight.Page, error)
+	Newest(before floodlight.Cursor, most int) (floodlight.Page, error)
+	Passed(m floodlight.Message) bool
+}
+
+type server struct {
+	node Node
+
+	mu    sync.Mutex
+	index *index // nil while no page is open
+	idle  *time.Timer
+}
+
+// New serves the page at / and what it needs under /page/. It checks neither Host nor Origin, so it
+// belongs behind the API's guards.
+func New(node Node) http.Handler {
+	s := &server{node: node}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { serveAsset(w, r, "index.html") })
+	mux.HandleFunc("GET /page/{file}", func(w http.ResponseWriter, r *http.Request) { serveAsset(w, r, r.PathValue("file")) })
+	mux.HandleFunc("GET /page/board", s.serveBoard)
+	return mux
+}
+
+func serveAsset(w http.ResponseWriter, r *http.Request, name string) {
+	content, err := fs.ReadFile(assets, "assets/"+name)
+	if err != nil {
+		http.NotFound(w, r)
+		return
+	}
+	setHeaders(w, contentTypes[path.Ext(name)])
+	_, _ = w.Write(content) // the browser has gone
+}
+
+func setHeaders(w http.ResponseWriter, contentType string) {
+	h := w.Header()
+	h.Set("Content-Type", contentType)
+	h.Set("Content-Security-Policy", policy)
+	h.Set("Cache-Control", "no-store")
+	h.Set("Cross-Origin-Resource-Policy", "same-origin")
+	h.Set("Referrer-Policy", "same-origin")
+	h.Set("X-Content-Type-Options", "nosniff")
+}
+
+func (s *server) serveBoard(w http.ResponseWriter, r *http.Request) {
+	req, err := parseRequest(r.URL.Query())
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	b, err := s.board(req)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	setHeaders(w, "application/json")
+	_ = json.NewEncoder(w).Encode(b) // the browser has gone
+}
+
+func (s *server) board(req request) (*board, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status := s.node.Status()
+	if s.index == nil {
+		s.index = newIndex(status, maxEntries)
+		s.idle = time.AfterFunc(idleTime, s.forget)
+	}
+	s.idle.Reset(idleTime)
+	if err := s.index.advance(s.node); err != nil {
+		return nil, err
+	}
+	return newBoard(s.node, status, s.index, req), nil
+}
+
+func (s *server) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.idle.Stop()
+	s.index = nil
+}
