@@ -1,0 +1,187 @@
+// Package record collects what the radio and the applications saw in a run, writes it as the run
+// record, and has it judged.
+//
+// Report on every phone, watched or not. Times count from the start of the run. Every method but
+// Finish may be called from any goroutine, and calls for different phones share no lock. The files
+// depend only on what was reported for each phone, and on the order of that phone's link events.
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"floodlight.example/floodlight/internal/lab/judge"
+	"floodlight.example/floodlight/internal/lab/scenario"
+	"floodlight.example/floodlight/internal/message"
+)
+
+// What can happen at one end of a link.
+const (
+	Slot = judge.Slot // dialled or accepted
+	Up   = judge.Up
+	Free = judge.Free // failed, closed, timed out or crashed
+)
+
+// Options describes a run.
+type Options struct {
+	Harness  string // "sim" or "drill"
+	Protocol string
+	Watch    int // log the phones whose number is a multiple of this; 0 for the default
+	// RealFaults says that the harness reports each fault as it strikes, through Fault. Those are then
+	// judged and written, in place of the scenario's.
+	RealFaults bool
+}
+
+// ParseWatch reads the value of --watch: "all", a number, or "" for the default.
+func ParseWatch(text string) (int, error) {
+	switch text {
+	case "":
+		return 0, nil
+	case "all":
+		return 1, nil
+	}
+	n, err := strconv.Atoi(text)
+	if err != nil || n < 1 {
+		return 0, fmt.Errorf("--watch must be \"all\" or a whole number from 1 up, not %.40q", text)
+	}
+	return n, nil
+}
+
+// Recorder holds one run's record, at four bytes for each phone and message.
+type Recorder struct {
+	world   *scenario.Scenario
+	options Options
+	clock   judge.Clock
+	columns *columns
+	phones  []phone
+	saves   []judge.Save // by row of the scenario's Sends, each under its phone's lock
+
+	mu     sync.Mutex
+	faults []scenario.Fault
+	notes  []string
+}
+
+type phone struct {
+	mu sync.Mutex
+	judge.PhoneLog
+}
+
+// New starts the record of a run of a prepared scenario.
+func New(world *scenario.Scenario, options Options) *Recorder {
+	const mostLoggedWhole, largeWatch = 2000, 100
+	if options.Watch == 0 {
+		if options.Watch = 1; len(world.Phones) > mostLoggedWhole {
+			options.Watch = largeWatch
+		}
+	}
+	return &Recorder{
+		world: world, options: options, clock: judge.ClockFor(world.Duration()),
+		columns: newColumns(len(world.Sends)),
+		phones:  make([]phone, len(world.Phones)),
+		saves:   make([]judge.Save, len(world.Sends)),
+	}
+}
+
+// Body returns the bytes that the application must send for this row of the scenario's Sends. They
+// follow from the scenario's seed, so every machine of a drill agrees on them.
+func (r *Recorder) Body(send int) []byte {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], uint64(r.world.Seed))
+	binary.BigEndian.PutUint64(seed[8:], uint64(send))
+	body := make([]byte, r.world.Sends[send].Bytes)
+	_, _ = rand.NewChaCha8(seed).Read(body) // it cannot fail
+	return body
+}
+
+// Saved reports that a row of the scenario's Sends was answered with an id. A row that gets neither
+// this nor Refused counts as unknown.
+func (r *Recorder) Saved(send int, at time.Duration, id message.ID) {
+	r.answer(send, judge.Save{Outcome: judge.Saved, Done: at.Truncate(time.Microsecond), ID: id})
+}
+
+// Refused reports that a row of the scenario's Sends was answered with an error.
+func (r *Recorder) Refused(send int, at time.Duration) {
+	r.answer(send, judge.Save{Outcome: judge.Refused, Done: at.Truncate(time.Microsecond)})
+}
+
+func (r *Recorder) answer(send int, save judge.Save) {
+	defer r.lock(r.world.Sends[send].Phone).mu.Unlock()
+	r.saves[send] = save
+}
+
+func (r *Recorder) lock(phone int) *phone {
+	p := &r.phones[phone]
+	p.mu.Lock()
+	return p
+}
+
+// Handed reports one hand-over, which may come before the message's Saved. The recorder may keep
+// body, which must never change afterwards. It is quickest when phones share the same bytes.
+func (r *Recorder) Handed(phone int, at time.Duration, id message.ID, body []byte) {
+	c := r.columns.find(id)
+	if c == nil {
+		c = r.columns.add(judge.Copy{ID: id, Digest: judge.DigestOf(body)}, body)
+	}
+	p := r.lock(phone)
+	r.hand(p, r.clock.Tick(at), c, judge.Copy{ID: id, Digest: c.digestOf(body)})
+	p.mu.Unlock()
+}
+
+// hand files a hand-over in the phone's table if it fits there, as all do in a sound run without wipes.
+func (r *Recorder) hand(p *phone, at judge.Tick, c *column, got judge.Copy) {
+	if p.First == nil {
+		p.First = make([]judge.Tick, r.columns.capacity)
+	}
+	if c != nil && c.Digest == got.Digest && p.First[c.index] == 0 {
+		p.First[c.index] = at
+	} else {
+		p.Others = append(p.Others, judge.HandOver{At: at, Copy: got})
+	}
+}
+
+// Held reports a message that is on a phone's disk at the end of the run, and that a crash kept
+// from being handed over. Only phones that have crashed can have any.
+func (r *Recorder) Held(phone int, id message.ID) {
+	p := r.lock(phone)
+	defer p.mu.Unlock()
+	p.Held = append(p.Held, id)
+}
+
+// Link reports a change at this phone's end of a link, whose number both ends share. A phone's
+// events must be reported in the order they happened.
+func (r *Recorder) Link(phone int, at time.Duration, peer int, link uint64, change judge.LinkChange) {
+	p := r.lock(phone)
+	defer p.mu.Unlock()
+	at = at.Truncate(time.Microsecond)
+	if len(p.Links) > 0 {
+		at = max(at, p.Links[len(p.Links)-1].At) // a real clock is read a moment before the lock is taken
+	}
+	p.Links = append(p.Links, judge.LinkEvent{At: at, Link: link, Peer: int32(peer), Change: change})
+}
+
+// Airtime adds to a phone's totals, which include overhead and retries.
+func (r *Recorder) Airtime(phone int, sentBytes, receivedBytes int64) {
+	p := r.lock(phone)
+	defer p.mu.Unlock()
+	p.SentBytes += sentBytes
+	p.ReceivedBytes += receivedBytes
+}
+
+// Fault reports a fault that really struck, scheduled or not. It counts only with Options.RealFaults.
+func (r *Recorder) Fault(fault scenario.Fault) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fault.At = fault.At.Truncate(time.Microsecond)
+	r.faults = append(r.faults, fault)
+}
+
+// Note adds a sentence to the report and the printed verdict, such as that a machine fell behind.
+func (r *Recorder) Note(text string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.notes = append(r.notes, text)
+}
