@@ -1,0 +1,159 @@
+package calls
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"floodlight.example/floodlight"
+)
+
+// Export gathers every call of a history, with its text, to write them out. The zero Export is ready.
+type Export struct {
+	// OnlyOpen leaves out the calls that their senders have closed.
+	OnlyOpen bool
+
+	fold     Fold
+	messages []floodlight.Message // by Ref
+}
+
+// Add takes in one message of history.
+func (e *Export) Add(m floodlight.Message) {
+	if e.fold.Add(m, Ref(len(e.messages))) {
+		e.messages = append(e.messages, m)
+	}
+}
+
+// statement is a call or a reply, as it is exported.
+type statement struct {
+	ID     string `json:"id"`
+	Sent   string `json:"sent"`
+	Sender string `json:"sender"`
+	Name   string `json:"name_unverified,omitempty"`
+	Act    Act    `json:"act,omitempty"`
+	Text   string `json:"text"`
+}
+
+type row struct {
+	statement
+	State        State       `json:"state"`
+	People       int         `json:"people,omitempty"`
+	Coming       int         `json:"on_the_way"`
+	SaidResolved int         `json:"said_resolved"`
+	Replies      []statement `json:"replies,omitempty"`
+	at           *Position
+}
+
+func (e *Export) statement(ref Ref) (statement, Body) {
+	m := e.messages[ref]
+	body := Parse(m.Body)
+	return statement{m.ID.String(), m.Sent.UTC().Format(time.RFC3339), floodlight.Fingerprint(m.Origin), body.Name, body.Act, body.Text}, body
+}
+
+// rows are in an order that does not depend on the node: open calls first, and then the latest first.
+func (e *Export) rows() iter.Seq[row] {
+	return func(yield func(row) bool) {
+		list := e.fold.List(Query{Order: ByClock, Most: math.MaxInt})
+		if e.OnlyOpen {
+			list.IDs = list.IDs[:list.Open]
+		}
+		for _, id := range list.IDs {
+			c, _ := e.fold.Call(id, math.MaxInt)
+			said, body := e.statement(c.Ref)
+			r := row{statement: said, State: c.State, People: body.People, Coming: c.Coming, SaidResolved: c.SaidResolved, at: body.At}
+			for _, reply := range c.Replies {
+				said, _ = e.statement(reply.Ref)
+				r.Replies = append(r.Replies, said)
+			}
+			if !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// WriteGeoJSON writes an RFC 7946 feature collection. A call with no position has a null geometry.
+func (e *Export) WriteGeoJSON(w io.Writer) error {
+	if _, err := io.WriteString(w, `{"type":"FeatureCollection","features":[`); err != nil {
+		return err
+	}
+	separator := "\n"
+	for r := range e.rows() {
+		feature := map[string]any{"type": "Feature", "id": r.ID, "geometry": nil, "properties": r}
+		if r.at != nil {
+			feature["geometry"] = map[string]any{"type": "Point", "coordinates": []float64{r.at.Lon, r.at.Lat}}
+		}
+		line, err := json.Marshal(feature)
+		if err != nil {
+			return err
+		}
+		if _, err := io.WriteString(w, separator+escapeControls(string(line))); err != nil {
+			return err
+		}
+		separator = ",\n"
+	}
+	_, err := io.WriteString(w, "\n]}\n")
+	return err
+}
+
+// WriteCSV writes one row a call. It begins with a byte order mark, without which spreadsheets
+// garble every script but Latin.
+func (e *Export) WriteCSV(w io.Writer) error {
+	if _, err := io.WriteString(w, "\uFEFF"); err != nil {
+		return err
+	}
+	out := csv.NewWriter(w)
+	// A failed write is reported again by Error.
+	_ = out.Write([]string{"id", "state", "sent", "sender", "name_unverified", "people", "lat", "lon", "text", "on_the_way", "said_resolved", "replies"})
+	for r := range e.rows() {
+		var people, lat, lon string
+		if r.People > 0 {
+			people = strconv.Itoa(r.People)
+		}
+		if r.at != nil {
+			lat, lon = strconv.FormatFloat(r.at.Lat, 'f', -1, 64), strconv.FormatFloat(r.at.Lon, 'f', -1, 64)
+		}
+		replies := make([]string, len(r.Replies))
+		for i, reply := range r.Replies {
+			// Quoting keeps a note from passing for another person's line.
+			replies[i] = fmt.Sprintf("%s by %s %q %q", reply.Act, reply.Sender, reply.Name, reply.Text)
+		}
+		_ = out.Write([]string{
+			r.ID, string(r.State), r.Sent, r.Sender, cell(r.Name), people, lat, lon, cell(r.Text),
+			strconv.Itoa(r.Coming), strconv.Itoa(r.SaidResolved), cell(strings.Join(replies, "\n")),
+		})
+	}
+	out.Flush()
+	return out.Error()
+}
+
+// formula finds what a spreadsheet would run: at the start of a cell, or where a spreadsheet that
+// splits on semicolons or tabs would start one.
+var formula = regexp.MustCompile(`(^|[;\t\n])([\pZ"]*[-=+@＝＋－＠])`)
+
+func cell(text string) string {
+	return formula.ReplaceAllString(escapeControls(strings.ReplaceAll(text, "\r\n", "\n")), "$1'$2")
+}
+
+// escapeControls spells out, as JSON does, the characters that would steer a terminal or reorder
+// the rest of its line.
+func escapeControls(text string) string {
+	var out strings.Builder
+	for _, r := range text {
+		overrides := r >= '\u202A' && r <= '\u202E' || r >= '\u2066' && r <= '\u2069'
+		if overrides || unicode.IsControl(r) && r != '\n' && r != '\t' {
+			fmt.Fprintf(&out, `\u%04x`, r)
+		} else {
+			out.WriteRune(r)
+		}
+	}
+	return out.String()
+}

@@ -1,0 +1,73 @@
+package calls
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"floodlight.example/floodlight"
+)
+
+func exported(t rapid.TB, write func(*Export, io.Writer) error, messages ...floodlight.Message) string {
+	var e Export
+	for _, m := range messages {
+		e.Add(m)
+	}
+	var out strings.Builder
+	if err := write(&e, &out); err != nil {
+		t.Fatal(err)
+	}
+	return out.String()
+}
+
+func TestGeoJSONKeepsTextAndSteersNoTerminal(t *testing.T) {
+	const text = "=屋根 🆘 \x1b[2J \u009b \u202e <b>"
+	placed := sos(1, 20, text+"\x1e"+`{"floodlight":1,"at":[38.5,-76.25],"people":3}`)
+	status := sos(3, 0, "all well")
+	status.Kind = floodlight.KindStatus
+	out := exported(t, (*Export).WriteGeoJSON, sos(2, 10, "\xff"), placed, say(2, 30, OnMyWay, placed), status)
+	if strings.ContainsAny(out, "\x1b\u009b\u202e") {
+		t.Errorf("a raw control character in %q", out)
+	}
+	var got struct {
+		Features []struct {
+			Geometry   *struct{ Coordinates []float64 }
+			Properties row
+		}
+	}
+	if err := json.Unmarshal([]byte(out), &got); err != nil || len(got.Features) != 2 {
+		t.Fatalf("%v in %s", err, out)
+	}
+	first := got.Features[0]
+	if p := first.Properties; p.Text != text || p.People != 3 || p.Coming != 1 || p.Replies[0].Act != OnMyWay ||
+		!slices.Equal(first.Geometry.Coordinates, []float64{-76.25, 38.5}) || got.Features[1].Geometry != nil {
+		t.Errorf("wrong features in %s", out)
+	}
+}
+
+func TestCSVRunsNoFormula(t *testing.T) {
+	for text, want := range map[string]string{
+		"=1+1":             "'=1+1",
+		"  @SUM(A1)":       "'  @SUM(A1)",
+		"\t+1":             "\t'+1",
+		"\r-1":             `\u000d-1`,
+		"a;=1\r\n\"=2":     "a;'=1\n'\"=2",
+		"\x1b]0;x\a":       `\u001b]0;x\u0007`,
+		"2 + 2, \"سقف\" 🆘": "2 + 2, \"سقف\" 🆘",
+	} {
+		out := exported(t, (*Export).WriteCSV, sos(1, 0, text+"\x1e"+`{"floodlight":1,"at":[-1.5,2],"name":"=me"}`))
+		rows, err := csv.NewReader(strings.NewReader(out)).ReadAll()
+		if err != nil || len(rows) != 2 {
+			t.Fatalf("%v in %q", err, out)
+		}
+		column := func(name string) string { return rows[1][slices.Index(rows[0], name)] }
+		if column("text") != want || column("name_unverified") != "'=me" || column("lat") != "-1.5" {
+			t.Errorf("%q became %q, want the text %q", text, rows[1], want)
+		}
+	}
+}
