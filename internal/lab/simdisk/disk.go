@@ -1,0 +1,220 @@
+package simdisk
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/message"
+)
+
+// twinFlag marks a log entry that is in the set, but not in history.
+const twinFlag = 1 << 31
+
+// checkpoint is how far the disk had been written at some moment.
+type checkpoint struct {
+	logged, excluded int
+	mark             keeper.Mark
+}
+
+// Disk is one phone's keeper.Store. It takes one call at a time.
+type Disk struct {
+	library *Library
+	held    bitset
+	log     []uint32 // numbers, in order of arrival; a Cursor is a place in it
+	total   message.Summary
+	shelves []message.Summary // of what is held, by the shelf's number
+
+	// variants are held messages whose bytes differ from those that the library has for their key.
+	variants map[uint32]*message.Message
+	excluded map[message.ID]int // with the order in which they were added
+
+	mark            keeper.Mark
+	syncing, synced checkpoint
+}
+
+var _ keeper.Store = (*Disk)(nil)
+
+// NewDisk returns an empty disk.
+func (l *Library) NewDisk() *Disk {
+	d := new(Disk)
+	d.Init(l)
+	return d
+}
+
+// Init empties a disk, which may be the zero Disk.
+func (d *Disk) Init(l *Library) {
+	*d = Disk{library: l, held: make(bitset, l.expected/64+1), log: make([]uint32, 0, l.expected)}
+}
+
+// BeginSync starts a sync of all that has been written.
+func (d *Disk) BeginSync() { d.syncing = checkpoint{len(d.log), len(d.excluded), d.mark} }
+
+// EndSync makes durable what was written before BeginSync.
+func (d *Disk) EndSync() { d.synced = d.syncing }
+
+// Crash loses every write that no finished sync covers.
+func (d *Disk) Crash() { d.Restore(d.Backup()) }
+
+// Backup returns a copy of what is synced.
+func (d *Disk) Backup() *Backup {
+	b := &Backup{
+		log: slices.Clone(d.log[:d.synced.logged]), mark: d.synced.mark,
+		variants: maps.Clone(d.variants), excluded: maps.Clone(d.excluded),
+	}
+	maps.DeleteFunc(b.excluded, func(_ message.ID, order int) bool { return order >= d.synced.excluded })
+	for _, number := range d.log[d.synced.logged:] {
+		delete(b.variants, number&^twinFlag)
+	}
+	return b
+}
+
+// Backup is a copy of a disk. The zero Backup is of an empty one.
+type Backup struct {
+	log      []uint32
+	mark     keeper.Mark
+	variants map[uint32]*message.Message
+	excluded map[message.ID]int
+}
+
+// Restore replaces all that is on the disk with a copy that was made in the same library.
+func (d *Disk) Restore(b *Backup) {
+	clear(d.held)
+	clear(d.shelves)
+	d.log, d.total, d.mark = append(d.log[:0], b.log...), message.Summary{}, b.mark
+	d.variants, d.excluded = maps.Clone(b.variants), maps.Clone(b.excluded)
+	entries := *d.library.entries.Load()
+	for _, number := range d.log {
+		d.hold(entries[number&^twinFlag])
+	}
+	d.BeginSync()
+	d.EndSync()
+}
+
+func (d *Disk) hold(e *entry) {
+	d.held.add(e.number)
+	for int(e.shelf) >= len(d.shelves) {
+		d.shelves = append(d.shelves, message.Summary{})
+	}
+	summary := e.Key.Summary()
+	d.total, d.shelves[e.shelf] = d.total.Plus(summary), d.shelves[e.shelf].Plus(summary)
+}
+
+func (d *Disk) read(e *entry) *message.Message {
+	if d.variants != nil && d.variants[e.number] != nil {
+		return d.variants[e.number]
+	}
+	return &e.Message
+}
+
+// Append adds a message. The disk is never full.
+func (d *Disk) Append(m *message.Message) error {
+	e := d.library.intern(m)
+	if d.held.has(e.number) {
+		return nil
+	}
+	if m != &e.Message && !bytes.Equal(m.Raw, e.Raw) {
+		if d.variants == nil {
+			d.variants = map[uint32]*message.Message{}
+		}
+		d.variants[e.number] = m
+	}
+	logged := e.number
+	if e.twin.Load() && d.Find(m.ID) != nil {
+		logged |= twinFlag
+	}
+	d.log = append(d.log, logged)
+	d.hold(e)
+	return nil
+}
+
+// Find returns the first message to have arrived with this id, or nil.
+func (d *Disk) Find(id message.ID) *message.Message {
+	twins := d.library.withID(id)
+	for _, e := range twins {
+		if d.held.has(e.number) && (len(twins) == 1 || slices.Contains(d.log, e.number)) {
+			return d.read(e)
+		}
+	}
+	return nil
+}
+
+// Losses is zero: this disk loses writes only in a crash, and the node goes with them.
+func (d *Disk) Losses() uint64 { return 0 }
+
+// Mark returns the latest mark.
+func (d *Disk) Mark() keeper.Mark { return d.mark }
+
+// SetMark replaces the mark.
+func (d *Disk) SetMark(mark keeper.Mark) error {
+	d.mark = mark
+	return nil
+}
+
+// Exclude records ids that must never be handed over.
+func (d *Disk) Exclude(ids []message.ID) error {
+	if d.excluded == nil {
+		d.excluded = make(map[message.ID]int, len(ids))
+	}
+	for _, id := range ids {
+		if _, known := d.excluded[id]; !known {
+			d.excluded[id] = len(d.excluded)
+		}
+	}
+	return nil
+}
+
+// Unhanded appends up to most messages of history from the mark on, and returns the cursor after them.
+func (d *Disk) Unhanded(most int, to []*message.Message) ([]*message.Message, keeper.Cursor) {
+	entries := *d.library.entries.Load()
+	at := int(d.mark.Cursor)
+	for ; at < len(d.log) && most > 0; at++ {
+		if d.log[at]&twinFlag != 0 {
+			continue
+		}
+		e := entries[d.log[at]]
+		if d.excluded != nil {
+			if _, excluded := d.excluded[e.ID]; excluded {
+				continue
+			}
+		}
+		to, most = append(to, d.read(e)), most-1
+	}
+	return to, keeper.Cursor(at)
+}
+
+// Skipped returns the history that the disk durably counts as handed over, and that is not in got.
+func (d *Disk) Skipped(got *Tally) []message.ID {
+	entries := *d.library.entries.Load()
+	var skipped []message.ID
+	for _, number := range d.log[:min(int(d.synced.mark.Cursor), len(d.log))] {
+		if number&twinFlag != 0 || got.numbers.has(number) {
+			continue
+		}
+		id := entries[number].ID
+		if !slices.ContainsFunc(d.library.withID(id), func(e *entry) bool { return got.numbers.has(e.number) }) {
+			skipped = append(skipped, id)
+		}
+	}
+	return skipped
+}
+
+// Tally is a compact set of messages, with which an application remembers what it was handed.
+// The zero Tally is empty.
+type Tally struct{ numbers bitset }
+
+// Add puts a message in the set.
+func (t *Tally) Add(l *Library, m *message.Message) { t.numbers.add(l.intern(m).number) }
+
+// IDs lists the set in order.
+func (t *Tally) IDs(l *Library) []message.ID {
+	var ids []message.ID
+	for _, e := range *l.entries.Load() {
+		if t.numbers.has(e.number) {
+			ids = append(ids, e.ID)
+		}
+	}
+	slices.SortFunc(ids, func(a, b message.ID) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(ids)
+}
