@@ -21,6 +21,7 @@ func commands() []*cobra.Command {
 		// The crew's calls.
 
 		// The simulator.
+		newSimCommand(),
 
 		// Real processes.
 

@@ -34,6 +34,9 @@ const (
 	kindNudge                               // the node waits for a Drained event that was held back
 )
 
+// FirstHostKind and the kinds above it are free for a host's own timers, which it can then queue with the signals.
+const FirstHostKind Kind = 128
+
 // Signal is something that happens to phone To at time At. It is all that phones' radios know of each other.
 type Signal struct {
 	At         time.Duration

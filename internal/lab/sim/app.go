@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+
+	"floodlight.example/floodlight/internal/core"
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/lab/simdisk"
+	"floodlight.example/floodlight/internal/message"
+)
+
+// startUnixSeconds is what a right wall clock says when a run starts.
+const startUnixSeconds = 1_800_000_000
+
+// application is what a phone's application keeps through everything but a wipe.
+type application struct {
+	receipt keeper.Receipt
+	// got is nil on a phone that never crashes, since nothing will ask what that one was handed.
+	got         *simdisk.Tally
+	clockErrorS float64
+}
+
+func (a *application) forget() { a.receipt, a.got = keeper.Receipt{}, new(simdisk.Tally) }
+
+func (p *phone) send(row int) {
+	if !p.running() {
+		return
+	}
+	w := p.world
+	p.stirred = true
+	err := p.node.Send(p.nodeTime(), core.SendRequest{
+		Ticket: uint64(row), Kind: w.scenario.Sends[row].Kind, Body: w.recorder.Body(row),
+		UnixSeconds: startUnixSeconds + int64(p.now.Seconds()+p.app.clockErrorS),
+	})
+	if err != nil {
+		w.recorder.Refused(row, p.now)
+	}
+}
+
+// take asks for the next batch. If the disk is an old one, it first says what it already has.
+func (p *phone) take() {
+	p.taking = true
+	_, err := p.node.Inbox().Take(p.app.receipt, keeper.MaxBatch)
+	if errors.Is(err, keeper.ErrUnknownReceipt) && p.app.got != nil {
+		err = p.node.Inbox().Resume(p.app.got.IDs(p.world.library))
+	}
+	if err != nil {
+		p.worker.fail(fmt.Errorf("the inbox: %w", err))
+	}
+}
+
+// Saved is part of keeper.Host.
+func (p *phone) Saved(ticket uint64, m *message.Message, err error) {
+	if err != nil {
+		p.world.recorder.Refused(int(ticket), p.now)
+	} else {
+		p.world.recorder.Saved(int(ticket), p.now, m.ID)
+	}
+}
+
+// Handed is part of keeper.Host.
+func (p *phone) Handed(batch keeper.Batch, err error) {
+	if err != nil { // this disk never fails, and its receipts never change under a waiting Take
+		p.worker.fail(fmt.Errorf("the inbox: %w", err))
+		return
+	}
+	p.taking, p.app.receipt = false, batch.Receipt
+	p.worker.handOvers += int64(len(batch.Messages))
+	for _, m := range batch.Messages {
+		p.world.recorder.Handed(int(p.number), p.now, m.ID, m.Body())
+		if p.app.got != nil {
+			p.app.got.Add(p.world.library, m)
+		}
+	}
+}

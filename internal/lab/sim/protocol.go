@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"floodlight.example/floodlight/internal/core"
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/radio"
+)
+
+// Node is what runs on a simulated phone: a core.Node, or a stand-in that keeps the same contract.
+type Node interface {
+	Radio(now time.Duration, event *radio.Event)
+	Send(now time.Duration, request core.SendRequest) error
+	Synced(now time.Duration, err error)
+	Inbox() *keeper.Keeper
+	Flush(now time.Duration) time.Duration
+	Status(now time.Duration) core.Status
+}
+
+// Factory starts a node each time that a phone boots. It may be called from many goroutines. The
+// phone's number is there for a factory that makes some phones misbehave; no node should see it.
+type Factory func(phone int, now time.Duration, cfg core.Config) (Node, error)
+
+// DefaultProtocol names the product's own protocol.
+const DefaultProtocol = "floodlight"
+
+// protocols is every protocol that has a name.
+var protocols = map[string]Factory{
+	DefaultProtocol: Floodlight,
+}
+
+// Protocols lists the names that Options.Protocol takes.
+func Protocols() []string { return slices.Sorted(maps.Keys(protocols)) }
+
+// Floodlight is the Factory of the product's own node.
+func Floodlight(_ int, now time.Duration, cfg core.Config) (Node, error) {
+	return core.New(now, cfg)
+}

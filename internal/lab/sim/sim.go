@@ -1,0 +1,95 @@
+// Package sim runs a scenario in virtual time, with the real core on every phone.
+//
+// Time moves in windows as long as the radio's lookahead. Within one, no phone can affect another,
+// so the phones run on any number of cores and the record is the same. docs/simulator.md has more.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"strings"
+	"time"
+
+	"floodlight.example/floodlight/internal/core"
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/lab/record"
+	"floodlight.example/floodlight/internal/lab/scenario"
+)
+
+// Options says how to run a scenario. The zero Options runs Floodlight and writes no files.
+type Options struct {
+	Protocol string  // one of Protocols, or with a Factory any name for the report
+	Factory  Factory // replaces the named protocol's
+	Dir      string  // for the record; empty for none
+	Watch    int     // as in record.Options
+	// Cores is how many goroutines run phones. Zero picks by the size of the world, and gives a small
+	// one only the calling goroutine.
+	Cores int
+
+	// Observe is called with the world stopped, each time that ObserveEvery has passed (by default a
+	// second, and rounded up to a window), and at the end. It must change nothing.
+	Observe      func(View)
+	ObserveEvery time.Duration
+}
+
+// phonesPerCore is the least that keeps a core busy for longer than it waits at the barriers.
+const phonesPerCore = 250
+
+// Run runs a prepared scenario from its seed, and judges it. A broken promise is not an error, but
+// part of the report. A node that panics or breaks the radio's limits is.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (*record.Report, error) {
+	options.Protocol = cmp.Or(options.Protocol, DefaultProtocol)
+	if options.Factory == nil {
+		if options.Factory = protocols[options.Protocol]; options.Factory == nil {
+			return nil, fmt.Errorf("no protocol is called %.40q; there is %s", options.Protocol, strings.Join(Protocols(), ", "))
+		}
+	}
+	if options.Dir != "" {
+		if err := record.MakeDir(options.Dir); err != nil {
+			return nil, err
+		}
+	}
+	if options.Cores <= 0 {
+		options.Cores = min(runtime.GOMAXPROCS(0), len(s.Phones)/phonesPerCore)
+	}
+	options.Cores = max(min(options.Cores, len(s.Phones)), 1)
+	w := newWorld(s, &options)
+	if err := w.run(ctx, &options); err != nil {
+		return nil, err
+	}
+	return w.finish().Finish(options.Dir)
+}
+
+// View shows a stopped world to an observer. It is valid only during that call.
+type View struct {
+	Now   time.Duration
+	world *world
+}
+
+// Phones is how many phones there are.
+func (v View) Phones() int { return len(v.world.phones) }
+
+// Node returns a phone's node and the time on that node's own clock, or nil if the phone is crashed.
+func (v View) Node(phone int) (node Node, now time.Duration) {
+	p := v.world.phone(phone)
+	return p.node, v.Now + p.clockShift
+}
+
+// Store returns a phone's disk.
+func (v View) Store(phone int) keeper.Store { return &v.world.phone(phone).disk }
+
+// HandOvers counts the messages that applications have been handed so far.
+func (v View) HandOvers() (count int64) {
+	for i := range v.world.workers {
+		count += v.world.workers[i].handOvers
+	}
+	return count
+}
+
+// Diagnostics is what the nodes say of themselves. It stands in the report, and no verdict rests on it.
+type Diagnostics struct {
+	About    string        `json:"about"`
+	Counters core.Counters `json:"counters"`
+}
