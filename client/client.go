@@ -29,8 +29,18 @@ const DefaultAddr = schema.DefaultAddr
 // maxAnswerBytes is above the largest page of history, with every byte of every body escaped.
 const maxAnswerBytes = 16 << 20
 
-// ErrNoNode says that no connection could be made.
-var ErrNoNode = errors.New("no node answers")
+// Ways to get no answer.
+var (
+	// ErrNoNode says that no connection could be made.
+	ErrNoNode = errors.New("no node answers")
+	// ErrBroken says that the connection broke, or that what came over it was not a node's answer.
+	ErrBroken = errors.New("no proper answer came")
+)
+
+// Lost reports whether err says that the node is down or stopping, so that a later try may work.
+func Lost(err error) bool {
+	return errors.Is(err, ErrNoNode) || errors.Is(err, ErrBroken) || errors.Is(err, floodlight.ErrClosed)
+}
 
 // Error is a refusal by the node. Status is the HTTP status, Code is a fixed word for the cause, and
 // Message is for people. It wraps the matching error of package floodlight, if there is one.
@@ -134,7 +144,7 @@ func (c *Client) call(ctx context.Context, method, path string, header http.Head
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return fmt.Errorf("no proper answer from a node at %s: %w", c.addr, err)
+	return fmt.Errorf("%w from %s: %w", ErrBroken, c.addr, err)
 }
 
 func decode(response *http.Response, answer any) error {

@@ -17,6 +17,11 @@ import (
 func commands() []*cobra.Command {
 	return []*cobra.Command{
 		// A node and its clients.
+		newNodeCommand(),
+		newSendCommand(),
+		newInboxCommand(),
+		newHistoryCommand(),
+		newStatusCommand(),
 
 		// The crew's calls.
 
@@ -33,6 +38,8 @@ func commands() []*cobra.Command {
 const (
 	exitFailed      = 1
 	exitUsage       = 2
+	exitNoNode      = 3
+	exitTryLater    = 4
 	exitInterrupted = 130
 )
 

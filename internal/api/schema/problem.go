@@ -17,6 +17,9 @@ type Problem struct {
 	RetryAfterSeconds int    `json:"retry_after_s,omitzero"`
 }
 
+// CodeInternal is the code of a failure that leaves the outcome unknown.
+const CodeInternal = "internal"
+
 const codeMeshFull = "mesh_full"
 
 // causes pairs the library's errors with the answers that stand for them.
@@ -39,7 +42,7 @@ func FromError(err error) *Problem {
 	if p, ok := errors.AsType[*Problem](err); ok {
 		return p
 	}
-	p := &Problem{Status: http.StatusInternalServerError, Code: "internal", Message: err.Error()}
+	p := &Problem{Status: http.StatusInternalServerError, Code: CodeInternal, Message: err.Error()}
 	if full, ok := errors.AsType[*floodlight.MeshFullError](err); ok {
 		p.Status, p.Code = http.StatusTooManyRequests, codeMeshFull
 		p.RetryAfterSeconds = max(1, int(math.Ceil(full.RetryAfter.Seconds())))

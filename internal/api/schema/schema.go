@@ -4,6 +4,8 @@ package schema
 import (
 	"encoding/hex"
 	"errors"
+	"fmt"
+	"strconv"
 	"time"
 	"unicode/utf8"
 
@@ -140,4 +142,19 @@ type Resume struct {
 // Resumed answers a Resume.
 type Resumed struct {
 	Receipt floodlight.Receipt `json:"receipt"`
+}
+
+// ParseCursor reads a cursor, or the word "start" or "end".
+func ParseCursor(text string) (floodlight.Cursor, error) {
+	switch text {
+	case "start":
+		return floodlight.Start, nil
+	case "end":
+		return floodlight.End, nil
+	}
+	n, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("a cursor is start, end or a number from this node's history, not %.40q", text)
+	}
+	return floodlight.Cursor(n), nil
 }

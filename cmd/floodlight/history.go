@@ -1,0 +1,114 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"iter"
+
+	"github.com/spf13/cobra"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/client"
+	"floodlight.example/floodlight/internal/api/schema"
+)
+
+type historyFlags struct {
+	from         string
+	last         int
+	follow, json bool
+
+	at floodlight.Cursor // after the last message printed
+}
+
+func newHistoryCommand() *cobra.Command {
+	var f historyFlags
+	cmd := &cobra.Command{
+		Use:   "history",
+		Short: "Show the messages that a node holds",
+		Long: `Show the messages that a node holds, one a line, in the order that they reached it.
+
+Each line has the time by the sender's clock, the start of the id, the kind, the sender's
+fingerprint and the text. Reading history changes nothing, so any number can do it.`,
+		Example: `  floodlight history
+  floodlight history --last 20 --follow
+  floodlight history --json --from CURSOR   go on from the "next" of an earlier line`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.IntVarP(&f.last, "last", "n", 0, "show only the last `N` messages")
+	flags.StringVar(&f.from, "from", "start", "begin at this `cursor`, or at start or end")
+	flags.BoolVarP(&f.follow, "follow", "f", false, "go on showing messages as they arrive")
+	flags.BoolVar(&f.json, "json", false, "print JSON, one message a line")
+	cmd.MarkFlagsMutuallyExclusive("last", "from")
+	return clientCommand(cmd, f.run)
+}
+
+func (f *historyFlags) run(cmd *cobra.Command, c *client.Client, _ []string) (err error) {
+	if f.at, err = schema.ParseCursor(f.from); err != nil {
+		return usageErrorf("--from: %w", err)
+	}
+	if f.last < 0 {
+		return usageErrorf("--last cannot be negative")
+	}
+	ctx := cmd.Context()
+	status, err := statusOf(ctx, c)
+	if err != nil {
+		return err
+	}
+	f.at = min(f.at, status.End)
+	if cmd.Flags().Changed("last") {
+		if f.at, err = stepBack(ctx, c, status.End, f.last); err != nil {
+			return err
+		}
+	}
+	out := bufio.NewWriter(cmd.OutOrStdout())
+	if err := errors.Join(f.print(out, c.Between(ctx, f.at, status.End)), out.Flush()); err != nil {
+		return err
+	}
+	if !f.follow {
+		noteIfBehind(cmd, status)
+		return nil
+	}
+	return keepFollowing(cmd, c, func() error { return f.print(cmd.OutOrStdout(), c.Follow(ctx, f.at)) })
+}
+
+// stepBack returns the cursor that is count messages before another.
+func stepBack(ctx context.Context, c *client.Client, at floodlight.Cursor, count int) (floodlight.Cursor, error) {
+	for count > 0 {
+		page, err := c.Newest(ctx, at, count)
+		if err != nil || len(page.Entries) == 0 {
+			return at, err
+		}
+		at, count = page.Next, count-len(page.Entries)
+	}
+	return at, nil
+}
+
+func (f *historyFlags) print(out io.Writer, entries iter.Seq2[floodlight.Entry, error]) error {
+	for entry, err := range entries {
+		switch {
+		case err != nil:
+		case f.json:
+			err = printJSON(out, schema.FromEntry(entry))
+		default:
+			err = printMessage(out, entry.Message)
+		}
+		if err != nil {
+			return err
+		}
+		f.at = entry.Next
+	}
+	return nil
+}
+
+// noteIfBehind keeps a short list from passing for all that there is.
+func noteIfBehind(cmd *cobra.Command, status client.Status) {
+	switch {
+	case status.Alone:
+		cmd.PrintErrln("The node has no links now, so the mesh may have messages that it lacks.")
+	case status.CatchingUp:
+		cmd.PrintErrln("The node is catching up, so more messages may be on their way.")
+	}
+}

@@ -1,0 +1,201 @@
+package main
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/client"
+	"floodlight.example/floodlight/internal/api/schema"
+)
+
+type inboxFlags struct {
+	state        string
+	follow, json bool
+}
+
+func newInboxCommand() *cobra.Command {
+	var f inboxFlags
+	cmd := &cobra.Command{
+		Use:   "inbox",
+		Short: "Take the messages that the node has not handed over yet",
+		Long: `Print the messages that the node has not handed over yet. None is ever printed twice,
+even after a crash, or when the node's folder is restored from an old copy.
+
+A node has one inbox, and this command empties it. If another application reads that
+inbox, or you only want to look, use 'floodlight history'.`,
+		Example: `  floodlight inbox
+  floodlight inbox --follow --json | ./dispatch`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.BoolVarP(&f.follow, "follow", "f", false, "go on taking messages as they arrive")
+	flags.BoolVar(&f.json, "json", false, "print JSON, one message a line")
+	flags.StringVar(&f.state, "state", "", "the `file` that remembers what was printed (default one for each node, under floodlight/inbox in your configuration folder)")
+	return clientCommand(cmd, f.run)
+}
+
+func (f *inboxFlags) run(cmd *cobra.Command, c *client.Client, _ []string) error {
+	// A closed pipe must be an error and not a death, so that what was not printed is kept for the next run.
+	signal.Ignore(syscall.SIGPIPE)
+	status, err := statusOf(cmd.Context(), c)
+	if err != nil {
+		return err
+	}
+	if !f.follow {
+		return f.read(cmd, c, status)
+	}
+	return keepFollowing(cmd, c, func() error {
+		// The node that comes back may be another one.
+		if status, err = statusOf(cmd.Context(), c); err != nil {
+			return err
+		}
+		return f.read(cmd, c, status)
+	})
+}
+
+func (f *inboxFlags) statePath(status client.Status) (string, error) {
+	if f.state != "" {
+		return f.state, nil
+	}
+	if _, err := hex.DecodeString(status.Identity); err != nil || status.Identity == "" {
+		return "", fmt.Errorf("the node's identity %.80q is not hex", status.Identity)
+	}
+	path, err := userPath(filepath.Join("inbox", status.Identity))
+	if err != nil {
+		return "", fmt.Errorf("%w; name a file with --state", err)
+	}
+	return path, nil
+}
+
+func (f *inboxFlags) read(cmd *cobra.Command, c *client.Client, status client.Status) error {
+	path, err := f.statePath(status)
+	if err != nil {
+		return err
+	}
+	l, err := openLedger(path)
+	if err != nil {
+		return err
+	}
+	defer l.close() //nolint:errcheck // every write has been synced
+	if l.unsure > 0 {
+		cmd.PrintErrf("The last run was cut off while it printed %d messages. They are not repeated, but 'floodlight history' has them.\n", l.unsure)
+		if err := l.keep(l.receipt); err != nil {
+			return err
+		}
+	}
+	r := &inboxReader{inboxFlags: f, cmd: cmd, client: c, ledger: l}
+	if err := r.drain(cmd.Context()); err != nil {
+		return err
+	}
+	if r.printed == 0 {
+		cmd.PrintErrln("No new messages.")
+	}
+	noteIfBehind(cmd, status)
+	return nil
+}
+
+// inboxReader is one spell of reading one node's inbox.
+type inboxReader struct {
+	*inboxFlags
+	cmd     *cobra.Command
+	client  *client.Client
+	ledger  *ledger
+	printed int
+}
+
+func (r *inboxReader) drain(ctx context.Context) error {
+	// Beginning with a receipt makes every later gap this command's own, and so safe to print.
+	if r.ledger.receipt == (floodlight.Receipt{}) {
+		if err := r.resume(ctx); err != nil {
+			return err
+		}
+	}
+	for wait := time.Duration(0); ; {
+		batch, err := r.client.Poll(ctx, r.ledger.receipt, floodlight.MaxBatch, wait)
+		if errors.Is(err, floodlight.ErrUnknownReceipt) {
+			r.cmd.PrintErrln("The node does not know the last receipt: its folder is an old copy, or another program has read the inbox. Telling it what was printed.")
+			if err = r.resume(ctx); err == nil {
+				continue
+			}
+		}
+		if err == nil {
+			err = r.deliver(ctx, batch)
+		}
+		if err != nil || !r.follow && len(batch.Messages) < floodlight.MaxBatch {
+			return err
+		}
+		if r.follow {
+			wait = schema.MaxWait
+		}
+	}
+}
+
+func (r *inboxReader) resume(ctx context.Context) error {
+	have, err := r.ledger.ids()
+	if err != nil {
+		return err
+	}
+	receipt, err := r.client.Resume(ctx, have)
+	if err != nil {
+		return err
+	}
+	return r.ledger.keep(receipt)
+}
+
+func (r *inboxReader) deliver(ctx context.Context, batch floodlight.Batch) error {
+	if !batch.Skipped.Empty() {
+		if err := r.recoverGap(ctx, batch.Skipped); err != nil {
+			return err
+		}
+	}
+	if len(batch.Messages) == 0 {
+		return nil
+	}
+	return r.ledger.deliver(batch.Messages, batch.Receipt, r.show)
+}
+
+// recoverGap prints from history what the node handed over and this command never printed.
+func (r *inboxReader) recoverGap(ctx context.Context, gap floodlight.Gap) error {
+	ids, err := r.ledger.ids()
+	if err != nil {
+		return err
+	}
+	have := make(map[floodlight.ID]bool, len(ids))
+	for _, id := range ids {
+		have[id] = true
+	}
+	var missed []floodlight.Message
+	for entry, err := range r.client.Between(ctx, gap.From, gap.To) {
+		if err != nil {
+			return err
+		}
+		if !have[entry.ID] {
+			have[entry.ID] = true
+			missed = append(missed, entry.Message)
+		}
+	}
+	for some := range slices.Chunk(missed, floodlight.MaxBatch) {
+		if err := r.ledger.deliver(some, r.ledger.receipt, r.show); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *inboxReader) show(m floodlight.Message) error {
+	r.printed++
+	if r.json {
+		return printJSON(r.cmd.OutOrStdout(), schema.FromMessage(m))
+	}
+	return printMessage(r.cmd.OutOrStdout(), m)
+}

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"floodlight.example/floodlight"
+)
+
+// A ledger's file is a header and then records, each a tag and 16 bytes.
+const (
+	ledgerHeader = "floodlight inbox1"
+	recordBytes  = 1 + 16
+	tagID        = 'i'
+	tagReceipt   = 'r'
+)
+
+// ledger is the inbox command's memory between runs: its receipt, and the id of every message that it
+// has printed. Ids are synced before they are printed, and a receipt follows once they all have been.
+type ledger struct {
+	file    *os.File
+	lock    *flock.Flock
+	size    int64
+	receipt floodlight.Receipt
+	unsure  int // ids after the last receipt, which a run that was killed may not have printed
+}
+
+func openLedger(path string) (*ledger, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	l := &ledger{lock: flock.New(path + ".lock")}
+	if locked, err := l.lock.TryLock(); err != nil {
+		return nil, err
+	} else if !locked {
+		return nil, errors.New("another 'floodlight inbox' is reading this inbox; any number can run 'floodlight history --follow'")
+	}
+	var err error
+	if l.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return nil, errors.Join(err, l.lock.Unlock())
+	}
+	if err := l.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), l.close())
+	}
+	return l, nil
+}
+
+func (l *ledger) close() error { return errors.Join(l.file.Close(), l.lock.Unlock()) }
+
+func (l *ledger) load() (err error) {
+	info, err := l.file.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() == 0 {
+		return l.append([]byte(ledgerHeader))
+	}
+	l.size, err = scanLedger(io.NewSectionReader(l.file, 0, info.Size()), func(tag byte, value [16]byte) {
+		if l.unsure++; tag == tagReceipt {
+			l.receipt, l.unsure = value, 0
+		}
+	})
+	return err
+}
+
+// scanLedger visits each record, and returns the length of the whole ones. A crash can leave part of
+// a record, or zeros, where a write was never synced.
+func scanLedger(from io.Reader, visit func(tag byte, value [16]byte)) (size int64, err error) {
+	in := bufio.NewReader(from)
+	var record [recordBytes]byte
+	if _, err := io.ReadFull(in, record[:]); err != nil || string(record[:]) != ledgerHeader {
+		return 0, errors.New("not a state file of 'floodlight inbox'")
+	}
+	for size = recordBytes; ; size += recordBytes {
+		if _, err := io.ReadFull(in, record[:]); err == io.EOF || err == io.ErrUnexpectedEOF {
+			return size, nil
+		} else if err != nil {
+			return 0, err
+		}
+		switch record[0] {
+		case tagID, tagReceipt:
+			visit(record[0], [16]byte(record[1:]))
+		case 0:
+		default:
+			return 0, fmt.Errorf("damaged at byte %d", size)
+		}
+	}
+}
+
+// ids lists every message that may have been printed.
+func (l *ledger) ids() (have []floodlight.ID, err error) {
+	_, err = scanLedger(io.NewSectionReader(l.file, 0, l.size), func(tag byte, value [16]byte) {
+		if tag == tagID {
+			have = append(have, value)
+		}
+	})
+	return have, err
+}
+
+// deliver shows messages and then keeps the receipt. If show fails, the rest are struck off and the old
+// receipt stays, so that the node reports them as skipped.
+func (l *ledger) deliver(messages []floodlight.Message, receipt floodlight.Receipt, show func(floodlight.Message) error) error {
+	start := l.size
+	var records []byte
+	for _, m := range messages {
+		records = append(append(records, tagID), m.ID[:]...)
+	}
+	if err := l.append(records); err != nil {
+		return errors.Join(err, l.file.Truncate(start))
+	}
+	for i, m := range messages {
+		if err := show(m); err != nil {
+			l.size = start + int64(i)*recordBytes
+			return errors.Join(err, l.file.Truncate(l.size), l.keep(l.receipt))
+		}
+	}
+	return l.keep(receipt)
+}
+
+func (l *ledger) keep(receipt floodlight.Receipt) error {
+	l.receipt, l.unsure = receipt, 0
+	return l.append(append([]byte{tagReceipt}, receipt[:]...))
+}
+
+func (l *ledger) append(records []byte) error {
+	if _, err := l.file.WriteAt(records, l.size); err != nil {
+		return err
+	}
+	l.size += int64(len(records))
+	return l.file.Sync()
+}

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/api"
+	"floodlight.example/floodlight/internal/page"
+)
+
+type nodeFlags struct {
+	endpoint
+	dir      string
+	radio    string
+	maxBytes string
+	lan      lanFlags
+}
+
+func newNodeCommand() *cobra.Command {
+	var f nodeFlags
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run a node of the mesh, with its page and its HTTP API",
+		Long: `Run a node of the mesh until it is interrupted.
+
+It finds other nodes on the same Wi-Fi or Ethernet by itself, stores and relays their
+messages, and serves a page and an HTTP API on this machine. The first line that it
+prints is "listening on ADDRESS", once it is ready.`,
+		Example: `  floodlight node
+  floodlight node --peer 192.168.1.20              where the network blocks discovery
+  floodlight node --data two --api 127.0.0.1:7912  a second node on this machine
+  FLOODLIGHT_TOKEN=a-long-secret floodlight node --api :7911
+                                                   serve the page to phones nearby`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runNode(cmd, &f) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "data", "", "the data `folder` (default $FLOODLIGHT_DATA, or floodlight/node in your configuration folder)")
+	f.addFlags(cmd)
+	flags.StringVar(&f.radio, "radio", "lan", "the `kind` of radio: lan, or none to run alone")
+	flags.StringVar(&f.maxBytes, "max-bytes", "", "the most that the data folder may hold, as a `size` such as 500MB (default no limit)")
+	f.lan.addFlags(cmd)
+	cobra.CheckErr(cmd.MarkFlagDirname("data"))
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("radio", cobra.FixedCompletions([]string{"lan", "none"}, cobra.ShellCompDirectiveNoFileComp)))
+	return cmd
+}
+
+func runNode(cmd *cobra.Command, f *nodeFlags) error {
+	lightenRuntime()
+	f.resolve()
+	cfg, err := f.config()
+	if err != nil {
+		return err
+	}
+	cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	kind, argument, _ := strings.Cut(f.radio, ":")
+	fit, ok := radios[kind]
+	if !ok {
+		return usageErrorf("--radio must be lan or none, not %q", f.radio)
+	}
+
+	// Listening comes first, so that a node with a bad address never joins the mesh.
+	listener, err := api.Listen(f.addr, f.token)
+	if errors.Is(err, api.ErrNeedsToken) {
+		return usageErrorf("--api %s: %w; set FLOODLIGHT_TOKEN or --token, or use 127.0.0.1", f.addr, err)
+	} else if err != nil {
+		return fmt.Errorf("cannot serve on --api %s: %w", f.addr, err)
+	}
+	defer listener.Close()
+
+	ctx, stop := context.WithCancel(cmd.Context())
+	defer stop()
+	if err := fit(&radioSetup{Config: &cfg, flags: f, argument: argument, stop: stop}); err != nil {
+		return err
+	}
+	node, err := floodlight.Open(cfg)
+	if err != nil {
+		return fmt.Errorf("cannot start a node in %s: %w", cfg.Dir, err)
+	}
+	handler := api.New(node, api.Config{Token: f.token, Version: version(), Mounts: map[string]http.Handler{"/": page.New(node)}})
+	announce(cmd, f, listener, node.Status())
+	return errors.Join(api.Serve(ctx, listener, handler), node.Close())
+}
+
+func (f *nodeFlags) config() (cfg floodlight.Config, err error) {
+	if f.dir == "" {
+		f.dir = os.Getenv("FLOODLIGHT_DATA")
+	}
+	if f.dir == "" {
+		if f.dir, err = userPath("node"); err != nil {
+			return cfg, fmt.Errorf("%w; name a folder with --data", err)
+		}
+	}
+	cfg.Dir = f.dir
+	if f.maxBytes != "" {
+		size, err := humanize.ParseBytes(f.maxBytes)
+		if cfg.MaxBytes = int64(size); err != nil || cfg.MaxBytes <= 0 {
+			return cfg, usageErrorf("--max-bytes must be a size such as 500MB, not %q", f.maxBytes)
+		}
+	}
+	return cfg, nil
+}
+
+// userPath names a file of the user's own. It is not under the cache folder, which may be emptied.
+func userPath(name string) (string, error) {
+	dir, err := os.UserConfigDir()
+	return filepath.Join(dir, "floodlight", name), err
+}
+
+// lightenRuntime runs the node on one thread. Its work is serial anyway, and a second thread
+// costs a wake-up for each event.
+func lightenRuntime() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
+}
+
+func announce(cmd *cobra.Command, f *nodeFlags, listener net.Listener, status floodlight.Status) {
+	out, address := cmd.OutOrStdout(), api.Address(listener)
+	fmt.Fprintln(out, "listening on", address)
+	fmt.Fprintf(out, "node %s, radio %s, %d messages in %s\n", status.Fingerprint, f.radio, status.Messages, f.dir)
+	tcp, ok := listener.Addr().(*net.TCPAddr)
+	switch {
+	case !ok:
+	case f.token == "":
+		fmt.Fprintf(out, "its page is at %s/\n", address)
+	default:
+		link := url.URL{Scheme: "http", Host: tcp.String(), Path: "/", RawQuery: "token=YOUR-TOKEN"}
+		if tcp.IP.IsUnspecified() {
+			link.Host = fmt.Sprint("THIS-MACHINE:", tcp.Port)
+		}
+		fmt.Fprintln(out, "its page is at", &link)
+	}
+}

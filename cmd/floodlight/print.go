@@ -1,0 +1,80 @@
+package main
+
+import (
+	"encoding/base64"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/go-json-experiment/json"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/calls"
+)
+
+// printMessage writes a message on one line.
+func printMessage(out io.Writer, m floodlight.Message) error {
+	body := calls.Parse(m.Body)
+	kind := m.Kind.String()
+	switch {
+	case body.Act != "":
+		kind = "reply"
+	case m.Kind == floodlight.KindSOS:
+		kind = "SOS"
+	}
+	text := describeBody(body)
+	if body.Binary {
+		text = fmt.Sprintf("(%d bytes) %s", len(m.Body), base64.StdEncoding.EncodeToString(m.Body))
+	}
+	text = escapeActive(text, func(r rune) string { return strings.Trim(strconv.QuoteRuneToASCII(r), "'") })
+	_, err := fmt.Fprintf(out, "%s  %.8s  %-6s  %s  %s\n", m.Sent.Local().Format(time.DateTime), m.ID, kind, floodlight.Fingerprint(m.Origin), text)
+	return err
+}
+
+// describeBody follows the text with what the page added to it.
+func describeBody(body calls.Body) string {
+	var facts []string
+	if body.Act != "" {
+		facts = append(facts, fmt.Sprintf("%s: %.8s", strings.ReplaceAll(string(body.Act), "_", " "), body.Call))
+	}
+	if body.People > 0 {
+		facts = append(facts, fmt.Sprint("people: ", body.People))
+	}
+	if body.At != nil {
+		facts = append(facts, fmt.Sprintf("at: %.5f, %.5f", body.At.Lat, body.At.Lon))
+	}
+	if body.Name != "" {
+		facts = append(facts, "unverified name: "+body.Name)
+	}
+	if len(facts) == 0 {
+		return body.Text
+	}
+	return strings.TrimPrefix(body.Text+" ["+strings.Join(facts, "; ")+"]", " ")
+}
+
+// printJSON writes a document on one line. JSON itself escapes only some of what a terminal obeys.
+func printJSON(out io.Writer, doc any) error {
+	line, err := json.Marshal(doc)
+	if err == nil {
+		_, err = fmt.Fprintln(out, escapeActive(string(line), func(r rune) string { return fmt.Sprintf(`\u%04x`, r) }))
+	}
+	return err
+}
+
+// escapeActive replaces the characters that a terminal would obey, or that break or reorder a line.
+// It leaves the joiners and tags that emoji and many scripts are written with.
+func escapeActive(text string, escape func(rune) string) string {
+	var out strings.Builder
+	out.Grow(len(text))
+	for _, r := range text {
+		if unicode.IsControl(r) || r > unicode.MaxLatin1 && unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
+			out.WriteString(escape(r))
+		} else {
+			out.WriteRune(r)
+		}
+	}
+	return out.String()
+}

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/client"
+	"floodlight.example/floodlight/internal/api/schema"
+)
+
+type sendFlags struct {
+	sos, json       bool
+	kind, file, key string
+}
+
+func newSendCommand() *cobra.Command {
+	var f sendFlags
+	cmd := &cobra.Command{
+		Use:   "send [TEXT...]",
+		Short: "Send a message through a running node",
+		Long: `Send a status or an SOS of up to 2,048 bytes, and print its id.
+
+The id comes once the message is safe on the node's disk. From then on the mesh carries
+it to every node that can be reached, now or later.`,
+		Example: `  floodlight send --sos "Two on the roof at Mill Lane"
+  floodlight send "Shelter at the school is open"
+  floodlight send --key boat-7-report-12 "Fuel low"   safe to repeat
+  floodlight send --file reading.bin`,
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&f.sos, "sos", false, "send an SOS: short for --kind sos")
+	flags.StringVar(&f.kind, "kind", "status", "the message's `kind`: sos or status")
+	flags.StringVar(&f.file, "file", "", "send the bytes of this `file` as they are, or of standard input if it is -")
+	flags.StringVar(&f.key, "key", "", "an idempotency `key`: a repeat with the same key, kind and body is the same message")
+	flags.BoolVar(&f.json, "json", false, "print JSON")
+	cmd.MarkFlagsMutuallyExclusive("sos", "kind")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("kind", cobra.FixedCompletions([]string{"sos", "status"}, cobra.ShellCompDirectiveNoFileComp)))
+	return clientCommand(cmd, f.run)
+}
+
+func (f *sendFlags) run(cmd *cobra.Command, c *client.Client, args []string) error {
+	kind, err := floodlight.ParseKind(f.kind)
+	if err != nil {
+		return usageErrorf("%w", err)
+	}
+	if f.sos {
+		kind = floodlight.KindSOS
+	}
+	// Taking the word for text would send an emergency as a mere status.
+	if len(args) > 0 && strings.EqualFold(args[0], "sos") && !f.sos && !cmd.Flags().Changed("kind") {
+		return usageErrorf("to send an SOS, add --sos; to send a status that begins with that word, add --kind status")
+	}
+	body, err := f.body(cmd.InOrStdin(), args)
+	if err != nil {
+		return err
+	}
+	// Every send has a key, so that one whose answer is lost can be repeated.
+	if f.key == "" {
+		f.key = rand.Text()
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), answerTimeout)
+	defer cancel()
+	id, err := c.Send(ctx, kind, body, f.key)
+	if err != nil {
+		return f.explain(err)
+	}
+	if f.json {
+		return printJSON(cmd.OutOrStdout(), schema.Saved{ID: schema.ID(id)})
+	}
+	if _, err := fmt.Fprintln(cmd.OutOrStdout(), id); err != nil {
+		return err
+	}
+	if status, err := c.Status(ctx); err == nil && status.Alone {
+		cmd.PrintErrln("Saved. The node has no links now, and will pass the message on when it finds one.")
+	}
+	return nil
+}
+
+func (f *sendFlags) explain(err error) error {
+	if _, full := errors.AsType[*floodlight.MeshFullError](err); full {
+		return &exitError{exitTryLater, fmt.Errorf("not saved: %w", err)}
+	}
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code != schema.CodeInternal || errors.Is(err, client.ErrNoNode) {
+		return fmt.Errorf("not saved: %w", err)
+	}
+	return fmt.Errorf("%s\nThe message may have been saved. To be sure of it, repeat the command with --key %s", advise(err).Error(), f.key)
+}
+
+func (f *sendFlags) body(stdin io.Reader, args []string) ([]byte, error) {
+	text := strings.Join(args, " ")
+	switch {
+	case (f.file == "") == (len(args) == 0):
+		return nil, usageErrorf("give the message's text, or --file, but not both")
+	case text == "-":
+		return nil, usageErrorf("to send standard input, use --file -")
+	case !utf8.ValidString(text):
+		return nil, usageErrorf("the text is not valid UTF-8; to send other bytes, use --file")
+	case f.file == "":
+		return []byte(text), nil
+	case f.file != "-":
+		file, err := os.Open(f.file)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		stdin = file
+	}
+	body, err := io.ReadAll(io.LimitReader(stdin, floodlight.MaxBodyBytes+1))
+	if len(body) > floodlight.MaxBodyBytes {
+		return nil, fmt.Errorf("not saved: %w", floodlight.ErrTooLong)
+	}
+	return body, err
+}

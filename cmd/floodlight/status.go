@@ -1,0 +1,90 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"floodlight.example/floodlight/client"
+)
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show a node's links, and whether it is up to date",
+		Example: `  floodlight status
+  floodlight status --json | jq .catching_up`,
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) > 0 {
+				return usageErrorf("status takes no text; to send a status message, use 'floodlight send'")
+			}
+			return nil
+		},
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return clientCommand(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+		status, err := statusOf(cmd.Context(), c)
+		switch {
+		case err != nil:
+			return err
+		case *asJSON:
+			return printJSON(cmd.OutOrStdout(), status)
+		}
+		return printStatus(cmd.OutOrStdout(), status)
+	})
+}
+
+func printStatus(out io.Writer, s client.Status) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "node\t%s, up %v, version %s\n", s.Fingerprint, roundSeconds(s.UptimeSeconds, time.Second), s.Version)
+	fmt.Fprintf(table, "state\t%s\n", strings.Join(nodeStates(s), "; "))
+	fmt.Fprintf(table, "messages\t%s, in %s\n", humanize.Comma(int64(s.Messages)), humanize.Bytes(uint64(s.DiskBytes)))
+	switch {
+	case s.MaxLinks == 0:
+		fmt.Fprintln(table, "links\tnone: the node has no radio")
+	case s.Alone:
+		fmt.Fprintf(table, "links\t0 of %d\n", s.MaxLinks)
+	default:
+		fmt.Fprintf(table, "links\t%d of %d, in cluster %s\n", len(s.Links), s.MaxLinks, s.Cluster)
+	}
+	for _, link := range s.Links {
+		role := "spare"
+		if link.Eager {
+			role = "tree"
+		}
+		fmt.Fprintf(table, "\t%s\t%s\tup %v\tround trip %v\t%d queued\n", link.Peer, role,
+			roundSeconds(link.AgeSeconds, time.Second), roundSeconds(link.RoundTripSeconds, 100*time.Microsecond), link.Queued)
+	}
+	return table.Flush()
+}
+
+func nodeStates(s client.Status) []string {
+	states := []string{"up to date with its neighbours"}
+	switch {
+	case s.Alone:
+		states[0] = "alone, so messages wait here until it finds a neighbour"
+	case s.CatchingUp && s.Missing > 0:
+		states[0] = fmt.Sprintf("catching up, with at least %d messages to fetch", s.Missing)
+	case s.CatchingUp:
+		states[0] = "catching up"
+	}
+	if s.MeshFull {
+		states = append(states, "the mesh is full, so only SOS is accepted")
+	}
+	if s.DiskFull {
+		states = append(states, "the disk is full, so status is refused")
+	}
+	if s.Damaged > 0 {
+		states = append(states, fmt.Sprintf("%d damaged records found", s.Damaged))
+	}
+	return states
+}
+
+func roundSeconds(seconds float64, to time.Duration) time.Duration {
+	return time.Duration(seconds * float64(time.Second)).Round(to)
+}

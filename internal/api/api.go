@@ -1,0 +1,126 @@
+// Package api serves a node over HTTP. openapi.yaml describes every path.
+package api
+
+import (
+	_ "embed" // for the OpenAPI description
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/api/schema"
+)
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// Config is what a server needs beside its node.
+type Config struct {
+	Token   string // empty for none, which Listen allows only on loopback
+	Version string
+	// Mounts adds handlers behind the same guard, by http.ServeMux pattern.
+	Mounts map[string]http.Handler
+}
+
+type server struct {
+	node    *floodlight.Node
+	version string
+	inbox   chan struct{} // holds the one request that is at the inbox
+	waiters chan struct{} // holds the requests that follow history
+}
+
+// New returns the handler of the whole API.
+func New(node *floodlight.Node, cfg Config) http.Handler {
+	s := &server{node: node, version: cfg.Version, inbox: make(chan struct{}, 1), waiters: make(chan struct{}, maxWaiters)}
+	mux := http.NewServeMux()
+	for path, route := range s.routes() {
+		mux.Handle(path, route)
+	}
+	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
+		refuse(w, problem(http.StatusNotFound, "not_found", "there is no %.80q; /openapi.yaml lists the paths", r.URL.Path))
+	})
+	for pattern, handler := range cfg.Mounts {
+		mux.Handle(pattern, handler)
+	}
+	return Guard(cfg.Token, mux)
+}
+
+func (s *server) routes() map[string]route {
+	return map[string]route{
+		"/v1/messages":     {http.MethodPost: s.send, http.MethodGet: s.history},
+		"/v1/inbox":        {http.MethodPost: s.take},
+		"/v1/inbox/resume": {http.MethodPost: s.resume},
+		"/v1/status":       {http.MethodGet: s.status},
+		"/metrics":         {http.MethodGet: s.metrics},
+		"/openapi.yaml":    {http.MethodGet: serveOpenAPI},
+	}
+}
+
+// route holds one path's handlers by method. A handler returns an error only if it has written nothing.
+type route map[string]func(http.ResponseWriter, *http.Request) error
+
+func (rt route) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	handle, ok := rt[r.Method]
+	if !ok {
+		allowed := strings.Join(slices.Sorted(maps.Keys(rt)), ", ")
+		w.Header().Set("Allow", allowed)
+		refuse(w, problem(http.StatusMethodNotAllowed, "bad_method", "%s takes %s, not %.20s", r.URL.Path, allowed, r.Method))
+		return
+	}
+	if err := handle(w, r); err != nil {
+		if r.Context().Err() != nil { // the node is stopping, or nobody is left to read this
+			err = floodlight.ErrClosed
+		}
+		refuse(w, err)
+	}
+}
+
+func (s *server) status(w http.ResponseWriter, _ *http.Request) error {
+	return answer(w, http.StatusOK, schema.FromStatus(s.node.Status(), s.version))
+}
+
+func serveOpenAPI(w http.ResponseWriter, _ *http.Request) error {
+	write(w, http.StatusOK, "application/yaml", openAPI)
+	return nil
+}
+
+const jsonType = "application/json"
+
+func answer(w http.ResponseWriter, status int, doc any) error {
+	body, err := json.Marshal(doc)
+	if err == nil {
+		write(w, status, jsonType, append(body, '\n'))
+	}
+	return err
+}
+
+// write states the length, which saves the system calls of a chunked answer.
+func write(w http.ResponseWriter, status int, mediaType string, body []byte) {
+	w.Header().Set("Content-Type", mediaType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // a client that has gone cannot be told
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	p := schema.FromError(err)
+	if p.RetryAfterSeconds > 0 {
+		w.Header().Set("Retry-After", strconv.Itoa(p.RetryAfterSeconds))
+	}
+	p.Message = strings.ToValidUTF8(p.Message, "?")
+	_ = answer(w, p.Status, p) // valid text always encodes
+}
+
+func problem(status int, code, format string, args ...any) *schema.Problem {
+	return &schema.Problem{Status: status, Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func malformed(format string, args ...any) error {
+	return problem(http.StatusBadRequest, "malformed", format, args...)
+}

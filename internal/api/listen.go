@@ -1,0 +1,102 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"floodlight.example/floodlight/internal/api/schema"
+)
+
+// These bound what slow or stalled clients can cost.
+const (
+	maxConnections = 256
+	maxHeaderBytes = 16 << 10
+	readTimeout    = 20 * time.Second
+	writeTimeout   = schema.MaxWait + 30*time.Second
+	idleTimeout    = 30 * time.Second
+	stopTimeout    = 3 * time.Second
+)
+
+// ErrNeedsToken refuses an address that other machines could reach.
+var ErrNeedsToken = errors.New("serving beyond loopback needs a token")
+
+// Listen opens HOST:PORT or unix:PATH. Without a token, the host must be loopback.
+func Listen(addr, token string) (net.Listener, error) {
+	if path, ok := strings.CutPrefix(addr, schema.UnixPrefix); ok {
+		return listenUnix(path)
+	}
+	tcp, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("expected HOST:PORT or unix:PATH: %w", err)
+	}
+	if token == "" && !tcp.IP.IsLoopback() {
+		return nil, ErrNeedsToken
+	}
+	return net.Listen("tcp", tcp.String())
+}
+
+// listenUnix replaces the socket that a killed node left behind, and nothing else.
+func listenUnix(path string) (net.Listener, error) {
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
+		if conn, err := net.Dial("unix", path); err == nil {
+			conn.Close()
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			os.Remove(path)
+		}
+	}
+	listener, err := net.Listen("unix", path)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(path, 0o600); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}
+
+// Address is where a client on this machine finds the listener: a URL, or unix:PATH.
+func Address(listener net.Listener) string {
+	tcp, ok := listener.Addr().(*net.TCPAddr)
+	switch {
+	case !ok:
+		return schema.UnixPrefix + listener.Addr().String()
+	case tcp.IP.IsUnspecified():
+		return fmt.Sprintf("http://127.0.0.1:%d", tcp.Port)
+	}
+	return "http://" + tcp.String()
+}
+
+// Serve answers requests until ctx ends. Then it ends the waiting ones, and gives the rest a moment to finish.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := &http.Server{
+		Handler:        handler,
+		BaseContext:    func(net.Listener) context.Context { return ctx },
+		MaxHeaderBytes: maxHeaderBytes,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(netutil.LimitListener(listener, maxConnections)) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
+	defer cancel()
+	if server.Shutdown(stopping) != nil {
+		return server.Close()
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"runtime"
+	"runtime/metrics"
+	"strings"
+)
+
+// metrics writes Prometheus's text format. A name that ends in _total is a counter.
+func (s *server) metrics(w http.ResponseWriter, _ *http.Request) error {
+	status := s.node.Status()
+	var eager, queued int
+	for _, link := range status.Links {
+		eager += count(link.Eager)
+		queued += link.Queued
+	}
+	memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(memory)
+
+	var out bytes.Buffer
+	for _, m := range []struct {
+		name, help string
+		value      any
+	}{
+		{"uptime_seconds", "Time since the node started.", status.Uptime.Seconds()},
+		{"links", "Links that are up.", len(status.Links)},
+		{"max_links", "The cap on links.", status.MaxLinks},
+		{"eager_links", "Links that are part of the broadcast tree.", eager},
+		{"queued_messages", "Messages waiting to go out, over all links.", queued},
+		{"catching_up", "1 until the node has reconciled with a neighbour, and while it knows that it is behind.", count(status.CatchingUp)},
+		{"missing_messages", "Messages that the node knows of and lacks.", status.Missing},
+		{"mesh_full", "1 while status is refused because the mesh is full.", count(status.MeshFull)},
+		{"root", "1 if this node is the root of the tree.", count(status.Root)},
+		{"hops", "Rough distance from the root of the tree.", status.Hops},
+		{"messages", "Messages that the node holds.", status.Messages},
+		{"disk_bytes", "Size of the data folder.", status.DiskBytes},
+		{"disk_full", "1 while status is refused because the disk is full.", count(status.DiskFull)},
+		{"damaged_records", "Corrupt records found on the disk.", status.Damaged},
+		{"saved_messages_total", "Sends that were answered with an id.", status.Saved},
+		{"refused_messages_total", "Sends that were refused because the mesh was full.", status.Refused},
+		{"handed_messages_total", "Messages handed over from the inbox.", status.Handed},
+		{"received_messages_total", "New messages from links.", status.Received},
+		{"duplicate_messages_total", "Messages from links that were already held.", status.Duplicates},
+		{"invalid_messages_total", "Messages from links that were badly signed.", status.Invalid},
+		{"pulled_messages_total", "Messages that had to be asked for.", status.Pulled},
+		{"dials_total", "Dials made.", status.Dials},
+		{"radio_sent_bytes_total", "Bytes of frames sent.", status.BytesSent},
+		{"radio_received_bytes_total", "Bytes of frames received.", status.BytesReceived},
+		{"syncs_total", "Syncs of the disk.", status.Syncs},
+		{"failed_syncs_total", "Syncs of the disk that failed.", status.FailedSyncs},
+		{"memory_bytes", "Memory that the Go runtime holds.", memory[0].Value.Uint64() - memory[1].Value.Uint64()},
+		{"goroutines", "Goroutines that exist.", runtime.NumGoroutine()},
+	} {
+		kind := "gauge"
+		if strings.HasSuffix(m.name, "_total") {
+			kind = "counter"
+		}
+		fmt.Fprintf(&out, "# HELP %[1]s %[2]s\n# TYPE %[1]s %[3]s\n%[1]s %[4]v\n", "floodlight_"+m.name, m.help, kind, m.value)
+	}
+	write(w, http.StatusOK, "text/plain; version=0.0.4; charset=utf-8", out.Bytes())
+	return nil
+}
+
+func count(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,374 @@
+openapi: 3.0.3
+info:
+  title: Floodlight node
+  version: "1"
+  description: >
+    Send and read the messages of a Floodlight mesh through one node. Every failure is a Problem.
+    Any call can fail with 401 (the node has a token, and the request lacks it) or 403 (the request
+    comes from another web site, or names a Host that is not loopback on a node with no token).
+servers:
+  - url: /
+security:
+  - {}
+  - token: []
+paths:
+  /v1/messages:
+    post:
+      operationId: send
+      summary: Save a message, which the mesh then carries to every node
+      description: >
+        The answer comes once the message is durable on this node's disk. A body has 1 to 2,048 bytes,
+        counted after JSON escapes are undone. Any content type but application/octet-stream is read as JSON.
+      parameters:
+        - name: kind
+          in: query
+          description: Required with application/octet-stream, and refused with JSON.
+          schema: { $ref: "#/components/schemas/Kind" }
+        - name: Idempotency-Key
+          in: header
+          description: A retry with the same key, kind and body is the same message, across restarts too.
+          schema: { type: string, minLength: 1, maxLength: 255 }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Draft" }
+          application/octet-stream:
+            schema: { type: string, format: binary }
+      responses:
+        "201":
+          description: Saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id]
+                properties:
+                  id: { $ref: "#/components/schemas/ID" }
+        "400": { $ref: "#/components/responses/Malformed" }
+        "401": { $ref: "#/components/responses/BadToken" }
+        "403": { $ref: "#/components/responses/Foreign" }
+        "413": { $ref: "#/components/responses/TooLong" }
+        "429":
+          description: The mesh is full, so a status was not saved. An SOS never gets this answer.
+          headers:
+            Retry-After:
+              description: Seconds to wait.
+              required: true
+              schema: { type: integer, minimum: 1 }
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Problem" }
+        "500": { $ref: "#/components/responses/Failed" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "507": { $ref: "#/components/responses/DiskFull" }
+    get:
+      operationId: history
+      summary: Read history, as a page or as a live stream
+      description: >
+        History is in this node's order of arrival. Reading it leaves the inbox as it is. A page with
+        fewer messages than the limit is the last for now.
+      parameters:
+        - name: cursor
+          in: query
+          description: Where to begin. The default is start, or end with order=newest.
+          schema: { type: string, pattern: "^([0-9]+|start|end)$" }
+        - name: limit
+          in: query
+          schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }
+        - name: order
+          in: query
+          schema: { type: string, enum: [oldest, newest], default: oldest }
+        - $ref: "#/components/parameters/Wait"
+        - name: follow
+          in: query
+          description: "Stream server-sent events. So does Accept: text/event-stream."
+          schema: { type: boolean, default: false }
+        - name: Last-Event-ID
+          in: header
+          description: Where a stream resumes. It overrides cursor.
+          schema: { $ref: "#/components/schemas/Cursor" }
+      responses:
+        "200":
+          description: A page, or a stream whose events each have an Entry as data and its next as id.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [messages, next]
+                properties:
+                  messages:
+                    type: array
+                    items: { $ref: "#/components/schemas/Entry" }
+                  next: { $ref: "#/components/schemas/Cursor" }
+            text/event-stream:
+              schema: { type: string }
+        "400": { $ref: "#/components/responses/Malformed" }
+        "401": { $ref: "#/components/responses/BadToken" }
+        "403": { $ref: "#/components/responses/Foreign" }
+        "500": { $ref: "#/components/responses/Failed" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/inbox:
+    post:
+      operationId: take
+      summary: Take messages that have never been handed over
+      description: >
+        A node has one inbox, and hands each message over at most once, across restarts. Keep the
+        receipt together with the messages, and show it next time.
+      parameters:
+        - name: receipt
+          in: query
+          description: Of the last batch that the application kept. Leave it out only the first time.
+          allowEmptyValue: true
+          schema: { $ref: "#/components/schemas/Receipt" }
+        - name: limit
+          in: query
+          schema: { type: integer, minimum: 1, maximum: 256, default: 256 }
+        - $ref: "#/components/parameters/Wait"
+      responses:
+        "200":
+          description: A batch. One with no messages has the receipt that was shown.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [messages, receipt]
+                properties:
+                  messages:
+                    type: array
+                    items: { $ref: "#/components/schemas/Message" }
+                  receipt: { $ref: "#/components/schemas/Receipt" }
+                  skipped:
+                    description: >
+                      History that was handed over after the receipt shown, and so never arrived.
+                      It is not handed over again. Read it with GET /v1/messages.
+                    type: object
+                    additionalProperties: false
+                    required: [from, to]
+                    properties:
+                      from: { $ref: "#/components/schemas/Cursor" }
+                      to: { $ref: "#/components/schemas/Cursor" }
+        "400": { $ref: "#/components/responses/Malformed" }
+        "401": { $ref: "#/components/responses/BadToken" }
+        "403": { $ref: "#/components/responses/Foreign" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "500": { $ref: "#/components/responses/Failed" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "507": { $ref: "#/components/responses/DiskFull" }
+  /v1/inbox/resume:
+    post:
+      operationId: resume
+      summary: Reopen the inbox after unknown_receipt
+      description: None of the ids is handed over again, whether or not the node holds it yet.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [have]
+              properties:
+                have:
+                  description: Every id that the application has been handed.
+                  type: array
+                  items: { $ref: "#/components/schemas/ID" }
+      responses:
+        "200":
+          description: The receipt to show next.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [receipt]
+                properties:
+                  receipt: { $ref: "#/components/schemas/Receipt" }
+        "400": { $ref: "#/components/responses/Malformed" }
+        "401": { $ref: "#/components/responses/BadToken" }
+        "403": { $ref: "#/components/responses/Foreign" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "413": { $ref: "#/components/responses/TooLong" }
+        "500": { $ref: "#/components/responses/Failed" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        "507": { $ref: "#/components/responses/DiskFull" }
+  /v1/status:
+    get:
+      operationId: status
+      summary: Describe the node
+      responses:
+        "200":
+          description: A snapshot.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Status" }
+        "401": { $ref: "#/components/responses/BadToken" }
+        "403": { $ref: "#/components/responses/Foreign" }
+  /metrics:
+    get:
+      operationId: metrics
+      summary: The node's figures, for Prometheus
+      responses:
+        "200":
+          description: Prometheus's text format.
+          content:
+            text/plain:
+              schema: { type: string }
+        "401": { $ref: "#/components/responses/BadToken" }
+        "403": { $ref: "#/components/responses/Foreign" }
+  /openapi.yaml:
+    get:
+      operationId: openapi
+      summary: This description
+      responses:
+        "200":
+          description: OpenAPI 3.0.
+          content:
+            application/yaml:
+              schema: { type: object }
+        "401": { $ref: "#/components/responses/BadToken" }
+        "403": { $ref: "#/components/responses/Foreign" }
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+  parameters:
+    Wait:
+      name: wait
+      in: query
+      description: Seconds to wait for a message, if there is none yet.
+      schema: { type: number, minimum: 0, maximum: 60, default: 0 }
+  responses:
+    Malformed:
+      description: The request is wrong, and changed nothing.
+      content: &problem
+        application/json:
+          schema: { $ref: "#/components/schemas/Problem" }
+    BadToken:
+      description: The token is missing or wrong.
+      content: *problem
+    Foreign:
+      description: The request comes from another web site, or names a foreign Host.
+      content: *problem
+    Conflict:
+      description: >
+        inbox_busy: another request is at the inbox. unknown_receipt: the node's disk is an old copy,
+        wiped or damaged, so call /v1/inbox/resume.
+      content: *problem
+    TooLong:
+      description: The body is too long, and nothing was saved.
+      content: *problem
+    Failed:
+      description: The disk failed. Retry a send with the same Idempotency-Key.
+      content: *problem
+    Unavailable:
+      description: The node is stopping, or too many requests are following history.
+      content: *problem
+    DiskFull:
+      description: The disk is full, and nothing was saved. Status is refused before SOS is.
+      content: *problem
+  schemas:
+    ID: { type: string, pattern: "^[0-9a-f]{32}$" }
+    Identity: { type: string, pattern: "^[0-9a-f]{64}$", description: A node's Ed25519 public key. }
+    Kind: { type: string, enum: [sos, status] }
+    Cursor: { type: string, pattern: "^[0-9]+$", description: A place in this node's history. }
+    Receipt: { type: string, pattern: "^([0-9a-f]{32})?$", description: Empty before the first hand-over. }
+    Draft:
+      description: Give text or base64, not both.
+      type: object
+      additionalProperties: false
+      required: [kind]
+      properties:
+        kind: { $ref: "#/components/schemas/Kind" }
+        text: { type: string, minLength: 1 }
+        base64: { type: string, format: byte }
+      example: { kind: sos, text: Two on the roof at Mill Lane }
+    Message:
+      description: It has text if its body is valid UTF-8, and base64 otherwise.
+      type: object
+      additionalProperties: false
+      required: [id, kind, origin, sent]
+      properties: &message
+        id: { $ref: "#/components/schemas/ID" }
+        kind: { $ref: "#/components/schemas/Kind" }
+        origin: { $ref: "#/components/schemas/Identity" }
+        sent: { type: string, format: date-time, description: "By the origin's clock, which may be years wrong." }
+        text: { type: string }
+        base64: { type: string, format: byte }
+    Entry:
+      description: A Message, with the cursors just before and after it.
+      type: object
+      additionalProperties: false
+      required: [id, kind, origin, sent, at, next]
+      properties:
+        <<: *message
+        at: { $ref: "#/components/schemas/Cursor" }
+        next: { $ref: "#/components/schemas/Cursor" }
+    Status:
+      type: object
+      additionalProperties: false
+      required: [version, identity, fingerprint, addr, uptime_s, links, max_links, alone, catching_up, missing,
+        mesh_full, cluster, root, hops, messages, end, disk_bytes, disk_full, damaged, counters]
+      properties:
+        version: { type: string }
+        identity: { $ref: "#/components/schemas/Identity" }
+        fingerprint: { type: string, description: "A short form of the identity, for people to compare." }
+        addr: { type: string, description: "The radio's address, or zeros with no radio." }
+        uptime_s: { type: number }
+        links:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [peer, eager, parent, round_trip_s, age_s, queued]
+            properties:
+              peer: { type: string, description: The address of the neighbour's radio. }
+              eager: { type: boolean, description: The link is part of the broadcast tree. }
+              parent: { type: boolean, description: It leads toward the tree's root. }
+              round_trip_s: { type: number }
+              age_s: { type: number }
+              queued: { type: integer, description: Messages waiting to go out. }
+        max_links: { type: integer }
+        alone: { type: boolean, description: "No link is up, so what is saved stays here for now." }
+        catching_up: { type: boolean, description: "The node has not reconciled with a neighbour since it started, or knows that it is behind." }
+        missing: { type: integer, description: Messages that the node knows of and lacks. }
+        mesh_full: { type: boolean, description: Status is being refused with 429. }
+        cluster: { type: string, description: A label that the nodes of one mesh share. }
+        root: { type: boolean }
+        hops: { type: integer, description: Rough distance from the root. }
+        messages: { type: integer }
+        end: { $ref: "#/components/schemas/Cursor" }
+        disk_bytes: { type: integer }
+        disk_full: { type: boolean, description: "Status, at least, is being refused with 507." }
+        damaged: { type: integer, description: Corrupt records found. Their messages are fetched again. }
+        counters:
+          description: Since the node started. /metrics explains each.
+          type: object
+          additionalProperties: false
+          required: [saved, handed, received, duplicates, invalid, pulled, refused, dials, bytes_sent, bytes_received, syncs, failed_syncs]
+          properties:
+            saved: { type: integer }
+            handed: { type: integer }
+            received: { type: integer }
+            duplicates: { type: integer }
+            invalid: { type: integer }
+            pulled: { type: integer }
+            refused: { type: integer }
+            dials: { type: integer }
+            bytes_sent: { type: integer }
+            bytes_received: { type: integer }
+            syncs: { type: integer }
+            failed_syncs: { type: integer }
+    Problem:
+      type: object
+      additionalProperties: false
+      required: [code, error]
+      properties:
+        code:
+          type: string
+          enum: [malformed, empty, bad_kind, bad_token, foreign_origin, foreign_host, not_found, bad_method,
+            unknown_receipt, inbox_busy, too_long, mesh_full, internal, closed, too_many_viewers, disk_full]
+        error: { type: string, description: "The cause, for people." }
+        retry_after_s: { type: integer }
