@@ -1,0 +1,202 @@
+package store
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/store/keytree"
+	"floodlight.example/floodlight/internal/store/vfs"
+)
+
+// checkpointLayout may change without a new Version: a checkpoint of another layout is just ignored.
+const checkpointLayout = 1
+
+// checkpoint is the state and the index's memory as of one place in the log. It spares a start the
+// replay of everything before that.
+type checkpoint struct {
+	checkpointHead
+	holes   []span
+	leaves  []keytree.Leaf
+	filters []*filter
+}
+
+type checkpointHead struct {
+	Layout                 uint32
+	Salt                   salt
+	At                     int64
+	Ending                 uint32 // the checksum of the log just before At, which tells another copy's log
+	Mark                   keeper.Mark
+	Excluded               uint64
+	Damaged, Tags          int64
+	Holes, Leaves, Filters uint32
+}
+
+type checkpointer struct {
+	checkpointAt  int64
+	prepared      *checkpoint // waits for its group's sync
+	saving        chan error
+	indexFailures int
+}
+
+func (s *Store) ending(at int64) uint32 {
+	b := s.buffer[:min(maxRecordBytes, at)]
+	s.log.read(b, at-int64(len(b)))
+	return crc32.Checksum(b, castagnoli)
+}
+
+// prepareCheckpoint takes a snapshot, if one is due. The log must end with the group being synced.
+func (s *Store) prepareCheckpoint() {
+	s.pollCheckpoint()
+	if s.saving != nil || s.index.written < s.checkpointChanges && s.begun-s.checkpointAt < s.checkpointBytes {
+		return
+	}
+	s.index.written, s.checkpointAt = 0, s.begun
+	leaves, err := s.index.Snapshot()
+	if err != nil {
+		s.checkpointed(err)
+		return
+	}
+	filters := slices.Clone(s.index.filters)
+	if last := len(filters) - 1; last >= 0 { // the others no longer change
+		filters[last] = new(*filters[last])
+	}
+	s.prepared = &checkpoint{checkpointHead{
+		Layout: checkpointLayout, Salt: s.log.salt, At: s.begun, Ending: s.ending(s.begun),
+		Mark: s.mark, Excluded: s.excluded, Damaged: int64(s.damaged), Tags: s.index.tags,
+		Holes: uint32(len(s.holes)), Leaves: uint32(len(leaves)), Filters: uint32(len(filters)),
+	}, s.holes, leaves, filters}
+}
+
+func (s *Store) startCheckpoint() {
+	if s.prepared == nil {
+		return
+	}
+	c, done := s.prepared, make(chan error, 1)
+	s.prepared, s.saving = nil, done
+	s.background(func() {
+		err := s.indexFile.Sync()
+		if err == nil {
+			err = vfs.Replace(s.folder, checkpointName, c.write)
+		}
+		done <- err
+	})
+}
+
+func (s *Store) pollCheckpoint() {
+	select {
+	case err := <-s.saving:
+		s.checkpointed(err)
+	default:
+	}
+}
+
+func (s *Store) awaitCheckpoint() {
+	if s.saving != nil {
+		s.checkpointed(<-s.saving)
+	}
+}
+
+func (s *Store) checkpointed(err error) {
+	if s.saving = nil; err != nil {
+		s.logger.Warn("no checkpoint was written, so the next start will take longer", "cause", err)
+		return
+	}
+	s.index.Saved()
+}
+
+// parts lists what follows the head, in pieces small enough to encode one at a time.
+func (c *checkpoint) parts() []any {
+	parts := []any{c.holes}
+	for some := range slices.Chunk(c.leaves, 1024) {
+		parts = append(parts, some)
+	}
+	for _, f := range c.filters {
+		parts = append(parts, f[:])
+	}
+	return parts
+}
+
+func (c *checkpoint) write(w io.Writer) error {
+	sum := crc32.New(castagnoli)
+	for _, part := range append([]any{c.checkpointHead}, c.parts()...) {
+		if err := binary.Write(io.MultiWriter(w, sum), le, part); err != nil {
+			return err
+		}
+	}
+	return binary.Write(w, le, sum.Sum32())
+}
+
+var errBadCheckpoint = errors.New("the checkpoint is damaged, or of another layout")
+
+// parseCheckpoint allocates no more than about size bytes.
+func parseCheckpoint(file io.Reader, size int64) (*checkpoint, error) {
+	c, sum := new(checkpoint), crc32.New(castagnoli)
+	r := io.TeeReader(bufio.NewReader(file), sum)
+	if err := binary.Read(r, le, &c.checkpointHead); err != nil {
+		return nil, err
+	}
+	sized := func(count uint32, v any) int64 { return int64(count) * int64(binary.Size(v)) }
+	if c.Layout != checkpointLayout || size != sized(1, c.checkpointHead)+sized(c.Holes, span{})+
+		sized(c.Leaves, keytree.Leaf{})+sized(c.Filters, &filter{})+crc32.Size {
+		return nil, errBadCheckpoint
+	}
+	c.holes, c.leaves = make([]span, c.Holes), make([]keytree.Leaf, c.Leaves)
+	for range c.Filters {
+		c.filters = append(c.filters, new(filter))
+	}
+	for _, part := range c.parts() {
+		if err := binary.Read(r, le, part); err != nil {
+			return nil, err
+		}
+	}
+	want, got := sum.Sum32(), uint32(0)
+	if err := binary.Read(r, le, &got); err != nil || got != want {
+		return nil, errBadCheckpoint
+	}
+	return c, nil
+}
+
+// readCheckpoint returns nil unless there is a sound checkpoint of this very log.
+func (s *Store) readCheckpoint() *checkpoint {
+	f, err := s.folder.Open(checkpointName)
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = f.Close() }()
+	size, err := f.Size()
+	if err != nil || size == 0 {
+		return nil
+	}
+	c, err := parseCheckpoint(io.NewSectionReader(f, 0, size), size)
+	if err == nil && (c.Salt != s.log.salt || c.At > s.log.size || c.Ending != s.ending(c.At)) {
+		err = errors.New("the checkpoint is not of this log")
+	}
+	if err != nil {
+		s.logger.Warn("the index is being rebuilt from the log", "cause", err)
+		return nil
+	}
+	return c
+}
+
+// restore sets the state and the index to a checkpoint's, and returns where the log goes on.
+// With nil it discards them, on disk too.
+func (s *Store) restore(c *checkpoint) int64 {
+	s.awaitCheckpoint()
+	if s.prepared = nil; c == nil {
+		c = &checkpoint{checkpointHead: checkpointHead{At: logStart}}
+		// If these fail, the pages' checksums still keep the old checkpoint from being believed.
+		if f, err := s.folder.Open(checkpointName); err == nil {
+			_ = errors.Join(f.Truncate(0), f.Close())
+		}
+		_ = s.indexFile.Truncate(0)
+	}
+	s.state = state{c.Mark, c.Excluded, c.holes, int(c.Damaged)}
+	s.index = index{Tree: keytree.New(s.indexFile, s.cachePages, c.leaves), filters: c.filters, tags: c.Tags}
+	s.checkpointAt = c.At
+	return c.At
+}

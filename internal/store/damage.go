@@ -1,0 +1,128 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/store/keytree"
+)
+
+// scrubBytes a second covers a day of peak traffic in about two days.
+const scrubBytes = 64 << 10
+
+// known reports whether a stretch lies in a hole that needs no further report.
+func (s *Store) known(stretch span) bool {
+	return slices.ContainsFunc(s.holes, func(h span) bool { return h.covers(stretch) })
+}
+
+// found deals with a hole that begins where a record should.
+func (s *Store) found(hole span) {
+	if !s.known(hole) {
+		s.drop(hole)
+	}
+}
+
+func (s *Store) dropIfHeld(hole span) {
+	if !s.known(hole) && len(ask(s, func() []keytree.Entry { return s.unreadable(message.EndKey, hole) })) > 0 {
+		s.drop(hole)
+	}
+}
+
+// unreadable returns the index's entries under a key whose records were in a hole, and are still bad.
+func (s *Store) unreadable(under message.Key, hole span) []keytree.Entry {
+	return slices.DeleteFunc(s.index.Within(under, hole.From, hole.To), func(e keytree.Entry) bool {
+		_, ok := s.log.recordAt(e.At, &s.buffer)
+		return ok
+	})
+}
+
+// drop takes a hole's messages out of the set, so that they are fetched again, and excludes those that
+// were handed over. It writes even when there is no room: if that sync fails, the hole is found again.
+func (s *Store) drop(hole span) {
+	var handed []uint64
+	for _, e := range ask(s, func() []keytree.Entry { return s.unreadable(endOfIndex, hole) }) {
+		if e.Key.Stamp >= firstBatchStamp && e.At < place(s.mark.Cursor) {
+			handed = append(handed, e.Key.Tag)
+		}
+	}
+	s.writeExcluded(handed)
+	s.writeLoss(hole)
+}
+
+func (s *Store) writeLoss(hole span) {
+	s.logger.Error("the log is damaged, and the messages there will be fetched again", "offset", hole.From, "bytes", hole.To-hole.From)
+	s.losses++
+	r := s.write(kindLoss, appendWords(nil, uint64(hole.From), uint64(hole.To)))
+	s.update(func() { s.addLoss(hole, r) })
+}
+
+func (s *Store) addLoss(hole, r span) {
+	if !s.known(hole) {
+		s.holes = append(s.holes, hole)
+		s.damaged++
+	}
+	for _, e := range s.unreadable(endOfIndex, hole) {
+		s.index.set(e.Key, 0, r.To)
+	}
+}
+
+// scrub checks the next stretch of the file, so that damage is found while neighbours still have copies.
+func (s *Store) scrub() {
+	if s.scrubAt < logStart || s.scrubAt >= s.log.synced {
+		s.scrubAt = logStart
+	}
+	stop := s.scrubAt + scrubBytes
+	s.log.walkWith(s.log.readFile, span{s.scrubAt, s.log.synced}, func(r record) bool {
+		if r.kind == kindHole && !s.known(r.span) {
+			if recent := (span{max(r.From, s.log.tailAt), r.To}); recent.From < recent.To {
+				// Memory has a good copy. If this write fails, a later read finds the damage again.
+				_, _ = s.log.file.WriteAt(s.log.bytes(recent), recent.From)
+			}
+			s.drop(r.span)
+		}
+		s.scrubAt = r.To
+		return r.To < stop
+	})
+}
+
+// attempt runs work, and returns the damage that the index met, if any. A panic carries that out of
+// the tree, because the methods of message.Set have no error to return and no use for one.
+func attempt(work func()) (damage *keytree.DamageError) {
+	defer func() {
+		if r := recover(); r != nil {
+			var ok bool
+			if damage, ok = r.(*keytree.DamageError); !ok {
+				panic(r)
+			}
+		}
+	}()
+	work()
+	return nil
+}
+
+// update runs work on the index, or else rebuilds it. The log must already say what work does.
+func (s *Store) update(work func()) (worked bool) {
+	damage := attempt(work)
+	if damage != nil {
+		s.distrustIndex(damage)
+		s.rebuild()
+	}
+	return damage == nil
+}
+
+// ask answers a question from a sound index.
+func ask[T any](s *Store, question func() T) (answer T) {
+	for done := false; !done; {
+		done = s.update(func() { answer = question() })
+	}
+	return answer
+}
+
+// distrustIndex keeps the index in memory from the third failure on, so that every retry ends.
+func (s *Store) distrustIndex(damage error) {
+	s.logger.Error("the index is being rebuilt from the log", "cause", damage)
+	if s.indexFailures++; s.indexFailures >= 3 {
+		s.cachePages = math.MaxInt
+	}
+}

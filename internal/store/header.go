@@ -1,0 +1,128 @@
+package store
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"floodlight.example/floodlight/internal/store/vfs"
+)
+
+// Version is the version of the disk format.
+const Version = 1
+
+// The files of a data folder.
+const (
+	logName        = "log"
+	formatName     = "format" // a copy of the log's header, without which no record can be checked
+	identityName   = "identity"
+	indexName      = "index"
+	checkpointName = "checkpoint"
+)
+
+// A header is
+//
+//	magic 16 | version 4 | check 4 | value | check 4
+//
+// The version has a check of its own, so that every later layout can be told from damage.
+const (
+	logMagic      = "floodlight log\n\x00"
+	identityMagic = "floodlight key\n\x00"
+	valueAt       = 16 + 4 + 4
+	logStart      = valueAt + 8 + 4
+)
+
+var errEmpty = errors.New("the file is empty")
+
+func appendCheck(b []byte) []byte { return le.AppendUint32(b, crc32.Checksum(b, castagnoli)) }
+
+func checked(b []byte) bool {
+	return crc32.Checksum(b[:len(b)-4], castagnoli) == le.Uint32(b[len(b)-4:])
+}
+
+func encodeHeader(magic string, version uint32, value []byte) []byte {
+	return appendCheck(append(appendCheck(le.AppendUint32([]byte(magic), version)), value...))
+}
+
+func readHeader(folder vfs.Folder, name, magic string, valueBytes int) ([]byte, error) {
+	f, err := folder.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	b, err := io.ReadAll(io.NewSectionReader(f, 0, int64(valueAt+valueBytes+4)))
+	switch err = errors.Join(err, f.Close()); {
+	case err != nil:
+		return nil, err
+	case len(b) == 0:
+		return nil, errEmpty
+	case len(b) < valueAt || !bytes.HasPrefix(b, []byte(magic)) || !checked(b[:valueAt]):
+	case le.Uint32(b[len(magic):]) > Version:
+		return nil, fmt.Errorf("%w: it has version %d, and this program reads up to %d", ErrNewerFormat, le.Uint32(b[len(magic):]), Version)
+	case len(b) == valueAt+valueBytes+4 && checked(b):
+		return b[valueAt : valueAt+valueBytes], nil
+	}
+	return nil, fmt.Errorf("%w: the file %q", ErrDamaged, name)
+}
+
+func writeHeader(folder vfs.Folder, name, magic string, value []byte) error {
+	return vfs.Replace(folder, name, func(w io.Writer) error {
+		_, err := w.Write(encodeHeader(magic, Version, value))
+		return err
+	})
+}
+
+func randomBytes(n int) []byte {
+	b := make([]byte, n)
+	_, _ = rand.Read(b) // it never fails
+	return b
+}
+
+// loadSalt reads the salt from either copy of the header, and mends the other.
+func loadSalt(folder vfs.Folder, log vfs.File) (salt, error) {
+	value, logErr := readHeader(folder, logName, logMagic, 8)
+	spare, spareErr := readHeader(folder, formatName, logMagic, 8)
+	switch {
+	case errors.Is(logErr, ErrNewerFormat):
+		return 0, logErr
+	case errors.Is(spareErr, ErrNewerFormat):
+		return 0, spareErr
+	case logErr == nil:
+	case spareErr == nil:
+		value = spare
+	case errors.Is(logErr, errEmpty):
+		value = randomBytes(8)
+	default:
+		return 0, logErr
+	}
+	if !bytes.Equal(spare, value) {
+		if err := writeHeader(folder, formatName, logMagic, value); err != nil {
+			return 0, err
+		}
+	}
+	if logErr != nil {
+		if _, err := log.WriteAt(encodeHeader(logMagic, Version, value), 0); err != nil {
+			return 0, err
+		}
+	}
+	return salt(le.Uint64(value)), folder.Sync()
+}
+
+// loadIdentity reads the node's key, or makes one if there is none.
+func loadIdentity(folder vfs.Folder) (key ed25519.PrivateKey, made bool, err error) {
+	seed, err := readHeader(folder, identityName, identityMagic, ed25519.SeedSize)
+	if made = errors.Is(err, errEmpty); made {
+		seed = randomBytes(ed25519.SeedSize)
+		err = writeHeader(folder, identityName, identityMagic, seed)
+	}
+	if errors.Is(err, ErrDamaged) {
+		err = fmt.Errorf("%w holds the node's key: restore it, or remove it to keep the messages under a new identity", err)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	return ed25519.NewKeyFromSeed(seed), made, nil
+}

@@ -1,0 +1,147 @@
+package keytree
+
+import (
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+)
+
+// File is where pages go when they leave the cache.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+}
+
+// DamageError is the panic of any method that needs a page and cannot read it back.
+// The tree is then of no further use.
+type DamageError struct {
+	Slot int32
+	Err  error // nil if the checksum failed
+}
+
+func (e *DamageError) Error() string {
+	if e.Err == nil {
+		return fmt.Sprintf("index page %d is damaged or stale", e.Slot)
+	}
+	return fmt.Sprintf("index page %d: %v", e.Slot, e.Err)
+}
+
+// cache moves pages between memory and the file. It never writes over a page of a snapshot that
+// may still be needed.
+type cache struct {
+	file  File
+	limit int
+	pages []*page
+	hand  int
+
+	era     uint32 // counts snapshots
+	slots   int32
+	free    []int32
+	retired []int32 // no longer in the tree, but in a snapshot
+	expired int     // how many of those the latest snapshot does without
+}
+
+// load returns the leaf's page, which stays cached through the next load or attach.
+func (c *cache) load(l *leaf) *page {
+	if l.page == nil {
+		p := c.attach(l, nil)
+		_, err := c.file.ReadAt(p.bytes[:], int64(l.Slot)*PageBytes)
+		if err != nil || crc32.Checksum(p.bytes[:], castagnoli) != l.Checksum {
+			panic(&DamageError{l.Slot, err})
+		}
+	}
+	l.page.used = true
+	return l.page
+}
+
+// attach gives the leaf a page of any contents, other than keep.
+func (c *cache) attach(l *leaf, keep *page) *page {
+	p := c.evict(keep)
+	if p == nil {
+		p = &page{bytes: new([PageBytes]byte)}
+		c.pages = append(c.pages, p)
+	}
+	p.owner, l.page = l, p
+	return p
+}
+
+// evict frees a page by the clock rule, or returns nil if the cache should grow. On a full disk dirty
+// pages stay, so the cache may pass its limit, but only by as much as the log still has room for.
+func (c *cache) evict(keep *page) *page {
+	if len(c.pages) < c.limit {
+		return nil
+	}
+	writable := true
+	for range 2 * len(c.pages) {
+		c.hand = (c.hand + 1) % len(c.pages)
+		p := c.pages[c.hand]
+		if p.used || p == keep {
+			p.used = false
+			continue
+		}
+		if p.dirty && writable {
+			writable = c.store(p) == nil
+		}
+		if !p.dirty {
+			p.owner.page = nil
+			return p
+		}
+	}
+	return nil
+}
+
+func (c *cache) store(p *page) error {
+	l := p.owner
+	if l.Slot == noSlot || l.era != c.era {
+		if l.Slot != noSlot {
+			c.retired = append(c.retired, l.Slot)
+		}
+		l.Slot, l.era = c.takeSlot(), c.era
+	}
+	if _, err := c.file.WriteAt(p.bytes[:], int64(l.Slot)*PageBytes); err != nil {
+		return err
+	}
+	l.Checksum, p.dirty = crc32.Checksum(p.bytes[:], castagnoli), false
+	return nil
+}
+
+func (c *cache) takeSlot() int32 {
+	if last := len(c.free) - 1; last >= 0 {
+		slot := c.free[last]
+		c.free = c.free[:last]
+		return slot
+	}
+	c.slots++
+	return c.slots - 1
+}
+
+// Snapshot writes every changed page, and returns the leaves from which New makes the same tree.
+// Their pages are left alone until a later snapshot is Saved.
+func (t *Tree) Snapshot() ([]Leaf, error) {
+	for _, p := range t.pages {
+		if p.dirty {
+			if err := t.store(p); err != nil {
+				return nil, err
+			}
+		}
+	}
+	t.era++
+	t.expired = len(t.retired)
+	leaves := make([]Leaf, 0, t.leaves)
+	for _, b := range t.branches {
+		for _, l := range b.leaves {
+			leaves = append(leaves, l.Leaf)
+		}
+	}
+	return leaves, nil
+}
+
+// Saved says that the latest snapshot is durable, so that earlier ones' pages may be used again.
+func (t *Tree) Saved() {
+	t.free = append(t.free, t.retired[:t.expired]...)
+	t.retired, t.expired = slices.Delete(t.retired, 0, t.expired), 0
+}
+
+// Bytes is the size that the file has, or will have when every page is written.
+func (t *Tree) Bytes() int64 { return int64(max(int(t.slots), t.leaves)) * PageBytes }

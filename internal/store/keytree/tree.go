@@ -1,0 +1,203 @@
+// Package keytree is an ordered map from keys to places in a log, which can also count and sum the
+// keys under any key.
+//
+// It is a B+ tree of three levels. The upper two stay in memory, at under a byte a key, and carry the
+// counts and sums, so that any question costs at most one page read. Nothing is ever compacted.
+package keytree
+
+import (
+	"slices"
+	"sort"
+
+	"floodlight.example/floodlight/internal/message"
+)
+
+// branchLeaves is near the square root of the leaves of a large tree, which balances the two scans of Below.
+const branchLeaves = 256
+
+type branch struct {
+	total  message.Summary
+	leaves []*leaf
+}
+
+// Tree is not safe for concurrent use. Its methods may panic with a *DamageError.
+type Tree struct {
+	cache
+	branches []branch
+	leaves   int
+}
+
+// New returns the tree of a snapshot, or an empty one if there are no leaves.
+func New(file File, cachePages int, snapshot []Leaf) *Tree {
+	t := &Tree{cache: cache{file: file, limit: cachePages, era: 1}, leaves: max(len(snapshot), 1)}
+	if len(snapshot) == 0 {
+		first := &leaf{Leaf: Leaf{Slot: noSlot}}
+		t.attach(first, nil).dirty = true
+		t.branches = []branch{newBranch([]*leaf{first})}
+		return t
+	}
+	leaves := make([]*leaf, len(snapshot))
+	for i, l := range snapshot {
+		leaves[i] = &leaf{Leaf: l}
+		t.slots = max(t.slots, l.Slot+1)
+	}
+	for some := range slices.Chunk(leaves, branchLeaves) {
+		t.branches = append(t.branches, newBranch(some))
+	}
+	taken := make([]bool, t.slots)
+	for _, l := range snapshot {
+		taken[l.Slot] = true
+	}
+	for slot := range t.slots {
+		if !taken[slot] {
+			t.free = append(t.free, slot)
+		}
+	}
+	return t
+}
+
+func newBranch(leaves []*leaf) branch {
+	b := branch{leaves: slices.Clone(leaves)}
+	for _, l := range leaves {
+		b.total = b.total.Plus(l.summary())
+	}
+	return b
+}
+
+// spot is where a key is, or would go.
+type spot struct {
+	branch, leaf, entry int
+	page                *page
+	found               bool
+}
+
+func (t *Tree) seek(key message.Key) (s spot) {
+	s.branch = sort.Search(len(t.branches), func(i int) bool { return t.branches[i].leaves[0].Low.Compare(key) > 0 }) - 1
+	leaves := t.branches[s.branch].leaves
+	s.leaf = sort.Search(len(leaves), func(i int) bool { return leaves[i].Low.Compare(key) > 0 }) - 1
+	s.page = t.load(leaves[s.leaf])
+	s.entry, s.found = s.page.search(key)
+	return s
+}
+
+// Get returns the key's place, or 0 if it is absent.
+func (t *Tree) Get(key message.Key) int64 {
+	if s := t.seek(key); s.found {
+		return s.page.entry(s.entry).At
+	}
+	return 0
+}
+
+// Set gives the key a place, or removes it if at is 0. It returns what Get would have.
+func (t *Tree) Set(key message.Key, at int64) (was int64) {
+	s := t.seek(key)
+	p, l, b := s.page, s.page.owner, &t.branches[s.branch]
+	if s.found {
+		was, p.dirty = p.entry(s.entry).At, true
+		copy(p.from(s.entry), p.from(s.entry+1))
+		l.recount(int(l.Count) - 1)
+		b.total = b.total.Minus(key.Summary())
+	}
+	if at == 0 {
+		return was
+	}
+	if l.Count == pageEntries {
+		t.split(s)
+		return t.Set(key, at)
+	}
+	l.add(Entry{key, at})
+	copy(p.from(s.entry+1), p.from(s.entry))
+	p.set(s.entry, Entry{key, at})
+	p.dirty, b.total = true, b.total.Plus(key.Summary())
+	return was
+}
+
+func (t *Tree) split(s spot) {
+	const half = pageEntries / 2
+	upper := &leaf{Leaf: Leaf{Low: s.page.key(half), Slot: noSlot}}
+	p := t.attach(upper, s.page)
+	copy(p.bytes[:], s.page.from(half))
+	upper.recount(pageEntries - half)
+	s.page.owner.recount(half)
+	p.dirty, p.used, s.page.dirty = true, true, true
+	t.leaves++
+
+	b := &t.branches[s.branch]
+	b.leaves = slices.Insert(b.leaves, s.leaf+1, upper)
+	if all := b.leaves; len(all) > branchLeaves {
+		t.branches = slices.Replace(t.branches, s.branch, s.branch+1, newBranch(all[:len(all)/2]), newBranch(all[len(all)/2:]))
+	}
+}
+
+// Below summarises the keys under key.
+func (t *Tree) Below(key message.Key) (sum message.Summary) {
+	s := t.seek(key)
+	for i := range s.branch {
+		sum = sum.Plus(t.branches[i].total)
+	}
+	for _, l := range t.branches[s.branch].leaves[:s.leaf] {
+		sum = sum.Plus(l.summary())
+	}
+	for i := range s.entry {
+		sum = sum.Plus(s.page.key(i).Summary())
+	}
+	return sum
+}
+
+// KeyAt returns the key that has rank keys under it, if there is one.
+func (t *Tree) KeyAt(rank int) (message.Key, bool) {
+	for _, b := range t.branches {
+		if rank >= b.total.Count {
+			rank -= b.total.Count
+			continue
+		}
+		for _, l := range b.leaves {
+			if rank < int(l.Count) {
+				return t.load(l).key(rank), true
+			}
+			rank -= int(l.Count)
+		}
+	}
+	return message.Key{}, false
+}
+
+// KeysBelow appends up to most of the highest keys under key, descending.
+func (t *Tree) KeysBelow(key message.Key, most int, to []message.Key) []message.Key {
+	for s := t.seek(key); most > 0; {
+		if s.entry > 0 {
+			s.entry--
+			to, most = append(to, s.page.key(s.entry)), most-1
+			continue
+		}
+		if s.leaf == 0 {
+			if s.branch == 0 {
+				break
+			}
+			s.branch--
+			s.leaf = len(t.branches[s.branch].leaves)
+		}
+		s.leaf--
+		s.page = t.load(t.branches[s.branch].leaves[s.leaf])
+		s.entry = int(s.page.owner.Count)
+	}
+	return to
+}
+
+// Within returns the entries under a key whose places are at least from and less than to.
+// It reads few pages as long as keys arrive roughly in order, or in reverse.
+func (t *Tree) Within(under message.Key, from, to int64) (entries []Entry) {
+	for _, b := range t.branches {
+		for _, l := range b.leaves {
+			if l.MaxAt < from || l.MinAt >= to || l.Low.Compare(under) >= 0 {
+				continue
+			}
+			p := t.load(l)
+			for i := range int(l.Count) {
+				if e := p.entry(i); from <= e.At && e.At < to && e.Key.Compare(under) < 0 {
+					entries = append(entries, e)
+				}
+			}
+		}
+	}
+	return entries
+}

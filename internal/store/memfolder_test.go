@@ -1,0 +1,179 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+
+	"floodlight.example/floodlight/internal/store/vfs"
+)
+
+var errPowerCut = errors.New("the power is off")
+
+// memFolder is a disk with a write cache. It is for one goroutine.
+type memFolder struct {
+	names, syncedNames map[string]*memFile
+
+	steps     int   // writes, syncs and renames so far
+	cutAt     int   // the step from which all fail, if not 0
+	failSyncs int   // how many of the next syncs fail
+	capacity  int   // in bytes, if not 0
+	badSector int64 // a sector of the log that cannot be read, if not 0
+	reads     int
+}
+
+type memFile struct {
+	folder       *memFolder
+	data, synced []byte
+	pending      []memWrite
+}
+
+type memWrite struct {
+	at   int
+	data []byte // nil truncates
+}
+
+func (w memWrite) apply(to []byte) []byte {
+	to = append(to, make([]byte, max(w.at+len(w.data)-len(to), 0))...)
+	if copy(to[w.at:], w.data); w.data == nil {
+		return to[:w.at]
+	}
+	return to
+}
+
+func newMemFolder() *memFolder { return &memFolder{names: map[string]*memFile{}} }
+
+// afterCut is the disk when the power is back. Each unsynced piece survives with the given chance,
+// whatever became of the others. Real sectors are larger, which only makes fewer ways to tear.
+func (d *memFolder) afterCut(random *rand.Rand, chance float64) *memFolder {
+	after, names := newMemFolder(), d.syncedNames
+	if random.Float64() < chance {
+		names = d.names
+	}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		data := slices.Clone(names[name].synced)
+		for _, w := range names[name].pending {
+			if random.Float64() < chance {
+				data = w.apply(data)
+			}
+		}
+		after.put(name, data)
+	}
+	return after
+}
+
+// copied is what a copy of the files, or a kill, leaves.
+func (d *memFolder) copied() *memFolder {
+	after := newMemFolder()
+	for name, f := range d.names {
+		after.put(name, f.data)
+	}
+	return after
+}
+
+func (d *memFolder) put(name string, data []byte) {
+	d.names[name] = &memFile{folder: d, data: slices.Clone(data), synced: slices.Clone(data)}
+	d.syncedNames = maps.Clone(d.names)
+}
+
+func (d *memFolder) step() error {
+	if d.steps++; d.cut() {
+		return errPowerCut
+	}
+	return nil
+}
+
+func (d *memFolder) cut() bool { return d.cutAt != 0 && d.steps >= d.cutAt }
+
+func (d *memFolder) used() (bytes int) {
+	for _, f := range d.names {
+		bytes += len(f.data)
+	}
+	return bytes
+}
+
+func (d *memFolder) Open(name string) (vfs.File, error) {
+	if d.names[name] == nil {
+		d.names[name] = &memFile{folder: d}
+	}
+	return d.names[name], nil
+}
+
+func (d *memFolder) Rename(from, to string) error {
+	if err := d.step(); err != nil {
+		return err
+	}
+	d.names[to] = d.names[from]
+	delete(d.names, from)
+	return nil
+}
+
+func (d *memFolder) Sync() error {
+	if err := d.step(); err != nil {
+		return err
+	}
+	d.syncedNames = maps.Clone(d.names)
+	return nil
+}
+
+func (d *memFolder) Close() error { return nil }
+
+func (f *memFile) ReadAt(b []byte, at int64) (int, error) {
+	f.folder.reads++
+	bad := f.folder.badSector * sectorBytes
+	if bad != 0 && f == f.folder.names[logName] && (span{at, at + int64(len(b))}).overlaps(span{bad, bad + sectorBytes}) {
+		return 0, syscall.EIO
+	}
+	if n := copy(b, f.data[min(int(at), len(f.data)):]); n < len(b) {
+		return n, io.EOF
+	}
+	return len(b), nil
+}
+
+func (f *memFile) WriteAt(b []byte, at int64) (n int, err error) {
+	if err := f.folder.step(); err != nil {
+		return 0, err
+	}
+	if room := len(f.data) - int(at) + max(f.folder.capacity-f.folder.used(), 0); f.folder.capacity != 0 && room < len(b) {
+		b, err = b[:max(room, 0)], syscall.ENOSPC
+	}
+	for piece := range slices.Chunk(slices.Clone(b), max(96, len(b)/64)) {
+		f.change(memWrite{int(at) + n, piece})
+		n += len(piece)
+	}
+	return n, err
+}
+
+func (f *memFile) change(w memWrite) { f.data, f.pending = w.apply(f.data), append(f.pending, w) }
+
+func (f *memFile) Truncate(size int64) error {
+	if err := f.folder.step(); err != nil {
+		return err
+	}
+	f.change(memWrite{at: int(size)})
+	return nil
+}
+
+// Sync that fails does as Linux may: some pieces are on the disk, and the rest are never tried again.
+func (f *memFile) Sync() (err error) {
+	if err := f.folder.step(); err != nil {
+		return err
+	}
+	if f.folder.failSyncs > 0 {
+		f.folder.failSyncs--
+		err = syscall.EIO
+	}
+	for i, w := range f.pending {
+		if err == nil || (i+f.folder.steps)%3 != 0 {
+			f.synced = w.apply(f.synced)
+		}
+	}
+	f.pending = nil
+	return err
+}
+
+func (f *memFile) Size() (int64, error) { return int64(len(f.data)), nil }
+func (f *memFile) Close() error         { return nil }

@@ -1,0 +1,146 @@
+package store
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"floodlight.example/floodlight/internal/keeper"
+)
+
+// A record is
+//
+//	kind 1 | payload length 2 | head check 4 | payload check 4 | payload
+const (
+	headBytes       = 11
+	maxPayloadBytes = 2157 // message.MaxBytes, which is more than any other kind takes
+	maxRecordBytes  = headBytes + maxPayloadBytes
+	maxTags         = keeper.MaxBatch // in one record
+)
+
+type recordKind uint8
+
+const (
+	kindHole    recordKind = iota // never written: bytes that are not a record
+	kindMessage                   // a message of history
+	kindTwin                      // a message whose id is already in history
+	kindMark                      // a hand-over
+	kindSeal                      // begins a group: all before it was synced. Repeats the mark.
+	kindExclude                   // tags that must not be handed over
+	kindLoss                      // a hole that has been reported and dealt with
+	kindEnd
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	le         = binary.LittleEndian
+)
+
+// span is a stretch of the log, up to but without To.
+type span struct{ From, To int64 }
+
+func (s span) overlaps(o span) bool { return max(s.From, o.From) < min(s.To, o.To) }
+func (s span) covers(o span) bool   { return s.From <= o.From && o.To <= s.To }
+
+type record struct {
+	span
+	kind    recordKind
+	payload []byte
+}
+
+// salt is a folder's secret. Both checks depend on it and on the record's place, so neither a message
+// body nor a stray copy of a record passes for a record when recovery searches for the next one.
+type salt uint64
+
+// checks returns the head check, and the seed of the payload check.
+func (s salt) checks(at int64, kind recordKind, length int) (head, seed uint32) {
+	x := mix(mix(uint64(s)+uint64(at)) ^ uint64(kind)<<16 ^ uint64(length))
+	return uint32(x), uint32(x >> 32)
+}
+
+// mix is the finaliser of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+func (s salt) appendRecord(to []byte, at int64, kind recordKind, payload []byte) []byte {
+	head, seed := s.checks(at, kind, len(payload))
+	to = le.AppendUint16(append(to, byte(kind)), uint16(len(payload)))
+	to = le.AppendUint32(to, head)
+	to = le.AppendUint32(to, crc32.Update(seed, castagnoli, payload))
+	return append(to, payload...)
+}
+
+// parseRecord reads the record that b starts with, if it was written at this place.
+func (s salt) parseRecord(b []byte, at int64) (record, bool) {
+	if len(b) < headBytes || b[0] == byte(kindHole) || b[0] >= byte(kindEnd) {
+		return record{}, false
+	}
+	kind, length := recordKind(b[0]), int(le.Uint16(b[1:]))
+	head, seed := s.checks(at, kind, length)
+	if head != le.Uint32(b[3:]) || !kind.allows(length) || headBytes+length > len(b) {
+		return record{}, false
+	}
+	r := record{span{at, at + int64(headBytes+length)}, kind, b[headBytes : headBytes+length]}
+	return r, crc32.Update(seed, castagnoli, r.payload) == le.Uint32(b[7:])
+}
+
+func (k recordKind) allows(length int) bool {
+	switch k {
+	case kindMark, kindSeal:
+		length -= markBytes
+	case kindLoss:
+		return length == lossBytes
+	case kindExclude:
+	default:
+		return length <= maxPayloadBytes
+	}
+	return length >= 0 && length <= 8*maxTags && length%8 == 0
+}
+
+// markRecord is the payload of a mark or a seal.
+type markRecord struct {
+	keeper.Mark
+	// excluded counts the tags of all exclude records so far, which shows when one is lost.
+	excluded uint64
+	// tornAt, in a seal, is the first hole of the group before it, if a crash tore that.
+	tornAt int64
+	// tags are of what was handed over from listedFrom up to Cursor. They say what a damaged record was.
+	listedFrom keeper.Cursor
+	tags       []uint64
+}
+
+const (
+	markBytes = 2*16 + 5*8
+	lossBytes = 2 * 8
+)
+
+func (m markRecord) encode(to []byte) []byte {
+	to = append(append(to, m.Receipt[:]...), m.Shown[:]...)
+	to = appendWords(to, uint64(m.Cursor), uint64(m.ShownCursor), m.excluded, uint64(m.tornAt), uint64(m.listedFrom))
+	return appendWords(to, m.tags...)
+}
+
+func parseMark(payload []byte) (m markRecord) {
+	payload = payload[copy(m.Receipt[:], payload):]
+	w := parseWords(payload[copy(m.Shown[:], payload):])
+	m.Cursor, m.ShownCursor, m.excluded = keeper.Cursor(w[0]), keeper.Cursor(w[1]), w[2]
+	m.tornAt, m.listedFrom, m.tags = int64(w[3]), keeper.Cursor(w[4]), w[5:]
+	return m
+}
+
+func appendWords(to []byte, words ...uint64) []byte {
+	for _, w := range words {
+		to = le.AppendUint64(to, w)
+	}
+	return to
+}
+
+func parseWords(b []byte) []uint64 {
+	words := make([]uint64, len(b)/8)
+	for i := range words {
+		words[i] = le.Uint64(b[8*i:])
+	}
+	return words
+}

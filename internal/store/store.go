@@ -1,0 +1,181 @@
+// Package store is a real node's disk: its identity, a log of checksummed records, and an index.
+//
+// The log is the truth. The index is derived from it, checked at every read, and rebuilt if it fails.
+// docs/storage.md has the format, and what each kind of damage costs.
+package store
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/store/vfs"
+)
+
+// Reasons why a folder cannot be opened.
+var (
+	ErrLocked      = vfs.ErrLocked
+	ErrNewerFormat = errors.New("the data folder was written by a newer Floodlight")
+	ErrDamaged     = errors.New("the data folder is damaged")
+)
+
+// Options may be left zero.
+type Options struct {
+	// MaxBytes limits the log and the index together. Zero leaves the limit to the disk.
+	MaxBytes int64
+	// Logger is told of damage and of a full disk.
+	Logger *slog.Logger
+}
+
+// tuning is sizes that only tests change.
+type tuning struct {
+	cachePages        int
+	tailBytes         int64 // of synced records that stay in memory, at least
+	reserveBytes      int64 // that status may not use
+	maxUnsyncedBytes  int64
+	checkpointChanges int   // to the index, between checkpoints
+	checkpointBytes   int64 // of log, between checkpoints
+	background        func(func())
+}
+
+var defaultTuning = tuning{
+	cachePages:        512, // the open batch of tags takes up to 300
+	tailBytes:         192 << 10,
+	reserveBytes:      1 << 20,
+	maxUnsyncedBytes:  8 << 20,
+	checkpointChanges: 2 * batchTags,
+	checkpointBytes:   64 << 20,
+	background:        func(work func()) { go work() },
+}
+
+// state is what is derived from the log and small enough for memory. A copy is a snapshot, since the
+// slice is only appended to.
+type state struct {
+	mark     keeper.Mark
+	excluded uint64 // tags in all exclude records
+	holes    []span // that need no further report
+	damaged  int    // how many of them were damage, and not a torn write
+}
+
+// Store implements keeper.Store. Calls must come one at a time, except for the function that BeginSync returns.
+type Store struct {
+	tuning
+	maxBytes int64
+	logger   *slog.Logger
+	identity ed25519.PrivateKey
+
+	folder    vfs.Folder
+	indexFile vfs.File
+	log       logFile
+	index     index
+	state
+	syncer
+	checkpointer
+
+	losses  uint64
+	full    bool // something was refused for lack of room, and status has had none since
+	offer   offer
+	scrubAt int64
+	buffer  [maxRecordBytes]byte
+}
+
+var _ keeper.Store = (*Store)(nil)
+
+// Open locks a data folder, makes what it lacks, and recovers from any crash.
+func Open(dir string, opts Options) (*Store, error) {
+	folder, err := vfs.Lock(dir)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", dir, err)
+	}
+	s, err := open(folder, opts, defaultTuning)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", dir, diskError(err))
+	}
+	return s, nil
+}
+
+func open(folder vfs.Folder, opts Options, t tuning) (*Store, error) {
+	s := &Store{tuning: t, maxBytes: opts.MaxBytes, logger: cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)), folder: folder}
+	if s.maxBytes > 0 {
+		s.reserveBytes = min(s.reserveBytes, s.maxBytes/4)
+	}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(err, s.release())
+	}
+	return s, nil
+}
+
+func (s *Store) load() (err error) {
+	if s.log.file, err = s.folder.Open(logName); err != nil {
+		return err
+	}
+	if s.log.salt, err = loadSalt(s.folder, s.log.file); err != nil {
+		return err
+	}
+	var newIdentity bool
+	if s.identity, newIdentity, err = loadIdentity(s.folder); err != nil {
+		return err
+	}
+	if s.indexFile, err = s.folder.Open(indexName); err != nil {
+		return err
+	}
+	if err := s.recoverLog(); err != nil {
+		return err
+	}
+	if newIdentity && s.log.end() > logStart {
+		s.logger.Warn("the data folder had no key, so this node has a new identity")
+	}
+	return nil
+}
+
+// Close syncs what is left and unlocks the folder. No sync may be under way.
+func (s *Store) Close() error {
+	err := s.syncNow()
+	if err == nil && s.unsealed {
+		s.beginGroup()
+		err = s.syncNow()
+	}
+	return errors.Join(err, s.release())
+}
+
+func (s *Store) release() (err error) {
+	s.awaitCheckpoint()
+	for _, f := range []vfs.File{s.log.file, s.indexFile} {
+		if f != nil {
+			err = errors.Join(err, f.Close())
+		}
+	}
+	return errors.Join(err, s.folder.Close())
+}
+
+// Identity is the node's signing key.
+func (s *Store) Identity() ed25519.PrivateKey { return s.identity }
+
+// Stats describes a store.
+type Stats struct {
+	Messages int
+	Bytes    int64 // of records and index, without the space claimed ahead
+	Damaged  int   // damaged stretches ever found in the log, each of one record or more
+	Full     bool  // status is being refused for lack of room
+}
+
+// Stats describes the store.
+func (s *Store) Stats() Stats {
+	return Stats{s.Below(message.EndKey).Count, s.usedBytes(), s.damaged, s.full}
+}
+
+// Losses implements keeper.Store.
+func (s *Store) Losses() uint64 { return s.losses }
+
+// Maintain does a little upkeep, and should be called about once a second. It checks the next stretch
+// of the log for damage, and looks for room if the disk was full. Losses may change.
+func (s *Store) Maintain() {
+	s.sealIdle()
+	s.scrub()
+	s.regainRoom()
+	s.pollCheckpoint()
+}

@@ -1,0 +1,185 @@
+// Package storetest checks an implementation of keeper.Store against the contract.
+package storetest
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/message"
+)
+
+// Disk is a store under test, with the means to sync and to break it.
+type Disk struct {
+	Store keeper.Store
+	// Sync runs one whole sync.
+	Sync func()
+	// FailSync runs one that fails. It may be nil.
+	FailSync func()
+	// Crash loses what is not synced, and returns the store as a restart finds it.
+	Crash func() keeper.Store
+}
+
+var signer = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// Message returns a signed, keyed message. Two with the same number and kind have the same id.
+func Message(number uint64, kind message.Kind, unixSeconds int64) *message.Message {
+	body := binary.BigEndian.AppendUint64(make([]byte, number%200), number)
+	m, err := message.Sign(signer, message.Draft{Kind: kind, Body: body, UnixSeconds: unixSeconds, Keyed: true})
+	if err != nil {
+		panic(err)
+	}
+	return m
+}
+
+// model is the plainest store that keeps the contract.
+type model struct {
+	held     []*message.Message // in order of arrival, with twins
+	history  []*message.Message
+	handed   int
+	excluded []message.ID
+	mark     keeper.Mark
+}
+
+func (m *model) first(id message.ID) int {
+	return slices.IndexFunc(m.history, func(o *message.Message) bool { return o.ID == id })
+}
+
+type checker struct {
+	*testing.T
+	Disk
+	random      *rand.Rand
+	now, synced model
+}
+
+// Run drives new, empty disks through seeded random histories, and compares every answer with a model's.
+func Run(t *testing.T, newDisk func(t *testing.T) Disk) {
+	for seed := range uint64(6) {
+		t.Run("", func(t *testing.T) {
+			c := &checker{T: t, Disk: newDisk(t), random: rand.New(rand.NewPCG(seed, 0))}
+			for range 1200 {
+				c.step()
+			}
+			c.checkSet()
+		})
+	}
+}
+
+func (c *checker) step() {
+	switch n := c.random.IntN(100); {
+	case n < 70:
+		c.append()
+	case n < 78:
+		c.handOver()
+	case n < 81:
+		ids := []message.ID{c.anyMessage().ID, c.anyMessage().ID}
+		c.must(c.Store.Exclude(ids))
+		c.now.excluded = append(c.now.excluded, ids...)
+	case n < 94:
+		c.Sync()
+		c.synced = c.now
+	case n < 96:
+		c.checkSet()
+	case n < 98:
+		c.Store, c.now = c.Crash(), c.synced
+		c.checkSet()
+	case c.FailSync != nil:
+		c.append()
+		before := c.Store.Losses()
+		c.FailSync()
+		if c.now = c.synced; c.Store.Losses() == before {
+			c.Fatal("a failed sync counted no loss")
+		}
+		c.checkSet()
+	}
+}
+
+func (c *checker) must(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+// anyMessage draws from few enough ids that twins are common.
+func (c *checker) anyMessage() *message.Message {
+	return Message(c.random.Uint64N(800), message.Kind(c.random.IntN(2)), c.random.Int64N(50))
+}
+
+func (c *checker) append() {
+	m := c.anyMessage()
+	for c.Store.Has(m.Key) {
+		m = c.anyMessage()
+	}
+	first := c.now.first(m.ID)
+	if found := c.Store.Find(m.ID); (found != nil) != (first >= 0) || found != nil && found.ID != m.ID {
+		c.Fatalf("Find(%v) = %v, but its place in history is %d", m.ID, found, first)
+	}
+	if c.Store.Get(m.Key) != nil {
+		c.Fatal("Get returned an absent message")
+	}
+	c.must(c.Store.Append(m))
+	if c.now.held = append(c.now.held, m); first < 0 {
+		c.now.history = append(c.now.history, m)
+	}
+}
+
+func (c *checker) handOver() {
+	most := 1 + c.random.IntN(24)
+	var want []*message.Message
+	for ; c.now.handed < len(c.now.history) && len(want) < most; c.now.handed++ {
+		if m := c.now.history[c.now.handed]; !slices.Contains(c.now.excluded, m.ID) {
+			want = append(want, m)
+		}
+	}
+	got, end := c.Store.Unhanded(most, nil)
+	if !slices.EqualFunc(got, want, same) {
+		c.Fatalf("Unhanded(%d) returned %d messages, which are not the %d expected", most, len(got), len(want))
+	}
+	mark := keeper.Mark{Cursor: end, Shown: c.now.mark.Receipt, ShownCursor: c.now.mark.Cursor}
+	binary.BigEndian.PutUint64(mark.Receipt[:], c.random.Uint64()|1)
+	c.must(c.Store.SetMark(mark))
+	c.now.mark = mark
+}
+
+func same(a, b *message.Message) bool {
+	return a != nil && a.Key == b.Key && a.ID == b.ID && slices.Equal(a.Raw, b.Raw)
+}
+
+func (c *checker) checkSet() {
+	if got := c.Store.Mark(); got != c.now.mark {
+		c.Fatalf("Mark() = %v, want %v", got, c.now.mark)
+	}
+	CheckSet(c.T, c.Store, c.now.held)
+}
+
+// CheckSet fails the test unless every method of the set agrees that it holds exactly these messages.
+func CheckSet(t testing.TB, set message.Set, held []*message.Message) {
+	t.Helper()
+	held = slices.SortedFunc(slices.Values(held), func(a, b *message.Message) int { return a.Key.Compare(b.Key) })
+	var sum message.Summary
+	var descending []message.Key
+	for rank, m := range held {
+		switch {
+		case !set.Has(m.Key) || !same(set.Get(m.Key), m):
+			t.Fatalf("the message of rank %d is absent or altered", rank)
+		case set.Below(m.Key) != sum:
+			t.Fatalf("Below(rank %d) = %v, want %v", rank, set.Below(m.Key), sum)
+		case set.KeyAt(rank) != m.Key:
+			t.Fatalf("KeyAt(%d) = %v, want %v", rank, set.KeyAt(rank), m.Key)
+		case !slices.Equal(set.KeysBelow(m.Key, 3, nil), descending):
+			t.Fatalf("KeysBelow(rank %d) = %v, want %v", rank, set.KeysBelow(m.Key, 3, nil), descending)
+		}
+		sum = sum.Plus(m.Key.Summary())
+		descending = append([]message.Key{m.Key}, descending[:min(len(descending), 2)]...)
+	}
+	if got := set.Below(message.EndKey); got != sum {
+		t.Fatalf("Below(EndKey) = %v, want %v", got, sum)
+	}
+	if got := set.KeysBelow(message.EndKey, len(held)+1, make([]message.Key, 1)); len(got) != 1+len(held) {
+		t.Fatalf("KeysBelow(EndKey) appended %d keys, want %d", len(got)-1, len(held))
+	}
+}

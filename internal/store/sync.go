@@ -1,0 +1,118 @@
+package store
+
+import "slices"
+
+// syncer tracks groups: the records that one write and one sync make durable together.
+type syncer struct {
+	begun       int64 // the end of the last group that a sync was begun for
+	syncing     bool
+	unsealed    bool // the last synced group has no seal after it on disk
+	begunState  state
+	syncedState state
+	// staleTo is the end of what a failed sync may have left in the file. Those records must be gone
+	// before others take their place, or recovery could read a mixture.
+	staleTo int64
+	// tornAt goes into the next seal, until one is synced.
+	tornAt int64
+	// undoLost is set when the index was rebuilt from records that are not all synced.
+	undoLost bool
+}
+
+// beginGroup writes a seal, unless the open group has one.
+func (s *Store) beginGroup() {
+	if s.log.end() == s.begun {
+		seal := markRecord{Mark: s.mark, excluded: s.excluded, listedFrom: s.mark.Cursor}
+		if s.begun == s.log.synced {
+			seal.tornAt = s.tornAt
+		}
+		s.log.append(kindSeal, seal.encode(make([]byte, 0, markBytes)))
+	}
+}
+
+func (s *Store) write(kind recordKind, payload []byte) span {
+	s.beginGroup()
+	return s.log.append(kind, payload)
+}
+
+// sealIdle puts the next group's seal in the file early. Without one after it, damage to the last group
+// could not be told from a torn write.
+func (s *Store) sealIdle() {
+	if s.unsealed && !s.syncing && s.staleTo == 0 && s.log.end() == s.log.synced && s.claim(overheadBytes) == nil {
+		s.beginGroup()
+		_, err := s.log.file.WriteAt(s.log.bytes(span{s.log.synced, s.log.end()}), s.log.synced)
+		s.unsealed = err != nil
+	}
+}
+
+// BeginSync closes the open group. The function that it returns writes and syncs the group, and may run
+// beside other calls. Pass its result to EndSync before the next BeginSync.
+func (s *Store) BeginSync() func() error {
+	group := span{s.log.synced, s.log.end()}
+	if !s.full && group.From < group.To {
+		// Claiming ahead keeps system calls out of Append, which is where a failure is dealt with.
+		_ = s.claim(s.reserveBytes + growBytes/2)
+	}
+	s.begun, s.begunState, s.syncing = group.To, s.state, true
+	s.prepareCheckpoint()
+	bytes, stale := s.log.bytes(group), span{group.From, s.staleTo}
+	return func() error {
+		err := s.wipe(stale)
+		if err == nil && len(bytes) > 0 {
+			if _, err = s.log.file.WriteAt(bytes, group.From); err == nil {
+				err = s.log.file.Sync()
+			}
+			if err != nil { // at once, if it can be done: a restart should not bring back what was refused
+				_ = s.wipe(group)
+			}
+		}
+		return diskError(err)
+	}
+}
+
+func (s *Store) wipe(stale span) error {
+	if stale.From >= stale.To {
+		return nil
+	}
+	if err := s.log.zero(stale); err != nil {
+		return err
+	}
+	return s.log.file.Sync()
+}
+
+// EndSync takes the result of the sync. After an error, every write since the last good sync is forgotten.
+func (s *Store) EndSync(err error) {
+	s.syncing = false
+	if err != nil {
+		s.rollBack(err)
+		return
+	}
+	if s.begun > s.log.synced {
+		s.unsealed, s.tornAt = s.begun-s.log.synced > headBytes+markBytes, 0
+	}
+	s.log.synced, s.syncedState, s.staleTo = s.begun, s.begunState, 0
+	s.log.size = max(s.log.size, s.log.synced)
+	s.undoLost = s.undoLost && s.log.synced < s.log.end()
+	s.log.trim(s.tailBytes)
+	s.index.commit(s.log.synced)
+	s.startCheckpoint()
+}
+
+func (s *Store) rollBack(cause error) {
+	s.logger.Error("a sync failed, so the writes since the last one are dropped", "cause", cause)
+	s.staleTo, s.begun = max(s.staleTo, s.begun), s.log.synced
+	s.log.tail = s.log.bytes(span{s.log.tailAt, s.log.synced})
+	s.state, s.offer, s.prepared, s.unsealed = s.syncedState, offer{}, nil, true
+	s.holes = slices.Clip(s.holes)
+	s.losses++
+	if s.undoLost {
+		s.rebuild()
+	} else {
+		s.update(s.index.rollBack)
+	}
+}
+
+func (s *Store) syncNow() error {
+	err := s.BeginSync()()
+	s.EndSync(err)
+	return err
+}

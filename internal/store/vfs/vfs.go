@@ -1,0 +1,137 @@
+// Package vfs is the little of a file system that the store uses, so that tests can cut the power.
+package vfs
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+
+	"github.com/gofrs/flock"
+)
+
+// ErrLocked means that another node, in this process or another, has the folder open.
+var ErrLocked = errors.New("another node is using this data folder")
+
+// Folder is one data folder. Its methods, and its files', are safe for concurrent use.
+type Folder interface {
+	// Open opens a file for reading and writing. An absent one is made, for its owner alone.
+	Open(name string) (File, error)
+	Rename(from, to string) error
+	// Sync makes the folder's names durable.
+	Sync() error
+	io.Closer
+}
+
+// File is one open file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes the contents and the size durable.
+	Sync() error
+}
+
+// Replace gives a file new contents. After a crash it has all of the old, or all of the new.
+func Replace(folder Folder, name string, write func(io.Writer) error) error {
+	draft := name + ".new"
+	f, err := folder.Open(draft)
+	if err != nil {
+		return err
+	}
+	if err = f.Truncate(0); err == nil {
+		err = write(io.NewOffsetWriter(f, 0))
+	}
+	if err == nil {
+		err = f.Sync()
+	}
+	if err != nil { // on a full disk, the draft's space is better given back
+		return errors.Join(err, f.Truncate(0), f.Close())
+	}
+	if err := f.Close(); err != nil {
+		return err
+	}
+	if err := folder.Rename(draft, name); err != nil {
+		return err
+	}
+	return folder.Sync()
+}
+
+// IsFull reports whether err means that the disk, or the user's share of it, has no room.
+func IsFull(err error) bool {
+	const handleDiskFull, diskFull = syscall.Errno(39), syscall.Errno(112)
+	if runtime.GOOS == "windows" {
+		return errors.Is(err, handleDiskFull) || errors.Is(err, diskFull)
+	}
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}
+
+type osFolder struct {
+	dir string
+	*flock.Flock
+}
+
+// Lock makes a real folder if it is absent, and holds it until Close or the end of the process.
+func Lock(dir string) (Folder, error) {
+	if err := makeDir(filepath.Clean(dir)); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(dir, "lock"))
+	switch held, err := lock.TryLock(); {
+	case err != nil:
+		return nil, err
+	case !held:
+		return nil, ErrLocked
+	}
+	return osFolder{dir, lock}, nil
+}
+
+// makeDir is os.MkdirAll that also syncs each new name, or a power cut could take the whole folder.
+func makeDir(dir string) error {
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := makeDir(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(parent)
+}
+
+func syncDir(dir string) error {
+	if runtime.GOOS == "windows" { // which cannot sync a folder, and journals names by itself
+		return nil
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (d osFolder) Open(name string) (File, error) {
+	f, err := os.OpenFile(filepath.Join(d.dir, name), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// A copy of a folder may have lost its modes. Some file systems have none, which is no reason to stop.
+	_ = f.Chmod(0o600)
+	return osFile{f}, nil
+}
+
+func (d osFolder) Rename(from, to string) error {
+	return os.Rename(filepath.Join(d.dir, from), filepath.Join(d.dir, to))
+}
+
+func (d osFolder) Sync() error { return syncDir(d.dir) }
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }
