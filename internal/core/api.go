@@ -11,6 +11,7 @@ import (
 	"io"
 	"time"
 
+	"floodlight.example/floodlight/internal/broadcast"
 	"floodlight.example/floodlight/internal/keeper"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/radio"
@@ -26,6 +27,10 @@ type Config struct {
 	Checker message.Checker
 	// Entropy gives nonces, receipts and the seed of all jitter. It must differ at every start.
 	Entropy io.Reader
+
+	// Policy and PullWait are for the lab's baselines. Their zero values are Floodlight's own.
+	Policy   broadcast.NewPolicy
+	PullWait time.Duration
 }
 
 // SendRequest is one message from the application.

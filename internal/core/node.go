@@ -1,69 +1,161 @@
 package core
 
 import (
+	"cmp"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"time"
 
+	"encoding/binary"
+
+	"floodlight.example/floodlight/internal/broadcast"
 	"floodlight.example/floodlight/internal/keeper"
-	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/membership"
+	"floodlight.example/floodlight/internal/schedule"
+	"floodlight.example/floodlight/internal/tree"
 	"floodlight.example/floodlight/radio"
 )
 
+// syncSpacing groups the syncs of relayed messages. It is paid once, at the hand-over, and never on the way.
+const syncSpacing = 100 * time.Millisecond
+
 // Node is the state machine.
 type Node struct {
-	cfg    Config
-	keeper *keeper.Keeper
+	now      time.Duration
+	due      time.Duration // of the next upkeep
+	promised time.Duration // what Flush last returned
+	changed  bool          // the links or the tree, since the last Flush
+	eager    link.Set
+	level    link.Set // links whose keys the node has searched to the end
+	working  link.Set // links whose catch-up may have something to do
+	dropping link.Set // links to close at the next Flush
+
+	cfg       Config
+	links     []neighbour
+	keeper    *keeper.Keeper
+	views     *membership.Views
+	tree      *tree.Tree
+	scheduler *schedule.Scheduler
+	puller    *broadcast.Puller
+	policy    broadcast.Policy
+	counters  Counters
+
+	relay
+	pace
+	catchUp
+	passing
 }
 
 // New starts a node.
 func New(now time.Duration, cfg Config) (*Node, error) {
-	return &Node{cfg: cfg, keeper: keeper.New(cfg.Store, cfg.Host, cfg.Entropy, 100*time.Millisecond)}, nil
+	var seed [16]byte
+	if _, err := io.ReadFull(cfg.Entropy, seed[:]); err != nil {
+		return nil, fmt.Errorf("seeding the node: %w", err)
+	}
+	random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:])))
+	slots := min(max(cfg.Limits.MaxLinks, 0), link.MaxSlots)
+	if slots > 0 && (cfg.Limits.FrameBytes < radio.MinFrameBytes || cfg.Limits.BeaconBytes < radio.MinBeaconBytes) {
+		return nil, fmt.Errorf("a radio needs frames of %d bytes and beacons of %d", radio.MinFrameBytes, radio.MinBeaconBytes)
+	}
+	cfg.PullWait = cmp.Or(cfg.PullWait, DefaultPullWait)
+	n := &Node{cfg: cfg, now: now, due: now, promised: now, changed: true, links: make([]neighbour, slots), policy: broadcast.Steady{}}
+	parts := (*wiring)(n)
+	n.keeper = keeper.New(cfg.Store, cfg.Host, cfg.Entropy, syncSpacing)
+	n.tree = tree.New(now, cfg.Limits.Addr, slots, random)
+	n.views = membership.New(now, cfg.Port, cfg.Limits.Addr, slots, n.tree, parts, random)
+	n.scheduler = schedule.New(cfg.Port, cfg.Limits, slots, parts)
+	n.puller = broadcast.NewPuller(parts, slots, pullWindow(cfg.Limits))
+	n.pace = newPace(now, cfg.Limits)
+	n.losses = cfg.Store.Losses()
+	if cfg.Policy != nil {
+		n.policy = cfg.Policy(parts.tellPolicy)
+	}
+	return n, nil
+}
+
+// wiring is the node as its parts see it. Their callbacks are its methods, so that they are not the host's to call.
+type wiring Node
+
+// at moves the node's time on. A node that has been held up does not blame its neighbours for the silence.
+func (n *Node) at(now time.Duration) {
+	const heldUp = 50 * time.Millisecond
+	if late := now - n.promised; late > heldUp {
+		for s := range n.views.Up().All() {
+			n.links[s].HeardAt = min(n.links[s].HeardAt+late, now)
+		}
+		n.promised = now
+	}
+	n.now = now
 }
 
 // Radio takes one event from the radio.
 func (n *Node) Radio(now time.Duration, event *radio.Event) {
-	if event.Kind == radio.Asked {
-		n.cfg.Port.Close(event.Link)
-	}
-}
-
-// Send signs and writes a message. If it returns nil, Host.Saved answers the ticket after a sync.
-// Otherwise nothing was saved.
-func (n *Node) Send(now time.Duration, req SendRequest) error {
-	draft := message.Draft{Kind: req.Kind, Body: req.Body, UnixSeconds: req.UnixSeconds, Keyed: req.IdempotencyKey != ""}
-	if draft.Keyed {
-		draft.Nonce = message.KeyedNonce(n.cfg.Signer, req.IdempotencyKey)
-	} else if _, err := io.ReadFull(n.cfg.Entropy, draft.Nonce[:]); err != nil {
-		return err
-	}
-	m, err := message.Sign(n.cfg.Signer, draft)
-	if err != nil {
-		return err
-	}
-	if draft.Keyed {
-		if first := n.cfg.Store.Find(m.ID); first != nil {
-			n.keeper.Await(req.Ticket, first)
-			return nil
+	n.at(now)
+	switch event.Kind {
+	case radio.Scanned:
+		n.views.Scanned(now, event.Sightings)
+	case radio.Asked:
+		n.views.Asked(now, event.Link, event.Peer)
+	default:
+		s := n.views.Slot(event.Link)
+		switch up := n.views.Up().Has(s); {
+		case event.Kind == radio.Received && up:
+			n.receive(s, event.Frame)
+			return
+		case event.Kind == radio.Drained && up:
+			n.scheduler.Drained(s, event.Bytes)
+			return
+		case event.Kind == radio.Up && s != link.None:
+			n.views.Established(now, s)
+		case event.Kind == radio.Down && s != link.None:
+			n.views.Ended(now, s)
 		}
 	}
-	if err := n.keeper.Append(m); err != nil {
-		return err
-	}
-	n.keeper.Await(req.Ticket, m)
-	return nil
+	n.changed = true
 }
-
-// Synced reports the end of the sync that Host.StartSync began.
-func (n *Node) Synced(now time.Duration, err error) { n.keeper.Synced(err, func(*message.Message) {}) }
 
 // Inbox is where the application's Take, CancelTake and Resume go.
 func (n *Node) Inbox() *keeper.Keeper { return n.keeper }
 
-// Passed reports whether a message sent here since the start has gone out on a link that stayed alive.
-func (n *Node) Passed(key message.Key) bool { return false }
-
 // Flush runs the timers that are due, sends what it can, and returns when to call it again.
-func (n *Node) Flush(now time.Duration) time.Duration { return n.keeper.Flush(now) }
+func (n *Node) Flush(now time.Duration) time.Duration {
+	n.at(now)
+	for s := range n.dropping.All() {
+		n.views.Ban(now, s)
+	}
+	if now >= n.due {
+		n.upkeep()
+	}
+	if now >= n.puller.Due() {
+		n.puller.Run(now)
+		n.working |= n.unfinished
+	}
+	if n.working != 0 {
+		n.workOnCatchUp()
+	}
+	if n.changed {
+		n.settle()
+	}
+	n.promised = max(now, min(n.scheduler.Flush(now), n.keeper.Flush(now), n.puller.Due(), n.due))
+	return n.promised
+}
 
 // Status describes the node.
-func (n *Node) Status(now time.Duration) Status { return Status{CatchingUp: true} }
+func (n *Node) Status(now time.Duration) Status {
+	place := n.tree.Place(now)
+	status := Status{
+		CatchingUp: n.catchingUp(), Missing: n.puller.Missing(), MeshFull: n.meshFull(now) != nil,
+		Cluster: uint64(place.Beacon.Root), Root: place.Root, Hops: int(place.Beacon.Distance / tree.Hop), Counters: n.counters,
+	}
+	status.Dials, status.BytesSent, status.BytesReceived = n.views.Dials, n.scheduler.BytesSent, n.scheduler.BytesReceived
+	for s := range n.views.Up().All() {
+		peer, since := n.views.Peer(s)
+		status.Links = append(status.Links, LinkStatus{
+			Peer: peer, Eager: n.eager.Has(s), Parent: n.tree.Parent() == s,
+			RoundTrip: n.links[s].RoundTrip, Age: now - since, Queued: n.scheduler.Queued(s),
+		})
+	}
+	return status
+}

@@ -7,9 +7,9 @@ package keeper
 import (
 	"errors"
 	"io"
-	"math"
 	"time"
 
+	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
 )
 
@@ -17,7 +17,7 @@ import (
 const MaxBatch = 256
 
 // Never is the time of a timer that is not set.
-const Never = time.Duration(math.MaxInt64)
+const Never = link.Never
 
 // Reasons why a hand-over cannot begin.
 var (
@@ -117,7 +117,14 @@ func (k *Keeper) Take(shown Receipt, most int) (Gap, error) {
 		return Gap{}, ErrUnknownReceipt
 	}
 	k.inbox, k.shown, k.most, k.batch.Skipped = waiting, shown, min(max(most, 1), MaxBatch), gap
+	k.unhanded = k.unhanded || k.missedSome()
 	return gap, nil
+}
+
+// missedSome reports whether the waiting application has lost a batch, and should hear so even on a
+// quiet mesh. One that shows no receipt always seems to have.
+func (k *Keeper) missedSome() bool {
+	return k.shown != Receipt{} && k.batch.Skipped.From != k.batch.Skipped.To
 }
 
 // CancelTake withdraws a Take, and reports whether it could. If not, Handed is about to answer it.
@@ -158,7 +165,7 @@ func (k *Keeper) mark(to Cursor) error {
 func (k *Keeper) claim() {
 	var end Cursor
 	k.batch.Messages, end = k.store.Unhanded(k.most, k.batch.Messages[:0])
-	if k.unhanded = len(k.batch.Messages) == k.most; len(k.batch.Messages) == 0 {
+	if k.unhanded = len(k.batch.Messages) == k.most; len(k.batch.Messages) == 0 && !k.missedSome() {
 		return
 	}
 	// The store may have found damage, and forgotten its receipts, since Take looked.

@@ -1,0 +1,292 @@
+package broadcast
+
+import (
+	"time"
+
+	"floodlight.example/floodlight/internal/fifo"
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/wire"
+)
+
+const (
+	// maxOffers bounds the keys noted for one link and lane. Catch-up finds the rest later.
+	maxOffers = 8192
+	// roomOffers is the level under which catch-up may look for more.
+	roomOffers = 2048
+	// maxDistrust bounds the extra wait before pulling from a link that has failed to serve.
+	maxDistrust = 4 * time.Second
+)
+
+// Lane separates pulls that wait for different times: by kind, and by whether the message is fresh.
+type Lane uint8
+
+const lanes = 4
+
+// LaneOf is the lane for a message.
+func LaneOf(kind message.Kind, fresh bool) Lane {
+	if fresh {
+		return Lane(kind) | 2
+	}
+	return Lane(kind)
+}
+
+// Fresh reports whether the lane is for fresh messages.
+func (l Lane) Fresh() bool { return l&2 != 0 }
+
+// Kind is the kind of the lane's messages.
+func (l Lane) Kind() message.Kind { return message.Kind(l & 1) }
+
+// Node is what a Puller needs from the rest of the node.
+type Node interface {
+	// PullWait is how long an offer on this link is left, in case the tree brings the message.
+	PullWait(now time.Duration, s link.Slot, lane Lane) time.Duration
+	// Patience is how long the link may take to serve the next message that was asked of it.
+	Patience(s link.Slot, lane Lane) time.Duration
+	// Want asks the neighbour for at most wire.MaxKeys messages.
+	Want(s link.Slot, keys []message.Key)
+	// Dropped says that some of the link's offers were forgotten, so catch-up must look again.
+	Dropped(s link.Slot)
+}
+
+// absent is a message that neighbours have and this node lacks.
+type absent struct {
+	holders link.Set
+	askedOn link.Slot
+	lane    Lane // in which it was asked
+}
+
+type offer struct {
+	key message.Key
+	at  time.Duration
+}
+
+type queues struct {
+	offered, asked fifo.Queue[offer]
+	servedAt       time.Duration
+	outstanding    int
+}
+
+type source struct {
+	lanes    *[lanes]queues
+	distrust time.Duration
+}
+
+// Puller fetches each missing message once, from one of the neighbours that have it.
+type Puller struct {
+	absent  map[message.Key]absent
+	due     time.Duration
+	active  link.Set
+	sources []source
+	window  int
+	node    Node
+}
+
+// NewPuller returns a puller that keeps at most window messages asked of each link, in each lane.
+func NewPuller(node Node, slots, window int) *Puller {
+	return &Puller{node: node, sources: make([]source, slots), window: window, due: link.Never}
+}
+
+// Missing is the number of messages known to be missing.
+func (p *Puller) Missing() int { return len(p.absent) }
+
+// Due is when Run has work to do.
+func (p *Puller) Due() time.Duration { return p.due }
+
+// Wake makes Run look at its offers again, after a change that may have shortened their wait.
+func (p *Puller) Wake() {
+	if p.active != 0 {
+		p.due = 0
+	}
+}
+
+// Room reports whether catch-up may offer more keys of this kind from the link.
+func (p *Puller) Room(s link.Slot, kind message.Kind) bool {
+	return !p.active.Has(s) || p.sources[s].lanes[LaneOf(kind, false)].offered.Len() < roomOffers
+}
+
+// Behind reports whether the link has offered old messages that have not come yet.
+func (p *Puller) Behind(s link.Slot) bool {
+	if !p.active.Has(s) {
+		return false
+	}
+	q := p.sources[s].lanes
+	return q[0].offered.Len()+q[0].outstanding+q[1].offered.Len()+q[1].outstanding > 0
+}
+
+// Offer notes that a neighbour has a message which this node lacks.
+func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, fresh bool) {
+	a, known := p.absent[key]
+	if !known {
+		a.askedOn = link.None
+	}
+	if a.holders.Has(s) {
+		return
+	}
+	lane := LaneOf(key.Kind(), fresh)
+	q := p.queues(s, lane)
+	if q.offered.Len() >= maxOffers {
+		p.node.Dropped(s)
+		return
+	}
+	if p.absent == nil {
+		p.absent = map[message.Key]absent{}
+	}
+	a.holders.Put(s, true)
+	p.absent[key] = a
+	if q.offered.Push(offer{key, now}); q.offered.Len() == 1 {
+		p.due = min(p.due, now+p.wait(now, s, lane))
+	}
+}
+
+func (p *Puller) queues(s link.Slot, lane Lane) *queues {
+	if p.sources[s].lanes == nil {
+		p.sources[s].lanes = new([lanes]queues)
+	}
+	p.active.Put(s, true)
+	return &p.sources[s].lanes[lane]
+}
+
+func (p *Puller) wait(now time.Duration, s link.Slot, lane Lane) time.Duration {
+	return p.node.PullWait(now, s, lane) + p.sources[s].distrust
+}
+
+// Arrived takes note of a new message, from link s or from None, and returns who is known to have it.
+func (p *Puller) Arrived(now time.Duration, s link.Slot, key message.Key) link.Set {
+	if len(p.absent) == 0 {
+		return 0
+	}
+	a, known := p.absent[key]
+	if !known {
+		return 0
+	}
+	delete(p.absent, key)
+	if a.askedOn != link.None {
+		from := &p.sources[a.askedOn]
+		q := &from.lanes[a.lane]
+		if q.outstanding--; q.outstanding == 0 || q.outstanding == p.window/2 {
+			p.due = now
+		}
+		if s == a.askedOn {
+			q.servedAt, from.distrust = now, from.distrust/2
+		}
+	}
+	if len(p.absent) == 0 {
+		p.due = min(p.due, now+time.Second/10) // to let go of the offers
+	}
+	return a.holders
+}
+
+// Lost forgets a link, and asks others for what was asked of it.
+func (p *Puller) Lost(s link.Slot) {
+	if p.active.Has(s) {
+		for lane := range Lane(lanes) {
+			p.release(s, lane)
+		}
+	}
+	for key, a := range p.absent {
+		if a.holders.Has(s) {
+			p.disown(s, key, a)
+		}
+	}
+	p.sources[s] = source{}
+	p.active.Put(s, false)
+}
+
+func (p *Puller) disown(s link.Slot, key message.Key, a absent) {
+	if a.holders.Put(s, false); a.holders == 0 {
+		delete(p.absent, key)
+	} else {
+		p.absent[key] = a
+	}
+}
+
+// release gives up on what was asked of a link, and offers it again from the other holders.
+func (p *Puller) release(s link.Slot, lane Lane) {
+	q := &p.sources[s].lanes[lane]
+	for q.asked.Len() > 0 {
+		key := q.asked.Pop().key
+		if a, ok := p.absent[key]; ok && a.askedOn == s && a.lane == lane {
+			a.askedOn = link.None
+			p.disown(s, key, a)
+			for other := range (a.holders &^ link.Only(s)).All() {
+				p.queues(other, lane).offered.Push(offer{key: key})
+			}
+		}
+	}
+	q.outstanding, p.due = 0, 0
+}
+
+// Run sends the pulls that are due, and gives up on links that do not serve theirs.
+func (p *Puller) Run(now time.Duration) {
+	for s := range p.active.All() {
+		for lane := range Lane(lanes) {
+			if now >= p.giveUpAt(s, lane) {
+				p.release(s, lane)
+				p.sources[s].distrust = min(2*p.sources[s].distrust+p.node.Patience(s, lane), maxDistrust)
+				p.node.Dropped(s)
+			}
+		}
+	}
+	p.due = link.Never
+	for s := range p.active.All() {
+		due := link.Never
+		for lane := Lane(lanes); lane > 0; lane-- {
+			due = min(due, p.ask(now, s, lane-1), p.giveUpAt(s, lane-1))
+		}
+		p.active.Put(s, due != link.Never)
+		p.due = min(p.due, due)
+	}
+	if p.active == 0 {
+		p.absent = nil // a map never shrinks
+	}
+}
+
+func (p *Puller) giveUpAt(s link.Slot, lane Lane) time.Duration {
+	const dripFactor = 8 // a link that serves just often enough still cannot sit on one message for ever
+	q := &p.sources[s].lanes[lane]
+	for q.asked.Len() > 0 {
+		head := q.asked.At(0)
+		if a, ok := p.absent[head.key]; ok && a.askedOn == s {
+			patience := p.node.Patience(s, lane)
+			return min(max(head.at, q.servedAt)+patience, head.at+dripFactor*patience)
+		}
+		q.asked.Pop()
+	}
+	return link.Never
+}
+
+// ask pulls the offers in one lane that have waited long enough, and returns when the next will have.
+func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
+	q := &p.sources[s].lanes[lane]
+	if q.offered.Len() == 0 {
+		return link.Never
+	}
+	wait, due := p.wait(now, s, lane), link.Never
+	var keys []message.Key
+	for q.offered.Len() > 0 && q.outstanding < p.window {
+		head := *q.offered.At(0)
+		if a, ok := p.absent[head.key]; ok && a.askedOn == link.None && a.holders.Has(s) {
+			if now < head.at+wait {
+				due = min(head.at+wait, now+recheck)
+				break
+			}
+			a.askedOn, a.lane = s, lane
+			p.absent[head.key] = a
+			q.asked.Push(offer{head.key, now})
+			q.outstanding++
+			if keys = append(keys, head.key); len(keys) == wire.MaxKeys {
+				p.node.Want(s, keys)
+				keys = keys[:0]
+			}
+		}
+		q.offered.Pop()
+	}
+	if len(keys) > 0 {
+		p.node.Want(s, keys)
+	}
+	return due
+}
+
+// recheck bounds the sleep on a long wait, which shortens when the tree falls quiet.
+const recheck = 250 * time.Millisecond

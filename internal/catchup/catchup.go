@@ -1,0 +1,133 @@
+// Package catchup finds what a neighbour has and this node lacks, by range-based set reconciliation.
+//
+// The asker sends its summary of a range of keys. If the neighbour's differs, it answers with the keys
+// themselves, or with summaries of smaller ranges to ask about in turn. The cost follows the difference,
+// not the length of history. Each end of a link runs its own Session, and answering takes no state.
+package catchup
+
+import (
+	"math/bits"
+	"slices"
+
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/wire"
+)
+
+const (
+	// MaxAsks is the most asks that may be unanswered on a link.
+	MaxAsks = 16
+	// fewKeys is the size of a range that is cheaper to list than to split.
+	fewKeys = 24
+	// fanOut is the number of parts that a range is split into.
+	fanOut = 16
+	// maxPending bounds the ranges still to ask about. Highest-first order keeps an honest search far below it.
+	maxPending = 8192
+)
+
+// sosFrom divides the keys of status from those of SOS.
+var sosFrom = message.NewKey(message.SOS, 0, 0)
+
+func summarise(set message.Set, r wire.Range) message.Summary {
+	return set.Below(r.Hi).Minus(set.Below(r.Lo))
+}
+
+// Answer replies to a neighbour's ask.
+func Answer(set message.Set, ask wire.Part) wire.Answer {
+	floor, top := set.Below(ask.Lo), set.Below(ask.Hi)
+	mine := top.Minus(floor)
+	if mine == ask.Summary || mine.Count == 0 {
+		return wire.Answer{}
+	}
+	if mine.Count > fewKeys && ask.Count > mine.Count/8 {
+		return wire.Answer{Parts: split(set, ask.Range, floor, top)}
+	}
+	a := wire.Answer{Keys: set.KeysBelow(ask.Hi, min(mine.Count, wire.MaxKeys), nil)}
+	if len(a.Keys) > 0 && len(a.Keys) < mine.Count {
+		rest := wire.Range{Lo: ask.Lo, Hi: a.Keys[len(a.Keys)-1]}
+		a.Parts = []wire.Part{{Range: rest, Summary: set.Below(rest.Hi).Minus(floor)}}
+	}
+	return a
+}
+
+// split cuts a range into parts, from the top down. Most differences are among the newest messages,
+// so the parts of a whole kind start small and double.
+func split(set message.Set, r wire.Range, floor, top message.Summary) (parts []wire.Part) {
+	size, growth := (top.Count-floor.Count+fanOut-1)/fanOut, 1
+	if r.Hi == sosFrom || r.Hi == message.EndKey {
+		size, growth = fewKeys/2, 2
+	}
+	for hi := r.Hi; ; size *= growth {
+		lo, below := r.Lo, floor
+		if cut := top.Count - size; cut > floor.Count && len(parts) < wire.MaxParts-1 {
+			lo = between(set.KeyAt(cut-1), set.KeyAt(cut))
+			below = set.Below(lo)
+		}
+		parts = append(parts, wire.Part{Range: wire.Range{Lo: lo, Hi: hi}, Summary: top.Minus(below)})
+		if lo == r.Lo {
+			return parts
+		}
+		hi, top = lo, below
+	}
+}
+
+// between is the bound, shortest on the wire, that is above low and not above high.
+func between(low, high message.Key) message.Key {
+	if low.Stamp != high.Stamp {
+		return message.Key{Stamp: high.Stamp}
+	}
+	spare := (bits.Len64(low.Tag^high.Tag) - 1) / 8 * 8
+	return message.Key{Stamp: high.Stamp, Tag: high.Tag >> spare << spare}
+}
+
+// Session is one search through one neighbour's keys. The zero Session is idle.
+type Session struct {
+	pending []wire.Range // ascending, so that the newest SOS is asked about first
+	asked   []wire.Range
+}
+
+// Start begins a search of everything. The session must be idle.
+func (s *Session) Start() {
+	s.pending = []wire.Range{{Hi: sosFrom}, {Lo: sosFrom, Hi: message.EndKey}}
+}
+
+// Idle reports whether no search is under way.
+func (s *Session) Idle() bool { return len(s.pending) == 0 && len(s.asked) == 0 }
+
+// Waiting reports whether the neighbour owes an answer.
+func (s *Session) Waiting() bool { return len(s.asked) > 0 }
+
+// Ask passes the next round of asks to send, once the last has been answered.
+// It leaves out the kinds for which the node has no room to note more keys.
+func (s *Session) Ask(set message.Set, room func(message.Kind) bool, send func(wire.Part)) {
+	if s.Waiting() {
+		return
+	}
+	for i := len(s.pending) - 1; i >= 0 && len(s.asked) < MaxAsks; i-- {
+		if r := s.pending[i]; room(r.Lo.Kind()) {
+			s.asked, s.pending = append(s.asked, r), slices.Delete(s.pending, i, i+1)
+			send(wire.Part{Range: r, Summary: summarise(set, r)})
+		}
+	}
+}
+
+// Answered takes the next answer. Its keys are for the caller to fetch.
+func (s *Session) Answered(set message.Set, a wire.Answer) error {
+	if !s.Waiting() || len(s.pending) > maxPending {
+		return wire.ErrMalformed
+	}
+	asked := s.asked[0]
+	s.asked = s.asked[1:]
+	for _, part := range a.Parts {
+		if part.Range == asked || part.Lo.Compare(asked.Lo) < 0 || part.Hi.Compare(asked.Hi) > 0 {
+			return wire.ErrMalformed
+		}
+		if part.Count > 0 && part.Summary != summarise(set, part.Range) {
+			at, _ := slices.BinarySearchFunc(s.pending, part.Lo, func(r wire.Range, lo message.Key) int { return r.Lo.Compare(lo) })
+			s.pending = slices.Insert(s.pending, at, part.Range)
+		}
+	}
+	if s.Idle() {
+		*s = Session{}
+	}
+	return nil
+}

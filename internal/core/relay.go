@@ -1,0 +1,251 @@
+package core
+
+import (
+	"errors"
+	"time"
+
+	"floodlight.example/floodlight/internal/broadcast"
+	"floodlight.example/floodlight/internal/fifo"
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/schedule"
+	"floodlight.example/floodlight/internal/wire"
+	"floodlight.example/floodlight/radio"
+)
+
+var DefaultPullWait = 100 * time.Millisecond
+var OldWait, OldMaxWait = 400 * time.Millisecond, 2500 * time.Millisecond
+var LagFactor = 1.0
+
+const (
+	// maxBirths bounds the fresh messages whose age the node remembers.
+	maxBirths = 4096
+	// maxUnstored bounds the messages that a node with a full disk keeps in memory, to go on relaying.
+	maxUnstored = 2048
+)
+
+var errForged = errors.New("a message with a bad signature")
+
+// birth is when a fresh message would have been sent, had it never waited.
+type birth struct {
+	tag, ms uint32
+}
+
+// relay is the state of the way forward.
+type relay struct {
+	freshNews, oldNews broadcast.Announcer
+	births             fifo.Queue[birth]
+	lag                [2]time.Duration // by kind: how long the tree's fresh messages have waited lately
+	backlogAt          time.Duration    // when the tree last brought an old message
+
+	noRoom        [2]bool // by kind
+	unstored      map[message.Key]*message.Message
+	unstoredOrder fifo.Queue[message.Key]
+}
+
+func (n *Node) holds(key message.Key) bool {
+	return n.cfg.Store.Has(key) || n.unstored != nil && n.unstored[key] != nil
+}
+
+// Get returns a message that the node holds, or nil.
+func (w *wiring) Get(key message.Key) *message.Message {
+	if m := w.cfg.Store.Get(key); m != nil {
+		return m
+	}
+	return w.unstored[key]
+}
+
+func (n *Node) onMessage(s link.Slot, payload []byte) error {
+	age, raw, err := wire.ParseMessage(payload)
+	if err != nil {
+		return err
+	}
+	m, err := n.cfg.Checker.Parse(raw)
+	if err != nil {
+		n.counters.Invalid++
+		return err
+	}
+	if n.holds(m.Key) {
+		n.counters.Duplicates++
+		n.scheduler.Cancel(s, m.Key)
+		n.policy.Duplicate(s)
+		n.eager = n.policy.Eager(n.tree.Eager(), n.views.Up())
+		return nil
+	}
+	if !n.cfg.Checker.Verify(m) {
+		n.counters.Invalid++
+		return errForged
+	}
+	n.counters.Received++
+	n.keep(m)
+	if n.eager.Has(s) {
+		n.noteLag(m.Kind(), age)
+	}
+	n.forward(m, n.now-age, s)
+	return nil
+}
+
+// keep stores a relayed message. If the disk will not have it, the node remembers it for long enough to pass it on.
+func (n *Node) keep(m *message.Message) {
+	err := n.keeper.Append(m)
+	if n.noRoom[m.Kind()] = errors.Is(err, keeper.ErrDiskFull); err == nil {
+		return
+	}
+	if n.unstored == nil {
+		n.unstored = map[message.Key]*message.Message{}
+	}
+	if n.unstoredOrder.Len() == maxUnstored {
+		delete(n.unstored, n.unstoredOrder.Pop())
+	}
+	n.unstored[m.Key] = m
+	n.unstoredOrder.Push(m.Key)
+}
+
+func (n *Node) noteLag(kind message.Kind, age time.Duration) {
+	switch lag := &n.lag[kind]; {
+	case age >= schedule.FreshFor:
+		n.backlogAt = n.now
+	case age < *lag:
+		*lag -= (*lag - age) / 8
+	default:
+		*lag += (age - *lag) / 32
+	}
+}
+
+// forward pushes a new message along the tree, and announces it on every other link.
+func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
+	lacking := n.views.Up() &^ link.Only(from) &^ n.puller.Arrived(n.now, from, m.Key)
+	push, news := lacking&n.eager, &n.freshNews
+	if n.now-born < schedule.FreshFor {
+		if n.births.Len() == maxBirths {
+			n.births.Pop()
+		}
+		n.births.Push(birth{uint32(m.Key.Tag), uint32(born.Milliseconds())})
+	} else {
+		// An old message is probably not news to a neighbour whose keys this node has yet to search.
+		push, news = push&n.level, &n.oldNews
+	}
+	n.scheduler.Push(n.now, push, m, born, from)
+	if lacking != push && news.Add(m.Key, lacking&^push) {
+		n.announce()
+	}
+	n.noteTraffic(m)
+}
+
+// announce sends the batched announcements.
+func (n *Node) announce() {
+	for t, news := range [...]*broadcast.Announcer{&n.freshNews, &n.oldNews} {
+		if news.Empty() {
+			continue
+		}
+		for s := range n.views.Up().All() {
+			scratch := takeScratch()
+			if keys := news.Keys(s, scratch.keys[:0]); len(keys) > 0 {
+				n.scheduler.Control(s, wire.TypeHaveFresh+wire.Type(t), wire.AppendKeys(scratch.bytes[:0], keys))
+			}
+			scratch.release()
+		}
+		news.Clear()
+	}
+}
+
+func (n *Node) onKeys(s link.Slot, t wire.Type, payload []byte) error {
+	scratch := takeScratch()
+	defer scratch.release()
+	keys, err := wire.ParseKeys(payload, scratch.keys[:0])
+	if err != nil {
+		return err
+	}
+	if t != wire.TypeWant {
+		n.offered(s, keys, t == wire.TypeHaveFresh)
+		return nil
+	}
+	for _, key := range keys {
+		if n.holds(key) {
+			n.scheduler.Serve(n.now, s, key, n.born(key))
+		}
+	}
+	return nil
+}
+
+// offered takes keys that a neighbour has.
+func (n *Node) offered(s link.Slot, keys []message.Key, fresh bool) {
+	for _, key := range keys {
+		if n.holds(key) {
+			n.scheduler.Cancel(s, key)
+		} else if fresh || !n.noRoom[key.Kind()] {
+			n.puller.Offer(n.now, s, key, fresh)
+		}
+	}
+}
+
+func (n *Node) ageOf(b *birth) time.Duration {
+	return time.Duration(uint32(n.now.Milliseconds())-b.ms) * time.Millisecond
+}
+
+// born looks up a message's birth. One that the node does not remember is old.
+func (n *Node) born(key message.Key) time.Duration {
+	for i := n.births.Len() - 1; i >= 0; i-- {
+		if b := n.births.At(i); b.tag == uint32(key.Tag) {
+			return n.now - n.ageOf(b)
+		}
+	}
+	return n.now - wire.MaxAge
+}
+
+func (n *Node) forgetBirths() {
+	for n.births.Len() > 0 && n.ageOf(n.births.At(0)) >= schedule.FreshFor {
+		n.births.Pop()
+	}
+}
+
+// pullWindow is the number of typical messages that keeps a link busy over a long round trip.
+func pullWindow(limits radio.Limits) int {
+	const typicalBits, roundTripsPerSecond = 600 * 8, 5
+	return min(max(limits.BitsPerSecond/typicalBits/roundTripsPerSecond, 32), 512)
+}
+
+// PullWait tells a dead or bypassed tree link from one that is only busy. Announcements outrun queued
+// bodies, so the wait grows with the tree's own delay, or pulls would feed the congestion.
+func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) time.Duration {
+	const treeQuiet, heavy = 300 * time.Millisecond, 4 * time.Second
+	if w.eager.Has(s) && !w.silent.Has(s) {
+		return 0 // it announces only what it is not going to push
+	}
+	var queued time.Duration
+	if pressure := w.tree.MeshPressure(); pressure >= heavy && lane.Kind() == message.Status {
+		queued = min(2*pressure, 15*time.Second)
+	}
+	switch {
+	case w.silent.Has(s):
+		return link.MaxGap
+	case lane.Fresh():
+		return w.cfg.PullWait + w.airtime(4096) + time.Duration(LagFactor*float64(w.lag[lane.Kind()])) + queued
+	case now < w.backlogAt+treeQuiet+w.airtime(radio.QueueBytes):
+		return OldMaxWait + queued
+	}
+	return OldWait + w.links[s].RoundTrip + queued
+}
+
+// Patience is how long a link may take over the next message that was asked of it.
+func (w *wiring) Patience(s link.Slot, lane broadcast.Lane) time.Duration {
+	patience := 150*time.Millisecond + 2*w.links[s].RoundTrip + w.airtime(2*radio.QueueBytes)
+	if lane.Kind() == message.Status {
+		patience += min(w.tree.MeshPressure()/2, 2*time.Second)
+	}
+	if !lane.Fresh() {
+		patience += time.Second
+	}
+	return patience
+}
+
+// Want sends a pull.
+func (w *wiring) Want(s link.Slot, keys []message.Key) {
+	scratch := takeScratch()
+	defer scratch.release()
+	w.counters.Pulled += uint64(len(keys))
+	w.scheduler.Control(s, wire.TypeWant, wire.AppendKeys(scratch.bytes[:0], keys))
+	w.policy.Pulled(s)
+	w.eager = w.policy.Eager(w.tree.Eager(), w.views.Up())
+}

@@ -1,0 +1,56 @@
+package core
+
+import (
+	"io"
+	"time"
+
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/message"
+)
+
+// Send signs and writes a message. If it returns nil, Host.Saved answers the ticket after a sync.
+// Otherwise nothing was saved.
+func (n *Node) Send(now time.Duration, req SendRequest) error {
+	n.at(now)
+	draft := message.Draft{Kind: req.Kind, Body: req.Body, UnixSeconds: req.UnixSeconds, Keyed: req.IdempotencyKey != ""}
+	if draft.Keyed {
+		draft.Nonce = message.KeyedNonce(n.cfg.Signer, req.IdempotencyKey)
+	} else if _, err := io.ReadFull(n.cfg.Entropy, draft.Nonce[:]); err != nil {
+		return err
+	}
+	m, err := message.Sign(n.cfg.Signer, draft)
+	if err != nil {
+		return err
+	}
+	if draft.Keyed {
+		if first := n.cfg.Store.Find(m.ID); first != nil {
+			n.keeper.Await(req.Ticket, first)
+			return nil
+		}
+	}
+	if full := n.meshFull(now); full != nil && req.Kind == message.Status {
+		n.counters.Refused++
+		return full
+	}
+	if err := n.keeper.Append(m); err != nil {
+		return err
+	}
+	n.keeper.Await(req.Ticket, m)
+	n.noteOwn(m.Key)
+	return nil
+}
+
+// Synced reports the end of the sync that Host.StartSync began.
+func (n *Node) Synced(now time.Duration, err error) {
+	n.at(now)
+	n.keeper.Synced(err, func(m *message.Message) {
+		// A send goes out only once it is saved, so that one which failed does not turn up elsewhere.
+		if n.firstSave(m.Key) {
+			n.forward(m, now, link.None)
+		}
+	})
+	if err != nil {
+		clear(n.unsaved)
+		n.tickSoon()
+	}
+}

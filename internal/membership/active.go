@@ -1,0 +1,226 @@
+// Package membership decides which phones a node links to: HyParView, fitted to a radio.
+//
+// The active view is the node's slots. The passive view is filled from scans, since only nearby phones
+// can be dialled. Nothing is evicted at random: a node closes a link only if the tree can spare it, or,
+// where no connected mesh fits the caps, when the link has had its turn.
+package membership
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/tree"
+	"floodlight.example/floodlight/internal/wire"
+	"floodlight.example/floodlight/radio"
+)
+
+// dialTimeout frees the slot of a dial that the radio never settles.
+const dialTimeout = time.Minute
+
+// Node is what membership needs from the rest of the node.
+type Node interface {
+	// Linked and Unlinked report that a slot's link has come up, or has ended for any reason.
+	Linked(now time.Duration, s link.Slot, id radio.Link, peer radio.Addr)
+	Unlinked(now time.Duration, s link.Slot)
+	// Reconciled reports whether each end of a link has all that the other had when they linked.
+	Reconciled(s link.Slot) bool
+}
+
+type slot struct {
+	id       radio.Link
+	peer     radio.Addr
+	since    time.Duration // of the dial, and then of the link
+	outgoing bool
+}
+
+// Views is one node's active and passive views.
+type Views struct {
+	taken, up link.Set
+	slots     []slot
+
+	passive    []peer
+	place      tree.Place // as of the last scan or dial
+	beacon     [wire.BeaconBytes]byte
+	filtered   bool
+	scans      int
+	allowance  float64 // dials that the node may make without needing to
+	allowedAt  time.Duration
+	evictAt    time.Duration // when a caller may next cost the node a spare link
+	restless   float64       // links that have broken lately
+	joinedAt   time.Duration // when it last went from no links to one
+	dialTime   time.Duration // what a dial usually takes
+	turns      turns
+	shortcutAt time.Duration
+
+	// Dials counts the node's own dials.
+	Dials uint64
+
+	addr radio.Addr
+	port radio.Port
+	tree *tree.Tree
+	node Node
+	rand *rand.Rand
+}
+
+// New returns empty views for a node with this many slots.
+func New(now time.Duration, port radio.Port, addr radio.Addr, slots int, t *tree.Tree, node Node, random *rand.Rand) *Views {
+	return &Views{
+		slots: make([]slot, slots), addr: addr, port: port, tree: t, node: node, rand: random,
+		allowance: MaxAllowance, allowedAt: now, dialTime: 2 * time.Second,
+	}
+}
+
+// Up is the slots whose links are up.
+func (v *Views) Up() link.Set { return v.up }
+
+// Peer is the phone in a slot, and when its link came up.
+func (v *Views) Peer(s link.Slot) (radio.Addr, time.Duration) {
+	return v.slots[s].peer, v.slots[s].since
+}
+
+// Slot finds the slot of a dial or link, or None.
+func (v *Views) Slot(id radio.Link) link.Slot {
+	for s := range v.slots {
+		if v.slots[s].id == id {
+			return link.Slot(s)
+		}
+	}
+	return link.None
+}
+
+func (v *Views) slotOf(addr radio.Addr) link.Slot {
+	for s := range v.taken.All() {
+		if v.slots[s].peer == addr {
+			return s
+		}
+	}
+	return link.None
+}
+
+func (v *Views) free() int { return len(v.slots) - v.taken.Len() }
+
+func (v *Views) take(now time.Duration, id radio.Link, addr radio.Addr, outgoing bool) {
+	s := v.Slot(0)
+	v.slots[s] = slot{id: id, peer: addr, since: now, outgoing: outgoing}
+	v.taken.Put(s, true)
+}
+
+// dial needs a free slot, and no slot with this peer.
+func (v *Views) dial(now time.Duration, p *peer) {
+	v.Dials++
+	v.take(now, v.port.Dial(p.addr), p.addr, true)
+}
+
+// Asked answers a dial.
+func (v *Views) Asked(now time.Duration, id radio.Link, caller radio.Addr) {
+	if s := v.slotOf(caller); s != link.None {
+		// When two dials cross, the lower address keeps its own. Otherwise the caller no longer
+		// knows of the slot that it has here, so that link is a ghost.
+		if crossed := v.slots[s].outgoing && !v.up.Has(s); crossed && v.addr < caller {
+			v.port.Close(id)
+			return
+		}
+		v.Close(now, s)
+	}
+	if caller == v.addr || v.free() == 0 && !v.admit(now, caller) {
+		v.port.Close(id)
+		return
+	}
+	v.take(now, id, caller, false)
+	v.port.Accept(id)
+}
+
+// Established takes the news that a slot's dial has become a link.
+func (v *Views) Established(now time.Duration, s link.Slot) {
+	if v.up.Has(s) {
+		return
+	}
+	sl := &v.slots[s]
+	if sl.outgoing {
+		v.dialTime += (now - sl.since - v.dialTime) / 4
+	}
+	if v.up == 0 {
+		v.joinedAt = now
+	}
+	sl.since = now
+	v.up.Put(s, true)
+	v.served(now, sl.peer)
+	v.node.Linked(now, s, sl.id, sl.peer)
+}
+
+// Close ends a slot's dial or link.
+func (v *Views) Close(now time.Duration, s link.Slot) {
+	v.port.Close(v.slots[s].id)
+	v.release(now, s)
+}
+
+// Broken closes a link that has gone silent. The node may dial one more phone to make up for it.
+func (v *Views) Broken(now time.Duration, s link.Slot) {
+	v.restless++
+	v.allowance = min(v.allowance+1, MaxAllowance)
+	v.Close(now, s)
+	v.Review(now)
+}
+
+// Ban closes the link of a neighbour that has broken the protocol, and leaves it alone for a while.
+func (v *Views) Ban(now time.Duration, s link.Slot) {
+	if p := v.find(v.slots[s].peer); p != nil {
+		p.failures, p.retryAt = maxQuickFailures, now+slowRetry
+	}
+	v.Close(now, s)
+}
+
+// Ended takes the radio's word that a slot's dial has failed, or its link has ended.
+func (v *Views) Ended(now time.Duration, s link.Slot) {
+	if p := v.find(v.slots[s].peer); p != nil && (v.slots[s].outgoing || v.up.Has(s)) {
+		v.backOff(now, p)
+	}
+	v.release(now, s)
+	v.Review(now)
+}
+
+func (v *Views) release(now time.Duration, s link.Slot) {
+	wasUp := v.up.Has(s)
+	if p := v.find(v.slots[s].peer); p != nil && wasUp {
+		p.apartSince = link.Never
+		if v.node.Reconciled(s) {
+			p.failures = 0
+		}
+	}
+	v.slots[s] = slot{}
+	v.taken.Put(s, false)
+	v.up.Put(s, false)
+	if wasUp {
+		v.node.Unlinked(now, s)
+	}
+}
+
+// Advertise brings the beacon up to date.
+func (v *Views) Advertise(now time.Duration) {
+	b := v.tree.Place(now).Beacon
+	b.Free = uint8(v.free())
+	if v.spare(now) != link.None {
+		b.Flags |= wire.CanMakeRoom
+	}
+	if v.turns.crowded(now) {
+		b.Flags |= wire.Crowded
+	}
+	if encoded := b.Encode(); encoded != v.beacon {
+		v.beacon = encoded
+		v.port.SetBeacon(v.beacon[:])
+	}
+}
+
+// Load fills in what membership knows about how good a relay the node makes.
+func (v *Views) Load(now time.Duration, load *tree.Load) {
+	const newcomerFor = 10 * time.Second
+	// A phone that has just come, or whose links keep breaking, is probably passing by.
+	load.Toll = uint32(min(max(v.restless-1.5, 0), 4)) * 2 * tree.Hop
+	if now < v.joinedAt+newcomerFor {
+		load.Toll += NewcomerToll
+	}
+	load.Shed, load.Waiting = v.turns.shed, v.turns.waiting
+}
+
+var NewcomerToll uint32 = 3 * tree.Hop

@@ -1,0 +1,199 @@
+package membership
+
+import (
+	"time"
+
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/tree"
+	"floodlight.example/floodlight/internal/wire"
+)
+
+// Dials that the node does not need come out of a small allowance, so that a still crowd stops dialling.
+var MaxAllowance = 6.0
+
+const allowanceEvery = 30 * time.Minute
+
+var (
+	MostLinks           = 5
+	FarBias     float32 = 1
+	LeafGain    uint32  = 2 * tree.Hop
+	TallGain    uint32  = tree.Hop * 3 / 4
+	TallHeight  uint32  = 4
+	LeafChance          = 0.5
+	TallCost            = 0.34
+	LeafReserve         = 2.0
+)
+
+// Review makes the dials that the node needs: to have links at all, to find a parent, and to join other pieces.
+func (v *Views) Review(now time.Duration) {
+	v.place = v.tree.Place(now)
+	v.merge(now)
+	if v.place.Orphan {
+		v.reattach(now)
+	}
+	if !v.turns.crowded(now) {
+		v.connect(now)
+	}
+}
+
+// best returns the callable phone with the highest score among those that qualify, or nil.
+func (v *Views) best(now time.Duration, score func(*peer) (float32, bool)) (best *peer) {
+	var highest float32
+	for i := range v.passive {
+		p := &v.passive[i]
+		if s, ok := score(p); ok && (best == nil || s > highest) && v.callable(now, p) {
+			best, highest = p, s
+		}
+	}
+	return best
+}
+
+// appeal scores a phone as a neighbour. A weak signal is a long hop, and long hops make a short path.
+// The noise keeps a crowd from all choosing the same phone.
+func (v *Views) appeal(p *peer) float32 {
+	return -FarBias*p.signalDBm + 4*v.rand.Float32() - 6*float32(p.failures) - 2*float32(v.scans-p.scan) + 3*float32(min(p.Free, 2))
+}
+
+// connect gets the node its first links.
+func (v *Views) connect(now time.Duration) {
+	const enough, hurried = 2, 4
+	for v.free() > 0 && v.taken.Len() < hurried && v.up.Len() < enough {
+		p := v.best(now, func(p *peer) (float32, bool) {
+			if !p.roomy() || v.up != 0 && p.failures > 2 {
+				return 0, false
+			}
+			return v.appeal(p) + 4*float32(min(p.Piece, 6)), true
+		})
+		// When everyone starts at once, half of a node's links come from others' dials. A phone that
+		// returns to a standing mesh is called by nobody, and dials several in case one is slow.
+		if p == nil || v.taken.Len() >= enough && (v.up != 0 || p.Piece <= 3) {
+			return
+		}
+		if v.up != 0 && !v.afford(1) {
+			return
+		}
+		v.dial(now, p)
+	}
+}
+
+// reattach looks for a new parent, when no neighbour will do as one.
+func (v *Views) reattach(now time.Duration) {
+	const atOnce = 2
+	for (v.taken&^v.up).Len() < atOnce && v.free() > 0 {
+		p := v.best(now, func(p *peer) (float32, bool) {
+			if p.Root != v.place.Beacon.Root || p.Flags&(wire.Unrooted|wire.Crowded) != 0 || p.failures > 2 ||
+				v.ahead(p) <= 0 && p.Distance >= v.place.Beacon.Distance {
+				return 0, false
+			}
+			return p.signalDBm/4 - 4*float32(p.failures) - 2*float32(v.scans-p.scan), true
+		})
+		if p == nil {
+			return
+		}
+		v.dial(now, p)
+	}
+}
+
+func (v *Views) afford(cost float64) bool {
+	if v.allowance < cost {
+		return false
+	}
+	v.allowance -= cost
+	return true
+}
+
+// improve makes at most one dial that the node could do without: a short cut to the root, a second
+// way there, or one more link.
+func (v *Views) improve(now time.Duration) {
+	if v.up == 0 || v.turns.crowded(now) || v.turns.shed || v.dialling() {
+		return
+	}
+	if v.shortcut(now) || v.free() == 0 {
+		return
+	}
+	unbacked := !v.place.Backed && !v.place.Root && v.place.Size > 1 && v.rooted()
+	wanted := v.taken.Len() < min(max(len(v.slots)-1, 3), MostLinks) && v.allowance >= 1+LeafReserve
+	if !unbacked && !wanted {
+		return
+	}
+	p := v.best(now, func(p *peer) (float32, bool) {
+		if p.scan != v.scans || p.Flags&wire.Crowded != 0 || p.Free == 0 {
+			return 0, false
+		}
+		if unbacked && v.comparable(p) && p.Distance <= v.place.Beacon.Distance {
+			return v.appeal(p) + 100, true
+		}
+		return v.appeal(p), wanted && (p.Free > 1 || v.taken.Len() < 3)
+	})
+	if p != nil && v.afford(1) {
+		v.dial(now, p)
+	}
+}
+
+func (v *Views) dialling() bool {
+	for s := range (v.taken &^ v.up).All() {
+		if v.slots[s].outgoing {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *Views) rooted() bool {
+	return v.place.Beacon.Flags&(wire.Settled|wire.Unrooted) == wire.Settled
+}
+
+// comparable reports whether a beacon's distance was measured by the same heartbeat as this node's.
+func (v *Views) comparable(p *peer) bool {
+	return p.scan == v.scans && p.Root == v.place.Beacon.Root && v.ahead(p) == 0 && p.Flags&wire.Unrooted == 0
+}
+
+// shortcut dials a phone that is nearer the root than the node's parent. The longer the way beyond
+// a node, the more messages' last hop its gain shortens, so the readier it is to try.
+func (v *Views) shortcut(now time.Duration) bool {
+	gain, cost := TallGain, TallCost
+	if v.place.Height < TallHeight {
+		if gain, cost = LeafGain, 1; v.allowance < LeafReserve || v.rand.Float64() > LeafChance {
+			return false
+		}
+	}
+	if !v.rooted() || v.allowance < cost {
+		return false
+	}
+	p := v.best(now, func(p *peer) (float32, bool) {
+		toll := p.FullToll
+		if v.place.Height > uint32(p.Bar) {
+			toll = p.Toll
+		}
+		offer := p.Distance + uint32(toll) + tree.Hop
+		if !v.comparable(p) || !p.roomy() || p.failures > 2 || offer+gain > min(v.place.Offer, v.place.Beacon.Distance) {
+			return 0, false
+		}
+		return 2*v.rand.Float32()*tree.Hop/4 - float32(offer), true
+	})
+	if p == nil || v.free() == 0 && !v.closeSpare(now) {
+		return false
+	}
+	v.allowance -= cost
+	v.dial(now, p)
+	return true
+}
+
+// spare picks the link that the node would miss least among those that the tree does not need, or None.
+func (v *Views) spare(now time.Duration) link.Slot {
+	least := link.None
+	for s := range v.up.All() {
+		if v.tree.Spare(now, s) && v.node.Reconciled(s) && (least == link.None || v.tree.Worth(s) < v.tree.Worth(least)) {
+			least = s
+		}
+	}
+	return least
+}
+
+func (v *Views) closeSpare(now time.Duration) bool {
+	s := v.spare(now)
+	if s != link.None {
+		v.Close(now, s)
+	}
+	return s != link.None
+}

@@ -1,0 +1,159 @@
+package membership
+
+import (
+	"math"
+	"time"
+
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/wire"
+	"floodlight.example/floodlight/radio"
+)
+
+const (
+	maxPassive = 48
+
+	// A phone that the node needs is tried again quickly, since one dial in ten fails for no reason.
+	// After this many failures in a row it is probably not going to answer.
+	maxQuickFailures = 12
+	quickRetry       = 2 * time.Second
+	slowRetry        = 20 * time.Second
+
+	// apartBeats is how far the heartbeats of two neighbours may differ before they count as separate pieces.
+	apartBeats = 3
+	// memoryScans is how many scans a phone may be missing from and still be taken to be in range.
+	memoryScans = 5
+)
+
+// peer is an entry of the passive view.
+type peer struct {
+	addr radio.Addr
+	wire.Beacon
+	scan       int // the last one that it was in
+	signalDBm  float32
+	failures   uint8
+	apartSince time.Duration // since when it has been in another piece without a turn, or Never
+	retryAt    time.Duration
+}
+
+func (v *Views) find(addr radio.Addr) *peer {
+	for i := range v.passive {
+		if v.passive[i].addr == addr {
+			return &v.passive[i]
+		}
+	}
+	return nil
+}
+
+// Scanned takes a scan's result, and acts on it.
+func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
+	v.scans++
+	v.place = v.tree.Place(now)
+	for _, seen := range sightings {
+		if b, ok := wire.ParseBeacon(seen.Beacon); ok && seen.Peer != v.addr {
+			v.note(now, seen, b)
+		}
+	}
+	for s := range (v.taken &^ v.up).All() {
+		if now > v.slots[s].since+dialTimeout {
+			v.Close(now, s)
+		}
+	}
+	const restlessFor = 30 * time.Second
+	elapsed := now - v.allowedAt
+	v.restless *= math.Exp(-float64(elapsed) / float64(restlessFor))
+	v.allowance, v.allowedAt = min(v.allowance+float64(elapsed)/float64(allowanceEvery), MaxAllowance), now
+
+	v.Review(now)
+	if !v.filtered {
+		v.improve(now)
+	}
+	// Every other scan listens only for other clusters, so that one foreign beacon is found in a crowd.
+	if v.filtered = !v.filtered && v.up != 0; v.filtered {
+		v.port.SetFilter(wire.Foreigners(v.place.Beacon.Root))
+	} else {
+		v.port.SetFilter(radio.Filter{})
+	}
+}
+
+func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
+	p := v.find(seen.Peer)
+	if p == nil {
+		p = v.vacancy()
+		*p = peer{addr: seen.Peer, signalDBm: seen.SignalDBm, apartSince: link.Never}
+	}
+	if v.scans-p.scan > 2*memoryScans {
+		p.apartSince = link.Never
+	}
+	p.Beacon, p.scan = b, v.scans
+	p.signalDBm += (seen.SignalDBm - p.signalDBm) / 3
+	if !v.apart(p) || v.up.Has(v.slotOf(p.addr)) {
+		p.apartSince = link.Never
+	} else {
+		p.apartSince = min(p.apartSince, now)
+	}
+}
+
+// vacancy makes room in the passive view. Phones that wait for a link are the last to go.
+func (v *Views) vacancy() *peer {
+	if len(v.passive) < maxPassive {
+		v.passive = append(v.passive, peer{})
+		return &v.passive[len(v.passive)-1]
+	}
+	worth := func(p *peer) int {
+		if p.apartSince != link.Never {
+			return p.scan + memoryScans
+		}
+		return p.scan
+	}
+	least := &v.passive[0]
+	for i := range v.passive {
+		if worth(&v.passive[i]) < worth(least) {
+			least = &v.passive[i]
+		}
+	}
+	return least
+}
+
+// ahead is how many heartbeats a beacon with this node's root is ahead of it.
+func (v *Views) ahead(p *peer) int { return int(int16(p.Beat - v.place.Beacon.Beat)) }
+
+// apart reports whether a beacon that has just been heard comes from another piece of the mesh.
+func (v *Views) apart(p *peer) bool {
+	return p.Root != v.place.Beacon.Root || v.ahead(p) >= apartBeats-1 || v.ahead(p) <= -apartBeats
+}
+
+// callable reports whether the node may dial a phone now.
+func (v *Views) callable(now time.Duration, p *peer) bool {
+	return v.scans-p.scan < memoryScans && now >= p.retryAt && v.slotOf(p.addr) == link.None
+}
+
+// roomy reports whether a phone will probably accept a dial.
+func (p *peer) roomy() bool {
+	return p.Flags&wire.Crowded == 0 && (p.Free > 0 || p.Flags&wire.CanMakeRoom != 0)
+}
+
+func (v *Views) backOff(now time.Duration, p *peer) {
+	wait := slowRetry
+	if p.failures < maxQuickFailures {
+		wait = min(time.Duration(p.failures/2)*quickRetry/3, quickRetry)
+		p.failures++
+	}
+	p.retryAt = now + wait/2 + time.Duration(v.rand.Int64N(int64(wait)+1))
+}
+
+// served restarts the wait of every phone in the piece that has just got a link.
+func (v *Views) served(now time.Duration, addr radio.Addr) {
+	first := v.find(addr)
+	if first == nil || first.apartSince == link.Never {
+		return
+	}
+	for i := range v.passive {
+		if p := &v.passive[i]; p.samePiece(first) {
+			p.apartSince = link.Never
+		}
+	}
+}
+
+func (p *peer) samePiece(other *peer) bool {
+	return p == other || p.Root == other.Root && p.Flags&other.Flags&wire.Settled != 0 && (p.Flags|other.Flags)&wire.Unrooted == 0
+}

@@ -1,0 +1,58 @@
+package schedule
+
+import (
+	"time"
+
+	"floodlight.example/floodlight/internal/link"
+)
+
+// meter measures how hard the radio is working.
+type meter struct {
+	// BytesSent and BytesReceived count frames. The node adds to BytesReceived.
+	BytesSent, BytesReceived uint64
+
+	statusBytes int
+	longestWait time.Duration
+
+	readAt     time.Duration
+	readBytes  uint64
+	use        float64
+	statusRate float64 // bytes a second
+
+	pushedBytes [link.MaxSlots]int32 // waiting for each link
+}
+
+// Load is a reading of the meter.
+type Load struct {
+	// Use is the share of the radio's rate that frames have taken lately.
+	Use float64
+	// Backlog is how long the messages pushed to this node's links have to wait. It is zero unless the
+	// radio itself is busy, so that one slow neighbour does not count as a full mesh.
+	Backlog time.Duration
+}
+
+// Measure reads the meter. It should be called a few times a second while there is traffic.
+func (s *Scheduler) Measure(now time.Duration) Load {
+	const (
+		memory  = 1.0 // seconds
+		busyUse = 0.4
+		longest = 60.0
+	)
+	if elapsed := (now - s.readAt).Seconds(); elapsed > 0 {
+		weight, total := elapsed/(elapsed+memory), s.BytesSent+s.BytesReceived
+		s.use += weight * (float64(total-s.readBytes)/elapsed/float64(s.bytesPerSecond) - s.use)
+		s.statusRate += weight * (float64(s.statusBytes)/elapsed - s.statusRate)
+		s.readAt, s.readBytes, s.statusBytes = now, total, 0
+	}
+	load := Load{Use: s.use}
+	if s.use >= busyUse && s.waiting != 0 {
+		queued := 0.0
+		for slot := range s.waiting.All() {
+			queued += float64(s.pushedBytes[slot])
+		}
+		toDrain := min(queued/max(s.statusRate, float64(s.bytesPerSecond)/16), longest)
+		load.Backlog = max(time.Duration(toDrain*float64(time.Second)), s.longestWait)
+	}
+	s.longestWait = s.longestWait * 3 / 4
+	return load
+}

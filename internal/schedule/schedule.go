@@ -1,0 +1,309 @@
+// Package schedule decides what a node's radio sends next.
+//
+// Control goes first, then fresh SOS, then other fresh messages and old SOS, then backlog, and no class
+// starves. Priority ends at the radio's queue, so each class may fill only a few milliseconds of it.
+// Queues hold keys, not messages, and catch-up makes good whatever a full queue turns away.
+package schedule
+
+import (
+	"encoding/binary"
+	"time"
+
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/wire"
+	"floodlight.example/floodlight/radio"
+)
+
+// FreshFor is how long a message may wait, over all its hops, and still count as fresh. Time in flight
+// is left out, so that the limit does not depend on the size of the mesh.
+var FreshFor = 3 * time.Second
+
+var PackMicros, BacklogPackMicros, PaceShare, FreshWindowX = 600, 1600, 0.2, 2.5
+
+const (
+	// maxQueued bounds the entries on one link.
+	maxQueued = 1 << 15
+	// starveAfter is how many messages may pass a waiting class before it gets one in.
+	starveAfter = 8
+)
+
+type class uint8
+
+const (
+	freshSOS class = iota
+	fresh
+	wantedBacklog
+	pushedBacklog
+	classes
+)
+
+func classOf(kind message.Kind, age time.Duration, pushed bool) class {
+	switch {
+	case kind == message.SOS && age < FreshFor:
+		return freshSOS
+	case kind == message.SOS || age < FreshFor:
+		return fresh
+	case pushed:
+		return pushedBacklog
+	}
+	return wantedBacklog
+}
+
+// Node is what a Scheduler needs from the rest of the node.
+type Node interface {
+	// Get returns a queued message, or nil if it is no longer held.
+	Get(key message.Key) *message.Message
+	// Sent reports that a message from this node's application, or one that was asked for, has gone out.
+	Sent(now time.Duration, s link.Slot, key message.Key)
+	// Overflowed reports that a link has fallen too far behind to be kept.
+	Overflowed(s link.Slot)
+}
+
+// backlog is the part of a link's state that exists only while messages wait.
+type backlog struct {
+	queues [classes]fairQueue
+	passed [classes]uint8
+	queued map[message.Key]struct{} // a key that has left this is skipped when its turn comes
+	count  int
+}
+
+type outlet struct {
+	stream
+	backlog *backlog
+	paceAt  time.Duration // when pushed backlog may go on
+}
+
+// Scheduler owns everything that a node sends on its links.
+type Scheduler struct {
+	unsent  link.Set // links with bytes for the radio
+	waiting link.Set // links with a backlog
+	ready   link.Set // those of them that may be able to move
+	due     time.Duration
+	outlets []outlet
+	port    radio.Port
+	node    Node
+
+	windows, packs [classes]int // bytes in the radio, and in one frame
+	frameBytes     int
+	bytesPerSecond int
+
+	// Order is the links in the order that they are served.
+	Order []link.Slot
+	// Paced spreads pushed backlog out, so that it does not add its queue to every hop of a long path.
+	Paced bool
+	meter
+}
+
+// New returns a scheduler for a radio.
+func New(port radio.Port, limits radio.Limits, slots int, node Node) *Scheduler {
+	s := &Scheduler{
+		port: port, node: node, outlets: make([]outlet, slots), due: link.Never,
+		frameBytes: limits.FrameBytes, bytesPerSecond: max(limits.BitsPerSecond/8, 1),
+	}
+	const most, leastPack = radio.QueueBytes * 3 / 4, 1000
+	window := limits.WindowBytes()
+	s.windows = [classes]int{min(4*window, most+1024), min(int(FreshWindowX*float64(window)), most), min(2*window, most), window}
+	short := min(max(s.bytesPerSecond*PackMicros/1e6, leastPack), s.frameBytes)
+	long := min(max(s.bytesPerSecond*BacklogPackMicros/1e6, leastPack), s.frameBytes)
+	s.packs = [classes]int{short, short, long, long}
+	return s
+}
+
+// Linked starts sending on a link.
+func (s *Scheduler) Linked(now time.Duration, slot link.Slot, id radio.Link) {
+	s.outlets[slot] = outlet{stream: stream{id: id, sentAt: now}}
+}
+
+// Lost drops everything that waits for a link.
+func (s *Scheduler) Lost(slot link.Slot) {
+	s.outlets[slot] = outlet{}
+	s.unsent.Put(slot, false)
+	s.waiting.Put(slot, false)
+	s.pushedBytes[slot] = 0
+}
+
+// Drained takes the radio's report that bytes have left a link's queue.
+func (s *Scheduler) Drained(slot link.Slot, bytes int) {
+	s.outlets[slot].inRadio -= bytes
+	s.ready.Put(slot, true)
+}
+
+// SentAt is when the link last got a frame.
+func (s *Scheduler) SentAt(slot link.Slot) time.Duration { return s.outlets[slot].sentAt }
+
+// Open reports whether the link has room for control traffic that can wait.
+func (s *Scheduler) Open(slot link.Slot) bool { return s.outlets[slot].load() < s.windows[freshSOS] }
+
+// Queued is the number of messages that wait for a link.
+func (s *Scheduler) Queued(slot link.Slot) int {
+	if b := s.outlets[slot].backlog; b != nil {
+		return len(b.queued)
+	}
+	return 0
+}
+
+// Control sends a record ahead of every queued message.
+func (s *Scheduler) Control(slot link.Slot, t wire.Type, payload []byte) {
+	out := s.outlets[slot].buffer()
+	*out = wire.AppendRecord(*out, t, payload)
+	s.unsent.Put(slot, true)
+}
+
+// Push sends a new message, which came by link from, on each of the links to.
+func (s *Scheduler) Push(now time.Duration, to link.Set, m *message.Message, born time.Duration, from link.Slot) {
+	c := classOf(m.Kind(), now-born, true)
+	for _, slot := range s.Order {
+		if !to.Has(slot) {
+			continue
+		}
+		if o := &s.outlets[slot]; o.backlog == nil && s.mayGo(now, o, c) {
+			s.write(now, slot, c, m, born)
+			if from == link.None {
+				s.node.Sent(now, slot, m.Key)
+			}
+		} else {
+			origin := binary.LittleEndian.Uint32(m.Origin())
+			s.enqueue(slot, c, entry{key: m.Key, born: born, queuedAt: now, origin: origin, bytes: uint16(len(m.Raw)), from: from})
+		}
+	}
+}
+
+// Serve sends a message that the neighbour has asked for.
+func (s *Scheduler) Serve(now time.Duration, slot link.Slot, key message.Key, born time.Duration) {
+	s.enqueue(slot, classOf(key.Kind(), now-born, false), entry{key: key, born: born, queuedAt: now, from: slot})
+}
+
+// Cancel takes a message out of a link's queue, because the neighbour turns out to have it.
+func (s *Scheduler) Cancel(slot link.Slot, key message.Key) {
+	if s.waiting.Has(slot) {
+		delete(s.outlets[slot].backlog.queued, key)
+	}
+}
+
+func (s *Scheduler) enqueue(slot link.Slot, c class, e entry) {
+	o := &s.outlets[slot]
+	if o.backlog == nil {
+		o.backlog = &backlog{queued: map[message.Key]struct{}{}}
+	}
+	if o.backlog.count >= maxQueued {
+		s.node.Overflowed(slot)
+		return
+	}
+	o.backlog.count++
+	o.backlog.queued[e.key] = struct{}{}
+	o.backlog.queues[c].push(e)
+	s.pushedBytes[slot] += int32(e.bytes)
+	s.waiting.Put(slot, true)
+	s.ready.Put(slot, true)
+}
+
+func (s *Scheduler) mayGo(now time.Duration, o *outlet, c class) bool {
+	return o.load() < s.windows[c] && (c != pushedBacklog || !s.Paced || now >= o.paceAt || o.room(s.packs[c]))
+}
+
+// write commits a message to a link's stream.
+func (s *Scheduler) write(now time.Duration, slot link.Slot, c class, m *message.Message, born time.Duration) {
+	o := &s.outlets[slot]
+	if o.unsent() > 0 && o.unsent()+len(m.Raw) > s.packs[c] {
+		s.emit(now, slot)
+	}
+	out := o.buffer()
+	*out = wire.AppendMessage(*out, now-born, m.Raw)
+	s.unsent.Put(slot, true)
+	if m.Kind() == message.Status {
+		s.statusBytes += len(m.Raw)
+	}
+	if c == pushedBacklog && s.Paced {
+		o.paceAt = max(o.paceAt, now) + time.Duration(float64(len(m.Raw))*float64(time.Second)/(PaceShare*float64(s.bytesPerSecond)))
+	}
+}
+
+// Flush hands the radio whatever it may have now, and returns when to call again if nothing else happens.
+func (s *Scheduler) Flush(now time.Duration) time.Duration {
+	if now >= s.due {
+		s.ready, s.due = s.waiting, link.Never
+	}
+	moving := s.ready & s.waiting
+	if s.ready = 0; moving|s.unsent == 0 {
+		return s.due
+	}
+	for _, slot := range s.Order {
+		if moving.Has(slot) {
+			s.drain(now, slot)
+		}
+		if s.unsent.Has(slot) {
+			s.emit(now, slot)
+		}
+	}
+	return s.due
+}
+
+// drain moves messages from a link's queues to its stream, while the radio has room for them.
+func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
+	o := &s.outlets[slot]
+	b := o.backlog
+	for b.count > 0 {
+		c, ok := s.pick(now, o)
+		if !ok {
+			return
+		}
+		e := b.queues[c].pop()
+		_, wanted := b.queued[e.key]
+		if aged := classOf(e.key.Kind(), now-e.born, e.bytes > 0); wanted && aged > c {
+			b.queues[aged].push(e)
+			continue
+		}
+		b.count--
+		s.pushedBytes[slot] -= int32(e.bytes)
+		if !wanted {
+			continue
+		}
+		delete(b.queued, e.key)
+		if m := s.node.Get(e.key); m != nil {
+			s.write(now, slot, c, m, e.born)
+			b.notePassing(c)
+			if e.bytes > 0 {
+				s.longestWait = max(s.longestWait, now-e.queuedAt)
+			}
+			if e.from == link.None || e.from == slot {
+				s.node.Sent(now, slot, e.key)
+			}
+		}
+	}
+	o.backlog = nil
+	s.waiting.Put(slot, false)
+}
+
+// pick chooses the most urgent class that has a message, or one that it has kept waiting too long.
+func (s *Scheduler) pick(now time.Duration, o *outlet) (class, bool) {
+	first := freshSOS
+	for len(o.backlog.queues[first].lanes) == 0 {
+		first++
+	}
+	if !s.mayGo(now, o, first) {
+		if o.load() < s.windows[first] {
+			s.due = min(s.due, o.paceAt)
+		}
+		return 0, false
+	}
+	for c := first + 1; c < classes; c++ {
+		if o.backlog.passed[c] >= starveAfter && len(o.backlog.queues[c].lanes) > 0 {
+			return c, true
+		}
+	}
+	return first, true
+}
+
+// notePassing notes that a message of class c has passed every less urgent one.
+func (b *backlog) notePassing(c class) {
+	b.passed[c] = 0
+	for lower := c + 1; lower < classes; lower++ {
+		if len(b.queues[lower].lanes) > 0 {
+			b.passed[lower] = min(b.passed[lower]+1, starveAfter)
+		}
+	}
+}
+
+// Unsent reports whether the link is about to get a frame.
+func (s *Scheduler) Unsent(slot link.Slot) bool { return s.unsent.Has(slot) }

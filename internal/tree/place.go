@@ -1,0 +1,91 @@
+package tree
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/wire"
+)
+
+// settleAfter is how long a label must last before it says anything about who is joined to whom.
+const settleAfter = 2 * Heartbeat
+
+// Place is where a node stands in its tree.
+type Place struct {
+	Beacon wire.Beacon // without what membership adds
+	Root   bool
+	Orphan bool
+	Backed bool   // it has a second neighbour to turn to if its parent goes
+	Offer  uint32 // the distance through its parent now, which the next heartbeat will advertise
+	Size   uint32
+	Height uint32
+}
+
+// Place describes the node.
+func (t *Tree) Place(now time.Duration) Place {
+	p := Place{Root: t.root, Orphan: t.orphan, Offer: t.distance, Size: t.size, Height: t.height}
+	if t.parent != link.None {
+		p.Offer = t.offer(t.parent)
+	}
+	for s := range (t.kin() &^ t.children &^ link.Only(t.parent)).All() {
+		p.Backed = p.Backed || t.neighbours[s].Distance <= t.distance
+	}
+	var first, second uint32
+	for s := range t.liveChildren().All() {
+		height := t.neighbours[s].Height
+		first, second = max(first, height), max(second, min(first, height))
+	}
+	p.Beacon = wire.Beacon{
+		Label: t.label, Beat: uint16(t.beat), Distance: t.distance, Piece: uint8(bits.Len32(max(t.total, t.size))),
+		Toll:     uint8(min(t.tollAt(0), math.MaxUint8)),
+		FullToll: uint8(min(t.tollAt(t.liveChildren().Len()), math.MaxUint8)),
+		Bar:      uint16(min(bar(second), math.MaxUint16)),
+	}
+	if now >= t.labelledAt+settleAfter {
+		p.Beacon.Flags |= wire.Settled
+	}
+	if !t.rooted(now) {
+		p.Beacon.Flags |= wire.Unrooted
+	}
+	return p
+}
+
+func (t *Tree) rooted(now time.Duration) bool {
+	return t.root || t.adrift == 0 && now < t.advancedAt+Heartbeat+grace
+}
+
+// Spare reports whether a link can close without splitting anything: the tree does not use it, and
+// both of its ends have just heard the same root through other links.
+func (t *Tree) Spare(now time.Duration, s link.Slot) bool {
+	n := &t.neighbours[s]
+	return t.kin().Has(s) && !t.eager.Has(s) && t.rooted(now) &&
+		n.Adrift == 0 && n.Flags&wire.Stale == 0 && n.Beat+1 >= t.beat && n.Beat <= t.beat+1
+}
+
+// Worth ranks spare links: one that leads toward the root is a way round a dead parent.
+func (t *Tree) Worth(s link.Slot) int {
+	apart := int(t.neighbours[s].Distance) - int(t.distance)
+	height := t.neighbours[s].Height
+	if apart <= 0 {
+		height = t.height
+	}
+	return int(height)
+}
+
+// Beyond is the number of phones that only this link joins to the node.
+func (t *Tree) Beyond(s link.Slot) uint32 {
+	switch n := &t.neighbours[s]; {
+	case s == t.parent:
+		return max(t.total, t.size+1) - t.size
+	case t.children.Has(s):
+		return n.Size
+	case n.Root != t.label.Root:
+		return n.Total
+	}
+	return 0
+}
+
+// Depth is the length, in hops, of the longest path from the root through this node.
+func (t *Tree) Depth() uint32 { return t.distance/Hop + t.height }

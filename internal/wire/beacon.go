@@ -1,0 +1,74 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"floodlight.example/floodlight/radio"
+)
+
+// BeaconBytes is the length of a beacon.
+const BeaconBytes = 17
+
+const beaconHead = 0xf0 | Version
+
+// BeaconFlags are a beacon's yes-or-no fields.
+type BeaconFlags uint8
+
+// The flags of a beacon.
+const (
+	CanMakeRoom BeaconFlags = 1 << iota // it has a link that it can close without splitting anything
+	Crowded                             // its slots take turns, and it will call whoever waits
+	Settled                             // its label has not changed for a few seconds
+	Unrooted                            // it has no path to its root just now
+)
+
+// Beacon is what a node tells phones that it has no link to.
+type Beacon struct {
+	Label
+	Beat     uint16 // the low bits of the heartbeat's number
+	Distance uint32
+	Free     uint8 // slots, up to 15
+	Flags    BeaconFlags
+	Piece    uint8  // bit length of the number of phones that it is joined to
+	Toll     uint8  // what any new child pays
+	FullToll uint8  // what a new child pays unless its subtree is taller than Bar
+	Bar      uint16 // see FullToll
+}
+
+// Encode gives the beacon's bytes.
+func (b *Beacon) Encode() (out [BeaconBytes]byte) {
+	out[0] = beaconHead
+	binary.BigEndian.PutUint32(out[1:], b.Root)
+	binary.BigEndian.PutUint16(out[5:], b.Beat)
+	binary.BigEndian.PutUint32(out[7:], b.Distance<<8|uint32(b.Rank))
+	out[11], out[12], out[13], out[14] = min(b.Free, 15)<<4|byte(b.Flags), b.Piece, b.Toll, b.FullToll
+	binary.BigEndian.PutUint16(out[15:], b.Bar)
+	return out
+}
+
+// ParseBeacon reads a beacon, and reports whether it is Floodlight's, of this version.
+func ParseBeacon(raw []byte) (Beacon, bool) {
+	if len(raw) < BeaconBytes || raw[0] != beaconHead {
+		return Beacon{}, false
+	}
+	return Beacon{
+		Label:    Label{Rank: raw[10], Root: binary.BigEndian.Uint32(raw[1:])},
+		Beat:     binary.BigEndian.Uint16(raw[5:]),
+		Distance: binary.BigEndian.Uint32(raw[7:]) >> 8,
+		Free:     raw[11] >> 4,
+		Flags:    BeaconFlags(raw[11] & 15),
+		Piece:    raw[12],
+		Toll:     raw[13],
+		FullToll: raw[14],
+		Bar:      binary.BigEndian.Uint16(raw[15:]),
+	}, true
+}
+
+// Foreigners is the scan filter that passes only beacons with another root.
+func Foreigners(root uint32) radio.Filter {
+	return radio.Filter{
+		Value:  binary.BigEndian.AppendUint32([]byte{0}, root),
+		Mask:   []byte{0, 0xff, 0xff, 0xff, 0xff},
+		Differ: true,
+	}
+}
