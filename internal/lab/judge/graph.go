@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ const shortestWindow = Deadline + settled
 
 // edge says that a peer was in range without a break, from one whole second to another.
 type edge struct{ peer, from, to int32 }
+
+func (e edge) covers(from, to int32) bool { return e.from <= from && to <= e.to }
 
 // graph holds every edge that is steady over any window, so that no window needs a graph of its own.
 type graph struct {
@@ -62,6 +65,29 @@ func appendEdges(edges []edge, world *scenario.Scenario, phone, peer int) []edge
 	return edges
 }
 
+// SteadyGraphs yields each phone's steady neighbours for every window of the reach rule, except one
+// whose graph is the same as the last. It is meant for small worlds.
+func SteadyGraphs(world *scenario.Scenario) iter.Seq[[][]int] {
+	return func(yield func([][]int) bool) {
+		g, lines := newGraph(world), timelines(world)
+		var last [][]int
+		for to := Steady; to <= world.Duration(); to += time.Second {
+			neighbours := make([][]int, len(lines))
+			for phone, edges := range g.edges {
+				for _, e := range edges {
+					if e.covers(wholeSeconds(to-Steady), wholeSeconds(to)) && lines[phone].present(to-Steady, to) && lines[e.peer].present(to-Steady, to) {
+						neighbours[phone] = append(neighbours[phone], int(e.peer))
+					}
+				}
+			}
+			if !slices.EqualFunc(neighbours, last, slices.Equal) && !yield(neighbours) {
+				return
+			}
+			last = neighbours
+		}
+	}
+}
+
 // window is the steady components of one period.
 type window struct {
 	graph     *graph
@@ -107,7 +133,7 @@ func (w *window) search(queue []int32, first int, closed []bool, visit func(ring
 		done = len(queue)
 		for _, phone := range ring {
 			for _, e := range w.graph.edges[phone] {
-				if !closed[e.peer] && e.from <= from && to <= e.to {
+				if !closed[e.peer] && e.covers(from, to) {
 					queue, closed[e.peer] = append(queue, e.peer), true
 				}
 			}

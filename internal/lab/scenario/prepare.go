@@ -41,7 +41,7 @@ func (s *Scenario) Prepare() error {
 	}
 	err := cmp.Or(
 		s.check(),
-		between("the number of phones", len(s.Phones), 1, MaxPhones),
+		Between("the number of phones", len(s.Phones), 1, MaxPhones),
 		checkRows("phones", s.Phones, checkPhone),
 		checkRows("moves", s.Moves, s.checkMove),
 		checkRows("contacts", s.Contacts, s.checkContact),
@@ -79,15 +79,15 @@ func checkRows[Row any](table string, rows []Row, check func(Row) error) error {
 }
 
 func checkPlace(x, y float64) error {
-	return cmp.Or(between("x_m", x, -MaxMetres, MaxMetres), between("y_m", y, -MaxMetres, MaxMetres))
+	return cmp.Or(Between("x_m", x, -MaxMetres, MaxMetres), Between("y_m", y, -MaxMetres, MaxMetres))
 }
 
-func checkTime(name string, t time.Duration) error { return between(name, t.Seconds(), 0, maxTimeS) }
+func checkTime(name string, t time.Duration) error { return Between(name, t.Seconds(), 0, maxTimeS) }
 
-func checkPhone(p Phone) error { return cmp.Or(checkPlace(p.X, p.Y), between("cap", p.Cap, 1, MaxCap)) }
+func checkPhone(p Phone) error { return cmp.Or(checkPlace(p.X, p.Y), Between("cap", p.Cap, 1, MaxCap)) }
 
 func (s *Scenario) checkNumber(name string, phone int) error {
-	return between(name, phone, 0, len(s.Phones)-1)
+	return Between(name, phone, 0, len(s.Phones)-1)
 }
 
 func (s *Scenario) checkMove(m Move) error {
@@ -106,14 +106,14 @@ func (s *Scenario) checkContact(c Contact) error {
 
 func (s *Scenario) checkSend(send Send) error {
 	return cmp.Or(checkTime("t_s", send.At), s.checkNumber("phone", send.Phone),
-		between("bytes", send.Bytes, 1, message.MaxBodyBytes))
+		Between("bytes", send.Bytes, 1, message.MaxBodyBytes))
 }
 
 func (s *Scenario) checkFault(f Fault) error {
 	if !slices.Contains(FaultKinds(), f.Kind) {
 		return fmt.Errorf("fault must be one of %v, not %.40q", FaultKinds(), f.Kind)
 	}
-	return cmp.Or(checkTime("t_s", f.At), s.checkNumber("phone", f.Phone), between("value", f.Value, -maxClockS, maxClockS))
+	return cmp.Or(checkTime("t_s", f.At), s.checkNumber("phone", f.Phone), Between("value", f.Value, -maxClockS, maxClockS))
 }
 
 // checkDiskFaults refuses a disk that is swapped under a running program, or for a copy never made.

@@ -74,31 +74,31 @@ func (s *Settings) check() error {
 	const maxMS, maxFrameBytes = 60_000, 1 << 20
 	r := &s.Radio
 	return cmp.Or(
-		between("duration_s", s.DurationS, 0.001, MaxDuration.Seconds()),
-		between("range_m", r.RangeM, 0.01, MaxMetres),
-		between("device_mbit_s", r.DeviceMbitS, 0.001, 1e6),
-		between("frame_overhead_bytes", r.FrameOverheadBytes, 0, maxFrameBytes),
-		between("frame_bytes", r.FrameBytes, radio.MinFrameBytes, maxFrameBytes),
-		between("latency_ms", r.LatencyMS, 0, maxMS),
-		between("jitter_ms", r.JitterMS, 0, maxMS),
-		between("loss_near", r.LossNear, 0, 1),
-		between("loss_edge", r.LossEdge, 0, 1),
-		between("retry_ms", r.RetryMS, 0, maxMS),
-		between("the first number of dial_s", r.DialS[0], 0, 3600),
-		between("the second number of dial_s", r.DialS[1], r.DialS[0], 3600),
-		between("dial_failure", r.DialFailure, 0, 1),
-		between("link_timeout_s", r.LinkTimeoutS, 0, 3600),
-		between("link_mean_life_s", r.LinkMeanLifeS, 0, 1e9),
-		between("scan_s", r.ScanS, 0.001, 3600),
-		between("scan_beacons", r.ScanBeacons, 1, MaxPhones),
-		between("beacon_bytes", r.BeaconBytes, radio.MinBeaconBytes, math.MaxUint16),
-		between("signal_noise_db", r.SignalNoiseDB, 0, 1000),
-		between("sync_ms", s.Disk.SyncMS, 0, maxMS),
+		Between("duration_s", s.DurationS, 0.001, MaxDuration.Seconds()),
+		Between("range_m", r.RangeM, 0.01, MaxMetres),
+		Between("device_mbit_s", r.DeviceMbitS, 0.001, 1e6),
+		Between("frame_overhead_bytes", r.FrameOverheadBytes, 0, maxFrameBytes),
+		Between("frame_bytes", r.FrameBytes, radio.MinFrameBytes, maxFrameBytes),
+		Between("latency_ms", r.LatencyMS, 0, maxMS),
+		Between("jitter_ms", r.JitterMS, 0, maxMS),
+		Between("loss_near", r.LossNear, 0, 1),
+		Between("loss_edge", r.LossEdge, 0, 1),
+		Between("retry_ms", r.RetryMS, 0, maxMS),
+		Between("the first number of dial_s", r.DialS[0], 0, 3600),
+		Between("the second number of dial_s", r.DialS[1], r.DialS[0], 3600),
+		Between("dial_failure", r.DialFailure, 0, 1),
+		Between("link_timeout_s", r.LinkTimeoutS, 0, 3600),
+		Between("link_mean_life_s", r.LinkMeanLifeS, 0, 1e9),
+		Between("scan_s", r.ScanS, 0.001, 3600),
+		Between("scan_beacons", r.ScanBeacons, 1, MaxPhones),
+		Between("beacon_bytes", r.BeaconBytes, radio.MinBeaconBytes, math.MaxUint16),
+		Between("signal_noise_db", r.SignalNoiseDB, 0, 1000),
+		Between("sync_ms", s.Disk.SyncMS, 0, maxMS),
 	)
 }
 
-// between also refuses NaN.
-func between[T int | float64](name string, value, low, high T) error {
+// Between refuses a value that is outside its limits, or not a number, in words that name it.
+func Between[T int | float64](name string, value, low, high T) error {
 	if value >= low && value <= high {
 		return nil
 	}

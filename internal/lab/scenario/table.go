@@ -223,6 +223,6 @@ func (r *row) whole(column int) int {
 
 func (r *row) time(column int) time.Duration {
 	value := r.number(column)
-	r.fail(between(r.table.columns[column], value, 0, maxTimeS))
+	r.fail(Between(r.table.columns[column], value, 0, maxTimeS))
 	return Seconds(value)
 }
