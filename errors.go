@@ -6,6 +6,7 @@ import (
 	"floodlight.example/floodlight/internal/core"
 	"floodlight.example/floodlight/internal/keeper"
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/store"
 )
 
 // Errors to test for with errors.Is.
@@ -19,7 +20,11 @@ var (
 	// ErrDiskFull says that there is no room for a write. Status is refused before SOS is.
 	ErrDiskFull = keeper.ErrDiskFull
 	// ErrFolderInUse says that another node has the data folder open.
-	ErrFolderInUse = errors.New("another node is using the data folder")
+	ErrFolderInUse = store.ErrLocked
+	// ErrFolderNewer says that a later version of Floodlight wrote the data folder.
+	ErrFolderNewer = store.ErrNewerFormat
+	// ErrFolderDamaged says that the folder cannot be opened. A corrupt message never causes it.
+	ErrFolderDamaged = store.ErrDamaged
 	// ErrUnknownReceipt says that the folder is older than the application's receipt, or was wiped or
 	// damaged. Nothing is handed over until Resume has said which ids the application has.
 	ErrUnknownReceipt = keeper.ErrUnknownReceipt

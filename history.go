@@ -6,10 +6,12 @@ import (
 	"math"
 
 	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/store"
 )
 
 // Cursor is a place in one node's history, which is in order of arrival. It is an unsigned number that
 // grows, though not by ones. It stays good across restarts, and means nothing to another node.
+// Any number is accepted: one past the end stands for the end.
 type Cursor = keeper.Cursor
 
 // The two ends of history.
@@ -41,49 +43,54 @@ type Page struct {
 // History returns up to most messages from a cursor on, oldest first (MaxPage if most is zero or more
 // than that). It shows only what is synced, never waits, and leaves the inbox as it is.
 func (n *Node) History(from Cursor, most int) (Page, error) {
-	return n.page(from, most, n.readForwards)
+	return n.page(from, most, n.store.History)
 }
 
 // Newest is like History, but returns the messages before a cursor, newest first. Begin with End.
 func (n *Node) Newest(before Cursor, most int) (Page, error) {
-	return n.page(before, most, n.readBackwards)
+	return n.page(before, most, n.store.HistoryBefore)
 }
 
-func (n *Node) page(at Cursor, most int, read func(page *Page, most int) error) (Page, error) {
+func (n *Node) page(at Cursor, most int, read func(Cursor, int) ([]store.Entry, Cursor)) (Page, error) {
 	if most <= 0 || most > MaxPage {
 		most = MaxPage
 	}
 	page := Page{Next: at}
 	for len(page.Entries) < most {
-		want := min(most, len(page.Entries)+readStep)
+		want := min(most-len(page.Entries), readStep)
 		n.mu.Lock()
-		err := ErrClosed
-		if !n.closed {
-			err = read(&page, want-len(page.Entries))
+		if n.closed {
+			n.mu.Unlock()
+			return Page{}, ErrClosed
 		}
+		var entries []store.Entry
+		entries, page.Next = read(page.Next, want)
 		n.mu.Unlock()
-		if err != nil {
-			return Page{}, err
+		for _, e := range entries {
+			page.Entries = append(page.Entries, Entry{export(e.Message), e.At, e.Next})
 		}
-		if len(page.Entries) < want {
+		if len(entries) < want {
 			break
 		}
 	}
 	return page, nil
 }
 
-// Wait returns nil once history goes on past the cursor.
+// Wait returns nil once history has grown past the cursor. It may grow with no new message, since
+// hand-overs are noted in it too.
 func (n *Node) Wait(ctx context.Context, after Cursor) error {
 	for {
 		n.mu.Lock()
-		closed, grown, syncEnd := n.closed, n.historyEnd() > after, n.nextSyncEnd()
-		n.mu.Unlock()
-		switch {
-		case closed:
+		if n.closed {
+			n.mu.Unlock()
 			return ErrClosed
-		case grown:
+		}
+		end, syncEnd := n.store.End(), n.nextSyncEnd()
+		n.mu.Unlock()
+		if end > after {
 			return nil
 		}
+		after = end
 		select {
 		case <-syncEnd:
 		case <-ctx.Done():

@@ -8,6 +8,13 @@ import (
 	"floodlight.example/floodlight/radio"
 )
 
+// The store's upkeep reads 64 KiB of its log at a time. It is due once a period, and may wait a little
+// longer for a moment when the node has woken anyway.
+const (
+	upkeepPeriod = time.Second
+	upkeepSlack  = time.Second / 2
+)
+
 func (n *Node) now() time.Duration { return time.Since(n.started) }
 
 // call runs one of the application's requests on the core.
@@ -38,21 +45,44 @@ func (n *Node) deliver(events []radio.Event) {
 func (n *Node) tick() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !n.closed {
-		n.timerAt = keeper.Never
-		n.flush()
+	if n.closed {
+		return
 	}
+	if now := n.now(); now >= n.upkeepAt {
+		n.upkeepAt = now + upkeepPeriod
+		n.store.Maintain()
+	}
+	n.timerAt = keeper.Never
+	n.flush()
 }
 
 // flush ends each run of calls on the core. A deadline that has moved later is left to fire early,
 // which costs less than moving the timer for every message.
 func (n *Node) flush() {
 	now := n.now()
-	next := n.core.Flush(now)
+	next := min(n.core.Flush(now), n.upkeepAt+upkeepSlack)
 	n.radio.Flush()
 	if next < n.timerAt && !n.closed {
 		n.timerAt = next
 		n.timer.Reset(next - now)
+	}
+}
+
+// runSyncs is the only place where the node waits for the disk, and it does so without the lock.
+func (n *Node) runSyncs() {
+	for sync := range n.syncs {
+		err := sync()
+		n.mu.Lock()
+		n.syncing = false
+		n.counters.Syncs++
+		if err != nil {
+			n.counters.FailedSyncs++
+		}
+		n.store.EndSync(err)
+		n.core.Synced(n.now(), err)
+		n.flush()
+		n.wakeWaiters()
+		n.mu.Unlock()
 	}
 }
 
@@ -76,7 +106,7 @@ type host struct{ *Node }
 
 func (h host) StartSync() {
 	h.syncing = true
-	h.syncWanted <- struct{}{} // never blocks: there is one sync at a time
+	h.syncs <- h.store.BeginSync() // never blocks: there is one sync at a time
 }
 
 func (h host) Saved(ticket uint64, m *message.Message, err error) {

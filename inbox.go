@@ -73,13 +73,38 @@ type Inbox interface {
 // Take returns either a batch or an error. If ctx ends while a batch is being synced, Take waits for
 // that sync and returns the batch, so cancelling loses nothing.
 func (n *Node) Take(ctx context.Context, shown Receipt, most int) (Batch, error) {
-	if most <= 0 {
-		most = MaxBatch
-	}
 	return n.handOver(ctx, func(k *keeper.Keeper) error {
-		_, err := k.Take(keeper.Receipt(shown), most)
+		_, err := k.Take(keeper.Receipt(shown), batchSize(most))
 		return err
 	})
+}
+
+// Poll is like Take, but waits only for the disk. If there is nothing to hand over, the batch has no
+// messages, and its receipt is the one shown.
+func (n *Node) Poll(ctx context.Context, shown Receipt, most int) (Batch, error) {
+	var skipped keeper.Gap
+	batch, err := n.handOver(ctx, func(k *keeper.Keeper) (err error) {
+		if skipped, err = k.Take(keeper.Receipt(shown), batchSize(most)); err != nil {
+			return err
+		}
+		if next, _ := n.store.Unhanded(1, nil); len(next) == 0 && k.CancelTake() {
+			return errNothingNew
+		}
+		return nil
+	})
+	if errors.Is(err, errNothingNew) {
+		return Batch{Receipt: shown, Skipped: Gap(skipped)}, nil
+	}
+	return batch, err
+}
+
+var errNothingNew = errors.New("nothing to hand over")
+
+func batchSize(most int) int {
+	if most <= 0 {
+		return MaxBatch
+	}
+	return most
 }
 
 // Resume follows ErrUnknownReceipt. have is every id that the application has been handed. None of

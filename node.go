@@ -13,6 +13,7 @@ import (
 	"floodlight.example/floodlight/internal/core"
 	"floodlight.example/floodlight/internal/keeper"
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/store"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -34,25 +35,24 @@ type Config struct {
 // Node is one phone in the mesh. Its methods may be called from any goroutine.
 type Node struct {
 	radio    radio.Radio
-	log      *slog.Logger
 	clock    func() time.Time
 	identity ed25519.PublicKey
 	started  time.Time
 
-	syncWanted chan struct{}
-	quit       chan struct{} // closed once nothing waits for the disk any more
-	workers    sync.WaitGroup
-	closeOnce  sync.Once
-	closeErr   error
+	syncs     chan func() error
+	syncer    sync.WaitGroup
+	closeOnce sync.Once
+	closeErr  error
 
 	// mu guards the rest. The protocol runs under it, on whichever goroutine brought the event,
 	// so that a message is relayed without waking a second one.
 	mu         sync.Mutex
 	core       *core.Node
-	store      *disk
+	store      *store.Store
 	closed     bool
 	timer      *time.Timer
 	timerAt    time.Duration
+	upkeepAt   time.Duration
 	lastTicket uint64
 	senders    map[uint64]chan<- saved
 	taker      chan<- handed
@@ -63,25 +63,24 @@ type Node struct {
 
 // Open starts a node. It fails with ErrFolderInUse if another node has the folder open.
 func Open(cfg Config) (*Node, error) {
-	if cfg.Dir == "" {
+	switch {
+	case cfg.Dir == "":
 		return nil, errors.New("a node needs a data folder")
+	case cfg.MaxBytes < 0:
+		return nil, errors.New("the folder's size limit cannot be negative")
 	}
 	n := &Node{
-		radio: cfg.Radio, log: cfg.Logger, clock: cfg.Clock, started: time.Now(),
-		syncWanted: make(chan struct{}, 1), quit: make(chan struct{}),
-		timerAt: keeper.Never, senders: map[uint64]chan<- saved{},
+		radio: cfg.Radio, clock: cfg.Clock, started: time.Now(),
+		syncs: make(chan func() error, 1), timerAt: keeper.Never, senders: map[uint64]chan<- saved{},
 	}
 	if n.radio == nil {
 		n.radio = noRadio{}
-	}
-	if n.log == nil {
-		n.log = slog.New(slog.DiscardHandler)
 	}
 	if n.clock == nil {
 		n.clock = time.Now
 	}
 	var err error
-	if n.store, err = openDisk(cfg.Dir, cfg.MaxBytes, n.log); err != nil {
+	if n.store, err = store.Open(cfg.Dir, store.Options{MaxBytes: cfg.MaxBytes, Logger: cfg.Logger}); err != nil {
 		return nil, err
 	}
 	if err := n.start(); err != nil {
@@ -97,7 +96,7 @@ func (n *Node) start() error {
 		n.mu.Unlock()
 		return fmt.Errorf("start the radio: %w", err)
 	}
-	signer := n.store.Signer()
+	signer := n.store.Identity()
 	n.identity = ed25519.PublicKey(signer[ed25519.SeedSize:])
 	var err error
 	n.core, err = core.New(n.now(), core.Config{
@@ -110,8 +109,7 @@ func (n *Node) start() error {
 		return errors.Join(err, n.radio.Stop())
 	}
 	n.timer = time.AfterFunc(keeper.Never, n.tick)
-	n.workers.Go(n.runSyncs)
-	n.workers.Go(n.runScrub)
+	n.syncer.Go(n.runSyncs)
 	n.flush()
 	n.mu.Unlock()
 	return nil
@@ -133,8 +131,8 @@ func (n *Node) Close() error {
 			n.mu.Lock()
 		}
 		n.mu.Unlock()
-		close(n.quit)
-		n.workers.Wait()
+		close(n.syncs)
+		n.syncer.Wait()
 		n.closeErr = errors.Join(n.radio.Stop(), n.store.Close())
 	})
 	return n.closeErr

@@ -82,6 +82,7 @@ func (n *Node) Status() Status {
 	s.Received, s.Duplicates, s.Invalid = mesh.Received, mesh.Duplicates, mesh.Invalid
 	s.Pulled, s.Refused, s.Dials = mesh.Pulled, mesh.Refused, mesh.Dials
 	s.BytesSent, s.BytesReceived = mesh.BytesSent, mesh.BytesReceived
-	n.describeDisk(&s)
+	disk := n.store.Stats()
+	s.Messages, s.End, s.DiskBytes, s.DiskFull, s.Damaged = disk.Messages, n.store.End(), disk.Bytes, disk.Full, disk.Damaged
 	return s
 }

@@ -1,0 +1,181 @@
+package lan
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/radio"
+	"floodlight.example/floodlight/radio/radiotest"
+)
+
+// Discovery is tested only in network namespaces, so that no beacon reaches a real network. The test
+// binary runs itself there, with this variable set.
+const insideVariable = "FLOODLIGHT_TEST_NAMESPACE"
+
+func ip(t *testing.T, format string, args ...any) {
+	t.Helper()
+	words := strings.Fields(fmt.Sprintf(format, args...))
+	if out, err := exec.Command("ip", words...).CombinedOutput(); err != nil {
+		t.Fatalf("ip %v: %v: %s", words, err, out)
+	}
+}
+
+func newNamespace(t *testing.T, suffix string) string {
+	t.Helper()
+	if _, err := exec.LookPath("ip"); err != nil || os.Geteuid() != 0 {
+		t.Skip("network namespaces need root, and the ip command of iproute2")
+	}
+	if testing.Short() {
+		t.Skip("discovery takes many seconds")
+	}
+	name := fmt.Sprintf("floodlight-%d-%s", os.Getpid(), suffix)
+	if out, err := exec.Command("ip", "netns", "add", name).CombinedOutput(); err != nil {
+		t.Skipf("this machine allows no network namespaces: %v: %s", err, out)
+	}
+	t.Cleanup(func() { ip(t, "netns delete %s", name) })
+	ip(t, "-n %s link set lo up", name)
+	return name
+}
+
+func inside(t *testing.T, namespace, tests string) *exec.Cmd {
+	cmd := exec.CommandContext(t.Context(), "ip", "netns", "exec", namespace, must(os.Executable()), "-test.v", "-test.run", tests)
+	cmd.Env = append(os.Environ(), insideVariable+"="+t.TempDir())
+	return cmd
+}
+
+// Two radios with the default Config, on a machine that has no network at all.
+func TestDiscoveryOnOneMachine(t *testing.T) {
+	t.Parallel()
+	if os.Getenv(insideVariable) == "" {
+		out, err := inside(t, newNamespace(t, "one"), "^"+t.Name()+"$/Restart|^"+t.Name()+"$/Silence").CombinedOutput()
+		if err != nil || strings.Count(string(out), "--- PASS") != 3 {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		return
+	}
+	radiotest.Run(t, func(t *testing.T) radiotest.Pair {
+		phone := func(dir string) func() radio.Radio {
+			return func() radio.Radio { return must(New(Config{Dir: dir})) }
+		}
+		ip(t, "link set lo up")
+		return radiotest.Pair{A: phone(t.TempDir()), B: phone(t.TempDir()), Silence: func() { ip(t, "link set lo down") }}
+	})
+}
+
+// TestLaptop is one node of TestThreeHops. It sends each line of its input, and prints each message
+// and each change in its number of links.
+func TestLaptop(t *testing.T) {
+	dir := os.Getenv(insideVariable)
+	if dir == "" {
+		t.Skip("TestThreeHops runs this")
+	}
+	node := must(floodlight.Open(floodlight.Config{Dir: dir, Radio: must(New(Config{Dir: dir}))}))
+	defer node.Close()
+	go func() {
+		for entry := range node.Follow(context.Background(), floodlight.Start) {
+			fmt.Printf("got %s\n", entry.Body)
+		}
+	}()
+	go func() {
+		for last := 0; ; time.Sleep(20 * time.Millisecond) {
+			if links := len(node.Status().Links); links != last {
+				fmt.Printf("links %d\n", links)
+				last = links
+			}
+		}
+	}()
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		must(node.Send(t.Context(), floodlight.KindSOS, lines.Bytes(), ""))
+	}
+}
+
+type laptop struct {
+	t     *testing.T
+	input io.Writer
+	mu    sync.Mutex
+	said  strings.Builder
+}
+
+func startLaptop(t *testing.T, namespace string) *laptop {
+	cmd := inside(t, namespace, "^TestLaptop$")
+	l := &laptop{t: t, input: must(cmd.StdinPipe())}
+	cmd.Stdout, cmd.Stderr = l, l
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = cmd.Wait() }) // the end of the test's context kills it
+	return l
+}
+
+func (l *laptop) Write(text []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.said.Write(text)
+}
+
+func (l *laptop) await(line string) {
+	l.t.Helper()
+	for deadline := time.Now().Add(2 * patience); ; time.Sleep(20 * time.Millisecond) {
+		l.mu.Lock()
+		said := l.said.String()
+		l.mu.Unlock()
+		if strings.Contains(said, line+"\n") {
+			return
+		}
+		if time.Now().After(deadline) {
+			l.t.Fatalf("waited for %q, and the node said:\n%s", line, said)
+		}
+	}
+}
+
+// Four machines in a line, on three segments with no routes between them. The cables are plugged in
+// after the nodes have started.
+func TestThreeHops(t *testing.T) {
+	t.Parallel()
+	var machines []string
+	var nodes []*laptop
+	for i := range 4 {
+		machines = append(machines, newNamespace(t, fmt.Sprint(i)))
+		nodes = append(nodes, startLaptop(t, machines[i]))
+		fmt.Fprintf(nodes[i].input, "hello from %d\n", i)
+		nodes[i].await(fmt.Sprintf("got hello from %d", i))
+	}
+	plug := func(segment int) {
+		ip(t, "-n %s link add right type veth peer name left netns %s", machines[segment], machines[segment+1])
+		for side, device := range []string{"right", "left"} {
+			ip(t, "-n %s address add 10.0.%d.%d/24 dev %s", machines[segment+side], segment, side+1, device)
+			ip(t, "-n %s link set %s up", machines[segment+side], device)
+		}
+	}
+	for segment := range 3 {
+		plug(segment)
+	}
+	first, last := nodes[0], nodes[3]
+	last.await("got hello from 0")
+	first.await("got hello from 3")
+	fmt.Fprintln(first.input, "on the roof")
+	last.await("got on the roof")
+
+	ip(t, "-n %s link delete right", machines[2])
+	last.await("links 0")
+	fmt.Fprintln(last.input, "sent while cut off")
+	plug(2)
+	first.await("got sent while cut off")
+
+	for i, most := range []int{1, 2, 2, 1} {
+		nodes[i].mu.Lock()
+		if strings.Contains(nodes[i].said.String(), fmt.Sprintf("links %d\n", most+1)) {
+			t.Errorf("node %d had more links than neighbours", i)
+		}
+		nodes[i].mu.Unlock()
+	}
+}
