@@ -31,6 +31,7 @@ func commands() []*cobra.Command {
 		// Real processes.
 
 		// Scenarios and reports.
+		newScenarioCommand(),
 	}
 }
 

@@ -21,6 +21,8 @@ import (
 // the faults that really struck.
 const AsRunDir = "as-run"
 
+const notModelled = "Interference between different phones' links is not modelled."
+
 // Report is report.json, and the way to everything else about a finished run.
 type Report struct {
 	Scenario  string   `json:"scenario"`
@@ -32,6 +34,7 @@ type Report struct {
 	Watch     int      `json:"watch"`
 	Notes     []string `json:"notes"`
 	*judge.Result
+	Diagnostics any `json:"diagnostics,omitempty"`
 }
 
 // MakeDir makes the folder for a record. Call it before a run, so that a bad --out costs no time.
@@ -50,7 +53,7 @@ func (r *Recorder) Finish(dir string) (*Report, error) {
 	report := &Report{
 		Scenario: r.world.Name, Seed: r.world.Seed, Harness: r.options.Harness, Protocol: r.options.Protocol,
 		Phones: len(r.phones), DurationS: r.world.DurationS, Watch: r.options.Watch,
-		Notes: append(slices.Compact(r.notes), "Interference between different phones' links is not modelled."),
+		Notes: slices.Concat(r.world.Notes, slices.Compact(r.notes), []string{notModelled}), Diagnostics: r.diagnostics,
 	}
 	if dir == "" {
 		report.Result = judge.Judge(run)

@@ -60,9 +60,10 @@ type Recorder struct {
 	phones  []phone
 	saves   []judge.Save // by row of the scenario's Sends, each under its phone's lock
 
-	mu     sync.Mutex
-	faults []scenario.Fault
-	notes  []string
+	mu          sync.Mutex
+	faults      []scenario.Fault
+	notes       []string
+	diagnostics any
 }
 
 type phone struct {
@@ -184,4 +185,11 @@ func (r *Recorder) Note(text string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.notes = append(r.notes, text)
+}
+
+// Diagnostics puts v in report.json, where no verdict rests on it. Parts do not carry it.
+func (r *Recorder) Diagnostics(v any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.diagnostics = v
 }

@@ -43,7 +43,7 @@ func (f *folder) blame(file string, line int, cause error) error {
 func readFolder(f *folder) (*Scenario, error) {
 	f.origins = map[string]origin{}
 	s := New()
-	err := f.readSettings(&s.Settings)
+	err := f.readSettings(s)
 	if err != nil {
 		return nil, f.blame(settingsFile, 0, err)
 	}
@@ -74,7 +74,7 @@ func readFolder(f *folder) (*Scenario, error) {
 }
 
 // readSettings ignores keys that it does not know, because other tools may add their own.
-func (f *folder) readSettings(settings *Settings) error {
+func (f *folder) readSettings(s *Scenario) error {
 	file, err := f.files.Open(settingsFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.New("missing; a scenario is a folder with scenario.toml and phones.csv")
@@ -86,10 +86,16 @@ func (f *folder) readSettings(settings *Settings) error {
 	if err != nil {
 		return err
 	}
-	if err := toml.Unmarshal(text, settings); err != nil {
+	found, err := toml.Decode(string(text), &s.Settings)
+	if err != nil {
 		return err
 	}
-	return settings.check()
+	for _, key := range found.Undecoded() {
+		if found.Type(key...) != "Hash" {
+			s.Notes = append(s.Notes, fmt.Sprintf("%s has %.80q, which is no setting, and was ignored.", settingsFile, key.String()))
+		}
+	}
+	return s.check()
 }
 
 func (f *folder) readPhones() ([]Phone, error) {

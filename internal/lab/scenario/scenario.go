@@ -93,6 +93,7 @@ type Scenario struct {
 	Contacts []Contact // nil when positions say who is in range
 	Sends    []Send
 	Faults   []Fault
+	Notes    []string // from Read: what it ignored, which may be a slip of the pen
 
 	paths   [][]waypoint // by phone; the first is its start position
 	touches [][]touch    // by phone, sorted by peer and time; nil without Contacts

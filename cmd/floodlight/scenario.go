@@ -1,0 +1,179 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"floodlight.example/floodlight/internal/lab/scenario"
+	"floodlight.example/floodlight/internal/lab/sim"
+	"floodlight.example/floodlight/internal/lab/sweep"
+	"floodlight.example/floodlight/internal/lab/worlds"
+)
+
+func newScenarioCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "scenario",
+		Short: "Make and check scenarios for sim and drill",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(newScenarioNewCommand(), newScenarioRandomCommand(), newScenarioCheckCommand(), newScenarioSweepCommand())
+	return cmd
+}
+
+func newScenarioNewCommand() *cobra.Command {
+	options := worlds.Tidewater()
+	var radioName string
+	var lengthKM float64
+	cmd := &cobra.Command{
+		Use:   "new DIR",
+		Short: "Make a river valley of a chosen size, load and radio",
+		Long: `Make a river valley: towns, a road on each bank, and boats that all come back in one instant.
+The defaults are the Tidewater flood: 40,000 phones along 30 km, at 200 messages a second.`,
+		Example: `  floodlight scenario new tidewater
+  floodlight scenario new village --phones 120 --rate 20
+  floodlight scenario new camp --phones 1000 --radio bluetooth --rate 30`,
+		Args: cobra.ExactArgs(1),
+	}
+	set := cmd.Flags()
+	set.IntVar(&options.Phones, "phones", options.Phones, "number of phones")
+	set.Float64Var(&lengthKM, "length", 0, "length of the valley in `km` (default 0.75 m a phone, and at least 0.6 km)")
+	set.Float64Var(&options.PerSecond, "rate", options.PerSecond, "messages a second at the peak")
+	set.IntVar(&options.BodyBytes, "bytes", 0, "size of every body, 1 to 2048 (default a mix around 300)")
+	set.Float64Var(&options.DurationS, "duration", options.DurationS, "length of the run in `seconds`")
+	set.StringVar(&radioName, "radio", "wifi", "wifi (20 Mbit/s) or bluetooth (1.4 Mbit/s)")
+	set.Float64Var(&options.BoatShare, "boats", options.BoatShare, "`share` of the phones, 0 to 1, that are boats")
+	set.Float64Var(&options.ChurnShare, "churn", options.ChurnShare, "`share` of the phones, 0 to 1, that crash or freeze once")
+	set.Int64Var(&options.Seed, "seed", options.Seed, "seed of the valley and of its run")
+	set.StringVar(&options.Name, "name", options.Name, "name for reports")
+	saveScenario(cmd, func() (world *scenario.Scenario, err error) {
+		if options.Radio, err = worlds.RadioPreset(radioName); err != nil {
+			return nil, err
+		}
+		options.LengthM = 1000 * lengthKM
+		return worlds.Valley(options)
+	})
+	return cmd
+}
+
+func newScenarioRandomCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "random DIR",
+		Short:   "Write one of the small, hard worlds that sweep runs",
+		Example: "  floodlight scenario random --seed 17 world",
+		Args:    cobra.ExactArgs(1),
+	}
+	seed := cmd.Flags().Int64("seed", 1, "which world")
+	saveScenario(cmd, func() (*scenario.Scenario, error) { return worlds.Random(*seed), nil })
+	return cmd
+}
+
+// saveScenario makes cmd write what build returns into the folder that it is given.
+func saveScenario(cmd *cobra.Command, build func() (*scenario.Scenario, error)) {
+	force := cmd.Flags().Bool("force", false, "write into a folder that is not empty, replacing any scenario there")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		world, err := build()
+		if err != nil {
+			return usageErrorf("%w", err)
+		}
+		// Any other trouble with the folder shows when it is written.
+		if entries, _ := os.ReadDir(args[0]); len(entries) > 0 && !*force {
+			return fmt.Errorf("%s is not empty; choose another folder, or pass --force", args[0])
+		}
+		if err := world.Write(args[0]); err != nil {
+			return err
+		}
+		describeScenario(cmd.OutOrStdout(), world)
+		fmt.Fprintf(cmd.OutOrStdout(), "Run it with: floodlight sim %s --out run\n", args[0])
+		return nil
+	}
+}
+
+func describeScenario(out io.Writer, world *scenario.Scenario) {
+	places := fmt.Sprintf("%d waypoints", len(world.Moves))
+	if world.Contacts != nil {
+		places = fmt.Sprintf("%d contacts", len(world.Contacts))
+	}
+	fmt.Fprintf(out, "%q: %d phones, %s, %d sends and %d faults, in %g s at %g Mbit/s.\n",
+		world.Name, len(world.Phones), places, len(world.Sends), len(world.Faults), world.DurationS, world.Radio.DeviceMbitS)
+}
+
+func newScenarioCheckCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "check DIR",
+		Short:   "Read a scenario, and say what is in it or what is wrong",
+		Example: "  floodlight scenario check valley",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			world, err := scenario.Read(args[0])
+			if err != nil {
+				return err
+			}
+			describeScenario(cmd.OutOrStdout(), world)
+			for _, note := range world.Notes {
+				fmt.Fprintln(cmd.OutOrStdout(), note)
+			}
+			return nil
+		},
+	}
+}
+
+func newScenarioSweepCommand() *cobra.Command {
+	var options sweep.Options
+	cmd := &cobra.Command{
+		Use:   "sweep",
+		Short: "Simulate many random worlds, and name each one that breaks a promise",
+		Long: `Simulate the worlds of a range of seeds, side by side, and name each one that breaks a promise.
+Every world is small, and passes a rule that says that physics allows the promises to be kept.
+The exit code is 1 if any world failed.`,
+		Example: "  floodlight scenario sweep --from 1 --to 2000",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			switch {
+			case options.To < options.From:
+				return usageErrorf("--to (%d) is below --from (%d)", options.To, options.From)
+			case options.Cores < 0:
+				return usageErrorf("--cores cannot be negative")
+			case !slices.Contains(sim.Protocols(), options.Protocol):
+				return usageErrorf("--protocol is one of %s, not %.40q", strings.Join(sim.Protocols(), ", "), options.Protocol)
+			}
+			return runSweep(cmd, options)
+		},
+	}
+	set := cmd.Flags()
+	set.Int64Var(&options.From, "from", 1, "first `seed`")
+	set.Int64Var(&options.To, "to", 100, "last `seed`")
+	set.StringVar(&options.Protocol, "protocol", sim.DefaultProtocol, "one of: "+strings.Join(sim.Protocols(), ", "))
+	set.IntVar(&options.Cores, "cores", 0, "worlds to run at once (default one for each core)")
+	return cmd
+}
+
+func runSweep(cmd *cobra.Command, options sweep.Options) error {
+	const progressEvery = 100
+	out := cmd.OutOrStdout()
+	var ran, saved, refused int
+	var failed []int64
+	err := sweep.Run(cmd.Context(), options, func(o sweep.Outcome) {
+		ran, saved, refused = ran+1, saved+o.Saved, refused+o.Refused
+		if o.Failure != nil {
+			failed = append(failed, o.Seed)
+			fmt.Fprintf(out, "seed %d (%s): %v\n", o.Seed, o.Name, o.Failure)
+		}
+		if ran%progressEvery == 0 {
+			cmd.PrintErrf("%d worlds run, %d failed\n", ran, len(failed))
+		}
+	})
+	fmt.Fprintf(out, "%d of %d worlds kept every promise, with %d messages saved and %d refused.\n", ran-len(failed), ran, saved, refused)
+	if err != nil || len(failed) == 0 {
+		return err
+	}
+	slices.Sort(failed)
+	fmt.Fprintf(out, "Replay one with: floodlight scenario random --seed %[1]d world-%[1]d && floodlight sim world-%[1]d --protocol %[2]s --out run-%[1]d\n",
+		failed[0], options.Protocol)
+	return fmt.Errorf("these seeds failed: %s", strings.Trim(fmt.Sprint(failed), "[]"))
+}
