@@ -11,6 +11,7 @@ import (
 	"floodlight.example/floodlight/internal/keeper"
 	"floodlight.example/floodlight/internal/lab/simdisk"
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/store/storetest"
 )
 
 var signer = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -45,6 +46,21 @@ func expectUnhanded(t *testing.T, disk *simdisk.Disk, want ...*message.Message) 
 	if !slices.EqualFunc(got, want, func(a, b *message.Message) bool { return bytes.Equal(a.Raw, b.Raw) }) {
 		t.Errorf("%d messages are unhanded, want %d, or they differ", len(got), len(want))
 	}
+}
+
+func TestStoreContract(t *testing.T) {
+	library := simdisk.NewLibrary(10)
+	storetest.Run(t, func(*testing.T) storetest.Disk {
+		disk := library.NewDisk()
+		return storetest.Disk{
+			Store: disk,
+			Sync:  func() { syncDisk(disk) },
+			Crash: func() keeper.Store {
+				disk.Crash()
+				return disk
+			},
+		}
+	})
 }
 
 // Each disk holds its own half of the messages, while the others fill the library.
