@@ -24,6 +24,7 @@ func commands() []*cobra.Command {
 		newStatusCommand(),
 
 		// The crew's calls.
+		newExportCommand(),
 
 		// The simulator.
 		newSimCommand(),

@@ -1,0 +1,100 @@
+// Replays a finished run. The shapes are those of movie.go.
+
+import { MeshMap, commas, describe, element, unpack } from "./map.js";
+
+/**
+ * @typedef {{title: string, origin: number, sent_s: number, took_s: number, delays_ms: number[]}} Story
+ *
+ * @typedef {object} Movie
+ * @property {number} duration_s
+ * @property {number} metres
+ * @property {number[]} phones
+ * @property {string} places
+ * @property {number[]} movers
+ * @property {{on: number, clusters: number, largest: number, colours: string, places: string | null}[]} frames
+ * @property {[number, number, number, number][]} links
+ * @property {Story[]} stories
+ */
+
+const playMs = { run: 20000, story: 7000 };
+
+/** @type {Movie} */
+const movie = JSON.parse(element("#movie", HTMLScriptElement).text);
+const places = Float32Array.from(new Uint16Array(unpack(movie.places).buffer));
+const reel = movie.frames.map((f) => ({ ...f, colours: unpack(f.colours), places: new Uint16Array(unpack(f.places).buffer) }));
+const map = new MeshMap(element("canvas", HTMLCanvasElement), movie.metres);
+map.include(places);
+for (const frame of reel) map.include(frame.places);
+
+const chooser = element("#story", HTMLSelectElement);
+const slider = element("#time", HTMLInputElement);
+const playButton = element("#play", HTMLButtonElement);
+for (const { title, origin, sent_s } of movie.stories) {
+  chooser.add(new Option(`${title}: phone ${movie.phones[origin]} at ${sent_s.toFixed(1)} s`));
+}
+
+/** @returns {Story | undefined} */
+const chosenStory = () => movie.stories[chooser.selectedIndex - 1];
+
+/** Draws the instant that the slider points at. */
+function show() {
+  const story = chosenStory();
+  const lengthS = story ? story.took_s * 1.1 : movie.duration_s;
+  const elapsedS = slider.valueAsNumber * lengthS;
+  const position = Math.min(1, ((story?.sent_s ?? 0) + elapsedS) / movie.duration_s) * (reel.length - 1);
+  const index = Math.floor(position);
+  const [frame, next] = [reel[index], reel[Math.ceil(position)]];
+  if (!frame || !next) return;
+  frame.places.forEach((from, i) => {
+    places[2 * (movie.movers[i >> 1] ?? 0) + (i & 1)] = from + ((next.places[i] ?? from) - from) * (position - index);
+  });
+  const glow = story?.delays_ms.map((ms) => (ms < 0 || ms > elapsedS * 1000 ? -1 : Math.max(0, 1 - (elapsedS - ms / 1000) / (lengthS / 12))));
+  const links = movie.links.filter(([, , first, last]) => first <= index && index <= last);
+  map.draw({ places, colours: frame.colours, links, glow, origin: story?.origin });
+
+  const clock = story ? `+${elapsedS.toFixed(2)} s` : `${elapsedS.toFixed(1)} s`;
+  element("#clock", HTMLElement).textContent = clock;
+  slider.setAttribute("aria-valuetext", clock);
+  element("#census", HTMLElement).textContent = glow
+    ? `${commas(glow.filter((g) => g >= 0).length)} of the ${commas(glow.length)} phones drawn have it. A red ring marks the sender.`
+    : describe(frame);
+}
+
+let animation = 0;
+
+function pause() {
+  cancelAnimationFrame(animation);
+  animation = 0;
+  playButton.textContent = "Play";
+}
+
+/** @param {number} from a share of the slider */
+function play(from) {
+  pause();
+  playButton.textContent = "Pause";
+  const started = performance.now();
+  const step = () => {
+    const share = from + (performance.now() - started) / (chosenStory() ? playMs.story : playMs.run);
+    slider.valueAsNumber = share;
+    show();
+    if (share < 1) animation = requestAnimationFrame(step);
+    else pause();
+  };
+  step();
+}
+
+function begin() {
+  if (!matchMedia("(prefers-reduced-motion: reduce)").matches) return play(0);
+  pause();
+  slider.valueAsNumber = 1;
+  show();
+}
+
+playButton.addEventListener("click", () => (animation ? pause() : play(slider.valueAsNumber % 1)));
+slider.addEventListener("input", () => {
+  pause();
+  show();
+});
+chooser.addEventListener("change", begin);
+addEventListener("resize", show);
+begin();

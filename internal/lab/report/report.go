@@ -1,0 +1,99 @@
+// Package report draws a mesh for people: report.html, which replays a finished run and needs no other
+// file, and the demo's live map. Both draw with assets/map.js.
+package report
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"embed"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"html/template"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+
+	"floodlight.example/floodlight/internal/lab/judge"
+)
+
+// FileName is the report's name in a run's record.
+const FileName = "report.html"
+
+//go:embed assets
+var assets embed.FS
+
+// Run is a finished run.
+type Run struct {
+	Harness, Protocol string
+	Notes             []string
+	*judge.Result
+}
+
+// Write saves a run's report in dir.
+func Write(dir string, run Run) error {
+	file, err := os.Create(filepath.Join(dir, FileName))
+	if err != nil {
+		return err
+	}
+	m := newMovie(run.Result)
+	out := bufio.NewWriter(file)
+	err = render(out, "replay", struct {
+		Run
+		Movie *movie
+		Plots []plot
+	}{run, m, plots(run.Result, m)})
+	return errors.Join(err, out.Flush(), file.Close())
+}
+
+// templates are parsed on first use, so that a node, which shares the binary, never pays for them.
+var templates = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("").Funcs(template.FuncMap{
+		"seconds": func(value float64, samples int) string {
+			if samples == 0 {
+				return "none"
+			}
+			return fmt.Sprintf("%.2f s", value)
+		},
+		"percent": func(share float64) string { return fmt.Sprintf("%.2f%%", 100*share) },
+		"count":   count,
+	}).ParseFS(assets, "assets/*.html"))
+})
+
+// render writes the page of that name with its style and script inside it, under a policy that allows
+// those two and nothing else.
+func render(w io.Writer, name string, data any) error {
+	style := asset("style.css")
+	script := asset("map.js") + regexp.MustCompile(`(?m)^import .*$`).ReplaceAllString(asset(name+".js"), "")
+	return templates().ExecuteTemplate(w, name+".html", map[string]any{
+		"Policy": fmt.Sprintf("default-src 'none'; img-src data:; connect-src 'self'; base-uri 'none'; style-src %s; script-src %s", hash(style), hash(script)),
+		"Style":  template.CSS(style),
+		"Script": template.JS(script),
+		"Data":   data,
+	})
+}
+
+// asset drops carriage returns, as a browser does before it checks a hash.
+func asset(name string) string {
+	content, err := assets.ReadFile("assets/" + name)
+	if err != nil {
+		panic(err) // the names are constants, and the files are embedded
+	}
+	return strings.ReplaceAll(string(content), "\r", "")
+}
+
+func hash(inline string) string {
+	sum := sha256.Sum256([]byte(inline))
+	return "'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
+}
+
+// count writes a number that is not negative, with commas.
+func count(n int) string {
+	if n < 1000 {
+		return fmt.Sprint(n)
+	}
+	return fmt.Sprintf("%s,%03d", count(n/1000), n%1000)
+}
