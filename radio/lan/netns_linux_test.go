@@ -81,7 +81,10 @@ func TestLaptop(t *testing.T) {
 	node := must(floodlight.Open(floodlight.Config{Dir: dir, Radio: must(New(Config{Dir: dir}))}))
 	defer node.Close()
 	go func() {
-		for entry := range node.Follow(context.Background(), floodlight.Start) {
+		for entry, err := range node.Follow(context.Background(), floodlight.Start) {
+			if err != nil {
+				return
+			}
 			fmt.Printf("got %s\n", entry.Body)
 		}
 	}()
