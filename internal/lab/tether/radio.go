@@ -1,0 +1,234 @@
+//go:build unix
+
+package tether
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"floodlight.example/floodlight/radio"
+)
+
+// InheritedFD is where a node finds its socket.
+const InheritedFD = 3
+
+// Radio is the node's end. It implements radio.Radio.
+type Radio struct {
+	file       *os.File
+	raw        syscall.RawConn
+	limits     radio.Limits
+	clockError atomic.Int64
+	lost       func()
+
+	in        []byte // read and not yet delivered
+	events    []radio.Event
+	sightings []radio.Sighting // of the scan that is arriving
+	reader    sync.WaitGroup
+	stopped   atomic.Bool
+
+	dials uint64
+	calls []byte // since the last Flush
+	write func(fd uintptr)
+
+	mu      sync.Mutex
+	backlog []byte // what a full socket would not take; radio.QueueBytes a link bounds it
+}
+
+// Open takes over the socket, and waits for the drill's greeting. It calls lost if the drill goes away.
+func Open(fd int, lost func()) (*Radio, error) {
+	if _, err := syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_TYPE); err != nil {
+		return nil, errors.New("the drill radio is only for nodes that 'floodlight drill' or 'floodlight demo' starts")
+	}
+	if err := syscall.SetNonblock(fd, true); err != nil {
+		return nil, err
+	}
+	r := &Radio{file: os.NewFile(uintptr(fd), "drill radio"), lost: lost, in: make([]byte, 0, BufferBytes)}
+	r.write = r.writeCalls
+	var err error
+	if r.raw, err = r.file.SyscallConn(); err != nil {
+		return nil, err
+	}
+	if err := r.greet(); err != nil {
+		r.file.Close()
+		return nil, fmt.Errorf("reading the drill's greeting: %w", err)
+	}
+	return r, nil
+}
+
+// greet reads up to the Hello, which follows the first Clock.
+func (r *Radio) greet() error {
+	for {
+		record, rest, ok := Cut(r.in)
+		if !ok {
+			n, err := r.file.Read(r.in[len(r.in):cap(r.in)])
+			if err != nil {
+				return err
+			}
+			r.in = r.in[:len(r.in)+n]
+			continue
+		}
+		if record.Kind == Hello {
+			err := json.Unmarshal(record.Data, &r.limits)
+			r.in = append(r.in[:0], rest...)
+			return err
+		}
+		r.take(record)
+		r.in = append(r.in[:0], rest...)
+	}
+}
+
+// Now is the phone's wall clock, which a scenario may set wrong.
+func (r *Radio) Now() time.Time { return time.Now().Add(time.Duration(r.clockError.Load())) }
+
+// Limits implements radio.Radio.
+func (r *Radio) Limits() radio.Limits { return r.limits }
+
+// Start implements radio.Radio.
+func (r *Radio) Start(deliver func([]radio.Event)) error {
+	r.reader.Go(func() {
+		r.deliverAll(deliver)
+		// The whole life of the radio is one Read, whose callback runs each time that bytes arrive.
+		_ = r.raw.Read(func(fd uintptr) (done bool) { return !r.readAll(int(fd), deliver) })
+		if !r.stopped.Load() {
+			r.lost()
+		}
+	})
+	return nil
+}
+
+// readAll empties the socket, and reports whether it is still open.
+func (r *Radio) readAll(fd int, deliver func([]radio.Event)) bool {
+	for {
+		room := r.in[len(r.in):cap(r.in)]
+		n, err := ReadNow(fd, room)
+		if n <= 0 {
+			return errors.Is(err, syscall.EAGAIN)
+		}
+		r.in = r.in[:len(r.in)+n]
+		r.deliverAll(deliver)
+		if n < len(room) && shortReadEmpties {
+			return true
+		}
+	}
+}
+
+func (r *Radio) deliverAll(deliver func([]radio.Event)) {
+	record, rest, ok := Cut(r.in)
+	for ; ok; record, rest, ok = Cut(rest) {
+		r.take(record)
+	}
+	if len(r.events) > 0 {
+		deliver(r.events)
+		r.events = r.events[:0]
+	}
+	r.in = append(r.in[:0], rest...)
+}
+
+func (r *Radio) take(record Record) {
+	event := radio.Event{Kind: radio.EventKind(record.Kind), Link: record.Link}
+	switch record.Kind {
+	case Clock:
+		r.clockError.Store(int64(record.Number))
+		return
+	case Sighting:
+		r.sightings = append(r.sightings, radio.Sighting{
+			Peer:      radio.Addr(record.Link),
+			SignalDBm: math.Float32frombits(uint32(record.Number)),
+			Beacon:    slices.Clone(record.Data), // the scan may end in a later read
+		})
+		return
+	case Kind(radio.Scanned):
+		event.Sightings, r.sightings = r.sightings, nil
+	case Kind(radio.Received):
+		event.Frame = record.Data
+	case Kind(radio.Drained):
+		event.Bytes = int(record.Number)
+	default:
+		event.Peer = radio.Addr(record.Number)
+	}
+	r.events = append(r.events, event)
+}
+
+// SetBeacon implements radio.Port.
+func (r *Radio) SetBeacon(beacon []byte) { r.call(Record{Kind: SetBeacon, Data: beacon}) }
+
+// SetFilter implements radio.Port.
+func (r *Radio) SetFilter(filter radio.Filter) {
+	record := Record{Kind: SetFilter, Data: slices.Concat(filter.Value, filter.Mask)}
+	if filter.Differ {
+		record.Number = 1
+	}
+	r.call(record)
+}
+
+// Dial implements radio.Port. The node numbers its own dials, oddly, and so need not wait for an answer.
+func (r *Radio) Dial(peer radio.Addr) radio.Link {
+	r.dials++
+	link := radio.Link(2*r.dials - 1)
+	r.call(Record{Kind: Dial, Link: link, Number: uint64(peer)})
+	return link
+}
+
+// Accept implements radio.Port.
+func (r *Radio) Accept(link radio.Link) { r.call(Record{Kind: Accept, Link: link}) }
+
+// Close implements radio.Port.
+func (r *Radio) Close(link radio.Link) { r.call(Record{Kind: Close, Link: link}) }
+
+// Send implements radio.Port.
+func (r *Radio) Send(link radio.Link, frame []byte) {
+	r.call(Record{Kind: Send, Link: link, Data: frame})
+}
+
+func (r *Radio) call(record Record) { r.calls = record.Append(r.calls) }
+
+// Flush implements radio.Radio, in one system call.
+func (r *Radio) Flush() {
+	if len(r.calls) > 0 {
+		_ = r.raw.Control(r.write) // fails only after Stop
+		r.calls = r.calls[:0]
+	}
+}
+
+func (r *Radio) writeCalls(fd uintptr) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.backlog) > 0 {
+		r.backlog = append(r.backlog, r.calls...)
+		return
+	}
+	n, _ := WriteNow(int(fd), r.calls)
+	if n = max(n, 0); n < len(r.calls) {
+		r.backlog = append(r.backlog, r.calls[n:]...)
+		go r.writeBacklog()
+	}
+}
+
+// writeBacklog waits for room in the socket. If the socket is broken, the reader reports that.
+func (r *Radio) writeBacklog() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for len(r.backlog) > 0 {
+		part := r.backlog
+		r.mu.Unlock()
+		_, _ = r.file.Write(part)
+		r.mu.Lock()
+		r.backlog = r.backlog[len(part):]
+	}
+}
+
+// Stop implements radio.Radio.
+func (r *Radio) Stop() error {
+	r.stopped.Store(true)
+	err := r.file.Close()
+	r.reader.Wait()
+	return err
+}
