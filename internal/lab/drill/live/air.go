@@ -1,0 +1,202 @@
+//go:build unix
+
+// Package live runs the simulated radio in real time, for the node processes of one machine.
+//
+// One loop serves every socket, to nodes and to other machines, so a frame is never handed from one
+// goroutine to another, and a socket costs at most one read and one write in each tick.
+package live
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"floodlight.example/floodlight/internal/lab/air"
+	"floodlight.example/floodlight/internal/lab/scenario"
+	"floodlight.example/floodlight/radio"
+)
+
+const (
+	// tick is the loop's period. A hop waits half of it on the way in and half on the way out.
+	tick = 500 * time.Microsecond
+	// FreezeGap is how long a machine must stand still for that to count as a pause of all its phones.
+	FreezeGap = 2 * time.Second
+)
+
+// Config is one machine's part of the radio. The functions are called under a lock, and must not block.
+type Config struct {
+	World *scenario.Scenario
+	Homes []int // from Split
+	Self  int
+
+	LinkChanged func(at time.Duration, phone, peer int, link radio.Link, event air.LinkEvent)
+	// Misused hears of a node that broke the radio's limits.
+	Misused func(phone int, err error)
+}
+
+// Air is the radio. Its methods may be called from any goroutine, and take only this machine's phones.
+type Air struct {
+	Config
+	latency time.Duration
+
+	mu       sync.Mutex
+	model    *air.Model
+	queue    air.Queue
+	phones   []*phone // by number; nil if it is on another machine
+	local    []*phone
+	peers    map[int]*peer // the machines that can be heard now
+	zero     time.Time
+	now      time.Duration
+	lateness Lateness
+
+	polled     []*pipe
+	pollFDs    []unix.PollFd
+	stepped    time.Time // when this tick began; now stands still until time 0
+	nextExport time.Time
+}
+
+// New returns a radio whose phones are all switched off.
+func New(cfg Config) *Air {
+	a := &Air{
+		Config: cfg, latency: scenario.Seconds(cfg.World.Radio.LatencyMS / 1000),
+		model: air.NewModel(cfg.World, cfg.World.Seed), phones: make([]*phone, len(cfg.Homes)), peers: map[int]*peer{},
+	}
+	var local []int
+	for number, home := range cfg.Homes {
+		if home == cfg.Self {
+			local = append(local, number)
+		}
+	}
+	for _, number := range local {
+		p := &phone{air: a, number: number, dialled: map[radio.Link]radio.Link{}, known: map[radio.Link]radio.Link{}}
+		p.radio = a.model.NewPhone(number, p)
+		if len(local) < len(cfg.Homes) {
+			p.audience = Audience(cfg.World, cfg.Homes, number, scenario.Span{To: cfg.World.Duration()})
+		}
+		a.phones[number], a.local = p, append(a.local, p)
+	}
+	return a
+}
+
+// Start runs the radio until ctx ends, with zero as the scenario's time 0. It returns a function that waits for that.
+func (a *Air) Start(ctx context.Context, zero time.Time) (wait func()) {
+	a.mu.Lock()
+	a.zero, a.now = zero, max(time.Since(zero), 0)
+	a.mu.Unlock()
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for ctx.Err() == nil {
+			began := time.Now()
+			a.step()
+			// Go's own timers are no finer than a millisecond.
+			rest := unix.NsecToTimeval(int64(max(tick-time.Since(began), 0)))
+			_, _ = unix.Select(0, nil, nil, nil, &rest) // a signal only shortens the sleep
+		}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		for _, p := range a.peers {
+			a.drop(p)
+		}
+	})
+	return loop.Wait
+}
+
+func (a *Air) step() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.stepped = time.Now()
+	a.advance()
+	a.readAll()
+	a.handleDue()
+	for _, p := range a.local {
+		p.flush()
+	}
+	a.tendPeers()
+}
+
+// advance brings the radio up to the present, which must be done before anything else happens to it.
+func (a *Air) advance() {
+	if a.zero.IsZero() {
+		return
+	}
+	last := a.now
+	if a.now = max(time.Since(a.zero), 0); a.now-last < FreezeGap {
+		a.handleDue()
+		return
+	}
+	for _, p := range a.local {
+		p.radio.Pause(last)
+	}
+	for s := a.queue.First(); s != nil && s.At <= a.now; s = a.queue.First() {
+		a.handleFirst() // on the record as a pause, and so not as lateness
+	}
+	for _, p := range a.local {
+		if !p.paused {
+			p.radio.Resume(a.now)
+		}
+	}
+}
+
+func (a *Air) handleDue() {
+	for s := a.queue.First(); s != nil && s.At <= a.now; s = a.queue.First() {
+		// The way from one phone to another is part of the hop's latency, so only the excess is late.
+		if late := a.now - s.At; s.From == s.To {
+			a.lateness.Add(late)
+		} else if late > a.latency {
+			a.lateness.Add(late - a.latency)
+		}
+		a.handleFirst()
+	}
+}
+
+func (a *Air) handleFirst() {
+	s := a.queue.Pop()
+	a.phones[s.To].radio.Handle(&s)
+}
+
+func (a *Air) readAll() {
+	a.polled, a.pollFDs = a.polled[:0], a.pollFDs[:0]
+	watch := func(p *pipe) {
+		if p != nil && !p.broken {
+			a.polled, a.pollFDs = append(a.polled, p), append(a.pollFDs, unix.PollFd{Fd: int32(p.fd), Events: unix.POLLIN})
+		}
+	}
+	for _, p := range a.peers {
+		watch(p.pipe)
+	}
+	for _, p := range a.local {
+		if !p.paused {
+			watch(p.pipe)
+		}
+	}
+	_, _ = unix.Poll(a.pollFDs, 0) // if it is interrupted, the next tick polls again
+	for i, fd := range a.pollFDs {
+		if fd.Revents != 0 {
+			a.polled[i].read()
+		}
+	}
+}
+
+// change runs a change to one phone at the present time.
+func (a *Air) change(number int, change func(p *phone)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.advance()
+	change(a.phones[number])
+}
+
+// Airtime returns the bytes that a phone has sent and received.
+func (a *Air) Airtime(number int) (sentBytes, receivedBytes int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.phones[number].radio.Airtime()
+}
+
+// Lateness says how far the radio has been behind real time.
+func (a *Air) Lateness() (p99, worst time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.lateness.Quantile(0.99), a.lateness.Worst
+}

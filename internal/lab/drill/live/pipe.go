@@ -1,0 +1,57 @@
+//go:build unix
+
+package live
+
+import (
+	"errors"
+	"syscall"
+
+	"floodlight.example/floodlight/internal/lab/drill/tether"
+)
+
+// mostUnsentBytes is how far a node or a machine may fall behind before its links are broken.
+const mostUnsentBytes = 16 << 20
+
+// pipe is a non-blocking socket that carries tether records, to a node or to another machine.
+type pipe struct {
+	fd      int
+	in, out []byte
+	broken  bool
+	take    func(tether.Record)
+}
+
+func newPipe(fd int, take func(tether.Record)) *pipe {
+	return &pipe{fd: fd, in: make([]byte, 0, 2*tether.BufferBytes), take: take}
+}
+
+// read takes the records that one system call brings.
+func (p *pipe) read() {
+	n, err := tether.ReadNow(p.fd, p.in[len(p.in):cap(p.in)])
+	if n <= 0 {
+		p.broken = !errors.Is(err, syscall.EAGAIN)
+		return
+	}
+	record, rest, ok := tether.Cut(p.in[:len(p.in)+n])
+	for ; ok; record, rest, ok = tether.Cut(rest) {
+		p.take(record)
+	}
+	p.in = append(p.in[:0], rest...)
+}
+
+// write sends as much as one system call takes.
+func (p *pipe) write() {
+	if len(p.out) == 0 {
+		return
+	}
+	n, err := tether.WriteNow(p.fd, p.out)
+	switch {
+	case n == len(p.out):
+		p.out = p.out[:0]
+	case n > 0:
+		p.out = p.out[n:]
+	case !errors.Is(err, syscall.EAGAIN):
+		p.broken, p.out = true, p.out[:0]
+	}
+}
+
+func (p *pipe) close() { _ = syscall.Close(p.fd) } // the peer hears of it even if this fails

@@ -1,0 +1,96 @@
+package live
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"floodlight.example/floodlight/internal/lab/scenario"
+)
+
+// Split gives each phone a machine. The shares are equal and compact, so that as many links as
+// possible stay inside a machine. Every machine gets the same answer.
+func Split(world *scenario.Scenario, machines int) (homes []int) {
+	homes = make([]int, len(world.Phones))
+	if world.Contacts != nil {
+		for i, phone := range breadthFirst(world) {
+			homes[phone] = i * machines / len(homes)
+		}
+		return homes
+	}
+	places := make([]place, len(world.Phones))
+	for phone := range places {
+		x, y := world.Position(phone, world.Duration()/2)
+		places[phone] = place{phone, [2]float64{x, y}}
+	}
+	bisect(places, 0, machines, homes)
+	return homes
+}
+
+type place struct {
+	phone int
+	at    [2]float64
+}
+
+// bisect cuts the crowd across its longer side, again and again.
+func bisect(places []place, first, machines int, homes []int) {
+	if machines == 1 || len(places) == 0 {
+		for _, p := range places {
+			homes[p.phone] = first
+		}
+		return
+	}
+	along := func(axis int) func(a, b place) int {
+		return func(a, b place) int { return cmp.Compare(a.at[axis], b.at[axis]) }
+	}
+	extent := func(axis int) float64 {
+		return slices.MaxFunc(places, along(axis)).at[axis] - slices.MinFunc(places, along(axis)).at[axis]
+	}
+	axis := 0
+	if extent(1) > extent(0) {
+		axis = 1
+	}
+	slices.SortStableFunc(places, along(axis))
+	half := machines / 2
+	cut := len(places) * half / machines
+	bisect(places[:cut], first, half, homes)
+	bisect(places[cut:], first+half, machines-half, homes)
+}
+
+// breadthFirst orders the phones so that those in contact are near each other.
+func breadthFirst(world *scenario.Scenario) (order []int) {
+	contacts := make([][]int, len(world.Phones))
+	for _, c := range world.Contacts {
+		contacts[c.A], contacts[c.B] = append(contacts[c.A], c.B), append(contacts[c.B], c.A)
+	}
+	seen := make([]bool, len(world.Phones))
+	visit := func(phone int) {
+		if !seen[phone] {
+			seen[phone], order = true, append(order, phone)
+		}
+	}
+	for first := range seen {
+		next := len(order)
+		for visit(first); next < len(order); next++ {
+			for _, peer := range contacts[order[next]] {
+				visit(peer)
+			}
+		}
+	}
+	return order
+}
+
+// Audience lists the other machines that have a phone in range of this one during a period. It looks
+// at whole seconds, the same on every machine, so two machines agree on whether they are neighbours.
+func Audience(world *scenario.Scenario, homes []int, phone int, during scenario.Span) (machines []int) {
+	var near []int32
+	for t := during.From.Truncate(time.Second); t < during.To+time.Second; t += time.Second {
+		near = world.AppendNeighbours(near[:0], phone, t)
+		for _, peer := range near {
+			if home := homes[peer]; home != homes[phone] && !slices.Contains(machines, home) {
+				machines = append(machines, home)
+			}
+		}
+	}
+	return machines
+}

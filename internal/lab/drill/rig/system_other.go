@@ -1,0 +1,12 @@
+//go:build unix && !linux
+
+package rig
+
+import "syscall"
+
+// orphanProof gives a node a process group of its own, which keeps the terminal's Ctrl-C from it. When the
+// drill dies, a running node sees its radio's socket close, and the kernel hangs up on a stopped one.
+func orphanProof() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+// peakResidentBytes is measured only on Linux.
+func peakResidentBytes(int) int64 { return 0 }
