@@ -21,7 +21,7 @@ type Kind uint8
 
 // The kinds of entry, with the Numbers and then the Data of each.
 const (
-	Boot    Kind = iota + 1 // the drill began on this machine: the run's start in Unix nanoseconds; its fingerprint
+	Boot    Kind = iota + 1 // the drill began on this machine: the run, when the journal began, neighbours; its fingerprint
 	Alive                   // the machine is running
 	Fault                   // its time and value's bits; its name
 	Message                 // gives the next number, from 0, to a pair of id and digest: nothing; that pair
@@ -31,8 +31,8 @@ const (
 	Link                    // its time, peer, link and event
 	Airtime                 // bytes sent and received since the last Airtime
 	Held                    // nothing; the id
-	Joined                  // a machine that can now be heard
-	Cut                     // a machine that cannot, and when it last was
+	Joined                  // a machine that can now be heard, and the connection
+	Cut                     // the same once it cannot, and when it last was
 	Trouble                 // nothing; a sentence
 	Summary                 // the machine is done: nothing; its figures as JSON
 )
@@ -69,7 +69,7 @@ func (e *Entry) append(to []byte) []byte {
 }
 
 // numbersOf is how many Numbers a reader may count on.
-var numbersOf = [Summary + 1]int{Boot: 1, Fault: 2, Saved: 1, Refused: 1, Link: 4, Airtime: 2, Joined: 1, Cut: 2}
+var numbersOf = [Summary + 1]int{Boot: 2, Fault: 2, Saved: 1, Refused: 1, Link: 4, Airtime: 2, Joined: 2, Cut: 3}
 
 // cut decodes the first entry of a block.
 func (e *Entry) cut(block []byte) (rest []byte, err error) {

@@ -136,7 +136,7 @@ func (n *Node) freeze(frozen bool) {
 
 // Cost is what a process used.
 type Cost struct {
-	CPU      time.Duration
+	CPU           time.Duration
 	ResidentBytes int64
 }
 

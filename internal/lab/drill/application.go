@@ -1,0 +1,142 @@
+//go:build unix
+
+package drill
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/client"
+	"floodlight.example/floodlight/internal/lab/drill/journal"
+	"floodlight.example/floodlight/internal/lab/drill/live"
+	"floodlight.example/floodlight/internal/lab/scenario"
+)
+
+// retryWait follows a hand-over that failed.
+const retryWait = 100 * time.Millisecond
+
+// application is what a phone's application keeps through everything but a wipe. The journal is its disk.
+type application struct {
+	receipt floodlight.Receipt
+	have    []uint32        // numbers in the catalog
+	kept    <-chan struct{} // closed once the receipt is durable
+}
+
+func (a *application) recall(e *journal.Entry, c *catalog) error {
+	if len(e.Data) != len(a.receipt) {
+		return journal.ErrMalformed
+	}
+	a.receipt = floodlight.Receipt(e.Data)
+	for _, number := range e.Numbers {
+		if number >= uint64(len(c.copies)) {
+			return journal.ErrMalformed
+		}
+		a.have = append(a.have, uint32(number))
+	}
+	return nil
+}
+
+// session is the application at work, from one start of its node to that node's end.
+type session struct {
+	ctx    context.Context
+	stop   context.CancelFunc
+	tasks  sync.WaitGroup
+	client func() (*client.Client, error)
+}
+
+func (p *phone) beginSession(ctx context.Context) {
+	s, node := &session{}, p.node
+	s.ctx, s.stop = context.WithCancel(ctx)
+	s.client = sync.OnceValues(func() (*client.Client, error) {
+		addr, err := node.Ready(s.ctx)
+		if err != nil {
+			return nil, err
+		}
+		return client.New(addr, "")
+	})
+	wiped := scenario.Never
+	for _, f := range p.faults {
+		if f.Kind == scenario.Wipe {
+			wiped = min(wiped, f.At)
+		}
+	}
+	s.tasks.Go(func() { p.consume(s, wiped) })
+	p.session = s
+}
+
+func (p *phone) endSession() {
+	if s := p.session; s != nil {
+		s.stop()
+		s.tasks.Wait()
+		if node, err := s.client(); err == nil {
+			node.Close()
+		}
+		p.session = nil
+	}
+}
+
+// consume takes messages as fast as they come.
+func (p *phone) consume(s *session, wiped time.Duration) {
+	m := p.machine
+	node, err := s.client()
+	if err != nil {
+		return // the node's end is reported as that
+	}
+	keep := func(batch floodlight.Batch) error {
+		// A real crash strikes a moment late. If a wipe comes with it, the record would credit the next application.
+		if m.now() > wiped-time.Millisecond {
+			<-s.ctx.Done()
+			return s.ctx.Err()
+		}
+		p.keep(batch)
+		await(s.ctx, p.app.kept)
+		return s.ctx.Err()
+	}
+	have := func() ([]floodlight.ID, error) { return m.catalog.ids(p.app.have), nil }
+	if p.app.kept != nil {
+		await(s.ctx, p.app.kept)
+	}
+	for s.ctx.Err() == nil {
+		err := floodlight.Consume(s.ctx, node, floodlight.Consumer{Receipt: p.app.receipt, Keep: keep, Have: have})
+		if m.sleepUntil(s.ctx, m.now()+retryWait) {
+			m.meter.failedTake(err)
+		}
+	}
+}
+
+func (p *phone) keep(batch floodlight.Batch) {
+	m := p.machine
+	numbers := m.catalog.number(batch.Messages, m.journal)
+	for _, number := range numbers {
+		p.app.have = append(p.app.have, uint32(number))
+	}
+	p.app.receipt = batch.Receipt
+	p.app.kept = m.journal.Add(journal.Entry{Kind: journal.Handed, Phone: p.number, Numbers: numbers, Data: batch.Receipt[:]})
+	m.meter.handed.Add(int64(len(numbers)))
+}
+
+// send makes one row of the scenario's Sends, once. One that fell due while the machine was frozen is not made.
+func (p *phone) send(row int) {
+	m, s, send := p.machine, p.session, p.machine.World.Sends[row]
+	late := m.now() - send.At
+	if late > live.FreezeGap {
+		return
+	}
+	m.meter.late(late)
+	s.tasks.Go(func() {
+		node, err := s.client()
+		if err != nil {
+			return
+		}
+		id, err := node.Send(s.ctx, send.Kind, m.bodies.Body(row), "")
+		if _, refused := errors.AsType[*client.Error](err); refused {
+			m.journal.Add(journal.Entry{Kind: journal.Refused, Phone: p.number, Numbers: []uint64{uint64(row)}})
+		} else if err == nil {
+			m.journal.Add(journal.Entry{Kind: journal.Saved, Phone: p.number, Numbers: []uint64{uint64(row)}, Data: id[:]})
+			m.meter.saved.Add(1)
+		}
+	})
+}

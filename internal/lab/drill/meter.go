@@ -1,0 +1,114 @@
+//go:build unix
+
+package drill
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"floodlight.example/floodlight/internal/lab/drill/live"
+	"floodlight.example/floodlight/internal/lab/drill/rig"
+)
+
+// Figures say what a run cost one machine, since its last start, and whether it kept up with real time.
+type Figures struct {
+	Machine   int   `json:"machine"`
+	Phones    int   `json:"phones"`
+	Cores     int   `json:"cores"`
+	HandOvers int64 `json:"hand_overs"`
+
+	RadioLateP99S  float64 `json:"radio_late_p99_s"`
+	RadioLateMaxS  float64 `json:"radio_late_max_s"`
+	ScriptLateP99S float64 `json:"script_late_p99_s"` // of sends and faults
+	// BusiestShare is the share of all cores in use, by any program, in the busiest five seconds. Linux only.
+	BusiestShare float64 `json:"busiest_cpu_share"`
+
+	NodesCPUS            float64 `json:"nodes_cpu_s"`
+	HarnessCPUS          float64 `json:"harness_cpu_s"` // the radio and the applications
+	MostNodeResidentMB   float64 `json:"most_node_resident_mb"`
+	FailedHandOvers      int     `json:"failed_hand_overs"`
+	FirstHandOverFailure string  `json:"first_hand_over_failure,omitempty"`
+}
+
+// meter gathers a machine's Figures while it runs.
+type meter struct {
+	saved, handed, troubles atomic.Int64
+	connections             atomic.Uint64
+
+	mu          sync.Mutex
+	figures     Figures
+	script      live.Lateness
+	idle, total float64 // the machine's CPU time at the last sample
+}
+
+func (m *meter) start() { m.idle, m.total = machineCPU() }
+
+func (m *meter) stop() {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it cannot fail
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.figures.HarnessCPUS = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}
+
+// sampleBusy returns the share of the machine's CPU that was in use since the last sample.
+func (m *meter) sampleBusy() (share float64) {
+	idle, total := machineCPU()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if total > m.total {
+		share = 1 - (idle-m.idle)/(total-m.total)
+	}
+	m.idle, m.total, m.figures.BusiestShare = idle, total, max(m.figures.BusiestShare, share)
+	return share
+}
+
+// machineCPU returns zeros where there is no /proc.
+func machineCPU() (idle, total float64) {
+	stat, _ := os.ReadFile("/proc/stat")
+	var user, nice, system, iowait, irq, softirq, steal float64
+	_, _ = fmt.Sscanf(string(stat), "cpu %f %f %f %f %f %f %f %f", &user, &nice, &system, &idle, &iowait, &irq, &softirq, &steal)
+	return idle + iowait, user + nice + system + idle + iowait + irq + softirq + steal
+}
+
+func (m *meter) late(by time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.script.Add(by)
+}
+
+func (m *meter) spent(cost rig.Cost) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.figures.NodesCPUS += cost.CPU.Seconds()
+	m.figures.MostNodeResidentMB = max(m.figures.MostNodeResidentMB, float64(cost.ResidentBytes)/1e6)
+}
+
+func (m *meter) failedTake(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.figures.FailedHandOvers++; m.figures.FailedHandOvers == 1 {
+		m.figures.FirstHandOverFailure = err.Error()
+	}
+}
+
+func (m *machine) showProgress() {
+	late, _ := m.rig.Air.Lateness()
+	m.say("%5.0f s of %.0f  %d saved, %d handed over, CPU %.0f%%, radio %.1f ms late at p99",
+		m.now().Seconds(), m.World.DurationS, m.meter.saved.Load(), m.meter.handed.Load(), 100*m.meter.sampleBusy(), 1000*late.Seconds())
+}
+
+func (m *machine) summary() []byte {
+	p99, worst := m.rig.Air.Lateness()
+	f := m.meter.figures
+	f.Machine, f.Phones, f.Cores, f.HandOvers = m.Index, len(m.phones), runtime.NumCPU(), m.meter.handed.Load()
+	f.RadioLateP99S, f.RadioLateMaxS, f.ScriptLateP99S = p99.Seconds(), worst.Seconds(), m.meter.script.Quantile(0.99).Seconds()
+	text, _ := json.Marshal(f) // every number is finite
+	return text
+}

@@ -1,0 +1,127 @@
+//go:build unix
+
+package drill
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"floodlight.example/floodlight/internal/lab/drill/live"
+	"floodlight.example/floodlight/internal/lab/scenario"
+)
+
+// realFaults says what happened in the terms of faults.csv, and in sentences.
+//
+// A machine that was down crashed its phones, which history has noted, and one that froze paused them.
+// The format cannot say that two machines were cut apart. The least that covers it is that the phones
+// along one side of the cut had their radios off, and every other phone is judged as usual.
+func realFaults(world *scenario.Scenario, homes []int, machines []*history) (faults []scenario.Fault, notes []string) {
+	cuts := findCuts(machines)
+	radioOff := map[int][]scenario.Span{}
+	for _, c := range cuts {
+		border := 0
+		for phone := range machines[c.blamed].phones {
+			if slices.Contains(live.Audience(world, homes, phone, c.Span), c.other) {
+				radioOff[phone], border = append(radioOff[phone], c.Span), border+1
+			}
+		}
+		notes = append(notes, fmt.Sprintf("Machine %d was cut off from machine %d %s, which is recorded as radio_off at its %d phones along the cut.",
+			c.blamed, c.other, describe(c.Span), border))
+	}
+	var outages []string
+	for _, h := range machines {
+		for _, span := range h.down {
+			outages = append(outages, fmt.Sprintf("Machine %d was down %s, which is recorded as a crash of its phones.", h.index, describe(span)))
+		}
+		for _, span := range h.frozen {
+			outages = append(outages, fmt.Sprintf("Machine %d stood still %s, which is recorded as a pause of its phones.", h.index, describe(span)))
+		}
+		for _, phone := range slices.Sorted(maps.Keys(h.phones)) {
+			own := overlay(h.phones[phone].faults, phone, h.frozen, scenario.Pause, scenario.Resume)
+			faults = append(faults, overlay(own, phone, radioOff[phone], scenario.RadioOff, scenario.RadioOn)...)
+		}
+	}
+	slices.SortStableFunc(faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	return faults, append(outages, notes...)
+}
+
+// cut is a time when two neighbours were both running and could not hear each other.
+type cut struct {
+	scenario.Span
+	blamed, other int
+}
+
+func findCuts(machines []*history) (cuts []cut) {
+	involved := make([]int, len(machines))
+	for _, low := range machines {
+		for _, neighbour := range slices.Sorted(maps.Keys(low.apart)) {
+			if neighbour <= low.index || neighbour >= len(machines) {
+				continue
+			}
+			high, apart := machines[neighbour], low.apart[neighbour]
+			for _, gone := range slices.Concat(low.down, low.frozen, high.down, high.frozen) {
+				apart = subtract(apart, gone)
+			}
+			for _, span := range apart {
+				if span.To-span.From >= live.SilenceLimit {
+					cuts = append(cuts, cut{span, high.index, low.index})
+					involved[low.index]++
+					involved[high.index]++
+				}
+			}
+		}
+	}
+	for i, c := range cuts {
+		if involved[c.other] > involved[c.blamed] {
+			cuts[i].blamed, cuts[i].other = c.other, c.blamed
+		}
+	}
+	return cuts
+}
+
+func subtract(spans []scenario.Span, gone scenario.Span) (left []scenario.Span) {
+	for _, span := range spans {
+		if span.From < gone.From {
+			left = append(left, scenario.Span{From: span.From, To: min(span.To, gone.From)})
+		}
+		if span.To > gone.To {
+			left = append(left, scenario.Span{From: max(span.From, gone.To), To: span.To})
+		}
+	}
+	return left
+}
+
+// overlay adds periods of a state, such as being paused, to a phone's own faults. The phone is in the
+// state while either says so.
+func overlay(own []scenario.Fault, phone int, spans []scenario.Span, on, off scenario.FaultKind) (merged []scenario.Fault) {
+	type step struct {
+		scenario.Fault
+		depth int // how it changes the number of periods in force
+	}
+	var steps []step
+	for _, f := range own {
+		steps = append(steps, step{f, 0})
+	}
+	for _, span := range spans {
+		steps = append(steps, step{scenario.Fault{At: span.From}, 1}, step{scenario.Fault{At: span.To}, -1})
+	}
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.At, b.At) })
+	depth, byItself, recorded, crashed := 0, false, false, false
+	for _, s := range steps {
+		depth += s.depth
+		if s.Kind == on || s.Kind == off {
+			byItself = s.Kind == on
+		} else if s.depth == 0 {
+			merged = append(merged, s.Fault)
+		}
+		if on == scenario.Pause && (s.Kind == scenario.Crash || s.Kind == scenario.Start) {
+			byItself, recorded, crashed = false, false, s.Kind == scenario.Crash // a pause does not outlast a crash
+		}
+		if now := (byItself || depth > 0) && !crashed; now != recorded {
+			merged, recorded = append(merged, scenario.Fault{At: s.At, Phone: phone, Kind: map[bool]scenario.FaultKind{true: on, false: off}[now]}), now
+		}
+	}
+	return merged
+}
