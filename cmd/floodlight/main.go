@@ -30,6 +30,8 @@ func commands() []*cobra.Command {
 		newSimCommand(),
 
 		// Real processes.
+		newDrillCommand(),
+		newDemoCommand(),
 
 		// Scenarios and reports.
 		newScenarioCommand(),

@@ -11,8 +11,9 @@ import (
 
 // radios holds the kinds that --radio takes. Each one fits its radio to the node's configuration.
 var radios = map[string]func(*radioSetup) error{
-	"lan":  fitLAN,
-	"none": func(*radioSetup) error { return nil },
+	"drill": fitDrill,
+	"lan":   fitLAN,
+	"none":  func(*radioSetup) error { return nil },
 }
 
 // radioSetup is what a kind of radio has to work with.

@@ -30,7 +30,7 @@ type phone struct {
 	node       *rig.Node
 	nodePaused bool
 	session    *session // nil unless the node is on the record as started
-	starts     int
+	crashes    int
 	app        application
 
 	sentBytes, receivedBytes int64 // as far as the journal has them
@@ -43,7 +43,7 @@ func (p *phone) recall(e *journal.Entry) error {
 		return p.app.recall(e, &p.machine.catalog)
 	case e.Kind != journal.Fault:
 	case kind == scenario.Start:
-		p.starts++
+		p.crashes++ // if the scenario did not end that start, the machine's restart did
 	case isDiskFault(kind):
 		if p.diskFaultsDone++; kind == scenario.Wipe {
 			p.app = application{}
@@ -164,6 +164,7 @@ func (p *phone) settle(ctx context.Context, due time.Duration) error {
 	if p.crashed {
 		running := p.session != nil
 		if p.kill(); running {
+			p.crashes++
 			note(scenario.Crash)
 		}
 		return nil
@@ -174,7 +175,6 @@ func (p *phone) settle(ctx context.Context, due time.Duration) error {
 				return err
 			}
 		}
-		p.starts++
 		note(scenario.Start)
 		p.beginSession(ctx)
 	}

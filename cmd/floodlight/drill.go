@@ -1,0 +1,132 @@
+//go:build unix
+
+package main
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"floodlight.example/floodlight/internal/lab/drill"
+	"floodlight.example/floodlight/internal/lab/drill/fleet"
+	"floodlight.example/floodlight/internal/lab/drill/tether"
+	"floodlight.example/floodlight/internal/lab/record"
+	"floodlight.example/floodlight/internal/lab/scenario"
+)
+
+const productProtocol = "floodlight"
+
+// drillNodes holds, for each protocol, the arguments that make this binary a node that speaks it.
+var drillNodes = map[string][]string{productProtocol: {"node"}}
+
+type drillFlags struct {
+	options    drill.Options
+	watch      string
+	cpuProfile string
+}
+
+func newDrillCommand() *cobra.Command {
+	var flags drillFlags
+	cmd := &cobra.Command{
+		Use:   "drill SCENARIO --out DIR",
+		Short: "Run a scenario in real time, on real node processes, and judge every promise",
+		Long: `Run a scenario in real time, with one real node process for each phone, and judge every promise.
+The radio is simulated. The exit code is 1 if a promise was broken or a node failed.
+
+To spread the phones over several machines, start the same command on each, with the list of
+hosts and its own index. Machine 0 writes the record and gives the verdict. After a machine
+has been lost, the same command rejoins the run.`,
+		Example: `  floodlight drill valley --out run
+  floodlight drill valley --out run --hosts a:7000,b:7000,c:7000 --index 1`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return flags.run(cmd, args[0]) },
+	}
+	set, o := cmd.Flags(), &flags.options
+	set.StringVar(&o.Out, "out", "", "`folder` for the run record")
+	set.StringVar(&o.Protocol, "protocol", productProtocol, "one of: "+drillProtocols())
+	set.StringVar(&flags.watch, "watch", "", "log hand-overs at \"all\" phones, or at every `N`th (default all up to 2,000 phones, then 100)")
+	set.StringVar(&o.Data, "data", "", "`folder` to put the phones' disks in (default the record's)")
+	set.BoolVar(&o.Keep, "keep", false, "keep the phones' disks and logs after the run")
+	set.StringSliceVar(&o.Hosts, "hosts", nil, "every machine's `host:port`, in the same order on each")
+	set.IntVar(&o.Index, "index", 0, "this machine's place in --hosts, from 0")
+	set.StringVar(&o.Listen, "listen", "", "the `host:port` to listen on (default this machine's entry in --hosts)")
+	set.DurationVar(&o.Patience, "wait", 2*time.Minute, "how long to wait for a missing machine, at the start and at the end")
+	set.StringVar(&flags.cpuProfile, "cpuprofile", "", "write a CPU profile of the radio and the applications to this `file`")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	return cmd
+}
+
+func drillProtocols() string { return strings.Join(slices.Sorted(maps.Keys(drillNodes)), ", ") }
+
+func (f *drillFlags) check() (err error) {
+	o := &f.options
+	switch o.Watch, err = record.ParseWatch(f.watch); {
+	case err != nil:
+		return usageErrorf("%w", err)
+	case o.Out == "":
+		return usageErrorf("--out needs a folder")
+	case drillNodes[o.Protocol] == nil:
+		return usageErrorf("--protocol in a drill is one of %s, not %.40q", drillProtocols(), o.Protocol)
+	case len(o.Hosts) > fleet.MaxMachines:
+		return usageErrorf("--hosts takes at most %d machines, not %d", fleet.MaxMachines, len(o.Hosts))
+	case o.Index < 0 || o.Index >= max(len(o.Hosts), 1):
+		return usageErrorf("--index %d is no place in --hosts, which has %d machines, counted from 0", o.Index, len(o.Hosts))
+	}
+	for i, host := range o.Hosts {
+		if _, _, err := net.SplitHostPort(host); err != nil || slices.Index(o.Hosts, host) < i {
+			return usageErrorf("--hosts needs a different host:port for each machine, not %.60q", host)
+		}
+		if i == o.Index {
+			o.Listen = cmp.Or(o.Listen, host)
+		}
+	}
+	o.Data = cmp.Or(o.Data, o.Out)
+	return nil
+}
+
+func (f *drillFlags) run(cmd *cobra.Command, dir string) (err error) {
+	if err := f.check(); err != nil {
+		return err
+	}
+	if f.options.World, err = scenario.Read(dir); err != nil {
+		return err
+	}
+	if f.options.Command, err = nodeCommand(f.options.Protocol); err != nil {
+		return err
+	}
+	if f.cpuProfile != "" {
+		stop, startErr := startCPUProfile(f.cpuProfile)
+		if startErr != nil {
+			return startErr
+		}
+		defer func() { err = errors.Join(err, stop()) }()
+	}
+	f.options.Progress = cmd.ErrOrStderr()
+	outcome, err := drill.Run(cmd.Context(), f.options)
+	if outcome == nil || err != nil {
+		return err
+	}
+	return errors.Join(outcome.Print(cmd.OutOrStdout()), outcome.Err())
+}
+
+func nodeCommand(protocol string) ([]string, error) {
+	self, err := os.Executable()
+	return append([]string{self}, drillNodes[protocol]...), err
+}
+
+// fitDrill gives a node the radio of the drill that started it, and that drill's idea of the time.
+func fitDrill(s *radioSetup) error {
+	r, err := tether.Open(tether.InheritedFD, s.stop)
+	if err != nil {
+		return err
+	}
+	s.Radio, s.Clock = r, r.Now
+	return nil
+}
