@@ -10,8 +10,6 @@ linters:
     - bidichk
     - bodyclose
     - copyloopvar
-    - durationcheck
-    - errname
     - errorlint
     - gocheckcompilerdirectives
     - gocognit

@@ -21,14 +21,14 @@ var _ floodlight.Inbox = (*Client)(nil)
 func (c *Client) Take(ctx context.Context, shown floodlight.Receipt, most int) (floodlight.Batch, error) {
 	for {
 		batch, err := c.Poll(ctx, shown, most, schema.MaxWait)
-		if err != nil || len(batch.Messages) > 0 {
+		if err != nil || batch.Receipt != shown {
 			return batch, err
 		}
 	}
 }
 
-// Poll is like Take, but waits no longer than wait (a minute at most) for a new message. If none comes,
-// the batch has no messages and the receipt that was shown.
+// Poll is like Take, but waits no longer than wait (a minute at most) for a new message.
+// If none comes, the batch has no messages.
 func (c *Client) Poll(ctx context.Context, shown floodlight.Receipt, most int, wait time.Duration) (floodlight.Batch, error) {
 	path := fmt.Sprintf("/v1/inbox?receipt=%s&limit=%d&wait=%s", shown, limit(most, floodlight.MaxBatch), seconds(wait))
 	var doc schema.Batch

@@ -86,7 +86,7 @@ func (f *inboxFlags) read(cmd *cobra.Command, c *client.Client, status client.St
 	if err != nil {
 		return err
 	}
-	defer l.close() //nolint:errcheck // every write has been synced
+	defer l.close()
 	if l.unsure > 0 {
 		cmd.PrintErrf("The last run was cut off while it printed %d messages. They are not repeated, but 'floodlight history' has them.\n", l.unsure)
 		if err := l.keep(l.receipt); err != nil {
@@ -158,7 +158,7 @@ func (r *inboxReader) deliver(ctx context.Context, batch floodlight.Batch) error
 			return err
 		}
 	}
-	if len(batch.Messages) == 0 {
+	if batch.Receipt == r.ledger.receipt {
 		return nil
 	}
 	return r.ledger.deliver(batch.Messages, batch.Receipt, r.show)

@@ -19,6 +19,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/api"
 	"floodlight.example/floodlight/internal/page"
+	"floodlight.example/floodlight/radio/lan"
 )
 
 type nodeFlags struct {
@@ -91,7 +92,7 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 		return fmt.Errorf("cannot start a node in %s: %w", cfg.Dir, err)
 	}
 	handler := api.New(node, api.Config{Token: f.token, Version: version(), Mounts: map[string]http.Handler{"/": page.New(node)}})
-	announce(cmd, f, listener, node.Status())
+	announce(cmd, f, listener, cfg, node.Status())
 	return errors.Join(api.Serve(ctx, listener, handler), node.Close())
 }
 
@@ -128,10 +129,13 @@ func lightenRuntime() {
 	}
 }
 
-func announce(cmd *cobra.Command, f *nodeFlags, listener net.Listener, status floodlight.Status) {
+func announce(cmd *cobra.Command, f *nodeFlags, listener net.Listener, cfg floodlight.Config, status floodlight.Status) {
 	out, address := cmd.OutOrStdout(), api.Address(listener)
 	fmt.Fprintln(out, "listening on", address)
 	fmt.Fprintf(out, "node %s, radio %s, %d messages in %s\n", status.Fingerprint, f.radio, status.Messages, f.dir)
+	if radio, ok := cfg.Radio.(*lan.Radio); ok {
+		fmt.Fprintln(out, "its radio is on", radio.LocalAddr())
+	}
 	tcp, ok := listener.Addr().(*net.TCPAddr)
 	switch {
 	case !ok:

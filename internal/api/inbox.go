@@ -56,13 +56,7 @@ func (s *server) poll(ctx context.Context, shown floodlight.Receipt, most int, w
 			return batch, err
 		}
 	}
-	brief, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
-	defer cancel()
-	batch, err := s.node.Take(brief, shown, most)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return floodlight.Batch{Receipt: shown}, nil
-	}
-	return batch, err
+	return s.node.Poll(ctx, shown, most)
 }
 
 // resume enters the inbox before it reads, so that only one list of ids is in memory at a time.

@@ -129,7 +129,7 @@ paths:
         - $ref: "#/components/parameters/Wait"
       responses:
         "200":
-          description: A batch. One with no messages has the receipt that was shown.
+          description: A batch, which may have no messages. Keep its receipt even then.
           content:
             application/json:
               schema:

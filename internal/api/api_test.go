@@ -1,0 +1,67 @@
+package api
+
+import (
+	"bytes"
+	"maps"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/api/schema"
+)
+
+func TestDescriptionListsExactlyTheRoutes(t *testing.T) {
+	doc, err := description()
+	check(t, err)
+	var described, served []string
+	for path, item := range doc.Paths.Map() {
+		for method := range item.Operations() {
+			described = append(described, method+" "+path)
+		}
+	}
+	for path, route := range new(server).routes() {
+		for method := range maps.Keys(route) {
+			served = append(served, method+" "+path)
+		}
+	}
+	slices.Sort(described)
+	slices.Sort(served)
+	if !slices.Equal(described, served) {
+		t.Errorf("described %v, served %v", described, served)
+	}
+	if got := newRig(t).do("GET /openapi.yaml", "").want(http.StatusOK); !bytes.Equal(got.body, openAPI) {
+		t.Error("the description that is served is another one")
+	}
+}
+
+func TestStatus(t *testing.T) {
+	r := newRig(t)
+	r.save("one", "two")
+	got := decoded[schema.Status](r.do("GET /v1/status", "").want(http.StatusOK))
+	if !got.CatchingUp || !got.Alone || got.Messages != 2 || got.Counters.Saved != 2 || got.End != r.page("").Next {
+		t.Errorf("a node alone with two messages says %+v", got)
+	}
+
+	linked := serve(t, route{http.MethodGet: func(w http.ResponseWriter, _ *http.Request) error {
+		status := r.node.Status()
+		status.Links = []floodlight.Link{{Peer: 0xab}}
+		return answer(w, http.StatusOK, schema.FromStatus(status, ""))
+	}})
+	if got := decoded[schema.Status](linked.do("GET /v1/status", "")); got.Links[0].Peer != "00000000000000ab" {
+		t.Errorf("its links are %+v", got.Links)
+	}
+}
+
+func TestMetricsPassPrometheusLint(t *testing.T) {
+	r := newRig(t)
+	r.save("one", "two")
+	body := r.do("GET /metrics", "").want(http.StatusOK).body
+	problems, err := promlint.New(bytes.NewReader(body)).Lint()
+	check(t, err)
+	if len(problems) > 0 || !bytes.Contains(body, []byte("\nfloodlight_saved_messages_total 2\n")) {
+		t.Errorf("%v in\n%s", problems, body)
+	}
+}

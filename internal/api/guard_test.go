@@ -1,0 +1,98 @@
+package api
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"floodlight.example/floodlight"
+)
+
+func guardedRig(t *testing.T, token string) *rig {
+	page := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
+	return startRig(t, floodlight.Config{Dir: t.TempDir()}, Config{Token: token, Mounts: map[string]http.Handler{"/": page}})
+}
+
+var everyCall = []string{post, "GET /v1/messages", "POST /v1/inbox", "POST /v1/inbox/resume", "GET /v1/status", "GET /metrics", "GET /openapi.yaml", "GET /"}
+
+func TestOtherSitesAreRefused(t *testing.T) {
+	r := guardedRig(t, "")
+	for _, line := range everyCall {
+		for _, header := range []string{"Origin: https://evil.example", "Origin: null", "Origin: http://127.0.0.1:1", "Sec-Fetch-Site: cross-site", "Sec-Fetch-Site: same-site"} {
+			r.do(line, sos("a"), header).refused(http.StatusForbidden, "foreign_origin", "other web sites")
+		}
+		for _, host := range []string{"evil.example", "127.0.0.1.evil.example:80", "localhost.evil.example"} {
+			r.do(line, sos("a"), "Host: "+host, "Origin: http://"+host, "Sec-Fetch-Site: same-origin").refused(http.StatusForbidden, "foreign_host", "loopback")
+		}
+	}
+	r.do("GET /", "", "Sec-Fetch-Site: cross-site", "Sec-Fetch-Dest: iframe").want(http.StatusForbidden)
+	if r.node.Status().Messages != 0 {
+		t.Error("a refused send was saved")
+	}
+
+	r.do("GET /", "", "Sec-Fetch-Site: cross-site", "Sec-Fetch-Dest: document").want(http.StatusOK)
+	for _, host := range []string{"localhost:7911", "[::1]:7911", "127.0.0.1"} {
+		r.do(post, sos("a"), "Host: "+host, "Origin: http://"+host, "Sec-Fetch-Site: same-origin").want(http.StatusCreated)
+	}
+}
+
+func TestTokenByHeaderOrByLink(t *testing.T) {
+	const host = "Host: boat.example:7911"
+	r := guardedRig(t, "s3cret; x")
+	for _, line := range everyCall {
+		for _, header := range []string{"Accept: */*", "Authorization: Bearer wrong", "Authorization: Bearer ", "Cookie: floodlight7911=wrong"} {
+			r.do(line, sos("a"), host, header).refused(http.StatusUnauthorized, "bad_token", "token")
+		}
+	}
+	r.do("GET /?token=wrong", "", host).want(http.StatusUnauthorized)
+	r.do(post, sos("a"), host, "Authorization: Bearer s3cret; x").want(http.StatusCreated)
+
+	link := r.do("GET //evil.example/?token=s3cret%3B+x&a=b", "", host).want(http.StatusSeeOther)
+	cookie, err := http.ParseSetCookie(link.header.Get("Set-Cookie"))
+	check(t, err)
+	if to := link.header.Get("Location"); to != "/evil.example/?a=b" || !cookie.HttpOnly || strings.Contains(cookie.Value, "s3cret") {
+		t.Errorf("the link leads to %s with %v", to, cookie)
+	}
+	signedIn := "Cookie: " + cookie.Name + "=" + cookie.Value
+	r.do(post, sos("a"), host, signedIn, "Origin: http://boat.example:7911").want(http.StatusCreated)
+	r.do(post, sos("a"), host, signedIn, "Origin: http://boat.example:8080").want(http.StatusForbidden)
+}
+
+func TestListenNeedsATokenBeyondLoopback(t *testing.T) {
+	for _, addr := range []string{":0", "0.0.0.0:0", "[::]:0", "192.0.2.1:0", ""} {
+		if _, err := Listen(addr, ""); !errors.Is(err, ErrNeedsToken) {
+			t.Errorf("%q: %v", addr, err)
+		}
+	}
+}
+
+func TestListenReplacesOnlyADeadSocket(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("sockets have no modes")
+	}
+	t.Chdir(t.TempDir()) // a socket's path must be short
+	first, err := Listen("unix:api.sock", "")
+	check(t, err)
+	if info, err := os.Stat("api.sock"); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("the socket is %v, %v", info, err)
+	}
+	if _, err := Listen("unix:api.sock", ""); err == nil {
+		t.Fatal("took over a live socket")
+	}
+	first.(*net.UnixListener).SetUnlinkOnClose(false)
+	check(t, first.Close())
+	second, err := Listen("unix:api.sock", "")
+	check(t, err)
+	check(t, second.Close())
+
+	notes := filepath.Join(".", "notes")
+	check(t, os.WriteFile(notes, []byte("keep"), 0o600))
+	if _, err := Listen("unix:"+notes, ""); err == nil {
+		t.Error("replaced an ordinary file")
+	}
+}
