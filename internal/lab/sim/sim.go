@@ -37,6 +37,9 @@ type Options struct {
 // phonesPerCore is the least that keeps a core busy for longer than it waits at the barriers.
 const phonesPerCore = 250
 
+// A rough size of a run's heap, with the collector's slack.
+const heapBytesPerPhone, heapBytesPerDelivery = 200 << 10, 16
+
 // Run runs a prepared scenario from its seed, and judges it. A broken promise is not an error, but
 // part of the report. A node that panics or breaks the radio's limits is.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*record.Report, error) {
@@ -55,6 +58,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*record.Re
 		options.Cores = min(runtime.GOMAXPROCS(0), len(s.Phones)/phonesPerCore)
 	}
 	options.Cores = max(min(options.Cores, len(s.Phones)), 1)
+	if options.Cores > 1 {
+		useHugePages(len(s.Phones) * (heapBytesPerPhone + heapBytesPerDelivery*len(s.Sends)))
+	}
 	w := newWorld(s, &options)
 	if err := w.run(ctx, &options); err != nil {
 		return nil, err

@@ -108,7 +108,7 @@ func (w *world) run(ctx context.Context, options *Options) error {
 			}
 			now := min(time.Duration(window+1)*w.width, w.end)
 			if options.Observe != nil && (now >= observeAt || now == w.end) {
-				observeAt = (now/every + 1) * every
+				observeAt = now.Truncate(every) + every
 				options.Observe(View{now, w})
 			}
 			return now < w.end
