@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"floodlight.example/floodlight/internal/lab/prefetch"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -104,6 +105,9 @@ func (p *Phone) Limits() radio.Limits { return p.model.Limits(int(p.number)) }
 
 // Airtime returns the bytes that the phone has sent and received, with overhead and retries.
 func (p *Phone) Airtime() (sentBytes, receivedBytes int64) { return p.sentBytes, p.receivedBytes }
+
+// Prefetch is a hint that the phone is about to handle a signal.
+func (p *Phone) Prefetch() { prefetch.Slice(p.ends) }
 
 // Advance moves the phone's time on. It never goes back.
 func (p *Phone) Advance(now time.Duration) { p.now = max(p.now, now) }

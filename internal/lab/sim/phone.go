@@ -11,6 +11,7 @@ import (
 	"floodlight.example/floodlight/internal/keeper"
 	"floodlight.example/floodlight/internal/lab/air"
 	"floodlight.example/floodlight/internal/lab/judge"
+	"floodlight.example/floodlight/internal/lab/prefetch"
 	"floodlight.example/floodlight/internal/lab/simdisk"
 	"floodlight.example/floodlight/radio"
 )
@@ -52,9 +53,10 @@ type phone struct {
 	syncEnded  bool // while it was paused
 	taking     bool // the application has a call to the inbox under way
 
-	radio air.Phone
-	disk  simdisk.Disk
-	app   application
+	radio     air.Phone
+	disk      simdisk.Disk
+	app       application
+	footprint prefetch.Footprint // of the node
 
 	world    *world
 	entropy  entropy
@@ -146,7 +148,7 @@ func (p *phone) boot() {
 		p.worker.fail(err)
 		return
 	}
-	p.node, p.stirred = node, true
+	p.node, p.footprint, p.stirred = node, prefetch.FootprintOf(node), true
 }
 
 // settle follows all of one instant's events: the application asks for more, and the node is flushed.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/lab/air"
+	"floodlight.example/floodlight/internal/lab/prefetch"
 	"floodlight.example/floodlight/internal/lab/scenario"
 )
 
@@ -40,6 +41,7 @@ func (r *region) file(s *air.Signal, current int64, width time.Duration) {
 		*bucket, r.spare = r.spare[last], r.spare[:last]
 	}
 	*bucket = append(*bucket, *s)
+	prefetch.Tail(*bucket)
 }
 
 // take removes a window's signals from the calendar. The caller gives the slice back through recycle.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/lab/air"
+	"floodlight.example/floodlight/internal/lab/prefetch"
 )
 
 // worker runs one region for one window at a time. No phone can affect another within a window, so
@@ -18,9 +19,9 @@ type worker struct {
 	window int64
 	end    time.Duration
 
-	order  []uint64  // the window's signals: the phone's seat, and the signal's index
-	due    air.Queue // the current phone's signals in this window
-	signal air.Signal
+	order []uint64  // the window's signals: the phone's seat, and the signal's index
+	due   air.Queue // the current phone's signals in this window
+	phone *phone
 
 	outboxes [][]air.Signal // by region
 	mailed   []int32        // regions whose outbox is not empty
@@ -52,10 +53,15 @@ func (w *worker) run(index int, window int64) {
 		}
 	}
 	slices.Sort(w.order)
+	for i := -prefetchLead; i < 0; i++ {
+		w.prefetch(signals, i)
+	}
 	for i, key := range w.order {
-		w.due.Push(&signals[uint32(key)])
-		if i+1 == len(w.order) || w.order[i+1]>>32 != key>>32 {
-			w.runPhone(&w.world.phones[key>>32])
+		w.prefetch(signals, i)
+		if s := &signals[uint32(key)]; i+1 < len(w.order) && w.order[i+1]>>32 == key>>32 {
+			w.due.Push(s)
+		} else {
+			w.runPhone(&w.world.phones[key>>32], s)
 		}
 	}
 	r.recycle(signals)
@@ -66,14 +72,45 @@ func (w *worker) run(index int, window int64) {
 	w.mailed = w.mailed[:0]
 }
 
-func (w *worker) runPhone(p *phone) {
-	p.worker = w
+// prefetchLead is how many signals ahead a phone is fetched. What it points to is fetched half as far ahead.
+const prefetchLead = 4
+
+func (w *worker) prefetch(signals []air.Signal, current int) {
+	if i := current + prefetchLead; i < len(w.order) {
+		prefetch.Value(&w.world.phones[w.order[i]>>32])
+	}
+	i := current + prefetchLead/2
+	if i < 0 || i >= len(w.order) {
+		return
+	}
+	p, s := &w.world.phones[w.order[i]>>32], &signals[uint32(w.order[i])]
+	p.radio.Prefetch()
+	if s.From == s.To || s.Kind >= air.FirstHostKind { // the others seldom reach the node
+		prefetch.Slice(s.Frame)
+		p.footprint.Fetch()
+		p.disk.Prefetch()
+	}
+}
+
+// runPhone handles one more signal, those that are due, and any that they bring about within the window.
+func (w *worker) runPhone(p *phone, s *air.Signal) {
+	p.worker, w.phone = w, p
+	if w.due.First() == nil { // as is usual, and then the heap would only copy it
+		w.handle(s)
+	} else {
+		w.due.Push(s)
+	}
 	for w.due.First() != nil {
-		w.signal = w.due.Pop()
-		p.handle(&w.signal)
-		if next := w.due.First(); p.stirred && (next == nil || next.At > p.now) {
-			p.settle()
-		}
+		next := w.due.Pop()
+		w.handle(&next)
+	}
+}
+
+func (w *worker) handle(s *air.Signal) {
+	p := w.phone
+	p.handle(s)
+	if next := w.due.First(); p.stirred && (next == nil || next.At > p.now) {
+		p.settle()
 	}
 }
 
@@ -88,7 +125,7 @@ func (w *worker) catchPanic() {
 // fail ends the run, for something that the current phone did.
 func (w *worker) fail(err error) {
 	if w.err == nil {
-		w.err = fmt.Errorf("phone %d at %v: %w", w.signal.To, w.signal.At, err)
+		w.err = fmt.Errorf("phone %d at %v: %w", w.phone.number, w.phone.now, err)
 		w.world.failed.Store(true)
 	}
 }

@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"reflect"
 	"sync/atomic"
 	"time"
@@ -140,7 +139,7 @@ func (w *world) finish() *record.Recorder {
 			addCounters(&diagnostics.Counters, p.node.Status(w.end+p.clockShift).Counters)
 		}
 	}
-	w.recorder.Note(fmt.Sprintf("Diagnostics: %+v", diagnostics))
+	w.recorder.Diagnostics(diagnostics)
 	w.phones, w.regions, w.workers = nil, nil, nil
 	return w.recorder
 }

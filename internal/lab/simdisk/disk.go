@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/lab/prefetch"
 	"floodlight.example/floodlight/internal/message"
 )
 
@@ -46,6 +47,15 @@ func (l *Library) NewDisk() *Disk {
 // Init empties a disk, which may be the zero Disk.
 func (d *Disk) Init(l *Library) {
 	*d = Disk{library: l, held: make(bitset, l.expected/64+1), log: make([]uint32, 0, l.expected)}
+}
+
+// Prefetch is a hint that the disk is about to be asked about recent messages.
+func (d *Disk) Prefetch() {
+	const recentWords, recentShelves = 24, 12
+	end := min(len(*d.library.entries.Load())/64+1, len(d.held))
+	prefetch.Slice(d.held[max(end-recentWords, 0):end])
+	prefetch.Slice(d.shelves[max(len(d.shelves)-recentShelves, 0):])
+	prefetch.Tail(d.log)
 }
 
 // BeginSync starts a sync of all that has been written.

@@ -1,0 +1,27 @@
+package prefetch
+
+import (
+	"io"
+	"strings"
+	"testing"
+)
+
+func TestFootprintHoldsSmallPartsOnceAndNothingBehindAnInterface(t *testing.T) {
+	type object struct {
+		self         *object
+		part         *[40]byte
+		small, large []byte
+		outside      io.Reader
+	}
+	o := &object{part: new([40]byte), small: make([]byte, 1, 100), large: make([]byte, 1<<20), outside: strings.NewReader("")}
+	o.self = o
+	f := FootprintOf(o)
+	if f.sizes[0] == 0 || [3]uint16(f.sizes[1:]) != [3]uint16{40, 100, 0} {
+		t.Errorf("the parts have the sizes %v", f.sizes)
+	}
+	// None of these may fault.
+	f.Fetch()
+	Value[object](nil)
+	Slice[int](nil)
+	Tail[int](nil)
+}
