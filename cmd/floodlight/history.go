@@ -19,7 +19,8 @@ type historyFlags struct {
 	last         int
 	follow, json bool
 
-	at floodlight.Cursor // after the last message printed
+	at     floodlight.Cursor // after the last message printed
+	before floodlight.ID     // of the message before at
 }
 
 func newHistoryCommand() *cobra.Command {
@@ -71,7 +72,28 @@ func (f *historyFlags) run(cmd *cobra.Command, c *client.Client, _ []string) (er
 		noteIfBehind(cmd, status)
 		return nil
 	}
-	return keepFollowing(cmd, c, func() error { return f.print(cmd.OutOrStdout(), c.Follow(ctx, f.at)) })
+	if f.before, err = idBefore(ctx, c, f.at); err != nil {
+		return err
+	}
+	return keepFollowing(cmd, c, func() error {
+		// A node that comes back with an old or empty folder has other messages at the same cursors.
+		if before, err := idBefore(ctx, c, f.at); err != nil {
+			return err
+		} else if before != f.before {
+			cmd.PrintErrln("The node came back with another history. Showing it from the start.")
+			f.at, f.before = floodlight.Start, floodlight.ID{}
+		}
+		return f.print(cmd.OutOrStdout(), c.Follow(ctx, f.at))
+	})
+}
+
+// idBefore returns the id of the message that ends at a cursor, or zero at the start.
+func idBefore(ctx context.Context, c *client.Client, at floodlight.Cursor) (floodlight.ID, error) {
+	page, err := c.Newest(ctx, at, 1)
+	if err != nil || len(page.Entries) == 0 {
+		return floodlight.ID{}, err
+	}
+	return page.Entries[0].ID, nil
 }
 
 // stepBack returns the cursor that is count messages before another.
@@ -98,7 +120,7 @@ func (f *historyFlags) print(out io.Writer, entries iter.Seq2[floodlight.Entry, 
 		if err != nil {
 			return err
 		}
-		f.at = entry.Next
+		f.at, f.before = entry.Next, entry.ID
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"syscall"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -77,6 +78,8 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	listener, err := api.Listen(f.addr, f.token)
 	if errors.Is(err, api.ErrNeedsToken) {
 		return usageErrorf("--api %s: %w; set FLOODLIGHT_TOKEN or --token, or use 127.0.0.1", f.addr, err)
+	} else if errors.Is(err, syscall.EADDRINUSE) {
+		return fmt.Errorf("%s is in use, perhaps by a node that is already running\nA second node needs its own --api and --data", f.addr)
 	} else if err != nil {
 		return fmt.Errorf("cannot serve on --api %s: %w", f.addr, err)
 	}
@@ -88,8 +91,10 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 		return err
 	}
 	node, err := floodlight.Open(cfg)
-	if err != nil {
-		return fmt.Errorf("cannot start a node in %s: %w", cfg.Dir, err)
+	if errors.Is(err, floodlight.ErrFolderInUse) {
+		return fmt.Errorf("%w\nA second node needs its own --data", err)
+	} else if err != nil {
+		return fmt.Errorf("cannot start the node: %w", err)
 	}
 	handler := api.New(node, api.Config{Token: f.token, Version: version(), Mounts: map[string]http.Handler{"/": page.New(node)}})
 	announce(cmd, f, listener, cfg, node.Status())

@@ -40,7 +40,7 @@ func TestSavedMessagesOutliveTheNode(t *testing.T) {
 	check(t, os.WriteFile(filepath.Join(u.home, "reading"), []byte("\xff\x00\n"), 0o600))
 	u.run("send", "--file", "reading")
 	u.fails(exitFailed, "2049", "send", strings.Repeat("x", 2049))
-	u.fails(exitFailed, "another node", "node", "--radio", "none", "--api", "127.0.0.1:0")
+	u.fails(exitFailed, "its own --data", "node", "--radio", "none", "--api", "127.0.0.1:0")
 	node.kill()
 
 	node, _ = u.startNode()
@@ -92,6 +92,22 @@ func TestFollowersOutliveTheNode(t *testing.T) {
 	history.stop(os.Interrupt)
 	inbox.stop(os.Interrupt)
 	u.shows("", "inbox")
+}
+
+func TestHistoryFollowsANodeThatWasWiped(t *testing.T) {
+	u := newUser(t)
+	empty, _ := u.startNode("--data", "new")
+	u.run("send", "new one")
+	empty.kill()
+	node, _ := u.startNode()
+	u.run("send", "old one")
+	history := u.start("history", "--follow")
+	history.expect("old one")
+	u.run("send", "old two")
+	history.expect("old two")
+	node.kill()
+	u.startNode("--data", "new")
+	history.expect("new one")
 }
 
 func TestInboxRepeatsNothingAfterARestore(t *testing.T) {

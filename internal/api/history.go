@@ -47,9 +47,7 @@ func (s *server) history(w http.ResponseWriter, r *http.Request) error {
 	if q.err != nil {
 		return q.err
 	}
-	if at == floodlight.End {
-		at = s.node.Status().End
-	}
+	at = min(at, s.node.Status().End)
 	if follow || wait > 0 {
 		select {
 		case s.waiters <- struct{}{}:
@@ -126,7 +124,7 @@ func (s *server) stream(ctx context.Context, w http.ResponseWriter, at floodligh
 	w.Header().Set("Content-Type", streamType)
 	control := http.NewResponseController(w)
 	// The first id lets a stream that began at "end" resume, even if it breaks before any message.
-	out := bytes.NewBufferString(fmt.Sprintf("retry: 1000\nid: %d\n\n", min(at, page.Next)))
+	out := bytes.NewBufferString(fmt.Sprintf("retry: 1000\nid: %d\n\n", at))
 	for err == nil {
 		for _, entry := range page.Entries {
 			fmt.Fprintf(out, "id: %d\ndata: ", entry.Next)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -153,6 +154,24 @@ func TestViewersCannotCrowdOutASend(t *testing.T) {
 	r.stop()
 	_, err := io.ReadAll(last.body)
 	check(t, err) // a stop ends streams cleanly
+}
+
+func TestSilentConnectionsCannotCrowdOutASend(t *testing.T) {
+	r := newRig(t)
+	var silent []net.Conn
+	for range maxConnections + 10 {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(r.url, "http://"))
+		check(t, err)
+		defer conn.Close()
+		silent = append(silent, conn)
+	}
+	r.do(post, sos("help")).want(http.StatusCreated)
+	// Had the send waited for the read timeout, that would have ended this connection too.
+	survivor := silent[maxConnections/2]
+	fmt.Fprint(survivor, "GET /v1/status HTTP/1.0\r\nHost: localhost\r\n\r\n")
+	if got, err := io.ReadAll(survivor); !strings.HasPrefix(string(got), "HTTP/1.0 200") {
+		t.Errorf("a connection that was not among the oldest got %.40q, %v", got, err)
+	}
 }
 
 func TestInboxHandsOverOnceAndShowsTheGap(t *testing.T) {

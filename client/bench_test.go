@@ -1,0 +1,64 @@
+package client_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/api/schema"
+)
+
+// BenchmarkBatch is what JSON costs both ends together, for a batch as large as one at peak.
+func BenchmarkBatch(b *testing.B) {
+	const messages = 20
+	for _, size := range []int{300, floodlight.MaxBodyBytes} {
+		binary := make([]byte, size)
+		rand.Read(binary)
+		for name, body := range map[string][]byte{"text": bytes.Repeat([]byte("x"), size), "binary": binary} {
+			b.Run(fmt.Sprint(name, size), func(b *testing.B) {
+				var batch floodlight.Batch
+				for range messages {
+					batch.Messages = append(batch.Messages, floodlight.Message{Origin: binary[:32], Body: body})
+				}
+				for b.Loop() {
+					encoded, err := json.Marshal(schema.FromBatch(batch))
+					check(b, err)
+					var doc schema.Batch
+					check(b, json.UnmarshalRead(bytes.NewReader(encoded), &doc))
+					_, err = doc.Decode()
+					check(b, err)
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*messages), "ns/message")
+			})
+		}
+	}
+}
+
+// BenchmarkCalls times calls over loopback, beside the same calls on the library.
+func BenchmarkCalls(b *testing.B) {
+	node, c := start(b)
+	body, ctx := bytes.Repeat([]byte("x"), 300), b.Context()
+	fill(b, node, floodlight.MaxPage, body)
+	for _, call := range []struct {
+		name string
+		run  func() (any, error)
+	}{
+		{"send/library", func() (any, error) { return node.Send(ctx, floodlight.KindSOS, body, "") }},
+		{"send/http", func() (any, error) { return c.Send(ctx, floodlight.KindSOS, body, "") }},
+		{"page1000/library", func() (any, error) { return node.History(floodlight.Start, 0) }},
+		{"page1000/http", func() (any, error) { return c.History(ctx, floodlight.Start, 0) }},
+		{"status/http", func() (any, error) { return c.Status(ctx) }},
+	} {
+		b.Run(call.name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := call.run(); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
