@@ -129,11 +129,11 @@ func (h host) Handed(from keeper.Batch, err error) {
 	h.taker = nil
 }
 
-// noRadio is the radio of a node that is alone. It never hears anyone.
+// noRadio is the radio of a node that is alone. It has no slots, and never hears anyone.
 type noRadio struct{}
 
 func (noRadio) Limits() radio.Limits {
-	return radio.Limits{Addr: 1, MaxLinks: 4, FrameBytes: 1 << 10, BeaconBytes: radio.MinBeaconBytes, BitsPerSecond: 1e6}
+	return radio.Limits{Addr: 1, BitsPerSecond: 1e6}
 }
 func (noRadio) Start(func([]radio.Event)) error { return nil }
 func (noRadio) Stop() error                     { return nil }

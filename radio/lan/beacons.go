@@ -10,14 +10,13 @@ import (
 	"strings"
 	"time"
 
+	"floodlight.example/floodlight/internal/socket"
 	"floodlight.example/floodlight/radio"
 )
 
 const (
 	resolvePeriod  = 10 * time.Second
 	resolveTimeout = 5 * time.Second
-	// datagramTimeout keeps a jammed interface from holding up the keepalives of links on others.
-	datagramTimeout = 100 * time.Millisecond
 )
 
 // SetBeacon implements radio.Port.
@@ -56,19 +55,15 @@ func (r *Radio) announce() {
 
 // sendDatagram treats a failure as a lost beacon: another follows in a second.
 func (r *Radio) sendDatagram(d datagram, to netip.AddrPort) {
-	err := r.unicast.SetWriteDeadline(time.Now().Add(datagramTimeout))
-	if err == nil {
-		_, err = r.unicast.WriteToUDPAddrPort(d.encode(), to)
-	}
-	if err != nil {
+	if err := socket.WriteDatagram(r.unicast, d.encode(), to); err != nil {
 		r.cfg.Logger.Debug("beacon not sent", "to", to, "error", err)
 	}
 }
 
-func (r *Radio) readBeacons(socket *net.UDPConn, wanted func(netip.Addr) bool) {
+func (r *Radio) readBeacons(conn *net.UDPConn, wanted func(netip.Addr) bool) {
 	buffer := make([]byte, datagramBytes+1) // one more, so that a longer datagram shows as such
 	for r.ctx.Err() == nil {
-		size, from, err := socket.ReadFromUDPAddrPort(buffer)
+		size, from, err := socket.ReadDatagram(conn, buffer)
 		if err != nil { // Windows reports long datagrams here, so it must not end the loop
 			r.pause(time.Millisecond)
 			continue

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"floodlight.example/floodlight/internal/socket"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -80,13 +81,13 @@ func (r *Radio) greet(conn net.Conn, dialled radio.Addr) (s session, err error) 
 
 // attach gives the link its connection, unless the link has ended meanwhile.
 func (l *link) attach(conn net.Conn, s session) bool {
-	raw, err := conn.(*net.TCPConn).SyscallConn()
+	wrapped, err := socket.NewStream(conn.(*net.TCPConn))
 	if err != nil || l.state >= failed {
 		conn.Close()
 		l.fail()
 		return false
 	}
-	l.conn, l.raw, l.session = conn, raw, s
+	l.conn, l.session = wrapped, s
 	return true
 }
 

@@ -190,13 +190,15 @@ func TestStrangersAreBoundedAndShutNobodyOut(t *testing.T) {
 	}
 }
 
-// A socket that takes nothing at once sends every record through the writer goroutine, as on Windows.
+// A socket that takes only half at once sends the rest of every record through the writer goroutine.
 func TestFramesKeepTheirOrderThroughTheWriter(t *testing.T) {
 	t.Parallel()
 	s := newStation(t, onLoopback(t, t.TempDir()))
 	conn, session, id := s.bareLink()
+	must(conn.Write(must(session.sealRecord(nil, 0, appendFrame(nil, []byte("the reader has begun"))))))
+	s.expect(radio.Received)
 	s.mu.Lock()
-	s.find(id).raw = fullSocket{}
+	s.find(id).conn = fullSocket{s.find(id).conn}
 	s.mu.Unlock()
 	var want, got []byte
 	for i := range 200 {
@@ -213,11 +215,9 @@ func TestFramesKeepTheirOrderThroughTheWriter(t *testing.T) {
 	}
 }
 
-type fullSocket struct{}
+type fullSocket struct{ stream }
 
-func (fullSocket) Control(func(uintptr)) error    { return nil }
-func (fullSocket) Read(func(uintptr) bool) error  { return nil }
-func (fullSocket) Write(func(uintptr) bool) error { return nil }
+func (f fullSocket) TryWrite(data []byte) int { return f.stream.TryWrite(data[:len(data)/2]) }
 
 func TestPeerByName(t *testing.T) {
 	t.Parallel()

@@ -2,9 +2,8 @@ package lan
 
 import (
 	"context"
-	"net"
+	"io"
 	"slices"
-	"syscall"
 
 	"floodlight.example/floodlight/radio"
 )
@@ -27,6 +26,11 @@ const (
 	gone
 )
 
+type stream interface {
+	io.ReadWriteCloser
+	TryWrite(data []byte) (written int)
+}
+
 // link is guarded by the radio's lock, but for the open cipher, which is its reader's.
 type link struct {
 	id          radio.Link
@@ -35,8 +39,7 @@ type link struct {
 	cancelDial  context.CancelFunc
 
 	session
-	conn net.Conn // nil until the handshake is done
-	raw  syscall.RawConn
+	conn stream // nil until the handshake is done
 
 	frames  []byte // sent by the node, and not yet sealed
 	record  []byte // the last one sealed
@@ -198,7 +201,7 @@ func (r *Radio) write(l *link) {
 		return
 	}
 	l.frames, l.unackedBytes, l.owesRecord, l.spoke = l.frames[:0], l.unackedBytes-ackBytes, false, true
-	rest, sealed := l.record[tryWrite(l.raw, l.record):], l.sent
+	rest, sealed := l.record[l.conn.TryWrite(l.record):], l.sent
 	if len(rest) == 0 {
 		l.written = sealed
 		return

@@ -1,0 +1,33 @@
+// Package socket reads and writes sockets at the least cost in wake-ups.
+//
+// Go treats each system call as one that might block, and wakes its monitor thread to watch it. A node
+// sleeps between messages, so that doubles its context switches. These calls cannot block, and on
+// Linux they are made without telling the runtime. Waiting is still left to Go's poller.
+package socket
+
+import (
+	"net"
+	"syscall"
+)
+
+// Stream is a TCP connection. Its Write blocks as usual.
+type Stream struct {
+	net.Conn
+	raw syscall.RawConn
+}
+
+// NewStream wraps a connection.
+func NewStream(conn *net.TCPConn) (Stream, error) {
+	raw, err := conn.SyscallConn()
+	return Stream{conn, raw}, err
+}
+
+// TryWrite writes as much as the socket takes at once, which is nothing on Windows. It leaves errors
+// for Write to report, and must not be called during a Write.
+func (s Stream) TryWrite(data []byte) (written int) {
+	_ = s.raw.Write(func(fd uintptr) bool {
+		written = writeNow(fd, data)
+		return true
+	})
+	return written
+}
