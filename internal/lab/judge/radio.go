@@ -58,13 +58,13 @@ func (c *court) judgeAirtime(p *phone) {
 
 func (c *court) judgeTotalAirtime() {
 	const slack = 0.99 // the machines of a drill do not all stop counting in one instant
-	var sent, received int64
-	for _, log := range c.Phones {
-		sent, received = sent+log.SentBytes, received+log.ReceivedBytes
+	var sent, received, useful int64
+	for i, log := range c.Phones {
+		sent, received, useful = sent+log.SentBytes, received+log.ReceivedBytes, useful+c.phones[i].usefulBytes
 	}
-	if float64(sent) < slack*float64(received) {
+	if float64(sent) < slack*float64(received) || sent < useful {
 		c.charges.add(Plausible, func() Violation {
-			return Violation{TimeS: seconds(c.end), Phone: -1, Text: "the phones received more bytes than were sent"}
+			return Violation{TimeS: seconds(c.end), Phone: -1, Text: "the phones received or were handed more bytes than were sent"}
 		})
 	}
 }
