@@ -16,7 +16,7 @@ import (
 type column struct {
 	judge.Copy
 	index int
-	body  []byte // lets later hand-overs be compared instead of hashed; nil if it came from a part
+	body  []byte // lets later hand-overs be compared instead of hashed; nil if only the digest was reported
 }
 
 func (c *column) digestOf(body []byte) judge.Digest {
@@ -70,10 +70,4 @@ func (t *columns) add(seen judge.Copy, body []byte) *column {
 		bucket.Store(c)
 	}
 	return c
-}
-
-func (t *columns) snapshot() []judge.Copy {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.copies[:len(t.copies):len(t.copies)]
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"floodlight.example/floodlight/internal/lab/judge"
+	"floodlight.example/floodlight/internal/lab/report"
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/message"
 )
@@ -35,6 +36,8 @@ type Report struct {
 	Notes     []string `json:"notes"`
 	*judge.Result
 	Diagnostics any `json:"diagnostics,omitempty"`
+
+	dir string // where the record was written, if anywhere
 }
 
 // MakeDir makes the folder for a record. Call it before a run, so that a bad --out costs no time.
@@ -50,14 +53,14 @@ func MakeDir(dir string) error {
 func (r *Recorder) Finish(dir string) (*Report, error) {
 	run := r.run()
 	slices.Sort(r.notes)
-	report := &Report{
+	verdict := &Report{
 		Scenario: r.world.Name, Seed: r.world.Seed, Harness: r.options.Harness, Protocol: r.options.Protocol,
 		Phones: len(r.phones), DurationS: r.world.DurationS, Watch: r.options.Watch,
 		Notes: slices.Concat(r.world.Notes, slices.Compact(r.notes), []string{notModelled}), Diagnostics: r.diagnostics,
 	}
 	if dir == "" {
-		report.Result = judge.Judge(run)
-		return report, nil
+		verdict.Result = judge.Judge(run)
+		return verdict, nil
 	}
 	if err := MakeDir(dir); err != nil {
 		return nil, err
@@ -71,11 +74,14 @@ func (r *Recorder) Finish(dir string) (*Report, error) {
 			return errors.Join(scenario.WriteFaults(dir, run.World.Faults), run.World.Write(filepath.Join(dir, AsRunDir)))
 		})
 	}
-	report.Result = judge.Judge(run)
-	if err := errors.Join(files.Wait(), writeSpreads(dir, report.Result), writeHeals(dir, report.Result), report.write(dir)); err != nil {
+	verdict.Result = judge.Judge(run)
+	page := report.Run{Harness: verdict.Harness, Protocol: verdict.Protocol, Notes: verdict.Notes, Result: verdict.Result}
+	err := errors.Join(writeSpreads(dir, verdict.Result), writeHeals(dir, verdict.Result), verdict.write(dir), report.Write(dir, page), files.Wait())
+	if err != nil {
 		return nil, err
 	}
-	return report, nil
+	verdict.dir = dir
+	return verdict, nil
 }
 
 func (r *Report) write(dir string) error {
@@ -89,7 +95,7 @@ func (r *Report) write(dir string) error {
 func (r *Recorder) run() *judge.Run {
 	run := &judge.Run{
 		World: r.world, Watch: r.options.Watch, Clock: r.clock, Saves: r.saves,
-		Columns: r.columns.snapshot(), Phones: make([]*judge.PhoneLog, len(r.phones)),
+		Columns: r.columns.copies, Phones: make([]*judge.PhoneLog, len(r.phones)),
 	}
 	if r.options.RealFaults {
 		asRun := *r.world

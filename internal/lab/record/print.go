@@ -3,10 +3,12 @@ package record
 import (
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 	"text/tabwriter"
 
 	"floodlight.example/floodlight/internal/lab/judge"
+	"floodlight.example/floodlight/internal/lab/report"
 )
 
 // Err is nil if every promise was kept, and otherwise names the first violation.
@@ -50,6 +52,9 @@ func (r *Report) Print(w io.Writer) error {
 	}
 	for _, note := range r.Notes {
 		fmt.Fprintf(&text, "  %s\n", note)
+	}
+	if r.dir != "" {
+		fmt.Fprintf(&text, "\nFor a map and plots, open %s\n", filepath.Join(r.dir, report.FileName))
 	}
 	_, err := io.WriteString(w, text.String())
 	return err

@@ -69,6 +69,7 @@ type Recorder struct {
 type phone struct {
 	mu sync.Mutex
 	judge.PhoneLog
+	_ [8]byte // fills two cache lines, so that neighbours on different cores share none
 }
 
 // New starts the record of a run of a prepared scenario.
@@ -127,20 +128,32 @@ func (r *Recorder) Handed(phone int, at time.Duration, id message.ID, body []byt
 	if c == nil {
 		c = r.columns.add(judge.Copy{ID: id, Digest: judge.DigestOf(body)}, body)
 	}
-	p := r.lock(phone)
-	r.hand(p, r.clock.Tick(at), c, judge.Copy{ID: id, Digest: c.digestOf(body)})
-	p.mu.Unlock()
+	r.hand(phone, at, c, judge.Copy{ID: id, Digest: c.digestOf(body)})
+}
+
+// HandedCopy is Handed for a harness that has kept only the digest of the body.
+func (r *Recorder) HandedCopy(phone int, at time.Duration, got judge.Copy) {
+	c := r.columns.find(got.ID)
+	if c == nil {
+		c = r.columns.add(got, nil)
+	}
+	r.hand(phone, at, c, got)
 }
 
 // hand files a hand-over in the phone's table if it fits there, as all do in a sound run without wipes.
-func (r *Recorder) hand(p *phone, at judge.Tick, c *column, got judge.Copy) {
+func (r *Recorder) hand(phone int, at time.Duration, c *column, got judge.Copy) {
+	p, tick := r.lock(phone), r.clock.Tick(at)
+	defer p.mu.Unlock()
 	if p.First == nil {
 		p.First = make([]judge.Tick, r.columns.capacity)
+		// A fresh page that is read first gets the kernel's shared page of zeros, and replacing that at
+		// the first write interrupts every core. So write first.
+		clear(p.First)
 	}
 	if c != nil && c.Digest == got.Digest && p.First[c.index] == 0 {
-		p.First[c.index] = at
+		p.First[c.index] = tick
 	} else {
-		p.Others = append(p.Others, judge.HandOver{At: at, Copy: got})
+		p.Others = append(p.Others, judge.HandOver{At: tick, Copy: got})
 	}
 }
 
@@ -187,7 +200,7 @@ func (r *Recorder) Note(text string) {
 	r.notes = append(r.notes, text)
 }
 
-// Diagnostics puts v in report.json, where no verdict rests on it. Parts do not carry it.
+// Diagnostics puts v in report.json, where no verdict rests on it.
 func (r *Recorder) Diagnostics(v any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -1,11 +1,9 @@
 package record_test
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -17,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"floodlight.example/floodlight/internal/lab/judge"
 	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/lab/worlds"
@@ -47,7 +46,11 @@ func act(r *record.Recorder, world *scenario.Scenario, phone int, order *rand.Ra
 		case 3:
 			id[15] = 1
 		}
-		r.Handed(phone, t, id, body)
+		if order.IntN(2) == 0 {
+			r.Handed(phone, t, id, body)
+		} else {
+			r.HandedCopy(phone, t, judge.Copy{ID: id, Digest: judge.DigestOf(body)})
+		}
 	}
 	for link := range 6 {
 		r.Link(phone, time.Duration(link/2)*time.Second, (phone+1)%len(world.Phones), uint64(link), record.Slot)
@@ -90,7 +93,7 @@ func sameFiles(t *testing.T, got, want map[string]string) {
 	}
 }
 
-func TestFilesDoNotDependOnThreadsOrMachines(t *testing.T) {
+func TestFilesDoNotDependOnThreads(t *testing.T) {
 	world, options := worlds.EveryFault(1), record.Options{RealFaults: true, Watch: 2}
 	alone := record.New(world, options)
 	for phone := range world.Phones {
@@ -99,36 +102,12 @@ func TestFilesDoNotDependOnThreadsOrMachines(t *testing.T) {
 	want := finish(t, alone)
 
 	threads := record.New(world, options)
-	machines := []*record.Recorder{record.New(world, options), record.New(world, options), record.New(world, options)}
 	var wg sync.WaitGroup
 	for phone := range world.Phones {
 		wg.Go(func() { act(threads, world, phone, rand.New(rand.NewPCG(2, uint64(phone)))) })
-		wg.Go(func() { act(machines[phone%3], world, phone, rand.New(rand.NewPCG(3, uint64(phone)))) })
-		wg.Go(func() {
-			if err := machines[phone%3].WritePart(io.Discard); err != nil {
-				t.Error(err)
-			}
-		})
 	}
 	wg.Wait()
 	sameFiles(t, finish(t, threads), want)
-
-	merged := record.New(world, options)
-	for _, machine := range slices.Backward(machines) {
-		if err := merged.MergePart(bytes.NewReader(partOf(t, machine))); err != nil {
-			t.Fatal(err)
-		}
-	}
-	sameFiles(t, finish(t, merged), want)
-}
-
-func partOf(t testing.TB, r *record.Recorder) []byte {
-	t.Helper()
-	var part bytes.Buffer
-	if err := r.WritePart(&part); err != nil {
-		t.Fatal(err)
-	}
-	return part.Bytes()
 }
 
 // pair is a sound run of two phones, with a send of each outcome.
@@ -201,36 +180,6 @@ func TestRealFaultsReplaceTheScenarios(t *testing.T) {
 	if err := record.MakeDir(filepath.Join(dir, record.AsRunDir)); err == nil {
 		t.Error("a scenario's folder was accepted for a record")
 	}
-}
-
-func TestABadPartAddsNothing(t *testing.T) {
-	world, r := pair(t, record.Options{})
-	part := partOf(t, r)
-	fresh := record.New(world, record.Options{})
-	for cut := range len(part) {
-		if fresh.MergePart(bytes.NewReader(part[:cut])) == nil {
-			t.Fatalf("a part cut to %d of %d bytes was accepted", cut, len(part))
-		}
-	}
-	sameFiles(t, finish(t, fresh), finish(t, record.New(world, record.Options{})))
-	world.Seed++
-	if err := record.New(world, record.Options{}).MergePart(bytes.NewReader(part)); err == nil || !strings.Contains(err.Error(), "another scenario") {
-		t.Errorf("a part from another seed: %v", err)
-	}
-}
-
-func FuzzMergePart(f *testing.F) {
-	world, r := pair(f, record.Options{})
-	f.Add(partOf(f, r))
-	f.Fuzz(func(t *testing.T, part []byte) {
-		r := record.New(world, record.Options{RealFaults: true})
-		if r.MergePart(bytes.NewReader(part)) != nil {
-			return
-		}
-		if _, err := r.Finish(""); err != nil {
-			t.Error(err)
-		}
-	})
 }
 
 func TestParseWatch(t *testing.T) {
