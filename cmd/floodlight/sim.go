@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"floodlight.example/floodlight/internal/lab/hostile"
 	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/lab/sim"
@@ -24,6 +25,7 @@ type simFlags struct {
 	options    sim.Options
 	watch      string
 	seed       int64
+	strangers  []string
 	cpuProfile string
 }
 
@@ -44,6 +46,8 @@ A seed gives the same record on any number of cores. The exit code is 1 if a pro
 	set.StringVar(&flags.options.Protocol, "protocol", sim.DefaultProtocol, "one of: "+strings.Join(sim.Protocols(), ", "))
 	set.StringVar(&flags.watch, "watch", "", "log hand-overs at \"all\" phones, or at every `N`th (default all up to 2,000 phones, then 100)")
 	set.Int64Var(&flags.seed, "seed", 0, "seed of all chance (default the scenario's)")
+	set.StringSliceVar(&flags.strangers, "strangers", nil,
+		"make 5% of the phones misbehave in this `way`; WAY:SHARE or WAY:COUNT for another amount. Ways: "+strings.Join(hostile.Ways(), ", "))
 	set.IntVar(&flags.options.Cores, "cores", 0, "cores to run phones on (default all that the scenario can keep busy)")
 	set.StringVar(&flags.cpuProfile, "cpuprofile", "", "write a CPU profile to this `file`")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
@@ -75,6 +79,11 @@ func (f *simFlags) run(cmd *cobra.Command, dir string) (err error) {
 	}
 	if cmd.Flags().Changed("seed") {
 		world.Seed = f.seed
+	}
+	for _, request := range f.strangers {
+		if err := hostile.Cast(world, request); err != nil {
+			return usageErrorf("--strangers: %w", err)
+		}
 	}
 	if f.cpuProfile != "" {
 		stop, startErr := startCPUProfile(f.cpuProfile)

@@ -59,7 +59,9 @@ func Judge(run *Run) *Result {
 	c.assignColumns()
 	inParallel(len(c.phones), func(i int) {
 		p := &c.phones[i]
-		c.judgeLinks(p)
+		if c.World.Phones[i].Honest() {
+			c.judgeLinks(p)
+		}
 		c.sortIntoLives(p)
 		c.judgeHandOvers(p)
 		c.judgeAirtime(p)
@@ -144,9 +146,13 @@ func (c *court) figures(result *Result, every int, arrival func(Spread) Arrival)
 	f.SpreadP50S, f.SpreadP99S, f.SpreadMaxS = percentile(spreads, 0.5), percentile(spreads, 0.99), percentile(spreads, 1)
 	f.SOSSpreadP99S, f.FloorP99S, f.HealP99S = percentile(sos, 0.99), percentile(floors, 0.99), percentile(heals, 0.99)
 
-	var looked, pairs, delivered, sent, useful int64
+	var honest, looked, pairs, delivered, sent, useful int64
 	for i := range c.phones {
 		p := &c.phones[i]
+		if !c.World.Phones[i].Honest() {
+			continue
+		}
+		honest++
 		if sent += p.log.SentBytes; i%every == 0 {
 			looked, pairs, delivered, useful = looked+1, pairs+p.coverable, delivered+p.covered, useful+p.usefulBytes
 			f.HeldNotHanded += p.heldSaved
@@ -154,7 +160,7 @@ func (c *court) figures(result *Result, every int, arrival func(Spread) Arrival)
 	}
 	f.Coverage = float64(delivered) / float64(max(pairs, 1))
 	if useful > 0 {
-		f.AirtimeRatio = float64(sent) / float64(len(c.phones)) / (float64(useful) / float64(looked))
+		f.AirtimeRatio = float64(sent) / float64(honest) / (float64(useful) / float64(looked))
 	}
 	return f
 }

@@ -55,6 +55,11 @@ func timelines(world *scenario.Scenario) []timeline {
 		case scenario.Backup, scenario.Clock:
 		}
 	}
+	for phone := range lines {
+		if !world.Phones[phone].Honest() { // as good as switched off: owed nothing, and no way through
+			lines[phone].leave(scenario.Fault{Kind: scenario.Crash})
+		}
+	}
 	return lines
 }
 

@@ -104,7 +104,7 @@ func (f *folder) readPhones() ([]Phone, error) {
 		Phone
 	}
 	rows, err := readTable(f, phonesTable, func(r *row) numbered {
-		p := numbered{r.whole(0), Phone{r.number(1), r.number(2), r.whole(3), r.word(4)}}
+		p := numbered{r.whole(0), Phone{r.number(1), r.number(2), r.whole(3), r.word(4), r.word(5)}}
 		r.fail(Between("phone", p.number, 0, MaxPhones-1))
 		return p
 	})

@@ -27,7 +27,12 @@ type Phone struct {
 	X, Y float64 // metres, at time 0
 	Cap  int
 	Role string
+	// Behaviour is empty, or the way in which the phone misbehaves. No promise is owed to such a stranger, or through it.
+	Behaviour string
 }
+
+// Honest reports whether the phone runs the protocol as it is.
+func (p *Phone) Honest() bool { return p.Behaviour == "" }
 
 // Move is a waypoint: the phone arrives here at this time, in a straight line from its last one.
 type Move struct {

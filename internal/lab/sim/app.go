@@ -6,6 +6,7 @@ import (
 
 	"floodlight.example/floodlight/internal/core"
 	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/lab/hostile"
 	"floodlight.example/floodlight/internal/lab/simdisk"
 	"floodlight.example/floodlight/internal/message"
 )
@@ -68,7 +69,10 @@ func (p *phone) Handed(batch keeper.Batch, err error) {
 	p.taking, p.app.receipt = false, batch.Receipt
 	p.worker.handOvers += int64(len(batch.Messages))
 	for _, m := range batch.Messages {
-		p.world.recorder.Handed(int(p.number), p.now, m.ID, m.Body())
+		// Spam is really sent, so it is no breach, but it is in no scenario and is owed to nobody.
+		if !p.world.strangers || p.world.scenario.Phones[p.number].Honest() && !hostile.IsSpam(m) {
+			p.world.recorder.Handed(int(p.number), p.now, m.ID, m.Body())
+		}
 		if p.app.got != nil {
 			p.app.got.Add(p.world.library, m)
 		}

@@ -139,7 +139,7 @@ func (p *phone) boot() {
 	keySeed, keyEntropy := make([]byte, ed25519.SeedSize), newEntropy(w.seed, streamKey, int(p.number), p.identity)
 	keyEntropy.fill(keySeed)
 	p.radio.Start(p.now)
-	node, err := w.factory(int(p.number), p.nodeTime(), core.Config{
+	node, err := w.start(int(p.number), p.nodeTime(), core.Config{
 		Signer: ed25519.NewKeyFromSeed(keySeed), Port: &p.radio, Limits: p.radio.Limits(),
 		Store: &p.disk, Host: p, Checker: w.library, Entropy: &p.entropy,
 	})

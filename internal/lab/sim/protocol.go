@@ -7,6 +7,7 @@ import (
 
 	"floodlight.example/floodlight/internal/core"
 	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/lab/hostile"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -34,6 +35,14 @@ var protocols = map[string]Factory{
 
 // Protocols lists the names that Options.Protocol takes.
 func Protocols() []string { return slices.Sorted(maps.Keys(protocols)) }
+
+// start is the Factory of a run: the scenario's strangers misbehave, and the rest run the chosen protocol.
+func (w *world) start(phone int, now time.Duration, cfg core.Config) (Node, error) {
+	if p := &w.scenario.Phones[phone]; !p.Honest() {
+		return hostile.New(p.Behaviour, now, cfg)
+	}
+	return w.factory(phone, now, cfg)
+}
 
 // Floodlight is the Factory of the product's own node.
 func Floodlight(_ int, now time.Duration, cfg core.Config) (Node, error) {

@@ -14,6 +14,7 @@ import (
 
 	"floodlight.example/floodlight/internal/core"
 	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/lab/hostile"
 	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/lab/scenario"
 )
@@ -48,6 +49,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*record.Re
 		if options.Factory = protocols[options.Protocol]; options.Factory == nil {
 			return nil, fmt.Errorf("no protocol is called %.40q; there is %s", options.Protocol, strings.Join(Protocols(), ", "))
 		}
+	}
+	if err := hostile.Check(s); err != nil {
+		return nil, err
 	}
 	if options.Dir != "" {
 		if err := record.MakeDir(options.Dir); err != nil {

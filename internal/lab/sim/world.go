@@ -27,6 +27,8 @@ type world struct {
 	library  *simdisk.Library
 	recorder *record.Recorder
 
+	strangers bool // some phone is not honest
+
 	width, end, syncTakes time.Duration
 
 	phones  []phone // by seat, so that neighbours lie together
@@ -63,6 +65,7 @@ func newWorld(s *scenario.Scenario, options *Options) *world {
 		p.world, p.number, p.armedAt = w, number, keeper.Never
 		p.radio.Init(w.air, int(number), p)
 		p.disk.Init(w.library)
+		w.strangers = w.strangers || !s.Phones[number].Honest()
 	}
 	w.schedule()
 	return w
