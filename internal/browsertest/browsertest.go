@@ -1,0 +1,172 @@
+// Package browsertest drives real Chromium from Go tests.
+package browsertest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/input"
+	"github.com/chromedp/chromedp"
+)
+
+// patience is how long any one step may take. It is generous, for busy machines.
+const patience = time.Minute
+
+// Screen is the size of a tab, in CSS pixels.
+type Screen struct{ Width, Height int64 }
+
+// The screens that pages are tested on.
+var (
+	Phone   = Screen{390, 780}
+	Desktop = Screen{1280, 800}
+)
+
+// Tab is a browser with one tab. Its methods end the test if they fail.
+type Tab struct {
+	t   testing.TB
+	ctx context.Context
+}
+
+// Open starts a browser on a page. With no Chromium on PATH it skips the test, or fails it if CI is
+// true. An uncaught exception or a breach of the page's security policy fails the test.
+func Open(t testing.TB, url string, screen Screen) *Tab {
+	t.Helper()
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findChromium(t)), chromedp.DisableGPU,
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-proxy-server", true),
+		// No name resolves, so nothing that the browser does by itself can leave this machine.
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	watched := make(chan struct{})
+	console := chromedp.Console(ctx)
+	go func() {
+		defer close(watched)
+		for m, err := range console {
+			if err != nil {
+				return
+			}
+			if m.Type == chromedp.ConsoleException || strings.Contains(m.Text, "Content Security Policy") {
+				t.Errorf("in the browser: %s", m.Text)
+			}
+		}
+	}()
+	t.Cleanup(func() {
+		closeTab()
+		stopBrowser()
+		<-watched
+	})
+	tab := &Tab{t, ctx}
+	tab.Resize(screen)
+	tab.Do(chromedp.Navigate(url))
+	return tab
+}
+
+func findChromium(t testing.TB) string {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("browser tests are not short")
+	}
+	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	if os.Getenv("CI") == "true" {
+		t.Fatal("CI needs chromium on PATH")
+	}
+	t.Skip("no chromium on PATH")
+	return ""
+}
+
+func run[T any](tab *Tab, what string, action chromedp.Action[T]) T {
+	tab.t.Helper()
+	ctx, cancel := context.WithTimeout(tab.ctx, patience)
+	defer cancel()
+	result, err := chromedp.Run(ctx, action)
+	if err != nil {
+		ctx, cancel := context.WithTimeout(tab.ctx, 5*time.Second)
+		defer cancel()
+		text, _ := chromedp.Run(ctx, chromedp.Evaluate[string]("document.body.innerText")) // the failure is err
+		tab.t.Fatalf("%s: %v\nThe page says:\n%.3000s", what, err, text)
+	}
+	return result
+}
+
+// Do runs actions in order.
+func (tab *Tab) Do(actions ...chromedp.Action[chromedp.Void]) {
+	tab.t.Helper()
+	run(tab, "driving the browser", chromedp.Steps(actions...))
+}
+
+// Eval returns the value of a JavaScript expression, or of the promise that it gives.
+func Eval[T any](tab *Tab, expression string) T {
+	tab.t.Helper()
+	return run(tab, expression, chromedp.Evaluate[T](expression, chromedp.EvalAwaitPromise))
+}
+
+// Until waits for a JavaScript expression to be truthy.
+func (tab *Tab) Until(expression string) {
+	tab.t.Helper()
+	Eval[bool](tab, fmt.Sprintf("(async () => { while (!(%s)) await new Promise((wake) => setTimeout(wake, 25)); return true })()", expression))
+}
+
+// See waits until an element that matches the selector is on show, and holds the text.
+func (tab *Tab) See(selector, text string) {
+	tab.t.Helper()
+	tab.Until(fmt.Sprintf("[...document.querySelectorAll(%q)].some((e) => e.checkVisibility() && e.innerText.includes(%q))", selector, text))
+}
+
+// Press puts the mouse button down on an element, once it is on show, and returns what lifts it again.
+func (tab *Tab) Press(selector string) (release func()) {
+	tab.t.Helper()
+	tab.See(selector, "")
+	at := Eval[[2]float64](tab, fmt.Sprintf(`(() => { const e = document.querySelector(%q); e.scrollIntoView({block: "nearest"});
+		const box = e.getBoundingClientRect(); return [box.x + box.width / 2, box.y + box.height / 2] })()`, selector))
+	mouse := func(event input.DispatchMouseEventType) {
+		tab.Do(chromedp.MouseEvent(event, at[0], at[1], chromedp.ButtonLeft, chromedp.ClickCount(1)))
+	}
+	mouse(chromedp.MousePressed)
+	return func() { mouse(chromedp.MouseReleased) }
+}
+
+// Click clicks the middle of an element.
+func (tab *Tab) Click(selector string) {
+	tab.t.Helper()
+	tab.Press(selector)()
+}
+
+// Fill replaces what a field holds, as pasting or picking does.
+func (tab *Tab) Fill(selector, text string) {
+	tab.t.Helper()
+	tab.See(selector, "")
+	Eval[bool](tab, fmt.Sprintf(`(() => { const e = document.querySelector(%q); e.value = new TextDecoder().decode(new Uint8Array(%s));
+		return ["input", "change"].every((type) => e.dispatchEvent(new Event(type, {bubbles: true}))) })()`,
+		selector, strings.ReplaceAll(fmt.Sprint([]byte(text)), " ", ",")))
+}
+
+// Resize changes the screen.
+func (tab *Tab) Resize(screen Screen) {
+	tab.t.Helper()
+	tab.Do(chromedp.EmulateViewport(screen.Width, screen.Height))
+}
+
+// Look checks that the page is no wider than the screen. If SCREENSHOTS names a folder, it saves a
+// picture of the page there.
+func (tab *Tab) Look(name string) {
+	tab.t.Helper()
+	if extra := Eval[int](tab, "document.documentElement.scrollWidth - innerWidth"); extra > 0 {
+		tab.t.Errorf("%s is %d px wider than the screen", name, extra)
+	}
+	if dir := os.Getenv("SCREENSHOTS"); dir != "" {
+		if err := os.WriteFile(filepath.Join(dir, name+".png"), run(tab, "a screenshot", chromedp.FullScreenshot(100)), 0o644); err != nil {
+			tab.t.Fatal(err)
+		}
+	}
+}
