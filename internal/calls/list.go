@@ -61,18 +61,23 @@ func (f *Fold) List(q Query) List {
 	return list
 }
 
-// OpenBy returns the latest open calls of one sender.
-func (f *Fold) OpenBy(who ed25519.PublicKey, most int) []floodlight.ID {
-	var ids []floodlight.ID
+// Involving returns the latest open calls that someone sent, and then the latest that they are on
+// their way to and have not called resolved: up to most of each.
+func (f *Fold) Involving(who ed25519.PublicKey, most int) []floodlight.ID {
+	var sent, answered []floodlight.ID
+	me := sender(who)
 	for _, c := range slices.Backward(f.byArrival()) {
-		if len(ids) == most {
-			break
-		}
-		if !c.closed && c.sender == sender(who) {
-			ids = append(ids, c.id)
+		switch {
+		case c.closed:
+		case c.sender == me:
+			if len(sent) < most {
+				sent = append(sent, c.id)
+			}
+		case c.replies != nil && len(answered) < most && f.words[word{c, me, OnMyWay}] != nil && f.words[word{c, me, Resolved}] == nil:
+			answered = append(answered, c.id)
 		}
 	}
-	return ids
+	return append(sent, answered...)
 }
 
 func (f *Fold) byArrival() []*call {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	mostReplies  = 6 // shown under one call; the rest are counted
-	mostOwnCalls = 3 // pinned above the list
+	mostReplies = 6 // shown under one call; the rest are counted
+	mostPinned  = 3 // of this phone's own calls, and of those that it has answered
 )
 
 // board is everything on the screen. Its size does not depend on the length of history.
@@ -29,8 +29,8 @@ type board struct {
 	Open     int     `json:"open"`
 	Closed   int     `json:"closed"`
 	Calls    []*call `json:"calls"`
-	MyCalls  []*call `json:"my_calls"`
-	Shown    []*call `json:"shown"` // on the screen, and no longer among Calls
+	MyCalls  []*call `json:"my_calls"` // sent or answered from here, and still open
+	Shown    []*call `json:"shown"`    // on the screen, and no longer among Calls
 
 	StatusCount int     `json:"status_count"`
 	Statuses    []*post `json:"statuses"`
@@ -92,7 +92,7 @@ func newBoard(node Node, status floodlight.Status, x *index, req request) *board
 		Open:        list.Open,
 		Closed:      list.Closed,
 		Calls:       r.calls(list.IDs),
-		MyCalls:     r.calls(x.fold.OpenBy(x.me, mostOwnCalls)),
+		MyCalls:     r.calls(x.fold.Involving(x.me, mostPinned)),
 		Shown:       r.calls(slices.DeleteFunc(req.shown, func(id floodlight.ID) bool { return slices.Contains(list.IDs, id) })),
 		StatusCount: len(x.statuses),
 		Statuses:    r.posts(statuses),

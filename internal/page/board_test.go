@@ -149,7 +149,7 @@ func FuzzRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, raw string) {
 		query, _ := url.ParseQuery(raw)
 		if req, err := parseRequest(query); err == nil {
-			if b := settled(t, s, req); len(b.Calls) > pageSize || len(b.Shown) > pageSize || len(b.Statuses) > pageSize {
+			if b := settled(t, s, req); len(b.Calls) > pageSize || len(b.Shown) > mostShown || len(b.Statuses) > pageSize {
 				t.Errorf("an oversized board: %+v", b)
 			}
 		}

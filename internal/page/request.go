@@ -15,6 +15,9 @@ import (
 // pageSize is how many calls, and how many status messages, are on the screen at once.
 const pageSize = 20
 
+// mostShown leaves room for the calls that are pinned above the list.
+const mostShown = 2 * pageSize
+
 // request is what a page is looking at.
 type request struct {
 	order      calls.Order
@@ -40,8 +43,8 @@ func parseRequest(query url.Values) (req request, err error) {
 	if req.skipStatus, err = parseCount(query, "skip_status"); err != nil {
 		return req, err
 	}
-	if len(query["shown"]) > pageSize {
-		return req, fmt.Errorf("shown names at most %d calls", pageSize)
+	if len(query["shown"]) > mostShown {
+		return req, fmt.Errorf("shown names at most %d calls", mostShown)
 	}
 	for _, text := range query["shown"] {
 		id, err := floodlight.ParseID(text)

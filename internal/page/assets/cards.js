@@ -65,10 +65,11 @@ function replyRow(reply) {
  * @param {(call: Call, act: Act) => void} reply
  */
 function actions(call, reply) {
+  const going = call.replies.some((r) => r.mine && r.act === "on_my_way");
   /** @type {[Act, string, string][]} */
   const offers = call.mine
     ? [["cancel", "Cancel my call", ""], ["resolved", "Help has come", ""]]
-    : [["resolved", "Mark resolved", ""], ["on_my_way", "On my way", "primary"]];
+    : [["resolved", "Mark resolved", ""], going ? ["on_my_way", "New note", ""] : ["on_my_way", "On my way", "primary"]];
   return make("div", "actions", ...offers.map(([act, label, className]) => {
     const element = button(label, className, () => reply(call, act));
     element.dataset.act = act;
@@ -98,8 +99,8 @@ export function callCard(call, reply) {
 /** @param {Post} post */
 export function statusCard(post) {
   const card = make("li", "card",
-    ...content(post),
-    make("p", "bar", make("span", "progress", post.mine && words.progress(post)), time(post)));
+    make("p", "bar", time(post), make("span", "progress", post.mine && words.progress(post))),
+    ...content(post));
   card.dataset.key = post.id;
   return card;
 }

@@ -64,7 +64,10 @@ export class Feed {
    */
   show({ items, others, pinned, total, pageSize }) {
     this.#pageSize = pageSize;
-    const page = items.filter((item) => !pinned.some(({ id }) => id === item.id));
+    /** @param {T} item */
+    const loose = (item) => !pinned.some(({ id }) => id === item.id);
+    const page = items.filter(loose);
+    this.shown = this.shown.filter(loose);
     const moved = page.map(({ id }) => id).join() !== this.shown.map(({ id }) => id).join();
     if (this.#asked || this.shown.length === 0 || (moved && this.#mayMove())) {
       if (this.#asked) this.#section.scrollTop = 0;

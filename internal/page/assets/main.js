@@ -8,11 +8,13 @@ import { Details, showBytes } from "./form.js";
 import { onHold } from "./hold.js";
 import { encodeBody, requestBoard } from "./node.js";
 import { Outbox } from "./outbox.js";
+import { Pins } from "./pins.js";
 import * as words from "./words.js";
 
 /** @import { Act, Board, Call } from "./node.js" */
 
 const pollMs = 1000;
+const quietMs = 10000;
 
 const order = find("#order", HTMLSelectElement);
 const statusText = find("#status-text", HTMLTextAreaElement);
@@ -23,6 +25,7 @@ const outbox = new Outbox(refresh);
 const details = new Details(detailsChanged);
 /** @param {Call} call */
 const drawCall = (call) => callCard(call, askToReply);
+const pins = new Pins(drawCall);
 const calls = new Feed(find("#calls", HTMLElement), drawCall, refresh);
 const statuses = new Feed(find("#statuses", HTMLElement), statusCard, refresh);
 
@@ -90,7 +93,10 @@ function askToReply(call, act) {
   /** @param {string} note */
   const bodyWith = (note) => encodeBody(note.trim(), { act, call: call.id, name: details.name });
   // Replies travel as SOS, because status is refused just when they matter most.
-  confirm({ title, subject: content(call), effect, yes, bodyWith }, (note) => outbox.send("sos", bodyWith(note), `“${yes}”`));
+  confirm({ title, subject: content(call), effect, yes, bodyWith }, (note) => {
+    outbox.send("sos", bodyWith(note), `“${yes}”`);
+    if (act === "on_my_way") calls.turnTo(0); // to where the call is about to be pinned
+  });
 }
 
 function statusBody() {
@@ -113,18 +119,16 @@ function showCondition([tone, text], notices) {
 }
 
 /**
- * Tells a screen reader what changed: an answer at once, and new calls every few seconds at most.
+ * Tells a screen reader of new calls from others, every few seconds at most.
  * @param {Board} before
  * @param {Board} now
  */
-function announceNews(before, now) {
-  const mine = now.my_calls.find((c) => before.my_calls.some((old) => old.id === c.id && c.coming > old.coming));
-  if (mine) {
-    announce(`Your SOS has been answered: ${words.number(mine.coming)} on the way.`);
-  } else if (now.open - now.my_calls.length > before.open - before.my_calls.length && performance.now() > quietUntil) {
-    quietUntil = performance.now() + 10000;
-    announce(`A new call for help. ${words.count(now.open, "call is", "calls are")} open.`);
-  }
+function announceCalls(before, now) {
+  /** @param {Board} board */
+  const others = (board) => board.open + board.closed - board.my_calls.filter((call) => call.mine).length;
+  if (now.open <= before.open || others(now) <= others(before) || before.reading || performance.now() < quietUntil) return;
+  quietUntil = performance.now() + quietMs;
+  announce(`A new call for help. ${words.count(now.open, "call is", "calls are")} open.`);
 }
 
 /** @param {Board} board */
@@ -137,11 +141,11 @@ function show(board) {
   setText(find("#calls-title", HTMLElement), board.open > 0 ? words.count(board.open, "open call", "open calls") : "Calls for help");
   document.title = board.open > 0 ? `(${words.number(board.open)}) Floodlight` : "Floodlight";
 
-  patch(find("#my-calls", HTMLElement), board.my_calls.map(drawCall));
-  calls.show({ items: board.calls, others: board.shown, pinned: board.my_calls, total: board.open + board.closed, pageSize: board.page_size });
+  if (lastBoard) announceCalls(lastBoard, board);
+  pins.update(board);
+  calls.show({ items: board.calls, others: board.shown, pinned: pins.shown, total: board.open + board.closed, pageSize: board.page_size });
   patch(find("#my-status", HTMLElement), board.my_status.map(statusCard));
   statuses.show({ items: board.statuses, others: [], pinned: board.my_status, total: board.status_count, pageSize: board.page_size });
-  if (lastBoard) announceNews(lastBoard, board);
   lastBoard = board;
 }
 
@@ -151,7 +155,7 @@ async function refresh() {
   const poll = ++latestPoll;
   const query = new URLSearchParams({ order: order.value, skip_calls: `${calls.skip}`, skip_status: `${statuses.skip}` });
   if (details.position) query.set("here", details.position.join());
-  for (const { id } of calls.shown) query.append("shown", id);
+  for (const { id } of [...pins.shown, ...calls.shown]) query.append("shown", id);
   const response = await requestBoard(query).catch(() => undefined);
   /** @type {Board | undefined} */
   const board = response?.ok ? await response.json().catch(() => undefined) : undefined;

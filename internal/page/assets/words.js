@@ -51,7 +51,7 @@ export function notices(board) {
   /** @type {[boolean, string, string][]} */
   const all = [
     [board.disk_full, "bad", "This phone's storage is full. Free some space: until then messages may not be saved."],
-    [board.links === 0, "warn", "No other phone is in reach. What you send waits here, and goes out when one is."],
+    [board.links === 0, "warn", "This phone has no link to another. What you send waits here, and goes out when it has."],
     [board.mesh_full, "warn", "The mesh is full. SOS and answers still go; status messages wait."],
     [board.cut, "", "The earliest calls are not listed, because there are too many. The command “floodlight export” gives them all."],
   ];
