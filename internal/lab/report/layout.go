@@ -18,7 +18,7 @@ func placeless(world *scenario.Scenario) bool {
 }
 
 // layOut places phones so that distance on the map follows hops over the contacts of the whole run.
-// It lowers stress by stochastic gradient descent (Zheng, Pawar and Goodman, 2018). A large graph is
+// It lowers stress by stochastic gradient descent on pairs of phones. A large graph is
 // measured from only a sample of phones, which bounds the work.
 func layOut(world *scenario.Scenario) []point {
 	const pairBudget, fewestPivots, rounds = 500_000, 8, 30
@@ -63,7 +63,25 @@ func layOut(world *scenario.Scenario) []point {
 			}
 		}
 	}
+	layFlat(at)
 	return at
+}
+
+// layFlat turns points so that their longest axis runs across the screen.
+func layFlat(at []point) {
+	var mean point
+	for _, p := range at {
+		mean = point{mean.x + p.x/float64(len(at)), mean.y + p.y/float64(len(at))}
+	}
+	var wide, skew float64
+	for _, p := range at {
+		dx, dy := p.x-mean.x, p.y-mean.y
+		wide, skew = wide+dx*dx-dy*dy, skew+2*dx*dy
+	}
+	sin, cos := math.Sincos(math.Atan2(skew, wide) / 2)
+	for i, p := range at {
+		at[i] = point{p.x*cos + p.y*sin, p.y*cos - p.x*sin}
+	}
 }
 
 // hopsFrom gives -1 for the phones that it cannot reach.

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"html/template"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -58,7 +59,7 @@ var templates = sync.OnceValue(func() *template.Template {
 			}
 			return fmt.Sprintf("%.2f s", value)
 		},
-		"percent": func(share float64) string { return fmt.Sprintf("%.2f%%", 100*share) },
+		"percent": func(share float64) string { return fmt.Sprintf("%.2f%%", math.Floor(1e4*share)/100) }, // never rounded up to all
 		"count":   count,
 	}).ParseFS(assets, "assets/*.html"))
 })

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -79,6 +80,50 @@ func TestReportNamesABrokenPromise(t *testing.T) {
 	tab.See("h1", "a promise was broken")
 	tab.See(".promises > li:has(.broken)", "phone 5")
 	tab.Look("report-broken")
+}
+
+// BenchmarkWrite draws a made-up run the size of a valley: 40,000 phones, a tenth of them moving, and
+// 320,000 links.
+func BenchmarkWrite(b *testing.B) {
+	const phones, across = 40_000, 400
+	world := scenario.New()
+	for i := range phones {
+		x, y := float64(i%across*75), float64(i/across*40)
+		world.Phones = append(world.Phones, scenario.Phone{X: x, Y: y, Cap: 8, Role: scenario.Resident})
+		if i%10 == 0 {
+			world.Moves = append(world.Moves, scenario.Move{At: world.Duration(), Phone: i, X: x + 30, Y: y})
+		}
+	}
+	world.Sends = []scenario.Send{{At: 40 * time.Second, Kind: message.SOS, Bytes: 10}}
+	if err := world.Prepare(); err != nil {
+		b.Fatal(err)
+	}
+	recorder := record.New(world, record.Options{})
+	for link := range 8 * phones {
+		a, at := link%phones, time.Duration(link/(2*phones)*30)*time.Second+time.Duration(link*7919%5000)*time.Millisecond
+		peer := (a + []int{1, across}[link/phones%2]) % phones
+		for change, after := range []time.Duration{judge.Slot: 0, judge.Up: time.Second, judge.Free: 35 * time.Second} {
+			recorder.Link(a, at+after, peer, uint64(link), judge.LinkChange(change))
+			recorder.Link(peer, at+after, a, uint64(link), judge.LinkChange(change))
+		}
+	}
+	recorder.Saved(0, 40*time.Second, message.ID{1})
+	for i := range phones {
+		recorder.Handed(i, 40*time.Second+time.Duration(i%across+i/across)*10*time.Millisecond, message.ID{1}, recorder.Body(0))
+	}
+	run, err := recorder.Finish("")
+	if err != nil {
+		b.Fatal(err)
+	}
+	dir := b.ArtifactDir()
+	for b.Loop() {
+		if err := report.Write(dir, report.Run{Result: run.Result}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	if file, err := os.Stat(filepath.Join(dir, report.FileName)); err == nil {
+		b.ReportMetric(float64(file.Size())/1e6, "MB")
+	}
 }
 
 // row is a mesh of three phones in a row, whose SOS reaches only its sender.

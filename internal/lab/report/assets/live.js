@@ -18,7 +18,7 @@ const pollMs = 300;
 const [slowdown, slowedS, fadeS] = [12, 0.25, 0.6];
 
 const canvas = element("canvas", HTMLCanvasElement);
-const map = new MeshMap(canvas, 1);
+const map = new MeshMap(canvas, 1, 11);
 const picker = element("#phone", HTMLSelectElement);
 const open = element("#open", HTMLAnchorElement);
 const trouble = element("#trouble", HTMLElement);

@@ -17,7 +17,7 @@ const palette = ["#6f7d90", "#e9edf2", "#4f9fe8", "#5fd3a0", "#c792ea", "#f78fb3
 const amber = "#ffc857";
 const ground = "#0d1117";
 const marginPx = 30;
-const mostNumbered = 100;
+const largePx = 8; // a dot of this radius has room for its number
 
 /**
  * @template {Element} T
@@ -47,6 +47,7 @@ export function describe({ on, clusters, largest }) {
 export class MeshMap {
   #canvas;
   #metres;
+  #mostRadiusPx;
   #box = { left: Infinity, right: -Infinity, bottom: Infinity, top: -Infinity };
   /** @type {{x: number, y: number}[]} where each phone was last drawn */
   #dots = [];
@@ -54,8 +55,10 @@ export class MeshMap {
   /**
    * @param {HTMLCanvasElement} canvas
    * @param {number} metres in one unit of the places, or 0 for no scale
+   * @param {number} mostRadiusPx of a dot, which is smaller in a crowd
    */
-  constructor(canvas, metres) {
+  constructor(canvas, metres, mostRadiusPx) {
+    this.#mostRadiusPx = mostRadiusPx;
     this.#canvas = canvas;
     this.#metres = metres;
   }
@@ -84,7 +87,7 @@ export class MeshMap {
     if (!pen) return;
     const { width, height, scale } = this.#fit(pen, scene.places);
     const count = this.#dots.length;
-    const radius = Math.max(1.1, Math.min(11, 0.14 * Math.sqrt((width * height) / count)));
+    const radius = Math.max(1.1, Math.min(this.#mostRadiusPx, 0.14 * Math.sqrt((width * height) / count)));
     pen.font = "600 11px system-ui, sans-serif";
     pen.textAlign = "center";
     pen.textBaseline = "middle";
@@ -102,7 +105,7 @@ export class MeshMap {
 
     this.#dots.forEach(({ x, y }, i) => {
       drawPhone(pen, x, y, radius, scene.colours[i] ?? colourOff, scene.glow?.[i] ?? -1);
-      if (count <= mostNumbered && radius >= 8) {
+      if (radius >= largePx) {
         pen.fillStyle = scene.colours[i] === colourOff ? "#aeb9c7" : ground;
         pen.fillText(`${i}`, x, y + 0.5);
       }
@@ -176,7 +179,7 @@ function ring(pen, x, y, radius, colour, width) {
 function drawPhone(pen, x, y, radius, colour, glow) {
   const fill = palette[colour] ?? amber;
   if (colour === colourOff) return ring(pen, x, y, radius, fill, Math.min(1.5, radius / 3));
-  const large = radius >= 8;
+  const large = radius >= largePx;
   const size = large ? radius : radius * (1 + 0.7 * Math.max(0, glow));
   pen.fillStyle = glow >= 0 && !large ? amber : fill;
   pen.beginPath();

@@ -22,7 +22,7 @@ const playMs = { run: 20000, story: 7000 };
 const movie = JSON.parse(element("#movie", HTMLScriptElement).text);
 const places = Float32Array.from(new Uint16Array(unpack(movie.places).buffer));
 const reel = movie.frames.map((f) => ({ ...f, colours: unpack(f.colours), places: new Uint16Array(unpack(f.places).buffer) }));
-const map = new MeshMap(element("canvas", HTMLCanvasElement), movie.metres);
+const map = new MeshMap(element("canvas", HTMLCanvasElement), movie.metres, 5);
 map.include(places);
 for (const frame of reel) map.include(frame.places);
 
