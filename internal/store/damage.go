@@ -23,9 +23,13 @@ func (s *Store) found(hole span) {
 	}
 }
 
-func (s *Store) dropIfHeld(hole span) {
-	if !s.known(hole) && len(ask(s, func() []keytree.Entry { return s.unreadable(message.EndKey, hole) })) > 0 {
-		s.drop(hole)
+// checkHeld deals with a stretch without records, if the index says that it should have some.
+func (s *Store) checkHeld(stretch span) {
+	if s.known(stretch) {
+		return
+	}
+	if bad := ask(s, func() []keytree.Entry { return s.unreadable(message.EndKey, stretch) }); len(bad) > 0 {
+		s.messageAt(bad[0].At)
 	}
 }
 

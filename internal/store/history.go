@@ -31,7 +31,7 @@ func (s *Store) History(from keeper.Cursor, most int) (entries []Entry, next kee
 			return false
 		}
 		if r.kind == kindHole && r.From == start { // which may only be a cursor inside a record
-			s.dropIfHeld(r.span)
+			s.checkHeld(r.span)
 		} else if m := s.shown(r); m != nil {
 			entries = append(entries, Entry{m, cursor(r.From), cursor(r.To)})
 		}
@@ -123,7 +123,7 @@ func (s *Store) Unhanded(most int, to []*message.Message) ([]*message.Message, k
 
 // SetMark implements keeper.Store.
 func (s *Store) SetMark(mark keeper.Mark) error {
-	if err := s.claim(overheadBytes + markBytes); err != nil {
+	if err := s.claimSpare(overheadBytes + markBytes); err != nil {
 		return s.refuse(err)
 	}
 	r := markRecord{Mark: mark, listedFrom: mark.Cursor}
@@ -151,7 +151,7 @@ func (s *Store) Exclude(ids []message.ID) error {
 	tags = slices.DeleteFunc(slices.Compact(tags), func(tag uint64) bool {
 		return ask(s, func() bool { return s.index.excluded(tag) })
 	})
-	if err := s.claim(int64(overheadBytes + 8*len(tags) + len(tags)/maxTags*headBytes)); err != nil {
+	if err := s.claimSpare(int64(overheadBytes + 8*len(tags) + len(tags)/maxTags*headBytes)); err != nil {
 		return s.refuse(err)
 	}
 	s.writeExcluded(tags)

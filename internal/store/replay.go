@@ -138,9 +138,11 @@ func (s *Store) replayFrom(c *checkpoint, crashed bool) *replay {
 
 // rebuild derives everything afresh in a running store.
 func (s *Store) rebuild() {
-	mark := s.mark
+	before := s.state
 	p := s.replayFrom(nil, false)
-	s.mark, s.undoLost = mark, true // memory knows the latest mark even if its record is damaged
+	// Memory knows these even if the latest records are damaged.
+	s.mark, p.exclusionsLost = before.mark, p.exclusionsLost || s.excluded != before.excluded
+	s.rebuiltTo = s.log.end()
 	s.losses++
 	p.settle()
 }
@@ -153,7 +155,7 @@ func (s *Store) recoverLog() (err error) {
 	s.log.tailAt = s.log.size
 	p := s.replayFrom(s.readCheckpoint(), true)
 	s.log.tailAt, s.log.synced, s.begun = p.last, p.last, p.last
-	s.tornAt, s.syncedState, s.unsealed = p.torn, s.state, p.last > logStart
+	s.syncedState, s.unsealed = s.state, p.last > logStart
 	if err := s.clearEnd(); err != nil {
 		return err
 	}
@@ -163,7 +165,7 @@ func (s *Store) recoverLog() (err error) {
 	}
 	if p.torn != 0 {
 		s.logger.Warn("the last write before a crash was torn, or has been damaged", "offset", p.torn)
-		s.beginGroup()
+		s.writeSeal(p.torn)
 	}
 	p.settle()
 	return s.syncNow()

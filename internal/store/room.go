@@ -37,6 +37,14 @@ func (s *Store) claim(bytes int64) error {
 	return nil
 }
 
+// claimSpare is claim for small writes that must go on even if the index has grown past the limit.
+func (s *Store) claimSpare(bytes int64) error {
+	if s.log.end()+bytes <= s.log.size {
+		return nil
+	}
+	return s.claim(bytes)
+}
+
 // admit refuses a message that would leave less than spare bytes, or too much waiting in memory.
 func (s *Store) admit(payloadBytes int, spare int64) error {
 	// Status meets the second limit first too.

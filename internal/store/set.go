@@ -63,12 +63,9 @@ func (s *Store) messageAt(at int64) *message.Message {
 	if ok {
 		return r.message()
 	}
-	s.log.walk(span{at, s.log.end()}, func(r record) bool {
-		if r.kind == kindHole {
-			s.drop(r.span)
-		}
-		return false
-	})
+	if hole, ok := s.log.holeAround(at); ok {
+		s.drop(hole)
+	}
 	return nil
 }
 

@@ -12,21 +12,20 @@ type syncer struct {
 	// staleTo is the end of what a failed sync may have left in the file. Those records must be gone
 	// before others take their place, or recovery could read a mixture.
 	staleTo int64
-	// tornAt goes into the next seal, until one is synced.
-	tornAt int64
-	// undoLost is set when the index was rebuilt from records that are not all synced.
-	undoLost bool
+	// rebuiltTo is how far the log went at the index's latest rebuild, which cannot be undone.
+	rebuiltTo int64
 }
 
 // beginGroup writes a seal, unless the open group has one.
 func (s *Store) beginGroup() {
 	if s.log.end() == s.begun {
-		seal := markRecord{Mark: s.mark, excluded: s.excluded, listedFrom: s.mark.Cursor}
-		if s.begun == s.log.synced {
-			seal.tornAt = s.tornAt
-		}
-		s.log.append(kindSeal, seal.encode(make([]byte, 0, markBytes)))
+		s.writeSeal(0)
 	}
+}
+
+func (s *Store) writeSeal(tornAt int64) {
+	seal := markRecord{Mark: s.mark, excluded: s.excluded, tornAt: tornAt, listedFrom: s.mark.Cursor}
+	s.log.append(kindSeal, seal.encode(make([]byte, 0, markBytes)))
 }
 
 func (s *Store) write(kind recordKind, payload []byte) span {
@@ -37,7 +36,7 @@ func (s *Store) write(kind recordKind, payload []byte) span {
 // sealIdle puts the next group's seal in the file early. Without one after it, damage to the last group
 // could not be told from a torn write.
 func (s *Store) sealIdle() {
-	if s.unsealed && !s.syncing && s.staleTo == 0 && s.log.end() == s.log.synced && s.claim(overheadBytes) == nil {
+	if s.unsealed && !s.syncing && s.staleTo == 0 && s.log.end() == s.log.synced && s.claimSpare(overheadBytes) == nil {
 		s.beginGroup()
 		_, err := s.log.file.WriteAt(s.log.bytes(span{s.log.synced, s.log.end()}), s.log.synced)
 		s.unsealed = err != nil
@@ -87,11 +86,10 @@ func (s *Store) EndSync(err error) {
 		return
 	}
 	if s.begun > s.log.synced {
-		s.unsealed, s.tornAt = s.begun-s.log.synced > headBytes+markBytes, 0
+		s.unsealed = s.begun-s.log.synced > headBytes+markBytes
 	}
 	s.log.synced, s.syncedState, s.staleTo = s.begun, s.begunState, 0
 	s.log.size = max(s.log.size, s.log.synced)
-	s.undoLost = s.undoLost && s.log.synced < s.log.end()
 	s.log.trim(s.tailBytes)
 	s.index.commit(s.log.synced)
 	s.startCheckpoint()
@@ -104,7 +102,7 @@ func (s *Store) rollBack(cause error) {
 	s.state, s.offer, s.prepared, s.unsealed = s.syncedState, offer{}, nil, true
 	s.holes = slices.Clip(s.holes)
 	s.losses++
-	if s.undoLost {
+	if s.rebuiltTo > s.log.synced {
 		s.rebuild()
 	} else {
 		s.update(s.index.rollBack)

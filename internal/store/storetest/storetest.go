@@ -35,6 +35,20 @@ func Message(number uint64, kind message.Kind, unixSeconds int64) *message.Messa
 	return m
 }
 
+// Unsigned is a quick way to many distinct messages of one size, at least 8 bytes. No store checks signatures.
+func Unsigned(number uint64, kind message.Kind, unixSeconds uint32, bodyBytes int) *message.Message {
+	head := templates[kind].Raw[:len(templates[kind].Raw)-len(templates[kind].Body())-ed25519.SignatureSize]
+	raw := append(make([]byte, 0, message.OverheadBytes+bodyBytes), head...)
+	binary.BigEndian.PutUint32(raw[1:], unixSeconds)
+	m, err := message.Parse(binary.BigEndian.AppendUint64(raw, number)[:cap(raw)])
+	if err != nil {
+		panic(err)
+	}
+	return m
+}
+
+var templates = [...]*message.Message{Message(0, message.Status, 0), Message(0, message.SOS, 0)}
+
 // model is the plainest store that keeps the contract.
 type model struct {
 	held     []*message.Message // in order of arrival, with twins

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"crypto/rand"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/store/storetest"
+)
+
+// phone is a store under the real keeper, and an application that outlives restarts.
+// It fails the test when a message is handed over twice.
+type phone struct {
+	t      testing.TB
+	store  *Store
+	keeper *keeper.Keeper
+	sync   func() error // under way
+
+	saved   []*message.Message
+	handed  map[message.ID]bool
+	skipped map[message.ID]bool // read from history, in a gap that the keeper pointed out
+	receipt keeper.Receipt
+	resumes int
+}
+
+func newPhone(t testing.TB, s *Store) *phone {
+	p := &phone{t: t, handed: map[message.ID]bool{}, skipped: map[message.ID]bool{}}
+	p.start(s)
+	return p
+}
+
+func (p *phone) start(s *Store) {
+	p.store, p.keeper, p.sync = s, keeper.New(s, p, rand.Reader, 0), nil
+}
+
+// twin is the same application, going on with another disk.
+func (p *phone) twin(s *Store) *phone {
+	q := *p
+	q.saved, q.handed, q.skipped = slices.Clip(p.saved), maps.Clone(p.handed), maps.Clone(p.skipped)
+	q.start(s)
+	return &q
+}
+
+func (p *phone) StartSync() { p.sync = p.store.BeginSync() }
+
+func (p *phone) Saved(_ uint64, m *message.Message, err error) {
+	if err == nil {
+		p.saved = append(p.saved, m)
+	}
+}
+
+func (p *phone) Handed(batch keeper.Batch, err error) {
+	if err != nil {
+		return
+	}
+	p.receipt = batch.Receipt
+	for _, m := range batch.Messages {
+		if p.handed[m.ID] {
+			p.t.Fatalf("%v was handed over twice", m.ID)
+		}
+		p.handed[m.ID] = true
+	}
+	p.readGap(batch.Skipped)
+}
+
+func (p *phone) readGap(gap keeper.Gap) {
+	if gap.From == gap.To {
+		return
+	}
+	entries, _ := p.store.History(gap.From, 1000)
+	for _, e := range entries {
+		if e.At < gap.To && !p.handed[e.Message.ID] {
+			p.skipped[e.Message.ID] = true
+		}
+	}
+}
+
+// flush runs syncs until none is due, calling during in the middle of the first.
+func (p *phone) flush(during ...func()) {
+	for p.keeper.Flush(0); p.sync != nil; p.keeper.Flush(0) {
+		sync := p.sync
+		for _, f := range during {
+			f()
+		}
+		err := sync()
+		p.sync, during = nil, nil
+		p.store.EndSync(err)
+		p.keeper.Synced(err, func(*message.Message) {})
+	}
+}
+
+func (p *phone) receive(messages ...*message.Message) {
+	for _, m := range messages {
+		if !p.store.Has(m.Key) {
+			_ = p.keeper.Append(m) // a refusal shows as a message that is not held
+		}
+	}
+}
+
+func (p *phone) send(m *message.Message) {
+	if p.keeper.Append(m) == nil {
+		p.keeper.Await(0, m)
+	}
+}
+
+// take does what a careful application does for one batch, and reports whether it got anywhere.
+func (p *phone) take(most int, during ...func()) bool {
+	before := p.receipt
+	gap, err := p.keeper.Take(p.receipt, most)
+	if errors.Is(err, keeper.ErrUnknownReceipt) {
+		p.resumes++
+		_ = p.keeper.Resume(slices.Collect(maps.Keys(p.handed))) // a refusal leaves the receipt as it was
+	}
+	p.readGap(gap)
+	p.flush(during...)
+	p.keeper.CancelTake()
+	return p.receipt != before
+}
+
+func (p *phone) drain() {
+	for more := true; more; {
+		more = p.take(keeper.MaxBatch)
+	}
+}
+
+// catchUp has a neighbour offer every message again, and checks that the application ends up with all.
+func (p *phone) catchUp(all []*message.Message) {
+	p.t.Helper()
+	p.receive(all...)
+	p.drain()
+	storetest.CheckSet(p.t, p.store, all)
+	for i, m := range all {
+		if !p.handed[m.ID] && !p.skipped[m.ID] {
+			p.t.Fatalf("message %d never reached the application", i)
+		}
+	}
+}
+
+func (p *phone) scrubAll() {
+	for range p.store.log.synced/scrubBytes + 2 {
+		p.store.Maintain()
+	}
+}
+
+func someMessages(count int) (all []*message.Message) {
+	for i := range uint64(count) {
+		all = append(all, storetest.Unsigned(i, message.Kind(i%2), uint32(i/7), 8+int(i*37%150)))
+	}
+	return all
+}
+
+// live passes messages through the phone in groups of five, each with a send and a hand-over.
+func (p *phone) live(all []*message.Message) {
+	for group := range slices.Chunk(all, 5) {
+		p.send(group[0])
+		p.receive(group[1 : len(group)-1]...)
+		p.take(keeper.MaxBatch, func() { p.receive(group[len(group)-1]) })
+	}
+}

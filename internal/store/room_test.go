@@ -1,0 +1,109 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/store/storetest"
+)
+
+// checkFilling fills a store, then has makeRoom give it more.
+func checkFilling(t *testing.T, s *Store, makeRoom func()) {
+	p := newPhone(t, s)
+	var all []*message.Message
+	fill := func(kind message.Kind) (count int) {
+		for ; ; count++ {
+			m := storetest.Unsigned(uint64(len(all)), kind, 0, 200)
+			if err := p.keeper.Append(m); errors.Is(err, keeper.ErrDiskFull) {
+				return count
+			} else if err != nil || count > 100_000 {
+				t.Fatalf("after %d messages: %v", count, err)
+			}
+			if all = append(all, m); count%10 == 0 {
+				p.flush()
+			}
+		}
+	}
+	if status, sos := fill(message.Status), fill(message.SOS); status < 100 || sos < 20 {
+		t.Fatalf("there was room for %d status and then %d SOS", status, sos)
+	}
+	p.catchUp(all) // marks still have room
+	if s.Maintain(); !s.Stats().Full || s.Losses() != 0 {
+		t.Fatalf("%+v with %d losses: want a full disk, and no failed sync", s.Stats(), s.Losses())
+	}
+	makeRoom()
+	if s.Maintain(); s.Stats().Full || s.Losses() != 1 || fill(message.Status) == 0 {
+		t.Fatalf("%+v with %d losses: want room again", s.Stats(), s.Losses())
+	}
+	p.catchUp(all)
+	must(t, s.Close())
+}
+
+func TestFullDisk(t *testing.T) {
+	folder := newMemFolder()
+	folder.capacity = 300 << 10
+	checkFilling(t, mustOpen(t, folder, tiny), func() { folder.capacity *= 2 })
+}
+
+func TestMaxBytes(t *testing.T) {
+	s, err := open(newMemFolder(), Options{MaxBytes: 200 << 10}, defaultTuning)
+	must(t, err)
+	checkFilling(t, s, func() {
+		if s.Stats().Bytes > s.maxBytes {
+			t.Fatalf("%+v is over the limit", s.Stats())
+		}
+		s.maxBytes *= 2
+	})
+}
+
+func TestRealFullDisk(t *testing.T) {
+	dir := os.Getenv("FLOODLIGHT_SMALL_DISK")
+	if dir == "" {
+		t.Skip("set FLOODLIGHT_SMALL_DISK to an empty file system of 8 to 32 MB")
+	}
+	ballast := filepath.Join(dir, "ballast")
+	must(t, os.WriteFile(ballast, make([]byte, 3<<20), 0o600))
+	s, err := Open(filepath.Join(dir, "data"), Options{})
+	must(t, err)
+	checkFilling(t, s, func() { must(t, os.Remove(ballast)) })
+}
+
+func TestStalledSyncCostsBoundedMemory(t *testing.T) {
+	s := mustOpen(t, newMemFolder(), defaultTuning)
+	sync := s.BeginSync()
+	count := uint64(0)
+	for s.Append(storetest.Unsigned(count, message.Status, 0, 2000)) == nil {
+		if count++; int64(len(s.log.tail)) > s.maxUnsyncedBytes {
+			t.Fatal("there is no bound")
+		}
+	}
+	must(t, s.Append(storetest.Unsigned(count, message.SOS, 0, 2000)))
+	s.EndSync(sync())
+	must(t, s.syncNow())
+	if s.Maintain(); s.Stats().Full || s.Losses() != 1 || int64(cap(s.log.tail)) > 8*s.tailBytes {
+		t.Fatalf("%+v, with a tail of %d bytes", s.Stats(), cap(s.log.tail))
+	}
+}
+
+func TestRelayingCostsOneWriteAndOneSyncAGroup(t *testing.T) {
+	folder := newMemFolder()
+	p := newPhone(t, mustOpen(t, folder, defaultTuning))
+	all := someMessages(2020)
+	p.live(all[:20])
+	steps, reads := folder.steps, folder.reads
+	for i := 20; i < len(all); i += 20 {
+		before := folder.steps
+		p.receive(all[i : i+20]...)
+		if p.store.Get(all[i].Key) == nil || folder.steps != before {
+			t.Fatal("Append wrote to the disk")
+		}
+		p.take(keeper.MaxBatch)
+	}
+	if grows := int(p.store.log.synced/growBytes+1) * 2; folder.steps-steps > 2*100+grows || folder.reads != reads {
+		t.Fatalf("100 groups took %d writes and syncs, and %d reads", folder.steps-steps, folder.reads-reads)
+	}
+}
