@@ -4,11 +4,10 @@ import (
 	"math"
 	"slices"
 
-	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/store/keytree"
 )
 
-// scrubBytes a second covers a day of peak traffic in about two days.
+// scrubBytes a second is about as fast as the log grows at peak, and costs an idle node almost nothing.
 const scrubBytes = 64 << 10
 
 // known reports whether a stretch lies in a hole that needs no further report.
@@ -23,19 +22,9 @@ func (s *Store) found(hole span) {
 	}
 }
 
-// checkHeld deals with a stretch without records, if the index says that it should have some.
-func (s *Store) checkHeld(stretch span) {
-	if s.known(stretch) {
-		return
-	}
-	if bad := ask(s, func() []keytree.Entry { return s.unreadable(message.EndKey, stretch) }); len(bad) > 0 {
-		s.messageAt(bad[0].At)
-	}
-}
-
-// unreadable returns the index's entries under a key whose records were in a hole, and are still bad.
-func (s *Store) unreadable(under message.Key, hole span) []keytree.Entry {
-	return slices.DeleteFunc(s.index.Within(under, hole.From, hole.To), func(e keytree.Entry) bool {
+// unreadable returns the index's entries whose records were in a hole, and are still bad.
+func (s *Store) unreadable(hole span) []keytree.Entry {
+	return slices.DeleteFunc(s.index.Within(hole.From, hole.To), func(e keytree.Entry) bool {
 		_, ok := s.log.recordAt(e.At, &s.buffer)
 		return ok
 	})
@@ -45,7 +34,7 @@ func (s *Store) unreadable(under message.Key, hole span) []keytree.Entry {
 // were handed over. It writes even when there is no room: if that sync fails, the hole is found again.
 func (s *Store) drop(hole span) {
 	var handed []uint64
-	for _, e := range ask(s, func() []keytree.Entry { return s.unreadable(endOfIndex, hole) }) {
+	for _, e := range ask(s, func() []keytree.Entry { return s.unreadable(hole) }) {
 		if e.Key.Stamp >= firstBatchStamp && e.At < place(s.mark.Cursor) {
 			handed = append(handed, e.Key.Tag)
 		}
@@ -66,18 +55,18 @@ func (s *Store) addLoss(hole, r span) {
 		s.holes = append(s.holes, hole)
 		s.damaged++
 	}
-	for _, e := range s.unreadable(endOfIndex, hole) {
+	for _, e := range s.unreadable(hole) {
 		s.index.set(e.Key, 0, r.To)
 	}
 }
 
 // scrub checks the next stretch of the file, so that damage is found while neighbours still have copies.
 func (s *Store) scrub() {
-	if s.scrubAt < logStart || s.scrubAt >= s.log.synced {
-		s.scrubAt = logStart
+	if s.unscrubbed.From >= s.unscrubbed.To {
+		s.unscrubbed = span{logStart, s.log.synced}
 	}
-	stop := s.scrubAt + scrubBytes
-	s.log.walkWith(s.log.readFile, span{s.scrubAt, s.log.synced}, func(r record) bool {
+	stop := s.unscrubbed.From + scrubBytes
+	s.log.walkWith(s.log.readFile, span{s.unscrubbed.From, s.log.synced}, func(r record) bool {
 		if r.kind == kindHole && !s.known(r.span) {
 			if recent := (span{max(r.From, s.log.tailAt), r.To}); recent.From < recent.To {
 				// Memory has a good copy. If this write fails, a later read finds the damage again.
@@ -85,7 +74,7 @@ func (s *Store) scrub() {
 			}
 			s.drop(r.span)
 		}
-		s.scrubAt = r.To
+		s.unscrubbed.From = r.To
 		return r.To < stop
 	})
 }

@@ -31,7 +31,9 @@ func (s *Store) History(from keeper.Cursor, most int) (entries []Entry, next kee
 			return false
 		}
 		if r.kind == kindHole && r.From == start { // which may only be a cursor inside a record
-			s.checkHeld(r.span)
+			if hole, ok := s.log.holeAround(start); ok {
+				s.found(hole)
+			}
 		} else if m := s.shown(r); m != nil {
 			entries = append(entries, Entry{m, cursor(r.From), cursor(r.To)})
 		}

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"math"
-
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/store/keytree"
 )
@@ -17,8 +15,6 @@ const (
 	firstBatchStamp = 4 << 32
 	batchTags       = 1 << 15
 )
-
-var endOfIndex = message.Key{Stamp: math.MaxUint64}
 
 // filter is a Bloom filter of 16 bits a tag. About one absent tag in 1,000 passes.
 type filter [batchTags / 4]uint64

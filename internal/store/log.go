@@ -149,7 +149,7 @@ func (l *logFile) walkWith(read func([]byte, int64), s span, visit func(record) 
 
 // holeAround returns the whole of the hole that a place is in, if it is in one.
 func (l *logFile) holeAround(at int64) (hole span, ok bool) {
-	for back := int64(windowBytes); ; back *= 2 {
+	for back := int64(sectorBytes); ; back *= 2 {
 		from := max(at-back, logStart)
 		l.walk(span{from, l.end()}, func(r record) bool {
 			hole, ok = r.span, r.kind == kindHole

@@ -141,7 +141,7 @@ func (p *phone) catchUp(all []*message.Message) {
 }
 
 func (p *phone) scrubAll() {
-	for range p.store.log.synced/scrubBytes + 2 {
+	for range 2 * (p.store.log.synced/scrubBytes + 1) {
 		p.store.Maintain()
 	}
 }

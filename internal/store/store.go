@@ -76,11 +76,11 @@ type Store struct {
 	syncer
 	checkpointer
 
-	losses  uint64
-	full    bool // something was refused for lack of room, and status has had none since
-	offer   offer
-	scrubAt int64
-	buffer  [maxRecordBytes]byte
+	losses     uint64
+	full       bool // something was refused for lack of room, and status has had none since
+	offer      offer
+	unscrubbed span // what is left of this pass over the log
+	buffer     [maxRecordBytes]byte
 }
 
 var _ keeper.Store = (*Store)(nil)

@@ -153,7 +153,7 @@ func TestVersion1Folder(t *testing.T) {
 	switch {
 	case hex.EncodeToString(s.Identity()[32:40]) != "c678779241aef201":
 		t.Fatalf("the public key begins %x", s.Identity()[32:40])
-	case len(history) != 8 || history[7].Message.ID != all[1].ID || history[7].At != 0 || !history[7].Message.Verify():
+	case len(history) != 8 || history[7].Message.ID != all[1].ID || history[7].At != 1673 || !history[7].Message.Verify():
 		t.Fatalf("history is %v", history)
 	case s.Mark().Receipt != keeper.Receipt{1, 2, 3} || s.Stats().Damaged != 1 || s.Losses() != 0:
 		t.Fatalf("got %+v and %+v", s.Mark(), s.Stats())

@@ -183,17 +183,17 @@ func (t *Tree) KeysBelow(key message.Key, most int, to []message.Key) []message.
 	return to
 }
 
-// Within returns the entries under a key whose places are at least from and less than to.
+// Within returns the entries whose places are at least from and less than to.
 // It reads few pages as long as keys arrive roughly in order, or in reverse.
-func (t *Tree) Within(under message.Key, from, to int64) (entries []Entry) {
+func (t *Tree) Within(from, to int64) (entries []Entry) {
 	for _, b := range t.branches {
 		for _, l := range b.leaves {
-			if l.MaxAt < from || l.MinAt >= to || l.Low.Compare(under) >= 0 {
+			if l.MaxAt < from || l.MinAt >= to {
 				continue
 			}
 			p := t.load(l)
 			for i := range int(l.Count) {
-				if e := p.entry(i); from <= e.At && e.At < to && e.Key.Compare(under) < 0 {
+				if e := p.entry(i); from <= e.At && e.At < to {
 					entries = append(entries, e)
 				}
 			}

@@ -31,7 +31,7 @@ func check(t *testing.T, tree *Tree, want map[message.Key]int64) {
 	if _, past := tree.KeyAt(len(keys)); past || !slices.Equal(tree.KeysBelow(top, len(keys)+1, nil), keys) {
 		t.Fatal("the tree has other keys, or another order")
 	}
-	if got := len(tree.Within(top, 100, 900)); got != within {
+	if got := len(tree.Within(100, 900)); got != within {
 		t.Fatalf("Within found %d entries, want %d", got, within)
 	}
 }
