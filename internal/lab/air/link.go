@@ -67,7 +67,7 @@ func (p *Phone) Dial(addr radio.Addr) radio.Link {
 	m := p.model
 	// Numbering by the time keeps links distinct even when a drill's machine restarts.
 	p.lastDial = max(p.lastDial+1, p.now.Milliseconds())
-	link := radio.Link(p.lastDial*int64(len(m.beacons)) + int64(p.number))
+	link := radio.Link(p.lastDial*int64(len(m.world.Phones)) + int64(p.number))
 	if p.power != running {
 		return link
 	}
@@ -99,17 +99,18 @@ func (p *Phone) life() time.Duration {
 }
 
 func (p *Phone) ask(e *end) {
-	if p.now < e.silentAt {
+	if p.now+p.model.lookahead < e.silentAt {
 		e.state = ringing
-		p.tell(e, Signal{Kind: kindAsk, Due: e.due, Until: e.silentAt})
+		p.tell(e, Signal{Kind: kindAsk, Due: e.due})
+		p.tell(e, Signal{Kind: kindBreak, Due: e.silentAt})
 	}
 }
 
 func (p *Phone) asked(s *Signal) {
-	if !p.audible() || p.now >= s.Until || p.now >= s.Due || p.find(s.Link) != nil {
+	if !p.audible() || p.now >= s.Due || p.find(s.Link) != nil {
 		return
 	}
-	p.ends = append(p.ends, end{link: s.Link, peer: s.From, due: s.Due, silentAt: s.Until, state: offered})
+	p.ends = append(p.ends, end{link: s.Link, peer: s.From, due: s.Due, silentAt: never, state: offered})
 	p.remind(kindDialled, s.Due, s.Link)
 	p.deliver(radio.Event{Kind: radio.Asked, Link: s.Link, Peer: AddrOf(int(s.From))})
 }
@@ -165,7 +166,7 @@ func (p *Phone) cut(e *end) {
 	if p.now < e.silentAt {
 		p.silence(e, p.now)
 		if e.state != dialling {
-			p.tell(e, Signal{Kind: kindBreak, Until: p.now})
+			p.tell(e, Signal{Kind: kindBreak, Due: p.now})
 		}
 	}
 }

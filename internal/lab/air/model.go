@@ -28,13 +28,13 @@ type Model struct {
 	radio   *scenario.Radio
 	seed    uint64
 	outages [][]time.Duration // for each phone, the scheduled faults that break its links
-	beacons [][]byte
+	beacons []byte            // for each phone, a byte of length and room for the longest beacon
 	scans   sync.Pool
 
 	lookahead, latency, jitter, retry            time.Duration
 	dialLeast, dialMost, timeout, meanLife, scan time.Duration
 	nanosecondsPerByte                           float64
-	frameBytes, overheadBytes                    int
+	frameBytes, beaconBytes, overheadBytes       int
 	windowBytes                                  int32
 }
 
@@ -44,7 +44,7 @@ func NewModel(world *scenario.Scenario, seed int64) *Model {
 	r := &world.Radio
 	m := &Model{
 		world: world, radio: r, seed: uint64(seed),
-		outages: make([][]time.Duration, len(world.Phones)), beacons: make([][]byte, len(world.Phones)),
+		outages: make([][]time.Duration, len(world.Phones)),
 		scans:   sync.Pool{New: func() any { return new(scanRoom) }},
 		latency: seconds(r.LatencyMS / 1000), jitter: seconds(r.JitterMS / 1000), retry: seconds(r.RetryMS / 1000),
 		dialLeast: seconds(r.DialS[0]), dialMost: seconds(r.DialS[1]),
@@ -53,6 +53,8 @@ func NewModel(world *scenario.Scenario, seed int64) *Model {
 		// A full frame must fit in the queue beside a window of bytes whose Drained event is held back.
 		frameBytes: min(r.FrameBytes, radio.QueueBytes/2),
 	}
+	m.beaconBytes = min(r.BeaconBytes, math.MaxUint8)
+	m.beacons = make([]byte, len(world.Phones)*(1+m.beaconBytes))
 	m.lookahead = min(max(m.latency, leastLookahead), mostLookahead)
 	m.windowBytes = int32(m.radioLimits().WindowBytes())
 	for _, f := range world.Faults {
@@ -71,7 +73,18 @@ func (m *Model) Lookahead() time.Duration { return m.lookahead }
 
 // SetBeacon copies what a phone has announced, be it a local phone or a remote one.
 func (m *Model) SetBeacon(phone int, beacon []byte) {
-	m.beacons[phone] = append(m.beacons[phone][:0], beacon...)
+	place := m.beaconPlace(phone)
+	place[0] = byte(copy(place[1:], beacon))
+}
+
+func (m *Model) beacon(phone int) []byte {
+	place := m.beaconPlace(phone)
+	return place[1:][:place[0]]
+}
+
+func (m *Model) beaconPlace(phone int) []byte {
+	size := 1 + m.beaconBytes
+	return m.beacons[phone*size:][:size:size]
 }
 
 // Limits is what a phone's radio tells its node about itself.
@@ -83,7 +96,7 @@ func (m *Model) Limits(phone int) radio.Limits {
 
 func (m *Model) radioLimits() radio.Limits {
 	return radio.Limits{
-		FrameBytes: m.frameBytes, BeaconBytes: m.radio.BeaconBytes,
+		FrameBytes: m.frameBytes, BeaconBytes: m.beaconBytes,
 		BitsPerSecond: int(min(m.radio.DeviceMbitS*1e6, math.MaxInt32)),
 	}
 }

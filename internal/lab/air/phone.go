@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"floodlight.example/floodlight/internal/lab/prefetch"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -77,6 +76,8 @@ type Phone struct {
 	out   Signal // the signal and the event being passed on live here, to stay off the heap
 	event radio.Event
 
+	usualEnds [8]end // holds ends, and saves a visit to another page of memory
+
 	random   *rand.Rand
 	scanning bool // a scan signal is on its way
 	lastDial int64
@@ -96,6 +97,7 @@ func (m *Model) NewPhone(number int, host Host) *Phone {
 // Init is NewPhone for a Phone that is part of a larger struct. The Phone must not move afterwards.
 func (p *Phone) Init(m *Model, number int, host Host) {
 	*p = Phone{model: m, host: host, number: int32(number)}
+	p.ends = p.usualEnds[:0]
 	p.source.Seed(scramble(m.seed), scramble(uint64(number)+1))
 	p.random = rand.New(&p.source)
 }
@@ -105,9 +107,6 @@ func (p *Phone) Limits() radio.Limits { return p.model.Limits(int(p.number)) }
 
 // Airtime returns the bytes that the phone has sent and received, with overhead and retries.
 func (p *Phone) Airtime() (sentBytes, receivedBytes int64) { return p.sentBytes, p.receivedBytes }
-
-// Prefetch is a hint that the phone is about to handle a signal.
-func (p *Phone) Prefetch() { prefetch.Slice(p.ends) }
 
 // Advance moves the phone's time on. It never goes back.
 func (p *Phone) Advance(now time.Duration) { p.now = max(p.now, now) }
@@ -228,7 +227,7 @@ func (p *Phone) handleAtEnd(e *end, s *Signal) {
 	case kindClose:
 		p.peerClosed(e, s.Due)
 	case kindBreak:
-		p.silence(e, s.Until)
+		p.silence(e, s.Due)
 	case kindDown:
 		p.down(e)
 	default:

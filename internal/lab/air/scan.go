@@ -5,13 +5,14 @@ import (
 	"math"
 	"time"
 
+	"floodlight.example/floodlight/internal/lab/prefetch"
 	"floodlight.example/floodlight/radio"
 )
 
 // SetBeacon replaces the phone's beacon. An empty one is not sent.
 func (p *Phone) SetBeacon(beacon []byte) {
 	switch {
-	case len(beacon) > p.model.radio.BeaconBytes:
+	case len(beacon) > p.model.beaconBytes:
 		p.misused(ErrBeaconTooLong, len(beacon))
 	case !bytes.Equal(beacon, p.beacon):
 		p.beacon = append(p.beacon[:0], beacon...)
@@ -73,12 +74,15 @@ type scanRoom struct {
 func (p *Phone) listen(room *scanRoom) {
 	m := p.model
 	room.near = m.world.AppendNeighbours(room.near[:0], int(p.number), p.now)
+	for _, peer := range room.near {
+		prefetch.Value(&m.beaconPlace(int(peer))[0])
+	}
 	left := room.near
 	for drawn := 0; drawn < m.radio.ScanBeacons && len(left) > 0; {
 		i := int(p.draw() * float64(len(left)))
 		peer := left[i]
 		left[i], left = left[len(left)-1], left[:len(left)-1]
-		beacon := m.beacons[peer]
+		beacon := m.beacon(int(peer))
 		if len(beacon) == 0 || !p.filter.Passes(beacon) {
 			continue
 		}

@@ -15,10 +15,10 @@ type Kind uint8
 
 // Signals that pass between two phones, with the fields that each one uses.
 const (
-	kindAsk    Kind = iota + 1 // a dial that ends at Due, and whose link goes silent at Until
+	kindAsk    Kind = iota + 1 // a dial that ends at Due
 	kindAccept                 // the dial was accepted
 	kindClose                  // the sender closed its end at Due
-	kindBreak                  // the link went silent at Until
+	kindBreak                  // the link goes silent at Due
 	kindCarry                  // Frame left the sender at Due, after Tries; acknowledge Bytes for it
 	kindDrain                  // Bytes have had their airtime at both ends
 )
@@ -37,17 +37,18 @@ const (
 // FirstHostKind and the kinds above it are free for a host's own timers, which it can then queue with the signals.
 const FirstHostKind Kind = 128
 
-// Signal is something that happens to phone To at time At. It is all that phones' radios know of each other.
+// Signal is something that happens to phone To at time At. It is all that phones' radios know
+// of each other, and it fills one cache line.
 type Signal struct {
-	At         time.Duration
-	Due, Until time.Duration
-	Link       radio.Link
-	Frame      []byte
-	To, From   int32
-	Seq        uint32 // counts From's signals, which orders those of one instant
-	Bytes      uint16
-	Tries      uint8
-	Kind       Kind
+	At       time.Duration
+	Due      time.Duration
+	Link     radio.Link
+	Frame    []byte
+	To, From int32
+	Seq      uint32 // counts From's signals, which orders those of one instant
+	Bytes    uint16
+	Tries    uint8
+	Kind     Kind
 }
 
 // Compare gives the order in which a phone must handle its signals.
@@ -62,14 +63,14 @@ func (s *Signal) Compare(other *Signal) int {
 }
 
 // HeaderBytes is the size of an encoded signal without its frame.
-const HeaderBytes = 48
+const HeaderBytes = 40
 
 // ErrBadSignal is what decoding returns for bytes that no phone can have sent to another.
 var ErrBadSignal = errors.New("not a radio signal")
 
 // AppendBinary encodes the signal. The encoding does not hold its own length.
 func (s *Signal) AppendBinary(to []byte) ([]byte, error) {
-	for _, field := range [...]uint64{uint64(s.At), uint64(s.Due), uint64(s.Until), uint64(s.Link)} {
+	for _, field := range [...]uint64{uint64(s.At), uint64(s.Due), uint64(s.Link)} {
 		to = binary.LittleEndian.AppendUint64(to, field)
 	}
 	for _, field := range [...]uint32{uint32(s.To), uint32(s.From), s.Seq} {
@@ -88,9 +89,9 @@ func (s *Signal) UnmarshalBinary(data []byte) error {
 	le := binary.LittleEndian
 	*s = Signal{
 		At: time.Duration(le.Uint64(data)), Due: time.Duration(le.Uint64(data[8:])),
-		Until: time.Duration(le.Uint64(data[16:])), Link: radio.Link(le.Uint64(data[24:])),
-		To: int32(le.Uint32(data[32:])), From: int32(le.Uint32(data[36:])), Seq: le.Uint32(data[40:]),
-		Bytes: le.Uint16(data[44:]), Tries: data[46], Kind: Kind(data[47]),
+		Link: radio.Link(le.Uint64(data[16:])),
+		To:   int32(le.Uint32(data[24:])), From: int32(le.Uint32(data[28:])), Seq: le.Uint32(data[32:]),
+		Bytes: le.Uint16(data[36:]), Tries: data[38], Kind: Kind(data[39]),
 	}
 	if s.Kind < kindAsk || s.Kind > kindDrain || s.To < 0 || s.From < 0 {
 		return ErrBadSignal

@@ -38,8 +38,8 @@ const (
 // leastSleep keeps a node that asks to be flushed again at once from stopping time.
 const leastSleep = time.Microsecond
 
-// phone is a node with its radio, disk and application. What every frame touches comes first.
-type phone struct {
+// presence is the part of a phone that every signal touches.
+type presence struct {
 	worker *worker
 	node   Node // nil while crashed
 	now    time.Duration
@@ -52,7 +52,11 @@ type phone struct {
 	paused     bool
 	syncEnded  bool // while it was paused
 	taking     bool // the application has a call to the inbox under way
+}
 
+// phone is a node with its radio, disk and application.
+type phone struct {
+	presence
 	radio     air.Phone
 	disk      simdisk.Disk
 	app       application

@@ -77,20 +77,25 @@ const prefetchLead = 4
 
 func (w *worker) prefetch(signals []air.Signal, current int) {
 	if i := current + prefetchLead; i < len(w.order) {
-		prefetch.Value(&w.world.phones[w.order[i]>>32])
+		p := &w.world.phones[w.order[i]>>32]
+		if s := &signals[uint32(w.order[i])]; reachesNode(s) {
+			prefetch.Value(p)
+			prefetch.Slice(s.Frame)
+		} else {
+			prefetch.Value(&p.presence)
+			prefetch.Value(&p.radio)
+		}
 	}
 	i := current + prefetchLead/2
-	if i < 0 || i >= len(w.order) {
-		return
-	}
-	p, s := &w.world.phones[w.order[i]>>32], &signals[uint32(w.order[i])]
-	p.radio.Prefetch()
-	if s.From == s.To || s.Kind >= air.FirstHostKind { // the others seldom reach the node
-		prefetch.Slice(s.Frame)
+	if i >= 0 && i < len(w.order) && reachesNode(&signals[uint32(w.order[i])]) {
+		p := &w.world.phones[w.order[i]>>32]
 		p.footprint.Fetch()
 		p.disk.Prefetch()
 	}
 }
+
+// reachesNode guesses: signals from other phones mostly end at the radio.
+func reachesNode(s *air.Signal) bool { return s.From == s.To || s.Kind >= air.FirstHostKind }
 
 // runPhone handles one more signal, those that are due, and any that they bring about within the window.
 func (w *worker) runPhone(p *phone, s *air.Signal) {
@@ -138,7 +143,10 @@ func (w *worker) post(s *air.Signal) {
 	if s.At >= w.world.end {
 		return
 	}
-	to := w.world.homes[s.To].region
+	to := w.region
+	if s.To != w.phone.number {
+		to = w.world.homes[s.To].region
+	}
 	if to == w.region {
 		w.world.regions[to].file(s, w.window, w.world.width)
 		return

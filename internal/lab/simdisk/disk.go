@@ -23,6 +23,10 @@ type checkpoint struct {
 type Disk struct {
 	library *Library
 	held    bitset
+	// The latest log entries wait here, to spare each Append two visits to cold memory. See file.
+	unfiled      [30]uint32
+	unfiledCount int
+
 	log     []uint32 // numbers, in order of arrival; a Cursor is a place in it
 	total   message.Summary
 	shelves []message.Summary // of what is held, by the shelf's number
@@ -47,19 +51,20 @@ func (l *Library) NewDisk() *Disk {
 // Init empties a disk, which may be the zero Disk.
 func (d *Disk) Init(l *Library) {
 	*d = Disk{library: l, held: make(bitset, l.expected/64+1), log: make([]uint32, 0, l.expected)}
+	clear(d.held) // a fresh page that is read before it is written costs a second fault, which stops every core
 }
 
 // Prefetch is a hint that the disk is about to be asked about recent messages.
 func (d *Disk) Prefetch() {
-	const recentWords, recentShelves = 24, 12
+	const recentWords = 16
 	end := min(len(*d.library.entries.Load())/64+1, len(d.held))
 	prefetch.Slice(d.held[max(end-recentWords, 0):end])
-	prefetch.Slice(d.shelves[max(len(d.shelves)-recentShelves, 0):])
-	prefetch.Tail(d.log)
 }
 
 // BeginSync starts a sync of all that has been written.
-func (d *Disk) BeginSync() { d.syncing = checkpoint{len(d.log), len(d.excluded), d.mark} }
+func (d *Disk) BeginSync() {
+	d.syncing = checkpoint{len(d.log) + d.unfiledCount, len(d.excluded), d.mark}
+}
 
 // EndSync makes durable what was written before BeginSync.
 func (d *Disk) EndSync() { d.synced = d.syncing }
@@ -69,6 +74,7 @@ func (d *Disk) Crash() { d.Restore(d.Backup()) }
 
 // Backup returns a copy of what is synced.
 func (d *Disk) Backup() *Backup {
+	d.file()
 	b := &Backup{
 		log: slices.Clone(d.log[:d.synced.logged]), mark: d.synced.mark,
 		variants: maps.Clone(d.variants), excluded: maps.Clone(d.excluded),
@@ -90,20 +96,30 @@ type Backup struct {
 
 // Restore replaces all that is on the disk with a copy that was made in the same library.
 func (d *Disk) Restore(b *Backup) {
+	d.unfiledCount = 0
 	clear(d.held)
 	clear(d.shelves)
 	d.log, d.total, d.mark = append(d.log[:0], b.log...), message.Summary{}, b.mark
 	d.variants, d.excluded = maps.Clone(b.variants), maps.Clone(b.excluded)
 	entries := *d.library.entries.Load()
 	for _, number := range d.log {
-		d.hold(entries[number&^twinFlag])
+		d.held.add(number &^ twinFlag)
+		d.shelve(entries[number&^twinFlag])
 	}
 	d.BeginSync()
 	d.EndSync()
 }
 
-func (d *Disk) hold(e *entry) {
-	d.held.add(e.number)
+// file brings the log and the summaries up to date. It comes before every use of them.
+func (d *Disk) file() {
+	entries, numbers := *d.library.entries.Load(), d.unfiled[:d.unfiledCount]
+	d.log, d.unfiledCount = append(d.log, numbers...), 0
+	for _, number := range numbers {
+		d.shelve(entries[number&^twinFlag])
+	}
+}
+
+func (d *Disk) shelve(e *entry) {
 	for int(e.shelf) >= len(d.shelves) {
 		d.shelves = append(d.shelves, message.Summary{})
 	}
@@ -134,13 +150,17 @@ func (d *Disk) Append(m *message.Message) error {
 	if e.twin.Load() && d.Find(m.ID) != nil {
 		logged |= twinFlag
 	}
-	d.log = append(d.log, logged)
-	d.hold(e)
+	d.held.add(e.number)
+	d.unfiled[d.unfiledCount] = logged
+	if d.unfiledCount++; d.unfiledCount == len(d.unfiled) {
+		d.file()
+	}
 	return nil
 }
 
 // Find returns the first message to have arrived with this id, or nil.
 func (d *Disk) Find(id message.ID) *message.Message {
+	d.file()
 	twins := d.library.withID(id)
 	for _, e := range twins {
 		if d.held.has(e.number) && (len(twins) == 1 || slices.Contains(d.log, e.number)) {
@@ -177,6 +197,7 @@ func (d *Disk) Exclude(ids []message.ID) error {
 
 // Unhanded appends up to most messages of history from the mark on, and returns the cursor after them.
 func (d *Disk) Unhanded(most int, to []*message.Message) ([]*message.Message, keeper.Cursor) {
+	d.file()
 	entries := *d.library.entries.Load()
 	at := int(d.mark.Cursor)
 	for ; at < len(d.log) && most > 0; at++ {
@@ -196,6 +217,7 @@ func (d *Disk) Unhanded(most int, to []*message.Message) ([]*message.Message, ke
 
 // Skipped returns the history that the disk durably counts as handed over, and that is not in got.
 func (d *Disk) Skipped(got *Tally) []message.ID {
+	d.file()
 	entries := *d.library.entries.Load()
 	var skipped []message.ID
 	for _, number := range d.log[:min(int(d.synced.mark.Cursor), len(d.log))] {

@@ -30,6 +30,7 @@ func (d *Disk) onShelf(s *shelf) message.Summary {
 
 // Below summarises the keys under key. It works down from the top, where most questions are.
 func (d *Disk) Below(key message.Key) message.Summary {
+	d.file()
 	below := d.total
 	for _, s := range slices.Backward(d.library.shelves.sorted()) {
 		if s.stamp < key.Stamp {
@@ -61,6 +62,7 @@ func (s *shelf) under(key message.Key) []book {
 
 // KeyAt returns the key that has rank keys under it, or message.EndKey if there is none.
 func (d *Disk) KeyAt(rank int) message.Key {
+	d.file()
 	for _, s := range d.library.shelves.sorted() {
 		if count := d.onShelf(s).Count; rank >= count {
 			rank -= count
@@ -80,6 +82,7 @@ func (d *Disk) KeyAt(rank int) message.Key {
 
 // KeysBelow appends the highest keys under key, descending, until it has appended most or none is left.
 func (d *Disk) KeysBelow(key message.Key, most int, to []message.Key) []message.Key {
+	d.file()
 	for _, s := range slices.Backward(d.library.shelves.sorted()) {
 		if s.stamp > key.Stamp || d.onShelf(s).Count == 0 {
 			continue
