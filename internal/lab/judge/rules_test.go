@@ -37,6 +37,9 @@ func TestReach(t *testing.T) {
 			s.faults(2, 50, scenario.Pause, scenario.Resume)
 			s.faults(2, 100, scenario.Pause, scenario.Resume)
 		}, nil},
+		{"behind a stranger", func(s *stage) {
+			s.handedS, s.world.Phones[2].Behaviour = map[int]float64{0: 41, 1: 42}, "swallow"
+		}, nil},
 		{"steady for just the last minute", func(s *stage) {
 			delete(s.handedS, 4)
 			s.faults(4, 30, scenario.RadioOff)

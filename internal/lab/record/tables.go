@@ -34,7 +34,8 @@ func writeTable(dir, name, header string, rows func(*table)) error {
 }
 
 func (t *table) field(row []byte) *table {
-	t.row = append(row, ',')
+	t.row = row
+	t.row = append(t.row, ',')
 	return t
 }
 

@@ -111,7 +111,7 @@ func (s *Scenario) checkSend(send Send) error {
 
 func (s *Scenario) checkFault(f Fault) error {
 	if !slices.Contains(FaultKinds(), f.Kind) {
-		return fmt.Errorf("fault must be one of %v, not %.40q", FaultKinds(), f.Kind)
+		return fmt.Errorf("%.40q is not one of the faults, which are %v", f.Kind, FaultKinds())
 	}
 	return cmp.Or(checkTime("t_s", f.At), s.checkNumber("phone", f.Phone), Between("value", f.Value, -maxClockS, maxClockS))
 }

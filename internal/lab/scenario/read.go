@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,8 +16,10 @@ import (
 
 // Read loads and prepares the scenario in dir. An error names the file, the line and the cause.
 func Read(dir string) (*Scenario, error) {
-	if _, err := os.Stat(dir); err != nil {
+	if info, err := os.Stat(dir); err != nil {
 		return nil, err
+	} else if !info.IsDir() {
+		return nil, fmt.Errorf("%s is a file; a scenario is the folder that holds %s", dir, settingsFile)
 	}
 	return readFolder(&folder{files: os.DirFS(dir), dir: dir})
 }
@@ -55,6 +58,9 @@ func readFolder(f *folder) (*Scenario, error) {
 	}
 	if s.Contacts, err = readTable(f, contactsTable, parseContact); err != nil {
 		return nil, err
+	}
+	if s.Contacts != nil && len(s.Contacts) == 0 {
+		s.Notes = append(s.Notes, "contacts.csv has no rows, so nobody is ever in range. Remove it to go by positions.")
 	}
 	if s.Sends, err = readTable(f, sendsTable, parseSend); err != nil {
 		return nil, err
@@ -104,7 +110,7 @@ func (f *folder) readPhones() ([]Phone, error) {
 		Phone
 	}
 	rows, err := readTable(f, phonesTable, func(r *row) numbered {
-		p := numbered{r.whole(0), Phone{r.number(1), r.number(2), r.whole(3), r.word(4), r.word(5)}}
+		p := numbered{r.whole(0), Phone{r.number(1), r.number(2), r.whole(3), cmp.Or(r.word(4), Resident), r.word(5)}}
 		r.fail(Between("phone", p.number, 0, MaxPhones-1))
 		return p
 	})
@@ -137,9 +143,10 @@ func parseMove(r *row) Move { return Move{r.time(0), r.whole(1), r.number(2), r.
 func parseContact(r *row) Contact { return Contact{Span{r.time(0), r.time(1)}, r.whole(2), r.whole(3)} }
 
 func parseSend(r *row) Send {
+	at, phone := r.time(0), r.whole(1)
 	kind, err := message.ParseKind(r.word(2))
 	r.fail(err)
-	return Send{r.time(0), r.whole(1), kind, r.whole(3)}
+	return Send{at, phone, kind, r.whole(3)}
 }
 
 func parseFault(r *row) Fault {

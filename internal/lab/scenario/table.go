@@ -2,57 +2,18 @@ package scenario
 
 import (
 	"bufio"
-	"bytes"
 	"compress/gzip"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // headerLines is how far down a file its header may be, under titles and blank rows.
 const headerLines = 20
-
-// bounded fails once a stream passes a limit, so that no file, zipped or not, can fill the memory.
-type bounded struct {
-	source                  io.Reader
-	maxBytes                int
-	bytes, lines, lineBytes int
-}
-
-func (b *bounded) Read(p []byte) (int, error) {
-	n, err := b.source.Read(p)
-	b.bytes += n
-	for line := range bytes.Lines(p[:n]) {
-		if b.lineBytes += len(line); b.lineBytes > MaxLineBytes {
-			return 0, fmt.Errorf("line %d is longer than the limit of %d bytes", b.lines+1, MaxLineBytes)
-		}
-		if line[len(line)-1] == '\n' {
-			b.lines, b.lineBytes = b.lines+1, 0
-		}
-	}
-	switch {
-	case b.bytes > b.maxBytes:
-		return 0, fmt.Errorf("longer than the limit of %d bytes", b.maxBytes)
-	case b.lines > MaxRows:
-		return 0, fmt.Errorf("longer than the limit of %d lines", MaxRows)
-	}
-	return n, err
-}
-
-// asText reads UTF-8, or whatever a byte order mark announces.
-func asText(source io.Reader, maxBytes int) io.Reader {
-	return &bounded{source: transform.NewReader(source, unicode.BOMOverride(transform.Nop)), maxBytes: maxBytes}
-}
 
 // readTable returns nil if the table has no file, and never otherwise.
 func readTable[Row any](f *folder, table layout, parse func(*row) Row) ([]Row, error) {
@@ -77,7 +38,7 @@ func readTable[Row any](f *folder, table layout, parse func(*row) Row) ([]Row, e
 	for r.next() {
 		rows, lines = append(rows, parse(r)), append(lines, int32(r.line))
 	}
-	if r.err != nil {
+	if r.checkMarks(); r.err != nil {
 		return nil, f.blame(name, r.line, r.err)
 	}
 	f.origins[table.name] = origin{name, lines}
@@ -93,21 +54,31 @@ func (f *folder) open(table layout) (name string, file fs.File, err error) {
 		}
 		name += ".gz"
 	}
-	file, err = f.files.Open(name)
+	if file, err = f.files.Open(name); errors.Is(err, fs.ErrNotExist) {
+		// Most tables are optional, so one that was saved under the wrong name would go unnoticed.
+		slips := []string{".csv", ".csv.gz", ".csv.csv", ".csv.txt", ".txt", ".tsv", ".xlsx", ".xls", ".ods", ".numbers"}
+		entries, _ := fs.ReadDir(f.files, ".") // scenario.toml has been read, so the folder is there
+		for _, entry := range entries {
+			if ending, ok := strings.CutPrefix(strings.ToLower(entry.Name()), table.name); ok && slices.Contains(slips, ending) {
+				return entry.Name(), nil, fmt.Errorf("save this as CSV, under exactly the name %s", name)
+			}
+		}
+	}
 	return name, file, err
 }
 
 // row is a cursor over a table. Its getters take a column's place in the layout, and the first
 // one that fails ends the table.
 type row struct {
-	table      layout
-	reader     *csv.Reader
-	places     []int // by column of the layout: its place in the file, or -1
-	width      int   // of the header
-	headerLine int
-	line       int
-	fields     []string
-	err        error
+	table        layout
+	reader       *csv.Reader
+	places       []int // by column of the layout: its place in the file, or -1
+	width        int   // of the header
+	headerLine   int
+	line         int
+	fields       []string
+	point, comma markUse
+	err          error
 }
 
 // findHeader takes the first line that names the required columns, with any separator that
@@ -119,9 +90,6 @@ func findHeader(source io.Reader, table layout) (*row, error) {
 		line, err := text.ReadString('\n')
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
-		}
-		if strings.Contains(strings.TrimSpace(line), "\r") {
-			return nil, errors.New("its lines end in a bare carriage return; save it as CSV UTF-8, not as Macintosh CSV")
 		}
 		for _, separator := range ",;\t|" {
 			header, _ := newReader(strings.NewReader(line), separator).Read() // what does not parse is no header
@@ -138,7 +106,7 @@ func findHeader(source io.Reader, table layout) (*row, error) {
 			}
 		}
 	}
-	return nil, fmt.Errorf("the header lacks %s; line 1 should be %s", strings.Join(lacking, ", "), strings.Join(table.columns, ","))
+	return nil, fmt.Errorf("the header lacks %s; its first line should name the columns %s", strings.Join(lacking, ", "), strings.Join(table.columns[:table.required], ","))
 }
 
 func newReader(source io.Reader, separator rune) *csv.Reader {
@@ -188,41 +156,4 @@ func (r *row) fail(err error) {
 	if r.err == nil {
 		r.err = err
 	}
-}
-
-func (r *row) text(column int) string {
-	if place := r.places[column]; place >= 0 && place < len(r.fields) {
-		return strings.TrimSpace(r.fields[place])
-	}
-	return ""
-}
-
-func asWord(text string) string { return strings.ToLower(strings.TrimSpace(text)) }
-
-func (r *row) word(column int) string { return asWord(r.text(column)) }
-
-func (r *row) number(column int) float64 {
-	name, text := r.table.columns[column], r.text(column)
-	value, err := strconv.ParseFloat(text, 64)
-	switch {
-	case text == "":
-		r.fail(fmt.Errorf("%s is empty", name))
-	case err != nil || math.IsNaN(value) || math.IsInf(value, 0):
-		r.fail(fmt.Errorf("%s must be a plain number with a decimal point, such as 1234.5, not %.40q", name, text))
-	}
-	return value
-}
-
-func (r *row) whole(column int) int {
-	value := r.number(column)
-	if value != math.Trunc(value) || math.Abs(value) > math.MaxInt32 {
-		r.fail(fmt.Errorf("%s must be a whole number under two billion, not %.40q", r.table.columns[column], r.text(column)))
-	}
-	return int(value)
-}
-
-func (r *row) time(column int) time.Duration {
-	value := r.number(column)
-	r.fail(Between(r.table.columns[column], value, 0, maxTimeS))
-	return Seconds(value)
 }

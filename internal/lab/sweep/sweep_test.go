@@ -1,0 +1,59 @@
+package sweep_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/core"
+	"floodlight.example/floodlight/internal/lab/sim"
+	"floodlight.example/floodlight/internal/lab/sweep"
+	"floodlight.example/floodlight/radio"
+)
+
+func TestRandomWorldsKeepEveryPromise(t *testing.T) {
+	options, ran := sweep.Options{From: 1, To: 24}, int64(0)
+	if testing.Short() {
+		options.To = 6
+	}
+	err := sweep.Run(t.Context(), options, func(o sweep.Outcome) {
+		if ran++; o.Failure != nil {
+			t.Errorf("%s: %v\nwrite it out with: floodlight scenario random --seed %d DIR", o.Name, o.Failure, o.Seed)
+		}
+	})
+	if err != nil || ran != options.To {
+		t.Errorf("ran %d of %d worlds: %v", ran, options.To, err)
+	}
+}
+
+// deaf never hears its radio.
+type deaf struct{ sim.Node }
+
+func (deaf) Radio(time.Duration, *radio.Event) {}
+
+func TestABrokenProtocolFails(t *testing.T) {
+	factory := func(phone int, now time.Duration, cfg core.Config) (sim.Node, error) {
+		node, err := sim.Floodlight(phone, now, cfg)
+		return deaf{node}, err
+	}
+	failed := 0
+	err := sweep.Run(t.Context(), sweep.Options{From: 1, To: 4, Factory: factory}, func(o sweep.Outcome) {
+		if o.Failure != nil && strings.Contains(o.Failure.Error(), "never came") {
+			failed++
+		}
+	})
+	if err != nil || failed != 4 {
+		t.Errorf("%d of 4 worlds failed: %v", failed, err)
+	}
+}
+
+func TestCancelEndsASweep(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	ran := 0
+	err := sweep.Run(ctx, sweep.Options{From: 1, To: 1 << 60, Cores: 2}, func(sweep.Outcome) { ran++; cancel() })
+	if !errors.Is(err, context.Canceled) || ran != 1 {
+		t.Errorf("%d worlds reported, and %v", ran, err)
+	}
+}
