@@ -18,7 +18,7 @@ import (
 const (
 	usualPage = 100
 	// step is the most messages that an answer holds in memory, however slowly its client reads.
-	step = 16
+	step = 4
 	// maxWaiters leaves most connections free for sends, however many viewers there are.
 	maxWaiters = maxConnections / 2
 	// keepAlive is the longest silence on a stream. Writing is how a vanished client is noticed.

@@ -1,0 +1,66 @@
+# What the HTTP API may cost
+
+At peak each of 40,000 nodes hands 200 messages a second to its application over HTTP, inside a budget
+of about 250 µs a delivery and 30 MB a node. Every figure here is from a 32-core AMD EPYC VM with a load
+average between 25 and 55, so compare only figures of one run.
+
+## A binary inbox: not built
+
+I expected base64 and JSON to matter, and planned a second encoding chosen by `Accept`. I measured
+first. `BenchmarkBatch` encodes and decodes a batch of 20: both ends together pay 4.3 µs for a text of 300
+bytes, 4.6 µs for a binary body of that size, and 13 to 16 µs at 2,048 bytes. A request costs 68 µs, which
+is 3.4 µs a message at 10 calls a second. A free encoding would save 2% of the budget (6% with every body
+at the limit), for a second parser to fuzz and document. So there is only JSON.
+
+Real processes agreed. In a chain of 18 nodes on loopback carrying 200 messages a second, a relay with
+nobody at its inbox took 491 and 436 µs a message, and its neighbour with a reader took 501 and 463.
+
+## The runtime
+
+The same chain had each setting twice, every node with a reader, for 5,000 messages of 300 bytes:
+
+| setting | µs a message | resident MB | threads |
+| --- | --- | --- | --- |
+| `runtime.GOMAXPROCS(1)` at start | 501, 463 | 20.3, 20.3 | 8, 7 |
+| `GOMAXPROCS=1` in the environment | 494, 459 | 19.6, 19.6 | 7, 7 |
+| 2 | 501, 507 | 20.2, 20.1 | 8, 8 |
+| 32 | 551, 529 | 21.3, 21.7 | 18, 17 |
+| one thread, `GOGC=25` | 473, 446 | 19.5, 19.3 | 13, 13 |
+| `GOGC=50` | 468, 441 | 18.8, 18.7 | 7, 9 |
+| `GOGC=400` | 467, 439 | 31.3, 30.7 | 7, 7 |
+
+The experiment has a flaw: cost seems to fall along the chain whatever the setting (the same setting gave
+501 early and 463 later), so differences under about 30 µs mean nothing. One thread beats 32 by more than
+that, and is the default. The collector's setting made no visible difference to CPU, and 400 breaks the
+memory target, so it stays as Go sets it. I did not measure what one thread does to forwarding latency
+while a slow disk is syncing.
+
+## Metrics without a library
+
+A bare HTTP server, with each candidate, at start:
+
+| | binary | resident | package initialisation |
+| --- | --- | --- | --- |
+| none | 8.3 MB | 4.6 MB | 0.8 ms |
+| VictoriaMetrics/metrics | 8.9 MB | 5.1 MB | 1.7 ms |
+| prometheus/client_golang | 12.7 MB | 7.5 MB | 3.0 ms |
+
+The official client takes a tenth of the node's memory. The small one is cheap, but its initialisation
+logs to standard error if the Go runtime lacks a metric that it knows, and in one binary that would reach
+every command. The node's figures are a snapshot with no labels or histograms, so they are one `Fprintf`
+over a table, and the official client's linter reads the result in the tests.
+
+## Strict JSON
+
+`encoding/json` turns invalid UTF-8 and lone surrogates into U+FFFD, and lets a repeated field win. The
+node would then sign words that nobody sent. The module form of `encoding/json/v2` refuses all three, so
+there is no checking code of our own.
+
+## Stalled and silent clients
+
+History is written in steps, so that a stalled reader holds one step and not a page of 1,000. With 120
+streams of 2,000-byte messages that were never read, steps of 16 took the node from 19 to 57 MB, which
+was far more than I had guessed. Steps of 4 took it from 18 to 35 MB, and a page of 1,000 still takes 10 ms.
+
+A cap on connections bounds that, but makes a new fault: 256 connections that say nothing would keep an
+SOS waiting for a timeout. So followers may take only half, and at the cap the quietest connection is closed.
