@@ -4,6 +4,7 @@ package browsertest
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -35,7 +36,7 @@ type Tab struct {
 
 // Open starts a browser on a page. With no Chromium on PATH it skips the test, or fails it if CI is
 // true. An uncaught exception or a breach of the page's security policy fails the test.
-func Open(t testing.TB, url string, screen Screen) *Tab {
+func Open(t testing.TB, address string, screen Screen) *Tab {
 	t.Helper()
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findChromium(t)), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-proxy-server", true),
@@ -64,7 +65,7 @@ func Open(t testing.TB, url string, screen Screen) *Tab {
 	})
 	tab := &Tab{t, ctx}
 	tab.Resize(screen)
-	tab.Do(chromedp.Navigate(url))
+	tab.Do(chromedp.Navigate(address))
 	return tab
 }
 
@@ -146,9 +147,9 @@ func (tab *Tab) Click(selector string) {
 func (tab *Tab) Fill(selector, text string) {
 	tab.t.Helper()
 	tab.See(selector, "")
-	Eval[bool](tab, fmt.Sprintf(`(() => { const e = document.querySelector(%q); e.value = new TextDecoder().decode(new Uint8Array(%s));
+	Eval[bool](tab, fmt.Sprintf(`(() => { const e = document.querySelector(%q); e.value = decodeURIComponent(%q);
 		return ["input", "change"].every((type) => e.dispatchEvent(new Event(type, {bubbles: true}))) })()`,
-		selector, strings.ReplaceAll(fmt.Sprint([]byte(text)), " ", ",")))
+		selector, url.PathEscape(text)))
 }
 
 // Resize changes the screen.

@@ -11,9 +11,9 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/inert"
 )
 
 // Export gathers every call of a history, with its text, to write them out. The zero Export is ready.
@@ -95,7 +95,7 @@ func (e *Export) WriteGeoJSON(w io.Writer) error {
 		if err != nil {
 			return err
 		}
-		if _, err := io.WriteString(w, separator+escapeControls(string(line))); err != nil {
+		if _, err := io.WriteString(w, separator+inert.Escape(string(line), inert.AsJSON)); err != nil {
 			return err
 		}
 		separator = ",\n"
@@ -140,20 +140,12 @@ func (e *Export) WriteCSV(w io.Writer) error {
 var formula = regexp.MustCompile(`(^|[;\t\n])([\pZ"]*[-=+@＝＋－＠])`)
 
 func cell(text string) string {
-	return formula.ReplaceAllString(escapeControls(strings.ReplaceAll(text, "\r\n", "\n")), "$1'$2")
-}
-
-// escapeControls spells out, as JSON does, the characters that would steer a terminal or reorder
-// the rest of its line.
-func escapeControls(text string) string {
-	var out strings.Builder
-	for _, r := range text {
-		overrides := r >= '\u202A' && r <= '\u202E' || r >= '\u2066' && r <= '\u2069'
-		if overrides || unicode.IsControl(r) && r != '\n' && r != '\t' {
-			fmt.Fprintf(&out, `\u%04x`, r)
-		} else {
-			out.WriteRune(r)
+	text = inert.Escape(strings.ReplaceAll(text, "\r\n", "\n"), func(r rune) string {
+		// Right-to-left keyboards type the three direction marks, and they reach only their neighbours.
+		if strings.ContainsRune("\n\t\u200e\u200f\u061c", r) {
+			return string(r)
 		}
-	}
-	return out.String()
+		return inert.AsJSON(r)
+	})
+	return formula.ReplaceAllString(text, "$1'$2")
 }

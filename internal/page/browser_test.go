@@ -160,6 +160,7 @@ func TestKeyboardSendsOnlyAfterConfirming(t *testing.T) {
 	p := newPhone(t, newMesh(t), "a", "secret")
 	tab := browsertest.Open(t, p.url+"/?token=secret", browsertest.Phone)
 	tab.See(".empty", "No call for help")
+	browsertest.Eval[bool](tab, `!!(Storage.prototype.setItem = () => { throw new Error("the browser's storage is full") })`)
 	tab.Do(chromedp.Focus("#sos"), chromedp.KeyEvent("\r"))
 	tab.See("dialog", "Send an SOS?")
 	tab.Do(chromedp.KeyEvent("\r")) // the safe answer has the focus
@@ -168,6 +169,20 @@ func TestKeyboardSendsOnlyAfterConfirming(t *testing.T) {
 	tab.Do(chromedp.KeyEvent("\r"), chromedp.KeyEvent("\t\r"))
 	tab.See("#my-calls", "Saved on this phone")
 	p.wantTexts("SOS")
+}
+
+func TestSlidingOffTheButtonCallsTheHoldOff(t *testing.T) {
+	p := newPhone(t, newMesh(t), "a", "")
+	tab := p.open()
+	tab.See("#links", "Alone")
+	// The page's timers are held, so that a slow machine cannot turn this into a whole hold.
+	browsertest.Eval[bool](tab, `(window.timers = new Set(), window.setTimeout = ((real) => (f, ms) => ms === 1200 ? (timers.add(f), f) : real(f, ms))(setTimeout),
+		window.clearTimeout = ((real) => (id) => timers.delete(id) || real(id))(clearTimeout), true)`)
+	tab.Press("#sos")
+	tab.Until("timers.size === 1")
+	tab.Do(chromedp.MouseEvent(chromedp.MouseMoved, 10, 10, chromedp.ButtonLeft))
+	tab.Until("timers.size === 0")
+	p.wantTexts()
 }
 
 func TestLimitCountsBytes(t *testing.T) {

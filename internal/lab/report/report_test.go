@@ -99,12 +99,14 @@ func BenchmarkWrite(b *testing.B) {
 		b.Fatal(err)
 	}
 	recorder := record.New(world, record.Options{})
-	for link := range 8 * phones {
-		a, at := link%phones, time.Duration(link/(2*phones)*30)*time.Second+time.Duration(link*7919%5000)*time.Millisecond
-		peer := (a + []int{1, across}[link/phones%2]) % phones
-		for change, after := range []time.Duration{judge.Slot: 0, judge.Up: time.Second, judge.Free: 35 * time.Second} {
-			recorder.Link(a, at+after, peer, uint64(link), judge.LinkChange(change))
-			recorder.Link(peer, at+after, a, uint64(link), judge.LinkChange(change))
+	for round := range 4 {
+		for change, afterS := range []int{judge.Slot: 0, judge.Up: 1, judge.Free: 29} {
+			for i := range 2 * phones {
+				a, peer := i/2, (i/2+[]int{1, across}[i%2])%phones
+				at, link := time.Duration(30*round+afterS)*time.Second, uint64(2*phones*round+i)
+				recorder.Link(a, at, peer, link, judge.LinkChange(change))
+				recorder.Link(peer, at, a, link, judge.LinkChange(change))
+			}
 		}
 	}
 	recorder.Saved(0, 40*time.Second, message.ID{1})

@@ -68,7 +68,7 @@ function actions(call, reply) {
   const going = call.replies.some((r) => r.mine && r.act === "on_my_way");
   /** @type {[Act, string, string][]} */
   const offers = call.mine
-    ? [["cancel", "Cancel my call", ""], ["resolved", "Help has come", ""]]
+    ? [["cancel", "Cancel call", ""], ["resolved", "Help has come", ""]]
     : [["resolved", "Mark resolved", ""], going ? ["on_my_way", "New note", ""] : ["on_my_way", "On my way", "primary"]];
   return make("div", "actions", ...offers.map(([act, label, className]) => {
     const element = button(label, className, () => reply(call, act));

@@ -19,6 +19,7 @@ export class Feed {
   #pageSize = 0;
   #stillUntil = 0;
   #asked = true;
+  #drawn = "";
 
   /**
    * @param {HTMLElement} section
@@ -78,7 +79,9 @@ export class Feed {
     }
     const fresh = [...items, ...others];
     this.shown = this.shown.map((old) => fresh.find(({ id }) => id === old.id) ?? old);
-    patch(this.#part(".feed"), this.shown.map(this.#draw));
+    const drawing = JSON.stringify([this.shown, new Date().toDateString()]); // times gain a date at midnight
+    if (drawing !== this.#drawn) patch(this.#part(".feed"), this.shown.map(this.#draw));
+    this.#drawn = drawing;
 
     this.#part(".more").hidden = page.every((item) => this.shown.some(({ id }) => id === item.id));
     this.#part(".empty").hidden = total > 0;

@@ -2,6 +2,7 @@
 
 import { find, setText } from "./dom.js";
 import { countBytes, encodeBody, maxBodyBytes } from "./node.js";
+import { recall, remember } from "./storage.js";
 import { count, number } from "./words.js";
 
 /**
@@ -35,9 +36,9 @@ export class Details {
 
   /** @param {() => void} changed */
   constructor(changed) {
-    this.#name.value = localStorage.getItem("name") ?? "";
+    this.#name.value = recall("localStorage", "name") ?? "";
     find("#details", HTMLElement).addEventListener("input", () => {
-      localStorage.setItem("name", this.#name.value);
+      remember("localStorage", "name", this.#name.value);
       this.#show();
       changed();
     });

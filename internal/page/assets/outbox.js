@@ -3,6 +3,7 @@
 
 import { announce, button, find, make, patch } from "./dom.js";
 import { requestSave } from "./node.js";
+import { recall, remember } from "./storage.js";
 
 /**
  * @typedef {object} Pending
@@ -17,7 +18,7 @@ const retryMs = 2000;
 
 export class Outbox {
   /** @type {Pending[]} */
-  #pending = JSON.parse(sessionStorage.getItem("outbox") ?? "[]");
+  #pending = JSON.parse(recall("sessionStorage", "outbox") ?? "[]");
   #list = find("#outbox", HTMLOListElement);
   #onSaved;
 
@@ -67,7 +68,7 @@ export class Outbox {
   }
 
   #show() {
-    sessionStorage.setItem("outbox", JSON.stringify(this.#pending));
+    remember("sessionStorage", "outbox", JSON.stringify(this.#pending));
     const rows = this.#pending.map((message) => {
       const row = message.trouble
         ? make("li", "notice bad",

@@ -2,8 +2,7 @@
 
 /** @import { Board, Call, Post } from "./node.js" */
 
-/** @param {number} n */
-export const number = (n) => n.toLocaleString("en");
+export const number = new Intl.NumberFormat("en").format;
 
 /**
  * @param {number} n

@@ -48,7 +48,7 @@ function show() {
   element("#census", HTMLElement).textContent = describe(mesh);
   const times = phones.filter((p) => p.reached).map((p) => p.reached_s);
   element("#spread", HTMLElement).textContent = sos
-    ? `The SOS from phone ${sos.origin} has reached ${times.length} of ${phones.length} phones, the last after ${Math.max(0, ...times).toFixed(2)} s.`
+    ? `The SOS from phone ${sos.origin} has reached ${times.length} of ${phones.length} phones, the last after ${Math.max(0, ...times).toFixed(2)} s. The rings show it slowed down.`
     : "";
 }
 

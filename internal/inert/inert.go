@@ -1,0 +1,26 @@
+// Package inert keeps strangers' text from acting on the terminal that shows it.
+package inert
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+)
+
+// Escape replaces the characters that a terminal would obey, or that break or reorder a line.
+// It leaves the joiners and tags that emoji and many scripts are written with.
+func Escape(text string, escape func(rune) string) string {
+	var out strings.Builder
+	out.Grow(len(text))
+	for _, r := range text {
+		if unicode.IsControl(r) || r > unicode.MaxLatin1 && unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
+			out.WriteString(escape(r))
+		} else {
+			out.WriteRune(r)
+		}
+	}
+	return out.String()
+}
+
+// AsJSON spells a character for Escape, so that a line of JSON keeps its meaning.
+func AsJSON(r rune) string { return fmt.Sprintf(`\u%04x`, r) }
