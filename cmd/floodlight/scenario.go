@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"floodlight.example/floodlight/internal/lab/baseline"
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/lab/sweep"
@@ -139,8 +140,10 @@ The exit code is 1 if any world failed.`,
 				return usageErrorf("--to (%d) is below --from (%d)", options.To, options.From)
 			case options.Cores < 0:
 				return usageErrorf("--cores cannot be negative")
-			case !slices.Contains(sim.Protocols(), options.Protocol):
-				return usageErrorf("--protocol is one of %s, not %.40q", strings.Join(sim.Protocols(), ", "), options.Protocol)
+			}
+			var err error
+			if options.Factory, err = findProtocol(options.Protocol); err != nil {
+				return err
 			}
 			return runSweep(cmd, options)
 		},
@@ -148,7 +151,7 @@ The exit code is 1 if any world failed.`,
 	set := cmd.Flags()
 	set.Int64Var(&options.From, "from", 1, "first `seed`")
 	set.Int64Var(&options.To, "to", 100, "last `seed`")
-	set.StringVar(&options.Protocol, "protocol", sim.DefaultProtocol, "one of: "+strings.Join(sim.Protocols(), ", "))
+	set.StringVar(&options.Protocol, "protocol", sim.DefaultProtocol, "one of: "+strings.Join(baseline.Names(), ", "))
 	set.IntVar(&options.Cores, "cores", 0, "worlds to run at once (default one for each core)")
 	return cmd
 }

@@ -6,12 +6,12 @@ import (
 	"io"
 	"os"
 	"runtime/pprof"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"floodlight.example/floodlight/internal/lab/baseline"
 	"floodlight.example/floodlight/internal/lab/hostile"
 	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/lab/scenario"
@@ -43,7 +43,7 @@ A seed gives the same record on any number of cores. The exit code is 1 if a pro
 	}
 	set := cmd.Flags()
 	set.StringVar(&flags.options.Dir, "out", "", "`folder` for the run record")
-	set.StringVar(&flags.options.Protocol, "protocol", sim.DefaultProtocol, "one of: "+strings.Join(sim.Protocols(), ", "))
+	set.StringVar(&flags.options.Protocol, "protocol", sim.DefaultProtocol, "one of: "+strings.Join(baseline.Names(), ", "))
 	set.StringVar(&flags.watch, "watch", "", "log hand-overs at \"all\" phones, or at every `N`th (default all up to 2,000 phones, then 100)")
 	set.Int64Var(&flags.seed, "seed", 0, "seed of all chance (default the scenario's)")
 	set.StringSliceVar(&flags.strangers, "strangers", nil,
@@ -51,7 +51,7 @@ A seed gives the same record on any number of cores. The exit code is 1 if a pro
 	set.IntVar(&flags.options.Cores, "cores", 0, "cores to run phones on (default all that the scenario can keep busy)")
 	set.StringVar(&flags.cpuProfile, "cpuprofile", "", "write a CPU profile to this `file`")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
-	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("protocol", cobra.FixedCompletions(sim.Protocols(), cobra.ShellCompDirectiveNoFileComp)))
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("protocol", cobra.FixedCompletions(baseline.Names(), cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
 }
 
@@ -63,10 +63,17 @@ func (f *simFlags) check() (err error) {
 		return usageErrorf("--out needs a folder")
 	case f.options.Cores < 0:
 		return usageErrorf("--cores cannot be negative")
-	case !slices.Contains(sim.Protocols(), f.options.Protocol):
-		return usageErrorf("--protocol is one of %s, not %.40q", strings.Join(sim.Protocols(), ", "), f.options.Protocol)
 	}
-	return nil
+	f.options.Factory, err = findProtocol(f.options.Protocol)
+	return err
+}
+
+func findProtocol(name string) (sim.Factory, error) {
+	factory, err := baseline.Find(name)
+	if err != nil {
+		return nil, usageErrorf("--protocol: %w", err)
+	}
+	return factory, nil
 }
 
 func (f *simFlags) run(cmd *cobra.Command, dir string) (err error) {

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/core"
@@ -27,14 +25,6 @@ type Factory func(phone int, now time.Duration, cfg core.Config) (Node, error)
 
 // DefaultProtocol names the product's own protocol.
 const DefaultProtocol = "floodlight"
-
-// protocols is every protocol that has a name.
-var protocols = map[string]Factory{
-	DefaultProtocol: Floodlight,
-}
-
-// Protocols lists the names that Options.Protocol takes.
-func Protocols() []string { return slices.Sorted(maps.Keys(protocols)) }
 
 // start is the Factory of a run: the scenario's strangers misbehave, and the rest run the chosen protocol.
 func (w *world) start(phone int, now time.Duration, cfg core.Config) (Node, error) {

@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"strings"
 	"time"
 
 	"floodlight.example/floodlight/internal/core"
@@ -21,8 +20,8 @@ import (
 
 // Options says how to run a scenario. The zero Options runs Floodlight and writes no files.
 type Options struct {
-	Protocol string  // one of Protocols, or with a Factory any name for the report
-	Factory  Factory // replaces the named protocol's
+	Protocol string  // the Factory's name, for the report
+	Factory  Factory // nil for Floodlight
 	Dir      string  // for the record; empty for none
 	Watch    int     // as in record.Options
 	// Cores is how many goroutines run phones. Zero picks by the size of the world, and gives a small
@@ -46,8 +45,8 @@ const heapBytesPerPhone, heapBytesPerDelivery = 200 << 10, 16
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*record.Report, error) {
 	options.Protocol = cmp.Or(options.Protocol, DefaultProtocol)
 	if options.Factory == nil {
-		if options.Factory = protocols[options.Protocol]; options.Factory == nil {
-			return nil, fmt.Errorf("no protocol is called %.40q; there is %s", options.Protocol, strings.Join(Protocols(), ", "))
+		if options.Factory = Floodlight; options.Protocol != DefaultProtocol {
+			return nil, fmt.Errorf("the protocol %.40q needs a Factory", options.Protocol)
 		}
 	}
 	if err := hostile.Check(s); err != nil {

@@ -17,7 +17,7 @@ import (
 type Options struct {
 	From, To int64 // seeds, both included
 	Protocol string
-	Factory  sim.Factory // replaces the named protocol's
+	Factory  sim.Factory // as in sim.Options
 	Cores    int         // worlds at once; 0 for all cores
 }
 
