@@ -106,6 +106,9 @@ func (k *Keeper) Take(shown Receipt, most int) (Gap, error) {
 		return Gap{}, ErrInboxBusy
 	}
 	mark := k.store.Mark()
+	if !mark.knows(shown) {
+		return Gap{}, ErrUnknownReceipt
+	}
 	gap := Gap{To: mark.Cursor}
 	switch shown {
 	case Receipt{}:
@@ -113,8 +116,6 @@ func (k *Keeper) Take(shown Receipt, most int) (Gap, error) {
 		gap.From = mark.Cursor
 	case mark.Shown:
 		gap.From = mark.ShownCursor
-	default:
-		return Gap{}, ErrUnknownReceipt
 	}
 	k.inbox, k.shown, k.most, k.batch.Skipped = waiting, shown, min(max(most, 1), MaxBatch), gap
 	k.unhanded = k.unhanded || k.missedSome()
@@ -170,7 +171,7 @@ func (k *Keeper) claim() {
 	}
 	// The store may have found damage, and forgotten its receipts, since Take looked.
 	err := ErrUnknownReceipt
-	if mark := k.store.Mark(); k.shown == (Receipt{}) || k.shown == mark.Receipt || k.shown == mark.Shown {
+	if k.store.Mark().knows(k.shown) {
 		err = k.mark(end)
 	}
 	if err != nil {

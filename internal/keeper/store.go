@@ -24,6 +24,14 @@ type Mark struct {
 	ShownCursor Cursor  // Cursor, as it was when Shown was issued
 }
 
+// knows reports whether an application that shows this receipt can be handed more without a repeat.
+func (m Mark) knows(shown Receipt) bool {
+	if forgotten := m.Receipt == (Receipt{}) && m.Cursor > 0; forgotten {
+		return false
+	}
+	return shown == Receipt{} || shown == m.Receipt || shown == m.Shown
+}
+
 // Store is a node's disk: files on a real node, and a compact model in the simulator.
 //
 // Writes take effect for reads at once, and are durable after the next sync that starts after them.

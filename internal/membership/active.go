@@ -32,6 +32,7 @@ type slot struct {
 	peer     radio.Addr
 	since    time.Duration // of the dial, and then of the link
 	outgoing bool
+	beyond   uint32 // phones that the link joins to the node, at its recent peak
 }
 
 // Views is one node's active and passive views.
@@ -143,7 +144,9 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 	if v.up == 0 {
 		v.joinedAt = now
 	}
-	sl.since = now
+	if sl.since, sl.beyond = now, 1; v.find(sl.peer) != nil && v.find(sl.peer).apartSince != link.Never {
+		sl.beyond = v.find(sl.peer).phones()
+	}
 	v.up.Put(s, true)
 	v.served(now, sl.peer)
 	v.node.Linked(now, s, sl.id, sl.peer)

@@ -44,7 +44,17 @@ func (t *turns) crowded(now time.Duration) bool { return now < t.crowdedUntil }
 // Crowded reports whether the node's slots take turns.
 func (v *Views) Crowded(now time.Duration) bool { return v.turns.crowded(now) }
 
-func (p *peer) phones() uint32 { return 1 << min(max(p.Piece, 1)-1, 20) }
+func (p *peer) phones() uint32 { return 3 << min(max(p.Piece, 1), 20) / 4 }
+
+// weighLinks notes how many phones hang on each link. The tree's count is wrong for a moment after every
+// merge, so a new link goes by its beacon, and an older one forgets a high count slowly.
+func (v *Views) weighLinks(now time.Duration) {
+	for s := range v.up.All() {
+		if sl := &v.slots[s]; now > sl.since+unsettledWait {
+			sl.beyond = max(v.tree.Beyond(s), sl.beyond*7/8)
+		}
+	}
+}
 
 // waiters lists one phone from each other piece that is due a dial, longest unserved first.
 func (v *Views) waiters(now time.Duration) (due []*peer) {
@@ -98,8 +108,11 @@ func (v *Views) merge(now time.Duration) {
 	t.waiting, t.pieces, t.smallest = 0, len(waiters), wire.MaxMeasure
 	for _, p := range waiters {
 		t.smallest = min(t.smallest, p.phones())
-		if t.crowded(now) {
-			t.waiting += min(p.phones(), 64)
+		p.waitedAt, p.waitedWith = now, min(p.phones(), 64)
+	}
+	for i := range v.passive {
+		if p := &v.passive[i]; t.crowded(now) && now < p.waitedAt+2*longestRound {
+			t.waiting += p.waitedWith
 		}
 	}
 	stuck := false
@@ -164,7 +177,7 @@ func (v *Views) endTurn(now time.Duration) bool {
 	for s := range v.up.All() {
 		if !v.node.Reconciled(s) && now < v.slots[s].since+longestTurn {
 			rotating++
-		} else if least == link.None || v.tree.Beyond(s) < v.tree.Beyond(least) {
+		} else if least == link.None || v.slots[s].beyond < v.slots[least].beyond {
 			least = s
 		}
 	}
@@ -172,7 +185,7 @@ func (v *Views) endTurn(now time.Duration) bool {
 		return false
 	}
 	inTime := rotating > 0 && time.Duration(t.pieces)*v.dialTime < time.Duration(rotating)*longestRound
-	if inTime && v.tree.Beyond(least) > 3*t.smallest+1 {
+	if inTime && v.slots[least].beyond > 2*t.smallest+1 {
 		return false
 	}
 	v.Close(now, least)

@@ -33,6 +33,9 @@ type peer struct {
 	failures   uint8
 	apartSince time.Duration // since when it has been in another piece without a turn, or Never
 	retryAt    time.Duration
+	// It last waited for a turn at this time, with this many phones.
+	waitedAt   time.Duration
+	waitedWith uint32
 }
 
 func (v *Views) find(addr radio.Addr) *peer {
@@ -63,6 +66,7 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	v.restless *= math.Exp(-float64(elapsed) / float64(restlessFor))
 	v.allowance, v.allowedAt = min(v.allowance+float64(elapsed)/float64(allowanceEvery), MaxAllowance), now
 
+	v.weighLinks(now)
 	v.Review(now)
 	if !v.filtered {
 		v.improve(now)

@@ -49,7 +49,7 @@ func (t *Tree) reviewLabel(now time.Duration) {
 }
 
 func (t *Tree) mayJoin(now time.Duration, n *neighbour) bool {
-	if n.Root == t.label.Root || n.Flags&wire.Stale != 0 || now >= n.advancedAt+staleAfter {
+	if n.Root == t.label.Root || n.Flags&wire.Stale != 0 || n.Adrift > 0 || now >= n.advancedAt+staleAfter {
 		return false
 	}
 	for _, g := range t.buried {
@@ -57,7 +57,7 @@ func (t *Tree) mayJoin(now time.Duration, n *neighbour) bool {
 			return false
 		}
 	}
-	return t.stale || n.Beats(t.label)
+	return n.Beats(t.label) || t.stale && n.Rank >= rank(t.size)
 }
 
 // expiry staggers a takeover: the top of a cut-off subtree goes first, and its label follows the last heartbeat down.

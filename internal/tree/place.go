@@ -37,8 +37,12 @@ func (t *Tree) Place(now time.Duration) Place {
 		height := t.neighbours[s].Height
 		first, second = max(first, height), max(second, min(first, height))
 	}
+	piece := t.size
+	if !t.root && t.rooted(now) {
+		piece = max(t.total, t.size)
+	}
 	p.Beacon = wire.Beacon{
-		Label: t.label, Beat: uint16(t.beat), Distance: t.distance, Piece: uint8(bits.Len32(max(t.total, t.size))),
+		Label: t.label, Beat: uint16(t.beat), Distance: t.distance, Piece: uint8(bits.Len32(piece)),
 		Toll:     uint8(min(t.tollAt(0), math.MaxUint8)),
 		FullToll: uint8(min(t.tollAt(t.liveChildren().Len()), math.MaxUint8)),
 		Bar:      uint16(min(bar(second), math.MaxUint16)),
