@@ -28,10 +28,10 @@ type Limits struct {
 	BitsPerSecond int // nominal rate, shared by all links and both directions
 }
 
-// WindowBytes is two milliseconds of airtime, and at least 1 KiB. A node never waits for a link that
+// WindowBytes is two milliseconds of airtime, within bounds. A node never waits for a link that
 // has less than this unreported, so until then a radio may hold Drained events back to save wake-ups.
 func (l Limits) WindowBytes() int {
-	return min(max(l.BitsPerSecond/8/500, 1<<10), QueueBytes/2)
+	return min(max(l.BitsPerSecond/8/500, MinFrameBytes), QueueBytes/2)
 }
 
 // Filter narrows a scan. The zero Filter passes every beacon.

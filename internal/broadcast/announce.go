@@ -3,7 +3,6 @@ package broadcast
 import (
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
-	"floodlight.example/floodlight/internal/wire"
 )
 
 type announcement struct {
@@ -16,10 +15,10 @@ type Announcer struct {
 	pending []announcement
 }
 
-// Add notes a message for the next batch, and reports whether the batch is now full.
-func (a *Announcer) Add(key message.Key, to link.Set) (full bool) {
+// Add notes a message for the next batch, and returns the size of the batch.
+func (a *Announcer) Add(key message.Key, to link.Set) int {
 	a.pending = append(a.pending, announcement{key, to})
-	return len(a.pending) == wire.MaxKeys
+	return len(a.pending)
 }
 
 // Forget drops what was meant for a link that has ended.

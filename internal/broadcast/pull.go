@@ -23,7 +23,7 @@ type Lane uint8
 
 const lanes = 4
 
-// LaneOf is the lane for a message.
+// LaneOf is the lane for a message. A higher lane is more urgent.
 func LaneOf(kind message.Kind, fresh bool) Lane {
 	if fresh {
 		return Lane(kind) | 2
@@ -51,9 +51,10 @@ type Node interface {
 
 // absent is a message that neighbours have and this node lacks.
 type absent struct {
-	holders link.Set
-	askedOn link.Slot
-	lane    Lane // in which it was asked
+	holders  link.Set
+	askedOn  link.Slot
+	lane     Lane // in which it was asked
+	searched bool // it was found by catch-up, not announced
 }
 
 type offer struct {
@@ -75,6 +76,7 @@ type source struct {
 // Puller fetches each missing message once, from one of the neighbours that have it.
 type Puller struct {
 	absent  map[message.Key]absent
+	news    int // those of them that were announced
 	due     time.Duration
 	active  link.Set
 	sources []source
@@ -89,6 +91,9 @@ func NewPuller(node Node, slots, window int) *Puller {
 
 // Missing is the number of messages known to be missing.
 func (p *Puller) Missing() int { return len(p.absent) }
+
+// News is the number of those that were announced, and so are spreading now.
+func (p *Puller) News() int { return p.news }
 
 // Due is when Run has work to do.
 func (p *Puller) Due() time.Duration { return p.due }
@@ -115,10 +120,10 @@ func (p *Puller) Behind(s link.Slot) bool {
 }
 
 // Offer notes that a neighbour has a message which this node lacks.
-func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, fresh bool) {
+func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, fresh, searched bool) {
 	a, known := p.absent[key]
 	if !known {
-		a.askedOn = link.None
+		a.askedOn, a.searched = link.None, searched
 	}
 	if a.holders.Has(s) {
 		return
@@ -131,6 +136,9 @@ func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, fresh bo
 	}
 	if p.absent == nil {
 		p.absent = map[message.Key]absent{}
+	}
+	if !known && !searched {
+		p.news++
 	}
 	a.holders.Put(s, true)
 	p.absent[key] = a
@@ -151,16 +159,17 @@ func (p *Puller) wait(now time.Duration, s link.Slot, lane Lane) time.Duration {
 	return p.node.PullWait(now, s, lane) + p.sources[s].distrust
 }
 
-// Arrived takes note of a new message, from link s or from None, and returns who is known to have it.
-func (p *Puller) Arrived(now time.Duration, s link.Slot, key message.Key) link.Set {
+// Arrived takes note of a new message, from link s or from None, and returns who is known to have it,
+// and whether catch-up found it.
+func (p *Puller) Arrived(now time.Duration, s link.Slot, key message.Key) (holders link.Set, searched bool) {
 	if len(p.absent) == 0 {
-		return 0
+		return 0, false
 	}
 	a, known := p.absent[key]
 	if !known {
-		return 0
+		return 0, false
 	}
-	delete(p.absent, key)
+	p.forget(key, a)
 	if a.askedOn != link.None {
 		from := &p.sources[a.askedOn]
 		q := &from.lanes[a.lane]
@@ -168,13 +177,22 @@ func (p *Puller) Arrived(now time.Duration, s link.Slot, key message.Key) link.S
 			p.due = now
 		}
 		if s == a.askedOn {
-			q.servedAt, from.distrust = now, from.distrust/2
+			from.distrust /= 2
+			for lane := range a.lane + 1 { // a more urgent message is a good reason for the others to wait
+				from.lanes[lane].servedAt = now
+			}
 		}
 	}
 	if len(p.absent) == 0 {
 		p.due = min(p.due, now+time.Second/10) // to let go of the offers
 	}
-	return a.holders
+	return a.holders, a.searched
+}
+
+func (p *Puller) forget(key message.Key, a absent) {
+	if delete(p.absent, key); !a.searched {
+		p.news--
+	}
 }
 
 // Lost forgets a link, and asks others for what was asked of it.
@@ -195,7 +213,7 @@ func (p *Puller) Lost(s link.Slot) {
 
 func (p *Puller) disown(s link.Slot, key message.Key, a absent) {
 	if a.holders.Put(s, false); a.holders == 0 {
-		delete(p.absent, key)
+		p.forget(key, a)
 	} else {
 		p.absent[key] = a
 	}
@@ -238,7 +256,7 @@ func (p *Puller) Run(now time.Duration) {
 		p.due = min(p.due, due)
 	}
 	if p.active == 0 {
-		p.absent = nil // a map never shrinks
+		p.absent, p.news = nil, 0 // a map never shrinks
 	}
 }
 

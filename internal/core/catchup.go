@@ -105,7 +105,7 @@ func (n *Node) onAnswer(s link.Slot, payload []byte) error {
 		err = n.links[s].session.Answered(n.cfg.Store, answer)
 	}
 	if err == nil {
-		n.offered(s, answer.Keys, false)
+		n.offered(s, answer.Keys, wire.TypeAnswer)
 		n.working.Put(s, true)
 	}
 	return err

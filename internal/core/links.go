@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/wire"
 	"floodlight.example/floodlight/radio"
 )
@@ -35,7 +36,10 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link, peer radi
 func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 	n := (*Node)(w)
 	n.links[s] = neighbour{}
-	for _, set := range [...]*link.Set{&n.level, &n.working, &n.dropping, &n.silent, &n.unfinished, &n.caughtUp, &n.theyCaughtUp, &n.suspect} {
+	for _, set := range [...]*link.Set{
+		&n.level, &n.working, &n.dropping, &n.silent, &n.unfinished, &n.caughtUp, &n.theyCaughtUp, &n.suspect,
+		&n.swampedPeers, &n.pullingPeers,
+	} {
 		set.Put(s, false)
 	}
 	n.scheduler.Lost(s)
@@ -56,9 +60,13 @@ func (w *wiring) tellPolicy(s link.Slot, payload []byte) {
 
 // reshape follows any change to the links or the tree. The next message must already go the new way.
 func (n *Node) reshape() {
-	was := n.eager
+	was, pushing := n.eager, n.pushing
 	if n.eager = n.policy.Eager(n.tree.Eager(), n.views.Up()); n.eager != was {
 		n.puller.Wake()
+	}
+	n.pushing = n.eager &^ n.pullingPeers
+	for s := range (pushing &^ n.pushing & n.views.Up()).All() {
+		n.scheduler.Withdraw(n.now, s, func(key message.Key, fresh bool) { n.announceLater(key, fresh, link.Only(s)) })
 	}
 	n.scheduler.Order = n.tree.Order(n.scheduler.Order[:0])
 	n.changed = true
@@ -75,6 +83,7 @@ func (n *Node) settle() {
 		if n.caughtUp.Has(s) {
 			advert.Flags |= wire.CaughtUp
 		}
+		advert.Flags |= n.strainFlags()
 		var buffer [48]byte
 		n.scheduler.Control(s, wire.TypeAdvert, wire.AppendAdvert(buffer[:0], &advert))
 	}
@@ -153,7 +162,10 @@ func (n *Node) onAdvert(s link.Slot, payload []byte) error {
 		n.confirmAllBefore(s)
 		n.working.Put(s, true)
 	}
-	n.tree.Heard(n.now, s, &advert)
+	n.swampedPeers.Put(s, advert.Flags&wire.Swamped != 0)
+	n.pullingPeers.Put(s, advert.Flags&wire.Pulling != 0)
+	n.tree.Heard(n.now, s, &advert, n.links[s].RoundTrip)
+	n.reviewPulling()
 	n.reshape()
 	return nil
 }

@@ -28,6 +28,7 @@ type Node struct {
 	promised time.Duration // what Flush last returned
 	changed  bool          // the links or the tree, since the last Flush
 	eager    link.Set
+	pushing  link.Set // eager links whose neighbours take pushes of status
 	level    link.Set // links whose keys the node has searched to the end
 	working  link.Set // links whose catch-up may have something to do
 	dropping link.Set // links to close at the next Flush
@@ -44,6 +45,7 @@ type Node struct {
 
 	relay
 	pace
+	strain
 	catchUp
 	passing
 }
@@ -146,7 +148,7 @@ func (n *Node) Flush(now time.Duration) time.Duration {
 func (n *Node) Status(now time.Duration) Status {
 	place := n.tree.Place(now)
 	status := Status{
-		CatchingUp: n.catchingUp(), Missing: n.puller.Missing(), MeshFull: n.meshFull(now) != nil,
+		CatchingUp: n.catchingUp(), Missing: n.puller.Missing(), MeshFull: n.meshFull() != nil,
 		Cluster: uint64(place.Beacon.Root), Root: place.Root, Hops: int(place.Beacon.Distance / tree.Hop), Counters: n.counters,
 	}
 	status.Dials, status.BytesSent, status.BytesReceived = n.views.Dials, n.scheduler.BytesSent, n.scheduler.BytesReceived

@@ -16,7 +16,8 @@ import (
 
 var DefaultPullWait = 100 * time.Millisecond
 var OldWait, OldMaxWait = 400 * time.Millisecond, 2500 * time.Millisecond
-var LagFactor = 1.0
+var LagFactor, WaitTrips = 1.0, 8.0
+var ShortBatch = 16
 
 const (
 	// maxBirths bounds the fresh messages whose age the node remembers.
@@ -115,22 +116,39 @@ func (n *Node) noteLag(kind message.Kind, age time.Duration) {
 
 // forward pushes a new message along the tree, and announces it on every other link.
 func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
-	lacking := n.views.Up() &^ link.Only(from) &^ n.puller.Arrived(n.now, from, m.Key)
-	push, news := lacking&n.eager, &n.freshNews
-	if n.now-born < schedule.FreshFor {
+	holders, searchedFor := n.puller.Arrived(n.now, from, m.Key)
+	lacking, fresh := n.views.Up()&^link.Only(from)&^holders, n.now-born < schedule.FreshFor
+	push := lacking & n.eager
+	if m.Kind() == message.Status {
+		push &^= n.pullingPeers
+	}
+	if fresh {
 		if n.births.Len() == maxBirths {
 			n.births.Pop()
 		}
 		n.births.Push(birth{uint32(m.Key.Tag), uint32(born.Milliseconds())})
 	} else {
 		// An old message is probably not news to a neighbour whose keys this node has yet to search.
-		push, news = push&n.level, &n.oldNews
+		push &= n.level
 	}
 	n.scheduler.Push(n.now, push, m, born, from)
-	if lacking != push && news.Add(m.Key, lacking&^push) {
-		n.announce()
+	if lacking != push {
+		n.announceLater(m.Key, fresh, lacking&^push)
 	}
-	n.noteTraffic(m)
+	n.noteTraffic(m, fresh, searchedFor)
+}
+
+func (n *Node) announceLater(key message.Key, fresh bool, to link.Set) {
+	news := &n.oldNews
+	if fresh {
+		news = &n.freshNews
+	}
+	// A neighbour that pulls is waiting for the announcement, so it gets smaller batches.
+	if batched := news.Add(key, to); batched == wire.MaxKeys || batched >= ShortBatch && to&n.pullingPeers != 0 {
+		n.announce()
+	} else if batched == 1 {
+		n.tickSoon()
+	}
 }
 
 // announce sends the batched announcements.
@@ -158,7 +176,7 @@ func (n *Node) onKeys(s link.Slot, t wire.Type, payload []byte) error {
 		return err
 	}
 	if t != wire.TypeWant {
-		n.offered(s, keys, t == wire.TypeHaveFresh)
+		n.offered(s, keys, t)
 		return nil
 	}
 	for _, key := range keys {
@@ -170,12 +188,13 @@ func (n *Node) onKeys(s link.Slot, t wire.Type, payload []byte) error {
 }
 
 // offered takes keys that a neighbour has.
-func (n *Node) offered(s link.Slot, keys []message.Key, fresh bool) {
+func (n *Node) offered(s link.Slot, keys []message.Key, in wire.Type) {
+	fresh := in == wire.TypeHaveFresh
 	for _, key := range keys {
 		if n.holds(key) {
 			n.scheduler.Cancel(s, key)
 		} else if fresh || !n.noRoom[key.Kind()] {
-			n.puller.Offer(n.now, s, key, fresh)
+			n.puller.Offer(n.now, s, key, fresh, in == wire.TypeAnswer)
 		}
 	}
 }
@@ -210,8 +229,9 @@ func pullWindow(limits radio.Limits) int {
 // bodies, so the wait grows with the tree's own delay, or pulls would feed the congestion.
 func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) time.Duration {
 	const treeQuiet, heavy = 300 * time.Millisecond, 4 * time.Second
-	if w.eager.Has(s) && !w.silent.Has(s) {
-		return 0 // it announces only what it is not going to push
+	pushed := !w.pulling || lane.Kind() == message.SOS
+	if (w.eager.Has(s) || !pushed) && !w.silent.Has(s) {
+		return 0 // a tree link announces only what it is not going to push
 	}
 	var queued time.Duration
 	if pressure := w.tree.MeshPressure(); pressure >= heavy && lane.Kind() == message.Status {
@@ -221,7 +241,7 @@ func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) t
 	case w.silent.Has(s):
 		return link.MaxGap
 	case lane.Fresh():
-		return w.cfg.PullWait + w.airtime(4096) + time.Duration(LagFactor*float64(w.lag[lane.Kind()])) + queued
+		return max(w.cfg.PullWait, time.Duration(WaitTrips*float64(w.links[s].RoundTrip))) + time.Duration(LagFactor*float64(w.lag[lane.Kind()])) + queued
 	case now < w.backlogAt+treeQuiet+w.airtime(radio.QueueBytes):
 		return OldMaxWait + queued
 	}

@@ -28,7 +28,7 @@ func (n *Node) Send(now time.Duration, req SendRequest) error {
 			return nil
 		}
 	}
-	if full := n.meshFull(now); full != nil && req.Kind == message.Status {
+	if full := n.meshFull(); full != nil && req.Kind == message.Status {
 		n.counters.Refused++
 		return full
 	}

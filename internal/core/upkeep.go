@@ -4,16 +4,11 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/link"
-	"floodlight.example/floodlight/internal/message"
-	"floodlight.example/floodlight/internal/schedule"
-	"floodlight.example/floodlight/internal/tree"
 	"floodlight.example/floodlight/internal/wire"
 	"floodlight.example/floodlight/radio"
 )
 
 var BusyTick = 100 * time.Millisecond
-var PaceDepth uint32 = 50
-var FullAt = 6 * time.Second
 
 const (
 	idleTick = time.Second
@@ -29,13 +24,6 @@ type pace struct {
 	tickedAt  time.Duration
 	watchAt   time.Duration // when some link will have been silent for too long
 	silent    link.Set
-
-	arrivals     int // messages, since the last tick
-	arrivedBytes int
-	rate         float64 // messages a second
-	inflow       float64 // the share of the radio that one copy of the traffic has taken, at its recent peak
-	measured     schedule.Load
-	strained     bool
 }
 
 func newPace(now time.Duration, limits radio.Limits) pace {
@@ -46,13 +34,6 @@ func newPace(now time.Duration, limits radio.Limits) pace {
 }
 
 func (p *pace) airtime(bytes int) time.Duration { return time.Duration(float64(bytes) * p.nsPerByte) }
-
-func (n *Node) noteTraffic(m *message.Message) {
-	n.arrivedBytes += len(m.Raw)
-	if n.arrivals++; n.arrivals == 1 {
-		n.tickSoon()
-	}
-}
 
 func (n *Node) tickSoon() {
 	n.tickAt = min(n.tickAt, n.now+n.busyTick)
@@ -98,44 +79,6 @@ func (n *Node) tick() {
 	n.tickAt, n.tickedAt = n.now+period, n.now
 }
 
-func (n *Node) takeStock() {
-	const rateMemory, peakMemory, strainedUse, relievedUse = 1.0, 20.0, 0.7, 0.45
-	if elapsed := (n.now - n.tickedAt).Seconds(); elapsed > 0 {
-		n.rate += (float64(n.arrivals) - n.rate*elapsed) / (elapsed + rateMemory)
-		share := n.airtime(n.arrivedBytes).Seconds() / elapsed
-		memory := peakMemory
-		if share > n.inflow {
-			memory = rateMemory
-		}
-		n.inflow += (share - n.inflow) * elapsed / (elapsed + memory)
-		n.arrivals, n.arrivedBytes = 0, 0
-	}
-	n.measured = n.scheduler.Measure(n.now)
-	n.strained = n.measured.Use > strainedUse || n.strained && n.measured.Use > relievedUse
-	n.changed = n.changed || n.load() != n.tree.Load
-	n.scheduler.Paced = n.tree.Depth() >= PaceDepth && n.measured.Backlog < FullAt*3/4
-}
-
-func (n *Node) load() tree.Load {
-	load := tree.Load{Strained: n.strained, Pressure: uint8(min(n.measured.Backlog*4/time.Second, 255))}
-	n.views.Load(n.now, &load)
-	return load
-}
-
-// meshFull says why a status would be refused now, or nil. Every message passes every node, so word of
-// a backlog far away is believed only if the traffic here could plausibly fill a radio.
-func (n *Node) meshFull(time.Duration) *MeshFullError {
-	const plausibleInflow = 1.0 / 14
-	backlog := n.measured.Backlog
-	if n.inflow >= plausibleInflow {
-		backlog = max(backlog, n.tree.MeshPressure())
-	}
-	if backlog < FullAt || n.views.Up() == 0 {
-		return nil
-	}
-	return &MeshFullError{RetryAfter: (backlog - FullAt + 2*time.Second).Truncate(time.Second)}
-}
-
 // slack is how late a frame may be on a sound link.
 func (n *Node) slack(s link.Slot) time.Duration {
 	return 30*time.Millisecond + 2*n.links[s].RoundTrip + n.airtime(radio.QueueBytes)
@@ -168,6 +111,9 @@ func (n *Node) watch() {
 
 func (n *Node) setSilent(s link.Slot, silent bool) {
 	n.silent.Put(s, silent)
+	if silent {
+		n.counters.Invalid++
+	}
 	n.tree.Silent(n.now, s, silent)
 	n.reshape()
 	n.puller.Wake()

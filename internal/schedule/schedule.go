@@ -19,7 +19,8 @@ import (
 // is left out, so that the limit does not depend on the size of the mesh.
 var FreshFor = 3 * time.Second
 
-var PackMicros, BacklogPackMicros, PaceShare, FreshWindowX = 600, 1600, 0.2, 2.5
+var LeastPack = 700
+var PackMicros, BacklogPackMicros, PaceShare = 600, 1600, 0.2
 
 const (
 	// maxQueued bounds the entries on one link.
@@ -101,9 +102,14 @@ func New(port radio.Port, limits radio.Limits, slots int, node Node) *Scheduler 
 		port: port, node: node, outlets: make([]outlet, slots), due: link.Never,
 		frameBytes: limits.FrameBytes, bytesPerSecond: max(limits.BitsPerSecond/8, 1),
 	}
-	const most, leastPack = radio.QueueBytes * 3 / 4, 1000
+	const most = radio.QueueBytes * 3 / 4
+	leastPack := LeastPack
 	window := limits.WindowBytes()
-	s.windows = [classes]int{min(4*window, most+1024), min(int(FreshWindowX*float64(window)), most), min(2*window, most), window}
+	fresh := window
+	if window > message.MaxBytes { // a fast radio can spare the time to keep a few frames in hand
+		fresh = window * 5 / 2
+	}
+	s.windows = [classes]int{min(max(4*window, 4096), most+1024), min(fresh, most), min(fresh, 2*window, most), window}
 	short := min(max(s.bytesPerSecond*PackMicros/1e6, leastPack), s.frameBytes)
 	long := min(max(s.bytesPerSecond*BacklogPackMicros/1e6, leastPack), s.frameBytes)
 	s.packs = [classes]int{short, short, long, long}
@@ -181,6 +187,37 @@ func (s *Scheduler) Cancel(slot link.Slot, key message.Key) {
 	}
 }
 
+// Withdraw takes the pushes of status out of a link's queue, and passes each to announce instead.
+func (s *Scheduler) Withdraw(now time.Duration, slot link.Slot, announce func(key message.Key, fresh bool)) {
+	b := s.outlets[slot].backlog
+	if b == nil {
+		return
+	}
+	for _, c := range [...]class{pushedBacklog, fresh} {
+		var kept fairQueue
+		for len(b.queues[c].lanes) > 0 {
+			e := b.queues[c].pop()
+			if e.bytes == 0 || e.key.Kind() == message.SOS {
+				kept.push(e)
+			} else if s.leave(slot, e) {
+				announce(e.key, now-e.born < FreshFor)
+			}
+		}
+		b.queues[c] = kept
+	}
+	s.ready.Put(slot, true)
+}
+
+// leave accounts for an entry that has been popped for good, and reports whether it was still wanted.
+func (s *Scheduler) leave(slot link.Slot, e entry) bool {
+	b := s.outlets[slot].backlog
+	_, wanted := b.queued[e.key]
+	delete(b.queued, e.key)
+	b.count--
+	s.pushedBytes[slot] -= int32(e.bytes)
+	return wanted
+}
+
 func (s *Scheduler) enqueue(slot link.Slot, c class, e entry) {
 	o := &s.outlets[slot]
 	if o.backlog == nil {
@@ -249,17 +286,13 @@ func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
 			return
 		}
 		e := b.queues[c].pop()
-		_, wanted := b.queued[e.key]
-		if aged := classOf(e.key.Kind(), now-e.born, e.bytes > 0); wanted && aged > c {
+		if aged := classOf(e.key.Kind(), now-e.born, e.bytes > 0); aged > c {
 			b.queues[aged].push(e)
 			continue
 		}
-		b.count--
-		s.pushedBytes[slot] -= int32(e.bytes)
-		if !wanted {
+		if !s.leave(slot, e) {
 			continue
 		}
-		delete(b.queued, e.key)
 		if m := s.node.Get(e.key); m != nil {
 			s.write(now, slot, c, m, e.born)
 			b.notePassing(c)

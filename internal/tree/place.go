@@ -57,7 +57,7 @@ func (t *Tree) Place(now time.Duration) Place {
 }
 
 func (t *Tree) rooted(now time.Duration) bool {
-	return t.root || t.adrift == 0 && now < t.advancedAt+Heartbeat+grace
+	return t.root || t.adrift == 0 && now < t.advancedAt+Heartbeat+t.grace()
 }
 
 // Spare reports whether a link can close without splitting anything: the tree does not use it, and

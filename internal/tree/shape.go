@@ -56,7 +56,7 @@ func (t *Tree) measure(now time.Duration) {
 		t.Owe(link.Only(t.parent))
 	}
 	const pressureStep = 4
-	for s := range t.branches().All() {
+	for s := range t.Branches().All() {
 		t.tell.Put(s, t.tell.Has(s) || differ(uint32(t.pressureWithout(s)), uint32(t.neighbours[s].toldPress), pressureStep))
 	}
 }
@@ -66,8 +66,8 @@ func differ(a, b, step uint32) bool { return max(a, b)-min(a, b) >= max(step, ma
 
 func (t *Tree) liveChildren() link.Set { return t.children &^ t.silent &^ link.Only(t.parent) }
 
-// branches is the links of the tree proper, without grafts.
-func (t *Tree) branches() link.Set { return (t.children | link.Only(t.parent)) &^ t.silent }
+// Branches is the links of the tree proper, without grafts.
+func (t *Tree) Branches() link.Set { return (t.children | link.Only(t.parent)) &^ t.silent }
 
 // MeshPressure is the worst backlog anywhere on the tree.
 func (t *Tree) MeshPressure() time.Duration {
@@ -76,7 +76,7 @@ func (t *Tree) MeshPressure() time.Duration {
 
 func (t *Tree) pressureWithout(except link.Slot) uint8 {
 	worst := t.Pressure
-	for s := range (t.branches() &^ link.Only(except)).All() {
+	for s := range (t.Branches() &^ link.Only(except)).All() {
 		worst = max(worst, t.neighbours[s].Pressure)
 	}
 	return worst

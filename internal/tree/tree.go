@@ -22,8 +22,6 @@ const Hop = 16
 const Heartbeat = time.Second
 
 const (
-	// grace is how long a node waits for its parent to pass on a heartbeat that it has heard elsewhere.
-	grace = 450 * time.Millisecond
 	// adriftHops is how far below an orphan nodes are told not to wait for their parents.
 	adriftHops = 8
 	// stickiness is the least gain for which a node changes its parent.
@@ -60,6 +58,7 @@ type Tree struct {
 	advancedAt time.Duration
 	labelledAt time.Duration
 	graceEnds  time.Duration
+	roundTrip  time.Duration // typical of its links
 	expiryLag  time.Duration
 	shrunkAt   time.Duration // since when the root's cluster has been far too small for its rank
 	buried     [4]grave
@@ -116,8 +115,9 @@ func (t *Tree) Silent(now time.Duration, s link.Slot, silent bool) {
 }
 
 // Heard takes a neighbour's advert.
-func (t *Tree) Heard(now time.Duration, s link.Slot, a *wire.Advert) {
+func (t *Tree) Heard(now time.Duration, s link.Slot, a *wire.Advert, roundTrip time.Duration) {
 	n := &t.neighbours[s]
+	t.roundTrip += (roundTrip - t.roundTrip) / 4
 	if !t.heard.Has(s) || a.Root != n.Root || a.Beat != n.Beat {
 		n.advancedAt = now
 	}
@@ -224,7 +224,7 @@ func (t *Tree) reviewParent(now time.Duration) {
 	if ahead == 0 {
 		t.graceEnds = link.Never
 	} else if t.graceEnds == link.Never {
-		t.graceEnds = now + grace
+		t.graceEnds = now + t.grace()
 	}
 	cutOff := !kin.Has(t.parent) || t.neighbours[t.parent].Adrift > 0
 	if ahead.Has(t.parent) || ahead != 0 && (cutOff || now >= t.graceEnds) {
@@ -234,6 +234,9 @@ func (t *Tree) reviewParent(now time.Duration) {
 		t.parent = best
 	}
 }
+
+// grace is how long a node waits for its parent to pass on a heartbeat that it has heard elsewhere.
+func (t *Tree) grace() time.Duration { return min(Heartbeat/4+8*t.roundTrip, 2*Heartbeat) }
 
 // offer is this node's distance with s as its parent.
 func (t *Tree) offer(s link.Slot) uint32 {

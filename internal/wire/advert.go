@@ -29,6 +29,8 @@ const (
 	Graft                            // the sender has lost its parent, and wants this link eager for now
 	Stale                            // the root's heartbeat has stopped reaching the sender
 	CaughtUp                         // the sender has all that the receiver had when they linked
+	Swamped                          // the sender's radio cannot carry a copy of the traffic for each of its tree links
+	Pulling                          // the sender will ask for what it needs: push it nothing but SOS
 )
 
 // Advert is the root's heartbeat as one node passes it to one neighbour, with the sender's own state.
@@ -48,7 +50,7 @@ type Advert struct {
 
 // AppendAdvert appends an advert's payload.
 func AppendAdvert(to []byte, a *Advert) []byte {
-	to = binary.BigEndian.AppendUint32(append(to, a.Rank, byte(a.Flags)|a.Adrift<<4, a.Pressure), a.Root)
+	to = binary.BigEndian.AppendUint32(append(to, a.Rank, byte(a.Flags), a.Adrift, a.Pressure), a.Root)
 	to = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(to, a.Clock.Stamp), a.Clock.Echo)
 	for _, v := range [...]uint32{uint32(a.Clock.HeldMs), a.Beat, a.Distance, a.Toll, a.Total, a.Size, a.Height} {
 		to = binary.AppendUvarint(to, uint64(v))
@@ -60,8 +62,7 @@ func AppendAdvert(to []byte, a *Advert) []byte {
 func ParseAdvert(payload []byte) (a Advert, err error) {
 	r := reader{rest: payload}
 	a.Rank = uint8(r.fixed(1))
-	packed := uint8(r.fixed(1))
-	a.Flags, a.Adrift = AdvertFlags(packed&15), packed>>4
+	a.Flags, a.Adrift = AdvertFlags(r.fixed(1)), uint8(r.fixed(1))
 	a.Pressure, a.Root = uint8(r.fixed(1)), uint32(r.fixed(4))
 	a.Clock = link.Clock{Stamp: uint16(r.fixed(2)), Echo: uint16(r.fixed(2)), HeldMs: uint16(r.uvarint(1<<16 - 1))}
 	a.Beat = uint32(r.uvarint(1<<32 - 1))
