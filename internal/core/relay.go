@@ -16,7 +16,7 @@ import (
 
 var DefaultPullWait = 100 * time.Millisecond
 var OldWait, OldMaxWait = 400 * time.Millisecond, 2500 * time.Millisecond
-var LagFactor, WaitTrips = 1.0, 8.0
+var LagFactor, WaitTrips = 1.0, 6.0
 var ShortBatch = 16
 
 const (

@@ -111,9 +111,6 @@ func (n *Node) watch() {
 
 func (n *Node) setSilent(s link.Slot, silent bool) {
 	n.silent.Put(s, silent)
-	if silent {
-		n.counters.Invalid++
-	}
 	n.tree.Silent(n.now, s, silent)
 	n.reshape()
 	n.puller.Wake()

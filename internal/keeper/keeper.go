@@ -138,7 +138,8 @@ func (k *Keeper) CancelTake() bool {
 }
 
 // Resume follows ErrUnknownReceipt. It records every id that the application has, and answers with
-// an empty batch whose receipt opens the inbox again.
+// an empty batch whose receipt opens the inbox again. Its gap is all of history up to the mark, since
+// nobody knows which of that a crash skipped.
 func (k *Keeper) Resume(have []message.ID) error {
 	if k.inbox != idle {
 		return ErrInboxBusy
@@ -147,7 +148,7 @@ func (k *Keeper) Resume(have []message.ID) error {
 		return err
 	}
 	at := k.store.Mark().Cursor
-	k.shown, k.batch = Receipt{}, Batch{Skipped: Gap{at, at}}
+	k.shown, k.batch = Receipt{}, Batch{Skipped: Gap{To: at}}
 	return k.mark(at)
 }
 

@@ -71,8 +71,9 @@ type backlog struct {
 
 type outlet struct {
 	stream
-	backlog *backlog
-	paceAt  time.Duration // when pushed backlog may go on
+	backlog  *backlog
+	servedAt time.Duration // when it last got a message other than a fresh SOS
+	paceAt   time.Duration // when pushed backlog may go on
 }
 
 // Scheduler owns everything that a node sends on its links.
@@ -87,6 +88,8 @@ type Scheduler struct {
 
 	windows, packs [classes]int // bytes in the radio, and in one frame
 	frameBytes     int
+	fast           bool
+	turn           int
 	bytesPerSecond int
 
 	// Order is the links in the order that they are served.
@@ -106,7 +109,7 @@ func New(port radio.Port, limits radio.Limits, slots int, node Node) *Scheduler 
 	leastPack := LeastPack
 	window := limits.WindowBytes()
 	fresh := window
-	if window > message.MaxBytes { // a fast radio can spare the time to keep a few frames in hand
+	if s.fast = window > message.MaxBytes; s.fast { // a fast radio can spare the time to keep a few frames in hand
 		fresh = window * 5 / 2
 	}
 	s.windows = [classes]int{min(max(4*window, 4096), most+1024), min(fresh, most), min(fresh, 2*window, most), window}
@@ -132,7 +135,7 @@ func (s *Scheduler) Lost(slot link.Slot) {
 // Drained takes the radio's report that bytes have left a link's queue.
 func (s *Scheduler) Drained(slot link.Slot, bytes int) {
 	s.outlets[slot].inRadio -= bytes
-	s.ready.Put(slot, true)
+	s.ready |= s.waiting
 }
 
 // SentAt is when the link last got a frame.
@@ -236,8 +239,29 @@ func (s *Scheduler) enqueue(slot link.Slot, c class, e entry) {
 }
 
 func (s *Scheduler) mayGo(now time.Duration, o *outlet, c class) bool {
-	return o.load() < s.windows[c] && (c != pushedBacklog || !s.Paced || now >= o.paceAt || o.room(s.packs[c]))
+	return o.load() < s.windows[c] && (c == freshSOS || s.hasAir(now)) && (c != pushedBacklog || !s.Paced || now >= o.paceAt || o.room(s.packs[c]))
 }
+
+// hasAir keeps a slow radio to a few frames at a time over all its links, since SOS queues behind them all.
+// A link that has not moved for a while is stuck on its neighbour, and holds up nobody else.
+func (s *Scheduler) hasAir(now time.Duration) bool {
+	if s.fast {
+		return true
+	}
+	busy := 0
+	for _, slot := range s.Order {
+		o := &s.outlets[slot]
+		if stuckAt := o.sentAt + StuckAfter; o.unsent() > 0 && o.load() >= s.windows[fresh] || o.load() >= s.windows[fresh] && now < stuckAt {
+			if busy++; busy == BusyLinks {
+				s.due = min(s.due, max(stuckAt, now+StuckAfter/4))
+				return false
+			}
+		}
+	}
+	return true
+}
+
+var StuckAfter, BusyLinks = 200 * time.Millisecond, 2
 
 // write commits a message to a link's stream.
 func (s *Scheduler) write(now time.Duration, slot link.Slot, c class, m *message.Message, born time.Duration) {
@@ -250,6 +274,7 @@ func (s *Scheduler) write(now time.Duration, slot link.Slot, c class, m *message
 	s.unsent.Put(slot, true)
 	if m.Kind() == message.Status {
 		s.statusBytes += len(m.Raw)
+		o.servedAt = now
 	}
 	if c == pushedBacklog && s.Paced {
 		o.paceAt = max(o.paceAt, now) + time.Duration(float64(len(m.Raw))*float64(time.Second)/(PaceShare*float64(s.bytesPerSecond)))
@@ -264,6 +289,19 @@ func (s *Scheduler) Flush(now time.Duration) time.Duration {
 	moving := s.ready & s.waiting
 	if s.ready = 0; moving|s.unsent == 0 {
 		return s.due
+	}
+	if !s.fast && moving.Len() > 1 { // they compete for the radio, so the one that has waited longest goes first
+		for rest := moving; rest != 0; {
+			next := link.None
+			for slot := range rest.All() {
+				if next == link.None || s.outlets[slot].servedAt < s.outlets[next].servedAt {
+					next = slot
+				}
+			}
+			s.drain(now, next)
+			rest.Put(next, false)
+		}
+		moving = 0
 	}
 	for _, slot := range s.Order {
 		if moving.Has(slot) {
@@ -315,7 +353,7 @@ func (s *Scheduler) pick(now time.Duration, o *outlet) (class, bool) {
 		first++
 	}
 	if !s.mayGo(now, o, first) {
-		if o.load() < s.windows[first] {
+		if first == pushedBacklog && now < o.paceAt {
 			s.due = min(s.due, o.paceAt)
 		}
 		return 0, false
