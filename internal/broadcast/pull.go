@@ -15,7 +15,9 @@ const (
 	// roomOffers is the level under which catch-up may look for more.
 	roomOffers = 2048
 	// maxDistrust bounds the extra wait before pulling from a link that has failed to serve.
-	maxDistrust = 4 * time.Second
+	maxDistrust = 2 * time.Second
+	// distrustFactor is how many times longer than that wait the distrust lasts.
+	distrustFactor = 15
 )
 
 // Lane separates pulls that wait for different times: by kind, and by whether the message is fresh.
@@ -70,7 +72,8 @@ type queues struct {
 
 type source struct {
 	lanes    *[lanes]queues
-	distrust time.Duration
+	distrust time.Duration // added to every wait, after it has failed to serve
+	trustAt  time.Duration
 }
 
 // Puller fetches each missing message once, from one of the neighbours that have it.
@@ -156,6 +159,9 @@ func (p *Puller) queues(s link.Slot, lane Lane) *queues {
 }
 
 func (p *Puller) wait(now time.Duration, s link.Slot, lane Lane) time.Duration {
+	if now >= p.sources[s].trustAt {
+		return p.node.PullWait(now, s, lane)
+	}
 	return p.node.PullWait(now, s, lane) + p.sources[s].distrust
 }
 
@@ -177,7 +183,6 @@ func (p *Puller) Arrived(now time.Duration, s link.Slot, key message.Key) (holde
 			p.due = now
 		}
 		if s == a.askedOn {
-			from.distrust /= 2
 			for lane := range a.lane + 1 { // a more urgent message is a good reason for the others to wait
 				from.lanes[lane].servedAt = now
 			}
@@ -241,7 +246,9 @@ func (p *Puller) Run(now time.Duration) {
 		for lane := range Lane(lanes) {
 			if now >= p.giveUpAt(s, lane) {
 				p.release(s, lane)
-				p.sources[s].distrust = min(2*p.sources[s].distrust+p.node.Patience(s, lane), maxDistrust)
+				from := &p.sources[s]
+				from.distrust = min(2*from.distrust+p.node.Patience(s, lane), maxDistrust)
+				from.trustAt = now + distrustFactor*from.distrust
 				p.node.Dropped(s)
 			}
 		}
@@ -261,7 +268,11 @@ func (p *Puller) Run(now time.Duration) {
 }
 
 func (p *Puller) giveUpAt(s link.Slot, lane Lane) time.Duration {
-	const dripFactor = 8 // a link that serves just often enough still cannot sit on one message for ever
+	// A link that serves just often enough still cannot sit on one message for ever.
+	dripFactor := time.Duration(6)
+	if lane.Fresh() {
+		dripFactor = 2
+	}
 	q := &p.sources[s].lanes[lane]
 	for q.asked.Len() > 0 {
 		head := q.asked.At(0)

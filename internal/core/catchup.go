@@ -82,7 +82,7 @@ func (n *Node) checkCatchUp() {
 	}
 	// Under a backlog a search would only find what is already queued.
 	if stalest != link.None && n.now >= max(n.recheckAt, n.links[stalest].searchedAt+recheckEvery) &&
-		n.tree.MeshPressure() < time.Second {
+		n.pressure() < time.Second {
 		n.recheckAt = n.now + recheckEvery
 		n.startSearch(stalest)
 	}

@@ -16,6 +16,9 @@ type neighbour struct {
 	greeted bool
 	partial []byte        // the start of a record that the next frame goes on with
 	gap     time.Duration // what this node has promised
+	firsts  int           // see grafting
+	wasLazy bool
+	served  int // messages that it has asked for
 	search
 }
 
@@ -28,6 +31,7 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link, peer radi
 	n.tree.Linked(now, s, peer)
 	n.policy.Linked(s)
 	n.startSearch(s)
+	n.measureTrips()
 	n.tickSoon()
 	n.reshape()
 }
@@ -38,7 +42,7 @@ func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 	n.links[s] = neighbour{}
 	for _, set := range [...]*link.Set{
 		&n.level, &n.working, &n.dropping, &n.silent, &n.unfinished, &n.caughtUp, &n.theyCaughtUp, &n.suspect,
-		&n.swampedPeers, &n.pullingPeers,
+		&n.swampedPeers, &n.pullingPeers, &n.grafts,
 	} {
 		set.Put(s, false)
 	}
@@ -84,7 +88,7 @@ func (n *Node) settle() {
 			advert.Flags |= wire.CaughtUp
 		}
 		advert.Flags |= n.strainFlags()
-		var buffer [48]byte
+		var buffer [64]byte
 		n.scheduler.Control(s, wire.TypeAdvert, wire.AppendAdvert(buffer[:0], &advert))
 	}
 	if len(n.links) > 0 {
@@ -151,6 +155,20 @@ func (n *Node) record(s link.Slot, t wire.Type, payload []byte) (err error) {
 	return err
 }
 
+// measureTrips finds the median round trip. Waits go by it, because a neighbour can fake its own.
+func (n *Node) measureTrips() {
+	var buffer [8]time.Duration
+	trips := buffer[:0]
+	for s := range n.views.Up().All() {
+		trips = append(trips, n.links[s].RoundTrip)
+	}
+	slices.Sort(trips)
+	n.typicalTrip = trips[(len(trips)-1)/2]
+}
+
+// trip is a link's round trip, as far as it is believable.
+func (n *Node) trip(s link.Slot) time.Duration { return min(n.links[s].RoundTrip, 3*n.typicalTrip) }
+
 func (n *Node) onAdvert(s link.Slot, payload []byte) error {
 	advert, err := wire.ParseAdvert(payload)
 	if err != nil {
@@ -164,7 +182,8 @@ func (n *Node) onAdvert(s link.Slot, payload []byte) error {
 	}
 	n.swampedPeers.Put(s, advert.Flags&wire.Swamped != 0)
 	n.pullingPeers.Put(s, advert.Flags&wire.Pulling != 0)
-	n.tree.Heard(n.now, s, &advert, n.links[s].RoundTrip)
+	n.measureTrips()
+	n.tree.Heard(n.now, s, &advert, n.typicalTrip)
 	n.reviewPulling()
 	n.reshape()
 	return nil

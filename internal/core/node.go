@@ -23,15 +23,16 @@ const syncSpacing = 100 * time.Millisecond
 
 // Node is the state machine.
 type Node struct {
-	now      time.Duration
-	due      time.Duration // of the next upkeep
-	promised time.Duration // what Flush last returned
-	changed  bool          // the links or the tree, since the last Flush
-	eager    link.Set
-	pushing  link.Set // eager links whose neighbours take pushes of status
-	level    link.Set // links whose keys the node has searched to the end
-	working  link.Set // links whose catch-up may have something to do
-	dropping link.Set // links to close at the next Flush
+	now         time.Duration
+	typicalTrip time.Duration // the median round trip of its links
+	due         time.Duration // of the next upkeep
+	promised    time.Duration // what Flush last returned
+	changed     bool          // the links or the tree, since the last Flush
+	eager       link.Set
+	pushing     link.Set // eager links whose neighbours take pushes of status
+	level       link.Set // links whose keys the node has searched to the end
+	working     link.Set // links whose catch-up may have something to do
+	dropping    link.Set // links to close at the next Flush
 
 	cfg       Config
 	links     []neighbour
@@ -46,6 +47,7 @@ type Node struct {
 	relay
 	pace
 	strain
+	grafting
 	catchUp
 	passing
 }
@@ -125,7 +127,7 @@ func (n *Node) Inbox() *keeper.Keeper { return n.keeper }
 func (n *Node) Flush(now time.Duration) time.Duration {
 	n.at(now)
 	for s := range n.dropping.All() {
-		n.views.Ban(now, s)
+		n.views.Close(now, s)
 	}
 	if now >= n.due {
 		n.upkeep()

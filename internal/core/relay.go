@@ -16,7 +16,8 @@ import (
 
 var DefaultPullWait = 100 * time.Millisecond
 var OldWait, OldMaxWait = 400 * time.Millisecond, 2500 * time.Millisecond
-var LagFactor, WaitTrips = 1.0, 6.0
+var WaitTrips = 6.0
+var MaxLag = 300 * time.Millisecond
 var ShortBatch = 16
 
 const (
@@ -26,7 +27,10 @@ const (
 	maxUnstored = 2048
 )
 
-var errForged = errors.New("a message with a bad signature")
+var (
+	errForged = errors.New("a message with a bad signature")
+	errGreedy = errors.New("asked for everything three times over")
+)
 
 // birth is when a fresh message would have been sent, had it never waited.
 type birth struct {
@@ -82,6 +86,9 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 	n.keep(m)
 	if n.eager.Has(s) {
 		n.noteLag(m.Kind(), age)
+	}
+	if age < schedule.FreshFor {
+		n.noteFirst(s)
 	}
 	n.forward(m, n.now-age, s)
 	return nil
@@ -179,8 +186,13 @@ func (n *Node) onKeys(s link.Slot, t wire.Type, payload []byte) error {
 		n.offered(s, keys, t)
 		return nil
 	}
+	const greedSlack = 2048
+	if l := &n.links[s]; l.served/greedSlack != (l.served+len(keys))/greedSlack && l.served > 3*n.cfg.Store.Below(message.EndKey).Count+greedSlack {
+		return errGreedy
+	}
 	for _, key := range keys {
 		if n.holds(key) {
+			n.links[s].served++
 			n.scheduler.Serve(n.now, s, key, n.born(key))
 		}
 	}
@@ -234,25 +246,25 @@ func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) t
 		return 0 // a tree link announces only what it is not going to push
 	}
 	var queued time.Duration
-	if pressure := w.tree.MeshPressure(); pressure >= heavy && lane.Kind() == message.Status {
+	if pressure := (*Node)(w).pressure(); pressure >= heavy && lane.Kind() == message.Status {
 		queued = min(2*pressure, 15*time.Second)
 	}
 	switch {
 	case w.silent.Has(s):
 		return link.MaxGap
 	case lane.Fresh():
-		return max(w.cfg.PullWait, time.Duration(WaitTrips*float64(w.links[s].RoundTrip))) + time.Duration(LagFactor*float64(w.lag[lane.Kind()])) + queued
+		return max(w.cfg.PullWait, time.Duration(WaitTrips*float64((*Node)(w).trip(s)))) + min(w.lag[lane.Kind()], MaxLag) + queued
 	case now < w.backlogAt+treeQuiet+w.airtime(radio.QueueBytes):
 		return OldMaxWait + queued
 	}
-	return OldWait + w.links[s].RoundTrip + queued
+	return OldWait + (*Node)(w).trip(s) + queued
 }
 
 // Patience is how long a link may take over the next message that was asked of it.
 func (w *wiring) Patience(s link.Slot, lane broadcast.Lane) time.Duration {
-	patience := 150*time.Millisecond + 2*w.links[s].RoundTrip + w.airtime(2*radio.QueueBytes)
+	patience := 150*time.Millisecond + 2*(*Node)(w).trip(s) + w.airtime(2*radio.QueueBytes)
 	if lane.Kind() == message.Status {
-		patience += min(w.tree.MeshPressure()/2, 2*time.Second)
+		patience += min((*Node)(w).pressure()/2, 2*time.Second)
 	}
 	if !lane.Fresh() {
 		patience += time.Second

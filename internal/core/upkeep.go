@@ -63,6 +63,7 @@ func (n *Node) upkeep() {
 // tick announces, keeps the promise to be heard, and takes stock.
 func (n *Node) tick() {
 	n.takeStock()
+	n.reviewGrafts()
 	n.announce()
 	n.forgetBirths()
 	n.checkCatchUp()

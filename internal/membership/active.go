@@ -7,6 +7,7 @@ package membership
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/link"
@@ -40,19 +41,22 @@ type Views struct {
 	taken, up link.Set
 	slots     []slot
 
-	passive    []peer
-	place      tree.Place // as of the last scan or dial
-	beacon     [wire.BeaconBytes]byte
-	filtered   bool
-	scans      int
-	allowance  float64 // dials that the node may make without needing to
-	allowedAt  time.Duration
-	evictAt    time.Duration // when a caller may next cost the node a spare link
-	restless   float64       // links that have broken lately
-	joinedAt   time.Duration // when it last went from no links to one
-	dialTime   time.Duration // what a dial usually takes
-	turns      turns
-	shortcutAt time.Duration
+	passive   []peer
+	place     tree.Place // as of the last scan or dial
+	beacon    [wire.BeaconBytes]byte
+	filtered  bool
+	scans     int
+	allowance float64 // dials that the node may make without needing to
+	allowedAt time.Duration
+	evictAt   time.Duration // when a caller may next cost the node a spare link
+	restless  float64       // links that have broken lately
+	joinedAt  time.Duration // when it last went from no links to one
+	dialTime  time.Duration // what a dial usually takes
+	turns     turns
+	several   uint16 // see exposure
+	choices   uint8
+	hubBits   uint32 // see hubs
+	bans      []ban
 
 	// Dials counts the node's own dials.
 	Dials uint64
@@ -68,7 +72,7 @@ type Views struct {
 func New(now time.Duration, port radio.Port, addr radio.Addr, slots int, t *tree.Tree, node Node, random *rand.Rand) *Views {
 	return &Views{
 		slots: make([]slot, slots), addr: addr, port: port, tree: t, node: node, rand: random,
-		allowance: MaxAllowance, allowedAt: now, dialTime: 2 * time.Second,
+		allowance: MaxAllowance, allowedAt: now, dialTime: 2 * time.Second, turns: turns{luck: random.Float64()},
 	}
 }
 
@@ -124,7 +128,7 @@ func (v *Views) Asked(now time.Duration, id radio.Link, caller radio.Addr) {
 		}
 		v.Close(now, s)
 	}
-	if caller == v.addr || v.free() == 0 && !v.admit(now, caller) {
+	if caller == v.addr || v.banned(now, caller) || v.free() == 0 && !v.admit(now, caller) {
 		v.port.Close(id)
 		return
 	}
@@ -168,10 +172,18 @@ func (v *Views) Broken(now time.Duration, s link.Slot) {
 
 // Ban closes the link of a neighbour that has broken the protocol, and leaves it alone for a while.
 func (v *Views) Ban(now time.Duration, s link.Slot) {
-	if p := v.find(v.slots[s].peer); p != nil {
-		p.failures, p.retryAt = maxQuickFailures, now+slowRetry
-	}
+	const banFor, maxBans = time.Minute, 32
+	v.bans = append(v.bans[max(len(v.bans)+1-maxBans, 0):], ban{v.slots[s].peer, now + banFor})
 	v.Close(now, s)
+}
+
+type ban struct {
+	addr  radio.Addr
+	until time.Duration
+}
+
+func (v *Views) banned(now time.Duration, addr radio.Addr) bool {
+	return slices.ContainsFunc(v.bans, func(b ban) bool { return b.addr == addr && now < b.until })
 }
 
 // Ended takes the radio's word that a slot's dial has failed, or its link has ended.
@@ -202,11 +214,12 @@ func (v *Views) release(now time.Duration, s link.Slot) {
 // Advertise brings the beacon up to date.
 func (v *Views) Advertise(now time.Duration) {
 	b := v.tree.Place(now).Beacon
-	b.Free = uint8(v.free())
+	b.Free, b.Several, b.Choices = uint8(v.free()), v.several, v.choices
+	b.Hopeful = v.choices > 0 && v.hopeful()
 	if v.spare(now) != link.None {
 		b.Flags |= wire.CanMakeRoom
 	}
-	if v.turns.crowded(now) {
+	if v.turns.crowded(now) || now < v.turns.insistUntil {
 		b.Flags |= wire.Crowded
 	}
 	if encoded := b.Encode(); encoded != v.beacon {
@@ -223,7 +236,7 @@ func (v *Views) Load(now time.Duration, load *tree.Load) {
 	if now < v.joinedAt+newcomerFor {
 		load.Toll += NewcomerToll
 	}
-	load.Shed, load.Waiting = v.turns.shed, v.turns.waiting
+	load.Shed, load.Crowded, load.Hubs = v.turns.shed, v.turns.crowded(now), v.hubBits
 }
 
 var NewcomerToll uint32 = 3 * tree.Hop

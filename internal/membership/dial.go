@@ -31,9 +31,7 @@ func (v *Views) Review(now time.Duration) {
 	if v.place.Orphan {
 		v.reattach(now)
 	}
-	if !v.turns.crowded(now) {
-		v.connect(now)
-	}
+	v.connect(now)
 }
 
 // best returns the callable phone with the highest score among those that qualify, or nil.
@@ -59,14 +57,14 @@ func (v *Views) connect(now time.Duration) {
 	const enough, hurried = 2, 4
 	for v.free() > 0 && v.taken.Len() < hurried && v.up.Len() < enough {
 		p := v.best(now, func(p *peer) (float32, bool) {
-			if !p.roomy() || v.up != 0 && p.failures > 2 {
+			if !p.roomy() || v.up != 0 && (p.failures > 2 || len(v.slots) <= enough) {
 				return 0, false
 			}
 			return v.appeal(p) + 4*float32(min(p.Piece, 6)), true
 		})
 		// When everyone starts at once, half of a node's links come from others' dials. A phone that
 		// returns to a standing mesh is called by nobody, and dials several in case one is slow.
-		if p == nil || v.taken.Len() >= enough && (v.up != 0 || p.Piece <= 3) {
+		if p == nil || v.taken.Len() >= min(enough, (len(v.slots)+1)/2) && (v.dialling() && p.Piece <= 3 || v.up != 0 && v.taken.Len() >= enough) {
 			return
 		}
 		if v.up != 0 && !v.afford(1) {
@@ -105,7 +103,7 @@ func (v *Views) afford(cost float64) bool {
 // improve makes at most one dial that the node could do without: a short cut to the root, a second
 // way there, or one more link.
 func (v *Views) improve(now time.Duration) {
-	if v.up == 0 || v.turns.crowded(now) || v.turns.shed || v.dialling() {
+	if v.up == 0 || len(v.slots) <= 2 || v.turns.crowded(now) || v.turns.shed || v.dialling() {
 		return
 	}
 	if v.shortcut(now) || v.free() == 0 {
@@ -181,9 +179,15 @@ func (v *Views) shortcut(now time.Duration) bool {
 
 // spare picks the link that the node would miss least among those that the tree does not need, or None.
 func (v *Views) spare(now time.Duration) link.Slot {
+	const barrenAfter = 8 * time.Second
 	least := link.None
 	for s := range v.up.All() {
-		if v.tree.Spare(now, s) && v.node.Reconciled(s) && (least == link.None || v.tree.Worth(s) < v.tree.Worth(least)) {
+		// A neighbour that never joins the tree, and that the node never joins, is not a bridge to anything.
+		age := now - v.slots[s].since
+		if age > barrenAfter && v.tree.Barren(now, s, barrenAfter) {
+			return s
+		}
+		if v.tree.Spare(now, s) && (v.node.Reconciled(s) || age > LongestTurn) && (least == link.None || v.tree.Worth(s) < v.tree.Worth(least)) {
 			least = s
 		}
 	}

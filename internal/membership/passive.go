@@ -22,6 +22,8 @@ const (
 	apartBeats = 3
 	// memoryScans is how many scans a phone may be missing from and still be taken to be in range.
 	memoryScans = 5
+	// waiterScans is the same for a phone that waits for a turn, which one scan in a crowd may well miss.
+	waiterScans = 16
 )
 
 // peer is an entry of the passive view.
@@ -30,12 +32,13 @@ type peer struct {
 	wire.Beacon
 	scan       int // the last one that it was in
 	signalDBm  float32
+	stirredAt  time.Duration // when the pieces were last seen merging, or about to, by themselves
+	heardAt    time.Duration
+	shared     bool  // when last apart, it heard other phones of this node's piece
+	choices    uint8 // and this many phones of other pieces in all
 	failures   uint8
 	apartSince time.Duration // since when it has been in another piece without a turn, or Never
 	retryAt    time.Duration
-	// It last waited for a turn at this time, with this many phones.
-	waitedAt   time.Duration
-	waitedWith uint32
 }
 
 func (v *Views) find(addr radio.Addr) *peer {
@@ -72,28 +75,43 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 		v.improve(now)
 	}
 	// Every other scan listens only for other clusters, so that one foreign beacon is found in a crowd.
-	if v.filtered = !v.filtered && v.up != 0; v.filtered {
+	switch v.filtered = !v.filtered && v.up != 0; {
+	case v.filtered:
 		v.port.SetFilter(wire.Foreigners(v.place.Beacon.Root))
-	} else {
+	case v.scans%4 >= 2 && v.free() > 0 && !v.dialling() && v.anyApart():
+		v.port.SetFilter(wire.Vacancies())
+	default:
 		v.port.SetFilter(radio.Filter{})
 	}
+	v.several, v.choices = v.exposure()
+	v.hubBits = v.hubs(now)
 }
 
 func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 	p := v.find(seen.Peer)
 	if p == nil {
 		p = v.vacancy()
-		*p = peer{addr: seen.Peer, signalDBm: seen.SignalDBm, apartSince: link.Never}
+		*p = peer{addr: seen.Peer, signalDBm: seen.SignalDBm, apartSince: link.Never, shared: true, choices: 1}
 	}
-	if v.scans-p.scan > 2*memoryScans {
+	if v.scans-p.scan > waiterScans {
 		p.apartSince = link.Never
 	}
-	p.Beacon, p.scan = b, v.scans
+	if b.Hopeful || b.Root != p.Root || v.place.Beacon.Flags&wire.Settled == 0 {
+		p.stirredAt = now
+	}
+	p.Beacon, p.scan, p.heardAt = b, v.scans, now
 	p.signalDBm += (seen.SignalDBm - p.signalDBm) / 3
 	if !v.apart(p) || v.up.Has(v.slotOf(p.addr)) {
 		p.apartSince = link.Never
 	} else {
 		p.apartSince = min(p.apartSince, now)
+		// A piece that has only just been cut off does not know yet who else is out of its reach.
+		shared := b.Several&wire.RootBit(v.place.Beacon.Root) != 0
+		if b.Flags&(wire.Settled|wire.Unrooted) == wire.Settled && b.Root != v.place.Beacon.Root {
+			p.shared, p.choices = shared, b.Choices
+		} else {
+			p.shared, p.choices = p.shared || shared, max(p.choices, b.Choices)
+		}
 	}
 }
 
@@ -128,12 +146,16 @@ func (v *Views) apart(p *peer) bool {
 
 // callable reports whether the node may dial a phone now.
 func (v *Views) callable(now time.Duration, p *peer) bool {
-	return v.scans-p.scan < memoryScans && now >= p.retryAt && v.slotOf(p.addr) == link.None
+	memory := memoryScans
+	if p.apartSince != link.Never && p.failures < 3 {
+		memory = waiterScans
+	}
+	return v.scans-p.scan < memory && !v.banned(now, p.addr) && now >= p.retryAt && v.slotOf(p.addr) == link.None
 }
 
 // roomy reports whether a phone will probably accept a dial.
 func (p *peer) roomy() bool {
-	return p.Flags&wire.Crowded == 0 && (p.Free > 0 || p.Flags&wire.CanMakeRoom != 0)
+	return p.Free > 0 || p.Flags&(wire.CanMakeRoom|wire.Crowded) == wire.CanMakeRoom
 }
 
 func (v *Views) backOff(now time.Duration, p *peer) {

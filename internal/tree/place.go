@@ -64,8 +64,14 @@ func (t *Tree) rooted(now time.Duration) bool {
 // both of its ends have just heard the same root through other links.
 func (t *Tree) Spare(now time.Duration, s link.Slot) bool {
 	n := &t.neighbours[s]
-	return t.kin().Has(s) && !t.eager.Has(s) && t.rooted(now) &&
+	return t.kin().Has(s) && !(t.eager | t.asked).Has(s) && t.rooted(now) &&
 		n.Adrift == 0 && n.Flags&wire.Stale == 0 && n.Beat+1 >= t.beat && n.Beat <= t.beat+1
+}
+
+// Barren reports whether a neighbour has been out of step with this node's heartbeat for a long time,
+// although the node's own has been steady.
+func (t *Tree) Barren(now time.Duration, s link.Slot, long time.Duration) bool {
+	return t.rooted(now) && s != t.parent && now > max(t.labelledAt, t.neighbours[s].inStepAt)+long
 }
 
 // Worth ranks spare links: one that leads toward the root is a way round a dead parent.

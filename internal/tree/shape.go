@@ -6,6 +6,7 @@ import (
 
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/wire"
+	"floodlight.example/floodlight/radio"
 )
 
 // reportSpacing is the least time between two reports to the parent, beside the heartbeats.
@@ -19,6 +20,9 @@ var ChildTolls = [...]uint32{0, 1, 3 * Hop, 10 * Hop, 24 * Hop}
 // shedToll drives away every child that has any other way to the root.
 const shedToll = 24 * Hop
 
+// crowdedWeight stands in for the phones that wait for a turn at a node, so that it outranks each of their pieces.
+const crowdedWeight = 32
+
 // measures describe a node's subtree.
 type measures struct{ size, height uint32 }
 
@@ -27,7 +31,8 @@ type Load struct {
 	Toll     uint32 // charged to every child, by a node that makes a poor relay
 	Strained bool   // the radio is nearly full, so children beyond two pay more
 	Shed     bool   // the node needs a slot, and all of its links are in the tree
-	Waiting  uint32 // phones that wait for a turn here; they count toward its size
+	Crowded  bool   // its slots take turns
+	Hubs     uint32 // a HubBit for each phone that takes turns, among itself and those in its range
 	Pressure uint8  // its own backlog, in quarter seconds
 }
 
@@ -41,7 +46,9 @@ func (t *Tree) SetLoad(now time.Duration, load Load) {
 
 // measure adds up the subtree, and passes on any change that is large enough to matter.
 func (t *Tree) measure(now time.Duration) {
-	t.measures = measures{size: 1 + t.Waiting}
+	if t.measures = (measures{size: 1}); t.Crowded {
+		t.size += crowdedWeight
+	}
 	for s := range t.liveChildren().All() {
 		t.size = min(t.size+t.neighbours[s].Size, wire.MaxMeasure)
 		t.height = min(max(t.height, t.neighbours[s].Height+1), wire.MaxMeasure)
@@ -57,7 +64,10 @@ func (t *Tree) measure(now time.Duration) {
 	}
 	const pressureStep = 4
 	for s := range t.Branches().All() {
-		t.tell.Put(s, t.tell.Has(s) || differ(uint32(t.pressureWithout(s)), uint32(t.neighbours[s].toldPress), pressureStep))
+		n, side := &t.neighbours[s], t.without(s)
+		if side.Hubs != n.toldSide.Hubs || differ(uint32(side.Pressure), uint32(n.toldSide.Pressure), pressureStep) {
+			t.Owe(link.Only(s))
+		}
 	}
 }
 
@@ -71,16 +81,24 @@ func (t *Tree) Branches() link.Set { return (t.children | link.Only(t.parent)) &
 
 // MeshPressure is the worst backlog anywhere on the tree.
 func (t *Tree) MeshPressure() time.Duration {
-	return time.Duration(t.pressureWithout(link.None)) * time.Second / 4
+	return time.Duration(t.without(link.None).Pressure) * time.Second / 4
 }
 
-func (t *Tree) pressureWithout(except link.Slot) uint8 {
-	worst := t.Pressure
+// without sums up this node's side of a link.
+func (t *Tree) without(except link.Slot) wire.Side {
+	side := wire.Side{Pressure: t.Pressure, Hubs: t.Hubs}
 	for s := range (t.Branches() &^ link.Only(except)).All() {
-		worst = max(worst, t.neighbours[s].Pressure)
+		side.Pressure, side.Hubs = max(side.Pressure, t.neighbours[s].Pressure), side.Hubs|t.neighbours[s].Hubs
 	}
-	return worst
+	return side
 }
+
+// HubBit stands for a phone in wire.Side.Hubs.
+func HubBit(addr radio.Addr) uint32 { return 1 << (addr % 31) }
+
+// LeadsOn reports whether a link is the way to another phone whose slots take turns.
+// To wait for a turn at both would be to wait twice.
+func (t *Tree) LeadsOn(s link.Slot) bool { return t.neighbours[s].Hubs&^HubBit(t.addr) != 0 }
 
 // bar is the height that a newcomer's subtree must pass to rank before a child of this height.
 func bar(height uint32) uint32 { return height + height/2 + 1 }

@@ -32,8 +32,9 @@ type neighbour struct {
 	wire.Advert
 	addr       radio.Addr
 	advancedAt time.Duration // when its heartbeat last moved on
+	inStepAt   time.Duration // when it last had this node's root, and nearly its heartbeat
 	toldUp     measures      // what it was last told
-	toldPress  uint8
+	toldSide   wire.Side
 }
 
 // Tree is one node's view of the tree.
@@ -44,7 +45,8 @@ type Tree struct {
 	heard    link.Set // links that have sent an advert
 	silent   link.Set
 	children link.Set
-	grafts   link.Set
+	grafts   link.Set // neighbours that have asked for pushes
+	asked    link.Set // those that this node has asked
 	parent   link.Slot
 	root     bool
 	orphan   bool // the parent is gone or silent, and no other is feasible yet
@@ -99,7 +101,7 @@ func (t *Tree) Linked(now time.Duration, s link.Slot, peer radio.Addr) {
 
 // Lost ends a link.
 func (t *Tree) Lost(now time.Duration, s link.Slot) {
-	for _, set := range [...]*link.Set{&t.up, &t.heard, &t.silent, &t.children, &t.grafts, &t.tell} {
+	for _, set := range [...]*link.Set{&t.up, &t.heard, &t.silent, &t.children, &t.grafts, &t.asked, &t.tell} {
 		set.Put(s, false)
 	}
 	if t.parent == s {
@@ -117,15 +119,24 @@ func (t *Tree) Silent(now time.Duration, s link.Slot, silent bool) {
 // Heard takes a neighbour's advert.
 func (t *Tree) Heard(now time.Duration, s link.Slot, a *wire.Advert, roundTrip time.Duration) {
 	n := &t.neighbours[s]
-	t.roundTrip += (roundTrip - t.roundTrip) / 4
+	t.roundTrip = roundTrip
 	if !t.heard.Has(s) || a.Root != n.Root || a.Beat != n.Beat {
 		n.advancedAt = now
+	}
+	if a.Root == t.label.Root && a.Beat+2 >= t.beat && a.Flags&wire.Stale == 0 {
+		n.inStepAt = now
 	}
 	n.Advert = *a
 	t.heard.Put(s, true)
 	t.children.Put(s, a.Flags&wire.Child != 0)
 	t.grafts.Put(s, a.Flags&wire.Graft != 0)
 	t.review(now)
+}
+
+// SetGraft asks a neighbour outside the tree to push to this node, or to stop.
+func (t *Tree) SetGraft(s link.Slot, on bool) {
+	t.asked.Put(s, on)
+	t.Owe(link.Only(s))
 }
 
 // Due is when Tick has work to do.
@@ -164,19 +175,19 @@ func (t *Tree) Owe(links link.Set) { t.tell |= links & t.up }
 func (t *Tree) Advert(s link.Slot) wire.Advert {
 	a := wire.Advert{
 		Label: t.label, Beat: t.beat, Distance: t.distance, Toll: t.toll(s), Total: t.total,
-		Size: t.size, Height: t.height, Adrift: t.adrift, Pressure: t.pressureWithout(s),
+		Size: t.size, Height: t.height, Adrift: t.adrift, Side: t.without(s),
 	}
 	if s == t.parent {
 		a.Flags |= wire.Child
 	}
-	if t.orphan {
+	if t.orphan || t.asked.Has(s) {
 		a.Flags |= wire.Graft
 	}
 	if t.stale {
 		a.Flags |= wire.Stale
 	}
 	t.tell.Put(s, false)
-	t.neighbours[s].toldUp, t.neighbours[s].toldPress = t.measures, a.Pressure
+	t.neighbours[s].toldUp, t.neighbours[s].toldSide = t.measures, a.Side
 	return a
 }
 

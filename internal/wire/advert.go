@@ -26,12 +26,18 @@ type AdvertFlags uint8
 // The flags of an advert.
 const (
 	Child    AdvertFlags = 1 << iota // the receiver is the sender's parent
-	Graft                            // the sender has lost its parent, and wants this link eager for now
+	Graft                            // the sender wants messages pushed on this link for now
 	Stale                            // the root's heartbeat has stopped reaching the sender
 	CaughtUp                         // the sender has all that the receiver had when they linked
 	Swamped                          // the sender's radio cannot carry a copy of the traffic for each of its tree links
 	Pulling                          // the sender will ask for what it needs: push it nothing but SOS
 )
+
+// Side sums up the phones on the sender's side of a link.
+type Side struct {
+	Pressure uint8  // their worst backlog, in quarter seconds
+	Hubs     uint32 // a bit for each phone whose slots take turns, among them or in their range
+}
 
 // Advert is the root's heartbeat as one node passes it to one neighbour, with the sender's own state.
 type Advert struct {
@@ -44,15 +50,15 @@ type Advert struct {
 	Height   uint32 // hops down to the deepest of them
 	Flags    AdvertFlags
 	Adrift   uint8 // above zero near an ancestor that has lost its parent
-	Pressure uint8 // the worst backlog on the sender's side of the link, in quarter seconds
-	Clock    link.Clock
+	Side
+	Clock link.Clock
 }
 
 // AppendAdvert appends an advert's payload.
 func AppendAdvert(to []byte, a *Advert) []byte {
 	to = binary.BigEndian.AppendUint32(append(to, a.Rank, byte(a.Flags), a.Adrift, a.Pressure), a.Root)
 	to = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(to, a.Clock.Stamp), a.Clock.Echo)
-	for _, v := range [...]uint32{uint32(a.Clock.HeldMs), a.Beat, a.Distance, a.Toll, a.Total, a.Size, a.Height} {
+	for _, v := range [...]uint32{uint32(a.Clock.HeldMs), a.Beat, a.Hubs, a.Distance, a.Toll, a.Total, a.Size, a.Height} {
 		to = binary.AppendUvarint(to, uint64(v))
 	}
 	return to
@@ -65,7 +71,7 @@ func ParseAdvert(payload []byte) (a Advert, err error) {
 	a.Flags, a.Adrift = AdvertFlags(r.fixed(1)), uint8(r.fixed(1))
 	a.Pressure, a.Root = uint8(r.fixed(1)), uint32(r.fixed(4))
 	a.Clock = link.Clock{Stamp: uint16(r.fixed(2)), Echo: uint16(r.fixed(2)), HeldMs: uint16(r.uvarint(1<<16 - 1))}
-	a.Beat = uint32(r.uvarint(1<<32 - 1))
+	a.Beat, a.Hubs = uint32(r.uvarint(1<<32-1)), uint32(r.uvarint(1<<32-1))
 	for _, field := range [...]*uint32{&a.Distance, &a.Toll, &a.Total, &a.Size, &a.Height} {
 		*field = uint32(r.uvarint(MaxMeasure))
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // BeaconBytes is the length of a beacon.
-const BeaconBytes = 17
+const BeaconBytes = 20
 
 const beaconHead = 0xf0 | Version
 
@@ -33,6 +33,9 @@ type Beacon struct {
 	Toll     uint8  // what any new child pays
 	FullToll uint8  // what a new child pays unless its subtree is taller than Bar
 	Bar      uint16 // see FullToll
+	Several  uint16 // a RootBit for each other piece that it hears more than one phone of
+	Hopeful  bool   // it has a slot for another piece, and hears one with room
+	Choices  uint8  // phones of other pieces that it hears
 }
 
 // Encode gives the beacon's bytes.
@@ -43,6 +46,11 @@ func (b *Beacon) Encode() (out [BeaconBytes]byte) {
 	binary.BigEndian.PutUint32(out[7:], b.Distance<<8|uint32(b.Rank))
 	out[11], out[12], out[13], out[14] = min(b.Free, 15)<<4|byte(b.Flags), b.Piece, b.Toll, b.FullToll
 	binary.BigEndian.PutUint16(out[15:], b.Bar)
+	binary.BigEndian.PutUint16(out[17:], b.Several)
+	out[19] = min(b.Choices, 127)
+	if b.Hopeful {
+		out[19] |= 128
+	}
 	return out
 }
 
@@ -61,7 +69,18 @@ func ParseBeacon(raw []byte) (Beacon, bool) {
 		Toll:     raw[13],
 		FullToll: raw[14],
 		Bar:      binary.BigEndian.Uint16(raw[15:]),
+		Several:  binary.BigEndian.Uint16(raw[17:]),
+		Choices:  raw[19] & 127,
+		Hopeful:  raw[19] >= 128,
 	}, true
+}
+
+// RootBit stands for a root in Beacon.Several.
+func RootBit(root uint32) uint16 { return 1 << (root % 16) }
+
+// Vacancies is the scan filter that passes only beacons with a free slot.
+func Vacancies() radio.Filter {
+	return radio.Filter{Value: make([]byte, 12), Mask: append(make([]byte, 11), 0xf0), Differ: true}
 }
 
 // Foreigners is the scan filter that passes only beacons with another root.
