@@ -138,7 +138,8 @@ function show(board) {
   const badge = find("#open-count", HTMLElement);
   badge.hidden = board.open === 0;
   setText(badge, words.number(board.open));
-  setText(find("#calls-title", HTMLElement), board.open > 0 ? words.count(board.open, "open call", "open calls") : "Calls for help");
+  const open = board.cut || board.reading ? `${words.number(board.open)}+ open calls` : words.count(board.open, "open call", "open calls");
+  setText(find("#calls-title", HTMLElement), board.open > 0 ? open : "Calls for help");
   document.title = board.open > 0 ? `(${words.number(board.open)}) Floodlight` : "Floodlight";
 
   if (lastBoard) announceCalls(lastBoard, board);
