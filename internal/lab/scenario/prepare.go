@@ -19,7 +19,9 @@ const (
 	MaxRows          = 5_000_000 // in one file, blank ones included
 	MaxFileBytes     = 256 << 20 // of one table, once unzipped
 	MaxLineBytes     = 64 << 10
-	MaxSettingsBytes = 64 << 10
+	MaxSettingsBytes = 16 << 10
+	// The TOML library's memory grows with the square of a key's depth, and each level takes a dot or a brace.
+	MaxSettingsDots = 500
 
 	maxTimeS  = 1e9
 	maxClockS = 9e9 // what fits a time.Duration: 285 years

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -91,6 +92,9 @@ func (f *folder) readSettings(s *Scenario) error {
 	text, err := io.ReadAll(asText(file, MaxSettingsBytes))
 	if err != nil {
 		return err
+	}
+	if bytes.Count(text, []byte("."))+bytes.Count(text, []byte("{")) > MaxSettingsDots {
+		return fmt.Errorf("more than the limit of %d dots and braces", MaxSettingsDots)
 	}
 	found, err := toml.Decode(string(text), &s.Settings)
 	if err != nil {

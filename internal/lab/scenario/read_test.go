@@ -170,7 +170,8 @@ func TestLimits(t *testing.T) {
 	tries := map[string]files{
 		"line 5 is longer than the limit": bomb(strings.Repeat("0", 1<<20)),
 		"the limit of 5000000 lines":      bomb(strings.Repeat("\n", 1<<20)),
-		"the limit of 65536 bytes":        {"scenario.toml": strings.Repeat("# comment\n", 7000)},
+		"the limit of 16384 bytes":        {"scenario.toml": strings.Repeat("# comment\n", 1700)},
+		"the limit of 500 dots":           {"scenario.toml": strings.Repeat("a.", 8000) + "b = 1"},
 	}
 	if !testing.Short() {
 		tries["the limit of 268435456 bytes"] = bomb(strings.Repeat("1,1,sos,9,"+strings.Repeat(" ", 1013)+"\n", 1<<10))
