@@ -1,0 +1,106 @@
+# Judging every phone, and deciding which worlds are fair
+
+All times are from a 32-core AMD EPYC VM that was busy with other work (load average 30 to 48).
+
+## The problem
+
+The record logs one phone in a hundred at full size, but the verdict has to cover all 40,000: a straggler
+behind a sole link is exactly the phone that a sample misses. That is nearly 500 million hand-overs, reported
+from all cores, inside a simulator that gets 20 GB in all. The files must not depend on threads.
+
+## What to keep for a hand-over
+
+These were compared on paper; only the third was built.
+
+| option | memory at 484 million | why not |
+| --- | --- | --- |
+| A row for each (time, id, digest) | 13.6 GB | Most of the budget. |
+| A bit for each, and each message's latest time, judged as the run goes | 60 MB | Which phones count for a message depends on the 30 s after it, and in a drill on faults that are known only afterwards. The latest time is also one word that every core writes. |
+| A 4-byte time in a table for each phone | 1.9 GB | Chosen. |
+| The same with 2 bytes | 1 GB | 2 ms steps in a two-minute run and 55 ms in an hour, so figures would differ from the files. |
+
+The first idea was to index the table by the send's row. It does not work: a message can be handed over
+before its origin has been answered, or with the origin never answered, and 1-byte bodies do not tell sends
+apart. So an id gets a column when it is first seen, in a table that is read without locks. Column order then
+depends on threads, so nothing is written or judged in that order. Repeats and altered bodies go to a short list
+beside the table. Bodies are compared with the first one seen instead of being hashed, which is a pointer
+comparison in the simulator.
+
+### A wrong guess: the lock
+
+The first benchmark at full size had not finished recording after 55 s. I suspected false sharing between
+neighbouring phones' locks. The profile of a tenth of the size said otherwise: 148 s of *system* time for 200 MB,
+on the line that tests whether a cell is still zero. Reading a fresh page maps the kernel's shared page of
+zeros, and the write that follows has to replace it on every core. Clearing the table once, straight after
+`make`, makes the first touch a write. (The locks were padded in the same change, which cannot explain system time.)
+
+| 4,000 phones, 49 million hand-overs | recording | system time |
+| --- | --- | --- |
+| read first | 7.4 s | 148 s |
+| write first | 0.46 s | 0.9 s |
+
+At full size, recording then took 2.9 s, judging and writing 4.3 s, and the process 2.5 GB.
+
+### Parts of a record
+
+For drills on many machines the recorder could first save and merge parts of itself (commit c036a68). The
+drill did not want it: an application has to sync each receipt together with its batch, so each machine keeps
+an append-only journal anyway, and replays that into one recorder. The parts were removed.
+
+## Steady components, once a second
+
+The rules need the components of two windows for every second, and a search for each sampled floor: about 600
+passes over millions of edges. Instead of a graph for each window there is one, whose edges carry the whole seconds
+between which their pair stays in range. Those come from solving a quadratic for each leg of the two paths.
+Candidates need to be looked for only every 40 s, because no window is shorter. I had planned to contract the edges
+that never change with union-find as well. The plain searches turned out to cost 34 core-seconds at full size, so I
+left it.
+
+Checking every phone against every message each second would be some 15 billion comparisons. Each phone
+is instead walked through the seconds with a list of the due messages that it lacks, which is nearly empty in a sound run.
+
+## Is the judge right?
+
+The scenario format comes with an independent referee, which works from the files. The two were compared on:
+
+- 120 simulated random worlds, 9 of them with a broken promise: the same counts, and every figure within 0.0001.
+- 150 made-up records full of late, lost, repeated and held messages. These showed one difference: the referee
+  also wants the bytes sent to cover the bytes handed over. With that added, all 150 agree.
+
+A third of each set was logged at every third or fourth phone, where the judge may only find more. The one
+deliberate difference is that the referee's `reach` is our `reach` plus `never_lost`, so that each promise has a verdict.
+
+## Which random worlds are fair
+
+The starting rule was that three copies of the history pass through a radio in 30 s, and that three times the
+floor is under 15 s. It says nothing of caps. A hub with four slots and thirty sole neighbours passes it, yet one
+round of dials there takes 18 s, and a message may wait for one round on its way in and another on its way out.
+It also allows a burst that needs the whole 30 s at a fork, with no time left to travel.
+
+Counting the pieces that each cut phone leaves would cover that hub, but not two relays that share their outposts,
+where no phone is a cut. So the rule draws up an actual plan, a spanning tree with turns, and adds up its worst path,
+the bursts' queue and a run of failed dials. Its constants were fixed before the protocol had run on any random
+world. One choice was made with an eye on a reference scenario: charging a link's timeout *and* an unlucky dial on top of
+the worst path would have called `rooftops` infeasible (about 30.4 s by hand), which an earlier model had shown to be
+passable. The rule charges the unlucky dial alone there, and bounds the timeout separately.
+
+Rejecting whole worlds would make hard shapes rare, so the shape is drawn once and only the details are drawn again.
+Of seeds 0 to 999, 818 have a link with no common neighbour in their plan, 568 a busy radio (over 10 s of history or of
+queue), 217 phones that must take turns, and 933 at least one of these. Eight have no steady pair at all. A world has 35
+phones, 367 sends and 58 faults on average, and takes 3 ms to make.
+
+The first sweep, of seeds 1 to 600 at commit 855845d, failed 28, all on reach. 26 of those have a cap under four. The
+generator and the rule were left as they were.
+
+The rule's weak point is that its plan sees the whole world. With caps of two it may ask for a path through every phone of
+a crowd, or for two phones that both take turns to meet on time.
+
+## Reading files
+
+Running the reader over some 300 re-saved variants of small files found no crash. It refused bare carriage returns and
+decimal commas, which spreadsheets really write, and both are now read. It read `1.200` in a file with semicolons as 1.2,
+and was caught only because a contact then ended before it began. Now such a number is refused unless another one in the file
+shows that its mark is a decimal one.
+
+The TOML library's memory grows with the square of a key's depth: an 8 KB file took 236 MB, and the limit was then 64 KB.
+Fuzzing had not found that; trying it by hand did. The file is now limited to 16 KiB and 500 dots and braces.
