@@ -7,12 +7,12 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/go-json-experiment/json"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/calls"
+	"floodlight.example/floodlight/internal/inert"
 )
 
 // printMessage writes a message on one line.
@@ -29,7 +29,7 @@ func printMessage(out io.Writer, m floodlight.Message) error {
 	if body.Binary {
 		text = fmt.Sprintf("(%d bytes) %s", len(m.Body), base64.StdEncoding.EncodeToString(m.Body))
 	}
-	text = escapeActive(text, func(r rune) string { return strings.Trim(strconv.QuoteRuneToASCII(r), "'") })
+	text = inert.Escape(text, func(r rune) string { return strings.Trim(strconv.QuoteRuneToASCII(r), "'") })
 	_, err := fmt.Fprintf(out, "%s  %.8s  %-6s  %s  %s\n", m.Sent.Local().Format(time.DateTime), m.ID, kind, floodlight.Fingerprint(m.Origin), text)
 	return err
 }
@@ -59,22 +59,7 @@ func describeBody(body calls.Body) string {
 func printJSON(out io.Writer, doc any) error {
 	line, err := json.Marshal(doc)
 	if err == nil {
-		_, err = fmt.Fprintln(out, escapeActive(string(line), func(r rune) string { return fmt.Sprintf(`\u%04x`, r) }))
+		_, err = fmt.Fprintln(out, inert.Escape(string(line), inert.AsJSON))
 	}
 	return err
-}
-
-// escapeActive replaces the characters that a terminal would obey, or that break or reorder a line.
-// It leaves the joiners and tags that emoji and many scripts are written with.
-func escapeActive(text string, escape func(rune) string) string {
-	var out strings.Builder
-	out.Grow(len(text))
-	for _, r := range text {
-		if unicode.IsControl(r) || r > unicode.MaxLatin1 && unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
-			out.WriteString(escape(r))
-		} else {
-			out.WriteRune(r)
-		}
-	}
-	return out.String()
 }
