@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"syscall"
@@ -114,6 +115,13 @@ func procNumber(file, field string) float64 {
 	return must(strconv.ParseFloat(string(match[1]), 64))
 }
 
+func liveMB() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc) / 1e6
+}
+
 func cpu() time.Duration {
 	var usage syscall.Rusage
 	check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
@@ -158,6 +166,7 @@ func fill() {
 
 // relay adds to a filled folder as a node at peak does, but without pauses. Run it once a folder.
 func relay() {
+	heapBefore := liveMB()
 	start := time.Now()
 	e := engines[*engineName](*dir)
 	fmt.Printf("  open in %v\n", time.Since(start).Round(time.Millisecond))
@@ -181,7 +190,8 @@ func relay() {
 		sample("KeyAt", func() { set.KeyAt(mathrand.IntN(*messages)) })
 		sample("KeysBelow, 100", func() { set.KeysBelow(old(), 100, nil) })
 	}
-	fmt.Printf("  peak resident %.0f MB\n", procNumber("status", "VmHWM")/1000)
+	fmt.Printf("  peak resident %.0f MB; live Go heap grew by %.1f MB\n", procNumber("status", "VmHWM")/1000, liveMB()-heapBefore)
+	runtime.KeepAlive(e)
 }
 
 func relayOne(e engine, m *message.Message) {

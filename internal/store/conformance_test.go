@@ -21,6 +21,13 @@ func must(t testing.TB, err error) {
 	}
 }
 
+func seeds(full uint64) uint64 {
+	if testing.Short() {
+		return full / 8
+	}
+	return full
+}
+
 func mustOpen(t testing.TB, folder *memFolder, tune tuning) *Store {
 	t.Helper()
 	s, err := open(folder, Options{}, tune)

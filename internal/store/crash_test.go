@@ -43,7 +43,7 @@ func TestOldCopies(t *testing.T) {
 		moments = append(moments, folder.copied())
 	}
 	p.drain()
-	for seed := range uint64(150) {
+	for seed := range seeds(150) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		old := func(name string) []byte { return moments[random.IntN(len(moments))].names[name].data }
 		mixed := folder.copied()

@@ -117,7 +117,7 @@ func TestPowerCutWhileHealing(t *testing.T) {
 	all := someMessages(100)
 	before, folder, places := lived(t, all)
 	folder.names[logName].data[places[all[3].Key].From+20]++
-	for seed := range uint64(200) {
+	for seed := range seeds(200) {
 		damaged := folder.copied()
 		p := before.twin(mustOpen(t, damaged, tiny))
 		if p.store.Get(all[3].Key) != nil || p.store.Has(all[3].Key) || p.store.Losses() == 0 {
@@ -214,7 +214,7 @@ func TestDamagedIndexNeverMisleads(t *testing.T) {
 	all := someMessages(800)
 	before, folder, _ := lived(t, all[:700])
 	rebuilds := 0
-	for seed := range uint64(40) {
+	for seed := range seeds(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		damaged := folder.copied()
 		spoil := func(name string) {

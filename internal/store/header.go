@@ -36,8 +36,6 @@ const (
 	logStart      = valueAt + 8 + 4
 )
 
-var errEmpty = errors.New("the file is empty")
-
 func appendCheck(b []byte) []byte { return le.AppendUint32(b, crc32.Checksum(b, castagnoli)) }
 
 func checked(b []byte) bool {
@@ -57,8 +55,6 @@ func readHeader(folder vfs.Folder, name, magic string, valueBytes int) ([]byte, 
 	switch err = errors.Join(err, f.Close()); {
 	case err != nil:
 		return nil, err
-	case len(b) == 0:
-		return nil, errEmpty
 	case len(b) < valueAt || !bytes.HasPrefix(b, []byte(magic)) || !checked(b[:valueAt]):
 	case le.Uint32(b[len(magic):]) > Version:
 		return nil, fmt.Errorf("%w: it has version %d, and this program reads up to %d", ErrNewerFormat, le.Uint32(b[len(magic):]), Version)
@@ -85,7 +81,10 @@ func randomBytes(n int) []byte {
 func loadSalt(folder vfs.Folder, log vfs.File) (salt, error) {
 	value, logErr := readHeader(folder, logName, logMagic, 8)
 	spare, spareErr := readHeader(folder, formatName, logMagic, 8)
+	size, err := log.Size()
 	switch {
+	case err != nil:
+		return 0, err
 	case errors.Is(logErr, ErrNewerFormat):
 		return 0, logErr
 	case errors.Is(spareErr, ErrNewerFormat):
@@ -93,7 +92,7 @@ func loadSalt(folder vfs.Folder, log vfs.File) (salt, error) {
 	case logErr == nil:
 	case spareErr == nil:
 		value = spare
-	case errors.Is(logErr, errEmpty):
+	case size == 0:
 		value = randomBytes(8)
 	default:
 		return 0, logErr
@@ -113,16 +112,19 @@ func loadSalt(folder vfs.Folder, log vfs.File) (salt, error) {
 
 // loadIdentity reads the node's key, or makes one if there is none.
 func loadIdentity(folder vfs.Folder) (key ed25519.PrivateKey, made bool, err error) {
-	seed, err := readHeader(folder, identityName, identityMagic, ed25519.SeedSize)
-	if made = errors.Is(err, errEmpty); made {
-		seed = randomBytes(ed25519.SeedSize)
-		err = writeHeader(folder, identityName, identityMagic, seed)
+	exists, err := folder.Exists(identityName)
+	if err == nil && !exists {
+		err = writeHeader(folder, identityName, identityMagic, randomBytes(ed25519.SeedSize))
 	}
+	if err != nil {
+		return nil, false, err
+	}
+	seed, err := readHeader(folder, identityName, identityMagic, ed25519.SeedSize)
 	if errors.Is(err, ErrDamaged) {
 		err = fmt.Errorf("%w holds the node's key: restore it, or remove it to keep the messages under a new identity", err)
 	}
 	if err != nil {
 		return nil, false, err
 	}
-	return ed25519.NewKeyFromSeed(seed), made, nil
+	return ed25519.NewKeyFromSeed(seed), !exists, nil
 }

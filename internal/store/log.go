@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"sync"
@@ -12,10 +13,12 @@ const (
 	windowBytes = 32 << 10
 	sectorBytes = 4 << 10
 	growBytes   = 128 << 10
+	// Linux caches a large write as one unit, and counts all of it as dirty at each later small write.
+	zeroBytes = 16 << 10
 )
 
 var (
-	zeros   [growBytes]byte
+	zeros   [windowBytes]byte
 	windows = sync.Pool{New: func() any { return new([windowBytes]byte) }}
 )
 
@@ -60,8 +63,8 @@ func (l *logFile) trim(keepBytes int64) {
 
 // zero writes zeros over a stretch of the file. It is safe beside any other method.
 func (l *logFile) zero(s span) error {
-	for ; s.From < s.To; s.From += growBytes {
-		if _, err := l.file.WriteAt(zeros[:min(growBytes, s.To-s.From)], s.From); err != nil {
+	for ; s.From < s.To; s.From += zeroBytes {
+		if _, err := l.file.WriteAt(zeros[:min(zeroBytes, s.To-s.From)], s.From); err != nil {
 			return err
 		}
 	}
@@ -134,7 +137,11 @@ func (l *logFile) walkWith(read func([]byte, int64), s span, visit func(record) 
 		}
 		r, ok := l.salt.parseRecord(window, at)
 		if !ok {
-			window, at = window[1:], at+1
+			skip := int64(1)
+			if blank := zeros[:1024]; bytes.HasPrefix(window, blank) { // no record starts with a zero
+				skip = int64(len(blank))
+			}
+			window, at = window[skip:], at+skip
 			continue
 		}
 		if last < at && !visit(record{span: span{last, at}}) || !visit(r) {

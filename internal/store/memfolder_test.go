@@ -102,6 +102,8 @@ func (d *memFolder) Open(name string) (vfs.File, error) {
 	return d.names[name], nil
 }
 
+func (d *memFolder) Exists(name string) (bool, error) { return d.names[name] != nil, nil }
+
 func (d *memFolder) Rename(from, to string) error {
 	if err := d.step(); err != nil {
 		return err

@@ -103,7 +103,7 @@ func TestRelayingCostsOneWriteAndOneSyncAGroup(t *testing.T) {
 		}
 		p.take(keeper.MaxBatch)
 	}
-	if grows := int(p.store.log.synced/growBytes+1) * 2; folder.steps-steps > 2*100+grows || folder.reads != reads {
+	if grows := int((p.store.log.synced + 2*growBytes) / zeroBytes * 9 / 8); folder.steps-steps > 2*100+grows || folder.reads != reads {
 		t.Fatalf("100 groups took %d writes and syncs, and %d reads", folder.steps-steps, folder.reads-reads)
 	}
 }

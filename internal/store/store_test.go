@@ -50,7 +50,7 @@ func TestDamagedOrNewerHeaders(t *testing.T) {
 	}
 	for i := range folder.names[identityName].data {
 		refused(ErrDamaged, func(f *memFolder) { f.names[identityName].data[i]++ })
-		refused(ErrDamaged, func(f *memFolder) { f.put(identityName, f.names[identityName].data[:max(i, 1)]) })
+		refused(ErrDamaged, func(f *memFolder) { f.put(identityName, f.names[identityName].data[:i]) })
 	}
 	refused(ErrDamaged, func(f *memFolder) { f.names[logName].data[25]++; f.names[formatName].data[25]++ })
 	for name, magic := range map[string]string{logName: logMagic, formatName: logMagic, identityName: identityMagic} {

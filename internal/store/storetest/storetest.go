@@ -72,6 +72,9 @@ type checker struct {
 // Run drives new, empty disks through seeded random histories, and compares every answer with a model's.
 func Run(t *testing.T, newDisk func(t *testing.T) Disk) {
 	for seed := range uint64(6) {
+		if testing.Short() && seed == 2 {
+			break
+		}
 		t.Run("", func(t *testing.T) {
 			c := &checker{T: t, Disk: newDisk(t), random: rand.New(rand.NewPCG(seed, 0))}
 			for range 1200 {

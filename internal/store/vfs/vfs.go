@@ -19,6 +19,7 @@ var ErrLocked = errors.New("another node is using this data folder")
 type Folder interface {
 	// Open opens a file for reading and writing. An absent one is made, for its owner alone.
 	Open(name string) (File, error)
+	Exists(name string) (bool, error)
 	Rename(from, to string) error
 	// Sync makes the folder's names durable.
 	Sync() error
@@ -124,6 +125,14 @@ func (d osFolder) Open(name string) (File, error) {
 	// A copy of a folder may have lost its modes. Some file systems have none, which is no reason to stop.
 	_ = f.Chmod(0o600)
 	return osFile{f}, nil
+}
+
+func (d osFolder) Exists(name string) (bool, error) {
+	_, err := os.Lstat(filepath.Join(d.dir, name))
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return true, err
 }
 
 func (d osFolder) Rename(from, to string) error {
