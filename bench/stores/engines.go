@@ -35,13 +35,18 @@ func openOwn(dir string) engine {
 	return own{must(store.Open(dir, store.Options{Logger: slog.Default()}))}
 }
 
-func (o own) commit() error {
-	_, end := o.Unhanded(fillGroup, nil)
-	err := o.SetMark(keeper.Mark{Receipt: keeper.Receipt{1}, Cursor: end})
-	if err == nil {
-		err = o.BeginSync()()
-		o.EndSync(err)
-	}
+// locked is the parts of Floodlight's commits that a node runs under its lock.
+var locked timings
+
+func (o own) commit() (err error) {
+	var sync func() error
+	locked.time(func() {
+		_, end := o.Unhanded(fillGroup, nil)
+		check(o.SetMark(keeper.Mark{Receipt: keeper.Receipt{1}, Cursor: end}))
+		sync = o.BeginSync()
+	})
+	err = sync()
+	locked.time(func() { o.EndSync(err) })
 	return err
 }
 

@@ -61,7 +61,9 @@ func main() {
 	}
 	check(os.MkdirAll(*dir, 0o700))
 	fmt.Printf("  resident %.0f MB before any work, with all three stores linked in\n", procNumber("status", "VmRSS")/1000)
-	run()
+	if run(); len(locked) > 0 {
+		locked.print("commit, under the lock")
+	}
 }
 
 // numbered is the same message each time. Its clock lags by up to 4 s, as after crossing the valley,

@@ -241,3 +241,14 @@ func TestDamagedIndexNeverMisleads(t *testing.T) {
 		t.Fatal("no damage was ever met")
 	}
 }
+
+func TestIndexThatKeepsFailing(t *testing.T) {
+	all := someMessages(800)
+	before, folder, _ := lived(t, all[:700])
+	folder.badIndex = true
+	p := before.twin(mustOpen(t, folder, tiny))
+	p.catchUp(all)
+	if p.store.indexFailures != 3 {
+		t.Fatalf("the index was rebuilt %d times, want 3", p.store.indexFailures)
+	}
+}

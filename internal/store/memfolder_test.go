@@ -22,6 +22,7 @@ type memFolder struct {
 	failSyncs int   // how many of the next syncs fail
 	capacity  int   // in bytes, if not 0
 	badSector int64 // a sector of the log that cannot be read, if not 0
+	badIndex  bool  // no page of the index can be read
 	reads     int
 }
 
@@ -125,6 +126,9 @@ func (d *memFolder) Close() error { return nil }
 
 func (f *memFile) ReadAt(b []byte, at int64) (int, error) {
 	f.folder.reads++
+	if f.folder.badIndex && f == f.folder.names[indexName] {
+		return 0, syscall.EIO
+	}
 	bad := f.folder.badSector * sectorBytes
 	if bad != 0 && f == f.folder.names[logName] && (span{at, at + int64(len(b))}).overlaps(span{bad, bad + sectorBytes}) {
 		return 0, syscall.EIO
