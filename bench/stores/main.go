@@ -67,7 +67,7 @@ func main() {
 }
 
 // numbered is the same message each time. Its clock lags by up to 4 s, as after crossing the valley,
-// and one in 50 is an SOS. Its body is zeros until it is scrambled.
+// and one in 50 is an SOS. Its body is mostly zeros, which flatters a store that compresses.
 func numbered(i int) *message.Message {
 	hash := uint32(uint64(i) * 0x9e3779b97f4a7c15 >> 32)
 	seconds, kind := 1_800_000_000+uint32(i/perSecond)-hash%5, message.Status
@@ -197,11 +197,15 @@ func relay() {
 }
 
 func relayOne(e engine, m *message.Message) {
-	if e.Has(m.Key) || e.Has(m.Key) {
-		log.Fatal("this folder has been relayed into before")
+	for range 2 {
+		if e.Has(m.Key) {
+			log.Fatal("this folder has been relayed into before")
+		}
 	}
 	check(e.Append(m))
-	if !e.Has(m.Key) || !e.Has(m.Key) || !e.Has(m.Key) || e.Get(m.Key) == nil || e.Get(m.Key) == nil {
-		log.Fatal("a message is missing")
+	for i := range 3 {
+		if !e.Has(m.Key) || i < 2 && e.Get(m.Key) == nil {
+			log.Fatal("a message is missing")
+		}
 	}
 }
