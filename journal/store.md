@@ -90,7 +90,7 @@ message, and further from the message.
 
 - `Get` reported a hole from its own record on, and the scrub then reported the whole hole again.
 - A history cursor inside a record looks like a hole. Asking the index whether it was one took 24 ms with
-  random clocks. Stepping back in the log to see takes a few microseconds.
+  random clocks. Stepping back in the log instead brought that page of history to 93 µs.
 - With the power cut at every step, one message never reached the application. A crash had skipped its
   batch, the application's receipt was unknown as well, and the keeper's `Resume` reported no gap. It now
   reports all history so far as the gap. The test's cuts, seeds and checks stayed as they were.
