@@ -76,11 +76,12 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 
 	// Listening comes first, so that a node with a bad address never joins the mesh.
 	listener, err := api.Listen(f.addr, f.token)
-	if errors.Is(err, api.ErrNeedsToken) {
+	switch {
+	case errors.Is(err, api.ErrNeedsToken):
 		return usageErrorf("--api %s: %w; set FLOODLIGHT_TOKEN or --token, or use 127.0.0.1", f.addr, err)
-	} else if errors.Is(err, syscall.EADDRINUSE) {
+	case errors.Is(err, syscall.EADDRINUSE):
 		return fmt.Errorf("%s is in use, perhaps by a node that is already running\nA second node needs its own --api and --data", f.addr)
-	} else if err != nil {
+	case err != nil:
 		return fmt.Errorf("cannot serve on --api %s: %w", f.addr, err)
 	}
 	defer listener.Close()
