@@ -1,0 +1,116 @@
+package baseline_test
+
+import (
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/lab/baseline"
+	"floodlight.example/floodlight/internal/lab/judge"
+	"floodlight.example/floodlight/internal/lab/record"
+	"floodlight.example/floodlight/internal/lab/scenario"
+	"floodlight.example/floodlight/internal/lab/sim"
+	"floodlight.example/floodlight/internal/lab/worlds"
+)
+
+// valley is long and thin, so that few phones make many hops and many messages are in flight at once.
+func valley(t *testing.T, phones int, lengthM, perSecond float64) *scenario.Scenario {
+	t.Helper()
+	options := worlds.Tidewater()
+	options.Phones, options.LengthM, options.PerSecond, options.DurationS = phones, lengthM, perSecond, 72
+	options.BoatShare, options.ChurnShare = 0, 0
+	world, err := worlds.Valley(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return world
+}
+
+func run(t *testing.T, world *scenario.Scenario, protocol string) *record.Report {
+	t.Helper()
+	factory, err := baseline.Find(protocol)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := sim.Run(t.Context(), world, sim.Options{Protocol: protocol, Factory: factory})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%s: spread p99 %.3f s, floor %.3f s, airtime ratio %.2f, coverage %.4f, broken %v",
+		protocol, report.SpreadP99S, report.FloorP99S, report.AirtimeRatio, report.Coverage, report.Broken)
+	return report
+}
+
+// Time is virtual and the seed is fixed, so these figures change only when the code does.
+func TestFloodlightBesideItsRivals(t *testing.T) {
+	t.Parallel()
+	world := valley(t, 200, 2500, 100)
+	ours, flood, plumtree := run(t, world, "floodlight"), run(t, world, "flood"), run(t, world, "plumtree")
+	for _, report := range []*record.Report{ours, flood, plumtree} {
+		if err := report.Err(); err != nil || report.Refused > 0 || report.SpreadMessages < 500 {
+			t.Errorf("%s: %v, with %d refused and %d measured", report.Protocol, err, report.Refused, report.SpreadMessages)
+		}
+	}
+	for _, limit := range []struct {
+		what        string
+		value, most float64
+	}{
+		{"spread over the floor", ours.SpreadP99S / ours.FloorP99S, 2},
+		{"spread over plumtree's", ours.SpreadP99S / plumtree.SpreadP99S, 0.6},
+		{"airtime ratio", ours.AirtimeRatio, 2},
+		{"airtime over flood's", ours.AirtimeRatio / flood.AirtimeRatio, 0.4},
+		// A rival that got worse would flatter the comparison.
+		{"flood's median spread over the floor", flood.SpreadP50S / flood.FloorP99S, 1.5},
+		{"plumtree's airtime over flood's", plumtree.AirtimeRatio / flood.AirtimeRatio, 0.6},
+	} {
+		if !(limit.value <= limit.most) {
+			t.Errorf("%s is %.2f, and may be at most %.2f", limit.what, limit.value, limit.most)
+		}
+	}
+}
+
+func TestEachSwitchOfLocalmeshDoesItsPart(t *testing.T) {
+	t.Parallel()
+	world := valley(t, 100, 600, 10)
+	world.Faults = []scenario.Fault{{At: 22 * time.Second, Kind: scenario.RadioOff}, {At: 28 * time.Second, Kind: scenario.RadioOn}}
+	if err := world.Prepare(); err != nil {
+		t.Fatal(err)
+	}
+	plain := run(t, world, "localmesh2")
+	if plain.Coverage == 1 || plain.Coverage < 0.5 {
+		t.Errorf("coverage is %.4f, but all should come except what was sent while a phone was away", plain.Coverage)
+	}
+	for _, cheaper := range []string{"localmesh2+no-echo", "localmesh2+no-path"} {
+		if got := run(t, world, cheaper).AirtimeRatio; got > 0.85*plain.AirtimeRatio {
+			t.Errorf("%s has an airtime ratio of %.2f, against %.2f", cheaper, got, plain.AirtimeRatio)
+		}
+	}
+	if steady := run(t, world, "localmesh2+steady-links"); steady.Broken[judge.Links] > 0 || steady.SlotsPerPhone >= plain.SlotsPerPhone {
+		t.Errorf("steady links took %.1f slots a phone, against %.1f, and broke %v", steady.SlotsPerPhone, plain.SlotsPerPhone, steady.Broken)
+	}
+	if got := run(t, world, "localmesh2+catch-up").Coverage; got < 1 {
+		t.Errorf("with catch-up, coverage is %.4f", got)
+	}
+}
+
+func TestADrowningBaselineEndsWithARecord(t *testing.T) {
+	t.Parallel()
+	world := valley(t, 40, 600, 200)
+	world.Radio.DeviceMbitS = 0.5
+	for _, protocol := range baseline.Names()[1:] {
+		report := run(t, world, protocol)
+		if report.Kept && report.Refused == 0 {
+			t.Errorf("%s carried more than the radio can", protocol)
+		}
+		if report.Broken[judge.AtMostOnce] > 0 || report.HandOvers == 0 {
+			t.Errorf("%s broke %v, with %d hand-overs", protocol, report.Broken, report.HandOvers)
+		}
+	}
+}
+
+func TestFindRefusesWhatItDoesNotKnow(t *testing.T) {
+	for _, name := range []string{"", "pigeon", "flood+1s", "plumtree+", "plumtree+0s", "plumtree+2h", "localmesh2+", "localmesh2+no-echo+wings"} {
+		if _, err := baseline.Find(name); err == nil {
+			t.Errorf("%q was accepted", name)
+		}
+	}
+}
