@@ -53,6 +53,7 @@ func main() {
 		defer os.RemoveAll(*dir)
 		measureLoad()
 		measureIdle()
+		measureFill()
 	}
 }
 
@@ -127,6 +128,34 @@ func measureLoad() {
 	}
 	ratio := report("node", nodeBefore, node.usage()) / report("bare", bareBefore, bare.usage())
 	fmt.Printf("ratio: %.2f; %d messages reached the far side\n", ratio, sink.Status().Messages)
+}
+
+// measureFill times an empty node from its first message to its last.
+func measureFill() {
+	const senders, each = 100, 100
+	full, r := open()
+	defer full.Close()
+	var sends sync.WaitGroup
+	for range senders {
+		sends.Go(func() {
+			for range each {
+				must(full.Send(context.Background(), floodlight.KindSOS, make([]byte, floodlight.MaxBodyBytes), ""))
+			}
+		})
+	}
+	sends.Wait()
+	time.Sleep(settle)
+	empty, _ := open(r.LocalAddr().String())
+	defer empty.Close()
+	reach := func(count int) time.Time {
+		for empty.Status().Messages < count {
+			time.Sleep(time.Millisecond)
+		}
+		return time.Now()
+	}
+	began := reach(1)
+	bitsPerSecond := 8 * senders * each * floodlight.MaxBodyBytes / reach(senders*each).Sub(began).Seconds()
+	fmt.Printf("fill: %.1f Mbit/s of bodies, %.0f%% of the nominal rate\n", bitsPerSecond/1e6, 100*bitsPerSecond/lan.DefaultBitsPerSecond)
 }
 
 func measureIdle() {
