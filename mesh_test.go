@@ -130,31 +130,43 @@ func corrupt(t *testing.T, dir, text string) {
 		if at < 0 {
 			return nil
 		}
-		data[at], found = data[at]^1, true
-		return os.WriteFile(path, data, 0o600)
+		found = true
+		file := must(os.OpenFile(path, os.O_WRONLY, 0))
+		_, err = file.WriteAt([]byte{data[at] ^ 1}, int64(at))
+		return errors.Join(err, file.Close())
 	}), nil)
 	if !found {
 		t.Fatalf("the folder does not hold %q", text)
 	}
 }
 
-// Nothing reads the damaged record here, so only the store's scrub can find it.
+// While the node runs nothing reads the damaged record, so only the store's scrub can find it.
 func TestCorruptRecordIsFetchedAgain(t *testing.T) {
-	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
-		a, b, app := must(mesh.Add("a")), must(mesh.Add("b")), application{}
-		mesh.Connect("a", "b")
-		ids := send(t, b, "call", 40)
-		app.await(t, a, ids...)
-		wantError(t, mesh.Stop("a"), nil)
-		corrupt(t, mesh.Dir("a"), "call 17.")
-
-		a = must(mesh.Restart("a"))
-		eventually(t, "the damage to be reported", func() bool { return a.Status().Damaged == 1 })
-		eventually(t, "history to be whole", func() bool { return len(history(a)) == len(ids) })
-		if app.await(t, a, send(t, b, "after", 1)...); a.Status().Received != 2 {
-			t.Errorf("one record was damaged and one is new, but %d were fetched", a.Status().Received)
-		}
-	})
+	for name, restart := range map[string]bool{"at a restart": true, "while running": false} {
+		t.Run(name, func(t *testing.T) {
+			inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
+				a, b, app := must(mesh.Add("a")), must(mesh.Add("b")), application{}
+				mesh.Connect("a", "b")
+				ids := send(t, b, "call", 40)
+				app.await(t, a, ids...)
+				for range 600 { // push the calls out of the store's memory, which would mend them with no fetch
+					ids = append(ids, must(b.Send(t.Context(), floodlight.KindSOS, make([]byte, floodlight.MaxBodyBytes), "")))
+				}
+				app.await(t, a, ids...)
+				corrupt(t, mesh.Dir("a"), "call 17.")
+				if restart {
+					a = must(mesh.Restart("a"))
+				}
+				before := a.Status().Received
+				eventually(t, "the damage to be reported", func() bool { return a.Status().Damaged == 1 })
+				eventually(t, "history to be whole", func() bool { return len(history(a)) == len(ids) })
+				app.await(t, a, send(t, b, "after", 1)...)
+				if fetched := a.Status().Received - before; fetched != 2 {
+					t.Errorf("one record was damaged and one is new, but %d were fetched", fetched)
+				}
+			})
+		})
+	}
 }
 
 func TestFullDisk(t *testing.T) {
