@@ -55,4 +55,4 @@ To see an hour's memory in two minutes I ran 6,000 messages a second. Only 315,6
 over: 256 every 100 ms. After a full batch, the keeper began a plain sync before the application's next
 Take arrived, and that Take then waited out the spacing. With a full batch exempt from the spacing, all
 720,000 were handed over. Resident memory went from 20 MB after 240,000 messages to 24 MB at the end, and
-the store's index was the largest part of the heap.
+the store's index was the largest part of the heap. The run before that change peaked at 28 MB.
