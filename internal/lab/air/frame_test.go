@@ -142,6 +142,23 @@ func TestDrainedIsHeldBackOnlyUnderTheWindow(t *testing.T) {
 	a.expect(radio.Drained, 3005*ms)
 }
 
+func TestDrainedIsUnderTwoMillisecondsLate(t *testing.T) {
+	for size := 100; size <= 4000; size += 300 {
+		b := newBench(t, line(0, 50))
+		a, link := b.phones[0], b.link(0, 1)
+		frames := a.Limits().WindowBytes()/size + 1
+		for range frames {
+			a.Send(link, make([]byte, size))
+		}
+		b.run(time.Second)
+		drained, airtime := a.of(radio.Drained)[0], b.model.airtime(size+40)
+		exact := 3*time.Second + time.Duration(drained.Bytes/size+1)*airtime
+		if late := drained.at - exact; late < 0 || late >= 2*ms {
+			t.Errorf("frames of %d bytes were reported %v late", size, late)
+		}
+	}
+}
+
 func TestLimitsAreEnforced(t *testing.T) {
 	b := newBench(t, line(0, 50))
 	a, link := b.phones[0], b.link(0, 1)

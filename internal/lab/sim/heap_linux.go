@@ -1,26 +1,37 @@
 package sim
 
 import (
+	"os"
 	"runtime"
+	"sync"
 	"syscall"
 )
 
-// useHugePages asks for huge pages under the next bytes of the heap. A large run touches gigabytes
-// at random, and with small pages it spends much of its time on misses in the TLB.
+// prepareHeap backs the next bytes of the heap with huge pages. A large run touches gigabytes at
+// random, and with small pages much of its time goes on misses in the TLB. The pages are touched now,
+// on all cores, because in a virtual machine each can take milliseconds, while every worker would wait.
 //
-// Go has no setting for this, but advice outlives the allocation that it was given for. So this
-// allocates without touching, advises, and frees.
-func useHugePages(bytes int) {
-	const pieceBytes = 256 << 20
+// Go has no setting for this, but advice outlives the allocation that it was given for.
+func prepareHeap(bytes int64) {
+	const pieceBytes, leastBytes = 32 << 20, 512 << 20
+	if bytes < leastBytes {
+		return
+	}
 	pieces := make([][]byte, bytes/pieceBytes)
+	var touching sync.WaitGroup
 	for i := range pieces {
-		pieces[i] = make([]byte, pieceBytes)
-		if syscall.Madvise(pieces[i], syscall.MADV_HUGEPAGE) != nil {
+		piece := make([]byte, pieceBytes)
+		pieces[i] = piece
+		if syscall.Madvise(piece, syscall.MADV_HUGEPAGE) != nil {
 			break // the run is only slower
 		}
+		touching.Go(func() {
+			for at := 0; at < len(piece); at += os.Getpagesize() {
+				piece[at] = 1
+			}
+		})
 	}
-	if len(pieces) > 0 {
-		clear(pieces)
-		runtime.GC()
-	}
+	touching.Wait()
+	clear(pieces)
+	runtime.GC()
 }

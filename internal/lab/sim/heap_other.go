@@ -2,4 +2,4 @@
 
 package sim
 
-func useHugePages(int) {}
+func prepareHeap(int64) {}

@@ -37,8 +37,11 @@ type Options struct {
 // phonesPerCore is the least that keeps a core busy for longer than it waits at the barriers.
 const phonesPerCore = 250
 
+// MaxDeliveries bounds phones times sends. Each takes eight bytes for the whole run.
+const MaxDeliveries = 10_000_000_000
+
 // A rough size of a run's heap, with the collector's slack.
-const heapBytesPerPhone, heapBytesPerDelivery = 200 << 10, 16
+const heapBytesPerPhone, heapBytesPerDelivery = 60 << 10, 14
 
 // Run runs a prepared scenario from its seed, and judges it. A broken promise is not an error, but
 // part of the report. A node that panics or breaks the radio's limits is.
@@ -52,6 +55,10 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*record.Re
 	if err := hostile.Check(s); err != nil {
 		return nil, err
 	}
+	if deliveries := int64(len(s.Phones)) * int64(len(s.Sends)); deliveries > MaxDeliveries {
+		return nil, fmt.Errorf("%d phones and %d sends make %d deliveries, and the simulator holds at most %d",
+			len(s.Phones), len(s.Sends), deliveries, int64(MaxDeliveries))
+	}
 	if options.Dir != "" {
 		if err := record.MakeDir(options.Dir); err != nil {
 			return nil, err
@@ -62,7 +69,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*record.Re
 	}
 	options.Cores = max(min(options.Cores, len(s.Phones)), 1)
 	if options.Cores > 1 {
-		useHugePages(len(s.Phones) * (heapBytesPerPhone + heapBytesPerDelivery*len(s.Sends)))
+		prepareHeap(int64(len(s.Phones)) * int64(heapBytesPerPhone+heapBytesPerDelivery*len(s.Sends)))
 	}
 	w := newWorld(s, &options)
 	if err := w.run(ctx, &options); err != nil {

@@ -214,6 +214,11 @@ func TestRunsThatEndInAnError(t *testing.T) {
 	if _, err = try(t.Context(), t, street(), sim.Options{Protocol: "pigeon"}); err == nil {
 		t.Error("an unknown protocol ran")
 	}
+	huge := alone()
+	huge.Phones, huge.Sends = slices.Repeat(huge.Phones, 100_001), slices.Repeat(huge.Sends, 100_000)
+	if _, err = try(t.Context(), t, huge, sim.Options{}); err == nil || !strings.Contains(err.Error(), "at most") {
+		t.Errorf("too many deliveries gave %v", err)
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	if _, err = try(ctx, t, street(), sim.Options{Cores: 3, Observe: func(sim.View) { cancel() }}); !errors.Is(err, context.Canceled) {
 		t.Errorf("a cancelled run gave %v", err)
