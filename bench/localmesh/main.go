@@ -89,7 +89,7 @@ func try(ctx context.Context, km, perSecond int, protocol string) error {
 		busiest = max(busiest, phone.SentBytes+phone.ReceivedBytes)
 	}
 	delays, complete := deliveries(report)
-	fmt.Printf("| %d | %d | %s | %.1f%% | %.0f%% | %.2f | %.2f | %.1f | %.0f | %.1f |\n", km, perSecond, protocol,
+	fmt.Printf("| %d | %d | %s | %.3f%% | %.0f%% | %.2f | %.2f | %.1f | %.0f | %.1f |\n", km, perSecond, protocol,
 		100*report.Coverage, 100*float64(complete)/float64(len(world.Sends)), delays[len(delays)/2].Seconds(),
 		delays[len(delays)*99/100].Seconds(), report.AirtimeRatio, float64(busiest)*8/1e6, report.SlotsPerPhone)
 	return nil

@@ -241,7 +241,7 @@ func FuzzNode(f *testing.F) {
 		recordStep(0, wire.TypeAnswer, wire.AppendAnswer(nil, wire.Answer{Keys: []message.Key{m.Key}})),
 		slices.Concat(
 			recordStep(0, wire.TypeAdvert, wire.AppendAdvert(nil, &wire.Advert{Label: label, Beat: 1<<32 - 1, Distance: most, Toll: most, Total: most})),
-			recordStep(1, wire.TypeAdvert, wire.AppendAdvert(nil, &wire.Advert{Label: label, Size: most, Height: most, Flags: wire.Child, Pressure: 255}))),
+			recordStep(1, wire.TypeAdvert, wire.AppendAdvert(nil, &wire.Advert{Label: label, Size: most, Height: most, Flags: wire.Child, Side: wire.Side{Pressure: 255, Hubs: 1<<32 - 1}}))),
 	} {
 		f.Add(slices.Concat(linked, middle, step(stepWait, 10), step(stepDrain, 0), step(stepWait, 14)))
 	}

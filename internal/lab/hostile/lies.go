@@ -81,9 +81,12 @@ func inflate(*Node) trick {
 	}}
 }
 
-// cryFull is in the tree with every neighbour, and reports the worst backlog that there can be.
+// cryFull is in the tree with every neighbour, and reports a swamped radio, the worst backlog that there
+// can be, and phones that take turns everywhere.
 func cryFull(*Node) trick {
-	return trick{advert: func(_ *line, a *wire.Advert) { a.Pressure, a.Flags = math.MaxUint8, a.Flags|wire.Child }}
+	return trick{advert: func(_ *line, a *wire.Advert) {
+		a.Pressure, a.Hubs, a.Flags = math.MaxUint8, math.MaxUint32, a.Flags|wire.Child|wire.Swamped
+	}}
 }
 
 // crown is a claim to be a root.
