@@ -33,7 +33,7 @@ Nothing leaves this machine, and nothing is left on it.`,
 }
 
 func runDemo(cmd *cobra.Command, once bool) (err error) {
-	command, err := nodeCommand(productProtocol)
+	command, err := nodeCommand()
 	if err != nil {
 		return err
 	}

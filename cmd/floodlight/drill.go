@@ -5,11 +5,9 @@ package main
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"net"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,12 +17,8 @@ import (
 	"floodlight.example/floodlight/internal/lab/drill/tether"
 	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/lab/scenario"
+	"floodlight.example/floodlight/internal/lab/sim"
 )
-
-const productProtocol = "floodlight"
-
-// drillNodes holds, for each protocol, the arguments that make this binary a node that speaks it.
-var drillNodes = map[string][]string{productProtocol: {"node"}}
 
 type drillFlags struct {
 	options    drill.Options
@@ -50,7 +44,7 @@ has been lost, the same command rejoins the run.`,
 	}
 	set, o := cmd.Flags(), &flags.options
 	set.StringVar(&o.Out, "out", "", "`folder` for the run record")
-	set.StringVar(&o.Protocol, "protocol", productProtocol, "one of: "+drillProtocols())
+	set.StringVar(&o.Protocol, "protocol", sim.DefaultProtocol, "only the product's own; the baselines run under sim")
 	set.StringVar(&flags.watch, "watch", "", "log hand-overs at \"all\" phones, or at every `N`th (default all up to 2,000 phones, then 100)")
 	set.StringVar(&o.Data, "data", "", "`folder` to put the phones' disks in (default the record's)")
 	set.BoolVar(&o.Keep, "keep", false, "keep the phones' disks and logs after the run")
@@ -63,8 +57,6 @@ has been lost, the same command rejoins the run.`,
 	return cmd
 }
 
-func drillProtocols() string { return strings.Join(slices.Sorted(maps.Keys(drillNodes)), ", ") }
-
 func (f *drillFlags) check() (err error) {
 	o := &f.options
 	switch o.Watch, err = record.ParseWatch(f.watch); {
@@ -72,8 +64,8 @@ func (f *drillFlags) check() (err error) {
 		return usageErrorf("%w", err)
 	case o.Out == "":
 		return usageErrorf("--out needs a folder")
-	case drillNodes[o.Protocol] == nil:
-		return usageErrorf("--protocol in a drill is one of %s, not %.40q", drillProtocols(), o.Protocol)
+	case o.Protocol != sim.DefaultProtocol:
+		return usageErrorf("a drill runs real nodes, which speak only %s; 'floodlight sim' runs the baselines, such as flood", sim.DefaultProtocol)
 	case len(o.Hosts) > fleet.MaxMachines:
 		return usageErrorf("--hosts takes at most %d machines, not %d", fleet.MaxMachines, len(o.Hosts))
 	case o.Index < 0 || o.Index >= max(len(o.Hosts), 1):
@@ -98,7 +90,7 @@ func (f *drillFlags) run(cmd *cobra.Command, dir string) (err error) {
 	if f.options.World, err = scenario.Read(dir); err != nil {
 		return err
 	}
-	if f.options.Command, err = nodeCommand(f.options.Protocol); err != nil {
+	if f.options.Command, err = nodeCommand(); err != nil {
 		return err
 	}
 	if f.cpuProfile != "" {
@@ -116,9 +108,9 @@ func (f *drillFlags) run(cmd *cobra.Command, dir string) (err error) {
 	return errors.Join(outcome.Print(cmd.OutOrStdout()), outcome.Err())
 }
 
-func nodeCommand(protocol string) ([]string, error) {
+func nodeCommand() ([]string, error) {
 	self, err := os.Executable()
-	return append([]string{self}, drillNodes[protocol]...), err
+	return []string{self, "node"}, err
 }
 
 // fitDrill gives a node the radio of the drill that started it, and that drill's idea of the time.

@@ -78,10 +78,14 @@ func Start(ctx context.Context, command []string) (*Mesh, error) {
 		up: map[[2]int]radio.Link{}, known: map[floodlight.ID]*spread{}, origins: map[string]int{},
 	}
 	m.ctx, m.fail = context.WithCancelCause(ctx)
-	m.rig = rig.Rig{Dir: dir, Command: command, Air: live.New(live.Config{
+	radios, err := live.New(live.Config{
 		World: world, Homes: make([]int, count), LinkChanged: m.linkChanged,
 		Misused: func(phone int, err error) { m.fail(fmt.Errorf("phone %d misused the radio: %w", phone, err)) },
-	})}
+	})
+	if err != nil {
+		return nil, errors.Join(err, os.Remove(dir))
+	}
+	m.rig = rig.Rig{Dir: dir, Command: command, Air: radios}
 	m.airDone = m.rig.Air.Start(m.ctx, time.Now())
 	var boots errgroup.Group
 	for phone := range count {
@@ -103,6 +107,7 @@ func (m *Mesh) Close() error {
 	}
 	m.followers.Wait()
 	m.airDone()
+	m.rig.Air.Close()
 	return os.RemoveAll(m.rig.Dir)
 }
 

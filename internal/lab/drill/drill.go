@@ -15,6 +15,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/lab/drill/fleet"
@@ -28,7 +29,7 @@ type Options struct {
 	World    *scenario.Scenario
 	Protocol string
 	Watch    int
-	// Command starts a node that speaks the protocol, once --data, --api and --radio are added.
+	// Command starts a node, once --data, --api and --radio are added.
 	Command []string
 	// Out is the record's folder. Data holds the phones' disks and the journal, in a folder that is
 	// removed after the run unless Keep is set.
@@ -61,6 +62,9 @@ func (o *Outcome) Err() error {
 
 // Run runs this machine's part, and leaves no process behind. Only machine 0 returns an Outcome.
 func Run(ctx context.Context, options Options) (*Outcome, error) {
+	if phone := slices.IndexFunc(options.World.Phones, func(p scenario.Phone) bool { return !p.Honest() }); phone >= 0 {
+		return nil, fmt.Errorf("phone %d is to misbehave, and a drill runs only real nodes; use 'floodlight sim'", phone)
+	}
 	if err := errors.Join(record.MakeDir(options.Out), os.MkdirAll(options.Data, 0o755)); err != nil {
 		return nil, err
 	}

@@ -53,7 +53,11 @@ type machine struct {
 func runMachine(ctx context.Context, options Options, dir string, others *fleet.Fleet) (fleet.Journal, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	m := newMachine(options, dir, others, fail)
+	m, err := newMachine(options, dir, others, fail)
+	if err != nil {
+		return fleet.Journal{}, err
+	}
+	defer m.rig.Air.Close()
 	defer m.killAll()
 	own := fleet.Journal{Path: filepath.Join(dir, "journal")}
 	file, size, err := journal.Open(own.Path, m.recall)
@@ -89,19 +93,20 @@ func runMachine(ctx context.Context, options Options, dir string, others *fleet.
 	return own, context.Cause(ctx)
 }
 
-func newMachine(options Options, dir string, others *fleet.Fleet, fail context.CancelCauseFunc) *machine {
+func newMachine(options Options, dir string, others *fleet.Fleet, fail context.CancelCauseFunc) (*machine, error) {
 	m := &machine{
 		Options: options, drill: options.fingerprint(), others: others, fail: fail, phones: map[int]*phone{}, begun: make(chan struct{}),
 		bodies: record.New(options.World, record.Options{}),
 	}
 	homes := live.Split(m.World, m.machines())
-	m.rig = rig.Rig{Dir: dir, Command: m.Command, Air: live.New(live.Config{
+	radios, err := live.New(live.Config{
 		World: m.World, Homes: homes, Self: m.Index,
 		LinkChanged: func(at time.Duration, phone, peer int, link radio.Link, event air.LinkEvent) {
 			m.journal.Add(journal.Entry{Kind: journal.Link, Phone: phone, Numbers: []uint64{uint64(at), uint64(peer), uint64(link), uint64(event)}})
 		},
 		Misused: func(phone int, err error) { m.trouble(fmt.Errorf("phone %d misused the radio: %w", phone, err)) },
-	})}
+	})
+	m.rig = rig.Rig{Dir: dir, Command: m.Command, Air: radios}
 	for number, home := range homes {
 		if home == m.Index {
 			m.phones[number] = &phone{machine: m, number: number}
@@ -117,7 +122,7 @@ func newMachine(options Options, dir string, others *fleet.Fleet, fail context.C
 			p.sends = append(p.sends, row)
 		}
 	}
-	return m
+	return m, err
 }
 
 // recall takes an entry from before the machine restarted.

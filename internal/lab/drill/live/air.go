@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"floodlight.example/floodlight/internal/lab/air"
+	"floodlight.example/floodlight/internal/lab/drill/tether"
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/radio"
 )
@@ -51,16 +52,19 @@ type Air struct {
 	now      time.Duration
 	lateness Lateness
 
-	polled     []*pipe
-	pollFDs    []unix.PollFd
+	poller     *poller
 	stepped    time.Time // when this tick began; now stands still until time 0
 	nextExport time.Time
 }
 
 // New returns a radio whose phones are all switched off.
-func New(cfg Config) *Air {
+func New(cfg Config) (*Air, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
 	a := &Air{
-		Config: cfg, latency: scenario.Seconds(cfg.World.Radio.LatencyMS / 1000),
+		Config: cfg, poller: poller, latency: scenario.Seconds(cfg.World.Radio.LatencyMS / 1000),
 		model: air.NewModel(cfg.World, cfg.World.Seed), phones: make([]*phone, len(cfg.Homes)), peers: map[int]*peer{},
 	}
 	var local []int
@@ -77,7 +81,7 @@ func New(cfg Config) *Air {
 		}
 		a.phones[number], a.local = p, append(a.local, p)
 	}
-	return a
+	return a, nil
 }
 
 // Start runs the radio until ctx ends, with zero as the scenario's time 0. It returns a function that waits for that.
@@ -157,27 +161,26 @@ func (a *Air) handleFirst() {
 }
 
 func (a *Air) readAll() {
-	a.polled, a.pollFDs = a.polled[:0], a.pollFDs[:0]
-	watch := func(p *pipe) {
-		if p != nil && !p.broken {
-			a.polled, a.pollFDs = append(a.polled, p), append(a.pollFDs, unix.PollFd{Fd: int32(p.fd), Events: unix.POLLIN})
+	a.poller.ready(func(p *pipe) {
+		if p.read(); p.broken {
+			a.poller.watch(p, false)
 		}
-	}
-	for _, p := range a.peers {
-		watch(p.pipe)
-	}
-	for _, p := range a.local {
-		if !p.paused {
-			watch(p.pipe)
-		}
-	}
-	_, _ = unix.Poll(a.pollFDs, 0) // if it is interrupted, the next tick polls again
-	for i, fd := range a.pollFDs {
-		if fd.Revents != 0 {
-			a.polled[i].read()
-		}
-	}
+	})
 }
+
+func (a *Air) open(fd int, take func(tether.Record)) *pipe {
+	p := &pipe{fd: fd, in: make([]byte, 0, 2*tether.BufferBytes), take: take}
+	a.poller.watch(p, true)
+	return p
+}
+
+func (a *Air) close(p *pipe) {
+	a.poller.watch(p, false)
+	_ = unix.Close(p.fd) // the other end hears of it even if this fails
+}
+
+// Close frees the radio, once it has stopped and every phone is unplugged.
+func (a *Air) Close() { a.poller.close() }
 
 // change runs a change to one phone at the present time.
 func (a *Air) change(number int, change func(p *phone)) {

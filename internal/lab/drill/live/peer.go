@@ -59,8 +59,12 @@ func (a *Air) Carry(ctx context.Context, machine int, conn *net.TCPConn) (heard 
 	if err != nil {
 		return p.heard, err
 	}
-	p.pipe = newPipe(fd, p.take)
 	a.mu.Lock()
+	if ctx.Err() != nil {
+		a.mu.Unlock()
+		return p.heard, unix.Close(fd)
+	}
+	p.pipe = a.open(fd, p.take)
 	a.drop(a.peers[machine])
 	a.peers[machine] = p
 	for _, local := range a.local {
@@ -97,7 +101,7 @@ func (a *Air) drop(p *peer) {
 		return
 	}
 	delete(a.peers, p.machine)
-	p.close()
+	a.close(p.pipe)
 	close(p.ended)
 	there := func(phone int) bool { return a.Homes[phone] == p.machine }
 	for phone := range a.Homes {

@@ -49,7 +49,7 @@ func (a *Air) Plug(number int) (*os.File, error) {
 		return nil, os.NewSyscallError("socketpair", err)
 	}
 	a.change(number, func(p *phone) {
-		p.pipe = newPipe(fds[0], p.obey)
+		p.pipe = a.open(fds[0], p.obey)
 		p.tellClock()
 		p.pipe.out = tether.Record{Kind: tether.Hello, Data: hello}.Append(p.pipe.out)
 		p.pipe.write()
@@ -62,7 +62,7 @@ func (a *Air) Plug(number int) (*os.File, error) {
 func (a *Air) Unplug(number int) {
 	a.change(number, func(p *phone) {
 		p.radio.Crash(a.now)
-		p.pipe.close()
+		a.close(p.pipe)
 		p.pipe, p.paused = nil, false
 		clear(p.dialled)
 		clear(p.known)
@@ -72,6 +72,7 @@ func (a *Air) Unplug(number int) {
 // SetPaused freezes a phone's radio, or lets it go on.
 func (a *Air) SetPaused(number int, paused bool) {
 	a.change(number, func(p *phone) {
+		a.poller.watch(p.pipe, !paused)
 		if p.paused = paused; paused {
 			p.radio.Pause(a.now)
 		} else {

@@ -20,10 +20,6 @@ type pipe struct {
 	take    func(tether.Record)
 }
 
-func newPipe(fd int, take func(tether.Record)) *pipe {
-	return &pipe{fd: fd, in: make([]byte, 0, 2*tether.BufferBytes), take: take}
-}
-
 // read takes the records that one system call brings.
 func (p *pipe) read() {
 	n, err := tether.ReadNow(p.fd, p.in[len(p.in):cap(p.in)])
@@ -53,5 +49,3 @@ func (p *pipe) write() {
 		p.broken, p.out = true, p.out[:0]
 	}
 }
-
-func (p *pipe) close() { _ = syscall.Close(p.fd) } // the peer hears of it even if this fails

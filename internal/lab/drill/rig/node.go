@@ -64,7 +64,7 @@ func (r *Rig) Start(phone int, died func(error)) (*Node, error) {
 	cmd.Stderr, cmd.ExtraFiles, cmd.SysProcAttr = log, []*os.File{socket}, orphanProof()
 	stdout, err := cmd.StdoutPipe()
 	if err == nil {
-		err = cmd.Start()
+		err = startPacked(cmd)
 	}
 	if err != nil {
 		r.Air.Unplug(phone)

@@ -3,9 +3,33 @@ package rig
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"runtime"
 	"strings"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
+
+// timerSlack is how late a node's timers may fire. The usual 50 µs has the Go runtime's monitor thread
+// wake about as often as the node itself.
+var timerSlack, _ = time.ParseDuration(os.Getenv("X_SLACK"))
+
+// startPacked starts a process that is to share its core with dozens. Waking it does not preempt the
+// one that is running, which may be the radio. A child inherits both settings from the thread that forks it.
+func startPacked(cmd *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	// Where either is refused, the run only costs more.
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
+	defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) //nolint:errcheck // as above
+	if usual, err := unix.SchedGetAttr(0, 0); os.Getenv("X_BATCH") != "" && err == nil && usual.Policy == unix.SCHED_NORMAL {
+		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: usual.Nice}, 0)
+		defer unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: usual.Nice}, 0) //nolint:errcheck // as above
+	}
+	return cmd.Start()
+}
 
 // orphanProof has the kernel kill a node when the drill dies. A group of its own keeps the terminal's Ctrl-C from it.
 func orphanProof() *syscall.SysProcAttr {

@@ -2,7 +2,13 @@
 
 package rig
 
-import "syscall"
+import (
+	"os/exec"
+	"syscall"
+)
+
+// startPacked has nothing to tune here.
+func startPacked(cmd *exec.Cmd) error { return cmd.Start() }
 
 // orphanProof gives a node a process group of its own, which keeps the terminal's Ctrl-C from it. When the
 // drill dies, a running node sees its radio's socket close, and the kernel hangs up on a stopped one.

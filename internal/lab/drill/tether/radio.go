@@ -44,7 +44,7 @@ type Radio struct {
 
 // Open takes over the socket, and waits for the drill's greeting. It calls lost if the drill goes away.
 func Open(fd int, lost func()) (*Radio, error) {
-	if _, err := syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_TYPE); err != nil {
+	if _, err := syscall.Getpeername(fd); err != nil {
 		return nil, errors.New("the drill radio is only for nodes that 'floodlight drill' or 'floodlight demo' starts")
 	}
 	if err := syscall.SetNonblock(fd, true); err != nil {
