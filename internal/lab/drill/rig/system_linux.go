@@ -14,7 +14,7 @@ import (
 
 // timerSlack is how late a node's timers may fire. The usual 50 µs has the Go runtime's monitor thread
 // wake about as often as the node itself.
-var timerSlack, _ = time.ParseDuration(os.Getenv("X_SLACK"))
+const timerSlack = time.Millisecond
 
 // startPacked starts a process that is to share its core with dozens. Waking it does not preempt the
 // one that is running, which may be the radio. A child inherits both settings from the thread that forks it.
@@ -24,7 +24,7 @@ func startPacked(cmd *exec.Cmd) error {
 	// Where either is refused, the run only costs more.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
 	defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) //nolint:errcheck // as above
-	if usual, err := unix.SchedGetAttr(0, 0); os.Getenv("X_BATCH") != "" && err == nil && usual.Policy == unix.SCHED_NORMAL {
+	if usual, err := unix.SchedGetAttr(0, 0); err == nil && usual.Policy == unix.SCHED_NORMAL {
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: usual.Nice}, 0)
 		defer unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: usual.Nice}, 0) //nolint:errcheck // as above
 	}
