@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"runtime/pprof"
 	"strings"
 	"time"
@@ -20,6 +21,9 @@ import (
 
 // simProgressEvery is the least real time between two lines of progress.
 const simProgressEvery = 2 * time.Second
+
+// A large run's heap is mostly tables with no pointers, so collecting more often is cheap, and saves gigabytes.
+const simLargePhones, simLargeGCPercent = 10_000, 40
 
 type simFlags struct {
 	options    sim.Options
@@ -91,6 +95,9 @@ func (f *simFlags) run(cmd *cobra.Command, dir string) (err error) {
 		if err := hostile.Cast(world, request); err != nil {
 			return usageErrorf("--strangers: %w", err)
 		}
+	}
+	if len(world.Phones) >= simLargePhones && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(simLargeGCPercent)
 	}
 	if f.cpuProfile != "" {
 		stop, startErr := startCPUProfile(f.cpuProfile)
