@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -63,7 +62,6 @@ func New(now time.Duration, cfg Config) (*Node, error) {
 	if slots > 0 && (cfg.Limits.FrameBytes < radio.MinFrameBytes || cfg.Limits.BeaconBytes < radio.MinBeaconBytes) {
 		return nil, fmt.Errorf("a radio needs frames of %d bytes and beacons of %d", radio.MinFrameBytes, radio.MinBeaconBytes)
 	}
-	cfg.PullWait = cmp.Or(cfg.PullWait, DefaultPullWait)
 	n := &Node{cfg: cfg, now: now, due: now, promised: now, changed: true, links: make([]neighbour, slots), policy: broadcast.Steady{}}
 	parts := (*wiring)(n)
 	n.keeper = keeper.New(cfg.Store, cfg.Host, cfg.Entropy, syncSpacing)

@@ -252,8 +252,10 @@ func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) t
 	switch {
 	case w.silent.Has(s):
 		return link.MaxGap
+	case lane.Fresh() && w.cfg.PullWait != 0:
+		return w.cfg.PullWait + queued
 	case lane.Fresh():
-		return max(w.cfg.PullWait, time.Duration(WaitTrips*float64((*Node)(w).trip(s)))) + min(w.lag[lane.Kind()], MaxLag) + queued
+		return max(DefaultPullWait, time.Duration(WaitTrips*float64((*Node)(w).trip(s)))) + min(w.lag[lane.Kind()], MaxLag) + queued
 	case now < w.backlogAt+treeQuiet+w.airtime(radio.QueueBytes):
 		return OldMaxWait + queued
 	}

@@ -75,6 +75,7 @@ type Keeper struct {
 
 	inbox    inboxState
 	unhanded bool // history may go on past the mark
+	behind   bool // the last batch was full, so the next does not wait for spacing
 	most     int
 	shown    Receipt
 	batch    Batch
@@ -201,7 +202,7 @@ func (k *Keeper) Flush(now time.Duration) time.Duration {
 		if !k.dirty && !wanted {
 			return Never
 		}
-		if now < k.nextSync {
+		if now < k.nextSync && !(wanted && k.behind) {
 			return k.nextSync
 		}
 	}
@@ -213,9 +214,7 @@ func (k *Keeper) Flush(now time.Duration) time.Duration {
 	}
 	k.nextSync = now + k.spacing
 	if k.inbox == marked {
-		if k.inbox = syncing; k.unhanded {
-			k.nextSync = now
-		}
+		k.inbox, k.behind = syncing, k.unhanded
 	}
 	k.dirty, k.busy = false, true
 	k.unsynced, k.inSync = k.inSync, k.unsynced
