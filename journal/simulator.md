@@ -80,7 +80,8 @@ delivery is. I had aimed at 90 s for the whole run, and this is about 150 s.
 
 The first whole run, on the busy machine, took 403 s on 10 cores and peaked at 17.7 GB. Of its CPU time,
 about half was inside the nodes, 12% waiting at barriers, 10% prefetching, and 5% each went on scans,
-the calendar and the record.
+the calendar and the record. With the collector's target at 40% in place of 100%, and a later core, the
+next run peaked at 13.4 GB, and took 274 s on the 15 cores that it got.
 
 ## The disk
 
