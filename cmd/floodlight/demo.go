@@ -25,6 +25,8 @@ func newDemoCommand() *cobra.Command {
 		Long: `Start a few dozen real nodes on a simulated radio, send an SOS from one end, and show it arriving.
 The mesh then runs until Ctrl-C, with a live map, so that you can send your own and switch phones off.
 Nothing leaves this machine, and nothing is left on it.`,
+		Example: `  floodlight demo
+  floodlight demo --once`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runDemo(cmd, once) },
 	}

@@ -70,7 +70,7 @@ func abridge(notes []string) []string {
 	if len(notes) <= most {
 		return notes
 	}
-	return append(notes[:most:most], fmt.Sprintf("And %d more like these.", len(notes)-most))
+	return append(notes[:most:most], fmt.Sprintf("More befell machines or nodes than these notes list: %d more things.", len(notes)-most))
 }
 
 // paceNotes says whether the run kept up with real time, and what it cost.

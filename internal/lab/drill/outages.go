@@ -18,33 +18,37 @@ import (
 // The format cannot say that two machines were cut apart. The least that covers it is that the phones
 // along one side of the cut had their radios off, and every other phone is judged as usual.
 func realFaults(world *scenario.Scenario, homes []int, machines []*history) (faults []scenario.Fault, notes []string) {
-	cuts := findCuts(machines)
 	radioOff := map[int][]scenario.Span{}
-	for _, c := range cuts {
-		border := 0
+	for _, c := range findCuts(machines) {
 		for phone := range machines[c.blamed].phones {
 			if slices.Contains(live.Audience(world, homes, phone, c.Span), c.other) {
-				radioOff[phone], border = append(radioOff[phone], c.Span), border+1
+				radioOff[phone] = append(radioOff[phone], c.Span)
 			}
 		}
-		notes = append(notes, fmt.Sprintf("Machine %d was cut off from machine %d %s, which is recorded as radio_off at its %d phones along the cut.",
-			c.blamed, c.other, describe(c.Span), border))
 	}
-	var outages []string
 	for _, h := range machines {
 		for _, span := range h.down {
-			outages = append(outages, fmt.Sprintf("Machine %d was down %s, which is recorded as a crash of its phones.", h.index, describe(span)))
+			notes = append(notes, fmt.Sprintf("Machine %d was down %s, which is recorded as a crash of its phones.", h.index, describe(span)))
 		}
 		for _, span := range h.frozen {
-			outages = append(outages, fmt.Sprintf("Machine %d stood still %s, which is recorded as a pause of its phones.", h.index, describe(span)))
+			notes = append(notes, fmt.Sprintf("Machine %d stood still %s, which is recorded as a pause of its phones.", h.index, describe(span)))
 		}
+		border, cutOff := 0, scenario.Span{From: scenario.Never}
 		for _, phone := range slices.Sorted(maps.Keys(h.phones)) {
+			for _, span := range radioOff[phone] {
+				cutOff = scenario.Span{From: min(cutOff.From, span.From), To: max(cutOff.To, span.To)}
+			}
+			border += min(len(radioOff[phone]), 1)
 			own := overlay(h.phones[phone].faults, phone, h.frozen, scenario.Pause, scenario.Resume)
 			faults = append(faults, overlay(own, phone, radioOff[phone], scenario.RadioOff, scenario.RadioOn)...)
 		}
+		if border > 0 {
+			notes = append(notes, fmt.Sprintf("Machine %d was cut off from neighbours, at times %s, which is recorded as radio_off at its %d phones along the cut.",
+				h.index, describe(cutOff), border))
+		}
 	}
 	slices.SortStableFunc(faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
-	return faults, append(outages, notes...)
+	return faults, notes
 }
 
 // cut is a time when two neighbours were both running and could not hear each other.
