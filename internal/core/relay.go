@@ -18,6 +18,7 @@ var DefaultPullWait = 100 * time.Millisecond
 var OldWait, OldMaxWait = 400 * time.Millisecond, 2500 * time.Millisecond
 var WaitTrips = 6.0
 var MaxLag = 300 * time.Millisecond
+
 var ShortBatch = 16
 
 const (
@@ -89,6 +90,8 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 	}
 	if age < schedule.FreshFor {
 		n.noteFirst(s)
+	} else if n.scheduler.Paced {
+		n.scheduler.Pace(n.now, s, len(raw))
 	}
 	n.forward(m, n.now-age, s)
 	return nil

@@ -24,10 +24,12 @@ var PullingFor = 3 * time.Second
 // That is slower, but it uses the lazy links too, and no pull races a push to make a duplicate.
 type strain struct {
 	arrivals, statusArrivals int // messages since the last tick
+	freshBytes               int
 	newsBytes                int // of those that spread along the tree
 
 	rate, statusRate float64 // messages a second
 	share, peakShare float64 // of the radio, for one copy of the traffic
+	freshShare       float64
 	measured         schedule.Load
 
 	swamped, pulling           bool
@@ -40,6 +42,9 @@ func (n *Node) noteTraffic(m *message.Message, fresh, searchedFor bool) {
 	const framingBytes = 30
 	if fresh || !searchedFor && !n.scheduler.Paced {
 		n.newsBytes += len(m.Raw) + framingBytes
+	}
+	if fresh {
+		n.freshBytes += len(m.Raw) + framingBytes
 	}
 	if m.Kind() == message.Status {
 		n.statusArrivals++
@@ -60,15 +65,18 @@ func (n *Node) takeStock() {
 		smooth(&n.rate, float64(n.arrivals)/elapsed, elapsed, 1)
 		smooth(&n.statusRate, float64(n.statusArrivals)/elapsed, elapsed, 1)
 		smooth(&n.share, retries*n.airtime(n.newsBytes).Seconds()/elapsed, elapsed, 0.5)
-		smooth(&n.peakShare, n.share, elapsed, 8)
-		n.peakShare = max(n.peakShare, n.share)
-		n.arrivals, n.statusArrivals, n.newsBytes = 0, 0, 0
+		smooth(&n.freshShare, retries*n.airtime(n.freshBytes).Seconds()/elapsed, elapsed, 1.5)
+		smooth(&n.peakShare, n.freshShare, elapsed, 10)
+		n.peakShare = max(n.peakShare, n.freshShare)
+		n.arrivals, n.statusArrivals, n.newsBytes, n.freshBytes = 0, 0, 0, 0
 	}
 	n.measured = n.scheduler.Measure(n.now)
 	queued := n.measured.Backlog
 	if n.pulling {
-		const leastRate = 8
-		behind := BehindX * float64(n.puller.News()) / max(n.statusRate, n.rate/4, leastRate)
+		// The rate is not known yet when a burst begins, and a radio can be counted on for this much.
+		const typicalBytes, copies = 600, 6
+		leastRate := 1 / n.airtime(typicalBytes*copies).Seconds()
+		behind := BehindX * float64(n.puller.News()) / max(n.statusRate, leastRate)
 		n.measured.Backlog = max(n.measured.Backlog, time.Duration(behind*float64(time.Second)))
 	}
 	demand := n.share * float64(n.tree.Branches().Len())

@@ -50,7 +50,7 @@ func (s *Scheduler) Measure(now time.Duration) Load {
 		for slot := range s.waiting.All() {
 			queued += float64(s.pushedBytes[slot])
 		}
-		toDrain := min(queued/max(s.statusRate, float64(s.bytesPerSecond)/16), longest)
+		toDrain := min(queued/max(s.statusRate, float64(s.bytesPerSecond)/4), longest)
 		load.Backlog = max(time.Duration(toDrain*float64(time.Second)), s.longestWait)
 	}
 	s.longestWait = s.longestWait * 3 / 4

@@ -20,7 +20,7 @@ import (
 var FreshFor = 3 * time.Second
 
 var LeastPack = 700
-var PackMicros, BacklogPackMicros, PaceShare = 600, 1600, 0.2
+var PackMicros, BacklogPackMicros, PaceShare = 600, 1600, 0.12
 
 const (
 	// maxQueued bounds the entries on one link.
@@ -35,14 +35,17 @@ const (
 	freshSOS class = iota
 	fresh
 	wantedBacklog
+	pacedSOS
 	pushedBacklog
 	classes
 )
 
-func classOf(kind message.Kind, age time.Duration, pushed bool) class {
+func (s *Scheduler) classOf(kind message.Kind, age time.Duration, pushed bool) class {
 	switch {
 	case kind == message.SOS && age < FreshFor:
 		return freshSOS
+	case kind == message.SOS && pushed && s.Paced:
+		return pacedSOS
 	case kind == message.SOS || age < FreshFor:
 		return fresh
 	case pushed:
@@ -112,10 +115,10 @@ func New(port radio.Port, limits radio.Limits, slots int, node Node) *Scheduler 
 	if s.fast = window > message.MaxBytes; s.fast { // a fast radio can spare the time to keep a few frames in hand
 		fresh = window * 5 / 2
 	}
-	s.windows = [classes]int{min(max(4*window, 4096), most+1024), min(fresh, most), min(fresh, 2*window, most), window}
+	s.windows = [classes]int{min(max(4*window, 4096), most+1024), min(fresh, most), min(fresh, 2*window, most), window, window}
 	short := min(max(s.bytesPerSecond*PackMicros/1e6, leastPack), s.frameBytes)
 	long := min(max(s.bytesPerSecond*BacklogPackMicros/1e6, leastPack), s.frameBytes)
-	s.packs = [classes]int{short, short, long, long}
+	s.packs = [classes]int{short, short, long, long, long}
 	return s
 }
 
@@ -161,7 +164,7 @@ func (s *Scheduler) Control(slot link.Slot, t wire.Type, payload []byte) {
 
 // Push sends a new message, which came by link from, on each of the links to.
 func (s *Scheduler) Push(now time.Duration, to link.Set, m *message.Message, born time.Duration, from link.Slot) {
-	c := classOf(m.Kind(), now-born, true)
+	c := s.classOf(m.Kind(), now-born, true)
 	for _, slot := range s.Order {
 		if !to.Has(slot) {
 			continue
@@ -180,7 +183,7 @@ func (s *Scheduler) Push(now time.Duration, to link.Set, m *message.Message, bor
 
 // Serve sends a message that the neighbour has asked for.
 func (s *Scheduler) Serve(now time.Duration, slot link.Slot, key message.Key, born time.Duration) {
-	s.enqueue(slot, classOf(key.Kind(), now-born, false), entry{key: key, born: born, queuedAt: now, from: slot})
+	s.enqueue(slot, s.classOf(key.Kind(), now-born, false), entry{key: key, born: born, queuedAt: now, from: slot})
 }
 
 // Cancel takes a message out of a link's queue, because the neighbour turns out to have it.
@@ -239,7 +242,7 @@ func (s *Scheduler) enqueue(slot link.Slot, c class, e entry) {
 }
 
 func (s *Scheduler) mayGo(now time.Duration, o *outlet, c class) bool {
-	return o.load() < s.windows[c] && (c == freshSOS || s.hasAir(now)) && (c != pushedBacklog || !s.Paced || now >= o.paceAt || o.room(s.packs[c]))
+	return o.load() < s.windows[c] && (c == freshSOS || s.hasAir(now)) && (c < pacedSOS || !s.Paced || now >= o.paceAt || o.room(s.packs[c]))
 }
 
 // hasAir keeps a slow radio to a few frames at a time over all its links, since SOS queues behind them all.
@@ -276,9 +279,19 @@ func (s *Scheduler) write(now time.Duration, slot link.Slot, c class, m *message
 		s.statusBytes += len(m.Raw)
 		o.servedAt = now
 	}
-	if c == pushedBacklog && s.Paced {
-		o.paceAt = max(o.paceAt, now) + time.Duration(float64(len(m.Raw))*float64(time.Second)/(PaceShare*float64(s.bytesPerSecond)))
+	if c >= pacedSOS {
+		s.Pace(now, slot, len(m.Raw))
 	}
+}
+
+// Pace counts backlog that has crossed a link, either way, against the link's share of the radio.
+func (s *Scheduler) Pace(now time.Duration, slot link.Slot, bytes int) {
+	o := &s.outlets[slot]
+	o.paceAt = min(max(o.paceAt, now)+s.paceTime(bytes), now+2*s.paceTime(s.packs[pushedBacklog]))
+}
+
+func (s *Scheduler) paceTime(bytes int) time.Duration {
+	return time.Duration(float64(bytes) * float64(time.Second) / (PaceShare * float64(s.bytesPerSecond)))
 }
 
 // Flush hands the radio whatever it may have now, and returns when to call again if nothing else happens.
@@ -324,7 +337,7 @@ func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
 			return
 		}
 		e := b.queues[c].pop()
-		if aged := classOf(e.key.Kind(), now-e.born, e.bytes > 0); aged > c {
+		if aged := s.classOf(e.key.Kind(), now-e.born, e.bytes > 0); aged > c {
 			b.queues[aged].push(e)
 			continue
 		}
@@ -353,13 +366,13 @@ func (s *Scheduler) pick(now time.Duration, o *outlet) (class, bool) {
 		first++
 	}
 	if !s.mayGo(now, o, first) {
-		if first == pushedBacklog && now < o.paceAt {
+		if first >= pacedSOS && now < o.paceAt {
 			s.due = min(s.due, o.paceAt)
 		}
 		return 0, false
 	}
 	for c := first + 1; c < classes; c++ {
-		if o.backlog.passed[c] >= starveAfter && len(o.backlog.queues[c].lanes) > 0 {
+		if o.backlog.passed[c] >= starveAfter && (c < pacedSOS || first >= pacedSOS || !s.Paced) && len(o.backlog.queues[c].lanes) > 0 {
 			return c, true
 		}
 	}

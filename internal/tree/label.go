@@ -89,7 +89,7 @@ func (t *Tree) beatAsRoot(now time.Duration) {
 		t.found(now, wire.Label{Rank: rank(t.size), Root: t.rand.Uint32()})
 		return
 	}
-	t.label.Rank, t.total = max(t.label.Rank, rank(t.size)), t.size
+	t.label.Rank, t.total, t.depth = max(t.label.Rank, rank(t.size)), t.size, t.height
 	t.advance(now, t.beat+1, 0)
 }
 

@@ -97,5 +97,5 @@ func (t *Tree) Beyond(s link.Slot) uint32 {
 	return 0
 }
 
-// Depth is the length, in hops, of the longest path from the root through this node.
-func (t *Tree) Depth() uint32 { return t.distance/Hop + t.height }
+// Depth is the length, in hops, of the longest path from the root.
+func (t *Tree) Depth() uint32 { return max(t.depth, t.height) }

@@ -56,6 +56,7 @@ type Tree struct {
 	label      wire.Label
 	beat       uint32
 	distance   uint32
+	depth      uint32
 	total      uint32
 	advancedAt time.Duration
 	labelledAt time.Duration
@@ -174,7 +175,7 @@ func (t *Tree) Owe(links link.Set) { t.tell |= links & t.up }
 // Advert is what to tell one neighbour. The caller sends it.
 func (t *Tree) Advert(s link.Slot) wire.Advert {
 	a := wire.Advert{
-		Label: t.label, Beat: t.beat, Distance: t.distance, Toll: t.toll(s), Total: t.total,
+		Label: t.label, Beat: t.beat, Distance: t.distance, Toll: t.toll(s), Total: t.total, Depth: t.depth,
 		Size: t.size, Height: t.height, Adrift: t.adrift, Side: t.without(s),
 	}
 	if s == t.parent {
@@ -278,7 +279,7 @@ func (t *Tree) follow(now time.Duration, s link.Slot) {
 	if n.Root != t.label.Root {
 		t.relabel(now)
 	}
-	t.root, t.parent, t.label, t.total = false, s, n.Label, n.Total
+	t.root, t.parent, t.label, t.total, t.depth = false, s, n.Label, n.Total, n.Depth
 	t.advance(now, n.Beat, t.offer(s))
 }
 

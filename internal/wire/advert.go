@@ -46,6 +46,7 @@ type Advert struct {
 	Distance uint32 // of the sender from the root; fixed for a given Beat
 	Toll     uint32 // what the receiver adds, beside the hop, if it takes the sender as its parent
 	Total    uint32 // phones in the cluster, as the root last counted
+	Depth    uint32 // hops from the root to the farthest of them
 	Size     uint32 // phones in the sender's subtree
 	Height   uint32 // hops down to the deepest of them
 	Flags    AdvertFlags
@@ -58,7 +59,7 @@ type Advert struct {
 func AppendAdvert(to []byte, a *Advert) []byte {
 	to = binary.BigEndian.AppendUint32(append(to, a.Rank, byte(a.Flags), a.Adrift, a.Pressure), a.Root)
 	to = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(to, a.Clock.Stamp), a.Clock.Echo)
-	for _, v := range [...]uint32{uint32(a.Clock.HeldMs), a.Beat, a.Hubs, a.Distance, a.Toll, a.Total, a.Size, a.Height} {
+	for _, v := range [...]uint32{uint32(a.Clock.HeldMs), a.Beat, a.Hubs, a.Distance, a.Toll, a.Total, a.Depth, a.Size, a.Height} {
 		to = binary.AppendUvarint(to, uint64(v))
 	}
 	return to
@@ -72,7 +73,7 @@ func ParseAdvert(payload []byte) (a Advert, err error) {
 	a.Pressure, a.Root = uint8(r.fixed(1)), uint32(r.fixed(4))
 	a.Clock = link.Clock{Stamp: uint16(r.fixed(2)), Echo: uint16(r.fixed(2)), HeldMs: uint16(r.uvarint(1<<16 - 1))}
 	a.Beat, a.Hubs = uint32(r.uvarint(1<<32-1)), uint32(r.uvarint(1<<32-1))
-	for _, field := range [...]*uint32{&a.Distance, &a.Toll, &a.Total, &a.Size, &a.Height} {
+	for _, field := range [...]*uint32{&a.Distance, &a.Toll, &a.Total, &a.Depth, &a.Size, &a.Height} {
 		*field = uint32(r.uvarint(MaxMeasure))
 	}
 	return a, r.err
