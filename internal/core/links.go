@@ -20,6 +20,10 @@ type neighbour struct {
 	wasLazy bool
 	served  int // messages that it has asked for
 	search
+
+	sosBytes int // fresh, since the last tick
+	sosShare float64
+	flooding bool
 }
 
 // Linked starts every part on a new link.

@@ -23,7 +23,8 @@ var ShortBatch = 16
 
 const (
 	// maxBirths bounds the fresh messages whose age the node remembers.
-	maxBirths = 4096
+	maxBirths        = 4096
+	maxPushedBacklog = 8192
 	// maxUnstored bounds the messages that a node with a full disk keeps in memory, to go on relaying.
 	maxUnstored = 2048
 )
@@ -85,6 +86,7 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 	}
 	n.counters.Received++
 	n.keep(m)
+	age = n.police(s, m, age)
 	if n.eager.Has(s) {
 		n.noteLag(m.Kind(), age)
 	}
@@ -140,6 +142,9 @@ func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 	} else {
 		// An old message is probably not news to a neighbour whose keys this node has yet to search.
 		push &= n.level
+		for s := range push.All() { // a link that is far behind fetches at its own pace
+			push.Put(s, n.scheduler.Queued(s) < maxPushedBacklog)
+		}
 	}
 	n.scheduler.Push(n.now, push, m, born, from)
 	if lacking != push {

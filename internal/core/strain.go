@@ -69,6 +69,7 @@ func (n *Node) takeStock() {
 		smooth(&n.peakShare, n.freshShare, elapsed, 10)
 		n.peakShare = max(n.peakShare, n.freshShare)
 		n.arrivals, n.statusArrivals, n.newsBytes, n.freshBytes = 0, 0, 0, 0
+		n.reviewFloods(elapsed)
 	}
 	n.measured = n.scheduler.Measure(n.now)
 	queued := n.measured.Backlog

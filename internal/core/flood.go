@@ -1,0 +1,47 @@
+package core
+
+import (
+	"time"
+
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/schedule"
+	"floodlight.example/floodlight/internal/wire"
+)
+
+// Shares of the radio that one copy of the fresh SOS takes.
+const (
+	// floodShare is more than a node with three tree links can relay.
+	floodShare = 0.25
+	// floodingShare is what a link must bring to be blamed for that, and stay blamed.
+	floodingShare = 0.06
+)
+
+// police returns the age to give a new message. Keys are free, so a flood of SOS can be told only by its
+// link. All that such a link brings is called old, and since ages travel with messages, that is done
+// once, next to the flooder. Everywhere else its SOS then wait behind fresh ones.
+func (n *Node) police(s link.Slot, m *message.Message, age time.Duration) time.Duration {
+	const costBytes = 100 // of announcing and framing any message
+	if m.Kind() != message.SOS || age >= schedule.FreshFor {
+		return age
+	}
+	l := &n.links[s]
+	if l.sosBytes += len(m.Raw) + costBytes; l.flooding {
+		return wire.MaxAge
+	}
+	return age
+}
+
+func (n *Node) reviewFloods(elapsed float64) {
+	const memory = 0.3
+	total := 0.0
+	for s := range n.views.Up().All() {
+		l := &n.links[s]
+		smooth(&l.sosShare, n.airtime(l.sosBytes).Seconds()/elapsed, elapsed, memory)
+		total, l.sosBytes = total+l.sosShare, 0
+	}
+	for s := range n.views.Up().All() {
+		l := &n.links[s]
+		l.flooding = l.sosShare > floodingShare && (l.flooding || total > floodShare)
+	}
+}
