@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/schedule"
 	"floodlight.example/floodlight/internal/wire"
+	"floodlight.example/floodlight/radio"
 )
 
 // Shares of the radio that one copy of the fresh SOS takes.
@@ -43,5 +44,16 @@ func (n *Node) reviewFloods(elapsed float64) {
 	for s := range n.views.Up().All() {
 		l := &n.links[s]
 		l.flooding = l.sosShare > floodingShare && (l.flooding || total > floodShare)
+	}
+}
+
+// dropTeasers bans the neighbours that go on being heard, but have sent no message at all since they were
+// asked for several that they offered. They would otherwise keep slots that the node needs for real ones.
+func (n *Node) dropTeasers() {
+	const several, patience = 8, 5 * time.Second
+	for s := range n.views.Up().All() {
+		if l := &n.links[s]; l.unserved >= several && l.HeardAt > l.wantedAt+patience+n.airtime(4*radio.QueueBytes) {
+			n.dropping.Put(s, true)
+		}
 	}
 }

@@ -21,7 +21,9 @@ type neighbour struct {
 	served  int // messages that it has asked for
 	search
 
-	sosBytes int // fresh, since the last tick
+	unserved int           // keys asked of it since it last sent a message
+	wantedAt time.Duration // when the first of them was
+	sosBytes int           // fresh, since the last tick
 	sosShare float64
 	flooding bool
 }

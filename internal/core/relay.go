@@ -73,6 +73,7 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 		n.counters.Invalid++
 		return err
 	}
+	n.links[s].unserved = 0
 	if n.holds(m.Key) {
 		n.counters.Duplicates++
 		n.scheduler.Cancel(s, m.Key)
@@ -286,6 +287,10 @@ func (w *wiring) Patience(s link.Slot, lane broadcast.Lane) time.Duration {
 func (w *wiring) Want(s link.Slot, keys []message.Key) {
 	scratch := takeScratch()
 	defer scratch.release()
+	if l := &w.links[s]; l.unserved == 0 {
+		l.wantedAt = w.now
+	}
+	w.links[s].unserved += len(keys)
 	w.counters.Pulled += uint64(len(keys))
 	w.scheduler.Control(s, wire.TypeWant, wire.AppendKeys(scratch.bytes[:0], keys))
 	w.policy.Pulled(s)

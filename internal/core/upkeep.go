@@ -67,6 +67,7 @@ func (n *Node) tick() {
 	n.announce()
 	n.forgetBirths()
 	n.checkCatchUp()
+	n.dropTeasers()
 	period, gap := idleTick, link.MaxGap
 	if n.rate >= busyRate {
 		period, gap = n.busyTick, n.busyTick*3/2
