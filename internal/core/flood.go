@@ -13,7 +13,7 @@ import (
 // Shares of the radio that one copy of the fresh SOS takes.
 const (
 	// floodShare is more than a node with three tree links can relay.
-	floodShare = 0.25
+	floodShare = 0.35
 	// floodingShare is what a link must bring to be blamed for that, and stay blamed.
 	floodingShare = 0.06
 )
@@ -34,8 +34,8 @@ func (n *Node) police(s link.Slot, m *message.Message, age time.Duration) time.D
 }
 
 func (n *Node) reviewFloods(elapsed float64) {
-	const memory = 0.3
-	total := 0.0
+	// The memory is of some hundreds of messages, so that no honest burst on a slow radio looks like a flood.
+	memory, total := max(0.3, n.airtime(512<<10).Seconds()), 0.0
 	for s := range n.views.Up().All() {
 		l := &n.links[s]
 		smooth(&l.sosShare, n.airtime(l.sosBytes).Seconds()/elapsed, elapsed, memory)

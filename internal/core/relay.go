@@ -23,7 +23,8 @@ var ShortBatch = 16
 
 const (
 	// maxBirths bounds the fresh messages whose age the node remembers.
-	maxBirths        = 4096
+	maxBirths = 4096
+	// maxPushedBacklog is far enough below the scheduler's limit that a flood never costs a link.
 	maxPushedBacklog = 8192
 	// maxUnstored bounds the messages that a node with a full disk keeps in memory, to go on relaying.
 	maxUnstored = 2048
