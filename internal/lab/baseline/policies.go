@@ -15,7 +15,7 @@ func newFlood(func(link.Slot, []byte)) broadcast.Policy { return flood{} }
 func (flood) Eager(_, up link.Set) link.Set { return up }
 
 // plumtreeWait is the timeout that gave the least spread time. docs/baselines.md has the others.
-const plumtreeWait = 10 * time.Millisecond
+const plumtreeWait = time.Millisecond
 
 // The payloads of plumtree's policy records.
 const (
