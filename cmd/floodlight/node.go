@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"syscall"
 
@@ -125,14 +124,6 @@ func (f *nodeFlags) config() (cfg floodlight.Config, err error) {
 func userPath(name string) (string, error) {
 	dir, err := os.UserConfigDir()
 	return filepath.Join(dir, "floodlight", name), err
-}
-
-// lightenRuntime runs the node on one thread. Its work is serial anyway, and a second thread
-// costs a wake-up for each event.
-func lightenRuntime() {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(1)
-	}
 }
 
 func announce(cmd *cobra.Command, f *nodeFlags, listener net.Listener, cfg floodlight.Config, status floodlight.Status) {
