@@ -64,7 +64,7 @@ func (n *Node) flush() {
 	n.radio.Flush()
 	if next < n.timerAt && !n.closed {
 		n.timerAt = next
-		n.timer.Reset(next - now)
+		n.timer.Set(next - now)
 	}
 }
 

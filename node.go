@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"floodlight.example/floodlight/internal/alarm"
 	"floodlight.example/floodlight/internal/core"
 	"floodlight.example/floodlight/internal/keeper"
 	"floodlight.example/floodlight/internal/message"
@@ -50,7 +51,7 @@ type Node struct {
 	core       *core.Node
 	store      *store.Store
 	closed     bool
-	timer      *time.Timer
+	timer      alarm.Alarm
 	timerAt    time.Duration
 	upkeepAt   time.Duration
 	lastTicket uint64
@@ -108,7 +109,7 @@ func (n *Node) start() error {
 		n.mu.Unlock()
 		return errors.Join(err, n.radio.Stop())
 	}
-	n.timer = time.AfterFunc(keeper.Never, n.tick)
+	n.timer = alarm.New(n.tick)
 	n.syncer.Go(n.runSyncs)
 	n.flush()
 	n.mu.Unlock()
@@ -121,7 +122,7 @@ func (n *Node) Close() error {
 	n.closeOnce.Do(func() {
 		n.mu.Lock()
 		n.closed = true
-		n.timer.Stop()
+		n.timer.Close()
 		n.cancelTake(ErrClosed)
 		n.wakeWaiters()
 		for n.syncing {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"floodlight.example/floodlight/internal/api/schema"
+	"floodlight.example/floodlight/internal/socket"
 )
 
 // These bound what slow or stalled clients can cost.
@@ -42,7 +43,11 @@ func Listen(addr, token string) (net.Listener, error) {
 	if token == "" && !tcp.IP.IsLoopback() {
 		return nil, ErrNeedsToken
 	}
-	return net.Listen("tcp", tcp.String())
+	listener, err := net.ListenTCP("tcp", tcp)
+	if err != nil {
+		return nil, err
+	}
+	return socket.Listener{TCPListener: listener}, nil
 }
 
 // listenUnix replaces the socket that a killed node left behind, and nothing else.

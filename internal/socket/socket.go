@@ -10,7 +10,7 @@ import (
 	"syscall"
 )
 
-// Stream is a TCP connection. Its Write blocks as usual.
+// Stream is a TCP connection. Its Read and Write block as usual.
 type Stream struct {
 	net.Conn
 	raw syscall.RawConn
@@ -30,4 +30,26 @@ func (s Stream) TryWrite(data []byte) (written int) {
 		return true
 	})
 	return written
+}
+
+// Write implements io.Writer.
+func (s Stream) Write(data []byte) (int, error) {
+	written := s.TryWrite(data)
+	if written == len(data) {
+		return written, nil
+	}
+	more, err := s.Conn.Write(data[written:])
+	return written + more, err
+}
+
+// Listener is a TCP listener whose connections are Streams.
+type Listener struct{ *net.TCPListener }
+
+// Accept implements net.Listener.
+func (l Listener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return NewStream(conn)
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"floodlight.example/floodlight/internal/alarm"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -211,15 +212,17 @@ func (r *Radio) Stop() error {
 }
 
 func (r *Radio) tickLoop() {
-	ticker := time.NewTicker(tickPeriod)
-	defer ticker.Stop()
-	for {
+	due := make(chan struct{}, 1) // never full, since the alarm is set again only once this is read
+	ticker := alarm.New(func() { due <- struct{}{} })
+	defer ticker.Close()
+	for ticker.Set(tickPeriod); ; {
 		select {
 		case <-r.ctx.Done():
 			return
 		case <-r.wake:
 			r.emit(func() {})
-		case <-ticker.C:
+		case <-due:
+			ticker.Set(tickPeriod)
 			r.emit(func() {
 				r.tickLinks()
 				r.events = append(r.events, radio.Event{Kind: radio.Scanned, Sightings: r.neighbours.scan(r.filter)})
