@@ -2,6 +2,7 @@ package floodlight
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -15,6 +16,13 @@ const MaxBatch = keeper.MaxBatch
 // Receipt is the unguessable token of one hand-over. The zero Receipt means that the application has
 // never had one. As text it is 32 hex digits, or empty if it is zero.
 type Receipt [16]byte
+
+// NewReceipt makes up a first receipt for a new application that wants all of history, even from a
+// folder that has served another. No node knows it, so it leads to Resume.
+func NewReceipt() (r Receipt) {
+	_, _ = rand.Read(r[:]) // it never fails
+	return r
+}
 
 func (r Receipt) String() string {
 	if r == (Receipt{}) {
@@ -64,7 +72,7 @@ type Batch struct {
 // Inbox is a node's at-most-once inbox. A *Node is one.
 type Inbox interface {
 	Take(ctx context.Context, shown Receipt, most int) (Batch, error)
-	Resume(ctx context.Context, have []ID) (Receipt, error)
+	Resume(ctx context.Context, refused Receipt, have []ID) (Receipt, error)
 }
 
 // Take waits for messages that have never been handed over, and hands over up to most of them (MaxBatch
@@ -109,8 +117,11 @@ func batchSize(most int) int {
 
 // Resume follows ErrUnknownReceipt. have is every id that the application has been handed. None of
 // them is handed over again, whether or not the node holds it yet. The receipt opens the inbox.
-func (n *Node) Resume(ctx context.Context, have []ID) (Receipt, error) {
-	batch, err := n.handOver(ctx, func(k *keeper.Keeper) error { return k.Resume(have) })
+//
+// refused is the receipt that the node did not know. If it shows that the folder last served another
+// application, this one is handed all of history that it lacks. With zero, the inbox goes on from where it was.
+func (n *Node) Resume(ctx context.Context, refused Receipt, have []ID) (Receipt, error) {
+	batch, err := n.handOver(ctx, func(k *keeper.Keeper) error { return k.Resume(keeper.Receipt(refused), have) })
 	return batch.Receipt, err
 }
 
@@ -157,13 +168,13 @@ func (n *Node) cancelTake(err error) {
 
 // Consumer is an application, as Consume sees it.
 type Consumer struct {
-	// Receipt is the last one that Keep stored, or zero at the first start.
+	// Receipt is the last one that Keep stored, or at the first start zero or a NewReceipt.
 	Receipt Receipt
 	// Keep stores a batch's messages and its receipt, in one step that a crash cannot split.
 	// A batch may have no messages.
 	Keep func(Batch) error
-	// Have lists the id of every message that Keep has ever stored. It is called only when the node's
-	// folder turns out to be an old copy, wiped or damaged.
+	// Have lists the id of every message that Keep has ever stored. It is called only after a NewReceipt,
+	// or when the node's folder turns out to be an old copy, wiped or damaged.
 	Have func() ([]ID, error)
 }
 
@@ -178,7 +189,7 @@ func Consume(ctx context.Context, inbox Inbox, c Consumer) error {
 		if errors.Is(err, ErrUnknownReceipt) {
 			var have []ID
 			if have, err = c.Have(); err == nil {
-				batch.Receipt, err = inbox.Resume(ctx, have)
+				batch.Receipt, err = inbox.Resume(ctx, c.Receipt, have)
 			}
 		}
 		if err != nil {

@@ -253,3 +253,29 @@ func TestReadersThatStopHoldUpNobody(t *testing.T) {
 		}
 	})
 }
+
+func TestNewApplicationOnARestoredFolder(t *testing.T) {
+	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
+		a, b, backup := must(mesh.Add("a")), must(mesh.Add("b")), t.TempDir()
+		mesh.Connect("a", "b")
+		ids := send(t, b, "early", 300)
+		old := application{}
+		old.await(t, a, ids...)
+		old.receipt = must(a.Resume(t.Context(), old.receipt, old.ids)) // so that the backup holds exclusions too
+		wantError(t, mesh.Stop("a"), nil)
+		replaceDir(t, backup, mesh.Dir("a"))
+
+		mesh.Cut("a", "b")
+		wantError(t, os.RemoveAll(mesh.Dir("a")), nil)
+		a = must(mesh.Restart("a"))
+		afterWipe := application{}
+		afterWipe.await(t, a, send(t, a, "own", 1)...)
+
+		for _, app := range []*application{&afterWipe, &afterWipe, {receipt: floodlight.NewReceipt()}, &old} {
+			wantError(t, mesh.Stop("a"), nil)
+			replaceDir(t, mesh.Dir("a"), backup)
+			app.await(t, must(mesh.Restart("a")), ids...)
+			app.await(t, must(mesh.Restart("a")))
+		}
+	})
+}

@@ -39,8 +39,8 @@ func (c *Client) Poll(ctx context.Context, shown floodlight.Receipt, most int, w
 }
 
 // Resume follows [floodlight.ErrUnknownReceipt], as [floodlight.Node.Resume] does.
-func (c *Client) Resume(ctx context.Context, have []floodlight.ID) (floodlight.Receipt, error) {
-	doc := schema.Resume{Have: make([]schema.ID, len(have))}
+func (c *Client) Resume(ctx context.Context, refused floodlight.Receipt, have []floodlight.ID) (floodlight.Receipt, error) {
+	doc := schema.Resume{Receipt: refused, Have: make([]schema.ID, len(have))}
 	for i, id := range have {
 		doc.Have[i] = schema.ID(id)
 	}

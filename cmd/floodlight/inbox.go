@@ -145,7 +145,7 @@ func (r *inboxReader) resume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	receipt, err := r.client.Resume(ctx, have)
+	receipt, err := r.client.Resume(ctx, r.ledger.receipt, have)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ const (
 	// maxResumeBytes has room for 30 million ids.
 	maxResumeBytes = 1 << 30
 	resumeTimeout  = 10 * time.Minute
-	resumeExample  = `{"have": ["ID", ...]}`
+	resumeExample  = `{"receipt": "RECEIPT", "have": ["ID", ...]}`
 )
 
 func (s *server) take(w http.ResponseWriter, r *http.Request) error {
@@ -80,7 +80,7 @@ func (s *server) resume(w http.ResponseWriter, r *http.Request) error {
 	for i, id := range doc.Have {
 		have[i] = floodlight.ID(id)
 	}
-	receipt, err := s.node.Resume(r.Context(), have)
+	receipt, err := s.node.Resume(r.Context(), doc.Receipt, have)
 	if err != nil {
 		return err
 	}

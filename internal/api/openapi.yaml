@@ -172,6 +172,11 @@ paths:
               additionalProperties: false
               required: [have]
               properties:
+                receipt:
+                  description: >-
+                    The receipt that was refused. If the folder last served another application, this one
+                    is then handed all of history that it lacks.
+                  $ref: "#/components/schemas/Receipt"
                 have:
                   description: Every id that the application has been handed.
                   type: array

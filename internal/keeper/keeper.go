@@ -5,6 +5,7 @@
 package keeper
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"time"
@@ -139,23 +140,33 @@ func (k *Keeper) CancelTake() bool {
 }
 
 // Resume follows ErrUnknownReceipt. It records every id that the application has, and answers with
-// an empty batch whose receipt opens the inbox again. Its gap is all of history up to the mark, since
-// nobody knows which of that a crash skipped.
-func (k *Keeper) Resume(have []message.ID) error {
+// an empty batch whose receipt opens the inbox again. If refused is of another lineage than the mark,
+// then what the disk remembers is about some other application, and this one is owed all that it lacks.
+func (k *Keeper) Resume(refused Receipt, have []message.ID) error {
 	if k.inbox != idle {
 		return ErrInboxBusy
+	}
+	mark := k.store.Mark()
+	if refused != (Receipt{}) && refused.lineage() != mark.Receipt.lineage() {
+		if err := k.store.ClearExcluded(); err != nil {
+			return err
+		}
+		mark.Cursor = 0
 	}
 	if err := k.store.Exclude(have); err != nil {
 		return err
 	}
-	at := k.store.Mark().Cursor
-	k.shown, k.batch = Receipt{}, Batch{Skipped: Gap{To: at}}
-	return k.mark(at)
+	k.shown, k.batch, k.unhanded = Receipt{}, Batch{}, true
+	return k.mark(mark.Cursor, refused)
 }
 
-func (k *Keeper) mark(to Cursor) error {
+// mark writes the mark of the next hand-over. Its receipt carries on the lineage of the application's last.
+func (k *Keeper) mark(to Cursor, last Receipt) error {
 	if _, err := io.ReadFull(k.entropy, k.batch.Receipt[:]); err != nil {
 		return err
+	}
+	if last = cmp.Or(last, k.store.Mark().Receipt); last != (Receipt{}) {
+		copy(k.batch.Receipt[:lineageBytes], last[:])
 	}
 	err := k.store.SetMark(Mark{Receipt: k.batch.Receipt, Cursor: to, Shown: k.shown, ShownCursor: k.batch.Skipped.From})
 	if err == nil {
@@ -174,7 +185,7 @@ func (k *Keeper) claim() {
 	// The store may have found damage, and forgotten its receipts, since Take looked.
 	err := ErrUnknownReceipt
 	if k.store.Mark().knows(k.shown) {
-		err = k.mark(end)
+		err = k.mark(end, k.shown)
 	}
 	if err != nil {
 		k.hand(err)

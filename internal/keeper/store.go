@@ -15,6 +15,11 @@ type Cursor uint64
 // Receipt is the unguessable token of one hand-over. The zero Receipt is none.
 type Receipt [16]byte
 
+// A receipt starts with a lineage, which all the receipts of one application share. The rest is random.
+const lineageBytes = 6
+
+func (r Receipt) lineage() [lineageBytes]byte { return [lineageBytes]byte(r[:]) }
+
 // Mark is all that a node remembers about its application.
 type Mark struct {
 	Receipt Receipt // of the latest hand-over
@@ -51,7 +56,7 @@ type Store interface {
 
 	// Mark returns the latest mark.
 	Mark() Mark
-	// SetMark replaces the mark. After a crash, a mark survives only with every Exclude before it.
+	// SetMark replaces the mark. After a crash, a mark survives only with every write before it.
 	SetMark(mark Mark) error
 	// Unhanded appends up to most messages of history from the mark's Cursor on, and returns the
 	// cursor after them. It leaves out excluded ids, and damaged records that were handed over and
@@ -60,4 +65,6 @@ type Store interface {
 	Unhanded(most int, to []*message.Message) ([]*message.Message, Cursor)
 	// Exclude records ids that must never be handed over, whether or not they are held yet.
 	Exclude(ids []message.ID) error
+	// ClearExcluded undoes every exclusion so far. The next mark may have an earlier Cursor.
+	ClearExcluded() error
 }

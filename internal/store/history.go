@@ -173,3 +173,19 @@ func (s *Store) addExcluded(tags []uint64, r span) {
 		s.index.exclude(tag, r.To)
 	}
 }
+
+// ClearExcluded implements keeper.Store.
+func (s *Store) ClearExcluded() error {
+	if err := s.claimSpare(overheadBytes); err != nil {
+		return s.refuse(err)
+	}
+	r := s.write(kindClear, nil)
+	s.update(func() { s.addClear(r) })
+	s.offer = offer{}
+	return nil
+}
+
+func (s *Store) addClear(r span) {
+	s.excluded++
+	s.index.clearExcluded(r.To)
+}

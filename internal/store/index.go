@@ -86,6 +86,21 @@ func (x *index) excluded(tag uint64) bool {
 	return x.Get(message.Key{Stamp: excludedStamp, Tag: tag}) != 0
 }
 
+func (x *index) clearExcluded(cause int64) {
+	for {
+		keys := x.KeysBelow(message.Key{Stamp: excludedStamp + 1}, maxTags, nil)
+		for _, key := range keys {
+			if key.Stamp != excludedStamp {
+				return
+			}
+			x.set(key, 0, cause)
+		}
+		if len(keys) < maxTags {
+			return
+		}
+	}
+}
+
 // commit forgets how to undo what is synced.
 func (x *index) commit(synced int64) {
 	done := 0

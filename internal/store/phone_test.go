@@ -113,7 +113,7 @@ func (p *phone) take(most int, during ...func()) bool {
 	gap, err := p.keeper.Take(p.receipt, most)
 	if errors.Is(err, keeper.ErrUnknownReceipt) {
 		p.resumes++
-		_ = p.keeper.Resume(slices.Collect(maps.Keys(p.handed))) // a refusal leaves the receipt as it was
+		_ = p.keeper.Resume(p.receipt, slices.Collect(maps.Keys(p.handed))) // a refusal leaves the receipt as it was
 	}
 	p.readGap(gap)
 	p.flush(during...)

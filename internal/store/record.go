@@ -27,6 +27,7 @@ const (
 	kindSeal                      // begins a group: all before it was synced. Repeats the mark.
 	kindExclude                   // tags that must not be handed over
 	kindLoss                      // a hole that has been reported and dealt with
+	kindClear                     // undoes the exclusions before it
 	kindEnd
 )
 
@@ -92,6 +93,8 @@ func (k recordKind) allows(length int) bool {
 		length -= markBytes
 	case kindLoss:
 		return length == lossBytes
+	case kindClear:
+		return length == 0
 	case kindExclude:
 	default:
 		return length <= maxPayloadBytes
@@ -102,7 +105,7 @@ func (k recordKind) allows(length int) bool {
 // markRecord is the payload of a mark or a seal.
 type markRecord struct {
 	keeper.Mark
-	// excluded counts the tags of all exclude records so far, which shows when one is lost.
+	// excluded counts the tags of all exclude records so far, and the clear records, which shows when one is lost.
 	excluded uint64
 	// tornAt, in a seal, is the first hole of the group before it, if a crash tore that.
 	tornAt int64

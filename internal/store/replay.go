@@ -50,6 +50,8 @@ func (p *replay) visit(r record) bool {
 		p.addMark(r)
 	case r.kind == kindExclude:
 		p.addExcluded(parseWords(r.payload), r.span)
+	case r.kind == kindClear:
+		p.addClear(r.span)
 	case r.kind == kindLoss:
 		w := parseWords(r.payload)
 		hole := span{max(int64(w[0]), logStart), min(int64(w[1]), r.From)}

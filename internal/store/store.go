@@ -56,7 +56,7 @@ var defaultTuning = tuning{
 // slice is only appended to.
 type state struct {
 	mark     keeper.Mark
-	excluded uint64 // tags in all exclude records
+	excluded uint64 // tags in all exclude records, and one for each clear record
 	holes    []span // that need no further report
 	damaged  int    // how many of them were damage, and not a torn write
 }

@@ -134,9 +134,10 @@ func (doc Batch) Decode() (floodlight.Batch, error) {
 	return b, nil
 }
 
-// Resume lists every id that the application has.
+// Resume lists every id that the application has, with the receipt that the node did not know.
 type Resume struct {
-	Have []ID `json:"have"`
+	Receipt floodlight.Receipt `json:"receipt,omitzero"`
+	Have    []ID               `json:"have"`
 }
 
 // Resumed answers a Resume.

@@ -3,6 +3,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -100,7 +101,7 @@ func (p *phone) consume(s *session, wiped time.Duration) {
 		await(s.ctx, p.app.kept)
 	}
 	for s.ctx.Err() == nil {
-		err := floodlight.Consume(s.ctx, node, floodlight.Consumer{Receipt: p.app.receipt, Keep: keep, Have: have})
+		err := floodlight.Consume(s.ctx, node, floodlight.Consumer{Receipt: cmp.Or(p.app.receipt, floodlight.NewReceipt()), Keep: keep, Have: have})
 		if m.sleepUntil(s.ctx, m.now()+retryWait) {
 			m.meter.failedTake(err)
 		}

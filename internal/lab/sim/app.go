@@ -22,7 +22,12 @@ type application struct {
 	clockErrorS float64
 }
 
-func (a *application) forget() { a.receipt, a.got = keeper.Receipt{}, new(simdisk.Tally) }
+// forget starts a new application. It makes up its first receipt, as floodlight.NewReceipt does, so
+// that a disk from before its time is not taken for its own.
+func (a *application) forget(chance *entropy) {
+	a.got = new(simdisk.Tally)
+	chance.fill(a.receipt[:])
+}
 
 func (p *phone) send(row int) {
 	if !p.running() {
@@ -44,7 +49,7 @@ func (p *phone) take() {
 	p.taking = true
 	_, err := p.node.Inbox().Take(p.app.receipt, keeper.MaxBatch)
 	if errors.Is(err, keeper.ErrUnknownReceipt) && p.app.got != nil {
-		err = p.node.Inbox().Resume(p.app.got.IDs(p.world.library))
+		err = p.node.Inbox().Resume(p.app.receipt, p.app.got.IDs(p.world.library))
 	}
 	if err != nil {
 		p.worker.fail(fmt.Errorf("the inbox: %w", err))

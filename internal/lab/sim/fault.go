@@ -31,7 +31,7 @@ func (p *phone) suffer(fault *scenario.Fault) {
 		p.wipes++
 		p.identity = p.wipes
 		p.disk.Init(p.world.library)
-		p.app.forget()
+		p.app.forget(&p.entropy)
 	case scenario.Backup:
 		p.backup = &backup{p.disk.Backup(), p.identity}
 	case scenario.Restore:

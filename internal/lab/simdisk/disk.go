@@ -16,6 +16,7 @@ const twinFlag = 1 << 31
 // checkpoint is how far the disk had been written at some moment.
 type checkpoint struct {
 	logged, excluded int
+	exclusions       map[message.ID]int // which may have grown since, or been replaced
 	mark             keeper.Mark
 }
 
@@ -63,7 +64,7 @@ func (d *Disk) Prefetch() {
 
 // BeginSync starts a sync of all that has been written.
 func (d *Disk) BeginSync() {
-	d.syncing = checkpoint{len(d.log) + d.unfiledCount, len(d.excluded), d.mark}
+	d.syncing = checkpoint{len(d.log) + d.unfiledCount, len(d.excluded), d.excluded, d.mark}
 }
 
 // EndSync makes durable what was written before BeginSync.
@@ -77,7 +78,7 @@ func (d *Disk) Backup() *Backup {
 	d.file()
 	b := &Backup{
 		log: slices.Clone(d.log[:d.synced.logged]), mark: d.synced.mark,
-		variants: maps.Clone(d.variants), excluded: maps.Clone(d.excluded),
+		variants: maps.Clone(d.variants), excluded: maps.Clone(d.synced.exclusions),
 	}
 	maps.DeleteFunc(b.excluded, func(_ message.ID, order int) bool { return order >= d.synced.excluded })
 	for _, number := range d.log[d.synced.logged:] {
@@ -192,6 +193,12 @@ func (d *Disk) Exclude(ids []message.ID) error {
 			d.excluded[id] = len(d.excluded)
 		}
 	}
+	return nil
+}
+
+// ClearExcluded undoes every exclusion so far.
+func (d *Disk) ClearExcluded() error {
+	d.excluded = nil
 	return nil
 }
 

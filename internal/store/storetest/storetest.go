@@ -91,6 +91,8 @@ func (c *checker) step() {
 		c.append()
 	case n < 78:
 		c.handOver()
+	case n == 78 && c.random.IntN(3) == 0:
+		c.rewind()
 	case n < 81:
 		ids := []message.ID{c.anyMessage().ID, c.anyMessage().ID}
 		c.must(c.Store.Exclude(ids))
@@ -160,6 +162,12 @@ func (c *checker) handOver() {
 	binary.BigEndian.PutUint64(mark.Receipt[:], c.random.Uint64()|1)
 	c.must(c.Store.SetMark(mark))
 	c.now.mark = mark
+}
+
+func (c *checker) rewind() {
+	c.now.excluded, c.now.handed, c.now.mark.Cursor = nil, 0, 0
+	c.must(c.Store.ClearExcluded())
+	c.must(c.Store.SetMark(c.now.mark))
 }
 
 func same(a, b *message.Message) bool {
