@@ -27,15 +27,30 @@ const (
 // sosFrom divides the keys of status from those of SOS.
 var sosFrom = message.NewKey(message.SOS, 0, 0)
 
+// steadily repeats work until the set has stood still for it. A store drops damaged messages in the middle
+// of any call, and figures from before and after that can add up to a record for which the neighbour bans.
+func steadily[T any](set message.Set, work func() T) T {
+	for {
+		before := set.Below(message.EndKey)
+		if result := work(); set.Below(message.EndKey) == before {
+			return result
+		}
+	}
+}
+
 func summarise(set message.Set, r wire.Range) message.Summary {
-	return set.Below(r.Hi).Minus(set.Below(r.Lo))
+	return steadily(set, func() message.Summary { return set.Below(r.Hi).Minus(set.Below(r.Lo)) })
 }
 
 // Answer replies to a neighbour's ask.
 func Answer(set message.Set, ask wire.Part) wire.Answer {
+	return steadily(set, func() wire.Answer { return answer(set, ask) })
+}
+
+func answer(set message.Set, ask wire.Part) wire.Answer {
 	floor, top := set.Below(ask.Lo), set.Below(ask.Hi)
 	mine := top.Minus(floor)
-	if mine == ask.Summary || mine.Count == 0 {
+	if mine == ask.Summary || mine.Count <= 0 {
 		return wire.Answer{}
 	}
 	if mine.Count > fewKeys && ask.Count > mine.Count/8 {
