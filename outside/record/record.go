@@ -1,0 +1,133 @@
+// Package record is what the outside check writes down: every request of its clients with its
+// answer, and every fault, in the order in which they ended.
+package record
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+)
+
+// Op says what an event is.
+type Op string
+
+// What is done to the mesh.
+const (
+	Wire    Op = "wire"    // Node and Peer are in range of each other
+	Cut     Op = "cut"     // nothing passes between Node and Peer
+	Heal    Op = "heal"    // undoes one Cut
+	Start   Op = "start"   // the process is about to be started
+	Kill    Op = "kill"    // the process is about to be ended
+	Exit    Op = "exit"    // the process has ended; Err says what was wrong with that
+	Pause   Op = "pause"   // SIGSTOP
+	Resume  Op = "resume"  // SIGCONT
+	Backup  Op = "backup"  // a copy of the running node's folder begins
+	Restore Op = "restore" // that copy replaces the folder
+	Wipe    Op = "wipe"    // the folder is removed
+	Corrupt Op = "corrupt" // one byte of the log is changed
+	Expect  Op = "expect"  // the act is pointless unless some send gets Code
+	End     Op = "end"     // the load has stopped, and the mesh has had its time to settle
+)
+
+// What clients do.
+const (
+	Send    Op = "send"    // POST /v1/messages
+	Take    Op = "take"    // POST /v1/inbox
+	Reopen  Op = "reopen"  // POST /v1/inbox/resume
+	Stream  Op = "stream"  // an event of the history stream
+	History Op = "history" // all of history, read page by page
+	Status  Op = "status"  // GET /v1/status
+)
+
+// Message is a message as a client was given it.
+type Message struct {
+	ID     string `json:"id"`
+	Digest string `json:"digest"` // of the kind and the body
+	Origin string `json:"origin"` // the start of the sender's key
+	Next   string `json:"next,omitempty"`
+}
+
+// Link is an entry of a status's links.
+type Link struct {
+	Peer string `json:"peer"`
+}
+
+// State is the part of a status that the check uses.
+type State struct {
+	Identity   string `json:"identity"`
+	Addr       string `json:"addr"`
+	Links      []Link `json:"links"`
+	Alone      bool   `json:"alone"`
+	CatchingUp bool   `json:"catching_up"`
+	Messages   int    `json:"messages"`
+}
+
+// Event is one line of a record. Times count from the start of the act.
+type Event struct {
+	Op    Op            `json:"op"`
+	At    time.Duration `json:"at_ns"`
+	Began time.Duration `json:"began_ns,omitempty"`
+	Node  int           `json:"node"`
+	Peer  int           `json:"peer,omitempty"`
+
+	MaxLinks int  `json:"max_links,omitempty"`
+	Quota    bool `json:"quota,omitempty"`
+
+	Code        int    `json:"code,omitempty"` // HTTP's, or 0 if no whole answer came
+	Err         string `json:"err,omitempty"`  // the answer's code, or why none came
+	RetryAfterS int    `json:"retry_after_s,omitempty"`
+
+	Kind   string `json:"kind,omitempty"`
+	Key    string `json:"key,omitempty"`
+	Bytes  int    `json:"bytes,omitempty"`
+	Digest string `json:"digest,omitempty"`
+	Origin string `json:"origin,omitempty"`
+	ID     string `json:"id,omitempty"`
+
+	Messages []Message `json:"messages,omitempty"`
+	Gap      bool      `json:"gap,omitempty"`     // the answer had "skipped"
+	Skipped  []Message `json:"skipped,omitempty"` // what history had there
+	Dropped  bool      `json:"dropped,omitempty"` // the application lost the answer before keeping it
+	State    *State    `json:"state,omitempty"`
+}
+
+// Write saves events as gzipped JSON, one a line.
+func Write(path string, events []Event) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	zipped := gzip.NewWriter(file)
+	lines := json.NewEncoder(zipped)
+	for i := 0; i < len(events) && err == nil; i++ {
+		err = lines.Encode(&events[i])
+	}
+	return errors.Join(err, zipped.Close(), file.Close())
+}
+
+// Read loads what Write saved.
+func Read(path string) ([]Event, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	zipped, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	var events []Event
+	for lines := json.NewDecoder(zipped); ; {
+		var e Event
+		if err := lines.Decode(&e); errors.Is(err, io.EOF) {
+			return events, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: line %d: %w", path, len(events)+1, err)
+		}
+		events = append(events, e)
+	}
+}
