@@ -1,24 +1,22 @@
 //go:build linux
 
-// Command relay measures what a real node costs, beside a bare relay that carries the same load at the
-// same time. Each is a process of its own, on loopback.
+// Command relay measures what a real `floodlight node` process costs. Everything runs on loopback.
+// Name the measurements to make, or none for all but "big":
 //
-//	go run ./bench/relay -rate 200 -bytes 300 -for 30s
+//	go run ./bench/relay [flags] [load] [save] [idle] [fill] [calls] [big]
 package main
 
 import (
-	"bufio"
-	"context"
 	"flag"
 	"fmt"
-	"io"
 	"log"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
-	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/radio/lan"
 )
 
@@ -26,150 +24,97 @@ var (
 	rate      = flag.Int("rate", 200, "messages a second")
 	bodyBytes = flag.Int("bytes", 300, "size of each body")
 	period    = flag.Duration("for", 30*time.Second, "length of each measurement")
-	profile   = flag.String("profile", "", "file for a CPU profile of the relaying node")
-	role      = flag.String("role", "", "set when the program starts itself as \"node\" or \"bare\"")
+	stored    = flag.Int("stored", 5_000_000, "messages that the node of \"big\" holds")
+	linkMbit  = flag.Float64("mbit", lan.DefaultBitsPerSecond/1e6, "rate that the nodes of \"fill\" are told their link has")
+	program   = flag.String("binary", "", "the floodlight program to measure (default: build this checkout's)")
 	dir       = flag.String("dir", "", "folder in which to keep data for the run (default: the temporary one)")
+	bareCalls = flag.String("bare", "", "set when the program starts itself as a bare relay: \"plain\" or \"raw\"")
 )
 
+var measurements = map[string]func(){
+	"load": measureLoad, "save": measureSave, "idle": measureIdle, "fill": measureFill, "calls": measureCalls, "big": measureBig,
+}
+
 // settle lets links form and the tree take shape before a measurement.
-const settle = 10 * time.Second
+const settle = 8 * time.Second
 
 func must[T any](value T, err error) T {
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	return value
 }
 
 func main() {
 	flag.Parse()
-	switch *role {
-	case "node":
-		runNode()
-	case "bare":
-		runBare()
-	default:
-		*dir = must(os.MkdirTemp(*dir, "relay"))
-		defer os.RemoveAll(*dir)
-		measureLoad()
-		measureIdle()
-		measureFill()
+	if *bareCalls != "" {
+		runBare(*bareCalls == "raw")
 	}
-}
-
-func open(peers ...string) (*floodlight.Node, *lan.Radio) {
-	folder := must(os.MkdirTemp(*dir, "node"))
-	r := must(lan.New(lan.Config{Dir: folder, Listen: "127.0.0.1:0", NoDiscovery: true, Peers: peers}))
-	return must(floodlight.Open(floodlight.Config{Dir: folder, Radio: r})), r
-}
-
-// child prints its address, and then a usage for each line of input.
-type child struct {
-	cmd     *exec.Cmd
-	in      io.WriteCloser
-	out     *bufio.Reader
-	address string
-}
-
-func start(args ...string) *child {
-	c := &child{cmd: exec.Command(must(os.Executable()), append(args, "-dir", *dir)...)}
-	c.in, c.out, c.cmd.Stderr = must(c.cmd.StdinPipe()), bufio.NewReader(must(c.cmd.StdoutPipe())), os.Stderr
-	must(0, c.cmd.Start())
-	must(fmt.Fscanln(c.out, &c.address))
-	return c
-}
-
-func (c *child) usage() (u usage) {
-	must(fmt.Fprintln(c.in))
-	must(fmt.Fscanln(c.out, &u.cpu, &u.switches, &u.peakKiB, &u.messages, &u.links, &u.frameBytes))
-	return u
-}
-
-func (c *child) stop() {
-	c.in.Close()
-	must(0, c.cmd.Wait())
-}
-
-// paced calls send on a fixed schedule, however long each call takes.
-func paced(send func()) {
-	var sends sync.WaitGroup
-	for i, began := 0, time.Now(); i < int(period.Seconds()*float64(*rate)); i++ {
-		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / time.Duration(*rate))))
-		sends.Go(send)
+	names := flag.Args()
+	if len(names) == 0 {
+		names = []string{"load", "save", "idle", "fill", "calls"}
 	}
-	sends.Wait()
-}
-
-func measureLoad() {
-	node, bare := start("-role", "node", "-profile", *profile), start("-role", "bare")
-	defer node.stop()
-	defer bare.stop()
-	source, _ := open(node.address)
-	sink, _ := open(node.address)
-	defer source.Close()
-	defer sink.Close()
-	sendBare := connectBare(bare.address)
-	time.Sleep(settle)
-
-	nodeBefore, bareBefore := node.usage(), bare.usage()
-	body := make([]byte, *bodyBytes)
-	var load sync.WaitGroup
-	load.Go(func() { paced(func() { must(source.Send(context.Background(), floodlight.KindSOS, body, "")) }) })
-	load.Go(func() { paced(func() { sendBare(body) }) })
-	load.Wait()
-	time.Sleep(300 * time.Millisecond) // for the last hand-over
-
-	report := func(name string, before, after usage) float64 {
-		count := float64(after.messages - before.messages)
-		micros := float64((after.cpu - before.cpu).Microseconds()) / count
-		fmt.Printf("%s: %.0f messages, %.0f µs and %.1f context switches each, peak %.1f MB resident\n",
-			name, count, micros, float64(after.switches-before.switches)/count, float64(after.peakKiB)*1024/1e6)
-		return micros
-	}
-	ratio := report("node", nodeBefore, node.usage()) / report("bare", bareBefore, bare.usage())
-	fmt.Printf("ratio: %.2f; %d messages reached the far side\n", ratio, sink.Status().Messages)
-}
-
-// measureFill times an empty node from its first message to its last.
-func measureFill() {
-	const senders, each = 100, 100
-	full, r := open()
-	defer full.Close()
-	var sends sync.WaitGroup
-	for range senders {
-		sends.Go(func() {
-			for range each {
-				must(full.Send(context.Background(), floodlight.KindSOS, make([]byte, floodlight.MaxBodyBytes), ""))
-			}
-		})
-	}
-	sends.Wait()
-	time.Sleep(settle)
-	empty, _ := open(r.LocalAddr().String())
-	defer empty.Close()
-	reach := func(count int) time.Time {
-		for empty.Status().Messages < count {
-			time.Sleep(time.Millisecond)
+	for _, name := range names {
+		if measurements[name] == nil {
+			log.Fatalf("there is no measurement named %q", name)
 		}
-		return time.Now()
 	}
-	began := reach(1)
-	bitsPerSecond := 8 * senders * each * floodlight.MaxBodyBytes / reach(senders*each).Sub(began).Seconds()
-	fmt.Printf("fill: %.1f Mbit/s of bodies, %.0f%% of the nominal rate\n", bitsPerSecond/1e6, 100*bitsPerSecond/lan.DefaultBitsPerSecond)
+	*dir = must(os.MkdirTemp(*dir, "relay"))
+	defer os.RemoveAll(*dir)
+	if *program == "" {
+		*program = filepath.Join(*dir, "floodlight")
+		build := exec.Command("go", "build", "-o", *program, "floodlight.example/floodlight/cmd/floodlight")
+		build.Stderr = os.Stderr
+		must(0, build.Run())
+	}
+	for _, name := range names {
+		measurements[name]()
+	}
 }
 
-func measureIdle() {
-	node := start("-role", "node")
-	defer node.stop()
-	for range lan.DefaultMaxLinks {
-		neighbour, _ := open(node.address)
-		defer neighbour.Close()
+func newFolder() string { return must(os.MkdirTemp(*dir, "node")) }
+
+// text is a body that JSON carries as text.
+func text(bytes int) []byte {
+	const words = "Two on the roof at Mill Lane, water rising. "
+	return slices.Repeat([]byte(words), bytes/len(words)+1)[:bytes]
+}
+
+func pacedCount() int { return int(period.Seconds() * float64(*rate)) }
+
+// paced calls send on a fixed schedule, however long each call takes, and returns how long each took.
+func paced(send func()) times {
+	took := make(times, pacedCount())
+	var sends sync.WaitGroup
+	began := time.Now()
+	for i := range took {
+		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / time.Duration(*rate))))
+		sends.Go(func() { took[i] = timed(send) })
 	}
-	time.Sleep(settle)
-	before := node.usage()
-	time.Sleep(*period)
-	after := node.usage()
-	fmt.Printf("idle: %d links, %.3f%% of a core, %.0f context switches and %.0f bytes of frames a second\n",
-		after.links, 100*(after.cpu-before.cpu).Seconds()/period.Seconds(),
-		float64(after.switches-before.switches)/period.Seconds(), float64(after.frameBytes-before.frameBytes)/period.Seconds())
+	sends.Wait()
+	return took
+}
+
+func timed(work func()) time.Duration {
+	began := time.Now()
+	work()
+	return time.Since(began)
+}
+
+func repeat(count int, work func()) times {
+	took := make(times, count)
+	for i := range took {
+		took[i] = timed(work)
+	}
+	return took
+}
+
+type times []time.Duration
+
+func (t times) percentileMs(percent int) float64 {
+	return 1000 * slices.Sorted(slices.Values(t))[len(t)*percent/100].Seconds()
+}
+
+func (t times) String() string {
+	return fmt.Sprintf("p50 %.2f, p99 %.2f ms", t.percentileMs(50), t.percentileMs(99))
 }

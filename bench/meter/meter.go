@@ -1,0 +1,107 @@
+//go:build linux
+
+// Package meter starts the processes of a benchmark, and reads their costs from the kernel, so that
+// every contender is counted in the same way and none counts itself.
+package meter
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Process is a running program.
+type Process struct {
+	cmd   *exec.Cmd
+	lines *bufio.Scanner
+}
+
+// Start starts a process that dies with the benchmark.
+func Start(cmd *exec.Cmd) (*Process, error) {
+	out, err := cmd.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return &Process{cmd, bufio.NewScanner(out)}, cmd.Start()
+}
+
+// Await reads the output up to a line with this prefix, and returns the rest of that line.
+func (p *Process) Await(prefix string) (string, error) {
+	for p.lines.Scan() {
+		if rest, ok := strings.CutPrefix(p.lines.Text(), prefix); ok {
+			return rest, nil
+		}
+	}
+	return "", fmt.Errorf("%s ended before it printed %q", p.cmd, prefix)
+}
+
+// Kill ends the process with no warning.
+func (p *Process) Kill() {
+	_ = p.cmd.Process.Kill() // it may have ended already
+	_ = p.cmd.Wait()         // which says only that it was killed
+}
+
+// Usage is a process's totals since its start, and its memory now.
+type Usage struct {
+	CPU                time.Duration
+	Switches           int64
+	ResidentMB, PeakMB float64
+}
+
+// Usage reads the process's costs.
+func (p *Process) Usage() (Usage, error) {
+	pid := p.cmd.Process.Pid
+	var cpu unix.Timespec
+	cpuErr := unix.ClockGettime(int32(^pid<<3|2), &cpu) // the id that clock_getcpuclockid gives
+	status, statusErr := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	u := Usage{
+		CPU:        time.Duration(cpu.Nano()),
+		ResidentMB: float64(field(status, "VmRSS")) * 1024 / 1e6, PeakMB: float64(field(status, "VmHWM")) * 1024 / 1e6,
+	}
+	threads, threadsErr := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
+	for _, thread := range threads {
+		status, _ := os.ReadFile(thread) // a thread that has just ended counts as zero
+		u.Switches += field(status, "voluntary_ctxt_switches") + field(status, "nonvoluntary_ctxt_switches")
+	}
+	return u, errors.Join(cpuErr, statusErr, threadsErr)
+}
+
+// Since is what was used after an earlier reading.
+func (u Usage) Since(before Usage) Usage {
+	u.CPU -= before.CPU
+	u.Switches -= before.Switches
+	return u
+}
+
+func field(status []byte, name string) (value int64) {
+	_, rest, _ := strings.Cut(string(status), "\n"+name+":")
+	_, _ = fmt.Sscan(rest, &value) // an absent field is zero
+	return value
+}
+
+// Node is a `floodlight node` process that listens only on loopback.
+type Node struct {
+	*Process
+	API, Radio string
+}
+
+// StartNode waits until the node is ready.
+func StartNode(binary, folder string, flags ...string) (n Node, err error) {
+	args := []string{"node", "--data", folder, "--api", "127.0.0.1:0", "--listen", "127.0.0.1:0", "--no-discovery"}
+	if n.Process, err = Start(exec.Command(binary, append(args, flags...)...)); err != nil {
+		return n, err
+	}
+	if n.API, err = n.Await("listening on "); err == nil {
+		n.Radio, err = n.Await("its radio is on ")
+	}
+	return n, err
+}

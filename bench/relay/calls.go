@@ -1,0 +1,70 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+
+	"floodlight.example/floodlight"
+)
+
+// measureCalls times the same jobs through the library, the HTTP API and the command line.
+func measureCalls() {
+	const held = 200_000
+	folder, ctx := history(held, false), context.Background()
+	library := must(floodlight.Open(floodlight.Config{Dir: copyOf(folder)}))
+	defer library.Close()
+	overHTTP, byCommand := startNode(copyOf(folder)), startNode(folder)
+	defer overHTTP.Kill()
+	defer byCommand.Kill()
+	syscall.Sync()
+	c := overHTTP.client
+	command := func(args ...string) func() {
+		return func() { must(0, exec.Command(*program, append(args, "--api", byCommand.API)...).Run()) }
+	}
+	row := func(job string, count int, ways ...func()) {
+		fmt.Printf("%-24s", job)
+		for _, way := range ways {
+			if way == nil {
+				fmt.Printf("%10s", "")
+			} else {
+				fmt.Printf("%10.3f", repeat(count, way).percentileMs(50))
+			}
+		}
+		fmt.Println()
+	}
+	takeAll := func(inbox floodlight.Inbox) func() {
+		return func() {
+			var batch floodlight.Batch
+			for taken := 0; taken < held; taken += len(batch.Messages) {
+				batch = must(inbox.Take(ctx, batch.Receipt, 0))
+			}
+		}
+	}
+	readAll := func(read func(floodlight.Cursor) (floodlight.Page, error)) func() {
+		return func() {
+			for page := must(read(floodlight.Start)); len(page.Entries) > 0; {
+				page = must(read(page.Next))
+			}
+		}
+	}
+
+	fmt.Printf("%-24s%10s%10s%10s\n", "median ms", "library", "HTTP", "command")
+	row("status", 100, func() { library.Status() }, func() { overHTTP.status() }, command("status"))
+	for _, count := range []int{1, floodlight.MaxPage} {
+		row(fmt.Sprint("newest ", count), 50, func() { must(library.Newest(floodlight.End, count)) },
+			func() { must(c.Newest(ctx, floodlight.End, count)) }, command("history", "--last", fmt.Sprint(count)))
+	}
+	row(fmt.Sprint("history of ", held), 1, readAll(func(at floodlight.Cursor) (floodlight.Page, error) { return library.History(at, 0) }),
+		readAll(func(at floodlight.Cursor) (floodlight.Page, error) { return c.History(ctx, at, 0) }), command("history"))
+	row(fmt.Sprint("inbox of ", held), 1, takeAll(library), takeAll(c), command("inbox", "--state", filepath.Join(newFolder(), "inbox")))
+	row(fmt.Sprint("export of ", held), 1, nil, nil, command("export"))
+	for _, body := range [][]byte{text(1), text(floodlight.MaxBodyBytes)} {
+		row(fmt.Sprint("send of ", len(body), " bytes"), 100, func() { must(library.Send(ctx, floodlight.KindSOS, body, "")) },
+			func() { must(c.Send(ctx, floodlight.KindSOS, body, "")) }, command("send", "--sos", string(body)))
+	}
+}

@@ -1,0 +1,134 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/store"
+)
+
+// history makes the folder of a node that has relayed count signed messages, 200 a second until now, a fifth
+// of them SOS. It has no identity, so that each copy of it is another node.
+func history(count int, handedOver bool) (folder string) {
+	folder = newFolder()
+	s := must(store.Open(folder, store.Options{}))
+	for first, now := 0, time.Now().Unix(); first < count; first += 2000 {
+		for _, m := range signGroup(first, min(2000, count-first), now-int64(count/200)) {
+			must(0, s.Append(m))
+		}
+		must(0, s.BeginSync()())
+		s.EndSync(nil)
+	}
+	if handedOver {
+		must(0, s.SetMark(keeper.Mark{Receipt: keeper.Receipt{1}, Cursor: s.End()}))
+	}
+	must(0, s.Close())
+	must(0, os.Remove(filepath.Join(folder, "identity")))
+	return folder
+}
+
+func signGroup(first, count int, beganUnixSeconds int64) []*message.Message {
+	signer, body := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), text(*bodyBytes)
+	group, threads := make([]*message.Message, count), runtime.GOMAXPROCS(0)
+	var signers sync.WaitGroup
+	for thread := range threads {
+		signers.Go(func() {
+			for i := thread; i < count; i += threads {
+				draft := message.Draft{Body: body, UnixSeconds: beganUnixSeconds + int64(first+i)/200}
+				if binary.BigEndian.PutUint64(draft.Nonce[:], uint64(first+i)); i%5 == 0 {
+					draft.Kind = message.SOS
+				}
+				group[i] = must(message.Sign(signer, draft))
+			}
+		})
+	}
+	signers.Wait()
+	return group
+}
+
+func copyOf(folder string) string {
+	to := newFolder()
+	must(0, os.CopyFS(to, os.DirFS(folder)))
+	return to
+}
+
+// measureBig sets a node with a long history beside one that begins empty. Its neighbours have that history too.
+func measureBig() {
+	folder := history(*stored, true)
+	copies := [2]string{copyOf(folder), copyOf(folder)}
+	syscall.Sync() // or the copies would be written out during the measurement
+	big, empty := startNode(folder), startNode(newFolder())
+	relays := []*relay{between("big", big, copies[0], copies[1]), between("empty", empty, newFolder(), newFolder())}
+	compare(relays...)
+	var saves [2]times
+	var sends sync.WaitGroup
+	for i, n := range []node{big, empty} {
+		sends.Go(func() { saves[i] = n.saves() })
+	}
+	sends.Wait()
+	for i, n := range []node{big, empty} {
+		end := n.status().End
+		pages := repeat(1000, func() { must(n.client.History(context.Background(), rand.N(end/10*9), 100)) })
+		fmt.Printf("%s: save %v; 100 of history %v; peak %.1f MB\n", relays[i].name, saves[i], pages, must(n.Usage()).PeakMB)
+	}
+	for _, r := range relays {
+		r.stop()
+	}
+	ready := timed(func() { big = startNode(folder) })
+	defer big.Kill()
+	fmt.Printf("big: ready with %d messages %.2f s after a kill\n", big.status().Messages, ready.Seconds())
+}
+
+// measureFill times an empty node from its first message to its last, and looks at their order.
+func measureFill() {
+	count, mbit := 100_000*400/(*bodyBytes+100), strconv.FormatFloat(*linkMbit, 'f', -1, 64)
+	full := startNode(history(count, true), "--mbit", mbit)
+	defer full.Kill()
+	empty := startNode(newFolder(), "--mbit", mbit, "--peer", full.Radio)
+	defer empty.Kill()
+	reach := func(count int) (time.Time, int) {
+		for ; ; time.Sleep(20 * time.Millisecond) {
+			if held := empty.status().Messages; held >= count {
+				return time.Now(), held
+			}
+		}
+	}
+	began, early := reach(1)
+	ended, _ := reach(count)
+	perSecond := float64(count-early) / ended.Sub(began).Seconds()
+	got := perSecond * 8 * float64(message.OverheadBytes+*bodyBytes) / 1e6
+	fmt.Printf("fill: %d messages at %.0f a second, %.1f Mbit/s, %.0f%% of %s; peak %.1f MB; %s\n",
+		count, perSecond, got, 100*got / *linkMbit, mbit, must(empty.Usage()).PeakMB, empty.order())
+}
+
+// order says where the last SOS came, and how many messages came after an older one of their kind.
+func (n node) order() string {
+	var count, lastSOS, late int
+	oldest := map[floodlight.Kind]time.Time{}
+	for entry, err := range n.client.Between(context.Background(), floodlight.Start, floodlight.End) {
+		if count++; must(entry, err).Kind == floodlight.KindSOS {
+			lastSOS = count
+		}
+		if at, ok := oldest[entry.Kind]; ok && entry.Sent.After(at) {
+			late++
+		} else {
+			oldest[entry.Kind] = entry.Sent
+		}
+	}
+	return fmt.Sprintf("the last SOS came %.1f%% of the way in, and %d came after older ones", 100*float64(lastSOS)/float64(count), late)
+}
