@@ -68,6 +68,7 @@ type queues struct {
 	offered, asked fifo.Queue[offer]
 	servedAt       time.Duration
 	outstanding    int
+	refillAt       int // the number outstanding at which more are asked for
 }
 
 type source struct {
@@ -78,18 +79,34 @@ type source struct {
 
 // Puller fetches each missing message once, from one of the neighbours that have it.
 type Puller struct {
-	absent  map[message.Key]absent
-	news    int // those of them that were announced
-	due     time.Duration
-	active  link.Set
-	sources []source
-	window  int
-	node    Node
+	absent    map[message.Key]absent
+	news      int // those of them that were announced
+	due       time.Duration
+	active    link.Set
+	sources   []source
+	window    int
+	meanBytes int // of the messages that catch-up has brought lately
+	node      Node
 }
 
-// NewPuller returns a puller that keeps at most window messages asked of each link, in each lane.
+// NewPuller returns a puller that keeps a window of typical messages asked of each link, in each lane.
 func NewPuller(node Node, slots, window int) *Puller {
-	return &Puller{node: node, sources: make([]source, slots), window: window, due: link.Never}
+	return &Puller{node: node, sources: make([]source, slots), window: window, meanBytes: TypicalBytes, due: link.Never}
+}
+
+// TypicalBytes is the size of message that a window is counted in.
+const TypicalBytes = 600
+
+// Weigh notes the size of a message that catch-up has brought. It takes more small ones to keep a link full.
+func (p *Puller) Weigh(bytes int) { p.meanBytes += (bytes - p.meanBytes) / 8 }
+
+// windowOf is the most messages that may be outstanding in a lane, and the number at which it is topped up.
+func (p *Puller) windowOf(lane Lane) (most, refillAt int) {
+	if lane.Fresh() {
+		return p.window, p.window / 2
+	}
+	most = max(p.window*TypicalBytes/p.meanBytes, p.window)
+	return most, most * 3 / 4
 }
 
 // Missing is the number of messages known to be missing.
@@ -179,7 +196,7 @@ func (p *Puller) Arrived(now time.Duration, s link.Slot, key message.Key) (holde
 	if a.askedOn != link.None {
 		from := &p.sources[a.askedOn]
 		q := &from.lanes[a.lane]
-		if q.outstanding--; q.outstanding == 0 || q.outstanding == p.window/2 {
+		if q.outstanding--; q.outstanding == 0 || q.outstanding == q.refillAt {
 			p.due = now
 		}
 		if s == a.askedOn {
@@ -293,7 +310,9 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 	}
 	wait, due := p.wait(now, s, lane), link.Never
 	var keys []message.Key
-	for q.offered.Len() > 0 && q.outstanding < p.window {
+	var window int
+	window, q.refillAt = p.windowOf(lane)
+	for q.offered.Len() > 0 && q.outstanding < window {
 		head := *q.offered.At(0)
 		if a, ok := p.absent[head.key]; ok && a.askedOn == link.None && a.holders.Has(s) {
 			if now < head.at+wait {

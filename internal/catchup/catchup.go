@@ -20,6 +20,8 @@ const (
 	fewKeys = 24
 	// fanOut is the number of parts that a range is split into.
 	fanOut = 16
+	// listsARound is the lists of keys that a nearly empty node gets in one round trip: enough to keep a fast link full.
+	listsARound = 6
 	// maxPending bounds the ranges still to ask about. Highest-first order keeps an honest search far below it.
 	maxPending = 8192
 )
@@ -54,26 +56,34 @@ func answer(set message.Set, ask wire.Part) wire.Answer {
 		return wire.Answer{}
 	}
 	if mine.Count > fewKeys && ask.Count > mine.Count/8 {
-		return wire.Answer{Parts: split(set, ask.Range, floor, top)}
+		return wire.Answer{Parts: split(set, ask.Range, floor, top, cutsFor(ask.Range, mine.Count))}
 	}
 	a := wire.Answer{Keys: set.KeysBelow(ask.Hi, min(mine.Count, wire.MaxKeys), nil)}
 	if len(a.Keys) > 0 && len(a.Keys) < mine.Count {
 		rest := wire.Range{Lo: ask.Lo, Hi: a.Keys[len(a.Keys)-1]}
-		a.Parts = []wire.Part{{Range: rest, Summary: set.Below(rest.Hi).Minus(floor)}}
+		a.Parts = split(set, rest, floor, set.Below(rest.Hi), cuts{size: wire.MaxKeys, growth: 1, most: listsARound})
 	}
 	return a
 }
 
-// split cuts a range into parts, from the top down. Most differences are among the newest messages,
-// so the parts of a whole kind start small and double.
-func split(set message.Set, r wire.Range, floor, top message.Summary) (parts []wire.Part) {
-	size, growth := (top.Count-floor.Count+fanOut-1)/fanOut, 1
+// cuts says how to split a range: the keys in the top part, the growth from each part to the next, and
+// the most parts, of which the last takes what is left.
+type cuts struct{ size, growth, most int }
+
+// cutsFor suits a search. Most differences are among the newest messages, so the parts of a whole
+// kind start small and double.
+func cutsFor(r wire.Range, count int) cuts {
 	if r.Hi == sosFrom || r.Hi == message.EndKey {
-		size, growth = fewKeys/2, 2
+		return cuts{size: fewKeys / 2, growth: 2, most: wire.MaxParts}
 	}
-	for hi := r.Hi; ; size *= growth {
+	return cuts{size: (count + fanOut - 1) / fanOut, growth: 1, most: fanOut}
+}
+
+// split cuts a range into parts, from the top down.
+func split(set message.Set, r wire.Range, floor, top message.Summary, c cuts) (parts []wire.Part) {
+	for hi := r.Hi; ; c.size *= c.growth {
 		lo, below := r.Lo, floor
-		if cut := top.Count - size; cut > floor.Count && len(parts) < wire.MaxParts-1 {
+		if cut := top.Count - c.size; cut > floor.Count && len(parts) < c.most-1 {
 			lo = between(set.KeyAt(cut-1), set.KeyAt(cut))
 			below = set.Below(lo)
 		}

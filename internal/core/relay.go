@@ -152,7 +152,9 @@ func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 	if lacking != push {
 		n.announceLater(m.Key, fresh, lacking&^push)
 	}
-	n.noteTraffic(m, fresh, searchedFor)
+	if n.noteTraffic(m, fresh, searchedFor); searchedFor {
+		n.puller.Weigh(len(m.Raw))
+	}
 }
 
 func (n *Node) announceLater(key message.Key, fresh bool, to link.Set) {
@@ -243,7 +245,7 @@ func (n *Node) forgetBirths() {
 
 // pullWindow is the number of typical messages that keeps a link busy over a long round trip.
 func pullWindow(limits radio.Limits) int {
-	const typicalBits, roundTripsPerSecond = 600 * 8, 5
+	const typicalBits, roundTripsPerSecond = broadcast.TypicalBytes * 8, 5
 	return min(max(limits.BitsPerSecond/typicalBits/roundTripsPerSecond, 32), 512)
 }
 

@@ -70,6 +70,7 @@ type backlog struct {
 	passed [classes]uint8
 	queued map[message.Key]struct{} // a key that has left this is skipped when its turn comes
 	count  int
+	wanted int // entries that the neighbour asked for
 }
 
 type outlet struct {
@@ -219,7 +220,9 @@ func (s *Scheduler) leave(slot link.Slot, e entry) bool {
 	b := s.outlets[slot].backlog
 	_, wanted := b.queued[e.key]
 	delete(b.queued, e.key)
-	b.count--
+	if b.count--; e.bytes == 0 {
+		b.wanted--
+	}
 	s.pushedBytes[slot] -= int32(e.bytes)
 	return wanted
 }
@@ -233,7 +236,9 @@ func (s *Scheduler) enqueue(slot link.Slot, c class, e entry) {
 		s.node.Overflowed(slot)
 		return
 	}
-	o.backlog.count++
+	if o.backlog.count++; e.bytes == 0 {
+		o.backlog.wanted++
+	}
 	o.backlog.queued[e.key] = struct{}{}
 	o.backlog.queues[c].push(e)
 	s.pushedBytes[slot] += int32(e.bytes)
@@ -242,7 +247,17 @@ func (s *Scheduler) enqueue(slot link.Slot, c class, e entry) {
 }
 
 func (s *Scheduler) mayGo(now time.Duration, o *outlet, c class) bool {
-	return o.load() < s.windows[c] && (c == freshSOS || s.hasAir(now)) && (c < pacedSOS || !s.Paced || now >= o.paceAt || o.room(s.packs[c]))
+	return o.load() < s.window(o, c) && (c == freshSOS || s.hasAir(now)) && (c < pacedSOS || !s.Paced || now >= o.paceAt || o.room(s.packs[c]))
+}
+
+// window is the bytes under which a link takes another message. A frame needs airtime at one end and
+// then at the other, so one at a time is half the rate: too slow for a neighbour that has much to fetch.
+func (s *Scheduler) window(o *outlet, c class) int {
+	const much = 16
+	if !s.fast && o.backlog != nil && o.backlog.wanted >= much && s.waiting.Len() == 1 {
+		return s.windows[freshSOS]
+	}
+	return s.windows[c]
 }
 
 // hasAir keeps a slow radio to a few frames at a time over all its links, since SOS queues behind them all.
