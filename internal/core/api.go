@@ -71,7 +71,7 @@ type Counters struct {
 // Status is a snapshot of a node.
 type Status struct {
 	Links      []LinkStatus
-	CatchingUp bool // it has not reconciled with a neighbour since it started, or knows that it is behind
+	CatchingUp bool // it has not reconciled with its neighbours since it started, or knows that it is behind
 	Missing    int  // messages that it knows of and lacks
 	MeshFull   bool
 	Cluster    uint64 // the label of the tree's root

@@ -33,18 +33,8 @@ type catchUp struct {
 	suspect      link.Set // links that may hold something which the node has lost track of
 	caughtUp     link.Set // links from which the node has had all that the neighbour had
 	theyCaughtUp link.Set
-	current      bool // it has caught up with some neighbour since it started, or since it lost messages
 	losses       uint64
 	recheckAt    time.Duration
-}
-
-func (n *Node) catchingUp() bool {
-	for s := range n.views.Up().All() {
-		if n.puller.Behind(s) {
-			return true
-		}
-	}
-	return !n.current || n.noRoom[message.Status] || n.noRoom[message.SOS]
 }
 
 // Reconciled reports whether each end of a link has all that the other had when they linked.
@@ -65,9 +55,9 @@ func (n *Node) startSearch(s link.Slot) {
 func (n *Node) checkCatchUp() {
 	up := n.views.Up()
 	if losses := n.cfg.Store.Losses(); losses != n.losses {
-		n.losses, n.suspect, n.current, n.noRoom, n.unstored = losses, up, false, [2]bool{}, nil
-		n.unstoredOrder = fifo.Queue[message.Key]{}
+		n.losses, n.suspect, n.current, n.searched, n.spill = losses, up, false, 0, nil
 	}
+	n.changed = n.changed || !n.current && up != 0
 	stalest := link.None
 	for s := range up.All() {
 		switch l := &n.links[s]; {
@@ -102,7 +92,7 @@ func (n *Node) onAsk(s link.Slot, payload []byte) error {
 func (n *Node) onAnswer(s link.Slot, payload []byte) error {
 	answer, err := wire.ParseAnswer(payload)
 	if err == nil {
-		err = n.links[s].session.Answered(n.cfg.Store, answer)
+		err = n.links[s].session.Answered(n.held(), answer)
 	}
 	if err == nil {
 		n.offered(s, answer.Keys, wire.TypeAnswer)
@@ -119,12 +109,12 @@ func (n *Node) workOnCatchUp() {
 	for s := range n.working.All() {
 		l := &n.links[s]
 		for l.asks.Len() > 0 && n.scheduler.Open(s) {
-			answer := catchup.Answer(n.cfg.Store, l.asks.Pop())
+			answer := catchup.Answer(n.held(), l.asks.Pop())
 			n.scheduler.Control(s, wire.TypeAnswer, wire.AppendAnswer(scratch.bytes[:0], answer))
 		}
 		n.working.Put(s, l.asks.Len() > 0)
 		room := func(kind message.Kind) bool { return n.puller.Room(s, kind) }
-		l.session.Ask(n.cfg.Store, room, func(ask wire.Part) {
+		l.session.Ask(n.held(), room, func(ask wire.Part) {
 			l.askedAt = n.now
 			n.scheduler.Control(s, wire.TypeAsk, wire.AppendAsk(scratch.bytes[:0], ask))
 		})
@@ -145,10 +135,12 @@ func (n *Node) finishSearch(s link.Slot) {
 		return
 	}
 	n.unfinished.Put(s, false)
-	if n.suspect.Has(s) || n.noRoom != [2]bool{} {
+	if n.suspect.Has(s) {
 		return
 	}
-	if n.current = true; !n.caughtUp.Has(s) {
+	n.lacking.Put(s, false)
+	n.searched.Put(s, true)
+	if n.changed = n.changed || !n.current; !n.caughtUp.Has(s) && !n.spill.exhausted() {
 		n.caughtUp.Put(s, true)
 		n.tree.Owe(link.Only(s))
 		n.changed = true

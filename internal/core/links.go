@@ -46,9 +46,10 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link, peer radi
 func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 	n := (*Node)(w)
 	n.links[s] = neighbour{}
+	n.current = n.current && !n.lacking.Has(s) && !n.puller.Behind(s)
 	for _, set := range [...]*link.Set{
 		&n.level, &n.working, &n.dropping, &n.silent, &n.unfinished, &n.caughtUp, &n.theyCaughtUp, &n.suspect,
-		&n.swampedPeers, &n.pullingPeers, &n.grafts,
+		&n.swampedPeers, &n.pullingPeers, &n.grafts, &n.searched, &n.lacking, &n.fetchingPeers, &n.toldFetching,
 	} {
 		set.Put(s, false)
 	}
@@ -87,11 +88,15 @@ func (n *Node) settle() {
 	n.changed = false
 	n.tree.SetLoad(n.now, n.load())
 	n.reshape()
+	n.reviewCurrency()
 	for s := range n.tree.Owed().All() {
 		advert := n.tree.Advert(s)
 		advert.Clock = n.links[s].Clock(n.now)
 		if n.caughtUp.Has(s) {
 			advert.Flags |= wire.CaughtUp
+		}
+		if n.toldFetching.Has(s) {
+			advert.Flags |= wire.Fetching
 		}
 		advert.Flags |= n.strainFlags()
 		var buffer [64]byte
@@ -187,6 +192,7 @@ func (n *Node) onAdvert(s link.Slot, payload []byte) error {
 		n.working.Put(s, true)
 	}
 	n.swampedPeers.Put(s, advert.Flags&wire.Swamped != 0)
+	n.fetchingPeers.Put(s, advert.Flags&wire.Fetching != 0)
 	n.pullingPeers.Put(s, advert.Flags&wire.Pulling != 0)
 	n.measureTrips()
 	n.tree.Heard(n.now, s, &advert, n.typicalTrip)

@@ -48,6 +48,7 @@ type Node struct {
 	strain
 	grafting
 	catchUp
+	currency
 	passing
 }
 

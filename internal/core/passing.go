@@ -12,7 +12,7 @@ const maxUnpassed = 4096
 
 // passing gathers evidence that the node's own messages have left it.
 type passing struct {
-	unsaved  map[message.Key]struct{}
+	unsaved  map[message.Key]link.Set // with the links that have asked for it
 	unpassed map[message.Key]departure
 	// Messages from before this time are not followed. They have passed once a later link has caught up.
 	followedFrom time.Duration
@@ -33,9 +33,18 @@ func (n *Node) Passed(key message.Key) bool {
 
 func (n *Node) noteOwn(key message.Key) {
 	if n.unsaved == nil {
-		n.unsaved, n.unpassed = map[message.Key]struct{}{}, map[message.Key]departure{}
+		n.unsaved, n.unpassed = map[message.Key]link.Set{}, map[message.Key]departure{}
 	}
-	n.unsaved[key] = struct{}{}
+	n.unsaved[key] = 0
+}
+
+// putOff holds back an own message that a neighbour's search has found before it is saved.
+func (n *Node) putOff(s link.Slot, key message.Key) bool {
+	asked, unsaved := n.unsaved[key]
+	if unsaved {
+		n.unsaved[key] = asked | link.Only(s)
+	}
+	return unsaved
 }
 
 // firstSave reports whether a saved message is new, and not the answer to a retry.

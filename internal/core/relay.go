@@ -6,7 +6,6 @@ import (
 
 	"floodlight.example/floodlight/internal/broadcast"
 	"floodlight.example/floodlight/internal/fifo"
-	"floodlight.example/floodlight/internal/keeper"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/schedule"
@@ -26,8 +25,6 @@ const (
 	maxBirths = 4096
 	// maxPushedBacklog is far enough below the scheduler's limit that a flood never costs a link.
 	maxPushedBacklog = 8192
-	// maxUnstored bounds the messages that a node with a full disk keeps in memory, to go on relaying.
-	maxUnstored = 2048
 )
 
 var (
@@ -46,22 +43,7 @@ type relay struct {
 	births             fifo.Queue[birth]
 	lag                [2]time.Duration // by kind: how long the tree's fresh messages have waited lately
 	backlogAt          time.Duration    // when the tree last brought an old message
-
-	noRoom        [2]bool // by kind
-	unstored      map[message.Key]*message.Message
-	unstoredOrder fifo.Queue[message.Key]
-}
-
-func (n *Node) holds(key message.Key) bool {
-	return n.cfg.Store.Has(key) || n.unstored != nil && n.unstored[key] != nil
-}
-
-// Get returns a message that the node holds, or nil.
-func (w *wiring) Get(key message.Key) *message.Message {
-	if m := w.cfg.Store.Get(key); m != nil {
-		return m
-	}
-	return w.unstored[key]
+	spill              *spill           // nil unless the store has refused a message since it last counted a loss
 }
 
 func (n *Node) onMessage(s link.Slot, payload []byte) error {
@@ -99,22 +81,6 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 	}
 	n.forward(m, n.now-age, s)
 	return nil
-}
-
-// keep stores a relayed message. If the disk will not have it, the node remembers it for long enough to pass it on.
-func (n *Node) keep(m *message.Message) {
-	err := n.keeper.Append(m)
-	if n.noRoom[m.Kind()] = errors.Is(err, keeper.ErrDiskFull); err == nil {
-		return
-	}
-	if n.unstored == nil {
-		n.unstored = map[message.Key]*message.Message{}
-	}
-	if n.unstoredOrder.Len() == maxUnstored {
-		delete(n.unstored, n.unstoredOrder.Pop())
-	}
-	n.unstored[m.Key] = m
-	n.unstoredOrder.Push(m.Key)
 }
 
 func (n *Node) noteLag(kind message.Kind, age time.Duration) {
@@ -199,11 +165,13 @@ func (n *Node) onKeys(s link.Slot, t wire.Type, payload []byte) error {
 		return nil
 	}
 	const greedSlack = 2048
-	if l := &n.links[s]; l.served/greedSlack != (l.served+len(keys))/greedSlack && l.served > 3*n.cfg.Store.Below(message.EndKey).Count+greedSlack {
+	if l := &n.links[s]; l.served/greedSlack != (l.served+len(keys))/greedSlack && l.served > 3*n.everHeld()+greedSlack {
 		return errGreedy
 	}
 	for _, key := range keys {
-		if n.holds(key) {
+		if !n.holds(key) {
+			n.missed(key)
+		} else if !n.putOff(s, key) {
 			n.links[s].served++
 			n.scheduler.Serve(n.now, s, key, n.born(key))
 		}
@@ -217,7 +185,8 @@ func (n *Node) offered(s link.Slot, keys []message.Key, in wire.Type) {
 	for _, key := range keys {
 		if n.holds(key) {
 			n.scheduler.Cancel(s, key)
-		} else if fresh || !n.noRoom[key.Kind()] {
+		} else if fresh || n.spill.wants(key) {
+			n.lacking.Put(s, n.lacking.Has(s) || in == wire.TypeAnswer)
 			n.puller.Offer(n.now, s, key, fresh, in == wire.TypeAnswer)
 		}
 	}

@@ -45,8 +45,11 @@ func (n *Node) Synced(now time.Duration, err error) {
 	n.at(now)
 	n.keeper.Synced(err, func(m *message.Message) {
 		// A send goes out only once it is saved, so that one which failed does not turn up elsewhere.
-		if n.firstSave(m.Key) {
+		if asked := n.unsaved[m.Key]; n.firstSave(m.Key) {
 			n.forward(m, now, link.None)
+			for s := range (asked & n.views.Up() &^ n.pushing).All() {
+				n.scheduler.Serve(now, s, m.Key, now)
+			}
 		}
 	})
 	if err != nil {

@@ -31,6 +31,7 @@ const (
 	CaughtUp                         // the sender has all that the receiver had when they linked
 	Swamped                          // the sender's radio cannot carry a copy of the traffic for each of its tree links
 	Pulling                          // the sender will ask for what it needs: push it nothing but SOS
+	Fetching                         // the sender may be about to get old messages from elsewhere
 )
 
 // Side sums up the phones on the sender's side of a link.

@@ -1,0 +1,100 @@
+package core_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/keeper"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/wire"
+)
+
+func TestSendLeavesOnlyOnceItIsSaved(t *testing.T) {
+	for _, outcome := range []error{nil, errSync} {
+		r := newRig(t, wifi)
+		eager, searching := r.link(wire.Child), r.link(0)
+		r.run(time.Second)
+		r.holdSync = true
+		must(t, r.send(message.SOS))
+		searching.session.Start()
+		if r.run(200 * time.Millisecond); eager.copies+searching.copies > 0 || len(r.saved) > 0 {
+			t.Fatal("a message left the node, or was answered, before its sync")
+		}
+		r.holdSync = false
+		r.endSync(outcome)
+		r.run(5 * step)
+		if outcome == nil && (len(r.saved) != 1 || eager.copies != 1 || searching.copies != 1) {
+			t.Errorf("%d saved, and the neighbours got %d and %d copies", len(r.saved), eager.copies, searching.copies)
+		}
+		if r.run(time.Minute); outcome != nil && (r.failed != 1 || len(r.saved)+eager.copies+searching.copies > 0) {
+			t.Errorf("%d failed and %d saved, and the neighbours got %d and %d copies", r.failed, len(r.saved), eager.copies, searching.copies)
+		}
+	}
+}
+
+func TestWhatAFailedSyncLostIsFetchedAgain(t *testing.T) {
+	r := newRig(t, wifi)
+	from, to := r.link(wire.Child), r.link(wire.Child)
+	r.run(time.Second)
+	r.holdSync = true
+	for _, m := range r.messages(50) {
+		from.push(m)
+	}
+	if r.run(time.Second); r.status().CatchingUp || to.held() != 50 {
+		t.Fatalf("while the sync hangs, %d messages were relayed, and the status is %+v", to.held(), r.status())
+	}
+	r.holdSync = false
+	for r.endSync(errSync); r.status().CatchingUp && r.now < 10*time.Second; {
+		r.run(step)
+	}
+	if held := r.disk.Below(message.EndKey).Count; held != 50 || r.status().CatchingUp {
+		t.Errorf("the node holds %d of 50, and its status is %+v", held, r.status())
+	}
+}
+
+// A hub whose slots take turns never has the two phones at once.
+func TestFullDiskCarriesMessagesFromTurnToTurn(t *testing.T) {
+	r := newRig(t, wifi)
+	stored := r.messages(300)
+	r.link(0, stored...)
+	r.run(2 * time.Second)
+	r.puppets[0].leave()
+	r.disk.full = true
+	for turn := range 3 {
+		p := r.link(0, r.messages(200)...)
+		p.session.Start()
+		if r.run(2 * time.Second); p.held() != 300+200*(turn+1) || p.heard.Flags&wire.CaughtUp == 0 {
+			t.Errorf("after turn %d the visitor has %d messages, and was told %b", turn, p.held(), p.heard.Flags)
+		}
+		if !r.status().CatchingUp {
+			t.Error("a node that could not store its messages claims to be current")
+		}
+		p.leave()
+	}
+	if err := r.send(message.SOS); !errors.Is(err, keeper.ErrDiskFull) {
+		t.Errorf("a send gave %v", err)
+	}
+}
+
+func TestFullDiskRelaysMoreThanItCanRememberAndRecovers(t *testing.T) {
+	const count = 7000
+	r := newRig(t, wifi)
+	r.disk.full = true
+	to := r.link(wire.Child)
+	to.bytesPerSecond = 200_000
+	r.run(time.Second)
+	r.link(wire.Child, r.messages(count)...)
+	if r.run(30 * time.Second); to.held() != count {
+		t.Errorf("%d of %d messages crossed the node", to.held(), count)
+	}
+	settled := r.status().Received
+	if r.run(time.Minute); r.status().Received != settled {
+		t.Errorf("the node goes on fetching what it cannot keep: %d, then %d", settled, r.status().Received)
+	}
+	r.disk.full = false
+	r.disk.losses++
+	if r.run(20 * time.Second); r.disk.Below(message.EndKey).Count != count || r.status().CatchingUp {
+		t.Errorf("with room again the node holds %d, and its status is %+v", r.disk.Below(message.EndKey).Count, r.status())
+	}
+}
