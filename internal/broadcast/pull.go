@@ -163,7 +163,7 @@ func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, fresh, s
 	a.holders.Put(s, true)
 	p.absent[key] = a
 	if q.offered.Push(offer{key, now}); q.offered.Len() == 1 {
-		p.due = min(p.due, now+p.wait(now, s, lane))
+		p.due = min(p.due, now+min(p.wait(now, s, lane), recheck))
 	}
 }
 

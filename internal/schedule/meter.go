@@ -13,6 +13,7 @@ type meter struct {
 
 	statusBytes int
 	longestWait time.Duration
+	laggards    link.Set
 
 	readAt     time.Duration
 	readBytes  uint64
@@ -43,11 +44,12 @@ func (s *Scheduler) Measure(now time.Duration) Load {
 		s.use += weight * (float64(total-s.readBytes)/elapsed/float64(s.bytesPerSecond) - s.use)
 		s.statusRate += weight * (float64(s.statusBytes)/elapsed - s.statusRate)
 		s.readAt, s.readBytes, s.statusBytes = now, total, 0
+		s.findLaggards(elapsed, weight)
 	}
 	load := Load{Use: s.use}
 	if s.use >= busyUse && s.waiting != 0 {
 		queued := 0.0
-		for slot := range s.waiting.All() {
+		for slot := range (s.waiting &^ s.laggards).All() {
 			queued += float64(s.pushedBytes[slot])
 		}
 		toDrain := min(queued/max(s.statusRate, float64(s.bytesPerSecond)/4), longest)
@@ -55,4 +57,20 @@ func (s *Scheduler) Measure(now time.Duration) Load {
 	}
 	s.longestWait = s.longestWait * 3 / 4
 	return load
+}
+
+// findLaggards picks out the links that are held back by their neighbours. A full radio is shared out
+// evenly, so a link with a queue that moves far less than another is not waiting for the radio.
+func (s *Scheduler) findLaggards(elapsed, weight float64) {
+	const farLess = 4
+	fastest := 0.0
+	for _, slot := range s.Order {
+		o := &s.outlets[slot]
+		o.rate += weight * (float64(o.drainedBytes)/elapsed - o.rate)
+		fastest, o.drainedBytes = max(fastest, o.rate), 0
+	}
+	s.laggards = 0
+	for slot := range s.waiting.All() {
+		s.laggards.Put(slot, s.outlets[slot].rate*farLess < fastest)
+	}
 }

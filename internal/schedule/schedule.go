@@ -78,6 +78,9 @@ type outlet struct {
 	backlog  *backlog
 	servedAt time.Duration // when it last got a message other than a fresh SOS
 	paceAt   time.Duration // when pushed backlog may go on
+
+	drainedBytes int     // since the last reading
+	rate         float64 // bytes a second
 }
 
 // Scheduler owns everything that a node sends on its links.
@@ -139,6 +142,7 @@ func (s *Scheduler) Lost(slot link.Slot) {
 // Drained takes the radio's report that bytes have left a link's queue.
 func (s *Scheduler) Drained(slot link.Slot, bytes int) {
 	s.outlets[slot].inRadio -= bytes
+	s.outlets[slot].drainedBytes += bytes
 	s.ready |= s.waiting
 }
 
@@ -362,7 +366,7 @@ func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
 		if m := s.node.Get(e.key); m != nil {
 			s.write(now, slot, c, m, e.born)
 			b.notePassing(c)
-			if e.bytes > 0 {
+			if e.bytes > 0 && !s.laggards.Has(slot) {
 				s.longestWait = max(s.longestWait, now-e.queuedAt)
 			}
 			if e.from == link.None || e.from == slot {
