@@ -28,7 +28,7 @@ type Status struct {
 	Root    bool   // this node is the tree's root
 	Hops    int    // roughly, from the root
 
-	Messages  int    // how many the node holds
+	Messages  int    // how many the node stores; a send retried on a restored disk may count twice
 	End       Cursor // the end of history
 	DiskBytes int64
 	DiskFull  bool // status, at least, is being refused with ErrDiskFull

@@ -93,8 +93,10 @@ var violations = []violation{
 	{"handed over twice", "storm", verdict.Once, repeat(kept)},
 	{"handed over again after a wipe", "storm", verdict.Once, func(r events) events {
 		wipe := slices.IndexFunc(r, is(record.Wipe))
-		old := slices.IndexFunc(r, func(e event) bool { return kept(e) && e.Node == r[wipe].Node })
-		return slices.Insert(r, wipe+1, r[old])
+		again := r[slices.IndexFunc(r, kept)]
+		again.Node = r[wipe].Node
+		again.Messages = []record.Message{{ID: "kept before the wipe"}}
+		return slices.Insert(r, wipe, again, r[wipe], again)
 	}},
 	{"two links to one peer", "storm", verdict.Links, claim(linked, func(s *record.State) { s.Links = []record.Link{s.Links[0], s.Links[0]} })},
 	{"over the cap", "storm", verdict.Links, changeAll(is(record.Start), func(e *event) { e.MaxLinks = 1 })},

@@ -343,7 +343,7 @@ components:
         cluster: { type: string, description: A label that the nodes of one mesh share. }
         root: { type: boolean }
         hops: { type: integer, description: Rough distance from the root. }
-        messages: { type: integer }
+        messages: { type: integer, description: "Stored. A send that was retried on a restored disk may count twice here, and is in history once." }
         end: { $ref: "#/components/schemas/Cursor" }
         disk_bytes: { type: integer }
         disk_full: { type: boolean, description: "Status, at least, is being refused with 507." }

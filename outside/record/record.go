@@ -29,6 +29,7 @@ const (
 	Restore Op = "restore" // that copy replaces the folder
 	Wipe    Op = "wipe"    // the folder is removed
 	Corrupt Op = "corrupt" // one byte of the log is changed
+	Forget  Op = "forget"  // a new application, which has nothing, takes over the inbox
 	Expect  Op = "expect"  // the act is pointless unless some send gets Code
 	End     Op = "end"     // the load has stopped, and the mesh has had its time to settle
 )

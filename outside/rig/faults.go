@@ -38,6 +38,7 @@ type striker struct {
 var faults = []func(striker, *node){
 	striker.crash, striker.crashAlone, striker.terminate, striker.pause, striker.split,
 	striker.restore, striker.restoreAlone, striker.wipe, striker.corrupt,
+	striker.dropIndex, striker.wipeAndRestore, striker.replaceApplication,
 }
 
 func (s striker) wait(n *node) {
@@ -107,14 +108,27 @@ func (s striker) split(n *node) {
 	heal()
 }
 
-// restore also retries the latest sends, which the old copy has never heard of.
-func (s striker) restore(n *node) {
+func (s striker) restore(n *node) { s.rollBack(n, s.wait) }
+
+// wipeAndRestore brings back a copy after the node has lived for a while under a new identity.
+func (s striker) wipeAndRestore(n *node) { s.rollBack(n, s.wipe) }
+
+// replaceApplication brings back a copy that served an earlier application.
+func (s striker) replaceApplication(n *node) {
+	s.rollBack(n, func(n *node) {
+		n.forget.Store(true)
+		s.wait(n)
+	})
+}
+
+// rollBack undoes what happens meanwhile, and retries the latest sends, which the copy has never heard of.
+func (s striker) rollBack(n *node, meanwhile func(*node)) {
 	backup := n.dir + ".backup"
 	n.note(record.Backup)
 	if err := copyFolder(backup, n.dir); err != nil {
 		n.mesh.fail(err)
 	}
-	s.wait(n)
+	meanwhile(n)
 	s.stopBusy(n, syscall.SIGKILL)
 	forgotten := n.latestKeyed()
 	n.tamper(record.Restore, errors.Join(os.RemoveAll(n.dir), os.Rename(backup, n.dir)))
@@ -123,9 +137,22 @@ func (s striker) restore(n *node) {
 	}
 }
 
+// wipe also kills the node soon after, when it may be catching up or reopening its inbox.
 func (s striker) wipe(n *node) {
 	s.stopBusy(n, syscall.SIGKILL)
 	n.tamper(record.Wipe, os.RemoveAll(n.dir))
+	sleep(n.mesh.ctx, time.Duration(s.dice.IntN(2000))*time.Millisecond)
+	s.stopBusy(n, syscall.SIGKILL)
+	n.start()
+}
+
+// dropIndex is not recorded as tampering, because it is said to cost nothing.
+func (s striker) dropIndex(n *node) {
+	s.stopBusy(n, syscall.SIGKILL)
+	if err := errors.Join(os.RemoveAll(filepath.Join(n.dir, "index")), os.RemoveAll(filepath.Join(n.dir, "checkpoint"))); err != nil {
+		n.mesh.fail(err)
+	}
+	n.start()
 }
 
 func (s striker) corrupt(n *node) {

@@ -182,7 +182,7 @@ func (n *node) hasAll(all map[string]bool) bool {
 		all[id] = true
 		kept = kept && n.have[id]
 	}
-	return kept && !n.state.CatchingUp && len(n.streamed) == len(all)
+	return kept && !n.forget.Load() && !n.state.CatchingUp && len(n.streamed) == len(all)
 }
 
 func (m *mesh) await(done func() bool) {

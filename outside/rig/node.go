@@ -31,6 +31,7 @@ type node struct {
 	disk     int    // counts the times that the folder was tampered with
 
 	running atomic.Pointer[process]
+	forget  atomic.Bool // asks for a new application
 	// Every request holds calls until it is recorded, so that no answer of a process that has
 	// ended is recorded after what was then done to its folder.
 	calls sync.RWMutex

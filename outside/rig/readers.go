@@ -146,8 +146,21 @@ type application struct {
 func (n *node) consume() {
 	app := application{node: n, dice: n.mesh.dice('a', n.index)}
 	for sleep(n.mesh.ctx, 20*time.Millisecond) {
+		if n.forget.Load() {
+			app.beginAfresh()
+		}
 		n.call(app.take)
 	}
+}
+
+// beginAfresh shows a made-up receipt, which is how a new application asks for all of history.
+func (a *application) beginAfresh() {
+	a.note(record.Forget)
+	a.receipt = fmt.Sprintf("%016x%016x", a.dice.Uint64(), a.dice.Uint64())
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	clear(a.have)
+	a.forget.Store(false)
 }
 
 func (a *application) take(p *process) {
@@ -184,7 +197,7 @@ func (a *application) take(p *process) {
 
 func (a *application) reopen(p *process) {
 	// Only this goroutine writes have, and strings always marshal.
-	body, _ := json.Marshal(map[string][]string{"have": slices.AppendSeq([]string{}, maps.Keys(a.have))})
+	body, _ := json.Marshal(map[string]any{"receipt": a.receipt, "have": slices.AppendSeq([]string{}, maps.Keys(a.have))})
 	var answer struct{ Receipt string }
 	e := a.ask(p, record.Reopen, request{method: http.MethodPost, path: "/v1/inbox/resume", body: body}, &answer)
 	a.mesh.note(e)

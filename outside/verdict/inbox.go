@@ -10,7 +10,7 @@ import (
 type inbox struct {
 	have     set  // kept, from batches and from gaps
 	dropped  set  // handed over by this disk, and lost by the application
-	tampered bool // with the folder, since the last batch of messages that was kept
+	tampered bool // the folder or the application was changed, since the last batch of messages that was kept
 	unsure   bool // an answer was lost since the last one that was kept
 }
 

@@ -140,6 +140,9 @@ func (j *judge) step(e record.Event, n *node) {
 	case record.Backup, record.Restore, record.Wipe, record.Corrupt:
 		j.Counts[string(e.Op)]++
 		j.changeDisk(e.Op, n)
+	case record.Forget:
+		j.Counts[string(e.Op)]++
+		n.inbox = inbox{have: set{}, dropped: set{}, tampered: true}
 	case record.Exit:
 		j.hold(Answers, e.Err == "", "the node %s", e.Err)
 	case record.Expect:
