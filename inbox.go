@@ -118,8 +118,8 @@ func batchSize(most int) int {
 // Resume follows ErrUnknownReceipt. have is every id that the application has been handed. None of
 // them is handed over again, whether or not the node holds it yet. The receipt opens the inbox.
 //
-// refused is the receipt that the node did not know. If it shows that the folder last served another
-// application, this one is handed all of history that it lacks. With zero, the inbox goes on from where it was.
+// refused is the receipt that the node did not know. The application is then handed all of history
+// that it lacks. With zero, the inbox goes on from where it was.
 func (n *Node) Resume(ctx context.Context, refused Receipt, have []ID) (Receipt, error) {
 	batch, err := n.handOver(ctx, func(k *keeper.Keeper) error { return k.Resume(keeper.Receipt(refused), have) })
 	return batch.Receipt, err

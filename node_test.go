@@ -176,6 +176,28 @@ func TestLostBatchShowsAsAGap(t *testing.T) {
 	})
 }
 
+// The disk counts the lost batch as handed over, and cannot place the receipt that would show the gap.
+func TestResumeMakesUpForALostBatch(t *testing.T) {
+	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
+		node := must(mesh.Add("a"))
+		ids := send(t, node, "call", 3)
+		kept := must(node.Take(t.Context(), floodlight.Receipt{}, 1))
+		must(node.Take(t.Context(), kept.Receipt, 1)) // lost
+		// The application is issued a receipt by another folder, as it is between a wipe and a restore.
+		elsewhere := must(must(mesh.Add("b")).Resume(t.Context(), kept.Receipt, ids[:1]))
+
+		_, err := node.Poll(t.Context(), elsewhere, 0)
+		wantError(t, err, floodlight.ErrUnknownReceipt)
+		var got []floodlight.ID
+		for _, m := range must(node.Take(t.Context(), must(node.Resume(t.Context(), elsewhere, ids[:1])), 0)).Messages {
+			got = append(got, m.ID)
+		}
+		if !slices.Equal(got, ids[1:]) {
+			t.Errorf("it lacks %v, and was handed %v", ids[1:], got)
+		}
+	})
+}
+
 func TestPoll(t *testing.T) {
 	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
 		node := must(mesh.Add("a"))

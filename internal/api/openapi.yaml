@@ -174,8 +174,8 @@ paths:
               properties:
                 receipt:
                   description: >-
-                    The receipt that was refused. If the folder last served another application, this one
-                    is then handed all of history that it lacks.
+                    The receipt that was refused. The application is then handed all of history that
+                    it lacks. Without it, the inbox goes on from where it was.
                   $ref: "#/components/schemas/Receipt"
                 have:
                   description: Every id that the application has been handed.

@@ -5,7 +5,6 @@
 package keeper
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"time"
@@ -140,14 +139,14 @@ func (k *Keeper) CancelTake() bool {
 }
 
 // Resume follows ErrUnknownReceipt. It records every id that the application has, and answers with
-// an empty batch whose receipt opens the inbox again. If refused is of another lineage than the mark,
-// then what the disk remembers is about some other application, and this one is owed all that it lacks.
+// an empty batch whose receipt opens the inbox again. An application whose receipt was refused is owed
+// all that it lacks: what the disk counts as handed over may have gone to another, or in a lost batch.
 func (k *Keeper) Resume(refused Receipt, have []message.ID) error {
 	if k.inbox != idle {
 		return ErrInboxBusy
 	}
 	mark := k.store.Mark()
-	if refused != (Receipt{}) && refused.lineage() != mark.Receipt.lineage() {
+	if refused != (Receipt{}) {
 		if err := k.store.ClearExcluded(); err != nil {
 			return err
 		}
@@ -157,16 +156,13 @@ func (k *Keeper) Resume(refused Receipt, have []message.ID) error {
 		return err
 	}
 	k.shown, k.batch, k.unhanded = Receipt{}, Batch{}, true
-	return k.mark(mark.Cursor, refused)
+	return k.mark(mark.Cursor)
 }
 
-// mark writes the mark of the next hand-over. Its receipt carries on the lineage of the application's last.
-func (k *Keeper) mark(to Cursor, last Receipt) error {
+// mark writes the mark of the next hand-over.
+func (k *Keeper) mark(to Cursor) error {
 	if _, err := io.ReadFull(k.entropy, k.batch.Receipt[:]); err != nil {
 		return err
-	}
-	if last = cmp.Or(last, k.store.Mark().Receipt); last != (Receipt{}) {
-		copy(k.batch.Receipt[:lineageBytes], last[:])
 	}
 	err := k.store.SetMark(Mark{Receipt: k.batch.Receipt, Cursor: to, Shown: k.shown, ShownCursor: k.batch.Skipped.From})
 	if err == nil {
@@ -185,7 +181,7 @@ func (k *Keeper) claim() {
 	// The store may have found damage, and forgotten its receipts, since Take looked.
 	err := ErrUnknownReceipt
 	if k.store.Mark().knows(k.shown) {
-		err = k.mark(end, k.shown)
+		err = k.mark(end)
 	}
 	if err != nil {
 		k.hand(err)

@@ -15,11 +15,6 @@ type Cursor uint64
 // Receipt is the unguessable token of one hand-over. The zero Receipt is none.
 type Receipt [16]byte
 
-// A receipt starts with a lineage, which all the receipts of one application share. The rest is random.
-const lineageBytes = 6
-
-func (r Receipt) lineage() [lineageBytes]byte { return [lineageBytes]byte(r[:]) }
-
 // Mark is all that a node remembers about its application.
 type Mark struct {
 	Receipt Receipt // of the latest hand-over
