@@ -88,12 +88,15 @@ func (n *Node) Take(ctx context.Context, shown Receipt, most int) (Batch, error)
 }
 
 // Poll is like Take, but waits only for the disk. If there is nothing to hand over, the batch has no
-// messages, and its receipt is the one shown.
+// messages, and its receipt is the one shown unless it reports a lost batch.
 func (n *Node) Poll(ctx context.Context, shown Receipt, most int) (Batch, error) {
 	var skipped keeper.Gap
 	batch, err := n.handOver(ctx, func(k *keeper.Keeper) (err error) {
 		if skipped, err = k.Take(keeper.Receipt(shown), batchSize(most)); err != nil {
 			return err
+		}
+		if shown != (Receipt{}) && !Gap(skipped).Empty() {
+			return nil // only a new receipt lets the application say that it has heard of the gap
 		}
 		if next, _ := n.store.Unhanded(1, nil); len(next) == 0 && k.CancelTake() {
 			return errNothingNew

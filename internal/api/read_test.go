@@ -191,10 +191,11 @@ func TestInboxHandsOverOnceAndShowsTheGap(t *testing.T) {
 	if skipped := r.page(fmt.Sprint("cursor=", third.Skipped.From)).Messages[0]; skipped.Text != "two" || skipped.Next != third.Skipped.To {
 		t.Errorf("the gap %v leads to %+v", third.Skipped, skipped)
 	}
-	if again := r.take(first.Receipt, ""); len(again.Messages) != 0 || again.Skipped.From != third.Skipped.From || again.Receipt != first.Receipt {
+	again := r.take(first.Receipt, "") // the third answer is lost too
+	if len(again.Messages) != 0 || again.Skipped.From != third.Skipped.From {
 		t.Errorf("with nothing new, the old receipt got %+v", again)
 	}
-	if rest := r.take(third.Receipt, ""); len(rest.Messages) != 0 || rest.Skipped != (schema.Gap{}) {
+	if rest := r.take(again.Receipt, ""); len(rest.Messages) != 0 || rest.Receipt != again.Receipt || rest.Skipped != (schema.Gap{}) {
 		t.Errorf("with nothing new, the latest receipt got %+v", rest)
 	}
 }
