@@ -209,7 +209,7 @@ func (k *Keeper) Flush(now time.Duration) time.Duration {
 		if !k.dirty && !wanted {
 			return Never
 		}
-		if now < k.nextSync && !(wanted && k.behind) {
+		if now < k.nextSync && (!wanted || !k.behind) {
 			return k.nextSync
 		}
 	}
