@@ -61,6 +61,7 @@ type Tree struct {
 	advancedAt time.Duration
 	labelledAt time.Duration
 	graceEnds  time.Duration
+	lateAfter  time.Duration // when the grace for the present heartbeat ended, or would have
 	roundTrip  time.Duration // typical of its links
 	expiryLag  time.Duration
 	shrunkAt   time.Duration // since when the root's cluster has been far too small for its rank
@@ -144,7 +145,7 @@ func (t *Tree) SetGraft(s link.Slot, on bool) {
 func (t *Tree) Due() time.Duration {
 	due := t.graceEnds
 	switch {
-	case t.root && t.up != 0:
+	case t.root && (t.up != 0 || t.label.Rank > rank(t.size)+1): // alone, it beats only until it has stepped down
 		due = t.advancedAt + Heartbeat
 	case t.root:
 	case t.stale:
@@ -226,19 +227,20 @@ func (t *Tree) kin() (kin link.Set) {
 
 func (t *Tree) reviewParent(now time.Duration) {
 	kin := t.kin()
+	cutOff := !kin.Has(t.parent) || t.neighbours[t.parent].Adrift > 0
 	var ahead, feasible link.Set
 	for s := range kin.All() {
 		n := &t.neighbours[s]
 		ahead.Put(s, n.Beat > t.beat)
 		nearer := n.Distance < t.distance || n.Distance == t.distance && n.addr < t.addr
-		feasible.Put(s, n.Beat == t.beat && nearer && !t.children.Has(s))
+		// To go back to a neighbour that is always late would be to change parents twice a heartbeat.
+		feasible.Put(s, n.Beat == t.beat && nearer && (cutOff || n.advancedAt <= t.lateAfter) && !t.children.Has(s))
 	}
 	if ahead == 0 {
 		t.graceEnds = link.Never
 	} else if t.graceEnds == link.Never {
 		t.graceEnds = now + t.grace()
 	}
-	cutOff := !kin.Has(t.parent) || t.neighbours[t.parent].Adrift > 0
 	if ahead.Has(t.parent) || ahead != 0 && (cutOff || now >= t.graceEnds) {
 		t.follow(now, t.cheapest(ahead))
 		t.reviewParent(now) // another neighbour may be further ahead still
@@ -284,6 +286,7 @@ func (t *Tree) follow(now time.Duration, s link.Slot) {
 }
 
 func (t *Tree) advance(now time.Duration, beat, distance uint32) {
+	t.lateAfter = t.graceEnds
 	t.beat, t.distance, t.advancedAt, t.graceEnds, t.stale = beat, distance, now, link.Never, false
 	t.Owe(t.up)
 }
