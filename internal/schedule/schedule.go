@@ -273,7 +273,7 @@ func (s *Scheduler) hasAir(now time.Duration) bool {
 	busy := 0
 	for _, slot := range s.Order {
 		o := &s.outlets[slot]
-		if stuckAt := o.sentAt + StuckAfter; o.unsent() > 0 && o.load() >= s.windows[fresh] || o.load() >= s.windows[fresh] && now < stuckAt {
+		if stuckAt := o.sentAt + StuckAfter; o.load() >= s.windows[fresh] && (now < stuckAt || o.unsent() > 0 && o.inRadio < s.windows[fresh]) {
 			if busy++; busy == BusyLinks {
 				s.due = min(s.due, max(stuckAt, now+StuckAfter/4))
 				return false
