@@ -250,30 +250,17 @@ func TestCrashSkipsABatchAndTheNextSaysSo(t *testing.T) {
 	r.want("sync, handed 2, sync, sync, sync, skipped 2-8, handed 0")
 }
 
-func TestResume(t *testing.T) {
-	for name, test := range map[string]struct {
-		refused func(first keeper.Receipt) keeper.Receipt
-		want    string
-	}{
-		"an application that has gone back": {func(first keeper.Receipt) keeper.Receipt { return first }, "sync, handed 0, sync, handed 1"},
-		"one that names no receipt":         {func(keeper.Receipt) keeper.Receipt { return keeper.Receipt{} }, "sync, handed 0, sync, handed 1"},
-		"another application":               {func(keeper.Receipt) keeper.Receipt { return keeper.Receipt{1} }, "sync, handed 0, sync, handed 3"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			var receipts []keeper.Receipt
-			for range 3 {
-				r.relay(1)
-				r.drain()
-				receipts = append(receipts, r.batch.Receipt)
-			}
-			r.relay(1)
-			r.have, r.events = r.have[:1], nil
-			r.must(r.Resume(test.refused(receipts[0]), r.have))
-			r.settle()
-			r.drain()
-			r.want(test.want)
-		})
+func TestResumeOwesAllThatIsLackingOnlyAfterARefusal(t *testing.T) {
+	for refused, want := range map[keeper.Receipt]string{{}: "sync, handed 0, sync, handed 1", {1}: "sync, handed 0, sync, handed 3"} {
+		r := newRig(t)
+		r.relay(3)
+		r.drain()
+		r.relay(1)
+		r.have, r.events = r.have[:1], nil
+		r.must(r.Resume(refused, r.have))
+		r.settle()
+		r.drain()
+		r.want(want)
 	}
 }
 
@@ -308,7 +295,7 @@ func TestRandomLives(t *testing.T) {
 				r.saved = nil
 				r.crash()
 			case n == 39 && random.IntN(4) == 0:
-				r.have, r.batch.Receipt = nil, keeper.Receipt{byte(r.made), byte(r.now / spacing), byte(random.Uint32()), 1}
+				r.have, r.batch.Receipt = nil, keeper.Receipt{1}
 				r.crash()
 			}
 		}

@@ -1,0 +1,94 @@
+package floodlight_test
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/meshtest"
+)
+
+// onSmallDisk lets no file of the process grow past 3 MB until makeRoom is called. The limit holds for
+// every node, so these tests run alone.
+func onSmallDisk(t *testing.T, test func(t *testing.T, mesh *meshtest.Mesh, makeRoom func())) {
+	var was syscall.Rlimit
+	wantError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &was), nil)
+	wantError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 3 << 20, Max: was.Max}), nil)
+	synctest.Test(t, func(t *testing.T) {
+		mesh := meshtest.New(t.TempDir())
+		makeRoom := func() { wantError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &was), nil) }
+		defer func() { makeRoom(); wantError(t, mesh.Close(), nil) }()
+		test(t, mesh, makeRoom)
+	})
+}
+
+func sendUntilRefused(t *testing.T, node *floodlight.Node, kind floodlight.Kind) (ids []floodlight.ID) {
+	t.Helper()
+	for len(ids) < 10_000 {
+		id, err := node.Send(t.Context(), kind, make([]byte, floodlight.MaxBodyBytes), "")
+		if err != nil {
+			wantError(t, err, floodlight.ErrDiskFull)
+			return ids
+		}
+		ids = append(ids, id)
+	}
+	t.Fatal("the disk never filled")
+	return nil
+}
+
+func TestFullDiskRecoversWithoutARestart(t *testing.T) {
+	onSmallDisk(t, func(t *testing.T, mesh *meshtest.Mesh, makeRoom func()) {
+		full, other, app := must(mesh.Add("full")), must(mesh.Add("other")), application{}
+		ids := append(sendUntilRefused(t, full, floodlight.KindStatus), sendUntilRefused(t, full, floodlight.KindSOS)...)
+		app.await(t, full, ids...)
+		for range 20 {
+			ids = append(ids, must(other.Send(t.Context(), floodlight.KindSOS, make([]byte, floodlight.MaxBodyBytes), "")))
+		}
+		mesh.Connect("full", "other")
+		eventually(t, "the messages to come", func() bool { return full.Status().Received == 20 })
+
+		// A Take waits for as long as nothing can be stored, and is answered by itself afterwards.
+		taken := make(chan error, 1)
+		go func() {
+			batch, err := full.Take(t.Context(), app.receipt, 1)
+			if app.receipt = batch.Receipt; err == nil {
+				app.seen[batch.Messages[0].ID] = true
+			}
+			taken <- err
+		}()
+		if time.Sleep(10 * time.Second); len(taken) > 0 || !full.Status().DiskFull || !full.Status().CatchingUp {
+			t.Fatalf("the Take has ended, or the status is wrong: %+v", full.Status())
+		}
+		makeRoom()
+		eventually(t, "the Take to be answered", func() bool { return len(taken) > 0 })
+		wantError(t, <-taken, nil)
+		ids = append(ids, must(full.Send(t.Context(), floodlight.KindStatus, []byte("room again"), "")))
+		app.await(t, full, ids...)
+		new(application).await(t, other, ids...)
+		eventually(t, "the node to be current", func() bool { return !full.Status().DiskFull && !full.Status().CatchingUp })
+	})
+}
+
+func TestTakeWithNoRoomAtAllFailsAndSkipsNothing(t *testing.T) {
+	onSmallDisk(t, func(t *testing.T, mesh *meshtest.Mesh, makeRoom func()) {
+		node, app := must(mesh.Add("full")), application{}
+		ids := sendUntilRefused(t, node, floodlight.KindSOS)
+		for { // each of these writes a mark, until the room that is kept for marks has gone too
+			if _, err := node.Resume(t.Context(), floodlight.Receipt{}, nil); err != nil {
+				wantError(t, err, floodlight.ErrDiskFull)
+				break
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if batch, err := node.Take(ctx, app.receipt, 0); !errors.Is(err, floodlight.ErrDiskFull) {
+			t.Fatalf("a hand-over that cannot be recorded gave %d messages and %v", len(batch.Messages), err)
+		}
+		makeRoom()
+		app.await(t, node, ids...)
+	})
+}
