@@ -28,9 +28,10 @@ type Config struct {
 	// Entropy gives nonces, receipts and the seed of all jitter. It must differ at every start.
 	Entropy io.Reader
 
-	// Policy and PullWait are for the lab's baselines. Their zero values are Floodlight's own.
+	// Policy, PullWait and PushOnly are for the lab's baselines. Their zero values are Floodlight's own.
 	Policy   broadcast.NewPolicy
 	PullWait time.Duration
+	PushOnly bool // never fall back on pulling alone, however full the radio is
 }
 
 // SendRequest is one message from the application.

@@ -79,6 +79,7 @@ func (n *Node) reshape() {
 	for s := range (pushing &^ n.pushing & n.views.Up()).All() {
 		n.scheduler.Withdraw(n.now, s, func(key message.Key, fresh bool) { n.announceLater(key, fresh, link.Only(s)) })
 	}
+	n.scheduler.Guests = n.guests()
 	n.scheduler.Order = n.tree.Order(n.scheduler.Order[:0])
 	n.changed = true
 }

@@ -18,6 +18,7 @@ var OldWait, OldMaxWait = 400 * time.Millisecond, 2500 * time.Millisecond
 var WaitTrips = 6.0
 var MaxLag = 300 * time.Millisecond
 
+var PacedWait = 20 * time.Second
 var ShortBatch = 16
 
 const (
@@ -42,6 +43,7 @@ type relay struct {
 	freshNews, oldNews broadcast.Announcer
 	births             fifo.Queue[birth]
 	lag                [2]time.Duration // by kind: how long the tree's fresh messages have waited lately
+	backlogSince       time.Duration    // since when it has been bringing them
 	backlogAt          time.Duration    // when the tree last brought an old message
 	spill              *spill           // nil unless the store has refused a message since it last counted a loss
 }
@@ -76,7 +78,7 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 	}
 	if age < schedule.FreshFor {
 		n.noteFirst(s)
-	} else if n.scheduler.Paced {
+	} else if n.scheduler.Paced && n.pushing.Has(s) {
 		n.scheduler.Pace(n.now, s, len(raw))
 	}
 	n.forward(m, n.now-age, s)
@@ -238,6 +240,9 @@ func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) t
 	case lane.Fresh():
 		return max(DefaultPullWait, time.Duration(WaitTrips*float64((*Node)(w).trip(s)))) + min(w.lag[lane.Kind()], MaxLag) + queued
 	case now < w.backlogAt+treeQuiet+w.airtime(radio.QueueBytes):
+		if w.scheduler.Paced {
+			return PacedWait
+		}
 		return OldMaxWait + queued
 	}
 	return OldWait + (*Node)(w).trip(s) + queued

@@ -15,6 +15,8 @@ var FullAt = 6 * time.Second
 var SwampedAt, RelievedAt, StrainedAt = 0.95, 0.7, 0.6
 var JoinShare = 0.2
 var BehindX = 1.5
+var TrunkHeight uint32 = 10
+var PaceUse, LeastShare, PaceShare = 0.68, 0.03, 0.12
 var PullingFor = 3 * time.Second
 
 // strain is how the node's radio is coping with the traffic.
@@ -80,22 +82,54 @@ func (n *Node) takeStock() {
 		behind := BehindX * float64(n.puller.News()) / max(n.statusRate, leastRate)
 		n.measured.Backlog = max(n.measured.Backlog, time.Duration(behind*float64(time.Second)))
 	}
-	demand := n.share * float64(n.tree.Branches().Len())
-	if swamped := demand > SwampedAt || n.swamped && demand > RelievedAt || queued > time.Second && !n.scheduler.Paced; swamped != n.swamped {
+	demand := n.share * float64((n.tree.Branches() &^ n.scheduler.Guests).Len())
+	if swamped := demand > SwampedAt || n.swamped && demand > RelievedAt || queued > time.Second; swamped != n.swamped {
 		n.swamped, n.changed = swamped, true
 		n.tree.Owe(n.views.Up())
 	}
 	n.reviewPulling()
 	n.changed = n.changed || n.load() != n.tree.Load
-	n.scheduler.Paced = n.tree.Depth() >= PaceDepth && n.measured.Backlog < FullAt*3/4
+	n.scheduler.Trunk = n.tree.Height() >= TrunkHeight
+	n.scheduler.Paced = n.tree.Depth() >= PaceDepth
+	n.scheduler.Guests = n.guests()
+	n.scheduler.Share = n.backlogShare()
 }
+
+// backlogShare is the part of the radio that paced backlog may take on each link: what fresh traffic
+// leaves of a load that is still quick. A wave of backlog that has gone on for long gets more, to be in time.
+func (n *Node) backlogShare() float64 {
+	if n.now > n.backlogAt+2*time.Second {
+		n.backlogSince = n.now
+	}
+	late := max(n.now-n.backlogSince-LongWave, 0).Seconds() / 10
+	room := PaceUse/float64(max(n.tree.Branches().Len(), 3)) - max(n.freshShare, n.share)
+	return min(max(room, LeastShare), PaceShare) + late*PaceShare
+}
+
+var GuestFor = 6 * time.Second
+
+// guests is the new links that a busy trunk node has no room for. A returning phone takes the first link
+// that comes up as its parent, and would hold up the whole valley until it had found a better one.
+func (n *Node) guests() (guests link.Set) {
+	if !n.scheduler.Paced || !n.scheduler.Trunk || !n.tree.Strained && n.freshShare < GuestShare {
+		return 0
+	}
+	for s := range (n.views.Up() &^ n.tree.Trunk()).All() {
+		_, since := n.views.Peer(s)
+		guests.Put(s, n.now < since+GuestFor)
+	}
+	return guests
+}
+
+var GuestShare = 0.06
+var LongWave = 25 * time.Second
 
 func (n *Node) reviewPulling() {
 	if n.swamped || n.swampedPeers&n.tree.Branches() != 0 || n.pulling && n.measured.Backlog > time.Second/2 ||
 		n.share > JoinShare && n.tree.MeshPressure() >= time.Second && !n.scheduler.Paced {
 		n.pullingUntil = n.now + PullingFor
 	}
-	if pulling := n.now < n.pullingUntil; pulling != n.pulling {
+	if pulling := n.now < n.pullingUntil && !n.cfg.PushOnly; pulling != n.pulling {
 		n.pulling, n.changed = pulling, true
 		n.tree.Owe(n.views.Up())
 		n.puller.Wake()

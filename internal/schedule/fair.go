@@ -32,6 +32,7 @@ type lane struct {
 type fairQueue struct {
 	lanes  []lane // none is empty
 	cursor int
+	bytes  int // of pushed messages
 }
 
 func (q *fairQueue) push(e entry) {
@@ -39,12 +40,17 @@ func (q *fairQueue) push(e entry) {
 	if i < 0 {
 		i, q.lanes = len(q.lanes), append(q.lanes, lane{from: e.from})
 	}
+	q.bytes += int(e.bytes)
 	q.lanes[i].push(e)
 }
+
+// peek is the entry that pop would return.
+func (q *fairQueue) peek() *entry { return &q.lanes[(q.cursor+1)%len(q.lanes)].heap[0] }
 
 func (q *fairQueue) pop() entry {
 	q.cursor = (q.cursor + 1) % len(q.lanes)
 	e := q.lanes[q.cursor].pop()
+	q.bytes -= int(e.bytes)
 	if len(q.lanes[q.cursor].heap) == 0 {
 		q.lanes = slices.Delete(q.lanes, q.cursor, q.cursor+1)
 		q.cursor--

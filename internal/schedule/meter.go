@@ -19,8 +19,6 @@ type meter struct {
 	readBytes  uint64
 	use        float64
 	statusRate float64 // bytes a second
-
-	pushedBytes [link.MaxSlots]int32 // waiting for each link
 }
 
 // Load is a reading of the meter.
@@ -50,7 +48,13 @@ func (s *Scheduler) Measure(now time.Duration) Load {
 	if s.use >= busyUse && s.waiting != 0 {
 		queued := 0.0
 		for slot := range (s.waiting &^ s.laggards).All() {
-			queued += float64(s.pushedBytes[slot])
+			for c := range classes {
+				bytes := float64(s.outlets[slot].backlog.queues[c].bytes)
+				if s.paced(c) { // it waits on purpose, until there is more than its deadline allows
+					bytes = max(bytes-paceWithin*float64(s.bytesPerSecond)/8, 0)
+				}
+				queued += bytes
+			}
 		}
 		toDrain := min(queued/max(s.statusRate, float64(s.bytesPerSecond)/4), longest)
 		load.Backlog = max(time.Duration(toDrain*float64(time.Second)), s.longestWait)

@@ -20,9 +20,13 @@ import (
 var FreshFor = 3 * time.Second
 
 var LeastPack = 700
-var PackMicros, BacklogPackMicros, PaceShare = 600, 1600, 0.12
+var PackMicros, BacklogPackMicros = 600, 1600
 
 const (
+	// typicalBytes stands in for the size of a message that has not been read yet.
+	typicalBytes = 600
+	// paceWithin is the seconds in which a paced queue is meant to drain, however long it is.
+	paceWithin = 30.0
 	// maxQueued bounds the entries on one link.
 	maxQueued = 1 << 15
 	// starveAfter is how many messages may pass a waiting class before it gets one in.
@@ -40,13 +44,15 @@ const (
 	classes
 )
 
-func (s *Scheduler) classOf(kind message.Kind, age time.Duration, pushed bool) class {
+func (s *Scheduler) classOf(slot link.Slot, kind message.Kind, age time.Duration, pushed bool) class {
 	switch {
 	case kind == message.SOS && age < FreshFor:
 		return freshSOS
 	case kind == message.SOS && pushed && s.Paced:
 		return pacedSOS
-	case kind == message.SOS || age < FreshFor:
+	case s.Guests.Has(slot) && !pushed:
+		return wantedBacklog
+	case kind == message.SOS || age < FreshFor && !s.Guests.Has(slot):
 		return fresh
 	case pushed:
 		return pushedBacklog
@@ -76,6 +82,7 @@ type backlog struct {
 type outlet struct {
 	stream
 	backlog  *backlog
+	bulk     bool          // the last message written was backlog
 	servedAt time.Duration // when it last got a message other than a fresh SOS
 	paceAt   time.Duration // when pushed backlog may go on
 
@@ -103,6 +110,12 @@ type Scheduler struct {
 	Order []link.Slot
 	// Paced spreads pushed backlog out, so that it does not add its queue to every hop of a long path.
 	Paced bool
+	// Share is the part of the radio that paced backlog may take on each link.
+	Share float64
+	// Trunk paces backlog that was asked for too, at a node that a long path runs through.
+	Trunk bool
+	// Guests are links on which all but fresh SOS counts as backlog.
+	Guests link.Set
 	meter
 }
 
@@ -136,7 +149,6 @@ func (s *Scheduler) Lost(slot link.Slot) {
 	s.outlets[slot] = outlet{}
 	s.unsent.Put(slot, false)
 	s.waiting.Put(slot, false)
-	s.pushedBytes[slot] = 0
 }
 
 // Drained takes the radio's report that bytes have left a link's queue.
@@ -169,12 +181,12 @@ func (s *Scheduler) Control(slot link.Slot, t wire.Type, payload []byte) {
 
 // Push sends a new message, which came by link from, on each of the links to.
 func (s *Scheduler) Push(now time.Duration, to link.Set, m *message.Message, born time.Duration, from link.Slot) {
-	c := s.classOf(m.Kind(), now-born, true)
 	for _, slot := range s.Order {
 		if !to.Has(slot) {
 			continue
 		}
-		if o := &s.outlets[slot]; o.backlog == nil && s.mayGo(now, o, c) {
+		c := s.classOf(slot, m.Kind(), now-born, true)
+		if o := &s.outlets[slot]; o.backlog == nil && s.mayGo(now, o, c, len(m.Raw)) {
 			s.write(now, slot, c, m, born)
 			if from == link.None {
 				s.node.Sent(now, slot, m.Key)
@@ -188,7 +200,7 @@ func (s *Scheduler) Push(now time.Duration, to link.Set, m *message.Message, bor
 
 // Serve sends a message that the neighbour has asked for.
 func (s *Scheduler) Serve(now time.Duration, slot link.Slot, key message.Key, born time.Duration) {
-	s.enqueue(slot, s.classOf(key.Kind(), now-born, false), entry{key: key, born: born, queuedAt: now, from: slot})
+	s.enqueue(slot, s.classOf(slot, key.Kind(), now-born, false), entry{key: key, born: born, queuedAt: now, from: slot})
 }
 
 // Cancel takes a message out of a link's queue, because the neighbour turns out to have it.
@@ -227,7 +239,6 @@ func (s *Scheduler) leave(slot link.Slot, e entry) bool {
 	if b.count--; e.bytes == 0 {
 		b.wanted--
 	}
-	s.pushedBytes[slot] -= int32(e.bytes)
 	return wanted
 }
 
@@ -245,13 +256,12 @@ func (s *Scheduler) enqueue(slot link.Slot, c class, e entry) {
 	}
 	o.backlog.queued[e.key] = struct{}{}
 	o.backlog.queues[c].push(e)
-	s.pushedBytes[slot] += int32(e.bytes)
 	s.waiting.Put(slot, true)
 	s.ready.Put(slot, true)
 }
 
-func (s *Scheduler) mayGo(now time.Duration, o *outlet, c class) bool {
-	return o.load() < s.window(o, c) && (c == freshSOS || s.hasAir(now)) && (c < pacedSOS || !s.Paced || now >= o.paceAt || o.room(s.packs[c]))
+func (s *Scheduler) mayGo(now time.Duration, o *outlet, c class, bytes int) bool {
+	return o.load() < s.window(o, c) && (c == freshSOS || s.hasAir(now)) && (!s.paced(c) || now >= o.paceAt || o.bulk && o.unsent()+bytes <= s.packs[c])
 }
 
 // window is the bytes under which a link takes another message. A frame needs airtime at one end and
@@ -263,6 +273,12 @@ func (s *Scheduler) window(o *outlet, c class) int {
 	}
 	return s.windows[c]
 }
+
+func (s *Scheduler) paced(c class) bool {
+	return s.Paced && (c >= pacedSOS || c == wantedBacklog && s.Trunk)
+}
+
+var WantedCost = 0.6
 
 // hasAir keeps a slow radio to a few frames at a time over all its links, since SOS queues behind them all.
 // A link that has not moved for a while is stuck on its neighbour, and holds up nobody else.
@@ -288,9 +304,11 @@ var StuckAfter, BusyLinks = 200 * time.Millisecond, 2
 // write commits a message to a link's stream.
 func (s *Scheduler) write(now time.Duration, slot link.Slot, c class, m *message.Message, born time.Duration) {
 	o := &s.outlets[slot]
-	if o.unsent() > 0 && o.unsent()+len(m.Raw) > s.packs[c] {
+	// A frame is relayed only when all of it has come, so backlog does not ride with a fresh message.
+	if o.unsent() > 0 && (o.unsent()+len(m.Raw) > s.packs[c] || s.Paced && o.bulk != (c > fresh)) {
 		s.emit(now, slot)
 	}
+	o.bulk = c > fresh
 	out := o.buffer()
 	*out = wire.AppendMessage(*out, now-born, m.Raw)
 	s.unsent.Put(slot, true)
@@ -299,18 +317,26 @@ func (s *Scheduler) write(now time.Duration, slot link.Slot, c class, m *message
 		o.servedAt = now
 	}
 	if c >= pacedSOS {
-		s.Pace(now, slot, len(m.Raw))
+		o.paceAt = max(o.paceAt, now) + s.paceTime(o, len(m.Raw))
+	} else if s.paced(c) {
+		o.paceAt = max(o.paceAt, now) + s.paceTime(o, int(float64(len(m.Raw))*WantedCost))
 	}
 }
 
-// Pace counts backlog that has crossed a link, either way, against the link's share of the radio.
+// Pace counts backlog that has come in by a link against the link's share of the radio.
 func (s *Scheduler) Pace(now time.Duration, slot link.Slot, bytes int) {
 	o := &s.outlets[slot]
-	o.paceAt = min(max(o.paceAt, now)+s.paceTime(bytes), now+2*s.paceTime(s.packs[pushedBacklog]))
+	if o.paceAt < now+2*s.paceTime(o, s.packs[pushedBacklog]) { // or the neighbour could shut this end out
+		o.paceAt = max(o.paceAt, now) + s.paceTime(o, bytes)
+	}
 }
 
-func (s *Scheduler) paceTime(bytes int) time.Duration {
-	return time.Duration(float64(bytes) * float64(time.Second) / (PaceShare * float64(s.bytesPerSecond)))
+func (s *Scheduler) paceTime(o *outlet, bytes int) time.Duration {
+	rate := s.Share * float64(s.bytesPerSecond)
+	if o.backlog != nil {
+		rate = max(rate, float64(o.backlog.queues[pacedSOS].bytes+o.backlog.queues[pushedBacklog].bytes)/paceWithin)
+	}
+	return time.Duration(float64(bytes) * float64(time.Second) / rate)
 }
 
 // Flush hands the radio whatever it may have now, and returns when to call again if nothing else happens.
@@ -356,7 +382,7 @@ func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
 			return
 		}
 		e := b.queues[c].pop()
-		if aged := s.classOf(e.key.Kind(), now-e.born, e.bytes > 0); aged > c {
+		if aged := s.classOf(slot, e.key.Kind(), now-e.born, e.bytes > 0); aged > c {
 			b.queues[aged].push(e)
 			continue
 		}
@@ -366,7 +392,7 @@ func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
 		if m := s.node.Get(e.key); m != nil {
 			s.write(now, slot, c, m, e.born)
 			b.notePassing(c)
-			if e.bytes > 0 && !s.laggards.Has(slot) {
+			if e.bytes > 0 && !s.laggards.Has(slot) && !s.paced(c) {
 				s.longestWait = max(s.longestWait, now-e.queuedAt)
 			}
 			if e.from == link.None || e.from == slot {
@@ -384,8 +410,8 @@ func (s *Scheduler) pick(now time.Duration, o *outlet) (class, bool) {
 	for len(o.backlog.queues[first].lanes) == 0 {
 		first++
 	}
-	if !s.mayGo(now, o, first) {
-		if first >= pacedSOS && now < o.paceAt {
+	if !s.mayGo(now, o, first, max(int(o.backlog.queues[first].peek().bytes), typicalBytes)) {
+		if s.paced(first) && now < o.paceAt {
 			s.due = min(s.due, o.paceAt)
 		}
 		return 0, false

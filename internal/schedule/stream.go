@@ -38,9 +38,6 @@ func (st *stream) unsent() int {
 
 func (st *stream) load() int { return st.inRadio + st.unsent() }
 
-// room reports whether a frame has been started, and has space for another typical message.
-func (st *stream) room(packBytes int) bool { return st.unsent() > 0 && st.unsent() < packBytes*3/4 }
-
 // emit cuts a link's stream into frames, as far as the radio's queue allows.
 func (s *Scheduler) emit(now time.Duration, slot link.Slot) {
 	st := &s.outlets[slot].stream
@@ -59,7 +56,7 @@ func (s *Scheduler) emit(now time.Duration, slot link.Slot) {
 	}
 	if len(rest) == 0 {
 		buffers.Put(st.out)
-		st.out = nil
+		st.out, s.outlets[slot].bulk = nil, false
 		s.unsent.Put(slot, false)
 	} else if len(rest) > maxUnsentBytes {
 		s.node.Overflowed(slot)

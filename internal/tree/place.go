@@ -97,5 +97,17 @@ func (t *Tree) Beyond(s link.Slot) uint32 {
 	return 0
 }
 
+// Trunk is the links that more than a few phones lie beyond.
+func (t *Tree) Trunk() link.Set {
+	trunk := link.Only(t.parent)
+	for s := range t.children.All() {
+		trunk.Put(s, t.neighbours[s].Height >= 3)
+	}
+	return trunk
+}
+
+// Height is the length, in hops, of the longest path down from this node.
+func (t *Tree) Height() uint32 { return t.height }
+
 // Depth is the length, in hops, of the longest path from the root.
 func (t *Tree) Depth() uint32 { return max(t.depth, t.height) }

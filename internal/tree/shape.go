@@ -17,6 +17,8 @@ const reportSpacing = 50 * time.Millisecond
 // pay enough to look for another parent, yet keep this one if there is no other.
 var ChildTolls = [...]uint32{0, 1, 3 * Hop, 10 * Hop, 24 * Hop}
 
+var TrunkAt uint32 = 10
+
 // shedToll drives away every child that has any other way to the root.
 const shedToll = 24 * Hop
 
@@ -122,6 +124,9 @@ func (t *Tree) tollAt(before int) uint32 {
 	toll := ChildTolls[min(before, len(ChildTolls)-1)]
 	if t.Strained && before >= 2 {
 		toll *= 3
+	}
+	if t.height >= TrunkAt && before >= 2 {
+		toll *= 3 // a long path runs through here
 	}
 	if t.Shed {
 		toll += shedToll
