@@ -44,6 +44,7 @@ type Node struct {
 	counters  Counters
 
 	relay
+	hunger
 	pace
 	strain
 	grafting

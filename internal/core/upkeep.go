@@ -67,6 +67,7 @@ func (n *Node) tick() {
 	n.announce()
 	n.forgetBirths()
 	n.checkCatchUp()
+	n.reviewHunger()
 	n.dropTeasers()
 	period, gap := idleTick, link.MaxGap
 	if n.rate >= busyRate {
