@@ -53,10 +53,11 @@ type Node interface {
 
 // absent is a message that neighbours have and this node lacks.
 type absent struct {
-	holders  link.Set
-	askedOn  link.Slot
-	lane     Lane // in which it was asked
-	searched bool // it was found by catch-up, not announced
+	holders   link.Set
+	askedOn   link.Slot
+	lane      Lane // in which it was asked
+	firstLane Lane // in which it was first offered
+	searched  bool // it was found by catch-up, not announced
 }
 
 type offer struct {
@@ -80,7 +81,7 @@ type source struct {
 // Puller fetches each missing message once, from one of the neighbours that have it.
 type Puller struct {
 	absent    map[message.Key]absent
-	news      int // those of them that were announced
+	news      [2]int // those of them that were announced as old, and as fresh
 	due       time.Duration
 	active    link.Set
 	sources   []source
@@ -113,7 +114,7 @@ func (p *Puller) windowOf(lane Lane) (most, refillAt int) {
 func (p *Puller) Missing() int { return len(p.absent) }
 
 // News is the number of those that were announced, and so are spreading now.
-func (p *Puller) News() int { return p.news }
+func (p *Puller) News() (fresh, old int) { return p.news[1], p.news[0] }
 
 // Due is when Run has work to do.
 func (p *Puller) Due() time.Duration { return p.due }
@@ -143,7 +144,7 @@ func (p *Puller) Behind(s link.Slot) bool {
 func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, fresh, searched bool) {
 	a, known := p.absent[key]
 	if !known {
-		a.askedOn, a.searched = link.None, searched
+		a.askedOn, a.searched, a.firstLane = link.None, searched, LaneOf(key.Kind(), fresh)
 	}
 	if a.holders.Has(s) {
 		return
@@ -158,7 +159,7 @@ func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, fresh, s
 		p.absent = map[message.Key]absent{}
 	}
 	if !known && !searched {
-		p.news++
+		p.news[a.firstLane>>1]++
 	}
 	a.holders.Put(s, true)
 	p.absent[key] = a
@@ -213,7 +214,7 @@ func (p *Puller) Arrived(now time.Duration, s link.Slot, key message.Key) (holde
 
 func (p *Puller) forget(key message.Key, a absent) {
 	if delete(p.absent, key); !a.searched {
-		p.news--
+		p.news[a.firstLane>>1]--
 	}
 }
 
@@ -280,7 +281,7 @@ func (p *Puller) Run(now time.Duration) {
 		p.due = min(p.due, due)
 	}
 	if p.active == 0 {
-		p.absent, p.news = nil, 0 // a map never shrinks
+		p.absent, p.news = nil, [2]int{} // a map never shrinks
 	}
 }
 

@@ -29,7 +29,7 @@ func (n *Node) reviewGrafts() {
 	}
 	for s := range n.views.Up().All() {
 		share := float64(n.links[s].firsts) / float64(n.firsts)
-		graft := !n.pulling && !n.eager.Has(s) && n.links[s].wasLazy && (share >= GraftShare || n.grafts.Has(s) && share >= KeepShare)
+		graft := !n.fresh.pulling && !n.eager.Has(s) && n.links[s].wasLazy && (share >= GraftShare || n.grafts.Has(s) && share >= KeepShare)
 		if graft != n.grafts.Has(s) {
 			n.grafts.Put(s, graft)
 			n.tree.SetGraft(s, graft)

@@ -49,10 +49,11 @@ func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 	n.current = n.current && !n.lacking.Has(s) && !n.puller.Behind(s)
 	for _, set := range [...]*link.Set{
 		&n.level, &n.working, &n.dropping, &n.silent, &n.unfinished, &n.caughtUp, &n.theyCaughtUp, &n.suspect,
-		&n.swampedPeers, &n.pullingPeers, &n.grafts, &n.searched, &n.lacking, &n.fetchingPeers, &n.toldFetching,
+		&n.grafts, &n.searched, &n.lacking, &n.fetchingPeers, &n.toldFetching,
 	} {
 		set.Put(s, false)
 	}
+	n.hearStrain(s, 0)
 	n.scheduler.Lost(s)
 	n.puller.Lost(s)
 	n.tree.Lost(now, s)
@@ -72,13 +73,13 @@ func (w *wiring) tellPolicy(s link.Slot, payload []byte) {
 
 // reshape follows any change to the links or the tree. The next message must already go the new way.
 func (n *Node) reshape() {
-	was, pushing := n.eager, n.pushing
+	was, pushing, pushingOld := n.eager, n.pushing, n.pushingOld
 	if n.eager = n.policy.Eager(n.tree.Eager(), n.views.Up()); n.eager != was {
 		n.puller.Wake()
 	}
-	n.pushing = n.eager &^ n.pullingPeers
-	for s := range (pushing &^ n.pushing & n.views.Up()).All() {
-		n.scheduler.Withdraw(n.now, s, func(key message.Key, fresh bool) { n.announceLater(key, fresh, link.Only(s)) })
+	n.pushing, n.pushingOld = n.eager&^n.fresh.pullingPeers, n.eager&^n.old.pullingPeers
+	for s := range ((pushing&^n.pushing | pushingOld&^n.pushingOld) & n.views.Up()).All() {
+		n.scheduler.Withdraw(n.now, s, !n.pushing.Has(s), func(key message.Key, fresh bool) { n.announceLater(key, fresh, link.Only(s)) })
 	}
 	n.scheduler.Guests = n.guests()
 	n.scheduler.Order = n.tree.Order(n.scheduler.Order[:0])
@@ -193,9 +194,8 @@ func (n *Node) onAdvert(s link.Slot, payload []byte) error {
 		n.confirmAllBefore(s)
 		n.working.Put(s, true)
 	}
-	n.swampedPeers.Put(s, advert.Flags&wire.Swamped != 0)
+	n.hearStrain(s, advert.Flags)
 	n.fetchingPeers.Put(s, advert.Flags&wire.Fetching != 0)
-	n.pullingPeers.Put(s, advert.Flags&wire.Pulling != 0)
 	n.measureTrips()
 	n.tree.Heard(n.now, s, &advert, n.typicalTrip)
 	n.reviewPulling()

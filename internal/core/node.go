@@ -28,7 +28,8 @@ type Node struct {
 	promised    time.Duration // what Flush last returned
 	changed     bool          // the links or the tree, since the last Flush
 	eager       link.Set
-	pushing     link.Set // eager links whose neighbours take pushes of status
+	pushing     link.Set // eager links whose neighbours take pushes of fresh status
+	pushingOld  link.Set // and of old
 	level       link.Set // links whose keys the node has searched to the end
 	working     link.Set // links whose catch-up may have something to do
 	dropping    link.Set // links to close at the next Flush
@@ -46,6 +47,7 @@ type Node struct {
 	relay
 	hunger
 	pace
+	traffic
 	strain
 	grafting
 	catchUp

@@ -78,7 +78,7 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 	}
 	if age < schedule.FreshFor {
 		n.noteFirst(s)
-	} else if n.scheduler.Paced && n.pushing.Has(s) {
+	} else if n.scheduler.Paced && n.pushingOld.Has(s) {
 		n.scheduler.Pace(n.now, s, len(raw))
 	}
 	n.forward(m, n.now-age, s)
@@ -102,7 +102,7 @@ func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 	lacking, fresh := n.views.Up()&^link.Only(from)&^holders, n.now-born < schedule.FreshFor
 	push := lacking & n.eager
 	if m.Kind() == message.Status {
-		push &^= n.pullingPeers
+		push &^= n.relief(fresh).pullingPeers
 	}
 	if fresh {
 		if n.births.Len() == maxBirths {
@@ -131,7 +131,7 @@ func (n *Node) announceLater(key message.Key, fresh bool, to link.Set) {
 		news = &n.freshNews
 	}
 	// A neighbour that pulls is waiting for the announcement, so it gets smaller batches.
-	if batched := news.Add(key, to); batched == wire.MaxKeys || batched >= ShortBatch && to&n.pullingPeers != 0 {
+	if batched := news.Add(key, to); batched == wire.MaxKeys || batched >= ShortBatch && to&n.relief(fresh).pullingPeers != 0 {
 		n.announce()
 	} else if batched == 1 {
 		n.tickSoon()
@@ -224,7 +224,7 @@ func pullWindow(limits radio.Limits) int {
 // bodies, so the wait grows with the tree's own delay, or pulls would feed the congestion.
 func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) time.Duration {
 	const treeQuiet, heavy = 300 * time.Millisecond, 4 * time.Second
-	pushed := !w.pulling || lane.Kind() == message.SOS
+	pushed := !w.relief(lane.Fresh()).pulling || lane.Kind() == message.SOS
 	if (w.eager.Has(s) || !pushed) && !w.silent.Has(s) {
 		return 0 // a tree link announces only what it is not going to push
 	}

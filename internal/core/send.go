@@ -6,6 +6,7 @@ import (
 
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/schedule"
 )
 
 // Send signs and writes a message. If it returns nil, Host.Saved answers the ticket after a sync.
@@ -46,7 +47,11 @@ func (n *Node) Synced(now time.Duration, err error) {
 	n.keeper.Synced(err, func(m *message.Message) {
 		// A send goes out only once it is saved, so that one which failed does not turn up elsewhere.
 		if asked := n.unsaved[m.Key]; n.firstSave(m.Key) {
-			n.forward(m, now, link.None)
+			born := now
+			if m.Kind() == message.Status && n.views.Up() == 0 {
+				born -= schedule.FreshFor // phones that return together must not release a burst of fresh status
+			}
+			n.forward(m, born, link.None)
 			for s := range (asked & n.views.Up() &^ n.pushing).All() {
 				n.scheduler.Serve(now, s, m.Key, now)
 			}

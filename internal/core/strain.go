@@ -3,164 +3,149 @@ package core
 import (
 	"time"
 
+	"floodlight.example/floodlight/internal/broadcast"
 	"floodlight.example/floodlight/internal/link"
-	"floodlight.example/floodlight/internal/message"
-	"floodlight.example/floodlight/internal/schedule"
 	"floodlight.example/floodlight/internal/tree"
 	"floodlight.example/floodlight/internal/wire"
 )
 
-var PaceDepth uint32 = 60
 var FullAt = 6 * time.Second
-var SwampedAt, RelievedAt, StrainedAt = 0.95, 0.7, 0.6
-var JoinShare = 0.2
+var SwampedAt, DeepSwampedAt, RelievedAt, StrainedAt = 0.95, 1.3, 0.75, 0.15
+var JoinShare, JoinAt = 0.2, 2 * time.Second
 var BehindX = 1.5
-var TrunkHeight uint32 = 10
-var PaceUse, LeastShare, PaceShare = 0.68, 0.03, 0.12
 var PullingFor = 3 * time.Second
+var OldDiscount time.Duration = 6
 
-// strain is how the node's radio is coping with the traffic.
+// relief is one of the two steps by which a node stops taking pushes: first of old status, then of fresh.
 //
 // A tree link carries every message, so a node needs a copy's worth of airtime for each. When it has
-// not got that, it and its tree neighbours stop taking pushes and pull instead, from any link with room.
-// That is slower, but it uses the lazy links too, and no pull races a push to make a duplicate.
-type strain struct {
-	arrivals, statusArrivals int // messages since the last tick
-	freshBytes               int
-	newsBytes                int // of those that spread along the tree
-
-	rate, statusRate float64 // messages a second
-	share, peakShare float64 // of the radio, for one copy of the traffic
-	freshShare       float64
-	measured         schedule.Load
-
+// not got that, it and its tree neighbours pull instead, from any link with room. That is slower, but
+// it uses the lazy links too, and no pull races a push to make a duplicate.
+type relief struct {
 	swamped, pulling           bool
 	pullingUntil               time.Duration
 	swampedPeers, pullingPeers link.Set
 }
 
-// noteTraffic counts a new message. Paced backlog cannot swamp anyone, and nor can the node's own catching up.
-func (n *Node) noteTraffic(m *message.Message, fresh, searchedFor bool) {
-	const framingBytes = 30
-	if fresh || !searchedFor && !n.scheduler.Paced {
-		n.newsBytes += len(m.Raw) + framingBytes
-	}
-	if fresh {
-		n.freshBytes += len(m.Raw) + framingBytes
-	}
-	if m.Kind() == message.Status {
-		n.statusArrivals++
-	}
-	if n.arrivals++; n.arrivals == 1 {
-		n.tickSoon()
-	}
-}
-
-// smooth moves an average toward a new reading, with a memory given in seconds.
-func smooth(average *float64, reading, elapsed, memory float64) {
-	*average += (reading - *average) * elapsed / (elapsed + memory)
+// strain is how the node's radio is coping with the traffic.
+type strain struct {
+	old, fresh relief
+	overloaded bool          // fresh messages have been kept waiting, and what they left behind has not cleared
+	backlog    time.Duration // how near saved messages are to missing their deadline here
 }
 
 func (n *Node) takeStock() {
-	const retries = 1.1
 	if elapsed := (n.now - n.tickedAt).Seconds(); elapsed > 0 {
-		smooth(&n.rate, float64(n.arrivals)/elapsed, elapsed, 1)
-		smooth(&n.statusRate, float64(n.statusArrivals)/elapsed, elapsed, 1)
-		smooth(&n.share, retries*n.airtime(n.newsBytes).Seconds()/elapsed, elapsed, 0.5)
-		smooth(&n.freshShare, retries*n.airtime(n.freshBytes).Seconds()/elapsed, elapsed, 1.5)
-		smooth(&n.peakShare, n.freshShare, elapsed, 10)
-		n.peakShare = max(n.peakShare, n.freshShare)
-		n.arrivals, n.statusArrivals, n.newsBytes, n.freshBytes = 0, 0, 0, 0
+		n.measureTraffic(elapsed)
 		n.reviewFloods(elapsed)
 	}
-	n.measured = n.scheduler.Measure(n.now)
-	queued := n.measured.Backlog
-	if n.pulling {
-		// The rate is not known yet when a burst begins, and a radio can be counted on for this much.
-		const typicalBytes, copies = 600, 6
-		leastRate := 1 / n.airtime(typicalBytes*copies).Seconds()
-		behind := BehindX * float64(n.puller.News()) / max(n.statusRate, leastRate)
-		n.measured.Backlog = max(n.measured.Backlog, time.Duration(behind*float64(time.Second)))
+	n.reviewPacing()
+	queued := n.scheduler.Measure(n.now)
+	n.measureBacklog(queued.Fresh, queued.All)
+
+	copies, limit := float64((n.tree.Branches() &^ n.scheduler.Guests).Len()), SwampedAt
+	share := n.freshShare + n.oldShare
+	if n.scheduler.Paced { // pulling costs a long path more than a short queue does
+		limit, share = DeepSwampedAt, n.freshShare
 	}
-	demand := n.share * float64((n.tree.Branches() &^ n.scheduler.Guests).Len())
-	if swamped := demand > SwampedAt || n.swamped && demand > RelievedAt || queued > time.Second; swamped != n.swamped {
-		n.swamped, n.changed = swamped, true
-		n.tree.Owe(n.views.Up())
-	}
+	n.setSwamped(&n.fresh, copies*n.freshShare/limit, queued.Fresh)
+	n.setSwamped(&n.old, copies*share/limit, queued.All)
 	n.reviewPulling()
 	n.changed = n.changed || n.load() != n.tree.Load
-	n.scheduler.Trunk = n.tree.Height() >= TrunkHeight
-	n.scheduler.Paced = n.tree.Depth() >= PaceDepth
-	n.scheduler.Guests = n.guests()
-	n.scheduler.Share = n.backlogShare()
 }
 
-// backlogShare is the part of the radio that paced backlog may take on each link: what fresh traffic
-// leaves of a load that is still quick. A wave of backlog that has gone on for long gets more, to be in time.
-func (n *Node) backlogShare() float64 {
-	if n.now > n.backlogAt+2*time.Second {
-		n.backlogSince = n.now
+// measureBacklog adds what the node has yet to pull to what it has yet to push. A wave of old messages,
+// from phones that have returned, has twice the time and no more coming, so it counts for little.
+func (n *Node) measureBacklog(fresh, all time.Duration) {
+	if n.old.pulling {
+		// The rate is not known yet when a burst begins, and a radio can be counted on for this much.
+		const copies = 6
+		rate := max(n.statusRate, 1/n.airtime(broadcast.TypicalBytes*copies).Seconds())
+		behind := func(messages int) time.Duration {
+			return time.Duration(BehindX * float64(messages) / rate * float64(time.Second))
+		}
+		freshNews, oldNews := n.puller.News()
+		fresh, all = max(fresh, behind(freshNews)), max(all, behind(freshNews+oldNews))
 	}
-	late := max(n.now-n.backlogSince-LongWave, 0).Seconds() / 10
-	room := PaceUse/float64(max(n.tree.Branches().Len(), 3)) - max(n.freshShare, n.share)
-	return min(max(room, LeastShare), PaceShare) + late*PaceShare
+	if n.overloaded = fresh > OverloadAt || n.overloaded && all > time.Second; n.overloaded {
+		n.backlog = all
+	} else {
+		n.backlog = max(fresh, all/OldDiscount)
+	}
 }
 
-var GuestFor = 6 * time.Second
+var OverloadAt = 1500 * time.Millisecond
 
-// guests is the new links that a busy trunk node has no room for. A returning phone takes the first link
-// that comes up as its parent, and would hold up the whole valley until it had found a better one.
-func (n *Node) guests() (guests link.Set) {
-	if !n.scheduler.Paced || !n.scheduler.Trunk || !n.tree.Strained && n.freshShare < GuestShare {
-		return 0
+// setSwamped takes the demand on the radio, as a part of what it can carry, and the wait in its queues.
+func (n *Node) setSwamped(r *relief, demand float64, queued time.Duration) {
+	if swamped := demand > 1 || r.swamped && demand > RelievedAt || queued > time.Second; swamped != r.swamped {
+		r.swamped, n.changed = swamped, true
+		n.tree.Owe(n.views.Up())
 	}
-	for s := range (n.views.Up() &^ n.tree.Trunk()).All() {
-		_, since := n.views.Peer(s)
-		guests.Put(s, n.now < since+GuestFor)
-	}
-	return guests
 }
-
-var GuestShare = 0.06
-var LongWave = 25 * time.Second
 
 func (n *Node) reviewPulling() {
-	if n.swamped || n.swampedPeers&n.tree.Branches() != 0 || n.pulling && n.measured.Backlog > time.Second/2 ||
-		n.share > JoinShare && n.tree.MeshPressure() >= time.Second && !n.scheduler.Paced {
-		n.pullingUntil = n.now + PullingFor
+	// Pushes and pulls side by side waste both, so in a mesh that is filling up everyone pulls.
+	filling := n.overloaded || n.freshShare+n.oldShare > JoinShare && n.tree.MeshPressure() >= JoinAt && !n.scheduler.Paced
+	n.setPulling(&n.fresh, n.overloaded || filling && n.tree.MeshPressure() >= 2*JoinAt)
+	n.setPulling(&n.old, filling || n.fresh.pulling)
+}
+
+func (n *Node) setPulling(r *relief, must bool) {
+	if must || r.swamped || r.swampedPeers&n.tree.Branches() != 0 {
+		r.pullingUntil = n.now + PullingFor
 	}
-	if pulling := n.now < n.pullingUntil && !n.cfg.PushOnly; pulling != n.pulling {
-		n.pulling, n.changed = pulling, true
+	if pulling := n.now < r.pullingUntil && !n.cfg.PushOnly; pulling != r.pulling {
+		r.pulling, n.changed = pulling, true
 		n.tree.Owe(n.views.Up())
 		n.puller.Wake()
 	}
 }
 
-func (n *Node) strainFlags() (flags wire.AdvertFlags) {
-	if n.swamped {
-		flags |= wire.Swamped
+// relief is the step for fresh or for old messages.
+func (st *strain) relief(fresh bool) *relief {
+	if fresh {
+		return &st.fresh
 	}
-	if n.pulling {
-		flags |= wire.Pulling
+	return &st.old
+}
+
+func (r *relief) flags(swamped, pulling wire.AdvertFlags) (flags wire.AdvertFlags) {
+	if r.swamped {
+		flags |= swamped
+	}
+	if r.pulling {
+		flags |= pulling
 	}
 	return flags
 }
 
+func (st *strain) strainFlags() wire.AdvertFlags {
+	return st.old.flags(wire.Swamped, wire.Pulling) | st.fresh.flags(wire.Overrun, wire.PullingFresh)
+}
+
+// hearStrain takes a neighbour's flags.
+func (st *strain) hearStrain(s link.Slot, flags wire.AdvertFlags) {
+	st.old.swampedPeers.Put(s, flags&wire.Swamped != 0)
+	st.old.pullingPeers.Put(s, flags&(wire.Pulling|wire.PullingFresh) != 0)
+	st.fresh.swampedPeers.Put(s, flags&wire.Overrun != 0)
+	st.fresh.pullingPeers.Put(s, flags&wire.PullingFresh != 0)
+}
+
 func (n *Node) load() tree.Load {
-	const wideFanOut = 4
-	load := tree.Load{Strained: n.peakShare*wideFanOut > StrainedAt, Pressure: uint8(min(n.measured.Backlog*4/time.Second, 255))}
+	load := tree.Load{Strained: n.peakShare > StrainedAt, Pressure: uint8(min(n.backlog*4/time.Second, 255))}
 	n.views.Load(n.now, &load)
 	return load
 }
 
 // pressure is the worst backlog in the mesh. Every message passes every node, so word of one far away
-// is believed only if the traffic here could plausibly fill a radio.
+// is believed only if the fresh traffic here could plausibly fill a radio.
 func (n *Node) pressure() time.Duration {
 	const plausibleShare = 1.0 / 12
 	if n.peakShare < plausibleShare {
-		return n.measured.Backlog
+		return n.backlog
 	}
-	return max(n.measured.Backlog, n.tree.MeshPressure())
+	return max(n.backlog, n.tree.MeshPressure())
 }
 
 // meshFull says why a status would be refused now, or nil.

@@ -12,7 +12,7 @@ type meter struct {
 	BytesSent, BytesReceived uint64
 
 	statusBytes int
-	longestWait time.Duration
+	longestWait Load
 	laggards    link.Set
 
 	readAt     time.Duration
@@ -21,13 +21,14 @@ type meter struct {
 	statusRate float64 // bytes a second
 }
 
-// Load is a reading of the meter.
-type Load struct {
-	// Use is the share of the radio's rate that frames have taken lately.
-	Use float64
-	// Backlog is how long the messages pushed to this node's links have to wait. It is zero unless the
-	// radio itself is busy, so that one slow neighbour does not count as a full mesh.
-	Backlog time.Duration
+// Load is how long the messages pushed to this node's links have to wait: the fresh ones, and all.
+// It is zero unless the radio itself is busy, so that one slow neighbour does not count as a full mesh.
+type Load struct{ Fresh, All time.Duration }
+
+func (m *meter) noteWait(c class, wait time.Duration) {
+	if m.longestWait.All = max(m.longestWait.All, wait); c <= fresh {
+		m.longestWait.Fresh = max(m.longestWait.Fresh, min(wait, FreshFor))
+	}
 }
 
 // Measure reads the meter. It should be called a few times a second while there is traffic.
@@ -44,23 +45,27 @@ func (s *Scheduler) Measure(now time.Duration) Load {
 		s.readAt, s.readBytes, s.statusBytes = now, total, 0
 		s.findLaggards(elapsed, weight)
 	}
-	load := Load{Use: s.use}
-	if s.use >= busyUse && s.waiting != 0 {
-		queued := 0.0
-		for slot := range (s.waiting &^ s.laggards).All() {
-			for c := range classes {
-				bytes := float64(s.outlets[slot].backlog.queues[c].bytes)
-				if s.paced(c) { // it waits on purpose, until there is more than its deadline allows
-					bytes = max(bytes-paceWithin*float64(s.bytesPerSecond)/8, 0)
-				}
-				queued += bytes
+	waited := s.longestWait
+	s.longestWait = Load{waited.Fresh * 3 / 4, waited.All * 3 / 4}
+	if s.use < busyUse || s.waiting == 0 {
+		return Load{}
+	}
+	var freshBytes, allBytes int
+	for slot := range (s.waiting &^ s.laggards).All() {
+		for c := range classes {
+			bytes := s.outlets[slot].backlog.queues[c].bytes
+			if s.paced(c) { // it waits on purpose, until there is more than its deadline allows
+				bytes = max(bytes-paceWithin*s.bytesPerSecond/8, 0)
+			}
+			if allBytes += bytes; c <= fresh {
+				freshBytes += bytes
 			}
 		}
-		toDrain := min(queued/max(s.statusRate, float64(s.bytesPerSecond)/4), longest)
-		load.Backlog = max(time.Duration(toDrain*float64(time.Second)), s.longestWait)
 	}
-	s.longestWait = s.longestWait * 3 / 4
-	return load
+	toDrain := func(bytes int) time.Duration {
+		return time.Duration(min(float64(bytes)/max(s.statusRate, float64(s.bytesPerSecond)/4), longest) * float64(time.Second))
+	}
+	return Load{max(toDrain(freshBytes), waited.Fresh), max(toDrain(allBytes), waited.All)}
 }
 
 // findLaggards picks out the links that are held back by their neighbours. A full radio is shared out

@@ -27,6 +27,8 @@ const (
 	typicalBytes = 600
 	// paceWithin is the seconds in which a paced queue is meant to drain, however long it is.
 	paceWithin = 30.0
+	// longAgo is the wait after which an SOS is part of a backlog, and no longer one that was held up on its way.
+	longAgo = 12 * time.Second
 	// maxQueued bounds the entries on one link.
 	maxQueued = 1 << 15
 	// starveAfter is how many messages may pass a waiting class before it gets one in.
@@ -38,8 +40,8 @@ type class uint8
 const (
 	freshSOS class = iota
 	fresh
+	oldSOS
 	wantedBacklog
-	pacedSOS
 	pushedBacklog
 	classes
 )
@@ -48,8 +50,8 @@ func (s *Scheduler) classOf(slot link.Slot, kind message.Kind, age time.Duration
 	switch {
 	case kind == message.SOS && age < FreshFor:
 		return freshSOS
-	case kind == message.SOS && pushed && s.Paced:
-		return pacedSOS
+	case kind == message.SOS && pushed && (s.Paced || age >= longAgo):
+		return oldSOS
 	case s.Guests.Has(slot) && !pushed:
 		return wantedBacklog
 	case kind == message.SOS || age < FreshFor && !s.Guests.Has(slot):
@@ -132,7 +134,7 @@ func New(port radio.Port, limits radio.Limits, slots int, node Node) *Scheduler 
 	if s.fast = window > message.MaxBytes; s.fast { // a fast radio can spare the time to keep a few frames in hand
 		fresh = window * 5 / 2
 	}
-	s.windows = [classes]int{min(max(4*window, 4096), most+1024), min(fresh, most), min(fresh, 2*window, most), window, window}
+	s.windows = [classes]int{min(max(4*window, 4096), most+1024), min(fresh, most), window, min(fresh, 2*window, most), window}
 	short := min(max(s.bytesPerSecond*PackMicros/1e6, leastPack), s.frameBytes)
 	long := min(max(s.bytesPerSecond*BacklogPackMicros/1e6, leastPack), s.frameBytes)
 	s.packs = [classes]int{short, short, long, long, long}
@@ -210,13 +212,16 @@ func (s *Scheduler) Cancel(slot link.Slot, key message.Key) {
 	}
 }
 
-// Withdraw takes the pushes of status out of a link's queue, and passes each to announce instead.
-func (s *Scheduler) Withdraw(now time.Duration, slot link.Slot, announce func(key message.Key, fresh bool)) {
+// Withdraw takes the pushes of old status, or of all, out of a link's queue, and passes each to announce instead.
+func (s *Scheduler) Withdraw(now time.Duration, slot link.Slot, all bool, announce func(key message.Key, fresh bool)) {
 	b := s.outlets[slot].backlog
 	if b == nil {
 		return
 	}
 	for _, c := range [...]class{pushedBacklog, fresh} {
+		if c == fresh && !all {
+			break
+		}
 		var kept fairQueue
 		for len(b.queues[c].lanes) > 0 {
 			e := b.queues[c].pop()
@@ -275,7 +280,7 @@ func (s *Scheduler) window(o *outlet, c class) int {
 }
 
 func (s *Scheduler) paced(c class) bool {
-	return s.Paced && (c >= pacedSOS || c == wantedBacklog && s.Trunk)
+	return s.Paced && c > fresh && (c != wantedBacklog || s.Trunk)
 }
 
 var WantedCost = 0.6
@@ -316,7 +321,7 @@ func (s *Scheduler) write(now time.Duration, slot link.Slot, c class, m *message
 		s.statusBytes += len(m.Raw)
 		o.servedAt = now
 	}
-	if c >= pacedSOS {
+	if s.paced(c) && c != wantedBacklog {
 		o.paceAt = max(o.paceAt, now) + s.paceTime(o, len(m.Raw))
 	} else if s.paced(c) {
 		o.paceAt = max(o.paceAt, now) + s.paceTime(o, int(float64(len(m.Raw))*WantedCost))
@@ -334,7 +339,7 @@ func (s *Scheduler) Pace(now time.Duration, slot link.Slot, bytes int) {
 func (s *Scheduler) paceTime(o *outlet, bytes int) time.Duration {
 	rate := s.Share * float64(s.bytesPerSecond)
 	if o.backlog != nil {
-		rate = max(rate, float64(o.backlog.queues[pacedSOS].bytes+o.backlog.queues[pushedBacklog].bytes)/paceWithin)
+		rate = max(rate, float64(o.backlog.queues[oldSOS].bytes+o.backlog.queues[pushedBacklog].bytes)/paceWithin)
 	}
 	return time.Duration(float64(bytes) * float64(time.Second) / rate)
 }
@@ -393,7 +398,7 @@ func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
 			s.write(now, slot, c, m, e.born)
 			b.notePassing(c)
 			if e.bytes > 0 && !s.laggards.Has(slot) && !s.paced(c) {
-				s.longestWait = max(s.longestWait, now-e.queuedAt)
+				s.noteWait(c, now-e.queuedAt)
 			}
 			if e.from == link.None || e.from == slot {
 				s.node.Sent(now, slot, e.key)
@@ -417,7 +422,7 @@ func (s *Scheduler) pick(now time.Duration, o *outlet) (class, bool) {
 		return 0, false
 	}
 	for c := first + 1; c < classes; c++ {
-		if o.backlog.passed[c] >= starveAfter && (c < pacedSOS || first >= pacedSOS || !s.Paced) && len(o.backlog.queues[c].lanes) > 0 {
+		if o.backlog.passed[c] >= starveAfter && (!s.paced(c) || s.paced(first)) && len(o.backlog.queues[c].lanes) > 0 {
 			return c, true
 		}
 	}

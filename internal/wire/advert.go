@@ -21,17 +21,19 @@ func (l Label) Beats(other Label) bool {
 }
 
 // AdvertFlags are an advert's yes-or-no fields.
-type AdvertFlags uint8
+type AdvertFlags uint16
 
 // The flags of an advert.
 const (
-	Child    AdvertFlags = 1 << iota // the receiver is the sender's parent
-	Graft                            // the sender wants messages pushed on this link for now
-	Stale                            // the root's heartbeat has stopped reaching the sender
-	CaughtUp                         // the sender has all that the receiver had when they linked
-	Swamped                          // the sender's radio cannot carry a copy of the traffic for each of its tree links
-	Pulling                          // the sender will ask for what it needs: push it nothing but SOS
-	Fetching                         // the sender may be about to get old messages from elsewhere
+	Child        AdvertFlags = 1 << iota // the receiver is the sender's parent
+	Graft                                // the sender wants messages pushed on this link for now
+	Stale                                // the root's heartbeat has stopped reaching the sender
+	CaughtUp                             // the sender has all that the receiver had when they linked
+	Swamped                              // the sender's radio cannot carry a copy of the traffic for each of its tree links
+	Pulling                              // the sender will ask for the old status that it needs, so push it none
+	Fetching                             // the sender may be about to get old messages from elsewhere
+	Overrun                              // as Swamped, for fresh traffic alone
+	PullingFresh                         // as Pulling, for fresh status too
 )
 
 // Side sums up the phones on the sender's side of a link.
@@ -58,7 +60,7 @@ type Advert struct {
 
 // AppendAdvert appends an advert's payload.
 func AppendAdvert(to []byte, a *Advert) []byte {
-	to = binary.BigEndian.AppendUint32(append(to, a.Rank, byte(a.Flags), a.Adrift, a.Pressure), a.Root)
+	to = binary.BigEndian.AppendUint32(append(to, a.Rank, byte(a.Flags), byte(a.Flags>>8)<<4|a.Adrift&15, a.Pressure), a.Root)
 	to = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(to, a.Clock.Stamp), a.Clock.Echo)
 	for _, v := range [...]uint32{uint32(a.Clock.HeldMs), a.Beat, a.Hubs, a.Distance, a.Toll, a.Total, a.Depth, a.Size, a.Height} {
 		to = binary.AppendUvarint(to, uint64(v))
@@ -70,7 +72,8 @@ func AppendAdvert(to []byte, a *Advert) []byte {
 func ParseAdvert(payload []byte) (a Advert, err error) {
 	r := reader{rest: payload}
 	a.Rank = uint8(r.fixed(1))
-	a.Flags, a.Adrift = AdvertFlags(r.fixed(1)), uint8(r.fixed(1))
+	low, high := AdvertFlags(r.fixed(1)), uint8(r.fixed(1))
+	a.Flags, a.Adrift = low|AdvertFlags(high>>4)<<8, high&15
 	a.Pressure, a.Root = uint8(r.fixed(1)), uint32(r.fixed(4))
 	a.Clock = link.Clock{Stamp: uint16(r.fixed(2)), Echo: uint16(r.fixed(2)), HeldMs: uint16(r.uvarint(1<<16 - 1))}
 	a.Beat, a.Hubs = uint32(r.uvarint(1<<32-1)), uint32(r.uvarint(1<<32-1))

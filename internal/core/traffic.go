@@ -1,0 +1,93 @@
+package core
+
+import (
+	"time"
+
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/message"
+)
+
+var PaceDepth uint32 = 60
+var TrunkHeight uint32 = 10
+var PaceUse, LeastShare, PaceShare = 0.68, 0.03, 0.12
+var LongWave = 25 * time.Second
+var GuestFor = 6 * time.Second
+var GuestShare = 0.06
+
+// traffic measures the messages that reach the node. A share is the part of the radio that one copy of them takes.
+type traffic struct {
+	arrivals, statusArrivals int // since the last tick
+	freshBytes, oldBytes     int // of those that spread along the tree
+
+	rate, statusRate     float64 // messages a second
+	freshShare, oldShare float64
+	steadyShare          float64 // of fresh traffic, over a longer time
+	peakShare            float64 // of that, fading slowly
+}
+
+// noteTraffic counts a new message. What the node fetches to catch up is no load on the tree.
+func (n *Node) noteTraffic(m *message.Message, fresh, searchedFor bool) {
+	const framingBytes = 30
+	if fresh {
+		n.freshBytes += len(m.Raw) + framingBytes
+	} else if !searchedFor {
+		n.oldBytes += len(m.Raw) + framingBytes
+	}
+	if m.Kind() == message.Status {
+		n.statusArrivals++
+	}
+	if n.arrivals++; n.arrivals == 1 {
+		n.tickSoon()
+	}
+}
+
+// smooth moves an average toward a new reading, with a memory given in seconds.
+func smooth(average *float64, reading, elapsed, memory float64) {
+	*average += (reading - *average) * elapsed / (elapsed + memory)
+}
+
+func (n *Node) measureTraffic(elapsed float64) {
+	const retries = 1.1
+	share := func(bytes int) float64 { return retries * n.airtime(bytes).Seconds() / elapsed }
+	smooth(&n.rate, float64(n.arrivals)/elapsed, elapsed, 1)
+	smooth(&n.statusRate, float64(n.statusArrivals)/elapsed, elapsed, 1)
+	smooth(&n.freshShare, share(n.freshBytes), elapsed, 0.5)
+	smooth(&n.oldShare, share(n.oldBytes), elapsed, 0.5)
+	smooth(&n.steadyShare, n.freshShare, elapsed, 1)
+	smooth(&n.peakShare, n.steadyShare, elapsed, 10)
+	n.peakShare = max(n.peakShare, n.steadyShare)
+	n.arrivals, n.statusArrivals, n.freshBytes, n.oldBytes = 0, 0, 0, 0
+}
+
+// reviewPacing protects fresh messages in a deep mesh, where whatever one waits for is paid at every hop.
+func (n *Node) reviewPacing() {
+	n.scheduler.Paced = n.tree.Depth() >= PaceDepth
+	n.scheduler.Trunk = n.tree.Height() >= TrunkHeight
+	n.scheduler.Guests = n.guests()
+	n.scheduler.Share = n.backlogShare()
+}
+
+// backlogShare is the part of the radio that paced backlog may take on each link: what fresh traffic
+// leaves of a load that is still quick. A wave of backlog that has gone on for long gets more, to be in time.
+func (n *Node) backlogShare() float64 {
+	const lull, doubling = 2 * time.Second, 10 * time.Second
+	if n.now > n.backlogAt+lull {
+		n.backlogSince = n.now
+	}
+	late := float64(max(n.now-n.backlogSince-LongWave, 0)) / float64(doubling)
+	room := PaceUse/float64(max(n.tree.Branches().Len(), 3)) - max(n.freshShare, n.steadyShare)
+	return min(max(room, LeastShare), PaceShare) + late*PaceShare
+}
+
+// guests is the new links that a busy trunk node has no room for. A returning phone takes the first link
+// that comes up as its parent, and would hold up the whole valley until it had found a better one.
+func (n *Node) guests() (guests link.Set) {
+	if !n.scheduler.Paced || !n.scheduler.Trunk || n.peakShare < GuestShare {
+		return 0
+	}
+	for s := range (n.views.Up() &^ n.tree.Trunk()).All() {
+		_, since := n.views.Peer(s)
+		guests.Put(s, n.now < since+GuestFor)
+	}
+	return guests
+}
