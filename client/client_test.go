@@ -71,6 +71,26 @@ func TestClientSeesWhatTheLibrarySees(t *testing.T) {
 	}
 }
 
+func TestPagesOfLongBodiesAreTheLibrarys(t *testing.T) {
+	node, c := start(t)
+	fill(t, node, 100, make([]byte, floodlight.MaxBodyBytes)) // which JSON makes six times as long
+	same := func(page floodlight.Page, err error) func(floodlight.Page, error) bool {
+		check(t, err)
+		return func(other floodlight.Page, err error) bool {
+			check(t, err)
+			return reflect.DeepEqual(page.Entries, other.Entries)
+		}
+	}
+	for _, most := range []int{3, 4, 65, 100, 101} {
+		if !same(node.History(floodlight.Start, most))(c.History(t.Context(), floodlight.Start, most)) {
+			t.Errorf("the oldest %d differ", most)
+		}
+		if !same(node.Newest(floodlight.End, most))(c.Newest(t.Context(), floodlight.End, most)) {
+			t.Errorf("the newest %d differ", most)
+		}
+	}
+}
+
 func TestBetweenAndFollowCrossPages(t *testing.T) {
 	node, c := start(t)
 	const count = floodlight.MaxPage + 10

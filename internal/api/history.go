@@ -17,8 +17,10 @@ import (
 
 const (
 	usualPage = 100
-	// step is the most messages that an answer holds in memory, however slowly its client reads.
-	step = 4
+	// An answer is made a step at a time, which bounds its memory however slowly its client reads.
+	// A step of a page ends with the message that passes stepBytes.
+	streamStep, pageStep = 4, 64
+	stepBytes            = 32 << 10
 	// maxWaiters leaves most connections free for sends, however many viewers there are.
 	maxWaiters = maxConnections / 2
 	// keepAlive is the longest silence on a stream. Writing is how a vanished client is noticed.
@@ -33,9 +35,9 @@ func (s *server) history(w http.ResponseWriter, r *http.Request) error {
 	if last := r.Header.Get("Last-Event-ID"); follow && last != "" {
 		q.values.Set("cursor", last)
 	}
-	read, at := s.node.History, q.cursor(floodlight.Start)
+	at := q.cursor(floodlight.Start)
 	if newest {
-		read, at = s.node.Newest, q.cursor(floodlight.End)
+		at = q.cursor(floodlight.End)
 	}
 	most, wait := q.limit(usualPage, floodlight.MaxPage), q.wait()
 	switch {
@@ -66,7 +68,7 @@ func (s *server) history(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	return writePage(w, read, at, most)
+	return s.writePage(w, at, most, newest)
 }
 
 // await returns nil once history goes on past the cursor, or the time is up.
@@ -80,24 +82,36 @@ func (s *server) await(ctx context.Context, after floodlight.Cursor, wait time.D
 }
 
 // writePage writes a schema.Page, a step at a time.
-func writePage(w http.ResponseWriter, read func(floodlight.Cursor, int) (floodlight.Page, error), at floodlight.Cursor, most int) error {
+func (s *server) writePage(w http.ResponseWriter, at floodlight.Cursor, most int, newest bool) error {
+	read := s.node.History
+	if newest {
+		read = s.node.Newest
+	}
 	w.Header().Set("Content-Type", jsonType)
 	out := bytes.NewBufferString(`{"messages":[`)
 	for written := 0; ; out.Reset() {
-		want := min(step, most-written)
+		want := min(pageStep, most-written)
 		page, err := read(at, want)
 		if err != nil && written == 0 {
 			return err
 		}
 		abortOn(err)
-		for _, entry := range page.Entries {
+		taken := 0
+		for ; taken < len(page.Entries) && out.Len() < stepBytes; taken++ {
 			if written++; written > 1 {
 				out.WriteByte(',')
 			}
-			abortOn(json.MarshalWrite(out, schema.FromEntry(entry)))
+			abortOn(json.MarshalWrite(out, schema.FromEntry(page.Entries[taken])))
 		}
-		at = page.Next
-		last := written == most || len(page.Entries) < want
+		last := written == most || taken == len(page.Entries) && taken < want
+		switch {
+		case taken == len(page.Entries):
+			at = page.Next
+		case newest:
+			at = page.Entries[taken-1].At
+		default:
+			at = page.Entries[taken-1].Next
+		}
 		if last {
 			fmt.Fprintf(out, "],\"next\":\"%d\"}\n", at)
 		}
@@ -117,7 +131,7 @@ func abortOn(err error) {
 
 // stream writes history as server-sent events, whose ids are the cursors to resume from.
 func (s *server) stream(ctx context.Context, w http.ResponseWriter, at floodlight.Cursor) error {
-	page, err := s.node.History(at, step)
+	page, err := s.node.History(at, streamStep)
 	if err != nil {
 		return err
 	}
@@ -138,7 +152,7 @@ func (s *server) stream(ctx context.Context, w http.ResponseWriter, at floodligh
 		_, err = out.WriteTo(w)
 		abortOn(errors.Join(err, control.Flush()))
 		if err = errors.Join(ctx.Err(), s.await(ctx, page.Next, keepAlive)); err == nil {
-			page, err = s.node.History(page.Next, step)
+			page, err = s.node.History(page.Next, streamStep)
 		}
 	}
 	return nil // the client has gone, or the node is stopping

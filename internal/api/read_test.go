@@ -29,7 +29,7 @@ func TestHistoryPagesBothWays(t *testing.T) {
 	if empty := r.page("order=newest"); len(empty.Messages) != 0 {
 		t.Fatalf("a new node has %v", empty)
 	}
-	r.save(numbered(3*step + 5)...)
+	r.save(numbered(3*pageStep + 5)...)
 	walk := func(query string) (texts []string) {
 		for page := r.page(query); len(page.Messages) > 0; page = r.page(fmt.Sprint(query, "&cursor=", page.Next)) {
 			for _, m := range page.Messages {
@@ -39,10 +39,10 @@ func TestHistoryPagesBothWays(t *testing.T) {
 		return texts
 	}
 	all := walk("limit=1000")
-	if want := numbered(3*step + 5); !slices.Equal(slices.Sorted(slices.Values(all)), slices.Sorted(slices.Values(want))) {
+	if want := numbered(3*pageStep + 5); !slices.Equal(slices.Sorted(slices.Values(all)), slices.Sorted(slices.Values(want))) {
 		t.Fatalf("history is %v", all)
 	}
-	for _, limit := range []int{1, step, step + 1} {
+	for _, limit := range []int{1, pageStep, pageStep + 1} {
 		newest := walk(fmt.Sprint("order=newest&limit=", limit))
 		slices.Reverse(newest)
 		if oldest := walk(fmt.Sprint("limit=", limit)); !slices.Equal(oldest, all) || !slices.Equal(newest, all) {

@@ -10,9 +10,17 @@ import (
 // Escape replaces the characters that a terminal would obey, or that break or reorder a line.
 // It leaves the joiners and tags that emoji and many scripts are written with.
 func Escape(text string, escape func(rune) string) string {
+	plain := 0
+	for plain < len(text) && ' ' <= text[plain] && text[plain] <= '~' {
+		plain++
+	}
+	if plain == len(text) {
+		return text
+	}
 	var out strings.Builder
 	out.Grow(len(text))
-	for _, r := range text {
+	out.WriteString(text[:plain])
+	for _, r := range text[plain:] {
 		if unicode.IsControl(r) || r > unicode.MaxLatin1 && unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
 			out.WriteString(escape(r))
 		} else {
