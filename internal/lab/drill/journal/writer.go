@@ -12,7 +12,7 @@ import (
 
 // groupInterval is the time between writes. An application waits this long, at most, before it may show
 // a receipt, which is well within the time that a node leaves between hand-overs.
-const groupInterval = 25 * time.Millisecond
+const groupInterval = 10 * time.Millisecond
 
 // Open opens a journal or a copy of one, replays it, cuts off a torn tail and seeks to the end.
 func Open(path string, visit func(*Entry) error) (*os.File, int64, error) {
