@@ -58,13 +58,8 @@ func (p *phone) beginSession(ctx context.Context) {
 		}
 		return client.New(addr, "")
 	})
-	wiped := scenario.Never
-	for _, f := range p.faults {
-		if f.Kind == scenario.Wipe {
-			wiped = min(wiped, f.At)
-		}
-	}
-	s.tasks.Go(func() { p.consume(s, wiped) })
+	faults := p.faults
+	s.tasks.Go(func() { p.consume(s, faults) })
 	p.session = s
 }
 
@@ -80,16 +75,17 @@ func (p *phone) endSession() {
 }
 
 // consume takes messages as fast as they come.
-func (p *phone) consume(s *session, wiped time.Duration) {
+func (p *phone) consume(s *session, faults []scenario.Fault) {
 	m := p.machine
 	node, err := s.client()
 	if err != nil {
 		return // the node's end is reported as that
 	}
 	keep := func(batch floodlight.Batch) error {
-		// A real crash strikes a moment late. If a wipe comes with it, the record would credit the next application.
-		if m.now() > wiped-time.Millisecond {
-			<-s.ctx.Done()
+		// A real signal strikes a moment late, but the application stops on time. If it did not, the record
+		// could show a hand-over to a phone that was down, or credit it to the application after a wipe.
+		soon := m.now() + time.Millisecond
+		if awake := awakeAt(faults, soon); awake > soon && !m.sleepUntil(s.ctx, awake) {
 			return s.ctx.Err()
 		}
 		p.keep(batch)
@@ -106,6 +102,28 @@ func (p *phone) consume(s *session, wiped time.Duration) {
 			m.meter.failedTake(err)
 		}
 	}
+}
+
+// awakeAt is the first time from now on that a running phone with these faults ahead is neither paused
+// nor crashed. A crash ends the session, so after one that is never.
+func awakeAt(faults []scenario.Fault, now time.Duration) time.Duration {
+	paused := false
+	for _, f := range faults {
+		switch {
+		case f.At > now && !paused:
+			return now
+		case f.Kind == scenario.Crash:
+			return scenario.Never
+		case f.Kind == scenario.Pause:
+			paused = true
+		case f.Kind == scenario.Resume || f.Kind == scenario.Start:
+			paused, now = false, max(now, f.At)
+		}
+	}
+	if paused {
+		return scenario.Never
+	}
+	return now
 }
 
 func (p *phone) keep(batch floodlight.Batch) {

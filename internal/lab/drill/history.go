@@ -86,13 +86,16 @@ func (h *history) replay(journals []fleet.Journal) error {
 	return nil
 }
 
-// losePower crashes every phone at the last sign of life.
+// losePower crashes every phone just after the last sign of life, which may be a hand-over.
 func (h *history) losePower(until time.Duration) {
 	at := h.last
+	if at > 0 && at+time.Millisecond < until {
+		at += time.Millisecond
+	}
 	if h.last = max(at, until); at >= min(until, h.world.Duration()) {
 		return
 	}
-	if n := len(h.down); n > 0 && h.down[n-1].To == at {
+	if n := len(h.down); n > 0 && h.down[n-1].To+time.Millisecond >= at {
 		h.down[n-1].To = until
 	} else {
 		h.down = append(h.down, scenario.Span{From: at, To: until})
@@ -152,7 +155,7 @@ func (h *history) take(e *journal.Entry) error {
 	if e.Kind == journal.Boot && e.Numbers[0] != 0 {
 		h.losePower(e.At)
 	} else if e.At-h.last >= live.FreezeGap && h.last < h.world.Duration() {
-		h.frozen = append(h.frozen, scenario.Span{From: h.last, To: e.At})
+		h.frozen = append(h.frozen, scenario.Span{From: h.last + time.Millisecond, To: e.At})
 	}
 	h.last = max(h.last, e.At)
 	switch e.Kind {

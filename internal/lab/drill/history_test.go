@@ -57,12 +57,12 @@ func TestWhatBefallsAMachineBecomesFaults(t *testing.T) {
 		}
 	}
 	for want, machines := range map[string][2]func(*script){
-		"":                      {calm, calm},
-		"20s crash, 30s start":  {deaf(20, 31), func(s *script) { s.boot().runTo(20).skipTo(30).boot().finish() }},
-		"0s crash, 30s start":   {deaf(0, 30), func(s *script) { s.skipTo(30).boot().finish() }},
-		"20s crash":             {deaf(20, 100), func(s *script) { s.boot().runTo(20) }},
-		"0s crash":              {deaf(0, 100), func(*script) {}},
-		"20s pause, 30s resume": {deaf(20, 30), func(s *script) { s.boot().runTo(20).skipTo(29).finish() }},
+		"":                          {calm, calm},
+		"20.001s crash, 30s start":  {deaf(20, 31), func(s *script) { s.boot().runTo(20).skipTo(30).boot().finish() }},
+		"0s crash, 30s start":       {deaf(0, 30), func(s *script) { s.skipTo(30).boot().finish() }},
+		"20.001s crash":             {deaf(20, 100), func(s *script) { s.boot().runTo(20) }},
+		"0s crash":                  {deaf(0, 100), func(*script) {}},
+		"20.001s pause, 30s resume": {deaf(20, 30), func(s *script) { s.boot().runTo(20).skipTo(29).finish() }},
 		"10s pause, 40s resume": {calm, func(s *script) {
 			s.boot().runTo(10).fault("pause").runTo(20).skipTo(29).runTo(40).fault("resume").finish()
 		}},
@@ -90,6 +90,18 @@ func TestWhatBefallsAMachineBecomesFaults(t *testing.T) {
 		}
 		if strings.Join(got, ", ") != want || len(notes) != min(len(want), 1) {
 			t.Errorf("got %q with the notes %q, want %q with one", got, notes, want)
+		}
+	}
+}
+
+func TestAnApplicationStopsWhenItsFaultIsDue(t *testing.T) {
+	faults := []scenario.Fault{
+		{At: 2, Kind: scenario.RadioOff}, {At: 4, Kind: scenario.Pause}, {At: 6, Kind: scenario.Resume},
+		{At: 8, Kind: scenario.Crash}, {At: 8, Kind: scenario.Start},
+	}
+	for now, want := range []time.Duration{0, 1, 2, 3, 6, 6, 6, 7, scenario.Never, scenario.Never} {
+		if got := awakeAt(faults, time.Duration(now)); got != want {
+			t.Errorf("at %d: awake at %d, want %d", now, got, want)
 		}
 	}
 }

@@ -20,8 +20,8 @@ import (
 func realFaults(world *scenario.Scenario, homes []int, machines []*history) (faults []scenario.Fault, notes []string) {
 	radioOff := map[int][]scenario.Span{}
 	for _, c := range findCuts(machines) {
-		for phone := range machines[c.blamed].phones {
-			if slices.Contains(live.Audience(world, homes, phone, c.Span), c.other) {
+		for phone, audience := range live.Audiences(world, homes, c.blamed, c.Span) {
+			if slices.Contains(audience, c.other) {
 				radioOff[phone] = append(radioOff[phone], c.Span)
 			}
 		}

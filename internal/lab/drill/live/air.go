@@ -8,6 +8,7 @@ package live
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -67,18 +68,16 @@ func New(cfg Config) (*Air, error) {
 		Config: cfg, poller: poller, latency: scenario.Seconds(cfg.World.Radio.LatencyMS / 1000),
 		model: air.NewModel(cfg.World, cfg.World.Seed), phones: make([]*phone, len(cfg.Homes)), peers: map[int]*peer{},
 	}
-	var local []int
-	for number, home := range cfg.Homes {
-		if home == cfg.Self {
-			local = append(local, number)
-		}
+	var audiences map[int][]int
+	if slices.Max(cfg.Homes) > 0 {
+		audiences = Audiences(cfg.World, cfg.Homes, cfg.Self, scenario.Span{To: cfg.World.Duration()})
 	}
-	for _, number := range local {
-		p := &phone{air: a, number: number, dialled: map[radio.Link]radio.Link{}, known: map[radio.Link]radio.Link{}}
-		p.radio = a.model.NewPhone(number, p)
-		if len(local) < len(cfg.Homes) {
-			p.audience = Audience(cfg.World, cfg.Homes, number, scenario.Span{To: cfg.World.Duration()})
+	for number, home := range cfg.Homes {
+		if home != cfg.Self {
+			continue
 		}
+		p := &phone{air: a, number: number, audience: audiences[number], dialled: map[radio.Link]radio.Link{}, known: map[radio.Link]radio.Link{}}
+		p.radio = a.model.NewPhone(number, p)
 		a.phones[number], a.local = p, append(a.local, p)
 	}
 	return a, nil
@@ -88,6 +87,7 @@ func New(cfg Config) (*Air, error) {
 func (a *Air) Start(ctx context.Context, zero time.Time) (wait func()) {
 	a.mu.Lock()
 	a.zero, a.now = zero, max(time.Since(zero), 0)
+	a.skipAhead()
 	a.mu.Unlock()
 	var loop sync.WaitGroup
 	loop.Go(func() {
@@ -133,13 +133,21 @@ func (a *Air) advance() {
 	for _, p := range a.local {
 		p.radio.Pause(last)
 	}
-	for s := a.queue.First(); s != nil && s.At <= a.now; s = a.queue.First() {
-		a.handleFirst() // on the record as a pause, and so not as lateness
-	}
+	a.skipAhead()
 	for _, p := range a.local {
 		if !p.paused {
 			p.radio.Resume(a.now)
 		}
+	}
+}
+
+// skipAhead handles what fell due while the machine was away, which is on the record as that and not as lateness.
+func (a *Air) skipAhead() {
+	for _, p := range a.local {
+		p.radio.Advance(a.now)
+	}
+	for s := a.queue.First(); s != nil && s.At <= a.now; s = a.queue.First() {
+		a.handleFirst()
 	}
 }
 

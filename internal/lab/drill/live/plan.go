@@ -80,17 +80,25 @@ func breadthFirst(world *scenario.Scenario) (order []int) {
 	return order
 }
 
-// Audience lists the other machines that have a phone in range of this one during a period. It looks
-// at whole seconds, the same on every machine, so two machines agree on whether they are neighbours.
-func Audience(world *scenario.Scenario, homes []int, phone int, during scenario.Span) (machines []int) {
+// Audiences lists, for each of one machine's phones, the other machines that have a phone in its range
+// during a period. It looks at whole seconds, the same on every machine, so two machines agree on whether
+// they are neighbours.
+func Audiences(world *scenario.Scenario, homes []int, machine int, during scenario.Span) map[int][]int {
+	audiences := map[int][]int{}
 	var near []int32
+	// Time is the outer loop because the scenario indexes its moving phones for one moment at a time.
 	for t := during.From.Truncate(time.Second); t < during.To+time.Second; t += time.Second {
-		near = world.AppendNeighbours(near[:0], phone, t)
-		for _, peer := range near {
-			if home := homes[peer]; home != homes[phone] && !slices.Contains(machines, home) {
-				machines = append(machines, home)
+		for phone, home := range homes {
+			if home != machine {
+				continue
+			}
+			near = world.AppendNeighbours(near[:0], phone, t)
+			for _, peer := range near {
+				if other := homes[peer]; other != machine && !slices.Contains(audiences[phone], other) {
+					audiences[phone] = append(audiences[phone], other)
+				}
 			}
 		}
 	}
-	return machines
+	return audiences
 }

@@ -29,8 +29,12 @@ func TestSplitIsEvenAndCompact(t *testing.T) {
 					inside++
 				}
 			}
-			for _, machine := range Audience(world, homes, phone, scenario.Span{To: world.Duration()}) {
-				hears[home][machine] = true
+		}
+		for home := range machines {
+			for _, audience := range Audiences(world, homes, home, scenario.Span{To: world.Duration()}) {
+				for _, machine := range audience {
+					hears[home][machine] = true
+				}
 			}
 		}
 		if slices.Max(sizes[:])-slices.Min(sizes[:]) > 1 || inside < pairs/2 {
