@@ -33,6 +33,7 @@ type slot struct {
 	peer     radio.Addr
 	since    time.Duration // of the dial, and then of the link
 	outgoing bool
+	merging  bool   // it was dialled to join another piece
 	beyond   uint32 // phones that the link joins to the node, at its recent peak
 }
 
@@ -49,6 +50,7 @@ type Views struct {
 	allowance float64 // dials that the node may make without needing to
 	allowedAt time.Duration
 	evictAt   time.Duration // when a caller may next cost the node a spare link
+	mergeAt   time.Duration // see mayMerge
 	restless  float64       // links that have broken lately
 	joinedAt  time.Duration // when it last went from no links to one
 	dialTime  time.Duration // what a dial usually takes

@@ -31,9 +31,6 @@ func (v *Views) connect(now time.Duration) {
 		if p == nil || v.taken.Len() >= min(enough, (len(v.slots)+1)/2) && (v.dialling() && p.Piece <= 3 || v.up != 0 && v.taken.Len() >= enough) {
 			return
 		}
-		if v.up != 0 && !v.afford(1) {
-			return
-		}
 		v.dial(now, p)
 	}
 }

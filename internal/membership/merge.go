@@ -26,12 +26,13 @@ func (v *Views) merge(now time.Duration) {
 	for _, p := range waiters {
 		// A phone that does not answer costs one link at most.
 		switch {
+		case !v.mayMerge(now), p.doubtful() && v.free() == 0:
 		case v.free() > 0 || v.spare(now) != link.None:
 			if v.myMove(now, p) && (v.free() > 0 || (p.failures < 2 || !v.dialling()) && v.closeSpare(now)) {
-				v.dial(now, p)
+				v.dialToMerge(now, p)
 			}
 		case v.owesTurn(now, p) && v.endTurn(now):
-			v.dial(now, p)
+			v.dialToMerge(now, p)
 		default:
 			stuck = true
 		}
