@@ -53,11 +53,10 @@ type Views struct {
 	mergeAt   time.Duration // see mayMerge
 	restless  float64       // links that have broken lately
 	joinedAt  time.Duration // when it last went from no links to one
+	scanTime  time.Duration // between the last two scans
 	dialTime  time.Duration // what a dial usually takes
 	turns     turns
-	several   uint16 // see exposure
-	choices   uint8
-	hubBits   uint32 // see hubs
+	survey    survey
 	bans      []ban
 
 	// Dials counts the node's own dials.
@@ -74,7 +73,7 @@ type Views struct {
 func New(now time.Duration, port radio.Port, addr radio.Addr, slots int, t *tree.Tree, node Node, random *rand.Rand) *Views {
 	return &Views{
 		slots: make([]slot, slots), addr: addr, port: port, tree: t, node: node, rand: random,
-		allowance: MaxAllowance, allowedAt: now, dialTime: 2 * time.Second, turns: turns{luck: random.Float64()},
+		allowance: MaxAllowance, allowedAt: now, dialTime: 2 * time.Second,
 	}
 }
 
@@ -200,10 +199,7 @@ func (v *Views) Ended(now time.Duration, s link.Slot) {
 func (v *Views) release(now time.Duration, s link.Slot) {
 	wasUp := v.up.Has(s)
 	if p := v.find(v.slots[s].peer); p != nil && wasUp {
-		p.apartSince = link.Never
-		if v.node.Reconciled(s) {
-			p.failures = 0
-		}
+		v.parted(now, s, p)
 	}
 	v.slots[s] = slot{}
 	v.taken.Put(s, false)
@@ -216,12 +212,12 @@ func (v *Views) release(now time.Duration, s link.Slot) {
 // Advertise brings the beacon up to date.
 func (v *Views) Advertise(now time.Duration) {
 	b := v.tree.Place(now).Beacon
-	b.Free, b.Several, b.Choices = uint8(v.free()), v.several, v.choices
-	b.Hopeful = v.choices > 0 && v.hopeful()
+	b.Free, b.Hears, b.Witness = uint8(v.free()), v.survey.hears, v.survey.witness
+	b.Hopeful = v.survey.roomApart && (v.free() > 0 || v.dialling())
 	if v.spare(now) != link.None {
 		b.Flags |= wire.CanMakeRoom
 	}
-	if v.turns.crowded(now) || now < v.turns.insistUntil {
+	if v.turns.crowded(now) {
 		b.Flags |= wire.Crowded
 	}
 	if encoded := b.Encode(); encoded != v.beacon {
@@ -238,7 +234,10 @@ func (v *Views) Load(now time.Duration, load *tree.Load) {
 	if now < v.joinedAt+newcomerFor {
 		load.Toll += NewcomerToll
 	}
-	load.Shed, load.Crowded, load.Hubs = v.turns.shed, v.turns.crowded(now), v.hubBits
+	load.Shed, load.Crowded, load.Hubs = v.turns.shed, v.turns.crowded(now), v.survey.hubs
+	if load.Crowded {
+		load.Hubs = load.Hubs.With(wire.Hub(v.addr))
+	}
 }
 
 var NewcomerToll uint32 = 3 * tree.Hop

@@ -40,7 +40,7 @@ func (v *Views) reattach(now time.Duration) {
 	const atOnce = 2
 	for (v.taken&^v.up).Len() < atOnce && v.free() > 0 {
 		p := v.best(now, func(p *peer) (float32, bool) {
-			if p.Root != v.place.Beacon.Root || p.Flags&(wire.Unrooted|wire.Crowded) != 0 || p.failures > 2 ||
+			if p.Root != v.place.Beacon.Root || p.Flags&(wire.Unrooted|wire.Crowded) != 0 || !p.roomy() || p.failures > 2 ||
 				v.ahead(p) <= 0 && p.Distance >= v.place.Beacon.Distance {
 				return 0, false
 			}

@@ -50,4 +50,7 @@ func (v *Views) dialToMerge(now time.Duration, p *peer) {
 }
 
 // doubtful reports whether a phone keeps refusing dials that it says it has room for. No link is cut for it.
-func (p *peer) doubtful() bool { return p.failures >= refusalsBelieved && p.Free > 0 }
+// Away from crowds it may only be unlucky, and have no other way in.
+func (v *Views) doubtful(p *peer) bool {
+	return p.failures >= refusalsBelieved && p.Free > 0 && v.inCrowd()
+}

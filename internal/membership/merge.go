@@ -15,23 +15,31 @@ const (
 	// largerWait leaves the first move to the smaller piece, so that a crowd does not all call one boat.
 	largerWait = 2 * time.Second
 	// crowdedWait is how long a phone waits to be called by one whose slots take turns.
-	crowdedWait = 12 * time.Second
+	crowdedWait = 8 * time.Second
+	// cutWait is how long a full node gives its children to find other parents, before it splits anything.
+	cutWait = 3 * time.Second
+	// longestStir is the most that signs of the pieces joining by themselves can add to that.
+	longestStir = 5 * time.Second
+	// cutSpacing is the mean time between cuts for one piece among all the phones in range, in dials.
+	cutSpacing = 0.6
+	// hubLead moves a crowded phone up the queue, since others wait behind it.
+	hubLead = 3 * time.Second
 )
 
 // merge dials other pieces of the mesh, and makes room for them if it must.
 func (v *Views) merge(now time.Duration) {
 	waiters := v.waiters(now)
-	v.noteWaiters(now, waiters)
+	v.turns.pieces = len(waiters) + (v.taken &^ v.up).Len()
 	stuck := false
 	for _, p := range waiters {
-		// A phone that does not answer costs one link at most.
 		switch {
-		case !v.mayMerge(now), p.doubtful() && v.free() == 0:
+		case !v.mayMerge(now), v.free() == 0 && v.doubtful(p):
 		case v.free() > 0 || v.spare(now) != link.None:
+			// A phone that does not answer costs one link at most.
 			if v.myMove(now, p) && (v.free() > 0 || (p.failures < 2 || !v.dialling()) && v.closeSpare(now)) {
 				v.dialToMerge(now, p)
 			}
-		case v.owesTurn(now, p) && v.endTurn(now):
+		case v.owesTurn(now, p) && v.endTurn(now, p, longestTurn):
 			v.dialToMerge(now, p)
 		default:
 			stuck = true
@@ -50,9 +58,10 @@ func (v *Views) waiters(now time.Duration) (due []*peer) {
 	if len(due) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(due, func(a, b *peer) int {
-		return cmp.Or(cmp.Compare(a.failures/4, b.failures/4), cmp.Compare(a.apartSince, b.apartSince))
-	})
+	for _, p := range due {
+		p.queuedAt = v.queuePlace(now, p)
+	}
+	slices.SortStableFunc(due, func(a, b *peer) int { return cmp.Compare(a.queuedAt, b.queuedAt) })
 	var picked []*peer
 	for s := range (v.taken &^ v.up).All() {
 		if p := v.find(v.slots[s].peer); p != nil {
@@ -63,17 +72,30 @@ func (v *Views) waiters(now time.Duration) (due []*peer) {
 	for _, p := range due {
 		if i := slices.IndexFunc(picked, p.samePiece); i < 0 {
 			picked = append(picked, p)
-		} else if i >= underWay && p.roomy() && !picked[i].roomy() {
+		} else if i >= underWay && (p.roomy() && !picked[i].roomy() || p.roomy() == picked[i].roomy() && p.drawn) {
 			picked[i] = p
 		}
 	}
 	return picked[underWay:]
 }
 
+// queuePlace is the time that a waiting phone counts as having waited since.
+func (v *Views) queuePlace(now time.Duration, p *peer) time.Duration {
+	const novel, novelLead = 2.0 / 3, time.Hour
+	at := p.apartSince + time.Duration(p.failures/4)*quickRetry
+	if p.crowded() {
+		at -= hubLead
+	}
+	if !v.turns.crowded(now) && v.up != 0 && v.novelty(p, nil) >= novel {
+		at -= novelLead
+	}
+	return at
+}
+
 // due reports whether a phone in another piece has waited long enough for this node to act.
 func (v *Views) due(now time.Duration, p *peer) bool {
-	if v.turns.crowded(now) && !p.shared || v.turns.cutLately(now) && p.dependent() {
-		return true
+	if at := v.turnAt(p); v.turns.crowded(now) && at != link.Never {
+		return now >= at
 	}
 	// What it said before the last two scans may have changed, since a filtered scan omits a phone that has joined.
 	if v.scans-p.scan > 1 {
@@ -96,12 +118,43 @@ func (v *Views) myMove(now time.Duration, p *peer) bool {
 	switch {
 	case v.turns.crowded(now):
 		return true
+	case p.crowded() && p.Free == 0:
+		return !v.dialling() && waited >= crowdedWait
 	case !p.roomy():
-		return !v.dialling() && (waited >= crowdedWait || now < v.turns.insistUntil)
-	case p.dependent():
+		return !v.dialling() && p.worthACut(now)
+	case p.narrow():
 		return true
 	}
-	return !v.dialling() && (waited >= 2*unsettledWait || v.rand.IntN(min(int(p.choices), v.rivals())+1) < 2)
+	return !v.dialling() && (waited >= 2*unsettledWait || v.rand.IntN(min(int(p.common())+1, v.rivals())+1) < 2)
+}
+
+// worthACut reports whether a phone has waited long enough for either end to split its own piece.
+func (p *peer) worthACut(now time.Duration) bool {
+	return p.drawn || p.narrow() && now >= p.apartSince+cutWait
+}
+
+// stuckFor is how long a phone has been apart, less the time for which the pieces seemed about to join anyway.
+func (p *peer) stuckFor(now time.Duration) time.Duration {
+	return now - p.apartSince - min(max(p.stirredAt-p.apartSince, 0), longestStir)
+}
+
+// drawLots picks the waiting phones that are worth a cut until the next scan. Every cut makes another
+// piece that waits, so the odds keep the cuts of a whole crowd slower than its pieces can join up again.
+// Phones with a free slot go first, since they need only the other end to cut.
+func (v *Views) drawLots(now time.Duration) {
+	for i := range v.passive {
+		p := &v.passive[i]
+		if p.drawn = false; p.apartSince == link.Never || p.stuckFor(now) < cutWait {
+			continue
+		}
+		rivals := p.common() + 1
+		if v.free() > 0 {
+			rivals = float64(v.rivals())
+		} else if p.stuckFor(now) < cutWait+v.dialTime {
+			continue
+		}
+		p.drawn = v.rand.Float64()*rivals*float64(v.survey.apart)*cutSpacing*float64(v.dialTime) < float64(v.scanTime)
+	}
 }
 
 // rivals counts this node and the phones of its piece in range that have room for a dial too.
@@ -115,28 +168,6 @@ func (v *Views) rivals() int {
 	return rivals
 }
 
-// hopeful reports whether the node can expect to join another piece without anyone cutting a link for it.
-func (v *Views) hopeful() bool {
-	return (v.free() > 0 || v.dialling()) && slices.ContainsFunc(v.passive, func(p peer) bool {
-		return p.apartSince != link.Never && p.roomy() && p.failures < 3 && v.scans-p.scan < memoryScans
-	})
-}
-
 func (v *Views) anyApart() bool {
 	return slices.ContainsFunc(v.passive, func(p peer) bool { return p.apartSince != link.Never && v.scans-p.scan <= 2 })
-}
-
-// exposure says which other pieces the node hears several phones of, and how many phones of other pieces
-// it hears in all. From its beacon, each of those can tell whether it is the node's only way in.
-func (v *Views) exposure() (several uint16, choices uint8) {
-	var roots []uint32
-	for i := range v.passive {
-		if p := &v.passive[i]; p.apartSince != link.Never && v.scans-p.scan < 2*memoryScans {
-			if slices.Contains(roots, p.Root) {
-				several |= wire.RootBit(p.Root)
-			}
-			roots = append(roots, p.Root)
-		}
-	}
-	return several, uint8(len(roots))
 }

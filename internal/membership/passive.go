@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/tree"
 	"floodlight.example/floodlight/internal/wire"
 	"floodlight.example/floodlight/radio"
 )
@@ -22,23 +23,30 @@ const (
 	apartBeats = 3
 	// memoryScans is how many scans a phone may be missing from and still be taken to be in range.
 	memoryScans = 5
-	// waiterScans is the same for a phone that waits for a turn, which one scan in a crowd may well miss.
-	waiterScans = 16
+	// A phone that waits for a turn, which scans in a crowd may well miss, is remembered for the longer of these.
+	waiterScans  = 16
+	waiterMemory = 25 * time.Second
+	// waiterDials is how long the node goes on dialling one that it no longer hears.
+	waiterDials = 6 * time.Second
 )
 
 // peer is an entry of the passive view.
 type peer struct {
 	addr radio.Addr
+	tag  uint16
 	wire.Beacon
-	scan       int // the last one that it was in
-	signalDBm  float32
-	stirredAt  time.Duration // when the pieces were last seen merging, or about to, by themselves
-	heardAt    time.Duration
-	shared     bool  // when last apart, it heard other phones of this node's piece
-	choices    uint8 // and this many phones of other pieces in all
-	failures   uint8
+	circle    circle
+	scan      int // the last one that it was in
+	heardAt   time.Duration
+	signalDBm float32
+
 	apartSince time.Duration // since when it has been in another piece without a turn, or Never
+	stirredAt  time.Duration // when the pieces were last seen merging, or about to, by themselves
+	queuedAt   time.Duration // see queuePlace
 	retryAt    time.Duration
+	failures   uint8
+	cut        bool // it waits because its turn here has ended
+	drawn      bool // see drawLots
 }
 
 func (v *Views) find(addr radio.Addr) *peer {
@@ -69,7 +77,9 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	v.restless *= math.Exp(-float64(elapsed) / float64(restlessFor))
 	v.allowance, v.allowedAt = min(v.allowance+float64(elapsed)/float64(allowanceEvery), MaxAllowance), now
 
+	v.scanTime = elapsed
 	v.weighLinks(now)
+	v.drawLots(now)
 	v.Review(now)
 	if !v.filtered {
 		v.improve(now)
@@ -83,36 +93,48 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	default:
 		v.port.SetFilter(radio.Filter{})
 	}
-	v.several, v.choices = v.exposure()
-	v.hubBits = v.hubs(now)
+	v.takeSurvey(now)
 }
 
 func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 	p := v.find(seen.Peer)
 	if p == nil {
 		p = v.vacancy()
-		*p = peer{addr: seen.Peer, signalDBm: seen.SignalDBm, apartSince: link.Never, shared: true, choices: 1}
+		*p = peer{addr: seen.Peer, signalDBm: seen.SignalDBm, apartSince: link.Never, tag: wire.Tag(seen.Peer)}
 	}
-	if v.scans-p.scan > waiterScans {
+	if !v.remembered(now, p) {
 		p.apartSince = link.Never
 	}
 	if b.Hopeful || b.Root != p.Root || v.place.Beacon.Flags&wire.Settled == 0 {
 		p.stirredAt = now
 	}
-	p.Beacon, p.scan, p.heardAt = b, v.scans, now
-	p.signalDBm += (seen.SignalDBm - p.signalDBm) / 3
-	if !v.apart(p) || v.up.Has(v.slotOf(p.addr)) {
-		p.apartSince = link.Never
-	} else {
-		p.apartSince = min(p.apartSince, now)
-		// A piece that has only just been cut off does not know yet who else is out of its reach.
-		shared := b.Several&wire.RootBit(v.place.Beacon.Root) != 0
-		if b.Flags&(wire.Settled|wire.Unrooted) == wire.Settled && b.Root != v.place.Beacon.Root {
-			p.shared, p.choices = shared, b.Choices
-		} else {
-			p.shared, p.choices = p.shared || shared, max(p.choices, b.Choices)
-		}
+	// A newer heartbeat of this node's root shows that it has had a turn somewhere else.
+	if behind := int16(v.place.Beacon.Beat - b.Beat); b.Root == v.place.Beacon.Root && behind >= 0 && v.rooted() {
+		p.apartSince = max(p.apartSince, now-time.Duration(behind+1)*tree.Heartbeat)
 	}
+	p.Beacon, p.scan, p.heardAt = b, v.scans, now
+	v.witnessed(p)
+	p.signalDBm += (seen.SignalDBm - p.signalDBm) / 3
+	v.noteApart(now, p)
+}
+
+func (v *Views) noteApart(now time.Duration, p *peer) {
+	switch {
+	case v.up.Has(v.slotOf(p.addr)):
+		p.apartSince = link.Never
+	case v.apart(p):
+		if p.apartSince == link.Never {
+			p.apartSince, p.cut = now, false
+		}
+	case (p.Flags|v.place.Beacon.Flags)&wire.Unrooted == 0 && now-tree.Heartbeat/2 > p.apartSince:
+		// A piece that has just been cut off keeps the label for a while, so only a live heartbeat shows it joined.
+		p.apartSince = link.Never
+	}
+}
+
+// remembered reports whether a phone that waits is still taken to be in range.
+func (v *Views) remembered(now time.Duration, p *peer) bool {
+	return v.scans-p.scan < waiterScans || now < p.heardAt+waiterMemory
 }
 
 // vacancy makes room in the passive view. Phones that wait for a link are the last to go.
@@ -146,11 +168,9 @@ func (v *Views) apart(p *peer) bool {
 
 // callable reports whether the node may dial a phone now.
 func (v *Views) callable(now time.Duration, p *peer) bool {
-	memory := memoryScans
-	if p.apartSince != link.Never && p.failures < 3 {
-		memory = waiterScans
-	}
-	return v.scans-p.scan < memory && !v.banned(now, p.addr) && now >= p.retryAt && v.slotOf(p.addr) == link.None
+	inRange := v.scans-p.scan < memoryScans ||
+		p.apartSince != link.Never && time.Duration(p.failures)*v.dialTime < waiterDials && v.remembered(now, p)
+	return inRange && !v.banned(now, p.addr) && now >= p.retryAt && v.slotOf(p.addr) == link.None
 }
 
 // roomy reports whether a phone will probably accept a dial.
@@ -159,6 +179,9 @@ func (p *peer) roomy() bool {
 }
 
 func (v *Views) backOff(now time.Duration, p *peer) {
+	if p.crowded() && v.turns.crowded(now) && v.scans-p.scan < memoryScans {
+		p.failures = min(p.failures, 1) // it is there, and often has no slot to give
+	}
 	wait := slowRetry
 	if p.failures < maxQuickFailures {
 		wait = min(time.Duration(p.failures/2)*quickRetry/3, quickRetry)

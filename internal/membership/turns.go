@@ -5,44 +5,43 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/link"
-	"floodlight.example/floodlight/internal/tree"
 	"floodlight.example/floodlight/internal/wire"
 	"floodlight.example/floodlight/radio"
 )
 
-var (
-	// shedFor is how long a full node gives its children to find other parents, before its slots take turns.
-	ShedFor = 4 * time.Second
-	// gatewaySpacing staggers the phones that could each give a piece a turn, so that one does at a time.
-	Spacing = 1.0
-	MaxStir = 15 * time.Second
+const (
 	// crowdedFor is how long a node goes on taking turns after it last had to.
-	CrowdedFor = 12 * time.Second
+	crowdedFor = 12 * time.Second
 	// longestTurn ends the turn of a link that has much to exchange, or never finishes.
-	LongestTurn = 5 * time.Second
-	// longestRound is the wait for a turn beyond which even links to large pieces give up their slots.
-	LongestRound = 13 * time.Second
+	longestTurn = 5 * time.Second
+	// hurriedTurn does so when another crowded phone calls, since it holds a slot of its own open meanwhile.
+	hurriedTurn = 1500 * time.Millisecond
+	// longestRound is the wait for a turn beyond which every slot takes turns, whatever hangs on its link.
+	longestRound = 6 * time.Second
+	// longestHubRound is the same for the only way to another crowded phone. In a line of them, a message
+	// would wait for it at each one.
+	longestHubRound = 12 * time.Second
+	// leastRest keeps a radio with quick dials from spending its airtime on turns that find nothing new.
+	leastRest = 300 * time.Millisecond
+	// healingRest is how long, beside a dial, a phone that was cut off needs to find another way in.
+	healingRest = 1500 * time.Millisecond
 )
 
 // turns is the state of a node that has more pieces to join than slots.
 type turns struct {
-	shed         bool
+	shed         bool // it needs a slot, so its children should find other parents
 	crowdedUntil time.Duration
-	insistUntil  time.Duration // it has cut a link to call a phone that must cut one too
-	cutUntil     time.Duration
-	luck         float64 // its place in the queue of gateways, from 0 to 1
-	pieces       int     // waiting now
-	smallest     uint32  // of those
+	cutUntil     time.Duration // it has lately cut a narrow link
+	stay         time.Duration // what a turn usually takes once its link is up
+	pieces       int           // that wait, or are being dialled
 }
 
 func (t *turns) crowded(now time.Duration) bool { return now < t.crowdedUntil }
 
-func (t *turns) cutLately(now time.Duration) bool { return now < t.cutUntil }
-
 // Crowded reports whether the node's slots take turns.
-func (v *Views) Crowded(now time.Duration) bool {
-	return v.turns.crowded(now) || v.turns.cutLately(now)
-}
+func (v *Views) Crowded(now time.Duration) bool { return v.turns.crowded(now) }
+
+func (p *peer) crowded() bool { return p.Flags&wire.Crowded != 0 }
 
 func (p *peer) phones() uint32 { return 3 << min(max(p.Piece, 1), 20) / 4 }
 
@@ -56,96 +55,129 @@ func (v *Views) weighLinks(now time.Duration) {
 	}
 }
 
-func (v *Views) noteWaiters(now time.Duration, waiters []*peer) {
-	t := &v.turns
-	t.pieces, t.smallest = len(waiters), wire.MaxMeasure
-	for _, p := range waiters {
-		t.smallest = min(t.smallest, p.phones())
+// turnAt is when a crowded node may next call a waiting phone without hearing from it first, or Never.
+func (v *Views) turnAt(p *peer) time.Duration {
+	rest := max(v.dialTime, leastRest)
+	switch {
+	case p.crowded() && !p.cut:
+		return p.apartSince
+	case !p.narrow():
+		return link.Never
+	case p.cut && !p.lone():
+		return p.apartSince + rest + v.dialTime + healingRest
+	case p.cut, p.Root != v.place.Beacon.Root && p.Flags&wire.Settled != 0:
+		return p.apartSince + rest
 	}
+	return link.Never // it may be in the same piece as a phone that was cut off
 }
-
-// needy reports whether a phone has hardly any way into the mesh but this node.
-func (p *peer) needy() bool { return !p.shared && p.choices <= 3 }
-
-// dependent reports whether no other phone can be expected to link this node's piece to p.
-func (p *peer) dependent() bool { return p.needy() || !p.shared && p.Flags&wire.Crowded != 0 }
 
 // owesTurn reports whether the node should cut a piece off, for a while, to make room for a waiting one.
-// Every cut makes another piece that waits, so where many phones could do it they draw lots, and only
-// a needy phone keeps a node's slots turning.
 func (v *Views) owesTurn(now time.Duration, p *peer) bool {
-	t := &v.turns
-	wait := ShedFor
-	switch {
-	case t.crowded(now) && !p.shared, t.cutLately(now) && p.dependent():
-		wait = 0
-	case !p.dependent():
-		wait += time.Duration(t.luck * float64(p.choices) * Spacing * float64(v.dialTime))
-		wait += min(max(p.stirredAt-p.apartSince, 0), MaxStir)
-		if !p.roomy() && p.choices > 3 {
-			wait += crowdedWait // some other phone of its piece probably has room
-		}
-	}
-	if now < p.apartSince+wait || wait > 0 && !t.crowded(now) && (!t.shed || v.taken != v.up) {
-		return false
-	}
-	if p.needy() {
-		t.crowdedUntil = now + CrowdedFor
-		v.tree.Claim(now)
-	} else if !p.dependent() && !p.roomy() {
-		t.insistUntil = now + 3*v.dialTime + time.Second
-	}
-	return true
-}
-
-// endTurn closes the link to the smallest piece that has had its turn, and reports whether there was one.
-// Links to much larger pieces stay, as long as another slot is taking turns and comes round in time.
-func (v *Views) endTurn(now time.Duration) bool {
-	least, rotating := link.None, (v.taken &^ v.up).Len()
-	for s := range v.up.All() {
-		if !v.node.Reconciled(s) && now < v.slots[s].since+LongestTurn {
-			rotating++
-		} else if least == link.None || v.lighter(s, least) {
-			least = s
-		}
-	}
-	if least == link.None {
-		return false
-	}
-	t, cut := &v.turns, v.slots[least]
-	inTime := time.Duration(t.pieces)*v.dialTime < time.Duration(rotating)*LongestRound
-	if inTime && (cut.beyond > 2*t.smallest+1 || v.tree.LeadsOn(least)) {
-		return false
-	}
-	v.Close(now, least)
-	t.luck, t.cutUntil = v.rand.Float64(), now+CrowdedFor
-	if p := v.find(cut.peer); p != nil { // it may be several scans before its beacon says so
-		p.apartSince, p.scan, p.Piece = now, v.scans, uint8(bits.Len32(cut.beyond))
-		p.Flags, p.Free = p.Flags|wire.Unrooted, max(p.Free, 1)
-	}
-	return true
-}
-
-// lighter reports whether link a should give up its slot before b.
-func (v *Views) lighter(a, b link.Slot) bool {
-	x, y := &v.slots[a], &v.slots[b]
-	if v.tree.LeadsOn(a) != v.tree.LeadsOn(b) {
-		return v.tree.LeadsOn(b)
-	}
-	return x.beyond < y.beyond || x.beyond == y.beyond && x.since < y.since
-}
-
-// hubs has a bit for this node and for each phone in range, if its slots take turns.
-func (v *Views) hubs(now time.Duration) (bits uint32) {
 	if v.turns.crowded(now) {
-		bits = tree.HubBit(v.addr)
+		return p.narrow() || p.roomy() || p.crowded() || p.drawn
 	}
-	for i := range v.passive {
-		if p := &v.passive[i]; p.Flags&wire.Crowded != 0 && v.scans-p.scan < waiterScans {
-			bits |= tree.HubBit(p.addr)
+	return v.turns.shed && v.taken == v.up && p.worthACut(now)
+}
+
+// hold is a link's claim on its slot.
+type hold int
+
+const (
+	holdWide   hold = iota // other phones nearby can take the neighbour on
+	holdNarrow             // the neighbour will have to wait for its next turn here
+	holdHeavy              // many more phones hang on it than are waiting
+	holdHub                // it leads to another crowded phone, and to wait at both would be to wait twice
+)
+
+func (v *Views) hold(now time.Duration, s link.Slot, waiter *peer) hold {
+	const heavyFactor, heavyPhones = 3, 8
+	p := v.find(v.slots[s].peer)
+	switch narrow := p != nil && p.narrow(); {
+	case v.tree.LeadsOn(s) && (narrow || v.turns.crowded(now)):
+		return holdHub
+	case !narrow:
+		return holdWide
+	case v.slots[s].beyond > heavyFactor*waiter.phones()+heavyPhones:
+		return holdHeavy
+	}
+	return holdNarrow
+}
+
+// weakest picks the link with the least hold among those that have had their turn, or None. It also
+// counts the slots that will come free by themselves.
+func (v *Views) weakest(now time.Duration, waiter *peer, longest time.Duration) (least link.Slot, its hold, rotating int) {
+	least, rotating = link.None, (v.taken &^ v.up).Len()
+	for s := range v.up.All() {
+		switch h := v.hold(now, s, waiter); {
+		case !v.node.Reconciled(s) && now < v.slots[s].since+longest:
+			if h < holdHub {
+				rotating++
+			}
+		case least == link.None || h < its || h == its && v.yields(s, least, h, waiter):
+			least, its = s, h
 		}
 	}
-	return bits
+	return least, its, rotating
+}
+
+// yields reports whether link a should give up its slot before b, which has the same hold.
+func (v *Views) yields(a, b link.Slot, h hold, waiter *peer) bool {
+	if p, q := v.find(v.slots[a].peer), v.find(v.slots[b].peer); h == holdWide && p != nil && q != nil {
+		return v.novelty(p, waiter) < v.novelty(q, waiter)
+	}
+	return v.slots[a].since < v.slots[b].since
+}
+
+// endTurn closes a link in favour of a waiting phone, and reports whether it did. Links with a strong
+// hold stay as long as other slots take turns and come round in time.
+func (v *Views) endTurn(now time.Duration, waiter *peer, longest time.Duration) bool {
+	t := &v.turns
+	s, h, rotating := v.weakest(now, waiter, longest)
+	if s == link.None {
+		return false
+	}
+	p, limit := v.find(v.slots[s].peer), longestRound
+	if h == holdHub && p != nil && p.lone() {
+		limit = longestHubRound
+	}
+	inTime := time.Duration(t.pieces)*(v.dialTime+t.stay) < time.Duration(rotating)*limit
+	switch {
+	case 		h > holdWide && rotating > 0 && !waiter.narrow() && !t.crowded(now),
+		h == holdHeavy && inTime && now < waiter.apartSince+longestRound+v.dialTime,
+		h == holdHub && inTime:
+		return false
+	}
+	// One cut may be mended elsewhere. A second, or one that cannot be, shows that slots are really short.
+	if p != nil && p.narrow() {
+		if now < t.cutUntil || p.lone() {
+			t.crowdedUntil = now + crowdedFor
+			v.tree.Claim(now)
+		}
+		t.cutUntil = now + crowdedFor
+	}
+	waiter.drawn = false
+	v.Close(now, s)
+	return true
+}
+
+// parted notes the end of a link. Where either end takes turns, the other starts to wait at once,
+// since it may be several scans before its beacon says so.
+func (v *Views) parted(now time.Duration, s link.Slot, p *peer) {
+	sl, crowded := &v.slots[s], v.turns.crowded(now)
+	lasted := now - sl.since
+	if v.node.Reconciled(s) || lasted >= longestTurn {
+		p.failures = 0
+	}
+	if lasted < longestTurn+v.scanTime {
+		v.turns.stay += (lasted - v.turns.stay) / 4
+	}
+	p.apartSince = link.Never
+	if p.cut = (crowded || p.crowded()) && v.tree.Branches().Has(s) || crowded && !v.tree.Kin(s); p.cut {
+		p.apartSince, p.heardAt, p.scan, p.Piece = now, now, v.scans, uint8(bits.Len32(sl.beyond))
+		if p.Flags |= wire.Unrooted; !p.crowded() {
+			p.Free = max(p.Free, 1)
+		}
+	}
 }
 
 // admit makes room for a caller at a full node, and reports whether it could.
@@ -159,19 +191,33 @@ func (v *Views) admit(now time.Duration, caller radio.Addr) bool {
 	if p == nil || p.apartSince == link.Never {
 		return false
 	}
-	crowded := p.Flags&wire.Crowded != 0
-	if !v.turns.crowded(now) {
-		// The caller has cut a piece off to make this dial, which would be for nothing if it were refused.
-		v.turns.smallest = wire.MaxMeasure
-		return crowded && v.spare(now) == link.None && v.endTurn(now)
-	}
-	// Two nodes that both take turns are hardly ever free at the same time, so one gives up a dial for the other.
 	for s := range (v.taken &^ v.up).All() {
-		if other := v.find(v.slots[s].peer); v.slots[s].outgoing && other != nil &&
-			(other.apartSince > p.apartSince || crowded && other.Flags&wire.Crowded == 0) {
+		if v.slots[s].outgoing && v.outranks(now, p, s) {
 			v.Close(now, s)
 			return true
 		}
 	}
-	return v.endTurn(now)
+	if v.spare(now) != link.None {
+		return false
+	}
+	if p.crowded() {
+		return v.endTurn(now, p, hurriedTurn)
+	}
+	// The caller may have heard of the split sooner, so half of its wait will do.
+	owed := v.turns.crowded(now) || p.narrow() && now >= p.apartSince+cutWait/2 || v.taken == v.up && p.stuckFor(now) >= cutWait/2
+	return owed && v.endTurn(now, p, longestTurn)
+}
+
+// outranks reports whether to give up a dial of the node's own for a caller from another piece.
+// A dial that comes in is half done, and two crowded nodes are hardly ever free at the same time.
+func (v *Views) outranks(now time.Duration, caller *peer, s link.Slot) bool {
+	switch called := v.find(v.slots[s].peer); {
+	case called == nil:
+		return false
+	case v.turns.crowded(now):
+		return called.apartSince > caller.apartSince ||
+			caller.crowded() && !called.crowded() && len(v.slots) > 1 && now-longestHubRound < called.apartSince
+	default:
+		return caller.crowded() || now < v.slots[s].since+v.dialTime/2 && (caller.narrow() || !called.narrow())
+	}
 }

@@ -97,7 +97,9 @@ func (t *Tree) beatAsRoot(now time.Duration) {
 // calls it, so that the root is not in a small piece that has to wait for its turn.
 func (t *Tree) Claim(now time.Duration) {
 	if !t.root && t.size > t.total*3/4 && now >= t.labelledAt+staleAfter && t.label.Root < math.MaxUint32 {
-		t.found(now, wire.Label{Rank: t.label.Rank, Root: t.label.Root + 1})
+		// Two nodes that claimed the same label could not tell when they were apart.
+		step := 1 + t.rand.Uint32N(min(math.MaxUint32-t.label.Root, 1<<20))
+		t.found(now, wire.Label{Rank: t.label.Rank, Root: t.label.Root + step})
 		t.review(now)
 	}
 }

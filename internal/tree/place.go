@@ -111,3 +111,6 @@ func (t *Tree) Height() uint32 { return t.height }
 
 // Depth is the length, in hops, of the longest path from the root.
 func (t *Tree) Depth() uint32 { return max(t.depth, t.height) }
+
+// Kin reports whether a neighbour is live and has this node's root.
+func (t *Tree) Kin(s link.Slot) bool { return t.kin().Has(s) }

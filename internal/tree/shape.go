@@ -6,7 +6,6 @@ import (
 
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/wire"
-	"floodlight.example/floodlight/radio"
 )
 
 // reportSpacing is the least time between two reports to the parent, beside the heartbeats.
@@ -30,12 +29,12 @@ type measures struct{ size, height uint32 }
 
 // Load is what the rest of the node tells the tree about itself.
 type Load struct {
-	Toll     uint32 // charged to every child, by a node that makes a poor relay
-	Strained bool   // the radio is nearly full, so children beyond two pay more
-	Shed     bool   // the node needs a slot, and all of its links are in the tree
-	Crowded  bool   // its slots take turns
-	Hubs     uint32 // a HubBit for each phone that takes turns, among itself and those in its range
-	Pressure uint8  // its own backlog, in quarter seconds
+	Toll     uint32    // charged to every child, by a node that makes a poor relay
+	Strained bool      // the radio is nearly full, so children beyond two pay more
+	Shed     bool      // the node needs a slot, and all of its links are in the tree
+	Crowded  bool      // its slots take turns
+	Hubs     wire.Hubs // itself if it is crowded, and the crowded phones that it waits for
+	Pressure uint8     // its own backlog, in quarter seconds
 }
 
 // SetLoad replaces the load.
@@ -90,17 +89,17 @@ func (t *Tree) MeshPressure() time.Duration {
 func (t *Tree) without(except link.Slot) wire.Side {
 	side := wire.Side{Pressure: t.Pressure, Hubs: t.Hubs}
 	for s := range (t.Branches() &^ link.Only(except)).All() {
-		side.Pressure, side.Hubs = max(side.Pressure, t.neighbours[s].Pressure), side.Hubs|t.neighbours[s].Hubs
+		side.Pressure, side.Hubs = max(side.Pressure, t.neighbours[s].Pressure), side.Hubs.With(t.neighbours[s].Hubs)
 	}
 	return side
 }
 
-// HubBit stands for a phone in wire.Side.Hubs.
-func HubBit(addr radio.Addr) uint32 { return 1 << (addr % 31) }
-
 // LeadsOn reports whether a link is the way to another phone whose slots take turns.
 // To wait for a turn at both would be to wait twice.
-func (t *Tree) LeadsOn(s link.Slot) bool { return t.neighbours[s].Hubs&^HubBit(t.addr) != 0 }
+func (t *Tree) LeadsOn(s link.Slot) bool {
+	self := wire.Hub(t.addr)
+	return t.neighbours[s].Hubs.With(self) != self
+}
 
 // bar is the height that a newcomer's subtree must pass to rank before a child of this height.
 func bar(height uint32) uint32 { return height + height/2 + 1 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/radio"
 )
 
 // MaxMeasure is the greatest distance, size or height in an advert or a beacon.
@@ -36,10 +37,20 @@ const (
 	PullingFresh                         // as Pulling, for fresh status too
 )
 
+// Hubs sums up a set of phones by the greatest and the least of their tags, which is enough to tell
+// whether it holds any phone but a given one. The zero Hubs is empty.
+type Hubs uint32
+
+// Hub is the set of one phone.
+func Hub(addr radio.Addr) Hubs { return Hubs(Tag(addr))<<16 | Hubs(^Tag(addr)) }
+
+// With is the union of two sets.
+func (h Hubs) With(other Hubs) Hubs { return max(h, other)&^0xffff | max(h&0xffff, other&0xffff) }
+
 // Side sums up the phones on the sender's side of a link.
 type Side struct {
-	Pressure uint8  // their worst backlog, in quarter seconds
-	Hubs     uint32 // a bit for each phone whose slots take turns, among them or in their range
+	Pressure uint8 // their worst backlog, in quarter seconds
+	Hubs     Hubs  // those of them whose slots take turns, and any such phone that they wait for
 }
 
 // Advert is the root's heartbeat as one node passes it to one neighbour, with the sender's own state.
@@ -62,7 +73,7 @@ type Advert struct {
 func AppendAdvert(to []byte, a *Advert) []byte {
 	to = binary.BigEndian.AppendUint32(append(to, a.Rank, byte(a.Flags), byte(a.Flags>>8)<<4|a.Adrift&15, a.Pressure), a.Root)
 	to = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(to, a.Clock.Stamp), a.Clock.Echo)
-	for _, v := range [...]uint32{uint32(a.Clock.HeldMs), a.Beat, a.Hubs, a.Distance, a.Toll, a.Total, a.Depth, a.Size, a.Height} {
+	for _, v := range [...]uint32{uint32(a.Clock.HeldMs), a.Beat, uint32(a.Hubs), a.Distance, a.Toll, a.Total, a.Depth, a.Size, a.Height} {
 		to = binary.AppendUvarint(to, uint64(v))
 	}
 	return to
@@ -76,7 +87,7 @@ func ParseAdvert(payload []byte) (a Advert, err error) {
 	a.Flags, a.Adrift = low|AdvertFlags(high>>4)<<8, high&15
 	a.Pressure, a.Root = uint8(r.fixed(1)), uint32(r.fixed(4))
 	a.Clock = link.Clock{Stamp: uint16(r.fixed(2)), Echo: uint16(r.fixed(2)), HeldMs: uint16(r.uvarint(1<<16 - 1))}
-	a.Beat, a.Hubs = uint32(r.uvarint(1<<32-1)), uint32(r.uvarint(1<<32-1))
+	a.Beat, a.Hubs = uint32(r.uvarint(1<<32-1)), Hubs(r.uvarint(1<<32-1))
 	for _, field := range [...]*uint32{&a.Distance, &a.Toll, &a.Total, &a.Depth, &a.Size, &a.Height} {
 		*field = uint32(r.uvarint(MaxMeasure))
 	}

@@ -33,9 +33,9 @@ type Beacon struct {
 	Toll     uint8  // what any new child pays
 	FullToll uint8  // what a new child pays unless its subtree is taller than Bar
 	Bar      uint16 // see FullToll
-	Several  uint16 // a RootBit for each other piece that it hears more than one phone of
+	Witness  uint16 // the Tag of a phone in its range, drawn afresh after each scan
 	Hopeful  bool   // it has a slot for another piece, and hears one with room
-	Choices  uint8  // phones of other pieces that it hears
+	Hears    uint8  // phones in its range, up to 127
 }
 
 // Encode gives the beacon's bytes.
@@ -46,8 +46,8 @@ func (b *Beacon) Encode() (out [BeaconBytes]byte) {
 	binary.BigEndian.PutUint32(out[7:], b.Distance<<8|uint32(b.Rank))
 	out[11], out[12], out[13], out[14] = min(b.Free, 15)<<4|byte(b.Flags), b.Piece, b.Toll, b.FullToll
 	binary.BigEndian.PutUint16(out[15:], b.Bar)
-	binary.BigEndian.PutUint16(out[17:], b.Several)
-	out[19] = min(b.Choices, 127)
+	binary.BigEndian.PutUint16(out[17:], b.Witness)
+	out[19] = min(b.Hears, 127)
 	if b.Hopeful {
 		out[19] |= 128
 	}
@@ -69,14 +69,14 @@ func ParseBeacon(raw []byte) (Beacon, bool) {
 		Toll:     raw[13],
 		FullToll: raw[14],
 		Bar:      binary.BigEndian.Uint16(raw[15:]),
-		Several:  binary.BigEndian.Uint16(raw[17:]),
-		Choices:  raw[19] & 127,
+		Witness:  binary.BigEndian.Uint16(raw[17:]),
+		Hears:    raw[19] & 127,
 		Hopeful:  raw[19] >= 128,
 	}, true
 }
 
-// RootBit stands for a root in Beacon.Several.
-func RootBit(root uint32) uint16 { return 1 << (root % 16) }
+// Tag stands for a phone where its address would not fit.
+func Tag(addr radio.Addr) uint16 { return uint16(addr * 0x9e3779b97f4a7c15 >> 48) }
 
 // Vacancies is the scan filter that passes only beacons with a free slot.
 func Vacancies() radio.Filter {

@@ -1,0 +1,107 @@
+package membership
+
+import (
+	"math/bits"
+	"time"
+
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/wire"
+)
+
+// Labels say who is joined to whom, and are wrong for seconds after every change. This file learns who is
+// in range of whom, which holds still while links come and go. Each beacon names one phone that its
+// sender hears, and the node checks whether it hears that witness too.
+
+const (
+	// narrowCommon is the most common neighbours that a pair has if it is, near enough, the only way across.
+	narrowCommon = 2.5
+	// loneCommon is the same for a pair that has none, with room for the estimate's error.
+	loneCommon = 0.7
+	// recentWitnesses is how many it takes for the older ones to count half.
+	recentWitnesses = 32
+)
+
+// survey sums up the passive view after a scan.
+type survey struct {
+	witness   uint16 // as in the beacon
+	hears     uint8
+	apart     int       // phones of other pieces
+	roomApart bool      // one of them has room for a dial
+	hubs      wire.Hubs // those of them that are crowded
+}
+
+func (v *Views) takeSurvey(now time.Duration) {
+	var s survey
+	for i := range v.passive {
+		p := &v.passive[i]
+		if !v.remembered(now, p) {
+			continue
+		}
+		if s.hears++; v.rand.IntN(int(s.hears)) == 0 {
+			s.witness = p.tag
+		}
+		if p.apartSince != link.Never && p.Flags&wire.Crowded != 0 {
+			s.hubs = s.hubs.With(wire.Hub(p.addr))
+		}
+		if p.apartSince != link.Never && v.scans-p.scan < memoryScans {
+			s.apart++
+			s.roomApart = s.roomApart || p.roomy() && p.failures < 3
+		}
+	}
+	v.survey = s
+}
+
+// circle is what the node has learnt of the phones in another's range.
+type circle struct {
+	tags             [2]uint64 // a Bloom filter
+	witnesses, known uint8     // known: the node hears them too
+}
+
+// witnessed takes the witness in a phone's newest beacon.
+func (v *Views) witnessed(p *peer) {
+	if p.Hears < 2 || p.Witness == wire.Tag(v.addr) {
+		return
+	}
+	c := &p.circle
+	if c.witnesses++; c.witnesses == recentWitnesses {
+		*c = circle{[2]uint64{c.tags[0] & v.rand.Uint64(), c.tags[1] & v.rand.Uint64()}, c.witnesses / 2, c.known / 2}
+	}
+	c.tags[p.Witness/64%2] |= 1 << (p.Witness % 64)
+	for i := range v.passive {
+		if v.passive[i].tag == p.Witness {
+			c.known++
+			return
+		}
+	}
+}
+
+// common estimates how many phones are in range of both p and this node.
+func (p *peer) common() float64 {
+	return float64(max(p.Hears, 1)-1) * (float64(p.circle.known) + 0.5) / float64(p.circle.witnesses+1)
+}
+
+// narrow reports whether hardly any phone nearby could stand in for this node as p's neighbour.
+func (p *peer) narrow() bool { return p.common() <= narrowCommon }
+
+// lone reports whether none could.
+func (p *peer) lone() bool { return p.common() < loneCommon }
+
+// novelty is the share of p's circle that is in range of none of the node's other neighbours, nor of
+// besides, which may be nil. A phone between two crowds uses it to keep a link to each.
+func (v *Views) novelty(p, besides *peer) float64 {
+	var others [2]uint64
+	add := func(q *peer) {
+		if q != nil && q != p {
+			others[0], others[1] = others[0]|q.circle.tags[0], others[1]|q.circle.tags[1]
+		}
+	}
+	add(besides)
+	for s := range v.taken.All() {
+		add(v.find(v.slots[s].peer))
+	}
+	var novel, all int
+	for i, tags := range p.circle.tags {
+		novel, all = novel+bits.OnesCount64(tags&^others[i]), all+bits.OnesCount64(tags)
+	}
+	return float64(novel+1) / float64(all+2)
+}
