@@ -14,36 +14,40 @@ import (
 // Names lists the protocols that Find knows, without their variants.
 func Names() []string { return []string{sim.DefaultProtocol, "flood", "plumtree", "localmesh2"} }
 
-// Find returns the protocol with this name. Two have variants: plumtree+WAIT has another timeout, such
-// as 300ms, and localmesh2 takes any of +no-echo, +no-path, +steady-links and +catch-up.
+// Find returns the protocol with this name, which may have variants after it. flood and plumtree take
+// +pull, for Floodlight's fallback on a swamped radio. plumtree takes a timeout, such as +300ms.
+// localmesh2 takes any of +no-echo, +no-path, +steady-links and +catch-up.
 func Find(name string) (sim.Factory, error) {
-	base, variant, varied := strings.Cut(name, "+")
-	switch {
+	words := strings.Split(name, "+")
+	switch base, variants := words[0], words[1:]; {
 	case name == sim.DefaultProtocol:
 		return sim.Floodlight, nil
-	case name == "flood":
-		return withPolicy(newFlood, 0), nil
-	case name == "plumtree":
-		return withPolicy(newPlumtree, plumtreeWait), nil
+	case base == "flood":
+		return withPolicy(newFlood, 0, variants)
 	case base == "plumtree":
-		wait, err := time.ParseDuration(variant)
-		if err != nil || wait <= 0 || wait > time.Minute {
-			return nil, fmt.Errorf("plumtree's timeout is a time up to a minute, such as 300ms, not %.40q", variant)
-		}
-		return withPolicy(newPlumtree, wait), nil
-	case base == "localmesh2" && !varied:
-		return mending{}.start, nil
+		return withPolicy(newPlumtree, plumtreeWait, variants)
 	case base == "localmesh2":
-		mended, err := parseMending(variant)
+		mended, err := parseMending(variants)
 		return mended.start, err
 	}
 	return nil, fmt.Errorf("no protocol is called %.40q; there is %s", name, strings.Join(Names(), ", "))
 }
 
-// withPolicy is Floodlight's node with another choice of eager links, and nothing else changed.
-func withPolicy(policy broadcast.NewPolicy, pullWait time.Duration) sim.Factory {
-	return func(_ int, now time.Duration, cfg core.Config) (sim.Node, error) {
-		cfg.Policy, cfg.PullWait = policy, pullWait
-		return core.New(now, cfg)
+// withPolicy is Floodlight's node with another choice of eager links. pullWait is zero for a policy that has no timeout.
+func withPolicy(policy broadcast.NewPolicy, pullWait time.Duration, variants []string) (sim.Factory, error) {
+	pushOnly := true
+	for _, variant := range variants {
+		switch wait, _ := time.ParseDuration(variant); { // zero if it is no time
+		case variant == "pull":
+			pushOnly = false
+		case pullWait != 0 && wait > 0 && wait <= time.Minute:
+			pullWait = wait
+		default:
+			return nil, fmt.Errorf("%.40q is neither \"pull\" nor, for plumtree, a timeout of up to a minute such as 300ms", variant)
+		}
 	}
+	return func(_ int, now time.Duration, cfg core.Config) (sim.Node, error) {
+		cfg.Policy, cfg.PullWait, cfg.PushOnly = policy, pullWait, pushOnly
+		return core.New(now, cfg)
+	}, nil
 }

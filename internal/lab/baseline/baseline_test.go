@@ -107,6 +107,15 @@ func TestADrowningBaselineEndsWithARecord(t *testing.T) {
 	}
 }
 
+func TestOnlyWithPullDoesASwampedFloodStopPushing(t *testing.T) {
+	t.Parallel()
+	world := valley(t, 40, 600, 60)
+	world.Radio.DeviceMbitS = 1.4
+	if plain, pulling := run(t, world, "flood"), run(t, world, "flood+pull"); pulling.AirtimeRatio > 0.8*plain.AirtimeRatio {
+		t.Errorf("the airtime ratio is %.2f with +pull, and %.2f without", pulling.AirtimeRatio, plain.AirtimeRatio)
+	}
+}
+
 func TestFindRefusesWhatItDoesNotKnow(t *testing.T) {
 	for _, name := range []string{"", "pigeon", "flood+1s", "plumtree+", "plumtree+0s", "plumtree+2h", "localmesh2+", "localmesh2+no-echo+wings"} {
 		if _, err := baseline.Find(name); err == nil {

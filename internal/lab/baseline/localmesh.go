@@ -6,7 +6,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"floodlight.example/floodlight/internal/core"
@@ -31,9 +30,9 @@ type mending struct {
 	catchUp     bool // fetch what a new neighbour has
 }
 
-func parseMending(list string) (m mending, err error) {
+func parseMending(names []string) (m mending, err error) {
 	switches := map[string]*bool{"no-echo": &m.noEcho, "no-path": &m.noPath, "steady-links": &m.steadyLinks, "catch-up": &m.catchUp}
-	for name := range strings.SplitSeq(list, "+") {
+	for _, name := range names {
 		if switches[name] == nil {
 			return m, fmt.Errorf("localmesh2 takes +no-echo, +no-path, +steady-links and +catch-up, not %.40q", name)
 		}
