@@ -54,17 +54,18 @@ func TestNeighbourCannotKeepANodeCatchingUpForEver(t *testing.T) {
 	}
 }
 
-// Only the first phone of the row has the history. The others may meet before they can know of it.
+// Only the first phone of the row has the history, and its link is so poor that the others keep level with each other.
 func TestRowOfEmptyPhonesWaitsForTheHistory(t *testing.T) {
-	const phones, count = 6, 600
+	const phones, count = 6, 1200
 	s := row(phones, 150)
-	s.Radio.DeviceMbitS, s.Radio.DialFailure = 0.4, 0
+	s.Radio.DeviceMbitS, s.Radio.DialFailure, s.Radio.LossEdge, s.Phones[0].X = 1.5, 0, 0.7, -48
 	for i := range count {
 		s.Sends = append(s.Sends, scenario.Send{At: time.Duration(i) * time.Millisecond, Kind: message.Status, Bytes: 2000})
 	}
 	for phone := 1; phone < phones; phone++ {
 		strike(s, 0, phone, scenario.Crash)
-		strike(s, 5*float64(phone), phone, scenario.Start)
+		// Each has time to link before the next starts. Two empty phones that meet alone can know no better.
+		strike(s, []float64{1: 4, 20, 25, 30, 35}[phone], phone, scenario.Start)
 	}
 	current := 0
 	simulate(t, s, sim.Options{ObserveEvery: 50 * time.Millisecond, Observe: func(view sim.View) {
@@ -104,7 +105,7 @@ func TestPassedNeedsProof(t *testing.T) {
 		t.Error("a message that is still in the radio counts as passed")
 	}
 	p.leave()
-	p = r.link(wire.Child)
+	r.link(wire.Child)
 	must(t, r.send(message.SOS))
 	if r.run(5 * time.Second); passed(1) || !passed(2) {
 		t.Errorf("lost with the old link: %v; confirmed on the new: %v", passed(1), passed(2))

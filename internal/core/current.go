@@ -18,13 +18,17 @@ type currency struct {
 	toldFetching  link.Set // links whose adverts say that this node is fetching
 }
 
-func (n *Node) catchingUp() bool {
+// behind is the links that have old messages for the node.
+func (n *Node) behind() link.Set {
+	behind := n.lacking
 	for s := range n.views.Up().All() {
-		if n.puller.Behind(s) {
-			return true
-		}
+		behind.Put(s, behind.Has(s) || n.puller.Behind(s))
 	}
-	return !n.current || n.lacking != 0 || n.spill != nil || n.cfg.Store.Losses() != n.losses
+	return behind
+}
+
+func (n *Node) catchingUp() bool {
+	return !n.current || n.behind() != 0 || n.spill != nil || n.cfg.Store.Losses() != n.losses
 }
 
 // reviewCurrency works out whether the node has become current, and whom to tell that more is coming.
@@ -36,7 +40,7 @@ func (n *Node) reviewCurrency() {
 	up, wasCurrent := n.views.Up(), n.current
 	sources := n.lacking
 	if !n.current {
-		awaited := up &^ n.searched
+		awaited := up&^n.searched | n.behind()
 		sources |= awaited
 		for s := range n.fetchingPeers.All() {
 			if _, linkedAt := n.views.Peer(s); n.now < max(linkedAt, n.backlogAt)+believeFor {
@@ -54,6 +58,9 @@ func (n *Node) reviewCurrency() {
 		n.toldFetching = up
 	} else if sources != 0 {
 		n.toldFetching = up &^ sources
+	}
+	for s := range (told &^ n.toldFetching).All() { // an advert would overtake what the node has just fetched
+		n.toldFetching.Put(s, n.scheduler.Queued(s) > 0 || !n.oldNews.Empty())
 	}
 	if !wasCurrent { // otherwise the next heartbeat will do
 		n.tree.Owe(told ^ n.toldFetching)

@@ -86,7 +86,7 @@ func (s *spill) exhausted() bool { return s != nil && len(s.relayed) == maxRelay
 
 // wants reports whether an old message is worth fetching.
 func (s *spill) wants(key message.Key) bool {
-	return s == nil || !s.hasRelayed(key) && !(s.exhausted() && s.refused[key.Kind()])
+	return s == nil || !s.hasRelayed(key) && (!s.exhausted() || !s.refused[key.Kind()])
 }
 
 func (s *spill) add(m *message.Message) {

@@ -43,7 +43,8 @@ func (set *Set) Put(s Slot, in bool) {
 // All yields the slots in ascending order.
 func (set Set) All() iter.Seq[Slot] {
 	return func(yield func(Slot) bool) {
-		for rest := set; rest != 0 && yield(Slot(bits.TrailingZeros64(uint64(rest)))); rest &= rest - 1 {
+		for rest := set; rest != 0 && yield(Slot(bits.TrailingZeros64(uint64(rest)))); {
+			rest &= rest - 1
 		}
 	}
 }
