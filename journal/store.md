@@ -93,7 +93,8 @@ message, and further from the message.
   random clocks. Stepping back in the log instead brought that page of history to 93 µs.
 - With the power cut at every step, one message never reached the application. A crash had skipped its
   batch, the application's receipt was unknown as well, and the keeper's `Resume` reported no gap. It now
-  reports all history so far as the gap. The test's cuts, seeds and checks stayed as they were.
+  reported all history so far as the gap. The test's cuts, seeds and checks stayed as they were. The library
+  turned out to drop that gap, so `Resume` now hands such a batch over instead ([review.md](review.md)).
 
 Found by rereading: a key file cut to nothing passed for a first start, and a scrub as slow as the log's
 growth would never have come round again.
