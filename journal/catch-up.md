@@ -64,7 +64,7 @@ all count against it.
   was the window, counted in messages, which small ones emptied before the next want had crossed.
 - Bodies of 30 bytes still miss 80%. Listing a key and asking for it take 18 bytes, against 139 for the whole
   message. Asking for a range would save half of that, but then two neighbours could send the same message.
-  The scenarios' mean body is about 400 bytes, which gives 88% and 83%.
+  Tidewater's mean body is about 400 bytes, which gives 88% and 83%.
 
 Within each kind the order is strictly newest first. About one status passes for every eight SOS, since no
 class may starve.

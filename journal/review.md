@@ -44,8 +44,8 @@ clears the flag overtook the last queued messages. The flag now stays until that
 | --- | --- |
 | A neighbour's search could take a send before its sync | A send that then failed turned up elsewhere. |
 | A slow neighbour counted as a full mesh once the radio was 40% busy | Status refused after 7 s, with every other link keeping up. A link that moves under a quarter of the fastest no longer counts. |
-| Two links that took nothing used up a slow radio's turns | Only SOS moved on the other links. |
-| An offer slept out a long wait that had since shortened | A first fetch after 2.5 s in place of 0.4 s. |
+| Two links that took nothing used up a slow radio's turns | Status stopped on the other links. |
+| An offer slept out a long wait that had since shortened | Nothing was fetched in a lazy link's first 2 s. |
 | A root with no links had no timer | It kept a valley's rank for ever, to offer on its return. |
 | A cheap parent that is always late was left and taken back at every heartbeat | 11 of 300 random meshes never settled, and 2 with the fix. A valley of 1,500 phones and 10 km went from 1.82 to 1.85 s. |
 

@@ -72,6 +72,11 @@ func (r *rig) want(period time.Duration, want ...pull) {
 	}
 }
 
+func (r *rig) news() int {
+	fresh, old := r.News()
+	return fresh + old
+}
+
 func key(n int) message.Key { return message.NewKey(message.Status, 0, uint64(n)) }
 
 func TestMessageThatTheTreeBringsIsNotPulled(t *testing.T) {
@@ -148,8 +153,8 @@ func TestEndlessOffersAreBounded(t *testing.T) {
 	if asked := len(r.run(patience)); asked != window {
 		t.Errorf("%d were asked for at once, want %d", asked, window)
 	}
-	if r.Lost(0); r.Missing() != 0 || r.News() != 0 {
-		t.Errorf("%d are missing, %d of them news, after the link has gone", r.Missing(), r.News())
+	if r.Lost(0); r.Missing() != 0 || r.news() != 0 {
+		t.Errorf("%d are missing, %d of them news, after the link has gone", r.Missing(), r.news())
 	}
 }
 
@@ -181,8 +186,8 @@ func TestEveryMessageComesOnceWhateverOthersDo(t *testing.T) {
 				r.Lost(link.Slot(1 + random.IntN(slots-1)))
 			}
 		}
-		if r.want(time.Minute); r.Missing() != 0 || r.News() != 0 || r.Due() != link.Never {
-			t.Fatalf("seed %d: %d are still noted as missing, %d as news", seed, r.Missing(), r.News())
+		if r.want(time.Minute); r.Missing() != 0 || r.news() != 0 || r.Due() != link.Never {
+			t.Fatalf("seed %d: %d are still noted as missing, %d as news", seed, r.Missing(), r.news())
 		}
 	}
 }

@@ -19,7 +19,11 @@ func liveBytes() int {
 
 // Each message takes a sixth of the radio on each link, so the radio is busy but not full.
 func TestSlowNeighboursHoldUpNobody(t *testing.T) {
-	for _, bitsPerSecond := range []int{wifi, bluetooth} {
+	radios := []int{bluetooth, wifi}
+	if testing.Short() {
+		radios = radios[:1]
+	}
+	for _, bitsPerSecond := range radios {
 		for _, slowShare := range []float64{0, 0.01} {
 			t.Run(fmt.Sprint(bitsPerSecond, "/", slowShare), func(t *testing.T) {
 				r := newRig(t, bitsPerSecond)
