@@ -118,6 +118,8 @@ func (v *Views) myMove(now time.Duration, p *peer) bool {
 	switch {
 	case v.turns.crowded(now):
 		return true
+	case v.awaitsTurn() && !p.crowded() && !p.lone() && waited < crowdedWait:
+		return false
 	case p.crowded() && p.Free == 0:
 		return !v.dialling() && waited >= crowdedWait
 	case !p.roomy():
@@ -127,6 +129,9 @@ func (v *Views) myMove(now time.Duration, p *peer) bool {
 	}
 	return !v.dialling() && (waited >= 2*unsettledWait || v.rand.IntN(min(int(p.common())+1, v.rivals())+1) < 2)
 }
+
+// awaitsTurn reports whether the node's last free slot should be kept for a crowded phone's call.
+func (v *Views) awaitsTurn() bool { return v.survey.hubs != 0 && v.free() == 1 }
 
 // worthACut reports whether a phone has waited long enough for either end to split its own piece.
 func (p *peer) worthACut(now time.Duration) bool {

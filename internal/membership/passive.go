@@ -81,7 +81,7 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	v.weighLinks(now)
 	v.drawLots(now)
 	v.Review(now)
-	if !v.filtered {
+	if !v.filtered && !v.awaitsTurn() {
 		v.improve(now)
 	}
 	// Every other scan listens only for other clusters, so that one foreign beacon is found in a crowd.

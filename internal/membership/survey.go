@@ -13,10 +13,11 @@ import (
 // sender hears, and the node checks whether it hears that witness too.
 
 const (
-	// narrowCommon is the most common neighbours that a pair has if it is, near enough, the only way across.
+	// fewPhones is the most that a phone hears if it depends on each of them.
+	fewPhones = 3
+	// A pair is probably, and almost surely, without a common neighbour when the estimate has fallen this far.
 	narrowCommon = 2.5
-	// loneCommon is the same for a pair that has none, with room for the estimate's error.
-	loneCommon = 0.7
+	loneCommon   = 0.7
 	// recentWitnesses is how many it takes for the older ones to count half.
 	recentWitnesses = 32
 )
@@ -80,10 +81,13 @@ func (p *peer) common() float64 {
 	return float64(max(p.Hears, 1)-1) * (float64(p.circle.known) + 0.5) / float64(p.circle.witnesses+1)
 }
 
-// narrow reports whether hardly any phone nearby could stand in for this node as p's neighbour.
-func (p *peer) narrow() bool { return p.common() <= narrowCommon }
+// narrow reports whether p has hardly any other neighbours, or shares none with this node.
+func (p *peer) narrow() bool {
+	strayWitnesses := p.circle.witnesses / 7 // tags collide, and phones move
+	return p.Hears <= fewPhones || p.circle.known <= strayWitnesses && p.common() <= narrowCommon
+}
 
-// lone reports whether none could.
+// lone reports whether no phone nearby could stand in for this node as p's neighbour.
 func (p *peer) lone() bool { return p.common() < loneCommon }
 
 // novelty is the share of p's circle that is in range of none of the node's other neighbours, nor of
