@@ -6,7 +6,8 @@ import (
 	"floodlight.example/floodlight/internal/link"
 )
 
-var GraftShare, KeepShare = 0.3, 0.15
+// A lazy link is grafted when it is first with graftShare of the fresh messages, and stays so down to keepShare.
+const graftShare, keepShare = 0.3, 0.15
 
 // grafting lets the messages themselves mend a tree that heartbeats say is whole. When a lying phone
 // sits in the tree and passes nothing on, the node asks the lazy link that it keeps pulling from to push.
@@ -29,7 +30,7 @@ func (n *Node) reviewGrafts() {
 	}
 	for s := range n.views.Up().All() {
 		share := float64(n.links[s].firsts) / float64(n.firsts)
-		graft := !n.fresh.pulling && !n.eager.Has(s) && n.links[s].wasLazy && (share >= GraftShare || n.grafts.Has(s) && share >= KeepShare)
+		graft := !n.fresh.pulling && !n.eager.Has(s) && n.links[s].wasLazy && (share >= graftShare || n.grafts.Has(s) && share >= keepShare)
 		if graft != n.grafts.Has(s) {
 			n.grafts.Put(s, graft)
 			n.tree.SetGraft(s, graft)

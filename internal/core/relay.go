@@ -10,20 +10,11 @@ import (
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/schedule"
 	"floodlight.example/floodlight/internal/wire"
-	"floodlight.example/floodlight/radio"
 )
 
-var DefaultPullWait = 100 * time.Millisecond
-var OldWait, OldMaxWait = 400 * time.Millisecond, 2500 * time.Millisecond
-var WaitTrips = 6.0
-var MaxLag = 300 * time.Millisecond
-
-var PacedWait = 20 * time.Second
-var ShortBatch = 16
-
 const (
-	// maxBirths bounds the fresh messages whose age the node remembers.
-	maxBirths = 4096
+	// shortBatch is the size of an announcement to a neighbour that is waiting to pull.
+	shortBatch = 16
 	// maxPushedBacklog is far enough below the scheduler's limit that a flood never costs a link.
 	maxPushedBacklog = 8192
 )
@@ -32,11 +23,6 @@ var (
 	errForged = errors.New("a message with a bad signature")
 	errGreedy = errors.New("asked for everything three times over")
 )
-
-// birth is when a fresh message would have been sent, had it never waited.
-type birth struct {
-	tag, ms uint32
-}
 
 // relay is the state of the way forward.
 type relay struct {
@@ -78,22 +64,11 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 	}
 	if age < schedule.FreshFor {
 		n.noteFirst(s)
-	} else if n.scheduler.Paced && n.pushingOld.Has(s) {
+	} else if age >= schedule.LongAgo && n.pushingOld.Has(s) {
 		n.scheduler.Pace(n.now, s, len(raw))
 	}
 	n.forward(m, n.now-age, s)
 	return nil
-}
-
-func (n *Node) noteLag(kind message.Kind, age time.Duration) {
-	switch lag := &n.lag[kind]; {
-	case age >= schedule.FreshFor:
-		n.backlogAt = n.now
-	case age < *lag:
-		*lag -= (*lag - age) / 8
-	default:
-		*lag += (age - *lag) / 32
-	}
 }
 
 // forward pushes a new message along the tree, and announces it on every other link.
@@ -104,12 +79,7 @@ func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 	if m.Kind() == message.Status {
 		push &^= n.relief(fresh).pullingPeers
 	}
-	if fresh {
-		if n.births.Len() == maxBirths {
-			n.births.Pop()
-		}
-		n.births.Push(birth{uint32(m.Key.Tag), uint32(born.Milliseconds())})
-	} else {
+	if n.noteBirth(m.Key, born); !fresh {
 		// An old message is probably not news to a neighbour whose keys this node has yet to search.
 		push &= n.level
 		for s := range push.All() { // a link that is far behind fetches at its own pace
@@ -131,7 +101,7 @@ func (n *Node) announceLater(key message.Key, fresh bool, to link.Set) {
 		news = &n.freshNews
 	}
 	// A neighbour that pulls is waiting for the announcement, so it gets smaller batches.
-	if batched := news.Add(key, to); batched == wire.MaxKeys || batched >= ShortBatch && to&n.relief(fresh).pullingPeers != 0 {
+	if batched := news.Add(key, to); batched == wire.MaxKeys || batched >= shortBatch && to&n.relief(fresh).pullingPeers != 0 {
 		n.announce()
 	} else if batched == 1 {
 		n.tickSoon()
@@ -192,84 +162,4 @@ func (n *Node) offered(s link.Slot, keys []message.Key, in wire.Type) {
 			n.puller.Offer(n.now, s, key, fresh, in == wire.TypeAnswer)
 		}
 	}
-}
-
-func (n *Node) ageOf(b *birth) time.Duration {
-	return time.Duration(uint32(n.now.Milliseconds())-b.ms) * time.Millisecond
-}
-
-// born looks up a message's birth. One that the node does not remember is old.
-func (n *Node) born(key message.Key) time.Duration {
-	for i := n.births.Len() - 1; i >= 0; i-- {
-		if b := n.births.At(i); b.tag == uint32(key.Tag) {
-			return n.now - n.ageOf(b)
-		}
-	}
-	return n.now - wire.MaxAge
-}
-
-func (n *Node) forgetBirths() {
-	for n.births.Len() > 0 && n.ageOf(n.births.At(0)) >= schedule.FreshFor {
-		n.births.Pop()
-	}
-}
-
-// pullWindow is the number of typical messages that keeps a link busy over a long round trip.
-func pullWindow(limits radio.Limits) int {
-	const typicalBits, roundTripsPerSecond = broadcast.TypicalBytes * 8, 5
-	return min(max(limits.BitsPerSecond/typicalBits/roundTripsPerSecond, 32), 512)
-}
-
-// PullWait tells a dead or bypassed tree link from one that is only busy. Announcements outrun queued
-// bodies, so the wait grows with the tree's own delay, or pulls would feed the congestion.
-func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) time.Duration {
-	const treeQuiet, heavy = 300 * time.Millisecond, 4 * time.Second
-	pushed := !w.relief(lane.Fresh()).pulling || lane.Kind() == message.SOS
-	if (w.eager.Has(s) || !pushed) && !w.silent.Has(s) {
-		return 0 // a tree link announces only what it is not going to push
-	}
-	var queued time.Duration
-	if pressure := (*Node)(w).pressure(); pressure >= heavy && lane.Kind() == message.Status {
-		queued = min(2*pressure, 15*time.Second)
-	}
-	switch {
-	case w.silent.Has(s):
-		return link.MaxGap
-	case lane.Fresh() && w.cfg.PullWait != 0:
-		return w.cfg.PullWait + queued
-	case lane.Fresh():
-		return max(DefaultPullWait, time.Duration(WaitTrips*float64((*Node)(w).trip(s)))) + min(w.lag[lane.Kind()], MaxLag) + queued
-	case now < w.backlogAt+treeQuiet+w.airtime(radio.QueueBytes):
-		if w.scheduler.Paced {
-			return PacedWait
-		}
-		return OldMaxWait + queued
-	}
-	return OldWait + (*Node)(w).trip(s) + queued
-}
-
-// Patience is how long a link may take over the next message that was asked of it.
-func (w *wiring) Patience(s link.Slot, lane broadcast.Lane) time.Duration {
-	patience := 150*time.Millisecond + 2*(*Node)(w).trip(s) + w.airtime(2*radio.QueueBytes)
-	if lane.Kind() == message.Status {
-		patience += min((*Node)(w).pressure()/2, 2*time.Second)
-	}
-	if !lane.Fresh() {
-		patience += time.Second
-	}
-	return patience
-}
-
-// Want sends a pull.
-func (w *wiring) Want(s link.Slot, keys []message.Key) {
-	scratch := takeScratch()
-	defer scratch.release()
-	if l := &w.links[s]; l.unserved == 0 {
-		l.wantedAt = w.now
-	}
-	w.links[s].unserved += len(keys)
-	w.counters.Pulled += uint64(len(keys))
-	w.scheduler.Control(s, wire.TypeWant, wire.AppendKeys(scratch.bytes[:0], keys))
-	w.policy.Pulled(s)
-	w.eager = w.policy.Eager(w.tree.Eager(), w.views.Up())
 }

@@ -49,7 +49,7 @@ func (n *Node) Synced(now time.Duration, err error) {
 		if asked := n.unsaved[m.Key]; n.firstSave(m.Key) {
 			born := now
 			if m.Kind() == message.Status && n.views.Up() == 0 {
-				born -= schedule.FreshFor // phones that return together must not release a burst of fresh status
+				born -= schedule.LongAgo // phones that return together must not release a burst of fresh status
 			}
 			n.forward(m, born, link.None)
 			for s := range (asked & n.views.Up() &^ n.pushing).All() {

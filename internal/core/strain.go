@@ -5,16 +5,30 @@ import (
 
 	"floodlight.example/floodlight/internal/broadcast"
 	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/schedule"
 	"floodlight.example/floodlight/internal/tree"
 	"floodlight.example/floodlight/internal/wire"
 )
 
-var FullAt = 6 * time.Second
-var SwampedAt, DeepSwampedAt, RelievedAt, StrainedAt = 0.95, 1.3, 0.75, 0.15
-var JoinShare, JoinAt = 0.2, 2 * time.Second
-var BehindX = 1.5
-var PullingFor = 3 * time.Second
-var OldDiscount time.Duration = 6
+var FullAt = 7 * time.Second
+
+const (
+	// swampedAt is the demand on a radio, as a part of its rate, at which the node turns to pulling.
+	// In a deep mesh it holds out for longer. It turns back below relievedAt of that.
+	swampedAt, deepSwampedAt, relievedAt = 0.95, 1.3, 0.75
+	// pullingFor keeps a node from switching back and forth.
+	pullingFor = 3 * time.Second
+	// A node whose traffic takes joinShare of its radio joins in when the mesh's backlog reaches joinAt.
+	joinShare, joinAt = 0.2, 2 * time.Second
+	// strainedAt is the share of fresh traffic at which a third child costs more.
+	strainedAt = 0.15
+	// overloadAt is the wait of fresh messages which shows that more is offered than can be carried.
+	overloadAt = schedule.FreshFor / 2
+	// unseenBacklog allows for the part of a backlog that has not yet reached the node's neighbours.
+	unseenBacklog = 1.5
+	// oldDiscount divides a backlog of old messages while fresh ones still get through.
+	oldDiscount = 6
+)
 
 // relief is one of the two steps by which a node stops taking pushes: first of old status, then of fresh.
 //
@@ -43,10 +57,10 @@ func (n *Node) takeStock() {
 	queued := n.scheduler.Measure(n.now)
 	n.measureBacklog(queued.Fresh, queued.All)
 
-	copies, limit := float64((n.tree.Branches() &^ n.scheduler.Guests).Len()), SwampedAt
+	copies, limit := float64((n.tree.Branches() &^ n.scheduler.Guests).Len()), swampedAt
 	share := n.freshShare + n.oldShare
 	if n.scheduler.Paced { // pulling costs a long path more than a short queue does
-		limit, share = DeepSwampedAt, n.freshShare
+		limit, share = deepSwampedAt, n.freshShare
 	}
 	n.setSwamped(&n.fresh, copies*n.freshShare/limit, queued.Fresh)
 	n.setSwamped(&n.old, copies*share/limit, queued.All)
@@ -62,23 +76,21 @@ func (n *Node) measureBacklog(fresh, all time.Duration) {
 		const copies = 6
 		rate := max(n.statusRate, 1/n.airtime(broadcast.TypicalBytes*copies).Seconds())
 		behind := func(messages int) time.Duration {
-			return time.Duration(BehindX * float64(messages) / rate * float64(time.Second))
+			return time.Duration(unseenBacklog * float64(messages) / rate * float64(time.Second))
 		}
 		freshNews, oldNews := n.puller.News()
 		fresh, all = max(fresh, behind(freshNews)), max(all, behind(freshNews+oldNews))
 	}
-	if n.overloaded = fresh > OverloadAt || n.overloaded && all > time.Second; n.overloaded {
+	if n.overloaded = fresh > overloadAt || n.overloaded && all > time.Second; n.overloaded {
 		n.backlog = all
 	} else {
-		n.backlog = max(fresh, all/OldDiscount)
+		n.backlog = max(fresh, all/oldDiscount)
 	}
 }
 
-var OverloadAt = 1500 * time.Millisecond
-
 // setSwamped takes the demand on the radio, as a part of what it can carry, and the wait in its queues.
 func (n *Node) setSwamped(r *relief, demand float64, queued time.Duration) {
-	if swamped := demand > 1 || r.swamped && demand > RelievedAt || queued > time.Second; swamped != r.swamped {
+	if swamped := demand > 1 || r.swamped && demand > relievedAt || queued > time.Second; swamped != r.swamped {
 		r.swamped, n.changed = swamped, true
 		n.tree.Owe(n.views.Up())
 	}
@@ -86,14 +98,14 @@ func (n *Node) setSwamped(r *relief, demand float64, queued time.Duration) {
 
 func (n *Node) reviewPulling() {
 	// Pushes and pulls side by side waste both, so in a mesh that is filling up everyone pulls.
-	filling := n.overloaded || n.freshShare+n.oldShare > JoinShare && n.tree.MeshPressure() >= JoinAt && !n.scheduler.Paced
-	n.setPulling(&n.fresh, n.overloaded || filling && n.tree.MeshPressure() >= 2*JoinAt)
+	filling := n.overloaded || n.freshShare+n.oldShare > joinShare && n.tree.MeshPressure() >= joinAt && !n.scheduler.Paced
+	n.setPulling(&n.fresh, n.overloaded || filling && n.tree.MeshPressure() >= 2*joinAt)
 	n.setPulling(&n.old, filling || n.fresh.pulling)
 }
 
 func (n *Node) setPulling(r *relief, must bool) {
 	if must || r.swamped || r.swampedPeers&n.tree.Branches() != 0 {
-		r.pullingUntil = n.now + PullingFor
+		r.pullingUntil = n.now + pullingFor
 	}
 	if pulling := n.now < r.pullingUntil && !n.cfg.PushOnly; pulling != r.pulling {
 		r.pulling, n.changed = pulling, true
@@ -133,7 +145,7 @@ func (st *strain) hearStrain(s link.Slot, flags wire.AdvertFlags) {
 }
 
 func (n *Node) load() tree.Load {
-	load := tree.Load{Strained: n.peakShare > StrainedAt, Pressure: uint8(min(n.backlog*4/time.Second, 255))}
+	load := tree.Load{Strained: n.peakShare > strainedAt, Pressure: uint8(min(n.backlog*4/time.Second, 255))}
 	n.views.Load(n.now, &load)
 	return load
 }

@@ -5,14 +5,21 @@ import (
 
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/tree"
 )
 
-var PaceDepth uint32 = 60
-var TrunkHeight uint32 = 10
-var PaceUse, LeastShare, PaceShare = 0.68, 0.03, 0.12
-var LongWave = 25 * time.Second
-var GuestFor = 6 * time.Second
-var GuestShare = 0.06
+const (
+	// paceDepth is the hops from the root beyond which backlog is paced. Over fewer, a queue at each adds little.
+	paceDepth = 60
+	// paceUse is the load on a radio above which its queue grows quickly.
+	paceUse = 0.68
+	// Backlog's share of the radio, on each link, lies between these. With the greater, 3,600 messages take 7 s.
+	leastShare, paceShare = 0.03, 0.12
+	// longWave is how long backlog is held to that.
+	longWave = 25 * time.Second
+	// A new link is a guest for guestFor, where fresh traffic takes more than guestShare.
+	guestFor, guestShare = 6 * time.Second, 0.06
+)
 
 // traffic measures the messages that reach the node. A share is the part of the radio that one copy of them takes.
 type traffic struct {
@@ -61,8 +68,8 @@ func (n *Node) measureTraffic(elapsed float64) {
 
 // reviewPacing protects fresh messages in a deep mesh, where whatever one waits for is paid at every hop.
 func (n *Node) reviewPacing() {
-	n.scheduler.Paced = n.tree.Depth() >= PaceDepth
-	n.scheduler.Trunk = n.tree.Height() >= TrunkHeight
+	n.scheduler.Paced = n.tree.Depth() >= paceDepth
+	n.scheduler.Trunk = n.tree.Height() >= tree.TrunkHeight
 	n.scheduler.Guests = n.guests()
 	n.scheduler.Share = n.backlogShare()
 }
@@ -70,24 +77,24 @@ func (n *Node) reviewPacing() {
 // backlogShare is the part of the radio that paced backlog may take on each link: what fresh traffic
 // leaves of a load that is still quick. A wave of backlog that has gone on for long gets more, to be in time.
 func (n *Node) backlogShare() float64 {
-	const lull, doubling = 2 * time.Second, 10 * time.Second
+	const lull, doubling = 2 * time.Second, 6 * time.Second
 	if n.now > n.backlogAt+lull {
 		n.backlogSince = n.now
 	}
-	late := float64(max(n.now-n.backlogSince-LongWave, 0)) / float64(doubling)
-	room := PaceUse/float64(max(n.tree.Branches().Len(), 3)) - max(n.freshShare, n.steadyShare)
-	return min(max(room, LeastShare), PaceShare) + late*PaceShare
+	late := float64(max(n.now-n.backlogSince-longWave, 0)) / float64(doubling)
+	room := paceUse/float64(max(n.tree.Branches().Len(), 3)) - max(n.freshShare, n.steadyShare)
+	return min(max(room, leastShare), paceShare) + late*paceShare
 }
 
 // guests is the new links that a busy trunk node has no room for. A returning phone takes the first link
 // that comes up as its parent, and would hold up the whole valley until it had found a better one.
 func (n *Node) guests() (guests link.Set) {
-	if !n.scheduler.Paced || !n.scheduler.Trunk || n.peakShare < GuestShare {
+	if !n.scheduler.Paced || !n.scheduler.Trunk || n.peakShare < guestShare {
 		return 0
 	}
 	for s := range (n.views.Up() &^ n.tree.Trunk()).All() {
 		_, since := n.views.Peer(s)
-		guests.Put(s, n.now < since+GuestFor)
+		guests.Put(s, n.now < since+guestFor)
 	}
 	return guests
 }

@@ -8,10 +8,10 @@ import (
 	"floodlight.example/floodlight/radio"
 )
 
-var BusyTick = 100 * time.Millisecond
-
 const (
-	idleTick = time.Second
+	// shortestTick spaces announcements, and the frames that show a link to be alive, while there is traffic.
+	shortestTick = 100 * time.Millisecond
+	idleTick     = time.Second
 	// busyRate is the messages a second above which a silent link costs enough to be worth watching closely.
 	busyRate = 8
 )
@@ -29,7 +29,7 @@ type pace struct {
 func newPace(now time.Duration, limits radio.Limits) pace {
 	p := pace{nsPerByte: 8e9 / float64(max(limits.BitsPerSecond, 1)), tickAt: now, tickedAt: now, watchAt: link.Never}
 	// Each tick costs a frame on every link, which should stay a small part of a slow radio.
-	p.busyTick = min(max(BusyTick, p.airtime(48<<10)), idleTick)
+	p.busyTick = min(max(shortestTick, p.airtime(48<<10)), idleTick)
 	return p
 }
 

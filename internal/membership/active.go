@@ -73,7 +73,7 @@ type Views struct {
 func New(now time.Duration, port radio.Port, addr radio.Addr, slots int, t *tree.Tree, node Node, random *rand.Rand) *Views {
 	return &Views{
 		slots: make([]slot, slots), addr: addr, port: port, tree: t, node: node, rand: random,
-		allowance: MaxAllowance, allowedAt: now, dialTime: 2 * time.Second,
+		allowance: maxAllowance, allowedAt: now, dialTime: 2 * time.Second,
 	}
 }
 
@@ -166,7 +166,7 @@ func (v *Views) Close(now time.Duration, s link.Slot) {
 // Broken closes a link that has gone silent. The node may dial one more phone to make up for it.
 func (v *Views) Broken(now time.Duration, s link.Slot) {
 	v.restless++
-	v.allowance = min(v.allowance+1, MaxAllowance)
+	v.allowance = min(v.allowance+1, maxAllowance)
 	v.Close(now, s)
 	v.Review(now)
 }

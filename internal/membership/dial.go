@@ -9,19 +9,22 @@ import (
 )
 
 // Dials that the node does not need come out of a small allowance, so that a still crowd stops dialling.
-var MaxAllowance = 6.0
+const (
+	maxAllowance   = 6.0
+	allowanceEvery = 30 * time.Minute
+	// leafReserve is the part of the allowance that is kept for dials that matter to more than the node itself.
+	leafReserve = 2.0
+	// mostLinks is as many as a node dials for. Each further link costs announcements, and adds little.
+	mostLinks = 5
+)
 
-const allowanceEvery = 30 * time.Minute
-
-var (
-	MostLinks           = 5
-	FarBias     float32 = 1
-	LeafGain    uint32  = 2 * tree.Hop
-	TallGain    uint32  = tree.Hop * 3 / 4
-	TallHeight  uint32  = 4
-	LeafChance          = 0.5
-	TallCost            = 0.34
-	LeafReserve         = 2.0
+// A node with tallHeight hops below it takes any short cut of about a hop, and pays little for it.
+// Others try half of the time, for two hops.
+const (
+	tallHeight         = 4
+	tallGain, tallCost = tree.Hop * 3 / 4, 0.34
+	leafGain           = 2 * tree.Hop
+	leafChance         = 0.5
 )
 
 // best returns the callable phone with the highest score among those that qualify, or nil.
@@ -39,7 +42,7 @@ func (v *Views) best(now time.Duration, score func(*peer) (float32, bool)) (best
 // appeal scores a phone as a neighbour. A weak signal is a long hop, and long hops make a short path.
 // The noise keeps a crowd from all choosing the same phone.
 func (v *Views) appeal(p *peer) float32 {
-	return -FarBias*p.signalDBm + 4*v.rand.Float32() - 6*float32(p.failures) - 2*float32(v.scans-p.scan) + 3*float32(min(p.Free, 2))
+	return -p.signalDBm + 4*v.rand.Float32() - 6*float32(p.failures) - 2*float32(v.scans-p.scan) + 3*float32(min(p.Free, 2))
 }
 
 func (v *Views) afford(cost float64) bool {
@@ -60,7 +63,7 @@ func (v *Views) improve(now time.Duration) {
 		return
 	}
 	unbacked := !v.place.Backed && !v.place.Root && v.place.Size > 1 && v.rooted()
-	wanted := v.taken.Len() < min(max(len(v.slots)-1, 3), MostLinks) && v.allowance >= 1+LeafReserve
+	wanted := v.taken.Len() < min(max(len(v.slots)-1, 3), mostLinks) && v.allowance >= 1+leafReserve
 	if !unbacked && !wanted {
 		return
 	}
@@ -99,9 +102,9 @@ func (v *Views) comparable(p *peer) bool {
 // shortcut dials a phone that is nearer the root than the node's parent. The longer the way beyond
 // a node, the more messages' last hop its gain shortens, so the readier it is to try.
 func (v *Views) shortcut(now time.Duration) bool {
-	gain, cost := TallGain, TallCost
-	if v.place.Height < TallHeight {
-		if gain, cost = LeafGain, 1; v.allowance < LeafReserve || v.rand.Float64() > LeafChance {
+	gain, cost := uint32(tallGain), tallCost
+	if v.place.Height < tallHeight {
+		if gain, cost = leafGain, 1; v.allowance < leafReserve || v.rand.Float64() > leafChance {
 			return false
 		}
 	}

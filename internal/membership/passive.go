@@ -75,7 +75,7 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	const restlessFor = 30 * time.Second
 	elapsed := now - v.allowedAt
 	v.restless *= math.Exp(-float64(elapsed) / float64(restlessFor))
-	v.allowance, v.allowedAt = min(v.allowance+float64(elapsed)/float64(allowanceEvery), MaxAllowance), now
+	v.allowance, v.allowedAt = min(v.allowance+float64(elapsed)/float64(allowanceEvery), maxAllowance), now
 
 	v.scanTime = elapsed
 	v.weighLinks(now)

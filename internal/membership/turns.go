@@ -142,7 +142,7 @@ func (v *Views) endTurn(now time.Duration, waiter *peer, longest time.Duration) 
 	}
 	inTime := time.Duration(t.pieces)*(v.dialTime+t.stay) < time.Duration(rotating)*limit
 	switch {
-	case 		h > holdWide && rotating > 0 && !waiter.narrow() && !t.crowded(now),
+	case h > holdWide && rotating > 0 && !waiter.narrow() && !t.crowded(now),
 		h == holdHeavy && inTime && now < waiter.apartSince+longestRound+v.dialTime,
 		h == holdHub && inTime:
 		return false

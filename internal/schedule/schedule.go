@@ -1,7 +1,7 @@
 // Package schedule decides what a node's radio sends next.
 //
-// Control goes first, then fresh SOS, then other fresh messages and old SOS, then backlog, and no class
-// starves. Priority ends at the radio's queue, so each class may fill only a few milliseconds of it.
+// Control goes first, then fresh SOS, then other fresh messages, then old SOS, then other backlog, and no
+// class starves. Priority ends at the radio's queue, so each class may fill only a few milliseconds of it.
 // Queues hold keys, not messages, and catch-up makes good whatever a full queue turns away.
 package schedule
 
@@ -15,53 +15,6 @@ import (
 	"floodlight.example/floodlight/radio"
 )
 
-// FreshFor is how long a message may wait, over all its hops, and still count as fresh. Time in flight
-// is left out, so that the limit does not depend on the size of the mesh.
-var FreshFor = 3 * time.Second
-
-var LeastPack = 700
-var PackMicros, BacklogPackMicros = 600, 1600
-
-const (
-	// typicalBytes stands in for the size of a message that has not been read yet.
-	typicalBytes = 600
-	// paceWithin is the seconds in which a paced queue is meant to drain, however long it is.
-	paceWithin = 30.0
-	// longAgo is the wait after which an SOS is part of a backlog, and no longer one that was held up on its way.
-	longAgo = 12 * time.Second
-	// maxQueued bounds the entries on one link.
-	maxQueued = 1 << 15
-	// starveAfter is how many messages may pass a waiting class before it gets one in.
-	starveAfter = 8
-)
-
-type class uint8
-
-const (
-	freshSOS class = iota
-	fresh
-	oldSOS
-	wantedBacklog
-	pushedBacklog
-	classes
-)
-
-func (s *Scheduler) classOf(slot link.Slot, kind message.Kind, age time.Duration, pushed bool) class {
-	switch {
-	case kind == message.SOS && age < FreshFor:
-		return freshSOS
-	case kind == message.SOS && pushed && (s.Paced || age >= longAgo):
-		return oldSOS
-	case s.Guests.Has(slot) && !pushed:
-		return wantedBacklog
-	case kind == message.SOS || age < FreshFor && !s.Guests.Has(slot):
-		return fresh
-	case pushed:
-		return pushedBacklog
-	}
-	return wantedBacklog
-}
-
 // Node is what a Scheduler needs from the rest of the node.
 type Node interface {
 	// Get returns a queued message, or nil if it is no longer held.
@@ -70,15 +23,6 @@ type Node interface {
 	Sent(now time.Duration, s link.Slot, key message.Key)
 	// Overflowed reports that a link has fallen too far behind to be kept.
 	Overflowed(s link.Slot)
-}
-
-// backlog is the part of a link's state that exists only while messages wait.
-type backlog struct {
-	queues [classes]fairQueue
-	passed [classes]uint8
-	queued map[message.Key]struct{} // a key that has left this is skipped when its turn comes
-	count  int
-	wanted int // entries that the neighbour asked for
 }
 
 type outlet struct {
@@ -104,20 +48,12 @@ type Scheduler struct {
 
 	windows, packs [classes]int // bytes in the radio, and in one frame
 	frameBytes     int
-	fast           bool
-	turn           int
+	fast           bool // a message takes less than the radio's window
 	bytesPerSecond int
 
 	// Order is the links in the order that they are served.
 	Order []link.Slot
-	// Paced spreads pushed backlog out, so that it does not add its queue to every hop of a long path.
-	Paced bool
-	// Share is the part of the radio that paced backlog may take on each link.
-	Share float64
-	// Trunk paces backlog that was asked for too, at a node that a long path runs through.
-	Trunk bool
-	// Guests are links on which all but fresh SOS counts as backlog.
-	Guests link.Set
+	Pacing
 	meter
 }
 
@@ -127,17 +63,7 @@ func New(port radio.Port, limits radio.Limits, slots int, node Node) *Scheduler 
 		port: port, node: node, outlets: make([]outlet, slots), due: link.Never,
 		frameBytes: limits.FrameBytes, bytesPerSecond: max(limits.BitsPerSecond/8, 1),
 	}
-	const most = radio.QueueBytes * 3 / 4
-	leastPack := LeastPack
-	window := limits.WindowBytes()
-	fresh := window
-	if s.fast = window > message.MaxBytes; s.fast { // a fast radio can spare the time to keep a few frames in hand
-		fresh = window * 5 / 2
-	}
-	s.windows = [classes]int{min(max(4*window, 4096), most+1024), min(fresh, most), window, min(fresh, 2*window, most), window}
-	short := min(max(s.bytesPerSecond*PackMicros/1e6, leastPack), s.frameBytes)
-	long := min(max(s.bytesPerSecond*BacklogPackMicros/1e6, leastPack), s.frameBytes)
-	s.packs = [classes]int{short, short, long, long, long}
+	s.setWindows(limits)
 	return s
 }
 
@@ -205,107 +131,6 @@ func (s *Scheduler) Serve(now time.Duration, slot link.Slot, key message.Key, bo
 	s.enqueue(slot, s.classOf(slot, key.Kind(), now-born, false), entry{key: key, born: born, queuedAt: now, from: slot})
 }
 
-// Cancel takes a message out of a link's queue, because the neighbour turns out to have it.
-func (s *Scheduler) Cancel(slot link.Slot, key message.Key) {
-	if s.waiting.Has(slot) {
-		delete(s.outlets[slot].backlog.queued, key)
-	}
-}
-
-// Withdraw takes the pushes of old status, or of all, out of a link's queue, and passes each to announce instead.
-func (s *Scheduler) Withdraw(now time.Duration, slot link.Slot, all bool, announce func(key message.Key, fresh bool)) {
-	b := s.outlets[slot].backlog
-	if b == nil {
-		return
-	}
-	for _, c := range [...]class{pushedBacklog, fresh} {
-		if c == fresh && !all {
-			break
-		}
-		var kept fairQueue
-		for len(b.queues[c].lanes) > 0 {
-			e := b.queues[c].pop()
-			if e.bytes == 0 || e.key.Kind() == message.SOS {
-				kept.push(e)
-			} else if s.leave(slot, e) {
-				announce(e.key, now-e.born < FreshFor)
-			}
-		}
-		b.queues[c] = kept
-	}
-	s.ready.Put(slot, true)
-}
-
-// leave accounts for an entry that has been popped for good, and reports whether it was still wanted.
-func (s *Scheduler) leave(slot link.Slot, e entry) bool {
-	b := s.outlets[slot].backlog
-	_, wanted := b.queued[e.key]
-	delete(b.queued, e.key)
-	if b.count--; e.bytes == 0 {
-		b.wanted--
-	}
-	return wanted
-}
-
-func (s *Scheduler) enqueue(slot link.Slot, c class, e entry) {
-	o := &s.outlets[slot]
-	if o.backlog == nil {
-		o.backlog = &backlog{queued: map[message.Key]struct{}{}}
-	}
-	if o.backlog.count >= maxQueued {
-		s.node.Overflowed(slot)
-		return
-	}
-	if o.backlog.count++; e.bytes == 0 {
-		o.backlog.wanted++
-	}
-	o.backlog.queued[e.key] = struct{}{}
-	o.backlog.queues[c].push(e)
-	s.waiting.Put(slot, true)
-	s.ready.Put(slot, true)
-}
-
-func (s *Scheduler) mayGo(now time.Duration, o *outlet, c class, bytes int) bool {
-	return o.load() < s.window(o, c) && (c == freshSOS || s.hasAir(now)) && (!s.paced(c) || now >= o.paceAt || o.bulk && o.unsent()+bytes <= s.packs[c])
-}
-
-// window is the bytes under which a link takes another message. A frame needs airtime at one end and
-// then at the other, so one at a time is half the rate: too slow for a neighbour that has much to fetch.
-func (s *Scheduler) window(o *outlet, c class) int {
-	const much = 16
-	if !s.fast && o.backlog != nil && o.backlog.wanted >= much && s.waiting.Len() == 1 {
-		return s.windows[freshSOS]
-	}
-	return s.windows[c]
-}
-
-func (s *Scheduler) paced(c class) bool {
-	return s.Paced && c > fresh && (c != wantedBacklog || s.Trunk)
-}
-
-var WantedCost = 0.6
-
-// hasAir keeps a slow radio to a few frames at a time over all its links, since SOS queues behind them all.
-// A link that has not moved for a while is stuck on its neighbour, and holds up nobody else.
-func (s *Scheduler) hasAir(now time.Duration) bool {
-	if s.fast {
-		return true
-	}
-	busy := 0
-	for _, slot := range s.Order {
-		o := &s.outlets[slot]
-		if stuckAt := o.sentAt + StuckAfter; o.load() >= s.windows[fresh] && (now < stuckAt || o.unsent() > 0 && o.inRadio < s.windows[fresh]) {
-			if busy++; busy == BusyLinks {
-				s.due = min(s.due, max(stuckAt, now+StuckAfter/4))
-				return false
-			}
-		}
-	}
-	return true
-}
-
-var StuckAfter, BusyLinks = 200 * time.Millisecond, 2
-
 // write commits a message to a link's stream.
 func (s *Scheduler) write(now time.Duration, slot link.Slot, c class, m *message.Message, born time.Duration) {
 	o := &s.outlets[slot]
@@ -321,27 +146,7 @@ func (s *Scheduler) write(now time.Duration, slot link.Slot, c class, m *message
 		s.statusBytes += len(m.Raw)
 		o.servedAt = now
 	}
-	if s.paced(c) && c != wantedBacklog {
-		o.paceAt = max(o.paceAt, now) + s.paceTime(o, len(m.Raw))
-	} else if s.paced(c) {
-		o.paceAt = max(o.paceAt, now) + s.paceTime(o, int(float64(len(m.Raw))*WantedCost))
-	}
-}
-
-// Pace counts backlog that has come in by a link against the link's share of the radio.
-func (s *Scheduler) Pace(now time.Duration, slot link.Slot, bytes int) {
-	o := &s.outlets[slot]
-	if o.paceAt < now+2*s.paceTime(o, s.packs[pushedBacklog]) { // or the neighbour could shut this end out
-		o.paceAt = max(o.paceAt, now) + s.paceTime(o, bytes)
-	}
-}
-
-func (s *Scheduler) paceTime(o *outlet, bytes int) time.Duration {
-	rate := s.Share * float64(s.bytesPerSecond)
-	if o.backlog != nil {
-		rate = max(rate, float64(o.backlog.queues[oldSOS].bytes+o.backlog.queues[pushedBacklog].bytes)/paceWithin)
-	}
-	return time.Duration(float64(bytes) * float64(time.Second) / rate)
+	s.charge(now, o, c, len(m.Raw))
 }
 
 // Flush hands the radio whatever it may have now, and returns when to call again if nothing else happens.
@@ -353,17 +158,8 @@ func (s *Scheduler) Flush(now time.Duration) time.Duration {
 	if s.ready = 0; moving|s.unsent == 0 {
 		return s.due
 	}
-	if !s.fast && moving.Len() > 1 { // they compete for the radio, so the one that has waited longest goes first
-		for rest := moving; rest != 0; {
-			next := link.None
-			for slot := range rest.All() {
-				if next == link.None || s.outlets[slot].servedAt < s.outlets[next].servedAt {
-					next = slot
-				}
-			}
-			s.drain(now, next)
-			rest.Put(next, false)
-		}
+	if !s.fast {
+		s.drainInTurn(now, moving)
 		moving = 0
 	}
 	for _, slot := range s.Order {
@@ -375,68 +171,6 @@ func (s *Scheduler) Flush(now time.Duration) time.Duration {
 		}
 	}
 	return s.due
-}
-
-// drain moves messages from a link's queues to its stream, while the radio has room for them.
-func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
-	o := &s.outlets[slot]
-	b := o.backlog
-	for b.count > 0 {
-		c, ok := s.pick(now, o)
-		if !ok {
-			return
-		}
-		e := b.queues[c].pop()
-		if aged := s.classOf(slot, e.key.Kind(), now-e.born, e.bytes > 0); aged > c {
-			b.queues[aged].push(e)
-			continue
-		}
-		if !s.leave(slot, e) {
-			continue
-		}
-		if m := s.node.Get(e.key); m != nil {
-			s.write(now, slot, c, m, e.born)
-			b.notePassing(c)
-			if e.bytes > 0 && !s.laggards.Has(slot) && !s.paced(c) {
-				s.noteWait(c, now-e.queuedAt)
-			}
-			if e.from == link.None || e.from == slot {
-				s.node.Sent(now, slot, e.key)
-			}
-		}
-	}
-	o.backlog = nil
-	s.waiting.Put(slot, false)
-}
-
-// pick chooses the most urgent class that has a message, or one that it has kept waiting too long.
-func (s *Scheduler) pick(now time.Duration, o *outlet) (class, bool) {
-	first := freshSOS
-	for len(o.backlog.queues[first].lanes) == 0 {
-		first++
-	}
-	if !s.mayGo(now, o, first, max(int(o.backlog.queues[first].peek().bytes), typicalBytes)) {
-		if s.paced(first) && now < o.paceAt {
-			s.due = min(s.due, o.paceAt)
-		}
-		return 0, false
-	}
-	for c := first + 1; c < classes; c++ {
-		if o.backlog.passed[c] >= starveAfter && (!s.paced(c) || s.paced(first)) && len(o.backlog.queues[c].lanes) > 0 {
-			return c, true
-		}
-	}
-	return first, true
-}
-
-// notePassing notes that a message of class c has passed every less urgent one.
-func (b *backlog) notePassing(c class) {
-	b.passed[c] = 0
-	for lower := c + 1; lower < classes; lower++ {
-		if len(b.queues[lower].lanes) > 0 {
-			b.passed[lower] = min(b.passed[lower]+1, starveAfter)
-		}
-	}
 }
 
 // Unsent reports whether the link is about to get a frame.

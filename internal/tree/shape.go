@@ -14,9 +14,10 @@ const reportSpacing = 50 * time.Millisecond
 // childTolls bounds fan-out. Every message crosses every tree link, so a radio carries as many copies
 // as it has tree links. Children are ranked by the height of their subtrees, and the third and later
 // pay enough to look for another parent, yet keep this one if there is no other.
-var ChildTolls = [...]uint32{0, 1, 3 * Hop, 10 * Hop, 24 * Hop}
+var childTolls = [...]uint32{0, 1, 3 * Hop, 10 * Hop, 24 * Hop}
 
-var TrunkAt uint32 = 10
+// TrunkHeight is the height of subtree from which a node counts as one that long paths run through.
+const TrunkHeight = 10
 
 // shedToll drives away every child that has any other way to the root.
 const shedToll = 24 * Hop
@@ -120,11 +121,11 @@ func (t *Tree) tollAt(before int) uint32 {
 	if t.root {
 		before = max(before-1, 0) // it has no link to a parent
 	}
-	toll := ChildTolls[min(before, len(ChildTolls)-1)]
+	toll := childTolls[min(before, len(childTolls)-1)]
 	if t.Strained && before >= 2 {
 		toll *= 3
 	}
-	if t.height >= TrunkAt && before >= 2 {
+	if t.height >= TrunkHeight && before >= 2 {
 		toll *= 3 // a long path runs through here
 	}
 	if t.Shed {

@@ -1,0 +1,93 @@
+package core
+
+import (
+	"time"
+
+	"floodlight.example/floodlight/internal/broadcast"
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/schedule"
+	"floodlight.example/floodlight/internal/wire"
+	"floodlight.example/floodlight/radio"
+)
+
+// How long a message that was announced on a lazy link is left for the tree to bring.
+const (
+	// A fresh one waits for waitTrips round trips, at least leastPullWait, and up to maxLag for the tree's queues.
+	waitTrips, leastPullWait, maxLag = 4, 140 * time.Millisecond, 300 * time.Millisecond
+	// An old one waits for oldWait, or while the tree is bringing other old ones, up to oldMaxWait.
+	oldWait, oldMaxWait = 400 * time.Millisecond, 2500 * time.Millisecond
+	// pacedWait replaces oldMaxWait where the tree holds backlog back on purpose.
+	pacedWait = 15 * time.Second
+)
+
+func (n *Node) noteLag(kind message.Kind, age time.Duration) {
+	switch lag := &n.lag[kind]; {
+	case age >= schedule.FreshFor:
+		n.backlogAt = n.now
+	case age < *lag:
+		*lag -= (*lag - age) / 8
+	default:
+		*lag += (age - *lag) / 32
+	}
+}
+
+// pullWindow is the number of typical messages that keeps a link busy over a long round trip.
+func pullWindow(limits radio.Limits) int {
+	const typicalBits, roundTripsPerSecond = broadcast.TypicalBytes * 8, 5
+	return min(max(limits.BitsPerSecond/typicalBits/roundTripsPerSecond, 32), 512)
+}
+
+// PullWait tells a dead or bypassed tree link from one that is only busy. Announcements outrun queued
+// bodies, so the wait grows with the tree's own delay, or pulls would feed the congestion.
+func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) time.Duration {
+	const treeQuiet, heavy = 300 * time.Millisecond, 4 * time.Second
+	pushed := !w.relief(lane.Fresh()).pulling || lane.Kind() == message.SOS
+	if (w.eager.Has(s) || !pushed) && !w.silent.Has(s) {
+		return 0 // a tree link announces only what it is not going to push
+	}
+	var queued time.Duration
+	if pressure := (*Node)(w).pressure(); pressure >= heavy && lane.Kind() == message.Status {
+		queued = min(2*pressure, 15*time.Second)
+	}
+	switch {
+	case w.silent.Has(s):
+		return link.MaxGap
+	case lane.Fresh() && w.cfg.PullWait != 0:
+		return w.cfg.PullWait + queued
+	case lane.Fresh():
+		return max(leastPullWait, waitTrips*(*Node)(w).trip(s)) + min(w.lag[lane.Kind()], maxLag) + queued
+	case now < w.backlogAt+treeQuiet+w.airtime(radio.QueueBytes):
+		if w.scheduler.Paced {
+			return pacedWait
+		}
+		return oldMaxWait + queued
+	}
+	return oldWait + (*Node)(w).trip(s) + queued
+}
+
+// Patience is how long a link may take over the next message that was asked of it.
+func (w *wiring) Patience(s link.Slot, lane broadcast.Lane) time.Duration {
+	patience := 150*time.Millisecond + 2*(*Node)(w).trip(s) + w.airtime(2*radio.QueueBytes)
+	if lane.Kind() == message.Status {
+		patience += min((*Node)(w).pressure()/2, 2*time.Second)
+	}
+	if !lane.Fresh() {
+		patience += time.Second
+	}
+	return patience
+}
+
+// Want sends a pull.
+func (w *wiring) Want(s link.Slot, keys []message.Key) {
+	scratch := takeScratch()
+	defer scratch.release()
+	if l := &w.links[s]; l.unserved == 0 {
+		l.wantedAt = w.now
+	}
+	w.links[s].unserved += len(keys)
+	w.counters.Pulled += uint64(len(keys))
+	w.scheduler.Control(s, wire.TypeWant, wire.AppendKeys(scratch.bytes[:0], keys))
+	w.policy.Pulled(s)
+	w.eager = w.policy.Eager(w.tree.Eager(), w.views.Up())
+}

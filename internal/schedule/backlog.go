@@ -1,0 +1,163 @@
+package schedule
+
+import (
+	"time"
+
+	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/message"
+)
+
+const (
+	// maxQueued bounds the entries on one link.
+	maxQueued = 1 << 15
+	// starveAfter is how many messages may pass a waiting class before it gets one in.
+	starveAfter = 8
+	// typicalBytes stands in for the size of a message that has not been read yet.
+	typicalBytes = 600
+)
+
+// backlog is the part of a link's state that exists only while messages wait.
+type backlog struct {
+	queues [classes]fairQueue
+	passed [classes]uint8
+	queued map[message.Key]struct{} // a key that has left this is skipped when its turn comes
+	count  int
+	wanted int // entries that the neighbour asked for
+}
+
+// Cancel takes a message out of a link's queue, because the neighbour turns out to have it.
+func (s *Scheduler) Cancel(slot link.Slot, key message.Key) {
+	if s.waiting.Has(slot) {
+		delete(s.outlets[slot].backlog.queued, key)
+	}
+}
+
+// Withdraw takes the pushes of old status, or of all, out of a link's queue, and passes each to announce instead.
+func (s *Scheduler) Withdraw(now time.Duration, slot link.Slot, all bool, announce func(key message.Key, fresh bool)) {
+	b := s.outlets[slot].backlog
+	if b == nil {
+		return
+	}
+	from := delayed
+	if all {
+		from = fresh
+	}
+	for c := from; c < classes; c++ {
+		var kept fairQueue
+		for len(b.queues[c].lanes) > 0 {
+			e := b.queues[c].pop()
+			if e.bytes == 0 || e.key.Kind() == message.SOS {
+				kept.push(e)
+			} else if s.leave(slot, e) {
+				announce(e.key, now-e.born < FreshFor)
+			}
+		}
+		b.queues[c] = kept
+	}
+	s.ready.Put(slot, true)
+}
+
+// leave accounts for an entry that has been popped for good, and reports whether it was still wanted.
+func (s *Scheduler) leave(slot link.Slot, e entry) bool {
+	b := s.outlets[slot].backlog
+	_, wanted := b.queued[e.key]
+	delete(b.queued, e.key)
+	if b.count--; e.bytes == 0 {
+		b.wanted--
+	}
+	return wanted
+}
+
+func (s *Scheduler) enqueue(slot link.Slot, c class, e entry) {
+	o := &s.outlets[slot]
+	if o.backlog == nil {
+		o.backlog = &backlog{queued: map[message.Key]struct{}{}}
+	}
+	if o.backlog.count >= maxQueued {
+		s.node.Overflowed(slot)
+		return
+	}
+	if o.backlog.count++; e.bytes == 0 {
+		o.backlog.wanted++
+	}
+	o.backlog.queued[e.key] = struct{}{}
+	o.backlog.queues[c].push(e)
+	s.waiting.Put(slot, true)
+	s.ready.Put(slot, true)
+}
+
+// drain moves messages from a link's queues to its stream, while the radio has room for them.
+func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
+	o := &s.outlets[slot]
+	b := o.backlog
+	for b.count > 0 {
+		c, ok := s.pick(now, o)
+		if !ok {
+			return
+		}
+		e := b.queues[c].pop()
+		if aged := s.classOf(slot, e.key.Kind(), now-e.born, e.bytes > 0); aged > c {
+			b.queues[aged].push(e)
+			continue
+		}
+		if !s.leave(slot, e) {
+			continue
+		}
+		if m := s.node.Get(e.key); m != nil {
+			s.write(now, slot, c, m, e.born)
+			b.notePassing(c)
+			if e.bytes > 0 && !s.laggards.Has(slot) && !s.paced(c) {
+				s.noteWait(c, now-e.queuedAt)
+			}
+			if e.from == link.None || e.from == slot {
+				s.node.Sent(now, slot, e.key)
+			}
+		}
+	}
+	o.backlog = nil
+	s.waiting.Put(slot, false)
+}
+
+// pick chooses the most urgent class that has a message, or one that it has kept waiting too long.
+func (s *Scheduler) pick(now time.Duration, o *outlet) (class, bool) {
+	first := freshSOS
+	for len(o.backlog.queues[first].lanes) == 0 {
+		first++
+	}
+	if !s.mayGo(now, o, first, max(int(o.backlog.queues[first].peek().bytes), typicalBytes)) {
+		if s.paced(first) && now < o.paceAt {
+			s.due = min(s.due, o.paceAt)
+		}
+		return 0, false
+	}
+	for c := first + 1; c < classes; c++ {
+		if o.backlog.passed[c] >= starveAfter && (!s.paced(c) || s.paced(first) || now >= o.paceAt) && len(o.backlog.queues[c].lanes) > 0 {
+			return c, true
+		}
+	}
+	return first, true
+}
+
+// notePassing notes that a message of class c has passed every less urgent one.
+func (b *backlog) notePassing(c class) {
+	b.passed[c] = 0
+	for lower := c + 1; lower < classes; lower++ {
+		if len(b.queues[lower].lanes) > 0 {
+			b.passed[lower] = min(b.passed[lower]+1, starveAfter)
+		}
+	}
+}
+
+// drainInTurn serves links that compete for a slow radio. The one that has waited longest goes first.
+func (s *Scheduler) drainInTurn(now time.Duration, links link.Set) {
+	for links != 0 {
+		next := link.None
+		for slot := range links.All() {
+			if next == link.None || s.outlets[slot].servedAt < s.outlets[next].servedAt {
+				next = slot
+			}
+		}
+		s.drain(now, next)
+		links.Put(next, false)
+	}
+}
