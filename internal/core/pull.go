@@ -57,13 +57,20 @@ func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) t
 		return w.cfg.PullWait + queued
 	case lane.Fresh():
 		return max(leastPullWait, waitTrips*(*Node)(w).trip(s)) + min(w.lag[lane.Kind()], maxLag) + queued
-	case now < w.backlogAt+treeQuiet+w.airtime(radio.QueueBytes):
+	case now < w.backlogAt+treeQuiet+w.airtime(radio.QueueBytes) && !(*Node)(w).farBehind(s):
 		if w.scheduler.Paced {
 			return pacedWait
 		}
 		return oldMaxWait + queued
 	}
 	return oldWait + (*Node)(w).trip(s) + queued
+}
+
+// farBehind reports whether the node is still fetching what it missed, some time after linking. The tree
+// may be pacing that, so the other links should help.
+func (n *Node) farBehind(s link.Slot) bool {
+	_, since := n.views.Peer(s)
+	return !n.caughtUp.Has(s) && n.now > since+guestFor
 }
 
 // Patience is how long a link may take over the next message that was asked of it.

@@ -10,9 +10,10 @@ import (
 	"floodlight.example/floodlight/internal/wire"
 )
 
-var FullAt = 7 * time.Second
-
 const (
+	// fullAt is the backlog at which status is refused. Word takes a while to spread, and a message may
+	// meet several backlogs, so one accepted just before takes up to three times this long.
+	fullAt = 8 * time.Second
 	// swampedAt is the demand on a radio, as a part of its rate, at which the node turns to pulling.
 	// In a deep mesh it holds out for longer. It turns back below relievedAt of that.
 	swampedAt, deepSwampedAt, relievedAt = 0.95, 1.3, 0.75
@@ -59,8 +60,11 @@ func (n *Node) takeStock() {
 
 	copies, limit := float64((n.tree.Branches() &^ n.scheduler.Guests).Len()), swampedAt
 	share := n.freshShare + n.oldShare
-	if n.scheduler.Paced { // pulling costs a long path more than a short queue does
-		limit, share = deepSwampedAt, n.freshShare
+	if n.scheduler.Paced {
+		share = n.freshShare
+	}
+	if n.deep() { // pulling costs a long path more than a short queue does
+		limit = deepSwampedAt
 	}
 	n.setSwamped(&n.fresh, copies*n.freshShare/limit, queued.Fresh)
 	n.setSwamped(&n.old, copies*share/limit, queued.All)
@@ -98,7 +102,7 @@ func (n *Node) setSwamped(r *relief, demand float64, queued time.Duration) {
 
 func (n *Node) reviewPulling() {
 	// Pushes and pulls side by side waste both, so in a mesh that is filling up everyone pulls.
-	filling := n.overloaded || n.freshShare+n.oldShare > joinShare && n.tree.MeshPressure() >= joinAt && !n.scheduler.Paced
+	filling := n.overloaded || n.freshShare+n.oldShare > joinShare && n.tree.MeshPressure() >= joinAt && !n.deep()
 	n.setPulling(&n.fresh, n.overloaded || filling && n.tree.MeshPressure() >= 2*joinAt)
 	n.setPulling(&n.old, filling || n.fresh.pulling)
 }
@@ -163,8 +167,8 @@ func (n *Node) pressure() time.Duration {
 // meshFull says why a status would be refused now, or nil.
 func (n *Node) meshFull() *MeshFullError {
 	backlog := n.pressure()
-	if backlog < FullAt || n.views.Up() == 0 {
+	if backlog < fullAt || n.views.Up() == 0 {
 		return nil
 	}
-	return &MeshFullError{RetryAfter: (backlog - FullAt + 2*time.Second).Truncate(time.Second)}
+	return &MeshFullError{RetryAfter: (backlog - fullAt + 2*time.Second).Truncate(time.Second)}
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// paceDepth is the hops from the root beyond which backlog is paced. Over fewer, a queue at each adds little.
 	paceDepth = 60
+	// heavyShare is the fresh traffic above which it is paced in any mesh.
+	heavyShare = 0.08
 	// paceUse is the load on a radio above which its queue grows quickly.
 	paceUse = 0.68
 	// Backlog's share of the radio, on each link, lies between these. With the greater, 3,600 messages take 7 s.
@@ -66,10 +68,14 @@ func (n *Node) measureTraffic(elapsed float64) {
 	n.arrivals, n.statusArrivals, n.freshBytes, n.oldBytes = 0, 0, 0, 0
 }
 
-// reviewPacing protects fresh messages in a deep mesh, where whatever one waits for is paid at every hop.
+func (n *Node) deep() bool { return n.tree.Depth() >= paceDepth }
+
+// reviewPacing protects fresh messages from backlog: in a deep mesh, where whatever one waits for is paid
+// at every hop, and wherever they need much of the radio themselves.
 func (n *Node) reviewPacing() {
-	n.scheduler.Paced = n.tree.Depth() >= paceDepth
-	n.scheduler.Trunk = n.tree.Height() >= tree.TrunkHeight
+	heavy := n.steadyShare >= heavyShare && !n.fresh.pulling
+	n.scheduler.Paced = n.deep() || heavy
+	n.scheduler.Trunk = n.tree.Height() >= tree.TrunkHeight || heavy && n.tree.Height() > 0
 	n.scheduler.Guests = n.guests()
 	n.scheduler.Share = n.backlogShare()
 }

@@ -21,6 +21,7 @@ type backlog struct {
 	queues [classes]fairQueue
 	passed [classes]uint8
 	queued map[message.Key]struct{} // a key that has left this is skipped when its turn comes
+	since  time.Duration
 	count  int
 	wanted int // entries that the neighbour asked for
 }
@@ -71,7 +72,7 @@ func (s *Scheduler) leave(slot link.Slot, e entry) bool {
 func (s *Scheduler) enqueue(slot link.Slot, c class, e entry) {
 	o := &s.outlets[slot]
 	if o.backlog == nil {
-		o.backlog = &backlog{queued: map[message.Key]struct{}{}}
+		o.backlog = &backlog{since: e.queuedAt, queued: map[message.Key]struct{}{}}
 	}
 	if o.backlog.count >= maxQueued {
 		s.node.Overflowed(slot)

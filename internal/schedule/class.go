@@ -35,6 +35,8 @@ func (s *Scheduler) classOf(slot link.Slot, kind message.Kind, age time.Duration
 		return freshSOS
 	case sos && pushed && age >= LongAgo:
 		return oldSOS
+	case !sos && !pushed && s.Pullers.Has(slot):
+		return wantedBacklog
 	case !guest && (sos || age < FreshFor):
 		return fresh
 	case !guest && age < LongAgo:

@@ -29,13 +29,15 @@ func (s *Scheduler) inPace(now time.Duration, o *outlet, c class, bytes int) boo
 	return !s.paced(c) || now >= o.paceAt || o.bulk && o.unsent()+bytes <= s.packs[c]
 }
 
-// charge counts a message against its link's share. What was asked for goes one hop only, so it costs less.
+// charge counts a message against its link's share. What was asked for goes one hop only, so it costs
+// less, and less again the longer that the neighbour has been fetching.
 func (s *Scheduler) charge(now time.Duration, o *outlet, c class, bytes int) {
 	if !s.paced(c) {
 		return
 	}
 	if c == wantedBacklog {
-		bytes = bytes * 3 / 5
+		const halvedAfter = 10 * time.Second
+		bytes = int(0.6 * float64(bytes) * float64(halvedAfter) / float64(halvedAfter+now-o.backlog.since))
 	}
 	o.paceAt = max(o.paceAt, now) + s.paceTime(o, bytes)
 }

@@ -53,6 +53,9 @@ type Scheduler struct {
 
 	// Order is the links in the order that they are served.
 	Order []link.Slot
+	// Pullers are links to neighbours that are overloaded. They get status in the order that they ask,
+	// since to put the newest first would make the oldest miss its deadline.
+	Pullers link.Set
 	Pacing
 	meter
 }

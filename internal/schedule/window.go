@@ -13,12 +13,11 @@ const (
 	freshPackMicros, backlogPackMicros = 600, 1600
 	leastPackBytes                     = 700
 
+	// busyLinks is how many links may have status in a slow radio at once.
+	busyLinks = 3
 	// stuckAfter is how long a link may keep its frames before a slow radio stops waiting for it.
 	stuckAfter = 200 * time.Millisecond
 )
-
-// BusyLinks x
-var BusyLinks = 2
 
 // setWindows decides how much of each class may be in the radio, and in one frame.
 func (s *Scheduler) setWindows(limits radio.Limits) {
@@ -67,7 +66,7 @@ func (s *Scheduler) hasAir(now time.Duration) bool {
 	for _, slot := range s.Order {
 		o := &s.outlets[slot]
 		if stuckAt := o.sentAt + stuckAfter; o.load() >= s.windows[fresh] && (now < stuckAt || o.unsent() > 0 && o.inRadio < s.windows[fresh]) {
-			if busy++; busy == BusyLinks {
+			if busy++; busy == busyLinks {
 				s.due = min(s.due, max(stuckAt, now+stuckAfter/4))
 				return false
 			}
