@@ -26,6 +26,10 @@ func (v *Views) connect(now time.Duration) {
 			}
 			return v.appeal(p) + 4*float32(min(p.Piece, 6)), true
 		})
+		if p == nil && v.taken == 0 {
+			// After a restart, the slot that a full phone is short of may be this node's own old link.
+			p = v.best(now, func(p *peer) (float32, bool) { return p.signalDBm, v.Dials == 0 && !p.crowded() })
+		}
 		// When everyone starts at once, half of a node's links come from others' dials. A phone that
 		// returns to a standing mesh is called by nobody, and dials several in case one is slow.
 		if p == nil || v.taken.Len() >= min(enough, (len(v.slots)+1)/2) && (v.dialling() && p.Piece <= 3 || v.up != 0 && v.taken.Len() >= enough) {

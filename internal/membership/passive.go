@@ -96,11 +96,20 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	v.takeSurvey(now)
 }
 
-func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
-	p := v.find(seen.Peer)
+// entry finds a phone in the passive view, or adds it.
+func (v *Views) entry(addr radio.Addr) *peer {
+	p := v.find(addr)
 	if p == nil {
 		p = v.vacancy()
-		*p = peer{addr: seen.Peer, signalDBm: seen.SignalDBm, apartSince: link.Never, tag: wire.Tag(seen.Peer)}
+		*p = peer{addr: addr, tag: wire.Tag(addr), apartSince: link.Never}
+	}
+	return p
+}
+
+func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
+	p := v.entry(seen.Peer)
+	if p.signalDBm == 0 {
+		p.signalDBm = seen.SignalDBm
 	}
 	if !v.remembered(now, p) {
 		p.apartSince = link.Never

@@ -189,6 +189,9 @@ func (v *Views) admit(now time.Duration, caller radio.Addr) bool {
 	}
 	p := v.find(caller)
 	if p == nil || p.apartSince == link.Never {
+		if v.turns.crowded(now) {
+			v.enlist(now, caller)
+		}
 		return false
 	}
 	for s := range (v.taken &^ v.up).All() {
@@ -206,6 +209,12 @@ func (v *Views) admit(now time.Duration, caller radio.Addr) bool {
 	// The caller may have heard of the split sooner, so half of its wait will do.
 	owed := v.turns.crowded(now) || p.narrow() && now >= p.apartSince+cutWait/2 || v.taken == v.up && p.stuckFor(now) >= cutWait/2
 	return owed && v.endTurn(now, p, longestTurn)
+}
+
+// enlist puts a caller in the queue. Scans of a few beacons can miss it for a long time.
+func (v *Views) enlist(now time.Duration, caller radio.Addr) {
+	p := v.entry(caller)
+	p.apartSince, p.heardAt, p.scan, p.cut = now, now, v.scans, true
 }
 
 // outranks reports whether to give up a dial of the node's own for a caller from another piece.
