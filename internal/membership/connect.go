@@ -16,27 +16,51 @@ func (v *Views) Review(now time.Duration) {
 	v.connect(now)
 }
 
+// smallPiece is the Beacon.Piece of a few phones that have only just found each other.
+const smallPiece = 3
+
 // connect gets the node its first links.
+//
+// A phone that returns to a standing mesh is called by nobody, and dials several in case one is slow.
+// In a rush, half of its links come from others' dials, and the standing phones cannot answer everyone.
 func (v *Views) connect(now time.Duration) {
 	const enough, hurried = 2, 4
 	for v.free() > 0 && v.taken.Len() < hurried && v.up.Len() < enough {
+		rush := v.rush()
 		p := v.best(now, func(p *peer) (float32, bool) {
 			if !p.roomy() || v.up != 0 && (p.failures > 2 || len(v.slots) <= enough) {
 				return 0, false
 			}
+			if rush && v.taken != 0 {
+				return v.appeal(p), true
+			}
 			return v.appeal(p) + 4*float32(min(p.Piece, 6)), true
 		})
-		if p == nil && v.taken == 0 {
-			// After a restart, the slot that a full phone is short of may be this node's own old link.
-			p = v.best(now, func(p *peer) (float32, bool) { return p.signalDBm, v.Dials == 0 && !p.crowded() })
+		if p == nil && v.Dials == 0 && v.taken == 0 {
+			// After a restart, the slot that a full phone is short of may hold this node's own old link.
+			p = v.best(now, func(p *peer) (float32, bool) { return p.signalDBm, !p.crowded() })
 		}
-		// When everyone starts at once, half of a node's links come from others' dials. A phone that
-		// returns to a standing mesh is called by nobody, and dials several in case one is slow.
-		if p == nil || v.taken.Len() >= min(enough, (len(v.slots)+1)/2) && (v.dialling() && p.Piece <= 3 || v.up != 0 && v.taken.Len() >= enough) {
+		if p == nil || v.taken.Len() >= min(enough, (len(v.slots)+1)/2) &&
+			(v.dialling() && (rush || p.Piece <= smallPiece) || v.up != 0 && v.taken.Len() >= enough) {
 			return
 		}
 		v.dial(now, p)
 	}
+}
+
+// rush reports whether most of the phones in range are looking for their first links too.
+func (v *Views) rush() bool {
+	lead := 0
+	for i := range v.passive {
+		switch p := &v.passive[i]; {
+		case v.scans-p.scan > 1:
+		case p.Piece <= smallPiece:
+			lead++
+		default:
+			lead--
+		}
+	}
+	return lead > 0
 }
 
 // reattach looks for a new parent, when no neighbour will do as one.
