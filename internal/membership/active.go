@@ -153,7 +153,7 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 		sl.beyond = v.find(sl.peer).phones()
 	}
 	v.up.Put(s, true)
-	v.served(now, sl.peer)
+	v.served(sl.peer)
 	v.node.Linked(now, s, sl.id, sl.peer)
 }
 

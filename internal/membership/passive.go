@@ -200,7 +200,7 @@ func (v *Views) backOff(now time.Duration, p *peer) {
 }
 
 // served restarts the wait of every phone in the piece that has just got a link.
-func (v *Views) served(now time.Duration, addr radio.Addr) {
+func (v *Views) served(addr radio.Addr) {
 	first := v.find(addr)
 	if first == nil || first.apartSince == link.Never {
 		return
