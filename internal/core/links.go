@@ -79,9 +79,9 @@ func (n *Node) reshape() {
 	}
 	n.pushing, n.pushingOld = n.eager&^n.fresh.pullingPeers, n.eager&^n.old.pullingPeers
 	for s := range ((pushing&^n.pushing | pushingOld&^n.pushingOld) & n.views.Up()).All() {
-		n.scheduler.Withdraw(n.now, s, !n.pushing.Has(s), func(key message.Key, fresh bool) { n.announceLater(key, fresh, link.Only(s)) })
+		n.scheduler.Withdraw(n.now, s, !n.pushing.Has(s), !n.pushingOld.Has(s), func(key message.Key, fresh bool) { n.announceLater(key, fresh, link.Only(s)) })
 	}
-	n.scheduler.Guests, n.scheduler.Pullers = n.guests(), n.fresh.pullingPeers
+	n.scheduler.Guests, n.scheduler.Pullers = n.guests(), n.fresh.pullingPeers&n.old.pullingPeers
 	n.scheduler.Order = n.tree.Order(n.scheduler.Order[:0])
 	n.changed = true
 }

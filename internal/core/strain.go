@@ -59,15 +59,15 @@ func (n *Node) takeStock() {
 	n.measureBacklog(queued.Fresh, queued.All)
 
 	copies, limit := float64((n.tree.Branches() &^ n.scheduler.Guests).Len()), swampedAt
-	share := n.freshShare + n.oldShare
-	if n.scheduler.Paced {
-		share = n.freshShare
-	}
 	if n.deep() { // pulling costs a long path more than a short queue does
 		limit = deepSwampedAt
 	}
 	n.setSwamped(&n.fresh, copies*n.freshShare/limit, queued.Fresh)
-	n.setSwamped(&n.old, copies*share/limit, queued.All)
+	oldDemand := copies * (n.freshShare + n.oldShare) / limit
+	if n.scheduler.Paced { // pulls would go round the pacing
+		oldDemand, queued.All = 0, queued.All-queued.Fresh
+	}
+	n.setSwamped(&n.old, oldDemand, queued.All)
 	n.reviewPulling()
 	n.changed = n.changed || n.load() != n.tree.Load
 }
@@ -75,7 +75,7 @@ func (n *Node) takeStock() {
 // measureBacklog adds what the node has yet to pull to what it has yet to push. A wave of old messages,
 // from phones that have returned, has twice the time and no more coming, so it counts for little.
 func (n *Node) measureBacklog(fresh, all time.Duration) {
-	if n.old.pulling {
+	if n.old.pulling || n.fresh.pulling {
 		// The rate is not known yet when a burst begins, and a radio can be counted on for this much.
 		const copies = 6
 		rate := max(n.statusRate, 1/n.airtime(broadcast.TypicalBytes*copies).Seconds())
@@ -102,9 +102,9 @@ func (n *Node) setSwamped(r *relief, demand float64, queued time.Duration) {
 
 func (n *Node) reviewPulling() {
 	// Pushes and pulls side by side waste both, so in a mesh that is filling up everyone pulls.
-	filling := n.overloaded || n.freshShare+n.oldShare > joinShare && n.tree.MeshPressure() >= joinAt && !n.deep()
+	filling := n.freshShare+n.oldShare > joinShare && n.tree.MeshPressure() >= joinAt && !n.deep()
 	n.setPulling(&n.fresh, n.overloaded || filling && n.tree.MeshPressure() >= 2*joinAt)
-	n.setPulling(&n.old, filling || n.fresh.pulling)
+	n.setPulling(&n.old, n.overloaded || filling && !n.scheduler.Paced)
 }
 
 func (n *Node) setPulling(r *relief, must bool) {
@@ -143,7 +143,7 @@ func (st *strain) strainFlags() wire.AdvertFlags {
 // hearStrain takes a neighbour's flags.
 func (st *strain) hearStrain(s link.Slot, flags wire.AdvertFlags) {
 	st.old.swampedPeers.Put(s, flags&wire.Swamped != 0)
-	st.old.pullingPeers.Put(s, flags&(wire.Pulling|wire.PullingFresh) != 0)
+	st.old.pullingPeers.Put(s, flags&wire.Pulling != 0)
 	st.fresh.swampedPeers.Put(s, flags&wire.Overrun != 0)
 	st.fresh.pullingPeers.Put(s, flags&wire.PullingFresh != 0)
 }

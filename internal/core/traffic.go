@@ -73,9 +73,9 @@ func (n *Node) deep() bool { return n.tree.Depth() >= paceDepth }
 // reviewPacing protects fresh messages from backlog: in a deep mesh, where whatever one waits for is paid
 // at every hop, and wherever they need much of the radio themselves.
 func (n *Node) reviewPacing() {
-	heavy := n.steadyShare >= heavyShare && !n.fresh.pulling
+	heavy := n.steadyShare >= heavyShare && !n.overloaded && n.pressure() < 2*joinAt
 	n.scheduler.Paced = n.deep() || heavy
-	n.scheduler.Trunk = n.tree.Height() >= tree.TrunkHeight || heavy && n.tree.Height() > 0
+	n.scheduler.Trunk = n.tree.Height() >= tree.TrunkHeight || heavy
 	n.scheduler.Guests = n.guests()
 	n.scheduler.Share = n.backlogShare()
 }
@@ -95,7 +95,7 @@ func (n *Node) backlogShare() float64 {
 // guests is the new links that a busy trunk node has no room for. A returning phone takes the first link
 // that comes up as its parent, and would hold up the whole valley until it had found a better one.
 func (n *Node) guests() (guests link.Set) {
-	if !n.scheduler.Paced || !n.scheduler.Trunk || n.peakShare < guestShare {
+	if !n.deep() || n.tree.Height() < tree.TrunkHeight || n.peakShare < guestShare {
 		return 0
 	}
 	for s := range (n.views.Up() &^ n.tree.Trunk()).All() {

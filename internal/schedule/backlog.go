@@ -33,17 +33,16 @@ func (s *Scheduler) Cancel(slot link.Slot, key message.Key) {
 	}
 }
 
-// Withdraw takes the pushes of old status, or of all, out of a link's queue, and passes each to announce instead.
-func (s *Scheduler) Withdraw(now time.Duration, slot link.Slot, all bool, announce func(key message.Key, fresh bool)) {
+// Withdraw takes the pushes of fresh status, of old, or of both out of a link's queue, and passes each to announce instead.
+func (s *Scheduler) Withdraw(now time.Duration, slot link.Slot, freshOnes, oldOnes bool, announce func(key message.Key, fresh bool)) {
 	b := s.outlets[slot].backlog
 	if b == nil {
 		return
 	}
-	from := delayed
-	if all {
-		from = fresh
-	}
-	for c := from; c < classes; c++ {
+	for c := fresh; c < classes; c++ {
+		if c == fresh && !freshOnes || c > fresh && !oldOnes {
+			continue
+		}
 		var kept fairQueue
 		for len(b.queues[c].lanes) > 0 {
 			e := b.queues[c].pop()

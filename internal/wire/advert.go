@@ -34,7 +34,7 @@ const (
 	Pulling                              // the sender will ask for the old status that it needs, so push it none
 	Fetching                             // the sender may be about to get old messages from elsewhere
 	Overrun                              // as Swamped, for fresh traffic alone
-	PullingFresh                         // as Pulling, for fresh status too
+	PullingFresh                         // as Pulling, for fresh status
 )
 
 // Hubs sums up a set of phones by the greatest and the least of their tags, which is enough to tell
