@@ -21,9 +21,8 @@ type neighbour struct {
 	served  int // messages that it has asked for
 	search
 
-	unserved int           // keys asked of it since it last sent a message
-	wantedAt time.Duration // when the first of them was
-	sosBytes int           // fresh, since the last tick
+	service
+	sosBytes int // fresh, since the last tick
 	sosShare float64
 	flooding bool
 }

@@ -89,10 +89,7 @@ func (w *wiring) Patience(s link.Slot, lane broadcast.Lane) time.Duration {
 func (w *wiring) Want(s link.Slot, keys []message.Key) {
 	scratch := takeScratch()
 	defer scratch.release()
-	if l := &w.links[s]; l.unserved == 0 {
-		l.wantedAt = w.now
-	}
-	w.links[s].unserved += len(keys)
+	w.links[s].asked[0] += len(keys)
 	w.counters.Pulled += uint64(len(keys))
 	w.scheduler.Control(s, wire.TypeWant, wire.AppendKeys(scratch.bytes[:0], keys))
 	w.policy.Pulled(s)

@@ -44,7 +44,8 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 		n.counters.Invalid++
 		return err
 	}
-	n.links[s].unserved = 0
+	n.links[s].sent[0]++
+	n.links[s].sentBytes[0] += len(raw)
 	if n.holds(m.Key) {
 		n.counters.Duplicates++
 		n.scheduler.Cancel(s, m.Key)
