@@ -22,6 +22,8 @@ const (
 	longestStir = 5 * time.Second
 	// cutSpacing is the mean time between cuts for one piece among all the phones in range, in dials.
 	cutSpacing = 0.6
+	// fewSlots is the most with which a mesh is split by most breaks.
+	fewSlots = 3
 	// hubLead moves a crowded phone up the queue, since others wait behind it.
 	hubLead = 3 * time.Second
 )
@@ -103,6 +105,8 @@ func (v *Views) due(now time.Duration, p *peer) bool {
 	}
 	var wait time.Duration
 	switch {
+	case len(v.slots) <= fewSlots && v.free() > 0 && p.Free > 0:
+		// Such a mesh is little more than a chain. A needless link between two loose ends only makes it safer.
 	case !p.roomy(), p.Flags&v.place.Beacon.Flags&wire.Settled == 0:
 		wait = unsettledWait
 	case p.Root == v.place.Beacon.Root && v.ahead(p) < 0, p.Root != v.place.Beacon.Root && v.place.Beacon.Beats(p.Label):
