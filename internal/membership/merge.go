@@ -20,6 +20,8 @@ const (
 	cutWait = 3 * time.Second
 	// longestStir is the most that signs of the pieces joining by themselves can add to that.
 	longestStir = 5 * time.Second
+	// freeEndsLead is how much longer a full phone in a crowd waits to cut than one with a free slot waits to call.
+	freeEndsLead = 8 * time.Second
 	// cutSpacing is the mean time between cuts for one piece among all the phones in range, in dials.
 	cutSpacing = 0.6
 	// fewSlots is the most with which a mesh is split by most breaks.
@@ -131,7 +133,7 @@ func (v *Views) myMove(now time.Duration, p *peer) bool {
 	case p.narrow():
 		return true
 	}
-	return !v.dialling() && (waited >= 2*unsettledWait || v.rand.IntN(min(int(p.common())+1, v.rivals())+1) < 2)
+	return !v.dialling() && (len(v.slots) <= fewSlots || waited >= 2*unsettledWait || v.rand.IntN(min(int(p.common())+1, v.rivals())+1) < 2)
 }
 
 // awaitsTurn reports whether the node's last free slot should be kept for a crowded phone's call.
@@ -159,7 +161,7 @@ func (v *Views) drawLots(now time.Duration) {
 		rivals := p.common() + 1
 		if v.free() > 0 {
 			rivals = float64(v.rivals())
-		} else if p.stuckFor(now) < cutWait+v.dialTime {
+		} else if p.stuckFor(now) < cutWait+v.dialTime+freeEndsLead {
 			continue
 		}
 		p.drawn = v.rand.Float64()*rivals*float64(v.survey.apart)*cutSpacing*float64(v.dialTime) < float64(v.scanTime)

@@ -88,7 +88,7 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	switch v.filtered = !v.filtered && v.up != 0; {
 	case v.filtered:
 		v.port.SetFilter(wire.Foreigners(v.place.Beacon.Root))
-	case v.scans%4 >= 2 && v.free() > 0 && !v.dialling() && v.anyApart():
+	case (v.scans%4 >= 2 || len(v.slots) <= fewSlots) && v.free() > 0 && !v.dialling() && v.anyApart():
 		v.port.SetFilter(wire.Vacancies())
 	default:
 		v.port.SetFilter(radio.Filter{})
