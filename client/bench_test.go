@@ -37,28 +37,3 @@ func BenchmarkBatch(b *testing.B) {
 		}
 	}
 }
-
-// BenchmarkCalls times calls over loopback, beside the same calls on the library.
-func BenchmarkCalls(b *testing.B) {
-	node, c := start(b)
-	body, ctx := bytes.Repeat([]byte("x"), 300), b.Context()
-	fill(b, node, floodlight.MaxPage, body)
-	for _, call := range []struct {
-		name string
-		run  func() (any, error)
-	}{
-		{"send/library", func() (any, error) { return node.Send(ctx, floodlight.KindSOS, body, "") }},
-		{"send/http", func() (any, error) { return c.Send(ctx, floodlight.KindSOS, body, "") }},
-		{"page1000/library", func() (any, error) { return node.History(floodlight.Start, 0) }},
-		{"page1000/http", func() (any, error) { return c.History(ctx, floodlight.Start, 0) }},
-		{"status/http", func() (any, error) { return c.Status(ctx) }},
-	} {
-		b.Run(call.name, func(b *testing.B) {
-			for b.Loop() {
-				if _, err := call.run(); err != nil {
-					b.Fatal(err)
-				}
-			}
-		})
-	}
-}

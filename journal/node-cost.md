@@ -1,0 +1,95 @@
+# Measuring the whole node
+
+## The problem
+
+The earlier benchmark ran the library with an application inside it, and gave 0.9 times a bare relay. That
+flattered the node twice. Users run the command and read over HTTP, and the bare relay lacked the node's
+[raw socket calls](node-wakeups.md). So the benchmark now starts the real command, reads its costs from the
+kernel, and runs both kinds of bare relay. The first result was 434 µs against 397 and 276: 1.09 and 1.57.
+
+The drill mattered more, with 250 µs for node, radio and application together. A profile of 60 nodes on 4 cores
+at peak gave about 189 µs a delivery in the nodes:
+
+| part | share |
+| --- | --- |
+| the signature | 38% |
+| Go's scheduler and poller | 14% |
+| HTTP | 12% |
+| Go's monitor thread | 10% |
+| syncs | 9% |
+
+Alone on a core a node mostly pays for waking up, and the signature is a quarter. Packed, the signature comes first.
+
+## Three changes
+
+**The signature.** The standard library took 56 to 70 µs in a loop, and curve25519-voi 38 to 45. It uses AVX2, and
+a cofactored check with half the doublings. Against it: its last commit that we could fetch is from 2023, and it
+accepts a slightly different set of signatures, so its rules are now part of the wire format. Signing stays with
+the standard library. Its gain on ARM is unmeasured. I did not try batch verification, which would hold up the way forward.
+
+**Timers.** I set out to merge the core's 100 ms tick with the keeper's 100 ms sync. That would have saved one
+timer of two, and changed the protocol's timing. But a Go timer is dear in itself: the poller rounds its wait
+down to a millisecond and so wakes twice, and the monitor thread sleeps only until the next timer. A `timerfd`
+in the poller avoids all of that, for every timer, with no change to the core. The catch is `testing/synctest`,
+whose clock the kernel does not know, so the alarm uses a Go timer under a fake clock.
+
+**Raw calls for HTTP,** as the radio has.
+
+Side by side on the busy machine, one run each:
+
+| | alone, µs | switches a message | idle, % | in a drill of 25, µs |
+| --- | --- | --- | --- | --- |
+| before | 416 | 2.6 | 0.252 | 255 |
+| new signature library, raw HTTP | 415 | 2.5 | 0.242 | |
+| raw HTTP, timers | | | | 249 |
+| all three | 387 | 1.9 | 0.203 | 233 |
+
+The second row nearly made me drop the library: with cold caches it gained nothing that I could see. The drill
+showed the reverse, with the timers worth little and the library most of the gain. So both stayed. The drill's
+figure includes the quiet three quarters of its run.
+
+On a quiet machine, alternately, three runs each:
+
+| | before | after |
+| --- | --- | --- |
+| CPU a message, µs | 275, 254, 254 | 204, 221, 212 |
+| the raw bare relay, with the new library in both | 159, 158, 158 | 147, 161, 155 |
+| idle, % of a core | 0.131, 0.115, 0.118 | 0.097, 0.116, 0.110 |
+| filling, messages a second (an earlier series) | 11,076, 10,633, 12,481 | 17,747, 15,572, 17,324 |
+
+The idle gain is within the noise, and idle was never a miss there: the 0.26% had been the busy machine.
+That earlier series was useless for relaying. Its old node made no links with the new neighbours, the
+wire having changed in between, and showed a fine 8 µs a message for carrying nothing.
+
+## Left alone
+
+- Five syncs a second instead of ten would halve the HTTP and the syncs, and add up to 100 ms to every delivery.
+- A sync still wakes the monitor thread. Linux's asynchronous fsync would avoid that, but would move the cost to a
+  kernel thread where the benchmark cannot see it, and would need a second path for durability. Not built.
+- An HTTP send costs 0.7 ms of CPU, and 1.6 ms on the busy machine, of which the monitor was 21% and the sync 16%.
+  None of the changes moved it. No phone makes 200 sends a second.
+- The export holds every call, because it sorts them.
+
+## Memory
+
+The index adds under 4 bytes a message, and Go's collector lets garbage grow as large as the live heap, which
+doubles that. A low fixed `GOGC` would collect a young node's small heap about every second. So the command sets
+the percentage after each collection, to allow 3 MB of garbage, and never under 25%. I did not run an hour with
+the default beside it.
+
+## The interfaces
+
+The worst gap was a page of 1,000 over HTTP: 14.8 ms against the library's 1.7. The server read four messages at
+a time to bound its memory, and each read of the log took 32 KB. A step is now bounded in bytes instead, and the page
+takes 5.9 ms. All of history gained less, from 1.42 s to 1.14.
+
+## Filling
+
+My first check of the order counted 19,992 of 20,000 SOS as late. The check was wrong: the scheduler gives status
+one turn in nine on purpose, and I had counted every SOS after the first status.
+
+## Gossipsub
+
+A trial with 12 nodes of degree 4 at 100 messages a second gave 0.50 of the CPU and 0.33 of the bytes, right at
+the targets. At the stated degree of 6 and 200 a second it is 0.22 and 0.21. Gossipsub sends a copy on nearly every
+link, so the margin depends on the degree. One thread a process helps gossipsub more than us, so that row comes first.
