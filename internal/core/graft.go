@@ -17,9 +17,11 @@ type grafting struct {
 }
 
 // noteFirst counts a fresh message, which came first by this link.
-func (n *Node) noteFirst(s link.Slot) {
+func (n *Node) noteFirst(s link.Slot, k uint8) {
 	n.firsts++
-	n.links[s].firsts++
+	if trees == 1 || !n.eagerIn(k).Has(s) {
+		n.links[s].firsts++
+	}
 }
 
 func (n *Node) reviewGrafts() {
@@ -29,13 +31,15 @@ func (n *Node) reviewGrafts() {
 	}
 	for s := range n.views.Up().All() {
 		share := float64(n.links[s].firsts) / float64(n.firsts)
-		graft := !n.pulling && !n.eager.Has(s) && n.links[s].wasLazy && (share >= GraftShare || n.grafts.Has(s) && share >= KeepShare)
+		graft := !n.pulling && !n.eagerAll.Has(s) && n.links[s].wasLazy && (share >= GraftShare || n.grafts.Has(s) && share >= KeepShare)
 		if graft != n.grafts.Has(s) {
 			n.grafts.Put(s, graft)
-			n.tree.SetGraft(s, graft)
+			for _, t := range n.trees[:freshTrees()] {
+				t.SetGraft(s, graft)
+			}
 			n.changed = true
 		}
-		n.links[s].firsts, n.links[s].wasLazy = 0, !n.eager.Has(s)
+		n.links[s].firsts, n.links[s].wasLazy = 0, !n.eagerAll.Has(s)
 	}
 	n.firsts, n.graftedAt = 0, n.now
 }

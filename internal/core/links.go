@@ -34,7 +34,9 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link, peer radi
 	n.links[s] = neighbour{Health: link.NewHealth(now), gap: link.MaxGap}
 	n.scheduler.Linked(now, s, id)
 	n.scheduler.Control(s, wire.TypeHello, []byte{wire.Version})
-	n.tree.Linked(now, s, peer)
+	for _, t := range n.trees {
+		t.Linked(now, s, peer)
+	}
 	n.policy.Linked(s)
 	n.startSearch(s)
 	n.measureTrips()
@@ -54,7 +56,9 @@ func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 	}
 	n.scheduler.Lost(s)
 	n.puller.Lost(s)
-	n.tree.Lost(now, s)
+	for _, t := range n.trees {
+		t.Lost(now, s)
+	}
 	n.freshNews.Forget(s)
 	n.oldNews.Forget(s)
 	n.forgetSent(s)
@@ -74,11 +78,22 @@ func (n *Node) reshape() {
 	if n.eager = n.policy.Eager(n.tree.Eager(), n.views.Up()); n.eager != was {
 		n.puller.Wake()
 	}
-	n.pushing = n.eager &^ n.pullingPeers
+	all, some := n.eager, n.eager
+	for k, t := range n.trees {
+		n.orders[k] = n.orders[k][:0]
+		if some |= n.eagerIn(uint8(k)); k > 0 && k < freshTrees() {
+			all &= t.Eager()
+		}
+	}
+	if all != n.eagerAll {
+		n.puller.Wake()
+	}
+	n.eagerAll, n.pushing = all, some&^n.pullingPeers
 	for s := range (pushing &^ n.pushing & n.views.Up()).All() {
 		n.scheduler.Withdraw(n.now, s, func(key message.Key, fresh bool) { n.announceLater(key, fresh, link.Only(s)) })
 	}
-	n.scheduler.Order = n.tree.Order(n.scheduler.Order[:0])
+	n.orders[0] = n.tree.Order(n.orders[0])
+	n.scheduler.Order = n.orders[0]
 	n.changed = true
 }
 
@@ -86,6 +101,7 @@ func (n *Node) reshape() {
 func (n *Node) settle() {
 	n.changed = false
 	n.tree.SetLoad(n.now, n.load())
+	n.settleSides(n.tree.Load)
 	n.reshape()
 	for s := range n.tree.Owed().All() {
 		advert := n.tree.Advert(s)
@@ -100,7 +116,7 @@ func (n *Node) settle() {
 	if len(n.links) > 0 {
 		n.views.Advertise(n.now)
 	}
-	n.changed, n.due = false, min(n.due, n.tree.Due())
+	n.changed, n.due = false, min(n.due, n.treesDue())
 }
 
 // receive takes a link's next frame.
@@ -141,7 +157,9 @@ func (n *Node) record(s link.Slot, t wire.Type, payload []byte) (err error) {
 	}
 	switch t {
 	case wire.TypeMessage:
-		return n.onMessage(s, payload)
+		return n.onMessage(s, 0, payload)
+	case wire.TypeSideAdvert, wire.TypeSideMessage:
+		return n.onSide(s, t, payload)
 	case wire.TypeHaveFresh, wire.TypeHaveOld, wire.TypeWant:
 		return n.onKeys(s, t, payload)
 	case wire.TypePulse:

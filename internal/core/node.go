@@ -43,6 +43,7 @@ type Node struct {
 	policy    broadcast.Policy
 	counters  Counters
 
+	forest
 	relay
 	pace
 	strain
@@ -66,6 +67,7 @@ func New(now time.Duration, cfg Config) (*Node, error) {
 	parts := (*wiring)(n)
 	n.keeper = keeper.New(cfg.Store, cfg.Host, cfg.Entropy, syncSpacing)
 	n.tree = tree.New(now, cfg.Limits.Addr, slots, random)
+	n.plant(slots, random)
 	n.views = membership.New(now, cfg.Port, cfg.Limits.Addr, slots, n.tree, parts, random)
 	n.scheduler = schedule.New(cfg.Port, cfg.Limits, slots, parts)
 	n.puller = broadcast.NewPuller(parts, slots, pullWindow(cfg.Limits))

@@ -38,6 +38,7 @@ var (
 // birth is when a fresh message would have been sent, had it never waited.
 type birth struct {
 	tag, ms uint32
+	tree    uint8
 }
 
 // relay is the state of the way forward.
@@ -64,7 +65,7 @@ func (w *wiring) Get(key message.Key) *message.Message {
 	return w.unstored[key]
 }
 
-func (n *Node) onMessage(s link.Slot, payload []byte) error {
+func (n *Node) onMessage(s link.Slot, k uint8, payload []byte) error {
 	age, raw, err := wire.ParseMessage(payload)
 	if err != nil {
 		return err
@@ -89,15 +90,15 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 	n.counters.Received++
 	n.keep(m)
 	age = n.police(s, m, age)
-	if n.eager.Has(s) {
+	if n.eagerIn(k).Has(s) {
 		n.noteLag(m.Kind(), age)
 	}
 	if age < schedule.FreshFor {
-		n.noteFirst(s)
+		n.noteFirst(s, k)
 	} else if n.scheduler.Paced {
 		n.scheduler.Pace(n.now, s, len(raw))
 	}
-	n.forward(m, n.now-age, s)
+	n.forward(m, n.now-age, s, k)
 	return nil
 }
 
@@ -129,10 +130,10 @@ func (n *Node) noteLag(kind message.Kind, age time.Duration) {
 }
 
 // forward pushes a new message along the tree, and announces it on every other link.
-func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
+func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot, k uint8) {
 	holders, searchedFor := n.puller.Arrived(n.now, from, m.Key)
 	lacking, fresh := n.views.Up()&^link.Only(from)&^holders, n.now-born < schedule.FreshFor
-	push := lacking & n.eager
+	push := lacking & n.eagerIn(k)
 	if m.Kind() == message.Status {
 		push &^= n.pullingPeers
 	}
@@ -140,7 +141,7 @@ func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 		if n.births.Len() == maxBirths {
 			n.births.Pop()
 		}
-		n.births.Push(birth{uint32(m.Key.Tag), uint32(born.Milliseconds())})
+		n.births.Push(birth{uint32(m.Key.Tag), uint32(born.Milliseconds()), k})
 	} else {
 		// An old message is probably not news to a neighbour whose keys this node has yet to search.
 		push &= n.level
@@ -148,11 +149,17 @@ func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 			push.Put(s, n.scheduler.Queued(s) < maxPushedBacklog)
 		}
 	}
-	n.scheduler.Push(n.now, push, m, born, from)
+	if fresh {
+		if len(n.orders[k]) == 0 {
+			n.orders[k] = n.trees[k].Order(n.orders[k])
+		}
+		n.scheduler.Order = n.orders[k]
+	}
+	n.scheduler.Push(n.now, push, m, born, from, k)
 	if lacking != push {
 		n.announceLater(m.Key, fresh, lacking&^push)
 	}
-	n.noteTraffic(m, fresh, searchedFor)
+	n.noteTraffic(m, k, fresh, searchedFor)
 }
 
 func (n *Node) announceLater(key message.Key, fresh bool, to link.Set) {
@@ -203,7 +210,8 @@ func (n *Node) onKeys(s link.Slot, t wire.Type, payload []byte) error {
 	for _, key := range keys {
 		if n.holds(key) {
 			n.links[s].served++
-			n.scheduler.Serve(n.now, s, key, n.born(key))
+			born, k := n.born(key)
+			n.scheduler.Serve(n.now, s, key, born, k)
 		}
 	}
 	return nil
@@ -226,13 +234,13 @@ func (n *Node) ageOf(b *birth) time.Duration {
 }
 
 // born looks up a message's birth. One that the node does not remember is old.
-func (n *Node) born(key message.Key) time.Duration {
+func (n *Node) born(key message.Key) (time.Duration, uint8) {
 	for i := n.births.Len() - 1; i >= 0; i-- {
 		if b := n.births.At(i); b.tag == uint32(key.Tag) {
-			return n.now - n.ageOf(b)
+			return n.now - n.ageOf(b), b.tree
 		}
 	}
-	return n.now - wire.MaxAge
+	return n.now - wire.MaxAge, oldTree(key)
 }
 
 func (n *Node) forgetBirths() {
@@ -252,7 +260,7 @@ func pullWindow(limits radio.Limits) int {
 func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) time.Duration {
 	const treeQuiet, heavy = 300 * time.Millisecond, 4 * time.Second
 	pushed := !w.pulling || lane.Kind() == message.SOS
-	if (w.eager.Has(s) || !pushed) && !w.silent.Has(s) {
+	if ((*Node)(w).eagerFor(lane.Fresh()).Has(s) || !pushed) && !w.silent.Has(s) {
 		return 0 // a tree link announces only what it is not going to push
 	}
 	var queued time.Duration

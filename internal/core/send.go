@@ -46,7 +46,7 @@ func (n *Node) Synced(now time.Duration, err error) {
 	n.keeper.Synced(err, func(m *message.Message) {
 		// A send goes out only once it is saved, so that one which failed does not turn up elsewhere.
 		if n.firstSave(m.Key) {
-			n.forward(m, now, link.None)
+			n.forward(m, now, link.None, n.nearestTree())
 		}
 	})
 	if err != nil {

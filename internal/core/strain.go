@@ -38,10 +38,11 @@ type strain struct {
 }
 
 // noteTraffic counts a new message. Paced backlog cannot swamp anyone, and nor can the node's own catching up.
-func (n *Node) noteTraffic(m *message.Message, fresh, searchedFor bool) {
+func (n *Node) noteTraffic(m *message.Message, k uint8, fresh, searchedFor bool) {
 	const framingBytes = 30
 	if fresh || !searchedFor && !n.scheduler.Paced {
 		n.newsBytes += len(m.Raw) + framingBytes
+		n.carried[k] += float64(len(m.Raw))
 	}
 	if fresh {
 		n.freshBytes += len(m.Raw) + framingBytes
@@ -80,7 +81,7 @@ func (n *Node) takeStock() {
 		behind := BehindX * float64(n.puller.News()) / max(n.statusRate, leastRate)
 		n.measured.Backlog = max(n.measured.Backlog, time.Duration(behind*float64(time.Second)))
 	}
-	demand := n.share * float64(n.tree.Branches().Len())
+	demand := n.share * n.copies()
 	if swamped := demand > SwampedAt || n.swamped && demand > RelievedAt || queued > time.Second && !n.scheduler.Paced; swamped != n.swamped {
 		n.swamped, n.changed = swamped, true
 		n.tree.Owe(n.views.Up())
@@ -91,7 +92,7 @@ func (n *Node) takeStock() {
 }
 
 func (n *Node) reviewPulling() {
-	if n.swamped || n.swampedPeers&n.tree.Branches() != 0 || n.pulling && n.measured.Backlog > time.Second/2 ||
+	if n.swamped || n.swampedPeers&n.branches() != 0 || n.pulling && n.measured.Backlog > time.Second/2 ||
 		n.share > JoinShare && n.tree.MeshPressure() >= time.Second && !n.scheduler.Paced {
 		n.pullingUntil = n.now + PullingFor
 	}

@@ -53,17 +53,20 @@ func (n *Node) upkeep() {
 	} else if n.now >= n.watchAt {
 		n.watch()
 	}
-	if n.now >= n.tree.Due() {
-		n.tree.Tick(n.now)
-		n.reshape()
+	for _, t := range n.trees {
+		if n.now >= t.Due() {
+			t.Tick(n.now)
+			n.reshape()
+		}
 	}
-	n.due = min(n.tickAt, n.watchAt, n.tree.Due())
+	n.due = min(n.tickAt, n.watchAt, n.treesDue())
 }
 
 // tick announces, keeps the promise to be heard, and takes stock.
 func (n *Node) tick() {
 	n.takeStock()
 	n.reviewGrafts()
+	n.nominate()
 	n.announce()
 	n.forgetBirths()
 	n.checkCatchUp()
@@ -113,7 +116,9 @@ func (n *Node) watch() {
 
 func (n *Node) setSilent(s link.Slot, silent bool) {
 	n.silent.Put(s, silent)
-	n.tree.Silent(n.now, s, silent)
+	for _, t := range n.trees {
+		t.Silent(n.now, s, silent)
+	}
 	n.reshape()
 	n.puller.Wake()
 }

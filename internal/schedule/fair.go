@@ -17,6 +17,7 @@ type entry struct {
 	origin   uint32
 	bytes    uint16 // zero for a message that was asked for
 	from     link.Slot
+	tree     uint8
 }
 
 // lane holds what came in by one link. Origins take turns: each gets one message into a round.

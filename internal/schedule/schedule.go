@@ -163,27 +163,27 @@ func (s *Scheduler) Control(slot link.Slot, t wire.Type, payload []byte) {
 }
 
 // Push sends a new message, which came by link from, on each of the links to.
-func (s *Scheduler) Push(now time.Duration, to link.Set, m *message.Message, born time.Duration, from link.Slot) {
+func (s *Scheduler) Push(now time.Duration, to link.Set, m *message.Message, born time.Duration, from link.Slot, tree uint8) {
 	c := s.classOf(m.Kind(), now-born, true)
 	for _, slot := range s.Order {
 		if !to.Has(slot) {
 			continue
 		}
 		if o := &s.outlets[slot]; o.backlog == nil && s.mayGo(now, o, c) {
-			s.write(now, slot, c, m, born)
+			s.write(now, slot, c, m, born, tree)
 			if from == link.None {
 				s.node.Sent(now, slot, m.Key)
 			}
 		} else {
 			origin := binary.LittleEndian.Uint32(m.Origin())
-			s.enqueue(slot, c, entry{key: m.Key, born: born, queuedAt: now, origin: origin, bytes: uint16(len(m.Raw)), from: from})
+			s.enqueue(slot, c, entry{key: m.Key, born: born, queuedAt: now, origin: origin, bytes: uint16(len(m.Raw)), from: from, tree: tree})
 		}
 	}
 }
 
 // Serve sends a message that the neighbour has asked for.
-func (s *Scheduler) Serve(now time.Duration, slot link.Slot, key message.Key, born time.Duration) {
-	s.enqueue(slot, s.classOf(key.Kind(), now-born, false), entry{key: key, born: born, queuedAt: now, from: slot})
+func (s *Scheduler) Serve(now time.Duration, slot link.Slot, key message.Key, born time.Duration, tree uint8) {
+	s.enqueue(slot, s.classOf(key.Kind(), now-born, false), entry{key: key, born: born, queuedAt: now, from: slot, tree: tree})
 }
 
 // Cancel takes a message out of a link's queue, because the neighbour turns out to have it.
@@ -267,13 +267,13 @@ func (s *Scheduler) hasAir(now time.Duration) bool {
 var StuckAfter, BusyLinks = 200 * time.Millisecond, 2
 
 // write commits a message to a link's stream.
-func (s *Scheduler) write(now time.Duration, slot link.Slot, c class, m *message.Message, born time.Duration) {
+func (s *Scheduler) write(now time.Duration, slot link.Slot, c class, m *message.Message, born time.Duration, tree uint8) {
 	o := &s.outlets[slot]
 	if o.unsent() > 0 && o.unsent()+len(m.Raw) > s.packs[c] {
 		s.emit(now, slot)
 	}
 	out := o.buffer()
-	*out = wire.AppendMessage(*out, now-born, m.Raw)
+	*out = wire.AppendRouted(*out, tree, now-born, m.Raw)
 	s.unsent.Put(slot, true)
 	if m.Kind() == message.Status {
 		s.statusBytes += len(m.Raw)
@@ -345,7 +345,7 @@ func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
 			continue
 		}
 		if m := s.node.Get(e.key); m != nil {
-			s.write(now, slot, c, m, e.born)
+			s.write(now, slot, c, m, e.born, e.tree)
 			b.notePassing(c)
 			if e.bytes > 0 {
 				s.longestWait = max(s.longestWait, now-e.queuedAt)

@@ -64,7 +64,8 @@ func (t *Tree) rooted(now time.Duration) bool {
 // both of its ends have just heard the same root through other links.
 func (t *Tree) Spare(now time.Duration, s link.Slot) bool {
 	n := &t.neighbours[s]
-	return t.kin().Has(s) && !(t.eager | t.asked).Has(s) && t.rooted(now) &&
+	_, trunk := t.sideUse(s)
+	return !trunk && t.kin().Has(s) && !(t.eager | t.asked).Has(s) && t.rooted(now) &&
 		n.Adrift == 0 && n.Flags&wire.Stale == 0 && n.Beat+1 >= t.beat && n.Beat <= t.beat+1
 }
 
@@ -81,7 +82,8 @@ func (t *Tree) Worth(s link.Slot) int {
 	if apart <= 0 {
 		height = t.height
 	}
-	return int(height)
+	trees, _ := t.sideUse(s)
+	return int(height) + 2*trees
 }
 
 // Beyond is the number of phones that only this link joins to the node.

@@ -71,6 +71,9 @@ type Tree struct {
 	reportAt   time.Duration // when the parent may next be told of a change below
 	reportOwed bool
 
+	Sides []*Tree // the other trees, if this is the first
+	Avoid *Tree   // one whose trunk this tree keeps off
+
 	addr       radio.Addr
 	neighbours []neighbour
 	rand       *rand.Rand
@@ -177,6 +180,9 @@ func (t *Tree) Advert(s link.Slot) wire.Advert {
 	a := wire.Advert{
 		Label: t.label, Beat: t.beat, Distance: t.distance, Toll: t.toll(s), Total: t.total, Depth: t.depth,
 		Size: t.size, Height: t.height, Adrift: t.adrift, Side: t.without(s),
+	}
+	if len(t.Sides) > 0 {
+		a.Arm, a.Span = t.spine(s)
 	}
 	if s == t.parent {
 		a.Flags |= wire.Child

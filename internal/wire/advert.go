@@ -50,7 +50,9 @@ type Advert struct {
 	Size     uint32 // phones in the sender's subtree
 	Height   uint32 // hops down to the deepest of them
 	Flags    AdvertFlags
-	Adrift   uint8 // above zero near an ancestor that has lost its parent
+	Adrift   uint8  // above zero near an ancestor that has lost its parent
+	Arm      uint8  // 1 or 2 if the receiver is on the longest path through the root
+	Span     uint32 // the length of that path
 	Side
 	Clock link.Clock
 }
@@ -61,6 +63,9 @@ func AppendAdvert(to []byte, a *Advert) []byte {
 	to = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(to, a.Clock.Stamp), a.Clock.Echo)
 	for _, v := range [...]uint32{uint32(a.Clock.HeldMs), a.Beat, a.Hubs, a.Distance, a.Toll, a.Total, a.Depth, a.Size, a.Height} {
 		to = binary.AppendUvarint(to, uint64(v))
+	}
+	if a.Arm != 0 {
+		to = binary.AppendUvarint(append(to, a.Arm), uint64(a.Span))
 	}
 	return to
 }
@@ -75,6 +80,9 @@ func ParseAdvert(payload []byte) (a Advert, err error) {
 	a.Beat, a.Hubs = uint32(r.uvarint(1<<32-1)), uint32(r.uvarint(1<<32-1))
 	for _, field := range [...]*uint32{&a.Distance, &a.Toll, &a.Total, &a.Depth, &a.Size, &a.Height} {
 		*field = uint32(r.uvarint(MaxMeasure))
+	}
+	if len(r.rest) > 0 {
+		a.Arm, a.Span = uint8(r.fixed(1)), uint32(r.uvarint(MaxMeasure))
 	}
 	return a, r.err
 }

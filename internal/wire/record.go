@@ -24,16 +24,18 @@ type Type uint8
 
 // The types of record.
 const (
-	TypeHello     Type = iota // the version, first on every link
-	TypePulse                 // the longest gap that the sender will leave between frames
-	TypeAdvert                // the sender's place in the tree
-	TypeMessage               // a message, and how long it has waited
-	TypeHaveFresh             // keys of fresh messages that the sender has
-	TypeHaveOld               // keys of other messages that it has just got
-	TypeWant                  // keys of messages to send
-	TypeAsk                   // a range of keys, and the sender's summary of it
-	TypeAnswer                // how the sender's keys differ in the oldest range not yet answered
-	TypePolicy    Type = 15   // left to a broadcast policy; Floodlight's own sends none
+	TypeHello       Type = iota // the version, first on every link
+	TypePulse                   // the longest gap that the sender will leave between frames
+	TypeAdvert                  // the sender's place in the tree
+	TypeMessage                 // a message, and how long it has waited
+	TypeHaveFresh               // keys of fresh messages that the sender has
+	TypeHaveOld                 // keys of other messages that it has just got
+	TypeWant                    // keys of messages to send
+	TypeAsk                     // a range of keys, and the sender's summary of it
+	TypeAnswer                  // how the sender's keys differ in the oldest range not yet answered
+	TypeSideAdvert              // the index of a tree other than the first, and an advert
+	TypeSideMessage             // the same, and a message
+	TypePolicy      Type = 15   // left to a broadcast policy; Floodlight's own sends none
 )
 
 // AppendHeader starts a record whose payload will have this length.
@@ -84,6 +86,16 @@ func AppendMessage(to []byte, age time.Duration, raw []byte) []byte {
 	var buffer [binary.MaxVarintLen16]byte
 	ms := binary.AppendUvarint(buffer[:0], uint64(min(max(age, 0), MaxAge).Round(time.Millisecond).Milliseconds()))
 	return append(append(AppendHeader(to, TypeMessage, len(ms)+len(raw)), ms...), raw...)
+}
+
+// AppendRouted is AppendMessage for a message that rides a given tree.
+func AppendRouted(to []byte, tree uint8, age time.Duration, raw []byte) []byte {
+	if tree == 0 {
+		return AppendMessage(to, age, raw)
+	}
+	var buffer [1 + binary.MaxVarintLen16]byte
+	head := binary.AppendUvarint(append(buffer[:0], tree), uint64(min(max(age, 0), MaxAge).Round(time.Millisecond).Milliseconds()))
+	return append(append(AppendHeader(to, TypeSideMessage, len(head)+len(raw)), head...), raw...)
 }
 
 // ParseMessage splits a message record.
