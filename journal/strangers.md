@@ -1,0 +1,74 @@
+# Strangers
+
+## How to build one
+
+A stranger could be a node written afresh, or the real one with its port tapped. I tapped it: the wrapper
+splits the streams into records, and each way is a list of small tricks on those. The advert and the beacon
+changed three times that afternoon, and the strangers needed one line. The judge needed little more: a stranger
+counts as switched off, which already means "owed nothing, and no way through".
+
+Most figures below are SOS spread p99 on 500 phones along 1.5 km at 50 messages a second, with 5% strangers.
+The honest figure is 0.5 s. A run takes 6 s, against 9 minutes for the town.
+
+## Round one: what the first protocol believed
+
+Nothing forged got through, and nothing crashed. The damage came from believing neighbours.
+
+| way | before | after | cause, and fix |
+| --- | --- | --- | --- |
+| drip | 24.8 s, reach broken | 0.9 | A faked 3 s round trip bought 48 s of patience, and one served message halved the distrust. Now the median round trip is used, and distrust ends with time. |
+| lure | 7.6 | 1.9 | Every hop became a pull, whose wait included the waits before it. Now the messages graft. |
+| outbeat | 7.4 | 1.4 | The same. |
+| evict | 3.2 | 0.7 | Any caller could cost a link every 200 ms, and bans did not stop callers. |
+| foreign | 11.3 | 26.1, reach broken | Worse: see below. |
+
+## Round two: false beacons
+
+The same change had taught phones to cut a link for a piece that has no other way in. A beacon can claim that.
+
+My first guess was that phones closed too many spare links, so I put those on a budget and banned any
+neighbour whose beacon and adverts disagreed. Slots fell from 101 to 45, and p99 stayed at 22 s. Printing one
+late phone's links each second showed why. It had 93 neighbours and 5 of them strangers, and spent 20 s with
+every slot dialling one of the 5. The budget applied only while it had a spare link, and it had none left.
+
+What worked was to ask whether the phone is in a crowd. One that hears 12 phones of its own piece gives one
+slot at a time to merging. Over three seeds, foreign went from 26-30 s to 0.7-1.5 s, and usurp from 4-9 s to 0.9 s.
+
+The ban on two-faced beacons was dropped. I replaced it with a panic and ran 150 honest worlds, and it fired in
+one, while labels were still changing. Without it foreign is 1.0-3.4 s. A minute's ban on an honest sole
+neighbour is worse than that. The other new rules got the same check, and did not fire.
+
+## Round three: the town
+
+The small valley hid a case. In the town, lure gave 14.4 s. Returning boats took a phone's last honest link as
+spare, since its parent was a stranger and the tree did not need the link. Heartbeats kept coming, so it
+waited ten seconds to dial. Silence alone cannot be the sign, or every phone would dial when a peak ends. Silence
+that begins when a link ends can. With that, lure was 3.9 s, and foreign went from 11.2 to 6.0 s.
+
+Teasers were banned for sending nothing in 5 s, which took them from 7-12 s to 0.7-4 s. Drippers send one
+message a second, and came back at 8-17 s. The ban is now for sending under a quarter of what was asked, and too
+little for a busy radio to explain: 1-2 s over four seeds.
+
+## Spam
+
+Fairness between keys fails because a busy honest crew sends more under one key than the flooder does under each
+of 1,000. Fairness between links ends at the first hop, after which the honest SOS shares the flood's link, and
+waits a round of 1,000 at each bottleneck. I thought about serving first the keys with nothing queued, and did
+not build it: a flooder that never repeats a key defeats it.
+
+What was built marks the flooder's link, and lets the mark travel as the message's age.
+
+| SOS p99 | fair queues alone | marked at a quarter of the radio | at 0.35, with a longer memory |
+| --- | --- | --- | --- |
+| 2 KB spam, 150 phones | 4.9 s | 2.3 | 3.7 |
+| 1-byte spam, 60 phones | 6.8 s | 1.5 | 1.6 |
+
+The last was chosen. Honest SOS take about 14% of a Bluetooth radio at the peak, and a link that is marked by a
+burst would stay marked. At 0.35 the mark was never set in two runs of that scenario.
+
+## What is left
+
+The town was less kind than the valley again. Before the last ban, drip broke reach there, at 37 s. With it the
+promises hold, but drip is 14.2 s, tease 10.4 s and usurp-quit 11.4 s, against an aim of 10. I did not trace
+those three. The ban takes 4 to 8 s to fall, and a town phone hears about 12 strangers, so a new one can take each
+freed slot: that is my guess for the first two. The valley is good for finding a cause, and no proof of a fix.
