@@ -1,0 +1,86 @@
+# Merging full clusters, and taking turns
+
+The promise is about radio range, so link caps are no excuse. A full node that hears another piece must make room. If
+it has a spare link that is easy. If not, it has to split something, and every cut makes a new piece that waits. The
+whole question is when to cut, and which link. All figures are from `sim`, where they do not depend on the machine.
+"Failed" means a broken reach promise: no sweep below broke any other.
+
+## First design: judge by the tree
+
+Any stuck node cut, and it judged a link by the size of the subtree behind it.
+
+| step | rooftops | random worlds failed |
+| --- | --- | --- |
+| Subtree sizes, any stuck node cuts | spread p50 21 s on seed 1, reach broken | 17 of 200 |
+| Weigh a new link by its beacon's piece size | p99 21 to 28 s, and 44 s when the lone phone between two hubs was rotated like a household | |
+| Adverts say which links lead to another hub | p99 19 to 25 s | |
+| Beacons count the foreign phones that they hear, a lottery among gateways, and a "hopeful" bit | | 9 of 300, and then 67 of seeds 1 to 2,000 |
+
+Sizes are garbage while labels churn, and the root sat in a household. Crowds with two slots a phone fell into a
+storm that fed itself: 90 dials a second among 58 phones.
+
+## What the 67 failures showed
+
+I read link timelines of the phones involved. There were three causes.
+
+- **Hubs forgot who was waiting.** A piece that is cut off keeps its label for three seconds, so its next beacon looked
+  joined. With few beacons a scan, some dependants dropped out of the queue altogether.
+- **Hubs kept the wrong links.** Any household somewhat larger than the smallest one kept its slot, so one slot served
+  everybody else: a round of 18 s in seed 40, paid at two hubs.
+- **Crowds took themselves for hubs.** "Am I its only way in?" was answered from labels. In a storm every piece has one
+  phone, so the answer is always yes. Seed 659 still made about 45 dials a second among 96 phones after two minutes.
+
+## Second design: judge by who is in range
+
+Who is in range of whom holds still while links come and go. Each beacon names one phone that its sender hears, and
+says how many it hears. A listener checks whether it hears that witness too, and so estimates their common neighbours
+(`survey.go`). A pair with none is *narrow*, and so is a phone that hears only three others.
+
+- Only cutting a narrow link makes a node a hub. A hub keeps a rota from memory, longest unserved first.
+- For any other pair a cut is a lottery at each scan, with odds that fall as the crowd grows. The old lottery drew one
+  deadline, and in a long storm everybody's had passed. Phones with a free slot go first, since only the other end cuts.
+- The same witnesses, in a small Bloom filter, let a phone between two camps cut the link on its caller's side. Before
+  that it cut its oldest link, which half the time was the only one to the other camp.
+
+| step | seeds 1 to 2,000 failed | of those, with some cap over 2 |
+| --- | --- | --- |
+| First design | 67 | 28 |
+| Witnesses, rota and lottery | 27 | 10 |
+| Hubs claim distinct labels, and rounds are shorter | 19 | 6 |
+| Narrower "narrow", and loose ends join at once | 15 | 4 |
+| Full phones wait 8 s longer than loose ends | 16 | 5 |
+
+Runs are chaotic, and a change that should not matter moves these counts by about five. The last step was kept on other
+evidence: ten reruns each of seven crowd, camp and raft worlds, with thirty of seed 4, went from 33 failures in 100 to 18.
+Seeds 2,001 to 4,000 were also used for tuning. Seeds 5,001 to 7,000 were run once, at the end: 21 failed.
+
+## Bugs and wrong guesses
+
+- **Two hubs, one label.** A hub claimed the root by taking the label plus one. Two that did so together had the same
+  label, and with heartbeats less than three apart they never saw that they were split. In seed 671 a message never came.
+- **Short rounds for every link** looked best in the sweep (21 failures against 28, of 308 hard worlds), and broke
+  rooftops on four seeds of five, with p99 up to 30 s. In a line of hubs a message pays for a rotating backbone at each
+  one. So the only way to another hub now holds until a round takes 12 s, and other links until it takes 6 s.
+- **Four refusals meant a liar.** That guard against false beacons starved honest dependants for good where a third of
+  dials fail. It now applies only in a crowd.
+- **A gateway rotated among its own household**, because every phone behind a cut looked like a piece of its own. Only
+  the phone that was cut is now called back unheard.
+- **Hubs were a bit each, out of 31**, so one pair in 31 could not see each other. They are now a greatest and a least tag.
+- **A mass return wasted half of its first dials.** Each phone dialled four of the few that had stayed up. Dialling two
+  when most phones in range are newcomers took blackout, with a fortieth of its traffic, from 25.3 slots a phone to 21.4,
+  and heal p99 from 5.0 to 3.4 s.
+- No gain that I could measure, so left out: the old per-piece "hears several of yours" bits, refusing callers that jump
+  a hub's queue, shorter turns, and treating a refusal as news that a phone is full.
+
+## What still fails
+
+| caps | seeds 1 to 2,000 | seeds 5,001 to 7,000 |
+| --- | --- | --- |
+| all 2 | 11 | 12 |
+| mixed, from 1 or 2 | 2 | 7 |
+| all 3 or more | 3 | 2 |
+
+With two slots a phone the mesh is a chain. Each break takes several seconds to show in the labels and be mended, and
+a few in a row use up the deadline. Seed 4, which the tests run, passes, but its world fails 12 of 60 reruns with other
+radio draws. Those with three slots or more are a burst on a slow radio (941, 1300, 5797), or several overloaded
+relays that share their dependants (828, 6531). I have no argument that any of them is impossible.
