@@ -53,16 +53,27 @@ func (n *Node) upkeep() {
 	} else if n.now >= n.watchAt {
 		n.watch()
 	}
-	if n.now >= n.tree.Due() {
-		n.tree.Tick(n.now)
-		n.reshape()
+	for _, t := range n.trees {
+		if n.now >= t.Due() {
+			t.Tick(n.now)
+			n.reshape()
+		}
 	}
-	n.due = min(n.tickAt, n.watchAt, n.tree.Due())
+	n.due = min(n.tickAt, n.watchAt, n.treesDue())
+}
+
+func (n *Node) treesDue() time.Duration {
+	due := link.Never
+	for _, t := range n.trees {
+		due = min(due, t.Due())
+	}
+	return due
 }
 
 // tick announces, keeps the promise to be heard, and takes stock.
 func (n *Node) tick() {
 	n.takeStock()
+	n.reviewDetour()
 	n.reviewGrafts()
 	n.announce()
 	n.forgetBirths()
@@ -114,7 +125,9 @@ func (n *Node) watch() {
 
 func (n *Node) setSilent(s link.Slot, silent bool) {
 	n.silent.Put(s, silent)
-	n.tree.Silent(n.now, s, silent)
+	for _, t := range n.trees {
+		t.Silent(n.now, s, silent)
+	}
 	n.reshape()
 	n.puller.Wake()
 }

@@ -114,7 +114,7 @@ func (t *Tree) toll(s link.Slot) uint32 {
 			before++
 		}
 	}
-	return t.tollAt(before)
+	return t.tollAt(before) + t.avoidance(s)
 }
 
 func (t *Tree) tollAt(before int) uint32 {
