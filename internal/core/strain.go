@@ -46,6 +46,7 @@ type relief struct {
 type strain struct {
 	old, fresh relief
 	overloaded bool          // fresh messages have been kept waiting, and what they left behind has not cleared
+	history    int           // old messages that it had yet to pull when that began
 	backlog    time.Duration // how near saved messages are to missing their deadline here
 }
 
@@ -75,6 +76,7 @@ func (n *Node) takeStock() {
 // measureBacklog adds what the node has yet to pull to what it has yet to push. A wave of old messages,
 // from phones that have returned, has twice the time and no more coming, so it counts for little.
 func (n *Node) measureBacklog(fresh, all time.Duration) {
+	lately := all
 	if n.old.pulling || n.fresh.pulling {
 		// The rate is not known yet when a burst begins, and a radio can be counted on for this much.
 		const copies = 6
@@ -83,13 +85,16 @@ func (n *Node) measureBacklog(fresh, all time.Duration) {
 			return time.Duration(unseenBacklog * float64(messages) / rate * float64(time.Second))
 		}
 		freshNews, oldNews := n.puller.News()
+		if !n.overloaded || oldNews < n.history {
+			n.history = oldNews
+		}
 		fresh, all = max(fresh, behind(freshNews)), max(all, behind(freshNews+oldNews))
+		lately = max(lately, behind(freshNews+oldNews-n.history))
 	}
-	if n.overloaded = fresh > overloadAt || n.overloaded && all > time.Second; n.overloaded {
-		n.backlog = all
-	} else {
-		n.backlog = max(fresh, all/oldDiscount)
+	if n.overloaded = fresh > overloadAt || n.overloaded && lately > time.Second; !n.overloaded {
+		lately = fresh
 	}
+	n.backlog = max(lately, all/oldDiscount)
 }
 
 // setSwamped takes the demand on the radio, as a part of what it can carry, and the wait in its queues.
@@ -104,7 +109,7 @@ func (n *Node) reviewPulling() {
 	// Pushes and pulls side by side waste both, so in a mesh that is filling up everyone pulls.
 	filling := n.freshShare+n.oldShare > joinShare && n.tree.MeshPressure() >= joinAt && !n.deep()
 	n.setPulling(&n.fresh, n.overloaded || filling && n.tree.MeshPressure() >= 2*joinAt)
-	n.setPulling(&n.old, n.overloaded || filling && !n.scheduler.Paced)
+	n.setPulling(&n.old, (n.overloaded || filling) && !n.scheduler.Paced)
 }
 
 func (n *Node) setPulling(r *relief, must bool) {

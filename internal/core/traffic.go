@@ -73,7 +73,7 @@ func (n *Node) deep() bool { return n.tree.Depth() >= paceDepth }
 // reviewPacing protects fresh messages from backlog: in a deep mesh, where whatever one waits for is paid
 // at every hop, and wherever they need much of the radio themselves.
 func (n *Node) reviewPacing() {
-	heavy := n.steadyShare >= heavyShare && !n.overloaded && n.pressure() < 2*joinAt
+	heavy := n.steadyShare >= heavyShare && n.pressure() < 2*joinAt
 	n.scheduler.Paced = n.deep() || heavy
 	n.scheduler.Trunk = n.tree.Height() >= tree.TrunkHeight || heavy
 	n.scheduler.Guests = n.guests()
