@@ -31,7 +31,11 @@ func (n *Node) born(key message.Key) time.Duration {
 }
 
 func (n *Node) forgetBirths() {
-	for n.births.Len() > 0 && n.ageOf(n.births.At(0)) >= schedule.LongAgo {
+	memory := schedule.LongAgo
+	if n.views.Up() == 0 { // what waits on a phone that is away is its history, not traffic that was held up
+		memory = schedule.FreshFor - idleTick
+	}
+	for n.births.Len() > 0 && n.ageOf(n.births.At(0)) >= memory {
 		n.births.Pop()
 	}
 }
