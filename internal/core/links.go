@@ -33,9 +33,7 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link, peer radi
 	n.links[s] = neighbour{Health: link.NewHealth(now), gap: link.MaxGap}
 	n.scheduler.Linked(now, s, id)
 	n.scheduler.Control(s, wire.TypeHello, []byte{wire.Version})
-	for _, t := range n.trees {
-		t.Linked(now, s, peer)
-	}
+	n.tree.Linked(now, s, peer)
 	n.policy.Linked(s)
 	n.startSearch(s)
 	n.measureTrips()
@@ -57,9 +55,7 @@ func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 	n.hearStrain(s, 0)
 	n.scheduler.Lost(s)
 	n.puller.Lost(s)
-	for _, t := range n.trees {
-		t.Lost(now, s)
-	}
+	n.tree.Lost(now, s)
 	n.freshNews.Forget(s)
 	n.oldNews.Forget(s)
 	n.forgetSent(s)
@@ -76,11 +72,11 @@ func (w *wiring) tellPolicy(s link.Slot, payload []byte) {
 
 // reshape follows any change to the links or the tree. The next message must already go the new way.
 func (n *Node) reshape() {
-	was, wasOld, pushing, pushingOld := n.eager, n.eagerOld, n.pushing, n.pushingOld
-	if n.reviewEager(); n.eager != was || n.eagerOld != wasOld {
+	was, pushing, pushingOld := n.eager, n.pushing, n.pushingOld
+	if n.eager = n.policy.Eager(n.tree.Eager(), n.views.Up()); n.eager != was {
 		n.puller.Wake()
 	}
-	n.pushing, n.pushingOld = n.eager&^n.fresh.pullingPeers, n.eagerOld&^n.old.pullingPeers
+	n.pushing, n.pushingOld = n.eager&^n.fresh.pullingPeers, n.eager&^n.old.pullingPeers
 	for s := range ((pushing&^n.pushing | pushingOld&^n.pushingOld) & n.views.Up()).All() {
 		n.scheduler.Withdraw(n.now, s, !n.pushing.Has(s), !n.pushingOld.Has(s), func(key message.Key, fresh bool) { n.announceLater(key, fresh, link.Only(s)) })
 	}
@@ -93,7 +89,6 @@ func (n *Node) reshape() {
 func (n *Node) settle() {
 	n.changed = false
 	n.tree.SetLoad(n.now, n.load())
-	n.settleDetour()
 	n.reshape()
 	n.reviewCurrency()
 	for s := range n.tree.Owed().All() {
@@ -112,7 +107,7 @@ func (n *Node) settle() {
 	if len(n.links) > 0 {
 		n.views.Advertise(n.now)
 	}
-	n.changed, n.due = false, min(n.due, n.treesDue())
+	n.changed, n.due = false, min(n.due, n.tree.Due())
 }
 
 // receive takes a link's next frame.
@@ -161,8 +156,6 @@ func (n *Node) record(s link.Slot, t wire.Type, payload []byte) (err error) {
 		n.watchBy(n.now + l.Gap + n.slack(s))
 	case wire.TypeAdvert:
 		return n.onAdvert(s, payload)
-	case wire.TypeDetour:
-		return n.onDetour(s, payload)
 	case wire.TypeAsk:
 		return n.onAsk(s, payload)
 	case wire.TypeAnswer:

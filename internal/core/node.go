@@ -27,7 +27,6 @@ type Node struct {
 	due         time.Duration // of the next upkeep
 	promised    time.Duration // what Flush last returned
 	changed     bool          // the links or the tree, since the last Flush
-	eagerOld    link.Set
 	eager       link.Set
 	pushing     link.Set // eager links whose neighbours take pushes of fresh status
 	pushingOld  link.Set // and of old
@@ -40,8 +39,6 @@ type Node struct {
 	keeper    *keeper.Keeper
 	views     *membership.Views
 	tree      *tree.Tree
-	detour    *tree.Tree   // nil unless the mesh is deep
-	trees     []*tree.Tree // both
 	scheduler *schedule.Scheduler
 	puller    *broadcast.Puller
 	policy    broadcast.Policy
@@ -73,7 +70,6 @@ func New(now time.Duration, cfg Config) (*Node, error) {
 	parts := (*wiring)(n)
 	n.keeper = keeper.New(cfg.Store, cfg.Host, cfg.Entropy, syncSpacing)
 	n.tree = tree.New(now, cfg.Limits.Addr, slots, random)
-	n.trees = []*tree.Tree{n.tree}
 	n.views = membership.New(now, cfg.Port, cfg.Limits.Addr, slots, n.tree, parts, random)
 	n.scheduler = schedule.New(cfg.Port, cfg.Limits, slots, parts)
 	n.puller = broadcast.NewPuller(parts, slots, pullWindow(cfg.Limits))

@@ -43,7 +43,7 @@ func pullWindow(limits radio.Limits) int {
 func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) time.Duration {
 	const treeQuiet, heavy = 300 * time.Millisecond, 4 * time.Second
 	pushed := !w.relief(lane.Fresh()).pulling || lane.Kind() == message.SOS
-	if ((*Node)(w).eagerFor(lane.Fresh()).Has(s) || !pushed) && !w.silent.Has(s) {
+	if (w.eager.Has(s) || !pushed) && !w.silent.Has(s) {
 		return 0 // a tree link announces only what it is not going to push
 	}
 	var queued time.Duration
@@ -93,5 +93,5 @@ func (w *wiring) Want(s link.Slot, keys []message.Key) {
 	w.counters.Pulled += uint64(len(keys))
 	w.scheduler.Control(s, wire.TypeWant, wire.AppendKeys(scratch.bytes[:0], keys))
 	w.policy.Pulled(s)
-	(*Node)(w).reviewEager()
+	w.eager = w.policy.Eager(w.tree.Eager(), w.views.Up())
 }

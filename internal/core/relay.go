@@ -50,7 +50,7 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 		n.counters.Duplicates++
 		n.scheduler.Cancel(s, m.Key)
 		n.policy.Duplicate(s)
-		n.reviewEager()
+		n.eager = n.policy.Eager(n.tree.Eager(), n.views.Up())
 		return nil
 	}
 	if !n.cfg.Checker.Verify(m) {
@@ -60,7 +60,7 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 	n.counters.Received++
 	n.keep(m)
 	age = n.police(s, m, age)
-	if n.eagerFor(age < schedule.FreshFor).Has(s) {
+	if n.eager.Has(s) {
 		n.noteLag(m.Kind(), age)
 	}
 	if age < schedule.FreshFor {
@@ -76,7 +76,7 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 	holders, searchedFor := n.puller.Arrived(n.now, from, m.Key)
 	lacking, fresh := n.views.Up()&^link.Only(from)&^holders, n.now-born < schedule.FreshFor
-	push := lacking & n.eagerFor(fresh)
+	push := lacking & n.eager
 	if m.Kind() == message.Status {
 		push &^= n.relief(fresh).pullingPeers
 	}

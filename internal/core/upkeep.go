@@ -53,27 +53,16 @@ func (n *Node) upkeep() {
 	} else if n.now >= n.watchAt {
 		n.watch()
 	}
-	for _, t := range n.trees {
-		if n.now >= t.Due() {
-			t.Tick(n.now)
-			n.reshape()
-		}
+	if n.now >= n.tree.Due() {
+		n.tree.Tick(n.now)
+		n.reshape()
 	}
-	n.due = min(n.tickAt, n.watchAt, n.treesDue())
-}
-
-func (n *Node) treesDue() time.Duration {
-	due := link.Never
-	for _, t := range n.trees {
-		due = min(due, t.Due())
-	}
-	return due
+	n.due = min(n.tickAt, n.watchAt, n.tree.Due())
 }
 
 // tick announces, keeps the promise to be heard, and takes stock.
 func (n *Node) tick() {
 	n.takeStock()
-	n.reviewDetour()
 	n.reviewGrafts()
 	n.announce()
 	n.forgetBirths()
@@ -125,9 +114,7 @@ func (n *Node) watch() {
 
 func (n *Node) setSilent(s link.Slot, silent bool) {
 	n.silent.Put(s, silent)
-	for _, t := range n.trees {
-		t.Silent(n.now, s, silent)
-	}
+	n.tree.Silent(n.now, s, silent)
 	n.reshape()
 	n.puller.Wake()
 }

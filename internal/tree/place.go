@@ -47,7 +47,7 @@ func (t *Tree) Place(now time.Duration) Place {
 		FullToll: uint8(min(t.tollAt(t.liveChildren().Len()), math.MaxUint8)),
 		Bar:      uint16(min(bar(second), math.MaxUint16)),
 	}
-	if t.Settled(now) {
+	if now >= t.labelledAt+settleAfter {
 		p.Beacon.Flags |= wire.Settled
 	}
 	if !t.rooted(now) {
@@ -55,9 +55,6 @@ func (t *Tree) Place(now time.Duration) Place {
 	}
 	return p
 }
-
-// Settled reports whether the node has had its label for long enough to go by it.
-func (t *Tree) Settled(now time.Duration) bool { return now >= t.labelledAt+settleAfter }
 
 func (t *Tree) rooted(now time.Duration) bool {
 	return t.root || t.adrift == 0 && now < t.advancedAt+Heartbeat+t.grace()
@@ -83,9 +80,6 @@ func (t *Tree) Worth(s link.Slot) int {
 	height := t.neighbours[s].Height
 	if apart <= 0 {
 		height = t.height
-	}
-	if t.detour != nil {
-		height += t.detour.beyondHeight(s)
 	}
 	return int(height)
 }

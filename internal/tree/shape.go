@@ -114,7 +114,7 @@ func (t *Tree) toll(s link.Slot) uint32 {
 			before++
 		}
 	}
-	return t.tollAt(before) + t.avoidance(s)
+	return t.tollAt(before)
 }
 
 func (t *Tree) tollAt(before int) uint32 {

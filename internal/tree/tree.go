@@ -72,10 +72,9 @@ type Tree struct {
 	reportAt   time.Duration // when the parent may next be told of a change below
 	reportOwed bool
 
-	addr           radio.Addr
-	neighbours     []neighbour
-	detour, avoids *Tree // see NewDetour
-	rand           *rand.Rand
+	addr       radio.Addr
+	neighbours []neighbour
+	rand       *rand.Rand
 }
 
 // New returns a node that is the root of a cluster of one.

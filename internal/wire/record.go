@@ -33,7 +33,6 @@ const (
 	TypeWant                  // keys of messages to send
 	TypeAsk                   // a range of keys, and the sender's summary of it
 	TypeAnswer                // how the sender's keys differ in the oldest range not yet answered
-	TypeDetour                // the sender's place in the second tree, which carries old messages in a deep mesh
 	TypePolicy    Type = 15   // left to a broadcast policy; Floodlight's own sends none
 )
 
