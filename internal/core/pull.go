@@ -13,8 +13,9 @@ import (
 
 // How long a message that was announced on a lazy link is left for the tree to bring.
 const (
-	// A fresh one waits for waitTrips round trips, at least leastPullWait, and up to maxLag for the tree's queues.
-	waitTrips, leastPullWait, maxLag = 4, 140 * time.Millisecond, 300 * time.Millisecond
+	// A fresh one waits for some round trips, at least leastPullWait, and up to maxLag for the tree's queues.
+	sosTrips, statusTrips = 4, 6
+	leastPullWait, maxLag = 140 * time.Millisecond, 300 * time.Millisecond
 	// An old one waits for oldWait, or while the tree is bringing other old ones, up to oldMaxWait.
 	oldWait, oldMaxWait = 400 * time.Millisecond, 2500 * time.Millisecond
 	// pacedWait replaces oldMaxWait where the tree holds backlog back on purpose.
@@ -56,7 +57,7 @@ func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) t
 	case lane.Fresh() && w.cfg.PullWait != 0:
 		return w.cfg.PullWait + queued
 	case lane.Fresh():
-		return max(leastPullWait, waitTrips*(*Node)(w).trip(s)) + min(w.lag[lane.Kind()], maxLag) + queued
+		return (*Node)(w).freshWait(s, lane.Kind()) + queued
 	case now < w.backlogAt+treeQuiet+w.airtime(radio.QueueBytes) && !(*Node)(w).farBehind(s):
 		if w.scheduler.Paced {
 			return pacedWait
@@ -64,6 +65,16 @@ func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) t
 		return oldMaxWait + queued
 	}
 	return oldWait + (*Node)(w).trip(s) + queued
+}
+
+// freshWait weighs speed round a dead link against airtime: each pull costs about two duplicates,
+// which matter more the fuller the radio is.
+func (n *Node) freshWait(s link.Slot, kind message.Kind) time.Duration {
+	wait := sosTrips * n.trip(s)
+	if kind == message.Status {
+		wait = statusTrips*n.trip(s) + time.Duration(n.steadyShare*float64(time.Second))
+	}
+	return max(wait, leastPullWait) + min(n.lag[kind], maxLag)
 }
 
 // farBehind reports whether the node is still fetching what it missed, some time after linking. The tree

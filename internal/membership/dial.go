@@ -19,11 +19,11 @@ const (
 )
 
 // A node with tallHeight hops below it takes any short cut of about a hop, and pays little for it.
-// Others try half of the time, for two hops.
+// Others try half of the time, for five hops, which mostly means that they pay a toll for fan-out.
 const (
 	tallHeight         = 4
 	tallGain, tallCost = tree.Hop * 3 / 4, 0.34
-	leafGain           = 2 * tree.Hop
+	leafGain           = 5 * tree.Hop
 	leafChance         = 0.5
 )
 
