@@ -232,7 +232,7 @@ func (v *Views) Load(now time.Duration, load *tree.Load) {
 	// A phone that has just come, or whose links keep breaking, is probably passing by.
 	load.Toll = uint32(min(max(v.restless-1.5, 0), 4)) * 2 * tree.Hop
 	if now < v.joinedAt+newcomerFor {
-		load.Toll += NewcomerToll
+		load.Toll += newcomerToll
 	}
 	load.Shed, load.Crowded, load.Hubs = v.turns.shed, v.turns.crowded(now), v.survey.hubs
 	if load.Crowded {
@@ -240,4 +240,5 @@ func (v *Views) Load(now time.Duration, load *tree.Load) {
 	}
 }
 
-var NewcomerToll uint32 = 3 * tree.Hop
+// newcomerToll keeps the tree off a phone that has only just come.
+const newcomerToll = 3 * tree.Hop
