@@ -40,9 +40,15 @@ func (v *Views) best(now time.Duration, score func(*peer) (float32, bool)) (best
 }
 
 // appeal scores a phone as a neighbour. A weak signal is a long hop, and long hops make a short path.
-// The noise keeps a crowd from all choosing the same phone.
+// But a phone that walks loses its long links all together, so its second link is a short one, and so is
+// any that replaces a broken one. The noise keeps a crowd from all choosing the same phone.
 func (v *Views) appeal(p *peer) float32 {
-	return -p.signalDBm + 4*v.rand.Float32() - 6*float32(p.failures) - 2*float32(v.scans-p.scan) + 3*float32(min(p.Free, 2))
+	reach := -p.signalDBm
+	if v.taken.Len() == 1 || v.restless > 0.5 {
+		const middling = 85 // dB of loss
+		reach = middling + (middling-reach)/2
+	}
+	return reach + 4*v.rand.Float32() - 6*float32(p.failures) - 2*float32(v.scans-p.scan) + 3*float32(min(p.Free, 2))
 }
 
 func (v *Views) afford(cost float64) bool {
@@ -64,17 +70,19 @@ func (v *Views) improve(now time.Duration) {
 	}
 	unbacked := !v.place.Backed && !v.place.Root && v.place.Size > 1 && v.rooted()
 	wanted := v.taken.Len() < min(max(len(v.slots)-1, 3), mostLinks) && v.allowance >= 1+leafReserve
-	if !unbacked && !wanted {
+	// With two links, one break and one neighbour's eviction leave a phone waiting for a dial.
+	exposed := v.taken.Len() < 3
+	if !unbacked && !wanted && !exposed {
 		return
 	}
 	p := v.best(now, func(p *peer) (float32, bool) {
-		if p.scan != v.scans || p.Flags&wire.Crowded != 0 || p.Free == 0 {
+		if p.scan != v.scans || p.Flags&wire.Crowded != 0 || p.Free == 0 && !(exposed && p.roomy()) {
 			return 0, false
 		}
 		if unbacked && v.comparable(p) && p.Distance <= v.place.Beacon.Distance {
 			return v.appeal(p) + 100, true
 		}
-		return v.appeal(p), wanted && (p.Free > 1 || v.taken.Len() < 3)
+		return v.appeal(p), exposed || wanted && p.Free > 1
 	})
 	if p != nil && v.afford(1) {
 		v.dial(now, p)
