@@ -96,3 +96,21 @@ to 22.
 
 Not measured: 40,000 phones, eight trees, a round town, a slow radio, and hostile phones against a second
 root.
+
+## Afterwards: the second tree did not ship
+
+While this experiment ran, the one-tree scheduler learned to pace backlog better (`backlog.md`), which took
+part of the same gain. We then built the backlog tree again on top of it, in about 130 lines, with no index
+in the message and active only in deep meshes (commit `bf22d91`). On the thinned valley, seed 11, these are
+the 92nd percentile of spread time in the worst second of the boats' return:
+
+| | ordinary bodies | airtime ratio | 2 KB bodies | airtime ratio |
+| --- | --- | --- | --- | --- |
+| one tree | 2.87 s | 1.664 | 5.29 s | 1.382 |
+| with the backlog tree | 2.75 s | 1.712 | 6.54 s and growing | 1.420 |
+
+It bought 4% at the price of 3% more airtime, twice the duplicates during the wave, and a worse result with
+large messages, so `e96bf1a` took it out. We never found why the rebuilt version fell short of the
+experiment's 2.59 s. Keeping queued pushes when a link left the tree made no difference, and nor did a longer
+wait before pulling. The experiment's figure would put `tidewater` at about 1.5 times its floor, so this is
+the first thing to try again.

@@ -29,7 +29,17 @@ Then SOS. It was first in our queue, but the radio's own queue is first come, fi
 | 2 | 1,781 and 1,440 | 2.0 and 2.0 s | 3.9 and 3.0 s |
 | 1 | 1,235 and 1,237 | 1.9 and 1.9 s | 2.7 and 3.0 s |
 
-We took two.
+We took two, and later three, once the next change had made room.
+
+Whole runs still broke reach on all five seeds, with a median of 13 s and a p99 of 33 s. The cause was our own
+priority: fresh status went first, so under overload the oldest waited longest. An overloaded neighbour is now
+served in the order that it asks. With three links, that took seeds 1 and 5 to 21.8 and 19.8 s, and we spent
+some of the slack on refusing later, at 8 s of backlog.
+
+Last, the fallback got two steps, old status and then fresh. With one step, `town` at 800 messages a second
+collapsed when the boats returned: their 14,000 old messages turned every phone to pulling, fresh messages
+queued among them, and 728 sends were refused. Old messages are now paced whenever fresh traffic is heavy,
+and do not count toward an overload that began after they came.
 
 ## Wrong guesses
 

@@ -1,0 +1,48 @@
+# Keeping the boats' backlog out of the way
+
+## The problem
+
+The first full `tidewater` run had a spread p99 of 6.34 s. By the time of sending, every two seconds from 30 to
+58 had a 95th percentile of 4.3 to 4.5 s, and 60 to 66 had 6.3 to 7.0 s. The slowest 1% was not dead links or
+root changes. It was the 3,600 messages that the boats bring back at 60 s. Arrival times along the valley
+showed 15 ms for each 100 m before, and 25 to 35 during, evenly: a few milliseconds of queue at every hop.
+
+Priority in our own queues cannot help, since a frame that is in the radio is not overtaken, and a lost one
+holds up those behind it for 10 ms.
+
+## Options
+
+On a 15 km valley with thinned towns (8,600 phones, floor 1.63 s, p99 about 2.3 s without the wave), one run a row:
+
+| backlog's share of the radio, a link | also | p99 (s) | heal p99 (s) |
+| --- | --- | --- | --- |
+| 0.2 each way | | 3.50 | 8.8 |
+| 0.1 each way | old SOS paced too | 3.11 | 9.7 |
+| 0.1 each way | frames half the size | 3.12 | 10.0 |
+| 0.12 both ways together | | 3.05 | 9.9 |
+| 0.12 | backlog never in a frame with a fresh message; trunk nodes pace what is asked of them | 2.95 | 10.1 |
+| 0.12 | the same, without the trunk nodes' pacing | 3.84 | 9.9 |
+| 0.12 | a leak in the pacing closed; a trunk node's third child pays triple | 2.87 | 10.2 |
+
+A second tree for backlog is in `one-tree.md`. We stopped at 0.12 because heal time on the full valley was
+already 13 s of the 15 allowed. The two aims, 4.8 s and 10 s, pull against each other, and we met neither.
+
+With 2 KB bodies, three tree links already take 62% of a radio. The same valley, 92nd percentile in the worst second:
+
+| change | seconds |
+| --- | --- |
+| share reduced to what fresh traffic leaves | 5.8 |
+| new leaves of a trunk node get everything paced for 6 s | 5.4 |
+| share cut almost to nothing, as a probe | 5.1 |
+| status saved on a phone with no links is backlog from the start | 4.1 |
+| as shipped, where traffic that was held up for under 12 s is not paced | 4.8 |
+
+## Wrong guesses
+
+- **That the paced backlog was the load.** The probe showed that it was not. It was the last three seconds of
+  the boats' messages, still young enough to be fresh, which doubled the traffic for two seconds.
+- **That smaller frames would help.** They shorten the queue, and add as much again in retries.
+- **That depth is a node's own distance plus its height.** Side branches near the root then thought the mesh
+  shallow, did not pace, and turned to pulling. The root now sends the depth with its heartbeat.
+- **That everything over 3 s old could be paced.** Traffic held up at a broken bridge has a 30 s deadline, and at
+  the smallest share it could have missed it. We gave back 0.7 s to be safe. Pacing also relaxes after 25 s.
