@@ -76,7 +76,7 @@ func (v *Views) improve(now time.Duration) {
 		return
 	}
 	p := v.best(now, func(p *peer) (float32, bool) {
-		if p.scan != v.scans || p.Flags&wire.Crowded != 0 || p.Free == 0 && !(exposed && p.roomy()) {
+		if p.scan != v.scans || p.Flags&wire.Crowded != 0 || p.Free == 0 && (!exposed || !p.roomy()) {
 			return 0, false
 		}
 		if unbacked && v.comparable(p) && p.Distance <= v.place.Beacon.Distance {
