@@ -64,3 +64,7 @@ that it asks for, and the win is about 1.6 times.
 The limit in CI, 0.6 of plumtree's spread time, had been chosen before that. It failed at 0.604 when
 the rival got faster, and is now 0.7. A first guard on flood's p99 also failed, at 1.66 s in a run
 whose later versions gave 0.5 s, so that guard is on the median.
+
+A later check found that the raised limit hides nothing, since the one against the floor binds first (0.67 s
+against 0.73 s). But neither figure that Floodlight is divided by had a guard, so a plumtree as slow as the first
+would have passed. Plumtree's spread time and flood's airtime now have one each.

@@ -191,9 +191,12 @@ func TestInboxHandsOverOnceAndShowsTheGap(t *testing.T) {
 	if skipped := r.page(fmt.Sprint("cursor=", third.Skipped.From)).Messages[0]; skipped.Text != "two" || skipped.Next != third.Skipped.To {
 		t.Errorf("the gap %v leads to %+v", third.Skipped, skipped)
 	}
-	again := r.take(first.Receipt, "") // the third answer is lost too
-	if len(again.Messages) != 0 || again.Skipped.From != third.Skipped.From {
-		t.Errorf("with nothing new, the old receipt got %+v", again)
+	again, end := third, r.page("").Messages[2].Next
+	for range 2 { // the third answer is lost too, and then the one that reports that
+		again = r.take(first.Receipt, "")
+		if gap := again.Skipped; len(again.Messages) != 0 || gap.From != third.Skipped.From || gap.To < end || again.Receipt == first.Receipt {
+			t.Errorf("with nothing new, the old receipt got %+v, want a gap that reaches %v", again, end)
+		}
 	}
 	if rest := r.take(again.Receipt, ""); len(rest.Messages) != 0 || rest.Receipt != again.Receipt || rest.Skipped != (schema.Gap{}) {
 		t.Errorf("with nothing new, the latest receipt got %+v", rest)

@@ -56,10 +56,12 @@ func TestFloodlightBesideItsRivals(t *testing.T) {
 	}{
 		{"spread over the floor", ours.SpreadP99S / ours.FloorP99S, 2},
 		{"spread over plumtree's", ours.SpreadP99S / plumtree.SpreadP99S, 0.7},
-		{"airtime ratio", ours.AirtimeRatio, 2},
+		{"airtime ratio", ours.AirtimeRatio, 1.8},
 		{"airtime over flood's", ours.AirtimeRatio / flood.AirtimeRatio, 0.4},
 		// A rival that got worse would flatter the comparison.
 		{"flood's median spread over the floor", flood.SpreadP50S / flood.FloorP99S, 1.5},
+		{"flood's airtime ratio", flood.AirtimeRatio, 6},
+		{"plumtree's spread over the floor", plumtree.SpreadP99S / plumtree.FloorP99S, 3.5},
 		{"plumtree's airtime over flood's", plumtree.AirtimeRatio / flood.AirtimeRatio, 0.6},
 	} {
 		if !(limit.value <= limit.most) {
