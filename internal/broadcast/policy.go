@@ -19,7 +19,7 @@ type Policy interface {
 // NewPolicy makes one node's policy, given a way to send policy records.
 type NewPolicy func(tell func(s link.Slot, payload []byte)) Policy
 
-// Steady is Floodlight's policy: messages follow the tree, and never reshape it.
+// Steady is Floodlight's policy: messages follow the tree, and no single duplicate or pull reshapes it.
 type Steady struct{}
 
 // Eager is the tree's links.

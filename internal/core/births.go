@@ -11,7 +11,7 @@ import (
 // maxBirths bounds the messages whose age the node remembers.
 const maxBirths = 2048
 
-// birth is when a recent message would have been sent, had it never waited.
+// birth is when a recent message was sent, by this node's clock, leaving out its time in flight.
 type birth struct {
 	tag, ms uint32
 }

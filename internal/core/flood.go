@@ -7,7 +7,6 @@ import (
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/schedule"
 	"floodlight.example/floodlight/internal/wire"
-	"floodlight.example/floodlight/radio"
 )
 
 // Shares of the radio that one copy of the fresh SOS takes.
@@ -44,30 +43,5 @@ func (n *Node) reviewFloods(elapsed float64) {
 	for s := range n.views.Up().All() {
 		l := &n.links[s]
 		l.flooding = l.sosShare > floodingShare && (l.flooding || total > floodShare)
-	}
-}
-
-// service is how a neighbour has answered pulls, in this period and the one before.
-type service struct {
-	asked, sent, sentBytes [2]int
-	periodAt               time.Duration
-}
-
-// dropTeasers bans the neighbours that go on being heard, but have sent few of the messages that they were
-// asked for a whole period ago, and far too little else for a busy radio to be the reason. They would
-// otherwise keep slots that the node needs for real ones.
-func (n *Node) dropTeasers() {
-	const several, leastShare = 8, 0.003
-	period := 4*time.Second + n.airtime(4*radio.QueueBytes)
-	for s := range n.views.Up().All() {
-		l := &n.links[s]
-		if l.HeardAt < l.periodAt+period {
-			continue
-		}
-		if l.asked[1] >= several && l.sent[0]+l.sent[1] < l.asked[1]/4 &&
-			n.airtime(l.sentBytes[0]+l.sentBytes[1]).Seconds() < leastShare*period.Seconds() {
-			n.dropping.Put(s, true)
-		}
-		l.service = service{[2]int{1: l.asked[0]}, [2]int{1: l.sent[0]}, [2]int{1: l.sentBytes[0]}, n.now}
 	}
 }

@@ -1,12 +1,11 @@
 package core
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"time"
-
-	"encoding/binary"
 
 	"floodlight.example/floodlight/internal/broadcast"
 	"floodlight.example/floodlight/internal/keeper"

@@ -29,8 +29,8 @@ type relay struct {
 	freshNews, oldNews broadcast.Announcer
 	births             fifo.Queue[birth]
 	lag                [2]time.Duration // by kind: how long the tree's fresh messages have waited lately
-	backlogSince       time.Duration    // since when it has been bringing them
 	backlogAt          time.Duration    // when the tree last brought an old message
+	backlogSince       time.Duration    // since when it has been bringing them
 	spill              *spill           // nil unless the store has refused a message since it last counted a loss
 }
 
@@ -72,7 +72,7 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 	return nil
 }
 
-// forward pushes a new message along the tree, and announces it on every other link.
+// forward pushes a new message on the eager links that take pushes, and announces it to the other neighbours that lack it.
 func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 	holders, searchedFor := n.puller.Arrived(n.now, from, m.Key)
 	lacking, fresh := n.views.Up()&^link.Only(from)&^holders, n.now-born < schedule.FreshFor

@@ -50,6 +50,7 @@ type strain struct {
 	backlog    time.Duration // how near saved messages are to missing their deadline here
 }
 
+// takeStock measures the load, and decides whether to pace backlog and whether to pull.
 func (n *Node) takeStock() {
 	if elapsed := (n.now - n.tickedAt).Seconds(); elapsed > 0 {
 		n.measureTraffic(elapsed)

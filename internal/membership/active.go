@@ -1,8 +1,8 @@
 // Package membership decides which phones a node links to: HyParView, fitted to a radio.
 //
 // The active view is the node's slots. The passive view is filled from scans, since only nearby phones
-// can be dialled. Nothing is evicted at random: a node closes a link only if the tree can spare it, or,
-// where no connected mesh fits the caps, when the link has had its turn.
+// can be dialled. Nothing is evicted at random: a node closes a sound link only if the tree can spare it,
+// or, when another piece waits and there is no spare link, once it has had its turn.
 package membership
 
 import (
@@ -45,10 +45,10 @@ type Views struct {
 	passive   []peer
 	place     tree.Place // as of the last scan or dial
 	beacon    [wire.BeaconBytes]byte
-	filtered  bool
+	filtered  bool // the scan under way listens only for other clusters
 	scans     int
-	allowance float64 // dials that the node may make without needing to
-	allowedAt time.Duration
+	allowance float64       // dials that the node may make without needing to
+	allowedAt time.Duration // when that was last topped up
 	evictAt   time.Duration // when a caller may next cost the node a spare link
 	mergeAt   time.Duration // see mayMerge
 	restless  float64       // links that have broken lately
@@ -149,8 +149,9 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 	if v.up == 0 {
 		v.joinedAt = now
 	}
-	if sl.since, sl.beyond = now, 1; v.find(sl.peer) != nil && v.find(sl.peer).apartSince != link.Never {
-		sl.beyond = v.find(sl.peer).phones()
+	sl.since, sl.beyond = now, 1
+	if p := v.find(sl.peer); p != nil && p.apartSince != link.Never {
+		sl.beyond = p.phones()
 	}
 	v.up.Put(s, true)
 	v.served(sl.peer)
@@ -228,7 +229,7 @@ func (v *Views) Advertise(now time.Duration) {
 
 // Load fills in what membership knows about how good a relay the node makes.
 func (v *Views) Load(now time.Duration, load *tree.Load) {
-	const newcomerFor = 10 * time.Second
+	const newcomerFor, newcomerToll = 10 * time.Second, 3 * tree.Hop
 	// A phone that has just come, or whose links keep breaking, is probably passing by.
 	load.Toll = uint32(min(max(v.restless-1.5, 0), 4)) * 2 * tree.Hop
 	if now < v.joinedAt+newcomerFor {
@@ -239,6 +240,3 @@ func (v *Views) Load(now time.Duration, load *tree.Load) {
 		load.Hubs = load.Hubs.With(wire.Hub(v.addr))
 	}
 }
-
-// newcomerToll keeps the tree off a phone that has only just come.
-const newcomerToll = 3 * tree.Hop

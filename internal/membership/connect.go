@@ -65,15 +65,25 @@ func (v *Views) rush() bool {
 
 // reattach looks for a new parent, when no neighbour will do as one.
 func (v *Views) reattach(now time.Duration) {
+	v.dialBest(now, func(p *peer) (float32, bool) {
+		if p.Root != v.place.Beacon.Root || p.Flags&(wire.Unrooted|wire.Crowded) != 0 || !p.roomy() || p.failures > 2 ||
+			v.ahead(p) <= 0 && p.Distance >= v.place.Beacon.Distance {
+			return 0, false
+		}
+		return p.signalDBm/4 - 4*float32(p.failures) - 2*float32(v.scans-p.scan), true
+	})
+}
+
+// Seek dials new neighbours, for a node whose present ones bring it nothing.
+func (v *Views) Seek(now time.Duration) {
+	v.dialBest(now, func(p *peer) (float32, bool) { return v.appeal(p), p.roomy() && p.failures <= 2 && !v.apart(p) })
+}
+
+// dialBest keeps two dials under way, in case one fails, as far as slots and qualifying phones allow.
+func (v *Views) dialBest(now time.Duration, score func(*peer) (float32, bool)) {
 	const atOnce = 2
 	for (v.taken&^v.up).Len() < atOnce && v.free() > 0 {
-		p := v.best(now, func(p *peer) (float32, bool) {
-			if p.Root != v.place.Beacon.Root || p.Flags&(wire.Unrooted|wire.Crowded) != 0 || !p.roomy() || p.failures > 2 ||
-				v.ahead(p) <= 0 && p.Distance >= v.place.Beacon.Distance {
-				return 0, false
-			}
-			return p.signalDBm/4 - 4*float32(p.failures) - 2*float32(v.scans-p.scan), true
-		})
+		p := v.best(now, score)
 		if p == nil {
 			return
 		}

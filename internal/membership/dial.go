@@ -14,7 +14,7 @@ const (
 	allowanceEvery = 30 * time.Minute
 	// leafReserve is the part of the allowance that is kept for dials that matter to more than the node itself.
 	leafReserve = 2.0
-	// mostLinks is as many as a node dials for. Each further link costs announcements, and adds little.
+	// mostLinks is as many as a node dials for, short cuts and merges aside. Each further link costs announcements, and adds little.
 	mostLinks = 5
 )
 

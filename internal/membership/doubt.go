@@ -12,7 +12,8 @@ const (
 	mergeBurst   = 3
 	mergeSpacing = 6 * time.Second
 	// mergeTrial is how long a link made for a merge counts as that one slot.
-	mergeTrial  = 4 * time.Second
+	mergeTrial = 4 * time.Second
+	// crowdPhones is how many phones of its own piece a node hears in a crowd.
 	crowdPhones = 12
 	// refusalsBelieved is how many dials in a row may fail at a phone that says it has a free slot.
 	refusalsBelieved = 4

@@ -20,12 +20,12 @@ const (
 type class uint8
 
 const (
-	freshSOS class = iota
-	fresh          // status, and an SOS that was held up or asked for
-	oldSOS
-	delayed // status that was held up
-	wantedBacklog
-	pushedBacklog
+	freshSOS      class = iota
+	fresh               // status, and an SOS that was held up or asked for
+	oldSOS              // pushed, from some phone's history
+	delayed             // status that was held up
+	wantedBacklog       // what the neighbour asked for
+	pushedBacklog       // what spreads along the tree
 	classes
 )
 

@@ -11,7 +11,7 @@ import (
 // entry refers to a message in the store.
 type entry struct {
 	key      message.Key
-	born     time.Duration // when it would have been sent, had it never waited
+	born     time.Duration // the present time, less its age
 	queuedAt time.Duration
 	turn     uint64 // round<<32 | arrival: its place in its lane
 	origin   uint32

@@ -1,6 +1,6 @@
 // Package schedule decides what a node's radio sends next.
 //
-// Control goes first, then fresh SOS, then other fresh messages, then old SOS, then other backlog, and no
+// Control goes first, then fresh SOS, fresh status, old SOS, status that was held up, and last backlog. No
 // class starves. Priority ends at the radio's queue, so each class may fill only a few milliseconds of it.
 // Queues hold keys, not messages, and catch-up makes good whatever a full queue turns away.
 package schedule
@@ -29,8 +29,8 @@ type outlet struct {
 	stream
 	backlog  *backlog
 	bulk     bool          // the last message written was backlog
-	servedAt time.Duration // when it last got a message other than a fresh SOS
-	paceAt   time.Duration // when pushed backlog may go on
+	servedAt time.Duration // when it last got a status
+	paceAt   time.Duration // when paced backlog may go on
 
 	drainedBytes int     // since the last reading
 	rate         float64 // bytes a second

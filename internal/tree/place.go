@@ -74,7 +74,8 @@ func (t *Tree) Barren(now time.Duration, s link.Slot, long time.Duration) bool {
 	return t.rooted(now) && s != t.parent && now > max(t.labelledAt, t.neighbours[s].inStepAt)+long
 }
 
-// Worth ranks spare links: one that leads toward the root is a way round a dead parent.
+// Worth ranks spare links by the height of the subtree that could use one to get round a dead parent:
+// that of whichever end is farther from the root.
 func (t *Tree) Worth(s link.Slot) int {
 	apart := int(t.neighbours[s].Distance) - int(t.distance)
 	height := t.neighbours[s].Height
