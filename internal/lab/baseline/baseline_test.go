@@ -42,6 +42,9 @@ func run(t *testing.T, world *scenario.Scenario, protocol string) *record.Report
 
 // Time is virtual and the seed is fixed, so these figures change only when the code does.
 func TestFloodlightBesideItsRivals(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
 	t.Parallel()
 	world := valley(t, 200, 2500, 100)
 	ours, flood, plumtree := run(t, world, "floodlight"), run(t, world, "flood"), run(t, world, "plumtree")
