@@ -31,6 +31,15 @@ func startNode(folder string, flags ...string) node {
 
 func (n node) status() client.Status { return must(n.client.Status(context.Background())) }
 
+// awaitLinks fails early, since a node that carries nothing would show excellent figures.
+func (n node) awaitLinks(count int) {
+	for began := time.Now(); len(n.status().Links) < count; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			log.Panic("the node makes no links: are it and this benchmark from the same commit?")
+		}
+	}
+}
+
 // consume reads the inbox over HTTP until the node ends.
 func (n node) consume(handed *atomic.Int64) {
 	_ = floodlight.Consume(context.Background(), n.client, floodlight.Consumer{ // the count shows a failure
@@ -68,6 +77,7 @@ func between(name string, n node, sourceFolder, sinkFolder string) *relay {
 		must(0, sink.Close())
 	}
 	go n.consume(&r.done)
+	n.awaitLinks(2)
 	return r
 }
 
@@ -97,12 +107,10 @@ func compare(relays ...*relay) []float64 {
 
 func measureLoad() {
 	relays := []*relay{between("node", startNode(newFolder()), newFolder(), newFolder()), startBare("plain"), startBare("raw")}
-	const samplePeriod = 5 * time.Minute
-	samples := time.NewTicker(samplePeriod)
+	samples := time.NewTicker(max(*period/12, 30*time.Second))
 	go func() {
-		began := time.Now()
 		for range samples.C {
-			fmt.Printf("node after %.0f minutes: %.1f MB resident\n", time.Since(began).Minutes(), must(relays[0].Usage()).ResidentMB)
+			fmt.Printf("node after %d messages: %.1f MB resident\n", relays[0].done.Load(), must(relays[0].Usage()).ResidentMB)
 		}
 	}()
 	micros := compare(relays...)
@@ -126,6 +134,7 @@ func measureSave() {
 	defer n.Kill()
 	defer n.neighbour(newFolder()).Close()
 	go n.consume(new(atomic.Int64))
+	n.awaitLinks(1)
 	file, block := must(os.CreateTemp(*dir, "sync")), text(4096)
 	defer file.Close()
 	time.Sleep(settle)
