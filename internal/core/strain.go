@@ -13,7 +13,7 @@ import (
 const (
 	// fullAt is the backlog at which status is refused. Word takes a while to spread, and a message may
 	// meet several backlogs, so one accepted just before takes up to three times this long.
-	fullAt = 8 * time.Second
+	fullAt = 7500 * time.Millisecond
 	// swampedAt is the demand on a radio, as a part of its rate, at which the node turns to pulling.
 	// In a deep mesh it holds out for longer. It turns back below relievedAt of that.
 	swampedAt, deepSwampedAt, relievedAt = 0.95, 1.3, 0.75
@@ -77,7 +77,8 @@ func (n *Node) takeStock() {
 // measureBacklog adds what the node has yet to pull to what it has yet to push. A wave of old messages,
 // from phones that have returned, has twice the time and no more coming, so it counts for little.
 func (n *Node) measureBacklog(fresh, all time.Duration) {
-	lately := all
+	// Beyond the first full radio every message is old, so a node there goes by the mesh.
+	lately, since := all, n.overloaded || n.fresh.pulling && !n.scheduler.Paced
 	if n.old.pulling || n.fresh.pulling {
 		// The rate is not known yet when a burst begins, and a radio can be counted on for this much.
 		const copies = 6
@@ -86,13 +87,13 @@ func (n *Node) measureBacklog(fresh, all time.Duration) {
 			return time.Duration(unseenBacklog * float64(messages) / rate * float64(time.Second))
 		}
 		freshNews, oldNews := n.puller.News()
-		if !n.overloaded || oldNews < n.history {
+		if !since || oldNews < n.history {
 			n.history = oldNews
 		}
 		fresh, all = max(fresh, behind(freshNews)), max(all, behind(freshNews+oldNews))
 		lately = max(lately, behind(freshNews+oldNews-n.history))
 	}
-	if n.overloaded = fresh > overloadAt || n.overloaded && lately > time.Second; !n.overloaded {
+	if n.overloaded = fresh > overloadAt || since && lately > time.Second; !n.overloaded {
 		lately = fresh
 	}
 	n.backlog = max(lately, all/oldDiscount)

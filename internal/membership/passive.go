@@ -86,6 +86,8 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	}
 	// Every other scan listens only for other clusters, so that one foreign beacon is found in a crowd.
 	switch v.filtered = !v.filtered && v.up != 0; {
+	case v.up != 0 && !v.turns.crowded(now) && v.tree.Overdue(now): // its piece may have been cut off, and still has the label
+		v.port.SetFilter(wire.OutOfStep(v.place.Beacon.Root, v.place.Beacon.Beat))
 	case v.filtered:
 		v.port.SetFilter(wire.Foreigners(v.place.Beacon.Root))
 	case (v.scans%4 >= 2 || len(v.slots) <= fewSlots) && v.free() > 0 && !v.dialling() && v.anyApart():

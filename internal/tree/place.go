@@ -60,10 +60,19 @@ func (t *Tree) rooted(now time.Duration) bool {
 	return t.root || t.adrift == 0 && now < t.advancedAt+Heartbeat+t.grace()
 }
 
+// Overdue reports whether the root's next heartbeat is late.
+func (t *Tree) Overdue(now time.Duration) bool {
+	return !t.root && now > t.advancedAt+Heartbeat+Heartbeat/8
+}
+
 // Spare reports whether a link can close without splitting anything: the tree does not use it, and
 // both of its ends have just heard the same root through other links.
 func (t *Tree) Spare(now time.Duration, s link.Slot) bool {
 	n := &t.neighbours[s]
+	// Two phones that were cut off together hang on the same subtree, and need a slot to get back.
+	if now >= t.advancedAt+2*Heartbeat && !t.root && n.Beat == t.beat {
+		return t.kin().Has(s) && !(t.eager | t.asked).Has(s)
+	}
 	return t.kin().Has(s) && !(t.eager | t.asked).Has(s) && t.rooted(now) &&
 		n.Adrift == 0 && n.Flags&wire.Stale == 0 && n.Beat+1 >= t.beat && n.Beat <= t.beat+1
 }

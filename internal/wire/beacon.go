@@ -83,6 +83,13 @@ func Vacancies() radio.Filter {
 	return radio.Filter{Value: make([]byte, 12), Mask: append(make([]byte, 11), 0xf0), Differ: true}
 }
 
+// OutOfStep is the scan filter that passes only beacons with another root or another heartbeat.
+func OutOfStep(root uint32, beat uint16) radio.Filter {
+	f := Foreigners(root)
+	f.Value, f.Mask = binary.BigEndian.AppendUint16(f.Value, beat), append(f.Mask, 0xff, 0xff)
+	return f
+}
+
 // Foreigners is the scan filter that passes only beacons with another root.
 func Foreigners(root uint32) radio.Filter {
 	return radio.Filter{

@@ -176,3 +176,16 @@ func TestForeignersPassesOnlyOtherRoots(t *testing.T) {
 		}
 	})
 }
+
+func TestOutOfStepPassesOtherRootsAndHeartbeats(t *testing.T) {
+	t.Parallel()
+	for beacon, want := range map[wire.Beacon]bool{
+		{Label: wire.Label{Root: 7}, Beat: 300, Free: 2}: false,
+		{Label: wire.Label{Root: 7}, Beat: 301}:          true,
+		{Label: wire.Label{Root: 8}, Beat: 300}:          true,
+	} {
+		if got := wire.OutOfStep(7, 300).Passes(writeBeacon(beacon)); got != want {
+			t.Errorf("%+v passes: %v", beacon, got)
+		}
+	}
+}
