@@ -97,8 +97,10 @@ func (n *Node) watch() {
 			if !n.silent.Has(s) {
 				n.setSilent(s, true)
 			}
-			if limit *= 4; !n.tree.Orphan() || s != n.tree.Parent() {
-				limit += time.Second
+			if n.tree.Orphan() && s == n.tree.Parent() {
+				limit = 2*limit + 200*time.Millisecond
+			} else {
+				limit = 4*limit + time.Second
 			}
 			if overdue >= limit {
 				n.views.Broken(n.now, s)
