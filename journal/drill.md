@@ -79,3 +79,9 @@ During the burst the signature is 45% of all CPU, and the radio and the applicat
 I suspected the inbox, which is first in, first out. Sampled during such a burst, it was at most 300
 messages, about 0.3 s, behind the store. Making the radio push back on a slow node would let senders put fresh
 messages first, but the model has no such thing, so it was left alone.
+
+## Tidewater was not run
+
+The plan from that table was 40,000 processes on 252 machines, at 50 messages a second and then at 200. The
+machines could not be had: requests for 256, then 100, then 41 all failed. The largest run is `town`, on 57. All that has
+been tried at Tidewater's size is one machine's share of 156 phones, alone, with the judging of that run.
