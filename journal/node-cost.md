@@ -77,6 +77,28 @@ doubles that. A low fixed `GOGC` would collect a young node's small heap about e
 the percentage after each collection, to allow 3 MB of garbage, and never under 25%. I did not run an hour with
 the default beside it.
 
+I lost an hour here. The first true hour showed a beautifully flat 18.5 MB, and I wrote it into the docs while it
+ran. At its end the benchmark said that 0 of 720,000 messages had arrived: I had built it before a change to the
+wire and the node after, and they never linked. A 20 s run peaks at 20.5 MB, which should have told me. The benchmark
+now fails early without links, and prints the count of messages with each sample.
+
+At commit 471f53c, at ten times the rate, memory went from 23.8 MB after 44,000 messages to 26.9 MB after 704,000,
+with a peak of 27.6. That is under 30 MB, and not flat.
+
+## Five million
+
+Relaying cost 15 to 19% more than on an empty node. I blamed the cache misses of searching 153 Bloom filters, and
+interleaved them in eights. The gap stayed at 14%. Profiles of the two nodes then showed the cause: at one false hit
+in 1,000 a filter, about one message in seven reads an index page, and that read wakes the monitor thread too.
+
+| filters (busy machine, one run each) | 5 million, µs | empty, µs | more | peak, MB |
+| --- | --- | --- | --- | --- |
+| 16 bits a tag, interleaved | 397 | 348 | 14% | 48 |
+| 24 bits | 331 | 307 | 8% | 54 |
+| 24 bits, interleaved | 317 | 302 | 5% | 55 |
+
+The last would be the next step. It is not in the product: it makes memory grow faster, and the hour has only 2.4 MB to spare.
+
 ## The interfaces
 
 The worst gap was a page of 1,000 over HTTP: 14.8 ms against the library's 1.7. The server read four messages at
