@@ -45,7 +45,7 @@ type Views struct {
 	passive   []peer
 	place     tree.Place // as of the last scan or dial
 	beacon    [wire.BeaconBytes]byte
-	filtered  bool // the scan under way listens only for other clusters
+	filtered  bool // it is the turn of a scan for other clusters
 	scans     int
 	allowance float64       // dials that the node may make without needing to
 	allowedAt time.Duration // when that was last topped up

@@ -66,7 +66,7 @@ func (t *Tree) Overdue(now time.Duration) bool {
 }
 
 // Spare reports whether a link can close without splitting anything: the tree does not use it, and
-// both of its ends have just heard the same root through other links.
+// both of its ends have just heard the same root through other links, or lost it together.
 func (t *Tree) Spare(now time.Duration, s link.Slot) bool {
 	n := &t.neighbours[s]
 	// Two phones that were cut off together hang on the same subtree, and need a slot to get back.
