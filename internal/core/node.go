@@ -21,17 +21,18 @@ const syncSpacing = 100 * time.Millisecond
 
 // Node is the state machine.
 type Node struct {
-	now         time.Duration
-	typicalTrip time.Duration // the median round trip of its links
-	due         time.Duration // of the next upkeep
-	promised    time.Duration // what Flush last returned
-	changed     bool          // the links or the tree, since the last Flush
-	eager       link.Set
-	pushing     link.Set // eager links whose neighbours take pushes of fresh status
-	pushingOld  link.Set // and of old
-	level       link.Set // links whose keys the node has searched to the end
-	working     link.Set // links whose catch-up may have something to do
-	dropping    link.Set // links to close at the next Flush
+	now          time.Duration
+	typicalTrip  time.Duration // the median round trip of its links
+	quickestTrip time.Duration // and the least
+	due          time.Duration // of the next upkeep
+	promised     time.Duration // what Flush last returned
+	changed      bool          // the links or the tree, since the last Flush
+	eager        link.Set
+	pushing      link.Set // eager links whose neighbours take pushes of fresh status
+	pushingOld   link.Set // and of old
+	level        link.Set // links whose keys the node has searched to the end
+	working      link.Set // links whose catch-up may have something to do
+	dropping     link.Set // links to close at the next Flush
 
 	cfg       Config
 	links     []neighbour

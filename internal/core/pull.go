@@ -86,7 +86,14 @@ func (n *Node) farBehind(s link.Slot) bool {
 
 // Patience is how long a link may take over the next message that was asked of it.
 func (w *wiring) Patience(s link.Slot, lane broadcast.Lane) time.Duration {
-	patience := 150*time.Millisecond + 2*(*Node)(w).trip(s) + w.airtime(2*radio.QueueBytes)
+	const credibleExtra = 250 * time.Millisecond
+	trip, queues := (*Node)(w).trip(s), w.airtime(2*radio.QueueBytes)
+	// Where most neighbours fake a long round trip, the median is theirs. So one that leaves its pulls
+	// unserved is held to the quickest link's.
+	if lane.Fresh() && w.links[s].inArrears() {
+		trip = min(trip, 3*w.quickestTrip+credibleExtra+queues)
+	}
+	patience := 150*time.Millisecond + 2*trip + queues
 	if lane.Kind() == message.Status {
 		patience += min((*Node)(w).pressure()/2, 2*time.Second)
 	}

@@ -66,7 +66,7 @@ func (n *Node) record(s link.Slot, t wire.Type, payload []byte) (err error) {
 	return err
 }
 
-// measureTrips finds the median round trip. Waits go by it, because a neighbour can fake its own.
+// measureTrips finds the least and the median round trip. Waits go by them, because a neighbour can fake its own.
 func (n *Node) measureTrips() {
 	var buffer [8]time.Duration
 	trips := buffer[:0]
@@ -74,7 +74,7 @@ func (n *Node) measureTrips() {
 		trips = append(trips, n.links[s].RoundTrip)
 	}
 	slices.Sort(trips)
-	n.typicalTrip = trips[(len(trips)-1)/2]
+	n.quickestTrip, n.typicalTrip = trips[0], trips[(len(trips)-1)/2]
 }
 
 // trip is a link's round trip, as far as it is believable.

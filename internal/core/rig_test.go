@@ -150,8 +150,9 @@ type puppet struct {
 	id  radio.Link
 
 	flags          wire.AdvertFlags
-	bytesPerSecond int  // that it takes
-	withholds      bool // what it is asked for
+	bytesPerSecond int    // that it takes
+	withholds      bool   // what it is asked for
+	lateMs         uint16 // that it adds to its round trip
 	disk           *simdisk.Disk
 	copies         int
 	heard          wire.Advert
@@ -193,8 +194,10 @@ func (p *puppet) push(m *message.Message) {
 }
 
 func (p *puppet) advertise() {
+	clock := p.health.Clock(p.rig.now)
+	clock.Echo -= p.lateMs
 	p.say(wire.TypeAdvert, wire.AppendAdvert(nil, &wire.Advert{
-		Label: p.heard.Label, Beat: p.heard.Beat, Distance: 16, Size: 1, Flags: p.flags, Clock: p.health.Clock(p.rig.now),
+		Label: p.heard.Label, Beat: p.heard.Beat, Distance: 16, Size: 1, Flags: p.flags, Clock: clock,
 	}))
 }
 

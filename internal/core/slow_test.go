@@ -69,3 +69,20 @@ func TestNeighbourThatTakesNothingCostsBoundedMemory(t *testing.T) {
 		t.Errorf("closed: the eager link %v, the lazy one %v, the sound one %v", eager.closed, lazy.closed, from.closed)
 	}
 }
+
+func TestMajorityThatFakesSlownessCannotSitOnAnSOS(t *testing.T) {
+	r := newRig(t, wifi)
+	teasers, honest := []*puppet{r.link(wire.Child), r.link(wire.Child), r.link(wire.Child)}, r.link(0)
+	for _, p := range teasers {
+		p.withholds, p.lateMs = true, 3000
+	}
+	r.run(5 * time.Second)
+	m := r.message(message.SOS, 100)
+	must(t, honest.disk.Append(m))
+	for _, p := range append(teasers, honest) {
+		p.say(wire.TypeHaveFresh, wire.AppendKeys(nil, []message.Key{m.Key}))
+	}
+	if r.run(3 * time.Second); !r.disk.Has(m.Key) {
+		t.Error("the SOS has not been fetched from the honest neighbour")
+	}
+}

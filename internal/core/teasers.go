@@ -12,7 +12,10 @@ type service struct {
 	periodAt               time.Duration
 }
 
-// dropTeasers bans the neighbours that go on being heard, but have sent few of the messages that they were
+// inArrears reports whether the neighbour has lately sent under a quarter of what it was asked for.
+func (s *service) inArrears() bool { return 4*(s.sent[0]+s.sent[1]) < s.asked[0]+s.asked[1] }
+
+// dropTeasers hangs up on the neighbours that go on being heard, but have sent few of the messages that they were
 // asked for a whole period ago, and far too little else for a busy radio to be the reason. They would
 // otherwise keep slots that the node needs for real ones.
 func (n *Node) dropTeasers() {
