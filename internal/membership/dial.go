@@ -65,7 +65,7 @@ func (v *Views) improve(now time.Duration) {
 	if v.up == 0 || len(v.slots) <= 2 || v.turns.crowded(now) || v.turns.shed || v.dialling() {
 		return
 	}
-	if v.shortcut(now) || v.free() == 0 {
+	if v.anchor(now) || v.shortcut(now) || v.free() == 0 {
 		return
 	}
 	unbacked := !v.place.Backed && !v.place.Root && v.place.Size > 1 && v.rooted()
@@ -87,6 +87,30 @@ func (v *Views) improve(now time.Duration) {
 	if p != nil && v.afford(1) {
 		v.dial(now, p)
 	}
+}
+
+// anchor dials a near phone when every link has grown faint, as they do behind a phone that moves.
+// They would otherwise break within seconds of each other.
+func (v *Views) anchor(now time.Duration) bool {
+	const margin, nearer = 1, 8 // dB, against the mean of the phones in range
+	var mean float32
+	for i := range v.passive {
+		mean += v.passive[i].signalDBm / float32(len(v.passive))
+	}
+	for s := range v.up.All() {
+		if p := v.find(v.slots[s].peer); p == nil || p.signalDBm > mean-margin {
+			return false
+		}
+	}
+	p := v.best(now, func(p *peer) (float32, bool) {
+		return p.signalDBm, p.scan == v.scans && p.signalDBm > mean+nearer && p.roomy() && p.failures < 2
+	})
+	if p == nil || v.allowance < 1 || v.free() == 0 && !v.closeSpare(now) {
+		return false
+	}
+	v.allowance--
+	v.dial(now, p)
+	return true
 }
 
 func (v *Views) dialling() bool {

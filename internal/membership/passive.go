@@ -148,13 +148,16 @@ func (v *Views) remembered(now time.Duration, p *peer) bool {
 	return v.scans-p.scan < waiterScans || now < p.heardAt+waiterMemory
 }
 
-// vacancy makes room in the passive view. Phones that wait for a link are the last to go.
+// vacancy makes room in the passive view. Phones that have a link, or wait for one, are the last to go.
 func (v *Views) vacancy() *peer {
 	if len(v.passive) < maxPassive {
 		v.passive = append(v.passive, peer{})
 		return &v.passive[len(v.passive)-1]
 	}
 	worth := func(p *peer) int {
+		if v.slotOf(p.addr) != link.None {
+			return v.scans + memoryScans
+		}
 		if p.apartSince != link.Never {
 			return p.scan + memoryScans
 		}
