@@ -243,6 +243,7 @@ func (p *Puller) disown(s link.Slot, key message.Key, a absent) {
 }
 
 // release gives up on what was asked of a link, and offers it again from the other holders.
+// It goes to the front, or under a backlog it would wait its turn twice.
 func (p *Puller) release(s link.Slot, lane Lane) {
 	q := &p.sources[s].lanes[lane]
 	for q.asked.Len() > 0 {
@@ -251,7 +252,7 @@ func (p *Puller) release(s link.Slot, lane Lane) {
 			a.askedOn = link.None
 			p.disown(s, key, a)
 			for other := range (a.holders &^ link.Only(s)).All() {
-				p.queues(other, lane).offered.Push(offer{key: key})
+				p.queues(other, lane).offered.PushFront(offer{key: key})
 			}
 		}
 	}

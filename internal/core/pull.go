@@ -49,7 +49,7 @@ func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) t
 	}
 	var queued time.Duration
 	if pressure := (*Node)(w).pressure(); pressure >= heavy && lane.Kind() == message.Status {
-		queued = min(2*pressure, 15*time.Second)
+		queued = min(2*pressure, 10*time.Second)
 	}
 	switch {
 	case w.silent.Has(s):

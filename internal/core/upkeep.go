@@ -97,7 +97,7 @@ func (n *Node) watch() {
 			if !n.silent.Has(s) {
 				n.setSilent(s, true)
 			}
-			if n.tree.Orphan() && s == n.tree.Parent() {
+			if n.tree.Orphan() {
 				limit = 2*limit + 200*time.Millisecond
 			} else {
 				limit = 4*limit + time.Second

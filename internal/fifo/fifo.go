@@ -27,6 +27,15 @@ func (q *Queue[T]) Push(entry T) {
 	*q.At(q.Len() - 1) = entry
 }
 
+// PushFront adds an entry as the oldest.
+func (q *Queue[T]) PushFront(entry T) {
+	q.Push(entry)
+	var zero T
+	*q.At(q.Len() - 1) = zero
+	q.head = (q.head - 1) & int32(len(q.ring)-1)
+	*q.At(0) = entry
+}
+
 // Pop removes the oldest entry.
 func (q *Queue[T]) Pop() T {
 	var zero T

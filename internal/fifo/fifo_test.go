@@ -39,3 +39,19 @@ func TestQueueLetsGo(t *testing.T) {
 		t.Errorf("an empty queue keeps %d entries", len(q.ring))
 	}
 }
+
+func TestPushFrontGoesAheadOfEverything(t *testing.T) {
+	t.Parallel()
+	for size := range 20 {
+		var q fifo.Queue[int]
+		for i := range size {
+			q.Push(i)
+		}
+		q.PushFront(-1)
+		for want := -1; want < size; want++ {
+			if got := q.Pop(); got != want {
+				t.Fatalf("with %d queued, got %d for %d", size, got, want)
+			}
+		}
+	}
+}
