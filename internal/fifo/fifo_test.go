@@ -43,7 +43,7 @@ func TestQueueLetsGo(t *testing.T) {
 func TestPushFrontGoesAheadOfEverything(t *testing.T) {
 	t.Parallel()
 	for size := range 20 {
-		var q fifo.Queue[int]
+		var q Queue[int]
 		for i := range size {
 			q.Push(i)
 		}
