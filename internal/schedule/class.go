@@ -36,6 +36,9 @@ func (s *Scheduler) classOf(slot link.Slot, kind message.Kind, age time.Duration
 	case sos && pushed && age >= LongAgo:
 		return oldSOS
 	case !sos && !pushed && s.Pullers.Has(slot):
+		if age >= LongAgo {
+			return delayed
+		}
 		return wantedBacklog
 	case !guest && (sos || age < FreshFor):
 		return fresh

@@ -53,7 +53,7 @@ type Scheduler struct {
 
 	// Order is the links in the order that they are served.
 	Order []link.Slot
-	// Pullers are links to neighbours that are overloaded. They get status in the order that they ask,
+	// Pullers are links to neighbours that are overloaded. They get the status that has waited longest first,
 	// since to put the newest first would make the oldest miss its deadline.
 	Pullers link.Set
 	Pacing
