@@ -29,7 +29,7 @@ func (n *Node) Send(now time.Duration, req SendRequest) error {
 			return nil
 		}
 	}
-	if full := n.meshFull(); full != nil && req.Kind == message.Status {
+	if full := n.meshFull(float64(uint16(m.Key.Tag)) / (1 << 16)); full != nil && req.Kind == message.Status {
 		n.counters.Refused++
 		return full
 	}

@@ -13,7 +13,9 @@ import (
 const (
 	// fullAt is the backlog at which status is refused. Word takes a while to spread, and a message may
 	// meet several backlogs, so one accepted just before takes up to three times this long.
-	fullAt = 7500 * time.Millisecond
+	fullAt = 8500 * time.Millisecond
+	// fillingAt is the backlog from which an overloaded mesh refuses some.
+	fillingAt = 5 * time.Second
 	// swampedAt is the demand on a radio, as a part of its rate, at which the node turns to pulling.
 	// In a deep mesh it holds out for longer. It turns back below relievedAt of that.
 	swampedAt, deepSwampedAt, relievedAt = 0.95, 1.3, 0.75
@@ -171,11 +173,15 @@ func (n *Node) pressure() time.Duration {
 	return max(n.backlog, n.tree.MeshPressure())
 }
 
-// meshFull says why a status would be refused now, or nil.
-func (n *Node) meshFull() *MeshFullError {
-	backlog := n.pressure()
-	if backlog < fullAt || n.views.Up() == 0 {
+// meshFull says why a status would be refused now, or nil. In an overloaded mesh each status draws its own
+// limit, by luck from 0 to 1. If all origins stopped and started together, the backlog would swing to twice fullAt.
+func (n *Node) meshFull(luck float64) *MeshFullError {
+	backlog, limit := n.pressure(), fullAt
+	if n.fresh.pulling && !n.deep() {
+		limit -= time.Duration((1 - luck) * float64(fullAt-fillingAt))
+	}
+	if backlog < limit || n.views.Up() == 0 {
 		return nil
 	}
-	return &MeshFullError{RetryAfter: (backlog - fullAt + 2*time.Second).Truncate(time.Second)}
+	return &MeshFullError{RetryAfter: (backlog - limit + 2*time.Second).Truncate(time.Second)}
 }
