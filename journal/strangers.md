@@ -66,9 +66,27 @@ What was built marks the flooder's link, and lets the mark travel as the message
 The last was chosen. Honest SOS take about 14% of a Bluetooth radio at the peak, and a link that is marked by a
 burst would stay marked. At 0.35 the mark was never set in two runs of that scenario.
 
-## What is left
+## Round four: the last three misses
 
 The town was less kind than the valley again. Before the last ban, drip broke reach there, at 37 s. With it the
 promises hold, but drip is 14.2 s, tease 10.4 s and usurp-quit 11.4 s, against an aim of 10. I did not trace
 those three. The ban takes 4 to 8 s to fall, and a town phone hears about 12 strangers, so a new one can take each
 freed slot: that is my guess for the first two. The valley is good for finding a cause, and no proof of a fix.
+
+The guess was mostly wrong. On a later build the three were 8.6, 7.6 and 8.5 s with no change aimed at them, and
+`spread.csv` showed that three phones were last for the 40 slowest SOS under drip. I printed every phone's links
+each second. The stalled phones that I read had an honest neighbour, and did not ask it. Most of their links
+were strangers: 3 of 4, 3 of 5, 4 of 6, 2 of 3. So the median round trip, which round one had made the defence,
+was the faked 3 s, and each stranger in turn got 6 s to serve a pull, or 12 s if it dripped.
+
+| option | result |
+| --- | --- |
+| Go by the least round trip everywhere | Not built. It changes every honest wait, and one fast lie would shorten them all. |
+| Make the ban a ban | Not built. Reading the code showed that it only ever hung up, though the docs said a minute. A real one could cut off an honest sole neighbour, and the stalls came before it falls. The docs were corrected. |
+| Hold a link to the least round trip only while it has served under a quarter of its pulls | Chosen. Drip 8.6 to 4.4 s, tease 7.6 to 3.6 s. The honest village and Bluetooth records stayed the same, byte for byte. |
+
+## What is left
+
+Usurp-quit has another cause. Its three slowest phones had lost every honest link, dialled two to four times
+a second, and got only strangers for 7 or 8 s. Why the honest dials failed is not traced. A fix would change how
+honest phones merge, so it was left. All town figures are of one seed.
