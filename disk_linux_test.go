@@ -15,15 +15,19 @@ import (
 // onSmallDisk lets no file of the process grow past 3 MB until makeRoom is called. The limit holds for
 // every node, so these tests run alone.
 func onSmallDisk(t *testing.T, test func(t *testing.T, mesh *meshtest.Mesh, makeRoom func())) {
-	var was syscall.Rlimit
-	wantError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &was), nil)
-	wantError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 3 << 20, Max: was.Max}), nil)
+	was := limitFiles(t, 3<<20)
 	synctest.Test(t, func(t *testing.T) {
 		mesh := meshtest.New(t.TempDir())
 		makeRoom := func() { wantError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &was), nil) }
 		defer func() { makeRoom(); wantError(t, mesh.Close(), nil) }()
 		test(t, mesh, makeRoom)
 	})
+}
+
+func limitFiles(t *testing.T, bytes uint64) (was syscall.Rlimit) {
+	wantError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &was), nil)
+	wantError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: bytes, Max: was.Max}), nil)
+	return was
 }
 
 func sendUntilRefused(t *testing.T, node *floodlight.Node, kind floodlight.Kind) (ids []floodlight.ID) {
@@ -90,5 +94,29 @@ func TestTakeWithNoRoomAtAllFailsAndSkipsNothing(t *testing.T) {
 		}
 		makeRoom()
 		app.await(t, node, ids...)
+	})
+}
+
+func TestFailingSyncsCostNoLinkAndNoRestart(t *testing.T) {
+	onSmallDisk(t, func(t *testing.T, mesh *meshtest.Mesh, makeRoom func()) {
+		failing, other := must(mesh.Add("failing")), must(mesh.Add("other"))
+		ids := []floodlight.ID{must(failing.Send(t.Context(), floodlight.KindSOS, []byte("claims room"), ""))}
+		mesh.Connect("failing", "other")
+		new(application).await(t, other, ids...)
+		mesh.Cut("failing", "other")
+		for range 1000 {
+			ids = append(ids, must(other.Send(t.Context(), floodlight.KindSOS, []byte("help"), "")))
+		}
+		limitFiles(t, 1) // the log has its room already, so only the sync's write fails
+		mesh.Connect("failing", "other")
+		time.Sleep(40 * time.Second)
+		if s := failing.Status(); s.FailedSyncs == 0 || s.Received > 3000 || len(s.Links) != 1 || !s.CatchingUp {
+			t.Errorf("after 40 s of failing syncs the status is %+v", s)
+		}
+		makeRoom()
+		if time.Sleep(5 * time.Second); failing.Status().CatchingUp {
+			t.Errorf("5 s after the disk recovered the status is %+v", failing.Status())
+		}
+		new(application).await(t, failing, ids...)
 	})
 }

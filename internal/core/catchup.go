@@ -33,7 +33,6 @@ type catchUp struct {
 	suspect      link.Set // links that may hold something which the node has lost track of
 	caughtUp     link.Set // links from which the node has had all that the neighbour had
 	theyCaughtUp link.Set
-	losses       uint64
 	recheckAt    time.Duration
 }
 
@@ -54,9 +53,7 @@ func (n *Node) startSearch(s link.Slot) {
 // checkCatchUp starts the searches that are due.
 func (n *Node) checkCatchUp() {
 	up := n.views.Up()
-	if losses := n.cfg.Store.Losses(); losses != n.losses {
-		n.losses, n.suspect, n.current, n.searched, n.spill = losses, up, false, 0, nil
-	}
+	n.checkDisk()
 	n.changed = n.changed || !n.current && up != 0
 	stalest := link.None
 	for s := range up.All() {

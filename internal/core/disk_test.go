@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -96,5 +97,43 @@ func TestFullDiskRelaysMoreThanItCanRememberAndRecovers(t *testing.T) {
 	r.disk.losses++
 	if r.run(20 * time.Second); r.disk.Below(message.EndKey).Count != count || r.status().CatchingUp {
 		t.Errorf("with room again the node holds %d, and its status is %+v", r.disk.Below(message.EndKey).Count, r.status())
+	}
+}
+
+// A neighbour bans a node that has asked for its messages three times over.
+func TestBadDiskFetchesLittleTwiceAndRecovers(t *testing.T) {
+	faults := map[string]func(r *rig){
+		"every sync fails": func(r *rig) { r.syncErr = errSync },
+		"room comes and is gone at once": func(r *rig) {
+			r.disk.full = true
+			r.disk.losses++
+		},
+	}
+	for name, fault := range faults {
+		for _, backlog := range []int{0, 500, 5000} {
+			t.Run(fmt.Sprintf("%s, %d behind", name, backlog), func(t *testing.T) {
+				r := newRig(t, wifi)
+				fault(r)
+				from, to := r.link(wire.Child, r.messages(backlog)...), r.link(wire.Child)
+				for range 60 {
+					for _, m := range r.messages(10) {
+						from.push(m)
+					}
+					fault(r)
+					r.run(time.Second)
+				}
+				count := from.held()
+				if got := int(r.status().Received); got > 2*count || to.held() != count || !r.status().CatchingUp {
+					t.Errorf("of %d messages the node fetched %d and passed on %d, and its status is %+v", count, got, to.held(), r.status())
+				}
+				r.syncErr, r.disk.full = nil, false
+				r.disk.losses++
+				r.run(10 * time.Second)
+				r.disk.Crash()
+				if synced := r.disk.Below(message.EndKey).Count; synced != count || r.status().CatchingUp {
+					t.Errorf("with a sound disk the node has synced %d of %d, and its status is %+v", synced, count, r.status())
+				}
+			})
+		}
 	}
 }

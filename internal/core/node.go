@@ -44,6 +44,7 @@ type Node struct {
 	policy    broadcast.Policy
 	counters  Counters
 
+	disk
 	relay
 	hunger
 	pace

@@ -31,7 +31,6 @@ type relay struct {
 	lag                [2]time.Duration // by kind: how long the tree's fresh messages have waited lately
 	backlogAt          time.Duration    // when the tree last brought an old message
 	backlogSince       time.Duration    // since when it has been bringing them
-	spill              *spill           // nil unless the store has refused a message since it last counted a loss
 }
 
 func (n *Node) onMessage(s link.Slot, payload []byte) error {

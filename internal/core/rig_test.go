@@ -61,6 +61,7 @@ type rig struct {
 	made    uint64
 
 	syncing, holdSync bool
+	syncErr           error // the result of every sync that is not held
 	saved             []*message.Message
 	failed            int
 }
@@ -118,7 +119,7 @@ func (r *rig) endSync(err error) {
 func (r *rig) run(period time.Duration) {
 	for end := r.now + period; r.now < end; {
 		if r.now += step; r.syncing && !r.holdSync {
-			r.endSync(nil)
+			r.endSync(r.syncErr)
 		}
 		for _, p := range r.puppets {
 			if !p.closed {

@@ -44,6 +44,7 @@ func (n *Node) Send(now time.Duration, req SendRequest) error {
 // Synced reports the end of the sync that Host.StartSync began.
 func (n *Node) Synced(now time.Duration, err error) {
 	n.at(now)
+	n.endTrial(err)
 	n.keeper.Synced(err, func(m *message.Message) {
 		// A send goes out only once it is saved, so that one which failed does not turn up elsewhere.
 		if asked := n.unsaved[m.Key]; n.firstSave(m.Key) {

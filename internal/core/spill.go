@@ -15,11 +15,11 @@ const (
 	maxRelayed = 1 << 16
 )
 
-// spill lets a node with a full disk go on relaying. It holds the latest messages that the store
-// refused, and is the message.Set of those and the store together.
+// spill lets a node with a full or failing disk go on relaying. It holds the latest messages that the store
+// refused or lost, and is the message.Set of those and the store together.
 type spill struct {
 	store    message.Set
-	added    int
+	madeWay  int
 	refused  [2]bool // by kind
 	messages map[message.Key]*message.Message
 	keys     []message.Key // ascending
@@ -27,15 +27,8 @@ type spill struct {
 	relayed  map[uint64]struct{} // tags of those that have made way, or each search would fetch them again
 }
 
-// keep stores a relayed message, on the disk if it can.
-func (n *Node) keep(m *message.Message) {
-	if n.keeper.Append(m) == nil {
-		return
-	}
-	if n.spill == nil {
-		n.spill = &spill{store: n.cfg.Store, messages: map[message.Key]*message.Message{}, relayed: map[uint64]struct{}{}}
-	}
-	n.spill.add(m)
+func newSpill(store message.Set) *spill {
+	return &spill{store: store, messages: map[message.Key]*message.Message{}, relayed: map[uint64]struct{}{}}
 }
 
 func (n *Node) held() message.Set {
@@ -53,7 +46,7 @@ func (n *Node) holds(key message.Key) bool {
 func (n *Node) everHeld() int {
 	count := n.held().Below(message.EndKey).Count
 	if n.spill != nil {
-		count += n.spill.added
+		count += n.spill.madeWay
 	}
 	return count
 }
@@ -92,6 +85,7 @@ func (s *spill) wants(key message.Key) bool {
 func (s *spill) add(m *message.Message) {
 	if s.refused[m.Kind()] = true; s.arrivals.Len() == maxSpilled {
 		oldest := s.arrivals.Pop()
+		s.madeWay++
 		delete(s.messages, oldest)
 		s.keys = slices.Delete(s.keys, s.rank(oldest), s.rank(oldest)+1)
 		if !s.exhausted() {
@@ -100,7 +94,18 @@ func (s *spill) add(m *message.Message) {
 	}
 	s.messages[m.Key], s.keys = m, slices.Insert(s.keys, s.rank(m.Key), m.Key)
 	s.arrivals.Push(m.Key)
-	s.added++
+}
+
+// drain offers the messages to write in order of arrival, and lets go of those that it takes.
+func (s *spill) drain(write func(*message.Message) bool) {
+	for range s.arrivals.Len() {
+		if key := s.arrivals.Pop(); write(s.messages[key]) {
+			delete(s.messages, key)
+		} else {
+			s.arrivals.Push(key)
+		}
+	}
+	s.keys = slices.DeleteFunc(s.keys, func(key message.Key) bool { return s.messages[key] == nil })
 }
 
 // rank is the number of spilled keys under key.

@@ -96,7 +96,9 @@ func (s *Store) EndSync(err error) {
 }
 
 func (s *Store) rollBack(cause error) {
-	s.logger.Error("a sync failed, so the writes since the last one are dropped", "cause", cause)
+	if s.staleTo == 0 { // a disk that stays bad fails ten times a second
+		s.logger.Error("a sync failed, so the writes since the last one are dropped", "cause", cause)
+	}
 	s.staleTo, s.begun = max(s.staleTo, s.begun), s.log.synced
 	s.log.tail = s.log.bytes(span{s.log.tailAt, s.log.synced})
 	s.state, s.offer, s.prepared, s.unsealed = s.syncedState, offer{}, nil, true
