@@ -115,7 +115,7 @@ func nodeCommand() ([]string, error) {
 
 // fitDrill gives a node the radio of the drill that started it, and that drill's idea of the time.
 func fitDrill(s *radioSetup) error {
-	r, err := tether.Open(tether.InheritedFD, s.stop)
+	r, err := tether.Open(tether.EventsFD, tether.CallsFD, s.stop)
 	if err != nil {
 		return err
 	}

@@ -176,8 +176,8 @@ func (a *Air) readAll() {
 	})
 }
 
-func (a *Air) open(fd int, take func(tether.Record)) *pipe {
-	p := &pipe{fd: fd, in: make([]byte, 0, 2*tether.BufferBytes), take: take}
+func (a *Air) open(fd, outFD int, take func(tether.Record)) *pipe {
+	p := &pipe{fd: fd, outFD: outFD, in: make([]byte, 0, 2*tether.BufferBytes), take: take}
 	a.poller.watch(p, true)
 	return p
 }
@@ -185,6 +185,9 @@ func (a *Air) open(fd int, take func(tether.Record)) *pipe {
 func (a *Air) close(p *pipe) {
 	a.poller.watch(p, false)
 	_ = unix.Close(p.fd) // the other end hears of it even if this fails
+	if p.outFD != p.fd {
+		_ = unix.Close(p.outFD)
+	}
 }
 
 // Close frees the radio, once it has stopped and every phone is unplugged.

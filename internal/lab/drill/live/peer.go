@@ -64,7 +64,7 @@ func (a *Air) Carry(ctx context.Context, machine int, conn *net.TCPConn) (heard 
 		a.mu.Unlock()
 		return p.heard, unix.Close(fd)
 	}
-	p.pipe = a.open(fd, p.take)
+	p.pipe = a.open(fd, fd, p.take)
 	a.drop(a.peers[machine])
 	a.peers[machine] = p
 	for _, local := range a.local {

@@ -4,6 +4,7 @@ package live
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"slices"
 	"syscall"
@@ -14,7 +15,7 @@ import (
 	"floodlight.example/floodlight/radio"
 )
 
-// phone joins one air.Phone to its node's socket. It is that Phone's air.Host.
+// phone joins one air.Phone to its node's pipes. It is that Phone's air.Host.
 type phone struct {
 	air      *Air
 	number   int
@@ -31,31 +32,47 @@ type phone struct {
 	known   map[radio.Link]radio.Link // the reverse
 }
 
-// Plug switches a phone on, and returns the socket that its node is to inherit.
-func (a *Air) Plug(number int) (*os.File, error) {
+// Plug switches a phone on, and returns the pipes that its node is to inherit, for events and for calls.
+func (a *Air) Plug(number int) ([]*os.File, error) {
 	hello, err := json.Marshal(a.model.Limits(number))
 	if err != nil {
 		return nil, err
 	}
-	syscall.ForkLock.RLock()
-	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
-	if err == nil {
-		syscall.CloseOnExec(fds[0])
-		syscall.CloseOnExec(fds[1])
-		err = syscall.SetNonblock(fds[0], true)
-	}
-	syscall.ForkLock.RUnlock()
+	events, eventsFD, err := newPipe(writeEnd)
 	if err != nil {
-		return nil, os.NewSyscallError("socketpair", err)
+		return nil, err
+	}
+	calls, callsFD, err := newPipe(readEnd)
+	if err != nil {
+		return nil, errors.Join(err, events.Close(), syscall.Close(eventsFD))
 	}
 	a.change(number, func(p *phone) {
-		p.pipe = a.open(fds[0], p.obey)
+		p.pipe = a.open(callsFD, eventsFD, p.obey)
 		p.tellClock()
 		p.pipe.out = tether.Record{Kind: tether.Hello, Data: hello}.Append(p.pipe.out)
 		p.pipe.write()
 		p.radio.Start(a.now)
 	})
-	return os.NewFile(uintptr(fds[1]), "drill radio"), nil
+	return []*os.File{events, calls}, nil
+}
+
+const readEnd, writeEnd = 0, 1
+
+// newPipe keeps one end, which never blocks, out of Go's poller.
+func newPipe(keep int) (other *os.File, kept int, err error) {
+	var ends [2]int
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	if err := syscall.Pipe(ends[:]); err != nil {
+		return nil, 0, os.NewSyscallError("pipe", err)
+	}
+	syscall.CloseOnExec(ends[readEnd])
+	syscall.CloseOnExec(ends[writeEnd])
+	other = os.NewFile(uintptr(ends[1-keep]), "drill radio")
+	if err := syscall.SetNonblock(ends[keep], true); err != nil {
+		return nil, 0, errors.Join(err, other.Close(), syscall.Close(ends[keep]))
+	}
+	return other, ends[keep], nil
 }
 
 // Unplug cuts the power of a phone that is plugged in.

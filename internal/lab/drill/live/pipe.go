@@ -12,12 +12,12 @@ import (
 // mostUnsentBytes is how far a node or a machine may fall behind before its links are broken.
 const mostUnsentBytes = 16 << 20
 
-// pipe is a non-blocking socket that carries tether records, to a node or to another machine.
+// pipe carries tether records without blocking: to a node over two pipes, or to another machine over one socket.
 type pipe struct {
-	fd      int
-	in, out []byte
-	broken  bool
-	take    func(tether.Record)
+	fd, outFD int
+	in, out   []byte
+	broken    bool
+	take      func(tether.Record)
 }
 
 // read takes the records that one system call brings.
@@ -39,7 +39,7 @@ func (p *pipe) write() {
 	if len(p.out) == 0 {
 		return
 	}
-	n, err := tether.WriteNow(p.fd, p.out)
+	n, err := tether.WriteNow(p.outFD, p.out)
 	switch {
 	case n == len(p.out):
 		p.out = p.out[:0]

@@ -52,16 +52,18 @@ func (r *Rig) Start(phone int, died func(error)) (*Node, error) {
 		return nil, err
 	}
 	defer log.Close()
-	socket, err := r.Air.Plug(phone)
+	pipes, err := r.Air.Plug(phone)
 	if err != nil {
 		return nil, err
 	}
-	defer socket.Close()
+	for _, pipe := range pipes {
+		defer pipe.Close()
+	}
 	args := slices.Concat(r.Command[1:], []string{"--data", r.Folder(phone), "--api", "127.0.0.1:0", "--radio", "drill"})
 	cmd := exec.Command(r.Command[0], args...)
 	// A scheduler for every core, in each of hundreds of processes, would spend the machine on looking for work.
 	cmd.Env = append([]string{"GOMAXPROCS=1"}, os.Environ()...)
-	cmd.Stderr, cmd.ExtraFiles, cmd.SysProcAttr = log, []*os.File{socket}, orphanProof()
+	cmd.Stderr, cmd.ExtraFiles, cmd.SysProcAttr = log, pipes, orphanProof()
 	stdout, err := cmd.StdoutPipe()
 	if err == nil {
 		err = startPacked(cmd)

@@ -14,15 +14,22 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"floodlight.example/floodlight/radio"
 )
 
-// InheritedFD is where a node finds its socket.
-const InheritedFD = 3
+// Where a node finds its two pipes. With one socket, Go's poller would wake the node again after each
+// of its writes, to say that there was room for more.
+const (
+	EventsFD = 3
+	CallsFD  = 4
+)
 
 // Radio is the node's end. It implements radio.Radio.
 type Radio struct {
-	file       *os.File
+	file       *os.File // of events
+	callsFD    int
 	raw        syscall.RawConn
 	limits     radio.Limits
 	clockError atomic.Int64
@@ -36,29 +43,30 @@ type Radio struct {
 
 	dials uint64
 	calls []byte // since the last Flush
-	write func(fd uintptr)
 
+	writer  sync.WaitGroup
 	mu      sync.Mutex
-	backlog []byte // what a full socket would not take; radio.QueueBytes a link bounds it
+	backlog []byte // what a full pipe would not take; radio.QueueBytes a link bounds it
 }
 
-// Open takes over the socket, and waits for the drill's greeting. It calls lost if the drill goes away.
-func Open(fd int, lost func()) (*Radio, error) {
-	if _, err := syscall.Getpeername(fd); err != nil {
-		return nil, errors.New("the drill radio is only for nodes that 'floodlight drill' or 'floodlight demo' starts")
+// Open takes over the pipes, and waits for the drill's greeting. It calls lost if the drill goes away.
+func Open(eventsFD, callsFD int, lost func()) (*Radio, error) {
+	for _, fd := range []int{eventsFD, callsFD} {
+		var stat syscall.Stat_t
+		if syscall.Fstat(fd, &stat) != nil || stat.Mode&syscall.S_IFMT != syscall.S_IFIFO {
+			return nil, errors.New("the drill radio is only for nodes that 'floodlight drill' or 'floodlight demo' starts")
+		}
+		if err := syscall.SetNonblock(fd, true); err != nil {
+			return nil, err
+		}
 	}
-	if err := syscall.SetNonblock(fd, true); err != nil {
-		return nil, err
-	}
-	r := &Radio{file: os.NewFile(uintptr(fd), "drill radio"), lost: lost, in: make([]byte, 0, BufferBytes)}
-	r.write = r.writeCalls
+	r := &Radio{file: os.NewFile(uintptr(eventsFD), "drill radio"), callsFD: callsFD, lost: lost, in: make([]byte, 0, BufferBytes)}
 	var err error
 	if r.raw, err = r.file.SyscallConn(); err != nil {
 		return nil, err
 	}
 	if err := r.greet(); err != nil {
-		r.file.Close()
-		return nil, fmt.Errorf("reading the drill's greeting: %w", err)
+		return nil, errors.Join(fmt.Errorf("reading the drill's greeting: %w", err), r.Stop())
 	}
 	return r, nil
 }
@@ -104,7 +112,7 @@ func (r *Radio) Start(deliver func([]radio.Event)) error {
 	return nil
 }
 
-// readAll empties the socket, and reports whether it is still open.
+// readAll empties the pipe, and reports whether it is still open.
 func (r *Radio) readAll(fd int, deliver func([]radio.Event)) bool {
 	for {
 		room := r.in[len(r.in):cap(r.in)]
@@ -192,43 +200,47 @@ func (r *Radio) call(record Record) { r.calls = record.Append(r.calls) }
 
 // Flush implements radio.Radio, in one system call.
 func (r *Radio) Flush() {
-	if len(r.calls) > 0 {
-		_ = r.raw.Control(r.write) // fails only after Stop
-		r.calls = r.calls[:0]
-	}
-}
-
-func (r *Radio) writeCalls(fd uintptr) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.backlog) > 0 {
-		r.backlog = append(r.backlog, r.calls...)
+	if len(r.calls) == 0 {
 		return
 	}
-	n, _ := WriteNow(int(fd), r.calls)
-	if n = max(n, 0); n < len(r.calls) {
-		r.backlog = append(r.backlog, r.calls[n:]...)
-		go r.writeBacklog()
-	}
-}
-
-// writeBacklog waits for room in the socket. If the socket is broken, the reader reports that.
-func (r *Radio) writeBacklog() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for len(r.backlog) > 0 {
-		part := r.backlog
-		r.mu.Unlock()
-		_, _ = r.file.Write(part)
+	switch {
+	case r.stopped.Load():
+	case len(r.backlog) > 0:
+		r.backlog = append(r.backlog, r.calls...)
+	default:
+		if n, _ := WriteNow(r.callsFD, r.calls); n < len(r.calls) {
+			r.backlog = append(r.backlog, r.calls[max(n, 0):]...)
+			r.writer.Go(r.writeBacklog)
+		}
+	}
+	r.calls = r.calls[:0]
+}
+
+// writeBacklog waits for room in the pipe. If the drill has gone, the reader reports that.
+func (r *Radio) writeBacklog() {
+	const stopWithinMs = 100
+	for more := true; more && !r.stopped.Load(); {
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(r.callsFD), Events: unix.POLLOUT}}, stopWithinMs) // the write tells
 		r.mu.Lock()
-		r.backlog = r.backlog[len(part):]
+		n, err := WriteNow(r.callsFD, r.backlog)
+		if err != nil && !errors.Is(err, syscall.EAGAIN) {
+			n = len(r.backlog)
+		}
+		r.backlog = r.backlog[max(n, 0):]
+		more = len(r.backlog) > 0
+		r.mu.Unlock()
 	}
 }
 
 // Stop implements radio.Radio.
 func (r *Radio) Stop() error {
+	r.mu.Lock()
 	r.stopped.Store(true)
+	r.mu.Unlock()
 	err := r.file.Close()
 	r.reader.Wait()
-	return err
+	r.writer.Wait()
+	return errors.Join(err, syscall.Close(r.callsFD))
 }

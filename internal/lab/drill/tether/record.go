@@ -1,4 +1,4 @@
-// Package tether ties a node's process to a drill's simulated radio, over a socket that it inherits.
+// Package tether ties a node's process to a drill's simulated radio, over two pipes that it inherits.
 //
 // Each direction is a stream of records. The two ends are always the same binary, so there is no version.
 //

@@ -9,7 +9,7 @@ import (
 // last bytes, but here the kernel kills a node whose drill has died.
 const shortReadEmpties = true
 
-// ReadNow reads from a non-blocking socket. Unlike syscall.Read it does not tell the Go scheduler, which
+// ReadNow reads from a non-blocking pipe or socket. Unlike syscall.Read it does not tell the Go scheduler, which
 // would wake the runtime's monitor thread for every frame.
 func ReadNow(fd int, to []byte) (int, error) { return now(syscall.SYS_READ, fd, to) }
 

@@ -4,6 +4,7 @@ package tether
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"reflect"
@@ -32,20 +33,20 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func open(t *testing.T) (node *Radio, drill *os.File, lost chan struct{}) {
-	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+func open(t *testing.T) (node *Radio, events, calls *os.File, lost chan struct{}) {
+	var down, up [2]int
+	check(t, errors.Join(syscall.Pipe(down[:]), syscall.Pipe(up[:])))
+	events, calls, lost = os.NewFile(uintptr(down[1]), "events"), os.NewFile(uintptr(up[0]), "calls"), make(chan struct{})
+	_, err := events.Write(Record{Kind: Hello, Data: []byte(`{"MaxLinks":5}`)}.Append(Record{Kind: Clock, Number: uint64(24 * time.Hour)}.Append(nil)))
 	check(t, err)
-	drill, lost = os.NewFile(uintptr(fds[0]), "drill"), make(chan struct{})
-	_, err = drill.Write(Record{Kind: Hello, Data: []byte(`{"MaxLinks":5}`)}.Append(Record{Kind: Clock, Number: uint64(24 * time.Hour)}.Append(nil)))
+	node, err = Open(down[0], up[1], func() { close(lost) })
 	check(t, err)
-	node, err = Open(fds[1], func() { close(lost) })
-	check(t, err)
-	t.Cleanup(func() { check(t, node.Stop()); drill.Close() })
-	return node, drill, lost
+	t.Cleanup(func() { check(t, node.Stop()); events.Close(); calls.Close() })
+	return node, events, calls, lost
 }
 
 func TestEventsSurviveAnySplit(t *testing.T) {
-	node, drill, lost := open(t)
+	node, drill, _, lost := open(t)
 	if node.Limits().MaxLinks != 5 || time.Until(node.Now()) < 23*time.Hour {
 		t.Errorf("limits %+v, clock %v", node.Limits(), node.Now())
 	}
@@ -75,8 +76,8 @@ func TestEventsSurviveAnySplit(t *testing.T) {
 	<-lost
 }
 
-func TestAFullSocketNeitherBlocksNorReorders(t *testing.T) {
-	node, drill, _ := open(t)
+func TestAFullPipeNeitherBlocksNorReorders(t *testing.T) {
+	node, _, drill, _ := open(t)
 	var want []byte
 	for i := range 1000 {
 		frame := bytes.Repeat([]byte{byte(i)}, 4000)
