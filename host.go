@@ -36,9 +36,11 @@ func (n *Node) deliver(events []radio.Event) {
 		return
 	}
 	now := n.now()
+	n.core.Preview(events, n.checker.Expect)
 	for i := range events {
 		n.core.Radio(now, &events[i])
 	}
+	n.checker.Reset()
 	n.flush()
 }
 

@@ -50,6 +50,7 @@ type Node struct {
 	mu         sync.Mutex
 	core       *core.Node
 	store      *store.Store
+	checker    message.Batch
 	closed     bool
 	timer      alarm.Alarm
 	timerAt    time.Duration
@@ -102,7 +103,7 @@ func (n *Node) start() error {
 	var err error
 	n.core, err = core.New(n.now(), core.Config{
 		Signer: signer, Port: n.radio, Limits: n.radio.Limits(),
-		Store: n.store, Host: host{n}, Checker: message.Direct{}, Entropy: rand.Reader,
+		Store: n.store, Host: host{n}, Checker: &n.checker, Entropy: rand.Reader,
 	})
 	if err != nil {
 		n.closed = true

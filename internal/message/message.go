@@ -153,8 +153,10 @@ func Parse(raw []byte) (*Message, error) {
 // library takes a third less time than the standard one. Every node must accept the same signatures,
 // so its rules are part of the format: the cofactored equation, a canonical S, and no key of small order.
 func (m *Message) Verify() bool {
-	return voi.Verify(voi.PublicKey(m.Origin()), signed(m.Raw), m.Raw[len(m.Raw)-ed25519.SignatureSize:])
+	return voi.Verify(voi.PublicKey(m.Origin()), signed(m.Raw), m.signature())
 }
+
+func (m *Message) signature() []byte { return m.Raw[len(m.Raw)-ed25519.SignatureSize:] }
 
 func index(raw []byte) *Message {
 	sum := digest(raw)
@@ -200,7 +202,7 @@ type Checker interface {
 	Verify(m *Message) bool
 }
 
-// Direct is the Checker of a real node: it does all the work itself.
+// Direct is the plainest Checker: it takes each message alone.
 type Direct struct{}
 
 // Parse calls the package's Parse.

@@ -1,0 +1,87 @@
+package message
+
+import (
+	"bytes"
+	"crypto/rand"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// MinTogether is the fewest signatures that are quicker to check together. More than maxTogether would
+// save little, and one forgery wastes the whole equation.
+const MinTogether, maxTogether = 3, 32
+
+// Batch is the Checker of a real node. Told what is about to be parsed, it checks those signatures
+// together, at two thirds of the cost. The equation is cofactored either way, so it accepts just what Verify does.
+//
+// It never refuses a message for another's fault: once an equation has failed, it checks one at a time until Reset.
+type Batch struct {
+	expected []expectation // in order of arrival
+	next     int           // the first that has not been parsed
+	spoiled  bool
+	verifier voi.BatchVerifier
+}
+
+type expectation struct {
+	m            *Message
+	wanted, good bool
+}
+
+// Expect takes the encoded messages that will be parsed next, in order. Those whose keys are held need no check.
+func (b *Batch) Expect(raws [][]byte, held func(Key) bool) {
+	for _, raw := range raws {
+		if m, err := Parse(raw); err == nil {
+			b.expected = append(b.expected, expectation{m: m, wanted: !held(m.Key)})
+		}
+	}
+}
+
+// Reset forgets what was expected.
+func (b *Batch) Reset() {
+	clear(b.expected)
+	b.expected, b.next, b.spoiled = b.expected[:0], 0, false
+}
+
+// Parse is like the package's Parse. It passes over expected messages that never came, as when their link was closed.
+func (b *Batch) Parse(raw []byte) (*Message, error) {
+	for i := b.next; i < len(b.expected); i++ {
+		if m := b.expected[i].m; bytes.Equal(m.Raw, raw) {
+			b.next = i + 1
+			return m, nil
+		}
+	}
+	return Parse(raw)
+}
+
+// Verify gives the same answer as m.Verify. It is quicker for the message that was parsed last.
+func (b *Batch) Verify(m *Message) bool {
+	if b.next == 0 || b.expected[b.next-1].m != m {
+		return m.Verify()
+	}
+	rest := b.expected[b.next-1:]
+	if !rest[0].good && !b.spoiled {
+		b.verifyTogether(rest)
+	}
+	return rest[0].good || m.Verify()
+}
+
+// verifyTogether marks the first few wanted messages as good, if there are several and all of them are.
+func (b *Batch) verifyTogether(from []expectation) {
+	group := make([]*expectation, 0, maxTogether)
+	for i := 0; i < len(from) && len(group) < maxTogether; i++ {
+		if e := &from[i]; e.wanted && !e.good {
+			group = append(group, e)
+		}
+	}
+	if len(group) < MinTogether {
+		return
+	}
+	b.verifier.Reset().ForceNoPublicKeyExpansion()
+	for _, e := range group {
+		b.verifier.Add(voi.PublicKey(e.m.Origin()), signed(e.m.Raw), e.m.signature())
+	}
+	b.spoiled = !b.verifier.VerifyBatchOnly(rand.Reader)
+	for _, e := range group {
+		e.good = !b.spoiled
+	}
+}
