@@ -54,6 +54,7 @@ type Node struct {
 	catchUp
 	currency
 	passing
+	processor
 }
 
 // New starts a node.

@@ -74,7 +74,7 @@ func (n *Node) deep() bool { return n.tree.Depth() >= paceDepth }
 // at every hop, and wherever they need much of the radio themselves.
 func (n *Node) reviewPacing() {
 	heavy := n.steadyShare >= heavyShare && n.pressure() < 2*joinAt
-	n.scheduler.Paced = n.deep() || heavy
+	n.scheduler.Paced = n.deep() || heavy || n.shortage() > 1 && n.pressure() < 2*joinAt
 	n.scheduler.Trunk = n.tree.Height() >= tree.TrunkHeight || heavy
 	n.scheduler.Guests = n.guests()
 	n.scheduler.Share = n.backlogShare()
@@ -89,7 +89,7 @@ func (n *Node) backlogShare() float64 {
 	}
 	late := float64(max(n.now-n.backlogSince-longWave, 0)) / float64(doubling)
 	room := paceUse/float64(max(n.tree.Branches().Len(), 3)) - max(n.freshShare, n.steadyShare)
-	return min(max(room, leastShare), paceShare) + late*paceShare
+	return max(min(room, paceShare/n.shortage()), leastShare) + late*paceShare
 }
 
 // guests is the new links that a busy trunk node has no room for. A returning phone takes the first link

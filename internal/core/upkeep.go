@@ -62,6 +62,7 @@ func (n *Node) upkeep() {
 
 // tick announces, keeps the promise to be heard, and takes stock.
 func (n *Node) tick() {
+	n.noteLate(n.now - n.tickAt)
 	n.takeStock()
 	n.reviewGrafts()
 	n.announce()

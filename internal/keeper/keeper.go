@@ -86,6 +86,9 @@ func New(store Store, host Host, entropy io.Reader, spacing time.Duration) *Keep
 	return &Keeper{store: store, host: host, entropy: entropy, spacing: spacing, unhanded: true}
 }
 
+// SetSpacing changes the spacing, from the next sync on.
+func (k *Keeper) SetSpacing(spacing time.Duration) { k.spacing = spacing }
+
 // Append writes a message, to be synced with the next group.
 func (k *Keeper) Append(m *message.Message) error {
 	if err := k.store.Append(m); err != nil {
