@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointLayout may change without a new Version: a checkpoint of another layout is just ignored.
-const checkpointLayout = 1
+const checkpointLayout = 2
 
 // checkpoint is the state and the index's memory as of one place in the log. It spares a start the
 // replay of everything before that.
@@ -22,7 +22,7 @@ type checkpoint struct {
 	checkpointHead
 	holes   []span
 	leaves  []keytree.Leaf
-	filters []*filter
+	filters []*filter // that are not in the table
 }
 
 type checkpointHead struct {
@@ -33,6 +33,7 @@ type checkpointHead struct {
 	Mark                   keeper.Mark
 	Excluded               uint64
 	Damaged, Tags          int64
+	Table                  table
 	Holes, Leaves, Filters uint32
 }
 
@@ -40,6 +41,7 @@ type checkpointer struct {
 	checkpointAt  int64
 	prepared      *checkpoint // waits for its group's sync
 	saving        chan error
+	savingTable   table
 	indexFailures int
 }
 
@@ -67,7 +69,7 @@ func (s *Store) prepareCheckpoint() {
 	}
 	s.prepared = &checkpoint{checkpointHead{
 		Layout: checkpointLayout, Salt: s.log.salt, At: s.begun, Ending: s.ending(s.begun),
-		Mark: s.mark, Excluded: s.excluded, Damaged: int64(s.damaged), Tags: s.index.tags,
+		Mark: s.mark, Excluded: s.excluded, Damaged: int64(s.damaged), Tags: s.index.tags, Table: s.index.table,
 		Holes: uint32(len(s.holes)), Leaves: uint32(len(leaves)), Filters: uint32(len(filters)),
 	}, s.holes, leaves, filters}
 }
@@ -77,9 +79,16 @@ func (s *Store) startCheckpoint() {
 		return
 	}
 	c, done := s.prepared, make(chan error, 1)
-	s.prepared, s.saving = nil, done
+	before, closed := c.Table, c.filters[:max(len(c.filters)-1, 0)]
+	if len(closed) > 0 && !s.indexInMemory() {
+		c.Table, c.filters, c.Filters = before.plus(len(closed)), c.filters[len(closed):], 1
+	}
+	s.prepared, s.saving, s.savingTable = nil, done, c.Table
 	s.background(func() {
 		err := s.indexFile.Sync()
+		if err == nil && c.Table != before {
+			err = c.Table.write(s.tableFiles, before, closed)
+		}
 		if err == nil {
 			err = vfs.Replace(s.folder, checkpointName, c.write)
 		}
@@ -107,6 +116,8 @@ func (s *Store) checkpointed(err error) {
 		return
 	}
 	s.index.Saved()
+	s.index.filters = slices.Delete(s.index.filters, 0, int(s.savingTable.Batches-s.index.table.Batches))
+	s.index.table = s.savingTable
 }
 
 // parts lists what follows the head, in pieces small enough to encode one at a time.
@@ -196,7 +207,10 @@ func (s *Store) restore(c *checkpoint) int64 {
 		_ = s.indexFile.Truncate(0)
 	}
 	s.state = state{c.Mark, c.Excluded, c.holes, int(c.Damaged)}
-	s.index = index{Tree: keytree.New(s.indexFile, s.cachePages, c.leaves), filters: c.filters, tags: c.Tags}
+	s.index = index{
+		Tree: keytree.New(s.indexFile, s.pageBytes, s.cachePages, c.leaves), tags: c.Tags, perBatch: s.batchTags,
+		files: s.tableFiles, table: c.Table, filters: c.filters,
+	}
 	s.checkpointAt = c.At
 	return c.At
 }

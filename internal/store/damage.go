@@ -115,7 +115,9 @@ func ask[T any](s *Store, question func() T) (answer T) {
 // distrustIndex keeps the index in memory from the third failure on, so that every retry ends.
 func (s *Store) distrustIndex(damage error) {
 	s.logger.Error("the index is being rebuilt from the log", "cause", damage)
-	if s.indexFailures++; s.indexFailures >= 3 {
+	if s.indexFailures++; s.indexInMemory() {
 		s.cachePages = math.MaxInt
 	}
 }
+
+func (s *Store) indexInMemory() bool { return s.indexFailures >= 3 }

@@ -24,6 +24,8 @@ const (
 	checkpointName = "checkpoint"
 )
 
+var tableNames = [...]string{"filters0", "filters1"}
+
 // A header is
 //
 //	magic 16 | version 4 | check 4 | value | check 4

@@ -16,18 +16,6 @@ const (
 	batchTags       = 1 << 15
 )
 
-// filter is a Bloom filter of 16 bits a tag. About one absent tag in 1,000 passes.
-type filter [batchTags / 4]uint64
-
-// probe is a word of a filter, and the bits that a tag sets in it. A tag has two.
-type probe struct{ word, bits uint64 }
-
-func newProbe(hash uint64) probe {
-	return probe{hash >> 32 % uint64(len(filter{})), 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)}
-}
-
-func (p probe) in(f *filter) bool { return f[p.word]&p.bits == p.bits }
-
 // change is how to undo one write to the tree.
 type change struct {
 	cause int64 // the end of the log when it was made
@@ -37,8 +25,13 @@ type change struct {
 // index is all that is derived from the log and too big for memory.
 type index struct {
 	*keytree.Tree
-	filters []*filter
-	tags    int64 // ever added, which decides the open batch
+	tags     int64 // ever added, which decides the open batch
+	perBatch int64
+
+	files   tableFiles
+	table   table
+	row     []byte    // the last that was read from the table
+	filters []*filter // of the batches after the table's
 
 	undoable bool
 	changes  []change // that are not synced yet
@@ -54,21 +47,29 @@ func (x *index) set(key message.Key, at, cause int64) (was int64) {
 }
 
 func (x *index) addTag(tag uint64, r span) {
-	batch := x.tags / batchTags
-	if x.tags++; batch == int64(len(x.filters)) {
+	batch := x.tags / x.perBatch
+	if x.tags%x.perBatch == 0 {
 		x.filters = append(x.filters, new(filter))
 	}
-	for _, p := range [...]probe{newProbe(tag), newProbe(mix(tag))} {
-		x.filters[batch][p.word] |= p.bits
-	}
+	x.tags++
+	p := newProbe(tag)
+	p.addTo(x.filters[len(x.filters)-1].block(p.block))
 	x.set(message.Key{Stamp: firstBatchStamp + uint64(batch), Tag: tag}, r.From, r.To)
 }
 
 // findTag returns the place of the message of history that has this tag, or 0.
 func (x *index) findTag(tag uint64) int64 {
-	first, second := newProbe(tag), newProbe(mix(tag))
-	for batch := len(x.filters) - 1; batch >= 0; batch-- {
-		if f := x.filters[batch]; first.in(f) && second.in(f) {
+	p := newProbe(tag)
+	row, err := x.table.readRow(x.files, p.block, x.row)
+	if err != nil {
+		panic(&keytree.DamageError{Err: err})
+	}
+	for _, f := range x.filters {
+		row = append(row, f.block(p.block)...)
+	}
+	x.row = row
+	for batch := len(row)/blockBytes - 1; batch >= 0; batch-- {
+		if p.in(row[batch*blockBytes:]) {
 			if at := x.Get(message.Key{Stamp: firstBatchStamp + uint64(batch), Tag: tag}); at != 0 {
 				return at
 			}
@@ -116,7 +117,15 @@ func (x *index) commit(synced int64) {
 
 func (x *index) rollBack() {
 	for i := len(x.changes) - 1; i >= 0; i-- {
-		x.Set(x.changes[i].Key, x.changes[i].At)
+		c := x.changes[i]
+		x.Set(c.Key, c.At)
+		if c.Key.Stamp < firstBatchStamp || c.At != 0 {
+			continue
+		}
+		// The tag's bits stay in its filter, which is harmless. But a failing disk must not open batch after batch.
+		if x.tags--; x.tags%x.perBatch == 0 {
+			x.filters = x.filters[:len(x.filters)-1]
+		}
 	}
 	x.changes = nil
 }

@@ -33,7 +33,9 @@ type Options struct {
 
 // tuning is sizes that only tests change.
 type tuning struct {
+	pageBytes         int
 	cachePages        int
+	batchTags         int64
 	tailBytes         int64 // of synced records that stay in memory, at least
 	reserveBytes      int64 // that status may not use
 	maxUnsyncedBytes  int64
@@ -43,7 +45,9 @@ type tuning struct {
 }
 
 var defaultTuning = tuning{
-	cachePages:        512, // the open batch of tags takes up to 300
+	pageBytes:         8 << 10,
+	cachePages:        192, // the open batch of tags takes up to 150
+	batchTags:         batchTags,
 	tailBytes:         192 << 10,
 	reserveBytes:      1 << 20,
 	maxUnsyncedBytes:  8 << 20,
@@ -68,10 +72,11 @@ type Store struct {
 	logger   *slog.Logger
 	identity ed25519.PrivateKey
 
-	folder    vfs.Folder
-	indexFile vfs.File
-	log       logFile
-	index     index
+	folder     vfs.Folder
+	indexFile  vfs.File
+	tableFiles tableFiles
+	log        logFile
+	index      index
 	state
 	syncer
 	checkpointer
@@ -123,6 +128,11 @@ func (s *Store) load() (err error) {
 	if s.indexFile, err = s.folder.Open(indexName); err != nil {
 		return err
 	}
+	for side, name := range tableNames {
+		if s.tableFiles[side], err = s.folder.Open(name); err != nil {
+			return err
+		}
+	}
 	if err := s.recoverLog(); err != nil {
 		return err
 	}
@@ -144,7 +154,7 @@ func (s *Store) Close() error {
 
 func (s *Store) release() (err error) {
 	s.awaitCheckpoint()
-	for _, f := range []vfs.File{s.log.file, s.indexFile} {
+	for _, f := range []vfs.File{s.log.file, s.indexFile, s.tableFiles[0], s.tableFiles[1]} {
 		if f != nil {
 			err = errors.Join(err, f.Close())
 		}

@@ -142,6 +142,11 @@ func TestVersion1Folder(t *testing.T) {
 	if *writeFixture {
 		makeFixture(t, fixture, all, twin)
 	}
+	checkVersion1(t, fixture, all, twin)
+	checkVersion1(t, fixture+"-indexed", all, twin) // the same, with the index and checkpoint of v0.1.0
+}
+
+func checkVersion1(t *testing.T, fixture string, all []*message.Message, twin *message.Message) {
 	dir := t.TempDir()
 	must(t, os.CopyFS(dir, os.DirFS(fixture)))
 	s, err := Open(dir, Options{})

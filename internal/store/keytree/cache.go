@@ -1,6 +1,8 @@
 package keytree
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -15,25 +17,20 @@ type File interface {
 
 // DamageError is the panic of any method that needs a page and cannot read it back.
 // The tree is then of no further use.
-type DamageError struct {
-	Slot int32
-	Err  error // nil if the checksum failed
-}
+type DamageError struct{ Err error }
 
-func (e *DamageError) Error() string {
-	if e.Err == nil {
-		return fmt.Sprintf("index page %d is damaged or stale", e.Slot)
-	}
-	return fmt.Sprintf("index page %d: %v", e.Slot, e.Err)
-}
+func (e *DamageError) Error() string { return e.Err.Error() }
+
+var errBadPage = errors.New("it is damaged or stale")
 
 // cache moves pages between memory and the file. It never writes over a page of a snapshot that
 // may still be needed.
 type cache struct {
-	file  File
-	limit int
-	pages []*page
-	hand  int
+	file      File
+	pageBytes int
+	limit     int
+	pages     []*page
+	hand      int
 
 	era     uint32 // counts snapshots
 	slots   int32
@@ -44,25 +41,37 @@ type cache struct {
 
 // load returns the leaf's page, which stays cached through the next load or attach.
 func (c *cache) load(l *leaf) *page {
-	if l.page == nil {
+	if l.page == 0 {
 		p := c.attach(l, nil)
-		_, err := c.file.ReadAt(p.bytes[:], int64(l.Slot)*PageBytes)
-		if err != nil || crc32.Checksum(p.bytes[:], castagnoli) != l.Checksum {
-			panic(&DamageError{l.Slot, err})
+		_, err := c.file.ReadAt(p.bytes, c.offset(l))
+		if err != nil || crc32.Checksum(p.bytes, castagnoli) != l.Checksum {
+			panic(&DamageError{fmt.Errorf("index page %d: %w", l.Slot, cmp.Or(err, errBadPage))})
 		}
 	}
-	l.page.used = true
-	return l.page
+	p := c.pages[l.page-1]
+	p.used = true
+	return p
+}
+
+func (c *cache) offset(l *leaf) int64 { return int64(l.Slot) * int64(c.pageBytes) }
+
+// adopt follows leaves that have moved in memory.
+func (c *cache) adopt(leaves []leaf) {
+	for i := range leaves {
+		if l := &leaves[i]; l.page != 0 {
+			c.pages[l.page-1].owner = l
+		}
+	}
 }
 
 // attach gives the leaf a page of any contents, other than keep.
 func (c *cache) attach(l *leaf, keep *page) *page {
 	p := c.evict(keep)
 	if p == nil {
-		p = &page{bytes: new([PageBytes]byte)}
+		p = &page{number: int32(len(c.pages) + 1), bytes: make([]byte, c.pageBytes)}
 		c.pages = append(c.pages, p)
 	}
-	p.owner, l.page = l, p
+	p.owner, l.page = l, p.number
 	return p
 }
 
@@ -84,7 +93,7 @@ func (c *cache) evict(keep *page) *page {
 			writable = c.store(p) == nil
 		}
 		if !p.dirty {
-			p.owner.page = nil
+			p.owner.page = 0
 			return p
 		}
 	}
@@ -99,10 +108,10 @@ func (c *cache) store(p *page) error {
 		}
 		l.Slot, l.era = c.takeSlot(), c.era
 	}
-	if _, err := c.file.WriteAt(p.bytes[:], int64(l.Slot)*PageBytes); err != nil {
+	if _, err := c.file.WriteAt(p.bytes, c.offset(l)); err != nil {
 		return err
 	}
-	l.Checksum, p.dirty = crc32.Checksum(p.bytes[:], castagnoli), false
+	l.Checksum, p.dirty = crc32.Checksum(p.bytes, castagnoli), false
 	return nil
 }
 
@@ -144,4 +153,4 @@ func (t *Tree) Saved() {
 }
 
 // Bytes is the size that the file has, or will have when every page is written.
-func (t *Tree) Bytes() int64 { return int64(max(int(t.slots), t.leaves)) * PageBytes }
+func (t *Tree) Bytes() int64 { return int64(max(int(t.slots), t.leaves)) * int64(t.pageBytes) }

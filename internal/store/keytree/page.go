@@ -9,13 +9,9 @@ import (
 	"floodlight.example/floodlight/internal/message"
 )
 
-// PageBytes is the size of a leaf on disk.
-const PageBytes = 4096
-
 const (
-	entryBytes  = 24
-	pageEntries = PageBytes / entryBytes
-	noSlot      = -1
+	entryBytes = 24
+	noSlot     = -1
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -36,10 +32,11 @@ type Leaf struct {
 	Checksum     uint32 // of the page: kept apart from it, so that a stale page fails like a damaged one
 }
 
+// leaf has no pointer and is kept by value, so that the collector's work does not grow with the tree.
 type leaf struct {
 	Leaf
 	era  uint32 // when Slot was taken
-	page *page  // nil unless cached
+	page int32  // its number in the cache, or 0
 }
 
 func (l *leaf) summary() message.Summary { return message.Summary{Count: int(l.Count), Sum: l.Sum} }
@@ -50,19 +47,21 @@ func (l *leaf) add(e Entry) {
 	l.MinAt, l.MaxAt = min(l.MinAt, e.At), max(l.MaxAt, e.At)
 }
 
-// recount works out the leaf's figures from the first count entries of its page.
-func (l *leaf) recount(count int) {
+// recount works out the owner's figures from the first count entries.
+func (p *page) recount(count int) {
+	l := p.owner
 	l.Count, l.Sum, l.MinAt, l.MaxAt = 0, 0, math.MaxInt64, 0
 	for i := range count {
-		l.add(l.page.entry(i))
+		l.add(p.entry(i))
 	}
 }
 
 // page holds sorted entries, in the same bytes as on disk.
 type page struct {
-	owner       *leaf
+	owner       *leaf // which adopt renews when the leaf moves
+	number      int32 // in the cache, from 1
 	dirty, used bool
-	bytes       *[PageBytes]byte
+	bytes       []byte
 }
 
 func (p *page) key(i int) message.Key {

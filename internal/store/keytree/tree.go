@@ -1,7 +1,7 @@
 // Package keytree is an ordered map from keys to places in a log, which can also count and sum the
 // keys under any key.
 //
-// It is a B+ tree of three levels. The upper two stay in memory, at under a byte a key, and carry the
+// It is a B+ tree of three levels. The upper two stay in memory, at 64 bytes a leaf, and carry the
 // counts and sums, so that any question costs at most one page read. Nothing is ever compacted.
 package keytree
 
@@ -13,11 +13,11 @@ import (
 )
 
 // branchLeaves is near the square root of the leaves of a large tree, which balances the two scans of Below.
-const branchLeaves = 256
+const branchLeaves = 128
 
 type branch struct {
 	total  message.Summary
-	leaves []*leaf
+	leaves []leaf
 }
 
 // Tree is not safe for concurrent use. Its methods may panic with a *DamageError.
@@ -28,21 +28,19 @@ type Tree struct {
 }
 
 // New returns the tree of a snapshot, or an empty one if there are no leaves.
-func New(file File, cachePages int, snapshot []Leaf) *Tree {
-	t := &Tree{cache: cache{file: file, limit: cachePages, era: 1}, leaves: max(len(snapshot), 1)}
+func New(file File, pageBytes, cachePages int, snapshot []Leaf) *Tree {
+	t := &Tree{cache: cache{file: file, pageBytes: pageBytes, limit: cachePages, era: 1}, leaves: max(len(snapshot), 1)}
 	if len(snapshot) == 0 {
-		first := &leaf{Leaf: Leaf{Slot: noSlot}}
-		t.attach(first, nil).dirty = true
-		t.branches = []branch{newBranch([]*leaf{first})}
+		t.branches = []branch{t.newBranch([]leaf{{Leaf: Leaf{Slot: noSlot}}})}
+		t.attach(&t.branches[0].leaves[0], nil).dirty = true
 		return t
 	}
-	leaves := make([]*leaf, len(snapshot))
-	for i, l := range snapshot {
-		leaves[i] = &leaf{Leaf: l}
-		t.slots = max(t.slots, l.Slot+1)
-	}
-	for some := range slices.Chunk(leaves, branchLeaves) {
-		t.branches = append(t.branches, newBranch(some))
+	for some := range slices.Chunk(snapshot, branchLeaves) {
+		leaves := make([]leaf, 0, branchLeaves)
+		for _, l := range some {
+			leaves, t.slots = append(leaves, leaf{Leaf: l}), max(t.slots, l.Slot+1)
+		}
+		t.branches = append(t.branches, t.newBranch(leaves))
 	}
 	taken := make([]bool, t.slots)
 	for _, l := range snapshot {
@@ -56,11 +54,13 @@ func New(file File, cachePages int, snapshot []Leaf) *Tree {
 	return t
 }
 
-func newBranch(leaves []*leaf) branch {
-	b := branch{leaves: slices.Clone(leaves)}
-	for _, l := range leaves {
-		b.total = b.total.Plus(l.summary())
+// newBranch copies the leaves, into no more memory than they need.
+func (t *Tree) newBranch(leaves ...[]leaf) branch {
+	b := branch{leaves: slices.Concat(leaves...)}
+	for i := range b.leaves {
+		b.total = b.total.Plus(b.leaves[i].summary())
 	}
+	t.adopt(b.leaves)
 	return b
 }
 
@@ -75,7 +75,7 @@ func (t *Tree) seek(key message.Key) (s spot) {
 	s.branch = sort.Search(len(t.branches), func(i int) bool { return t.branches[i].leaves[0].Low.Compare(key) > 0 }) - 1
 	leaves := t.branches[s.branch].leaves
 	s.leaf = sort.Search(len(leaves), func(i int) bool { return leaves[i].Low.Compare(key) > 0 }) - 1
-	s.page = t.load(leaves[s.leaf])
+	s.page = t.load(&leaves[s.leaf])
 	s.entry, s.found = s.page.search(key)
 	return s
 }
@@ -95,13 +95,13 @@ func (t *Tree) Set(key message.Key, at int64) (was int64) {
 	if s.found {
 		was, p.dirty = p.entry(s.entry).At, true
 		copy(p.from(s.entry), p.from(s.entry+1))
-		l.recount(int(l.Count) - 1)
+		l.Count, l.Sum = l.Count-1, l.Sum-key.Summary().Sum
 		b.total = b.total.Minus(key.Summary())
 	}
 	if at == 0 {
 		return was
 	}
-	if l.Count == pageEntries {
+	if int(l.Count) == t.pageBytes/entryBytes {
 		t.split(s)
 		return t.Set(key, at)
 	}
@@ -113,19 +113,19 @@ func (t *Tree) Set(key message.Key, at int64) (was int64) {
 }
 
 func (t *Tree) split(s spot) {
-	const half = pageEntries / 2
-	upper := &leaf{Leaf: Leaf{Low: s.page.key(half), Slot: noSlot}}
-	p := t.attach(upper, s.page)
-	copy(p.bytes[:], s.page.from(half))
-	upper.recount(pageEntries - half)
-	s.page.owner.recount(half)
+	count := int(s.page.owner.Count)
+	upper := []leaf{{Leaf: Leaf{Low: s.page.key(count / 2), Slot: noSlot}}}
+	p := t.attach(&upper[0], s.page)
+	copy(p.bytes, s.page.from(count/2))
+	p.recount(count - count/2)
+	s.page.recount(count / 2)
 	p.dirty, p.used, s.page.dirty = true, true, true
 	t.leaves++
 
 	b := &t.branches[s.branch]
-	b.leaves = slices.Insert(b.leaves, s.leaf+1, upper)
+	*b = t.newBranch(b.leaves[:s.leaf+1], upper, b.leaves[s.leaf+1:])
 	if all := b.leaves; len(all) > branchLeaves {
-		t.branches = slices.Replace(t.branches, s.branch, s.branch+1, newBranch(all[:len(all)/2]), newBranch(all[len(all)/2:]))
+		t.branches = slices.Replace(t.branches, s.branch, s.branch+1, t.newBranch(all[:len(all)/2]), t.newBranch(all[len(all)/2:]))
 	}
 }
 
@@ -151,9 +151,9 @@ func (t *Tree) KeyAt(rank int) (message.Key, bool) {
 			rank -= b.total.Count
 			continue
 		}
-		for _, l := range b.leaves {
+		for i, l := range b.leaves {
 			if rank < int(l.Count) {
-				return t.load(l).key(rank), true
+				return t.load(&b.leaves[i]).key(rank), true
 			}
 			rank -= int(l.Count)
 		}
@@ -177,7 +177,7 @@ func (t *Tree) KeysBelow(key message.Key, most int, to []message.Key) []message.
 			s.leaf = len(t.branches[s.branch].leaves)
 		}
 		s.leaf--
-		s.page = t.load(t.branches[s.branch].leaves[s.leaf])
+		s.page = t.load(&t.branches[s.branch].leaves[s.leaf])
 		s.entry = int(s.page.owner.Count)
 	}
 	return to
@@ -187,11 +187,11 @@ func (t *Tree) KeysBelow(key message.Key, most int, to []message.Key) []message.
 // It reads few pages as long as keys arrive roughly in order, or in reverse.
 func (t *Tree) Within(from, to int64) (entries []Entry) {
 	for _, b := range t.branches {
-		for _, l := range b.leaves {
+		for number, l := range b.leaves {
 			if l.MaxAt < from || l.MinAt >= to {
 				continue
 			}
-			p := t.load(l)
+			p := t.load(&b.leaves[number])
 			for i := range int(l.Count) {
 				if e := p.entry(i); from <= e.At && e.At < to {
 					entries = append(entries, e)

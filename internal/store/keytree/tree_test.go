@@ -49,7 +49,7 @@ func TestAgainstAMap(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer func() { _ = file.Close() }()
-			random, tree, want := rand.New(rand.NewPCG(1, 1)), New(file, 16, nil), map[message.Key]int64{}
+			random, tree, want := rand.New(rand.NewPCG(1, 1)), New(file, 4096, 16, nil), map[message.Key]int64{}
 			var added []message.Key
 			var saved []Leaf
 			var wantSaved map[message.Key]int64
@@ -77,7 +77,7 @@ func TestAgainstAMap(t *testing.T) {
 			if check(t, tree, want); len(tree.branches) < 2 {
 				t.Fatal("no branch split")
 			}
-			check(t, New(file, 16, saved), wantSaved)
+			check(t, New(file, 4096, 16, saved), wantSaved)
 		})
 	}
 }
