@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"net/http"
+	"sync"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/api/schema"
@@ -37,23 +39,35 @@ func (c *Client) Between(ctx context.Context, from, to floodlight.Cursor) iter.S
 
 func (c *Client) entries(ctx context.Context, from, to floodlight.Cursor, waitQuery string) iter.Seq2[floodlight.Entry, error] {
 	return func(yield func(floodlight.Entry, error) bool) {
-		for at := from; at < to || waitQuery != ""; {
-			page, err := c.page(ctx, at, floodlight.MaxPage, waitQuery)
-			if err != nil {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		for next := c.fetchAhead(ctx, from, to, waitQuery); next != nil; {
+			page, err := next()
+			if err = cmp.Or(ctx.Err(), err); err != nil {
 				yield(floodlight.Entry{}, err)
 				return
+			}
+			if next = nil; waitQuery != "" || len(page.Entries) == floodlight.MaxPage {
+				next = c.fetchAhead(ctx, page.Next, to, waitQuery)
 			}
 			for _, entry := range page.Entries {
 				if entry.At >= to || !yield(entry, nil) {
 					return
 				}
 			}
-			if waitQuery == "" && len(page.Entries) < floodlight.MaxPage {
-				return
-			}
-			at = page.Next
 		}
 	}
+}
+
+// fetchAhead asks for a page while the caller works on the last one, which takes about as long.
+// It returns the function that waits for it, or nil if there is nothing to ask for.
+func (c *Client) fetchAhead(ctx context.Context, at, to floodlight.Cursor, waitQuery string) func() (floodlight.Page, error) {
+	if at >= to && waitQuery == "" {
+		return nil
+	}
+	fetch := sync.OnceValues(func() (floodlight.Page, error) { return c.page(ctx, at, floodlight.MaxPage, waitQuery) })
+	go fetch() //nolint:errcheck // the caller gets the same result
+	return fetch
 }
 
 func (c *Client) page(ctx context.Context, at floodlight.Cursor, most int, query string) (floodlight.Page, error) {

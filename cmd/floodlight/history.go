@@ -64,7 +64,7 @@ func (f *historyFlags) run(cmd *cobra.Command, c *client.Client, _ []string) (er
 			return err
 		}
 	}
-	out := bufio.NewWriter(cmd.OutOrStdout())
+	out := bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10)
 	if err := errors.Join(f.print(out, c.Between(ctx, f.at, status.End)), out.Flush()); err != nil {
 		return err
 	}

@@ -89,8 +89,8 @@ func (s *server) writePage(w http.ResponseWriter, at floodlight.Cursor, most int
 	}
 	w.Header().Set("Content-Type", jsonType)
 	out := bytes.NewBufferString(`{"messages":[`)
-	for written := 0; ; out.Reset() {
-		want := min(pageStep, most-written)
+	for written, step := 0, pageStep; ; out.Reset() {
+		want := min(step, most-written)
 		page, err := read(at, want)
 		if err != nil && written == 0 {
 			return err
@@ -119,6 +119,7 @@ func (s *server) writePage(w http.ResponseWriter, at floodlight.Cursor, most int
 		if last || err != nil {
 			return nil
 		}
+		step = min(taken*stepBytes/out.Len()+1, pageStep) // what does not fit is read for nothing
 	}
 }
 
