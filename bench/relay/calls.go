@@ -3,8 +3,12 @@
 package main
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"syscall"
@@ -14,7 +18,7 @@ import (
 
 // measureCalls times the same jobs through the library, the HTTP API and the command line.
 func measureCalls() {
-	const held = 200_000
+	held := *held
 	folder, ctx := history(held, false), context.Background()
 	library := must(floodlight.Open(floodlight.Config{Dir: copyOf(folder)}))
 	defer library.Close()
@@ -61,10 +65,41 @@ func measureCalls() {
 	}
 	row(fmt.Sprint("history of ", held), 1, readAll(func(at floodlight.Cursor) (floodlight.Page, error) { return library.History(at, 0) }),
 		readAll(func(at floodlight.Cursor) (floodlight.Page, error) { return c.History(ctx, at, 0) }), command("history"))
+	row(fmt.Sprint("stream of ", held), 1, func() {
+		count := 0
+		for entry, err := range library.Follow(ctx, floodlight.Start) {
+			if must(entry, err); count == held-1 {
+				return
+			}
+			count++
+		}
+	}, func() { overHTTP.stream(held) }, nil)
+	row(fmt.Sprint("JSON of ", held), 1, nil, nil, command("history", "--json"))
 	row(fmt.Sprint("inbox of ", held), 1, takeAll(library), takeAll(c), command("inbox", "--state", filepath.Join(newFolder(), "inbox")))
 	row(fmt.Sprint("export of ", held), 1, nil, nil, command("export"))
+	have := make([]floodlight.ID, held)
+	for i := range have {
+		must(rand.Read(have[i][:]))
+	}
+	resume := func(inbox floodlight.Inbox) func() {
+		return func() { must(inbox.Resume(ctx, floodlight.NewReceipt(), have)) }
+	}
+	row(fmt.Sprint("resume with ", held), 1, resume(library), resume(c), nil)
+	row("the same again", 1, resume(library), resume(c), nil)
 	for _, body := range [][]byte{text(1), text(floodlight.MaxBodyBytes)} {
 		row(fmt.Sprint("send of ", len(body), " bytes"), 100, func() { must(library.Send(ctx, floodlight.KindSOS, body, "")) },
 			func() { must(c.Send(ctx, floodlight.KindSOS, body, "")) }, command("send", "--sos", string(body)))
+	}
+}
+
+// stream reads the first messages of history as server-sent events, as the page does.
+func (n node) stream(count int) {
+	response, err := http.Get(n.API + "/v1/messages?follow=true")
+	must(0, err)
+	defer response.Body.Close()
+	for lines := bufio.NewReaderSize(response.Body, 64<<10); count > 0; {
+		if bytes.HasPrefix(must(lines.ReadSlice('\n')), []byte("data:")) {
+			count--
+		}
 	}
 }

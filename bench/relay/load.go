@@ -65,11 +65,11 @@ type relay struct {
 // between puts a node between two neighbours, with an application that takes every message.
 func between(name string, n node, sourceFolder, sinkFolder string) *relay {
 	source, sink, body := n.neighbour(sourceFolder), n.neighbour(sinkFolder), text(*bodyBytes)
-	held := sink.Status().Messages
+	had := sink.Status().Messages
 	r := &relay{Process: n.Process, name: name}
 	r.send = func() { must(source.Send(context.Background(), floodlight.KindSOS, body, "")) }
 	r.stop = func() {
-		if got := sink.Status().Messages - held; got < pacedCount() {
+		if got := sink.Status().Messages - had; got < pacedCount() {
 			log.Panicf("only %d messages reached the far side", got)
 		}
 		n.Kill()

@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ import (
 var (
 	rate      = flag.Int("rate", 200, "messages a second")
 	bodyBytes = flag.Int("bytes", 300, "size of each body")
+	bodyStyle = flag.String("body", "english", "what the bodies hold: english, chinese, controls, binary or call")
+	held      = flag.Int("held", 200_000, "messages that the nodes of \"calls\" hold")
 	period    = flag.Duration("for", 30*time.Second, "length of each measurement")
 	stored    = flag.Int("stored", 5_000_000, "messages that the node of \"big\" holds")
 	linkMbit  = flag.Float64("mbit", lan.DefaultBitsPerSecond/1e6, "rate that the nodes of \"fill\" are told their link has")
@@ -59,6 +62,9 @@ func main() {
 			log.Fatalf("there is no measurement named %q", name)
 		}
 	}
+	if styles[*bodyStyle] == "" {
+		log.Fatalf("there is no style of body named %q", *bodyStyle)
+	}
 	*dir = must(os.MkdirTemp(*dir, "relay"))
 	defer os.RemoveAll(*dir)
 	if *program == "" {
@@ -74,10 +80,19 @@ func main() {
 
 func newFolder() string { return must(os.MkdirTemp(*dir, "node")) }
 
-// text is a body that JSON carries as text.
-func text(bytes int) []byte {
-	const words = "Two on the roof at Mill Lane, water rising. "
-	return slices.Repeat([]byte(words), bytes/len(words)+1)[:bytes]
+const english = "Two on the roof at Mill Lane, water rising. "
+
+// styles are what a body may repeat. They differ in what JSON and a terminal need escaped.
+var styles = map[string]string{"english": english, "call": english, "chinese": "两人在屋顶，水位上涨。", "controls": "\x01\n\"\x1b", "binary": "\xff\x01\x80"}
+
+// text is a body of the style that was asked for.
+func text(size int) []byte {
+	words, trailer := styles[*bodyStyle], ""
+	if *bodyStyle == "call" && size > 100 {
+		trailer = "\x1e" + `{"floodlight":1,"people":2,"at":[38.31,-76.42],"name":"Ann"}`
+	}
+	room := size - len(trailer)
+	return []byte(strings.Repeat(words, room/len(words)) + english[:room%len(words)] + trailer)
 }
 
 func pacedCount() int { return int(period.Seconds() * float64(*rate)) }

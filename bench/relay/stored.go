@@ -81,10 +81,15 @@ func measureBig() {
 		sends.Go(func() { saves[i] = n.saves() })
 	}
 	sends.Wait()
-	for i, n := range []node{big, empty} {
-		end := n.status().End
-		pages := repeat(1000, func() { must(n.client.History(context.Background(), rand.N(end/10*9), 100)) })
-		fmt.Printf("%s: save %v; 100 of history %v; peak %.1f MB\n", relays[i].name, saves[i], pages, must(n.Usage()).PeakMB)
+	var pages [2]times
+	for range 20 { // in turns, so that a busy moment of the machine falls on both
+		for i, n := range []node{big, empty} {
+			end := n.status().End
+			pages[i] = append(pages[i], repeat(250, func() { must(n.client.History(context.Background(), rand.N(end/10*9), 100)) })...)
+		}
+	}
+	for i, r := range relays {
+		fmt.Printf("%s: save %v; 100 of history %v; peak %.1f MB\n", r.name, saves[i], pages[i], must(r.Usage()).PeakMB)
 	}
 	for _, r := range relays {
 		r.stop()
@@ -99,12 +104,13 @@ func measureFill() {
 	count, mbit := 100_000*400/(*bodyBytes+100), strconv.FormatFloat(*linkMbit, 'f', -1, 64)
 	full := startNode(history(count, true), "--mbit", mbit)
 	defer full.Kill()
-	empty := startNode(newFolder(), "--mbit", mbit, "--peer", full.Radio)
+	folder := newFolder() // its API is on a Unix socket, or watching it would use the link that is being measured
+	empty := startNode(folder, "--mbit", mbit, "--peer", full.Radio, "--api", "unix:"+filepath.Join(folder, "api"))
 	defer empty.Kill()
 	reach := func(count int) (time.Time, int) {
 		for ; ; time.Sleep(20 * time.Millisecond) {
-			if held := empty.status().Messages; held >= count {
-				return time.Now(), held
+			if has := empty.status().Messages; has >= count {
+				return time.Now(), has
 			}
 		}
 	}
