@@ -64,6 +64,11 @@ func (f *historyFlags) run(cmd *cobra.Command, c *client.Client, _ []string) (er
 			return err
 		}
 	}
+	if f.follow { // before anything is printed, since from then on the node may go away
+		if f.before, err = idBefore(ctx, c, f.at); err != nil {
+			return err
+		}
+	}
 	out := bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10)
 	if err := errors.Join(f.print(out, c.Between(ctx, f.at, status.End)), out.Flush()); err != nil {
 		return err
@@ -71,9 +76,6 @@ func (f *historyFlags) run(cmd *cobra.Command, c *client.Client, _ []string) (er
 	if !f.follow {
 		noteIfBehind(cmd, status)
 		return nil
-	}
-	if f.before, err = idBefore(ctx, c, f.at); err != nil {
-		return err
 	}
 	return keepFollowing(cmd, c, func() error {
 		// A node that comes back with an old or empty folder has other messages at the same cursors.
