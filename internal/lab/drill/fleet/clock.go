@@ -50,7 +50,7 @@ func (f *Fleet) learn(ctx context.Context, known int64) (Run, error) {
 		run, err := f.askClock(ctx, machine, known)
 		waited := time.Since(began)
 		switch {
-		case err == nil || errors.Is(err, errMismatch) && f.Self != 0:
+		case err == nil || errors.Is(err, errMismatch) && machine == 0: // any other may itself be the odd one out
 			return run, err
 		case known != 0 && waited > rejoinPatience:
 			return Run{known, time.Now().Add(time.Until(time.Unix(0, known)))}, nil
