@@ -73,6 +73,7 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 
 // forward pushes a new message on the eager links that take pushes, and announces it to the other neighbours that lack it.
 func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
+	n.views.Got(m.Key)
 	holders, searchedFor := n.puller.Arrived(n.now, from, m.Key)
 	lacking, fresh := n.views.Up()&^link.Only(from)&^holders, n.now-born < schedule.FreshFor
 	push := lacking & n.eager

@@ -26,15 +26,25 @@ type Node interface {
 	Unlinked(now time.Duration, s link.Slot)
 	// Reconciled reports whether each end of a link has all that the other had when they linked.
 	Reconciled(s link.Slot) bool
+	RoundTrip(s link.Slot) time.Duration
+	// Tell sends a record on a link.
+	Tell(s link.Slot, t wire.Type, payload []byte)
 }
 
+var HopeAny = true
+var Forget = true
+var ForgetDials, RefusedDials = 0.8, 0.5
+
 type slot struct {
-	id       radio.Link
-	peer     radio.Addr
-	since    time.Duration // of the dial, and then of the link
-	outgoing bool
-	merging  bool   // it was dialled to join another piece
-	beyond   uint32 // phones that the link joins to the node, at its recent peak
+	id                 radio.Link
+	peer               radio.Addr
+	since              time.Duration // of the dial, and then of the link
+	outgoing           bool
+	merging            bool // it was dialled to join another piece
+	circle, toldCircle wire.Circle
+	toldAt             time.Duration
+	bridge             bool
+	beyond             uint32 // phones that the link joins to the node, at its recent peak
 }
 
 // Views is one node's active and passive views.
@@ -42,22 +52,28 @@ type Views struct {
 	taken, up link.Set
 	slots     []slot
 
-	passive   []peer
-	place     tree.Place // as of the last scan or dial
-	beacon    [wire.BeaconBytes]byte
-	filtered  bool // it is the turn of a scan for other clusters
-	scans     int
-	allowance float64       // dials that the node may make without needing to
-	allowedAt time.Duration // when that was last topped up
-	evictAt   time.Duration // when a caller may next cost the node a spare link
-	mergeAt   time.Duration // see mayMerge
-	restless  float64       // links that have broken lately
-	joinedAt  time.Duration // when it last went from no links to one
-	scanTime  time.Duration // between the last two scans
-	dialTime  time.Duration // what a dial usually takes
-	turns     turns
-	survey    survey
-	bans      []ban
+	passive    []peer
+	place      tree.Place // as of the last scan or dial
+	beacon     [wire.BeaconBytes]byte
+	filtered   bool // it is the turn of a scan for other clusters
+	scans      int
+	heard      int
+	allowance  float64       // dials that the node may make without needing to
+	allowedAt  time.Duration // when that was last topped up
+	evictAt    time.Duration // when a caller may next cost the node a spare link
+	mergeAt    time.Duration // see mayMerge
+	impatient  bool
+	broke      bool
+	startedAt  time.Duration
+	looseUntil time.Duration
+	restless   float64       // links that have broken lately
+	joinedAt   time.Duration // when it last went from no links to one
+	scanTime   time.Duration // between the last two scans
+	dialTime   time.Duration // what a dial usually takes
+	turns      turns
+	survey     survey
+	news       news
+	bans       []ban
 
 	// Dials counts the node's own dials.
 	Dials uint64
@@ -73,7 +89,7 @@ type Views struct {
 func New(now time.Duration, port radio.Port, addr radio.Addr, slots int, t *tree.Tree, node Node, random *rand.Rand) *Views {
 	return &Views{
 		slots: make([]slot, slots), addr: addr, port: port, tree: t, node: node, rand: random,
-		allowance: maxAllowance, allowedAt: now, dialTime: 2 * time.Second,
+		allowance: maxAllowance, allowedAt: now, startedAt: now, dialTime: 2 * time.Second,
 	}
 }
 
@@ -151,24 +167,30 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 	}
 	sl.since, sl.beyond = now, 1
 	if p := v.find(sl.peer); p != nil && p.apartSince != link.Never {
-		sl.beyond = p.phones()
+		sl.beyond, p.waited = p.phones(), 0
+		if p.cut && p.crowded() {
+			p.waited = min(now-p.apartSince-v.dialTime, LongestRound)
+		}
 	}
 	v.up.Put(s, true)
 	v.served(sl.peer)
 	v.node.Linked(now, s, sl.id, sl.peer)
+	v.tellCircles(now)
 }
 
 // Close ends a slot's dial or link.
 func (v *Views) Close(now time.Duration, s link.Slot) {
 	v.port.Close(v.slots[s].id)
-	v.release(now, s)
+	v.release(now, s, false)
 }
 
 // Broken closes a link that has gone silent. The node may dial one more phone to make up for it.
 func (v *Views) Broken(now time.Duration, s link.Slot) {
 	v.restless++
 	v.allowance = min(v.allowance+1, maxAllowance)
+	v.broke = true
 	v.Close(now, s)
+	v.broke = false
 	v.Review(now)
 }
 
@@ -192,20 +214,28 @@ func (v *Views) banned(now time.Duration, addr radio.Addr) bool {
 func (v *Views) Ended(now time.Duration, s link.Slot) {
 	if p := v.find(v.slots[s].peer); p != nil && (v.slots[s].outgoing || v.up.Has(s)) {
 		v.backOff(now, p)
+		if !v.up.Has(s) && Forget && now-v.slots[s].since < time.Duration(ForgetDials*float64(v.dialTime)) {
+			p.Free, p.Flags = 0, p.Flags&^wire.CanMakeRoom
+		}
+		if !v.up.Has(s) {
+			v.looseUntil = now + time.Duration(RefusedDials*(1+LooseJitter*v.rand.Float64())*float64(v.dialTime))
+		}
 	}
-	v.release(now, s)
+	v.release(now, s, v.tree.Kin(s))
 	v.Review(now)
 }
 
-func (v *Views) release(now time.Duration, s link.Slot) {
+func (v *Views) release(now time.Duration, s link.Slot, byPeer bool) {
 	wasUp := v.up.Has(s)
 	if p := v.find(v.slots[s].peer); p != nil && wasUp {
-		v.parted(now, s, p)
+		v.slots[s].bridge = v.tree.Bridge(s)
+		v.parted(now, s, p, byPeer)
 	}
 	v.slots[s] = slot{}
 	v.taken.Put(s, false)
 	v.up.Put(s, false)
 	if wasUp {
+		v.looseUntil = now + time.Duration(LooseDials*(1+LooseJitter*v.rand.Float64())*float64(v.dialTime))
 		v.node.Unlinked(now, s)
 	}
 }
@@ -214,7 +244,8 @@ func (v *Views) release(now time.Duration, s link.Slot) {
 func (v *Views) Advertise(now time.Duration) {
 	b := v.tree.Place(now).Beacon
 	b.Free, b.Hears, b.Witness = uint8(v.free()), v.survey.hears, v.survey.witness
-	b.Hopeful = v.survey.roomApart && (v.free() > 0 || v.dialling())
+	b.Newest = v.survey.newest
+	b.Hopeful = (v.survey.roomApart || HopeAny && v.survey.apart > 0) && (v.free() > 0 || v.taken != v.up)
 	if v.spare(now) != link.None {
 		b.Flags |= wire.CanMakeRoom
 	}

@@ -21,7 +21,7 @@ const (
 
 // mayMerge reports whether the node can afford another dial to another piece.
 func (v *Views) mayMerge(now time.Duration) bool {
-	if !v.inCrowd() {
+	if !v.inCrowd() || len(v.slots) <= 2 {
 		return true
 	}
 	for s := range v.taken.All() {
@@ -29,7 +29,7 @@ func (v *Views) mayMerge(now time.Duration) bool {
 			return false
 		}
 	}
-	return now >= v.mergeAt-(mergeBurst-1)*mergeSpacing && (v.free() > 0 || v.up.Len() > 2 || len(v.slots) <= 2)
+	return now >= v.mergeAt-(mergeBurst-1)*mergeSpacing && (v.free() > 0 || v.up.Len() > 2)
 }
 
 // inCrowd reports whether many phones of the node's own piece are in range. Such a node is seldom another

@@ -1,7 +1,7 @@
 package membership
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -9,163 +9,241 @@ import (
 	"floodlight.example/floodlight/internal/wire"
 )
 
-const (
-	// unsettledWait lets the labels catch up after a merge elsewhere, before they set off another.
-	unsettledWait = 2500 * time.Millisecond
-	// largerWait leaves the first move to the smaller piece, so that a crowd does not all call one boat.
-	largerWait = 2 * time.Second
-	// crowdedWait is how long a phone waits to be called by one whose slots take turns.
-	crowdedWait = 8 * time.Second
-	// cutWait is how long a full node gives its children to find other parents, before it splits anything.
-	cutWait = 3 * time.Second
-	// longestStir is the most that signs of the pieces joining by themselves can add to that.
-	longestStir = 5 * time.Second
-	// freeEndsLead is how much longer a full phone in a crowd waits to cut than one with a free slot waits to call.
-	freeEndsLead = 8 * time.Second
-	// cutSpacing is the mean time between cuts for one piece among all the phones in range, in dials.
-	cutSpacing = 0.6
-	// fewSlots is the most with which a mesh is split by most breaks.
-	fewSlots = 3
-	// hubLead moves a crowded phone up the queue, since others wait behind it.
-	hubLead = 3 * time.Second
+var (
+	UnsettledWait  = 2500 * time.Millisecond
+	LargerWait     = 2 * time.Second
+	DisplaceWait   = 0 * time.Millisecond
+	LargerDisplace = 2 * time.Second
+	CutWait        = 3 * time.Second
+	WideCutWait    = 8 * time.Second
+	LongestStir    = 5 * time.Second
+	CutSpacing     = 0.6
+	RestDials      = 0.5
+	RoomyLead      = 6.0
+	CutPenalty     = 3.0
+	FailPenalty    = 1.0
+	CrowdedPenalty = 3.0
+	HopefulPenalty = 2.0
+	Noise          = 2.0
+	AgePenalty     = 1.0
+	MaxWaited      = 10.0
 )
+
+// fewSlots is the most with which a mesh is split by most breaks.
+const fewSlots = 3
 
 // merge dials other pieces of the mesh, and makes room for them if it must.
 func (v *Views) merge(now time.Duration) {
-	waiters := v.waiters(now)
-	v.turns.pieces = len(waiters) + (v.taken &^ v.up).Len()
-	stuck := false
-	for _, p := range waiters {
-		switch {
-		case !v.mayMerge(now), v.free() == 0 && v.doubtful(p):
-		case v.free() > 0 || v.spare(now) != link.None:
-			// A phone that does not answer costs one link at most.
-			if v.myMove(now, p) && (v.free() > 0 || (p.failures < 2 || !v.dialling()) && v.closeSpare(now)) {
-				v.dialToMerge(now, p)
-			}
-		case v.owesTurn(now, p) && v.endTurn(now, p, longestTurn):
-			v.dialToMerge(now, p)
-		default:
-			stuck = true
-		}
+	for v.mayMerge(now) && v.anyApart(now) && (v.callWaiter(now) || v.cutForWaiter(now)) {
 	}
-	v.turns.shed = stuck || v.turns.crowded(now) || v.turns.shed && v.free() == 0 && v.anyApart()
+	v.turns.shed = v.turns.crowded(now) || v.free() == 0 && v.anyApart(now) && (v.turns.shed || v.spare(now) == link.None && v.best(now, func(p *peer) (float32, bool) { return 0, v.due(now, p) }) != nil)
 }
 
-// waiters lists one phone from each other piece that is due a dial, longest unserved first.
-func (v *Views) waiters(now time.Duration) (due []*peer) {
-	for i := range v.passive {
-		if p := &v.passive[i]; p.apartSince != link.Never && v.callable(now, p) && v.due(now, p) {
-			due = append(due, p)
+// callWaiter spends a free or spare slot on another piece, and reports whether it did.
+func (v *Views) callWaiter(now time.Duration) bool {
+	if v.free() == 0 && v.spare(now) == link.None {
+		return false
+	}
+	p := v.best(now, func(p *peer) (float32, bool) {
+		// A phone that does not answer costs one link at most.
+		if !v.due(now, p) || v.free() == 0 && (v.doubtful(p) || p.failures >= 2 && v.dialling()) {
+			return 0, false
 		}
+		return v.urgency(now, p), true
+	})
+	if p == nil || !v.myMove(now, p) || v.free() == 0 && !v.closeSpare(now) {
+		return false
 	}
-	if len(due) == 0 {
-		return nil
-	}
-	for _, p := range due {
-		p.queuedAt = v.queuePlace(now, p)
-	}
-	slices.SortStableFunc(due, func(a, b *peer) int { return cmp.Compare(a.queuedAt, b.queuedAt) })
-	var picked []*peer
-	for s := range (v.taken &^ v.up).All() {
-		if p := v.find(v.slots[s].peer); p != nil {
-			picked = append(picked, p)
-		}
-	}
-	underWay := len(picked)
-	for _, p := range due {
-		if i := slices.IndexFunc(picked, p.samePiece); i < 0 {
-			picked = append(picked, p)
-		} else if i >= underWay && (p.roomy() && !picked[i].roomy() || p.roomy() == picked[i].roomy() && p.drawn) {
-			picked[i] = p
-		}
-	}
-	return picked[underWay:]
+	v.dialToMerge(now, p)
+	return true
 }
 
-// queuePlace is the time that a waiting phone counts as having waited since.
-func (v *Views) queuePlace(now time.Duration, p *peer) time.Duration {
-	const novel, novelLead = 2.0 / 3, time.Hour
-	at := p.apartSince + time.Duration(p.failures/4)*quickRetry
-	if p.crowded() {
-		at -= hubLead
+// urgency scores a phone of another piece, in seconds of waiting.
+func (v *Views) urgency(now time.Duration, p *peer) float32 {
+	score := min((now-p.apartSince).Seconds(), MaxWaited) - FailPenalty*float64(p.failures) - AgePenalty*float64(v.scans-p.scan) + Noise*v.rand.Float64()
+	if p.lacked != 0 {
+		score += NeedBonus + NeedLead*p.aheadFor(now).Seconds()
 	}
-	if !v.turns.crowded(now) && v.up != 0 && v.novelty(p, nil) >= novel {
-		at -= novelLead
+	if v.novel(p) {
+		score += ExactNovel * p.steadiness(now)
 	}
-	return at
+	score += SteadyLead*p.steadiness(now) + SignalLead*float64(p.signalDBm)
+	switch {
+	case p.roomy() && p.cut && p.failures == 0:
+		score += RoomyLead + RedialLead
+	case p.roomy():
+		score += RoomyLead
+	case p.crowded():
+		score -= CrowdedPenalty
+	case p.cut:
+		score -= CutPenalty
+	case p.Hopeful:
+		score -= HopefulPenalty
+	}
+	if v.up != 0 && v.novelty(p, nil) >= 2.0/3 {
+		score += NovelLead * p.steadiness(now)
+	}
+	return float32(score)
 }
+
+var LooseDials, LooseJitter, HopeDials = 0.3, 0.5, 0.5
+var LooseHears uint8 = 2
+
+var FreshDials = 0.1
+var Contention = 1.0
+
+var SteadyLead, SignalLead = 6.0, 0.0
+var Reheard = true
+var PoliteWait = 4 * time.Second
+var SteadyAfter = 30 * time.Second
+
+func (p *peer) steadiness(now time.Duration) float64 {
+	return min(float64(now-p.metAt)/float64(SteadyAfter), 1)
+}
+
+var Blind uint8 = 1
+var RedialLead = 6.0
+var NovelLead = 8.0
 
 // due reports whether a phone in another piece has waited long enough for this node to act.
 func (v *Views) due(now time.Duration, p *peer) bool {
-	if at := v.turnAt(p); v.turns.crowded(now) && at != link.Never {
-		return now >= at
+	if p.apartSince == link.Never || v.underWay(p) {
+		return false
+	}
+	if !p.roomy() && !p.cut && now-p.metAt < min(PoliteWait, (now-v.startedAt)/2) {
+		return false
+	}
+	if !p.roomy() && !p.crowded() && v.survey.hears > LooseHears && (now < v.looseUntil || v.survey.hopeful && now < v.looseUntil+time.Duration(HopeDials*float64(v.dialTime))) {
+		return false
+	}
+	if p.cut && (p.failures < Blind || p.crowded() || v.survey.hears <= LooseHears) {
+		return p.roomy() || now >= p.apartSince+max(time.Duration(RestDials*float64(v.dialTime)), LeastRest, time.Duration(RestShare*float64(p.waited)))
 	}
 	// What it said before the last two scans may have changed, since a filtered scan omits a phone that has joined.
-	if v.scans-p.scan > 1 {
+	if v.scans-p.scan > 1 || Reheard && p.failedAt > p.heardAt {
+		return false
+	}
+	if p.roomy() && v.survey.hears > LooseHears && !v.turns.crowded(now) && now > p.heardAt+time.Duration(FreshDials*float64(v.dialTime)) {
 		return false
 	}
 	var wait time.Duration
+	larger := p.Root == v.place.Beacon.Root && v.ahead(p) < 0 || p.Root != v.place.Beacon.Root && v.place.Beacon.Beats(p.Label)
 	switch {
 	case len(v.slots) <= fewSlots && v.free() > 0 && p.Free > 0:
 		// Such a mesh is little more than a chain. A needless link between two loose ends only makes it safer.
-	case !p.roomy(), p.Flags&v.place.Beacon.Flags&wire.Settled == 0:
-		wait = unsettledWait
-	case p.Root == v.place.Beacon.Root && v.ahead(p) < 0, p.Root != v.place.Beacon.Root && v.place.Beacon.Beats(p.Label):
-		wait = largerWait
+	case p.Flags&v.place.Beacon.Flags&wire.Settled == 0:
+		wait = UnsettledWait
+	case !p.roomy() && larger:
+		wait = LargerDisplace
+	case !p.roomy():
+		wait = DisplaceWait
+	case larger:
+		wait = LargerWait
 	}
 	return now >= p.apartSince+wait && (wait == 0 || p.heardAt >= p.apartSince+wait)
 }
 
-// myMove reports whether to spend a free or spare slot on a waiting phone. It thins out the dials where
-// many phones of two pieces hear each other, since a crowd whose slots all dial can accept nothing.
-func (v *Views) myMove(now time.Duration, p *peer) bool {
-	waited := now - p.apartSince
-	switch {
-	case v.turns.crowded(now):
-		return true
-	case v.awaitsTurn() && !p.crowded() && !p.lone() && waited < crowdedWait:
-		return false
-	case p.crowded() && p.Free == 0:
-		return !v.dialling() && waited >= crowdedWait
-	case !p.roomy():
-		return !v.dialling() && p.worthACut(now)
-	case p.narrow():
-		return true
+// underWay reports whether the node is already setting up a link to a phone's piece.
+func (v *Views) underWay(p *peer) bool {
+	for s := range (v.taken &^ v.up).All() {
+		if q := v.find(v.slots[s].peer); q != nil && q.samePiece(p) {
+			return true
+		}
 	}
-	return !v.dialling() && (len(v.slots) <= fewSlots || waited >= 2*unsettledWait || v.rand.IntN(min(int(p.common())+1, v.rivals())+1) < 2)
+	return false
 }
 
-// awaitsTurn reports whether the node's last free slot should be kept for a crowded phone's call.
-func (v *Views) awaitsTurn() bool { return v.survey.hubs != 0 && v.free() == 1 }
+var TwoDials = true
 
-// worthACut reports whether a phone has waited long enough for either end to split its own piece.
-func (p *peer) worthACut(now time.Duration) bool {
-	return p.drawn || p.narrow() && now >= p.apartSince+cutWait
+// myMove thins out the dials where many phones of two pieces hear each other, since a crowd whose slots all dial can accept nothing.
+func (v *Views) myMove(now time.Duration, p *peer) bool {
+	switch {
+	case !v.turns.crowded(now) && len(v.slots) <= fewSlots && p.roomy() && !p.cut && v.rand.Float64()*Contention*float64(v.survey.seekers) > float64(v.survey.vacancies):
+		return false
+	case v.turns.crowded(now), p.narrow() && (p.roomy() || TwoDials):
+		return true
+	case v.dialling():
+		return false
+	}
+	return len(v.slots) <= fewSlots || now-p.apartSince >= 2*UnsettledWait || v.rand.IntN(min(int(p.common())+1, v.rivals())+1) < 2
+}
+
+// cutForWaiter ends a link's turn for a phone that has waited long and does not call, and reports whether it did.
+func (v *Views) cutForWaiter(now time.Duration) bool {
+	if v.free() > 0 || v.spare(now) != link.None || v.taken != v.up && !v.turns.crowded(now) {
+		return false
+	}
+	p := v.best(now, func(p *peer) (float32, bool) {
+		return float32((now - p.apartSince).Seconds()), v.overdue(now, p) && !v.doubtful(p)
+	})
+	if p == nil || !v.endTurn(now, p, LongestTurn) {
+		return false
+	}
+	v.dialToMerge(now, p)
+	return true
+}
+
+var CallerPatience = 3.0
+var HubRest = 1.0
+var FreeCutWait = 3 * time.Second
+
+// overdue reports whether a phone is worth splitting the node's own piece for.
+func (v *Views) overdue(now time.Duration, p *peer) bool {
+	if p.apartSince == link.Never || v.underWay(p) || v.calling(now, p, CallerPatience) {
+		return false
+	}
+	waited := now - p.apartSince
+	if v.turns.crowded(now) && p.crowded() {
+		return waited >= max(time.Duration(HubRest*float64(v.dialTime)), LeastRest)
+	}
+	if p.cut && v.turns.crowded(now) && p.lone() {
+		return waited >= CutWait+2*v.dialTime
+	}
+	wait := CutWait
+	if p.roomy() || p.Hopeful {
+		wait += FreeCutWait
+	}
+	return v.scans-p.scan <= 1 && (p.drawn || p.narrow() && p.heardAt >= p.apartSince+wait)
+}
+
+func (v *Views) calling(now time.Duration, p *peer, dials float64) bool {
+	return p.calledAt != 0 && now < p.calledAt+time.Duration(dials*float64(v.dialTime))
 }
 
 // stuckFor is how long a phone has been apart, less the time for which the pieces seemed about to join anyway.
 func (p *peer) stuckFor(now time.Duration) time.Duration {
-	return now - p.apartSince - min(max(p.stirredAt-p.apartSince, 0), longestStir)
+	return now - p.apartSince - min(max(p.stirredAt-p.apartSince, 0), LongestStir)
 }
+
+var NeedWait = 5 * time.Second
+var NeedSpacing, Growth, NeedLead, NeedBonus, ExactNovel = 1.0, 1.0, 1.0, 3.0, 6.0
+var RingWait = 2 * time.Second
 
 // drawLots picks the waiting phones that are worth a cut until the next scan. Every cut makes another
 // piece that waits, so the odds keep the cuts of a whole crowd slower than its pieces can join up again.
-// Phones with a free slot go first, since they need only the other end to cut.
 func (v *Views) drawLots(now time.Duration) {
+	wait := WideCutWait
+	if v.looped() {
+		wait = RingWait
+	}
 	for i := range v.passive {
 		p := &v.passive[i]
-		if p.drawn = false; p.apartSince == link.Never || p.stuckFor(now) < cutWait {
-			continue
+		p.drawn = p.apartSince != link.Never && p.stuckFor(now) >= wait &&
+			v.rand.Float64()*(p.common()+1)*float64(v.survey.apart)*CutSpacing*float64(v.dialTime) < float64(v.scanTime)
+		if need := p.aheadFor(now); need >= NeedWait && v.survey.needy > 0 && v.rand.Float64()*(p.common()+1)*float64(v.survey.needy)*NeedSpacing*float64(v.dialTime) < float64(v.scanTime)*math.Pow(float64(need)/float64(NeedWait), Growth) {
+			p.drawn = true
 		}
-		rivals := p.common() + 1
-		if v.free() > 0 {
-			rivals = float64(v.rivals())
-		} else if p.stuckFor(now) < cutWait+v.dialTime+freeEndsLead {
-			continue
-		}
-		p.drawn = v.rand.Float64()*rivals*float64(v.survey.apart)*cutSpacing*float64(v.dialTime) < float64(v.scanTime)
 	}
+}
+
+// looped reports whether the node has a link that is no bridge.
+func (v *Views) looped() bool {
+	for s := range v.up.All() {
+		if !v.tree.Bridge(s) {
+			return true
+		}
+	}
+	return false
 }
 
 // rivals counts this node and the phones of its piece in range that have room for a dial too.
@@ -179,6 +257,8 @@ func (v *Views) rivals() int {
 	return rivals
 }
 
-func (v *Views) anyApart() bool {
-	return slices.ContainsFunc(v.passive, func(p peer) bool { return p.apartSince != link.Never && v.scans-p.scan <= 2 })
+func (v *Views) anyApart(now time.Duration) bool {
+	return slices.ContainsFunc(v.passive, func(p peer) bool {
+		return p.apartSince != link.Never && (v.scans-p.scan <= 2 || p.cut && v.remembered(now, &p))
+	})
 }

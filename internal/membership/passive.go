@@ -30,19 +30,29 @@ const (
 	waiterDials = 6 * time.Second
 )
 
+var MetScans = 4
+var MetHears = 6.0
+var KeenRetry = true
+
 // peer is an entry of the passive view.
 type peer struct {
 	addr radio.Addr
 	tag  uint16
 	wire.Beacon
-	circle    circle
-	scan      int // the last one that it was in
-	heardAt   time.Duration
-	signalDBm float32
+	circle      circle
+	scan        int // the last one that it was in
+	heardAt     time.Duration
+	failedAt    time.Duration
+	lacked      wire.Mark
+	lackedSince time.Duration
+	unfinished  uint8
+	waited      time.Duration
+	metAt       time.Duration
+	signalDBm   float32
 
 	apartSince time.Duration // since when it has been in another piece without a turn, or Never
 	stirredAt  time.Duration // when the pieces were last seen merging, or about to, by themselves
-	queuedAt   time.Duration // see queuePlace
+	calledAt   time.Duration // when it last dialled the node in vain, or zero
 	retryAt    time.Duration
 	failures   uint8
 	cut        bool // it waits because its turn here has ended
@@ -61,6 +71,7 @@ func (v *Views) find(addr radio.Addr) *peer {
 // Scanned takes a scan's result, and acts on it.
 func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	v.scans++
+	v.heard = max(v.heard, len(sightings))
 	v.place = v.tree.Place(now)
 	for _, seen := range sightings {
 		if b, ok := wire.ParseBeacon(seen.Beacon); ok && seen.Peer != v.addr {
@@ -79,9 +90,12 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 
 	v.scanTime = elapsed
 	v.weighLinks(now)
+	v.reviewNews(now)
+	v.takeSurvey(now)
+	v.tellCircles(now)
 	v.drawLots(now)
 	v.Review(now)
-	if !v.filtered && !v.awaitsTurn() {
+	if !v.filtered {
 		v.improve(now)
 	}
 	// Every other scan listens only for other clusters, so that one foreign beacon is found in a crowd.
@@ -90,12 +104,11 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 		v.port.SetFilter(wire.OutOfStep(v.place.Beacon.Root, v.place.Beacon.Beat))
 	case v.filtered:
 		v.port.SetFilter(wire.Foreigners(v.place.Beacon.Root))
-	case (v.scans%4 >= 2 || len(v.slots) <= fewSlots) && v.free() > 0 && !v.dialling() && v.anyApart():
+	case (v.scans%4 >= 2 || len(v.slots) <= fewSlots) && v.free() > 0 && !v.dialling() && v.anyApart(now):
 		v.port.SetFilter(wire.Vacancies())
 	default:
 		v.port.SetFilter(radio.Filter{})
 	}
-	v.takeSurvey(now)
 }
 
 // entry finds a phone in the passive view, or adds it.
@@ -110,6 +123,9 @@ func (v *Views) entry(addr radio.Addr) *peer {
 
 func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 	p := v.entry(seen.Peer)
+	if p.signalDBm == 0 || v.scans-p.scan > MetScans+int(MetHears*float64(v.survey.hears))/max(v.heard, 1) && v.slotOf(p.addr) == link.None {
+		p.metAt = now
+	}
 	if p.signalDBm == 0 {
 		p.signalDBm = seen.SignalDBm
 	}
@@ -193,10 +209,11 @@ func (p *peer) roomy() bool {
 }
 
 func (v *Views) backOff(now time.Duration, p *peer) {
-	if p.crowded() && v.turns.crowded(now) && v.scans-p.scan < memoryScans {
+	if (p.crowded() || v.scans-p.scan < 2 && !p.roomy() && p.apartSince != link.Never && KeenRetry) && v.scans-p.scan < memoryScans {
 		p.failures = min(p.failures, 1) // it is there, and often has no slot to give
 	}
 	wait := slowRetry
+	p.failedAt = now - v.dialTime/2
 	if p.failures < maxQuickFailures {
 		wait = min(time.Duration(p.failures/2)*quickRetry/3, quickRetry)
 		p.failures++

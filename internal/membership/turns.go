@@ -9,22 +9,19 @@ import (
 	"floodlight.example/floodlight/radio"
 )
 
-const (
-	// crowdedFor is how long a node goes on taking turns after it last had to.
-	crowdedFor = 12 * time.Second
-	// longestTurn ends the turn of a link that has much to exchange, or never finishes.
-	longestTurn = 5 * time.Second
-	// hurriedTurn does so when another crowded phone calls, since it holds a slot of its own open meanwhile.
-	hurriedTurn = 1500 * time.Millisecond
-	// longestRound is the wait for a turn beyond which every slot takes turns, whatever hangs on its link.
-	longestRound = 6 * time.Second
-	// longestHubRound is the same for the only way to another crowded phone. In a line of them, a message
-	// would wait for it at each one.
-	longestHubRound = 12 * time.Second
-	// leastRest keeps a radio with quick dials from spending its airtime on turns that find nothing new.
-	leastRest = 300 * time.Millisecond
-	// healingRest is how long, beside a dial, a phone that was cut off needs to find another way in.
-	healingRest = 1500 * time.Millisecond
+var (
+	CrowdedFor      = 12 * time.Second
+	LongestTurn     = 5 * time.Second
+	HurriedTurn     = 1500 * time.Millisecond
+	LongestRound    = 6 * time.Second
+	LongestHubRound = 12 * time.Second
+	LeastRest       = 300 * time.Millisecond
+	ActiveDials     = 0.9
+	QueueSlack      = 1
+	YoungDial       = 0.5
+	AdmitWait       = 1500 * time.Millisecond
+	AdmitBlind      = true
+	AdmitBusy       = false
 )
 
 // turns is the state of a node that has more pieces to join than slots.
@@ -32,8 +29,6 @@ type turns struct {
 	shed         bool // it needs a slot, so its children should find other parents
 	crowdedUntil time.Duration
 	cutUntil     time.Duration // it has lately cut a narrow link
-	stay         time.Duration // what a turn usually takes once its link is up
-	pieces       int           // that wait, or are being dialled
 }
 
 func (t *turns) crowded(now time.Duration) bool { return now < t.crowdedUntil }
@@ -49,41 +44,19 @@ func (p *peer) phones() uint32 { return 3 << min(max(p.Piece, 1), 20) / 4 }
 // merge, so a new link goes by its beacon, and an older one forgets a high count slowly.
 func (v *Views) weighLinks(now time.Duration) {
 	for s := range v.up.All() {
-		if sl := &v.slots[s]; now > sl.since+unsettledWait {
+		if sl := &v.slots[s]; now > sl.since+UnsettledWait {
 			sl.beyond = max(v.tree.Beyond(s), sl.beyond*7/8)
 		}
 	}
-}
-
-// turnAt is when a crowded node may next call a waiting phone without hearing from it first, or Never.
-func (v *Views) turnAt(p *peer) time.Duration {
-	rest := max(v.dialTime, leastRest)
-	switch {
-	case p.crowded() && !p.cut:
-		return p.apartSince
-	case !p.narrow():
-		return link.Never
-	case p.cut && !p.lone():
-		return p.apartSince + rest + v.dialTime + healingRest
-	case p.cut, p.Root != v.place.Beacon.Root && p.Flags&wire.Settled != 0:
-		return p.apartSince + rest
-	}
-	return link.Never // it may be in the same piece as a phone that was cut off
-}
-
-// owesTurn reports whether the node should cut a piece off, for a while, to make room for a waiting one.
-func (v *Views) owesTurn(now time.Duration, p *peer) bool {
-	if v.turns.crowded(now) {
-		return p.narrow() || p.roomy() || p.crowded() || p.drawn
-	}
-	return v.turns.shed && v.taken == v.up && p.worthACut(now)
 }
 
 // hold is a link's claim on its slot.
 type hold int
 
 const (
-	holdWide   hold = iota // other phones nearby can take the neighbour on
+	holdLoop   hold = iota // it is no bridge
+	holdWide               // other phones nearby can take the neighbour on
+	holdAside              // but not the waiter
 	holdNarrow             // the neighbour will have to wait for its next turn here
 	holdHeavy              // many more phones hang on it than are waiting
 	holdHub                // it leads to another crowded phone, and to wait at both would be to wait twice
@@ -93,8 +66,14 @@ func (v *Views) hold(now time.Duration, s link.Slot, waiter *peer) hold {
 	const heavyFactor, heavyPhones = 3, 8
 	p := v.find(v.slots[s].peer)
 	switch narrow := p != nil && p.narrow(); {
+	case !v.tree.Bridge(s):
+		return holdLoop
+	case p != nil && now-p.metAt < StrangerFor && now-waiter.metAt > StrangerFor && StrangerHold:
+		return holdLoop
 	case v.tree.LeadsOn(s) && (narrow || v.turns.crowded(now)):
 		return holdHub
+	case !narrow && Aside && !v.slots[s].circle.Has(waiter.tag) && !v.novel(waiter):
+		return holdAside
 	case !narrow:
 		return holdWide
 	case v.slots[s].beyond > heavyFactor*waiter.phones()+heavyPhones:
@@ -109,73 +88,102 @@ func (v *Views) weakest(now time.Duration, waiter *peer, longest time.Duration) 
 	least, rotating = link.None, (v.taken &^ v.up).Len()
 	for s := range v.up.All() {
 		switch h := v.hold(now, s, waiter); {
-		case !v.node.Reconciled(s) && now < v.slots[s].since+longest:
+		case !v.node.Reconciled(s) && now < v.slots[s].since+v.turnFor(s, longest):
 			if h < holdHub {
 				rotating++
 			}
-		case least == link.None || h < its || h == its && v.yields(s, least, h, waiter):
+		case least == link.None || h < its || h == its && v.yields(now, s, least, h, waiter):
 			least, its = s, h
 		}
 	}
 	return least, its, rotating
 }
 
+var TurnTrips, TurnGrowth, RestShare = 6.0, 0.5, 0.4
+
+func (v *Views) turnFor(s link.Slot, longest time.Duration) time.Duration {
+	longest += time.Duration(TurnTrips * float64(min(v.node.RoundTrip(s), 600*time.Millisecond)))
+	if p := v.find(v.slots[s].peer); p != nil {
+		longest += time.Duration(TurnGrowth * float64(p.unfinished) * float64(longest))
+	}
+	return longest
+}
+
 // yields reports whether link a should give up its slot before b, which has the same hold.
-func (v *Views) yields(a, b link.Slot, h hold, waiter *peer) bool {
-	if p, q := v.find(v.slots[a].peer), v.find(v.slots[b].peer); h == holdWide && p != nil && q != nil {
-		return v.novelty(p, waiter) < v.novelty(q, waiter)
+func (v *Views) yields(now time.Duration, a, b link.Slot, h hold, waiter *peer) bool {
+	if p, q := v.find(v.slots[a].peer), v.find(v.slots[b].peer); h <= holdAside && p != nil && q != nil {
+		return v.novelty(p, waiter)+SteadyHold*p.steadiness(now) < v.novelty(q, waiter)+SteadyHold*q.steadiness(now)
 	}
 	return v.slots[a].since < v.slots[b].since
 }
+
+// ahead counts the callers that have waited longer than a phone.
+func (v *Views) queuedBefore(now time.Duration, waiter *peer) (count int) {
+	for i := range v.passive {
+		if p := &v.passive[i]; p.apartSince < waiter.apartSince && v.calling(now, p, ActiveDials) && v.slotOf(p.addr) == link.None {
+			count++
+		}
+	}
+	return count
+}
+
+var SteadyHold = 0.3
+var StrangerFor, StrangerWait = 15 * time.Second, 6 * time.Second
+var StrangerHold, Loyal = true, true
+var Aside, KeepNovel = true, true
+var HubFirst = true
 
 // endTurn closes a link in favour of a waiting phone, and reports whether it did. Links with a strong
 // hold stay as long as other slots take turns and come round in time.
 func (v *Views) endTurn(now time.Duration, waiter *peer, longest time.Duration) bool {
 	t := &v.turns
 	s, h, rotating := v.weakest(now, waiter, longest)
-	if s == link.None {
+	if s == link.None || v.queuedBefore(now, waiter) >= QueueSlack && !(HubFirst && waiter.crowded()) {
 		return false
 	}
-	p, limit := v.find(v.slots[s].peer), longestRound
+	p, limit := v.find(v.slots[s].peer), LongestRound
 	if h == holdHub && p != nil && p.lone() {
-		limit = longestHubRound
+		limit = LongestHubRound
 	}
-	inTime := time.Duration(t.pieces)*(v.dialTime+t.stay) < time.Duration(rotating)*limit
-	switch {
-	case h > holdWide && rotating > 0 && !waiter.narrow() && !t.crowded(now),
-		h == holdHeavy && inTime && now < waiter.apartSince+longestRound+v.dialTime,
-		h == holdHub && inTime:
+	if h != holdLoop && p != nil && now-waiter.metAt < min(StrangerWait, (now-p.metAt)/2) {
+		return false
+	}
+	if rotating > 0 && (h > holdWide && !waiter.narrow() && !t.crowded(now) || h >= holdHeavy && now < waiter.apartSince+limit) {
 		return false
 	}
 	// One cut may be mended elsewhere. A second, or one that cannot be, shows that slots are really short.
-	if p != nil && p.narrow() {
+	if p != nil && p.narrow() && h != holdLoop {
 		if now < t.cutUntil || p.lone() {
-			t.crowdedUntil = now + crowdedFor
+			t.crowdedUntil = now + CrowdedFor
 			v.tree.Claim(now)
 		}
-		t.cutUntil = now + crowdedFor
+		t.cutUntil = now + CrowdedFor
 	}
 	waiter.drawn = false
 	v.Close(now, s)
 	return true
 }
 
-// parted notes the end of a link. Where either end takes turns, the other starts to wait at once,
-// since it may be several scans before its beacon says so.
-func (v *Views) parted(now time.Duration, s link.Slot, p *peer) {
-	sl, crowded := &v.slots[s], v.turns.crowded(now)
-	lasted := now - sl.since
-	if v.node.Reconciled(s) || lasted >= longestTurn {
+var RedialAfter = 20 * time.Second
+
+// parted notes the end of a link. If it was a bridge, its ends start to wait for each other at once,
+// since it may be several scans before a beacon says so.
+func (v *Views) parted(now time.Duration, s link.Slot, p *peer, closedByPeer bool) {
+	sl := &v.slots[s]
+	if v.node.Reconciled(s) || now-sl.since >= LongestTurn {
 		p.failures = 0
 	}
-	if lasted < longestTurn+v.scanTime {
-		v.turns.stay += (lasted - v.turns.stay) / 4
+	if p.unfinished = min(p.unfinished+1, 3); v.node.Reconciled(s) {
+		p.unfinished = 0
 	}
-	p.apartSince = link.Never
-	if p.cut = (crowded || p.crowded()) && v.tree.Branches().Has(s) || crowded && !v.tree.Kin(s); p.cut {
+	p.apartSince, p.calledAt = link.Never, 0
+	if !closedByPeer && v.broke && now-p.metAt < min(RedialAfter, (now-v.startedAt)/2) {
+		p.scan, p.cut = min(p.scan, v.scans-2), false
+	} else if p.cut = sl.bridge; p.cut {
 		p.apartSince, p.heardAt, p.scan, p.Piece = now, now, v.scans, uint8(bits.Len32(sl.beyond))
-		if p.Flags |= wire.Unrooted; !p.crowded() {
-			p.Free = max(p.Free, 1)
+		p.Flags, p.Free = p.Flags&^wire.CanMakeRoom|wire.Unrooted, 1
+		if closedByPeer || p.crowded() {
+			p.Free = 0
 		}
 	}
 }
@@ -187,11 +195,19 @@ func (v *Views) admit(now time.Duration, caller radio.Addr) bool {
 		v.evictAt = max(v.evictAt, now) + evictSpacing
 		return true
 	}
-	p := v.find(caller)
-	if p == nil || p.apartSince == link.Never {
-		if v.turns.crowded(now) {
-			v.enlist(now, caller)
-		}
+	p := v.entry(caller)
+	if p.signalDBm == 0 && p.calledAt == 0 {
+		p.metAt = now
+	}
+	apart := p.apartSince != link.Never
+	scarce := !v.looped() || len(v.slots) <= 2
+	if p.calledAt = now; !apart && scarce {
+		// Scans of a few beacons can miss it for a long time.
+		p.apartSince, p.heardAt, p.scan, p.cut = now, now, v.scans, true
+		p.Flags |= wire.Unrooted
+		apart = AdmitBlind
+	}
+	if !apart {
 		return false
 	}
 	for s := range (v.taken &^ v.up).All() {
@@ -200,21 +216,13 @@ func (v *Views) admit(now time.Duration, caller radio.Addr) bool {
 			return true
 		}
 	}
-	if v.spare(now) != link.None {
+	if v.spare(now) != link.None || v.taken != v.up && !v.turns.crowded(now) && !p.narrow() && !AdmitBusy {
 		return false
 	}
 	if p.crowded() {
-		return v.endTurn(now, p, hurriedTurn)
+		return v.endTurn(now, p, HurriedTurn)
 	}
-	// The caller may have heard of the split sooner, so half of its wait will do.
-	owed := v.turns.crowded(now) || p.narrow() && now >= p.apartSince+cutWait/2 || v.taken == v.up && p.stuckFor(now) >= cutWait/2
-	return owed && v.endTurn(now, p, longestTurn)
-}
-
-// enlist puts a caller in the queue. Scans of a few beacons can miss it for a long time.
-func (v *Views) enlist(now time.Duration, caller radio.Addr) {
-	p := v.entry(caller)
-	p.apartSince, p.heardAt, p.scan, p.cut = now, now, v.scans, true
+	return (scarce || p.narrow() || v.turns.crowded(now) || p.stuckFor(now) >= AdmitWait) && v.endTurn(now, p, LongestTurn)
 }
 
 // outranks reports whether to give up a dial of the node's own for a caller from another piece.
@@ -223,10 +231,14 @@ func (v *Views) outranks(now time.Duration, caller *peer, s link.Slot) bool {
 	switch called := v.find(v.slots[s].peer); {
 	case called == nil:
 		return false
+	case KeepNovel && !v.turns.crowded(now) && v.novel(called) && !v.novel(caller):
+		return false
+	case Loyal && called.cut && called.roomy() && called.failures == 0 && !v.turns.crowded(now):
+		return false
 	case v.turns.crowded(now):
 		return called.apartSince > caller.apartSince ||
-			caller.crowded() && !called.crowded() && len(v.slots) > 1 && now-longestHubRound < called.apartSince
+			caller.crowded() && !called.crowded() && len(v.slots) > 1 && now-LongestHubRound < called.apartSince
 	default:
-		return caller.crowded() || now < v.slots[s].since+v.dialTime/2 && (caller.narrow() || !called.narrow())
+		return caller.crowded() || float64(now-v.slots[s].since) < YoungDial*float64(v.dialTime) && (caller.narrow() || !called.narrow())
 	}
 }

@@ -36,7 +36,7 @@ func (t *Tree) reviewLabel(now time.Duration) {
 			// Someone else beats under this label, by chance or by design. Leave it to them.
 			t.found(now, wire.Label{Rank: rank(t.size), Root: t.rand.Uint32()})
 		}
-		if t.mayJoin(now, n) && (best == link.None || n.Beats(t.neighbours[best].Label) ||
+		if t.mayJoin(now, s) && (best == link.None || n.Beats(t.neighbours[best].Label) ||
 			n.Label == t.neighbours[best].Label && t.offer(s) < t.offer(best)) {
 			best = s
 		}
@@ -48,7 +48,8 @@ func (t *Tree) reviewLabel(now time.Duration) {
 	}
 }
 
-func (t *Tree) mayJoin(now time.Duration, n *neighbour) bool {
+func (t *Tree) mayJoin(now time.Duration, s link.Slot) bool {
+	n := &t.neighbours[s]
 	if n.Root == t.label.Root || n.Flags&wire.Stale != 0 || n.Adrift > 0 || now >= n.advancedAt+staleAfter {
 		return false
 	}
@@ -57,7 +58,7 @@ func (t *Tree) mayJoin(now time.Duration, n *neighbour) bool {
 			return false
 		}
 	}
-	return n.Beats(t.label) || t.stale && n.Rank >= rank(t.size)
+	return n.Beats(t.label) || s == t.parent || t.stale && n.Rank >= rank(t.size)
 }
 
 // expiry staggers a takeover: the top of a cut-off subtree goes first, and its label follows the last heartbeat down.
@@ -71,13 +72,14 @@ func (t *Tree) expiry() time.Duration {
 func (t *Tree) relabel(now time.Duration) {
 	copy(t.buried[1:], t.buried[:])
 	t.buried[0] = grave{t.label.Root, t.beat}
+	t.span = t.Depth()
 	t.labelledAt, t.expiryLag = now, time.Duration(t.rand.Int64N(int64(Heartbeat)))
 }
 
 // found makes this node the root of a new cluster.
 func (t *Tree) found(now time.Duration, label wire.Label) {
 	t.relabel(now)
-	t.root, t.parent, t.label, t.total, t.shrunkAt = true, link.None, label, t.size, now
+	t.root, t.parent, t.label, t.total, t.depth, t.shrunkAt = true, link.None, label, t.size, t.height, now
 	t.advance(now, 1, 0)
 }
 

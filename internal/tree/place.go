@@ -12,6 +12,8 @@ import (
 // settleAfter is how long a label must last before it says anything about who is joined to whom.
 const settleAfter = 2 * Heartbeat
 
+var SettleBase, SettleF = 1e8, 1.0
+
 // Place is where a node stands in its tree.
 type Place struct {
 	Beacon wire.Beacon // without what membership adds
@@ -45,9 +47,9 @@ func (t *Tree) Place(now time.Duration) Place {
 		Label: t.label, Beat: uint16(t.beat), Distance: t.distance, Piece: uint8(bits.Len32(piece)),
 		Toll:     uint8(min(t.tollAt(0), math.MaxUint8)),
 		FullToll: uint8(min(t.tollAt(t.liveChildren().Len()), math.MaxUint8)),
-		Bar:      uint16(min(bar(second), math.MaxUint16)),
+		Bar:      uint16(min(bar(second), wire.MaxBar)),
 	}
-	if now >= t.labelledAt+settleAfter {
+	if now >= t.labelledAt+min(settleAfter, time.Duration(SettleBase+SettleF*float64(max(t.span, t.Depth()))*float64(t.roundTrip))) {
 		p.Beacon.Flags |= wire.Settled
 	}
 	if !t.rooted(now) {

@@ -26,7 +26,7 @@ const shedToll = 24 * Hop
 const crowdedWeight = 32
 
 // measures describe a node's subtree.
-type measures struct{ size, height uint32 }
+type measures struct{ size, height, exits uint32 }
 
 // Load is what the rest of the node tells the tree about itself.
 type Load struct {
@@ -48,7 +48,7 @@ func (t *Tree) SetLoad(now time.Duration, load Load) {
 
 // measure adds up the subtree, and passes on any change that is large enough to matter.
 func (t *Tree) measure(now time.Duration) {
-	if t.measures = (measures{size: 1}); t.Crowded {
+	if t.measures = (measures{size: 1, exits: t.sumExits()}); t.Crowded {
 		t.size += crowdedWeight
 	}
 	for s := range t.liveChildren().All() {
@@ -58,7 +58,7 @@ func (t *Tree) measure(now time.Duration) {
 	t.reportOwed = false
 	if t.parent != link.None {
 		told := t.neighbours[t.parent].toldUp
-		t.reportOwed = differ(t.size, told.size, 1) || differ(t.height, told.height, 1)
+		t.reportOwed = differ(t.size, told.size, 1) || differ(t.height, told.height, 1) || t.exits != told.exits && t.size <= promptSize
 	}
 	if t.reportOwed && now >= t.reportAt {
 		t.reportOwed, t.reportAt = false, now+reportSpacing

@@ -60,6 +60,7 @@ type Tree struct {
 	total      uint32
 	advancedAt time.Duration
 	labelledAt time.Duration
+	span       uint32 // the depth of the piece that it left then
 	graceEnds  time.Duration
 	lateAfter  time.Duration // when the grace for the present heartbeat ended, or would have
 	roundTrip  time.Duration // typical of its links
@@ -180,7 +181,7 @@ func (t *Tree) Advert(s link.Slot) wire.Advert {
 		Size: t.size, Height: t.height, Adrift: t.adrift, Side: t.without(s),
 	}
 	if s == t.parent {
-		a.Flags |= wire.Child
+		a.Flags, a.Exits = wire.Child, wire.Exits{Known: true, Sum: t.exits}
 	}
 	if t.orphan || t.asked.Has(s) {
 		a.Flags |= wire.Graft
@@ -199,6 +200,10 @@ func (t *Tree) review(now time.Duration) {
 	t.reviewLabel(now)
 	if !t.root {
 		t.reviewParent(now)
+	}
+	if t.severed() {
+		t.found(now, wire.Label{Rank: rank(t.size), Root: t.rand.Uint32()})
+		t.reviewLabel(now)
 	}
 	t.orphan, t.adrift = !t.root && !t.kin().Has(t.parent), 0
 	if t.orphan {

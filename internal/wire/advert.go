@@ -53,6 +53,15 @@ type Side struct {
 	Hubs     Hubs  // those of them whose slots take turns, and any such phone that they wait for
 }
 
+// MaxExits is the greatest Exits.Sum.
+const MaxExits = 1<<20 - 1
+
+// Exits sums up the links that leave a subtree, beside the one to its parent.
+type Exits struct {
+	Known bool   // the first release sends none
+	Sum   uint32 // the exclusive or of their tags
+}
+
 // Advert is the root's heartbeat as one node passes it to one neighbour, with the sender's own state.
 type Advert struct {
 	Label
@@ -63,6 +72,7 @@ type Advert struct {
 	Depth    uint32 // hops from the root to the farthest of them
 	Size     uint32 // phones in the sender's subtree
 	Height   uint32 // hops down to the deepest of them
+	Exits    Exits
 	Flags    AdvertFlags
 	Adrift   uint8 // above zero near an ancestor that has lost its parent
 	Side
@@ -75,6 +85,9 @@ func AppendAdvert(to []byte, a *Advert) []byte {
 	to = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(to, a.Clock.Stamp), a.Clock.Echo)
 	for _, v := range [...]uint32{uint32(a.Clock.HeldMs), a.Beat, uint32(a.Hubs), a.Distance, a.Toll, a.Total, a.Depth, a.Size, a.Height} {
 		to = binary.AppendUvarint(to, uint64(v))
+	}
+	if a.Exits.Known {
+		to = binary.AppendUvarint(to, uint64(a.Exits.Sum))
 	}
 	return to
 }
@@ -90,6 +103,9 @@ func ParseAdvert(payload []byte) (a Advert, err error) {
 	a.Beat, a.Hubs = uint32(r.uvarint(1<<32-1)), Hubs(r.uvarint(1<<32-1))
 	for _, field := range [...]*uint32{&a.Distance, &a.Toll, &a.Total, &a.Depth, &a.Size, &a.Height} {
 		*field = uint32(r.uvarint(MaxMeasure))
+	}
+	if len(r.rest) > 0 {
+		a.Exits = Exits{Known: true, Sum: uint32(r.uvarint(MaxExits))}
 	}
 	return a, r.err
 }

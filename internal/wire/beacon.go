@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 
+	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -22,6 +23,15 @@ const (
 	Unrooted                            // it has no path to its root just now
 )
 
+// MaxBar is the greatest Beacon.Bar.
+const MaxBar = 1<<15 - 1
+
+// Mark stands for a message in a beacon. It is above MaxBar.
+type Mark uint16
+
+// MarkOf gives a message's mark.
+func MarkOf(key message.Key) Mark { return Mark(key.Tag) | (MaxBar + 1) }
+
 // Beacon is what a node tells phones that it has no link to.
 type Beacon struct {
 	Label
@@ -33,6 +43,7 @@ type Beacon struct {
 	Toll     uint8  // what any new child pays
 	FullToll uint8  // what a new child pays unless its subtree is taller than Bar
 	Bar      uint16 // see FullToll
+	Newest   Mark   // of its newest message, or zero; it takes the place of Bar, which then reads as MaxBar
 	Witness  uint16 // the Tag of a phone in its range, drawn afresh after each scan
 	Hopeful  bool   // it has a slot for another piece, and hears one with room
 	Hears    uint8  // phones in its range, up to 127
@@ -45,7 +56,7 @@ func (b *Beacon) Encode() (out [BeaconBytes]byte) {
 	binary.BigEndian.PutUint16(out[5:], b.Beat)
 	binary.BigEndian.PutUint32(out[7:], b.Distance<<8|uint32(b.Rank))
 	out[11], out[12], out[13], out[14] = min(b.Free, 15)<<4|byte(b.Flags), b.Piece, b.Toll, b.FullToll
-	binary.BigEndian.PutUint16(out[15:], b.Bar)
+	binary.BigEndian.PutUint16(out[15:], max(min(b.Bar, MaxBar), uint16(b.Newest)))
 	binary.BigEndian.PutUint16(out[17:], b.Witness)
 	out[19] = min(b.Hears, 127)
 	if b.Hopeful {
@@ -59,6 +70,10 @@ func ParseBeacon(raw []byte) (Beacon, bool) {
 	if len(raw) < BeaconBytes || raw[0] != beaconHead {
 		return Beacon{}, false
 	}
+	bar, newest := binary.BigEndian.Uint16(raw[15:]), Mark(0)
+	if bar > MaxBar {
+		bar, newest = MaxBar, Mark(bar)
+	}
 	return Beacon{
 		Label:    Label{Rank: raw[10], Root: binary.BigEndian.Uint32(raw[1:])},
 		Beat:     binary.BigEndian.Uint16(raw[5:]),
@@ -68,7 +83,8 @@ func ParseBeacon(raw []byte) (Beacon, bool) {
 		Piece:    raw[12],
 		Toll:     raw[13],
 		FullToll: raw[14],
-		Bar:      binary.BigEndian.Uint16(raw[15:]),
+		Bar:      bar,
+		Newest:   newest,
 		Witness:  binary.BigEndian.Uint16(raw[17:]),
 		Hears:    raw[19] & 127,
 		Hopeful:  raw[19] >= 128,
