@@ -65,13 +65,9 @@ func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 // Overflowed closes a link that has fallen hopelessly behind. A new one starts with a catch-up.
 func (w *wiring) Overflowed(s link.Slot) { w.dropping.Put(s, true) }
 
-// RoundTrip is a link's, as far as it is believable.
-func (w *wiring) RoundTrip(s link.Slot) time.Duration { return (*Node)(w).trip(s) }
-
-// Tell sends a part's control record.
-func (w *wiring) Tell(s link.Slot, t wire.Type, payload []byte) { w.scheduler.Control(s, t, payload) }
-
-func (w *wiring) tellPolicy(s link.Slot, payload []byte) { w.Tell(s, wire.TypePolicy, payload) }
+func (w *wiring) tellPolicy(s link.Slot, payload []byte) {
+	w.scheduler.Control(s, wire.TypePolicy, payload)
+}
 
 // reshape follows any change to the links or the tree. The next message must already go the new way.
 func (n *Node) reshape() {

@@ -58,10 +58,6 @@ func (n *Node) record(s link.Slot, t wire.Type, payload []byte) (err error) {
 		return n.onAsk(s, payload)
 	case wire.TypeAnswer:
 		return n.onAnswer(s, payload)
-	case wire.TypeCircle:
-		circle, err := wire.ParseCircle(payload)
-		n.views.Circled(n.now, s, circle)
-		return err
 	case wire.TypePolicy:
 		n.policy.Told(s, payload)
 		n.reshape()

@@ -16,8 +16,8 @@ const (
 	busyRate = 8
 )
 
-var FragileTick, BridgeExtra = 250 * time.Millisecond, 200 * time.Millisecond
-var FragileBytes, BridgeSlack, QueueSlackBytes = 4000.0, 1.2, 16384.0
+var FragileTick = 300 * time.Millisecond
+var FragileBytes = 7000
 
 // pace is the state of the node's one periodic timer.
 type pace struct {
@@ -77,7 +77,7 @@ func (n *Node) tick() {
 	if n.rate >= busyRate {
 		period, gap = n.busyTick, n.busyTick*3/2
 	}
-	if alert := min(max(FragileTick, n.airtime(int(FragileBytes))), idleTick); n.tree.Fragile(n.now) && alert < period {
+	if alert := max(FragileTick, n.airtime(FragileBytes)); alert < period && n.tree.Fragile(n.now) {
 		period, gap = alert, alert*3/2
 	}
 	for s := range n.views.Up().All() {
@@ -91,7 +91,7 @@ func (n *Node) tick() {
 
 // slack is how late a frame may be on a sound link.
 func (n *Node) slack(s link.Slot) time.Duration {
-	return 30*time.Millisecond + 2*n.links[s].RoundTrip + n.airtime(int(QueueSlackBytes))
+	return 30*time.Millisecond + 2*n.links[s].RoundTrip + n.airtime(radio.QueueBytes)
 }
 
 // watch finds the links that have stopped keeping their promise. The tree goes round such a link at
@@ -104,8 +104,8 @@ func (n *Node) watch() {
 			if !n.silent.Has(s) {
 				n.setSilent(s, true)
 			}
-			if n.tree.Bridge(s) {
-				limit = time.Duration(BridgeSlack*float64(limit)) + BridgeExtra
+			if n.tree.Bridges(n.now).Has(s) {
+				limit = limit + 200*time.Millisecond
 			} else if n.tree.Orphan() {
 				limit = 2*limit + 200*time.Millisecond
 			} else {

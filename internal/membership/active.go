@@ -26,25 +26,15 @@ type Node interface {
 	Unlinked(now time.Duration, s link.Slot)
 	// Reconciled reports whether each end of a link has all that the other had when they linked.
 	Reconciled(s link.Slot) bool
-	RoundTrip(s link.Slot) time.Duration
-	// Tell sends a record on a link.
-	Tell(s link.Slot, t wire.Type, payload []byte)
 }
 
-var HopeAny = true
-var Forget = true
-var ForgetDials, RefusedDials = 0.8, 0.5
-
 type slot struct {
-	id                 radio.Link
-	peer               radio.Addr
-	since              time.Duration // of the dial, and then of the link
-	outgoing           bool
-	merging            bool // it was dialled to join another piece
-	circle, toldCircle wire.Circle
-	toldAt             time.Duration
-	bridge             bool
-	beyond             uint32 // phones that the link joins to the node, at its recent peak
+	id       radio.Link
+	peer     radio.Addr
+	since    time.Duration // of the dial, and then of the link
+	outgoing bool
+	merging  bool   // it was dialled to join another piece
+	beyond   uint32 // phones that the link joins to the node, at its recent peak
 }
 
 // Views is one node's active and passive views.
@@ -52,28 +42,27 @@ type Views struct {
 	taken, up link.Set
 	slots     []slot
 
-	passive    []peer
-	place      tree.Place // as of the last scan or dial
-	beacon     [wire.BeaconBytes]byte
-	filtered   bool // it is the turn of a scan for other clusters
-	scans      int
-	heard      int
-	allowance  float64       // dials that the node may make without needing to
-	allowedAt  time.Duration // when that was last topped up
-	evictAt    time.Duration // when a caller may next cost the node a spare link
-	mergeAt    time.Duration // see mayMerge
-	impatient  bool
-	broke      bool
-	startedAt  time.Duration
-	looseUntil time.Duration
-	restless   float64       // links that have broken lately
-	joinedAt   time.Duration // when it last went from no links to one
-	scanTime   time.Duration // between the last two scans
-	dialTime   time.Duration // what a dial usually takes
-	turns      turns
-	survey     survey
-	news       news
-	bans       []ban
+	passive   []peer
+	place     tree.Place // as of the last scan or dial
+	beacon    [wire.BeaconBytes]byte
+	filtered  bool // it is the turn of a scan for other clusters
+	scans     int
+	mostSeen  int // in one scan
+	looseAt   time.Duration
+	metAnyAt  time.Duration
+	startedAt time.Duration
+	allowance float64       // dials that the node may make without needing to
+	allowedAt time.Duration // when that was last topped up
+	evictAt   time.Duration // when a caller may next cost the node a spare link
+	mergeAt   time.Duration // see mayMerge
+	restless  float64       // links that have broken lately
+	joinedAt  time.Duration // when it last went from no links to one
+	scanTime  time.Duration // between the last two scans
+	dialTime  time.Duration // what a dial usually takes
+	turns     turns
+	survey    survey
+	news      news
+	bans      []ban
 
 	// Dials counts the node's own dials.
 	Dials uint64
@@ -175,22 +164,20 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 	v.up.Put(s, true)
 	v.served(sl.peer)
 	v.node.Linked(now, s, sl.id, sl.peer)
-	v.tellCircles(now)
 }
 
 // Close ends a slot's dial or link.
 func (v *Views) Close(now time.Duration, s link.Slot) {
 	v.port.Close(v.slots[s].id)
-	v.release(now, s, false)
+	v.release(now, s, closedHere)
 }
 
 // Broken closes a link that has gone silent. The node may dial one more phone to make up for it.
 func (v *Views) Broken(now time.Duration, s link.Slot) {
 	v.restless++
 	v.allowance = min(v.allowance+1, maxAllowance)
-	v.broke = true
-	v.Close(now, s)
-	v.broke = false
+	v.port.Close(v.slots[s].id)
+	v.release(now, s, wentSilent)
 	v.Review(now)
 }
 
@@ -214,28 +201,26 @@ func (v *Views) banned(now time.Duration, addr radio.Addr) bool {
 func (v *Views) Ended(now time.Duration, s link.Slot) {
 	if p := v.find(v.slots[s].peer); p != nil && (v.slots[s].outgoing || v.up.Has(s)) {
 		v.backOff(now, p)
-		if !v.up.Has(s) && Forget && now-v.slots[s].since < time.Duration(ForgetDials*float64(v.dialTime)) {
-			p.Free, p.Flags = 0, p.Flags&^wire.CanMakeRoom
-		}
-		if !v.up.Has(s) {
-			v.looseUntil = now + time.Duration(RefusedDials*(1+LooseJitter*v.rand.Float64())*float64(v.dialTime))
-		}
+		p.Free, p.Flags = 0, p.Flags&^wire.CanMakeRoom // until its next beacon
 	}
-	v.release(now, s, v.tree.Kin(s))
+	if v.tree.Kin(s) {
+		v.release(now, s, closedThere)
+	} else {
+		v.release(now, s, wentSilent)
+	}
 	v.Review(now)
 }
 
-func (v *Views) release(now time.Duration, s link.Slot, byPeer bool) {
+func (v *Views) release(now time.Duration, s link.Slot, how ending) {
 	wasUp := v.up.Has(s)
 	if p := v.find(v.slots[s].peer); p != nil && wasUp {
-		v.slots[s].bridge = v.tree.Bridge(s)
-		v.parted(now, s, p, byPeer)
+		v.parted(now, s, p, how)
 	}
 	v.slots[s] = slot{}
 	v.taken.Put(s, false)
 	v.up.Put(s, false)
 	if wasUp {
-		v.looseUntil = now + time.Duration(LooseDials*(1+LooseJitter*v.rand.Float64())*float64(v.dialTime))
+		v.looseAt = now
 		v.node.Unlinked(now, s)
 	}
 }
@@ -244,8 +229,11 @@ func (v *Views) release(now time.Duration, s link.Slot, byPeer bool) {
 func (v *Views) Advertise(now time.Duration) {
 	b := v.tree.Place(now).Beacon
 	b.Free, b.Hears, b.Witness = uint8(v.free()), v.survey.hears, v.survey.witness
+	if v.scans == 0 || v.scans < youngScans && v.metAnyAt == v.allowedAt {
+		b.Hears = wire.MaxHears // it cannot tell yet
+	}
+	b.Seeking = v.survey.apart && v.up.Len() < len(v.slots)
 	b.Newest = v.survey.newest
-	b.Hopeful = (v.survey.roomApart || HopeAny && v.survey.apart > 0) && (v.free() > 0 || v.taken != v.up)
 	if v.spare(now) != link.None {
 		b.Flags |= wire.CanMakeRoom
 	}

@@ -31,7 +31,7 @@ func (n *news) newest() wire.Mark { return n.marks[(n.next-1)%uint32(len(n.marks
 func (n *news) lacks(mark wire.Mark) bool { return mark != 0 && !slices.Contains(n.marks[:], mark) }
 
 // reviewNews keeps, for each phone of another piece, the first of its messages that the node still lacks.
-func (v *Views) reviewNews(now time.Duration) {
+func (v *Views) reviewNews() {
 	for i := range v.passive {
 		switch p := &v.passive[i]; {
 		case p.apartSince == link.Never:

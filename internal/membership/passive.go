@@ -30,33 +30,26 @@ const (
 	waiterDials = 6 * time.Second
 )
 
-var MetScans = 4
-var MetHears = 6.0
-var KeenRetry = true
-
 // peer is an entry of the passive view.
 type peer struct {
 	addr radio.Addr
 	tag  uint16
 	wire.Beacon
-	circle      circle
-	scan        int // the last one that it was in
-	heardAt     time.Duration
-	failedAt    time.Duration
-	lacked      wire.Mark
-	lackedSince time.Duration
-	unfinished  uint8
-	waited      time.Duration
-	metAt       time.Duration
-	signalDBm   float32
+	circle    circle
+	scan      int // the last one that it was in
+	heardAt   time.Duration
+	metAt     time.Duration // since when it has been in range
+	signalDBm float32
 
-	apartSince time.Duration // since when it has been in another piece without a turn, or Never
-	stirredAt  time.Duration // when the pieces were last seen merging, or about to, by themselves
-	calledAt   time.Duration // when it last dialled the node in vain, or zero
-	retryAt    time.Duration
-	failures   uint8
-	cut        bool // it waits because its turn here has ended
-	drawn      bool // see drawLots
+	apartSince  time.Duration // since when it has been in another piece without a turn, or Never
+	calledAt    time.Duration // when it last dialled the node in vain, or zero
+	waited      time.Duration // for the node's last turn there
+	lackedSince time.Duration
+	lacked      wire.Mark // see reviewNews
+	retryAt     time.Duration
+	failures    uint8
+	cut         bool // it is known to wait without a beacon that says so
+	drawn       bool // see drawLots
 }
 
 func (v *Views) find(addr radio.Addr) *peer {
@@ -71,7 +64,7 @@ func (v *Views) find(addr radio.Addr) *peer {
 // Scanned takes a scan's result, and acts on it.
 func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	v.scans++
-	v.heard = max(v.heard, len(sightings))
+	v.mostSeen = max(v.mostSeen, len(sightings))
 	v.place = v.tree.Place(now)
 	for _, seen := range sightings {
 		if b, ok := wire.ParseBeacon(seen.Beacon); ok && seen.Peer != v.addr {
@@ -90,9 +83,8 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 
 	v.scanTime = elapsed
 	v.weighLinks(now)
-	v.reviewNews(now)
+	v.reviewNews()
 	v.takeSurvey(now)
-	v.tellCircles(now)
 	v.drawLots(now)
 	v.Review(now)
 	if !v.filtered {
@@ -112,28 +104,26 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 }
 
 // entry finds a phone in the passive view, or adds it.
-func (v *Views) entry(addr radio.Addr) *peer {
+func (v *Views) entry(now time.Duration, addr radio.Addr) *peer {
 	p := v.find(addr)
 	if p == nil {
-		p = v.vacancy()
-		*p = peer{addr: addr, tag: wire.Tag(addr), apartSince: link.Never}
+		p, v.metAnyAt = v.vacancy(), now
+		*p = peer{addr: addr, tag: wire.Tag(addr), metAt: now, apartSince: link.Never}
 	}
 	return p
 }
 
 func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
-	p := v.entry(seen.Peer)
-	if p.signalDBm == 0 || v.scans-p.scan > MetScans+int(MetHears*float64(v.survey.hears))/max(v.heard, 1) && v.slotOf(p.addr) == link.None {
-		p.metAt = now
-	}
+	p := v.entry(now, seen.Peer)
 	if p.signalDBm == 0 {
 		p.signalDBm = seen.SignalDBm
 	}
 	if !v.remembered(now, p) {
 		p.apartSince = link.Never
 	}
-	if b.Hopeful || b.Root != p.Root || v.place.Beacon.Flags&wire.Settled == 0 {
-		p.stirredAt = now
+	// The fewer of the phones in range that a scan shows, the longer one of them may be missing.
+	if v.scans-p.scan > memoryScans+3*int(v.survey.hears)/max(v.mostSeen, 1) && v.slotOf(p.addr) == link.None {
+		p.metAt, p.apartSince = now, link.Never
 	}
 	// A newer heartbeat of this node's root shows that it has had a turn somewhere else.
 	if behind := int16(v.place.Beacon.Beat - b.Beat); b.Root == v.place.Beacon.Root && behind >= 0 && v.rooted() {
@@ -162,6 +152,13 @@ func (v *Views) noteApart(now time.Duration, p *peer) {
 // remembered reports whether a phone that waits is still taken to be in range.
 func (v *Views) remembered(now time.Duration, p *peer) bool {
 	return v.scans-p.scan < waiterScans || now < p.heardAt+waiterMemory
+}
+
+var SteadyAfter = 45 * time.Second
+
+// steady reports whether a phone has been in range for long enough to be likely to stay.
+func (v *Views) steady(now time.Duration, p *peer) bool {
+	return now-p.metAt >= min(SteadyAfter, (now-v.startedAt)/2)
 }
 
 // vacancy makes room in the passive view. Phones that have a link, or wait for one, are the last to go.
@@ -209,11 +206,10 @@ func (p *peer) roomy() bool {
 }
 
 func (v *Views) backOff(now time.Duration, p *peer) {
-	if (p.crowded() || v.scans-p.scan < 2 && !p.roomy() && p.apartSince != link.Never && KeenRetry) && v.scans-p.scan < memoryScans {
+	if p.crowded() && v.scans-p.scan < memoryScans || !p.roomy() && p.apartSince != link.Never && v.scans-p.scan <= 1 {
 		p.failures = min(p.failures, 1) // it is there, and often has no slot to give
 	}
 	wait := slowRetry
-	p.failedAt = now - v.dialTime/2
 	if p.failures < maxQuickFailures {
 		wait = min(time.Duration(p.failures/2)*quickRetry/3, quickRetry)
 		p.failures++

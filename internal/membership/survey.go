@@ -13,6 +13,8 @@ import (
 // sender hears, and the node checks whether it hears that witness too.
 
 const (
+	// youngScans is how many scans it may take a node that has just started to find most phones in range.
+	youngScans = 5
 	// fewPhones is the most that a phone hears if it depends on each of them.
 	fewPhones = 3
 	// A pair is probably, and almost surely, without a common neighbour when the estimate has fallen this far.
@@ -24,62 +26,33 @@ const (
 
 // survey sums up the passive view after a scan.
 type survey struct {
-	witness            uint16 // as in the beacon
-	hears              uint8
-	apart              int  // phones of other pieces
-	roomApart          bool // one of them has room for a dial
-	rivals             float64
-	circle             wire.Circle
-	newest             wire.Mark
-	needy              int
-	seekers, vacancies int
-	hopeful            bool
-	hubs               wire.Hubs // those of them that are crowded
+	witness uint16 // as in the beacon
+	hears   uint8
+	apart   bool      // some are of other pieces
+	seekers float64   // those of them that have a slot to call with, hubs aside
+	hubs    wire.Hubs // those of them that are crowded
+	newest  wire.Mark // as in the beacon
 }
-
-var ScaleRivals = true
 
 func (v *Views) takeSurvey(now time.Duration) {
 	var s survey
-	recent := 0
 	for i := range v.passive {
 		p := &v.passive[i]
 		if !v.remembered(now, p) {
 			continue
 		}
-		s.circle.Add(p.tag)
 		if s.hears++; v.rand.IntN(int(s.hears)) == 0 {
 			s.witness = p.tag
-		}
-		if v.scans-p.scan < 4 {
-			recent++
-			if p.Hopeful {
-				s.rivals++
-			}
-		}
-		if v.scans == p.scan && p.Hopeful {
-			s.seekers++
-		}
-		if v.scans == p.scan && p.apartSince != link.Never && p.roomy() {
-			s.vacancies++
 		}
 		if p.apartSince != link.Never && p.Flags&wire.Crowded != 0 {
 			s.hubs = s.hubs.With(wire.Hub(p.addr))
 		}
 		if p.apartSince != link.Never && v.scans-p.scan < memoryScans {
-			s.apart++
-			if p.aheadFor(now) >= NeedWait {
-				s.needy++
-			}
-			s.hopeful = s.hopeful || p.Flags&wire.Crowded == 0 && p.Hopeful && v.scans-p.scan < 2
-			s.roomApart = s.roomApart || p.roomy() && p.failures < 3
+			s.apart, s.newest = true, v.news.newest()
 		}
-	}
-	if ScaleRivals {
-		s.rivals *= float64(s.hears) / float64(max(recent, 1))
-	}
-	if s.apart > 0 {
-		s.newest = v.news.newest()
+		if p.apartSince != link.Never && v.scans-p.scan <= 1 && p.Seeking && !p.crowded() {
+			s.seekers++
+		}
 	}
 	v.survey = s
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/link"
@@ -10,18 +11,24 @@ import (
 )
 
 var (
-	CrowdedFor      = 12 * time.Second
-	LongestTurn     = 5 * time.Second
-	HurriedTurn     = 1500 * time.Millisecond
-	LongestRound    = 6 * time.Second
-	LongestHubRound = 12 * time.Second
-	LeastRest       = 300 * time.Millisecond
-	ActiveDials     = 0.9
-	QueueSlack      = 1
-	YoungDial       = 0.5
-	AdmitWait       = 1500 * time.Millisecond
-	AdmitBlind      = true
-	AdmitBusy       = false
+	// CrowdedFor is how long a node goes on taking turns after it last had to.
+	CrowdedFor = 12 * time.Second
+	// LongestTurn ends the turn of a link that has much to exchange, or never finishes.
+	LongestTurn = 5 * time.Second
+	// HurriedTurn does so when another crowded phone calls, since it holds a slot of its own open meanwhile.
+	HurriedTurn = 2 * time.Second
+	// TurnTrips is the round trips that are added to both, for the search that a turn begins with.
+	TurnTrips = 6.0
+	// LongestRound is the wait for a turn beyond which every slot takes turns, whatever hangs on its link.
+	LongestRound = 5 * time.Second
+	// LongestHubRound is the same for the only way to another crowded phone. In a line of them, a message
+	// would wait for it at each one.
+	LongestHubRound = 8 * time.Second
+	// LeastRest keeps a radio with quick dials from spending its airtime on turns that find nothing new.
+	LeastRest   = 300 * time.Millisecond
+	ActiveDials = 1.5
+	// AdmitWait is how long a caller with other ways in waits for a link that the tree uses.
+	AdmitWait = 1500 * time.Millisecond
 )
 
 // turns is the state of a node that has more pieces to join than slots.
@@ -40,6 +47,8 @@ func (p *peer) crowded() bool { return p.Flags&wire.Crowded != 0 }
 
 func (p *peer) phones() uint32 { return 3 << min(max(p.Piece, 1), 20) / 4 }
 
+func (p *peer) calledSince(t time.Duration) bool { return p.calledAt > max(t, 0) }
+
 // weighLinks notes how many phones hang on each link. The tree's count is wrong for a moment after every
 // merge, so a new link goes by its beacon, and an older one forgets a high count slowly.
 func (v *Views) weighLinks(now time.Duration) {
@@ -56,7 +65,6 @@ type hold int
 const (
 	holdLoop   hold = iota // it is no bridge
 	holdWide               // other phones nearby can take the neighbour on
-	holdAside              // but not the waiter
 	holdNarrow             // the neighbour will have to wait for its next turn here
 	holdHeavy              // many more phones hang on it than are waiting
 	holdHub                // it leads to another crowded phone, and to wait at both would be to wait twice
@@ -66,14 +74,10 @@ func (v *Views) hold(now time.Duration, s link.Slot, waiter *peer) hold {
 	const heavyFactor, heavyPhones = 3, 8
 	p := v.find(v.slots[s].peer)
 	switch narrow := p != nil && p.narrow(); {
-	case !v.tree.Bridge(s):
-		return holdLoop
-	case p != nil && now-p.metAt < StrangerFor && now-waiter.metAt > StrangerFor && StrangerHold:
+	case !v.tree.Bridges(now).Has(s):
 		return holdLoop
 	case v.tree.LeadsOn(s) && (narrow || v.turns.crowded(now)):
 		return holdHub
-	case !narrow && Aside && !v.slots[s].circle.Has(waiter.tag) && !v.novel(waiter):
-		return holdAside
 	case !narrow:
 		return holdWide
 	case v.slots[s].beyond > heavyFactor*waiter.phones()+heavyPhones:
@@ -84,69 +88,56 @@ func (v *Views) hold(now time.Duration, s link.Slot, waiter *peer) hold {
 
 // weakest picks the link with the least hold among those that have had their turn, or None. It also
 // counts the slots that will come free by themselves.
-func (v *Views) weakest(now time.Duration, waiter *peer, longest time.Duration) (least link.Slot, its hold, rotating int) {
+func (v *Views) weakest(now time.Duration, waiter *peer) (least link.Slot, its hold, rotating int) {
+	longest := LongestTurn
+	if waiter.crowded() && waiter.calledAt == now {
+		longest = HurriedTurn
+	}
+	longest += time.Duration(TurnTrips * float64(v.tree.RoundTrip()))
 	least, rotating = link.None, (v.taken &^ v.up).Len()
 	for s := range v.up.All() {
 		switch h := v.hold(now, s, waiter); {
-		case !v.node.Reconciled(s) && now < v.slots[s].since+v.turnFor(s, longest):
+		case !v.node.Reconciled(s) && now < v.slots[s].since+longest:
 			if h < holdHub {
 				rotating++
 			}
-		case least == link.None || h < its || h == its && v.yields(now, s, least, h, waiter):
+		case least == link.None || h < its || h == its && v.yields(s, least, h, waiter):
 			least, its = s, h
 		}
 	}
 	return least, its, rotating
 }
 
-var TurnTrips, TurnGrowth, RestShare = 6.0, 0.5, 0.4
-
-func (v *Views) turnFor(s link.Slot, longest time.Duration) time.Duration {
-	longest += time.Duration(TurnTrips * float64(min(v.node.RoundTrip(s), 600*time.Millisecond)))
-	if p := v.find(v.slots[s].peer); p != nil {
-		longest += time.Duration(TurnGrowth * float64(p.unfinished) * float64(longest))
-	}
-	return longest
-}
-
 // yields reports whether link a should give up its slot before b, which has the same hold.
-func (v *Views) yields(now time.Duration, a, b link.Slot, h hold, waiter *peer) bool {
-	if p, q := v.find(v.slots[a].peer), v.find(v.slots[b].peer); h <= holdAside && p != nil && q != nil {
-		return v.novelty(p, waiter)+SteadyHold*p.steadiness(now) < v.novelty(q, waiter)+SteadyHold*q.steadiness(now)
+func (v *Views) yields(a, b link.Slot, h hold, waiter *peer) bool {
+	if p, q := v.find(v.slots[a].peer), v.find(v.slots[b].peer); h <= holdWide && p != nil && q != nil {
+		return v.novelty(p, waiter) < v.novelty(q, waiter)
 	}
 	return v.slots[a].since < v.slots[b].since
 }
 
-// ahead counts the callers that have waited longer than a phone.
-func (v *Views) queuedBefore(now time.Duration, waiter *peer) (count int) {
-	for i := range v.passive {
-		if p := &v.passive[i]; p.apartSince < waiter.apartSince && v.calling(now, p, ActiveDials) && v.slotOf(p.addr) == link.None {
-			count++
-		}
+// jumpsQueue reports whether a phone would be served before a caller that has waited longer.
+// A crowded one soon may, since it holds a slot of its own open meanwhile.
+func (v *Views) jumpsQueue(now time.Duration, waiter *peer) bool {
+	if waiter.crowded() && now >= waiter.apartSince+v.dialTime {
+		return false
 	}
-	return count
+	return slices.ContainsFunc(v.passive, func(p peer) bool {
+		return p.apartSince < waiter.apartSince && p.calledSince(now-v.dials(ActiveDials)) && v.slotOf(p.addr) == link.None
+	})
 }
-
-var SteadyHold = 0.3
-var StrangerFor, StrangerWait = 15 * time.Second, 6 * time.Second
-var StrangerHold, Loyal = true, true
-var Aside, KeepNovel = true, true
-var HubFirst = true
 
 // endTurn closes a link in favour of a waiting phone, and reports whether it did. Links with a strong
 // hold stay as long as other slots take turns and come round in time.
-func (v *Views) endTurn(now time.Duration, waiter *peer, longest time.Duration) bool {
+func (v *Views) endTurn(now time.Duration, waiter *peer) bool {
 	t := &v.turns
-	s, h, rotating := v.weakest(now, waiter, longest)
-	if s == link.None || v.queuedBefore(now, waiter) >= QueueSlack && !(HubFirst && waiter.crowded()) {
+	s, h, rotating := v.weakest(now, waiter)
+	if s == link.None || v.jumpsQueue(now, waiter) {
 		return false
 	}
 	p, limit := v.find(v.slots[s].peer), LongestRound
 	if h == holdHub && p != nil && p.lone() {
 		limit = LongestHubRound
-	}
-	if h != holdLoop && p != nil && now-waiter.metAt < min(StrangerWait, (now-p.metAt)/2) {
-		return false
 	}
 	if rotating > 0 && (h > holdWide && !waiter.narrow() && !t.crowded(now) || h >= holdHeavy && now < waiter.apartSince+limit) {
 		return false
@@ -164,28 +155,39 @@ func (v *Views) endTurn(now time.Duration, waiter *peer, longest time.Duration) 
 	return true
 }
 
-var RedialAfter = 20 * time.Second
+// ending is how a link came to an end.
+type ending int
+
+const (
+	closedHere ending = iota
+	closedThere
+	wentSilent
+)
 
 // parted notes the end of a link. If it was a bridge, its ends start to wait for each other at once,
 // since it may be several scans before a beacon says so.
-func (v *Views) parted(now time.Duration, s link.Slot, p *peer, closedByPeer bool) {
+func (v *Views) parted(now time.Duration, s link.Slot, p *peer, how ending) {
 	sl := &v.slots[s]
 	if v.node.Reconciled(s) || now-sl.since >= LongestTurn {
 		p.failures = 0
 	}
-	if p.unfinished = min(p.unfinished+1, 3); v.node.Reconciled(s) {
-		p.unfinished = 0
-	}
-	p.apartSince, p.calledAt = link.Never, 0
-	if !closedByPeer && v.broke && now-p.metAt < min(RedialAfter, (now-v.startedAt)/2) {
-		p.scan, p.cut = min(p.scan, v.scans-2), false
-	} else if p.cut = sl.bridge; p.cut {
-		p.apartSince, p.heardAt, p.scan, p.Piece = now, now, v.scans, uint8(bits.Len32(sl.beyond))
-		p.Flags, p.Free = p.Flags&^wire.CanMakeRoom|wire.Unrooted, 1
-		if closedByPeer || p.crowded() {
+	p.apartSince, p.calledAt, p.cut = link.Never, 0, false
+	switch {
+	case how == wentSilent && !v.steady(now, p): // it has probably gone
+		p.scan = min(p.scan, v.scans-2)
+	case v.tree.Bridges(now).Has(s):
+		v.enlist(now, p)
+		p.Piece, p.Flags, p.Free = uint8(bits.Len32(sl.beyond)), p.Flags&^wire.CanMakeRoom, 1
+		if how == closedThere || p.crowded() {
 			p.Free = 0
 		}
 	}
+}
+
+// enlist takes a phone to be in range and in another piece, without waiting for its beacon.
+func (v *Views) enlist(now time.Duration, p *peer) {
+	p.apartSince, p.heardAt, p.scan, p.cut = now, now, v.scans, true
+	p.Flags |= wire.Unrooted
 }
 
 // admit makes room for a caller at a full node, and reports whether it could.
@@ -195,19 +197,12 @@ func (v *Views) admit(now time.Duration, caller radio.Addr) bool {
 		v.evictAt = max(v.evictAt, now) + evictSpacing
 		return true
 	}
-	p := v.entry(caller)
-	if p.signalDBm == 0 && p.calledAt == 0 {
-		p.metAt = now
-	}
-	apart := p.apartSince != link.Never
-	scarce := !v.looped() || len(v.slots) <= 2
-	if p.calledAt = now; !apart && scarce {
-		// Scans of a few beacons can miss it for a long time.
-		p.apartSince, p.heardAt, p.scan, p.cut = now, now, v.scans, true
-		p.Flags |= wire.Unrooted
-		apart = AdmitBlind
-	}
-	if !apart {
+	p, scarce := v.entry(now, caller), len(v.slots) <= 2 || !v.looped(now) || v.turns.crowded(now)
+	if p.calledAt = now; p.apartSince == link.Never {
+		// Scans of a few beacons can miss it for a long time. If it calls again, it is believed.
+		if scarce {
+			v.enlist(now, p)
+		}
 		return false
 	}
 	for s := range (v.taken &^ v.up).All() {
@@ -216,13 +211,8 @@ func (v *Views) admit(now time.Duration, caller radio.Addr) bool {
 			return true
 		}
 	}
-	if v.spare(now) != link.None || v.taken != v.up && !v.turns.crowded(now) && !p.narrow() && !AdmitBusy {
-		return false
-	}
-	if p.crowded() {
-		return v.endTurn(now, p, HurriedTurn)
-	}
-	return (scarce || p.narrow() || v.turns.crowded(now) || p.stuckFor(now) >= AdmitWait) && v.endTurn(now, p, LongestTurn)
+	owed := scarce || p.narrow() || p.crowded() || v.taken == v.up && now >= p.apartSince+AdmitWait
+	return owed && v.spare(now) == link.None && v.endTurn(now, p)
 }
 
 // outranks reports whether to give up a dial of the node's own for a caller from another piece.
@@ -231,14 +221,10 @@ func (v *Views) outranks(now time.Duration, caller *peer, s link.Slot) bool {
 	switch called := v.find(v.slots[s].peer); {
 	case called == nil:
 		return false
-	case KeepNovel && !v.turns.crowded(now) && v.novel(called) && !v.novel(caller):
-		return false
-	case Loyal && called.cut && called.roomy() && called.failures == 0 && !v.turns.crowded(now):
-		return false
 	case v.turns.crowded(now):
 		return called.apartSince > caller.apartSince ||
 			caller.crowded() && !called.crowded() && len(v.slots) > 1 && now-LongestHubRound < called.apartSince
 	default:
-		return caller.crowded() || float64(now-v.slots[s].since) < YoungDial*float64(v.dialTime) && (caller.narrow() || !called.narrow())
+		return caller.crowded() || caller.narrow() || !called.narrow()
 	}
 }

@@ -33,29 +33,40 @@ func (t *Tree) sumExits() (sum uint32) {
 	return sum
 }
 
-// Bridge reports whether closing a link would split the piece, or undo a merge that has only begun.
-func (t *Tree) Bridge(s link.Slot) bool {
-	switch {
-	case t.silent.Has(s) && s == t.parent:
-		return t.exits == 0
-	case !t.heard.Has(s) || t.neighbours[s].Root != t.label.Root:
-		return true
-	case s == t.parent:
-		return t.exits == 0
+// Bridges is the links that cannot close without splitting the piece, or undoing a merge that has only begun.
+func (t *Tree) Bridges(now time.Duration) (bridges link.Set) {
+	for s := range t.up.All() {
+		bridges.Put(s, now < t.neighbours[s].loopedAt+LoopAfter || t.bridges.Has(s))
 	}
-	return t.children.Has(s) && t.neighbours[s].Exits == wire.Exits{Known: true}
+	return bridges
 }
 
-var FragileFor = time.Minute
+// LoopAfter covers the moments in which only one end of a link has counted it.
+var LoopAfter = time.Second
+
+func (t *Tree) reviewBridges(now time.Duration) {
+	var bridges link.Set
+	for s := range t.up.All() {
+		switch n := &t.neighbours[s]; {
+		case !t.heard.Has(s) || n.Root != t.label.Root:
+			bridges.Put(s, true)
+		case s == t.parent:
+			bridges.Put(s, t.exits == 0)
+		default:
+			bridges.Put(s, t.children.Has(s) && n.Exits == wire.Exits{Known: true})
+		}
+	}
+	for s := range (t.bridges &^ bridges).All() {
+		t.neighbours[s].loopedAt = now
+	}
+	t.bridges = bridges
+}
+
+var FragileFor = 2 * time.Minute
 
 // Fragile reports whether the node has a bridge, in a piece that has lately split or merged.
 func (t *Tree) Fragile(now time.Duration) bool {
-	for s := range t.up.All() {
-		if t.Bridge(s) {
-			return now < t.labelledAt+FragileFor
-		}
-	}
-	return false
+	return now < t.labelledAt+FragileFor && t.bridges != 0
 }
 
 // severed reports whether the node has lost the only link from its subtree to the rest.

@@ -124,5 +124,8 @@ func (t *Tree) Height() uint32 { return t.height }
 // Depth is the length, in hops, of the longest path from the root.
 func (t *Tree) Depth() uint32 { return max(t.depth, t.height) }
 
+// RoundTrip is typical of the node's links.
+func (t *Tree) RoundTrip() time.Duration { return t.roundTrip }
+
 // Kin reports whether a neighbour is live and has this node's root.
 func (t *Tree) Kin(s link.Slot) bool { return t.kin().Has(s) }

@@ -33,6 +33,7 @@ type neighbour struct {
 	addr       radio.Addr
 	advancedAt time.Duration // when its heartbeat last moved on
 	inStepAt   time.Duration // when it last had this node's root, and nearly its heartbeat
+	loopedAt   time.Duration // when its link last ceased to be a bridge
 	toldUp     measures      // what it was last told
 	toldSide   wire.Side
 }
@@ -45,6 +46,7 @@ type Tree struct {
 	heard    link.Set // links that have sent an advert
 	silent   link.Set
 	children link.Set
+	bridges  link.Set
 	grafts   link.Set // neighbours that have asked for pushes
 	asked    link.Set // those that this node has asked
 	parent   link.Slot
@@ -220,6 +222,7 @@ func (t *Tree) review(now time.Duration) {
 		t.eager = t.up
 	}
 	t.measure(now)
+	t.reviewBridges(now)
 }
 
 // kin is the live neighbours that have this node's root.

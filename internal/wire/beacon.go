@@ -26,6 +26,9 @@ const (
 // MaxBar is the greatest Beacon.Bar.
 const MaxBar = 1<<15 - 1
 
+// MaxHears is the greatest Beacon.Hears.
+const MaxHears = 127
+
 // Mark stands for a message in a beacon. It is above MaxBar.
 type Mark uint16
 
@@ -45,7 +48,7 @@ type Beacon struct {
 	Bar      uint16 // see FullToll
 	Newest   Mark   // of its newest message, or zero; it takes the place of Bar, which then reads as MaxBar
 	Witness  uint16 // the Tag of a phone in its range, drawn afresh after each scan
-	Hopeful  bool   // it has a slot for another piece, and hears one with room
+	Seeking  bool   // it hears another piece, and has a slot to call it with
 	Hears    uint8  // phones in its range, up to 127
 }
 
@@ -58,8 +61,8 @@ func (b *Beacon) Encode() (out [BeaconBytes]byte) {
 	out[11], out[12], out[13], out[14] = min(b.Free, 15)<<4|byte(b.Flags), b.Piece, b.Toll, b.FullToll
 	binary.BigEndian.PutUint16(out[15:], max(min(b.Bar, MaxBar), uint16(b.Newest)))
 	binary.BigEndian.PutUint16(out[17:], b.Witness)
-	out[19] = min(b.Hears, 127)
-	if b.Hopeful {
+	out[19] = min(b.Hears, MaxHears)
+	if b.Seeking {
 		out[19] |= 128
 	}
 	return out
@@ -87,7 +90,7 @@ func ParseBeacon(raw []byte) (Beacon, bool) {
 		Newest:   newest,
 		Witness:  binary.BigEndian.Uint16(raw[17:]),
 		Hears:    raw[19] & 127,
-		Hopeful:  raw[19] >= 128,
+		Seeking:  raw[19] >= 128,
 	}, true
 }
 

@@ -87,7 +87,7 @@ func TestVersion1Message(t *testing.T) {
 func TestVersion1Beacon(t *testing.T) {
 	want := wire.Beacon{
 		Label: wire.Label{Rank: 8, Root: 0xdeadbeef}, Beat: 4464, Distance: 4100, Free: 2, Flags: wire.CanMakeRoom | wire.Settled,
-		Piece: 16, Toll: 1, FullToll: 48, Bar: 19, Hopeful: true, Witness: 0xbeef, Hears: 100,
+		Piece: 16, Toll: 1, FullToll: 48, Bar: 19, Seeking: true, Witness: 0xbeef, Hears: 100,
 	}
 	raw := fixture(t, "beacon")
 	if got, err := parseBeacon(raw); err != nil || got != want || !bytes.Equal(writeBeacon(want), raw) {
