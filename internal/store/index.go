@@ -88,13 +88,15 @@ func (x *index) excluded(tag uint64) bool {
 }
 
 func (x *index) clearExcluded(cause int64) {
-	for {
-		keys := x.KeysBelow(message.Key{Stamp: excludedStamp + 1}, maxTags, nil)
+	// Each turn goes on from the last key, or it would cross all the leaves that it has emptied.
+	for below := (message.Key{Stamp: excludedStamp + 1}); ; {
+		keys := x.KeysBelow(below, maxTags, nil)
 		for _, key := range keys {
 			if key.Stamp != excludedStamp {
 				return
 			}
 			x.set(key, 0, cause)
+			below = key
 		}
 		if len(keys) < maxTags {
 			return

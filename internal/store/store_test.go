@@ -190,3 +190,20 @@ func makeFixture(t *testing.T, dir string, all []*message.Message, twin *message
 		must(t, os.WriteFile(filepath.Join(dir, name), folder.names[name].data, 0o600))
 	}
 }
+
+func TestClearingExclusionsReadsEachPageAboutOnce(t *testing.T) {
+	folder, ids := newMemFolder(), make([]message.ID, 20_000)
+	for i := range ids {
+		le.PutUint64(ids[i][:], mix(uint64(i)))
+	}
+	s := mustOpen(t, folder, tiny)
+	must(t, s.Exclude(ids))
+	pages, before := int(s.index.Bytes())/tiny.pageBytes, folder.reads
+	must(t, s.ClearExcluded())
+	if reads := folder.reads - before; reads > 3*pages {
+		t.Errorf("%d reads for %d pages", reads, pages)
+	}
+	if slices.ContainsFunc(ids, func(id message.ID) bool { return s.index.excluded(id.Tag()) }) {
+		t.Error("an id is still excluded")
+	}
+}
