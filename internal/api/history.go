@@ -18,9 +18,8 @@ import (
 const (
 	usualPage = 100
 	// An answer is made a step at a time, which bounds its memory however slowly its client reads.
-	// A step of a page ends with the message that passes stepBytes.
-	streamStep, pageStep = 4, 64
-	stepBytes            = 32 << 10
+	// A step has at most stepMessages, and ends with the one that passes stepBytes.
+	stepMessages, stepBytes = 64, 32 << 10
 	// maxWaiters leaves most connections free for sends, however many viewers there are.
 	maxWaiters = maxConnections / 2
 	// keepAlive is the longest silence on a stream. Writing is how a vanished client is noticed.
@@ -81,45 +80,66 @@ func (s *server) await(ctx context.Context, after floodlight.Cursor, wait time.D
 	return nil
 }
 
-// writePage writes a schema.Page, a step at a time.
-func (s *server) writePage(w http.ResponseWriter, at floodlight.Cursor, most int, newest bool) error {
-	read := s.node.History
+// walker goes through history a step at a time.
+type walker struct {
+	read   func(floodlight.Cursor, int) (floodlight.Page, error)
+	newest bool
+	at     floodlight.Cursor
+	fits   int // about how many messages the next step has room for. More would be read for nothing.
+	out    bytes.Buffer
+}
+
+func (s *server) walk(at floodlight.Cursor, newest bool) *walker {
+	k := &walker{read: s.node.History, newest: newest, at: at, fits: stepMessages}
 	if newest {
-		read = s.node.Newest
+		k.read = s.node.Newest
 	}
+	return k
+}
+
+// step has encode add up to most messages to out, and reports whether history has run out.
+func (k *walker) step(most int, encode func(floodlight.Entry)) (ended bool, err error) {
+	want := min(k.fits, most)
+	page, err := k.read(k.at, want)
+	if err != nil {
+		return false, err
+	}
+	for i, entry := range page.Entries {
+		encode(entry)
+		k.fits = min((i+1)*stepBytes/k.out.Len()+1, stepMessages)
+		if k.out.Len() >= stepBytes && i+1 < len(page.Entries) {
+			if k.at = entry.Next; k.newest {
+				k.at = entry.At
+			}
+			return false, nil
+		}
+	}
+	k.at = page.Next
+	return len(page.Entries) < want, nil
+}
+
+// writePage writes a schema.Page.
+func (s *server) writePage(w http.ResponseWriter, at floodlight.Cursor, most int, newest bool) error {
 	w.Header().Set("Content-Type", jsonType)
-	out := bytes.NewBufferString(`{"messages":[`)
-	for written, step := 0, pageStep; ; out.Reset() {
-		want := min(step, most-written)
-		page, err := read(at, want)
+	k := s.walk(at, newest)
+	k.out.WriteString(`{"messages":[`)
+	for written := 0; ; {
+		ended, err := k.step(most-written, func(entry floodlight.Entry) {
+			if written++; written > 1 {
+				k.out.WriteByte(',')
+			}
+			abortOn(json.MarshalWrite(&k.out, schema.FromEntry(entry)))
+		})
 		if err != nil && written == 0 {
 			return err
 		}
 		abortOn(err)
-		taken := 0
-		for ; taken < len(page.Entries) && out.Len() < stepBytes; taken++ {
-			if written++; written > 1 {
-				out.WriteByte(',')
-			}
-			abortOn(json.MarshalWrite(out, schema.FromEntry(page.Entries[taken])))
+		if ended = ended || written == most; ended {
+			fmt.Fprintf(&k.out, "],\"next\":\"%d\"}\n", k.at)
 		}
-		last := written == most || taken == len(page.Entries) && taken < want
-		switch {
-		case taken == len(page.Entries):
-			at = page.Next
-		case newest:
-			at = page.Entries[taken-1].At
-		default:
-			at = page.Entries[taken-1].Next
-		}
-		if last {
-			fmt.Fprintf(out, "],\"next\":\"%d\"}\n", at)
-		}
-		_, err = w.Write(out.Bytes())
-		if last || err != nil {
+		if _, err = k.out.WriteTo(w); ended || err != nil {
 			return nil
 		}
-		step = min(taken*stepBytes/out.Len()+1, pageStep) // what does not fit is read for nothing
 	}
 }
 
@@ -132,28 +152,29 @@ func abortOn(err error) {
 
 // stream writes history as server-sent events, whose ids are the cursors to resume from.
 func (s *server) stream(ctx context.Context, w http.ResponseWriter, at floodlight.Cursor) error {
-	page, err := s.node.History(at, streamStep)
+	k := s.walk(at, false)
+	event := func(entry floodlight.Entry) {
+		fmt.Fprintf(&k.out, "id: %d\ndata: ", entry.Next)
+		abortOn(json.MarshalWrite(&k.out, schema.FromEntry(entry)))
+		k.out.WriteString("\n\n")
+	}
+	// The first id lets a stream that began at "end" resume, even if it breaks before any message.
+	fmt.Fprintf(&k.out, "retry: 1000\nid: %d\n\n", at)
+	_, err := k.step(stepMessages, event)
 	if err != nil {
 		return err
 	}
 	w.Header().Set("Content-Type", streamType)
 	control := http.NewResponseController(w)
-	// The first id lets a stream that began at "end" resume, even if it breaks before any message.
-	out := bytes.NewBufferString(fmt.Sprintf("retry: 1000\nid: %d\n\n", at))
 	for err == nil {
-		for _, entry := range page.Entries {
-			fmt.Fprintf(out, "id: %d\ndata: ", entry.Next)
-			abortOn(json.MarshalWrite(out, schema.FromEntry(entry)))
-			out.WriteString("\n\n")
-		}
-		if out.Len() == 0 {
-			out.WriteString(":\n\n")
+		if k.out.Len() == 0 {
+			k.out.WriteString(":\n\n")
 		}
 		abortOn(control.SetWriteDeadline(time.Now().Add(writeTimeout)))
-		_, err = out.WriteTo(w)
+		_, err = k.out.WriteTo(w)
 		abortOn(errors.Join(err, control.Flush()))
-		if err = errors.Join(ctx.Err(), s.await(ctx, page.Next, keepAlive)); err == nil {
-			page, err = s.node.History(page.Next, streamStep)
+		if err = errors.Join(ctx.Err(), s.await(ctx, k.at, keepAlive)); err == nil {
+			_, err = k.step(stepMessages, event)
 		}
 	}
 	return nil // the client has gone, or the node is stopping

@@ -29,7 +29,7 @@ func TestHistoryPagesBothWays(t *testing.T) {
 	if empty := r.page("order=newest"); len(empty.Messages) != 0 {
 		t.Fatalf("a new node has %v", empty)
 	}
-	r.save(numbered(3*pageStep + 5)...)
+	r.save(numbered(3*stepMessages + 5)...)
 	walk := func(query string) (texts []string) {
 		for page := r.page(query); len(page.Messages) > 0; page = r.page(fmt.Sprint(query, "&cursor=", page.Next)) {
 			for _, m := range page.Messages {
@@ -39,10 +39,10 @@ func TestHistoryPagesBothWays(t *testing.T) {
 		return texts
 	}
 	all := walk("limit=1000")
-	if want := numbered(3*pageStep + 5); !slices.Equal(slices.Sorted(slices.Values(all)), slices.Sorted(slices.Values(want))) {
+	if want := numbered(3*stepMessages + 5); !slices.Equal(slices.Sorted(slices.Values(all)), slices.Sorted(slices.Values(want))) {
 		t.Fatalf("history is %v", all)
 	}
-	for _, limit := range []int{1, pageStep, pageStep + 1} {
+	for _, limit := range []int{1, stepMessages, stepMessages + 1} {
 		newest := walk(fmt.Sprint("order=newest&limit=", limit))
 		slices.Reverse(newest)
 		if oldest := walk(fmt.Sprint("limit=", limit)); !slices.Equal(oldest, all) || !slices.Equal(newest, all) {
@@ -234,5 +234,26 @@ func TestSecondReaderIsToldThatTheInboxIsBusy(t *testing.T) {
 	r.save("wake")
 	if winner := <-statuses; loser != http.StatusConflict || winner != http.StatusOK {
 		t.Errorf("two readers got %d and %d", loser, winner)
+	}
+}
+
+func TestStepsThatOverflowSkipNothing(t *testing.T) {
+	r := newRig(t)
+	texts := numbered(2 * stepMessages)
+	for i := range texts {
+		if i%50 > 20 {
+			texts[i] += strings.Repeat("\x01", 2000) // six bytes each in JSON
+		}
+		r.save(texts[i])
+	}
+	oldest, newest := r.page("limit=1000").Messages, r.page("limit=1000&order=newest").Messages
+	if slices.Reverse(newest); len(oldest) != len(texts) || len(newest) != len(texts) {
+		t.Fatalf("pages have %d and %d of %d messages", len(oldest), len(newest), len(texts))
+	}
+	stream := r.stream("?follow=true")
+	for i, text := range texts {
+		if stream.want(text); oldest[i].Text != text || newest[i].Text != text {
+			t.Fatalf("message %d is out of place", i)
+		}
 	}
 }
