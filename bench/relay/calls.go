@@ -86,7 +86,8 @@ func measureCalls() {
 	}
 	row(fmt.Sprint("resume with ", held), 1, resume(library), resume(c), nil)
 	row("the same again", 1, resume(library), resume(c), nil)
-	for _, body := range [][]byte{text(1), text(floodlight.MaxBodyBytes)} {
+	for _, size := range []int{1, floodlight.MaxBodyBytes} {
+		body := bytes.Repeat([]byte("x"), size) // an argument cannot be of every style
 		row(fmt.Sprint("send of ", len(body), " bytes"), 100, func() { must(library.Send(ctx, floodlight.KindSOS, body, "")) },
 			func() { must(c.Send(ctx, floodlight.KindSOS, body, "")) }, command("send", "--sos", string(body)))
 	}
