@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	slots    = 4
-	window   = 300
-	patience = time.Second
+	slots         = 4
+	bitsPerSecond = 20_000_000
+	trip          = 20 * time.Millisecond
+	patience      = time.Second
 )
 
 type pull struct {
@@ -33,14 +34,17 @@ type rig struct {
 	dropped link.Set
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return newRigOn(t, bitsPerSecond, 0) }
+
+func newRigOn(t *testing.T, bitsPerSecond int, seed uint64) *rig {
 	r := &rig{t: t, now: time.Minute, wait: 100 * time.Millisecond}
-	r.Puller = broadcast.NewPuller(r, slots, window)
+	r.Puller = broadcast.NewPuller(r, slots, bitsPerSecond, rand.New(rand.NewPCG(seed, 0)))
 	return r
 }
 
 func (r *rig) PullWait(time.Duration, link.Slot, broadcast.Lane) time.Duration { return r.wait }
 func (r *rig) Patience(link.Slot, broadcast.Lane) time.Duration                { return patience }
+func (r *rig) LeastTrip(link.Slot) time.Duration                               { return trip }
 func (r *rig) Dropped(s link.Slot)                                             { r.dropped.Put(s, true) }
 
 func (r *rig) Want(s link.Slot, keys []message.Key) {
@@ -72,19 +76,18 @@ func (r *rig) want(period time.Duration, want ...pull) {
 	}
 }
 
-func (r *rig) news() int {
-	fresh, old := r.News()
-	return fresh + old
+func (r *rig) arrive(s link.Slot, key message.Key) (holders link.Set, searched bool) {
+	return r.Arrived(r.now, s, &message.Message{Key: key, Raw: make([]byte, message.TypicalBytes)})
 }
 
 func key(n int) message.Key { return message.NewKey(message.Status, 0, uint64(n)) }
 
 func TestMessageThatTheTreeBringsIsNotPulled(t *testing.T) {
 	r := newRig(t)
-	r.Offer(r.now, 1, key(1), true, false)
-	r.Offer(r.now, 2, key(1), true, false)
+	r.Offer(r.now, 1, key(1), broadcast.AnnouncedFresh)
+	r.Offer(r.now, 2, key(1), broadcast.AnnouncedFresh)
 	r.want(r.wait / 2)
-	if holders, searched := r.Arrived(r.now, 0, key(1)); holders != link.Only(1)|link.Only(2) || searched {
+	if holders, searched := r.arrive(0, key(1)); holders != link.Only(1)|link.Only(2) || searched {
 		t.Errorf("the holders are %b, and searched is %v", holders, searched)
 	}
 	if r.want(time.Minute); r.Missing() != 0 || r.Due() != link.Never {
@@ -95,7 +98,7 @@ func TestMessageThatTheTreeBringsIsNotPulled(t *testing.T) {
 func TestPullsFromOneHolderAndFailsOver(t *testing.T) {
 	r := newRig(t)
 	for s := range link.Slot(3) {
-		r.Offer(r.now, s, key(1), false, true)
+		r.Offer(r.now, s, key(1), broadcast.Found)
 	}
 	r.want(patience, pull{0, key(1)})
 	if r.want(patience/2, pull{1, key(1)}); r.dropped != link.Only(0) {
@@ -105,7 +108,7 @@ func TestPullsFromOneHolderAndFailsOver(t *testing.T) {
 	if r.want(0, pull{2, key(1)}); !r.Behind(2) {
 		t.Error("the node is not behind the link that it waits for")
 	}
-	r.Arrived(r.now, 2, key(1))
+	r.arrive(2, key(1))
 	if r.want(time.Minute); r.Behind(2) || r.Missing() != 0 {
 		t.Error("the node is still behind")
 	}
@@ -113,21 +116,21 @@ func TestPullsFromOneHolderAndFailsOver(t *testing.T) {
 
 func TestLinkThatFailedToServeGoesLast(t *testing.T) {
 	r := newRig(t)
-	r.Offer(r.now, 0, key(1), true, false)
+	r.Offer(r.now, 0, key(1), broadcast.AnnouncedFresh)
 	r.want(2*patience, pull{0, key(1)})
-	r.Offer(r.now, 0, key(2), true, false)
-	r.Offer(r.now+time.Millisecond, 1, key(2), true, false)
+	r.Offer(r.now, 0, key(2), broadcast.AnnouncedFresh)
+	r.Offer(r.now+time.Millisecond, 1, key(2), broadcast.AnnouncedFresh)
 	r.want(patience, pull{1, key(2)})
 }
 
 func TestLinkThatDripsCannotSitOnAMessage(t *testing.T) {
 	r := newRig(t)
 	for n := range 100 {
-		r.Offer(r.now, 0, key(n), true, false)
+		r.Offer(r.now, 0, key(n), broadcast.AnnouncedFresh)
 	}
-	r.Offer(r.now, 1, key(0), true, false)
+	r.Offer(r.now, 1, key(0), broadcast.AnnouncedFresh)
 	for n := 1; !slices.Contains(r.run(patience/2), pull{1, key(0)}); n++ {
-		if r.Arrived(r.now, 0, key(n)); n == 20 {
+		if r.arrive(0, key(n)); n == 20 {
 			t.Fatal("the other holder was never asked")
 		}
 	}
@@ -136,7 +139,7 @@ func TestLinkThatDripsCannotSitOnAMessage(t *testing.T) {
 func TestLongWaitThatShortensIsCutShort(t *testing.T) {
 	r := newRig(t)
 	r.wait = 15 * time.Second
-	r.Offer(r.now, 0, key(1), false, true)
+	r.Offer(r.now, 0, key(1), broadcast.Found)
 	r.wait = 0
 	r.want(time.Second, pull{0, key(1)})
 }
@@ -145,16 +148,70 @@ func TestEndlessOffersAreBounded(t *testing.T) {
 	const offers = 100_000
 	r := newRig(t)
 	for n := range offers {
-		r.Offer(r.now, 0, key(n), false, false)
+		r.Offer(r.now, 0, key(n), broadcast.AnnouncedOld)
 	}
 	if r.Missing() > offers/4 || !r.dropped.Has(0) || r.Room(0, message.Status) || !r.Room(0, message.SOS) || !r.Room(1, message.Status) {
 		t.Errorf("%d are noted, and the links to search again are %b", r.Missing(), r.dropped)
 	}
-	if asked := len(r.run(patience)); asked != window {
-		t.Errorf("%d were asked for at once, want %d", asked, window)
+	if asked := len(r.run(patience)); asked == 0 || asked > broadcast.MaxAsked {
+		t.Errorf("%d were asked for at once", asked)
 	}
-	if r.Lost(0); r.Missing() != 0 || r.news() != 0 {
-		t.Errorf("%d are missing, %d of them news, after the link has gone", r.Missing(), r.news())
+	if r.Lost(0); r.Missing() != 0 || r.News() != 0 {
+		t.Errorf("%d are missing, %d of them news, after the link has gone", r.Missing(), r.News())
+	}
+}
+
+func TestOverdueFindsAreAskedForOldestFirst(t *testing.T) {
+	r := newRig(t)
+	for n, word := range []broadcast.Word{broadcast.FoundOverdue, broadcast.FoundOverdue, broadcast.Found, broadcast.Found} {
+		r.Offer(r.now, 0, key(9-n), word)
+	}
+	r.want(patience/2, pull{0, key(8)}, pull{0, key(9)}, pull{0, key(7)}, pull{0, key(6)})
+}
+
+// serve has link 0 answer each round of pulls after a delay, and returns the rounds.
+func (r *rig) serve(count int, delay time.Duration) (rounds [][]pull) {
+	for asked := r.run(r.wait); len(asked) > 0 && len(rounds) < count; asked = r.run(0) {
+		rounds, r.now = append(rounds, asked), r.now+delay
+		for _, p := range asked {
+			r.arrive(p.on, p.key)
+		}
+	}
+	return rounds
+}
+
+func TestWindowGrowsOnlyOnALinkThatServesPromptly(t *testing.T) {
+	for delay, grows := range map[time.Duration]bool{trip: true, patience / 2: false} {
+		r := newRigOn(t, 200_000, 0)
+		for n := range 1000 {
+			r.Offer(r.now, 0, key(n), broadcast.AnnouncedFresh)
+		}
+		if rounds := r.serve(5, delay); len(rounds[0]) > 8 || len(rounds[4]) > 2*len(rounds[0]) != grows {
+			t.Errorf("served after %v, it asked for %d and then for %d", delay, len(rounds[0]), len(rounds[4]))
+		}
+	}
+}
+
+func TestNeighboursAskForABurstInOrdersOfTheirOwn(t *testing.T) {
+	const burst, phones = 200, 4
+	asks, distinct := 0, map[message.Key]bool{}
+	for seed := range uint64(phones) {
+		r := newRigOn(t, 200_000, seed)
+		for n := range burst {
+			r.Offer(r.now, 0, key(n), broadcast.AnnouncedFresh)
+		}
+		r.now += 5 * time.Second
+		r.Offer(r.now, 0, key(burst), broadcast.AnnouncedFresh)
+		all := slices.Concat(r.serve(burst, patience/2)...)
+		if len(all) != burst+1 || all[burst].key != key(burst) {
+			t.Fatalf("of %d pulls, the last was not for the latest offer", len(all))
+		}
+		for _, p := range all[:10] {
+			asks, distinct[p.key] = asks+1, true
+		}
+	}
+	if len(distinct) < asks*3/4 {
+		t.Errorf("their first %d pulls were for %d messages", asks, len(distinct))
 	}
 }
 
@@ -170,7 +227,7 @@ func TestEveryMessageComesOnceWhateverOthersDo(t *testing.T) {
 			}
 			for _, s := range random.Perm(slots) {
 				if n < count && (s == 0 || random.IntN(2) == 0) {
-					r.Offer(r.now, link.Slot(s), message.NewKey(message.Kind(n%2), 0, uint64(n)), random.IntN(2) == 0, random.IntN(2) == 0)
+					r.Offer(r.now, link.Slot(s), message.NewKey(message.Kind(n%2), 0, uint64(n)), broadcast.Word(random.IntN(4)))
 				}
 			}
 			for _, p := range r.run(5 * time.Millisecond) {
@@ -179,15 +236,15 @@ func TestEveryMessageComesOnceWhateverOthersDo(t *testing.T) {
 				}
 				if p.on == 0 || random.IntN(10) > 0 {
 					have[p.key] = true
-					r.Arrived(r.now, p.on, p.key)
+					r.arrive(p.on, p.key)
 				}
 			}
 			if random.IntN(300) == 0 {
 				r.Lost(link.Slot(1 + random.IntN(slots-1)))
 			}
 		}
-		if r.want(time.Minute); r.Missing() != 0 || r.news() != 0 || r.Due() != link.Never {
-			t.Fatalf("seed %d: %d are still noted as missing, %d as news", seed, r.Missing(), r.news())
+		if r.want(time.Minute); r.Missing() != 0 || r.News() != 0 || r.Due() != link.Never {
+			t.Fatalf("seed %d: %d are still noted as missing, %d as news", seed, r.Missing(), r.News())
 		}
 	}
 }

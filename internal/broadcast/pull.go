@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"floodlight.example/floodlight/internal/fifo"
@@ -45,19 +46,37 @@ type Node interface {
 	PullWait(now time.Duration, s link.Slot, lane Lane) time.Duration
 	// Patience is how long the link may take to serve the next message that was asked of it.
 	Patience(s link.Slot, lane Lane) time.Duration
+	// LeastTrip is the link's round trip when nothing is queued.
+	LeastTrip(s link.Slot) time.Duration
 	// Want asks the neighbour for at most wire.MaxKeys messages.
 	Want(s link.Slot, keys []message.Key)
 	// Dropped says that some of the link's offers were forgotten, so catch-up must look again.
 	Dropped(s link.Slot)
 }
 
+// Word is how the node learnt that a neighbour has a message.
+type Word uint8
+
+// The kinds of word.
+const (
+	AnnouncedFresh Word = iota
+	AnnouncedOld
+	// Found is by catch-up, which goes from the newest to the oldest. They are asked for in that order.
+	Found
+	// FoundOverdue is the same, but goes ahead of earlier finds, because the oldest is nearest its deadline.
+	FoundOverdue
+)
+
+// Searched reports whether the word came from catch-up.
+func (w Word) Searched() bool { return w >= Found }
+
 // absent is a message that neighbours have and this node lacks.
 type absent struct {
-	holders   link.Set
-	askedOn   link.Slot
-	lane      Lane // in which it was asked
-	firstLane Lane // in which it was first offered
-	searched  bool // it was found by catch-up, not announced
+	holders link.Set
+	askedAt time.Duration
+	askedOn link.Slot
+	lane    Lane // in which it was asked
+	word    Word // the first
 }
 
 type offer struct {
@@ -70,51 +89,40 @@ type queues struct {
 	servedAt       time.Duration
 	outstanding    int
 	refillAt       int // the number outstanding at which more are asked for
+	shuffled       int // offers at the front that have been
 }
 
 type source struct {
 	lanes    *[lanes]queues
 	distrust time.Duration // added to every wait, after it has failed to serve
 	trustAt  time.Duration
+	earned   int // messages added to its windows
 }
 
 // Puller fetches each missing message once, from one of the neighbours that have it.
 type Puller struct {
-	absent    map[message.Key]absent
-	news      [2]int // those of them that were announced as old, and as fresh
-	due       time.Duration
-	active    link.Set
-	sources   []source
-	window    int
-	meanBytes int // of the messages that catch-up has brought lately
-	node      Node
+	absent  map[message.Key]absent
+	news    int // those of them that were announced as fresh
+	due     time.Duration
+	active  link.Set
+	sources []source
+	windows windows
+	node    Node
 }
 
-// NewPuller returns a puller that keeps a window of typical messages asked of each link, in each lane.
-func NewPuller(node Node, slots, window int) *Puller {
-	return &Puller{node: node, sources: make([]source, slots), window: window, meanBytes: TypicalBytes, due: link.Never}
-}
-
-// TypicalBytes is the size of message that a window is counted in.
-const TypicalBytes = 600
-
-// Weigh notes the size of a message that catch-up has brought. It takes more small ones to keep a link full.
-func (p *Puller) Weigh(bytes int) { p.meanBytes += (bytes - p.meanBytes) / 8 }
-
-// windowOf is the most messages that may be outstanding in a lane, and the number at which it is topped up.
-func (p *Puller) windowOf(lane Lane) (most, refillAt int) {
-	if lane.Fresh() {
-		return p.window, p.window / 2
+// NewPuller returns a puller for a radio of a given rate.
+func NewPuller(node Node, slots, bitsPerSecond int, random *rand.Rand) *Puller {
+	return &Puller{
+		node: node, sources: make([]source, slots), due: link.Never,
+		windows: windows{float64(max(bitsPerSecond/8, 1)), message.TypicalBytes, random},
 	}
-	most = max(p.window*TypicalBytes/p.meanBytes, p.window)
-	return most, most * 3 / 4
 }
 
 // Missing is the number of messages known to be missing.
 func (p *Puller) Missing() int { return len(p.absent) }
 
-// News is the number of those that were announced, and so are spreading now.
-func (p *Puller) News() (fresh, old int) { return p.news[1], p.news[0] }
+// News is the number of those that were announced as fresh, and so are spreading now.
+func (p *Puller) News() int { return p.news }
 
 // Due is when Run has work to do.
 func (p *Puller) Due() time.Duration { return p.due }
@@ -141,15 +149,15 @@ func (p *Puller) Behind(s link.Slot) bool {
 }
 
 // Offer notes that a neighbour has a message which this node lacks.
-func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, fresh, searched bool) {
+func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, word Word) {
 	a, known := p.absent[key]
 	if !known {
-		a.askedOn, a.searched, a.firstLane = link.None, searched, LaneOf(key.Kind(), fresh)
+		a.askedOn, a.word = link.None, word
 	}
 	if a.holders.Has(s) {
 		return
 	}
-	lane := LaneOf(key.Kind(), fresh)
+	lane := LaneOf(key.Kind(), word == AnnouncedFresh)
 	q := p.queues(s, lane)
 	if q.offered.Len() >= maxOffers {
 		p.node.Dropped(s)
@@ -158,12 +166,14 @@ func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, fresh, s
 	if p.absent == nil {
 		p.absent = map[message.Key]absent{}
 	}
-	if !known && !searched {
-		p.news[a.firstLane>>1]++
+	if !known && word == AnnouncedFresh {
+		p.news++
 	}
 	a.holders.Put(s, true)
 	p.absent[key] = a
-	if q.offered.Push(offer{key, now}); q.offered.Len() == 1 {
+	if word == FoundOverdue && q.offered.Len() > 0 {
+		q.offered.PushFront(offer{key, q.offered.At(0).at})
+	} else if q.offered.Push(offer{key, now}); q.offered.Len() == 1 {
 		p.due = min(p.due, now+min(p.wait(now, s, lane), recheck))
 	}
 }
@@ -185,15 +195,15 @@ func (p *Puller) wait(now time.Duration, s link.Slot, lane Lane) time.Duration {
 
 // Arrived takes note of a new message, from link s or from None, and returns who is known to have it,
 // and whether catch-up found it.
-func (p *Puller) Arrived(now time.Duration, s link.Slot, key message.Key) (holders link.Set, searched bool) {
+func (p *Puller) Arrived(now time.Duration, s link.Slot, m *message.Message) (holders link.Set, searched bool) {
 	if len(p.absent) == 0 {
 		return 0, false
 	}
-	a, known := p.absent[key]
+	a, known := p.absent[m.Key]
 	if !known {
 		return 0, false
 	}
-	p.forget(key, a)
+	p.forget(m.Key, a)
 	if a.askedOn != link.None {
 		from := &p.sources[a.askedOn]
 		q := &from.lanes[a.lane]
@@ -201,6 +211,8 @@ func (p *Puller) Arrived(now time.Duration, s link.Slot, key message.Key) (holde
 			p.due = now
 		}
 		if s == a.askedOn {
+			p.windows.weigh(len(m.Raw))
+			p.windows.adjust(from, p.node.LeastTrip(s), now-a.askedAt, q.offered.Len() > 0)
 			for lane := range a.lane + 1 { // a more urgent message is a good reason for the others to wait
 				from.lanes[lane].servedAt = now
 			}
@@ -209,12 +221,12 @@ func (p *Puller) Arrived(now time.Duration, s link.Slot, key message.Key) (holde
 	if len(p.absent) == 0 {
 		p.due = min(p.due, now+time.Second/10) // to let go of the offers
 	}
-	return a.holders, a.searched
+	return a.holders, a.word.Searched()
 }
 
 func (p *Puller) forget(key message.Key, a absent) {
-	if delete(p.absent, key); !a.searched {
-		p.news[a.firstLane>>1]--
+	if delete(p.absent, key); a.word == AnnouncedFresh {
+		p.news--
 	}
 }
 
@@ -282,7 +294,7 @@ func (p *Puller) Run(now time.Duration) {
 		p.due = min(p.due, due)
 	}
 	if p.active == 0 {
-		p.absent, p.news = nil, [2]int{} // a map never shrinks
+		p.absent, p.news = nil, 0 // a map never shrinks
 	}
 }
 
@@ -312,16 +324,18 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 	}
 	wait, due := p.wait(now, s, lane), link.Never
 	var keys []message.Key
-	var window int
-	window, q.refillAt = p.windowOf(lane)
-	for q.offered.Len() > 0 && q.outstanding < window {
+	window := p.windows.size(&p.sources[s], lane, p.node.LeastTrip(s))
+	for q.refillAt = window * 3 / 4; q.offered.Len() > 0 && q.outstanding < window; {
+		if lane.Fresh() && q.shuffled == 0 && q.offered.Len() > window {
+			p.windows.shuffle(q, now-wait)
+		}
 		head := *q.offered.At(0)
 		if a, ok := p.absent[head.key]; ok && a.askedOn == link.None && a.holders.Has(s) {
 			if now < head.at+wait {
 				due = min(head.at+wait, now+recheck)
 				break
 			}
-			a.askedOn, a.lane = s, lane
+			a.askedOn, a.askedAt, a.lane = s, now, lane
 			p.absent[head.key] = a
 			q.asked.Push(offer{head.key, now})
 			q.outstanding++
@@ -331,6 +345,7 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 			}
 		}
 		q.offered.Pop()
+		q.shuffled = max(q.shuffled-1, 0)
 	}
 	if len(keys) > 0 {
 		p.node.Want(s, keys)

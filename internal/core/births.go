@@ -31,9 +31,9 @@ func (n *Node) born(key message.Key) time.Duration {
 }
 
 func (n *Node) forgetBirths() {
-	memory := schedule.LongAgo
-	if n.views.Up() == 0 { // what waits on a phone that is away is its history, not traffic that was held up
-		memory = schedule.FreshFor - idleTick
+	memory := schedule.FreshFor
+	if n.alone() { // what waits on it is its history, not traffic that was held up
+		memory = 2 * time.Second
 	}
 	for n.births.Len() > 0 && n.ageOf(n.births.At(0)) >= memory {
 		n.births.Pop()
@@ -41,7 +41,7 @@ func (n *Node) forgetBirths() {
 }
 
 func (n *Node) noteBirth(key message.Key, born time.Duration) {
-	if n.now-born >= schedule.LongAgo {
+	if n.now-born >= schedule.FreshFor {
 		return
 	}
 	if n.births.Len() == maxBirths {

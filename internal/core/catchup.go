@@ -3,10 +3,12 @@ package core
 import (
 	"time"
 
+	"floodlight.example/floodlight/internal/broadcast"
 	"floodlight.example/floodlight/internal/catchup"
 	"floodlight.example/floodlight/internal/fifo"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/schedule"
 	"floodlight.example/floodlight/internal/wire"
 )
 
@@ -17,6 +19,8 @@ const (
 	searchSpacing = time.Second
 	// answerTimeout closes a link that keeps its promise to be heard, but does not answer.
 	answerTimeout = 30 * time.Second
+	// maxOverdue bounds the messages that are fetched oldest first. They are the newest that a search finds.
+	maxOverdue = 1024
 )
 
 // search is the catch-up state of one link.
@@ -25,6 +29,7 @@ type search struct {
 	asks       fifo.Queue[wire.Part] // the neighbour's, not yet answered
 	askedAt    time.Duration
 	searchedAt time.Duration
+	found      int // messages that the node lacks, in this search
 }
 
 // catchUp is the catch-up state of the node.
@@ -33,18 +38,25 @@ type catchUp struct {
 	suspect      link.Set // links that may hold something which the node has lost track of
 	caughtUp     link.Set // links from which the node has had all that the neighbour had
 	theyCaughtUp link.Set
+	presentUntil time.Duration // see away
 	recheckAt    time.Duration
 }
 
 // Reconciled reports whether each end of a link has all that the other had when they linked.
 func (w *wiring) Reconciled(s link.Slot) bool { return (w.caughtUp & w.theyCaughtUp).Has(s) }
 
+// away reports whether the node has not been level with any neighbour for so long that what it has missed is history.
+// One that waits for its turn at a link, or mends a break, is not away.
+func (n *Node) away() bool { return n.now >= n.presentUntil }
+
+func (n *Node) alone() bool { return n.views.Up() == 0 && n.away() }
+
 // Dropped notes that a link has to be searched again.
 func (w *wiring) Dropped(s link.Slot) { w.suspect.Put(s, true) }
 
 func (n *Node) startSearch(s link.Slot) {
 	n.links[s].session.Start()
-	n.links[s].searchedAt = n.now
+	n.links[s].searchedAt, n.links[s].found = n.now, 0
 	n.suspect.Put(s, false)
 	n.unfinished.Put(s, true)
 	n.working.Put(s, true)
@@ -53,6 +65,9 @@ func (n *Node) startSearch(s link.Slot) {
 // checkCatchUp starts the searches that are due.
 func (n *Node) checkCatchUp() {
 	up := n.views.Up()
+	if n.searched != 0 {
+		n.presentUntil = n.now + schedule.FreshFor
+	}
 	n.checkDisk()
 	n.changed = n.changed || !n.current && up != 0
 	stalest := link.None
@@ -91,11 +106,19 @@ func (n *Node) onAnswer(s link.Slot, payload []byte) error {
 	if err == nil {
 		err = n.links[s].session.Answered(n.held(), answer)
 	}
-	if err == nil {
-		n.offered(s, answer.Keys, wire.TypeAnswer)
-		n.working.Put(s, true)
+	if err != nil {
+		return err
 	}
-	return err
+	word := broadcast.FoundOverdue
+	if n.away() || n.links[s].found >= maxOverdue {
+		word = broadcast.Found
+	}
+	if lacked := n.offered(s, answer.Keys, word); lacked > 0 {
+		n.links[s].found += lacked
+		n.lacking.Put(s, true)
+	}
+	n.working.Put(s, true)
+	return nil
 }
 
 // workOnCatchUp answers, asks, and notices the end of a search.
@@ -137,6 +160,7 @@ func (n *Node) finishSearch(s link.Slot) {
 	}
 	n.lacking.Put(s, false)
 	n.searched.Put(s, true)
+	n.presentUntil = n.now + schedule.FreshFor
 	if n.changed = n.changed || !n.current; !n.caughtUp.Has(s) && !n.spill.exhausted() {
 		n.caughtUp.Put(s, true)
 		n.tree.Owe(link.Only(s))

@@ -13,7 +13,9 @@ import (
 const (
 	// floodShare is more than a node with three tree links can relay.
 	floodShare = 0.35
-	// floodingShare is what a link must bring to be blamed for that, and stay blamed.
+	// ebbShare ends a flood. Honest SOS that were held up come in a wave, and their link must not stay blamed.
+	ebbShare = 0.23
+	// floodingShare is what a link must bring to be blamed for a flood.
 	floodingShare = 0.06
 )
 
@@ -42,6 +44,6 @@ func (n *Node) reviewFloods(elapsed float64) {
 	}
 	for s := range n.views.Up().All() {
 		l := &n.links[s]
-		l.flooding = l.sosShare > floodingShare && (l.flooding || total > floodShare)
+		l.flooding = l.sosShare > floodingShare && (total > floodShare || l.flooding && total > ebbShare)
 	}
 }

@@ -30,7 +30,7 @@ func (n *Node) reviewGrafts() {
 	}
 	for s := range n.views.Up().All() {
 		share := float64(n.links[s].firsts) / float64(n.firsts)
-		graft := !n.fresh.pulling && !n.eager.Has(s) && n.links[s].wasLazy && (share >= graftShare || n.grafts.Has(s) && share >= keepShare)
+		graft := !n.pulling && !n.eager.Has(s) && n.links[s].wasLazy && (share >= graftShare || n.grafts.Has(s) && share >= keepShare)
 		if graft != n.grafts.Has(s) {
 			n.grafts.Put(s, graft)
 			n.tree.SetGraft(s, graft)

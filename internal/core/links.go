@@ -71,15 +71,14 @@ func (w *wiring) tellPolicy(s link.Slot, payload []byte) {
 
 // reshape follows any change to the links or the tree. The next message must already go the new way.
 func (n *Node) reshape() {
-	was, pushing, pushingOld := n.eager, n.pushing, n.pushingOld
+	was, pushing := n.eager, n.pushing
 	if n.eager = n.policy.Eager(n.tree.Eager(), n.views.Up()); n.eager != was {
 		n.puller.Wake()
 	}
-	n.pushing, n.pushingOld = n.eager&^n.fresh.pullingPeers, n.eager&^n.old.pullingPeers
-	for s := range ((pushing&^n.pushing | pushingOld&^n.pushingOld) & n.views.Up()).All() {
-		n.scheduler.Withdraw(n.now, s, !n.pushing.Has(s), !n.pushingOld.Has(s), func(key message.Key, fresh bool) { n.announceLater(key, fresh, link.Only(s)) })
-	}
-	n.scheduler.Guests, n.scheduler.Pullers = n.guests(), n.fresh.pullingPeers&n.old.pullingPeers
+	n.pushing = n.eager &^ n.pullingPeers
+	n.withdraw(pushing&^n.pushing, message.Status)
+	n.withdraw(was&^n.eager, message.SOS)
+	n.scheduler.Guests = n.guests()
 	n.scheduler.Order = n.tree.Order(n.scheduler.Order[:0])
 	n.changed = true
 }

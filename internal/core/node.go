@@ -29,7 +29,6 @@ type Node struct {
 	changed      bool          // the links or the tree, since the last Flush
 	eager        link.Set
 	pushing      link.Set // eager links whose neighbours take pushes of fresh status
-	pushingOld   link.Set // and of old
 	level        link.Set // links whose keys the node has searched to the end
 	working      link.Set // links whose catch-up may have something to do
 	dropping     link.Set // links to close at the next Flush
@@ -74,7 +73,7 @@ func New(now time.Duration, cfg Config) (*Node, error) {
 	n.tree = tree.New(now, cfg.Limits.Addr, slots, random)
 	n.views = membership.New(now, cfg.Port, cfg.Limits.Addr, slots, n.tree, parts, random)
 	n.scheduler = schedule.New(cfg.Port, cfg.Limits, slots, parts)
-	n.puller = broadcast.NewPuller(parts, slots, pullWindow(cfg.Limits))
+	n.puller = broadcast.NewPuller(parts, slots, cfg.Limits.BitsPerSecond, random)
 	n.pace = newPace(now, cfg.Limits)
 	n.losses = cfg.Store.Losses()
 	if cfg.Policy != nil {

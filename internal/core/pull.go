@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"floodlight.example/floodlight/internal/broadcast"
@@ -16,8 +17,8 @@ const (
 	// A fresh one waits for some round trips, at least leastPullWait, and up to maxLag for the tree's queues.
 	sosTrips, statusTrips = 4, 6
 	leastPullWait, maxLag = 140 * time.Millisecond, 300 * time.Millisecond
-	// An old one waits for oldWait, or while the tree is bringing other old ones, up to oldMaxWait.
-	oldWait, oldMaxWait = 400 * time.Millisecond, 2500 * time.Millisecond
+	// An old one waits for leastOldWait, or while the tree is bringing other old ones, up to oldMaxWait.
+	leastOldWait, oldMaxWait = 400 * time.Millisecond, 2500 * time.Millisecond
 	// pacedWait replaces oldMaxWait where the tree holds backlog back on purpose.
 	pacedWait = 15 * time.Second
 )
@@ -33,38 +34,35 @@ func (n *Node) noteLag(kind message.Kind, age time.Duration) {
 	}
 }
 
-// pullWindow is the number of typical messages that keeps a link busy over a long round trip.
-func pullWindow(limits radio.Limits) int {
-	const typicalBits, roundTripsPerSecond = broadcast.TypicalBytes * 8, 5
-	return min(max(limits.BitsPerSecond/typicalBits/roundTripsPerSecond, 32), 512)
+// PullWait is how long the tree is given to bring a message that was announced on a link.
+func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) time.Duration {
+	switch n := (*Node)(w); {
+	case n.silent.Has(s):
+		return link.MaxGap
+	case n.eager.Has(s), n.pulling && lane == broadcast.LaneOf(message.Status, true):
+		return 0 // a tree link announces only what it is not going to push, and nothing is pushed to a node that pulls
+	case lane.Fresh():
+		return cmp.Or(n.cfg.PullWait, n.freshWait(s, lane.Kind()))
+	default:
+		return n.oldWait(now, s)
+	}
 }
 
-// PullWait tells a dead or bypassed tree link from one that is only busy. Announcements outrun queued
-// bodies, so the wait grows with the tree's own delay, or pulls would feed the congestion.
-func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) time.Duration {
-	const treeQuiet, heavy = 300 * time.Millisecond, 4 * time.Second
-	pushed := !w.relief(lane.Fresh()).pulling || lane.Kind() == message.SOS
-	if (w.eager.Has(s) || !pushed) && !w.silent.Has(s) {
-		return 0 // a tree link announces only what it is not going to push
-	}
-	var queued time.Duration
-	if pressure := (*Node)(w).pressure(); pressure >= heavy && lane.Kind() == message.Status {
-		queued = min(2*pressure, 10*time.Second)
-	}
+// LeastTrip is a link's round trip when nothing is queued.
+func (w *wiring) LeastTrip(s link.Slot) time.Duration { return w.links[s].LeastTrip }
+
+// oldWait is long while the tree is bringing other old messages, unless the node is still fetching what it
+// missed some time after linking. The tree may be pacing that, so the other links should help.
+func (n *Node) oldWait(now time.Duration, s link.Slot) time.Duration {
+	const treeQuiet = 300 * time.Millisecond
+	_, since := n.views.Peer(s)
 	switch {
-	case w.silent.Has(s):
-		return link.MaxGap
-	case lane.Fresh() && w.cfg.PullWait != 0:
-		return w.cfg.PullWait + queued
-	case lane.Fresh():
-		return (*Node)(w).freshWait(s, lane.Kind()) + queued
-	case now < w.backlogAt+treeQuiet+w.airtime(radio.QueueBytes) && !(*Node)(w).farBehind(s):
-		if w.scheduler.Paced {
-			return pacedWait
-		}
-		return oldMaxWait + queued
+	case now >= n.backlogAt+treeQuiet+n.airtime(radio.QueueBytes), !n.caughtUp.Has(s) && now > since+guestFor:
+		return leastOldWait + n.trip(s)
+	case n.scheduler.Paced:
+		return pacedWait
 	}
-	return oldWait + (*Node)(w).trip(s) + queued
+	return oldMaxWait
 }
 
 // freshWait weighs speed round a dead link against airtime: each pull costs about two duplicates,
@@ -75,13 +73,6 @@ func (n *Node) freshWait(s link.Slot, kind message.Kind) time.Duration {
 		wait = statusTrips*n.trip(s) + time.Duration(n.steadyShare*float64(time.Second))
 	}
 	return max(wait, leastPullWait) + min(n.lag[kind], maxLag)
-}
-
-// farBehind reports whether the node is still fetching what it missed, some time after linking. The tree
-// may be pacing that, so the other links should help.
-func (n *Node) farBehind(s link.Slot) bool {
-	_, since := n.views.Peer(s)
-	return !n.caughtUp.Has(s) && n.now > since+guestFor
 }
 
 // Patience is how long a link may take over the next message that was asked of it.

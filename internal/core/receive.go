@@ -94,6 +94,7 @@ func (n *Node) onAdvert(s link.Slot, payload []byte) error {
 	n.hearStrain(s, advert.Flags)
 	n.fetchingPeers.Put(s, advert.Flags&wire.Fetching != 0)
 	n.measureTrips()
+	n.tree.SetTrip(s, n.trip(s))
 	n.tree.Heard(n.now, s, &advert, n.typicalTrip)
 	n.reviewPulling()
 	n.reshape()

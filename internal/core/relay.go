@@ -15,6 +15,8 @@ import (
 const (
 	// shortBatch is the size of an announcement to a neighbour that is waiting to pull.
 	shortBatch = 16
+	// heldUpAfter is the age from which a message has probably got round by other ways.
+	heldUpAfter = 3 * time.Second
 	// maxPushedBacklog is far enough below the scheduler's limit that a flood never costs a link.
 	maxPushedBacklog = 8192
 )
@@ -27,6 +29,7 @@ var (
 // relay is the state of the way forward.
 type relay struct {
 	freshNews, oldNews broadcast.Announcer
+	announceAt         time.Duration // of announcements that cannot wait for the tick
 	births             fifo.Queue[birth]
 	lag                [2]time.Duration // by kind: how long the tree's fresh messages have waited lately
 	backlogAt          time.Duration    // when the tree last brought an old message
@@ -64,7 +67,7 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 	}
 	if age < schedule.FreshFor {
 		n.noteFirst(s)
-	} else if age >= schedule.LongAgo && n.pushingOld.Has(s) {
+	} else if n.eager.Has(s) {
 		n.scheduler.Pace(n.now, s, len(raw))
 	}
 	n.forward(m, n.now-age, s)
@@ -74,14 +77,14 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 // forward pushes a new message on the eager links that take pushes, and announces it to the other neighbours that lack it.
 func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 	n.views.Got(m.Key)
-	holders, searchedFor := n.puller.Arrived(n.now, from, m.Key)
+	holders, searchedFor := n.puller.Arrived(n.now, from, m)
 	lacking, fresh := n.views.Up()&^link.Only(from)&^holders, n.now-born < schedule.FreshFor
 	push := lacking & n.eager
-	if m.Kind() == message.Status {
-		push &^= n.relief(fresh).pullingPeers
+	if fresh && m.Kind() == message.Status {
+		push &^= n.pullingPeers
 	}
-	if n.noteBirth(m.Key, born); !fresh {
-		// An old message is probably not news to a neighbour whose keys this node has yet to search.
+	if n.noteBirth(m.Key, born); n.now-born >= heldUpAfter {
+		// It is probably not news to a neighbour whose keys this node has yet to search.
 		push &= n.level
 		for s := range push.All() { // a link that is far behind fetches at its own pace
 			push.Put(s, n.scheduler.Queued(s) < maxPushedBacklog)
@@ -91,9 +94,7 @@ func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 	if lacking != push {
 		n.announceLater(m.Key, fresh, lacking&^push)
 	}
-	if n.noteTraffic(m, fresh, searchedFor); searchedFor {
-		n.puller.Weigh(len(m.Raw))
-	}
+	n.noteTraffic(m, fresh && !searchedFor)
 }
 
 func (n *Node) announceLater(key message.Key, fresh bool, to link.Set) {
@@ -101,16 +102,29 @@ func (n *Node) announceLater(key message.Key, fresh bool, to link.Set) {
 	if fresh {
 		news = &n.freshNews
 	}
-	// A neighbour that pulls is waiting for the announcement, so it gets smaller batches.
-	if batched := news.Add(key, to); batched == wire.MaxKeys || batched >= shortBatch && to&n.relief(fresh).pullingPeers != 0 {
+	batched := news.Add(key, to)
+	awaited := fresh && to&(n.pullingPeers|n.eager) != 0 // no push is going to bring it there
+	switch {
+	case batched == wire.MaxKeys || awaited && batched >= shortBatch:
 		n.announce()
-	} else if batched == 1 {
+	case awaited:
+		n.announceAt = min(n.announceAt, n.now+shortestTick)
+		n.due = min(n.due, n.announceAt)
+	case batched == 1:
 		n.tickSoon()
+	}
+}
+
+// withdraw announces the fresh messages of one kind that were waiting to be pushed on some links.
+func (n *Node) withdraw(links link.Set, kind message.Kind) {
+	for s := range (links & n.views.Up()).All() {
+		n.scheduler.Withdraw(s, kind, func(key message.Key) { n.announceLater(key, true, link.Only(s)) })
 	}
 }
 
 // announce sends the batched announcements.
 func (n *Node) announce() {
+	n.announceAt = link.Never
 	for t, news := range [...]*broadcast.Announcer{&n.freshNews, &n.oldNews} {
 		if news.Empty() {
 			continue
@@ -133,10 +147,18 @@ func (n *Node) onKeys(s link.Slot, t wire.Type, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	if t != wire.TypeWant {
-		n.offered(s, keys, t)
-		return nil
+	switch t {
+	case wire.TypeHaveFresh:
+		n.offered(s, keys, broadcast.AnnouncedFresh)
+	case wire.TypeHaveOld:
+		n.offered(s, keys, broadcast.AnnouncedOld)
+	default:
+		return n.serve(s, keys)
 	}
+	return nil
+}
+
+func (n *Node) serve(s link.Slot, keys []message.Key) error {
 	const greedSlack = 2048
 	if l := &n.links[s]; l.served/greedSlack != (l.served+len(keys))/greedSlack && l.served > 3*n.everHeld()+greedSlack {
 		return errGreedy
@@ -152,15 +174,15 @@ func (n *Node) onKeys(s link.Slot, t wire.Type, payload []byte) error {
 	return nil
 }
 
-// offered takes keys that a neighbour has.
-func (n *Node) offered(s link.Slot, keys []message.Key, in wire.Type) {
-	fresh := in == wire.TypeHaveFresh
+// offered takes keys that a neighbour has, and returns how many of them the node wants.
+func (n *Node) offered(s link.Slot, keys []message.Key, word broadcast.Word) (wanted int) {
 	for _, key := range keys {
 		if n.holds(key) {
 			n.scheduler.Cancel(s, key)
-		} else if fresh || n.spill.wants(key) {
-			n.lacking.Put(s, n.lacking.Has(s) || in == wire.TypeAnswer)
-			n.puller.Offer(n.now, s, key, fresh, in == wire.TypeAnswer)
+		} else if word == broadcast.AnnouncedFresh || n.spill.wants(key) {
+			n.puller.Offer(n.now, s, key, word)
+			wanted++
 		}
 	}
+	return wanted
 }

@@ -49,8 +49,8 @@ func (n *Node) Synced(now time.Duration, err error) {
 		// A send goes out only once it is saved, so that one which failed does not turn up elsewhere.
 		if asked := n.unsaved[m.Key]; n.firstSave(m.Key) {
 			born := now
-			if m.Kind() == message.Status && n.views.Up() == 0 {
-				born -= schedule.LongAgo // phones that return together must not release a burst of fresh status
+			if m.Kind() == message.Status && n.alone() {
+				born -= schedule.FreshFor // phones that return together must not release a burst of fresh status
 			}
 			n.forward(m, born, link.None)
 			for s := range (asked & n.views.Up() &^ n.pushing).All() {

@@ -26,21 +26,19 @@ const (
 // traffic measures the messages that reach the node. A share is the part of the radio that one copy of them takes.
 type traffic struct {
 	arrivals, statusArrivals int // since the last tick
-	freshBytes, oldBytes     int // of those that spread along the tree
+	freshBytes               int // of those that spread along the tree
 
-	rate, statusRate     float64 // messages a second
-	freshShare, oldShare float64
-	steadyShare          float64 // of fresh traffic, over a longer time
-	peakShare            float64 // of that, fading slowly
+	rate, statusRate float64 // messages a second
+	freshShare       float64
+	steadyShare      float64 // of fresh traffic, over a longer time
+	peakShare        float64 // of that, fading slowly
 }
 
-// noteTraffic counts a new message. What the node fetches to catch up is no load on the tree.
-func (n *Node) noteTraffic(m *message.Message, fresh, searchedFor bool) {
+// noteTraffic counts a new message. Only a fresh one that is spreading, and not fetched to catch up, is a load on the tree.
+func (n *Node) noteTraffic(m *message.Message, spreading bool) {
 	const framingBytes = 30
-	if fresh {
+	if spreading {
 		n.freshBytes += len(m.Raw) + framingBytes
-	} else if !searchedFor {
-		n.oldBytes += len(m.Raw) + framingBytes
 	}
 	if m.Kind() == message.Status {
 		n.statusArrivals++
@@ -61,11 +59,10 @@ func (n *Node) measureTraffic(elapsed float64) {
 	smooth(&n.rate, float64(n.arrivals)/elapsed, elapsed, 1)
 	smooth(&n.statusRate, float64(n.statusArrivals)/elapsed, elapsed, 1)
 	smooth(&n.freshShare, share(n.freshBytes), elapsed, 0.5)
-	smooth(&n.oldShare, share(n.oldBytes), elapsed, 0.5)
 	smooth(&n.steadyShare, n.freshShare, elapsed, 1)
 	smooth(&n.peakShare, n.steadyShare, elapsed, 10)
 	n.peakShare = max(n.peakShare, n.steadyShare)
-	n.arrivals, n.statusArrivals, n.freshBytes, n.oldBytes = 0, 0, 0, 0
+	n.arrivals, n.statusArrivals, n.freshBytes = 0, 0, 0
 }
 
 func (n *Node) deep() bool { return n.tree.Depth() >= paceDepth }
@@ -76,7 +73,6 @@ func (n *Node) reviewPacing() {
 	heavy := n.steadyShare >= heavyShare && n.pressure() < 2*joinAt
 	n.scheduler.Paced = n.deep() || heavy || n.shortage() > 1 && n.pressure() < 2*joinAt
 	n.scheduler.Trunk = n.tree.Height() >= tree.TrunkHeight || heavy
-	n.scheduler.Guests = n.guests()
 	n.scheduler.Share = n.backlogShare()
 }
 

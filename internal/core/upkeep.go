@@ -14,6 +14,8 @@ const (
 	idleTick     = time.Second
 	// busyRate is the messages a second above which a silent link costs enough to be worth watching closely.
 	busyRate = 8
+	// fewLinks is the number of sound links at which a node under traffic dials for a silent one before closing it.
+	fewLinks = 2
 )
 
 var FragileTick = 300 * time.Millisecond
@@ -60,7 +62,10 @@ func (n *Node) upkeep() {
 		n.tree.Tick(n.now)
 		n.reshape()
 	}
-	n.due = min(n.tickAt, n.watchAt, n.tree.Due())
+	if n.now >= n.announceAt {
+		n.announce()
+	}
+	n.due = min(n.tickAt, n.watchAt, n.announceAt, n.tree.Due())
 }
 
 // tick announces, keeps the promise to be heard, and takes stock.
@@ -95,7 +100,7 @@ func (n *Node) slack(s link.Slot) time.Duration {
 }
 
 // watch finds the links that have stopped keeping their promise. The tree goes round such a link at
-// once. It is closed soon if the node has no other way to the root, and otherwise given longer.
+// once. It is closed soon if the node has no other way to the root, or others are going too, and otherwise given longer.
 func (n *Node) watch() {
 	n.watchAt = link.Never
 	for s := range n.views.Up().All() {
@@ -106,7 +111,7 @@ func (n *Node) watch() {
 			}
 			if n.tree.Bridges(n.now).Has(s) {
 				limit = limit + 200*time.Millisecond
-			} else if n.tree.Orphan() {
+			} else if n.tree.Orphan() || n.silent.Len() > 1 {
 				limit = 2*limit + 200*time.Millisecond
 			} else {
 				limit = 4*limit + time.Second
@@ -128,4 +133,8 @@ func (n *Node) setSilent(s link.Slot, silent bool) {
 	n.tree.Silent(n.now, s, silent)
 	n.reshape()
 	n.puller.Wake()
+	// The links of a phone that moves break within seconds of each other, which is about what a dial takes.
+	if silent && n.rate >= busyRate && (n.views.Up()&^n.silent).Len() <= fewLinks {
+		n.views.Seek(n.now)
+	}
 }

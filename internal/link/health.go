@@ -17,6 +17,7 @@ type Health struct {
 	HeardAt   time.Duration
 	Gap       time.Duration // the peer's promise
 	RoundTrip time.Duration
+	LeastTrip time.Duration // the quickest seen, when the radios had no queue
 
 	measured    bool
 	stamped     bool
@@ -26,7 +27,7 @@ type Health struct {
 
 // NewHealth is the health of a link that has just come up.
 func NewHealth(now time.Duration) Health {
-	return Health{HeardAt: now, Gap: MaxGap, RoundTrip: firstRoundTrip}
+	return Health{HeardAt: now, Gap: MaxGap, RoundTrip: firstRoundTrip, LeastTrip: firstRoundTrip}
 }
 
 // Overdue is how long ago the peer's next frame should have come. It is negative until then.
@@ -61,11 +62,12 @@ func (h *Health) Observe(now time.Duration, c Clock) (receivedUntil time.Duratio
 	sample := min(max(since-time.Duration(c.HeldMs-1)*time.Millisecond, time.Millisecond), maxRoundTrip)
 	switch {
 	case !h.measured:
-		h.RoundTrip, h.measured = sample, true
+		h.RoundTrip, h.LeastTrip, h.measured = sample, sample, true
 	case sample > h.RoundTrip: // quick to grow, because a low guess closes good links
 		h.RoundTrip += (sample - h.RoundTrip) / 2
 	default:
 		h.RoundTrip += (sample - h.RoundTrip) / 4
 	}
+	h.LeastTrip = min(h.LeastTrip, sample)
 	return now - since - time.Millisecond
 }

@@ -26,6 +26,7 @@ const (
 	MaxBodyBytes  = 2048
 	OverheadBytes = bodyAt + ed25519.SignatureSize
 	MaxBytes      = OverheadBytes + MaxBodyBytes
+	TypicalBytes  = 600 // stands in for the size of a message that has not been read
 
 	timeAt   = 1
 	originAt = timeAt + 4

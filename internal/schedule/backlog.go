@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"time"
 
 	"floodlight.example/floodlight/internal/link"
@@ -12,8 +13,6 @@ const (
 	maxQueued = 1 << 15
 	// starveAfter is how many messages may pass a waiting class before it gets one in.
 	starveAfter = 8
-	// typicalBytes stands in for the size of a message that has not been read yet.
-	typicalBytes = 600
 )
 
 // backlog is the part of a link's state that exists only while messages wait.
@@ -23,7 +22,6 @@ type backlog struct {
 	queued map[message.Key]struct{} // a key that has left this is skipped when its turn comes
 	since  time.Duration
 	count  int
-	wanted int // entries that the neighbour asked for
 }
 
 // Cancel takes a message out of a link's queue, because the neighbour turns out to have it.
@@ -33,27 +31,24 @@ func (s *Scheduler) Cancel(slot link.Slot, key message.Key) {
 	}
 }
 
-// Withdraw takes the pushes of fresh status, of old, or of both out of a link's queue, and passes each to announce instead.
-func (s *Scheduler) Withdraw(now time.Duration, slot link.Slot, freshOnes, oldOnes bool, announce func(key message.Key, fresh bool)) {
-	b := s.outlets[slot].backlog
+// Withdraw takes the pushes of fresh messages of one kind out of a link's queue, and passes each to announce instead.
+func (s *Scheduler) Withdraw(slot link.Slot, kind message.Kind, announce func(key message.Key)) {
+	b, c := s.outlets[slot].backlog, fresh
 	if b == nil {
 		return
 	}
-	for c := fresh; c < classes; c++ {
-		if c == fresh && !freshOnes || c > fresh && !oldOnes {
-			continue
-		}
-		var kept fairQueue
-		for len(b.queues[c].lanes) > 0 {
-			e := b.queues[c].pop()
-			if e.bytes == 0 || e.key.Kind() == message.SOS {
-				kept.push(e)
-			} else if s.leave(slot, e) {
-				announce(e.key, now-e.born < FreshFor)
-			}
-		}
-		b.queues[c] = kept
+	if kind == message.SOS {
+		c = freshSOS
 	}
+	var kept fairQueue
+	for len(b.queues[c].lanes) > 0 {
+		if e := b.queues[c].pop(); e.bytes == 0 {
+			kept.push(e)
+		} else if s.leave(slot, e) {
+			announce(e.key)
+		}
+	}
+	b.queues[c] = kept
 	s.ready.Put(slot, true)
 }
 
@@ -62,9 +57,7 @@ func (s *Scheduler) leave(slot link.Slot, e entry) bool {
 	b := s.outlets[slot].backlog
 	_, wanted := b.queued[e.key]
 	delete(b.queued, e.key)
-	if b.count--; e.bytes == 0 {
-		b.wanted--
-	}
+	b.count--
 	return wanted
 }
 
@@ -77,9 +70,7 @@ func (s *Scheduler) enqueue(slot link.Slot, c class, e entry) {
 		s.node.Overflowed(slot)
 		return
 	}
-	if o.backlog.count++; e.bytes == 0 {
-		o.backlog.wanted++
-	}
+	o.backlog.count++
 	o.backlog.queued[e.key] = struct{}{}
 	o.backlog.queues[c].push(e)
 	s.waiting.Put(slot, true)
@@ -124,7 +115,8 @@ func (s *Scheduler) pick(now time.Duration, o *outlet) (class, bool) {
 	for len(o.backlog.queues[first].lanes) == 0 {
 		first++
 	}
-	if !s.mayGo(now, o, first, max(int(o.backlog.queues[first].peek().bytes), typicalBytes)) {
+	// A message that was asked for has not been read yet, and is probably like the last.
+	if !s.mayGo(now, o, first, cmp.Or(int(o.backlog.queues[first].peek().bytes), o.lastBytes, message.TypicalBytes)) {
 		if s.paced(first) && now < o.paceAt {
 			s.due = min(s.due, o.paceAt)
 		}

@@ -7,43 +7,33 @@ import (
 	"floodlight.example/floodlight/internal/message"
 )
 
-// A message's age is how long it has waited, over all its hops. Time in flight is left out, so that
-// these limits do not depend on the size of the mesh.
-const (
-	// FreshFor is the age until which a message is fresh.
-	FreshFor = 3 * time.Second
-	// LongAgo is the age from which it is part of some phone's history, and no longer one that was held up on its way.
-	LongAgo = 12 * time.Second
-)
+// FreshFor is the age until which a message is fresh: on its way round the mesh, with a deadline to meet.
+// After that it is old, and part of some phone's history. An age is how long a message has waited, over all
+// its hops. Time in flight is left out, so that the limit does not depend on the size of the mesh.
+//
+// Fresh messages go in the order that they came. To put the newest first would make the oldest miss its deadline.
+const FreshFor = 30 * time.Second
 
 // class is a message's priority on one link. The most urgent is first.
 type class uint8
 
 const (
 	freshSOS      class = iota
-	fresh               // status, and an SOS that was held up or asked for
-	oldSOS              // pushed, from some phone's history
-	delayed             // status that was held up
+	fresh               // status, and an old SOS that was asked for
+	oldSOS              // pushed
 	wantedBacklog       // what the neighbour asked for
 	pushedBacklog       // what spreads along the tree
 	classes
 )
 
 func (s *Scheduler) classOf(slot link.Slot, kind message.Kind, age time.Duration, pushed bool) class {
-	switch sos, guest := kind == message.SOS, s.Guests.Has(slot); {
-	case sos && age < FreshFor:
+	switch sos, old := kind == message.SOS, age >= FreshFor; {
+	case sos && !old:
 		return freshSOS
-	case sos && pushed && age >= LongAgo:
+	case sos && pushed:
 		return oldSOS
-	case !sos && !pushed && s.Pullers.Has(slot):
-		if age >= LongAgo {
-			return delayed
-		}
-		return wantedBacklog
-	case !guest && (sos || age < FreshFor):
+	case !s.Guests.Has(slot) && (sos || !old):
 		return fresh
-	case !guest && age < LongAgo:
-		return delayed
 	case pushed:
 		return pushedBacklog
 	}

@@ -27,7 +27,7 @@ type Load struct{ Fresh, All time.Duration }
 
 func (m *meter) noteWait(c class, wait time.Duration) {
 	if m.longestWait.All = max(m.longestWait.All, wait); c <= fresh {
-		m.longestWait.Fresh = max(m.longestWait.Fresh, min(wait, FreshFor))
+		m.longestWait.Fresh = max(m.longestWait.Fresh, wait)
 	}
 }
 

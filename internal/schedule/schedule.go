@@ -1,7 +1,7 @@
 // Package schedule decides what a node's radio sends next.
 //
-// Control goes first, then fresh SOS, fresh status, old SOS, status that was held up, and last backlog. No
-// class starves. Priority ends at the radio's queue, so each class may fill only a few milliseconds of it.
+// Control goes first, then fresh SOS, fresh status, old SOS, and last other backlog. No class
+// starves. Priority ends at the radio's queue, so each class may fill only a few milliseconds of it.
 // Queues hold keys, not messages, and catch-up makes good whatever a full queue turns away.
 package schedule
 
@@ -27,10 +27,11 @@ type Node interface {
 
 type outlet struct {
 	stream
-	backlog  *backlog
-	bulk     bool          // the last message written was backlog
-	servedAt time.Duration // when it last got a status
-	paceAt   time.Duration // when paced backlog may go on
+	backlog   *backlog
+	bulk      bool          // the last message written was backlog
+	lastBytes int           // of the last message written
+	servedAt  time.Duration // when it last got a status
+	paceAt    time.Duration // when paced backlog may go on
 
 	drainedBytes int     // since the last reading
 	rate         float64 // bytes a second
@@ -38,13 +39,14 @@ type outlet struct {
 
 // Scheduler owns everything that a node sends on its links.
 type Scheduler struct {
-	unsent  link.Set // links with bytes for the radio
-	waiting link.Set // links with a backlog
-	ready   link.Set // those of them that may be able to move
-	due     time.Duration
-	outlets []outlet
-	port    radio.Port
-	node    Node
+	unsent   link.Set // links with bytes for the radio
+	waiting  link.Set // links with a backlog
+	ready    link.Set // those of them that may be able to move
+	due      time.Duration
+	sosUntil time.Duration // see busyLinks
+	outlets  []outlet
+	port     radio.Port
+	node     Node
 
 	windows, packs [classes]int // bytes in the radio, and in one frame
 	frameBytes     int
@@ -53,9 +55,6 @@ type Scheduler struct {
 
 	// Order is the links in the order that they are served.
 	Order []link.Slot
-	// Pullers are links to neighbours that are overloaded. They get the status that has waited longest first,
-	// since to put the newest first would make the oldest miss its deadline.
-	Pullers link.Set
 	Pacing
 	meter
 }
@@ -93,7 +92,9 @@ func (s *Scheduler) Drained(slot link.Slot, bytes int) {
 func (s *Scheduler) SentAt(slot link.Slot) time.Duration { return s.outlets[slot].sentAt }
 
 // Open reports whether the link has room for control traffic that can wait.
-func (s *Scheduler) Open(slot link.Slot) bool { return s.outlets[slot].load() < s.windows[freshSOS] }
+func (s *Scheduler) Open(slot link.Slot) bool {
+	return s.outlets[slot].load() < max(s.windows[freshSOS], 2*message.MaxBytes)
+}
 
 // Queued is the number of messages that wait for a link.
 func (s *Scheduler) Queued(slot link.Slot) int {
@@ -141,13 +142,15 @@ func (s *Scheduler) write(now time.Duration, slot link.Slot, c class, m *message
 	if o.unsent() > 0 && (o.unsent()+len(m.Raw) > s.packs[c] || s.Paced && o.bulk != (c > fresh)) {
 		s.emit(now, slot)
 	}
-	o.bulk = c > fresh
+	o.bulk, o.lastBytes = c > fresh, len(m.Raw)
 	out := o.buffer()
 	*out = wire.AppendMessage(*out, now-born, m.Raw)
 	s.unsent.Put(slot, true)
 	if m.Kind() == message.Status {
 		s.statusBytes += len(m.Raw)
 		o.servedAt = now
+	} else if c == freshSOS {
+		s.sosUntil = now + stuckAfter
 	}
 	s.charge(now, o, c, len(m.Raw))
 }

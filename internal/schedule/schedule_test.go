@@ -172,7 +172,7 @@ func TestRandomTraffic(t *testing.T) {
 				r.Cancel(s, m.Key)
 				excused[m.Key] = true
 			case n < 5:
-				r.Withdraw(r.now, s, n == 3, true, func(key message.Key, _ bool) { owed[s][key]-- })
+				r.Withdraw(s, message.Kind(n%2), func(key message.Key) { owed[s][key]-- })
 			case n < 7:
 				r.Paced, r.Trunk, r.Share, r.Guests = random.IntN(2) == 0, random.IntN(2) == 0, 0.2, link.Set(random.IntN(1<<slots))
 			case n < 10:

@@ -11,61 +11,69 @@ const (
 	// A frame of fresh messages takes at most this much airtime, since every hop waits for all of it.
 	// Backlog is packed tighter: each frame is a chance of a retry, which holds up the frames behind.
 	freshPackMicros, backlogPackMicros = 600, 1600
-	leastPackBytes                     = 700
+	// Messages go in runs of leastPackBytes even where frames are smaller, so that few frames are part empty.
+	leastPackBytes = 700
 
-	// busyLinks is how many links may have status in a slow radio at once.
+	// busyLinks is how many links may have status in a slow radio at once. While SOS is passing, it counts as one.
 	busyLinks = 3
 	// stuckAfter is how long a link may keep its frames before a slow radio stops waiting for it.
 	stuckAfter = 200 * time.Millisecond
+	// A slow radio is given about slowFrames at a time, shared among the links that wait. A link takes one, and up to linkFrames.
+	slowFrames, linkFrames = 4, 3
 )
 
 // setWindows decides how much of each class may be in the radio, and in one frame.
 func (s *Scheduler) setWindows(limits radio.Limits) {
-	const most, leastSOS = radio.QueueBytes * 3 / 4, 4096
+	const most = radio.QueueBytes * 3 / 4
 	narrow := limits.WindowBytes()
 	wide := narrow
 	if s.fast = narrow > message.MaxBytes; s.fast { // a fast radio can spare the time to keep a few frames in hand
 		wide = min(narrow*5/2, most)
 	}
-	middle := min(wide, 2*narrow)
+	leastSOS := min(4096, s.bytesPerSecond/40)
 	s.windows = [classes]int{
 		freshSOS: min(max(4*narrow, leastSOS), most+1024), fresh: wide,
-		oldSOS: narrow, delayed: middle, wantedBacklog: middle, pushedBacklog: narrow,
+		oldSOS: narrow, wantedBacklog: min(wide, 2*narrow), pushedBacklog: narrow,
 	}
 	for c := range classes {
 		micros := backlogPackMicros
 		if c <= fresh {
 			micros = freshPackMicros
 		}
-		s.packs[c] = min(max(s.bytesPerSecond*micros/1e6, leastPackBytes), s.frameBytes)
+		s.packs[c] = max(min(s.bytesPerSecond*micros/1e6, s.frameBytes), leastPackBytes)
 	}
 }
 
 // mayGo reports whether a link takes a message of this class and size now.
 func (s *Scheduler) mayGo(now time.Duration, o *outlet, c class, bytes int) bool {
-	return o.load() < s.window(o, c) && (c == freshSOS || s.hasAir(now)) && s.inPace(now, o, c, bytes)
-}
-
-// window is the bytes under which a link takes another message. A frame needs airtime at one end and
-// then at the other, so one at a time is half the rate: too slow for a neighbour that has much to fetch.
-func (s *Scheduler) window(o *outlet, c class) int {
-	const much = 16
-	if !s.fast && o.backlog != nil && o.backlog.wanted >= much && s.waiting.Len() == 1 {
-		return s.windows[freshSOS]
+	room := o.load() < s.windows[c]
+	if !s.fast {
+		room = (room || o.load()+bytes <= s.slowWindow(o, c, bytes)) && (c == freshSOS || s.hasAir(now, o))
 	}
-	return s.windows[c]
+	return room && s.inPace(now, o, c, bytes)
 }
 
-// hasAir keeps a slow radio to a few frames at a time over all its links, since SOS queues behind them all.
+// slowWindow is the bytes that a link may have in a radio whose window holds less than a message. A frame needs
+// airtime at one end and then at the other, so one at a time is half the rate. But SOS queues behind them all.
+func (s *Scheduler) slowWindow(o *outlet, c class, bytes int) int {
+	const framing = 16
+	sharing := s.waiting.Len()
+	if o.backlog == nil {
+		sharing++
+	}
+	return min(max(slowFrames/sharing, 1), linkFrames) * max(bytes+framing, s.packs[c])
+}
+
+// hasAir keeps a slow radio to a few links at a time, since SOS queues behind the frames of them all.
 // A link that has not moved for a while is stuck on its neighbour, and holds up nobody else.
-func (s *Scheduler) hasAir(now time.Duration) bool {
-	if s.fast {
-		return true
-	}
+func (s *Scheduler) hasAir(now time.Duration, own *outlet) bool {
 	busy := 0
+	if now < s.sosUntil {
+		busy++
+	}
 	for _, slot := range s.Order {
 		o := &s.outlets[slot]
-		if stuckAt := o.sentAt + stuckAfter; o.load() >= s.windows[fresh] && (now < stuckAt || o.unsent() > 0 && o.inRadio < s.windows[fresh]) {
+		if stuckAt := o.sentAt + stuckAfter; o != own && o.load() >= s.windows[fresh] && (now < stuckAt || o.unsent() > 0 && o.inRadio < s.windows[fresh]) {
 			if busy++; busy == busyLinks {
 				s.due = min(s.due, max(stuckAt, now+stuckAfter/4))
 				return false

@@ -1,7 +1,6 @@
 package tree_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -67,27 +66,7 @@ func (m *mesh) calm() {
 	m.run(30 * time.Second)
 }
 
-// quickDelay keeps a round trip under a heartbeat. A slower link quotes tolls that are out of date, and may
-// have a phone change parents at each heartbeat for ever.
-const quickDelay = tree.Heartbeat * 2 / 5
-
-func (p *phone) hasSlowLink() bool {
-	return slices.ContainsFunc(p.ends[:], func(e *end) bool { return e != nil && e.delay > quickDelay })
-}
-
-func (m *mesh) quicken() {
-	for _, p := range m.phones {
-		for _, e := range p.ends {
-			if e != nil {
-				e.delay = min(e.delay, quickDelay)
-			}
-		}
-	}
-	m.run(30 * time.Second)
-}
-
 // With no loops, neighbours that all share a label and agree on their links make one spanning tree a piece.
-// A slow link excuses one thing: that a parent has not yet heard of a child's coming or going.
 func (m *mesh) checkSpanning() {
 	roots := map[uint32]int{}
 	for _, p := range m.phones {
@@ -99,8 +78,8 @@ func (m *mesh) checkSpanning() {
 				continue
 			}
 			far := e.far.at
-			branch, excused := m.parent(p) == far || m.parent(far) == p, m.parent(p) != far && far.hasSlowLink()
-			if p.Eager().Has(e.slot) != branch && !excused || m.label(p) != m.label(far) {
+			branch := m.parent(p) == far || m.parent(far) == p
+			if p.Eager().Has(e.slot) != branch || m.label(p) != m.label(far) {
 				m.t.Fatalf("%v and %v have not settled:\n%v", p, far, m)
 			}
 		}
@@ -124,8 +103,6 @@ func TestNoLoopEverAndOneTreeInTheEnd(t *testing.T) {
 				m.run(step << m.random.IntN(6))
 			}
 			m.calm()
-			m.checkSpanning()
-			m.quicken()
 			m.checkSpanning()
 		})
 	}

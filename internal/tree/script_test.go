@@ -139,11 +139,32 @@ func TestPhoneDoesNotKeepGoingBackToALateParent(t *testing.T) {
 	m.link(0, 1, 600*time.Millisecond)
 	m.perform([]string{"link", "b-e", "a-c-d-e"})
 	m.perform([]string{"toll", "d", "30"})
+	m.wantSettled()
+}
+
+// Phone d is the cheaper child of whichever of a and b has not yet heard that it has left.
+func TestPhoneWithSlowLinksKeepsItsParent(t *testing.T) {
+	m := meshLedByFirst(t, 8)
+	m.perform([]string{"link", "a-c", "a-g", "b-e", "b-f"})
+	m.link(0, 1, 80*time.Millisecond)
+	m.link(1, 3, 640*time.Millisecond)
+	m.perform([]string{"link", "d-h"})
+	m.run(10 * time.Second)
+	m.link(0, 3, 640*time.Millisecond)
+	m.run(10 * time.Second)
+	m.perform([]string{"toll", "b", "5"})
+	m.run(time.Second)
+	m.perform([]string{"toll", "b", "0"})
+	m.wantSettled()
+}
+
+func (m *mesh) wantSettled() {
+	m.t.Helper()
 	m.run(10 * time.Second)
 	settled := m.String()
 	for range 300 {
 		if m.run(step); m.String() != settled {
-			t.Fatalf("the tree went from\n%vto\n%v", settled, m)
+			m.t.Fatalf("the tree went from\n%vto\n%v", settled, m)
 		}
 	}
 }

@@ -31,6 +31,7 @@ const (
 type neighbour struct {
 	wire.Advert
 	addr       radio.Addr
+	trip       time.Duration
 	advancedAt time.Duration // when its heartbeat last moved on
 	inStepAt   time.Duration // when it last had this node's root, and nearly its heartbeat
 	loopedAt   time.Duration // when its link last ceased to be a bridge
@@ -66,6 +67,7 @@ type Tree struct {
 	graceEnds  time.Duration
 	lateAfter  time.Duration // when the grace for the present heartbeat ended, or would have
 	roundTrip  time.Duration // typical of its links
+	quotedAt   time.Duration // from when tolls allow for its last change of parent
 	expiryLag  time.Duration
 	shrunkAt   time.Duration // since when the root's cluster has been far too small for its rank
 	buried     [4]grave
@@ -138,6 +140,9 @@ func (t *Tree) Heard(now time.Duration, s link.Slot, a *wire.Advert, roundTrip t
 	t.review(now)
 }
 
+// SetTrip gives a link's round trip.
+func (t *Tree) SetTrip(s link.Slot, trip time.Duration) { t.neighbours[s].trip = trip }
+
 // SetGraft asks a neighbour outside the tree to push to this node, or to stop.
 func (t *Tree) SetGraft(s link.Slot, on bool) {
 	t.asked.Put(s, on)
@@ -207,6 +212,10 @@ func (t *Tree) review(now time.Duration) {
 		t.found(now, wire.Label{Rank: rank(t.size), Root: t.rand.Uint32()})
 		t.reviewLabel(now)
 	}
+	if t.parent != was && was != link.None && t.parent != link.None {
+		// A child is quoted less than a stranger, so until both have heard of the move, going back looks cheaper.
+		t.quotedAt = now + 2*max(t.neighbours[was].trip, t.neighbours[t.parent].trip)
+	}
 	t.orphan, t.adrift = !t.root && !t.kin().Has(t.parent), 0
 	if t.orphan {
 		t.adrift = adriftHops
@@ -243,6 +252,11 @@ func (t *Tree) reviewParent(now time.Duration) {
 		nearer := n.Distance < t.distance || n.Distance == t.distance && n.addr < t.addr
 		// To go back to a neighbour that is always late would be to change parents twice a heartbeat.
 		feasible.Put(s, n.Beat == t.beat && nearer && (cutOff || n.advancedAt <= t.lateAfter) && !t.children.Has(s))
+	}
+	if now < t.quotedAt && !cutOff {
+		if feasible = 0; ahead.Has(t.parent) {
+			ahead = link.Only(t.parent)
+		}
 	}
 	if ahead == 0 {
 		t.graceEnds = link.Never

@@ -30,11 +30,11 @@ const (
 	Graft                                // the sender wants messages pushed on this link for now
 	Stale                                // the root's heartbeat has stopped reaching the sender
 	CaughtUp                             // the sender has all that the receiver had when they linked
-	Swamped                              // the sender's radio cannot carry a copy of the traffic for each of its tree links
-	Pulling                              // the sender will ask for the old status that it needs, so push it none
+	Swamped                              // goes with Overrun, for nodes that take status as old after 3 s
+	Pulling                              // goes with PullingFresh, likewise
 	Fetching                             // the sender may be about to get old messages from elsewhere
-	Overrun                              // as Swamped, for fresh traffic alone
-	PullingFresh                         // as Pulling, for fresh status
+	Overrun                              // the sender's radio cannot carry a copy of the fresh traffic for each of its tree links
+	PullingFresh                         // the sender will ask for the fresh status that it needs, so push it none
 )
 
 // Hubs sums up a set of phones by the greatest and the least of their tags, which is enough to tell

@@ -76,21 +76,30 @@ func ParsePulse(payload []byte) (time.Duration, error) {
 	return time.Duration(payload[0]) * pulseUnit, nil
 }
 
-// MaxAge is the greatest age on the wire. It stands for any age that a node no longer remembers.
-const MaxAge = (1<<14 - 1) * time.Millisecond
+// An age travels in milliseconds up to exactAge, and from there in steps of coarseStep.
+const (
+	exactAge, coarseStep = 3 * time.Second, 3 * time.Millisecond
+	exactSteps, maxSteps = uint64(exactAge / time.Millisecond), 1<<14 - 1
+
+	// MaxAge is the greatest age on the wire. It stands for any age that a node no longer remembers.
+	MaxAge = exactAge + time.Duration(maxSteps-exactSteps)*coarseStep
+)
 
 // AppendMessage appends the record for an encoded message that has waited for age in all.
 func AppendMessage(to []byte, age time.Duration, raw []byte) []byte {
 	var buffer [binary.MaxVarintLen16]byte
-	ms := binary.AppendUvarint(buffer[:0], uint64(min(max(age, 0), MaxAge).Round(time.Millisecond).Milliseconds()))
-	return append(append(AppendHeader(to, TypeMessage, len(ms)+len(raw)), ms...), raw...)
+	age = min(max(age, 0), MaxAge)
+	exact := min(age, exactAge)
+	steps := binary.AppendUvarint(buffer[:0], uint64(exact.Round(time.Millisecond)/time.Millisecond+(age-exact).Round(coarseStep)/coarseStep))
+	return append(append(AppendHeader(to, TypeMessage, len(steps)+len(raw)), steps...), raw...)
 }
 
 // ParseMessage splits a message record.
 func ParseMessage(payload []byte) (age time.Duration, raw []byte, err error) {
 	r := reader{rest: payload}
-	age = time.Duration(r.uvarint(uint64(MaxAge.Milliseconds()))) * time.Millisecond
-	return age, r.rest, r.err
+	steps := r.uvarint(maxSteps)
+	exact := min(steps, exactSteps)
+	return time.Duration(exact)*time.Millisecond + time.Duration(steps-exact)*coarseStep, r.rest, r.err
 }
 
 // reader takes fields off a payload. After the first failure it yields zeros, and err is set.
