@@ -71,6 +71,7 @@ Indexing only keyed messages is no way out. A careful client keys every send, an
 an unkeyed message twice too. So tags go into the same tree in batches by arrival, with a Bloom filter for
 each batch. The filters are half of the memory at 5 million, and I take the search through all 153 of them
 to be why a relay's calls take 11 µs there against 6.5. That is a miss of "no slower", by 2% of a relay's budget.
+The filters have since [moved to the disk](node-cost.md#taking-the-index-out-of-memory).
 
 A page's checksum is kept in its parent, so a stale page fails just as a damaged one does. That is what
 makes a copy of a running node's folder safe. The only cure is a whole rebuild, 10 s at 5 million, with the
