@@ -109,7 +109,7 @@ func (n *Node) watch() {
 			if !n.silent.Has(s) {
 				n.setSilent(s, true)
 			}
-			if n.tree.Bridges(n.now).Has(s) {
+			if n.tree.Bridges().Has(s) {
 				limit = limit + 200*time.Millisecond
 			} else if n.tree.Orphan() || n.silent.Len() > 1 {
 				limit = 2*limit + 200*time.Millisecond

@@ -140,11 +140,7 @@ func (v *Views) myMove(now time.Duration, p *peer) bool {
 	return len(v.slots) <= fewSlots || now-p.apartSince >= thinFor || v.rand.IntN(min(int(p.common())+1, v.rivals())+1) < 2
 }
 
-var NovelFirst, NovelHold = true, true
-var LooseDials, SeekerDials, MostSeekers, FreshDials, YoungDial, Novel = 0.2, 1.0, 4.0, 0.2, 0.5, 0.7
-var Contention = 0.5
-var Starved, StarvedDials = 1.5, 2.0
-var SeekLead = 2.0
+var LooseDials, SeekerDials, MostSeekers, Novel = 0.2, 1.0, 4.0, 0.7
 
 // cutForWaiter ends a link's turn for a phone that has waited long and does not call, and reports whether it did.
 func (v *Views) cutForWaiter(now time.Duration) bool {
@@ -183,7 +179,7 @@ func (v *Views) overdue(now time.Duration, p *peer) bool {
 // piece that waits, so the odds keep the cuts of a whole crowd slower than its pieces can join up again.
 func (v *Views) drawLots(now time.Duration) {
 	wait, entrants := LongestWait, 0.0
-	if v.looped(now) {
+	if v.tree.Loops(now) != 0 {
 		wait = LoopWait
 	}
 	for i := range v.passive {
@@ -201,8 +197,10 @@ func (v *Views) drawLots(now time.Duration) {
 
 func (v *Views) novel(p *peer) bool { return v.up != 0 && v.novelty(p, nil) >= Novel }
 
-// looped reports whether the node has a link that is no bridge.
-func (v *Views) looped(now time.Duration) bool { return v.up&^v.tree.Bridges(now) != 0 }
+// scarce reports whether the node can make room only by splitting its piece. Until its label has settled, it cannot tell.
+func (v *Views) scarce(now time.Duration) bool {
+	return len(v.slots) <= 2 || v.turns.crowded(now) || v.tree.Bridges() == v.up && v.tree.Settled(now)
+}
 
 // rivals counts this node and the phones of its piece in range that have room for a dial too.
 func (v *Views) rivals() int {

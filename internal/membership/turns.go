@@ -31,6 +31,8 @@ var (
 	AdmitWait = 1500 * time.Millisecond
 )
 
+var SplitWait = 5 * time.Second
+
 // turns is the state of a node that has more pieces to join than slots.
 type turns struct {
 	shed         bool // it needs a slot, so its children should find other parents
@@ -74,7 +76,7 @@ func (v *Views) hold(now time.Duration, s link.Slot, waiter *peer) hold {
 	const heavyFactor, heavyPhones = 3, 8
 	p := v.find(v.slots[s].peer)
 	switch narrow := p != nil && p.narrow(); {
-	case !v.tree.Bridges(now).Has(s):
+	case v.tree.Loops(now).Has(s):
 		return holdLoop
 	case v.tree.LeadsOn(s) && (narrow || v.turns.crowded(now)):
 		return holdHub
@@ -135,6 +137,9 @@ func (v *Views) endTurn(now time.Duration, waiter *peer) bool {
 	if s == link.None || v.jumpsQueue(now, waiter) {
 		return false
 	}
+	if h != holdLoop && !v.scarce(now) && now < waiter.apartSince+SplitWait {
+		return false
+	}
 	p, limit := v.find(v.slots[s].peer), LongestRound
 	if h == holdHub && p != nil && p.lone() {
 		limit = LongestHubRound
@@ -175,7 +180,7 @@ func (v *Views) parted(now time.Duration, s link.Slot, p *peer, how ending) {
 	switch {
 	case how == wentSilent && !v.steady(now, p): // it has probably gone
 		p.scan = min(p.scan, v.scans-2)
-	case v.tree.Bridges(now).Has(s):
+	case !v.tree.Loops(now).Has(s) && (v.tree.Bridges().Has(s) || v.scarce(now)):
 		v.enlist(now, p)
 		p.Piece, p.Flags, p.Free = uint8(bits.Len32(sl.beyond)), p.Flags&^wire.CanMakeRoom, 1
 		if how == closedThere || p.crowded() {
@@ -197,7 +202,7 @@ func (v *Views) admit(now time.Duration, caller radio.Addr) bool {
 		v.evictAt = max(v.evictAt, now) + evictSpacing
 		return true
 	}
-	p, scarce := v.entry(now, caller), len(v.slots) <= 2 || !v.looped(now) || v.turns.crowded(now)
+	p, scarce := v.entry(now, caller), v.scarce(now)
 	if p.calledAt = now; p.apartSince == link.Never {
 		// Scans of a few beacons can miss it for a long time. If it calls again, it is believed.
 		if scarce {

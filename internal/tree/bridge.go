@@ -34,11 +34,16 @@ func (t *Tree) sumExits() (sum uint32) {
 }
 
 // Bridges is the links that cannot close without splitting the piece, or undoing a merge that has only begun.
-func (t *Tree) Bridges(now time.Duration) (bridges link.Set) {
-	for s := range t.up.All() {
-		bridges.Put(s, now < t.neighbours[s].loopedAt+LoopAfter || t.bridges.Has(s))
+func (t *Tree) Bridges() link.Set { return t.bridges }
+
+// Loops is the links that surely can, although the tree may have to be mended.
+func (t *Tree) Loops(now time.Duration) (loops link.Set) {
+	for s := range (t.up &^ t.bridges).All() {
+		n := &t.neighbours[s]
+		large := s == t.parent && t.size > promptSize || t.children.Has(s) && n.Size > promptSize
+		loops.Put(s, !large && now >= n.loopedAt+LoopAfter)
 	}
-	return bridges
+	return loops
 }
 
 // LoopAfter covers the moments in which only one end of a link has counted it.

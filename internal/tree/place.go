@@ -9,11 +9,6 @@ import (
 	"floodlight.example/floodlight/internal/wire"
 )
 
-// settleAfter is how long a label must last before it says anything about who is joined to whom.
-const settleAfter = 2 * Heartbeat
-
-var SettleBase, SettleF = 1e8, 1.0
-
 // Place is where a node stands in its tree.
 type Place struct {
 	Beacon wire.Beacon // without what membership adds
@@ -49,13 +44,19 @@ func (t *Tree) Place(now time.Duration) Place {
 		FullToll: uint8(min(t.tollAt(t.liveChildren().Len()), math.MaxUint8)),
 		Bar:      uint16(min(bar(second), wire.MaxBar)),
 	}
-	if now >= t.labelledAt+min(settleAfter, time.Duration(SettleBase+SettleF*float64(max(t.span, t.Depth()))*float64(t.roundTrip))) {
+	if t.Settled(now) {
 		p.Beacon.Flags |= wire.Settled
 	}
 	if !t.rooted(now) {
 		p.Beacon.Flags |= wire.Unrooted
 	}
 	return p
+}
+
+// Settled reports whether the node's label has had time to cross its piece.
+func (t *Tree) Settled(now time.Duration) bool {
+	const least, longest = 130 * time.Millisecond, 2 * Heartbeat
+	return now >= t.labelledAt+min(least+time.Duration(max(t.span, t.Depth()))*t.roundTrip, longest)
 }
 
 func (t *Tree) rooted(now time.Duration) bool {
