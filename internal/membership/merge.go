@@ -26,7 +26,7 @@ var (
 	// anything, if it lacks a message that the other has, and in any case.
 	LoopWait, NewsWait, LongestWait = 3 * time.Second, 5 * time.Second, 20 * time.Second
 	// CutSpacing is the mean time between such cuts among all the phones in range, in dials.
-	CutSpacing                                                               = 1.7
+	CutSpacing                                                               = 3.0
 	RestDials, RestShare, HubRest, CallerPatience                            = 0.3, 0.25, 2.0, 3.5
 	RoomyLead, NovelLead, NewsLead, NewsRate, AgePenalty, FailPenalty, Noise = 7.0, 8.0, 3.0, 1.0, 1.5, 1.0, 1.5
 	LargerDisplace                                                           = time.Second
@@ -140,7 +140,7 @@ func (v *Views) myMove(now time.Duration, p *peer) bool {
 	return len(v.slots) <= fewSlots || now-p.apartSince >= thinFor || v.rand.IntN(min(int(p.common())+1, v.rivals())+1) < 2
 }
 
-var LooseDials, SeekerDials, MostSeekers, Novel = 0.2, 1.0, 4.0, 0.7
+var LooseDials, SeekerDials, MostSeekers, Novel = 0.7, 1.0, 4.0, 0.8
 
 // cutForWaiter ends a link's turn for a phone that has waited long and does not call, and reports whether it did.
 func (v *Views) cutForWaiter(now time.Duration) bool {
@@ -159,7 +159,7 @@ func (v *Views) cutForWaiter(now time.Duration) bool {
 
 // overdue reports whether a phone is worth splitting the node's own piece for.
 func (v *Views) overdue(now time.Duration, p *peer) bool {
-	if !v.waits(p) || p.calledSince(now-v.dials(CallerPatience)) {
+	if !v.waits(p) || p.calledSince(now-v.dials(CallerPatience)-2*RetryGap) {
 		return false
 	}
 	switch waited, crowded := now-p.apartSince, v.turns.crowded(now); {

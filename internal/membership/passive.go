@@ -96,12 +96,12 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 		v.port.SetFilter(wire.OutOfStep(v.place.Beacon.Root, v.place.Beacon.Beat))
 	case v.filtered:
 		v.port.SetFilter(wire.Foreigners(v.place.Beacon.Root))
-	case (v.scans%4 >= 2 || len(v.slots) <= fewSlots) && v.free() > 0 && !v.dialling() && v.anyApart(now):
-		v.port.SetFilter(wire.Vacancies())
 	default:
 		v.port.SetFilter(radio.Filter{})
 	}
 }
+
+var RetryGap = 250 * time.Millisecond
 
 // entry finds a phone in the passive view, or adds it.
 func (v *Views) entry(now time.Duration, addr radio.Addr) *peer {
@@ -214,7 +214,7 @@ func (v *Views) backOff(now time.Duration, p *peer) {
 		wait = min(time.Duration(p.failures/2)*quickRetry/3, quickRetry)
 		p.failures++
 	}
-	p.retryAt = now + wait/2 + time.Duration(v.rand.Int64N(int64(wait)+1))
+	p.retryAt = now + max(RetryGap-v.dialTime/2, 0) + wait/2 + time.Duration(v.rand.Int64N(int64(wait)+1))
 }
 
 // served restarts the wait of every phone in the piece that has just got a link.

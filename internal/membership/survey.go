@@ -24,6 +24,8 @@ const (
 	recentWitnesses = 32
 )
 
+var NarrowCommon = 3.5
+
 // survey sums up the passive view after a scan.
 type survey struct {
 	witness uint16 // as in the beacon
@@ -89,7 +91,7 @@ func (p *peer) common() float64 {
 // narrow reports whether p has hardly any other neighbours, or shares none with this node.
 func (p *peer) narrow() bool {
 	strayWitnesses := p.circle.witnesses / 7 // tags collide, and phones move
-	return p.Hears <= fewPhones || p.circle.known <= strayWitnesses && p.common() <= narrowCommon
+	return p.Hears <= fewPhones || p.circle.known <= strayWitnesses && p.common() <= NarrowCommon
 }
 
 // lone reports whether no phone nearby could stand in for this node as p's neighbour.

@@ -33,6 +33,8 @@ var (
 
 var SplitWait = 5 * time.Second
 
+var NeedWitnesses uint8 = 4
+
 // turns is the state of a node that has more pieces to join than slots.
 type turns struct {
 	shed         bool // it needs a slot, so its children should find other parents
@@ -125,7 +127,7 @@ func (v *Views) jumpsQueue(now time.Duration, waiter *peer) bool {
 		return false
 	}
 	return slices.ContainsFunc(v.passive, func(p peer) bool {
-		return p.apartSince < waiter.apartSince && p.calledSince(now-v.dials(ActiveDials)) && v.slotOf(p.addr) == link.None
+		return p.apartSince < waiter.apartSince && p.calledSince(now-v.dials(ActiveDials)-RetryGap) && v.slotOf(p.addr) == link.None
 	})
 }
 
@@ -148,7 +150,7 @@ func (v *Views) endTurn(now time.Duration, waiter *peer) bool {
 		return false
 	}
 	// One cut may be mended elsewhere. A second, or one that cannot be, shows that slots are really short.
-	if p != nil && p.narrow() && h != holdLoop {
+	if p != nil && p.narrow() && h != holdLoop && (p.Hears <= fewPhones || p.circle.witnesses >= NeedWitnesses) {
 		if now < t.cutUntil || p.lone() {
 			t.crowdedUntil = now + CrowdedFor
 			v.tree.Claim(now)
