@@ -87,7 +87,7 @@ func (v *Views) due(now time.Duration, p *peer) bool {
 	if !v.waits(p) {
 		return false
 	}
-	if !p.roomy() && !v.turns.crowded(now) && !p.lone() && v.survey.hears >= fewPhones && !v.novel(p) &&
+	if !p.roomy() && !v.turns.crowded(now) && !p.lone() && v.survey.hears >= fewPhones && !v.spans(p, nil) &&
 		now < v.looseAt+v.dials(LooseDials+min(v.survey.seekers, MostSeekers)*SeekerDials) {
 		return false
 	}

@@ -97,6 +97,19 @@ func (p *peer) narrow() bool {
 // lone reports whether no phone nearby could stand in for this node as p's neighbour.
 func (p *peer) lone() bool { return p.common() < loneCommon }
 
+var SpanNovel, SpanShare = 0.7, 0.3
+
+// spans reports whether the node lies between p's crowd and that of its other neighbours.
+func (v *Views) spans(p, besides *peer) bool {
+	other := besides
+	for s := range v.up.All() {
+		if q := v.find(v.slots[s].peer); q != nil && q != p && (other == nil || q.Hears < other.Hears) {
+			other = q
+		}
+	}
+	return other != nil && p.Hears > fewPhones && float64(v.survey.hears) >= float64(p.Hears)+SpanShare*float64(other.Hears) && v.novelty(p, besides) >= SpanNovel
+}
+
 // novelty is the share of p's circle that is in range of none of the node's other neighbours, nor of
 // besides, which may be nil. A phone between two crowds uses it to keep a link to each.
 func (v *Views) novelty(p, besides *peer) float64 {

@@ -67,11 +67,12 @@ func (v *Views) weighLinks(now time.Duration) {
 type hold int
 
 const (
-	holdLoop   hold = iota // it is no bridge
-	holdWide               // other phones nearby can take the neighbour on
-	holdNarrow             // the neighbour will have to wait for its next turn here
-	holdHeavy              // many more phones hang on it than are waiting
-	holdHub                // it leads to another crowded phone, and to wait at both would be to wait twice
+	holdLoop hold = iota // it is no bridge
+	holdWide             // other phones nearby can take the neighbour on
+	holdSide
+	holdNarrow // the neighbour will have to wait for its next turn here
+	holdHeavy  // many more phones hang on it than are waiting
+	holdHub    // it leads to another crowded phone, and to wait at both would be to wait twice
 )
 
 func (v *Views) hold(now time.Duration, s link.Slot, waiter *peer) hold {
@@ -82,6 +83,8 @@ func (v *Views) hold(now time.Duration, s link.Slot, waiter *peer) hold {
 		return holdLoop
 	case v.tree.LeadsOn(s) && (narrow || v.turns.crowded(now)):
 		return holdHub
+	case !narrow && p != nil && v.spans(p, waiter):
+		return holdSide
 	case !narrow:
 		return holdWide
 	case v.slots[s].beyond > heavyFactor*waiter.phones()+heavyPhones:
