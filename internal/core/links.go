@@ -105,5 +105,5 @@ func (n *Node) settle() {
 	if len(n.links) > 0 {
 		n.views.Advertise(n.now)
 	}
-	n.changed, n.due = false, min(n.due, n.tree.Due())
+	n.changed, n.due = false, min(n.due, n.tree.Due(), n.views.Due())
 }

@@ -58,6 +58,10 @@ func (n *Node) upkeep() {
 	} else if n.now >= n.watchAt {
 		n.watch()
 	}
+	if n.now >= n.views.Due() {
+		n.views.Review(n.now)
+		n.changed = true
+	}
 	if n.now >= n.tree.Due() {
 		n.tree.Tick(n.now)
 		n.reshape()
@@ -65,7 +69,7 @@ func (n *Node) upkeep() {
 	if n.now >= n.announceAt {
 		n.announce()
 	}
-	n.due = min(n.tickAt, n.watchAt, n.announceAt, n.tree.Due())
+	n.due = min(n.tickAt, n.watchAt, n.announceAt, n.tree.Due(), n.views.Due())
 }
 
 // tick announces, keeps the promise to be heard, and takes stock.

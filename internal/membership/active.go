@@ -53,6 +53,7 @@ type Views struct {
 	startedAt time.Duration
 	allowance float64       // dials that the node may make without needing to
 	allowedAt time.Duration // when that was last topped up
+	reviewAt  time.Duration
 	evictAt   time.Duration // when a caller may next cost the node a spare link
 	mergeAt   time.Duration // see mayMerge
 	restless  float64       // links that have broken lately
@@ -78,7 +79,7 @@ type Views struct {
 func New(now time.Duration, port radio.Port, addr radio.Addr, slots int, t *tree.Tree, node Node, random *rand.Rand) *Views {
 	return &Views{
 		slots: make([]slot, slots), addr: addr, port: port, tree: t, node: node, rand: random,
-		allowance: maxAllowance, allowedAt: now, startedAt: now, dialTime: 2 * time.Second,
+		allowance: maxAllowance, allowedAt: now, startedAt: now, reviewAt: link.Never, dialTime: 2 * time.Second,
 	}
 }
 

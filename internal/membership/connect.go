@@ -3,6 +3,7 @@ package membership
 import (
 	"time"
 
+	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/wire"
 )
 
@@ -14,7 +15,15 @@ func (v *Views) Review(now time.Duration) {
 		v.reattach(now)
 	}
 	v.connect(now)
+	if v.reviewAt = link.Never; v.anyApart(now) && v.scarce(now) && (v.free() > 0 || v.turns.crowded(now)) {
+		v.reviewAt = now + max(v.dials(ReviewDials), ReviewGap)
+	}
 }
+
+var ReviewDials, ReviewGap = 0.125, 100 * time.Millisecond
+
+// Due is when to call Review if nothing else happens. Where slots take turns, scans may be too far apart.
+func (v *Views) Due() time.Duration { return v.reviewAt }
 
 // smallPiece is the Beacon.Piece of a few phones that have only just found each other.
 const smallPiece = 3

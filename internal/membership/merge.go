@@ -27,7 +27,7 @@ var (
 	LoopWait, NewsWait, LongestWait = 3 * time.Second, 5 * time.Second, 20 * time.Second
 	// CutSpacing is the mean time between such cuts among all the phones in range, in dials.
 	CutSpacing                                                               = 3.0
-	RestDials, RestShare, HubRest, CallerPatience                            = 0.3, 0.25, 2.0, 3.5
+	RestShare, HubRest, CallerPatience                                       = 0.25, 2.0, 3.5
 	RoomyLead, NovelLead, NewsLead, NewsRate, AgePenalty, FailPenalty, Noise = 7.0, 8.0, 3.0, 1.0, 1.5, 1.0, 1.5
 	LargerDisplace                                                           = time.Second
 )
@@ -92,7 +92,7 @@ func (v *Views) due(now time.Duration, p *peer) bool {
 		return false
 	}
 	if p.cut && (p.failures == 0 || p.crowded() || v.survey.hears < fewPhones) {
-		return p.roomy() || now >= p.apartSince+max(v.dials(RestDials), LeastRest, time.Duration(RestShare*float64(p.waited)))
+		return p.roomy() || now >= p.apartSince+max(LeastRest, time.Duration(RestShare*float64(p.waited)))
 	}
 	// What it said before the last two scans may have changed, since a filtered scan omits a phone that has joined.
 	if v.scans-p.scan > 1 {

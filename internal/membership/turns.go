@@ -15,8 +15,6 @@ var (
 	CrowdedFor = 12 * time.Second
 	// LongestTurn ends the turn of a link that has much to exchange, or never finishes.
 	LongestTurn = 5 * time.Second
-	// HurriedTurn does so when another crowded phone calls, since it holds a slot of its own open meanwhile.
-	HurriedTurn = 2 * time.Second
 	// TurnTrips is the round trips that are added to both, for the search that a turn begins with.
 	TurnTrips = 6.0
 	// LongestRound is the wait for a turn beyond which every slot takes turns, whatever hangs on its link.
@@ -96,11 +94,7 @@ func (v *Views) hold(now time.Duration, s link.Slot, waiter *peer) hold {
 // weakest picks the link with the least hold among those that have had their turn, or None. It also
 // counts the slots that will come free by themselves.
 func (v *Views) weakest(now time.Duration, waiter *peer) (least link.Slot, its hold, rotating int) {
-	longest := LongestTurn
-	if waiter.crowded() && waiter.calledAt == now {
-		longest = HurriedTurn
-	}
-	longest += time.Duration(TurnTrips * float64(v.tree.RoundTrip()))
+	longest := LongestTurn + time.Duration(TurnTrips*float64(v.tree.RoundTrip()))
 	least, rotating = link.None, (v.taken &^ v.up).Len()
 	for s := range v.up.All() {
 		switch h := v.hold(now, s, waiter); {
@@ -130,7 +124,7 @@ func (v *Views) jumpsQueue(now time.Duration, waiter *peer) bool {
 		return false
 	}
 	return slices.ContainsFunc(v.passive, func(p peer) bool {
-		return p.apartSince < waiter.apartSince && p.calledSince(now-v.dials(ActiveDials)-RetryGap) && v.slotOf(p.addr) == link.None
+		return p.apartSince < waiter.apartSince && p.calledSince(now-v.dials(ActiveDials)-2*RetryGap) && v.slotOf(p.addr) == link.None
 	})
 }
 
