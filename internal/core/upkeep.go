@@ -12,14 +12,13 @@ const (
 	// shortestTick spaces announcements, and the frames that show a link to be alive, while there is traffic.
 	shortestTick = 100 * time.Millisecond
 	idleTick     = time.Second
+	// fragileTick takes its place without traffic, while a break would split the mesh.
+	fragileTick = 250 * time.Millisecond
 	// busyRate is the messages a second above which a silent link costs enough to be worth watching closely.
 	busyRate = 8
 	// fewLinks is the number of sound links at which a node under traffic dials for a silent one before closing it.
 	fewLinks = 2
 )
-
-var FragileTick = 300 * time.Millisecond
-var FragileBytes = 7000
 
 // pace is the state of the node's one periodic timer.
 type pace struct {
@@ -86,7 +85,7 @@ func (n *Node) tick() {
 	if n.rate >= busyRate {
 		period, gap = n.busyTick, n.busyTick*3/2
 	}
-	if alert := max(FragileTick, n.airtime(FragileBytes)); alert < period && n.tree.Fragile(n.now) {
+	if alert := max(fragileTick, n.airtime(10<<10)); alert < period && n.tree.Fragile(n.now) {
 		period, gap = alert, alert*3/2
 	}
 	for s := range n.views.Up().All() {
@@ -104,7 +103,8 @@ func (n *Node) slack(s link.Slot) time.Duration {
 }
 
 // watch finds the links that have stopped keeping their promise. The tree goes round such a link at
-// once. It is closed soon if the node has no other way to the root, or others are going too, and otherwise given longer.
+// once. It is closed soon if it is a bridge, if the node has no other way to the root, or if others are
+// going too, and otherwise given longer.
 func (n *Node) watch() {
 	n.watchAt = link.Never
 	for s := range n.views.Up().All() {
@@ -113,11 +113,12 @@ func (n *Node) watch() {
 			if !n.silent.Has(s) {
 				n.setSilent(s, true)
 			}
-			if n.tree.Bridges().Has(s) {
-				limit = limit + 200*time.Millisecond
-			} else if n.tree.Orphan() || n.silent.Len() > 1 {
+			switch {
+			case n.tree.Bridges().Has(s):
+				limit += 200 * time.Millisecond
+			case n.tree.Orphan() || n.silent.Len() > 1:
 				limit = 2*limit + 200*time.Millisecond
-			} else {
+			default:
 				limit = 4*limit + time.Second
 			}
 			if overdue >= limit {

@@ -42,28 +42,28 @@ type Views struct {
 	taken, up link.Set
 	slots     []slot
 
-	passive   []peer
-	place     tree.Place // as of the last scan or dial
-	beacon    [wire.BeaconBytes]byte
-	filtered  bool // it is the turn of a scan for other clusters
-	scans     int
-	mostSeen  int // in one scan
-	looseAt   time.Duration
-	metAnyAt  time.Duration
-	startedAt time.Duration
-	allowance float64       // dials that the node may make without needing to
-	allowedAt time.Duration // when that was last topped up
-	reviewAt  time.Duration
-	evictAt   time.Duration // when a caller may next cost the node a spare link
-	mergeAt   time.Duration // see mayMerge
-	restless  float64       // links that have broken lately
-	joinedAt  time.Duration // when it last went from no links to one
-	scanTime  time.Duration // between the last two scans
-	dialTime  time.Duration // what a dial usually takes
-	turns     turns
-	survey    survey
-	news      news
-	bans      []ban
+	passive      []peer
+	place        tree.Place // as of the last scan or dial
+	beacon       [wire.BeaconBytes]byte
+	filtered     bool // it is the turn of a scan for other clusters
+	scans        int
+	mostSeen     int           // in one scan
+	newcomerScan int           // the last one that showed a new phone
+	looseAt      time.Duration // when a link last ended
+	startedAt    time.Duration
+	allowance    float64       // dials that the node may make without needing to
+	allowedAt    time.Duration // when that was last topped up
+	reviewAt     time.Duration // see Due
+	evictAt      time.Duration // when a caller may next cost the node a spare link
+	mergeAt      time.Duration // see mayMerge
+	restless     float64       // links that have broken lately
+	joinedAt     time.Duration // when it last went from no links to one
+	scanTime     time.Duration // between the last two scans
+	dialTime     time.Duration // what a dial usually takes
+	turns        turns
+	survey       survey
+	news         news
+	bans         []ban
 
 	// Dials counts the node's own dials.
 	Dials uint64
@@ -159,7 +159,7 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 	if p := v.find(sl.peer); p != nil && p.apartSince != link.Never {
 		sl.beyond, p.waited = p.phones(), 0
 		if p.cut && p.crowded() {
-			p.waited = min(now-p.apartSince-v.dialTime, LongestRound)
+			p.waited = min(now-p.apartSince-v.dialTime, longestRound)
 		}
 	}
 	v.up.Put(s, true)
@@ -230,7 +230,7 @@ func (v *Views) release(now time.Duration, s link.Slot, how ending) {
 func (v *Views) Advertise(now time.Duration) {
 	b := v.tree.Place(now).Beacon
 	b.Free, b.Hears, b.Witness = uint8(v.free()), v.survey.hears, v.survey.witness
-	if v.scans == 0 || v.scans < youngScans && v.metAnyAt == v.allowedAt {
+	if v.scans == 0 || v.scans < youngScans && v.newcomerScan == v.scans {
 		b.Hears = wire.MaxHears // it cannot tell yet
 	}
 	b.Seeking = v.survey.apart && v.up.Len() < len(v.slots)

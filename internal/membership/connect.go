@@ -16,11 +16,9 @@ func (v *Views) Review(now time.Duration) {
 	}
 	v.connect(now)
 	if v.reviewAt = link.Never; v.anyApart(now) && v.scarce(now) && (v.free() > 0 || v.turns.crowded(now)) {
-		v.reviewAt = now + max(v.dials(ReviewDials), ReviewGap)
+		v.reviewAt = now + max(v.dialTime/10, retryGap/2)
 	}
 }
-
-var ReviewDials, ReviewGap = 0.125, 100 * time.Millisecond
 
 // Due is when to call Review if nothing else happens. Where slots take turns, scans may be too far apart.
 func (v *Views) Due() time.Duration { return v.reviewAt }

@@ -172,7 +172,7 @@ func (v *Views) spare(now time.Duration) link.Slot {
 		if age > barrenAfter && v.tree.Barren(now, s, barrenAfter) {
 			return s
 		}
-		if v.tree.Spare(now, s) && (v.node.Reconciled(s) || age > LongestTurn) && (least == link.None || v.tree.Worth(s) < v.tree.Worth(least)) {
+		if v.tree.Spare(now, s) && (v.node.Reconciled(s) || age > longestTurn) && (least == link.None || v.tree.Worth(s) < v.tree.Worth(least)) {
 			least = s
 		}
 	}

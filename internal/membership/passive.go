@@ -18,6 +18,8 @@ const (
 	maxQuickFailures = 12
 	quickRetry       = 2 * time.Second
 	slowRetry        = 20 * time.Second
+	// retryGap spaces the calls to one phone on a radio whose dials are refused at once.
+	retryGap = 200 * time.Millisecond
 
 	// apartBeats is how far the heartbeats of two neighbours may differ before they count as separate pieces.
 	apartBeats = 3
@@ -101,13 +103,11 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	}
 }
 
-var RetryGap = 250 * time.Millisecond
-
 // entry finds a phone in the passive view, or adds it.
 func (v *Views) entry(now time.Duration, addr radio.Addr) *peer {
 	p := v.find(addr)
 	if p == nil {
-		p, v.metAnyAt = v.vacancy(), now
+		p, v.newcomerScan = v.vacancy(), v.scans
 		*p = peer{addr: addr, tag: wire.Tag(addr), metAt: now, apartSince: link.Never}
 	}
 	return p
@@ -154,11 +154,10 @@ func (v *Views) remembered(now time.Duration, p *peer) bool {
 	return v.scans-p.scan < waiterScans || now < p.heardAt+waiterMemory
 }
 
-var SteadyAfter = 45 * time.Second
-
 // steady reports whether a phone has been in range for long enough to be likely to stay.
 func (v *Views) steady(now time.Duration, p *peer) bool {
-	return now-p.metAt >= min(SteadyAfter, (now-v.startedAt)/2)
+	const steadyAfter = time.Minute
+	return now-p.metAt >= min(steadyAfter, (now-v.startedAt)/2)
 }
 
 // vacancy makes room in the passive view. Phones that have a link, or wait for one, are the last to go.
@@ -214,7 +213,7 @@ func (v *Views) backOff(now time.Duration, p *peer) {
 		wait = min(time.Duration(p.failures/2)*quickRetry/3, quickRetry)
 		p.failures++
 	}
-	p.retryAt = now + max(RetryGap-v.dialTime/2, 0) + wait/2 + time.Duration(v.rand.Int64N(int64(wait)+1))
+	p.retryAt = now + max(retryGap-v.dialTime/2, 0) + wait/2 + time.Duration(v.rand.Int64N(int64(wait)+1))
 }
 
 // served restarts the wait of every phone in the piece that has just got a link.

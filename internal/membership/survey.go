@@ -18,20 +18,18 @@ const (
 	// fewPhones is the most that a phone hears if it depends on each of them.
 	fewPhones = 3
 	// A pair is probably, and almost surely, without a common neighbour when the estimate has fallen this far.
-	narrowCommon = 2.5
+	narrowCommon = 5
 	loneCommon   = 0.7
 	// recentWitnesses is how many it takes for the older ones to count half.
 	recentWitnesses = 32
 )
-
-var NarrowCommon = 3.5
 
 // survey sums up the passive view after a scan.
 type survey struct {
 	witness uint16 // as in the beacon
 	hears   uint8
 	apart   bool      // some are of other pieces
-	seekers float64   // those of them that have a slot to call with, hubs aside
+	seekers int       // those of them that have a slot to call with, hubs aside
 	hubs    wire.Hubs // those of them that are crowded
 	newest  wire.Mark // as in the beacon
 }
@@ -91,23 +89,28 @@ func (p *peer) common() float64 {
 // narrow reports whether p has hardly any other neighbours, or shares none with this node.
 func (p *peer) narrow() bool {
 	strayWitnesses := p.circle.witnesses / 7 // tags collide, and phones move
-	return p.Hears <= fewPhones || p.circle.known <= strayWitnesses && p.common() <= NarrowCommon
+	return p.Hears <= fewPhones || p.circle.known <= strayWitnesses && p.common() <= narrowCommon
+}
+
+// surveyed reports whether enough is known of p's circle to build on.
+func (p *peer) surveyed() bool {
+	const enough = 5
+	return p.Hears <= fewPhones || p.circle.witnesses >= enough
 }
 
 // lone reports whether no phone nearby could stand in for this node as p's neighbour.
 func (p *peer) lone() bool { return p.common() < loneCommon }
 
-var SpanNovel, SpanShare = 0.7, 0.3
-
 // spans reports whether the node lies between p's crowd and that of its other neighbours.
 func (v *Views) spans(p, besides *peer) bool {
+	const novel = 2.0 / 3
 	other := besides
 	for s := range v.up.All() {
 		if q := v.find(v.slots[s].peer); q != nil && q != p && (other == nil || q.Hears < other.Hears) {
 			other = q
 		}
 	}
-	return other != nil && p.Hears > fewPhones && float64(v.survey.hears) >= float64(p.Hears)+SpanShare*float64(other.Hears) && v.novelty(p, besides) >= SpanNovel
+	return other != nil && p.Hears > fewPhones && v.survey.hears >= p.Hears+other.Hears/4 && v.novelty(p, besides) >= novel
 }
 
 // novelty is the share of p's circle that is in range of none of the node's other neighbours, nor of

@@ -7,31 +7,22 @@ import (
 
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/wire"
-	"floodlight.example/floodlight/radio"
 )
 
-var (
-	// CrowdedFor is how long a node goes on taking turns after it last had to.
-	CrowdedFor = 12 * time.Second
-	// LongestTurn ends the turn of a link that has much to exchange, or never finishes.
-	LongestTurn = 5 * time.Second
-	// TurnTrips is the round trips that are added to both, for the search that a turn begins with.
-	TurnTrips = 6.0
-	// LongestRound is the wait for a turn beyond which every slot takes turns, whatever hangs on its link.
-	LongestRound = 5 * time.Second
-	// LongestHubRound is the same for the only way to another crowded phone. In a line of them, a message
+const (
+	// crowdedFor is how long a node goes on taking turns after it last had to.
+	crowdedFor = 6 * time.Second
+	// longestTurn ends the turn of a link that has much to exchange, or never finishes. It is longer by
+	// turnTrips round trips, for the search that it begins with.
+	longestTurn, turnTrips = 3500 * time.Millisecond, 8
+	// longestRound is the wait for a turn beyond which every slot takes turns, whatever hangs on its link.
+	longestRound = 4 * time.Second
+	// longestHubRound is the same for the only way to another crowded phone. In a line of them, a message
 	// would wait for it at each one.
-	LongestHubRound = 8 * time.Second
-	// LeastRest keeps a radio with quick dials from spending its airtime on turns that find nothing new.
-	LeastRest   = 300 * time.Millisecond
-	ActiveDials = 1.5
-	// AdmitWait is how long a caller with other ways in waits for a link that the tree uses.
-	AdmitWait = 1500 * time.Millisecond
+	longestHubRound = 8 * time.Second
+	// splitWait is how long a node that may have a link to spare gives it to show, before it cuts a bridge.
+	splitWait = 4500 * time.Millisecond
 )
-
-var SplitWait = 5 * time.Second
-
-var NeedWitnesses uint8 = 4
 
 // turns is the state of a node that has more pieces to join than slots.
 type turns struct {
@@ -49,13 +40,21 @@ func (p *peer) crowded() bool { return p.Flags&wire.Crowded != 0 }
 
 func (p *peer) phones() uint32 { return 3 << min(max(p.Piece, 1), 20) / 4 }
 
-func (p *peer) calledSince(t time.Duration) bool { return p.calledAt > max(t, 0) }
+// calling reports whether a phone has dialled the node in vain within about this many dials.
+func (v *Views) calling(now time.Duration, p *peer, dials float64) bool {
+	return p.calledAt != 0 && now < p.calledAt+v.dials(dials)+2*retryGap
+}
+
+// scarce reports whether the node can make room only by splitting its piece. Until its label has settled, it cannot tell.
+func (v *Views) scarce(now time.Duration) bool {
+	return len(v.slots) <= 2 || v.turns.crowded(now) || v.tree.Bridges() == v.up && v.tree.Settled(now)
+}
 
 // weighLinks notes how many phones hang on each link. The tree's count is wrong for a moment after every
 // merge, so a new link goes by its beacon, and an older one forgets a high count slowly.
 func (v *Views) weighLinks(now time.Duration) {
 	for s := range v.up.All() {
-		if sl := &v.slots[s]; now > sl.since+UnsettledWait {
+		if sl := &v.slots[s]; now > sl.since+unsettledWait {
 			sl.beyond = max(v.tree.Beyond(s), sl.beyond*7/8)
 		}
 	}
@@ -65,12 +64,12 @@ func (v *Views) weighLinks(now time.Duration) {
 type hold int
 
 const (
-	holdLoop hold = iota // it is no bridge
-	holdWide             // other phones nearby can take the neighbour on
-	holdSide
-	holdNarrow // the neighbour will have to wait for its next turn here
-	holdHeavy  // many more phones hang on it than are waiting
-	holdHub    // it leads to another crowded phone, and to wait at both would be to wait twice
+	holdLoop   hold = iota // it is no bridge
+	holdWide               // other phones nearby can take the neighbour on
+	holdSide               // the node is between the neighbour's crowd and the waiter's
+	holdNarrow             // the neighbour will have to wait for its next turn here
+	holdHeavy              // many more phones hang on it than are waiting
+	holdHub                // it leads to another crowded phone, and to wait at both would be to wait twice
 )
 
 func (v *Views) hold(now time.Duration, s link.Slot, waiter *peer) hold {
@@ -94,7 +93,7 @@ func (v *Views) hold(now time.Duration, s link.Slot, waiter *peer) hold {
 // weakest picks the link with the least hold among those that have had their turn, or None. It also
 // counts the slots that will come free by themselves.
 func (v *Views) weakest(now time.Duration, waiter *peer) (least link.Slot, its hold, rotating int) {
-	longest := LongestTurn + time.Duration(TurnTrips*float64(v.tree.RoundTrip()))
+	longest := longestTurn + turnTrips*v.tree.RoundTrip()
 	least, rotating = link.None, (v.taken &^ v.up).Len()
 	for s := range v.up.All() {
 		switch h := v.hold(now, s, waiter); {
@@ -124,7 +123,7 @@ func (v *Views) jumpsQueue(now time.Duration, waiter *peer) bool {
 		return false
 	}
 	return slices.ContainsFunc(v.passive, func(p peer) bool {
-		return p.apartSince < waiter.apartSince && p.calledSince(now-v.dials(ActiveDials)-2*RetryGap) && v.slotOf(p.addr) == link.None
+		return p.apartSince < waiter.apartSince && v.calling(now, &p, 1) && v.slotOf(p.addr) == link.None
 	})
 }
 
@@ -136,23 +135,23 @@ func (v *Views) endTurn(now time.Duration, waiter *peer) bool {
 	if s == link.None || v.jumpsQueue(now, waiter) {
 		return false
 	}
-	if h != holdLoop && !v.scarce(now) && now < waiter.apartSince+SplitWait {
+	if h != holdLoop && !v.scarce(now) && now < waiter.apartSince+splitWait {
 		return false
 	}
-	p, limit := v.find(v.slots[s].peer), LongestRound
+	p, limit := v.find(v.slots[s].peer), longestRound
 	if h == holdHub && p != nil && p.lone() {
-		limit = LongestHubRound
+		limit = longestHubRound
 	}
 	if rotating > 0 && (h > holdWide && !waiter.narrow() && !t.crowded(now) || h >= holdHeavy && now < waiter.apartSince+limit) {
 		return false
 	}
 	// One cut may be mended elsewhere. A second, or one that cannot be, shows that slots are really short.
-	if p != nil && p.narrow() && h != holdLoop && (p.Hears <= fewPhones || p.circle.witnesses >= NeedWitnesses) {
+	if p != nil && p.narrow() && h != holdLoop && p.surveyed() {
 		if now < t.cutUntil || p.lone() {
-			t.crowdedUntil = now + CrowdedFor
+			t.crowdedUntil = now + crowdedFor
 			v.tree.Claim(now)
 		}
-		t.cutUntil = now + CrowdedFor
+		t.cutUntil = now + crowdedFor
 	}
 	waiter.drawn = false
 	v.Close(now, s)
@@ -172,7 +171,7 @@ const (
 // since it may be several scans before a beacon says so.
 func (v *Views) parted(now time.Duration, s link.Slot, p *peer, how ending) {
 	sl := &v.slots[s]
-	if v.node.Reconciled(s) || now-sl.since >= LongestTurn {
+	if v.node.Reconciled(s) || now-sl.since >= longestTurn {
 		p.failures = 0
 	}
 	p.apartSince, p.calledAt, p.cut = link.Never, 0, false
@@ -192,43 +191,4 @@ func (v *Views) parted(now time.Duration, s link.Slot, p *peer, how ending) {
 func (v *Views) enlist(now time.Duration, p *peer) {
 	p.apartSince, p.heardAt, p.scan, p.cut = now, now, v.scans, true
 	p.Flags |= wire.Unrooted
-}
-
-// admit makes room for a caller at a full node, and reports whether it could.
-func (v *Views) admit(now time.Duration, caller radio.Addr) bool {
-	const evictSpacing, evictBurst = 2 * time.Second, 3
-	if now >= v.evictAt-(evictBurst-1)*evictSpacing && v.closeSpare(now) {
-		v.evictAt = max(v.evictAt, now) + evictSpacing
-		return true
-	}
-	p, scarce := v.entry(now, caller), v.scarce(now)
-	if p.calledAt = now; p.apartSince == link.Never {
-		// Scans of a few beacons can miss it for a long time. If it calls again, it is believed.
-		if scarce {
-			v.enlist(now, p)
-		}
-		return false
-	}
-	for s := range (v.taken &^ v.up).All() {
-		if v.slots[s].outgoing && v.outranks(now, p, s) {
-			v.Close(now, s)
-			return true
-		}
-	}
-	owed := scarce || p.narrow() || p.crowded() || v.taken == v.up && now >= p.apartSince+AdmitWait
-	return owed && v.spare(now) == link.None && v.endTurn(now, p)
-}
-
-// outranks reports whether to give up a dial of the node's own for a caller from another piece.
-// A dial that comes in is half done, and two crowded nodes are hardly ever free at the same time.
-func (v *Views) outranks(now time.Duration, caller *peer, s link.Slot) bool {
-	switch called := v.find(v.slots[s].peer); {
-	case called == nil:
-		return false
-	case v.turns.crowded(now):
-		return called.apartSince > caller.apartSince ||
-			caller.crowded() && !called.crowded() && len(v.slots) > 1 && now-LongestHubRound < called.apartSince
-	default:
-		return caller.crowded() || caller.narrow() || !called.narrow()
-	}
 }

@@ -12,9 +12,15 @@ import (
 // Both ends of a link outside the tree put the same tag in their sums, by exclusive or. So the links inside
 // a subtree cancel, and its sum is zero exactly when none leaves it.
 
-// promptSize is the largest subtree that reports each change of its sum at once. A larger one changes
-// too often for that, and hardly ever hangs on one link.
-const promptSize = 512
+const (
+	// promptSize is the largest subtree that reports each change of its sum at once. A larger one changes
+	// too often for that, and hardly ever hangs on one link.
+	promptSize = 512
+	// loopAfter covers the moments in which only one end of a link has counted it.
+	loopAfter = time.Second
+	// fragileFor is how long after a split or a merge another is likely.
+	fragileFor = 2 * time.Minute
+)
 
 func linkTag(a, b radio.Addr) uint32 {
 	const mix = 0x9e3779b97f4a7c15
@@ -41,13 +47,10 @@ func (t *Tree) Loops(now time.Duration) (loops link.Set) {
 	for s := range (t.up &^ t.bridges).All() {
 		n := &t.neighbours[s]
 		large := s == t.parent && t.size > promptSize || t.children.Has(s) && n.Size > promptSize
-		loops.Put(s, !large && now >= n.loopedAt+LoopAfter)
+		loops.Put(s, !large && now >= n.loopedAt+loopAfter)
 	}
 	return loops
 }
-
-// LoopAfter covers the moments in which only one end of a link has counted it.
-var LoopAfter = time.Second
 
 func (t *Tree) reviewBridges(now time.Duration) {
 	var bridges link.Set
@@ -67,11 +70,9 @@ func (t *Tree) reviewBridges(now time.Duration) {
 	t.bridges = bridges
 }
 
-var FragileFor = 2 * time.Minute
-
 // Fragile reports whether the node has a bridge, in a piece that has lately split or merged.
 func (t *Tree) Fragile(now time.Duration) bool {
-	return now < t.labelledAt+FragileFor && t.bridges != 0
+	return now < t.labelledAt+fragileFor && t.bridges != 0
 }
 
 // severed reports whether the node has lost the only link from its subtree to the rest.

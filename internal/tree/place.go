@@ -55,7 +55,7 @@ func (t *Tree) Place(now time.Duration) Place {
 
 // Settled reports whether the node's label has had time to cross its piece.
 func (t *Tree) Settled(now time.Duration) bool {
-	const least, longest = 130 * time.Millisecond, 2 * Heartbeat
+	const least, longest = 150 * time.Millisecond, 2 * Heartbeat
 	return now >= t.labelledAt+min(least+time.Duration(max(t.span, t.Depth()))*t.roundTrip, longest)
 }
 

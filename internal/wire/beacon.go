@@ -97,11 +97,6 @@ func ParseBeacon(raw []byte) (Beacon, bool) {
 // Tag stands for a phone where its address would not fit.
 func Tag(addr radio.Addr) uint16 { return uint16(addr * 0x9e3779b97f4a7c15 >> 48) }
 
-// Vacancies is the scan filter that passes only beacons with a free slot.
-func Vacancies() radio.Filter {
-	return radio.Filter{Value: make([]byte, 12), Mask: append(make([]byte, 11), 0xf0), Differ: true}
-}
-
 // OutOfStep is the scan filter that passes only beacons with another root or another heartbeat.
 func OutOfStep(root uint32, beat uint16) radio.Filter {
 	f := Foreigners(root)

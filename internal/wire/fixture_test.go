@@ -94,3 +94,18 @@ func TestVersion1Beacon(t *testing.T) {
 		t.Errorf("it reads as %+v, %v, and is now written as %x", got, err, writeBeacon(want))
 	}
 }
+
+// What has been added since fits where the first version skips it, or reads it as a harmless value.
+func TestAdditionsToVersion1(t *testing.T) {
+	_, payload, _, _ := wire.Next(fixture(t, "advert"))
+	advert, _ := wire.ParseAdvert(payload)
+	advert.Exits = wire.Exits{Known: true, Sum: wire.MaxExits}
+	if got, err := wire.ParseAdvert(writeAdvert(advert)); err != nil || got != advert || !bytes.HasPrefix(writeAdvert(advert), payload) {
+		t.Errorf("an advert with a sum reads as %+v, %v", got, err)
+	}
+	beacon, _ := parseBeacon(fixture(t, "beacon"))
+	beacon.Newest, beacon.Bar = wire.MarkOf(sampleKeys[0]), wire.MaxBar
+	if got, err := parseBeacon(writeBeacon(beacon)); err != nil || got != beacon {
+		t.Errorf("a beacon with a mark reads as %+v, %v", got, err)
+	}
+}
