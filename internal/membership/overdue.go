@@ -55,6 +55,7 @@ func (v *Views) overdue(now time.Duration, p *peer) bool {
 
 // drawLots picks the waiting phones that are worth a cut until the next scan. Every cut makes another
 // piece that waits, so the odds keep the cuts of a whole crowd slower than its pieces can join up again.
+// They rise as a message that the node lacks nears its deadline.
 func (v *Views) drawLots(now time.Duration) {
 	wait, entrants := longestWait, 0.0
 	if v.tree.Loops(now) != 0 {
@@ -69,6 +70,7 @@ func (v *Views) drawLots(now time.Duration) {
 	}
 	for i := range v.passive {
 		p := &v.passive[i]
-		p.drawn = p.drawn && v.dials(v.rand.Float64()*(p.common()+1)*entrants*cutSpacing) < v.scanTime
+		late := max(float64(p.aheadFor(now))/float64(newsWait), 1)
+		p.drawn = p.drawn && v.dials(v.rand.Float64()*(p.common()+1)*entrants*cutSpacing/(late*late)) < v.scanTime
 	}
 }
