@@ -80,8 +80,61 @@ I suspected the inbox, which is first in, first out. Sampled during such a burst
 messages, about 0.3 s, behind the store. Making the radio push back on a slow node would let senders put fresh
 messages first, but the model has no such thing, so it was left alone.
 
-## Tidewater was not run
+## Making room for the burst
 
-The plan from that table was 40,000 processes on 252 machines, at 50 messages a second and then at 200. The
-machines could not be had: requests for 256, then 100, then 41 all failed. The largest run is `town`, on 57. All that has
-been tried at Tidewater's size is one machine's share of 156 phones, alone, with the judging of that run.
+The first plan for Tidewater came to nothing, because requests for 256, 100 and 41 machines all failed. Before
+trying again I wanted the burst to fit. Town is too shallow to show what a delay at each hop does, so the test was a
+ladder of 144 phones and 72 hops on one 8-core VM, with 200 messages a second and 12 boats that bring 3,600 more. It was
+built to pace backlog from a depth of 20, so as to behave like Tidewater's trunk. The simulator takes 0.80 s at p50
+and 1.11 s at p99 during that burst. Each range is four VMs:
+
+| | p50 in the burst | p99 | backlog takes | node CPU a hand-over |
+| --- | --- | --- | --- | --- |
+| before (`b47c499`) | 1.08 to 2.41 s | 1.69 to 3.37 s | 11 to 17 s | 88 to 126 µs |
+| two pipes, and signatures in batches | 0.96 to 1.63 s | 1.46 to 2.49 s | 10 to 14 s | 79 to 102 µs |
+| and putting off work when short of CPU (`a1db2d3`) | 0.92 to 1.05 s | 1.28 to 1.51 s | 11 to 16 s | 77 to 103 µs |
+
+**Two pipes.** The profile had `unix_write_space` waking somebody whenever the radio read a node's socket. Go's poller
+asks about writing as well as reading, so every relay was woken again to hear that it had room. The pipe that a node
+writes to is now outside the poller. I did not measure this apart from the batches.
+
+**Batches.** I expected half the cost, and got two thirds: 50 µs a message alone, 47 in twos, 41 in fours, 36 in eights,
+and 32 at both 32 and 128 (shared; `go test ./internal/message -bench Batch`). Each signature still needs two points
+decompressed, and the library makes 4 KB of garbage for it. So a batch is 3 to 32. The node never waits to fill one: it
+looks ahead only in what the radio has already delivered, and then takes each message in its turn as before. That keeps
+the order on a link, blames the right link for a forgery, and leaves the simulator's code as it was. Halving a failed
+batch to find the forgery was not built. Going one at a time wastes one equation at most, and the forger loses its link.
+
+**Fresh frames first, out of what has been read,** was not built. With batches the profile was flat, and a node's turn on
+the CPU was by my estimate a fraction of a millisecond, against the 6 ms and more that each hop had gained. I took the wait to be for the
+core, where no order inside a node helps. Only less backlog a second would.
+
+**Short of CPU.** The node needs a sign of that wait, and the lateness of its own 100 ms tick is one: it costs nothing,
+needs no system call, and is always zero in the simulator, whose records for `village` and `blackout` stayed the same to
+the byte. A late node takes backlog's share of the radio down toward the least that pacing already used, and stretches its
+syncs, which with the hand-over were about a fifth of the CPU. Slowing in proportion to lateness (twice at 3 ms, four times
+at 6 ms) gave a p99 of 1.73 to 1.82 s on the ladder (shared, three runs). Reaching four times at 3 ms gave 1.38 and 1.45 s, and was
+kept. The price is healing time. It is also only half of what one slow phone among fast ones would want: the node slows
+what it sends, and cannot ask its neighbours to. That would take a new record on the wire, and was left.
+
+## Tidewater
+
+Machines were scarce again. A first request for 4 failed, and so did those for 230 and 205 more. Smaller requests, over
+50 minutes, gave 4, 20, 51, 141 and at last 237, so I ran what fitted at each size.
+
+- On 20 machines all 40,000 processes fitted in memory, at about 5 MB each, and kept every promise at 3 messages a second. But the
+  p99 was 25 s, with radios up to 283 ms late. I blamed the radio's one thread, and gave each machine four drills. That made it
+  26.8 s, so the thread was not the limit. 250 nodes a core is too many: idle, they take a quarter of the machine, and at that rate a hand-over costs
+  1 ms, since nothing is shared between messages.
+- On 51 machines, 5 a second was the most that stayed within 1.5 times the simulator, and even 3 did not keep up everywhere.
+- On 237 the full rate gave 7.85 s against 5.29 s. From the ladder I had expected about 6.5 s. The ladder had no tunnels, 156
+  nodes and not 169, and no slowest of 237 machines on its path. I did not run it again for a better figure.
+
+The p99 over all phones, 15.8 s, is nearly all one machine whose radio was 99 ms late. Why that one is not known; others were
+as busy. Equal shares are the plain weakness, when the fastest machine does a hand-over in half the time of the slowest.
+
+One surprise was `valley` on 20 machines: 2,400 phones were no quicker than 3,120, at 1.4 s. My guess is that a shallow mesh does not
+pace backlog until the CPU is already short, so the burst's first second fills the machines at either packing. It was not traced.
+
+A test on a busy machine also showed an honest machine quitting at the start. It had asked a wrongly started neighbour
+for the time, and taken the disagreement as its own fault. Now only machine 0 can turn a machine away.

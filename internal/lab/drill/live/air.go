@@ -2,8 +2,8 @@
 
 // Package live runs the simulated radio in real time, for the node processes of one machine.
 //
-// One loop serves every socket, to nodes and to other machines, so a frame is never handed from one
-// goroutine to another, and a socket costs at most one read and one write in each tick.
+// One loop serves every pipe to a node and socket to another machine, so a frame is never handed from one
+// goroutine to another, and each costs at most one read and one write in each tick.
 package live
 
 import (

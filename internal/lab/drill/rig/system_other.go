@@ -11,7 +11,7 @@ import (
 func startPacked(cmd *exec.Cmd) error { return cmd.Start() }
 
 // orphanProof gives a node a process group of its own, which keeps the terminal's Ctrl-C from it. When the
-// drill dies, a running node sees its radio's socket close, and the kernel hangs up on a stopped one.
+// drill dies, a running node sees its radio's pipe close, and the kernel hangs up on a stopped one.
 func orphanProof() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
 // peakResidentBytes is measured only on Linux.
