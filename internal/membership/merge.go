@@ -17,6 +17,8 @@ const (
 	fewSlots = 3
 	// unsettledWait lets the labels catch up after a merge elsewhere, before they set off another.
 	unsettledWait = time.Second
+	// richWait takes its place, and spares full phones, where many other pairs could join the pieces.
+	richWait = 2500 * time.Millisecond
 	// largerWait leaves the first move to the smaller piece, so that a crowd does not all call one boat.
 	largerWait = 1500 * time.Millisecond
 	// leastRest keeps a radio with quick dials from spending its airtime on turns that find nothing new.
@@ -86,10 +88,12 @@ func (v *Views) due(now time.Duration, p *peer) bool {
 		return false
 	}
 	var wait time.Duration
-	switch {
+	switch unsettled := p.Flags&v.place.Beacon.Flags&wire.Settled == 0; {
 	case len(v.slots) <= fewSlots && v.free() > 0 && p.Free > 0:
 		// Such a mesh is little more than a chain. A needless link between two loose ends only makes it safer.
-	case p.Flags&v.place.Beacon.Flags&wire.Settled == 0:
+	case len(v.slots) > fewSlots && !p.narrow() && (unsettled || !p.roomy()):
+		wait = richWait
+	case unsettled:
 		wait = unsettledWait
 	case p.Root == v.place.Beacon.Root && v.ahead(p) < 0, p.Root != v.place.Beacon.Root && v.place.Beacon.Beats(p.Label):
 		wait = largerWait
