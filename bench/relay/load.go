@@ -164,11 +164,19 @@ func measureIdle() {
 		time.Sleep(time.Second / lan.DefaultMaxLinks) // neighbours whose timers fired together would share wake-ups
 	}
 	go n.consume(new(atomic.Int64))
+	// Every link of a star is a bridge, which a node watches closely for two minutes after a merge.
+	calm := time.Now().Add(2*time.Minute + 2*settle)
 	time.Sleep(2 * settle)
+	n.reportIdle("just after a merge")
+	time.Sleep(time.Until(calm))
+	n.reportIdle("later")
+}
+
+func (n node) reportIdle(when string) {
 	then, before := n.status(), must(n.Usage())
 	time.Sleep(*period)
 	used, now := must(n.Usage()).Since(before), n.status()
 	frameBytes := now.Counters.BytesSent + now.Counters.BytesReceived - then.Counters.BytesSent - then.Counters.BytesReceived
-	fmt.Printf("idle: %d links, %.3f%% of a core, %.0f context switches and %.0f bytes of frames a second\n", len(now.Links),
+	fmt.Printf("idle, %s: %d links, %.3f%% of a core, %.0f context switches and %.0f bytes of frames a second\n", when, len(now.Links),
 		100*used.CPU.Seconds()/period.Seconds(), float64(used.Switches)/period.Seconds(), float64(frameBytes)/period.Seconds())
 }
