@@ -82,7 +82,7 @@ func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
 	o := &s.outlets[slot]
 	b := o.backlog
 	for b.count > 0 {
-		c, ok := s.pick(now, o)
+		c, ok := s.pick(now, slot)
 		if !ok {
 			return
 		}
@@ -110,13 +110,13 @@ func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
 }
 
 // pick chooses the most urgent class that has a message, or one that it has kept waiting too long.
-func (s *Scheduler) pick(now time.Duration, o *outlet) (class, bool) {
-	first := freshSOS
+func (s *Scheduler) pick(now time.Duration, slot link.Slot) (class, bool) {
+	o, first := &s.outlets[slot], freshSOS
 	for len(o.backlog.queues[first].lanes) == 0 {
 		first++
 	}
 	// A message that was asked for has not been read yet, and is probably like the last.
-	if !s.mayGo(now, o, first, cmp.Or(int(o.backlog.queues[first].peek().bytes), o.lastBytes, message.TypicalBytes)) {
+	if !s.mayGo(now, slot, first, cmp.Or(int(o.backlog.queues[first].peek().bytes), o.lastBytes, message.TypicalBytes)) {
 		if s.paced(first) && now < o.paceAt {
 			s.due = min(s.due, o.paceAt)
 		}

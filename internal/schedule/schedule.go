@@ -55,6 +55,8 @@ type Scheduler struct {
 
 	// Order is the links in the order that they are served.
 	Order []link.Slot
+	// Bridges get more of a slow radio, since the other neighbours can get a message from each other.
+	Bridges link.Set
 	Pacing
 	meter
 }
@@ -118,7 +120,7 @@ func (s *Scheduler) Push(now time.Duration, to link.Set, m *message.Message, bor
 			continue
 		}
 		c := s.classOf(slot, m.Kind(), now-born, true)
-		if o := &s.outlets[slot]; o.backlog == nil && s.mayGo(now, o, c, len(m.Raw)) {
+		if s.outlets[slot].backlog == nil && s.mayGo(now, slot, c, len(m.Raw)) {
 			s.write(now, slot, c, m, born)
 			if from == link.None {
 				s.node.Sent(now, slot, m.Key)

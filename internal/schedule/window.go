@@ -3,6 +3,7 @@ package schedule
 import (
 	"time"
 
+	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/radio"
 )
@@ -45,23 +46,24 @@ func (s *Scheduler) setWindows(limits radio.Limits) {
 }
 
 // mayGo reports whether a link takes a message of this class and size now.
-func (s *Scheduler) mayGo(now time.Duration, o *outlet, c class, bytes int) bool {
+func (s *Scheduler) mayGo(now time.Duration, slot link.Slot, c class, bytes int) bool {
+	o := &s.outlets[slot]
 	room := o.load() < s.windows[c]
 	if !s.fast {
-		room = (room || o.load()+bytes <= s.slowWindow(o, c, bytes)) && (c == freshSOS || s.hasAir(now, o))
+		room = (room || o.load()+bytes <= s.slowWindow(slot, c, bytes)) && (c == freshSOS || s.hasAir(now, o))
 	}
 	return room && s.inPace(now, o, c, bytes)
 }
 
 // slowWindow is the bytes that a link may have in a radio whose window holds less than a message. A frame needs
 // airtime at one end and then at the other, so one at a time is half the rate. But SOS queues behind them all.
-func (s *Scheduler) slowWindow(o *outlet, c class, bytes int) int {
+func (s *Scheduler) slowWindow(slot link.Slot, c class, bytes int) int {
 	const framing = 16
-	sharing := s.waiting.Len()
-	if o.backlog == nil {
-		sharing++
+	frames := linkFrames
+	if !s.Bridges.Has(slot) {
+		frames = min(max(slowFrames/(s.waiting|link.Only(slot)).Len(), 1), linkFrames)
 	}
-	return min(max(slowFrames/sharing, 1), linkFrames) * max(bytes+framing, s.packs[c])
+	return frames * max(bytes+framing, s.packs[c])
 }
 
 // hasAir keeps a slow radio to a few links at a time, since SOS queues behind the frames of them all.
