@@ -88,8 +88,9 @@ type queues struct {
 	offered, asked fifo.Queue[offer]
 	servedAt       time.Duration
 	outstanding    int
-	refillAt       int // the number outstanding at which more are asked for
-	shuffled       int // offers at the front that have been
+	refillAt       int  // the number outstanding at which more are asked for
+	filling        bool // the latest word was Found
+	shuffled       int  // offers at the front that have been
 }
 
 type source struct {
@@ -170,6 +171,7 @@ func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, word Wor
 		p.news++
 	}
 	a.holders.Put(s, true)
+	q.filling = word == Found
 	p.absent[key] = a
 	if word == FoundOverdue && q.offered.Len() > 0 {
 		q.offered.PushFront(offer{key, q.offered.At(0).at})
@@ -324,7 +326,7 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 	}
 	wait, due := p.wait(now, s, lane), link.Never
 	var keys []message.Key
-	window := p.windows.size(&p.sources[s], lane, p.node.LeastTrip(s))
+	window := p.windows.size(&p.sources[s], q, p.node.LeastTrip(s))
 	for q.refillAt = window * 3 / 4; q.offered.Len() > 0 && q.outstanding < window; {
 		if lane.Fresh() && q.shuffled == 0 && q.offered.Len() > window {
 			p.windows.shuffle(q, now-wait)

@@ -14,8 +14,8 @@ import (
 const (
 	// A link is always asked for leastMessages, and for enough to fill leastShare of the radio over a round trip.
 	leastMessages, leastShare = 2, 0.3
-	// catchUpShare replaces that for old messages, which only this node is asking for.
-	catchUpShare = 2.5
+	// fillingShare replaces that for a phone that has been away, which needs the link's whole rate and has no deadline.
+	fillingShare = 2.5
 	// answerTime is what the neighbour may add to that round trip.
 	answerTime = 50 * time.Millisecond
 	// promptMessages is the most that may be ahead of one that is served promptly.
@@ -37,10 +37,10 @@ type windows struct {
 func (w *windows) weigh(bytes int) { w.meanBytes += (bytes - w.meanBytes) / 8 }
 
 // size is the most messages that may be outstanding in one of a link's lanes.
-func (w *windows) size(from *source, lane Lane, trip time.Duration) int {
+func (w *windows) size(from *source, q *queues, trip time.Duration) int {
 	share := leastShare
-	if !lane.Fresh() {
-		share = catchUpShare
+	if q.filling {
+		share = fillingShare
 	}
 	bytes := int(share*w.bytesPerSecond*(trip+answerTime).Seconds()) + message.MaxBytes
 	return min(max(bytes/w.meanBytes, leastMessages)+from.earned, MaxAsked)

@@ -39,14 +39,13 @@ type outlet struct {
 
 // Scheduler owns everything that a node sends on its links.
 type Scheduler struct {
-	unsent   link.Set // links with bytes for the radio
-	waiting  link.Set // links with a backlog
-	ready    link.Set // those of them that may be able to move
-	due      time.Duration
-	sosUntil time.Duration // see busyLinks
-	outlets  []outlet
-	port     radio.Port
-	node     Node
+	unsent  link.Set // links with bytes for the radio
+	waiting link.Set // links with a backlog
+	ready   link.Set // those of them that may be able to move
+	due     time.Duration
+	outlets []outlet
+	port    radio.Port
+	node    Node
 
 	windows, packs [classes]int // bytes in the radio, and in one frame
 	frameBytes     int
@@ -151,8 +150,6 @@ func (s *Scheduler) write(now time.Duration, slot link.Slot, c class, m *message
 	if m.Kind() == message.Status {
 		s.statusBytes += len(m.Raw)
 		o.servedAt = now
-	} else if c == freshSOS {
-		s.sosUntil = now + stuckAfter
 	}
 	s.charge(now, o, c, len(m.Raw))
 }

@@ -15,7 +15,7 @@ const (
 	// Messages go in runs of leastPackBytes even where frames are smaller, so that few frames are part empty.
 	leastPackBytes = 700
 
-	// busyLinks is how many links may have status in a slow radio at once. While SOS is passing, it counts as one.
+	// busyLinks is how many links may have status in a slow radio at once.
 	busyLinks = 3
 	// stuckAfter is how long a link may keep its frames before a slow radio stops waiting for it.
 	stuckAfter = 200 * time.Millisecond
@@ -70,9 +70,6 @@ func (s *Scheduler) slowWindow(slot link.Slot, c class, bytes int) int {
 // A link that has not moved for a while is stuck on its neighbour, and holds up nobody else.
 func (s *Scheduler) hasAir(now time.Duration, own *outlet) bool {
 	busy := 0
-	if now < s.sosUntil {
-		busy++
-	}
 	for _, slot := range s.Order {
 		o := &s.outlets[slot]
 		if stuckAt := o.sentAt + stuckAfter; o != own && o.load() >= s.windows[fresh] && (now < stuckAt || o.unsent() > 0 && o.inRadio < s.windows[fresh]) {
