@@ -78,7 +78,7 @@ func (n *Node) reshape() {
 	n.pushing = n.eager &^ n.pullingPeers
 	n.withdraw(pushing&^n.pushing, message.Status)
 	n.withdraw(was&^n.eager, message.SOS)
-	n.scheduler.Guests, n.scheduler.Bridges = n.guests(), n.tree.Bridges(n.now)
+	n.scheduler.Guests, n.scheduler.Bridges = n.guests(), n.tree.Bridges()
 	n.scheduler.Order = n.tree.Order(n.scheduler.Order[:0])
 	n.changed = true
 }

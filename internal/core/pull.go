@@ -17,10 +17,8 @@ const (
 	// A fresh one waits for some round trips, at least leastPullWait, and up to maxLag for the tree's queues.
 	sosTrips, statusTrips = 4, 6
 	leastPullWait, maxLag = 140 * time.Millisecond, 300 * time.Millisecond
-	// An old one waits for leastOldWait, or while the tree is bringing other old ones, up to oldMaxWait.
-	leastOldWait, oldMaxWait = 400 * time.Millisecond, 2500 * time.Millisecond
-	// pacedWait replaces oldMaxWait where the tree holds backlog back on purpose.
-	pacedWait = 15 * time.Second
+	// An old one waits for leastOldWait, or while the tree is bringing other old ones, up to mostOldWait.
+	leastOldWait, mostOldWait = 400 * time.Millisecond, 15 * time.Second
 )
 
 func (n *Node) noteLag(kind message.Kind, age time.Duration) {
@@ -56,13 +54,10 @@ func (w *wiring) LeastTrip(s link.Slot) time.Duration { return w.links[s].LeastT
 func (n *Node) oldWait(now time.Duration, s link.Slot) time.Duration {
 	const treeQuiet = 300 * time.Millisecond
 	_, since := n.views.Peer(s)
-	switch {
-	case now >= n.backlogAt+treeQuiet+n.airtime(radio.QueueBytes), !n.caughtUp.Has(s) && now > since+guestFor:
+	if now >= n.backlogAt+treeQuiet+n.airtime(radio.QueueBytes) || !n.caughtUp.Has(s) && now > since+guestFor {
 		return leastOldWait + n.trip(s)
-	case n.scheduler.Paced:
-		return pacedWait
 	}
-	return oldMaxWait
+	return mostOldWait
 }
 
 // freshWait weighs speed round a dead link against airtime: each pull costs about two duplicates,

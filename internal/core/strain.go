@@ -15,7 +15,7 @@ const (
 	// meet several backlogs, so one accepted just before takes up to three times this long.
 	fullAt = 8500 * time.Millisecond
 	// fillingAt is the backlog from which an overloaded mesh refuses some. Each halvedBy more halves what it accepts.
-	fillingAt, halvedBy = 4 * time.Second, 1500 * time.Millisecond
+	fillingAt, halvedBy = 5 * time.Second, 1250 * time.Millisecond
 	// pullingFor keeps a node from switching back and forth.
 	pullingFor = 3 * time.Second
 	// A node whose traffic takes joinShare of its radio joins in when the mesh's backlog reaches joinAt.
