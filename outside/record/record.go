@@ -65,6 +65,8 @@ type State struct {
 	Alone      bool   `json:"alone"`
 	CatchingUp bool   `json:"catching_up"`
 	Messages   int    `json:"messages"`
+	DiskFull   bool   `json:"disk_full"`
+	Damaged    int    `json:"damaged"`
 }
 
 // Event is one line of a record. Times count from the start of the act.
@@ -77,6 +79,8 @@ type Event struct {
 
 	MaxLinks int  `json:"max_links,omitempty"`
 	Quota    bool `json:"quota,omitempty"`
+
+	Exposed []string `json:"exposed,omitempty"` // files of the folder that others could open, when the process ended
 
 	Code        int    `json:"code,omitempty"` // HTTP's, or 0 if no whole answer came
 	Err         string `json:"err,omitempty"`  // the answer's code, or why none came

@@ -149,8 +149,10 @@ func (s striker) wipe(n *node) {
 // dropIndex is not recorded as tampering, because it is said to cost nothing.
 func (s striker) dropIndex(n *node) {
 	s.stopBusy(n, syscall.SIGKILL)
-	if err := errors.Join(os.RemoveAll(filepath.Join(n.dir, "index")), os.RemoveAll(filepath.Join(n.dir, "checkpoint"))); err != nil {
-		n.mesh.fail(err)
+	for _, name := range []string{"index", "checkpoint", "filters0", "filters1"} {
+		if err := os.RemoveAll(filepath.Join(n.dir, name)); err != nil {
+			n.mesh.fail(err)
+		}
 	}
 	n.start()
 }

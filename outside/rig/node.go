@@ -130,7 +130,23 @@ func (n *node) noteExit(p *process, err error) {
 	case signal == syscall.SIGTERM && err != nil:
 		e.Err = fmt.Sprintf("after SIGTERM: %v", err)
 	}
+	e.Exposed = n.exposed()
 	n.mesh.note(e)
+}
+
+// exposed lists the files of a stopped node's folder that are open to others than their owner.
+func (n *node) exposed() (names []string) {
+	files, err := os.ReadDir(n.dir)
+	for _, file := range files {
+		info, statErr := file.Info()
+		if err = errors.Join(err, statErr); statErr == nil && info.Mode()&0o077 != 0 {
+			names = append(names, file.Name())
+		}
+	}
+	if err != nil {
+		n.mesh.fail(err)
+	}
+	return names
 }
 
 // stop ends the process, and waits until its last answers are recorded.

@@ -16,9 +16,10 @@ const (
 
 // claims is what a node may say of itself in this life.
 type claims struct {
-	met     bool // some neighbour has been within reach
-	floor   int  // whichever neighbour it reconciles with holds at least this many messages
-	current bool // as it last said
+	fullAt  time.Duration // when its disk first refused a send, or zero
+	met     bool          // some neighbour has been within reach
+	floor   int           // whichever neighbour it reconciles with holds at least this many messages
+	current bool          // as it last said
 }
 
 func (j *judge) changeRadio(e record.Event, n *node) {

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 
@@ -52,6 +53,7 @@ func (j *judge) checkSend(e record.Event, n *node) {
 		j.hold(Full, e.Kind == "status", "an SOS was refused because the mesh is full")
 		j.hold(Full, e.RetryAfterS >= 1, "429 without Retry-After")
 	case http.StatusInsufficientStorage:
+		n.fullAt = cmp.Or(n.fullAt, e.At)
 		s.statusRefused = s.statusRefused || e.Kind == "status"
 		j.hold(Full, e.Kind == "status" || s.sosInReserve, "the disk kept no reserve for SOS")
 	}

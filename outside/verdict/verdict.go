@@ -29,12 +29,17 @@ const (
 	Receipts  Promise = "receipts"
 	Cursors   Promise = "cursors"
 	Current   Promise = "current"
+	Candid    Promise = "candid"
+	Identity  Promise = "identity"
+	Private   Promise = "private"
 	Answers   Promise = "answers"
 	Exercised Promise = "exercised"
 )
 
 // Promises lists them all.
-var Promises = []Promise{Saved, Reach, Once, Links, Full, Refused, Intact, Retry, Gaps, Receipts, Cursors, Current, Answers, Exercised}
+var Promises = []Promise{
+	Saved, Reach, Once, Links, Full, Refused, Intact, Retry, Gaps, Receipts, Cursors, Current, Candid, Identity, Private, Answers, Exercised,
+}
 
 // Tally is how one promise fared.
 type Tally struct {
@@ -72,14 +77,15 @@ func (v Verdict) String() string {
 // A judge replays a record, keeping what each node must by now be holding and saying.
 type judge struct {
 	Verdict
-	event    record.Event // being judged
-	nodes    map[int]*node
-	wires    map[[2]int]int // how many cuts lie on each
-	stableAt time.Duration  // the last change to who can hear whom
-	addrs    map[string]int // radio addresses, as the nodes gave them
-	sends    sends
-	expected []int
-	ended    bool
+	event      record.Event // being judged
+	nodes      map[int]*node
+	wires      map[[2]int]int // how many cuts lie on each
+	stableAt   time.Duration  // the last change to who can hear whom
+	addrs      map[string]int // radio addresses, as the nodes gave them
+	identities set
+	sends      sends
+	expected   []int
+	ended      bool
 }
 
 type node struct {
@@ -91,13 +97,14 @@ type node struct {
 	disk
 	inbox
 	claims
+	folder, copied folder
 }
 
 // Judge gives the verdict on the record of one act.
 func Judge(events []record.Event) Verdict {
 	j := &judge{
 		Verdict: Verdict{Tallies: map[Promise]*Tally{}, Counts: map[string]int{}},
-		nodes:   map[int]*node{}, wires: map[[2]int]int{}, addrs: map[string]int{}, sends: newSends(),
+		nodes:   map[int]*node{}, wires: map[[2]int]int{}, addrs: map[string]int{}, identities: set{}, sends: newSends(),
 	}
 	for _, p := range Promises {
 		j.Tallies[p] = &Tally{}
@@ -140,11 +147,13 @@ func (j *judge) step(e record.Event, n *node) {
 	case record.Backup, record.Restore, record.Wipe, record.Corrupt:
 		j.Counts[string(e.Op)]++
 		j.changeDisk(e.Op, n)
+		n.changeFolder(e.Op)
 	case record.Forget:
 		j.Counts[string(e.Op)]++
 		n.inbox = inbox{have: set{}, dropped: set{}, tampered: true}
 	case record.Exit:
 		j.hold(Answers, e.Err == "", "the node %s", e.Err)
+		j.hold(Private, len(e.Exposed) == 0, "other users can open %v", e.Exposed)
 	case record.Expect:
 		j.expected = append(j.expected, e.Code)
 	case record.End:
@@ -172,6 +181,7 @@ func (j *judge) exchange(e record.Event, n *node) {
 		j.checkHistory(e, n)
 	case e.Op == record.Status:
 		j.checkStatus(*e.State, n)
+		j.checkFolder(*e.State, n)
 	}
 }
 
