@@ -22,7 +22,7 @@ const (
 	retryGap = 200 * time.Millisecond
 
 	// apartBeats is how far the heartbeats of two neighbours may differ before they count as separate pieces.
-	apartBeats = 3
+	apartBeats = 4
 	// memoryScans is how many scans a phone may be missing from and still be taken to be in range.
 	memoryScans = 5
 	// A phone that waits for a turn, which scans in a crowd may well miss, is remembered for the longer of these.
