@@ -72,7 +72,7 @@ Seeds 2,001 to 4,000 were also used for tuning. Seeds 5,001 to 7,000 were run on
 - No gain that I could measure, so left out: the old per-piece "hears several of yours" bits, refusing callers that jump
   a hub's queue, shorter turns, and treating a refusal as news that a phone is full.
 
-## What still fails
+## Where the second design ended
 
 | caps | seeds 1 to 2,000 | seeds 5,001 to 7,000 |
 | --- | --- | --- |
@@ -84,3 +84,65 @@ With two slots a phone the mesh is a chain. Each break takes several seconds to 
 a few in a row use up the deadline. Seed 4, which the tests run, passes, but its world fails 12 of 60 reruns with other
 radio draws. Those with three slots or more are a burst on a slow radio (941, 1300, 5797), or several overloaded
 relays that share their dependants (828, 6531). I have no argument that any of them is impossible.
+
+
+## Third design: whoever was cut off calls
+
+Over seeds 1 to 9,000 the second design failed 66 worlds, and 42 of those were among the 786 where every cap is 2.
+
+I printed the true pieces of such worlds each second, with every dial and cut. It was not slow repair, as I had written
+above. It was a storm that kept itself up: 10 to 30 pieces for minutes, in worlds with no fault at all. A full phone cut
+a link in order to call, the phone that it called cut another or refused, and so each join cost up to two links.
+
+What stops it is a quantity that is conserved. If only a phone with a free slot calls, and the phone that it calls
+cuts one link to answer, the number of links never falls. The far end of the cut link now has the free slot, and calls
+on. Messages cross at every step, and two free slots that meet make two pieces one. A hub's dependants are the case in
+which the far end has nobody else to call. So the rota went too: they call the hub, which takes the longest unserved.
+An incoming dial holds the hub's slot for half as long, and rooftops' rounds fell to about 5 s.
+
+That needs to know, at once, whether a link is the only one between two pieces. Each end of a link outside the tree puts
+the link's tag in a sum by exclusive or, and sums go up the tree. Links inside a subtree cancel, so zero means a bridge.
+The phone below a bridge that breaks takes a new label at once, and both ends dial again.
+
+| step, on the 786 two-slot worlds | failed | slowest message over 20 s |
+| --- | --- | --- |
+| Second design | 42 | 233 |
+| Exact bridges and instant labels, alone | 45 | 200 |
+| The cut-off end calls | 24 | 156 |
+| A pulse on bridges every 250 ms, no redial of passers-by, tuned waits (other radio draws) | 12 | 109 |
+| A phone that has just started does not claim to hear nobody, and free slots listen first | 8 | 110 |
+
+The last bug was large in crowds. A restarted phone's first beacon said that it heard no one, which made it everybody's
+sole dependant, and all its neighbours cut a link for it together.
+
+### How it was tuned
+
+Single worlds are too chaotic to tune on. I gave each rule a switch and each wait a scale, set all of them at random in
+thousands of paired runs with fresh radio draws, and regressed a loss on them: the sixth power of spread over the deadline.
+One rule's effect is then known to about 2%. Commit `4e4837f` has 40 rules with their switches. Most did nothing.
+
+| rule | the loss without it | kept |
+| --- | --- | --- |
+| Quick pulses on bridges | +7% | yes |
+| Beacons name the newest message, and a phone that lacks it is called first | +5% | yes |
+| A phone between two crowds calls at once, and keeps a link to each | +10% and +4%, in camps | yes |
+| No blind redial of a phone that was only passing | +3% | yes |
+| Neighbours send each other their whole circles | +2%, and later 0 | no |
+| Old acquaintances outrank strangers (four rules) | -2% to +1% | no |
+| A scan filter for free slots | 0 | no, though it had been there |
+| The dial that is asked first wins a crossing | +1% | no |
+| A hub calls a starved dependant itself, or holds a free slot for it | -1% to +1% | no |
+
+Wrong guesses, each of which made things worse:
+
+- **Cut sooner for a pair that has been apart for long.** Failures went from 21 to 50 in 532 runs. Where links come and
+  go, a pair can look apart at every scan while messages cross freely. That is why beacons now name a message: lacking it is
+  real evidence. Odds of a cut that rise with that wait are the guard against two full pieces that stand still.
+- **Listen only for free slots while dialling**, where a scan shows two beacons: 14% worse. The survey starved.
+- **Trust the sum at once.** While a label spreads, one end of a link has counted it and the other has not. Hubs took their
+  backbone for a loop and cut it, and rooftops' p99 was 22 to 25 s. A loop is now believed after a second.
+- **Treat "not yet known to be a loop" as a bridge.** Then every phone in a merging valley thought its slots scarce, and cut real
+  bridges for callers with stale labels. Flotillas split again after they had joined, and p99 went from 1.3 to 4.3 s.
+- **Close a silent bridge sooner than its slack.** The regression liked it until the storms were gone, and then disliked it by 5%.
+
+Only a timer was missing in some of the worst chains: a phone whose rest had ended waited for its next scan, 3.7 s away.
