@@ -39,11 +39,23 @@ func (w *wiring) PullWait(now time.Duration, s link.Slot, lane broadcast.Lane) t
 		return link.MaxGap
 	case n.eager.Has(s), n.pulling && lane == broadcast.LaneOf(message.Status, true):
 		return 0 // a tree link announces only what it is not going to push, and nothing is pushed to a node that pulls
+	case lane.Fresh() && n.cfg.PullWait == 0 && n.trunkOverdue():
+		return 0 // a needless pull costs less than a needless change of parent, so it comes sooner
 	case lane.Fresh():
 		return cmp.Or(n.cfg.PullWait, n.freshWait(s, lane.Kind()))
 	default:
 		return n.oldWait(now, s)
 	}
+}
+
+// trunkOverdue reports whether a link that brings much of the traffic is late with a frame, though not yet silent.
+func (n *Node) trunkOverdue() bool {
+	for s := range (n.tree.Trunk() &^ n.silent).All() {
+		if n.links[s].Overdue(n.now) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // LeastTrip is a link's round trip when nothing is queued.

@@ -126,9 +126,12 @@ func (n *Node) watch() {
 				continue
 			}
 		}
-		// A sound link is looked at again at the next tick, which saves a wake-up.
+		// A sound link is looked at again at the next tick, which saves a wake-up. The parent's cannot wait for that.
 		if overdue > 0 {
 			n.watchAt = min(n.watchAt, n.now+limit-overdue)
+			n.puller.Wake()
+		} else if s == n.tree.Parent() && n.now-overdue < n.tickAt {
+			n.watchAt = min(n.watchAt, n.now-overdue+time.Millisecond)
 		}
 	}
 }
