@@ -51,6 +51,27 @@ func TestBacklogKeepsTheRadiosQueueShort(t *testing.T) {
 	}
 }
 
+func TestHeldUpMessageIsNotOvertakenByNewerOnes(t *testing.T) {
+	onEachRadio(t, func(t *testing.T, r *rig) {
+		r.push(200, message.Status, 20*time.Second, 1, 1)
+		newer := r.push(1, message.Status, fresh, 1, 1)
+		if r.finish(); !is(newer)(r.ends[0].got[200]) {
+			t.Errorf("the newer message waited for only %d bytes", r.bytesBefore(is(newer)))
+		}
+	})
+}
+
+// A frame takes airtime at one end and then at the other, so one at a time would be half the rate.
+func TestLoneLinkKeepsSeveralFramesInASlowRadio(t *testing.T) {
+	r := newRig(t, bluetooth)
+	for range 20 {
+		r.Push(r.now, link.Only(0), r.message(message.Status, 1, 2000), r.now, link.None)
+	}
+	if r.Flush(r.now); len(r.ends[0].frames) != 3 {
+		t.Errorf("the radio has %d frames", len(r.ends[0].frames))
+	}
+}
+
 func TestNoClassStarves(t *testing.T) {
 	onEachRadio(t, func(t *testing.T, r *rig) {
 		r.push(2000, message.SOS, fresh, 1, 1)
