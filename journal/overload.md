@@ -1,5 +1,7 @@
 # What to do when the radio is full
 
+[bursts.md](bursts.md) has the later work, which left one step of relief and changed how status is refused.
+
 ## The problem
 
 `bluetooth` offers 200 messages a second to 1,000 phones whose radios can carry about 85 along a tree. SOS has to cross in 5 s, at least 30% of status has to be accepted, and whatever is accepted has to arrive in 30 s.

@@ -50,7 +50,7 @@ clears the flag overtook the last queued messages. The flag now stays until that
 | A cheap parent that is always late was left and taken back at every heartbeat | 11 of 300 random meshes never settled, and 2 with the fix. A valley of 1,500 phones and 10 km went from 1.82 to 1.85 s. |
 
 Those last 2 have links whose round trip is longer than a heartbeat, so the tolls that they quote are a move
-out of date and one phone changes parents each second. No loop forms. I did not fix that, and at first the random
-test demanded a settled tree only once round trips were under a heartbeat. A later check found that this excused
-every mesh with a slow link for the sake of one (seed 219). The test now judges the slow links too, and excuses only
-a parent that has yet to hear of a move by a child with such a link. It then quickens the links and excuses nothing.
+out of date. A child is quoted less than a stranger, and so the parent just left always looks the cheaper one.
+At first the random test excused such links. A phone now stays with a new parent for two round trips, and the test
+excuses nothing. Of 3,000 random meshes, 23 were still changing after 30 quiet seconds, and 3 are now. In the one that
+I read, three phones with quick links move round each other's tolls every few seconds. No loop forms.
