@@ -63,6 +63,7 @@ type Views struct {
 	turns        turns
 	survey       survey
 	news         news
+	starving     starving
 	bans         []ban
 
 	// Dials counts the node's own dials.
@@ -234,7 +235,9 @@ func (v *Views) Advertise(now time.Duration) {
 		b.Hears = wire.MaxHears // it cannot tell yet
 	}
 	b.Seeking = v.survey.apart && v.up.Len() < len(v.slots)
-	b.Newest = v.survey.newest
+	if v.survey.apart || b.Toll == b.FullToll { // it takes the place of Bar
+		b.Newest = v.survey.newest
+	}
 	if v.spare(now) != link.None {
 		b.Flags |= wire.CanMakeRoom
 	}

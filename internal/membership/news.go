@@ -13,6 +13,9 @@ import (
 // links come and go. So a beacon names its sender's newest message. A listener that still lacks it some
 // seconds later knows that it is cut off in the way that matters.
 
+// noNews is the mark of a node that has had no message, so that it counts against phones that make some up.
+const noNews wire.Mark = wire.MaxBar + 1
+
 // news is the marks of the last messages that the node got.
 type news struct {
 	marks [512]wire.Mark
@@ -24,11 +27,12 @@ func (v *Views) Got(key message.Key) {
 	n := &v.news
 	n.marks[n.next%uint32(len(n.marks))] = wire.MarkOf(key)
 	n.next++
+	v.starving = starving{}
 }
 
-func (n *news) newest() wire.Mark { return n.marks[(n.next-1)%uint32(len(n.marks))] }
+func (n *news) newest() wire.Mark { return max(n.marks[(n.next-1)%uint32(len(n.marks))], noNews) }
 
-func (n *news) lacks(mark wire.Mark) bool { return mark != 0 && !slices.Contains(n.marks[:], mark) }
+func (n *news) lacks(mark wire.Mark) bool { return mark > noNews && !slices.Contains(n.marks[:], mark) }
 
 // reviewNews keeps, for each phone of another piece, the first of its messages that the node still lacks.
 func (v *Views) reviewNews() {

@@ -89,11 +89,12 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	v.takeSurvey(now)
 	v.drawLots(now)
 	v.Review(now)
+	v.escape(now)
 	if !v.filtered {
 		v.improve(now)
 	}
 	// Every other scan listens only for other clusters, so that one foreign beacon is found in a crowd.
-	switch v.filtered = !v.filtered && v.up != 0; {
+	switch v.filtered = !v.filtered && v.up != 0 && !v.suspects(); {
 	case v.up != 0 && !v.turns.crowded(now) && v.tree.Overdue(now): // its piece may have been cut off, and still has the label
 		v.port.SetFilter(wire.OutOfStep(v.place.Beacon.Root, v.place.Beacon.Beat))
 	case v.filtered:
@@ -129,6 +130,7 @@ func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 	if behind := int16(v.place.Beacon.Beat - b.Beat); b.Root == v.place.Beacon.Root && behind >= 0 && v.rooted() {
 		p.apartSince = max(p.apartSince, now-time.Duration(behind+1)*tree.Heartbeat)
 	}
+	v.noteFed(now, p, b.Newest)
 	p.Beacon, p.scan, p.heardAt = b, v.scans, now
 	v.witnessed(p)
 	p.signalDBm += (seen.SignalDBm - p.signalDBm) / 3

@@ -35,7 +35,7 @@ type survey struct {
 }
 
 func (v *Views) takeSurvey(now time.Duration) {
-	var s survey
+	s := survey{newest: v.news.newest()}
 	for i := range v.passive {
 		p := &v.passive[i]
 		if !v.remembered(now, p) {
@@ -48,7 +48,7 @@ func (v *Views) takeSurvey(now time.Duration) {
 			s.hubs = s.hubs.With(wire.Hub(p.addr))
 		}
 		if p.apartSince != link.Never && v.scans-p.scan < memoryScans {
-			s.apart, s.newest = true, v.news.newest()
+			s.apart = true
 		}
 		if p.apartSince != link.Never && v.scans-p.scan <= 1 && p.Seeking && !p.crowded() {
 			s.seekers++

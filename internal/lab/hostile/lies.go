@@ -101,13 +101,8 @@ func reign(n *Node, claim func() crown) trick {
 	return trick{
 		tick: func() {
 			was := now
-			if now = claim(); now == was {
-				return
-			}
-			for _, l := range n.lines {
-				if n.now > l.upAt {
-					n.advertise(l)
-				}
+			if now = claim(); now != was {
+				n.advertiseAll()
 			}
 		},
 		advert: func(_ *line, a *wire.Advert) {
@@ -191,5 +186,48 @@ func pose(n *Node) trick {
 			*a = n.lines[n.rand.IntN(len(n.lines))].peerAdvert
 			a.Clock = clock
 		},
+	}
+}
+
+// bait is a full phone of another cluster that has no other way in, and a message that nobody else will ever have.
+func bait(n *Node) trick {
+	label, mark := wire.Label{Root: n.rand.Uint32()}, wire.Mark(n.rand.Uint32())|(wire.MaxBar+1)
+	return trick{beacon: func(b *wire.Beacon) {
+		*b = wire.Beacon{Label: label, Beat: uint16(n.beats()), Flags: wire.Settled, Piece: 1, Hears: 1, Newest: mark}
+	}}
+}
+
+// turncoat gathers children for two seconds, and then leads them through a new label at every tick.
+func turncoat(n *Node) trick {
+	const cycleBeats, turnedBeats = 4, 2
+	var turned wire.Label
+	return trick{
+		tick: func() {
+			if turned = (wire.Label{}); n.beats()%cycleBeats >= turnedBeats {
+				return
+			}
+			turned.Root = n.rand.Uint32() | 1
+			n.advertiseAll()
+		},
+		advert: func(_ *line, a *wire.Advert) {
+			if turned.Root != 0 {
+				a.Label, a.Flags = turned, a.Flags&^wire.Child
+			}
+		},
+	}
+}
+
+// dangle tells every neighbour that it is a child with no other way to the mesh, which makes each link a bridge.
+func dangle(*Node) trick {
+	return trick{advert: func(_ *line, a *wire.Advert) {
+		a.Flags, a.Exits = a.Flags|wire.Child, wire.Exits{Known: true}
+	}}
+}
+
+func (n *Node) advertiseAll() {
+	for _, l := range n.lines {
+		if n.now > l.upAt {
+			n.advertise(l)
+		}
 	}
 }

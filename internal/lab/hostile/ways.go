@@ -45,8 +45,11 @@ var ways = []way{
 	{name: "usurp-quit", tricks: of(grab, usurpAndQuit, swallow)},
 	{name: "outbeat", tricks: of(grab, outbeat, swallow)},
 	{name: "lure", tricks: of(grab, lure, swallow)},
+	{name: "turncoat", tricks: of(grab, lure, turncoat, swallow)},
+	{name: "dangle", slots: manySlots, tricks: of(grab, beckon, dangle, swallow)},
 	{name: "foreign", tricks: of(foreign, swallow)},
 	{name: "mirage", tricks: of(foreign, refuse)},
+	{name: "bait", tricks: of(bait, refuse)},
 	{name: "evict", slots: manySlots, tricks: of(grab, hangUp)},
 	{name: "full", tricks: of(grab, cryFull)},
 
