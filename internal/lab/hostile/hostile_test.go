@@ -38,6 +38,33 @@ func run(t *testing.T, world *scenario.Scenario, options sim.Options) *record.Re
 	return report
 }
 
+func withstand(t *testing.T, world *scenario.Scenario, request string) *record.Report {
+	t.Helper()
+	if err := hostile.Cast(world, request); err != nil {
+		t.Fatal(err)
+	}
+	report := run(t, world, sim.Options{})
+	if err := report.Err(); err != nil {
+		t.Error(err)
+	}
+	if report.SOSMessages == 0 || report.SOSSpreadP99S >= sosDeadlineS {
+		t.Errorf("%d SOS were measured, with a p99 of %.1f s", report.SOSMessages, report.SOSSpreadP99S)
+	}
+	return report
+}
+
+// The village has too few strangers to fill all of one phone's slots.
+func TestPhoneEscapesFromFalseChildren(t *testing.T) {
+	t.Parallel()
+	options := worlds.Tidewater()
+	options.Phones, options.LengthM, options.PerSecond, options.DurationS, options.BoatShare = 300, 900, 10, 80, 0
+	world, err := worlds.Valley(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	withstand(t, world, "dangle")
+}
+
 func TestHonestPhonesKeepThePromises(t *testing.T) {
 	honest := run(t, village(t), sim.Options{})
 	for _, way := range hostile.Ways() {
@@ -49,17 +76,7 @@ func TestHonestPhonesKeepThePromises(t *testing.T) {
 					t.Skip("signs and checks many thousands of messages")
 				}
 			}
-			if err := hostile.Cast(world, request); err != nil {
-				t.Fatal(err)
-			}
-			report := run(t, world, sim.Options{})
-			if err := report.Err(); err != nil {
-				t.Error(err)
-			}
-			if report.SOSMessages == 0 || report.SOSSpreadP99S >= sosDeadlineS {
-				t.Errorf("%d SOS were measured, with a p99 of %.1f s", report.SOSMessages, report.SOSSpreadP99S)
-			}
-			if report.SlotsPerPhone == honest.SlotsPerPhone && report.SpreadP99S == honest.SpreadP99S {
+			if report := withstand(t, world, request); report.SlotsPerPhone == honest.SlotsPerPhone && report.SpreadP99S == honest.SpreadP99S {
 				t.Error("the strangers made no difference")
 			}
 		})
