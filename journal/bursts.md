@@ -28,6 +28,7 @@ Arrival times showed three causes.
 | An awaited announcement goes in 100 ms, not at a slow radio's tick of up to 1 s | 21.8 | 29 of 489 |
 | On top of the new [membership](merging.md), which is not this work | 20.7 | 13 of 489 |
 | Bridges get more of the radio, and catch-up uses small windows too | 20.2 to 20.4 | 7 to 9 of 489 |
+| At `9b41731`, with later changes to membership | 20.5 | 14 of 489 |
 
 Taken out again one at a time, oldest first was worth 0.6 s and the shuffle 0.6 s.
 
@@ -60,6 +61,9 @@ On nine new seeds the old code had an SOS p99 of 7.0 s once, and a slowest messa
 | Three, less one while SOS passes | 9 | 2.0 to 2.2 | 2.7 to 3.4 | 32 to 39% | 19 to 27 |
 | **Three**, with small windows for catch-up | 6 | 2.1 to 2.4 | 2.9 to 3.5 | 34 to 44% | 18 to 22 |
 
+At `9b41731`, seeds 21 to 29 were run once, and all kept every promise: SOS p99 2.8 to 3.4 s, 33.6 to 38.2% accepted, and
+the slowest message 18 to 26 s.
+
 - **The slowest message was one phone's.** It had relinked and asked one busy neighbour for 240 messages, which came at
   ten a second while its other links stood idle. Only a phone that has been away now gets the wide window.
 - **The SOS tail was a moving boat.** Its three links went out of range within 2.4 s, and it dialled only once they were
@@ -79,7 +83,8 @@ In `town` the boats' old messages used to turn every phone to pulling. They are 
 | **Old messages pushed** | 0.94 to 1.06 | 1.622 to 1.635 | 7.6 to 8.2 |
 | Old messages announced and pulled, unless they are paced | 1.18 to 1.40 | 1.612 to 1.630 | 8.0 to 8.2 |
 
-The last two rows include later changes to membership. I chose the quicker one.
+The last two rows include later changes to membership. I chose the quicker one. Run again at `9b41731`, it gave
+1.04 to 1.51 s and 1.622 to 1.652, so its gain in p99 may be noise, and its cost in airtime is not.
 
 ## Repair after a dead parent
 
@@ -91,4 +96,5 @@ to 0.583 s at the same airtime, and draws over twice the floor from 11 to 3. It 
 
 - **A phone with one slot in a chain** (seeds 9974 and 10507). Its neighbour relays while it receives, so each turn runs at half
   the rate. The neighbour could put off its other links for the turn, but it cannot tell such a phone from a hub.
-- **A burst at a gateway between crowds** (16633, 5461), on a radio near the slowest that the rule allows.
+- **A burst on a radio near the slowest that the rule allows**: 941 fails about two draws in three, and 3139, where relays
+  take turns, three of three. SOS is always pushed, so a burst of it still costs its origin a copy for each tree link.
