@@ -153,8 +153,12 @@ func TestEndlessOffersAreBounded(t *testing.T) {
 	if r.Missing() > offers/4 || !r.dropped.Has(0) || r.Room(0, message.Status) || !r.Room(0, message.SOS) || !r.Room(1, message.Status) {
 		t.Errorf("%d are noted, and the links to search again are %b", r.Missing(), r.dropped)
 	}
-	if asked := len(r.run(patience)); asked == 0 || asked > broadcast.MaxAsked {
-		t.Errorf("%d were asked for at once", asked)
+	const window = 91 // 0.3 of the radio over a round trip and the time to answer, and one long message
+	if asked := len(r.run(patience)); asked != window {
+		t.Errorf("%d were asked for at once, want %d", asked, window)
+	}
+	if r.Offer(r.now, 0, key(offers), broadcast.AnnouncedFresh); r.News() != 1 {
+		t.Errorf("%d are news, after one fresh offer", r.News())
 	}
 	if r.Lost(0); r.Missing() != 0 || r.News() != 0 {
 		t.Errorf("%d are missing, %d of them news, after the link has gone", r.Missing(), r.News())

@@ -20,8 +20,8 @@ const (
 	answerTime = 50 * time.Millisecond
 	// promptMessages is the most that may be ahead of one that is served promptly.
 	promptMessages = 6
-	// MaxAsked bounds the messages asked of one link in one lane.
-	MaxAsked = 2048
+	// maxAsked bounds the messages asked of one link in one lane.
+	maxAsked = 2048
 	// shuffleWithin is how far apart in time two offers may have come and still change places.
 	shuffleWithin = 3 * time.Second
 )
@@ -43,7 +43,7 @@ func (w *windows) size(from *source, q *queues, trip time.Duration) int {
 		share = fillingShare
 	}
 	bytes := int(share*w.bytesPerSecond*(trip+answerTime).Seconds()) + message.MaxBytes
-	return min(max(bytes/w.meanBytes, leastMessages)+from.earned, MaxAsked)
+	return min(max(bytes/w.meanBytes, leastMessages)+from.earned, maxAsked)
 }
 
 // adjust widens a link's window for each pull that it serves promptly while more are waiting, and narrows it for each other.
@@ -52,7 +52,7 @@ func (w *windows) adjust(from *source, trip, took time.Duration, waiting bool) {
 	if took >= trip*3/2+queue {
 		from.earned = max(from.earned-1, 0)
 	} else if waiting {
-		from.earned = min(from.earned+1, MaxAsked)
+		from.earned = min(from.earned+1, maxAsked)
 	}
 }
 

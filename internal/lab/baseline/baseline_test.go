@@ -58,7 +58,7 @@ func TestFloodlightBesideItsRivals(t *testing.T) {
 		value, most float64
 	}{
 		{"spread over the floor", ours.SpreadP99S / ours.FloorP99S, 2},
-		{"spread over plumtree's", ours.SpreadP99S / plumtree.SpreadP99S, 0.7},
+		{"spread over plumtree's", ours.SpreadP99S / plumtree.SpreadP99S, 0.6},
 		{"airtime ratio", ours.AirtimeRatio, 1.8},
 		{"airtime over flood's", ours.AirtimeRatio / flood.AirtimeRatio, 0.4},
 		// A rival that got worse would flatter the comparison.
