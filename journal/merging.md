@@ -146,3 +146,20 @@ Wrong guesses, each of which made things worse:
 - **Close a silent bridge sooner than its slack.** The regression liked it until the storms were gone, and then disliked it by 5%.
 
 Only a timer was missing in some of the worst chains: a phone whose rest had ended waited for its next scan, 3.7 s away.
+
+## What still fails
+
+With the work in [bursts.md](bursts.md), seeds 1 to 9,000 failed 20 times where they had failed 66 times. The last commit
+was then run once on 4,000 seeds that nobody had looked at, and 8 failed: one in 500, from one in 140.
+
+The search has gone flat. The last two rounds of rules, about 25 of them, moved nothing by more than the noise. What is left
+is not bad luck in easy worlds. A dozen of 17,000 worlds fail on most radio draws:
+
+- Chains of 60 to 110 two-slot phones across four or five crowds, with 100 to 280 faults, or links that last a minute (3213,
+  4908, 11679, 12660). Every break stops all that must cross it, and the phone between two crowds is often cut off from one.
+- The same where a scan shows two to four beacons every few seconds (10910, 13947, 15306). Free slots cannot find each other.
+- One hub with two slots and fifteen dependants (1098), and chains with many one-slot phones under a burst (9974).
+
+The feasibility rule counts a break as one repair, and its plan knows the whole graph. I have no proof that any of these
+worlds is impossible, and left the rule alone. The next thing that I would try is to pass free slots along links: a piece
+knows where its other end is and what that end hears, and could choose cuts that bring two free slots into range.
