@@ -97,7 +97,49 @@ in 1,000 a filter, about one message in seven reads an index page, and that read
 | 24 bits | 331 | 307 | 8% | 54 |
 | 24 bits, interleaved | 317 | 302 | 5% | 55 |
 
-The last would be the next step. It is not in the product: it makes memory grow faster, and the hour has only 2.4 MB to spare.
+The last never went into the product: it made memory grow faster, and the hour had only 2.4 MB to spare.
+
+## Taking the index out of memory
+
+The first true hour that carried traffic went from 23.4 MB after five minutes to 26.3, with a peak of 28.0. The
+index explains most of that: 2 bytes a message of filters, and almost 2 of leaves. The two misses at 5 million had
+the same root, so bigger filters would have bought one target with another.
+
+| option | verdict |
+| --- | --- |
+| 24-bit interleaved filters in memory | 5% more CPU, as above, and memory grows faster |
+| a fixed heap goal, so that garbage gives way to the index | flat only because the node starts fat; not built |
+| one map of tags on disk | every message would dirty a page of its own; not built |
+| filters read from the checkpoint | it is renamed over while open, which Windows may refuse; not built |
+| filters in a file of their own, one row for all batches | built |
+
+With it went three smaller changes. A read that the kernel has cached bypasses Go's scheduler. Pages are 8 KiB, which
+halves the leaves. And leaves are kept by value, with no pointers: I guessed that the slow pages of history were
+those that met a collection of 80,000 leaves on the node's one thread. The p99 did come level, but I made the changes
+together, so the guess is not proved.
+
+Alternately on a quiet machine, three runs each, with commit b47c499 as before:
+
+| | before | after |
+| --- | --- | --- |
+| relaying at 5 million, more than on an empty node | 27, 20, 21% | 8, 4, 6% |
+| history's p99 at 5 million, ms | 3.18, 3.22, 2.83 | 1.79, 2.02, 1.90 |
+| the same on the empty node | 2.07, 1.88, 1.68 | 1.76, 2.20, 1.93 |
+| peak at 5 million, MB | 48.6, 47.9, 48.3 | 27.5, 27.7, 28.5 |
+| the store alone, filling 720,000 in order, thousands a second | 193, 211, 202 | 139, 177, 174 |
+| the same with random clocks | 83, 105, 92 | 79, 74, 71 |
+
+So the store alone fills more slowly, by about a microsecond a message, where a signature takes thirty.
+I expected the read of a row to cost 2% of a relay. In a loop it is that cheap, but in a node that sleeps between
+messages the gap is 3 to 21 µs, and as large with 100,000 stored as with 5 million. Reading the rows of a whole group
+at its sync would warm them, but a record's kind would then be unknown when it is appended. Not built.
+
+Two true hours afterwards went from 22.6 to 23.9 MB and from 22.9 to 23.8. That is a third of the growth, and still not flat.
+
+Those hours alarmed me with CPU ratios of 1.81 and 1.94 to the raw bare relay, after 1.68 in the first. They had run at
+different times on a busy machine. Side by side there for four minutes, the old node took 295 µs and the new 301 and 307,
+with ratios of 1.71, 1.80 and 1.82. On the quiet machine the ratio went from 1.28 to 1.35 before, to 1.37 to 1.42
+after all of that day's changes. So the machine is most of it, and a few percent are real.
 
 ## The interfaces
 
@@ -105,10 +147,33 @@ The worst gap was a page of 1,000 over HTTP: 14.8 ms against the library's 1.7. 
 a time to bound its memory, and each read of the log took 32 KB. A step is now bounded in bytes instead, and the page
 takes 5.9 ms. All of history gained less, from 1.42 s to 1.14.
 
+Inputs that nobody had tuned for showed more. Three runs each, alternately, in milliseconds:
+
+| | before | after |
+| --- | --- | --- |
+| HTTP, the newest 1,000 of 2 KB in Chinese | 41, 61, 46 | 21, 34, 26 |
+| `floodlight history`, 20,000 of those | 1,435, 1,577, 1,363 | 724, 731, 710 |
+| `floodlight history`, 200,000 of 300 bytes | 1,987, 2,464, 1,961 | 1,402, 1,548, 1,503 |
+| a stream of those (the later figures are from another series) | 2,013, 2,211, 2,122 | 865, 1,056, 1,274 |
+
+A step read 64 messages and threw away what did not fit, the client waited for each page, and a stream flushed every four.
+
+The worst I nearly missed. A second `Resume` with 200,000 ids took 1.4 s against the first's 0.15. I blamed the recount
+of a page at each removal, removed that, and got 1.1 s. With a million ids it took 35 s, with the node frozen: clearing
+the exclusions began from the top at every turn, and crossed all the leaves that it had emptied. It now takes 0.8 to 1.3 s.
+
+A profile of HTTP sends at 200 a second was flat, so that cost stays.
+
 ## Filling
 
 My first check of the order counted 19,992 of 20,000 SOS as late. The check was wrong: the scheduler gives status
 one turn in nine on purpose, and I had counted every SOS after the first status.
+
+With 30-byte bodies the fill reached 79%. The benchmark was asking for the node's status 50 times a second over the very
+link that it measured. With that on a Unix socket, the old node and the new both reach 81%.
+
+Checking signatures in batches took an unlimited link from 67, 59 and 59 Mbit/s to 96, 81 and 73. I wanted to add
+delay to the link as well, but the kernel had no `netem`.
 
 ## Gossipsub
 
