@@ -152,8 +152,8 @@ Only a timer was missing in some of the worst chains: a phone whose rest had end
 With the work in [bursts.md](bursts.md), seeds 1 to 9,000 failed 20 times where they had failed 66 times. The last commit
 was then run once on 4,000 seeds that nobody had looked at, and 8 failed: one in 500, from one in 140.
 
-The search has gone flat. The last two rounds of rules, about 25 of them, moved nothing by more than the noise. What is left
-is not bad luck in easy worlds. A dozen of 17,000 worlds fail on most radio draws:
+The search has gone flat. Of the last eight rules that I tried, one moved the loss by more than the noise. What is left
+is not bad luck in easy worlds. About a dozen of 17,000 worlds failed on most radio draws when I last looked:
 
 - Chains of 60 to 110 two-slot phones across four or five crowds, with 100 to 280 faults, or links that last a minute (3213,
   4908, 11679, 12660). Every break stops all that must cross it, and the phone between two crowds is often cut off from one.
