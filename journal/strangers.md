@@ -90,3 +90,29 @@ was the faked 3 s, and each stranger in turn got 6 s to serve a pull, or 12 s if
 Usurp-quit has another cause. Its three slowest phones had lost every honest link, dialled two to four times
 a second, and got only strangers for 7 or 8 s. Why the honest dials failed is not traced. A fix would change how
 honest phones merge, so it was left. All town figures are of one seed.
+
+## Round five: false children
+
+After membership was rewritten I wrote three ways aimed at its new fields. Two did nothing (`bait` 0.6 s and
+`turncoat` 2.2 s on the valley). The third, `dangle`, claims that each of 16 links is a bridge, and broke reach
+1,010 times, with an SOS p99 of 53 s. I blamed the new sum of exits, and was wrong: the child flag alone gave 59 s,
+and 16 slots without it 0.9 s. A child's link is never spare, so honest links come and go while the strangers' stay,
+until a phone with four slots has nobody else.
+
+| option | result |
+| --- | --- |
+| Disbelieve a child that is nearer the root than its parent | Not built. It fits this liar, and one more lie defeats it. |
+| Cut a third child now and then | Not built. Honest trunks would pay for it all the time. |
+| Let hunger close a link | Not built. It needs a link to end under traffic, so it misses a phone that was surrounded first. |
+| Watch the marks in beacons, and swap a link when they move on and nothing comes | Chosen. Valley seeds 1 to 3: kept, 6.3, 6.5 and 10.6 s. |
+
+The first version dialled only phones whose marks the node lacked. In a quiet mesh those are the liars, so the defence
+would have been a new way to surround a phone. It now draws among all, and wants a third of the marks to agree. Counting
+that third among all beacons failed on two seeds of three, since a phone with two children shows no mark.
+
+The town was less kind than the valley once more. On seed 31 a phone was surrounded 5 s before the traffic ended. The
+marks stood still, it stopped trying, and reach broke 913 times. Trying on for 30 s kept reach there, with an SOS p99
+of 22 s, and cost 15.6 slots a phone against 14.6 when half of 300 honest phones returned to a silent mesh. Why the
+escape takes so long is not traced. My guess is that the phones with room are mostly the strangers.
+
+On the town, `usurp-again` gave 7.0 s with seed 30, some commits earlier, and 10.5 s with seed 31. That is not traced either.
