@@ -15,6 +15,8 @@ const (
 	// It takes this many such beacons, over this long, to give up a link.
 	starvedSigns = 3
 	starvedAfter = 1500 * time.Millisecond
+	// starvedFor is how long the node then keeps trying. The marks stand still once the traffic has ended.
+	starvedFor = 30 * time.Second
 )
 
 // starving is the evidence that has gathered since the node last got a message.
@@ -44,14 +46,13 @@ func (v *Views) escape(now time.Duration) {
 	if s.signs < starvedSigns {
 		return
 	}
-	if v.up == 0 || !v.inCrowd() || !v.manyAhead() {
+	if now > s.since+starvedFor || v.up == 0 || !v.inCrowd() || !v.manyAhead() {
 		*s = starving{}
 		return
 	}
 	if s.scan = v.scans; now < s.since+starvedAfter {
 		return
 	}
-	s.signs = 0
 	// By lot, since a liar can have the best of any other score.
 	fed := func(p *peer) (float32, bool) {
 		return v.rand.Float32(), v.scans-p.scan <= 2 && p.roomy() && p.failures <= 2 && v.news.lacks(p.Newest)
