@@ -149,8 +149,9 @@ Only a timer was missing in some of the worst chains: a phone whose rest had end
 
 ## What still fails
 
-With the work in [bursts.md](bursts.md), seeds 1 to 9,000 failed 20 times where they had failed 66 times. The last commit
-was then run once on 4,000 seeds that nobody had looked at, and 8 failed: one in 500, from one in 140.
+With the work in [bursts.md](bursts.md), seeds 1 to 9,000 failed 20 times where they had failed 66 times. Then two sets
+of 4,000 seeds that nobody had looked at were each run once, and 8 and 15 failed: one in 350, from one in 140. None of those
+23 has been traced.
 
 The search has gone flat. Of the last eight rules that I tried, one moved the loss by more than the noise. What is left
 is not bad luck in easy worlds. About a dozen of 17,000 worlds failed on most radio draws when I last looked:
