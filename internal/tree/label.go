@@ -48,9 +48,10 @@ func (t *Tree) reviewLabel(now time.Duration) {
 	}
 }
 
+// mayJoin never holds for a child, which can only have had its label from this node.
 func (t *Tree) mayJoin(now time.Duration, s link.Slot) bool {
 	n := &t.neighbours[s]
-	if n.Root == t.label.Root || n.Flags&wire.Stale != 0 || n.Adrift > 0 || now >= n.advancedAt+staleAfter {
+	if n.Root == t.label.Root || n.Flags&(wire.Stale|wire.Child) != 0 || n.Adrift > 0 || now >= n.advancedAt+staleAfter {
 		return false
 	}
 	for _, g := range t.buried {

@@ -248,7 +248,7 @@ func (t *Tree) reviewParent(now time.Duration) {
 	var ahead, feasible link.Set
 	for s := range kin.All() {
 		n := &t.neighbours[s]
-		ahead.Put(s, n.Beat > t.beat)
+		ahead.Put(s, n.Beat > t.beat && !t.children.Has(s)) // a child has its heartbeat from this node
 		nearer := n.Distance < t.distance || n.Distance == t.distance && n.addr < t.addr
 		// To go back to a neighbour that is always late would be to change parents twice a heartbeat.
 		feasible.Put(s, n.Beat == t.beat && nearer && (cutOff || n.advancedAt <= t.lateAfter) && !t.children.Has(s))
