@@ -45,6 +45,11 @@ type catchUp struct {
 // Reconciled reports whether each end of a link has all that the other had when they linked.
 func (w *wiring) Reconciled(s link.Slot) bool { return (w.caughtUp & w.theyCaughtUp).Has(s) }
 
+// Latest lists the highest keys of one kind.
+func (w *wiring) Latest(kind message.Kind, most int) []message.Key {
+	return (*Node)(w).held().KeysBelow(message.NewKey(kind+1, 0, 0), most, nil)
+}
+
 // away reports whether the node has not been level with any neighbour for so long that what it has missed is history.
 // One that waits for its turn at a link, or mends a break, is not away.
 func (n *Node) away() bool { return n.now >= n.presentUntil }

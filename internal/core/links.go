@@ -58,7 +58,6 @@ func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 	n.freshNews.Forget(s)
 	n.oldNews.Forget(s)
 	n.forgetSent(s)
-	n.watchForHunger()
 	n.reshape()
 }
 

@@ -45,7 +45,6 @@ type Node struct {
 
 	disk
 	relay
-	hunger
 	pace
 	traffic
 	strain

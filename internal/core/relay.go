@@ -77,6 +77,7 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 // forward pushes a new message on the eager links that take pushes, and announces it to the other neighbours that lack it.
 func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 	n.views.Got(m.Key)
+	n.views.Fed(n.now, from, m.Key, born)
 	holders, searchedFor := n.puller.Arrived(n.now, from, m)
 	lacking, fresh := n.views.Up()&^link.Only(from)&^holders, n.now-born < schedule.FreshFor
 	push := lacking & n.eager
@@ -94,7 +95,7 @@ func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 	if lacking != push {
 		n.announceLater(m.Key, fresh, lacking&^push)
 	}
-	n.noteTraffic(m, fresh && !searchedFor)
+	n.noteTraffic(m, fresh && !searchedFor, n.views.Live(from, born))
 }
 
 func (n *Node) announceLater(key message.Key, fresh bool, to link.Set) {

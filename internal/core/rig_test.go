@@ -151,6 +151,7 @@ type puppet struct {
 	id  radio.Link
 
 	flags          wire.AdvertFlags
+	pressure       uint8
 	bytesPerSecond int    // that it takes
 	withholds      bool   // what it is asked for
 	lateMs         uint16 // that it adds to its round trip
@@ -198,7 +199,7 @@ func (p *puppet) advertise() {
 	clock := p.health.Clock(p.rig.now)
 	clock.Echo -= p.lateMs
 	p.say(wire.TypeAdvert, wire.AppendAdvert(nil, &wire.Advert{
-		Label: p.heard.Label, Beat: p.heard.Beat, Distance: 16, Size: 1, Flags: p.flags, Clock: clock,
+		Label: p.heard.Label, Beat: p.heard.Beat, Distance: 16, Size: 1, Flags: p.flags, Clock: clock, Side: wire.Side{Pressure: p.pressure},
 	}))
 }
 

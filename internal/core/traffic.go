@@ -27,18 +27,23 @@ const (
 type traffic struct {
 	arrivals, statusArrivals int // since the last tick
 	freshBytes               int // of those that spread along the tree
+	liveBytes                int // of those of them that are live: see Views.Live
 
 	rate, statusRate float64 // messages a second
 	freshShare       float64
 	steadyShare      float64 // of fresh traffic, over a longer time
+	liveShare        float64 // the same, without what neighbours pass on as they catch up
 	peakShare        float64 // of that, fading slowly
 }
 
 // noteTraffic counts a new message. Only a fresh one that is spreading, and not fetched to catch up, is a load on the tree.
-func (n *Node) noteTraffic(m *message.Message, spreading bool) {
+func (n *Node) noteTraffic(m *message.Message, spreading, live bool) {
 	const framingBytes = 30
 	if spreading {
 		n.freshBytes += len(m.Raw) + framingBytes
+		if live {
+			n.liveBytes += len(m.Raw) + framingBytes
+		}
 	}
 	if m.Kind() == message.Status {
 		n.statusArrivals++
@@ -60,9 +65,10 @@ func (n *Node) measureTraffic(elapsed float64) {
 	smooth(&n.statusRate, float64(n.statusArrivals)/elapsed, elapsed, 1)
 	smooth(&n.freshShare, share(n.freshBytes), elapsed, 0.5)
 	smooth(&n.steadyShare, n.freshShare, elapsed, 1)
-	smooth(&n.peakShare, n.steadyShare, elapsed, 10)
-	n.peakShare = max(n.peakShare, n.steadyShare)
-	n.arrivals, n.statusArrivals, n.freshBytes = 0, 0, 0
+	smooth(&n.liveShare, share(n.liveBytes), elapsed, 1.5)
+	smooth(&n.peakShare, n.liveShare, elapsed, 10)
+	n.peakShare = max(n.peakShare, n.liveShare)
+	n.arrivals, n.statusArrivals, n.freshBytes, n.liveBytes = 0, 0, 0, 0
 }
 
 func (n *Node) deep() bool { return n.tree.Depth() >= paceDepth }

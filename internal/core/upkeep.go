@@ -79,7 +79,7 @@ func (n *Node) tick() {
 	n.announce()
 	n.forgetBirths()
 	n.checkCatchUp()
-	n.reviewHunger()
+	n.views.Escape(n.now)
 	n.dropTeasers()
 	period, gap := idleTick, link.MaxGap
 	if n.rate >= busyRate {

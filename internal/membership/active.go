@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/link"
+	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/tree"
 	"floodlight.example/floodlight/internal/wire"
 	"floodlight.example/floodlight/radio"
@@ -26,6 +27,8 @@ type Node interface {
 	Unlinked(now time.Duration, s link.Slot)
 	// Reconciled reports whether each end of a link has all that the other had when they linked.
 	Reconciled(s link.Slot) bool
+	// Latest lists the keys of the node's latest messages of one kind.
+	Latest(kind message.Kind, most int) []message.Key
 }
 
 type slot struct {
@@ -63,6 +66,8 @@ type Views struct {
 	turns        turns
 	survey       survey
 	news         news
+	headline     headline
+	appetite     appetite
 	starving     starving
 	bans         []ban
 

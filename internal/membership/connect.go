@@ -10,6 +10,7 @@ import (
 // Review makes the dials that the node needs: to have links at all, to find a parent, and to join other pieces.
 func (v *Views) Review(now time.Duration) {
 	v.place = v.tree.Place(now)
+	v.Escape(now)
 	v.merge(now)
 	if v.place.Orphan {
 		v.reattach(now)
@@ -18,6 +19,7 @@ func (v *Views) Review(now time.Duration) {
 	if v.reviewAt = link.Never; v.anyApart(now) && v.scarce(now) && (v.free() > 0 || v.turns.crowded(now)) {
 		v.reviewAt = now + max(v.dialTime/10, retryGap/2)
 	}
+	v.reviewAt = min(v.reviewAt, v.escapeDue(now))
 }
 
 // Due is when to call Review if nothing else happens. Where slots take turns, scans may be too far apart.

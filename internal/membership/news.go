@@ -27,7 +27,6 @@ func (v *Views) Got(key message.Key) {
 	n := &v.news
 	n.marks[n.next%uint32(len(n.marks))] = wire.MarkOf(key)
 	n.next++
-	v.starving = starving{}
 }
 
 func (n *news) newest() wire.Mark { return max(n.marks[(n.next-1)%uint32(len(n.marks))], noNews) }

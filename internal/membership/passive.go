@@ -88,8 +88,8 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	v.reviewNews()
 	v.takeSurvey(now)
 	v.drawLots(now)
+	v.weighSigns(now)
 	v.Review(now)
-	v.escape(now)
 	if !v.filtered {
 		v.improve(now)
 	}
@@ -130,7 +130,6 @@ func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 	if behind := int16(v.place.Beacon.Beat - b.Beat); b.Root == v.place.Beacon.Root && behind >= 0 && v.rooted() {
 		p.apartSince = max(p.apartSince, now-time.Duration(behind+1)*tree.Heartbeat)
 	}
-	v.noteFed(now, p, b.Newest)
 	p.Beacon, p.scan, p.heardAt = b, v.scans, now
 	v.witnessed(p)
 	p.signalDBm += (seen.SignalDBm - p.signalDBm) / 3

@@ -35,7 +35,7 @@ type survey struct {
 }
 
 func (v *Views) takeSurvey(now time.Duration) {
-	s := survey{newest: v.news.newest()}
+	s := survey{newest: v.mark()}
 	for i := range v.passive {
 		p := &v.passive[i]
 		if !v.remembered(now, p) {
