@@ -143,14 +143,3 @@ func (v *Views) starvedAt() time.Duration {
 		return s.signsAt + signsWait
 	}
 }
-
-// amongMany is inCrowd without regard to labels, which hostile neighbours can choose for the node.
-func (v *Views) amongMany() bool {
-	near := 0
-	for i := range v.passive {
-		if v.scans-v.passive[i].scan < memoryScans {
-			near++
-		}
-	}
-	return near >= crowdPhones
-}
