@@ -48,6 +48,8 @@ type Node interface {
 	Patience(s link.Slot, lane Lane) time.Duration
 	// LeastTrip is the link's round trip when nothing is queued.
 	LeastTrip(s link.Slot) time.Duration
+	// Bridge reports whether the link is the only way to all that lies beyond it.
+	Bridge(s link.Slot) bool
 	// Want asks the neighbour for at most wire.MaxKeys messages.
 	Want(s link.Slot, keys []message.Key)
 	// Dropped says that some of the link's offers were forgotten, so catch-up must look again.
@@ -88,6 +90,7 @@ type queues struct {
 	offered, asked fifo.Queue[offer]
 	servedAt       time.Duration
 	outstanding    int
+	peak           int  // the most outstanding, since there were none
 	refillAt       int  // the number outstanding at which more are asked for
 	filling        bool // the latest word was Found
 	shuffled       int  // offers at the front that have been
@@ -311,7 +314,7 @@ func (p *Puller) giveUpAt(s link.Slot, lane Lane) time.Duration {
 		head := q.asked.At(0)
 		if a, ok := p.absent[head.key]; ok && a.askedOn == s {
 			patience := p.node.Patience(s, lane)
-			return min(max(head.at, q.servedAt)+patience, head.at+dripFactor*patience)
+			return min(max(head.at, q.servedAt)+patience, head.at+dripFactor*patience+p.windows.serveTime(q.peak))
 		}
 		q.asked.Pop()
 	}
@@ -327,6 +330,9 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 	wait, due := p.wait(now, s, lane), link.Never
 	var keys []message.Key
 	window := p.windows.size(&p.sources[s], q, p.node.LeastTrip(s))
+	if !lane.Fresh() && !q.filling && p.node.Bridge(s) {
+		window = max(window, bridgeWindow)
+	}
 	for q.refillAt = window * 3 / 4; q.offered.Len() > 0 && q.outstanding < window; {
 		if lane.Fresh() && q.shuffled == 0 && q.offered.Len() > window {
 			p.windows.shuffle(q, now-wait)
@@ -340,7 +346,9 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 			a.askedOn, a.askedAt, a.lane = s, now, lane
 			p.absent[head.key] = a
 			q.asked.Push(offer{head.key, now})
-			q.outstanding++
+			if q.outstanding++; q.outstanding == 1 || q.outstanding > q.peak {
+				q.peak = q.outstanding
+			}
 			if keys = append(keys, head.key); len(keys) == wire.MaxKeys {
 				p.node.Want(s, keys)
 				keys = keys[:0]

@@ -20,6 +20,9 @@ const (
 	answerTime = 50 * time.Millisecond
 	// promptMessages is the most that may be ahead of one that is served promptly.
 	promptMessages = 6
+	// bridgeWindow is asked at once of a search's finds that no other link can bring, since only the
+	// neighbour knows which of them are near their deadline.
+	bridgeWindow = 512
 	// maxAsked bounds the messages asked of one link in one lane.
 	maxAsked = 2048
 	// shuffleWithin is how far apart in time two offers may have come and still change places.
@@ -46,10 +49,19 @@ func (w *windows) size(from *source, q *queues, trip time.Duration) int {
 	return min(max(bytes/w.meanBytes, leastMessages)+from.earned, maxAsked)
 }
 
+// serveTime is how long a neighbour that shares its radio among a few links takes over this many messages.
+func (w *windows) serveTime(messages int) time.Duration {
+	const links = 4
+	return w.airtime(links * messages)
+}
+
+func (w *windows) airtime(messages int) time.Duration {
+	return time.Duration(float64(messages*w.meanBytes) / w.bytesPerSecond * float64(time.Second))
+}
+
 // adjust widens a link's window for each pull that it serves promptly while more are waiting, and narrows it for each other.
 func (w *windows) adjust(from *source, trip, took time.Duration, waiting bool) {
-	queue := time.Duration(float64(promptMessages*w.meanBytes) / w.bytesPerSecond * float64(time.Second))
-	if took >= trip*3/2+queue {
+	if took >= trip*3/2+w.airtime(promptMessages) {
 		from.earned = max(from.earned-1, 0)
 	} else if waiting {
 		from.earned = min(from.earned+1, maxAsked)

@@ -19,7 +19,7 @@ const (
 type backlog struct {
 	queues [classes]fairQueue
 	passed [classes]uint8
-	queued map[message.Key]struct{} // a key that has left this is skipped when its turn comes
+	queued map[message.Key]bool // true if asked for; a key that has left this is skipped when its turn comes
 	since  time.Duration
 	count  int
 }
@@ -42,9 +42,12 @@ func (s *Scheduler) Withdraw(slot link.Slot, kind message.Kind, announce func(ke
 	}
 	var kept fairQueue
 	for len(b.queues[c].lanes) > 0 {
-		if e := b.queues[c].pop(); e.bytes == 0 {
+		switch e := b.queues[c].pop(); {
+		case e.asked():
 			kept.push(e)
-		} else if s.leave(slot, e) {
+		case b.queued[e.key]: // the neighbour has asked for it too, and will not ask again
+			b.count--
+		case s.leave(slot, e):
 			announce(e.key)
 		}
 	}
@@ -64,14 +67,14 @@ func (s *Scheduler) leave(slot link.Slot, e entry) bool {
 func (s *Scheduler) enqueue(slot link.Slot, c class, e entry) {
 	o := &s.outlets[slot]
 	if o.backlog == nil {
-		o.backlog = &backlog{since: e.queuedAt, queued: map[message.Key]struct{}{}}
+		o.backlog = &backlog{since: e.queuedAt, queued: map[message.Key]bool{}}
 	}
 	if o.backlog.count >= maxQueued {
 		s.node.Overflowed(slot)
 		return
 	}
 	o.backlog.count++
-	o.backlog.queued[e.key] = struct{}{}
+	o.backlog.queued[e.key] = o.backlog.queued[e.key] || e.asked()
 	o.backlog.queues[c].push(e)
 	s.waiting.Put(slot, true)
 	s.ready.Put(slot, true)
@@ -87,7 +90,7 @@ func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
 			return
 		}
 		e := b.queues[c].pop()
-		if aged := s.classOf(slot, e.key.Kind(), now-e.born, e.bytes > 0); aged > c {
+		if aged := s.classOf(slot, e.key.Kind(), now-e.born, !e.asked()); aged > c {
 			b.queues[aged].push(e)
 			continue
 		}
@@ -97,7 +100,7 @@ func (s *Scheduler) drain(now time.Duration, slot link.Slot) {
 		if m := s.node.Get(e.key); m != nil {
 			s.write(now, slot, c, m, e.born)
 			b.notePassing(c)
-			if e.bytes > 0 && !s.laggards.Has(slot) && !s.paced(c) {
+			if !e.asked() && !s.laggards.Has(slot) && !s.paced(c) {
 				s.noteWait(c, now-e.queuedAt)
 			}
 			if e.from == link.None || e.from == slot {

@@ -13,11 +13,13 @@ type entry struct {
 	key      message.Key
 	born     time.Duration // the present time, less its age
 	queuedAt time.Duration
-	turn     uint64 // round<<32 | arrival: its place in its lane
+	turn     uint64 // its place in its lane: round<<32 | arrival
 	origin   uint32
 	bytes    uint16 // zero for a message that was asked for
 	from     link.Slot
 }
+
+func (e *entry) asked() bool { return e.bytes == 0 }
 
 // lane holds what came in by one link. Origins take turns: each gets one message into a round.
 type lane struct {
@@ -58,18 +60,26 @@ func (q *fairQueue) pop() entry {
 	return e
 }
 
-func (l *lane) push(e entry) {
+// nextTurn places a pushed message in the first round that its origin has none in.
+func (l *lane) nextTurn(origin uint32) uint64 {
 	const fewEntries = 8 // not worth sorting out
 	round := l.round + 1 // never the one being served, which a stream of new keys could keep from ending
-	if l.next == nil && len(l.heap) >= fewEntries && e.bytes > 0 {
+	if l.next == nil && len(l.heap) >= fewEntries {
 		l.next = map[uint32]uint32{}
 	}
 	if l.next != nil {
-		round = max(round, l.next[e.origin])
-		l.next[e.origin] = round + 1
+		round = max(round, l.next[origin])
+		l.next[origin] = round + 1
+	}
+	return uint64(round) << 32
+}
+
+func (l *lane) push(e entry) {
+	if !e.asked() {
+		e.turn = l.nextTurn(e.origin)
 	}
 	l.arrivals++
-	e.turn = uint64(round)<<32 | uint64(l.arrivals)
+	e.turn |= uint64(l.arrivals)
 	l.heap = append(l.heap, e)
 	for i := len(l.heap) - 1; i > 0 && l.heap[i].turn < l.heap[(i-1)/2].turn; i = (i - 1) / 2 {
 		l.heap[i], l.heap[(i-1)/2] = l.heap[(i-1)/2], l.heap[i]

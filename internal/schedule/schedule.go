@@ -131,9 +131,16 @@ func (s *Scheduler) Push(now time.Duration, to link.Set, m *message.Message, bor
 	}
 }
 
-// Serve sends a message that the neighbour has asked for.
+// Serve sends a message that the neighbour has asked for. They go in the order asked, so that neighbours
+// who can pass them to each other get different ones. Beyond a bridge nobody can, and the oldest goes first.
 func (s *Scheduler) Serve(now time.Duration, slot link.Slot, key message.Key, born time.Duration) {
-	s.enqueue(slot, s.classOf(slot, key.Kind(), now-born, false), entry{key: key, born: born, queuedAt: now, from: slot})
+	const round = 100 * time.Millisecond
+	since := now
+	if s.Bridges.Has(slot) {
+		since = born
+	}
+	e := entry{key: key, born: born, queuedAt: now, from: slot, turn: uint64((since+wire.MaxAge)/round) << 32}
+	s.enqueue(slot, s.classOf(slot, key.Kind(), now-born, false), e)
 }
 
 // write commits a message to a link's stream.

@@ -62,6 +62,32 @@ func TestHeldUpMessageIsNotOvertakenByNewerOnes(t *testing.T) {
 }
 
 // A frame takes airtime at one end and then at the other, so one at a time would be half the rate.
+func TestWithdrawingAPushKeepsThePullOfTheSameMessage(t *testing.T) {
+	onEachRadio(t, func(t *testing.T, r *rig) {
+		m := r.push(200, message.Status, fresh, 1, 1)
+		r.Serve(r.now, 0, m.Key, r.now)
+		r.Withdraw(0, message.Status, func(message.Key) {})
+		r.finish()
+		r.bytesBefore(is(m))
+	})
+}
+
+func TestPullsCrossABridgeOldestFirst(t *testing.T) {
+	for _, bridges := range []link.Set{0, link.Only(0)} {
+		r := newRig(t, bluetooth)
+		r.Bridges = bridges
+		var oldest *message.Message
+		for age := range time.Duration(20) {
+			oldest = r.message(message.Status, 1, 400)
+			r.Serve(r.now, 0, oldest.Key, r.now-age*time.Second)
+		}
+		r.finish()
+		if first := r.bytesBefore(is(oldest)) == 0; first != (bridges != 0) {
+			t.Errorf("with bridges %b, that the oldest went first is %v", bridges, first)
+		}
+	}
+}
+
 func TestLoneLinkKeepsSeveralFramesInASlowRadio(t *testing.T) {
 	r := newRig(t, bluetooth)
 	for range 20 {
