@@ -18,6 +18,8 @@ const (
 	MaxAsks = 16
 	// fewKeys is the size of a range that is cheaper to list than to split.
 	fewKeys = 24
+	// newestKeys is how many of a kind's newest keys are listed even to a neighbour that holds as many.
+	newestKeys = 16
 	// fanOut is the number of parts that a range is split into.
 	fanOut = 16
 	// listsARound is the lists of keys that a nearly empty node gets in one round trip: enough to keep a fast link full.
@@ -55,13 +57,14 @@ func answer(set message.Set, ask wire.Part) wire.Answer {
 	if mine == ask.Summary || mine.Count <= 0 {
 		return wire.Answer{}
 	}
-	if mine.Count > fewKeys && ask.Count > mine.Count/8 {
-		return wire.Answer{Parts: split(set, ask.Range, floor, top, cutsFor(ask.Range, mine.Count))}
+	listed, then := plan(ask, mine.Count)
+	if listed == 0 {
+		return wire.Answer{Parts: split(set, ask.Range, floor, top, then)}
 	}
-	a := wire.Answer{Keys: set.KeysBelow(ask.Hi, min(mine.Count, wire.MaxKeys), nil)}
+	a := wire.Answer{Keys: set.KeysBelow(ask.Hi, min(mine.Count, listed), nil)}
 	if len(a.Keys) > 0 && len(a.Keys) < mine.Count {
 		rest := wire.Range{Lo: ask.Lo, Hi: a.Keys[len(a.Keys)-1]}
-		a.Parts = split(set, rest, floor, set.Below(rest.Hi), cuts{size: wire.MaxKeys, growth: 1, most: listsARound})
+		a.Parts = split(set, rest, floor, set.Below(rest.Hi), then)
 	}
 	return a
 }
@@ -70,13 +73,18 @@ func answer(set message.Set, ask wire.Part) wire.Answer {
 // the most parts, of which the last takes what is left.
 type cuts struct{ size, growth, most int }
 
-// cutsFor suits a search. Most differences are among the newest messages, so the parts of a whole
-// kind start small and double.
-func cutsFor(r wire.Range, count int) cuts {
-	if r.Hi == sosFrom || r.Hi == message.EndKey {
-		return cuts{size: fewKeys / 2, growth: 2, most: wire.MaxParts}
+// plan says how many of a range's highest keys to list, and how to split the rest. Most differences are
+// among the newest messages, so for a whole kind those are listed at once, which saves a round trip.
+func plan(ask wire.Part, count int) (listed int, rest cuts) {
+	switch likely := newestKeys + 2*max(count-ask.Count, 0); {
+	case count <= fewKeys || ask.Count <= count/8:
+		return wire.MaxKeys, cuts{size: wire.MaxKeys, growth: 1, most: listsARound}
+	case ask.Hi != sosFrom && ask.Hi != message.EndKey:
+		return 0, cuts{size: (count + fanOut - 1) / fanOut, growth: 1, most: fanOut}
+	case likely <= wire.MaxKeys:
+		return likely, cuts{size: fewKeys, growth: 2, most: wire.MaxParts}
 	}
-	return cuts{size: (count + fanOut - 1) / fanOut, growth: 1, most: fanOut}
+	return 0, cuts{size: fewKeys / 2, growth: 2, most: wire.MaxParts}
 }
 
 // split cuts a range into parts, from the top down.
