@@ -12,12 +12,13 @@ import (
 // neighbour is the node's own state for one link.
 type neighbour struct {
 	link.Health
-	greeted bool
-	partial []byte        // the start of a record that the next frame goes on with
-	gap     time.Duration // what this node has promised
-	firsts  int           // see grafting
-	wasLazy bool          // at the last review of grafts
-	served  int           // messages that it has asked for
+	greeted    bool
+	toldCircle bool
+	partial    []byte        // the start of a record that the next frame goes on with
+	gap        time.Duration // what this node has promised
+	firsts     int           // see grafting
+	wasLazy    bool          // at the last review of grafts
+	served     int           // messages that it has asked for
 	search
 
 	service
@@ -32,12 +33,32 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link, peer radi
 	n.links[s] = neighbour{Health: link.NewHealth(now), gap: link.MaxGap}
 	n.scheduler.Linked(now, s, id)
 	n.scheduler.Control(s, wire.TypeHello, []byte{wire.Version})
+	if n.views.ShortOfSlots() {
+		n.tellCircle(s)
+	}
 	n.tree.Linked(now, s, peer)
 	n.policy.Linked(s)
 	n.startSearch(s)
 	n.measureTrips()
 	n.tickSoon()
 	n.reshape()
+}
+
+// tellCircle tells a neighbour, once, who is in range.
+func (n *Node) tellCircle(s link.Slot) {
+	if l := &n.links[s]; !l.toldCircle {
+		l.toldCircle = true
+		n.scheduler.Control(s, wire.TypeCircle, wire.AppendCircle(nil, n.views.Circle(n.now, nil)))
+	}
+}
+
+func (n *Node) onCircle(s link.Slot, payload []byte) error {
+	tags, err := wire.ParseCircle(payload)
+	if err == nil {
+		n.views.HeardCircle(n.now, s, tags)
+		n.tellCircle(s)
+	}
+	return err
 }
 
 // Unlinked makes every part forget a link.

@@ -58,6 +58,8 @@ func (n *Node) record(s link.Slot, t wire.Type, payload []byte) (err error) {
 		return n.onAsk(s, payload)
 	case wire.TypeAnswer:
 		return n.onAnswer(s, payload)
+	case wire.TypeCircle:
+		return n.onCircle(s, payload)
 	case wire.TypePolicy:
 		n.policy.Told(s, payload)
 		n.reshape()

@@ -209,6 +209,10 @@ func (v *Views) Ended(now time.Duration, s link.Slot) {
 	if p := v.find(v.slots[s].peer); p != nil && (v.slots[s].outgoing || v.up.Has(s)) {
 		v.backOff(now, p)
 		p.Free, p.Flags = 0, p.Flags&^wire.CanMakeRoom // until its next beacon
+		// A refusal comes halfway through a dial. After a later failure it has the slot that it made for this one.
+		if !v.up.Has(s) && now-v.slots[s].since > v.dials(0.8) && v.scans-p.scan <= 1 && p.apartSince != link.Never {
+			p.Free = 1
+		}
 	}
 	if v.tree.Kin(s) {
 		v.release(now, s, closedThere)

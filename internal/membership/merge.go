@@ -60,9 +60,14 @@ func (v *Views) callWaiter(now time.Duration) bool {
 
 // urgency scores a phone of another piece, in seconds of waiting.
 func (v *Views) urgency(now time.Duration, p *peer) float32 {
-	const newsLead, roomLead, novelLead, novel = 3, 5, 8, 0.8
+	const newsLead, cutLead, roomLead, novelLead, novel = 3, 4, 12, 8, 0.8
+	const mostPieceLead = 6 // a second for each doubling of its piece
 	// The noise keeps a crowd from all choosing the same phone.
 	score := min(now-p.apartSince, longestWait).Seconds() + 1.5*v.rand.Float64() - float64(p.failures) - 2*float64(v.scans-p.scan)
+	score += float64(min(p.Piece, mostPieceLead))
+	if p.cut {
+		score += cutLead
+	}
 	if p.lacked != 0 {
 		score += newsLead + p.aheadFor(now).Seconds()
 	}
@@ -104,7 +109,7 @@ func (v *Views) due(now time.Duration, p *peer) bool {
 // listens reports whether to leave a newly freed slot open, instead of calling a full phone with it. Two free
 // slots make two pieces one, but phones that are always dialling never show each other a free slot.
 func (v *Views) listens(now time.Duration, p *peer) bool {
-	const mostSeekers, dialsEach = 3, 0.8
+	const mostSeekers, dialsEach = 3, 0.5
 	if p.roomy() || v.turns.crowded(now) || p.lone() || v.survey.hears < fewPhones || v.spans(p, nil) {
 		return false
 	}

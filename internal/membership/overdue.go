@@ -10,14 +10,16 @@ import (
 
 const (
 	// narrowWait is how long it waits to be called by a phone that has hardly another way in.
-	narrowWait = 5 * time.Second
+	narrowWait = 7 * time.Second
+	// turnWait is how long a hub waits for a phone whose turn it ended to call again.
+	turnWait = 5 * time.Second
 	// callerWait is added to that if the other has a slot to call with.
 	callerWait = 5 * time.Second
 	// It draws lots to call any other phone after one of these: if it can do so without splitting anything,
 	// if it lacks a message that the other has, and in any case.
 	loopWait, newsWait, longestWait = 2 * time.Second, 5 * time.Second, 24 * time.Second
 	// cutSpacing is the mean time between such cuts among all the phones in range, in dials.
-	cutSpacing = 5
+	cutSpacing = 10
 )
 
 // cutForWaiter ends a link's turn for a phone that has waited long and does not call, and reports whether it did.
@@ -44,13 +46,13 @@ func (v *Views) overdue(now time.Duration, p *peer) bool {
 	case crowded && p.crowded(): // its own callers take each slot that it gets
 		return waited >= max(v.dials(1.5), leastRest)
 	case crowded && p.cut && p.lone():
-		return waited >= narrowWait+2*v.dialTime
+		return waited >= turnWait+2*v.dialTime
 	}
 	wait := narrowWait
 	if p.roomy() || p.Seeking {
 		wait += callerWait
 	}
-	return v.scans-p.scan <= 1 && (p.drawn || p.narrow() && p.heardAt >= p.apartSince+wait)
+	return v.scans-p.scan <= 1 && (p.drawn || p.narrow() && p.surveyed() && p.heardAt >= p.apartSince+wait)
 }
 
 // drawLots picks the waiting phones that are worth a cut until the next scan. Every cut makes another

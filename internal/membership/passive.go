@@ -94,7 +94,8 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 		v.improve(now)
 	}
 	// Every other scan listens only for other clusters, so that one foreign beacon is found in a crowd.
-	switch v.filtered = !v.filtered && v.up != 0 && !v.suspects(); {
+	// While those are in sight anyway, the survey needs the scans more.
+	switch v.filtered = !v.filtered && v.up != 0 && !v.suspects() && v.survey.seekers == 0; {
 	case v.up != 0 && !v.turns.crowded(now) && v.tree.Overdue(now): // its piece may have been cut off, and still has the label
 		v.port.SetFilter(wire.OutOfStep(v.place.Beacon.Root, v.place.Beacon.Beat))
 	case v.filtered:
@@ -190,7 +191,8 @@ func (v *Views) ahead(p *peer) int { return int(int16(p.Beat - v.place.Beacon.Be
 
 // apart reports whether a beacon that has just been heard comes from another piece of the mesh.
 func (v *Views) apart(p *peer) bool {
-	return p.Root != v.place.Beacon.Root || v.ahead(p) >= apartBeats-1 || v.ahead(p) <= -apartBeats
+	beats := apartBeats + int(v.tree.QueueLag()/tree.Heartbeat)
+	return p.Root != v.place.Beacon.Root || v.ahead(p) >= beats-1 || v.ahead(p) <= -beats
 }
 
 // callable reports whether the node may dial a phone now.

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/link"
@@ -72,13 +73,54 @@ func (v *Views) witnessed(p *peer) {
 	if c.witnesses++; c.witnesses == recentWitnesses {
 		*c = circle{[2]uint64{c.tags[0] & v.rand.Uint64(), c.tags[1] & v.rand.Uint64()}, c.witnesses / 2, c.known / 2}
 	}
-	c.tags[p.Witness/64%2] |= 1 << (p.Witness % 64)
+	if c.add(p.Witness); v.hears(p.Witness) {
+		c.known++
+	}
+}
+
+func (c *circle) add(tag uint16) { c.tags[tag/64%2] |= 1 << (tag % 64) }
+
+func (v *Views) hears(tag uint16) bool {
+	return slices.ContainsFunc(v.passive, func(p peer) bool { return p.tag == tag })
+}
+
+// Hears is the number of phones in range, as far as the node knows.
+func (v *Views) Hears() int { return int(v.survey.hears) }
+
+// ShortOfSlots reports whether the node has so few that it must know which of its links lead to the same crowd.
+func (v *Views) ShortOfSlots() bool { return len(v.slots) <= fewSlots }
+
+// Circle appends the tags of the phones in range, to tell a new neighbour. Witnesses take many scans to say as much.
+func (v *Views) Circle(now time.Duration, tags []uint16) []uint16 {
 	for i := range v.passive {
-		if v.passive[i].tag == p.Witness {
-			c.known++
-			return
+		if p := &v.passive[i]; v.remembered(now, p) {
+			tags = append(tags, p.tag)
 		}
 	}
+	return tags
+}
+
+// HeardCircle takes a neighbour's Circle.
+func (v *Views) HeardCircle(now time.Duration, s link.Slot, tags []uint16) {
+	p := v.find(v.slots[s].peer)
+	if p == nil {
+		p = v.entry(now, v.slots[s].peer)
+		p.scan, p.heardAt, p.Hears = v.scans, now, uint8(len(tags))
+	}
+	p.circle = circle{}
+	all, known := 0, 0
+	for _, tag := range tags {
+		if tag == wire.Tag(v.addr) {
+			continue
+		}
+		all++
+		if p.circle.add(tag); v.hears(tag) {
+			known++
+		}
+	}
+	// Each counts as two witnesses, since none is repeated.
+	weight := min(2*all, recentWitnesses-2)
+	p.circle.witnesses, p.circle.known = uint8(weight), uint8(weight*known/max(all, 1))
 }
 
 // common estimates how many phones are in range of both p and this node.

@@ -19,7 +19,7 @@ const (
 	longestRound = 4 * time.Second
 	// longestHubRound is the same for the only way to another crowded phone. In a line of them, a message
 	// would wait for it at each one.
-	longestHubRound = 8 * time.Second
+	longestHubRound = 6 * time.Second
 	// splitWait is how long a node that may have a link to spare gives it to show, before it cuts a bridge.
 	splitWait = 4500 * time.Millisecond
 )
@@ -35,6 +35,11 @@ func (t *turns) crowded(now time.Duration) bool { return now < t.crowdedUntil }
 
 // Crowded reports whether the node's slots take turns.
 func (v *Views) Crowded(now time.Duration) bool { return v.turns.crowded(now) }
+
+// TakesTurns reports whether the node, its piece or a piece in range has slots that take turns.
+func (v *Views) TakesTurns(now time.Duration) bool {
+	return v.turns.crowded(now) || v.tree.HasHubs() || v.survey.hubs != 0
+}
 
 func (p *peer) crowded() bool { return p.Flags&wire.Crowded != 0 }
 
@@ -111,7 +116,11 @@ func (v *Views) weakest(now time.Duration, waiter *peer) (least link.Slot, its h
 // yields reports whether link a should give up its slot before b, which has the same hold.
 func (v *Views) yields(a, b link.Slot, h hold, waiter *peer) bool {
 	if p, q := v.find(v.slots[a].peer), v.find(v.slots[b].peer); h <= holdWide && p != nil && q != nil {
-		return v.novelty(p, waiter) < v.novelty(q, waiter)
+		const sameCrowd = 0.6
+		if ofA, ofB := v.novelty(p, waiter), v.novelty(q, waiter); max(ofA, ofB) >= sameCrowd {
+			return ofA < ofB
+		}
+		return v.tree.Beyond(a) < v.tree.Beyond(b) // the larger side stays whole
 	}
 	return v.slots[a].since < v.slots[b].since
 }

@@ -24,8 +24,15 @@ type grave struct{ root, beat uint32 }
 // rank grows by one for each fourfold growth. Finer steps would make growing clusters take turns to win.
 func rank(size uint32) uint8 { return uint8(bits.Len32(size) / 2) }
 
+// QueueLag is how much full radios may hold a heartbeat up. To take that for a split would cost links when they are needed most.
+func (t *Tree) QueueLag() time.Duration { return min(4*t.roundTrip, 6*Heartbeat) }
+
+func (t *Tree) staleAt(advancedAt time.Duration) time.Duration {
+	return advancedAt + staleAfter + t.QueueLag()
+}
+
 func (t *Tree) reviewLabel(now time.Duration) {
-	if !t.root && !t.stale && now >= t.advancedAt+staleAfter {
+	if !t.root && !t.stale && now >= t.staleAt(t.advancedAt) {
 		t.stale = true
 		t.Owe(t.up)
 	}
@@ -51,7 +58,7 @@ func (t *Tree) reviewLabel(now time.Duration) {
 // mayJoin never holds for a child, which can only have had its label from this node.
 func (t *Tree) mayJoin(now time.Duration, s link.Slot) bool {
 	n := &t.neighbours[s]
-	if n.Root == t.label.Root || n.Flags&(wire.Stale|wire.Child) != 0 || n.Adrift > 0 || now >= n.advancedAt+staleAfter {
+	if n.Root == t.label.Root || n.Flags&(wire.Stale|wire.Child) != 0 || n.Adrift > 0 || now >= t.staleAt(n.advancedAt) {
 		return false
 	}
 	for _, g := range t.buried {
@@ -67,7 +74,7 @@ func (t *Tree) expiry() time.Duration {
 	if t.orphan {
 		return t.advancedAt + expireAfter + t.expiryLag/4
 	}
-	return t.advancedAt + expireAfter + Heartbeat + t.expiryLag
+	return t.advancedAt + expireAfter + Heartbeat + t.expiryLag + t.QueueLag()
 }
 
 func (t *Tree) relabel(now time.Duration) {

@@ -125,6 +125,9 @@ func (t *Tree) Height() uint32 { return t.height }
 // Depth is the length, in hops, of the longest path from the root.
 func (t *Tree) Depth() uint32 { return max(t.depth, t.height) }
 
+// Phones is the size of the node's piece.
+func (t *Tree) Phones() uint32 { return max(t.total, t.size) }
+
 // RoundTrip is typical of the node's links.
 func (t *Tree) RoundTrip() time.Duration { return t.roundTrip }
 

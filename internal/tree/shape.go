@@ -102,6 +102,9 @@ func (t *Tree) LeadsOn(s link.Slot) bool {
 	return t.neighbours[s].Hubs.With(self) != self
 }
 
+// HasHubs reports whether any phone of the piece takes turns, or waits for one.
+func (t *Tree) HasHubs() bool { return t.without(link.None).Hubs != 0 }
+
 // bar is the height that a newcomer's subtree must pass to rank before a child of this height.
 func bar(height uint32) uint32 { return height + height/2 + 1 }
 

@@ -97,6 +97,26 @@ func ParseBeacon(raw []byte) (Beacon, bool) {
 // Tag stands for a phone where its address would not fit.
 func Tag(addr radio.Addr) uint16 { return uint16(addr * 0x9e3779b97f4a7c15 >> 48) }
 
+// AppendCircle appends the payload for at most MaxHears tags.
+func AppendCircle(to []byte, tags []uint16) []byte {
+	for _, tag := range tags {
+		to = binary.BigEndian.AppendUint16(to, tag)
+	}
+	return to
+}
+
+// ParseCircle reads what AppendCircle wrote.
+func ParseCircle(payload []byte) (tags []uint16, err error) {
+	if len(payload) > 2*MaxHears {
+		return nil, ErrMalformed
+	}
+	r := reader{rest: payload}
+	for len(r.rest) > 0 {
+		tags = append(tags, uint16(r.fixed(2)))
+	}
+	return tags, r.err
+}
+
 // OutOfStep is the scan filter that passes only beacons with another root or another heartbeat.
 func OutOfStep(root uint32, beat uint16) radio.Filter {
 	f := Foreigners(root)

@@ -15,7 +15,7 @@ import (
 	"floodlight.example/floodlight/internal/wire"
 )
 
-// The files in testdata/version1 were written by the first version, and must never change: phones that
+// The files in testdata/version1 are of the first version of the format, and must never change: phones that
 // were never updated still send these bytes.
 func fixture(t *testing.T, name string) []byte {
 	t.Helper()
@@ -59,6 +59,7 @@ func TestVersion1Records(t *testing.T) {
 	checkRecord(t, "want", wire.TypeWant, sampleKeys[:1], parseKeys, writeKeys)
 	checkRecord(t, "ask", wire.TypeAsk, sampleAsk, wire.ParseAsk, writeAsk)
 	checkRecord(t, "answer", wire.TypeAnswer, sampleAnswer, wire.ParseAnswer, writeAnswer)
+	checkRecord(t, "circle", wire.TypeCircle, []uint16{1, 0xbeef}, wire.ParseCircle, writeCircle)
 }
 
 func TestVersion1Message(t *testing.T) {

@@ -42,6 +42,8 @@ func writeAdvert(a wire.Advert) []byte                { return wire.AppendAdvert
 func writeAsk(ask wire.Part) []byte                   { return wire.AppendAsk(nil, ask) }
 func writeAnswer(a wire.Answer) []byte                { return wire.AppendAnswer(nil, a) }
 
+func writeCircle(tags []uint16) []byte { return wire.AppendCircle(nil, tags) }
+
 func parseBeacon(raw []byte) (b wire.Beacon, err error) {
 	b, ok := wire.ParseBeacon(raw)
 	if !ok {
@@ -78,6 +80,10 @@ func FuzzAdvert(f *testing.F) {
 	fuzzCodec(f, wire.ParseAdvert, writeAdvert, wire.Advert{Beat: 9, Size: 300})
 }
 func FuzzBeacon(f *testing.F) { fuzzCodec(f, parseBeacon, writeBeacon, wire.Beacon{Beat: 9, Free: 2}) }
+
+func FuzzCircle(f *testing.F) {
+	fuzzCodec(f, wire.ParseCircle, writeCircle, []uint16{1, 0xbeef})
+}
 
 func FuzzPulse(f *testing.F) {
 	fuzzCodec(f, wire.ParsePulse, func(gap time.Duration) []byte { return []byte{wire.Pulse(gap)} }, time.Second)

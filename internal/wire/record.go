@@ -33,6 +33,7 @@ const (
 	TypeWant                  // keys of messages to send
 	TypeAsk                   // a range of keys, and the sender's summary of it
 	TypeAnswer                // how the sender's keys differ in the oldest range not yet answered
+	TypeCircle                // tags of the phones in the sender's range
 	TypePolicy    Type = 15   // left to a broadcast policy; Floodlight's own sends none
 )
 
