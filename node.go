@@ -125,6 +125,7 @@ func (n *Node) Close() error {
 		n.closed = true
 		n.timer.Close()
 		n.cancelTake(ErrClosed)
+		n.core.FailWaiting(ErrClosed)
 		n.wakeWaiters()
 		for n.syncing {
 			ended := n.nextSyncEnd()
@@ -151,8 +152,10 @@ type saved struct {
 // A retry with the same idempotency key, kind and body is the same message, across restarts too.
 // An empty key makes every send a new message.
 //
+// While a burst fills the radio, a status waits up to 26 s before it is saved or refused. An SOS never waits.
+//
 // ErrEmpty, ErrTooLong, ErrKind, ErrDiskFull, ErrClosed and *MeshFullError mean that nothing was saved.
-// If ctx ends while the disk is syncing, the message may yet be saved: retry with the same key.
+// If ctx ends first, the message may yet be saved: retry with the same key.
 func (n *Node) Send(ctx context.Context, kind Kind, body []byte, idempotencyKey string) (ID, error) {
 	if kind != KindSOS && kind != KindStatus {
 		return ID{}, ErrKind

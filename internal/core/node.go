@@ -45,6 +45,7 @@ type Node struct {
 
 	disk
 	relay
+	intake
 	pace
 	traffic
 	strain

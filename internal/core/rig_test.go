@@ -140,6 +140,11 @@ func (r *rig) send(kind message.Kind) error {
 	return r.node.Send(r.now, core.SendRequest{Kind: kind, Body: []byte("own"), UnixSeconds: puppetSeconds})
 }
 
+func (r *rig) sendLarge(kind message.Kind, idempotencyKey string) error {
+	body := make([]byte, message.MaxBodyBytes)
+	return r.node.Send(r.now, core.SendRequest{Kind: kind, Body: body, IdempotencyKey: idempotencyKey, UnixSeconds: puppetSeconds})
+}
+
 func (r *rig) message(kind message.Kind, bodyBytes int) *message.Message {
 	r.made++
 	return storetest.Unsigned(r.made, kind, puppetSeconds+uint32(r.made/100), bodyBytes)

@@ -9,8 +9,15 @@ import (
 	"floodlight.example/floodlight/internal/schedule"
 )
 
-// Send signs and writes a message. If it returns nil, Host.Saved answers the ticket after a sync.
-// Otherwise nothing was saved.
+// pendingSend is a message that is signed, and not yet written.
+type pendingSend struct {
+	*message.Message
+	ticket uint64
+	at     time.Duration
+}
+
+// Send signs a message and writes it, or makes a status wait for room in the mesh. If it returns nil,
+// Host.Saved answers the ticket. Otherwise nothing was saved.
 func (n *Node) Send(now time.Duration, req SendRequest) error {
 	n.at(now)
 	draft := message.Draft{Kind: req.Kind, Body: req.Body, UnixSeconds: req.UnixSeconds, Keyed: req.IdempotencyKey != ""}
@@ -23,21 +30,51 @@ func (n *Node) Send(now time.Duration, req SendRequest) error {
 	if err != nil {
 		return err
 	}
-	if draft.Keyed {
-		if first := n.cfg.Store.Find(m.ID); first != nil {
-			n.keeper.Await(req.Ticket, first)
-			return nil
-		}
+	switch send := (pendingSend{m, req.Ticket, now}); {
+	case n.repeated(send):
+		return nil
+	case req.Kind == message.Status && n.mustWait(send):
+		return n.holdBack(send)
+	default:
+		return n.save(send)
 	}
-	if full := n.meshFull(float64(uint16(m.Key.Tag)) / (1 << 16)); full != nil && req.Kind == message.Status {
-		n.counters.Refused++
-		return full
+}
+
+// repeated answers a retry with the message of the first try, and reports whether it was one.
+func (n *Node) repeated(send pendingSend) bool {
+	if !send.Keyed() {
+		return false
 	}
-	if err := n.keeper.Append(m); err != nil {
+	first := n.cfg.Store.Find(send.ID)
+	if first != nil {
+		n.keeper.Await(send.ticket, first)
+	}
+	return first != nil
+}
+
+// refusal says why the mesh has no room for a send, or nil.
+func (n *Node) refusal(send pendingSend) *MeshFullError {
+	if send.Kind() != message.Status {
+		return nil
+	}
+	return n.meshFull(float64(uint16(send.Key.Tag)) / (1 << 16))
+}
+
+func (n *Node) refuse(full *MeshFullError) error {
+	n.counters.Refused++
+	return full
+}
+
+func (n *Node) save(send pendingSend) error {
+	if full := n.refusal(send); full != nil {
+		return n.refuse(full)
+	}
+	if err := n.keeper.Append(send.Message); err != nil {
 		return err
 	}
-	n.keeper.Await(req.Ticket, m)
-	n.noteOwn(m.Key)
+	n.keeper.Await(send.ticket, send.Message)
+	n.noteOwn(send.Key)
+	n.bookOwn(send.Message)
 	return nil
 }
 

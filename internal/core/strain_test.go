@@ -20,8 +20,9 @@ func TestWordOfAFullMeshNeedsLiveTraffic(t *testing.T) {
 			p.out = wire.AppendMessage(p.out, age, m.Raw)
 			r.run(step)
 		}
-		if err := r.send(message.Status); (err != nil) != believed {
-			t.Errorf("after messages that were %v old, a status got %v", age, err)
+		full, err := r.status().MeshFull, r.send(message.Status)
+		if r.run(time.Second); full != believed || (len(r.saved) == 0) != believed {
+			t.Errorf("after messages that were %v old, full is %v, and a status got %v with %d saved", age, full, err, len(r.saved))
 		}
 	}
 }

@@ -68,13 +68,14 @@ func (n *Node) upkeep() {
 	if n.now >= n.announceAt {
 		n.announce()
 	}
-	n.due = min(n.tickAt, n.watchAt, n.announceAt, n.tree.Due(), n.views.Due())
+	n.due = min(n.admit(), n.tickAt, n.watchAt, n.announceAt, n.tree.Due(), n.views.Due())
 }
 
 // tick announces, keeps the promise to be heard, and takes stock.
 func (n *Node) tick() {
 	n.noteLate(n.now - n.tickAt)
 	n.takeStock()
+	n.reviewIntake(n.now - n.tickedAt)
 	n.reviewGrafts()
 	n.announce()
 	n.forgetBirths()
@@ -99,7 +100,7 @@ func (n *Node) tick() {
 
 // slack is how late a frame may be on a sound link.
 func (n *Node) slack(s link.Slot) time.Duration {
-	return 30*time.Millisecond + 2*n.links[s].RoundTrip + n.airtime(radio.QueueBytes)
+	return 30*time.Millisecond + 2*n.links[s].RoundTrip + n.airtime(radio.QueueBytes/2)
 }
 
 // watch finds the links that have stopped keeping their promise. The tree goes round such a link at
@@ -114,6 +115,8 @@ func (n *Node) watch() {
 				n.setSilent(s, true)
 			}
 			switch {
+			case n.tree.Bridges().Has(s) && len(n.links) == 2: // in a chain, one message meets many breaks
+				limit += 50 * time.Millisecond
 			case n.tree.Bridges().Has(s):
 				limit += 200 * time.Millisecond
 			case n.tree.Orphan() || n.silent.Len() > 1:

@@ -1,0 +1,101 @@
+package core_test
+
+import (
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/core"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/wire"
+)
+
+// burst is about 4 s of a Bluetooth radio, in messages of the largest size.
+const burst = 320
+
+// inBurst is a node with four neighbours that has just been given a burst of status.
+func inBurst(t *testing.T, count int) (r *rig, refused int) {
+	r = newRig(t, bluetooth)
+	for range 4 {
+		r.link(wire.Child)
+	}
+	r.run(3 * time.Second)
+	for range count {
+		if err := r.sendLarge(message.Status, ""); err != nil {
+			if full, ok := errors.AsType[*core.MeshFullError](err); !ok || full.RetryAfter < time.Second {
+				t.Fatal(err)
+			}
+			refused++
+		}
+	}
+	return r, refused
+}
+
+func TestBurstOfStatusWaitsAndAnSOSDoesNot(t *testing.T) {
+	r, refused := inBurst(t, burst)
+	must(t, r.sendLarge(message.SOS, ""))
+	r.run(100 * time.Millisecond)
+	sos := 0
+	for _, m := range r.saved {
+		sos += int(m.Kind())
+	}
+	if sos != 1 || len(r.saved) > burst/4 || r.puppets[0].held() > len(r.saved) {
+		t.Errorf("%d were saved at once, %d of them SOS, and %d went out", len(r.saved), sos, r.puppets[0].held())
+	}
+	if r.run(27 * time.Second); len(r.saved) != burst+1 || refused+r.failed > 0 || r.puppets[0].held() != burst+1 {
+		t.Errorf("%d were saved, %d refused, and %d went out", len(r.saved), refused+r.failed, r.puppets[0].held())
+	}
+}
+
+func TestBurstPastTheDeadlineIsRefusedAtOnce(t *testing.T) {
+	r, refused := inBurst(t, 5*burst)
+	if r.run(27 * time.Second); refused < 2*burst || len(r.saved)+r.failed+refused != 5*burst {
+		t.Errorf("%d were refused at once and %d later, and %d saved", refused, r.failed, len(r.saved))
+	}
+}
+
+func TestRetryOfAWaitingStatusIsTheSameMessage(t *testing.T) {
+	r, _ := inBurst(t, burst)
+	must(t, r.sendLarge(message.Status, "key"))
+	must(t, r.sendLarge(message.Status, "key"))
+	if r.run(27 * time.Second); len(r.saved) != burst+2 || r.disk.Below(message.EndKey).Count != burst+1 {
+		t.Errorf("%d answers, and %d messages", len(r.saved), r.disk.Below(message.EndKey).Count)
+	}
+}
+
+func TestWaitingStatusThatIsFailedIsNeverSaved(t *testing.T) {
+	r, _ := inBurst(t, burst)
+	r.node.FailWaiting(errSync)
+	if r.run(27 * time.Second); r.failed == 0 || len(r.saved)+r.failed != burst || r.puppets[0].held() != len(r.saved) {
+		t.Errorf("%d failed, %d were saved, and %d went out", r.failed, len(r.saved), r.puppets[0].held())
+	}
+}
+
+func TestPhoneWithNoLinksSavesABurstAtOnce(t *testing.T) {
+	r := newRig(t, bluetooth)
+	for range burst {
+		must(t, r.sendLarge(message.Status, ""))
+	}
+	if r.run(100 * time.Millisecond); len(r.saved) != burst {
+		t.Errorf("%d of %d were saved", len(r.saved), burst)
+	}
+}
+
+func TestLastingOverloadIsRefusedWithoutAWait(t *testing.T) {
+	r := newRig(t, bluetooth)
+	p := r.link(wire.Child)
+	p.pressure = math.MaxUint8
+	carry := func(period time.Duration) {
+		for range period / (20 * time.Millisecond) { // a third of the radio
+			p.push(r.message(message.Status, 1000))
+			r.run(20 * time.Millisecond)
+		}
+	}
+	carry(3 * time.Second)
+	must(t, r.send(message.Status))
+	carry(21 * time.Second)
+	if err := r.send(message.Status); err == nil || r.failed != 1 || len(r.saved) != 0 {
+		t.Errorf("the second got %v, %d failed later, and %d were saved", err, r.failed, len(r.saved))
+	}
+}
