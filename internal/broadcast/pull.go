@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/fifo"
+	"floodlight.example/floodlight/internal/knob"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/wire"
@@ -48,6 +49,8 @@ type Node interface {
 	Patience(s link.Slot, lane Lane) time.Duration
 	// LeastTrip is the link's round trip when nothing is queued.
 	LeastTrip(s link.Slot) time.Duration
+	// Sole
+	Sole(s link.Slot) bool
 	// Want asks the neighbour for at most wire.MaxKeys messages.
 	Want(s link.Slot, keys []message.Key)
 	// Dropped says that some of the link's offers were forgotten, so catch-up must look again.
@@ -311,7 +314,7 @@ func (p *Puller) giveUpAt(s link.Slot, lane Lane) time.Duration {
 		head := q.asked.At(0)
 		if a, ok := p.absent[head.key]; ok && a.askedOn == s {
 			patience := p.node.Patience(s, lane)
-			return min(max(head.at, q.servedAt)+patience, head.at+dripFactor*patience)
+			return min(max(head.at, q.servedAt)+patience, head.at+dripFactor*patience+time.Duration(4e9*float64(q.outstanding*p.windows.meanBytes)/p.windows.bytesPerSecond))
 		}
 		q.asked.Pop()
 	}
@@ -327,6 +330,9 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 	wait, due := p.wait(now, s, lane), link.Never
 	var keys []message.Key
 	window := p.windows.size(&p.sources[s], q, p.node.LeastTrip(s))
+	if kWide > 0 && (!lane.Fresh() || kWideFresh) && !q.filling && p.node.Sole(s) {
+		window = max(window, kWide)
+	}
 	for q.refillAt = window * 3 / 4; q.offered.Len() > 0 && q.outstanding < window; {
 		if lane.Fresh() && q.shuffled == 0 && q.offered.Len() > window {
 			p.windows.shuffle(q, now-wait)
@@ -357,3 +363,15 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 
 // recheck bounds the sleep on a long wait, which shortens when the tree falls quiet.
 const recheck = 250 * time.Millisecond
+
+var kWide = int(knob.F("wide", 512))
+var kWideFresh = knob.B("widefresh", 0)
+
+func (p *Puller) Outstanding(s link.Slot) (count int) {
+	if p.active.Has(s) {
+		for _, q := range p.sources[s].lanes {
+			count += q.outstanding
+		}
+	}
+	return count
+}

@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"floodlight.example/floodlight/internal/knob"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/wire"
 )
@@ -56,6 +57,14 @@ func answer(set message.Set, ask wire.Part) wire.Answer {
 		return wire.Answer{}
 	}
 	if mine.Count > fewKeys && ask.Count > mine.Count/8 {
+		if newest := int(kFirstMul*float64(max(mine.Count-ask.Count, 0))) + kFirst; kFirst > 0 && (ask.Hi == sosFrom || ask.Hi == message.EndKey) && newest <= wire.MaxKeys {
+			a := wire.Answer{Keys: set.KeysBelow(ask.Hi, min(mine.Count, newest), nil)}
+			if len(a.Keys) > 0 && len(a.Keys) < mine.Count {
+				rest := wire.Range{Lo: ask.Lo, Hi: a.Keys[len(a.Keys)-1]}
+				a.Parts = split(set, rest, floor, set.Below(rest.Hi), cuts{size: fewKeys, growth: 2, most: wire.MaxParts})
+			}
+			return a
+		}
 		return wire.Answer{Parts: split(set, ask.Range, floor, top, cutsFor(ask.Range, mine.Count))}
 	}
 	a := wire.Answer{Keys: set.KeysBelow(ask.Hi, min(mine.Count, wire.MaxKeys), nil)}
@@ -156,3 +165,5 @@ func (s *Session) Answered(set message.Set, a wire.Answer) error {
 	}
 	return nil
 }
+
+var kFirst, kFirstMul = int(knob.F("first", 16)), knob.F("firstmul", 2)

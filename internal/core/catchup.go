@@ -6,6 +6,7 @@ import (
 	"floodlight.example/floodlight/internal/broadcast"
 	"floodlight.example/floodlight/internal/catchup"
 	"floodlight.example/floodlight/internal/fifo"
+	"floodlight.example/floodlight/internal/knob"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/schedule"
@@ -65,7 +66,7 @@ func (n *Node) startSearch(s link.Slot) {
 // checkCatchUp starts the searches that are due.
 func (n *Node) checkCatchUp() {
 	up := n.views.Up()
-	if n.searched != 0 {
+	if n.searched != 0 || kPresent && n.level != 0 && n.presentUntil > n.now {
 		n.presentUntil = n.now + schedule.FreshFor
 	}
 	n.checkDisk()
@@ -167,3 +168,5 @@ func (n *Node) finishSearch(s link.Slot) {
 		n.changed = true
 	}
 }
+
+var kPresent = knob.B("present", 0)

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"floodlight.example/floodlight/internal/knob"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/wire"
@@ -12,12 +13,14 @@ import (
 // neighbour is the node's own state for one link.
 type neighbour struct {
 	link.Health
-	greeted bool
-	partial []byte        // the start of a record that the next frame goes on with
-	gap     time.Duration // what this node has promised
-	firsts  int           // see grafting
-	wasLazy bool          // at the last review of grafts
-	served  int           // messages that it has asked for
+	greeted    bool
+	toldCircle bool
+	advertAt   time.Duration
+	partial    []byte        // the start of a record that the next frame goes on with
+	gap        time.Duration // what this node has promised
+	firsts     int           // see grafting
+	wasLazy    bool          // at the last review of grafts
+	served     int           // messages that it has asked for
 	search
 
 	service
@@ -32,6 +35,9 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link, peer radi
 	n.links[s] = neighbour{Health: link.NewHealth(now), gap: link.MaxGap}
 	n.scheduler.Linked(now, s, id)
 	n.scheduler.Control(s, wire.TypeHello, []byte{wire.Version})
+	if n.views.WantsCircle() {
+		n.tellCircle(s)
+	}
 	n.tree.Linked(now, s, peer)
 	n.policy.Linked(s)
 	n.startSearch(s)
@@ -79,17 +85,25 @@ func (n *Node) reshape() {
 	n.withdraw(pushing&^n.pushing, message.Status)
 	n.withdraw(was&^n.eager, message.SOS)
 	n.scheduler.Guests, n.scheduler.Bridges = n.guests(), n.tree.Bridges()
+	n.turns = n.views.Turns(n.now)
 	n.scheduler.Order = n.tree.Order(n.scheduler.Order[:0])
 	n.changed = true
 }
 
 // settle tells the neighbours and the beacon what has changed.
 func (n *Node) settle() {
-	n.changed = false
+	n.changed, n.settleAt = false, link.Never
 	n.tree.SetLoad(n.now, n.load())
 	n.reshape()
 	n.reviewCurrency()
 	for s := range n.tree.Owed().All() {
+		if l := &n.links[s]; kAdv > 0 && n.airtime(kAdv) > 10*time.Millisecond {
+			if at := l.advertAt - n.airtime(kAdv); n.now < at {
+				n.settleAt = min(n.settleAt, at)
+				continue
+			}
+			l.advertAt = max(l.advertAt, n.now) + n.airtime(kAdv)
+		}
 		advert := n.tree.Advert(s)
 		advert.Clock = n.links[s].Clock(n.now)
 		if n.caughtUp.Has(s) {
@@ -105,5 +119,14 @@ func (n *Node) settle() {
 	if len(n.links) > 0 {
 		n.views.Advertise(n.now)
 	}
-	n.changed, n.due = false, min(n.due, n.tree.Due(), n.views.Due())
+	n.changed, n.due = false, min(n.due, n.tree.Due(), n.views.Due(), n.settleAt)
+}
+
+var kAdv = int(knob.F("adv", 1500))
+
+func (n *Node) tellCircle(s link.Slot) {
+	if !n.links[s].toldCircle {
+		n.links[s].toldCircle = true
+		n.scheduler.Control(s, 9, n.views.Circle(n.now, nil))
+	}
 }

@@ -31,6 +31,7 @@ type Node struct {
 	pushing      link.Set // eager links whose neighbours take pushes of fresh status
 	level        link.Set // links whose keys the node has searched to the end
 	working      link.Set // links whose catch-up may have something to do
+	turns        link.Set
 	dropping     link.Set // links to close at the next Flush
 
 	cfg       Config
@@ -45,6 +46,7 @@ type Node struct {
 
 	disk
 	relay
+	intake
 	hunger
 	pace
 	traffic
@@ -145,6 +147,11 @@ func (n *Node) Flush(now time.Duration) time.Duration {
 	if n.changed {
 		n.settle()
 	}
+	var hurried link.Set
+	for s := range n.turns.All() {
+		hurried.Put(s, n.scheduler.Queued(s) > 0 || n.puller.Outstanding(s) > 1)
+	}
+	n.scheduler.Hurry(hurried)
 	n.promised = max(now, min(n.scheduler.Flush(now), n.keeper.Flush(now), n.puller.Due(), n.due))
 	return n.promised
 }

@@ -111,3 +111,4 @@ func (w *wiring) Want(s link.Slot, keys []message.Key) {
 	w.policy.Pulled(s)
 	w.eager = w.policy.Eager(w.tree.Eager(), w.views.Up())
 }
+func (w *wiring) Sole(s link.Slot) bool { return w.tree.Bridges().Has(s) }

@@ -61,6 +61,9 @@ func (n *Node) record(s link.Slot, t wire.Type, payload []byte) (err error) {
 	case wire.TypePolicy:
 		n.policy.Told(s, payload)
 		n.reshape()
+	case 9:
+		n.views.HeardCircle(n.now, s, payload)
+		n.tellCircle(s)
 	case wire.TypeHello:
 	}
 	return err

@@ -61,6 +61,9 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 	}
 	n.counters.Received++
 	n.keep(m)
+	if age < schedule.FreshFor {
+		n.commit(m, false)
+	}
 	age = n.police(s, m, age)
 	if n.eager.Has(s) {
 		n.noteLag(m.Kind(), age)
@@ -83,7 +86,7 @@ func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 	if fresh && m.Kind() == message.Status {
 		push &^= n.pullingPeers
 	}
-	if n.noteBirth(m.Key, born); n.now-born >= heldUpAfter {
+	if n.noteBirth(m.Key, born); n.now-born >= kHeld {
 		// It is probably not news to a neighbour whose keys this node has yet to search.
 		push &= n.level
 		for s := range push.All() { // a link that is far behind fetches at its own pace

@@ -23,23 +23,51 @@ func (n *Node) Send(now time.Duration, req SendRequest) error {
 	if err != nil {
 		return err
 	}
-	if draft.Keyed {
-		if first := n.cfg.Store.Find(m.ID); first != nil {
-			n.keeper.Await(req.Ticket, first)
-			return nil
-		}
+	send := pendingSend{m, req.Ticket, draft.Keyed, now}
+	if n.repeated(send) {
+		return nil
 	}
-	if full := n.meshFull(float64(uint16(m.Key.Tag)) / (1 << 16)); full != nil && req.Kind == message.Status {
+	if req.Kind == message.Status && n.mustQueue(send) {
+		return n.queue(send)
+	}
+	return n.save(send)
+}
+
+// pendingSend is a signed message that is not saved yet.
+type pendingSend struct {
+	*message.Message
+	ticket uint64
+	keyed  bool
+	at     time.Duration
+}
+
+// repeated answers a retry with the first send's message, and reports whether it was one.
+func (n *Node) repeated(send pendingSend) bool {
+	if !send.keyed {
+		return false
+	}
+	first := n.cfg.Store.Find(send.ID)
+	if first != nil {
+		n.keeper.Await(send.ticket, first)
+	}
+	return first != nil
+}
+
+func (n *Node) save(send pendingSend) error {
+	if full := n.meshFull(send.luck()); full != nil && send.Kind() == message.Status {
 		n.counters.Refused++
 		return full
 	}
-	if err := n.keeper.Append(m); err != nil {
+	if err := n.keeper.Append(send.Message); err != nil {
 		return err
 	}
-	n.keeper.Await(req.Ticket, m)
-	n.noteOwn(m.Key)
+	n.keeper.Await(send.ticket, send.Message)
+	n.noteOwn(send.Key)
+	n.commit(send.Message, true)
 	return nil
 }
+
+func (s pendingSend) luck() float64 { return float64(uint16(s.Key.Tag)) / (1 << 16) }
 
 // Synced reports the end of the sync that Host.StartSync began.
 func (n *Node) Synced(now time.Duration, err error) {

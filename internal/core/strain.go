@@ -85,7 +85,7 @@ func (n *Node) reviewPulling() {
 	if n.swamped || n.swampedPeers&n.tree.Branches() != 0 || filling || n.pulling && n.timeToPull() > time.Second {
 		n.pullingUntil = n.now + pullingFor
 	}
-	if pulling := n.now < n.pullingUntil && !n.cfg.PushOnly; pulling != n.pulling {
+	if pulling := n.now < n.pullingUntil && !n.cfg.PushOnly && !(kNoPull && n.tree.Bridges() == n.views.Up()); pulling != n.pulling {
 		n.pulling, n.changed = pulling, true
 		n.tree.Owe(n.views.Up())
 		n.puller.Wake()

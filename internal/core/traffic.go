@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"floodlight.example/floodlight/internal/knob"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/tree"
@@ -65,13 +66,16 @@ func (n *Node) measureTraffic(elapsed float64) {
 	n.arrivals, n.statusArrivals, n.freshBytes = 0, 0, 0
 }
 
-func (n *Node) deep() bool { return n.tree.Depth() >= paceDepth }
+func (n *Node) deep() bool { return n.tree.Depth() >= paceDepth && !kNoDeep }
 
 // reviewPacing protects fresh messages from backlog: in a deep mesh, where whatever one waits for is paid
 // at every hop, and wherever they need much of the radio themselves.
 func (n *Node) reviewPacing() {
 	heavy := n.steadyShare >= heavyShare && n.pressure() < 2*joinAt
 	n.scheduler.Paced = n.deep() || heavy || n.shortage() > 1 && n.pressure() < 2*joinAt
+	if kNoPace && n.tree.Place(n.now).Beacon.Piece < 9 {
+		n.scheduler.Paced = false
+	}
 	n.scheduler.Trunk = n.tree.Height() >= tree.TrunkHeight || heavy
 	n.scheduler.Share = n.backlogShare()
 }
@@ -100,3 +104,7 @@ func (n *Node) guests() (guests link.Set) {
 	}
 	return guests
 }
+
+var kNoPace, kNoDeep, kSlack, kAlert, kBridgeWait = knob.B("nopace", 0), knob.B("nodeep", 0), knob.F("slack", 0.5), knob.F("alert", 1), knob.S("bridgewait", 0.05)
+var kHeld = knob.S("heldup", 3)
+var kNoPull = knob.B("nopull", 0)

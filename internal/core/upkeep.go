@@ -26,6 +26,7 @@ type pace struct {
 	busyTick  time.Duration
 	tickAt    time.Duration
 	tickedAt  time.Duration
+	settleAt  time.Duration
 	watchAt   time.Duration // when some link will have been silent for too long
 	silent    link.Set
 }
@@ -65,16 +66,21 @@ func (n *Node) upkeep() {
 		n.tree.Tick(n.now)
 		n.reshape()
 	}
+	n.changed = n.changed || n.now >= n.settleAt
 	if n.now >= n.announceAt {
 		n.announce()
 	}
-	n.due = min(n.tickAt, n.watchAt, n.announceAt, n.tree.Due(), n.views.Due())
+	if n.now >= n.settleAt {
+		n.settleAt = link.Never
+	}
+	n.due = min(n.admit(), n.settleAt, n.tickAt, n.watchAt, n.announceAt, n.tree.Due(), n.views.Due())
 }
 
 // tick announces, keeps the promise to be heard, and takes stock.
 func (n *Node) tick() {
 	n.noteLate(n.now - n.tickAt)
 	n.takeStock()
+	n.reviewIntake(n.now - n.tickedAt)
 	n.reviewGrafts()
 	n.announce()
 	n.forgetBirths()
@@ -85,7 +91,7 @@ func (n *Node) tick() {
 	if n.rate >= busyRate {
 		period, gap = n.busyTick, n.busyTick*3/2
 	}
-	if alert := max(fragileTick, n.airtime(10<<10)); alert < period && n.tree.Fragile(n.now) {
+	if alert := max(fragileTick, n.airtime(int(kAlert*10240))); alert < period && n.tree.Fragile(n.now) {
 		period, gap = alert, alert*3/2
 	}
 	for s := range n.views.Up().All() {
@@ -99,7 +105,7 @@ func (n *Node) tick() {
 
 // slack is how late a frame may be on a sound link.
 func (n *Node) slack(s link.Slot) time.Duration {
-	return 30*time.Millisecond + 2*n.links[s].RoundTrip + n.airtime(radio.QueueBytes)
+	return 30*time.Millisecond + 2*n.links[s].RoundTrip + n.airtime(int(radio.QueueBytes*kSlack))
 }
 
 // watch finds the links that have stopped keeping their promise. The tree goes round such a link at
@@ -115,7 +121,7 @@ func (n *Node) watch() {
 			}
 			switch {
 			case n.tree.Bridges().Has(s):
-				limit += 200 * time.Millisecond
+				limit += kBridgeWait
 			case n.tree.Orphan() || n.silent.Len() > 1:
 				limit = 2*limit + 200*time.Millisecond
 			default:

@@ -33,6 +33,7 @@ type slot struct {
 	peer     radio.Addr
 	since    time.Duration // of the dial, and then of the link
 	outgoing bool
+	missed   int
 	merging  bool   // it was dialled to join another piece
 	beyond   uint32 // phones that the link joins to the node, at its recent peak
 }
@@ -47,6 +48,7 @@ type Views struct {
 	beacon       [wire.BeaconBytes]byte
 	filtered     bool // it is the turn of a scan for other clusters
 	scans        int
+	narrowed     bool
 	mostSeen     int           // in one scan
 	newcomerScan int           // the last one that showed a new phone
 	looseAt      time.Duration // when a link last ended
@@ -163,6 +165,10 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 			p.waited = min(now-p.apartSince-v.dialTime, longestRound)
 		}
 	}
+	if p := v.find(sl.peer); p != nil && kOracle2 {
+		p.met = true
+		v.witnessed(p)
+	}
 	v.up.Put(s, true)
 	v.served(sl.peer)
 	v.node.Linked(now, s, sl.id, sl.peer)
@@ -204,6 +210,11 @@ func (v *Views) Ended(now time.Duration, s link.Slot) {
 	if p := v.find(v.slots[s].peer); p != nil && (v.slots[s].outgoing || v.up.Has(s)) {
 		v.backOff(now, p)
 		p.Free, p.Flags = 0, p.Flags&^wire.CanMakeRoom // until its next beacon
+		if kAgain && !v.up.Has(s) && now-v.slots[s].since > v.dialTime*4/5 && v.scans-p.scan <= 1 && p.apartSince != link.Never {
+			p.Free = 1
+		}
+	} else if p != nil && kBack && p.apartSince != link.Never && !v.turns.crowded(now) {
+		p.Free, p.scan, p.heardAt, p.cut = 1, v.scans, now, true
 	}
 	if v.tree.Kin(s) {
 		v.release(now, s, closedThere)

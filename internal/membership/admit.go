@@ -25,16 +25,31 @@ func (v *Views) admit(now time.Duration, caller radio.Addr) bool {
 			p.calledAt = now
 			v.enlist(now, p)
 		}
-		return false
+		if !kUnknown || !scarce || v.mostSeen > 8 && v.scanTime < 2*time.Second {
+			return false
+		}
 	}
 	p.calledAt = now
 	for s := range (v.taken &^ v.up).All() {
+		if kLate && now > v.slots[s].since+v.dialTime*6/10 && !p.narrow() && !v.turns.crowded(now) {
+			continue
+		}
 		if v.slots[s].outgoing && v.outranks(now, p, s) {
 			v.Close(now, s)
 			return true
 		}
 	}
-	owed := scarce || p.narrow() || p.crowded() || v.taken == v.up && now >= p.apartSince+admitWait
+	if kGate > 0 && !p.narrow() && !v.turns.crowded(now) && p.aheadFor(now) < kGate/2 && now < p.apartSince+kGate {
+		for s := range v.up.All() {
+			if q := v.find(v.slots[s].peer); q != nil && v.spans(q, nil) {
+				return false
+			}
+		}
+	}
+	if kAdmitCalm && !p.narrow() && !v.turns.crowded(now) && v.survey.seekers > 2 && p.lacked == 0 {
+		return false
+	}
+	owed := scarce || p.narrow() || p.crowded() || v.taken == v.up && now >= p.apartSince+kAdmitWait
 	return owed && v.spare(now) == link.None && v.endTurn(now, p)
 }
 

@@ -169,7 +169,7 @@ func (v *Views) spare(now time.Duration) link.Slot {
 	for s := range v.up.All() {
 		// A neighbour that never joins the tree, and that the node never joins, is not a bridge to anything.
 		age := now - v.slots[s].since
-		if age > barrenAfter && v.tree.Barren(now, s, barrenAfter) {
+		if age > barrenAfter && v.tree.Barren(now, s, barrenAfter+8*v.tree.RoundTrip()*time.Duration(knobInt(kBarren))) {
 			return s
 		}
 		if v.tree.Spare(now, s) && (v.node.Reconciled(s) || age > longestTurn) && (least == link.None || v.tree.Worth(s) < v.tree.Worth(least)) {

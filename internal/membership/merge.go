@@ -62,15 +62,24 @@ func (v *Views) callWaiter(now time.Duration) bool {
 func (v *Views) urgency(now time.Duration, p *peer) float32 {
 	const newsLead, roomLead, novelLead, novel = 3, 5, 8, 0.8
 	// The noise keeps a crowd from all choosing the same phone.
-	score := min(now-p.apartSince, longestWait).Seconds() + 1.5*v.rand.Float64() - float64(p.failures) - 2*float64(v.scans-p.scan)
+	score := min(now-p.apartSince, longestWait).Seconds() + 1.5*v.rand.Float64() - float64(p.failures) - kStale*float64(v.scans-p.scan)
+	if p.cut {
+		score += kCutLead
+	}
 	if p.lacked != 0 {
-		score += newsLead + p.aheadFor(now).Seconds()
+		score += kNewsLead + p.aheadFor(now).Seconds()
 	}
 	if p.roomy() {
-		score += roomLead
+		score += kRoomLead
+	} else if p.Seeking {
+		score += kSeekLead
 	}
+	if 2*int(p.Hears) > 3*int(v.survey.hears) && p.Hears < 127 {
+		score += kBigLead
+	}
+	score += kPieceLead*float64(min(p.Piece, 6)) + kSignal*float64(p.signalDBm)/10
 	if v.up != 0 && v.steady(now, p) && v.novelty(p, nil) >= novel {
-		score += novelLead
+		score += kNovelLead
 	}
 	return float32(score)
 }
@@ -94,9 +103,13 @@ func (v *Views) due(now time.Duration, p *peer) bool {
 	case len(v.slots) > fewSlots && !p.narrow() && (unsettled || !p.roomy()):
 		wait = richWait
 	case unsettled:
-		wait = unsettledWait
+		if !kUnsettled || len(v.slots) > 2 {
+			wait = unsettledWait
+		}
 	case p.Root == v.place.Beacon.Root && v.ahead(p) < 0, p.Root != v.place.Beacon.Root && v.place.Beacon.Beats(p.Label):
-		wait = largerWait
+		if !kLarger || len(v.slots) > 2 {
+			wait = largerWait
+		}
 	}
 	return p.heardAt >= p.apartSince+wait
 }
@@ -108,7 +121,7 @@ func (v *Views) listens(now time.Duration, p *peer) bool {
 	if p.roomy() || v.turns.crowded(now) || p.lone() || v.survey.hears < fewPhones || v.spans(p, nil) {
 		return false
 	}
-	return now < v.looseAt+v.dials(dialsEach*float64(1+min(v.survey.seekers, mostSeekers)))
+	return now < v.looseAt+v.dials(kListen*float64(1+min(v.survey.seekers, mostSeekers)))
 }
 
 func (v *Views) dials(count float64) time.Duration { return time.Duration(count * float64(v.dialTime)) }
@@ -133,7 +146,7 @@ func (v *Views) myMove(now time.Duration, p *peer) bool {
 	switch {
 	case v.turns.crowded(now), p.narrow():
 		return true
-	case v.dialling():
+	case v.dialling() && !(kTwo && v.up == 0):
 		return false
 	}
 	return len(v.slots) <= fewSlots || now-p.apartSince >= thinFor || v.rand.IntN(min(int(p.common())+1, v.rivals())+1) < 2

@@ -46,11 +46,15 @@ func (v *Views) overdue(now time.Duration, p *peer) bool {
 	case crowded && p.cut && p.lone():
 		return waited >= narrowWait+2*v.dialTime
 	}
-	wait := narrowWait
+	wait := kNarrowWait
+	sure := p.narrow() && p.surveyed()
+	if !sure && (now < v.looseAt+kCalm || kNoSeek && v.survey.seekers > 1) && p.aheadFor(now) < 2*kNewsWait {
+		return false
+	}
 	if p.roomy() || p.Seeking {
 		wait += callerWait
 	}
-	return v.scans-p.scan <= 1 && (p.drawn || p.narrow() && p.heardAt >= p.apartSince+wait)
+	return v.scans-p.scan <= 1 && (p.drawn || p.narrow() && (sure || !kSurv) && p.heardAt >= p.apartSince+wait)
 }
 
 // drawLots picks the waiting phones that are worth a cut until the next scan. Every cut makes another
@@ -59,18 +63,18 @@ func (v *Views) overdue(now time.Duration, p *peer) bool {
 func (v *Views) drawLots(now time.Duration) {
 	wait, entrants := longestWait, 0.0
 	if v.tree.Loops(now) != 0 {
-		wait = loopWait
+		wait = kLoopWait
 	}
 	for i := range v.passive {
 		p := &v.passive[i]
-		p.drawn = p.apartSince != link.Never && v.scans-p.scan < memoryScans && (now-p.apartSince >= wait || p.aheadFor(now) >= newsWait)
+		p.drawn = p.apartSince != link.Never && v.scans-p.scan < memoryScans && (now-p.apartSince >= wait || p.aheadFor(now) >= kNewsWait)
 		if p.drawn {
 			entrants++
 		}
 	}
 	for i := range v.passive {
 		p := &v.passive[i]
-		late := max(float64(p.aheadFor(now))/float64(newsWait), 1)
-		p.drawn = p.drawn && v.dials(v.rand.Float64()*(p.common()+1)*entrants*cutSpacing/(late*late)) < v.scanTime
+		late := max(float64(p.aheadFor(now))/float64(kNewsWait), 1)
+		p.drawn = p.drawn && v.dials(v.rand.Float64()*(p.common()+1)*entrants*kSpacing/(late*late)) < v.scanTime
 	}
 }

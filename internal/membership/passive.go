@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"floodlight.example/floodlight/internal/knob"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/tree"
 	"floodlight.example/floodlight/internal/wire"
@@ -50,6 +51,9 @@ type peer struct {
 	lacked      wire.Mark // see reviewNews
 	retryAt     time.Duration
 	failures    uint8
+	prior       float64
+	missed      int
+	met         bool
 	cut         bool // it is known to wait without a beacon that says so
 	drawn       bool // see drawLots
 }
@@ -76,6 +80,19 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	for s := range (v.taken &^ v.up).All() {
 		if now > v.slots[s].since+dialTimeout {
 			v.Close(now, s)
+		} else if p := v.find(v.slots[s].peer); p != nil && v.slots[s].outgoing {
+			if v.scans-p.scan > 0 && !v.narrowed && 2*int(v.survey.hears) <= 3*v.mostSeen+2 {
+				v.slots[s].missed++
+			} else if v.scans == p.scan {
+				v.slots[s].missed = -100
+			}
+			elapsed := now - v.slots[s].since
+			if kGone > 0 && v.slots[s].missed >= kGone && elapsed < v.dialTime*3/4 {
+				p.scan, p.cut = min(p.scan, v.scans-2), false
+				v.Close(now, s)
+			} else if kSwap && !p.roomy() && !p.Seeking && !p.cut && !p.narrow() && elapsed < v.dialTime/3 && v.best(now, func(q *peer) (float32, bool) { return 0, q.scan == v.scans && q.Free > 0 && v.due(now, q) }) != nil {
+				v.Close(now, s)
+			}
 		}
 	}
 	const restlessFor = 30 * time.Second
@@ -94,12 +111,16 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 		v.improve(now)
 	}
 	// Every other scan listens only for other clusters, so that one foreign beacon is found in a crowd.
-	switch v.filtered = !v.filtered && v.up != 0 && !v.suspects(); {
+	v.narrowed = true
+	switch v.filtered = !v.filtered && v.up != 0 && !v.suspects() && !(kGone > 0 && len(v.slots) <= 3 && v.dialling()) && !(kUnfilter && v.survey.seekers > 0); {
+	case kFreeFilter && v.mostSeen <= 4 && v.survey.hears > 6 && v.up.Len() < len(v.slots) && v.scans%3 != 0:
+		v.port.SetFilter(radio.Filter{Value: make([]byte, 12), Mask: append(make([]byte, 11), 0xf0), Differ: true})
 	case v.up != 0 && !v.turns.crowded(now) && v.tree.Overdue(now): // its piece may have been cut off, and still has the label
 		v.port.SetFilter(wire.OutOfStep(v.place.Beacon.Root, v.place.Beacon.Beat))
 	case v.filtered:
 		v.port.SetFilter(wire.Foreigners(v.place.Beacon.Root))
 	default:
+		v.narrowed = false
 		v.port.SetFilter(radio.Filter{})
 	}
 }
@@ -131,7 +152,7 @@ func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 		p.apartSince = max(p.apartSince, now-time.Duration(behind+1)*tree.Heartbeat)
 	}
 	v.noteFed(now, p, b.Newest)
-	p.Beacon, p.scan, p.heardAt = b, v.scans, now
+	p.Beacon, p.scan, p.heardAt, p.missed = b, v.scans, now, -1
 	v.witnessed(p)
 	p.signalDBm += (seen.SignalDBm - p.signalDBm) / 3
 	v.noteApart(now, p)
@@ -153,7 +174,7 @@ func (v *Views) noteApart(now time.Duration, p *peer) {
 
 // remembered reports whether a phone that waits is still taken to be in range.
 func (v *Views) remembered(now time.Duration, p *peer) bool {
-	return v.scans-p.scan < waiterScans || now < p.heardAt+waiterMemory
+	return float64(v.scans-p.scan) < waiterScans*v.memory() || now < p.heardAt+waiterMemory
 }
 
 // steady reports whether a phone has been in range for long enough to be likely to stay.
@@ -191,7 +212,8 @@ func (v *Views) ahead(p *peer) int { return int(int16(p.Beat - v.place.Beacon.Be
 
 // apart reports whether a beacon that has just been heard comes from another piece of the mesh.
 func (v *Views) apart(p *peer) bool {
-	return p.Root != v.place.Beacon.Root || v.ahead(p) >= apartBeats-1 || v.ahead(p) <= -apartBeats
+	beats := apartBeats + int(kApart*v.tree.RoundTrip().Seconds())
+	return p.Root != v.place.Beacon.Root || v.ahead(p) >= beats-1 || v.ahead(p) <= -beats
 }
 
 // callable reports whether the node may dial a phone now.
@@ -233,4 +255,13 @@ func (v *Views) served(addr radio.Addr) {
 
 func (p *peer) samePiece(other *peer) bool {
 	return p == other || p.Root == other.Root && p.Flags&other.Flags&wire.Settled != 0 && (p.Flags|other.Flags)&wire.Unrooted == 0
+}
+
+var kApart = knob.F("apart", 4)
+
+func (v *Views) memory() float64 {
+	if int(v.survey.hears) > 2*v.mostSeen {
+		return kMem
+	}
+	return 1
 }

@@ -1,11 +1,15 @@
 package membership
 
 import (
+	"encoding/binary"
 	"math/bits"
+	"slices"
 	"time"
 
+	"floodlight.example/floodlight/internal/knob"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/wire"
+	"floodlight.example/floodlight/radio"
 )
 
 // Labels say who is joined to whom, and are wrong for seconds after every change. This file learns who is
@@ -55,6 +59,15 @@ func (v *Views) takeSurvey(now time.Duration) {
 		}
 	}
 	v.survey = s
+	if kPool {
+		known, all := 0, 4
+		for i := range v.passive {
+			known, all = known+int(v.passive[i].circle.known), all+int(v.passive[i].circle.witnesses)
+		}
+		for i := range v.passive {
+			v.passive[i].prior = 3 * float64(known) / float64(all)
+		}
+	}
 }
 
 // circle is what the node has learnt of the phones in another's range.
@@ -65,11 +78,28 @@ type circle struct {
 
 // witnessed takes the witness in a phone's newest beacon.
 func (v *Views) witnessed(p *peer) {
+	if kOracle || kOracle2 && p.met {
+		mine, theirs := knob.Near(uint64(v.addr)), knob.Near(uint64(p.addr))
+		p.circle = circle{witnesses: 30}
+		known := 0
+		for _, a := range theirs {
+			if t := wire.Tag(radio.Addr(a)); a != uint64(v.addr) {
+				p.circle.tags[t/64%2] |= 1 << (t % 64)
+			}
+			if slices.Contains(mine, a) {
+				known++
+			}
+		}
+		p.circle.known = uint8(30 * known / max(len(theirs)-1, 1))
+		return
+	}
 	if p.Hears < 2 || p.Witness == wire.Tag(v.addr) {
 		return
 	}
 	c := &p.circle
-	if c.witnesses++; c.witnesses == recentWitnesses {
+	if c.witnesses++; c.witnesses == recentWitnesses && kRecirc {
+		c.witnesses, c.known = c.witnesses/2, c.known/2
+	} else if c.witnesses == recentWitnesses {
 		*c = circle{[2]uint64{c.tags[0] & v.rand.Uint64(), c.tags[1] & v.rand.Uint64()}, c.witnesses / 2, c.known / 2}
 	}
 	c.tags[p.Witness/64%2] |= 1 << (p.Witness % 64)
@@ -83,7 +113,7 @@ func (v *Views) witnessed(p *peer) {
 
 // common estimates how many phones are in range of both p and this node.
 func (p *peer) common() float64 {
-	return float64(max(p.Hears, 1)-1) * (float64(p.circle.known) + 0.5) / float64(p.circle.witnesses+1)
+	return float64(max(p.Hears, 1)-1) * (float64(p.circle.known) + 0.5 + p.prior) / (float64(p.circle.witnesses+1) + p.prior)
 }
 
 // narrow reports whether p has hardly any other neighbours, or shares none with this node.
@@ -130,5 +160,47 @@ func (v *Views) novelty(p, besides *peer) float64 {
 	for i, tags := range p.circle.tags {
 		novel, all = novel+bits.OnesCount64(tags&^others[i]), all+bits.OnesCount64(tags)
 	}
+	if kSide && all < 6 {
+		if others[p.tag/64%2]&(1<<(p.tag%64)) != 0 {
+			return float64(novel+1) / float64(all+4)
+		}
+		return float64(novel+3) / float64(all+4)
+	}
 	return float64(novel+1) / float64(all+2)
+}
+
+func (v *Views) Circle(now time.Duration, to []byte) []byte {
+	for i := range v.passive {
+		if p := &v.passive[i]; v.remembered(now, p) || float64(v.scans-p.scan) < waiterScans*kCircleMem {
+			to = binary.BigEndian.AppendUint16(to, p.tag)
+		}
+	}
+	return to
+}
+func (v *Views) WantsCircle() bool { return len(v.slots) <= kCircle }
+func (v *Views) HeardCircle(now time.Duration, s link.Slot, raw []byte) {
+	p := v.find(v.slots[s].peer)
+	if p == nil {
+		p = v.entry(now, v.slots[s].peer)
+		p.scan, p.heardAt, p.Hears = v.scans, now, uint8(len(raw)/2)
+	}
+	c := circle{}
+	known, all := 0, 0
+	for ; len(raw) >= 2; raw = raw[2:] {
+		t := binary.BigEndian.Uint16(raw)
+		if t == wire.Tag(v.addr) {
+			continue
+		}
+		all++
+		c.tags[t/64%2] |= 1 << (t % 64)
+		if slices.ContainsFunc(v.passive, func(q peer) bool { return q.tag == t }) {
+			known++
+		}
+	}
+	if kUnion {
+		c.tags[0], c.tags[1] = c.tags[0]|p.circle.tags[0], c.tags[1]|p.circle.tags[1]
+	}
+	c.witnesses = uint8(min(float64(2*all), kCircleW))
+	c.known = uint8(int(c.witnesses) * known / max(all, 1))
+	p.circle = c
 }

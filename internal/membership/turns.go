@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"floodlight.example/floodlight/internal/knob"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/wire"
 )
@@ -93,11 +94,14 @@ func (v *Views) hold(now time.Duration, s link.Slot, waiter *peer) hold {
 // weakest picks the link with the least hold among those that have had their turn, or None. It also
 // counts the slots that will come free by themselves.
 func (v *Views) weakest(now time.Duration, waiter *peer) (least link.Slot, its hold, rotating int) {
-	longest := longestTurn + turnTrips*v.tree.RoundTrip()
+	longest := kTurn + turnTrips*v.tree.RoundTrip()
+	if !v.turns.crowded(now) {
+		longest = time.Duration(float64(longest) * kWideTurn)
+	}
 	least, rotating = link.None, (v.taken &^ v.up).Len()
 	for s := range v.up.All() {
 		switch h := v.hold(now, s, waiter); {
-		case !v.node.Reconciled(s) && now < v.slots[s].since+longest:
+		case !v.node.Reconciled(s) && now < v.slots[s].since+longest, !v.turns.crowded(now) && now < v.slots[s].since+v.dials(kMinTurn):
 			if h < holdHub {
 				rotating++
 			}
@@ -111,6 +115,12 @@ func (v *Views) weakest(now time.Duration, waiter *peer) (least link.Slot, its h
 // yields reports whether link a should give up its slot before b, which has the same hold.
 func (v *Views) yields(a, b link.Slot, h hold, waiter *peer) bool {
 	if p, q := v.find(v.slots[a].peer), v.find(v.slots[b].peer); h <= holdWide && p != nil && q != nil {
+		if x, y := int(p.Hears), int(q.Hears); kBig && 3*min(x, y) < 2*max(x, y) {
+			return x < y
+		}
+		if x, y := v.novelty(p, waiter), v.novelty(q, waiter); kSmall && max(x, y) < kSmallAt {
+			return v.tree.Beyond(a) < v.tree.Beyond(b)
+		}
 		return v.novelty(p, waiter) < v.novelty(q, waiter)
 	}
 	return v.slots[a].since < v.slots[b].since
@@ -138,17 +148,20 @@ func (v *Views) endTurn(now time.Duration, waiter *peer) bool {
 	if h != holdLoop && !v.scarce(now) && now < waiter.apartSince+splitWait {
 		return false
 	}
-	p, limit := v.find(v.slots[s].peer), longestRound
+	if h == holdWide && !waiter.narrow() && now < waiter.apartSince+kEven && v.tree.Beyond(s) > 2*waiter.phones()+2 {
+		return false
+	}
+	p, limit := v.find(v.slots[s].peer), kRound
 	if h == holdHub && p != nil && p.lone() {
-		limit = longestHubRound
+		limit = kHubRound
 	}
 	if rotating > 0 && (h > holdWide && !waiter.narrow() && !t.crowded(now) || h >= holdHeavy && now < waiter.apartSince+limit) {
 		return false
 	}
 	// One cut may be mended elsewhere. A second, or one that cannot be, shows that slots are really short.
 	if p != nil && p.narrow() && h != holdLoop && p.surveyed() {
-		if now < t.cutUntil || p.lone() {
-			t.crowdedUntil = now + crowdedFor
+		if (now < t.cutUntil || p.lone()) && int(p.Hears) <= kHubHears {
+			t.crowdedUntil = now + kCrowdedFor
 			v.tree.Claim(now)
 		}
 		t.cutUntil = now + crowdedFor
@@ -191,4 +204,29 @@ func (v *Views) parted(now time.Duration, s link.Slot, p *peer, how ending) {
 func (v *Views) enlist(now time.Duration, p *peer) {
 	p.apartSince, p.heardAt, p.scan, p.cut = now, now, v.scans, true
 	p.Flags |= wire.Unrooted
+}
+
+var kFav = int(knob.F("fav", 3))
+
+func (v *Views) Turns(now time.Duration) (turns link.Set) {
+	for s := range v.up.All() {
+		p := v.find(v.slots[s].peer)
+		if v.turns.crowded(now) {
+			turns.Put(s, kFav&2 != 0 && v.tree.LeadsOn(s) || kFav&4 != 0 && p != nil && p.crowded())
+		} else {
+			turns.Put(s, kFav&1 != 0 && p != nil && p.crowded() && !v.node.Reconciled(s))
+		}
+	}
+	if b := v.tree.Bridges(); kFav&8 != 0 && b != v.up {
+		for s := range b.All() {
+			turns.Put(s, turns.Has(s) || v.tree.Beyond(s) > 2)
+		}
+	}
+	return turns
+}
+
+var kRound, kHubRound, kTurn = knob.S("round", 4), knob.S("hubround", 6), knob.S("turn", 3.5)
+
+func (v *Views) NearHub(now time.Duration) bool {
+	return v.tree.AnyHub() || v.turns.crowded(now) || v.survey.hubs != 0
 }

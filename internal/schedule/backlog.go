@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"floodlight.example/floodlight/internal/knob"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
 )
@@ -19,7 +20,7 @@ const (
 type backlog struct {
 	queues [classes]fairQueue
 	passed [classes]uint8
-	queued map[message.Key]struct{} // a key that has left this is skipped when its turn comes
+	queued map[message.Key]bool // true if it was asked for; a key that has left this is skipped when its turn comes
 	since  time.Duration
 	count  int
 }
@@ -42,9 +43,12 @@ func (s *Scheduler) Withdraw(slot link.Slot, kind message.Kind, announce func(ke
 	}
 	var kept fairQueue
 	for len(b.queues[c].lanes) > 0 {
-		if e := b.queues[c].pop(); e.bytes == 0 {
+		switch e := b.queues[c].pop(); {
+		case e.bytes == 0:
 			kept.push(e)
-		} else if s.leave(slot, e) {
+		case b.queued[e.key]: // it has been asked for too, and must still go
+			b.count--
+		case s.leave(slot, e):
 			announce(e.key)
 		}
 	}
@@ -64,14 +68,14 @@ func (s *Scheduler) leave(slot link.Slot, e entry) bool {
 func (s *Scheduler) enqueue(slot link.Slot, c class, e entry) {
 	o := &s.outlets[slot]
 	if o.backlog == nil {
-		o.backlog = &backlog{since: e.queuedAt, queued: map[message.Key]struct{}{}}
+		o.backlog = &backlog{since: e.queuedAt, queued: map[message.Key]bool{}}
 	}
 	if o.backlog.count >= maxQueued {
 		s.node.Overflowed(slot)
 		return
 	}
 	o.backlog.count++
-	o.backlog.queued[e.key] = struct{}{}
+	o.backlog.queued[e.key] = o.backlog.queued[e.key] || e.bytes == 0
 	o.backlog.queues[c].push(e)
 	s.waiting.Put(slot, true)
 	s.ready.Put(slot, true)
@@ -122,8 +126,12 @@ func (s *Scheduler) pick(now time.Duration, slot link.Slot) (class, bool) {
 		}
 		return 0, false
 	}
+	patience := kStarve
+	if first == freshSOS {
+		patience = starveAfter
+	}
 	for c := first + 1; c < classes; c++ {
-		if o.backlog.passed[c] >= starveAfter && (!s.paced(c) || s.paced(first) || now >= o.paceAt) && len(o.backlog.queues[c].lanes) > 0 {
+		if o.backlog.passed[c] >= patience && (!s.paced(c) || s.paced(first) || now >= o.paceAt) && len(o.backlog.queues[c].lanes) > 0 {
 			return c, true
 		}
 	}
@@ -153,3 +161,5 @@ func (s *Scheduler) drainInTurn(now time.Duration, links link.Set) {
 		links.Put(next, false)
 	}
 }
+
+var kStarve = uint8(knob.F("starve", 3))

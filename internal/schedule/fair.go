@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"floodlight.example/floodlight/internal/knob"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
 )
@@ -32,6 +33,7 @@ type lane struct {
 type fairQueue struct {
 	lanes  []lane // none is empty
 	cursor int
+	served int
 	bytes  int // of pushed messages
 }
 
@@ -45,21 +47,33 @@ func (q *fairQueue) push(e entry) {
 }
 
 // peek is the entry that pop would return.
-func (q *fairQueue) peek() *entry { return &q.lanes[(q.cursor+1)%len(q.lanes)].heap[0] }
+func (q *fairQueue) peek() *entry { return &q.lanes[q.next()].heap[0] }
 
 func (q *fairQueue) pop() entry {
-	q.cursor = (q.cursor + 1) % len(q.lanes)
-	e := q.lanes[q.cursor].pop()
+	i := q.next()
+	if kAcross == 0 || q.served%kAcross == 0 {
+		q.cursor = i
+	}
+	q.served++
+	e := q.lanes[i].pop()
 	q.bytes -= int(e.bytes)
-	if len(q.lanes[q.cursor].heap) == 0 {
-		q.lanes = slices.Delete(q.lanes, q.cursor, q.cursor+1)
-		q.cursor--
+	if len(q.lanes[i].heap) == 0 {
+		q.lanes = slices.Delete(q.lanes, i, i+1)
+		if i <= q.cursor {
+			q.cursor--
+		}
 	}
 	return e
 }
 
 func (l *lane) push(e entry) {
 	const fewEntries = 8 // not worth sorting out
+	if kEDF && e.bytes == 0 {
+		l.arrivals++
+		e.turn = uint64((e.born+time.Hour)/(100*time.Millisecond))<<24 | uint64(l.arrivals&0xffffff)
+		l.add(e)
+		return
+	}
 	round := l.round + 1 // never the one being served, which a stream of new keys could keep from ending
 	if l.next == nil && len(l.heap) >= fewEntries && e.bytes > 0 {
 		l.next = map[uint32]uint32{}
@@ -70,6 +84,26 @@ func (l *lane) push(e entry) {
 	}
 	l.arrivals++
 	e.turn = uint64(round)<<32 | uint64(l.arrivals)
+	l.add(e)
+}
+
+var kEDF = knob.B("edf", 1)
+var kAcross = int(knob.F("across", 8))
+
+func (q *fairQueue) next() int {
+	if kAcross > 0 && q.served%kAcross != 0 {
+		best := 0
+		for i := range q.lanes {
+			if q.lanes[i].heap[0].born < q.lanes[best].heap[0].born {
+				best = i
+			}
+		}
+		return best
+	}
+	return (q.cursor + 1) % len(q.lanes)
+}
+
+func (l *lane) add(e entry) {
 	l.heap = append(l.heap, e)
 	for i := len(l.heap) - 1; i > 0 && l.heap[i].turn < l.heap[(i-1)/2].turn; i = (i - 1) / 2 {
 		l.heap[i], l.heap[(i-1)/2] = l.heap[(i-1)/2], l.heap[i]

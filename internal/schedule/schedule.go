@@ -56,6 +56,7 @@ type Scheduler struct {
 	Order []link.Slot
 	// Bridges get more of a slow radio, since the other neighbours can get a message from each other.
 	Bridges link.Set
+	Hurried link.Set
 	Pacing
 	meter
 }

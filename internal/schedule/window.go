@@ -3,6 +3,7 @@ package schedule
 import (
 	"time"
 
+	"floodlight.example/floodlight/internal/knob"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/radio"
@@ -49,6 +50,19 @@ func (s *Scheduler) setWindows(limits radio.Limits) {
 func (s *Scheduler) mayGo(now time.Duration, slot link.Slot, c class, bytes int) bool {
 	o := &s.outlets[slot]
 	room := o.load() < s.windows[c]
+	if !s.fast && s.Hurried != 0 && !s.Hurried.Has(slot) {
+		if kYield == 2 {
+			return false
+		}
+		if kYield == 3 {
+			for _, other := range s.Order {
+				if !s.Hurried.Has(other) && s.outlets[other].load() >= s.windows[fresh] && now < s.outlets[other].sentAt+time.Second {
+					return false
+				}
+			}
+		}
+		return o.load() < s.windows[fresh] && s.inPace(now, o, c, bytes)
+	}
 	if !s.fast {
 		room = (room || o.load()+bytes <= s.slowWindow(slot, c, bytes)) && (c == freshSOS || s.hasAir(now, o))
 	}
@@ -80,4 +94,12 @@ func (s *Scheduler) hasAir(now time.Duration, own *outlet) bool {
 		}
 	}
 	return true
+}
+
+var kYield = knob.F("yield", 3)
+
+func (s *Scheduler) Hurry(links link.Set) {
+	if links != s.Hurried {
+		s.Hurried, s.ready = links, s.waiting
+	}
 }

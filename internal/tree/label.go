@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"time"
 
+	"floodlight.example/floodlight/internal/knob"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/wire"
 )
@@ -25,7 +26,7 @@ type grave struct{ root, beat uint32 }
 func rank(size uint32) uint8 { return uint8(bits.Len32(size) / 2) }
 
 func (t *Tree) reviewLabel(now time.Duration) {
-	if !t.root && !t.stale && now >= t.advancedAt+staleAfter {
+	if !t.root && !t.stale && now >= t.advancedAt+staleAfter+t.Lag() {
 		t.stale = true
 		t.Owe(t.up)
 	}
@@ -50,7 +51,7 @@ func (t *Tree) reviewLabel(now time.Duration) {
 
 func (t *Tree) mayJoin(now time.Duration, s link.Slot) bool {
 	n := &t.neighbours[s]
-	if n.Root == t.label.Root || n.Flags&wire.Stale != 0 || n.Adrift > 0 || now >= n.advancedAt+staleAfter {
+	if n.Root == t.label.Root || n.Flags&wire.Stale != 0 || n.Adrift > 0 || now >= n.advancedAt+staleAfter+t.Lag() {
 		return false
 	}
 	for _, g := range t.buried {
@@ -66,7 +67,7 @@ func (t *Tree) expiry() time.Duration {
 	if t.orphan {
 		return t.advancedAt + expireAfter + t.expiryLag/4
 	}
-	return t.advancedAt + expireAfter + Heartbeat + t.expiryLag
+	return t.advancedAt + expireAfter + Heartbeat + t.expiryLag + t.Lag()
 }
 
 func (t *Tree) relabel(now time.Duration) {
@@ -104,4 +105,10 @@ func (t *Tree) Claim(now time.Duration) {
 		t.found(now, wire.Label{Rank: t.label.Rank, Root: t.label.Root + step})
 		t.review(now)
 	}
+}
+
+var kLag = knob.F("lag", 4)
+
+func (t *Tree) Lag() time.Duration {
+	return min(time.Duration(kLag*float64(t.roundTrip)), 6*time.Second)
 }

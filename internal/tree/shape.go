@@ -150,3 +150,4 @@ func (t *Tree) reach(s link.Slot) uint32 {
 	}
 	return 0
 }
+func (t *Tree) AnyHub() bool { return t.without(link.None).Hubs != 0 }

@@ -159,7 +159,7 @@ func (t *Tree) Due() time.Duration {
 	case t.stale:
 		due = min(due, t.expiry())
 	default:
-		due = min(due, t.advancedAt+staleAfter)
+		due = min(due, t.advancedAt+staleAfter+t.Lag())
 	}
 	if t.reportOwed {
 		due = min(due, t.reportAt)
