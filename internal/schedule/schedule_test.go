@@ -63,7 +63,7 @@ func TestHeldUpMessageIsNotOvertakenByNewerOnes(t *testing.T) {
 
 // A frame takes airtime at one end and then at the other, so one at a time would be half the rate.
 func TestWithdrawingAPushKeepsThePullOfTheSameMessage(t *testing.T) {
-	onEachRadio(t, func(t *testing.T, r *rig) {
+	onEachRadio(t, func(_ *testing.T, r *rig) {
 		m := r.push(200, message.Status, fresh, 1, 1)
 		r.Serve(r.now, 0, m.Key, r.now)
 		r.Withdraw(0, message.Status, func(message.Key) {})
