@@ -53,6 +53,7 @@ type Views struct {
 	mostSeen     int           // in one scan
 	newcomerScan int           // the last one that showed a new phone
 	looseAt      time.Duration // when a link last ended
+	seekerAt     time.Duration // when survey.seekers was last above zero
 	startedAt    time.Duration
 	allowance    float64       // dials that the node may make without needing to
 	allowedAt    time.Duration // when that was last topped up

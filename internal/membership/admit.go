@@ -47,6 +47,8 @@ func (v *Views) outranks(now time.Duration, caller *peer, s link.Slot) bool {
 	case v.turns.crowded(now):
 		return called.apartSince > caller.apartSince ||
 			caller.crowded() && !called.crowded() && len(v.slots) > 1 && now-longestHubRound < called.apartSince
+	case called.aheadFor(now) > max(newsWait, caller.aheadFor(now)): // the node has lacked its messages for long
+		return false
 	default:
 		return caller.crowded() || caller.narrow() || !called.narrow()
 	}

@@ -20,6 +20,8 @@ const (
 	loopWait, newsWait, longestWait = 2 * time.Second, 5 * time.Second, 24 * time.Second
 	// cutSpacing is the mean time between such cuts among all the phones in range, in dials.
 	cutSpacing = 10
+	// stillSpacing takes its place once no phone with a slot to call with has been heard for stillAfter.
+	stillSpacing, stillAfter = 3, 4 * time.Second
 )
 
 // cutForWaiter ends a link's turn for a phone that has waited long and does not call, and reports whether it did.
@@ -59,6 +61,10 @@ func (v *Views) overdue(now time.Duration, p *peer) bool {
 // piece that waits, so the odds keep the cuts of a whole crowd slower than its pieces can join up again.
 // They rise as a message that the node lacks nears its deadline.
 func (v *Views) drawLots(now time.Duration) {
+	spacing := float64(cutSpacing)
+	if now > v.seekerAt+stillAfter {
+		spacing = stillSpacing
+	}
 	wait, entrants := longestWait, 0.0
 	if v.tree.Loops(now) != 0 {
 		wait = loopWait
@@ -73,6 +79,6 @@ func (v *Views) drawLots(now time.Duration) {
 	for i := range v.passive {
 		p := &v.passive[i]
 		late := max(float64(p.aheadFor(now))/float64(newsWait), 1)
-		p.drawn = p.drawn && v.dials(v.rand.Float64()*(p.common()+1)*entrants*cutSpacing/(late*late)) < v.scanTime
+		p.drawn = p.drawn && v.dials(v.rand.Float64()*(p.common()+1)*entrants*spacing/(late*late)) < v.scanTime
 	}
 }

@@ -53,6 +53,7 @@ func (v *Views) takeSurvey(now time.Duration) {
 		}
 		if p.apartSince != link.Never && v.scans-p.scan <= 1 && p.Seeking && !p.crowded() {
 			s.seekers++
+			v.seekerAt = now
 		}
 	}
 	v.survey = s
