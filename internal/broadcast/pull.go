@@ -152,6 +152,16 @@ func (p *Puller) Behind(s link.Slot) bool {
 	return q[0].offered.Len()+q[0].outstanding+q[1].offered.Len()+q[1].outstanding > 0
 }
 
+// Outstanding is the number of messages that the link has been asked for and has not sent.
+func (p *Puller) Outstanding(s link.Slot) (count int) {
+	if p.active.Has(s) {
+		for i := range p.sources[s].lanes {
+			count += p.sources[s].lanes[i].outstanding
+		}
+	}
+	return count
+}
+
 // Offer notes that a neighbour has a message which this node lacks.
 func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, word Word) {
 	a, known := p.absent[key]

@@ -99,8 +99,19 @@ func (n *Node) reshape() {
 	n.withdraw(pushing&^n.pushing, message.Status)
 	n.withdraw(was&^n.eager, message.SOS)
 	n.scheduler.Guests, n.scheduler.Bridges = n.guests(), n.tree.Bridges()
+	n.turns = n.views.Turns(n.now)
 	n.scheduler.Order = n.tree.Order(n.scheduler.Order[:0])
 	n.changed = true
+}
+
+// hurry puts a turn at a crowded phone ahead of the node's other links, while it has messages to carry.
+// To relay them meanwhile would make the turn two or three times as long, and everyone else's wait with it.
+func (n *Node) hurry() {
+	var hurried link.Set
+	for s := range n.turns.All() {
+		hurried.Put(s, n.scheduler.Queued(s) > 0 || n.puller.Outstanding(s) > 1)
+	}
+	n.scheduler.Hurry(hurried)
 }
 
 // settle tells the neighbours and the beacon what has changed.

@@ -31,6 +31,7 @@ type Node struct {
 	pushing      link.Set // eager links whose neighbours take pushes of fresh status
 	level        link.Set // links whose keys the node has searched to the end
 	working      link.Set // links whose catch-up may have something to do
+	turns        link.Set // see Views.Turns
 	dropping     link.Set // links to close at the next Flush
 
 	cfg       Config
@@ -145,6 +146,7 @@ func (n *Node) Flush(now time.Duration) time.Duration {
 	if n.changed {
 		n.settle()
 	}
+	n.hurry()
 	n.promised = max(now, min(n.scheduler.Flush(now), n.keeper.Flush(now), n.puller.Due(), n.due))
 	return n.promised
 }

@@ -41,6 +41,17 @@ func (v *Views) TakesTurns(now time.Duration) bool {
 	return v.turns.crowded(now) || v.tree.HasHubs() || v.survey.hubs != 0
 }
 
+// Turns is the links on which the node is having its turn at a crowded phone, and has more to exchange.
+func (v *Views) Turns(now time.Duration) (turns link.Set) {
+	for s := range v.up.All() {
+		if !v.turns.crowded(now) && !v.node.Reconciled(s) {
+			p := v.find(v.slots[s].peer)
+			turns.Put(s, p != nil && p.crowded())
+		}
+	}
+	return turns
+}
+
 func (p *peer) crowded() bool { return p.Flags&wire.Crowded != 0 }
 
 func (p *peer) phones() uint32 { return 3 << min(max(p.Piece, 1), 20) / 4 }

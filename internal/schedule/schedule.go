@@ -42,6 +42,7 @@ type Scheduler struct {
 	unsent  link.Set // links with bytes for the radio
 	waiting link.Set // links with a backlog
 	ready   link.Set // those of them that may be able to move
+	hurried link.Set
 	due     time.Duration
 	outlets []outlet
 	port    radio.Port

@@ -153,6 +153,25 @@ func TestLinksShareTheRadio(t *testing.T) {
 	})
 }
 
+func TestHurriedLinkGetsMostOfASlowRadio(t *testing.T) {
+	r := newRig(t, bluetooth)
+	r.Bridges = 1<<slots - 1
+	r.Hurry(link.Only(0))
+	for range 20 {
+		r.Push(r.now, r.Bridges, r.message(message.Status, 1, 1000), r.now, link.None)
+	}
+	r.Flush(r.now)
+	if others := r.ends[1].queued + r.ends[2].queued + r.ends[3].queued; others == 0 || r.ends[0].queued < 2*others {
+		t.Errorf("it has %d bytes in the radio, and the others %d", r.ends[0].queued, others)
+	}
+	r.finish()
+	for s, end := range r.ends {
+		if len(end.got) != 20 {
+			t.Errorf("link %d got %d messages", s, len(end.got))
+		}
+	}
+}
+
 func TestStuckLinksHoldUpNobody(t *testing.T) {
 	onEachRadio(t, func(t *testing.T, r *rig) {
 		for s := link.Slot(1); s < slots; s++ {

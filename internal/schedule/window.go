@@ -49,7 +49,11 @@ func (s *Scheduler) setWindows(limits radio.Limits) {
 func (s *Scheduler) mayGo(now time.Duration, slot link.Slot, c class, bytes int) bool {
 	o := &s.outlets[slot]
 	room := o.load() < s.windows[c]
-	if !s.fast {
+	switch {
+	case s.fast:
+	case s.hurried != 0 && !s.hurried.Has(slot):
+		room = s.mayShare(now, o)
+	default:
 		room = (room || o.load()+bytes <= s.slowWindow(slot, c, bytes)) && (c == freshSOS || s.hasAir(now, o))
 	}
 	return room && s.inPace(now, o, c, bytes)
@@ -77,6 +81,25 @@ func (s *Scheduler) hasAir(now time.Duration, own *outlet) bool {
 				s.due = min(s.due, max(stuckAt, now+stuckAfter/4))
 				return false
 			}
+		}
+	}
+	return true
+}
+
+// Hurry gives some links most of a slow radio, in both directions.
+func (s *Scheduler) Hurry(links link.Set) {
+	if links != s.hurried {
+		s.hurried, s.ready = links, s.waiting
+	}
+}
+
+// mayShare allows the links that are not hurried one frame among them. To stop them would waste a radio
+// that the hurried neighbour cannot fill.
+func (s *Scheduler) mayShare(now time.Duration, own *outlet) bool {
+	const stuck = time.Second
+	for _, slot := range s.Order {
+		if o := &s.outlets[slot]; !s.hurried.Has(slot) && o.load() >= s.windows[fresh] && (o == own || now < o.sentAt+stuck) {
+			return false
 		}
 	}
 	return true
