@@ -85,7 +85,7 @@ was the faked 3 s, and each stranger in turn got 6 s to serve a pull, or 12 s if
 | Make the ban a ban | Not built. Reading the code showed that it only ever hung up, though the docs said a minute. A real one could cut off an honest sole neighbour, and the stalls came before it falls. The docs were corrected. |
 | Hold a link to the least round trip only while it has served under a quarter of its pulls | Chosen. Drip 8.6 to 4.4 s, tease 7.6 to 3.6 s. The honest village and Bluetooth records stayed the same, byte for byte. |
 
-## What is left
+## What was left
 
 Usurp-quit has another cause. Its three slowest phones had lost every honest link, dialled two to four times
 a second, and got only strangers for 7 or 8 s. Why the honest dials failed is not traced. A fix would change how
@@ -116,3 +116,61 @@ of 22 s, and cost 15.6 slots a phone against 14.6 when half of 300 honest phones
 escape takes so long is not traced. My guess is that the phones with room are mostly the strangers.
 
 On the town, `usurp-again` gave 7.0 s with seed 30, some commits earlier, and 10.5 s with seed 31. That is not traced either.
+
+## Round six: tracing the escape
+
+The guess was wrong again. I printed each slow phone's links and the state of its escape every second. Once a
+phone dialled, it was usually fed in 2 or 3 s. The time went before that.
+
+- **Dangle.** A sign needed two beacons of one phone, with different marks. A town phone hears hundreds, remembers 48, and
+  filters every other scan, and a quarter of the beacons carry a mark. Phone 949 lacked every mark that it heard for 13 s
+  before it had three signs. When it did cut a false child, merging took the link for a bridge and dialled it again.
+- **Usurp-again.** Phone 2205 had taken a stranger's label, so all 46 phones around it were "another piece". It was
+  therefore not in a crowd, which turned off both the escape and the limit on merging. It dialled two more strangers, and waited 11 s.
+- **Usurp-quit.** The same loss of the crowd. Phones closed their honest links to dial five or six strangers at once.
+- **Full and garbage.** Only boats refused, in the 20 s after their return. Neighbours that were catching up
+  pushed them messages under 30 s old, which counted as fresh traffic: 0.16 of the radio against the town's 0.05. That made the lie plausible.
+
+A town run under dangle takes 14 core-minutes, and the same town at 25 messages a second takes 3 and has the same causes.
+"Slow" below is that town, with seeds 31 to 33 unless stated.
+
+| option | result, as SOS p99 |
+| --- | --- |
+| As it was | Slow dangle 21.5 and 18.5 s (two seeds). |
+| Judge by a scan's marks, whatever their labels, and dial three phones by lot | Slow dangle 5.9, 5.9 and 6.6 s. Town 31 usurp-again 2.7 s, with the next row. Chosen. |
+| Also take no heartbeat from a child | 6.2 and 5.1 s (31, 33). Phones went stale, and then took the child's label instead. |
+| Nor a label | 4.1 and 3.8 s. Chosen. Surrounded phones now lose the heartbeat and leave before there is any traffic. A liar that is a child on some links and a parent on others gets past this, and meets the row above. |
+| Keep some slots for phones that the node chose | Not built. Many of the strangers' links in the traces were the victim's own dials, since strangers beckon and merging calls them. |
+| Give up a link that has never brought a message | Not built. An honest leaf brings none either, and before the traffic starts nobody has. |
+| Two slots for merging among other labels | Slow usurp-quit, seed 34, 5.9 to 3.3 s. Chosen. |
+| Count toward a full mesh only messages younger than their link | Town 31: 34 refusals to none under full, and 1 to none under garbage. Chosen. |
+
+The test for a stall after a link ends moved from the core into the same mechanism. It still dials only on free slots,
+since it cannot tell a loss from the end of the traffic. A phone's own messages no longer count as being fed. They had
+kept a busy sender surrounded for as long as it sent.
+
+### What it cost honest meshes, at first
+
+Marks that stand still now count, so that a single SOS is enough. That had two false alarms.
+
+- A phone that restarted or was wiped did not remember the message that the beacons named, and made 13 or 14 dials.
+  It now looks among the latest keys on its disk before it believes a mark.
+- Catch-up ends with the oldest message, so returners all named one that nobody remembered. When half of 400 phones returned
+  to a silent mesh, slots a phone went from 14 to 19. Naming the latest message of a catch-up gave 10.6, so the old escape had been firing there too.
+
+The first version also gave up dials and calls that were under way. After a blackout those are most of a phone's slots, so it
+now leaves every slot alone until it has had time to bring something. On 19 seeds of a short blackout at 30 messages a second,
+the median spread p99 was 5.8 s before and after. The worst was 8.4 s before and 11.1 s after. That phone was left with one neighbour in
+range, so none of these rules applied to it.
+
+### On seeds that were not used for tuning
+
+| way | town seeds 101, 102, 103 (s) |
+| --- | --- |
+| dangle | 3.8, 4.1, 3.7 |
+| usurp-again | 3.2, 1.8, 2.7 |
+| usurp-quit | 4.2, 3.7, 3.9 |
+| full | 1.6, 0.9, and nothing refused |
+
+Random worlds 1 to 2,600 had 7 failures before and 6 after. Phones under dangle are still surrounded often, and cost 29 slots
+each. What is left of the delay is a scan and a dial.

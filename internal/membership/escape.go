@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// escapeDials are made at once, since about one in four fails or finds another stranger.
+	// escapeDials are made at once, since any of them may fail or find another stranger.
 	escapeDials = 3
 	// mostTries bounds the dials for marks that stand still, in case the node had their messages long ago.
 	mostTries = 9
