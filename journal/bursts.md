@@ -92,9 +92,11 @@ A message that met a dead link waited for the pull timer, or until the link was 
 as its parent is late with a frame. Over 108 radio draws of the valley in the baselines' test, mean p99 went from 0.601
 to 0.583 s at the same airtime, and draws over twice the floor from 11 to 3. It does nothing for messages going up the tree.
 
-## What still fails
+## What this left
 
 - **A phone with one slot in a chain** (seeds 9974 and 10507). Its neighbour relays while it receives, so each turn runs at half
   the rate. The neighbour could put off its other links for the turn, but it cannot tell such a phone from a hub.
 - **A burst on a radio near the slowest that the rule allows**: 941 fails about two draws in three, and 3139, where relays
   take turns, three of three. SOS is always pushed, so a burst of it still costs its origin a copy for each tree link.
+
+[intake.md](intake.md) and [hard-worlds.md](hard-worlds.md) take these up again.

@@ -147,7 +147,7 @@ Wrong guesses, each of which made things worse:
 
 Only a timer was missing in some of the worst chains: a phone whose rest had ended waited for its next scan, 3.7 s away.
 
-## What still fails
+## What the third design left
 
 With the work in [bursts.md](bursts.md), seeds 1 to 9,000 failed 20 times where they had failed 66 times. Then two sets
 of 4,000 seeds that nobody had looked at were each run once, and 8 and 15 failed: one in 350, from one in 140. None of those
@@ -164,3 +164,5 @@ is not bad luck in easy worlds. About a dozen of 17,000 worlds failed on most ra
 The feasibility rule counts a break as one repair, and its plan knows the whole graph. I have no proof that any of these
 worlds is impossible, and left the rule alone. The next thing that I would try is to pass free slots along links: a piece
 knows where its other end is and what that end hears, and could choose cuts that bring two free slots into range.
+
+[hard-worlds.md](hard-worlds.md) takes these failures up again.

@@ -1,0 +1,58 @@
+# The worlds that still missed the deadline
+
+## The problem
+
+After [merging.md](merging.md) and [bursts.md](bursts.md), about one random world in 350 broke reach, and the target is none.
+At `16dc6e6`, seeds 1 to 12,000 failed 23 times, 11 of them where every cap is 2. About 9% of worlds also refused a status,
+though each is feasible. All figures are from `sim`. Commit `bfe73fc` has the switches and the tool, `cmd/hard`.
+
+I had written that most failures were chains and hubs, and so a matter of membership. That was mostly wrong. For the slowest
+message of each run I worked out the earliest time that it could have come over the links that really existed. In most
+failures that time was small: the links were there, and the message stood in a queue or was never sent.
+
+## Method
+
+One failure in hundreds is too rare to tune on. I kept two sets of worlds that came near the deadline, 120 where every cap
+is 2 and 150 others, and ran them with fresh radio draws. The *loss* is the mean of a sigmoid of the slowest owed
+message's time, centred on 28 s, in per cent. Switches were set at random across runs, and the loss regressed on them.
+
+Taking one hardship out of the two-slot worlds showed where their loss of 30 came from:
+
+| without | loss |
+| --- | --- |
+| a slow radio | 14.8 |
+| poor scans | 18.4 |
+| failed dials | 20.7 |
+| chance breaks | 22.9 |
+| faults | 26.5 |
+
+## What worked
+
+| change | why | loss |
+| --- | --- | --- |
+| Withdrawing a push no longer cancels a pull of the same message | A bug, from seed 1829. When a link turned to pulling, a message that had been asked for was left unsent. | not measured alone |
+| Over a bridge, ask for 512 keys at once, and serve the oldest first | Only the holder knows the ages. With a small window the asker chose, in an order unrelated to the deadline. | 24.2 to 20.5 |
+| The first answer of a search lists the newest keys | A turn on a slow radio was spent on round trips before any message moved. | -1.8 |
+| Phones with up to three slots tell a new neighbour whom they hear | Witnesses take many scans. I had rejected this once, when storms hid its effect. An oracle gave -2.8. | -1.6 |
+| Cut the link with the smaller side | The larger side stays whole. | -1.5 |
+| A two-slot phone closes a silent bridge 50 ms after it is late | | -1.5 |
+| A turn at a hub gets most of a slow radio | The turn is short, and the other links are not. | -1.0 |
+| Allow for queues before calling a heartbeat stale | A full radio looked like a split, and the cuts that followed made a real one. | -0.9 |
+
+With [intake.md](intake.md) and some retuned waits, the loss went from 24.2 to about 15, and from 36.5 to about 23 with two slots.
+
+## What did not
+
+| idea | result |
+| --- | --- |
+| Oldest first on every link | SOS p99 on `bluetooth` went from 3.0 to 3.8 s. |
+| One message in three for the lower classes | An empty node no longer got its SOS first. |
+| Longer rounds at a hub; listening longer with a free slot; keeping a dial that a caller outranks | Worse. |
+| Stopping a phone's other links altogether during a turn | No gain. |
+| The oldest lane first, across links | No gain. |
+| Fewer adverts on a slow radio | No gain, though they take 30 to 45% of a 50 kbit/s radio. |
+| A scan filter for free slots; giving up a dial to a phone that has vanished; waiting for calm before a cut; gateways that refuse; pooling what is known of circles | No gain. |
+
+## Result
+
+At `71923ba`, seeds 1 to 2,000 failed once (652, at 30.1 s). Seeds 400,001 to 410,000, run once, failed five times.
