@@ -1,7 +1,6 @@
 package floodlight
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -125,7 +124,7 @@ func (n *Node) Close() error {
 		n.closed = true
 		n.timer.Close()
 		n.cancelTake(ErrClosed)
-		n.core.FailWaiting(ErrClosed)
+		n.core.WithdrawAll(ErrClosed)
 		n.wakeWaiters()
 		for n.syncing {
 			ended := n.nextSyncEnd()
@@ -139,57 +138,4 @@ func (n *Node) Close() error {
 		n.closeErr = errors.Join(n.radio.Stop(), n.store.Close())
 	})
 	return n.closeErr
-}
-
-type saved struct {
-	id  ID
-	err error
-}
-
-// Send saves a message, and returns its id once it is durable on this node's disk. From then on the
-// mesh carries it to every node that can be reached, now or later.
-//
-// A retry with the same idempotency key, kind and body is the same message, across restarts too.
-// An empty key makes every send a new message.
-//
-// While a burst fills the radio, a status waits up to 26 s before it is saved or refused. An SOS never waits.
-//
-// ErrEmpty, ErrTooLong, ErrKind, ErrDiskFull, ErrClosed and *MeshFullError mean that nothing was saved.
-// If ctx ends first, the message may yet be saved: retry with the same key.
-func (n *Node) Send(ctx context.Context, kind Kind, body []byte, idempotencyKey string) (ID, error) {
-	if kind != KindSOS && kind != KindStatus {
-		return ID{}, ErrKind
-	}
-	if err := ctx.Err(); err != nil {
-		return ID{}, err
-	}
-	request := core.SendRequest{Kind: kind, Body: body, IdempotencyKey: idempotencyKey, UnixSeconds: n.clock().Unix()}
-	answer := make(chan saved, 1)
-	err := n.call(func() error {
-		n.lastTicket++
-		request.Ticket = n.lastTicket
-		n.senders[request.Ticket] = answer
-		err := n.core.Send(n.now(), request)
-		if err != nil {
-			delete(n.senders, request.Ticket)
-		}
-		return err
-	})
-	if err != nil {
-		return ID{}, err
-	}
-	select {
-	case got := <-answer:
-		return got.id, got.err
-	case <-ctx.Done():
-		return ID{}, ctx.Err()
-	}
-}
-
-// Passed reports whether a message that was sent here since Open has gone out to a neighbour.
-// That is not delivery: the neighbour may be the only other phone that has it.
-func (n *Node) Passed(m Message) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return !n.closed && n.core.Passed(message.NewKey(m.Kind, uint32(m.Sent.Unix()), m.ID.Tag()))
 }

@@ -7,12 +7,28 @@ import (
 	"time"
 )
 
+// grace is how long a connection has to begin its next request before it may be closed to make room.
+const grace = 250 * time.Millisecond
+
 // doorman keeps one connection free, by closing the one that has gone longest without a request.
 // Otherwise clients that only hold connections open would keep an SOS waiting at the cap.
 type doorman struct {
 	mu         sync.Mutex
 	open       int
 	quietSince map[net.Conn]time.Time
+	again      *time.Timer // for when the oldest has had its grace
+}
+
+// admit ends each connection after its answer while the server is at the cap, so that busy clients take turns.
+func (d *doorman) admit(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		d.mu.Lock()
+		if d.open >= maxConnections {
+			w.Header().Set("Connection", "close")
+		}
+		d.mu.Unlock()
+		next.ServeHTTP(w, r)
+	})
 }
 
 // note is an http.Server's ConnState.
@@ -22,8 +38,7 @@ func (d *doorman) note(conn net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
 		d.open++
-		d.makeRoom() // first, so that the newcomer gets its turn
-		d.quietSince[conn] = time.Now()
+		fallthrough
 	case http.StateIdle:
 		d.quietSince[conn] = time.Now()
 		d.makeRoom()
@@ -45,8 +60,18 @@ func (d *doorman) makeRoom() {
 			oldest = conn
 		}
 	}
-	if oldest != nil {
+	if oldest == nil {
+		return
+	}
+	if left := grace - time.Since(d.quietSince[oldest]); left <= 0 {
 		delete(d.quietSince, oldest)
 		oldest.Close()
+	} else if d.again == nil {
+		d.again = time.AfterFunc(left, func() {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.again = nil
+			d.makeRoom()
+		})
 	}
 }

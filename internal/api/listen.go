@@ -83,10 +83,11 @@ func Address(listener net.Listener) string {
 
 // Serve answers requests until ctx ends. Then it ends the waiting ones, and gives the rest a moment to finish.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	door := &doorman{quietSince: map[net.Conn]time.Time{}}
 	server := &http.Server{
-		Handler:        handler,
+		Handler:        door.admit(handler),
 		BaseContext:    func(net.Listener) context.Context { return ctx },
-		ConnState:      (&doorman{quietSince: map[net.Conn]time.Time{}}).note,
+		ConnState:      door.note,
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,

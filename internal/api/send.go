@@ -18,6 +18,8 @@ const (
 	// maxSendBytes has room for the longest body with every byte escaped as \u0000.
 	maxSendBytes = 8 * floodlight.MaxBodyBytes
 	maxKeyBytes  = 255
+	// maxWaitingSends and maxWaiters together leave some of maxConnections for an SOS.
+	maxWaitingSends = 96
 
 	draftExample = `{"kind": "sos", "text": "..."}`
 	rawExample   = "Content-Type: " + schema.BinaryType + " and ?kind=sos or ?kind=status"
@@ -32,8 +34,9 @@ func (s *server) send(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	// A send that has begun is answered even while the node stops, so that its sender learns the id.
-	id, err := s.node.Send(context.WithoutCancel(r.Context()), kind, body, key)
+	// A message that has been written is answered even while the node stops, so that its sender learns the id.
+	limits := floodlight.WaitLimits{Most: maxWaitingSends, GiveUp: r.Context().Done()}
+	id, err := s.node.SendLimited(context.WithoutCancel(r.Context()), kind, body, key, limits)
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,7 @@ type SendRequest struct {
 	Body           []byte
 	IdempotencyKey string // empty for none
 	UnixSeconds    int64
+	MostWaiting    int // status messages that may wait for room, this one included; zero for no limit
 }
 
 // MeshFullError refuses a status because saved messages are on course to miss their deadline.

@@ -1,9 +1,9 @@
 package core
 
 import (
+	"container/list"
 	"time"
 
-	"floodlight.example/floodlight/internal/fifo"
 	"floodlight.example/floodlight/internal/link"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/schedule"
@@ -34,7 +34,8 @@ const (
 
 // intake is the status messages that wait to be saved, and what they wait for.
 type intake struct {
-	waiting      fifo.Queue[pendingSend]
+	waiting      list.List // of pendingSend
+	byTicket     map[uint64]*list.Element
 	waitingBytes int
 	bookedUntil  time.Duration
 	burstUntil   time.Duration // see burstBooks
@@ -82,14 +83,28 @@ func (n *Node) mustWait(send pendingSend) bool {
 	return n.waiting.Len() > 0
 }
 
-func (n *Node) holdBack(send pendingSend) error {
+// holdBack makes a status wait. If more than most would be waiting, the oldest has waited long enough.
+func (n *Node) holdBack(send pendingSend, most int) error {
 	if n.airtime(waitingCopies*n.waitingBytes) > schedule.FreshFor {
 		return n.refuse(n.bookedOut())
 	}
-	n.waiting.Push(send)
+	for most > 0 && n.waiting.Len() >= most {
+		n.decide(n.release(n.waiting.Front()), true)
+	}
+	if n.byTicket == nil {
+		n.byTicket = map[uint64]*list.Element{}
+	}
+	n.byTicket[send.ticket] = n.waiting.PushBack(send)
 	n.waitingBytes += len(send.Raw)
 	n.due = n.now
 	return nil
+}
+
+func (in *intake) release(e *list.Element) pendingSend {
+	send := in.waiting.Remove(e).(pendingSend)
+	in.waitingBytes -= len(send.Raw)
+	delete(in.byTicket, send.ticket)
+	return send
 }
 
 func (n *Node) bookedOut() *MeshFullError {
@@ -99,7 +114,7 @@ func (n *Node) bookedOut() *MeshFullError {
 // admit saves or refuses the waiting messages whose time has come, and returns when the next one's may.
 func (n *Node) admit() time.Duration {
 	for n.waiting.Len() > 0 {
-		send := *n.waiting.At(0)
+		send := n.waiting.Front().Value.(pendingSend)
 		roomAt, lastAt := n.bookedUntil-mayBook, send.at+longestFullWait
 		if n.refusal(send) != nil {
 			roomAt = n.now + shortestTick
@@ -110,26 +125,37 @@ func (n *Node) admit() time.Duration {
 		if n.now < min(roomAt, lastAt) {
 			return min(roomAt, lastAt)
 		}
-		n.waiting.Pop()
-		n.waitingBytes -= len(send.Raw)
-		var err error
-		switch {
-		case n.repeated(send):
-		case n.now < roomAt && !n.bursting(): // many phones may be waiting, and must not all go together
-			err = n.refuse(n.bookedOut())
-		default:
-			err = n.save(send)
-		}
-		if err != nil {
-			n.cfg.Host.Saved(send.ticket, nil, err)
-		}
+		// Many phones may be waiting for the bursts of others, and must not all go together.
+		n.decide(n.release(n.waiting.Front()), n.now >= roomAt || n.bursting())
 	}
 	return link.Never
 }
 
-// FailWaiting answers every status that waits to be saved with an error.
-func (n *Node) FailWaiting(err error) {
-	for n.waitingBytes = 0; n.waiting.Len() > 0; {
-		n.cfg.Host.Saved(n.waiting.Pop().ticket, nil, err)
+// decide ends a status's wait.
+func (n *Node) decide(send pendingSend, mayGo bool) {
+	var err error
+	switch {
+	case n.repeated(send):
+	case mayGo:
+		err = n.save(send)
+	default:
+		err = n.refuse(n.bookedOut())
+	}
+	if err != nil {
+		n.cfg.Host.Saved(send.ticket, nil, err)
+	}
+}
+
+// Withdraw answers a status with an error if it still waits to be saved.
+func (n *Node) Withdraw(ticket uint64, err error) {
+	if e := n.byTicket[ticket]; e != nil {
+		n.cfg.Host.Saved(n.release(e).ticket, nil, err)
+	}
+}
+
+// WithdrawAll is Withdraw for every status that waits.
+func (n *Node) WithdrawAll(err error) {
+	for n.waiting.Len() > 0 {
+		n.cfg.Host.Saved(n.release(n.waiting.Front()).ticket, nil, err)
 	}
 }

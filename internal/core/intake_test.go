@@ -66,9 +66,23 @@ func TestRetryOfAWaitingStatusIsTheSameMessage(t *testing.T) {
 
 func TestWaitingStatusThatIsFailedIsNeverSaved(t *testing.T) {
 	r, _ := inBurst(t, burst)
-	r.node.FailWaiting(errSync)
+	r.node.WithdrawAll(errSync)
 	if r.run(27 * time.Second); r.failed == 0 || len(r.saved)+r.failed != burst || r.puppets[0].held() != len(r.saved) {
 		t.Errorf("%d failed, %d were saved, and %d went out", r.failed, len(r.saved), r.puppets[0].held())
+	}
+}
+
+func TestOneStatusTooManyEndsTheWaitOfTheOldest(t *testing.T) {
+	const most = 10
+	r, _ := inBurst(t, burst/4)
+	body := make([]byte, message.MaxBodyBytes)
+	must(t, r.node.Send(r.now, core.SendRequest{Ticket: math.MaxUint64, Kind: message.Status, Body: body, MostWaiting: most}))
+	if r.node.Withdraw(math.MaxUint64, errSync); r.failed != 1 {
+		t.Errorf("%d were taken back", r.failed)
+	}
+	r.node.WithdrawAll(errSync)
+	if r.run(27 * time.Second); r.failed != most || len(r.saved) != burst/4+1-most {
+		t.Errorf("%d were still waiting, and %d were saved", r.failed, len(r.saved))
 	}
 }
 

@@ -34,7 +34,7 @@ func (n *Node) Send(now time.Duration, req SendRequest) error {
 	case n.repeated(send):
 		return nil
 	case req.Kind == message.Status && n.mustWait(send):
-		return n.holdBack(send)
+		return n.holdBack(send, req.MostWaiting)
 	default:
 		return n.save(send)
 	}

@@ -44,6 +44,8 @@
 export const maxBodyBytes = 2048;
 const trailerMark = "\x1e";
 const patienceMs = 8000;
+// A status may wait for room in the mesh.
+const statusPatienceMs = 30000;
 
 /**
  * Plain text travels as it is, unless it holds the mark: pasted text must not pass for a trailer.
@@ -71,12 +73,14 @@ export function requestBoard(query) {
  * @param {"sos" | "status"} kind
  * @param {string} body
  * @param {string} idempotencyKey
+ * @param {AbortController} attempt takes back a status that is waiting
  */
-export function requestSave(kind, body, idempotencyKey) {
+export function requestSave(kind, body, idempotencyKey, attempt) {
+  const timer = setTimeout(() => attempt.abort(), kind === "status" ? statusPatienceMs : patienceMs);
   return fetch("/v1/messages", {
     method: "POST",
     headers: { "Content-Type": "application/json", "Idempotency-Key": idempotencyKey },
     body: JSON.stringify({ kind, text: body }),
-    signal: AbortSignal.timeout(patienceMs),
-  });
+    signal: attempt.signal,
+  }).finally(() => clearTimeout(timer));
 }

@@ -21,6 +21,10 @@ export class Outbox {
   #pending = JSON.parse(recall("sessionStorage", "outbox") ?? "[]");
   #list = find("#outbox", HTMLOListElement);
   #onSaved;
+  /** @type {WeakMap<Pending, AbortController>} */
+  #attempts = new WeakMap();
+  /** @type {Promise<Response | undefined>} */
+  #lastStatus = Promise.resolve(undefined);
 
   /** @param {() => void} onSaved */
   constructor(onSaved) {
@@ -48,7 +52,7 @@ export class Outbox {
   async #deliver(message) {
     while (this.#pending.includes(message)) {
       this.#show();
-      const response = await requestSave(message.kind, message.body, message.key).catch(() => undefined);
+      const response = await this.#try(message);
       if (response?.ok) {
         this.#remove(message);
         announce(`${message.label} is saved on this phone.`);
@@ -59,6 +63,23 @@ export class Outbox {
       this.#show();
       await new Promise((wake) => setTimeout(wake, Number(response?.headers.get("Retry-After")) * 1000 || retryMs));
     }
+  }
+
+  /**
+   * Status messages go one at a time. Each may wait at the node, and a browser has few connections for an SOS to use.
+   * @param {Pending} message
+   */
+  #try(message) {
+    const attempt = new AbortController();
+    this.#attempts.set(message, attempt);
+    const request = () => requestSave(message.kind, message.body, message.key, attempt).catch(() => undefined);
+    return message.kind === "status" ? (this.#lastStatus = this.#lastStatus.then(request)) : request();
+  }
+
+  /** @param {Pending} message */
+  #stop(message) {
+    this.#attempts.get(message)?.abort();
+    this.#remove(message);
   }
 
   /** @param {Pending} message */
@@ -73,7 +94,7 @@ export class Outbox {
       const row = message.trouble
         ? make("li", "notice bad",
             make("p", "", make("strong", "", `${message.label} is not saved yet. `), `${message.trouble} Trying again.`),
-            button("Stop", "", () => this.#remove(message)))
+            button("Stop", "", () => this.#stop(message)))
         : make("li", "notice", make("p", "", `${message.label}: saving…`));
       row.dataset.key = message.key;
       return row;

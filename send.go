@@ -1,0 +1,90 @@
+package floodlight
+
+import (
+	"context"
+
+	"floodlight.example/floodlight/internal/core"
+	"floodlight.example/floodlight/internal/message"
+)
+
+type saved struct {
+	id  ID
+	err error
+}
+
+// Send saves a message, and returns its id once it is durable on this node's disk. From then on the
+// mesh carries it to every node that can be reached, now or later.
+//
+// A retry with the same idempotency key, kind and body is the same message, across restarts too.
+// An empty key makes every send a new message.
+//
+// While a burst fills the radio, a status waits up to 26 s before it is saved or refused. An SOS never waits.
+//
+// ErrEmpty, ErrTooLong, ErrKind, ErrDiskFull, ErrClosed and *MeshFullError mean that nothing was saved.
+// If ctx ends first, a status that still waits is taken back. Any other message may yet be saved: retry with the same key.
+func (n *Node) Send(ctx context.Context, kind Kind, body []byte, idempotencyKey string) (ID, error) {
+	return n.SendLimited(ctx, kind, body, idempotencyKey, WaitLimits{})
+}
+
+// WaitLimits bound the wait of a status, for a server at which each one holds a connection.
+type WaitLimits struct {
+	// Most is how many may wait at once, or zero for no limit. One more ends the wait of the oldest,
+	// which is then saved unless the mesh is full.
+	Most int
+	// GiveUp, once closed, takes back a status that still waits, with ErrClosed. Unlike the end of the
+	// context, it leaves the sender of any other message to get its answer.
+	GiveUp <-chan struct{}
+}
+
+// SendLimited is Send with limits on the wait of a status.
+func (n *Node) SendLimited(ctx context.Context, kind Kind, body []byte, idempotencyKey string, limits WaitLimits) (ID, error) {
+	if kind != KindSOS && kind != KindStatus {
+		return ID{}, ErrKind
+	}
+	if err := ctx.Err(); err != nil {
+		return ID{}, err
+	}
+	request := core.SendRequest{
+		Kind: kind, Body: body, IdempotencyKey: idempotencyKey, UnixSeconds: n.clock().Unix(), MostWaiting: limits.Most,
+	}
+	answer := make(chan saved, 1)
+	err := n.call(func() error {
+		n.lastTicket++
+		request.Ticket = n.lastTicket
+		n.senders[request.Ticket] = answer
+		err := n.core.Send(n.now(), request)
+		if err != nil {
+			delete(n.senders, request.Ticket)
+		}
+		return err
+	})
+	if err != nil {
+		return ID{}, err
+	}
+	for {
+		select {
+		case got := <-answer:
+			return got.id, got.err
+		case <-limits.GiveUp:
+			limits.GiveUp = nil
+			n.withdraw(request.Ticket, ErrClosed)
+		case <-ctx.Done():
+			n.withdraw(request.Ticket, ctx.Err())
+			return ID{}, ctx.Err()
+		}
+	}
+}
+
+func (n *Node) withdraw(ticket uint64, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.core.Withdraw(ticket, err)
+}
+
+// Passed reports whether a message that was sent here since Open has gone out to a neighbour.
+// That is not delivery: the neighbour may be the only other phone that has it.
+func (n *Node) Passed(m Message) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.closed && n.core.Passed(message.NewKey(m.Kind, uint32(m.Sent.Unix()), m.ID.Tag()))
+}
