@@ -56,7 +56,7 @@ func TestWaitingStatusLeavesRoomForAnSOSAndIsAnsweredAtAStop(t *testing.T) {
 	}
 	saved, stopped := got[http.StatusCreated], got[http.StatusServiceUnavailable]
 	stored := startRig(t, floodlight.Config{Dir: dir}, Config{}).node.Status().Messages
-	if stopped == 0 || saved+stopped+got[http.StatusTooManyRequests] != burst || int(stored) != saved+1 {
+	if stopped == 0 || saved+stopped+got[http.StatusTooManyRequests] != burst || stored != saved+1 {
 		t.Errorf("the answers were %v, and %d are stored", got, stored)
 	}
 }
