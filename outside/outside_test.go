@@ -109,6 +109,17 @@ var violations = []violation{
 	{"SOS refused by a full mesh", "full-mesh", verdict.Full, changeAll(sent(http.StatusTooManyRequests), func(e *event) { e.Kind = "sos" })},
 	{"no Retry-After", "full-mesh", verdict.Full, changeAll(sent(http.StatusTooManyRequests), func(e *event) { e.RetryAfterS = 0 })},
 	{"no reserve for SOS", "full-disk", verdict.Full, changeAll(sent(http.StatusInsufficientStorage), func(e *event) { e.Kind = "sos" })},
+	{"an SOS waits", "burst", verdict.Prompt, changeAll(ofKind("sos"), func(e *event) { e.At += 5 * time.Second })},
+	{"a status waits too long", "burst", verdict.Prompt, changeAll(ofKind("status"), func(e *event) { e.At += 30 * time.Second })},
+	{"SIGTERM drops waiting sends", "burst", verdict.Answers, changeAll(sent(http.StatusServiceUnavailable), func(e *event) { e.Code = 0 })},
+	{"saved long after its client hung up", "burst", verdict.Refused, func(r events) events {
+		at := slices.IndexFunc(r, func(e event) bool { return e.GaveUp })
+		late := r[at]
+		late.Began, late.At, late.GaveUp = late.At+6*time.Second, late.At+6*time.Second, false
+		late.Code, late.Err, late.ID = http.StatusCreated, "", "late"
+		return slices.Insert(r, at+1, late)
+	}},
+	{"no status waits", "burst", verdict.Exercised, changeAll(ofKind("status"), func(e *event) { e.Began = e.At })},
 	{"refused, and saved", "full-mesh", verdict.Refused, changeAll(sent(http.StatusCreated), func(e *event) { e.Code = http.StatusTooManyRequests })},
 	{"altered", "storm", verdict.Intact, changeAll(kept, func(e *event) {
 		e.Messages = slices.Clone(e.Messages)
@@ -151,6 +162,8 @@ func is(op record.Op) filter { return func(e event) bool { return e.Op == op } }
 func sent(code int) filter {
 	return func(e event) bool { return e.Op == record.Send && e.Code == code }
 }
+
+func ofKind(kind string) filter { return func(e event) bool { return e.Kind == kind } }
 
 func kept(e event) bool { return e.Op == record.Take && len(e.Messages) > 0 && !e.Dropped }
 

@@ -30,7 +30,7 @@ const (
 	Wipe    Op = "wipe"    // the folder is removed
 	Corrupt Op = "corrupt" // one byte of the log is changed
 	Forget  Op = "forget"  // a new application, which has nothing, takes over the inbox
-	Expect  Op = "expect"  // the act is pointless unless some send gets Code
+	Expect  Op = "expect"  // the act is pointless unless some send gets Code, after a wait if Waited is set
 	End     Op = "end"     // the load has stopped, and the mesh has had its time to settle
 )
 
@@ -79,12 +79,15 @@ type Event struct {
 
 	MaxLinks int  `json:"max_links,omitempty"`
 	Quota    bool `json:"quota,omitempty"`
+	Gently   bool `json:"gently,omitempty"` // the signal is SIGTERM
+	Waited   bool `json:"waited,omitempty"`
 
 	Exposed []string `json:"exposed,omitempty"` // files of the folder that others could open, when the process ended
 
 	Code        int    `json:"code,omitempty"` // HTTP's, or 0 if no whole answer came
 	Err         string `json:"err,omitempty"`  // the answer's code, or why none came
 	RetryAfterS int    `json:"retry_after_s,omitempty"`
+	GaveUp      bool   `json:"gave_up,omitempty"` // the client hung up before the answer came
 
 	Kind   string `json:"kind,omitempty"`
 	Key    string `json:"key,omitempty"`

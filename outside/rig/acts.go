@@ -12,7 +12,7 @@ import (
 )
 
 // Acts are independent of each other, and can run side by side.
-var Acts = []Act{{"storm", storm}, {"full-mesh", fullMesh}, {"full-disk", fullDisk}}
+var Acts = []Act{{"storm", storm}, {"full-mesh", fullMesh}, {"burst", burst}, {"full-disk", fullDisk}}
 
 // calm is long enough for the promise of reach to bind for messages sent during it.
 const calm = 75 * time.Second
@@ -96,6 +96,49 @@ func fullMesh(m *mesh) {
 	}
 	striker{m.writer('f', 0), time.Second}.crash(m.nodes[1])
 	sleep(m.ctx, 2*time.Second)
+}
+
+// burst makes statuses wait at one node, and meanwhile sends SOS, stops the node, and has the clients hang up.
+func burst(m *mesh) {
+	m.line(4, 1, 0)
+	for _, n := range m.nodes {
+		n.flags = append(n.flags, "--mbit", "0.5")
+	}
+	m.note(record.Event{Op: record.Expect, Code: http.StatusCreated, Waited: true})
+	m.note(record.Event{Op: record.Expect, Code: http.StatusServiceUnavailable, Waited: true})
+	m.open()
+	n, w := m.nodes[0], m.writer('s', 0)
+	callForHelp := func() {
+		for range 4 {
+			n.send(w.draft("sos", 100))
+			sleep(m.ctx, 100*time.Millisecond)
+		}
+	}
+	restart := func(signal syscall.Signal) func() {
+		return func() {
+			n.stop(signal)
+			n.start()
+		}
+	}
+	impatient := func(d draft) {
+		d.giveUpAfter = 2 * time.Second
+		n.send(d)
+	}
+	for _, round := range []struct {
+		send      func(draft)
+		meanwhile func()
+	}{
+		{n.deliver, restart(syscall.SIGTERM)},
+		{impatient, callForHelp}, // the next round gives these the time to be saved, if they were not taken back
+		{n.deliver, callForHelp},
+		{n.deliver, restart(syscall.SIGKILL)},
+	} {
+		m.await(m.agreed)
+		answered := n.swamp(w, round.send)
+		sleep(m.ctx, 1500*time.Millisecond) // so that the last of them are known to be waiting
+		round.meanwhile()
+		answered()
+	}
 }
 
 // fullDisk fills the relay of a chain up to its quota, crashes it, and then gives it room.

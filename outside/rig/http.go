@@ -4,12 +4,15 @@ package rig
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"floodlight.example/floodlight/outside/record"
 )
@@ -35,10 +38,11 @@ type request struct {
 	method, path string
 	header       http.Header
 	body         []byte
+	giveUpAfter  time.Duration // or zero to wait
 }
 
-func (n *node) open(p *process, r request) (*http.Response, error) {
-	req, err := http.NewRequestWithContext(n.mesh.ctx, r.method, p.api+r.path, bytes.NewReader(r.body))
+func (n *node) open(ctx context.Context, p *process, r request) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, r.method, p.api+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err
 	}
@@ -51,14 +55,20 @@ func (n *node) open(p *process, r request) (*http.Response, error) {
 // ask makes a request, decodes a success into answer, and returns the event for the caller to complete.
 func (n *node) ask(p *process, op record.Op, r request, answer any) record.Event {
 	e := record.Event{Op: op, Node: n.index, Began: n.mesh.now()}
-	response, err := n.open(p, r)
+	ctx := n.mesh.ctx
+	if r.giveUpAfter > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, r.giveUpAfter)
+		defer cancel()
+	}
+	response, err := n.open(ctx, p, r)
 	var body []byte
 	if err == nil {
 		defer response.Body.Close()
 		body, err = io.ReadAll(response.Body)
 	}
 	if err != nil {
-		e.Err = err.Error()
+		e.Err, e.GaveUp = err.Error(), errors.Is(ctx.Err(), context.DeadlineExceeded)
 		return e
 	}
 	e.Code = response.StatusCode

@@ -155,7 +155,7 @@ func (n *node) stop(signal syscall.Signal) {
 	if p == nil {
 		return
 	}
-	n.note(record.Kill)
+	n.mesh.note(record.Event{Op: record.Kill, Node: n.index, Gently: signal == syscall.SIGTERM})
 	p.signal.Store(int32(signal))
 	_ = p.cmd.Process.Signal(signal) // if it has ended already, the record says so
 	n.running.Store(nil)

@@ -98,7 +98,7 @@ func (n *node) follow(p *process, last string) string {
 	if last != "" {
 		header.Set("Last-Event-ID", last)
 	}
-	response, err := n.open(p, request{method: http.MethodGet, path: "/v1/messages", header: header})
+	response, err := n.open(n.mesh.ctx, p, request{method: http.MethodGet, path: "/v1/messages", header: header})
 	if err != nil {
 		return last
 	}

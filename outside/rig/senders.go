@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -18,8 +19,9 @@ import (
 const marker = "outside "
 
 type draft struct {
-	kind, key string
-	body      []byte
+	kind, key   string
+	body        []byte
+	giveUpAfter time.Duration // or zero to wait
 }
 
 // A writer makes drafts that no other writer makes.
@@ -53,7 +55,7 @@ func (w *writer) draft(kind string, size int) draft {
 
 // send returns the HTTP status, or 0 if there was no answer.
 func (n *node) send(d draft) (code int) {
-	r := request{method: http.MethodPost, path: "/v1/messages", header: http.Header{}}
+	r := request{method: http.MethodPost, path: "/v1/messages", header: http.Header{}, giveUpAfter: d.giveUpAfter}
 	if utf8.Valid(d.body) {
 		r.body, _ = json.Marshal(map[string]string{"kind": d.kind, "text": string(d.body)}) // strings always marshal
 	} else {
@@ -109,7 +111,7 @@ func (n *node) chatter(meanGap time.Duration) {
 		case 3: // the same again: one message with a key, two without
 			n.deliver(d)
 		case 4: // the same key on another body
-			n.deliver(draft{kind, d.key, w.draft(kind, 0).body})
+			n.deliver(draft{kind: kind, key: d.key, body: w.draft(kind, 0).body})
 		case 5:
 			if old := n.latestKeyed(); len(old) > 0 {
 				d = old[0]
@@ -124,6 +126,22 @@ func (n *node) press(w *writer, kind string, gap time.Duration, ended func() boo
 	for !ended() && sleep(n.mesh.loading, gap) {
 		n.deliver(w.draft(kind, 2048))
 	}
+}
+
+// swamp begins more statuses than the API has connections, and returns the way to wait for their answers.
+// They begin one by one, so that a node that answers promptly never has to close an idle connection.
+func (n *node) swamp(w *writer, send func(draft)) (answered func()) {
+	const count, gap = 400, 5 * time.Millisecond
+	var all sync.WaitGroup
+	for range count {
+		d := w.draft("status", 2048)
+		all.Go(func() { send(d) })
+		if d.key != "" && w.dice.IntN(5) == 0 { // a retry while the first try waits
+			all.Go(func() { send(d) })
+		}
+		sleep(n.mesh.ctx, gap)
+	}
+	return all.Wait
 }
 
 func never() bool { return false }

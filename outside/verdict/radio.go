@@ -39,9 +39,11 @@ func (j *judge) changeRadio(e record.Event, n *node) {
 			n.floor = min(n.floor, other.surelyHeld())
 		}
 	case record.Kill:
-		n.up, n.downAt = false, e.At
+		n.up, n.downAt, n.gently = false, e.At, e.Gently
+	case record.Pause:
+		n.paused = true
 	default:
-		n.paused = e.Op == record.Pause
+		n.paused, n.resumedAt = false, e.At
 	}
 	for _, other := range j.nodes {
 		other.met = other.met || len(j.heard(other)) > 0

@@ -4,20 +4,30 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"time"
 
 	"floodlight.example/floodlight/outside/record"
 )
 
-const maxBodyBytes = 2048
+const (
+	maxBodyBytes = 2048
+	// statusWithin is what the documents tell a client to allow.
+	statusWithin = 30 * time.Second
+	// syncWithin is allowed for a send that does not wait, since the disk may be busy.
+	syncWithin = 5 * time.Second
+	// underWayAfter is how long a send takes, at most, to reach a node that is running.
+	underWayAfter = time.Second
+)
 
 // A draft is one kind and body at one origin. The rig never uses a body under two keys.
 type draft struct{ origin, digest string }
 
 type attempts struct {
 	keyed    bool
-	unsure   int // sends whose answer does not say whether they were saved
-	answered set // the ids in the answers
-	ids      set // those, and the ids that any reader saw
+	unsure   int           // sends whose answer does not say whether they were saved
+	gaveUpAt time.Duration // when a client last hung up on it, or zero
+	answered set           // the ids in the answers
+	ids      set           // those, and the ids that any reader saw
 }
 
 type sends struct {
@@ -29,10 +39,33 @@ type sends struct {
 
 func newSends() sends { return sends{drafts: map[draft]*attempts{}, meaning: map[string]draft{}} }
 
-func sendCount(code int) string { return fmt.Sprint("send ", code) }
+func sendCount(code int, waited bool) string {
+	if waited {
+		return fmt.Sprint("send ", code, " after a wait")
+	}
+	return fmt.Sprint("send ", code)
+}
+
+// checkWait judges how long a send took, and whether a node that was asked to stop left it unanswered.
+func (j *judge) checkWait(e record.Event, n *node) {
+	if n.paused || e.Began < n.resumedAt || e.GaveUp {
+		return
+	}
+	took, within := e.At-e.Began, statusWithin
+	if e.Kind == "sos" {
+		within = syncWithin
+	} else if took > underWayAfter {
+		j.Counts[sendCount(e.Code, true)]++
+	}
+	j.hold(Prompt, took <= within, "a send of kind %s took %.1f s", e.Kind, took.Seconds())
+	if n.gently && e.Began+underWayAfter < n.downAt {
+		j.hold(Answers, e.Code != 0, "SIGTERM left a send unanswered that had begun %.1f s before", (n.downAt - e.Began).Seconds())
+	}
+}
 
 func (j *judge) checkSend(e record.Event, n *node) {
-	j.Counts[sendCount(e.Code)]++
+	j.Counts[sendCount(e.Code, false)]++
+	j.checkWait(e, n)
 	s, d := &j.sends, draft{e.Origin, e.Digest}
 	a := s.drafts[d]
 	if a == nil {
@@ -48,7 +81,10 @@ func (j *judge) checkSend(e record.Event, n *node) {
 		n.keep(e.ID, e.At)
 		s.sosInReserve = s.sosInReserve || s.statusRefused && n.quota && e.Kind == "sos"
 	case 0, http.StatusInternalServerError:
-		a.unsure++
+		if a.unsure++; e.GaveUp {
+			a.gaveUpAt = e.At
+			j.Counts["sends given up"]++
+		}
 	case http.StatusTooManyRequests:
 		j.hold(Full, e.Kind == "status", "an SOS was refused because the mesh is full")
 		j.hold(Full, e.RetryAfterS >= 1, "429 without Retry-After")
@@ -66,8 +102,12 @@ func (s *sends) see(j *judge, messages []record.Message) {
 		d := draft{m.Origin, m.Digest}
 		if first, known := s.meaning[m.ID]; known {
 			j.hold(Intact, first == d, "%s was %v, and is now %v", m.ID, first, d)
-		} else {
-			s.meaning[m.ID] = d
+			continue
+		}
+		s.meaning[m.ID] = d
+		if a := s.drafts[d]; a != nil && a.gaveUpAt != 0 {
+			late := j.event.At - a.gaveUpAt
+			j.hold(Refused, late <= syncWithin, "%s was saved %.1f s after its client had hung up", m.ID, late.Seconds())
 		}
 	}
 }

@@ -22,6 +22,7 @@ const (
 	Once      Promise = "once"
 	Links     Promise = "links"
 	Full      Promise = "full"
+	Prompt    Promise = "prompt"
 	Refused   Promise = "refused"
 	Intact    Promise = "intact"
 	Retry     Promise = "retry"
@@ -38,7 +39,7 @@ const (
 
 // Promises lists them all.
 var Promises = []Promise{
-	Saved, Reach, Once, Links, Full, Refused, Intact, Retry, Gaps, Receipts, Cursors, Current, Candid, Identity, Private, Answers, Exercised,
+	Saved, Reach, Once, Links, Full, Prompt, Refused, Intact, Retry, Gaps, Receipts, Cursors, Current, Candid, Identity, Private, Answers, Exercised,
 }
 
 // Tally is how one promise fared.
@@ -84,7 +85,7 @@ type judge struct {
 	addrs      map[string]int // radio addresses, as the nodes gave them
 	identities set
 	sends      sends
-	expected   []int
+	expected   []string // of Counts
 	ended      bool
 }
 
@@ -92,6 +93,8 @@ type node struct {
 	index      int
 	up, paused bool
 	downAt     time.Duration // when it was last signalled to end
+	gently     bool          // whether that was by SIGTERM
+	resumedAt  time.Duration
 	maxLinks   int
 	quota      bool
 	disk
@@ -155,7 +158,7 @@ func (j *judge) step(e record.Event, n *node) {
 		j.hold(Answers, e.Err == "", "the node %s", e.Err)
 		j.hold(Private, len(e.Exposed) == 0, "other users can open %v", e.Exposed)
 	case record.Expect:
-		j.expected = append(j.expected, e.Code)
+		j.expected = append(j.expected, sendCount(e.Code, e.Waited))
 	case record.End:
 		j.finish()
 	default:
@@ -192,7 +195,7 @@ func (j *judge) checkAnswer(e record.Event, n *node) {
 	case http.StatusOK, http.StatusCreated:
 		allowed = e.Err == ""
 	case 0, http.StatusServiceUnavailable:
-		allowed = !n.up || e.Began < n.downAt
+		allowed = !n.up || e.Began < n.downAt || e.GaveUp
 	case http.StatusInsufficientStorage:
 		allowed = n.quota && e.Err == "disk_full"
 	case http.StatusTooManyRequests:
@@ -219,8 +222,8 @@ func (j *judge) finish() {
 			j.hold(Gaps, n.have[m.ID], "node %d neither handed over %s nor reported it as skipped", n.index, m.ID)
 		}
 	}
-	for _, code := range append(j.expected, http.StatusCreated) {
-		j.hold(Exercised, j.Counts[sendCount(code)] > 0, "no send was answered with %d", code)
+	for _, count := range append(j.expected, sendCount(http.StatusCreated, false)) {
+		j.hold(Exercised, j.Counts[count] > 0, "there was no %s", count)
 	}
 }
 
