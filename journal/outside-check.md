@@ -30,7 +30,17 @@ promised. I listed the promises from the README and `docs/`, and wrote the check
 3. **`messages` in the status counts a retry on a restored disk twice**: 1,277, with 1,271 in history. My first rig
    waited 90 s for the two to agree. Telling them apart would need a new count in the checkpoint, so I documented it.
 
-One failure was not the system's. A paused node died of SIGHUP 45 s into a long run, at the moment when the shell
+4. **An SOS waited 12 s behind statuses** (`burst`, at `3966206`). Statuses that waited for room held all 256 HTTP
+   connections, even after their clients had hung up, and some were answered only after 30 s. `full-mesh` could not
+   see it: each of its senders waits for one answer before the next send, and the verdict timed nothing.
+5. **SIGTERM left waiting statuses unanswered** (the same run). The server closed their connections before the node failed them.
+
+`burst` starts its sends 5 ms apart. All at once, they would reach the cap on connections even at a sound node, which may
+then close an idle one just as a client uses it. The documents promise no order among sends that overlap, so none is checked.
+
+Two failures were not the system's. A short run found 368 messages that nobody had sent. A node left over from another
+experiment, whose mesh had made exactly 368, named as its peer a loopback port that had been free.
+In the other, a paused node died of SIGHUP 45 s into a long run, at the moment when the shell
 that had started the check in the background exited. A stopped `sleep` died in the same way. Run it in the
 foreground, or under `setsid`.
 
