@@ -30,3 +30,31 @@ on those 200 worlds the slowest message, timed from its *send*, went from 8.7 s 
 taken from the send, so the headline figure hides none of the wait.
 
 A client must now allow a status 30 s. An SOS never waits.
+
+## What the outside check found
+
+The simulator's applications never time out, hold no connections, and have a radio that is exactly as fast as it says. Real
+nodes showed four faults that no sweep could.
+
+- **Waiting status held up an SOS for 11 s**, by taking all 256 HTTP connections, or a browser's six. It also outlived its client,
+  and got no answer at a stop. To refuse past a cap would have refused bursts that used to be saved, and to raise the cap would
+  have multiplied what readers of history can cost. So 96 may wait, and one more ends the wait of the oldest. The SOS takes 2 ms.
+- **The wait latched.** Steady traffic over a quarter of the radio kept it booked for ever, with no backlog anywhere. Once one status
+  waited, each later one queued behind it, and was refused after 20 s. Now only a full mesh refuses.
+- **Four or five copies is too many for a chain, and for a LAN.** A third of the radio, which used to be saved at once, waited 26 s.
+  Bookings now run out faster while no backlog is reported.
+- **A retry could be refused while its first try waited**, and was then saved. It now queues behind it.
+
+I had feared that status which all timed out together would fill the mesh again. It did not. On 400 worlds that had waited or
+refused, with two radio draws each:
+
+| option | runs that refused, of 800 | loss: two slots, others |
+| --- | --- | --- |
+| Refuse after 20 s if still booked up | 200 | 6.3, 2.1 |
+| Refuse only if the mesh is full | 130 | 6.3, 2.1 |
+| Also double the pace every 2 s below 0.5 s of backlog | 127 | 8.0, 2.5 |
+| The same every 4 s, below 0.25 s | 129 | 6.5, 2.2 |
+
+I took 2 s and 0.25 s, since a LAN needs the quick rise. What is left is its first seconds. Over loopback, with 32 clients and
+2 KB bodies, a chain of seven nodes saved 7,200 a second before any of this, 610 with fixed bookings, and 2,300 over a burst of
+15,000 now. A chain of four saves 3,200 a second and refuses none, where it saved 6,200 and refused a fifth.

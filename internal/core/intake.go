@@ -13,13 +13,6 @@ import (
 // are booked up, a status waits unsaved at its origin. Waiting cannot cure a lasting overload, which is refused.
 
 const (
-	// A message books the airtime of this many copies: one for each tree link of a busy relay, and retries.
-	// The node's own book more, so that the queues drain while it sends. Where slots take turns, both book double.
-	relayedCopies, ownCopies = 4, 5
-	// mayBook is how far ahead the radio may be booked before a burst has to wait.
-	mayBook = 2 * time.Second
-	// A node is bursting if it has booked over burstBooks itself, which it forgets at 1/burstMemory of real time.
-	burstBooks, burstMemory = 250 * time.Millisecond, 16
 	// longestBurstWait is within the 30 s after which an unanswered status counts as refused.
 	longestBurstWait = 26 * time.Second
 	// longestFullWait is for a status that meets the bursts of others.
@@ -36,43 +29,15 @@ const (
 type intake struct {
 	waiting      list.List // of pendingSend
 	byTicket     map[uint64]*list.Element
+	tries        map[message.ID]int // of each message that waits
 	waitingBytes int
-	bookedUntil  time.Duration
-	burstUntil   time.Duration // see burstBooks
-	bookedFor    time.Duration // how long the radio has been booked up lately
-}
-
-// book counts the airtime that a fresh message will take, and returns it.
-func (n *Node) book(m *message.Message, copies int) time.Duration {
-	const framingBytes = 50
-	if n.views.TakesTurns(n.now) {
-		copies *= 2
-	} else {
-		copies = min(copies, max(int(n.tree.Phones())-1, n.views.Hears())) // nobody needs two
-	}
-	cost := n.airtime(copies * (len(m.Raw) + framingBytes))
-	n.bookedUntil = min(max(n.bookedUntil, n.now)+cost, n.now+schedule.FreshFor)
-	return cost
-}
-
-func (n *Node) bookOwn(m *message.Message) {
-	n.burstUntil = min(max(n.burstUntil, n.now)+burstMemory*n.book(m, ownCopies), n.now+schedule.FreshFor)
-}
-
-func (n *Node) bookedUp() bool { return n.bookedUntil > n.now+mayBook }
-
-func (n *Node) bursting() bool { return n.burstUntil >= n.now+burstMemory*burstBooks }
-
-func (n *Node) reviewIntake(elapsed time.Duration) {
-	if n.bookedUp() || n.pressure() >= fillingAt {
-		n.bookedFor = min(n.bookedFor+elapsed, 2*lastingBurst)
-	} else {
-		n.bookedFor = max(n.bookedFor-elapsed, 0)
-	}
+	bookings
 }
 
 func (n *Node) mustWait(send pendingSend) bool {
 	switch {
+	case n.tries[send.ID] > 0: // or a retry might be refused, and the first try then saved
+		return true
 	case n.alone():
 		return false
 	case n.bursting() && n.bookedUp():
@@ -80,35 +45,39 @@ func (n *Node) mustWait(send pendingSend) bool {
 	case n.refusal(send) != nil:
 		return n.bookedFor < lastingFull && n.tree.Phones() <= smallMesh
 	}
-	return n.waiting.Len() > 0
+	return n.waiting.Len() > 0 && n.bookedFor < lastingBurst
 }
+
+// bookedOut reports whether so much waits that no more may.
+func (n *Node) bookedOut() bool { return n.airtime(waitingCopies*n.waitingBytes) > schedule.FreshFor }
 
 // holdBack makes a status wait. If more than most would be waiting, the oldest has waited long enough.
 func (n *Node) holdBack(send pendingSend, most int) error {
-	if n.airtime(waitingCopies*n.waitingBytes) > schedule.FreshFor {
-		return n.refuse(n.bookedOut())
+	if n.bookedOut() && n.tries[send.ID] == 0 {
+		return n.refuse(&MeshFullError{RetryAfter: (max(n.bookedUntil-n.now, 0) + 2*time.Second).Truncate(time.Second)})
 	}
 	for most > 0 && n.waiting.Len() >= most {
-		n.decide(n.release(n.waiting.Front()), true)
+		n.decideOldest()
 	}
 	if n.byTicket == nil {
-		n.byTicket = map[uint64]*list.Element{}
+		n.byTicket, n.tries = map[uint64]*list.Element{}, map[message.ID]int{}
 	}
 	n.byTicket[send.ticket] = n.waiting.PushBack(send)
-	n.waitingBytes += len(send.Raw)
+	if n.tries[send.ID]++; n.tries[send.ID] == 1 {
+		n.waitingBytes += len(send.Raw)
+	}
 	n.due = n.now
 	return nil
 }
 
 func (in *intake) release(e *list.Element) pendingSend {
 	send := in.waiting.Remove(e).(pendingSend)
-	in.waitingBytes -= len(send.Raw)
 	delete(in.byTicket, send.ticket)
+	if in.tries[send.ID]--; in.tries[send.ID] == 0 {
+		delete(in.tries, send.ID)
+		in.waitingBytes -= len(send.Raw)
+	}
 	return send
-}
-
-func (n *Node) bookedOut() *MeshFullError {
-	return &MeshFullError{RetryAfter: (max(n.bookedUntil-n.now, 0) + 2*time.Second).Truncate(time.Second)}
 }
 
 // admit saves or refuses the waiting messages whose time has come, and returns when the next one's may.
@@ -125,24 +94,16 @@ func (n *Node) admit() time.Duration {
 		if n.now < min(roomAt, lastAt) {
 			return min(roomAt, lastAt)
 		}
-		// Many phones may be waiting for the bursts of others, and must not all go together.
-		n.decide(n.release(n.waiting.Front()), n.now >= roomAt || n.bursting())
+		n.decideOldest()
 	}
 	return link.Never
 }
 
-// decide ends a status's wait.
-func (n *Node) decide(send pendingSend, mayGo bool) {
-	var err error
-	switch {
-	case n.repeated(send):
-	case mayGo:
-		err = n.save(send)
-	default:
-		err = n.refuse(n.bookedOut())
-	}
-	if err != nil {
-		n.cfg.Host.Saved(send.ticket, nil, err)
+func (n *Node) decideOldest() {
+	if send := n.release(n.waiting.Front()); !n.repeated(send) {
+		if err := n.save(send); err != nil {
+			n.cfg.Host.Saved(send.ticket, nil, err)
+		}
 	}
 }
 

@@ -113,3 +113,28 @@ func TestLastingOverloadIsRefusedWithoutAWait(t *testing.T) {
 		t.Errorf("the second got %v, %d failed later, and %d were saved", err, r.failed, len(r.saved))
 	}
 }
+
+func TestRetryOfAWaitingStatusIsNotRefusedAheadOfIt(t *testing.T) {
+	r, _ := inBurst(t, burst)
+	must(t, r.sendLarge(message.Status, "key"))
+	for r.sendLarge(message.Status, "") == nil {
+	}
+	if err := r.sendLarge(message.Status, "key"); err != nil || !r.status().MeshFull {
+		t.Errorf("the retry got %v, and full is %v", err, r.status().MeshFull)
+	}
+}
+
+func TestSteadyTrafficThatLeavesNoBacklogHoldsNoStatusBack(t *testing.T) {
+	r, _ := inBurst(t, burst/8)
+	for second := range 60 {
+		for range 50 { // a third of the radio, to a node whose neighbours take all that it sends
+			r.puppets[0].push(r.message(message.Status, 1000))
+			r.run(20 * time.Millisecond)
+		}
+		before := len(r.saved)
+		must(t, r.sendLarge(message.Status, ""))
+		if r.run(20 * time.Millisecond); second >= 20 && len(r.saved) != before+1 || r.failed > 0 {
+			t.Fatalf("after %d s, %d more were saved, and %d had failed", second, len(r.saved)-before, r.failed)
+		}
+	}
+}

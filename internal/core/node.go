@@ -155,7 +155,7 @@ func (n *Node) Flush(now time.Duration) time.Duration {
 func (n *Node) Status(now time.Duration) Status {
 	place := n.tree.Place(now)
 	status := Status{
-		CatchingUp: n.catchingUp(), Missing: n.puller.Missing(), MeshFull: n.meshFull(0) != nil,
+		CatchingUp: n.catchingUp(), Missing: n.puller.Missing(), MeshFull: n.meshFull(0) != nil || n.bookedOut(),
 		Cluster: uint64(place.Beacon.Root), Root: place.Root, Hops: int(place.Beacon.Distance / tree.Hop), Counters: n.counters,
 	}
 	status.Dials, status.BytesSent, status.BytesReceived = n.views.Dials, n.scheduler.BytesSent, n.scheduler.BytesReceived
