@@ -117,7 +117,8 @@ func TestLastingOverloadIsRefusedWithoutAWait(t *testing.T) {
 func TestRetryOfAWaitingStatusIsNotRefusedAheadOfIt(t *testing.T) {
 	r, _ := inBurst(t, burst)
 	must(t, r.sendLarge(message.Status, "key"))
-	for r.sendLarge(message.Status, "") == nil {
+	for range 5 * burst {
+		_ = r.sendLarge(message.Status, "") // until no more may wait
 	}
 	if err := r.sendLarge(message.Status, "key"); err != nil || !r.status().MeshFull {
 		t.Errorf("the retry got %v, and full is %v", err, r.status().MeshFull)
