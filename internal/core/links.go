@@ -13,6 +13,7 @@ import (
 type neighbour struct {
 	link.Health
 	greeted    bool
+	soleUntil time.Duration
 	toldCircle bool
 	partial    []byte        // the start of a record that the next frame goes on with
 	gap        time.Duration // what this node has promised
@@ -98,7 +99,8 @@ func (n *Node) reshape() {
 	n.pushing = n.eager &^ n.pullingPeers
 	n.withdraw(pushing&^n.pushing, message.Status)
 	n.withdraw(was&^n.eager, message.SOS)
-	n.scheduler.Guests, n.scheduler.Bridges = n.guests(), n.tree.Bridges()
+	n.reviewSole()
+	n.scheduler.Guests, n.scheduler.Bridges = n.guests(), n.sole
 	n.turns = n.views.Turns(n.now)
 	n.scheduler.Order = n.tree.Order(n.scheduler.Order[:0])
 	n.changed = true
@@ -108,7 +110,9 @@ func (n *Node) reshape() {
 // To relay them meanwhile would make the turn two or three times as long, and everyone else's wait with it.
 func (n *Node) hurry() {
 	var hurried link.Set
-	for s := range n.turns.All() {
+	turns := n.turns
+	if kHurry && turns == 0 && (n.views.Up()&^n.sole).Len() > 0 { turns = n.sole & n.views.Up() }
+	for s := range turns.All() {
 		hurried.Put(s, n.scheduler.Queued(s) > 0 || n.puller.Outstanding(s) > 1)
 	}
 	n.scheduler.Hurry(hurried)

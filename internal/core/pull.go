@@ -62,7 +62,7 @@ func (n *Node) trunkOverdue() bool {
 func (w *wiring) LeastTrip(s link.Slot) time.Duration { return w.links[s].LeastTrip }
 
 // Bridge reports whether a link is the only way to all that lies beyond it.
-func (w *wiring) Bridge(s link.Slot) bool { return w.tree.Bridges().Has(s) }
+func (w *wiring) Bridge(s link.Slot) bool { return w.sole.Has(s) }
 
 // oldWait is long while the tree is bringing other old messages, unless the node is still fetching what it
 // missed some time after linking. The tree may be pacing that, so the other links should help.

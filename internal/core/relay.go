@@ -28,6 +28,7 @@ var (
 
 // relay is the state of the way forward.
 type relay struct {
+	seeding
 	freshNews, oldNews broadcast.Announcer
 	announceAt         time.Duration // of announcements that cannot wait for the tick
 	births             fifo.Queue[birth]
@@ -81,6 +82,7 @@ func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 	n.views.Fed(n.now, from, m.Key, born)
 	holders, searchedFor := n.puller.Arrived(n.now, from, m)
 	lacking, fresh := n.views.Up()&^link.Only(from)&^holders, n.now-born < schedule.FreshFor
+	lacking &^= n.seed(m, fresh, from, lacking)
 	push := lacking & n.eager
 	if fresh && m.Kind() == message.Status {
 		push &^= n.pullingPeers

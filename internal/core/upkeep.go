@@ -77,6 +77,7 @@ func (n *Node) tick() {
 	n.takeStock()
 	n.reviewBookings(n.now - n.tickedAt)
 	n.reviewGrafts()
+	n.releaseSeeds()
 	n.announce()
 	n.forgetBirths()
 	n.checkCatchUp()
