@@ -53,6 +53,34 @@ With [intake.md](intake.md) and some retuned waits, the loss went from 24.2 to a
 | Fewer adverts on a slow radio | No gain, though they take 30 to 45% of a 50 kbit/s radio. |
 | A scan filter for free slots; giving up a dial to a phone that has vanished; waiting for calm before a cut; gateways that refuse; pooling what is known of circles | No gain. |
 
+## A second look
+
+At `3966206`, seeds 1 to 12,000 failed 6 times, and 300,001 to 330,000 failed 27 times, 18 of them with two slots. I looked at the
+failures and near misses that have more slots.
+
+- **A gateway gives each neighbour its own copy.** In 318570 and 320572 a burst trickles over a sole link. Every neighbour asks
+  for each message as it is announced, so the link that matters gets a sixth of the radio.
+- **Duplicates of backlog.** In 320572 up to half of what the gateway sent late in the catch-up had come another way.
+- **An escape cut honest links.** In 3730 a gateway lost its way to one camp, heard beacons with messages that it lacked, and closed
+  all three of its links to the other. It now keeps its last link. With escapes off altogether the loss is the same (6.4 against 6.3).
+- **Hubs at the limit of their radio** (3139, 325973), and **one-slot phones as the only way through** (309198, 319982).
+
+The first two looked like sure gains, and were not. Commit `85c1a50` has the seeding and bridge switches.
+
+| idea | loss, against its control |
+| --- | --- |
+| Tell one neighbour first, and the rest when the radio is free | 12.0 against 12.0 |
+| The same for SOS and backlog too, from a shorter queue | 11.7 against 12.0, and 0.6% more airtime |
+| A link stays a bridge for 5 s, through the tree's churn | 12.6 against 11.5 |
+| Both together, on 318570 alone | 5 failures of 28 against 14, and no gain over the set |
+| A bridge with a backlog gets most of the radio | 12.8 against 12.0 |
+| Withdraw queued backlog when a link turns lazy; tell a link that what it was asked for has come; announce backlog to a long queue | 19.4, 19.6 and 19.4 against 19.0 |
+| Twice the patience with a pull, old or fresh | 18.7 and 20.2 against 19.0 |
+| A stronger hold on the present parent where round trips are long | 9.9 to 10.3 against 10.1 |
+
+None is above the noise, so none is kept. What is left has no common cause that I could find.
+
 ## Result
 
-At `71923ba`, seeds 1 to 2,000 failed once (652, at 30.1 s). Seeds 400,001 to 410,000, run once, failed five times.
+At `71923ba`, seeds 400,001 to 410,000, run once, failed five times. [The docs](../docs/performance.md#random-worlds) have the
+present figure.

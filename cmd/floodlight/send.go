@@ -92,7 +92,11 @@ func (f *sendFlags) explain(err error) error {
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code != schema.CodeInternal || errors.Is(err, client.ErrNoNode) {
 		return fmt.Errorf("not saved: %w", err)
 	}
-	return fmt.Errorf("%s\nThe message may have been saved. To be sure of it, repeat the command with --key %s", advise(err).Error(), f.key)
+	code, cause := exitFailed, advise(err).Error()
+	if errors.Is(err, context.Canceled) {
+		code, cause = exitInterrupted, "interrupted"
+	}
+	return &exitError{code, fmt.Errorf("%s\nThe message may have been saved. To be sure of it, repeat the command with --key %s", cause, f.key)}
 }
 
 func (f *sendFlags) body(stdin io.Reader, args []string) ([]byte, error) {

@@ -14,14 +14,22 @@ func TestWordOfAFullMeshNeedsLiveTraffic(t *testing.T) {
 		r := newRig(t, wifi)
 		p := r.link(wire.Child)
 		p.pressure = math.MaxUint8
-		for range 1500 { // a fifth of the radio
-			m := r.message(message.Status, 900)
-			must(t, p.disk.Append(m))
-			p.out = wire.AppendMessage(p.out, age, m.Raw)
-			r.run(step)
+		carry := func(steps time.Duration) {
+			for range steps { // a fifth of the radio
+				m := r.message(message.Status, 900)
+				must(t, p.disk.Append(m))
+				p.out = wire.AppendMessage(p.out, age, m.Raw)
+				r.run(step)
+			}
 		}
+		carry(1500)
 		full, err := r.status().MeshFull, r.send(message.Status)
-		if r.run(time.Second); full != believed || (len(r.saved) == 0) != believed {
+		r.run(100 * time.Millisecond)
+		savedAtOnce := len(r.saved) == 1
+		if believed {
+			carry(21 * time.Second / step)
+		}
+		if refused := err != nil || r.failed == 1; full != believed || refused != believed || savedAtOnce == believed {
 			t.Errorf("after messages that were %v old, full is %v, and a status got %v with %d saved", age, full, err, len(r.saved))
 		}
 	}

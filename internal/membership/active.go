@@ -241,7 +241,7 @@ func (v *Views) release(now time.Duration, s link.Slot, how ending) {
 func (v *Views) Advertise(now time.Duration) {
 	b := v.tree.Place(now).Beacon
 	b.Free, b.Hears, b.Witness = uint8(v.free()), v.survey.hears, v.survey.witness
-	if v.scans == 0 || v.scans < youngScans && v.newcomerScan == v.scans {
+	if v.scans < youngScans && v.newcomerScan == v.scans {
 		b.Hears = wire.MaxHears // it cannot tell yet
 	}
 	b.Seeking = v.survey.apart && v.up.Len() < len(v.slots)

@@ -60,6 +60,7 @@ func (v *Views) onTrial(now time.Duration, s link.Slot) bool {
 }
 
 // abandon ends the oldest link, sparing a neighbour that has no other way in, and reports whether it could.
+// It keeps the last, since the node may only be cut off together with honest neighbours that depend on it.
 func (v *Views) abandon(now time.Duration) bool {
 	const shunFor = 5 * time.Second
 	oldest, its := link.None, link.Never
@@ -68,7 +69,7 @@ func (v *Views) abandon(now time.Duration) bool {
 		if p := v.find(v.slots[s].peer); p != nil && p.narrow() {
 			since += now
 		}
-		if !v.onTrial(now, s) && since < its {
+		if !v.onTrial(now, s) && since < its && v.up != link.Only(s) {
 			oldest, its = s, since
 		}
 	}
