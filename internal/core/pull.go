@@ -80,7 +80,7 @@ func (n *Node) oldWait(now time.Duration, s link.Slot) time.Duration {
 func (n *Node) freshWait(s link.Slot, kind message.Kind) time.Duration {
 	wait := sosTrips * n.trip(s)
 	if kind == message.Status {
-		wait = statusTrips*n.trip(s) + time.Duration(n.steadyShare*float64(time.Second))
+		wait = statusTrips*n.trip(s) + time.Duration(kWait*n.steadyShare*float64(time.Second))
 	}
 	return max(wait, leastPullWait) + min(n.lag[kind], maxLag)
 }

@@ -55,7 +55,7 @@ func (n *Node) takeStock() {
 
 	demand, limit := float64((n.tree.Branches()&^n.scheduler.Guests).Len())*n.freshShare, swampedAt
 	if n.deep() { // pulling costs a long path more than a short queue does
-		limit = deepSwampedAt
+		limit = kDeepSwamp
 	}
 	if n.swamped {
 		limit *= relievedAt

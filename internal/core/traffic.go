@@ -71,7 +71,7 @@ func (n *Node) measureTraffic(elapsed float64) {
 	n.arrivals, n.statusArrivals, n.freshBytes, n.liveBytes = 0, 0, 0, 0
 }
 
-func (n *Node) deep() bool { return n.tree.Depth() >= paceDepth }
+func (n *Node) deep() bool { return n.tree.Depth() >= kPaceDepth }
 
 // reviewPacing protects fresh messages from backlog: in a deep mesh, where whatever one waits for is paid
 // at every hop, and wherever they need much of the radio themselves.
@@ -91,7 +91,7 @@ func (n *Node) backlogShare() float64 {
 	}
 	late := float64(max(n.now-n.backlogSince-longWave, 0)) / float64(doubling)
 	room := paceUse/float64(max(n.tree.Branches().Len(), 3)) - max(n.freshShare, n.steadyShare)
-	return max(min(room, paceShare/n.shortage()), leastShare) + late*paceShare
+	return max(min(room, paceShare/n.shortage()), kLeast) + late*paceShare
 }
 
 // guests is the new links that a busy trunk node has no room for. A returning phone takes the first link
@@ -102,7 +102,7 @@ func (n *Node) guests() (guests link.Set) {
 	}
 	for s := range (n.views.Up() &^ n.tree.Trunk()).All() {
 		_, since := n.views.Peer(s)
-		guests.Put(s, n.now < since+guestFor)
+		guests.Put(s, n.now < since+kGuest)
 	}
 	return guests
 }

@@ -37,7 +37,7 @@ func (s *Scheduler) charge(now time.Duration, o *outlet, c class, bytes int) {
 	}
 	if c == wantedBacklog {
 		const halvedAfter = 10 * time.Second
-		bytes = int(0.6 * float64(bytes) * float64(halvedAfter) / float64(halvedAfter+now-o.backlog.since))
+		bytes = int(kWanted * float64(bytes) * float64(halvedAfter) / float64(halvedAfter+now-o.backlog.since))
 	}
 	o.paceAt = max(o.paceAt, now) + s.paceTime(o, bytes)
 }
@@ -53,7 +53,7 @@ func (s *Scheduler) Pace(now time.Duration, slot link.Slot, bytes int) {
 func (s *Scheduler) paceTime(o *outlet, bytes int) time.Duration {
 	rate := s.Share * float64(s.bytesPerSecond)
 	if o.backlog != nil {
-		rate = max(rate, float64(o.backlog.queues[oldSOS].bytes+o.backlog.queues[pushedBacklog].bytes)/paceWithin)
+		rate = max(rate, float64(o.backlog.queues[oldSOS].bytes+o.backlog.queues[pushedBacklog].bytes)/kWithin)
 	}
 	return time.Duration(float64(bytes) * float64(time.Second) / rate)
 }

@@ -29,7 +29,7 @@ func (s *Scheduler) setWindows(limits radio.Limits) {
 	narrow := limits.WindowBytes()
 	wide := narrow
 	if s.fast = narrow > message.MaxBytes; s.fast { // a fast radio can spare the time to keep a few frames in hand
-		wide = min(narrow*5/2, most)
+		wide = min(int(float64(narrow)*kWide), most)
 	}
 	leastSOS := min(4096, s.bytesPerSecond/40)
 	s.windows = [classes]int{

@@ -126,10 +126,13 @@ func (t *Tree) tollAt(before int) uint32 {
 	}
 	toll := childTolls[min(before, len(childTolls)-1)]
 	if t.Strained && before >= 2 {
-		toll *= 3
+		toll *= kStrain
 	}
 	if t.height >= TrunkHeight && before >= 2 {
 		toll *= 3 // a long path runs through here
+	}
+	if before == 1 && t.height >= kTall && (t.Strained || kAlways) {
+		toll += kSecond
 	}
 	if t.Shed {
 		toll += shedToll

@@ -286,6 +286,7 @@ func (t *Tree) cheapest(among link.Set) link.Slot {
 		cost := t.offer(s)
 		if s != t.parent {
 			cost += stickiness
+			if t.Strained { cost += kStick }
 		}
 		if t.neighbours[s].Adrift > 0 {
 			cost += wire.MaxMeasure
