@@ -46,3 +46,23 @@ With 2 KB bodies, three tree links already take 62% of a radio. The same valley,
   shallow, did not pace, and turned to pulling. The root now sends the depth with its heartbeat.
 - **That everything over 3 s old could be paced.** Traffic held up at a broken bridge has a 30 s deadline, and at
   the smallest share it could have missed it. We gave back 0.7 s to be safe. Pacing also relaxes after 25 s.
+
+## 2 KB bodies again
+
+A new seed of `tidewater-heavy`, 402, gave 12.7 s, where seed 202 had given 10.6 s. `16dc6e6` gave 12.4 s on it, so it is the seed and not a
+regression. The delay is even along the valley: about 15 ms a hop before the return, 35 ms during the wave, and 25 ms as it ends. I guessed that
+a trunk of two-link phones would have the slack, and charged a strained trunk phone's second child a toll. It was worse at every size.
+
+These are four seeds of an 8 km valley of 4,000 phones, mostly along the roads. Commit `d8416fd` has the switches.
+
+| change | mean spread p99 (s) | against | also |
+| --- | --- | --- | --- |
+| Second child pays 2, 5 or 12 hops | 4.7, 5.7, 7.0 | 3.6 | 2 to 5% more airtime |
+| No extra toll on a strained phone's third child | 4.2 | 3.7 | |
+| A stronger hold on the present parent | 3.7 | 3.7 | |
+| Backlog cut to almost nothing | 3.6 | 3.7 | |
+| A longer wait before pulling | 3.9 | 3.7 | 2% less airtime |
+| Turn to pulling sooner | 3.8 | 3.7 | |
+| Pace a returner's own fetching three times as hard | 3.4 | 3.7 | heal p99 up to twice as long |
+
+None would bring 12.7 s under 10, and the last spends heal time, which is already 46 s. Nothing was changed.
