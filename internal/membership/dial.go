@@ -65,7 +65,7 @@ func (v *Views) improve(now time.Duration) {
 	if v.up == 0 || len(v.slots) <= 2 || v.turns.crowded(now) || v.turns.shed || v.dialling() {
 		return
 	}
-	if v.anchor(now) || v.shortcut(now) || v.free() == 0 {
+	if v.anchor(now) || v.shortcut(now) || v.double(now) || v.widen(now) || v.free() == 0 {
 		return
 	}
 	unbacked := !v.place.Backed && !v.place.Root && v.place.Size > 1 && v.rooted()
@@ -109,6 +109,38 @@ func (v *Views) anchor(now time.Duration) bool {
 		return false
 	}
 	v.allowance--
+	v.dial(now, p)
+	return true
+}
+
+// double dials a second way out for a large subtree that hangs on one link.
+func (v *Views) double(now time.Duration) bool {
+	if kBack == 0 || v.place.Size < kBack || !v.tree.Bridges().Has(v.tree.Parent()) || !v.rooted() || v.allowance < 1 {
+		return false
+	}
+	p := v.best(now, func(p *peer) (float32, bool) {
+		return p.signalDBm - 6*float32(p.failures), v.comparable(p) && p.roomy() && p.failures <= 2 && p.Distance <= v.place.Beacon.Distance
+	})
+	if p == nil || v.free() == 0 && !v.closeSpare(now) {
+		return false
+	}
+	v.allowance--
+	v.dial(now, p)
+	return true
+}
+
+func (v *Views) widen(now time.Duration) bool {
+	if kNeck == 0 || v.place.Neck == 0 || !v.rooted() || v.allowance < kCost || v.rand.Float64() > kNeck {
+		return false
+	}
+	p := v.best(now, func(p *peer) (float32, bool) {
+		ok := v.comparable(p) || kBeat > 0 && p.scan == v.scans && p.Root == v.place.Beacon.Root && p.Flags&wire.Unrooted == 0 && !v.apart(p)
+		return p.signalDBm - 6*float32(p.failures), ok && p.roomy() && p.failures <= 2 && p.Distance < v.place.Neck
+	})
+	if p == nil || v.free() == 0 && !v.closeSpare(now) {
+		return false
+	}
+	v.allowance -= kCost
 	v.dial(now, p)
 	return true
 }

@@ -96,10 +96,13 @@ func (v *Views) due(now time.Duration, p *peer) bool {
 	switch unsettled := p.Flags&v.place.Beacon.Flags&wire.Settled == 0; {
 	case len(v.slots) <= fewSlots && v.free() > 0 && p.Free > 0:
 		// Such a mesh is little more than a chain. A needless link between two loose ends only makes it safer.
-	case len(v.slots) > fewSlots && !p.narrow() && (unsettled || !p.roomy()):
+	case kLeft >= 1 && v.tree.Outlives(&p.Beacon) && p.roomy():
+	case kLeft >= 2 && p.Root == v.tree.Left() && p.roomy() && p.Beats(v.place.Beacon.Label):
+	case len(v.slots) > fewSlots && !p.narrow() && (unsettled && !(kRich && v.fringe(p)) || !p.roomy()):
 		wait = richWait
 	case unsettled:
 		wait = unsettledWait
+	case kLarger && v.fringe(p):
 	case p.Root == v.place.Beacon.Root && v.ahead(p) < 0, p.Root != v.place.Beacon.Root && v.place.Beacon.Beats(p.Label):
 		wait = largerWait
 	}
@@ -141,7 +144,7 @@ func (v *Views) myMove(now time.Duration, p *peer) bool {
 	case v.dialling():
 		return false
 	}
-	return len(v.slots) <= fewSlots || now-p.apartSince >= thinFor || v.rand.IntN(min(int(p.common())+1, v.rivals())+1) < 2
+	return len(v.slots) <= fewSlots || v.fringe(p) || now-p.apartSince >= thinFor || v.rand.IntN(min(int(p.common())+1, v.rivals())+1) < 2
 }
 
 // rivals counts this node and the phones of its piece in range that have room for a dial too.

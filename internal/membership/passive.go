@@ -191,6 +191,9 @@ func (v *Views) ahead(p *peer) int { return int(int16(p.Beat - v.place.Beacon.Be
 
 // apart reports whether a beacon that has just been heard comes from another piece of the mesh.
 func (v *Views) apart(p *peer) bool {
+	if kLate > 0 && p.Root == v.place.Beacon.Root && v.ahead(p) >= kLate && p.Flags&wire.Unrooted == 0 && v.tree.Missed(p.heardAt) {
+		return true
+	}
 	beats := apartBeats + int(v.tree.QueueLag()/tree.Heartbeat)
 	return p.Root != v.place.Beacon.Root || v.ahead(p) >= beats-1 || v.ahead(p) <= -beats
 }

@@ -79,3 +79,16 @@ func (t *Tree) Fragile(now time.Duration) bool {
 func (t *Tree) severed() bool {
 	return !t.root && t.parent == link.None && t.sumExits() == 0
 }
+
+func (t *Tree) neck() uint32 {
+	if t.parent == link.None {
+		return 0
+	}
+	switch parent := &t.neighbours[t.parent]; {
+	case t.bridges.Has(t.parent) && t.size >= kNeckSize:
+		return min(parent.Distance+1, wire.MaxMeasure)
+	case t.distance < parent.Neck+kNeckHops*Hop:
+		return parent.Neck
+	}
+	return 0
+}

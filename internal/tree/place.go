@@ -18,11 +18,12 @@ type Place struct {
 	Offer  uint32 // the distance through its parent now, which the next heartbeat will advertise
 	Size   uint32
 	Height uint32
+	Neck uint32
 }
 
 // Place describes the node.
 func (t *Tree) Place(now time.Duration) Place {
-	p := Place{Root: t.root, Orphan: t.orphan, Offer: t.distance, Size: t.size, Height: t.height}
+	p := Place{Root: t.root, Orphan: t.orphan, Offer: t.distance, Size: t.size, Height: t.height, Neck: t.neck()}
 	if t.parent != link.None {
 		p.Offer = t.offer(t.parent)
 	}
@@ -73,7 +74,7 @@ func (t *Tree) Overdue(now time.Duration) bool {
 func (t *Tree) Spare(now time.Duration, s link.Slot) bool {
 	n := &t.neighbours[s]
 	// Two phones that were cut off together hang on the same subtree, and need a slot to get back.
-	if now >= t.advancedAt+2*Heartbeat && !t.root && n.Beat == t.beat {
+	if (now >= t.advancedAt+2*Heartbeat || kSpare && t.Missed(now)) && !t.root && n.Beat == t.beat {
 		return t.kin().Has(s) && !(t.eager | t.asked).Has(s)
 	}
 	return t.kin().Has(s) && !(t.eager | t.asked).Has(s) && t.rooted(now) &&

@@ -73,6 +73,7 @@ type Advert struct {
 	Size     uint32 // phones in the sender's subtree
 	Height   uint32 // hops down to the deepest of them
 	Exits    Exits
+	Neck uint32
 	Flags    AdvertFlags
 	Adrift   uint8 // above zero near an ancestor that has lost its parent
 	Side
@@ -88,6 +89,8 @@ func AppendAdvert(to []byte, a *Advert) []byte {
 	}
 	if a.Exits.Known {
 		to = binary.AppendUvarint(to, uint64(a.Exits.Sum))
+	} else if a.Neck != 0 {
+		to = binary.AppendUvarint(to, uint64(a.Neck))
 	}
 	return to
 }
@@ -104,7 +107,9 @@ func ParseAdvert(payload []byte) (a Advert, err error) {
 	for _, field := range [...]*uint32{&a.Distance, &a.Toll, &a.Total, &a.Depth, &a.Size, &a.Height} {
 		*field = uint32(r.uvarint(MaxMeasure))
 	}
-	if len(r.rest) > 0 {
+	if len(r.rest) > 0 && a.Flags&Child == 0 {
+		a.Neck = uint32(r.uvarint(MaxMeasure))
+	} else if len(r.rest) > 0 {
 		a.Exits = Exits{Known: true, Sum: uint32(r.uvarint(MaxExits))}
 	}
 	return a, r.err
