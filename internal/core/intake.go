@@ -20,7 +20,8 @@ const (
 	// No new status waits once the radio has been booked up for lastingBurst, or none for a full mesh after lastingFull.
 	lastingBurst, lastingFull = 30 * time.Second, 15 * time.Second
 	// smallMesh is the most phones that one burst can fill. A larger mesh is filled by many origins, and for long.
-	smallMesh = 255
+	// Its count falls for a moment whenever labels change, so a large one is remembered for largeFor.
+	smallMesh, largeFor = 255, 30 * time.Second
 	// waitingCopies of all that waits must fit a message's deadline.
 	waitingCopies = 3
 )
@@ -31,6 +32,7 @@ type intake struct {
 	byTicket     map[uint64]*list.Element
 	tries        map[message.ID]int // of each message that waits
 	waitingBytes int
+	largeUntil   time.Duration // see smallMesh
 	bookings
 }
 
@@ -43,9 +45,16 @@ func (n *Node) mustWait(send pendingSend) bool {
 	case n.bursting() && n.bookedUp():
 		return n.bookedFor < lastingBurst
 	case n.refusal(send) != nil:
-		return n.bookedFor < lastingFull && n.tree.Phones() <= smallMesh
+		return n.bookedFor < lastingFull && n.now >= n.largeUntil
 	}
 	return n.waiting.Len() > 0 && n.bookedFor < lastingBurst
+}
+
+func (n *Node) reviewIntake(elapsed time.Duration) {
+	if n.tree.Phones() > smallMesh {
+		n.largeUntil = n.now + largeFor
+	}
+	n.reviewBookings(elapsed)
 }
 
 // bookedOut reports whether so much waits that no more may.

@@ -75,7 +75,7 @@ func (n *Node) upkeep() {
 func (n *Node) tick() {
 	n.noteLate(n.now - n.tickAt)
 	n.takeStock()
-	n.reviewBookings(n.now - n.tickedAt)
+	n.reviewIntake(n.now - n.tickedAt)
 	n.reviewGrafts()
 	n.announce()
 	n.forgetBirths()

@@ -51,21 +51,13 @@ func (v *Views) appeal(p *peer) float32 {
 	return reach + 4*v.rand.Float32() - 6*float32(p.failures) - 2*float32(v.scans-p.scan) + 3*float32(min(p.Free, 2))
 }
 
-func (v *Views) afford(cost float64) bool {
-	if v.allowance < cost {
-		return false
-	}
-	v.allowance -= cost
-	return true
-}
-
 // improve makes at most one dial that the node could do without: a short cut to the root, a second
 // way there, or one more link.
 func (v *Views) improve(now time.Duration) {
 	if v.up == 0 || len(v.slots) <= 2 || v.turns.crowded(now) || v.turns.shed || v.dialling() {
 		return
 	}
-	if v.anchor(now) || v.shortcut(now) || v.free() == 0 {
+	if v.anchor(now) || v.shortcut(now) || v.widen(now) || v.free() == 0 {
 		return
 	}
 	unbacked := !v.place.Backed && !v.place.Root && v.place.Size > 1 && v.rooted()
@@ -84,9 +76,7 @@ func (v *Views) improve(now time.Duration) {
 		}
 		return v.appeal(p), exposed || wanted && p.Free > 1
 	})
-	if p != nil && v.afford(1) {
-		v.dial(now, p)
-	}
+	v.indulge(now, 1, p)
 }
 
 // anchor dials a near phone when every link has grown faint, as they do behind a phone that moves.
@@ -105,10 +95,26 @@ func (v *Views) anchor(now time.Duration) bool {
 	p := v.best(now, func(p *peer) (float32, bool) {
 		return p.signalDBm, p.scan == v.scans && p.signalDBm > mean+nearer && p.roomy() && p.failures < 2
 	})
-	if p == nil || v.allowance < 1 || v.free() == 0 && !v.closeSpare(now) {
+	return v.indulge(now, 1, p)
+}
+
+// widen dials across a bridge that many phones hang on. The first link between two crowds is made at the
+// edge of range, and seldom lasts.
+func (v *Views) widen(now time.Duration) bool {
+	if v.place.Neck == 0 || !v.rooted() {
 		return false
 	}
-	v.allowance--
+	return v.indulge(now, tallCost, v.best(now, func(p *peer) (float32, bool) {
+		return p.signalDBm - 6*float32(p.failures), v.comparable(p) && p.roomy() && p.failures <= 2 && p.Distance < v.place.Neck
+	}))
+}
+
+// indulge pays for a dial to a phone, which may be nil, and makes room for it. It reports whether it could.
+func (v *Views) indulge(now time.Duration, cost float64, p *peer) bool {
+	if p == nil || v.allowance < cost || v.free() == 0 && !v.closeSpare(now) {
+		return false
+	}
+	v.allowance -= cost
 	v.dial(now, p)
 	return true
 }
@@ -154,12 +160,7 @@ func (v *Views) shortcut(now time.Duration) bool {
 		}
 		return 2*v.rand.Float32()*tree.Hop/4 - float32(offer), true
 	})
-	if p == nil || v.free() == 0 && !v.closeSpare(now) {
-		return false
-	}
-	v.allowance -= cost
-	v.dial(now, p)
-	return true
+	return v.indulge(now, cost, p)
 }
 
 // spare picks the link that the node would miss least among those that the tree does not need, or None.

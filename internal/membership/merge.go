@@ -96,7 +96,8 @@ func (v *Views) due(now time.Duration, p *peer) bool {
 	switch unsettled := p.Flags&v.place.Beacon.Flags&wire.Settled == 0; {
 	case len(v.slots) <= fewSlots && v.free() > 0 && p.Free > 0:
 		// Such a mesh is little more than a chain. A needless link between two loose ends only makes it safer.
-	case len(v.slots) > fewSlots && !p.narrow() && (unsettled || !p.roomy()):
+	case len(v.slots) > fewSlots && p.roomy() && v.tree.Outlives(&p.Beacon):
+	case len(v.slots) > fewSlots && !p.narrow() && (unsettled && !v.fringe(p) || !p.roomy()):
 		wait = richWait
 	case unsettled:
 		wait = unsettledWait
@@ -141,7 +142,22 @@ func (v *Views) myMove(now time.Duration, p *peer) bool {
 	case v.dialling():
 		return false
 	}
-	return len(v.slots) <= fewSlots || now-p.apartSince >= thinFor || v.rand.IntN(min(int(p.common())+1, v.rivals())+1) < 2
+	return len(v.slots) <= fewSlots || v.fringe(p) || now-p.apartSince >= thinFor || v.rand.IntN(min(int(p.common())+1, v.rivals())+1) < 2
+}
+
+// fringe reports whether two large pieces barely touch here, so that few other pairs could join them.
+func (v *Views) fringe(p *peer) bool {
+	const largePiece, fewHeard = 6, 8
+	if min(p.Piece, v.place.Beacon.Piece) < largePiece {
+		return false
+	}
+	heard := 0
+	for i := range v.passive {
+		if q := &v.passive[i]; q.apartSince != link.Never && v.scans-q.scan <= 1 {
+			heard++
+		}
+	}
+	return heard <= fewHeard
 }
 
 // rivals counts this node and the phones of its piece in range that have room for a dial too.

@@ -192,6 +192,9 @@ func (v *Views) ahead(p *peer) int { return int(int16(p.Beat - v.place.Beacon.Be
 // apart reports whether a beacon that has just been heard comes from another piece of the mesh.
 func (v *Views) apart(p *peer) bool {
 	beats := apartBeats + int(v.tree.QueueLag()/tree.Heartbeat)
+	if len(v.slots) > fewSlots && v.ahead(p) > 0 && p.Flags&wire.Unrooted == 0 && v.tree.Missed(p.heardAt) {
+		return true // links that break together look like no bridge, and the label lasts for seconds yet
+	}
 	return p.Root != v.place.Beacon.Root || v.ahead(p) >= beats-1 || v.ahead(p) <= -beats
 }
 

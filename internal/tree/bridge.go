@@ -18,6 +18,8 @@ const (
 	promptSize = 512
 	// loopAfter covers the moments in which only one end of a link has counted it.
 	loopAfter = time.Second
+	// A bridge with neckSize phones below it is worth a second link. Word of it goes neckReach down from it.
+	neckSize, neckReach = 16, 16 * Hop
 	// fragileFor is how long after a split or a merge another is likely.
 	fragileFor = 2 * time.Minute
 )
@@ -73,6 +75,20 @@ func (t *Tree) reviewBridges(now time.Duration) {
 // Fragile reports whether the node has a bridge, in a piece that has lately split or merged.
 func (t *Tree) Fragile(now time.Duration) bool {
 	return now < t.labelledAt+fragileFor && t.bridges != 0
+}
+
+// neck is one more than the distance of the upper end of the nearest such bridge above the node, or zero.
+func (t *Tree) neck() uint32 {
+	if t.parent == link.None {
+		return 0
+	}
+	switch parent := &t.neighbours[t.parent]; {
+	case t.bridges.Has(t.parent) && t.size >= neckSize:
+		return min(parent.Distance+1, wire.MaxMeasure)
+	case t.distance < parent.Neck+neckReach:
+		return parent.Neck
+	}
+	return 0
 }
 
 // severed reports whether the node has lost the only link from its subtree to the rest.

@@ -69,6 +69,13 @@ func (t *Tree) mayJoin(now time.Duration, s link.Slot) bool {
 	return n.Beats(t.label) || s == t.parent || t.stale && n.Rank >= rank(t.size)
 }
 
+// Outlives reports whether a beacon has the label that the node last left, and a heartbeat that never came here.
+// Its sender is then cut off from the node, and not merely yet to hear of the change.
+func (t *Tree) Outlives(b *wire.Beacon) bool {
+	left := t.buried[0]
+	return b.Root == left.root && int16(b.Beat-uint16(left.beat)) > 0
+}
+
 // expiry staggers a takeover: the top of a cut-off subtree goes first, and its label follows the last heartbeat down.
 func (t *Tree) expiry() time.Duration {
 	if t.orphan {

@@ -18,11 +18,12 @@ type Place struct {
 	Offer  uint32 // the distance through its parent now, which the next heartbeat will advertise
 	Size   uint32
 	Height uint32
+	Neck   uint32 // any phone whose distance is under this is beyond a bridge that the node hangs on
 }
 
 // Place describes the node.
 func (t *Tree) Place(now time.Duration) Place {
-	p := Place{Root: t.root, Orphan: t.orphan, Offer: t.distance, Size: t.size, Height: t.height}
+	p := Place{Root: t.root, Orphan: t.orphan, Offer: t.distance, Size: t.size, Height: t.height, Neck: t.neck()}
 	if t.parent != link.None {
 		p.Offer = t.offer(t.parent)
 	}
@@ -60,7 +61,12 @@ func (t *Tree) Settled(now time.Duration) bool {
 }
 
 func (t *Tree) rooted(now time.Duration) bool {
-	return t.root || t.adrift == 0 && now < t.advancedAt+Heartbeat+t.grace()
+	return t.root || t.adrift == 0 && !t.Missed(now)
+}
+
+// Missed reports whether a heartbeat has failed to come by any link, although it has had its grace.
+func (t *Tree) Missed(now time.Duration) bool {
+	return !t.root && now >= t.advancedAt+Heartbeat+t.grace()
 }
 
 // Overdue reports whether the root's next heartbeat is late.

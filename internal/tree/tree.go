@@ -189,6 +189,8 @@ func (t *Tree) Advert(s link.Slot) wire.Advert {
 	}
 	if s == t.parent {
 		a.Flags, a.Exits = wire.Child, wire.Exits{Known: true, Sum: t.exits}
+	} else if t.children.Has(s) {
+		a.Neck = t.neck()
 	}
 	if t.orphan || t.asked.Has(s) {
 		a.Flags |= wire.Graft

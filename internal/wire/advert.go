@@ -72,7 +72,8 @@ type Advert struct {
 	Depth    uint32 // hops from the root to the farthest of them
 	Size     uint32 // phones in the sender's subtree
 	Height   uint32 // hops down to the deepest of them
-	Exits    Exits
+	Exits    Exits  // only with Child
+	Neck     uint32 // only without: one more than the distance of a bridge's upper end, if the sender is just below it
 	Flags    AdvertFlags
 	Adrift   uint8 // above zero near an ancestor that has lost its parent
 	Side
@@ -86,8 +87,11 @@ func AppendAdvert(to []byte, a *Advert) []byte {
 	for _, v := range [...]uint32{uint32(a.Clock.HeldMs), a.Beat, uint32(a.Hubs), a.Distance, a.Toll, a.Total, a.Depth, a.Size, a.Height} {
 		to = binary.AppendUvarint(to, uint64(v))
 	}
-	if a.Exits.Known {
+	switch child := a.Flags&Child != 0; {
+	case child && a.Exits.Known:
 		to = binary.AppendUvarint(to, uint64(a.Exits.Sum))
+	case !child && a.Neck != 0:
+		to = binary.AppendUvarint(to, uint64(a.Neck))
 	}
 	return to
 }
@@ -104,8 +108,12 @@ func ParseAdvert(payload []byte) (a Advert, err error) {
 	for _, field := range [...]*uint32{&a.Distance, &a.Toll, &a.Total, &a.Depth, &a.Size, &a.Height} {
 		*field = uint32(r.uvarint(MaxMeasure))
 	}
-	if len(r.rest) > 0 {
+	switch {
+	case len(r.rest) == 0:
+	case a.Flags&Child != 0:
 		a.Exits = Exits{Known: true, Sum: uint32(r.uvarint(MaxExits))}
+	default:
+		a.Neck = uint32(r.uvarint(MaxMeasure))
 	}
 	return a, r.err
 }

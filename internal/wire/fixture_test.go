@@ -104,6 +104,10 @@ func TestAdditionsToVersion1(t *testing.T) {
 	if got, err := wire.ParseAdvert(writeAdvert(advert)); err != nil || got != advert || !bytes.HasPrefix(writeAdvert(advert), payload) {
 		t.Errorf("an advert with a sum reads as %+v, %v", got, err)
 	}
+	advert.Flags, advert.Exits, advert.Neck = advert.Flags&^wire.Child, wire.Exits{}, wire.MaxMeasure
+	if got, err := wire.ParseAdvert(writeAdvert(advert)); err != nil || got != advert {
+		t.Errorf("an advert with a neck reads as %+v, %v", got, err)
+	}
 	beacon, _ := parseBeacon(fixture(t, "beacon"))
 	beacon.Newest, beacon.Bar = wire.MarkOf(sampleKeys[0]), wire.MaxBar
 	if got, err := parseBeacon(writeBeacon(beacon)); err != nil || got != beacon {
