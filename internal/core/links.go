@@ -13,6 +13,9 @@ import (
 type neighbour struct {
 	link.Health
 	greeted    bool
+	advAt time.Duration
+	advBeat uint32
+	toldCaught, toldChild bool
 	toldCircle bool
 	partial    []byte        // the start of a record that the next frame goes on with
 	gap        time.Duration // what this node has promised
@@ -121,6 +124,13 @@ func (n *Node) settle() {
 	n.reshape()
 	n.reviewCurrency()
 	for s := range n.tree.Owed().All() {
+		l := &n.links[s]
+		if slow := n.airtime(100) > kSlow; slow && l.greeted && n.tree.RoundTrip() >= kRTT && n.views.Up().Len() >= kLinks && !(kUrgent&1 != 0 && n.caughtUp.Has(s) && !l.toldCaught) && !(kUrgent&2 != 0 && n.tree.Beat() != l.advBeat) && !(kUrgent&4 != 0 && (n.tree.Parent() == s) != l.toldChild) && !(kUrgent&8 != 0 && n.tree.Bridges().Has(s)) {
+			if kCoal > 0 && n.scheduler.InRadio(s) > 0 && n.now < l.advAt+time.Second { continue }
+			if at := l.advAt+min(n.airtime(int(kSpace)), time.Second); n.now < at && (n.tree.Beat() == l.advBeat) { n.advDue = at; n.due = min(n.due, at); continue }
+		}
+		l.toldCaught, l.toldChild = n.caughtUp.Has(s), n.tree.Parent() == s
+		l.advAt, l.advBeat = n.now, n.tree.Beat()
 		advert := n.tree.Advert(s)
 		advert.Clock = n.links[s].Clock(n.now)
 		if n.caughtUp.Has(s) {

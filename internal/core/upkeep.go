@@ -23,6 +23,7 @@ const (
 // pace is the state of the node's one periodic timer.
 type pace struct {
 	nsPerByte float64
+	advDue time.Duration
 	busyTick  time.Duration
 	tickAt    time.Duration
 	tickedAt  time.Duration

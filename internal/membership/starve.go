@@ -133,6 +133,10 @@ func (v *Views) stores(mark wire.Mark) bool {
 // starvedAt is from when the beacons prove that the node's links bring it nothing, or Never.
 func (v *Views) starvedAt() time.Duration {
 	switch s := &v.starving; {
+	case kEsc == 1:
+		return link.Never
+	case kEsc == 2 && s.signsAt != 0 && s.tries < mostTries && v.up != 0 && v.tree.RoundTrip() > 500*time.Millisecond:
+		return s.signsAt + v.tree.QueueLag()
 	case s.signsAt == 0 || s.tries >= mostTries || v.up == 0:
 		return link.Never
 	case len(v.slots) <= fewSlots:

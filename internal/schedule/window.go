@@ -41,7 +41,7 @@ func (s *Scheduler) setWindows(limits radio.Limits) {
 		if c <= fresh {
 			micros = freshPackMicros
 		}
-		s.packs[c] = max(min(s.bytesPerSecond*micros/1e6, s.frameBytes), leastPackBytes)
+		s.packs[c] = max(min(s.bytesPerSecond*micros/1e6, s.frameBytes), kPack)
 	}
 }
 
@@ -76,7 +76,7 @@ func (s *Scheduler) hasAir(now time.Duration, own *outlet) bool {
 	busy := 0
 	for _, slot := range s.Order {
 		o := &s.outlets[slot]
-		if stuckAt := o.sentAt + stuckAfter; o != own && o.load() >= s.windows[fresh] && (now < stuckAt || o.unsent() > 0 && o.inRadio < s.windows[fresh]) {
+		if stuckAt := o.sentAt + s.stuckAfter(); o != own && o.load() >= s.windows[fresh] && (now < stuckAt || o.unsent() > 0 && o.inRadio < s.windows[fresh]) {
 			if busy++; busy == busyLinks {
 				s.due = min(s.due, max(stuckAt, now+stuckAfter/4))
 				return false

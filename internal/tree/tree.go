@@ -314,3 +314,5 @@ func (t *Tree) advance(now time.Duration, beat, distance uint32) {
 	t.beat, t.distance, t.advancedAt, t.graceEnds, t.stale = beat, distance, now, link.Never, false
 	t.Owe(t.up)
 }
+
+func (t *Tree) Beat() uint32 { return t.beat+t.label.Root }
