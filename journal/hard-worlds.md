@@ -78,7 +78,29 @@ The first two looked like sure gains, and were not. Commit `85c1a50` has the see
 | Twice the patience with a pull, old or fresh | 18.7 and 20.2 against 19.0 |
 | A stronger hold on the present parent where round trips are long | 9.9 to 10.3 against 10.1 |
 
-None is above the noise, so none is kept. What is left has no common cause that I could find.
+None is above the noise, so none is kept.
+
+## The gateways, a third time
+
+Seed 1800 then failed, and I counted bytes at its gateway in place of messages. Adverts were 40% of its 54 kbit/s, three a second
+each way on every link, and its round trips were 3 s. So heartbeats came late to the crowd behind it, parents and labels changed, the
+crowd called it as another piece, and it closed links that had messages queued. Each change sent more adverts. It was a collapse, and
+seeding had only eased a symptom.
+
+I had tried fewer adverts before, and seen no gain. That was two effects cancelling: it cured these few worlds and slowed every hub,
+whose turns end on an advert. Commit `a9c22d5` has the switches. The gateways are 1800, 318030, 318974 and 320572.
+
+| option | gateways: runs failed | loss over the hard set, against its control |
+| --- | --- | --- |
+| As it was | 50 of 96 | |
+| No escapes | 36 of 96 | |
+| A link counts as stuck later on a slow radio | 29 of 96 | |
+| At most one advert for each 6,000 bytes of airtime, heartbeats aside | 4 of 96 | |
+| An advert waits while its link has frames in the radio | 2 of 96 | 10.6 against 9.9, and 33.5 against 29.8 with two slots |
+| The same, only once round trips are over 0.7 s | 15 of 64 | 7.0 against 7.8 |
+| **It waits, unless it ends a turn or changes the parent** | 1 of 64 | 7.0 against 7.8, and on other draws 8.0 against 8.1 |
+
+So the gain is in this one family, with 3% less airtime elsewhere. It applies below 200 kbit/s: limits of 160 kbit/s and 1.6 Mbit/s did equally well.
 
 ## Result
 

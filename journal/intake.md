@@ -45,6 +45,10 @@ nodes showed four faults that no sweep could.
   Bookings now run out faster while no backlog is reported.
 - **A retry could be refused while its first try waited**, and was then saved. It now queues behind it.
 
+Later, on `bluetooth`, the four busiest boats still waited, which took spread p99 from 18 to 32 s on two seeds of five. I blamed the mesh's
+size, which is miscounted while labels change, and remembering it did not help. They counted as bursting, in a radio that others had booked up.
+In a large mesh, only a node's own messages now book airtime.
+
 I had feared that status which all timed out together would fill the mesh again. It did not. On 400 worlds that had waited or
 refused, with two radio draws each:
 

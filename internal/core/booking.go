@@ -44,6 +44,13 @@ func (n *Node) book(m *message.Message, copies int) time.Duration {
 	return cost
 }
 
+// bookRelayed counts only in a small mesh. In a large one it would make a busy origin wait out a lasting overload.
+func (n *Node) bookRelayed(m *message.Message) {
+	if n.now >= n.largeUntil {
+		n.book(m, relayedCopies)
+	}
+}
+
 func (n *Node) bookOwn(m *message.Message) {
 	n.burstUntil = min(max(n.burstUntil, n.now)+burstMemory*n.book(m, ownCopies), n.now+schedule.FreshFor)
 }

@@ -19,6 +19,7 @@ type neighbour struct {
 	firsts     int           // see grafting
 	wasLazy    bool          // at the last review of grafts
 	served     int           // messages that it has asked for
+	told
 	search
 
 	service
@@ -120,19 +121,7 @@ func (n *Node) settle() {
 	n.tree.SetLoad(n.now, n.load())
 	n.reshape()
 	n.reviewCurrency()
-	for s := range n.tree.Owed().All() {
-		advert := n.tree.Advert(s)
-		advert.Clock = n.links[s].Clock(n.now)
-		if n.caughtUp.Has(s) {
-			advert.Flags |= wire.CaughtUp
-		}
-		if n.toldFetching.Has(s) {
-			advert.Flags |= wire.Fetching
-		}
-		advert.Flags |= n.strainFlags()
-		var buffer [64]byte
-		n.scheduler.Control(s, wire.TypeAdvert, wire.AppendAdvert(buffer[:0], &advert))
-	}
+	n.advertise()
 	if len(n.links) > 0 {
 		n.views.Advertise(n.now)
 	}

@@ -143,7 +143,7 @@ func (n *Node) Flush(now time.Duration) time.Duration {
 	if n.working != 0 {
 		n.workOnCatchUp()
 	}
-	if n.changed {
+	if n.changed || n.tree.Owed() != 0 {
 		n.settle()
 	}
 	n.hurry()

@@ -67,7 +67,7 @@ func (n *Node) onMessage(s link.Slot, payload []byte) error {
 	}
 	if age < schedule.FreshFor {
 		n.noteFirst(s)
-		n.book(m, relayedCopies)
+		n.bookRelayed(m)
 	} else if n.eager.Has(s) {
 		n.scheduler.Pace(n.now, s, len(raw))
 	}

@@ -28,6 +28,20 @@ func TestRandomWorldsKeepEveryPromise(t *testing.T) {
 	}
 }
 
+// In each, a history crosses one phone between two crowds, on a radio that adverts could fill.
+func TestSlowGatewaysKeepUp(t *testing.T) {
+	for _, seed := range []int64{1800, 318974, 320572} {
+		err := sweep.Run(t.Context(), sweep.Options{From: seed, To: seed}, func(o sweep.Outcome) {
+			if o.Failure != nil {
+				t.Errorf("%s: %v", o.Name, o.Failure)
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 // deaf never hears its radio.
 type deaf struct{ sim.Node }
 
