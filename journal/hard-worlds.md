@@ -102,6 +102,19 @@ whose turns end on an advert. Commit `a9c22d5` has the switches. The gateways ar
 
 So the gain is in this one family, with 3% less airtime elsewhere. It applies below 200 kbit/s: limits of 160 kbit/s and 1.6 Mbit/s did equally well.
 
+The same count of bytes found one more family. In a burst of SOS on a grid (666, 11999), duplicates took 30% of the busiest radios, since an SOS was
+always pushed and was also pulled. These are on four such worlds, and on the hard set.
+
+| option | loss: the four, the set |
+| --- | --- |
+| As it was | 29.0, 9.2 |
+| Wait up to 3 s to pull | 29.9, 9.1 |
+| Announce to a link with a long queue | 23.8, 9.1 |
+| Announce an SOS that was itself pulled | 21.3, 9.0 |
+| **Announce an SOS that has waited 3 s**, to a neighbour that pulls status | 17.5, 9.0 |
+
+What is left is mostly hubs whose radios are 60 to 95% full of useful copies, and chains of one-slot and two-slot phones.
+
 ## Result
 
 At `71923ba`, seeds 400,001 to 410,000, run once, failed five times. [The docs](../docs/performance.md#random-worlds) have the

@@ -88,6 +88,9 @@ func (n *Node) forward(m *message.Message, born time.Duration, from link.Slot) {
 	if n.noteBirth(m.Key, born); n.now-born >= heldUpAfter {
 		// It is probably not news to a neighbour whose keys this node has yet to search.
 		push &= n.level
+		if fresh { // in a burst of SOS, pushes would race the pulls
+			push &^= n.pullingPeers &^ n.tree.Bridges()
+		}
 		for s := range push.All() { // a link that is far behind fetches at its own pace
 			push.Put(s, n.scheduler.Queued(s) < maxPushedBacklog)
 		}
