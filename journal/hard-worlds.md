@@ -100,6 +100,8 @@ whose turns end on an advert. Commit `a9c22d5` has the switches. The gateways ar
 | The same, only once round trips are over 0.7 s | 15 of 64 | 7.0 against 7.8 |
 | **It waits, unless it ends a turn or changes the parent** | 1 of 64 | 7.0 against 7.8, and on other draws 8.0 against 8.1 |
 
+A reviewer then found that this waited on amounts that a radio need not report. Waiting only from a whole window gives 5 of 96.
+
 So the gain is in this one family, with 3% less airtime elsewhere. It applies below 200 kbit/s: limits of 160 kbit/s and 1.6 Mbit/s did equally well.
 
 The same count of bytes found one more family. In a burst of SOS on a grid (666, 11999), duplicates took 30% of the busiest radios, since an SOS was

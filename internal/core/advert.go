@@ -40,7 +40,7 @@ func (n *Node) advertise() {
 
 // advertWaits holds an advert back while its link has frames in a very slow radio, so that one says what several
 // would have. Otherwise late heartbeats change the tree, and each change queues more adverts ahead of the next.
-// What ends a turn, or starts or stops pushes, goes at once.
+// One that ends a turn or changes the parent goes at once, and any other by the first tick after a heartbeat's time.
 func (n *Node) advertWaits(s link.Slot) bool {
 	l := &n.links[s]
 	return n.airtime(crawlBytes) > crawlTime && l.greeted && n.scheduler.InRadio(s) && n.now < l.toldAt+tree.Heartbeat &&

@@ -85,7 +85,7 @@ func (t *Tree) neck() uint32 {
 	switch parent := &t.neighbours[t.parent]; {
 	case t.bridges.Has(t.parent) && t.size >= neckSize:
 		return min(parent.Distance+1, wire.MaxMeasure)
-	case t.distance < parent.Neck+neckReach:
+	case parent.Neck <= parent.Distance && t.distance < parent.Neck+neckReach: // one below the parent is a lie
 		return parent.Neck
 	}
 	return 0

@@ -89,3 +89,17 @@ func TestChildWithoutASumIsNoBridge(t *testing.T) {
 		t.Error("it is still taken for a bridge")
 	}
 }
+
+func TestNeckIsBelievedOnlyAboveTheParent(t *testing.T) {
+	m := meshLedByFirst(t, 3)
+	m.perform([]string{"link", "a-b-c"})
+	m.run(3 * time.Second)
+	down, up := m.end(1, 2), m.end(2, 1)
+	advert := down.at.Advert(down.slot)
+	for neck, want := range map[uint32]uint32{advert.Distance: advert.Distance, advert.Distance + 1: 0, wire.MaxMeasure: 0} {
+		advert.Neck = neck
+		if up.at.Heard(m.now, up.slot, &advert, step); up.at.Place(m.now).Neck != want {
+			t.Errorf("a neck of %d became %d", neck, up.at.Place(m.now).Neck)
+		}
+	}
+}
