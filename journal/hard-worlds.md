@@ -119,5 +119,6 @@ What is left is mostly hubs whose radios are 60 to 95% full of useful copies, an
 
 ## Result
 
-At `71923ba`, seeds 400,001 to 410,000, run once, failed five times. [The docs](../docs/performance.md#random-worlds) have the
-present figure.
+At `71923ba`, seeds 400,001 to 410,000, run once, failed five times. At `0f8c505`, seeds 500,001 to 510,000, run once, failed seven
+times, none with every cap above 2. So the second and third looks made no difference that a sweep of this size can see, and the gain over
+`16dc6e6`, from one in 350 to about one in 1,400, is from the first. Seeds 1 to 2,000 pass, but I chose what to trace by which of them failed.

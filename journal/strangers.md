@@ -174,3 +174,5 @@ range, so none of these rules applied to it.
 
 Random worlds 1 to 2,600 had 7 failures before and 6 after. Phones under dangle are still surrounded often, and cost 29 slots
 each. What is left of the delay is a scan and a dial.
+
+At `0f8c505` all 25 ways ran on town seed 61. Each kept every promise and refused nothing, and the slowest SOS p99 was 5.7 s, under `tease`.
