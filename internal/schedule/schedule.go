@@ -94,7 +94,9 @@ func (s *Scheduler) Drained(slot link.Slot, bytes int) {
 func (s *Scheduler) SentAt(slot link.Slot) time.Duration { return s.outlets[slot].sentAt }
 
 // InRadio reports whether the radio holds enough of the link's frames that it must say when they leave.
-func (s *Scheduler) InRadio(slot link.Slot) bool { return s.outlets[slot].inRadio >= s.windows[pushedBacklog] }
+func (s *Scheduler) InRadio(slot link.Slot) bool {
+	return s.outlets[slot].inRadio >= s.windows[pushedBacklog]
+}
 
 // Open reports whether the link has room for control traffic that can wait.
 func (s *Scheduler) Open(slot link.Slot) bool {

@@ -61,7 +61,6 @@ func TestHeldUpMessageIsNotOvertakenByNewerOnes(t *testing.T) {
 	})
 }
 
-// A frame takes airtime at one end and then at the other, so one at a time would be half the rate.
 func TestWithdrawingAPushKeepsThePullOfTheSameMessage(t *testing.T) {
 	onEachRadio(t, func(_ *testing.T, r *rig) {
 		m := r.push(200, message.Status, fresh, 1, 1)
@@ -72,6 +71,7 @@ func TestWithdrawingAPushKeepsThePullOfTheSameMessage(t *testing.T) {
 	})
 }
 
+// A frame takes airtime at one end and then at the other, so one at a time would be half the rate.
 func TestPullsCrossABridgeOldestFirst(t *testing.T) {
 	for _, bridges := range []link.Set{0, link.Only(0)} {
 		r := newRig(t, bluetooth)
@@ -260,6 +260,19 @@ func TestRandomTraffic(t *testing.T) {
 					t.Fatalf("link %d got %v %d times", s, key, 1-left)
 				}
 			}
+		}
+	})
+}
+
+func TestInRadioCountsOnlyWhatTheRadioMustReport(t *testing.T) {
+	onEachRadio(t, func(t *testing.T, r *rig) {
+		r.Control(0, wire.TypePulse, []byte{0})
+		if r.Flush(r.now); r.InRadio(0) {
+			t.Error("one short record counts")
+		}
+		r.push(200, message.Status, fresh, 1, 1)
+		if r.Flush(r.now); !r.InRadio(0) {
+			t.Error("a full window does not")
 		}
 	})
 }
