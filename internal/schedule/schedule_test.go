@@ -71,7 +71,6 @@ func TestWithdrawingAPushKeepsThePullOfTheSameMessage(t *testing.T) {
 	})
 }
 
-// A frame takes airtime at one end and then at the other, so one at a time would be half the rate.
 func TestPullsCrossABridgeOldestFirst(t *testing.T) {
 	for _, bridges := range []link.Set{0, link.Only(0)} {
 		r := newRig(t, bluetooth)
@@ -88,6 +87,7 @@ func TestPullsCrossABridgeOldestFirst(t *testing.T) {
 	}
 }
 
+// A frame takes airtime at one end and then at the other, so one at a time would be half the rate.
 func TestLoneLinkKeepsSeveralFramesInASlowRadio(t *testing.T) {
 	r := newRig(t, bluetooth)
 	for range 20 {
