@@ -16,7 +16,7 @@ type doorman struct {
 	mu         sync.Mutex
 	open       int
 	quietSince map[net.Conn]time.Time
-	again      *time.Timer // for when the oldest has had its grace
+	waking     bool // it will look again when the oldest has had its grace
 }
 
 // admit ends each connection after its answer while the server is at the cap, so that busy clients take turns.
@@ -66,11 +66,12 @@ func (d *doorman) makeRoom() {
 	if left := grace - time.Since(d.quietSince[oldest]); left <= 0 {
 		delete(d.quietSince, oldest)
 		oldest.Close()
-	} else if d.again == nil {
-		d.again = time.AfterFunc(left, func() {
+	} else if !d.waking {
+		d.waking = true
+		time.AfterFunc(left, func() {
 			d.mu.Lock()
 			defer d.mu.Unlock()
-			d.again = nil
+			d.waking = false
 			d.makeRoom()
 		})
 	}
