@@ -65,7 +65,7 @@ failures and near misses that have more slots.
   all three of its links to the other. It now keeps its last link. With escapes off altogether the loss is the same (6.4 against 6.3).
 - **Hubs at the limit of their radio** (3139, 325973), and **one-slot phones as the only way through** (309198, 319982).
 
-The first two looked like sure gains, and were not. Commit `85c1a50` has the seeding and bridge switches.
+The first two looked like sure gains, and were not. Commit `85c1a50` has the seeding and bridge switches. Those of the last three rows were not kept.
 
 | idea | loss, against its control |
 | --- | --- |
@@ -105,7 +105,7 @@ A reviewer then found that this waited on amounts that a radio need not report. 
 So the gain is in this one family, with 3% less airtime elsewhere. It applies below 200 kbit/s: limits of 160 kbit/s and 1.6 Mbit/s did equally well.
 
 The same count of bytes found one more family. In a burst of SOS on a grid (666, 11999), duplicates took 30% of the busiest radios, since an SOS was
-always pushed and was also pulled. These are on four such worlds, and on the hard set.
+always pushed and was also pulled. These are on four such worlds, and on the hard set. Their switches were not kept.
 
 | option | loss: the four, the set |
 | --- | --- |

@@ -64,3 +64,9 @@ was far more than I had guessed. Steps of 4 took it from 18 to 35 MB, and a page
 
 A cap on connections bounds that, but makes a new fault: 256 connections that say nothing would keep an
 SOS waiting for a timeout. So followers may take only half, and at the cap the quietest connection is closed.
+
+I had assumed that the quietest connection would be an idle one. Once statuses could [wait](intake.md), every other was busy, and it was
+the newcomer, whose request had not been read yet: 67 of 600 simultaneous sends were reset. A connection now has 250 ms of grace. That alone
+would let busy clients keep their connections for ever, so at the cap each is also closed after its answer. None of the 600 is then reset,
+measured together with the limit of 96 waiting. The page sends its statuses one at a time for a like reason: six that waited took all of a
+browser's connections, and held its SOS up for 6.8 s, against 0.1 s now. Only to give them more patience would have made that 26 s.

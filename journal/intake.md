@@ -50,7 +50,7 @@ size, which is miscounted while labels change, and remembering it did not help. 
 In a large mesh, only a node's own messages now book airtime.
 
 I had feared that status which all timed out together would fill the mesh again. It did not. On 400 worlds that had waited or
-refused, with two radio draws each:
+refused, with two radio draws each, and switches that were not kept:
 
 | option | runs that refused, of 800 | loss: two slots, others |
 | --- | --- | --- |

@@ -31,4 +31,4 @@ Fringe also makes the first link between two rafts 1.4 s sooner. Slots a phone d
 - **That a neck could be believed.** A reviewer had one stranger claim a vast one. It was passed down to any depth, and took a valley from 12 slots a phone
   to 37. One that is below the parent is now ignored, which gives 11. With 5% of phones telling the worst lie that is still believed, it is 20.
 - The last two rows are nearly the same code, so the counts over 4 and 5 s are noisy. Fewer outages and a lower mean hold in both. I cannot show that
-  the tail is shorter: about 2 seeds in 100 still miss 5 s. In those, the first dial comes 1.5 s after the break, and takes two more.
+  the tail is shorter: about 3 seeds in 100 still miss 5 s. In those, the first dial comes 1.5 s after the break, and takes two more.
