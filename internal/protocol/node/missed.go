@@ -228,7 +228,6 @@ func (n *Node) reviewMissing() {
 		}
 		l.guessed = l.guessed && n.puller.Behind(s)
 		if l.missedMore && n.caughtUp.Has(s) { // or the first search might never end
-			l.missedMore = false
 			n.suspect.Put(s, true)
 			n.searched.Put(s, n.searched.Has(s) && n.current)
 		}

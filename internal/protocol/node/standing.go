@@ -29,7 +29,7 @@ type standings struct {
 // linkStanding is one link's part in that.
 type linkStanding struct {
 	standing, toldStanding wire.Standing
-	missedMore             bool // it has said so, and no search of it has been called for since
+	missedMore             bool // it has said so, and no search of it has begun since
 }
 
 func (n *Node) onStanding(s link.Slot, payload []byte) (err error) {
