@@ -71,9 +71,18 @@ func (n *Node) noteHome() {
 
 // signerFor returns the key for a send. A folder that was taken for a copy may be the original on another disk,
 // so it can still retry and amend what it sent under a key that it gave up. All else under that key is the other's.
-func (n *Node) signerFor(request node.SendRequest) ed25519.PrivateKey {
+// It fails only if the key depends on an earlier message that cannot be read.
+func (n *Node) signerFor(request node.SendRequest) (signer ed25519.PrivateKey, err error) {
 	n.copies.signedUntil = max(n.copies.signedUntil, request.UnixSeconds)
 	n.makeHome()
+	err = n.store.Try(func() { signer = n.chooseSigner(request) })
+	if len(n.store.FormerIdentities()) == 0 && !n.copies.home.Elsewhere {
+		return signer, nil
+	}
+	return signer, err
+}
+
+func (n *Node) chooseSigner(request node.SendRequest) ed25519.PrivateKey {
 	for _, former := range n.store.FormerIdentities() {
 		if _, sentHere := n.findRetried(former, request); sentHere || n.amends(former, request.Body) {
 			return former

@@ -28,6 +28,8 @@ var (
 	// ErrUnknownReceipt says that the folder is older than the application's receipt, or was wiped or
 	// damaged. Nothing is handed over until Resume has said which ids the application has.
 	ErrUnknownReceipt = inbox.ErrUnknownReceipt
+	// ErrUnreadable says that the disk cannot read part of history just now, so ask again. What stays so for a minute counts as damage.
+	ErrUnreadable = inbox.ErrUnreadable
 	// ErrInboxBusy says that another Take or Resume is under way.
 	ErrInboxBusy = inbox.ErrInboxBusy
 	// ErrClosed says that Close has been called.

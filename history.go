@@ -2,6 +2,7 @@ package floodlight
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"math"
 	"time"
@@ -55,7 +56,8 @@ type Page struct {
 }
 
 // History returns up to most messages from a cursor on, oldest first (MaxPage if most is zero or more
-// than that). It shows only what is synced, never waits, and leaves the inbox as it is.
+// than that). It shows only what is synced, never waits for news, and leaves the inbox as it is.
+// It fails with ErrUnreadable rather than leave out what the disk has not given.
 func (n *Node) History(from Cursor, most int) (Page, error) {
 	return n.page(from, most, n.store.History)
 }
@@ -72,14 +74,11 @@ func (n *Node) page(at Cursor, most int, read func(Cursor, int) ([]store.Entry, 
 	page := Page{Next: at}
 	for len(page.Entries) < most {
 		want := min(most-len(page.Entries), readStep)
-		n.mu.Lock()
-		if n.closed {
-			n.mu.Unlock()
-			return Page{}, ErrClosed
-		}
 		var entries []store.Entry
-		entries, page.Next = read(page.Next, want)
-		n.mu.Unlock()
+		from := page.Next
+		if err := n.read(func() { entries, page.Next = read(from, want) }); err != nil {
+			return Page{}, err
+		}
 		for _, e := range entries {
 			page.Entries = append(page.Entries, exportEntry(e))
 		}
@@ -100,7 +99,7 @@ func (n *Node) Wait(ctx context.Context, after Cursor) error {
 }
 
 // Follow yields history from a cursor on, and then each new message as it is synced. From End it yields
-// only new ones. It stops with an error when ctx ends or the node closes.
+// only new ones. It stops with an error when ctx ends or the node closes, and outlasts ErrUnreadable.
 //
 // Nothing is queued for a follower: it reads the store at its own pace, so a slow one holds up nobody.
 // It misses only what the node has given up meanwhile, and Entry.GivenUp says so.
@@ -124,11 +123,17 @@ func (n *Node) Follow(ctx context.Context, from Cursor) iter.Seq2[Entry, error] 
 }
 
 func (n *Node) nextPage(ctx context.Context, from Cursor) (Page, error) {
-	if err := ctx.Err(); err != nil {
-		return Page{}, err
+	for {
+		if err := ctx.Err(); err != nil {
+			return Page{}, err
+		}
+		if err := n.Wait(ctx, from); err != nil {
+			return Page{}, err
+		}
+		page, err := n.History(from, readStep)
+		if !errors.Is(err, ErrUnreadable) {
+			return page, err
+		}
+		_ = pause(ctx) // the next turn sees its end
 	}
-	if err := n.Wait(ctx, from); err != nil {
-		return Page{}, err
-	}
-	return n.History(from, readStep)
 }

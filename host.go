@@ -108,10 +108,53 @@ func (n *Node) runSyncs() {
 	}
 }
 
+// readPatience is how long a call waits for a disk that has only just begun to fail or hang.
+const readPatience = 5 * time.Second
+
+// patiently repeats a request that the disk has cut short, and waits without the lock.
+func (n *Node) patiently(ctx context.Context, request func() error) error {
+	for began := time.Now(); ; {
+		err := request()
+		if !errors.Is(err, ErrUnreadable) {
+			return err
+		}
+		n.mu.Lock()
+		brief := n.store.JustUnreadable()
+		n.mu.Unlock()
+		if !brief || time.Since(began) >= readPatience {
+			return err
+		}
+		if err := pause(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func pause(ctx context.Context) error {
+	select {
+	case <-time.After(inbox.ReadPause):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// read runs some reads of the store, until they are whole.
+func (n *Node) read(reads func()) error {
+	return n.patiently(context.Background(), func() error {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if n.closed {
+			return ErrClosed
+		}
+		return n.store.Try(reads)
+	})
+}
+
 // withRoom repeats a request for as long as the store is making room for it.
 func (n *Node) withRoom(ctx context.Context, request func() error) error {
 	for {
-		err := request()
+		err := n.patiently(ctx, request)
 		shortage, passing := errors.AsType[store.Shortage](err)
 		if !passing {
 			return err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/store"
 )
 
 // Latest returns the most recent messages, newest first, and up to most of them (MaxPage if most is zero or
@@ -109,16 +110,14 @@ func (n *Node) likelyLatest(end Cursor, most int) ([]Entry, error) {
 		message.NewKey(KindStatus, now, 0), message.NewKey(KindSOS, now, 0), message.NewKey(KindSOS, 0, 0), message.EndKey,
 	} {
 		for left := most; left > 0 && from != (message.Key{}) && err == nil; left -= readStep {
-			err = n.call(func() error {
-				entries, next := n.store.HistoryBelow(from, min(left, readStep))
-				for _, e := range entries {
-					if e.At < end {
-						found[e.At] = exportEntry(e)
-					}
+			var entries []store.Entry
+			below := from
+			err = n.read(func() { entries, from = n.store.HistoryBelow(below, min(left, readStep)) })
+			for _, e := range entries {
+				if e.At < end {
+					found[e.At] = exportEntry(e)
 				}
-				from = next
-				return nil
-			})
+			}
 		}
 	}
 	return slices.Collect(maps.Values(found)), err

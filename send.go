@@ -22,7 +22,7 @@ type saved struct {
 //
 // In a full mesh a status waits before it is saved or refused, so allow it 30 s. An SOS never waits for the mesh.
 //
-// ErrEmpty, ErrTooLong, ErrKind, ErrDiskFull, ErrClosed and *MeshFullError mean that nothing was saved.
+// ErrEmpty, ErrTooLong, ErrKind, ErrDiskFull, ErrUnreadable, ErrClosed and *MeshFullError mean that nothing was saved.
 // If ctx ends first, a status that still waits is taken back. Any other message may yet be saved: retry with the same key.
 func (n *Node) Send(ctx context.Context, kind Kind, body []byte, idempotencyKey string) (ID, error) {
 	return n.SendLimited(ctx, kind, body, idempotencyKey, WaitLimits{})
@@ -63,9 +63,13 @@ func (n *Node) trySend(ctx context.Context, kind Kind, body []byte, idempotencyK
 	begin := func() error {
 		n.lastTicket++
 		request.Ticket, request.UnixSeconds = n.lastTicket, n.turns.Date(word, n.clock())
+		signer, err := n.signerFor(request)
+		if err != nil {
+			return err
+		}
 		n.senders[request.Ticket] = answer
-		n.core.SetSigner(n.signerFor(request))
-		err := n.core.Send(n.now(), request)
+		n.core.SetSigner(signer)
+		err = n.core.Send(n.now(), request)
 		n.core.SetSigner(n.store.Identity())
 		if err != nil {
 			delete(n.senders, request.Ticket)

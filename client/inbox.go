@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -21,7 +22,7 @@ var _ floodlight.Inbox = (*Client)(nil)
 func (c *Client) Take(ctx context.Context, shown floodlight.Receipt, most int) (floodlight.Batch, error) {
 	for {
 		batch, err := c.Poll(ctx, shown, most, schema.MaxWait)
-		if err != nil || batch.Receipt != shown {
+		if !errors.Is(err, floodlight.ErrUnreadable) && (err != nil || batch.Receipt != shown) { // the node has waited a minute
 			return batch, err
 		}
 	}

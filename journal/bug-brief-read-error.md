@@ -11,4 +11,4 @@ read again every 5 s and at a start, and what is sound is appended, also in fold
 
 **What went wrong on the way.** The first version [wedged the node](bug-revived-unsynced.md), and [counted messages twice](bug-revived-counted-twice.md).
 
-**Cost.** The node can wait 5 s under its lock, once in a spell. Past that, a read that someone waits for still counts as damage until the disk recovers (`TestReadsThatFailForLongAreNoDamage`). The cure is an error from History, which all its readers must then outlast.
+**Cost.** The node could wait 5 s under its lock, and past that a read still counted as damage, until [a later fix](bug-long-read-error.md).

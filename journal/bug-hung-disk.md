@@ -8,7 +8,6 @@
 
 **Test.** `TestHungDiskHoldsNoCallUp`.
 
-**Cost.** A hand-off for each such write. A read of what is not cached still blocks, and so does a rebuild of the index.
+**Cost.** A hand-off for each such write.
 
-**Left.** `TestKnownBugHungReadHoldsItsCallUp` shows the read. To give up on it after 250 ms, as on a write, would turn every slow read into a failed one, and a write can be done without where
-a read cannot: the index says whether a message is a repeat. The cure is for the store to answer "not yet" and read beside the lock, which changes every caller. That was not attempted.
+**Left.** [Reads and other long calls](bug-long-calls-hold-the-lock.md).

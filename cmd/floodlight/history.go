@@ -102,7 +102,7 @@ func (f *historyFlags) show(cmd *cobra.Command, c *client.Client) error {
 			return err
 		}
 	}
-	if err = f.print(out, c.Between(ctx, f.bookmark, status.End)); f.follow && client.Lost(err) {
+	if err = f.print(out, c.Between(ctx, f.bookmark, status.End)); f.follow && (client.Lost(err) || isBusy(err)) {
 		err = nil // following takes up from the last line
 	}
 	if err := errors.Join(err, out.Flush()); err != nil {

@@ -49,7 +49,7 @@ func keepCallsReady(ctx context.Context, node *floodlight.Node, index *calls.Ind
 	for {
 		if keys := trusted.Keys(); keys.Name(node.Status().Identity) != "" {
 			index.SetTrust(keys)
-			_ = index.ReadAll(ctx, func(*calls.View) {}) // it fails only as the node stops
+			_ = index.ReadAll(ctx, func(*calls.View) {}) // the next turn tries again
 		}
 		select {
 		case <-ctx.Done():

@@ -547,7 +547,7 @@ components:
       description: The disk failed. Retry a send with the same Idempotency-Key.
       content: *problem
     Unavailable:
-      description: The node is stopping, or too many requests are following history.
+      description: The node is stopping, too many requests are following history, or the disk cannot read part of it just now.
       content: *problem
     DiskFull:
       description: The disk is full, and nothing was saved. Status is refused before SOS is.
@@ -769,6 +769,6 @@ components:
         code:
           type: string
           enum: [malformed, empty, bad_kind, bad_token, foreign_origin, foreign_host, forbidden, not_found, bad_method, not_trusted, not_seen,
-            unknown_receipt, inbox_busy, too_long, mesh_full, too_fast, internal, closed, too_many_viewers, disk_full]
+            unknown_receipt, inbox_busy, too_long, mesh_full, too_fast, internal, closed, too_many_viewers, unreadable, disk_full]
         error: { type: string, description: "The cause, for people." }
         retry_after_s: { type: integer }

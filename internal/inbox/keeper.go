@@ -16,6 +16,9 @@ import (
 // MaxBatch is the most messages in one hand-over, and so the most that a crash can skip.
 const MaxBatch = 256
 
+// ReadPause is the time between tries to read what the disk has not given.
+const ReadPause = 100 * time.Millisecond
+
 // Never is the time of a timer that is not set.
 const Never = link.Never
 
@@ -76,9 +79,10 @@ type Keeper struct {
 	unsynced, inSync []save
 
 	inbox    inboxState
-	unhanded bool // history may go on past the mark
-	behind   bool // the last batch was full, so the next does not wait for spacing
-	hurried  bool // the waiting Take is a Poll
+	unhanded bool          // history may go on past the mark
+	behind   bool          // the last batch was full, so the next does not wait for spacing
+	hurried  bool          // the waiting Take is a Poll
+	readAt   time.Duration // when to try history again
 	most     int
 	shown    Receipt
 	batch    Batch
@@ -160,8 +164,9 @@ func (k *Keeper) Take(shown Receipt, most int) (Gap, error) {
 	return gap, nil
 }
 
-// Hurry has the waiting Take wait only for the disk. It fails with ErrNothingNew if it then has nothing to report.
-func (k *Keeper) Hurry() { k.hurried, k.unhanded = true, true }
+// Hurry has the waiting Take wait only for the disk. It fails with ErrNothingNew if it then has nothing to report,
+// and with ErrUnreadable if it cannot tell.
+func (k *Keeper) Hurry() { k.hurried, k.unhanded, k.readAt = true, true, 0 }
 
 // missedSome reports whether the waiting application has lost a batch, and should hear so even on a
 // quiet mesh. One that shows no receipt always seems to have, so hears only when it will not wait.
@@ -209,10 +214,18 @@ func (k *Keeper) mark(to Cursor) error {
 }
 
 // claim writes the mark for the waiting Take, if there is anything to hand over.
-func (k *Keeper) claim() {
+// A batch that is short says that there is no more, so none is made from a read that was cut short.
+func (k *Keeper) claim(now time.Duration) {
 	var end Cursor
-	k.batch.Messages, end = k.store.Unhanded(k.most, k.batch.Messages[:0])
-	k.batch.GivenUp = k.store.Missed(end)
+	if err := k.store.Try(func() {
+		k.batch.Messages, end = k.store.Unhanded(k.most, k.batch.Messages[:0])
+		k.batch.GivenUp = k.store.Missed(end)
+	}); err != nil {
+		if k.readAt = now + ReadPause; k.hurried {
+			k.hand(err)
+		}
+		return
+	}
 	if k.unhanded = len(k.batch.Messages) == k.most; len(k.batch.Messages) == 0 && k.batch.GivenUp == 0 && !k.missedSome() {
 		if k.hurried {
 			k.hand(ErrNothingNew)
@@ -242,10 +255,18 @@ func (k *Keeper) hand(err error) {
 
 // Flush starts a sync if one is due, and returns when to call it again.
 func (k *Keeper) Flush(now time.Duration) time.Duration {
+	next := k.flush(now)
+	if k.inbox == waiting && now < k.readAt {
+		return min(next, k.readAt)
+	}
+	return next
+}
+
+func (k *Keeper) flush(now time.Duration) time.Duration {
 	if k.busy {
 		return Never
 	}
-	wanted := k.inbox == waiting && k.unhanded
+	wanted := k.inbox == waiting && k.unhanded && now >= k.readAt
 	if urgent := len(k.unsynced) > 0 || k.inbox == marked; !urgent {
 		if !k.dirty && !wanted {
 			return Never
@@ -255,7 +276,7 @@ func (k *Keeper) Flush(now time.Duration) time.Duration {
 		}
 	}
 	if wanted {
-		k.claim()
+		k.claim(now)
 	}
 	if !k.dirty && len(k.unsynced) == 0 && k.inbox != marked {
 		return Never

@@ -11,6 +11,9 @@ import (
 // ErrDiskFull is what a Store returns, perhaps wrapped, when it has no room for a write.
 var ErrDiskFull = errors.New("the disk is full")
 
+// ErrUnreadable says that part of history cannot be read just now. Nothing is known to be lost.
+var ErrUnreadable = errors.New("the disk cannot read part of history just now")
+
 // Cursor is a place in a node's history, which is in order of arrival. Zero is the start.
 type Cursor uint64
 
@@ -53,6 +56,11 @@ type Store interface {
 	SignsAs(origin []byte) bool
 	// Holds reports whether the store has a message's body.
 	Holds(key message.Key) bool
+	// Serves is Holds, but false while the body is known not to be readable.
+	Serves(key message.Key) bool
+	// Try runs some reads, which then wait only briefly for the disk. An error says that one has stopped short, so
+	// that its answer is not whole and a later try may do better.
+	Try(reads func()) error
 	// Find returns a held message with this id, or nil. It is asked only about keyed messages.
 	Find(id message.ID) *message.Message
 	// Losses counts the times that the store has dropped messages, or has got room back after refusing

@@ -32,20 +32,21 @@ func newEntry(m *message.Message, r record) Entry {
 func (s *Store) End() inbox.Cursor { return cursor(s.log.synced) }
 
 // History returns up to most synced messages from a cursor on, in order of arrival, and the cursor
-// after them. Any number is a valid cursor: one past the end stands for the end.
+// after them. Any number is a valid cursor: one past the end stands for the end. Like the other readers here, it stops
+// short of what cannot be read, which Try reports.
 func (s *Store) History(from inbox.Cursor, most int) (entries []Entry, next inbox.Cursor) {
 	start := min(place(from), s.log.synced)
 	next = cursor(start)
 	givenUp := 0
+	s.beginReading()
 	s.log.walk(span{start, s.log.synced}, func(r record) bool {
 		if len(entries) >= most {
 			return false
 		}
-		if r.kind == kindHole && r.From == start { // which may only be a cursor inside a record
-			if hole, ok := s.log.holeAround(start); ok {
-				s.found(hole)
-			}
-		} else if m := s.shown(r); m != nil {
+		if first := r.kind == kindHole && r.From == start; first && !s.crossesFirst(r.span) || !first && !s.crosses(r) {
+			return false
+		}
+		if m := s.shown(r); m != nil {
 			entries = append(entries, newEntry(m, r))
 			entries[len(entries)-1].GivenUp, givenUp = givenUp, 0
 		}
@@ -62,11 +63,14 @@ func (s *Store) History(from inbox.Cursor, most int) (entries []Entry, next inbo
 // which to go on. That is zero when the start has been reached.
 func (s *Store) HistoryBefore(before inbox.Cursor, most int) (entries []Entry, next inbox.Cursor) {
 	end := min(place(before), s.log.synced)
+	s.beginReading()
 	for end > logStart && len(entries) < most {
-		var some []Entry
-		some, end = s.windowBefore(end)
+		some, start := s.windowBefore(end)
 		slices.Reverse(some)
-		entries = append(entries, some...)
+		if entries = append(entries, some...); start == end {
+			break
+		}
+		end = start
 	}
 	if most > 0 && len(entries) > most {
 		return entries[:most], entries[most-1].At
@@ -74,18 +78,23 @@ func (s *Store) HistoryBefore(before inbox.Cursor, most int) (entries []Entry, n
 	return entries, cursor(end)
 }
 
-// windowBefore returns the history that starts from some earlier place up to end, and that place.
-// Records do not point backwards, so it steps back blindly and searches for the next one.
+// windowBefore returns the history that starts from some earlier place up to end, and that place, which is end itself if
+// what is before it cannot be read. Records do not point backwards, so it steps back blindly and searches for the next one.
 func (s *Store) windowBefore(end int64) (entries []Entry, start int64) {
 	guess := s.log.stepBack(end)
 	start = guess
 	s.log.walk(span{guess, s.log.synced}, func(r record) bool {
-		if r.kind == kindHole && r.From == guess && guess > s.log.segments[s.log.number(guess)].From {
-			if r.To < end {
-				start = r.To
+		blind := r.kind == kindHole && r.From == guess && guess > s.log.segments[s.log.number(guess)].From
+		switch {
+		case r.To < end && (blind || r.kind == kindHole && s.log.failureIn(r.span) != nil): // the next window deals with it
+			entries, start = nil, r.To
+		case blind && (s.known(span{guess + maxRecordBytes, end}) || !s.stopsAt(span{guess, end})):
+		case blind || !s.crosses(r):
+			entries, start = nil, end
+		default:
+			if m := s.shown(r); m != nil {
+				entries = append(entries, newEntry(m, r))
 			}
-		} else if m := s.shown(r); m != nil {
-			entries = append(entries, newEntry(m, r))
 		}
 		return r.To < end
 	})
@@ -97,7 +106,7 @@ func (s *Store) windowBefore(end int64) (entries []Entry, start int64) {
 func (s *Store) HistoryBelow(key message.Key, keys int) (entries []Entry, next message.Key) {
 	for _, next = range s.KeysBelow(key, keys, nil) {
 		if at := s.placeOf(next); at != 0 && at < s.log.synced {
-			if r, ok := s.log.recordAt(at, &s.buffer); ok && r.inHistory() {
+			if r, ok, _ := s.recordOf(at); ok && r.inHistory() {
 				entries = append(entries, newEntry(r.message(), r))
 			}
 		}
@@ -105,11 +114,8 @@ func (s *Store) HistoryBelow(key message.Key, keys int) (entries []Entry, next m
 	return entries, next
 }
 
-// shown returns the record's message if it is part of history. It reports a hole.
+// shown returns the record's message if it is part of history.
 func (s *Store) shown(r record) *message.Message {
-	if r.kind == kindHole {
-		s.found(r.span)
-	}
 	if !r.inHistory() {
 		return nil
 	}
@@ -126,6 +132,7 @@ func (s *Store) GivenUp(from, to inbox.Cursor) (count int) {
 	if s.offer.from == from && s.offer.to == to {
 		count = s.offer.withheld
 	}
+	s.beginReading()
 	for rest := (span{place(from), min(place(to), s.log.synced)}); rest.From < rest.To; {
 		g, part := s.log.part(rest)
 		if rest.From = part.To; !g.whole() {
@@ -133,7 +140,7 @@ func (s *Store) GivenUp(from, to inbox.Cursor) (count int) {
 				if (r.kind == kindGap || r.kind == kindHole) && r.To <= part.To {
 					count += r.givenUp
 				}
-				return true
+				return r.kind != kindHole || !s.stopsAt(r.span)
 			})
 		}
 	}
@@ -157,8 +164,9 @@ func (s *Store) Unhanded(most int, to []*message.Message) ([]*message.Message, i
 	if s.offer.from == from && len(s.offer.tags) == 0 { // do not read a long run of excluded messages again
 		end, withheld = max(end, s.offer.to), s.offer.withheld
 	}
+	s.beginReading()
 	s.log.walk(span{place(end), s.log.end()}, func(r record) bool {
-		if len(tags) >= most {
+		if len(tags) >= most || !s.crosses(r) {
 			return false
 		}
 		if m := s.shown(r); m != nil && !ask(s, func() bool { return s.index.excluded(m.Key.Tag) }) {

@@ -66,7 +66,7 @@ func (s *Store) FindSent(id message.ID) (m *message.Message, sentHere bool) {
 	if m = s.Find(id); m == nil {
 		return nil, false
 	}
-	r, ok := s.log.recordAt(s.placeOf(m.Key), &s.buffer)
+	r, ok, _ := s.recordOf(s.placeOf(m.Key))
 	flags, _ := r.arrival()
 	return m, ok && r.own(m, s.origin()) && flags&flagLate == 0
 }

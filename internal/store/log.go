@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"errors"
-	"io"
 	"slices"
 	"sync"
 
@@ -42,10 +41,8 @@ type logFile struct {
 	tailAt int64
 	synced int64
 
-	hasty    bool  // reads are not tried again, since their caller will come back
-	failures int   // counts the sectors that could not be read
-	readErr  error // of the latest
-	unreadTo int64 // the end of the last in the last segment
+	hasty bool // reads are not tried again, nor waited for long, since their caller will come back
+	reading
 }
 
 func (l *logFile) end() int64 { return l.tailAt + int64(len(l.tail)) }
@@ -135,34 +132,6 @@ func (l *logFile) mend(s span) {
 func (l *logFile) changeSize() {
 	if g := l.last(); l.size > l.end() {
 		_ = g.file.Truncate(l.size - 1 - g.base())
-	}
-}
-
-// readSegment fills b from a place in a segment's file. What cannot be read comes back as zeros, and
-// adds to failures: one bad sector must not stop a node.
-func (l *logFile) readSegment(g *segment, b []byte, at int64) {
-	read := func(b []byte) (int, error) {
-		file, err := l.open(g)
-		if err != nil {
-			return 0, err
-		}
-		if patient, ok := file.(patientFile); ok && l.hasty {
-			file = patient.File
-		}
-		return file.ReadAt(b, at)
-	}
-	if _, err := read(b); err == nil {
-		return
-	}
-	for len(b) > 0 {
-		sector := b[:min(int64(len(b)), sectorBytes-at%sectorBytes)]
-		n, err := read(sector)
-		if clear(sector[n:]); err != nil && !errors.Is(err, io.EOF) {
-			if l.failures, l.readErr = l.failures+1, err; g == l.last() {
-				l.unreadTo = max(l.unreadTo, g.base()+at+int64(len(sector)))
-			}
-		}
-		b, at = b[len(sector):], at+int64(len(sector))
 	}
 }
 

@@ -6,24 +6,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/internal/message"
 )
-
-func TestReadsThatFailForLongAreNoDamage(t *testing.T) {
-	all := someMessages(100)
-	_, folder, _ := lived(t, all)
-	o := new(outage)
-	s := mustOpen(t, folder, o.on(folder, logName, tiny))
-	o.left = 10 * time.Second
-	var symptom error
-	if entries, _ := s.History(0, len(all)); s.Stats().Damaged > 0 {
-		symptom = fmt.Errorf("history has %d of %d messages until they can be read again, and counts damage", len(entries), len(all))
-	}
-	knownbug.Shows(t, symptom)
-}
 
 // Its own messages leave no room for a second copy of them all.
 func TestCopyOfARunningNodeThatIsFullOfItsOwnHasThemAll(t *testing.T) {

@@ -137,7 +137,7 @@ func unreadForLong(t *testing.T, limit int64) (*memFolder, *Store, []*message.Me
 	folder, o := goOn(t, flooded(), limit, slices.Concat(own, slices.DeleteFunc(course(1, 800), isOwn))), new(outage)
 	s := openLimited(t, folder, limit, o.on(folder, "", inline()))
 	o.left = 5 * time.Minute
-	s.History(0, 1<<20)
+	writeOffUnread(s)
 	o.left = 0
 	if must(t, s.syncNow()); s.Holds(own[0].Key) {
 		t.Fatal("nothing was written off")

@@ -126,9 +126,9 @@ func (s *Store) Passed(key message.Key) bool {
 	if at == 0 || at >= s.log.synced {
 		return false
 	}
-	r, ok := s.log.recordAt(at, &s.buffer)
+	r, ok, pending := s.recordOf(at)
 	if !ok || r.message() == nil {
-		return false
+		return pending && s.syncedState.passing[key.Kind()].covers(at)
 	}
 	own, fetched := s.signed(r.message(), r)
 	return own && (fetched || s.syncedState.passing[key.Kind()].covers(at))

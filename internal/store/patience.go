@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,16 +12,19 @@ import (
 
 const retryPause = 100 * time.Millisecond
 
+// outlastFactor times the allowance is given to a file whose failure would cost more than a rebuild of the index.
+const outlastFactor = 12
+
 // patience tells a disk that is resetting from one that has lost data, by trying again. All reads share one
 // allowance of pauses, so a disk that stays bad holds the node up once. It is safe for concurrent use.
 type patience struct {
 	pause func(time.Duration)
 	most  int // pauses in one spell of failures
 
-	mu       sync.Mutex
-	used     int
-	calm     int             // rounds of upkeep since the last pause
-	hopeless map[string]bool // files that have outlasted the allowance, as one with a bad sector does
+	mu        sync.Mutex
+	used      int
+	calm      int             // rounds of upkeep since the last pause
+	outlasted map[string]bool // files that get the long allowance, as those of the memory always do
 }
 
 // insist repeats some reading of a file while it fails.
@@ -36,12 +40,21 @@ func (p *patience) insist(name string, try func() error) error {
 func (p *patience) allows(name string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.hopeless[name] || p.used >= p.most {
-		p.hopeless[name] = true
+	most := p.most
+	if p.outlasted[name] || strings.HasPrefix(name, gonePrefix) {
+		most *= outlastFactor
+	}
+	if p.used >= most {
 		return false
 	}
 	p.used, p.calm = p.used+1, 0
 	return true
+}
+
+func (p *patience) outlast(names map[string]bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.outlasted = names
 }
 
 // rest gives the allowance back after some calm rounds.

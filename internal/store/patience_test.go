@@ -25,6 +25,13 @@ func (o *outage) tick(s *Store) {
 	o.left -= time.Second
 }
 
+// writeOffUnread has a reader meet all that cannot be read, once that has lasted too long.
+func writeOffUnread(s *Store) {
+	s.unreadRounds = s.deadRounds
+	s.History(0, 1<<20)
+	s.unread = unread{}
+}
+
 func TestBriefFailureOfReadsIsNoDamage(t *testing.T) {
 	all := someMessages(300)
 	before, whole, _ := lived(t, all)
@@ -141,7 +148,7 @@ func TestMessagesThatComeBackAreCountedOnce(t *testing.T) {
 	p := newPhone(t, openLimited(t, folder, limit, o.on(folder, logName, spacious())))
 	own := p.store.ownBytes
 	o.left = time.Minute
-	p.store.History(0, len(all))
+	writeOffUnread(p.store)
 	for o.left = 0; p.store.Stats().Messages < len(all)/2; p.store.Maintain() {
 		must(t, p.store.syncNow())
 	}

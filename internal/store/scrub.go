@@ -15,11 +15,10 @@ const (
 
 // scrubber is where the store's own reading of its log has got to.
 type scrubber struct {
-	unscrubbed   span // what is left of this pass over the log
-	unreadRounds int  // for which the start of that could not be read
-	droppedSome  bool // damage has been found since the start
-	unrevived    []span
-	reviveIn     int // rounds
+	unscrubbed  span // what is left of this pass over the log
+	droppedSome bool // damage has been found since the start
+	unrevived   []span
+	reviveIn    int // rounds
 	// leeway is what this round may take back beyond the room that there is. While nothing is being thinned, only that makes
 	// room, since the old copy of a message can go once it has a new one.
 	leeway int64
@@ -33,26 +32,23 @@ func (s *Store) scrub() {
 	if s.unscrubbed.From >= s.unscrubbed.To {
 		s.unscrubbed = span{logStart, s.log.synced}
 	}
-	left, failures, unread := int64(scrubBytes), s.log.failures, false
+	left := int64(scrubBytes)
 	var holes []span
-	s.log.hasty = true
-	s.log.walkWith(s.log.readFile, span{s.unscrubbed.From, s.log.synced}, func(r record) bool {
-		if r.kind == kindHole && !s.known(r.span) {
-			if unread = s.log.failures > failures && s.unreadRounds < s.deadRounds; unread {
-				return false
+	s.beginReading()
+	_ = s.Try(func() { // the next round goes on from there
+		s.log.walkWith(s.log.readFile, span{s.unscrubbed.From, s.log.synced}, func(r record) bool {
+			if r.kind == kindHole && !s.known(r.span) {
+				if s.stopsAt(r.span) {
+					return false
+				}
+				holes = append(holes, r.span)
 			}
-			holes = append(holes, r.span)
-		}
-		if s.unscrubbed.From = r.To; r.kind != kindGap {
-			left -= r.To - r.From
-		}
-		return left > 0
+			if s.unscrubbed.From = r.To; r.kind != kindGap {
+				left -= r.To - r.From
+			}
+			return left > 0
+		})
 	})
-	if s.log.hasty = false; !unread {
-		s.unreadRounds = 0
-	} else if s.unreadRounds++; s.unreadRounds == 1 {
-		s.logger.Warn("part of the log cannot be read, and will be tried again", "cause", s.log.readErr)
-	}
 	for _, hole := range holes {
 		s.log.mend(hole)
 		s.drop(span{hole.From, max(hole.From, min(hole.To, s.log.tailAt))})

@@ -122,13 +122,17 @@ func (l *logFile) open(g *segment) (vfs.File, error) {
 		return g.file, nil
 	}
 	l.closeOldFiles(maxOpenSegments - 1)
-	err := l.folder.insist(g.name(), func() (err error) {
+	try := func() (err error) {
 		if g.file, err = l.folder.Open(g.name()); err != nil && len(l.opened) > 1 { // the process may have run out of files
 			l.closeOldFiles(len(l.opened) - 1)
 			g.file, err = l.folder.Open(g.name())
 		}
 		return err
-	})
+	}
+	err := try()
+	if err != nil && !l.hasty {
+		err = l.folder.insist(g.name(), try)
+	}
 	if err == nil {
 		l.opened = append(l.opened, g)
 	}

@@ -129,15 +129,9 @@ func (s *Store) messageAt(at int64) *message.Message {
 	if at == 0 {
 		return nil
 	}
-	r, ok := s.log.recordAt(at, &s.buffer)
-	if ok {
+	if r, ok, _ := s.recordOf(at); ok {
 		return r.message()
 	}
-	hole, ok := s.log.holeAround(at)
-	if !ok { // a failed sync has put back the entry of a damaged record, and thinning has hidden that since
-		hole = span{at, at + 1}
-	}
-	s.drop(hole)
 	return nil
 }
 

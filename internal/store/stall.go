@@ -39,16 +39,24 @@ func (s *stall) try(write func() error) error {
 		defer close(done)
 		err = write()
 	})
+	if endsWithin(done, s.wait) {
+		return err
+	}
+	s.stuck = done
+	return errStalled
+}
+
+// endsWithin waits for done to be closed, for ever if wait is zero.
+func endsWithin(done <-chan struct{}, wait time.Duration) bool {
 	var late <-chan time.Time
-	if s.wait > 0 {
-		late = time.After(s.wait)
+	if wait > 0 {
+		late = time.After(wait)
 	}
 	select {
 	case <-done:
-		return err
+		return true
 	case <-late:
-		s.stuck = done
-		return errStalled
+		return false
 	}
 }
 

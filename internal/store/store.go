@@ -118,6 +118,7 @@ type Store struct {
 	chores
 
 	scrubber
+	unread
 	ownCopies
 
 	losses  uint64
@@ -145,7 +146,7 @@ func Open(dir string, opts Options) (*Store, error) {
 
 func open(folder vfs.Folder, opts Options, t tuning) (*Store, error) {
 	s := &Store{tuning: t, clock: opts.Clock, judge: opts.Orders, logger: cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))}
-	s.folder = patientFolder{folder, &patience{pause: t.pause, most: t.retries, hopeless: map[string]bool{}}}
+	s.folder = patientFolder{folder, &patience{pause: t.pause, most: t.retries}}
 	s.log.folder, s.maxBytes, s.wake = s.folder, opts.MaxBytes, opts.Wake
 	s.log.stall = stall{background: t.background, wait: t.stallWait}
 	if s.clock == nil {
@@ -274,6 +275,7 @@ func (s *Store) Losses() uint64 { return s.losses }
 // of the log for damage, and follows the room on the disk. Losses may change.
 func (s *Store) Maintain() {
 	s.sealIdle()
+	s.reviewUnread()
 	if s.syncRounds++; (!s.syncing || s.syncRounds < 2) && !s.log.stalled() { // or else a read may hang too
 		s.scrub()
 	}

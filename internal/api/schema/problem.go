@@ -36,6 +36,7 @@ var causes = []struct {
 	{floodlight.ErrInboxBusy, http.StatusConflict, "inbox_busy"},
 	{floodlight.ErrDiskFull, http.StatusInsufficientStorage, "disk_full"},
 	{floodlight.ErrClosed, http.StatusServiceUnavailable, "closed"},
+	{floodlight.ErrUnreadable, http.StatusServiceUnavailable, "unreadable"},
 }
 
 // FromError makes the answer for an error.

@@ -236,6 +236,15 @@ func (d *Disk) Exclude(ids []message.ID, afresh bool) error {
 	return nil
 }
 
+// Serves is Holds, since no read of this disk fails.
+func (d *Disk) Serves(key message.Key) bool { return d.Holds(key) }
+
+// Try runs the reads.
+func (d *Disk) Try(reads func()) error {
+	reads()
+	return nil
+}
+
 // Unhanded appends up to most messages of history from the mark on, and returns the cursor after them.
 func (d *Disk) Unhanded(most int, to []*message.Message) ([]*message.Message, inbox.Cursor) {
 	d.file()

@@ -16,7 +16,7 @@ import (
 // Reconciliation compares the first three together, so that it finds only what is news.
 
 // holds reports whether the node can serve a message.
-func (n *Node) holds(key message.Key) bool { return n.cfg.Store.Holds(key) || n.inMemory(key) != nil }
+func (n *Node) holds(key message.Key) bool { return n.cfg.Store.Serves(key) || n.inMemory(key) != nil }
 
 func (n *Node) inMemory(key message.Key) *message.Message {
 	return cmp.Or(n.spill.get(key), n.carried[key])

@@ -1,0 +1,261 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"floodlight.example/floodlight/internal/inbox"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/store/storetest"
+	"floodlight.example/floodlight/internal/store/vfs"
+)
+
+// readers each go through all of history, and count what they get.
+var readers = map[string]func(s *Store, all []*message.Message) int{
+	"history": func(s *Store, all []*message.Message) int {
+		entries, _ := s.History(0, len(all))
+		return len(entries)
+	},
+	"backwards": func(s *Store, all []*message.Message) int {
+		entries, _ := s.HistoryBefore(s.End(), len(all))
+		return len(entries)
+	},
+	"by key": func(s *Store, all []*message.Message) int {
+		entries, _ := s.HistoryBelow(message.EndKey, len(all))
+		return len(entries)
+	},
+	"inbox": func(s *Store, all []*message.Message) int {
+		got, _ := s.Unhanded(len(all), nil)
+		return len(got)
+	},
+	"get": func(s *Store, all []*message.Message) int {
+		return len(slices.DeleteFunc(slices.Clone(all), func(m *message.Message) bool { return s.Get(m.Key) == nil }))
+	},
+}
+
+// stored is a closed folder with some messages that are not handed over.
+func stored(t *testing.T, all []*message.Message) *memFolder {
+	folder := newMemFolder()
+	p := newPhone(t, mustOpen(t, folder, tiny))
+	p.receive(all...)
+	p.flush()
+	must(t, p.store.Close())
+	return folder
+}
+
+func TestReadsThatFailForLongAreNoDamage(t *testing.T) {
+	all := someMessages(300)
+	whole := stored(t, all)
+	for name, read := range readers {
+		folder, o := whole.copied(), new(outage)
+		s := mustOpen(t, folder, o.on(folder, logName, tiny))
+		for range 3 { // each spell has its own minute
+			for o.left = 50 * time.Second; o.left > 0; o.tick(s) {
+				before := o.left
+				if err := s.Try(func() { read(s, all) }); !errors.Is(err, inbox.ErrUnreadable) || o.left != before {
+					t.Fatalf("%s: it gives %v after %v", name, err, before-o.left)
+				}
+			}
+			s.Maintain()
+			if got := read(s, all); got != len(all) || s.Stats().Damaged > 0 || s.Losses() > 0 {
+				t.Fatalf("%s: it then gets %d messages, and %+v", name, got, s.Stats())
+			}
+		}
+	}
+}
+
+// Reads fail for a moment, at each step of a reader in turn.
+func TestNoReaderPassesOverAFailedRead(t *testing.T) {
+	all := course(1, 800)
+	for _, limit := range []int64{0, 200 << 10} {
+		folder, o := goOn(t, flooded(), limit, all), new(outage)
+		s := openLimited(t, folder, limit, o.on(folder, "", inline()))
+		s.mark.Cursor, folder.opensWork = 0, true
+		for name, read := range readers {
+			want, reads, failAt := 0, 0, -100
+			folder.fault = func(name string) bool {
+				if _, segment := segmentNamed(name, 0); !segment {
+					return false
+				}
+				reads++
+				return failAt <= reads && reads < failAt+3
+			}
+			want = read(s, all)
+			for failAt = min(reads, 60); failAt > 0; failAt-- {
+				reads, s.offer = 0, offer{}
+				got := 0
+				if err := s.Try(func() { got = read(s, all) }); err == nil && got != want || s.Stats().Damaged > 0 {
+					t.Fatalf("%s, failing at read %d: %d messages of %d, and %+v", name, failAt, got, want, s.Stats())
+				}
+			}
+		}
+	}
+}
+
+func TestDeadSectorsHoldReadersUpOnlyOnce(t *testing.T) {
+	all := someMessages(300)
+	whole := stored(t, all)
+	for name, read := range readers {
+		folder := whole.copied()
+		s := mustOpen(t, folder, new(outage).on(folder, logName, tiny))
+		folder.badSector = 9
+		rounds, got := 0, 0
+		for ; s.Try(func() { got = read(s, all) }) != nil; rounds++ {
+			if s.Maintain(); rounds > s.deadRounds {
+				t.Fatalf("%s: it never gets past", name)
+			}
+		}
+		if rounds < s.deadRounds-1 || got != s.Stats().Messages || got < len(all)-30 || s.Stats().Damaged != 1 {
+			t.Fatalf("%s: %d messages after %d rounds, and %+v", name, got, rounds, s.Stats())
+		}
+		for range 2 * deadCalm {
+			s.Maintain()
+			must(t, s.Try(func() { read(s, all) }))
+		}
+		if s.writesOff() {
+			t.Errorf("%s: the next brief failure would count as damage", name)
+		}
+	}
+}
+
+func TestInboxWaitsForWhatItCannotRead(t *testing.T) {
+	all := someMessages(200)
+	folder, o := stored(t, all), new(outage)
+	p := newPhone(t, mustOpen(t, folder, o.on(folder, logName, tiny)))
+	o.left = time.Minute
+	_, err := p.keeper.Take(p.receipt, inbox.MaxBatch)
+	must(t, err)
+	if next := p.keeper.Flush(0); p.sync != nil || next != inbox.ReadPause {
+		t.Fatalf("it makes a batch of what is behind the failure, or is due at %v", next)
+	}
+	o.left = 0
+	p.keeper.Flush(inbox.ReadPause)
+	if p.flush(); len(p.handed) != len(all) {
+		t.Fatalf("%d messages are handed over", len(p.handed))
+	}
+}
+
+func TestMessageThatCannotBeReadIsKeptButNotOffered(t *testing.T) {
+	all := someMessages(200)
+	folder, o := stored(t, all), new(outage)
+	s, key := mustOpen(t, folder, o.on(folder, logName, tiny)), all[0].Key
+	o.left = 20 * time.Second
+	got := s.Get(key)
+	if s.Maintain(); got != nil || s.Serves(key) || !s.Holds(key) {
+		t.Fatalf("it serves: %t, and holds: %t", s.Serves(key), s.Holds(key))
+	}
+	o.left = 0
+	if s.Maintain(); !s.Serves(key) || s.Get(key) == nil {
+		t.Fatal("it is not served again")
+	}
+}
+
+// The index, or the memory of a full folder, fails too, and cannot be done without.
+func TestFailureOfEveryReadCostsOnlyTime(t *testing.T) {
+	all := course(1, 800)
+	for limit, pages := range map[int64]int{0: 3, 200 << 10: 100} {
+		folder, o, tune := goOn(t, flooded(), limit, all), new(outage), inline()
+		tune.pageBytes, tune.cachePages = tiny.pageBytes, pages
+		s := openLimited(t, folder, limit, o.on(folder, "", tune))
+		before, mark := s.Stats(), s.Mark()
+		o.left = 40 * time.Second
+		for _, m := range slices.Concat(all, course(2, 50)) {
+			if s.Has(m.Key) {
+				continue
+			}
+			must(t, s.Append(m))
+			before.Messages++
+			break
+		}
+		if after := s.Stats(); o.left > 0 || after.Damaged > 0 || after.Messages != before.Messages || after.GivenUp != before.GivenUp || s.Mark() != mark {
+			t.Errorf("it had %+v, and with %v to go %+v", before, o.left, after)
+		}
+	}
+}
+
+// sluggish is a real folder in which reads of some files take a time.
+type sluggish struct {
+	vfs.Folder
+	prefix string
+	delay  atomic.Int64
+}
+
+func (d *sluggish) Open(name string) (vfs.File, error) {
+	f, err := d.Folder.Open(name)
+	if !strings.HasPrefix(name, d.prefix) {
+		return f, err
+	}
+	return sluggishFile{f, d}, err
+}
+
+type sluggishFile struct {
+	vfs.File
+	folder *sluggish
+}
+
+func (f sluggishFile) ReadAt(b []byte, at int64) (int, error) {
+	time.Sleep(time.Duration(f.folder.delay.Load()))
+	return f.File.ReadAt(b, at)
+}
+
+// onSluggishDisk runs a test on a store whose messages are not in memory.
+func onSluggishDisk(t *testing.T, prefix string, all []*message.Message, test func(*testing.T, *Store, *sluggish)) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		folder, tune := &sluggish{Folder: mustLock(t, dir), prefix: prefix}, defaultTuning
+		tune.tailBytes, tune.pageBytes, tune.cachePages = tiny.tailBytes, tiny.pageBytes, tiny.cachePages
+		s, err := open(folder, Options{}, tune)
+		must(t, err)
+		for _, m := range all {
+			must(t, s.Append(m))
+		}
+		must(t, s.syncNow())
+		test(t, s, folder)
+		must(t, s.Close())
+	})
+}
+
+// The node holds its lock through every call on the store.
+func TestHungReadOfTheLogHoldsNoCallUp(t *testing.T) {
+	const hang = 3 * time.Minute
+	all := someMessages(400)
+	onSluggishDisk(t, logName, all[:200], func(t *testing.T, s *Store, folder *sluggish) {
+		folder.delay.Store(int64(hang))
+		var held time.Duration
+		for _, m := range all[200:] {
+			began := time.Now()
+			s.Get(all[0].Key)
+			_ = s.Try(func() { s.History(0, 10) })
+			s.Maintain()
+			must(t, s.Append(m))
+			held += time.Since(began)
+			must(t, s.syncNow())
+			folder.delay.Store(0)
+			time.Sleep(time.Second)
+		}
+		if storetest.CheckSet(t, s, all); held > time.Second || s.Stats().Damaged > 0 {
+			t.Errorf("the calls took %v, and %+v", held, s.Stats())
+		}
+	})
+}
+
+func TestReaderThatComesBackToASlowDiskGetsAll(t *testing.T) {
+	all := someMessages(600)
+	onSluggishDisk(t, logName, all, func(t *testing.T, s *Store, folder *sluggish) {
+		folder.delay.Store(int64(3 * time.Second))
+		got := 0
+		for began := time.Now(); s.Try(func() { got = readers["history"](s, all) }) != nil; time.Sleep(time.Second) {
+			if s.Maintain(); time.Since(began) > time.Minute {
+				t.Fatal("it gets nowhere")
+			}
+		}
+		if time.Sleep(time.Minute); got != len(all) || s.Stats().Damaged > 0 {
+			t.Errorf("%d messages, and %+v", got, s.Stats())
+		}
+	})
+}
