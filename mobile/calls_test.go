@@ -3,9 +3,11 @@ package mobile
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"floodlight.example/floodlight/internal/calls"
 	"floodlight.example/floodlight/radio/inproc"
 )
 
@@ -72,5 +74,28 @@ func TestPagesSkipNoCallHoweverOftenItChanges(t *testing.T) {
 	}
 	if paged[0] != ids[0] || !slices.Contains(paged, ids[1]) || !slices.Contains(paged, ids[2]) {
 		t.Errorf("the pages have %v of %v", paged, ids)
+	}
+}
+
+func TestAnUpdateAloneStandsInForItsCall(t *testing.T) {
+	n, desk := must(Open(NewConfig(t.TempDir()))), must(Open(NewConfig(t.TempDir())))
+	defer n.Close()
+	defer desk.Close()
+	id := must(n.CallForHelp(&Draft{Text: "12 Mill Lane", Name: "Ana", People: 3, At: NewPosition(1, 2), AtTime: 1e9, ForOther: true}, ""))
+	update := func(draft *Draft) []byte {
+		must(n.Answer(must(n.Call(id)), ActUpdate, draft))
+		return must(n.Newest(End, 1)).Get(0).Body
+	}
+	update(NewDraft("In the loft"))
+	must(desk.Send(KindSOS, update(&Draft{Text: "Water is rising", People: 4}), ""))
+	c := must(desk.Call(id))
+	if c.First.Text != "12 Mill Lane\nIn the loft" || c.Name != "Ana" || c.People != 4 || c.At.Lon != 2 || c.AtTime != 1e9 || !c.ForOther {
+		t.Errorf("the desk sees %+v, begun by %+v", c, c.First)
+	}
+	for _, length := range []int{1500, 1800, 1850} {
+		body := calls.Parse(update(&Draft{Text: strings.Repeat("é", length/2), Moved: true}))
+		if body.CallS != must(n.Call(id)).First.Sent || body.At != nil || len(body.Text) != length {
+			t.Errorf("an update of %d bytes is %+v", length, body)
+		}
 	}
 }

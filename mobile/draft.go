@@ -45,13 +45,14 @@ func (n *Node) CallForHelp(draft *Draft, idempotencyKey string) (Result, error) 
 		return noText, malformed(err)
 	}
 	if body == (calls.Body{}) {
-		body.Text = "SOS"
+		body.Text = calls.BlankCall
 	}
 	return n.Send(KindSOS, body.Encode(), idempotencyKey)
 }
 
 // Answer says something about a call, and returns the id of that message. Give the Call as the user saw it: an
 // ActResolved or ActClose does not count against news that came later. The draft may be left out.
+// An ActUpdate also repeats the call, for phones that have given up its earlier messages.
 func (n *Node) Answer(call *Call, act string, draft *Draft) (Result, error) {
 	body, err := draft.body()
 	switch {
@@ -69,7 +70,12 @@ func (n *Node) Answer(call *Call, act string, draft *Draft) (Result, error) {
 	if act == ActReopen {
 		body.Act, body.Reopen = calls.Withdraw, true
 	}
-	if err := n.read(func(v *calls.View) { body.Seq = max(time.Now().UnixMilli(), v.NextSeq(call.id, "")) }); err != nil {
+	if err := n.read(func(v *calls.View) {
+		body.Seq = max(time.Now().UnixMilli(), v.NextSeq(call.id, ""))
+		if now, held := v.Call(call.id, 0); held && now.First.Own && body.Act == calls.Update {
+			body = now.Repeating(body)
+		}
+	}); err != nil {
 		return noText, err
 	}
 	return n.Send(KindSOS, body.Encode(), "")
