@@ -149,6 +149,9 @@ func (p *process) kill() {
 func TestCommandLineMistakes(t *testing.T) {
 	u := newUser(t)
 	u.fails(exitUsage, "unknown command", "sned")
+	for _, group := range []string{"notice", "trust", "exercise", "scenario"} {
+		u.fails(exitUsage, "unknown command", group, "delete", "it")
+	}
 	u.fails(exitUsage, "unknown flag", "status", "--jsno")
 	u.fails(exitUsage, "none of the others", "send", "--sos", "--kind", "status", "x")
 	u.fails(exitUsage, "add --sos", "send", "sos", "on the roof")

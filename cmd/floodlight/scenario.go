@@ -16,8 +16,6 @@ func newScenarioCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "scenario",
 		Short: "Make and check scenarios for sim and drill",
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(newScenarioNewCommand(), newScenarioPresetsCommand(), newScenarioRandomCommand(), newScenarioCheckCommand(), newScenarioSweepCommand())
 	return cmd
