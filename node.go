@@ -105,6 +105,7 @@ func Open(cfg Config) (*Node, error) {
 	n.logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	n.folder, n.runs = n.store.Name(), n.store.BeginRun()
 	n.watchForCopies(cfg.Dir)
+	n.recallTurns()
 	makePrivate(cfg.Dir)
 	if err := n.start(cfg.Dir); err != nil {
 		return nil, errors.Join(err, n.store.Close())

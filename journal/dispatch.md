@@ -59,7 +59,7 @@ A message's time is whole seconds, so two updates with no `seq` were ordered by 
 | The second word waits for the next second | No: an SOS never waits, and 20 updates would take 20 s. |
 | The node dates it a second after the first | Chosen. The time is not part of the id, and older nodes read it rightly too. |
 
-A burst runs ahead of the clock by a second a word, for at most ten minutes. The node remembers this only in memory, so a restart within that time can still misorder.
+A burst runs ahead of the clock by a second a word, for at most ten minutes. A start [reads those words again](bug-restart-misorders-words.md).
 
 ## A program with no device
 

@@ -20,6 +20,9 @@ const Mark = 0x1e
 // mostAhead bounds how far a message is dated ahead of the clock.
 const mostAhead = 10 * time.Minute
 
+// MostLead is the most that one is ever ahead.
+const MostLead = mostAhead + time.Second
+
 type subject struct{ call, topic string }
 
 // Word is what a body says of its turn. It is zero for one that is no reply or notice.
@@ -47,7 +50,7 @@ func (w Word) Lead() time.Duration {
 	if w.subject == (subject{}) || w.seq != 0 {
 		return 0
 	}
-	return mostAhead + time.Second
+	return MostLead
 }
 
 // Keeper remembers a node's words until its clock has passed them. The zero Keeper is ready.
@@ -62,19 +65,25 @@ func (k *Keeper) Date(w Word, now time.Time) int64 {
 	if w.subject == (subject{}) {
 		return date
 	}
-	limit := now.Add(mostAhead).UnixMilli()
-	if k.last == nil {
-		k.last = map[subject]int64{}
-	} else if k.swept != date {
+	if k.swept != date {
 		k.swept = date
-		maps.DeleteFunc(k.last, func(_ subject, last int64) bool { return last < 1000*date || last > limit })
+		maps.DeleteFunc(k.last, func(_ subject, last int64) bool { return last < 1000*date || last > limit(now) })
 	}
-	last, spoke := k.last[w.subject]
-	if spoke && w.seq == 0 {
+	if last, spoke := k.last[w.subject]; spoke && w.seq == 0 {
 		date = max(date, last/1000+1)
 	}
-	if seq := cmp.Or(w.seq, 1000*date); seq <= limit {
-		k.last[w.subject] = max(last, seq)
-	}
+	k.Note(w, date, now)
 	return date
 }
+
+// Note remembers a word that the node has sent with a date.
+func (k *Keeper) Note(w Word, date int64, now time.Time) {
+	if k.last == nil {
+		k.last = map[subject]int64{}
+	}
+	if seq := cmp.Or(w.seq, 1000*date); w.subject != (subject{}) && seq <= limit(now) {
+		k.last[w.subject] = max(k.last[w.subject], seq)
+	}
+}
+
+func limit(now time.Time) int64 { return now.Add(mostAhead).UnixMilli() }
