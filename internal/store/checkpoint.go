@@ -57,7 +57,11 @@ type checkpointer struct {
 
 func (s *Store) ending(at int64) uint32 {
 	b := s.buffer[:min(maxRecordBytes, at)]
-	s.log.read(b, at-int64(len(b)))
+	if read := func() { s.log.read(b, at-int64(len(b))) }; s.started {
+		_ = s.Try(read) // the next start then passes this checkpoint over
+	} else {
+		read()
+	}
 	return crc32.Checksum(b, castagnoli)
 }
 
