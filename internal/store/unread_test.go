@@ -77,7 +77,7 @@ func TestNoReaderPassesOverAFailedRead(t *testing.T) {
 		s := openLimited(t, folder, limit, o.on(folder, "", inline()))
 		s.mark.Cursor, folder.opensWork = 0, true
 		for name, read := range readers {
-			want, reads, failAt := 0, 0, -100
+			reads, failAt := 0, -100
 			folder.fault = func(name string) bool {
 				if _, segment := segmentNamed(name, 0); !segment {
 					return false
@@ -85,7 +85,7 @@ func TestNoReaderPassesOverAFailedRead(t *testing.T) {
 				reads++
 				return failAt <= reads && reads < failAt+3
 			}
-			want = read(s, all)
+			want := read(s, all)
 			for failAt = min(reads, 60); failAt > 0; failAt-- {
 				reads, s.offer = 0, offer{}
 				got := 0
