@@ -1,10 +1,16 @@
 # An all-clear from a fast clock withdrew the order that followed it
 
-**Found by** a model tester, attacking [the fix for chains](bug-cap-order-outlasts-end.md), which widened it. The all-clear was dated 10 minutes fast, and read after a new order that referred to it. Nothing was left in force.
+**Found by** a model tester, attacking [the fix for chains](bug-cap-order-outlasts-end.md), which widened it. The all-clear was dated 10 minutes fast. It ended a new order that referred to it, or took its areas out of one that referred only to the first alert.
 
-**Cause.** The order was taken for an earlier alert of the chain, by its time. The guard against that held only for a second reading.
+**Cause.** Alerts of one chain were ordered by their dates alone.
 
-**Fix.** An alert records its time with each one that it refers to. That one then counts as no later.
+**Fix.** [References decide](bug-cap-other-branch-ends-order.md) wherever there are any. If neither alert refers to the other, one ends the other only if the dates, the order of first reading and the desk's clock all agree, and it is an end
+or about the same event (`internal/capxml/rival.go`). Otherwise both stand, and the command fails with the cause.
 
-**Test.** `TestAFastClocksAlertEndsNoneThatRefersToIt`. **Cost.** 13 bytes in such a record. Alerts of which neither refers to the other are still told apart by their clocks, so a fast all-clear takes its areas out of a later order that does not refer to it.
-Before the fix for chains it did so only if it named all of them. `TestAFastClocksAllClearLeavesALaterOrderThatDoesNotReferToIt` is expected to fail.
+**Weighed.** No clocks at all. Every alert of a sender that names only its first would then fail, and its all-clears would lift nothing, which all releases have done in plain use.
+
+**What has no fix.** A fast alert that is also read after the later one, once its date has passed. The desk then has just what it has from a right clock, read in order.
+
+**Tests.** `TestAFastClocksAlertEndsNoneThatRefersToIt`, `TestAFastClocksAllClearLeavesALaterOrderThatDoesNotReferToIt`, `TestSequencesThatReferOnlyToTheFirstAlert`.
+
+**Cost.** Such a sender's alerts used to come to the same in any order. Read out of order, an outdated one now stands, with exit code 1: that is the very input of this bug. So it does if an update changes its `event`.

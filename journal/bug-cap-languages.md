@@ -11,6 +11,6 @@ from another place: the first case still ends both, with a note, and the second 
 
 **Tried first.** Pairing names by their order, on paper. Lists that are sorted in each language would take the wrong county out of an order. Keeping each geocode as text took 165 MB for a bad alert, so only a sum is kept.
 
-**Test.** `TestSequencesComeToTheSameInAnyOrder`, `TestAnAreaThatEndsInOneLanguageOfTwoIsAFailure`. Expected to fail: `TestACancellationEndsAnAreaInEveryLanguage`, `TestACancellationLeavesAnAreaThatOnlyAnotherLanguageNames`.
+**Test.** `TestSequencesComeToTheSameInAnyOrder`, `TestAnAreaThatEndsInOneLanguageOfTwoIsAFailure`. The rest is in [a later fix](bug-cap-translated-area.md).
 
 **Cost.** None.

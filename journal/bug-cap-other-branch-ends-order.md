@@ -1,10 +1,20 @@
-# An update on another branch ended an order to evacuate
+# An alert ended an order that it did not follow
 
 **Found by** a model tester, attacking [the fix for chains](bug-cap-order-outlasts-end.md), which caused it. A flood warning split into an evacuation and a notice to boil water. When that was widened to the evacuated area, the order went.
+A first fix left it so for an order that had ended in part. A seeded model then found more of the kind: a fast clock's Update that was read after its successor, and a Cancel for an area
+that an update had dropped, read before the alert that named it. Another model tester found that a second reading did not apply a spare desk's Cancel.
 
-**Cause.** Every earlier alert with the same first one was taken for an earlier edition.
+**Cause.** A desk remembered only the first alert of each chain, and noted on each alert where it had ended. It guessed the rest from times, and each order of reading had a rule of its own.
 
-**Fix.** Unless the new alert refers to that first one, the other must already have ended in part. Only so can an earlier edition still be standing.
+**Fix.** Each alert leaves one record: its references, areas, events, and when it was read. What has ended is worked out afresh from the records (`internal/capxml/chain.go`), so for references no clock and no order of
+reading counts. Clocks are left only [for senders that name their first alert alone](bug-cap-fast-end-kills-order.md). An end "in other words" waits until every alert before it has been read.
+Notes of an earlier release are read as records (`earlier.go`).
 
-**Test.** `TestAnUpdateLeavesAnOrderOnAnotherBranchOfItsChain`. **Cost.** None. An order on another branch that has itself ended in part is still taken for an earlier edition:
-`TestAnUpdateLeavesAnOrderOnAnotherBranchThatHasEndedInPart` is expected to fail. Left to try: remember each alert's parents, and not only its first.
+**Weighed.** A message for each reference, under the earlier alert's topic, needs no scan of all records, but a weather alert has up to 200.
+
+**Tests.** `TestNoticesAreThoseOfAPlainModel` (400 stories of branches, areas, clocks, cut sends and orders of reading; 5,000 passed once), `TestAnUpdateLeavesAnOrderOnAnotherBranchThatHasEndedInPart`,
+`TestAnUpdateAboutAnotherEventLeavesAnOrderThatItDoesNotReferTo`, `TestReadingAgainEndsWhatDesksThatWereCutOffLeftStanding`, three rows of `TestSequencesComeToTheSameInAnyOrder`, and `TestAlertsFollowWhatAnEarlierReleaseNoted`.
+
+**Cost.** One more message and topic for each alert, and none for traces. Each `notice cap` reads all of the office's records, which took 2 s for 20,000. A desk of an earlier release does not read them, so it may send an area that a newer desk has seen ended.
+A Cancel that words its area otherwise, in a chain whose start the desk never got, now fails and ends nothing. For alerts that an earlier release relayed, only the chain's first is known:
+with the old program reading a part of each story, 3 of 2,400 still lost an order, all with branches and read out of order.

@@ -8,11 +8,11 @@
 
 **Fix.** It also remembers which names share a geocode or outline, and an end in one language counts in each. A name that also stands for a place which goes on stays.
 
-**What has no fix.** With no geocode or outline, "Ash" in English beside "Fresno" in Spanish is the same document as "Ash" beside "Abedul", but for a name. One must end wholly and the
-other must not, so any rule fails one of them, short of a dictionary. For a list, giving the Spanish block the English names that remain was weighed, and would lose an order where the blocks are for different places.
-That case still exits with 1.
+**With no geocode or outline,** "Ash" in English beside "Fresno" in Spanish is the same document as "Ash" beside "Abedul", but for a name. One must end wholly and the
+other must not, so any rule fails one of them, short of a dictionary. A Cancel for Ash used to end both, with exit code 0, and so could lose an order. Now only the names that it gives end, and the command exits with 1 and says why.
+For a list, giving the Spanish block the English names that remain was weighed, and would lose an order where the blocks are for different places.
 
-**Test.** `TestSequencesComeToTheSameInAnyOrder` (the rows on coded areas), `TestTheMostTranslatedAreasFitAMessage`. Expected to fail, both without geocodes:
-`TestACancellationEndsAnAreaInEveryLanguage`, `TestACancellationLeavesAnAreaThatOnlyAnotherLanguageNames`.
+**Test.** `TestSequencesComeToTheSameInAnyOrder` (the rows on coded areas), `TestTheMostTranslatedAreasFitAMessage`, `TestACancellationLeavesAnAreaThatOnlyAnotherLanguageNames`. Expected to fail:
+`TestACancellationEndsAnAreaInEveryLanguage`.
 
-**Cost.** 10 bytes in each message of a notice for each area whose name is translated, within 1,300 for all its areas.
+**Cost.** 10 bytes in each message of a notice for each area whose name is translated, within 1,300 for all its areas. A true translation with no geocode stands after a Cancel in one language, until it is withdrawn by hand.

@@ -97,7 +97,7 @@ func TestCAPAlertsComeToTheSameInAnyOrder(t *testing.T) {
 	}
 	alerts := []string{1: alert(1, "Alert"), 2: alert(2, "Update", 1), 3: alert(3, "Update", 2), 4: alert(4, "Cancel", 3), 5: alert(5, "Update", 1, 2), 6: alert(6, "Cancel", 1), 7: alert(7, "Update", 3)}
 	for order, want := range map[string]string{
-		"123": "Edition 3", "21": "Edition 2", "11221": "Edition 2", "1232": "Edition 3", "521": "Edition 5", "1234": "withdrawn", "12341": "withdrawn", "61": "never sent", "162": "withdrawn",
+		"123": "Edition 3", "21": "Edition 2", "11221": "Edition 2", "1232": "Edition 3", "521": "Edition 5", "1234": "withdrawn", "12341": "withdrawn", "61": "never sent", "126": "withdrawn",
 		"12371237": "Edition 7", "312": "Edition 3",
 	} {
 		t.Run(order, func(t *testing.T) {
@@ -116,6 +116,14 @@ func TestCAPAlertsComeToTheSameInAnyOrder(t *testing.T) {
 				t.Errorf("the notice is %.40q with the withdrawal %+v, want %s", n.Text, n.Withdrawal, want)
 			}
 		})
+	}
+	// The Cancel may be from a fast clock, and only about the first edition.
+	u := newCounty(t)
+	u.run("notice", "cap", u.write("alert.xml", alerts[1]))
+	u.run("notice", "cap", u.write("alert.xml", alerts[6]))
+	_, cause := u.exits(exitFailed, "notice", "cap", u.write("alert.xml", alerts[2]))
+	if n := u.notices()[0]; n.Withdrawal != nil || !strings.HasPrefix(n.Text, "Edition 2") || !strings.Contains(cause, "which came last") {
+		t.Errorf("%s: the notice is %.40q with the withdrawal %+v", cause, n.Text, n.Withdrawal)
 	}
 }
 

@@ -148,24 +148,43 @@ func (all blocks) areasByLanguage() (sets []set) {
 type coverage struct {
 	areas []set // in each language
 	twins twins
+	// unpaired has each language's names for the areas with no geocode or outline, if they differ. They may be other places.
+	unpaired []set
 }
 
 func (all blocks) coverage() coverage {
-	areas := all.areasByLanguage()
-	return coverage{areas, all.twins(areas)}
+	c := coverage{areas: all.areasByLanguage()}
+	c.twins, c.unpaired = all.twins(c.areas)
+	return c
 }
 
 // names is all that its areas go by.
-func (c coverage) names() []set { return slices.Concat(c.areas, slices.Concat(c.twins...)) }
+func (c coverage) names() []set {
+	return slices.Concat(c.areas, slices.Concat(c.twins...), c.unpaired)
+}
 
 // within reports whether some areas are all of it.
-func (c coverage) within(areas set) bool { return c.twins.translate(areas).covers(c.areas) }
+func (c coverage) within(areas set) bool {
+	areas = c.twins.translate(areas)
+	return areas.covers(c.areas) && areas.covers([]set{slices.Concat(c.unpaired...)})
+}
+
+// over reports whether some areas are all of it, or all that its text names, which may be in one language of several.
+func (c coverage) over(text string, areas set) bool {
+	return c.within(areas) || len(c.unpaired) > 0 && len(blocksWithout(text, c.twins.translate(areas))) == 0
+}
 
 // without takes ended areas out of a notice's text, and with them any block that is for no others.
 func without(text string, ended set) string {
-	var kept []string
 	ref := refLine.FindString(text)
-	for block := range strings.SplitSeq(strings.TrimSuffix(text, ref), blockBreak) {
+	if kept := blocksWithout(strings.TrimSuffix(text, ref), ended); len(kept) > 0 {
+		return strings.Join(kept, blockBreak) + ref
+	}
+	return text
+}
+
+func blocksWithout(text string, ended set) (kept []string) {
+	for block := range strings.SplitSeq(text, blockBreak) {
 		paragraphs, needed := strings.Split(block, paragraphBreak), true
 		for i, paragraph := range paragraphs {
 			if list, found := strings.CutPrefix(paragraph, areaLabel); found {
@@ -177,8 +196,5 @@ func without(text string, ended set) string {
 			kept = append(kept, strings.Join(paragraphs, paragraphBreak))
 		}
 	}
-	if len(kept) == 0 {
-		return text
-	}
-	return strings.Join(kept, blockBreak) + ref
+	return kept
 }

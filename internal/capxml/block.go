@@ -14,6 +14,7 @@ const (
 	paragraphBreak = "\n\n"
 	blockBreak     = "\n\n———\n\n"
 	exerciseMark   = "EXERCISE. "
+	allClearMark   = "ALL CLEAR. "
 	// lastYear is the last that a notice can end in. Senders write later ones for "never".
 	lastYear = 2105
 )
@@ -124,7 +125,7 @@ func (in *info) words() (string, error) {
 	}
 	opening := []string{in.order() + headline, short, instruction, in.areaLine()}
 	if in.allClear() { // nobody should read on without knowing where
-		opening = []string{"ALL CLEAR. " + headline, in.areaLine(), short, instruction}
+		opening = []string{allClearMark + headline, in.areaLine(), short, instruction}
 	}
 	return join(paragraphBreak, append(opening, begins, description, prose(in.SenderName), prose(in.Contact))...), nil
 }

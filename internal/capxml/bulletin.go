@@ -25,8 +25,9 @@ type Bulletin struct {
 	reference
 	replaces         []reference // latest first
 	cancel, exercise bool
+	lifts            bool // it cancels, or all of it is an all-clear
 	reach            reach
-	areas            set // that its blocks name, in any language
+	events, areas    set // that its blocks name, in any language; the areas are those of the blocks that end others
 
 	parts  []part // the gravest first
 	reason string // for a cancellation
@@ -64,7 +65,12 @@ func ReadBulletin(in io.Reader, language string) (Bulletin, error) {
 	} else if size := a.textBytes(); size > maxRawTextBytes {
 		return Bulletin{}, fmt.Errorf("the alert has %d bytes of text, and a notice holds at most %d", size, maxTextBytes)
 	}
-	b := Bulletin{cancel: a.MsgType == "Cancel", exercise: a.Status == "Exercise", areas: a.Infos.areas(), reach: a.reach()}
+	b := Bulletin{cancel: a.MsgType == "Cancel", exercise: a.Status == "Exercise", lifts: a.lifts(), areas: a.ending().areas(), reach: a.reach()}
+	for _, in := range a.Infos {
+		if event := strings.ToLower(squeeze(in.Event)); event != "" {
+			b.events = b.events.with(set{digest(event)})
+		}
+	}
 	if b.reference, err = newReference(a.Sender, a.Identifier, "sent", a.Sent); err != nil {
 		return Bulletin{}, err
 	}
@@ -96,13 +102,37 @@ func (b Bulletin) names() (names []set) {
 	return names
 }
 
+func (a *Alert) lifts() bool {
+	return a.MsgType == "Cancel" || !slices.ContainsFunc(a.Infos, func(in info) bool { return !in.allClear() })
+}
+
+func (a *Alert) coded() bool {
+	return slices.ContainsFunc(a.Infos, func(in info) bool { return len(in.events()) > 0 })
+}
+
+// clears returns the all-clears of a first Alert with no VTEC code. Its other blocks are only related to what it refers to.
+func (a *Alert) clears() blocks {
+	if a.MsgType != "Alert" || a.coded() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(a.Infos), func(in info) bool { return !in.allClear() })
+}
+
+// ending returns the blocks that say where it ends others.
+func (a *Alert) ending() blocks {
+	if clears := a.clears(); len(clears) > 0 {
+		return clears
+	}
+	return a.Infos
+}
+
 func (a *Alert) reach() reach {
 	switch {
-	case len(a.Infos.areas()) == 0:
+	case len(a.ending().areas()) == 0:
 		return whole
-	case slices.ContainsFunc(a.Infos, func(in info) bool { return len(in.events()) > 0 }):
+	case a.coded():
 		return onlyNamed
-	case a.MsgType == "Cancel" || !slices.ContainsFunc(a.Infos, func(in info) bool { return !in.allClear() }):
+	case a.lifts(), len(a.clears()) > 0:
 		return named
 	}
 	return whole

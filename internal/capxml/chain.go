@@ -1,133 +1,153 @@
 package capxml
 
 import (
-	"fmt"
+	"cmp"
 	"maps"
 	"slices"
-	"strings"
-
-	"floodlight.example/floodlight/internal/api/schema"
 )
 
-// Some senders refer only to their latest alert, or only to their first. So in its own areas an alert also ends what is
-// left of the earlier ones of its chain. VTEC's senders refer to every alert.
+// history is the alerts that an office has read, and how they refer to each other. What has ended follows from it alone.
+type history struct {
+	read      map[string]*record
+	followers map[string][]string // the alerts that refer to each, which may itself be unread
+}
 
-// followAll ends what the alert refers to, and in the areas that it names, what those have left standing.
-func (r *relay) followAll() {
-	// What later alerts have said of this one holds for those that this one leaves standing.
-	own := ending{reach: r.reach, areas: r.areas, by: r.sentBy()}
-	if r.reach != onlyNamed {
-		own.also = endingOf(r.held[r.topic+endingSuffix]).all().with(endingOf(r.held[r.topic]).also)
-	}
-	roots := r.roots()
-	relatives := r.relatives(roots)
-	if r.reach == named {
-		// Only an alert whose areas are found nowhere is taken to mean all of them in other words.
-		if slices.ContainsFunc(slices.Concat(r.replaces, roots, relatives), r.touches) || slices.ContainsFunc(roots, r.awaited) {
-			own.reach = onlyNamed
-		} else {
-			own = r.awaitPeers(own)
+func newHistory(read map[string]*record) history {
+	h := history{read, map[string][]string{}}
+	for _, topic := range slices.Sorted(maps.Keys(read)) {
+		for _, earlier := range read[topic].refers.topics() {
+			h.followers[earlier] = append(h.followers[earlier], topic)
 		}
 	}
-	for _, alert := range r.replaces {
-		r.follow(alert, own)
-	}
-	rest := ending{reach: onlyNamed, areas: own.all(), by: own.by}
-	for _, alert := range slices.Concat(roots, relatives) {
-		stands := slices.ContainsFunc(r.from[alert.topic], func(n schema.Notice) bool {
-			return n.InForce(r.now) && (!r.exercise || strings.HasPrefix(n.Text, exerciseMark))
-		})
-		switch {
-		case stands && rest.areas.touches(r.namesOf(alert.topic)), r.awaited(alert) && len(rest.areas) > 0:
-			r.follow(alert, rest)
-		case stands && r.cancel && own.reach != onlyNamed && slices.Contains(roots, alert):
-			r.plan.Failure = fmt.Errorf("%s still stands: the alert refers only to a later one of its chain; if it has ended too, withdraw it", alert.topic)
-		}
-	}
+	return h
 }
 
-func (r *relay) touches(alert reference) bool { return r.areas.touches(r.namesOf(alert.topic)) }
-
-// awaited reports whether an alert has been referred to, and has not been read.
-func (r *relay) awaited(alert reference) bool {
-	_, narrowed := r.held[alert.topic+endingSuffix]
-	return (narrowed || endingOf(r.held[alert.topic]).reach == whole) && len(r.from[alert.topic]) == 0 && r.rootOf(alert.topic) == ""
-}
-
-// rootOf is the earliest alert that one was known to follow when it was read, or empty if it has not been.
-func (r *relay) rootOf(alert string) string {
-	if notices := r.from[alert]; len(notices) > 0 {
-		return originOf(notices[0]).root
-	}
-	return originOf(r.held[alert+traceSuffix]).root
-}
-
-// roots returns the alerts that begin the chains of those referred to, and those that they in turn have proved to follow.
-func (r *relay) roots() (roots []reference) {
-	seen := r.Topics()
-	for _, alert := range r.replaces {
-		for root := r.rootOf(alert.topic); r.reach != onlyNamed && root != "" && !slices.Contains(seen, root); root = r.rootOf(root) {
-			roots, seen = append(roots, reference{topic: root}), append(seen, root)
-		}
-	}
-	return roots
-}
-
-// sentBy is the latest that the alert can have been sent. Its clock may be fast, but it came before all that follow it.
-func (r *relay) sentBy() int64 {
-	return earliest(r.sent.Unix(), earliest(endingOf(r.held[r.topic+endingSuffix]).by, endingOf(r.held[r.topic]).by))
-}
-
-// precedes reports whether a notice is from before the alert. Once that has been read and then replaced, nothing says by when.
-func (r *relay) precedes(o origin) bool {
-	return o.sent < r.sentBy() && (r.held[r.topic].Withdrawal == nil || r.rootOf(r.topic) == "")
-}
-
-// relatives returns the other alerts of those chains that were sent before this one. Unless it refers to their first,
-// they must have ended in part, since any other that stands is on a branch of its own.
-func (r *relay) relatives(roots []reference) (found []reference) {
-	if r.reach == onlyNamed {
-		return nil
-	}
-	referred := r.Topics()[1:]
-	chain := slices.Clone(referred)
-	for _, root := range roots {
-		chain = append(chain, root.topic)
-	}
-	for _, alert := range slices.Sorted(maps.Keys(r.from)) {
-		n, o := r.from[alert][0], originOf(r.from[alert][0])
-		_, narrowed := r.held[alert+endingSuffix]
-		if (slices.Contains(referred, o.root) || narrowed && slices.Contains(chain, o.root)) && !slices.Contains(chain, alert) && r.precedes(o) && r.exercise == strings.HasPrefix(n.Text, exerciseMark) {
-			found = append(found, reference{topic: alert})
+// reachable returns the alerts that some steps lead to from one.
+func reachable(from string, step func(topic string) []string) map[string]bool {
+	found := map[string]bool{}
+	for next := slices.Clone(step(from)); len(next) > 0; next = next[1:] {
+		if topic := next[0]; !found[topic] && topic != from {
+			found[topic], next = true, append(next, step(topic)...)
 		}
 	}
 	return found
 }
 
-// Gather adds to the notices that a node lists all else that Plan must be told. It is given a way to get those on some topics.
-func (b Bulletin) Gather(listed []schema.Notice, noticesOn func(topics ...string) ([]schema.Notice, error)) ([]schema.Notice, error) {
-	all, asked, wanted := slices.Clone(listed), map[string]bool{"": true}, []string{}
-	want := func(topics ...string) {
-		for _, topic := range topics {
-			if !asked[topic] {
-				wanted, asked[topic] = append(wanted, topic), true
+// before returns the alerts that one refers to, itself or through others.
+func (h history) before(alert string) map[string]bool {
+	return reachable(alert, func(topic string) []string {
+		if a := h.read[topic]; a != nil {
+			return a.refers.topics()
+		}
+		return nil
+	})
+}
+
+// after is the reverse, for the steps that are allowed.
+func (h history) after(alert string, allowed func(earlier, later *record) bool) map[string]bool {
+	return reachable(alert, func(topic string) []string {
+		return slices.DeleteFunc(slices.Clone(h.followers[topic]), func(later string) bool {
+			return topic != alert && !allowed(h.read[topic], h.read[later])
+		})
+	})
+}
+
+// effect is what one alert does to another.
+type effect struct {
+	by    *record
+	areas set    // where, or nil for everywhere
+	doubt string // if it is not empty, why the other may or may not have ended there
+}
+
+// Each doubt is told of a notice that stands, and is about another alert.
+const (
+	doubtUnread = "refers to it and ends other areas; read the others that it refers to"
+	doubtChain  = "refers only to a later one of its chain"
+	doubtEvent  = "is of its chain and for its area, but about another event"
+	doubtBranch = "refers only to an earlier one of its chain"
+	doubtClock  = "refers only to an earlier one of its chain, and their dates and the order of reading do not agree on which came last"
+)
+
+// effectsOn returns what other alerts do to one.
+func (h history) effectsOn(x *record) []effect {
+	names := x.warns
+	if len(names) > 0 { // some of its parts may never have been sent
+		names = append(slices.Clone(names), x.areas)
+	}
+	return append(h.byFollowers(x, names), h.byRivals(x, names)...)
+}
+
+// byFollowers is for those that refer to it. Some senders refer only to their latest alert, which may have ended just a
+// part of this one, so in its own areas an alert also reaches through those between. VTEC's senders refer to every alert.
+func (h history) byFollowers(x *record, names []set) (effects []effect) {
+	all := h.after(x.topic, func(earlier, later *record) bool { return earlier.reach != onlyNamed || later.reach != onlyNamed })
+	// An alert between that warns of something, and has left this one standing, may have begun a branch.
+	straight := h.after(x.topic, func(earlier, _ *record) bool { return earlier.lifts })
+	for _, topic := range slices.Sorted(maps.Keys(all)) {
+		y, direct := h.read[topic], slices.Contains(h.followers[x.topic], topic)
+		switch {
+		case y.reach == "" || y.exercise && !x.exercise:
+		case direct && (y.reach == whole || len(names) == 0):
+			effects = append(effects, effect{by: y})
+		case y.areas.touches(names) && !straight[topic] && !y.mayEdit(x):
+			effects = append(effects, effect{y, y.areas, doubtEvent})
+		case y.areas.touches(names):
+			effects = append(effects, effect{by: y, areas: y.areas})
+		case y.reach == onlyNamed, y.reach == whole && !y.lifts:
+		default:
+			switch elsewhere, unread := h.meaning(y); {
+			case elsewhere:
+			case direct && !unread:
+				effects = append(effects, effect{by: y})
+			case x.lifts:
+			case unread && len(y.areas) > 0:
+				effects = append(effects, effect{by: y, doubt: doubtUnread})
+			default:
+				effects = append(effects, effect{by: y, doubt: doubtChain})
 			}
 		}
 	}
-	for want(b.Topics()...); len(wanted) > 0; {
-		notices, err := noticesOn(wanted...)
-		if err != nil {
-			return nil, err
-		}
-		all, wanted = append(all, notices...), nil
-		for _, n := range notices {
-			want(append(slices.Concat(endingOf(n).peers...), originOf(n).root)...)
-		}
-		for _, n := range listed {
-			if root := originOf(n).root; root != "" && asked[root] && n.Withdrawal == nil {
-				want(alertOf(n))
-			}
+	return effects
+}
+
+// meaning reports whether an end names an area of any alert before it, and else whether one of those is unread. If neither,
+// it means all of them in other words.
+func (h history) meaning(end *record) (elsewhere, unread bool) {
+	earlier := h.before(end.topic)
+	earlier[end.topic] = true
+	for topic := range earlier {
+		if a := h.read[topic]; a != nil {
+			elsewhere = elsewhere || a != end && (end.areas.count(a.areas) > 0 || end.areas.touches(a.warns))
+			unread = unread || slices.ContainsFunc(a.refers, func(topics []string) bool {
+				return !slices.ContainsFunc(topics, func(topic string) bool { return h.read[topic] != nil })
+			})
 		}
 	}
-	return all, nil
+	return elsewhere, unread
+}
+
+// mayEdit reports whether an alert can be taken for a new edition of one that it does not refer to.
+func (a *record) mayEdit(earlier *record) bool {
+	return earlier.lifts || len(a.events) == 0 || len(earlier.events) == 0 || a.events.count(earlier.events) > 0
+}
+
+// fate is what some effects come to.
+type fate struct {
+	whole  bool
+	gone   set
+	ends   []effect // the latest to be read first
+	doubts []effect
+}
+
+func fateOf(effects []effect) (f fate) {
+	for _, e := range effects {
+		if e.doubt != "" {
+			f.doubts = append(f.doubts, e)
+		} else {
+			f.ends, f.whole, f.gone = append(f.ends, e), f.whole || e.areas == nil, append(f.gone, e.areas...)
+		}
+	}
+	slices.SortStableFunc(f.ends, func(a, b effect) int { return cmp.Compare(b.by.turn, a.by.turn) })
+	f.gone = f.gone.with(nil)
+	return f
 }

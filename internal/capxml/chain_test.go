@@ -18,7 +18,7 @@ func evacuation(dice *rand.Rand, refer func(earlier []int) []int) (alerts, want 
 		var words string
 		switch act := []string{"update", "clear", "Cancel"}[dice.IntN(3)]; act {
 		case "update":
-			order, words = number, block(fmt.Sprint(number), strings.Join(warned, "; "), "")
+			order, words = number, edition(fmt.Sprint(number), strings.Join(warned, "; "))
 		case "clear":
 			words, warned = block("Safe", warned[0], allClear), warned[1:]
 		default:
@@ -41,8 +41,11 @@ func TestOnlyTheLastOrderStandsWhicheverAlertsASenderRefersTo(t *testing.T) {
 		for seed := range uint64(120) {
 			dice, d := rand.New(rand.NewPCG(seed, 0)), &desk{t: t, key: 1}
 			alerts, want := evacuation(dice, refer)
-			for range 2 {
+			for again := range 2 {
 				order := dice.Perm(len(alerts))
+				if name == "first" && again == 0 { // nothing else vouches for its clock
+					slices.Sort(order)
+				}
 				for _, i := range order {
 					d.read(alerts[i])
 				}
@@ -63,7 +66,7 @@ func TestAnEndReachesAnAlertThroughOneThatWasNeverSent(t *testing.T) {
 		return alert(number, "Update", block("Leave", "Ash", ""), earlier...)
 	}
 	d := &desk{t: t, key: 1}
-	d.read(alert(30, "Update", block("Safe", "Ash", allClear), 20), order(20, 0), order(10, 0), order(0))
+	d.read(alert(30, "Update", block("Safe", "Ash", allClear), 20), order(20, 10), order(10, 0), order(0))
 	d.expect("ALL CLEAR. Safe Area: Ash")
 }
 
@@ -109,4 +112,53 @@ func TestAnUpdateLeavesAnOrderOnAnotherBranchOfItsChain(t *testing.T) {
 	d.read(alert(0, "Alert", block("Flood", "Ash; Birch", "")), alert(10, "Update", block("Leave", "Ash", ""), 0),
 		alert(11, "Update", block("Boil", "Birch", ""), 0), alert(20, "Update", block("Boil", "Ash; Birch", ""), 11))
 	d.expect("Boil Area: Ash; Birch", "Leave Area: Ash")
+}
+
+func TestAnUpdateLeavesAnOrderOnAnotherBranchThatHasEndedInPart(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	if err := d.failures(alert(0, "Alert", block("Flood", "Ash; Birch; Cedar", "")), alert(10, "Update", block("Leave", "Ash; Cedar", ""), 0),
+		alert(11, "Update", block("Boil", "Birch", ""), 0), alert(20, "Cancel", block("Over", "Cedar", ""), 10), alert(30, "Update", block("Boil", "Ash; Birch", ""), 11)); err != nil {
+		t.Error(err)
+	}
+	d.expect("Boil Area: Ash; Birch", "Leave Area: Ash")
+}
+
+func TestAFastClocksAllClearLeavesALaterOrderThatDoesNotReferToIt(t *testing.T) {
+	const past, future = 300, 900
+	first, last := alert(0, "Alert", block("First", "Ash; Birch", "")), alert(20, "Update", block("Last", "Ash; Birch", ""), 0)
+	safe := func(number int) string { return alert(number, "Update", block("Safe", "Ash", allClear), 0) }
+	for _, docs := range [][]string{{first, safe(past), last}, {first, safe(future), last}, {first, last, safe(future)}} {
+		d := &desk{t: t, key: 1}
+		for range 2 {
+			if plan := d.read(docs...); !strings.Contains(fmt.Sprint(plan.Failure), "which came last") {
+				t.Errorf("the plan is %+v", plan)
+			}
+			d.expect("ALL CLEAR. Safe Area: Ash", "Last Area: Ash; Birch")
+		}
+	}
+}
+
+func TestAnUpdateAboutAnotherEventLeavesAnOrderThatItDoesNotReferTo(t *testing.T) {
+	leave, boil := block("Leave", "Ash; Birch", ""), block("Boil", "Ash; Birch", "")
+	for _, docs := range [][]string{
+		{alert(0, "Alert", block("Flood", "Ash; Birch", "")), alert(10, "Update", leave, 0), alert(20, "Update", boil, 0)},
+		{alert(0, "Alert", leave), alert(10, "Cancel", block("Over", "Birch", ""), 0), alert(11, "Update", block("Boil", "Birch", ""), 10), alert(20, "Update", boil, 11)},
+	} {
+		d := &desk{t: t, key: 1}
+		if plan := d.read(docs...); !strings.Contains(fmt.Sprint(plan.Failure), "another event") || !strings.Contains(fmt.Sprint(d.texts(true)), "Leave Area: Ash") {
+			t.Errorf("%v, and in force are %q", plan.Failure, d.texts(true))
+		}
+	}
+}
+
+func TestReadingAgainEndsWhatDesksThatWereCutOffLeftStanding(t *testing.T) {
+	first, update, end := alert(0, "Alert", edition("First", "Ash; Birch")), alert(10, "Update", edition("Second", "Ash; Birch"), 0), alert(20, "Cancel", block("Over", "Ash", ""), 0)
+	d, spare := &desk{t: t, key: 1}, &desk{t: t, key: 2}
+	d.read(first, update)
+	spare.read(first, end)
+	d.log = append(d.log, spare.log...)
+	if err := d.failures(first, update, end); err != nil {
+		t.Error(err)
+	}
+	d.expect("Second Area: Birch")
 }

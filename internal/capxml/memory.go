@@ -1,13 +1,12 @@
 package capxml
 
 import (
-	"cmp"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"floodlight.example/floodlight/internal/api/schema"
+	"floodlight.example/floodlight/internal/calls"
 )
 
 // A desk keeps what it must remember of alerts in the Source of its messages, where any desk of its office finds it.
@@ -20,24 +19,29 @@ type origin struct {
 	coverage
 }
 
+// unpairedMark parts the twins from the names that nothing pairs.
+const unpairedMark = "?,"
+
 func (o origin) String() string {
 	fields := []string{o.words, strconv.FormatInt(o.sent, 10), o.root}
 	for _, s := range o.areas {
 		fields = append(fields, s.String())
 	}
-	if len(o.twins) > 0 {
-		fields = append(fields, o.twins.String())
+	names := o.twins.String()
+	if len(o.unpaired) > 0 {
+		names = join(",", names, unpairedMark+twins{o.unpaired}.String())
 	}
-	return strings.Join(fields, " ")
+	return join(" ", append(fields, names)...)
 }
 
 func originOf(n schema.Notice) (o origin) {
-	if fields := strings.Fields(n.Source); len(fields) >= 3 {
+	if fields := strings.Fields(n.Source); len(fields) >= 3 && !strings.HasPrefix(n.Topic, recordTopic) {
 		o.words, o.root = fields[0], fields[2]
 		o.sent, _ = strconv.ParseInt(fields[1], 10, 64)
 		for _, field := range fields[3:] {
 			if strings.Contains(field, "=") {
-				o.twins = parseTwins(field)
+				paired, unpaired, _ := strings.Cut(field, unpairedMark)
+				o.twins, o.unpaired = parseTwins(paired), slices.Concat(parseTwins(unpaired)...)
 			} else {
 				o.areas = append(o.areas, parseSet(field))
 			}
@@ -48,101 +52,30 @@ func originOf(n schema.Notice) (o origin) {
 	return o
 }
 
-// endingSuffix makes the topic of an alert's ending, which is a withdrawal of no notice.
-const endingSuffix = ".ended"
-
-// traceSuffix makes the topic on which an alert that has no notice leaves its origin.
-const traceSuffix = ".read"
-
-// ending is the areas for which later alerts have ended one, which may itself be still to come.
+// ending is the Source of a withdrawal that forestalls a notice: where later alerts have ended it.
 type ending struct {
 	reach reach
 	areas set
-	also  set   // where alerts that follow those have, which says nothing of how far those reach
-	peers peers // if its reach is named, and not yet settled
-	by    int64 // when the earliest alert that follows it was sent, in Unix seconds, or zero
+	also  set // where the alerts that follow those have, as an earlier release noted
 }
 
 func (e ending) String() string {
-	areas, also := e.areas[:min(len(e.areas), mostAreas)], slices.DeleteFunc(slices.Clone(e.also), e.areas.has)
-	by := strings.TrimPrefix(strconv.FormatInt(e.by, 10), "0")
-	also = also[:min(len(also), mostAreas-len(areas))]
-	return string(e.reach) + " " + strings.TrimRight(areas.String()+"/"+also.String()+"/"+e.peers.String()+"/"+by, "/")
+	return string(e.reach) + " " + e.areas[:min(len(e.areas), mostAreas)].String()
 }
-
-func (e ending) all() set { return e.areas.with(e.also) }
 
 func endingOf(n schema.Notice) ending {
 	how, rest, _ := strings.Cut(n.Source, " ")
-	areas, rest, _ := strings.Cut(rest, "/")
-	also, rest, _ := strings.Cut(rest, "/")
-	alerts, rest, _ := strings.Cut(rest, "/")
-	by, _ := strconv.ParseInt(rest, 10, 64)
-	return ending{reach(how), parseSet(areas), parseSet(also), parsePeers(alerts), by}
-}
-
-// earliest takes zero for no time.
-func earliest(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
-
-// endsAll reports whether it ends an alert with these areas, wherever that is.
-func (e ending) endsAll(areas []set) bool {
-	return e.reach == whole || len(areas) == 0 || e.reach == named && len(e.peers) == 0 && !e.areas.touches(areas)
-}
-
-// refLine ends a notice from before there was a Source. A chain of alerts kept one topic then, and this named its latest.
-var refLine = regexp.MustCompile(`\n\nRef\. (cap-[0-9a-f]{12})$`)
-
-// unknownArea stands for those of a block from then that no alert has named.
-const unknownArea = "????"
-
-// withAreas gives a notice from then the areas that it would have now, if it lists any of some. Its list had no label.
-func withAreas(n schema.Notice, some set) schema.Notice {
-	if n.Source != "" || n.MissingParts > 0 || !refLine.MatchString(n.Text) {
-		return n
+	if reach(how) != whole && reach(how) != named && reach(how) != onlyNamed && reach(how) != onePart || n.Act != calls.Withdraw {
+		return ending{}
 	}
-	var areas set
-	blocks := strings.Split(n.Text, blockBreak)
-	for b, block := range blocks {
-		paragraphs := strings.Split(block, paragraphBreak)
-		i := slices.IndexFunc(paragraphs, func(p string) bool { return some.count(listed(p)) > 0 })
-		if i < 0 {
-			areas = append(areas, unknownArea)
-			continue
-		}
-		areas, paragraphs[i] = append(areas, listed(paragraphs[i])...), areaLabel+paragraphs[i]
-		blocks[b] = strings.Join(paragraphs, paragraphBreak)
+	lists := strings.Split(rest+"//", "/")
+	if lists[2] != "" { // the end refers to other alerts too, whose areas it may name
+		how = string(onlyNamed)
 	}
-	if o := originOf(n); some.count(areas) > 0 && len(areas) <= mostAreas {
-		o.areas = []set{areas.with(nil)}
-		n.Text, n.Source = strings.Join(blocks, blockBreak), o.String()
-	}
-	return n
+	return ending{reach(how), parseSet(lists[0]), parseSet(lists[1])}
 }
 
-func listed(paragraph string) (areas set) {
-	for name := range strings.SplitSeq(paragraph, areaBreak) {
-		areas = append(areas, areaOf(name))
-	}
-	return areas
-}
-
-// relayedFormerly reports whether an alert has a notice from then.
-func (r *relay) relayedFormerly(alert reference) bool {
-	_, begins := r.held[alert.former]
-	return begins || len(r.from[alert.former]) > 0
-}
-
-// outdatedFormerly reports whether the alert, or a later one of its chain, has. The Seq of such a notice is its alert's time.
-func (r *relay) outdatedFormerly() bool {
-	return r.relayedFormerly(r.reference) || slices.ContainsFunc(r.replaces, func(earlier reference) bool {
-		n := r.held[earlier.former]
-		latest := n.Seq / 1000
-		if n.Withdrawal != nil { // which may be recent
-			latest = min(latest, n.Sent.Unix())
-		}
-		return n.ReplacedBy == "" && refLine.MatchString(n.Text) && latest > r.sent.Unix()
-	})
-}
+func (e ending) all() set { return e.areas.with(e.also) }
 
 // alertOf returns the topic that names the alert from which a notice was made.
 func alertOf(n schema.Notice) string {

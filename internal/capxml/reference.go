@@ -54,9 +54,9 @@ func (a *Alert) parseReferences(element, list string) (all []reference, count in
 
 // replaces includes expiredReferences, where the US weather service lists the alerts that are past their <expires>.
 // Their notices last longer. That list grows for as long as a river is high, so its earliest may be left out.
-// The references of a first Alert are only related to it, unless it is an all-clear or has a VTEC code.
+// The references of a first Alert are only related to it, unless it has an all-clear or a VTEC code.
 func (a *Alert) replaces(self reference) (all []reference, err error) {
-	if a.MsgType != "Alert" || a.reach() != whole {
+	if a.MsgType != "Alert" || a.coded() || len(a.clears()) > 0 {
 		var count int
 		if all, count, err = a.parseReferences("references", a.References); err != nil {
 			return nil, err

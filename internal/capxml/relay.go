@@ -17,7 +17,7 @@ const (
 	replacedReason  = "Replaced by a later notice."
 	endedReason     = "Ended by a later alert."
 	cancelledReason = "Cancelled."
-	// drillReason marks what an exercise says of an alert that has not been read, and may turn out to be real.
+	// drillReason marks what an exercise has forestalled, which a real alert overrides.
 	drillReason = exerciseMark + "Ended before it was read."
 	// lead puts a withdrawal after the editions that another desk has made meanwhile, each of which adds one to Seq.
 	lead = 1000
@@ -44,62 +44,41 @@ func (b Bulletin) Topics() []string {
 
 // Plan takes an office's notices: all that Gather returns.
 //
-// Each alert has topics of its own, and ends those of the alerts that it refers to. So several can follow one, desks that are
-// cut off from each other overwrite nothing, and no clock decides which alert stands.
+// Each alert has topics of its own, and leaves a record. So several can follow one, desks that are cut off from each other
+// overwrite nothing, and what references say does not depend on clocks or on the order of reading.
 func (b Bulletin) Plan(notices []schema.Notice, now time.Time) (Plan, error) {
-	r := &relay{Bulletin: b, now: now, held: map[string]schema.Notice{}, from: map[string][]schema.Notice{}, drilled: map[string]int64{}}
-	for _, n := range notices {
-		if !b.exercise && byExercise(n) && (n.Act != calls.Announce || !strings.HasPrefix(n.Text, exerciseMark)) {
-			r.drilled[n.Topic] = n.Seq
-		} else {
-			r.held[n.Topic] = withAreas(n, b.areas)
-		}
-	}
-	for _, topic := range slices.Sorted(maps.Keys(r.held)) {
-		if n := r.held[topic]; n.Act == calls.Announce {
-			r.from[alertOf(n)] = append(r.from[alertOf(n)], n)
-			r.inForce = r.inForce || n.InForce(now)
-		}
-	}
-	r.replaces = slices.Clone(b.replaces)
-	for i, earlier := range r.replaces {
-		if r.relayedFormerly(earlier) {
-			r.replaces[i].topic = earlier.former
-		}
-	}
-	matched := false
+	r := newRelay(b, notices, now)
 	for _, earlier := range r.replaces {
 		for _, n := range r.from[earlier.topic] {
 			if b.exercise && !strings.HasPrefix(n.Text, exerciseMark) {
 				return Plan{}, fmt.Errorf("the alert is an exercise, and would end %s, which is not marked as one", n.Topic)
 			}
 		}
-		matched = matched || len(r.from[earlier.topic]) > 0 || r.held[earlier.topic].Act == calls.Announce
+		r.matched = r.matched || r.read[earlier.topic] != nil || r.held[earlier.topic].Act == calls.Announce
 	}
-	ended, inDoubt := r.settle()
-	if later := r.laterAreas(); later.touches(r.names()) && len(r.from[r.topic]) == 0 {
-		ended.reach, ended.also = cmp.Or(ended.reach, onlyNamed), ended.also.with(later)
-		r.remember(r.topic, ended)
-	}
+	own := fateOf(r.effectsOn(r.own))
 	for _, p := range b.parts {
-		r.publish(p, ended)
+		r.publish(p, own)
 	}
-	if inDoubt && len(r.plan.Topics) > 0 {
-		r.doubt(r.plan.Topics[0])
+	r.remember()
+	for _, alert := range slices.Sorted(maps.Keys(r.from)) {
+		r.review(alert)
 	}
-	r.followAll()
-	r.replaceKin()
-	if b.cancel && matched {
+	for _, earlier := range r.replaces {
+		if _, taken := r.held[earlier.topic]; b.reach == whole && !b.exercise && !taken && r.read[earlier.topic] == nil {
+			r.forestall(earlier.topic, earlier, r.successor(r.own), ending{reach: whole})
+		}
+	}
+	if b.cancel && r.matched {
 		r.showCancelled()
 	}
-	r.leaveTrace()
 
 	const unmatched = "no notice is from an alert that this one refers to"
 	switch {
 	case r.plan.Failure != nil:
-	case !matched && b.cancel && r.inForce:
-		r.plan.Failure = errors.New("nothing was withdrawn: " + unmatched + "; if 'floodlight notice list' shows the one that it means, withdraw that")
-	case !matched && len(b.replaces) > 0:
+	case !r.matched && b.cancel && r.inForce:
+		r.fail("nothing was withdrawn: %s; if 'floodlight notice list' shows the one that it means, withdraw that", unmatched)
+	case !r.matched && len(b.replaces) > 0:
 		r.note("Nothing was ended: %s.", unmatched)
 	case len(r.plan.Bodies) == 0 || !b.cancel && len(r.plan.Topics) == 0:
 		r.note("The alert was not sent: the node already has it, or a later word on it.")
@@ -109,19 +88,93 @@ func (b Bulletin) Plan(notices []schema.Notice, now time.Time) (Plan, error) {
 
 type relay struct {
 	Bulletin
-	now       time.Time
-	held      map[string]schema.Notice   // by topic
-	from      map[string][]schema.Notice // those with a text, by alertOf
-	drilled   map[string]int64           // the Seq on each topic that only an exercise has ended, if this alert is real
-	inForce   bool                       // some notice is
-	cancelled bool                       // one that the alert is about has been withdrawn, with nothing in its place
+	history
+	own     *record
+	again   bool            // it has been read before
+	later   map[string]bool // the alerts that follow it
+	now     time.Time
+	held    map[string]schema.Notice   // by topic
+	from    map[string][]schema.Notice // those with a text, by alertOf
+	drilled map[string]int64           // the Seq on each topic that only an exercise has ended, if this alert is real
+
+	inForce   bool // some notice is
+	matched   bool // the alert is about one that has been read
+	cancelled bool // one that it is about has been withdrawn, with nothing in its place
 
 	plan Plan
 	err  error
 }
 
-// publish sends a part of the alert, for the areas where no later alert has ended it.
-func (r *relay) publish(p part, ended ending) {
+func newRelay(b Bulletin, notices []schema.Notice, now time.Time) *relay {
+	r := &relay{Bulletin: b, now: now, held: map[string]schema.Notice{}, from: map[string][]schema.Notice{}, drilled: map[string]int64{}}
+	for _, n := range notices {
+		if !b.exercise && byExercise(n) && (n.Act != calls.Announce || !strings.HasPrefix(n.Text, exerciseMark)) {
+			r.drilled[n.Topic] = n.Seq
+		} else {
+			r.held[n.Topic] = withAreas(n, b.areas)
+		}
+	}
+	read, turn := map[string]*record{}, int64(0)
+	notices = slices.SortedFunc(maps.Values(r.held), func(a, b schema.Notice) int { return strings.Compare(a.Topic, b.Topic) })
+	for _, n := range notices {
+		if a, ok := recordOf(n); ok && read[a.topic] != nil {
+			read[a.topic].refers = append(read[a.topic].refers, a.refers...)
+		} else if ok {
+			read[a.topic], turn = &a, max(turn, a.turn)
+		} else if n.Act == calls.Announce {
+			r.from[alertOf(n)] = append(r.from[alertOf(n)], n)
+			r.inForce = r.inForce || n.InForce(now)
+		}
+	}
+	r.recall(read, notices)
+	r.replaces = slices.Clone(b.replaces)
+	for i, earlier := range r.replaces {
+		if r.relayedFormerly(earlier) {
+			r.replaces[i].topic = earlier.former
+		}
+	}
+	r.own = &record{
+		topic: b.topic, sent: b.sent.Unix(), ahead: max(b.sent.Unix()-now.Unix(), 0), turn: max(now.UnixMicro(), turn+1), reach: b.reach,
+		lifts: b.lifts, cancel: b.cancel, exercise: b.exercise, events: b.events, areas: b.areas, refers: referredOf(r.replaces),
+	}
+	if r.relayedFormerly(b.reference) {
+		r.own.topic = b.former
+	}
+	if before := read[r.own.topic]; before != nil {
+		if r.again, r.own.ahead = true, before.ahead; before.turn != 0 || !r.sentLast(notices) {
+			r.own.turn = before.turn
+		}
+	}
+	read[r.own.topic], r.own.warns = r.own, b.names()
+	for alert, a := range read {
+		for _, n := range r.from[alert] {
+			a.warns = append(a.warns, originOf(n).names()...)
+		}
+	}
+	r.history = newHistory(read)
+	r.later = r.after(r.own.topic, func(_, _ *record) bool { return true })
+	return r
+}
+
+// sentLast reports whether the alert's notices are the latest of all, as when sending stopped before its record.
+func (r *relay) sentLast(notices []schema.Notice) bool {
+	return slices.ContainsFunc(r.from[r.own.topic], func(own schema.Notice) bool {
+		return !slices.ContainsFunc(notices, func(n schema.Notice) bool { return n.Sent.After(own.Sent) && alertOf(n) != r.own.topic })
+	})
+}
+
+// remember sends the alert's record. That follows its notices, so that no other reading ends an order in favour of one that was never sent.
+func (r *relay) remember() {
+	sources := r.own.sources()
+	for _, topic := range slices.Sorted(maps.Keys(sources)) {
+		if before := r.held[topic]; before.Source != sources[topic] {
+			r.send(calls.Body{Topic: topic, Seq: before.Seq + 1, NoticeKeys: calls.NoticeKeys{Source: sources[topic]}})
+		}
+	}
+}
+
+// publish sends a part of the alert, for the areas where no other alert has ended it.
+func (r *relay) publish(p part, f fate) {
 	from := origin{digest(fmt.Sprint(p.text, p.until.Unix())), r.sent.Unix(), r.root(), p.coverage}
 	body := calls.Body{Topic: p.topic, Seq: max(r.seq(), r.drilled[p.topic]+1), NoticeKeys: calls.NoticeKeys{Priority: p.priority, Follows: len(r.replaces) > 0, Source: from.String()}}
 	if !p.until.IsZero() {
@@ -138,82 +191,78 @@ func (r *relay) publish(p part, ended ending) {
 	default:
 		body.Seq = old.Seq + 1
 	}
-	if ended.reach == named && r.reach == named { // it may have meant the alert that this one only narrows
-		ended.reach = onlyNamed
-	}
-	gone := ended.all()
-	if ended.reach != "" && ended.endsAll(r.names()) || p.within(gone) || r.overtaken(from) {
-		r.forestall(p.topic, r.reference, "", ending{reach: onePart, areas: slices.Concat(p.names()...).with(nil)})
+	if f.whole || p.over(p.text, f.gone) {
+		if !isHeld {
+			r.forestall(p.topic, r.reference, "", ending{reach: onePart, areas: slices.Concat(p.names()...).with(nil)})
+		}
 		return
 	}
-	body.Text, body.Seq = without(p.text, p.twins.translate(gone)), body.Seq+int64(len(gone))
+	body.Text, body.Seq = without(p.text, p.twins.translate(f.gone)), body.Seq+int64(len(f.gone))
 	r.announce(body)
-	r.checkLanguages(p.topic, p.coverage, gone)
+	r.checkLanguages(p.topic, p.coverage, f.gone)
 	r.plan.Topics = append(r.plan.Topics, p.topic)
 	if body.UntilS != 0 && p.until.Before(r.now) {
 		r.note("%s expired at %s, so phones will take it as expired.", p.topic, p.until.Local().Format(time.DateTime+" MST"))
+	} else {
+		r.checkDoubts(r.own, p.topic, p.coverage, f)
 	}
 }
 
+// root is the earliest alert that this one is known to follow, or else itself.
 func (r *relay) root() string {
 	if len(r.replaces) == 0 {
 		return r.topic
 	}
 	first := r.replaces[len(r.replaces)-1].topic
-	return cmp.Or(r.rootOf(first), first)
+	for _, n := range r.from[first] {
+		return cmp.Or(originOf(n).root, first)
+	}
+	return first
 }
 
-// follow ends as much of an earlier alert as this one reaches.
-func (r *relay) follow(earlier reference, own ending) {
-	notices, before := r.from[earlier.topic], r.held[earlier.topic+endingSuffix]
-	ended := ending{own.reach, own.areas.with(endingOf(before).areas), own.also.with(endingOf(before).also), own.peers, earliest(own.by, endingOf(before).by)}
-	goesOn := false
-	if first, taken := r.held[earlier.topic]; (!taken || endingOf(first).reach == onePart) && len(notices) == 0 {
-		if goesOn = own.reach != whole; !goesOn {
-			r.forestall(earlier.topic, earlier, r.successor(), ending{reach: whole, also: own.all(), by: own.by})
-		}
-	} else if r.awaited(earlier) { // it may have left others standing
-		goesOn = endingOf(first).also.count(own.all()) < len(own.all()) || own.by < endingOf(first).by
+// review ends as much of an alert's notices as has ended, if this alert has a part in that. It may only tie two others together.
+func (r *relay) review(alert string) {
+	x, notices := r.read[alert], r.from[alert]
+	if x == nil || !slices.ContainsFunc(notices, func(n schema.Notice) bool { return n.Withdrawal == nil || r.cancel && n.ReplacedBy == "" }) {
+		return
 	}
-	allAreas := r.namesOf(earlier.topic)
+	f := fateOf(r.effectsOn(x))
+	by := slices.IndexFunc(f.ends, func(e effect) bool { return e.by == r.own })
+	r.matched = r.matched || by >= 0
+	if by < 0 {
+		by = slices.IndexFunc(f.ends, func(e effect) bool { return x == r.own || r.later[alert] || r.later[e.by.topic] })
+	}
 	for _, n := range notices {
-		switch {
+		switch o := originOf(n); {
 		case n.Withdrawal != nil:
-			r.cancelled = r.cancelled || n.ReplacedBy == ""
-		case own.endsAll(allAreas) || originOf(n).within(ended.all()):
-			r.withdraw(n)
-			if !own.endsAll(allAreas) && !ended.all().covers([]set{slices.Concat(originOf(n).areas...)}) {
-				r.note("%s has ended in every language, since the areas of its other languages were taken for the same.", n.Topic)
-			}
+			r.cancelled = r.cancelled || by >= 0 && f.ends[by].by == r.own && n.ReplacedBy == ""
+			continue
+		case slices.Contains(r.plan.Topics, n.Topic):
+			continue
+		case by < 0:
+		case f.whole || o.within(f.gone) || n.MissingParts == 0 && o.over(n.Text, f.gone):
+			r.withdraw(n, f.ends[by].by)
+			continue
 		default:
-			goesOn = true
-			r.narrow(n, ended.all())
+			r.narrow(n, f.gone)
 		}
-	}
-	if goesOn {
-		r.remember(earlier.topic, ended)
+		if n.InForce(r.now) {
+			r.checkDoubts(x, n.Topic, originOf(n).coverage, f)
+		}
 	}
 }
 
-// remember records where an alert has ended.
-func (r *relay) remember(alert string, ended ending) {
-	topic := alert + endingSuffix
-	if before := r.held[topic]; ended.String() != before.Source && (!r.exercise || before.Source == "" || byExercise(before)) {
-		r.send(calls.Body{Topic: topic, Seq: max(before.Seq, r.drilled[topic]) + 1, Text: r.unreadReason(""), NoticeKeys: calls.NoticeKeys{Source: ended.String()}})
-	}
-}
-
-// namesOf returns the areas of an alert's notices, even of those that ended before they were sent.
-func (r *relay) namesOf(alert string) (areas []set) {
-	for _, n := range r.from[alert] {
-		areas = append(areas, originOf(n).names()...)
-	}
-	for _, n := range r.held {
-		if unsent := endingOf(n); unsent.reach == onePart && (len(areas) > 0 || len(r.from[alert]) == 0) && alertOf(n) == alert {
-			areas = append(areas, unsent.areas)
+// checkDoubts fails if a notice stands where it may have ended, and this alert is one of the two, or has just tied them together.
+func (r *relay) checkDoubts(x *record, topic string, c coverage, f fate) {
+	gone := c.twins.translate(f.gone)
+	for _, e := range f.doubts {
+		open := slices.DeleteFunc(slices.Clone(e.areas), gone.has)
+		if (e.areas == nil || open.touches(c.names())) && (x == r.own || e.by == r.own || !r.again && (r.later[x.topic] || r.later[e.by.topic])) {
+			r.fail("%s still stands, though it may have ended: the alert of %s %s; if it has ended, withdraw or update it",
+				topic, time.Unix(e.by.sent, 0).Local().Format(time.DateTime+" MST"), e.doubt)
+			return
 		}
 	}
-	return areas
 }
 
 // narrow leaves a notice standing where it has not ended.
@@ -223,7 +272,7 @@ func (r *relay) narrow(n schema.Notice, ended set) {
 		// If this very step was cut short, the edition before has what is missing.
 		begun, _, _ := strings.Cut(n.Text, calls.Gap)
 		if body.Text = without(n.EarlierText, ended); body.Text == n.EarlierText || !strings.HasPrefix(body.Text, begun) {
-			r.plan.Failure = fmt.Errorf("%s lacks a part, so it may still name areas that this alert ends; read its own alert again", n.Topic)
+			r.fail("%s lacks a part, so it may still name areas that this alert ends; read its own alert again", n.Topic)
 			return
 		}
 	}
@@ -240,8 +289,8 @@ func (r *relay) checkLanguages(topic string, c coverage, ended set) {
 	uneven := func(lists []set) bool {
 		return slices.ContainsFunc(lists, func(s set) bool { return s.has(unknownArea) || ended.count(s) != ended.count(lists[0]) })
 	}
-	if uneven(c.areas) || slices.ContainsFunc(c.twins, uneven) {
-		r.plan.Failure = fmt.Errorf("%s may still name, in another language, an area that has ended; mend it with 'floodlight notice update'", topic)
+	if uneven(c.areas) || uneven(c.unpaired) || slices.ContainsFunc(c.twins, uneven) {
+		r.fail("%s may still name, in another language, an area that has ended, since no geocode or outline pairs their names; mend it with 'floodlight notice update', or withdraw it", topic)
 	}
 }
 
@@ -253,28 +302,30 @@ func (r *relay) showCancelled() {
 	}
 }
 
-// successor is the topic that replaces what the alert ends, unless it cancels, or has itself ended with nothing in its place.
-func (r *relay) successor() string {
-	if r.cancel {
+// successor is the topic that replaces what an alert ends, unless it cancels, or has itself ended with nothing in its place.
+func (r *relay) successor(alert *record) string {
+	if alert.cancel {
 		return ""
-	} else if len(r.plan.Topics) > 0 {
+	} else if alert == r.own && len(r.plan.Topics) > 0 {
 		return r.plan.Topics[0]
 	}
-	for _, n := range r.from[r.topic] {
+	for _, n := range r.from[alert.topic] {
 		return n.Topic
 	}
-	return r.held[r.topic].ReplacedBy
+	return r.held[alert.topic].ReplacedBy
 }
 
-// after is the Seq of a notice's withdrawal.
-func (r *relay) after(n schema.Notice) int64 { return max(r.now.UnixMilli(), n.Seq+lead) }
-
-func (r *relay) withdraw(n schema.Notice) {
-	body := calls.Body{Topic: n.Topic, Seq: r.after(n), Text: r.reason, NoticeKeys: calls.NoticeKeys{ReplacedBy: r.successor()}}
-	if r.cancelled = r.cancel; body.ReplacedBy != "" {
+func (r *relay) withdraw(n schema.Notice, by *record) {
+	body := calls.Body{Topic: n.Topic, Seq: max(r.now.UnixMilli(), n.Seq+lead), NoticeKeys: calls.NoticeKeys{ReplacedBy: r.successor(by)}}
+	switch {
+	case body.ReplacedBy != "":
 		body.Text = replacedReason
-	} else if !r.cancel {
+	case !by.cancel:
 		body.Text = endedReason
+	case by == r.own:
+		body.Text, r.cancelled = r.reason, true
+	default:
+		body.Text = r.mark(cancelledReason)
 	}
 	r.send(body)
 }
@@ -305,4 +356,9 @@ func (r *relay) announce(notice calls.Body) {
 
 func (r *relay) note(format string, args ...any) {
 	r.plan.Notes = append(r.plan.Notes, fmt.Sprintf(format, args...))
+}
+
+// fail adds to the plan's Failure.
+func (r *relay) fail(format string, args ...any) {
+	r.plan.Failure = errors.Join(r.plan.Failure, fmt.Errorf(format, args...))
 }

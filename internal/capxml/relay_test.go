@@ -15,7 +15,7 @@ import (
 func TestSequencesComeToTheSameInAnyOrder(t *testing.T) {
 	both, coded := alert(0, "Alert", block("First", "Ash; Birch", "")), alert(0, "Alert", block("First", "Ash; Birch", continued))
 	update := func(number int, area string, earlier ...int) string {
-		return alert(number, "Update", block(fmt.Sprint("Edition ", number), area, ""), earlier...)
+		return alert(number, "Update", edition(fmt.Sprint("Edition ", number), area), earlier...)
 	}
 	cancel := func(number int, area string, earlier ...int) string {
 		return alert(number, "Cancel", block("Over", area, ""), earlier...)
@@ -32,22 +32,18 @@ func TestSequencesComeToTheSameInAnyOrder(t *testing.T) {
 		many = append(many, fmt.Sprint("Zone ", i))
 	}
 	for name, c := range map[string]struct{ alerts, want []string }{
-		"a split":                   {[]string{both, update(10, "Ash", 0), update(11, "Birch", 0)}, []string{"Edition 10 Area: Ash", "Edition 11 Area: Birch"}},
-		"one part ends":             {[]string{both, cancel(20, "Ash", 0), update(11, "Birch", 0)}, []string{"Edition 11 Area: Birch"}},
-		"no word of the other":      {[]string{both, cancel(10, "ash", 0)}, []string{"First Area: Birch"}},
-		"both parts end":            {[]string{both, cancel(10, "Ash", 0), cancel(20, "Birch", 0)}, nil},
-		"an end in other words":     {[]string{both, cancel(10, "The whole valley", 0)}, nil},
-		"an end with no block":      {[]string{both, alert(10, "Cancel", "", 0)}, nil},
-		"an update that shrinks":    {[]string{both, update(10, "Ash", 0)}, []string{"Edition 10 Area: Ash"}},
-		"a merge":                   {[]string{update(10, "Ash"), update(11, "Birch"), update(20, "Ash; Birch", 10, 11)}, []string{"Edition 20 Area: Ash; Birch"}},
-		"each names the last":       {[]string{both, update(10, "Ash", 0), update(20, "Ash", 10), update(30, "Ash", 20)}, []string{"Edition 30 Area: Ash"}},
-		"each names the first":      {[]string{both, update(10, "Ash", 0), update(20, "Ash", 0), update(30, "Ash", 0)}, []string{"Edition 30 Area: Ash"}},
-		"and so does its end":       {[]string{both, update(10, "Ash", 0), update(11, "Birch", 0), cancel(20, "Ash", 0)}, []string{"Edition 11 Area: Birch"}},
-		"or of a part of an update": {[]string{both, update(10, "Ash; Birch", 0), cancel(20, "Ash", 0)}, []string{"Edition 10 Area: Birch"}},
-		"or the end of it all":      {[]string{both, update(10, "Ash", 0), update(11, "Birch", 0), alert(20, "Cancel", "", 0)}, nil},
-		"a clock a year fast":       {[]string{update(5_256_000, "Ash"), update(10, "Ash", 5_256_000)}, []string{"Edition 10 Area: Ash"}},
-		"and its cancellation":      {[]string{both, update(5_256_000, "Ash", 0), cancel(10, "Ash", 0, 5_256_000)}, nil},
-		"an all-clear for a part":   {[]string{both, alert(10, "Update", block("Flood", "Ash", allClear), 0)}, []string{"ALL CLEAR. Flood Area: Ash", "First Area: Birch"}},
+		"a split":                 {[]string{both, update(10, "Ash", 0), update(11, "Birch", 0)}, []string{"Edition 10 Area: Ash", "Edition 11 Area: Birch"}},
+		"one part ends":           {[]string{both, cancel(20, "Ash", 0), update(11, "Birch", 0)}, []string{"Edition 11 Area: Birch"}},
+		"no word of the other":    {[]string{both, cancel(10, "ash", 0)}, []string{"First Area: Birch"}},
+		"both parts end":          {[]string{both, cancel(10, "Ash", 0), cancel(20, "Birch", 0)}, nil},
+		"an end in other words":   {[]string{both, cancel(10, "The whole valley", 0)}, nil},
+		"an end with no block":    {[]string{both, alert(10, "Cancel", "", 0)}, nil},
+		"an update that shrinks":  {[]string{both, update(10, "Ash", 0)}, []string{"Edition 10 Area: Ash"}},
+		"a merge":                 {[]string{update(10, "Ash"), update(11, "Birch"), update(20, "Ash; Birch", 10, 11)}, []string{"Edition 20 Area: Ash; Birch"}},
+		"each names the last":     {[]string{both, update(10, "Ash", 0), update(20, "Ash", 10), update(30, "Ash", 20)}, []string{"Edition 30 Area: Ash"}},
+		"a clock a year fast":     {[]string{update(5_256_000, "Ash"), update(10, "Ash", 5_256_000)}, []string{"Edition 10 Area: Ash"}},
+		"and its cancellation":    {[]string{both, update(5_256_000, "Ash", 0), cancel(10, "Ash", 0, 5_256_000)}, nil},
+		"an all-clear for a part": {[]string{both, alert(10, "Update", block("Flood", "Ash", allClear), 0)}, []string{"ALL CLEAR. Flood Area: Ash", "First Area: Birch"}},
 		"a mixed update": {
 			[]string{both, alert(10, "Update", block("Flood", "Ash", allClear)+block("Flood", "Birch", ""), 0)},
 			[]string{"ALL CLEAR. Flood Area: Ash", "Flood Area: Birch"},
@@ -56,7 +52,11 @@ func TestSequencesComeToTheSameInAnyOrder(t *testing.T) {
 			[]string{alert(0, "Alert", block("Flood", "Ash", "")+block("Rain", "Birch", continued)+block("Wind", "Cedar", "")), cancel(10, "Birch; Cedar", 0)},
 			[]string{"Flood Area: Ash"},
 		},
-		"an end in one language of two": {[]string{alert(0, "Alert", block("Flood", "Ash", "")+spanish("Fresno")), alert(10, "Cancel", spanish("Fresno"), 0)}, nil},
+		"an end in one language of two":                  {[]string{alert(0, "Alert", block("Flood", "Ash", "")+spanish("Fresno")), alert(10, "Cancel", spanish("Fresno"), 0)}, []string{"Flood Area: Ash"}},
+		"and in both":                                    {[]string{alert(0, "Alert", block("Flood", "Ash", "")+spanish("Fresno")), alert(10, "Cancel", spanish("Fresno"), 0), cancel(20, "Ash", 0)}, nil},
+		"an end for an area that an update has dropped":  {[]string{both, update(10, "Ash", 0), cancel(20, "Birch", 0, 10)}, []string{"Edition 10 Area: Ash"}},
+		"and names only that update":                     {[]string{both, update(10, "Ash", 0), cancel(20, "Birch", 10)}, []string{"Edition 10 Area: Ash"}},
+		"a fast update that is read after its successor": {[]string{both, update(5_256_000, "Ash; Birch", 0), update(10, "Ash; Birch", 5_256_000), update(20, "Ash; Birch", 0, 10)}, []string{"Edition 20 Area: Ash; Birch"}},
 		"a translation of one part": {
 			[]string{alert(0, "Alert", block("Flood", "Ash; Birch", "")+spanish("Fresno")), alert(10, "Cancel", block("Over", "Ash", "")+spanish("Fresno"), 0)},
 			[]string{"Flood Area: Birch"},
@@ -64,11 +64,12 @@ func TestSequencesComeToTheSameInAnyOrder(t *testing.T) {
 		"blocks that end apart, and an end of one": {
 			[]string{alert(0, "Alert", block("Flood", "Ash", "")+block("Rain", "Birch", laterEnd)), cancel(10, "Ash", 0)}, []string{"Rain Area: Birch"},
 		},
-		"a later update in two notices": {
-			[]string{both, update(10, "Ash; Birch", 0), alert(20, "Update", block("Flood", "Ash", allClear)+block("Flood", "Birch", ""), 0)},
-			[]string{"ALL CLEAR. Flood Area: Ash", "Flood Area: Birch"},
+		"an all-clear that is no Update": {[]string{both, alert(10, "Alert", block("Flood", "Ash", allClear), 0)}, []string{"ALL CLEAR. Flood Area: Ash", "First Area: Birch"}},
+		"one that names no area":         {[]string{both, alert(10, "Alert", "<info><event>Flood</event>"+allClear+"</info>", 0)}, []string{"ALL CLEAR. Flood"}},
+		"and one beside a new warning": {
+			[]string{both, alert(10, "Alert", block("Flood", "Ash", allClear)+block("Boil", "Ash; Birch", ""), 0)},
+			[]string{"ALL CLEAR. Flood Area: Ash", "Boil Area: Ash; Birch", "First Area: Birch"},
 		},
-		"an all-clear that is no Update":  {[]string{both, alert(10, "Alert", block("Flood", "Ash", allClear), 0)}, []string{"ALL CLEAR. Flood Area: Ash", "First Area: Birch"}},
 		"two senders with one identifier": {[]string{both, other(update(0, "Cedar"))}, []string{"Edition 0 Area: Cedar", "First Area: Ash; Birch"}},
 		"and the end of one":              {[]string{both, other(update(0, "Cedar")), other(alert(10, "Cancel", "", 0))}, []string{"First Area: Ash; Birch"}},
 		"a sender that misnames itself":   {[]string{both, strings.Replace(update(10, "Ash", 0), "office,", "bureau,", 1)}, []string{"Edition 10 Area: Ash"}},
@@ -89,11 +90,10 @@ func TestSequencesComeToTheSameInAnyOrder(t *testing.T) {
 			[]string{alert(0, "Alert", places("Flood", "", "Ash", "Ash")+places("Crecida", inSpanish, "Norte", "Sur")), alert(10, "Cancel", spanish("Norte"), 0)},
 			[]string{"Flood Area: Ash; Ash ——— Crecida Area: Sur"},
 		},
-		"an end for one of two alerts":    {[]string{update(0, "Ash"), update(1, "Birch"), cancel(10, "Ash", 0, 1)}, []string{"Edition 1 Area: Birch"}},
-		"and of three":                    {[]string{update(0, "Ash; Deal"), update(1, "Birch"), update(2, "Cedar"), cancel(10, "Ash", 0, 1, 2)}, []string{"Edition 0 Area: Deal", "Edition 1 Area: Birch", "Edition 2 Area: Cedar"}},
-		"an end for two, in other words":  {[]string{update(0, "Ash"), update(1, "Birch"), cancel(10, "The whole valley", 0, 1)}, nil},
-		"and for a chain":                 {[]string{both, update(10, "Ash", 0), update(20, "Ash", 0, 10), cancel(30, "The whole valley", 0, 10, 20)}, nil},
-		"whose first alert is never read": {[]string{update(10, "Ash", 0), cancel(30, "The whole valley", 0, 10)}, nil},
+		"an end for one of two alerts":   {[]string{update(0, "Ash"), update(1, "Birch"), cancel(10, "Ash", 0, 1)}, []string{"Edition 1 Area: Birch"}},
+		"and of three":                   {[]string{update(0, "Ash; Deal"), update(1, "Birch"), update(2, "Cedar"), cancel(10, "Ash", 0, 1, 2)}, []string{"Edition 0 Area: Deal", "Edition 1 Area: Birch", "Edition 2 Area: Cedar"}},
+		"an end for two, in other words": {[]string{update(0, "Ash"), update(1, "Birch"), cancel(10, "The whole valley", 0, 1)}, nil},
+		"and for a chain":                {[]string{both, update(10, "Ash", 0), update(20, "Ash", 0, 10), cancel(30, "The whole valley", 0, 10, 20)}, nil},
 		"each all-clear names the last": {
 			[]string{both, alert(10, "Update", block("Flood", "Ash", allClear), 0), alert(20, "Update", block("Flood", "Birch", allClear), 10)},
 			[]string{"ALL CLEAR. Flood Area: Ash", "ALL CLEAR. Flood Area: Birch"},
@@ -122,6 +122,45 @@ func TestSequencesComeToTheSameInAnyOrder(t *testing.T) {
 				}
 			}
 			d.expect(c.want...)
+		}))
+	}
+}
+
+// Only clocks order the alerts of such a sender. Where the order of reading belies them, more may stand, but never in silence.
+func TestSequencesThatReferOnlyToTheFirstAlert(t *testing.T) {
+	both := alert(0, "Alert", block("First", "Ash; Birch", ""))
+	update := func(number int, area string, earlier ...int) string {
+		return alert(number, "Update", edition(fmt.Sprint("Edition ", number), area), earlier...)
+	}
+	cancel := func(number int, area string, earlier ...int) string {
+		return alert(number, "Cancel", block("Over", area, ""), earlier...)
+	}
+	for name, c := range map[string]struct{ alerts, want []string }{
+		"each names the first":      {[]string{both, update(10, "Ash", 0), update(20, "Ash", 0), update(30, "Ash", 0)}, []string{"Edition 30 Area: Ash"}},
+		"and so does its end":       {[]string{both, update(10, "Ash", 0), update(11, "Birch", 0), cancel(20, "Ash", 0)}, []string{"Edition 11 Area: Birch"}},
+		"or of a part of an update": {[]string{both, update(10, "Ash; Birch", 0), cancel(20, "Ash", 0)}, []string{"Edition 10 Area: Birch"}},
+		"or the end of it all":      {[]string{both, update(10, "Ash", 0), update(11, "Birch", 0), alert(20, "Cancel", "", 0)}, nil},
+		"a later update in two notices": {
+			[]string{both, update(10, "Ash; Birch", 0), alert(20, "Update", block("Flood", "Ash", allClear)+block("Flood", "Birch", ""), 0)},
+			[]string{"ALL CLEAR. Flood Area: Ash", "Flood Area: Birch"},
+		},
+	} {
+		t.Run(name, rapid.MakeCheck(func(t *rapid.T) {
+			d := &desk{t: t, key: 1}
+			if err := d.failures(slices.Concat(c.alerts, c.alerts)...); err != nil {
+				t.Fatal(err)
+			}
+			d.expect(c.want...)
+			d = &desk{t: t, key: 1}
+			if d.failures(rapid.Permutation(c.alerts).Draw(t, "order")...) == nil {
+				d.expect(c.want...)
+			}
+			for _, want := range c.want {
+				words, area, _ := strings.Cut(want, "Area: ")
+				if !slices.ContainsFunc(d.texts(true), func(got string) bool { return strings.HasPrefix(got, words) && strings.Contains(got, area) }) {
+					t.Fatalf("%q is not among %q", want, d.texts(true))
+				}
+			}
 		}))
 	}
 }
@@ -297,7 +336,7 @@ func TestAnEndForOneAreaLeavesAnotherAlertThatItRefersTo(t *testing.T) {
 
 func TestAnEndThatMayMeanAnUnreadAlertIsAFailure(t *testing.T) {
 	birch, end := alert(1, "Alert", block("Flood", "Birch", "")), alert(10, "Cancel", block("Over", "Ash", ""), 0, 1)
-	for _, docs := range [][]string{{birch, end}, {end, birch}} {
+	for _, docs := range [][]string{{birch, end}, {end, birch}, {alert(1, "Update", block("Flood", "Birch", ""), 0), end}} {
 		d := &desk{t: t, key: 1}
 		if plan := d.read(docs...); !strings.Contains(fmt.Sprint(plan.Failure), "read the others") {
 			t.Errorf("the plan is %+v", plan)
@@ -344,6 +383,34 @@ func TestAnAreaThatEndsInOneLanguageOfTwoIsAFailure(t *testing.T) {
 			t.Errorf("the plan is %+v", plan)
 		}
 	}
+}
+
+func TestACancellationLeavesAnAreaThatOnlyAnotherLanguageNames(t *testing.T) {
+	first, ash := alert(0, "Alert", block("Flood", "Ash", "")+block("Crecida", "Abedul", inSpanish)), alert(10, "Cancel", block("Over", "Ash", ""), 0)
+	for _, docs := range [][]string{{first, ash}, {ash, first}} {
+		d := &desk{t: t, key: 1}
+		if plan := d.read(docs...); !strings.Contains(fmt.Sprint(plan.Failure), "no geocode or outline") {
+			t.Errorf("the plan is %+v", plan)
+		}
+		d.expect("Crecida Area: Abedul")
+		d = &desk{t: t, key: 1, language: "en"}
+		if err := d.failures(docs...); err != nil {
+			t.Error(err)
+		}
+		d.expect()
+	}
+}
+
+func TestTheMostReferencesAndAreasFitTheirMessages(t *testing.T) {
+	var zones []string
+	var earlier []int
+	for i := range maxReferences {
+		zones, earlier = append(zones, fmt.Sprint("Zone ", i), fmt.Sprint("Zona ", i)), append(earlier, i)
+	}
+	d := &desk{t: t, key: 1}
+	d.read(strings.ReplaceAll(alert(500, "Cancel", block("Over", "Ash;"+strings.Join(zones[:mostAreas-1], ";"), ""), earlier...), "office,", "bureau,"))
+	d.read(alert(501, "Cancel", block("Over", strings.Join(zones, ";"), ""), earlier...), alert(0, "Alert", block("Flood", "Ash; Birch", "")))
+	d.expect("Flood Area: Birch")
 }
 
 // The bodies are those that the release with folder version 2 sent for flood-1, and for flood-2, which updates it.

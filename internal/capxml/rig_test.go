@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,6 +49,11 @@ func block(event, area, more string) string {
 	return fmt.Sprintf("<info><event>%s</event><expires>%s</expires>%s<area><areaDesc>%s</areaDesc></area></info>", event, when(600), more, area)
 }
 
+// edition is a block about a flood, whatever its headline says.
+func edition(headline, area string) string {
+	return block("Flood", area, "<headline>"+headline+"</headline>")
+}
+
 // places is a block whose areas have the geocodes 0, 1 and so on.
 func places(event, more string, names ...string) string {
 	for code, name := range names {
@@ -85,7 +91,7 @@ func (d *desk) say(bodies ...[]byte) {
 			d.t.Fatalf("a body of %d bytes", len(body))
 		}
 		sum := sha256.Sum256(append(keyOf(d.key), body...))
-		d.log = append(d.log, floodlight.Message{ID: floodlight.ID(sum[:]), Kind: floodlight.KindSOS, Origin: keyOf(d.key), Sent: begun, Body: body})
+		d.log = append(d.log, floodlight.Message{ID: floodlight.ID(sum[:]), Kind: floodlight.KindSOS, Origin: keyOf(d.key), Sent: time.Now(), Body: body})
 	}
 }
 
@@ -97,25 +103,33 @@ func (d *desk) announce(body calls.Body) {
 	d.say(bodies...)
 }
 
-// notices returns those that are listed, and all on some topics.
-func (d *desk) notices(topics ...string) (all []schema.Notice) {
+func (d *desk) view(read func(*calls.View)) {
 	index := calls.NewIndex(&d.log, calls.Options{Trust: calls.Trust{[32]byte(keyOf(1)): "County", [32]byte(keyOf(2)): "County"}})
-	if err := index.ReadAll(context.Background(), func(v *calls.View) {
-		for _, n := range append(v.Notices(calls.MostNotices), v.NoticesOn(func(topic string) bool {
-			return slices.Contains(topics, strings.Split(topic, ".")[0])
-		})...) {
-			all = append(all, schema.FromNotice(n))
-		}
-	}); err != nil {
+	if err := index.ReadAll(context.Background(), read); err != nil {
 		d.t.Fatal(err)
 	}
+}
+
+func documents(notices []calls.Notice) (all []schema.Notice) {
+	for _, n := range notices {
+		all = append(all, schema.FromNotice(n))
+	}
+	return all
+}
+
+// notices returns those that are listed.
+func (d *desk) notices() (all []schema.Notice) {
+	d.view(func(v *calls.View) { all = documents(v.Notices(calls.MostNotices)) })
 	return all
 }
 
 func (d *desk) plan(doc string) (Plan, error) {
 	b := bulletin(d.t, doc, d.language)
-	known, _ := b.Gather(d.notices(), func(topics ...string) ([]schema.Notice, error) {
-		return slices.DeleteFunc(d.notices(topics...), func(n schema.Notice) bool { return !slices.Contains(topics, strings.Split(n.Topic, ".")[0]) }), nil
+	var known []schema.Notice
+	d.view(func(v *calls.View) {
+		known, _ = b.Gather(documents(v.Notices(calls.MostNotices)), func(topics ...string) ([]schema.Notice, error) {
+			return documents(v.NoticesOn(func(topic string) bool { return slices.Contains(topics, strings.Split(topic, ".")[0]) })), nil
+		})
 	})
 	return b.Plan(known, time.Now())
 }
@@ -130,6 +144,14 @@ func (d *desk) read(docs ...string) (plan Plan) {
 		d.say(plan.Bodies...)
 	}
 	return plan
+}
+
+// failures reads alerts, and returns all that the command would have failed for.
+func (d *desk) failures(docs ...string) (err error) {
+	for _, doc := range docs {
+		err = errors.Join(err, d.read(doc).Failure)
+	}
+	return err
 }
 
 // texts returns each text on one line, sorted.

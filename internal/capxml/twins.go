@@ -12,21 +12,19 @@ const mostAreaBytes = 1300
 // twins has, for each place that an alert's languages name differently, its names in each of them, the longest list first.
 type twins [][]set
 
-// twins tells places apart by their geocodes and outlines. If the blocks have none, all that they name is one place.
+// twins tells places apart by their geocodes and outlines. It returns apart the names of those that have none.
 // It leaves out the places that a Source has no room for.
-func (all blocks) twins(areas []set) (found twins) {
-	shaped := slices.ContainsFunc(all, func(in info) bool { return len(in.shapes()) > 0 })
+func (all blocks) twins(areas []set) (found twins, unpaired []set) {
 	places := map[string]map[string]set{} // by shape, and then by language
 	for _, in := range all {
 		language, _, _ := strings.Cut(strings.ToLower(in.language()), "-")
 		for _, a := range in.Areas {
-			if shape := a.shape(); shape != "" || !shaped {
-				if places[shape] == nil {
-					places[shape] = map[string]set{}
-				}
-				for _, name := range a.places() {
-					places[shape][language] = append(places[shape][language], areaOf(name))
-				}
+			shape := a.shape()
+			if places[shape] == nil {
+				places[shape] = map[string]set{}
+			}
+			for _, name := range a.places() {
+				places[shape][language] = append(places[shape][language], areaOf(name))
 			}
 		}
 	}
@@ -34,10 +32,14 @@ func (all blocks) twins(areas []set) (found twins) {
 	for _, shape := range slices.Sorted(maps.Keys(places)) {
 		place := distinct(places[shape])
 		if size := len(twins{place}.String()) + 1; len(areas) > 0 && len(place) > 1 && size <= room {
-			found, room = append(found, place), room-size
+			if room -= size; shape == "" {
+				unpaired = place
+			} else {
+				found = append(found, place)
+			}
 		}
 	}
-	return found
+	return found, unpaired
 }
 
 // distinct leaves out a language whose names are all another's.
@@ -81,7 +83,7 @@ func (all twins) String() string {
 }
 
 func parseTwins(text string) (all twins) {
-	for field := range strings.SplitSeq(text, ",") {
+	for field := range strings.FieldsFuncSeq(text, func(c rune) bool { return c == ',' }) {
 		var place []set
 		for names := range strings.SplitSeq(field, "=") {
 			place = append(place, parseSet(names))

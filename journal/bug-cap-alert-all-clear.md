@@ -1,0 +1,9 @@
+# An all-clear of type Alert left the order standing
+
+**Found by** a model tester. It had `references` and no area, or a second block about boiling water. The command exited 0.
+
+**Cause.** An `Alert`'s references were read only if it was all-clear throughout and named areas.
+
+**Fix.** They are read if it has any all-clear or VTEC code. Its all-clears alone say where it ends them.
+
+**Test.** `TestSequencesComeToTheSameInAnyOrder` ("one that names no area", "and one beside a new warning"). **Cost.** None.
