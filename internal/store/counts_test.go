@@ -123,3 +123,23 @@ func stillIn(folder, earlier *memFolder) *memFolder {
 	}
 	return copied
 }
+
+// The last entry has both its own count and the total.
+func TestNoChangedByteOfAThinnedSegmentHidesItsCount(t *testing.T) {
+	t.Parallel()
+	const limit = 200 << 10
+	all := flood(1500, 200, 300)
+	full := goOn(t, flooded(), limit, all)
+	for i, name := range filesLike(full, keptPrefix) {
+		size := len(full.names[name].data)
+		for at := max(size-100, 0) + i%3; at < size; at += 3 {
+			folder := full.copied()
+			folder.names[name].data[at] ^= byte(at%255 + 1)
+			s := openLimited(t, folder, 0, spacious())
+			entries, _ := s.History(0, len(all))
+			if count := len(entries) + s.GivenUp(0, s.End()); count < len(all)-1 || count > len(all) {
+				t.Fatalf("with byte %d of the %d of %s changed, history accounts for %d of %d messages", at, size, name, count, len(all))
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"slices"
 
 	"floodlight.example/floodlight/internal/retention"
 )
@@ -17,6 +18,7 @@ const (
 	keptPrefix     = "kept"
 	entryHeadBytes = 8 + 4
 	summaryBytes   = 3 * 8
+	gapEntryBytes  = entryHeadBytes + headBytes + summaryBytes
 	listingBit     = 1 << 63
 	probeBytes     = 8 << 10
 )
@@ -60,11 +62,28 @@ func (s salt) parseEntry(b []byte) (r record, size int) {
 	return r, size
 }
 
+// mendGap is parseEntry for the gap at a place, with one changed byte. A segment's total makes up for any entry but the last, which has it.
+func (s salt) mendGap(b []byte, at int64) (r record, size int) {
+	b = slices.Clone(b)
+	for i := range b {
+		for range 256 { // which leaves the byte as it was
+			b[i]++
+			if r, size = s.parseEntry(b); size > 0 && r.span == (span{at, at}) {
+				return r, size
+			}
+		}
+	}
+	return record{}, 0
+}
+
 // entries visits a thinned segment's entries from a place in its file on, and says where each is.
 func (l *logFile) entries(g *segment, from int64, window int, visit func(r record, in span) bool) {
 	read := func(b []byte, at int64) { l.readSegment(g, b, at) }
 	scan(read, span{from, g.bytes}, window, func(b []byte, at int64) (int, bool) {
 		r, size := l.salt.parseEntry(b)
+		if size == 0 && at == g.bytes-gapEntryBytes {
+			r, size = l.salt.mendGap(b, g.To)
+		}
 		if size == 0 || !g.covers(r.span) {
 			return 0, true
 		}
@@ -73,7 +92,7 @@ func (l *logFile) entries(g *segment, from int64, window int, visit func(r recor
 }
 
 func (l *logFile) readSummary(g *segment) (s summary) {
-	l.entries(g, max(g.bytes-entryHeadBytes-headBytes-summaryBytes, 0), probeBytes, func(r record, _ span) bool {
+	l.entries(g, max(g.bytes-gapEntryBytes, 0), probeBytes, func(r record, _ span) bool {
 		if r.kind == kindGap {
 			w := parseWords(r.payload)
 			s = summary{int64(w[0] &^ listingBit), retention.Stamps{uint32(w[1]), uint32(w[1] >> 32)}, int64(uint32(w[2])), w[0]&listingBit != 0, int(w[2] >> 32)}

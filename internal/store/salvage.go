@@ -57,7 +57,7 @@ func (s *Store) hasKey() bool {
 func (l *logFile) findSalt() (found salt, ok bool) {
 	g, run := l.last(), make([]byte, 3*maxRecordBytes)
 	if !g.whole() { // the last entry is in a place where no body can be
-		b := run[:min(g.bytes, entryHeadBytes+headBytes+summaryBytes)]
+		b := run[:min(g.bytes, gapEntryBytes)]
 		if l.readSegment(g, b, g.bytes-int64(len(b))); len(b) <= entryHeadBytes || b[entryHeadBytes] != byte(kindGap) {
 			return 0, false
 		}

@@ -369,7 +369,7 @@ func (t *thinning) write(w io.Writer, old *logFile) error {
 		t.made.runs++
 	}
 	t.made.stamps = sample.Stamps()
-	t.made.pinned += entryHeadBytes + headBytes + summaryBytes
+	t.made.pinned += gapEntryBytes
 	endGap()
 	return out.Flush()
 }
