@@ -153,8 +153,8 @@ func (s *Store) loadOwnCopies() {
 	if s.takeAllBack(lost); s.restless && s.syncNow() != nil {
 		s.restoreAllOwn(found)
 	}
-	if lacking += s.ownBytes; found.total() == 0 || len(copied) > 0 && found.total()+lacking <= s.ownCopyRoom() {
-		found.owed = s.findUncopied(copied, min(lacking, s.ownCopyRoom()))
+	if lacking += s.ownBytes; found.total() == 0 || len(copied) > 0 {
+		found.owed = s.findUncopied(copied, lacking, found.total() == 0 || found.total()+lacking <= s.ownCopyRoom())
 	}
 	s.copies, s.syncedCopies = found, found
 	_ = vfs.Unshare(s.folder, ownNames[found.side()])
@@ -165,22 +165,31 @@ func (s *Store) loadOwnCopies() {
 	}
 }
 
-// findUncopied lists about so many bytes of the latest own messages that the files lack.
-func (s *Store) findUncopied(copied map[message.Key]bool, bytes int64) (keys []message.Key) {
-	for end := s.log.synced; end > logStart && bytes > 0; {
-		var some []*message.Message
+// findUncopied lists those of the latest own messages that the files lack, which they do of so many bytes in all. Unless all
+// are wanted, it stops at the oldest that they have, since those before it have had their turn.
+func (s *Store) findUncopied(copied map[message.Key]bool, lacking int64, all bool) (keys []message.Key) {
+	room, ahead := s.ownCopyRoom(), len(copied)
+	more := func() bool { return lacking > 0 && room > 0 && (all || ahead > 0) }
+	for end := s.log.synced; end > logStart && more(); {
+		var some []record
 		from := s.log.segments[s.log.number(end-1)].From
 		s.log.walk(span{from, end}, func(r record) bool {
 			if flags, _ := r.arrival(); r.kind == kindArrival && flags&flagOwn == 0 { // spares parsing most of the log
 				return true
 			}
-			if m := r.message(); m != nil && r.own(m, s.origin()) && !copied[m.Key] && s.placeOf(m.Key) == r.From {
-				some = append(some, m)
+			if m := r.message(); m != nil && r.own(m, s.origin()) && s.placeOf(m.Key) == r.From {
+				r.payload = slices.Clone(r.payload)
+				some = append(some, r)
 			}
 			return true
 		})
-		for i := len(some) - 1; i >= 0 && bytes > 0; i-- {
-			keys, bytes = append(keys, some[i].Key), bytes-retention.MessageBytes(some[i])
+		for i := len(some) - 1; i >= 0 && more(); i-- {
+			m := some[i].message()
+			if room -= entryBytes(some[i]); copied[m.Key] {
+				ahead--
+			} else if room >= 0 {
+				keys, lacking = append(keys, m.Key), lacking-retention.MessageBytes(m)
+			}
 		}
 		end = from
 	}

@@ -170,3 +170,27 @@ func TestStartThatTakesMessagesBackWakesNobody(t *testing.T) {
 	checkHolds(t, s, own)
 	must(t, s.Append(ownSOS(len(own), 1)[0]))
 }
+
+// The folder is an earlier release's, and has too many own messages for a second copy of them all.
+func TestFirstSecondCopiesGoOnAfterARestart(t *testing.T) {
+	const limit, latest = 500 << 10, 100
+	all := ownSOS(0, 550)
+	upgraded := goOn(t, flooded(), limit, all)
+	for _, name := range ownNames {
+		delete(upgraded.names, name)
+	}
+	whole := upgraded.copied()
+	openLimited(t, whole, limit, inline())
+	for step := 1; step < whole.steps; step++ {
+		folder := upgraded.copied()
+		folder.cutAt = step
+		_, _ = open(folder, Options{MaxBytes: limit}, inline()) // it may get as far as to open
+		folder = folder.copied()
+		upkeep(t, openLimited(t, folder, limit, inline()), 10)
+		for i, m := range all[len(all)-latest:] {
+			if fileWith(folder, m, "own") == "" {
+				t.Fatalf("after a kill at step %d, message %d of the latest %d has no second copy", step, i, latest)
+			}
+		}
+	}
+}
