@@ -2,10 +2,8 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -275,75 +273,6 @@ func (p *placing) mayBeUnfinished(k *segment) bool {
 // replaces reports whether a thinned segment could have been made from another.
 func (g *segment) replaces(old *segment) bool {
 	return g.covers(old.span) && old.From < g.To && (g.span != old.span || g.level > old.level)
-}
-
-func (p *placing) preferFuller() error {
-	var taken []span
-	for _, g := range p.whole {
-		taken = append(taken, g.span)
-	}
-	slices.SortStableFunc(p.kept, func(a, b *segment) int {
-		return cmp.Or(cmp.Compare(a.level, b.level), cmp.Compare(a.To-a.From, b.To-b.From))
-	})
-	for _, g := range p.kept {
-		free := g.without(taken)
-		if taken = append(taken, free...); len(free) == 1 && free[0] == g.span {
-			continue
-		}
-		for _, part := range free {
-			if err := p.copyPart(g, part); err != nil {
-				return err
-			}
-		}
-		p.strays = append(p.strays, g.name())
-	}
-	for _, g := range p.whole {
-		inside := func(s span) bool { return s.locate(g.From) == 0 }
-		if g.From == g.To && slices.ContainsFunc(taken, inside) && g.name() != logName {
-			p.replaced = append(p.replaced, g.name())
-		}
-	}
-	return nil
-}
-
-// without returns the parts of a span that no other has.
-func (s span) without(others []span) (parts []span) {
-	slices.SortFunc(others, func(a, b span) int { return cmp.Compare(a.From, b.From) })
-	for _, o := range others {
-		if o.overlaps(s) {
-			if o.From > s.From {
-				parts = append(parts, span{s.From, o.From})
-			}
-			s.From = o.To
-		}
-	}
-	if s.From < s.To {
-		parts = append(parts, s)
-	}
-	return parts
-}
-
-// copyPart makes a thinned segment of part of another.
-func (p *placing) copyPart(g *segment, part span) error {
-	var entries []byte
-	err := p.examine(g, func(l *logFile) bool {
-		l.entries(l.last(), 0, windowBytes, func(r record, _ span) bool {
-			if part.covers(r.span) {
-				entries = l.salt.appendEntry(entries, r, r.givenUp)
-			}
-			return true
-		})
-		return false
-	})
-	if err != nil {
-		return err
-	}
-	end := summary{stamps: g.stamps, runs: g.runs}
-	entries = p.log.salt.appendEntry(entries, record{span: span{part.To, part.To}, kind: kindGap, payload: end.encode()}, 0)
-	return vfs.Replace(p.folder, (&segment{span: part, level: g.level}).name(), func(w io.Writer) error {
-		_, err := w.Write(entries)
-		return err
-	})
 }
 
 // moveAway frees the names of the files that have no place.

@@ -235,6 +235,9 @@ func TestBackupThatIsRefreshedInPlaceIsWhole(t *testing.T) {
 				if checkHolds(t, s, heldIn(t, live)); s.Stats().Damaged > 0 {
 					t.Errorf("after night %d: %+v", night+1, s.Stats())
 				}
+				if count := s.Stats().Messages + s.GivenUp(0, s.End()); count != (night+1)*perNight {
+					t.Errorf("history shows or counts %d of %d messages", count, (night+1)*perNight)
+				}
 				must(t, s.Close())
 			}
 		}
@@ -379,4 +382,30 @@ func TestEarlierReleasesBackupOverAnAbandonedCourseIsWhole(t *testing.T) {
 	first := goOn(t, flooded(), limit, course(1, 500))
 	backup, abandoned := unnoted(t, goOn(t, first, limit, course(2, 60))), noted(t, goOn(t, first, limit, course(3, 700)))
 	checkHolds(t, openLimited(t, unpack(backup, abandoned), 0, spacious()), heldIn(t, backup))
+}
+
+// Thinning joins a segment that has nothing left to a neighbour of a lower level, so a level does not say which file is the fuller.
+func TestBackupsUnpackedOverTheirLaterFolderKeepTheirThinnedSegments(t *testing.T) {
+	t.Parallel()
+	const limit = 120 << 10
+	all := flood(6000, 20, 300)
+	moments := []*memFolder{goOn(t, flooded(), limit, all[:1500])}
+	for some := range slices.Chunk(all[1500:], 500) {
+		moments = append(moments, goOn(t, moments[len(moments)-1], limit, some))
+	}
+	for i, later := range moments {
+		restored := later
+		for _, backup := range moments[:i] { // each over what the one before has left
+			for _, restored = range []*memFolder{unpack(backup, later), unpack(backup, restored)} {
+				s := openLimited(t, restored, 0, spacious())
+				inPlace, _ := openLimited(t, backup.copied(), 0, spacious()).History(0, len(all))
+				for _, e := range inPlace {
+					if s.placeOf(e.Message.Key) != place(e.At) {
+						t.Fatalf("over moment %d, the backup's message at %d is not in its place", i, e.At)
+					}
+				}
+				must(t, s.Close())
+			}
+		}
+	}
 }
