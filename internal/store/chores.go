@@ -15,6 +15,7 @@ type chores struct {
 	next              chan func() // brings the next step, while a chore is under way
 	litter            []string    // files that others have replaced
 	litterBytes       int64       // of the segments among them, whose room is not free yet
+	sheddable         []string    // files that are set aside, and have not been found to be needed
 	resting           bool        // a chore has failed since the last Maintain
 	unindexed         bool        // a thinning has begun to take messages out of the index
 	thinning          bool        // the chore is a thinning
@@ -53,7 +54,7 @@ func (s *Store) beginChore() {
 		return
 	}
 	s.shrinkIndex()
-	_ = s.clearLitter() || s.rewriteMemory() || s.makeRoom() || s.writeMissed() || s.unmarkDue && s.unmarkThinning()
+	_ = s.clearLitter() || s.shedOne() || s.rewriteMemory() || s.makeRoom() || s.writeMissed() || s.unmarkDue && s.unmarkThinning()
 }
 
 // aside does some I/O in the background. If that succeeds, then is the chore's next step.

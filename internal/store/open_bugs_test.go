@@ -53,20 +53,6 @@ func TestSnapshotOfHardLinksLeavesAFullNodeItsHistory(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
-// The limit is the disk's, and the folder that the backup is unpacked over has filled that.
-func TestFilesThatAreSetAsideLeaveARestoredBackupItsRoom(t *testing.T) {
-	backup := goOn(t, flooded(), 1<<20, course(1, 1200))
-	folder := unpack(backup, goOn(t, withSalt(99), 2<<20, slices.DeleteFunc(course(2, 2000), isOwn)))
-	folder.capacity, folder.tellsFree = folder.used()+20<<10, true
-	s := openLimited(t, folder, 0, inline())
-	upkeep(t, s, 5)
-	var symptom error
-	if stats := s.Stats(); stats.GivenUp > 0 {
-		symptom = fmt.Errorf("it gives up %d of the backup's messages", stats.GivenUp)
-	}
-	knownbug.Shows(t, symptom)
-}
-
 // The power goes just after a hand-over, its mark is then damaged, and the application has lost the receipt that it showed.
 func TestPowerCutAndDamageRepeatNothingOnceTheReceiptIsLost(t *testing.T) {
 	all, folder := someMessages(10), flooded()
@@ -85,15 +71,25 @@ func TestPowerCutAndDamageRepeatNothingOnceTheReceiptIsLost(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
-// Neither has notes of its runs, so nothing tells which of the two is the backup.
-func TestEarlierReleasesBackupOverItsShorterCourseIsWhole(t *testing.T) {
+// Neither has notes of its runs, so nothing tells which of the two is the backup, and the limit has no room for both.
+func TestEarlierReleasesBackupOverItsShorterCourseIsWholeUnderItsLimit(t *testing.T) {
 	const limit = 250 << 10
 	first := goOn(t, flooded(), limit, course(1, 500))
 	backup, abandoned := unnoted(t, goOn(t, first, limit, course(2, 700))), unnoted(t, goOn(t, first, limit, course(3, 60)))
-	s := openLimited(t, unpack(backup, abandoned), 0, spacious())
+	s := openLimited(t, unpack(backup, abandoned), limit, spacious())
 	var symptom error
 	if lost := slices.DeleteFunc(heldIn(t, backup), func(m *message.Message) bool { return s.Holds(m.Key) }); len(lost) > 0 {
 		symptom = fmt.Errorf("%d of the backup's messages are only in files that are set aside", len(lost))
+	}
+	knownbug.Shows(t, symptom)
+}
+
+// It has no file of senders, so the files are just those that a crash leaves.
+func TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	if count := lostToThinning(t, func(backup *memFolder) { delete(backup.names, sendersName) }); count > 0 {
+		symptom = fmt.Errorf("%d restores leave the last rounds of thinning done", count)
 	}
 	knownbug.Shows(t, symptom)
 }

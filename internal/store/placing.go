@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -20,6 +21,7 @@ type placing struct {
 	strays      []string          // of another log, or of another course that this one took
 	unexplained []*segment        // with bytes in them, and no record
 	replaced    []string          // that placed ones seem to stand for, as after a crash
+	lastRound   int64             // the runs of the memory that the file of senders covers, if it is sound
 	wasLast     map[*segment]bool // it ends in the zeros that it had claimed, which a closed one gives back
 }
 
@@ -31,6 +33,10 @@ func (s *Store) placeFiles() (replaced []string, err error) {
 		return nil, err
 	}
 	_, p.marked = p.sizes[thinningName]
+	p.lastRound = math.MaxInt64
+	if of, runs, _, ok := readSenders(s.folder, p.sizes[sendersName]); ok && of == s.log.salt {
+		p.lastRound = runs
+	}
 	if err := p.sortByContents(); err != nil {
 		return nil, err
 	}
@@ -58,7 +64,7 @@ func (p *placing) sortByContents() error {
 	// Version 1 has one segment, and the first start of a later one changes its header. So this is a backup from before that.
 	wentBack := beginsWith(p.folder, logName, p.log.salt.header(1))
 	for _, name := range slices.Sorted(maps.Keys(p.sizes)) {
-		p.mixed = p.mixed || strings.HasPrefix(name, strayPrefix) && !slices.Contains(ownNames[:], strayName(name))
+		p.mixed = p.mixed || strings.HasPrefix(name, strayPrefix) && !slices.Contains(ownNames[:], nameBefore(name, strayPrefix))
 		g, ok := segmentNamed(name, p.sizes[name])
 		if !ok {
 			continue
@@ -265,8 +271,9 @@ func (p *placing) settleOverlaps() error {
 
 // mayBeUnfinished reports whether a crash may have come between the making of a thinned segment and the removal of what it
 // replaces. Earlier releases left no mark of that, and no total. Strays show a restore, and may have been the later rounds.
+// So does a file of senders from before the segment was made.
 func (p *placing) mayBeUnfinished(k *segment) bool {
-	return len(p.strays) == 0 && !p.mixed && (p.marked || k.total == 0) &&
+	return len(p.strays) == 0 && !p.mixed && (p.marked && k.runs <= p.lastRound || k.total == 0) &&
 		!slices.ContainsFunc(p.kept, func(o *segment) bool { return o.runs > k.runs+1 })
 }
 

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -11,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/store/storetest"
 )
@@ -249,7 +247,8 @@ func TestShorterCourseIsNotJoinedToAThinnedOne(t *testing.T) {
 	first := goOn(t, flooded(), limit, course(1, 100))
 	spare, desk := goOn(t, first, limit, course(2, 9)), goOn(t, first, limit, course(3, 900))
 	s := openLimited(t, unpack(spare, desk), 0, spacious())
-	if checkHolds(t, s, slices.Concat(heldIn(t, spare), ownOf(course(3, 900)))); s.Holds(course(3, 900)[899].Key) {
+	checkHolds(t, s, slices.Concat(heldIn(t, spare), ownOf(course(3, 900))))
+	if found, _ := s.HistoryBefore(s.foundEnd, 1000); len(found) != len(heldIn(t, spare)) {
 		t.Error("the log goes on in the other course")
 	}
 }
@@ -323,18 +322,18 @@ func TestPowerCutAsASegmentIsClosedIsNoSecondCourse(t *testing.T) {
 	}
 }
 
-// The folder has the mark of a thinning, as after a kill. An earlier release's always seems to.
-func TestBackupUnpackedOverAFolderThatWasThinningIsWhole(t *testing.T) {
-	t.Parallel()
+// lostToThinning unpacks backups over what their folder has become a little later, with the mark of a thinning as after a kill.
+// It counts those that are not whole.
+func lostToThinning(t *testing.T, age func(backup *memFolder)) (backups int) {
 	const limit = 250 << 10
 	all := course(1, 860)
 	moments := []*memFolder{goOn(t, flooded(), limit, all[:700])}
 	for some := range slices.Chunk(all[700:], 6) {
 		moments = append(moments, goOn(t, moments[len(moments)-1], limit, some))
 	}
-	var symptom error
 	for i, backup := range moments {
 		held := heldIn(t, backup)
+		age(backup)
 		for _, later := range moments[i+1 : min(i+5, len(moments))] {
 			restored := unpack(backup, later)
 			restored.put(thinningName, nil)
@@ -342,11 +341,18 @@ func TestBackupUnpackedOverAFolderThatWasThinningIsWhole(t *testing.T) {
 			if len(filesLike(restored, "aside")) > 0 {
 				checkHolds(t, s, held)
 			} else if slices.ContainsFunc(held, func(m *message.Message) bool { return !s.Holds(m.Key) }) {
-				symptom = errors.New("where nothing shows a restore, the last two rounds of thinning stay done")
+				backups++
 			}
 		}
 	}
-	knownbug.Shows(t, symptom)
+	return backups
+}
+
+func TestBackupUnpackedOverAFolderThatWasThinningIsWhole(t *testing.T) {
+	t.Parallel()
+	if count := lostToThinning(t, func(*memFolder) {}); count > 0 {
+		t.Errorf("%d restores leave the last rounds of thinning done", count)
+	}
 }
 
 // unnoted makes a folder as a release that notes no runs would have left it.
@@ -408,4 +414,44 @@ func TestBackupsUnpackedOverTheirLaterFolderKeepTheirThinnedSegments(t *testing.
 			}
 		}
 	}
+}
+
+// Neither has notes of its runs, so nothing tells which of the two is the backup.
+func TestEarlierReleasesBackupOverItsShorterCourseIsWhole(t *testing.T) {
+	const limit = 250 << 10
+	first := goOn(t, flooded(), limit, course(1, 500))
+	backup, abandoned := unnoted(t, goOn(t, first, limit, course(2, 700))), unnoted(t, goOn(t, first, limit, course(3, 60)))
+	held, whole := heldIn(t, backup), unpack(backup, abandoned)
+	checkHolds(t, openLimited(t, whole, 0, spacious()), held)
+	for step := 1; step < whole.steps; step += 7 {
+		folder := unpack(backup, abandoned)
+		folder.cutAt = step
+		_, _ = open(folder, Options{}, spacious()) // it may get as far as to open
+		checkHolds(t, openLimited(t, folder.afterCut(rand.New(rand.NewPCG(uint64(step), 0)), 0.5), 0, spacious()), held)
+	}
+}
+
+func TestWhatIsTakenBackOfOthersLeavesABackupItsRoom(t *testing.T) {
+	const limit = 500 << 10
+	backup := goOn(t, flooded(), limit, course(1, 400))
+	s := openLimited(t, unpack(backup, goOn(t, backup, 8*limit, slices.DeleteFunc(course(2, 2000), isOwn))), limit, inline())
+	upkeep(t, s, 5)
+	if checkHolds(t, s, course(1, 400)); s.Stats().Messages < 600 || s.Stats().GivenUp > 0 || s.Stats().Refusing {
+		t.Errorf("%+v", s.Stats())
+	}
+}
+
+func TestBackupFromBeforeTheFirstThinningIsWholeOverIt(t *testing.T) {
+	const limit = 250 << 10
+	backup := flooded()
+	for i, m := range course(1, 1000) {
+		later := goOn(t, backup, limit, []*message.Message{m})
+		if len(filesLike(later, keptPrefix)) > 0 {
+			later.put(thinningName, nil)
+			checkHolds(t, openLimited(t, unpack(backup, later), 0, spacious()), course(1, i))
+			return
+		}
+		backup = later
+	}
+	t.Fatal("nothing was thinned")
 }

@@ -78,6 +78,11 @@ func (s *Store) limitNow(claimedBytes int64) (limit retention.Limit, free int64)
 	return limit, free
 }
 
+// limitedByDisk reports whether more free space would raise the limit.
+func (s *Store) limitedByDisk() bool {
+	return s.limit < retention.Limit(cmp.Or(s.maxBytes, int64(retention.Unlimited)))
+}
+
 // reviewLimit follows the room on the disk, which other programs use too.
 func (s *Store) reviewLimit() {
 	used := s.usedBytes()

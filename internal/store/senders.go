@@ -22,7 +22,8 @@ const (
 	sendersHead  = 4 * 8
 )
 
-// writeSenders leaves the sync of the folder to the run that follows.
+// writeSenders leaves the sync of the folder to its caller. That must come before a round names its segments, since a start
+// takes a file that is older than they are for a backup's.
 func writeSenders(folder vfs.Folder, of salt, runs int64, senders retention.Senders) error {
 	value, _ := binary.Append(appendWords(nil, uint64(of), uint64(runs), uint64(senders.Unknown), uint64(senders.Unlisted)), le, senders.Latest) // its sizes are fixed
 	if _, err := vfs.Draft(folder, sendersName, header(sendersMagic, value)); err != nil {
@@ -54,6 +55,9 @@ func (s *Store) loadSenders(size int64) {
 		s.senders = senders
 	} else {
 		runs = 0
+	}
+	if size == 0 { // so that every backup has one
+		_ = writeSenders(s.folder, s.log.salt, 0, s.senders)
 	}
 	if !slices.ContainsFunc(s.log.segments, func(g *segment) bool { return g.runs > runs }) {
 		return

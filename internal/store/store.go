@@ -180,9 +180,11 @@ func (s *Store) load() (err error) {
 	if err := s.strayForeignCopies(); err != nil {
 		s.logger.Warn("a file that is no part of the log is left for the next start", "cause", err)
 	}
-	s.siftLeftovers(replaced)
+	strays := s.siftLeftovers(replaced)
+	s.shedWhile(s.short)
 	s.reviveAll()
 	s.loadOwnCopies()
+	s.takeBackOthers(strays)
 	s.excuseExcess()
 	s.started = true
 	if newIdentity && s.log.end() > logStart {

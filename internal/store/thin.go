@@ -397,7 +397,7 @@ func (s *Store) remember(r *round) {
 		r.dropped, t.dropped = append(r.dropped, t.dropped...), nil
 	}
 	if len(r.dropped) == 0 {
-		s.replaceSegments(r)
+		s.aside(s.folder.Sync, func() { s.replaceSegments(r) }) // see writeSenders
 		return
 	}
 	slices.SortFunc(r.dropped, func(a, b dropped) int { return a.key.Compare(b.key) })
