@@ -28,7 +28,7 @@ func (p *placing) followWitness() error {
 			break
 		}
 		for _, g := range beside {
-			p.strays = append(p.strays, g.name())
+			p.strays, p.twoCourses = append(p.strays, g.name()), true
 		}
 		isBeside := func(g *segment) bool { return slices.Contains(beside, g) }
 		p.whole, p.kept = slices.DeleteFunc(p.whole, isBeside), slices.DeleteFunc(p.kept, isBeside)
@@ -93,6 +93,7 @@ func (p *placing) goesOnThinned(g *segment) (bool, error) {
 		for _, w := range p.whole {
 			if w == g || w.From < g.From && k.To > g.To {
 				if same, err := p.mayBeOneCourse(k, w); !same || err != nil {
+					p.twoCourses = true
 					return false, err
 				}
 			}

@@ -176,6 +176,7 @@ func (p *placing) copyShare(s share) error {
 	for _, taken := p.sizes[made.name()]; taken; _, taken = p.sizes[made.name()] { // by a file that has lost this stretch
 		made.level++
 	}
+	p.sharedRuns = max(p.sharedRuns, made.runs)
 	return vfs.Replace(p.folder, made.name(), func(w io.Writer) error {
 		_, err := w.Write(entries)
 		return err

@@ -22,6 +22,8 @@ type placing struct {
 	unexplained []*segment        // with bytes in them, and no record
 	replaced    []string          // that placed ones seem to stand for, as after a crash
 	lastRound   int64             // the runs of the memory that the file of senders covers, if it is sound
+	sharedRuns  int64             // that the segments need which are copies of part of another
+	twoCourses  bool              // some strays are known to be of another log or course, and not just later
 	wasLast     map[*segment]bool // it ends in the zeros that it had claimed, which a closed one gives back
 }
 
@@ -87,7 +89,7 @@ func (p *placing) sortByContents() error {
 		case err != nil:
 			return err
 		case foreign || wentBack && name != logName:
-			p.strays = append(p.strays, name)
+			p.strays, p.twoCourses = append(p.strays, name), true
 		case !ours && !blank:
 			p.unexplained = append(p.unexplained, g)
 		case g.whole():
@@ -218,7 +220,7 @@ func (p *placing) chainWhole() error {
 		case err != nil:
 			return err
 		case !same || g.From == strayEnd && g.From > before.To:
-			p.strays, strayEnd = append(p.strays, g.name()), g.To
+			p.strays, strayEnd, p.twoCourses = append(p.strays, g.name()), g.To, true
 		case g.From < before.To && g.To <= before.To:
 			p.replaced = append(p.replaced, g.name())
 		default:
@@ -285,9 +287,7 @@ func (g *segment) replaces(old *segment) bool {
 // moveAway frees the names of the files that have no place.
 func (p *placing) moveAway() error {
 	if len(p.strays) > 0 {
-		// A run of the memory does not show whose it is. Without it messages are only fetched again.
-		runs := slices.DeleteFunc(slices.Sorted(maps.Keys(p.sizes)), func(name string) bool { return !strings.HasPrefix(name, gonePrefix+".") })
-		p.mixed, p.strays = true, append(runs, p.strays...)
+		p.mixed, p.strays = true, append(p.strayRuns(), p.strays...)
 	}
 	for _, name := range p.strays {
 		if _, err := p.renameAs(name, strayPrefix, name); err != nil {

@@ -277,10 +277,9 @@ type Stats struct {
 // Stats describes the store.
 func (s *Store) Stats() Stats {
 	stats := ask(s, func() Stats {
-		all := keyset.Span{To: message.EndKey.Stamp}
-		stats := Stats{Messages: s.index.inHistory(), GivenUp: all.Count(s.memory.Set(gone.GivenUp, gone.Found))}
+		stats := Stats{Messages: s.index.inHistory(), GivenUp: s.givenUpCount()}
 		for kind := range stats.Since {
-			stats.Since[kind] = s.since(message.Kind(kind))
+			stats.Since[kind] = s.since(message.Kind(kind), stats.GivenUp)
 		}
 		return stats
 	})
@@ -292,9 +291,19 @@ func (s *Store) Stats() Stats {
 	return stats
 }
 
-func (s *Store) since(kind message.Kind) time.Time {
+// unremembered reports whether the log has given up more than the memory has, as after damage, and some may be of a kind.
+func (s *Store) unremembered(kind message.Kind, remembered int) bool {
+	total, ofKind := 0, false
+	for _, g := range s.log.closed() {
+		total += g.total
+		ofKind = ofKind || g.total > 0 && (kind == message.Status || g.level > retention.AllSOS)
+	}
+	return ofKind && total > remembered
+}
+
+func (s *Store) since(kind message.Kind, remembered int) time.Time {
 	all, seconds := keyset.OfKind(kind, 0), uint32(0)
-	if all.Count(s.memory.Set(gone.GivenUp, gone.Found)) > 0 || s.memory.Forgotten[kind] != (keyset.Span{}) {
+	if all.Count(s.memory.Set(gone.GivenUp, gone.Found)) > 0 || s.memory.Forgotten[kind] != (keyset.Span{}) || s.unremembered(kind, remembered) {
 		seconds = max(s.reach().Since[kind], 1)
 	}
 	// That goes by the middles of segments. Of what is later than Recent, thinning takes only what clocks that are ahead have sent.

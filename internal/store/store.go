@@ -173,8 +173,14 @@ func (s *Store) load() (err error) {
 	if err := s.loadFiles(replaced); err != nil {
 		return err
 	}
+	restored := s.mixed
 	if err := s.recoverLog(); err != nil {
 		return err
+	}
+	if restored {
+		if err := s.fitMemory(); err != nil {
+			return err
+		}
 	}
 	s.foundEnd = s.End()
 	if err := s.strayForeignCopies(); err != nil {

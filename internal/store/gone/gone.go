@@ -149,7 +149,13 @@ type Rewrite struct {
 	forgotten retention.Forgotten
 	forget    bool
 	dropIDs   [2]bool // by kind
+	leavesOut func(Section, message.Key) bool
 	failed    *Run
+}
+
+// Without returns the rewrite of one run that leaves some keys out.
+func (m *Memory) Without(run int, leavesOut func(Section, message.Key) bool) *Rewrite {
+	return &Rewrite{First: run, End: run + 1, runs: []*Run{m.Runs[run]}, forgotten: m.Runs[run].Forgotten, leavesOut: leavesOut}
 }
 
 // NextRewrite returns the rewrite that is due, or nil: a run that has keys to forget, or else two neighbours
@@ -222,7 +228,7 @@ func (w *Rewrite) merge(in Section, yield func(message.Key) bool) {
 		if in == IDs {
 			dropped = w.dropIDs[key.Kind()&1]
 		}
-		if !dropped && !yield(key) {
+		if dropped = dropped || w.leavesOut != nil && w.leavesOut(in, key); !dropped && !yield(key) {
 			return
 		}
 	}
