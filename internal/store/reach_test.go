@@ -69,3 +69,25 @@ func TestNothingIsGivenUpSinceTheTimeThatStatsGives(t *testing.T) {
 		t.Errorf("it has given up %d that are later", len(wrong))
 	}
 }
+
+func TestLiveStatusThatGoesWithABacklogMovesTheTimeThatStatsGives(t *testing.T) {
+	const now = floodStart + 10_000
+	s, err := open(flooded(), Options{MaxBytes: 400 << 10, Clock: func() time.Time { return time.Unix(now, 0) }}, inline())
+	must(t, err)
+	p := newPhone(t, s)
+	var live []*message.Message
+	for i := range uint64(1500) {
+		must(t, p.keeper.AppendLate(storetest.Unsigned(i, message.Status, floodStart+1500-uint32(i), 200)))
+		if i%10 == 0 {
+			live = append(live, storetest.Unsigned(1e6+i, message.Status, now, 200))
+			p.receive(live[len(live)-1])
+		}
+		p.flush()
+	}
+	if !slices.ContainsFunc(live, func(m *message.Message) bool { return !s.Holds(m.Key) }) {
+		t.Fatal("no live status was given up")
+	}
+	if since := s.Stats().Since[message.Status]; since.Unix() <= now {
+		t.Errorf("it says that it has every status since %v", since)
+	}
+}

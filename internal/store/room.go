@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/inbox"
@@ -301,14 +302,27 @@ func (s *Store) unremembered(kind message.Kind, remembered int) bool {
 	return ofKind && total > remembered
 }
 
+// thinnedBy is a time by which all that is thinned had arrived.
+func (s *Store) thinnedBy() uint32 {
+	by := s.clock()
+	for _, g := range slices.Backward(s.log.closed()) {
+		if !g.whole() {
+			break
+		} else if !g.arrived.IsZero() {
+			by = g.arrived
+		}
+	}
+	return uint32(min(max(by.Unix(), 0), math.MaxUint32))
+}
+
 func (s *Store) since(kind message.Kind, remembered int) time.Time {
 	all, seconds := keyset.OfKind(kind, 0), uint32(0)
 	if all.Count(s.memory.Set(gone.GivenUp, gone.Found)) > 0 || s.memory.Forgotten[kind] != (keyset.Span{}) || s.unremembered(kind, remembered) {
 		seconds = max(s.reach().Since[kind], 1)
 	}
-	// That goes by the middles of segments. Of what is later than Recent, thinning takes only what clocks that are ahead have sent.
+	// That goes by the middles of segments, and a live message goes with the backlog around it. Only clocks that are ahead are left out.
 	if seconds > 0 {
-		recent := message.NewKey(kind, s.reach().Recent, math.MaxUint64).Next()
+		recent := message.NewKey(kind, max(s.reach().Recent, s.thinnedBy()), math.MaxUint64).Next()
 		if newest := s.memory.Set(gone.GivenUp, gone.Found).KeysBelow(recent, 1, nil); len(newest) > 0 && newest[0].Kind() == kind {
 			seconds = max(seconds, newest[0].UnixSeconds()+1)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"floodlight.example/floodlight/internal/retention"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -61,9 +62,10 @@ type segment struct {
 
 	bytes int64 // of a thinned segment's file
 	summary
-	absent        int64 // bytes that a whole segment's file is short of, through damage
-	late, allLate bool  // see retention.Segment
-	sampled       bool  // a whole segment's stamps and lateness are known
+	absent        int64     // bytes that a whole segment's file is short of, through damage
+	late, allLate bool      // see retention.Segment
+	arrived       time.Time // when its middle did
+	sampled       bool      // a whole segment's stamps, lateness and arrival are known
 }
 
 func (g *segment) whole() bool { return g.level == retention.Whole }
@@ -310,8 +312,8 @@ func (l *logFile) sample(g *segment) {
 	count, late := 0, 0
 	l.walk(span{from, min(from+windowBytes, g.To)}, func(r record) bool {
 		if m := r.message(); m != nil {
-			flags, _ := r.arrival()
-			count, late = count+1, late+int(flags&flagLate)
+			flags, arrived := r.arrival()
+			count, late, g.arrived = count+1, late+int(flags&flagLate), arrived
 			sample.Add(m.Key)
 		}
 		return true
