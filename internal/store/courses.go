@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"floodlight.example/floodlight/internal/message"
@@ -10,31 +11,39 @@ import (
 // A log takes two courses when a node runs on a copy of it. This file tells the segments of one from those of another.
 
 // followWitness settles which course is the backup's, where that was unpacked over another. Its file of runs has replaced the
-// other's, and names a message. So if segments contradict the row that leads to that message, all those beside the row are strays.
+// other's, and names a message. A running node's names one from its start, so then its file of senders tells: if that covers
+// every round of thinning, it is of the course that has gone further.
 func (p *placing) followWitness() error {
 	w := p.readRuns().Last
-	all := slices.Concat(p.whole, p.kept)
 	for _, last := range p.whole {
-		if w == (witness{}) || last.locate(place(w.At)) != 0 {
-			continue
+		if w != (witness{}) && last.locate(place(w.At)) == 0 && p.shows(last, w) && p.follow(last, slices.Concat(p.whole, p.kept), place(w.Next)) {
+			return nil
 		}
-		row, joined := rowUpTo(last, all)
-		beside := slices.DeleteFunc(slices.Clone(all), func(g *segment) bool { return row[g] || g.From == g.To || g.From >= last.To })
-		if !joined || len(beside) == 0 || !p.shows(last, w) || !p.contradict(beside, row) {
-			continue
-		}
-		// An earlier release's backup has no such file, and so leaves the other course's in place.
-		if !slices.ContainsFunc(all, func(g *segment) bool { return !row[g] && p.hasNoted(g) }) {
-			break
-		}
+	}
+	if len(p.whole) > 0 && p.lastRound != math.MaxInt64 && !slices.ContainsFunc(p.kept, func(k *segment) bool { return k.runs > p.lastRound }) {
+		p.follow(p.whole[len(p.whole)-1], p.kept, math.MaxInt64)
+	}
+	return nil
+}
+
+// follow makes strays of all segments beside the row that leads to one, if they contradict any of some that is in the row,
+// before a place. It reports whether they do.
+func (p *placing) follow(last *segment, some []*segment, before int64) (contradicted bool) {
+	all := slices.Concat(p.whole, p.kept)
+	row, joined := rowUpTo(last, all)
+	beside := slices.DeleteFunc(slices.Clone(all), func(g *segment) bool { return row[g] || g.From == g.To || g.From >= last.To })
+	if !joined || !p.contradict(beside, slices.DeleteFunc(slices.Clone(some), func(g *segment) bool { return !row[g] }), before) {
+		return false
+	}
+	// An earlier release's backup has neither file, and so leaves the other course's in place.
+	if slices.ContainsFunc(all, func(g *segment) bool { return !row[g] && p.hasNoted(g) }) {
 		for _, g := range beside {
 			p.strays, p.twoCourses = append(p.strays, g.name()), true
 		}
 		isBeside := func(g *segment) bool { return slices.Contains(beside, g) }
 		p.whole, p.kept = slices.DeleteFunc(p.whole, isBeside), slices.DeleteFunc(p.kept, isBeside)
-		break
 	}
-	return nil
+	return true
 }
 
 // rowUpTo returns the segments that lead to one with no gap or overlap, and whether any such row is from the start of the log.
@@ -70,11 +79,11 @@ func (p *placing) hasNoted(g *segment) (has bool) {
 }
 
 // contradict reports whether any of some segments is sure to be of another course than one of a row.
-func (p *placing) contradict(some []*segment, row map[*segment]bool) bool {
+func (p *placing) contradict(some, row []*segment, before int64) bool {
 	for _, g := range some {
-		for _, other := range slices.Concat(p.whole, p.kept) {
-			if row[other] && g.overlaps(other.span) {
-				if same, err := p.mayBeOneCourse(g, other); !same && err == nil {
+		for _, other := range row {
+			if g.overlaps(other.span) {
+				if same, err := p.mayBeOneCourse(g, other, before); !same && err == nil {
 					return true
 				}
 			}
@@ -92,7 +101,7 @@ func (p *placing) goesOnThinned(g *segment) (bool, error) {
 	for _, k := range p.kept {
 		for _, w := range p.whole {
 			if w == g || w.From < g.From && k.To > g.To {
-				if same, err := p.mayBeOneCourse(k, w); !same || err != nil {
+				if same, err := p.mayBeOneCourse(k, w, math.MaxInt64); !same || err != nil {
 					p.twoCourses = true
 					return false, err
 				}
@@ -102,10 +111,10 @@ func (p *placing) goesOnThinned(g *segment) (bool, error) {
 	return true, nil
 }
 
-// mayBeOneCourse reports whether each of two segments has, where they overlap, all of the other's messages that it cannot have
-// given up or lost, at the same places.
-func (p *placing) mayBeOneCourse(a, b *segment) (same bool, err error) {
-	both, pair := span{max(a.From, b.From), min(a.To, b.To)}, [...]*segment{a, b}
+// mayBeOneCourse reports whether each of two segments has, where they overlap before a place, all of the other's messages
+// that it cannot have given up or lost, at the same places.
+func (p *placing) mayBeOneCourse(a, b *segment, before int64) (same bool, err error) {
+	both, pair := span{max(a.From, b.From), min(a.To, b.To, before)}, [...]*segment{a, b}
 	if both.From >= both.To {
 		return true, nil
 	}

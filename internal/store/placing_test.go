@@ -97,6 +97,7 @@ func TestBackupUnpackedOverAnyFolderIsWhole(t *testing.T) {
 			for range 2 {
 				s := openLimited(t, mixed, 0, spacious())
 				checkHolds(t, s, heldIn(t, c[0]))
+				checkInPlace(t, s, c[0])
 				must(t, s.Close())
 			}
 		})
@@ -274,6 +275,7 @@ func TestBackupUnpackedOverAnAbandonedCourseIsWhole(t *testing.T) {
 			restored := unpack(backup, abandoned)
 			for range 2 {
 				s := openLimited(t, restored, 0, spacious())
+				checkInPlace(t, s, backup)
 				if checkHolds(t, s, heldIn(t, backup)); s.Stats().Damaged > 0 {
 					t.Errorf("%+v", s.Stats())
 				}
@@ -387,7 +389,9 @@ func TestEarlierReleasesBackupOverAnAbandonedCourseIsWhole(t *testing.T) {
 	const limit = 250 << 10
 	first := goOn(t, flooded(), limit, course(1, 500))
 	backup, abandoned := unnoted(t, goOn(t, first, limit, course(2, 60))), noted(t, goOn(t, first, limit, course(3, 700)))
-	checkHolds(t, openLimited(t, unpack(backup, abandoned), 0, spacious()), heldIn(t, backup))
+	s := openLimited(t, unpack(backup, abandoned), 0, spacious())
+	checkHolds(t, s, heldIn(t, backup))
+	checkInPlace(t, s, backup)
 }
 
 // Thinning joins a segment that has nothing left to a neighbour of a lower level, so a level does not say which file is the fuller.
@@ -404,12 +408,7 @@ func TestBackupsUnpackedOverTheirLaterFolderKeepTheirThinnedSegments(t *testing.
 		for _, backup := range moments[:i] { // each over what the one before has left
 			for _, restored = range []*memFolder{unpack(backup, later), unpack(backup, restored)} {
 				s := openLimited(t, restored, 0, spacious())
-				inPlace, _ := openLimited(t, backup.copied(), 0, spacious()).History(0, len(all))
-				for _, e := range inPlace {
-					if s.placeOf(e.Message.Key) != place(e.At) {
-						t.Fatalf("over moment %d, the backup's message at %d is not in its place", i, e.At)
-					}
-				}
+				checkInPlace(t, s, backup)
 				must(t, s.Close())
 			}
 		}
@@ -454,4 +453,38 @@ func TestBackupFromBeforeTheFirstThinningIsWholeOverIt(t *testing.T) {
 		backup = later
 	}
 	t.Fatal("nothing was thinned")
+}
+
+// A node notes its last message only as it starts and stops.
+func TestBackupOfARunningNodeUnpackedOverAnAbandonedCourseIsWhole(t *testing.T) {
+	t.Parallel()
+	const limit = 250 << 10
+	for _, before := range []int{100, 500} {
+		first := noted(t, goOn(t, flooded(), limit, course(1, before)))
+		var courses []*memFolder
+		for i, count := range []int{30, 300, 900} {
+			courses = append(courses, goOn(t, first, limit, course(2+i, count)))
+		}
+		for i, backup := range courses {
+			for j, abandoned := range courses {
+				t.Run(fmt.Sprint(before, i, j), func(t *testing.T) {
+					s := openLimited(t, unpack(backup, abandoned), 0, spacious())
+					if checkInPlace(t, s, backup); s.Stats().Damaged > 0 {
+						t.Errorf("%+v", s.Stats())
+					}
+				})
+			}
+		}
+	}
+}
+
+// checkInPlace fails unless a store has each message of a backup where that has it, and so has needed no room to take it back.
+func checkInPlace(t *testing.T, s *Store, backup *memFolder) {
+	t.Helper()
+	entries, _ := openLimited(t, backup.copied(), 0, spacious()).History(0, 1<<20)
+	for _, e := range entries {
+		if s.placeOf(e.Message.Key) != place(e.At) {
+			t.Fatalf("the backup's message at %d is not in its place", e.At)
+		}
+	}
 }
