@@ -10,4 +10,18 @@
 
 **Test.** `TestBackupUnpackedOverAnAbandonedCourseIsWhole`, `TestEarlierReleasesBackupOverAnAbandonedCourseIsWhole`.
 
-**Cost.** None. Where either course is an earlier release's, the one that ends first wins as before, and the other is set aside whole and logged.
+**Cost.** None.
+
+## A backup of a running node
+
+A model tester lost 2,400 of 2,850 SOS to a mistaken restore all the same. A running node's `runs` names a message from its start. That was long thinned, or lay before the
+fork and so vouched for either course. It now counts only against a contradiction at or before it. Otherwise the longer course wins if it has thinned a stretch on which the two differ,
+and `senders` covers every round in the folder (`TestBackupOfARunningNodeUnpackedOverAnAbandonedCourseIsWhole`).
+
+## An earlier release's
+
+Where either course is of `7fbccfa`, the one that ends first wins. The other's messages are now taken back, as far as they fit without thinning
+(`TestEarlierReleasesBackupOverItsShorterCourseIsWhole`, `TestWhatIsTakenBackOfOthersLeavesABackupItsRoom`). That costs the first start about as long as it took to store them.
+
+**Left.** Under the same limit they do not fit (`TestEarlierReleasesBackupOverItsShorterCourseIsWholeUnderItsLimit`). Either course unpacked over the other gives the same names, and those files
+that both have are of their common past or are derived, so their contents do not say which is the backup. To make room by thinning would spoil the shorter backup, which is whole today. The files' times might tell.

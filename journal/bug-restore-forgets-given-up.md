@@ -1,0 +1,15 @@
+# A restored node said that it had all history
+
+**Found by** a model tester. A full node's backup was unpacked over its own folder. `status` gave no `kept_since`, and the inbox reported 3,226 losses to an application that had every message.
+
+**Cause.** A run of the memory does not show whose it is, so all were set aside with any stray, the backup's too.
+
+**Fix.** `recall.go` keeps the narrowest row of runs up to the last that the placed segments need. Along one course that has nothing from later, since runs are only merged. Where another log or course is known to be
+in the folder, there must be just one such row. Keys that the log holds after all are then written out of the runs, and a memory that still has more than the log has given up is set aside.
+`kept_since` also goes by the segments' own counts, so it outlasts any loss of the memory.
+
+**Test.** `TestRestoredBackupRemembersWhatItHadGivenUp`, `TestRestoredBackupRemembersNothingThatItNeverHad`, `TestNodeThatHasLostItsMemorySaysHowFarBackItHasAll`.
+
+**Cost.** The first start after such a restore may rewrite the memory, and replay the log twice.
+
+**Left.** Over another log or course that has thinned as often, or after damage to a run, the memory is lost. A resume then counts as missed what the application has and the node gave up.
