@@ -112,12 +112,9 @@ func TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten(t *testing.T) {
 	})
 }
 
-func TestKnownBugClockThatIsSetBackIsLeftOutInSilence(t *testing.T) {
+func TestClockThatIsSetBackIsShownAndCounted(t *testing.T) {
 	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
-		var (
-			receipt floodlight.Receipt
-			symptom error
-		)
+		var receipt floodlight.Receipt
 		phone := must(mesh.Add("phone", small))
 		outlive(t, mesh)
 		replaceDir(t, mesh.Dir("set back"), mesh.Dir("busy"))
@@ -126,10 +123,60 @@ func TestKnownBugClockThatIsSetBackIsLeftOutInSilence(t *testing.T) {
 		time.Sleep(time.Minute)
 		drain(t, phone, &receipt)
 		call := send(t, caller, "Two on the roof", 1)
-		time.Sleep(reachDeadline)
-		if _, leftOut := drain(t, phone, &receipt); !phone.Status().Alone && !hasAll(phone, call...) && leftOut == 0 {
-			symptom = errors.New("a neighbour's SOS is neither shown nor counted")
+		eventually(t, "the call", func() bool { return hasAll(phone, call...) })
+		next := send(t, phone, "In the attic", 1) // a count comes with the next batch
+		if ids, leftOut := drain(t, phone, &receipt); !slices.Equal(ids, next) || leftOut != 1 {
+			t.Errorf("it handed over %d messages, and said that it left out %d", len(ids), leftOut)
+		}
+	})
+}
+
+// A repeat that catch-up brings would be the very same record, to the very same folder.
+func TestKnownBugClockThatIsSetBackIsNotCaughtUpOn(t *testing.T) {
+	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
+		var symptom error
+		phone := must(mesh.Add("phone", small))
+		outlive(t, mesh)
+		replaceDir(t, mesh.Dir("set back"), mesh.Dir("busy"))
+		call := send(t, must(mesh.Add("set back", behind(time.Hour))), "Two on the roof", 1)
+		time.Sleep(time.Minute)
+		mesh.Connect("set back", "phone")
+		if time.Sleep(time.Minute); !phone.Status().Alone && !hasAll(phone, call...) {
+			symptom = errors.New("an SOS that was sent while the phone was away is not shown")
 		}
 		knownbug.Shows(t, symptom)
 	})
+}
+
+func TestForgetfulPhoneCatchesUpWhateverTheClocks(t *testing.T) {
+	for name, clocks := range map[string]struct{ busy, caller time.Duration }{"fast": {busy: -time.Hour}, "slow": {caller: time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
+				var receipt floodlight.Receipt
+				phone, busy := must(mesh.Add("phone", small)), must(mesh.Add("busy", behind(clocks.busy)))
+				caller, relay := must(mesh.Add("caller", behind(clocks.caller))), must(mesh.Add("relay"))
+				mesh.Connect("busy", "phone")
+				time.Sleep(5 * time.Second)
+				hoard(t, busy, 10_000)
+				time.Sleep(time.Minute)
+				wantError(t, mesh.Stop("busy"), nil)
+				mesh.Connect("caller", "relay")
+				mesh.Connect("relay", "phone")
+				time.Sleep(3 * time.Minute)
+				drain(t, phone, &receipt)
+				wantError(t, mesh.Stop("phone"), nil)
+				calls := send(t, caller, "Two on the roof", 40)
+				eventually(t, "the relay to have the calls", func() bool { return hasAll(relay, calls...) })
+				wantError(t, mesh.Stop("caller"), nil)
+				time.Sleep(time.Minute)
+
+				phone = must(mesh.Restart("phone"))
+				eventually(t, "the phone to be current", func() bool { return !phone.Status().CatchingUp })
+				time.Sleep(200 * time.Millisecond) // for the sync
+				if ids, _ := drain(t, phone, &receipt); !slices.Equal(ids, calls) {
+					t.Errorf("it is current, and has handed over %d messages for %d calls", len(ids), len(calls))
+				}
+			})
+		})
+	}
 }

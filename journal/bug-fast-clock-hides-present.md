@@ -1,13 +1,25 @@
-# A fast clock makes a full phone forget the present (open)
+# A fast clock made a full phone forget the present
 
 **Found by** a model tester. One sender's clock was an hour fast for 13,000 messages. A phone of 400 KB then fetched none of five SOS that it had missed in 5 s, and said that it was current. Live ones still came.
 
 **Cause.** Keys are forgotten oldest first, in one span. Given-up keys from the future pile up until they are the whole memory, and the span's end then passes the present. No search covers the span.
+[A slow clock's messages](bug-slow-clock-never-fetched.md) were hidden in the same way: catch-up rested on the senders' clocks alone.
+
+**Fix.** With each search, a forgetful node has the neighbour list its latest arrivals in the span, with their senders (`node/recall.go`). It fetches those that are later than all that it has given up of that sender,
+and is not current until then. The log is already in order of arrival, so this needs no index, and the neighbour keeps no state.
 
 | option, on paper | why not |
 | --- | --- |
 | Never let the span pass the phone's clock | The future keys must go somewhere. Dropped without a span, each search would find and fetch them again. |
 | A second span, for the future | The present runs into it an hour later, and then is hidden for as long as the fast traffic lasted. |
-| Search the span by each sender's latest time | This would mend it, and [slow clocks](bug-slow-clock-never-fetched.md) too. Keys name no sender, so it needs an index by sender on every phone. |
+| Search the span by each sender's latest time | It needs an index by sender on every phone. |
+| Await what is listed as missed keys are awaited | A full neighbour may give one up at once, and the node would say `catching_up` for two minutes. |
 
-**Test.** `TestFastClockDoesNotMakeAFullPhoneForgetThePresent` is expected to fail.
+**What I got wrong.** Reading from a cursor inside a record counted as damage. The stores' common contract test caught it.
+
+**Tests.** `TestForgetfulPhoneCatchesUpWhateverTheClocks` on real stores, and `node/recall_test.go`.
+
+**Cost.** Two new flow records, which earlier releases ignore. For each new link to a forgetful phone, a node reads up to 16 MiB of its log, in about 30 round trips, and sends 13 bytes for each message that is in the span.
+
+**Left over.** A message in the span is not listed once more than the phone can keep, or 16 MiB, has followed it at every neighbour (`TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes`). Nor is any at a neighbour of an earlier release.
+To go deeper, each link would cost a read of the whole log.

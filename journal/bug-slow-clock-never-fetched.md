@@ -8,4 +8,6 @@
 
 **Test.** `TestLatestOwnMessagesAreSentOnceToANeighbourThatCannotSearchForThem` and `TestForgetfulNodeTakesAnOldMessageThatItCannotHaveHad`.
 
-**Cost.** Up to 32 needless copies on each such link. Still open: any more wait for the next link, and a forgetful phone that links later, to a phone that is not the origin, does not get it. It would have to fetch the whole span to learn the senders.
+**Cost.** Up to 32 needless copies on each such link.
+
+**Later,** any more, and those that only a relay has, came to be [found by their order of arrival](bug-fast-clock-hides-present.md). `TestForgetfulNodeFetchesASlowClocksMessageFromARelay` shows it.

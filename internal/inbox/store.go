@@ -80,6 +80,11 @@ type Store interface {
 	// Orders lists the standing orders that the store keeps, of those that have arrived from a cursor on, and
 	// returns the cursor for the next call.
 	Orders(from Cursor) ([]message.Key, Cursor)
+	// Back is a cursor about so many bytes before the end of history.
+	Back(bytes int64) Cursor
+	// Arrivals visits history from any cursor on, synced or not, until visit returns false or there is no more.
+	// From next it goes on with none left out, and perhaps a few again.
+	Arrivals(from Cursor, visit func(*message.Message) bool) (next Cursor, more bool)
 
 	// Passed reports whether a message is under a key of this node's, and a neighbour has kept it: SetPassed
 	// has said so before the last good sync, or it came from one.

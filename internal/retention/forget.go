@@ -102,7 +102,7 @@ type Outlook struct {
 
 // MayRepeat reports whether the node may have had a message, and forgotten that.
 func (o Outlook) MayRepeat(m *message.Message) bool {
-	return o.Forgotten.Has(m.Key) && o.Senders.MayHaveHad(m)
+	return o.Forgotten.Has(m.Key) && o.Senders.Covers(SentOf(m))
 }
 
 // Use is what a folder holds.

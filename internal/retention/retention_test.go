@@ -97,3 +97,18 @@ func TestForgottenSpanNeverPassesItsKeys(t *testing.T) {
 		t.Errorf("it has forgotten %v", forgotten)
 	}
 }
+
+func TestOnlyWhatIsLongBeforeItsSendersLatestIsTakenForAClockSetBack(t *testing.T) {
+	senders := retention.Senders{}.With([]retention.Sent{{Sender: 1, UnixSeconds: 5000}}, 1e6)
+	for sent, want := range map[retention.Sent][2]bool{
+		{Sender: 1, UnixSeconds: 5001}: {false, false},
+		{Sender: 1, UnixSeconds: 5000}: {true, false},
+		{Sender: 1, UnixSeconds: 4800}: {true, false},
+		{Sender: 1, UnixSeconds: 4000}: {true, true},
+		{Sender: 2, UnixSeconds: 4000}: {false, false},
+	} {
+		if got := [2]bool{senders.Covers(sent), senders.Doubts(sent)}; got != want {
+			t.Errorf("%+v is covered and doubted: %v", sent, got)
+		}
+	}
+}

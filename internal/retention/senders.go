@@ -27,22 +27,28 @@ func SentOf(m *message.Message) Sent {
 	return Sent{binary.BigEndian.Uint32(m.Origin()), m.Key.UnixSeconds()}
 }
 
-// MayHaveHad is false only for a message that is certainly not among those given up.
-func (s Senders) MayHaveHad(m *message.Message) bool {
-	return int64(m.Key.UnixSeconds()) < s.Unlisted || s.lists(m)
+// Covers is false only for a message that is certainly not among those given up.
+func (s Senders) Covers(sent Sent) bool {
+	return int64(sent.UnixSeconds) < max(s.Unlisted, s.listedUntil(sent.Sender))
 }
 
-// Doubts reports whether a message may have been given up only because the list does not go back far enough, and is
-// too early to have been still on its way when that was begun. If it is live, it is far likelier a slow clock's than a repeat.
-func (s Senders) Doubts(m *message.Message) bool {
-	const onItsWaySeconds = 60
-	return int64(m.Key.UnixSeconds()) < s.Unlisted-onItsWaySeconds && !s.lists(m)
+// Doubts reports whether a message that is covered is too early to be still on its way after it was given up. If it
+// is live, it is far likelier that of a clock which is slow, or was set back, than a repeat.
+//
+// A restart alone brings the minute before the list was begun again. A neighbour that is paused for longer than
+// setBackSeconds has lost its links, and what it then reads goes nowhere.
+func (s Senders) Doubts(sent Sent) bool {
+	const onItsWaySeconds, setBackSeconds = 60, 300
+	seconds, until := int64(sent.UnixSeconds), s.listedUntil(sent.Sender)
+	return seconds < until-setBackSeconds || seconds >= until && seconds < s.Unlisted-onItsWaySeconds
 }
 
-func (s Senders) lists(m *message.Message) bool {
-	sent := SentOf(m)
-	at, found := slices.BinarySearchFunc(s.Latest, sent, bySender)
-	return int64(sent.UnixSeconds) < s.Unknown || found && sent.UnixSeconds <= s.Latest[at].UnixSeconds
+// listedUntil is the time before which the list covers a sender's messages.
+func (s Senders) listedUntil(sender uint32) int64 {
+	if at, found := slices.BinarySearchFunc(s.Latest, Sent{Sender: sender}, bySender); found {
+		return max(s.Unknown, int64(s.Latest[at].UnixSeconds)+1)
+	}
+	return s.Unknown
 }
 
 func bySender(a, b Sent) int { return cmp.Compare(a.Sender, b.Sender) }

@@ -74,5 +74,5 @@ func (s *Store) loadSenders(size int64) {
 
 // withholds reports whether a message that a neighbour has brought goes into history without being handed over.
 func (s *Store) withholds(m *message.Message) bool {
-	return s.memory.Forgotten.Has(m.Key) && int64(m.Key.UnixSeconds()) < s.senders.Unlisted
+	return s.memory.Forgotten.Has(m.Key) && (int64(m.Key.UnixSeconds()) < s.senders.Unlisted || s.senders.Doubts(retention.SentOf(m)))
 }

@@ -138,6 +138,9 @@ func (d *Disk) admit(e *entry) error {
 		d.full = true
 		return inbox.ErrDiskFull
 	}
+	if d.forgotten.Has(e.Key) && !d.owns(e) && d.senders.Doubts(retention.SentOf(&e.Message)) {
+		_ = d.Exclude([]message.ID{e.ID}, false) // it may have been handed over before
+	}
 	if d.count(e); d.missed.has(e.number) {
 		d.unmiss(e)
 		d.lacking.Remove(e.Key)

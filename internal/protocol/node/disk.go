@@ -6,6 +6,7 @@ import (
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/protocol/link"
 	"floodlight.example/floodlight/internal/protocol/wire"
+	"floodlight.example/floodlight/internal/retention"
 )
 
 // diskRetry is the least time between two offers of the spill to a disk whose syncs fail.
@@ -49,7 +50,7 @@ func (n *Node) keep(from link.Slot, m *message.Message, age time.Duration) (news
 	}
 	owed := n.owed.Remove(m.Key) // even if it is only carried
 	outlook := n.cfg.Store.Outlook()
-	mayRepeat := outlook.MayRepeat(m) && (late || !outlook.Senders.Doubts(m)) // the store shows such a one, and does not hand it over
+	mayRepeat := outlook.MayRepeat(m) && (late || !outlook.Senders.Doubts(retention.SentOf(m))) // the store shows such a one, and does not hand it over
 	// One that it has carried may have become worth its room since.
 	if news = n.carried[m.Key] == nil || searched && n.hasUseFor(m.Key); errand {
 		news = !mayRepeat && !n.had(m.Key) && (!searched || age < wire.FreshFor || e.order || n.hasUseFor(m.Key))

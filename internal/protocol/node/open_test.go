@@ -41,13 +41,16 @@ func TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp(t *testing.T) {
 	knownbug.Shows(t, symptomIf(r.status().CatchingUp, "long after the liar has left, %d messages are unavailable", r.status().Unavailable))
 }
 
-func TestForgetfulNodeFetchesASlowClocksMessageFromARelay(t *testing.T) {
+func TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes(t *testing.T) {
 	t.Parallel()
-	r, _, all := forgetfulRig(t)
-	slow := storetest.From([]byte("slow"), storetest.Unsigned(1e6, message.Status, all[100].Key.UnixSeconds(), 50))
-	r.link(0, slow)
+	r, from, all := forgetfulRig(t)
+	from.leave()
+	slow := slowClocks("slow", 1)[0]
+	relay := r.link(0, append([]*message.Message{slow}, all...)...)
+	relay.disk.BeginSync()
+	relay.disk.EndSync()
 	r.run(time.Minute)
-	knownbug.Shows(t, symptomIf(!r.disk.Has(slow.Key), "it never comes, since no search covers %v", r.disk.Outlook().Forgotten))
+	knownbug.Shows(t, symptomIf(!r.disk.Has(slow.Key), "it never comes, since it is not among the relay's latest arrivals"))
 }
 
 func TestNeighbourCannotMakeAMessageSeemPassed(t *testing.T) {
@@ -70,22 +73,6 @@ func TestHopelesslySlowPhoneGetsAllThatIsSaved(t *testing.T) {
 		symptom = errors.New("status is still saved while a phone has under half of it")
 	}
 	knownbug.Shows(t, symptom)
-}
-
-func TestFastClockDoesNotMakeAFullPhoneForgetThePresent(t *testing.T) {
-	longRun(t)
-	r := newRig(t, wifi)
-	r.limit(200e3)
-	from, all := r.link(wire.Child), r.history(10_000)
-	for i := 0; i < len(all); i += 2 {
-		all[i] = storetest.From([]byte("fast"), storetest.Unsigned(1e6+uint64(i), message.Status, all[i].Key.UnixSeconds()+3600, 200))
-	}
-	r.pour(from, all)
-	from.leave()
-	missed := r.message(message.Status, 200)
-	r.link(wire.Child, missed)
-	r.run(time.Minute)
-	knownbug.Shows(t, symptomIf(!r.disk.Has(missed.Key), "a message with the right time never comes, since no search covers %v", r.disk.Outlook().Forgotten))
 }
 
 func TestBoatOfAnEarlierReleaseIsSearchedBehindAForgetfulRelay(t *testing.T) {

@@ -52,6 +52,10 @@ func (n *Node) onFlow(s link.Slot, payload []byte) error {
 		n.scheduler.SetBack(s, n.now-time.Duration(value)*wire.AgeStep)
 	case kind == wire.FlowBeyond:
 		return n.onBeyond(s, payload)
+	case kind == wire.FlowRecall:
+		return n.onRecall(s, payload)
+	case kind == wire.FlowArrivals:
+		return n.onArrivals(s, payload)
 	case kind == wire.FlowKeep:
 		return n.onKeep(s, payload[1:])
 	case kind == wire.FlowInquiry:

@@ -338,6 +338,10 @@ func (p *puppet) hear(t wire.Type, payload []byte) (err error) {
 			var asked wire.Errand
 			asked, err = wire.ParseErrand(payload[1:])
 			p.tellKeys(wire.FlowKept, slices.DeleteFunc(asked.Keys, func(key message.Key) bool { return !p.disk.Holds(key) }))
+		case kind == wire.FlowRecall && !p.mute:
+			q, err := wire.ParseRecall(payload)
+			p.say(wire.TypeFlow, wire.AppendArrivals(nil, reconcile.Recall(p.disk, q)))
+			return err
 		case kind == wire.FlowKept:
 			keys, err = wire.ParseKeys(payload[1:], nil)
 			p.kept = append(p.kept, keys...)

@@ -10,18 +10,20 @@ type Flow byte
 
 // The kinds of flow record.
 const (
-	FlowProbe   Flow = iota // to be answered at once with a FlowAck
-	FlowAck                 // all before the oldest unanswered probe has come
-	FlowPadding             // the rest is there only to be timed
-	FlowRate                // one more byte: the rate of the sender's radio, as it has measured it
-	FlowAges                // one more byte for each key of the next TypeHaveFresh or TypeAnswer: its age, in AgeSteps
-	_                       // ignored
-	FlowBack                // one more byte: how long ago the sender came back from an absence, in AgeSteps
-	FlowBeyond              // the rest is a Beyond
-	FlowKeep                // the rest is keys of the sender's own messages, to be answered with a FlowKept
-	FlowKept                // the rest is those of them that the sender, or a phone beyond it, has synced to its disk and still holds
-	FlowNarrow              // one more byte: 1 if the path is to be taken for a narrow one, and 0 once it has proved wider
-	FlowInquiry             // the rest is an Errand: the keys of a FlowKeep that a full phone passes on
+	FlowProbe    Flow = iota // to be answered at once with a FlowAck
+	FlowAck                  // all before the oldest unanswered probe has come
+	FlowPadding              // the rest is there only to be timed
+	FlowRate                 // one more byte: the rate of the sender's radio, as it has measured it
+	FlowAges                 // one more byte for each key of the next TypeHaveFresh or TypeAnswer: its age, in AgeSteps
+	_                        // ignored
+	FlowBack                 // one more byte: how long ago the sender came back from an absence, in AgeSteps
+	FlowBeyond               // the rest is a Beyond
+	FlowKeep                 // the rest is keys of the sender's own messages, to be answered with a FlowKept
+	FlowKept                 // the rest is those of them that the sender, or a phone beyond it, has synced to its disk and still holds
+	FlowNarrow               // one more byte: 1 if the path is to be taken for a narrow one, and 0 once it has proved wider
+	FlowInquiry              // the rest is an Errand: the keys of a FlowKeep that a full phone passes on
+	FlowRecall               // the rest is a Recall
+	FlowArrivals             // the rest is an Arrivals
 )
 
 // AgeStep is the unit of FlowAges and FlowBack.

@@ -187,6 +187,29 @@ func (c *checker) checkSet() {
 		c.Fatalf("Mark() = %v, want %v", got, c.now.mark)
 	}
 	CheckSet(c.T, c.Store, c.now.held)
+	c.checkArrivals()
+}
+
+// checkArrivals reads the latest history in pages, from a cursor that may be inside a record.
+func (c *checker) checkArrivals() {
+	const bytes, page = 5000, 7
+	var got []*message.Message
+	from := c.Store.Back(bytes)
+	for more := true; more; {
+		from, more = c.Store.Arrivals(from, func(m *message.Message) bool {
+			got = append(got, m)
+			return len(got)%page != 0
+		})
+	}
+	all, unsynced := c.now.history, len(c.now.history)-len(c.synced.history)
+	if len(got) < min(len(all), unsynced+1) || len(got) > min(len(all), unsynced+bytes/message.OverheadBytes) || !slices.EqualFunc(got, all[len(all)-len(got):], same) {
+		c.Fatalf("Arrivals gave %d messages, which are not the latest of %d", len(got), len(all))
+	}
+	again := 0
+	c.Store.Arrivals(from, func(*message.Message) bool { again++; return true })
+	if again != unsynced {
+		c.Fatalf("Arrivals went on with %d messages, and %d are not synced", again, unsynced)
+	}
 }
 
 // CheckSet fails the test unless every method of the set agrees that it holds exactly these messages.

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"time"
+
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/protocol/gossip"
+	"floodlight.example/floodlight/internal/protocol/link"
+	"floodlight.example/floodlight/internal/protocol/reconcile"
+	"floodlight.example/floodlight/internal/protocol/wire"
+	"floodlight.example/floodlight/internal/retention"
+)
+
+// A search goes by senders' clocks, and leaves out the spans that the node has forgotten. New messages lie there too: a slow
+// clock's, and everyone's once a fast clock has driven a span over the present. Order of arrival depends on no clock.
+// So with each search a forgetful node has the neighbour recall its latest arrivals in those spans, with their senders,
+// and fetches those that it cannot have had. journal/bug-fast-clock-hides-present.md has the options.
+
+// mostRecalled bounds the history that a new link has a neighbour read, in bytes.
+const mostRecalled = 16 << 20
+
+// recall is one link's part in that.
+type recall struct {
+	recallFrom uint64
+	recallDue  bool
+	recalledAt time.Duration
+	recallOut  bool // a question has had no reply, so a neighbour that gives none gets no more
+	recalling  bool // the last reply stopped short
+	// recallTook says that the puller has been offered some, and recallAfresh that it may have dropped those.
+	recallTook, recallAfresh bool
+
+	theirRecall *wire.Recall // not yet answered
+}
+
+func (n *Node) onRecall(s link.Slot, payload []byte) error {
+	q, err := wire.ParseRecall(payload)
+	if err == nil {
+		n.links[s].theirRecall = &q
+		n.working.Put(s, true)
+	}
+	return err
+}
+
+// workOnRecall answers and asks. It comes before the search's own records, so that a search never ends ahead of the first reply.
+func (n *Node) workOnRecall(s link.Slot) {
+	l := &n.links[s]
+	if l.theirRecall != nil && n.scheduler.Open(s) {
+		n.scheduler.Control(s, wire.TypeFlow, wire.AppendArrivals(nil, reconcile.Recall(n.cfg.Store, *l.theirRecall)))
+		l.theirRecall = nil
+	}
+	if l.recallOut || !l.recallDue && !l.recalling {
+		return
+	}
+	outlook := n.cfg.Store.Outlook()
+	if outlook.Forgotten == (retention.Forgotten{}) {
+		l.recallDue, l.recalling = false, false
+		return
+	}
+	if l.recalling && !n.roomToRecall(s) {
+		return
+	}
+	if l.recallAfresh && !l.recalling {
+		l.recallFrom, l.recallTook, l.recallAfresh = 0, false, false
+	}
+	l.recallDue, l.recallOut, l.recalledAt = l.recallDue && l.recalling, true, n.now
+	q := wire.Recall{From: l.recallFrom, Depth: min(outlook.Keeps, mostRecalled), Spans: outlook.Forgotten}
+	n.scheduler.Control(s, wire.TypeFlow, wire.AppendRecall(nil, q))
+}
+
+func (n *Node) roomToRecall(s link.Slot) bool {
+	return n.puller.Room(s, message.Status) && n.puller.Room(s, message.SOS) && (n.spill == nil || n.spillHasRoom())
+}
+
+func (n *Node) onArrivals(s link.Slot, payload []byte) error {
+	a, err := wire.ParseArrivals(payload)
+	l, outlook := &n.links[s], n.cfg.Store.Outlook()
+	if err != nil || !l.recallOut {
+		return wire.ErrMalformed
+	}
+	l.recallFrom, l.recalling, l.recallOut = a.Next, a.More, false
+	for i, key := range a.Keys {
+		sent := retention.Sent{Sender: a.Senders[i], UnixSeconds: key.UnixSeconds()}
+		if outlook.Forgotten.Has(key) && !outlook.Senders.Covers(sent) && !n.had(key) && n.carried[key] == nil {
+			l.recallTook = true
+			n.puller.Offer(n.now, s, key, gossip.Found)
+			n.lacking.Put(s, true)
+			n.unfinished.Put(s, true)
+		}
+	}
+	n.unfinished.Put(s, n.unfinished.Has(s) || a.More)
+	n.working.Put(s, true)
+	return nil
+}

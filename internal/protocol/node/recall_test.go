@@ -1,0 +1,116 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/protocol/wire"
+	"floodlight.example/floodlight/internal/store/storetest"
+)
+
+func TestForgetfulNodeFetchesASlowClocksMessageFromARelay(t *testing.T) {
+	t.Parallel()
+	r, _, all := forgetfulRig(t)
+	slow := storetest.From([]byte("slow"), storetest.Unsigned(1e6, message.Status, all[100].Key.UnixSeconds(), 50))
+	r.link(0, slow)
+	r.run(time.Minute)
+	if !r.disk.Has(slow.Key) {
+		t.Errorf("it never comes, since no search covers %v", r.disk.Outlook().Forgotten)
+	}
+}
+
+func TestFastClockDoesNotMakeAFullPhoneForgetThePresent(t *testing.T) {
+	longRun(t)
+	r := newRig(t, wifi)
+	r.limit(200e3)
+	from, all := r.link(wire.Child), r.history(10_000)
+	for i := 0; i < len(all); i += 2 {
+		all[i] = storetest.From([]byte("fast"), storetest.Unsigned(1e6+uint64(i), message.Status, all[i].Key.UnixSeconds()+3600, 200))
+	}
+	r.pour(from, all)
+	from.leave()
+	missed := r.message(message.Status, 200)
+	r.link(wire.Child, missed)
+	r.run(time.Minute)
+	if !r.disk.Has(missed.Key) {
+		t.Errorf("a message with the right time never comes, since no search covers %v", r.disk.Outlook().Forgotten)
+	}
+}
+
+// slowClocks makes messages of a sender whose clock is at the start of the rig's history.
+func slowClocks(sender string, count uint64) (all []*message.Message) {
+	for i := range count {
+		all = append(all, storetest.From([]byte(sender), storetest.Unsigned(1e6+i, message.Status, puppetSeconds+1, 50)))
+	}
+	return all
+}
+
+func TestForgetfulNodeFetchesWhatIsNewInItsForgottenSpanAndNothingElse(t *testing.T) {
+	t.Parallel()
+	r, from, all := forgetfulRig(t)
+	from.leave()
+	slow, later, dropped := slowClocks("slow", 300), slowClocks("late", 1), slowClocks("drop", 1)
+	relay := r.link(0, append(all[:200:200], slow...)...)
+	r.run(step)
+	for end := r.now + 5*time.Second; r.now < end; r.run(step) {
+		if r.status().Received > 20_000 && r.status().Received < 20_300 && !r.status().CatchingUp {
+			t.Fatalf("it says that it is current: %+v", r.status())
+		}
+	}
+	if s := r.status(); s.Received != 20_300 || s.Duplicates > 0 || s.CatchingUp {
+		t.Fatalf("of 300 new messages beside 200 that it has had, its status is %+v", s)
+	}
+
+	must(t, relay.disk.Append(later[0]))
+	relay.say(wire.TypeHaveOld, wire.AppendKeys(nil, []message.Key{later[0].Key}))
+	if r.run(3 * time.Second); !r.disk.Has(later[0].Key) {
+		t.Error("it has not fetched one that was announced")
+	}
+
+	relay.withholds = true
+	must(t, relay.disk.Append(dropped[0]))
+	relay.disk.BeginSync()
+	relay.disk.EndSync()
+	relay.say(wire.TypeHaveOld, wire.AppendKeys(nil, []message.Key{dropped[0].Key}))
+	r.run(2 * time.Second)
+	relay.withholds = false
+	if r.run(10 * time.Second); !r.disk.Has(dropped[0].Key) {
+		t.Error("it has not asked again for one that did not come")
+	}
+}
+
+func TestForgetfulNodeIsNotCurrentUntilANeighbourHasRecalledAll(t *testing.T) {
+	t.Parallel()
+	r, _, all := forgetfulRig(t)
+	r.crash()
+	relay, slow := r.link(0, all[:500]...), slowClocks("slow", 1)[0]
+	must(t, relay.disk.Append(slow))
+	for end := r.now + 5*time.Second; r.now < end; r.run(step) {
+		if !r.disk.Has(slow.Key) && !r.status().CatchingUp {
+			t.Fatal("it says that it is current")
+		}
+	}
+	if !r.disk.Has(slow.Key) || r.status().CatchingUp {
+		t.Errorf("it ends as %+v", r.status())
+	}
+}
+
+func TestForgetfulNodeDoesNotWaitForANeighbourThatRecallsNothing(t *testing.T) {
+	t.Parallel()
+	r, _, _ := forgetfulRig(t)
+	r.crash()
+	r.mute = true
+	earlier, questions := r.link(wire.Child), 0
+	earlier.overhear = func(kind wire.Type, payload []byte) {
+		if kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowRecall {
+			questions++
+		}
+	}
+	if r.run(2 * time.Second); r.status().CatchingUp {
+		t.Error("it waits")
+	}
+	if r.run(time.Minute); earlier.closed || questions != 1 {
+		t.Errorf("it has asked %d times, and has closed the link: %v", questions, earlier.closed)
+	}
+}

@@ -1,0 +1,74 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+
+	"floodlight.example/floodlight/internal/keyset"
+	"floodlight.example/floodlight/internal/message"
+)
+
+// MaxArrivals keeps the longest Arrivals within MaxRecordBytes.
+const MaxArrivals = 224
+
+// Recall asks a neighbour which of its latest arrivals lie in some spans of keys.
+type Recall struct {
+	From  uint64 // the Next of the last reply, or zero to begin
+	Depth int64  // how many bytes of history back a beginning is
+	Spans [2]keyset.Span
+}
+
+// AppendRecall appends the payload of a flow record.
+func AppendRecall(to []byte, q Recall) []byte {
+	to = append(to, byte(FlowRecall))
+	for _, number := range [...]uint64{q.From, uint64(q.Depth), q.Spans[0].From, q.Spans[0].To, q.Spans[1].From, q.Spans[1].To} {
+		to = binary.AppendUvarint(to, number)
+	}
+	return to
+}
+
+// ParseRecall reads what AppendRecall wrote.
+func ParseRecall(payload []byte) (Recall, error) {
+	r := reader{rest: payload}
+	r.fixed(1)
+	q := Recall{From: r.uvarint(math.MaxInt64), Depth: int64(r.uvarint(math.MaxInt32))}
+	for kind := range q.Spans {
+		q.Spans[kind] = keyset.Span{From: r.uvarint(message.EndKey.Stamp), To: r.uvarint(message.EndKey.Stamp)}
+	}
+	return q, r.err
+}
+
+// Arrivals is the reply to a Recall, in order of arrival.
+type Arrivals struct {
+	More    bool // the end of history is yet to be reached
+	Next    uint64
+	Keys    []message.Key
+	Senders []uint32 // for each key, the first four bytes of its origin
+}
+
+// AppendArrivals appends the payload of a flow record.
+func AppendArrivals(to []byte, a Arrivals) []byte {
+	var more byte
+	if a.More {
+		more = 1
+	}
+	to = append(binary.AppendUvarint(append(to, byte(FlowArrivals), more), a.Next), byte(len(a.Senders)))
+	for _, sender := range a.Senders {
+		to = binary.BigEndian.AppendUint32(to, sender)
+	}
+	return AppendKeys(to, a.Keys)
+}
+
+// ParseArrivals reads what AppendArrivals wrote.
+func ParseArrivals(payload []byte) (a Arrivals, err error) {
+	r := reader{rest: payload}
+	r.fixed(1)
+	a.More, a.Next = r.fixed(1) != 0, r.uvarint(math.MaxInt64)
+	for range r.fixed(1) {
+		a.Senders = append(a.Senders, uint32(r.fixed(4)))
+	}
+	if a.Keys, err = ParseKeys(r.rest, nil); err != nil || r.err != nil || len(a.Keys) != len(a.Senders) || len(a.Keys) > MaxArrivals {
+		return Arrivals{}, ErrMalformed
+	}
+	return a, nil
+}
