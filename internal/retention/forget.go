@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"math"
 
 	"floodlight.example/floodlight/internal/keyset"
@@ -94,8 +95,8 @@ type Outlook struct {
 	// WantedFrom is the time from which a message that was missed is still worth fetching.
 	// It is zero while the disk has room.
 	WantedFrom uint32
-	// AnySOS lifts that for SOS, on a full disk that has never had to give one up.
-	AnySOS    bool
+	// SOSFrom is the same for SOS, which are kept further back: to the oldest that are all kept, if any have been given up.
+	SOSFrom   uint32
 	Forgotten Forgotten
 	Senders   Senders
 }
@@ -125,7 +126,12 @@ func (l Limit) Outlook(use Use, forgotten Forgotten, senders Senders, reach func
 	}
 	if l.Full(use) {
 		r := reach()
-		o.WantedFrom, o.AnySOS = r.Recent, !r.ThinnedSOS && !relays
+		switch o.WantedFrom = r.Recent; {
+		case relays:
+			o.SOSFrom = r.Recent
+		case r.ThinnedSOS:
+			o.SOSFrom = min(cmp.Or(r.Since[message.SOS], r.Recent), r.Recent)
+		}
 	}
 	return o
 }
@@ -134,8 +140,8 @@ func (l Limit) Outlook(use Use, forgotten Forgotten, senders Senders, reach func
 func (o Outlook) TooOld(key message.Key) bool { return key.UnixSeconds() < o.wantedFrom(key.Kind()) }
 
 func (o Outlook) wantedFrom(kind message.Kind) uint32 {
-	if o.AnySOS && kind == message.SOS {
-		return 0
+	if kind == message.SOS {
+		return o.SOSFrom
 	}
 	return o.WantedFrom
 }

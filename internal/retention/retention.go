@@ -297,7 +297,7 @@ func median(stamps []uint32) uint32 {
 type Reach struct {
 	// Since is, for each kind, the time from which none has been given up.
 	Since [2]uint32
-	// Recent is the middle of that time, for status if there is any. A full disk has a use only for messages that are newer.
+	// Recent is the middle of that time, for status if there is any. A full disk has a use only for status that is newer.
 	Recent uint32
 	// ThinnedSOS says that some segment has been thinned so far that it may have lost SOS.
 	ThinnedSOS bool

@@ -439,3 +439,29 @@ func TestPhoneFullOfStatusStillWantsTheSOSThatItMissedAfterARestart(t *testing.T
 		t.Errorf("it has %d of the boat's %d", r.countHeld(calls), len(calls))
 	}
 }
+
+func TestPhoneThatHasGivenUpSomeSOSStillWantsThoseThatItWouldKeepAfterARestart(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, wifi)
+	r.limit(2e6)
+	var traffic, calls []*message.Message
+	var keys []message.Key
+	for i := range 12_000 { // one in twenty is an SOS, so those are kept much further back than status
+		traffic = append(traffic, r.message(message.Kind(i%20/19), 1000))
+		if i >= 10_000 && i < 10_500 && i%10 == 0 || i == 100 {
+			m := r.message(message.SOS, 200)
+			must(t, r.library.NewDisk().Append(m))
+			calls, keys = append(calls, m), append(keys, m.Key)
+		}
+	}
+	r.pour(r.link(wire.Child), traffic)
+	r.disk.Miss(keys)
+	r.crash()
+	if o := r.disk.Outlook(); keys[len(keys)-1].UnixSeconds() >= o.WantedFrom || !o.TooOld(keys[0]) {
+		t.Fatalf("its outlook is %+v", o)
+	}
+	r.link(0, calls...)
+	if r.run(10 * time.Second); r.countHeld(calls[1:]) != len(calls)-1 || r.disk.Has(keys[0]) || r.status().CatchingUp {
+		t.Errorf("it has %d of the boat's %d, of which the first is too old, and its status is %+v", r.countHeld(calls), len(calls), r.status())
+	}
+}
