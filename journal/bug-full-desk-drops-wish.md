@@ -6,8 +6,10 @@
 
 **Fix.** A disk that has never had to give up an SOS wants all that it has missed. That follows from what is on the disk, so it outlasts a restart.
 
-**Left over.** One that has given some up still goes by the middle of its status, and so does without SOS that it could have kept for a while.
+One that had given some up still went by the middle of its status. It now wants every SOS from the time since which it has given up none, as `sos_kept_since` does.
 
-**Test.** `TestPhoneFullOfStatusStillWantsTheSOSThatItMissedAfterARestart`.
+**What failed.** The middle of the segments that have all their SOS changed nothing: thinned ones are joined, so most of those are the whole ones.
 
-**Cost.** Such a phone says `catching_up` for as long as it lacks any SOS whose key it knows, as one with room does.
+**Tests.** `TestPhoneFullOfStatusStillWantsTheSOSThatItMissedAfterARestart` and `TestPhoneThatHasGivenUpSomeSOSStillWantsThoseThatItWouldKeepAfterARestart`.
+
+**Cost.** Such a phone says `catching_up` for as long as it lacks any such SOS whose key it knows, as one with room does.

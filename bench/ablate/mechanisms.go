@@ -317,6 +317,8 @@ var mechanisms = []mechanism{
 		edit{"node/catchup.go", "«n.workOnRecall(s)»", ""}),
 	row("search-during-fetch", "A node must count what a full neighbour has missed, however long its own fetch takes", "node TestNodeCountsWhatANeighbourHasMissedWhileItStillFetchesFromIt",
 		edit{"node/catchup.go", "«l.missedMore» && rested", "false"}),
+	row("inquiry-refund", "Only questions that bring no answer are held to a hundredth of a link", "node TestQuestionsThatAreAnsweredAreNotHeldToThatShare",
+		edit{"node/kept.go", "«n.refundInquiries(from, keys)»", ""}),
 	row("leisure", "A pull that makes the last phone no sooner only costs duplicates", "node TestOnlyStatusWaitsForAWorkingTreeWhereThereIsTimeToSpare",
 		edit{"node/pull.go", "+ «n.leisure()»", "0"}),
 	row("last-sync-sooner", "The whole mesh waits for the syncs of the last phones", "node TestTheLastPhonesOfALargeClusterSyncSooner",

@@ -64,15 +64,18 @@ func (n *Node) onInquiry(s link.Slot, payload []byte) error {
 func (n *Node) answerKeep(s link.Slot, keys []message.Key, ways uint8, passedOn bool) {
 	others, short := n.answering&^link.Only(s), n.short()
 	ways = (max(ways, 1) - 1) / uint8(max(others.Len(), 1))
-	var held, onward []message.Key
+	var held, anew, again []message.Key
 	for _, key := range keys {
 		switch {
 		case passedOn && n.cfg.Store.AwaitsWord(key): // the question has come round to its origin
 		case n.cfg.Store.Holds(key):
 			held = append(held, key)
 		case short || n.cfg.Store.Has(key):
-			if n.inquire(s, key, ways) {
-				onward = append(onward, key)
+			farther := ways > n.inquired[key].ways
+			if due := n.inquire(s, key, ways); farther {
+				anew = append(anew, key)
+			} else if due {
+				again = append(again, key)
 			}
 		case passedOn || n.spill.get(key) != nil:
 			n.inquire(s, key, 0)
@@ -82,7 +85,7 @@ func (n *Node) answerKeep(s link.Slot, keys []message.Key, ways uint8, passedOn 
 		n.sayKept(s, held)
 	}
 	for other := range others.All() {
-		n.tellInquiry(other, ways, onward)
+		n.inquireOf(other, anew, again)
 	}
 }
 
@@ -105,36 +108,15 @@ func (n *Node) inquire(s link.Slot, key message.Key, ways uint8) (due bool) {
 	return due
 }
 
-func (n *Node) tellInquiry(s link.Slot, ways uint8, keys []message.Key) {
-	if len(keys) > 0 && !n.scheduler.Choked(s) {
-		n.scheduler.Control(s, wire.TypeFlow, wire.AppendErrand([]byte{byte(wire.FlowInquiry)}, wire.Errand{Ways: ways, Keys: keys}))
-	}
-}
-
-// inquireOfNew asks a new link the latest questions, which may have been lost with an old one.
-func (n *Node) inquireOfNew(s link.Slot) {
-	const most = 8 * wire.MaxKeys
-	var byWays [inquiryWays][]message.Key
-	for i, asked := n.inquiryLine.Len()-1, 0; i >= 0 && asked < most; i-- {
-		key := *n.inquiryLine.At(i)
-		if q := n.inquired[key]; q.ways > 0 && q.askers != link.Only(s) {
-			byWays[q.ways], asked = append(byWays[q.ways], key), asked+1
-		}
-	}
-	for ways, keys := range byWays {
-		for some := range slices.Chunk(keys, wire.MaxKeys) {
-			n.tellInquiry(s, uint8(ways), some)
-		}
-	}
-}
-
 // passOnKept takes a link's word that some messages are kept.
 func (n *Node) passOnKept(from link.Slot, keys []message.Key) {
+	n.refundInquiries(from, keys)
 	n.endInquiries(keys, func(s link.Slot, keys []message.Key) {
 		if s != from {
 			n.tellKeys(s, wire.FlowKept, keys)
 		}
 	})
+	n.passInquiries(from)
 }
 
 func (n *Node) noteWritten(key message.Key) {

@@ -40,6 +40,7 @@ type passing struct {
 	acksDue    int // before the sweep goes on
 
 	keeps []keep // the neighbour's questions
+	inquiring
 }
 
 // sweeping is the node's part.
@@ -73,6 +74,7 @@ func (n *Node) reviewPassing() {
 		for keys := range slices.Chunk(l.justSent, wire.MaxKeys) {
 			n.tellKeys(s, wire.FlowKeep, keys)
 		}
+		n.passInquiries(s)
 		// While live messages wait, a round would take their airtime to ask about some that have yet to leave.
 		paused := n.freshDelay >= time.Second
 		if (n.unswept & n.answering).Has(s) {

@@ -1,12 +1,10 @@
 package node_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/protocol/wire"
 )
@@ -306,9 +304,66 @@ func TestVainQuestionsThatArePassedOnTakeAHundredthOfASlowLink(t *testing.T) {
 		}
 		boat.tellKeys(wire.FlowKeep, keys)
 	}
-	var symptom error
 	if share := float64(bytes) / (rate * seconds); share > 0.02 {
-		symptom = fmt.Errorf("questions that nobody can answer took %.0f%% of the slow link", 100*share)
+		t.Errorf("questions that nobody can answer took %.0f%% of the slow link", 100*share)
 	}
-	knownbug.Shows(t, symptom)
+}
+
+// slowLinkBeyond is a full relay between a boat and a link on which a hundredth is 28 questions a second.
+func slowLinkBeyond(t *testing.T) (r *rig, slow *puppet, ask func([]*message.Message), confirmed func([]*message.Message) int) {
+	r = newRig(t, wifi)
+	r.limit(300e3)
+	boat := r.link(wire.Child)
+	r.pour(boat, r.history(2000))
+	slow = r.link(0)
+	slow.say(wire.TypeFlow, []byte{byte(wire.FlowRate), wire.EncodeRate(25_000)})
+	r.run(2 * time.Second)
+	ask = func(all []*message.Message) {
+		for some := range slices.Chunk(all, wire.MaxKeys) {
+			var keys []message.Key
+			for _, m := range some {
+				keys = append(keys, m.Key)
+			}
+			boat.tellKeys(wire.FlowKeep, keys)
+		}
+	}
+	return r, slow, ask, func(all []*message.Message) int {
+		return len(slices.DeleteFunc(slices.Clone(all), func(m *message.Message) bool { return !slices.Contains(boat.kept, m.Key) }))
+	}
+}
+
+func TestQuestionsThatAreAnsweredAreNotHeldToThatShare(t *testing.T) {
+	t.Parallel()
+	r, slow, ask, confirmed := slowLinkBeyond(t)
+	kept := r.messages(3000)
+	for _, m := range kept {
+		must(t, slow.disk.Append(m))
+	}
+	ask(kept)
+	if r.run(2 * time.Second); confirmed(kept) != len(kept) {
+		t.Errorf("it has confirmed %d of %d", confirmed(kept), len(kept))
+	}
+}
+
+func TestVainQuestionsHoldUpNoNewOneAndShutOutNoRepeat(t *testing.T) {
+	t.Parallel()
+	r, slow, ask, confirmed := slowLinkBeyond(t)
+	vain := r.messages(1000)
+	rounds := func(count int) {
+		for range count {
+			ask(vain)
+			r.run(4 * time.Second)
+		}
+	}
+	rounds(10)
+	live := []*message.Message{r.message(message.Status, 50)}
+	must(t, slow.disk.Append(live[0]))
+	ask(live)
+	if r.run(2 * time.Second); confirmed(live) != 1 {
+		t.Error("a new question waits behind repeats")
+	}
+	must(t, slow.disk.Append(vain[0])) // the oldest status
+	if rounds(10); confirmed(vain) != 1 {
+		t.Error("some questions are never repeated")
+	}
 }
