@@ -121,29 +121,3 @@ func TestNeighbourCannotSlowAnSOSByCallingItOld(t *testing.T) {
 	}
 	knownbug.Shows(t, symptomIf(!arrives(justOld), "it waits for over 30 s behind a backlog"))
 }
-
-func TestBoatsSOSDoNotWaitForKeysThatNobodyHas(t *testing.T) {
-	longRun(t)
-	r := newRig(t, bluetooth)
-	away := r.library.NewDisk()
-	var keys []message.Key
-	var brought []*message.Message
-	for i := range 16_000 {
-		m := r.message(message.SOS, 8)
-		must(t, away.Append(m))
-		if keys = append(keys, m.Key); i%100 == 0 {
-			brought = append(brought, m)
-		}
-	}
-	r.disk.Miss(keys)
-	relay := r.link(wire.Child)
-	relay.bytesPerSecond = bluetooth / 8
-	relay.disk.Miss(keys)
-	for _, m := range brought { // from a boat, under keys that both know already
-		must(t, relay.disk.Append(m))
-	}
-	if r.run(time.Minute); r.countHeld(brought) == 0 {
-		t.Fatal("none has come")
-	}
-	knownbug.Shows(t, symptomIf(r.countHeld(brought) < len(brought), "after a minute it has %d of %d", r.countHeld(brought), len(brought)))
-}

@@ -15,9 +15,16 @@ import (
 // clock's, and everyone's once a fast clock has driven a span over the present. Order of arrival depends on no clock.
 // So with each search a forgetful node has the neighbour recall its latest arrivals in those spans, with their senders,
 // and fetches those that it cannot have had. journal/bug-fast-clock-hides-present.md has the options.
+//
+// Nor does a search find a message whose key the node knows already. It asks for those one by one, slowly. So a node that
+// lacks many has a new link recall its latest SOS too.
 
-// mostRecalled bounds the history that a new link has a neighbour read, in bytes.
-const mostRecalled = 16 << 20
+const (
+	// mostRecalled bounds the history that a new link has a neighbour read, in bytes.
+	mostRecalled = 16 << 20
+	// A node lacks many if to ask for them would take slowToAsk. The SOS that are recalled then get one part in recallShare of its radio.
+	slowToAsk, recallShare = 5 * time.Second, 20
+)
 
 // recall is one link's part in that.
 type recall struct {
@@ -26,10 +33,16 @@ type recall struct {
 	recalledAt time.Duration
 	recallOut  bool // a question has had no reply, so a neighbour that gives none gets no more
 	recalling  bool // the last reply stopped short
+	recallSOS  bool // it takes in all those that the node has a use for, until the end is reached
 	// recallTook says that the puller has been offered some, and recallAfresh that it may have dropped those.
 	recallTook, recallAfresh bool
 
 	theirRecall *wire.Recall // not yet answered
+}
+
+// beginRecall starts on a new link.
+func (n *Node) beginRecall(s link.Slot) {
+	n.links[s].recallSOS = n.now >= n.sosRecalledUntil && n.airtime(n.unavailable()*vainBytes) > slowToAsk
 }
 
 func (n *Node) onRecall(s link.Slot, payload []byte) error {
@@ -52,7 +65,11 @@ func (n *Node) workOnRecall(s link.Slot) {
 		return
 	}
 	outlook := n.cfg.Store.Outlook()
-	if outlook.Forgotten == (retention.Forgotten{}) {
+	spans := outlook.Forgotten
+	if l.recallSOS {
+		spans[message.SOS] = spans[message.SOS].Join(outlook.Wanted(message.SOS))
+	}
+	if spans == (retention.Forgotten{}) {
 		l.recallDue, l.recalling = false, false
 		return
 	}
@@ -63,7 +80,7 @@ func (n *Node) workOnRecall(s link.Slot) {
 		l.recallFrom, l.recallTook, l.recallAfresh = 0, false, false
 	}
 	l.recallDue, l.recallOut, l.recalledAt = l.recallDue && l.recalling, true, n.now
-	q := wire.Recall{From: l.recallFrom, Depth: min(outlook.Keeps, mostRecalled), Spans: outlook.Forgotten}
+	q := wire.Recall{From: l.recallFrom, Depth: min(outlook.Keeps, mostRecalled), Spans: spans}
 	n.scheduler.Control(s, wire.TypeFlow, wire.AppendRecall(nil, q))
 }
 
@@ -78,9 +95,15 @@ func (n *Node) onArrivals(s link.Slot, payload []byte) error {
 		return wire.ErrMalformed
 	}
 	l.recallFrom, l.recalling, l.recallOut = a.Next, a.More, false
+	if l.recallSOS {
+		l.recallSOS, n.sosRecalledUntil = a.More, max(n.sosRecalledUntil, n.now)+recallShare*n.airtime(len(payload))
+	}
 	for i, key := range a.Keys {
-		sent := retention.Sent{Sender: a.Senders[i], UnixSeconds: key.UnixSeconds()}
-		if outlook.Forgotten.Has(key) && !outlook.Senders.Covers(sent) && !n.had(key) && n.carried[key] == nil {
+		wanted := n.hasUseFor(key) && n.affords(key.Kind(), n.outlook().Keeps)
+		if outlook.Forgotten.Has(key) {
+			wanted = !outlook.Senders.Covers(retention.Sent{Sender: a.Senders[i], UnixSeconds: key.UnixSeconds()}) && n.carried[key] == nil
+		}
+		if wanted && !n.had(key) {
 			l.recallTook = true
 			n.puller.Offer(n.now, s, key, gossip.Found)
 			n.lacking.Put(s, true)

@@ -114,3 +114,57 @@ func TestForgetfulNodeDoesNotWaitForANeighbourThatRecallsNothing(t *testing.T) {
 		t.Errorf("it has asked %d times, and has closed the link: %v", questions, earlier.closed)
 	}
 }
+
+func TestBoatsSOSDoNotWaitForKeysThatNobodyHas(t *testing.T) {
+	longRun(t)
+	r := newRig(t, bluetooth)
+	away := r.library.NewDisk()
+	var keys []message.Key
+	var brought []*message.Message
+	for i := range 16_000 {
+		m := r.message(message.SOS, 8)
+		must(t, away.Append(m))
+		if keys = append(keys, m.Key); i%100 == 0 {
+			brought = append(brought, m)
+		}
+	}
+	r.disk.Miss(keys)
+	relay := r.link(wire.Child)
+	relay.bytesPerSecond = bluetooth / 8
+	relay.disk.Miss(keys)
+	for _, m := range brought { // from a boat, under keys that both know already
+		must(t, relay.disk.Append(m))
+	}
+	if r.run(time.Minute); r.countHeld(brought) == 0 {
+		t.Fatal("none has come")
+	}
+	if r.countHeld(brought) < len(brought) {
+		t.Errorf("after a minute it has %d of %d", r.countHeld(brought), len(brought))
+	}
+}
+
+func TestNodeThatLacksManyDoesNotHaveEachNewLinkRecallItsSOS(t *testing.T) {
+	r := newRig(t, bluetooth)
+	var held []*message.Message
+	for range 5000 {
+		held = append(held, r.message(message.SOS, 8))
+		must(t, r.disk.Append(held[len(held)-1]))
+	}
+	r.link(0).missMore(2000)
+	r.run(5 * time.Second)
+	const links = 20
+	recalled := 0
+	for range links {
+		p, asked := r.link(0, held...), false
+		p.overhear = func(kind wire.Type, payload []byte) {
+			asked = asked || kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowRecall
+		}
+		r.run(time.Second)
+		if p.leave(); asked {
+			recalled++
+		}
+	}
+	if recalled < 2 || recalled > links/4 {
+		t.Errorf("%d of %d links were asked", recalled, links)
+	}
+}
