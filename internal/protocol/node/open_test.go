@@ -46,9 +46,7 @@ func TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes(t *testing.T) {
 	r, from, all := forgetfulRig(t)
 	from.leave()
 	slow := slowClocks("slow", 1)[0]
-	relay := r.link(0, append([]*message.Message{slow}, all...)...)
-	relay.disk.BeginSync()
-	relay.disk.EndSync()
+	r.link(0, append([]*message.Message{slow}, all...)...)
 	r.run(time.Minute)
 	knownbug.Shows(t, symptomIf(!r.disk.Has(slow.Key), "it never comes, since it is not among the relay's latest arrivals"))
 }

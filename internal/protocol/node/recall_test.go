@@ -70,8 +70,6 @@ func TestForgetfulNodeFetchesWhatIsNewInItsForgottenSpanAndNothingElse(t *testin
 
 	relay.withholds = true
 	must(t, relay.disk.Append(dropped[0]))
-	relay.disk.BeginSync()
-	relay.disk.EndSync()
 	relay.say(wire.TypeHaveOld, wire.AppendKeys(nil, []message.Key{dropped[0].Key}))
 	r.run(2 * time.Second)
 	relay.withholds = false

@@ -340,6 +340,8 @@ func (p *puppet) hear(t wire.Type, payload []byte) (err error) {
 			p.tellKeys(wire.FlowKept, slices.DeleteFunc(asked.Keys, func(key message.Key) bool { return !p.disk.Holds(key) }))
 		case kind == wire.FlowRecall && !p.mute:
 			q, err := wire.ParseRecall(payload)
+			p.disk.BeginSync() // as a node would have by now
+			p.disk.EndSync()
 			p.say(wire.TypeFlow, wire.AppendArrivals(nil, reconcile.Recall(p.disk, q)))
 			return err
 		case kind == wire.FlowKept:
