@@ -319,6 +319,8 @@ var mechanisms = []mechanism{
 		edit{"node/catchup.go", "«l.missedMore» && rested", "false"}),
 	row("inquiry-refund", "Only questions that bring no answer are held to a hundredth of a link", "node TestQuestionsThatAreAnsweredAreNotHeldToThatShare",
 		edit{"node/kept.go", "«n.refundInquiries(from, keys)»", ""}),
+	row("call-again", "A turn at a hub can end before a node is current, or has heard that its message has passed", "node TestDependantCallsAgainUntilItHasHeardThatItsMessagePassed",
+		edit{"node/upkeep.go", "«n.reviewLooseEnds()»", ""}),
 	row("leisure", "A pull that makes the last phone no sooner only costs duplicates", "node TestOnlyStatusWaitsForAWorkingTreeWhereThereIsTimeToSpare",
 		edit{"node/pull.go", "+ «n.leisure()»", "0"}),
 	row("last-sync-sooner", "The whole mesh waits for the syncs of the last phones", "node TestTheLastPhonesOfALargeClusterSyncSooner",

@@ -199,5 +199,6 @@ func (n *Node) searchForLosses() {
 		n.seekAll(s)
 	}
 	n.listed = nil
+	n.callAfresh()
 	n.losses, n.suspect, n.current, n.searched, n.toured = n.cfg.Store.Losses(), n.views.Up(), false, 0, 0
 }

@@ -46,6 +46,7 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link) {
 	n.recallPath(s)
 	n.tellKeys(s, wire.FlowKept, nil)
 	n.unswept.Put(s, n.wordLost)
+	n.askUnheard(s)
 	n.tellBack(now, s)
 	n.scheduler.Time(now, s)
 	n.tree.Linked(now, s)
@@ -90,6 +91,7 @@ func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 	n.freshNews.Clear(link.Only(s))
 	n.oldNews.Clear(link.Only(s))
 	n.dropErrands(s)
+	n.unheard = true
 	if carriedSOS {
 		n.unswept, n.wordLost = n.views.Up(), true
 	}

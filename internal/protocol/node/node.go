@@ -67,6 +67,7 @@ type Node struct {
 	currency
 	saving
 	sweeping
+	looseEnds
 	processor
 	batching
 }
@@ -102,8 +103,7 @@ func New(now time.Duration, cfg Config) (*Node, error) {
 	n.typicalRate, n.toldRate, n.meanBytes = n.scheduler.Rate(), wire.EncodeRate(n.scheduler.Rate()), message.TypicalBytes
 	n.reviewForecast()
 	n.losses = cfg.Store.Losses()
-	unpassed, _ := cfg.Store.Unpassed(message.SOS, 0, 1)
-	n.wordLost = len(unpassed) > 0
+	n.wordLost, n.unheard = len(n.latestUnpassed(message.SOS, 1)) > 0, true
 	return n, nil
 }
 

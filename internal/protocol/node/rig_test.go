@@ -74,6 +74,9 @@ type rig struct {
 	// For the next puppets.
 	mute bool
 	peer radio.Addr
+	// One phone may be dialled, if the test answers.
+	callable radio.Addr
+	called   bool
 
 	syncing, holdSync bool
 	syncErr           error // the result of every sync that is not held
@@ -112,11 +115,24 @@ func (r *rig) start(bitsPerSecond int) {
 	must(r.t, err)
 }
 
-func (r *rig) SetBeacon(raw []byte)       { r.beacon, _ = wire.ParseBeacon(raw) }
-func (r *rig) SetFilter(radio.Filter)     {}
-func (r *rig) Dial(radio.Addr) radio.Link { return 0 }
-func (r *rig) Accept(radio.Link)          {}
-func (r *rig) Handed(inbox.Batch, error)  {}
+func (r *rig) SetBeacon(raw []byte)      { r.beacon, _ = wire.ParseBeacon(raw) }
+func (r *rig) SetFilter(radio.Filter)    {}
+func (r *rig) Accept(radio.Link)         {}
+func (r *rig) Handed(inbox.Batch, error) {}
+
+func (r *rig) Dial(to radio.Addr) radio.Link {
+	if r.callable == 0 || to != r.callable || r.called {
+		return 0
+	}
+	r.called = true
+	return radio.Link(len(r.puppets) + 1)
+}
+
+// answer makes a link of the node's dial.
+func (r *rig) answer(flags wire.AdvertFlags, holds ...*message.Message) *puppet {
+	defer func() { r.called = false }()
+	return r.link(flags, holds...)
+}
 
 func (r *rig) Close(id radio.Link) {
 	if id != 0 { // a dial, which nobody answers
@@ -238,7 +254,9 @@ func (r *rig) link(flags wire.AdvertFlags, holds ...*message.Message) *puppet {
 		must(r.t, p.disk.Append(m))
 	}
 	r.puppets = append(r.puppets, p)
-	r.node.Radio(r.now, &radio.Event{Kind: radio.Asked, Link: p.id, Peer: cmp.Or(r.peer, radio.Addr(p.id))})
+	if !r.called {
+		r.node.Radio(r.now, &radio.Event{Kind: radio.Asked, Link: p.id, Peer: cmp.Or(r.peer, radio.Addr(p.id))})
+	}
 	r.node.Radio(r.now, &radio.Event{Kind: radio.Up, Link: p.id})
 	p.say(wire.TypeHello, wire.AppendHello(nil, wire.Hello{}))
 	if p.mute = r.mute; !p.mute {

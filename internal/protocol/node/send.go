@@ -80,6 +80,7 @@ func (n *Node) save(send pendingSend) error {
 		n.unsaved = map[message.Key]link.Set{}
 	}
 	n.unsaved[send.Key] = 0
+	n.callAfresh()
 	if send.Kind() == message.Status && !n.alone() {
 		n.gate.Spend(airBytes(send.Message))
 		n.ownBytes += int64(airBytes(send.Message))

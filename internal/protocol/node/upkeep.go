@@ -96,6 +96,7 @@ func (n *Node) tick() {
 	n.forgetBirths()
 	n.checkCatchUp()
 	n.reviewPassing()
+	n.reviewLooseEnds()
 	period, gap := idleTick, link.MaxGap
 	if n.rate >= busyRate {
 		period, gap = n.busyTick(), n.busyTick()*3/2

@@ -1,0 +1,88 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/protocol/wire"
+	"floodlight.example/floodlight/radio"
+)
+
+// atHub runs a node whose only way in is a full hub, which ends each turn as soon as it is level.
+type atHub struct {
+	*rig
+	holds []*message.Message
+	turns int
+}
+
+const hubAddr = 200
+
+func newAtHub(t *testing.T) *atHub {
+	h := &atHub{rig: newRig(t, wifi)}
+	h.peer, h.callable = hubAddr, hubAddr
+	h.run(10 * time.Second)
+	if h.turns == 0 || h.status().CatchingUp {
+		t.Fatalf("after %d turns its status is %+v", h.turns, h.status())
+	}
+	return h
+}
+
+func (h *atHub) run(period time.Duration) {
+	beacon := (&wire.Beacon{ID: hubAddr, Root: hubAddr, Piece: 3, Rivals: 3, Mark: 1, Flags: wire.Settled | wire.IsHub}).Encode()
+	for end := h.now + period; h.now < end; h.rig.run(250 * time.Millisecond) {
+		h.node.Radio(h.now, &radio.Event{Kind: radio.Scanned, Sightings: []radio.Sighting{{Peer: hubAddr, Beacon: beacon[:]}}})
+		if h.called {
+			h.turn()
+		}
+	}
+}
+
+func (h *atHub) turn() {
+	hub := h.answer(wire.CaughtUp, h.holds...)
+	hub.session.Start()
+	h.rig.run(20 * step)
+	hub.leave()
+	h.holds, h.turns = nil, h.turns+1
+	for _, key := range hub.disk.KeysBelow(message.EndKey, 100, nil) {
+		h.holds = append(h.holds, hub.disk.Get(key))
+	}
+}
+
+func TestDependantCallsAgainUntilItHasHeardThatItsMessagePassed(t *testing.T) {
+	for _, kind := range []message.Kind{message.SOS, message.Status} {
+		h := newAtHub(t)
+		must(t, h.send(kind))
+		if h.run(15 * time.Second); len(h.holds) != 1 || h.passed() != 1 {
+			t.Errorf("after %d turns the hub has %d messages, and %d have passed", h.turns, len(h.holds), h.passed())
+		}
+		before := h.turns
+		if h.run(5 * time.Minute); h.turns != before {
+			t.Errorf("it has taken %d more turns for nothing", h.turns-before)
+		}
+	}
+}
+
+func TestDependantCallsAgainWhenItsDiskHasLostMessages(t *testing.T) {
+	h := newAtHub(t)
+	h.disk.losses++
+	if h.run(15 * time.Second); h.status().CatchingUp {
+		t.Errorf("after %d turns it is still catching up", h.turns)
+	}
+}
+
+func TestDependantThatGetsNoWordCallsEverMoreRarely(t *testing.T) {
+	h := newAtHub(t)
+	h.mute = true
+	must(t, h.send(message.SOS))
+	h.run(5 * time.Minute)
+	before := h.turns
+	if h.run(5 * time.Minute); before < 5 || h.turns > before+2 {
+		t.Errorf("it took %d turns in five minutes, and %d in the next", before, h.turns-before)
+	}
+	h.mute, h.holds = false, nil
+	must(t, h.send(message.SOS))
+	if h.run(15 * time.Second); h.passed() != 2 {
+		t.Errorf("after a new message, %d have passed", h.passed())
+	}
+}
