@@ -9,8 +9,22 @@ The link with the most errands is worth as much as one between hubs, so it stays
 
 **Test.** `TestFullHubCallsABoatBackForADesk`.
 
-**Cost.** A round of turns for all dependants whenever errands begin, and one slot fewer for turns while they run. Rounds that bring nothing are spaced, from 10 s to about ten minutes,
-so a desk that comes after a long time of vain errands can still wait that long for the boat.
+**Cost.** A round of turns for all dependants whenever errands begin, and one slot fewer for turns while they run. Rounds that bring nothing are spaced, by up to 30 s.
 
 **A regression.** At first every new errand called a round, and every link that was being asked got a whole turn. A model tester let the boat leave: the dependants then dialled without end, and a new SOS took up to 27 s.
-`TestErrandsThatNobodyCanAnswerCallEverFewerRoundsOfTurns` covers the rounds. Only the tester's script shows the length of the turns: two small simulated worlds did not.
+`TestErrandsThatNobodyCanAnswerCallEverFewerRoundsOfTurns` covers the rounds. `TestVainErrandsDoNotSlowAFullHubsTurns` covers the length of the turns, which shows at 2 Mbit/s.
+
+## After vain errands
+
+The rest between rounds doubled up to ten minutes, and a desk that came meanwhile waited that long. It now stops at 30 s (`TestFullHubCallsARoundSoonAfterLongVainErrands`).
+A rest that only new keys or new askers cut short would miss a boat that returns with an old key. The cost is a round every 30 s, for as long as dependants ask in vain for different messages.
+
+That alone changed nothing in a simulated world where one boat had left and another had stayed (`TestFullHubCallsABoatBackAfterAnotherHasLeft`): after a minute the desk lacked 33 and 514 SOS, on two seeds of three. A model's trace showed three more causes.
+
+- Each turn of an asker put its keys in the line again, and every copy was asked for. The line had 20,000 entries for 2,000 errands. An errand now has one place.
+- Room in the puller went to the first link at each tick, so the others were asked nothing for seconds. A denial now wakes them all.
+- A turn ended before the link had been asked, and the next began at the same vain keys. A hub may now ask 10 s ahead of the pace for vain questions, which is 0.1 s of airtime a turn, and a turn lasts while it asks without a rest.
+
+On 12 seeds the desk now has all in 8 to 15 s. At 2 Mbit/s a new SOS among 24 dependants takes 17 to 20 s, from 32 to 48 s.
+
+**Left.** A turn covers about 14,000 vain keys at 20 Mbit/s, and 1,000 on Bluetooth. Messages behind more than that wait until the hub keeps the link for longer.

@@ -44,6 +44,7 @@ type errand struct {
 	askers link.Set
 	ways   uint8
 	order  bool // the node is to keep the message itself
+	place  int  // the number of its key in the line, where that may have stood before too
 }
 
 // runner is one link's part in that.
@@ -85,15 +86,18 @@ func (n *Node) addErrand(key message.Key, e errand) {
 	// One that may now go farther has to be passed on again.
 	if !running || was.askers.Len() == 1 && e.askers&^was.askers != 0 || e.ways > was.ways {
 		if n.line.Len() == maxErrands {
-			n.forgetErrand(n.line.Pop())
+			if oldest := n.line.Pop(); n.running[oldest].place == n.lineFrom {
+				n.forgetErrand(oldest)
+			}
 			n.lineFrom++
 		}
+		was.place = n.lineFrom + n.line.Len()
 		if n.line.Push(key); n.running == nil {
 			n.running = map[message.Key]errand{}
 		}
 	}
 	n.forgetErrand(key)
-	n.running[key] = errand{was.askers | e.askers, max(was.ways, e.ways), was.order || e.order}
+	n.running[key] = errand{was.askers | e.askers, max(was.ways, e.ways), was.order || e.order, was.place}
 	for s := range (was.askers | e.askers).All() {
 		n.links[s].errandsIn++
 	}
@@ -123,7 +127,7 @@ func (n *Node) askForErrands(s link.Slot) (more bool) {
 		for offered := 0; l.askedTo < end && offered < wire.MaxKeys; l.askedTo++ {
 			key := *n.line.At(l.askedTo - n.lineFrom)
 			switch e, running := n.running[key]; {
-			case !running || e.askers == link.Only(s):
+			case !running || e.place != l.askedTo || e.askers == link.Only(s):
 			case ready != 0 && e.askers&ready == 0 && !e.order:
 				n.askAgain(s)
 			default:
@@ -214,8 +218,11 @@ func (n *Node) dropErrands(s link.Slot) {
 	}
 }
 
-// Fetching reports whether a link is bringing the messages of errands.
-func (w *wiring) Fetching(s link.Slot) bool { return len(w.running) > 0 && w.now < w.links[s].bringsTo }
+// Fetching reports whether a link is bringing the messages of errands, or is being asked for them without a rest.
+func (w *wiring) Fetching(s link.Slot) bool {
+	l := &w.links[s]
+	return len(w.running) > 0 && (w.now < l.bringsTo || w.seeking.Has(s) && w.now >= l.seekAt)
+}
 
 // Client is the link with the most errands running, or None.
 func (w *wiring) Client() link.Slot {
@@ -230,10 +237,12 @@ func (w *wiring) Client() link.Slot {
 
 // reviewErrands calls back the phones that may help with them, and gives back the memory of what is done.
 func (n *Node) reviewErrands() {
-	const firstRest, doublings = 10 * time.Second, 6 // errands that nobody can answer begin anew at each turn
+	// Errands that nobody can answer begin anew at each turn, so rounds are spaced. Any of them may be the first that
+	// can be answered, and has half of its deadline left after the longest rest.
+	const firstRest, longestRest = 10 * time.Second, wire.BacklogFor / 2
 	if n.stirred && len(n.running) > 0 && n.now >= n.summonAt {
 		n.views.Summon()
-		n.summonAt = n.now + firstRest<<min(n.vainCalls, doublings)
+		n.summonAt = n.now + min(firstRest*time.Duration(1+n.vainCalls), longestRest)
 		n.stirred, n.vainCalls, n.changed = false, n.vainCalls+1, true
 	}
 	if len(n.running) == 0 && n.running != nil {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/protocol/link"
@@ -11,6 +12,9 @@ import (
 // vainBytes is the airtime that each message asked for in vain is charged: its key both ways, a hundred
 // times over. So looking for what nobody has takes a hundredth of the radio on each link.
 const vainBytes = 100 * 2 * 9
+
+// turnAdvance is how far ahead of that pace a hub may ask. A turn is short, and the next starts at the same keys.
+const turnAdvance = 10 * time.Second
 
 // denial is a key that some links are to be told that the node has no body for.
 type denial struct {
@@ -75,7 +79,12 @@ func (n *Node) onGone(s link.Slot, payload []byte) error {
 		n.suspect.Put(s, true) // a search shows whether they exist at all: a failed sync takes a send back
 	}
 	if !gone.Listed {
-		l.seekAt = max(l.seekAt, n.now) + n.airtime(len(gone.Keys)*vainBytes)
+		from := n.now
+		if n.views.Hub(n.now) {
+			from -= turnAdvance
+		}
+		l.seekAt = max(l.seekAt, from) + n.airtime(len(gone.Keys)*vainBytes)
+		n.working |= n.seeking // the puller has room again, and the first link must not always take it
 	}
 	return nil
 }
