@@ -1,12 +1,20 @@
-# A phone that strangers surround stays cut off, if it hears few others (open)
+# A phone that strangers surround stayed cut off, if it heard few others
 
-**Found** in a trace of a hostile town ([storms](link-storms.md#strangers)). With six honest phones and four strangers all in range, three of four
-hostile ways keep an SOS from the others for good, on four seeds of four.
+**Found** by a model, in a trace of a hostile town ([storms](link-storms.md#strangers)). With six honest phones and four strangers all in range, three of four
+hostile ways kept an SOS from the others for good. The surrounded phone's own SOS did not get out either.
 
-**Cause.** A node finds out that it is starved from the beacons around it, two thirds of which must name a message that it lacks. It weighs them only
-among twelve or more, since a starved node closes even bridges, and among fewer one or two liars could have it do that at will.
+**Cause.** Strangers gave both sides one label. A node found out that it was starved only from two thirds of twelve or more beacons, since a starved node closes even bridges.
 
-**Left to try.** Take a phone that has named a fresh message for ten seconds, which the node lacks, to be in another piece. That would give a liar
-no power that a false label does not give it already. The surrounded end would have to believe the caller too.
+**Fix.** A phone whose beacon shows for 10 s that a message does not cross is taken to be in another piece (`membership/gap.go`). No link may have brought any meanwhile, and either it names a fresh message that the node lacks,
+or its mark has not changed since before the node's own message. So each end can tell, and the one that is called believes the other. A liar gains only what a false label gives it.
+Over six hostile ways, 1 to 30 honest phones, both directions and eight seeds, all 384 SOS arrived, within 20 s.
 
-**Test.** `TestSurroundedPhoneAmongFewGetsTheOnlyMessage`, which is expected to fail.
+**What failed.** Counting from the last beacon that showed no gap: behind a scan filter that is 11 s old. And under `tease` the new link was closed as spare after 2 s, since the message had been asked of a stranger.
+The ends then took each other to be level. Such a link now has its whole turn, and a gap counts as news.
+A node that is being fed at first looked for gaps too, and the test village's slowest SOS under `spam` took 26 s: a spammer takes in nothing, so it always seems behind.
+
+**Tests.** `TestSurroundedPhoneAmongFewGetsTheOnlyMessage`, `TestSurroundedPhoneGetsItsOnlyMessageOut` and `gap_test.go`.
+
+**Cost.** An honest phone that a message takes over 10 s to reach may be dialled. Nothing on the wire changes.
+
+**Left.** A mark is fresh for 30 s, so a phone that meets honest ones only after 20 s waits for the next message.

@@ -1,13 +1,11 @@
 package membership_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"floodlight.example/floodlight/internal/knownbug"
-	"floodlight.example/floodlight/internal/lab/judge"
 	"floodlight.example/floodlight/internal/lab/scenario"
-	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/message"
 )
 
@@ -47,21 +45,31 @@ func TestSurroundedPhoneGetsTheOnlyMessage(t *testing.T) {
 }
 
 func TestSurroundedPhoneAmongFewGetsTheOnlyMessage(t *testing.T) {
-	t.Parallel()
-	s := newStage(1, 120)
-	_, crowd := s.surroundAmong(6, "lure")
-	s.send(25, crowd[0], message.SOS, 100)
-	if err := s.Prepare(); err != nil {
-		t.Fatal(err)
+	for _, way := range []string{"lure", "dangle", "usurp-again", "tease"} {
+		t.Run(way, func(t *testing.T) {
+			eachSeed(t, func(t *testing.T, seed int64) {
+				s := newStage(seed, 120)
+				_, crowd := s.surroundAmong(6, way)
+				s.send(25, crowd[0], message.SOS, 100)
+				s.run(t)
+			})
+		})
 	}
-	report, err := sim.Run(t.Context(), s.Scenario, sim.Options{})
-	if err != nil {
-		t.Fatal(err)
+}
+
+func TestSurroundedPhoneGetsItsOnlyMessageOut(t *testing.T) {
+	for _, way := range []string{"lure", "tease"} {
+		for _, honest := range []int{1, 30} {
+			t.Run(fmt.Sprint(way, honest), func(t *testing.T) {
+				eachSeed(t, func(t *testing.T, seed int64) {
+					s := newStage(seed, 90)
+					victim, _ := s.surroundAmong(honest, way)
+					s.send(25, victim, message.SOS, 100)
+					s.run(t)
+				})
+			})
+		}
 	}
-	if len(report.Broken) > 0 && (len(report.Broken) > 1 || report.Broken[judge.Reach] == 0) {
-		t.Fatalf("more than reach was broken: %v", report.Broken)
-	}
-	knownbug.Shows(t, report.Err())
 }
 
 func TestSurroundedPhoneIsNotFedByItsOwnMessages(t *testing.T) {

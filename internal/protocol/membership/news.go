@@ -17,6 +17,7 @@ type news struct {
 	count    uint32        // of new messages
 	fedAt    time.Duration // when a link last brought one
 	born     time.Duration // of the newest
+	savedAt  time.Duration // of the node's own newest
 	signs    int           // the lead of beacons whose message the node lacks, less two for each of the others
 	starveAt time.Duration // from when that counts, or zero
 	stored   []wire.Mark   // see lacksForSure
@@ -34,7 +35,7 @@ type level struct {
 // hasNews reports whether a link to a phone might carry something. Marks can collide and disks can lose messages,
 // so the answer is yes once in a while.
 func (v *Views) hasNews(now time.Duration, p *peer) bool {
-	return p.level != level{p.Mark, v.news.count} || now >= p.levelAt+levelFor
+	return p.level != level{p.Mark, v.news.count} || now >= p.levelAt+levelFor || p.belied
 }
 
 // Summon has the phones that wait for a turn call again, though they are level with the node.
@@ -73,7 +74,9 @@ func (v *Views) Got(now time.Duration, from link.Slot, key message.Key, born tim
 	n := &v.news
 	n.count, n.born = n.count+1, born
 	*n.newest() = wire.MarkOf(key)
-	if from != link.None {
+	if from == link.None {
+		n.savedAt = now
+	} else {
 		v.slots[from].brought++
 		v.slots[from].level.count++
 		if v.slots[from].brought > 0 { // a neighbour that withholds more than it brings does not feed the node

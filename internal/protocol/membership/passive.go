@@ -27,6 +27,7 @@ type peer struct {
 	failures int // dials in a row that came to nothing
 	retryAt  time.Duration
 	wall
+	gap
 }
 
 func (p *peer) hub() bool { return p.Flags&wire.IsHub != 0 }
@@ -142,8 +143,14 @@ func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 	if p.missed >= memoryScans {
 		p.signalDBm, p.apartSince, p.wall = seen.SignalDBm, link.Never, wall{}
 	}
+	p.belied = v.noteGap(now, p, &b) && b.Root == v.place.Beacon.Root
 	p.Beacon, p.missed, p.signalDBm = b, 0, p.signalDBm+(seen.SignalDBm-p.signalDBm)/3
-	v.noteLabel(now, p)
+	if p.belied {
+		p.Root = ^p.Root
+	}
+	if v.noteLabel(now, p); p.belied && v.apart(p) {
+		p.apartSince = min(p.apartSince, p.openedAt)
+	}
 	if s := v.slotOf(p.addr, 0); v.up.Has(s) {
 		v.cfg.Tree.HearSignal(s, seen.SignalDBm)
 	}

@@ -160,7 +160,7 @@ func (v *Views) useless(now time.Duration, s link.Slot) bool {
 
 // hadTurn reports whether a link has exchanged what its ends had, or has had long enough.
 func (v *Views) hadTurn(now time.Duration, s link.Slot) bool {
-	return v.cfg.Node.Reconciled(s) && !v.cfg.Node.Fetching(s) || now >= v.slots[s].since+longestTurn+turnTrips*v.cfg.Tree.RoundTrip()
+	return v.cfg.Node.Reconciled(s) && !v.cfg.Node.Fetching(s) && !v.slots[s].spans || now >= v.slots[s].since+longestTurn+turnTrips*v.cfg.Tree.RoundTrip()
 }
 
 // rotates reports whether a hub has any slot that does not lead to another.

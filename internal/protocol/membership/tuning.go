@@ -112,6 +112,8 @@ const (
 	// signsWait has let it arrive. A new link has trialFor to bring it (journal/strangers.md).
 	stallAfter, leastSigns = 600 * time.Millisecond, 3
 	signsWait, trialFor    = 400 * time.Millisecond, 700 * time.Millisecond
+	// gapFor is longer than a break takes to mend, and leaves a message time for a few dials.
+	gapFor = 10 * time.Second
 	// latestKeys of each kind cover a beacon's lag at 400 messages a second.
 	latestKeys = 2048
 	freshFor   = 30 * time.Second // the promise

@@ -58,6 +58,7 @@ type slot struct {
 	since    time.Duration // of the dial, and then of the link
 	outgoing bool
 	probe    bool    // the dial is to a walled phone
+	spans    bool    // a gap, so its ends may be awaiting the message from strangers
 	value    float64 // that it was dialled for
 	brought  float64 // new messages lately, less those that it offered and did not serve
 	level    level   // where the two ends will stand once they have reconciled
@@ -110,7 +111,7 @@ type Views struct {
 func New(now time.Duration, cfg Config) *Views {
 	v := &Views{slots: make([]slot, cfg.Slots), planAt: link.Never, dialTime: 2 * time.Second, self: IDOf(cfg.Key), cfg: cfg}
 	v.scannedAt, v.spentAt = now, now
-	v.news = news{count: 1, born: -freshFor}
+	v.news = news{count: 1, born: -freshFor, savedAt: -freshFor}
 	*v.news.newest() = wire.Mark(cfg.Rand.Uint32()) // so that nobody is level with it
 	return v
 }
@@ -158,7 +159,7 @@ func (v *Views) dialling() (dials link.Set) {
 
 func (v *Views) take(now time.Duration, id radio.Link, p *peer, value float64) *slot {
 	s := v.Slot(0)
-	v.slots[s] = slot{link: id, addr: p.addr, since: now, value: value, identity: identity{id: p.ID, radio: p.Radio}}
+	v.slots[s] = slot{link: id, addr: p.addr, since: now, value: value, spans: p.belied, identity: identity{id: p.ID, radio: p.Radio}}
 	v.taken.Put(s, true)
 	return &v.slots[s]
 }
