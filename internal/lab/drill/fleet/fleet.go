@@ -1,11 +1,12 @@
 // Package fleet joins the machines of one drill. They exchange four things, on one port each: their shares of
 // the phones, the start time, radio traffic between neighbours, and copies of their journals, which go to machine 0.
 //
-// There is no authentication. A fingerprint keeps apart machines that run different drills by mistake.
+// A caller must be one of the hosts (pass.go). A fingerprint keeps apart machines that run different drills by mistake.
 package fleet
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -50,6 +51,8 @@ type Fleet struct {
 	shares atomic.Pointer[[]int]
 	run    atomic.Pointer[Run]
 	radio  atomic.Pointer[radioLinks]
+	pass   string
+	passes sync.Map // by machine: the one that it has vouched for
 
 	mu       sync.Mutex
 	speeds   map[int]int
@@ -69,10 +72,11 @@ func Listen(cfg Config) (*Fleet, error) {
 		return nil, err
 	}
 	f := &Fleet{
-		Config: cfg, speeds: map[int]int{}, ready: map[int]bool{cfg.Self: true}, copies: map[Life]*journalCopy{}, finished: map[int]bool{},
+		Config: cfg, pass: rand.Text(), speeds: map[int]int{}, ready: map[int]bool{cfg.Self: true}, copies: map[Life]*journalCopy{}, finished: map[int]bool{},
 		client: &http.Client{Transport: &http.Transport{DialContext: (&net.Dialer{Timeout: dialPatience}).DialContext, IdleConnTimeout: idlePatience}},
 	}
 	mux := http.NewServeMux()
+	mux.HandleFunc("POST /vouch", f.serveVouch)
 	mux.Handle("POST /shares", f.guard(f.serveShares))
 	mux.Handle("POST /clock", f.guard(f.serveClock))
 	mux.Handle("POST /radio", f.guard(f.serveRadio))
@@ -102,6 +106,10 @@ func (f *Fleet) guard(serve func(w http.ResponseWriter, r *http.Request, machine
 		case run != nil && theirs != "0" && theirs != strconv.FormatInt(run.ID, 10):
 			http.Error(w, "one of them has a data folder from an earlier run, which must be removed", http.StatusConflict)
 		default:
+			if err := f.checkPass(r, machine); err != nil {
+				http.Error(w, err.Error(), http.StatusForbidden)
+				return
+			}
 			serve(w, r, machine)
 		}
 	}
@@ -111,6 +119,7 @@ func (f *Fleet) request(ctx context.Context, machine int, path string, run int64
 	query.Set("drill", f.Fingerprint)
 	query.Set("machine", strconv.Itoa(f.Self))
 	query.Set("run", strconv.FormatInt(run, 10))
+	query.Set("pass", f.pass)
 	address := url.URL{Scheme: "http", Host: f.Hosts[machine], Path: path, RawQuery: query.Encode()}
 	return http.NewRequestWithContext(ctx, http.MethodPost, address.String(), body)
 }
