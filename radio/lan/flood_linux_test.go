@@ -1,10 +1,13 @@
 package lan
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
+
+	"floodlight.example/floodlight/internal/knownbug"
 )
 
 // Commands for a machine of TestBrokenNetworks.
@@ -33,6 +36,7 @@ func TestBrokenNetworks(t *testing.T) {
 		config  [2]string
 		mtu     int // of the switch, which drops anything larger without a word
 		warning string
+		bug     bool // they should link
 	}{
 		{name: "link-local IPv6 alone"},
 		{name: "link-local IPv6 on a chosen interface", config: [2]string{`"Interfaces": ["eth0"]`, `"Interfaces": ["eth0"]`}},
@@ -42,6 +46,7 @@ func TestBrokenNetworks(t *testing.T) {
 		{
 			name: "the same, with no IPv6", setup: [2]string{noIPv6 + selfAssigned + reversePathFilter(0), noIPv6 + oldLease},
 			warning: `cannot be linked to" at=192.168.1.20:4747 error="dial tcp 192.168.1.20:4747: connect: network is unreachable`,
+			bug:     true,
 		},
 		{name: "no address of any kind", setup: [2]string{noIPv6, noIPv6}, warning: "no other node is heard"},
 		{name: "only TCP, with one side named", setup: [2]string{first + noUDP, second + noUDP}, config: [2]string{`"Peers": ["10.1.0.2"]`}},
@@ -58,6 +63,10 @@ func TestBrokenNetworks(t *testing.T) {
 		{name: "packets over 1400 bytes vanish", setup: [2]string{first + noIPv6, second + noIPv6}, mtu: 1400},
 		{name: "packets over 1280 bytes vanish, in IPv6", mtu: 1280},
 		{name: "packets over 576 bytes vanish", setup: [2]string{first + noIPv6, second + noIPv6}, mtu: 576},
+		{
+			name: "the same, where neither can make its segments smaller", setup: [2]string{first + noIPv6, second + noIPv6}, mtu: 576,
+			config: [2]string{`"FixedSegments": true`, `"FixedSegments": true`}, warning: "dropping even small packets", bug: true,
+		},
 		{name: "packets over 400 bytes vanish", setup: [2]string{first + noIPv6, second + noIPv6}, mtu: 400, warning: "dropping even small packets"},
 		{
 			name: "a public IPv6 address is shut out", setup: [2]string{fmt.Sprintf(public, 1), fmt.Sprintf(public, 2)},
@@ -89,7 +98,9 @@ func TestBrokenNetworks(t *testing.T) {
 				nodes[side] = startLaptop(t, machine, c.config[side])
 			}
 			if c.warning != "" {
-				nodes[0].awaitText(c.warning)
+				if nodes[0].awaitText(c.warning); c.bug { // the wait would fail if they linked
+					knownbug.Shows(t, errors.New("they do not link: "+c.warning))
+				}
 				return
 			}
 			for _, text := range []string{strings.Repeat("long", 500), "short"} {

@@ -96,10 +96,14 @@ func TestLaptop(t *testing.T) {
 	cfg := struct {
 		Config
 		TakeBeaconPort bool // as another program might, in both versions of IP
+		FixedSegments  bool // as on a system that cannot make them smaller
 	}{Config: Config{Dir: dir, Logger: slog.New(slog.NewTextHandler(os.Stdout, nil))}}
 	must(0, json.Unmarshal([]byte("{"+flag.Arg(0)+"}"), &cfg))
 	if cfg.TakeBeaconPort {
 		defer must(net.ListenUDP("udp", &net.UDPAddr{Port: int(group4.Port())})).Close()
+	}
+	if cfg.FixedSegments {
+		segmentBytes[1] = segmentBytes[0]
 	}
 	node := must(floodlight.Open(floodlight.Config{Dir: dir, Radio: must(New(cfg.Config))}))
 	defer node.Close()
