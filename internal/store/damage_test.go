@@ -267,3 +267,19 @@ func TestDamageToTheLastMarkRepeatsNothingWithoutAReceipt(t *testing.T) {
 		}
 	}
 }
+
+// The power goes just after a hand-over, its mark is then damaged, and the application has lost the receipt that it showed.
+func TestPowerCutAndDamageRepeatNothingOnceTheReceiptIsLost(t *testing.T) {
+	all, folder := someMessages(10), flooded()
+	p := newPhone(t, mustOpen(t, folder, tiny))
+	for some := range slices.Chunk(all, 5) {
+		p.receive(some...)
+		p.take(5)
+	}
+	damaged := folder.afterCut(rand.New(rand.NewPCG(0, 0)), 0)
+	damaged.names[logName].data[p.store.log.synced-1]++
+	s := mustOpen(t, damaged, tiny)
+	if again, _ := s.Unhanded(5, nil); len(again) > 0 && !s.Mark().Forgotten() {
+		t.Errorf("%d messages are handed over again", len(again))
+	}
+}

@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -49,24 +48,6 @@ func TestSnapshotOfHardLinksLeavesAFullNodeItsHistory(t *testing.T) {
 	var symptom error
 	if after := p.store.Stats(); after.Limit < before.Limit*9/10 && after.Bytes < before.Bytes*9/10 {
 		symptom = fmt.Errorf("it held %d bytes, and now %d", before.Bytes, after.Bytes)
-	}
-	knownbug.Shows(t, symptom)
-}
-
-// The power goes just after a hand-over, its mark is then damaged, and the application has lost the receipt that it showed.
-func TestPowerCutAndDamageRepeatNothingOnceTheReceiptIsLost(t *testing.T) {
-	all, folder := someMessages(10), flooded()
-	p := newPhone(t, mustOpen(t, folder, tiny))
-	for some := range slices.Chunk(all, 5) {
-		p.receive(some...)
-		p.take(5)
-	}
-	damaged := folder.afterCut(rand.New(rand.NewPCG(0, 0)), 0)
-	damaged.names[logName].data[p.store.log.synced-1]++
-	s := mustOpen(t, damaged, tiny)
-	var symptom error
-	if again, _ := s.Unhanded(5, nil); len(again) > 0 && !s.Mark().Forgotten() {
-		symptom = fmt.Errorf("%d messages are handed over again", len(again))
 	}
 	knownbug.Shows(t, symptom)
 }

@@ -134,17 +134,17 @@ func (s *Store) BeginSync() func() error {
 }
 
 // beginSeal returns what seals a group that has a new mark, once that is synced and before the hand-over is answered. Damage would
-// otherwise pass for a torn write, and undo the mark. A receipt shows that by itself, so only without one is the seal synced too.
+// otherwise pass for a torn write, and undo the mark.
 // If any of it fails, the next group brings the seal.
 func (s *Store) beginSeal(g *segment) func() {
 	if s.mark == s.syncedState.mark || s.claim(overheadBytes) != nil || s.log.stalled() {
 		return func() {}
 	}
 	s.beginGroup()
-	at, unproved := s.begun, s.mark.Shown == inbox.Receipt{}
+	at := s.begun
 	seal := s.log.bytes(span{at, s.log.end()})
 	return func() {
-		if g.writeAt(seal, at) == nil && unproved {
+		if g.writeAt(seal, at) == nil {
 			_ = g.file.Sync()
 		}
 	}
