@@ -108,6 +108,23 @@ func (n *Node) runSyncs() {
 	}
 }
 
+// beside lets go of the lock in the middle of a long call on the store, for as long as some work takes.
+func (n *Node) beside(work func()) error {
+	if n.store.WantsSync() {
+		n.core.Inbox().Written()
+	}
+	n.flush()
+	n.midCall = true
+	n.mu.Unlock()
+	work()
+	n.mu.Lock()
+	if n.midCall = false; n.closed {
+		n.wakeWaiters()
+		return ErrClosed
+	}
+	return nil
+}
+
 // readPatience is how long a call waits for a disk that has only just begun to fail or hang.
 const readPatience = 5 * time.Second
 

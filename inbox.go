@@ -134,7 +134,15 @@ func batchSize(most int) int {
 // A full node first gives up old messages to make room for the list. It fails with ErrDiskFull, and changes
 // nothing, if the list needs over a quarter of its limit.
 func (n *Node) Resume(ctx context.Context, refused Receipt, have []ID) (Receipt, error) {
-	batch, err := n.handOver(ctx, func(k *inbox.Keeper) error { return k.Resume(inbox.Receipt(refused), have) })
+	return n.ResumeParts(ctx, refused, []func() ([]ID, error){func() ([]ID, error) { return have, nil }})
+}
+
+// ResumeParts is Resume for a list that is too long for memory. Each part may be asked for several times,
+// and need be valid only until the next is.
+func (n *Node) ResumeParts(ctx context.Context, refused Receipt, have []func() ([]ID, error)) (Receipt, error) {
+	batch, err := n.handOver(ctx, func(k *inbox.Keeper) error {
+		return k.ResumeBy(inbox.Receipt(refused), func(afresh bool) error { return n.store.ExcludeParts(have, afresh, n.beside) })
+	})
 	return batch.Receipt, err
 }
 

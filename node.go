@@ -72,6 +72,7 @@ type Node struct {
 	counters     Counters // those that the core does not keep
 	otherVersion int      // the last that was logged
 	syncing      bool
+	midCall      bool          // see beside
 	makingRoom   bool          // the store's, as of the last flush
 	syncEnded    chan struct{} // nil, or closed at the end of the next sync, when room has been made, and by Close
 }
@@ -150,7 +151,7 @@ func (n *Node) Close() error {
 		n.cancelTake(ErrClosed)
 		n.core.WithdrawAll(ErrClosed)
 		n.wakeWaiters()
-		for n.syncing {
+		for n.syncing || n.midCall {
 			ended := n.nextSyncEnd()
 			n.mu.Unlock()
 			<-ended

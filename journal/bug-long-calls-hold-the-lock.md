@@ -14,3 +14,24 @@ The last 32 late results are kept, so a reader that comes back to a disk that is
 **Tests.** `TestHungReadOfTheLogHoldsNoCallUp`, `TestReaderThatComesBackToASlowDiskGetsAll`.
 
 **Cost.** A hand-off for each read that is not cached, and off Linux for every read of old history. A slow read makes a neighbour search again.
+
+## A large resume
+
+**Cause.** The library did a whole list under the lock. The API cut it into resumes of 131,072 ids, but each undid all of an earlier list at once, and took a page of every run for each id.
+The next hand-over then passed over every excluded message in one call.
+
+**Fix.** The store goes through a list 2,048 ids at a time, and the node lets go of its lock between them. A sync may then make half a list durable, so a resume that takes several steps first shuts the inbox.
+A hand-over passes 8,192 records at a time.
+
+**Tests.** `TestLongResumeLetsSendsIn`, `TestResumeThatIsCutOffRepeatsNothing`, `TestLongResumeAmidACatchUpCountsNothingListedAsMissed`, `TestLongRunOfExcludedMessagesIsPassedInSteps`,
+`TestNodeSendsAndClosesInTheMiddleOfAResume`.
+
+**Cost.** Each id is looked up twice. After a crash in the middle, the old receipt is refused too, so the application repeats its resume.
+
+## What is left
+
+A hung read of the index or the memory (`TestKnownBugHungReadOfTheIndexHoldsItsCallUp`), and a rebuild (`TestKnownBugRebuildReadsTheWholeLogInOneCall`).
+Both come in the middle of a step of the protocol, which needs the answer: is this a repeat, and what is the sum of this range? So the lock cannot be let go there.
+
+Answering from nothing meanwhile was worked through, and not built. An empty set makes every neighbour that searches it say that it is current, and a retry would be saved and handed over twice.
+The protocol would need a state in which it relays from memory and puts off all searches, and the store one in which a send is logged before it is known not to be a twin.

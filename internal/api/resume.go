@@ -21,13 +21,12 @@ const (
 	maxResumeBytes = 4 << 30
 	// maxTokenBytes bounds what the decoder holds of one value, or of one run of white space.
 	maxTokenBytes = 1 << 20
-	// resumeStep is the most ids that are in memory, and that the node is busy with between two sends.
+	// resumeStep is the most ids that are in memory at once, beside the last few of the list.
 	resumeStep    = 1 << 17
 	resumeExample = `{"receipt": "RECEIPT", "have": ["ID", ...]}`
 )
 
 // resume reads the whole list before it tells the node any of it, so that a malformed one changes nothing.
-// If it is cut off between two steps, nobody has the node's latest receipt, so the application resumes again.
 func (s *server) resume(w http.ResponseWriter, r *http.Request) error {
 	if q := parseQuery(r); q.err != nil {
 		return malformed("this call takes no parameters; put the receipt in the body, as in %s", resumeExample)
@@ -45,16 +44,11 @@ func (s *server) resume(w http.ResponseWriter, r *http.Request) error {
 	if err := doc.read(steadyBody{http.MaxBytesReader(w, r.Body, maxResumeBytes), control}); err != nil {
 		return err
 	}
-	var resumed schema.Resumed
-	err := doc.Have.each(func(ids []floodlight.ID) (err error) {
-		resumed.Receipt, err = s.node.Resume(r.Context(), doc.Receipt, ids)
-		doc.Receipt = floodlight.Receipt{} // later steps add to the first
-		return err
-	})
+	receipt, err := s.node.ResumeParts(r.Context(), doc.Receipt, doc.Have.parts())
 	if err != nil {
 		return err
 	}
-	return answer(w, http.StatusOK, resumed)
+	return answer(w, http.StatusOK, schema.Resumed{Receipt: receipt})
 }
 
 // steadyBody may take any time to arrive, so long as it does not stall: it holds the inbox meanwhile.
@@ -167,24 +161,23 @@ func (l *idList) spill() (err error) {
 	return out.Flush()
 }
 
-// each calls visit at least once.
-func (l *idList) each(visit func([]floodlight.ID) error) error {
-	if err := visit(l.last); err != nil || l.file == nil {
-		return err
-	}
-	in := bufio.NewReader(io.NewSectionReader(l.file, 0, maxResumeBytes))
-	for range l.spilled {
-		step := l.last[:resumeStep]
-		for i := range step {
-			if _, err := io.ReadFull(in, step[i][:]); err != nil {
-				return err
+// parts is for floodlight.Node.ResumeParts.
+func (l *idList) parts() []func() ([]floodlight.ID, error) {
+	const stepBytes = resumeStep * int64(len(floodlight.ID{}))
+	parts := []func() ([]floodlight.ID, error){func() ([]floodlight.ID, error) { return l.last, nil }}
+	step := make([]floodlight.ID, min(l.spilled, 1)*resumeStep)
+	for number := range int64(l.spilled) {
+		parts = append(parts, func() ([]floodlight.ID, error) {
+			in := bufio.NewReader(io.NewSectionReader(l.file, number*stepBytes, stepBytes))
+			for i := range step {
+				if _, err := io.ReadFull(in, step[i][:]); err != nil {
+					return nil, err
+				}
 			}
-		}
-		if err := visit(step); err != nil {
-			return err
-		}
+			return step, nil
+		})
 	}
-	return nil
+	return parts
 }
 
 func (l *idList) discard() {

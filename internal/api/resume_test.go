@@ -106,3 +106,19 @@ func TestClientThatReadsOnlyAfterSendingHearsTheRefusal(t *testing.T) {
 func TestResumeRefusesAReceiptInItsQuery(t *testing.T) {
 	newRig(t).do("POST /v1/inbox/resume?receipt="+floodlight.NewReceipt().String(), `{"have": []}`).refused(http.StatusBadRequest, "malformed", "in the body")
 }
+
+func TestRefusedResumeOfManyStepsChangesNothing(t *testing.T) {
+	r := startRig(t, floodlight.Config{Dir: t.TempDir(), MaxBytes: 32e6}, Config{})
+	r.save("handed")
+	before := r.take(floodlight.Receipt{}, "")
+	have := make([]schema.ID, 2*resumeStep)
+	for i := range have {
+		rand.Read(have[i][:])
+	}
+	list, err := json.Marshal(have)
+	check(t, err)
+	r.do("POST /v1/inbox/resume", fmt.Sprintf(`{"have":%s,"receipt":"%s"}`, list, floodlight.Receipt{1})).want(http.StatusInsufficientStorage)
+	if batch := r.take(before.Receipt, ""); len(batch.Messages) > 0 {
+		t.Errorf("after the refusal: %+v", batch)
+	}
+}

@@ -61,6 +61,7 @@ type inboxState uint8
 const (
 	idle    inboxState = iota
 	waiting            // a Take has nothing to hand over yet
+	listing            // a Resume is telling the store what the application has
 	marked             // its mark is written, and needs a sync
 	syncing            // that sync is under way
 )
@@ -187,13 +188,21 @@ func (k *Keeper) CancelTake() bool {
 // an empty batch whose receipt opens the inbox again. An application whose receipt was refused is owed
 // all that it lacks: what the disk counts as handed over may have gone to another, or in a lost batch.
 func (k *Keeper) Resume(refused Receipt, have []message.ID) error {
+	return k.ResumeBy(refused, func(afresh bool) error { return k.store.Exclude(have, afresh) })
+}
+
+// ResumeBy is Resume with a stand-in for the store's Exclude, during which the keeper may be called.
+func (k *Keeper) ResumeBy(refused Receipt, exclude func(afresh bool) error) error {
 	if k.inbox != idle {
 		return ErrInboxBusy
 	}
-	mark, afresh := k.store.Mark(), refused != Receipt{}
-	if err := k.store.Exclude(have, afresh); err != nil {
+	k.inbox = listing
+	afresh := refused != Receipt{}
+	err := exclude(afresh)
+	if k.inbox = idle; err != nil {
 		return err
 	}
+	mark := k.store.Mark()
 	if afresh {
 		mark.Cursor = 0
 	}
@@ -217,10 +226,14 @@ func (k *Keeper) mark(to Cursor) error {
 // A batch that is short says that there is no more, so none is made from a read that was cut short.
 func (k *Keeper) claim(now time.Duration) {
 	var end Cursor
-	if err := k.store.Try(func() {
-		k.batch.Messages, end = k.store.Unhanded(k.most, k.batch.Messages[:0])
-		k.batch.GivenUp = k.store.Missed(end)
-	}); err != nil {
+	err := k.store.Try(func() { k.batch.Messages, end = k.store.Unhanded(k.most, k.batch.Messages[:0]) })
+	if err == nil {
+		err = k.store.Try(func() { k.batch.GivenUp = k.store.Missed(end) })
+	}
+	if errors.Is(err, ErrUnfinished) {
+		k.readAt, k.behind = now+time.Millisecond, true
+		return
+	} else if err != nil {
 		if k.readAt = now + ReadPause; k.hurried {
 			k.hand(err)
 		}
@@ -233,7 +246,7 @@ func (k *Keeper) claim(now time.Duration) {
 		return
 	}
 	// The store may have found damage, and forgotten its receipts, since Take looked.
-	err := ErrUnknownReceipt
+	err = ErrUnknownReceipt
 	if k.store.Mark().knows(k.shown) {
 		err = k.mark(end)
 	}

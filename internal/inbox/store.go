@@ -14,6 +14,9 @@ var ErrDiskFull = errors.New("the disk is full")
 // ErrUnreadable says that part of history cannot be read just now. Nothing is known to be lost.
 var ErrUnreadable = errors.New("the disk cannot read part of history just now")
 
+// ErrUnfinished says that a long read has stopped to let others at the store, and goes on from there if it is repeated.
+var ErrUnfinished = errors.New("the read is not finished")
+
 // Cursor is a place in a node's history, which is in order of arrival. Zero is the start.
 type Cursor uint64
 

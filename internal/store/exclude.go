@@ -1,8 +1,13 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"math"
+	"runtime"
 	"slices"
+	"time"
 
 	"floodlight.example/floodlight/internal/inbox"
 	"floodlight.example/floodlight/internal/keyset"
@@ -11,46 +16,187 @@ import (
 	"floodlight.example/floodlight/internal/store/gone"
 )
 
+// excludeStep is how many ids are dealt with at one go. On a full folder each takes a page of every run.
+const excludeStep = 2048
+
+// shutCursor is after the log's first seal, and so before all history. With no receipt it makes a mark Forgotten.
+const shutCursor = headBytes + markBytes
+
+var errListLost = errors.New("a sync failed, and took part of the list of ids")
+
 // Exclude implements inbox.Store.
 func (s *Store) Exclude(ids []message.ID, afresh bool) error {
-	for s.unindexed {
-		s.awaitStep()
-	}
-	tags := make([]uint64, len(ids))
-	for i, id := range ids {
-		tags[i] = id.Tag()
-	}
-	slices.Sort(tags) // so that each page of the index is visited once
-	listed, runs := int64(0), s.nextRun()
-	tags = slices.DeleteFunc(slices.Compact(tags), func(tag uint64) bool {
-		if ask(s, func() bool { return s.gaveUp(tag) }) {
-			listed++
-			return true
-		}
-		return !afresh && ask(s, func() bool { return s.index.excluded(tag) })
+	return s.ExcludeParts([]Part{func() ([]message.ID, error) { return ids, nil }}, afresh, nil)
+}
+
+// Part gives some of a list of ids, which need be valid only until the next is asked for. It may be called twice.
+type Part = func() ([]message.ID, error)
+
+// ExcludeParts is Exclude for a long list. Between its steps it calls beside, which is to run work while other calls
+// may be made on the store, and to begin a sync if the store WantsSync. Those must leave the inbox alone. An error from beside ends it.
+//
+// A refusal for want of room changes nothing. After any other failure, or a crash, the inbox may be shut until the next resume.
+func (s *Store) ExcludeParts(parts []Part, afresh bool, beside func(work func()) error) error {
+	x := &exclusion{Store: s, parts: parts, afresh: afresh, beside: beside}
+	count := 0
+	err := x.each(func(tags []uint64, _ int) error {
+		count += len(tags)
+		return nil
 	})
-	if err := s.admitExcluded(len(tags), afresh); err != nil {
+	if err == nil {
+		err = s.admitExcluded(count, afresh)
+	}
+	if err != nil {
 		return err
 	}
-	if afresh {
-		for i := 0; s.nextRun() != runs && i < len(tags); i++ { // more were given up to make room
-			if ask(s, func() bool { return s.gaveUp(tags[i]) }) {
-				listed++
+	return x.write()
+}
+
+// exclusion is one ExcludeParts. It goes through the list twice: to count what needs room, and to write that.
+type exclusion struct {
+	*Store
+	parts  []Part
+	afresh bool
+	beside func(work func()) error
+
+	tags    []uint64 // of the latest part
+	writing bool
+}
+
+// each visits the tags that need an exclusion, a step at a time, with the count of those that were given up.
+func (x *exclusion) each(visit func(tags []uint64, givenUp int) error) error {
+	for _, part := range x.parts {
+		if err := x.load(part); err != nil {
+			return err
+		}
+		for at := 0; at < len(x.tags); at += excludeStep {
+			if err := x.ready(at > 0); err != nil {
+				return err
+			}
+			givenUp := 0
+			tags := slices.DeleteFunc(slices.Clone(x.tags[at:min(at+excludeStep, len(x.tags))]), func(tag uint64) bool {
+				if ask(x.Store, func() bool { return x.gaveUp(tag) }) {
+					givenUp++
+					return true
+				}
+				return (x.writing || !x.afresh) && ask(x.Store, func() bool { return x.index.excluded(tag) })
+			})
+			if err := visit(tags, givenUp); err != nil {
+				return err
 			}
 		}
-		s.writeClear()
-		s.setListed(listed)
-	} else if listed > 0 && s.mark.Cursor == 0 { // more of the same list
-		s.setListed(min(s.listed+listed, int64(s.GivenUp(0, s.End()))))
 	}
-	s.writeExcluded(tags)
 	return nil
+}
+
+func (x *exclusion) load(part Part) error {
+	if x.writing && len(x.parts) == 1 {
+		return nil
+	}
+	var partErr error
+	err := x.yield(func() {
+		var ids []message.ID
+		ids, partErr = part()
+		x.tags = slices.Grow(x.tags[:0], len(ids))
+		for _, id := range ids {
+			x.tags = append(x.tags, id.Tag())
+		}
+		slices.Sort(x.tags) // so that each page of the index is visited once
+		x.tags = slices.Compact(x.tags)
+	})
+	return cmp.Or(err, partErr)
+}
+
+// ready comes before a step. It lets the syncs keep up, and a thinning end, in which a message is neither held nor given up.
+func (x *exclusion) ready(yields bool) (err error) {
+	if x.beside == nil {
+		for x.unindexed {
+			x.awaitStep()
+		}
+		return nil
+	}
+	if yields {
+		err = x.yield(runtime.Gosched)
+	}
+	for err == nil && (x.unindexed || x.writing && x.log.end()-x.log.synced > x.maxUnsyncedBytes/8) {
+		err = x.rest()
+	}
+	return err
+}
+
+func (x *exclusion) rest() error { return x.yield(func() { time.Sleep(5 * time.Millisecond) }) }
+
+// yield lets others at the store. A sync may then make half a list durable, so no receipt must count from then on.
+func (x *exclusion) yield(work func()) error {
+	if x.beside == nil {
+		work()
+		return nil
+	}
+	x.shut()
+	x.restless = x.restless || x.writing && x.log.end() > x.begun
+	rollBacks := x.rollBacks
+	err := x.beside(work)
+	if err == nil && x.writing && x.rollBacks != rollBacks {
+		return errListLost
+	}
+	return err
+}
+
+func (x *exclusion) shut() {
+	if shut := (inbox.Mark{Cursor: shutCursor}); x.writing && x.afresh && x.mark != shut {
+		x.writeMark(markRecord{Mark: shut, listedFrom: shut.Cursor})
+	}
+}
+
+func (x *exclusion) write() error {
+	if x.writing = true; x.afresh {
+		for x.beside != nil && x.countExcluded() > excludeStep {
+			x.shut()
+			x.update(func() { x.index.clearExcluded(excludeStep, x.log.end()) })
+			if err := x.ready(true); err != nil {
+				return err
+			}
+		}
+		if err := x.ready(false); err != nil {
+			return err
+		}
+		x.writeClear()
+		x.setListed(0)
+	}
+	before := x.listed
+	err := x.each(func(tags []uint64, givenUp int) error {
+		if x.afresh || x.mark.Cursor == 0 { // or more of the same list
+			x.setListed(x.listed + int64(givenUp))
+		}
+		x.writeExcluded(tags)
+		return x.keepRoom()
+	})
+	if err == nil && !x.afresh && x.listed > before {
+		x.setListed(min(x.listed, int64(x.GivenUp(0, x.End()))))
+	}
+	return err
+}
+
+// keepRoom waits for thinning, if others' messages have taken the room that the list was given.
+func (x *exclusion) keepRoom() (err error) {
+	if x.beside == nil || x.usedBytes() <= x.limit.Ceiling(retention.OthersSOS) {
+		return nil
+	}
+	room := Shortage{x.limit.Target()}
+	for x.await(room.fitsAt); err == nil && x.MakingRoomFor(room); {
+		err = x.rest()
+	}
+	return err
+}
+
+func (s *Store) countExcluded() int {
+	return ask(s, func() int { return keyset.Span{From: excludedStamp, To: excludedStamp + 1}.Count(s.index) })
 }
 
 // admitExcluded is admit for the ids that an application has. They come all at once, so their room is made first.
 func (s *Store) admitExcluded(count int, afresh bool) error {
 	const logBytes, indexBytes = 8, 48 // for each
-	kept, reused := ask(s, func() int { return keyset.Span{From: excludedStamp, To: excludedStamp + 1}.Count(s.index) }), 0
+	kept, reused := s.countExcluded(), 0
 	if afresh {
 		kept, reused = 0, min(kept, count)
 	}
@@ -110,7 +256,7 @@ func (s *Store) addClear(r record) {
 	if s.excluded++; len(r.payload) > 0 {
 		s.excluded, s.clearedAt = le.Uint64(r.payload), r.From
 	}
-	s.index.clearExcluded(r.To)
+	s.index.clearExcluded(math.MaxInt, r.To)
 }
 
 // Missed implements inbox.Store.

@@ -135,7 +135,9 @@ func (s *Store) GivenUp(from, to inbox.Cursor) (count int) {
 	s.beginReading()
 	for rest := (span{place(from), min(place(to), s.log.synced)}); rest.From < rest.To; {
 		g, part := s.log.part(rest)
-		if rest.From = part.To; !g.whole() {
+		if rest.From = part.To; !g.whole() && part == g.span && g.total > 0 {
+			count += g.total
+		} else if !g.whole() {
 			s.log.walkKept(g, part, func(r record) bool {
 				if (r.kind == kindGap || r.kind == kindHole) && r.To <= part.To {
 					count += r.givenUp
@@ -146,6 +148,9 @@ func (s *Store) GivenUp(from, to inbox.Cursor) (count int) {
 	}
 	return count
 }
+
+// passedStep is how many records Unhanded goes through in one Try.
+const passedStep = 8 << 10
 
 // offer remembers the latest result of Unhanded.
 type offer struct {
@@ -159,28 +164,51 @@ func (s *Store) Mark() inbox.Mark { return s.mark }
 
 // Unhanded implements inbox.Store.
 func (s *Store) Unhanded(most int, to []*message.Message) ([]*message.Message, inbox.Cursor) {
-	from := s.mark.Cursor
-	end, tags, withheld := from, s.offer.tags[:0], 0
-	if s.offer.from == from && len(s.offer.tags) == 0 { // do not read a long run of excluded messages again
-		end, withheld = max(end, s.offer.to), s.offer.withheld
+	o, to := s.reoffer(most, to)
+	left := math.MaxInt
+	if s.trying() {
+		left = passedStep
 	}
 	s.beginReading()
-	s.log.walk(span{place(end), s.log.end()}, func(r record) bool {
-		if len(tags) >= most || !s.crosses(r) {
+	s.log.walk(span{place(o.to), s.log.end()}, func(r record) bool {
+		if len(o.tags) >= most || !s.crosses(r) {
+			return false
+		}
+		if left--; left < 0 {
+			s.cutShort = inbox.ErrUnfinished
 			return false
 		}
 		if m := s.shown(r); m != nil && !ask(s, func() bool { return s.index.excluded(m.Key.Tag) }) {
 			if flags, _ := r.arrival(); flags&flagWithheld != 0 {
-				withheld++
+				o.withheld++
 			} else {
-				to, tags = append(to, m), append(tags, m.Key.Tag)
+				to, o.tags = append(to, m), append(o.tags, m.Key.Tag)
 			}
 		}
-		end = cursor(r.To)
+		o.to = cursor(r.To)
 		return true
 	})
-	s.offer = offer{from, end, tags, withheld}
-	return to, end
+	s.offer = o
+	return to, o.to
+}
+
+// reoffer begins with the latest offer, if all of that still stands, so that no long run of excluded messages is read again.
+func (s *Store) reoffer(most int, to []*message.Message) (offer, []*message.Message) {
+	o, first := s.offer, len(to)
+	fresh := offer{from: s.mark.Cursor, to: s.mark.Cursor, tags: o.tags[:0]}
+	if o.from != fresh.from || len(o.tags) > most {
+		return fresh, to
+	}
+	for _, tag := range o.tags {
+		at := ask(s, func() int64 { return s.index.findTag(tag) })
+		m := s.messageAt(at)
+		if m == nil || at >= place(o.to) || ask(s, func() bool { return s.index.excluded(tag) }) {
+			return fresh, to[:first]
+		}
+		to = append(to, m)
+	}
+	o.to = max(o.to, o.from)
+	return o, to
 }
 
 // SetMark implements inbox.Store.

@@ -162,9 +162,10 @@ func (x *index) excluded(tag uint64) bool {
 	return x.Get(message.Key{Stamp: excludedStamp, Tag: tag}) != 0
 }
 
-func (x *index) clearExcluded(cause int64) {
+// clearExcluded takes out about so many.
+func (x *index) clearExcluded(most int, cause int64) {
 	// Each turn goes on from the last key, or it would cross all the leaves that it has emptied.
-	for below := (message.Key{Stamp: excludedStamp + 1}); ; {
+	for below := (message.Key{Stamp: excludedStamp + 1}); most > 0; most -= maxTags {
 		keys := x.KeysBelow(below, maxTags, nil)
 		for _, key := range keys {
 			if key.Stamp != excludedStamp {

@@ -23,6 +23,7 @@ type syncer struct {
 	// rebuiltTo is how far the log went at the index's latest rebuild, which cannot be undone.
 	rebuiltTo int64
 	rebuilds  int
+	rollBacks int
 }
 
 // beginGroup writes a seal, unless the open group has one.
@@ -197,7 +198,7 @@ func (s *Store) rollBack(cause error) {
 		s.outdoneTo = s.log.synced
 		s.restoreAllOwn(s.copies)
 	}
-	s.losses++
+	s.losses, s.rollBacks = s.losses+1, s.rollBacks+1
 	if s.rebuiltTo > s.log.synced {
 		s.rebuild()
 	} else {

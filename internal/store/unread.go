@@ -29,7 +29,7 @@ type unread struct {
 
 // Try implements inbox.Store.
 func (s *Store) Try(reads func()) error {
-	if s.log.hopeless == nil { // or it is within another
+	if !s.trying() {
 		was := s.log.hasty
 		s.cutShort, s.log.hasty, s.log.hopeless = nil, true, s.skippable
 		defer func() { s.log.hasty, s.log.hopeless = was, nil }()
@@ -37,6 +37,8 @@ func (s *Store) Try(reads func()) error {
 	reads()
 	return s.cutShort
 }
+
+func (s *Store) trying() bool { return s.log.hopeless != nil }
 
 // JustUnreadable reports whether reads have been failing so briefly that it is worth waiting for them.
 func (s *Store) JustUnreadable() bool { return s.unreadRounds < briefRounds }

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/knownbug"
+)
+
+// The node holds its lock through every call on the store.
+func TestKnownBugHungReadOfTheIndexHoldsItsCallUp(t *testing.T) {
+	const hang = time.Minute
+	all := someMessages(2000)
+	onSluggishDisk(t, indexName, all, func(t *testing.T, s *Store, folder *sluggish) {
+		folder.delay.Store(int64(hang))
+		began := time.Now()
+		s.Has(all[0].Key)
+		var symptom error
+		if took := time.Since(began); took >= hang {
+			symptom = fmt.Errorf("to learn whether a message is a repeat holds the node for %v", took)
+		}
+		knownbug.Shows(t, symptom)
+	})
+}
+
+func TestKnownBugRebuildReadsTheWholeLogInOneCall(t *testing.T) {
+	all := someMessages(2000)
+	folder := stored(t, all)
+	s := mustOpen(t, folder, tiny)
+	clear(folder.names[indexName].data)
+	reads := 0
+	folder.fault = func(name string) bool {
+		if name == logName {
+			reads++
+		}
+		return false
+	}
+	s.Has(all[0].Key)
+	var symptom error
+	if int64(reads) >= s.log.synced/windowBytes {
+		symptom = fmt.Errorf("one look-up makes %d reads of a log of %d bytes", reads, s.log.synced)
+	}
+	knownbug.Shows(t, symptom)
+}
