@@ -20,3 +20,5 @@ The first run now begins after the earlier release's last message, and not after
 The cursors of those messages themselves cannot be. Released programs compare them with the numbers that they have stored, so they must be those very numbers, and have no bit to spare.
 A check in a parameter of its own would reach no released program, and a new one can already compare the message before its cursor, as the commands do.
 Refusing a plain cursor that is not on a record's edge breaks "any number is accepted", and misses messages of equal size.
+
+So **no fix is possible** for them. Two folders give the same plain number, and a request holds nothing else, so the node must answer both alike.

@@ -12,3 +12,6 @@ Package `client`, and so each command, repeats a read that is turned away like t
 Against 300 readers that try again with no pause, about 70 pages a second are now whole, but `history` still lost the race for a place in 2 of 6 tries.
 Left to try: leave newcomers in the system's listen queue for as long as that is under a second old.
 That was weighed, and not built. An SOS waits in the same queue, so it would pay that second, and under a lasting crowd readers would be closed all the same (`TestKnownBugReadersBeyondTheCapAreClosed`).
+
+**No fix is possible** but a higher cap. A process has finitely many files, and cannot tell an SOS from a reader until it has accepted the connection. So under a lasting crowd it must end some reader for each that it accepts.
+A 503 in the place of the close was weighed: the released `client` repeats a read that is closed, and fails at a 503, so its commands would do worse.

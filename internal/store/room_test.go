@@ -166,7 +166,7 @@ func TestOwnWritesGetTheirRoomDuringACatchUp(t *testing.T) {
 	}
 }
 
-func TestRelayingCostsOneWriteOneSyncAndASealAGroup(t *testing.T) {
+func TestRelayingCostsOneWriteOneSyncAndASyncedSealAGroup(t *testing.T) {
 	folder := newMemFolder()
 	p := newPhone(t, mustOpen(t, folder, defaultTuning))
 	all := someMessages(2020)
@@ -180,7 +180,7 @@ func TestRelayingCostsOneWriteOneSyncAndASealAGroup(t *testing.T) {
 		}
 		p.take(inbox.MaxBatch)
 	}
-	if grows := int((p.store.log.synced + 2*growBytes) / zeroBytes * 9 / 8); folder.steps-steps > 3*100+grows || folder.fileSyncs-syncs > 100+grows || folder.reads != reads {
+	if grows := int((p.store.log.synced + 2*growBytes) / zeroBytes * 9 / 8); folder.steps-steps > 4*100+grows || folder.fileSyncs-syncs > 2*100 || folder.reads != reads {
 		t.Fatalf("100 groups took %d steps, of which %d were syncs, and %d reads", folder.steps-steps, folder.fileSyncs-syncs, folder.reads-reads)
 	}
 }
