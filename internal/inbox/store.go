@@ -85,7 +85,7 @@ type Store interface {
 	Orders(from Cursor) ([]message.Key, Cursor)
 	// Back is a cursor about so many bytes before the end of history.
 	Back(bytes int64) Cursor
-	// Arrivals visits history from any cursor on, synced or not, until visit returns false or there is no more.
+	// Arrivals visits history from any cursor on, synced or not, until visit returns false, there is no more, or the next cannot be read.
 	// From next it goes on with none left out, and perhaps a few again.
 	Arrivals(from Cursor, visit func(*message.Message) bool) (next Cursor, more bool)
 

@@ -38,14 +38,10 @@ func (s *Store) History(from inbox.Cursor, most int) (entries []Entry, next inbo
 	start := min(place(from), s.log.synced)
 	next = cursor(start)
 	givenUp := 0
-	s.beginReading()
-	s.log.walk(span{start, s.log.synced}, func(r record) bool {
-		if len(entries) >= most {
-			return false
-		}
-		if first := r.kind == kindHole && r.From == start; first && !s.crossesFirst(r.span) || !first && !s.crosses(r) {
-			return false
-		}
+	if most <= 0 {
+		return nil, next
+	}
+	s.readOn(span{start, s.log.synced}, func(r record) bool {
 		if m := s.shown(r); m != nil {
 			entries = append(entries, newEntry(m, r))
 			entries[len(entries)-1].GivenUp, givenUp = givenUp, 0
@@ -54,7 +50,7 @@ func (s *Store) History(from inbox.Cursor, most int) (entries []Entry, next inbo
 			givenUp += r.givenUp
 		}
 		next = cursor(r.To)
-		return true
+		return len(entries) < most
 	})
 	return entries, next
 }

@@ -93,6 +93,20 @@ func (s *Store) crossesFirst(hole span) bool {
 	return hole.From >= hole.To || !damaged && s.log.failureIn(hole) == nil || s.crosses(record{span: hole})
 }
 
+// readOn is walk from any place, and deals with the holes. It reports where it has stopped for what cannot be read.
+func (s *Store) readOn(rest span, visit func(record) bool) (at int64, stopped bool) {
+	s.beginReading()
+	s.log.walk(rest, func(r record) bool {
+		if at = r.From; r.kind == kindHole && at == rest.From {
+			stopped = !s.crossesFirst(r.span)
+		} else {
+			stopped = !s.crosses(r)
+		}
+		return !stopped && visit(r)
+	})
+	return at, stopped
+}
+
 // recordOf reads the record at a place that the index gave. If there is none, it reports whether that may yet change.
 func (s *Store) recordOf(at int64) (r record, ok, pending bool) {
 	s.beginReading()

@@ -29,6 +29,10 @@ var readers = map[string]func(s *Store, all []*message.Message) int{
 		entries, _ := s.HistoryBelow(message.EndKey, len(all))
 		return len(entries)
 	},
+	"arrivals": func(s *Store, _ []*message.Message) (count int) {
+		s.Arrivals(0, func(*message.Message) bool { count++; return true })
+		return count
+	},
 	"inbox": func(s *Store, all []*message.Message) int {
 		got, _ := s.Unhanded(len(all), nil)
 		return len(got)
@@ -258,4 +262,17 @@ func TestReaderThatComesBackToASlowDiskGetsAll(t *testing.T) {
 			t.Errorf("%d messages, and %+v", got, s.Stats())
 		}
 	})
+}
+
+func TestArrivalsGoOnFromWhatTheyCouldNotRead(t *testing.T) {
+	all := someMessages(300)
+	folder := stored(t, all)
+	s, count := mustOpen(t, folder, new(outage).on(folder, logName, tiny)), 0
+	visit := func(*message.Message) bool { count++; return true }
+	folder.badSector = 9
+	next, more := s.Arrivals(0, visit)
+	folder.badSector = 0
+	if s.Arrivals(next, visit); !more || count != len(all) {
+		t.Errorf("%d of %d are visited, and it had more: %t", count, len(all), more)
+	}
 }

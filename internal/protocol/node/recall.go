@@ -28,12 +28,13 @@ const (
 
 // recall is one link's part in that.
 type recall struct {
-	recallFrom uint64
-	recallDue  bool
-	recalledAt time.Duration
-	recallOut  bool // a question has had no reply, so a neighbour that gives none gets no more
-	recalling  bool // the last reply stopped short
-	recallSOS  bool // it takes in all those that the node has a use for, until the end is reached
+	recallFrom  uint64
+	recallDue   bool
+	recalledAt  time.Duration
+	recallOut   bool // a question has had no reply, so a neighbour that gives none gets no more
+	recalling   bool // the last reply stopped short
+	recallStuck bool // and got no further, as when its disk cannot read
+	recallSOS   bool // it takes in all those that the node has a use for, until the end is reached
 	// recallTook says that the puller has been offered some, and recallAfresh that it may have dropped those.
 	recallTook, recallAfresh bool
 
@@ -73,7 +74,7 @@ func (n *Node) workOnRecall(s link.Slot) {
 		l.recallDue, l.recalling = false, false
 		return
 	}
-	if l.recalling && !n.roomToRecall(s) {
+	if l.recalling && (!n.roomToRecall(s) || l.recallStuck && n.now < l.recalledAt+time.Second) {
 		return
 	}
 	if l.recallAfresh && !l.recalling {
@@ -94,6 +95,7 @@ func (n *Node) onArrivals(s link.Slot, payload []byte) error {
 	if err != nil || !l.recallOut {
 		return wire.ErrMalformed
 	}
+	l.recallStuck = a.Next == l.recallFrom
 	l.recallFrom, l.recalling, l.recallOut = a.Next, a.More, false
 	if l.recallSOS {
 		l.recallSOS, n.sosRecalledUntil = a.More, max(n.sosRecalledUntil, n.now)+recallShare*n.airtime(len(payload))
