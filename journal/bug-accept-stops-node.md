@@ -8,3 +8,5 @@ A refusal means that nothing listens, so the process had ended or never started.
 **Fix.** Every error but the listener's close is passed on as temporary, so the server logs it, pauses and accepts again.
 
 **Test.** `TestAFailedAcceptDoesNotStopTheServer`. **Cost.** None.
+
+**Looked for again.** Ten nodes with discovery, at 100 messages a second, were started 127 times under rapid faults. Every start listened, and none ended unasked. Their APIs were on Unix sockets, so that run says nothing of a port that is taken.

@@ -26,6 +26,8 @@ A hand-over passes 8,192 records at a time.
 **Tests.** `TestLongResumeLetsSendsIn`, `TestResumeThatIsCutOffRepeatsNothing`, `TestLongResumeAmidACatchUpCountsNothingListedAsMissed`, `TestLongRunOfExcludedMessagesIsPassedInSteps`,
 `TestNodeSendsAndClosesInTheMiddleOfAResume`.
 
+**Measured.** With 300,000 messages and 2.3 million ids on a busy machine, the slowest SOS went from 4.0 s to 0.2 s, and the node's peak memory from 306 MB to 74 MB. One run each.
+
 **Cost.** Each id is looked up twice. After a crash in the middle, the old receipt is refused too, so the application repeats its resume.
 
 ## What is left

@@ -11,11 +11,12 @@ A searcher is told that the node has no body for such a message, so it counts it
 The index and the memory cannot say "not now". So a rebuild and the memory's files wait for the whole minute: before, 5 s of failure emptied a full folder's memory for good.
 
 **Tests.** `TestReadsThatFailForLongAreNoDamage`, `TestNoReaderPassesOverAFailedRead`, `TestDeadSectorsHoldReadersUpOnlyOnce`, `TestInboxWaitsForWhatItCannotRead`,
-`TestMessageThatCannotBeReadIsKeptButNotOffered` and `TestFailureOfEveryReadCostsOnlyTime`.
+`TestMessageThatCannotBeReadIsKeptButNotOffered`, `TestArrivalsGoOnFromWhatTheyCouldNotRead` and `TestFailureOfEveryReadCostsOnlyTime`.
 
 **Not taken.** Never writing off while the whole disk fails: the page cache answers for a disk that is gone, so no read tells that from a dead sector.
 A short batch up to the failure: programs take a short batch for the last.
 
 **Cost.** A dead sector holds up the readers that need it, and so the page, for a minute where it was 5 s. A node whose index or memory cannot be read waits up to a minute under its lock.
 
-**Left.** A failure of over a minute, or of over 5 s during a start, still counts as damage. Those messages come back when they can be read.
+**Left.** A failure of over a minute, or of over 5 s during a start, still counts as damage (`TestKnownBugReadsThatFailDuringAStartAreDamage`). Those messages come back when they can be read.
+A start cannot index what it cannot read, and to wait a minute for each dead sector would keep an SOS out at every start.

@@ -43,3 +43,14 @@ func TestKnownBugRebuildReadsTheWholeLogInOneCall(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
+
+func TestKnownBugReadsThatFailDuringAStartAreDamage(t *testing.T) {
+	folder, o := goOn(t, flooded(), 200<<10, course(1, 800)), &outage{left: 10 * time.Second}
+	tune := o.on(folder, filesLike(folder, keptPrefix)[1], spacious())
+	folder.opensWork = true
+	var symptom error
+	if stats := openLimited(t, folder, 200<<10, tune).Stats(); stats.Damaged > 0 {
+		symptom = fmt.Errorf("it counts %d stretches as damaged, and history lacks them until they can be read", stats.Damaged)
+	}
+	knownbug.Shows(t, symptom)
+}
