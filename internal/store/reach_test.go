@@ -91,3 +91,18 @@ func TestLiveStatusThatGoesWithABacklogMovesTheTimeThatStatsGives(t *testing.T) 
 		t.Errorf("it says that it has every status since %v", since)
 	}
 }
+
+// What it took would be thinned away at once, and never fetched again.
+func TestFolderThatCannotMeetALoweredLimitRefusesNewMessages(t *testing.T) {
+	t.Parallel()
+	folder := goOn(t, flooded(), 0, slices.Concat(ownSOS(0, 1000), slices.DeleteFunc(course(1, 2000), isOwn)))
+	for limit := int64(300 << 10); limit < 700<<10; limit += 40 << 10 {
+		p := newPhone(t, openLimited(t, folder.copied(), limit, inline()))
+		upkeep(t, p.store, 3)
+		over, all := p.store.usedBytes() > limit, slices.DeleteFunc(course(2, 100), isOwn)
+		p.endure(all, 5)
+		if over && slices.ContainsFunc(all, func(m *message.Message) bool { return p.store.Has(m.Key) && !p.store.Holds(m.Key) }) {
+			t.Errorf("under %d bytes it has given up new messages: %+v", limit, p.store.Stats())
+		}
+	}
+}

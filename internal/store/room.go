@@ -45,6 +45,7 @@ type room struct {
 	rationed    int64
 	free        int64 // on the disk, as of the last review
 	mostClaimed int64 // bounds the reserve, and the growth
+	exhausted   bool  // the folder is over its limit, though its closed segments have nothing left to give up
 	cramped     bool  // the disk has no room to begin a new segment safely
 	full        bool  // something was refused for lack of room, and status has had none since
 	refusing    bool  // and that was no passing shortage
@@ -92,6 +93,7 @@ func (s *Store) reviewLimit() {
 	if used > int64(limit) { // what room there is must go to thinning
 		s.mostClaimed = max((free+s.log.size-s.log.end())/8, 2*maxRecordBytes)
 	}
+	s.exhausted = s.exhausted && used > int64(limit)
 	s.cramped = free < 2*s.reserve()
 	s.lenient = max(s.limit, min(s.lenient, s.limitFor(used)))
 }
@@ -143,7 +145,7 @@ func (s *Store) settledCeiling(class retention.Class) int64 {
 		s.lenient = s.limit
 	}
 	switch lowered := s.lenient > s.limit && used > int64(s.limit); {
-	case class < retention.OwnStatus && lowered && !s.MakingRoom(): // or the phone would show nothing new until it had thinned
+	case class < retention.OwnStatus && lowered && !s.MakingRoom() && s.canMeetLimit(): // or the phone would show nothing new until it had thinned
 		return s.lenient.Ceiling(class)
 	case class < retention.OwnStatus && s.MakingRoom():
 		return min(s.limit.Ceiling(class), s.rationed)
@@ -154,6 +156,10 @@ func (s *Store) settledCeiling(class retention.Class) int64 {
 	}
 	return s.lenient.Ceiling(class) + s.lenient.Leeway(class, s.ownBytes)
 }
+
+// canMeetLimit reports whether thinning may yet bring the folder under its limit. If not, it would give up for good each
+// message that it took, and the node does better to relay from memory until it has room.
+func (s *Store) canMeetLimit() bool { return s.ownBytes < s.limit.Target() && !s.exhausted }
 
 // fit finds room for a write, within the limit and on the disk.
 func (s *Store) fit(payloadBytes int, class retention.Class) error {

@@ -144,6 +144,8 @@ func (s *Store) makeRoom() bool {
 		t.made.runs, r.stretches = s.nextRun(), append(r.stretches, t)
 	}
 	if len(r.stretches) == 0 {
+		open := s.log.end() - s.log.segments[len(segments)].From
+		s.exhausted = s.exhausted || !starved && s.usedBytes()-open > int64(s.limit)
 		return starved && splitOne()
 	}
 	if s.cautious { // the last had no room, so this is as small as a round can be
