@@ -30,8 +30,9 @@ type logFile struct {
 	salt   salt
 	stall
 	segments    []*segment
-	opened      []*segment       // in order of opening
-	closedBytes int64            // in all but the last
+	opened      []*segment // in order of opening
+	closedBytes int64      // in all but the last, and those that are spared
+	sparedBytes int64
 	reach       *retention.Reach // of those, if it has been worked out
 	size        int64            // the place at which the last one's file ends
 	unnamed     bool             // that file's name may not be durable yet

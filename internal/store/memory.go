@@ -154,7 +154,7 @@ func (s *Store) rewriteMemory() bool {
 func (s *Store) memoryUse() float64 {
 	use := s.use()
 	use.Memory = s.memory.Bytes() // keys that wait to be written must not make it forget more than it has to
-	return s.limit.MemoryUse(use)
+	return s.wholeLimit().MemoryUse(use)
 }
 
 func (s *Store) forgetMore() bool {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 
@@ -30,24 +29,6 @@ func TestTimeSinceWhichAllIsKeptAllowsForAClockFarAhead(t *testing.T) {
 	var symptom error
 	if wrong := sinceAfter(t, 3600); len(wrong) > 0 {
 		symptom = fmt.Errorf("it has given up %d that are later", len(wrong))
-	}
-	knownbug.Shows(t, symptom)
-}
-
-// The limit is the disk's. Thinning a file that a snapshot shares frees nothing, and so lowers the limit again.
-func TestSnapshotOfHardLinksLeavesAFullNodeItsHistory(t *testing.T) {
-	all, folder := flood(38_000, 200, 1000), flooded()
-	folder.capacity, folder.tellsFree = 106e6, true
-	p := newPhone(t, openLimited(t, folder, 0, inline()))
-	p.endure(all[:36_000], 200)
-	before := p.store.Stats()
-	must(t, p.store.Close())
-	folder.snapshot = slices.Collect(maps.Values(folder.names))
-	p.start(openLimited(t, folder, 0, inline()))
-	p.endure(all[36_000:], 200)
-	var symptom error
-	if after := p.store.Stats(); after.Limit < before.Limit*9/10 && after.Bytes < before.Bytes*9/10 {
-		symptom = fmt.Errorf("it held %d bytes, and now %d", before.Bytes, after.Bytes)
 	}
 	knownbug.Shows(t, symptom)
 }

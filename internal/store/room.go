@@ -58,37 +58,44 @@ func diskError(err error) error {
 	return err
 }
 
-// usedBytes is the size of the folder, without the space that is claimed ahead.
+// usedBytes is the size of the folder, without the space that is claimed ahead, and the segments that are spared.
 func (s *Store) usedBytes() int64 {
-	return s.log.closedBytes + s.log.end() - s.log.last().base() + s.memory.Bytes() + s.senders.Bytes() + s.index.Bytes() + s.checkpointOverhead() +
-		s.ownCopyBytes()
+	return s.log.closedBytes + s.log.end() - s.log.last().base() + s.bytesBesideLog()
+}
+
+func (s *Store) bytesBesideLog() int64 {
+	return s.memory.Bytes() + s.senders.Bytes() + s.index.Bytes() + s.checkpointOverhead() + s.ownCopyBytes()
 }
 
 func (s *Store) short() bool {
 	return s.usedBytes() > min(s.limit.Target()-s.nextBatchBytes(), cmp.Or(s.awaited, math.MaxInt64))
 }
 
-// limitNow is the limit of a folder that has this much of the disk, and the disk's free bytes.
-func (s *Store) limitNow(claimedBytes int64) (limit retention.Limit, free int64) {
+// limitNow is the limit of a folder that has this much of the disk beside what is spared, and the disk's free bytes.
+func (s *Store) limitNow(claimedBytes, sparedBytes int64) (limit retention.Limit, free int64) {
 	free, known := s.folder.Free()
 	if limit = retention.LimitOnDisk(claimedBytes, free); !known {
 		limit, free = retention.Unlimited, int64(retention.Unlimited)
 	}
 	if s.maxBytes > 0 {
-		limit = min(limit, retention.Limit(s.maxBytes))
+		limit = min(limit, retention.Limit(max(s.maxBytes-sparedBytes, 1)))
 	}
 	return limit, free
 }
 
-// limitedByDisk reports whether more free space would raise the limit.
-func (s *Store) limitedByDisk() bool {
-	return s.limit < retention.Limit(cmp.Or(s.maxBytes, int64(retention.Unlimited)))
+// wholeLimit is the limit with the segments that are spared.
+func (s *Store) wholeLimit() retention.Limit { return s.limit + retention.Limit(s.log.sparedBytes) }
+
+// isDisks reports whether more free space would raise a limit.
+func (s *Store) isDisks(limit retention.Limit) bool {
+	return limit < retention.Limit(cmp.Or(s.maxBytes, int64(retention.Unlimited)))
 }
 
 // reviewLimit follows the room on the disk, which other programs use too.
 func (s *Store) reviewLimit() {
+	s.reviewSnapshot()
 	used := s.usedBytes()
-	limit, free := s.limitNow(used + max(s.log.size-s.log.end(), 0))
+	limit, free := s.limitNow(used+max(s.log.size-s.log.end(), 0), s.log.sparedBytes)
 	s.limit, s.free, s.mostClaimed = limit, free, math.MaxInt64
 	if used > int64(limit) { // what room there is must go to thinning
 		s.mostClaimed = max((free+s.log.size-s.log.end())/8, 2*maxRecordBytes)
@@ -191,7 +198,7 @@ func (s *Store) longGroup() int64 { return int64(s.limit) / 10 }
 
 // admit is fit for a write whose refusal must be made good later.
 func (s *Store) admit(payloadBytes int, class retention.Class) error {
-	if class == retention.OwnStatus && !s.limit.OwnStatusFits(s.ownBytes) {
+	if class == retention.OwnStatus && !s.wholeLimit().OwnStatusFits(s.ownBytes) {
 		return fmt.Errorf("%w: this node's own messages, which it never gives up, take most of its %d bytes", inbox.ErrDiskFull, s.limit)
 	}
 	err := s.fit(payloadBytes, class)
@@ -290,10 +297,10 @@ func (s *Store) Stats() Stats {
 		}
 		return stats
 	})
-	if stats.Bytes, stats.Damaged = s.usedBytes()-s.checkpointOverhead(), s.damaged; s.limit < retention.Unlimited {
-		stats.Limit = int64(s.limit)
+	if stats.Bytes, stats.Damaged = s.usedBytes()+s.log.sparedBytes-s.checkpointOverhead(), s.damaged; s.limit < retention.Unlimited {
+		stats.Limit = int64(s.wholeLimit())
 	}
-	stats.Refusing = s.refusing || s.syncsFull || !s.limit.OwnStatusFits(s.ownBytes)
+	stats.Refusing = s.refusing || s.syncsFull || !s.wholeLimit().OwnStatusFits(s.ownBytes)
 	stats.Full = stats.Refusing || s.limit.Full(s.use())
 	return stats
 }

@@ -63,6 +63,7 @@ type segment struct {
 	bytes int64 // of a thinned segment's file
 	summary
 	absent        int64     // bytes that a whole segment's file is short of, through damage
+	spared        bool      // see reviewSnapshot
 	late, allLate bool      // see retention.Segment
 	arrived       time.Time // when its middle did
 	sampled       bool      // a whole segment's stamps, lateness and arrival are known
@@ -228,9 +229,13 @@ func (l *logFile) cut(name string, size int64) error {
 
 // recount follows any change to the list of segments.
 func (l *logFile) recount() {
-	l.closedBytes, l.reach = 0, nil
+	l.closedBytes, l.sparedBytes, l.reach = 0, 0, nil
 	for _, g := range l.closed() {
-		l.closedBytes += g.size()
+		if g.spared {
+			l.sparedBytes += g.size()
+		} else {
+			l.closedBytes += g.size()
+		}
 	}
 }
 
@@ -301,6 +306,9 @@ func (l *logFile) describe() []retention.Segment {
 			l.sample(g)
 		}
 		described = append(described, retention.Segment{Level: g.level, Bytes: g.size(), Pinned: g.pinned, Stamps: g.stamps, Late: g.late, AllLate: g.allLate, Since: l.synced - g.To})
+		if g.spared {
+			described[len(described)-1].Pinned = g.size()
+		}
 	}
 	return described
 }

@@ -41,7 +41,7 @@ func (s *Store) shed(name string) error {
 }
 
 func (s *Store) nextToShed() string {
-	if !s.limitedByDisk() {
+	if !s.isDisks(s.wholeLimit()) {
 		return ""
 	}
 	sizes, err := s.folder.List()

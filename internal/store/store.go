@@ -209,7 +209,7 @@ func (s *Store) loadFiles(replaced []string) error {
 	for _, size := range sizes {
 		used += size
 	}
-	limit, _ := s.limitNow(used)
+	limit, _ := s.limitNow(used, 0)
 	s.small = int64(limit) <= s.replayedBytes
 	for _, name := range replaced {
 		delete(sizes, name)

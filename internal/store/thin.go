@@ -97,14 +97,16 @@ func (s *Store) makeRoom() bool {
 	if !s.short() {
 		return false
 	}
-	s.reviewLimit()
+	if s.reviewLimit(); !s.short() {
+		return false
+	}
 	wanted := s.wanted()
 	// A segment is thinned as one, by the middle of its times. So it must be short, as far as there is time to make it so.
 	piece := s.limit.SegmentBytes()
 	if wanted > 1 {
 		piece = max(piece, min(s.longGroup(), mostAheadBytes), wanted/2)
 	}
-	outsize := func(g *segment) bool { return g.whole() && g.absent == 0 && g.size() > piece*5/4 }
+	outsize := func(g *segment) bool { return g.whole() && !g.spared && g.absent == 0 && g.size() > piece*5/4 }
 	splitOne := func() bool {
 		return slices.ContainsFunc(s.log.closed(), func(g *segment) bool { return outsize(g) && s.split(g, min(piece, s.draftRoom())) })
 	}

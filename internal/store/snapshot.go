@@ -1,0 +1,36 @@
+package store
+
+// A segment that a snapshot of hard links has too costs nothing to keep, and thinning it only adds a copy. So where the disk is
+// what limits a full folder, such segments are left as they are, and out of both its size and its limit.
+
+// reviewSnapshot finds those segments. It finds none if their index would leave new messages next to no room, since only
+// thinning them frees that.
+func (s *Store) reviewSnapshot() {
+	before, ahead := s.log.sparedBytes, max(s.log.size-s.log.end(), 0)
+	used := s.usedBytes() + before
+	var shared map[*segment]bool
+	// No node replaces the file of the format, so that says whether there is a snapshot.
+	if limit, _ := s.limitNow(used+ahead, 0); s.isDisks(limit) && used > limit.Target()-2*limit.SegmentBytes() && s.folder.Shared(formatName) {
+		var spared int64
+		shared = map[*segment]bool{}
+		for _, g := range s.log.closed() {
+			if shared[g] = s.folder.Shared(g.name()); shared[g] {
+				spared += g.size()
+			}
+		}
+		if rest, _ := s.limitNow(used-spared+ahead, spared); rest.Target()-s.bytesBesideLog() < int64(rest)/16 {
+			shared = nil
+		}
+	}
+	changed := false
+	for _, g := range s.log.closed() {
+		changed, g.spared = changed || g.spared != shared[g], shared[g]
+	}
+	if !changed {
+		return
+	}
+	s.log.recount()
+	if s.rationed += before - s.log.sparedBytes; s.MakingRoom() {
+		s.awaited = max(s.awaited+before-s.log.sparedBytes, 1)
+	}
+}

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"floodlight.example/floodlight/internal/message"
+)
+
+// The limit is the disk's, and thinning a file that the snapshot shares would free nothing.
+func TestSnapshotOfHardLinksLeavesAFullNodeItsHistory(t *testing.T) {
+	t.Parallel()
+	all, folder := flood(70_000, 200, 1000), flooded()
+	folder.capacity, folder.tellsFree = 106e6, true
+	p := newPhone(t, openLimited(t, folder, 0, inline()))
+	p.endure(all[:36_000], 200)
+	before := p.store.Stats()
+	held := slices.DeleteFunc(slices.Clone(all[:30_000]), func(m *message.Message) bool { return !p.store.Holds(m.Key) })
+	must(t, p.store.Close())
+	folder.snapshot = slices.Collect(maps.Values(folder.names))
+	p.start(openLimited(t, folder, 0, inline()))
+	refused := p.endure(all[36_000:68_000], 200)
+	if after := p.store.Stats(); refused > 0 || after.Bytes < before.Bytes || after.GivenUp == before.GivenUp || folder.peak >= folder.capacity {
+		t.Errorf("it has refused %d, and gone from %+v to %+v", refused, before, after)
+	}
+	checkHolds(t, p.store, slices.Concat(held, all[63_000:68_000]))
+
+	folder.snapshot = nil
+	p.store.Maintain()
+	refused = p.endure(all[68_000:], 200)
+	upkeep(t, p.store, 1)
+	if after := p.store.Stats(); after.Limit > before.Limit*11/10 || after.Bytes > after.Limit || after.Bytes < before.Bytes*9/10 {
+		t.Errorf("without the snapshot it has refused %d, and has %+v", refused, after)
+	}
+	checkKnown(t, p.store, keysOf(all))
+}
+
+func TestSnapshotOfHardLinksDoesNotRaiseMaxBytes(t *testing.T) {
+	const limit = 1 << 20
+	folder := goOn(t, flooded(), limit, course(1, 2500))
+	folder.capacity, folder.tellsFree, folder.snapshot = 1e9, true, slices.Collect(maps.Values(folder.names))
+	p := newPhone(t, openLimited(t, folder, limit, inline()))
+	p.endure(course(2, 1000), 20)
+	checkHolds(t, p.store, course(2, 1000)[500:])
+	if folder.snapshot = nil; folder.used() > limit {
+		t.Errorf("the folder has %d bytes", folder.used())
+	}
+}
