@@ -105,9 +105,10 @@ func (s *Store) reviewLimit() {
 	s.lenient = max(s.limit, min(s.lenient, s.limitFor(used)))
 }
 
-// excuseExcess lets a folder that starts over its limit take the owner's writes while it is thinned.
+// excuseExcess lets a folder that starts over its limit take the owner's writes while it is thinned. Within the limit they wait for
+// thinning as ever, unless own messages leave that too little to give them room.
 func (s *Store) excuseExcess() {
-	if used := s.usedBytes(); used > s.limit.Ceiling(retention.Marks) {
+	if used := s.usedBytes(); used > int64(s.limit) || used > s.limit.Ceiling(retention.Marks) && !s.limit.OwnStatusFits(s.ownBytes) {
 		s.lenient = s.limitFor(used)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"floodlight.example/floodlight/internal/inbox"
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/retention"
 	"floodlight.example/floodlight/internal/store/storetest"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
@@ -182,5 +183,22 @@ func TestRelayingCostsOneWriteOneSyncAndASyncedSealAGroup(t *testing.T) {
 	}
 	if grows := int((p.store.log.synced + 2*growBytes) / zeroBytes * 9 / 8); folder.steps-steps > 4*100+grows || folder.fileSyncs-syncs > 2*100 || folder.reads != reads {
 		t.Fatalf("100 groups took %d steps, of which %d were syncs, and %d reads", folder.steps-steps, folder.fileSyncs-syncs, folder.reads-reads)
+	}
+}
+
+// Sends that outrun thinning may use the room that it works in, and a start must not take that for a lowered limit.
+func TestFolderThatStartsWithinItsLimitStaysWithinIt(t *testing.T) {
+	const limit = 300_000
+	folder, sends := goOn(t, flooded(), limit, slices.DeleteFunc(course(1, 1500), isOwn)), ownSOS(0, 1000)
+	for start := range 3 {
+		s, err := open(folder, Options{MaxBytes: limit, Wake: func() {}}, inline()) // thinning takes no step
+		must(t, err)
+		for ; s.Append(sends[0]) == nil; sends = sends[1:] {
+			must(t, s.syncNow())
+		}
+		if s.usedBytes() > limit || s.usedBytes() <= s.limit.Ceiling(retention.Marks) {
+			t.Fatalf("after start %d the folder has %d bytes", start, s.usedBytes())
+		}
+		folder = folder.copied()
 	}
 }
