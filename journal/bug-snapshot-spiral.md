@@ -1,10 +1,17 @@
-# A snapshot of hard links makes a full node give up most of its history
+# A snapshot of hard links made a full node give up most of its history
 
-**Found by** a model tester. On a disk of 200 MB the node went from 56,315 SOS to 9,207. It is open.
+**Found by** a model tester. On a disk of 200 MB the node went from 56,315 SOS to 9,207.
 
-**Cause.** The limit is the folder's bytes and the disk's free ones. Thinning a file that the snapshot shares frees nothing, so each round lowers the limit.
+**Cause.** The limit is the folder's bytes and the disk's free ones. Thinning a file that the snapshot shares frees nothing, so each round lowered the limit.
 
-**Thought through, and not built.** Counting those bytes as free only delays the fall until the node has used up the room that it leaves to others. Leaving shared segments
-whole and out of the count leaves their index in it, which on a large folder takes all the room, so that SOS would be refused.
+**Fix.** Where the disk sets the limit and the folder is near its target, `snapshot.go` leaves shared segments as they are, and out of both its size and its limit. New messages get the room in which the
+fall would have ended. On 130 MB a real node went from 28,910 SOS to 39,591, where `e3c66b8` went to 10,955.
 
-**Test.** `TestSnapshotOfHardLinksLeavesAFullNodeItsHistory`. Own messages stay, and the snapshot has the rest.
+**Wrong guess.** Counting those bytes as free only delays the fall, until the node has used up the room that it leaves to others.
+
+**Test.** `TestSnapshotOfHardLinksLeavesAFullNodeItsHistory`, `TestSnapshotOfHardLinksDoesNotRaiseMaxBytes`.
+
+**Cost.** While there is a snapshot, such a node keeps old messages and thins newer ones, and looks at each segment's links once a second.
+
+**Limit.** The index and the memory are changed in place or rewritten, so beside a snapshot they take their room twice. Where that leaves new messages under a sixteenth of the rest, the disk
+cannot hold both, and the node thins as before.
