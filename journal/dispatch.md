@@ -45,7 +45,7 @@ a crew's node need not trust the desk. So the order is by `seq`: a desk numbers 
 give no `seq` fall back on their clocks. A stranger's `seq` above 2^52 is not followed, or one message would leave no number to undo a close with.
 
 My first version numbered every word above all others on the call. Then one crew with a fast clock pushed the caller's updates ahead too, and a script's later update, with no `seq`, lost to them. Each word
-now follows only what it must. One case is left: after a close that had to follow a fast clock, claims with no `seq` do not count. The call then shows as not taken, which is the safe error.
+now follows only what it must. Claims with no `seq` [go by the close's date](bug-script-claim-after-fast-clock.md).
 
 ## Two words in one second
 

@@ -94,7 +94,7 @@ func TestWordsFollowEachOtherWhateverTheClocksSay(t *testing.T) {
 		{county, Body{Act: Close}, "closed, 1 coming, 0 say resolved"},
 		{spareDesk, Body{Act: Withdraw, Reopen: true}, "open, 0 coming, 0 say resolved"},
 		{4, Body{Act: OnMyWay}, "open, 1 coming, 0 say resolved"},
-		{county, Body{Act: Close}, "closed, 2 coming, 0 say resolved"},
+		{county, Body{Act: Close}, "closed, 1 coming, 0 say resolved"},
 	} {
 		speakers := newRig(t, 0, r.log...)
 		if step.who >= county {
@@ -114,5 +114,34 @@ func TestAStrangersFastClockDoesNotNumberACallersNews(t *testing.T) {
 	v := newRig(t, 0, hers, say(0, 20, Update, hers), say(2, 1e9, OnMyWay, hers), say(county, 1e9, Close, hers)).view()
 	if got := v.NextSeq(hers.ID, "ann"); got != 20_001 {
 		t.Errorf("her next news has the seq %d", got)
+	}
+}
+
+func TestAScriptWithNoSeqTakesACallThatWasClosedAfterAFastClocksClaim(t *testing.T) {
+	const fast = 1200
+	help := sos(1, 10, "help")
+	for _, claim := range []floodlight.Message{send(2, 20, Body{Act: OnMyWay, Call: help.ID, Seq: 1000 * fast}), say(2, fast, OnMyWay, help)} {
+		r := newRig(t, 0, help, claim, say(4, 30, OnMyWay, help), send(county, 30, Body{Act: Close, Call: help.ID, Seq: 1000*fast + 1}),
+			send(county, 40, Body{Act: Withdraw, Reopen: true, Call: help.ID, Seq: 1000*fast + 2}))
+		if got := summary(r.view(), help); got != "open, 0 coming, 0 say resolved" {
+			t.Errorf("once it has reopened it is %s", got)
+		}
+		if got := summary(r.view(say(3, 50, OnMyWay, help)), help); got != "open, 1 coming, 0 say resolved" {
+			t.Errorf("a crew has set out since, and it is %s", got)
+		}
+	}
+}
+
+func TestAClaimThatCameAheadOfItsDateDoesNotPassForOneAfterAClose(t *testing.T) {
+	help := sos(1, 10, "help")
+	f := newFold(key{}, nil, trust)
+	for i, m := range []floodlight.Message{
+		help, say(2, 1200, OnMyWay, help), say(3, 600, OnMyWay, help), send(county, 30, Body{Act: Close, Call: help.ID, Seq: 1_200_001}),
+		send(county, 30, Body{Act: Withdraw, Reopen: true, Call: help.ID, Seq: 1_200_002}), say(4, 40, OnMyWay, help),
+	} {
+		f.add(floodlight.Entry{Message: m, Arrived: time.Unix(int64(30+i), 0)}, Parse(m.Body), record{tag: m.ID.Tag()})
+	}
+	if claims := f.byID[help.ID].verdict().claims; len(claims) != 1 || claims[0].voice.author.key != key(keyOf(4)) {
+		t.Errorf("%d claims count, want only the last", len(claims))
 	}
 }

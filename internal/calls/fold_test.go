@@ -68,6 +68,9 @@ func TestLifeOfACall(t *testing.T) {
 		"her cancel brings no old crew back":         {[]floodlight.Message{reply(2, 4, OnMyWay, none), closed, moved, say(1, 40, Cancel, help)}, "cancelled, 0 coming, 0 say resolved"},
 		"nor does her resolved":                      {[]floodlight.Message{reply(2, 4, OnMyWay, none), closed, reopen(county, 6, ""), send(1, 40, Body{Act: Resolved, Call: help.ID, Device: "ann"})}, "resolved, 0 coming, 0 say resolved"},
 		"a call that never reopened keeps its crew":  {[]floodlight.Message{reply(2, 4, OnMyWay, none), closed, say(1, 40, Cancel, help)}, "cancelled, 1 coming, 0 say resolved"},
+		"a second close brings no old crew back":     {[]floodlight.Message{reply(2, 4, OnMyWay, none), closed, reopen(county, 6, ""), reply(3, 7, OnMyWay, none), reply(county, 8, Close, none)}, "closed, 1 coming, 0 say resolved"},
+		"nor one after her news":                     {[]floodlight.Message{reply(2, 4, OnMyWay, none), reply(county, 5, Close, none), moved, reply(county, 8, Close, moved)}, "closed, 0 coming, 0 say resolved"},
+		"a close that is repeated keeps its crew":    {[]floodlight.Message{reply(2, 4, OnMyWay, none), reply(county, 5, Close, none), reply(county, 8, Close, none)}, "closed, 1 coming, 0 say resolved"},
 		"her phone had not drowned":                  {[]floodlight.Message{reply(county, 1, Close, none), moved}, untouched},
 	} {
 		messages := append(slices.Clone(c.said), help)
@@ -138,7 +141,8 @@ func modelSummary(call floodlight.Message, messages []floodlight.Message) string
 		return p.key == call.Origin[0] && (p.device == Parse(call.Body).Device || p.device == "" && (act == Update || act == Cancel))
 	}
 	office := func(key byte) byte { return min(key, county) }
-	lastClose, place, reopenedAt := int64(-1), map[floodlight.ID]int{}, map[byte]int{}
+	var lastClose floodlight.Message
+	place, reopenedAt := map[floodlight.ID]int{}, map[byte]int{}
 	replies := slices.DeleteFunc(slices.Clone(messages), func(m floodlight.Message) bool { return !bytes.Contains(m.Body, []byte(`"call":"`+call.ID.String())) })
 	slices.SortFunc(replies, func(a, b floodlight.Message) int {
 		x, y := Parse(a.Body), Parse(b.Body)
@@ -148,7 +152,7 @@ func modelSummary(call floodlight.Message, messages []floodlight.Message) string
 		body := Parse(m.Body)
 		from := phone{m.Origin[0], body.Device}
 		if body.Act == Close && office(from.key) == county {
-			lastClose = seqOf(m, body)
+			lastClose = m
 		} else if body.Reopen {
 			reopenedAt[office(from.key)] = i
 		}
@@ -176,7 +180,16 @@ func modelSummary(call floodlight.Message, messages []floodlight.Message) string
 			words = append(words, m)
 		}
 	}
-	closeStands := state == StateClosed
+	undone := lastClose
+	if state == StateClosed {
+		undone = floodlight.Message{}
+		for _, m := range replies {
+			if body := Parse(m.Body); office(m.Origin[0]) == county && (body.Reopen || body.Act == Close && callerSaid[Update] && body.Seen != update.ID) {
+				undone = m
+			}
+		}
+	}
+	undoneSeq := seqOf(undone, Parse(undone.Body))
 	if callerSaid[Resolved] {
 		state = StateResolved
 	} else if callerSaid[Cancel] {
@@ -185,7 +198,7 @@ func modelSummary(call floodlight.Message, messages []floodlight.Message) string
 	var coming, claims int
 	for _, m := range words {
 		switch body := Parse(m.Body); {
-		case !closeStands && seqOf(m, body) <= lastClose:
+		case seqOf(m, body) <= undoneSeq && (body.Seq != 0 || !m.Sent.After(undone.Sent) || seqOf(m, body)+pushedBy >= undoneSeq):
 		case body.Act == OnMyWay:
 			coming++
 		default:

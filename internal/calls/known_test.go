@@ -10,18 +10,6 @@ import (
 	"floodlight.example/floodlight/internal/knownbug"
 )
 
-func TestAScriptWithNoSeqTakesACallThatWasClosedAfterAFastClocksClaim(t *testing.T) {
-	const fast = 1_200_000
-	help := sos(1, 10, "help")
-	v := newRig(t, 0, help, send(2, 20, Body{Act: OnMyWay, Call: help.ID, Seq: fast}), send(county, 30, Body{Act: Close, Call: help.ID, Seq: fast + 1}),
-		send(county, 40, Body{Act: Withdraw, Reopen: true, Call: help.ID, Seq: fast + 2}), say(3, 50, OnMyWay, help)).view()
-	var symptom error
-	if c, _ := v.Call(help.ID, 0); c.Coming == 0 {
-		symptom = fmt.Errorf("a crew has set out since it reopened, and it is %s", summary(v, help))
-	}
-	knownbug.Shows(t, symptom)
-}
-
 func TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere(t *testing.T) {
 	help := sos(1, 10, "help")
 	news := send(1, 20, Body{Text: "Rising", Act: Update, Call: help.ID})

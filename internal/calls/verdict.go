@@ -4,6 +4,9 @@ import (
 	"slices"
 )
 
+// pushedBy is how far above a claim a desk may number its close, and then the reopening of that.
+const pushedBy = 2
+
 // verdict is what all that was said about a call comes to, at any time.
 type verdict struct {
 	state   State
@@ -13,7 +16,7 @@ type verdict struct {
 	claims  []*statement // the helpers' last words, which count until they lapse
 
 	lastClose *statement            // by a trusted key, whether or not it stands
-	undone    bool                  // there is such a close, and none stands
+	undone    *statement            // the latest word that shows a trusted close to have been undone
 	reopens   map[office]*statement // each one's latest
 }
 
@@ -59,10 +62,14 @@ func (v *verdict) heard() int {
 // reopened reports whether the call is open although a trusted key has closed it.
 func (v *verdict) reopened() bool { return v.state == StateOpen && v.lastClose != nil }
 
-// sentHome reports whether a claim was made before the close of a call that has reopened, even if its caller has
-// ended it since. Its crew will have left.
+// sentHome reports whether a claim was made before the close of a call that has reopened, even if it has ended
+// since. Its crew will have left. A desk numbers its close just above the last claim, which a fast clock puts out of
+// the reach of a program that gives no Seq. So such a program goes by the close's date.
 func (v *verdict) sentHome(s *statement) bool {
-	return v.undone && s.act.Claims() && s.seq <= v.lastClose.seq
+	if v.undone == nil || !s.act.Claims() || s.seq > v.undone.seq {
+		return false
+	}
+	return !s.timed || s.sent <= v.undone.sent || s.seq+pushedBy >= v.undone.seq
 }
 
 // lapsed reports whether one of the claims has run out. Those on a call that has ended stay as they were.
@@ -98,6 +105,20 @@ func (v *verdict) note(s *statement) {
 	}
 }
 
+// earlierOpening is the latest sign that a call which is closed had been closed and reopened before: a reopening by a
+// trusted key, or a close that missed the caller's news.
+func (c *call) earlierOpening(got *verdict) (latest *statement) {
+	for _, v := range c.voices {
+		for _, s := range v.said {
+			missed := s.act == Close && len(got.updates) > 0 && s.seen != got.updates[0].tag
+			if v.trusted() && (s.reopen || missed) && (latest == nil || latestFirst(s, latest) < 0) {
+				latest = s
+			}
+		}
+	}
+	return latest
+}
+
 func (c *call) verdict() verdict {
 	got := verdict{state: StateOpen, standIn: c.standIn}
 	for _, v := range c.voices {
@@ -106,14 +127,17 @@ func (c *call) verdict() verdict {
 		}
 	}
 	slices.SortFunc(got.updates, latestFirst)
-	got.undone = got.lastClose != nil
+	standing := false
 	for _, v := range c.voices {
 		if s := v.closing(); s != nil && got.stands(s) {
 			got.end(StateClosed, s)
-			got.undone = false
+			standing = true
 		} else if s := v.stance(); s != nil && s.act.Claims() && got.stands(s) && !s.byCaller() {
 			got.claims = append(got.claims, s)
 		}
+	}
+	if got.undone = got.lastClose; standing {
+		got.undone = c.earlierOpening(&got)
 	}
 	got.claims = slices.DeleteFunc(got.claims, got.sentHome)
 	return got

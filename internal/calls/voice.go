@@ -15,7 +15,7 @@ const mostUpdates = 20
 // mostHeard is as far as verdict.heard counts.
 const mostHeard = 2 + mostUpdates
 
-// voice is what one author has said about one call: the latest of each act, and the latest few updates.
+// voice is what one author has said about one call: the latest of each act, the latest close that had seen other news, and the latest few updates.
 type voice struct {
 	speaker
 	said      []*statement // latest first
@@ -41,13 +41,14 @@ type statement struct {
 	batch  uint32
 	reopen bool
 	heard  uint8
+	sent   uint32
+	timed  bool // it has no Seq, and was not dated ahead of its arrival
 
 	// The rest is set only for an update.
 	details uint8 // a bit for each that it gives or takes back
 	late    bool
 	text    uint32 // a sum of it, or zero if there is none
 	news    uint32 // the same for its text and details together
-	sent    uint32
 	place   place
 	words   string
 }
@@ -55,10 +56,11 @@ type statement struct {
 func newStatement(v *voice, e floodlight.Entry, body Body, r record) *statement {
 	s := &statement{
 		record: r, voice: v, seq: seqOf(e.Message, body), seen: body.Seen.Tag(), act: body.Act,
-		lapses: secondOf(LapseOf(e)), batch: body.Batch, reopen: body.Reopen, heard: uint8(body.Heard),
+		lapses: secondOf(LapseOf(e)), batch: body.Batch, reopen: body.Reopen, heard: uint8(body.Heard), sent: uint32(e.Sent.Unix()),
+		timed: body.Seq == 0 && (e.Arrived.IsZero() || e.Sent.Sub(e.Arrived) < rightClock),
 	}
 	if s.act == Update {
-		s.words, s.place, s.sent, s.late = wordsOf(e, body), newPlace(body.At), uint32(e.Sent.Unix()), e.Late
+		s.words, s.place, s.late = wordsOf(e, body), newPlace(body.At), e.Late
 		s.text = crc32.ChecksumIEEE([]byte(body.Text))
 		for i, given := range []bool{body.At != nil, body.Moved, body.People != 0 || body.Uncounted, body.Name != ""} {
 			if given {
@@ -102,6 +104,7 @@ func (v *voice) hear(s *statement) {
 	}
 	var acts, updates int
 	var details uint8
+	var closes []uint64 // what each had seen
 	texts := make([]uint32, 0, mostUpdates)
 	v.said = slices.DeleteFunc(slices.Insert(v.said, i, s), func(s *statement) (replaced bool) {
 		if s.act == Update {
@@ -111,6 +114,10 @@ func (v *voice) hear(s *statement) {
 			}
 			replaced = updates >= mostUpdates && s.details&^details == 0 && !newText
 			updates, details = updates+1, details|s.details
+		} else if s.act == Close {
+			if replaced = len(closes) == 2 || slices.Contains(closes, s.seen); !replaced {
+				closes = append(closes, s.seen)
+			}
 		} else {
 			bit := 2 << s.act.weight()
 			if s.reopen {
