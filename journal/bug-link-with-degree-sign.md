@@ -6,4 +6,4 @@
 
 **Test.** That link is a row of `TestPositionsAsPeopleWriteThem`. **Cost.** None.
 
-**Still open.** After a link that ends in `=17` or `/-76.421`, the number in ", 12 Mill Lane" is taken for part of it, and is dropped from the words.
+That left [a house number](bug-house-number-after-link.md) to be dropped.

@@ -27,6 +27,8 @@ type post struct {
 	Outdated    bool   `json:"outdated,omitempty"`
 	Lapsed      bool   `json:"lapsed,omitempty"`
 
+	SentAs string `json:"sent_as,omitempty"` // the device that it has, if the reader sent it as a guest and is none now
+
 	EndsExercise bool      `json:"ends_exercise,omitempty"`
 	Undoes       calls.Act `json:"undoes,omitempty"` // what a withdrawal takes back
 
@@ -189,11 +191,15 @@ func (r reader) owns(p calls.Post) bool { return p.Own && slices.Contains(r.devi
 
 func (r reader) post(p calls.Post) *post {
 	m, mine := p.Message, r.owns(p)
+	var sentAs string
 	if mine && p.Device != "" {
+		if p.Device != r.devices[0] {
+			sentAs = p.Device
+		}
 		p.Device = r.device
 	}
 	return &post{
 		Body: p.Body, ID: m.ID.String(), Fingerprint: floodlight.Fingerprint(m.Origin), Verified: p.Verified,
-		SentS: m.Sent.Unix(), Mine: mine, Passed: mine && r.node.Passed(m),
+		SentS: m.Sent.Unix(), Mine: mine, Passed: mine && r.node.Passed(m), SentAs: sentAs,
 	}
 }

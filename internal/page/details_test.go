@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/browsertest"
 	"floodlight.example/floodlight/internal/calls"
 )
@@ -285,6 +286,20 @@ func TestOverlongSOSSaysSoInEveryView(t *testing.T) {
 	absent(t, tab, "#alerts li")
 }
 
+func TestCallForANeighbourLeavesRoomForHerName(t *testing.T) {
+	p := newPhone(t, newMesh(t), "a", "")
+	tab := p.open(browsertest.Desktop)
+	tab.Fill("#name", strings.Repeat("𠮷", 40))
+	tab.Click("#separate")
+	for letters := floodlight.MaxBodyBytes; letters > 0; letters -= 16 {
+		if tab.Fill("#another", strings.Repeat("x", letters)); !browsertest.Eval[bool](tab, `document.querySelector("#choices [name=sos]").disabled`) {
+			break
+		}
+	}
+	tab.Click("#choices [name=sos]")
+	tab.See("#own", "Saved")
+}
+
 func TestCallForANeighbourIsNeverHers(t *testing.T) {
 	phones := newChain(t)
 	caller, crew := phones[0].open(browsertest.Phone), openCrew(phones[3])
@@ -329,4 +344,43 @@ func TestCallForANeighbourIsNeverHers(t *testing.T) {
 	pressSOS(caller)
 	crew.See("#calls-title", "2 open calls")
 	crew.See(firstRow, "9 people")
+}
+
+func TestCoarsePositionKeepsItsMargin(t *testing.T) {
+	p := newPhone(t, newMesh(t), "a", "")
+	tab := p.open(browsertest.Desktop, slowFix)
+	tab.Click("#locate")
+	browsertest.Eval[any](tab, "fix(3000), 0")
+	tab.See("#position-note", "3,000 m")
+	found := value(tab, "#position")
+	tab.Fill("#position", found+" upstairs")
+	tab.Fill("#position", found+" ")
+	for _, next := range []string{"geo:38.314,-76.421;u=2000", mill, ""} {
+		pressSOS(tab)
+		allSaved(tab)
+		tab.Fill("#position", next)
+	}
+	if said := p.said(); len(said) != 3 || said[0].WithinM != 3000 || said[1].WithinM != 2000 || said[2].WithinM != 0 {
+		t.Errorf("she has sent %+v", said)
+	}
+}
+
+func TestAddressInWordsIsNewsOnlyOnce(t *testing.T) {
+	phones := newChain(t)
+	trustAll(phones, phones[3])
+	her, desk := phones[0].open(browsertest.Desktop), phones[3].open(browsertest.Desktop)
+	her.Fill("#position", "12 Mill Lane")
+	for _, text := range []string{"Water", "We moved to the loft", ""} {
+		sendSOS(her, text)
+		allSaved(her)
+	}
+	her.Fill("#people", "10-12")
+	sendSOS(her, "")
+	desk.See(firstRow, "10-12")
+	answer(desk, firstRow, calls.Close)
+	acknowledge(her, "Closed by")
+	pressSOS(her)
+	allSaved(her)
+	phones[0].wantSaid("Water\nPosition: 12 Mill Lane", "update:We moved to the loft", "update:", "update:People: 10-12",
+		"Water\nPosition: 12 Mill Lane\nWe moved to the loft\nPeople: 10-12")
 }

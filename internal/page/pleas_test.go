@@ -280,6 +280,44 @@ func TestResidentHearsHerAnswersAfterHerShelterIsWiped(t *testing.T) {
 	absent(t, her, "#own .end")
 }
 
+func TestAnotherTabsLateBoardMakesNoSecondCall(t *testing.T) {
+	p := newPhone(t, newMesh(t), "a", "")
+	// This tab takes itself for visible, hears nothing of the other, and gets its second board only when the test says.
+	slow := p.open(browsertest.Desktop, `Object.defineProperty(document, "hidden", {value: false});
+		for (const type of ["visibilitychange", "storage"]) addEventListener(type, (event) => event.stopImmediatePropagation(), true);
+		const ask = fetch; let asked = 0; window.fetch = async (...request) => {
+			const answer = await ask(...request), board = await answer.json();
+			if (++asked === 2) await new Promise((go) => (window.release = go)).then(() => setTimeout(() => (window.taken = true)));
+			return {ok: true, status: 200, headers: answer.headers, json: async () => board} }`)
+	slow.Until("window.release")
+	her := slow.Another(p.url, browsertest.Desktop, asIOS15)
+	sendSOS(her, "14 Mill Lane")
+	her.See("#own", "14 Mill Lane")
+	p.meddle.Store(new(hangUp))
+	her.Until(`document.querySelector("#conditions .bad")`)
+	browsertest.Eval[bool](slow, "(release(), true)")
+	slow.Until("window.taken")
+	sendSOS(her, "Rising")
+	p.meddle.Store(nil)
+	allSaved(her)
+	p.wantSaid("14 Mill Lane", "update:Rising")
+}
+
+func TestCallThatComesBackAfterAWipeBringsItsAnswers(t *testing.T) {
+	mesh, home, far := newPair(t)
+	her := home.open(browsertest.Desktop)
+	sendSOS(her, "14 Mill Lane")
+	id := ownID(her)
+	far.await(func(v *calls.View) bool { _, held := v.Call(id, 0); return held })
+	mesh.Cut("home", "far")
+	home.restart(mesh, "home", os.RemoveAll)
+	acknowledge(her, "is no longer")
+	her.Until(`!document.querySelector("#alerts li")`)
+	far.say(calls.Body{Act: calls.OnMyWay, Call: id, Text: "Boat 4, ten minutes"})
+	mesh.Connect("home", "far")
+	her.See("#own", "Boat 4, ten minutes")
+}
+
 func TestResidentIsToldThatHerCancelCannotReachACallAfterAWipe(t *testing.T) {
 	mesh := newMesh(t)
 	home := newPhone(t, mesh, "home", "")

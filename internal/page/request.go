@@ -45,7 +45,8 @@ func parseRequest(r *http.Request) (req request, err error) {
 	query := r.URL.Query()
 	req.noticesDigest = query.Get("notices")
 	if req.role, req.device = api.RoleOf(r), query.Get("device"); req.device != "" {
-		req.devices = append(req.devices, req.role.Device(req.device))
+		// One with the desk's token may have been a guest before.
+		req.devices = slices.Compact([]string{req.role.Device(req.device), api.Crew.Device(req.device)})
 	}
 	// What the node's programs send has no device. It belongs to the node's own screen, not to the phones around it.
 	if api.FromOwnMachine(r) {

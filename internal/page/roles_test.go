@@ -1,15 +1,19 @@
 package page_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/api"
 	"floodlight.example/floodlight/internal/browsertest"
 	"floodlight.example/floodlight/internal/calls"
+	"floodlight.example/floodlight/internal/knownbug"
 )
 
 // serveRoles serves the phone to everyone, as a shelter's laptop is.
@@ -151,4 +155,56 @@ func TestDeskEndsAnExerciseAndUndoesIt(t *testing.T) {
 	desk.See("#calls-title", "67 open calls")
 	absent(t, desk, "#alerts li")
 	acknowledge(caller, "Your SOS: Open again")
+}
+
+// scan opens the page again in the same browser, with another token.
+func (p *phone) scan(tab *browsertest.Tab, token, role string) {
+	tab.Do(chromedp.Navigate(p.url + "/?token=" + token))
+	tab.Until(fmt.Sprintf(`document.body.dataset.role === %q`, role))
+}
+
+func TestResidentWhoJoinsTheDeskKeepsHerCall(t *testing.T) {
+	_, home, far := newPair(t)
+	her, crew := home.openAs("", browsertest.Desktop), far.open(browsertest.Desktop)
+	sendSOS(her, "Two on the roof")
+	id := ownID(her)
+	home.scan(her, "desk", "desk")
+	sendSOS(her, "In the loft")
+	crew.See(row(id), "In the loft")
+	endCall(her, "#own ", calls.Cancel)
+	crew.See(row(id), "Cancelled by the caller")
+	home.wantSaid("Two on the roof", "update:In the loft", "cancel:")
+}
+
+// The desk's messages show their device to the mesh, so a guest who names it proves nothing.
+func TestKnownBugDeskThatBecomesAGuestLosesItsCall(t *testing.T) {
+	home := newPhone(t, newMesh(t), "home", "")
+	her := home.openAs("desk", browsertest.Desktop)
+	sendSOS(her, "Two on the roof")
+	ownID(her)
+	home.scan(her, "crew", "crew")
+	sendSOS(her, "In the loft")
+	allSaved(her)
+	var symptom error
+	if said := home.said(); said[len(said)-1].Act != calls.Update {
+		symptom = errors.New("her news has made a second call")
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestDeskBrowsersAreEachAHelperAfterACommandHasSpoken(t *testing.T) {
+	_, home, desk := newPair(t)
+	trustAll([]*phone{home, desk}, desk)
+	id := home.say(calls.Body{Text: "Two on the roof"})
+	desk.say(calls.Body{Act: calls.Close, Call: id, Seq: 1})
+	desk.say(calls.Body{Act: calls.Withdraw, Reopen: true, Call: id, Seq: 2})
+	ann := desk.openAs("desk", browsertest.Desktop)
+	ann.See("#calls "+fmt.Sprintf(`[data-key="%v"]`, id), "Open again")
+	answer(ann, "#calls .feed ", calls.OnMyWay)
+	ann.See("#going", "Two on the roof")
+	if said := desk.said(); said[2].Device == "" {
+		t.Fatal("she has spoken for every browser of the desk")
+	}
+	desk.say(calls.Body{Act: calls.Close, Call: id})
+	ann.See("#alerts", "Closed by County EOC")
 }

@@ -34,6 +34,7 @@ func TestPositionsAsPeopleWriteThem(t *testing.T) {
 			"https://www.google.com/maps/place/38%C2%B018'50.4%22N+76%C2%B025'15.6%22W/@38.2,-76.1,9z", "https://maps.google.com/maps?ll=38.2,-76.1&z=10&q=38.314,-76.421",
 			"https://www.bing.com/maps?cp=38.2~-76.1&sp=point.38.314_-76.421_Mill", "https://www.openstreetmap.org/?mlon=-76.421&mlat=38.314#map=9/38.1/-76.1",
 			"Dropped pin\nhttps://maps.google.com/?q=38.314, -76.421", "maps.google.com/?q=38.314N,76.421W", "38.314 N - 76.421 W", "38.314N/76.421W",
+			"https://www.bing.com/maps?cp=38.5~-76.9&lvl=11&ppois=38.314_-76.421_Home_~", "Long -76.421, 38.314", "lat 38.314, -76.421",
 		},
 		"-33.86,151.21":   {"-33.86, 151.21", "33.86 S 151.21 E", "33,86° sur 151,21° este"},
 		"48.2,16.37":      {"48.2, 16.37", "48,2 16,37", "48,2,16,37"},
@@ -42,12 +43,12 @@ func TestPositionsAsPeopleWriteThem(t *testing.T) {
 		"51.4779,-0.0005": {"geo:51.4779,-5.0E-4"},
 
 		"ask 48.2,-16.37 48.2,16.37":              {"48.2 - 16.37", "48.2-16.37", "48,2 – 16,37"},
-		"ask 38.3,-76.4":                          {"https://www.google.com/maps/search/church/@38.3,-76.4,10z", "geo:38.3,-76.4?q=church", "https://www.openstreetmap.org/node/12#map=9/38.3/-76.4"},
+		"ask 38.3,-76.4":                          {"https://www.google.com/maps/search/church/@38.3,-76.4,10z", "geo:38.3,-76.4?q=church", "https://www.google.com/maps?ll=38.3,-76.4&z=11&cid=1234567890", "https://www.openstreetmap.org/node/12#map=9/38.3/-76.4"},
 		"ask 38.3,-76.4 38.5,-76.6":               {"https://www.openstreetmap.org/?lat=38.3&lon=-76.4#map=9/38.5/-76.6", "geo:38.3,-76.4 geo:38.5,-76.6"},
 		"ask -76.4,38.3 38.3,-76.4":               {"https://maps.example/?ll=-76.4,38.3"},
 		"ask 39,42":                               {"39,42", "39 42"},
 		"ask 37.7,-122.4":                         {"-122.4, 37.7"},
-		"ask -76.421,38.314 38.314,-76.421":       {"-76.421, 38.314", "-76,421 38,314"},
+		"ask -76.421,38.314 38.314,-76.421":       {"-76.421, 38.314", "-76,421 38,314", "-76.421, lat 38.314"},
 		"ask 38.3,-76.4 38.3,76.4":                {"38.3 N 76.4 O"},
 		"ask 38.3,76.4 38.3,-76.4":                {"38.3 N, 76.4", "38.3 N, -76.4 E"},
 		"ask 38.3,-76.4 -38.3,-76.4":              {"38 18, -76 24"},
@@ -105,6 +106,21 @@ func TestWordsBesideAMapLinkGoAlong(t *testing.T) {
 	tab.Fill("#position", "https://www.google.com/maps/@38.314,-76.421,15z, 12 Mill Lane")
 	pressSOS(tab)
 	tab.See("#own .story", "12 Mill Lane")
+}
+
+func TestHouseNumberAfterAMapLinkAndACommaGoesAlong(t *testing.T) {
+	tab := newPhone(t, newMesh(t), "a", "").open(browsertest.Phone)
+	for _, link := range []string{
+		"https://maps.google.com/?q=38.314,-76.421&z=17", "https://www.openstreetmap.org/#map=17/38.314/-76.421", "https://maps.google.com/?q=38.314, -76.421",
+		"https://www.openstreetmap.org/?mlat=38.314&mlon=-76.421", "https://www.bing.com/maps?cp=38.314~-76.421&lvl=16", "geo:38.314,-76.421;u=10",
+		"https://maps.google.com/maps?ll=38.2,-76.1&z=10&q=38.314, -76.421",
+	} {
+		got := browsertest.Eval[string](tab, fmt.Sprintf(`import("/assets/position.js").then(({readPosition, besideLink}, text = %+q) =>
+			besideLink(text, Object.values(readPosition(text, false).at ?? {}).join()))`, link+", 12 Mill Lane"))
+		if got != "38.314,-76.421, 12 Mill Lane" {
+			t.Errorf("after %s her words are %q", link, got)
+		}
+	}
 }
 
 func TestEveryScreenFitsASmallPhoneInEachLanguage(t *testing.T) {

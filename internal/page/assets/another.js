@@ -18,7 +18,7 @@ import { say } from "./words.js";
 
 export class Another {
   #element = find("#other", HTMLElement);
-  #form = new Form(["another", "another-people", "another-position"]);
+  #form = new Form(["another", "another-people", "another-position"], () => ({ name: this.#details.name, for_other: true }));
   #sheet;
   #details;
   #send;

@@ -1,7 +1,7 @@
 // Gives a caller one call: the first SOS makes it, and each later one is news of it. News that no open call can take becomes a new call.
 
 import { lines } from "./form.js";
-import { blankCall, changed, changes, detailsOf, newCall, repeating, sameDetails, withDetails, wordsOf } from "./news.js";
+import { blankCall, changed, changes, detailsOf, newCall, repeating, sameDetails, withDetails, withoutOld, wordsOf } from "./news.js";
 import { device, nextSeq, requestBoard } from "./node.js";
 import { asksForHelp, ends, makesCall } from "./outbox.js";
 import { Recent, Stored } from "./storage.js";
@@ -62,11 +62,13 @@ export class Caller {
   /** Calls that were not stopped. */
   #made;
   /** What her form held at her last message to each call. */
-  #sent = new Stored("sent-to", /** @type {[call: string, sent: {id: string, details: Trailer}][]} */ ([]));
+  #sent = new Stored("sent-to", /** @type {[call: string, sent: {id: string, details: Trailer, asWords?: string}][]} */ ([]));
   /** Calls that were made for someone else, which only the first message says, and not in every release. */
   #separate = new Recent("separate");
   /** Words of a practice call that were given back, and must not go out with a real SOS on another day. */
   #practice = new Stored("practice", /** @type {{text: string, untilS: number} | null} */ (null));
+  /** How many of her messages the node has saved, from any tab. */
+  #saves = new Stored("saves", 0);
   #outbox;
   #alerts;
   #form;
@@ -89,15 +91,25 @@ export class Caller {
     return this.#called.get() || this.#outbox.pending.some(asksForHelp);
   }
 
+  /** A board that was asked for before this changed may lack her call. */
+  get saves() {
+    return this.#saves.get();
+  }
+
+  /** The details that her last message had in words. */
+  get #lastWords() {
+    return this.#sent.get().slice(-1)[0]?.[1].asWords;
+  }
+
   /** Sends what her form holds. */
   send() {
     const { fields: { text: { typed, name } }, text, asWords, trailer } = this.#form;
     /** @type {Omit<Letter, "type">} */
-    const letter = { text, trailer, from: [name, typed] };
-    if (!this.calling) return this.sendCall({ ...letter, type: "call" });
+    const letter = { text, asWords, trailer, from: [name, typed] };
+    if (!this.calling) return this.sendCall({ ...letter, type: "call", text: withoutOld(letter, this.#lastWords, typed) });
     // Pressing again while the node is away must not pile up copies. Only the last message counts: she may be going back to an earlier detail.
     const last = this.#outbox.pending.filter((m) => asksForHelp(m) || ends(m)).pop();
-    const again = last && asksForHelp(last) && !last.unasked && typed === "" && (lines(last.from[1], asWords) || blankCall) === (last.text || blankCall) &&
+    const again = last && asksForHelp(last) && !last.unasked && typed === "" && last.asWords === asWords &&
       sameDetails(last.details ?? last.trailer, trailer) && (last.details ?? last.trailer).at_s === trailer.at_s;
     if (!again) this.#outbox.send({ ...letter, type: "news", trailer: { ...trailer, seq: nextSeq(0) } });
   }
@@ -105,7 +117,7 @@ export class Caller {
   /** Sends a position that was found after her SOS had gone. */
   sendFix() {
     const { asWords, trailer, fields } = this.#form;
-    this.#outbox.send({ type: "news", text: asWords, trailer: { ...trailer, seq: nextSeq(0) }, from: [fields.text.name, ""], unasked: true });
+    this.#outbox.send({ type: "news", text: asWords, asWords, trailer: { ...trailer, seq: nextSeq(0) }, from: [fields.text.name, ""], unasked: true });
   }
 
   /** @param {Letter} letter is a new call, whether or not she has one. One that was stopped and is sent again unchanged is the same message. */
@@ -157,7 +169,7 @@ export class Caller {
     if (board.reading) return failure;
     if (update.unasked || ending(id, this.#outbox.pending.filter(({ turn }) => turn > update.turn))) return { value: null };
     const words = Date.now() / 1000 > practiceUntilS(call) ? "" : call ? wordsOf(call) : (update.subject ?? latest)?.words ?? "";
-    if (hers) return { value: { type: "call", details, ...newCall(words, update.text, details) } };
+    if (hers) return { value: { type: "call", details, ...newCall(words, withoutOld(update, this.#lastWords, words), details) } };
     const theirs = changed(call ? detailsOf(call) : (update.subject?.details ?? {}), update.trailer);
     return { value: { type: "separate", ...newCall(words, update.text, { ...theirs, for_other: true }) } };
   }
@@ -166,13 +178,14 @@ export class Caller {
    * @param {Call} call
    * @param {Trailer} details
    * @param {Letter} news
-   * @returns {Pick<Letter, "details" | "trailer">}
+   * @returns {Pick<Letter, "details" | "text" | "trailer">}
    */
   #to(call, details, news) {
     const sent = new Map(this.#sent.get()).get(call.id);
     const kept = sent && [call, ...call.updates].some(({ id }) => id === sent.id); // a restore may have lost it
     const update = changes(details, kept ? sent.details : detailsOf(call));
-    return { details, trailer: withDetails(call, news.text, { ...update, act: "update", call: call.id, seq: Math.max(news.trailer.seq ?? 0, call.next_seq) }) };
+    const text = withoutOld(news, kept ? sent.asWords : "");
+    return { details, text, trailer: withDetails(call, text, { ...update, act: "update", call: call.id, seq: Math.max(news.trailer.seq ?? 0, call.next_seq) }) };
   }
 
   /** @param {Board} board gains the mark on each call that was made for someone else */
@@ -215,13 +228,14 @@ export class Caller {
    */
   saved(message, id) {
     const { call = id } = message.trailer;
+    this.#saves.set(this.saves + 1);
     if (makesCall(message)) this.#made.add(id);
     if (ends(message)) for (const list of [this.#ended, this.#settled]) list.add(call);
     if (message.type === "separate") this.#separate.add(id);
     if (message.type === "call") this.#latest.set({ id, words: wordsOf(message) });
     if (!asksForHelp(message)) return;
     this.#called.set(true);
-    this.#sent.set([...this.#sent.get().filter(([other]) => other !== call).slice(-mostOpen), [call, { id, details: message.details ?? message.trailer }]]);
+    this.#sent.set([...this.#sent.get().filter(([other]) => other !== call).slice(-mostOpen), [call, { id, details: message.details ?? message.trailer, asWords: message.asWords }]]);
   }
 
   /** @param {Pending} message that its sender has taken out of the outbox */
@@ -256,7 +270,7 @@ export class Caller {
       const call = board.my_calls.find((c) => this.#madeBy(c, message) && !this.#over(c, this.#outbox.pending));
       if (!call) continue;
       this.#unstop(message);
-      this.#outbox.send({ type: "reply", text: "", trailer: { act: "cancel", call: call.id, device }, from: [call.id, ""] });
+      this.#outbox.send({ type: "reply", text: "", trailer: { act: "cancel", call: call.id, device: call.sent_as ?? device }, from: [call.id, ""] });
       this.#alerts.tell(say.recalled, false);
     }
   }

@@ -29,8 +29,14 @@ export const lines = (...all) => all.filter(Boolean).join("\n");
 
 /** What is happening, to how many people, and where. */
 export class Form {
-  /** @param {[text: string, people: string, position: string]} ids of its fields */
-  constructor([text, people, position]) {
+  #added;
+
+  /**
+   * @param {[text: string, people: string, position: string]} ids of its fields
+   * @param {() => Trailer} added what its trailer is given when it is sent
+   */
+  constructor([text, people, position], added = () => ({})) {
+    this.#added = added;
     this.fields = { text: new Field(text), people: new Field(people), position: new Field(position) };
     this.place = new PlaceField(this.fields.position);
   }
@@ -61,7 +67,7 @@ export class Form {
   #longestBody(typed) {
     const { trailer } = this;
     const gone = { moved: !trailer.at || undefined, uncounted: !trailer.people || undefined };
-    return encodeBody(lines(typed, this.asWords), { ...trailer, ...gone, act: "update", call: "0".repeat(32), seq: Number.MAX_SAFE_INTEGER });
+    return encodeBody(lines(typed, this.asWords), { ...trailer, ...this.#added(), ...gone, act: "update", call: "0".repeat(32), seq: Number.MAX_SAFE_INTEGER });
   }
 
   /** @param {string} typed in the field for text */

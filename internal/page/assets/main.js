@@ -314,14 +314,15 @@ function boardQuery(watched) {
 /**
  * @param {Board} board
  * @param {string[]} watched the calls that it was asked to show
+ * @param {number} saves what `caller.saves` was then
  */
-function showBoard(board, watched) {
+function showBoard(board, watched, saves) {
   if (lastBoard && board.role !== "resident") announceCalls(lastBoard, board);
   lastBoard = caller.mark(board);
   if (board.role !== document.body.dataset.role) showRole(board.role);
   showCondition(words.links(board), words.conditions(board));
   watch.update(board, watched);
-  caller.update(board, watch.gone);
+  if (saves === caller.saves) caller.update(board, watch.gone);
   for (const part of [reader, notices]) part.update(board);
   showLists(board);
 }
@@ -330,13 +331,13 @@ function showBoard(board, watched) {
 async function refresh() {
   clearTimeout(pollTimer);
   const poll = ++latestPoll;
-  const watched = watch.ids;
+  const [watched, { saves }] = [watch.ids, caller];
   const { value: board, status } = await requestBoard(boardQuery(watched));
   if (poll !== latestPoll) return;
   // A hidden page with no call to watch asks for nothing, so it costs no battery and the node can drop its index.
   if (!document.hidden || watched.length > 0) pollTimer = setTimeout(refresh, board?.reading ? 0 : pollMs);
   steadily(() => {
-    if (board) showBoard(board, watched);
+    if (board) showBoard(board, watched, saves);
     else if (status === 401 || status === 403) showCondition(["bad", say.refused], [["bad", say.refusedNotice]]);
     else showCondition(["bad", say.away], [["bad", say.awayNotice]]);
     draw();

@@ -4,10 +4,11 @@
  * @typedef {object} Linked each position is as it might be typed, and may turn out to be a name
  * @property {string[]} pins what the link points at
  * @property {string[]} views the middle of what it shows
+ * @property {number} [metres] how far off it says that they may be
  * @property {boolean} known its maker is known to put the latitude first
  */
 
-export const linkPattern = /(?:https?:\/\/|geo:|\b(?:[a-z][a-z\d-]{1,62}\.){1,4}[a-z]{2,3}\/)\S*/gi;
+export const linkPattern = /(?:https?:\/\/|geo:|\b(?:[a-z][a-z\d-]{1,62}\.){1,4}[a-z]{2,3}\/)(?:\S*[^\s,])?/gi;
 
 const number = String.raw`[-+]?\d+(?:\.\d+)?(?:E[-+]?\d+)?`;
 const makers = /^geo:|^(?:https?:\/\/)?(?:[\w-]+\.)*(?:google(?:\.com?)?\.[a-z]+|apple\.com|bing\.com|openstreetmap\.org|osm\.org|waze\.com)(?:[/?#]|$)/i;
@@ -40,7 +41,9 @@ export function readLink(link) {
   const pins = [
     ...found("!3dN!4dN").slice(-1), // any before the last are of earlier searches
     ...found(String.raw`point\.N_N`),
+    ...found("[?&#](?:ppois|pp)=N[_,~]N"),
     ...values("coordinate", "marker", ...(apple ? ["ll"] : []), "q", "query", "where1"),
+    ...values("cid", "ftid", "query_place_id", "ss", "auid", "place-id").map(() => "a place"),
     ...found("/(?:place|search|node|way|relation)/([^/?#@]+)"),
     values("mlat", "mlon").join(),
   ];
@@ -48,5 +51,6 @@ export function readLink(link) {
     ...values("ll", "cp"), values("lat", "lon").join(),
     ...found(String.raw`^geo:(?!0,0(?:$|[;?]))N,N`), ...found("/@N,N"), ...found(String.raw`#map=[\d.]+/N/N`),
   ];
-  return { pins: pins.filter(Boolean).map(plain), views: views.filter(Boolean).map(plain), known };
+  const metres = Math.ceil(Number(/^geo:[^?]*;u=([\d.]+)/i.exec(link)?.[1])) || undefined;
+  return { metres, pins: pins.filter(Boolean).map(plain), views: views.filter(Boolean).map(plain), known };
 }

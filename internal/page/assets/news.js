@@ -61,10 +61,11 @@ export function detailsOf({ name, people, at, at_s, within_m, device, for_other 
  * An update also repeats the details, the time and the words of its call, where there is room, since a full phone may keep only the update.
  * @param {Call} call
  * @param {string} text
- * @param {Trailer} update
+ * @param {Trailer} news
  * @returns {Trailer}
  */
-export function withDetails(call, text, update) {
+export function withDetails(call, text, news) {
+  const update = { ...news, device: call.sent_as ?? news.device };
   const all = { ...update, ...changed(detailsOf(call), update), device: update.device, for_other: call.for_other || undefined, call_s: call.began_s };
   if (!fitsWith(text, all)) return update;
   const words = wordsOf(call).replace(/[\u2028\u2029]/g, " "); // which would grow when the node writes a guest's trailer afresh
@@ -100,6 +101,18 @@ export function repeating(words, text, fits) {
     if (fits(longer)) return longer;
   }
   return text;
+}
+
+/**
+ * Leaves out of her text each detail in words that has gone before, or an old address would pass for her latest news.
+ * @param {{text: string, asWords?: string}} letter ends with the details that its form had in words
+ * @param {string} [before] the same of her last message
+ * @param {string} [words] if given, a line stays unless these have it
+ */
+export function withoutOld({ text, asWords = "" }, before = "", words = before) {
+  if (!text.endsWith(asWords)) return text;
+  const old = (/** @type {string} */ line) => [before, words].every((all) => all.split("\n").includes(line));
+  return lines(text.slice(0, text.length - asWords.length).trimEnd(), ...asWords.split("\n").filter((line) => !old(line)));
 }
 
 /**

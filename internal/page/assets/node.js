@@ -21,6 +21,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {boolean} [for_other]
  * @property {boolean} [reopen]
  * @property {string} [device]
+ * @property {string} [sent_as]
  * @property {Act | "notice"} [act]
  * @property {boolean} [mine]
  * @property {boolean} [passed]

@@ -18,6 +18,7 @@ import { say } from "./words.js";
  * @property {string} text
  * @property {Trailer} trailer
  * @property {[draft: string, typed: string]} from where the text goes back to, if it is not sent
+ * @property {string} [asWords] the details that her form had in words
  * @property {Drafts} [also] goes back with it
  * @property {boolean} [resumed] this call has the key of one that was stopped, and that may have been saved and closed since
  * @property {boolean} [unasked] she did not send this news herself, so it must never make a call

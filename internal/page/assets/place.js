@@ -18,6 +18,9 @@ const patienceMs = 300000;
 const placed = new Stored("placed", 0);
 const nowS = () => Math.floor(Date.now() / 1000);
 
+/** @param {string} text */
+const placeIn = (text) => JSON.stringify(readPosition(text, words.spanish).at) ?? "";
+
 export class PlaceField {
   /** Locate me was pressed, and has not answered yet. */
   locating = false;
@@ -34,7 +37,18 @@ export class PlaceField {
     this.#field = field;
     this.#note = find(`#${field.element.id}-note`, HTMLElement);
     this.#choices = find(`#${field.element.id}-choices`, HTMLElement);
-    field.element.addEventListener("input", () => this.put(field.element.value));
+    field.element.addEventListener("input", () => this.#edit(field.element.value));
+  }
+
+  /**
+   * The time and the margin stay for as long as her typing gives no other place.
+   * @param {string} text
+   */
+  #edit(text) {
+    const place = placeIn(text);
+    [this.#failure, this.#offered] = ["", undefined];
+    if (text.trim() === "" || (place && place !== draft(`${this.#field.name} of`))) this.put(text);
+    else this.#field.put(text);
   }
 
   /**
@@ -44,7 +58,7 @@ export class PlaceField {
   put(text, metres, takenS = nowS()) {
     const { name } = this.#field;
     [this.#failure, this.#offered] = ["", undefined];
-    this.#field.put(text, { [`${name} taken`]: text && `${takenS}`, [`${name} within`]: `${metres ?? ""}` });
+    this.#field.put(text, { [`${name} taken`]: text && `${takenS}`, [`${name} within`]: `${metres ?? ""}`, [`${name} of`]: placeIn(text) });
   }
 
   get typed() {
@@ -63,14 +77,14 @@ export class PlaceField {
 
   /** @returns {Trailer} */
   get trailer() {
-    const { at } = this;
+    const { at, metres } = readPosition(this.typed, words.spanish);
     const [taken, within] = ["taken", "within"].map((what) => Number(draft(`${this.#field.name} ${what}`)) || undefined);
-    return at ? { at: [at.lat, at.lon], at_s: taken ?? (Math.floor(placed.get()) || undefined), within_m: within } : {};
+    return at ? { at: [at.lat, at.lon], at_s: taken ?? (Math.floor(placed.get()) || undefined), within_m: metres ?? within } : {};
   }
 
   /** @returns {Drafts} */
   get drafts() {
-    return Object.fromEntries(["", " taken", " within"].map((suffix) => this.#field.name + suffix).map((name) => [name, draft(name)]));
+    return Object.fromEntries(["", " taken", " within", " of"].map((suffix) => this.#field.name + suffix).map((name) => [name, draft(name)]));
   }
 
   /** When the position was taken, if that was long ago. */
@@ -81,11 +95,11 @@ export class PlaceField {
 
   /** @param {string} blank what to say while the field is empty */
   show(blank) {
-    const { at, choices } = readPosition(this.typed, words.spanish);
+    const { at, metres, choices } = readPosition(this.typed, words.spanish);
     const [offered, oldTime] = [this.#offered, this.oldTime];
     const unread = choices.length > 0 ? say.whichPlace : this.typed ? say.positionAsWords : blank;
     const { within_m } = this.trailer;
-    const reading = oldTime ? say.positionIsOld(oldTime) : within_m ? say.located(within_m) : at ? say.readAs(words.place(at)) : !this.#failure && unread;
+    const reading = oldTime ? say.positionIsOld(oldTime) : within_m && !metres ? say.located(within_m) : at ? say.readAs(words.place(at) + words.margin(metres)) : !this.#failure && unread;
     setText(this.#note, this.locating ? say.locating : offered ? say.locatedElsewhere(offered.metres) : [this.#failure, reading].filter(Boolean).join(" "));
     this.#note.classList.toggle("warn", Boolean(choices.length > 0 || offered || oldTime));
     patch(this.#choices, [

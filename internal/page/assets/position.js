@@ -7,6 +7,7 @@ import { linkPattern, readLink } from "./maplinks.js";
 /**
  * @typedef {object} Reading
  * @property {Place} [at] the one place that the text can mean
+ * @property {number} [metres] how far off a link says that it may be
  * @property {Place[]} choices the places to ask about, if there is no such one
  *
  * @typedef {object} Angle
@@ -104,10 +105,12 @@ function readDegrees(written, spanish, ordered) {
     .flatMap((t) => [t, t.replace(/([\d°'"NS])(?:\s*-\s+|-)(?=\d)/, "$1 , ")]); // a dash may be no minus
   const read = (/** @type {[string, string]} */ axes) => texts.flatMap((t) => readPairs(t, axes));
 
-  const found = read(/(?:LON|LNG).*LAT/.test(upper) ? ["EW", "NS"] : ["NS", "EW"]);
+  const found = read(/(?:LON|LNG).*LAT|^\W*(?:LON|LNG)/.test(upper) ? ["EW", "NS"] : ["NS", "EW"]);
+  // A lone label that does not come first may be of the number before it, or after it.
+  const loneLabel = /\d.*(?:LAT|LON|LNG)/.test(upper) && /LAT/.test(upper) !== /LON|LNG/.test(upper);
   // Some programs put the longitude first. Read as a latitude, that of the eastern Americas is in Antarctica.
   const bare = !ordered && !/[A-Z]/.test(upper);
-  return found.every(({ at }) => bare && at.lat < antarcticDegrees) ? [...found, ...read(["EW", "NS"]).map(({ at }) => ({ at, doubtful: true }))] : found;
+  return loneLabel || found.every(({ at }) => bare && at.lat < antarcticDegrees) ? [...found, ...read(["EW", "NS"]).map(({ at }) => ({ at, doubtful: true }))] : found;
 }
 
 /**
@@ -125,8 +128,18 @@ function readLinked(link) {
   ]);
 }
 
-/** @param {string} written may have a space after the comma in a link */
-const tightened = (written) => written.replace(/([=:@/][-+−]?[NS]?[\d.°'"′″]+[NS]?),\s+(?=[-+−]?[EW]?\d)/gi, "$1,");
+/**
+ * A link may have a space after the comma between its numbers. One that is whole by then is followed by her own words, such as a house number.
+ * @param {string} written
+ */
+function tightened(written) {
+  const lastLink = (/** @type {string} */ text) => readLinked(text.match(linkPattern)?.pop() ?? "");
+  return written.replace(/([=:@/][-+−]?[NS]?[\d.°'"′″]+[NS]?),\s+(?=([-+−]?[EW]?\d\S*))/gi, (gap, first, rest, at) => {
+    const begun = written.slice(0, at) + first;
+    const [alone, joined] = [lastLink(begun), lastLink(`${begun},${rest}`)];
+    return alone.some(({ doubtful }) => !doubtful) || JSON.stringify(alone) === JSON.stringify(joined) ? gap : `${first},`;
+  });
+}
 
 /**
  * The words that stand beside a link, if there are any, with its place written out among them.
@@ -147,7 +160,7 @@ export function readPosition(written, spanish) {
   const links = tightened(written).match(linkPattern);
   const found = links ? links.flatMap(readLinked) : readDegrees(written.trim(), spanish, false);
   const choices = found.map(({ at }) => at).filter((at, i, all) => all.findIndex((other) => Math.hypot(at.lat - other.lat, at.lon - other.lon) < sameDegrees) === i);
-  return choices.length === 1 && !found.some(({ doubtful }) => doubtful) ? { at: choices[0], choices: [] } : { choices };
+  return choices.length === 1 && !found.some(({ doubtful }) => doubtful) ? { at: choices[0], metres: links?.map((link) => readLink(link).metres).find(Boolean), choices: [] } : { choices };
 }
 
 /**

@@ -27,12 +27,15 @@ export function offers(call, { office }) {
  * @returns {Trailer}
  */
 export function replyTrailer(call, act, name) {
-  // The node's own screen goes on as the node, where a program or an older page began.
-  const earlier = call.mine ? call : call.my_word;
+  // A call, a claim or a withdrawal goes on under the device that began it: the node's own screen goes on as the node. A guest's has no trust.
+  const word = call.my_word;
+  const claiming = (word?.act === "on_my_way" || word?.act === "resolved") && (!word.outdated || word.lapsed);
+  const begun = call.mine ? call : claiming || act === "withdraw" ? word : undefined;
+  const earlier = begun?.sent_as && (act === "close" || (act === "withdraw" && call.state === "closed")) ? undefined : begun;
   const claim = !call.mine && (act === "resolved" || act === "close");
   return {
     act, call: call.id, seq: nextSeq(call.next_seq), ...(claim && { seen: call.updates[0]?.id, heard: call.heard }), reopen: (act === "withdraw" && call.state === "closed") || undefined,
-    name: call.mine ? undefined : name, device: earlier ? earlier.device : device,
+    name: call.mine ? undefined : name, device: earlier ? (earlier.sent_as ?? earlier.device) : device,
   };
 }
 

@@ -12,7 +12,8 @@ import { own, say } from "./words.js";
  * @import { Board, Call } from "./node.js"
  *
  * @typedef {Pick<Call, "id" | "text" | "fingerprint" | "for_other">} Lost
- * @typedef {Seen & {dismissed?: boolean, open?: Lost, toldGone?: boolean, ended?: boolean}} Watched open is what it takes to cancel an own call, if the node loses it
+ * @typedef {Seen & {dismissed?: boolean, open?: Lost, toldGone?: boolean | string, ended?: boolean}} Watched open is what it takes to cancel an own call, if the node loses it;
+ *   toldGone is the node's fingerprint when she was told that it had
  */
 
 const mostWatched = 200; // request.go has room for these
@@ -142,9 +143,10 @@ export class Watch {
    */
   alerts(see) {
     return Object.entries(this.#stored.get()).flatMap(([id, seen]) => {
-      const forget = () => (this.lost.some((call) => call.id === id) ? this.#put(id, { ...seen, toldGone: true }) : this.remove(id));
+      // Her open call may come back from the mesh, with its answers.
+      const forget = () => (seen.open && !seen.ended ? this.#put(id, { ...seen, toldGone: this.#fingerprint }) : this.remove(id));
       const reset = seen.open && seen.open.fingerprint !== this.#fingerprint ? own(seen.open).disowned : undefined;
-      if (this.gone.includes(id)) return seen.toldGone && !reset ? [] : [{ key: id, title: say.alertGone, text: reset, acknowledge: forget }];
+      if (this.gone.includes(id)) return seen.toldGone === this.#fingerprint || (seen.toldGone === true && !reset) ? [] : [{ key: id, title: say.alertGone, text: reset, acknowledge: forget }];
       const call = this.#calls.get(id);
       const [title, text] = (call && change(call, seen)) ?? [];
       if (!call || !title) return [];

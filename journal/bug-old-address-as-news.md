@@ -1,0 +1,9 @@
+# An old address went out as her latest news
+
+**Found by** a model tester. She had "12 Mill Lane" in Position, and wrote that she had moved. Her next press of SOS told the crew "Position: 12 Mill Lane".
+
+**Cause.** Details in words were added to every message, changed or not.
+
+**Fix.** They are news only if they differ from her last message to that call. A new call does not put them after the words that it repeats.
+
+**Test.** `TestAddressInWordsIsNewsOnlyOnce`. **Cost.** None.
