@@ -141,7 +141,6 @@ func modelSummary(call floodlight.Message, messages []floodlight.Message) string
 		return p.key == call.Origin[0] && (p.device == Parse(call.Body).Device || p.device == "" && (act == Update || act == Cancel))
 	}
 	office := func(key byte) byte { return min(key, county) }
-	var lastClose floodlight.Message
 	place, reopenedAt := map[floodlight.ID]int{}, map[byte]int{}
 	replies := slices.DeleteFunc(slices.Clone(messages), func(m floodlight.Message) bool { return !bytes.Contains(m.Body, []byte(`"call":"`+call.ID.String())) })
 	slices.SortFunc(replies, func(a, b floodlight.Message) int {
@@ -151,9 +150,7 @@ func modelSummary(call floodlight.Message, messages []floodlight.Message) string
 	for i, m := range replies {
 		body := Parse(m.Body)
 		from := phone{m.Origin[0], body.Device}
-		if body.Act == Close && office(from.key) == county {
-			lastClose = m
-		} else if body.Reopen {
+		if body.Reopen {
 			reopenedAt[office(from.key)] = i
 		}
 		place[m.ID] = i
@@ -180,15 +177,7 @@ func modelSummary(call floodlight.Message, messages []floodlight.Message) string
 			words = append(words, m)
 		}
 	}
-	undone := lastClose
-	if state == StateClosed {
-		undone = floodlight.Message{}
-		for _, m := range replies {
-			if body := Parse(m.Body); office(m.Origin[0]) == county && (body.Reopen || body.Act == Close && callerSaid[Update] && body.Seen != update.ID) {
-				undone = m
-			}
-		}
-	}
+	undone := lastOpening(replies, update, state == StateClosed)
 	undoneSeq := seqOf(undone, Parse(undone.Body))
 	if callerSaid[Resolved] {
 		state = StateResolved
@@ -206,6 +195,17 @@ func modelSummary(call floodlight.Message, messages []floodlight.Message) string
 		}
 	}
 	return fmt.Sprintf("%s, %d coming, %d say resolved", state, coming, claims)
+}
+
+// lastOpening is the county's last close or, if one stands, its last reopening or close that missed an update.
+func lastOpening(replies []floodlight.Message, update floodlight.Message, closed bool) (last floodlight.Message) {
+	for _, m := range replies {
+		body := Parse(m.Body)
+		if m.Origin[0] >= county && (closed && body.Reopen || body.Act == Close && (!closed || update.Body != nil && body.Seen != update.ID)) {
+			last = m
+		}
+	}
+	return last
 }
 
 func updates(id floodlight.ID) func(floodlight.Message) bool {

@@ -107,18 +107,19 @@ func (v *voice) hear(s *statement) {
 	var closes []uint64 // what each had seen
 	texts := make([]uint32, 0, mostUpdates)
 	v.said = slices.DeleteFunc(slices.Insert(v.said, i, s), func(s *statement) (replaced bool) {
-		if s.act == Update {
+		switch s.act {
+		case Update:
 			newText := s.text != 0 && len(texts) < mostUpdates && !slices.Contains(texts, s.text)
 			if newText {
 				texts = append(texts, s.text)
 			}
 			replaced = updates >= mostUpdates && s.details&^details == 0 && !newText
 			updates, details = updates+1, details|s.details
-		} else if s.act == Close {
+		case Close:
 			if replaced = len(closes) == 2 || slices.Contains(closes, s.seen); !replaced {
 				closes = append(closes, s.seen)
 			}
-		} else {
+		default:
 			bit := 2 << s.act.weight()
 			if s.reopen {
 				bit = 1
