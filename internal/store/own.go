@@ -16,8 +16,8 @@ import (
 // lack, so they are never synced.
 var ownNames = [...]string{"own0", "own1"}
 
-// mostOwnCopyBytes bounds the two files, since every start reads them.
-const mostOwnCopyBytes = 64 << 20
+// ownStepBytes is how much of the files one sync fills, or one round of upkeep reads.
+const ownStepBytes = 8 << 20
 
 // ownFiles is what is in those files.
 type ownFiles struct {
@@ -41,7 +41,7 @@ type ownCopies struct {
 
 // ownCopyRoom is how much the files may hold. That is a copy of everything, until the node's own messages need the room.
 func (s *Store) ownCopyRoom() int64 {
-	return min(max(s.limit.OwnShare()-s.ownBytes, int64(s.limit)/64), mostOwnCopyBytes)
+	return max(s.limit.OwnShare()-s.ownBytes, int64(s.limit)/64)
 }
 
 // ownCopyBytes is what the files take, with what the next sync adds.
@@ -68,7 +68,7 @@ func (s *Store) ownCopyNeeded() bool {
 
 // owedRoom is how much of what is owed one sync may add. On a full folder, thinning then makes room for more.
 func (s *Store) owedRoom() int64 {
-	return min(s.limit.Ceiling(retention.OthersStatus)-s.usedBytes(), s.ownCopyRoom()/8)
+	return min(s.limit.Ceiling(retention.OthersStatus)-s.usedBytes(), s.ownCopyRoom()/8, ownStepBytes)
 }
 
 // takeOwed reads the next few records that are owed.
@@ -213,14 +213,28 @@ func (s *Store) restoreOwn() {
 	}
 	s.log.hasty = true
 	var lost []record
-	var unread [len(ownNames)]span
+	var left [len(ownNames)]span
+	failed := false
 	for _, side := range [...]int{1 - s.copies.side(), s.copies.side()} {
-		unread[side] = s.readOwn(side, s.unrestored[side], func(r record, m *message.Message) { lost = s.appendIfLost(lost, r, m) })
+		part := s.unrestored[side]
+		step := part
+		if s.unreadOwnRounds == 0 { // or else a dead sector would hide all after its step
+			step.To = min(part.To, part.From+ownStepBytes)
+		}
+		unread := s.readOwn(side, step, func(r record, m *message.Message) { lost = s.appendIfLost(lost, r, m) })
+		switch failed = failed || unread != (span{}); {
+		case step == part:
+			left[side] = unread
+		case unread != span{}:
+			left[side] = span{unread.From, part.To}
+		default:
+			left[side] = span{step.To - entryHeadBytes - maxRecordBytes, part.To}
+		}
 	}
 	if s.log.hasty = false; !s.takeAllBack(lost) {
 		return
 	}
-	if s.unrestored = unread; unread != [len(ownNames)]span{} {
+	if s.unrestored = left; failed {
 		s.unreadOwnRounds++
 	}
 }

@@ -194,3 +194,28 @@ func TestFirstSecondCopiesGoOnAfterARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyOfARunningNodeHasAllOfVeryManyOwnMessages(t *testing.T) {
+	t.Parallel()
+	const limit = 256 << 20
+	folder := flooded()
+	p := newPhone(t, openLimited(t, folder, limit, inline()))
+	var all []*message.Message
+	for i := range uint64(36_000) {
+		all = append(all, ownMessage(i, message.SOS, floodStart, 1900))
+	}
+	p.endure(all, 200)
+	must(t, p.store.Close())
+	vanished := filesLike(folder, logName)[0]
+
+	running := openLimited(t, folder, limit, inline())
+	damaged := filesLike(folder, logName)[12]
+	clear(folder.names[damaged].data)
+	running.History(0, len(all))
+	upkeep(t, running, 20)
+	checkHolds(t, running, all)
+
+	delete(folder.names, vanished)
+	delete(folder.names, checkpointName) // which thinning would have outdated
+	checkHolds(t, openLimited(t, folder, limit, inline()), all)
+}
