@@ -22,7 +22,10 @@ const excludeStep = 2048
 // shutCursor is after the log's first seal, and so before all history. With no receipt it makes a mark Forgotten.
 const shutCursor = headBytes + markBytes
 
-var errListLost = errors.New("a sync failed, and took part of the list of ids")
+// tagLogBytes and tagIndexBytes are what each excluded id takes.
+const tagLogBytes, tagIndexBytes = 8, 48
+
+var errListLost = errors.New("a failed sync or a lower limit took part of the list of ids")
 
 // Exclude implements inbox.Store.
 func (s *Store) Exclude(ids []message.ID, afresh bool) error {
@@ -195,15 +198,14 @@ func (s *Store) countExcluded() int {
 
 // admitExcluded is admit for the ids that an application has. They come all at once, so their room is made first.
 func (s *Store) admitExcluded(count int, afresh bool) error {
-	const logBytes, indexBytes = 8, 48 // for each
 	kept, reused := s.countExcluded(), 0
 	if afresh {
 		kept, reused = 0, min(kept, count)
 	}
 	if count > 0 {
-		bytes := int64(count*logBytes + (count-reused)*indexBytes + s.pageBytes)
+		bytes := int64(count*tagLogBytes + (count-reused)*tagIndexBytes + s.pageBytes)
 		fits := func() bool { return s.usedBytes()+bytes <= s.limit.Ceiling(retention.OthersSOS) }
-		tooMany := int64(kept+count) > int64(s.limit)/4/(logBytes+indexBytes)
+		tooMany := int64(kept+count) > int64(s.limit)/4/(tagLogBytes+tagIndexBytes)
 		if !tooMany && !fits() {
 			s.await(s.limit.Target() - bytes)
 			if s.Tidy(); s.MakingRoom() {
@@ -221,7 +223,21 @@ func (s *Store) admitExcluded(count int, afresh bool) error {
 	if count == 0 && !afresh {
 		return nil
 	}
-	return s.admit(logBytes*count+count/maxTags*headBytes+3*overheadBytes, retention.Marks) // with a clear, a count, and the mark that follows
+	return s.admit(tagLogBytes*count+count/maxTags*headBytes+3*overheadBytes, retention.Marks) // with a clear, a count, and the mark that follows
+}
+
+// dropOutsizeList lets go of the ids that an application has listed, once the limit has fallen so far that it would refuse them. No thinning
+// frees them, so all history would make way for them. The inbox stays shut until the application has listed what fits.
+func (s *Store) dropOutsizeList() {
+	if s.excluded == 0 || !s.short() || int64(s.countExcluded())*(tagLogBytes+tagIndexBytes) <= int64(s.wholeLimit())/3 {
+		return
+	}
+	s.logger.Warn("the limit has no room for the ids that the application has listed, so it will be asked what it has")
+	shut := inbox.Mark{Cursor: max(s.mark.Cursor, shutCursor)}
+	s.writeMark(markRecord{Mark: shut, listedFrom: shut.Cursor})
+	s.writeClear()
+	s.rollBacks++ // a resume that is under way has lost part of its list
+	s.restless = true
 }
 
 // gaveUp reports whether a message of history is gone for good, and so needs no exclusion.

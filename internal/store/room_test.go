@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -200,5 +201,33 @@ func TestFolderThatStartsWithinItsLimitStaysWithinIt(t *testing.T) {
 			t.Fatalf("after start %d the folder has %d bytes", start, s.usedBytes())
 		}
 		folder = folder.copied()
+	}
+}
+
+func TestListOfIDsThatOutgrowsALoweredLimitMakesWay(t *testing.T) {
+	t.Parallel()
+	const limit = 1 << 20
+	ids, old := make([]message.ID, 30_000), slices.DeleteFunc(course(1, 2000), isOwn)
+	for i := range ids {
+		le.PutUint64(ids[i][:], mix(uint64(i)))
+	}
+	for _, restarts := range []bool{false, true} {
+		folder := flooded()
+		p := newPhone(t, openLimited(t, folder, 20*limit, inline()))
+		p.endure(old, 20)
+		must(t, p.keeper.Resume(inbox.Receipt{1}, slices.Concat(ids, slices.Collect(maps.Keys(p.handed)))))
+		p.flush()
+		if p.store.maxBytes = limit; restarts {
+			must(t, p.store.Close())
+			p.start(openLimited(t, folder, limit, inline()))
+		}
+		upkeep(t, p.store, 3)
+		p.receipt = inbox.Receipt{} // which must not open the inbox either
+		all := slices.DeleteFunc(course(2, 300), isOwn)
+		p.endure(all, 5)
+		p.drain()
+		if checkHolds(t, p.store, slices.Concat(old[len(old)-200:], all)); p.store.Stats().Bytes > limit || p.resumes != 1 || !p.handed[all[0].ID] {
+			t.Errorf("after %d more resumes: %+v", p.resumes, p.store.Stats())
+		}
 	}
 }

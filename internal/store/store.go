@@ -191,6 +191,7 @@ func (s *Store) load() (err error) {
 	s.reviveAll()
 	s.loadOwnCopies()
 	s.takeBackOthers(strays)
+	s.dropOutsizeList()
 	s.excuseExcess()
 	s.started = true
 	if newIdentity && s.log.end() > logStart {
@@ -290,6 +291,7 @@ func (s *Store) Maintain() {
 	s.pollCheckpoint()
 	s.folder.rest(s.deadRounds)
 	s.reviewLimit()
+	s.dropOutsizeList()
 	s.resting, s.missedDue, s.unmarkDue = false, true, true
 	s.closeForThinning()
 	s.restless = s.restless || s.ownCopyDue()
