@@ -46,6 +46,7 @@ type room struct {
 	free        int64 // on the disk, as of the last review
 	mostClaimed int64 // bounds the reserve, and the growth
 	exhausted   bool  // the folder is over its limit, though its closed segments have nothing left to give up
+	lent        bool  // half of the claim was let go, and has not shown as free space, so another program may take the rest too
 	cramped     bool  // the disk has no room to begin a new segment safely
 	full        bool  // something was refused for lack of room, and status has had none since
 	refusing    bool  // and that was no passing shortage
@@ -61,6 +62,11 @@ func diskError(err error) error {
 // usedBytes is the size of the folder, without the space that is claimed ahead, and the segments that are spared.
 func (s *Store) usedBytes() int64 {
 	return s.log.closedBytes + s.log.end() - s.log.last().base() + s.bytesBesideLog()
+}
+
+// claimedBytes is what the folder is sure to have of the disk, beside the segments that are spared.
+func (s *Store) claimedBytes() int64 {
+	return s.usedBytes() - s.checkpointOverhead() + max(s.log.size-s.log.end(), 0)
 }
 
 func (s *Store) bytesBesideLog() int64 {
@@ -95,12 +101,13 @@ func (s *Store) isDisks(limit retention.Limit) bool {
 func (s *Store) reviewLimit() {
 	s.reviewSnapshot()
 	used := s.usedBytes()
-	limit, free := s.limitNow(used+max(s.log.size-s.log.end(), 0), s.log.sparedBytes)
+	limit, free := s.limitNow(s.claimedBytes(), s.log.sparedBytes)
 	s.limit, s.free, s.mostClaimed = limit, free, math.MaxInt64
 	if used > int64(limit) { // what room there is must go to thinning
 		s.mostClaimed = max((free+s.log.size-s.log.end())/8, 2*maxRecordBytes)
 	}
 	s.exhausted = s.exhausted && used > int64(limit)
+	s.lent = s.lent && free < sectorBytes
 	s.cramped = free < 2*s.reserve()
 	s.lenient = max(s.limit, min(s.lenient, s.limitFor(used)))
 }

@@ -270,3 +270,18 @@ func TestSOSAloneAfterSomeStatusLeaveALot(t *testing.T) {
 		t.Errorf("it holds %.3f of the old SOS", share)
 	}
 }
+
+func TestFolderIsThinnedOnADiskWithNoFreeByte(t *testing.T) {
+	t.Parallel()
+	for count, maxBytes := range map[int]int64{3000: 0, 20_000: 30e6, 45_000: 0} {
+		all, folder := flood(count+2000, 200, 1000), flooded()
+		folder.capacity, folder.tellsFree = 1e9, true
+		p := newPhone(t, openLimited(t, folder, maxBytes, inline()))
+		p.endure(all[:count], 200)
+		folder.capacity = folder.used()
+		upkeep(t, p.store, 20)
+		if refused := p.endure(all[count:], 20); refused > 0 {
+			t.Errorf("after %d messages it refuses %d: %+v", count, refused, p.store.Stats())
+		}
+	}
+}

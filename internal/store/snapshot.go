@@ -6,11 +6,11 @@ package store
 // reviewSnapshot finds those segments. It finds none if their index would leave new messages next to no room, since only
 // thinning them frees that.
 func (s *Store) reviewSnapshot() {
-	before, ahead := s.log.sparedBytes, max(s.log.size-s.log.end(), 0)
-	used := s.usedBytes() + before
+	before := s.log.sparedBytes
+	used, claimed := s.usedBytes()+before, s.claimedBytes()+before
 	var shared map[*segment]bool
 	// No node replaces the file of the format, so that says whether there is a snapshot.
-	if limit, _ := s.limitNow(used+ahead, 0); s.isDisks(limit) && used > limit.Target()-2*limit.SegmentBytes() && s.folder.Shared(formatName) {
+	if limit, _ := s.limitNow(claimed, 0); s.isDisks(limit) && used > limit.Target()-2*limit.SegmentBytes() && s.folder.Shared(formatName) {
 		var spared int64
 		shared = map[*segment]bool{}
 		for _, g := range s.log.closed() {
@@ -18,7 +18,7 @@ func (s *Store) reviewSnapshot() {
 				spared += g.size()
 			}
 		}
-		if rest, _ := s.limitNow(used-spared+ahead, spared); rest.Target()-s.bytesBesideLog() < int64(rest)/16 {
+		if rest, _ := s.limitNow(claimed-spared, spared); rest.Target()-s.bytesBesideLog() < int64(rest)/16 {
 			shared = nil
 		}
 	}

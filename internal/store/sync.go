@@ -87,6 +87,9 @@ func (s *Store) closeForThinning() {
 		s.restless = true
 	case s.mustRoll(): // part of a claim that was made for a higher limit may come back as free space
 		s.log.shrink(s.log.end() + max(s.reserveBytes/2, s.reserve()+s.growth()))
+	case s.free < sectorBytes && s.next == nil && !s.lent: // thinning needs some room to begin in
+		s.log.shrink(s.log.end() + (s.log.size-s.log.end())/2)
+		s.lent = true
 	}
 }
 

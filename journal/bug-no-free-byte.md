@@ -1,0 +1,11 @@
+# A node never thinned on a disk with no free byte
+
+**Found by** a model tester, as a lead. On the fake disk the node then refused every message for good.
+
+**Cause.** Thinning begins with a draft, and had no room for one. A small folder did not even try: its limit counted the room kept for checkpoints as disk that it had, so it seemed to be under its target.
+
+**Fix.** With nothing free, the log lets half of its claim go. It does so once, in case another program takes that too. The limit leaves out the room for checkpoints.
+
+**Test.** `TestFolderIsThinnedOnADiskWithNoFreeByte`.
+
+**Cost.** If another program does take it, SOS have half as much room. A limit that the disk sets is lower by that room: about 2 MB, or 1% of a large folder.
