@@ -1,6 +1,6 @@
 # A node never thinned on a disk with no free byte
 
-**Found by** a model tester, as a lead. On the fake disk the node then refused every message for good.
+**Found by** a model tester, as a lead. On the fake disk the node then refused every message for good. Two real nodes of `e3c66b8` on a full tmpfs did recover, so it has not been shown on a real disk.
 
 **Cause.** Thinning begins with a draft, and had no room for one. A small folder did not even try: its limit counted the room kept for checkpoints as disk that it had, so it seemed to be under its target.
 

@@ -6,6 +6,8 @@
 
 **Fix.** A folder that is short of room lets go of a list that takes over a third of its limit, and shuts the inbox in the same group. The application then resumes with what fits.
 
+**What went wrong on the way.** Each rebuild of the index put the old list in before it met the clear, so the file never shrank, and it was rebuilt 28 times while history went. A rebuild now skips what it knows to be cleared.
+
 **Wrong guess.** Dropping the ids of messages that are given up is not enough, since a listed message may never arrive.
 
 **Test.** `TestListOfIDsThatOutgrowsALoweredLimitMakesWay`. **Cost.** One more resume, also if the limit falls only for a while.

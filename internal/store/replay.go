@@ -19,6 +19,7 @@ type replay struct {
 	to       int64
 	crashed  bool  // the log may end in a torn group
 	last     int64 // the end of the last record
+	undoneTo int64 // a clear is known to follow the exclusions before this, which would only swell the index's file
 	nextSeal int64 // after the latest hole
 	torn     int64 // the first hole of the present group, if that is torn
 	open     []openHole
@@ -57,7 +58,11 @@ func (p *replay) visit(r record) bool {
 	case r.kind == kindExclude:
 		p.log.segments[p.log.number(r.From)].listing = true // which a summary of an earlier release does not say
 		tags := parseWords(r.payload)
-		p.addExcluded(tags, r.span)
+		if r.From < p.undoneTo {
+			p.excluded += uint64(len(tags))
+		} else {
+			p.addExcluded(tags, r.span)
+		}
 		for _, tag := range tags {
 			delete(p.inferred, tag)
 		}
@@ -158,12 +163,13 @@ func (s *Store) forgetReceipts() {
 
 // replayFrom replays the log after a checkpoint, or all of it if that is nil or its index fails.
 func (s *Store) replayFrom(c *checkpoint, crashed bool) *replay {
+	undoneTo := s.clearedAt
 	for {
 		from := s.restore(c)
 		if from == logStart { // no checkpoint fits a memory that has lost keys
 			s.memory.Mend()
 		}
-		p := &replay{Store: s, to: s.log.end(), crashed: crashed, last: from, inferred: map[uint64]bool{}}
+		p := &replay{Store: s, to: s.log.end(), crashed: crashed, last: from, undoneTo: undoneTo, inferred: map[uint64]bool{}}
 		damage := attempt(func() { s.log.walk(span{from, p.to}, p.visit) })
 		if c = nil; damage != nil {
 			s.distrustIndex(damage)

@@ -213,21 +213,23 @@ func TestListOfIDsThatOutgrowsALoweredLimitMakesWay(t *testing.T) {
 	}
 	for _, restarts := range []bool{false, true} {
 		folder := flooded()
-		p := newPhone(t, openLimited(t, folder, 20*limit, inline()))
+		tune := inline()
+		tune.cachePages = 16
+		p := newPhone(t, openLimited(t, folder, 20*limit, tune))
 		p.endure(old, 20)
 		must(t, p.keeper.Resume(inbox.Receipt{1}, slices.Concat(ids, slices.Collect(maps.Keys(p.handed)))))
 		p.flush()
 		if p.store.maxBytes = limit; restarts {
 			must(t, p.store.Close())
-			p.start(openLimited(t, folder, limit, inline()))
+			p.start(openLimited(t, folder, limit, tune))
 		}
 		upkeep(t, p.store, 3)
 		p.receipt = inbox.Receipt{} // which must not open the inbox either
 		all := slices.DeleteFunc(course(2, 300), isOwn)
 		p.endure(all, 5)
 		p.drain()
-		if checkHolds(t, p.store, slices.Concat(old[len(old)-200:], all)); p.store.Stats().Bytes > limit || p.resumes != 1 || !p.handed[all[0].ID] {
-			t.Errorf("after %d more resumes: %+v", p.resumes, p.store.Stats())
+		if checkHolds(t, p.store, slices.Concat(old[len(old)-200:], all)); p.store.Stats().Bytes > limit || p.store.rebuilds > 1 || p.resumes != 1 || !p.handed[all[0].ID] {
+			t.Errorf("after %d more resumes and %d rebuilds: %+v", p.resumes, p.store.rebuilds, p.store.Stats())
 		}
 	}
 }

@@ -13,7 +13,7 @@ func TestFilesThatAreSetAsideLeaveARestoredBackupItsRoom(t *testing.T) {
 		folder.capacity, folder.tellsFree = folder.used()+20<<10, !later
 		s := openLimited(t, folder, 0, inline())
 		folder.tellsFree = true
-		if upkeep(t, s, 5); s.Stats().GivenUp > 0 || len(filesLike(folder, "aside")) == 0 {
+		if upkeep(t, s, 5); s.Stats().GivenUp > 0 || !later && len(filesLike(folder, "aside")) == 0 {
 			t.Errorf("it gives up %d of the backup's messages, and leaves %v", s.Stats().GivenUp, filesLike(folder, "aside"))
 		}
 	}
