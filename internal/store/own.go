@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -37,6 +38,10 @@ type ownCopies struct {
 	// unrestored is the part of each file that may have something which the log has lost.
 	unrestored      [len(ownNames)]span
 	unreadOwnRounds int // for which some of that could not be read
+
+	copiesPartial bool                 // the files have had no room for all
+	unsearched    span                 // of the log, for own messages that they lack
+	copiedBefore  map[message.Key]bool // that search began
 }
 
 // ownCopyRoom is how much the files may hold. That is a copy of everything, until the node's own messages need the room.
@@ -96,7 +101,7 @@ func (s *Store) beginOwnCopy(owed []record) func() {
 	var adding int64
 	for i, r := range slices.Backward(records) {
 		if adding > 0 && adding+entryBytes(r) > room {
-			records = records[i+1:]
+			records, s.copiesPartial = records[i+1:], true
 			break
 		}
 		adding += entryBytes(r)
@@ -104,7 +109,7 @@ func (s *Store) beginOwnCopy(owed []record) func() {
 	var dropped []string
 	dropOlder := func() {
 		if older := 1 - f.side(); f.bytes[older] > 0 && f.total()+adding > room && !s.ownCopyNeeded() {
-			f.bytes[older], dropped = 0, append(dropped, ownNames[older])
+			f.bytes[older], dropped, s.copiesPartial = 0, append(dropped, ownNames[older]), true
 		}
 	}
 	if dropOlder(); f.bytes[1-f.side()] == 0 && f.bytes[f.side()] > 0 && f.bytes[f.side()]+adding > room/2 {
@@ -156,7 +161,7 @@ func (s *Store) loadOwnCopies() {
 	if lacking += s.ownBytes; found.total() == 0 || len(copied) > 0 {
 		found.owed = s.findUncopied(copied, lacking, found.total() == 0 || found.total()+lacking <= s.ownCopyRoom())
 	}
-	s.copies, s.syncedCopies = found, found
+	s.copies, s.syncedCopies, s.copiesPartial = found, found, found.total()+lacking > s.ownCopyRoom()
 	_ = vfs.Unshare(s.folder, ownNames[found.side()])
 	for left := math.MaxInt; s.ownCopyDue() && len(s.copies.owed) < left; {
 		if left = len(s.copies.owed); s.syncNow() != nil {
@@ -171,30 +176,73 @@ func (s *Store) findUncopied(copied map[message.Key]bool, lacking int64, all boo
 	room, ahead := s.ownCopyRoom(), len(copied)
 	more := func() bool { return lacking > 0 && room > 0 && (all || ahead > 0) }
 	for end := s.log.synced; end > logStart && more(); {
-		var some []record
 		from := s.log.segments[s.log.number(end-1)].From
-		s.log.walk(span{from, end}, func(r record) bool {
-			if flags, _ := r.arrival(); r.kind == kindArrival && flags&flagOwn == 0 { // spares parsing most of the log
-				return true
-			}
-			if m := r.message(); m != nil && r.own(m, s.origin()) && s.placeOf(m.Key) == r.From {
-				r.payload = slices.Clone(r.payload)
-				some = append(some, r)
-			}
-			return true
-		})
+		some := s.ownIn(span{from, end})
 		for i := len(some) - 1; i >= 0 && more(); i-- {
-			m := some[i].message()
-			if room -= entryBytes(some[i]); copied[m.Key] {
+			if room -= some[i].entryBytes; copied[some[i].key] {
 				ahead--
 			} else if room >= 0 {
-				keys, lacking = append(keys, m.Key), lacking-retention.MessageBytes(m)
+				keys, lacking = append(keys, some[i].key), lacking-some[i].bytes
 			}
 		}
 		end = from
 	}
 	slices.Reverse(keys)
 	return keys
+}
+
+// ownRecord is one of the node's own messages, with what it takes in the log and in the files.
+type ownRecord struct {
+	key               message.Key
+	bytes, entryBytes int64
+}
+
+func (s *Store) ownIn(part span) (some []ownRecord) {
+	s.log.walk(part, func(r record) bool {
+		if flags, _ := r.arrival(); r.kind == kindArrival && flags&flagOwn == 0 { // spares parsing most of the log
+			return true
+		}
+		if m := r.message(); m != nil && r.own(m, s.origin()) && s.placeOf(m.Key) == r.From {
+			some = append(some, ownRecord{m.Key, retention.MessageBytes(m), entryBytes(r)})
+		}
+		return true
+	})
+	return some
+}
+
+// refillOwnCopies searches the next segment for what the files have dropped, once the limit has risen so that all fit again.
+func (s *Store) refillOwnCopies() {
+	s.log.hasty = true
+	defer func() { s.log.hasty = false }()
+	if s.copiesPartial {
+		if s.unsearched = (span{}); s.ownBytes > s.ownCopyRoom() || len(s.copies.owed) > 0 {
+			return
+		}
+		s.copiesPartial, s.unsearched, s.copiedBefore = false, span{logStart, s.log.synced}, map[message.Key]bool{}
+		for side, bytes := range s.syncedCopies.bytes {
+			s.readOwn(side, span{0, bytes}, func(_ record, m *message.Message) { s.copiedBefore[m.Key] = true })
+		}
+	}
+	for left := int64(ownStepBytes); left > 0 && s.unsearched.From < s.unsearched.To; {
+		g, part := s.log.part(s.unsearched)
+		failures := s.log.failures
+		some := s.ownIn(part)
+		if s.log.failures > failures && !slices.ContainsFunc(s.holes, part.overlaps) { // it reads again, or comes to count as damaged
+			return
+		}
+		var owed []message.Key
+		for _, r := range some {
+			if !s.copiedBefore[r.key] {
+				owed = append(owed, r.key)
+			}
+		}
+		// A failed sync must not take them off the list.
+		s.copies.owed, s.syncedCopies.owed = slices.Concat(s.copies.owed, owed), slices.Concat(s.syncedCopies.owed, owed)
+		s.unsearched.From, left = part.To, left-cmp.Or(g.bytes, part.To-part.From)
+	}
+	if s.unsearched.From >= s.unsearched.To {
+		s.copiedBefore = nil
+	}
 }
 
 // restoreAllOwn has the whole of the files read again, after the log has lost something.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -218,4 +219,26 @@ func TestCopyOfARunningNodeHasAllOfVeryManyOwnMessages(t *testing.T) {
 	delete(folder.names, vanished)
 	delete(folder.names, checkpointName) // which thinning would have outdated
 	checkHolds(t, openLimited(t, folder, limit, inline()), all)
+}
+
+func TestSecondCopiesAreMadeAgainOnceThereIsRoom(t *testing.T) {
+	all, folder := ownSOS(0, 2000), flooded()
+	folder.capacity, folder.tellsFree = 1e9, true
+	p := newPhone(t, openLimited(t, folder, 0, inline()))
+	p.endure(all[:1990], 10)
+	p.store.maxBytes = 1e6
+	if upkeep(t, p.store, 4); fileWith(folder, all[0], "own") != "" {
+		t.Fatal("the copies stayed")
+	}
+	p.endure(all[1990:1995], 1)
+	p.store.maxBytes = 0
+	p.store.Maintain()
+	p.endure(all[1995:], 1)
+	upkeep(t, p.store, 10)
+	copies := slices.Concat(folder.names[ownNames[0]].data, folder.names[ownNames[1]].data)
+	for i, m := range all {
+		if count := bytes.Count(copies, m.Raw); count != 1 {
+			t.Fatalf("message %d has %d second copies", i, count)
+		}
+	}
 }

@@ -1,0 +1,9 @@
+# A moment of full disk took the second copies until a restart
+
+**Found by** a model tester. One bad sector then cost five saved SOS.
+
+**Cause.** The files give way as the limit falls, and only a start worked out what they lacked.
+
+**Fix.** Once all fit again, upkeep searches the log for what they lack, 8 MiB a second, and the syncs add it.
+
+**Test.** `TestSecondCopiesAreMadeAgainOnceThereIsRoom`. **Cost.** That one reading of the log.
