@@ -92,9 +92,10 @@ func (l *logFile) put(g *segment, s span) error {
 	return l.try(func() error { return g.writeAt(b, s.From) })
 }
 
-// grow makes the last file longer, by as much as the disk allows.
-func (l *logFile) grow(size int64) error {
-	g, ahead := l.last().handle(), span{max(l.size, l.end()), size}
+// grow makes the last file longer, by as much as the disk allows. No sync has begun to write beyond a place, and a
+// hole that was left before the zeros might find no room later.
+func (l *logFile) grow(unwritten, size int64) error {
+	g, ahead := l.last().handle(), span{max(l.size, unwritten), size}
 	err := l.try(func() error { return g.zero(ahead) })
 	if errors.Is(err, errStalled) {
 		return err

@@ -134,7 +134,7 @@ func (s *Store) growth() int64 { return min(growBytes, s.limit.SegmentBytes()/4,
 // claim makes sure that the file has this much room after its last record. On a stalled disk the sync will tell.
 func (s *Store) claim(bytes int64) error {
 	if need := s.log.end() + bytes; need > s.log.size {
-		if err := s.log.grow(need + s.growth()); need > s.log.size && !errors.Is(err, errStalled) {
+		if err := s.log.grow(s.begun, need+s.growth()); need > s.log.size && !errors.Is(err, errStalled) {
 			return diskError(err)
 		}
 	}

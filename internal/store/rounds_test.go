@@ -285,3 +285,37 @@ func TestFolderIsThinnedOnADiskWithNoFreeByte(t *testing.T) {
 		}
 	}
 }
+
+// The disk fills between two looks at it, as a segment is to be closed.
+func TestSegmentThatIsClosedAsTheDiskFillsLeavesRoomForSOS(t *testing.T) {
+	folder := flooded()
+	folder.capacity, folder.tellsFree = 1e9, true
+	p := newPhone(t, openLimited(t, folder, 64e6, inline()))
+	all := flood(2000, 200, 900)
+	for ; !p.store.rollDue(); all = all[10:] {
+		p.endure(all[:10], 10)
+	}
+	p.receive(all[:10]...)
+	folder.capacity, folder.greedy = folder.used(), true
+	p.flush()
+	for _, sos := range ownSOS(0, 20) {
+		must(t, p.store.Append(sos))
+		must(t, p.store.syncNow())
+	}
+}
+
+// A quota does not show as free space. What the new segment gets must not lie beyond a stretch that its first group finds no room for.
+func TestNewSegmentIsClaimedFromItsStart(t *testing.T) {
+	folder := flooded()
+	p := newPhone(t, openLimited(t, folder, 64e6, inline()))
+	all := flood(2000, 200, 900)
+	for ; !p.store.rollDue(); all = all[10:] {
+		p.endure(all[:10], 10)
+	}
+	p.receive(all[:10]...)
+	sync := p.store.BeginSync()
+	if first := folder.names[p.store.log.last().name()].pending[0]; first.at != 0 {
+		t.Errorf("the claim begins at %d", first.at)
+	}
+	p.store.EndSync(sync())
+}

@@ -64,6 +64,7 @@ func (s *Store) scrub() {
 		s.leeway = s.limit.SegmentBytes() / 2
 	}
 	s.restoreOwn()
+	s.refillOwnCopies()
 	s.reviveSome()
 }
 

@@ -98,6 +98,9 @@ func (s *Store) closeForThinning() {
 func (s *Store) BeginSync() func() error {
 	owed := s.takeOwed() // first, since a look-up may write
 	group := span{s.log.synced, s.log.end()}
+	if group.From < group.To && s.rollDue() && !s.cramped && !s.log.stalled() { // the disk may have filled since the last look
+		s.reviewLimit()
+	}
 	rolled := group.From < group.To && s.rollDue()
 	if rolled && s.log.roll(s.firstClaim()) != nil && s.cramped { // the segment grows longer, and is split when it must be
 		s.free = 0
