@@ -9,3 +9,7 @@
 **Test.** `TestKeysNamedFromTheFutureDoNotMakeAFolderForgetThePresent`.
 
 **Cost.** Past that share such keys are listed again by each search. Still open: named keys with past times spread, keep `catching_up` true, and push out older real keys. A key has no signature.
+
+**No fix for `catching_up`.** A liar that names a key and leaves sends the very bytes of an honest full relay whose source is away, so a node must say the same after both. After the honest one it does lack a saved message,
+and to stop saying so would be a wrong answer. Proof would not help: a signature can be checked only with the body, which is what the relay gave up, and anyone can sign a message and withhold it.
+`unavailable` tells the application that only such keys are left. `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` is expected to fail.

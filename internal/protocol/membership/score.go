@@ -136,6 +136,8 @@ func (v *Views) worth(now time.Duration, s link.Slot) float64 {
 	switch {
 	case t.Loops(now).Has(s):
 		return loopWorth + beyond
+	case v.cfg.Node.Archive(s):
+		return math.Inf(1)
 	case !v.Hub(now) && v.taken != v.up: // a dial may yet fail, or make a loop, and so free a slot for nothing
 		return math.Inf(1)
 	case !v.Hub(now):

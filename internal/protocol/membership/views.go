@@ -31,6 +31,8 @@ type Node interface {
 	Fetching(s link.Slot) bool
 	// Client is the link that has sent the node for the most messages, or None.
 	Client() link.Slot
+	// Archive reports whether a link must stay so that others can search through the node, which has forgotten its keys.
+	Archive(s link.Slot) bool
 	// AliveAt is when the node sent the last frame that the neighbour has answered. A frame that comes in proves
 	// less, since it may have been on its way for seconds.
 	AliveAt(s link.Slot) time.Duration

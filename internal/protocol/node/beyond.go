@@ -82,11 +82,18 @@ func (n *Node) hiddenFrom(asker link.Slot) (below [2]uint64) {
 // hiding is the links that the node must search beyond: those that hide a time which it has a use for.
 func (n *Node) hiding() (links link.Set) {
 	for s := range n.views.Up().All() {
-		for kind, below := range n.links[s].standing.Hidden {
-			links.Put(s, links.Has(s) || below != 0 && below > n.outlook().Wanted(message.Kind(kind)).From)
-		}
+		links.Put(s, n.hides(s))
 	}
 	return links
+}
+
+func (n *Node) hides(s link.Slot) bool {
+	for kind, below := range n.links[s].standing.Hidden {
+		if below != 0 && below > n.outlook().Wanted(message.Kind(kind)).From {
+			return true
+		}
+	}
+	return false
 }
 
 // foundBeyond is at least how many keys the present tour has yet to list.
@@ -126,6 +133,7 @@ func (n *Node) nextRoute() {
 	}
 	if !t.broken {
 		n.toured |= t.links & n.views.Up()
+		n.untoured = n.untoured && n.toured == 0
 	}
 	n.unsure = n.unavailable() > 0 || t.early || t.broken && n.unsure
 	n.tour, n.tourAt, n.changed = nil, n.now+max(leastRest, restPerAirtime*n.airtime(t.bytes)), true

@@ -66,6 +66,9 @@ func (n *Node) keep(from link.Slot, m *message.Message, age time.Duration) (news
 			n.spill.spare[m.Key] = true
 		}
 	}
+	if late && outlook.Forgotten.Has(m.Key) {
+		n.noteBrought(from)
+	}
 	if !news {
 		n.puller.Arrived(n.now, from, m)
 	}

@@ -71,6 +71,7 @@ func (n *Node) linkSets() []*link.Set {
 	return []*link.Set{
 		&n.level, &n.working, &n.dropping, &n.silent, &n.unfinished, &n.caughtUp, &n.theyCaughtUp, &n.suspect,
 		&n.overrun, &n.searched, &n.lacking, &n.fetchingPeers, &n.toldFetching, &n.seeking, &n.declining, &n.toured, &n.answering, &n.unswept, &n.hurried,
+		&n.archive, &n.bringer,
 	}
 }
 
@@ -78,6 +79,9 @@ func (n *Node) linkSets() []*link.Set {
 func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 	n := (*Node)(w)
 	carriedSOS := n.links[s].carriedSOS
+	if n.hides(s) {
+		n.current, n.untoured = n.current && !n.unsure, !n.toured.Has(s)
+	}
 	n.links[s] = neighbour{}
 	n.current = n.current && !n.lacking.Has(s) && !n.puller.Behind(s)
 	for _, set := range n.linkSets() {

@@ -9,7 +9,7 @@ import (
 )
 
 // A turn at a hub ends once both phones have the same messages, and the next comes when either has a new one. But the node
-// may have more to do that takes a link: to hear that its own messages have passed, or to become current.
+// may have more to do that takes a link: to hear that its own messages have passed, to become current, or to search beyond the hub.
 
 // The first call for that comes after callRest, which then doubles so many times.
 const callRest, callDoublings = 2 * time.Second, 8
@@ -17,6 +17,7 @@ const callRest, callDoublings = 2 * time.Second, 8
 // looseEnds is what the node's links have left undone.
 type looseEnds struct {
 	unheard    bool // a link has ended, or the node has started, while some of its messages awaited word
+	untoured   bool // the last link to a forgetful phone ended before a search beyond it
 	callAt     time.Duration
 	turnsAsked int // that have not tied them up
 }
@@ -25,7 +26,7 @@ type looseEnds struct {
 func (n *Node) reviewLooseEnds() {
 	n.unheard = n.unheard && len(n.latestUnpassed(message.SOS, 1))+len(n.latestUnpassed(message.Status, 1)) > 0
 	switch {
-	case n.current && !n.unheard:
+	case n.current && !n.unheard && !n.untoured:
 		n.callAfresh()
 	case n.views.Up() != 0:
 		n.callAt = max(n.callAt, n.now+callRest)

@@ -1,0 +1,79 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/knownbug"
+	"floodlight.example/floodlight/internal/lab/scenario"
+	"floodlight.example/floodlight/internal/lab/sim"
+	"floodlight.example/floodlight/internal/message"
+)
+
+const boatAtHub, deskAtHub, lastComesAt = 1, 2, 200
+
+// forgetfulHub is a hub and its dependants, of which only a boat and a desk have room. One of those two comes long after
+// the boat has sent more than the others can remember.
+func forgetfulHub(seed int64, slots, dependants, last int) *scenario.Scenario {
+	s := crowd(1+dependants, lastComesAt+120)
+	s.Seed, s.Phones[0].Cap = seed, slots
+	for i := range s.Phones {
+		from := 1.0
+		if i == last {
+			from = lastComesAt
+		} else if i != boatAtHub && i != deskAtHub {
+			from, s.Phones[i].DiskMB = 110, 0.1
+		}
+		if i != 0 {
+			s.Contacts = append(s.Contacts, scenario.Contact{Span: scenario.Span{From: scenario.Seconds(from), To: scenario.Seconds(s.DurationS)}, A: 0, B: i})
+		}
+	}
+	pour(s, message.SOS, 100, 100, 10, 70, boatAtHub)
+	return s
+}
+
+// deskLacks counts the boat's SOS that the desk lacks in the end, and the seconds for which it has lacked some and said that it is current.
+func deskLacks(t *testing.T, s *scenario.Scenario) (lacks, wrongFor int) {
+	simulate(t, s, sim.Options{ObserveEvery: time.Second, Observe: func(view sim.View) {
+		if view.Now > lastComesAt*time.Second {
+			lacks = len(slices.DeleteFunc(view.Store(boatAtHub).KeysBelow(message.EndKey, len(s.Sends), nil), func(key message.Key) bool {
+				return key.Kind() == message.Status || view.Store(deskAtHub).Holds(key)
+			}))
+			if desk, now := view.Node(deskAtHub); lacks > 0 && !desk.Status(now).CatchingUp {
+				wrongFor++
+			}
+		}
+	}})
+	return lacks, wrongFor
+}
+
+func TestNewDeskBehindAForgetfulHubGetsWhatAnotherDependantHas(t *testing.T) {
+	onSeeds(t, func(t *testing.T, seed int64) {
+		if lacks, wrongFor := deskLacks(t, forgetfulHub(seed, 4, 16, deskAtHub)); lacks > 0 || wrongFor > 0 {
+			t.Errorf("it lacks %d, and has wrongly said that it is current for %d s", lacks, wrongFor)
+		}
+	})
+}
+
+func TestLateBoatsOldSOSCrossAForgetfulHub(t *testing.T) {
+	onSeeds(t, func(t *testing.T, seed int64) {
+		s := forgetfulHub(seed, 7, 16, boatAtHub)
+		pour(s, message.SOS, 100, 100, 5, 100, deskAtHub) // so that the desk knows of more
+		if lacks, _ := deskLacks(t, s); lacks > 0 {
+			t.Errorf("the desk lacks %d", lacks)
+		}
+	})
+}
+
+func TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon(t *testing.T) {
+	longRun(t)
+	worst := 0
+	for seed := range int64(3) {
+		s := forgetfulHub(seed+1, 4, 24, deskAtHub)
+		pour(s, message.Status, 100, 0.5, 120, s.DurationS, all(s)[3:]...)
+		_, wrongFor := deskLacks(t, s)
+		worst = max(worst, wrongFor)
+	}
+	knownbug.Shows(t, symptomIf(worst > 0, "it lacks the boat's SOS, and says for %d s that it is current", worst))
+}
