@@ -183,7 +183,7 @@ func (n *Node) awaitsSOS() bool {
 
 // fetchAgain has the links asked for a message that has made way in the spill.
 func (n *Node) fetchAgain(key message.Key) {
-	n.spill.refetched = true
+	n.refetched = true
 	n.spill.again.Add(key)
 	n.seek(n.views.Up(), wire.Range{Lo: key, Hi: key.Next()})
 }

@@ -68,6 +68,7 @@ func (n *Node) onErrand(s link.Slot, payload []byte) error {
 		case asked.Ways > 0 && n.holds(key):
 			held = append(held, key)
 		case asked.Ways > 0:
+			n.refetched = n.refetched || n.had(key)
 			n.addErrand(key, errand{askers: link.Only(s), ways: min(asked.Ways, mostWays)})
 		case !n.had(key):
 			n.addErrand(key, errand{order: true})

@@ -424,3 +424,22 @@ func TestErrandsThatNobodyCanAnswerCallEverFewerRoundsOfTurns(t *testing.T) {
 		t.Errorf("in two minutes it called %d rounds", rounds)
 	}
 }
+
+func TestRelayThatHasBeenGivenRoomSaysThatItIsShortOnceItFetchesAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, wifi)
+	r.limit(1e6)
+	all := r.history(4000)
+	r.pour(r.link(wire.Child), all)
+	r.limit(100e6)
+	r.crash()
+	town, newcomer := r.link(wire.Child, all...), r.link(0)
+	if r.run(2 * time.Second); town.standing.Flags&wire.Short != 0 {
+		t.Fatal("it is still full")
+	}
+	givenUp := all[slices.IndexFunc(all, func(m *message.Message) bool { return !r.disk.Holds(m.Key) })].Key
+	newcomer.say(wire.TypeErrand, wire.AppendErrand(nil, wire.Errand{Ways: 1, Keys: []message.Key{givenUp}}))
+	if r.run(2 * time.Second); !newcomer.disk.Has(givenUp) || town.standing.Flags&wire.Short == 0 {
+		t.Errorf("it has said %+v", town.standing)
+	}
+}

@@ -34,9 +34,8 @@ type spill struct {
 	again         keyset.List // those of relayed that are to be fetched: never had, or needed again by a neighbour
 	forgotten     retention.Forgotten
 
-	failed    bool          // the disk has taken nothing for so long that room may not come again
-	refetched bool          // it has had to ask for a message a second time
-	sosUntil  time.Duration // see awaitsSOS
+	failed   bool          // the disk has taken nothing for so long that room may not come again
+	sosUntil time.Duration // see awaitsSOS
 }
 
 // dueKey is a message that goes to the disk ahead of the backlog, until a time.

@@ -22,6 +22,7 @@ const (
 type standings struct {
 	declining link.Set // links that have offered more than the node has room for
 	doubting  bool
+	refetched bool          // it has had to ask for a message a second time, for which a neighbour must not ban it
 	stale     int           // messages in the latest run of stale ones
 	staleAt   time.Duration // of the last of those
 }
@@ -77,7 +78,7 @@ func (n *Node) tellStanding(s link.Slot) {
 	if n.declining.Has(s) {
 		now.Flags |= wire.Declining
 	}
-	if n.declining != 0 || n.spill != nil && n.spill.refetched || l.toldStanding.Flags&wire.Short != 0 || n.short() {
+	if n.declining != 0 || n.refetched || l.toldStanding.Flags&wire.Short != 0 || n.short() {
 		now.Flags, now.Hidden = now.Flags|wire.Short, n.hiddenFrom(s)
 	}
 	if now != l.toldStanding || n.untold.Has(s) {
