@@ -51,6 +51,23 @@ func TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes(t *testing.T) {
 	knownbug.Shows(t, symptomIf(!r.disk.Has(slow.Key), "it never comes, since it is not among the relay's latest arrivals"))
 }
 
+func TestRestoredFullNodeGetsItsOwnCallBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, wifi)
+	r.limit(1e6)
+	backup := r.disk.Backup()
+	must(t, r.send(message.SOS))
+	r.run(time.Second)
+	r.disk.Restore(backup)
+	r.crash()
+	r.made = 100 // the call is older than all that follows
+	r.link(wire.Child, append(r.saved[:1:1], r.history(20_000)...)...)
+	if r.run(3 * time.Minute); r.status().Received == 0 {
+		t.Fatal("it has not caught up")
+	}
+	knownbug.Shows(t, symptomIf(!r.disk.Holds(r.saved[0].Key), "it has done without its own call, which its neighbour has"))
+}
+
 func TestNeighbourCannotMakeAMessageSeemPassed(t *testing.T) {
 	r := newRig(t, wifi)
 	must(t, r.send(message.SOS))
