@@ -9,7 +9,9 @@ And a node whose disk catches up with its spill, or loses messages, is not curre
 To hold each turn until the answer would have slowed every busy hub.
 
 **What I got wrong.** The rest grew only when a tick saw the link up. With turns shorter than a tick, a node that got no word called twice a second.
+A node with no link also planned its dials at every tick, though it had nobody to call again. That changed the first dials of every world, and `overload` 3 was then 2 s late.
+Its course is the old one again, but so small a change shows that such worlds have little to spare.
 
 **Tests.** `node/turns_test.go`.
 
-**Cost.** At a quiet hub, a message may take its sender one more turn. One that never passes takes eight in ten minutes. A new link carries up to 512 more keys.
+**Cost.** At a quiet hub, a message may take its sender one more turn. One that never passes takes eight in ten minutes. Such a turn carries up to 512 more keys.

@@ -7,6 +7,8 @@ func (v *Views) CallAgain() (some bool) {
 		p := &v.passive[i]
 		some, p.level = some || p.level != level{}, level{}
 	}
-	v.Wake()
+	if some {
+		v.Wake()
+	}
 	return some
 }

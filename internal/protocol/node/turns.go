@@ -39,10 +39,13 @@ func (n *Node) reviewLooseEnds() {
 // callAfresh ends the long rests, since the node has a new reason to call.
 func (n *Node) callAfresh() { n.turnsAsked, n.callAt = 0, n.now+callRest }
 
-// askUnheard asks a new link about the latest of those messages at once. A turn can end before the first round.
+// askUnheard asks a new link about the latest of those messages at once, if the node has called for that. A turn can end before the first round.
 func (n *Node) askUnheard(s link.Slot) {
+	if n.turnsAsked == 0 {
+		return
+	}
 	for _, kind := range [...]message.Kind{message.SOS, message.Status} {
-		if keys := n.latestUnpassed(kind, wire.MaxKeys); n.unheard && len(keys) > 0 {
+		if keys := n.latestUnpassed(kind, wire.MaxKeys); len(keys) > 0 {
 			n.tellKeys(s, wire.FlowKeep, keys)
 		}
 	}
