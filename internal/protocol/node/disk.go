@@ -1,6 +1,8 @@
 package node
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/message"
@@ -62,8 +64,11 @@ func (n *Node) keep(from link.Slot, m *message.Message, age time.Duration) (news
 	} else if n.noteFetched(m, late); late && n.yields() || !n.write(m, late) {
 		if n.spillOver(m); age < wire.FreshFor {
 			n.spill.due = append(n.spill.due, dueKey{m.Key, late, n.now + wire.FreshFor})
-		} else if !e.order && !owed && knows(n.cfg.Store, m.Key) {
+		} else if !owed && knows(n.cfg.Store, m.Key) {
 			n.spill.spare[m.Key] = true
+		}
+		if e.order || n.spill.orders[m.Key] {
+			n.spill.noteOrder(m.Key)
 		}
 	}
 	if late && outlook.Forgotten.Has(m.Key) {
@@ -120,7 +125,7 @@ func (n *Node) longestQueue() (waiting int) {
 
 func (n *Node) spillOver(m *message.Message) {
 	if n.spill == nil {
-		n.spill = &spill{messages: map[message.Key]*message.Message{}, spare: map[message.Key]bool{}}
+		n.spill = &spill{messages: map[message.Key]*message.Message{}, spare: map[message.Key]bool{}, orders: map[message.Key]bool{}}
 	}
 	n.spill.add(m, knows(n.cfg.Store, m.Key))
 }
@@ -141,6 +146,11 @@ func (n *Node) endTrial(err error) {
 // endSpill lets the spill go once it is empty, and the disk has synced what it took from it.
 func (n *Node) endSpill() {
 	if n.spill != nil && len(n.spill.messages) == 0 && len(n.onTrial) == 0 && !n.syncFailed {
+		for _, key := range slices.SortedFunc(maps.Keys(n.spill.orders), message.Key.Compare) {
+			if !n.cfg.Store.Has(key) { // it has made way, and no neighbour names it twice
+				n.addErrand(key, errand{order: true})
+			}
+		}
 		n.spill = nil
 		n.searchForLosses()
 	}

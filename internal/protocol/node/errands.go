@@ -70,6 +70,8 @@ func (n *Node) onErrand(s link.Slot, payload []byte) error {
 		case asked.Ways > 0:
 			n.refetched = n.refetched || n.had(key)
 			n.addErrand(key, errand{askers: link.Only(s), ways: min(asked.Ways, mostWays)})
+		case n.spill.has(key):
+			n.spill.noteOrder(key)
 		case !n.had(key):
 			n.addErrand(key, errand{order: true})
 			n.puller.Offer(n.now, s, key, gossip.FoundFresh)

@@ -28,6 +28,7 @@ type spill struct {
 	arrivals [2]fifo.Queue[message.Key] // by kind
 	due      []dueKey                   // those of them that came in time for their deadline
 	spare    map[message.Key]bool       // those that the store has noted as missed, and can go on doing without
+	orders   map[message.Key]bool       // of all that it has taken, those that a neighbour has named as standing orders
 	// keys is of those messages, and of all that have made way, but for any that the store knows of.
 	// It is in two parts, since a list is quick to change only if it is short.
 	keys, relayed keyset.List
@@ -71,6 +72,12 @@ func (s *spill) add(m *message.Message, counted bool) {
 	}
 	s.messages[m.Key] = m
 	s.arrivals[m.Kind()].Push(m.Key)
+}
+
+// noteOrder takes word that a message is one which the disk is to have in the end, whatever its age.
+func (s *spill) noteOrder(key message.Key) {
+	delete(s.spare, key)
+	s.orders[key] = true
 }
 
 // makeWay lets the oldest status go, as long as that leaves it half of the room to be relayed in.
