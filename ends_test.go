@@ -44,6 +44,37 @@ func TestFullPhoneKeepsTheEndOfEachCallThatItKeeps(t *testing.T) {
 	})
 }
 
+// A call whose first message has gone stands by any update that is left.
+func TestFullDeskKeepsTheLatestUpdateOfEachCallThatItShows(t *testing.T) {
+	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
+		town := must(mesh.Add("town"))
+		must(mesh.Add("desk", limited(1e6), withCalls(nil)))
+		mesh.Connect("town", "desk")
+		time.Sleep(10 * time.Second)
+		ids, latest := burst(t, town, floodlight.KindSOS, 200, 100), map[floodlight.ID]floodlight.ID{}
+		for seq, news := range []string{"Rising", "On the roof"} {
+			for _, id := range ids {
+				body := calls.Body{Text: news, Act: calls.Update, Call: id, Seq: int64(1 + seq)}
+				latest[id] = must(town.Send(t.Context(), floodlight.KindSOS, body.Encode(), ""))
+			}
+		}
+		burst(t, town, floodlight.KindSOS, 600, 2000)
+		desk, shown := must(mesh.Restart("desk")), 0
+		wantError(t, calls.NewIndex(desk, calls.Options{}).ReadAll(t.Context(), func(v *calls.View) {
+			for _, id := range ids {
+				if call, held := v.Call(id, 0); held {
+					if shown++; call.Seen != latest[id] {
+						t.Errorf("its close of %v would not count in the town", id)
+					}
+				}
+			}
+		}), nil)
+		if shown == 0 || shown == len(ids) {
+			t.Errorf("it shows %d of %d calls", shown, len(ids))
+		}
+	})
+}
+
 // Keeping them all would have the phone rewrite them for ever.
 func TestFloodOfWordsOnOneCallLeavesRoomForOthers(t *testing.T) {
 	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {

@@ -22,3 +22,4 @@ A model tester then showed that a restart made the original forget that it had h
 **Cost.** After a restore to another place, a script's "resolved" on a call that the backup lacked is a claim. It can still cancel.
 
 **Left.** An original that was off while its copy called holds and hears just what a folder restored in its place does, so no rule tells them apart (`TestKnownBugOriginalThatWasOffSpeaksForItsCopy`).
+Only the copy could tell it, by marking the calls that it makes. A mark in the body would make a retry another message, and a second key for its calls would change the sender of every folder that has only moved. Neither was built.

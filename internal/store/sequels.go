@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"crypto/ed25519"
+	"slices"
 
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/retention"
@@ -15,30 +16,18 @@ func (s *Store) spareSequels(r *round, then func()) {
 		then()
 		return
 	}
-	type sequel struct {
-		about  message.ID
-		origin [ed25519.PublicKeySize]byte
-		at     int64
-	}
 	var leaving []sequel
 	s.aside(func() error {
+		gone := map[message.ID]bool{}
 		for _, t := range r.stretches {
 			if t.Level > retention.LastSequelLevel {
 				continue
 			}
-			old, err := s.log.apart(t.old...)
+			sequels, err := s.leavingSequels(t, gone)
 			if err != nil {
 				return err
 			}
-			old.walk(t.made.span, func(r record) bool {
-				if m := r.message(); m != nil && r.inHistory() && !t.keeps(r, m) {
-					if id := s.judge.About(m.Body()); id != (message.ID{}) {
-						leaving = append(leaving, sequel{id, [ed25519.PublicKeySize]byte(m.Origin()), r.From})
-					}
-				}
-				return true
-			})
-			_ = old.close()
+			leaving = append(leaving, sequels...)
 		}
 		return nil
 	}, func() {
@@ -51,4 +40,51 @@ func (s *Store) spareSequels(r *round, then func()) {
 			}
 		}, then)
 	})
+}
+
+type sequel struct {
+	about  message.ID
+	origin [ed25519.PublicKeySize]byte
+	at     int64
+}
+
+// leavingSequels lists those that a stretch would give up, but for any whose message goes with it or with an earlier
+// stretch of the round: such a one would outlast the later words. It adds to gone what is sure to go if a later stretch does.
+func (s *Store) leavingSequels(t *thinning, gone map[message.ID]bool) (leaving []sequel, err error) {
+	old, err := s.log.apart(t.old...)
+	if err != nil {
+		return nil, err
+	}
+	var firsts []message.ID
+	var keptBytes, allBytes int64
+	old.walk(t.made.span, func(r record) bool {
+		allBytes += r.To - r.From
+		if m := r.message(); m == nil || !r.inHistory() || t.keeps(r, m) {
+			keptBytes += r.To - r.From
+		} else if id := s.judge.About(m.Body()); id != (message.ID{}) {
+			leaving = append(leaving, sequel{id, [ed25519.PublicKeySize]byte(m.Origin()), r.From})
+		} else {
+			firsts = append(firsts, m.ID)
+		}
+		return true
+	})
+	_ = old.close()
+	if keptBytes < allBytes/2 || !slices.ContainsFunc(t.old, (*segment).whole) { // see leaveWhole
+		for _, id := range firsts {
+			gone[id] = true
+		}
+	}
+	return slices.DeleteFunc(leaving, func(m sequel) bool { return gone[m.about] }), nil
+}
+
+// drawnBy is the key by which a message draws its lot. A sequel draws that of the message which it is about, so that no
+// word on a call stays while a later one goes, even if the store lacks the call itself.
+func drawnBy(judge Orders, m *message.Message) message.Key {
+	key := m.Key
+	if judge != nil {
+		if id := judge.About(m.Body()); id != (message.ID{}) {
+			key.Tag = id.Tag()
+		}
+	}
+	return key
 }

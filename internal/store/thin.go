@@ -52,6 +52,7 @@ type thinning struct {
 	old        []*segment
 	made       *segment
 	lot        retention.Lot
+	judge      Orders // or nil
 	origin     origins
 	spared     map[int64]bool // the places of the orders and the sequels that stay
 	synced     state          // as the disk has it
@@ -136,7 +137,7 @@ func (s *Store) makeRoom() bool {
 	for _, order := range s.limit.Plan(segments, wanted, mostStretches) {
 		old := slices.Clone(s.log.segments[order.First:order.End])
 		t := &thinning{
-			Thinning: order, old: old, lot: retention.Lot(mix(uint64(s.log.salt))), origin: s.origin(), spared: places,
+			Thinning: order, old: old, lot: retention.Lot(mix(uint64(s.log.salt))), judge: s.judge, origin: s.origin(), spared: places,
 			synced: s.syncedState, markAt: place(s.mark.Cursor),
 			made: &segment{span: span{old[0].From, old[len(old)-1].To}, level: order.Level},
 		}
@@ -300,7 +301,7 @@ func (s *Store) leaveWhole(t *thinning) bool {
 }
 
 func (t *thinning) keeps(r record, m *message.Message) bool {
-	return r.own(m, t.origin) || t.spared[r.From] || t.lot.Keeps(t.Level, m.Key) || t.tooNew(r, m)
+	return r.own(m, t.origin) || t.spared[r.From] || t.lot.Keeps(t.Level, drawnBy(t.judge, m)) || t.tooNew(r, m)
 }
 
 // mostlyAfter reports whether segments that are dated after a time have most of the bytes of some.
