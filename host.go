@@ -125,8 +125,8 @@ func (n *Node) beside(work func()) error {
 	return nil
 }
 
-// readPatience is how long a call waits for a disk that has only just begun to fail or hang.
-const readPatience = 5 * time.Second
+// readPatience is the longest that a call waits for a disk which is slow, and keeps giving it a little more.
+const readPatience = 25 * time.Second
 
 // patiently repeats a request that the disk has cut short, and waits without the lock.
 func (n *Node) patiently(ctx context.Context, request func() error) error {

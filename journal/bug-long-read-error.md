@@ -6,12 +6,14 @@
 
 **Cause.** A reader had no way to say "not now", so after 5 s under the lock it took zeros for a hole.
 
-**Fix.** A reader stops at a hole that overlaps a failed read, and `Try` reports it. The library waits up to 5 s beside the lock and then fails with `ErrUnreadable`; `Follow` and `Take` go on waiting.
-A searcher is told that the node has no body for such a message, so it counts it as unavailable and asks again. One place is tried again each second, and after 60 failures it is written off as before.
+**Fix.** A reader stops at a hole that overlaps a failed read, and `Try` reports it. The library waits beside the lock until that is 5 s old, and then fails with `ErrUnreadable`; `Follow` and `Take` go on waiting.
+A message that was asked for waits, and after 5 s the neighbour is told that the node has no body, and counts it as unavailable. One place is tried again each second, and after 60 failures it is written off as before.
 The index and the memory cannot say "not now". So a rebuild and the memory's files wait for the whole minute: before, 5 s of failure emptied a full folder's memory for good.
 
 **Tests.** `TestReadsThatFailForLongAreNoDamage`, `TestNoReaderPassesOverAFailedRead`, `TestDeadSectorsHoldReadersUpOnlyOnce`, `TestInboxWaitsForWhatItCannotRead`,
 `TestMessageThatCannotBeReadIsKeptButNotOffered`, `TestArrivalsGoOnFromWhatTheyCouldNotRead` and `TestFailureOfEveryReadCostsOnlyTime`.
+
+**What went wrong on the way.** [Several callers took "not now" for "absent"](bug-unread-taken-for-absent.md).
 
 **Not taken.** Never writing off while the whole disk fails: the page cache answers for a disk that is gone, so no read tells that from a dead sector.
 A short batch up to the failure: programs take a short batch for the last.

@@ -8,9 +8,16 @@ import (
 	"floodlight.example/floodlight/internal/store/keytree"
 )
 
-// known reports whether a stretch lies in a hole that needs no further report.
+// known reports whether a stretch lies in holes that need no further report.
 func (s *state) known(stretch span) bool {
-	return slices.ContainsFunc(s.holes, func(h span) bool { return h.covers(stretch) })
+	for !slices.ContainsFunc(s.holes, func(h span) bool { return h.covers(stretch) }) {
+		first := slices.IndexFunc(s.holes, func(h span) bool { return h.locate(stretch.From) == 0 })
+		if first < 0 {
+			return false
+		}
+		stretch.From = s.holes[first].To
+	}
+	return true
 }
 
 // found deals with a hole that begins where a record should.

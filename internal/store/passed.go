@@ -126,7 +126,9 @@ func (s *Store) Passed(key message.Key) bool {
 	if at == 0 || at >= s.log.synced {
 		return false
 	}
-	r, ok, pending := s.recordOf(at)
+	var r record
+	var ok, pending bool
+	_ = s.Try(func() { r, ok, pending = s.recordOf(at) })
 	if !ok || r.message() == nil {
 		return pending && s.syncedState.passing[key.Kind()].covers(at)
 	}

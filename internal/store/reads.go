@@ -11,6 +11,8 @@ import (
 const (
 	// mostLateReads is more than one call makes, so that a caller which keeps coming back to a slow disk gets its answer.
 	mostLateReads = 32
+	// mostHungReads may be under way at once, so that one bad sector does not keep readers from the rest.
+	mostHungReads = 8
 	// lateRounds of upkeep with no late read end the use of them all.
 	lateRounds = 3
 	// futileBytes that could not be read from one file show that the rest of it is not worth trying just now.
@@ -19,16 +21,18 @@ const (
 
 // reading is how a log's files are read, and what became of that.
 type reading struct {
-	// hopeless, if set, reports whether a file may be left unread once much of it has failed.
-	hopeless func(*segment) bool
+	trial     *Store // whose Try is under way
+	unsampled bool   // some segment, at the last attempt
+	replaying bool   // so the reader cannot come back after all
 
 	failures int       // counts the sectors that could not be read
+	stalls   int       // and the reads that were too slow
 	readErr  error     // of the latest
 	unreadTo int64     // the end of the last in the last segment
 	failed   []failure // since the present reader began
 
-	late     []*lateRead // the last may be under way, and there is no other until it has ended
-	lateRest int         // rounds
+	late     []*lateRead
+	lateRest int // rounds
 }
 
 // failure is a stretch of a segment's file that could not be read.
@@ -77,10 +81,16 @@ func (l *logFile) fetch(g *segment, b []byte, at int64) []failure {
 		clear(b)
 		return []failure{{span: wanted, err: err}}
 	}
-	if last := len(l.failed) - 1; l.hopeless != nil && last >= 0 {
-		if f := l.failed[last]; f.in == g && f.To-f.From >= futileBytes && l.hopeless(g) {
+	if last := len(l.failed) - 1; l.trial != nil && last >= 0 {
+		if f := l.failed[last]; f.in == g && f.To-f.From >= futileBytes && l.trial.skippable(g) {
 			return fail(f.err)
 		}
+	}
+	if hole := l.lostIn(g, wanted); hole.From < hole.To {
+		clear(b[hole.From-at : hole.To-at])
+		return append(l.fetch(g, b[:hole.From-at], at), l.fetch(g, b[hole.To-at:], hole.To)...)
+	} else if len(b) == 0 {
+		return nil
 	}
 	file, err := l.open(g)
 	if err != nil {
@@ -89,7 +99,7 @@ func (l *logFile) fetch(g *segment, b []byte, at int64) []failure {
 	if patient, ok := file.(patientFile); ok && l.hasty {
 		file = patient.File
 	}
-	if !l.hasty || l.wait == 0 {
+	if !l.hasty || l.replaying || l.wait == 0 {
 		return readSectors(file, b, at)
 	}
 	if cached, ok := file.(interface{ ReadCached([]byte, int64) bool }); ok && cached.ReadCached(b, at) {
@@ -97,40 +107,90 @@ func (l *logFile) fetch(g *segment, b []byte, at int64) []failure {
 	}
 	r := l.readAside(g, file, wanted)
 	if r == nil {
+		l.stalls++
 		return fail(errStalled)
 	}
 	copy(b, r.bytes[at-r.From:])
-	return r.failed
+	return slices.DeleteFunc(slices.Clone(r.failed), func(f failure) bool { return !f.overlaps(wanted) })
+}
+
+// lostIn returns the part of a stretch of a file that is in some known hole of a sector or more. A dead sector can take long
+// to fail, so a Try does not read it.
+func (l *logFile) lostIn(g *segment, in span) span {
+	if l.trial != nil && g.whole() {
+		for _, h := range l.trial.holes {
+			if h = (span{h.From - g.base(), h.To - g.base()}); h.To-h.From >= sectorBytes && h.overlaps(in) {
+				return span{max(h.From, in.From), min(h.To, in.To)}
+			}
+		}
+	}
+	return span{}
 }
 
 // readAside returns a read that has all of a stretch, or nil if the disk is too slow.
 func (l *logFile) readAside(g *segment, file vfs.File, wanted span) *lateRead {
+	hung, wait := 0, l.wait
 	for _, r := range l.late {
-		if !r.ended() {
-			return nil
-		} else if r.in == g && r.covers(wanted) {
+		ended := r.ended()
+		switch {
+		case r.in == g && r.covers(wanted) && ended:
 			return r
+		case r.in == g && r.covers(wanted):
+			return nil
+		case !ended:
+			hung, wait = hung+1, l.wait/(2*mostHungReads)
 		}
+	}
+	if hung >= mostHungReads {
+		return nil
 	}
 	r := &lateRead{span: wanted, in: g, done: make(chan struct{}), bytes: make([]byte, wanted.To-wanted.From)}
 	l.background(func() {
 		defer close(r.done)
 		r.failed = readSectors(file, r.bytes, r.From)
 	})
-	if endsWithin(r.done, l.wait) {
+	if endsWithin(r.done, wait) {
 		return r
 	}
-	l.late, l.lateRest = append(slices.Delete(l.late, 0, max(len(l.late)+1-mostLateReads, 0)), r), 0
+	if oldest := slices.IndexFunc(l.late, (*lateRead).ended); len(l.late) >= mostLateReads {
+		l.late = slices.Delete(l.late, oldest, oldest+1)
+	}
+	l.late, l.lateRest = append(l.late, r), 0
 	return nil
 }
 
 // restLateReads is called in each round of upkeep.
 func (l *logFile) restLateReads() {
-	if last := len(l.late) - 1; last >= 0 && l.late[last].ended() {
-		if l.lateRest++; l.lateRest > lateRounds {
-			l.late = nil
+	if l.hungRead() != nil {
+		return
+	}
+	if l.lateRest++; l.lateRest > lateRounds {
+		l.late = nil
+	}
+}
+
+// hungRead is the latest that is still under way, or nil.
+func (l *logFile) hungRead() *lateRead {
+	for _, r := range slices.Backward(l.late) {
+		if !r.ended() {
+			return r
 		}
 	}
+	return nil
+}
+
+// hastily runs some reads that wait only briefly, and returns why one of them failed.
+func (l *logFile) hastily(reads func()) error {
+	hasty, failures, stalls := l.hasty, l.failures, l.stalls
+	l.hasty = true
+	reads()
+	switch l.hasty = hasty; {
+	case l.stalls > stalls:
+		return errStalled
+	case l.failures > failures:
+		return l.readErr
+	}
+	return nil
 }
 
 // readSectors fills b with all that can be read, and with zeros.

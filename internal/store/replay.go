@@ -164,6 +164,8 @@ func (s *Store) forgetReceipts() {
 // replayFrom replays the log after a checkpoint, or all of it if that is nil or its index fails.
 func (s *Store) replayFrom(c *checkpoint, crashed bool) *replay {
 	undoneTo := s.clearedAt
+	s.log.replaying = true
+	defer func() { s.log.replaying = false }()
 	for {
 		from := s.restore(c)
 		if from == logStart { // no checkpoint fits a memory that has lost keys

@@ -297,13 +297,11 @@ func (l *logFile) roll(claim int64) error {
 
 // describe lists the segments that may be thinned, which are those with a synced seal after them.
 func (l *logFile) describe() []retention.Segment {
+	_ = l.sampleAll() // a chore waits for that; to all else an estimate will do
 	described := make([]retention.Segment, 0, len(l.segments))
 	for _, g := range l.closed() {
 		if g.To >= l.synced {
 			break
-		}
-		if g.whole() && !g.sampled {
-			l.sample(g)
 		}
 		described = append(described, retention.Segment{Level: g.level, Bytes: g.size(), Pinned: g.pinned, Stamps: g.stamps, Late: g.late, AllLate: g.allLate, Since: l.synced - g.To})
 		if g.spared {
@@ -313,18 +311,38 @@ func (l *logFile) describe() []retention.Segment {
 	return described
 }
 
+// sampleAll returns why some segment that describe lists could not be sampled.
+func (l *logFile) sampleAll() (err error) {
+	for _, g := range l.closed() {
+		if g.whole() && !g.sampled && g.To < l.synced {
+			if failed := l.sample(g); err == nil || errors.Is(failed, errStalled) {
+				err = failed
+			}
+		}
+	}
+	if l.unsampled {
+		l.reach = nil
+	}
+	l.unsampled = err != nil
+	return err
+}
+
 // sample looks at the messages in the middle of a whole segment.
-func (l *logFile) sample(g *segment) {
+func (l *logFile) sample(g *segment) error {
 	from := max(g.From, (g.From+g.To-windowBytes)/2)
 	var sample retention.Sample
 	count, late := 0, 0
-	l.walk(span{from, min(from+windowBytes, g.To)}, func(r record) bool {
+	visit := func(r record) bool {
 		if m := r.message(); m != nil {
 			flags, arrived := r.arrival()
 			count, late, g.arrived = count+1, late+int(flags&flagLate), arrived
 			sample.Add(m.Key)
 		}
 		return true
-	})
+	}
+	if err := l.hastily(func() { l.walk(span{from, min(from+windowBytes, g.To)}, visit) }); err != nil && count == 0 {
+		return err
+	}
 	g.stamps, g.late, g.allLate, g.sampled = sample.Stamps(), 2*late > count, late == count, true
+	return nil
 }

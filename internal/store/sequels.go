@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 )
 
 // spareSequels has a round keep each message that a sender or a trusted key has sent about one which the store still holds.
+// That includes any that it cannot tell about just now.
 // Otherwise a call that stays by lot could lose its end, and ask for help again. journal/standing-orders.md has the options.
 func (s *Store) spareSequels(r *round, then func()) {
 	if s.judge == nil {
@@ -23,7 +25,7 @@ func (s *Store) spareSequels(r *round, then func()) {
 			if t.Level > retention.LastSequelLevel {
 				continue
 			}
-			sequels, err := s.leavingSequels(t, gone)
+			sequels, err := s.leavingSequels(t, gone, &r.unread)
 			if err != nil {
 				return err
 			}
@@ -34,7 +36,8 @@ func (s *Store) spareSequels(r *round, then func()) {
 		trusted := s.judge.Trusted()
 		s.inSteps(len(leaving), func(from, to int) {
 			for _, m := range leaving[from:to] {
-				if first := s.Find(m.about); first != nil && (bytes.Equal(first.Origin(), m.origin[:]) || trusted[m.origin] != "") {
+				var first *message.Message
+				if unread := s.Try(func() { first = s.Find(m.about) }); unread != nil || first != nil && (bytes.Equal(first.Origin(), m.origin[:]) || trusted[m.origin] != "") {
 					r.stretches[0].spared[m.at] = true // which all share
 				}
 			}
@@ -50,7 +53,7 @@ type sequel struct {
 
 // leavingSequels lists those that a stretch would give up, but for any whose message goes with it or with an earlier
 // stretch of the round: such a one would outlast the later words. It adds to gone what is sure to go if a later stretch does.
-func (s *Store) leavingSequels(t *thinning, gone map[message.ID]bool) (leaving []sequel, err error) {
+func (s *Store) leavingSequels(t *thinning, gone map[message.ID]bool, unread *error) (leaving []sequel, err error) {
 	old, err := s.log.apart(t.old...)
 	if err != nil {
 		return nil, err
@@ -68,6 +71,7 @@ func (s *Store) leavingSequels(t *thinning, gone map[message.ID]bool) (leaving [
 		}
 		return true
 	})
+	*unread = cmp.Or(*unread, old.readErr)
 	_ = old.close()
 	if keptBytes < allBytes/2 || !slices.ContainsFunc(t.old, (*segment).whole) { // see leaveWhole
 		for _, id := range firsts {

@@ -24,13 +24,24 @@ func (e endsOf) About(body []byte) (call message.ID) {
 }
 
 func TestCancelOfEitherKindStaysWithItsCall(t *testing.T) {
+	checkCancelsStay(t, func(*Store) bool { return false })
+}
+
+func TestCancelStaysWithACallThatCannotBeRead(t *testing.T) {
+	checkCancelsStay(t, func(s *Store) bool { return s.thinning && s.trying() })
+}
+
+func checkCancelsStay(t *testing.T, readFails func(*Store) bool) {
 	caller := []byte("caller")
 	first := []*message.Message{storetest.From(caller, storetest.Unsigned(1e6, message.SOS, floodStart, 20))}
 	for i := range uint64(6) {
 		first = append(first, storetest.From(caller, storetest.Unsigned(1e6+1+i, message.Kind(i%2), floodStart, endBytes)))
 	}
-	s, err := open(flooded(), Options{MaxBytes: 500 << 10, Orders: endsOf{bySize(orderBytes), first[0].ID}}, inline())
+	folder, tune := flooded(), inline()
+	tune.tailBytes = tiny.tailBytes
+	s, err := open(folder, Options{MaxBytes: 500 << 10, Orders: endsOf{bySize(orderBytes), first[0].ID}}, tune)
 	must(t, err)
+	folder.fault, folder.opensWork = func(string) bool { return readFails(s) }, true
 	chatter := slices.DeleteFunc(flood(2500, 200, 200), func(m *message.Message) bool { return m.Kind() == message.SOS })
 	if newPhone(t, s).endure(append(first, chatter...), 5); s.log.segments[0].whole() {
 		t.Fatal("nothing was thinned")

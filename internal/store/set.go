@@ -125,14 +125,16 @@ func (s *Store) Find(id message.ID) *message.Message {
 }
 
 // messageAt reads the message at a place that the index gave.
-func (s *Store) messageAt(at int64) *message.Message {
+func (s *Store) messageAt(at int64) (m *message.Message) {
 	if at == 0 {
 		return nil
 	}
-	if r, ok, _ := s.recordOf(at); ok {
-		return r.message()
-	}
-	return nil
+	_ = s.Try(func() { // a caller to whom it matters has a Try of its own
+		if r, ok, _ := s.recordOf(at); ok {
+			m = r.message()
+		}
+	})
+	return m
 }
 
 // clamp keeps a key from reaching the index's other maps.

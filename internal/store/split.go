@@ -12,12 +12,16 @@ import (
 // all of a segment and needs room for a copy. A long group makes such a segment, and so does a lower limit, or format version 1.
 func (s *Store) split(g *segment, bytes int64) bool {
 	made := &segment{span: span{To: g.To}}
-	s.log.walk(span{max(g.To-bytes, g.From+1), g.To}, func(r record) bool {
+	first := func(r record) bool {
 		if r.kind != kindHole {
 			made.From = r.From
 		}
 		return made.From == 0
-	})
+	}
+	if errors.Is(s.log.hastily(func() { s.log.walk(span{max(g.To-bytes, g.From+1), g.To}, first) }), errStalled) {
+		s.awaitHungRead()
+		return true
+	}
 	if made.From <= g.From {
 		return false
 	}

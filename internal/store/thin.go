@@ -40,6 +40,7 @@ var (
 //  3. take them out of the index;
 //  4. give the drafts their names, durably, since a resume relies on them at once, and then remove the old files.
 type round struct {
+	unread    error // why what is to stay may not all be known
 	stretches []*thinning
 	room      int64 // for the drafts
 	dropped   []dropped
@@ -161,15 +162,15 @@ func (s *Store) makeRoom() bool {
 		r.room = math.MaxInt64
 	}
 	s.thinning, s.marked, s.unmarkDue = true, true, false
-	s.findSuperseded(r)
+	if err := s.log.hastily(func() { s.findSuperseded(r) }); errors.Is(err, errStalled) { // other failures are those of the holes
+		r.unread = err
+	}
 	s.spareSequels(r, func() { s.draft(r) })
 	return true
 }
 
 // findSuperseded notes the old copies of messages that came again after damage, which go without being counted.
 func (s *Store) findSuperseded(r *round) {
-	s.log.hasty = true
-	defer func() { s.log.hasty = false }()
 	for _, t := range r.stretches {
 		t.superseded = map[int64]bool{}
 		for _, hole := range t.synced.holes {
@@ -186,7 +187,7 @@ func (s *Store) findSuperseded(r *round) {
 // draft takes step 1, for as many stretches as there is room for.
 func (s *Store) draft(r *round) {
 	senders, limit := s.senders, s.limit
-	var unread error
+	unread := r.unread
 	s.aside(func() error {
 		var syncs []func() error
 		var sent []retention.Sent

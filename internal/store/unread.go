@@ -31,14 +31,14 @@ type unread struct {
 func (s *Store) Try(reads func()) error {
 	if !s.trying() {
 		was := s.log.hasty
-		s.cutShort, s.log.hasty, s.log.hopeless = nil, true, s.skippable
-		defer func() { s.log.hasty, s.log.hopeless = was, nil }()
+		s.cutShort, s.log.hasty, s.log.trial = nil, true, s
+		defer func() { s.log.hasty, s.log.trial = was, nil }()
 	}
 	reads()
 	return s.cutShort
 }
 
-func (s *Store) trying() bool { return s.log.hopeless != nil }
+func (s *Store) trying() bool { return s.log.trial != nil }
 
 // JustUnreadable reports whether reads have been failing so briefly that it is worth waiting for them.
 func (s *Store) JustUnreadable() bool { return s.unreadRounds < briefRounds }
@@ -110,13 +110,10 @@ func (s *Store) readOn(rest span, visit func(record) bool) (at int64, stopped bo
 // recordOf reads the record at a place that the index gave. If there is none, it reports whether that may yet change.
 func (s *Store) recordOf(at int64) (r record, ok, pending bool) {
 	s.beginReading()
-	_ = s.Try(func() { // pending says so
-		if r, ok = s.log.recordAt(at, &s.buffer); ok {
-			return
-		}
-		if pending = s.stopsAt(span{at, at + maxRecordBytes}); pending {
-			return
-		}
+	if r, ok = s.log.recordAt(at, &s.buffer); ok {
+		return r, true, false
+	}
+	if pending = s.stopsAt(span{at, at + maxRecordBytes}); !pending {
 		hole, damaged := s.log.holeAround(at)
 		if !damaged { // a failed sync has put back the entry of a damaged record, and thinning has hidden that since
 			hole = span{at, at + 1}
@@ -124,7 +121,7 @@ func (s *Store) recordOf(at int64) (r record, ok, pending bool) {
 		if pending = s.stopsAt(hole); !pending {
 			s.drop(hole)
 		}
-	})
+	}
 	if pending {
 		if s.unreadSectors == nil {
 			s.unreadSectors = map[int64]bool{}
@@ -134,15 +131,17 @@ func (s *Store) recordOf(at int64) (r record, ok, pending bool) {
 	return r, ok, pending
 }
 
-// Serves implements inbox.Store. A failure that no round of upkeep has confirmed may be over by the time of the next request.
+// Serves implements inbox.Store.
 func (s *Store) Serves(key message.Key) bool {
 	at := s.placeOf(key)
-	return at != 0 && (s.unreadRounds == 0 || !s.unreadSectors[at/sectorBytes])
+	return at != 0 && (s.JustUnreadable() || !s.unreadSectors[at/sectorBytes])
 }
 
 // reviewUnread counts a round of the spell, or ends it.
 func (s *Store) reviewUnread() {
-	s.log.restLateReads()
+	if s.log.restLateReads(); s.log.unsampled {
+		s.log.reach = nil
+	}
 	switch {
 	case s.firstUnread == 0:
 	case s.writesOff():
@@ -172,10 +171,40 @@ func (s *Store) stillUnread() bool {
 	}) != nil
 }
 
+// awaitHungRead is a chore, for another that must have a read which is late.
+func (s *Store) awaitHungRead() {
+	hung := s.log.hungRead()
+	s.aside(func() error {
+		if hung != nil {
+			<-hung.done
+		}
+		return nil
+	}, func() {})
+}
+
+// awaitSamples is a chore that keeps thinning and forgetting from going by segments that could not be sampled.
+func (s *Store) awaitSamples() bool {
+	if !s.short() && s.memoryUse() <= 1 {
+		return false
+	}
+	err := s.log.sampleAll()
+	switch {
+	case errors.Is(err, errStalled):
+		s.awaitHungRead()
+	case err != nil && s.checkRead(err) != nil:
+		s.aside(func() error { return err }, nil)
+	case err != nil: // they are dead
+		for _, g := range s.log.closed() {
+			g.sampled = g.sampled || g.To < s.log.synced
+		}
+	}
+	return s.next != nil
+}
+
 // insistOnLog makes reads outlast a spell of failures, for a reader that cannot come back, until end is called.
 func (s *Store) insistOnLog() (end func()) {
-	hasty, hopeless := s.log.hasty, s.log.hopeless
-	s.log.hasty, s.log.hopeless = false, nil
+	hasty, trial := s.log.hasty, s.log.trial
+	s.log.hasty, s.log.trial = false, nil
 	names := map[string]bool{}
 	for _, g := range s.log.segments {
 		names[g.name()] = s.sound(g) && !s.writesOff()
@@ -183,6 +212,6 @@ func (s *Store) insistOnLog() (end func()) {
 	s.folder.outlast(names)
 	return func() {
 		s.folder.outlast(nil)
-		s.log.hasty, s.log.hopeless = hasty, hopeless
+		s.log.hasty, s.log.trial = hasty, trial
 	}
 }

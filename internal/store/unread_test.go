@@ -119,7 +119,10 @@ func TestDeadSectorsHoldReadersUpOnlyOnce(t *testing.T) {
 		}
 		for range 2 * deadCalm {
 			s.Maintain()
-			must(t, s.Try(func() { read(s, all) }))
+			failures := s.log.failures
+			if must(t, s.Try(func() { read(s, all) })); s.log.failures > failures {
+				t.Fatalf("%s: it reads the dead sector again, which may take long to fail", name)
+			}
 		}
 		if s.writesOff() {
 			t.Errorf("%s: the next brief failure would count as damage", name)
@@ -150,7 +153,10 @@ func TestMessageThatCannotBeReadIsKeptButNotOffered(t *testing.T) {
 	s, key := mustOpen(t, folder, o.on(folder, logName, tiny)), all[0].Key
 	o.left = 20 * time.Second
 	got := s.Get(key)
-	if s.Maintain(); got != nil || s.Serves(key) || !s.Holds(key) {
+	for range briefRounds {
+		s.Maintain()
+	}
+	if got != nil || s.Serves(key) || !s.Holds(key) {
 		t.Fatalf("it serves: %t, and holds: %t", s.Serves(key), s.Holds(key))
 	}
 	o.left = 0
@@ -254,7 +260,7 @@ func TestReaderThatComesBackToASlowDiskGetsAll(t *testing.T) {
 		folder.delay.Store(int64(3 * time.Second))
 		got := 0
 		for began := time.Now(); s.Try(func() { got = readers["history"](s, all) }) != nil; time.Sleep(time.Second) {
-			if s.Maintain(); time.Since(began) > time.Minute {
+			if s.Maintain(); time.Since(began) > time.Minute || !s.JustUnreadable() {
 				t.Fatal("it gets nowhere")
 			}
 		}
@@ -275,4 +281,32 @@ func TestArrivalsGoOnFromWhatTheyCouldNotRead(t *testing.T) {
 	if s.Arrivals(next, visit); !more || count != len(all) {
 		t.Errorf("%d of %d are visited, and it had more: %t", count, len(all), more)
 	}
+}
+
+func TestHungReadHoldsNoCallUpInAFullFolder(t *testing.T) {
+	const limit = 500 << 10
+	dir, all := t.TempDir(), flood(2000, 200, 200)
+	synctest.Test(t, func(t *testing.T) {
+		folder, woken := &sluggish{Folder: mustLock(t, dir), prefix: logName}, make(chan struct{}, 1000)
+		tune := defaultTuning
+		tune.tailBytes = tiny.tailBytes
+		s, err := open(folder, Options{MaxBytes: limit, Wake: func() { woken <- struct{}{} }}, tune)
+		must(t, err)
+		folder.delay.Store(int64(time.Minute))
+		began := time.Now()
+		for i := 0; !s.short(); i++ {
+			must(t, s.Append(all[i]))
+			must(t, s.syncNow())
+		}
+		s.Maintain()
+		s.Outlook()
+		if s.Stats(); time.Since(began) > time.Second || s.thinning {
+			t.Errorf("the calls took %v, and it thins by guess: %t", time.Since(began), s.thinning)
+		}
+		for folder.delay.Store(0); s.short(); s.Tidy() {
+			<-woken
+		}
+		time.Sleep(time.Minute)
+		must(t, s.Close())
+	})
 }

@@ -26,6 +26,7 @@ type denial struct {
 // way in the spill, the node fetches it again.
 func (n *Node) deny(to link.Set, key message.Key) {
 	n.denied = append(n.denied, denial{key, to})
+	n.noteDenied(to, key)
 	if n.spill.has(key) {
 		n.fetchAgain(key)
 	}
@@ -54,6 +55,7 @@ func (n *Node) listGone(s link.Slot, answer *wire.Answer) {
 		held := n.holds(key)
 		if !held {
 			gone.Keys = append(gone.Keys, key)
+			n.noteDenied(link.Only(s), key)
 		}
 		return !held
 	})

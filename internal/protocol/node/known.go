@@ -84,14 +84,11 @@ func (n *Node) everHeld() int {
 	return max(count, n.cameBy)
 }
 
-// Get returns a message that was queued for a link, or nil if it has gone since.
+// Get returns a message that was queued for a link, or nil if it has gone since, or cannot be read.
 func (w *wiring) Get(key message.Key) *message.Message {
 	m := (*Node)(w).inMemory(key)
 	if m == nil {
 		m = w.cfg.Store.Get(key)
-	}
-	if m == nil {
-		(*Node)(w).deny(w.views.Up(), key)
 	}
 	return m
 }

@@ -29,6 +29,7 @@ type neighbour struct {
 
 	search
 	passing
+	unreadable
 	path
 
 	sosBytes int     // fresh, since the last tick

@@ -38,6 +38,7 @@ type faultyDisk struct {
 	full   bool
 	spare  int // messages that it takes although it is full
 	losses uint64
+	reading
 }
 
 func (d *faultyDisk) Losses() uint64 { return d.losses + d.Disk.Losses() }

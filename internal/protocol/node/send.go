@@ -46,9 +46,10 @@ func (n *Node) Send(now time.Duration, req SendRequest) error {
 	if err != nil {
 		return err
 	}
-	switch send := (pendingSend{m, req.Ticket, now}); {
-	case n.repeated(send):
-		return nil
+	send := pendingSend{m, req.Ticket, now}
+	switch repeated, err := n.repeated(send); {
+	case repeated || err != nil:
+		return err
 	case req.Kind == message.Status:
 		return n.offer(send, req.MostWaiting)
 	default:
@@ -59,16 +60,17 @@ func (n *Node) Send(now time.Duration, req SendRequest) error {
 // SetSigner changes the key that later sends are signed with.
 func (n *Node) SetSigner(signer ed25519.PrivateKey) { n.cfg.Signer = signer }
 
-// repeated answers a retry with the message of the first try, and reports whether it was one.
-func (n *Node) repeated(send pendingSend) bool {
+// repeated answers a retry with the message of the first try, and reports whether it was one. It fails if that cannot be read.
+func (n *Node) repeated(send pendingSend) (bool, error) {
 	if !send.Keyed() {
-		return false
+		return false, nil
 	}
-	first := n.cfg.Store.Find(send.ID)
-	if first != nil {
-		n.keeper.Await(send.ticket, first)
+	var first *message.Message
+	if err := n.cfg.Store.Try(func() { first = n.cfg.Store.Find(send.ID) }); first == nil {
+		return false, err
 	}
-	return first != nil
+	n.keeper.Await(send.ticket, first)
+	return true, nil
 }
 
 func (n *Node) save(send pendingSend) error {

@@ -121,6 +121,7 @@ func (n *Node) tick() {
 		n.announce() // with those pulses
 	}
 	n.tickAt, n.tickedAt = n.now+period, n.now
+	n.reviewUnread()
 }
 
 // settled is the sound links whose least round trip is known.

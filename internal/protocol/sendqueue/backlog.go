@@ -103,6 +103,8 @@ func (q *Queue) drain(now time.Duration, slot link.Slot) {
 			if e.from == link.None || e.from == slot {
 				q.node.Sent(now, slot, e.key)
 			}
+		} else {
+			q.node.NotSent(slot, e.key)
 		}
 	}
 	o.backlog = nil

@@ -73,6 +73,7 @@ func newRig(t *testing.T, limits radio.Limits) *rig {
 
 func (r *rig) Get(key message.Key) *message.Message       { return r.held[key] }
 func (r *rig) Sent(time.Duration, link.Slot, message.Key) {}
+func (r *rig) NotSent(link.Slot, message.Key)             {}
 func (r *rig) Overflowed(s link.Slot)                     { r.overflowed.Put(s, true) }
 
 func (r *rig) Send(id radio.Link, frame []byte) {

@@ -19,6 +19,8 @@ import (
 type Node interface {
 	// Get returns a queued message, or nil if it is no longer held.
 	Get(key message.Key) *message.Message
+	// NotSent follows a Get that gave nothing.
+	NotSent(s link.Slot, key message.Key)
 	// Sent reports that a message from this node's application, or one that was asked for, has gone out.
 	Sent(now time.Duration, s link.Slot, key message.Key)
 	// Overflowed reports that a link has fallen too far behind to be kept.

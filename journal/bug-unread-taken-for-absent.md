@@ -1,0 +1,18 @@
+# A slow or failed read was taken for an absent message
+
+**Found by** a model tester, in [the fix for long read errors](bug-long-read-error.md). `Get` and `Find` used to wait, and now give nothing after 250 ms.
+
+| how it showed | fix | test |
+| --- | --- | --- |
+| Thinning gave up the cancels of calls that it could not read, so they were open again. | It keeps a sequel that it cannot tell about, and a round whose search has failed is thrown away. | `TestCancelStaysWithACallThatCannotBeRead` |
+| One slow read had a whole queue denied, so a catch-up stood still for a minute, or for good at a neighbour of `7fbccfa`. | Such messages wait. A link that is told of no body, after 5 s, is closed once they can be read. | `TestMessagesThatCannotBeReadForAMomentAreSentAfterIt`, `TestNeighbourThatWasToldOfNoBodyGetsANewLink` |
+| A retry was saved again with a later time, so a desk took an old update for the latest. | The retry waits, and then fails with `unreadable`. | `TestRetryThatCannotBeReadMakesNoTwin` |
+| A hung read still froze a node that was near its limit. | Segments are sampled and split by reads that do not wait. Thinning waits for them as a chore. | `TestHungReadHoldsNoCallUpInAFullFolder` |
+| History failed on a disk that was only slow, or beside a dead sector that is slow to fail. | Eight reads may be late at once, a known hole in a whole segment is not read, and a call waits for up to 25 s while it gets on. | `TestReaderThatComesBackToASlowDiskGetsAll`, `TestDeadSectorsHoldReadersUpOnlyOnce` |
+
+**Wrong guess.** That a twin is harmless, since history never shows one. A neighbour that gets the twin first shows that.
+
+**Cost.** One new link after reads have failed for over 5 s.
+
+**Left.** The second copies after damage, and a file that was set aside, are still read under the lock.
+A dead sector in a thinned segment is read again each time, so one that takes seconds to fail can still fail a reader.
