@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"floodlight.example/floodlight/internal/store/vfs"
 )
@@ -32,7 +33,8 @@ type reading struct {
 	failed   []failure // since the present reader began
 
 	late     []*lateRead
-	lateRest int // rounds
+	wasted   time.Duration // on reads that failed in this round, since many that are prompt add up
+	lateRest int           // rounds
 }
 
 // failure is a stretch of a segment's file that could not be read.
@@ -141,7 +143,7 @@ func (l *logFile) readAside(g *segment, file vfs.File, wanted span) *lateRead {
 			hung, wait = hung+1, l.wait/(2*mostHungReads)
 		}
 	}
-	if hung >= mostHungReads {
+	if hung >= mostHungReads || l.wasted >= l.wait && l.trial != nil && !l.trial.writesOff() {
 		return nil
 	}
 	r := &lateRead{span: wanted, in: g, done: make(chan struct{}), bytes: make([]byte, wanted.To-wanted.From)}
@@ -149,7 +151,10 @@ func (l *logFile) readAside(g *segment, file vfs.File, wanted span) *lateRead {
 		defer close(r.done)
 		r.failed = readSectors(file, r.bytes, r.From)
 	})
-	if endsWithin(r.done, wait) {
+	if began := time.Now(); endsWithin(r.done, wait) {
+		if len(r.failed) > 0 {
+			l.wasted += time.Since(began)
+		}
 		return r
 	}
 	if oldest := slices.IndexFunc(l.late, (*lateRead).ended); len(l.late) >= mostLateReads {
@@ -161,7 +166,7 @@ func (l *logFile) readAside(g *segment, file vfs.File, wanted span) *lateRead {
 
 // restLateReads is called in each round of upkeep.
 func (l *logFile) restLateReads() {
-	if l.hungRead() != nil {
+	if l.wasted = 0; l.hungRead() != nil {
 		return
 	}
 	if l.lateRest++; l.lateRest > lateRounds {

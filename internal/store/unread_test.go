@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -193,6 +194,7 @@ type sluggish struct {
 	vfs.Folder
 	prefix string
 	delay  atomic.Int64
+	fails  atomic.Bool
 }
 
 func (d *sluggish) Open(name string) (vfs.File, error) {
@@ -209,7 +211,9 @@ type sluggishFile struct {
 }
 
 func (f sluggishFile) ReadAt(b []byte, at int64) (int, error) {
-	time.Sleep(time.Duration(f.folder.delay.Load()))
+	if time.Sleep(time.Duration(f.folder.delay.Load())); f.folder.fails.Load() {
+		return 0, syscall.EIO
+	}
 	return f.File.ReadAt(b, at)
 }
 
@@ -250,6 +254,22 @@ func TestHungReadOfTheLogHoldsNoCallUp(t *testing.T) {
 		}
 		if storetest.CheckSet(t, s, all); held > time.Second || s.Stats().Damaged > 0 {
 			t.Errorf("the calls took %v, and %+v", held, s.Stats())
+		}
+	})
+}
+
+func TestManyFailedReadsHoldNoCallUp(t *testing.T) {
+	all := someMessages(600)
+	onSluggishDisk(t, logName, all, func(t *testing.T, s *Store, folder *sluggish) {
+		folder.delay.Store(int64(10 * time.Millisecond))
+		folder.fails.Store(true)
+		began := time.Now()
+		if readers["get"](s, all); time.Since(began) > time.Second/2 {
+			t.Errorf("a neighbour's request takes %v", time.Since(began))
+		}
+		folder.fails.Store(false)
+		if s.Maintain(); readers["get"](s, all) != len(all) {
+			t.Error("it does not recover")
 		}
 	})
 }
