@@ -10,10 +10,17 @@ import (
 
 // ReadCached fills b if the kernel has it all cached. That cannot block, so Go's scheduler need not be
 // told, and telling it wakes a thread that costs more than the read. Older Android forbids the call.
-func (f osFile) ReadCached(b []byte, at int64) bool {
-	into := unix.Iovec{Base: unsafe.SliceData(b), Len: uint64(len(b))}
-	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, f.Fd(), uintptr(unsafe.Pointer(&into)), 1, uintptr(at), 0, unix.RWF_NOWAIT)
-	return errno == 0 && int(n) == len(b)
+func (f osFile) ReadCached(b []byte, at int64) (whole bool) {
+	raw, err := f.SyscallConn() // unlike Fd, it is safe beside Close
+	if err != nil {
+		return false
+	}
+	_ = raw.Control(func(fd uintptr) { // a closed file gives nothing
+		into := unix.Iovec{Base: unsafe.SliceData(b), Len: uint64(len(b))}
+		n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(at), 0, unix.RWF_NOWAIT)
+		whole = errno == 0 && int(n) == len(b)
+	})
+	return whole
 }
 
 func (f osFile) ReadAt(b []byte, at int64) (int, error) {
