@@ -13,7 +13,20 @@ Nothing rests, so a node whose only neighbour was out of reach for a while goes 
 
 **Test.** `walled_test.go` in `membership`, and `TestFailedDialSaysThatItGotNoConnection`. With real nodes in network namespaces, ten laptops had all SOS 22 s after their start (2 runs) and twenty after 37 s (1 run). Later SOS took 2 to 5 s.
 
-**Cost.** Each laptop first has to try each of the others, so the start takes longer the more there are, and past about thirty it may take over the 60 s. A full node waits 10 s before it closes a link for a phone that one dial has failed to reach.
+**Cost.** A full node waits 10 s before it closes a link for a phone that one dial has failed to reach.
 The simulated radio has no one-way paths, so no simulated run changes.
 
 **A regression.** That wait first doubled up to 320 s, and a model tester saw an SOS take 77 s after a firewall had been opened. It now stops at 20 s.
+
+## Fifty laptops
+
+Each laptop first tried each of the others, and the desk gave up its links to try them too. On real nodes, thirty laptops had all SOS after 51 s and fifty after 74 s, which is late.
+
+**Fix.** Once two more phones are walled than have answered, a lone phone that has yet to be tried counts as walled too. Dials that hang then make a call to a hub, or to a phone that has answered, no dearer.
+A node that closes a bridge among three or more walled phones is a hub. Thirty and fifty laptops now have all in under 20 s (two runs each, the last on the final code).
+
+**What failed.** Naming fewer ways in gave 70 s for fifty, and the rule for hubs alone 74 s. The presumption alone gave 60 s: laptops that were having their turn looked open, and dials to them kept the others from calling.
+
+**Tests.** `TestLaptopAmongFiftyThatAreWalledSoonAsksTheDeskForTurns` and `TestDeskAmongWalledLaptopsBecomesAHubForAnyOfThem`.
+
+**Cost.** Among walled phones, a lone open one is found by one dial at a time from each.

@@ -38,6 +38,7 @@ type survey struct {
 	mostSeen       int       // in one scan
 	kin, foreign   int       // phones in range, of the node's piece and of others
 	walled         int       // of the others, and not counted with them
+	mostWalled     bool      // of the phones that it has dialled
 	walledFull     bool      // one of those has no free slot
 	hubs           wire.Hubs // among the others
 	rush           bool      // most of them are looking for their first links
@@ -158,6 +159,7 @@ func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 
 func (v *Views) takeSurvey() {
 	v.kin, v.foreign, v.walled, v.walledFull, v.hubs = 0, 0, 0, false, 0
+	v.countWalls()
 	newcomers := 0
 	for i := range v.passive {
 		p := &v.passive[i]
@@ -165,7 +167,7 @@ func (v *Views) takeSurvey() {
 		case p.missed >= memoryScans:
 		case !v.apart(p):
 			v.kin++
-		case p.walled():
+		case v.isWalled(p):
 			v.walled++
 			v.walledFull = v.walledFull || p.Room <= wire.SpareLink
 		default:

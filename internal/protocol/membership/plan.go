@@ -49,7 +49,7 @@ func (v *Views) dialBest(now time.Duration) bool {
 	var best choice
 	for i := range v.passive {
 		c := choice{to: &v.passive[i]}
-		if c.to.missed >= memoryScans || c.to.walled() && !v.mayProbe(now, c.to) {
+		if c.to.missed >= memoryScans || v.isWalled(c.to) && !v.mayProbe(now, c.to) {
 			continue
 		}
 		c.value, c.why = v.value(now, c.to, links, worth >= bridgeWorth)
@@ -83,6 +83,9 @@ func (v *Views) dialBest(now time.Duration) bool {
 // cost is what a dial must beat: the link that it replaces, the margin, and the dials under way, which may yet meet the need.
 func (v *Views) cost(c choice, worth float64) float64 {
 	cost, underWay := worth+v.margin(c.why == reason.DialJoin, worth), v.dialling()&^v.probing()
+	if v.mostWalled && (c.to.answered || c.to.hub()) {
+		underWay = 0 // they will probably hang
+	}
 	switch {
 	case c.why == reason.DialJoin:
 	case v.up == 0 && !v.rush:
@@ -129,13 +132,13 @@ func (v *Views) callable(now time.Duration, p *peer) bool {
 }
 
 func (v *Views) dial(now time.Duration, c choice) {
-	if !c.to.walled() && (v.up&^v.place.Silent != 0 || v.spent < mostSpentAlone) {
+	if !v.isWalled(c.to) && (v.up&^v.place.Silent != 0 || v.spent < mostSpentAlone) {
 		v.spend(now, c.why == reason.DialJoin)
 	}
 	v.Dials++
 	v.cfg.Reasons[c.why]++
 	sl := v.take(now, v.cfg.Port.Dial(c.to.addr), c.to, c.value)
-	sl.outgoing, sl.probe = true, c.to.walled()
+	sl.outgoing, sl.probe = true, v.isWalled(c.to)
 }
 
 // makeRoom frees a slot for a caller, and reports whether it did. A dial that has only just begun is cheap to give up,
@@ -177,13 +180,14 @@ func (v *Views) cheapest(now time.Duration, among link.Set) (least link.Slot, wo
 }
 
 // giveUp closes a slot in favour of a phone. To close a bridge for one that has hardly another way in makes the node a hub.
+// So it does among walled phones, which count each other as ways in until they have tried them all.
 func (v *Views) giveUp(now time.Duration, s link.Slot, worth float64, p *peer) {
 	why := reason.CloseSwapped
 	switch {
 	case v.up.Has(s) && worth == 0:
 		why = reason.CloseUseless
 	case v.up.Has(s) && worth >= bridgeWorth:
-		if why = reason.CloseTurnOver; p.Rivals > 0 && p.Rivals <= soleRivals {
+		if why = reason.CloseTurnOver; p.Rivals > 0 && p.Rivals <= soleRivals || v.walled > soleRivals {
 			v.hubUntil = now + hubFor
 		}
 	}

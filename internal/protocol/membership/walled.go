@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/protocol/link"
+	"floodlight.example/floodlight/internal/protocol/wire"
 )
 
 // A phone is walled when it is heard, and the last dial to it got no connection, as behind a firewall. It may still
@@ -12,17 +13,35 @@ import (
 // wall is what a phone's entry knows of that.
 type wall struct {
 	unreached   int           // dials in a row
+	answered    bool          // the last dial got a connection
 	walledUntil time.Duration // no link is closed for it before then
 }
 
-func (w wall) walled() bool { return w.unreached > 0 }
+// isWalled also holds, where most phones are walled, for one that the node has yet to try and that shows no sign of links.
+// To try each at once would fill the slots for minutes.
+func (s *survey) isWalled(p *peer) bool {
+	return p.unreached > 0 || s.mostWalled && !p.answered && p.Piece <= 1 && p.Room != wire.NoRoom
+}
+
+// countWalls works out whether most phones are walled.
+func (v *Views) countWalls() {
+	lead := 0
+	for i := range v.passive {
+		if p := &v.passive[i]; p.missed < memoryScans && p.unreached > 0 {
+			lead++
+		} else if p.missed < memoryScans && p.answered {
+			lead--
+		}
+	}
+	v.mostWalled = lead >= walledLead
+}
 
 // noteDial takes the end of one of the node's own dials.
 func (p *peer) noteDial(now time.Duration, unreached bool) {
 	if !unreached {
-		p.wall = wall{}
+		p.wall = wall{answered: true}
 	} else if p.missed <= 1 {
-		p.wall = wall{p.unreached + 1, now + walledFor<<min(p.unreached, walledDoublings)}
+		p.wall = wall{p.unreached + 1, false, now + walledFor<<min(p.unreached, walledDoublings)}
 	}
 }
 

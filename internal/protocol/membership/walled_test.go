@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"floodlight.example/floodlight/internal/protocol/reason"
 	"floodlight.example/floodlight/internal/protocol/wire"
 )
 
@@ -86,5 +87,45 @@ func TestPhoneThatHearsOnlyFullWalledLaptopsAsksForTurns(t *testing.T) {
 				r.t.Errorf("beside laptops with room %d it claims %d ways in", room, r.beacon.Rivals)
 			}
 		}
+	})
+}
+
+// To try each of the others first would take it minutes.
+func TestLaptopAmongFiftyThatAreWalledSoonAsksTheDeskForTurns(t *testing.T) {
+	eachRig(t, 7, func(r *rig) {
+		desk, others := r.foreigner(wire.NoRoom), several(50, wire.SeveralSlots, r.foreigner)
+		desk.Piece, desk.Flags = 6, desk.Flags|wire.IsHub
+		inRange, calls := append(others, desk), 0
+		r.firewalled(12, nil, others...)
+		for _, e := range r.dialling() {
+			e.closed = true
+			r.Ended(r.now, r.Slot(e.id), true)
+		}
+		r.want(r.beacon.Rivals <= 2, "it counts on phones that it has yet to try")
+		for _, linked := range others[40:] { // these have their turn, so they may be open
+			linked.Piece = desk.Piece
+		}
+		if calls, _ = r.firewalled(10, desk, inRange...); calls < 8 {
+			r.t.Errorf("in 10 s it called the desk %d times", calls)
+		}
+	})
+}
+
+func TestDeskAmongWalledLaptopsBecomesAHubForAnyOfThem(t *testing.T) {
+	eachRig(t, 4, func(r *rig) {
+		laptops := several(20, wire.SeveralSlots, r.foreigner)
+		for _, laptop := range laptops {
+			laptop.Rivals = 16
+		}
+		r.firewalled(12, nil, laptops...)
+		for _, e := range r.dialling() {
+			r.end(e)
+		}
+		for _, e := range r.dialling() {
+			r.Close(r.now, r.Slot(e.id), reason.CloseSilent)
+		}
+		r.neighbours(asLeaf, asLeaf, asLeaf, asLeaf)
+		r.label.Root = r.beacon.Root
+		r.want(!r.call(laptops[0]).closed && r.Hub(r.now), "it gives no turns")
 	})
 }
