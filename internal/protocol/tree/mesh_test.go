@@ -44,6 +44,7 @@ type mesh struct {
 	phones []*phone
 	random *rand.Rand
 	check  func() // after every event
+	median bool   // see typicalTrip
 }
 
 func newMesh(t *testing.T, phones int, seed uint64) *mesh {
@@ -105,7 +106,7 @@ func (m *mesh) act(p *phone) {
 	for _, e := range p.ends {
 		for ; e != nil && !e.dead && len(e.coming) > 0 && e.coming[0].due <= m.now; e.coming = e.coming[1:] {
 			p.SetTrip(e.slot, 2*e.delay, 2*e.delay)
-			p.Heard(m.now, e.slot, &e.coming[0].Advert, 2*e.delay)
+			p.Heard(m.now, e.slot, &e.coming[0].Advert, m.typicalTrip(e))
 			m.check()
 		}
 	}
@@ -124,6 +125,21 @@ func (m *mesh) act(p *phone) {
 		far := p.ends[s].far
 		far.coming = append(far.coming, timedAdvert{parsed, m.now + far.delay})
 	}
+}
+
+// typicalTrip is the round trip that comes with an advert: its own link's, or the median, which a node gives.
+func (m *mesh) typicalTrip(by *end) time.Duration {
+	if !m.median {
+		return 2 * by.delay
+	}
+	var trips []time.Duration
+	for _, e := range by.at.ends {
+		if e != nil {
+			trips = append(trips, 2*e.delay)
+		}
+	}
+	slices.Sort(trips)
+	return trips[(len(trips)-1)/2]
 }
 
 // parent is nil for a root or an orphan.

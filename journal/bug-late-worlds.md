@@ -1,0 +1,16 @@
+# Plain worlds 122753 and 700044, and `bluetooth-boats` 7309
+
+**Test.** `TestWorldsThatHaveBeenLateKeepEveryPromise`. Neither world is unlucky: with 60 other draws of the radio, 58 and 40 fail. Each is a burst that nearly fills the deadline. The traces are a model's, by `bench/gap`.
+
+**700044** has 109 SOS of 2 KB within 5 s, at 0.3 Mbit/s. One copy takes 6.9 s of a radio, and a branching tree's three take 21 s. Duplicates add 14% and other frames 19%, which makes 28 s.
+The slowest message took 14 hops where 7 would do, and waited 23.5 s to be pulled. It came after 34.7 s.
+
+**122753** saves 66 SOS and 42 status just after an outage, at 0.37 Mbit/s, in frames of 128 bytes that cost 228. One copy takes about 4.5 s. The phones take turns at hubs, and the run sends 3.3 bytes for each byte of body.
+The slowest SOS took 31 s, nearly all of it waiting for a turn and a pull.
+
+Physics forces neither.
+
+**What failed.** Each of the mechanisms that `bench/ablate` lists was switched off in turn, on six draws of each world. None cured either. The best were `sole-way-in` for 122753 (174 breaches to 95), and `lots` for 700044 (1,099 to 25), which made the other worse.
+
+**`bluetooth-boats` 7309** keeps every promise at `e3c66b8`, healing in 57.8 s, and in 53.6 s after [the fix for surrounded phones](bug-surrounded-among-few.md). No cause was removed: any change of timing moves a seed by that much, and
+[about one in forty](../docs/performance.md#hard-loads) misses.
