@@ -95,7 +95,7 @@ func TestLaptopAmongFiftyThatAreWalledSoonAsksTheDeskForTurns(t *testing.T) {
 	eachRig(t, 7, func(r *rig) {
 		desk, others := r.foreigner(wire.NoRoom), several(50, wire.SeveralSlots, r.foreigner)
 		desk.Piece, desk.Flags = 6, desk.Flags|wire.IsHub
-		inRange, calls := append(others, desk), 0
+		inRange := slices.Concat(others, []*phone{desk})
 		r.firewalled(12, nil, others...)
 		for _, e := range r.dialling() {
 			e.closed = true
@@ -105,7 +105,7 @@ func TestLaptopAmongFiftyThatAreWalledSoonAsksTheDeskForTurns(t *testing.T) {
 		for _, linked := range others[40:] { // these have their turn, so they may be open
 			linked.Piece = desk.Piece
 		}
-		if calls, _ = r.firewalled(10, desk, inRange...); calls < 8 {
+		if calls, _ := r.firewalled(10, desk, inRange...); calls < 8 {
 			r.t.Errorf("in 10 s it called the desk %d times", calls)
 		}
 	})
