@@ -26,8 +26,12 @@ import (
 	"floodlight.example/floodlight/internal/lab/scenario"
 )
 
-// writeLine saves a row of phones, each in range of the next only, that take turns to send until a time.
 func (u *user) writeLine(phones int, sendUntil, duration time.Duration, faults ...scenario.Fault) {
+	u.writeWorld(u.line(phones, sendUntil, duration, faults...))
+}
+
+// line is a row of phones, each in range of the next only, that take turns to send until a time.
+func (u *user) line(phones int, sendUntil, duration time.Duration, faults ...scenario.Fault) *scenario.Scenario {
 	if testing.Short() {
 		u.t.Skip("a drill runs in real time")
 	}
@@ -40,6 +44,10 @@ func (u *user) writeLine(phones int, sendUntil, duration time.Duration, faults .
 	for at := time.Second; at < sendUntil; at += 110 * time.Millisecond {
 		world.Sends = append(world.Sends, scenario.Send{At: at, Phone: len(world.Sends) % phones, Kind: floodlight.KindSOS, Bytes: 300})
 	}
+	return world
+}
+
+func (u *user) writeWorld(world *scenario.Scenario) {
 	check(u.t, errors.Join(world.Prepare(), world.Write(filepath.Join(u.home, "line"))))
 }
 
@@ -124,15 +132,49 @@ func TestDrillWithEveryFault(t *testing.T) {
 			t.Errorf("phone %d had the faults %v, want %v", phone, got, want)
 		}
 	}
-	node, err := floodlight.Open(floodlight.Config{Dir: u.folders("run/phones-*/5")[0]})
-	check(t, err)
+	history := u.keptHistory(5)
+	if i := slices.IndexFunc(history, func(e floodlight.Entry) bool { return e.ID.String() == first }); i < 0 {
+		t.Errorf("the message from the phone with a wrong clock is not among the %d in history", len(history))
+	} else if sent := history[i].Sent; time.Since(sent) < 2*yearS*time.Second {
+		t.Errorf("the message from the phone with a wrong clock is dated %v, and was saved as %v", sent, u.rows("saves.csv")[0])
+	}
+}
+
+// A drill that is behind time makes a later send just as close.
+func TestDrillSetsAClockBeforeASendAtTheStart(t *testing.T) {
+	const phones, wrongBy = 8, -time.Hour
+	u := newUser(t)
+	var faults []scenario.Fault
+	for phone := range phones {
+		faults = append(faults, scenario.Fault{Phone: phone, Kind: scenario.Clock, Value: wrongBy.Seconds()})
+	}
+	world := u.line(phones, 0, 3*time.Second, faults...)
+	for phone := range phones {
+		world.Sends = append(world.Sends, scenario.Send{Phone: phone, Kind: floodlight.KindSOS, Bytes: 300})
+	}
+	u.writeWorld(world)
+	u.run("drill", "line", "--out", "run", "--keep")
+	var dated int
+	for phone := range phones {
+		for _, e := range u.keptHistory(phone) {
+			if dated++; time.Since(e.Sent) < -wrongBy {
+				t.Errorf("phone %d has a message with the right time", phone)
+			}
+		}
+	}
+	if dated == 0 {
+		t.Error("nothing was saved")
+	}
+}
+
+// keptHistory reads the folder that a drill has left.
+func (u *user) keptHistory(phone int) []floodlight.Entry {
+	node, err := floodlight.Open(floodlight.Config{Dir: u.folders("run/phones-*/" + strconv.Itoa(phone))[0]})
+	check(u.t, err)
 	defer node.Close()
 	page, err := node.History(floodlight.Start, 0)
-	check(t, err)
-	if i := slices.IndexFunc(page.Entries, func(e floodlight.Entry) bool { return e.ID.String() == first }); i < 0 ||
-		time.Since(page.Entries[i].Sent) < 2*yearS*time.Second {
-		t.Error("the message from the phone with a wrong clock is missing, or has the right time")
-	}
+	check(u.t, err)
+	return page.Entries
 }
 
 func (u *user) folders(pattern string) []string {

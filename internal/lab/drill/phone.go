@@ -52,11 +52,15 @@ func (p *phone) recall(e *journal.Entry) error {
 	return nil
 }
 
-// preboot has the node ready by time 0, unless the phone starts switched off.
+// preboot has the node ready by time 0 with its clock set, unless the phone starts switched off.
 func (p *phone) preboot(ctx context.Context) error {
 	for _, f := range p.faults {
-		if f.At == 0 && f.Kind == scenario.Crash {
+		switch {
+		case f.At > 0:
+		case f.Kind == scenario.Crash:
 			return nil
+		case f.Kind == scenario.Clock: // a node that runs hears of it by a pipe, which a send can overtake
+			p.machine.rig.Air.SetClock(p.number, scenario.Seconds(f.Value))
 		}
 	}
 	if err := p.spawn(); err != nil {

@@ -108,6 +108,7 @@ func (a *Air) SetClock(number int, by time.Duration) {
 	a.change(number, func(p *phone) {
 		if p.clockError = by; p.pipe != nil {
 			p.tellClock()
+			p.pipe.write()
 		}
 	})
 }
