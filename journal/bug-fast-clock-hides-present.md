@@ -16,10 +16,12 @@ and is not current until then. The log is already in order of arrival, so this n
 | Await what is listed as missed keys are awaited | A full neighbour may give one up at once, and the node would say `catching_up` for two minutes. |
 
 **What I got wrong.** Reading from a cursor inside a record counted as damage. The stores' common contract test caught it.
+And at first each link began afresh, and held a hub's turn until it had ended. A model tester found that with 24 phones and a round trip of 300 ms an SOS took over 75 s, and none was ever current.
+A node now remembers its place at each neighbour, no turn waits for a recall, and one that was cut short calls again.
 
 **Tests.** `TestForgetfulPhoneCatchesUpWhateverTheClocks` on real stores, and `node/recall_test.go`.
 
-**Cost.** Two new flow records, which earlier releases ignore. For each new link to a forgetful phone, a node reads up to 16 MiB of its log, in about 30 round trips, and sends 13 bytes for each message that is in the span.
+**Cost.** Two new flow records, which earlier releases ignore. The first time that it links to a forgetful phone in a run of either, a node reads up to 16 MiB of its log, in about ten round trips, and sends 13 bytes for each message that is in the span.
 
 **Left over.** A message in the span is not listed once more than the phone can keep, or 16 MiB, has followed it at every neighbour (`TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes`). Nor is any at a neighbour of an earlier release.
 To go deeper, each link would cost a read of the whole log.

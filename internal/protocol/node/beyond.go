@@ -133,7 +133,6 @@ func (n *Node) nextRoute() {
 	}
 	if !t.broken {
 		n.toured |= t.links & n.views.Up()
-		n.untoured = n.untoured && n.toured == 0
 	}
 	n.unsure = n.unavailable() > 0 || t.early || t.broken && n.unsure
 	n.tour, n.tourAt, n.changed = nil, n.now+max(leastRest, restPerAirtime*n.airtime(t.bytes)), true

@@ -54,7 +54,7 @@ func (n *Node) reviewCurrency() {
 	if !n.current {
 		awaited := up&^n.searched | n.hiding()&^n.toured | n.behind()
 		for s := range up.All() {
-			awaited.Put(s, awaited.Has(s) || n.links[s].missedMore)
+			awaited.Put(s, awaited.Has(s) || n.links[s].missedMore || n.links[s].recalling)
 		}
 		sources |= awaited
 		for s := range n.fetchingPeers.All() {

@@ -80,8 +80,9 @@ func (n *Node) linkSets() []*link.Set {
 func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 	n := (*Node)(w)
 	carriedSOS := n.links[s].carriedSOS
+	n.cutShort = n.endRecall(s)
 	if n.hides(s) {
-		n.current, n.untoured = n.current && !n.unsure, !n.toured.Has(s)
+		n.current, n.cutShort = n.current && !n.unsure, n.cutShort || !n.toured.Has(s)
 	}
 	n.links[s] = neighbour{}
 	n.current = n.current && !n.lacking.Has(s) && !n.puller.Behind(s)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -87,6 +88,8 @@ func New(now time.Duration, cfg Config) (*Node, error) {
 		cfg.LinkKey = cfg.Signer
 	}
 	n := &Node{cfg: cfg, now: now, due: now, promised: now, changed: true, links: make([]neighbour, slots)}
+	run := sha256.Sum256(seed[:])
+	n.run = binary.BigEndian.Uint32(run[:]) | 1
 	parts := (*wiring)(n)
 	n.keeper = inbox.New(cfg.Store, cfg.Host, cfg.Entropy, syncSpacing)
 	n.tree = tree.New(now, membership.IDOf(cfg.LinkKey), slots, random)

@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/protocol/reconcile"
 	"floodlight.example/floodlight/internal/protocol/wire"
 	"floodlight.example/floodlight/internal/retention"
+	"floodlight.example/floodlight/radio"
 )
 
 // A search goes by senders' clocks, and leaves out the spans that the node has forgotten. New messages lie there too: a slow
@@ -18,32 +19,80 @@ import (
 //
 // Nor does a search find a message whose key the node knows already. It asks for those one by one, slowly. So a node that
 // lacks many has a new link recall its latest SOS too.
+//
+// A first recall can take longer than a turn at a hub. So no turn waits for it, and it goes on from where it was at the next.
 
 const (
-	// mostRecalled bounds the history that a new link has a neighbour read, in bytes.
-	mostRecalled = 16 << 20
-	// A node lacks many if to ask for them would take slowToAsk. The SOS that are recalled then get one part in recallShare of its radio.
-	slowToAsk, recallShare = 5 * time.Second, 20
+	// A recall of SOS that begins gets one part in recallShare of the radio, and a reply counts as leastRecallCost for the reading.
+	recallShare, leastRecallCost = 20, time.Second / 2
+	// mostRecallPeers is more than take turns at one hub.
+	mostRecallPeers = 256
 )
 
-// recall is one link's part in that.
+// recalls is the node's part in that.
+type recalls struct {
+	run              uint32 // see wire.Place
+	recalledTo       map[radio.Addr]recalled
+	sosRecalledUntil time.Duration // when their share has paid for them
+}
+
+// recalled is how far the node has got in a neighbour's history, and has fetched all that it wanted.
+type recalled struct {
+	wire.Place
+	withSOS bool
+}
+
+// recall is one link's part.
 type recall struct {
-	recallFrom  uint64
+	recallPeer radio.Addr
+	recalled
+	recallFrom  wire.Place // which may be further on
 	recallDue   bool
 	recalledAt  time.Duration
 	recallOut   bool // a question has had no reply, so a neighbour that gives none gets no more
 	recalling   bool // the last reply stopped short
 	recallStuck bool // and got no further, as when its disk cannot read
 	recallSOS   bool // it takes in all those that the node has a use for, until the end is reached
-	// recallTook says that the puller has been offered some, and recallAfresh that it may have dropped those.
-	recallTook, recallAfresh bool
+	// recallTook says that the puller has been offered some that may not have come, and recallAgain that it may have dropped those.
+	recallTook, recallAgain bool
 
 	theirRecall *wire.Recall // not yet answered
 }
 
 // beginRecall starts on a new link.
 func (n *Node) beginRecall(s link.Slot) {
-	n.links[s].recallSOS = n.now >= n.sosRecalledUntil && n.airtime(n.unavailable()*vainBytes) > slowToAsk
+	l, lacksMany := &n.links[s], n.unavailable() > wire.MaxKeys
+	l.recallPeer, _ = n.views.Peer(s)
+	if l.recalled = n.recalledTo[l.recallPeer]; lacksMany && !l.withSOS && n.now >= n.sosRecalledUntil {
+		l.recalled = recalled{withSOS: true}
+	}
+	l.withSOS = l.withSOS && lacksMany
+	l.recallFrom, l.recallSOS = l.Place, l.withSOS
+}
+
+// settleRecall moves a link's place on, if all that was listed has come.
+func (n *Node) settleRecall(s link.Slot) {
+	l := &n.links[s]
+	if l.recallTook = l.recallTook && (l.recallAgain || n.puller.Behind(s)); !l.recallTook {
+		l.Place = l.recallFrom
+	}
+}
+
+// endRecall remembers the place of a link that has ended, and reports whether it was cut short.
+func (n *Node) endRecall(s link.Slot) (cut bool) {
+	l := &n.links[s]
+	n.settleRecall(s)
+	if cut = l.recalling || l.recallTook; l.Run == 0 {
+		return cut
+	}
+	if cut && l.Place != n.recalledTo[l.recallPeer].Place {
+		n.callAfresh()
+	}
+	if n.recalledTo == nil || len(n.recalledTo) == mostRecallPeers {
+		n.recalledTo = map[radio.Addr]recalled{}
+	}
+	n.recalledTo[l.recallPeer] = l.recalled
+	return cut
 }
 
 func (n *Node) onRecall(s link.Slot, payload []byte) error {
@@ -59,7 +108,7 @@ func (n *Node) onRecall(s link.Slot, payload []byte) error {
 func (n *Node) workOnRecall(s link.Slot) {
 	l := &n.links[s]
 	if l.theirRecall != nil && n.scheduler.Open(s) {
-		n.scheduler.Control(s, wire.TypeFlow, wire.AppendArrivals(nil, reconcile.Recall(n.cfg.Store, *l.theirRecall)))
+		n.scheduler.Control(s, wire.TypeFlow, wire.AppendArrivals(nil, reconcile.Recall(n.cfg.Store, n.run, *l.theirRecall)))
 		l.theirRecall = nil
 	}
 	if l.recallOut || !l.recallDue && !l.recalling {
@@ -77,11 +126,11 @@ func (n *Node) workOnRecall(s link.Slot) {
 	if l.recalling && (!n.roomToRecall(s) || l.recallStuck && n.now < l.recalledAt+time.Second) {
 		return
 	}
-	if l.recallAfresh && !l.recalling {
-		l.recallFrom, l.recallTook, l.recallAfresh = 0, false, false
+	if l.recallAgain && !l.recalling {
+		l.recallFrom, l.recallTook, l.recallAgain = l.Place, false, false
 	}
 	l.recallDue, l.recallOut, l.recalledAt = l.recallDue && l.recalling, true, n.now
-	q := wire.Recall{From: l.recallFrom, Depth: min(outlook.Keeps, mostRecalled), Spans: spans}
+	q := wire.Recall{From: l.recallFrom, Depth: min(outlook.Keeps, wire.MaxRecallBytes), Spans: spans}
 	n.scheduler.Control(s, wire.TypeFlow, wire.AppendRecall(nil, q))
 }
 
@@ -95,10 +144,11 @@ func (n *Node) onArrivals(s link.Slot, payload []byte) error {
 	if err != nil || !l.recallOut {
 		return wire.ErrMalformed
 	}
+	n.settleRecall(s)
 	l.recallStuck = a.Next == l.recallFrom
 	l.recallFrom, l.recalling, l.recallOut = a.Next, a.More, false
 	if l.recallSOS {
-		l.recallSOS, n.sosRecalledUntil = a.More, max(n.sosRecalledUntil, n.now)+recallShare*n.airtime(len(payload))
+		l.recallSOS, n.sosRecalledUntil = a.More, max(n.sosRecalledUntil, n.now)+max(recallShare*n.airtime(len(payload)), leastRecallCost)
 	}
 	for i, key := range a.Keys {
 		wanted := n.hasUseFor(key) && n.affords(key.Kind(), n.outlook().Keeps)
@@ -112,7 +162,6 @@ func (n *Node) onArrivals(s link.Slot, payload []byte) error {
 			n.unfinished.Put(s, true)
 		}
 	}
-	n.unfinished.Put(s, n.unfinished.Has(s) || a.More)
 	n.working.Put(s, true)
 	return nil
 }

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -164,5 +165,104 @@ func TestNodeThatLacksManyDoesNotHaveEachNewLinkRecallItsSOS(t *testing.T) {
 	}
 	if recalled < 2 || recalled > links/4 {
 		t.Errorf("%d of %d links were asked", recalled, links)
+	}
+}
+
+// recallsAtTurns has a hub with a long history give a node turns that end once it is level, and counts the questions of each.
+func recallsAtTurns(t *testing.T, r *rig, turns int, last ...*message.Message) (questions []int) {
+	hub := r.library.NewDisk()
+	for range 25_000 {
+		must(t, hub.Append(r.message(message.Status, 8)))
+	}
+	for _, m := range last {
+		must(t, hub.Append(m))
+	}
+	r.peer = 200
+	for range turns {
+		p, asked, reconciled := r.link(wire.CaughtUp), 0, false
+		p.log = hub
+		for _, m := range last {
+			must(t, p.disk.Append(m))
+		}
+		p.overhear = func(kind wire.Type, payload []byte) {
+			if kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowRecall {
+				asked++
+			}
+		}
+		for end := r.now + 3*time.Second; r.now < end && !reconciled; {
+			r.run(step)
+			reconciled = p.heard.Flags&wire.CaughtUp != 0
+		}
+		p.leave()
+		r.run(time.Second)
+		questions = append(questions, asked)
+	}
+	return questions
+}
+
+func TestRecallGoesOnFromTheLastTurn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, bluetooth)
+	boat := r.messages(2)[1]
+	must(t, r.library.NewDisk().Append(boat))
+	r.disk.Miss([]message.Key{boat.Key})
+	relay := r.link(0)
+	relay.missMore(5000)
+	r.run(3 * time.Second)
+	relay.leave()
+	questions := recallsAtTurns(t, r, 8, boat)
+	if slices.Max(questions) > 10 || questions[7] != 1 || !r.disk.Has(boat.Key) {
+		t.Errorf("its turns had %v questions, and it has the boat's SOS: %v", questions, r.disk.Has(boat.Key))
+	}
+}
+
+func TestCursorOfANeighboursEarlierRunIsNotFollowed(t *testing.T) {
+	t.Parallel()
+	r, from, all := forgetfulRig(t)
+	from.leave()
+	r.peer = 200
+	before := r.link(0, all[19_000:]...)
+	r.run(2 * time.Second)
+	before.leave()
+	slow := slowClocks("slow", 1)[0]
+	r.link(0, slow).run++ // restored, so its log is shorter
+	if r.run(2 * time.Second); !r.disk.Has(slow.Key) {
+		t.Error("it has not got what the neighbour has had since")
+	}
+}
+
+func TestWhatATurnWasTooShortToFetchIsRecalledAtTheNext(t *testing.T) {
+	t.Parallel()
+	r, from, _ := forgetfulRig(t)
+	from.leave()
+	r.peer = 200
+	slow := slowClocks("slow", 1)[0]
+	first := r.link(0, slow)
+	first.withholds = true
+	r.run(time.Second / 2)
+	first.leave()
+	r.link(0, slow)
+	if r.run(2 * time.Second); !r.disk.Has(slow.Key) {
+		t.Error("it has gone on past the message")
+	}
+}
+
+func TestNoTurnWaitsForARecallThoughTheNodeIsNotCurrentUntilItEnds(t *testing.T) {
+	t.Parallel()
+	r, _, _ := forgetfulRig(t)
+	r.crash()
+	r.mute = true // it is answered here
+	hub, more := r.link(0), true
+	hub.overhear = func(kind wire.Type, payload []byte) {
+		if q, err := wire.ParseRecall(payload); kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowRecall && err == nil {
+			hub.say(wire.TypeFlow, wire.AppendArrivals(nil, wire.Arrivals{More: more, Next: wire.Place{Run: 1, At: q.From.At + 1}}))
+		}
+	}
+	if r.run(time.Second); hub.heard.Flags&wire.CaughtUp == 0 || !r.status().CatchingUp {
+		t.Errorf("its advert has the flags %b, and it is catching up: %v", hub.heard.Flags, r.status().CatchingUp)
+	}
+	more = false
+	if r.run(time.Second); r.status().CatchingUp {
+		t.Error("it is not current in the end")
 	}
 }

@@ -233,6 +233,8 @@ type puppet struct {
 	silent           bool
 	lateMs           uint16 // that it adds to its round trip
 	disk             *simdisk.Disk
+	log              *simdisk.Disk // that it recalls from
+	run              uint32
 	copies, frames   int
 	heard            wire.Advert
 	standing         wire.Standing
@@ -251,6 +253,7 @@ type puppet struct {
 // link adds a neighbour that holds some messages. With wire.Child among its flags it is on the tree.
 func (r *rig) link(flags wire.AdvertFlags, holds ...*message.Message) *puppet {
 	p := &puppet{rig: r, id: radio.Link(len(r.puppets) + 1), flags: flags, bytesPerSecond: anyRate, disk: r.library.NewDisk()}
+	p.log, p.run = p.disk, 1
 	for _, m := range holds {
 		must(r.t, p.disk.Append(m))
 	}
@@ -359,9 +362,9 @@ func (p *puppet) hear(t wire.Type, payload []byte) (err error) {
 			p.tellKeys(wire.FlowKept, slices.DeleteFunc(asked.Keys, func(key message.Key) bool { return !p.disk.Holds(key) }))
 		case kind == wire.FlowRecall && !p.mute:
 			q, err := wire.ParseRecall(payload)
-			p.disk.BeginSync() // as a node would have by now
-			p.disk.EndSync()
-			p.say(wire.TypeFlow, wire.AppendArrivals(nil, reconcile.Recall(p.disk, q)))
+			p.log.BeginSync() // as a node would have by now
+			p.log.EndSync()
+			p.say(wire.TypeFlow, wire.AppendArrivals(nil, reconcile.Recall(p.log, p.run, q)))
 			return err
 		case kind == wire.FlowKept:
 			keys, err = wire.ParseKeys(payload[1:], nil)

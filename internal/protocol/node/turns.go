@@ -17,7 +17,7 @@ const callRest, callDoublings = 2 * time.Second, 8
 // looseEnds is what the node's links have left undone.
 type looseEnds struct {
 	unheard    bool // a link has ended, or the node has started, while some of its messages awaited word
-	untoured   bool // the last link to a forgetful phone ended before a search beyond it
+	cutShort   bool // the last link ended before a recall had, or a search beyond it
 	callAt     time.Duration
 	turnsAsked int // that have not tied them up
 }
@@ -26,7 +26,7 @@ type looseEnds struct {
 func (n *Node) reviewLooseEnds() {
 	n.unheard = n.unheard && len(n.latestUnpassed(message.SOS, 1))+len(n.latestUnpassed(message.Status, 1)) > 0
 	switch {
-	case n.current && !n.unheard && !n.untoured:
+	case n.current && !n.unheard && !n.cutShort:
 		n.callAfresh()
 	case n.views.Up() != 0:
 		n.callAt = max(n.callAt, n.now+callRest)

@@ -14,11 +14,11 @@ type Log interface {
 }
 
 // Recall replies to a neighbour that cannot compare its keys. Like Answer, it takes no state.
-func Recall(log Log, q wire.Recall) (a wire.Arrivals) {
-	const mostRead = 1024
-	from, read := inbox.Cursor(q.From-1), 0
-	if q.From == 0 {
-		from = log.Back(q.Depth)
+func Recall(log Log, run uint32, q wire.Recall) (a wire.Arrivals) {
+	const mostRead = 4096
+	from, read := log.Back(q.Depth), 0
+	if q.From.Run == run {
+		from = max(inbox.Cursor(q.From.At), log.Back(wire.MaxRecallBytes))
 	}
 	from, a.More = log.Arrivals(from, func(m *message.Message) bool {
 		if q.Spans[m.Kind()].Has(m.Key) {
@@ -27,6 +27,6 @@ func Recall(log Log, q wire.Recall) (a wire.Arrivals) {
 		read++
 		return read < mostRead && len(a.Keys) < wire.MaxArrivals
 	})
-	a.Next = uint64(from) + 1
+	a.Next = wire.Place{Run: run, At: uint64(from)}
 	return a
 }

@@ -11,17 +11,32 @@ import (
 // MaxArrivals keeps the longest Arrivals within MaxRecordBytes.
 const MaxArrivals = 224
 
+// MaxRecallBytes bounds how far back in its history a node recalls.
+const MaxRecallBytes = 16 << 20
+
+// Place is a place in a node's history. It holds only for the run of the node that gave it, since a disk may be restored.
+type Place struct {
+	Run uint32 // never zero
+	At  uint64
+}
+
+func appendPlace(to []byte, p Place) []byte {
+	return binary.AppendUvarint(binary.BigEndian.AppendUint32(to, p.Run), p.At)
+}
+
+func (r *reader) place() Place { return Place{uint32(r.fixed(4)), r.uvarint(math.MaxInt64)} }
+
 // Recall asks a neighbour which of its latest arrivals lie in some spans of keys.
 type Recall struct {
-	From  uint64 // the Next of the last reply, or zero to begin
-	Depth int64  // how many bytes of history back a beginning is
+	From  Place // the Next of the last reply, or zero to begin
+	Depth int64 // how many bytes of history back a beginning is
 	Spans [2]keyset.Span
 }
 
 // AppendRecall appends the payload of a flow record.
 func AppendRecall(to []byte, q Recall) []byte {
-	to = append(to, byte(FlowRecall))
-	for _, number := range [...]uint64{q.From, uint64(q.Depth), q.Spans[0].From, q.Spans[0].To, q.Spans[1].From, q.Spans[1].To} {
+	to = appendPlace(append(to, byte(FlowRecall)), q.From)
+	for _, number := range [...]uint64{uint64(q.Depth), q.Spans[0].From, q.Spans[0].To, q.Spans[1].From, q.Spans[1].To} {
 		to = binary.AppendUvarint(to, number)
 	}
 	return to
@@ -31,7 +46,7 @@ func AppendRecall(to []byte, q Recall) []byte {
 func ParseRecall(payload []byte) (Recall, error) {
 	r := reader{rest: payload}
 	r.fixed(1)
-	q := Recall{From: r.uvarint(math.MaxInt64), Depth: int64(r.uvarint(math.MaxInt32))}
+	q := Recall{From: r.place(), Depth: int64(r.uvarint(MaxRecallBytes))}
 	for kind := range q.Spans {
 		q.Spans[kind] = keyset.Span{From: r.uvarint(message.EndKey.Stamp), To: r.uvarint(message.EndKey.Stamp)}
 	}
@@ -41,7 +56,7 @@ func ParseRecall(payload []byte) (Recall, error) {
 // Arrivals is the reply to a Recall, in order of arrival.
 type Arrivals struct {
 	More    bool // the end of history is yet to be reached
-	Next    uint64
+	Next    Place
 	Keys    []message.Key
 	Senders []uint32 // for each key, the first four bytes of its origin
 }
@@ -52,7 +67,7 @@ func AppendArrivals(to []byte, a Arrivals) []byte {
 	if a.More {
 		more = 1
 	}
-	to = append(binary.AppendUvarint(append(to, byte(FlowArrivals), more), a.Next), byte(len(a.Senders)))
+	to = append(appendPlace(append(to, byte(FlowArrivals), more), a.Next), byte(len(a.Senders)))
 	for _, sender := range a.Senders {
 		to = binary.BigEndian.AppendUint32(to, sender)
 	}
@@ -63,7 +78,7 @@ func AppendArrivals(to []byte, a Arrivals) []byte {
 func ParseArrivals(payload []byte) (a Arrivals, err error) {
 	r := reader{rest: payload}
 	r.fixed(1)
-	a.More, a.Next = r.fixed(1) != 0, r.uvarint(math.MaxInt64)
+	a.More, a.Next = r.fixed(1) != 0, r.place()
 	for range r.fixed(1) {
 		a.Senders = append(a.Senders, uint32(r.fixed(4)))
 	}

@@ -10,16 +10,16 @@ import (
 
 func FuzzRecall(f *testing.F) {
 	write := func(q wire.Recall) []byte { return wire.AppendRecall(nil, q) }
-	fuzzCodec(f, wire.ParseRecall, write, wire.Recall{From: 9, Depth: 300e3, Spans: [2]keyset.Span{{From: 5, To: 700}, keyset.OfKind(message.SOS, 8)}})
+	fuzzCodec(f, wire.ParseRecall, write, wire.Recall{From: wire.Place{Run: 7, At: 9}, Depth: 300e3, Spans: [2]keyset.Span{{From: 5, To: 700}, keyset.OfKind(message.SOS, 8)}})
 }
 
 func FuzzArrivals(f *testing.F) {
 	write := func(a wire.Arrivals) []byte { return wire.AppendArrivals(nil, a) }
-	fuzzCodec(f, wire.ParseArrivals, write, wire.Arrivals{More: true, Next: 900, Keys: sampleKeys[:2], Senders: []uint32{1, 1 << 31}})
+	fuzzCodec(f, wire.ParseArrivals, write, wire.Arrivals{More: true, Next: wire.Place{Run: 7, At: 900}, Keys: sampleKeys[:2], Senders: []uint32{1, 1 << 31}})
 }
 
 func TestLongestArrivalsFitARecord(t *testing.T) {
-	a := wire.Arrivals{Next: 1<<63 - 1, Senders: make([]uint32, wire.MaxArrivals)}
+	a := wire.Arrivals{Next: wire.Place{Run: 1, At: 1<<63 - 1}, Senders: make([]uint32, wire.MaxArrivals)}
 	for i := range uint32(wire.MaxArrivals) {
 		a.Keys = append(a.Keys, message.NewKey(message.SOS, (i+1)<<31, 1))
 	}
