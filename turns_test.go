@@ -3,6 +3,7 @@ package floodlight_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/meshtest"
@@ -26,6 +27,22 @@ func TestWordsKeepTheirOrderAcrossARestart(t *testing.T) {
 				t.Fatalf("word %d is dated %v, and the one before it %v", i, next.Sent, last.Sent)
 			}
 			last = next
+		}
+	})
+}
+
+func TestWordWithASeqAheadIsRememberedAcrossARestart(t *testing.T) {
+	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
+		const word = "\x1e" + `{"floodlight":1,"act":"update","call":"aa"`
+		node, ahead := must(mesh.Add("a")), time.Now().Add(2*time.Minute)
+		must(node.Send(t.Context(), floodlight.KindSOS, fmt.Appendf(nil, `%s,"seq":%d}`, word, ahead.UnixMilli()), ""))
+		time.Sleep(time.Second)
+		send(t, node, "other", 200)
+		time.Sleep(time.Minute)
+		node = must(mesh.Restart("a"))
+		must(node.Send(t.Context(), floodlight.KindSOS, []byte(word+"}"), ""))
+		if sent := must(node.Newest(floodlight.End, 1)).Entries[0].Sent; !sent.After(ahead) {
+			t.Errorf("it is dated %v, before %v", sent, ahead)
 		}
 	})
 }

@@ -4,6 +4,8 @@
 
 **Cause.** A burst is dated ahead of the clock, and only memory knew how far.
 
-**Fix.** A start reads the messages that are dated up to ten minutes ahead, and notes the node's own.
+**Fix.** A start notes the node's own words of the last ten minutes, from their second copies.
 
-**Test.** `TestWordsKeepTheirOrderAcrossARestart`. **Cost.** On a node whose clock is slow, a start reads up to ten minutes of others' messages.
+**Wrong guess.** Reading only what is dated ahead. A word with a `seq` is dated now, and its `seq` may be ahead.
+
+**Tests.** `TestWordsKeepTheirOrderAcrossARestart`, `TestWordWithASeqAheadIsRememberedAcrossARestart`. **Cost.** A start reads `own0` and `own1` a second time.

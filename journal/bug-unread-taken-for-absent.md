@@ -5,7 +5,7 @@
 | how it showed | fix | test |
 | --- | --- | --- |
 | Thinning gave up the cancels of calls that it could not read, so they were open again. | It keeps a sequel that it cannot tell about, and a round whose search has failed is thrown away. | `TestCancelStaysWithACallThatCannotBeRead` |
-| One slow read had a whole queue denied, so a catch-up stood still for a minute, or for good at a neighbour of `7fbccfa`. | Such messages wait. A link that is told of no body, after 5 s, is closed once they can be read. | `TestMessagesThatCannotBeReadForAMomentAreSentAfterIt`, `TestNeighbourThatWasToldOfNoBodyGetsANewLink` |
+| One slow read had a whole queue denied, so a catch-up stood still for a minute, or for good at a neighbour of `7fbccfa`. Its repeats got it banned as greedy. | Such messages wait, and do not count as served. A link that is told of no body, after 5 s, is closed once they can be read. | `TestMessagesThatCannotBeReadForAMomentAreSentAfterIt`, `TestNeighbourThatWasToldOfNoBodyGetsANewLink` |
 | A retry was saved again with a later time, so a desk took an old update for the latest. | The retry waits, and then fails with `unreadable`. | `TestRetryThatCannotBeReadMakesNoTwin` |
 | A hung read still froze a node that was near its limit. | Segments are sampled and split by reads that do not wait. Thinning waits for them as a chore. | `TestHungReadHoldsNoCallUpInAFullFolder` |
 | History failed on a disk that was only slow, or beside a dead sector that is slow to fail. | Eight reads may be late at once, a known hole in a whole segment is not read, and a call waits for up to 25 s while it gets on. | `TestReaderThatComesBackToASlowDiskGetsAll`, `TestDeadSectorsHoldReadersUpOnlyOnce` |

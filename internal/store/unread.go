@@ -12,6 +12,8 @@ import (
 const (
 	// briefRounds of upkeep are about as long as a disk takes to reset.
 	briefRounds = 5
+	// slowRounds take their place for a read that has not failed, but is late.
+	slowRounds = 25
 	// For deadCalm rounds after a stretch has been written off, any other is written off at once. So a disk with many
 	// dead sectors holds a reader up only once.
 	deadCalm = 10
@@ -41,7 +43,9 @@ func (s *Store) Try(reads func()) error {
 func (s *Store) trying() bool { return s.log.trial != nil }
 
 // JustUnreadable reports whether reads have been failing so briefly that it is worth waiting for them.
-func (s *Store) JustUnreadable() bool { return s.unreadRounds < briefRounds }
+func (s *Store) JustUnreadable() bool {
+	return s.unreadRounds < briefRounds || s.unreadRounds < slowRounds && len(s.log.late) > 0
+}
 
 // skippable reports whether a reader will stop at any failure in a segment, and so need not know how far that goes.
 func (s *Store) skippable(g *segment) bool { return !s.writesOff() && s.sound(g) }
@@ -134,7 +138,7 @@ func (s *Store) recordOf(at int64) (r record, ok, pending bool) {
 // Serves implements inbox.Store.
 func (s *Store) Serves(key message.Key) bool {
 	at := s.placeOf(key)
-	return at != 0 && (s.JustUnreadable() || !s.unreadSectors[at/sectorBytes])
+	return at != 0 && (s.unreadRounds < briefRounds || !s.unreadSectors[at/sectorBytes])
 }
 
 // reviewUnread counts a round of the spell, or ends it.

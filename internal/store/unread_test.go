@@ -277,10 +277,10 @@ func TestManyFailedReadsHoldNoCallUp(t *testing.T) {
 func TestReaderThatComesBackToASlowDiskGetsAll(t *testing.T) {
 	all := someMessages(600)
 	onSluggishDisk(t, logName, all, func(t *testing.T, s *Store, folder *sluggish) {
-		folder.delay.Store(int64(3 * time.Second))
+		folder.delay.Store(int64(8 * time.Second))
 		got := 0
 		for began := time.Now(); s.Try(func() { got = readers["history"](s, all) }) != nil; time.Sleep(time.Second) {
-			if s.Maintain(); time.Since(began) > time.Minute || !s.JustUnreadable() {
+			if s.Maintain(); time.Since(began) > 2*time.Minute || !s.JustUnreadable() {
 				t.Fatal("it gets nowhere")
 			}
 		}
