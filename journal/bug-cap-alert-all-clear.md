@@ -6,4 +6,6 @@
 
 **Fix.** They are read if it has any all-clear or VTEC code. Its all-clears alone say where it ends them.
 
-**Test.** `TestSequencesComeToTheSameInAnyOrder` ("one that names no area", "and one beside a new warning"). **Cost.** None.
+**Tried first.** Treating them as any other end. A model tester showed that an all-clear for another area, beside a new order, was then taken for the whole in other words, and that an Update of such an alert reached through it. Where that is in doubt the order now stands, and is named (`TestAnOrderThatMayHaveEndedStandsAndIsNamed`).
+
+**Test.** `TestSequencesComeToTheSameInAnyOrder` ("one that names no area", "and one beside a new warning", "or for another area"). **Cost.** None.

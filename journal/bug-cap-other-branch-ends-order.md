@@ -10,11 +10,16 @@ that an update had dropped, read before the alert that named it. Another model t
 reading counts. Clocks are left only [for senders that name their first alert alone](bug-cap-fast-end-kills-order.md). An end "in other words" waits until every alert before it has been read.
 Notes of an earlier release are read as records (`earlier.go`).
 
+**Tried first.** Records alone. A model tester showed that a cut-off spare's later record of an alert could undo a Cancel, and that a desk of the release before could not finish what a newer one had narrowed.
+So the first reading's record wins, a narrowing is still noted beside its notice, and a notice whose text has no area left ends (`TestASparesLaterReadingUndoesNoEnd`, `TestANarrowedNoticeEndsAtADeskThatLacksTheRecords`).
+
+The areas of an earlier end also passed for those of a warning, so a second all-clear for "All areas" ended nothing (`TestASecondEndInTheSameOtherWordsEndsTheSecondOrder`).
+
 **Weighed.** A message for each reference, under the earlier alert's topic, needs no scan of all records, but a weather alert has up to 200.
 
 **Tests.** `TestNoticesAreThoseOfAPlainModel` (400 stories of branches, areas, clocks, cut sends and orders of reading; 5,000 passed once), `TestAnUpdateLeavesAnOrderOnAnotherBranchThatHasEndedInPart`,
 `TestAnUpdateAboutAnotherEventLeavesAnOrderThatItDoesNotReferTo`, `TestReadingAgainEndsWhatDesksThatWereCutOffLeftStanding`, three rows of `TestSequencesComeToTheSameInAnyOrder`, and `TestAlertsFollowWhatAnEarlierReleaseNoted`.
 
-**Cost.** One more message and topic for each alert, and none for traces. Each `notice cap` reads all of the office's records, which took 2 s for 20,000. A desk of an earlier release does not read them, so it may send an area that a newer desk has seen ended.
+**Cost.** One more message and topic for each alert, and none for traces. Each `notice cap` reads all of the office's records, which took 2 s for 20,000. A desk of an earlier release does not read them, so it may send an area that a newer desk has seen ended, or miss a chain that runs through a Cancel.
 A Cancel that words its area otherwise, in a chain whose start the desk never got, now fails and ends nothing. For alerts that an earlier release relayed, only the chain's first is known:
 with the old program reading a part of each story, 3 of 2,400 still lost an order, all with branches and read out of order.

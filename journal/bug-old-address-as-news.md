@@ -6,4 +6,6 @@
 
 **Fix.** They are news only if they differ from her last message to that call. A new call does not put them after the words that it repeats.
 
-**Test.** `TestAddressInWordsIsNewsOnlyOnce`. **Cost.** None.
+**Tried first.** That alone. A model tester showed that after long news the address, being oldest, was cut from what is repeated. It now stays, in front.
+
+**Tests.** `TestAddressInWordsIsNewsOnlyOnce`, `TestAddressInWordsOutlastsLongNews`. **Cost.** None.

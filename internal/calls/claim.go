@@ -10,9 +10,6 @@ import (
 // anyone may lie, so only the caller or a trusted key can keep a call from others for longer. See journal/dispatch.md.
 const ClaimTime = time.Hour
 
-// rightClock is how far ahead of the node's a clock may be, and still say whether a claim came after a close.
-const rightClock = time.Minute
-
 // second is a time by the node's clock, in Unix seconds.
 type second uint32
 

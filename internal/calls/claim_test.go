@@ -122,26 +122,13 @@ func TestAScriptWithNoSeqTakesACallThatWasClosedAfterAFastClocksClaim(t *testing
 	help := sos(1, 10, "help")
 	for _, claim := range []floodlight.Message{send(2, 20, Body{Act: OnMyWay, Call: help.ID, Seq: 1000 * fast}), say(2, fast, OnMyWay, help)} {
 		r := newRig(t, 0, help, claim, say(4, 30, OnMyWay, help), send(county, 30, Body{Act: Close, Call: help.ID, Seq: 1000*fast + 1}),
-			send(county, 40, Body{Act: Withdraw, Reopen: true, Call: help.ID, Seq: 1000*fast + 2}))
+			send(county, 40, Body{Act: Withdraw, Reopen: true, Call: help.ID, Seq: 1000*fast + 2}),
+			send(county, 41, Body{Act: Close, Call: help.ID, Seq: 1000*fast + 3}), send(county, 42, Body{Act: Withdraw, Reopen: true, Call: help.ID, Seq: 1000*fast + 4}))
 		if got := summary(r.view(), help); got != "open, 0 coming, 0 say resolved" {
 			t.Errorf("once it has reopened it is %s", got)
 		}
 		if got := summary(r.view(say(3, 50, OnMyWay, help)), help); got != "open, 1 coming, 0 say resolved" {
 			t.Errorf("a crew has set out since, and it is %s", got)
 		}
-	}
-}
-
-func TestAClaimThatCameAheadOfItsDateDoesNotPassForOneAfterAClose(t *testing.T) {
-	help := sos(1, 10, "help")
-	f := newFold(key{}, nil, trust)
-	for i, m := range []floodlight.Message{
-		help, say(2, 1200, OnMyWay, help), say(3, 600, OnMyWay, help), send(county, 30, Body{Act: Close, Call: help.ID, Seq: 1_200_001}),
-		send(county, 30, Body{Act: Withdraw, Reopen: true, Call: help.ID, Seq: 1_200_002}), say(4, 40, OnMyWay, help),
-	} {
-		f.add(floodlight.Entry{Message: m, Arrived: time.Unix(int64(30+i), 0)}, Parse(m.Body), record{tag: m.ID.Tag()})
-	}
-	if claims := f.byID[help.ID].verdict().claims; len(claims) != 1 || claims[0].voice.author.key != key(keyOf(4)) {
-		t.Errorf("%d claims count, want only the last", len(claims))
 	}
 }

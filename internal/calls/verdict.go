@@ -4,8 +4,8 @@ import (
 	"slices"
 )
 
-// pushedBy is how far above a claim a desk may number its close, and then the reopening of that.
-const pushedBy = 2
+// pushedBy is how far above a claim a desk's closes and reopenings may be numbered, one by one, before the next second begins.
+const pushedBy = 999
 
 // verdict is what all that was said about a call comes to, at any time.
 type verdict struct {

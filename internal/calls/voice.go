@@ -42,7 +42,7 @@ type statement struct {
 	reopen bool
 	heard  uint8
 	sent   uint32
-	timed  bool // it has no Seq, and was not dated ahead of its arrival
+	timed  bool // it has no Seq
 
 	// The rest is set only for an update.
 	details uint8 // a bit for each that it gives or takes back
@@ -57,7 +57,7 @@ func newStatement(v *voice, e floodlight.Entry, body Body, r record) *statement 
 	s := &statement{
 		record: r, voice: v, seq: seqOf(e.Message, body), seen: body.Seen.Tag(), act: body.Act,
 		lapses: secondOf(LapseOf(e)), batch: body.Batch, reopen: body.Reopen, heard: uint8(body.Heard), sent: uint32(e.Sent.Unix()),
-		timed: body.Seq == 0 && (e.Arrived.IsZero() || e.Sent.Sub(e.Arrived) < rightClock),
+		timed: body.Seq == 0,
 	}
 	if s.act == Update {
 		s.words, s.place, s.late = wordsOf(e, body), newPlace(body.At), e.Late

@@ -169,9 +169,9 @@ func (c coverage) within(areas set) bool {
 	return areas.covers(c.areas) && areas.covers([]set{slices.Concat(c.unpaired...)})
 }
 
-// over reports whether some areas are all of it, or all that its text names, which may be in one language of several.
+// over reports whether some areas are all of it, or all that its text names, which may be fewer.
 func (c coverage) over(text string, areas set) bool {
-	return c.within(areas) || len(c.unpaired) > 0 && len(blocksWithout(text, c.twins.translate(areas))) == 0
+	return c.within(areas) || len(areas) > 0 && len(blocksWithout(text, c.twins.translate(areas))) == 0
 }
 
 // without takes ended areas out of a notice's text, and with them any block that is for no others.

@@ -128,11 +128,13 @@ func (a *Alert) ending() blocks {
 
 func (a *Alert) reach() reach {
 	switch {
-	case len(a.ending().areas()) == 0:
+	case len(a.clears()) > 0 && !a.lifts():
+		return named
+	case len(a.Infos.areas()) == 0:
 		return whole
 	case a.coded():
 		return onlyNamed
-	case a.lifts(), len(a.clears()) > 0:
+	case a.lifts():
 		return named
 	}
 	return whole

@@ -61,11 +61,13 @@ type effect struct {
 
 // Each doubt is told of a notice that stands, and is about another alert.
 const (
-	doubtUnread = "refers to it and ends other areas; read the others that it refers to"
-	doubtChain  = "refers only to a later one of its chain"
-	doubtEvent  = "is of its chain and for its area, but about another event"
-	doubtBranch = "refers only to an earlier one of its chain"
-	doubtClock  = "refers only to an earlier one of its chain, and their dates and the order of reading do not agree on which came last"
+	doubtUnread  = "refers to it and ends other areas; read the others that it refers to"
+	doubtArea    = "refers to it and has an all-clear, but one of the two names no area"
+	doubtDropped = "refers to it, and ends an area that only an earlier alert names"
+	doubtChain   = "refers only to a later one of its chain"
+	doubtEvent   = "is of its chain and for its area, but about another event"
+	doubtBranch  = "refers only to an earlier one of its chain"
+	doubtClock   = "refers only to an earlier one of its chain, and their dates and the order of reading do not agree on which came last"
 )
 
 // effectsOn returns what other alerts do to one.
@@ -83,41 +85,63 @@ func (h history) byFollowers(x *record, names []set) (effects []effect) {
 	all := h.after(x.topic, func(earlier, later *record) bool { return earlier.reach != onlyNamed || later.reach != onlyNamed })
 	// An alert between that warns of something, and has left this one standing, may have begun a branch.
 	straight := h.after(x.topic, func(earlier, _ *record) bool { return earlier.lifts })
+	unmixed := h.after(x.topic, func(earlier, _ *record) bool { return !earlier.mixed() })
 	for _, topic := range slices.Sorted(maps.Keys(all)) {
 		y, direct := h.read[topic], slices.Contains(h.followers[x.topic], topic)
-		switch {
+		switch touches := y.areas.touches(names); {
 		case y.reach == "" || y.exercise && !x.exercise:
+		case direct && y.mixed() && (len(names) == 0 || len(y.areas) == 0):
+			effects = append(effects, effect{by: y, doubt: doubtArea})
 		case direct && (y.reach == whole || len(names) == 0):
 			effects = append(effects, effect{by: y})
-		case y.areas.touches(names) && !straight[topic] && !y.mayEdit(x):
+		case touches && !straight[topic] && !y.mayEdit(x):
 			effects = append(effects, effect{y, y.areas, doubtEvent})
-		case y.areas.touches(names):
+		case touches && !unmixed[topic] && !y.lifts:
+			effects = append(effects, effect{y, y.areas, doubtChain})
+		case touches:
 			effects = append(effects, effect{by: y, areas: y.areas})
-		case y.reach == onlyNamed, y.reach == whole && !y.lifts:
-		default:
-			switch elsewhere, unread := h.meaning(y); {
-			case elsewhere:
-			case direct && !unread:
-				effects = append(effects, effect{by: y})
-			case x.lifts:
-			case unread && len(y.areas) > 0:
-				effects = append(effects, effect{by: y, doubt: doubtUnread})
-			default:
-				effects = append(effects, effect{by: y, doubt: doubtChain})
-			}
+		case y.lifts && y.reach != onlyNamed:
+			effects = append(effects, h.byEndElsewhere(x, y, direct)...)
 		}
 	}
 	return effects
 }
 
-// meaning reports whether an end names an area of any alert before it, and else whether one of those is unread. If neither,
+// mixed reports whether it is a first Alert with all-clears beside other blocks, which are only related to what it refers to.
+func (a *record) mixed() bool { return a.reach == named && !a.lifts }
+
+// byEndElsewhere is for an end that follows an alert, and names none of its areas.
+func (h history) byEndElsewhere(x, end *record, direct bool) []effect {
+	switch elsewhere, unread := h.meaning(end); {
+	case elsewhere && !direct:
+		return nil
+	case elsewhere && (x.lifts || slices.ContainsFunc(end.refers.topics(), func(topic string) bool { return end.names(h.read[topic]) })):
+		return []effect{{by: end, areas: end.areas}}
+	case elsewhere:
+		return []effect{{by: end, doubt: doubtDropped}}
+	case direct && !unread:
+		return []effect{{by: end}}
+	case x.lifts:
+		return nil
+	case unread && len(end.areas) > 0:
+		return []effect{{by: end, doubt: doubtUnread}}
+	}
+	return []effect{{by: end, doubt: doubtChain}}
+}
+
+// names reports whether it names an area that another alert, if that has been read, warns of.
+func (a *record) names(other *record) bool {
+	return other != nil && !other.lifts && (a.areas.count(other.areas) > 0 || a.areas.touches(other.warns))
+}
+
+// meaning reports whether an end names an area of any warning before it, and whether an alert before it is unread. If neither,
 // it means all of them in other words.
 func (h history) meaning(end *record) (elsewhere, unread bool) {
 	earlier := h.before(end.topic)
 	earlier[end.topic] = true
 	for topic := range earlier {
 		if a := h.read[topic]; a != nil {
-			elsewhere = elsewhere || a != end && (end.areas.count(a.areas) > 0 || end.areas.touches(a.warns))
+			elsewhere = elsewhere || end.names(a)
 			unread = unread || slices.ContainsFunc(a.refers, func(topics []string) bool {
 				return !slices.ContainsFunc(topics, func(topic string) bool { return h.read[topic] != nil })
 			})

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"floodlight.example/floodlight"
 )
 
 // evacuation draws an order that is updated, and lifted area by area, by a sender with no VTEC codes. It returns the
@@ -161,4 +163,50 @@ func TestReadingAgainEndsWhatDesksThatWereCutOffLeftStanding(t *testing.T) {
 		t.Error(err)
 	}
 	d.expect("Second Area: Birch")
+}
+
+func TestASparesLaterReadingUndoesNoEnd(t *testing.T) {
+	first, update := alert(0, "Alert", edition("First", "Ash; Birch")), alert(10, "Update", edition("Second", "Ash; Birch"), 0)
+	ash, birch := alert(20, "Cancel", block("Over", "Ash", ""), 0), alert(30, "Cancel", block("Over", "Birch", ""), 0)
+	d, spare := &desk{t: t, key: 1}, &desk{t: t, key: 2}
+	d.read(first, update, ash)
+	spare.read(first, update)
+	d.log = append(d.log, spare.log...)
+	if err := d.failures(birch, first, update, ash, birch); err != nil {
+		t.Error(err)
+	}
+	d.expect()
+}
+
+// A full desk may give up records, and one of an earlier release reads none.
+func TestANarrowedNoticeEndsAtADeskThatLacksTheRecords(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	d.read(alert(0, "Alert", block("Leave", "Ash; Birch", "")), alert(10, "Cancel", block("Over", "Ash", ""), 0))
+	d.log = slices.DeleteFunc(d.log, func(m floodlight.Message) bool { return strings.Contains(string(m.Body), recordTopic) })
+	d.read(alert(20, "Cancel", block("Over", "Birch", ""), 0))
+	d.expect()
+}
+
+func TestASecondEndInTheSameOtherWordsEndsTheSecondOrder(t *testing.T) {
+	for _, kind := range []string{"Cancel", "Update"} {
+		d, end := &desk{t: t, key: 1}, block("Over", "All areas", allClear)
+		if err := d.failures(alert(0, "Alert", block("Leave", "Ash", "")), alert(10, kind, end, 0),
+			alert(20, "Update", block("Leave", "Ash", ""), 10), alert(30, kind, end, 20)); err != nil || len(orders(d)) > 0 {
+			t.Errorf("%v, and in force are %q", err, orders(d))
+		}
+	}
+}
+
+func TestAnOrderThatMayHaveEndedStandsAndIsNamed(t *testing.T) {
+	first := alert(0, "Alert", edition("Leave", "Ash; Birch"))
+	for name, docs := range map[string][]string{
+		"an end in the words of a replaced alert": {alert(0, "Alert", edition("First", "The valley")), alert(10, "Update", edition("Leave", "Birch"), 0), alert(20, "Cancel", block("Over", "The valley", ""), 10)},
+		"an update of a related alert":            {first, alert(10, "Alert", block("Flood", "Ash", allClear)+edition("Boil", "Ash; Birch"), 0), alert(20, "Update", edition("Boil", "Ash; Birch"), 10)},
+		"a warning with an all-clear for nowhere": {first, alert(10, "Alert", "<info><event>Flood</event>"+allClear+"</info>"+edition("Boil", "Cedar"), 0)},
+	} {
+		d := &desk{t: t, key: 1}
+		if plan := d.read(docs...); !strings.Contains(fmt.Sprint(plan.Failure), "may have ended") || !strings.Contains(fmt.Sprint(orders(d)), "Leave Area:") {
+			t.Errorf("after %s: %v, and in force are %q", name, plan.Failure, orders(d))
+		}
+	}
 }

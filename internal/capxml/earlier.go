@@ -13,7 +13,7 @@ import (
 // An alert has no record if an earlier release relayed it, or if the record has been given up. Its notices then say most
 // of the same.
 
-// endingSuffix makes the topic on which an earlier release noted where an alert had ended.
+// endingSuffix makes the topic that notes where an alert has ended.
 const endingSuffix = ".ended"
 
 // recall adds a record for each alert that has none, and one for whatever is noted to have ended an alert.
@@ -28,6 +28,9 @@ func (r *relay) recall(read map[string]*record, notices []schema.Notice) {
 			noted := func(name string, how reach, areas set) {
 				if len(areas) > 0 {
 					read[name] = &record{topic: name, reach: how, lifts: true, cancel: true, exercise: byExercise(n), areas: areas, refers: referred{{topic}}}
+					if alert := read[topic]; alert != nil {
+						read[name].events = alert.events
+					}
 				}
 			}
 			noted(n.Topic+" areas", e.reach, e.areas)

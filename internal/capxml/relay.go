@@ -97,6 +97,8 @@ type relay struct {
 	from    map[string][]schema.Notice // those with a text, by alertOf
 	drilled map[string]int64           // the Seq on each topic that only an exercise has ended, if this alert is real
 
+	noted map[string]bool // the topics on which noteNarrowed has sent
+
 	inForce   bool // some notice is
 	matched   bool // the alert is about one that has been read
 	cancelled bool // one that it is about has been withdrawn, with nothing in its place
@@ -106,7 +108,7 @@ type relay struct {
 }
 
 func newRelay(b Bulletin, notices []schema.Notice, now time.Time) *relay {
-	r := &relay{Bulletin: b, now: now, held: map[string]schema.Notice{}, from: map[string][]schema.Notice{}, drilled: map[string]int64{}}
+	r := &relay{Bulletin: b, now: now, held: map[string]schema.Notice{}, from: map[string][]schema.Notice{}, drilled: map[string]int64{}, noted: map[string]bool{}}
 	for _, n := range notices {
 		if !b.exercise && byExercise(n) && (n.Act != calls.Announce || !strings.HasPrefix(n.Text, exerciseMark)) {
 			r.drilled[n.Topic] = n.Seq
@@ -164,11 +166,12 @@ func (r *relay) sentLast(notices []schema.Notice) bool {
 }
 
 // remember sends the alert's record. That follows its notices, so that no other reading ends an order in favour of one that was never sent.
+// Of two desks that were cut off, the first to read it has the higher Seq.
 func (r *relay) remember() {
 	sources := r.own.sources()
 	for _, topic := range slices.Sorted(maps.Keys(sources)) {
 		if before := r.held[topic]; before.Source != sources[topic] {
-			r.send(calls.Body{Topic: topic, Seq: before.Seq + 1, NoticeKeys: calls.NoticeKeys{Source: sources[topic]}})
+			r.send(calls.Body{Topic: topic, Seq: max(before.Seq+1, calls.MaxSeq/2-r.own.turn), NoticeKeys: calls.NoticeKeys{Source: sources[topic]}})
 		}
 	}
 }
@@ -199,6 +202,7 @@ func (r *relay) publish(p part, f fate) {
 	}
 	body.Text, body.Seq = without(p.text, p.twins.translate(f.gone)), body.Seq+int64(len(f.gone))
 	r.announce(body)
+	r.noteNarrowed(r.own, f.gone)
 	r.checkLanguages(p.topic, p.coverage, f.gone)
 	r.plan.Topics = append(r.plan.Topics, p.topic)
 	if body.UntilS != 0 && p.until.Before(r.now) {
@@ -245,6 +249,7 @@ func (r *relay) review(alert string) {
 			continue
 		default:
 			r.narrow(n, f.gone)
+			r.noteNarrowed(x, f.gone)
 		}
 		if n.InForce(r.now) {
 			r.checkDoubts(x, n.Topic, originOf(n).coverage, f)
@@ -281,6 +286,18 @@ func (r *relay) narrow(n schema.Notice, ended set) {
 	}
 	r.checkLanguages(n.Topic, originOf(n).coverage, ended)
 	r.note("%s still stands for the areas that this alert does not name.", n.Topic)
+}
+
+// noteNarrowed keeps beside an alert's notices where they have ended, so that this holds whatever becomes of the records.
+func (r *relay) noteNarrowed(alert *record, gone set) {
+	topic, names := alert.topic+endingSuffix, slices.Concat(alert.warns...).with(nil)
+	before := r.held[topic]
+	noted := endingOf(before).all()
+	areas := noted.with(slices.DeleteFunc(slices.Clone(gone), func(area string) bool { return !names.has(area) }))
+	if len(areas) > len(noted) && len(areas) <= mostAreas && !r.noted[topic] {
+		r.noted[topic] = true
+		r.send(calls.Body{Topic: topic, Seq: max(before.Seq, r.drilled[topic]) + 1, NoticeKeys: calls.NoticeKeys{Source: ending{reach: onlyNamed, areas: areas}.String()}})
+	}
 }
 
 // checkLanguages fails if areas have ended in one language of a notice, and go by other names in another.

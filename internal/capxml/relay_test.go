@@ -70,6 +70,10 @@ func TestSequencesComeToTheSameInAnyOrder(t *testing.T) {
 			[]string{both, alert(10, "Alert", block("Flood", "Ash", allClear)+block("Boil", "Ash; Birch", ""), 0)},
 			[]string{"ALL CLEAR. Flood Area: Ash", "Boil Area: Ash; Birch", "First Area: Birch"},
 		},
+		"or for another area": {
+			[]string{both, alert(10, "Alert", block("Flood", "Deal", allClear)+block("Boil", "Cedar", ""), 0)},
+			[]string{"ALL CLEAR. Flood Area: Deal", "Boil Area: Cedar", "First Area: Ash; Birch"},
+		},
 		"two senders with one identifier": {[]string{both, other(update(0, "Cedar"))}, []string{"Edition 0 Area: Cedar", "First Area: Ash; Birch"}},
 		"and the end of one":              {[]string{both, other(update(0, "Cedar")), other(alert(10, "Cancel", "", 0))}, []string{"First Area: Ash; Birch"}},
 		"a sender that misnames itself":   {[]string{both, strings.Replace(update(10, "Ash", 0), "office,", "bureau,", 1)}, []string{"Edition 10 Area: Ash"}},

@@ -76,5 +76,5 @@ func (h history) refersPastFirst(a *record) bool {
 // inOtherWords reports whether an end names no area of the alerts before it, nor of some others.
 func (h history) inOtherWords(end *record, others []*record) bool {
 	elsewhere, _ := h.meaning(end)
-	return !elsewhere && !slices.ContainsFunc(others, func(a *record) bool { return a != end && !a.lifts && end.areas.count(a.areas) > 0 })
+	return !elsewhere && !slices.ContainsFunc(others, end.names)
 }

@@ -384,3 +384,26 @@ func TestAddressInWordsIsNewsOnlyOnce(t *testing.T) {
 	phones[0].wantSaid("Water\nPosition: 12 Mill Lane", "update:We moved to the loft", "update:", "update:People: 10-12",
 		"Water\nPosition: 12 Mill Lane\nWe moved to the loft\nPeople: 10-12")
 }
+
+func TestAddressInWordsOutlastsLongNews(t *testing.T) {
+	p := newPhone(t, newMesh(t), "a", "")
+	trustAll([]*phone{p}, p)
+	her := p.open(browsertest.Desktop)
+	her.Fill("#position", "12 Mill Lane")
+	for _, letter := range "abcd" {
+		sendSOS(her, strings.Repeat(string(letter), 700))
+		allSaved(her)
+	}
+	last, id := p.said()[3], ownID(her)
+	p.meddle.Store(new(hangUp))
+	her.Until(`document.querySelector("#conditions .bad")`)
+	p.say(calls.Body{Act: calls.Cancel, Call: id})
+	sendSOS(her, "Still here")
+	p.meddle.Store(nil)
+	allSaved(her)
+	for _, words := range []string{last.Earlier, p.said()[5].Text} {
+		if !strings.HasPrefix(words, "Position: 12 Mill Lane\n") || !strings.Contains(words, "ccc") {
+			t.Errorf("her words are repeated as %.60q", words)
+		}
+	}
+}

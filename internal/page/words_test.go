@@ -34,7 +34,7 @@ func TestPositionsAsPeopleWriteThem(t *testing.T) {
 			"https://www.google.com/maps/place/38%C2%B018'50.4%22N+76%C2%B025'15.6%22W/@38.2,-76.1,9z", "https://maps.google.com/maps?ll=38.2,-76.1&z=10&q=38.314,-76.421",
 			"https://www.bing.com/maps?cp=38.2~-76.1&sp=point.38.314_-76.421_Mill", "https://www.openstreetmap.org/?mlon=-76.421&mlat=38.314#map=9/38.1/-76.1",
 			"Dropped pin\nhttps://maps.google.com/?q=38.314, -76.421", "maps.google.com/?q=38.314N,76.421W", "38.314 N - 76.421 W", "38.314N/76.421W",
-			"https://www.bing.com/maps?cp=38.5~-76.9&lvl=11&ppois=38.314_-76.421_Home_~", "Long -76.421, 38.314", "lat 38.314, -76.421",
+			"https://www.bing.com/maps?cp=38.5~-76.9&lvl=11&ppois=38.314_-76.421_Home_~", "Long -76.421, 38.314", "maps.google.com/?ll=38.5, -76.9&q=38.314, -76.421", "maps.apple.com/?sll=38.5, -76.9&ll=38.314, -76.421", "lat 38.314, -76.421",
 		},
 		"-33.86,151.21":   {"-33.86, 151.21", "33.86 S 151.21 E", "33,86° sur 151,21° este"},
 		"48.2,16.37":      {"48.2, 16.37", "48,2 16,37", "48,2,16,37"},
@@ -113,7 +113,7 @@ func TestHouseNumberAfterAMapLinkAndACommaGoesAlong(t *testing.T) {
 	for _, link := range []string{
 		"https://maps.google.com/?q=38.314,-76.421&z=17", "https://www.openstreetmap.org/#map=17/38.314/-76.421", "https://maps.google.com/?q=38.314, -76.421",
 		"https://www.openstreetmap.org/?mlat=38.314&mlon=-76.421", "https://www.bing.com/maps?cp=38.314~-76.421&lvl=16", "geo:38.314,-76.421;u=10",
-		"https://maps.google.com/maps?ll=38.2,-76.1&z=10&q=38.314, -76.421",
+		"https://maps.google.com/maps?ll=38.2,-76.1&z=10&q=38.314, -76.421", "https://maps.google.com/?q=38.314, -76.421&ll=38.314, -76.421&z=17",
 	} {
 		got := browsertest.Eval[string](tab, fmt.Sprintf(`import("/assets/position.js").then(({readPosition, besideLink}, text = %+q) =>
 			besideLink(text, Object.values(readPosition(text, false).at ?? {}).join()))`, link+", 12 Mill Lane"))

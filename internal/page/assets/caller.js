@@ -169,7 +169,7 @@ export class Caller {
     if (board.reading) return failure;
     if (update.unasked || ending(id, this.#outbox.pending.filter(({ turn }) => turn > update.turn))) return { value: null };
     const words = Date.now() / 1000 > practiceUntilS(call) ? "" : call ? wordsOf(call) : (update.subject ?? latest)?.words ?? "";
-    if (hers) return { value: { type: "call", details, ...newCall(words, withoutOld(update, this.#lastWords, words), details) } };
+    if (hers) return { value: { type: "call", details, ...newCall(words, withoutOld(update, this.#lastWords, words), details, update.asWords) } };
     const theirs = changed(call ? detailsOf(call) : (update.subject?.details ?? {}), update.trailer);
     return { value: { type: "separate", ...newCall(words, update.text, { ...theirs, for_other: true }) } };
   }
@@ -185,7 +185,7 @@ export class Caller {
     const kept = sent && [call, ...call.updates].some(({ id }) => id === sent.id); // a restore may have lost it
     const update = changes(details, kept ? sent.details : detailsOf(call));
     const text = withoutOld(news, kept ? sent.asWords : "");
-    return { details, text, trailer: withDetails(call, text, { ...update, act: "update", call: call.id, seq: Math.max(news.trailer.seq ?? 0, call.next_seq) }) };
+    return { details, text, trailer: withDetails(call, text, { ...update, act: "update", call: call.id, seq: Math.max(news.trailer.seq ?? 0, call.next_seq) }, news.asWords) };
   }
 
   /** @param {Board} board gains the mark on each call that was made for someone else */

@@ -62,14 +62,15 @@ export function detailsOf({ name, people, at, at_s, within_m, device, for_other 
  * @param {Call} call
  * @param {string} text
  * @param {Trailer} news
+ * @param {string} [asWords] the details that her form has in words
  * @returns {Trailer}
  */
-export function withDetails(call, text, news) {
+export function withDetails(call, text, news, asWords) {
   const update = { ...news, device: call.sent_as ?? news.device };
   const all = { ...update, ...changed(detailsOf(call), update), device: update.device, for_other: call.for_other || undefined, call_s: call.began_s };
   if (!fitsWith(text, all)) return update;
   const words = wordsOf(call).replace(/[\u2028\u2029]/g, " "); // which would grow when the node writes a guest's trailer afresh
-  return { ...all, earlier: repeating(words, "", (earlier) => fitsWith(text, { ...all, earlier })) || undefined };
+  return { ...all, earlier: repeatingWith(without(asWords, text), words, "", (earlier) => fitsWith(text, { ...all, earlier })) || undefined };
 }
 
 /**
@@ -94,13 +95,31 @@ export function wordsOf({ text, updates = [] }) {
  * @param {(longer: string) => boolean} fits
  */
 export function repeating(words, text, fits) {
-  const has = text.split("\n");
-  const letters = [...lines(...words.split("\n").filter((line) => !has.includes(line)))];
+  const letters = [...without(words, text)];
   for (let from = Math.max(0, letters.length - mostRepeatedLetters); from < letters.length; from += stepLetters) {
     const longer = lines((from > 0 ? "…" : "") + letters.slice(from).join(""), text);
     if (fits(longer)) return longer;
   }
   return text;
+}
+
+/**
+ * @param {string | undefined} all
+ * @param {string} text has the lines to leave out
+ */
+const without = (all = "", text) => lines(...all.split("\n").filter((line) => !text.split("\n").includes(line)));
+
+/**
+ * The same, but lines that her form still holds are never cut. They then come first, since all the rest is later.
+ * @param {string} held
+ * @param {string} words
+ * @param {string} text
+ * @param {(longer: string) => boolean} fits
+ */
+function repeatingWith(held, words, text, fits) {
+  const longer = repeating(words, text, fits);
+  const cut = without(held, longer);
+  return cut && fits(lines(held, text)) ? lines(held, repeating(without(words, held), text, (rest) => fits(lines(held, rest)))) : longer;
 }
 
 /**
@@ -120,7 +139,8 @@ export function withoutOld({ text, asWords = "" }, before = "", words = before) 
  * @param {string} words of that call
  * @param {string} text
  * @param {Trailer} trailer
+ * @param {string} [asWords] the details that her form has in words
  */
-export function newCall(words, text, trailer) {
-  return { text: repeating(words, text, (longer) => fitsWith(longer, trailer)) || blankCall, trailer };
+export function newCall(words, text, trailer, asWords) {
+  return { text: repeatingWith(without(asWords, text), words, text, (longer) => fitsWith(longer, trailer)) || blankCall, trailer };
 }

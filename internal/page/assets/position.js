@@ -129,16 +129,22 @@ function readLinked(link) {
 }
 
 /**
- * A link may have a space after the comma between its numbers. One that is whole by then is followed by her own words, such as a house number.
+ * A link may have a space after the comma between its numbers. A number that it does not need, and that is no longitude by its look,
+ * begins her own words, as a house's does.
  * @param {string} written
  */
 function tightened(written) {
   const lastLink = (/** @type {string} */ text) => readLinked(text.match(linkPattern)?.pop() ?? "");
-  return written.replace(/([=:@/][-+−]?[NS]?[\d.°'"′″]+[NS]?),\s+(?=([-+−]?[EW]?\d\S*))/gi, (gap, first, rest, at) => {
-    const begun = written.slice(0, at) + first;
-    const [alone, joined] = [lastLink(begun), lastLink(`${begun},${rest}`)];
-    return alone.some(({ doubtful }) => !doubtful) || JSON.stringify(alone) === JSON.stringify(joined) ? gap : `${first},`;
-  });
+  const [start = "", ...pieces] = written.split(/(,\s+)/);
+  let text = start;
+  for (let i = 0; i < pieces.length; i += 2) {
+    const [gap = "", rest = ""] = pieces.slice(i);
+    const split = /[=:@/][-+−]?[NS]?[\d.°'"′″]+[NS]?$/i.test(text) && /^[-+−]?[EW]?\d/i.test(rest);
+    const needed = () => !lastLink(text).some(({ doubtful }) => !doubtful) &&
+      JSON.stringify(lastLink(text)) !== JSON.stringify(lastLink(`${text},${rest.split(/\s/)[0]}`));
+    text += (split && (/^\S?\d+\.\d{3}|^[-−]\d/.test(rest) || needed()) ? "," : gap) + rest;
+  }
+  return text;
 }
 
 /**
