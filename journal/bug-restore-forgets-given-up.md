@@ -8,8 +8,11 @@
 in the folder, there must be just one such row. Keys that the log holds after all are then written out of the runs, and a memory that still has more than the log has given up is set aside.
 `kept_since` also goes by the segments' own counts, so it outlasts any loss of the memory.
 
-**Test.** `TestRestoredBackupRemembersWhatItHadGivenUp`, `TestRestoredBackupRemembersNothingThatItNeverHad`, `TestNodeThatHasLostItsMemorySaysHowFarBackItHasAll`.
+**What went wrong on the way.** Random restores found two forks that no file showed. In one the row had runs of both courses, with keys in common, and such a memory is now set aside. In the other a shared segment
+was the other course's, and called for its runs, so the row now ends where the backup's `senders` does. Comparing the keys of rival runs changed nothing, and was dropped.
 
-**Cost.** The first start after such a restore may rewrite the memory, and replay the log twice.
+**Test.** `TestRestoredMemoryHasNoKeyTwice`, `TestRestoredMemoryEndsWithTheBackupsLastRound`, `TestRestoredBackupRemembersWhatItHadGivenUp`, `TestRestoredBackupRemembersNothingThatItNeverHad`, `TestNodeThatHasLostItsMemorySaysHowFarBackItHasAll`.
+
+**Cost.** The first start after such a restore may rewrite the memory, and replay the log twice. It reads every key of the memory.
 
 **Left.** Over another log or course that has thinned as often, or after damage to a run, the memory is lost. A resume then counts as missed what the application has and the node gave up.

@@ -23,6 +23,7 @@ type placing struct {
 	replaced    []string          // that placed ones seem to stand for, as after a crash
 	lastRound   int64             // the runs of the memory that the file of senders covers, if it is sound
 	sharedRuns  int64             // that the segments need which are copies of part of another
+	cutShort    bool              // the log ends before some strays do
 	twoCourses  bool              // some strays are known to be of another log or course, and not just later
 	wasLast     map[*segment]bool // it ends in the zeros that it had claimed, which a closed one gives back
 }
@@ -194,7 +195,7 @@ func (p *placing) endAtLast() error {
 		}
 		later := func(o *segment) bool {
 			if o != g && o.To > g.To {
-				p.strays = append(p.strays, o.name())
+				p.strays, p.cutShort = append(p.strays, o.name()), true
 			}
 			return o != g && o.To > g.To
 		}

@@ -24,6 +24,9 @@ func (p *placing) strayRuns() (names []string) {
 			needed = max(needed, g.runs)
 		}
 	}
+	if p.cutShort || p.twoCourses { // a segment that the backup shares with the other course may need that one's runs
+		needed = min(needed, p.lastRound)
+	}
 	var all, row []edition
 	for _, name := range slices.Sorted(maps.Keys(p.sizes)) {
 		if e, ok := editionNamed(name, gonePrefix); ok {
@@ -51,13 +54,14 @@ func (p *placing) strayRuns() (names []string) {
 }
 
 // fitMemory has the memory agree with a log that a restore has pieced together, whose fuller files hold messages that were given
-// up later. If it cannot, or still has more than the log has given up, it is set aside.
+// up later. If it cannot, or has more than the log has given up, or has runs of two courses with a key in common, it is set aside.
 func (s *Store) fitMemory() error {
 	if s.memory.Bytes() == 0 {
 		return nil
 	}
 	held, had := s.heldAfterAll(), ask(s, s.givenUpCount)
-	fits := had-len(held) <= s.GivenUp(0, s.End())
+	fits := had-len(held) <= s.GivenUp(0, s.End()) &&
+		ask(s, func() bool { return hasNoKeyTwice(s.absent()) && hasNoKeyTwice(s.memory.Set(gone.GivenUp, gone.Found)) })
 	if fits && len(held) == 0 {
 		return nil
 	}
@@ -86,6 +90,15 @@ func (s *Store) fitMemory() error {
 	s.rebuild()
 	_ = s.syncNow() // what the rebuild has noted is found again
 	return nil
+}
+
+func hasNoKeyTwice(set keyset.Union) bool {
+	distinct := 0
+	for keys := set.KeysBelow(message.EndKey, missedBatch, nil); len(keys) > 0; keys = set.KeysBelow(keys[len(keys)-1], missedBatch, keys[:0]) {
+		keys = slices.Compact(keys)
+		distinct += len(keys)
+	}
+	return distinct == set.Below(message.EndKey).Count
 }
 
 func (s *Store) givenUpCount() int {

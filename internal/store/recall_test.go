@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"floodlight.example/floodlight/internal/inbox"
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/retention"
+	"floodlight.example/floodlight/internal/store/gone"
 )
 
 func TestRestoredBackupRemembersWhatItHadGivenUp(t *testing.T) {
@@ -84,5 +87,40 @@ func TestNodeThatHasLostItsMemorySaysHowFarBackItHasAll(t *testing.T) {
 	}
 	if since := openLimited(t, folder, limit, spacious()).Stats().Since; slices.ContainsFunc(since[:], time.Time.IsZero) {
 		t.Errorf("it has all since %v", since)
+	}
+}
+
+// Two courses have thinned the same old segments in different rounds, and no file of theirs contradicts another.
+func TestRestoredMemoryHasNoKeyTwice(t *testing.T) {
+	const limit = 400 << 10
+	all := course(1, 1500)
+	backup := goOn(t, flooded(), limit, all)
+	s := openLimited(t, backup.copied(), 0, spacious())
+	first, last := s.runFiles[0], s.runFiles[len(s.runFiles)-1]
+	twice := s.memory.Set(gone.GivenUp).KeysBelow(message.EndKey, 1<<20, nil)
+	twice = slices.DeleteFunc(twice, func(key message.Key) bool { return !(&gone.Memory{Runs: s.memory.Runs[:1]}).Had(key) })[:1]
+	var run bytes.Buffer
+	must(t, gone.Write(&run, gone.Contents{gone.GivenUp: slices.Values(twice)}, retention.Forgotten{}))
+	if backup.put(last.name(gonePrefix), run.Bytes()); first == last {
+		t.Fatal("there is only one run")
+	}
+	s = openLimited(t, unpack(backup, goOn(t, withSalt(99), limit, course(2, 100))), 0, spacious())
+	checkKnown(t, s, slices.DeleteFunc(keysOf(slices.Concat(all, course(2, 100))), func(key message.Key) bool { return !s.Has(key) }))
+}
+
+// The other course has made one of the segments that both can use, in a round that the backup never came to.
+func TestRestoredMemoryEndsWithTheBackupsLastRound(t *testing.T) {
+	const limit, round = 400 << 10, 1000
+	backup := goOn(t, flooded(), limit, course(1, 1500))
+	restored, s := unpack(backup, goOn(t, backup, limit, course(2, 60))), openLimited(t, backup.copied(), 0, spacious())
+	g, stranger := s.log.segments[0], course(3, 2)[1].Key
+	g.runs = round
+	data := restored.names[g.name()].data
+	restored.put(g.name(), s.log.salt.appendEntry(data[:len(data)-gapEntryBytes], record{span: span{g.To, g.To}, kind: kindGap, payload: g.encode()}, 0))
+	var run bytes.Buffer
+	must(t, gone.Write(&run, gone.Contents{gone.GivenUp: slices.Values([]message.Key{stranger})}, retention.Forgotten{}))
+	restored.put(edition{span: span{0, round}}.name(gonePrefix), run.Bytes())
+	if after := openLimited(t, restored, 0, spacious()); after.Has(stranger) || after.Stats().GivenUp == 0 {
+		t.Errorf("it has the other course's memory, or none: %+v", after.Stats())
 	}
 }
