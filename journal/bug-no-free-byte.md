@@ -6,6 +6,9 @@
 
 **Fix.** With nothing free, the log lets half of its claim go. It does so once, in case another program takes that too. The limit leaves out the room for checkpoints.
 
-**Test.** `TestFolderIsThinnedOnADiskWithNoFreeByte`.
+**What went wrong on the way.** The loan itself showed as free space, and so allowed the next. A model tester's program that kept the disk full took the claim down to 1.5 KB. There is now one loan until the disk has had room again,
+and none from a claim under 256 KiB, or where own messages are most of the folder.
+
+**Test.** `TestFolderIsThinnedOnADiskWithNoFreeByte`, `TestClaimIsLentOnlyOnce`.
 
 **Cost.** If another program does take it, SOS have half as much room. A limit that the disk sets is lower by that room: about 2 MB, or 1% of a large folder.

@@ -9,9 +9,11 @@ fall would have ended. On 130 MB a real node went from 28,910 SOS to 39,591, whe
 
 **Wrong guess.** Counting those bytes as free only delays the fall, until the node has used up the room that it leaves to others.
 
-**Test.** `TestSnapshotOfHardLinksLeavesAFullNodeItsHistory`, `TestSnapshotOfHardLinksDoesNotRaiseMaxBytes`.
+**What went wrong on the way.** Own status was bounded by the limit with the shared segments, and so took the room of SOS, as a model tester showed.
 
-**Cost.** While there is a snapshot, such a node keeps old messages and thins newer ones, and looks at each segment's links once a second.
+**Test.** `TestOwnStatusBesideASnapshotLeavesRoomForSOS`, `TestSnapshotOfHardLinksLeavesAFullNodeItsHistory`, `TestSnapshotOfHardLinksDoesNotRaiseMaxBytes`.
+
+**Cost.** While there is a snapshot, such a node keeps old messages and thins newer ones, and looks at each segment's links once a second. Own status stops at five eighths of the room that is left.
 
 **Limit.** The index and the memory are changed in place or rewritten, so beside a snapshot they take their room twice. Where that leaves new messages under a sixteenth of the rest, the disk
 cannot hold both, and the node thins as before.

@@ -46,7 +46,7 @@ type room struct {
 	free        int64 // on the disk, as of the last review
 	mostClaimed int64 // bounds the reserve, and the growth
 	exhausted   bool  // the folder is over its limit, though its closed segments have nothing left to give up
-	lent        bool  // half of the claim was let go, and has not shown as free space, so another program may take the rest too
+	lent        bool  // see mayLend
 	cramped     bool  // the disk has no room to begin a new segment safely
 	full        bool  // something was refused for lack of room, and status has had none since
 	refusing    bool  // and that was no passing shortage
@@ -107,7 +107,7 @@ func (s *Store) reviewLimit() {
 		s.mostClaimed = max((free+s.log.size-s.log.end())/8, 2*maxRecordBytes)
 	}
 	s.exhausted = s.exhausted && used > int64(limit)
-	s.lent = s.lent && free < sectorBytes
+	s.lent = s.lent && free < 2*s.reserveBytes
 	s.cramped = free < 2*s.reserve()
 	s.lenient = max(s.limit, min(s.lenient, s.limitFor(used)))
 }
@@ -206,7 +206,7 @@ func (s *Store) longGroup() int64 { return int64(s.limit) / 10 }
 
 // admit is fit for a write whose refusal must be made good later.
 func (s *Store) admit(payloadBytes int, class retention.Class) error {
-	if class == retention.OwnStatus && !s.wholeLimit().OwnStatusFits(s.ownBytes) {
+	if class == retention.OwnStatus && !s.limit.OwnStatusFits(s.ownBytes) {
 		return fmt.Errorf("%w: this node's own messages, which it never gives up, take most of its %d bytes", inbox.ErrDiskFull, s.limit)
 	}
 	err := s.fit(payloadBytes, class)
@@ -308,7 +308,7 @@ func (s *Store) Stats() Stats {
 	if stats.Bytes, stats.Damaged = s.usedBytes()+s.log.sparedBytes-s.checkpointOverhead(), s.damaged; s.limit < retention.Unlimited {
 		stats.Limit = int64(s.wholeLimit())
 	}
-	stats.Refusing = s.refusing || s.syncsFull || !s.wholeLimit().OwnStatusFits(s.ownBytes)
+	stats.Refusing = s.refusing || s.syncsFull || !s.limit.OwnStatusFits(s.ownBytes)
 	stats.Full = stats.Refusing || s.limit.Full(s.use())
 	return stats
 }

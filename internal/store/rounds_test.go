@@ -319,3 +319,21 @@ func TestNewSegmentIsClaimedFromItsStart(t *testing.T) {
 	}
 	p.store.EndSync(sync())
 }
+
+// The other program takes what is free every few seconds, so the node sees some of that first.
+func TestClaimIsLentOnlyOnce(t *testing.T) {
+	for _, all := range [][]*message.Message{flood(4000, 200, 900), ownSOS(1000, 4000)} {
+		folder := flooded()
+		folder.capacity, folder.tellsFree = 1<<30, true
+		p := newPhone(t, openLimited(t, folder, 0, inline()))
+		p.endure(all, 100)
+		p.store.wake = func() {} // so that thinning is slower than that program
+		for range 30 {
+			folder.capacity = folder.used()
+			upkeep(t, p.store, 2)
+		}
+		if claim := p.store.log.size - p.store.log.end(); claim < p.store.limit.SegmentBytes()/2 {
+			t.Errorf("%d bytes are left for SOS", claim)
+		}
+	}
+}

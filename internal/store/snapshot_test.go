@@ -47,3 +47,22 @@ func TestSnapshotOfHardLinksDoesNotRaiseMaxBytes(t *testing.T) {
 		t.Errorf("the folder has %d bytes", folder.used())
 	}
 }
+
+func TestOwnStatusBesideASnapshotLeavesRoomForSOS(t *testing.T) {
+	t.Parallel()
+	folder := flooded()
+	folder.capacity, folder.tellsFree = 120e6, true
+	p := newPhone(t, openLimited(t, folder, 0, inline()))
+	p.endure(flood(45_000, 200, 1000), 200)
+	folder.snapshot = slices.Collect(maps.Values(folder.names))
+	for i, refused := uint64(0), 0; refused == 0; i += 100 {
+		var some []*message.Message
+		for j := range uint64(100) {
+			some = append(some, ownMessage(1e6+i+j, message.Status, floodStart+300, 1900))
+		}
+		refused = p.endure(some, 100)
+	}
+	if refused := p.endure(ownSOS(0, 5000), 100); refused > 0 || p.store.log.sparedBytes == 0 {
+		t.Errorf("it refuses %d SOS: %+v", refused, p.store.Stats())
+	}
+}

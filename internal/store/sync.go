@@ -87,10 +87,17 @@ func (s *Store) closeForThinning() {
 		s.restless = true
 	case s.mustRoll(): // part of a claim that was made for a higher limit may come back as free space
 		s.log.shrink(s.log.end() + max(s.reserveBytes/2, s.reserve()+s.growth()))
-	case s.free < sectorBytes && s.next == nil && !s.lent: // thinning needs some room to begin in
+	case s.mayLend():
 		s.log.shrink(s.log.end() + (s.log.size-s.log.end())/2)
 		s.lent = true
 	}
+}
+
+// mayLend reports whether half of the claim is to be let go, for thinning to begin in. Another program may take it instead, so that
+// is done once until the disk has had room again, and never to a claim that is small, or for next to nothing.
+func (s *Store) mayLend() bool {
+	use := s.use()
+	return s.free < sectorBytes && s.next == nil && !s.lent && s.log.size-s.log.end() >= s.reserveBytes/4 && use.Own < use.Bytes/2
 }
 
 // BeginSync closes the open group. The function that it returns writes and syncs the group, and may run
