@@ -9,9 +9,10 @@ fall would have ended. On 130 MB a real node went from 28,910 SOS to 39,591, whe
 
 **Wrong guess.** Counting those bytes as free only delays the fall, until the node has used up the room that it leaves to others.
 
-**What went wrong on the way.** Own status was bounded by the limit with the shared segments, and so took the room of SOS, as a model tester showed.
+**What went wrong on the way.** Own status was bounded by the limit with the shared segments, and so took the room of SOS, as a model tester showed. The second copies were bounded by the limit without them, and so were dropped at once.
+They now give way only to what cannot be thinned.
 
-**Test.** `TestOwnStatusBesideASnapshotLeavesRoomForSOS`, `TestSnapshotOfHardLinksLeavesAFullNodeItsHistory`, `TestSnapshotOfHardLinksDoesNotRaiseMaxBytes`.
+**Test.** `TestSnapshotOfHardLinksLeavesTheSecondCopies`, `TestOwnStatusBesideASnapshotLeavesRoomForSOS`, `TestSnapshotOfHardLinksLeavesAFullNodeItsHistory`, `TestSnapshotOfHardLinksDoesNotRaiseMaxBytes`.
 
 **Cost.** While there is a snapshot, such a node keeps old messages and thins newer ones, and looks at each segment's links once a second. Own status stops at five eighths of the room that is left.
 

@@ -46,7 +46,11 @@ type ownCopies struct {
 
 // ownCopyRoom is how much the files may hold. That is a copy of everything, until the node's own messages need the room.
 func (s *Store) ownCopyRoom() int64 {
-	return max(s.limit.OwnShare()-s.ownBytes, int64(s.limit)/64)
+	room := s.wholeLimit().OwnShare() - s.ownBytes
+	if s.log.sparedBytes > 0 {
+		room = min(room, s.copyRoomLeft)
+	}
+	return max(room, int64(s.limit)/64)
 }
 
 // ownCopyBytes is what the files take, with what the next sync adds.

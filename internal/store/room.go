@@ -42,14 +42,15 @@ type room struct {
 	awaited int64 // the size that the folder must shrink to for all the writes that wait, or zero
 	// rationed is the ceiling of others' messages meanwhile. It leaves them half of what thinning frees,
 	// since a catch-up would take it all, and the wait would last as long as that.
-	rationed    int64
-	free        int64 // on the disk, as of the last review
-	mostClaimed int64 // bounds the reserve, and the growth
-	exhausted   bool  // the folder is over its limit, though its closed segments have nothing left to give up
-	lent        bool  // see mayLend
-	cramped     bool  // the disk has no room to begin a new segment safely
-	full        bool  // something was refused for lack of room, and status has had none since
-	refusing    bool  // and that was no passing shortage
+	rationed     int64
+	free         int64 // on the disk, as of the last review
+	copyRoomLeft int64 // for the second copies, while segments are spared
+	mostClaimed  int64 // bounds the reserve, and the growth
+	exhausted    bool  // the folder is over its limit, though its closed segments have nothing left to give up
+	lent         bool  // see mayLend
+	cramped      bool  // the disk has no room to begin a new segment safely
+	full         bool  // something was refused for lack of room, and status has had none since
+	refusing     bool  // and that was no passing shortage
 }
 
 func diskError(err error) error {

@@ -11,14 +11,18 @@ func (s *Store) reviewSnapshot() {
 	var shared map[*segment]bool
 	// No node replaces the file of the format, so that says whether there is a snapshot.
 	if limit, _ := s.limitNow(claimed, 0); s.isDisks(limit) && used > limit.Target()-2*limit.SegmentBytes() && s.folder.Shared(formatName) {
-		var spared int64
+		var spared, pinned int64
 		shared = map[*segment]bool{}
 		for _, g := range s.log.closed() {
 			if shared[g] = s.folder.Shared(g.name()); shared[g] {
 				spared += g.size()
+			} else {
+				pinned += g.pinned
 			}
 		}
-		if rest, _ := s.limitNow(claimed-spared, spared); rest.Target()-s.bytesBesideLog() < int64(rest)/16 {
+		rest, _ := s.limitNow(claimed-spared, spared)
+		left := rest.Target() - s.bytesBesideLog() - int64(rest)/16
+		if s.copyRoomLeft = left + s.ownCopyBytes() - pinned; left < 0 {
 			shared = nil
 		}
 	}

@@ -66,3 +66,16 @@ func TestOwnStatusBesideASnapshotLeavesRoomForSOS(t *testing.T) {
 		t.Errorf("it refuses %d SOS: %+v", refused, p.store.Stats())
 	}
 }
+
+func TestSnapshotOfHardLinksLeavesTheSecondCopies(t *testing.T) {
+	t.Parallel()
+	folder := flooded()
+	folder.capacity, folder.tellsFree = 140e6, true
+	p := newPhone(t, openLimited(t, folder, 0, inline()))
+	p.endure(slices.Concat(ownSOS(0, 32_000), flood(40_000, 200, 1000)), 200)
+	before := p.store.copies.total()
+	folder.snapshot = slices.Collect(maps.Values(folder.names))
+	if upkeep(t, p.store, 5); p.store.copies.total() < before || p.store.log.sparedBytes == 0 {
+		t.Errorf("the copies go from %d bytes to %d", before, p.store.copies.total())
+	}
+}
