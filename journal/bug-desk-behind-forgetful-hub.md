@@ -20,3 +20,8 @@ Both cases now end whole on 14 seeds of 14.
 
 **Left over.** A hub that is too busy to keep a link has the bug still (`TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon`). With three desks, the last had a late boat's SOS after up to three minutes or so,
 and said that it was current for up to 76 s of those.
+
+A model tester found it worse with more. Twelve desks take turns at a hub of cap 4, and three boats bring 3,000 old SOS each. After three minutes every desk lacks 1,900 or more, and some say that they are current
+(`TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring`). Only one boat is kept at a time, and with two links kept, half as many turns are left to carry each message to each desk.
+So this is slower than `e3c66b8`, where in one run beside it four desks lacked only 11. But there the catch-up had then stopped, with two more desks that said they were current and lacked about 2,000.
+To keep also any link that knows of far fewer messages than the archive was tried, and in that run was no better.

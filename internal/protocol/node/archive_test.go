@@ -77,3 +77,27 @@ func TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon(t *testing.T) {
 	}
 	knownbug.Shows(t, symptomIf(worst > 0, "it lacks the boat's SOS, and says for %d s that it is current", worst))
 }
+
+func TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring(t *testing.T) {
+	longRun(t)
+	s := forgetfulHub(1, 4, 15, boatAtHub)
+	pour(s, message.SOS, 100, 100, 5, 100, deskAtHub)
+	for i := range s.Contacts {
+		c := &s.Contacts[i]
+		if s.Phones[c.B].DiskMB = 0; c.B == 3 || c.B == 4 { // two more boats
+			c.From = scenario.Seconds(lastComesAt)
+			pour(s, message.SOS, 100, 50, 10, 70, c.B)
+		} else if c.B != boatAtHub {
+			c.From = scenario.Seconds(1)
+		}
+	}
+	fewest := 0
+	simulate(t, s, sim.Options{ObserveEvery: 10 * time.Second, Observe: func(view sim.View) {
+		fewest = len(s.Sends)
+		for desk := 5; desk < len(s.Phones); desk++ {
+			keys := view.Store(desk).KeysBelow(message.EndKey, len(s.Sends), nil)
+			fewest = min(fewest, len(slices.DeleteFunc(keys, func(key message.Key) bool { return !view.Store(desk).Holds(key) })))
+		}
+	}})
+	knownbug.Shows(t, symptomIf(fewest < len(s.Sends), "after two minutes a desk has %d of %d", fewest, len(s.Sends)))
+}
