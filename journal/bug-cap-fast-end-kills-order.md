@@ -5,7 +5,7 @@
 **Cause.** Alerts of one chain were ordered by their dates alone.
 
 **Fix.** [References decide](bug-cap-other-branch-ends-order.md) wherever there are any. If neither alert refers to the other, one ends the other only if the dates, the order of first reading and the desk's clock all agree, and it is an end
-or about the same event (`internal/capxml/rival.go`). Otherwise both stand, and the command fails with the cause.
+or about the same event (`internal/capxml/rival.go`). Otherwise both stand, and the command fails with the cause. So it does if the later one also refers to an end of that kind, which a model tester found to be silent at first.
 
 **Weighed.** No clocks at all. Every alert of a sender that names only its first would then fail, and its all-clears would lift nothing, which all releases have done in plain use.
 

@@ -201,6 +201,7 @@ func TestAnOrderThatMayHaveEndedStandsAndIsNamed(t *testing.T) {
 	first := alert(0, "Alert", edition("Leave", "Ash; Birch"))
 	for name, docs := range map[string][]string{
 		"an end in the words of a replaced alert": {alert(0, "Alert", edition("First", "The valley")), alert(10, "Update", edition("Leave", "Birch"), 0), alert(20, "Cancel", block("Over", "The valley", ""), 10)},
+		"an end that also refers to another end":  {first, alert(10, "Update", edition("Leave", "Ash; Birch"), 0), alert(20, "Cancel", block("Over", "Ash", ""), 0), alert(30, "Cancel", block("Over", "Birch", ""), 0, 20)},
 		"an update of a related alert":            {first, alert(10, "Alert", block("Flood", "Ash", allClear)+edition("Boil", "Ash; Birch"), 0), alert(20, "Update", edition("Boil", "Ash; Birch"), 10)},
 		"a warning with an all-clear for nowhere": {first, alert(10, "Alert", "<info><event>Flood</event>"+allClear+"</info>"+edition("Boil", "Cedar"), 0)},
 	} {

@@ -11,22 +11,23 @@ import (
 // clockSlackS is how far a sender's clock may be ahead of the desk's, and still count as right.
 const clockSlackS = 60
 
-// rivalsOf returns the alerts that refer only to what one follows, and are neither before it nor after.
+// rivalsOf returns the alerts that refer only to what one follows, or to ends among themselves, and are neither before it nor after.
 func (h history) rivalsOf(x *record) (rivals []*record) {
-	before, after := h.before(x.topic), h.after(x.topic, func(_, _ *record) bool { return true })
-	others := map[string]bool{}
-	for earlier := range before {
-		for _, topic := range h.followers[earlier] {
-			others[topic] = true
-		}
-	}
+	shared, after := h.before(x.topic), h.after(x.topic, func(_, _ *record) bool { return true })
 	foreign := func(topics []string) bool {
-		return !slices.ContainsFunc(topics, func(topic string) bool { return before[topic] })
+		return !slices.ContainsFunc(topics, func(topic string) bool { return shared[topic] })
 	}
-	for _, topic := range slices.Sorted(maps.Keys(others)) {
-		if y := h.read[topic]; y != x && !before[topic] && !after[topic] && y.sent != 0 && y.reach != onlyNamed &&
-			y.exercise == x.exercise && !slices.ContainsFunc(y.refers, foreign) {
-			rivals = append(rivals, y)
+	found := map[string]bool{}
+	for next := slices.Sorted(maps.Keys(shared)); len(next) > 0; next = next[1:] {
+		for _, topic := range h.followers[next[0]] {
+			y := h.read[topic]
+			if y == x || shared[topic] || after[topic] || found[topic] || y.sent == 0 || y.reach == onlyNamed ||
+				y.exercise != x.exercise || slices.ContainsFunc(y.refers, foreign) {
+				continue
+			}
+			if rivals, found[topic] = append(rivals, y), true; y.lifts {
+				shared[topic], next = true, append(next, topic)
+			}
 		}
 	}
 	return rivals

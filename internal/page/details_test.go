@@ -407,3 +407,27 @@ func TestAddressInWordsOutlastsLongNews(t *testing.T) {
 		}
 	}
 }
+
+func TestNewAddressInWordsStaysWithTheCall(t *testing.T) {
+	p := newPhone(t, newMesh(t), "a", "")
+	her := p.open(browsertest.Desktop)
+	for _, address := range []string{"12 Mill Lane", "Church loft"} {
+		her.Fill("#position", address)
+		her.Fill("#people", "10-"+fmt.Sprint(len(address)))
+		pressSOS(her)
+		allSaved(her)
+	}
+	id, seq := ownID(her), p.said()[1].Seq
+	for i := range int64(30) {
+		p.say(calls.Body{Act: calls.Update, Call: id, Device: p.said()[0].Device, Seq: seq + 1 + i, Text: fmt.Sprint("News ", i)})
+	}
+	var updates []calls.Post
+	p.await(func(v *calls.View) bool {
+		c, _ := v.Call(id, 0)
+		updates = c.Updates
+		return len(updates) > 0 && updates[0].Text == "News 29"
+	})
+	if got := updates[len(updates)-1].Text; got != "People: 10-11\nPosition: Church loft" {
+		t.Errorf("her earliest news that is kept is %q", got)
+	}
+}

@@ -183,8 +183,14 @@ export class Caller {
   #to(call, details, news) {
     const sent = new Map(this.#sent.get()).get(call.id);
     const kept = sent && [call, ...call.updates].some(({ id }) => id === sent.id); // a restore may have lost it
-    const update = changes(details, kept ? sent.details : detailsOf(call));
-    const text = withoutOld(news, kept ? sent.asWords : "");
+    const text = withoutOld(news, kept ? sent.asWords : "", wordsOf(call));
+    // Nodes keep the latest update to give each detail, so one that gives it in words says that it does.
+    const inWords = (/** @type {string} */ label) => (news.asWords ?? "").split("\n").some((line) => line.startsWith(label) && text.includes(line));
+    const update = {
+      ...(!call.at && !details.at && inWords(say.positionInWords("")) && { moved: true }),
+      ...(!call.people && !details.people && inWords(say.peopleInWords("")) && { uncounted: true }),
+      ...changes(details, kept ? sent.details : detailsOf(call)),
+    };
     return { details, text, trailer: withDetails(call, text, { ...update, act: "update", call: call.id, seq: Math.max(news.trailer.seq ?? 0, call.next_seq) }, news.asWords) };
   }
 

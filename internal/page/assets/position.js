@@ -105,12 +105,14 @@ function readDegrees(written, spanish, ordered) {
     .flatMap((t) => [t, t.replace(/([\d°'"NS])(?:\s*-\s+|-)(?=\d)/, "$1 , ")]); // a dash may be no minus
   const read = (/** @type {[string, string]} */ axes) => texts.flatMap((t) => readPairs(t, axes));
 
-  const found = read(/(?:LON|LNG).*LAT|^\W*(?:LON|LNG)/.test(upper) ? ["EW", "NS"] : ["NS", "EW"]);
+  const lonFirst = /(?:LON|LNG).*LAT|^\W*(?:LON|LNG)/.test(upper);
+  const found = read(lonFirst ? ["EW", "NS"] : ["NS", "EW"]);
   // A lone label that does not come first may be of the number before it, or after it.
-  const loneLabel = /\d.*(?:LAT|LON|LNG)/.test(upper) && /LAT/.test(upper) !== /LON|LNG/.test(upper);
+  const loneLabel = /LAT/.test(upper) !== /LON|LNG/.test(upper);
   // Some programs put the longitude first. Read as a latitude, that of the eastern Americas is in Antarctica.
-  const bare = !ordered && !/[A-Z]/.test(upper);
-  return loneLabel || found.every(({ at }) => bare && at.lat < antarcticDegrees) ? [...found, ...read(["EW", "NS"]).map(({ at }) => ({ at, doubtful: true }))] : found;
+  const bare = loneLabel || (!ordered && !/[A-Z]/.test(upper));
+  const unsure = (loneLabel && /\d.*(?:LAT|LON|LNG)/.test(upper)) || found.every(({ at }) => bare && at.lat < antarcticDegrees);
+  return unsure ? [...found, ...read(lonFirst ? ["NS", "EW"] : ["EW", "NS"]).map(({ at }) => ({ at, doubtful: true }))] : found;
 }
 
 /**
