@@ -10,6 +10,7 @@
 | A hung read still froze a node that was near its limit. | Segments are sampled and split by reads that do not wait. Thinning waits for them as a chore. | `TestHungReadHoldsNoCallUpInAFullFolder` |
 | History failed on a disk that was only slow, or beside a dead sector that is slow to fail. | Eight reads may be late at once, a known hole in a whole segment is not read, and a call waits for up to 25 s while it gets on. | `TestReaderThatComesBackToASlowDiskGetsAll`, `TestDeadSectorsHoldReadersUpOnlyOnce` |
 | Thousands of reads that each failed promptly held the lock for seconds. | Failed reads get 250 ms in a round of upkeep. | `TestManyFailedReadsHoldNoCallUp` |
+| After the second of these fixes, a sector that had hung for a minute had the link closed every second. | It stays unserved while it hangs, and the link is closed only once a read has worked. | `TestMessageInASectorThatHangsStaysUnserved` |
 
 **Wrong guess.** That a twin is harmless, since history never shows one. A neighbour that gets the twin first shows that.
 

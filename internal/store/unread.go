@@ -149,10 +149,10 @@ func (s *Store) reviewUnread() {
 	switch {
 	case s.firstUnread == 0:
 	case s.writesOff():
-		s.unreadSectors = nil
 		if s.Try(func() { s.History(cursor(s.firstUnread), 1) }) != nil {
 			return // it hangs
 		}
+		s.unreadSectors = nil
 		if s.calmRounds++; s.calmRounds > deadCalm {
 			s.unread = unread{}
 		}

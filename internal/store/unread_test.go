@@ -330,3 +330,22 @@ func TestHungReadHoldsNoCallUpInAFullFolder(t *testing.T) {
 		must(t, s.Close())
 	})
 }
+
+func TestMessageInASectorThatHangsStaysUnserved(t *testing.T) {
+	all := someMessages(200)
+	onSluggishDisk(t, logName, all, func(t *testing.T, s *Store, folder *sluggish) {
+		folder.delay.Store(int64(time.Hour))
+		s.Get(all[0].Key)
+		for round := range 2 * s.deadRounds {
+			if s.Maintain(); round >= briefRounds && s.Serves(all[0].Key) {
+				t.Errorf("it is served in round %d", round)
+				break
+			}
+		}
+		folder.delay.Store(0)
+		time.Sleep(time.Hour)
+		if s.Maintain(); !s.Serves(all[0].Key) {
+			t.Error("it is not served again")
+		}
+	})
+}

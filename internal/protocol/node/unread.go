@@ -48,7 +48,7 @@ func (n *Node) noteDenied(to link.Set, key message.Key) {
 func (n *Node) reviewUnread() {
 	for s := range n.views.Up().All() {
 		l := &n.links[s]
-		if l.misled && (n.holds(l.misledOf) || !n.cfg.Store.Holds(l.misledOf)) {
+		if l.misled && (!n.cfg.Store.Holds(l.misledOf) || n.holds(l.misledOf) && (*wiring)(n).Get(l.misledOf) != nil) {
 			n.dropping.Put(s, true)
 		}
 		if len(l.unreadKeys) == 0 {

@@ -64,6 +64,10 @@ func TestNeighbourThatWasToldOfNoBodyGetsANewLink(t *testing.T) {
 	if r.run(10 * time.Second); len(p.gone) == 0 || p.closed {
 		t.Fatalf("it was told that %d are gone, and is closed: %t", len(p.gone), p.closed)
 	}
+	r.disk.unserving = false
+	if r.run(2 * time.Second); p.closed {
+		t.Fatal("it is closed while reads still fail")
+	}
 	r.disk.reading = reading{}
 	if r.run(2 * time.Second); !p.closed {
 		t.Error("nothing makes it ask again")
