@@ -18,3 +18,4 @@
 
 **Left.** The second copies after damage, and a file that was set aside, are still read under the lock.
 A dead sector in a thinned segment is read again each time, so one that takes seconds to fail can still fail a reader.
+While one sector hangs, a sound one whose read was late beside it stays unserved too.
