@@ -9,7 +9,7 @@ or about the same event (`internal/capxml/rival.go`). Otherwise both stand, and 
 
 **Weighed.** No clocks at all. Every alert of a sender that names only its first would then fail, and its all-clears would lift nothing, which all releases have done in plain use.
 
-**What has no fix.** A fast alert that is also read after the later one, once its date has passed. The desk then has just what it has from a right clock, read in order.
+**What has no fix.** A fast alert that is also read after the later one, once its date has passed. The desk then has just what it has from a right clock, read in order. `TestAFastClocksEndThatIsReadLateLeavesALaterOrder` is expected to fail.
 
 **Tests.** `TestAFastClocksAlertEndsNoneThatRefersToIt`, `TestAFastClocksAllClearLeavesALaterOrderThatDoesNotReferToIt`, `TestSequencesThatReferOnlyToTheFirstAlert`.
 

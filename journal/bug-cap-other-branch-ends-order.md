@@ -15,6 +15,8 @@ So the first reading's record wins, a narrowing is still noted beside its notice
 
 The areas of an earlier end also passed for those of a warning, so a second all-clear for "All areas" ended nothing (`TestASecondEndInTheSameOtherWordsEndsTheSecondOrder`).
 
+A record kept only 250 areas, so a larger Cancel that was read first left some standing (`TestAnEndForMoreAreasThanAMessageHoldsIsRememberedWhole`).
+
 **Weighed.** A message for each reference, under the earlier alert's topic, needs no scan of all records, but a weather alert has up to 200.
 
 **Tests.** `TestNoticesAreThoseOfAPlainModel` (400 stories of branches, areas, clocks, cut sends and orders of reading; 5,000 passed once), `TestAnUpdateLeavesAnOrderOnAnotherBranchThatHasEndedInPart`,

@@ -12,7 +12,7 @@ import (
 
 // evacuation draws an order that is updated, and lifted area by area, by a sender with no VTEC codes. It returns the
 // alerts, and the order that is left.
-func evacuation(dice *rand.Rand, refer func(earlier []int) []int) (alerts, want []string) {
+func evacuation(dice *rand.Rand, refer func(earlier []int) []int, oneEvent bool) (alerts, want []string) {
 	warned, order, numbers := []string{"Ash", "Birch", "Cedar"}, 0, []int{0}
 	alerts = []string{alert(0, "Alert", block("0", strings.Join(warned, "; "), ""))}
 	for steps := 1 + dice.IntN(5); len(numbers) <= steps && len(warned) > 0; {
@@ -20,7 +20,10 @@ func evacuation(dice *rand.Rand, refer func(earlier []int) []int) (alerts, want 
 		var words string
 		switch act := []string{"update", "clear", "Cancel"}[dice.IntN(3)]; act {
 		case "update":
-			order, words = number, edition(fmt.Sprint(number), strings.Join(warned, "; "))
+			order, words = number, block(fmt.Sprint(number), strings.Join(warned, "; "), "")
+			if oneEvent {
+				words = edition(fmt.Sprint(number), strings.Join(warned, "; "))
+			}
 		case "clear":
 			words, warned = block("Safe", warned[0], allClear), warned[1:]
 		default:
@@ -42,7 +45,7 @@ func TestOnlyTheLastOrderStandsWhicheverAlertsASenderRefersTo(t *testing.T) {
 	} {
 		for seed := range uint64(120) {
 			dice, d := rand.New(rand.NewPCG(seed, 0)), &desk{t: t, key: 1}
-			alerts, want := evacuation(dice, refer)
+			alerts, want := evacuation(dice, refer, name == "first")
 			for again := range 2 {
 				order := dice.Perm(len(alerts))
 				if name == "first" && again == 0 { // nothing else vouches for its clock
@@ -56,6 +59,36 @@ func TestOnlyTheLastOrderStandsWhicheverAlertsASenderRefersTo(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// expectOrNamed reads alerts whose order only clocks could tell. No order is lost, and no other stands in silence.
+func expectOrNamed(t *testing.T, dice *rand.Rand, alerts, want []string) {
+	t.Helper()
+	d := &desk{t: t, key: 1}
+	dice.Shuffle(len(alerts), func(i, j int) { alerts[i], alerts[j] = alerts[j], alerts[i] })
+	err, got := d.failures(alerts...), orders(d)
+	for _, order := range want {
+		words, areas, _ := strings.Cut(order, "Area: ")
+		if !slices.ContainsFunc(got, func(text string) bool { return strings.HasPrefix(text, words) && strings.Contains(text, areas) }) {
+			t.Fatalf("%q is not among %q, of %q", order, got, alerts)
+		}
+	}
+	if err == nil && !slices.Equal(got, want) {
+		t.Fatalf("in force are %q, want %q of %q", got, want, alerts)
+	}
+}
+
+func TestAlertsThatReferOnlyToTheFirstLoseNoOrderInAnyOrder(t *testing.T) {
+	update := func(number int, event string, earlier ...int) string {
+		return alert(number, "Update", block(event, "Ash", ""), earlier...)
+	}
+	for seed := range uint64(120) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		alerts, want := evacuation(dice, func(earlier []int) []int { return earlier[:1] }, seed%2 == 0)
+		expectOrNamed(t, dice, alerts, want)
+		expectOrNamed(t, dice, []string{update(0, "Leave"), update(10, "Leave", 0), update(20, "Leave", 0), alert(30, "Update", block("Safe", "Ash", allClear), 20)}, nil)
+		expectOrNamed(t, dice, []string{update(0, "First"), update(10, "Second", 0), update(20, "Third", 0), update(30, "Last", 0)}, []string{"Last Area: Ash"})
 	}
 }
 

@@ -47,3 +47,14 @@ func TestACallThatReopensWhenAKeyIsDistrustedGetsANewName(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
+
+// The desk has just what it has from a sender with a right clock, whose Cancel came last.
+func TestAFastClocksEndThatIsReadLateLeavesALaterOrder(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	d.read(alert(0, "Alert", edition("First", "Ash; Birch")), alert(10, "Update", edition("Last", "Ash; Birch"), 0), alert(30, "Cancel", block("Over", "Ash", ""), 0))
+	var symptom error
+	if got := fmt.Sprint(orders(d)); !strings.Contains(got, "Ash") {
+		symptom = fmt.Errorf("Ash was warned again after the Cancel, and in force is %s", got)
+	}
+	knownbug.Shows(t, symptom)
+}

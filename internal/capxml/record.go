@@ -66,19 +66,21 @@ func parseReferred(text string) (all referred) {
 
 const recordFormat = "%d %d %d %s %t %t %t %s"
 
-// sources returns the Source of each of its messages, by topic. They differ only in the references.
+// sources returns the Source of each of its messages, by topic. They differ only in the areas and the references.
 func (a record) sources() map[string]string {
-	if len(a.areas) > mostAreas && a.reach == named { // or the rest could pass for other words
+	if len(a.areas) > mostAreas && a.reach == named { // or a part of them could pass for other words
 		a.reach = onlyNamed
 	}
-	events, areas := a.events[:min(len(a.events), mostEvents)], a.areas[:min(len(a.areas), mostAreas)]
+	events, areas := a.events[:min(len(a.events), mostEvents)], a.areas
 	sources := map[string]string{}
-	for rest := a.refers; len(sources) == 0 || len(rest) > 0; {
+	for rest := a.refers; len(sources) == 0 || len(rest)+len(areas) > 0; {
 		count := 0
 		for count < len(rest) && (count == 0 || len(rest[:count+1].topics()) <= referencesPerRecord) {
 			count++
 		}
-		lists := events.String() + "/" + areas.String() + "/" + rest[:count].String()
+		some := min(len(areas), mostAreas)
+		lists := events.String() + "/" + areas[:some].String() + "/" + rest[:count].String()
+		areas = areas[some:]
 		topic := fmt.Sprintf("%s%s.%s.%d", recordTopic, a.topic[len(a.topic)-1:], a.topic, len(sources)+1)
 		sources[topic], rest = fmt.Sprintf(recordFormat, a.sent, a.ahead, a.turn, a.reach, a.lifts, a.cancel, a.exercise, lists), rest[count:]
 	}

@@ -120,7 +120,8 @@ func newRelay(b Bulletin, notices []schema.Notice, now time.Time) *relay {
 	notices = slices.SortedFunc(maps.Values(r.held), func(a, b schema.Notice) int { return strings.Compare(a.Topic, b.Topic) })
 	for _, n := range notices {
 		if a, ok := recordOf(n); ok && read[a.topic] != nil {
-			read[a.topic].refers = append(read[a.topic].refers, a.refers...)
+			begun := read[a.topic]
+			begun.refers, begun.areas = append(begun.refers, a.refers...), begun.areas.with(a.areas)
 		} else if ok {
 			read[a.topic], turn = &a, max(turn, a.turn)
 		} else if n.Act == calls.Announce {

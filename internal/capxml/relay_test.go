@@ -15,7 +15,7 @@ import (
 func TestSequencesComeToTheSameInAnyOrder(t *testing.T) {
 	both, coded := alert(0, "Alert", block("First", "Ash; Birch", "")), alert(0, "Alert", block("First", "Ash; Birch", continued))
 	update := func(number int, area string, earlier ...int) string {
-		return alert(number, "Update", edition(fmt.Sprint("Edition ", number), area), earlier...)
+		return alert(number, "Update", block(fmt.Sprint("Edition ", number), area, ""), earlier...)
 	}
 	cancel := func(number int, area string, earlier ...int) string {
 		return alert(number, "Cancel", block("Over", area, ""), earlier...)
@@ -391,6 +391,9 @@ func TestAnAreaThatEndsInOneLanguageOfTwoIsAFailure(t *testing.T) {
 
 func TestACancellationLeavesAnAreaThatOnlyAnotherLanguageNames(t *testing.T) {
 	first, ash := alert(0, "Alert", block("Flood", "Ash", "")+block("Crecida", "Abedul", inSpanish)), alert(10, "Cancel", block("Over", "Ash", ""), 0)
+	if (&desk{t: t, key: 1}).failures(first, alert(10, "Cancel", block("Fin", "Abedul", inSpanish), 0)) == nil {
+		t.Error("an end in Spanish leaves the English in silence")
+	}
 	for _, docs := range [][]string{{first, ash}, {ash, first}} {
 		d := &desk{t: t, key: 1}
 		if plan := d.read(docs...); !strings.Contains(fmt.Sprint(plan.Failure), "no geocode or outline") {
@@ -403,6 +406,16 @@ func TestACancellationLeavesAnAreaThatOnlyAnotherLanguageNames(t *testing.T) {
 		}
 		d.expect()
 	}
+}
+
+func TestAnEndForMoreAreasThanAMessageHoldsIsRememberedWhole(t *testing.T) {
+	var zones []string
+	for i := range 2 * mostAreas {
+		zones = append(zones, fmt.Sprint("Zone ", i))
+	}
+	d := &desk{t: t, key: 1}
+	d.read(alert(10, "Cancel", block("Over", strings.Join(zones, ";"), ""), 0), alert(0, "Alert", block("Flood", "Ash;"+strings.Join(zones[:30], ";"), "")))
+	d.expect("Flood Area: Ash")
 }
 
 func TestTheMostReferencesAndAreasFitTheirMessages(t *testing.T) {
