@@ -32,6 +32,13 @@ type choice struct {
 	value, rank float64
 }
 
+func (c choice) orBetter(other choice) choice {
+	if c.to == nil || other.to != nil && other.rank > c.rank {
+		return other
+	}
+	return c
+}
+
 // dialBest dials the phone that gains most, in a free slot or that of the least link, and reports whether there was one.
 func (v *Views) dialBest(now time.Duration) bool {
 	give, worth := link.None, 0.0
@@ -46,7 +53,7 @@ func (v *Views) dialBest(now time.Duration) bool {
 			links--
 		}
 	}
-	var best choice
+	var best, probe choice
 	for i := range v.passive {
 		c := choice{to: &v.passive[i]}
 		if c.to.missed >= memoryScans || v.isWalled(c.to) && !v.mayProbe(now, c.to) {
@@ -66,11 +73,13 @@ func (v *Views) dialBest(now time.Duration) bool {
 			// Phones that come back together have free slots, but none of what was missed
 			c.rank += largeFirst * headStart(int(c.to.Piece))
 		}
-		if best.to == nil || c.rank > best.rank {
-			best = c
+		if v.isWalled(c.to) {
+			probe = probe.orEarlier(c)
+		} else {
+			best = best.orBetter(c)
 		}
 	}
-	if best.to == nil {
+	if best = best.orBetter(probe); best.to == nil {
 		return false
 	}
 	if give != link.None {

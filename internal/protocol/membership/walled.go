@@ -66,3 +66,14 @@ func (v *Views) probing() (dials link.Set) {
 func (v *Views) mayProbe(now time.Duration, p *peer) bool {
 	return v.probing() == 0 && (v.free() > 0 || now >= p.walledUntil)
 }
+
+// orEarlier has walled phones tried in turn. By rank alone, those that have long been out of reach would keep out the rest.
+func (c choice) orEarlier(other choice) choice {
+	switch {
+	case c.to == nil || c.to.walledUntil == other.to.walledUntil:
+		return c.orBetter(other)
+	case other.to.walledUntil < c.to.walledUntil:
+		return other
+	}
+	return c
+}

@@ -129,3 +129,26 @@ func TestDeskAmongWalledLaptopsBecomesAHubForAnyOfThem(t *testing.T) {
 		r.want(!r.call(laptops[0]).closed && r.Hub(r.now), "it gives no turns")
 	})
 }
+
+// The laptops have been apart for longer, and so have the better claim.
+func TestLaptopAmongWalledOnesCallsADeskThatComesBack(t *testing.T) {
+	eachRig(t, 7, func(r *rig) {
+		laptops := several(14, wire.SeveralSlots, r.foreigner)
+		r.firewalled(120, nil, laptops...)
+		desk := r.foreigner(wire.SeveralSlots)
+		if calls, _ := r.firewalled(10, desk, append(laptops, desk)...); calls == 0 {
+			r.t.Error("in 10 s it never called the desk")
+		}
+	})
+}
+
+func TestEachWalledLaptopIsTriedAgainInItsTurn(t *testing.T) {
+	eachRig(t, 7, func(r *rig) {
+		laptops := several(14, wire.SeveralSlots, r.foreigner)
+		r.firewalled(120, nil, laptops[1:]...)
+		r.firewalled(60, nil, laptops...)
+		if calls, _ := r.firewalled(5*len(laptops)+20, laptops[0], laptops...); calls == 0 {
+			r.t.Error("it never called the latest, which has opened its firewall")
+		}
+	})
+}
