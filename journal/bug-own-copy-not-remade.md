@@ -6,4 +6,6 @@
 
 **Fix.** Once all fit again, upkeep searches the log for what they lack, 8 MiB a second, and the syncs add it.
 
-**Test.** `TestSecondCopiesAreMadeAgainOnceThereIsRoom`. **Cost.** That one reading of the log.
+Another tester found that an SOS saved while the disk was full had no copy either, since the failed write was ignored. It is now owed, and tried again.
+
+**Test.** `TestSecondCopiesAreMadeAgainOnceThereIsRoom`, `TestSOSThatIsSavedOnAFullDiskGetsItsSecondCopyLater`. **Cost.** That one reading of the log.

@@ -34,6 +34,7 @@ func (f *ownFiles) total() int64 { return f.bytes[0] + f.bytes[1] }
 type ownCopies struct {
 	copies, syncedCopies ownFiles
 	uncopied             []record // of the open group
+	unwritten            []record // by the sync that is under way, which alone may touch this
 	uncopiedBytes        int64
 	// unrestored is the part of each file that may have something which the log has lost.
 	unrestored      [len(ownNames)]span
@@ -135,11 +136,24 @@ func (s *Store) beginOwnCopy(owed []record) func() {
 		if len(entries) == 0 {
 			return
 		}
-		if file, err := s.folder.Open(name); err == nil {
-			_, _ = file.WriteAt(entries, at)
+		file, err := s.folder.Open(name)
+		if err == nil {
+			_, err = file.WriteAt(entries, at)
 			_ = file.Close()
 		}
+		if err != nil {
+			s.unwritten = records
+		}
 	}
+}
+
+// endOwnCopy follows a good sync. What the files had no room for is owed.
+func (s *Store) endOwnCopy() {
+	for _, r := range s.unwritten {
+		s.copies.bytes[s.copies.side()] -= entryBytes(r)
+		s.copies.owed = append(s.copies.owed, r.message().Key)
+	}
+	s.syncedCopies, s.unwritten = s.copies, nil
 }
 
 // loadOwnCopies follows the recovery of the log.

@@ -242,3 +242,21 @@ func TestSecondCopiesAreMadeAgainOnceThereIsRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestSOSThatIsSavedOnAFullDiskGetsItsSecondCopyLater(t *testing.T) {
+	all, folder := ownSOS(0, 30), flooded()
+	p := newPhone(t, openLimited(t, folder, 0, inline()))
+	p.endure(all[:10], 1)
+	folder.capacity = folder.used() + 100
+	p.endure(all[10:20], 1)
+	upkeep(t, p.store, 5)
+	folder.capacity = 0
+	p.endure(all[20:], 1)
+	upkeep(t, p.store, 2)
+	copies := folder.names[ownNames[0]].data
+	for i, m := range all {
+		if count := bytes.Count(copies, m.Raw); count != 1 || int64(len(copies)) != p.store.copies.total() {
+			t.Fatalf("message %d has %d second copies, in %d bytes that count as %d", i, count, len(copies), p.store.copies.total())
+		}
+	}
+}

@@ -249,6 +249,7 @@ func TestShorterCourseIsNotJoinedToAThinnedOne(t *testing.T) {
 	spare, desk := goOn(t, first, limit, course(2, 9)), goOn(t, first, limit, course(3, 900))
 	s := openLimited(t, unpack(spare, desk), 0, spacious())
 	checkHolds(t, s, slices.Concat(heldIn(t, spare), ownOf(course(3, 900))))
+	checkInPlace(t, s, spare)
 	if found, _ := s.HistoryBefore(s.foundEnd, 1000); len(found) != len(heldIn(t, spare)) {
 		t.Error("the log goes on in the other course")
 	}

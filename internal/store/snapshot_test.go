@@ -30,7 +30,7 @@ func TestSnapshotOfHardLinksLeavesAFullNodeItsHistory(t *testing.T) {
 	p.store.Maintain()
 	refused = p.endure(all[68_000:], 200)
 	upkeep(t, p.store, 1)
-	if after := p.store.Stats(); after.Limit > before.Limit*11/10 || after.Bytes > after.Limit || after.Bytes < before.Bytes*9/10 {
+	if after := p.store.Stats(); refused > 0 || after.Limit > before.Limit*11/10 || after.Bytes > after.Limit || after.Bytes < before.Bytes*9/10 {
 		t.Errorf("without the snapshot it has refused %d, and has %+v", refused, after)
 	}
 	checkKnown(t, p.store, keysOf(all))

@@ -192,7 +192,7 @@ func (s *Store) endSync(err error) {
 		s.unsealed = s.begun-s.log.synced > headBytes+markBytes
 	}
 	s.log.synced, s.syncedState, s.staleTo = s.begun, s.begunState, 0
-	s.syncedCopies = s.copies
+	s.endOwnCopy()
 	s.log.size, s.log.unnamed = max(s.log.size, s.log.synced), false
 	s.log.trim(s.tailBytes)
 	s.index.commit(s.log.synced)
