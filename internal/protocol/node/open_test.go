@@ -43,7 +43,7 @@ func TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp(t *testing.T) {
 
 func TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes(t *testing.T) {
 	t.Parallel()
-	r, from, all := forgetfulRig(t)
+	r, from, all := smallForgetfulRig(t)
 	from.leave()
 	slow := slowClocks("slow", 1)[0]
 	r.link(0, append([]*message.Message{slow}, all...)...)
@@ -54,14 +54,14 @@ func TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes(t *testing.T) {
 func TestRestoredFullNodeGetsItsOwnCallBack(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, wifi)
-	r.limit(1e6)
+	r.limit(300e3)
 	backup := r.disk.Backup()
 	must(t, r.send(message.SOS))
 	r.run(time.Second)
 	r.disk.Restore(backup)
 	r.crash()
 	r.made = 100 // the call is older than all that follows
-	r.link(wire.Child, append(r.saved[:1:1], r.history(20_000)...)...)
+	r.link(wire.Child, append(r.saved[:1:1], r.history(3000)...)...)
 	if r.run(3 * time.Minute); r.status().Received == 0 {
 		t.Fatal("it has not caught up")
 	}

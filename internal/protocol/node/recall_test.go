@@ -39,6 +39,17 @@ func TestFastClockDoesNotMakeAFullPhoneForgetThePresent(t *testing.T) {
 	}
 }
 
+// smallForgetfulRig is a quicker forgetfulRig, which can keep only about a hundred messages.
+func smallForgetfulRig(t *testing.T) (r *rig, from *puppet, all []*message.Message) {
+	r = newRig(t, wifi)
+	r.limit(100e3)
+	all, from = r.history(4000), r.link(wire.Child)
+	if r.pour(from, all); !r.disk.Outlook().Forgotten.Has(slowClocks("slow", 1)[0].Key) {
+		t.Fatal("it has not forgotten that time")
+	}
+	return r, from, all
+}
+
 // slowClocks makes messages of a sender whose clock is at the start of the rig's history.
 func slowClocks(sender string, count uint64) (all []*message.Message) {
 	for i := range count {
@@ -81,7 +92,7 @@ func TestForgetfulNodeFetchesWhatIsNewInItsForgottenSpanAndNothingElse(t *testin
 
 func TestForgetfulNodeIsNotCurrentUntilANeighbourHasRecalledAll(t *testing.T) {
 	t.Parallel()
-	r, _, all := forgetfulRig(t)
+	r, _, all := smallForgetfulRig(t)
 	r.crash()
 	relay, slow := r.link(0, all[:500]...), slowClocks("slow", 1)[0]
 	must(t, relay.disk.Append(slow))
@@ -97,7 +108,7 @@ func TestForgetfulNodeIsNotCurrentUntilANeighbourHasRecalledAll(t *testing.T) {
 
 func TestForgetfulNodeDoesNotWaitForANeighbourThatRecallsNothing(t *testing.T) {
 	t.Parallel()
-	r, _, _ := forgetfulRig(t)
+	r, _, _ := smallForgetfulRig(t)
 	r.crash()
 	r.mute = true
 	earlier, questions := r.link(wire.Child), 0
@@ -218,10 +229,10 @@ func TestRecallGoesOnFromTheLastTurn(t *testing.T) {
 
 func TestCursorOfANeighboursEarlierRunIsNotFollowed(t *testing.T) {
 	t.Parallel()
-	r, from, all := forgetfulRig(t)
+	r, from, all := smallForgetfulRig(t)
 	from.leave()
 	r.peer = 200
-	before := r.link(0, all[19_000:]...)
+	before := r.link(0, all[3000:]...)
 	r.run(2 * time.Second)
 	before.leave()
 	slow := slowClocks("slow", 1)[0]
@@ -233,7 +244,7 @@ func TestCursorOfANeighboursEarlierRunIsNotFollowed(t *testing.T) {
 
 func TestWhatATurnWasTooShortToFetchIsRecalledAtTheNext(t *testing.T) {
 	t.Parallel()
-	r, from, _ := forgetfulRig(t)
+	r, from, _ := smallForgetfulRig(t)
 	from.leave()
 	r.peer = 200
 	slow := slowClocks("slow", 1)[0]
@@ -249,7 +260,7 @@ func TestWhatATurnWasTooShortToFetchIsRecalledAtTheNext(t *testing.T) {
 
 func TestNoTurnWaitsForARecallThoughTheNodeIsNotCurrentUntilItEnds(t *testing.T) {
 	t.Parallel()
-	r, _, _ := forgetfulRig(t)
+	r, _, _ := smallForgetfulRig(t)
 	r.crash()
 	r.mute = true // it is answered here
 	hub, more := r.link(0), true
