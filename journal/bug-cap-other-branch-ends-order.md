@@ -17,6 +17,9 @@ The areas of an earlier end also passed for those of a warning, so a second all-
 
 A record kept only 250 areas, so a larger Cancel that was read first left some standing (`TestAnEndForMoreAreasThanAMessageHoldsIsRememberedWhole`).
 
+A later model tester found three more ways in which an end for one area took another's order: a paragraph of the sender's own that began "Area:", an all-clear that referred to nothing, and a mixed Alert that was never sent
+(`TestAnEndForOneAreaLeavesTheOrderForAnother`). An end that also referred to an unrelated or a missed alert left an update standing in silence, and now fails.
+
 **Weighed.** A message for each reference, under the earlier alert's topic, needs no scan of all records, but a weather alert has up to 200.
 
 **Tests.** `TestNoticesAreThoseOfAPlainModel` (400 stories of branches, areas, clocks, cut sends and orders of reading; 5,000 passed once), `TestAnUpdateLeavesAnOrderOnAnotherBranchThatHasEndedInPart`,

@@ -185,14 +185,17 @@ func without(text string, ended set) string {
 
 func blocksWithout(text string, ended set) (kept []string) {
 	for block := range strings.SplitSeq(text, blockBreak) {
-		paragraphs, needed := strings.Split(block, paragraphBreak), true
+		// The sender's own prose may have such paragraphs too, so all of them must be empty.
+		paragraphs, lists, left := strings.Split(block, paragraphBreak), 0, 0
 		for i, paragraph := range paragraphs {
 			if list, found := strings.CutPrefix(paragraph, areaLabel); found {
 				names := slices.DeleteFunc(strings.Split(list, areaBreak), func(name string) bool { return ended.has(areaOf(name)) })
-				paragraphs[i], needed = areaLabel+strings.Join(names, areaBreak), needed && len(names) > 0
+				if lists++; len(names) > 0 {
+					paragraphs[i], left = areaLabel+strings.Join(names, areaBreak), left+1
+				}
 			}
 		}
-		if needed {
+		if lists == 0 || left > 0 {
 			kept = append(kept, strings.Join(paragraphs, paragraphBreak))
 		}
 	}

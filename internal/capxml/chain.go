@@ -129,12 +129,13 @@ func (h history) byEndElsewhere(x, end *record, direct bool) []effect {
 	return []effect{{by: end, doubt: doubtChain}}
 }
 
-// names reports whether it names an area that another alert, if that has been read, warns of.
+// names reports whether it names an area that another alert, if that has been read, warns of. An all-clear that
+// refers to nothing counts too, since its areas cannot be another's in other words.
 func (a *record) names(other *record) bool {
-	return other != nil && !other.lifts && (a.areas.count(other.areas) > 0 || a.areas.touches(other.warns))
+	return other != nil && (!other.lifts || len(other.refers) == 0) && (a.areas.count(other.areas) > 0 || a.areas.touches(other.warns))
 }
 
-// meaning reports whether an end names an area of any warning before it, and whether an alert before it is unread. If neither,
+// meaning reports whether an end names an area of any warning before it, and whether an alert before it is unread, or mixed, so that its record lacks areas. If neither,
 // it means all of them in other words.
 func (h history) meaning(end *record) (elsewhere, unread bool) {
 	earlier := h.before(end.topic)
@@ -142,7 +143,7 @@ func (h history) meaning(end *record) (elsewhere, unread bool) {
 	for topic := range earlier {
 		if a := h.read[topic]; a != nil {
 			elsewhere = elsewhere || end.names(a)
-			unread = unread || slices.ContainsFunc(a.refers, func(topics []string) bool {
+			unread = unread || a.mixed() || slices.ContainsFunc(a.refers, func(topics []string) bool {
 				return !slices.ContainsFunc(topics, func(topic string) bool { return h.read[topic] != nil })
 			})
 		}

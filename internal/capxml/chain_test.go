@@ -233,14 +233,34 @@ func TestASecondEndInTheSameOtherWordsEndsTheSecondOrder(t *testing.T) {
 func TestAnOrderThatMayHaveEndedStandsAndIsNamed(t *testing.T) {
 	first := alert(0, "Alert", edition("Leave", "Ash; Birch"))
 	for name, docs := range map[string][]string{
-		"an end in the words of a replaced alert": {alert(0, "Alert", edition("First", "The valley")), alert(10, "Update", edition("Leave", "Birch"), 0), alert(20, "Cancel", block("Over", "The valley", ""), 10)},
-		"an end that also refers to another end":  {first, alert(10, "Update", edition("Leave", "Ash; Birch"), 0), alert(20, "Cancel", block("Over", "Ash", ""), 0), alert(30, "Cancel", block("Over", "Birch", ""), 0, 20)},
-		"an update of a related alert":            {first, alert(10, "Alert", block("Flood", "Ash", allClear)+edition("Boil", "Ash; Birch"), 0), alert(20, "Update", edition("Boil", "Ash; Birch"), 10)},
-		"a warning with an all-clear for nowhere": {first, alert(10, "Alert", "<info><event>Flood</event>"+allClear+"</info>"+edition("Boil", "Cedar"), 0)},
+		"an end in the words of a replaced alert":      {alert(0, "Alert", edition("First", "The valley")), alert(10, "Update", edition("Leave", "Birch"), 0), alert(20, "Cancel", block("Over", "The valley", ""), 10)},
+		"an end that also refers to another end":       {first, alert(10, "Update", edition("Leave", "Ash; Birch"), 0), alert(20, "Cancel", block("Over", "Ash", ""), 0), alert(30, "Cancel", block("Over", "Birch", ""), 0, 20)},
+		"an end for two first alerts":                  {first, alert(1, "Alert", edition("Go", "Cedar")), alert(10, "Update", edition("Leave", "Ash"), 0), alert(20, "Cancel", block("Over", "Ash; Cedar", ""), 0, 1)},
+		"an end for the first and one that was missed": {first, alert(10, "Update", edition("Leave", "Ash"), 0), alert(30, "Cancel", block("Over", "Ash", ""), 0, 20)},
+		"an update of a related alert":                 {first, alert(10, "Alert", block("Flood", "Ash", allClear)+edition("Boil", "Ash; Birch"), 0), alert(20, "Update", edition("Boil", "Ash; Birch"), 10)},
+		"a warning with an all-clear for nowhere":      {first, alert(10, "Alert", "<info><event>Flood</event>"+allClear+"</info>"+edition("Boil", "Cedar"), 0)},
 	} {
 		d := &desk{t: t, key: 1}
 		if plan := d.read(docs...); !strings.Contains(fmt.Sprint(plan.Failure), "may have ended") || !strings.Contains(fmt.Sprint(orders(d)), "Leave Area:") {
 			t.Errorf("after %s: %v, and in force are %q", name, plan.Failure, orders(d))
+		}
+	}
+}
+
+func TestAnEndForOneAreaLeavesTheOrderForAnother(t *testing.T) {
+	leave, safe := block("Leave", "Birch", ""), block("Safe", "Ash", allClear)
+	for name, docs := range map[string][]string{
+		"with areas in its prose": {
+			alert(0, "Alert", block("Leave", "Ash; Birch", "<description>Area: Ash\n\nThe school.\n\nArea: Birch\n\nThe church.</description>")), alert(10, "Cancel", safe, 0),
+		},
+		"after an all-clear that is repeated": {alert(0, "Alert", safe), alert(10, "Update", leave, 0), alert(20, "Update", safe, 0, 10)},
+		"beside a mixed alert, read backwards": {
+			alert(20, "Update", safe, 0, 10), alert(10, "Alert", block("Go", "Ash", "")+block("Safe", "Cedar", allClear), 0), alert(0, "Alert", leave),
+		},
+	} {
+		d := &desk{t: t, key: 1}
+		if d.read(slices.Concat(docs, docs)...); !strings.Contains(fmt.Sprint(orders(d)), "Leave Area: Birch") {
+			t.Errorf("%s, in force are %q", name, orders(d))
 		}
 	}
 }

@@ -11,18 +11,20 @@ import (
 // clockSlackS is how far a sender's clock may be ahead of the desk's, and still count as right.
 const clockSlackS = 60
 
-// rivalsOf returns the alerts that refer only to what one follows, or to ends among themselves, and are neither before it nor after.
+// rivalsOf returns the alerts that refer to what one follows, or to ends among themselves, and to no other branch of that.
+// They are neither before it nor after.
 func (h history) rivalsOf(x *record) (rivals []*record) {
 	shared, after := h.before(x.topic), h.after(x.topic, func(_, _ *record) bool { return true })
-	foreign := func(topics []string) bool {
-		return !slices.ContainsFunc(topics, func(topic string) bool { return shared[topic] })
+	isShared := func(topic string) bool { return shared[topic] }
+	branch := func(topic string) bool {
+		return !shared[topic] && slices.ContainsFunc(slices.Collect(maps.Keys(h.before(topic))), isShared)
 	}
 	found := map[string]bool{}
 	for next := slices.Sorted(maps.Keys(shared)); len(next) > 0; next = next[1:] {
 		for _, topic := range h.followers[next[0]] {
 			y := h.read[topic]
 			if y == x || shared[topic] || after[topic] || found[topic] || y.sent == 0 || y.reach == onlyNamed ||
-				y.exercise != x.exercise || slices.ContainsFunc(y.refers, foreign) {
+				y.exercise != x.exercise || slices.ContainsFunc(y.refers.topics(), branch) {
 				continue
 			}
 			if rivals, found[topic] = append(rivals, y), true; y.lifts {
@@ -42,7 +44,10 @@ func (h history) byRivals(x *record, names []set) (effects []effect) {
 	if x.reach == onlyNamed {
 		return nil
 	}
-	rivals := h.rivalsOf(x)
+	rivals, before := h.rivalsOf(x), h.before(x.topic)
+	foreign := func(topics []string) bool {
+		return !slices.ContainsFunc(topics, func(topic string) bool { return before[topic] })
+	}
 	for _, y := range rivals {
 		e := effect{by: y}
 		switch {
@@ -59,7 +64,7 @@ func (h history) byRivals(x *record, names []set) (effects []effect) {
 		switch {
 		case !y.surelyAfter(x):
 			e.doubt = doubtClock
-		case h.refersPastFirst(y), !y.lifts && (len(x.refers) > len(y.refers) || h.refersPastFirst(x)):
+		case slices.ContainsFunc(y.refers, foreign), h.refersPastFirst(y), !y.lifts && (len(x.refers) > len(y.refers) || h.refersPastFirst(x)):
 			e.doubt = doubtBranch
 		case !y.lifts && !y.mayEdit(x):
 			e.doubt = doubtEvent

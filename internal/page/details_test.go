@@ -431,3 +431,12 @@ func TestNewAddressInWordsStaysWithTheCall(t *testing.T) {
 		t.Errorf("her earliest news that is kept is %q", got)
 	}
 }
+
+func TestNewCallEndsWithHerPresentAddress(t *testing.T) {
+	tab := newPhone(t, newMesh(t), "a", "").open(browsertest.Phone)
+	got := browsertest.Eval[string](tab, `import("/assets/news.js").then(({newCall}) =>
+		newCall(["People: 10-12", "x".repeat(3000), "Position: Gym", "Position: Loft"].join("\n"), "Help", {}, "People: 10-12\nPosition: Loft").text)`)
+	if !strings.HasPrefix(got, "People: 10-12\n") || !strings.HasSuffix(got, "Position: Gym\nPosition: Loft\nHelp") {
+		t.Errorf("it is %q", strings.ReplaceAll(got, "x", ""))
+	}
+}

@@ -110,16 +110,17 @@ export function repeating(words, text, fits) {
 const without = (all = "", text) => lines(...all.split("\n").filter((line) => !text.split("\n").includes(line)));
 
 /**
- * The same, but lines that her form still holds are never cut. They then come first, since all the rest is later.
+ * The same, but lines that her form still holds are never cut. One that would be comes first, since all the rest is later.
  * @param {string} held
  * @param {string} words
  * @param {string} text
  * @param {(longer: string) => boolean} fits
+ * @returns {string}
  */
-function repeatingWith(held, words, text, fits) {
-  const longer = repeating(words, text, fits);
+function repeatingWith(held, words, text, fits, front = "") {
+  const longer = lines(front, repeating(without(words, front), text, (rest) => fits(lines(front, rest))));
   const cut = without(held, longer);
-  return cut && fits(lines(held, text)) ? lines(held, repeating(without(words, held), text, (rest) => fits(lines(held, rest)))) : longer;
+  return cut && fits(lines(front, cut, text)) ? repeatingWith(held, words, text, fits, lines(front, cut)) : longer;
 }
 
 /**
