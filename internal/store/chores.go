@@ -54,7 +54,7 @@ func (s *Store) beginChore() {
 		return
 	}
 	s.shrinkIndex()
-	_ = s.clearLitter() || s.shedOne() || s.awaitSamples() || s.rewriteMemory() || s.makeRoom() || s.writeMissed() || s.unmarkDue && s.unmarkThinning()
+	_ = s.clearLitter() || s.shedOne() || s.rewriteMemory() || s.makeRoom() || s.awaitSamples() || s.writeMissed() || s.unmarkDue && s.unmarkThinning()
 }
 
 // aside does some I/O in the background. If that succeeds, then is the chore's next step.

@@ -117,7 +117,7 @@ func (s *Store) shown(r record) *message.Message {
 	}
 	m := r.message()
 	// A record that could not be read for a while may have been fetched again.
-	if m != nil && s.known(r.span) && s.placeOf(m.Key) != r.From {
+	if m != nil && s.known(span{r.From, r.From + 1}) && s.placeOf(m.Key) != r.From {
 		return nil
 	}
 	return m

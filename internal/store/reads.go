@@ -13,7 +13,9 @@ const (
 	// mostLateReads is more than one call makes, so that a caller which keeps coming back to a slow disk gets its answer.
 	mostLateReads = 32
 	// mostHungReads may be under way at once, so that one bad sector does not keep readers from the rest.
-	mostHungReads = 8
+	mostHungReads = 16
+	// The kernel reads ahead, so reads within nearBytes hang together. Only two of each size may be under way there.
+	nearBytes = 64 << 10
 	// lateRounds of upkeep with no late read end the use of them all.
 	lateRounds = 3
 	// futileBytes that could not be read from one file show that the rest of it is not worth trying just now.
@@ -131,7 +133,8 @@ func (l *logFile) lostIn(g *segment, in span) span {
 
 // readAside returns a read that has all of a stretch, or nil if the disk is too slow.
 func (l *logFile) readAside(g *segment, file vfs.File, wanted span) *lateRead {
-	hung, wait := 0, l.wait
+	hung, near, wait := 0, 0, l.wait
+	small := func(s span) bool { return s.To-s.From <= maxRecordBytes }
 	for _, r := range l.late {
 		ended := r.ended()
 		switch {
@@ -140,10 +143,13 @@ func (l *logFile) readAside(g *segment, file vfs.File, wanted span) *lateRead {
 		case r.in == g && r.covers(wanted):
 			return nil
 		case !ended:
-			hung, wait = hung+1, l.wait/(2*mostHungReads)
+			hung, wait = hung+1, l.wait/mostHungReads
+			if r.in == g && small(r.span) == small(wanted) && r.overlaps(span{wanted.From - nearBytes, wanted.To + nearBytes}) {
+				near++
+			}
 		}
 	}
-	if hung >= mostHungReads || l.wasted >= l.wait && l.trial != nil && !l.trial.writesOff() {
+	if hung >= mostHungReads || near >= 2 || l.wasted >= l.wait && l.trial != nil && !l.trial.writesOff() {
 		return nil
 	}
 	r := &lateRead{span: wanted, in: g, done: make(chan struct{}), bytes: make([]byte, wanted.To-wanted.From)}

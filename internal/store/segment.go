@@ -297,14 +297,14 @@ func (l *logFile) roll(claim int64) error {
 
 // describe lists the segments that may be thinned, which are those with a synced seal after them.
 func (l *logFile) describe() []retention.Segment {
-	_ = l.sampleAll() // a chore waits for that; to all else an estimate will do
+	_ = l.sampleAll() // the others stay whole meanwhile
 	described := make([]retention.Segment, 0, len(l.segments))
 	for _, g := range l.closed() {
 		if g.To >= l.synced {
 			break
 		}
 		described = append(described, retention.Segment{Level: g.level, Bytes: g.size(), Pinned: g.pinned, Stamps: g.stamps, Late: g.late, AllLate: g.allLate, Since: l.synced - g.To})
-		if g.spared {
+		if g.spared || g.whole() && !g.sampled {
 			described[len(described)-1].Pinned = g.size()
 		}
 	}

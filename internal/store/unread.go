@@ -122,7 +122,9 @@ func (s *Store) recordOf(at int64) (r record, ok, pending bool) {
 		if !damaged { // a failed sync has put back the entry of a damaged record, and thinning has hidden that since
 			hole = span{at, at + 1}
 		}
-		if pending = s.stopsAt(hole); !pending {
+		if cause := s.log.failureIn(span{at, at + maxRecordBytes}); !damaged && cause != nil { // only the first read failed
+			pending, s.cutShort = true, fmt.Errorf("%w: %w", inbox.ErrUnreadable, cause)
+		} else if pending = s.stopsAt(hole); !pending {
 			s.drop(hole)
 		}
 	}
@@ -145,6 +147,9 @@ func (s *Store) Serves(key message.Key) bool {
 func (s *Store) reviewUnread() {
 	if s.log.restLateReads(); s.log.unsampled {
 		s.log.reach = nil
+		for _, g := range s.log.closed() {
+			g.sampled = g.sampled || g.To < s.log.synced && !s.sound(g) // what is written off will not be read
+		}
 	}
 	switch {
 	case s.firstUnread == 0:
@@ -186,9 +191,9 @@ func (s *Store) awaitHungRead() {
 	}, func() {})
 }
 
-// awaitSamples is a chore that keeps thinning and forgetting from going by segments that could not be sampled.
+// awaitSamples is the chore for when all that is left to thin could not be sampled.
 func (s *Store) awaitSamples() bool {
-	if !s.short() && s.memoryUse() <= 1 {
+	if !s.short() {
 		return false
 	}
 	err := s.log.sampleAll()

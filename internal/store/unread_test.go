@@ -349,3 +349,55 @@ func TestMessageInASectorThatHangsStaysUnserved(t *testing.T) {
 		}
 	})
 }
+
+// A read fails and the next works, just after a dead sector was written off. Earlier releases then noted a hole of one byte.
+func TestFlakyReadRepeatsNoMessage(t *testing.T) {
+	all := someMessages(100)
+	folder, failures := stored(t, all), 2
+	s := mustOpen(t, folder, tiny)
+	folder.fault = func(name string) bool {
+		if name == logName {
+			failures--
+		}
+		return name == logName && failures >= 0
+	}
+	if s.Get(all[0].Key); !s.Has(all[0].Key) {
+		t.Fatal("a message that reads well is dropped")
+	}
+	at := s.placeOf(all[1].Key)
+	s.drop(span{at, at + 1})
+	must(t, s.AppendLate(all[1]))
+	if got, _ := s.Unhanded(2*len(all), nil); len(got) != len(all) {
+		t.Errorf("%d messages are handed over, of %d", len(got), len(all))
+	}
+}
+
+func TestHungPlaceLeavesTheRestReadable(t *testing.T) {
+	all := flood(2000, 200, 200)
+	onSluggishDisk(t, logName, all, func(t *testing.T, s *Store, folder *sluggish) {
+		folder.delay.Store(int64(time.Minute))
+		readers["get"](s, all[:50])
+		if folder.delay.Store(0); s.Get(all[1000].Key) == nil {
+			t.Error("a message far from it cannot be read")
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestUnreadableSegmentStopsNoThinningOfOthers(t *testing.T) {
+	const limit = 500 << 10
+	all := flood(1800, 200, 200)
+	folder, tune := goOn(t, flooded(), limit, all[:1500]), inline()
+	tune.tailBytes, tune.pause = tiny.tailBytes, func(time.Duration) {}
+	s := openLimited(t, folder, limit, tune)
+	closed, givenUp := s.log.closed(), s.Stats().GivenUp
+	recent := closed[len(closed)-3]
+	recent.sampled, folder.opensWork = false, true
+	folder.fault = func(name string) bool { return name == recent.name() }
+	for _, m := range all[1500:] {
+		if s.Append(m) != nil {
+			t.Fatalf("a message is refused, with %d more given up", s.Stats().GivenUp-givenUp)
+		}
+		s.EndSync(s.BeginSync()())
+	}
+}
