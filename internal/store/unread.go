@@ -180,12 +180,12 @@ func (s *Store) stillUnread() bool {
 	}) != nil
 }
 
-// awaitHungRead is a chore, for another that must have a read which is late.
+// awaitHungRead is a chore, for another that must have a read which is late. It is brief, since other work may come.
 func (s *Store) awaitHungRead() {
 	hung := s.log.hungRead()
 	s.aside(func() error {
 		if hung != nil {
-			<-hung.done
+			endsWithin(hung.done, s.stallWait)
 		}
 		return nil
 	}, func() {})

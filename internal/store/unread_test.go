@@ -323,6 +323,10 @@ func TestHungReadHoldsNoCallUpInAFullFolder(t *testing.T) {
 		if s.Stats(); time.Since(began) > time.Second || s.thinning {
 			t.Errorf("the calls took %v, and it thins by guess: %t", time.Since(began), s.thinning)
 		}
+		<-woken
+		if s.Tidy(); time.Since(began) > 2*time.Second {
+			t.Errorf("no other chore can begin for %v", time.Since(began))
+		}
 		for folder.delay.Store(0); s.short(); s.Tidy() {
 			<-woken
 		}
