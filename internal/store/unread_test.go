@@ -275,12 +275,17 @@ func TestManyFailedReadsHoldNoCallUp(t *testing.T) {
 }
 
 func TestReaderThatComesBackToASlowDiskGetsAll(t *testing.T) {
+	checkSlowDisk(t, 3*time.Second, time.Minute)
+	checkSlowDisk(t, 8*time.Second, 2*time.Minute)
+}
+
+func checkSlowDisk(t *testing.T, delay, limit time.Duration) {
 	all := someMessages(600)
 	onSluggishDisk(t, logName, all, func(t *testing.T, s *Store, folder *sluggish) {
-		folder.delay.Store(int64(8 * time.Second))
+		folder.delay.Store(int64(delay))
 		got := 0
 		for began := time.Now(); s.Try(func() { got = readers["history"](s, all) }) != nil; time.Sleep(time.Second) {
-			if s.Maintain(); time.Since(began) > 2*time.Minute || !s.JustUnreadable() {
+			if s.Maintain(); time.Since(began) > limit || !s.JustUnreadable() {
 				t.Fatal("it gets nowhere")
 			}
 		}
