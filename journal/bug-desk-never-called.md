@@ -10,3 +10,5 @@ Going by the fewest failures, as the tester also suggested, would let one new la
 **Tests.** `TestLaptopAmongWalledOnesCallsADeskThatComesBack` and `TestEachWalledLaptopIsTriedAgainInItsTurn`.
 
 **Cost.** None seen: thirty laptops have all SOS 8 s after a late desk has started (one run). The simulated radio has no walls.
+
+**Left over.** When one of thirty opens its firewall, each of the others has to come round to it, and an SOS took 71 s.

@@ -19,3 +19,19 @@ A send in a row costs 0.1 ms more. Saves beside traffic, and the inbox, are with
 In the dear one the new code takes about a fifth more CPU, which three runs each cannot tell from noise. Three earlier runs of `c54a43e` showed only the dear mode, and I wrongly feared that the cheap one had gone.
 
 In the simulator, on seed 1, `tidewater-heavy` went from a spread p99 of 7.1 s to 7.2 s, and `tidewater-mixed` from 23.3 s to 15.5 s, which is within what seeds vary by.
+
+## The second sync of a hand-over, and reads beside the lock
+
+`e3c66b8` and `56f7546` were timed in the same way, three times each, with `-for 6s` in the first command.
+
+| | `e3c66b8` | `56f7546` |
+| --- | --- | --- |
+| CPU for a relayed message, µs | 197, 112, 220 | 116, 259, 200 |
+| A save beside traffic, p50, ms | 0.87, 1.15, 1.10 | 1.15, 1.34, 1.18 |
+| The same, p99, ms | 1.59, 1.97, 1.89 | 1.88, 2.33, 1.99 |
+| Sends of 2 KB in a row, by the library, ms | 0.48, 0.46, 0.53 | 0.37, 0.35, 0.49 |
+| History of 20,000, by the library, ms | 44, 40, 45 | 39, 49, 46 |
+| The inbox of 20,000, by the library, ms | 62, 65, 57 | 74, 83, 75 |
+| The same over HTTP, ms | 106, 122, 111 | 112, 138, 149 |
+
+The inbox takes about a quarter longer, and a save beside it about 0.1 ms more. The rest is within the noise. A sync took 0.35 ms on this disk, so a slow card will pay more.

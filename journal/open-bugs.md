@@ -8,74 +8,69 @@ Where no test is named, none has been written yet. The testers were models, and 
 
 | bug | test | left to try |
 | --- | --- | --- |
-| A running copy lacks older own messages once those take about a third of the limit, or 64 MiB | `TestCopyOfARunningNodeThatIsFullOfItsOwnHasThemAll` | Make one file of a fixed name their only home. |
-| A backup unpacked over a folder that was killed while thinning, or a full one of `7fbccfa`, can lack others' messages of two rounds | `TestBackupUnpackedOverAFolderThatWasThinningIsWhole` | The files are just those of a crash. An older `senders` would tell, for backups of this release. |
-| Where either is an earlier release's, a backup unpacked over a shorter course of a full folder is set aside | `TestEarlierReleasesBackupOverItsShorterCourseIsWhole` | Take back others' messages from strays too. |
-| A backup unpacked over its own stopped folder can lose thinned segments to a later, emptier file (21 of 228 others' messages). This came with [the fix for refreshed backups](bug-refreshed-backup.md) | | `preferFuller` takes a lower level for more messages, which joining breaks. Count the messages. |
-| A restart during the first fill of `own0` leaves the latest own messages with no second copy, if not all of them fit | | Fill the newest first, or resume the fill. |
-| [A snapshot of hard links](bug-snapshot-spiral.md) makes a node that its disk limits give up most of others' messages | `TestSnapshotOfHardLinksLeavesAFullNodeItsHistory` | Two designs, neither built. |
-| On a short disk, files that a restore sets aside make the node thin the backup | `TestFilesThatAreSetAsideLeaveARestoredBackupItsRoom` | Give up sifted `aside.*` files before history. Not attempted. |
-| Reads that fail for over 5 s count as damage | `TestReadsThatFailForLongAreNoDamage` | Have history return an error, and its readers outlast it. Not attempted. |
-| A batch repeats after a power cut, damage to the last group and the loss of the receipt, all three | `TestPowerCutAndDamageRepeatNothingOnceTheReceiptIsLost` | Two syncs for every hand-over. |
-| A retry from a restored disk is handed over again once its id is forgotten | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` | [Nothing known](bug-forgotten-twin.md). |
-| [A CAP update that is widened into an order's area](bug-cap-other-branch-ends-order.md) ends it there, if the order is on another branch and has ended in part. This came with [a fix](bug-cap-order-outlasts-end.md) | `TestAnUpdateLeavesAnOrderOnAnotherBranchThatHasEndedInPart` | Remember each alert's parents, not only its first. |
-| [A fast clock's all-clear](bug-cap-fast-end-kills-order.md) takes its areas out of a later order, if neither refers to the other. The same fix widened this | `TestAFastClocksAllClearLeavesALaterOrderThatDoesNotReferToIt` | Only clocks tell it from a sender that names only its first alert. |
-| With no geocodes, a Cancel in one language leaves the area in another | `TestACancellationEndsAnAreaInEveryLanguage` | [Nothing short of a dictionary](bug-cap-translated-area.md). |
-| With no geocodes, a Cancel ends an area that only another language names | `TestACancellationLeavesAnAreaThatOnlyAnotherLanguageNames` | The same. |
-| [A desk that has given up a caller's latest update](bug-closes-left-open.md) cannot close her call elsewhere | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | Keep the latest update of each call that is kept. |
-| A script's `on_my_way` with no `seq` does not count on a reopened call after a fast clock's claim. `7fbccfa` counts it | `TestAScriptWithNoSeqTakesACallThatWasClosedAfterAFastClocksClaim` | A close could name the claims that it voids. |
-| At an original that was off while its copy called, a script's "resolved" ends that call | `TestKnownBugOriginalThatWasOffSpeaksForItsCopy` | Nothing known: it is just like a restore in place. |
-| The cursors of an earlier release's messages are not checked | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` | Released programs compare those very numbers. |
-| A call that has lost its first message is misdated in CAP, and lacks its first words, if its updates came from a program or `mobile` | `TestAStandInWhoseUpdatesDoNotDateItsCallRefersToItsAlert` | `mobile` could give `call_s` and `earlier`. |
-| [A house number that follows a map link](bug-link-with-degree-sign.md) and a comma is dropped, if the link ends in `=17` or the like | | Join across ", " only if the link up to there gives no place. |
-| `missing` can be far too low for a moment, behind two full relays. Act `boat` saw 154 for 630 in 1 of 42 runs beside busy loops. The node said `catching_up`, and had all 6 s later | | The relays told of the last 600 keys 18 s late. Not traced. |
-| [A full relay said `catching_up` for minutes](bug-relay-awaits-one-key.md) for one message, in 1 of 40 runs of act `forgetful` | | Three causes are fixed, and none is known to be that one. |
-| A changed byte in a thinned segment can still cost history its count of what was given up there, in 2 of 7 runs of one script | | It depends on the record that is hit. Not traced. |
-| `sos_kept_since` ignores a clock that is far ahead | `TestTimeSinceWhichAllIsKeptAllowsForAClockFarAhead` | To count it would let one phone make all say that they keep nothing. |
-| [A fast clock makes a full phone forget the present](bug-fast-clock-hides-present.md). It then catches up on nothing, and says that it is current | `TestFastClockDoesNotMakeAFullPhoneForgetThePresent` | Search the span by each sender's latest time. Not attempted. |
-| A clock that is set back into a forgotten span goes unheard | `TestKnownBugClockThatIsSetBackIsLeftOutInSilence` | Count it in `given_up`. |
-| A forgetful phone gets a slow clock's messages only from their sender, and only the latest 32 on each link | `TestForgetfulNodeFetchesASlowClocksMessageFromARelay` | Senders in the search. |
-| A boat that runs `7fbccfa` is not searched behind a forgetful relay | `TestBoatOfAnEarlierReleaseIsSearchedBehindAForgetfulRelay` | The relay could ask on the town's behalf. |
-| [A full phone that has given up some SOS](bug-full-desk-drops-wish.md) wants, after a restart, only those newer than the middle of its status | | Go by the middle of its SOS. |
-| [After long vain errands](bug-full-hub-strands.md) a full hub calls its dependants back only every 10 minutes | | |
-| [Strangers cut off a phone among few](bug-surrounded-among-few.md) | `TestSurroundedPhoneAmongFewGetsTheOnlyMessage` | Take a phone that is ahead for another piece. |
-| Keys that a neighbour only names keep a node catching up | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` | A key has no signature, and an expiry would hide real ones. |
+| A running copy lacks older own messages once those take about a third of the limit | `TestCopyOfARunningNodeThatIsFullOfItsOwnHasThemAll` | [One attempt failed](bug-own-copy-too-small.md). Keep their bodies only in files whose names are never used again. |
+| A backup with no `senders` (of `7fbccfa`, or of `e3c66b8` before it thinned), unpacked over its folder of a moment later that was killed while thinning, can lack others' messages of two rounds | `TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole` | Nothing known: [the files are just those of a crash](bug-restore-taken-for-crash.md). |
+| Where either is of `7fbccfa`, a backup unpacked over a shorter course of a full folder comes back only as far as the limit has room | `TestEarlierReleasesBackupOverItsShorterCourseIsWholeUnderItsLimit` | [Nothing in the files tells](bug-abandoned-course-wins.md). Their times might. |
+| [Reads that fail](bug-long-read-error.md) for over a minute, or for over 5 s during a start, count as damage until they work again. A follower of history then gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage` | Only time tells them from a dead sector. |
+| [A fast clock's all-clear](bug-cap-fast-end-kills-order.md) that is read after a later order ends it, if neither refers to the other | `TestAFastClocksEndThatIsReadLateLeavesALaterOrder` | Nothing known: it is just like a right clock's, read in order. |
+| If a CAP sender refers only to its first alert, an outdated notice stands when its alerts are read out of order, or change their `event`. The command exits 1. This came with [a fix](bug-cap-fast-end-kills-order.md) | | To go by dates would end orders again. |
+| With no geocodes, a Cancel in one language leaves the area in another. The command exits 1 | `TestACancellationEndsAnAreaInEveryLanguage` | [Nothing short of a dictionary](bug-cap-translated-area.md). |
+| [Exported CAP reopens a call under its Cancel's identifier](bug-cap-export-same-name.md) after `trust remove`, if it had been closed before | `TestACallThatReopensWhenAKeyIsDistrustedGetsANewName` | Not attempted. |
+| [A desk that lacks a caller's latest update](bug-closes-left-open.md) cannot close her call elsewhere. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | Fetch a call's words by its id. |
+| A fast script's claim from before a close counts again if another crew's clock was faster. This came with [a fix](bug-script-claim-after-fast-clock.md) | `TestAFastScriptsClaimStaysVoidBesideAFasterOne` | A close could name the claims that it voids. |
+| [A browser that has called as the desk](bug-role-change-loses-call.md) loses that call once it becomes a guest | `TestKnownBugDeskThatBecomesAGuestLosesItsCall` | |
+| [After a restore over another log that has thinned as often](bug-restore-forgets-given-up.md), or damage to a `gone` file, a resume counts as missed what the application has | `TestResumeAfterTheMemoryIsLostCountsOnlyWhatTheApplicationLacks` | Put the log's salt and course in each run. |
+| [Desks that take turns at a forgetful hub](bug-desk-behind-forgetful-hub.md) lack boats' older SOS for minutes, and can say that they are current, if the hub is busy or the boats are several. The fix for one boat has slowed the second case | `TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon`, `TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring` | Two attempts failed. |
+| [An honest SOS may not arrive](bug-sos-under-spam.md) until a long flood of spam has ended | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | Four attempts failed. |
+| [A message in a forgotten span](bug-fast-clock-hides-present.md) is not fetched once 16 MiB, or more than the phone can keep, has followed it at every neighbour | `TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes` | An index by sender. Not built. |
+| [A restored full node](bug-restored-full-node-own-call.md) does not get its own older call back | `TestRestoredFullNodeGetsItsOwnCallBack` | The same. |
+| [A boat that runs `7fbccfa`](bug-old-boat-behind-forgetful-relay.md) is not searched behind a forgetful relay | `TestBoatOfAnEarlierReleaseIsSearchedBehindAForgetfulRelay` | The relay could ask on the town's behalf. Not built. |
+| [No link](bug-links-with-no-fix.md) with IPv6 off across subnets, or on a path under 1,280 bytes when the dialler is not Linux | two cases of `TestBrokenNetworks` | Not attempted. |
+| [A full hub's turn](bug-full-hub-strands.md) covers only about 14,000 vain keys, or 1,000 on Bluetooth. This is calculated | | |
+| [A surrounded phone](bug-surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | | |
+| [A full relay said `catching_up` for minutes](bug-relay-awaits-one-key.md) for one message, in 1 of 40 runs of act `forgetful` | | Three causes are fixed, and none is known to be that one. It did not come in 48 runs since. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
-| A hung read, a rebuild or a large resume holds the node's lock | `TestKnownBugHungReadHoldsItsCallUp`, for the first | The store would have to read beside the lock. Not attempted. |
-| Past 256 connections, new readers are closed. This came with [the fix that lets an SOS in](bug-pages-block-sos.md) | `TestKnownBugReadersBeyondTheCapAreClosed` | To shed later makes an SOS wait too. |
-| Plain worlds 122753 and 700044 are late | `TestWorldsThatHaveBeenLateKeepEveryPromise` | Not traced. |
-| `bluetooth-boats` 7309 is 2 s late. It kept its promises at `d20bd0a`, and 7310 and 7311 still do | | Three seeds cannot tell chance from a small regression. |
-| Hubs in series are late (Aachen, seed 1: 34,729 breaches) | `TestHubsInSeriesKeepEveryPromise` | Not traced. |
-| An honest SOS is late under spam | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | Not traced. |
+| [A hung or failing read of the index or the memory, and a rebuild,](bug-long-calls-hold-the-lock.md) hold the node's lock: a failing one for up to a minute, where it was 5 s. So do reads of the second copies and of files that are set aside | `TestKnownBugHungReadOfTheIndexHoldsItsCallUp`, `TestKnownBugRebuildReadsTheWholeLogInOneCall` | A state in which the protocol relays from memory and puts off searches. Not built. |
+| Beside a snapshot of hard links, own status is refused once own messages take about a third of the limit. This came with [a fix](bug-snapshot-spiral.md) | `TestSnapshotOfHardLinksLeavesRoomForOwnStatus` | Not attempted. |
+| [Plain worlds 122753 and 700044](bug-late-worlds.md) are late, by bursts that nearly fill the deadline | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
+| About one run of `bluetooth-boats` in forty [heals late](bug-late-worlds.md) | | |
+| [Hubs in series](bug-hubs-in-series.md) are late on 15 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | No change of the weights helped. |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
-| A boat behind many unavailable keys takes 40 s | `TestBoatsSOSDoNotWaitForKeysThatNobodyHas` | A relay could name the missed keys that it has since got. |
-| [Twenty firewalled laptops](bug-firewalled-crowd.md) take 37 s to get their first turns, so thirty are probably late | | |
-| [Questions about messages that no phone keeps](bug-questions-fill-slow-link.md) take up to a third of a slow link beyond a full relay. This came with [a fix](bug-passed-after-giving-up.md) | `TestVainQuestionsThatArePassedOnTakeAHundredthOfASlowLink` | A paced cursor for each link. |
-| A weak, full path can drop its link | | It is TCP's back-off against the driver's 5 s, which no virtual clock covers. |
+| Where thirty laptops are firewalled and [one opens its firewall](bug-desk-never-called.md), an SOS takes 71 s (one run) | | Each tries every other in turn. One whose beacon shows links could go first. |
+| [A node keeps changing its parent](bug-tree-never-settles.md) in about one still mesh of a thousand | `TestNobodyChangesParentOnceAMeshIsStill` | A fix made an overloaded world late, and was undone. |
 
-## Reported at 7fbccfa, and not yet looked at again
+## Reported, and not yet looked at again
 
-- `tidewater-heavy` 7310, the large sweeps, and real processes at 22 to a core. `long-absence` 903, and `town` 2701 at 1,300 a second, kept every promise at `589ba4c`.
-- No link with IPv6 off across subnets, or on a path under 1,280 bytes when the dialler is not Linux. A node of `04a729d` does not say why it cannot link.
-- The tree did not settle in 3 of 3,000 meshes. A driver that gives no caller's beacon lets a pair hold two links for a round trip.
-- A drill's port takes traffic from anyone.
+- The large sweeps, and real processes at 22 to a core. `long-absence` 903, and `town` 2701 at 1,300 a second, kept every promise at `589ba4c`, and `tidewater-heavy` 7310 did at `e3c66b8`.
+- A node of `04a729d` does not say why it cannot link.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
-- Leads, some from later testers: an API that refused connections in 1 run of 85; twins with different times; a restored full node that never gets its own call back; a desk that says it is current behind a forgetful hub;
-  a CAP Update from a fast clock, read after its successor, and two stories of a fuzzer in which the fix for chains ends an order; `geo:` links lose their margin; no thinning on a file system with no free byte.
 - The outside check still waives catch-up at a node that has a limit, lets a running copy lack messages if it reports damage, and puts no bound on a gap.
+- Leads in the mesh: twins with different times; a bridge that serves the oldest of a backlog first on a very slow link; a node whose limit was raised and that does not search what it had forgotten; a recall that skips what a relay has only carried, or holds only in memory.
+- Leads in the store: a folder of 1.3 MB that wedged in 3 of 900 stories of restores, with the tests' tuning; two snapshots that used up a disk; `own0` and `own1` that grow with each power cut; a dead sector of a thinned segment that takes over 25 s to fail.
+- Leads in the clients: an API that refused connections in 1 run of 85, and not in 127 since; a resident's queued cancel that gets 403 for ever after a wipe; over 16 MB of listed notices; an export that lapses claims by its own clock; a Cancel with over 250 areas that is read before its order; `Long: 38.314, -76.421`.
 
 ## No fix
 
-| limit | reason |
-| --- | --- |
-| A message's only copy is on a disk that is wiped or rolled back. | There is no other place to get it from. |
-| A crash in a hand-over skips a batch, which is reported and stays in history. | At most once forces that choice. |
-| A full phone gives up others' oldest messages, and one whose own fill it refuses more. | The disk is finite. |
-| "Passed" stays true if the phone that confirmed a message later gives it up. | It was true, and the origin cannot know when that ends. |
-| After a wipe, only a desk can end the calls that the node had made. | Their key is gone. |
-| A cut-off group says that it is current. | It cannot know what it has missed. |
-| A flood under many keys pushes out real calls. | Keys are free. |
-| With no token any local user has full power, and guesses from the node's own machine are not limited. | They all share one address, so one guesser could shut out every SOS. |
+| limit | reason | test |
+| --- | --- | --- |
+| A message's only copy is on a disk that is wiped or rolled back. | There is no other place to get it from. | |
+| A crash in a hand-over skips a batch, which is reported and stays in history. | At most once forces that choice. | |
+| A retry from a restored disk is handed over again once its id is forgotten. | [A finite disk cannot remember every id](bug-forgotten-twin.md). | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` |
+| A full phone gives up others' oldest messages, and one whose own fill it refuses more. Beside a snapshot of hard links it may have room for few. | The disk is finite. | |
+| A message whose clock was set back into a forgotten span is not caught up on. A live one is shown and counted, but not handed over. | [It may have been handed over before](bug-clock-set-back-unheard.md). | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn` |
+| "Passed" stays true if the phone that confirmed a message later gives it up. | It was true, and the origin cannot know when that ends. | |
+| After a wipe, only a desk can end the calls that the node had made. | Their key is gone. | |
+| At an original that was off while its copy called, a script's "resolved" ends that call. | [It is just like a restore in place](bug-off-copy-ends-call.md). | `TestKnownBugOriginalThatWasOffSpeaksForItsCopy` |
+| The cursors of an earlier release's messages are not checked. | [Released programs compare those very numbers](bug-bookmarks-and-earlier-releases.md). | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
+| A call that has lost its first message is misdated in CAP, if a program's updates give no `call_s`. | [No message that is left has the date](bug-cap-export-times.md). | `TestAStandInWhoseUpdatesDoNotDateItsCallRefersToItsAlert` |
+| `sos_kept_since` ignores a clock that is far ahead. | [One phone could make all say that they keep nothing](bug-kept-since-too-early.md). | `TestTimeSinceWhichAllIsKeptAllowsForAClockFarAhead` |
+| A cut-off group says that it is current. | It cannot know what it has missed. | |
+| Keys that a neighbour only names keep a node catching up. | [An honest full relay sends the very same bytes](bug-named-keys.md). | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` |
+| Past 256 connections, new readers are closed. | [Any cap has a reader beyond it](bug-crowd-starves-readers.md), and with none an SOS waits. | `TestKnownBugReadersBeyondTheCapAreClosed` |
+| A weak, full path can drop its link, which costs a dial. | [Five silent seconds cannot be told from death](bug-links-with-no-fix.md). | |
+| A pair can hold two links for a round trip, if its driver changes addresses and gives no caller's beacon. | [That breaks the driver's contract](bug-links-with-no-fix.md). | |
+| A flood under many keys pushes out real calls. | Keys are free. | |
+| With no token any local user has full power, and guesses from the node's own machine are not limited. | They all share one address, so one guesser could shut out every SOS. | |
 
 ## Fixed at f523d34
 
