@@ -258,17 +258,22 @@ func TestWhatATurnWasTooShortToFetchIsRecalledAtTheNext(t *testing.T) {
 	}
 }
 
+// recallWhile has a mute puppet answer each question of a recall with no key, and say whether there is more.
+func (p *puppet) recallWhile(more func() bool) {
+	p.overhear = func(kind wire.Type, payload []byte) {
+		if q, err := wire.ParseRecall(payload); kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowRecall && err == nil {
+			p.say(wire.TypeFlow, wire.AppendArrivals(nil, wire.Arrivals{More: more(), Next: wire.Place{Run: 1, At: q.From.At + 1}}))
+		}
+	}
+}
+
 func TestNoTurnWaitsForARecallThoughTheNodeIsNotCurrentUntilItEnds(t *testing.T) {
 	t.Parallel()
 	r, _, _ := smallForgetfulRig(t)
 	r.crash()
 	r.mute = true // it is answered here
 	hub, more := r.link(0), true
-	hub.overhear = func(kind wire.Type, payload []byte) {
-		if q, err := wire.ParseRecall(payload); kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowRecall && err == nil {
-			hub.say(wire.TypeFlow, wire.AppendArrivals(nil, wire.Arrivals{More: more, Next: wire.Place{Run: 1, At: q.From.At + 1}}))
-		}
-	}
+	hub.recallWhile(func() bool { return more })
 	if r.run(time.Second); hub.heard.Flags&wire.CaughtUp == 0 || !r.status().CatchingUp {
 		t.Errorf("its advert has the flags %b, and it is catching up: %v", hub.heard.Flags, r.status().CatchingUp)
 	}

@@ -22,13 +22,13 @@ type looseEnds struct {
 	turnsAsked int // that have not tied them up
 }
 
-// reviewLooseEnds has a node with no link call for another turn, ever more rarely.
+// reviewLooseEnds has a node call for another turn, ever more rarely: if it has no link, or if what it wants is beyond the one that has ended.
 func (n *Node) reviewLooseEnds() {
 	n.unheard = n.unheard && len(n.latestUnpassed(message.SOS, 1))+len(n.latestUnpassed(message.Status, 1)) > 0
 	switch {
 	case n.current && !n.unheard && !n.cutShort:
 		n.callAfresh()
-	case n.views.Up() != 0:
+	case n.views.Up() != 0 && !n.cutShort:
 		n.callAt = max(n.callAt, n.now+callRest)
 	case n.now >= n.callAt && n.views.CallAgain():
 		n.turnsAsked++

@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/protocol/wire"
 	"floodlight.example/floodlight/radio"
@@ -14,6 +16,8 @@ type atHub struct {
 	*rig
 	holds []*message.Message
 	turns int
+	// endless has the hub answer that there is more to recall, whatever it is asked.
+	endless bool
 }
 
 const hubAddr = 200
@@ -40,6 +44,9 @@ func (h *atHub) run(period time.Duration) {
 
 func (h *atHub) turn() {
 	hub := h.answer(wire.CaughtUp, h.holds...)
+	if h.endless {
+		hub.recallWhile(func() bool { return true })
+	}
 	hub.session.Start()
 	h.rig.run(20 * step)
 	hub.leave()
@@ -85,4 +92,31 @@ func TestDependantThatGetsNoWordCallsEverMoreRarely(t *testing.T) {
 	if h.run(15 * time.Second); h.passed() != 2 {
 		t.Errorf("after a new message, %d have passed", h.passed())
 	}
+}
+
+// cutShortBesideACompanion is a forgetful node with a lasting link, whose turns at a hub end before its recall does.
+func cutShortBesideACompanion(t *testing.T) *atHub {
+	r, _, _ := smallForgetfulRig(t)
+	h := &atHub{rig: r, endless: true}
+	h.peer, h.callable, h.mute = hubAddr, hubAddr, true
+	if h.run(40 * time.Second); h.turns == 0 {
+		t.Fatal("it has taken no turn")
+	}
+	return h
+}
+
+func TestDependantWithACompanionCallsAgainToFinishARecall(t *testing.T) {
+	h := cutShortBesideACompanion(t)
+	before := h.turns
+	if h.run(15 * time.Second); h.turns == before {
+		t.Errorf("it has stopped after %d turns", before)
+	}
+}
+
+func TestDependantWithACompanionIsNotCurrentBetweenTheTurnsOfARecall(t *testing.T) {
+	var symptom error
+	if h := cutShortBesideACompanion(t); !h.status().CatchingUp {
+		symptom = errors.New("it says that it is current")
+	}
+	knownbug.Shows(t, symptom)
 }
