@@ -14,6 +14,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [Reads that fail](bug-long-read-error.md) for over a minute, or for over 5 s during a start, count as damage until they work again. A follower of history then gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage` | Only time tells them from a dead sector. |
 | [A fast clock's all-clear](bug-cap-fast-end-kills-order.md) that is read after a later order ends it, if neither refers to the other | `TestAFastClocksEndThatIsReadLateLeavesALaterOrder` | Nothing known: it is just like a right clock's, read in order. |
 | If a CAP sender refers only to its first alert, an outdated notice stands when its alerts are read out of order, or change their `event`. The command exits 1. This came with [a fix](bug-cap-fast-end-kills-order.md) | | To go by dates would end orders again. |
+| A Cancel that words its area differently leaves the order standing at a desk that joined in mid-chain. So can an end that refers to several alerts. The command exits 1. This came with [the same rework](bug-cap-other-branch-ends-order.md) | | |
 | With no geocodes, a Cancel in one language leaves the area in another. The command exits 1 | `TestACancellationEndsAnAreaInEveryLanguage` | [Nothing short of a dictionary](bug-cap-translated-area.md). |
 | [Exported CAP reopens a call under its Cancel's identifier](bug-cap-export-same-name.md) after `trust remove`, if it had been closed before | `TestACallThatReopensWhenAKeyIsDistrustedGetsANewName` | Not attempted. |
 | [A desk that lacks a caller's latest update](bug-closes-left-open.md) cannot close her call elsewhere. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | Fetch a call's words by its id. |
@@ -21,12 +22,13 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A browser that has called as the desk](bug-role-change-loses-call.md) loses that call once it becomes a guest | `TestKnownBugDeskThatBecomesAGuestLosesItsCall` | |
 | [After a restore over another log that has thinned as often](bug-restore-forgets-given-up.md), or damage to a `gone` file, a resume counts as missed what the application has | `TestResumeAfterTheMemoryIsLostCountsOnlyWhatTheApplicationLacks` | Put the log's salt and course in each run. |
 | [Desks that take turns at a forgetful hub](bug-desk-behind-forgetful-hub.md) lack boats' older SOS for minutes, and can say that they are current, if the hub is busy or the boats are several. The fix for one boat has slowed the second case | `TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon`, `TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring` | Two attempts failed. |
+| [A forgetful phone with a companion](bug-recall-not-resumed.md) says that it is current between the turns in which it catches up at a hub | `TestDependantWithACompanionIsNotCurrentBetweenTheTurnsOfARecall` | Stay catching up while that hub is heard. Not attempted. |
 | [An honest SOS may not arrive](bug-sos-under-spam.md) until a long flood of spam has ended | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | Four attempts failed. |
-| [A message in a forgotten span](bug-fast-clock-hides-present.md) is not fetched once 16 MiB, or more than the phone can keep, has followed it at every neighbour | `TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes` | An index by sender. Not built. |
+| [A message in a forgotten span](bug-fast-clock-hides-present.md) is not fetched once 16 MiB, or more than the phone can keep, has followed it at every neighbour, nor from an earlier release. That lasts after its limit is raised | `TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes` | An index by sender. Not built. |
 | [A restored full node](bug-restored-full-node-own-call.md) does not get its own older call back | `TestRestoredFullNodeGetsItsOwnCallBack` | The same. |
 | [A boat that runs `7fbccfa`](bug-old-boat-behind-forgetful-relay.md) is not searched behind a forgetful relay | `TestBoatOfAnEarlierReleaseIsSearchedBehindAForgetfulRelay` | The relay could ask on the town's behalf. Not built. |
 | [No link](bug-links-with-no-fix.md) with IPv6 off across subnets, or on a path under 1,280 bytes when the dialler is not Linux | two cases of `TestBrokenNetworks` | Not attempted. |
-| [A full hub's turn](bug-full-hub-strands.md) covers only about 14,000 vain keys, or 1,000 on Bluetooth. This is calculated | | |
+| [A full hub's turn](bug-full-hub-strands.md) covers only about 14,000 vain keys, or 1,000 on Bluetooth. This is calculated. [Status behind keys that nobody has](bug-boat-behind-unavailable-keys.md) may never be asked for in such turns | | |
 | [A surrounded phone](bug-surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | | |
 | [A full relay said `catching_up` for minutes](bug-relay-awaits-one-key.md) for one message, in 1 of 40 runs of act `forgetful` | | Three causes are fixed, and none is known to be that one. It did not come in 48 runs since. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
@@ -45,9 +47,9 @@ Where no test is named, none has been written yet. The testers were models, and 
 - A node of `04a729d` does not say why it cannot link.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
 - The outside check still waives catch-up at a node that has a limit, lets a running copy lack messages if it reports damage, and puts no bound on a gap.
-- Leads in the mesh: twins with different times; a bridge that serves the oldest of a backlog first on a very slow link; a node whose limit was raised and that does not search what it had forgotten; a recall that skips what a relay has only carried, or holds only in memory.
+- Leads in the mesh: twins with different times; a bridge that serves the oldest of a backlog first on a very slow link; a recall that skips what a relay has only carried, or holds only in memory.
 - Leads in the store: a folder of 1.3 MB that wedged in 3 of 900 stories of restores, with the tests' tuning; two snapshots that used up a disk; `own0` and `own1` that grow with each power cut; a dead sector of a thinned segment that takes over 25 s to fail.
-- Leads in the clients: an API that refused connections in 1 run of 85, and not in 127 since; a resident's queued cancel that gets 403 for ever after a wipe; over 16 MB of listed notices; an export that lapses claims by its own clock; a Cancel with over 250 areas that is read before its order; `Long: 38.314, -76.421`.
+- Leads in the clients: an API that refused connections in 1 run of 85, and not in 127 since; a resident's queued cancel that gets 403 for ever after a wipe; over 16 MB of listed notices; an export that lapses claims by its own clock; a Cancel with over 250 areas that is read before its order; a Cancel that repeats the first alert's area and leaves a renamed Update standing; `Long: 38.314, -76.421`.
 
 ## No fix
 
