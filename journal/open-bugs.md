@@ -12,6 +12,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | A backup with no `senders` (of `7fbccfa`, or of `e3c66b8` before it thinned), unpacked over its folder of a moment later that was killed while thinning, can lack others' messages of two rounds | `TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole` | Nothing known: [the files are just those of a crash](bug-restore-taken-for-crash.md). |
 | Where either is of `7fbccfa`, a backup unpacked over a shorter course of a full folder comes back only as far as the limit has room | `TestEarlierReleasesBackupOverItsShorterCourseIsWholeUnderItsLimit` | [Nothing in the files tells](bug-abandoned-course-wins.md). Their times might. |
 | [Reads that fail](bug-long-read-error.md) for over a minute, or for over 5 s during a start, count as damage until they work again. A follower of history then gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage` | Only time tells them from a dead sector. |
+| [A start in another program's folder](bug-foreign-files-overwritten.md) writes over its files named `format`, `index`, `checkpoint`, `runs` or `home` | `TestStartInAnotherProgramsFolderWritesOverNothing` | Refuse where there is no key beside them. Not attempted. |
 | [A fast clock's all-clear](bug-cap-fast-end-kills-order.md) that is read after a later order ends it, if neither refers to the other | `TestAFastClocksEndThatIsReadLateLeavesALaterOrder` | Nothing known: it is just like a right clock's, read in order. |
 | If a CAP sender refers only to its first alert, an outdated notice stands when its alerts are read out of order, or change their `event`. The command exits 1. This came with [a fix](bug-cap-fast-end-kills-order.md) | | To go by dates would end orders again. |
 | A Cancel that words its area differently leaves the order standing at a desk that joined in mid-chain. So can an end that refers to several alerts. The command exits 1. This came with [the same rework](bug-cap-other-branch-ends-order.md) | | |
@@ -33,6 +34,8 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A full relay said `catching_up` for minutes](bug-relay-awaits-one-key.md) for one message, in 1 of 40 runs of act `forgetful` | | Three causes are fixed, and none is known to be that one. It did not come in 48 runs since. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
 | [A hung or failing read of the index or the memory, and a rebuild,](bug-long-calls-hold-the-lock.md) hold the node's lock: a failing one for up to a minute, where it was 5 s. So do reads of the second copies and of files that are set aside | `TestKnownBugHungReadOfTheIndexHoldsItsCallUp`, `TestKnownBugRebuildReadsTheWholeLogInOneCall` | A state in which the protocol relays from memory and puts off searches. Not built. |
+| [Sound messages near a sector that hangs](bug-unread-taken-for-absent.md) wait as long as it does: about 100 of 3,000 | | |
+| [On a full btrfs disk](bug-full-btrfs-no-start.md), a node that has damage, a restore or an upgrade to note does not start | `TestNodeWithADamagedRecordStartsThoughItCannotNoteThat` | Take a failed sync at the start as a running node does. Not attempted. |
 | Beside a snapshot of hard links, own status is refused once own messages take about a third of the limit. This came with [a fix](bug-snapshot-spiral.md) | `TestSnapshotOfHardLinksLeavesRoomForOwnStatus` | Not attempted. |
 | [Plain worlds 122753 and 700044](bug-late-worlds.md) are late, by bursts that nearly fill the deadline | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
 | About one run of `bluetooth-boats` in forty [heals late](bug-late-worlds.md) | | |
@@ -48,7 +51,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
 - The outside check still waives catch-up at a node that has a limit, lets a running copy lack messages if it reports damage, and puts no bound on a gap.
 - Leads in the mesh: twins with different times; a bridge that serves the oldest of a backlog first on a very slow link; a recall that skips what a relay has only carried, or holds only in memory.
-- Leads in the store: a folder of 1.3 MB that wedged in 3 of 900 stories of restores, with the tests' tuning; two snapshots that used up a disk; `own0` and `own1` that grow with each power cut; a dead sector of a thinned segment that takes over 25 s to fail.
+- Leads in the store: a folder of 1.3 MB that wedged in 3 of 900 stories of restores, with the tests' tuning; two snapshots that used up a disk; `own0` and `own1` that grow with each power cut; a dead sector that is slow to fail, and is not written off; a script that resumes around a power cut, which hung in 1 run of 8.
 - Leads in the clients: an API that refused connections in 1 run of 85, and not in 127 since; a resident's queued cancel that gets 403 for ever after a wipe; over 16 MB of listed notices; an export that lapses claims by its own clock; a Cancel with over 250 areas that is read before its order; a Cancel that repeats the first alert's area and leaves a renamed Update standing; `Long: 38.314, -76.421`.
 
 ## No fix
