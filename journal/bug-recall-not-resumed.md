@@ -13,3 +13,4 @@
 
 **Left over.** Between its turns the phone says that it is current, since it is level with its companion (`TestDependantWithACompanionIsNotCurrentBetweenTheTurnsOfARecall`).
 To say otherwise it must know when the hub has gone for good. The end of the companion's link also makes it forget the call.
+The same tester found that a phone with a companion does not call for a message that damage has cost it (`TestDependantWithACompanionCallsAgainWhenItsDiskHasLostMessages`).

@@ -24,6 +24,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [After a restore over another log that has thinned as often](bug-restore-forgets-given-up.md), or damage to a `gone` file, a resume counts as missed what the application has | `TestResumeAfterTheMemoryIsLostCountsOnlyWhatTheApplicationLacks` | Put the log's salt and course in each run. |
 | [Desks that take turns at a forgetful hub](bug-desk-behind-forgetful-hub.md) lack boats' older SOS for minutes, and can say that they are current, if the hub is busy or the boats are several. The fix for one boat has slowed the second case | `TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon`, `TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring` | Two attempts failed. |
 | [A forgetful phone with a companion](bug-recall-not-resumed.md) says that it is current between the turns in which it catches up at a hub | `TestDependantWithACompanionIsNotCurrentBetweenTheTurnsOfARecall` | Stay catching up while that hub is heard. Not attempted. |
+| In a quiet mesh [such a phone](bug-recall-not-resumed.md) does not call its hub for a message that damage has cost it. It says `catching_up` | `TestDependantWithACompanionCallsAgainWhenItsDiskHasLostMessages` | Call again after a loss, whatever links there are. Not attempted. |
 | [An honest SOS may not arrive](bug-sos-under-spam.md) until a long flood of spam has ended | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | Four attempts failed. |
 | [A message in a forgotten span](bug-fast-clock-hides-present.md) is not fetched once 16 MiB, or more than the phone can keep, has followed it at every neighbour, nor from an earlier release. That lasts after its limit is raised | `TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes` | An index by sender. Not built. |
 | [A restored full node](bug-restored-full-node-own-call.md) does not get its own older call back | `TestRestoredFullNodeGetsItsOwnCallBack` | The same. |
@@ -41,7 +42,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | About one run of `bluetooth-boats` in forty [heals late](bug-late-worlds.md) | | |
 | [Hubs in series](bug-hubs-in-series.md) are late on 15 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | No change of the weights helped. |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
-| Where thirty laptops are firewalled and [one opens its firewall](bug-desk-never-called.md), an SOS takes 71 s (one run) | | Each tries every other in turn. One whose beacon shows links could go first. |
+| Where thirty laptops are firewalled and [one opens its firewall](bug-desk-never-called.md), an SOS takes 71 s (one run; over 100 s at `e3c66b8`) | | Each tries every other in turn. One whose beacon shows links could go first. |
 | [A node keeps changing its parent](bug-tree-never-settles.md) in about one still mesh of a thousand | `TestNobodyChangesParentOnceAMeshIsStill` | A fix made an overloaded world late, and was undone. |
 
 ## Reported, and not yet looked at again

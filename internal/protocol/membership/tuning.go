@@ -92,6 +92,7 @@ const (
 	// No link is closed for a phone that a dial has not got through to, for a time that doubles, up to slowRetry.
 	walledFor, walledDoublings = 10 * time.Second, 1
 	walledLead                 = 2           // over the phones that have answered, from which the others are taken to be walled too
+	mostFavours                = 8           // failed dials, which outlast the scans that remember a phone that is off
 	dialTimeout                = time.Minute // Nearby Connections gives up after 30 s
 	banFor, maxBans            = time.Minute, 32
 	maxClosed                  = 5                // shown in the status

@@ -14,6 +14,7 @@ import (
 type wall struct {
 	unreached   int           // dials in a row
 	answered    bool          // the last dial got a connection
+	favours     int           // tries that it gets out of turn, since it has answered before and may only be restarting
 	walledUntil time.Duration // no link is closed for it before then
 }
 
@@ -39,9 +40,9 @@ func (v *Views) countWalls() {
 // noteDial takes the end of one of the node's own dials.
 func (p *peer) noteDial(now time.Duration, unreached bool) {
 	if !unreached {
-		p.wall = wall{answered: true}
+		p.wall = wall{answered: true, favours: mostFavours}
 	} else if p.missed <= 1 {
-		p.wall = wall{p.unreached + 1, false, now + walledFor<<min(p.unreached, walledDoublings)}
+		p.wall = wall{unreached: p.unreached + 1, favours: max(p.favours-1, 0), walledUntil: now + walledFor<<min(p.unreached, walledDoublings)}
 	}
 }
 
@@ -70,10 +71,18 @@ func (v *Views) mayProbe(now time.Duration, p *peer) bool {
 // orEarlier has walled phones tried in turn. By rank alone, those that have long been out of reach would keep out the rest.
 func (c choice) orEarlier(other choice) choice {
 	switch {
-	case c.to == nil || c.to.walledUntil == other.to.walledUntil:
+	case c.to == nil || c.to.turn() == other.to.turn():
 		return c.orBetter(other)
-	case other.to.walledUntil < c.to.walledUntil:
+	case other.to.turn() < c.to.turn():
 		return other
 	}
 	return c
+}
+
+// turn is a walled phone's place in that order.
+func (w wall) turn() time.Duration {
+	if w.favours > 0 {
+		return -1
+	}
+	return w.walledUntil
 }

@@ -152,3 +152,20 @@ func TestEachWalledLaptopIsTriedAgainInItsTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestDeskThatWasOffForOneCallIsCalledBeforeTheWalledLaptops(t *testing.T) {
+	eachRig(t, 7, func(r *rig) {
+		desk := r.foreigner(wire.NoRoom)
+		inRange := append(several(35, wire.SeveralSlots, r.foreigner), desk)
+		r.firewalled(200, desk, inRange...)
+		for off := false; !off; r.scans(1, inRange...) {
+			for _, e := range r.dialling() {
+				e.closed, off = true, off || e.addr == desk.addr
+				r.Ended(r.now, r.Slot(e.id), true)
+			}
+		}
+		if calls, _ := r.firewalled(15, desk, inRange...); calls == 0 {
+			r.t.Error("in 15 s it never called the desk")
+		}
+	})
+}

@@ -120,3 +120,18 @@ func TestDependantWithACompanionIsNotCurrentBetweenTheTurnsOfARecall(t *testing.
 	}
 	knownbug.Shows(t, symptom)
 }
+
+func TestDependantWithACompanionCallsAgainWhenItsDiskHasLostMessages(t *testing.T) {
+	h := newAtHub(t)
+	h.peer = 0
+	h.link(wire.Child)
+	h.peer = hubAddr
+	h.run(30 * time.Second)
+	before := h.turns
+	h.disk.losses++
+	var symptom error
+	if h.run(time.Minute); h.turns == before {
+		symptom = errors.New("it has not called the hub, which may be alone in having them")
+	}
+	knownbug.Shows(t, symptom)
+}
