@@ -14,7 +14,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [Reads that fail](bug-long-read-error.md) for over a minute, or for over 5 s during a start, count as damage until they work again. A follower of history then gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage` | Only time tells them from a dead sector. |
 | [A start in another program's folder](bug-foreign-files-overwritten.md) writes over its files named `format`, `index`, `checkpoint`, `runs` or `home` | `TestStartInAnotherProgramsFolderWritesOverNothing` | Refuse where there is no key beside them. Not attempted. |
 | [A fast clock's all-clear](bug-cap-fast-end-kills-order.md) that is read after a later order ends it, if neither refers to the other | `TestAFastClocksEndThatIsReadLateLeavesALaterOrder` | Nothing known: it is just like a right clock's, read in order. |
-| If a CAP sender refers only to its first alert, an outdated notice stands when its alerts are read out of order, or change their `event`. The command exits 1. This came with [a fix](bug-cap-fast-end-kills-order.md) | | To go by dates would end orders again. |
+| If a CAP sender refers only to its first alert, an outdated notice stands when its alerts are read out of order, or change their `event`. The command exits 1. This came with [a fix](bug-cap-fast-end-kills-order.md) | | To go by dates would end orders again. `TestAlertsThatReferOnlyToTheFirstLoseNoOrderInAnyOrder` checks that it is never silent. |
 | A Cancel that words its area differently leaves the order standing at a desk that joined in mid-chain. So can an end that refers to several alerts. The command exits 1. This came with [the same rework](bug-cap-other-branch-ends-order.md) | | |
 | With no geocodes, a Cancel in one language leaves the area in another. The command exits 1 | `TestACancellationEndsAnAreaInEveryLanguage` | [Nothing short of a dictionary](bug-cap-translated-area.md). |
 | [Exported CAP reopens a call under its Cancel's identifier](bug-cap-export-same-name.md) after `trust remove`, if it had been closed before | `TestACallThatReopensWhenAKeyIsDistrustedGetsANewName` | Not attempted. |
@@ -53,7 +53,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 - The outside check still waives catch-up at a node that has a limit, lets a running copy lack messages if it reports damage, and puts no bound on a gap.
 - Leads in the mesh: twins with different times; a bridge that serves the oldest of a backlog first on a very slow link; a recall that skips what a relay has only carried, or holds only in memory.
 - Leads in the store: a folder of 1.3 MB that wedged in 3 of 900 stories of restores, with the tests' tuning; two snapshots that used up a disk; `own0` and `own1` that grow with each power cut; a dead sector that is slow to fail, and is not written off; a script that resumes around a power cut, which hung in 1 run of 8.
-- Leads in the clients: an API that refused connections in 1 run of 85, and not in 127 since; a resident's queued cancel that gets 403 for ever after a wipe; over 16 MB of listed notices; an export that lapses claims by its own clock; a Cancel with over 250 areas that is read before its order; a Cancel that repeats the first alert's area and leaves a renamed Update standing; `Long: 38.314, -76.421`.
+- Leads in the clients: an API that refused connections in 1 run of 85, and not in 127 since; a resident's queued cancel that gets 403 for ever after a wipe; over 16 MB of listed notices; an export that lapses claims by its own clock; a Cancel that repeats the first alert's area and leaves a renamed Update standing.
 
 ## No fix
 
