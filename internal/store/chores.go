@@ -137,7 +137,7 @@ func (s *Store) publish(name string, write func(io.Writer) error, then func(file
 // checkRead has a draft that lacks what could not be read thrown away, until the disk has taken so many that those
 // sectors must be dead.
 func (s *Store) checkRead(unread error) error {
-	if s.unreadDrafts++; unread == nil || s.unreadDrafts > s.deadRounds {
+	if s.unreadDrafts++; unread == nil || s.unreadDrafts > s.deadRounds && !s.diskFails() {
 		s.unreadDrafts, unread = 0, nil
 	}
 	return unread

@@ -107,10 +107,11 @@ func (s *Store) update(work func()) (worked bool) {
 	return false
 }
 
-// ask answers a question from a sound index.
+// ask answers a question from a sound index, and from a memory that has lost no page in the middle of it.
 func ask[T any](s *Store, question func() T) (answer T) {
 	for done := false; !done; {
-		done = s.update(func() { answer = question() })
+		unread := s.memory.Unread()
+		done = s.update(func() { answer = question() }) && s.memory.Unread() == unread
 	}
 	return answer
 }

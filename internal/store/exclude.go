@@ -76,20 +76,28 @@ func (x *exclusion) each(visit func(tags []uint64, givenUp int) error) error {
 			if err := x.ready(at > 0); err != nil {
 				return err
 			}
-			givenUp := 0
-			tags := slices.DeleteFunc(slices.Clone(x.tags[at:min(at+excludeStep, len(x.tags))]), func(tag uint64) bool {
-				if ask(x.Store, func() bool { return x.gaveUp(tag) }) {
-					givenUp++
-					return true
-				}
-				return (x.writing || !x.afresh) && ask(x.Store, func() bool { return x.index.excluded(tag) })
-			})
+			tags, givenUp := slices.Clone(x.tags[at:min(at+excludeStep, len(x.tags))]), 0
+			// Once the writing has begun, an exclusion too many does less harm than a failure.
+			if x.guesses(func() { tags, givenUp = x.sift(tags) }) && !x.writing {
+				return errMemoryUnread
+			}
 			if err := visit(tags, givenUp); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (x *exclusion) sift(tags []uint64) (needed []uint64, givenUp int) {
+	needed = slices.DeleteFunc(tags, func(tag uint64) bool {
+		if ask(x.Store, func() bool { return x.gaveUp(tag) }) {
+			givenUp++
+			return true
+		}
+		return (x.writing || !x.afresh) && ask(x.Store, func() bool { return x.index.excluded(tag) })
+	})
+	return needed, givenUp
 }
 
 func (x *exclusion) load(part Part) error {

@@ -33,6 +33,7 @@ type memFolder struct {
 	// fault, if set, says whether a read or an open of a file fails.
 	fault          func(name string) bool
 	opensWork      bool // whatever that says
+	headersWork    bool // likewise, so that the disk as a whole does not fail
 	open, mostOpen int  // files, and how many the process may have, if not 0
 }
 
@@ -146,7 +147,7 @@ type openFile struct {
 }
 
 func (f openFile) ReadAt(b []byte, at int64) (int, error) {
-	if f.folder.fault != nil && f.folder.fault(f.name) {
+	if f.folder.fault != nil && f.folder.fault(f.name) && (!f.folder.headersWork || at+int64(len(b)) > logStart) {
 		return 0, syscall.EIO
 	}
 	return f.memFile.ReadAt(b, at)

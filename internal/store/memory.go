@@ -36,6 +36,7 @@ type remembering struct {
 	askedAt   int64
 	missedDue bool
 	rewriting *gone.Rewrite // the latest
+	guessing
 }
 
 func (s *Store) nextRun() int64 {
@@ -82,6 +83,9 @@ func (s *Store) lostRun() int {
 
 // dropDamagedRuns reports whether there were any. The index must then be rebuilt, which shuts the inbox.
 func (s *Store) dropDamagedRuns() (dropped bool) {
+	if !s.started || s.log.replaying { // neither can do without a page, so both have waited for it
+		s.memory.WriteOff()
+	}
 	for i := s.memory.Damaged(); i >= 0; i = s.memory.Damaged() {
 		_ = s.runFiles[i].file.Close()
 		s.memory.Runs[i], s.runFiles[i].file, s.askedAt, dropped = new(gone.Run), nil, 0, true
@@ -135,6 +139,9 @@ func (s *Store) rewriteMemory() bool {
 	if s.rewriting != nil {
 		s.rewriting.NoteDamage()
 	}
+	if s.rewriting = nil; s.memory.Unread() > 0 {
+		return false
+	}
 	s.rewriting = ask(s, func() *gone.Rewrite {
 		if w := s.memory.NextRewrite(s.limit.RewriteBytes()); w != nil || !s.forgetMore() {
 			return w
@@ -182,11 +189,15 @@ func (s *Store) Miss(keys []message.Key) {
 	}
 	mayMiss := s.limit.MayMiss(s.use(), s.clock().Unix(), s.reach(), s.Lacking)
 	s.memory.Unwritten.Add(slices.DeleteFunc(slices.Clone(keys), func(key message.Key) bool {
-		return !mayMiss(key) || s.memory.Forgotten.Has(key) || s.Holds(key) || ask(s, func() bool { return s.memory.Knows(key) })
+		return !mayMiss(key) || s.memory.Forgotten.Has(key) || s.Holds(key) || s.mayKnow(key)
 	})...)
 	if s.next == nil && len(s.memory.Unwritten.Keys()) >= missedBatch {
 		s.Tidy()
 	}
+}
+
+func (s *Store) mayKnow(key message.Key) (knows bool) {
+	return s.guesses(func() { knows = ask(s, func() bool { return s.memory.Knows(key) }) }) || knows
 }
 
 func (s *Store) writeMissed() bool {

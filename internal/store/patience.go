@@ -24,37 +24,45 @@ type patience struct {
 	mu        sync.Mutex
 	used      int
 	calm      int             // rounds of upkeep since the last pause
-	outlasted map[string]bool // files that get the long allowance, as those of the memory always do
+	outlasted map[string]bool // files that get the long allowance; unless this is nil, so do those of the memory
 }
 
 // insist repeats some reading of a file while it fails.
 func (p *patience) insist(name string, try func() error) error {
 	for {
-		if err := try(); err == nil || errors.Is(err, io.EOF) || !p.allows(name) {
+		began := time.Now()
+		if err := try(); err == nil || errors.Is(err, io.EOF) || !p.allows(name, time.Since(began)) {
 			return err
 		}
 		p.pause(retryPause)
 	}
 }
 
-func (p *patience) allows(name string) bool {
+// allows reports whether a read is to be tried again. One that was slow to fail has used up pauses too.
+func (p *patience) allows(name string, took time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	most := p.most
-	if p.outlasted[name] || strings.HasPrefix(name, gonePrefix) {
+	if p.outlasted[name] || p.outlasted != nil && strings.HasPrefix(name, gonePrefix) {
 		most *= outlastFactor
+	}
+	if p.used < most {
+		p.used, p.calm = p.used+int(took/retryPause), 0
 	}
 	if p.used >= most {
 		return false
 	}
-	p.used, p.calm = p.used+1, 0
+	p.used++
 	return true
 }
 
-func (p *patience) outlast(names map[string]bool) {
+// outlast gives some files the long allowance, and those of the memory, until end is called.
+func (p *patience) outlast(names map[string]bool) (end func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	was := p.outlasted
 	p.outlasted = names
+	return func() { p.outlast(was) }
 }
 
 // rest gives the allowance back after some calm rounds.

@@ -69,6 +69,7 @@ func TestMessagesComeBackAfterALongFailureOfReads(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		folder, o := whole.copied(), new(outage)
 		p := before.twin(mustOpen(t, folder, o.on(folder, logName, tiny)))
+		folder.headersWork = true
 		for o.left = 2 * time.Minute; o.left > 2*time.Second; o.tick(p.store) {
 			p.take(1)
 		}
@@ -194,4 +195,25 @@ func TestResumeDuringFailedReadsGivesTheCause(t *testing.T) {
 	folder.fault = nil
 	s.Maintain()
 	must(t, s.Exclude(ids, true))
+}
+
+// Nothing shows that any one sector is dead, and a follower would get again what was fetched again.
+func TestDiskThatCannotBeReadForMinutesRepeatsNothing(t *testing.T) {
+	all := course(1, 800)
+	for _, limit := range []int64{0, 200 << 10} {
+		folder, o, tune := goOn(t, flooded(), limit, all), new(outage), inline()
+		tune.pageBytes, tune.tailBytes = tiny.pageBytes, tiny.tailBytes
+		p := newPhone(t, openLimited(t, folder, limit, o.on(folder, "", tune)))
+		s, followed := p.store, p.store.End()
+		folder.opensWork = true
+		for o.left = 5 * time.Minute; o.left > 0; o.tick(s) {
+			_ = s.Try(func() { s.History(0, 10) })
+			p.receive(all...)
+			p.flush()
+		}
+		upkeep(t, s, 2*reviveRounds)
+		if again, _ := s.History(followed, len(all)); len(again) > 0 || s.Stats().Damaged > 0 {
+			t.Errorf("a follower gets %d messages again, and %+v", len(again), s.Stats())
+		}
+	}
 }

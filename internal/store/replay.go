@@ -186,6 +186,7 @@ func (s *Store) replayFrom(c *checkpoint, crashed bool) *replay {
 // rebuild derives everything afresh in a running store.
 func (s *Store) rebuild() {
 	defer s.insistOnLog()()
+	s.endGuessing()
 	before := s.state
 	p := s.replayFrom(nil, false)
 	// Memory knows these even if the latest records are damaged.

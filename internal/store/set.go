@@ -28,7 +28,12 @@ func (s *Store) append(m *message.Message, flags byte) error {
 		s.full = s.full || flags&flagLate != 0 // it is no send, so nobody offers it again unless room is announced
 		return err
 	}
-	if r := s.writeMessage(m, flags, flags&flagLate != 0); own {
+	// A send is not held up for the memory, since that has none of the node's own messages.
+	twin, guessed := s.isTwin(m)
+	if guessed && (!own || flags&flagLate != 0) {
+		return errMemoryUnread
+	}
+	if r := s.writeMessage(m, flags, twin, flags&flagLate != 0); own {
 		s.copyLater(r)
 	}
 	return nil
@@ -38,16 +43,29 @@ func (s *Store) append(m *message.Message, flags byte) error {
 // no other copy, so it is written whatever the limit, and whatever key the folder has by now.
 func (s *Store) takeBack(r record, m *message.Message) (taken bool) {
 	if flags, _ := r.arrival(); r.own(m, s.origin()) {
-		s.writeMessage(m, flags|flagOwn, true)
+		twin, guessed := s.isTwin(m)
+		s.misindexed = s.misindexed || guessed
+		s.writeMessage(m, flags|flagOwn, twin, true)
 		return true
 	}
 	return s.append(m, flagLate) == nil
 }
 
-func (s *Store) writeMessage(m *message.Message, flags byte, again bool) record {
-	// An origin can sign any message twice, keyed or not, so all are checked.
+// isTwin reports whether history has had a message's id. An origin can sign any message twice, keyed or not, so all are checked.
+// It also reports whether that, or the message's place in the index, would be a guess.
+func (s *Store) isTwin(m *message.Message) (twin, guessed bool) {
+	guessed = s.guesses(func() {
+		twin = ask(s, func() bool {
+			_ = s.memory.Knows(m.Key) && s.memory.Had(m.Key) // for the pages that Has and addMessage need
+			return s.index.findTag(m.Key.Tag) != 0 || s.memory.Has(gone.IDs, gone.IDKey(m.Key))
+		})
+	})
+	return twin, guessed
+}
+
+func (s *Store) writeMessage(m *message.Message, flags byte, twin, again bool) record {
 	r := record{kind: kindTwin, payload: m.Raw}
-	if !ask(s, func() bool { return s.index.findTag(m.Key.Tag) != 0 || s.memory.Has(gone.IDs, gone.IDKey(m.Key)) }) {
+	if !twin {
 		arrived := uint32(min(max(s.clock().Unix(), 0), math.MaxUint32))
 		r = record{kind: kindArrival, payload: append(le.AppendUint32(append(s.buffer[:0], flags|flagNoted), arrived), m.Raw...)}
 	}
@@ -150,7 +168,7 @@ func (s *Store) keys() keyset.Ordered {
 	if s.memory.Empty() {
 		return s.index.Tree
 	}
-	return append(keyset.Union{s.index.Tree}, s.absent()...)
+	return append(keyset.Union{s.index.Tree}, s.memory.Readable(gone.GivenUp, gone.Missed)...)
 }
 
 // Below implements message.Set.

@@ -159,6 +159,7 @@ func open(folder vfs.Folder, opts Options, t tuning) (*Store, error) {
 }
 
 func (s *Store) load() (err error) {
+	defer s.folder.outlast(map[string]bool{})() // a start cannot do without the memory
 	if s.log.salt, err = s.readSalt(); err != nil {
 		return err
 	}
@@ -285,6 +286,7 @@ func (s *Store) Losses() uint64 { return s.losses }
 func (s *Store) Maintain() {
 	s.sealIdle()
 	s.reviewUnread()
+	s.reviewGuessing()
 	if s.syncRounds++; (!s.syncing || s.syncRounds < 2) && !s.log.stalled() { // or else a read may hang too
 		s.scrub()
 	}

@@ -213,10 +213,7 @@ func (s *Store) draft(r *round) {
 	}, func() {
 		s.senders = senders
 		if err := errors.Join(s.checkRead(unread), s.checkHoles(r)); err != nil {
-			for _, t := range r.stretches {
-				s.litter = append(s.litter, t.made.name()+vfs.DraftSuffix)
-			}
-			s.choreFailed(err)
+			s.abandon(r, err)
 			return
 		}
 		r.stretches = slices.DeleteFunc(r.stretches, s.leaveWhole)
@@ -407,15 +404,14 @@ func (s *Store) remember(r *round) {
 		return
 	}
 	slices.SortFunc(r.dropped, func(a, b dropped) int { return a.key.Compare(b.key) })
+	guessed := false
 	s.inSteps(len(r.dropped), func(from, to int) {
-		for i := from; i < to; i++ {
-			d := &r.dropped[i]
-			d.known = ask(s, func() bool { return s.memory.Had(d.key) })
-			if ask(s, func() bool { return s.memory.Has(gone.Missed, d.key) }) {
-				d.section = gone.Found
-			}
-		}
+		guessed = guessed || s.guesses(func() { s.sortDropped(r.dropped[from:to]) })
 	}, func() {
+		if guessed {
+			s.abandon(r, errMemoryUnread)
+			return
+		}
 		s.addRun(r.contents, func(run *gone.Run) {
 			s.memory.Joining, s.memory.JoinedTo, s.unindexed, r.rebuilds = run, message.Key{}, true, s.rebuilds
 			s.inSteps(len(r.dropped), func(from, to int) { s.unindex(r.dropped[from:to]) }, func() {
@@ -424,6 +420,24 @@ func (s *Store) remember(r *round) {
 			})
 		})
 	})
+}
+
+// sortDropped works out where in the memory each key belongs.
+func (s *Store) sortDropped(some []dropped) {
+	for i, d := range some {
+		some[i].known = ask(s, func() bool { return s.memory.Had(d.key) })
+		if ask(s, func() bool { return s.memory.Has(gone.Missed, d.key) }) {
+			some[i].section = gone.Found
+		}
+	}
+}
+
+// abandon ends a round that has only its drafts.
+func (s *Store) abandon(r *round, cause error) {
+	for _, t := range r.stretches {
+		s.litter = append(s.litter, t.made.name()+vfs.DraftSuffix)
+	}
+	s.choreFailed(cause)
 }
 
 func (r *round) contents() (c gone.Contents) {

@@ -162,12 +162,25 @@ func (s *Store) reviewUnread() {
 			s.unread = unread{}
 		}
 	case s.stillUnread():
-		if s.unreadRounds++; s.unreadRounds == 1 {
+		if s.unreadRounds < slowRounds || !s.diskFails() {
+			s.unreadRounds++
+		}
+		if s.unreadRounds == 1 {
 			s.logger.Warn("part of the log cannot be read, and will be tried again", "cause", s.log.readErr)
 		}
 	default:
 		s.unread = unread{}
 	}
+}
+
+// diskFails reports whether neither end of the log can be read. A failure then shows no dead sector, however long it lasts,
+// and a message that was fetched again could not be read either.
+func (s *Store) diskFails() bool {
+	fails := func(g *segment, at int64) bool {
+		return s.log.hastily(func() { s.log.readSegment(g, make([]byte, 1), max(at, 0)) }) != nil
+	}
+	last := s.log.last()
+	return fails(s.log.segments[0], 0) && fails(last, s.log.synced-1-last.base())
 }
 
 func (s *Store) stillUnread() bool {
@@ -218,9 +231,9 @@ func (s *Store) insistOnLog() (end func()) {
 	for _, g := range s.log.segments {
 		names[g.name()] = s.sound(g) && !s.writesOff()
 	}
-	s.folder.outlast(names)
+	relent := s.folder.outlast(names)
 	return func() {
-		s.folder.outlast(nil)
+		relent()
 		s.log.hasty, s.log.trial = hasty, trial
 	}
 }

@@ -175,14 +175,14 @@ func TestFailureOfEveryReadCostsOnlyTime(t *testing.T) {
 		s := openLimited(t, folder, limit, o.on(folder, "", tune))
 		before, mark := s.Stats(), s.Mark()
 		o.left = 40 * time.Second
-		for _, m := range slices.Concat(all, course(2, 50)) {
-			if s.Has(m.Key) {
-				continue
+		for _, m := range slices.Concat(all, course(2, 2)[1:]) {
+			for ; !s.Has(m.Key); o.tick(s) {
+				if err := s.Append(m); !errors.Is(err, inbox.ErrUnreadable) {
+					must(t, err)
+				}
 			}
-			must(t, s.Append(m))
-			before.Messages++
-			break
 		}
+		before.Messages++
 		if after := s.Stats(); o.left > 0 || after.Damaged > 0 || after.Messages != before.Messages || after.GivenUp != before.GivenUp || s.Mark() != mark {
 			t.Errorf("it had %+v, and with %v to go %+v", before, o.left, after)
 		}

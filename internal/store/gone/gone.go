@@ -95,14 +95,16 @@ func (m *Memory) Mend() {
 }
 
 // Set is the union of some sections. It is good until the memory next changes.
-func (m *Memory) Set(of ...Section) (set keyset.Union) {
+func (m *Memory) Set(of ...Section) keyset.Union { return m.set(of, false) }
+
+func (m *Memory) set(of []Section, readable bool) (set keyset.Union) {
 	for _, in := range of {
 		if in == Missed && len(m.Unwritten.Keys()) > 0 {
 			set = append(set, &m.Unwritten)
 		}
 		for _, r := range slices.Backward(m.Runs) {
 			switch s := &r.sections[in]; {
-			case len(s.pages) == 0:
+			case len(s.pages) == 0, readable && len(s.unread) > 0:
 			case r == m.Joining && in == GivenUp:
 				set = append(set, under{s, m.JoinedTo})
 			default:
@@ -150,7 +152,7 @@ type Rewrite struct {
 	forget    bool
 	dropIDs   [2]bool // by kind
 	leavesOut func(Section, message.Key) bool
-	failed    *Run
+	failed    *reader
 }
 
 // Without returns the rewrite of one run that leaves some keys out.
@@ -195,13 +197,13 @@ func (w *Rewrite) Write(to io.Writer) error {
 	if err := Write(to, contents, w.forgotten); err != nil || w.failed == nil {
 		return err
 	}
-	return ErrDamaged
+	return w.failed.err
 }
 
-// NoteDamage lets the memory's Damaged report what Write has met.
+// NoteDamage lets the memory's Damaged or Unread report what Write has met.
 func (w *Rewrite) NoteDamage() {
 	if w.failed != nil {
-		w.failed.damaged = true
+		w.failed.fail(w.failed.next, w.failed.err)
 	}
 }
 
@@ -215,8 +217,8 @@ func (w *Rewrite) merge(in Section, yield func(message.Key) bool) {
 		for i := range readers {
 			if r := &readers[i]; r.more() && (lowest == nil || r.rest[0].Compare(lowest.rest[0]) < 0) {
 				lowest = r
-			} else if r.failed {
-				w.failed = r.run
+			} else if r.err != nil {
+				w.failed = r
 			}
 		}
 		if lowest == nil {

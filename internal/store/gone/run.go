@@ -124,6 +124,8 @@ type Run struct {
 	file     io.ReaderAt
 	sections [sections]section
 	damaged  bool // a page has failed its check, and was taken for empty
+
+	unread, guesses int // see Memory's methods
 }
 
 // Open reads a run's table.
@@ -170,27 +172,34 @@ type section struct {
 
 	cached int // the page that keys has
 	keys   []message.Key
+	unread []int // pages
 }
 
-// read returns a page, or false if it is damaged. It is safe beside any other method.
-func (s *section) read(number int, buffer *[pageBytes]byte) ([]byte, bool) {
+// read returns a page, or ErrDamaged, or the disk's error. It is safe beside any other method.
+func (s *section) read(number int, buffer *[pageBytes]byte) ([]byte, error) {
 	from := s.start
 	if number > 0 {
 		from = s.pages[number-1].End
 	}
 	b := buffer[:min(s.pages[number].End-from, pageBytes)]
 	_, err := s.run.file.ReadAt(b, int64(from))
-	return b, err == nil && crc32.Checksum(b, castagnoli) == s.pages[number].Checksum
+	if errors.Is(err, io.EOF) || err == nil && crc32.Checksum(b, castagnoli) != s.pages[number].Checksum {
+		err = ErrDamaged
+	}
+	return b, err
 }
 
 // load returns a page's keys.
 func (s *section) load(number int) []message.Key {
 	if s.cached != number {
+		if s.guesses(number) {
+			return nil
+		}
 		buffer := buffers.Get().(*[pageBytes]byte)
 		defer buffers.Put(buffer)
-		b, ok := s.read(number, buffer)
-		if !ok {
-			s.run.damaged = true
+		b, err := s.read(number, buffer)
+		if err != nil {
+			s.fail(number, err)
 			return nil
 		}
 		s.cached, s.keys = number, decode(b, s.keys[:0])
@@ -232,14 +241,18 @@ func (s *section) has(key message.Key) bool {
 // hasRare is has for keys that come in no order and are nearly always absent. It spares decoding the page.
 func (s *section) hasRare(key message.Key) bool {
 	number := s.pageOf(key)
-	if number < 0 {
+	if number < 0 || s.guesses(number) {
 		return false
 	}
 	buffer := buffers.Get().(*[pageBytes]byte)
 	defer buffers.Put(buffer)
 	var low [8]byte
-	b, ok := s.read(number, buffer)
-	return (!ok || bytes.Contains(b, appendLow(low[:0], key))) && s.has(key)
+	b, err := s.read(number, buffer)
+	if err != nil {
+		s.fail(number, err)
+		return false
+	}
+	return bytes.Contains(b, appendLow(low[:0], key)) && s.has(key)
 }
 
 // Below implements keyset.Ordered.
@@ -268,15 +281,15 @@ type reader struct {
 	next    int
 	decoded []message.Key
 	rest    []message.Key
-	failed  bool
+	err     error // of the next page
 }
 
 // more reports whether rest has a key.
 func (r *reader) more() bool {
-	for len(r.rest) == 0 && r.next < len(r.pages) && !r.failed {
+	for len(r.rest) == 0 && r.next < len(r.pages) && r.err == nil {
 		var buffer [pageBytes]byte
-		b, ok := r.read(r.next, &buffer)
-		if r.failed = !ok; ok {
+		b, err := r.read(r.next, &buffer)
+		if r.err = err; err == nil {
 			r.decoded = decode(b, r.decoded[:0])
 			r.rest, r.next = r.decoded, r.next+1
 		}
