@@ -62,6 +62,7 @@ func TestFailedReadsOfTheMemoryKeepNoSOSOutAndLoseNothing(t *testing.T) {
 		if s.Maintain(); s.Losses() == losses {
 			t.Error("the node is not told to look for what was refused")
 		}
+		p.start(s) // the keeper's clock stands still, so it would never read again
 		for some := range slices.Chunk(later, 7) {
 			p.insist(some)
 		}
@@ -89,17 +90,15 @@ func TestDeadRunOfTheMemoryIsWrittenOffWithoutHoldingTheNodeUp(t *testing.T) {
 }
 
 func TestThinningGuessesNothingAboutTheMemory(t *testing.T) {
-	all, own := course(1, 1500), []*message.Message{}
-	p, o := fullPhone(t, all, gonePrefix)
-	s := p.store
-	missed := keysOf(slices.DeleteFunc(course(2, 400), isOwn))
-	s.Miss(missed)
-	s.Maintain()
-	for some := range slices.Chunk(slices.DeleteFunc(course(2, 400), isOwn), 7) {
-		p.insist(some)
-	}
+	found, own := slices.DeleteFunc(course(0, 2500), isOwn), []*message.Message{}
+	folder, o, tune := flooded(), new(outage), inline()
+	s := openLimited(t, folder, 0, tune)
+	s.memory.Unwritten.Add(keysOf(found)...)
 	must(t, s.Close())
-	s = openLimited(t, s.folder.Folder.(*memFolder), guessingLimit, s.tuning)
+	folder, tune.pageBytes = goOn(t, folder, guessingLimit, found), tiny.pageBytes
+	s = openLimited(t, folder, guessingLimit, o.on(folder, gonePrefix, tune))
+	old := filesLike(folder, gonePrefix)
+	folder.fault = func(name string) bool { return o.left > 0 && slices.Contains(old, name) }
 	for o.left = 50 * time.Second; o.left > 0; o.tick(s) {
 		if m := ownMessage(uint64(1e6+len(own)), message.SOS, floodStart+1e4, 1000); s.Append(m) == nil {
 			own = append(own, m)
@@ -107,5 +106,5 @@ func TestThinningGuessesNothingAboutTheMemory(t *testing.T) {
 		must(t, s.syncNow())
 	}
 	upkeep(t, s, 3)
-	checkKnown(t, s, slices.Concat(keysOf(all), keysOf(own), missed))
+	checkKnown(t, s, keysOf(slices.Concat(found, own)))
 }
