@@ -160,6 +160,7 @@ func (x *exclusion) shut() {
 }
 
 func (x *exclusion) write() error {
+	handedTo, others := x.mark.Cursor, 0
 	if x.writing = true; x.afresh {
 		for x.beside != nil && x.countExcluded() > excludeStep {
 			x.shut()
@@ -179,9 +180,13 @@ func (x *exclusion) write() error {
 		if x.afresh || x.mark.Cursor == 0 { // or more of the same list
 			x.setListed(x.listed + int64(givenUp))
 		}
+		others += len(tags)
 		x.writeExcluded(tags)
 		return x.keepRoom()
 	})
+	if err == nil && x.afresh {
+		return x.listUnremembered(others, handedTo)
+	}
 	if err == nil && !x.afresh && x.listed > before {
 		x.setListed(min(x.listed, int64(x.GivenUp(0, x.End()))))
 	}
@@ -281,28 +286,4 @@ func (s *Store) addClear(r record) {
 		s.excluded, s.clearedAt = le.Uint64(r.payload), r.From
 	}
 	s.index.clearExcluded(math.MaxInt, r.To)
-}
-
-// Missed implements inbox.Store.
-func (s *Store) Missed(to inbox.Cursor) int {
-	return max(s.GivenUp(s.mark.Cursor, to)-int(s.listed), 0)
-}
-
-// passListed follows a mark that has moved on from a cursor.
-func (s *Store) passListed(from inbox.Cursor) {
-	if s.listed == 0 || from >= s.mark.Cursor {
-		return
-	}
-	ahead := s.log.segments[s.log.number(place(s.mark.Cursor)):]
-	if slices.ContainsFunc(ahead, func(g *segment) bool { return !g.whole() }) {
-		s.setListed(max(s.listed-int64(s.GivenUp(from, s.mark.Cursor)), 0))
-	} else {
-		s.setListed(0)
-	}
-}
-
-func (s *Store) setListed(count int64) {
-	if count != s.listed {
-		s.listed, s.listedAt = count, s.write(kindListed, appendWords(nil, uint64(count))).From
-	}
 }

@@ -57,22 +57,6 @@ func TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
-// Both logs have thinned often, and a run of the memory does not show whose it is.
-func TestResumeAfterTheMemoryIsLostCountsOnlyWhatTheApplicationLacks(t *testing.T) {
-	const limit = 400 << 10
-	backup := flooded()
-	p := newPhone(t, openLimited(t, backup, limit, spacious()))
-	p.endure(course(1, 1500), 7)
-	p.drain()
-	must(t, p.store.Close())
-	p.start(openLimited(t, unpack(backup, goOn(t, withSalt(99), limit, course(2, 2000))), 0, spacious()))
-	var symptom error
-	if p.drain(); p.givenUp > 0 {
-		symptom = fmt.Errorf("an application that has every message is told that it has missed %d", p.givenUp)
-	}
-	knownbug.Shows(t, symptom)
-}
-
 // All own messages are held to the share of a limit that leaves out the segments which most of them are in.
 func TestSnapshotOfHardLinksLeavesRoomForOwnStatus(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"floodlight.example/floodlight/internal/inbox"
+	"floodlight.example/floodlight/internal/message"
+)
+
+// memoryLosses each take the ids of what a folder has given up, or of some of it.
+var memoryLosses = map[string]func(t *testing.T, folder *memFolder, limit int64) *memFolder{
+	"restored over another log": func(t *testing.T, folder *memFolder, limit int64) *memFolder {
+		return unpack(folder, goOn(t, withSalt(99), limit, course(2, 2000)))
+	},
+	"one run damaged": func(_ *testing.T, folder *memFolder, _ int64) *memFolder {
+		folder = folder.copied()
+		clear(folder.names[filesLike(folder, gonePrefix)[0]].data)
+		return folder
+	},
+}
+
+func TestResumeAfterTheMemoryIsLostCountsOnlyWhatTheApplicationLacks(t *testing.T) {
+	const limit = 400 << 10
+	all, backup := course(1, 1500), flooded()
+	p := newPhone(t, openLimited(t, backup, limit, spacious()))
+	p.endure(all, 7)
+	p.drain()
+	must(t, p.store.Close())
+	for name, lose := range memoryLosses {
+		for _, fetchedAgain := range [][]*message.Message{nil, all} {
+			q := p.twin(openLimited(t, lose(t, backup, limit), 0, spacious()))
+			q.receive(fetchedAgain...)
+			q.flush()
+			if q.drain(); q.givenUp > 0 || q.resumes == p.resumes {
+				t.Errorf("%s: an application that has every message is told that it has missed %d", name, q.givenUp)
+			}
+		}
+	}
+}
+
+// Each application also lists many ids that the node has never had.
+func TestResumeAfterTheMemoryIsLostCountsAllThatTheApplicationLacks(t *testing.T) {
+	const limit = 400 << 10
+	all := slices.DeleteFunc(course(1, 2500), isOwn)
+	for name, c := range map[string]struct{ handed, lacksFrom, lacksTo int }{
+		"it had fallen behind":              {300, 300, len(all)},
+		"it is new":                         {len(all), 0, len(all)},
+		"it is an old copy":                 {len(all), 300, len(all)},
+		"it lists only its latest":          {len(all), 0, 600},
+		"it is from elsewhere, and was off": {len(all), 300, 900},
+	} {
+		backup := flooded()
+		p := newPhone(t, openLimited(t, backup, limit, spacious()))
+		p.endure(all[:c.handed], 7)
+		p.drain()
+		for some := range slices.Chunk(all[c.handed:], 7) {
+			for ; !p.store.Has(some[len(some)-1].Key); p.store.Maintain() {
+				p.receive(some...)
+				p.flush()
+			}
+		}
+		must(t, p.store.Close())
+		for loss, lose := range memoryLosses {
+			q := newPhone(t, openLimited(t, lose(t, backup, limit), 0, spacious()))
+			for _, m := range slices.Concat(all[:c.lacksFrom], all[c.lacksTo:], course(3, 3000)) {
+				q.handed[m.ID] = true
+			}
+			q.receipt = inbox.Receipt{1}
+			q.drain()
+			if lacks := slices.DeleteFunc(slices.Clone(all), func(m *message.Message) bool { return q.handed[m.ID] }); q.givenUp < len(lacks) || len(lacks) == 0 {
+				t.Errorf("%s, and %s: it lacks %d, and is told of %d", name, loss, len(lacks), q.givenUp)
+			}
+		}
+	}
+}
