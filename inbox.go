@@ -10,7 +10,6 @@ import (
 
 	"floodlight.example/floodlight/internal/idset"
 	"floodlight.example/floodlight/internal/inbox"
-	"floodlight.example/floodlight/internal/message"
 )
 
 // MaxBatch is the most messages in one hand-over, and so the most that a crash can skip.
@@ -95,8 +94,8 @@ func (n *Node) Take(ctx context.Context, shown Receipt, most int) (Batch, error)
 }
 
 // Poll is like Take, but waits only for the disk. If there is nothing to hand over, the batch has no
-// messages, and its receipt is the one shown unless it reports a lost batch. It fails with ErrUnreadable
-// where Take would wait for the disk to give what is next.
+// messages, and its receipt is the one shown unless it reports a lost batch or messages given up. It fails with
+// ErrUnreadable where Take would wait for the disk to give what is next.
 func (n *Node) Poll(ctx context.Context, shown Receipt, most int) (Batch, error) {
 	batch, err := n.handOver(ctx, func(k *inbox.Keeper) error {
 		skipped, err := k.Take(inbox.Receipt(shown), batchSize(most))
@@ -106,8 +105,12 @@ func (n *Node) Poll(ctx context.Context, shown Receipt, most int) (Batch, error)
 		if k.Hurry(); !Gap(skipped).Empty() {
 			return nil // only a new receipt lets the application say that it has heard of the gap
 		}
-		var next []*message.Message
-		if n.store.Try(func() { next, _ = n.store.Unhanded(1, nil) }) == nil && len(next) == 0 && k.CancelTake() {
+		nothing := false
+		look := func() {
+			next, end := n.store.Unhanded(1, nil)
+			nothing = len(next) == 0 && n.store.Missed(end) == 0
+		}
+		if n.store.Try(look) == nil && nothing && k.CancelTake() {
 			return inbox.ErrNothingNew
 		}
 		return nil

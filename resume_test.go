@@ -2,6 +2,7 @@ package floodlight_test
 
 import (
 	"testing"
+	"time"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/meshtest"
@@ -31,5 +32,23 @@ func TestNodeSendsAndClosesInTheMiddleOfAResume(t *testing.T) {
 		wantError(t, <-closed, nil)
 		_, err = must(mesh.Restart("a")).Poll(t.Context(), floodlight.Receipt{}, 0)
 		wantError(t, err, floodlight.ErrUnknownReceipt)
+	})
+}
+
+func TestPollTellsOfMessagesGivenUpThoughNoneIsWaiting(t *testing.T) {
+	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
+		a, full := must(mesh.Add("a")), must(mesh.Add("full", limited(1e6)))
+		mesh.Connect("a", "full")
+		ids := burst(t, a, floodlight.KindSOS, 600, 2000)
+		time.Sleep(time.Minute)
+		held := history(full)
+		receipt := must(full.Resume(t.Context(), floodlight.NewReceipt(), held))
+		batch := must(full.Poll(t.Context(), receipt, 0))
+		if len(batch.Messages) > 0 || batch.GivenUp == 0 || batch.GivenUp != len(ids)-len(held) {
+			t.Errorf("%d messages, and %d given up, where it lacks %d", len(batch.Messages), batch.GivenUp, len(ids)-len(held))
+		}
+		if again := must(full.Poll(t.Context(), batch.Receipt, 0)); again.GivenUp > 0 || again.Receipt != batch.Receipt {
+			t.Errorf("the next batch is %+v", again)
+		}
 	})
 }

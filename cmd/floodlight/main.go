@@ -85,13 +85,25 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(commands()...)
-	for _, group := range root.Commands() {
-		if !group.Runnable() { // cobra would answer any words with the help, and success
-			group.Args = cobra.NoArgs
-			group.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	root.InitDefaultHelpCmd()
+	root.InitDefaultCompletionCmd()
+	for _, cmd := range root.Commands() { // cobra would answer any words with the help, and success
+		if cmd.Name() == "help" {
+			cmd.Args = namesCommand
+		} else if !cmd.Runnable() {
+			cmd.Args = cobra.NoArgs
+			cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
 		}
 	}
 	return root
+}
+
+func namesCommand(help *cobra.Command, args []string) error {
+	topic, rest, err := help.Root().Find(args)
+	if err != nil || !topic.HasSubCommands() {
+		return err
+	}
+	return cobra.NoArgs(topic, rest)
 }
 
 // execute runs the command line, prints its error if it has one, and returns the exit code.

@@ -171,6 +171,18 @@ func TestCommandLineMistakes(t *testing.T) {
 	}
 }
 
+func TestMisspeltTopicOrShellIsAUsageError(t *testing.T) {
+	u := newUser(t)
+	for _, args := range [][]string{{"completion", "bsh"}, {"help", "notce"}, {"help", "notice", "cpa"}} {
+		u.fails(exitUsage, "unknown command", args...)
+	}
+	for _, args := range [][]string{{"completion", "bash"}, {"help"}, {"help", "notice", "cap"}} {
+		if u.run(args...) == "" {
+			t.Errorf("%q prints nothing", args)
+		}
+	}
+}
+
 func TestHelpVersionAndCompletion(t *testing.T) {
 	u := newUser(t)
 	for _, cmd := range commands() {
