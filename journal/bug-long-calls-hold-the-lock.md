@@ -30,10 +30,13 @@ A hand-over passes 8,192 records at a time.
 
 **Cost.** Each id is looked up twice. After a crash in the middle, the old receipt is refused too, so the application repeats its resume.
 
+[A failing read of the memory](bug-memory-read-holds-lock.md) has a file of its own.
+
 ## What is left
 
 A hung read of the index or the memory (`TestKnownBugHungReadOfTheIndexHoldsItsCallUp`), and a rebuild (`TestKnownBugRebuildReadsTheWholeLogInOneCall`).
-Both come in the middle of a step of the protocol, which needs the answer: is this a repeat, and what is the sum of this range? So the lock cannot be let go there.
+A rebuild also waits up to a minute for a log that fails together with the index. To wait less would write the whole log off for a disk that is only resetting.
+These come in the middle of a step of the protocol, which needs the answer: is this a repeat, and what is the sum of this range? So the lock cannot be let go there.
 
 Answering from nothing meanwhile was worked through, and not built. An empty set makes every neighbour that searches it say that it is current, and a retry would be saved and handed over twice.
 The protocol would need a state in which it relays from memory and puts off all searches, and the store one in which a send is logged before it is known not to be a twin.

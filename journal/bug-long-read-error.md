@@ -15,10 +15,24 @@ The index and the memory cannot say "not now". So a rebuild and the memory's fil
 
 **What went wrong on the way.** [Several callers took "not now" for "absent"](bug-unread-taken-for-absent.md).
 
-**Not taken.** Never writing off while the whole disk fails: the page cache answers for a disk that is gone, so no read tells that from a dead sector.
-A short batch up to the failure: programs take a short batch for the last.
+**Not taken.** A short batch up to the failure: programs take a short batch for the last.
 
-**Cost.** A dead sector holds up the readers that need it, and so the page, for a minute where it was 5 s. A node whose index or memory cannot be read waits up to a minute under its lock.
+**Cost.** A dead sector holds up the readers that need it, and so the page, for a minute where it was 5 s. A node whose memory could not be read [waited a minute under its lock](bug-memory-read-holds-lock.md).
 
-**Left.** A failure of over a minute, or of over 5 s during a start, still counts as damage (`TestKnownBugReadsThatFailDuringAStartAreDamage`). Those messages come back when they can be read.
+## Followers got the messages again after a minute
+
+**Cause.** The whole log was written off, and each message came back at the end of history.
+
+**Fix.** While neither end of the log can be read, the minute does not run, for readers or for thinning. A copy that was fetched again could not be read either.
+Where the page cache answers for a disk that is gone, its writes fail too, so the note of the loss is rolled back.
+
+**Test.** `TestDiskThatCannotBeReadForMinutesRepeatsNothing`. On a real node with 90 s of EIO on every read, a follower got only the 170 new messages.
+`TestMessagesComeBackAfterALongFailureOfReads` now leaves the log's header readable, so that its stretch is still written off.
+
+**Cost.** History and an inbox that is behind stay `unreadable` for as long as the whole disk is.
+
+**Why a stretch that is written off must repeat.** Two readers can show the same cursor, of which one passed the stretch before the loss and one after it. The second needs the message at the end, and a cursor does not say which it is.
+To show it at its old place instead, unless a reader has crossed that, was worked through and not built. A reader that crosses is what writes most stretches off, and a skipped batch could lose its messages.
+
+**Left.** A failure of part of the log for over a minute, or of over 5 s during a start, still counts as damage (`TestKnownBugReadsThatFailDuringAStartAreDamage`). Those messages come back when they can be read.
 A start cannot index what it cannot read, and to wait a minute for each dead sector would keep an SOS out at every start.

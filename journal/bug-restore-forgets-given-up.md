@@ -15,4 +15,19 @@ was the other course's, and called for its runs, so the row now ends where the b
 
 **Cost.** The first start after such a restore may rewrite the memory, and replay the log twice. It reads every key of the memory.
 
-**Left.** Over another log or course that has thinned as often, or after damage to a run, the memory is lost. A resume then counts as missed what the application has and the node gave up.
+## A resume after the memory is lost
+
+Over another log or course that has thinned as often, or after damage to a run, the memory is lost. A resume then counted as missed all that the node had given up, though the application had it.
+
+**Cause.** Only an id that the memory has was taken off the count.
+
+**Fix.** `missed.go`. If the application lists every message that is left of history, from the start up to some place that had been handed over, that stretch went to this very application.
+So it has what was given up there, or was told. That many come off the count, but no more than the ids that the memory lacks, nor than the listed ids that nothing else explains. It also covers ids that a full memory has forgotten.
+
+**Not taken.** The log's salt and course in each run: a change of format, and no help after damage. To take every unknown id off the count: after a restore most of those are later messages, and real losses would go untold.
+
+**Tests.** `TestResumeAfterTheMemoryIsLostCountsOnlyWhatTheApplicationLacks`, and `TestResumeAfterTheMemoryIsLostCountsAllThatTheApplicationLacks` against too low a count.
+
+**Cost.** Such a resume reads the handed part of history once more, in steps.
+
+**Left.** The count is still too high past the first message that the application does not list, as when it has not read a skipped batch. Without the ids nothing tells whose those were.
