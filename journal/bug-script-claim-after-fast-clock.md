@@ -1,4 +1,4 @@
-# A script's claim did not count on a reopened call
+# A script's claim did not count on a reopened call, and then counted twice
 
 **Found by** a model tester. After a crew with a fast clock had claimed a call, and the desk had closed and reopened it, an `on_my_way` with no `seq` counted for nothing. `7fbccfa` counted it.
 
@@ -6,10 +6,11 @@
 
 **Fix.** Such a claim counts if it is dated after the close. A fast script's own earlier claim stays void, since the close is numbered just above it.
 
+That made a bug in the unsafe direction. If a script's clock was fast and another crew's faster, the script's claim from before the close counted again, though its crew had been sent home. Its messages are
+just those of a right clock that sets out later, so only the desk can tell. A close or a reopening now names, in `voids`, the claims with no `seq` that it holds and that are dated ahead of its node's clock.
+
 **Tried first.** Also voiding a claim that arrived ahead of its date. A model tester showed that nodes then disagreed, and that a second close and undo got past the margin.
 
-**Weighed.** A close that names the claims which it voids. It needs a new key in every program that closes, and does nothing for closes that have been sent.
+**Tests.** `TestAScriptWithNoSeqTakesACallThatWasClosedAfterAFastClocksClaim`, `TestAFastScriptsClaimStaysVoidBesideAFasterOne`, and the page's `TestDesksCloseSendsAFastScriptHome`.
 
-**Tests.** `TestAScriptWithNoSeqTakesACallThatWasClosedAfterAFastClocksClaim`. Expected to fail: `TestAFastScriptsClaimStaysVoidBesideAFasterOne`.
-
-**Cost.** If a script's clock was fast and another crew's faster, the script's claim from before the close counts again, for the rest of its hour. `7fbccfa` counted every such claim.
+**Cost.** One optional key, which earlier releases ignore, and which is absent while no clock is fast. It has up to 12 claims of 9 bytes. A close that names none, as an earlier release's or a program's may, leaves the second bug as it was.

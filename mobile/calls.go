@@ -113,6 +113,7 @@ type Call struct {
 
 	id, seen floodlight.ID
 	heard    int
+	voids    string
 }
 
 func newCall(c calls.Call) *Call {
@@ -120,7 +121,7 @@ func newCall(c calls.Call) *Call {
 		First: newPost(c.First), State: string(c.State), ClosedBy: c.ClosedBy, Name: c.Name, People: c.People, At: (*Position)(c.At),
 		OnTheWay: c.Coming, SaidResolved: c.SaidResolved, Lapsed: c.Lapsed, Partial: c.Partial, Old: c.Old,
 		Reopened: c.Reopened, ForOther: c.First.ForOther, WasAt: (*Position)(c.WasAt), AtTime: c.AtS, WithinMetres: c.WithinM,
-		Updates: new(Posts), Replies: new(Posts), id: c.First.Message.ID, seen: c.Seen, heard: c.Heard,
+		Updates: new(Posts), Replies: new(Posts), id: c.First.Message.ID, seen: c.Seen, heard: c.Heard, voids: c.Voids,
 	}
 	for _, update := range c.Updates {
 		call.Updates.posts = append(call.Updates.posts, newPost(update))

@@ -70,6 +70,9 @@ func (n *Node) Answer(call *Call, act string, draft *Draft) (Result, error) {
 	if act == ActReopen {
 		body.Act, body.Reopen = calls.Withdraw, true
 	}
+	if act == ActClose || act == ActReopen {
+		body.Voids = call.voids
+	}
 	if err := n.read(func(v *calls.View) {
 		body.Seq = max(time.Now().UnixMilli(), v.NextSeq(call.id, ""))
 		if now, held := v.Call(call.id, 0); held && now.First.Own && body.Act == calls.Update {

@@ -34,7 +34,7 @@ func (o *official) close(id, note string, undo bool) error {
 	if err != nil {
 		return err
 	}
-	body := calls.Body{Text: note, Act: calls.Close, Call: floodlight.ID(call.ID), Seq: nextSeq(call.NextSeq - 1), Heard: call.Heard}
+	body := calls.Body{Text: note, Act: calls.Close, Call: floodlight.ID(call.ID), Seq: nextSeq(call.NextSeq - 1), Heard: call.Heard, Voids: call.Voids}
 	closedHere := slices.ContainsFunc(call.Replies, func(r schema.Reply) bool { return r.Verified == o.name && r.Act == calls.Close && !r.Outdated })
 	latest := call.Post
 	if len(call.Updates) > 0 {

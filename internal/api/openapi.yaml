@@ -656,6 +656,7 @@ components:
         more_replies: { type: integer, description: How many are left out. }
         next_seq: { type: integer, format: int64, description: The least seq for what this node says next about the call. }
         heard: { type: integer, description: "It grows with each different thing that its caller has said. A close that repeats it does not stand against more." }
+        voids: { type: string, description: "Names the claims that a fast clock has dated ahead. A close or a reopening that repeats it sends their crews home too." }
         cursor: { type: string, description: "Asks the feed or the export for what changed after this. Unlike next, it always shows a restore or other trusted keys." }
         next: { $ref: "#/components/schemas/Cursor" }
     Notice:

@@ -95,6 +95,8 @@ type Body struct {
 	// Heard stands for how much of the caller's news that sender had, as Call.Heard gives it, or zero. One more
 	// outdates the claim, even if it was sent before Seen.
 	Heard int `json:"-"`
+	// Voids names, in a Close or a reopening, claims that came before it whatever their dates say, as Call.Voids gives them.
+	Voids string `json:"-"`
 	// Reopen makes a Withdraw take back each earlier Close by its sender's office: any key that is trusted under the same name.
 	Reopen bool `json:"reopen,omitempty"`
 	// Batch is the same in the Closes that were sent in one step, so that one step can undo them.
@@ -126,6 +128,7 @@ type actTrailer struct {
 	Seq       int64  `json:"seq,omitempty"`
 	Seen      string `json:"seen,omitempty"`
 	Heard     any    `json:"heard,omitempty"`
+	Voids     any    `json:"voids,omitempty"`
 	Topic     string `json:"topic,omitempty"`
 	UntilS    int64  `json:"until,omitempty"`
 	Part      int    `json:"part,omitempty"`
@@ -210,6 +213,9 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 	}
 	b.Moved, b.Uncounted = t.Moved == true && b.At == nil, t.Uncounted == true && b.People == 0
 	b.Reopen, b.Batch, b.Heard = t.Reopen == true && b.Act == Withdraw, count(t.Batch), int(min(count(t.Heard), mostHeard))
+	if b.Act == Close || b.Reopen {
+		b.Voids, _ = t.Voids.(string)
+	}
 	if b.Act == Update {
 		b.Earlier, _ = t.Earlier.(string)
 		b.CallS = int64(count(t.CallS))
@@ -257,7 +263,7 @@ func (b Body) Encode() []byte {
 		actTrailer{
 			Seq: b.Seq, Seen: idText(b.Seen), Topic: b.Topic, UntilS: b.UntilS, Part: b.Part, Parts: b.Parts, noticeTrailer: b.trailer(),
 			Moved: given(b.Moved), Uncounted: given(b.Uncounted), Reopen: given(b.Reopen), Batch: given(b.Batch), Heard: given(b.Heard),
-			CallS: given(b.CallS), Earlier: given(b.Earlier),
+			CallS: given(b.CallS), Earlier: given(b.Earlier), Voids: given(b.Voids),
 		},
 	}
 	if b.At != nil {

@@ -72,6 +72,7 @@ type Call struct {
 
 	Seen    floodlight.ID     // the Body.Seen for a reply that is sent now
 	Heard   int               // and its Body.Heard
+	Voids   string            // and its Body.Voids
 	NextSeq int64             // the least Body.Seq for one from the node itself, as View.NextSeq gives it
 	Changed floodlight.Cursor // where the last message about it is in history
 	After   Cursor            // asks a Feed for what has changed since
@@ -120,7 +121,7 @@ func (v *View) Call(id floodlight.ID, mostReplies int) (Call, bool) {
 	got := Call{First: first, State: verdict.state, Reopened: verdict.reopened(), NextSeq: v.NextSeq(id, ""), Changed: c.changed, Heard: v.heard(&verdict)}
 	got.After = Cursor{From: c.changed + 1, mark: markWith(c.mark, v.fold.trustMark)}
 	got.Partial = c.standIn || c.incomplete || before(v.allSince, c.sent, c.when)
-	got.Old, got.StandIn = v.old(c, &c.standing), c.standIn
+	got.Old, got.StandIn, got.Voids = v.old(c, &c.standing), c.standIn, v.voids(c)
 	for _, s := range verdict.claims {
 		switch {
 		case verdict.lapsed(s, v.now):

@@ -132,3 +132,29 @@ func TestAScriptWithNoSeqTakesACallThatWasClosedAfterAFastClocksClaim(t *testing
 		}
 	}
 }
+
+func TestAFastScriptsClaimStaysVoidBesideAFasterOne(t *testing.T) {
+	help := sos(1, 10, "help")
+	r := newRig(t, 0, help, say(2, 1200, OnMyWay, help), say(3, 600, OnMyWay, help))
+	r.index.SetTrust(Trust{[32]byte(keyOf(0)): "County EOC"})
+	r.now = time.Unix(30, 0)
+	for range 2 {
+		seen, _ := r.view().Seen(Ending{})
+		closes, _ := r.view().CloseAll(Ending{Seen: seen}, "")
+		reopenings, _ := r.view(send(0, 30, closes[0])).ReopenAll("")
+		if got := summary(r.view(send(0, 30, reopenings[0])), help); got != "open, 0 coming, 0 say resolved" {
+			t.Errorf("both crews were sent home, and it is %s", got)
+		}
+	}
+	c, _ := r.view().Call(help.ID, 0)
+	closed := send(0, 30, Body{Act: Close, Call: help.ID, Seq: c.NextSeq, Voids: c.Voids})
+	if got := summary(r.view(closed), help); got != "closed, 0 coming, 0 say resolved" {
+		t.Errorf("closed again, it is %s", got)
+	}
+	if got := summary(r.view(say(1, 40, Update, help)), help); got != "open, 0 coming, 0 say resolved" {
+		t.Errorf("after her news it is %s", got)
+	}
+	if got := summary(r.view(say(3, 650, OnMyWay, help), say(4, 50, OnMyWay, help)), help); got != "open, 2 coming, 0 say resolved" {
+		t.Errorf("two crews have set out since, and it is %s", got)
+	}
+}

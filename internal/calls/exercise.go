@@ -75,8 +75,9 @@ func (v *View) CloseAll(e Ending, note string) (bodies []Body, err error) {
 		return nil, ErrNotSeen
 	}
 	for _, id := range v.Ends(e) {
-		verdict := v.fold.byID[id].verdict()
-		body := Body{Text: note, Act: Close, Call: id, Seq: v.seqNow(id), Batch: e.Seen.mark, Heard: v.heard(&verdict)}
+		c := v.fold.byID[id]
+		verdict := c.verdict()
+		body := Body{Text: note, Act: Close, Call: id, Seq: v.seqNow(id), Batch: e.Seen.mark, Heard: v.heard(&verdict), Voids: v.voids(c)}
 		if len(verdict.updates) > 0 {
 			latest, _ := v.post(verdict.updates[0].record) // if it cannot be read, the call stays open
 			body.Seen = latest.Message.ID
@@ -115,7 +116,7 @@ func (v *View) ReopenAll(note string) (bodies []Body, err error) {
 	latest := slices.MaxFunc(closes, func(a, b *statement) int { return cmp.Or(cmp.Compare(a.when, b.when), cmp.Compare(a.at, b.at)) })
 	for _, s := range closes {
 		if id := s.voice.call.id; s.batch == latest.batch {
-			bodies = append(bodies, Body{Text: note, Act: Withdraw, Reopen: true, Call: id, Seq: v.seqNow(id)})
+			bodies = append(bodies, Body{Text: note, Act: Withdraw, Reopen: true, Call: id, Seq: v.seqNow(id), Voids: v.voids(s.voice.call)})
 		}
 	}
 	return bodies, nil

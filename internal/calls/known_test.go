@@ -22,15 +22,3 @@ func TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere(t *testing.T)
 	}
 	knownbug.Shows(t, symptom)
 }
-
-// The same messages are those of a script with a right clock that sets out later.
-func TestAFastScriptsClaimStaysVoidBesideAFasterOne(t *testing.T) {
-	help := sos(1, 10, "help")
-	v := newRig(t, 0, help, say(2, 1200, OnMyWay, help), say(3, 600, OnMyWay, help), send(county, 30, Body{Act: Close, Call: help.ID, Seq: 1_200_001}),
-		send(county, 40, Body{Act: Withdraw, Reopen: true, Call: help.ID, Seq: 1_200_002})).view()
-	var symptom error
-	if c, _ := v.Call(help.ID, 0); c.Coming > 0 {
-		symptom = fmt.Errorf("both crews were sent home, and it is %s", summary(v, help))
-	}
-	knownbug.Shows(t, symptom)
-}

@@ -9,7 +9,7 @@ import (
 const (
 	callBytes      = 336
 	voiceBytes     = 200
-	statementBytes = 150
+	statementBytes = 166
 )
 
 // The parts of the memory beyond which one key's calls, its answers to others, and either of the node's own, are bulk.
@@ -49,7 +49,7 @@ type entry struct {
 func (v *voice) bytes() int {
 	n := voiceBytes + markBytes*len(v.replaced)
 	for _, s := range v.said {
-		n += statementBytes + len(s.words)
+		n += statementBytes + len(s.words) + len(s.voids)
 	}
 	return n
 }

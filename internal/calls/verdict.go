@@ -64,12 +64,12 @@ func (v *verdict) reopened() bool { return v.state == StateOpen && v.lastClose !
 
 // sentHome reports whether a claim was made before the close of a call that has reopened, even if it has ended
 // since. Its crew will have left. A desk numbers its close just above the last claim, which a fast clock puts out of
-// the reach of a program that gives no Seq. So such a program goes by the close's date.
+// the reach of a program that gives no Seq. So such a program goes by the close's date, unless the close names its claim.
 func (v *verdict) sentHome(s *statement) bool {
 	if v.undone == nil || !s.act.Claims() || s.seq > v.undone.seq {
 		return false
 	}
-	return !s.timed || s.sent <= v.undone.sent || s.seq+pushedBy >= v.undone.seq
+	return !s.timed || s.sent <= v.undone.sent || s.seq+pushedBy >= v.undone.seq || s.voidedBy(v.undone)
 }
 
 // lapsed reports whether one of the claims has run out. Those on a call that has ended stay as they were.

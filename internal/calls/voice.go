@@ -36,6 +36,7 @@ type statement struct {
 	voice  *voice
 	seq    int64
 	seen   uint64
+	voids  string
 	act    Act
 	lapses second
 	batch  uint32
@@ -57,7 +58,7 @@ func newStatement(v *voice, e floodlight.Entry, body Body, r record) *statement 
 	s := &statement{
 		record: r, voice: v, seq: seqOf(e.Message, body), seen: body.Seen.Tag(), act: body.Act,
 		lapses: secondOf(LapseOf(e)), batch: body.Batch, reopen: body.Reopen, heard: uint8(body.Heard), sent: uint32(e.Sent.Unix()),
-		timed: body.Seq == 0,
+		timed: body.Seq == 0, voids: body.Voids,
 	}
 	if s.act == Update {
 		s.words, s.place, s.late = wordsOf(e, body), newPlace(body.At), e.Late

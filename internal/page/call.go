@@ -70,7 +70,8 @@ type call struct {
 	Coming       int             `json:"coming"`
 	SaidResolved int             `json:"said_resolved"`
 	LapsedClaims int             `json:"lapsed_claims"`
-	Heard        int             `json:"heard"` // see calls.Call.Heard
+	Heard        int             `json:"heard"`           // see calls.Call.Heard
+	Voids        string          `json:"voids,omitempty"` // see calls.Call.Voids
 	Updates      []*post         `json:"updates"`
 	Replies      []*post         `json:"replies"`
 	MoreReplies  int             `json:"more_replies"`
@@ -105,7 +106,7 @@ func tellingUpdate(updates []*post) []*post {
 func (r reader) call(c calls.Call) *call {
 	id := c.First.Message.ID
 	got := &call{
-		post: r.post(c.First), WasAt: c.WasAt, State: c.State, ClosedBy: c.ClosedBy, Reopened: c.Reopened, Old: c.Old, Heard: c.Heard,
+		post: r.post(c.First), WasAt: c.WasAt, State: c.State, ClosedBy: c.ClosedBy, Reopened: c.Reopened, Old: c.Old, Heard: c.Heard, Voids: c.Voids,
 		Coming: c.Coming, SaidResolved: c.SaidResolved, LapsedClaims: c.Lapsed,
 		Updates: convert(c.Updates, r.post), Replies: convert(c.Replies, r.reply), MoreReplies: c.MoreReplies,
 		NextSeq: r.view.NextSeq(id, r.devices...),

@@ -175,3 +175,27 @@ func TestOnlyATrustedKeyGivesNoticesAndClosesCalls(t *testing.T) {
 	drowned.say(calls.Body{Act: calls.Update, Call: id, Text: "Still here"})
 	tab.See("#sheet .state", "Nobody is on the way")
 }
+
+func TestDesksCloseSendsAFastScriptHome(t *testing.T) {
+	phones := newChain(t)
+	trustAll(phones, phones[0])
+	id := phones[1].say(calls.Body{Text: "Two on the roof"})
+	for i, crew := range phones[2:] {
+		crew.clock.ahead.Store(int64(time.Duration(1+i) * 10 * time.Minute))
+		crew.say(calls.Body{Act: calls.OnMyWay, Call: id})
+	}
+	desk := phones[0].openAs("desk", browsertest.Desktop)
+	desk.See(row(id), "2 on the way")
+	desk.Click(row(id) + ".row")
+	desk.Click("#choices [name=close]")
+	desk.See(row(id), "Closed by County EOC")
+	phones[1].say(calls.Body{Act: calls.Update, Call: id, Text: "Still here"})
+	desk.See(row(id), "Still here")
+	if err := phones[0].index.ReadAll(t.Context(), func(v *calls.View) {
+		if c, _ := v.Call(id, 0); !c.Reopened || c.Coming != 0 {
+			t.Errorf("it is %s, with %d on the way", c.State, c.Coming)
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -86,6 +86,8 @@ type Call struct {
 	MoreReplies  int             `json:"more_replies,omitzero"`
 	// Heard is for a close or a claim of resolved to repeat, so that it does not stand against words that come later.
 	Heard int `json:"heard,omitzero"`
+	// Voids is for a close or a reopening to repeat, so that claims which a fast clock has dated after it stay void.
+	Voids string `json:"voids,omitzero"`
 	// NextSeq is the least seq for what the node says next about the call.
 	NextSeq int64 `json:"next_seq,omitzero"`
 	// Cursor asks for the changes after this call's last one. Next is only its place in history, so it cannot
@@ -103,7 +105,7 @@ func FromCall(c calls.Call) Call {
 	doc := Call{
 		Post: fromPost(c.First), State: c.State, ClosedBy: c.ClosedBy, Coming: c.Coming, SaidResolved: c.SaidResolved,
 		Partial: c.Partial, MoreReplies: c.MoreReplies, Next: c.After.From, Cursor: c.After.String(),
-		WasAt: c.WasAt, ForOther: c.First.ForOther, Reopened: c.Reopened, Lapsed: c.Lapsed, NextSeq: c.NextSeq, Heard: c.Heard, StandIn: c.StandIn,
+		WasAt: c.WasAt, ForOther: c.First.ForOther, Reopened: c.Reopened, Lapsed: c.Lapsed, NextSeq: c.NextSeq, Heard: c.Heard, Voids: c.Voids, StandIn: c.StandIn,
 	}
 	doc.Name, doc.People, doc.At, doc.Began = c.Name, c.People, c.At, c.Began
 	doc.AtTime, doc.WithinM, doc.Moved = timeOf(c.AtS), c.WithinM, c.WasAt != nil

@@ -53,6 +53,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {number} lapsed_claims
  * @property {number} said_resolved
  * @property {number} heard
+ * @property {string} [voids]
  * @property {Post[]} updates
  * @property {Post[]} replies
  * @property {number} more_replies
@@ -114,6 +115,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {number} [seq]
  * @property {string} [seen]
  * @property {number} [heard]
+ * @property {string} [voids]
  * @property {boolean} [reopen]
  */
 

@@ -77,7 +77,7 @@ export class Reader {
       title: call.mine ? own(call).title : say.callTitle,
       subject: [this.#versions.length > 1 && make("li", "condition warn", say.changedWhileOpen), callCard(call)],
       effect: asks ? (call.mine ? own(call).endEffect : say.replyEffect) : "",
-      note: asks ? { label: say.note, draft: id, body: (note) => encodeBody(note, longestTrailer(this.#details.name)) } : undefined,
+      note: asks ? { label: say.note, draft: id, body: (note) => encodeBody(note, longestTrailer(call, this.#details.name)) } : undefined,
       choices,
     };
   }

@@ -31,20 +31,24 @@ export function replyTrailer(call, act, name) {
   const word = call.my_word;
   const claiming = (word?.act === "on_my_way" || word?.act === "resolved") && (!word.outdated || word.lapsed);
   const begun = call.mine ? call : claiming || act === "withdraw" ? word : undefined;
-  const earlier = begun?.sent_as && (act === "close" || (act === "withdraw" && call.state === "closed")) ? undefined : begun;
+  const reopen = act === "withdraw" && call.state === "closed";
+  const official = act === "close" || reopen;
+  const earlier = begun?.sent_as && official ? undefined : begun;
   const claim = !call.mine && (act === "resolved" || act === "close");
   return {
-    act, call: call.id, seq: nextSeq(call.next_seq), ...(claim && { seen: call.updates[0]?.id, heard: call.heard }), reopen: (act === "withdraw" && call.state === "closed") || undefined,
+    act, call: call.id, seq: nextSeq(call.next_seq), ...(claim && { seen: call.updates[0]?.id, heard: call.heard }), reopen: reopen || undefined,
+    voids: official ? call.voids : undefined,
     name: call.mine ? undefined : name, device: earlier ? (earlier.sent_as ?? earlier.device) : device,
   };
 }
 
 /**
- * The longest trailer that any reply can have.
+ * The longest trailer that any reply to a call can have.
+ * @param {Call} call
  * @param {string | undefined} name
  * @returns {Trailer}
  */
-export function longestTrailer(name) {
+export function longestTrailer({ voids }, name) {
   const id = "0".repeat(32);
-  return { act: "on_my_way", call: id, seq: Number.MAX_SAFE_INTEGER, seen: id, heard: 99, reopen: true, name, device };
+  return { act: "on_my_way", call: id, seq: Number.MAX_SAFE_INTEGER, seen: id, heard: 99, voids, reopen: true, name, device };
 }
