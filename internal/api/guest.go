@@ -55,7 +55,9 @@ func (s *server) vet(r *http.Request, kind floodlight.Kind, raw []byte, key stri
 	if !allowed {
 		return nil, nil, forbidden("the act %s is not for the role %v", body.Act, role)
 	}
-	body.Device = role.Device(body.Device)
+	if body.Device, err = s.deviceFor(r, body); err != nil {
+		return nil, nil, err
+	}
 	if vetted = body.Encode(); len(vetted) > floodlight.MaxBodyBytes {
 		return nil, nil, fmt.Errorf("%w: it has %d with the trailer that names its device", floodlight.ErrTooLong, len(vetted))
 	}
@@ -119,28 +121,33 @@ func (role Role) maySay(body calls.Body) (onlyOfOwnCall, allowed bool) {
 // errCallLost says that after a restore or a wipe the node lacks a reply's call, or the key that made it.
 var errCallLost = errors.New("the node cannot speak for the call")
 
-// checkCaller refuses a reply to a call that its device did not make. It reads no more history than it must.
+// checkCaller refuses a reply to a call that its device did not make.
 func (s *server) checkCaller(ctx context.Context, reply calls.Body) error {
-	var call calls.Call
-	var held bool
-	for reading := true; (!held || call.Partial) && reading; {
-		if err := s.pages.enter(ctx); err != nil {
-			return err
-		}
-		s.updateTrust()
-		err := cmp.Or(ctx.Err(), s.calls.Read(func(v *calls.View) {
-			call, held = v.Call(reply.Call, 0)
-			reading = v.Reading()
-		}))
-		if s.pages.leave(); err != nil {
-			return err
-		}
-	}
-	switch {
-	case call.First.Own && call.First.Device == reply.Device:
-		return nil
+	switch call, held, err := s.callByID(ctx, reply.Call); {
+	case err != nil, madeBy(call, reply.Device):
+		return err
 	case !held, reply.Act == calls.Update && call.First.Device == reply.Device:
 		return errCallLost
 	}
 	return forbidden("the act %s is only for a call that this device made here", reply.Act)
+}
+
+func madeBy(call calls.Call, device string) bool {
+	return call.First.Own && call.First.Device == device
+}
+
+// callByID reads no more history than it must.
+func (s *server) callByID(ctx context.Context, id floodlight.ID) (call calls.Call, held bool, err error) {
+	for reading := true; (!held || call.Partial) && reading && err == nil; {
+		if err := s.pages.enter(ctx); err != nil {
+			return call, false, err
+		}
+		s.updateTrust()
+		err = cmp.Or(ctx.Err(), s.calls.Read(func(v *calls.View) {
+			call, held = v.Call(id, 0)
+			reading = v.Reading()
+		}))
+		s.pages.leave()
+	}
+	return call, held, err
 }

@@ -85,7 +85,8 @@ func WithRoles(tokens Tokens, next http.Handler) http.Handler {
 			defer done()
 			w = beforeWrite{w, done}
 		}
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), roleKey{}, role)))
+		ctx := context.WithValue(r.Context(), deskTokenKey{}, tokens[Desk])
+		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, roleKey{}, role)))
 	})
 }
 

@@ -27,6 +27,7 @@ type board struct {
 	Fingerprint string   `json:"fingerprint"`
 	Role        api.Role `json:"role"`
 	Office      string   `json:"office,omitempty"` // in whose name the reader may close and reopen calls
+	Pass        string   `json:"pass,omitempty"`   // see api.IssuePass
 	Links       int      `json:"links"`
 	CatchingUp  bool     `json:"catching_up"`
 	Missing     int      `json:"missing"`
@@ -107,6 +108,7 @@ func newBoard(node Node, v *calls.View, req request) *board {
 		Fingerprint: status.Fingerprint,
 		Role:        req.role,
 		Office:      office,
+		Pass:        req.pass,
 		Links:       len(status.Links),
 		CatchingUp:  status.CatchingUp,
 		Missing:     status.Missing,
@@ -146,10 +148,12 @@ func digest(notices []notice) string {
 }
 
 func (r reader) involved() (ids []floodlight.ID) {
-	for _, device := range r.devices {
+	for _, device := range r.callers {
 		sent, going := r.view.Involving(device, mostPinned)
 		if device == "" {
 			sent = sent[:min(len(sent), mostUnmarked)]
+		} else if !slices.Contains(r.devices, device) {
+			going = nil // a pass gives no power over what she has answered
 		}
 		ids = slices.Concat(ids, sent, slices.DeleteFunc(going, func(id floodlight.ID) bool { return slices.Contains(ids, id) }))
 	}

@@ -83,7 +83,7 @@ type call struct {
 func (r reader) readCalls(ids []floodlight.ID, replies int) []*call {
 	all := []*call{}
 	for _, id := range ids {
-		if c, held := r.view.Call(id, replies); held && (r.seesAll() || slices.Contains(r.devices, c.First.Device)) {
+		if c, held := r.view.Call(id, replies); held && (r.seesAll() || slices.Contains(r.callers, c.First.Device)) {
 			got := r.call(c)
 			if replies == 0 && len(got.Updates) > 1 {
 				// "I still need help" must not hide "we moved".
@@ -109,7 +109,7 @@ func (r reader) call(c calls.Call) *call {
 		post: r.post(c.First), WasAt: c.WasAt, State: c.State, ClosedBy: c.ClosedBy, Reopened: c.Reopened, Old: c.Old, Heard: c.Heard, Voids: c.Voids,
 		Coming: c.Coming, SaidResolved: c.SaidResolved, LapsedClaims: c.Lapsed,
 		Updates: convert(c.Updates, r.post), Replies: convert(c.Replies, r.reply), MoreReplies: c.MoreReplies,
-		NextSeq: r.view.NextSeq(id, r.devices...),
+		NextSeq: r.view.NextSeq(id, r.callers...),
 	}
 	if got.Repeated = c.StandIn && c.First.Earlier != ""; !c.Began.IsZero() {
 		got.BeganS = c.Began.Unix()
@@ -188,7 +188,7 @@ func (r reader) reply(reply calls.Reply) *post {
 	return p
 }
 
-func (r reader) owns(p calls.Post) bool { return p.Own && slices.Contains(r.devices, p.Device) }
+func (r reader) owns(p calls.Post) bool { return p.Own && slices.Contains(r.callers, p.Device) }
 
 func (r reader) post(p calls.Post) *post {
 	m, mine := p.Message, r.owns(p)

@@ -29,6 +29,9 @@ type request struct {
 	device string // as the browser knows it. A guest's is a secret, which goes back to her alone.
 	// devices are the values of calls.Body.Device that the reader sends under.
 	devices []string
+	// callers also has the one under which a guest has called as the desk, and pass is the desk's proof of that.
+	callers []string
+	pass    string
 	here    *calls.Position
 	calls   calls.Query
 	shown   []floodlight.ID // calls that are wanted in full, wherever they are in the list
@@ -51,6 +54,9 @@ func parseRequest(r *http.Request) (req request, err error) {
 	// What the node's programs send has no device. It belongs to the node's own screen, not to the phones around it.
 	if api.FromOwnMachine(r) {
 		req.devices = append(req.devices, "")
+	}
+	if req.callers, req.pass = req.devices, api.IssuePass(r, req.device); api.HasPass(r, req.device) {
+		req.callers = append(slices.Clip(req.devices), req.device)
 	}
 	if req.calls, req.here, err = parseList(query); err != nil {
 		return req, err

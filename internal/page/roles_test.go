@@ -1,7 +1,6 @@
 package page_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"floodlight.example/floodlight/internal/api"
 	"floodlight.example/floodlight/internal/browsertest"
 	"floodlight.example/floodlight/internal/calls"
-	"floodlight.example/floodlight/internal/knownbug"
 )
 
 // serveRoles serves the phone to everyone, as a shelter's laptop is.
@@ -176,20 +174,21 @@ func TestResidentWhoJoinsTheDeskKeepsHerCall(t *testing.T) {
 	home.wantSaid("Two on the roof", "update:In the loft", "cancel:")
 }
 
-// The desk's messages show their device to the mesh, so a guest who names it proves nothing.
-func TestKnownBugDeskThatBecomesAGuestLosesItsCall(t *testing.T) {
-	home := newPhone(t, newMesh(t), "home", "")
-	her := home.openAs("desk", browsertest.Desktop)
-	sendSOS(her, "Two on the roof")
-	ownID(her)
-	home.scan(her, "crew", "crew")
-	sendSOS(her, "In the loft")
-	allSaved(her)
-	var symptom error
-	if said := home.said(); said[len(said)-1].Act != calls.Update {
-		symptom = errors.New("her news has made a second call")
+func TestDeskThatBecomesAGuestKeepsItsCall(t *testing.T) {
+	for role, token := range map[string]string{"crew": "crew", "resident": ""} {
+		t.Run(role, func(t *testing.T) {
+			_, home, far := newPair(t)
+			her, crew := home.openAs("desk", browsertest.Desktop), far.open(browsertest.Desktop)
+			sendSOS(her, "Two on the roof")
+			id := ownID(her)
+			home.scan(her, token, role)
+			sendSOS(her, "In the loft")
+			crew.See(row(id), "In the loft")
+			endCall(her, "#own ", calls.Resolved)
+			crew.See(row(id), "The caller says help has come")
+			home.wantSaid("Two on the roof", "update:In the loft", "resolved:")
+		})
 	}
-	knownbug.Shows(t, symptom)
 }
 
 func TestDeskBrowsersAreEachAHelperAfterACommandHasSpoken(t *testing.T) {

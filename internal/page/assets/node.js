@@ -68,6 +68,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {string} fingerprint
  * @property {"owner" | "desk" | "crew" | "resident"} role
  * @property {string} [office]
+ * @property {string} [pass]
  * @property {number} links
  * @property {boolean} catching_up
  * @property {number} missing
@@ -135,6 +136,8 @@ const storedDevice = new Stored("device", randomName());
 /** What tells this browser's messages from those of the node's other phones. */
 export const device = storedDevice.get();
 storedDevice.set(device);
+/** Proves, once this browser is a guest, that the calls which it made as the desk are its own. */
+const pass = new Stored("pass", "");
 
 /**
  * Takes the token from the link that opened the page. It is kept in the page's storage, which belongs
@@ -190,7 +193,7 @@ export function nextSeq(least) {
 async function ask(path, options, ms, attempt) {
   const timer = setTimeout(() => attempt.abort(), ms);
   try {
-    const response = await fetch(path, { ...options, headers: { ...options.headers, Authorization: `Bearer ${token()}` }, signal: attempt.signal });
+    const response = await fetch(path, { ...options, headers: { ...options.headers, Authorization: `Bearer ${token()}`, "Floodlight-Pass": pass.get() }, signal: attempt.signal });
     const value = response.ok ? await response.json() : undefined;
     return { value, status: response.status, retryAfterS: Number(response.headers.get("Retry-After")) };
   } catch {
@@ -204,9 +207,12 @@ async function ask(path, options, ms, attempt) {
  * @param {URLSearchParams} query
  * @returns {Promise<Answer<Board>>}
  */
-export function requestBoard(query) {
+export async function requestBoard(query) {
   query.set("device", device);
-  return ask(`/page/board?${query}`, {}, patienceMs, new AbortController());
+  /** @type {Answer<Board>} */
+  const answer = await ask(`/page/board?${query}`, {}, patienceMs, new AbortController());
+  if (answer.value?.pass && answer.value.pass !== pass.get()) pass.set(answer.value.pass);
+  return answer;
 }
 
 /**
