@@ -337,6 +337,37 @@ func TestResidentIsToldThatHerCancelCannotReachACallAfterAWipe(t *testing.T) {
 	her.See("#alerts", "can no longer add to this call or end it")
 }
 
+func TestResidentsWaitingCancelIsGivenUpOnceHerCallIsBackUnderALostKey(t *testing.T) {
+	mesh, home, far := newPair(t)
+	her := home.openAs("", browsertest.Desktop)
+	sendSOS(her, "14 Mill Lane")
+	id := ownID(her)
+	holds := func(v *calls.View) bool { _, held := v.Call(id, 0); return held }
+	far.await(holds)
+	home.meddle.Store(new(hangUp))
+	endCall(her, "#own ", calls.Cancel)
+	her.See("#outbox", "is not sent yet")
+	her.Close()
+	home.restart(mesh, "home", os.RemoveAll)
+	home.await(holds)
+	home.serveRoles()
+	her = her.Another(home.url, browsertest.Desktop, asIOS15)
+	her.See("#alerts", "can no longer add to this call or end it")
+	allSaved(her)
+	her.See("#own", "14 Mill Lane")
+}
+
+func TestRestoredNodesCallThatLacksItsFirstMessageIsShownAsPassed(t *testing.T) {
+	mesh, home, far := newPair(t)
+	restore := home.backUp(mesh, "home")
+	id := home.say(calls.Body{Act: calls.Update, Call: floodlight.ID{1}, Text: "In the attic", Device: "ann"})
+	far.await(func(v *calls.View) bool { c, _ := v.Call(floodlight.ID{1}, 0); return c.Seen == id })
+	home.restart(mesh, "home", restore)
+	her := home.open(browsertest.Desktop, `localStorage["floodlight.device"] = '"ann"'`)
+	her.See("#own", "In the attic")
+	her.See("#own .done", "Passed to another phone")
+}
+
 func TestResidentCancelsACallThatHerShelterHasLost(t *testing.T) {
 	mesh, home, far := newPair(t)
 	restore := home.backUp(mesh, "home")

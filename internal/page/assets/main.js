@@ -44,7 +44,7 @@ const sheet = new Sheet(() => reader.closed());
 const reader = new Reader(sheet, details, sendReply);
 const notices = new Notices(sheet, draw);
 /** @type {Outbox} */
-const outbox = new Outbox({ address: (update) => caller.address(update), closedSince: (id) => caller.closedSince(id), saved, stopped });
+const outbox = new Outbox({ address: (update) => caller.address(update), closedSince: (id) => caller.closedSince(id), givesUp, saved, stopped });
 const caller = new Caller(outbox, alerts, details, watch.ids);
 const another = new Another(sheet, details, sendForAnother);
 const exercise = new Exercise(sheet, alerts);
@@ -169,6 +169,17 @@ function saved(message, id) {
   if (ends(message)) watch.ended(call);
   if (act === "withdraw" && !outbox.pending.some(({ turn, trailer }) => turn > message.turn && trailer.call === call)) watch.remove(call);
   void refresh();
+}
+
+/**
+ * No try can end a call whose key the node has lost.
+ * @param {Pending} message
+ */
+function givesUp(message) {
+  const call = watch.calls.find(({ id, disowned }) => disowned && id === message.trailer.call);
+  if (!call || !ends(message)) return false;
+  alerts.tell(words.own(call).disowned, false);
+  return true;
 }
 
 /** @param {Pending} message */

@@ -36,6 +36,7 @@ import { say } from "./words.js";
  * @typedef {object} Hooks
  * @property {(update: Pending) => Promise<Answer<Partial<Letter> | null>>} address gives what must change in an update, or null to drop it
  * @property {(id: string) => Promise<Answer<boolean>>} closedSince
+ * @property {(message: Pending) => boolean} givesUp is asked of one that the node has forbidden
  * @property {(message: Pending, id: string) => void} saved
  * @property {(message: Pending) => void} stopped
  */
@@ -153,6 +154,8 @@ export class Outbox {
         this.#hooks.saved(message, value.id); // first, as another tab goes on to the next message once this one is gone
         this.#drop(key);
         announce(say.saved(say.labels[message.type]));
+      } else if (message && status === 403 && this.#hooks.givesUp(message)) {
+        this.#drop(key);
       } else if (message) {
         this.#edit(key, (m) => (m.trouble = explain(status, message)));
         this.#show();
