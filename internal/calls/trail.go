@@ -37,6 +37,7 @@ type Step struct {
 	ID       floodlight.ID
 	Sent     time.Time
 	Act      Act
+	Reopen   bool
 	Verified bool // its key is trusted
 	Lapsed   bool // it is a claim, and too old to count
 	Fast     bool // it is dated after its arrival, and by more than its call is
@@ -62,7 +63,7 @@ func (v *View) Trail(id floodlight.ID) (steps []Step) {
 	for _, m := range slices.Backward(marks.sorted()) {
 		if p, ok := v.post(m.record); ok {
 			steps = append(steps, Step{
-				p.Message.ID, p.Message.Sent, p.Act, p.Verified != "", p.Act.Claims() && !m.lapses.pending(v.now), p.ahead-fastClock > first.ahead,
+				p.Message.ID, p.Message.Sent, p.Act, p.Reopen, p.Verified != "", p.Act.Claims() && !m.lapses.pending(v.now), p.ahead-fastClock > first.ahead,
 			})
 		}
 	}

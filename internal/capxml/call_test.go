@@ -127,3 +127,30 @@ func TestAVersionEndsWhateverAnyDeskExportedBefore(t *testing.T) {
 		}
 	})
 }
+
+func TestACallThatReopensWhenAKeyIsDistrustedGetsANewName(t *testing.T) {
+	type reading struct {
+		state     calls.State
+		untrusted []int
+	}
+	for name, readings := range map[string][]reading{
+		"the spare's close goes":            {{calls.StateClosed, nil}, {calls.StateOpen, []int{2}}},
+		"the spare's close comes to count":  {{calls.StateOpen, []int{2}}, {calls.StateClosed, nil}},
+		"a reopening goes, after the close": {{calls.StateClosed, nil}, {calls.StateOpen, []int{2}}, {calls.StateClosed, []int{1, 2}}},
+	} {
+		var given []string
+		for _, r := range readings {
+			c := schema.Call{State: r.state, Post: schema.Post{Sent: begun}}
+			for i, act := range []calls.Act{calls.Close, calls.Withdraw, calls.Close} {
+				c.Trail = append(c.Trail, calls.Step{ID: floodlight.ID{byte(1 + i)}, Sent: at(1 + i), Act: act, Reopen: i == 1, Verified: !slices.Contains(r.untrusted, i)})
+			}
+			a := FromCall(c)
+			for _, earlier := range given {
+				if a.Identifier == earlier || !strings.Contains(a.References, ","+earlier+",") {
+					t.Errorf("when %s, the %s %s does not follow %s", name, a.MsgType, a.Identifier, earlier)
+				}
+			}
+			given = append(given, a.Identifier)
+		}
+	}
+}

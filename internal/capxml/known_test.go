@@ -34,20 +34,6 @@ func TestAStandInWhoseUpdatesDoNotDateItsCallRefersToItsAlert(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
-func TestACallThatReopensWhenAKeyIsDistrustedGetsANewName(t *testing.T) {
-	c := schema.Call{State: calls.StateClosed, Post: schema.Post{Sent: begun}}
-	for i, act := range []calls.Act{calls.Close, calls.Withdraw, calls.Close} {
-		c.Trail = append(c.Trail, calls.Step{ID: floodlight.ID{byte(1 + i)}, Sent: at(1 + i), Act: act, Verified: true})
-	}
-	cancel := FromCall(c)
-	c.State, c.Reopened, c.Trail[2].Verified = calls.StateOpen, true, false
-	var symptom error
-	if update := FromCall(c); update.Identifier == cancel.Identifier {
-		symptom = fmt.Errorf("the %s has the identifier of the %s", update.MsgType, cancel.MsgType)
-	}
-	knownbug.Shows(t, symptom)
-}
-
 // The desk has just what it has from a sender with a right clock, whose Cancel came last.
 func TestAFastClocksEndThatIsReadLateLeavesALaterOrder(t *testing.T) {
 	d := &desk{t: t, key: 1}

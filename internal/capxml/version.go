@@ -28,9 +28,34 @@ type version struct {
 }
 
 type marks struct {
-	lapsed   int  // how many claims had
-	verified bool // a key that had closed it was trusted
-	standIn  bool
+	lapsed  int // how many claims had
+	trust   trust
+	standIn bool
+}
+
+// trust is what the trusted keys make of a call's closes. It ends the version's name.
+type trust string
+
+const (
+	noneTrusted trust = ""
+	trusted     trust = "-verified"
+	// Where only some who have closed or reopened it are trusted, the same messages can leave it either way.
+	partlyOpen   trust = "-partly-open"
+	partlyClosed trust = "-partly-closed"
+)
+
+func official(step calls.Step) bool { return step.Act == calls.Close || step.Reopen }
+
+func trustOf(c schema.Call) trust {
+	switch partly := slices.ContainsFunc(c.Trail, func(step calls.Step) bool { return official(step) && !step.Verified }); {
+	case !slices.ContainsFunc(c.Trail, func(step calls.Step) bool { return step.Act == calls.Close && step.Verified }):
+		return noneTrusted
+	case partly && c.State == calls.StateOpen:
+		return partlyOpen
+	case partly && c.State == calls.StateClosed:
+		return partlyClosed
+	}
+	return trusted
 }
 
 func (v version) identifier(call schema.ID) string {
@@ -44,18 +69,15 @@ func (v version) identifier(call schema.ID) string {
 	if v.standIn {
 		name += "-part"
 	}
-	if v.verified {
-		name += "-verified"
-	}
-	return name
+	return name + string(v.trust)
 }
 
 // stage is some of a call's messages, and what they allow its version to be.
 type stage struct {
 	version
-	mostLapsed      int
-	closed, updated bool
-	rival           bool // it is how a desk that took other clocks for fast names them
+	mostLapsed, officials int
+	closed, updated       bool
+	rival                 bool // it is how a desk that took other clocks for fast names them
 }
 
 // began is when a call was sent, as far as the node knows.
@@ -74,6 +96,9 @@ func stages(c schema.Call, steps []calls.Step) (all []stage) {
 			latest = step
 		}
 		s.count, s.closed, s.updated = i+1, s.closed || step.Act == calls.Close, s.updated || step.Act == calls.Update
+		if official(step) {
+			s.officials++
+		}
 		if step.Lapsed {
 			s.mostLapsed++
 		}
@@ -108,7 +133,7 @@ func candidates(c schema.Call, own []stage) iter.Seq[stage] {
 		}
 		// Whether a clock was fast depends on when its message arrived, so any message may have been taken for the latest.
 		for _, s := range slices.Backward(own) {
-			s.closed, s.updated, s.mostLapsed, s.rival = all.closed, all.updated, all.mostLapsed, true
+			s.closed, s.updated, s.mostLapsed, s.officials, s.rival = all.closed, all.updated, all.mostLapsed, all.officials, true
 			for _, last := range append(slices.Clone(steps), calls.Step{}) {
 				if !yield(s.after(c, last)) {
 					return
@@ -129,12 +154,11 @@ func versions(c schema.Call) (now version, earlier []version) {
 		current = current.after(c, c.Trail[len(own)-1])
 	}
 	now = current.version
-	now.lapsed, now.standIn = c.Lapsed, c.StandIn
-	now.verified = slices.ContainsFunc(c.Trail, func(step calls.Step) bool { return step.Act == calls.Close && step.Verified })
+	now.marks = marks{c.Lapsed, trustOf(c), c.StandIn}
 
 	listed := map[version]bool{}
 	for s := range candidates(c, own) {
-		for _, v := range s.versions() {
+		for _, v := range s.versions(now.trust) {
 			if v == now || s.rival && v.count == now.count && v.marks == now.marks {
 				break
 			}
@@ -151,11 +175,22 @@ func versions(c schema.Call) (now version, earlier []version) {
 	return now, append([]version{first}, earlier...)
 }
 
-// versions has those with a part of the call before those with all of it.
-func (s stage) versions() (all []version) {
+// versions has those with a part of the call before those with all of it. The trust that holds now comes last, as it may
+// have followed any other.
+func (s stage) versions(now trust) (all []version) {
+	trusts := []trust{noneTrusted}
+	if s.closed {
+		trusts = append(trusts, trusted)
+	}
+	if s.closed && s.officials > 1 {
+		trusts = append(trusts, partlyOpen, partlyClosed)
+	}
+	if i := slices.Index(trusts, now); i > 0 {
+		trusts = append(slices.Delete(trusts, i, i+1), now)
+	}
 	for _, s.standIn = range []bool{true, false} {
-		for _, s.verified = range []bool{false, true} {
-			for s.lapsed = 0; s.lapsed <= s.mostLapsed && (s.closed || !s.verified) && (s.updated || !s.standIn); s.lapsed++ {
+		for _, s.trust = range trusts {
+			for s.lapsed = 0; s.lapsed <= s.mostLapsed && (s.updated || !s.standIn); s.lapsed++ {
 				all = append(all, s.version)
 			}
 		}
