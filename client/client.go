@@ -34,6 +34,9 @@ const DefaultAddr = schema.DefaultAddr
 // maxAnswerBytes is above the largest page of history, with every byte of every body escaped.
 const maxAnswerBytes = 16 << 20
 
+// maxNoticesBytes is the same for a list of notices, which is not paged.
+const maxNoticesBytes = 1 << 30
+
 const crowdedPause, crowdedPatience = 20 * time.Millisecond, 10 * time.Second
 
 // Ways to get no answer.
@@ -179,6 +182,12 @@ func callPacked[T any](ctx context.Context, c *Client, method, path string, unpa
 
 func decode(response *http.Response, answer any) error {
 	body := io.LimitReader(response.Body, maxAnswerBytes)
+	switch answer := answer.(type) {
+	case *schema.Notices:
+		body = io.LimitReader(response.Body, maxNoticesBytes)
+	case *Status:
+		answer.Now, _ = http.ParseTime(response.Header.Get("Date"))
+	}
 	if response.StatusCode < http.StatusMultipleChoices {
 		if unpack, ok := answer.(func([]byte) error); ok {
 			packed := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxAnswerBytes)+bytes.MinRead))

@@ -82,6 +82,7 @@ func (f *exportFlags) run(cmd *cobra.Command, c *client.Client, _ []string) (err
 	if err != nil {
 		return err
 	}
+	x.SetClock(status.Now)
 	if err := x.begin(ctx, from, status.End.Place()); err != nil {
 		return err
 	}
@@ -152,7 +153,7 @@ func (x *exporter) begin(ctx context.Context, at calls.Cursor, end floodlight.Cu
 		x.began.pass(before.Entries[0])
 		before.Entries[0] = withPlaces(before.Entries[0])
 	}
-	x.from, x.lapsesFrom = min(at.From, end), at.LapsesFrom(before, time.Now())
+	x.from, x.lapsesFrom = min(at.From, end), at.LapsesFrom(before, x.Now())
 	if !at.Fits(before, end, x.Trust) {
 		x.cmd.PrintErrln("The cursor is from another history, or from other trusted keys. Printing every call again.")
 		x.startOver()
@@ -164,7 +165,7 @@ func (x *exporter) startOver() { x.began, x.from, x.again = place{}, floodlight.
 
 // writeChanges prints what the reader has yet to hear, and returns when a claim will next lapse, or zero.
 func (x *exporter) writeChanges(ctx context.Context) (time.Time, error) {
-	until := time.Now().Truncate(time.Second).Add(time.Second)
+	until := x.Now().Truncate(time.Second).Add(time.Second)
 	known := x.from
 	if x.again {
 		known = floodlight.End
@@ -184,6 +185,7 @@ func (x *exporter) read(ctx context.Context) (client.Status, error) {
 	if err != nil {
 		return status, err
 	}
+	x.SetClock(status.Now)
 	trust, err := x.client.Trust(ctx)
 	if err != nil {
 		return status, err
@@ -240,7 +242,7 @@ func (x *exporter) follow(ctx context.Context) error {
 		}
 		wait := schema.MaxWait
 		if !lapse.IsZero() {
-			wait = max(min(wait, time.Until(lapse)), 0)
+			wait = max(min(wait, lapse.Sub(x.Now())), 0)
 		}
 		// History also grows by notes of the node's own, so it may end after its last message.
 		if err := x.client.Wait(ctx, status.End, wait); err != nil {

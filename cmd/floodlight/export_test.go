@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestExportGivesCallsAndTheirStates(t *testing.T) {
@@ -88,5 +89,25 @@ func TestAFollowedExportRestsAfterTheInboxIsRead(t *testing.T) {
 	followed.expect("roof")
 	if at := <-waits; at != status.End {
 		t.Errorf("it waits at %s, and history already ends at %s", at, status.End)
+	}
+}
+
+func TestExportLapsesClaimsByTheNodesClock(t *testing.T) {
+	u := newUser(t)
+	_, address := u.startNode("--api", "127.0.0.1:0")
+	u.env = append(u.env, "FLOODLIGHT_API="+address)
+	id := u.run("send", "--sos", "roof")
+	u.run("send", "--sos", "\x1e"+`{"floodlight":1,"act":"on_my_way","device":"boat","call":"`+id+`"}`)
+	for later, want := range map[time.Duration]string{59 * time.Minute: `"on_the_way":1`, 61 * time.Minute: `"lapsed":1`} {
+		node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(address, "http://")})
+		node.ModifyResponse = func(r *http.Response) error {
+			r.Header.Set("Date", time.Now().Add(later).UTC().Format(http.TimeFormat))
+			return nil
+		}
+		between := httptest.NewServer(node)
+		if got := u.run("export", "--format", "json", "--api", between.Listener.Addr().String()); !strings.Contains(got, want) {
+			t.Errorf("%v later by the node's clock, the call is %s", later, got)
+		}
+		between.Close()
 	}
 }

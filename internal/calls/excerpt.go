@@ -11,9 +11,9 @@ import (
 
 // ViewOf folds an excerpt of history, which must be in order. A call depends on no other, so the
 // view is right about each call whose messages are all there. keptSince is the node's Status.KeptSince.
-func ViewOf(entries []floodlight.Entry, trust Trust, keptSince time.Time) *View {
+func ViewOf(entries []floodlight.Entry, options Options, keptSince time.Time) *View {
 	source := excerpt(entries)
-	v := newView(source, source.Status(), Options{Trust: trust})
+	v := newView(source, source.Status(), options)
 	v.keeps(floodlight.Status{KeptSince: keptSince})
 	for _, e := range entries {
 		v.add(e)

@@ -23,7 +23,22 @@ type Selection struct {
 	Trust  calls.Trust
 	// KeptSince is that of the node's status. Older calls are marked as partial.
 	KeptSince time.Time
+	// ahead is how far the node's clock is ahead of this machine's.
+	ahead time.Duration
 }
+
+// sameClock is how far apart two clocks may seem by a reading in whole seconds that has taken a while to arrive.
+const sameClock = 5 * time.Second
+
+// SetClock takes a reading of the node's clock, or zero for none. That dates the arrival of claims, so they must lapse by it.
+func (s *Selection) SetClock(now time.Time) {
+	if s.ahead = time.Until(now); now.IsZero() || s.ahead.Abs() < sameClock {
+		s.ahead = 0
+	}
+}
+
+// Now is the time by the node's clock.
+func (s *Selection) Now() time.Time { return time.Now().Add(s.ahead) }
 
 // WriteAll writes calls in an order that is the same on every node: open calls first, and then the
 // latest by their senders' clocks.

@@ -20,6 +20,8 @@ type Status struct {
 	SharedKey     bool     `json:"shared_key"`
 	Addr          string   `json:"addr"`
 	UptimeSeconds float64  `json:"uptime_s"`
+	// Now is the node's clock, to the second. A client takes it from the answer's Date, if there is one.
+	Now time.Time `json:"-"`
 
 	Links         []Link       `json:"links"`
 	Closed        []ClosedLink `json:"closed"`

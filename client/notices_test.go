@@ -1,0 +1,41 @@
+package client_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/api"
+	"floodlight.example/floodlight/internal/calls"
+)
+
+func TestNoticesMayBeLongerThanAPageOfHistory(t *testing.T) {
+	const count = 300
+	node, _ := start(t)
+	trust := calls.Trust{[ed25519.PublicKeySize]byte(node.Status().Identity): "County EOC"}
+	var bodies [][]byte
+	for i := range count {
+		parts, err := calls.NoticeBodies(calls.Body{Topic: fmt.Sprint(i), Seq: 1, Text: strings.Repeat("x", 58_000)})
+		check(t, err)
+		bodies = append(bodies, parts...)
+	}
+	var sends sync.WaitGroup
+	for some := range slices.Chunk(bodies, 32) {
+		sends.Go(func() {
+			for _, body := range some {
+				if _, err := node.Send(t.Context(), floodlight.KindSOS, body, ""); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	sends.Wait()
+	notices, err := connect(t, api.New(node, api.Config{Trust: func() calls.Trust { return trust }})).Notices(t.Context())
+	if err != nil || len(notices) != count {
+		t.Errorf("%d notices, %v", len(notices), err)
+	}
+}
