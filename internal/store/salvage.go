@@ -44,7 +44,7 @@ func (s *Store) salvageSalt() (salt, error) {
 		}
 		s.logger.Error("the log is damaged from end to end, so the node starts with no messages")
 	}
-	return salt(le.Uint64(randomBytes(8))), nil
+	return salt(le.Uint64(randomBytes(8))), s.checkUnused(sizes)
 }
 
 func (s *Store) hasKey() bool {

@@ -64,6 +64,8 @@ type segment struct {
 	summary
 	absent        int64     // bytes that a whole segment's file is short of, through damage
 	spared        bool      // see reviewSnapshot
+	ownBytes      int64     // once they are counted
+	counted       bool      // see countOwn
 	late, allLate bool      // see retention.Segment
 	arrived       time.Time // when its middle did
 	sampled       bool      // a whole segment's stamps, lateness and arrival are known
@@ -170,7 +172,7 @@ func (l *logFile) list(sizes map[string]int64) (drafts []string) {
 			starts = append(starts, g.From)
 		case ok:
 			l.segments, starts = append(l.segments, g), append(starts, g.To)
-		case strings.HasSuffix(name, vfs.DraftSuffix) && slices.Contains([]string{logName, keptPrefix, gonePrefix}, strings.Split(name, ".")[0]):
+		case isSegmentDraft(name):
 			drafts = append(drafts, name)
 		}
 	}
@@ -185,6 +187,11 @@ func (l *logFile) list(sizes map[string]int64) (drafts []string) {
 	slices.SortFunc(l.segments, byPlace)
 	slices.Sort(drafts)
 	return drafts
+}
+
+// isSegmentDraft is true for the draft of a run of the memory too.
+func isSegmentDraft(name string) bool {
+	return strings.HasSuffix(name, vfs.DraftSuffix) && slices.Contains([]string{logName, keptPrefix, gonePrefix}, strings.Split(name, ".")[0])
 }
 
 func byPlace(a, b *segment) int { return cmp.Compare(a.From, b.From) }
