@@ -19,5 +19,4 @@ They now give way only to what cannot be thinned.
 **Limit.** The index and the memory are changed in place or rewritten, so beside a snapshot they take their room twice. Where that leaves new messages under a sixteenth of the rest, the disk
 cannot hold both, and the node thins as before.
 
-**Left.** All own messages count against five eighths of the room that is left, those in shared segments too. So a snapshot can have own status refused at once, though not SOS
-(`TestSnapshotOfHardLinksLeavesRoomForOwnStatus`). This came with the fix. It needs a count of the own bytes in each segment.
+This fix [had own status refused early](bug-snapshot-refuses-status.md).

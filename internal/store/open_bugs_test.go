@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 
@@ -55,23 +54,6 @@ func TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole(t *testing.T) {
 		symptom = fmt.Errorf("%d restores leave the last rounds of thinning done", count)
 	}
 	knownbug.Shows(t, symptom)
-}
-
-// All own messages are held to the share of a limit that leaves out the segments which most of them are in.
-func TestSnapshotOfHardLinksLeavesRoomForOwnStatus(t *testing.T) {
-	t.Parallel()
-	folder := flooded()
-	folder.capacity, folder.tellsFree = 170e6, true
-	p := newPhone(t, openLimited(t, folder, 0, inline()))
-	var own []*message.Message
-	for i := range uint64(20_000) {
-		own = append(own, ownMessage(1e6+i, message.SOS, floodStart, 1900))
-	}
-	p.endure(slices.Concat(own, flood(30_000, 200, 1000)), 200)
-	must(t, p.store.Append(ownMessage(2e6, message.Status, floodStart, 100)))
-	folder.snapshot = slices.Collect(maps.Values(folder.names))
-	upkeep(t, p.store, 2)
-	knownbug.Shows(t, p.store.Append(ownMessage(2e6+1, message.Status, floodStart, 100)))
 }
 
 func TestStartInAnotherProgramsFolderWritesOverNothing(t *testing.T) {

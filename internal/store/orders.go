@@ -46,7 +46,7 @@ func (s *Store) bestOf(orders []retention.HeldOrder, bytes int64) []retention.He
 // keptOrders lists the orders that the folder holds and has room for.
 func (s *Store) keptOrders() []retention.HeldOrder {
 	held := slices.DeleteFunc(slices.Clone(s.orders), func(h retention.HeldOrder) bool { return s.placeOf(h.Key) != h.At })
-	return s.bestOf(held, max(s.limit.OrderBytes(s.ownBytes), 0))
+	return s.bestOf(held, max(s.limit.OrderBytes(s.ownInLimit()), 0))
 }
 
 // Orders implements inbox.Store.

@@ -116,7 +116,7 @@ func (s *Store) reviewLimit() {
 // excuseExcess lets a folder that starts over its limit take the owner's writes while it is thinned. Within the limit they wait for
 // thinning as ever, unless own messages leave that too little to give them room.
 func (s *Store) excuseExcess() {
-	if used := s.usedBytes(); used > int64(s.limit) || used > s.limit.Ceiling(retention.Marks) && !s.limit.OwnStatusFits(s.ownBytes) {
+	if used := s.usedBytes(); used > int64(s.limit) || used > s.limit.Ceiling(retention.Marks) && !s.ownStatusFits() {
 		s.lenient = s.limitFor(used)
 	}
 }
@@ -167,15 +167,15 @@ func (s *Store) settledCeiling(class retention.Class) int64 {
 		return min(s.limit.Ceiling(class), s.rationed)
 	case class < retention.OwnStatus:
 		return s.limit.Ceiling(class)
-	case lowered && class >= retention.OwnSOS && s.ownBytes < s.limit.Ceiling(retention.OwnSOS):
+	case lowered && class >= retention.OwnSOS && s.ownInLimit() < s.limit.Ceiling(retention.OwnSOS):
 		return math.MaxInt64 // thinning may be far from freeing anything, and will get there all the same
 	}
-	return s.lenient.Ceiling(class) + s.lenient.Leeway(class, s.ownBytes)
+	return s.lenient.Ceiling(class) + s.lenient.Leeway(class, s.ownInLimit())
 }
 
 // canMeetLimit reports whether thinning may yet bring the folder under its limit. If not, it would give up for good each
 // message that it took, and the node does better to relay from memory until it has room.
-func (s *Store) canMeetLimit() bool { return s.ownBytes < s.limit.Target() && !s.exhausted }
+func (s *Store) canMeetLimit() bool { return s.ownInLimit() < s.limit.Target() && !s.exhausted }
 
 // fit finds room for a write, within the limit and on the disk.
 func (s *Store) fit(payloadBytes int, class retention.Class) error {
@@ -207,7 +207,7 @@ func (s *Store) longGroup() int64 { return int64(s.limit) / 10 }
 
 // admit is fit for a write whose refusal must be made good later.
 func (s *Store) admit(payloadBytes int, class retention.Class) error {
-	if class == retention.OwnStatus && !s.limit.OwnStatusFits(s.ownBytes) {
+	if class == retention.OwnStatus && !s.ownStatusFits() {
 		return fmt.Errorf("%w: this node's own messages, which it never gives up, take most of its %d bytes", inbox.ErrDiskFull, s.limit)
 	}
 	err := s.fit(payloadBytes, class)
@@ -275,7 +275,7 @@ func (s *Store) use() retention.Use {
 	const unwrittenBytes = 8
 	return retention.Use{
 		Bytes: s.usedBytes(), Memory: s.memory.Bytes() + unwrittenBytes*int64(len(s.memory.Unwritten.Keys())),
-		Own: s.ownBytes + s.ownCopyBytes(), Index: s.index.Bytes() + s.checkpointOverhead(),
+		Own: s.ownInLimit() + s.ownCopyBytes(), Index: s.index.Bytes() + s.checkpointOverhead(),
 	}
 }
 
@@ -309,7 +309,7 @@ func (s *Store) Stats() Stats {
 	if stats.Bytes, stats.Damaged = s.usedBytes()+s.log.sparedBytes-s.checkpointOverhead(), s.damaged; s.limit < retention.Unlimited {
 		stats.Limit = int64(s.wholeLimit())
 	}
-	stats.Refusing = s.refusing || s.syncsFull || !s.limit.OwnStatusFits(s.ownBytes)
+	stats.Refusing = s.refusing || s.syncsFull || !s.ownStatusFits()
 	stats.Full = stats.Refusing || s.limit.Full(s.use())
 	return stats
 }

@@ -65,6 +65,7 @@ func (s *Store) scrub() {
 	}
 	s.restoreOwn()
 	s.refillOwnCopies()
+	s.countOwn()
 	s.reviveSome()
 }
 

@@ -38,3 +38,45 @@ func (s *Store) reviewSnapshot() {
 		s.awaited = max(s.awaited+before-s.log.sparedBytes, 1)
 	}
 }
+
+// countOwn reads the next few segments that are not spared, while others are, for how much of them is the node's own.
+func (s *Store) countOwn() {
+	left := int64(ownStepBytes)
+	for _, g := range s.log.closed() {
+		if s.log.sparedBytes == 0 || left <= 0 {
+			return
+		}
+		if g.spared || g.counted {
+			continue
+		}
+		var some []ownRecord
+		g.counted, g.ownBytes, left = s.log.hastily(func() { some = s.ownIn(g.span) }) == nil, 0, left-g.size()
+		for _, r := range some {
+			g.ownBytes += r.bytes
+		}
+	}
+}
+
+// ownInLimit is the most that own messages take of the limit, which leaves out the spared segments.
+func (s *Store) ownInLimit() int64 {
+	if s.log.sparedBytes == 0 {
+		return s.ownBytes
+	}
+	const mostPerByte = 2 // of what a record takes with its entries in the index
+	bytes := mostPerByte * (s.log.end() - s.log.last().From)
+	for _, g := range s.log.closed() {
+		switch {
+		case g.spared:
+		case g.counted:
+			bytes += g.ownBytes
+		default:
+			bytes += mostPerByte * g.size()
+		}
+	}
+	return min(bytes, s.ownBytes)
+}
+
+// ownStatusFits holds own messages to their share of the folder, and of the room that a snapshot leaves.
+func (s *Store) ownStatusFits() bool {
+	return s.wholeLimit().OwnStatusFits(s.ownBytes) && s.limit.OwnStatusFits(s.ownInLimit())
+}

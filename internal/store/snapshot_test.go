@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/retention"
 )
 
 // The limit is the disk's, and thinning a file that the snapshot shares would free nothing.
@@ -77,5 +78,31 @@ func TestSnapshotOfHardLinksLeavesTheSecondCopies(t *testing.T) {
 	folder.snapshot = slices.Collect(maps.Values(folder.names))
 	if upkeep(t, p.store, 5); p.store.copies.total() < before || p.store.log.sparedBytes == 0 {
 		t.Errorf("the copies go from %d bytes to %d", before, p.store.copies.total())
+	}
+}
+
+// Most own messages are in the shared segments.
+func TestSnapshotOfHardLinksLeavesRoomForOwnStatus(t *testing.T) {
+	t.Parallel()
+	folder := flooded()
+	folder.capacity, folder.tellsFree = 170e6, true
+	p := newPhone(t, openLimited(t, folder, 0, inline()))
+	var own []*message.Message
+	for i := range uint64(20_000) {
+		own = append(own, ownMessage(1e6+i, message.SOS, floodStart, 1900))
+	}
+	p.endure(slices.Concat(own, flood(30_000, 200, 1000)), 200)
+	must(t, p.store.Append(ownMessage(2e6, message.Status, floodStart, 100)))
+	folder.snapshot = slices.Collect(maps.Values(folder.names))
+	upkeep(t, p.store, 2)
+	must(t, p.store.Append(ownMessage(2e6+1, message.Status, floodStart, 100)))
+
+	p.endure(slices.DeleteFunc(flood(70_000, 200, 1000)[30_000:], isOwn), 200)
+	must(t, p.store.Close())
+	p.start(openLimited(t, folder, 0, inline()))
+	upkeep(t, p.store, 5)
+	must(t, p.store.Append(ownMessage(2e6+2, message.Status, floodStart, 100)))
+	if stats := p.store.Stats(); stats.Refusing || p.store.log.sparedBytes == 0 || p.store.memory.Forgotten != (retention.Forgotten{}) {
+		t.Errorf("it has %+v, spares %d bytes, and has forgotten %v", stats, p.store.log.sparedBytes, p.store.memory.Forgotten)
 	}
 }
