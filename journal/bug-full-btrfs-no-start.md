@@ -1,9 +1,15 @@
-# On a full btrfs disk, a node with anything to note does not start (open)
+# On a full btrfs disk, a node with anything to note did not start
 
-**Found by** a model tester, on a real file system: after a damaged record, a backup unpacked over the folder, or an upgrade from format 1. With none of those it starts and relays.
+**Found by** a model tester, on a real file system: after a damaged record, a backup unpacked over the folder, or an upgrade from format 1. With none of those it started and relayed.
 
-**Cause.** `recoverLog` and `writeHeaders` take a write in place to need no room, and end the start if its sync fails. A running node outlasts that.
+**Cause.** `recoverLog` and `writeHeaders` took a write in place to need no room, and ended the start if it failed. A running node outlasts that.
 
-**Not attempted.**
+**Fix.** The start goes on as a running node does. A failed sync forgets its writes, so what the start found is written again at the head of each group, until one is synced. Otherwise the inbox would
+open after a restore without asking. Headers that could not be written come before any group. The files that show a restore stay until it is noted.
 
-**Test.** `TestNodeWithADamagedRecordStartsThoughItCannotNoteThat` is expected to fail. The fake disk fails every sync there, which is more than btrfs does.
+**Test.** `full_start_test.go` has damage, a tear, a restore and an upgrade, each with writes that fail and with syncs that do. On a real btrfs disk, `5668655` did not start after
+damage, a restore or an upgrade. This version relayed an SOS in each case, and saved again once there was room.
+
+**Cost.** After a restore onto such a disk, messages that were saved since the backup return only at the next start with room, or from a neighbour. The application is then asked once more.
+
+**Limit.** A restore that must copy part of a thinned segment still needs room for that copy, on any file system.

@@ -53,7 +53,7 @@ func (s *Store) noteGap(next inbox.Mark) {
 }
 
 func (s *Store) writeLoss(hole span) {
-	s.logger.Error("the log is damaged, and the messages there will be fetched again", "offset", hole.From, "bytes", hole.To-hole.From)
+	s.report("the log is damaged, and the messages there will be fetched again", "offset", hole.From, "bytes", hole.To-hole.From)
 	s.losses++
 	// An application that has lost the last batch would not find these messages in it, so its receipt must lead to a resume.
 	if mark := s.mark; mark.Shown != (inbox.Receipt{}) && hole.overlaps(span{place(mark.ShownCursor), place(mark.Cursor)}) {

@@ -118,7 +118,9 @@ func (s *Store) writeHeaders() error {
 		if beginsWith(s.folder, name, header) {
 			continue
 		}
-		_ = vfs.Unshare(s.folder, name)
+		if name != logName || !s.headersDue { // or else that file is open
+			_ = vfs.Unshare(s.folder, name)
+		}
 		f, err := s.folder.Open(name)
 		if err != nil {
 			return err

@@ -18,18 +18,19 @@ type memFolder struct {
 	names, syncedNames map[string]*memFile
 	snapshot           []*memFile // that have a name in another folder too
 
-	steps       int   // writes, syncs and renames so far
-	cutAt       int   // the step from which all fail, if not 0
-	failSyncs   int   // how many of the next syncs fail
-	capacity    int   // in bytes, if not 0
-	tellsFree   bool  // it says how much of that is left, as a quota does not
-	greedy      bool  // another program takes whatever is freed
-	peak        int   // the most that has been used
-	badSector   int64 // a sector of the log that cannot be read, if not 0
-	badIndex    bool  // no page of the index can be read
-	reads       int
-	folderSyncs int
-	fileSyncs   int
+	steps         int   // writes, syncs and renames so far
+	cutAt         int   // the step from which all fail, if not 0
+	failSyncs     int   // how many of the next syncs fail
+	capacity      int   // in bytes, if not 0
+	tellsFree     bool  // it says how much of that is left, as a quota does not
+	copiesOnWrite bool  // and is full, so that no write works
+	greedy        bool  // another program takes whatever is freed
+	peak          int   // the most that has been used
+	badSector     int64 // a sector of the log that cannot be read, if not 0
+	badIndex      bool  // no page of the index can be read
+	reads         int
+	folderSyncs   int
+	fileSyncs     int
 	// fault, if set, says whether a read or an open of a file fails.
 	fault          func(name string) bool
 	opensWork      bool // whatever that says
@@ -217,6 +218,9 @@ func (f *memFile) ReadAt(b []byte, at int64) (int, error) {
 func (f *memFile) WriteAt(b []byte, at int64) (n int, err error) {
 	if err := f.folder.step(); err != nil {
 		return 0, err
+	}
+	if f.folder.copiesOnWrite {
+		return 0, syscall.ENOSPC
 	}
 	if room := len(f.data) - int(at) + max(f.folder.capacity-f.folder.used(), 0); f.folder.capacity != 0 && room < len(b) {
 		b, err = b[:max(room, 0)], syscall.ENOSPC

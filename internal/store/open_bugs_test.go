@@ -55,29 +55,3 @@ func TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
-
-func TestStartInAnotherProgramsFolderWritesOverNothing(t *testing.T) {
-	const theirs = "what another program keeps here"
-	folder := newMemFolder()
-	folder.put(formatName, []byte(theirs))
-	if s, err := open(folder, Options{}, inline()); err == nil {
-		must(t, s.Close())
-	}
-	var symptom error
-	if string(folder.names[formatName].data) != theirs {
-		symptom = fmt.Errorf("it has written over the file %q", formatName)
-	}
-	knownbug.Shows(t, symptom)
-}
-
-// Every sync fails here. On a full disk that copies on write, only those with something to write do.
-func TestNodeWithADamagedRecordStartsThoughItCannotNoteThat(t *testing.T) {
-	folder := goOn(t, flooded(), 0, course(1, 50))
-	folder.names[logName].data[logStart+500] ^= 1
-	folder.capacity, folder.failSyncs = folder.used(), 1000
-	s, symptom := open(folder, Options{}, inline())
-	if symptom == nil {
-		_ = s.Close() // it cannot sync
-	}
-	knownbug.Shows(t, symptom)
-}

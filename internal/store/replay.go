@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -157,7 +158,7 @@ func (p *replay) settle() {
 }
 
 func (s *Store) forgetReceipts() {
-	s.logger.Error("the folder cannot tell what was handed over, so the application will be asked what it has")
+	s.report("the folder cannot tell what was handed over, so the application will be asked what it has")
 	s.writeMark(markRecord{Mark: inbox.Mark{Cursor: s.mark.Cursor}, listedFrom: s.mark.Cursor})
 }
 
@@ -197,33 +198,43 @@ func (s *Store) rebuild() {
 	p.settle()
 }
 
-// recoverLog finds the end of the log, and leaves the file durable and all zeros after that.
+// recoverLog finds the end of the log, and leaves the file durable and all zeros after that, if the disk takes writes.
 func (s *Store) recoverLog() error {
 	s.log.tailAt = s.log.size
 	p := s.replayFrom(s.readCheckpoint(), true)
 	s.log.tailAt, s.log.synced, s.begun = p.last, p.last, p.last
 	s.syncedState, s.unsealed = s.state, p.last > logStart
-	if err := s.clearEnd(); err != nil {
+	junk, err := s.findJunk()
+	if err != nil {
 		return err
 	}
 	// After a kill the last group may be in the page cache only, and it is about to count as synced.
-	if err := s.log.last().file.Sync(); err != nil {
-		return err
+	if err := errors.Join(s.log.last().zero(junk), s.log.last().file.Sync()); err != nil {
+		s.logger.Error("the disk takes no writes", "cause", err)
+		s.staleTo = max(junk.To, junk.From+1) // so every sync tries again first
 	}
 	s.reviewLimit()
 	s.excuseExcess()
 	if p.torn != 0 {
 		s.logger.Warn("the last write before a crash was torn, or has been damaged", "offset", p.torn)
-		s.writeSeal(p.torn)
 	}
-	if p.settle(); s.rollDue() {
+	mixed := s.mixed
+	s.startNotes = func() {
+		if p.torn != 0 && s.log.end() == s.begun { // or else a rebuild has noted it as damage
+			s.writeSeal(p.torn)
+		}
+		s.mixed = mixed
+		p.settle()
+	}
+	if s.startNotes(); s.rollDue() {
 		s.beginGroup() // so that a segment of format version 1 is closed, and can be thinned
 	}
-	return s.syncNow()
+	_ = s.syncNow() // a node whose disk takes no writes can still relay
+	return nil
 }
 
-// clearEnd wipes whatever follows the last record.
-func (s *Store) clearEnd() error {
+// findJunk returns whatever follows the last record.
+func (s *Store) findJunk() (span, error) {
 	window := make([]byte, windowBytes)
 	junk := span{s.log.synced, s.log.synced}
 	for at := junk.From; at < s.log.size; at += windowBytes {
@@ -233,10 +244,10 @@ func (s *Store) clearEnd() error {
 		}
 	}
 	if s.log.unreadTo > junk.From { // records may be there, and must not be written over
-		return fmt.Errorf("the end of the log cannot be read: %w", s.log.readErr)
+		return junk, fmt.Errorf("the end of the log cannot be read: %w", s.log.readErr)
 	}
 	if junk.To > junk.From {
 		s.logger.Warn("the log ended in a torn or damaged record, which was dropped", "offset", junk.From)
 	}
-	return s.log.last().zero(junk)
+	return junk, nil
 }

@@ -187,7 +187,12 @@ func (s *Store) load() (err error) {
 	if err := s.strayForeignCopies(); err != nil {
 		s.logger.Warn("a file that is no part of the log is left for the next start", "cause", err)
 	}
-	strays := s.siftLeftovers(replaced)
+	var strays []string
+	if restored && s.startNotes != nil { // nothing else would tell the next start of the restore
+		s.logger.Warn("the disk takes no writes, so files that are no part of the log are left for the next start, with any messages that only they have")
+	} else {
+		strays = s.siftLeftovers(replaced)
+	}
 	s.shedWhile(s.short)
 	s.reviveAll()
 	s.loadOwnCopies()
@@ -221,9 +226,7 @@ func (s *Store) loadFiles(replaced []string) error {
 	for _, name := range []string{s.log.last().name(), indexName, tableNames[0], tableNames[1], checkpointName} {
 		_ = vfs.Unshare(s.folder, name)
 	}
-	if err := s.writeHeaders(); err != nil {
-		return err
-	}
+	s.headersDue = s.writeHeaders() != nil
 	if err := s.log.load(sizes); err != nil {
 		return err
 	}

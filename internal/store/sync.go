@@ -24,6 +24,17 @@ type syncer struct {
 	rebuiltTo int64
 	rebuilds  int
 	rollBacks int
+	// startNotes writes down what the start found. It is nil once that is synced, and until then every group begins with it.
+	startNotes func()
+	repeating  bool // those notes
+	headersDue bool // the start could not write them, and no group may be written before them
+}
+
+// report logs what a note says, unless that has been written before.
+func (s *Store) report(text string, args ...any) {
+	if !s.repeating {
+		s.logger.Error(text, args...)
+	}
 }
 
 // beginGroup writes a seal, unless the open group has one.
@@ -55,6 +66,9 @@ func (s *Store) sealIdle() {
 // rollDue reports whether the last segment is to be closed. On a cramped disk its claim may then be lost to others, so
 // the next must have its own first.
 func (s *Store) rollDue() bool {
+	if s.headersDue { // a second segment beside a header of version 1 shows a restore
+		return false
+	}
 	if s.cramped {
 		return s.mustRoll() && s.free >= s.firstClaim()
 	}
@@ -119,7 +133,7 @@ func (s *Store) BeginSync() func() error {
 	s.begun, s.begunState, s.syncing, s.restless = group.To, s.state, true, false
 	s.prepareCheckpoint()
 	bytes, stale := s.log.bytes(group), span{group.From, s.staleTo}
-	g, unnamed, stuck := s.log.last(), s.log.unnamed, s.log.stuck
+	g, unnamed, stuck, headersDue := s.log.last(), s.log.unnamed, s.log.stuck, s.headersDue
 	copyOwn := s.beginOwnCopy(owed)
 	seal := s.beginSeal(g)
 	s.syncRounds = 0
@@ -128,6 +142,9 @@ func (s *Store) BeginSync() func() error {
 			<-stuck
 		}
 		err := g.wipe(stale)
+		if err == nil && headersDue {
+			err = s.writeHeaders()
+		}
 		if err == nil && unnamed {
 			err = s.folder.Sync()
 		}
@@ -192,6 +209,7 @@ func (s *Store) endSync(err error) {
 		s.unsealed = s.begun-s.log.synced > headBytes+markBytes
 	}
 	s.log.synced, s.syncedState, s.staleTo = s.begun, s.begunState, 0
+	s.startNotes, s.headersDue = nil, false
 	s.endOwnCopy()
 	s.log.size, s.log.unnamed = max(s.log.size, s.log.synced), false
 	s.log.trim(s.tailBytes)
@@ -216,6 +234,11 @@ func (s *Store) rollBack(cause error) {
 		s.rebuild()
 	} else {
 		s.update(s.index.rollBack)
+	}
+	if s.startNotes != nil {
+		s.repeating = true
+		s.startNotes()
+		s.repeating = false
 	}
 }
 
