@@ -18,10 +18,32 @@ Both cases now end whole on 14 seeds of 14.
 
 **Cost.** One slot of a forgetful hub, and at times two. With 4 slots and 16 dependants, the median spread of a live SOS went from 9 or 10 s to 11 or 12 s.
 
-**Left over.** A hub that is too busy to keep a link has the bug still (`TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon`). With three desks, the last had a late boat's SOS after up to three minutes or so,
-and said that it was current for up to 76 s of those.
+## Busy hubs and several boats
 
-A model tester found it worse with more. Twelve desks take turns at a hub of cap 4, and three boats bring 3,000 old SOS each. After three minutes every desk lacks 1,900 or more, and some say that they are current
-(`TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring`). Only one boat is kept at a time, and with two links kept, half as many turns are left to carry each message to each desk.
-So this is slower than `e3c66b8`, where in one run beside it four desks lacked only 11. But there the catch-up had then stopped, with two more desks that said they were current and lacked about 2,000.
-To keep also any link that knows of far fewer messages than the archive was tried, and in that run was no better.
+A hub that was too busy to keep a link had the bug still: a desk toured the phones that happened to be linked, found nothing, and said that it was current.
+A model tester found it worse with more. Twelve desks take turns at a hub of cap 4, and three boats bring 12,000 old SOS. After three minutes every desk lacked 1,900 or more, and some said that they were current.
+To keep also any link that knows of far fewer messages than the archive was no better.
+
+**The wrong answer.** Nothing told a desk that the phone which mattered was not linked. Now each dependant with room shows the hub a tally of its keys in the hidden time, and the hub shows the fullest to the others (`node/tally.go`).
+One that has no more keys there, and not the same ones, certainly lacks some, so the test raises no false alarm. The hub's own counts could not do that: they are taken before a catch-up, and are off by hundreds.
+
+**The lateness** had five causes, from a model's trace. The lead that a busy hub never starts its recall was not among them. Each row adds to those above it. The figures are for 4 to 6 seeds, two minutes after the boats came.
+
+| change | twelve desks | one desk at a busy hub |
+| --- | --- | --- |
+| tallies alone | the worst lacks over 10,000 | whole on 1 seed of 4 |
+| A turn lasts while a phone that trails can search the fullest, or is being sent what it asked for. It had ended as soon as the two were level. | 5,200 to 8,900 | 2 of 4 |
+| A tour has a range listed once it lacks an eighth of it. Boats' keys are interleaved, so it had split ranges down to two keys, and found only 1,000 a second. | whole in 68 to 115 s | 1 of 4 |
+| A tour notices in half a second that a turn's end has lost its question. It had waited 10 s. | no clear change | 2 of 4 |
+| A busy hub keeps its archive for 30 s after any phone has needed it. | | whole in 17 to 51 s |
+| The second kept link is one that brings the archive something. Any that served an errand had stayed. | whole in 71 to 101 s | |
+
+A desk with everything then said `catching_up` for up to 105 s more, since each turn ended before its last tour. It now holds its turn for that tour, which leaves 15 to 26 s.
+
+**Tests.** `TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon`, `TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring`, and `node/tally_test.go`.
+
+**Cost.** One new flow record, which earlier releases ignore. While a desk catches up at a busy hub of 4 slots and 24 dependants, the p99 spread of live messages is 17 to 23 s, from about 17.
+A neighbour that shows a false tally keeps the hub's desks `catching_up` while it is in range, as [named keys](bug-named-keys.md) do.
+
+**Left over.** The twelve desks are whole after 71 to 109 s, where 60 are promised. The second test shows that. A boat that knows of fewer keys than the desks does not make them trail until it has caught up itself, or the archive has searched it.
+A desk learns of a boat only at its own next turn, as of any message. A desk that is itself short of room, or runs an earlier release, shows no tally.

@@ -19,13 +19,18 @@ type told struct {
 
 // advertise sends the adverts that are owed, and cannot wait.
 func (n *Node) advertise() {
+	for s := range n.heldTurns.All() {
+		if !n.holdsTurn(s) {
+			n.tree.Owe(link.Only(s))
+		}
+	}
 	for s := range n.tree.Owed().All() {
 		if n.advertWaits(s) {
 			continue
 		}
 		advert := n.tree.Advert(s)
 		advert.Clock = n.links[s].Clock(n.now)
-		if n.caughtUp.Has(s) {
+		if n.heldTurns.Put(s, n.holdsTurn(s)); n.caughtUp.Has(s) && !n.heldTurns.Has(s) {
 			advert.Flags |= wire.CaughtUp
 		}
 		if n.toldFetching.Has(s) {

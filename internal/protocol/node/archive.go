@@ -22,13 +22,15 @@ const bringerKeptFor = 3 * leastRest
 type archiving struct {
 	archive, bringer link.Set      // of one link at most
 	liveUntil        time.Duration // the deadline of the last fresh message
+	neededUntil      time.Duration // see needArchive
 	bringerUntil     time.Duration
 }
 
 // stock is how many keys a neighbour knew of at its last search.
 type stock struct {
 	counts    [2]int // by kind
-	countedAt int    // the node's cameBy, by which counts of different moments compare
+	counted   bool
+	countedAt int // the node's cameBy, by which counts of different moments compare
 }
 
 func (k *stock) lead() int { return k.counts[0] + k.counts[1] - k.countedAt }
@@ -37,16 +39,22 @@ func (k *stock) lead() int { return k.counts[0] + k.counts[1] - k.countedAt }
 func (n *Node) noteStock(s link.Slot, ask wire.Part) {
 	if kind := ask.Lo.Kind(); ask.Range == (wire.Range{Lo: message.NewKey(kind, 0, 0), Hi: message.NewKey(kind+1, 0, 0)}) {
 		n.links[s].counts[kind], n.links[s].countedAt = ask.Count, n.cameBy
+		n.links[s].counted = true
 		n.reviewArchive()
+		n.tellBest()
 	}
 }
 
 // noteBrought takes a link that has brought a message which the node may soon have forgotten.
 func (n *Node) noteBrought(s link.Slot) {
-	if !n.archive.Has(s) && (n.bringer == 0 || n.bringer.Has(s)) {
+	const idleAfter = 2 * time.Second
+	if !n.archive.Has(s) && (n.bringer == 0 || n.bringer.Has(s) || n.now > n.bringerUntil-bringerKeptFor+idleAfter) {
 		n.bringer, n.bringerUntil = link.Only(s), n.now+bringerKeptFor
 	}
 }
+
+// needArchive notes that some phone is catching up through the node. It is probably back within a round of turns.
+func (n *Node) needArchive() { n.neededUntil = n.now + wire.FreshFor }
 
 // reviewArchive chooses the archive. One that it replaces may have what the new one lacks, so that is kept as a bringer.
 func (n *Node) reviewArchive() {
@@ -75,7 +83,8 @@ func (n *Node) reviewArchive() {
 	}
 }
 
-// Archive reports whether a link is to be kept for that. At least half of the slots take turns, and under live traffic enough for its deadline.
+// Archive reports whether a link is to be kept for that. At least half of the slots take turns, and under live traffic enough for its deadline,
+// but for the archive itself while it is needed.
 func (w *wiring) Archive(s link.Slot) bool {
 	const waitingEach = 5
 	kept := 1
@@ -87,5 +96,5 @@ func (w *wiring) Archive(s link.Slot) bool {
 	}
 	waiting, _ := w.views.Around()
 	turning := len(w.links) - kept
-	return turning >= 2 && (w.now >= w.liveUntil || waiting <= waitingEach*turning)
+	return turning >= 2 && (w.now >= w.liveUntil || kept == 1 && w.now < w.neededUntil || waiting <= waitingEach*turning)
 }

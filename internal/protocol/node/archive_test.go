@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/protocol/wire"
 )
 
 const boatAtHub, deskAtHub, lastComesAt = 1, 2, 200
@@ -68,14 +69,13 @@ func TestLateBoatsOldSOSCrossAForgetfulHub(t *testing.T) {
 
 func TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon(t *testing.T) {
 	longRun(t)
-	worst := 0
 	for seed := range int64(3) {
 		s := forgetfulHub(seed+1, 4, 24, deskAtHub)
 		pour(s, message.Status, 100, 0.5, 120, s.DurationS, all(s)[3:]...)
-		_, wrongFor := deskLacks(t, s)
-		worst = max(worst, wrongFor)
+		if lacks, wrongFor := deskLacks(t, s); lacks > 0 || wrongFor > 0 {
+			t.Errorf("with seed %d it lacks %d, and has wrongly said that it is current for %d s", s.Seed, lacks, wrongFor)
+		}
 	}
-	knownbug.Shows(t, symptomIf(worst > 0, "it lacks the boat's SOS, and says for %d s that it is current", worst))
 }
 
 func TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring(t *testing.T) {
@@ -91,13 +91,19 @@ func TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring(t *testing.T) {
 			c.From = scenario.Seconds(1)
 		}
 	}
-	fewest := 0
+	fewest, lateAt := 0, time.Duration(0)
 	simulate(t, s, sim.Options{ObserveEvery: 10 * time.Second, Observe: func(view sim.View) {
 		fewest = len(s.Sends)
 		for desk := 5; desk < len(s.Phones); desk++ {
 			keys := view.Store(desk).KeysBelow(message.EndKey, len(s.Sends), nil)
 			fewest = min(fewest, len(slices.DeleteFunc(keys, func(key message.Key) bool { return !view.Store(desk).Holds(key) })))
 		}
+		if fewest < len(s.Sends) {
+			lateAt = view.Now
+		}
 	}})
-	knownbug.Shows(t, symptomIf(fewest < len(s.Sends), "after two minutes a desk has %d of %d", fewest, len(s.Sends)))
+	if fewest < len(s.Sends) {
+		t.Errorf("after two minutes a desk has %d of %d", fewest, len(s.Sends))
+	}
+	knownbug.Shows(t, symptomIf(lateAt > (lastComesAt*time.Second+wire.BacklogFor), "a desk still lacks some at %v", lateAt))
 }

@@ -17,6 +17,8 @@ const (
 	mostRoutes, leastRest, restPerAirtime = 64, 5 * time.Second, 100
 	// replyTimeout gives up a route. No relay keeps state, so none can say that a question was lost.
 	replyTimeout = 10 * time.Second
+	// After chaseAfter it sends a question after the others. The reply to that comes last, so it shows at once if they were lost.
+	chaseAfter, chaser = time.Second / 2, 1 << 31
 	// Other phones' questions and replies get one part in transitShare of the radio, and mostInTransit wait for each link.
 	transitShare, mostInTransit = 10, 4 * reconcile.MaxAsks
 )
@@ -26,8 +28,9 @@ const (
 // A search of such a neighbour shows nothing in its forgotten span. So a node with room searches that span at the
 // phones on the far side, through it, and errands then fetch what was found. journal/errands.md has the options.
 type beyond struct {
-	tour   *tour    // or nil between two
-	toured link.Set // links beyond which a whole tour has searched
+	tour      *tour    // or nil between two
+	toured    link.Set // links beyond which a whole tour has searched
+	heldTurns link.Set // see holdsTurn
 	// answering is the links that have sent a FlowKept, as each does at its start. The others ignore a tour.
 	answering link.Set
 	tourAt    time.Duration
@@ -49,6 +52,7 @@ type tour struct {
 	session reconcile.Session
 	awaited uint32 // the number of the next reply
 	heardAt time.Duration
+	chased  bool // since then
 	bytes   int
 	broken  bool // a search was left unfinished
 	early   bool // messages were still to come while it ran
@@ -104,6 +108,12 @@ func (n *Node) foundBeyond() int {
 	return n.tour.session.Expected()
 }
 
+// holdsTurn reports whether a link is not yet to be told that the node has caught up, which would end a turn at a hub.
+// A node with room may need only the rest of its tour to be current.
+func (n *Node) holdsTurn(s link.Slot) bool {
+	return !n.current && !n.toured.Has(s) && n.hides(s) && !n.trails(s) && !n.short()
+}
+
 // reviewBeyond starts a tour that is due, and gives up a route that has fallen silent.
 func (n *Node) reviewBeyond() {
 	n.passTransit()
@@ -111,10 +121,14 @@ func (n *Node) reviewBeyond() {
 	case links == 0:
 		n.tour, n.unsure = nil, false
 	case n.tour != nil:
-		if n.now > n.tour.heardAt+replyTimeout {
+		switch t := n.tour; {
+		case n.now > t.heardAt+replyTimeout:
 			n.nextRoute()
+		case n.now > t.heardAt+chaseAfter && !t.chased && len(t.routes[0].ahead) > 0 && n.views.Up().Has(t.routes[0].first):
+			t.chased = true
+			n.scheduler.Control(t.routes[0].first, wire.TypeFlow, wire.AppendBeyond(nil, wire.Beyond{Number: t.awaited ^ chaser, Ahead: t.routes[0].ahead}))
 		}
-	case n.now >= n.tourAt || links&^n.toured != 0 && !n.current || n.unsure && n.unavailable() == 0:
+	case n.now >= n.tourAt || links&^n.toured&^n.trailed() != 0 && !n.current || n.unsure && n.unavailable() == 0:
 		n.tour = &tour{links: links, planned: links.Len(), met: []uint32{uint32(membership.IDOf(n.cfg.LinkKey))}}
 		n.tour.early = n.unavailable() > 0
 		for s := range links.All() {
@@ -132,7 +146,7 @@ func (n *Node) nextRoute() {
 		return
 	}
 	if !t.broken {
-		n.toured |= t.links & n.views.Up()
+		n.toured |= t.links & n.views.Up() &^ n.trailed()
 	}
 	n.unsure = n.unavailable() > 0 || t.early || t.broken && n.unsure
 	n.tour, n.tourAt, n.changed = nil, n.now+max(leastRest, restPerAirtime*n.airtime(t.bytes)), true
@@ -157,7 +171,7 @@ func (n *Node) askBeyond(body []byte) {
 // chargeTour notes a question or its reply.
 func (n *Node) chargeTour(payload []byte) {
 	t := n.tour
-	if t.heardAt = n.now; t.routes[0].listing == (remnant{}) {
+	if t.heardAt, t.chased = n.now, false; t.routes[0].listing == (remnant{}) {
 		t.bytes += len(payload)
 	} else {
 		n.listedUntil = max(n.listedUntil, n.now) + restPerAirtime*n.airtime(len(payload))
@@ -179,7 +193,10 @@ func (n *Node) onBeyond(s link.Slot, payload []byte) error {
 			n.transit = append(n.transit, inTransit{b, s})
 		}
 		n.passTransit()
-	case t != nil && s == t.routes[0].first && b.Number == t.awaited:
+	case t == nil || s != t.routes[0].first:
+	case b.Number == t.awaited^chaser:
+		n.nextRoute()
+	case b.Number == t.awaited:
 		t.awaited++
 		n.chargeTour(payload)
 		if n.takeReply(b.Body) != nil || t.session.Idle() { // a bad one may be from far away, so it is no fault of the neighbour's
@@ -233,6 +250,7 @@ func (n *Node) meet(who wire.Who) {
 	}
 	t.routes[0].listing = n.toList(remnant{who.ID, who.Remnant, n.links[here.first].standing.Hidden})
 	t.session.Start()
+	t.session.Hasty = true // a turn at a hub is short
 	for kind, below := range n.links[here.first].standing.Hidden {
 		shown := keyset.OfKind(message.Kind(kind), 0)
 		t.session.Skip(wire.Range{Lo: shown.Lo(), Hi: n.outlook().Wanted(message.Kind(kind)).Lo()})

@@ -71,7 +71,7 @@ func (n *Node) keep(from link.Slot, m *message.Message, age time.Duration) (news
 			n.spill.noteOrder(m.Key)
 		}
 	}
-	if late && outlook.Forgotten.Has(m.Key) {
+	if late && outlook.Forgotten.Has(m.Key) && (!errand || e.askers&n.archive != 0) {
 		n.noteBrought(from)
 	}
 	if !news {

@@ -54,6 +54,7 @@ type runner struct {
 	errandsOut int           // about how many of those it is still at work on
 	errandsIn  int           // that it has given, and that are running
 	bringsTo   time.Duration // it has just brought the message of one
+	takesTo    time.Duration // it has just been sent the message of one
 	ordersTo   inbox.Cursor
 }
 
@@ -61,6 +62,9 @@ func (n *Node) onErrand(s link.Slot, payload []byte) error {
 	asked, err := wire.ParseErrand(payload)
 	if err != nil {
 		return err
+	}
+	if l := &n.links[s]; l.takesTo == 0 && asked.Ways > 0 && n.holders&^link.Only(s) != 0 {
+		l.takesTo = n.now + time.Second
 	}
 	var held []message.Key
 	for _, key := range asked.Keys {
@@ -204,7 +208,9 @@ func (n *Node) carry(m *message.Message) {
 func (n *Node) endErrand(key message.Key, askers link.Set, age time.Duration) {
 	n.forgetErrand(key)
 	n.stirred, n.summonAt, n.vainCalls = true, 0, 0
+	n.needArchive()
 	for s := range askers.All() {
+		n.links[s].takesTo = n.now + time.Second
 		n.scheduler.Serve(n.now, s, key, sendqueue.Stamp{Born: n.now - age, Aside: n.aside})
 		n.puller.Offer(n.now, s, key, gossip.Found) // as one that has it, it is not sent a second copy
 	}
@@ -224,7 +230,7 @@ func (n *Node) dropErrands(s link.Slot) {
 // Fetching reports whether a link is bringing the messages of errands, or is being asked for them without a rest.
 func (w *wiring) Fetching(s link.Slot) bool {
 	l := &w.links[s]
-	return len(w.running) > 0 && (w.now < l.bringsTo || w.seeking.Has(s) && w.now >= l.seekAt)
+	return (*Node)(w).meets(s) || len(w.running) > 0 && (w.now < l.bringsTo || w.now < l.takesTo || w.seeking.Has(s) && w.now >= l.seekAt)
 }
 
 // Client is the link with the most errands running, or None.

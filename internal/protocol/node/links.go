@@ -72,7 +72,7 @@ func (n *Node) linkSets() []*link.Set {
 	return []*link.Set{
 		&n.level, &n.working, &n.dropping, &n.silent, &n.unfinished, &n.caughtUp, &n.theyCaughtUp, &n.suspect,
 		&n.overrun, &n.searched, &n.lacking, &n.fetchingPeers, &n.toldFetching, &n.seeking, &n.declining, &n.toured, &n.answering, &n.unswept, &n.hurried,
-		&n.archive, &n.bringer,
+		&n.archive, &n.bringer, &n.holders, &n.trailing, &n.heldTurns,
 	}
 }
 

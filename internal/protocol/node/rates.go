@@ -56,6 +56,8 @@ func (n *Node) onFlow(s link.Slot, payload []byte) error {
 		return n.onRecall(s, payload)
 	case kind == wire.FlowArrivals:
 		return n.onArrivals(s, payload)
+	case kind == wire.FlowTally:
+		return n.onTally(s, payload)
 	case kind == wire.FlowKeep:
 		return n.onKeep(s, payload[1:])
 	case kind == wire.FlowInquiry:

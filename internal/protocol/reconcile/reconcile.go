@@ -125,6 +125,8 @@ func between(low, high message.Key) message.Key {
 type Session struct {
 	pending []difference // ascending, so that the newest SOS is asked about first
 	asked   []difference
+	// Hasty has a range listed, and not split, if the node lacks a fair part of it. That saves round trips for a few more bytes.
+	Hasty bool
 }
 
 // difference is a range in which the neighbour's keys may differ.
@@ -173,7 +175,11 @@ func (s *Session) Ask(set Set, room func(message.Kind) bool, mostKeys int, send 
 		if r := s.pending[i]; room(r.Lo.Kind()) {
 			s.asked, s.pending = append(s.asked, r), slices.Delete(s.pending, i, i+1)
 			mostKeys -= min(r.more, wire.MaxKeys)
-			send(wire.Part{Range: r.Range, Summary: summarise(set, r.Range)})
+			mine := summarise(set, r.Range)
+			if s.Hasty && r.more > mine.Count/8 {
+				mine = message.Summary{}
+			}
+			send(wire.Part{Range: r.Range, Summary: mine})
 		}
 	}
 }

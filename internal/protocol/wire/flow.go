@@ -24,6 +24,7 @@ const (
 	FlowInquiry              // the rest is an Errand: the keys of a FlowKeep that a full phone passes on
 	FlowRecall               // the rest is a Recall
 	FlowArrivals             // the rest is an Arrivals
+	FlowTally                // the rest is a Tally
 )
 
 // AgeStep is the unit of FlowAges and FlowBack.
