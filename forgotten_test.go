@@ -180,3 +180,34 @@ func TestForgetfulPhoneCatchesUpWhateverTheClocks(t *testing.T) {
 		})
 	}
 }
+
+func TestForgetfulPhoneDigsUpAnOldCallAndItsOwn(t *testing.T) {
+	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
+		var dir string
+		phone := must(mesh.Add("phone", small, func(cfg *floodlight.Config) { dir = cfg.Dir }))
+		relay, caller := must(mesh.Add("relay")), must(mesh.Add("caller"))
+		wantError(t, mesh.Stop("phone"), nil)
+		backup := filepath.Join(t.TempDir(), "backup")
+		wantError(t, os.CopyFS(backup, os.DirFS(dir)), nil)
+		phone = must(mesh.Restart("phone"))
+		mesh.Connect("phone", "relay")
+		calls := send(t, phone, "Help", 1)
+		eventually(t, "the relay to have its call", func() bool { return hasAll(relay, calls...) })
+		wantError(t, mesh.Stop("phone"), nil)
+		mesh.Connect("caller", "relay")
+		calls = append(calls, send(t, caller, "Two on the roof", 2)...)
+		eventually(t, "the relay to have all calls", func() bool { return hasAll(relay, calls...) })
+		wantError(t, mesh.Stop("caller"), nil)
+		time.Sleep(time.Minute)
+		hoard(t, relay, 10_000)
+
+		replaceDir(t, dir, backup)
+		phone = must(mesh.Restart("phone"))
+		time.Sleep(5 * time.Minute)
+		for i, call := range calls {
+			if !hasAll(phone, call) {
+				t.Errorf("it lacks call %d, and its status is %+v", i, phone.Status())
+			}
+		}
+	})
+}

@@ -55,7 +55,7 @@ type Store interface {
 	// AppendLate is Append for a message that came by catch-up, and so out of its order. Any that has come
 	// from a neighbour under a key that the node SignsAs is written this way too, which tells it from a send.
 	AppendLate(m *message.Message) error
-	// SignsAs reports whether a public key is the node's, or one that it has left to a copy and still amends with.
+	// SignsAs reports whether a public key, or its first bytes, is the node's, or one that it has left to a copy and still amends with.
 	SignsAs(origin []byte) bool
 	// Holds reports whether the store has a message's body.
 	Holds(key message.Key) bool

@@ -47,7 +47,7 @@ func (s *Store) setIdentity(key ed25519.PrivateKey) {
 
 // SignsAs implements inbox.Store.
 func (s *Store) SignsAs(origin []byte) bool {
-	is := func(key ed25519.PrivateKey) bool { return bytes.Equal(origin, public(key)) }
+	is := func(key ed25519.PrivateKey) bool { return bytes.HasPrefix(public(key), origin) }
 	return is(s.identity) || is(s.helper) || slices.ContainsFunc(s.former, is)
 }
 

@@ -41,33 +41,6 @@ func TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp(t *testing.T) {
 	knownbug.Shows(t, symptomIf(r.status().CatchingUp, "long after the liar has left, %d messages are unavailable", r.status().Unavailable))
 }
 
-func TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes(t *testing.T) {
-	t.Parallel()
-	r, from, all := smallForgetfulRig(t)
-	from.leave()
-	slow := slowClocks("slow", 1)[0]
-	r.link(0, append([]*message.Message{slow}, all...)...)
-	r.run(time.Minute)
-	knownbug.Shows(t, symptomIf(!r.disk.Has(slow.Key), "it never comes, since it is not among the relay's latest arrivals"))
-}
-
-func TestRestoredFullNodeGetsItsOwnCallBack(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, wifi)
-	r.limit(300e3)
-	backup := r.disk.Backup()
-	must(t, r.send(message.SOS))
-	r.run(time.Second)
-	r.disk.Restore(backup)
-	r.crash()
-	r.made = 100 // the call is older than all that follows
-	r.link(wire.Child, append(r.saved[:1:1], r.history(3000)...)...)
-	if r.run(3 * time.Minute); r.status().Received == 0 {
-		t.Fatal("it has not caught up")
-	}
-	knownbug.Shows(t, symptomIf(!r.disk.Holds(r.saved[0].Key), "it has done without its own call, which its neighbour has"))
-}
-
 func TestNeighbourCannotMakeAMessageSeemPassed(t *testing.T) {
 	r := newRig(t, wifi)
 	must(t, r.send(message.SOS))

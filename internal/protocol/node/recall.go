@@ -144,6 +144,10 @@ func (n *Node) onArrivals(s link.Slot, payload []byte) error {
 	if err != nil || !l.recallOut {
 		return wire.ErrMalformed
 	}
+	if l.digOut {
+		n.takeDug(s, a, len(payload))
+		return nil
+	}
 	n.settleRecall(s)
 	l.recallStuck = a.Next == l.recallFrom
 	l.recallFrom, l.recalling, l.recallOut = a.Next, a.More, false

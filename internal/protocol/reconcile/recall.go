@@ -16,9 +16,13 @@ type Log interface {
 // Recall replies to a neighbour that cannot compare its keys. Like Answer, it takes no state.
 func Recall(log Log, run uint32, q wire.Recall) (a wire.Arrivals) {
 	const mostRead = 4096
-	from, read := log.Back(q.Depth), 0
+	from, earliest, read := log.Back(q.Depth), log.Back(wire.MaxRecallBytes), 0
+	if q.Deep {
+		from = log.Back(int64(retention.Unlimited))
+		earliest = from
+	}
 	if q.From.Run == run {
-		from = max(inbox.Cursor(q.From.At), log.Back(wire.MaxRecallBytes))
+		from = max(inbox.Cursor(q.From.At), earliest)
 	}
 	from, a.More = log.Arrivals(from, func(m *message.Message) bool {
 		if q.Spans[m.Kind()].Has(m.Key) {

@@ -11,7 +11,7 @@ import (
 // MaxArrivals keeps the longest Arrivals within MaxRecordBytes.
 const MaxArrivals = 224
 
-// MaxRecallBytes bounds how far back in its history a node recalls.
+// MaxRecallBytes bounds how far back in its history a node recalls, unless the recall is deep.
 const MaxRecallBytes = 16 << 20
 
 // Place is a place in a node's history. It holds only for the run of the node that gave it, since a disk may be restored.
@@ -31,6 +31,7 @@ type Recall struct {
 	From  Place // the Next of the last reply, or zero to begin
 	Depth int64 // how many bytes of history back a beginning is
 	Spans [2]keyset.Span
+	Deep  bool // the whole history is to be listed
 }
 
 // AppendRecall appends the payload of a flow record.
@@ -38,6 +39,9 @@ func AppendRecall(to []byte, q Recall) []byte {
 	to = appendPlace(append(to, byte(FlowRecall)), q.From)
 	for _, number := range [...]uint64{uint64(q.Depth), q.Spans[0].From, q.Spans[0].To, q.Spans[1].From, q.Spans[1].To} {
 		to = binary.AppendUvarint(to, number)
+	}
+	if q.Deep {
+		to = append(to, 1)
 	}
 	return to
 }
@@ -50,6 +54,7 @@ func ParseRecall(payload []byte) (Recall, error) {
 	for kind := range q.Spans {
 		q.Spans[kind] = keyset.Span{From: r.uvarint(message.EndKey.Stamp), To: r.uvarint(message.EndKey.Stamp)}
 	}
+	q.Deep = len(r.rest) > 0
 	return q, r.err
 }
 

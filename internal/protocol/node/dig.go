@@ -1,0 +1,137 @@
+package node
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"floodlight.example/floodlight/internal/keyset"
+	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/protocol/link"
+	"floodlight.example/floodlight/internal/protocol/wire"
+	"floodlight.example/floodlight/internal/retention"
+	"floodlight.example/floodlight/radio"
+)
+
+// A recall covers only a neighbour's latest arrivals. Two kinds of message can lie deeper: a new one in a span that the node has
+// forgotten, and one of the node's own that a restore has cost it, and that a catch-up then had no room for. A key shows neither.
+// So such a node also digs: it has each neighbour list its whole history, slowly, and nothing waits for that.
+//
+// It fetches its own at once. It fetches the others at the end, and only if they are few. Many are history that it has
+// done without, and would push out what is newer.
+
+const (
+	// The node asks one question in digSpacing, and digging gets one part in digShare of the radio.
+	digSpacing, digShare = time.Second, 100
+	// The finds of one kind are few if they take one part in findsShare of the disk, up to mostFinds.
+	findsShare, mostFinds = 16, 1024
+)
+
+// digs is the node's part in that.
+type digs struct {
+	dugTo map[radio.Addr]*dig
+	digAt time.Duration
+}
+
+// dig is how far the node has got in one neighbour's history, and what it has found since it was last at the end.
+type dig struct {
+	wire.Place
+	finds   [2][]find
+	tooMany [2]bool
+}
+
+type find struct {
+	key    message.Key
+	sender uint32
+}
+
+// linkDig is one link's part.
+type linkDig struct {
+	digOut bool // the recall that has had no reply is one of these
+	dug    bool // to the end. A recall covers later arrivals
+	dugAt  time.Duration
+}
+
+// dig asks the next question, of the link that has waited longest.
+func (n *Node) dig() {
+	if n.now < n.digAt || !n.digsDeep() {
+		return
+	}
+	next := link.None
+	for s := range (n.searched & n.answering).All() {
+		if l := &n.links[s]; !l.dug && !l.recallOut && !l.recallDue && !l.recalling && (next == link.None || l.dugAt < n.links[next].dugAt) {
+			next = s
+		}
+	}
+	if next == link.None {
+		return
+	}
+	l := &n.links[next]
+	l.recallOut, l.digOut, l.dugAt, n.digAt = true, true, n.now, n.now+digSpacing
+	n.scheduler.Control(next, wire.TypeFlow, wire.AppendRecall(nil, wire.Recall{
+		From: n.digOf(l.recallPeer).Place, Depth: wire.MaxRecallBytes, Deep: true,
+		Spans: [2]keyset.Span{keyset.OfKind(message.Status, 0), keyset.OfKind(message.SOS, 0)},
+	}))
+}
+
+// digsDeep reports whether the node has anything to dig for, and nothing better to fetch.
+func (n *Node) digsDeep() bool {
+	if !n.short() || n.spill != nil || n.behind() != 0 {
+		return false
+	}
+	store := n.cfg.Store
+	return store.Outlook().Forgotten != retention.Forgotten{} ||
+		store.Lacking(keyset.OfKind(message.Status, 0))+store.Lacking(keyset.OfKind(message.SOS, 0)) > 0
+}
+
+func (n *Node) digOf(peer radio.Addr) *dig {
+	if n.dugTo[peer] == nil {
+		if n.dugTo == nil || len(n.dugTo) == mostRecallPeers {
+			n.dugTo = map[radio.Addr]*dig{}
+		}
+		n.dugTo[peer] = &dig{}
+	}
+	return n.dugTo[peer]
+}
+
+// takeDug takes a reply, of so many bytes.
+func (n *Node) takeDug(s link.Slot, a wire.Arrivals, bytes int) {
+	l, outlook := &n.links[s], n.cfg.Store.Outlook()
+	l.recallOut, l.digOut, l.dug = false, false, !a.More
+	n.digAt = max(n.digAt, n.now+digShare*n.airtime(bytes))
+	n.working.Put(s, true)
+	d := n.digOf(l.recallPeer)
+	if d.Run != a.Next.Run {
+		*d = dig{}
+	}
+	d.Place = a.Next
+	isNew := func(f find) bool {
+		return !(outlook.Forgotten.Has(f.key) && outlook.Senders.Covers(retention.Sent{Sender: f.sender, UnixSeconds: f.key.UnixSeconds()})) && !n.had(f.key)
+	}
+	var wanted []message.Key
+	for i, key := range a.Keys {
+		switch f, kind := (find{key, a.Senders[i]}), key.Kind(); {
+		case n.cfg.Store.SignsAs(binary.BigEndian.AppendUint32(nil, f.sender)):
+			if isNew(f) {
+				wanted = append(wanted, key)
+			}
+		case d.tooMany[kind] || !outlook.Forgotten.Has(key) || !isNew(f):
+		case int64(len(d.finds[kind])) >= min(n.fits(outlook.Keeps/findsShare), mostFinds):
+			d.finds[kind], d.tooMany[kind] = nil, true
+		default:
+			d.finds[kind] = append(d.finds[kind], f)
+		}
+	}
+	if l.dug {
+		for _, f := range slices.Concat(d.finds[:]...) {
+			if isNew(f) {
+				wanted = append(wanted, f.key)
+			}
+		}
+		*d = dig{Place: d.Place}
+	}
+	if len(wanted) > 0 {
+		n.owe(wanted)
+		n.seekAll(s)
+	}
+}
