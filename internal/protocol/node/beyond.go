@@ -31,7 +31,7 @@ type beyond struct {
 	tour      *tour    // or nil between two
 	toured    link.Set // links beyond which a whole tour has searched
 	heldTurns link.Set // see holdsTurn
-	// answering is the links that have sent a FlowKept, as each does at its start. The others ignore a tour.
+	// answering is the links that have sent a FlowKept, as each does at its start. The node stands in for the others.
 	answering link.Set
 	tourAt    time.Duration
 	// unsure says that a tour has found messages. The relays may forget more while those come, so a whole one must follow them.
@@ -278,7 +278,7 @@ func (n *Node) passTransit() {
 func (n *Node) route(b wire.Beyond, from link.Slot) (_ wire.Beyond, to link.Slot) {
 	var onward link.Set
 	if n.links[from].toldStanding.Hidden != [2]uint64{} {
-		onward = n.answering &^ link.Only(from)
+		onward = (n.answering | n.plain()) &^ link.Only(from)
 	}
 	reply, last := wire.Beyond{Reply: true, Number: b.Number, Ahead: b.Behind}, len(b.Ahead)-1
 	switch {
@@ -288,7 +288,10 @@ func (n *Node) route(b wire.Beyond, from link.Slot) (_ wire.Beyond, to link.Slot
 			to = link.None
 		}
 		return b, to
-	case last >= 0 && onward.Has(link.Slot(b.Ahead[last])):
+	case last == 0 && (onward & n.plain()).Has(link.Slot(b.Ahead[0])):
+		n.standInFor(link.Slot(b.Ahead[0]), inTransit{b, from})
+		return b, link.None
+	case last >= 0 && (onward & n.answering).Has(link.Slot(b.Ahead[last])):
 		b.Ahead, b.Behind, to = b.Ahead[:last], append(b.Behind, byte(from)), link.Slot(b.Ahead[last])
 		return b, to
 	case last >= 0:

@@ -60,7 +60,7 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link) {
 func (n *Node) onHello(s link.Slot, payload []byte) error {
 	hello, err := wire.ParseHello(payload)
 	if err == nil {
-		n.links[s].greeted = true
+		n.links[s].greeted, n.links[s].peerID = true, uint32(hello.ID())
 		n.tree.Identify(s, hello.ID())
 		n.scheduler.Control(s, wire.TypeProof, n.views.Greeted(s, hello))
 	}

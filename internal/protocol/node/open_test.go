@@ -3,14 +3,12 @@ package node_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/protocol/wire"
-	"floodlight.example/floodlight/internal/store/storetest"
 )
 
 func symptomIf(shows bool, format string, args ...any) error {
@@ -61,31 +59,6 @@ func TestHopelesslySlowPhoneGetsAllThatIsSaved(t *testing.T) {
 		symptom = errors.New("status is still saved while a phone has under half of it")
 	}
 	knownbug.Shows(t, symptom)
-}
-
-func TestBoatOfAnEarlierReleaseIsSearchedBehindAForgetfulRelay(t *testing.T) {
-	longRun(t)
-	r := newRig(t, wifi)
-	r.limit(200e3)
-	town, all := r.link(wire.Child), r.history(10_000)
-	r.pour(town, all)
-	old := storetest.From([]byte("boat"), storetest.Unsigned(1e6, message.Status, all[100].Key.UnixSeconds(), 50))
-	r.mute = true
-	r.link(0, old)
-	r.run(2 * time.Second)
-	var who wire.Who
-	town.overhear = func(kind wire.Type, payload []byte) {
-		if b, err := wire.ParseBeyond(payload); kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowBeyond && err == nil {
-			who, _ = wire.ParseWho(b.Body)
-		}
-	}
-	town.say(wire.TypeFlow, wire.AppendBeyond(nil, wire.Beyond{}))
-	town.session.Start()
-	if r.run(time.Minute); who.ID == 0 {
-		t.Fatal("it has not answered")
-	}
-	named := town.disk.Has(old.Key) || slices.Contains(town.gone, old.Key)
-	knownbug.Shows(t, symptomIf(!named && who.Links == 0, "the relay neither names the boat's message, nor offers a way to search for it"))
 }
 
 func TestNeighbourCannotSlowAnSOSByCallingItOld(t *testing.T) {

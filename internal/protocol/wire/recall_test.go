@@ -10,7 +10,7 @@ import (
 
 func FuzzRecall(f *testing.F) {
 	write := func(q wire.Recall) []byte { return wire.AppendRecall(nil, q) }
-	fuzzCodec(f, wire.ParseRecall, write, wire.Recall{From: wire.Place{Run: 7, At: 9}, Depth: 300e3, Spans: [2]keyset.Span{{From: 5, To: 700}, keyset.OfKind(message.SOS, 8)}})
+	fuzzCodec(f, wire.ParseRecall, write, wire.Recall{From: wire.Place{Run: 7, At: 9}, Depth: 300e3, Deep: true, Spans: [2]keyset.Span{{From: 5, To: 700}, keyset.OfKind(message.SOS, 8)}})
 }
 
 func FuzzArrivals(f *testing.F) {
