@@ -23,5 +23,16 @@ A node now remembers its place at each neighbour, no turn waits for a recall, an
 
 **Cost.** Two new flow records, which earlier releases ignore. The first time that it links to a forgetful phone in a run of either, a node reads up to 16 MiB of its log, in about ten round trips, and sends 13 bytes for each message that is in the span.
 
-**Left over.** A message in the span is not listed once more than the phone can keep, or 16 MiB, has followed it at every neighbour (`TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes`). Nor is any at a neighbour of an earlier release.
-To go deeper, each link would cost a read of the whole log.
+## Deeper than a recall
+
+A message in the span was never listed once more than the phone can keep, or 16 MiB, had followed it at every neighbour.
+
+**Fix.** A forgetful node also *digs* (`node/dig.go`): each neighbour lists its whole history, 224 messages a question, one question a second, and nothing waits for that.
+To fetch whatever is new there would have a small newcomer carry the mesh's whole history, oldest first. So it gathers its finds until the end, and fetches them only if they are few.
+
+**Tests.** `TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes`, `TestDiggingIsSlowEndsAndFetchesNoHistoryThatWouldPushOutTheNew`, and on real stores `TestForgetfulPhoneDigsUpAnOldCallAndItsOwn`.
+
+**Cost.** One more byte on a recall, which earlier releases ignore. While it has a neighbour that it has not dug through in this run of both, a forgetful phone takes about 3 KB a second of the air, at most a hundredth, and the neighbour reads 224 messages a second.
+
+**Left over.** It is slow: a million messages take 75 minutes for each neighbour, the node says that it is current meanwhile, and a restart of either begins again. A phone that has only short turns at a hub hardly digs.
+Nothing is fetched if the finds of a kind are over 1,024, or a sixteenth of the room. A neighbour of `5668655` lists only its last 16 MiB, and one that answers no recall lists nothing.
