@@ -184,12 +184,12 @@ func TestForgetfulPhoneCatchesUpWhateverTheClocks(t *testing.T) {
 func TestForgetfulPhoneDigsUpAnOldCallAndItsOwn(t *testing.T) {
 	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
 		var dir string
-		phone := must(mesh.Add("phone", small, func(cfg *floodlight.Config) { dir = cfg.Dir }))
+		must(mesh.Add("phone", small, func(cfg *floodlight.Config) { dir = cfg.Dir }))
 		relay, caller := must(mesh.Add("relay")), must(mesh.Add("caller"))
 		wantError(t, mesh.Stop("phone"), nil)
 		backup := filepath.Join(t.TempDir(), "backup")
 		wantError(t, os.CopyFS(backup, os.DirFS(dir)), nil)
-		phone = must(mesh.Restart("phone"))
+		phone := must(mesh.Restart("phone"))
 		mesh.Connect("phone", "relay")
 		calls := send(t, phone, "Help", 1)
 		eventually(t, "the relay to have its call", func() bool { return hasAll(relay, calls...) })

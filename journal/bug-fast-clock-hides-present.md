@@ -27,12 +27,14 @@ A node now remembers its place at each neighbour, no turn waits for a recall, an
 
 A message in the span was never listed once more than the phone can keep, or 16 MiB, had followed it at every neighbour.
 
-**Fix.** A forgetful node also *digs* (`node/dig.go`): each neighbour lists its whole history, 224 messages a question, one question a second, and nothing waits for that.
+**Fix.** A forgetful node also *digs* (`node/dig.go`): each neighbour reads its whole history, up to 512 KiB a question and one question a second, and nothing waits for that.
+The node tells it the latest time that it has given up of each sender, and only later messages are listed. I first had all listed, at 3 KB a second, and a test of idle traffic caught that.
 To fetch whatever is new there would have a small newcomer carry the mesh's whole history, oldest first. So it gathers its finds until the end, and fetches them only if they are few.
 
 **Tests.** `TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes`, `TestDiggingIsSlowEndsAndFetchesNoHistoryThatWouldPushOutTheNew`, and on real stores `TestForgetfulPhoneDigsUpAnOldCallAndItsOwn`.
 
-**Cost.** One more byte on a recall, which earlier releases ignore. While it has a neighbour that it has not dug through in this run of both, a forgetful phone takes about 3 KB a second of the air, at most a hundredth, and the neighbour reads 224 messages a second.
+**Cost.** More fields on a recall, which earlier releases ignore. While it has a neighbour that it has not dug through in this run of both, that neighbour reads up to 512 KiB a second, and holds 8 bytes for each sender.
+The air carries those once for each link, and 13 bytes for each message that is listed, on at most a hundredth of the radio.
 
-**Left over.** It is slow: a million messages take 75 minutes for each neighbour, the node says that it is current meanwhile, and a restart of either begins again. A phone that has only short turns at a hub hardly digs.
+**Left over.** It is slow: a gigabyte takes at least 33 minutes for each neighbour, the node says that it is current meanwhile, and a restart of either begins again. A phone that has only short turns at a hub hardly digs.
 Nothing is fetched if the finds of a kind are over 1,024, or a sixteenth of the room. A neighbour of `5668655` lists only its last 16 MiB, and one that answers no recall lists nothing.

@@ -14,5 +14,5 @@
 
 **Tests.** `TestRestoredFullNodeGetsItsOwnCallBack`, and on real stores `TestForgetfulPhoneDigsUpAnOldCallAndItsOwn`.
 
-**Cost** and limits are those of digging. The call comes after a second for each 224 messages before it in the neighbour's history, times the neighbours.
+**Cost** and limits are those of digging. The call comes after a second or more for each 512 KiB before it in the neighbour's history, times the neighbours.
 It does not come if its time is forgotten and the list of senders has overflowed past it.

@@ -15,7 +15,8 @@ import (
 
 // A recall covers only a neighbour's latest arrivals. Two kinds of message can lie deeper: a new one in a span that the node has
 // forgotten, and one of the node's own that a restore has cost it, and that a catch-up then had no room for. A key shows neither.
-// So such a node also digs: it has each neighbour list its whole history, slowly, and nothing waits for that.
+// So such a node also digs: it has each neighbour read its whole history, slowly, and list what is later than all that the node
+// has given up of its sender. Nothing waits for that.
 //
 // It fetches its own at once. It fetches the others at the end, and only if they are few. Many are history that it has
 // done without, and would push out what is newer.
@@ -25,6 +26,8 @@ const (
 	digSpacing, digShare = time.Second, 100
 	// The finds of one kind are few if they take one part in findsShare of the disk, up to mostFinds.
 	findsShare, mostFinds = 16, 1024
+	// mostGivenUp bounds the senders that a neighbour can have the node remember.
+	mostGivenUp = 1 << 16
 )
 
 // digs is the node's part in that.
@@ -50,11 +53,13 @@ type linkDig struct {
 	digOut bool // the recall that has had no reply is one of these
 	dug    bool // to the end. A recall covers later arrivals
 	dugAt  time.Duration
+	// untoldGivenUp is the rest of the node's list of senders, as it was at the first question.
+	untoldGivenUp, theirGivenUp []retention.Sent
 }
 
 // dig asks the next question, of the link that has waited longest.
 func (n *Node) dig() {
-	if n.now < n.digAt || !n.digsDeep() {
+	if n.now < n.digAt || !n.short() || n.spill != nil || n.behind() != 0 {
 		return
 	}
 	next := link.None
@@ -66,22 +71,35 @@ func (n *Node) dig() {
 	if next == link.None {
 		return
 	}
+	spans := [2]keyset.Span{n.digSpan(message.Status), n.digSpan(message.SOS)}
+	if spans == [2]keyset.Span{} {
+		n.digAt = n.now + digSpacing
+		return
+	}
 	l := &n.links[next]
-	l.recallOut, l.digOut, l.dugAt, n.digAt = true, true, n.now, n.now+digSpacing
-	n.scheduler.Control(next, wire.TypeFlow, wire.AppendRecall(nil, wire.Recall{
-		From: n.digOf(l.recallPeer).Place, Depth: wire.MaxRecallBytes, Deep: true,
-		Spans: [2]keyset.Span{keyset.OfKind(message.Status, 0), keyset.OfKind(message.SOS, 0)},
-	}))
+	if l.dugAt == 0 {
+		l.untoldGivenUp = n.cfg.Store.Outlook().Senders.Latest
+	}
+	q := wire.Recall{From: n.digOf(l.recallPeer).Place, Depth: wire.MaxRecallBytes, Deep: true, Spans: spans}
+	q.GivenUp = l.untoldGivenUp[:min(len(l.untoldGivenUp), wire.MaxGivenUp)]
+	l.untoldGivenUp = l.untoldGivenUp[len(q.GivenUp):]
+	payload := wire.AppendRecall(nil, q)
+	l.recallOut, l.digOut, l.dugAt, n.digAt = true, true, n.now, n.now+max(digSpacing, digShare*n.airtime(len(payload)))
+	n.scheduler.Control(next, wire.TypeFlow, payload)
 }
 
-// digsDeep reports whether the node has anything to dig for, and nothing better to fetch.
-func (n *Node) digsDeep() bool {
-	if !n.short() || n.spill != nil || n.behind() != 0 {
-		return false
+// digSpan is the forgotten time in which the node can still tell a new message, and any in which it has done without some.
+func (n *Node) digSpan(kind message.Kind) keyset.Span {
+	outlook, all := n.cfg.Store.Outlook(), keyset.OfKind(kind, 0)
+	span, unwanted := outlook.Forgotten[kind], keyset.Span{From: all.From, To: outlook.Wanted(kind).From}
+	unwanted.From = max(unwanted.From, span.To)
+	if span.From = max(span.From, all.From+uint64(max(outlook.Senders.Unknown, outlook.Senders.Unlisted))); span.From >= span.To {
+		span = keyset.Span{}
 	}
-	store := n.cfg.Store
-	return store.Outlook().Forgotten != retention.Forgotten{} ||
-		store.Lacking(keyset.OfKind(message.Status, 0))+store.Lacking(keyset.OfKind(message.SOS, 0)) > 0
+	if n.cfg.Store.Lacking(unwanted) > 0 {
+		span = span.Join(unwanted)
+	}
+	return span
 }
 
 func (n *Node) digOf(peer radio.Addr) *dig {
@@ -98,7 +116,7 @@ func (n *Node) digOf(peer radio.Addr) *dig {
 func (n *Node) takeDug(s link.Slot, a wire.Arrivals, bytes int) {
 	l, outlook := &n.links[s], n.cfg.Store.Outlook()
 	l.recallOut, l.digOut, l.dug = false, false, !a.More
-	n.digAt = max(n.digAt, n.now+digShare*n.airtime(bytes))
+	n.digAt += digShare * n.airtime(bytes)
 	n.working.Put(s, true)
 	d := n.digOf(l.recallPeer)
 	if d.Run != a.Next.Run {
@@ -106,7 +124,8 @@ func (n *Node) takeDug(s link.Slot, a wire.Arrivals, bytes int) {
 	}
 	d.Place = a.Next
 	isNew := func(f find) bool {
-		return !(outlook.Forgotten.Has(f.key) && outlook.Senders.Covers(retention.Sent{Sender: f.sender, UnixSeconds: f.key.UnixSeconds()})) && !n.had(f.key)
+		mayRepeat := outlook.Forgotten.Has(f.key) && outlook.Senders.Covers(retention.Sent{Sender: f.sender, UnixSeconds: f.key.UnixSeconds()})
+		return !mayRepeat && !n.had(f.key)
 	}
 	var wanted []message.Key
 	for i, key := range a.Keys {

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"floodlight.example/floodlight/internal/keyset"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/protocol/wire"
+	"floodlight.example/floodlight/internal/retention"
 )
 
 func TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes(t *testing.T) {
@@ -50,10 +52,33 @@ func TestDiggingIsSlowEndsAndFetchesNoHistoryThatWouldPushOutTheNew(t *testing.T
 			questions++
 		}
 	}
-	if r.run(10 * time.Second); questions == 0 || questions > 10 || r.status().CatchingUp {
-		t.Errorf("in ten seconds it has asked %d questions, and its status is %+v", questions, r.status())
+	if r.run(3 * time.Second); questions == 0 || questions > 3 || r.status().CatchingUp {
+		t.Errorf("in three seconds it has asked %d questions, and its status is %+v", questions, r.status())
 	}
-	if r.run(2 * time.Minute); questions != (300+len(all))/wire.MaxArrivals+1 || r.status().Received != before {
+	if r.run(2 * time.Minute); questions > 10 || r.status().Received != before {
 		t.Errorf("it has asked %d questions, and has fetched %d", questions, r.status().Received-before)
+	}
+}
+
+func TestDeepRecallsOfALinkLeaveOutWhatItsNeighbourHasGivenUp(t *testing.T) {
+	r, slow := newRig(t, wifi), slowClocks("slow", 1)[0]
+	from, all := r.link(wire.Child), r.history(4000)
+	r.pour(from, append(all, slow))
+	r.run(time.Second)
+	var listed []message.Key
+	q := wire.Recall{Deep: true, Spans: [2]keyset.Span{keyset.OfKind(message.Status, 0), keyset.OfKind(message.SOS, 0)}}
+	questions := 1
+	from.overhear = func(kind wire.Type, payload []byte) {
+		if a, err := wire.ParseArrivals(payload); kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowArrivals && err == nil {
+			if listed, q.From, q.GivenUp = append(listed, a.Keys...), a.Next, nil; a.More {
+				from.say(wire.TypeFlow, wire.AppendRecall(nil, q))
+				questions++
+			}
+		}
+	}
+	q.GivenUp = []retention.Sent{retention.SentOf(all[len(all)-1])}
+	from.say(wire.TypeFlow, wire.AppendRecall(nil, q))
+	if r.run(time.Second); questions < 2 || len(listed) != 1 || listed[0] != slow.Key {
+		t.Errorf("%d questions have listed %d messages", questions, len(listed))
 	}
 }

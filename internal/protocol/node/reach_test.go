@@ -108,7 +108,7 @@ func TestLiveMessageReachesASlowDiskAheadOfBacklog(t *testing.T) {
 	}
 }
 
-func TestTourLeavesOutNeighboursThatWouldIgnoreIt(t *testing.T) {
+func TestTourDoesNotWaitForANeighbourThatWouldIgnoreIt(t *testing.T) {
 	t.Parallel()
 	r, asker, _ := forgetfulRig(t)
 	r.link(0)
@@ -116,14 +116,21 @@ func TestTourLeavesOutNeighboursThatWouldIgnoreIt(t *testing.T) {
 	r.link(0)
 	r.run(2 * time.Second)
 	var who wire.Who
+	replies := 0
 	asker.overhear = func(kind wire.Type, payload []byte) {
 		if b, err := wire.ParseBeyond(payload); kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowBeyond && err == nil {
-			who, _ = wire.ParseWho(b.Body)
+			who, err = wire.ParseWho(b.Body)
+			must(t, err)
+			replies++
 		}
 	}
 	asker.say(wire.TypeFlow, wire.AppendBeyond(nil, wire.Beyond{}))
-	if r.run(time.Second); who.Links != 0b010 {
+	if r.run(time.Second); who.Links != 0b110 {
 		t.Errorf("it offers the ways %b", who.Links)
+	}
+	asker.say(wire.TypeFlow, wire.AppendBeyond(nil, wire.Beyond{Ahead: []byte{2}}))
+	if r.run(time.Second); replies != 2 || who.Links != 0 {
+		t.Errorf("for the neighbour that ignores tours it has given %d replies, and offers the ways %b", replies-1, who.Links)
 	}
 }
 

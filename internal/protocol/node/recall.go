@@ -97,6 +97,10 @@ func (n *Node) endRecall(s link.Slot) (cut bool) {
 
 func (n *Node) onRecall(s link.Slot, payload []byte) error {
 	q, err := wire.ParseRecall(payload)
+	if l := &n.links[s]; err == nil && q.Deep {
+		l.theirGivenUp = append(l.theirGivenUp, q.GivenUp[:min(len(q.GivenUp), mostGivenUp-len(l.theirGivenUp))]...)
+		q.GivenUp = l.theirGivenUp
+	}
 	if err == nil {
 		n.links[s].theirRecall = &q
 		n.working.Put(s, true)

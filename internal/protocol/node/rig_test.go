@@ -18,6 +18,7 @@ import (
 	"floodlight.example/floodlight/internal/protocol/node"
 	"floodlight.example/floodlight/internal/protocol/reconcile"
 	"floodlight.example/floodlight/internal/protocol/wire"
+	"floodlight.example/floodlight/internal/retention"
 	"floodlight.example/floodlight/internal/store/storetest"
 	"floodlight.example/floodlight/radio"
 )
@@ -233,7 +234,8 @@ type puppet struct {
 	silent           bool
 	lateMs           uint16 // that it adds to its round trip
 	disk             *simdisk.Disk
-	log              *simdisk.Disk // that it recalls from
+	log              *simdisk.Disk    // that it recalls from
+	givenUp          []retention.Sent // as it was told
 	run              uint32
 	copies, frames   int
 	heard            wire.Advert
@@ -362,6 +364,9 @@ func (p *puppet) hear(t wire.Type, payload []byte) (err error) {
 			p.tellKeys(wire.FlowKept, slices.DeleteFunc(asked.Keys, func(key message.Key) bool { return !p.disk.Holds(key) }))
 		case kind == wire.FlowRecall && !p.mute:
 			q, err := wire.ParseRecall(payload)
+			if p.givenUp = append(p.givenUp, q.GivenUp...); q.Deep {
+				q.GivenUp = p.givenUp
+			}
 			p.log.BeginSync() // as a node would have by now
 			p.log.EndSync()
 			p.say(wire.TypeFlow, wire.AppendArrivals(nil, reconcile.Recall(p.log, p.run, q)))

@@ -15,7 +15,8 @@ type Log interface {
 
 // Recall replies to a neighbour that cannot compare its keys. Like Answer, it takes no state.
 func Recall(log Log, run uint32, q wire.Recall) (a wire.Arrivals) {
-	const mostRead = 4096
+	const mostRead, mostDugBytes = 4096, 512 << 10
+	givenUp, bytes := retention.Senders{Latest: q.GivenUp}, 0
 	from, earliest, read := log.Back(q.Depth), log.Back(wire.MaxRecallBytes), 0
 	if q.Deep {
 		from = log.Back(int64(retention.Unlimited))
@@ -25,11 +26,11 @@ func Recall(log Log, run uint32, q wire.Recall) (a wire.Arrivals) {
 		from = max(inbox.Cursor(q.From.At), earliest)
 	}
 	from, a.More = log.Arrivals(from, func(m *message.Message) bool {
-		if q.Spans[m.Kind()].Has(m.Key) {
+		if q.Spans[m.Kind()].Has(m.Key) && !givenUp.Covers(retention.SentOf(m)) {
 			a.Keys, a.Senders = append(a.Keys, m.Key), append(a.Senders, retention.SentOf(m).Sender)
 		}
-		read++
-		return read < mostRead && len(a.Keys) < wire.MaxArrivals
+		read, bytes = read+1, bytes+len(m.Raw)
+		return read < mostRead && len(a.Keys) < wire.MaxArrivals && (!q.Deep || bytes < mostDugBytes)
 	})
 	a.Next = wire.Place{Run: run, At: uint64(from)}
 	return a

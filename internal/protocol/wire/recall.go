@@ -6,10 +6,14 @@ import (
 
 	"floodlight.example/floodlight/internal/keyset"
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/retention"
 )
 
 // MaxArrivals keeps the longest Arrivals within MaxRecordBytes.
 const MaxArrivals = 224
+
+// MaxGivenUp does the same for a Recall.
+const MaxGivenUp = 448
 
 // MaxRecallBytes bounds how far back in its history a node recalls, unless the recall is deep.
 const MaxRecallBytes = 16 << 20
@@ -32,6 +36,8 @@ type Recall struct {
 	Depth int64 // how many bytes of history back a beginning is
 	Spans [2]keyset.Span
 	Deep  bool // the whole history is to be listed
+	// GivenUp, in a deep one, goes on with the asker's retention.Senders. What that covers is left out, for as long as the link lasts.
+	GivenUp []retention.Sent
 }
 
 // AppendRecall appends the payload of a flow record.
@@ -41,7 +47,10 @@ func AppendRecall(to []byte, q Recall) []byte {
 		to = binary.AppendUvarint(to, number)
 	}
 	if q.Deep {
-		to = append(to, 1)
+		to = binary.AppendUvarint(to, uint64(len(q.GivenUp)))
+		for _, sent := range q.GivenUp {
+			to = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(to, sent.Sender), sent.UnixSeconds)
+		}
 	}
 	return to
 }
@@ -54,7 +63,11 @@ func ParseRecall(payload []byte) (Recall, error) {
 	for kind := range q.Spans {
 		q.Spans[kind] = keyset.Span{From: r.uvarint(message.EndKey.Stamp), To: r.uvarint(message.EndKey.Stamp)}
 	}
-	q.Deep = len(r.rest) > 0
+	if q.Deep = len(r.rest) > 0; q.Deep {
+		for range r.uvarint(MaxGivenUp) {
+			q.GivenUp = append(q.GivenUp, retention.Sent{Sender: uint32(r.fixed(4)), UnixSeconds: uint32(r.fixed(4))})
+		}
+	}
 	return q, r.err
 }
 

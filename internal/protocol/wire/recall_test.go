@@ -6,11 +6,12 @@ import (
 	"floodlight.example/floodlight/internal/keyset"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/protocol/wire"
+	"floodlight.example/floodlight/internal/retention"
 )
 
 func FuzzRecall(f *testing.F) {
 	write := func(q wire.Recall) []byte { return wire.AppendRecall(nil, q) }
-	fuzzCodec(f, wire.ParseRecall, write, wire.Recall{From: wire.Place{Run: 7, At: 9}, Depth: 300e3, Deep: true, Spans: [2]keyset.Span{{From: 5, To: 700}, keyset.OfKind(message.SOS, 8)}})
+	fuzzCodec(f, wire.ParseRecall, write, wire.Recall{From: wire.Place{Run: 7, At: 9}, Depth: 300e3, Deep: true, GivenUp: []retention.Sent{{Sender: 3, UnixSeconds: 4}}, Spans: [2]keyset.Span{{From: 5, To: 700}, keyset.OfKind(message.SOS, 8)}})
 }
 
 func FuzzArrivals(f *testing.F) {
