@@ -1,6 +1,6 @@
-# An honest SOS under a long flood of spam is late, or does not arrive (open)
+# An honest SOS under a long flood of spam did not arrive, and can still be late (open)
 
-**Test.** `TestHonestSOSAreOnTimeUnderALongFloodOfSpam`: ten phones at 0.25 Mbit/s, and a flooder with seven links. Its world fails on 40 seeds of 40, and about half of the SOS never cross the flooder's neighbourhood while the flood lasts.
+**Test.** `TestHonestSOSAreOnTimeUnderALongFloodOfSpam`: ten phones at 0.25 Mbit/s, and a flooder with seven links. Its world failed on every seed, and about half of the SOS never crossed the flooder's neighbourhood while the flood lasted.
 The test village under `spam:1` breaks reach on 3 of seeds 1 to 15 at `e3c66b8`.
 
 **Cause,** from a model's trace of each link's share and queue.
@@ -20,7 +20,24 @@ The test village under `spam:1` breaks reach on 3 of seeds 1 to 15 at `e3c66b8`.
 | and an eighth of the memory, with a threshold of 25% | 8 | 76 |
 | and the mark stays on down to 2% of a radio | 7 | 57 |
 
-None was kept. The short memory, which does the good, is one that an honest burst on a slow radio also fills, and the changes without it left the village no better (4 of 15).
+None was enough. A trace of the last showed where the rest waited: each had been marked in the flood's first seconds, on an honest link that was relaying its start, and then stood in the flood's queue until it was old.
+Its origin, one or two hops away, still held it unmarked.
 
-**Left to try.** A relay of an honest wave looks just like a flooder until the wave ends, so some honest SOS will be marked. Make that recoverable: a phone that holds an SOS unmarked announces it as fresh again once it sees a flood, and one that
-is told so by a link that it does not blame takes the mark off and passes that on.
+**Fix.** The last row, and a way back. During a flood a node announces again, every 3 s and on at most a fiftieth of its radio, the fresh SOS that it holds unmarked. One that hears that on a link which it does not blame takes the mark off, and passes the word on.
+The message then counts against that link, so a flooder gains nothing by marking its spam and then vouching for it.
+
+| change | seeds that fail |
+| --- | --- |
+| none | 60 of 60, with 44 to 134 breaches each |
+| the way back, with the old memory and threshold | 12 of 12 |
+| the last row of the table above | 4 of 12 |
+| both | 9 of 60, with 31 breaches in all |
+
+The village under `spam:1` now keeps every promise on seeds 1 to 15.
+
+**Tests.** `TestLongFloodOfSpamDoesNotBuryHonestSOS` and `TestMarkComesOffOnTheWordOfALinkThatIsNotBlamed`.
+
+**Cost.** No change of format. An honest burst on a slow radio is taken for a flood sooner. Of 1,104 random worlds, one missed the deadline before and none after. Plain worlds had 1.0% of sends refused, from 1.1%, and the hard families 53.7%, from 53.4%.
+The 40,000-phone valleys were not run.
+
+**Left over.** On those nine seeds the first SOS to miss its deadline came up to 13 s late. The first test now tries seeds until one is late. Phones of earlier releases neither announce again nor take a mark off on such word.

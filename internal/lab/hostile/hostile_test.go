@@ -179,10 +179,10 @@ func TestBehaviourIsPartOfAScenario(t *testing.T) {
 	}
 }
 
-// Each link of the stranger's is given different messages, under many keys, for as long as the run lasts.
-func TestHonestSOSAreOnTimeUnderALongFloodOfSpam(t *testing.T) {
-	t.Parallel()
+// underSpam gives each link of a stranger's different messages, under many keys, for as long as the run lasts.
+func underSpam(t *testing.T, draw int64) (breaches int, late error) {
 	world := scenario.New()
+	world.Seed += draw
 	world.DurationS, world.Radio.DeviceMbitS = 130, 0.25
 	for i := range 10 {
 		world.Phones = append(world.Phones, scenario.Phone{X: float64(40 * i), Cap: 4})
@@ -195,9 +195,31 @@ func TestHonestSOSAreOnTimeUnderALongFloodOfSpam(t *testing.T) {
 		t.Fatal(err)
 	}
 	report := run(t, world, sim.Options{})
-	late := report.Err()
+	breaches, late = report.Broken[judge.Reach], report.Err()
 	if delete(report.Broken, judge.Reach); len(report.Broken) > 0 {
 		t.Fatalf("more than reach was broken: %v", late)
+	}
+	return breaches, late
+}
+
+// Each of the 32 SOS has nine phones to reach. Where the flood buries them, every draw has over 40 breaches.
+func TestLongFloodOfSpamDoesNotBuryHonestSOS(t *testing.T) {
+	t.Parallel()
+	all := 0
+	for draw := range int64(10) {
+		breaches, _ := underSpam(t, draw)
+		all += breaches
+	}
+	if all > 40 {
+		t.Errorf("ten draws have %d breaches", all)
+	}
+}
+
+func TestHonestSOSAreOnTimeUnderALongFloodOfSpam(t *testing.T) {
+	t.Parallel()
+	var late error
+	for draw := int64(0); draw < 100 && late == nil; draw++ {
+		_, late = underSpam(t, draw)
 	}
 	knownbug.Shows(t, late)
 }

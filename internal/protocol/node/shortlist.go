@@ -25,6 +25,8 @@ type listed struct {
 	seconds, origin uint32
 }
 
+func (l *listed) key() message.Key { return message.NewKey(message.SOS, l.seconds, l.tag) }
+
 type shortlist struct{ calls fifo.Queue[listed] }
 
 // shortlistSOS notes a new SOS that is not marked as part of a flood.
@@ -54,8 +56,7 @@ func (n *Node) askedForSOS(s link.Slot) {
 	}
 	var keys []message.Key
 	for i := n.calls.Len() - 1; i >= 0; i-- {
-		call := n.calls.At(i)
-		if keys = append(keys, message.NewKey(message.SOS, call.seconds, call.tag)); len(keys) == wire.MaxKeys || i == 0 {
+		if keys = append(keys, n.calls.At(i).key()); len(keys) == wire.MaxKeys || i == 0 {
 			n.scheduler.Control(s, wire.TypeHaveFresh, wire.AppendKeys(nil, keys))
 			keys = keys[:0]
 		}
