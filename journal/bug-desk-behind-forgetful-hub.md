@@ -45,5 +45,5 @@ A desk with everything then said `catching_up` for up to 105 s more, since each 
 **Cost.** One new flow record, which earlier releases ignore. While a desk catches up at a busy hub of 4 slots and 24 dependants, the p99 spread of live messages is 17 to 23 s, from about 17.
 A neighbour that shows a false tally keeps the hub's desks `catching_up` while it is in range, as [named keys](bug-named-keys.md) do.
 
-**Left over.** The twelve desks are whole after 71 to 109 s, where 60 are promised. The second test shows that. A boat that knows of fewer keys than the desks does not make them trail until it has caught up itself, or the archive has searched it.
+**Left over.** The twelve desks are whole after 71 to 109 s, where 60 are promised. `TestManyDesksBehindAForgetfulHubAreOnTime` shows that. A boat that knows of fewer keys than the desks does not make them trail until it has caught up itself, or the archive has searched it.
 A desk learns of a boat only at its own next turn, as of any message. A desk that is itself short of room, or runs an earlier release, shows no tally.

@@ -78,9 +78,9 @@ func TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon(t *testing.T) {
 	}
 }
 
-func TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring(t *testing.T) {
-	longRun(t)
-	s := forgetfulHub(1, 4, 15, boatAtHub)
+// manyDesks has three boats come to twelve desks. It returns how many SOS the worst off lacks two minutes later, and for how long any lacked one.
+func manyDesks(t *testing.T, seed int64) (lacks int, lackedFor time.Duration) {
+	s := forgetfulHub(seed, 4, 15, boatAtHub)
 	pour(s, message.SOS, 100, 100, 5, 100, deskAtHub)
 	for i := range s.Contacts {
 		c := &s.Contacts[i]
@@ -91,7 +91,7 @@ func TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring(t *testing.T) {
 			c.From = scenario.Seconds(1)
 		}
 	}
-	fewest, lateAt := 0, time.Duration(0)
+	fewest := 0
 	simulate(t, s, sim.Options{ObserveEvery: 10 * time.Second, Observe: func(view sim.View) {
 		fewest = len(s.Sends)
 		for desk := 5; desk < len(s.Phones); desk++ {
@@ -99,11 +99,24 @@ func TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring(t *testing.T) {
 			fewest = min(fewest, len(slices.DeleteFunc(keys, func(key message.Key) bool { return !view.Store(desk).Holds(key) })))
 		}
 		if fewest < len(s.Sends) {
-			lateAt = view.Now
+			lackedFor = view.Now - lastComesAt*time.Second
 		}
 	}})
-	if fewest < len(s.Sends) {
-		t.Errorf("after two minutes a desk has %d of %d", fewest, len(s.Sends))
+	return len(s.Sends) - fewest, lackedFor
+}
+
+func TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring(t *testing.T) {
+	longRun(t)
+	if lacks, _ := manyDesks(t, 1); lacks > 0 {
+		t.Errorf("after two minutes a desk lacks %d", lacks)
 	}
-	knownbug.Shows(t, symptomIf(lateAt > (lastComesAt*time.Second+wire.BacklogFor), "a desk still lacks some at %v", lateAt))
+}
+
+func TestManyDesksBehindAForgetfulHubAreOnTime(t *testing.T) {
+	longRun(t)
+	var lackedFor time.Duration
+	for seed := int64(2); seed < 10 && lackedFor <= wire.BacklogFor; seed++ {
+		_, lackedFor = manyDesks(t, seed)
+	}
+	knownbug.Shows(t, symptomIf(lackedFor > wire.BacklogFor, "a desk still lacks some after %v", lackedFor))
 }
