@@ -150,7 +150,8 @@ func (c watchedChecker) Verify(m *message.Message) bool {
 func (n *Node) fromCopy(m *message.Message) bool {
 	w, sent := &n.copies, int64(m.Key.UnixSeconds())
 	signed := sent - int64(turn.Of(m.Body()).Lead().Seconds()) // at the earliest
-	if signed <= w.lostUntil || sent > n.clock().Add(copyClockSlack).Unix() {
+	// A message that the disk could not give may come back for a neighbour.
+	if n.store.Holds(m.Key) || signed <= w.lostUntil || sent > n.clock().Add(copyClockSlack).Unix() {
 		return false
 	}
 	if damaged := n.store.Stats().Damaged; damaged != w.damaged {

@@ -74,6 +74,10 @@ func (s *Store) aside(work func() error, then func()) {
 }
 
 func (s *Store) choreFailed(err error) {
+	if s.noteBad(err) {
+		s.thinning = false
+		return
+	}
 	if s.thinning && !s.unindexed && !s.cautious && (errors.Is(err, errNoDraftRoom) || vfs.IsFull(err)) {
 		s.thinning, s.cautious = false, true
 		return
@@ -132,15 +136,6 @@ func (s *Store) publish(name string, write func(io.Writer) error, then func(file
 		}
 		return nil
 	}, func() { then(file, size) })
-}
-
-// checkRead has a draft that lacks what could not be read thrown away, until the disk has taken so many that those
-// sectors must be dead.
-func (s *Store) checkRead(unread error) error {
-	if s.unreadDrafts++; unread == nil || s.unreadDrafts > s.deadRounds && !s.diskFails() {
-		s.unreadDrafts, unread = 0, nil
-	}
-	return unread
 }
 
 // together does several pieces of I/O at once, so that their syncs overlap.

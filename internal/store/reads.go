@@ -26,6 +26,8 @@ const (
 type reading struct {
 	trial     *Store // whose Try is under way
 	unsampled bool   // some segment, at the last attempt
+	badRounds int    // for which much has been bad
+	badTurn   int    // see reviewBad
 	replaying bool   // so the reader cannot come back after all
 
 	failures int       // counts the sectors that could not be read

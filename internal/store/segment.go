@@ -66,6 +66,7 @@ type segment struct {
 	spared        bool      // see reviewSnapshot
 	ownBytes      int64     // once they are counted
 	counted       bool      // see countOwn
+	bad           span      // of its file, that a chore could not read
 	late, allLate bool      // see retention.Segment
 	arrived       time.Time // when its middle did
 	sampled       bool      // a whole segment's stamps, lateness and arrival are known

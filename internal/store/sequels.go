@@ -2,8 +2,8 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"slices"
 
 	"floodlight.example/floodlight/internal/message"
@@ -54,7 +54,7 @@ type sequel struct {
 // leavingSequels lists those that a stretch would give up, but for any whose message goes with it or with an earlier
 // stretch of the round: such a one would outlast the later words. It adds to gone what is sure to go if a later stretch does.
 func (s *Store) leavingSequels(t *thinning, gone map[message.ID]bool, unread *error) (leaving []sequel, err error) {
-	old, err := s.log.apart(t.old...)
+	old, err := s.log.choreReader(t.old, t.bad)
 	if err != nil {
 		return nil, err
 	}
@@ -71,8 +71,10 @@ func (s *Store) leavingSequels(t *thinning, gone map[message.ID]bool, unread *er
 		}
 		return true
 	})
-	*unread = cmp.Or(*unread, old.readErr)
-	_ = old.close()
+	if old.discard(); old.badSector() != nil {
+		return nil, old.badSector()
+	}
+	*unread = errors.Join(*unread, old.unreadPart())
 	if keptBytes < allBytes/2 || !slices.ContainsFunc(t.old, (*segment).whole) { // see leaveWhole
 		for _, id := range firsts {
 			gone[id] = true

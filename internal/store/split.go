@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -18,7 +19,10 @@ func (s *Store) split(g *segment, bytes int64) bool {
 		}
 		return made.From == 0
 	}
+	bad := g.isBad()
+	s.beginReading()
 	if errors.Is(s.log.hastily(func() { s.log.walk(span{max(g.To-bytes, g.From+1), g.To}, first) }), errStalled) {
+		s.noteBad(badSectorError{s.log.failed[0]})
 		s.awaitHungRead()
 		return true
 	}
@@ -27,11 +31,11 @@ func (s *Store) split(g *segment, bytes int64) bool {
 	}
 	var unread error
 	s.aside(func() error {
-		reader, err := s.log.apart(g)
+		reader, err := s.log.choreReader([]*segment{g}, bad)
 		if err != nil {
 			return err
 		}
-		defer reader.close()
+		defer reader.discard()
 		_, err = vfs.Draft(s.folder, made.name(), func(w io.Writer) (err error) {
 			b := make([]byte, windowBytes)
 			for at := made.From; at < made.To && err == nil; at += windowBytes {
@@ -39,9 +43,9 @@ func (s *Store) split(g *segment, bytes int64) bool {
 				reader.readFile(b, at)
 				_, err = w.Write(b)
 			}
-			return err
+			return cmp.Or(err, reader.badSector())
 		})
-		unread = reader.readErr
+		unread = reader.unreadPart()
 		return err
 	}, func() {
 		if err := s.checkRead(unread); err != nil {

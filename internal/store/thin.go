@@ -51,6 +51,7 @@ type round struct {
 type thinning struct {
 	retention.Thinning
 	old        []*segment
+	bad        bool // some of those are known to be
 	made       *segment
 	lot        retention.Lot
 	judge      Orders // or nil
@@ -110,7 +111,9 @@ func (s *Store) makeRoom() bool {
 	}
 	outsize := func(g *segment) bool { return g.whole() && !g.spared && g.absent == 0 && g.size() > piece*5/4 }
 	splitOne := func() bool {
-		return slices.ContainsFunc(s.log.closed(), func(g *segment) bool { return outsize(g) && s.split(g, min(piece, s.draftRoom())) })
+		return slices.ContainsFunc(s.log.closed(), func(g *segment) bool {
+			return outsize(g) && (!g.isBad() || !s.mayShun()) && s.split(g, min(piece, s.draftRoom()))
+		})
 	}
 	// Splitting frees nothing, and each file wastes part of a block. So on a full disk the pieces so far go first.
 	starved := s.draftRoom() < min(s.limit.SegmentBytes(), mostAheadBytes)
@@ -135,11 +138,11 @@ func (s *Store) makeRoom() bool {
 		}
 	}
 	r := &round{room: s.draftRoom()}
-	for _, order := range s.limit.Plan(segments, wanted, mostStretches) {
+	for _, order := range s.plan(segments, wanted) {
 		old := slices.Clone(s.log.segments[order.First:order.End])
 		t := &thinning{
 			Thinning: order, old: old, lot: retention.Lot(mix(uint64(s.log.salt))), judge: s.judge, origin: s.origin(), spared: places,
-			synced: s.syncedState, markAt: place(s.mark.Cursor),
+			synced: s.syncedState, markAt: place(s.mark.Cursor), bad: slices.ContainsFunc(old, (*segment).isBad),
 			made: &segment{span: span{old[0].From, old[len(old)-1].To}, level: order.Level},
 		}
 		if recent := s.reach().Recent; t.Level <= lastNewLevel && !mostlyAfter(old, recent) {
@@ -223,13 +226,17 @@ func (s *Store) draft(r *round) {
 
 // draftOf writes one stretch's draft, and returns what makes it durable. It is safe beside any other method.
 func (s *Store) draftOf(t *thinning, room int64, unread *error) (sync func() error, err error) {
-	reader, err := s.log.apart(t.old...)
+	reader, err := s.log.choreReader(t.old, t.bad)
 	if err != nil {
 		return nil, err
 	}
-	defer reader.close()
-	t.made.bytes, sync, err = vfs.BeginDraft(s.folder, t.made.name(), func(w io.Writer) error { return t.write(&boundedWriter{w, room}, reader) })
-	*unread = cmp.Or(*unread, reader.readErr)
+	defer reader.discard()
+	t.made.bytes, sync, err = vfs.BeginDraft(s.folder, t.made.name(), func(w io.Writer) error {
+		return cmp.Or(t.write(&boundedWriter{w, room}, reader), reader.badSector())
+	})
+	if t.bad {
+		*unread = errors.Join(*unread, reader.unreadPart())
+	}
 	return sync, err
 }
 

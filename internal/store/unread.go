@@ -151,6 +151,7 @@ func (s *Store) reviewUnread() {
 			g.sampled = g.sampled || g.To < s.log.synced && !s.sound(g) // what is written off will not be read
 		}
 	}
+	s.log.reviewBad()
 	switch {
 	case s.firstUnread == 0:
 	case s.writesOff():
