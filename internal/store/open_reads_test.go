@@ -54,3 +54,23 @@ func TestKnownBugReadsThatFailDuringAStartAreDamage(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
+
+// A kernel that reads ahead has such reads hang together, so the store does not begin them.
+func TestKnownBugSoundMessagesNearAHungSectorWaitWithIt(t *testing.T) {
+	all := flood(2000, 200, 200)
+	onSluggishDisk(t, logName, all, func(t *testing.T, s *Store, folder *sluggish) {
+		folder.only = span{20 * sectorBytes, 21 * sectorBytes}
+		folder.delay.Store(int64(time.Hour))
+		waiting := 0
+		for _, m := range all {
+			if at := s.placeOf(m.Key); s.Get(m.Key) == nil && !folder.only.overlaps(span{at, at + maxRecordBytes}) {
+				waiting++
+			}
+		}
+		var symptom error
+		if time.Sleep(2 * time.Hour); waiting > 0 {
+			symptom = fmt.Errorf("%d messages in sound sectors cannot be read", waiting)
+		}
+		knownbug.Shows(t, symptom)
+	})
+}

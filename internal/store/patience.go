@@ -101,3 +101,11 @@ func (f patientFile) ReadAt(b []byte, at int64) (n int, err error) {
 	})
 	return n, err
 }
+
+// impatient is a file whose reads are tried only once.
+func impatient(f vfs.File) vfs.File {
+	if patient, ok := f.(patientFile); ok {
+		return patient.File
+	}
+	return f
+}

@@ -39,6 +39,7 @@ type reading struct {
 	late     []*lateRead
 	wasted   time.Duration // on reads that failed in this round, since many that are prompt add up
 	lateRest int           // rounds
+	slow     []*slowFailure
 }
 
 // failure is a stretch of a segment's file that could not be read.
@@ -92,18 +93,23 @@ func (l *logFile) fetch(g *segment, b []byte, at int64) []failure {
 			return fail(f.err)
 		}
 	}
+	around := func(left span, failed ...failure) []failure {
+		clear(b[left.From-at : left.To-at])
+		return slices.Concat(l.fetch(g, b[:left.From-at], at), failed, l.fetch(g, b[left.To-at:], left.To))
+	}
 	if hole := l.lostIn(g, wanted); hole.From < hole.To {
-		clear(b[hole.From-at : hole.To-at])
-		return append(l.fetch(g, b[:hole.From-at], at), l.fetch(g, b[hole.To-at:], hole.To)...)
+		return around(hole)
 	} else if len(b) == 0 {
 		return nil
+	} else if f, slow := l.slowIn(g, wanted); slow && l.hasty {
+		return around(f.span, f)
 	}
 	file, err := l.open(g)
 	if err != nil {
 		return fail(err)
 	}
-	if patient, ok := file.(patientFile); ok && l.hasty {
-		file = patient.File
+	if l.hasty {
+		file = impatient(file)
 	}
 	if !l.hasty || l.replaying || l.wait == 0 {
 		return readSectors(file, b, at)
@@ -154,11 +160,7 @@ func (l *logFile) readAside(g *segment, file vfs.File, wanted span) *lateRead {
 	if hung >= mostHungReads || near >= 2 || l.wasted >= l.wait && l.trial != nil && !l.trial.writesOff() {
 		return nil
 	}
-	r := &lateRead{span: wanted, in: g, done: make(chan struct{}), bytes: make([]byte, wanted.To-wanted.From)}
-	l.background(func() {
-		defer close(r.done)
-		r.failed = readSectors(file, r.bytes, r.From)
-	})
+	r := l.beginRead(g, file, wanted)
 	if began := time.Now(); endsWithin(r.done, wait) {
 		if len(r.failed) > 0 {
 			l.wasted += time.Since(began)
@@ -172,8 +174,18 @@ func (l *logFile) readAside(g *segment, file vfs.File, wanted span) *lateRead {
 	return nil
 }
 
+func (l *logFile) beginRead(g *segment, file vfs.File, wanted span) *lateRead {
+	r := &lateRead{span: wanted, in: g, done: make(chan struct{}), bytes: make([]byte, wanted.To-wanted.From)}
+	l.background(func() {
+		defer close(r.done)
+		r.failed = readSectors(file, r.bytes, r.From)
+	})
+	return r
+}
+
 // restLateReads is called in each round of upkeep.
 func (l *logFile) restLateReads() {
+	l.reviewSlow()
 	if l.wasted = 0; l.hungRead() != nil {
 		return
 	}

@@ -13,7 +13,7 @@ import (
 // nextVictim is the first whole segment that a copy of a folder thins, as it takes some more messages.
 func nextVictim(t *testing.T, folder *memFolder, limit int64, more []*message.Message) string {
 	after := goOn(t, folder, limit, more)
-	for _, name := range filesLike(folder, logName+".") {
+	for _, name := range filesLike(folder, logName) {
 		if after.names[name] == nil {
 			return name
 		}
@@ -26,7 +26,7 @@ func TestDeadSectorInTheOldestSegmentStopsNoThinning(t *testing.T) {
 	const limit = 500 << 10
 	all := flood(3000, 200, 200)
 	folder := goOn(t, flooded(), limit, all[:1500])
-	victim := nextVictim(t, folder, limit, all[1500:1700])
+	victim := nextVictim(t, folder, limit, all[1500:2000])
 	s := openLimited(t, folder, limit, new(outage).on(folder, "", inline()))
 	must(t, s.log.sampleAll())
 	folder.fault, folder.opensWork = func(name string) bool { return name == victim }, true
@@ -85,14 +85,15 @@ func TestThinningDeletesNoFileThatItCannotRead(t *testing.T) {
 	}
 	folder.fault, folder.opensWork = func(name string) bool { return o.left > 0 && slices.Contains(old, name) }, true
 	others := slices.DeleteFunc(course(2, 1000), isOwn)
-	for o.left = 10 * time.Minute; o.left > 0; others = others[1:] {
+	for o.left = 5 * time.Minute; o.left > time.Minute; others = others[1:] {
 		p.receive(others[0])
 		p.flush()
 		o.tick(p.store)
 	}
-	if gone := slices.DeleteFunc(old, func(name string) bool { return folder.names[name] != nil }); len(gone) > 0 {
+	if gone := slices.DeleteFunc(slices.Clone(old), func(name string) bool { return folder.names[name] != nil }); len(gone) > 0 {
 		t.Errorf("it has removed %s", strings.Join(gone, ", "))
 	}
+	o.left = 0
 	upkeep(t, p.store, 60)
 	must(t, p.store.Close())
 	checkHolds(t, openLimited(t, folder, limit, tune), ownOf(all))

@@ -195,6 +195,7 @@ type sluggish struct {
 	prefix string
 	delay  atomic.Int64
 	fails  atomic.Bool
+	only   span // of each file, if that is not all
 }
 
 func (d *sluggish) Open(name string) (vfs.File, error) {
@@ -211,6 +212,9 @@ type sluggishFile struct {
 }
 
 func (f sluggishFile) ReadAt(b []byte, at int64) (int, error) {
+	if only := f.folder.only; only != (span{}) && !only.overlaps(span{at, at + int64(len(b))}) {
+		return f.File.ReadAt(b, at)
+	}
 	if time.Sleep(time.Duration(f.folder.delay.Load())); f.folder.fails.Load() {
 		return 0, syscall.EIO
 	}
