@@ -278,7 +278,10 @@ func (s *Store) restore(c *checkpoint) int64 {
 		s.memory.Joining = nil // every key that the memory has is about to be indexed as such
 	}
 	s.state = state{c.Mark, c.Excluded, c.ClearedAt, c.passing, c.OwnBytes, c.holes, int(c.Damaged), nil, c.Listed, c.ListedAt}
-	s.restoreOrders(c.orders)
+	if !s.restoreOrders(c.orders) {
+		s.logger.Warn("the index is being rebuilt from the log", "cause", s.log.readErr)
+		return s.restore(nil)
+	}
 	s.index = index{
 		Tree: keytree.New(promptFile{s.indexFile, &s.log.stall}, s.pageBytes, s.cachePages, c.leaves), batching: c.Batching, perBatch: s.batchTags,
 		files: s.tableFiles, table: c.Table,

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"floodlight.example/floodlight/internal/store/vfs"
 )
@@ -114,25 +115,33 @@ func (s salt) header(version uint32) []byte {
 // that an older program would misread.
 func (s *Store) writeHeaders() error {
 	header := s.log.salt.header(Version)
-	for _, name := range []string{formatName, logName} {
-		if beginsWith(s.folder, name, header) {
+	stale := slices.DeleteFunc([]string{formatName, logName}, func(name string) bool { return beginsWith(s.folder, name, header) })
+	for _, name := range stale {
+		err := s.mendHeader(name, header)
+		if err == nil {
 			continue
 		}
-		if name != logName || !s.headersDue { // or else that file is open
-			_ = vfs.Unshare(s.folder, name)
-		}
-		f, err := s.folder.Open(name)
-		if err != nil {
+		// A dead sector takes no write either, and misleads no program.
+		if _, unread := readHeader(s.folder, name, logMagic, 8); len(stale) > 1 || unread == nil || errors.Is(unread, ErrDamaged) {
 			return err
 		}
-		if _, err = f.WriteAt(header, 0); err == nil { // in place, which needs no room, while the other copy is sound
-			err = f.Sync()
-		}
-		if err = errors.Join(err, f.Close()); err != nil {
-			return err
-		}
+		s.logger.Warn("a copy of the log's header can be neither read nor mended", "file", name, "cause", err)
 	}
 	return s.folder.Sync()
+}
+
+func (s *Store) mendHeader(name string, header []byte) error {
+	if name != logName || !s.headersDue { // or else that file is open
+		_ = vfs.Unshare(s.folder, name)
+	}
+	f, err := s.folder.Open(name)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(header, 0); err == nil { // in place, which needs no room, while the other copy is sound
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
 }
 
 func beginsWith(folder vfs.Folder, name string, header []byte) bool {

@@ -31,6 +31,7 @@ type memFolder struct {
 	reads         int
 	folderSyncs   int
 	fileSyncs     int
+	deadHead      string // a file whose first sector can be neither read nor written
 	// fault, if set, says whether a read or an open of a file fails.
 	fault          func(name string) bool
 	opensWork      bool // whatever that says
@@ -202,7 +203,7 @@ func (d *memFolder) Close() error { return nil }
 
 func (f *memFile) ReadAt(b []byte, at int64) (int, error) {
 	f.folder.reads++
-	if f.folder.badIndex && f == f.folder.names[indexName] {
+	if f.folder.badIndex && f == f.folder.names[indexName] || f.deadAt(at) {
 		return 0, syscall.EIO
 	}
 	bad := f.folder.badSector * sectorBytes
@@ -222,6 +223,9 @@ func (f *memFile) WriteAt(b []byte, at int64) (n int, err error) {
 	if f.folder.copiesOnWrite {
 		return 0, syscall.ENOSPC
 	}
+	if f.deadAt(at) {
+		return 0, syscall.EIO
+	}
 	if room := len(f.data) - int(at) + max(f.folder.capacity-f.folder.used(), 0); f.folder.capacity != 0 && room < len(b) {
 		b, err = b[:max(room, 0)], syscall.ENOSPC
 	}
@@ -231,6 +235,10 @@ func (f *memFile) WriteAt(b []byte, at int64) (n int, err error) {
 	}
 	f.folder.peak = max(f.folder.peak, f.folder.used())
 	return n, err
+}
+
+func (f *memFile) deadAt(at int64) bool {
+	return at < sectorBytes && f == f.folder.names[f.folder.deadHead]
 }
 
 func (f *memFile) change(w memWrite) { f.data, f.pending = w.apply(f.data), append(f.pending, w) }

@@ -70,10 +70,15 @@ func (s *Store) orderPlaces() (places []int64) {
 	return places
 }
 
-func (s *Store) restoreOrders(places []int64) {
+// restoreOrders reports false if one cannot be read, and is not known to be lost. Thinning would take it for any message.
+func (s *Store) restoreOrders(places []int64) (whole bool) {
 	for _, at := range places {
+		failures := s.log.failures
 		if r, ok := s.log.recordAt(at, &s.buffer); ok && r.inHistory() {
 			s.noteOrder(r.message(), r)
+		} else if s.log.failures > failures && !s.known(span{at, at + 1}) {
+			return false
 		}
 	}
+	return true
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/gofrs/flock"
 )
@@ -89,12 +90,20 @@ func (d osFolder) stat(name string) (fs.FileInfo, error) {
 }
 
 func (d osFolder) Open(name string) (File, error) {
-	var f *os.File
-	var err error
-	if to := d.target(name); to != "" {
-		f, err = os.OpenFile(to, os.O_RDWR, 0) // its disk may be away, and an empty file must not stand in for it
-	} else if f, err = d.root.OpenFile(name, os.O_RDWR, 0); errors.Is(err, fs.ErrNotExist) { // a frozen disk allows the first
-		f, err = d.root.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
+	if to := d.target(name); to != "" { // its disk may be away, and an empty file must not stand in for it
+		return openWith(func(flag int) (*os.File, error) { return os.OpenFile(to, flag&^os.O_CREATE, 0) })
+	}
+	return openWith(func(flag int) (*os.File, error) { return d.root.OpenFile(name, flag, 0o600) })
+}
+
+func openWith(open func(flag int) (*os.File, error)) (File, error) {
+	f, err := open(os.O_RDWR)
+	if errors.Is(err, fs.ErrNotExist) { // a frozen disk allows the first
+		f, err = open(os.O_RDWR | os.O_CREATE)
+	} else if errors.Is(err, syscall.EROFS) {
+		if f, readErr := open(os.O_RDONLY); readErr == nil {
+			return readOnlyFile{osFile{f}, err}, nil
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -105,6 +114,16 @@ func (d osFolder) Open(name string) (File, error) {
 	}
 	return osFile{f}, nil
 }
+
+// readOnlyFile is on a disk that has gone read-only, whose messages must still be passed on.
+type readOnlyFile struct {
+	osFile
+	cause error
+}
+
+func (f readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, f.cause }
+func (f readOnlyFile) Truncate(int64) error               { return f.cause }
+func (f readOnlyFile) Sync() error                        { return f.cause }
 
 func (d osFolder) Exists(name string) (bool, error) {
 	_, err := d.root.Lstat(name)
