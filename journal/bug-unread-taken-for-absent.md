@@ -20,5 +20,5 @@
 **Cost.** One new link after reads have failed for over 5 s.
 
 **Left.** The second copies after damage, and a file that was set aside, are still read under the lock.
-A dead sector in a thinned segment is read again each time, so one that takes seconds to fail can still fail a reader.
-While one sector hangs, a sound one whose read was late beside it stays unserved too.
+While one sector hangs, sound messages within 64 KiB of it stay unserved too (`TestKnownBugSoundMessagesNearAHungSectorWaitWithIt`).
+The kernel reads ahead, so to begin those reads would use up every place for a late one, which is the bug of the ninth row. Reads that bypass its cache would end that, on Linux, and slow every reader of history. They were not built.
