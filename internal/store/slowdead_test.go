@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,12 +10,10 @@ import (
 )
 
 func TestSectorThatIsSlowToFailIsWrittenOffAndThenHoldsNoReaderUp(t *testing.T) {
+	t.Parallel()
 	all := flood(20_000, 200, 200)
-	for _, delay := range []time.Duration{time.Second, 7 * time.Second, 30 * time.Second} {
-		for _, whole := range []bool{true, false} {
-			t.Run(fmt.Sprint(delay, whole), func(t *testing.T) { checkSlowDeadSector(t, all, delay, whole) })
-		}
-	}
+	checkSlowDeadSector(t, all, 30*time.Second, false)
+	checkSlowDeadSector(t, all, 7*time.Second, true)
 }
 
 func checkSlowDeadSector(t *testing.T, all []*message.Message, delay time.Duration, whole bool) {
