@@ -35,6 +35,7 @@ type ownCopies struct {
 	copies, syncedCopies ownFiles
 	uncopied             []record // of the open group
 	unwritten            []record // by the sync that is under way, which alone may touch this
+	badSide              bool     // likewise: those were not refused for lack of room
 	uncopiedBytes        int64
 	// unrestored is the part of each file that may have something which the log has lost.
 	unrestored      [len(ownNames)]span
@@ -142,7 +143,7 @@ func (s *Store) beginOwnCopy(owed []record) func() {
 			_ = file.Close()
 		}
 		if err != nil {
-			s.unwritten = records
+			s.unwritten, s.badSide = records, !vfs.IsFull(err)
 		}
 	}
 }
@@ -153,7 +154,10 @@ func (s *Store) endOwnCopy() {
 		s.copies.bytes[s.copies.side()] -= entryBytes(r)
 		s.copies.owed = append(s.copies.owed, r.message().Key)
 	}
-	s.syncedCopies, s.unwritten = s.copies, nil
+	if s.badSide { // its last sector may be dead, and then nothing can be added to it
+		s.copies.turn++
+	}
+	s.syncedCopies, s.unwritten, s.badSide = s.copies, nil, false
 }
 
 // loadOwnCopies follows the recovery of the log.

@@ -60,3 +60,16 @@ func TestSectorThatIsSlowToFailHoldsAStartUpOnlyBriefly(t *testing.T) {
 		must(t, s.Close())
 	})
 }
+
+func TestDeadSectorAtTheEndOfTheSecondCopiesEndsNoCopying(t *testing.T) {
+	all, folder := ownSOS(0, 30), flooded()
+	p := newPhone(t, mustOpen(t, folder, tiny))
+	p.endure(all[:2], 1)
+	folder.deadHead = ownNames[p.store.copies.side()]
+	p.endure(all[2:], 1)
+	for i, m := range all {
+		if fileWith(folder, m, "own") == "" {
+			t.Fatalf("message %d has no second copy", i)
+		}
+	}
+}
