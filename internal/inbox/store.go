@@ -69,6 +69,8 @@ type Store interface {
 	// Losses counts the times that the store has dropped messages, or has got room back after refusing
 	// some. Whenever it changes, the node looks for what it lacks.
 	Losses() uint64
+	// Drops changes only with those of them in which messages were dropped, by damage or a failed sync.
+	Drops() uint64
 
 	// Outlook says what the store has room for.
 	Outlook() retention.Outlook

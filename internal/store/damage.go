@@ -42,6 +42,9 @@ func (s *Store) drop(hole span) {
 	s.writeLoss(hole)
 }
 
+// Drops implements inbox.Store.
+func (s *Store) Drops() uint64 { return s.writtenOff + uint64(s.rollBacks) }
+
 // noteGap is called before a mark replaces the present one.
 func (s *Store) noteGap(next inbox.Mark) {
 	if next.Receipt == s.mark.Receipt {
@@ -54,7 +57,7 @@ func (s *Store) noteGap(next inbox.Mark) {
 
 func (s *Store) writeLoss(hole span) {
 	s.report("the log is damaged, and the messages there will be fetched again", "offset", hole.From, "bytes", hole.To-hole.From)
-	s.losses++
+	s.losses, s.writtenOff = s.losses+1, s.writtenOff+1
 	// An application that has lost the last batch would not find these messages in it, so its receipt must lead to a resume.
 	if mark := s.mark; mark.Shown != (inbox.Receipt{}) && hole.overlaps(span{place(mark.ShownCursor), place(mark.Cursor)}) {
 		mark.Shown, mark.ShownCursor = inbox.Receipt{}, 0

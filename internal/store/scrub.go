@@ -15,8 +15,9 @@ const (
 
 // scrubber is where the store's own reading of its log has got to.
 type scrubber struct {
-	unscrubbed  span // what is left of this pass over the log
-	droppedSome bool // damage has been found since the start
+	unscrubbed  span   // what is left of this pass over the log
+	droppedSome bool   // damage has been found since the start
+	writtenOff  uint64 // stretches, since the start
 	unrevived   []span
 	reviveIn    int // rounds
 	// leeway is what this round may take back beyond the room that there is. While nothing is being thinned, only that makes

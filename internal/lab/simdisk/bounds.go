@@ -153,6 +153,9 @@ func (d *Disk) unmiss(e *entry) {
 	d.shelve(e, message.Summary.Minus)
 }
 
+// Drops implements inbox.Store.
+func (*Disk) Drops() uint64 { return 0 }
+
 // Losses counts the times that the disk has got room back. It loses writes only in a crash, and the node goes with them.
 func (d *Disk) Losses() uint64 {
 	if d.bounds == nil {

@@ -208,6 +208,7 @@ func (n *Node) unspill(m *message.Message, late bool) bool {
 }
 
 func (n *Node) searchForLosses() {
+	n.recallLost()
 	for s := range n.views.Up().All() {
 		n.seekAll(s)
 	}

@@ -33,6 +33,7 @@ const (
 type recalls struct {
 	run              uint32 // see wire.Place
 	recalledTo       map[radio.Addr]recalled
+	drops            uint64        // the store's, as of those places
 	sosRecalledUntil time.Duration // when their share has paid for them
 }
 
@@ -55,6 +56,7 @@ type recall struct {
 	recallSOS   bool // it takes in all those that the node has a use for, until the end is reached
 	// recallTook says that the puller has been offered some that may not have come, and recallAgain that it may have dropped those.
 	recallTook, recallAgain bool
+	recallAfresh            bool // the disk has dropped messages, which may be behind the place
 
 	theirRecall *wire.Recall // not yet answered
 }
@@ -70,6 +72,16 @@ func (n *Node) beginRecall(s link.Slot) {
 	l.recallFrom, l.recallSOS = l.Place, l.withSOS
 }
 
+// recallLost has all neighbours recall from the start, if the disk has dropped messages. No search would find those that they had listed.
+func (n *Node) recallLost() {
+	if drops := n.cfg.Store.Drops(); drops != n.drops {
+		n.drops, n.recalledTo = drops, nil
+		for s := range n.views.Up().All() {
+			n.links[s].recallAfresh = true
+		}
+	}
+}
+
 // settleRecall moves a link's place on, if all that was listed has come.
 func (n *Node) settleRecall(s link.Slot) {
 	l := &n.links[s]
@@ -82,7 +94,7 @@ func (n *Node) settleRecall(s link.Slot) {
 func (n *Node) endRecall(s link.Slot) (cut bool) {
 	l := &n.links[s]
 	n.settleRecall(s)
-	if cut = l.recalling || l.recallTook; l.Run == 0 {
+	if cut = l.recalling || l.recallTook; l.Run == 0 || l.recallAfresh {
 		return cut
 	}
 	if cut && l.Place != n.recalledTo[l.recallPeer].Place {
@@ -129,6 +141,9 @@ func (n *Node) workOnRecall(s link.Slot) {
 	}
 	if l.recalling && (!n.roomToRecall(s) || l.recallStuck && n.now < l.recalledAt+time.Second) {
 		return
+	}
+	if l.recallAfresh {
+		l.Place, l.recallFrom, l.recallAfresh = wire.Place{}, wire.Place{}, false
 	}
 	if l.recallAgain && !l.recalling {
 		l.recallFrom, l.recallTook, l.recallAgain = l.Place, false, false

@@ -90,6 +90,26 @@ func TestForgetfulNodeFetchesWhatIsNewInItsForgottenSpanAndNothingElse(t *testin
 	}
 }
 
+func TestForgetfulNodeFetchesAgainWhatItHadRecalledAndHasLost(t *testing.T) {
+	t.Parallel()
+	r, from, _ := smallForgetfulRig(t)
+	from.leave()
+	r.run(time.Second)
+	slow := slowClocks("slow", 1)[0]
+	r.holdSync = true
+	r.link(0, slow)
+	if r.run(5 * time.Second); !r.disk.Has(slow.Key) {
+		t.Fatal("it has not fetched it at all")
+	}
+	r.endSync(errSync)
+	if r.holdSync = false; r.disk.Has(slow.Key) {
+		t.Fatal("it has not lost it")
+	}
+	if r.run(10 * time.Second); !r.disk.Has(slow.Key) || r.status().CatchingUp {
+		t.Errorf("it has it: %t, and its status is %+v", r.disk.Has(slow.Key), r.status())
+	}
+}
+
 func TestForgetfulNodeIsNotCurrentUntilANeighbourHasRecalledAll(t *testing.T) {
 	t.Parallel()
 	r, _, all := smallForgetfulRig(t)

@@ -44,6 +44,8 @@ type faultyDisk struct {
 
 func (d *faultyDisk) Losses() uint64 { return d.losses + d.Disk.Losses() }
 
+func (d *faultyDisk) Drops() uint64 { return d.losses }
+
 func (d *faultyDisk) Append(m *message.Message) error {
 	if d.full && d.spare == 0 {
 		return inbox.ErrDiskFull
