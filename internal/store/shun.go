@@ -85,6 +85,8 @@ func (s *Store) noteBad(err error) bool {
 // mayShun reports whether the rest is to make way for what is bad. If that is much, the disk first gets time to recover.
 func (s *Store) mayShun() bool { return !s.log.muchIsBad() || s.log.badRounds >= s.deadRounds/2 }
 
+func (s *Store) shuns(g *segment) bool { return g.isBad() && s.mayShun() }
+
 func (l *logFile) muchIsBad() bool {
 	var bytes int64
 	for _, g := range l.closed() {

@@ -112,7 +112,7 @@ func (s *Store) makeRoom() bool {
 	outsize := func(g *segment) bool { return g.whole() && !g.spared && g.absent == 0 && g.size() > piece*5/4 }
 	splitOne := func() bool {
 		return slices.ContainsFunc(s.log.closed(), func(g *segment) bool {
-			return outsize(g) && (!g.isBad() || !s.mayShun()) && s.split(g, min(piece, s.draftRoom()))
+			return outsize(g) && !s.shuns(g) && s.split(g, min(piece, s.draftRoom()))
 		})
 	}
 	// Splitting frees nothing, and each file wastes part of a block. So on a full disk the pieces so far go first.
