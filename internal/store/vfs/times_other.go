@@ -1,0 +1,5 @@
+//go:build !unix
+
+package vfs
+
+func (osFolder) Times(string) Times { return Times{} }
