@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -38,20 +39,17 @@ func newNoticeCAPCommand() *cobra.Command {
 	return cmd
 }
 
+// mostLooks stops two commands that correct each other, as with one alert in two languages.
+const mostLooks = 8
+
+// relay looks again after each sending, since another command may have planned from the same notices.
 func (o *official) relay(alert capxml.Bulletin) error {
-	listed, err := o.client.Notices(o.cmd.Context())
-	if err != nil {
-		return err
+	plan, err := o.look(alert)
+	for looks, last := 1, plan; err == nil && len(last.Bodies) > 0 && looks < mostLooks; looks++ {
+		last, err = o.look(alert)
+		plan.Failure = cmp.Or(plan.Failure, last.Failure)
 	}
-	known, err := alert.Gather(listed, func(topics ...string) ([]schema.Notice, error) { return o.client.NoticesOn(o.cmd.Context(), topics...) })
 	if err != nil {
-		return err
-	}
-	plan, err := alert.Plan(o.ours(known), time.Now())
-	if err != nil {
-		return err
-	}
-	if err := o.say(plan.Bodies...); err != nil {
 		return err
 	}
 	for _, note := range plan.Notes {
@@ -63,4 +61,20 @@ func (o *official) relay(alert capxml.Bulletin) error {
 		}
 	}
 	return plan.Failure
+}
+
+// look sends what an alert calls for, given the notices that the node has now.
+func (o *official) look(alert capxml.Bulletin) (plan capxml.Plan, err error) {
+	listed, err := o.client.Notices(o.cmd.Context())
+	if err != nil {
+		return plan, err
+	}
+	known, err := alert.Gather(listed, func(topics ...string) ([]schema.Notice, error) { return o.client.NoticesOn(o.cmd.Context(), topics...) })
+	if err != nil {
+		return plan, err
+	}
+	if plan, err = alert.Plan(o.ours(known), time.Now()); err != nil {
+		return plan, err
+	}
+	return plan, o.say(plan.Bodies...)
 }

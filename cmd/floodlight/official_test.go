@@ -2,9 +2,15 @@ package main
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -151,4 +157,42 @@ func TestOnlyATrustingNodeBelievesTheCounty(t *testing.T) {
 		t.Errorf("the notice is %+v", n)
 	}
 	phone.fails(exitFailed, "own key is not", "close", call)
+}
+
+func TestCAPAlertsThatAreReadAtOnceEndTheOrderBetweenThem(t *testing.T) {
+	u := newUser(t)
+	_, address := u.startNode("--api", "127.0.0.1:0")
+	u.env = append(u.env, "FLOODLIGHT_API="+address)
+	u.run("trust", "add", "--file", u.write("county.txt", u.run("trust", "key", "County", "EOC")))
+	alert := func(kind, area, references string) string {
+		return u.write(area+".xml", fmt.Sprintf(`<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>%s</identifier><sender>eoc</sender>
+			<sent>2020-01-05T14:00:00-00:00</sent><status>Actual</status><msgType>%s</msgType><scope>Public</scope><references>%s</references>
+			<info><event>Flood</event><area><areaDesc>%[1]s</areaDesc></area></info></alert>`, area, kind, references))
+	}
+	u.run("notice", "cap", alert("Alert", "Ash;Birch", ""))
+
+	// Neither sends until both have read the notices.
+	var sends atomic.Int32
+	node, both := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(address, "http://")}), make(chan struct{})
+	between := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			if sends.Add(1) == 2 {
+				close(both)
+			}
+			<-both
+		}
+		node.ServeHTTP(w, r)
+	}))
+	defer between.Close()
+	var readers sync.WaitGroup
+	for _, area := range []string{"Ash", "Birch"} {
+		file := alert("Cancel", area, "eoc,Ash;Birch,2020-01-05T14:00:00-00:00")
+		readers.Go(func() { u.run("notice", "cap", file, "--api", between.Listener.Addr().String()) })
+	}
+	readers.Wait()
+	for _, n := range u.notices() {
+		if n.Withdrawal == nil {
+			t.Errorf("%q still stands", n.Text)
+		}
+	}
 }

@@ -152,9 +152,9 @@ type coverage struct {
 	unpaired []set
 }
 
-func (all blocks) coverage() coverage {
+func (all blocks) coverage(inAlert placeNames) coverage {
 	c := coverage{areas: all.areasByLanguage()}
-	c.twins, c.unpaired = all.twins(c.areas)
+	c.twins, c.unpaired = all.twins(c.areas, inAlert)
 	return c
 }
 
@@ -171,31 +171,33 @@ func (c coverage) within(areas set) bool {
 
 // over reports whether some areas are all of it, or all that its text names, which may be fewer.
 func (c coverage) over(text string, areas set) bool {
-	return c.within(areas) || len(areas) > 0 && len(blocksWithout(text, c.twins.translate(areas))) == 0
+	return c.within(areas) || len(areas) > 0 && len(c.blocksWithout(text, c.twins.translate(areas))) == 0
 }
 
 // without takes ended areas out of a notice's text, and with them any block that is for no others.
-func without(text string, ended set) string {
+func (c coverage) without(text string, ended set) string {
 	ref := refLine.FindString(text)
-	if kept := blocksWithout(strings.TrimSuffix(text, ref), ended); len(kept) > 0 {
+	if kept := c.blocksWithout(strings.TrimSuffix(text, ref), ended); len(kept) > 0 {
 		return strings.Join(kept, blockBreak) + ref
 	}
 	return text
 }
 
-func blocksWithout(text string, ended set) (kept []string) {
+func (c coverage) blocksWithout(text string, ended set) (kept []string) {
+	known := slices.Concat(c.names()...).with(nil)
+	isArea := func(name string) bool { return len(known) == 0 || known.has(areaOf(name)) }
 	for block := range strings.SplitSeq(text, blockBreak) {
-		// The sender's own prose may have such paragraphs too, so all of them must be empty.
-		paragraphs, lists, left := strings.Split(block, paragraphBreak), 0, 0
+		// The sender's own prose may have such paragraphs too, so a block goes only if none has an area left.
+		paragraphs, emptied, left := strings.Split(block, paragraphBreak), false, false
 		for i, paragraph := range paragraphs {
 			if list, found := strings.CutPrefix(paragraph, areaLabel); found {
 				names := slices.DeleteFunc(strings.Split(list, areaBreak), func(name string) bool { return ended.has(areaOf(name)) })
-				if lists++; len(names) > 0 {
-					paragraphs[i], left = areaLabel+strings.Join(names, areaBreak), left+1
+				if emptied = emptied || len(names) == 0; len(names) > 0 {
+					paragraphs[i], left = areaLabel+strings.Join(names, areaBreak), left || slices.ContainsFunc(names, isArea)
 				}
 			}
 		}
-		if lists == 0 || left > 0 {
+		if !emptied || left {
 			kept = append(kept, strings.Join(paragraphs, paragraphBreak))
 		}
 	}

@@ -21,9 +21,11 @@ const (
 
 // The parameters that are read, which are those of IPAWS and of weather services.
 const (
-	longText          = "CMAMlongtext"
-	shortText         = "CMAMtext"
-	eventCode         = "VTEC"
+	longText  = "CMAMlongtext"
+	shortText = "CMAMtext"
+	eventCode = "VTEC"
+	// tsunamiCode counts only for its end. Its senders reword their area in each alert, so VTEC's rule for areas would end none.
+	tsunamiCode       = "NWSVTEC"
 	eventEnd          = "eventEndingTime"
 	expiredReferences = "expiredReferences"
 )
@@ -47,8 +49,6 @@ func (in *info) parameter(name string) string {
 	}
 	return join("\n", slices.Compact(values)...)
 }
-
-func (in *info) events() [][]string { return vtec.FindAllStringSubmatch(in.parameter(eventCode), -1) }
 
 func (in *info) asks(response string) bool {
 	return slices.ContainsFunc(in.Response, func(r string) bool { return strings.TrimSpace(r) == response })
@@ -86,7 +86,7 @@ func (in *info) end() (end time.Time, err error) {
 	if ending := in.parameter(eventEnd); ending != "" && !in.allClear() {
 		element, text = eventEnd, ending
 	} else if !in.allClear() {
-		for _, event := range in.events() {
+		for _, event := range vtec.FindAllStringSubmatch(in.parameter(eventCode)+in.parameter(tsunamiCode), -1) {
 			if !slices.Contains([]string{"CAN", "EXP", "UPG"}, event[1]) {
 				end, _ = time.Parse("060102T1504Z", event[2]) // all zeros, for "until further notice", is no time
 				return end, nil

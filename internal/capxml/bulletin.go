@@ -107,7 +107,7 @@ func (a *Alert) lifts() bool {
 }
 
 func (a *Alert) coded() bool {
-	return slices.ContainsFunc(a.Infos, func(in info) bool { return len(in.events()) > 0 })
+	return slices.ContainsFunc(a.Infos, func(in info) bool { return vtec.MatchString(in.parameter(eventCode)) })
 }
 
 // clears returns the all-clears of a first Alert with no VTEC code. Its other blocks are only related to what it refers to.
@@ -167,8 +167,12 @@ func (b *Bulletin) wordParts(all blocks, language string) error {
 	if err != nil {
 		return err
 	}
+	names := map[bool]placeNames{}
+	for _, allClear := range []bool{false, true} {
+		names[allClear] = slices.DeleteFunc(slices.Clone(all), func(in info) bool { return in.allClear() != allClear }).placeNames()
+	}
 	for i, g := range groups {
-		p := part{topic: b.topic, until: g.until, priority: calls.Low, coverage: g.coverage()}
+		p := part{topic: b.topic, until: g.until, priority: calls.Low, coverage: g.coverage(names[g.allClear])}
 		if i > 0 {
 			p.topic = fmt.Sprintf("%s.%d", b.topic, i+1)
 		}
@@ -240,7 +244,7 @@ func (a *Alert) textBytes() int {
 	size := len(a.Sender) + len(a.Identifier) + len(a.Note) + len(a.References)
 	for _, in := range a.Infos {
 		size += len(in.Language) + len(in.Event) + len(in.Headline) + len(in.Description) + len(in.Instruction) + len(in.SenderName) + len(in.Contact)
-		for _, name := range []string{longText, shortText, eventCode, eventEnd, expiredReferences} {
+		for _, name := range []string{longText, shortText, eventCode, tsunamiCode, eventEnd, expiredReferences} {
 			size += len(in.parameter(name))
 		}
 		for _, area := range in.Areas {

@@ -264,3 +264,17 @@ func TestAnEndForOneAreaLeavesTheOrderForAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestATsunamiWarningEndsTheOneBeforeItInOtherWords(t *testing.T) {
+	d, code := &desk{t: t, key: 1}, strings.Replace(continued, "VTEC", "NWSVTEC", 1)
+	d.read(alert(0, "Alert", block("Tsunami", "From Ash to Birch", code)), alert(10, "Update", block("Tsunami", "From Ash to Cedar", code), 0))
+	d.expect("Tsunami Area: From Ash to Cedar")
+}
+
+func TestAnEndInOneLanguageNamesAnUncodedTranslationThatEndsLater(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	plan := d.read(alert(0, "Alert", block("Flood", "Ash", "")+block("Crecida", "Fresno", inSpanish+laterEnd)), alert(10, "Cancel", block("Over", "Ash", ""), 0))
+	if d.expect("Crecida Area: Fresno"); !strings.Contains(fmt.Sprint(plan.Failure), "another language") {
+		t.Errorf("the plan is %+v", plan)
+	}
+}

@@ -201,7 +201,7 @@ func (r *relay) publish(p part, f fate) {
 		}
 		return
 	}
-	body.Text, body.Seq = without(p.text, p.twins.translate(f.gone)), body.Seq+int64(len(f.gone))
+	body.Text, body.Seq = p.without(p.text, p.twins.translate(f.gone)), body.Seq+int64(len(f.gone))
 	r.announce(body)
 	r.noteNarrowed(r.own, f.gone)
 	r.checkLanguages(p.topic, p.coverage, f.gone)
@@ -273,11 +273,12 @@ func (r *relay) checkDoubts(x *record, topic string, c coverage, f fate) {
 
 // narrow leaves a notice standing where it has not ended.
 func (r *relay) narrow(n schema.Notice, ended set) {
-	body, ended := n.NextEdition(), originOf(n).twins.translate(ended)
-	if body.Text = without(n.Text, ended); n.MissingParts > 0 {
+	body, c := n.NextEdition(), originOf(n).coverage
+	ended = c.twins.translate(ended)
+	if body.Text = c.without(n.Text, ended); n.MissingParts > 0 {
 		// If this very step was cut short, the edition before has what is missing.
 		begun, _, _ := strings.Cut(n.Text, calls.Gap)
-		if body.Text = without(n.EarlierText, ended); body.Text == n.EarlierText || !strings.HasPrefix(body.Text, begun) {
+		if body.Text = c.without(n.EarlierText, ended); body.Text == n.EarlierText || !strings.HasPrefix(body.Text, begun) {
 			r.fail("%s lacks a part, so it may still name areas that this alert ends; read its own alert again", n.Topic)
 			return
 		}
@@ -285,7 +286,7 @@ func (r *relay) narrow(n schema.Notice, ended set) {
 	if body.Text != n.Text {
 		r.announce(body)
 	}
-	r.checkLanguages(n.Topic, originOf(n).coverage, ended)
+	r.checkLanguages(n.Topic, c, ended)
 	r.note("%s still stands for the areas that this alert does not name.", n.Topic)
 }
 

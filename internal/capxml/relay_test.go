@@ -81,6 +81,18 @@ func TestSequencesComeToTheSameInAnyOrder(t *testing.T) {
 		"two regions of one language": {
 			[]string{alert(0, "Alert", block("Flood", "Ash", "<language>en</language>")+block("Rain", "Birch", "")), cancel(10, "Ash", 0)}, []string{"Rain Area: Birch"},
 		},
+		"a translation that ends later": {
+			[]string{alert(0, "Alert", places("Flood", "", "Ash", "Birch")+places("Crecida", inSpanish+laterEnd, "Fresno", "Abedul")), cancel(10, "Ash", 0)},
+			[]string{"Crecida Area: Abedul", "Flood Area: Birch"},
+		},
+		"two towns of one code that end apart": {
+			[]string{alert(0, "Alert", places("Flood", "", "Ash")+places("Crecida", inSpanish, "Fresno")+places("Rain", laterEnd, "Birch")+places("Lluvia", inSpanish+laterEnd, "Abedul")), cancel(10, "Ash", 0)},
+			[]string{"Rain Area: Birch ——— Lluvia Area: Abedul"},
+		},
+		"a block whose prose has a label like that of its areas": {
+			[]string{alert(0, "Alert", block("Flood", "Ash", "<description>Area: north of the bridge</description>")+block("Rain", "Birch", "")), cancel(10, "Ash", 0)},
+			[]string{"Rain Area: Birch"},
+		},
 		"other codes in another language": {
 			[]string{alert(0, "Alert", geocoded(block("Flood", "Ash", ""), 1)+geocoded(spanish("Abedul"), 2)), cancel(10, "Ash", 0)}, []string{"Crecida Area: Abedul"},
 		},

@@ -13,9 +13,30 @@ const mostAreaBytes = 1300
 type twins [][]set
 
 // twins tells places apart by their geocodes and outlines. It returns apart the names of those that have none.
-// It leaves out the places that a Source has no room for.
-func (all blocks) twins(areas []set) (found twins, unpaired []set) {
-	places := map[string]map[string]set{} // by shape, and then by language
+// A place that they name in one language may be translated elsewhere in their alert. It leaves out those that a Source has no room for.
+func (all blocks) twins(areas []set, inAlert placeNames) (found twins, unpaired []set) {
+	places, room := all.placeNames(), mostAreaBytes-len(slices.Concat(areas...).String())
+	for _, shape := range slices.Sorted(maps.Keys(places)) {
+		if len(places[shape]) == 1 {
+			places[shape] = inAlert[shape]
+		}
+		place := distinct(places[shape])
+		if size := len(twins{place}.String()) + 1; len(areas) > 0 && len(place) > 1 && size <= room {
+			if room -= size; shape == "" {
+				unpaired = place
+			} else {
+				found = append(found, place)
+			}
+		}
+	}
+	return found, unpaired
+}
+
+// placeNames has areas' names by shape, and then by language.
+type placeNames map[string]map[string]set
+
+func (all blocks) placeNames() placeNames {
+	places := placeNames{}
 	for _, in := range all {
 		language, _, _ := strings.Cut(strings.ToLower(in.language()), "-")
 		for _, a := range in.Areas {
@@ -28,18 +49,7 @@ func (all blocks) twins(areas []set) (found twins, unpaired []set) {
 			}
 		}
 	}
-	room := mostAreaBytes - len(slices.Concat(areas...).String())
-	for _, shape := range slices.Sorted(maps.Keys(places)) {
-		place := distinct(places[shape])
-		if size := len(twins{place}.String()) + 1; len(areas) > 0 && len(place) > 1 && size <= room {
-			if room -= size; shape == "" {
-				unpaired = place
-			} else {
-				found = append(found, place)
-			}
-		}
-	}
-	return found, unpaired
+	return places
 }
 
 // distinct leaves out a language whose names are all another's.
