@@ -74,9 +74,10 @@ func (v *View) Changes(from, known floodlight.Cursor, filter Filter, most int) C
 }
 
 // mayBeKnown reports whether a follower may have been given a call from the history before a cursor. One that came
-// late may have been there too, before it was damaged or a backup was restored.
+// late may have been there too, before it was damaged or a backup was restored. One whose update came first has stood
+// in, and was then given wherever it was.
 func (c *call) mayBeKnown(before floodlight.Cursor, filter Filter) bool {
-	unsure := c.standIn || c.incomplete
+	unsure := c.standIn || c.incomplete || c.began < min(before, c.at) && slices.ContainsFunc(c.voices, func(v *voice) bool { return v.has(Update) })
 	if before == floodlight.Start || c.began >= before && !c.late && !unsure {
 		return false
 	}

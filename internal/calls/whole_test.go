@@ -303,3 +303,17 @@ func TestADesksOwnOldNoticeIsMarkedIfAnotherDeskCouldWithdrawIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerThatWasGivenAStandInHearsOfItsEndWhereverItIs(t *testing.T) {
+	far, here := send(1, 10, Body{At: &Position{9, 9}}), Filter{States: []State{StateOpen}, WithinM: 1000}
+	r := newRig(t, 0, sos(2, 5, "another"))
+	for i, m := range []floodlight.Message{say(1, 20, Update, far), far, say(1, 30, Cancel, far)} {
+		from := floodlight.Cursor(1 + i)
+		if got := r.view(m).Changes(from, from, here, 9).IDs; !slices.Equal(got, idsOf(far)) {
+			t.Errorf("after %q it is given %v", m.Body, got)
+		}
+	}
+	if got := r.view().Changes(1, 1, here, 9).IDs; len(got) > 0 {
+		t.Errorf("one that has missed all that is given %v", got)
+	}
+}

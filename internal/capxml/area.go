@@ -150,10 +150,16 @@ type coverage struct {
 	twins twins
 	// unpaired has each language's names for the areas with no geocode or outline, if they differ. They may be other places.
 	unpaired []set
+	// general says that a block names no area, though others in its language do. It may hold beyond theirs.
+	general bool
 }
 
 func (all blocks) coverage(inAlert placeNames) coverage {
-	c := coverage{areas: all.areasByLanguage()}
+	c, placed := coverage{areas: all.areasByLanguage()}, map[string]bool{}
+	for _, in := range all {
+		placed[in.tongue()] = placed[in.tongue()] || len(in.places()) > 0
+	}
+	c.general = slices.ContainsFunc(all, func(in info) bool { return len(in.places()) == 0 && placed[in.tongue()] })
 	c.twins, c.unpaired = all.twins(c.areas, inAlert)
 	return c
 }

@@ -35,6 +35,12 @@ var vtec = regexp.MustCompile(`/[A-Z]\.([A-Z]{3})\.[A-Z]{4}\.[A-Z]{2}\.[A-Z]\.\d
 
 func (in *info) language() string { return cmp.Or(strings.TrimSpace(in.Language), "en-US") }
 
+// tongue is its language without the region.
+func (in *info) tongue() string {
+	language, _, _ := strings.Cut(strings.ToLower(in.language()), "-")
+	return language
+}
+
 func (in *info) speaks(language string) bool {
 	return language == "" || strings.HasPrefix(strings.ToLower(in.language())+"-", strings.ToLower(language)+"-")
 }

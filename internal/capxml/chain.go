@@ -102,6 +102,8 @@ func (h history) byFollowers(x *record, names []set) (effects []effect) {
 			effects = append(effects, effect{by: y, areas: y.areas})
 		case y.lifts && y.reach != onlyNamed:
 			effects = append(effects, h.byEndElsewhere(x, y, direct)...)
+		case straight[topic] && y.reach == whole && !x.lifts && !h.namesAnyBefore(y):
+			effects = append(effects, effect{by: y, doubt: doubtChain})
 		}
 	}
 	return effects
@@ -112,10 +114,15 @@ func (a *record) mixed() bool { return a.reach == named && !a.lifts }
 
 // byEndElsewhere is for an end that follows an alert, and names none of its areas.
 func (h history) byEndElsewhere(x, end *record, direct bool) []effect {
+	// An earlier alert that has none of this one's areas may have meant the same places.
+	namesOther := func(topic string) bool {
+		other := h.read[topic]
+		return end.names(other) && (other.lifts || x.names(other) || !h.before(x.topic)[topic])
+	}
 	switch elsewhere, unread := h.meaning(end); {
 	case elsewhere && !direct:
 		return nil
-	case elsewhere && (x.lifts || slices.ContainsFunc(end.refers.topics(), func(topic string) bool { return end.names(h.read[topic]) })):
+	case elsewhere && (x.lifts || slices.ContainsFunc(end.refers.topics(), namesOther)):
 		return []effect{{by: end, areas: end.areas}}
 	case elsewhere:
 		return []effect{{by: end, doubt: doubtDropped}}
@@ -133,6 +140,10 @@ func (h history) byEndElsewhere(x, end *record, direct bool) []effect {
 // refers to nothing counts too, since its areas cannot be another's in other words.
 func (a *record) names(other *record) bool {
 	return other != nil && (!other.lifts || len(other.refers) == 0) && (a.areas.count(other.areas) > 0 || a.areas.touches(other.warns))
+}
+
+func (h history) namesAnyBefore(a *record) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(h.before(a.topic))), func(topic string) bool { return a.names(h.read[topic]) })
 }
 
 // meaning reports whether an end names an area of any warning before it, and whether an alert before it is unread, or mixed, so that its record lacks areas. If neither,
@@ -162,6 +173,11 @@ type fate struct {
 	gone   set
 	ends   []effect // the latest to be read first
 	doubts []effect
+}
+
+// spares reports whether only cancellations and all-clears have ended a notice's areas, which leaves its blocks that name none.
+func (f fate) spares(c coverage) bool {
+	return c.general && !slices.ContainsFunc(f.ends, func(e effect) bool { return !e.by.lifts && !e.by.mixed() })
 }
 
 func fateOf(effects []effect) (f fate) {

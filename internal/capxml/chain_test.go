@@ -233,12 +233,14 @@ func TestASecondEndInTheSameOtherWordsEndsTheSecondOrder(t *testing.T) {
 func TestAnOrderThatMayHaveEndedStandsAndIsNamed(t *testing.T) {
 	first := alert(0, "Alert", edition("Leave", "Ash; Birch"))
 	for name, docs := range map[string][]string{
-		"an end in the words of a replaced alert":      {alert(0, "Alert", edition("First", "The valley")), alert(10, "Update", edition("Leave", "Birch"), 0), alert(20, "Cancel", block("Over", "The valley", ""), 10)},
-		"an end that also refers to another end":       {first, alert(10, "Update", edition("Leave", "Ash; Birch"), 0), alert(20, "Cancel", block("Over", "Ash", ""), 0), alert(30, "Cancel", block("Over", "Birch", ""), 0, 20)},
-		"an end for two first alerts":                  {first, alert(1, "Alert", edition("Go", "Cedar")), alert(10, "Update", edition("Leave", "Ash"), 0), alert(20, "Cancel", block("Over", "Ash; Cedar", ""), 0, 1)},
-		"an end for the first and one that was missed": {first, alert(10, "Update", edition("Leave", "Ash"), 0), alert(30, "Cancel", block("Over", "Ash", ""), 0, 20)},
-		"an update of a related alert":                 {first, alert(10, "Alert", block("Flood", "Ash", allClear)+edition("Boil", "Ash; Birch"), 0), alert(20, "Update", edition("Boil", "Ash; Birch"), 10)},
-		"a warning with an all-clear for nowhere":      {first, alert(10, "Alert", "<info><event>Flood</event>"+allClear+"</info>"+edition("Boil", "Cedar"), 0)},
+		"an end in the words of a replaced alert":          {alert(0, "Alert", edition("First", "The valley")), alert(10, "Update", edition("Leave", "Birch"), 0), alert(20, "Cancel", block("Over", "The valley", ""), 10)},
+		"an end that also refers to another end":           {first, alert(10, "Update", edition("Leave", "Ash; Birch"), 0), alert(20, "Cancel", block("Over", "Ash", ""), 0), alert(30, "Cancel", block("Over", "Birch", ""), 0, 20)},
+		"an end in those words that refers to both":        {alert(0, "Alert", edition("First", "The valley")), alert(10, "Update", edition("Leave", "Birch"), 0), alert(20, "Cancel", block("Over", "The valley", ""), 0, 10)},
+		"an update in other words of an end":               {first, alert(10, "Cancel", block("Over", "Ash", ""), 0), alert(20, "Update", edition("Go", "Birch and Mill Lane"), 10)},
+		"an end of all the areas beside a block with none": {alert(0, "Alert", edition("Go", "Ash")+nowhere("Leave Area: low")), alert(10, "Cancel", block("Over", "Ash", ""), 0)},
+		"an end for the first and one that was missed":     {first, alert(10, "Update", edition("Leave", "Ash"), 0), alert(30, "Cancel", block("Over", "Ash", ""), 0, 20)},
+		"an update of a related alert":                     {first, alert(10, "Alert", block("Flood", "Ash", allClear)+edition("Boil", "Ash; Birch"), 0), alert(20, "Update", edition("Boil", "Ash; Birch"), 10)},
+		"a warning with an all-clear for nowhere":          {first, alert(10, "Alert", "<info><event>Flood</event>"+allClear+"</info>"+edition("Boil", "Cedar"), 0)},
 	} {
 		d := &desk{t: t, key: 1}
 		if plan := d.read(docs...); !strings.Contains(fmt.Sprint(plan.Failure), "may have ended") || !strings.Contains(fmt.Sprint(orders(d)), "Leave Area:") {

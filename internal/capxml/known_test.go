@@ -44,3 +44,39 @@ func TestAFastClocksEndThatIsReadLateLeavesALaterOrder(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
+
+// The desk has just what it has when a fast clock's all-clear is followed by a new order.
+func TestAlertsThatReferOnlyToTheFirstComeToTheSameInAnyOrder(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	d.read(alert(0, "Alert", edition("First", "Ash")), alert(20, "Update", block("Safe", "Ash", allClear), 0), alert(10, "Update", edition("Second", "Ash"), 0))
+	knownbug.Shows(t, standing(d, "Second"))
+}
+
+// But for its words, that is an order to evacuate and then one to boil water.
+func TestAnUpdateThatChangesItsEventEndsTheOneBefore(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	d.read(alert(0, "Alert", block("Watch", "Ash", "")), alert(10, "Update", block("Warning", "Ash", ""), 0), alert(20, "Update", block("Advisory", "Ash", ""), 0))
+	knownbug.Shows(t, standing(d, "Warning"))
+}
+
+// But for its words, that is the end of an area which the update has dropped.
+func TestAnEndInOtherWordsEndsAnOrderWhoseFirstAlertWasMissed(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	d.read(alert(10, "Update", edition("Leave", "Ash"), 0), alert(20, "Cancel", block("Over", "The valley", ""), 0, 10))
+	knownbug.Shows(t, standing(d, "Leave"))
+}
+
+// The missed alert may have begun another branch.
+func TestAnEndThatRefersToAMissedAlertEndsTheUpdateBeforeThat(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	d.read(alert(0, "Alert", edition("First", "Ash")), alert(10, "Update", edition("Leave", "Ash"), 0), alert(30, "Cancel", block("Over", "Ash", ""), 0, 20))
+	knownbug.Shows(t, standing(d, "Leave"))
+}
+
+// standing is the symptom that an order which has ended is in force.
+func standing(d *desk, headline string) error {
+	if got := fmt.Sprint(orders(d)); strings.Contains(got, headline) {
+		return fmt.Errorf("%s has ended, and in force is %s", headline, got)
+	}
+	return nil
+}

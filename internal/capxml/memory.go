@@ -22,10 +22,16 @@ type origin struct {
 // unpairedMark parts the twins from the names that nothing pairs.
 const unpairedMark = "?,"
 
+// generalMark is a field of its own, which earlier releases take for twins with no names.
+const generalMark = "="
+
 func (o origin) String() string {
 	fields := []string{o.words, strconv.FormatInt(o.sent, 10), o.root}
 	for _, s := range o.areas {
 		fields = append(fields, s.String())
+	}
+	if o.general {
+		fields = append(fields, generalMark)
 	}
 	names := o.twins.String()
 	if len(o.unpaired) > 0 {
@@ -39,10 +45,13 @@ func originOf(n schema.Notice) (o origin) {
 		o.words, o.root = fields[0], fields[2]
 		o.sent, _ = strconv.ParseInt(fields[1], 10, 64)
 		for _, field := range fields[3:] {
-			if strings.Contains(field, "=") {
+			switch {
+			case field == generalMark:
+				o.general = true
+			case strings.Contains(field, "="):
 				paired, unpaired, _ := strings.Cut(field, unpairedMark)
 				o.twins, o.unpaired = parseTwins(paired), slices.Concat(parseTwins(unpaired)...)
-			} else {
+			default:
 				o.areas = append(o.areas, parseSet(field))
 			}
 		}

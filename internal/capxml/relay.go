@@ -195,7 +195,7 @@ func (r *relay) publish(p part, f fate) {
 	default:
 		body.Seq = old.Seq + 1
 	}
-	if f.whole || p.over(p.text, f.gone) {
+	if f.whole || !f.spares(p.coverage) && p.over(p.text, f.gone) {
 		if !isHeld {
 			r.forestall(p.topic, r.reference, "", ending{reach: onePart, areas: slices.Concat(p.names()...).with(nil)})
 		}
@@ -245,7 +245,7 @@ func (r *relay) review(alert string) {
 		case slices.Contains(r.plan.Topics, n.Topic):
 			continue
 		case by < 0:
-		case f.whole || o.within(f.gone) || n.MissingParts == 0 && o.over(n.Text, f.gone):
+		case f.whole || !f.spares(o.coverage) && (o.within(f.gone) || n.MissingParts == 0 && o.over(n.Text, f.gone)):
 			r.withdraw(n, f.ends[by].by)
 			continue
 		default:
@@ -261,6 +261,10 @@ func (r *relay) review(alert string) {
 // checkDoubts fails if a notice stands where it may have ended, and this alert is one of the two, or has just tied them together.
 func (r *relay) checkDoubts(x *record, topic string, c coverage, f fate) {
 	gone := c.twins.translate(f.gone)
+	if f.spares(c) && c.within(f.gone) && (x == r.own || slices.ContainsFunc(f.ends, func(e effect) bool { return e.by == r.own })) {
+		r.fail("%s still stands, though it may have ended: all of its areas have, and a part of it names none; if that has ended, withdraw it", topic)
+		return
+	}
 	for _, e := range f.doubts {
 		open := slices.DeleteFunc(slices.Clone(e.areas), gone.has)
 		if (e.areas == nil || open.touches(c.names())) && (x == r.own || e.by == r.own || !r.again && (r.later[x.topic] || r.later[e.by.topic])) {

@@ -93,6 +93,8 @@ func TestSequencesComeToTheSameInAnyOrder(t *testing.T) {
 			[]string{alert(0, "Alert", block("Flood", "Ash", "<description>Area: north of the bridge</description>")+block("Rain", "Birch", "")), cancel(10, "Ash", 0)},
 			[]string{"Rain Area: Birch"},
 		},
+		"a translation that names no area": {[]string{alert(0, "Alert", block("Flood", "Ash", "")+strings.Replace(nowhere("Crecida"), "<event>", inSpanish+"<event>", 1)), cancel(10, "Ash", 0)}, nil},
+		"a block with no area":             {[]string{alert(0, "Alert", block("Flood", "Ash", "")+nowhere("Boil")), cancel(10, "Ash", 0)}, []string{"Boil"}},
 		"other codes in another language": {
 			[]string{alert(0, "Alert", geocoded(block("Flood", "Ash", ""), 1)+geocoded(spanish("Abedul"), 2)), cancel(10, "Ash", 0)}, []string{"Crecida Area: Abedul"},
 		},
@@ -152,10 +154,15 @@ func TestSequencesThatReferOnlyToTheFirstAlert(t *testing.T) {
 		return alert(number, "Cancel", block("Over", area, ""), earlier...)
 	}
 	for name, c := range map[string]struct{ alerts, want []string }{
-		"each names the first":      {[]string{both, update(10, "Ash", 0), update(20, "Ash", 0), update(30, "Ash", 0)}, []string{"Edition 30 Area: Ash"}},
-		"and so does its end":       {[]string{both, update(10, "Ash", 0), update(11, "Birch", 0), cancel(20, "Ash", 0)}, []string{"Edition 11 Area: Birch"}},
-		"or of a part of an update": {[]string{both, update(10, "Ash; Birch", 0), cancel(20, "Ash", 0)}, []string{"Edition 10 Area: Birch"}},
-		"or the end of it all":      {[]string{both, update(10, "Ash", 0), update(11, "Birch", 0), alert(20, "Cancel", "", 0)}, nil},
+		"each names the first":        {[]string{both, update(10, "Ash", 0), update(20, "Ash", 0), update(30, "Ash", 0)}, []string{"Edition 30 Area: Ash"}},
+		"and so does its end":         {[]string{both, update(10, "Ash", 0), update(11, "Birch", 0), cancel(20, "Ash", 0)}, []string{"Edition 11 Area: Birch"}},
+		"or of a part of an update":   {[]string{both, update(10, "Ash; Birch", 0), cancel(20, "Ash", 0)}, []string{"Edition 10 Area: Birch"}},
+		"or the end of it all":        {[]string{both, update(10, "Ash", 0), update(11, "Birch", 0), alert(20, "Cancel", "", 0)}, nil},
+		"an end for two first alerts": {[]string{both, update(1, "Cedar"), update(10, "Ash", 0), cancel(20, "Ash; Cedar", 0, 1)}, nil},
+		"editions that each have a block with no area": {
+			[]string{both, alert(10, "Update", edition("Old", "Ash")+nowhere("Flood"), 0), alert(20, "Update", edition("New", "Ash")+nowhere("Flood"), 0)},
+			[]string{"New Area: Ash ——— Flood"},
+		},
 		"a later update in two notices": {
 			[]string{both, update(10, "Ash; Birch", 0), alert(20, "Update", block("Flood", "Ash", allClear)+block("Flood", "Birch", ""), 0)},
 			[]string{"ALL CLEAR. Flood Area: Ash", "Flood Area: Birch"},
@@ -352,13 +359,15 @@ func TestAnEndForOneAreaLeavesAnotherAlertThatItRefersTo(t *testing.T) {
 
 func TestAnEndThatMayMeanAnUnreadAlertIsAFailure(t *testing.T) {
 	birch, end := alert(1, "Alert", block("Flood", "Birch", "")), alert(10, "Cancel", block("Over", "Ash", ""), 0, 1)
-	for _, docs := range [][]string{{birch, end}, {end, birch}, {alert(1, "Update", block("Flood", "Birch", ""), 0), end}} {
+	renamed := alert(1, "Update", block("Flood", "Birch", ""), 0)
+	for _, docs := range [][]string{{birch, end}, {end, birch}, {renamed, end}} {
 		d := &desk{t: t, key: 1}
 		if plan := d.read(docs...); !strings.Contains(fmt.Sprint(plan.Failure), "read the others") {
 			t.Errorf("the plan is %+v", plan)
 		}
-		if plan := d.read(alert(0, "Alert", block("Flood", "Ash", "")), end); plan.Failure != nil {
-			t.Error(plan.Failure)
+		if plan := d.read(alert(0, "Alert", block("Flood", "Ash", "")), end); docs[0] != renamed && plan.Failure != nil ||
+			docs[0] == renamed && !strings.Contains(fmt.Sprint(plan.Failure), doubtDropped) {
+			t.Errorf("once that is read, the failure is %v", plan.Failure)
 		}
 		d.expect("Flood Area: Birch")
 	}

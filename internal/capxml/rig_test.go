@@ -49,6 +49,11 @@ func block(event, area, more string) string {
 	return fmt.Sprintf("<info><event>%s</event><expires>%s</expires>%s<area><areaDesc>%s</areaDesc></area></info>", event, when(600), more, area)
 }
 
+// nowhere is a block with no area.
+func nowhere(event string) string {
+	return fmt.Sprintf("<info><event>%s</event><expires>%s</expires></info>", event, when(600))
+}
+
 // edition is a block about a flood, whatever its headline says.
 func edition(headline, area string) string {
 	return block("Flood", area, "<headline>"+headline+"</headline>")

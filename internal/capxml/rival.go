@@ -45,8 +45,8 @@ func (h history) byRivals(x *record, names []set) (effects []effect) {
 		return nil
 	}
 	rivals, before := h.rivalsOf(x), h.before(x.topic)
-	foreign := func(topics []string) bool {
-		return !slices.ContainsFunc(topics, func(topic string) bool { return before[topic] })
+	missed := func(topics []string) bool {
+		return !slices.ContainsFunc(topics, func(topic string) bool { return before[topic] || h.read[topic] != nil })
 	}
 	for _, y := range rivals {
 		e := effect{by: y}
@@ -64,7 +64,7 @@ func (h history) byRivals(x *record, names []set) (effects []effect) {
 		switch {
 		case !y.surelyAfter(x):
 			e.doubt = doubtClock
-		case slices.ContainsFunc(y.refers, foreign), h.refersPastFirst(y), !y.lifts && (len(x.refers) > len(y.refers) || h.refersPastFirst(x)):
+		case slices.ContainsFunc(y.refers, missed), h.refersPastFirst(y), !y.lifts && (len(x.refers) > len(y.refers) || h.refersPastFirst(x)):
 			e.doubt = doubtBranch
 		case !y.lifts && !y.mayEdit(x):
 			e.doubt = doubtEvent

@@ -38,7 +38,7 @@ type placeNames map[string]map[string]set
 func (all blocks) placeNames() placeNames {
 	places := placeNames{}
 	for _, in := range all {
-		language, _, _ := strings.Cut(strings.ToLower(in.language()), "-")
+		language := in.tongue()
 		for _, a := range in.Areas {
 			shape := a.shape()
 			if places[shape] == nil {
