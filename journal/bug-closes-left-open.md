@@ -14,5 +14,15 @@ drew its own lot, so an earlier one often stood in for the call while the latest
 **Cost.** Thinning reads the trailer of each reply that it weighs. A crash between a round's renames can leave a call without its end, marked `partial`, until it is thinned again.
 
 **Left.** An update that the desk never fetched, that came as status, or that a slow clock had thinned first. The desk's close is then the very message that it would send if her news had not reached it yet, which must not count.
-So no rule at the other nodes can help. Weighed: letting a close cover all updates from before the desk's `kept_since`. A caller's slow clock would put her new plea under it. A desk that fetched the update again by its call's id would need a new request between nodes.
+So no rule at the other nodes can help.
+
+**Tried for that.** A close that carries the desk's `sos_kept_since`, and covers each update that is older by both its date and its arrival. In a prototype it closed the call whose update the desk had thinned.
+It also closed one whose "This is real now" had never reached the desk, and one whose new plea came by catch-up from a slow clock. It was dropped: a call that stays open costs a crew a trip, and these hid a plea.
+
+| also weighed | why not |
+| --- | --- |
+| Let a helper's "resolved" that names the update complete the close | Any stranger could then end a call for good. |
+| Name an update that a running desk's index still remembers | Nobody may have read it before it was thinned, and a restart forgets it. Until then that desk too shows the call as open. |
+| Fetch a call's words by its id | It would mend this, and needs a new request between nodes. Not built. |
+
 `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` is expected to fail.
