@@ -12,4 +12,7 @@ damage, a restore or an upgrade. This version relayed an SOS in each case, and s
 
 **Cost.** After a restore onto such a disk, messages that were saved since the backup return only at the next start with room, or from a neighbour. The application is then asked once more.
 
-**Limit.** A restore that must copy part of a thinned segment still needs room for that copy, on any file system.
+**Checked** with 500 stories on the fake disk, of power cuts, restores and damage before starts with no room. In 479 no own message was lost and none was handed over twice. The other 21 did not start.
+
+**Left.** Those were restores. Over a folder that has thinned since, a start may have to copy part of a thinned segment, which needs room on any file system (`TestRestoreOverAThinnedFolderStartsOnAFullDisk`).
+Not attempted. To set that segment aside instead would count its stretch as damage for good. A segment that stands for only part of its file is left to try.
