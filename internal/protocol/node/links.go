@@ -80,7 +80,7 @@ func (n *Node) linkSets() []*link.Set {
 func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 	n := (*Node)(w)
 	carriedSOS := n.links[s].carriedSOS
-	n.cutShort = n.endRecall(s)
+	n.cutShort = n.endRecall(s) || n.hopes()
 	if n.hides(s) {
 		n.current, n.cutShort = n.current && !n.unsure, n.cutShort || !n.toured.Has(s)
 	}

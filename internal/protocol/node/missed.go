@@ -24,6 +24,7 @@ type missing struct {
 	fetched   [2]int64    // by kind: the room that the present catch-up has taken
 	owed      keyset.List // missed for want of a body, not of room
 	owedUntil time.Duration
+	hopeUntil time.Duration // see hopes
 	// Of the keys that a link has just offered: those for which the disk has no room, and the spill.
 	declined, deferred []message.Key
 	denied             []denial
@@ -111,6 +112,7 @@ func (n *Node) noteMissed(from link.Slot, keys []message.Key) []message.Key {
 	for _, key := range keys {
 		n.seek(n.views.Up(), wire.Range{Lo: key, Hi: key.Next()})
 		n.untold |= n.views.Up() &^ link.Only(from)
+		n.hope()
 	}
 	return keys
 }
@@ -271,6 +273,13 @@ func (n *Node) missedIn(r wire.Range, wanted keyset.Span) []message.Key {
 	keys = slices.Compact(keys)
 	return keys[:min(len(keys), wire.MaxKeys)]
 }
+
+// hope notes that the node has learnt of a missed message, or has been brought one.
+func (n *Node) hope() { n.hopeUntil = n.now + wire.BacklogFor }
+
+// hopes reports whether the node is to call for another turn, for missed messages. A full hub forgets the errands of a link that
+// has ended. But calls for what nobody has would slow everyone's turns, so they end with the deadline of the last sign of a source.
+func (n *Node) hopes() bool { return n.now < n.hopeUntil && n.unavailable() > 0 }
 
 // unavailable counts the missed messages that the node has a use for.
 func (n *Node) unavailable() (count int) {

@@ -89,3 +89,36 @@ func TestVainErrandsDoNotSlowAFullHubsTurns(t *testing.T) {
 		}
 	})
 }
+
+// A full hub forgets the errands of a link that has ended, and then has no reason to call anybody.
+func TestDependantCallsForAWhileForMessagesThatItKnowsOfAndLacks(t *testing.T) {
+	r := newRig(t, wifi)
+	r.peer, r.callable = hubAddr, hubAddr
+	beacon := (&wire.Beacon{ID: hubAddr, Root: hubAddr, Piece: 3, Rivals: 3, Mark: 1, Flags: wire.Settled | wire.IsHub}).Encode()
+	all := r.messages(2)
+	for _, m := range all {
+		must(t, r.library.NewDisk().Append(m))
+	}
+	takeTurns := func(period time.Duration, holds ...*message.Message) (turns int) {
+		for end := r.now + period; r.now < end; r.run(250 * time.Millisecond) {
+			if r.node.Radio(r.now, &radio.Event{Kind: radio.Scanned, Sightings: []radio.Sighting{{Peer: hubAddr, Beacon: beacon[:]}}}); r.called {
+				hub := r.answer(wire.CaughtUp, holds...)
+				hub.disk.Miss([]message.Key{all[1].Key, all[0].Key}[:2-len(holds)])
+				r.run(2 * time.Second)
+				hub.leave()
+				turns++
+			}
+		}
+		return turns
+	}
+	if takeTurns(15 * time.Second); r.status().Unavailable != 2 {
+		t.Fatalf("its status is %+v", r.status())
+	}
+	if turns := takeTurns(30*time.Second, all[0]); !r.disk.Holds(all[0].Key) {
+		t.Fatalf("after %d more turns it lacks a message that the hub can get", turns)
+	}
+	takeTurns(3*time.Minute, all[0])
+	if turns := takeTurns(5*time.Minute, all[0]); turns > 0 {
+		t.Errorf("it still takes %d turns in five minutes for a message that nobody has", turns)
+	}
+}
