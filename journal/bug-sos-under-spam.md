@@ -1,4 +1,4 @@
-# An honest SOS under a long flood of spam did not arrive, and can still be late (open)
+# An honest SOS under a long flood of spam is late, and in a large mesh may not arrive (open)
 
 **Test.** `TestHonestSOSAreOnTimeUnderALongFloodOfSpam`: ten phones at 0.25 Mbit/s, and a flooder with seven links. Its world failed on every seed, and about half of the SOS never crossed the flooder's neighbourhood while the flood lasted.
 The test village under `spam:1` breaks reach on 3 of seeds 1 to 15 at `e3c66b8`.
@@ -33,11 +33,13 @@ The message then counts against that link, so a flooder gains nothing by marking
 | the last row of the table above | 4 of 12 |
 | both | 9 of 60, with 31 breaches in all |
 
-The village under `spam:1` now keeps every promise on seeds 1 to 15.
+**What I got wrong.** I landed that for every flood, since 1,104 random worlds were no worse. But an honest burst on a slow radio was then marked too: on eight draws, [plain world 700044](bug-late-worlds.md) went from 1,449 breaches to 8,154.
+So all of it now waits for a sign that no honest wave gives: fresh SOS under more than two keys for each phone of the mesh. That world is then as it was, breach for breach.
+The wait costs a few seconds of unmarked spam: 20 seeds of 60 fail, with 132 breaches in all, from about 5,200.
 
-**Tests.** `TestLongFloodOfSpamDoesNotBuryHonestSOS` and `TestMarkComesOffOnTheWordOfALinkThatIsNotBlamed`.
+**Tests.** `TestLongFloodOfSpamDoesNotBuryHonestSOS`, `TestMarkComesOffOnTheWordOfALinkThatIsNotBlamed` and `TestHonestBurstOnASlowRadioIsNoFlood`.
 
-**Cost.** No change of format. An honest burst on a slow radio is taken for a flood sooner. Of 1,104 random worlds, one missed the deadline before and none after. Plain worlds had 1.0% of sends refused, from 1.1%, and the hard families 53.7%, from 53.4%.
-The 40,000-phone valleys were not run.
+**Cost.** No change of format. A mesh of up to 250 phones counts the origins of fresh SOS.
 
-**Left over.** On those nine seeds the first SOS to miss its deadline came up to 13 s late. The first test now tries seeds until one is late. Phones of earlier releases neither announce again nor take a mark off on such word.
+**Left over.** The first test now tries seeds until one is late. Nothing has changed for a mesh of over 250 phones, for a flooder with few keys, or for one that overstates the mesh's size.
+Phones of earlier releases neither announce again nor take a mark off on such word.

@@ -53,9 +53,7 @@ func (n *Node) stamp(s link.Slot, m *message.Message, age time.Duration) sendque
 		age = min(wire.FreshFor+n.now-n.lackedSince(s), wire.MaxAge-time.Second)
 	}
 	stamp := sendqueue.Stamp{Born: n.now - age, Aside: n.links[s].aside && n.tree.Wide()}
-	if stamp.Flood = m.Kind() == message.SOS && n.fresh(stamp.Born) && n.police(s, m, marked); stamp.Flood {
-		n.markedUntil = n.now + wire.FreshFor
-	}
+	stamp.Flood = m.Kind() == message.SOS && n.fresh(stamp.Born) && n.police(s, m, marked)
 	return stamp
 }
 

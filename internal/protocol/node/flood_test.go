@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/protocol/wire"
+	"floodlight.example/floodlight/internal/store/storetest"
 )
 
 func TestMarkComesOffOnTheWordOfALinkThatIsNotBlamed(t *testing.T) {
@@ -24,7 +26,7 @@ func TestMarkComesOffOnTheWordOfALinkThatIsNotBlamed(t *testing.T) {
 	var spam *message.Message
 	flood := func(period time.Duration) {
 		for end := r.now + period; r.now < end; r.run(step) {
-			spam = r.message(message.SOS, 2000)
+			spam = storetest.From(binary.BigEndian.AppendUint32(nil, uint32(r.made)), r.message(message.SOS, 2000))
 			flooder.push(spam)
 		}
 	}
@@ -43,5 +45,24 @@ func TestMarkComesOffOnTheWordOfALinkThatIsNotBlamed(t *testing.T) {
 	ages := []time.Duration{lazy.ages[call.Key], lazy.ages[praised.Key]}
 	if fresh[call.Key] < 2 || fresh[praised.Key] > 0 || slices.Contains(ages, 0) || ages[0] >= wire.FreshFor || ages[1] < wire.FloodAge {
 		t.Errorf("the call and the spam were announced as fresh %d and %d times, and came with the ages %v", fresh[call.Key], fresh[praised.Key], ages)
+	}
+}
+
+// Marks would make it far later, as in plain world 700044.
+func TestHonestBurstOnASlowRadioIsNoFlood(t *testing.T) {
+	r := newRig(t, 300_000)
+	from, next := r.link(wire.Child), r.link(wire.Child)
+	r.run(settled)
+	for i := range 60 {
+		from.push(storetest.From([]byte{byte(i % 3)}, r.message(message.SOS, 2000)))
+		r.run(100 * time.Millisecond)
+	}
+	if r.run(20 * time.Second); len(next.ages) != 60 {
+		t.Fatalf("%d have gone on", len(next.ages))
+	}
+	for key, age := range next.ages {
+		if age >= wire.FloodAge {
+			t.Fatalf("%v went on as part of a flood", key)
+		}
 	}
 }

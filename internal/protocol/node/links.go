@@ -32,9 +32,10 @@ type neighbour struct {
 	unreadable
 	path
 
-	sosBytes int     // fresh, since the last tick
-	sosShare float64 // of the radio, that one copy of those takes
-	flooding bool    // see police
+	sosBytes  int     // fresh, since the last tick
+	sosShare  float64 // of the radio, that one copy of those takes
+	sosLately float64 // the same, with a short memory
+	flooding  bool    // see police
 }
 
 // Linked starts every part on a new link.
