@@ -4,13 +4,13 @@
 
 **Cause.** A dependant notes the keys as missed, so it is level with the hub. The hub forgets a link's errands when its turn ends, and [calls a round](bug-full-hub-strands.md) only while some are running. So neither had a reason to call.
 
-**Fix.** A node that lacks missed messages when a link ends calls again, for a minute after it last learnt of one or was brought one.
+**Fix.** A node that lacks missed messages when a link ends calls again, for a minute after an errand last brought it one.
 
-**What failed.** To call for as long as any are lacking. With 24 dependants that knew of messages which nobody had, a live SOS then took 30.2 s (`TestVainErrandsDoNotSlowAFullHubsTurns`).
-A simulated hub of 12 dependants did not show the bug on three seeds.
+**What failed.** To call for as long as any are lacking, or for a minute after learning of them. With 24 dependants that knew of messages which nobody had, a live SOS then took 30.2 s (`TestVainErrandsDoNotSlowAFullHubsTurns`).
+A simulated hub of 12 dependants did not show the bug on three seeds. Nor did the tester's script in my one run of `5668655`, so that it passes now proves little.
 
 **Test.** `TestDependantCallsForAWhileForMessagesThatItKnowsOfAndLacks`.
 
-**Cost.** About five more turns for each dependant that learns of messages which nobody has.
+**Cost.** About five more turns for each dependant whose source leaves halfway.
 
-**Left over.** If a minute of turns brings nothing, it waits for news, a round or its call of every ten minutes.
+**Left over.** If no errand has brought it anything for a minute, it waits for news, a round or its call of every ten minutes.

@@ -50,7 +50,6 @@ func (n *Node) keep(from link.Slot, m *message.Message, age time.Duration) (news
 		n.links[from].seekAt -= n.airtime(vainBytes) // it was not asked for in vain after all
 		n.askAgain(from)
 		n.hope()
-		n.callAfresh()
 	}
 	owed := n.owed.Remove(m.Key) // even if it is only carried
 	outlook := n.cfg.Store.Outlook()

@@ -52,6 +52,7 @@ func TestMarkComesOffOnTheWordOfALinkThatIsNotBlamed(t *testing.T) {
 func TestHonestBurstOnASlowRadioIsNoFlood(t *testing.T) {
 	r := newRig(t, 300_000)
 	from, next := r.link(wire.Child), r.link(wire.Child)
+	from.bytesPerSecond, next.bytesPerSecond = 37_500, 37_500
 	r.run(settled)
 	for i := range 60 {
 		from.push(storetest.From([]byte{byte(i % 3)}, r.message(message.SOS, 2000)))

@@ -112,7 +112,6 @@ func (n *Node) noteMissed(from link.Slot, keys []message.Key) []message.Key {
 	for _, key := range keys {
 		n.seek(n.views.Up(), wire.Range{Lo: key, Hi: key.Next()})
 		n.untold |= n.views.Up() &^ link.Only(from)
-		n.hope()
 	}
 	return keys
 }
@@ -274,11 +273,14 @@ func (n *Node) missedIn(r wire.Range, wanted keyset.Span) []message.Key {
 	return keys[:min(len(keys), wire.MaxKeys)]
 }
 
-// hope notes that the node has learnt of a missed message, or has been brought one.
-func (n *Node) hope() { n.hopeUntil = n.now + wire.BacklogFor }
+// hope notes that an errand has brought a message.
+func (n *Node) hope() {
+	n.hopeUntil = n.now + wire.BacklogFor
+	n.callAfresh()
+}
 
 // hopes reports whether the node is to call for another turn, for missed messages. A full hub forgets the errands of a link that
-// has ended. But calls for what nobody has would slow everyone's turns, so they end with the deadline of the last sign of a source.
+// has ended. But calls for what nobody has would slow everyone's turns, so they end a minute after the last sign of a source.
 func (n *Node) hopes() bool { return n.now < n.hopeUntil && n.unavailable() > 0 }
 
 // unavailable counts the missed messages that the node has a use for.

@@ -95,7 +95,7 @@ func TestDependantCallsForAWhileForMessagesThatItKnowsOfAndLacks(t *testing.T) {
 	r := newRig(t, wifi)
 	r.peer, r.callable = hubAddr, hubAddr
 	beacon := (&wire.Beacon{ID: hubAddr, Root: hubAddr, Piece: 3, Rivals: 3, Mark: 1, Flags: wire.Settled | wire.IsHub}).Encode()
-	all := r.messages(2)
+	all := r.messages(3)
 	for _, m := range all {
 		must(t, r.library.NewDisk().Append(m))
 	}
@@ -103,8 +103,11 @@ func TestDependantCallsForAWhileForMessagesThatItKnowsOfAndLacks(t *testing.T) {
 		for end := r.now + period; r.now < end; r.run(250 * time.Millisecond) {
 			if r.node.Radio(r.now, &radio.Event{Kind: radio.Scanned, Sightings: []radio.Sighting{{Peer: hubAddr, Beacon: beacon[:]}}}); r.called {
 				hub := r.answer(wire.CaughtUp, holds...)
-				hub.disk.Miss([]message.Key{all[1].Key, all[0].Key}[:2-len(holds)])
-				r.run(2 * time.Second)
+				hub.disk.Miss([]message.Key{all[2].Key, all[1].Key, all[0].Key}[:3-len(holds)])
+				if r.run(2 * time.Second); !r.disk.Holds(all[2].Key) { // as from an errand
+					hub.out = wire.AppendMessage(hub.out, wire.MaxAge, all[2].Raw)
+					r.run(step)
+				}
 				hub.leave()
 				turns++
 			}
