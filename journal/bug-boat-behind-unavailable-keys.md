@@ -12,3 +12,4 @@ At first that began only if the questions would take 5 s. A model tester then sh
 **Cost.** 13 bytes for each SOS in 16 MiB of the neighbour's log, on at most a twentieth of the radio.
 
 **Left over.** Status still waits its turn, which at a hub may never come, as do older arrivals, and those of a link that begins while the last list is being paid for.
+`TestStatusBehindKeysThatNobodyHasComesInShortTurns` is expected to fail.

@@ -28,3 +28,4 @@ That alone changed nothing in a simulated world where one boat had left and anot
 On 12 seeds the desk now has all in 8 to 15 s. At 2 Mbit/s a new SOS among 24 dependants takes 17 to 20 s, from 32 to 48 s.
 
 **Left.** A turn covers about 14,000 vain keys at 20 Mbit/s, and 1,000 on Bluetooth. Messages behind more than that wait until the hub keeps the link for longer.
+`TestErrandBehindManyVainOnesIsRunInShortTurns` is expected to fail. To begin some turns elsewhere in the line would mend it, but would put status ahead of SOS in those.

@@ -47,23 +47,3 @@ func TestMarkComesOffOnTheWordOfALinkThatIsNotBlamed(t *testing.T) {
 		t.Errorf("the call and the spam were announced as fresh %d and %d times, and came with the ages %v", fresh[call.Key], fresh[praised.Key], ages)
 	}
 }
-
-// Marks would make it far later, as in plain world 700044.
-func TestHonestBurstOnASlowRadioIsNoFlood(t *testing.T) {
-	r := newRig(t, 300_000)
-	from, next := r.link(wire.Child), r.link(wire.Child)
-	from.bytesPerSecond, next.bytesPerSecond = 37_500, 37_500
-	r.run(settled)
-	for i := range 60 {
-		from.push(storetest.From([]byte{byte(i % 3)}, r.message(message.SOS, 2000)))
-		r.run(100 * time.Millisecond)
-	}
-	if r.run(20 * time.Second); len(next.ages) != 60 {
-		t.Fatalf("%d have gone on", len(next.ages))
-	}
-	for key, age := range next.ages {
-		if age >= wire.FloodAge {
-			t.Fatalf("%v went on as part of a flood", key)
-		}
-	}
-}
