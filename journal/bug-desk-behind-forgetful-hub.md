@@ -40,6 +40,8 @@ One that has no more keys there, and not the same ones, certainly lacks some, so
 
 A desk with everything then said `catching_up` for up to 105 s more, since each turn ended before its last tour. It now holds its turn for that tour, which leaves 15 to 26 s.
 
+At first a desk went by a tally even after its relay had stopped hiding anything, and so had stopped telling it of changes. I found that by reading.
+
 **Tests.** `TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon`, `TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring`, and `node/tally_test.go`.
 
 **Cost.** One new flow record, which earlier releases ignore. While a desk catches up at a busy hub of 4 slots and 24 dependants, the p99 spread of live messages is 17 to 23 s, from about 17.

@@ -109,6 +109,10 @@ func (n *Node) tellBest() {
 	for s := range n.views.Up().All() {
 		if l := &n.links[s]; l.counted && l.toldStanding.Hidden != [2]uint64{} {
 			n.sayTally(s, &l.toldBest, now)
+		} else {
+			l.toldBest = nil
+			n.holders.Put(s, false)
+			n.trailing.Put(s, false)
 		}
 	}
 }
@@ -123,7 +127,8 @@ func (n *Node) sayTally(s link.Slot, told **said, now said) {
 // compareTally compares the node's keys with the best that a neighbour has shown it, and replies if the result is new.
 func (n *Node) compareTally(s link.Slot) {
 	l := &n.links[s]
-	if l.theirBest == nil {
+	if l.theirBest == nil || l.standing.Hidden == [2]uint64{} {
+		l.theirBest, l.toldOwn = nil, nil
 		return
 	}
 	own, best := said{form: wire.OwnLevel}, l.theirBest.Tally

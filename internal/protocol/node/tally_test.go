@@ -85,3 +85,17 @@ func TestForgetfulNodeLetsGoOfATallyWhoseHolderHasLeft(t *testing.T) {
 		t.Errorf("it still shows %+v", shown)
 	}
 }
+
+// A relay that hides only what another has forgotten stops when that one leaves, and then says no more of tallies.
+func TestTallyEndsWhenItsRelayHidesNothing(t *testing.T) {
+	r := newRig(t, wifi)
+	relay := forgetfulRelay(r, func(wire.Beyond) bool { return false })
+	relay.say(wire.TypeFlow, wire.AppendTally(nil, wire.BestAway, wire.Tally{Below: allHidden, Summary: r.message(message.SOS, 50).Key.Summary()}))
+	r.run(3 * time.Second)
+	relay.say(wire.TypeStanding, wire.AppendStanding(nil, wire.Standing{Flags: wire.Short}))
+	r.run(3 * time.Second)
+	relay.say(wire.TypeStanding, wire.AppendStanding(nil, wire.Standing{Flags: wire.Short, Hidden: allHidden}))
+	if r.run(15 * time.Second); r.status().CatchingUp {
+		t.Error("it still goes by the old tally")
+	}
+}
