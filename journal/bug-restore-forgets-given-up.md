@@ -24,6 +24,9 @@ Over another log or course that has thinned as often, or after damage to a run, 
 **Fix.** `missed.go`. If the application lists every message that is left of history, from the start up to some place that had been handed over, that stretch went to this very application.
 So it has what was given up there, or was told. That many come off the count, but no more than the ids that the memory lacks, nor than the listed ids that nothing else explains. It also covers ids that a full memory has forgotten.
 
+**What went wrong on the way.** On a real node the first version still counted 1,068 of 1,989. Before the application came, the node had fetched the forgotten messages and given them up again, so each counted twice and was remembered once.
+The store now notes, as it shuts the inbox, how many lost ids are from before the mark. A restart before the resume can lower that number.
+
 **Not taken.** The log's salt and course in each run: a change of format, and no help after damage. To take every unknown id off the count: after a restore most of those are later messages, and real losses would go untold.
 
 **Tests.** `TestResumeAfterTheMemoryIsLostCountsOnlyWhatTheApplicationLacks`, and `TestResumeAfterTheMemoryIsLostCountsAllThatTheApplicationLacks` against too low a count.

@@ -33,9 +33,10 @@ type remembering struct {
 	senders  retention.Senders
 	runFiles []runFile // one for each run
 	// askedAt is the end of the mark that shut the inbox after a run was lost, or 0.
-	askedAt   int64
-	missedDue bool
-	rewriting *gone.Rewrite // the latest
+	askedAt    int64
+	missedDue  bool
+	rewriting  *gone.Rewrite // the latest
+	lostBehind lostBehind
 	guessing
 }
 

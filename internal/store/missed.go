@@ -42,15 +42,40 @@ func (x *exclusion) listUnremembered(others int, handedTo inbox.Cursor) error {
 		return err
 	}
 	to, held, err := x.listedStretch(handedTo)
-	if err == nil {
-		x.setListed(max(x.listed, min(x.listed+int64(min(others-held, x.unrememberedIDs())), int64(x.GivenUp(0, to)))))
+	if err != nil {
+		return err
 	}
-	return err
+	remembered := int(x.listed)
+	listed := max(remembered, min(remembered+min(others-held, x.unrememberedIDs()), x.GivenUp(0, to)))
+	if to >= x.lostBehind.mark { // what has been fetched and given up again since counts twice, and is remembered once
+		listed = max(listed, remembered+min(others-held+remembered, x.lostBehind.ids))
+	}
+	x.setListed(int64(listed))
+	return nil
 }
 
-func (s *Store) unrememberedIDs() int {
-	return s.GivenUp(0, s.End()) - s.memory.Set(gone.IDs).Below(message.EndKey).Count
+// lostBehind is how many of the ids that the memory has lost are sure to be from before a mark.
+type lostBehind struct {
+	ids  int
+	mark inbox.Cursor
 }
+
+// noteLostBehind is called as the inbox is shut, before later thinning hides that.
+func (s *Store) noteLostBehind() {
+	lost := lostBehind{-s.rememberedIDs(), s.mark.Cursor}
+	for _, g := range s.log.closed() {
+		if g.To <= place(lost.mark) {
+			lost.ids += g.total
+		}
+	}
+	if lost.ids > s.lostBehind.ids {
+		s.lostBehind = lost
+	}
+}
+
+func (s *Store) rememberedIDs() int { return s.memory.Set(gone.IDs).Below(message.EndKey).Count }
+
+func (s *Store) unrememberedIDs() int { return s.GivenUp(0, s.End()) - s.rememberedIDs() }
 
 // listedStretch returns how far the application has listed all of history, up to a cursor, and how many messages that is.
 func (x *exclusion) listedStretch(end inbox.Cursor) (to inbox.Cursor, held int, err error) {

@@ -28,12 +28,17 @@ func TestResumeAfterTheMemoryIsLostCountsOnlyWhatTheApplicationLacks(t *testing.
 	p.drain()
 	must(t, p.store.Close())
 	for name, lose := range memoryLosses {
-		for _, fetchedAgain := range [][]*message.Message{nil, all} {
-			q := p.twin(openLimited(t, lose(t, backup, limit), 0, spacious()))
-			q.receive(fetchedAgain...)
-			q.flush()
+		for _, c := range []struct {
+			fetchedAgain []*message.Message
+			limit        int64
+		}{{nil, 0}, {all, 0}, {slices.DeleteFunc(slices.Clone(all), isOwn), 2 * limit}} {
+			q := p.twin(openLimited(t, lose(t, backup, limit), c.limit, spacious()))
+			for some := range slices.Chunk(c.fetchedAgain, 7) {
+				q.receive(some...)
+				q.flush()
+			}
 			if q.drain(); q.givenUp > 0 || q.resumes == p.resumes {
-				t.Errorf("%s: an application that has every message is told that it has missed %d", name, q.givenUp)
+				t.Errorf("%s: an application that has every message is told that it has missed %d, with a limit of %d", name, q.givenUp, c.limit)
 			}
 		}
 	}

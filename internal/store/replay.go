@@ -158,6 +158,7 @@ func (p *replay) settle() {
 }
 
 func (s *Store) forgetReceipts() {
+	s.noteLostBehind()
 	s.report("the folder cannot tell what was handed over, so the application will be asked what it has")
 	s.writeMark(markRecord{Mark: inbox.Mark{Cursor: s.mark.Cursor}, listedFrom: s.mark.Cursor})
 }
