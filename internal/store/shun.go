@@ -58,7 +58,7 @@ func (s *Store) checkRead(unread error) error {
 	return unread
 }
 
-// discard closes a chore's reader. On some file systems that waits for a read which hangs.
+// discard closes a chore's reader. On Windows that waits for a read which hangs.
 func (l *logFile) discard() {
 	if l.hungRead() != nil {
 		l.background(func() { _ = l.close() })

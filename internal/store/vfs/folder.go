@@ -102,7 +102,7 @@ func openWith(open func(flag int) (*os.File, error)) (File, error) {
 		f, err = open(os.O_RDWR | os.O_CREATE)
 	} else if errors.Is(err, syscall.EROFS) {
 		if f, readErr := open(os.O_RDONLY); readErr == nil {
-			return readOnlyFile{osFile{f}, err}, nil
+			return readOnlyFile{newFile(f), err}, nil
 		}
 	}
 	if err != nil {
@@ -112,7 +112,7 @@ func openWith(open func(flag int) (*os.File, error)) (File, error) {
 	if info, err := f.Stat(); err != nil || info.Mode().Perm() != 0o600 {
 		_ = f.Chmod(0o600)
 	}
-	return osFile{f}, nil
+	return newFile(f), nil
 }
 
 // readOnlyFile is on a disk that has gone read-only, whose messages must still be passed on.
@@ -166,5 +166,11 @@ func (d osFolder) Remove(name string) error {
 func (d osFolder) Sync() error { return syncNames(d.dir) }
 
 type osFile struct{ *os.File }
+
+// newFile has a file block, since Close waits for a read that hangs in one that Go can poll, as it can those of FUSE.
+func newFile(f *os.File) osFile {
+	f.Fd()
+	return osFile{f}
+}
 
 func (f osFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,4 +37,29 @@ func TestFolderThatCannotBeSyncedIsNoError(t *testing.T) {
 	if err := SyncDir(t.TempDir() + "/absent"); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("an absent folder gives %v", err)
 	}
+}
+
+// Go polls a pipe as it does a file of FUSE.
+func TestCloseDoesNotWaitForACallThatHangs(t *testing.T) {
+	path := t.TempDir() + "/pipe"
+	if err := syscall.Mkfifo(path, 0o600); err != nil {
+		t.Skip(err)
+	}
+	f, err := openWith(func(flag int) (*os.File, error) { return os.OpenFile(path, flag, 0) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	raw, err := f.(osFile).SyscallConn()
+	if err != nil {
+		t.Fatal(err)
+	}
+	closed := make(chan error, 1)
+	_ = raw.Control(func(uintptr) {
+		go func() { closed <- f.Close() }()
+		select {
+		case <-closed:
+		case <-time.After(30 * time.Second):
+			t.Error("it waits")
+		}
+	})
 }
