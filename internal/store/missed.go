@@ -34,6 +34,30 @@ func (s *Store) setListed(count int64) {
 	}
 }
 
+// countsBehind says, for the places in a thinned segment, how many messages from before one are counted by an entry after it.
+// A mark that has moved there during the thinning has not missed those.
+type countsBehind []countBehind
+
+type countBehind struct {
+	from  int64
+	count int
+}
+
+func (c *countsBehind) note(from int64, count int) {
+	if count != c.at(from) {
+		*c = append(*c, countBehind{from, count})
+	}
+}
+
+func (c *countsBehind) at(at int64) int {
+	for _, b := range slices.Backward(*c) {
+		if b.from <= at {
+			return b.count
+		}
+	}
+	return 0
+}
+
 // listUnremembered counts as listed those given-up messages that the application has and whose ids the memory has lost. No id shows which
 // they are. But a stretch that was handed over, and of which it lists every message that is left, went to this very application:
 // it has the rest, or has been told of them. others is how many ids it has listed that the memory lacks.

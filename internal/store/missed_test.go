@@ -79,3 +79,22 @@ func TestResumeAfterTheMemoryIsLostCountsAllThatTheApplicationLacks(t *testing.T
 		}
 	}
 }
+
+func TestApplicationThatReadsOnDuringAThinningIsToldOnlyOfWhatItMisses(t *testing.T) {
+	all := flood(6000, 200, 200)
+	for _, atOnce := range []int{20, 45} {
+		s, err := open(flooded(), Options{MaxBytes: 500 << 10, Wake: func() {}}, inline())
+		must(t, err)
+		p := newPhone(t, s)
+		for some := range slices.Chunk(all, atOnce) {
+			p.receive(some...)
+			for p.flush(); s.next != nil; s.Tidy() {
+				p.take(1)
+			}
+		}
+		stats := s.Stats()
+		if p.drain(); p.givenUp == 0 || len(p.handed)+p.givenUp != stats.Messages+s.GivenUp(0, s.End()) {
+			t.Errorf("%d are handed over, and %d are said to be missed, of %+v", len(p.handed), p.givenUp, stats)
+		}
+	}
+}

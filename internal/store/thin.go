@@ -62,6 +62,7 @@ type thinning struct {
 	markAt     int64
 	superseded map[int64]bool
 
+	behind  countsBehind
 	dropped []dropped
 	sent    []retention.Sent // of those
 	holes   []span           // that have no synced note
@@ -337,6 +338,7 @@ func (t *thinning) write(w io.Writer, old *logFile) error {
 	var sample retention.Sample
 	put := func(r record, pinned bool) {
 		entry, givenUp = old.salt.appendEntry(entry[:0], r, givenUp), 0
+		t.behind.note(r.From, 0)
 		if _, _ = out.Write(entry); pinned { // Flush reports an error
 			t.made.pinned += int64(len(entry))
 		}
@@ -373,6 +375,7 @@ func (t *thinning) write(w io.Writer, old *logFile) error {
 			}
 		}
 		last = r.To
+		t.behind.note(last, givenUp)
 		return true
 	})
 	if len(t.dropped) > 0 {
@@ -499,9 +502,13 @@ func (s *Store) replaceSegments(r *round) {
 		listed := s.listed
 		for _, d := range r.dropped {
 			if d.listed && d.at >= place(s.mark.Cursor) {
-				listed, s.restless = listed+1, true
+				listed++
 			}
 		}
+		for _, t := range r.stretches {
+			listed += int64(t.behind.at(place(s.mark.Cursor)))
+		}
+		s.restless = s.restless || listed != s.listed
 		s.setListed(listed)
 		if s.unindexed && s.rebuilds != r.rebuilds { // which has put some of them back
 			s.rebuild()

@@ -57,7 +57,10 @@ func TestCloseDoesNotWaitForACallThatHangs(t *testing.T) {
 	_ = raw.Control(func(uintptr) {
 		go func() { closed <- f.Close() }()
 		select {
-		case <-closed:
+		case err := <-closed:
+			if err != nil {
+				t.Error(err)
+			}
 		case <-time.After(30 * time.Second):
 			t.Error("it waits")
 		}
