@@ -35,7 +35,7 @@ A hand-over passes 8,192 records at a time.
 ## What is left
 
 A hung read of the index or the memory (`TestKnownBugHungReadOfTheIndexHoldsItsCallUp`), and a rebuild (`TestKnownBugRebuildReadsTheWholeLogInOneCall`).
-A rebuild also waits up to a minute for a log that fails together with the index. To wait less would write the whole log off for a disk that is only resetting.
+A rebuild also waits up to a minute for a log that fails together with the index (`TestKnownBugIndexAndLogThatFailTogetherHoldACallUp`). To wait less would write the whole log off for a disk that is only resetting.
 These come in the middle of a step of the protocol, which needs the answer: is this a repeat, and what is the sum of this range? So the lock cannot be let go there.
 
 Answering from nothing meanwhile was worked through, and not built. An empty set makes every neighbour that searches it say that it is current, and a retry would be saved and handed over twice.

@@ -34,5 +34,5 @@ Where the page cache answers for a disk that is gone, its writes fail too, so th
 **Why a stretch that is written off must repeat.** Two readers can show the same cursor, of which one passed the stretch before the loss and one after it. The second needs the message at the end, and a cursor does not say which it is.
 To show it at its old place instead, unless a reader has crossed that, was worked through and not built. A reader that crosses is what writes most stretches off, and a skipped batch could lose its messages.
 
-**Left.** A failure of part of the log for over a minute, or of over 5 s during a start, still counts as damage (`TestKnownBugReadsThatFailDuringAStartAreDamage`). Those messages come back when they can be read.
+**Left.** A failure of part of the log for over a minute, or of over 5 s during a start, still counts as damage (`TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes`, `TestKnownBugReadsThatFailDuringAStartAreDamage`). Those messages come back when they can be read.
 A start cannot index what it cannot read, and to wait a minute for each dead sector would keep an SOS out at every start.

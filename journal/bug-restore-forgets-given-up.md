@@ -33,4 +33,4 @@ The store now notes, as it shuts the inbox, how many lost ids are from before th
 
 **Cost.** Such a resume reads the handed part of history once more, in steps.
 
-**Left.** The count is still too high past the first message that the application does not list, as when it has not read a skipped batch. Without the ids nothing tells whose those were.
+**Left.** The count is still too high past the first message that the application does not list, as when it has not read a skipped batch (`TestKnownBugApplicationThatLacksAnEarlyMessageIsToldOfTooManyOnceTheMemoryIsLost`). Without the ids nothing tells whose those were.

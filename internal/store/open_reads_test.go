@@ -74,3 +74,48 @@ func TestKnownBugSoundMessagesNearAHungSectorWaitWithIt(t *testing.T) {
 		knownbug.Shows(t, symptom)
 	})
 }
+
+func TestKnownBugIndexAndLogThatFailTogetherHoldACallUp(t *testing.T) {
+	const outlasts = 40 * time.Second
+	all := someMessages(2000)
+	folder, o := stored(t, all), new(outage)
+	s := mustOpen(t, folder, o.on(folder, "", tiny))
+	o.left = outlasts
+	s.Has(all[0].Key)
+	var symptom error
+	if o.left <= 0 {
+		symptom = fmt.Errorf("a look-up holds the node for all of %v", outlasts)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes(t *testing.T) {
+	folder := stored(t, someMessages(300))
+	s := mustOpen(t, folder, new(outage).on(folder, logName, tiny))
+	followed := s.End()
+	folder.badSector = 9
+	upkeep(t, s, 2*s.deadRounds)
+	folder.badSector = 0
+	upkeep(t, s, 2*reviveRounds)
+	var symptom error
+	if again, _ := s.History(followed, 1000); len(again) > 0 {
+		symptom = fmt.Errorf("it gets %d messages again", len(again))
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestKnownBugApplicationThatLacksAnEarlyMessageIsToldOfTooManyOnceTheMemoryIsLost(t *testing.T) {
+	const limit = 400 << 10
+	all, folder := course(1, 1500), flooded()
+	p := newPhone(t, openLimited(t, folder, limit, spacious()))
+	p.endure(all, 7)
+	p.drain()
+	must(t, p.store.Close())
+	delete(p.handed, all[0].ID)
+	p.start(openLimited(t, memoryLosses["one run damaged"](t, folder, limit), 0, spacious()))
+	var symptom error
+	if p.drain(); p.givenUp > 0 {
+		symptom = fmt.Errorf("it is told that it has missed %d that it has", p.givenUp)
+	}
+	knownbug.Shows(t, symptom)
+}
