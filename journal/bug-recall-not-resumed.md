@@ -11,6 +11,4 @@
 
 **Cost.** More turns at such a hub, ever more rarely once they bring nothing.
 
-**Left over.** Between its turns the phone says that it is current, since it is level with its companion (`TestDependantWithACompanionIsNotCurrentBetweenTheTurnsOfARecall`).
-To say otherwise it must know when the hub has gone for good. The end of the companion's link also makes it forget the call.
-The same tester found that a phone with a companion does not call for a message that damage has cost it (`TestDependantWithACompanionCallsAgainWhenItsDiskHasLostMessages`).
+It left two bugs, which are fixed too: the phone [said that it was current between those turns](bug-current-between-turns.md), and [did not call for what damage had cost it](bug-loss-no-call.md).

@@ -23,6 +23,7 @@ type peer struct {
 	waited     time.Duration // for its last link with the node
 	level      level         // as of that link's end
 	levelAt    time.Duration
+	dueUntil   time.Duration // see again.go; zero if it is due no turn
 
 	failures int // dials in a row that came to nothing
 	retryAt  time.Duration
@@ -152,6 +153,7 @@ func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 	if v.noteLabel(now, p); p.belied && v.apart(p) {
 		p.apartSince = min(p.apartSince, p.openedAt)
 	}
+	v.noteDue(now, p)
 	if s := v.slotOf(p.addr, 0); v.up.Has(s) {
 		v.cfg.Tree.HearSignal(s, seen.SignalDBm)
 	}

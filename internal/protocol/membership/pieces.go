@@ -97,6 +97,9 @@ func (v *Views) parted(now time.Duration, s link.Slot, p *peer, why reason.Reaso
 		if v.enlist(now, p, 0); why != reason.CloseSilent { // its next turn is about as far off as the last was
 			p.retryAt = max(p.retryAt, now+retryGap+time.Duration(restShare*float64(min(p.waited, slowRetry/2))))
 		}
+		if why != reason.CloseViolation && v.cfg.Node.Awaited(s) {
+			v.owe(now, p)
+		}
 	case why == reason.CloseSilent:
 		p.missed = max(p.missed, memoryScans/2) // it has probably gone
 	}

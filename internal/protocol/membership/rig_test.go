@@ -107,6 +107,7 @@ func (r *rig) at(s link.Slot) *end {
 func (r *rig) Linked(now time.Duration, s link.Slot, _ radio.Link) { r.tree.Linked(now, s) }
 func (r *rig) Unlinked(now time.Duration, s link.Slot)             { r.tree.Lost(now, s) }
 func (r *rig) Archive(link.Slot) bool                              { return false }
+func (r *rig) Awaited(link.Slot) bool                              { return false }
 func (r *rig) Reconciled(s link.Slot) bool                         { return !r.at(s).busy }
 func (r *rig) Fetching(link.Slot) bool                             { return false }
 func (r *rig) Client() link.Slot                                   { return link.None }

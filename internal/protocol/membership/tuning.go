@@ -101,6 +101,7 @@ const (
 	// A turn ends after longestTurn and turnTrips round trips, even with more to exchange (journal/merging.md).
 	longestTurn, turnTrips = 3500 * time.Millisecond, 8
 	levelFor               = 10 * time.Minute // costs an idle dependant about ten dials an hour
+	dueFor                 = 15 * time.Second // outlasts another phone's turn that joins the two pieces, and the beacons' lag
 	hubFor                 = 30 * time.Second // the longest round that can keep the promise
 
 	// A link's measure is what it has brought in about broughtFor. Each message that it withholds, of at most

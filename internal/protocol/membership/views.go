@@ -27,6 +27,8 @@ type Node interface {
 	Unlinked(now time.Duration, s link.Slot)
 	// Reconciled reports whether each end of a link has all that the other had when they linked.
 	Reconciled(s link.Slot) bool
+	// Awaited reports whether the node could not be current if it had to do without the rest of a link's catch-up.
+	Awaited(s link.Slot) bool
 	// Fetching reports whether a link is bringing messages that another has sent the node for.
 	Fetching(s link.Slot) bool
 	// Client is the link that has sent the node for the most messages, or None.
@@ -100,7 +102,8 @@ type Views struct {
 	yieldUntil time.Duration // see yields
 	planAt     time.Duration // see Due
 	hubUntil   time.Duration
-	restless   float64 // links that have broken lately
+	dueUntil   time.Duration // the latest of any phone's
+	restless   float64       // links that have broken lately
 
 	// Dials counts the node's own dials.
 	Dials uint64
@@ -217,7 +220,7 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 		if sl.outgoing {
 			p.noteDial(now, false)
 		}
-		sl.level = level{p.Mark, v.news.count}
+		sl.level, p.dueUntil = level{p.Mark, v.news.count}, 0
 		v.met(now, p)
 	}
 	v.cfg.Node.Linked(now, s, sl.link)

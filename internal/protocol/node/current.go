@@ -27,6 +27,22 @@ func (n *Node) behind() link.Set {
 	return behind
 }
 
+// awaited is the links that a node which is not current has yet to catch up on.
+func (n *Node) awaited() link.Set {
+	up := n.views.Up()
+	awaited := up&^n.searched | n.hiding()&^n.toured | n.behind()
+	for s := range up.All() {
+		awaited.Put(s, awaited.Has(s) || n.links[s].missedMore || n.links[s].recalling)
+	}
+	return awaited
+}
+
+// Awaited reports whether a link that is ending leaves the node behind. One that is current must have found something there.
+func (w *wiring) Awaited(s link.Slot) bool {
+	n := (*Node)(w)
+	return n.behind().Has(s) || n.links[s].recalling || n.unsure && n.hides(s) || !n.current && n.awaited().Has(s)
+}
+
 func (n *Node) catchingUp() bool {
 	return !n.current || n.sosOnly() || n.behind() != 0 || n.spill != nil || n.cfg.Store.Losses() != n.losses || n.outrun() || n.unavailable() > 0 ||
 		n.foundBeyond() > 0 || n.unsure
@@ -49,13 +65,11 @@ func (n *Node) reviewCurrency() {
 		joinsBy    = 2 * time.Second  // a new link is on the tree by then, if it is going to be
 	)
 	up, wasCurrent := n.views.Up(), n.current
-	sources := n.lacking
+	sources, unfinished := n.lacking, n.views.Unfinished(n.now)
+	n.current = n.current && !unfinished
 	n.reviewDoubt()
 	if !n.current {
-		awaited := up&^n.searched | n.hiding()&^n.toured | n.behind()
-		for s := range up.All() {
-			awaited.Put(s, awaited.Has(s) || n.links[s].missedMore || n.links[s].recalling)
-		}
+		awaited := n.awaited()
 		sources |= awaited
 		for s := range n.fetchingPeers.All() {
 			if _, linkedAt := n.views.Peer(s); n.now < max(linkedAt, n.backlogAt)+believeFor {
@@ -66,7 +80,7 @@ func (n *Node) reviewCurrency() {
 				}
 			}
 		}
-		n.current = up != 0 && awaited == 0 && !n.doubting
+		n.current = up != 0 && awaited == 0 && !n.doubting && !unfinished
 		n.tellStandings()
 	}
 	told := n.toldFetching

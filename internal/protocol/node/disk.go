@@ -215,5 +215,6 @@ func (n *Node) searchForLosses() {
 	}
 	n.listed = nil
 	n.callAfresh()
+	n.views.Lost(n.now)
 	n.losses, n.suspect, n.current, n.searched, n.toured = n.cfg.Store.Losses(), n.views.Up(), false, 0, 0
 }

@@ -22,15 +22,15 @@ type looseEnds struct {
 	turnsAsked int // that have not tied them up
 }
 
-// reviewLooseEnds has a node call for another turn, ever more rarely: if it has no link, or if what it wants is beyond the one that has ended.
+// reviewLooseEnds has a node call for another turn, ever more rarely: if it has no link, or if what it wants is beyond one that has ended.
 func (n *Node) reviewLooseEnds() {
 	n.unheard = n.unheard && len(n.latestUnpassed(message.SOS, 1))+len(n.latestUnpassed(message.Status, 1)) > 0
-	switch {
+	switch all := n.views.Up() == 0 || n.cutShort; {
 	case n.current && !n.unheard && !n.cutShort:
 		n.callAfresh()
-	case n.views.Up() != 0 && !n.cutShort:
+	case !all && !n.views.Unfinished(n.now):
 		n.callAt = max(n.callAt, n.now+callRest)
-	case n.now >= n.callAt && n.views.CallAgain():
+	case n.now >= n.callAt && n.views.CallAgain(all):
 		n.turnsAsked++
 		n.callAt = n.now + callRest<<min(n.turnsAsked, callDoublings)
 	}

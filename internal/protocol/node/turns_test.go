@@ -1,11 +1,9 @@
 package node_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/protocol/wire"
 	"floodlight.example/floodlight/radio"
@@ -18,6 +16,10 @@ type atHub struct {
 	turns int
 	// endless has the hub answer that there is more to recall, whatever it is asked.
 	endless bool
+	// withholds has it send nothing that it is asked for, as if each turn were too short.
+	withholds bool
+	// longer is added to each turn.
+	longer time.Duration
 }
 
 const hubAddr = 200
@@ -47,8 +49,9 @@ func (h *atHub) turn() {
 	if h.endless {
 		hub.recallWhile(func() bool { return true })
 	}
+	hub.withholds = h.withholds
 	hub.session.Start()
-	h.rig.run(20 * step)
+	h.rig.run(20*step + h.longer)
 	hub.leave()
 	h.holds, h.turns = nil, h.turns+1
 	for _, key := range hub.disk.KeysBelow(message.EndKey, 100, nil) {
@@ -113,25 +116,81 @@ func TestDependantWithACompanionCallsAgainToFinishARecall(t *testing.T) {
 	}
 }
 
-func TestDependantWithACompanionIsNotCurrentBetweenTheTurnsOfARecall(t *testing.T) {
-	var symptom error
-	if h := cutShortBesideACompanion(t); !h.status().CatchingUp {
-		symptom = errors.New("it says that it is current")
-	}
-	knownbug.Shows(t, symptom)
-}
-
-func TestDependantWithACompanionCallsAgainWhenItsDiskHasLostMessages(t *testing.T) {
+// besideACompanion is a node that is level with its hub, and has a lasting link too.
+func besideACompanion(t *testing.T) *atHub {
 	h := newAtHub(t)
 	h.peer = 0
 	h.link(wire.Child)
 	h.peer = hubAddr
-	h.run(30 * time.Second)
+	if h.run(30 * time.Second); h.status().CatchingUp {
+		t.Fatal("it is not current")
+	}
+	return h
+}
+
+// wantCatchingUp checks that between all its turns for a while.
+func (h *atHub) wantCatchingUp() {
+	h.t.Helper()
+	for end := h.now + 40*time.Second; h.now < end; {
+		if h.run(step); !h.status().CatchingUp {
+			h.t.Fatalf("at %v, after %d turns, it says that it is current", h.now, h.turns)
+		}
+	}
+}
+
+func TestDependantWithACompanionIsNotCurrentBetweenTheTurnsOfARecall(t *testing.T) {
+	h := cutShortBesideACompanion(t)
+	h.wantCatchingUp()
+	h.endless, h.mute = false, false
+	if h.run(3 * time.Minute); h.status().CatchingUp {
+		t.Error("it is still catching up after a whole recall")
+	}
+}
+
+func TestDependantWithACompanionIsNotCurrentBetweenTheTurnsOfAFetch(t *testing.T) {
+	h := besideACompanion(t)
+	h.holds, h.withholds, h.longer = h.messages(2), true, 450*time.Millisecond
+	h.turn()
+	h.wantCatchingUp()
+	h.withholds = false
+	if h.run(time.Minute); h.status().CatchingUp || h.status().Received != 2 {
+		t.Errorf("after a whole turn its status is %+v", h.status())
+	}
+}
+
+func TestDependantWithACompanionIsCurrentWhileItsHubIsGone(t *testing.T) {
+	h := cutShortBesideACompanion(t)
+	for range 20 {
+		h.node.Radio(h.now, &radio.Event{Kind: radio.Scanned})
+		h.rig.run(time.Second)
+	}
+	if h.status().CatchingUp {
+		t.Error("it is still catching up")
+	}
+	h.wantCatchingUp() // now that the hub is back
+}
+
+func TestDependantCallsAgainToFinishARecallThoughAnotherLinkHasEnded(t *testing.T) {
+	h := cutShortBesideACompanion(t)
+	h.peer, h.mute = 0, false
+	passer := h.link(0)
+	h.rig.run(200 * step)
+	passer.leave()
+	h.peer, h.mute = hubAddr, true
+	before := h.turns
+	if h.run(time.Minute); h.turns == before {
+		t.Errorf("it has stopped after %d turns", before)
+	}
+}
+
+func TestDependantWithACompanionCallsAgainWhenItsDiskHasLostMessages(t *testing.T) {
+	h := besideACompanion(t)
 	before := h.turns
 	h.disk.losses++
-	var symptom error
-	if h.run(time.Minute); h.turns == before {
-		symptom = errors.New("it has not called the hub, which may be alone in having them")
+	if h.rig.run(3 * time.Second); !h.status().CatchingUp {
+		t.Error("it says that it is current before it has searched the hub")
 	}
-	knownbug.Shows(t, symptom)
+	if h.run(time.Minute); h.turns != before+1 || h.status().CatchingUp {
+		t.Errorf("after %d more turns its status is %+v", h.turns-before, h.status())
+	}
 }
