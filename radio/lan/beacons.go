@@ -26,6 +26,7 @@ func (r *Radio) announce() {
 	r.followAdapter(r.ports[0])
 	if r.discovery != nil {
 		r.discovery.announce(func(conn *net.UDPConn, to netip.AddrPort) { r.sendBeacon(conn, to, false) })
+		r.announceToStrays()
 		if r.lonelyTicks.Add(1) == warnTicks {
 			r.cfg.Logger.Warn("no other node is heard on this network; if there is one, a firewall or the access point "+
 				"is blocking discovery, so name it with --peer", "interfaces", r.discovery.searched())
@@ -53,7 +54,7 @@ func (r *Radio) sendBeacon(conn *net.UDPConn, to netip.AddrPort, wantsAnswer boo
 	}
 }
 
-func (r *Radio) heard(d datagram, from netip.AddrPort) {
+func (r *Radio) heard(d datagram, from endpoint) {
 	if d.from != r.Limits().Addr {
 		r.lonelyTicks.Store(0)
 		r.core.Heard(radio.Sighting{Peer: d.from, SignalDBm: signalDBm, Beacon: d.beacon}, from)
@@ -77,7 +78,7 @@ func (r *Radio) readBeacons(conn func() *net.UDPConn, reply *port, wanted func(n
 			if err != nil || !wanted(from.Addr()) {
 				continue
 			}
-			r.heard(d, from)
+			r.heard(d, endpoint{AddrPort: from})
 			for _, peer := range r.named {
 				peer.heardByUDP(from)
 			}

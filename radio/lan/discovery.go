@@ -109,6 +109,10 @@ func (d *discovery) covers(source netip.Addr) bool {
 	if source.Is4() && len(d.names) == 0 && !d.bound() {
 		return true
 	}
+	return d.inSubnets(source)
+}
+
+func (d *discovery) inSubnets(source netip.Addr) bool {
 	subnets := d.subnets.Load()
 	return subnets != nil && slices.ContainsFunc(*subnets, func(s subnet) bool {
 		return s.Contains(source.WithZone("")) && (source.Is4() || s.index == socket.InterfaceIndex(source))

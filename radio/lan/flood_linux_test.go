@@ -15,6 +15,7 @@ const (
 	noIPv6 = "echo 1 >/proc/sys/net/ipv6/conf/eth0/disable_ipv6; "
 	// oldLease still routes through the router that gave it.
 	oldLease     = "ip address add 192.168.1.20/24 dev eth0; ip route add default via 192.168.1.1; "
+	otherLease   = "ip address add 192.168.8.30/24 dev eth0; ip route add default via 192.168.8.1; "
 	selfAssigned = "ip address add 169.254.7.9/16 dev eth0; "
 	first        = "ip address add 10.1.0.1/24 dev eth0; "
 	second       = "ip address add 10.1.0.2/24 dev eth0; "
@@ -45,8 +46,15 @@ func TestBrokenNetworks(t *testing.T) {
 		{name: "the same, with foreign sources dropped", setup: [2]string{oldLease + reversePathFilter(1), selfAssigned + reversePathFilter(1)}},
 		{
 			name: "the same, with no IPv6", setup: [2]string{noIPv6 + selfAssigned + reversePathFilter(0), noIPv6 + oldLease},
-			warning: `cannot be linked to" at=192.168.1.20:4747 error="dial tcp 192.168.1.20:4747: connect: network is unreachable`,
-			bug:     true,
+		},
+		{name: "old leases of two routers, with no IPv6", setup: [2]string{noIPv6 + oldLease + reversePathFilter(1), noIPv6 + otherLease + reversePathFilter(2)}},
+		{
+			name: "the same, on a chosen interface", setup: [2]string{noIPv6 + oldLease, noIPv6 + otherLease},
+			config: [2]string{`"Interfaces": ["eth0"]`, `"Interfaces": ["eth0"]`},
+		},
+		{
+			name: "no IPv6, and one drops sources that it has no route to", setup: [2]string{noIPv6 + oldLease, noIPv6 + selfAssigned + reversePathFilter(2)},
+			warning: "cannot be linked to", bug: true,
 		},
 		{name: "no address of any kind", setup: [2]string{noIPv6, noIPv6}, warning: "no other node is heard"},
 		{name: "only TCP, with one side named", setup: [2]string{first + noUDP, second + noUDP}, config: [2]string{`"Peers": ["10.1.0.2"]`}},
@@ -65,7 +73,7 @@ func TestBrokenNetworks(t *testing.T) {
 		{name: "packets over 576 bytes vanish", setup: [2]string{first + noIPv6, second + noIPv6}, mtu: 576},
 		{
 			name: "the same, where neither can make its segments smaller", setup: [2]string{first + noIPv6, second + noIPv6}, mtu: 576,
-			config: [2]string{`"FixedSegments": true`, `"FixedSegments": true`}, warning: "dropping even small packets", bug: true,
+			config: [2]string{`"FixedSegments": true`, `"FixedSegments": true`},
 		},
 		{name: "packets over 400 bytes vanish", setup: [2]string{first + noIPv6, second + noIPv6}, mtu: 400, warning: "dropping even small packets"},
 		{

@@ -51,12 +51,18 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// endpoint is where a radio may be dialled.
+type endpoint struct {
+	netip.AddrPort
+	via int // the index of the interface that reaches it whatever the routes say, or zero
+}
+
 type calls = streams.Calls
 
 // Radio implements radio.Radio. It can be started once.
 type Radio struct {
 	calls
-	core  *streams.Core[netip.AddrPort]
+	core  *streams.Core[endpoint]
 	cfg   Config
 	named []*namedPeer
 
@@ -64,6 +70,7 @@ type Radio struct {
 	host      netip.Addr // the one that Config.Listen names, if any
 	ports     []*port    // one for each version of IP
 	discovery *discovery // nil if it is off
+	strays
 
 	lonelyTicks atomic.Int32 // since another radio was last heard
 }
@@ -83,7 +90,7 @@ func New(cfg Config) (*Radio, error) {
 		return nil, err
 	}
 	r := &Radio{cfg: cfg, named: named}
-	r.core, err = streams.New(streams.Config[netip.AddrPort]{
+	r.core, err = streams.New(streams.Config[endpoint]{
 		Dir: cfg.Dir, Logger: cfg.Logger, Connect: r.connect, Tick: r.announce, DialTicks: dialTicks,
 		Limits: radio.Limits{
 			MaxLinks: cmp.Or(cfg.MaxLinks, DefaultMaxLinks), BeaconBytes: streams.BeaconBytes,
@@ -131,9 +138,10 @@ func (r *Radio) open() error {
 				continue
 			}
 			r.core.CloseAtStop(conn)
-			r.readBeacons(func() *net.UDPConn { return conn }, p, r.discovery.covers)
+			r.readBeacons(func() *net.UDPConn { return conn }, p, r.heeds)
 		}
 		r.discovery.refresh()
+		r.serveStrays()
 	}
 	for _, p := range r.ports {
 		r.readBeacons(func() *net.UDPConn { return p.Load().udp }, p, r.admits)

@@ -103,7 +103,7 @@ func TestLaptop(t *testing.T) {
 		defer must(net.ListenUDP("udp", &net.UDPAddr{Port: int(group4.Port())})).Close()
 	}
 	if cfg.FixedSegments {
-		segmentBytes[1] = segmentBytes[0]
+		attempts = attemptsAtOneSize
 	}
 	node := must(floodlight.Open(floodlight.Config{Dir: dir, Radio: must(New(cfg.Config))}))
 	defer node.Close()

@@ -129,11 +129,11 @@ func (r *Radio) callForBeacons(ctx context.Context, peer *namedPeer, at netip.Ad
 	}
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	conn, _, err := call(ctx, at, segmentBytes[0])
+	conn, _, err := call(ctx, endpoint{AddrPort: at}, fullSegment)
 	if err != nil {
 		return false, err
 	}
-	request := hello{forBeacons: true, port: r.LocalAddr().Port()}.encode()
+	request := hello{purpose: forBeacons, port: r.LocalAddr().Port()}.encode()
 	for ; !peer.answersUDP(); request, answered = nil, true {
 		if err := r.tradeBeacons(conn, append(request, r.ownDatagram(true).encode()...), at); err != nil {
 			return answered, err
@@ -159,7 +159,7 @@ func (r *Radio) tradeBeacons(conn streams.Conn, own []byte, other netip.AddrPort
 	}
 	d, err := parseDatagram(raw)
 	if err == nil {
-		r.heard(d, other)
+		r.heard(d, endpoint{AddrPort: other})
 	}
 	return err
 }

@@ -28,7 +28,7 @@ func (s *sockets) Close() error { return errors.Join(s.tcp.Close(), s.udp.Close(
 
 func (r *Radio) openPort(host netip.Addr, number uint16) error {
 	for triesLeft := 16; ; triesLeft-- { // a number that is free for TCP may be taken for UDP
-		s, err := bind(netip.AddrPortFrom(host, number))
+		s, err := bind(netip.AddrPortFrom(host, number), 0)
 		if err == nil {
 			p := &port{local: netip.AddrPortFrom(host, uint16(s.tcp.Addr().(*net.TCPAddr).Port))}
 			p.Store(s)
@@ -41,10 +41,11 @@ func (r *Radio) openPort(host netip.Addr, number uint16) error {
 	}
 }
 
-func bind(at netip.AddrPort) (*sockets, error) {
+// bind opens a port. With an interface as via, TCP goes straight to the phones on that.
+func bind(at netip.AddrPort, via int) (*sockets, error) {
 	at = byIndex(at)
 	host := at.Addr()
-	config := net.ListenConfig{KeepAlive: -1, Control: tune(host, segmentBytes[0])}
+	config := net.ListenConfig{KeepAlive: -1, Control: tune(host, fullSegment, via)}
 	config.SetMultipathTCP(false) // its sockets lack the options that are set here
 	tcp, err := config.Listen(context.Background(), network("tcp", host), at.String())
 	if err != nil {
@@ -64,7 +65,7 @@ func (r *Radio) followAdapter(p *port) {
 	if index := socket.InterfaceIndex(p.local.Addr()); index == 0 || index == old.index {
 		return
 	}
-	fresh, err := bind(p.local)
+	fresh, err := bind(p.local, 0)
 	if err != nil { // as it does for the first seconds, until the system has checked the address
 		if p.failures++; p.failures == warnTicks {
 			r.cfg.Logger.Warn("the adapter is back, but the radio cannot listen on its address yet", "error", err)

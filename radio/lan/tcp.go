@@ -24,10 +24,18 @@ const (
 	dialTicks     = 7
 )
 
-// segmentBytes are the sizes of TCP segment that a dial tries, in order. A network that drops large
-// packets without a word would let a link come up, and then jam it at its first long message. So each dial
-// first sends a full segment both ways. The sizes fit the least that IPv6 and IPv4 promise to carry.
-var segmentBytes = [...]int{1220, 536}
+// A network that drops large packets without a word would let a link come up, and then jam it at its first long message.
+// So each dial first sends a full segment both ways. Its size fits the least that IPv6 promises to carry.
+const fullSegment = 1220
+
+// attempt is one way to get that through.
+type attempt struct {
+	segment int
+	purpose byte
+}
+
+// attemptsAtOneSize is for a system that cannot make its segments smaller. A paced link is slow, so one stall must not lead to it.
+var attemptsAtOneSize = []attempt{{fullSegment, forLink}, {fullSegment, forLink}, {fullSegment, forPacedLink}}
 
 var errNotAdmitted = errors.New("a public IPv6 address")
 
@@ -36,13 +44,14 @@ func accept(listener *net.TCPListener) (streams.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return socket.NewStream(conn)
+	stream, err := socket.NewStream(conn)
+	return &carrier{stream: stream}, err
 }
 
 // call opens a connection that closes when ctx ends, unless keep has been called.
-func call(ctx context.Context, at netip.AddrPort, segment int) (_ socket.Stream, keep func() bool, _ error) {
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: tune(at.Addr(), segment)}
-	conn, err := dialer.DialContext(ctx, "tcp", byIndex(at).String())
+func call(ctx context.Context, at endpoint, segment int) (_ socket.Stream, keep func() bool, _ error) {
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: tune(at.Addr(), segment, at.via)}
+	conn, err := dialer.DialContext(ctx, "tcp", byIndex(at.AddrPort).String())
 	if err != nil {
 		return socket.Stream{}, nil, err
 	}
@@ -62,15 +71,14 @@ func exchange(conn streams.Conn, request, answer []byte, timeout time.Duration) 
 	return err
 }
 
-func (r *Radio) connect(ctx context.Context, at netip.AddrPort) (streams.Conn, error) {
-	for _, segment := range segmentBytes {
-		conn, keep, err := call(ctx, at, segment)
+func (r *Radio) connect(ctx context.Context, at endpoint) (streams.Conn, error) {
+	for _, try := range attempts {
+		stream, keep, err := call(ctx, at, try.segment)
 		if err != nil {
 			return nil, err
 		}
-		probe := make([]byte, segmentBytes[0])
-		copy(probe, hello{port: r.LocalAddr().Port()}.encode())
-		err = exchange(conn, probe, probe, probeTimeout)
+		conn := &carrier{stream: stream}
+		err = sendProbe(conn, hello{try.purpose, r.LocalAddr().Port()})
 		if keep(); err == nil {
 			return conn, nil
 		}
@@ -82,9 +90,24 @@ func (r *Radio) connect(ctx context.Context, at netip.AddrPort) (streams.Conn, e
 	return nil, errors.New("it connects and then is silent: the network may be dropping even small packets")
 }
 
+func sendProbe(conn *carrier, h hello) error {
+	probe := make([]byte, fullSegment)
+	if copy(probe, h.encode()); h.purpose == forLink {
+		return exchange(conn, probe, probe, probeTimeout)
+	}
+	if err := exchange(conn, probe[:helloBytes], nil, probeTimeout); err != nil {
+		return err
+	}
+	conn.pace()
+	if err := exchange(conn, nil, probe, probeTimeout); err != nil { // first, since a paced write waits for its reader
+		return err
+	}
+	return exchange(conn, probe[helloBytes:], nil, probeTimeout)
+}
+
 // readHello returns nil once a connection is ready for a link's handshake.
 func (r *Radio) readHello(conn streams.Conn) error {
-	caller := conn.(net.Conn).RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
+	caller := conn.(*carrier).stream.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
 	if !r.admits(caller) {
 		return errNotAdmitted
 	}
@@ -96,9 +119,12 @@ func (r *Radio) readHello(conn streams.Conn) error {
 	if err != nil {
 		return err
 	}
-	if h.forBeacons {
+	if h.purpose == forBeacons {
 		return r.answerBeacons(conn, netip.AddrPortFrom(caller, h.port))
 	}
-	probe := make([]byte, segmentBytes[0])
+	if h.purpose == forPacedLink {
+		conn.(*carrier).pace()
+	}
+	probe := make([]byte, fullSegment)
 	return exchange(conn, probe, probe[helloBytes:], answerTimeout)
 }

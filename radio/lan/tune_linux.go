@@ -1,6 +1,7 @@
 package lan
 
 import (
+	"errors"
 	"net/netip"
 	"syscall"
 
@@ -11,16 +12,35 @@ import (
 // would outlast a link's patience, and each new link adds to the load. It is the least that the kernel allows.
 const mostRetryMillis = 1000
 
+// attempts are what a dial tries, in order. The second fits the least that IPv4 promises to carry.
+var attempts = []attempt{{fullSegment, forLink}, {536, forLink}}
+
+// canBypassRoutes says whether tune takes an interface.
+const canBypassRoutes = true
+
 // tune returns a Control function for a socket that listens on ip or dials it. TCP tells the other end the
 // size of a segment, so that limit holds in both directions. Loopback loses no packets, and is cheaper without.
-func tune(ip netip.Addr, segment int) func(_, _ string, raw syscall.RawConn) error {
+func tune(ip netip.Addr, segment, via int) func(_, _ string, raw syscall.RawConn) error {
 	if ip.IsLoopback() {
 		return nil
 	}
 	return func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) { // most paths work without either, and the second needs Linux 6.15
+		err := raw.Control(func(fd uintptr) { // most paths work without either, and the second needs Linux 6.15
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segment)
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, mostRetryMillis)
 		})
+		if err == nil && via != 0 {
+			err = bypassRoutes(raw, via)
+		}
+		return err
 	}
+}
+
+// bypassRoutes ties a socket to an interface, and has it take every address to be on that. Since Linux 5.7 any user may.
+func bypassRoutes(raw syscall.RawConn, via int) (err error) {
+	failure := raw.Control(func(fd uintptr) {
+		err = errors.Join(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, via),
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DONTROUTE, 1))
+	})
+	return errors.Join(failure, err)
 }

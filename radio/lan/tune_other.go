@@ -3,9 +3,16 @@
 package lan
 
 import (
+	"errors"
 	"net/netip"
 	"syscall"
 )
 
+var attempts = attemptsAtOneSize
+
+const canBypassRoutes = false
+
+func bypassRoutes(syscall.RawConn, int) error { return errors.ErrUnsupported }
+
 // tune leaves the size of a segment to the system, and to the other end if that runs Linux.
-func tune(netip.Addr, int) func(_, _ string, raw syscall.RawConn) error { return nil }
+func tune(netip.Addr, int, int) func(_, _ string, raw syscall.RawConn) error { return nil }

@@ -56,22 +56,29 @@ func parseDatagram(raw []byte) (datagram, error) {
 
 // A hello begins each connection:
 //
-//	magic 4 | only for beacons 1 | the caller's own port 2
+//	magic 4 | purpose 1 | the caller's own port 2
 const helloBytes = len(helloMagic) + 1 + 2
 
+// The purposes of a connection.
+const (
+	forLink = iota
+	forBeacons
+	forPacedLink
+)
+
 type hello struct {
-	forBeacons bool
-	port       uint16
+	purpose byte
+	port    uint16
 }
 
 func (h hello) encode() []byte {
-	return binary.BigEndian.AppendUint16(appendBool([]byte(helloMagic), h.forBeacons), h.port)
+	return binary.BigEndian.AppendUint16(append([]byte(helloMagic), h.purpose), h.port)
 }
 
 func parseHello(raw [helloBytes]byte) (hello, error) {
-	flag := raw[len(helloMagic)]
-	if string(raw[:len(helloMagic)]) != helloMagic || flag > 1 {
+	purpose := raw[len(helloMagic)]
+	if string(raw[:len(helloMagic)]) != helloMagic || purpose > forPacedLink {
 		return hello{}, errMalformed
 	}
-	return hello{flag == 1, binary.BigEndian.Uint16(raw[len(helloMagic)+1:])}, nil
+	return hello{purpose, binary.BigEndian.Uint16(raw[len(helloMagic)+1:])}, nil
 }

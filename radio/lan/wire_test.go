@@ -26,7 +26,7 @@ func FuzzDatagram(f *testing.F) {
 }
 
 func FuzzHello(f *testing.F) {
-	f.Add(hello{forBeacons: true, port: DefaultPort}.encode())
+	f.Add(hello{purpose: forBeacons, port: DefaultPort}.encode())
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		var head [helloBytes]byte
 		copy(head[:], raw)
