@@ -17,4 +17,5 @@ A node that is being fed at first looked for gaps too, and the test village's sl
 
 **Cost.** An honest phone that a message takes over 10 s to reach may be dialled. Nothing on the wire changes.
 
-**Left.** A mark is fresh for 30 s, so a phone that meets honest ones only after 20 s waits for the next message.
+**Left.** A mark is fresh for 30 s, so a phone that meets honest ones only after 20 s waits for the next message (open: `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage`).
+No fix was attempted. Marks that are not fresh differ between phones that have the same messages, so a gap would need another sign, or would cost dials in every quiet mesh.

@@ -1,11 +1,13 @@
 package membership_test
 
 import (
+	"errors"
 	"testing"
 
 	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/internal/lab/judge"
 	"floodlight.example/floodlight/internal/lab/sim"
+	"floodlight.example/floodlight/internal/protocol/wire"
 )
 
 // A message may wait for a turn at each hub. Which runs are late shifts with any change of timing, so it tries several.
@@ -37,4 +39,40 @@ func TestHubsInSeriesKeepEveryPromise(t *testing.T) {
 		}
 	}
 	knownbug.Shows(t, late)
+}
+
+// A beacon calls its message fresh for 30 s, of which only 5 are left when the two meet.
+func TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage(t *testing.T) {
+	eachRig(t, 4, func(r *rig) {
+		r.neighbours(asParent, asSpare, asSpare, asSpare)
+		ahead := naming(7, r.kin(wire.NoRoom))
+		r.scans(5, ahead...)
+		ahead[0].Flags &^= wire.Fresh
+		var symptom error
+		if r.scans(120, ahead...); r.Dials == 0 {
+			symptom = errors.New("in two minutes it has not called the only phone that names the message")
+		}
+		knownbug.Shows(r.t, symptom)
+	})
+}
+
+func TestLaptopAmongThirtyWalledOnesSoonCallsOneThatOpensItsFirewall(t *testing.T) {
+	eachRig(t, 7, func(r *rig) {
+		laptops := several(30, wire.SeveralSlots, r.foreigner)
+		r.firewalled(300, nil, laptops...)
+		opened, hung := laptops[0], r.dialling()[0]
+		for _, laptop := range laptops {
+			if laptop.addr == hung.addr { // so that its next turn is the last
+				opened = laptop
+			}
+		}
+		hung.closed = true
+		r.Ended(r.now, r.Slot(hung.id), true)
+		opened.Piece = 3 // others have linked to it
+		var symptom error
+		if calls, _ := r.firewalled(30, opened, laptops...); calls == 0 {
+			symptom = errors.New("in 30 s it has not come round to it")
+		}
+		knownbug.Shows(r.t, symptom)
+	})
 }
