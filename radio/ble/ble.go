@@ -164,7 +164,7 @@ func (r *Radio) release() (err error) {
 // connect tries more than once, since two radios that call each other at the same moment can both fail: each stops
 // advertising to connect, or its kernel loses track of one connection. To avoid that, the one with the greater beacon
 // lets the other go first, and later tries come at random times.
-func (r *Radio) connect(ctx context.Context, at endpoint) (conn streams.Conn, err error) {
+func (r *Radio) connect(ctx context.Context, at endpoint, _ func()) (conn streams.Conn, err error) {
 	const headStart = 300 * time.Millisecond
 	own, theirs := r.core.Beacon(), r.core.BeaconAt(at)
 	first := rand.N(headStart / 3)

@@ -24,6 +24,9 @@ func (r *Radio) ownDatagram(wantsAnswer bool) datagram {
 
 func (r *Radio) announce() {
 	r.followAdapter(r.ports[0])
+	if r.slowTicksLeft.Load() > 0 {
+		r.slowTicksLeft.Add(-1)
+	}
 	if r.discovery != nil {
 		r.discovery.announce(func(conn *net.UDPConn, to netip.AddrPort) { r.sendBeacon(conn, to, false) })
 		r.announceToStrays()

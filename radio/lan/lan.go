@@ -72,7 +72,8 @@ type Radio struct {
 	discovery *discovery // nil if it is off
 	strays
 
-	lonelyTicks atomic.Int32 // since another radio was last heard
+	lonelyTicks   atomic.Int32 // since another radio was last heard
+	slowTicksLeft atomic.Int32 // see call
 }
 
 var _ radio.Radio = (*Radio)(nil)

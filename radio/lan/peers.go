@@ -129,7 +129,7 @@ func (r *Radio) callForBeacons(ctx context.Context, peer *namedPeer, at netip.Ad
 	}
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	conn, _, err := call(ctx, endpoint{AddrPort: at}, fullSegment)
+	conn, _, err := r.call(ctx, endpoint{AddrPort: at}, fullSegment)
 	if err != nil {
 		return false, err
 	}

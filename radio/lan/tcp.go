@@ -17,7 +17,9 @@ import (
 const (
 	// connectTimeout lets TCP repeat one lost SYN, and leaves time in the dial for another endpoint.
 	connectTimeout = 2500 * time.Millisecond
-	// probeTimeout lets the slowest useful path, of 64 kbit/s, carry a probe both ways behind a full queue.
+	// slowConnectTimeout takes its place for slowTicks after a connection has needed longer.
+	slowConnectTimeout, slowTicks = 5 * time.Second, 60
+	// probeTimeout, with twice the time that it took to connect, lets the slowest useful path, of 64 kbit/s, carry a probe both ways behind a full queue.
 	probeTimeout = 2 * time.Second
 	// answerTimeout is the longest wait for a hello or a beacon that is due.
 	answerTimeout = 5 * time.Second
@@ -49,14 +51,45 @@ func accept(listener *net.TCPListener) (streams.Conn, error) {
 }
 
 // call opens a connection that closes when ctx ends, unless keep has been called.
-func call(ctx context.Context, at endpoint, segment int) (_ socket.Stream, keep func() bool, _ error) {
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: tune(at.Addr(), segment, at.via)}
-	conn, err := dialer.DialContext(ctx, "tcp", byIndex(at.AddrPort).String())
-	if err != nil {
-		return socket.Stream{}, nil, err
+//
+// A firewall and a long queue look alike for the first seconds, and a dial cannot wait for each firewall. So one that has
+// given up leaves the system trying, and a late answer makes the next ones patient.
+func (r *Radio) call(ctx context.Context, at endpoint, segment int) (_ socket.Stream, keep func() bool, _ error) {
+	patience := connectTimeout
+	if r.slowTicksLeft.Load() > 0 {
+		patience = slowConnectTimeout
 	}
-	stream, err := socket.NewStream(conn.(*net.TCPConn))
-	return stream, context.AfterFunc(ctx, func() { conn.Close() }), err
+	waiting, stop := context.WithTimeoutCause(ctx, patience, os.ErrDeadlineExceeded)
+	defer stop()
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	done := make(chan result)
+	r.core.Go(func(running context.Context) {
+		dialer, began := net.Dialer{Timeout: slowConnectTimeout, KeepAlive: -1, Control: tune(at.Addr(), segment, at.via)}, time.Now()
+		conn, err := dialer.DialContext(running, "tcp", byIndex(at.AddrPort).String())
+		if err == nil && time.Since(began) > connectTimeout {
+			r.slowTicksLeft.Store(slowTicks)
+		}
+		select {
+		case done <- result{conn, err}:
+		case <-waiting.Done():
+			if err == nil {
+				conn.Close()
+			}
+		}
+	})
+	select {
+	case <-waiting.Done():
+		return socket.Stream{}, nil, context.Cause(waiting)
+	case got := <-done:
+		if got.err != nil {
+			return socket.Stream{}, nil, got.err
+		}
+		stream, err := socket.NewStream(got.conn.(*net.TCPConn))
+		return stream, context.AfterFunc(ctx, func() { got.conn.Close() }), err
+	}
 }
 
 // exchange writes a request, and then reads as many bytes as answer holds.
@@ -71,14 +104,19 @@ func exchange(conn streams.Conn, request, answer []byte, timeout time.Duration) 
 	return err
 }
 
-func (r *Radio) connect(ctx context.Context, at endpoint) (streams.Conn, error) {
+func (r *Radio) connect(ctx context.Context, at endpoint, renew func()) (streams.Conn, error) {
 	for _, try := range attempts {
-		stream, keep, err := call(ctx, at, try.segment)
+		if r.slowTicksLeft.Load() > 0 { // or a dead endpoint would leave the next too little time
+			renew()
+		}
+		began := time.Now()
+		stream, keep, err := r.call(ctx, at, try.segment)
 		if err != nil {
 			return nil, err
 		}
+		renew()
 		conn := &carrier{stream: stream}
-		err = sendProbe(conn, hello{try.purpose, r.LocalAddr().Port()})
+		err = sendProbe(conn, hello{try.purpose, r.LocalAddr().Port()}, probeTimeout+2*time.Since(began))
 		if keep(); err == nil {
 			return conn, nil
 		}
@@ -90,19 +128,19 @@ func (r *Radio) connect(ctx context.Context, at endpoint) (streams.Conn, error) 
 	return nil, errors.New("it connects and then is silent: the network may be dropping even small packets")
 }
 
-func sendProbe(conn *carrier, h hello) error {
+func sendProbe(conn *carrier, h hello, timeout time.Duration) error {
 	probe := make([]byte, fullSegment)
 	if copy(probe, h.encode()); h.purpose == forLink {
-		return exchange(conn, probe, probe, probeTimeout)
+		return exchange(conn, probe, probe, timeout)
 	}
-	if err := exchange(conn, probe[:helloBytes], nil, probeTimeout); err != nil {
+	if err := exchange(conn, probe[:helloBytes], nil, timeout); err != nil {
 		return err
 	}
 	conn.pace()
-	if err := exchange(conn, nil, probe, probeTimeout); err != nil { // first, since a paced write waits for its reader
+	if err := exchange(conn, nil, probe, timeout); err != nil { // first, since a paced write waits for its reader
 		return err
 	}
-	return exchange(conn, probe[helloBytes:], nil, probeTimeout)
+	return exchange(conn, probe[helloBytes:], nil, timeout)
 }
 
 // readHello returns nil once a connection is ready for a link's handshake.

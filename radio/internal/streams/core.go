@@ -46,11 +46,11 @@ type Config[E comparable] struct {
 	Dir    string       // keeps the key
 	Limits radio.Limits // all but Addr and FrameBytes
 	Logger *slog.Logger
-	// Connect opens a connection. It gives up when ctx ends.
-	Connect func(ctx context.Context, at E) (Conn, error)
+	// Connect opens a connection. It gives up when ctx ends. It may renew the dial, after a step that has been answered.
+	Connect func(ctx context.Context, at E, renew func()) (Conn, error)
 	// Tick follows each scan, outside every lock.
 	Tick func()
-	// DialTicks is how long a dial may take.
+	// DialTicks is how long a dial may take with no answer.
 	DialTicks int
 	// Private says that beacons come under passing addresses, so whoever answers at one may hold any key.
 	Private bool

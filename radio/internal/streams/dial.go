@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	handshakeTimeout = 3 * time.Second
+	// handshakeTimeout allows the listener its two round trips, at the longest that a node works with.
+	handshakeTimeout = 8 * time.Second
 	// maxStrangers bounds the handshakes under way. The oldest gives way, so idle connections shut nobody out.
 	maxStrangers = 64
 	acceptPause  = 100 * time.Millisecond
@@ -45,8 +46,10 @@ func (c *Core[E]) dialAt(ctx context.Context, l *link, peer radio.Addr, at E) bo
 		d.expected = peer
 	}
 	var s session
-	conn, err := c.cfg.Connect(ctx, at)
+	renew := func() { l.ticksLeft.Store(int32(c.cfg.DialTicks)) }
+	conn, err := c.cfg.Connect(ctx, at, renew)
 	if err == nil {
+		renew()
 		c.mu.Lock()
 		l.seeking = 0
 		c.mu.Unlock()
@@ -57,6 +60,8 @@ func (c *Core[E]) dialAt(ctx context.Context, l *link, peer radio.Addr, at E) bo
 	c.mu.Lock()
 	if err != nil {
 		l.seeking = peer
+	} else {
+		renew()
 	}
 	unreachable := c.neighbours.tried(peer, at, err == nil)
 	attached := err == nil && l.attach(conn, s)

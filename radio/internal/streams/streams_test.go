@@ -55,7 +55,7 @@ func stationOf(t *testing.T, private bool) station {
 	t.Helper()
 	c := must(New(Config[string]{
 		Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Tick: func() {}, DialTicks: deadTicks, Private: private,
-		Connect: func(ctx context.Context, at string) (Conn, error) {
+		Connect: func(ctx context.Context, at string, _ func()) (Conn, error) {
 			if at == firewall {
 				<-ctx.Done()
 				return nil, ctx.Err()
