@@ -9,8 +9,11 @@
 **Fix.** `shun.go`. A chore waits 5 s for a read and does not repeat one. A segment that fails is *bad*: plans and splits leave it out, and its failed place is tried in each round of upkeep.
 If over a quarter of the folder is bad, thinning first waits 30 s, so that a short outage does not cost the newest messages in the place of the oldest.
 
+**What went wrong on the way.** After a limit was lowered, a long segment with a dead sector was never split, so it kept all the room and new messages were given up at once.
+One that is over four times the usual size is now split all the same, which holds thinning up for a minute as before (`TestLongSegmentWithADeadSectorIsCutDownToALowerLimit`).
+
 **Tests.** `TestDeadSectorInTheOldestSegmentStopsNoThinning`, `TestHungSectorInTheOldestSegmentStopsNoThinning`. In the tester's script no SOS of 800 was late, and none of 398 own was refused, with either fault. One run each.
 
-**Cost.** A segment with a dead sector stays as it is, which is 1/64 of the limit or less.
+**Cost.** A segment with a dead sector stays as it is, which is about 1/64 of the limit.
 
 **Left.** A hung read of the memory, in a merge, still holds the other chores up.

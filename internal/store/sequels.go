@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"math"
 	"slices"
 
 	"floodlight.example/floodlight/internal/message"
@@ -74,7 +75,7 @@ func (s *Store) leavingSequels(t *thinning, gone map[message.ID]bool, unread *er
 	if old.discard(); old.badSector() != nil {
 		return nil, old.badSector()
 	}
-	*unread = errors.Join(*unread, old.unreadPart())
+	*unread = errors.Join(*unread, old.unreadPart(math.MaxInt64))
 	if keptBytes < allBytes/2 || !slices.ContainsFunc(t.old, (*segment).whole) { // see leaveWhole
 		for _, id := range firsts {
 			gone[id] = true

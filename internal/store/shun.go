@@ -38,11 +38,12 @@ func (l *logFile) badSector() error {
 	return badSectorError{l.failed[0]}
 }
 
-// unreadPart says why a chore's reader that insists has left something out.
-func (l *logFile) unreadPart() error {
+// unreadPart says why a chore's reader that insists has left something out. It has read up to so many bytes of each file.
+func (l *logFile) unreadPart(bytes int64) error {
 	unread := map[*segment]int64{}
 	for _, f := range l.failed {
-		if unread[f.in] += f.To - f.From; unread[f.in] > max(f.in.size()/4, sectorBytes) || unread[f.in] >= f.in.size() {
+		size := min(f.in.size(), bytes)
+		if unread[f.in] += f.To - f.From; unread[f.in] > max(size/4, sectorBytes) || unread[f.in] >= size && size == f.in.size() {
 			return errors.Join(l.readErr, errMuchUnread)
 		}
 	}
@@ -85,7 +86,10 @@ func (s *Store) noteBad(err error) bool {
 // mayShun reports whether the rest is to make way for what is bad. If that is much, the disk first gets time to recover.
 func (s *Store) mayShun() bool { return !s.log.muchIsBad() || s.log.badRounds >= s.deadRounds/2 }
 
-func (s *Store) shuns(g *segment) bool { return g.isBad() && s.mayShun() }
+// shuns reports whether a segment is not to be split. One that was made for a far higher limit must be, or it would leave the rest no room.
+func (s *Store) shuns(g *segment) bool {
+	return g.isBad() && s.mayShun() && g.size() <= 4*s.limit.SegmentBytes()
+}
 
 func (l *logFile) muchIsBad() bool {
 	var bytes int64

@@ -98,3 +98,21 @@ func TestThinningDeletesNoFileThatItCannotRead(t *testing.T) {
 	must(t, p.store.Close())
 	checkHolds(t, openLimited(t, folder, limit, tune), ownOf(all))
 }
+
+func TestLongSegmentWithADeadSectorIsCutDownToALowerLimit(t *testing.T) {
+	const limit, latest = 1 << 20, 500
+	all := flood(5500, 200, 200)
+	folder := goOn(t, flooded(), 0, all[:4000])
+	folder.badSector = 300
+	s := openLimited(t, folder, limit, new(outage).on(folder, "no file", inline()))
+	for some := range slices.Chunk(all[4000:], 10) {
+		for _, m := range some {
+			_ = s.Append(m) // some are refused while the sector is tried
+		}
+		s.EndSync(s.BeginSync()())
+		s.Maintain()
+	}
+	if checkHolds(t, s, all[len(all)-latest:]); s.usedBytes() > limit {
+		t.Errorf("it has %d bytes", s.usedBytes())
+	}
+}

@@ -45,7 +45,7 @@ func (s *Store) split(g *segment, bytes int64) bool {
 			}
 			return cmp.Or(err, reader.badSector())
 		})
-		unread = reader.unreadPart()
+		unread = reader.unreadPart(made.To - made.From)
 		return err
 	}, func() {
 		if err := s.checkRead(unread); err != nil {

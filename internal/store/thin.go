@@ -236,7 +236,7 @@ func (s *Store) draftOf(t *thinning, room int64, unread *error) (sync func() err
 		return cmp.Or(t.write(&boundedWriter{w, room}, reader), reader.badSector())
 	})
 	if t.bad {
-		*unread = errors.Join(*unread, reader.unreadPart())
+		*unread = errors.Join(*unread, reader.unreadPart(math.MaxInt64))
 	}
 	return sync, err
 }
