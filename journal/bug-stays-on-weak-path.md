@@ -4,4 +4,6 @@
 
 **Cause.** A dial takes the first endpoint that connects, in the order in which they were heard, with the last that worked in front. Nothing compares paths, or moves a link that is overrun.
 
-**Not attempted,** and there is no test yet. To turn the weak network off on one machine moves the link. A fix would have to time each endpoint's probe, and dial again when a new endpoint is heard.
+**Test.** `TestDialTakesTheBetterOfTwoPaths`.
+
+**Not attempted.** To turn the weak network off on one machine moves the link. A fix would have to time each endpoint's probe, and dial again when a new endpoint is heard.

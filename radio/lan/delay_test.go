@@ -1,11 +1,14 @@
 package lan
 
 import (
+	"errors"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -22,19 +25,23 @@ func delayed(to, from net.Conn, wait time.Duration) {
 	}
 }
 
-// The proxy delays data, and not the making of a connection, so this covers the handshake.
-func TestDialOverALongRoundTripBecomesALink(t *testing.T) {
-	t.Parallel()
-	const oneWay = 800 * time.Millisecond
-	near, far := onLoopback(t, t.TempDir()), onLoopback(t, t.TempDir())
-	ended := make(chan radio.EventKind, 4)
-	for _, r := range []*Radio{near, far} {
+// slowPath is two radios, of which the near one has heard the other through a proxy.
+// That delays data, and not the making of a connection.
+type slowPath struct {
+	near, far *Radio
+	ended     chan radio.EventKind
+	taken     atomic.Bool
+}
+
+func newSlowPath(t *testing.T, oneWay time.Duration) *slowPath {
+	p := &slowPath{near: onLoopback(t, t.TempDir()), far: onLoopback(t, t.TempDir()), ended: make(chan radio.EventKind, 4)}
+	for _, r := range []*Radio{p.near, p.far} {
 		must(0, r.Start(func(events []radio.Event) {
 			for _, e := range events {
 				if e.Kind == radio.Asked {
 					r.Accept(e.Link)
-				} else if r == near && (e.Kind == radio.Up || e.Kind == radio.Down) {
-					ended <- e.Kind
+				} else if r == p.near && (e.Kind == radio.Up || e.Kind == radio.Down) {
+					p.ended <- e.Kind
 				}
 			}
 			r.Flush()
@@ -42,21 +49,46 @@ func TestDialOverALongRoundTripBecomesALink(t *testing.T) {
 		t.Cleanup(func() { _ = r.Stop() })
 	}
 	proxy := must(net.Listen("tcp4", "127.0.0.1:0"))
-	defer proxy.Close()
+	t.Cleanup(func() { proxy.Close() })
 	go func() {
 		for {
 			caller, err := proxy.Accept()
 			if err != nil {
 				return
 			}
-			callee := must(net.Dial("tcp4", far.LocalAddr().String()))
+			p.taken.Store(true)
+			callee := must(net.Dial("tcp4", p.far.LocalAddr().String()))
 			go delayed(callee, caller, oneWay)
 			go delayed(caller, callee, oneWay)
 		}
 	}()
-	near.heard(datagram{from: far.Limits().Addr}, endpoint{AddrPort: netip.MustParseAddrPort(proxy.Addr().String())})
-	near.Dial(far.Limits().Addr)
-	if <-ended != radio.Up {
-		t.Error("the dial failed")
+	p.hearAt(netip.MustParseAddrPort(proxy.Addr().String()))
+	return p
+}
+
+func (p *slowPath) hearAt(at netip.AddrPort) {
+	p.near.heard(datagram{from: p.far.Limits().Addr}, endpoint{AddrPort: at})
+}
+
+func (p *slowPath) link(t *testing.T) {
+	t.Helper()
+	if p.near.Dial(p.far.Limits().Addr); <-p.ended != radio.Up {
+		t.Fatal("the dial failed")
 	}
+}
+
+func TestDialOverALongRoundTripBecomesALink(t *testing.T) {
+	t.Parallel()
+	newSlowPath(t, 800*time.Millisecond).link(t)
+}
+
+func TestDialTakesTheBetterOfTwoPaths(t *testing.T) {
+	t.Parallel()
+	p := newSlowPath(t, 100*time.Millisecond)
+	p.hearAt(p.far.LocalAddr())
+	var symptom error
+	if p.link(t); p.taken.Load() {
+		symptom = errors.New("it has taken the slow one, which it heard first")
+	}
+	knownbug.Shows(t, symptom)
 }
