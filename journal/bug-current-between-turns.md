@@ -12,5 +12,7 @@ A neighbour that is closed as useless, or banned, is due nothing.
 
 **Tests.** `TestDependantWithACompanionIsNotCurrentBetweenTheTurnsOfARecall`, `TestDependantWithACompanionIsNotCurrentBetweenTheTurnsOfAFetch`, `TestDependantWithACompanionIsCurrentWhileItsHubIsGone` and `TestDependantCallsAgainToFinishARecallThoughAnotherLinkHasEnded`.
 
+On real nodes, six phones with companions took turns to fetch 3,000 SOS from a hub of three slots. Asked twice a second, they wrongly said 133 times that they were current, and with the fix never. They were current 16 s after the hub had been killed.
+
 **Cost.** `catching_up` can last 15 s longer after a bridge has broken during a catch-up. A phone that is heard, and never lets a catch-up finish, keeps it true, as it would over a lasting link.
 In 32 simulated hubs of 12 dependants, with and without limits, companions and live traffic, dials and the time spent catching up were as before, and no quiet mesh dialled once it had caught up.
