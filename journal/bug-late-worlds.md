@@ -14,3 +14,19 @@ Physics forces neither.
 
 **`bluetooth-boats` 7309** keeps every promise at `e3c66b8`, healing in 57.8 s, and in 53.6 s after [the fix for surrounded phones](bug-surrounded-among-few.md). No cause was removed: any change of timing moves a seed by that much, and
 [about one in forty](../docs/performance.md#hard-loads) misses.
+
+## Worlds that seemed never to deliver
+
+A sweep of 16,658 hard worlds had 29 misses. Four still said "never came" when their duration was raised. But their contacts ended at the old duration, so the mesh was gone.
+With the contacts drawn out to 400 s too, every message reaches every running phone in those four, and in three more that missed. The only exceptions are two messages whose origins were wiped within a second of saving.
+So these are late, and not lost. Each also misses at `5668655`. The last column is a model's reading of the world, and none was traced.
+
+| world | first late message: saved, came | last hand-over | what is hard |
+| --- | --- | --- | --- |
+| `unequal` 8001504 | 35 s, 137 s | 201 s | Five of 21 phones have 68 kbit/s, an eighth of the usual. |
+| `unequal` 8001189 | 1 s, 131 s | 145 s | Eleven of 90 have 86 kbit/s, bodies reach 2 KB, and a scan shows two phones. |
+| `unequal` 8000831 | 77 s, 145 s | 196 s | Crowds come into range at 80 s, under a load of which two thirds are refused. |
+| `overload` 8001223 | 65 s, 126 s | 131 s | Overload on Bluetooth, with links that last a minute. |
+| `buffers` 9200037 | 81 s, 194 s | 215 s | Hidden buffers at 0.56 Mbit/s, in a sparse mesh of 16. |
+| plain 8100238 | 81 s, 112 s | 146 s | Crowds that join late. That message is 0.6 s over its deadline. |
+| plain 8116996 | none now | 145 s | Hubs. At `5668655` one message took 43 s. |
