@@ -160,3 +160,13 @@ func TestCallsOfEarlierReleasesReadRightlyAndACallerKeepsHers(t *testing.T) {
 		})
 	}
 }
+
+func TestPeopleAreCountedInDecimal(t *testing.T) {
+	u := newUser(t)
+	u.startNode()
+	u.run("send", "--sos", "--people", "010", "roof")
+	if got := u.run("export", "--format", "json"); !strings.Contains(got, `"people":10`) {
+		t.Errorf("the call is %s", got)
+	}
+	u.fails(exitUsage, "people", "send", "--sos", "--people", "ten", "roof")
+}

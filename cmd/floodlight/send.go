@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -52,7 +53,10 @@ it to every node that can be reached, now or later.`,
 	flags.StringVar(&f.key, "key", "", "an idempotency `key`: a repeat with the same key, kind and body is the same message")
 	flags.BoolVar(&f.json, "json", false, "print JSON")
 	flags.StringVar(&f.at, "at", "", "the `position`, such as 38.314,-76.421")
-	flags.IntVar(&f.details.People, "people", 0, "how many people need help")
+	flags.Func("people", "the `number` of people who need help", func(text string) (err error) {
+		f.details.People, err = strconv.Atoi(text) // IntVar would take 010 for 8
+		return err
+	})
 	flags.StringVar(&f.details.Name, "name", "", "a `name` to go with the message")
 	flags.BoolVar(&f.details.ForOther, "for-other", false, "the call is for someone else")
 	cmd.MarkFlagsMutuallyExclusive("sos", "kind")

@@ -1,6 +1,7 @@
 package capxml
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -71,6 +72,17 @@ func TestAnEndThatRefersToAMissedAlertEndsTheUpdateBeforeThat(t *testing.T) {
 	d := &desk{t: t, key: 1}
 	d.read(alert(0, "Alert", edition("First", "Ash")), alert(10, "Update", edition("Leave", "Ash"), 0), alert(30, "Cancel", block("Over", "Ash", ""), 0, 20))
 	knownbug.Shows(t, standing(d, "Leave"))
+}
+
+// A name that is spelt otherwise cannot be told from other words for the whole area.
+func TestAnEndForOneAreaThatIsSpeltOtherwiseLeavesTheRest(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	d.read(alert(0, "Alert", edition("Leave", "St. Mary's; Calvert")), alert(10, "Cancel", block("Over", "St. Mary’s", ""), 0))
+	var symptom error
+	if len(orders(d)) == 0 {
+		symptom = errors.New("the order for Calvert has ended too")
+	}
+	knownbug.Shows(t, symptom)
 }
 
 // standing is the symptom that an order which has ended is in force.
