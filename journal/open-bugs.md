@@ -8,36 +8,28 @@ Where no test is named, none has been written yet. The testers were models, and 
 
 | bug | test | left to try |
 | --- | --- | --- |
-| A running copy lacks older own messages once those take about a third of the limit | `TestCopyOfARunningNodeThatIsFullOfItsOwnHasThemAll` | [One attempt failed](bug-own-copy-too-small.md). Keep their bodies only in files whose names are never used again. |
-| A backup with no `senders` (of `7fbccfa`, or of `e3c66b8` before it thinned), unpacked over its folder of a moment later that was killed while thinning, can lack others' messages of two rounds | `TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole` | Nothing known: [the files are just those of a crash](bug-restore-taken-for-crash.md). |
-| Where either is of `7fbccfa`, a backup unpacked over a shorter course of a full folder comes back only as far as the limit has room | `TestEarlierReleasesBackupOverItsShorterCourseIsWholeUnderItsLimit` | [Nothing in the files tells](bug-abandoned-course-wins.md). Their times might. |
-| [Reads that fail](bug-long-read-error.md) for over a minute, or for over 5 s during a start, count as damage until they work again. A follower of history then gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage` | Only time tells them from a dead sector. |
-| [A start in another program's folder](bug-foreign-files-overwritten.md) writes over its files named `format`, `index`, `checkpoint`, `runs` or `home` | `TestStartInAnotherProgramsFolderWritesOverNothing` | Refuse where there is no key beside them. Not attempted. |
+| A running copy lacks older own messages once those take about a third of the limit | `TestCopyOfARunningNodeThatIsFullOfItsOwnHasThemAll` | [Two attempts failed](bug-own-copy-too-small.md). With one copy of a body, a restore loses what a copy gains. |
+| [Reads of part of the log that fail](bug-long-read-error.md) for over a minute, or any for over 5 s during a start, count as damage until they work again. A follower of history then gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage` | A cursor does not say whether its reader passed the stretch before the loss. |
 | [A fast clock's all-clear](bug-cap-fast-end-kills-order.md) that is read after a later order ends it, if neither refers to the other | `TestAFastClocksEndThatIsReadLateLeavesALaterOrder` | Nothing known: it is just like a right clock's, read in order. |
-| If a CAP sender refers only to its first alert, an outdated notice stands when its alerts are read out of order, or change their `event`. The command exits 1. This came with [a fix](bug-cap-fast-end-kills-order.md) | | To go by dates would end orders again. `TestAlertsThatReferOnlyToTheFirstLoseNoOrderInAnyOrder` checks that it is never silent. |
-| A Cancel that words its area differently leaves the order standing at a desk that joined in mid-chain. So can an end that refers to several alerts. The command exits 1. This came with [the same rework](bug-cap-other-branch-ends-order.md) | | |
+| [An outdated notice stands](bug-cap-outdated-stands.md) if a CAP sender refers only to its first alert, and its alerts are read out of order or change their `event`. The command exits 1. This came with a fix | `TestAlertsThatReferOnlyToTheFirstComeToTheSameInAnyOrder`, `TestAnUpdateThatChangesItsEventEndsTheOneBefore` | One attempt lost orders. The same input can mean that the order holds. |
+| [So it does](bug-cap-outdated-stands.md) after a Cancel or Update that rewords its area, or a Cancel that refers to an alert which the desk missed. The command exits 1 | `TestAnEndInOtherWordsEndsAnOrderWhoseFirstAlertWasMissed`, `TestAnEndThatRefersToAMissedAlertEndsTheUpdateBeforeThat` | Compare polygons. Not built. |
 | With no geocodes, a Cancel in one language leaves the area in another. The command exits 1 | `TestACancellationEndsAnAreaInEveryLanguage` | [Nothing short of a dictionary](bug-cap-translated-area.md). |
-| [Exported CAP reopens a call under its Cancel's identifier](bug-cap-export-same-name.md) after `trust remove`, if it had been closed before | `TestACallThatReopensWhenAKeyIsDistrustedGetsANewName` | Not attempted. |
-| [A desk that lacks a caller's latest update](bug-closes-left-open.md) cannot close her call elsewhere. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | Fetch a call's words by its id. |
-| A fast script's claim from before a close counts again if another crew's clock was faster. This came with [a fix](bug-script-claim-after-fast-clock.md) | `TestAFastScriptsClaimStaysVoidBesideAFasterOne` | A close could name the claims that it voids. |
-| [A browser that has called as the desk](bug-role-change-loses-call.md) loses that call once it becomes a guest | `TestKnownBugDeskThatBecomesAGuestLosesItsCall` | |
-| [After a restore over another log that has thinned as often](bug-restore-forgets-given-up.md), or damage to a `gone` file, a resume counts as missed what the application has | `TestResumeAfterTheMemoryIsLostCountsOnlyWhatTheApplicationLacks` | Put the log's salt and course in each run. |
-| [Desks that take turns at a forgetful hub](bug-desk-behind-forgetful-hub.md) lack boats' older SOS for minutes, and can say that they are current, if the hub is busy or the boats are several. The fix for one boat has slowed the second case | `TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon`, `TestManyDesksBehindAForgetfulHubGetWhatSeveralBoatsBring` | Two attempts failed. |
+| [A desk that lacks a caller's latest update](bug-closes-left-open.md) cannot close her call elsewhere. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
+| [A script's word with no `seq` that is retried from a restored disk](bug-twins-order-words.md) has two times, so two nodes can differ on whether a crew is coming | `TestARetryFromARestoredDiskOrdersAScriptsWordsAlikeEverywhere` | History would have to show both twins. Not built. |
+| [Twelve desks at a forgetful hub](bug-desk-behind-forgetful-hub.md) get several boats' older SOS in up to two minutes, not one. A desk can say that it is current until a boat that knows of less than it does has been searched | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
 | [A forgetful phone with a companion](bug-recall-not-resumed.md) says that it is current between the turns in which it catches up at a hub | `TestDependantWithACompanionIsNotCurrentBetweenTheTurnsOfARecall` | Stay catching up while that hub is heard. Not attempted. |
 | In a quiet mesh [such a phone](bug-recall-not-resumed.md) does not call its hub for a message that damage has cost it. It says `catching_up` | `TestDependantWithACompanionCallsAgainWhenItsDiskHasLostMessages` | Call again after a loss, whatever links there are. Not attempted. |
-| [An honest SOS may not arrive](bug-sos-under-spam.md) until a long flood of spam has ended | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | Four attempts failed. |
-| [A message in a forgotten span](bug-fast-clock-hides-present.md) is not fetched once 16 MiB, or more than the phone can keep, has followed it at every neighbour, nor from an earlier release. That lasts after its limit is raised | `TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes` | An index by sender. Not built. |
-| [A restored full node](bug-restored-full-node-own-call.md) does not get its own older call back | `TestRestoredFullNodeGetsItsOwnCallBack` | The same. |
-| [A boat that runs `7fbccfa`](bug-old-boat-behind-forgetful-relay.md) is not searched behind a forgetful relay | `TestBoatOfAnEarlierReleaseIsSearchedBehindAForgetfulRelay` | The relay could ask on the town's behalf. Not built. |
+| [An honest SOS is late under spam](bug-sos-under-spam.md) on a slow radio. In a mesh of over 250 phones, or if the flooder uses few keys, it may not arrive until the flood ends | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | Four attempts failed, and a fifth mended a part. |
+| [An old message in a forgotten span](bug-fast-clock-hides-present.md), or a restored node's own, comes only at 512 KiB of a neighbour's log a second, while the node says that it is current. Others' do not come if over 1,024 (or a sixteenth of the room) are found, hardly in a hub's turns, and not from deep in an earlier release | | An index by sender. Not built. |
+| [A recall leaves out](bug-recall-skips-memory.md) what a relay holds only in memory | `TestRecallListsWhatARelayHoldsOnlyInMemory` | Not attempted. |
 | [No link](bug-links-with-no-fix.md) with IPv6 off across subnets, or on a path under 1,280 bytes when the dialler is not Linux | two cases of `TestBrokenNetworks` | Not attempted. |
-| [A full hub's turn](bug-full-hub-strands.md) covers only about 14,000 vain keys, or 1,000 on Bluetooth. This is calculated. [Status behind keys that nobody has](bug-boat-behind-unavailable-keys.md) may never be asked for in such turns | | |
+| [A full hub's turn](bug-full-hub-strands.md) covers only about 14,000 vain keys, or 1,000 on Bluetooth. This is calculated. [Status behind keys that nobody has](bug-boat-behind-unavailable-keys.md) may never be asked for in such turns | `TestErrandBehindManyVainOnesIsRunInShortTurns`, `TestStatusBehindKeysThatNobodyHasComesInShortTurns` | |
 | [A surrounded phone](bug-surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | | |
 | [A full relay said `catching_up` for minutes](bug-relay-awaits-one-key.md) for one message, in 1 of 40 runs of act `forgetful` | | Three causes are fixed, and none is known to be that one. It did not come in 48 runs since. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
-| [A hung or failing read of the index or the memory, and a rebuild,](bug-long-calls-hold-the-lock.md) hold the node's lock: a failing one for up to a minute, where it was 5 s. So do reads of the second copies and of files that are set aside | `TestKnownBugHungReadOfTheIndexHoldsItsCallUp`, `TestKnownBugRebuildReadsTheWholeLogInOneCall` | A state in which the protocol relays from memory and puts off searches. Not built. |
-| [Sound messages near a sector that hangs](bug-unread-taken-for-absent.md) wait as long as it does: about 100 of 3,000 | | |
-| [On a full btrfs disk](bug-full-btrfs-no-start.md), a node that has damage, a restore or an upgrade to note does not start | `TestNodeWithADamagedRecordStartsThoughItCannotNoteThat` | Take a failed sync at the start as a running node does. Not attempted. |
-| Beside a snapshot of hard links, own status is refused once own messages take about a third of the limit. This came with [a fix](bug-snapshot-spiral.md) | `TestSnapshotOfHardLinksLeavesRoomForOwnStatus` | Not attempted. |
+| [A hung read of the index or the memory, and a rebuild,](bug-long-calls-hold-the-lock.md) hold the node's lock, and so for up to a minute do reads of the index and the log that fail together. So do reads of the second copies and of files that are set aside | `TestKnownBugHungReadOfTheIndexHoldsItsCallUp`, `TestKnownBugRebuildReadsTheWholeLogInOneCall` | A state in which the protocol relays from memory and puts off searches. Not built. |
+| [Sound messages near a sector that hangs](bug-unread-taken-for-absent.md) wait as long as it does: about 100 of 3,000 | `TestKnownBugSoundMessagesNearAHungSectorWaitWithIt` | Reads that bypass the kernel's cache. Not built. |
+| [On a disk with no room](bug-full-btrfs-no-start.md), a node does not start after a backup was unpacked over its thinned folder | `TestRestoreOverAThinnedFolderStartsOnAFullDisk` | A segment that stands for part of its file. Not attempted. |
 | [Plain worlds 122753 and 700044](bug-late-worlds.md) are late, by bursts that nearly fill the deadline | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
 | About one run of `bluetooth-boats` in forty [heals late](bug-late-worlds.md) | | |
 | [Hubs in series](bug-hubs-in-series.md) are late on 15 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | No change of the weights helped. |
@@ -51,9 +43,9 @@ Where no test is named, none has been written yet. The testers were models, and 
 - A node of `04a729d` does not say why it cannot link.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
 - The outside check still waives catch-up at a node that has a limit, lets a running copy lack messages if it reports damage, and puts no bound on a gap.
-- Leads in the mesh: twins with different times; a bridge that serves the oldest of a backlog first on a very slow link; a recall that skips what a relay has only carried, or holds only in memory.
-- Leads in the store: a folder of 1.3 MB that wedged in 3 of 900 stories of restores, with the tests' tuning; two snapshots that used up a disk; `own0` and `own1` that grow with each power cut; a dead sector that is slow to fail, and is not written off; a script that resumes around a power cut, which hung in 1 run of 8.
-- Leads in the clients: an API that refused connections in 1 run of 85, and not in 127 since; a resident's queued cancel that gets 403 for ever after a wipe; over 16 MB of listed notices; an export that lapses claims by its own clock; a Cancel that repeats the first alert's area and leaves a renamed Update standing.
+- Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a `kept_since` that was 17 s off beside earlier releases; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4.
+- Leads in the store: a hung read of the memory in a merge that holds up thinning; slow reads that drop links; flaky reads that are written off beside a dead sector, and swell `given_up`; a split over unreadable records; a count of `given_up` that history drops if no message follows.
+- Leads in the clients: an API that refused connections in 1 run of 85, and not in 127 since; a Cancel that spells one of two areas differently and withdraws both; a final Cancel after a missed Update that exits 0 with the first order standing; a page that expires notices by the phone's clock; a `mobile` update that does not reopen an ended call; a search that tells ’ from '.
 
 ## No fix
 
@@ -61,6 +53,9 @@ Where no test is named, none has been written yet. The testers were models, and 
 | --- | --- | --- |
 | A message's only copy is on a disk that is wiped or rolled back. | There is no other place to get it from. | |
 | A crash in a hand-over skips a batch, which is reported and stays in history. | At most once forces that choice. | |
+| Where files' times say nothing (Windows, `cp -r`, a folder that was copied or given to another owner after the unpacking), an earlier release's backup over a full folder can lack others' messages. | [Names, bytes and times are those of a crash, or of the other order](bug-abandoned-course-wins.md). | `TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole`, `TestEarlierReleasesBackupOverItsShorterCourseIsWholeUnderItsLimit` |
+| With nothing else to thin, own messages in a few sectors that have failed for minutes go, unless they have a second copy. | [The alternative is to refuse every SOS](bug-thinning-deletes-unread.md). | |
+| After its memory is lost, a node counts as given up what an application has, past the first message that it does not list. | [No id is left to compare](bug-restore-forgets-given-up.md). | |
 | A retry from a restored disk is handed over again once its id is forgotten. | [A finite disk cannot remember every id](bug-forgotten-twin.md). | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` |
 | A full phone gives up others' oldest messages, and one whose own fill it refuses more. Beside a snapshot of hard links it may have room for few. | The disk is finite. | |
 | A message whose clock was set back into a forgotten span is not caught up on. A live one is shown and counted, but not handed over. | [It may have been handed over before](bug-clock-set-back-unheard.md). | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn` |
