@@ -35,3 +35,19 @@ In the simulator, on seed 1, `tidewater-heavy` went from a spread p99 of 7.1 s t
 | The same over HTTP, ms | 106, 122, 111 | 112, 138, 149 |
 
 The inbox takes about a quarter longer, and a save beside it about 0.1 ms more. The rest is within the noise. A sync took 0.35 ms on this disk, so a slow card will pay more.
+
+## Tallies, digging, and look-ups in the memory
+
+`5668655` and `149ad85` were timed in the same way, three times each.
+
+| | `5668655` | `149ad85` |
+| --- | --- | --- |
+| CPU for a relayed message, µs | 117, 110, 115 | 241, 250, 221 |
+| A save beside traffic, p50, ms | 1.21, 1.22, 1.24 | 1.11, 1.27, 1.42 |
+| The same, p99, ms | 1.80, 1.97, 2.05 | 1.94, 2.15, 2.64 |
+| Sends of 2 KB in a row, by the library, ms | 0.40, 0.41, 0.37 | 0.39, 0.44, 0.52 |
+| The inbox of 20,000, by the library, ms | 75, 62, 77 | 71, 79, 70 |
+
+The first row looked like a doubling, so the relay alone was timed seven more times, against `ae751ad`, which also has the changes to the LAN radio.
+The old code took 225, 100, 216, 118, 223, 230 and 247 µs, and the new 236, 206, 118, 117, 113, 261 and 103. Those are the two modes again, and neither has moved.
+The other ranges overlap. No benchmark here has a full node, whose appends take one more look-up.

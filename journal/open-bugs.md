@@ -9,7 +9,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | bug | test | left to try |
 | --- | --- | --- |
 | A running copy lacks older own messages once those take about a third of the limit | `TestCopyOfARunningNodeThatIsFullOfItsOwnHasThemAll` | [Two attempts failed](bug-own-copy-too-small.md). With one copy of a body, a restore loses what a copy gains. |
-| [Reads of part of the log that fail](bug-long-read-error.md) for over a minute, or any for over 5 s during a start, count as damage until they work again. A follower of history then gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage` | A cursor does not say whether its reader passed the stretch before the loss. |
+| [Reads of part of the log that fail](bug-long-read-error.md) for over a minute, or any for over 5 s during a start, count as damage until they work again. A follower of history then gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` | A cursor does not say whether its reader passed the stretch before the loss. |
 | [A fast clock's all-clear](bug-cap-fast-end-kills-order.md) that is read after a later order ends it, if neither refers to the other | `TestAFastClocksEndThatIsReadLateLeavesALaterOrder` | Nothing known: it is just like a right clock's, read in order. |
 | [An outdated notice stands](bug-cap-outdated-stands.md) if a CAP sender refers only to its first alert, and its alerts are read out of order or change their `event`. The command exits 1. This came with a fix | `TestAlertsThatReferOnlyToTheFirstComeToTheSameInAnyOrder`, `TestAnUpdateThatChangesItsEventEndsTheOneBefore` | One attempt lost orders. The same input can mean that the order holds. |
 | [So it does](bug-cap-outdated-stands.md) after a Cancel or Update that rewords its area, or a Cancel that refers to an alert which the desk missed. The command exits 1 | `TestAnEndInOtherWordsEndsAnOrderWhoseFirstAlertWasMissed`, `TestAnEndThatRefersToAMissedAlertEndsTheUpdateBeforeThat` | Compare polygons. Not built. |
@@ -17,24 +17,23 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A desk that lacks a caller's latest update](bug-closes-left-open.md) cannot close her call elsewhere. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | [A script's word with no `seq` that is retried from a restored disk](bug-twins-order-words.md) has two times, so two nodes can differ on whether a crew is coming | `TestARetryFromARestoredDiskOrdersAScriptsWordsAlikeEverywhere` | History would have to show both twins. Not built. |
 | [Twelve desks at a forgetful hub](bug-desk-behind-forgetful-hub.md) get several boats' older SOS in up to two minutes, not one. A desk can say that it is current until a boat that knows of less than it does has been searched | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
-| [A forgetful phone with a companion](bug-recall-not-resumed.md) says that it is current between the turns in which it catches up at a hub | `TestDependantWithACompanionIsNotCurrentBetweenTheTurnsOfARecall` | Stay catching up while that hub is heard. Not attempted. |
-| In a quiet mesh [such a phone](bug-recall-not-resumed.md) does not call its hub for a message that damage has cost it. It says `catching_up` | `TestDependantWithACompanionCallsAgainWhenItsDiskHasLostMessages` | Call again after a loss, whatever links there are. Not attempted. |
 | [An honest SOS is late under spam](bug-sos-under-spam.md) on a slow radio. In a mesh of over 250 phones, or if the flooder uses few keys, it may not arrive until the flood ends | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | Four attempts failed, and a fifth mended a part. |
 | [An old message in a forgotten span](bug-fast-clock-hides-present.md), or a restored node's own, comes only at 512 KiB of a neighbour's log a second, while the node says that it is current. Others' do not come if over 1,024 (or a sixteenth of the room) are found, hardly in a hub's turns, and not from deep in an earlier release | | An index by sender. Not built. |
 | [A recall leaves out](bug-recall-skips-memory.md) what a relay holds only in memory | `TestRecallListsWhatARelayHoldsOnlyInMemory` | Not attempted. |
-| [No link](bug-links-with-no-fix.md) with IPv6 off across subnets, or on a path under 1,280 bytes when the dialler is not Linux | two cases of `TestBrokenNetworks` | Not attempted. |
+| [No link](bug-no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 | [A full hub's turn](bug-full-hub-strands.md) covers only about 14,000 vain keys, or 1,000 on Bluetooth. This is calculated. [Status behind keys that nobody has](bug-boat-behind-unavailable-keys.md) may never be asked for in such turns | `TestErrandBehindManyVainOnesIsRunInShortTurns`, `TestStatusBehindKeysThatNobodyHasComesInShortTurns` | |
-| [A surrounded phone](bug-surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | | |
+| [A surrounded phone](bug-surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage` | Not attempted. |
 | [A full relay said `catching_up` for minutes](bug-relay-awaits-one-key.md) for one message, in 1 of 40 runs of act `forgetful` | | Three causes are fixed, and none is known to be that one. It did not come in 48 runs since. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
-| [A hung read of the index or the memory, and a rebuild,](bug-long-calls-hold-the-lock.md) hold the node's lock, and so for up to a minute do reads of the index and the log that fail together. So do reads of the second copies and of files that are set aside | `TestKnownBugHungReadOfTheIndexHoldsItsCallUp`, `TestKnownBugRebuildReadsTheWholeLogInOneCall` | A state in which the protocol relays from memory and puts off searches. Not built. |
+| [A hung read of the index or the memory, and a rebuild,](bug-long-calls-hold-the-lock.md) hold the node's lock, and so for up to a minute do reads of the index and the log that fail together. So do reads of the second copies and of files that are set aside | `TestKnownBugHungReadOfTheIndexHoldsItsCallUp`, `TestKnownBugRebuildReadsTheWholeLogInOneCall`, `TestKnownBugIndexAndLogThatFailTogetherHoldACallUp` | A state in which the protocol relays from memory and puts off searches. Not built. |
 | [Sound messages near a sector that hangs](bug-unread-taken-for-absent.md) wait as long as it does: about 100 of 3,000 | `TestKnownBugSoundMessagesNearAHungSectorWaitWithIt` | Reads that bypass the kernel's cache. Not built. |
 | [On a disk with no room](bug-full-btrfs-no-start.md), a node does not start after a backup was unpacked over its thinned folder | `TestRestoreOverAThinnedFolderStartsOnAFullDisk` | A segment that stands for part of its file. Not attempted. |
+| [Two nodes that share a weak network and a good one](bug-stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | Not attempted. |
 | [Plain worlds 122753 and 700044](bug-late-worlds.md) are late, by bursts that nearly fill the deadline | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
 | About one run of `bluetooth-boats` in forty [heals late](bug-late-worlds.md) | | |
 | [Hubs in series](bug-hubs-in-series.md) are late on 15 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | No change of the weights helped. |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
-| Where thirty laptops are firewalled and [one opens its firewall](bug-desk-never-called.md), an SOS takes 71 s (one run; over 100 s at `e3c66b8`) | | Each tries every other in turn. One whose beacon shows links could go first. |
+| Where thirty laptops are firewalled and [one opens its firewall](bug-desk-never-called.md), an SOS takes 71 s (one run; over 100 s at `e3c66b8`) | `TestLaptopAmongThirtyWalledOnesSoonCallsOneThatOpensItsFirewall` | Each tries every other in turn. One whose beacon shows links could go first. |
 | [A node keeps changing its parent](bug-tree-never-settles.md) in about one still mesh of a thousand | `TestNobodyChangesParentOnceAMeshIsStill` | A fix made an overloaded world late, and was undone. |
 
 ## Reported, and not yet looked at again
@@ -55,7 +54,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | A crash in a hand-over skips a batch, which is reported and stays in history. | At most once forces that choice. | |
 | Where files' times say nothing (Windows, `cp -r`, a folder that was copied or given to another owner after the unpacking), an earlier release's backup over a full folder can lack others' messages. | [Names, bytes and times are those of a crash, or of the other order](bug-abandoned-course-wins.md). | `TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole`, `TestEarlierReleasesBackupOverItsShorterCourseIsWholeUnderItsLimit` |
 | With nothing else to thin, own messages in a few sectors that have failed for minutes go, unless they have a second copy. | [The alternative is to refuse every SOS](bug-thinning-deletes-unread.md). | |
-| After its memory is lost, a node counts as given up what an application has, past the first message that it does not list. | [No id is left to compare](bug-restore-forgets-given-up.md). | |
+| After its memory is lost, a node counts as given up what an application has, past the first message that it does not list. | [No id is left to compare](bug-restore-forgets-given-up.md). | `TestKnownBugApplicationThatLacksAnEarlyMessageIsToldOfTooManyOnceTheMemoryIsLost` |
 | A retry from a restored disk is handed over again once its id is forgotten. | [A finite disk cannot remember every id](bug-forgotten-twin.md). | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` |
 | A full phone gives up others' oldest messages, and one whose own fill it refuses more. Beside a snapshot of hard links it may have room for few. | The disk is finite. | |
 | A message whose clock was set back into a forgotten span is not caught up on. A live one is shown and counted, but not handed over. | [It may have been handed over before](bug-clock-set-back-unheard.md). | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn` |
