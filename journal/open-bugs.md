@@ -16,7 +16,8 @@ Where no test is named, none has been written yet. The testers were models, and 
 | With no geocodes, a Cancel in one language leaves the area in another. The command exits 1 | `TestACancellationEndsAnAreaInEveryLanguage` | [Nothing short of a dictionary](bug-cap-translated-area.md). |
 | [A desk that lacks a caller's latest update](bug-closes-left-open.md) cannot close her call elsewhere. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | [A script's word with no `seq` that is retried from a restored disk](bug-twins-order-words.md) has two times, so two nodes can differ on whether a crew is coming | `TestARetryFromARestoredDiskOrdersAScriptsWordsAlikeEverywhere` | History would have to show both twins. Not built. |
-| [Twelve desks at a forgetful hub](bug-desk-behind-forgetful-hub.md) get several boats' older SOS in up to two minutes, not one. A desk can say that it is current until a boat that knows of less than it does has been searched | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
+| [A fast script's claim](bug-script-claim-after-fast-clock.md) still counts again beside a faster one if the close has no `voids`, as from an earlier release | | |
+| [Twelve desks at a forgetful hub](bug-desk-behind-forgetful-hub.md) get several boats' older SOS in up to two minutes, not one. A desk can say that it is current until a boat that knows of less than it does has been searched. Since that fix, live status at a busy hub took 31 s in one run of ten | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
 | [An honest SOS is late under spam](bug-sos-under-spam.md) on a slow radio. In a mesh of over 250 phones, or if the flooder uses few keys, it may not arrive until the flood ends | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | Four attempts failed, and a fifth mended a part. |
 | [An old message in a forgotten span](bug-fast-clock-hides-present.md), or a restored node's own, comes only at 512 KiB of a neighbour's log a second, while the node says that it is current. Others' do not come if over 1,024 (or a sixteenth of the room) are found, hardly in a hub's turns, and not from deep in an earlier release | | An index by sender. Not built. |
 | [A recall leaves out](bug-recall-skips-memory.md) what a relay holds only in memory | `TestRecallListsWhatARelayHoldsOnlyInMemory` | Not attempted. |
@@ -29,7 +30,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [Sound messages near a sector that hangs](bug-unread-taken-for-absent.md) wait as long as it does: about 100 of 3,000 | `TestKnownBugSoundMessagesNearAHungSectorWaitWithIt` | Reads that bypass the kernel's cache. Not built. |
 | [On a disk with no room](bug-full-btrfs-no-start.md), a node does not start after a backup was unpacked over its thinned folder | `TestRestoreOverAThinnedFolderStartsOnAFullDisk` | A segment that stands for part of its file. Not attempted. |
 | [Two nodes that share a weak network and a good one](bug-stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | Not attempted. |
-| [Plain worlds 122753 and 700044](bug-late-worlds.md) are late, by bursts that nearly fill the deadline | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
+| [Plain worlds 122753 and 700044](bug-late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
 | About one run of `bluetooth-boats` in forty [heals late](bug-late-worlds.md) | | |
 | [Hubs in series](bug-hubs-in-series.md) are late on 15 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | No change of the weights helped. |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
