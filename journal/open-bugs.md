@@ -10,6 +10,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | --- | --- | --- |
 | A running copy lacks older own messages once those take about a third of the limit | `TestCopyOfARunningNodeThatIsFullOfItsOwnHasThemAll` | [Two attempts failed](bug-own-copy-too-small.md). With one copy of a body, a restore loses what a copy gains. |
 | [Reads of part of the log that fail](bug-long-read-error.md) for over a minute, or any for over 5 s during a start, count as damage until they work again. A follower of history then gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` | A cursor does not say whether its reader passed the stretch before the loss. |
+| [A Cancel that spells one area otherwise](bug-cap-area-spelt-otherwise.md) ends the whole order, with exit code 0 | `TestAnEndForOneAreaThatIsSpeltOtherwiseLeavesTheRest` | Compare geocodes. Not attempted. |
 | [A fast clock's all-clear](bug-cap-fast-end-kills-order.md) that is read after a later order ends it, if neither refers to the other | `TestAFastClocksEndThatIsReadLateLeavesALaterOrder` | Nothing known: it is just like a right clock's, read in order. |
 | [An outdated notice stands](bug-cap-outdated-stands.md) if a CAP sender refers only to its first alert, and its alerts are read out of order or change their `event`. The command exits 1. This came with a fix | `TestAlertsThatReferOnlyToTheFirstComeToTheSameInAnyOrder`, `TestAnUpdateThatChangesItsEventEndsTheOneBefore` | One attempt lost orders. The same input can mean that the order holds. |
 | [So it does](bug-cap-outdated-stands.md) after a Cancel or Update that rewords its area, or a Cancel that refers to an alert which the desk missed. The command exits 1 | `TestAnEndInOtherWordsEndsAnOrderWhoseFirstAlertWasMissed`, `TestAnEndThatRefersToAMissedAlertEndsTheUpdateBeforeThat` | Compare polygons. Not built. |
@@ -43,9 +44,9 @@ Where no test is named, none has been written yet. The testers were models, and 
 - A node of `04a729d` does not say why it cannot link.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
 - The outside check still waives catch-up at a node that has a limit, lets a running copy lack messages if it reports damage, and puts no bound on a gap.
-- Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a `kept_since` that was 17 s off beside earlier releases; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4.
+- Leads in the mesh: a desk that stays at a tenth of the messages behind a forgetful hub with one link; a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a `kept_since` that was 17 s off beside earlier releases; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4.
 - Leads in the store: a hung read of the memory in a merge that holds up thinning; slow reads that drop links; flaky reads that are written off beside a dead sector, and swell `given_up`; a split over unreadable records; a count of `given_up` that history drops if no message follows.
-- Leads in the clients: an API that refused connections in 1 run of 85, and not in 127 since; a Cancel that spells one of two areas differently and withdraws both; a final Cancel after a missed Update that exits 0 with the first order standing; a page that expires notices by the phone's clock; a `mobile` update that does not reopen an ended call; a search that tells ’ from '.
+- Leads in the clients: an API that refused connections in 1 run of 85, and not in 127 since; a final Cancel after a missed Update that exits 0 with the first order standing; a page that expires notices by the phone's clock; a `mobile` update that does not reopen an ended call; a search that tells ’ from '.
 
 ## No fix
 
