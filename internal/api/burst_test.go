@@ -1,8 +1,11 @@
 package api
 
 import (
+	"bufio"
+	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,27 +33,51 @@ func slowRig(t *testing.T, dir string) *rig {
 	return r
 }
 
+// afterRequests gives the server each connection once its request is written. A busy machine can keep
+// a client silent for so long that the server would rightly close it.
+type afterRequests struct {
+	net.Listener
+	written <-chan struct{}
+}
+
+func (l afterRequests) Accept() (net.Conn, error) {
+	<-l.written
+	return l.Listener.Accept()
+}
+
 func TestWaitingStatusLeavesRoomForAnSOSAndIsAnsweredAtAStop(t *testing.T) {
 	burst := maxConnections + maxWaitingSends + 20
 	dir := t.TempDir()
-	r, codes := slowRig(t, dir), make(chan int, burst)
+	slow, codes, written := slowRig(t, dir), make(chan int, burst), make(chan struct{}, burst)
+	listener, err := Listen("127.0.0.1:0", "")
+	check(t, err)
+	r := serveOn(t, afterRequests{listener, written}, New(slow.node, Config{}))
+	endBurst := sync.OnceFunc(func() { close(written) })
+	defer endBurst()
 	for range burst {
 		request := r.request(post, `{"kind":"status","text":"`+strings.Repeat("x", floodlight.MaxBodyBytes)+`"}`)
+		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+		check(t, err)
+		check(t, request.Write(conn))
+		written <- struct{}{}
 		go func() {
+			defer conn.Close()
 			code := 0
-			if response, err := http.DefaultTransport.RoundTrip(request); err == nil {
+			if response, err := http.ReadResponse(bufio.NewReader(conn), request); err == nil {
 				code = response.StatusCode
 				response.Body.Close()
 			}
 			codes <- code
 		}()
 	}
+	endBurst()
 	got := map[int]int{}
 	for range burst - maxWaitingSends {
 		got[<-codes]++
 	}
 	r.do(post, sos("help")).want(http.StatusCreated)
 	r.stop()
+	slow.stop()
 	for range maxWaitingSends {
 		got[<-codes]++
 	}
