@@ -30,3 +30,8 @@ So these are late, and not lost. Each also misses at `5668655`. The last column 
 | `buffers` 9200037 | 81 s, 194 s | 215 s | Hidden buffers at 0.56 Mbit/s, in a sparse mesh of 16. |
 | plain 8100238 | 81 s, 112 s | 146 s | Crowds that join late. That message is 0.6 s over its deadline. |
 | plain 8116996 | none now | 145 s | Hubs. At `5668655` one message took 43 s. |
+
+## The same seeds before and after tallies, digging and the changes to turns
+
+On the seeds of [the table](../docs/performance.md#random-worlds), `5668655` missed in 2 plain worlds and 29 hard ones, and `bedde3d` in 1 and 28. Nearly all are the same worlds, so those changes neither mend nor harm them.
+At `5668655`, `hub`, `surge`, `bluetooth-boats`, `mixed-town` and `long-absence` kept every promise on seeds 8,301 to 8,303.
