@@ -30,6 +30,8 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A hung read of the index or the memory, and a rebuild,](bug-long-calls-hold-the-lock.md) hold the node's lock, and so for up to a minute do reads of the index and the log that fail together. So do reads of the second copies and of files that are set aside | `TestKnownBugHungReadOfTheIndexHoldsItsCallUp`, `TestKnownBugRebuildReadsTheWholeLogInOneCall`, `TestKnownBugIndexAndLogThatFailTogetherHoldACallUp` | A state in which the protocol relays from memory and puts off searches. Not built. |
 | [Sound messages near a sector that hangs](bug-unread-taken-for-absent.md) wait as long as it does: about 100 of 3,000 | `TestKnownBugSoundMessagesNearAHungSectorWaitWithIt` | Reads that bypass the kernel's cache. Not built. |
 | [On a disk with no room](bug-full-btrfs-no-start.md), a node does not start after a backup was unpacked over its thinned folder | `TestRestoreOverAThinnedFolderStartsOnAFullDisk` | A segment that stands for part of its file. Not attempted. |
+| [A kill while thinning is taken for a restore](bug-snapshot-taken-for-restore.md) if a snapshot of hard links is removed before the next start. The inbox then wants a resume. This came with a fix | `TestRemovalOfASnapshotIsNoUnpacking` | Ask the times only of an earlier release's files. Not attempted. |
+| [A node does not start on a read-only disk](bug-read-only-no-start.md) | | Lock without writing. Not attempted. |
 | [Two nodes that share a weak network and a good one](bug-stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | Not attempted. |
 | [Plain worlds 122753 and 700044](bug-late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
 | About one run of `bluetooth-boats` in forty [heals late](bug-late-worlds.md) | | |

@@ -3,10 +3,13 @@
 package vfs
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"floodlight.example/floodlight/internal/knownbug"
 )
 
 func TestOnlyAFileFromABackupSeemsUnpacked(t *testing.T) {
@@ -36,4 +39,27 @@ func TestOnlyAFileFromABackupSeemsUnpacked(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRemovalOfASnapshotIsNoUnpacking(t *testing.T) {
+	dir, snapshot := t.TempDir(), filepath.Join(t.TempDir(), "old")
+	folder, err := Lock(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer folder.Close()
+	old, then := filepath.Join(dir, "old"), time.Now().Add(-time.Hour)
+	if err := errors.Join(os.WriteFile(old, nil, 0o600), os.Chtimes(old, then, then), os.Link(old, snapshot),
+		os.WriteFile(filepath.Join(dir, "thinned"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(50 * time.Millisecond) // files' times go by a coarse clock
+	if err := os.Remove(snapshot); err != nil {
+		t.Fatal(err)
+	}
+	var symptom error
+	if folder.Times("old").UnpackedBeside(folder.Times("thinned")) {
+		symptom = errors.New("a file that has only lost a link is taken for one from a backup")
+	}
+	knownbug.Shows(t, symptom)
 }
