@@ -9,13 +9,8 @@ before it names anything. Every folder now has a `senders` from its first start.
 
 **Test.** `TestBackupUnpackedOverAFolderThatWasThinningIsWhole`, `TestBackupFromBeforeTheFirstThinningIsWholeOverIt`. **Cost.** One more sync in a round that gives nothing up.
 
-## A backup with no `senders`
-
-That is one of `7fbccfa`, or one of `e3c66b8` that had never thinned. If the folder has not even begun a new segment since, the files' names and bytes are just those that a crash leaves.
-[Their times](bug-abandoned-course-wins.md#by-the-files-times) differ: a replaced file that was unpacked after its thinned segment was made now shows a restore (`TestFilesTimesTellAnEarlierReleasesBackupFromACrash`).
-This case has run only on the fake disk.
-
-**Cost.** A folder that was killed while thinning, and whose snapshot of hard links is removed before the next start, can pass for a restore. The application is then asked what it has.
-
-**No fix** where the times say nothing (`TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole`). Others' messages of the last two rounds then count as given up.
+**Left.** A backup with no `senders`, which is one of `7fbccfa` or one of `e3c66b8` that had never thinned (`TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole`).
+If the folder has not even begun a new segment since, the files are just those that a crash leaves, and others' messages of its last two rounds count as given up.
 Taking the fuller file after every crash would undo a thinning that a resume has relied on, and so hand messages over twice. Taking them back at the end of history would show them twice after a plain kill.
+
+[An attempt to tell by the files' times](bug-times-pick-wrong-course.md) lost more than it saved, and was undone.

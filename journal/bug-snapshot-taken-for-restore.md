@@ -1,12 +1,7 @@
-# A kill is taken for a restore once a snapshot is removed (open)
+# A kill was taken for a restore once a snapshot was removed
 
-**Found by** a tester, a model, on real nodes: 5 runs of 5, and none at `5668655`. It came with [the use of files' times](bug-abandoned-course-wins.md).
+**Found by** a tester, a model, on real nodes, before any release had it: 5 runs of 5, and none at `5668655`.
 
-**How it shows.** A full node has a snapshot of hard links, and is killed while a thinned segment and the one that it replaces both exist. The snapshot is removed before the next start.
-That start sets files aside, and the inbox answers 409 to the right receipt until the application resumes. Nothing is lost or repeated. A `chown -R` within 2 s of the thinning does the same.
+**How it showed.** A full node had a snapshot of hard links, and was killed while thinning. The snapshot was removed before the next start, which then set files aside and had the inbox want a resume. Nothing was lost or repeated.
 
-**Cause.** To lose a link changes a file's ctime, just as an unpacking does.
-
-**Test.** `TestRemovalOfASnapshotIsNoUnpacking`, which is expected to fail.
-
-**No fix has been tried.** The use of times stays, since without it a backup lost messages. Left to try: ask the times only where an earlier release wrote the files.
+**Cause and fix.** To lose a link changes a file's ctime, just as an unpacking does. [The use of files' times is undone](bug-times-pick-wrong-course.md).

@@ -9,6 +9,8 @@ Where no test is named, none has been written yet. The testers were models, and 
 | bug | test | left to try |
 | --- | --- | --- |
 | A running copy lacks older own messages once those take about a third of the limit | `TestCopyOfARunningNodeThatIsFullOfItsOwnHasThemAll` | [Two attempts failed](bug-own-copy-too-small.md). With one copy of a body, a restore loses what a copy gains. |
+| A backup with no `senders` (of `7fbccfa`, or of `e3c66b8` before it thinned), unpacked over its folder of a moment later that was killed while thinning, can lack others' messages of two rounds | `TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole` | Nothing known: [the files are just those of a crash](bug-restore-taken-for-crash.md). [Their times mislead](bug-times-pick-wrong-course.md). |
+| Where either is of `7fbccfa`, a backup unpacked over a shorter course of a full folder comes back only as far as the limit has room | `TestEarlierReleasesBackupOverItsShorterCourseIsWholeUnderItsLimit` | [Nothing in the files tells](bug-abandoned-course-wins.md). [An attempt by their times failed](bug-times-pick-wrong-course.md). |
 | [Reads of part of the log that fail](bug-long-read-error.md) for over a minute, or any for over 5 s during a start, count as damage until they work again. A follower of history then gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` | A cursor does not say whether its reader passed the stretch before the loss. |
 | [A Cancel that spells one area otherwise](bug-cap-area-spelt-otherwise.md) ends the whole order, with exit code 0 | `TestAnEndForOneAreaThatIsSpeltOtherwiseLeavesTheRest` | Compare geocodes. Not attempted. |
 | [A fast clock's all-clear](bug-cap-fast-end-kills-order.md) that is read after a later order ends it, if neither refers to the other | `TestAFastClocksEndThatIsReadLateLeavesALaterOrder` | Nothing known: it is just like a right clock's, read in order. |
@@ -30,7 +32,6 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A hung read of the index or the memory, and a rebuild,](bug-long-calls-hold-the-lock.md) hold the node's lock, and so for up to a minute do reads of the index and the log that fail together. So do reads of the second copies and of files that are set aside | `TestKnownBugHungReadOfTheIndexHoldsItsCallUp`, `TestKnownBugRebuildReadsTheWholeLogInOneCall`, `TestKnownBugIndexAndLogThatFailTogetherHoldACallUp` | A state in which the protocol relays from memory and puts off searches. Not built. |
 | [Sound messages near a sector that hangs](bug-unread-taken-for-absent.md) wait as long as it does: about 100 of 3,000 | `TestKnownBugSoundMessagesNearAHungSectorWaitWithIt` | Reads that bypass the kernel's cache. Not built. |
 | [On a disk with no room](bug-full-btrfs-no-start.md), a node does not start after a backup was unpacked over its thinned folder | `TestRestoreOverAThinnedFolderStartsOnAFullDisk` | A segment that stands for part of its file. Not attempted. |
-| [A kill while thinning is taken for a restore](bug-snapshot-taken-for-restore.md) if a snapshot of hard links is removed before the next start. The inbox then wants a resume. This came with a fix | `TestRemovalOfASnapshotIsNoUnpacking` | Ask the times only of an earlier release's files. Not attempted. |
 | [A node does not start on a read-only disk](bug-read-only-no-start.md) | | Lock without writing. Not attempted. |
 | [Two nodes that share a weak network and a good one](bug-stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | Not attempted. |
 | [Plain worlds 122753 and 700044](bug-late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
@@ -56,7 +57,6 @@ Where no test is named, none has been written yet. The testers were models, and 
 | --- | --- | --- |
 | A message's only copy is on a disk that is wiped or rolled back. | There is no other place to get it from. | |
 | A crash in a hand-over skips a batch, which is reported and stays in history. | At most once forces that choice. | |
-| Where files' times say nothing (Windows, `cp -r`, a folder that was copied or given to another owner after the unpacking), an earlier release's backup over a full folder can lack others' messages. | [Names, bytes and times are those of a crash, or of the other order](bug-abandoned-course-wins.md). | `TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole`, `TestEarlierReleasesBackupOverItsShorterCourseIsWholeUnderItsLimit` |
 | With nothing else to thin, own messages in a few sectors that have failed for minutes go, unless they have a second copy. | [The alternative is to refuse every SOS](bug-thinning-deletes-unread.md). | |
 | After its memory is lost, a node counts as given up what an application has, past the first message that it does not list. | [No id is left to compare](bug-restore-forgets-given-up.md). | `TestKnownBugApplicationThatLacksAnEarlyMessageIsToldOfTooManyOnceTheMemoryIsLost` |
 | A retry from a restored disk is handed over again once its id is forgotten. | [A finite disk cannot remember every id](bug-forgotten-twin.md). | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` |

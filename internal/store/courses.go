@@ -26,52 +26,22 @@ func (p *placing) followWitness() error {
 	return nil
 }
 
-// followTimes settles what is left, as where a course is of a release that noted no runs. The backup ends with the last
-// segment that was unpacked beside others.
-func (p *placing) followTimes() error {
-	for _, last := range slices.Backward(p.whole) {
-		inPlace := func(g *segment) bool { return p.unpackedBeside(last, g) }
-		if !slices.ContainsFunc(p.whole, inPlace) && !slices.ContainsFunc(p.kept, inPlace) {
-			continue
-		}
-		all := slices.Concat(p.whole, p.kept)
-		outdone := func(g *segment) bool { // two courses can end a segment at one place
-			return inPlace(g) && slices.ContainsFunc(all, func(o *segment) bool { return o.To == g.To && !inPlace(o) })
-		}
-		row, beside := p.splitBy(last, slices.DeleteFunc(slices.Clone(all), outdone))
-		older := slices.DeleteFunc(slices.Clone(beside), func(g *segment) bool { return !inPlace(g) })
-		if p.contradict(older, slices.DeleteFunc(all, func(g *segment) bool { return !row[g] }), math.MaxInt64) {
-			p.leaveCourse(beside)
-		}
-		break
-	}
-	return nil
-}
-
-// splitBy returns the row of some segments that leads to one, and all beside it. There are none unless it is from the start of the log.
-func (p *placing) splitBy(last *segment, some []*segment) (row map[*segment]bool, beside []*segment) {
-	row, joined := rowUpTo(last, some)
-	return row, slices.DeleteFunc(slices.Concat(p.whole, p.kept), func(g *segment) bool { return !joined || row[g] || g.From == g.To || g.From >= last.To })
-}
-
-func (p *placing) leaveCourse(segments []*segment) {
-	for _, g := range segments {
-		p.strays, p.twoCourses = append(p.strays, g.name()), true
-	}
-	left := func(g *segment) bool { return slices.Contains(segments, g) }
-	p.whole, p.kept = slices.DeleteFunc(p.whole, left), slices.DeleteFunc(p.kept, left)
-}
-
 // follow makes strays of all segments beside the row that leads to one, if they contradict any of some that is in the row,
 // before a place. It reports whether they do.
 func (p *placing) follow(last *segment, some []*segment, before int64) (contradicted bool) {
-	row, beside := p.splitBy(last, slices.Concat(p.whole, p.kept))
-	if !p.contradict(beside, slices.DeleteFunc(slices.Clone(some), func(g *segment) bool { return !row[g] }), before) {
+	all := slices.Concat(p.whole, p.kept)
+	row, joined := rowUpTo(last, all)
+	beside := slices.DeleteFunc(slices.Clone(all), func(g *segment) bool { return row[g] || g.From == g.To || g.From >= last.To })
+	if !joined || !p.contradict(beside, slices.DeleteFunc(slices.Clone(some), func(g *segment) bool { return !row[g] }), before) {
 		return false
 	}
 	// An earlier release's backup has neither file, and so leaves the other course's in place.
-	if slices.ContainsFunc(slices.Concat(p.whole, p.kept), func(g *segment) bool { return !row[g] && p.hasNoted(g) }) {
-		p.leaveCourse(beside)
+	if slices.ContainsFunc(all, func(g *segment) bool { return !row[g] && p.hasNoted(g) }) {
+		for _, g := range beside {
+			p.strays, p.twoCourses = append(p.strays, g.name()), true
+		}
+		isBeside := func(g *segment) bool { return slices.Contains(beside, g) }
+		p.whole, p.kept = slices.DeleteFunc(p.whole, isBeside), slices.DeleteFunc(p.kept, isBeside)
 	}
 	return true
 }

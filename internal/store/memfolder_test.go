@@ -43,7 +43,6 @@ type memFile struct {
 	folder       *memFolder
 	data, synced []byte
 	pending      []memWrite
-	times        vfs.Times
 }
 
 type memWrite struct {
@@ -162,8 +161,6 @@ func (f openFile) Close() error {
 }
 
 func (d *memFolder) Shared(name string) bool { return slices.Contains(d.snapshot, d.names[name]) }
-
-func (d *memFolder) Times(name string) vfs.Times { return d.names[name].times }
 
 func (d *memFolder) Exists(name string) (bool, error) { return d.names[name] != nil, nil }
 

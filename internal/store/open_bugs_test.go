@@ -33,7 +33,7 @@ func TestTimeSinceWhichAllIsKeptAllowsForAClockFarAhead(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
-// Neither has notes of its runs, and the files have no times, so nothing tells which is the backup. The limit has no room for both.
+// Neither has notes of its runs, so nothing tells which of the two is the backup, and the limit has no room for both.
 func TestEarlierReleasesBackupOverItsShorterCourseIsWholeUnderItsLimit(t *testing.T) {
 	const limit = 250 << 10
 	first := goOn(t, flooded(), limit, course(1, 500))
@@ -46,11 +46,11 @@ func TestEarlierReleasesBackupOverItsShorterCourseIsWholeUnderItsLimit(t *testin
 	knownbug.Shows(t, symptom)
 }
 
-// It has no file of senders, and the files have no times, so they are just those that a crash leaves.
+// It has no file of senders, so the files are just those that a crash leaves.
 func TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole(t *testing.T) {
 	t.Parallel()
 	var symptom error
-	if count := lostToThinning(t, unpack, func(backup *memFolder) { delete(backup.names, sendersName) }); count > 0 {
+	if count := lostToThinning(t, func(backup *memFolder) { delete(backup.names, sendersName) }); count > 0 {
 		symptom = fmt.Errorf("%d restores leave the last rounds of thinning done", count)
 	}
 	knownbug.Shows(t, symptom)

@@ -17,22 +17,21 @@ import (
 type placing struct {
 	*Store
 	sizes       map[string]int64
-	times       map[string]vfs.Times // of the segments, before any was opened
-	whole, kept []*segment           // that are placed so far, in order
-	strays      []string             // of another log, or of another course that this one took
-	unexplained []*segment           // with bytes in them, and no record
-	replaced    []string             // that placed ones seem to stand for, as after a crash
-	lastRound   int64                // the runs of the memory that the file of senders covers, if it is sound
-	sharedRuns  int64                // that the segments need which are copies of part of another
-	cutShort    bool                 // the log ends before some strays do
-	twoCourses  bool                 // some strays are known to be of another log or course, and not just later
-	wasLast     map[*segment]bool    // it ends in the zeros that it had claimed, which a closed one gives back
+	whole, kept []*segment        // that are placed so far, in order
+	strays      []string          // of another log, or of another course that this one took
+	unexplained []*segment        // with bytes in them, and no record
+	replaced    []string          // that placed ones seem to stand for, as after a crash
+	lastRound   int64             // the runs of the memory that the file of senders covers, if it is sound
+	sharedRuns  int64             // that the segments need which are copies of part of another
+	cutShort    bool              // the log ends before some strays do
+	twoCourses  bool              // some strays are known to be of another log or course, and not just later
+	wasLast     map[*segment]bool // it ends in the zeros that it had claimed, which a closed one gives back
 }
 
 // placeFiles leaves one row of segments under their names, in which no record lies past the start of the next segment unless
 // that has it too. It returns the files that are still there and no part of it.
 func (s *Store) placeFiles() (replaced []string, err error) {
-	p := &placing{Store: s, times: map[string]vfs.Times{}, wasLast: map[*segment]bool{}}
+	p := &placing{Store: s, wasLast: map[*segment]bool{}}
 	if p.sizes, err = s.folder.List(); err != nil {
 		return nil, err
 	}
@@ -44,7 +43,7 @@ func (s *Store) placeFiles() (replaced []string, err error) {
 	if err := p.sortByContents(); err != nil {
 		return nil, err
 	}
-	for _, step := range []func() error{p.followWitness, p.followTimes, p.findEnds, p.chainWhole, p.endAtLast, p.settleOverlaps, p.moveAway} {
+	for _, step := range []func() error{p.followWitness, p.findEnds, p.chainWhole, p.endAtLast, p.settleOverlaps, p.moveAway} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -73,7 +72,6 @@ func (p *placing) sortByContents() error {
 		if !ok {
 			continue
 		}
-		p.times[name] = p.folder.Times(name)
 		var ours, foreign, blank bool
 		err := p.examine(g, func(l *logFile) bool {
 			if ours = l.hasRecord(); !ours {
@@ -276,18 +274,10 @@ func (p *placing) settleOverlaps() error {
 
 // mayBeUnfinished reports whether a crash may have come between the making of a thinned segment and the removal of what it
 // replaces. Earlier releases left no mark of that, and no total. Strays show a restore, and may have been the later rounds.
-// So does a file of senders from before the segment was made, and so do the times of a file that it replaces.
+// So does a file of senders from before the segment was made.
 func (p *placing) mayBeUnfinished(k *segment) bool {
-	putBack := func(old *segment) bool { return old.From < old.To && k.replaces(old) && p.unpackedBeside(old, k) }
-	if slices.ContainsFunc(p.whole, putBack) || slices.ContainsFunc(p.kept, putBack) {
-		return false
-	}
 	return len(p.strays) == 0 && !p.mixed && (p.marked && k.runs <= p.lastRound || k.total == 0) &&
 		!slices.ContainsFunc(p.kept, func(o *segment) bool { return o.runs > k.runs+1 })
-}
-
-func (p *placing) unpackedBeside(g, other *segment) bool {
-	return p.times[g.name()].UnpackedBeside(p.times[other.name()])
 }
 
 // replaces reports whether a thinned segment could have been made from another.

@@ -327,7 +327,7 @@ func TestPowerCutAsASegmentIsClosedIsNoSecondCourse(t *testing.T) {
 
 // lostToThinning unpacks backups over what their folder has become a little later, with the mark of a thinning as after a kill.
 // It counts those that are not whole.
-func lostToThinning(t *testing.T, unpack func(backup, over *memFolder) *memFolder, age func(backup *memFolder)) (backups int) {
+func lostToThinning(t *testing.T, age func(backup *memFolder)) (backups int) {
 	const limit = 250 << 10
 	all := course(1, 860)
 	moments := []*memFolder{goOn(t, flooded(), limit, all[:700])}
@@ -353,7 +353,7 @@ func lostToThinning(t *testing.T, unpack func(backup, over *memFolder) *memFolde
 
 func TestBackupUnpackedOverAFolderThatWasThinningIsWhole(t *testing.T) {
 	t.Parallel()
-	if count := lostToThinning(t, unpack, func(*memFolder) {}); count > 0 {
+	if count := lostToThinning(t, func(*memFolder) {}); count > 0 {
 		t.Errorf("%d restores leave the last rounds of thinning done", count)
 	}
 }

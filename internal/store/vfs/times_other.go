@@ -1,5 +1,0 @@
-//go:build !unix
-
-package vfs
-
-func (osFolder) Times(string) Times { return Times{} }
