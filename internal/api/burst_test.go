@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -33,33 +32,19 @@ func slowRig(t *testing.T, dir string) *rig {
 	return r
 }
 
-// afterRequests gives the server each connection once its request is written. A busy machine can keep
-// a client silent for so long that the server would rightly close it.
-type afterRequests struct {
-	net.Listener
-	written <-chan struct{}
-}
-
-func (l afterRequests) Accept() (net.Conn, error) {
-	<-l.written
-	return l.Listener.Accept()
-}
-
+// The whole burst is in the listen queue before the server starts, so that it meets its cap and no client is silent.
 func TestWaitingStatusLeavesRoomForAnSOSAndIsAnsweredAtAStop(t *testing.T) {
 	burst := maxConnections + maxWaitingSends + 20
 	dir := t.TempDir()
-	slow, codes, written := slowRig(t, dir), make(chan int, burst), make(chan struct{}, burst)
+	slow, codes := slowRig(t, dir), make(chan int, burst)
 	listener, err := Listen("127.0.0.1:0", "")
 	check(t, err)
-	r := serveOn(t, afterRequests{listener, written}, New(slow.node, Config{}))
-	endBurst := sync.OnceFunc(func() { close(written) })
-	defer endBurst()
+	r := &rig{t: t, url: Address(listener)}
 	for range burst {
 		request := r.request(post, `{"kind":"status","text":"`+strings.Repeat("x", floodlight.MaxBodyBytes)+`"}`)
 		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
 		check(t, err)
 		check(t, request.Write(conn))
-		written <- struct{}{}
 		go func() {
 			defer conn.Close()
 			code := 0
@@ -70,7 +55,7 @@ func TestWaitingStatusLeavesRoomForAnSOSAndIsAnsweredAtAStop(t *testing.T) {
 			codes <- code
 		}()
 	}
-	endBurst()
+	r = serveOn(t, listener, New(slow.node, Config{}))
 	got := map[int]int{}
 	for range burst - maxWaitingSends {
 		got[<-codes]++

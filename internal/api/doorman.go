@@ -62,12 +62,14 @@ type visitor struct {
 	cancel  context.CancelFunc // ends its requests. The server does not notice a close behind pipelined ones.
 
 	hasDeadline atomic.Bool // for writes, set by the server
-	reading     atomic.Bool
+	// expected is whether reads have a deadline. One that has none only watches for the client to leave.
+	expected atomic.Bool
 
 	began   time.Time     // this stage
 	rests   bool          // between two requests
 	queued  bool          // for a room
 	awaited bool          // this stage is a request's head or body, which is one of waits
+	listens bool          // for bytes that are expected. Where the system allows, it takes none meanwhile.
 	waits   int           // under way. Writes can overlap the wait for a body.
 	since   time.Time     // when the first of them began
 	waited  time.Duration // before that, in this stage, so that a trickle adds up
@@ -276,9 +278,26 @@ func (v *visitor) endWait() {
 }
 
 func (v *visitor) Read(p []byte) (int, error) {
-	v.reading.Store(true)
-	defer v.reading.Store(false)
+	if v.expected.Load() {
+		v.setListening(true)
+		if awaitBytes(bare(v.Conn)) {
+			v.setListening(false)
+		} else {
+			defer v.setListening(false)
+		}
+	}
 	return v.Conn.Read(p)
+}
+
+func (v *visitor) setListening(listens bool) {
+	v.door.mu.Lock()
+	defer v.door.mu.Unlock()
+	v.listens = listens
+}
+
+func (v *visitor) SetReadDeadline(t time.Time) error {
+	v.expected.Store(!t.IsZero())
+	return v.Conn.SetReadDeadline(t)
 }
 
 func (v *visitor) Write(p []byte) (written int, _ error) {
@@ -417,7 +436,7 @@ func (d *doorman) shedQueued() {
 	_, present := d.visitors[d.newest]
 	switch {
 	case first == nil:
-	case time.Since(first.began) >= grace+lastChance && (!present || d.newest.stalled()):
+	case time.Since(first.began) >= grace+lastChance && (!present || !d.newest.awaited || d.newest.stalled()):
 		d.turnOut(last)
 		d.shedQueued()
 	case !d.shedding:
@@ -433,7 +452,8 @@ func (d *doorman) shedQueued() {
 
 func (v *visitor) waitedBy(now time.Time) time.Duration { return v.waited + now.Sub(v.since) }
 
-// stalled is false if the request that is awaited has come, and it is the server that has yet to get to it.
+// stalled is whether the socket shows that it is the client's turn. Time alone does not: the server may be what is held up.
 func (v *visitor) stalled() bool {
-	return !v.awaited || v.waits > 1 || v.reading.Load() && !hasUnread(bare(v.Conn))
+	writes := v.waits > 1 || v.waits == 1 && !v.awaited
+	return writes && !hasRoom(bare(v.Conn)) || v.awaited && v.listens && !hasUnread(bare(v.Conn))
 }

@@ -14,5 +14,3 @@ const errRefused, errInUse = syscall.Errno(10061), syscall.Errno(10048)
 func listenPrivately(path string) (net.Listener, error) { return net.Listen("unix", path) }
 
 func fileLimit() int { return math.MaxInt32 }
-
-func hasUnread(net.Conn) bool { return false }

@@ -24,18 +24,3 @@ func fileLimit() int {
 	}
 	return int(min(limit.Cur, math.MaxInt32))
 }
-
-// hasUnread reports whether bytes are waiting in a socket.
-func hasUnread(conn net.Conn) (unread bool) {
-	socket, ok := conn.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) // Go's sockets do not block
-			unread = n > 0
-		})
-	}
-	return unread
-}

@@ -1,0 +1,11 @@
+//go:build !unix
+
+package api
+
+import "net"
+
+func hasUnread(net.Conn) bool { return false }
+
+func hasRoom(net.Conn) bool { return false }
+
+func awaitBytes(net.Conn) bool { return false }
