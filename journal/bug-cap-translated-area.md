@@ -12,7 +12,9 @@
 other must not, so any rule fails one of them, short of a dictionary. A Cancel for Ash used to end both, with exit code 0, and so could lose an order. Now only the names that it gives end, and the command exits with 1 and says why.
 For a list, giving the Spanish block the English names that remain was weighed, and would lose an order where the blocks are for different places.
 
+**Left, with no fix.** Two places that are each named in only one language pass for one if they share a geocode, or if only one has any. A Cancel for either then ends both, with exit code 0. But for a name that is the usual translation.
+
 **Test.** `TestSequencesComeToTheSameInAnyOrder` (the rows on coded areas), `TestTheMostTranslatedAreasFitAMessage`, `TestACancellationLeavesAnAreaThatOnlyAnotherLanguageNames`. Expected to fail:
-`TestACancellationEndsAnAreaInEveryLanguage`.
+`TestACancellationEndsAnAreaInEveryLanguage`, `TestAnEndLeavesAnotherPlaceThatIsNamedOnlyInAnotherLanguage`.
 
 **Cost.** 10 bytes in each message of a notice for each area whose name is translated, within 1,300 for all its areas. A true translation with no geocode stands after a Cancel in one language, until it is withdrawn by hand.

@@ -44,7 +44,7 @@ type info struct {
 	Instruction string      `xml:"instruction,omitempty"`
 	Contact     string      `xml:"contact,omitempty"`
 	Parameters  []parameter `xml:"parameter"`
-	Areas       []area      `xml:"area"`
+	Areas       []*area     `xml:"area"`
 }
 
 type parameter struct {
@@ -53,10 +53,10 @@ type parameter struct {
 }
 
 type area struct {
-	Description string   `xml:"areaDesc"`
-	Circle      string   `xml:"circle,omitempty"`
-	Polygons    checksum `xml:"polygon,omitempty"`
-	Codes       checksum `xml:"geocode,omitempty"`
+	Description string     `xml:"areaDesc"`
+	Circle      string     `xml:"circle,omitempty"`
+	Polygons    checksum   `xml:"polygon,omitempty"`
+	Codes       []checksum `xml:"geocode,omitempty"`
 }
 
 // Encode writes the alert as a document.

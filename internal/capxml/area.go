@@ -49,10 +49,12 @@ func (s set) covers(areas []set) bool {
 	})
 }
 
-// count is how many of some areas s has.
-func (s set) count(areas set) int {
-	return len(slices.DeleteFunc(slices.Clone(areas), func(area string) bool { return !s.has(area) }))
+// shared is those of some areas that s has.
+func (s set) shared(areas set) set {
+	return slices.DeleteFunc(slices.Clone(areas), func(area string) bool { return !s.has(area) })
 }
+
+func (s set) count(areas set) int { return len(s.shared(areas)) }
 
 func (s set) touches(areas []set) bool { return slices.ContainsFunc(slices.Concat(areas...), s.has) }
 
@@ -93,10 +95,14 @@ func (all blocks) areas() (s set) {
 
 // shape stands for an area's codes and outlines, which are the same in every language. It is empty if there are none.
 func (a area) shape() string {
-	if a.Polygons == 0 && a.Codes == 0 && a.Circle == "" {
+	var sum checksum
+	for _, code := range a.Codes {
+		sum += code
+	}
+	if a.Polygons == 0 && sum == 0 && a.Circle == "" {
 		return ""
 	}
-	return digest(fmt.Sprint(a.Polygons, a.Codes, squeeze(a.Circle)))
+	return digest(fmt.Sprint(a.Polygons, sum, squeeze(a.Circle)))
 }
 
 func (in *info) shapes() (s set) {
@@ -154,12 +160,13 @@ type coverage struct {
 	general bool
 }
 
-func (all blocks) coverage(inAlert placeNames) coverage {
+// coverage is that of a notice which keeps one language, or all.
+func (all blocks) coverage(inAlert placeNames, language string) coverage {
 	c, placed := coverage{areas: all.areasByLanguage()}, map[string]bool{}
 	for _, in := range all {
 		placed[in.tongue()] = placed[in.tongue()] || len(in.places()) > 0
 	}
-	c.general = slices.ContainsFunc(all, func(in info) bool { return len(in.places()) == 0 && placed[in.tongue()] })
+	c.general = slices.ContainsFunc(all, func(in info) bool { return in.speaks(language) && len(in.places()) == 0 && placed[in.tongue()] })
 	c.twins, c.unpaired = all.twins(c.areas, inAlert)
 	return c
 }

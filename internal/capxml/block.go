@@ -94,9 +94,16 @@ func (in *info) end() (end time.Time, err error) {
 	} else if !in.allClear() {
 		for _, event := range vtec.FindAllStringSubmatch(in.parameter(eventCode)+in.parameter(tsunamiCode), -1) {
 			if !slices.Contains([]string{"CAN", "EXP", "UPG"}, event[1]) {
-				end, _ = time.Parse("060102T1504Z", event[2]) // all zeros, for "until further notice", is no time
-				return end, nil
+				ends, _ := time.Parse("060102T1504Z", event[2])
+				if ends.IsZero() { // all zeros, for "until further notice", is no time
+					return ends, nil
+				} else if ends.After(end) {
+					end = ends
+				}
 			}
+		}
+		if !end.IsZero() {
+			return end, nil
 		}
 	}
 	if text != "" {

@@ -28,6 +28,7 @@ type Bulletin struct {
 	lifts            bool // it cancels, or all of it is an all-clear
 	reach            reach
 	events, areas    set // that its blocks name, in any language; the areas are those of the blocks that end others
+	clues            clues
 
 	parts  []part // the gravest first
 	reason string // for a cancellation
@@ -66,6 +67,7 @@ func ReadBulletin(in io.Reader, language string) (Bulletin, error) {
 		return Bulletin{}, fmt.Errorf("the alert has %d bytes of text, and a notice holds at most %d", size, maxTextBytes)
 	}
 	b := Bulletin{cancel: a.MsgType == "Cancel", exercise: a.Status == "Exercise", lifts: a.lifts(), areas: a.ending().areas(), reach: a.reach()}
+	b.clues = a.ending().clues()
 	for _, in := range a.Infos {
 		if event := strings.ToLower(squeeze(in.Event)); event != "" {
 			b.events = b.events.with(set{digest(event)})
@@ -172,7 +174,7 @@ func (b *Bulletin) wordParts(all blocks, language string) error {
 		names[allClear] = slices.DeleteFunc(slices.Clone(all), func(in info) bool { return in.allClear() != allClear }).placeNames()
 	}
 	for i, g := range groups {
-		p := part{topic: b.topic, until: g.until, priority: calls.Low, coverage: g.coverage(names[g.allClear])}
+		p := part{topic: b.topic, until: g.until, priority: calls.Low, coverage: g.coverage(names[g.allClear], language)}
 		if i > 0 {
 			p.topic = fmt.Sprintf("%s.%d", b.topic, i+1)
 		}
@@ -187,6 +189,9 @@ func (b *Bulletin) wordParts(all blocks, language string) error {
 			if p.text = join(blockBreak, p.text, b.mark(words)); !b.exercise {
 				p.priority = max(p.priority, in.priority())
 			}
+		}
+		if p.general {
+			b.clues = b.clues.with(clues{generalClue})
 		}
 		if p.text != "" {
 			b.parts = append(b.parts, p)

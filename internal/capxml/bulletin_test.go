@@ -105,7 +105,9 @@ func TestANoticeLastsAsLongAsTheDanger(t *testing.T) {
 	for more, want := range map[string]time.Time{
 		"": at(600), ending(2400): at(2400), ending(300): at(300), code("CON", at(900).Format("060102T1504Z")): at(900),
 		code("EXT", "000000T0000Z"): {}, code("CAN", "000000T0000Z"): at(600), code("UPG", "000000T0000Z") + code("NEW", "000000T0000Z"): {},
-		strings.Replace(code("CON", "000000T0000Z"), "VTEC", "NWSVTEC", 1): {},
+		strings.Replace(code("CON", "000000T0000Z"), "VTEC", "NWSVTEC", 1):                        {},
+		code("CON", at(300).Format("060102T1504Z")) + code("NEW", at(900).Format("060102T1504Z")): at(900),
+		code("CON", at(300).Format("060102T1504Z")) + code("NEW", "000000T0000Z"):                 {},
 		allClear + ending(2400): at(600), "<expires>9999-12-31T23:59:59-00:00</expires>": {},
 	} {
 		if b := bulletin(t, alert(1, "Alert", block("Flood", "Ash", more)), ""); !b.parts[0].until.Equal(want) {

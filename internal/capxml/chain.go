@@ -64,6 +64,8 @@ const (
 	doubtUnread  = "refers to it and ends other areas; read the others that it refers to"
 	doubtArea    = "refers to it and has an all-clear, but one of the two names no area"
 	doubtDropped = "refers to it, and ends an area that only an earlier alert names"
+	doubtPart    = "refers to it, and seems to end only some areas, under other names"
+	doubtGap     = "is for its area, and follows one that was not read, which may have replaced it"
 	doubtChain   = "refers only to a later one of its chain"
 	doubtEvent   = "is of its chain and for its area, but about another event"
 	doubtBranch  = "refers only to an earlier one of its chain"
@@ -126,6 +128,8 @@ func (h history) byEndElsewhere(x, end *record, direct bool) []effect {
 		return []effect{{by: end, areas: end.areas}}
 	case elsewhere:
 		return []effect{{by: end, doubt: doubtDropped}}
+	case direct && !unread && !x.lifts && h.singlesOut(end, x):
+		return []effect{{by: end, doubt: doubtPart}}
 	case direct && !unread:
 		return []effect{{by: end}}
 	case x.lifts:
@@ -154,12 +158,15 @@ func (h history) meaning(end *record) (elsewhere, unread bool) {
 	for topic := range earlier {
 		if a := h.read[topic]; a != nil {
 			elsewhere = elsewhere || end.names(a)
-			unread = unread || a.mixed() || slices.ContainsFunc(a.refers, func(topics []string) bool {
-				return !slices.ContainsFunc(topics, func(topic string) bool { return h.read[topic] != nil })
-			})
+			unread = unread || a.mixed() || slices.ContainsFunc(a.refers, h.unread)
 		}
 	}
 	return elsewhere, unread
+}
+
+// unread reports whether an alert has been read under none of the topics that it may have.
+func (h history) unread(topics []string) bool {
+	return !slices.ContainsFunc(topics, func(topic string) bool { return h.read[topic] != nil })
 }
 
 // mayEdit reports whether an alert can be taken for a new edition of one that it does not refer to.

@@ -280,3 +280,21 @@ func TestAnEndInOneLanguageNamesAnUncodedTranslationThatEndsLater(t *testing.T) 
 		t.Errorf("the plan is %+v", plan)
 	}
 }
+
+func TestAnEndAfterAMissedUpdateNamesTheOrderBeforeThat(t *testing.T) {
+	first, last := alert(0, "Alert", edition("First", "Ash")), alert(20, "Update", edition("Last", "Ash"), 10)
+	for _, end := range []string{alert(30, "Cancel", block("Over", "Ash", ""), 20), alert(30, "Cancel", "", 20), alert(30, "Update", block("Safe", "Ash", allClear), 20)} {
+		d := &desk{t: t, key: 1}
+		if err := d.failures(first, last, end); !strings.Contains(fmt.Sprint(err), doubtGap) {
+			t.Errorf("%v, and in force are %q", err, orders(d))
+		}
+		if err := d.failures(alert(10, "Update", edition("Missed", "Ash"), 0), end); err != nil || len(orders(d)) > 0 {
+			t.Errorf("once it is read: %v, and in force are %q", err, orders(d))
+		}
+		for _, other := range []string{alert(0, "Alert", edition("First", "Birch")), alert(0, "Alert", block("Boil", "Ash", "")), alert(25, "Alert", edition("New", "Ash"))} {
+			if err := (&desk{t: t, key: 1}).failures(other, last, end); err != nil {
+				t.Errorf("beside %s: %v", other, err)
+			}
+		}
+	}
+}

@@ -55,6 +55,35 @@ func (r *relay) recall(read map[string]*record, notices []schema.Notice) {
 	}
 }
 
+// catchUp takes the clues that a record lacks from the text of its notices. It also marks those that may be general, as
+// not every release did.
+func (a *record) catchUp(notices []schema.Notice) {
+	if len(a.clues) > 0 && !a.clues.has(generalClue) {
+		return
+	}
+	var names []string
+	for i, n := range notices {
+		before, placeless := len(names), false
+		for block := range strings.SplitSeq(n.Text, blockBreak) {
+			lists := areaList.FindAllStringSubmatch(block, -1)
+			for _, list := range lists {
+				names = append(names, strings.Split(list[1], areaBreak)...)
+			}
+			placeless = placeless || len(lists) == 0
+		}
+		o := originOf(n)
+		if placeless && len(names) > before && len(o.areas) > 0 && n.MissingParts == 0 {
+			o.general = true
+			notices[i].Source = o.String()
+		}
+	}
+	if len(a.clues) == 0 {
+		a.clues = cluesInNames(names)
+	}
+}
+
+var areaList = regexp.MustCompile(`(?m)^` + areaLabel + `(.+)`)
+
 // tieEnds is for a sender that refers only to its latest alert. A notice names just the first of its chain, so an end is
 // taken to have referred also to those of the chain that have been narrowed for its areas.
 func tieEnds(recalled map[string]*record, notices []schema.Notice) {

@@ -74,10 +74,10 @@ func TestAnEndThatRefersToAMissedAlertEndsTheUpdateBeforeThat(t *testing.T) {
 	knownbug.Shows(t, standing(d, "Leave"))
 }
 
-// A name that is spelt otherwise cannot be told from other words for the whole area.
-func TestAnEndForOneAreaThatIsSpeltOtherwiseLeavesTheRest(t *testing.T) {
+// Nothing in it tells another name for one area from other words for them all.
+func TestAnEndForOneAreaUnderAnUnlikeNameLeavesTheRest(t *testing.T) {
 	d := &desk{t: t, key: 1}
-	d.read(alert(0, "Alert", edition("Leave", "St. Mary's; Calvert")), alert(10, "Cancel", block("Over", "St. Mary’s", ""), 0))
+	d.read(alert(0, "Alert", edition("Leave", "St. Mary's; Calvert")), alert(10, "Cancel", block("Over", "Leonardtown", ""), 0))
 	var symptom error
 	if len(orders(d)) == 0 {
 		symptom = errors.New("the order for Calvert has ended too")
@@ -91,4 +91,19 @@ func standing(d *desk, headline string) error {
 		return fmt.Errorf("%s has ended, and in force is %s", headline, got)
 	}
 	return nil
+}
+
+// But for a name, each is a translation.
+func TestAnEndLeavesAnotherPlaceThatIsNamedOnlyInAnotherLanguage(t *testing.T) {
+	for name, spanish := range map[string]string{"the same geocode": places("Salga", inSpanish, "Abedul"), "none": block("Salga", "Abedul", inSpanish)} {
+		t.Run(name, func(t *testing.T) {
+			d := &desk{t: t, key: 1}
+			d.read(alert(0, "Alert", places("Leave", "", "Ash")+spanish), alert(10, "Cancel", block("Over", "Ash", ""), 0))
+			var symptom error
+			if len(orders(d)) == 0 {
+				symptom = errors.New("the order for Birch has ended too")
+			}
+			knownbug.Shows(t, symptom)
+		})
+	}
 }

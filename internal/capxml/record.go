@@ -30,6 +30,7 @@ type record struct {
 	cancel, exercise bool
 	events, areas    set
 	refers           referred
+	clues            clues
 
 	warns []set // the areas of its notices, which is not sent
 }
@@ -66,14 +67,14 @@ func parseReferred(text string) (all referred) {
 
 const recordFormat = "%d %d %d %s %t %t %t %s"
 
-// sources returns the Source of each of its messages, by topic. They differ only in the areas and the references.
+// sources returns the Source of each of its messages, by topic. They differ only in the areas, the references and the clues, which come last, where earlier releases stop reading.
 func (a record) sources() map[string]string {
 	if len(a.areas) > mostAreas && a.reach == named { // or a part of them could pass for other words
 		a.reach = onlyNamed
 	}
-	events, areas := a.events[:min(len(a.events), mostEvents)], a.areas
+	events, areas, clues := a.events[:min(len(a.events), mostEvents)], a.areas, a.clues
 	sources := map[string]string{}
-	for rest := a.refers; len(sources) == 0 || len(rest)+len(areas) > 0; {
+	for rest := a.refers; len(sources) == 0 || len(rest)+len(areas)+len(clues) > 0; {
 		count := 0
 		for count < len(rest) && (count == 0 || len(rest[:count+1].topics()) <= referencesPerRecord) {
 			count++
@@ -81,6 +82,9 @@ func (a record) sources() map[string]string {
 		some := min(len(areas), mostAreas)
 		lists := events.String() + "/" + areas[:some].String() + "/" + rest[:count].String()
 		areas = areas[some:]
+		for room := (mostAreas - some) * digestLength; len(clues) > 0 && len(clues[0]) < room; clues = clues[1:] {
+			lists, room = lists+" "+clues[0], room-len(clues[0])-1
+		}
 		topic := fmt.Sprintf("%s%s.%s.%d", recordTopic, a.topic[len(a.topic)-1:], a.topic, len(sources)+1)
 		sources[topic], rest = fmt.Sprintf(recordFormat, a.sent, a.ahead, a.turn, a.reach, a.lifts, a.cancel, a.exercise, lists), rest[count:]
 	}
@@ -95,6 +99,8 @@ func recordOf(n schema.Notice) (a record, ok bool) {
 	}
 	var lists string
 	_, err := fmt.Sscanf(n.Source, recordFormat, &a.sent, &a.ahead, &a.turn, &a.reach, &a.lifts, &a.cancel, &a.exercise, &lists)
+	_, more, _ := strings.Cut(n.Source, lists)
+	a.clues = clues(strings.Fields(more)).with(nil)
 	events, lists, _ := strings.Cut(lists, "/")
 	areas, alerts, _ := strings.Cut(lists, "/")
 	a.topic = strings.Split(name+".", ".")[1]

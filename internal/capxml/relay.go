@@ -61,8 +61,9 @@ func (b Bulletin) Plan(notices []schema.Notice, now time.Time) (Plan, error) {
 		r.publish(p, own)
 	}
 	r.remember()
+	missed := r.gapBefore(r.own)
 	for _, alert := range slices.Sorted(maps.Keys(r.from)) {
-		r.review(alert)
+		r.review(alert, missed)
 	}
 	for _, earlier := range r.replaces {
 		if _, taken := r.held[earlier.topic]; b.reach == whole && !b.exercise && !taken && r.read[earlier.topic] == nil {
@@ -121,7 +122,7 @@ func newRelay(b Bulletin, notices []schema.Notice, now time.Time) *relay {
 	for _, n := range notices {
 		if a, ok := recordOf(n); ok && read[a.topic] != nil {
 			begun := read[a.topic]
-			begun.refers, begun.areas = append(begun.refers, a.refers...), begun.areas.with(a.areas)
+			begun.refers, begun.areas, begun.clues = append(begun.refers, a.refers...), begun.areas.with(a.areas), begun.clues.with(a.clues)
 		} else if ok {
 			read[a.topic], turn = &a, max(turn, a.turn)
 		} else if n.Act == calls.Announce {
@@ -139,21 +140,26 @@ func newRelay(b Bulletin, notices []schema.Notice, now time.Time) *relay {
 	r.own = &record{
 		topic: b.topic, sent: b.sent.Unix(), ahead: max(b.sent.Unix()-now.Unix(), 0), turn: max(now.UnixMicro(), turn+1), reach: b.reach,
 		lifts: b.lifts, cancel: b.cancel, exercise: b.exercise, events: b.events, areas: b.areas, refers: referredOf(r.replaces),
+		clues: slices.Clone(b.clues),
 	}
 	if r.relayedFormerly(b.reference) {
 		r.own.topic = b.former
 	}
+	var remembered clues
 	if before := read[r.own.topic]; before != nil {
+		remembered = before.clues
 		if r.again, r.own.ahead = true, before.ahead; before.turn != 0 || !r.sentLast(notices) {
 			r.own.turn = before.turn
 		}
 	}
 	read[r.own.topic], r.own.warns = r.own, b.names()
 	for alert, a := range read {
+		a.catchUp(r.from[alert])
 		for _, n := range r.from[alert] {
 			a.warns = append(a.warns, originOf(n).names()...)
 		}
 	}
+	respell(read, r.own, remembered)
 	r.history = newHistory(read)
 	r.later = r.after(r.own.topic, func(_, _ *record) bool { return true })
 	return r
@@ -226,12 +232,12 @@ func (r *relay) root() string {
 }
 
 // review ends as much of an alert's notices as has ended, if this alert has a part in that. It may only tie two others together.
-func (r *relay) review(alert string) {
+func (r *relay) review(alert string, missed *gap) {
 	x, notices := r.read[alert], r.from[alert]
 	if x == nil || !slices.ContainsFunc(notices, func(n schema.Notice) bool { return n.Withdrawal == nil || r.cancel && n.ReplacedBy == "" }) {
 		return
 	}
-	f := fateOf(r.effectsOn(x))
+	f := fateOf(append(r.effectsOn(x), r.acrossGap(missed, x)...))
 	by := slices.IndexFunc(f.ends, func(e effect) bool { return e.by == r.own })
 	r.matched = r.matched || by >= 0
 	if by < 0 {
