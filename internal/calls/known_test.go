@@ -22,3 +22,28 @@ func TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere(t *testing.T)
 	}
 	knownbug.Shows(t, symptom)
 }
+
+// Its messages are just those of a script with a right clock that sets out after the reopening.
+func TestAFastScriptsClaimStaysVoidAfterACloseThatDoesNotNameIt(t *testing.T) {
+	for name, crews := range map[string]int{"the close has no voids": 2, "it has no room for them all": mostVoids + 1} {
+		t.Run(name, func(t *testing.T) {
+			help := sos(1, 10, "help")
+			r := newRig(t, 0, help)
+			r.index.SetTrust(Trust{[32]byte(keyOf(0)): "County EOC"})
+			r.now = time.Unix(30, 0)
+			for i := range crews {
+				r.view(say(byte(20+i), 600+60*int64(i), OnMyWay, help))
+			}
+			c, _ := r.view().Call(help.ID, 0)
+			if crews <= mostVoids {
+				c.Voids = ""
+			}
+			v := r.view(send(0, 30, Body{Act: Close, Call: help.ID, Seq: c.NextSeq, Voids: c.Voids}), say(1, 40, Update, help))
+			var symptom error
+			if c, _ = v.Call(help.ID, 0); c.Coming > 0 {
+				symptom = fmt.Errorf("all the crews were sent home, and it is %s", summary(v, help))
+			}
+			knownbug.Shows(t, symptom)
+		})
+	}
+}

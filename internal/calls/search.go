@@ -11,7 +11,7 @@ import (
 	"floodlight.example/floodlight"
 )
 
-// searchable joins texts, without their capitals and accents.
+// searchable joins texts, without their capitals and accents, and with plain apostrophes.
 func searchable(texts ...string) string {
 	words := make([]byte, 0, 512) // on the stack, for most: garbage is much of the time that an index takes
 	for i, text := range texts {
@@ -19,6 +19,9 @@ func searchable(texts ...string) string {
 			words = append(words, ' ')
 		}
 		for _, r := range norm.NFKD.String(text) {
+			if r == '’' || r == '‘' || r == 'ʼ' {
+				r = '\''
+			}
 			if r < 0x300 || r > 0x36f {
 				words = utf8.AppendRune(words, unicode.ToLower(r))
 			}

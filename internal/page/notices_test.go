@@ -110,3 +110,13 @@ func TestOpenNoticeLosesItsMarkWithItsKeysTrust(t *testing.T) {
 	tab.See("#sheet", "no longer has that as an official notice")
 	absent(t, tab, ".verified")
 }
+
+func TestPhoneWithAFastClockShowsAnOrderInForce(t *testing.T) {
+	desk := newPhone(t, newMesh(t), "desk", "")
+	trustAll([]*phone{desk}, desk)
+	desk.say(calls.Body{Act: calls.Announce, Topic: "storm", Text: "Storm warning", UntilS: time.Now().Add(-time.Hour).Unix()})
+	desk.say(calls.Body{Act: calls.Announce, Topic: "mill-lane", Text: "Leave Mill Lane now", UntilS: time.Now().Add(time.Hour).Unix()})
+	tab := desk.open(browsertest.Phone, `const now = Date.now; Date.now = () => now() + 5 * 3600e3`)
+	tab.See(`#notices [data-key$="storm"]`, "Expired")
+	tab.See(`#notices [data-key$="mill-lane"]`, "Until")
+}

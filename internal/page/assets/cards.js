@@ -1,6 +1,7 @@
 // Draws calls, notices and status messages.
 
 import { button, keyed, make } from "./dom.js";
+import { earliestNow } from "./node.js";
 import * as words from "./words.js";
 
 /**
@@ -164,7 +165,7 @@ export function statusCard(post, readAll) {
 }
 
 /** @param {Notice} notice */
-export const expired = (notice) => (notice.until_s ?? Infinity) < Date.now() / 1000;
+export const expired = (notice) => (notice.until_s ?? Infinity) < earliestNow() / 1000;
 
 /**
  * @param {Notice} notice one of many that are in force

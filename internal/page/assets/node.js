@@ -132,6 +132,10 @@ const statusPatienceMs = 30000;
 // The end of an exercise waits for all of history to be read, and saves a message for each call.
 const exercisePatienceMs = 300000;
 
+const clockSlackMs = 60000;
+/** How far this phone's clock is ahead of the node's, to within the slack. */
+let aheadMs = 0;
+
 const storedDevice = new Stored("device", randomName());
 /** What tells this browser's messages from those of the node's other phones. */
 export const device = storedDevice.get();
@@ -194,6 +198,8 @@ async function ask(path, options, ms, attempt) {
   const timer = setTimeout(() => attempt.abort(), ms);
   try {
     const response = await fetch(path, { ...options, headers: { ...options.headers, Authorization: `Bearer ${token()}`, "Floodlight-Pass": pass.get() }, signal: attempt.signal });
+    const ahead = Date.now() - Date.parse(response.headers.get("Date") ?? "");
+    if (Math.abs(ahead - aheadMs) > clockSlackMs) aheadMs = ahead;
     const value = response.ok ? await response.json() : undefined;
     return { value, status: response.status, retryAfterS: Number(response.headers.get("Retry-After")) };
   } catch {
@@ -202,6 +208,9 @@ async function ask(path, options, ms, attempt) {
     clearTimeout(timer);
   }
 }
+
+/** The earlier of this phone's time and the node's, in ms, since either clock may be fast. */
+export const earliestNow = () => Date.now() - Math.max(aheadMs, 0);
 
 /**
  * @param {URLSearchParams} query
