@@ -174,7 +174,7 @@ func (s *Store) remove(name string) error {
 	}
 	// Its header stays, as the second copy of the salt and to turn older programs away.
 	if s.folder.Shared(name) {
-		return writeHeader(s.folder, name, logMagic, appendWords(nil, uint64(s.log.salt)))
+		return s.replaceHeader(name)
 	}
 	return s.log.cut(name, logStart)
 }

@@ -112,22 +112,43 @@ func (s salt) header(version uint32) []byte {
 }
 
 // writeHeaders mends both copies of the header, and brings them up to this version before anything is written
-// that an older program would misread.
+// that an older program would misread. One copy is enough for that.
 func (s *Store) writeHeaders() error {
 	header := s.log.salt.header(Version)
-	stale := slices.DeleteFunc([]string{formatName, logName}, func(name string) bool { return beginsWith(s.folder, name, header) })
+	names := []string{formatName, logName}
+	if s.folder.Shared(logName) && beginsWith(s.folder, logName, s.log.salt.header(1)) { // it is a snapshot's too
+		names = names[:1]
+	}
+	stale := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return beginsWith(s.folder, name, header) })
+	if len(stale) > 0 { // an old header may be all that shows a restore, until the strays have their names
+		if err := s.folder.Sync(); err != nil {
+			return err
+		}
+	}
+	left := len(names)
 	for _, name := range stale {
 		err := s.mendHeader(name, header)
 		if err == nil {
 			continue
 		}
 		// A dead sector takes no write either, and misleads no program.
-		if _, unread := readHeader(s.folder, name, logMagic, 8); len(stale) > 1 || unread == nil || errors.Is(unread, ErrDamaged) {
+		if _, unread := readHeader(s.folder, name, logMagic, 8); unread == nil || errors.Is(unread, ErrDamaged) {
+			return err
+		}
+		if name == formatName && s.replaceHeader(name) == nil {
+			continue
+		}
+		if left--; left == 0 {
 			return err
 		}
 		s.logger.Warn("a copy of the log's header can be neither read nor mended", "file", name, "cause", err)
 	}
 	return s.folder.Sync()
+}
+
+// replaceHeader makes a new file that has only the log's header.
+func (s *Store) replaceHeader(name string) error {
+	return writeHeader(s.folder, name, logMagic, appendWords(nil, uint64(s.log.salt)))
 }
 
 func (s *Store) mendHeader(name string, header []byte) error {

@@ -43,6 +43,7 @@ type memFile struct {
 	folder       *memFolder
 	data, synced []byte
 	pending      []memWrite
+	deadHead     bool // like the folder's, but a file that takes its name is sound
 }
 
 type memWrite struct {
@@ -238,7 +239,7 @@ func (f *memFile) WriteAt(b []byte, at int64) (n int, err error) {
 }
 
 func (f *memFile) deadAt(at int64) bool {
-	return at < sectorBytes && f == f.folder.names[f.folder.deadHead]
+	return at < sectorBytes && (f.deadHead || f == f.folder.names[f.folder.deadHead])
 }
 
 func (f *memFile) change(w memWrite) { f.data, f.pending = w.apply(f.data), append(f.pending, w) }

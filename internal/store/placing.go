@@ -64,8 +64,9 @@ func (p *placing) examine(g *segment, look func(*logFile) (sure bool)) error {
 }
 
 func (p *placing) sortByContents() error {
-	// Version 1 has one segment, and the first start of a later one changes its header. So this is a backup from before that.
-	wentBack := beginsWith(p.folder, logName, p.log.salt.header(1))
+	// Version 1 has one segment, and the first start of a later one changes a header. So this is a backup from before that.
+	old := p.log.salt.header(1)
+	wentBack := beginsWith(p.folder, logName, old) && beginsWith(p.folder, formatName, old)
 	for _, name := range slices.Sorted(maps.Keys(p.sizes)) {
 		p.mixed = p.mixed || strings.HasPrefix(name, strayPrefix) && !slices.Contains(ownNames[:], nameBefore(name, strayPrefix))
 		g, ok := segmentNamed(name, p.sizes[name])

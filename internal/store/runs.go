@@ -87,7 +87,7 @@ func (s *Store) BeginRun() Runs {
 	}
 	r := Runs{le.Uint64(name[:]), append(runs, newRun(from))}
 	if err := s.NoteRuns(r); err != nil {
-		s.logger.Warn("cannot note this start, so after the next one readers of history begin again", "cause", err)
+		s.logger.Warn("cannot note this start yet; unless that changes, readers of history begin again after the next one", "cause", err)
 	}
 	return r
 }
@@ -103,7 +103,18 @@ func (s *Store) NoteRuns(r Runs) error {
 	kept := runsFile{Last: witnessOf(s.HistoryBefore(s.End(), 1))}
 	copy(kept.Runs[:], r.runs)
 	value, _ := binary.Append(nil, le, kept) // its size is fixed
-	return writeHeader(s.folder, runsName, runsMagic, value)
+	s.runsDue.Store(&value)
+	return s.writeRuns()
+}
+
+// writeRuns writes the latest note, unless that has been done. A sync may call it.
+func (s *Store) writeRuns() (err error) {
+	if value := s.runsDue.Load(); value != nil {
+		if err = writeHeader(s.folder, runsName, runsMagic, *value); err == nil {
+			s.runsDue.Store(nil)
+		}
+	}
+	return err
 }
 
 // Before stands for all of history before a place, unless that is from before the first run that was noted.

@@ -5,6 +5,7 @@ import (
 
 	"floodlight.example/floodlight/internal/inbox"
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 // runAsReleased saves messages as a release does that notes no runs.
@@ -62,4 +63,39 @@ func TestACursorOfAKilledRunIsRefusedAfterARollbackToAnOlderRelease(t *testing.T
 func checkOf(r Runs, at inbox.Cursor) uint64 {
 	check, _ := r.Before(at)
 	return check
+}
+
+func TestACursorOfTheAbandonedCourseIsRefusedThoughAStartCouldNotBeNoted(t *testing.T) {
+	t.Parallel()
+	all := someMessages(40)
+	for _, roomIsMade := range []bool{true, false} {
+		folder := newMemFolder()
+		s := mustOpen(t, folder, tiny)
+		runs := s.BeginRun()
+		save := func(some []*message.Message) inbox.Cursor {
+			for _, m := range some {
+				must(t, s.Append(m))
+				must(t, s.syncNow())
+			}
+			return s.End()
+		}
+		save(all[:10])
+		backup := folder.copied()
+		lost := save(all[10:20])
+
+		s = mustOpen(t, backup, tiny)
+		backup.fault = func(name string) bool { return name == runsName+vfs.DraftSuffix }
+		unnoted := s.BeginRun()
+		if roomIsMade {
+			backup.fault = nil
+		}
+		kept := save(all[20:])
+		now := mustOpen(t, backup.copied(), tiny).BeginRun()
+		if checkOf(now, lost) == checkOf(runs, lost) {
+			t.Errorf("with room %v, a cursor of the abandoned course passes", roomIsMade)
+		}
+		if roomIsMade && checkOf(now, kept) != checkOf(unnoted, kept) {
+			t.Error("readers begin again, though there was room for the note")
+		}
+	}
 }

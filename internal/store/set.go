@@ -67,7 +67,10 @@ func (s *Store) writeMessage(m *message.Message, flags byte, twin, again bool) r
 	r := record{kind: kindTwin, payload: m.Raw}
 	if !twin {
 		arrived := uint32(min(max(s.clock().Unix(), 0), math.MaxUint32))
-		r = record{kind: kindArrival, payload: append(le.AppendUint32(append(s.buffer[:0], flags|flagNoted), arrived), m.Raw...)}
+		if s.runsDue.Load() == nil {
+			flags |= flagNoted
+		}
+		r = record{kind: kindArrival, payload: append(le.AppendUint32(append(s.buffer[:0], flags), arrived), m.Raw...)}
 	}
 	r.span = s.write(r.kind, r.payload)
 	if s.update(func() { s.addMessage(m, r) }) && again && s.droppedSome { // whose size could not be read then

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"floodlight.example/floodlight/internal/inbox"
@@ -104,6 +105,7 @@ type Store struct {
 	firstKey         []byte               // see origins
 	// foundEnd is where the log ended at this start, before any messages were taken back into it.
 	foundEnd inbox.Cursor
+	runsDue  atomic.Pointer[[]byte] // a note of the runs that could not be written. Records lack flagNoted meanwhile.
 
 	folder     patientFolder
 	indexFile  vfs.File

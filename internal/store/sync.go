@@ -159,6 +159,7 @@ func (s *Store) BeginSync() func() error {
 		if err == nil {
 			seal()
 			copyOwn()
+			_ = s.writeRuns() // the start has said why it may fail
 		}
 		return diskError(err)
 	}
