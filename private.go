@@ -6,7 +6,7 @@ import (
 )
 
 // atRest matches the files of a data folder that a node may run without opening. The store and the radio make the
-// others private as they open them. The folder may also have files that are not Floodlight's.
+// others private. The folder may also have files that are not Floodlight's.
 var atRest = []string{"identity*", "radio.key*", "aside.*", "trust/*", "https/*"}
 
 // makePrivate mends the modes that a restore may have lost. Some file systems have none, which is no reason to stop.

@@ -1,9 +1,13 @@
-# A node does not start on a read-only disk (open)
+# A node did not start on a read-only disk
 
-**Found by** a tester, a model, on ext4 that was remounted read-only. `5668655` does the same.
+**Found by** a tester, a model, on ext4 that was remounted read-only. The start failed with "open …/lock: read-only file system". So a node [passed on its history from such a disk](bug-read-only-disk-unreadable.md) only until it was restarted.
 
-**How it shows.** The start fails with "open …/lock: read-only file system". So a node [passes on its history from such a disk](bug-read-only-disk-unreadable.md) only until it is restarted.
+**Cause.** `vfs.Lock` opened `lock` for writing. I expected more writes behind that one, but a start already outlasts those.
 
-**Cause.** `vfs.Lock` opens `lock` for writing, though it has locked the folder itself already. There may be more writes behind that one.
+**Fix.** It locks that file through a handle for reading. That alone would have been worse than the bug: a node that started a moment before its disk became writable would have refused every SOS until a restart.
+So a file that was opened for reading is opened anew for each change.
 
-**No fix has been tried, and there is no test.** One needs a mount of its own, as `TestRealFullDisk` has.
+**Test.** `TestFolderOnAReadOnlyDiskIsLocked`, on a mount of its own, and `TestFileOnADiskThatHasGoneReadOnlyCanBeRead`. On real ext4 a node started, gave a newcomer its 220 messages, relayed 10 more, and refused a send and the inbox with the cause.
+After a remount it saved again without a restart, and handed nothing over twice.
+
+**Cost.** After such a start each write to the first segment costs an open.

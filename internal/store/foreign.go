@@ -3,6 +3,8 @@ package store
 import (
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -34,4 +36,19 @@ func isStoreName(name string) bool {
 	_, isRun := editionNamed(name, gonePrefix)
 	return isRun || isSegmentDraft(name) || strings.HasPrefix(name, strayPrefix) ||
 		slices.Contains(slices.Concat(fixed, tableNames[:], ownNames[:]), strings.TrimSuffix(name, vfs.DraftSuffix))
+}
+
+// makePrivate mends the modes that a copy of a folder may have lost, once that is known to be a node's.
+// Some file systems have none, which is no reason to stop.
+func (s *Store) makePrivate(dir string) {
+	sizes, _ := s.folder.List()
+	for name := range sizes {
+		if _, isSegment := segmentNamed(name, 0); !isSegment && !isStoreName(name) {
+			continue
+		}
+		path := filepath.Join(dir, name)
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode().Perm() != 0o600 {
+			_ = os.Chmod(path, 0o600)
+		}
+	}
 }

@@ -143,6 +143,7 @@ func Open(dir string, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, diskError(err))
 	}
+	s.makePrivate(dir)
 	return s, nil
 }
 

@@ -46,14 +46,19 @@ func Lock(dir string) (Folder, error) {
 	return d, nil
 }
 
-func (d osFolder) lock() error {
+func (d *osFolder) lock() error {
 	if held, err := d.locks[0].TryLock(); err == nil && !held {
 		return ErrLocked
 	}
 	if exists, _ := d.Exists(lockName); !exists {
 		syncParents(d.root.Name())
 	}
-	if held, err := d.locks[1].TryLock(); err != nil || held {
+	held, err := d.locks[1].TryLock()
+	if errors.Is(err, syscall.EROFS) {
+		d.locks[1] = locksOf(d.root.Name(), os.O_RDONLY)[1]
+		held, err = d.locks[1].TryLock()
+	}
+	if err != nil || held {
 		return err
 	}
 	return ErrLocked
@@ -102,28 +107,14 @@ func openWith(open func(flag int) (*os.File, error)) (File, error) {
 		f, err = open(os.O_RDWR | os.O_CREATE)
 	} else if errors.Is(err, syscall.EROFS) {
 		if f, readErr := open(os.O_RDONLY); readErr == nil {
-			return readOnlyFile{newFile(f), err}, nil
+			return readOnlyFile{newFile(f), open}, nil
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	// A copy of a folder may have lost its modes. Some file systems have none, which is no reason to stop.
-	if info, err := f.Stat(); err != nil || info.Mode().Perm() != 0o600 {
-		_ = f.Chmod(0o600)
-	}
 	return newFile(f), nil
 }
-
-// readOnlyFile is on a disk that has gone read-only, whose messages must still be passed on.
-type readOnlyFile struct {
-	osFile
-	cause error
-}
-
-func (f readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, f.cause }
-func (f readOnlyFile) Truncate(int64) error               { return f.cause }
-func (f readOnlyFile) Sync() error                        { return f.cause }
 
 func (d osFolder) Exists(name string) (bool, error) {
 	_, err := d.root.Lstat(name)

@@ -13,11 +13,12 @@ func TestFileOnADiskThatHasGoneReadOnlyCanBeRead(t *testing.T) {
 	if err := os.WriteFile(path, []byte("SOS"), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	readOnly := true
 	f, err := openWith(func(flag int) (*os.File, error) {
-		if flag != os.O_RDONLY {
+		if readOnly && flag != os.O_RDONLY {
 			return nil, &os.PathError{Op: "open", Path: path, Err: syscall.EROFS}
 		}
-		return os.Open(path)
+		return os.OpenFile(path, flag, 0)
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -29,5 +30,13 @@ func TestFileOnADiskThatHasGoneReadOnlyCanBeRead(t *testing.T) {
 	}
 	if _, err := f.WriteAt(b, 0); !errors.Is(err, syscall.EROFS) {
 		t.Errorf("a write gives %v", err)
+	}
+	readOnly = false
+	_, err = f.WriteAt([]byte("OK"), 0)
+	if err = errors.Join(err, f.Truncate(2), f.Sync()); err != nil {
+		t.Errorf("once the disk is writable, a write gives %v", err)
+	}
+	if n, _ := f.ReadAt(b, 0); string(b[:n]) != "OK" {
+		t.Errorf("then it reads %q", b[:n])
 	}
 }
