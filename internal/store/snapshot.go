@@ -9,8 +9,7 @@ func (s *Store) reviewSnapshot() {
 	before := s.log.sparedBytes
 	used, claimed := s.usedBytes()+before, s.claimedBytes()+before
 	var shared map[*segment]bool
-	// No node replaces the file of the format, so that says whether there is a snapshot.
-	if limit, _ := s.limitNow(claimed, 0); s.isDisks(limit) && used > limit.Target()-2*limit.SegmentBytes() && s.folder.Shared(formatName) {
+	if limit, _ := s.limitNow(claimed, 0); s.isDisks(limit) && used > limit.Target()-2*limit.SegmentBytes() && s.hasSnapshot() {
 		var spared, pinned int64
 		shared = map[*segment]bool{}
 		for _, g := range s.log.closed() {
@@ -37,6 +36,16 @@ func (s *Store) reviewSnapshot() {
 	if s.rationed += before - s.log.sparedBytes; s.MakingRoom() {
 		s.awaited = max(s.awaited+before-s.log.sparedBytes, 1)
 	}
+}
+
+// hasSnapshot goes by two files that a node seldom replaces.
+func (s *Store) hasSnapshot() bool {
+	return s.folder.Shared(formatName) || s.folder.Shared(identityName)
+}
+
+// cannotCut reports whether a snapshot has a segment too, and the disk has no room for the copy that a cut must make.
+func (s *Store) cannotCut(g *segment) bool {
+	return g.size() > s.free/4*3 && s.folder.Shared(g.name())
 }
 
 // countOwn reads the next few segments that are not spared, while others are, for how much of them is the node's own.

@@ -106,3 +106,51 @@ func TestSnapshotOfHardLinksLeavesRoomForOwnStatus(t *testing.T) {
 		t.Errorf("it has %+v, spares %d bytes, and has forgotten %v", stats, p.store.log.sparedBytes, p.store.memory.Forgotten)
 	}
 }
+
+// longSnapshot is a folder with one long segment, which a snapshot shares on a disk that has no room for a copy.
+func longSnapshot(t *testing.T) *memFolder {
+	folder := flooded()
+	s := mustOpen(t, folder, inline())
+	for _, m := range flood(15_000, 200, 1000) {
+		s.write(kindMessage, m.Raw)
+	}
+	must(t, s.Close())
+	header := s.log.salt.header(1)
+	folder.put(formatName, header)
+	copy(folder.names[logName].data, header)
+	maps.DeleteFunc(folder.names, func(name string, _ *memFile) bool {
+		return name != logName && name != formatName && name != identityName
+	})
+	folder.snapshot = slices.Collect(maps.Values(folder.names))
+	folder.capacity, folder.tellsFree = folder.used()*7/4, true
+	return folder
+}
+
+func TestUpgradeBesideASnapshotKeepsLaterMessagesInTheRoomThatIsLeft(t *testing.T) {
+	t.Parallel()
+	folder, later := longSnapshot(t), flood(30_000, 200, 1000)[15_000:]
+	p := newPhone(t, openLimited(t, folder, 0, inline()))
+	if refused := p.endure(later, 200); refused > 0 {
+		t.Errorf("it has refused %d: %+v", refused, p.store.Stats())
+	}
+	checkHolds(t, p.store, later[14_000:])
+}
+
+func TestLongSegmentThatASnapshotSharesIsSplitOnlyOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	const limit = 8 << 20
+	folder := longSnapshot(t)
+	p := newPhone(t, openLimited(t, folder, limit, inline()))
+	before := folder.used()
+	upkeep(t, p.store, 100)
+	if refused := p.endure(ownSOS(0, 20), 1); refused > 0 || folder.used() > before+limit/8 {
+		t.Errorf("it has refused %d, and gone from %d bytes to %d", refused, before, folder.used())
+	}
+	must(t, p.store.Close())
+	p.start(openLimited(t, folder, limit, inline()))
+	folder.snapshot = nil
+	if upkeep(t, p.store, 5); folder.used() > limit {
+		t.Errorf("without the snapshot it has %d bytes", folder.used())
+	}
+	checkHolds(t, p.store, ownSOS(0, 20))
+}

@@ -12,6 +12,9 @@ import (
 // split moves about so many bytes from the end of an outsize segment to a file of their own, since a thinning takes
 // all of a segment and needs room for a copy. A long group makes such a segment, and so does a lower limit, or format version 1.
 func (s *Store) split(g *segment, bytes int64) bool {
+	if s.cannotCut(g) {
+		return false
+	}
 	made := &segment{span: span{To: g.To}}
 	first := func(r record) bool {
 		if r.kind != kindHole {
@@ -31,6 +34,9 @@ func (s *Store) split(g *segment, bytes int64) bool {
 	}
 	var unread error
 	s.aside(func() error {
+		if err := vfs.Unshare(s.folder, g.name()); err != nil { // first, since nothing undoes a piece whose cut has failed
+			return err
+		}
 		reader, err := s.log.choreReader([]*segment{g}, bad)
 		if err != nil {
 			return err

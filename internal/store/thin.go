@@ -134,7 +134,7 @@ func (s *Store) makeRoom() bool {
 		}
 	}
 	for i := range segments {
-		if starved && outsize(s.log.segments[i]) {
+		if g := s.log.segments[i]; outsize(g) && (starved || s.cannotCut(g)) {
 			segments[i].Pinned = segments[i].Bytes
 		}
 	}
