@@ -11,9 +11,19 @@ import (
 // BlankCall is the text of a call whose caller wrote nothing.
 const BlankCall = "SOS"
 
-// Repeating adds to the caller's update the time, the details and the words of her call, as far as there is room,
+// News is the caller's update, or a new call with the same words and details if she has ended this one for good.
+func (c Call) News(update Body) Body {
+	b := c.repeating(update)
+	if c.State != StateCancelled && c.State != StateResolved {
+		return b
+	}
+	text := cmp.Or(strings.Trim(b.Earlier+"\n"+b.Text, "\n"), BlankCall)
+	return Body{Text: text, Name: b.Name, People: b.People, At: b.At, AtS: b.AtS, WithinM: b.WithinM, ForOther: b.ForOther}
+}
+
+// repeating adds to the caller's update the time, the details and the words of her call, as far as there is room,
 // since a full phone may keep only the update. Of the words the oldest go first, so that no place is given without a later move.
-func (c Call) Repeating(update Body) Body {
+func (c Call) repeating(update Body) Body {
 	grow := func(change func(*Body)) bool {
 		longer := update
 		change(&longer)
