@@ -28,4 +28,5 @@ So `e3c66b8` was right in the second and fourth rows by the very guesses that lo
 
 **Tried.** Letting an update about another event end one that only repeats the first alert's event and areas, unless that has a high priority. It mended 1 of the 6, and silently ended an order in 5 of 40 chains of the fifth row. It was taken out.
 
-**Left to try.** Take an end with the very polygon of an order for the same place. Records would have to hold shapes. A geocode will not do, since two towns can share one.
+**Also tried.** Taking an end with the very outline of an order for the same place, which [records now hold](bug-cap-area-spelt-otherwise.md). It mended the third story where both have one polygon. It also ended the order in its twin, with exit code 0,
+if the Cancel for the dropped area carries the polygon that is still warned, or the sender gives all its alerts one outline. It was taken out. A geocode is no better, since two towns can share one.
