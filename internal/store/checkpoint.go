@@ -277,7 +277,7 @@ func (s *Store) restore(c *checkpoint) int64 {
 		_ = errors.Join(s.indexFile.Truncate(0), s.tableFiles[0].Truncate(0), s.tableFiles[1].Truncate(0))
 		s.memory.Joining = nil // every key that the memory has is about to be indexed as such
 	}
-	s.state = state{c.Mark, c.Excluded, c.ClearedAt, c.passing, c.OwnBytes, c.holes, int(c.Damaged), nil, c.Listed, c.ListedAt}
+	s.state = state{c.Mark, c.Excluded, c.ClearedAt, c.passing, c.OwnBytes, c.holes, int(c.Damaged), nil, c.Listed, c.ListedAt, latest{}}
 	if !s.restoreOrders(c.orders) {
 		s.logger.Warn("the index is being rebuilt from the log", "cause", s.log.readErr)
 		return s.restore(nil)

@@ -143,3 +143,22 @@ func TestNoChangedByteOfAThinnedSegmentHidesItsCount(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowerIsToldOfMessagesThatWereGivenUpAtTheEndOfHistory(t *testing.T) {
+	folder, all := flooded(), slices.Concat(ownSOS(0, 1000), slices.DeleteFunc(flood(3000, 200, 1000), isOwn))
+	p := newPhone(t, openLimited(t, folder, 0, inline()))
+	p.endure(all, 200)
+	must(t, p.store.Close())
+	for _, limit := range []int64{1 << 20, 500 << 10, 300 << 10} {
+		s := openLimited(t, folder.copied(), limit, inline())
+		upkeep(t, s, 10)
+		entries, _ := s.History(0, len(all))
+		told := 0
+		for _, e := range entries {
+			told += 1 + e.GivenUp
+		}
+		if told != len(all) {
+			t.Errorf("under %d bytes, a follower is given or told of %d messages of %d", limit, told, len(all))
+		}
+	}
+}

@@ -28,6 +28,20 @@ func newEntry(m *message.Message, r record) Entry {
 	return Entry{m, cursor(r.From), cursor(r.To), arrived, flags&flagLate != 0, 0}
 }
 
+// latest is the last message of history. Thinning spares it, since only a message can tell a reader of those given up before it.
+type latest struct{ at, bytes int64 }
+
+// findLatest looks for it after a start from a checkpoint.
+func (s *Store) findLatest() {
+	if s.latest.at != 0 {
+		return
+	}
+	if last, _ := s.HistoryBefore(s.End(), 1); len(last) > 0 {
+		s.latest = latest{place(last[0].At), retention.MessageBytes(last[0].Message)}
+		s.syncedState.latest = s.latest
+	}
+}
+
 // End is the cursor after all synced history.
 func (s *Store) End() inbox.Cursor { return cursor(s.log.synced) }
 

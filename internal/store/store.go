@@ -91,6 +91,7 @@ type state struct {
 	damaged          int                   // how many of them were damage, and not a torn write
 	orders           []retention.HeldOrder // the last has arrived last; some may have been given up
 	listed, listedAt int64                 // see kindListed, and the place of the latest
+	latest           latest
 }
 
 // Store implements inbox.Store. Calls must come one at a time, except for the function that BeginSync returns.
@@ -187,6 +188,7 @@ func (s *Store) load() (err error) {
 		}
 	}
 	s.foundEnd = s.End()
+	s.findLatest()
 	if err := s.strayForeignCopies(); err != nil {
 		s.logger.Warn("a file that is no part of the log is left for the next start", "cause", err)
 	}

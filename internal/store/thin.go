@@ -56,7 +56,7 @@ type thinning struct {
 	lot        retention.Lot
 	judge      Orders // or nil
 	origin     origins
-	spared     map[int64]bool // the places of the orders and the sequels that stay
+	spared     map[int64]bool // the places of the orders, the sequels and the latest message, which stay
 	synced     state          // as the disk has it
 	recent     uint32         // see tooNew; zero if the stretch is itself that new
 	markAt     int64
@@ -121,18 +121,7 @@ func (s *Store) makeRoom() bool {
 	if !starved && splitOne() {
 		return true
 	}
-	orders, places := s.keptOrders(), map[int64]bool{}
-	for _, g := range s.log.closed() {
-		if g.listing && g.To <= s.syncedState.clearedAt {
-			g.pinned, g.listing = 0, false
-		}
-	}
-	segments := s.log.describe()
-	for _, h := range orders { // a segment's own summary leaves them out, since an order can end
-		if places[h.At] = true; s.log.number(h.At) < len(segments) {
-			segments[s.log.number(h.At)].Pinned += h.Bytes
-		}
-	}
+	segments, places := s.describePinned()
 	for i := range segments {
 		if g := s.log.segments[i]; outsize(g) && (starved || s.cannotCut(g)) {
 			segments[i].Pinned = segments[i].Bytes
@@ -171,6 +160,26 @@ func (s *Store) makeRoom() bool {
 	}
 	s.spareSequels(r, func() { s.draft(r) })
 	return true
+}
+
+// describePinned lists the segments that may be thinned, and the places of the messages that are to stay in them for now.
+func (s *Store) describePinned() ([]retention.Segment, map[int64]bool) {
+	orders, places := s.keptOrders(), map[int64]bool{}
+	for _, g := range s.log.closed() {
+		if g.listing && g.To <= s.syncedState.clearedAt {
+			g.pinned, g.listing = 0, false
+		}
+	}
+	segments := s.log.describe()
+	if last := s.syncedState.latest; last.at != 0 {
+		orders = append(orders, retention.HeldOrder{At: last.at, Bytes: last.bytes})
+	}
+	for _, h := range orders { // a segment's own summary leaves them out, since they stay only for a time
+		if places[h.At] = true; s.log.number(h.At) < len(segments) {
+			segments[s.log.number(h.At)].Pinned += h.Bytes
+		}
+	}
+	return segments, places
 }
 
 // findSuperseded notes the old copies of messages that came again after damage, which go without being counted.
