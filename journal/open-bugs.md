@@ -12,19 +12,19 @@ Where no test is named, none has been written yet. The testers were models, and 
 | A backup with no `senders` (of `7fbccfa`, or of `e3c66b8` before it thinned), unpacked over its folder of a moment later that was killed while thinning, can lack others' messages of two rounds | `TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole` | Nothing known: [the files are just those of a crash](bug-restore-taken-for-crash.md). [Their times mislead](bug-times-pick-wrong-course.md). |
 | Where either is of `7fbccfa`, a backup unpacked over a shorter course of a full folder comes back only as far as the limit has room | `TestEarlierReleasesBackupOverItsShorterCourseIsWholeUnderItsLimit` | [Nothing in the files tells](bug-abandoned-course-wins.md). [An attempt by their times failed](bug-times-pick-wrong-course.md). |
 | [Reads of part of the log that fail](bug-long-read-error.md) for over a minute, or any for over 5 s during a start, count as damage until they work again. A follower of history then gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` | A cursor does not say whether its reader passed the stretch before the loss. |
-| [A Cancel that spells one area otherwise](bug-cap-area-spelt-otherwise.md) ends the whole order, with exit code 0 | `TestAnEndForOneAreaThatIsSpeltOtherwiseLeavesTheRest` | Compare geocodes. Not attempted. |
 | [A fast clock's all-clear](bug-cap-fast-end-kills-order.md) that is read after a later order ends it, if neither refers to the other | `TestAFastClocksEndThatIsReadLateLeavesALaterOrder` | Nothing known: it is just like a right clock's, read in order. |
 | [An outdated notice stands](bug-cap-outdated-stands.md) if a CAP sender refers only to its first alert, and its alerts are read out of order or change their `event`. The command exits 1. This came with a fix | `TestAlertsThatReferOnlyToTheFirstComeToTheSameInAnyOrder`, `TestAnUpdateThatChangesItsEventEndsTheOneBefore` | One attempt lost orders. The same input can mean that the order holds. |
-| [So it does](bug-cap-outdated-stands.md) after a Cancel or Update that rewords its area, or a Cancel that refers to an alert which the desk missed. The command exits 1 | `TestAnEndInOtherWordsEndsAnOrderWhoseFirstAlertWasMissed`, `TestAnEndThatRefersToAMissedAlertEndsTheUpdateBeforeThat` | Compare polygons. Not built. |
+| [So it does](bug-cap-outdated-stands.md) after a Cancel or Update that rewords its area, or a Cancel that refers to or follows an alert which the desk missed. The command exits 1 | `TestAnEndInOtherWordsEndsAnOrderWhoseFirstAlertWasMissed`, `TestAnEndThatRefersToAMissedAlertEndsTheUpdateBeforeThat` | An attempt by polygons lost an order. |
 | With no geocodes, a Cancel in one language leaves the area in another. The command exits 1 | `TestACancellationEndsAnAreaInEveryLanguage` | [Nothing short of a dictionary](bug-cap-translated-area.md). |
 | [A desk that lacks a caller's latest update](bug-closes-left-open.md) cannot close her call elsewhere. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | [A script's word with no `seq` that is retried from a restored disk](bug-twins-order-words.md) has two times, so two nodes can differ on whether a crew is coming | `TestARetryFromARestoredDiskOrdersAScriptsWordsAlikeEverywhere` | History would have to show both twins. Not built. |
-| [A fast script's claim](bug-script-claim-after-fast-clock.md) still counts again beside a faster one if the close has no `voids`, as from an earlier release | | |
+| [A fast script's claim](bug-script-claim-after-fast-clock.md) still counts again beside a faster one if the close does not name it in `voids`: that of an earlier release, or for a thirteenth | `TestAFastScriptsClaimStaysVoidAfterACloseThatDoesNotNameIt` | Nothing known: it is just like a right clock's later claim. |
 | [Twelve desks at a forgetful hub](bug-desk-behind-forgetful-hub.md) get several boats' older SOS in up to two minutes, not one. A desk can say that it is current until a boat that knows of less than it does has been searched. Since that fix, live status at a busy hub took 31 s in one run of ten | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
 | [An honest SOS is late under spam](bug-sos-under-spam.md) on a slow radio. In a mesh of over 250 phones, or if the flooder uses few keys, it may not arrive until the flood ends | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | Four attempts failed, and a fifth mended a part. |
 | [An old message in a forgotten span](bug-fast-clock-hides-present.md), or a restored node's own, comes only at 512 KiB of a neighbour's log a second, while the node says that it is current. Others' do not come if over 1,024 (or a sixteenth of the room) are found, hardly in a hub's turns, and not from deep in an earlier release | | An index by sender. Not built. |
 | [A recall leaves out](bug-recall-skips-memory.md) what a relay holds only in memory | `TestRecallListsWhatARelayHoldsOnlyInMemory` | Not attempted. |
 | [No link](bug-no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
+| With IPv6 off, no link [where only one has the other in its subnet](bug-no-link-unequal-masks.md), or [on a second segment with the same subnet](bug-no-link-same-subnet-twice.md) | two cases of `TestBrokenNetworks` | Announce the second port to all, which would slow other dials. Not built. |
 | [A full hub's turn](bug-full-hub-strands.md) covers only about 14,000 vain keys, or 1,000 on Bluetooth. This is calculated. [Status behind keys that nobody has](bug-boat-behind-unavailable-keys.md) may never be asked for in such turns | `TestErrandBehindManyVainOnesIsRunInShortTurns`, `TestStatusBehindKeysThatNobodyHasComesInShortTurns` | |
 | [A surrounded phone](bug-surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage` | Not attempted. |
 | [A full relay said `catching_up` for minutes](bug-relay-awaits-one-key.md) for one message, in 1 of 40 runs of act `forgetful` | | Three causes are fixed, and none is known to be that one. It did not come in 48 runs since. |
@@ -32,7 +32,6 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A hung read of the index or the memory, and a rebuild,](bug-long-calls-hold-the-lock.md) hold the node's lock, and so for up to a minute do reads of the index and the log that fail together. So do reads of the second copies and of files that are set aside | `TestKnownBugHungReadOfTheIndexHoldsItsCallUp`, `TestKnownBugRebuildReadsTheWholeLogInOneCall`, `TestKnownBugIndexAndLogThatFailTogetherHoldACallUp` | A state in which the protocol relays from memory and puts off searches. Not built. |
 | [Sound messages near a sector that hangs](bug-unread-taken-for-absent.md) wait as long as it does: about 100 of 3,000 | `TestKnownBugSoundMessagesNearAHungSectorWaitWithIt` | Reads that bypass the kernel's cache. Not built. |
 | [On a disk with no room](bug-full-btrfs-no-start.md), a node does not start after a backup was unpacked over its thinned folder | `TestRestoreOverAThinnedFolderStartsOnAFullDisk` | A segment that stands for part of its file. Not attempted. |
-| [A node does not start on a read-only disk](bug-read-only-no-start.md) | | Lock without writing. Not attempted. |
 | [Two nodes that share a weak network and a good one](bug-stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | Not attempted. |
 | [Plain worlds 122753 and 700044](bug-late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
 | About one run of `bluetooth-boats` in forty [heals late](bug-late-worlds.md) | | |
@@ -48,8 +47,8 @@ Where no test is named, none has been written yet. The testers were models, and 
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
 - The outside check still waives catch-up at a node that has a limit, lets a running copy lack messages if it reports damage, and puts no bound on a gap.
 - Leads in the mesh: a desk that stays at a tenth of the messages behind a forgetful hub with one link; a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a `kept_since` that was 17 s off beside earlier releases; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4.
-- Leads in the store: a hung read of the memory in a merge that holds up thinning; slow reads that drop links; flaky reads that are written off beside a dead sector, and swell `given_up`; a split over unreadable records; a count of `given_up` that history drops if no message follows.
-- Leads in the clients: an API that refused connections in 1 run of 85, and not in 127 since; a final Cancel after a missed Update that exits 0 with the first order standing; a page that expires notices by the phone's clock; a `mobile` update that does not reopen an ended call; a search that tells ’ from '.
+- Leads in the store: a hung read of the memory in a merge that holds up thinning; slow reads that drop links; flaky reads that are written off beside a dead sector, and swell `given_up`; a split over unreadable records.
+- Leads in the clients: an API that refused connections in 1 run of 85, and not in 127 since.
 
 ## No fix
 
@@ -67,6 +66,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | At an original that was off while its copy called, a script's "resolved" ends that call. | [It is just like a restore in place](bug-off-copy-ends-call.md). | `TestKnownBugOriginalThatWasOffSpeaksForItsCopy` |
 | The cursors of an earlier release's messages are not checked. | [Released programs compare those very numbers](bug-bookmarks-and-earlier-releases.md). | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
 | A call that has lost its first message is misdated in CAP, if a program's updates give no `call_s`. | [No message that is left has the date](bug-cap-export-times.md). | `TestAStandInWhoseUpdatesDoNotDateItsCallRefersToItsAlert` |
+| A CAP Cancel for one area, under a wholly unlike name and with no geocode or outline to tell, ends the whole order. | [It is just like other words for all the areas](bug-cap-area-spelt-otherwise.md). | `TestAnEndForOneAreaUnderAnUnlikeNameLeavesTheRest` |
 | `sos_kept_since` ignores a clock that is far ahead. | [One phone could make all say that they keep nothing](bug-kept-since-too-early.md). | `TestTimeSinceWhichAllIsKeptAllowsForAClockFarAhead` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |
 | Keys that a neighbour only names keep a node catching up. | [An honest full relay sends the very same bytes](bug-named-keys.md). | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` |

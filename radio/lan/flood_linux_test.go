@@ -56,6 +56,14 @@ func TestBrokenNetworks(t *testing.T) {
 			name: "no IPv6, and one drops sources that it has no route to", setup: [2]string{noIPv6 + oldLease, noIPv6 + selfAssigned + reversePathFilter(2)},
 			warning: "cannot be linked to", bug: true,
 		},
+		{
+			name: "no IPv6, and only one has the other in its subnet", warning: "cannot be linked to", bug: true,
+			setup: [2]string{noIPv6 + "ip address add 192.168.0.7/16 dev eth0", noIPv6 + reversePathFilter(0) + "ip address add 192.168.1.5/24 dev eth0"},
+		},
+		{
+			name: "no IPv6, and one has that subnet on another segment first", warning: "cannot be linked to", bug: true,
+			setup: [2]string{second + noIPv6, noIPv6 + reversePathFilter(0) + "ip link add eth1 up type veth peer name end; ip link set end up; ip address add 10.1.0.9/24 dev eth1; " + first},
+		},
 		{name: "no address of any kind", setup: [2]string{noIPv6, noIPv6}, warning: "no other node is heard"},
 		{name: "only TCP, with one side named", setup: [2]string{first + noUDP, second + noUDP}, config: [2]string{`"Peers": ["10.1.0.2"]`}},
 		{
