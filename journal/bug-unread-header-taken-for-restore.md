@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model, on real ext4. The first start after an upgrade from format 1 could not read the first block of `log`. At a later start it read again, and 71 files were set aside: the newest SOS of other phones left history, and the memory was dropped.
 
-**Cause.** [An earlier fix](bug-dead-header-stops-start.md) let a start go on with one header. The other stayed at version 1, and that beside later segments was the sign of a restored backup.
+**Cause.** [An earlier fix](bug-dead-header-no-start.md) let a start go on with one header. The other stayed at version 1, and that beside later segments was the sign of a restored backup.
 
 **Fix.** Only both headers at version 1 show that. Every such backup has both. The strays' names are synced before either header changes, so a power cut cannot lose the sign.
 
