@@ -27,5 +27,13 @@ That alone changed nothing in a simulated world where one boat had left and anot
 
 On 12 seeds the desk now has all in 8 to 15 s. At 2 Mbit/s a new SOS among 24 dependants takes 17 to 20 s, from 32 to 48 s.
 
-**Left.** A turn covers about 14,000 vain keys at 20 Mbit/s, and 1,000 on Bluetooth. Messages behind more than that wait until the hub keeps the link for longer.
-`TestErrandBehindManyVainOnesIsRunInShortTurns` is expected to fail. To begin some turns elsewhere in the line would mend it, but would put status ahead of SOS in those.
+## Behind more vain errands than a turn covers
+
+A turn covers about 14,000 vain keys at 20 Mbit/s, and 1,000 on Bluetooth. Messages behind more than that were never asked for, unless the hub kept the link for longer.
+
+**Fix.** [Every other turn with a phone goes on](bug-boat-behind-unavailable-keys.md#status-in-short-turns) after the last errand that it denied. That is by kind, and a kind whose errands have all been asked for begins again, so status does not go ahead of a few SOS.
+Such a turn calls for another round.
+
+**Test.** `TestErrandBehindManyVainOnesIsRunInShortTurns`.
+
+**Cost.** While that many vain errands stand, the hub may call a round every 30 s. An errand near the front can come a round later. One far back still misses its deadline.

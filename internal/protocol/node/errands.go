@@ -135,7 +135,7 @@ func (n *Node) askForErrands(s link.Slot) (more bool) {
 			key := *n.line.At(l.askedTo - n.lineFrom)
 			switch e, running := n.running[key]; {
 			case !running || e.place != l.askedTo || e.askers == link.Only(s):
-			case ready != 0 && e.askers&ready == 0 && !e.order:
+			case ready != 0 && e.askers&ready == 0 && !e.order, e.place < l.errandFrom[key.Kind()]:
 				n.askAgain(s)
 			default:
 				n.guess(s, key)

@@ -72,6 +72,7 @@ func (n *Node) onGone(s link.Slot, payload []byte) error {
 	l := &n.links[s]
 	if !gone.Listed {
 		n.sendErrands(s, gone.Keys)
+		n.noteVain(s, gone.Keys)
 	}
 	nowhere := slices.DeleteFunc(gone.Keys, func(key message.Key) bool { return n.puller.Gone(n.now, s, key) || n.had(key) })
 	switch set := n.known(); {

@@ -62,6 +62,7 @@ func (n *Node) onHello(s link.Slot, payload []byte) error {
 	hello, err := wire.ParseHello(payload)
 	if err == nil {
 		n.links[s].greeted, n.links[s].peerID = true, uint32(hello.ID())
+		n.goOn(s)
 		n.tree.Identify(s, hello.ID())
 		n.scheduler.Control(s, wire.TypeProof, n.views.Greeted(s, hello))
 	}
@@ -85,6 +86,7 @@ func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 	if n.hides(s) {
 		n.current, n.cutShort = n.current && !n.unsure, n.cutShort || !n.toured.Has(s)
 	}
+	n.endVain(s)
 	n.links[s] = neighbour{}
 	n.current = n.current && !n.lacking.Has(s) && !n.puller.Behind(s)
 	for _, set := range n.linkSets() {

@@ -31,6 +31,7 @@ type missing struct {
 	seeking            link.Set // links that have keys left to be asked for
 	guessing           bool     // the puller may have been offered some of those
 	untold             link.Set // links that are to be told to search again
+	vainTurns          vainTurns
 	errands
 }
 
@@ -43,6 +44,7 @@ type sought struct {
 	againAt          time.Duration // when it is asked for them all again, or zero
 	restedAt         time.Duration // from when that is due anyway, while some are unavailable
 	runner
+	linkVain
 }
 
 // affords reports whether the present catch-up may fetch another message. It stops at what the disk can keep,
@@ -125,15 +127,17 @@ func (n *Node) owe(keys []message.Key) {
 	}
 }
 
-// seek has some links asked for the missed keys of a range, which is of one kind. Keys that come after a pause go
-// ahead of earlier ones, which may be many that nobody has.
+// Keys that come after seekPause go ahead of earlier ones, which may be many that nobody has.
+const seekPause = time.Second
+
+// seek has some links asked for the missed keys of a range, which is of one kind.
 func (n *Node) seek(links link.Set, r wire.Range) {
-	const pause, mostRanges = time.Second, 8
+	const mostRanges = 8
 	n.seeking |= links
 	for s := range links.All() {
 		l := &n.links[s]
 		unasked := &l.unasked[r.Lo.Kind()]
-		if last := len(*unasked) - 1; last >= 0 && n.now < l.notedAt[r.Lo.Kind()]+pause {
+		if last := len(*unasked) - 1; last >= 0 && n.now < l.notedAt[r.Lo.Kind()]+seekPause {
 			(*unasked)[last] = join((*unasked)[last], r)
 		} else if *unasked = append(*unasked, r); len(*unasked) > mostRanges {
 			*unasked = slices.Replace(*unasked, 0, 2, join((*unasked)[0], (*unasked)[1]))
@@ -154,7 +158,7 @@ func join(a, b wire.Range) wire.Range {
 
 // seekAll has a link asked for every missed message, and for those of the errands.
 func (n *Node) seekAll(s link.Slot) {
-	n.links[s].askedTo = 0
+	n.links[s].askedTo, n.links[s].errandFrom = 0, [2]int{}
 	n.seeking.Put(s, n.seeking.Has(s) || len(n.running) > 0)
 	for _, kind := range [...]message.Kind{message.Status, message.SOS} {
 		if all := keyset.OfKind(kind, 0); n.cfg.Store.Lacking(all) > 0 || all.Count(&n.owed) > 0 || n.spill != nil {
