@@ -126,9 +126,12 @@ func (n *Node) longestQueue() (waiting int) {
 
 func (n *Node) spillOver(m *message.Message) {
 	if n.spill == nil {
-		n.spill = &spill{messages: map[message.Key]*message.Message{}, spare: map[message.Key]bool{}, orders: map[message.Key]bool{}}
+		n.spill = &spill{
+			messages: map[message.Key]*message.Message{}, spare: map[message.Key]bool{}, orders: map[message.Key]bool{}, numbers: map[message.Key]uint64{},
+		}
 	}
 	n.spill.add(m, knows(n.cfg.Store, m.Key))
+	n.number(m.Key)
 }
 
 // endTrial takes the result of a sync.
@@ -140,7 +143,9 @@ func (n *Node) endTrial(err error) {
 			}
 		}
 	}
-	n.onTrial = nil
+	if n.onTrial = nil; n.spill != nil {
+		maps.DeleteFunc(n.spill.numbers, func(key message.Key, _ uint64) bool { return n.spill.messages[key] == nil })
+	}
 	n.endSpill()
 }
 

@@ -6,7 +6,6 @@ import (
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/protocol/gossip"
 	"floodlight.example/floodlight/internal/protocol/link"
-	"floodlight.example/floodlight/internal/protocol/reconcile"
 	"floodlight.example/floodlight/internal/protocol/wire"
 	"floodlight.example/floodlight/internal/retention"
 	"floodlight.example/floodlight/radio"
@@ -32,6 +31,7 @@ const (
 // recalls is the node's part in that.
 type recalls struct {
 	run              uint32 // see wire.Place
+	spillNumber      uint64 // the last that a message has been given
 	recalledTo       map[radio.Addr]recalled
 	drops            uint64        // the store's, as of those places
 	sosRecalledUntil time.Duration // when their share has paid for them
@@ -124,7 +124,7 @@ func (n *Node) onRecall(s link.Slot, payload []byte) error {
 func (n *Node) workOnRecall(s link.Slot) {
 	l := &n.links[s]
 	if l.theirRecall != nil && n.scheduler.Open(s) {
-		n.scheduler.Control(s, wire.TypeFlow, wire.AppendArrivals(nil, reconcile.Recall(n.cfg.Store, n.run, *l.theirRecall)))
+		n.scheduler.Control(s, wire.TypeFlow, wire.AppendArrivals(nil, n.answerRecall(*l.theirRecall)))
 		l.theirRecall = nil
 	}
 	if l.recallOut || !l.recallDue && !l.recalling {
