@@ -36,5 +36,6 @@ To fetch whatever is new there would have a small newcomer carry the mesh's whol
 **Cost.** More fields on a recall, which earlier releases ignore. While it has a neighbour that it has not dug through in this run of both, that neighbour reads up to 512 KiB a second, and holds 8 bytes for each sender.
 The air carries those once for each link, and 13 bytes for each message that is listed, on at most a hundredth of the radio.
 
-**Left over.** It is slow: a gigabyte takes at least 33 minutes for each neighbour, the node says that it is current meanwhile, and a restart of either begins again. A phone that has only short turns at a hub hardly digs.
-Nothing is fetched if the finds of a kind are over 1,024, or a sixteenth of the room. A neighbour of `5668655` lists only its last 16 MiB, and one that answers no recall lists nothing.
+**Left over.** A restart of either begins again. A phone that has only short turns at a hub hardly digs. A neighbour of `5668655` lists only its last 16 MiB, and one that answers no recall lists nothing.
+Nothing is fetched if the finds of a kind are over 1,024, or a sixteenth of the room (`TestKnownBugManyMessagesDeepInAForgottenSpanDoNotCome`). The node then does without them, as without any history that it has no room for, and says that it is current.
+[What it says while it digs](bug-current-while-digging.md) has a file of its own.

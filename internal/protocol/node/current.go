@@ -45,7 +45,7 @@ func (w *wiring) Awaited(s link.Slot) bool {
 
 func (n *Node) catchingUp() bool {
 	return !n.current || n.sosOnly() || n.behind() != 0 || n.spill != nil || n.cfg.Store.Losses() != n.losses || n.outrun() || n.unavailable() > 0 ||
-		n.foundBeyond() > 0 || n.unsure
+		n.foundBeyond() > 0 || n.unsure || n.awaitedDigs() != 0
 }
 
 // toCome is about how many messages the node has yet to get.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -16,7 +17,10 @@ import (
 // A recall covers only a neighbour's latest arrivals. Two kinds of message can lie deeper: a new one in a span that the node has
 // forgotten, and one of the node's own that a restore has cost it, and that a catch-up then had no room for. A key shows neither.
 // So such a node also digs: it has each neighbour read its whole history, slowly, and list what is later than all that the node
-// has given up of its sender. Nothing waits for that.
+// has given up of its sender. No turn waits for that.
+//
+// A forgetful node cannot know what it has missed until then. So it says that it is catching up, and digs faster, at the
+// neighbours that it links to after a start or an absence. At later ones, which never stop coming, it says so only once it has found some.
 //
 // It fetches its own at once. It fetches the others at the end, and only if they are few. Many are history that it has
 // done without, and would push out what is newer.
@@ -24,6 +28,8 @@ import (
 const (
 	// The node asks one question in digSpacing, and digging gets one part in digShare of the radio.
 	digSpacing, digShare = time.Second, 100
+	// While a dig is awaited, it gets one part in awaitedShare of the neighbour's time, if that is more.
+	awaitedShare = 10
 	// The finds of one kind are few if they take one part in findsShare of the disk, up to mostFinds.
 	findsShare, mostFinds = 16, 1024
 	// mostGivenUp bounds the senders that a neighbour can have the node remember.
@@ -32,8 +38,9 @@ const (
 
 // digs is the node's part in that.
 type digs struct {
-	dugTo map[radio.Addr]*dig
-	digAt time.Duration
+	dugTo     map[radio.Addr]*dig
+	digAt     time.Duration
+	digPaidAt time.Duration // when their share of the radio has paid for the last question and its reply
 }
 
 // dig is how far the node has got in one neighbour's history, and what it has found since it was last at the end.
@@ -50,28 +57,52 @@ type find struct {
 
 // linkDig is one link's part.
 type linkDig struct {
-	digOut bool // the recall that has had no reply is one of these
-	dug    bool // to the end. A recall covers later arrivals
-	dugAt  time.Duration
+	digOut       bool // the recall that has had no reply is one of these
+	dug          bool // to the end. A recall covers later arrivals
+	dugAt        time.Duration
+	afterAbsence bool // the link began before the node was current, or while it was away
 	// untoldGivenUp is the rest of the node's list of senders, as it was at the first question.
 	untoldGivenUp, theirGivenUp []retention.Sent
 }
 
-// dig asks the next question, of the link that has waited longest.
+// awaitedDigs is the links that may have messages for the node, or have some, which only digging will bring.
+// A neighbour that has answered no recall lists none, and one that has too many holds history that the node does without.
+func (n *Node) awaitedDigs() (awaited link.Set) {
+	if n.cfg.Store.Outlook().Forgotten == (retention.Forgotten{}) {
+		return 0
+	}
+	for s := range (n.views.Up() & n.answering).All() {
+		l := &n.links[s]
+		if d := cmp.Or(n.dugTo[l.recallPeer], &dig{}); !l.dug && l.recallFrom.Run != 0 {
+			awaited.Put(s, l.afterAbsence && d.tooMany == [2]bool{} || len(d.finds[0])+len(d.finds[1]) > 0)
+		}
+	}
+	if awaited == 0 || n.digSpans() == [2]keyset.Span{} {
+		return 0
+	}
+	return awaited
+}
+
+// dig asks the next question, of the link that has waited longest. Those that are awaited go first.
 func (n *Node) dig() {
 	if n.now < n.digAt || !n.short() || n.spill != nil || n.behind() != 0 {
 		return
 	}
-	next := link.None
+	var ready link.Set
 	for s := range (n.searched & n.answering).All() {
-		if l := &n.links[s]; !l.dug && !l.recallOut && !l.recallDue && !l.recalling && (next == link.None || l.dugAt < n.links[next].dugAt) {
+		l := &n.links[s]
+		ready.Put(s, !l.dug && !l.recallOut && !l.recallDue && !l.recalling)
+	}
+	next := link.None
+	for s := range cmp.Or(ready&n.awaitedDigs(), ready).All() {
+		if next == link.None || n.links[s].dugAt < n.links[next].dugAt {
 			next = s
 		}
 	}
 	if next == link.None {
 		return
 	}
-	spans := [2]keyset.Span{n.digSpan(message.Status), n.digSpan(message.SOS)}
+	spans := n.digSpans()
 	if spans == [2]keyset.Span{} {
 		n.digAt = n.now + digSpacing
 		return
@@ -84,8 +115,13 @@ func (n *Node) dig() {
 	q.GivenUp = l.untoldGivenUp[:min(len(l.untoldGivenUp), wire.MaxGivenUp)]
 	l.untoldGivenUp = l.untoldGivenUp[len(q.GivenUp):]
 	payload := wire.AppendRecall(nil, q)
-	l.recallOut, l.digOut, l.dugAt, n.digAt = true, true, n.now, n.now+max(digSpacing, digShare*n.airtime(len(payload)))
+	l.recallOut, l.digOut, l.dugAt = true, true, n.now
+	n.digAt, n.digPaidAt = n.now+max(digSpacing, digShare*n.airtime(len(payload))), n.now+digShare*n.airtime(len(payload))
 	n.scheduler.Control(next, wire.TypeFlow, payload)
+}
+
+func (n *Node) digSpans() [2]keyset.Span {
+	return [2]keyset.Span{n.digSpan(message.Status), n.digSpan(message.SOS)}
 }
 
 // digSpan is the forgotten time in which the node can still tell a new message, and any in which it has done without some.
@@ -116,12 +152,13 @@ func (n *Node) digOf(peer radio.Addr) *dig {
 func (n *Node) takeDug(s link.Slot, a wire.Arrivals, bytes int) {
 	l, outlook := &n.links[s], n.cfg.Store.Outlook()
 	l.recallOut, l.digOut, l.dug = false, false, !a.More
-	n.digAt += digShare * n.airtime(bytes)
+	n.digAt, n.digPaidAt = n.digAt+digShare*n.airtime(bytes), n.digPaidAt+digShare*n.airtime(bytes)
 	n.working.Put(s, true)
 	d := n.digOf(l.recallPeer)
 	if d.Run != a.Next.Run {
 		*d = dig{}
 	}
+	stuck := a.More && d.Place == a.Next
 	d.Place = a.Next
 	isNew := func(f find) bool {
 		mayRepeat := outlook.Forgotten.Has(f.key) && outlook.Senders.Covers(retention.Sent{Sender: f.sender, UnixSeconds: f.key.UnixSeconds()})
@@ -152,5 +189,9 @@ func (n *Node) takeDug(s link.Slot, a wire.Arrivals, bytes int) {
 	if len(wanted) > 0 {
 		n.owe(wanted)
 		n.seekAll(s)
+	}
+	if !stuck && n.awaitedDigs() != 0 {
+		n.digAt = min(n.digAt, max(n.digPaidAt, l.dugAt+awaitedShare*(n.now-l.dugAt)))
+		n.tickSoon()
 	}
 }

@@ -1,13 +1,16 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"floodlight.example/floodlight/internal/keyset"
+	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/protocol/wire"
 	"floodlight.example/floodlight/internal/retention"
+	"floodlight.example/floodlight/internal/store/storetest"
 )
 
 func TestSlowClocksMessageIsFoundUnderAnyAmountOfLaterOnes(t *testing.T) {
@@ -81,4 +84,79 @@ func TestDeepRecallsOfALinkLeaveOutWhatItsNeighbourHasGivenUp(t *testing.T) {
 	if r.run(time.Second); questions < 2 || len(listed) != 1 || listed[0] != slow.Key {
 		t.Errorf("%d questions have listed %d messages", questions, len(listed))
 	}
+}
+
+// deepRelay links a neighbour whose history has one new message for the node, between long stretches that it has had.
+func deepRelay(t *testing.T, r *rig, had []*message.Message) (relay *puppet, slow *message.Message) {
+	relay, slow = r.link(0, had...), slowClocks("slow", 1)[0]
+	relay.log = r.library.NewDisk()
+	must(t, relay.disk.Append(slow))
+	for i := range 5000 {
+		must(t, relay.log.Append(storetest.Unsigned(2e6+uint64(i), message.Status, puppetSeconds, 2000)))
+		if i == 2500 {
+			must(t, relay.log.Append(slow))
+		}
+	}
+	return relay, slow
+}
+
+func TestForgetfulNodeIsNotCurrentAfterAnAbsenceUntilItHasDug(t *testing.T) {
+	t.Parallel()
+	for name, leave := range map[string]func(*rig){"restart": (*rig).crash, "cut off": func(r *rig) { r.run(time.Minute) }} {
+		t.Run(name, func(t *testing.T) {
+			r, from, all := smallForgetfulRig(t)
+			from.leave()
+			leave(r)
+			_, slow := deepRelay(t, r, all)
+			r.run(20 * step)
+			for end := r.now + 10*time.Second; r.now < end; r.run(step) {
+				if !r.disk.Has(slow.Key) && !r.status().CatchingUp {
+					t.Fatal("it says that it is current")
+				}
+			}
+			if !r.disk.Has(slow.Key) || r.status().CatchingUp {
+				t.Errorf("it ends as %+v", r.status())
+			}
+		})
+	}
+}
+
+// digAtALaterLink gives a node that has been present a new neighbour with a deep message. It returns for how long
+// the node says that it is current before that comes, and for how much of the end it does not.
+func digAtALaterLink(t *testing.T) (wrongFor, rightFor time.Duration) {
+	r, _, all := smallForgetfulRig(t)
+	r.run(time.Minute)
+	_, slow := deepRelay(t, r, all)
+	for end := r.now + 30*time.Second; r.now < end && !r.disk.Has(slow.Key); r.run(step) {
+		if rightFor += step; !r.status().CatchingUp {
+			wrongFor, rightFor = wrongFor+step, 0
+		}
+	}
+	if r.run(5 * time.Second); !r.disk.Has(slow.Key) || r.status().CatchingUp {
+		t.Fatalf("it ends as %+v", r.status())
+	}
+	return wrongFor, rightFor
+}
+
+func TestForgetfulNodeIsNotCurrentOnceItHasDugSomethingUp(t *testing.T) {
+	t.Parallel()
+	if _, rightFor := digAtALaterLink(t); rightFor < time.Second/2 {
+		t.Errorf("it is catching up for only %v, though ten questions follow the find", rightFor)
+	}
+}
+
+func TestKnownBugForgetfulNodeIsCurrentUntilItsDigAtALaterLinkFindsSomething(t *testing.T) {
+	t.Parallel()
+	wrongFor, _ := digAtALaterLink(t)
+	knownbug.Shows(t, symptomIf(wrongFor > 2*time.Second, "it says that it is current for %v", wrongFor))
+}
+
+func TestKnownBugManyMessagesDeepInAForgottenSpanDoNotCome(t *testing.T) {
+	t.Parallel()
+	r, from, all := smallForgetfulRig(t)
+	from.leave()
+	slow := slowClocks("slow", 50)
+	r.link(0, slices.Concat(slow, all)...)
+	r.run(time.Minute)
+	knownbug.Shows(t, symptomIf(r.countHeld(slow) == 0 && !r.status().CatchingUp, "it has none of 50, and says that it is current"))
 }

@@ -80,7 +80,6 @@ func TestErrandBehindManyVainOnesIsRunInShortTurns(t *testing.T) {
 	}
 }
 
-
 // Whichever turn it is, the newest of the missed messages is asked for by the next.
 func TestTurnsThatGoOnDoNotPutOffTheNewestForLong(t *testing.T) {
 	t.Parallel()

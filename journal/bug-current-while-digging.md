@@ -1,0 +1,23 @@
+# A forgetful phone said that it was current while it was still digging
+
+**Found by** the model that wrote [digging](bug-fast-clock-hides-present.md#deeper-than-a-recall), which left it so. A phone that had been away lacked an SOS that its neighbour held, and said that it was current for as long as the dig took.
+
+**Cause.** Nothing waited for a dig, since one takes over half an hour for a gigabyte, and a phone meets new neighbours all the time.
+
+**Fix.** A phone that has forgotten keys says `catching_up` while it digs at a link that began before it was current, or while it was away. Those are few, and each ends with its link or its dig.
+At any other link it says so from its first find. It does not wait where it has found too many to fetch, nor for a neighbour that answers no recall. Only the status changes: no turn or neighbour waits.
+An awaited dig goes first, and rests nine times as long as its last reply took, instead of a second. It still gets only a hundredth of the radio.
+
+| option, on paper | why not |
+| --- | --- |
+| Wait for every dig | Under churn a full phone would never be current, and the word would mean nothing. |
+| Wait for any one dig | A full neighbour's short log ends at once, while the desk beside it has the message. |
+| An index by sender | A new file in every folder, and a format change. |
+
+**Tests.** `TestForgetfulNodeIsNotCurrentAfterAnAbsenceUntilItHasDug` and `TestForgetfulNodeIsNotCurrentOnceItHasDugSomethingUp`.
+
+**Cost.** After each start a forgetful phone says `catching_up` for longer: at least 200 s for each gigabyte of a neighbour's log, and half an hour or more where a round trip takes 0.1 s. It sends and relays as before.
+That neighbour reads up to 5 MiB a second for it, in at most a tenth of its time. A neighbour that never ends its list keeps the phone `catching_up` while it is linked, as [named keys](bug-named-keys.md) do.
+
+**Left over.** At a neighbour that it meets later, it says that it is current until the first find (`TestKnownBugForgetfulNodeIsCurrentUntilItsDigAtALaterLinkFindsSomething`).
+So it does between its turns at a hub, and so does a restored phone that has forgotten no keys while it digs for its own messages.
