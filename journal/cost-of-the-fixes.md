@@ -51,3 +51,17 @@ The inbox takes about a quarter longer, and a save beside it about 0.1 ms more. 
 The first row looked like a doubling, so the relay alone was timed seven more times, against `ae751ad`, which also has the changes to the LAN radio.
 The old code took 225, 100, 216, 118, 223, 230 and 247 µs, and the new 236, 206, 118, 117, 113, 261 and 103. Those are the two modes again, and neither has moved.
 The other ranges overlap. No benchmark here has a full node, whose appends take one more look-up.
+
+## A look at the socket before each read of a request
+
+`a28b1ab` and `d61dbe6` were timed in the same way, three times each.
+
+| | `a28b1ab` | `d61dbe6` |
+| --- | --- | --- |
+| CPU for a relayed message, µs | 222, 261, 275 | 108, 132, 220 |
+| A save beside traffic, p50, ms | 1.25, 1.20, 1.21 | 1.23, 1.12, 1.07 |
+| Status over HTTP, ms | 0.37, 0.37, 0.28 | 0.36, 0.33, 0.31 |
+| A send of 2 KB over HTTP, ms | 0.73, 0.85, 0.76 | 0.63, 0.73, 0.57 |
+| The inbox of 20,000 over HTTP, ms | 105, 132, 131 | 142, 117, 107 |
+
+No cost shows. The first row has its two modes again.
