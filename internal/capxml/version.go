@@ -14,8 +14,8 @@ import (
 	"floodlight.example/floodlight/internal/calls"
 )
 
-// mostVersions bounds the references of one message.
-const mostVersions = 1000
+// mostVersions bounds the references of one message, but for those that this desk may itself have given.
+const mostVersions, mostOwnVersions = 1000, 4000
 
 // version names one CAP message about a call. Nothing records which of them a reader was given, so the name is one that
 // any desk can work out again, in whatever order the messages came: the latest of them by a clock that is not plainly
@@ -157,22 +157,37 @@ func versions(c schema.Call) (now version, earlier []version) {
 	now.marks = marks{c.Lapsed, trustOf(c), c.StandIn}
 
 	listed := map[version]bool{}
-	for s := range candidates(c, own) {
+	list := func(s stage, most int, wanted func(version) bool) (more bool) {
 		for _, v := range s.versions(now.trust) {
-			if v == now || s.rival && v.count == now.count && v.marks == now.marks {
+			if len(earlier) >= most-1 || v == now || s.rival && v.count == now.count && v.marks == now.marks {
 				break
 			}
-			if !listed[v] && (!v.standIn || v.last != floodlight.ID{}) { // the update that stands in is never fast
+			if wanted(v) && !listed[v] && (!v.standIn || v.last != floodlight.ID{}) { // the update that stands in is never fast
 				listed[v], earlier = true, append(earlier, v)
 			}
 		}
-		if len(earlier) >= mostVersions {
+		return len(earlier) < most-1
+	}
+	for _, s := range slices.Backward(own) {
+		if !list(s, mostOwnVersions, func(v version) bool { return v.standIn == now.standIn }) {
 			break
 		}
 	}
-	earlier = earlier[:min(len(earlier), mostVersions-1)]
-	slices.SortStableFunc(earlier, func(a, b version) int { return a.count - b.count })
+	for s := range candidates(c, own) {
+		if !list(s, mostVersions, func(version) bool { return true }) {
+			break
+		}
+	}
+	slices.SortStableFunc(earlier, func(a, b version) int { return a.rank() - b.rank() })
 	return now, append([]version{first}, earlier...)
+}
+
+// rank puts fewer messages first, and a part of the call before all of it.
+func (v version) rank() int {
+	if v.standIn {
+		return 2*v.count - 1
+	}
+	return 2 * v.count
 }
 
 // versions has those with a part of the call before those with all of it. The trust that holds now comes last, as it may

@@ -97,3 +97,19 @@ func TestOneFastClockDoesNotDateLaterVersions(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyCallsCAPMessageEndsItsFirstVersions(t *testing.T) {
+	dir, call := t.TempDir(), sos(1, 50, "roof")
+	messages := []floodlight.Message{call, say(1, 60, calls.Update, call)}
+	first := nameOf(exportCAP(t, dir, entriesOf(messages), nil))
+	for i, act := range slices.Concat([]calls.Act{calls.Close, calls.Close}, slices.Repeat([]calls.Act{calls.OnMyWay}, 36)) {
+		messages = append(messages, say(byte(2+i%3), int64(70+i), act, call))
+	}
+	entries := entriesOf(messages)
+	for i := range entries {
+		entries[i].Arrived = began.Add(-2 * time.Hour)
+	}
+	if references := strings.Fields(exportCAP(t, dir, entries, trust).References); !slices.Contains(references, first) {
+		t.Errorf("%s is not among its %d references", first, len(references))
+	}
+}
