@@ -8,4 +8,4 @@
 
 **Test.** `TestSequencesThatReferOnlyToTheFirstAlert`, to which the story has moved from `TestAnOrderThatMayHaveEndedStandsAndIsNamed`. [Generated chains](bug-cap-outdated-stands.md) went from 0 of 40 right to 40.
 
-**Cost.** None.
+**Cost.** Such a Cancel ends an update of either alert in its areas, whatever its event, as one that refers to a single first alert does.

@@ -8,4 +8,4 @@
 
 **Tests.** `TestSequencesComeToTheSameInAnyOrder` (a translation that ends later, and two towns of one code), `TestAnEndInOneLanguageNamesAnUncodedTranslationThatEndsLater`.
 
-**Cost.** Notices that were relayed before the fix are not paired.
+**Cost.** Notices that were relayed before the fix are not paired. A model tester showed that another place with the same geocode, which only the other language names, [now ends too](bug-cap-translated-area.md), as it does within one notice.

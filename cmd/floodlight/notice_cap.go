@@ -42,12 +42,18 @@ func newNoticeCAPCommand() *cobra.Command {
 // mostLooks stops two commands that correct each other, as with one alert in two languages.
 const mostLooks = 8
 
+// partWait is how long another command is given to send the rest of a notice.
+const partWait = 250 * time.Millisecond
+
 // relay looks again after each sending, since another command may have planned from the same notices.
 func (o *official) relay(alert capxml.Bulletin) error {
 	plan, err := o.look(alert)
-	for looks, last := 1, plan; err == nil && len(last.Bodies) > 0 && looks < mostLooks; looks++ {
+	for looks, last := 1, plan; err == nil && (len(last.Bodies) > 0 || last.Waits) && looks < mostLooks; looks++ {
+		if last.Waits {
+			time.Sleep(partWait)
+		}
 		last, err = o.look(alert)
-		plan.Failure = cmp.Or(plan.Failure, last.Failure)
+		plan.Failure, plan.Lasting = cmp.Or(plan.Lasting, last.Failure), cmp.Or(plan.Lasting, last.Lasting)
 	}
 	if err != nil {
 		return err

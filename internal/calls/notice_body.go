@@ -2,6 +2,8 @@ package calls
 
 import (
 	"fmt"
+	"hash/crc32"
+	"math"
 	"strings"
 	"unicode/utf8"
 
@@ -27,6 +29,8 @@ type NoticeKeys struct {
 	ReplacedBy string
 	// Source is what a desk must remember of the alert that it relays. A withdrawal that has one is of a notice that it never sent.
 	Source string
+	// Sum tells the parts of an edition from those of another with the same Seq.
+	Sum uint32
 }
 
 // noticeTrailer ignores a value of another type, as a trailer does for its later keys.
@@ -35,10 +39,11 @@ type noticeTrailer struct {
 	Follows    any `json:"follows,omitempty"`
 	ReplacedBy any `json:"replaced_by,omitempty"`
 	Source     any `json:"source,omitempty"`
+	Sum        any `json:"sum,omitempty"`
 }
 
 func (k NoticeKeys) trailer() noticeTrailer {
-	return noticeTrailer{given(k.Priority), given(k.Follows), given(k.ReplacedBy), given(k.Source)}
+	return noticeTrailer{given(k.Priority), given(k.Follows), given(k.ReplacedBy), given(k.Source), given(k.Sum)}
 }
 
 func (t noticeTrailer) keys() NoticeKeys {
@@ -50,6 +55,9 @@ func (t noticeTrailer) keys() NoticeKeys {
 	}
 	k.ReplacedBy, _ = t.ReplacedBy.(string)
 	k.Source, _ = t.Source.(string)
+	if sum, _ := t.Sum.(float64); sum > 0 && sum <= math.MaxUint32 {
+		k.Sum = uint32(sum)
+	}
 	return k
 }
 
@@ -58,6 +66,9 @@ func (t noticeTrailer) keys() NoticeKeys {
 func NoticeBodies(notice Body) ([][]byte, error) {
 	text := strings.ToValidUTF8(notice.Text, "\uFFFD")
 	notice.Act, notice.Text, notice.Part, notice.Parts = Announce, "", MaxParts, MaxParts
+	if trailer := notice.Encode(); len(trailer)+len(text) > floodlight.MaxBodyBytes {
+		notice.Sum = crc32.ChecksumIEEE(append(trailer, text...))
+	}
 	room := floodlight.MaxBodyBytes - len(notice.Encode())
 	if text == "" || notice.Seq == 0 || room < utf8.UTFMax || Parse(notice.Encode()).Act != Announce {
 		return nil, fmt.Errorf("a notice needs text, a sequence number, a topic of 1 to %d bytes, and no end before 1970 or after 2105", MaxTopicBytes)

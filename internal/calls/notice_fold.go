@@ -21,6 +21,7 @@ type topic struct{ office, name string }
 type edition struct {
 	seq   int64
 	key   key
+	sum   uint32
 	parts []part // a zero one has not arrived
 }
 
@@ -38,7 +39,7 @@ func (d *edition) add(e floodlight.Entry, body Body, r record, earlier *edition)
 		number, parts = 0, 1
 	}
 	seq, from := seqOf(e.Message, body), key(e.Origin)
-	switch later := cmp.Or(cmp.Compare(seq, d.seq), parts-len(d.parts), bytes.Compare(from[:], d.key[:])); {
+	switch later := cmp.Or(cmp.Compare(seq, d.seq), parts-len(d.parts), bytes.Compare(from[:], d.key[:]), cmp.Compare(body.Sum, d.sum)); {
 	case later < 0:
 		if earlier != nil {
 			earlier.add(e, body, r, nil)
@@ -48,7 +49,7 @@ func (d *edition) add(e floodlight.Entry, body Body, r record, earlier *edition)
 		if earlier != nil {
 			*earlier = *d
 		}
-		*d = edition{seq, from, make([]part, parts)}
+		*d = edition{seq, from, body.Sum, make([]part, parts)}
 	}
 	p := part{r, date(body.UntilS), body.Priority, body.ReplacedBy}
 	if old := &d.parts[number]; cmp.Or(cmp.Compare(p.tag, old.tag), cmp.Compare(p.at, old.at)) > 0 {

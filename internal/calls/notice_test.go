@@ -161,3 +161,15 @@ func TestANoticeWhoseWithdrawalWasForgottenIsMarked(t *testing.T) {
 		t.Errorf("the notices are %+v", got)
 	}
 }
+
+func TestTwoEditionsWithOneSeqAreNeverMixed(t *testing.T) {
+	texts := []string{strings.Repeat("Leave Ash. ", 1000), strings.Repeat("Leave Elm. ", 1000)}
+	messages := slices.Concat(announce(t, county, 2, texts[0]), announce(t, county, 2, texts[1]))
+	want := newRig(t, 0, messages...).view().Notices(1)[0].Text
+	rapid.Check(t, func(t *rapid.T) {
+		got := newRig(t, 0, rapid.Permutation(messages).Draw(t, "order")...).view().Notices(1)[0].Text
+		if got != want || !slices.Contains(texts, got) {
+			t.Fatalf("it has Ash %d times, and Elm %d", strings.Count(got, "Ash"), strings.Count(got, "Elm"))
+		}
+	})
+}

@@ -38,9 +38,10 @@ type Step struct {
 	Sent     time.Time
 	Act      Act
 	Reopen   bool
-	Verified bool // its key is trusted
-	Lapsed   bool // it is a claim, and too old to count
-	Fast     bool // it is dated after its arrival, and by more than its call is
+	Verified bool   // its key is trusted
+	Office   string // under that name
+	Lapsed   bool   // it is a claim, and too old to count
+	Fast     bool   // it is dated after its arrival, and by more than its call is
 }
 
 // Trail returns the latest messages about a call, but for the one that made it, in the order of this node's history.
@@ -63,7 +64,7 @@ func (v *View) Trail(id floodlight.ID) (steps []Step) {
 	for _, m := range slices.Backward(marks.sorted()) {
 		if p, ok := v.post(m.record); ok {
 			steps = append(steps, Step{
-				p.Message.ID, p.Message.Sent, p.Act, p.Reopen, p.Verified != "", p.Act.Claims() && !m.lapses.pending(v.now), p.ahead-fastClock > first.ahead,
+				p.Message.ID, p.Message.Sent, p.Act, p.Reopen, p.Verified != "", p.Verified, p.Act.Claims() && !m.lapses.pending(v.now), p.ahead-fastClock > first.ahead,
 			})
 		}
 	}

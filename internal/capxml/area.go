@@ -160,13 +160,19 @@ type coverage struct {
 	general bool
 }
 
-// coverage is that of a notice which keeps one language, or all.
-func (all blocks) coverage(inAlert placeNames, language string) coverage {
-	c, placed := coverage{areas: all.areasByLanguage()}, map[string]bool{}
+// general returns the blocks that name no area, though others in their language do.
+func (all blocks) general() blocks {
+	placed := map[string]bool{}
 	for _, in := range all {
 		placed[in.tongue()] = placed[in.tongue()] || len(in.places()) > 0
 	}
-	c.general = slices.ContainsFunc(all, func(in info) bool { return in.speaks(language) && len(in.places()) == 0 && placed[in.tongue()] })
+	return slices.DeleteFunc(slices.Clone(all), func(in info) bool { return len(in.places()) > 0 || !placed[in.tongue()] })
+}
+
+// coverage is that of a notice which keeps one language, or all.
+func (all blocks) coverage(inAlert placeNames, language string) coverage {
+	c := coverage{areas: all.areasByLanguage()}
+	c.general = slices.ContainsFunc(all.general(), func(in info) bool { return in.speaks(language) })
 	c.twins, c.unpaired = all.twins(c.areas, inAlert)
 	return c
 }

@@ -190,9 +190,6 @@ func (b *Bulletin) wordParts(all blocks, language string) error {
 				p.priority = max(p.priority, in.priority())
 			}
 		}
-		if p.general {
-			b.clues = b.clues.with(clues{generalClue})
-		}
 		if p.text != "" {
 			b.parts = append(b.parts, p)
 		}

@@ -154,3 +154,16 @@ func TestACallThatReopensWhenAKeyIsDistrustedGetsANewName(t *testing.T) {
 		}
 	}
 }
+
+func TestACallThatReopensWhenAKeyIsRenamedGetsANewName(t *testing.T) {
+	version := func(state calls.State, spare string) Alert {
+		return FromCall(schema.Call{State: state, Post: schema.Post{Sent: begun}, Trail: []calls.Step{
+			{ID: floodlight.ID{1}, Sent: at(1), Act: calls.Close, Verified: true, Office: "County"},
+			{ID: floodlight.ID{2}, Sent: at(2), Act: calls.Withdraw, Reopen: true, Verified: true, Office: spare},
+		}})
+	}
+	apart, together := version(calls.StateClosed, "Spare"), version(calls.StateOpen, "County")
+	if !strings.Contains(together.References, ","+apart.Identifier+",") || !strings.Contains(apart.References, ","+together.Identifier+",") {
+		t.Errorf("the Cancel is %s, and the Update %s", apart.Identifier, together.Identifier)
+	}
+}

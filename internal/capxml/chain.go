@@ -182,9 +182,15 @@ type fate struct {
 	doubts []effect
 }
 
-// spares reports whether only cancellations and all-clears have ended a notice's areas, which leaves its blocks that name none.
-func (f fate) spares(c coverage) bool {
-	return c.general && !slices.ContainsFunc(f.ends, func(e effect) bool { return !e.by.lifts && !e.by.mixed() })
+// spares reports whether no new edition has ended a notice's areas, which leaves its blocks that name none,
+// unless an end repeats those.
+func (f fate) spares(x *record, c coverage) bool {
+	general := x.clues.of(generalClue)
+	return c.general && !slices.ContainsFunc(f.ends, func(e effect) bool {
+		own := e.by.clues.of(generalClue)
+		edition := !e.by.lifts && !e.by.mixed() && (e.by.reach != onlyNamed || len(own) > 0)
+		return edition || len(general) > 0 && own.covers([]set{general})
+	})
 }
 
 func fateOf(effects []effect) (f fate) {

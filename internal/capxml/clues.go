@@ -20,7 +20,7 @@ const (
 	commonClue   = "a" // such a start that all the names have
 	codeClue     = "c"
 	outlineClue  = "o"
-	generalClue  = "g" // a notice of the alert is general
+	generalClue  = "g" // the event and the headline of a general block
 
 	// mostClues bounds each kind.
 	mostClues   = 2 * mostAreas
@@ -88,7 +88,10 @@ func cluesInNames(names []string) clues {
 
 func (all blocks) clues() clues {
 	var names []string
-	var geocodes, outlines set
+	var geocodes, outlines, general set
+	for _, in := range all.general() {
+		general = append(general, digest(squeeze(in.Event+" "+in.Headline)))
+	}
 	for _, in := range all {
 		names = append(names, in.places()...)
 		for _, a := range in.Areas {
@@ -100,7 +103,7 @@ func (all blocks) clues() clues {
 			}
 		}
 	}
-	return cluesInNames(names).with(slices.Concat(marked(codeClue, geocodes), marked(outlineClue, outlines)))
+	return cluesInNames(names).with(slices.Concat(marked(codeClue, geocodes), marked(outlineClue, outlines), marked(generalClue, general)))
 }
 
 // respell gives each alert its areas also as the others spell them. The one that is being read remembers those spellings.

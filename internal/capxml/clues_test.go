@@ -160,3 +160,25 @@ func TestABlockWithNoAreaThatIsLeftOutKeepsNoOrderStanding(t *testing.T) {
 	}
 	d.expect()
 }
+
+func TestAnEndThatRepeatsABlockWithNoAreaEndsIt(t *testing.T) {
+	blocks := block("Leave", "Ash", "") + nowhere("Boil")
+	inEachWay(t, alert(0, "Alert", blocks), alert(10, "Cancel", blocks, 0), false, func(d *desk, failure error) {
+		if d.expect(); failure != nil {
+			t.Error(failure)
+		}
+	})
+	inEachWay(t, alert(0, "Alert", blocks), alert(10, "Cancel", block("Leave", "Ash", "")+nowhere("Shelters"), 0), false, func(d *desk, _ error) { d.expect("Boil") })
+}
+
+func TestAVTECUpdateForOneAreaLeavesABlockWithNone(t *testing.T) {
+	advice := func(event string) string { return strings.Replace(nowhere(event), "</info>", continued+"</info>", 1) }
+	first, d := alert(0, "Alert", block("Leave", "Ash", continued)+advice("Boil")), &desk{t: t, key: 1}
+	if d.failures(first, alert(10, "Update", block("Over", "Ash", continued), 0)) == nil {
+		t.Error("the command does not fail")
+	}
+	d.expect("Boil", "Over Area: Ash")
+	d = &desk{t: t, key: 1}
+	d.read(first, alert(10, "Update", block("Stay away", "Ash", continued)+advice("Drink none"), 0))
+	d.expect("Stay away Area: Ash ——— Drink none")
+}

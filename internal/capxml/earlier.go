@@ -58,7 +58,7 @@ func (r *relay) recall(read map[string]*record, notices []schema.Notice) {
 // catchUp takes the clues that a record lacks from the text of its notices. It also marks those that may be general, as
 // not every release did.
 func (a *record) catchUp(notices []schema.Notice) {
-	if len(a.clues) > 0 && !a.clues.has(generalClue) {
+	if len(a.clues) > 0 && len(a.clues.of(generalClue)) == 0 {
 		return
 	}
 	var names []string

@@ -107,3 +107,10 @@ func TestAnEndLeavesAnotherPlaceThatIsNamedOnlyInAnotherLanguage(t *testing.T) {
 		})
 	}
 }
+
+// A notice's text does not say which of its blocks are translations. The command fails, and names it.
+func TestATranslationWithNoAreaEndsBesideABlockThatStands(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	d.read(alert(0, "Alert", block("Leave", "Ash", "")+nowhere("Boil")+strings.Replace(nowhere("Salga"), "<event>", inSpanish+"<event>", 1)), alert(10, "Cancel", block("Over", "Ash", ""), 0))
+	knownbug.Shows(t, standing(d, "Salga"))
+}

@@ -31,6 +31,9 @@ type Plan struct {
 	Notes  []string // for whoever runs the desk
 	// Failure says that the alert did not do what it was for. Bodies should still be sent.
 	Failure error
+	// Waits says that a notice lacks a part, which another command may be about to send. Lasting is the rest of Failure.
+	Waits   bool
+	Lasting error
 }
 
 // Topics lists those of the alert, and of the alerts that it refers to.
@@ -201,7 +204,7 @@ func (r *relay) publish(p part, f fate) {
 	default:
 		body.Seq = old.Seq + 1
 	}
-	if f.whole || !f.spares(p.coverage) && p.over(p.text, f.gone) {
+	if f.whole || !f.spares(r.own, p.coverage) && p.over(p.text, f.gone) {
 		if !isHeld {
 			r.forestall(p.topic, r.reference, "", ending{reach: onePart, areas: slices.Concat(p.names()...).with(nil)})
 		}
@@ -251,7 +254,7 @@ func (r *relay) review(alert string, missed *gap) {
 		case slices.Contains(r.plan.Topics, n.Topic):
 			continue
 		case by < 0:
-		case f.whole || !f.spares(o.coverage) && (o.within(f.gone) || n.MissingParts == 0 && o.over(n.Text, f.gone)):
+		case f.whole || !f.spares(x, o.coverage) && (o.within(f.gone) || n.MissingParts == 0 && o.over(n.Text, f.gone)):
 			r.withdraw(n, f.ends[by].by)
 			continue
 		default:
@@ -267,7 +270,7 @@ func (r *relay) review(alert string, missed *gap) {
 // checkDoubts fails if a notice stands where it may have ended, and this alert is one of the two, or has just tied them together.
 func (r *relay) checkDoubts(x *record, topic string, c coverage, f fate) {
 	gone := c.twins.translate(f.gone)
-	if f.spares(c) && c.within(f.gone) && (x == r.own || slices.ContainsFunc(f.ends, func(e effect) bool { return e.by == r.own })) {
+	if f.spares(x, c) && c.within(f.gone) && (x == r.own || slices.ContainsFunc(f.ends, func(e effect) bool { return e.by == r.own })) {
 		r.fail("%s still stands, though it may have ended: all of its areas have, and a part of it names none; if that has ended, withdraw it", topic)
 		return
 	}
@@ -289,7 +292,8 @@ func (r *relay) narrow(n schema.Notice, ended set) {
 		// If this very step was cut short, the edition before has what is missing.
 		begun, _, _ := strings.Cut(n.Text, calls.Gap)
 		if body.Text = c.without(n.EarlierText, ended); body.Text == n.EarlierText || !strings.HasPrefix(body.Text, begun) {
-			r.fail("%s lacks a part, so it may still name areas that this alert ends; read its own alert again", n.Topic)
+			r.plan.Waits = true
+			r.plan.Failure = errors.Join(r.plan.Failure, fmt.Errorf("%s lacks a part, so it may still name areas that this alert ends; read its own alert again", n.Topic))
 			return
 		}
 	}
@@ -389,5 +393,6 @@ func (r *relay) note(format string, args ...any) {
 
 // fail adds to the plan's Failure.
 func (r *relay) fail(format string, args ...any) {
-	r.plan.Failure = errors.Join(r.plan.Failure, fmt.Errorf(format, args...))
+	err := fmt.Errorf(format, args...)
+	r.plan.Failure, r.plan.Lasting = errors.Join(r.plan.Failure, err), errors.Join(r.plan.Lasting, err)
 }

@@ -492,3 +492,18 @@ func TestACancellationForOneAreaLeavesTheOthersOfAnEarlierReleasesNotice(t *test
 	d.read(alert(20, "Cancel", block("Over", "Birch", ""), 0))
 	d.expect()
 }
+
+func TestAnEditionThatIsStillBeingSentIsNoLastingFailure(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	d.read(alert(0, "Alert", block("Flood", "Ash; Birch; Cedar", "<description>"+strings.Repeat("The river is rising. ", 150)+"</description>")))
+	other, _ := d.plan(alert(10, "Cancel", block("Over", "Ash", ""), 0))
+	birch := alert(20, "Cancel", block("Over", "Birch", ""), 0)
+	d.say(other.Bodies[:2]...)
+	if plan := d.read(birch); plan.Failure == nil || plan.Lasting != nil || !plan.Waits {
+		t.Errorf("the plan is %+v", plan)
+	}
+	d.say(other.Bodies[2:]...)
+	if err := d.failures(birch); err != nil || !strings.HasPrefix(d.texts(true)[0], "Flood Area: Cedar The") {
+		t.Errorf("%v, and in force is %.40q", err, d.texts(true))
+	}
+}

@@ -39,7 +39,7 @@ type trust string
 const (
 	noneTrusted trust = ""
 	trusted     trust = "-verified"
-	// Where only some who have closed or reopened it are trusted, the same messages can leave it either way.
+	// Where only some who have closed or reopened it are trusted, or they are of several offices, the same messages can leave it either way.
 	partlyOpen   trust = "-partly-open"
 	partlyClosed trust = "-partly-closed"
 )
@@ -47,7 +47,11 @@ const (
 func official(step calls.Step) bool { return step.Act == calls.Close || step.Reopen }
 
 func trustOf(c schema.Call) trust {
-	switch partly := slices.ContainsFunc(c.Trail, func(step calls.Step) bool { return official(step) && !step.Verified }); {
+	partly := slices.ContainsFunc(c.Trail, func(step calls.Step) bool {
+		return official(step) && !step.Verified ||
+			step.Reopen && slices.ContainsFunc(c.Trail, func(other calls.Step) bool { return other.Act == calls.Close && other.Office != step.Office })
+	})
+	switch {
 	case !slices.ContainsFunc(c.Trail, func(step calls.Step) bool { return step.Act == calls.Close && step.Verified }):
 		return noneTrusted
 	case partly && c.State == calls.StateOpen:

@@ -172,11 +172,11 @@ function saved(message, id) {
 }
 
 /**
- * No try can end a call whose key the node has lost.
+ * No try can end a call whose key the node has lost, or whose pass is void.
  * @param {Pending} message
  */
 function givesUp(message) {
-  const call = watch.calls.find(({ id, disowned }) => disowned && id === message.trailer.call);
+  const call = [...watch.calls.filter(({ disowned }) => disowned), ...watch.lost].find(({ id }) => id === message.trailer.call);
   if (!call || !ends(message)) return false;
   alerts.tell(words.own(call).disowned, false);
   return true;
