@@ -160,38 +160,40 @@ func versions(c schema.Call) (now version, earlier []version) {
 	now = current.version
 	now.marks = marks{c.Lapsed, trustOf(c), c.StandIn}
 
-	listed := map[version]bool{}
-	list := func(s stage, most int, wanted func(version) bool) (more bool) {
-		for _, v := range s.versions(now.trust) {
-			if len(earlier) >= most-1 || v == now || s.rival && v.count == now.count && v.marks == now.marks {
-				break
-			}
-			if wanted(v) && !listed[v] && (!v.standIn || v.last != floodlight.ID{}) { // the update that stands in is never fast
-				listed[v], earlier = true, append(earlier, v)
-			}
-		}
-		return len(earlier) < most-1
-	}
+	listed, due := map[version]bool{}, map[version]bool{}
 	for _, s := range slices.Backward(own) {
-		if !list(s, mostOwnVersions, func(v version) bool { return v.standIn == now.standIn }) {
-			break
+		for _, v := range s.before(now) {
+			if v.standIn == now.standIn && len(due) < mostOwnVersions-1 {
+				due[v] = true
+			}
 		}
 	}
 	for s := range candidates(c, own) {
-		if !list(s, mostVersions, func(version) bool { return true }) {
+		for _, v := range s.before(now) {
+			if !listed[v] && (due[v] || len(earlier)+len(due) < mostVersions-1) {
+				listed[v], earlier = true, append(earlier, v)
+				delete(due, v)
+			}
+		}
+		if len(due) == 0 && len(earlier) >= mostVersions-1 {
 			break
 		}
 	}
-	slices.SortStableFunc(earlier, func(a, b version) int { return a.rank() - b.rank() })
+	slices.SortStableFunc(earlier, func(a, b version) int { return a.count - b.count })
 	return now, append([]version{first}, earlier...)
 }
 
-// rank puts fewer messages first, and a part of the call before all of it.
-func (v version) rank() int {
-	if v.standIn {
-		return 2*v.count - 1
+// before is those of its versions that may have come before one.
+func (s stage) before(now version) (some []version) {
+	for _, v := range s.versions(now.trust) {
+		if v == now || s.rival && v.count == now.count && v.marks == now.marks {
+			break
+		}
+		if !v.standIn || v.last != (floodlight.ID{}) { // the update that stands in is never fast
+			some = append(some, v)
+		}
 	}
-	return 2 * v.count
+	return some
 }
 
 // versions has those with a part of the call before those with all of it. The trust that holds now comes last, as it may
