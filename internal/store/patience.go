@@ -109,3 +109,23 @@ func impatient(f vfs.File) vfs.File {
 	}
 	return f
 }
+
+// retriedFile is for one read whose failure would be written off at once. It tries a sector again without a pause,
+// so that a flaky one is not taken for dead. After one that keeps failing it tries no other twice.
+type retriedFile struct {
+	vfs.File
+	dead bool
+}
+
+func (f *retriedFile) ReadAt(b []byte, at int64) (int, error) {
+	const mostTries, within = 40, 20 * time.Millisecond
+	for tries, began := 1, time.Now(); ; tries++ {
+		n, err := f.File.ReadAt(b, at)
+		if err == nil || errors.Is(err, io.EOF) || len(b) > sectorBytes || f.dead {
+			return n, err
+		}
+		if f.dead = tries == mostTries || time.Since(began) > within; f.dead {
+			return n, err
+		}
+	}
+}

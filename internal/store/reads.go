@@ -111,11 +111,15 @@ func (l *logFile) fetch(g *segment, b []byte, at int64) []failure {
 	if l.hasty {
 		file = impatient(file)
 	}
-	if !l.hasty || l.replaying || l.wait == 0 {
-		return readSectors(file, b, at)
-	}
-	if cached, ok := file.(interface{ ReadCached([]byte, int64) bool }); ok && cached.ReadCached(b, at) {
+	waits := !l.hasty || l.replaying || l.wait == 0
+	if cached, ok := file.(interface{ ReadCached([]byte, int64) bool }); ok && !waits && cached.ReadCached(b, at) {
 		return nil
+	}
+	if l.trial != nil && l.trial.writesOff() && l.wasted <= l.wait {
+		file = &retriedFile{File: file}
+	}
+	if waits {
+		return readSectors(file, b, at)
 	}
 	r := l.readAside(g, file, wanted)
 	if r == nil {

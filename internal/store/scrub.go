@@ -26,6 +26,7 @@ type scrubber struct {
 	// outdone is the old places of own messages that were taken back, whose new ones are before outdoneTo.
 	outdone   []int64
 	outdoneTo int64
+	cameAgain map[int64]message.Key // by old place; see noteCameAgain
 }
 
 // scrub checks the next stretch of the file, so that damage is found while neighbours still have copies.

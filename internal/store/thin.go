@@ -29,6 +29,7 @@ const (
 
 var (
 	errUnsyncedDamage = errors.New("a segment has damage whose note is not synced yet")
+	errCameAgain      = errors.New("a segment has damage whose messages have just come again")
 	errNoDraftRoom    = errors.New("there is no room for a copy of what a segment keeps")
 )
 
@@ -186,6 +187,9 @@ func (s *Store) describePinned() ([]retention.Segment, map[int64]bool) {
 func (s *Store) findSuperseded(r *round) {
 	for _, t := range r.stretches {
 		t.superseded = map[int64]bool{}
+		for at, key := range s.cameAgain {
+			t.superseded[at] = t.made.locate(at) == 0 && s.superseded(key, at)
+		}
 		for _, hole := range t.synced.holes {
 			s.log.walk(span{max(hole.From, t.made.From), min(hole.To, t.made.To)}, func(r record) bool {
 				if m := r.message(); m != nil && s.superseded(m.Key, r.From) {
@@ -195,6 +199,19 @@ func (s *Store) findSuperseded(r *round) {
 			})
 		}
 	}
+}
+
+// noteCameAgain reports whether a draft has counted old copies that findSuperseded could not read, or was too early for. The next round knows of them.
+func (s *Store) noteCameAgain(some []dropped) (noted bool) {
+	for _, d := range some {
+		if s.known(span{d.at, d.at + 1}) && s.placeOf(d.key) != d.at && s.Has(d.key) {
+			if s.cameAgain == nil {
+				s.cameAgain = map[int64]message.Key{}
+			}
+			s.cameAgain[d.at], noted = d.key, true
+		}
+	}
+	return noted
 }
 
 // draft takes step 1, for as many stretches as there is room for.
@@ -423,14 +440,19 @@ func (s *Store) remember(r *round) {
 		return
 	}
 	slices.SortFunc(r.dropped, func(a, b dropped) int { return a.key.Compare(b.key) })
-	guessed := false
+	var cause error
 	s.inSteps(len(r.dropped), func(from, to int) {
-		guessed = guessed || s.guesses(func() { s.sortDropped(r.dropped[from:to]) })
+		if s.guesses(func() { s.sortDropped(r.dropped[from:to]) }) {
+			cause = errMemoryUnread
+		} else if s.noteCameAgain(r.dropped[from:to]) {
+			cause = errCameAgain
+		}
 	}, func() {
-		if guessed {
-			s.abandon(r, errMemoryUnread)
+		if cause != nil {
+			s.abandon(r, cause)
 			return
 		}
+		s.cameAgain = nil
 		s.addRun(r.contents, func(run *gone.Run) {
 			s.memory.Joining, s.memory.JoinedTo, s.unindexed, r.rebuilds = run, message.Key{}, true, s.rebuilds
 			s.inSteps(len(r.dropped), func(from, to int) { s.unindex(r.dropped[from:to]) }, func() {
