@@ -15,3 +15,5 @@
 **Cost.** A file that stays mostly unreadable keeps its room until the operator removes it. While many do, later messages are given up sooner.
 
 **Left.** In that last resort, own messages in a few sectors that would have read again are lost, unless `own0` or `own1` has them. The choice there is between those and every new SOS.
+The split of a long segment, after a lower limit or an upgrade from format 1, does the same to a few sectors that fail for over a minute (`TestKnownBugSplitLosesOwnMessagesInASectorThatFailsForMinutes`).
+A file can be cut only from its end, and [to leave it whole](bug-bad-sector-stops-thinning.md) was tried, and left the rest no room.

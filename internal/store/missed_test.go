@@ -1,6 +1,8 @@
 package store
 
 import (
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -95,6 +97,47 @@ func TestApplicationThatReadsOnDuringAThinningIsToldOnlyOfWhatItMisses(t *testin
 		stats := s.Stats()
 		if p.drain(); p.givenUp == 0 || len(p.handed)+p.givenUp != stats.Messages+s.GivenUp(0, s.End()) {
 			t.Errorf("%d are handed over, and %d are said to be missed, of %+v", len(p.handed), p.givenUp, stats)
+		}
+	}
+}
+
+// The thinning takes steps between the parts of each list.
+func TestResumeDuringAThinningRepeatsNothingAndCountsWhatIsMissed(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds(4) {
+		random, tune := rand.New(rand.NewPCG(seed, 1)), inline()
+		tune.stepKeys = 16
+		s, err := open(flooded(), Options{MaxBytes: 1500 << 10, Wake: func() {}}, tune)
+		must(t, err)
+		p, resumes := newPhone(t, s), 0
+		beside := func(work func()) error {
+			if work(); s.unindexed || random.IntN(2) == 0 {
+				s.Tidy()
+			}
+			return nil
+		}
+		resume := func(afresh bool) error {
+			var parts []Part
+			for ids := range slices.Chunk(slices.SortedFunc(maps.Keys(p.handed), func(a, b message.ID) int { return slices.Compare(a[:], b[:]) }), 200) {
+				parts = append(parts, func() ([]message.ID, error) { return ids, nil })
+			}
+			return s.ExcludeParts(parts, afresh, beside)
+		}
+		for some := range slices.Chunk(flood(5000, 200, 200), 30) {
+			p.receive(some...)
+			for p.flush(); s.next != nil; s.Tidy() {
+				if random.IntN(3) == 0 {
+					p.take(1 + random.IntN(10+int(seed)))
+				}
+				if s.thinning && random.IntN(40) == 0 && p.keeper.ResumeBy(inbox.Receipt{1}, resume) == nil {
+					p.flush()
+					p.givenUp, resumes = 0, resumes+1 // it is told afresh
+				}
+			}
+		}
+		had := s.Stats().Messages + s.GivenUp(0, s.End())
+		if p.drain(); resumes == 0 || p.givenUp == 0 || len(p.handed)+p.givenUp != had {
+			t.Errorf("after %d resumes, %d are handed over and %d are said to be missed, of %d", resumes, len(p.handed), p.givenUp, had)
 		}
 	}
 }

@@ -2,10 +2,12 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"floodlight.example/floodlight/internal/knownbug"
+	"floodlight.example/floodlight/internal/message"
 )
 
 // The node holds its lock through every call on the store.
@@ -116,6 +118,99 @@ func TestKnownBugApplicationThatLacksAnEarlyMessageIsToldOfTooManyOnceTheMemoryI
 	var symptom error
 	if p.drain(); p.givenUp > 0 {
 		symptom = fmt.Errorf("it is told that it has missed %d that it has", p.givenUp)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestKnownBugManySlowReadsHoldACallUp(t *testing.T) {
+	all := someMessages(100)
+	onSluggishDisk(t, logName, all, func(t *testing.T, s *Store, folder *sluggish) {
+		folder.delay.Store(int64(200 * time.Millisecond))
+		began := time.Now()
+		readers["get"](s, all)
+		var symptom error
+		if took := time.Since(began); took > 5*time.Second {
+			symptom = fmt.Errorf("a neighbour's request holds the node for %v", took)
+		}
+		knownbug.Shows(t, symptom)
+	})
+}
+
+func TestKnownBugHungReadOfTheMemoryHoldsThinningUp(t *testing.T) {
+	const limit = 500 << 10
+	all, tune := flood(6000, 200, 200), inline()
+	var hangs bool
+	var hung func()
+	var s *Store
+	tune.background = func(work func()) {
+		if hangs && hung == nil && s.rewriting != nil {
+			hung = work // the merge, which gets no further than its first read
+		} else {
+			work()
+		}
+	}
+	s, err := open(flooded(), Options{MaxBytes: limit, Wake: func() {}}, tune)
+	must(t, err)
+	hangs = true
+	var refused error
+	for some := range slices.Chunk(all, 10) {
+		for _, m := range some {
+			refused = s.Append(m)
+		}
+		must(t, s.syncNow())
+		s.Maintain()
+		for range 20 {
+			s.Tidy()
+		}
+	}
+	var symptom error
+	if hung != nil && refused != nil {
+		symptom = fmt.Errorf("after %d rounds of upkeep, a message is refused: %w", len(all)/10, refused)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestKnownBugSplitLosesOwnMessagesInASectorThatFailsForMinutes(t *testing.T) {
+	all := course(1, 4000)
+	folder := goOn(t, flooded(), 0, all)
+	for _, name := range ownNames {
+		delete(folder.names, name)
+	}
+	folder.badSector = 300
+	s := openLimited(t, folder, 1<<20, new(outage).on(folder, "no file", inline()))
+	upkeep(t, s, 2*s.deadRounds)
+	folder.badSector = 0
+	upkeep(t, s, s.deadRounds)
+	var symptom error
+	if lost := slices.DeleteFunc(all, func(m *message.Message) bool { return !isOwn(m) || s.Get(m.Key) != nil }); len(lost) > 0 {
+		symptom = fmt.Errorf("%d do not come back when the sector works again", len(lost))
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestKnownBugFollowerThatCrossesDamageIsNotToldOfWhatIsThenGivenUp(t *testing.T) {
+	all, folder, o, tune := flood(4000, 200, 200), flooded(), new(outage), inline()
+	tune.tailBytes = tiny.tailBytes
+	s := openLimited(t, folder, 1<<20, o.on(folder, logName, tune))
+	p := newPhone(t, s)
+	for some := range slices.Chunk(all[:1000], 20) {
+		p.receive(some...)
+		p.flush()
+	}
+	o.left, folder.opensWork = time.Hour, true
+	_ = s.Try(func() { writeOffUnread(s) })
+	followed, next := s.History(0, len(all))
+	o.left = 0
+	p.endure(all[1000:], 20) // with no upkeep, so the stretch is thinned before it is tried again
+	upkeep(t, s, 4*reviveRounds)
+	later, _ := s.History(next, len(all))
+	untold := s.Stats().Messages + s.Stats().GivenUp - len(followed) - len(later)
+	for _, e := range later {
+		untold -= e.GivenUp
+	}
+	var symptom error
+	if untold > 0 {
+		symptom = fmt.Errorf("it hears nothing of %d messages", untold)
 	}
 	knownbug.Shows(t, symptom)
 }
