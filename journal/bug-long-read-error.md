@@ -36,3 +36,5 @@ To show it at its old place instead, unless a reader has crossed that, was worke
 
 **Left.** A failure of part of the log for over a minute, or of over 5 s during a start, still counts as damage (`TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes`, `TestKnownBugReadsThatFailDuringAStartAreDamage`). Those messages come back when they can be read.
 A start cannot index what it cannot read, and to wait a minute for each dead sector would keep an SOS out at every start.
+
+**An attempt at the start.** The log was given the minute that the memory's files have. A failure of 10 s was then no damage. But a start with one dead sector took 63 s, in which no SOS can be sent, and a failure of over a minute was damage as before. It was not kept.

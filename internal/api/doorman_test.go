@@ -85,6 +85,25 @@ func TestAConnectionThatRestsIsNotClosedToMakeRoom(t *testing.T) {
 	send()
 }
 
+func TestAnAnswerEndsItsConnectionOnlyAtTheCap(t *testing.T) {
+	for most, ends := range map[int]bool{1: true, 2: false} {
+		listener, err := Listen("127.0.0.1:0", "")
+		check(t, err)
+		server := newServer(http.NotFoundHandler())
+		defer server.Close()
+		go server.Serve(attend(server, listener, doorLimits{most: most, share: most})) //nolint:errcheck // it ends with Close
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		check(t, err)
+		defer conn.Close()
+		fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		check(t, err)
+		if response.Body.Close(); response.Close != ends {
+			t.Errorf("with a cap of %d, it ends the connection: %t", most, response.Close)
+		}
+	}
+}
+
 func TestConnectionsThatWakeAtTheCapKeepNoSendOut(t *testing.T) {
 	begun, long := make(chan struct{}, maxConnections), make([]byte, 16<<20)
 	r := serve(t, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {

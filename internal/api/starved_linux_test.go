@@ -99,3 +99,25 @@ func TestARequestThatHasArrivedIsNeverClosedToMakeRoom(t *testing.T) {
 		})
 	}
 }
+
+// The bytes have come, and the goroutine that listens for them has not run since.
+func TestAClientWhoseBytesLieUnreadIsNotStalled(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	check(t, err)
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	check(t, err)
+	defer client.Close()
+	conn, err := listener.Accept()
+	check(t, err)
+	defer conn.Close()
+	v := &visitor{Conn: conn, awaited: true, listens: true, waits: 1}
+	if !v.stalled() {
+		t.Error("a silent client is not stalled")
+	}
+	_, err = client.Write([]byte("POST"))
+	check(t, err)
+	if !awaitBytes(conn) || v.stalled() {
+		t.Error("it is still stalled")
+	}
+}
