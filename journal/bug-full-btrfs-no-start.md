@@ -14,5 +14,16 @@ damage, a restore or an upgrade. This version relayed an SOS in each case, and s
 
 **Checked** with 500 stories on the fake disk, of power cuts, restores and damage before starts with no room. In 479 no own message was lost and none was handed over twice. The other 21 did not start.
 
-**Left.** Those were restores. Over a folder that has thinned since, a start may have to copy part of a thinned segment, which needs room on any file system (`TestRestoreOverAThinnedFolderStartsOnAFullDisk`).
-Not attempted. To set that segment aside instead would count its stretch as damage for good. A segment that stands for only part of its file is left to try.
+## Restores
+
+Those 21 were restores. A start renames the files that are no part of the log, and over a folder that has thinned since it copies part of a thinned segment. That needs room on any file system, and a full btrfs refuses even the renames.
+A later tester, also a model, met that with a folder that had never thinned.
+
+**Fix.** A change that the disk refuses while a start puts the folder in order waits in memory (`vfs.Backlog`). The folder reads as if it had been made, and takes no other change. Each sync begins by trying those again, in order.
+So the disk passes only through states that a crash in a start could leave already, and the code that places files is as it was. A start that is refused nothing never uses it.
+I did not build the segment that stands for part of its file, which an earlier note proposed: it would have left the renames.
+My first version ended too soon, since fitting the memory to the log renames files too. A memory that cannot be rewritten is set aside, so one of up to 64 MiB has its new edition wait as well.
+
+**Test.** `TestRestoreOverAThinnedFolderStartsOnAFullDisk`, `TestPowerCutWhileARestoredFolderIsPutInOrderLate`, `TestSegmentThatCannotBeCutStopsNoStart`. The tester's three stories on a real btrfs disk pass.
+
+**Cost.** Until there is room such a node refuses sends and hands nothing over, and it cannot thin to make that room. The copied parts stay in memory.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"floodlight.example/floodlight/internal/message"
+	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 // A file that has no place in the log is a stray until its messages have been taken back. Then it is set
@@ -23,7 +24,7 @@ func (s *Store) renameAs(name, prefix, oldName string) (string, error) {
 		if taken, err := s.folder.Exists(to); err != nil {
 			return "", err
 		} else if !taken {
-			return to, s.folder.Rename(name, to)
+			return to, s.change(vfs.Renaming(name, to))
 		}
 	}
 }

@@ -176,7 +176,7 @@ func (s *Store) remove(name string) error {
 	if s.folder.Shared(name) {
 		return s.replaceHeader(name)
 	}
-	return s.log.cut(name, logStart)
+	return vfs.Cut(s.folder, name, logStart)
 }
 
 // shrinkIndex builds the index afresh if it was made for a far higher limit. Its file never shrinks otherwise.

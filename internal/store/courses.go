@@ -137,7 +137,7 @@ func (p *placing) mayBeOneCourse(a, b *segment, before int64) (same bool, err er
 				}
 				return r.To < both.To
 			})
-			return false
+			return l.failureIn(both) == nil
 		}))
 	}
 	for i, list := range lists {

@@ -73,3 +73,27 @@ func TestDeadSectorAtTheEndOfTheSecondCopiesEndsNoCopying(t *testing.T) {
 		}
 	}
 }
+
+func TestDeadSectorInASegmentThatWasBeingSplitStopsNoStart(t *testing.T) {
+	all := course(1, 300)
+	for _, inPiece := range []bool{false, true} {
+		folder, piece := halfSplit(t, len(all))
+		if folder.badSector = 3; inPiece {
+			folder.badSector = piece.From/sectorBytes + 3
+			clear(folder.names[piece.name()].data[folder.badSector*sectorBytes-piece.From:][:sectorBytes])
+		}
+		s := openLimited(t, folder, 0, spacious())
+		if checkHolds(t, s, ownOf(all)); s.Stats().Messages < len(all)-20 || len(filesLike(folder, "aside")) > 0 {
+			t.Errorf("it has %+v", s.Stats())
+		}
+	}
+}
+
+// halfSplit is a folder as a kill leaves it once a piece of its one segment has its name. It returns the piece too.
+func halfSplit(t *testing.T, all int) (*memFolder, *segment) {
+	folder := goOn(t, flooded(), 0, course(1, all))
+	s := openLimited(t, folder.copied(), 0, spacious())
+	piece := &segment{span: span{From: s.placeOf(course(1, all)[all/2].Key)}}
+	folder.put(piece.name(), folder.names[logName].data[piece.From:])
+	return folder, piece
+}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"io"
 	"slices"
 
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -177,8 +176,5 @@ func (p *placing) copyShare(s share) error {
 		made.level++
 	}
 	p.sharedRuns = max(p.sharedRuns, made.runs)
-	return vfs.Replace(p.folder, made.name(), func(w io.Writer) error {
-		_, err := w.Write(entries)
-		return err
-	})
+	return p.change(vfs.Making(made.name(), entries))
 }

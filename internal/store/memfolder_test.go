@@ -24,6 +24,7 @@ type memFolder struct {
 	capacity      int   // in bytes, if not 0
 	tellsFree     bool  // it says how much of that is left, as a quota does not
 	copiesOnWrite bool  // and is full, so that no write works
+	namesFull     bool  // no file can be made or renamed
 	greedy        bool  // another program takes whatever is freed
 	peak          int   // the most that has been used
 	badSector     int64 // a sector of the log that cannot be read, if not 0
@@ -138,6 +139,9 @@ func (d *memFolder) Open(name string) (vfs.File, error) {
 	if d.mostOpen != 0 && d.open >= d.mostOpen || d.fault != nil && !d.opensWork && d.fault(name) {
 		return nil, syscall.EMFILE
 	}
+	if d.namesFull && d.names[name] == nil {
+		return nil, syscall.ENOSPC
+	}
 	if d.open++; d.names[name] == nil {
 		d.names[name] = &memFile{folder: d}
 	}
@@ -186,6 +190,9 @@ func (d *memFolder) Remove(name string) error {
 func (d *memFolder) Rename(from, to string) error {
 	if err := d.step(); err != nil {
 		return err
+	}
+	if d.namesFull {
+		return syscall.ENOSPC
 	}
 	d.names[to] = d.names[from]
 	delete(d.names, from)

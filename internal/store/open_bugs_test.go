@@ -55,16 +55,3 @@ func TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
-
-// A later thinned segment has part of the backup's stretch, and the rest of it needs a file of its own.
-func TestRestoreOverAThinnedFolderStartsOnAFullDisk(t *testing.T) {
-	const limit = 250 << 10
-	backup := goOn(t, flooded(), limit, course(1, 700))
-	folder := unpack(backup, goOn(t, backup, limit, course(2, 700)))
-	folder.capacity = folder.used()
-	s, symptom := open(folder, Options{MaxBytes: limit}, spacious())
-	if symptom == nil {
-		_ = s.Close() // it may not sync
-	}
-	knownbug.Shows(t, symptom)
-}

@@ -157,7 +157,8 @@ func (p *placing) findEnds() error {
 				return true
 			})
 			p.wasLast[g] = p.wasLast[g] && g.From < end && end < g.To && l.isZeroFrom(end-g.base())
-			return false
+			unread := func(s span) bool { return l.failureIn(s) != nil }
+			return !unread(span{end, g.To}) && !slices.ContainsFunc(p.kept, func(k *segment) bool { return unread(k.span) })
 		})
 		if g.To = end; err != nil {
 			return err
@@ -240,11 +241,11 @@ func (p *placing) agree(a, b *segment) (same bool, err error) {
 		return true, nil
 	}
 	var contents [2][]byte
-	for i, g := range []*segment{a, b} {
+	for i, g := range []*segment{b, a} {
 		contents[i] = make([]byte, both.To-both.From)
 		err = errors.Join(err, p.examine(g, func(l *logFile) bool {
 			l.readFile(contents[i], both.From)
-			return false
+			return bytes.Equal(contents[0], contents[1]) // a split writes zeros for a dead sector
 		}))
 	}
 	return bytes.Equal(contents[0], contents[1]), err
@@ -302,7 +303,7 @@ func (p *placing) moveAway() error {
 		}
 		inTheWay := func(o *segment) bool { return o.locate(g.From) == 0 || !g.whole() && o.overlaps(g.span) }
 		if !p.mixed && !slices.ContainsFunc(slices.Concat(p.whole, p.kept), inTheWay) { // an empty file shows the damage
-			if err := vfs.Touch(p.folder, g.name()); err != nil {
+			if err := p.change(vfs.Making(g.name(), nil)); err != nil {
 				return err
 			}
 		}

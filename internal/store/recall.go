@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -79,7 +80,7 @@ func (s *Store) fitMemory() error {
 			err = s.setAside(name, name)
 		}
 	}
-	if err = cmp.Or(err, s.folder.Sync()); err != nil {
+	if err = cmp.Or(err, s.change(vfs.Syncing())); err != nil {
 		return err
 	}
 	replaced, err := s.loadMemory(sizes)
@@ -141,10 +142,23 @@ func (s *Store) writeRunsWithout(held map[message.Key]bool) error {
 		if f.file == nil {
 			continue
 		}
-		if err := vfs.Replace(s.folder, edition{f.span, f.number + 1}.name(gonePrefix), s.memory.Without(i, leavesOut).Write); err != nil {
+		if err := s.replaceRun(edition{f.span, f.number + 1}, s.memory.Without(i, leavesOut)); err != nil {
 			return err
 		}
 		_ = s.folder.Remove(f.name(gonePrefix)) // or else it is litter
 	}
 	return nil
+}
+
+// replaceRun lets a new edition wait for room if other changes do so already, and the memory is small enough to hold.
+func (s *Store) replaceRun(e edition, run *gone.Rewrite) error {
+	const mostHeldBytes = 64 << 20
+	if s.backlog == nil || s.memory.Bytes() > mostHeldBytes {
+		return vfs.Replace(s.folder, e.name(gonePrefix), run.Write)
+	}
+	var contents bytes.Buffer
+	if err := run.Write(&contents); err != nil {
+		return err
+	}
+	return s.change(vfs.Making(e.name(gonePrefix), contents.Bytes()))
 }

@@ -197,6 +197,18 @@ func isSegmentDraft(name string) bool {
 
 func byPlace(a, b *segment) int { return cmp.Compare(a.From, b.From) }
 
+// fitting returns what gives each segment that list has found a file, and one that ends where the next begins.
+func (l *logFile) fitting(sizes map[string]int64) (changes []vfs.Change) {
+	for i, g := range l.segments {
+		if size, exists := sizes[g.name()]; !exists {
+			changes = append(changes, vfs.Making(g.name(), nil))
+		} else if g.whole() && g != l.last() && g.base()+size > l.segments[i+1].From { // placeFiles has found no record there that the next one lacks
+			changes = append(changes, vfs.Cutting(g.name(), l.segments[i+1].From-g.base()))
+		}
+	}
+	return changes
+}
+
 // load measures the segments.
 func (l *logFile) load(sizes map[string]int64) error {
 	for i, g := range l.segments {
@@ -210,29 +222,12 @@ func (l *logFile) load(sizes map[string]int64) error {
 			l.size = g.base() + size
 		default:
 			g.To = l.segments[i+1].From
-			if size > g.size() { // placeFiles has found no record there that the next one lacks
-				if err := errors.Join(g.close(), l.cut(g.name(), g.size())); err != nil {
-					return err
-				}
-			}
 			g.absent = max(g.size()-size, 0)
 		}
 	}
 	l.closeOldFiles(1)
 	l.recount()
 	return nil
-}
-
-// cut durably shortens a file that is not open, and no snapshot's. It is safe beside any other method.
-func (l *logFile) cut(name string, size int64) error {
-	if err := vfs.Unshare(l.folder, name); err != nil {
-		return err
-	}
-	f, err := l.folder.Open(name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Truncate(size), f.Sync(), f.Close())
 }
 
 // recount follows any change to the list of segments.

@@ -64,7 +64,7 @@ func (s *Store) split(g *segment, bytes int64) bool {
 			s.log.segments = slices.Insert(s.log.segments, s.log.number(g.From)+1, made)
 			s.log.recount()
 			name, size := g.name(), g.size()
-			s.aside(func() error { return s.log.cut(name, size) }, func() { _ = g.close() }) // it may be a snapshot's file now
+			s.aside(func() error { return vfs.Cut(s.folder, name, size) }, func() { _ = g.close() }) // it may be a snapshot's file now
 		})
 	})
 	return true

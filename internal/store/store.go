@@ -119,6 +119,7 @@ type Store struct {
 	room
 	remembering
 	chores
+	postponing
 
 	scrubber
 	unread
@@ -187,7 +188,7 @@ func (s *Store) load() (err error) {
 			return err
 		}
 	}
-	s.foundEnd = s.End()
+	s.foundEnd, s.inOrder = s.End(), true
 	s.findLatest()
 	if err := s.strayForeignCopies(); err != nil {
 		s.logger.Warn("a file that is no part of the log is left for the next start", "cause", err)
@@ -227,6 +228,11 @@ func (s *Store) loadFiles(replaced []string) error {
 		delete(sizes, name)
 	}
 	s.litter = s.log.list(sizes)
+	for _, c := range s.log.fitting(sizes) {
+		if err := s.change(c); err != nil {
+			return err
+		}
+	}
 	// These are written in place. Without room for a copy the node must start all the same.
 	for _, name := range []string{s.log.last().name(), indexName, tableNames[0], tableNames[1], checkpointName} {
 		_ = vfs.Unshare(s.folder, name)
@@ -250,11 +256,15 @@ func (s *Store) loadFiles(replaced []string) error {
 	return err
 }
 
-// openDerived opens a file that can be made again, even if it is a link to one that has gone.
+// openDerived opens a file that can be made again, even if it is a link to one that has gone, or the disk has no room for it.
 func (s *Store) openDerived(name string) (vfs.File, error) {
-	f, err := s.folder.Open(name)
+	open := func() (vfs.File, error) { return s.folder.Open(name) }
+	f, err := open()
 	if errors.Is(err, fs.ErrNotExist) && s.folder.Remove(name) == nil {
-		return s.folder.Open(name)
+		f, err = open()
+	}
+	if vfs.IsRefusal(err) {
+		return vfs.Awaited(nil, open), nil
 	}
 	return f, err
 }

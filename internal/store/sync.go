@@ -141,7 +141,10 @@ func (s *Store) BeginSync() func() error {
 		if stuck != nil {
 			<-stuck
 		}
-		err := g.wipe(stale)
+		err := s.catchUp()
+		if err == nil {
+			err = g.wipe(stale)
+		}
 		if err == nil && headersDue {
 			err = s.writeHeaders()
 		}
