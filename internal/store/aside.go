@@ -1,11 +1,13 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"floodlight.example/floodlight/internal/inbox"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
@@ -103,9 +105,6 @@ func (s *Store) siftLeftovers(replaced []string) (unfinished []string) {
 		return nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(sizes)) {
-		if strings.HasPrefix(name, asidePrefix) && !slices.Contains(s.sheddable, name) {
-			s.sheddable = append(s.sheddable, name)
-		}
 		oldName := nameBefore(name, strayPrefix)
 		if oldName == name && !slices.Contains(replaced, name) {
 			continue
@@ -188,6 +187,7 @@ func (s *Store) takeBackOthers(strays []string) {
 	if err != nil {
 		return
 	}
+	var refusal error
 	for _, name := range strays {
 		oldName, taken := nameBefore(name, strayPrefix), 0
 		f, err := s.openLeftover(name, oldName, sizes[name])
@@ -197,11 +197,18 @@ func (s *Store) takeBackOthers(strays []string) {
 					return false
 				}
 				s.shedWhile(func() bool { return !hasRoom() })
-				return !s.full && hasRoom() && s.AppendLate(m) == nil
+				if s.full || !hasRoom() {
+					return false
+				}
+				refusal = s.AppendLate(m)
+				return refusal == nil
 			})
 		}
 		if taken > 0 {
 			s.logger.Info("other phones' messages were found outside the log, and are back in history", "file", name, "messages", taken)
+		}
+		if err == nil && !errors.Is(refusal, inbox.ErrDiskFull) {
+			err = refusal
 		}
 		if err == nil {
 			err = s.setAside(name, oldName)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -49,4 +51,12 @@ func TestFolderThatHasLostItsKeysAndItsLogStarts(t *testing.T) {
 		return name == logName || name == formatName || name == sendersName || name == identityName || name == spareIdentityName
 	})
 	checkHolds(t, mustOpen(t, folder, inline()), ownOf(course(1, 50)))
+}
+
+func TestRefusedStartDoesNotMakeAFolderPassForANodes(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, indexName), []byte("another program's"), 0o600))
+	if _, err := Open(dir, Options{}); err == nil || IsIn(dir) {
+		t.Errorf("the start returns %v, and the folder is a node's: %v", err, IsIn(dir))
+	}
 }

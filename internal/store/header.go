@@ -179,7 +179,7 @@ func beginsWith(folder vfs.Folder, name string, header []byte) bool {
 // IsIn reports whether a store has been opened in a real folder.
 func IsIn(dir string) bool {
 	for _, name := range []string{formatName, identityName} {
-		if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
+		if info, err := os.Stat(filepath.Join(dir, name)); err == nil && info.Size() > 0 { // a refused start leaves empty ones
 			return true
 		}
 	}

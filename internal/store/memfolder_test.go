@@ -20,6 +20,7 @@ type memFolder struct {
 
 	steps         int   // writes, syncs and renames so far
 	cutAt         int   // the step from which all fail, if not 0
+	failAt        int   // the one step that fails, if not 0
 	failSyncs     int   // how many of the next syncs fail
 	capacity      int   // in bytes, if not 0
 	tellsFree     bool  // it says how much of that is left, as a quota does not
@@ -117,6 +118,8 @@ func (d *memFolder) put(name string, data []byte) {
 func (d *memFolder) step() error {
 	if d.steps++; d.cut() {
 		return errPowerCut
+	} else if d.steps == d.failAt {
+		return syscall.EIO
 	}
 	return nil
 }

@@ -489,3 +489,19 @@ func checkInPlace(t *testing.T, s *Store, backup *memFolder) {
 		}
 	}
 }
+
+func TestOneFailedWriteSetsNoOthersMessagesAsideForGood(t *testing.T) {
+	const limit = 2 << 20
+	backup, later := goOn(t, flooded(), limit, course(1, 100)), slices.DeleteFunc(course(2, 500), isOwn)
+	restored := unpack(backup, goOn(t, backup, limit, later))
+	counted := restored.copied()
+	want := openLimited(t, counted, limit, spacious()).Stats().Messages
+	for step := 1; step <= counted.steps; step++ {
+		folder := restored.copied()
+		folder.failAt = step
+		_, _ = open(folder, Options{MaxBytes: limit}, spacious()) // it may be refused
+		if got := openLimited(t, folder.copied(), limit, spacious()).Stats().Messages; got != want {
+			t.Fatalf("after step %d has failed, it has %d messages of %d", step, got, want)
+		}
+	}
+}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"maps"
+	"slices"
 	"strings"
 
 	"floodlight.example/floodlight/internal/message"
@@ -10,6 +12,16 @@ import (
 // unless they may have the only copy of a saved message.
 
 const shedNote = "the disk is short, so a file that was set aside is removed; every message that was saved in it is in history"
+
+// findSheddable lists what earlier starts have set aside.
+func (s *Store) findSheddable() {
+	sizes, _ := s.folder.List()
+	for _, name := range slices.Sorted(maps.Keys(sizes)) {
+		if strings.HasPrefix(name, asidePrefix) && !slices.Contains(s.sheddable, name) {
+			s.sheddable = append(s.sheddable, name)
+		}
+	}
+}
 
 // shedWhile is for a start.
 func (s *Store) shedWhile(wanted func() bool) {

@@ -50,3 +50,19 @@ func TestShortDiskKeepsWhatMayBeASavedMessagesOnlyCopy(t *testing.T) {
 		}
 	}
 }
+
+// The start cannot note the restore, and so leaves the strays alone.
+func TestFilesThatWereSetAsideGoFirstAfterAStartThatCouldNotWrite(t *testing.T) {
+	folder := goOn(t, flooded(), 1<<20, course(1, 1200))
+	folder.put("stray.1.gone.000000000000-000000000001.0", nil)
+	folder.put("aside.1.log", goOn(t, withSalt(99), 0, slices.DeleteFunc(course(2, 1000), isOwn)).names[logName].data)
+	folder.failSyncs = 1000
+	s := openLimited(t, folder, 0, inline())
+	folder.failSyncs = 0
+	upkeep(t, s, 2)
+	folder.capacity, folder.tellsFree = folder.used()+20<<10, true
+	newPhone(t, s).endure(course(3, 3000), 50)
+	if upkeep(t, s, 5); folder.names["aside.1.log"] != nil {
+		t.Errorf("it gives up %d messages, and leaves %v", s.Stats().GivenUp, filesLike(folder, "aside"))
+	}
+}

@@ -100,19 +100,36 @@ func TestThinningDeletesNoFileThatItCannotRead(t *testing.T) {
 }
 
 func TestLongSegmentWithADeadSectorIsCutDownToALowerLimit(t *testing.T) {
-	const limit, latest = 1 << 20, 500
+	const limit = 1 << 20
 	all := flood(5500, 200, 200)
 	folder := goOn(t, flooded(), 0, all[:4000])
 	folder.badSector = 300
 	s := openLimited(t, folder, limit, new(outage).on(folder, "no file", inline()))
-	for some := range slices.Chunk(all[4000:], 10) {
+	checkCutDown(t, s, all[4000:])
+}
+
+// checkCutDown gives a store more messages, and fails unless it then has the latest within its limit.
+func checkCutDown(t *testing.T, s *Store, all []*message.Message) {
+	t.Helper()
+	const latest = 500
+	for some := range slices.Chunk(all, 10) {
 		for _, m := range some {
 			_ = s.Append(m) // some are refused while the sector is tried
 		}
 		s.EndSync(s.BeginSync()())
 		s.Maintain()
 	}
-	if checkHolds(t, s, all[len(all)-latest:]); s.usedBytes() > limit {
+	if checkHolds(t, s, all[len(all)-latest:]); s.usedBytes() > s.maxBytes {
 		t.Errorf("it has %d bytes", s.usedBytes())
 	}
+}
+
+func TestLongSegmentWithADeadSectorIsCutDownBesideASnapshot(t *testing.T) {
+	const limit = 1 << 20
+	all := flood(5500, 200, 200)
+	folder := goOn(t, flooded(), 0, all[:4000])
+	shared := folder.names[logName]
+	folder.snapshot, shared.deadHead = []*memFile{shared}, true
+	s := openLimited(t, folder, limit, new(outage).on(folder, "no file", inline()))
+	checkCutDown(t, s, all[4000:])
 }

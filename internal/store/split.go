@@ -22,7 +22,6 @@ func (s *Store) split(g *segment, bytes int64) bool {
 		}
 		return made.From == 0
 	}
-	bad := g.isBad()
 	s.beginReading()
 	if errors.Is(s.log.hastily(func() { s.log.walk(span{max(g.To-bytes, g.From+1), g.To}, first) }), errStalled) {
 		s.noteBad(badSectorError{s.log.failed[0]})
@@ -32,33 +31,11 @@ func (s *Store) split(g *segment, bytes int64) bool {
 	if made.From <= g.From {
 		return false
 	}
-	var unread error
-	s.aside(func() error {
-		if err := vfs.Unshare(s.folder, g.name()); err != nil { // first, since nothing undoes a piece whose cut has failed
-			return err
-		}
-		reader, err := s.log.choreReader([]*segment{g}, bad)
-		if err != nil {
-			return err
-		}
-		defer reader.discard()
-		_, err = vfs.Draft(s.folder, made.name(), func(w io.Writer) (err error) {
-			b := make([]byte, windowBytes)
-			for at := made.From; at < made.To && err == nil; at += windowBytes {
-				b = b[:min(windowBytes, made.To-at)]
-				reader.readFile(b, at)
-				_, err = w.Write(b)
-			}
-			return cmp.Or(err, reader.badSector())
-		})
-		unread = reader.unreadPart(made.To - made.From)
-		return err
-	}, func() {
-		if err := s.checkRead(unread); err != nil {
-			s.litter = append(s.litter, made.name()+vfs.DraftSuffix)
-			s.choreFailed(err)
-			return
-		}
+	if s.folder.Shared(g.name()) { // first, since nothing undoes a piece whose cut has failed
+		s.unshare(g)
+		return true
+	}
+	s.draftPart(g, made.span, made.name(), func() {
 		s.aside(func() error { return s.name(made) }, func() {
 			g.To, g.sampled = made.From, false
 			s.log.segments = slices.Insert(s.log.segments, s.log.number(g.From)+1, made)
@@ -68,6 +45,50 @@ func (s *Store) split(g *segment, bytes int64) bool {
 		})
 	})
 	return true
+}
+
+// unshare is the chore that gives a whole segment a file which no snapshot has. Unlike vfs.Unshare, it outlasts a dead sector.
+func (s *Store) unshare(g *segment) {
+	name := g.name()
+	s.draftPart(g, span{g.base(), g.To}, name, func() {
+		s.aside(func() error {
+			if err := s.folder.Rename(name+vfs.DraftSuffix, name); err != nil {
+				return errors.Join(err, s.folder.Remove(name+vfs.DraftSuffix))
+			}
+			return s.folder.Sync()
+		}, func() { _ = g.close() })
+	})
+}
+
+// draftPart copies part of a whole segment to the draft of a file. It leaves zeros for sectors only once they count as dead.
+func (s *Store) draftPart(g *segment, part span, name string, then func()) {
+	bad := g.isBad()
+	var unread error
+	s.aside(func() error {
+		reader, err := s.log.choreReader([]*segment{g}, bad)
+		if err != nil {
+			return err
+		}
+		defer reader.discard()
+		_, err = vfs.Draft(s.folder, name, func(w io.Writer) (err error) {
+			b := make([]byte, windowBytes)
+			for at := part.From; at < part.To && err == nil; at += windowBytes {
+				b = b[:min(windowBytes, part.To-at)]
+				reader.readFile(b, at)
+				_, err = w.Write(b)
+			}
+			return cmp.Or(err, reader.badSector())
+		})
+		unread = reader.unreadPart(part.To - part.From)
+		return err
+	}, func() {
+		if err := s.checkRead(unread); err != nil {
+			s.litter = append(s.litter, name+vfs.DraftSuffix)
+			s.choreFailed(err)
+			return
+		}
+		then()
+	})
 }
 
 // name gives the drafts of some segments their names, durably. It is safe beside any other method.

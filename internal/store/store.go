@@ -193,6 +193,7 @@ func (s *Store) load() (err error) {
 	if err := s.strayForeignCopies(); err != nil {
 		s.logger.Warn("a file that is no part of the log is left for the next start", "cause", err)
 	}
+	s.findSheddable()
 	var strays []string
 	if restored && s.startNotes != nil { // nothing else would tell the next start of the restore
 		s.logger.Warn("the disk takes no writes, so files that are no part of the log are left for the next start, with any messages that only they have")
