@@ -14,6 +14,7 @@ Physics forces neither.
 
 **`bluetooth-boats` 7309** keeps every promise at `e3c66b8`, healing in 57.8 s, and in 53.6 s after [the fix for surrounded phones](bug-surrounded-among-few.md). No cause was removed: any change of timing moves a seed by that much, and
 [about one in forty](../docs/performance.md#hard-loads) misses.
+Valley 2614 heals in 60.2 s, and in 53 to 58 s with three other draws of the radio. `TestKnownBugBluetoothBoatsHealLate` begins with the late draw, and tries up to twenty, so that a change of timing alone does not hide the bug. A draw takes half a minute.
 
 ## Worlds that seemed never to deliver
 

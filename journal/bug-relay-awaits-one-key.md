@@ -21,3 +21,6 @@ The other two fit the length, but do not explain the missed key. If it comes aga
 
 **Ruled out.** The folder's missed keys have no duplicates, and paging through them reaches the key. The relay could write: it stored 32 other missed messages as the wait began. That was one second after the last backlog,
 which is when a catch-up's account of room starts afresh, and it does so only with no spill.
+
+**No test shows it.** A model ran the act's shape in virtual time, on real stores: a boat with 8,000 messages, two relays of 300 KB, and a town. The relays were restarted, cut off and restored at random, and the town was then wiped.
+On 161 seeds every node was current within 5 s of the last step. That has no pause, no kill without a sync and no starved CPU, so it does not clear the bug.
