@@ -101,7 +101,7 @@ func deepRelay(t *testing.T, r *rig, had []*message.Message) (relay *puppet, slo
 }
 
 func TestForgetfulNodeIsNotCurrentAfterAnAbsenceUntilItHasDug(t *testing.T) {
-	t.Parallel()
+	longRun(t)
 	for name, leave := range map[string]func(*rig){"restart": (*rig).crash, "cut off": func(r *rig) { r.run(time.Minute) }} {
 		t.Run(name, func(t *testing.T) {
 			r, from, all := smallForgetfulRig(t)

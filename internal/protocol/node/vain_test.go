@@ -82,7 +82,7 @@ func TestErrandBehindManyVainOnesIsRunInShortTurns(t *testing.T) {
 
 // Whichever turn it is, the newest of the missed messages is asked for by the next.
 func TestTurnsThatGoOnDoNotPutOffTheNewestForLong(t *testing.T) {
-	t.Parallel()
+	longRun(t)
 	for before := 1; before <= 3; before++ {
 		r := newRig(t, bluetooth)
 		keys := vainKeys(t, r, 10_000)
