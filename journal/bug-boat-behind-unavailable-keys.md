@@ -31,3 +31,4 @@ The turns between begin with the newest, as before. A turn that went on calls fo
 **Cost.** Only where a turn cannot cover the vain keys: a message under one of the first of them can come a turn later, and there is one more call for each turn that went on.
 
 **Left over.** It comes, but not in time: two turns for each 2,000 vain keys ahead of it, and a quiet mesh has a turn only every ten minutes. A restart begins at the top.
+`TestKnownBugStatusBehindKeysThatNobodyHasIsLateInShortTurns` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/protocol/wire"
 )
@@ -102,5 +103,20 @@ func TestTurnsThatGoOnDoNotPutOffTheNewestForLong(t *testing.T) {
 		if !r.disk.Holds(newest.Key) {
 			t.Errorf("after %d vain turns, it has not come in two more", before)
 		}
+	}
+}
+
+func TestKnownBugStatusBehindKeysThatNobodyHasIsLateInShortTurns(t *testing.T) {
+	longRun(t)
+	r := newRig(t, bluetooth)
+	boats := r.message(message.Status, 8)
+	must(t, r.library.NewDisk().Append(boats))
+	r.made += 100
+	keys := vainKeys(t, r, 16_000)
+	r.disk.Miss(append(slices.Clone(keys), boats.Key))
+	visits(r, keys, boats)
+	knownbug.Shows(t, symptomIf(!r.disk.Holds(boats.Key), "it has not come in %v", r.now))
+	if visits(r, keys, boats); !r.disk.Holds(boats.Key) {
+		t.Error("it has not come in twenty turns")
 	}
 }
