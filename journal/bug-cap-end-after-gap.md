@@ -4,7 +4,7 @@
 
 **Cause.** Only the missed alert refers to the first, so nothing ties that to the rest of its chain.
 
-**Fix.** An end with an unread alert before it fails, and names each older order of the same `event` and area that nothing ties to its chain. Reading the missed alert ends that order.
+**Fix.** An end with an unread alert before it fails, and names each older order of the same sender, `event` and area that nothing ties to its chain. Reading the missed alert ends that order.
 It is not ended at once, since the same input can be two chains: [an outdated notice can still stand](bug-cap-outdated-stands.md), but not in silence.
 
 **Test.** `TestAnEndAfterAMissedUpdateNamesTheOrderBeforeThat`.

@@ -6,4 +6,4 @@
 
 **Fix.** The latest end counts, and "until further notice" is later than any.
 
-**Test.** `TestANoticeLastsAsLongAsTheDanger`. **Cost.** Such an alert that an earlier release relayed is sent as a correction if it is read again.
+**Test.** `TestANoticeLastsAsLongAsTheDanger`. **Cost.** Such an alert that an earlier release relayed is sent as a correction if it is read again, and if its blocks then end together, one can stand twice.

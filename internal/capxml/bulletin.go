@@ -67,7 +67,10 @@ func ReadBulletin(in io.Reader, language string) (Bulletin, error) {
 		return Bulletin{}, fmt.Errorf("the alert has %d bytes of text, and a notice holds at most %d", size, maxTextBytes)
 	}
 	b := Bulletin{cancel: a.MsgType == "Cancel", exercise: a.Status == "Exercise", lifts: a.lifts(), areas: a.ending().areas(), reach: a.reach()}
-	b.clues = a.ending().clues()
+	b.clues = a.ending().clues().with(clues{senderClue + digest(strings.ToLower(a.Sender))})
+	if len(a.ending()) < len(a.Infos) {
+		b.clues = b.clues.with(marked(spellingClue, a.Infos.clues().of(spellingClue)))
+	}
 	for _, in := range a.Infos {
 		if event := strings.ToLower(squeeze(in.Event)); event != "" {
 			b.events = b.events.with(set{digest(event)})

@@ -65,6 +65,7 @@ const (
 	doubtArea    = "refers to it and has an all-clear, but one of the two names no area"
 	doubtDropped = "refers to it, and ends an area that only an earlier alert names"
 	doubtPart    = "refers to it, and seems to end only some areas, under other names"
+	doubtRest    = "ends some of its areas, and seems to mean the rest under other names"
 	doubtGap     = "is for its area, and follows one that was not read, which may have replaced it"
 	doubtChain   = "refers only to a later one of its chain"
 	doubtEvent   = "is of its chain and for its area, but about another event"
@@ -100,6 +101,8 @@ func (h history) byFollowers(x *record, names []set) (effects []effect) {
 			effects = append(effects, effect{y, y.areas, doubtEvent})
 		case touches && !unmixed[topic] && !y.lifts:
 			effects = append(effects, effect{y, y.areas, doubtChain})
+		case touches && y.rewords(x):
+			effects = append(effects, effect{by: y, areas: y.areas}, effect{by: y, doubt: doubtRest})
 		case touches:
 			effects = append(effects, effect{by: y, areas: y.areas})
 		case y.lifts && y.reach != onlyNamed:

@@ -291,7 +291,7 @@ func TestAnEndAfterAMissedUpdateNamesTheOrderBeforeThat(t *testing.T) {
 		if err := d.failures(alert(10, "Update", edition("Missed", "Ash"), 0), end); err != nil || len(orders(d)) > 0 {
 			t.Errorf("once it is read: %v, and in force are %q", err, orders(d))
 		}
-		for _, other := range []string{alert(0, "Alert", edition("First", "Birch")), alert(0, "Alert", block("Boil", "Ash", "")), alert(25, "Alert", edition("New", "Ash"))} {
+		for _, other := range []string{alert(0, "Alert", edition("First", "Birch")), alert(0, "Alert", block("Boil", "Ash", "")), alert(25, "Alert", edition("New", "Ash")), strings.Replace(first, "office", "bureau", 1)} {
 			if err := (&desk{t: t, key: 1}).failures(other, last, end); err != nil {
 				t.Errorf("beside %s: %v", other, err)
 			}

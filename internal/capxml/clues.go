@@ -16,8 +16,9 @@ type clues = set
 
 const (
 	spellingClue = "s" // a name in its plain spelling, and as it was written
-	wordClue     = "w" // the start of a word in a name
-	commonClue   = "a" // such a start that all the names have
+	wordClue     = "w" // a word in a name, or its start
+	commonClue   = "a" // one of those that all the names in a language have
+	senderClue   = "f"
 	codeClue     = "c"
 	outlineClue  = "o"
 	generalClue  = "g" // the event and the headline of a general block
@@ -30,23 +31,33 @@ const (
 var (
 	// plainMarks are the marks that keyboards and editors choose for themselves.
 	plainMarks = strings.NewReplacer("’", "'", "‘", "'", "ʼ", "'", "`", "'", "´", "'", "“", `"`, "”", `"`, "‐", "-", "‑", "-", "–", "-", "—", "-")
-	apostrophe = regexp.MustCompile(`(\pL)'(\pL)`)
+	apostrophe = regexp.MustCompile(`(\pL)'(\pL)|(\pLs)'`)
+	initials   = regexp.MustCompile(`\b\pL(\.\pL)+\b`)
 	fullStop   = regexp.MustCompile(`(\pL)\.`)
 	accents    = regexp.MustCompile(`[\x{300}-\x{36f}]`)
+	spacedDash = regexp.MustCompile(`\s*-\s*`)
 	word       = regexp.MustCompile(`[\pL\pM]+|[1-9]\d*`)
-	// listBreak is a comma that no state's letters follow.
-	listBreak = regexp.MustCompile(`, *([^ ,]{3}|\d)`)
+	// fillers are the words that name no place.
+	fillers = strings.Fields("the of and all de del des du la las le les el los et")
+	// listBreak is "and", or a comma that no state's letters follow.
+	listBreak = regexp.MustCompile(` and |, *([^ ,]{3}|\d)`)
 )
 
 // plainSpelling keeps all that could tell two places apart, such as accents and the marks in numbers.
 func plainSpelling(name string) string {
-	name = norm.NFC.String(plainMarks.Replace(strings.ToLower(name)))
-	return squeeze(fullStop.ReplaceAllString(apostrophe.ReplaceAllString(name, "$1$2"), "$1 "))
+	name = norm.NFC.String(spacedDash.ReplaceAllString(plainMarks.Replace(strings.ToLower(name)), "-"))
+	name = apostrophe.ReplaceAllString(name, "$1$2$3")
+	name = initials.ReplaceAllStringFunc(name, func(letters string) string { return strings.ReplaceAll(letters, ".", "") })
+	return squeeze(fullStop.ReplaceAllString(name, "$1 "))
 }
 
-func stems(name string) (s set) {
+func wordsIn(name string) (s set) {
 	for _, w := range word.FindAllString(accents.ReplaceAllString(norm.NFKD.String(plainSpelling(name)), ""), -1) {
-		s = append(s, digest(fmt.Sprintf("%.*s", stemLetters, w)))
+		if slices.Contains(fillers, w) {
+			continue
+		} else if s = append(s, digest(w)); w[0] > '9' {
+			s = append(s, digest(fmt.Sprintf("%.*s", stemLetters, w)))
+		}
 	}
 	return s.with(nil)
 }
@@ -71,29 +82,35 @@ func (s set) of(kind string) (found set) {
 
 func cluesInNames(names []string) clues {
 	var spellings, words, common set
+	var items []set
 	for _, name := range names {
 		if plain := digest(plainSpelling(name)); plain != areaOf(name) {
 			spellings = append(spellings, plain+areaOf(name))
 		}
 		for item := range strings.SplitSeq(listBreak.ReplaceAllString(name, ";$1"), ";") {
-			own := stems(item)
-			if len(words) == 0 {
-				common = own
+			if own := wordsIn(item); len(own) > 0 {
+				if items = append(items, own); len(items) == 1 {
+					common = own
+				}
+				words, common = append(words, own...), common.shared(own)
 			}
-			words, common = append(words, own...), common.shared(own)
 		}
+	}
+	// No word tells "Chester" from "Chester Heights", so it gets one that no other name has.
+	if words = words.with(nil); len(words) > len(common) && slices.ContainsFunc(items, func(own set) bool { return len(own) == len(common) }) {
+		words, common = append(words, digest(common.String())), nil
 	}
 	return slices.Concat(marked(spellingClue, spellings), marked(wordClue, words), marked(commonClue, common)).with(nil)
 }
 
 func (all blocks) clues() clues {
-	var names []string
+	names := map[string][]string{} // by language
 	var geocodes, outlines, general set
 	for _, in := range all.general() {
 		general = append(general, digest(squeeze(in.Event+" "+in.Headline)))
 	}
 	for _, in := range all {
-		names = append(names, in.places()...)
+		names[in.tongue()] = append(names[in.tongue()], in.places()...)
 		for _, a := range in.Areas {
 			for _, code := range a.Codes {
 				geocodes = append(geocodes, digest(fmt.Sprint(code)))
@@ -103,7 +120,11 @@ func (all blocks) clues() clues {
 			}
 		}
 	}
-	return cluesInNames(names).with(slices.Concat(marked(codeClue, geocodes), marked(outlineClue, outlines), marked(generalClue, general)))
+	found := slices.Concat(marked(codeClue, geocodes), marked(outlineClue, outlines), marked(generalClue, general))
+	for _, inLanguage := range names {
+		found = append(found, cluesInNames(inLanguage)...)
+	}
+	return found.with(nil)
 }
 
 // respell gives each alert its areas also as the others spell them. The one that is being read remembers those spellings.
@@ -117,6 +138,19 @@ func respell(read map[string]*record, own *record, remembered clues) {
 		}
 		for _, name := range a.areas {
 			used[name] = true
+		}
+	}
+	for _, a := range read {
+		for _, names := range a.warns { // names that one notice lists apart are other places
+			listed := map[string]string{}
+			for _, name := range names {
+				key := cmp.Or(plain[name], name)
+				if other, taken := listed[key]; taken {
+					delete(plain, name)
+					delete(plain, other)
+				}
+				listed[key] = name
+			}
 		}
 	}
 	spellings := map[string]set{}
@@ -141,6 +175,10 @@ func respell(read map[string]*record, own *record, remembered clues) {
 
 // singlesOut reports whether an end that names no known area seems to be for some of those before it, and not for all of one alert's.
 func (h history) singlesOut(end, x *record) bool {
+	outlines := x.clues.of(outlineClue)
+	if len(outlines) > 0 && end.clues.of(outlineClue).covers([]set{outlines}) && len(slices.Concat(x.warns...).with(nil)) == 1 {
+		return false
+	}
 	var known clues
 	common := x.clues.of(commonClue)
 	for topic := range h.before(end.topic) {
@@ -153,4 +191,10 @@ func (h history) singlesOut(end, x *record) bool {
 	return slices.ContainsFunc([]string{wordClue, codeClue, outlineClue}, func(kind string) bool {
 		return named.of(kind).count(known.of(kind)) > 0 && !named.of(kind).covers([]set{own.of(kind)})
 	})
+}
+
+// rewords reports whether an end has a name that an alert lacks, and all the words of that alert's names.
+func (a *record) rewords(x *record) bool {
+	words := x.clues.of(wordClue)
+	return a.lifts && a.reach == named && !x.lifts && !x.mixed() && len(words) > 0 && !x.areas.covers([]set{a.areas}) && a.clues.of(wordClue).covers([]set{words})
 }

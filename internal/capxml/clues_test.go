@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"floodlight.example/floodlight/internal/calls"
 )
 
 // withMore adds elements to a block's first area.
@@ -45,7 +47,7 @@ func inEachWay(t *testing.T, order, end string, upgrade bool, check func(d *desk
 }
 
 func TestAnEndForOneAreaThatIsSpeltOtherwiseLeavesTheRest(t *testing.T) {
-	spellings := []string{"St. Mary's–Peña", "St. Mary’s-Peña", "st marys-peña", "St.Mary`s-Pen\u0303a"}
+	spellings := []string{"St. Mary's–Peña", "St. Mary’s-Peña", "st marys - peña", "St.Mary`s-Pen\u0303a"}
 	for _, given := range spellings {
 		for _, ended := range spellings {
 			for _, more := range []string{"", continued} {
@@ -72,7 +74,7 @@ func TestAnAreaThatIsSpeltOtherwiseEndsInEachLanguage(t *testing.T) {
 }
 
 func TestNamesThatDifferInMoreThanSpellingStayApart(t *testing.T) {
-	for _, pair := range [][2]string{{"Zone 1.2", "Zone 12"}, {"Zones 1-3", "Zones 1, 3"}, {"Tân Thành", "Tân Thạnh"}, {"Zone A", "Zone A'"}} {
+	for _, pair := range [][2]string{{"Zone 1.2", "Zone 12"}, {"Zones 1-3", "Zones 1, 3"}, {"Tân Thành", "Tân Thạnh"}, {"Zone A", "Zone A'"}, {"St. Johns", "St. John's"}} {
 		d := &desk{t: t, key: 1}
 		d.read(alert(0, "Alert", block("Leave", pair[0]+"; "+pair[1], "")), alert(10, "Cancel", block("Over", pair[0], ""), 0))
 		d.expect("Leave Area: " + pair[1])
@@ -95,6 +97,12 @@ func TestAnEndThatSeemsToBeForSomeAreasLeavesTheOrderAndNamesIt(t *testing.T) {
 		{block("Leave", "Doña Ana; Luna", ""), block("Over", "Dona Ana", ""), true},
 		{block("Leave", "Zone 1; Zone 2", ""), block("Over", "Zone 01", ""), true},
 		{block("Leave", "Ash, Birch, Cedar", ""), block("Over", "Birch", ""), true},
+		{block("Leave", "Northfield; Northampton", ""), block("Over", "Northfield Township", ""), true},
+		{block("Leave", "Ash and Birch", ""), block("Over", "Ash", ""), true},
+		{block("Leave", "ZIP 20650; ZIP 20653", ""), block("Over", "20650", ""), true},
+		{block("Leave", "Chester; Chester Heights", ""), block("Over", "Chester City", ""), true},
+		{block("Leave", "Chester; Chester Heights", ""), block("Over", "Chester Heights Borough", ""), true},
+		{places("Leave", "", "Ash, Birch"), places("Over", "", "Birch"), true},
 		{places("Leave", "", "Ash", "Birch"), places("Over", "", "Fresno"), false},
 		{withMore(block("Leave", "The valley", ""), geocode(1), geocode(2)), withMore(block("Over", "Ash", ""), geocode(2)), false},
 		{outlined("Leave", outline("Ash", 1)+outline("Birch", 2)), outlined("Over", outline("North bank", 2)), false},
@@ -123,15 +131,19 @@ func TestAnEndThatSeemsToBeForAnotherAlertLeavesAnOrder(t *testing.T) {
 }
 
 func TestAnEndInOtherWordsForAllTheAreasEndsTheOrder(t *testing.T) {
+	const circle = "<circle>38,-76 1</circle>"
 	for _, c := range [][2]string{
 		{block("Leave", "Ash County; Birch County", ""), block("Over", "The whole county", "")},
 		{block("Leave", "Zone 1; Zone 2", ""), block("Over", "All zones", "")},
 		{block("Leave", "Zone 1; Zone 2", ""), block("Over", "Zones 1 and 2", "")},
+		{block("Leave", "The Narrows; Town of Ash", ""), block("Over", "All of the valley", "")},
+		{places("Leave", "", "Mill Lane") + places("Salga", inSpanish, "Calle del Molino"), places("Over", "", "Mill Lane area")},
+		{withMore(block("Leave", "Mill Lane, Leonardtown", ""), circle), withMore(block("Over", "Mill Ln, Leonardtown", ""), circle)},
 		{block("Leave", "Mill Lane area", ""), block("Over", "Mill Lane", "")},
 		{block("Leave", "Calvert, MD", ""), block("Over", "Calvert County", "")},
 		{places("Leave", "", "Ash", "Birch"), withMore(block("Over", "The valley", ""), geocode(0), geocode(1))},
 	} {
-		inEachWay(t, alert(0, "Alert", c[0]), alert(10, "Cancel", c[1], 0), true, func(d *desk, failure error) {
+		inEachWay(t, alert(0, "Alert", c[0]), alert(10, "Cancel", c[1], 0), !strings.Contains(c[0], inSpanish) && !strings.Contains(c[0], circle), func(d *desk, failure error) {
 			if d.expect(); failure != nil {
 				t.Errorf("%s gives %v", c[1], failure)
 			}
@@ -181,4 +193,46 @@ func TestAVTECUpdateForOneAreaLeavesABlockWithNone(t *testing.T) {
 	d = &desk{t: t, key: 1}
 	d.read(first, alert(10, "Update", block("Stay away", "Ash", continued)+advice("Drink none"), 0))
 	d.expect("Stay away Area: Ash ——— Drink none")
+}
+
+func TestAnEndThatRewordsOneOfItsAreasNamesWhatStands(t *testing.T) {
+	order := alert(0, "Alert", block("Leave", "St. Mary's; Calvert", ""))
+	for areas, fails := range map[string]bool{"St Marys; Calvert County": true, "St. Mary's; Calvert County": true, "St Marys; Kent": false} {
+		inEachWay(t, order, alert(10, "Cancel", block("Over", areas, ""), 0), false, func(d *desk, failure error) {
+			if d.expect("Leave Area: Calvert"); (failure != nil) != fails {
+				t.Errorf("%s gives %v", areas, failure)
+			}
+		})
+	}
+}
+
+func TestABlockWithNoAreaInOneNoticeKeepsNoTranslationInAnother(t *testing.T) {
+	order := block("Leave", "Ash", "") + strings.Replace(nowhere("Salga"), "<event>", inSpanish+"<event>", 1)
+	advice := strings.Replace(nowhere("Boil"), "</info>", laterEnd+"</info>", 1)
+	for _, rest := range []string{advice, block("Road", "Birch", laterEnd) + advice} {
+		d := &desk{t: t, key: 1}
+		if err := d.failures(alert(0, "Alert", order+rest), alert(10, "Cancel", block("Over", "Ash", ""), 0)); err != nil || len(orders(d)) != 1 {
+			t.Errorf("%v, and in force are %q", err, orders(d))
+		}
+	}
+}
+
+func TestInitialsAndPluralsAreSpeltAlikeWithoutTheirMarks(t *testing.T) {
+	order := block("Leave", "D.C.; U.S. 301; Farmers' Market; Oak", "")
+	for _, blocks := range []string{order, order + block("Safe", "Elm", allClear)} {
+		d := &desk{t: t, key: 1}
+		err := d.failures(alert(0, "Alert", blocks), alert(10, "Cancel", block("Over", "DC; US 301; Farmers Market", ""), 0))
+		if got := orders(d); err != nil || !slices.Equal(got, []string{"Leave Area: Oak"}) {
+			t.Errorf("%v, and in force are %q", err, got)
+		}
+	}
+}
+
+func TestAnEndInDoubtThatHasWithdrawnItsOrderIsNotShownAgain(t *testing.T) {
+	d, end := &desk{t: t, key: 1}, alert(10, "Cancel", block("Over", "Ash County", ""), 0)
+	d.read(alert(0, "Alert", block("Leave", "Ash; Birch", "")))
+	d.say(calls.WithdrawalBody(calls.Body{Topic: d.notices()[0].Topic, Seq: calls.MaxSeq})) // as an earlier release did
+	if d.read(end); len(d.notices()) != 1 {
+		t.Errorf("the notices are %+v", d.notices())
+	}
 }

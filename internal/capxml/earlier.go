@@ -58,7 +58,8 @@ func (r *relay) recall(read map[string]*record, notices []schema.Notice) {
 // catchUp takes the clues that a record lacks from the text of its notices. It also marks those that may be general, as
 // not every release did.
 func (a *record) catchUp(notices []schema.Notice) {
-	if len(a.clues) > 0 && len(a.clues.of(generalClue)) == 0 {
+	accounts := func(n schema.Notice) bool { o := originOf(n); return o.general || len(o.areas) == 0 }
+	if len(a.clues) > 0 && (len(a.clues.of(generalClue)) == 0 || slices.ContainsFunc(notices, accounts)) {
 		return
 	}
 	var names []string

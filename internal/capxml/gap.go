@@ -31,9 +31,12 @@ func (h history) gapBefore(end *record) *gap {
 	return g
 }
 
-// acrossGap doubts an earlier order of the same event and areas that nothing ties to the chain.
+// acrossGap doubts an earlier order of the same sender, event and areas that nothing ties to the chain.
 func (h history) acrossGap(g *gap, x *record) []effect {
 	if g == nil || len(g.areas) == 0 || x.lifts || x.exercise != g.end.exercise || x.sent >= g.since || g.chain[x.topic] || len(x.events) > 0 && g.events.count(x.events) == 0 {
+		return nil
+	}
+	if !g.end.clues.of(senderClue).covers([]set{x.clues.of(senderClue)}) {
 		return nil
 	}
 	for topic := range h.before(x.topic) {

@@ -249,7 +249,8 @@ func (r *relay) review(alert string, missed *gap) {
 	for _, n := range notices {
 		switch o := originOf(n); {
 		case n.Withdrawal != nil:
-			r.cancelled = r.cancelled || by >= 0 && f.ends[by].by == r.own && n.ReplacedBy == ""
+			meant := by >= 0 && f.ends[by].by == r.own || slices.ContainsFunc(f.doubts, func(e effect) bool { return e.by == r.own && e.doubt == doubtPart })
+			r.cancelled = r.cancelled || meant && n.ReplacedBy == ""
 			continue
 		case slices.Contains(r.plan.Topics, n.Topic):
 			continue

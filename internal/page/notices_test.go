@@ -2,6 +2,7 @@ package page_test
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -119,4 +120,19 @@ func TestPhoneWithAFastClockShowsAnOrderInForce(t *testing.T) {
 	tab := desk.open(browsertest.Phone, `const now = Date.now; Date.now = () => now() + 5 * 3600e3`)
 	tab.See(`#notices [data-key$="storm"]`, "Expired")
 	tab.See(`#notices [data-key$="mill-lane"]`, "Until")
+}
+
+func TestSlowNodeShowsNoExpiredOrderAsSurelyInForce(t *testing.T) {
+	desk := newPhone(t, newMesh(t), "desk", "")
+	trustAll([]*phone{desk}, desk)
+	for topic, lasts := range map[string]time.Duration{"bridge": -time.Hour, "school": 3 * time.Hour, "water": 9 * time.Hour, "mill-lane": 9 * time.Hour} {
+		desk.say(calls.Body{Act: calls.Announce, Topic: topic, Text: "About the " + topic, UntilS: time.Now().Add(lasts).Unix()})
+	}
+	desk.meddle.Store(new(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		w.Header().Set("Date", time.Now().Add(-24*time.Hour).UTC().Format(http.TimeFormat))
+		node.ServeHTTP(w, r)
+	}))
+	tab := desk.open(browsertest.Phone, `const now = Date.now; Date.now = () => now() + 5 * 3600e3`)
+	tab.See("#notices h2", "3 official notices in force")
+	tab.See(`#notices [data-key$="school"]`, "Expired, by this phone's clock")
 }

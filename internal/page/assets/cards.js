@@ -167,6 +167,9 @@ export function statusCard(post, readAll) {
 /** @param {Notice} notice */
 export const expired = (notice) => (notice.until_s ?? Infinity) < earliestNow() / 1000;
 
+/** @param {Notice} notice that the node's clock may still have in force */
+export const expiredHere = (notice) => (notice.until_s ?? Infinity) < Date.now() / 1000;
+
 /**
  * @param {Notice} notice one of many that are in force
  * @param {() => void} open
@@ -176,6 +179,7 @@ export function noticeRow(notice, open) {
   const from = badge(notice.verified ?? "");
   from.classList.add("line");
   row.append(make("span", "bar", from, notice.updated && make("strong", "updated", say.updated), time(notice)), quote("lines", notice.text) || "");
+  if (expiredHere(notice)) row.append(make("strong", "warn", say.expired));
   return keyed(notice.topic, make("li", "card notice", row));
 }
 
@@ -192,6 +196,7 @@ export function noticeCard(notice, readAll, dismiss) {
     quote("reason", notice.reason ?? ""),
     ...prose(notice.text, readAll),
     facts(notice),
+    !ended && expiredHere(notice) && make("p", "warn", say.expired),
     !ended && notice.partial && make("p", "warn", say.mayBeReplaced),
     notice.missing ? make("p", "warn", say.partMissing) : undefined,
     !ended && notice.until_s ? make("p", "hint", say.until(words.time(notice.until_s))) : undefined,

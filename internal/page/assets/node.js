@@ -135,6 +135,7 @@ const exercisePatienceMs = 300000;
 const clockSlackMs = 60000;
 /** How far this phone's clock is ahead of the node's, to within the slack. */
 let aheadMs = 0;
+let latestNoticeMs = 0;
 
 const storedDevice = new Stored("device", randomName());
 /** What tells this browser's messages from those of the node's other phones. */
@@ -209,8 +210,8 @@ async function ask(path, options, ms, attempt) {
   }
 }
 
-/** The earlier of this phone's time and the node's, in ms, since either clock may be fast. */
-export const earliestNow = () => Date.now() - Math.max(aheadMs, 0);
+/** The earlier of this phone's time and the node's, in ms, since either clock may be fast. A notice's date can show that the node's is slow. */
+export const earliestNow = () => Math.min(Date.now(), Math.max(Date.now() - aheadMs, latestNoticeMs));
 
 /**
  * @param {URLSearchParams} query
@@ -220,6 +221,7 @@ export async function requestBoard(query) {
   query.set("device", device);
   /** @type {Answer<Board>} */
   const answer = await ask(`/page/board?${query}`, {}, patienceMs, new AbortController());
+  if (answer.value?.notices) latestNoticeMs = 1000 * Math.max(0, ...answer.value.notices.map(({ sent_s }) => sent_s));
   if (answer.value?.pass && answer.value.pass !== pass.get()) pass.set(answer.value.pass);
   return answer;
 }

@@ -1,6 +1,6 @@
 // Official notices, above every view. One that is new, changed or withdrawn is also an alert.
 
-import { expired, noticeCard, noticeRow } from "./cards.js";
+import { expired, expiredHere, noticeCard, noticeRow } from "./cards.js";
 import { find, patch, setText } from "./dom.js";
 import { Stored } from "./storage.js";
 import * as words from "./words.js";
@@ -99,7 +99,7 @@ export class Notices {
     const dismissed = this.#dismissed.get();
     const shown = this.#all.filter((notice) => !dismissed.includes(edition(notice)));
     const inForce = shown.filter((notice) => !ended(notice)).length;
-    const drawing = JSON.stringify([this.#digest, shown.length, inForce, new Date().toDateString()]); // times gain a date at midnight
+    const drawing = JSON.stringify([this.#digest, shown.length, inForce, shown.filter(expiredHere).length, new Date().toDateString()]); // times gain a date at midnight
     if (drawing === this.#drawn) return;
     this.#drawn = drawing;
     const many = inForce > mostInFull;
