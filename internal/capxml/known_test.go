@@ -114,3 +114,10 @@ func TestATranslationWithNoAreaEndsBesideABlockThatStands(t *testing.T) {
 	d.read(alert(0, "Alert", block("Leave", "Ash", "")+nowhere("Boil")+strings.Replace(nowhere("Salga"), "<event>", inSpanish+"<event>", 1)), alert(10, "Cancel", block("Over", "Ash", ""), 0))
 	knownbug.Shows(t, standing(d, "Salga"))
 }
+
+// But for its words, that is an end for a part of the order. The command fails, and names it.
+func TestAnEndForAllInWordsThatFitSomeAreasEndsTheOrder(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	d.read(alert(0, "Alert", edition("Leave", "Ash County; Baltimore City")), alert(10, "Cancel", block("Over", "Tidewater County", ""), 0))
+	knownbug.Shows(t, standing(d, "Leave"))
+}
