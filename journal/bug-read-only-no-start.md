@@ -11,3 +11,6 @@ So a file that was opened for reading is opened anew for each change.
 After a remount it saved again without a restart, and handed nothing over twice.
 
 **Cost.** After such a start each write to the first segment costs an open.
+
+**Later.** Another tester, a model, found starts that were still refused there: with no `lock`, with [no index files](bug-no-start-without-derived-files.md), and with [a segment that had yet to be cut](bug-full-btrfs-no-start.md#restores).
+The lock on the folder itself now does for the first, which the same test shows. A release that knows only the file would not see it once the disk is writable.

@@ -4,8 +4,8 @@
 
 **Cause.** The start could not write `runs`, and nothing tried again before a clean stop. Its records still said that their run was noted, so they counted as the backup's last run.
 
-**Fix.** Each sync tries the note again, and records lack the flag until it is written. A retry alone was not enough: the log has claimed room that `runs` has not.
+**Fix.** Each sync tries the note again, and records [say so](bug-unnoted-start-voids-cursors.md) until it is written. A retry alone was not enough: the log has claimed room that `runs` has not.
 
 **Test.** `TestACursorOfTheAbandonedCourseIsRefusedThoughAStartCouldNotBeNoted`, with and without room.
 
-**Cost.** One failed write for each sync while the disk stays full. If the node is killed meanwhile, readers of history begin again, and are told.
+**Cost.** One failed write for each sync while the disk stays full. If the node is killed meanwhile, readers who have got into that run begin again, and are told.

@@ -9,3 +9,5 @@
 **Test.** `TestUpgradeWithNoRoomForASecondLogLeavesASnapshotAsItWas`. In the tester's script the old release now opens the snapshot with all 15,050 messages.
 
 **Cost.** None. As with any shared last segment, a disk with no room for a new one still has records added to the snapshot's.
+
+**Later.** Another tester, a model, found that on a disk with no free block `format` was still changed in place. The upgrade now waits for room to copy that file, and the node stores nothing meanwhile (`TestUpgradeWithNoRoomLeavesASnapshotItsHeaders`).

@@ -153,7 +153,9 @@ func (s *Store) replaceHeader(name string) error {
 
 func (s *Store) mendHeader(name string, header []byte) error {
 	if name != logName || !s.headersDue { // or else that file is open
-		_ = vfs.Unshare(s.folder, name)
+		if err := vfs.Unshare(s.folder, name); err != nil && beginsWith(s.folder, name, s.log.salt.header(1)) {
+			return err // the release that a snapshot is for would refuse it
+		}
 	}
 	f, err := s.folder.Open(name)
 	if err != nil {

@@ -46,6 +46,7 @@ const (
 	flagOwn                  // this node signed it, whatever key it has by now
 	flagWithheld             // the node cannot tell whether it has handed it over before
 	flagNoted                // the run that wrote it is among the Runs, as an earlier release's is not
+	flagEarly                // unless it has this too: that run had not been noted yet
 )
 
 var (

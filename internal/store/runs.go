@@ -60,10 +60,27 @@ func (s *Store) bearsOut(w witness) bool {
 	return w == witness{} || w.At < s.End() && (!s.log.segments[s.log.number(place(w.At))].whole() || witnessOf(s.History(w.At, 1)) == w)
 }
 
-func (s *Store) ofNotedRun(at inbox.Cursor) bool {
+func (s *Store) hasFlag(at inbox.Cursor, flag byte) bool {
 	r, _ := s.log.recordAt(place(at), &s.buffer)
 	flags, _ := r.arrival()
-	return flags&flagNoted != 0
+	return flags&flag != 0
+}
+
+// lastAccounted is the last message that this start found, but for those after a witness whose run may never have been noted.
+// It reports whether there are any such.
+func (s *Store) lastAccounted(w witness) (last witness, unnoted bool) {
+	for end, count := s.foundEnd, 1; ; count = maxTags {
+		entries, _ := s.HistoryBefore(end, count)
+		if len(entries) == 0 {
+			return witness{}, unnoted
+		}
+		for _, e := range entries {
+			if e.Next <= w.Next || !s.hasFlag(e.At, flagEarly) {
+				return witnessOf([]Entry{e}, 0), unnoted
+			}
+			end, unnoted = e.At, true
+		}
+	}
 }
 
 // BeginRun notes durably that what follows the end that this start found is from a new run. If the earlier notes are lost, or
@@ -72,12 +89,15 @@ func (s *Store) BeginRun() Runs {
 	kept := s.readRuns()
 	fits := s.bearsOut(kept.Last)
 	runs := slices.DeleteFunc(kept.Runs[:], func(r run) bool { return !fits || r.ID == 0 || r.From >= s.foundEnd })
-	last, from := witnessOf(s.HistoryBefore(s.foundEnd, 1)), s.foundEnd
-	if last.Next > kept.Last.Next && !s.ofNotedRun(last.At) {
+	last, unnoted := s.lastAccounted(kept.Last)
+	from := s.foundEnd
+	if last.Next > kept.Last.Next && !s.hasFlag(last.At, flagNoted) {
 		// An earlier release has run since, perhaps on a backup, so the notes hold only as far as their witness.
 		from = kept.Last.Next
-		runs = slices.DeleteFunc(runs, func(r run) bool { return r.From >= from })
+	} else if unnoted { // such a run may have begun on a backup too
+		from = max(last.Next, kept.Last.Next)
 	}
+	runs = slices.DeleteFunc(runs, func(r run) bool { return r.From >= from })
 	if len(runs) == 0 { // no message's cursors change, and a reader that is at the end gets one with a check
 		from = last.Next
 	}

@@ -99,3 +99,26 @@ func TestACursorOfTheAbandonedCourseIsRefusedThoughAStartCouldNotBeNoted(t *test
 		}
 	}
 }
+
+func TestAStartThatCouldNotBeNotedLeavesTheCursorsOfTheKilledRunBeforeIt(t *testing.T) {
+	all, folder := someMessages(600), newMemFolder()
+	run := func(some []*message.Message) (Runs, inbox.Cursor) {
+		s := mustOpen(t, folder, tiny)
+		runs := s.BeginRun()
+		for _, m := range some {
+			must(t, s.Append(m))
+		}
+		must(t, s.syncNow())
+		folder = folder.copied()
+		return runs, witnessOf(s.HistoryBefore(s.End(), 1)).Next
+	}
+	first, kept := run(all[:10])
+	folder.fault = func(name string) bool { return name == runsName+vfs.DraftSuffix }
+	_, later := run(all[10:])
+	for range 2 {
+		now, _ := run(nil)
+		if check := checkOf(now, later); checkOf(now, kept) != checkOf(first, kept) || check == 0 || check == checkOf(first, later) {
+			t.Errorf("the runs were %v, and are %v", first, now)
+		}
+	}
+}

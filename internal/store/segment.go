@@ -64,6 +64,7 @@ type segment struct {
 	summary
 	absent        int64     // bytes that a whole segment's file is short of, through damage
 	spared        bool      // see reviewSnapshot
+	copyTried     bool      // see cannotCut
 	ownBytes      int64     // once they are counted
 	counted       bool      // see countOwn
 	bad           span      // of its file, that a chore could not read

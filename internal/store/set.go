@@ -67,8 +67,8 @@ func (s *Store) writeMessage(m *message.Message, flags byte, twin, again bool) r
 	r := record{kind: kindTwin, payload: m.Raw}
 	if !twin {
 		arrived := uint32(min(max(s.clock().Unix(), 0), math.MaxUint32))
-		if s.runsDue.Load() == nil {
-			flags |= flagNoted
+		if flags = flags&^flagEarly | flagNoted; !s.started || s.runsDue.Load() != nil {
+			flags |= flagEarly
 		}
 		r = record{kind: kindArrival, payload: append(le.AppendUint32(append(s.buffer[:0], flags), arrived), m.Raw...)}
 	}

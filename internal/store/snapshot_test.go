@@ -154,3 +154,37 @@ func TestLongSegmentThatASnapshotSharesIsSplitOnlyOnceThereIsRoom(t *testing.T) 
 	}
 	checkHolds(t, p.store, ownSOS(0, 20))
 }
+
+func TestUpgradeWithNoRoomLeavesASnapshotItsHeaders(t *testing.T) {
+	folder := loadFolder(t, "testdata/released-04a729d")
+	shared := folder.names[formatName]
+	before := slices.Clone(shared.data)
+	folder.snapshot, folder.capacity = slices.Collect(maps.Values(folder.names)), folder.used()
+	s := mustOpen(t, folder, inline())
+	folder.makeRoom()
+	upkeep(t, s, 2)
+	must(t, s.Append(ownSOS(0, 1)[0]))
+	must(t, s.Close())
+	if !slices.Equal(shared.data, before) || !beginsWith(folder, formatName, s.log.salt.header(Version)) {
+		t.Error("the snapshot has the new header, or the folder has not")
+	}
+}
+
+// A quota does not show as free space.
+func TestSharedSegmentThatCannotBeCopiedStopsNoThinning(t *testing.T) {
+	t.Parallel()
+	const limit = 2 << 20
+	all := flood(12_000, 200, 200)
+	folder := goOn(t, flooded(), 0, all[:3000])
+	folder = goOn(t, folder, 2*limit, all[3000:3100])
+	folder.snapshot, folder.capacity = []*memFile{folder.names[logName]}, limit+limit/16
+	p := newPhone(t, openLimited(t, folder, 2*limit, inline()))
+	p.endure(all[3100:4000], 10)
+	must(t, p.store.Close())
+	p.start(openLimited(t, folder, limit, inline()))
+	for some := range slices.Chunk(all[4000:], 100) {
+		p.endure(some, 10)
+		p.store.Maintain()
+	}
+	checkHolds(t, p.store, all[len(all)-50:])
+}

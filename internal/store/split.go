@@ -50,6 +50,7 @@ func (s *Store) split(g *segment, bytes int64) bool {
 // unshare is the chore that gives a whole segment a file which no snapshot has. Unlike vfs.Unshare, it outlasts a dead sector.
 func (s *Store) unshare(g *segment) {
 	name := g.name()
+	g.copyTried = true
 	s.draftPart(g, span{g.base(), g.To}, name, func() {
 		s.aside(func() error {
 			if err := s.folder.Rename(name+vfs.DraftSuffix, name); err != nil {

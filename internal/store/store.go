@@ -106,7 +106,7 @@ type Store struct {
 	firstKey         []byte               // see origins
 	// foundEnd is where the log ended at this start, before any messages were taken back into it.
 	foundEnd inbox.Cursor
-	runsDue  atomic.Pointer[[]byte] // a note of the runs that could not be written. Records lack flagNoted meanwhile.
+	runsDue  atomic.Pointer[[]byte] // a note of the runs that could not be written. Records have flagEarly meanwhile.
 
 	folder     patientFolder
 	indexFile  vfs.File

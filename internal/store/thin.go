@@ -142,6 +142,9 @@ func (s *Store) makeRoom() bool {
 		t.made.runs, r.stretches = s.nextRun(), append(r.stretches, t)
 	}
 	if len(r.stretches) == 0 {
+		for _, g := range s.log.closed() {
+			g.copyTried = false
+		}
 		open := s.log.end() - s.log.segments[len(segments)].From
 		s.exhausted = s.exhausted || !starved && s.usedBytes()-open > int64(s.limit)
 		return starved && splitOne()

@@ -47,7 +47,8 @@ func Lock(dir string) (Folder, error) {
 }
 
 func (d *osFolder) lock() error {
-	if held, err := d.locks[0].TryLock(); err == nil && !held {
+	folderHeld, err := d.locks[0].TryLock()
+	if err == nil && !folderHeld {
 		return ErrLocked
 	}
 	if exists, _ := d.Exists(lockName); !exists {
@@ -56,7 +57,9 @@ func (d *osFolder) lock() error {
 	held, err := d.locks[1].TryLock()
 	if errors.Is(err, syscall.EROFS) {
 		d.locks[1] = locksOf(d.root.Name(), os.O_RDONLY)[1]
-		held, err = d.locks[1].TryLock()
+		if held, err = d.locks[1].TryLock(); folderHeld && errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
 	}
 	if err != nil || held {
 		return err

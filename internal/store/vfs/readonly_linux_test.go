@@ -31,14 +31,20 @@ func TestFolderOnAReadOnlyDiskIsLocked(t *testing.T) {
 		}
 	}
 	must(syscall.Mount("small", dir, "tmpfs", 0, ""))
-	folder, err := Lock(dir)
-	must(err)
-	must(folder.Close())
-	must(syscall.Mount("", dir, "", syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
-	folder, err = Lock(dir)
-	must(err)
-	defer folder.Close()
-	if _, err := Lock(dir); !errors.Is(err, ErrLocked) {
-		t.Errorf("a second lock gives %v", err)
+	for _, lockIsLost := range []bool{false, true} {
+		folder, err := Lock(dir)
+		must(err)
+		if lockIsLost {
+			must(folder.Remove(lockName))
+		}
+		must(folder.Close())
+		must(syscall.Mount("", dir, "", syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
+		folder, err = Lock(dir)
+		must(err)
+		if _, err := Lock(dir); !errors.Is(err, ErrLocked) {
+			t.Errorf("a second lock gives %v", err)
+		}
+		must(folder.Close())
+		must(syscall.Mount("", dir, "", syscall.MS_REMOUNT, ""))
 	}
 }
