@@ -182,21 +182,43 @@ func (r *inboxReader) recoverGap(ctx context.Context, gap floodlight.Gap) error 
 	}
 	have, again := idset.Of(ids), map[floodlight.ID]bool{}
 	var missed []floodlight.Message
+	last, givenUp := gap.From, 0
 	for entry, err := range r.client.Between(ctx, gap.From, gap.To) {
 		if err != nil {
 			return err
 		}
-		if noteGivenUp(r.cmd, entry.GivenUp); !have.Has(entry.ID) && !again[entry.ID] {
+		if last, givenUp = entry.Next, givenUp+entry.GivenUp; !have.Has(entry.ID) && !again[entry.ID] {
 			again[entry.ID] = true
 			missed = append(missed, entry.Message)
 		}
 	}
+	atEnd, err := givenUpBetween(ctx, r.client, last, gap.To)
+	if err != nil {
+		return err
+	}
+	noteGivenUp(r.cmd, givenUp+atEnd)
 	for some := range slices.Chunk(missed, floodlight.MaxBatch) {
 		if err := r.ledger.deliver(some, r.ledger.receipt, r.show); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// givenUpBetween counts for a stretch that has no message left. The next message counts those after the stretch too.
+func givenUpBetween(ctx context.Context, c *client.Client, from, to floodlight.Cursor) (int, error) {
+	all, err := c.History(ctx, from, 1)
+	if err != nil || len(all.Entries) == 0 || all.Entries[0].GivenUp == 0 {
+		return 0, err
+	}
+	after, err := c.History(ctx, to, 1)
+	if err != nil {
+		return 0, err
+	}
+	if next := all.Entries[0]; len(after.Entries) > 0 && after.Entries[0].ID == next.ID {
+		return next.GivenUp - after.Entries[0].GivenUp, nil
+	}
+	return all.Entries[0].GivenUp, nil // it was thinned in between, and too many is better than none
 }
 
 func (r *inboxReader) show(m floodlight.Message) (err error) {
