@@ -133,3 +133,16 @@ func TestLongSegmentWithADeadSectorIsCutDownBesideASnapshot(t *testing.T) {
 	s := openLimited(t, folder, limit, new(outage).on(folder, "no file", inline()))
 	checkCutDown(t, s, all[4000:])
 }
+
+func TestDeadSectorInALongSegmentBesideASnapshotHoldsNoOtherThinningUp(t *testing.T) {
+	const limit = 2 << 20
+	all := flood(8000, 200, 200)
+	folder := goOn(t, goOn(t, flooded(), 0, all[:2000]), 2*limit, all[2000:4000])
+	shared := folder.names[logName]
+	folder.snapshot, shared.deadHead = []*memFile{shared}, true
+	s := openLimited(t, folder, limit, new(outage).on(folder, "no file", inline()))
+	for _, m := range all[4000:] {
+		must(t, s.Append(m))
+		s.EndSync(s.BeginSync()())
+	}
+}
