@@ -28,8 +28,20 @@ func newEntry(m *message.Message, r record) Entry {
 	return Entry{m, cursor(r.From), cursor(r.To), arrived, flags&flagLate != 0, 0}
 }
 
-// latest is the last message of history. Thinning spares it, since only a message can tell a reader of those given up before it.
+// latest is the last plain status of history. Thinning spares it, since only a message can tell a reader of those given up before it.
 type latest struct{ at, bytes int64 }
+
+// noteLatest passes over a call, a word on one and an order, any of which would mislead if it outlasted its end.
+func (s *Store) noteLatest(m *message.Message, at int64) {
+	if m.Kind() == message.SOS {
+		return
+	} else if s.judge != nil {
+		if _, order := s.judge.Order(m.Body()); order || s.judge.About(m.Body()) != (message.ID{}) {
+			return
+		}
+	}
+	s.latest = latest{at, retention.MessageBytes(m)}
+}
 
 // findLatest looks for it after a start from a checkpoint.
 func (s *Store) findLatest() {
@@ -37,7 +49,7 @@ func (s *Store) findLatest() {
 		return
 	}
 	if last, _ := s.HistoryBefore(s.End(), 1); len(last) > 0 {
-		s.latest = latest{place(last[0].At), retention.MessageBytes(last[0].Message)}
+		s.noteLatest(last[0].Message, place(last[0].At))
 		s.syncedState.latest = s.latest
 	}
 }

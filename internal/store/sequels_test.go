@@ -48,3 +48,27 @@ func checkCancelsStay(t *testing.T, readFails func(*Store) bool) {
 	}
 	checkHolds(t, s, first)
 }
+
+// A catch-up goes from the newest to the oldest, so what has been ended can be the last to arrive.
+func TestNoCallOrOrderIsSparedForBeingTheLatest(t *testing.T) {
+	for name, last := range map[string]*message.Message{
+		"a call":    storetest.Unsigned(1e6, message.SOS, floodStart, 20),
+		"an update": storetest.Unsigned(1e6, message.Status, floodStart, endBytes),
+		"an order":  storetest.Unsigned(1e6, message.Status, floodStart, orderBytes),
+	} {
+		s, err := open(ownThenOthers(t, last), Options{MaxBytes: 300 << 10, Orders: endsOf{bySize(orderBytes), message.ID{1, 2, 3, 4, 5, 6, 7, 8, 9}}}, inline())
+		must(t, err)
+		if upkeep(t, s, 10); s.Holds(last.Key) {
+			t.Errorf("%s stays, though own messages fill the limit", name)
+		}
+	}
+}
+
+// ownThenOthers is a closed folder with no limit.
+func ownThenOthers(t *testing.T, last *message.Message) *memFolder {
+	folder := flooded()
+	p := newPhone(t, openLimited(t, folder, 0, inline()))
+	p.endure(slices.Concat(ownSOS(0, 1000), slices.DeleteFunc(flood(300, 200, 200), isOwn), []*message.Message{last}), 200)
+	must(t, p.store.Close())
+	return folder
+}

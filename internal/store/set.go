@@ -104,7 +104,7 @@ func (s *Store) addMessage(m *message.Message, r record) {
 	if r.inHistory() {
 		s.index.addTag(key.Tag, r.span)
 		s.noteOrder(m, r)
-		s.latest = latest{r.From, retention.MessageBytes(m)}
+		s.noteLatest(m, r.From)
 	}
 }
 

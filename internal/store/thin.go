@@ -57,7 +57,7 @@ type thinning struct {
 	lot        retention.Lot
 	judge      Orders // or nil
 	origin     origins
-	spared     map[int64]bool // the places of the orders, the sequels and the latest message, which stay
+	spared     map[int64]bool // the places of the orders, the sequels and the latest plain status, which stay
 	synced     state          // as the disk has it
 	recent     uint32         // see tooNew; zero if the stretch is itself that new
 	markAt     int64
