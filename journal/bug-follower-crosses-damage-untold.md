@@ -6,4 +6,7 @@
 
 **Test.** `TestKnownBugFollowerThatCrossesDamageIsNotToldOfWhatIsThenGivenUp`.
 
-**Not built.** To keep them until they are taken back could leave a full node nothing to thin, and so no room to take them back in. To drop them uncounted would leave the readers that are behind untold as well.
+**An attempt that failed.** Thinning kept every sound message in a hole until it had been taken back. This test then passed, and the counts were exact in a story where a fifth of the reads failed.
+Where half failed, most of the log was holes. Thinning freed nothing, so there was no room to take them back in, and it went round for ever. To set them down as pinned instead would leave that folder full for good.
+
+**Not built.** To drop them uncounted would leave the readers that are behind untold as well.

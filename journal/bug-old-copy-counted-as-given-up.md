@@ -12,4 +12,5 @@
 
 **Cost.** Such a round is put off by a second.
 
-**Left.** With hundreds of holes, in thinned segments too, history's counts still came to up to 69 too many of 12,000, where they had been up to 357. The inbox's were within 3. The cause of that rest is not known.
+**Left.** A message that was written off twice, and whose two old copies go in one round, is counted twice (`TestKnownBugMessageThatWasWrittenOffTwiceIsCountedTwice`). So with hundreds of holes, history's counts still came to up to 69 too many of 12,000, where they had been up to 357. The inbox's were within 3. In six traced stories such pairs were the whole surplus.
+[To keep what is in a hole](bug-follower-crosses-damage-untold.md) mended that in one story, and hung the next.

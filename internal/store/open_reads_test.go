@@ -214,3 +214,22 @@ func TestKnownBugFollowerThatCrossesDamageIsNotToldOfWhatIsThenGivenUp(t *testin
 	}
 	knownbug.Shows(t, symptom)
 }
+
+func TestKnownBugMessageThatWasWrittenOffTwiceIsCountedTwice(t *testing.T) {
+	all := flood(4000, 200, 200)
+	s := openLimited(t, flooded(), 1<<20, inline())
+	p := newPhone(t, s)
+	for range 2 {
+		from := s.log.end()
+		p.receive(all[:5]...)
+		p.flush()
+		s.drop(span{from, s.log.end()})
+		must(t, s.syncNow())
+	}
+	p.endure(all[5:], 20) // with no upkeep, so both copies are thinned before either is taken back
+	var symptom error
+	if counted := s.GivenUp(0, s.End()); counted > s.Stats().GivenUp {
+		symptom = fmt.Errorf("history counts %d of %d", counted, s.Stats().GivenUp)
+	}
+	knownbug.Shows(t, symptom)
+}
