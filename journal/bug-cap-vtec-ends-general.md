@@ -4,6 +4,8 @@
 
 **Cause.** Every Update counted as a new edition of the whole, though one with a VTEC code speaks only for its areas.
 
-**Fix.** It counts so only if it has such a block of its own. Otherwise the block stands, and the command fails and says why.
+**Fix.** One whose codes all say that their events are over counts as a Cancel does: the block stands, and the command fails and says why.
+
+**Tried first.** Sparing the block from every VTEC Update that had none of its own. A model tester showed that an ordinary `CON` then left an outdated translation beside the new order.
 
 **Test.** `TestAVTECUpdateForOneAreaLeavesABlockWithNone`. **Cost.** That block must be withdrawn by hand.

@@ -33,6 +33,8 @@ const (
 // vtec finds the action and the end in a US weather service's code, such as /O.EXT.KTFX.FL.W.0016.240305T0004Z-240306T1200Z/.
 var vtec = regexp.MustCompile(`/[A-Z]\.([A-Z]{3})\.[A-Z]{4}\.[A-Z]{2}\.[A-Z]\.\d{4}\.\d{6}T\d{4}Z-(\d{6}T\d{4}Z)/`)
 
+func goesOn(event []string) bool { return !slices.Contains([]string{"CAN", "EXP", "UPG"}, event[1]) }
+
 func (in *info) language() string { return cmp.Or(strings.TrimSpace(in.Language), "en-US") }
 
 // tongue is its language without the region.
@@ -93,7 +95,7 @@ func (in *info) end() (end time.Time, err error) {
 		element, text = eventEnd, ending
 	} else if !in.allClear() {
 		for _, event := range vtec.FindAllStringSubmatch(in.parameter(eventCode)+in.parameter(tsunamiCode), -1) {
-			if !slices.Contains([]string{"CAN", "EXP", "UPG"}, event[1]) {
+			if goesOn(event) {
 				ends, _ := time.Parse("060102T1504Z", event[2])
 				if ends.IsZero() { // all zeros, for "until further notice", is no time
 					return ends, nil

@@ -68,6 +68,11 @@ func ReadBulletin(in io.Reader, language string) (Bulletin, error) {
 	}
 	b := Bulletin{cancel: a.MsgType == "Cancel", exercise: a.Status == "Exercise", lifts: a.lifts(), areas: a.ending().areas(), reach: a.reach()}
 	b.clues = a.ending().clues().with(clues{senderClue + digest(strings.ToLower(a.Sender))})
+	if a.coded() && !slices.ContainsFunc(a.Infos, func(in info) bool {
+		return slices.ContainsFunc(vtec.FindAllStringSubmatch(in.parameter(eventCode), -1), goesOn)
+	}) {
+		b.clues = b.clues.with(clues{overClue})
+	}
 	if len(a.ending()) < len(a.Infos) {
 		b.clues = b.clues.with(marked(spellingClue, a.Infos.clues().of(spellingClue)))
 	}

@@ -191,7 +191,7 @@ func (f fate) spares(x *record, c coverage) bool {
 	general := x.clues.of(generalClue)
 	return c.general && !slices.ContainsFunc(f.ends, func(e effect) bool {
 		own := e.by.clues.of(generalClue)
-		edition := !e.by.lifts && !e.by.mixed() && (e.by.reach != onlyNamed || len(own) > 0)
+		edition := !e.by.lifts && !e.by.mixed() && !e.by.clues.has(overClue)
 		return edition || len(general) > 0 && own.covers([]set{general})
 	})
 }

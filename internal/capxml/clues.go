@@ -21,7 +21,8 @@ const (
 	senderClue   = "f"
 	codeClue     = "c"
 	outlineClue  = "o"
-	generalClue  = "g" // the event and the headline of a general block
+	generalClue  = "g" // the words of a general block
+	overClue     = "x" // its VTEC codes all say that their events are over
 
 	// mostClues bounds each kind.
 	mostClues   = 2 * mostAreas
@@ -107,7 +108,7 @@ func (all blocks) clues() clues {
 	names := map[string][]string{} // by language
 	var geocodes, outlines, general set
 	for _, in := range all.general() {
-		general = append(general, digest(squeeze(in.Event+" "+in.Headline)))
+		general = append(general, digest(squeeze(join(" ", in.Event, in.Headline, in.phoneText(), in.Instruction, in.Description))))
 	}
 	for _, in := range all {
 		names[in.tongue()] = append(names[in.tongue()], in.places()...)

@@ -181,18 +181,24 @@ func TestAnEndThatRepeatsABlockWithNoAreaEndsIt(t *testing.T) {
 		}
 	})
 	inEachWay(t, alert(0, "Alert", blocks), alert(10, "Cancel", block("Leave", "Ash", "")+nowhere("Shelters"), 0), false, func(d *desk, _ error) { d.expect("Boil") })
+	saying := func(words string) string {
+		return block("Flood", "Ash", "") + strings.Replace(nowhere("Flood"), "</info>", "<description>"+words+"</description></info>", 1)
+	}
+	inEachWay(t, alert(0, "Alert", saying("Boil")), alert(10, "Cancel", saying("Go on boiling"), 0), false, func(d *desk, _ error) { d.expect("Flood Boil") })
 }
 
 func TestAVTECUpdateForOneAreaLeavesABlockWithNone(t *testing.T) {
 	advice := func(event string) string { return strings.Replace(nowhere(event), "</info>", continued+"</info>", 1) }
 	first, d := alert(0, "Alert", block("Leave", "Ash", continued)+advice("Boil")), &desk{t: t, key: 1}
-	if d.failures(first, alert(10, "Update", block("Over", "Ash", continued), 0)) == nil {
+	if d.failures(first, alert(10, "Update", block("Over", "Ash", strings.Replace(continued, "CON", "CAN", 1)), 0)) == nil {
 		t.Error("the command does not fail")
 	}
 	d.expect("Boil", "Over Area: Ash")
-	d = &desk{t: t, key: 1}
-	d.read(first, alert(10, "Update", block("Stay away", "Ash", continued)+advice("Drink none"), 0))
-	d.expect("Stay away Area: Ash ——— Drink none")
+	for more, want := range map[string]string{advice("Drink none"): "Stay away Area: Ash ——— Drink none", "": "Stay away Area: Ash"} {
+		d = &desk{t: t, key: 1}
+		d.read(first, alert(10, "Update", block("Stay away", "Ash", continued)+more, 0))
+		d.expect(want)
+	}
 }
 
 func TestAnEndThatRewordsOneOfItsAreasNamesWhatStands(t *testing.T) {

@@ -136,3 +136,13 @@ func TestSlowNodeShowsNoExpiredOrderAsSurelyInForce(t *testing.T) {
 	tab.See("#notices h2", "3 official notices in force")
 	tab.See(`#notices [data-key$="school"]`, "Expired, by this phone's clock")
 }
+
+func TestPhoneThatSleepsWithAnAnswerOnItsWayTrustsItsClock(t *testing.T) {
+	desk := newPhone(t, newMesh(t), "desk", "")
+	trustAll([]*phone{desk}, desk)
+	desk.say(calls.Body{Act: calls.Announce, Topic: "bridge", Text: "The bridge is open", UntilS: time.Now().Add(time.Hour).Unix()})
+	tab := desk.open(browsertest.Phone, `const [now, ask] = [Date.now, fetch]; let slept = 0;
+		Date.now = () => now() + slept;
+		window.fetch = (...request) => slept ? Promise.reject(new Error()) : ask(...request).finally(() => (slept = 2 * 3600e3));`)
+	tab.See(`#notices .ended[data-key$="bridge"]`, "Expired")
+}

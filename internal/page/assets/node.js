@@ -197,9 +197,10 @@ export function nextSeq(least) {
  */
 async function ask(path, options, ms, attempt) {
   const timer = setTimeout(() => attempt.abort(), ms);
+  const askedMs = Date.now(); // the phone may sleep before it reads the answer
   try {
     const response = await fetch(path, { ...options, headers: { ...options.headers, Authorization: `Bearer ${token()}`, "Floodlight-Pass": pass.get() }, signal: attempt.signal });
-    const ahead = Date.now() - Date.parse(response.headers.get("Date") ?? "");
+    const ahead = askedMs - Date.parse(response.headers.get("Date") ?? "");
     if (Math.abs(ahead - aheadMs) > clockSlackMs) aheadMs = ahead;
     const value = response.ok ? await response.json() : undefined;
     return { value, status: response.status, retryAfterS: Number(response.headers.get("Retry-After")) };
