@@ -20,13 +20,14 @@
 | Left one area in silence after "St Marys; Calvert County", where earlier releases ended both | One name now matched, and the other raised no doubt. |
 | Still ended "Northfield; Northampton", "ZIP 20650; ZIP 20653" and "Chester; Chester Heights" wholly | Only the first four characters counted, and a name within another had no word of its own. |
 | Missed "DC" for "D.C.", and showed a Cancel again that an earlier release had carried out | A full stop became a space, and a doubt did not count as having withdrawn. |
+| Once those were mended, lost an order whose translation had one name for all, or whose list had one outline | A word that one language had everywhere counted for nothing in the other, and the outline overruled the geocodes. |
 | Merged "St. Johns" and "St. John's" of one alert | All spellings were folded. |
 | Doubted another sender's order [after a gap](bug-cap-end-after-gap.md), and took a translation for [a block with no area](bug-cap-general-after-upgrade.md) | Records had no sender, and one notice's mark spread to its alert's others. |
 
 **Not done.** Folding punctuation in the digests themselves would have made released notices miss their own Cancels. A geocode or a like word does not end an area, since two towns can share either.
 
 **Left, with no fix.** A wholly unlike name for one area, with no geocode or outline to tell, is the very input of "The whole valley", which the documents and CAP itself say ends the order.
-An alert that an earlier release read has only its words as clues, until it is read again. A Cancel that names one area rightly and rewords another leaves that one standing. It fails if it has all the order's words, and otherwise gives a note and exit code 0.
+XX notice has two spellings of one name, they stay apart in every chain. An alert that an earlier release read has only its words as clues, until it is read again. A Cancel that names one area rightly and rewords another leaves that one standing. It fails if it has all the order's words, and otherwise gives a note and exit code 0.
 
 **Tests.** `TestAnEndForOneAreaThatIsSpeltOtherwiseLeavesTheRest` and the others in `clues_test.go`. Expected to fail: `TestAnEndForOneAreaUnderAnUnlikeNameLeavesTheRest`, `TestAnEndForAllInWordsThatFitSomeAreasEndsTheOrder`.
 

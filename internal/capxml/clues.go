@@ -41,7 +41,7 @@ var (
 	// fillers are the words that name no place.
 	fillers = strings.Fields("the of and all de del des du la las le les el los et")
 	// listBreak is "and", or a comma that no state's letters follow.
-	listBreak = regexp.MustCompile(` and |, *([^ ,]{3}|\d)`)
+	listBreak = regexp.MustCompile(`(?i) and |, *([^ ,]{3}|\d)`)
 )
 
 // plainSpelling keeps all that could tell two places apart, such as accents and the marks in numbers.
@@ -122,10 +122,12 @@ func (all blocks) clues() clues {
 		}
 	}
 	found := slices.Concat(marked(codeClue, geocodes), marked(outlineClue, outlines), marked(generalClue, general))
+	var telling clues // the words that tell areas apart in any language
 	for _, inLanguage := range names {
-		found = append(found, cluesInNames(inLanguage)...)
+		own := cluesInNames(inLanguage)
+		found, telling = append(found, own...), telling.with(marked(commonClue, slices.DeleteFunc(own.of(wordClue), own.of(commonClue).has)))
 	}
-	return found.with(nil)
+	return slices.DeleteFunc(found, telling.has).with(nil)
 }
 
 // respell gives each alert its areas also as the others spell them. The one that is being read remembers those spellings.
@@ -176,8 +178,10 @@ func respell(read map[string]*record, own *record, remembered clues) {
 
 // singlesOut reports whether an end that names no known area seems to be for some of those before it, and not for all of one alert's.
 func (h history) singlesOut(end, x *record) bool {
+	// One outline may be that of several named areas, and come with the end of any.
 	outlines := x.clues.of(outlineClue)
-	if len(outlines) > 0 && end.clues.of(outlineClue).covers([]set{outlines}) && len(slices.Concat(x.warns...).with(nil)) == 1 {
+	exact := len(outlines) > 1 || len(outlines) == 1 && len(slices.Concat(x.warns...).with(nil)) == 1
+	if exact && end.clues.of(outlineClue).covers([]set{outlines}) && end.clues.of(codeClue).covers([]set{x.clues.of(codeClue)}) {
 		return false
 	}
 	var known clues

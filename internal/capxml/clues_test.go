@@ -10,6 +10,8 @@ import (
 	"floodlight.example/floodlight/internal/calls"
 )
 
+const circle = "<circle>38,-76 1</circle>"
+
 // withMore adds elements to a block's first area.
 func withMore(block string, elements ...string) string {
 	return strings.Replace(block, "</area>", strings.Join(elements, "")+"</area>", 1)
@@ -99,6 +101,9 @@ func TestAnEndThatSeemsToBeForSomeAreasLeavesTheOrderAndNamesIt(t *testing.T) {
 		{block("Leave", "Ash, Birch, Cedar", ""), block("Over", "Birch", ""), true},
 		{block("Leave", "Northfield; Northampton", ""), block("Over", "Northfield Township", ""), true},
 		{block("Leave", "Ash and Birch", ""), block("Over", "Ash", ""), true},
+		{block("Leave", "ASH AND BIRCH", ""), block("Over", "ASH", ""), true},
+		{block("Leave", "Ash; Birch", "") + block("Salga", "Ash y Birch", inSpanish), block("Over", "Ash Township", ""), true},
+		{withMore(block("Leave", "Ash, Birch", ""), circle, geocode(1), geocode(2)), withMore(block("Over", "Ash", ""), circle, geocode(1)), true},
 		{block("Leave", "ZIP 20650; ZIP 20653", ""), block("Over", "20650", ""), true},
 		{block("Leave", "Chester; Chester Heights", ""), block("Over", "Chester City", ""), true},
 		{block("Leave", "Chester; Chester Heights", ""), block("Over", "Chester Heights Borough", ""), true},
@@ -131,7 +136,6 @@ func TestAnEndThatSeemsToBeForAnotherAlertLeavesAnOrder(t *testing.T) {
 }
 
 func TestAnEndInOtherWordsForAllTheAreasEndsTheOrder(t *testing.T) {
-	const circle = "<circle>38,-76 1</circle>"
 	for _, c := range [][2]string{
 		{block("Leave", "Ash County; Birch County", ""), block("Over", "The whole county", "")},
 		{block("Leave", "Zone 1; Zone 2", ""), block("Over", "All zones", "")},
@@ -139,6 +143,10 @@ func TestAnEndInOtherWordsForAllTheAreasEndsTheOrder(t *testing.T) {
 		{block("Leave", "The Narrows; Town of Ash", ""), block("Over", "All of the valley", "")},
 		{places("Leave", "", "Mill Lane") + places("Salga", inSpanish, "Calle del Molino"), places("Over", "", "Mill Lane area")},
 		{withMore(block("Leave", "Mill Lane, Leonardtown", ""), circle), withMore(block("Over", "Mill Ln, Leonardtown", ""), circle)},
+		{
+			withMore(block("Leave", "Ash - Elm", ""), circle) + withMore(block("Leave", "Birch - Oak", ""), "<circle>39,-76 1</circle>"),
+			withMore(block("Over", "Ash", ""), circle) + withMore(block("Over", "Birch", ""), "<circle>39,-76 1</circle>"),
+		},
 		{block("Leave", "Mill Lane area", ""), block("Over", "Mill Lane", "")},
 		{block("Leave", "Calvert, MD", ""), block("Over", "Calvert County", "")},
 		{places("Leave", "", "Ash", "Birch"), withMore(block("Over", "The valley", ""), geocode(0), geocode(1))},
