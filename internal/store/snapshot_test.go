@@ -3,10 +3,12 @@ package store
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/retention"
+	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 // The limit is the disk's, and thinning a file that the snapshot shares would free nothing.
@@ -187,4 +189,30 @@ func TestSharedSegmentThatCannotBeCopiedStopsNoThinning(t *testing.T) {
 		p.store.Maintain()
 	}
 	checkHolds(t, p.store, all[len(all)-50:])
+}
+
+// The snapshot is taken while a piece is drafted, and a quota has no room to copy the rest.
+func TestSnapshotInTheMiddleOfASplitIsNoRestore(t *testing.T) {
+	t.Parallel()
+	const limit = 2 << 20
+	all := flood(9000, 200, 200)
+	folder := goOn(t, goOn(t, flooded(), 0, all[:2000]), 2*limit, all[2000:3000])
+	folder.fault = func(name string) bool {
+		if strings.HasPrefix(name, logName+".0") && isSegmentDraft(name) {
+			folder.snapshot = []*memFile{folder.names[logName]}
+		}
+		return name == logName+vfs.DraftSuffix
+	}
+	p := newPhone(t, openLimited(t, folder, limit, inline()))
+	for some := range slices.Chunk(all[3000:], 100) {
+		p.endure(some, 10)
+		p.store.Maintain()
+	}
+	want := p.store.Stats()
+	must(t, p.store.Close())
+	folder.fault = nil
+	s := openLimited(t, folder, limit, inline())
+	if got := s.Stats(); folder.snapshot == nil || s.Mark() != p.store.Mark() || got.Messages != want.Messages || got.Damaged > 0 || got.GivenUp == 0 {
+		t.Errorf("it had %+v, has %+v, and has set aside %v", want, got, filesLike(folder, "aside"))
+	}
 }

@@ -31,20 +31,40 @@ func (s *Store) split(g *segment, bytes int64) bool {
 	if made.From <= g.From {
 		return false
 	}
-	if s.folder.Shared(g.name()) { // first, since nothing undoes a piece whose cut has failed
+	if s.folder.Shared(g.name()) { // first, or the piece might be made in vain
 		s.unshare(g)
 		return true
 	}
 	s.draftPart(g, made.span, made.name(), func() {
-		s.aside(func() error { return s.name(made) }, func() {
-			g.To, g.sampled = made.From, false
-			s.log.segments = slices.Insert(s.log.segments, s.log.number(g.From)+1, made)
-			s.log.recount()
-			name, size := g.name(), g.size()
-			s.aside(func() error { return vfs.Cut(s.folder, name, size) }, func() { _ = g.close() }) // it may be a snapshot's file now
-		})
+		s.aside(func() error { return s.name(made) }, func() { s.cutOff(g, made) })
 	})
 	return true
+}
+
+// cutOff ends a segment where a piece of it begins, which has its name. A snapshot may have come to share the file meanwhile. If
+// that cannot be copied the piece goes instead, since a whole file beside a thinned piece of it shows a restore.
+func (s *Store) cutOff(g, piece *segment) {
+	g.To, g.sampled = piece.From, false
+	s.log.segments = slices.Insert(s.log.segments, s.log.number(g.From)+1, piece)
+	s.log.recount()
+	name, size := g.name(), g.size()
+	var uncopied error
+	s.aside(func() error {
+		if uncopied = vfs.Unshare(s.folder, name); uncopied != nil {
+			return nil
+		}
+		return vfs.Cut(s.folder, name, size)
+	}, func() {
+		if _ = g.close(); uncopied == nil { // it may be a snapshot's file now
+			return
+		}
+		_ = piece.close()
+		g.To, g.sampled, g.counted = piece.To, false, false
+		s.log.segments = slices.DeleteFunc(s.log.segments, func(o *segment) bool { return o == piece })
+		s.log.recount()
+		s.litter = append(s.litter, piece.name())
+		s.choreFailed(uncopied)
+	})
 }
 
 // unshare is the chore that gives a whole segment a file which no snapshot has. Unlike vfs.Unshare, it outlasts a dead sector.
