@@ -60,7 +60,8 @@ type linkDig struct {
 	digOut       bool // the recall that has had no reply is one of these
 	dug          bool // to the end. A recall covers later arrivals
 	dugAt        time.Duration
-	afterAbsence bool // the link began before the node was current, or while it was away
+	digTo        wire.Place // the end, if a recall had shown it by the first question. The log may grow faster than it is dug
+	afterAbsence bool       // the link began before the node was current, or while it was away
 	// untoldGivenUp is the rest of the node's list of senders, as it was at the first question.
 	untoldGivenUp, theirGivenUp []retention.Sent
 }
@@ -109,7 +110,9 @@ func (n *Node) dig() {
 	}
 	l := &n.links[next]
 	if l.dugAt == 0 {
-		l.untoldGivenUp = n.cfg.Store.Outlook().Senders.Latest
+		if l.untoldGivenUp = n.cfg.Store.Outlook().Senders.Latest; l.recalledAt != 0 {
+			l.digTo = l.recallFrom
+		}
 	}
 	q := wire.Recall{From: n.digOf(l.recallPeer).Place, Depth: wire.MaxRecallBytes, Deep: true, Spans: spans}
 	q.GivenUp = l.untoldGivenUp[:min(len(l.untoldGivenUp), wire.MaxGivenUp)]
@@ -151,7 +154,8 @@ func (n *Node) digOf(peer radio.Addr) *dig {
 // takeDug takes a reply, of so many bytes.
 func (n *Node) takeDug(s link.Slot, a wire.Arrivals, bytes int) {
 	l, outlook := &n.links[s], n.cfg.Store.Outlook()
-	l.recallOut, l.digOut, l.dug = false, false, !a.More
+	l.recallOut, l.digOut = false, false
+	l.dug = !a.More || a.Next.Run == l.digTo.Run && logCursor(a.Next) >= logCursor(l.digTo)
 	n.digAt, n.digPaidAt = n.digAt+digShare*n.airtime(bytes), n.digPaidAt+digShare*n.airtime(bytes)
 	n.working.Put(s, true)
 	d := n.digOf(l.recallPeer)

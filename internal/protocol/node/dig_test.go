@@ -160,3 +160,23 @@ func TestKnownBugManyMessagesDeepInAForgottenSpanDoNotCome(t *testing.T) {
 	r.run(time.Minute)
 	knownbug.Shows(t, symptomIf(r.countHeld(slow) == 0 && !r.status().CatchingUp, "it has none of 50, and says that it is current"))
 }
+
+func TestDigEndsThoughTheNeighboursLogGrowsFasterThanItIsRead(t *testing.T) {
+	t.Parallel()
+	r, from, all := smallForgetfulRig(t)
+	from.leave()
+	r.crash()
+	relay, made := r.link(0, all...), uint64(0)
+	relay.log = r.library.NewDisk()
+	relay.overhear = func(kind wire.Type, payload []byte) {
+		if q, err := wire.ParseRecall(payload); kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowRecall && err == nil && (q.Deep || made == 0) {
+			for range 300 {
+				made++
+				must(t, relay.log.Append(storetest.Unsigned(2e6+made, message.Status, puppetSeconds+1e6+uint32(made), 2000)))
+			}
+		}
+	}
+	if r.run(5 * time.Second); made < 600 || r.status().CatchingUp {
+		t.Errorf("after %d more messages its status is %+v", made, r.status())
+	}
+}

@@ -16,6 +16,8 @@ import (
 
 const cursorBits, lastSpillNumber = 45, 1<<18 - 1
 
+func logCursor(p wire.Place) uint64 { return p.At & (1<<cursorBits - 1) }
+
 // number gives a message of the spill its place in that order. One that is back from a failed sync keeps it.
 func (n *Node) number(key message.Key) {
 	if n.spill.numbers[key] != 0 {
@@ -55,7 +57,7 @@ func (s *spill) beforeLatest(bytes int64) uint64 {
 func (n *Node) answerRecall(q wire.Recall) wire.Arrivals {
 	var through uint64
 	if q.From.Run == n.run {
-		through, q.From.At = q.From.At>>cursorBits, q.From.At&(1<<cursorBits-1)
+		through, q.From.At = q.From.At>>cursorBits, logCursor(q.From)
 	} else if n.spill != nil && !q.Deep {
 		through = n.spill.beforeLatest(q.Depth)
 	}
