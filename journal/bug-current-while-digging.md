@@ -6,7 +6,8 @@
 
 **Fix.** A phone that has forgotten keys says `catching_up` while it digs at a link that began before it was current, or while it was away. Those are few, and each ends with its link or its dig.
 At any other link it says so from its first find. It does not wait where it has found too many to fetch, nor for a neighbour that answers no recall. Only the status changes: no turn or neighbour waits.
-An awaited dig goes first, and rests nine times as long as its last reply took, instead of a second. It still gets only a hundredth of the radio.
+While any dig is awaited, the node rests nine times as long as the last reply took, instead of a second. Digging still gets only a hundredth of the radio.
+This had two regressions: [a dig that never ended](bug-dig-never-ends.md), and [one that held up the others](bug-awaited-dig-starves.md).
 
 | option, on paper | why not |
 | --- | --- |

@@ -28,7 +28,7 @@ import (
 const (
 	// The node asks one question in digSpacing, and digging gets one part in digShare of the radio.
 	digSpacing, digShare = time.Second, 100
-	// While a dig is awaited, it gets one part in awaitedShare of the neighbour's time, if that is more.
+	// While any dig is awaited, each gets one part in awaitedShare of its neighbour's time, if that is more.
 	awaitedShare = 10
 	// The finds of one kind are few if they take one part in findsShare of the disk, up to mostFinds.
 	findsShare, mostFinds = 16, 1024
@@ -84,19 +84,14 @@ func (n *Node) awaitedDigs() (awaited link.Set) {
 	return awaited
 }
 
-// dig asks the next question, of the link that has waited longest. Those that are awaited go first.
+// dig asks the next question, of the link that has waited longest.
 func (n *Node) dig() {
 	if n.now < n.digAt || !n.short() || n.spill != nil || n.behind() != 0 {
 		return
 	}
-	var ready link.Set
-	for s := range (n.searched & n.answering).All() {
-		l := &n.links[s]
-		ready.Put(s, !l.dug && !l.recallOut && !l.recallDue && !l.recalling)
-	}
 	next := link.None
-	for s := range cmp.Or(ready&n.awaitedDigs(), ready).All() {
-		if next == link.None || n.links[s].dugAt < n.links[next].dugAt {
+	for s := range (n.searched & n.answering).All() {
+		if l := &n.links[s]; !l.dug && !l.recallOut && !l.recallDue && !l.recalling && (next == link.None || l.dugAt < n.links[next].dugAt) {
 			next = s
 		}
 	}

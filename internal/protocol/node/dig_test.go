@@ -180,3 +180,29 @@ func TestDigEndsThoughTheNeighboursLogGrowsFasterThanItIsRead(t *testing.T) {
 		t.Errorf("after %d more messages its status is %+v", made, r.status())
 	}
 }
+
+func TestAwaitedDigDoesNotHoldUpThatOfALaterLink(t *testing.T) {
+	t.Parallel()
+	r, from, all := smallForgetfulRig(t)
+	from.leave()
+	r.crash()
+	r.mute = true // it is answered here, and its history has no end
+	long := r.link(0)
+	long.tellKeys(wire.FlowKept, nil)
+	long.overhear = func(kind wire.Type, payload []byte) {
+		if q, err := wire.ParseRecall(payload); kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowRecall && err == nil {
+			next := wire.Place{Run: 1, At: 1 << 40}
+			if q.Deep {
+				next.At = q.From.At + 1
+			}
+			long.say(wire.TypeFlow, wire.AppendArrivals(nil, wire.Arrivals{More: q.Deep, Next: next}))
+		}
+	}
+	r.run(5 * time.Second)
+	r.mute = false
+	slow := slowClocks("slow", 1)[0]
+	r.link(0, append([]*message.Message{slow}, all...)...)
+	if r.run(10 * time.Second); !r.disk.Has(slow.Key) || !r.status().CatchingUp {
+		t.Errorf("it has the boat's message: %t, and is catching up: %t", r.disk.Has(slow.Key), r.status().CatchingUp)
+	}
+}
