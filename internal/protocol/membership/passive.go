@@ -20,6 +20,7 @@ type peer struct {
 	apartSince time.Duration // since when it has waited in another piece, or Never
 	lot        float64       // drawn at each sighting: see myLot
 	cut        bool          // it has waited since a bridge to it ended, or it called, whatever its beacon says
+	hungUp     bool          // it has ended a link since its last beacon
 	waited     time.Duration // for its last link with the node
 	level      level         // as of that link's end
 	levelAt    time.Duration
@@ -145,6 +146,7 @@ func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 	if p.missed >= memoryScans {
 		p.signalDBm, p.apartSince, p.wall = seen.SignalDBm, link.Never, wall{}
 	}
+	p.hungUp = false
 	p.belied = v.noteGap(now, p, &b) && b.Root == v.place.Beacon.Root
 	p.Beacon, p.missed, p.signalDBm = b, 0, p.signalDBm+(seen.SignalDBm-p.signalDBm)/3
 	if p.belied {

@@ -45,9 +45,9 @@ func (v *Views) value(now time.Duration, p *peer, links int, costsBridge bool) (
 
 // yields reports whether the node does without a link that it wants only for safety, since the phone would close
 // another's for it. One that a neighbour has lately closed on does not pass that loss on, or where slots are too few
-// for all, it would go round for ever.
+// for all, it would go round for ever. That neighbour's last beacon may still show the slot that the link took.
 func (v *Views) yields(now time.Duration, p *peer, links int) bool {
-	return links > 0 && p.Room == wire.SpareLink && now < v.yieldUntil
+	return links > 0 && (p.Room == wire.SpareLink || p.hungUp) && now < v.yieldUntil
 }
 
 // claim is the points of a phone in another piece: the seconds that it has waited, and a head start for a large piece

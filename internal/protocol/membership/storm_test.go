@@ -3,6 +3,9 @@ package membership_test
 import (
 	"fmt"
 	"testing"
+
+	"floodlight.example/floodlight/internal/protocol/reason"
+	"floodlight.example/floodlight/internal/protocol/wire"
 )
 
 // Laptops hear only the desks, or each other too. Dials take a millisecond, as on a LAN, so nothing but the planner
@@ -32,4 +35,17 @@ func TestNodesThatCompeteForSlotsFallQuiet(t *testing.T) {
 			})
 		})
 	}
+}
+
+// On a LAN a dial takes a millisecond, and a beacon is up to a second old.
+func TestEvictedNodeDoesNotCallBackOnAnOldBeacon(t *testing.T) {
+	eachRig(t, 3, func(r *rig) {
+		r.neighbours(asParent, asSpare)
+		desk := r.kin(wire.SeveralSlots)
+		r.scans(1, desk)
+		r.end(r.connect(r.wantDial(desk, reason.DialFill), asSpare))
+		r.want(len(r.dialling()) == 0, "it calls back at once, and so evicts the one that took its place")
+		r.scans(1, desk)
+		r.wantDial(desk, reason.DialFill)
+	})
 }
