@@ -24,6 +24,8 @@ const (
 	// answerTimeout is the longest wait for a hello or a beacon that is due.
 	answerTimeout = 5 * time.Second
 	dialTicks     = 7
+	// longestProbe ends before the dial would, so that the next attempt is made.
+	longestProbe = dialTicks*streams.TickPeriod - 100*time.Millisecond
 )
 
 // A network that drops large packets without a word would let a link come up, and then jam it at its first long message.
@@ -116,7 +118,7 @@ func (r *Radio) connect(ctx context.Context, at endpoint, renew func()) (streams
 		}
 		renew()
 		conn := &carrier{stream: stream}
-		err = sendProbe(conn, hello{try.purpose, r.LocalAddr().Port()}, probeTimeout+2*time.Since(began))
+		err = sendProbe(conn, hello{try.purpose, r.LocalAddr().Port()}, min(probeTimeout+2*time.Since(began), longestProbe))
 		if keep(); err == nil {
 			return conn, nil
 		}
@@ -124,6 +126,7 @@ func (r *Radio) connect(ctx context.Context, at endpoint, renew func()) (streams
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return nil, fmt.Errorf("it hung up, as another version would: %w", err)
 		}
+		renew()
 	}
 	return nil, errors.New("it connects and then is silent: the network may be dropping even small packets")
 }
