@@ -120,6 +120,7 @@ func (r *Radio) connect(ctx context.Context, at endpoint, renew func()) (streams
 		conn := &carrier{stream: stream}
 		err = sendProbe(conn, hello{try.purpose, r.LocalAddr().Port()}, min(probeTimeout+2*time.Since(began), longestProbe))
 		if keep(); err == nil {
+			fitRetries(stream.Conn)
 			return conn, nil
 		}
 		conn.Close()
@@ -167,5 +168,6 @@ func (r *Radio) readHello(conn streams.Conn) error {
 		conn.(*carrier).pace()
 	}
 	probe := make([]byte, fullSegment)
+	defer fitRetries(conn.(*carrier).stream.Conn)
 	return exchange(conn, probe, probe[helloBytes:], answerTimeout)
 }

@@ -2,6 +2,7 @@ package lan
 
 import (
 	"errors"
+	"net"
 	"net/netip"
 	"syscall"
 
@@ -11,6 +12,9 @@ import (
 // mostRetryMillis stops TCP from doubling its wait after each loss. On a weak, full path three losses in a row
 // would outlast a link's patience, and each new link adds to the load. It is the least that the kernel allows.
 const mostRetryMillis = 1000
+
+// longTripMillis is the round trip beyond which that has TCP repeat so much that a sound link falls silent.
+const longTripMillis = 2200
 
 // attempts are what a dial tries, in order. The second fits the least that IPv4 promises to carry.
 var attempts = []attempt{{fullSegment, forLink}, {536, forLink}}
@@ -34,6 +38,19 @@ func tune(ip netip.Addr, segment, via int) func(_, _ string, raw syscall.RawConn
 		}
 		return err
 	}
+}
+
+// fitRetries has a connection on a long path wait out its round trip before it repeats a packet.
+func fitRetries(conn net.Conn) {
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(fd uintptr) { // as in tune, it is only a help
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Rtt/1000 > longTripMillis {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(info.Rtt/1000)*5/4)
+		}
+	})
 }
 
 // bypassRoutes ties a socket to an interface, and has it take every address to be on that. Since Linux 5.7 any user may.

@@ -4,6 +4,7 @@ package lan
 
 import (
 	"errors"
+	"net"
 	"net/netip"
 	"syscall"
 )
@@ -16,3 +17,5 @@ func bypassRoutes(syscall.RawConn, int) error { return errors.ErrUnsupported }
 
 // tune leaves the size of a segment to the system, and to the other end if that runs Linux.
 func tune(netip.Addr, int, int) func(_, _ string, raw syscall.RawConn) error { return nil }
+
+func fitRetries(net.Conn) {}
