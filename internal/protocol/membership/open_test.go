@@ -26,19 +26,39 @@ func TestHubsInSeriesKeepEveryPromise(t *testing.T) {
 			}
 		}
 		s.chatter(30, 95, 1)
-		if err := s.Prepare(); err != nil {
-			t.Fatal(err)
-		}
-		report, err := sim.Run(t.Context(), s.Scenario, sim.Options{})
-		if err != nil {
-			t.Fatal(err)
-		}
-		late = report.Err()
-		if delete(report.Broken, judge.Reach); len(report.Broken) > 0 {
-			t.Fatalf("more than reach was broken: %v", late)
-		}
+		late = s.lateness(t)
 	}
 	knownbug.Shows(t, late)
+}
+
+// On a LAN a dial takes five round trips, and a turn up to eight more.
+func TestHubOnALongPathKeepsEveryPromise(t *testing.T) {
+	t.Parallel()
+	s := newStage(1, 200)
+	s.Radio.LatencyMS, s.Radio.DialS, s.Radio.DialFailure = 1400, [2]float64{14, 14.1}, 0
+	hub := s.scatter(1, 4, 0, 0)[0]
+	for _, dependant := range s.scatter(8, 4, 0, 0) {
+		s.contact(0, hub, dependant)
+	}
+	s.chatter(45, 120, 1)
+	knownbug.Shows(t, s.lateness(t))
+}
+
+// lateness runs the world, which may break no promise but reach.
+func (s *stage) lateness(t *testing.T) error {
+	t.Helper()
+	if err := s.Prepare(); err != nil {
+		t.Fatal(err)
+	}
+	report, err := sim.Run(t.Context(), s.Scenario, sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	late := report.Err()
+	if delete(report.Broken, judge.Reach); len(report.Broken) > 0 {
+		t.Fatalf("more than reach was broken: %v", late)
+	}
+	return late
 }
 
 // A beacon calls its message fresh for 30 s, of which only 5 are left when the two meet.
