@@ -16,3 +16,6 @@ TCP still has 2.5 s, since a firewall looks the same and a laptop may have fifty
 **Test.** `TestDialOverALongRoundTripBecomesALink` covers the handshake. Its proxy cannot delay TCP's own opening, so only the tester's script has tried the other steps.
 
 **Cost.** A dial to a node that connects and then stalls holds its slot for longer. For a minute after a late answer, a dial to a firewall takes twice as long.
+
+**A suspicion that did not hold.** The handshake's 8 s outlast a silent link's 5 to 6 s, which seemed to allow a pair two links. Five real pairs, at round trips of 2 ms to 2.4 s, were paused, cut off and killed for 190 s. They made 66 links, and no status showed two.
+A connection becomes a link only when the node accepts it, and that closes the pair's other link.

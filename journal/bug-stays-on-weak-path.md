@@ -6,4 +6,8 @@
 
 **Test.** `TestDialTakesTheBetterOfTwoPaths`.
 
-**Not attempted.** To turn the weak network off on one machine moves the link. A fix would have to time each endpoint's probe, and dial again when a new endpoint is heard.
+**An attempt failed.** On hearing a new endpoint of a known node, the radio timed a probe there and at the endpoint in use. If the new one was four times as fast, and by 50 ms, it went in front and the link was dropped.
+In the tester's case, all 400 SOS then came within 0.4 s. But where the cable was pulled for 15 s and put back, its endpoint was not new, the link stayed on the weak path, and 113 were late.
+A probe also proves no key, so a forged beacon could have dropped any slow link. It was not kept.
+
+**Left to try.** Compare again whenever an endpoint is heard after a silence, with a handshake that the far node does not take for a dial. That is a new purpose on the wire. To turn the weak network off on one machine moves the link.
