@@ -20,7 +20,7 @@ type peer struct {
 	apartSince time.Duration // since when it has waited in another piece, or Never
 	lot        float64       // drawn at each sighting: see myLot
 	cut        bool          // it has waited since a bridge to it ended, or it called, whatever its beacon says
-	hungUp     bool          // it has ended a link since its last beacon
+	hungUp     bool          // it has taken a link and ended it, both since its last beacon
 	waited     time.Duration // for its last link with the node
 	level      level         // as of that link's end
 	levelAt    time.Duration

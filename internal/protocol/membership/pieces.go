@@ -89,7 +89,7 @@ func (v *Views) parted(now time.Duration, s link.Slot, p *peer, why reason.Reaso
 		p.failures = 0
 	}
 	if why == reason.CloseRadio {
-		v.yieldUntil, p.hungUp = now+yieldFor, true
+		v.yieldUntil, p.hungUp = now+yieldFor, v.scannedAt <= v.slots[s].since
 	}
 	p.apartSince = link.Never
 	switch {
