@@ -10,4 +10,4 @@
 
 **Test.** `TestEvictedNodeDoesNotCallBackOnAnOldBeacon`.
 
-**Cost.** A link that is only for safety is dialled again a scan later. A first link, a bridge and a way to the root do not wait. SWEEP
+**Cost.** A link that is only for safety is dialled again a scan later. A first link, a bridge and a way to the root do not wait.
