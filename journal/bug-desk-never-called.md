@@ -11,5 +11,4 @@ Going by the fewest failures, as the tester also suggested, would let one new la
 
 **Cost.** None seen: thirty laptops have all SOS 8 s after a late desk has started (one run). The simulated radio has no walls.
 
-**Left over.** When one of thirty opens its firewall, each of the others has to come round to it, and an SOS took 71 s (open: `TestLaptopAmongThirtyWalledOnesSoonCallsOneThatOpensItsFirewall`).
-No fix was attempted. One whose beacon has come to show links could go first, but so do those of the walled laptops that have called it.
+That left [a laptop that opens its firewall](bug-opened-firewall-waits.md) to wait for its turn.

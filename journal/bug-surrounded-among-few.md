@@ -18,4 +18,14 @@ A node that is being fed at first looked for gaps too, and the test village's sl
 **Cost.** An honest phone that a message takes over 10 s to reach may be dialled. Nothing on the wire changes.
 
 **Left.** A mark is fresh for 30 s, so a phone that meets honest ones only after 20 s waits for the next message (open: `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage`).
-No fix was attempted. Marks that are not fresh differ between phones that have the same messages, so a gap would need another sign, or would cost dials in every quiet mesh.
+Two attempts were not kept. The table counts simulated runs that kept every promise, of 32: six honest phones, four hostile ways, both directions and four seeds.
+
+| they meet this long after the SOS | 10 s | 22 s | 26 s | 40 s |
+| --- | --- | --- | --- | --- |
+| as it is | 23 | 8 | 8 | 8 |
+| a mark that was heard fresh stays so for 20 s | 23 | 20 | 19 | 8 |
+| every mark counts as fresh for 20 s after it is first heard | 32 | 32 | 32 | 32 |
+
+The first only moves the limit from 20 s to 30 s. The second mends the case, but a node that has just started names a random mark, which then looks like a message.
+So quiet meshes dial for nothing, and `TestBrokenBridgeIsDialledAgainAtOnce` and `TestReturnToASilentCrowdIsNotTakenForStarving` fail. It needs a beacon that says whether its mark is a message's.
+The first column shows that an earlier meeting can fail too, mostly for the surrounded phone's own SOS.

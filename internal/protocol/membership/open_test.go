@@ -75,24 +75,3 @@ func TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage(t *testing.T) {
 		knownbug.Shows(r.t, symptom)
 	})
 }
-
-func TestLaptopAmongThirtyWalledOnesSoonCallsOneThatOpensItsFirewall(t *testing.T) {
-	eachRig(t, 7, func(r *rig) {
-		laptops := several(30, wire.SeveralSlots, r.foreigner)
-		r.firewalled(300, nil, laptops...)
-		opened, hung := laptops[0], r.dialling()[0]
-		for _, laptop := range laptops {
-			if laptop.addr == hung.addr { // so that its next turn is the last
-				opened = laptop
-			}
-		}
-		hung.closed = true
-		r.Ended(r.now, r.Slot(hung.id), true)
-		opened.Piece = 3 // others have linked to it
-		var symptom error
-		if calls, _ := r.firewalled(30, opened, laptops...); calls == 0 {
-			symptom = errors.New("in 30 s it has not come round to it")
-		}
-		knownbug.Shows(r.t, symptom)
-	})
-}

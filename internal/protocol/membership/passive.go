@@ -156,6 +156,7 @@ func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 		p.apartSince = min(p.apartSince, p.openedAt)
 	}
 	v.noteDue(now, p)
+	p.notePiece(now)
 	if s := v.slotOf(p.addr, 0); v.up.Has(s) {
 		v.cfg.Tree.HearSignal(s, seen.SignalDBm)
 	}

@@ -91,9 +91,10 @@ const (
 	retryGap, slowRetry = 200 * time.Millisecond, 20 * time.Second
 	// No link is closed for a phone that a dial has not got through to, for a time that doubles, up to slowRetry.
 	walledFor, walledDoublings = 10 * time.Second, 1
-	walledLead                 = 2           // over the phones that have answered, from which the others are taken to be walled too
-	mostFavours                = 8           // failed dials, which outlast the scans that remember a phone that is off
-	dialTimeout                = time.Minute // Nearby Connections gives up after 30 s
+	walledLead                 = 2               // over the phones that have answered, from which the others are taken to be walled too
+	mostFavours                = 8               // failed dials, which outlast the scans that remember a phone that is off
+	linkedLead                 = 5 * time.Minute // in the order of tries, for one that has got links: a round of all that the node can remember
+	dialTimeout                = time.Minute     // Nearby Connections gives up after 30 s
 	banFor, maxBans            = time.Minute, 32
 	maxClosed                  = 5                // shown in the status
 	proofWait                  = 10 * time.Second // three of the longest round trips

@@ -16,6 +16,8 @@ type wall struct {
 	answered    bool          // the last dial got a connection
 	favours     int           // tries that it gets out of turn, since it has answered before and may only be restarting
 	walledUntil time.Duration // no link is closed for it before then
+	wasLone     bool          // at the last dial
+	linkedAt    time.Duration // when it was first heard with links since then, if it was
 }
 
 // isWalled also holds, where most phones are walled, for one that the node has yet to try and that shows no sign of links.
@@ -42,7 +44,16 @@ func (p *peer) noteDial(now time.Duration, unreached bool) {
 	if !unreached {
 		p.wall = wall{answered: true, favours: mostFavours}
 	} else if p.missed <= 1 {
-		p.wall = wall{unreached: p.unreached + 1, favours: max(p.favours-1, 0), walledUntil: now + walledFor<<min(p.unreached, walledDoublings)}
+		p.wall = wall{unreached: p.unreached + 1, favours: max(p.favours-1, 0), walledUntil: now + walledFor<<min(p.unreached, walledDoublings), wasLone: p.Piece <= 1}
+	}
+}
+
+// notePiece takes the size of its piece in a beacon that has just been heard.
+func (p *peer) notePiece(now time.Duration) {
+	if p.Piece <= 1 {
+		p.linkedAt = 0
+	} else if p.wasLone && p.linkedAt == 0 {
+		p.linkedAt = now
 	}
 }
 
@@ -79,10 +90,16 @@ func (c choice) orEarlier(other choice) choice {
 	return c
 }
 
-// turn is a walled phone's place in that order.
+// turn is a walled phone's place in that order. One that was lone and now has links may have opened its firewall,
+// and of its piece it has had them longest.
 func (w wall) turn() time.Duration {
-	if w.favours > 0 {
-		return -1
+	switch {
+	case w.favours > 0:
+		return -link.Never
+	case w.unreached == 0:
+		return -link.Never + 1
+	case w.linkedAt != 0:
+		return w.linkedAt - linkedLead
 	}
 	return w.walledUntil
 }

@@ -169,3 +169,40 @@ func TestDeskThatWasOffForOneCallIsCalledBeforeTheWalledLaptops(t *testing.T) {
 		}
 	})
 }
+
+func TestLaptopAmongThirtyWalledOnesSoonCallsOneThatOpensItsFirewall(t *testing.T) {
+	eachRig(t, 7, func(r *rig) {
+		laptops := several(30, wire.SeveralSlots, r.foreigner)
+		r.firewalled(300, nil, laptops...)
+		opened, hung := laptops[0], r.dialling()[0]
+		for _, laptop := range laptops {
+			if laptop.addr == hung.addr { // so that its next turn is the last
+				opened = laptop
+			}
+		}
+		hung.closed = true
+		r.Ended(r.now, r.Slot(hung.id), true)
+		opened.Piece = 3 // others have linked to it
+		if calls, _ := r.firewalled(30, opened, laptops...); calls == 0 {
+			r.t.Error("in 30 s it has not come round to it")
+		}
+	})
+}
+
+// Those that have called it show links too, but not for as long.
+func TestLaptopTriesFirstTheWalledOneThatGotLinksFirst(t *testing.T) {
+	eachRig(t, 7, func(r *rig) {
+		laptops := several(30, wire.SeveralSlots, r.foreigner)
+		r.firewalled(300, nil, laptops...)
+		others := slices.DeleteFunc(slices.Clone(laptops), func(p *phone) bool { return p.addr == r.dialling()[0].addr })
+		opened := others[0]
+		opened.Piece = 2
+		calls, _ := r.firewalled(1, opened, laptops...)
+		for _, caller := range others {
+			caller.Piece = 5
+		}
+		if more, _ := r.firewalled(6, opened, laptops...); calls+more == 0 {
+			r.t.Error("it has tried the others first")
+		}
+	})
+}
