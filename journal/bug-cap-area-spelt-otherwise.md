@@ -12,7 +12,7 @@
 | Some of the earlier alerts' words (or their first four letters), geocodes or outlines, and not all of the order's | The order stands, and the command fails and names it. A word that every area has, such as "County", does not count. |
 | Nothing in common, or all | The order ends, as before. |
 
-**The first version** had faults that a model tester found within the hour, each now with a case in the tests.
+**The first version** had faults that a model tester found within the hour, and so had the second, each now with a case in the tests.
 
 | it | because |
 | --- | --- |
@@ -27,8 +27,10 @@
 **Not done.** Folding punctuation in the digests themselves would have made released notices miss their own Cancels. A geocode or a like word does not end an area, since two towns can share either.
 
 **Left, with no fix.** A wholly unlike name for one area, with no geocode or outline to tell, is the very input of "The whole valley", which the documents and CAP itself say ends the order.
-XX notice has two spellings of one name, they stay apart in every chain. An alert that an earlier release read has only its words as clues, until it is read again. A Cancel that names one area rightly and rewords another leaves that one standing. It fails if it has all the order's words, and otherwise gives a note and exit code 0.
+A Cancel for a part that repeats every outline and geocode, as for "Ash" of "Ash, Birch", also ends it all.
+While any listed notice has two spellings of one name, they stay apart in every chain. An alert that an earlier release read has only its words as clues, until it is read again. A Cancel that names one area rightly and rewords another leaves that one standing. It fails if it has all the order's words, and otherwise gives a note and exit code 0.
 
-**Tests.** `TestAnEndForOneAreaThatIsSpeltOtherwiseLeavesTheRest` and the others in `clues_test.go`. Expected to fail: `TestAnEndForOneAreaUnderAnUnlikeNameLeavesTheRest`, `TestAnEndForAllInWordsThatFitSomeAreasEndsTheOrder`.
+**Tests.** `TestAnEndForOneAreaThatIsSpeltOtherwiseLeavesTheRest` and the others in `clues_test.go`. Expected to fail: `TestAnEndForOneAreaUnderAnUnlikeNameLeavesTheRest`, `TestAnEndForAllInWordsThatFitSomeAreasEndsTheOrder`,
+`TestAnEndForAPartThatRepeatsEveryOutlineLeavesTheRest`, `TestSpellingsThatOneNoticeListsApartAreAlikeInAnotherChain`, `TestATranslatedEndWithAllOfAnOrdersWordsIsNoFailure`.
 
 **Cost.** Records grow by about 35 bytes for each area with geocodes, after the point where earlier releases stop reading them. An end for everything whose words fit only some areas, as "Ash and nearby" for "Ash; Birch" or "Tidewater County" for "Ash County; Baltimore City", now needs a withdrawal by hand. So does one that rewords the last area that is left. If such an end is read first, its order is sent, and named.

@@ -11,4 +11,4 @@
 **Test.** `TestTwoEditionsWithOneSeqAreNeverMixed`. On real nodes 0 of 15 runs were garbled, where the tester had 6.
 
 **Cost.** An optional key of up to 17 bytes in each part of a notice that has several. A node of an earlier release ignores it, and can still mix two editions.
-The key also moves the cuts. A model tester showed that such a node can therefore mix two sendings of one alert, if a desk is restored, upgraded and reads the alert again before it has caught up.
+The key also moves the cuts. A model tester showed that such a node can therefore mix two sendings of one alert, if a desk is restored, upgraded and reads the alert again before it has caught up. `TestALongNoticeIsCutWhereEarlierReleasesCutIt` is expected to fail.

@@ -12,3 +12,4 @@ It also took a phone's sleep with an answer on its way for a fast clock. The pho
 **Tests.** `TestPhoneWithAFastClockShowsAnOrderInForce`, `TestSlowNodeShowsNoExpiredOrderAsSurelyInForce`, `TestPhoneThatSleepsWithAnAnswerOnItsWayTrustsItsClock`.
 
 **Cost.** At a node whose clock is slow, an expired notice stays among those in force, with that mark, until a later notice comes.
+A listed notice that a fast desk has dated ahead brings the bug back until that date, as a model tester showed. No test shows that.

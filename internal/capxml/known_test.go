@@ -121,3 +121,51 @@ func TestAnEndForAllInWordsThatFitSomeAreasEndsTheOrder(t *testing.T) {
 	d.read(alert(0, "Alert", edition("Leave", "Ash County; Baltimore City")), alert(10, "Cancel", block("Over", "Tidewater County", ""), 0))
 	knownbug.Shows(t, standing(d, "Leave"))
 }
+
+// A notice is sent before its alert's record, and the names that it has lost are then spelt nowhere.
+func TestARespeltEndThatIsReadBeforeItsOrdersRecordLeavesTheRest(t *testing.T) {
+	d, end := &desk{t: t, key: 1}, alert(10, "Cancel", block("Over", "St Marys", ""), 0)
+	d.read(end)
+	plan, _ := d.plan(alert(0, "Alert", edition("Leave", "St. Mary's; Calvert")))
+	d.say(plan.Bodies[0])
+	d.read(end)
+	knownbug.Shows(t, lost(d, "Calvert"))
+}
+
+func TestAnEndForAPartThatRepeatsEveryOutlineLeavesTheRest(t *testing.T) {
+	const other = "<circle>39,-76 1</circle>"
+	for name, c := range map[string][2]string{
+		"of one name": {withMore(block("Leave", "Ash, Cedar", ""), circle), withMore(block("Over", "Ash", ""), circle)},
+		"of two areas": {
+			withMore(block("Leave", "Ash", ""), other) + withMore(block("Leave", "Birch; Cedar", ""), circle),
+			withMore(block("Over", "Ash Township", ""), other) + withMore(block("Over", "Birch Township", ""), circle),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := &desk{t: t, key: 1}
+			d.read(alert(0, "Alert", c[0]), alert(10, "Cancel", c[1], 0))
+			knownbug.Shows(t, lost(d, "Cedar"))
+		})
+	}
+}
+
+func TestSpellingsThatOneNoticeListsApartAreAlikeInAnotherChain(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	d.read(alert(1, "Alert", block("Road", "St. Mary's; St. Mary’s", "")), alert(0, "Alert", block("Leave", "St. Mary's", continued)),
+		alert(10, "Cancel", block("Over", "St. Mary’s", continued), 0))
+	knownbug.Shows(t, standing(d, "Leave"))
+}
+
+// The notice comes out right.
+func TestATranslatedEndWithAllOfAnOrdersWordsIsNoFailure(t *testing.T) {
+	knownbug.Shows(t, (&desk{t: t, key: 1}).failures(alert(0, "Alert", block("Leave", "North Mill; South Mill; North Oak; South Oak", "")),
+		alert(10, "Cancel", block("Over", "North Mill; South Oak", "")+block("Fin", "Molino Norte; Roble Sur", inSpanish), 0)))
+}
+
+// lost is the symptom that the order for an area has ended, though it holds.
+func lost(d *desk, area string) error {
+	if got := fmt.Sprint(orders(d)); !strings.Contains(got, area) {
+		return fmt.Errorf("the order for %s has ended too, and in force is %s", area, got)
+	}
+	return nil
+}
