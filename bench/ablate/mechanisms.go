@@ -321,7 +321,7 @@ var mechanisms = []mechanism{
 		edit{"node/kept.go", "«n.refundInquiries(from, keys)»", ""}),
 	row("call-again", "A turn at a hub can end before a node is current, or has heard that its message has passed", "node TestDependantCallsAgainUntilItHasHeardThatItsMessagePassed",
 		edit{"node/upkeep.go", "«n.reviewLooseEnds()»", ""}),
-	row("archive", "A search beyond a forgetful hub reaches only the phones that it is linked to", "node TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon",
+	row("archive", "A search beyond a forgetful hub reaches only the phones that it is linked to", "node TestLateBoatsOldSOSCrossAForgetfulHub",
 		edit{"membership/score.go", "«v.cfg.Node.Archive(s)»", "false"}),
 	row("leisure", "A pull that makes the last phone no sooner only costs duplicates", "node TestOnlyStatusWaitsForAWorkingTreeWhereThereIsTimeToSpare",
 		edit{"node/pull.go", "+ «n.leisure()»", "0"}),
