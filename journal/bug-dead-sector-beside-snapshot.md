@@ -6,8 +6,14 @@
 Before [the copy came first](bug-split-beside-snapshot-fills-disk.md), each try left a piece instead.
 
 **Fix.** The copy is a chore of its own, which reads as the copy of a piece does. So a sector that has failed for a minute becomes zeros, and counts as damage. The snapshot keeps its file.
-My first version stored none of others' messages for that minute, as the next tester saw. Now the sound segments are thinned first, and the copy is tried again when nothing else is left.
 
-**Test.** `TestLongSegmentWithADeadSectorIsCutDownBesideASnapshot`, `TestDeadSectorInALongSegmentBesideASnapshotHoldsNoOtherThinningUp`.
+**Test.** `TestLongSegmentWithADeadSectorIsCutDownBesideASnapshot`.
 
-**Cost.** The segment keeps its room while the rest can meet the limit. If it cannot, the segment is copied 60 times before its sector counts as dead.
+**Cost.** The segment is copied up to 60 times before its sector counts as dead.
+
+**Left.** For that minute nothing is thinned, so a full node relays others' messages from memory, says `disk_refusing`, and fetches them afterwards (`TestKnownBugDeadSectorInALongSegmentBesideASnapshotHoldsOtherThinningUp`).
+`a28b1ab` stored them at once, and stayed over its limit.
+
+**An attempt that failed.** I thinned the sound segments first, and tried the copy only when nothing else was left. A tester found that worse, and it was undone. Where the long segment took most of the limit,
+each new message was thinned first, and each such round began the count of failures anew. The node kept its 3,900 oldest messages and 0 to 65 of each 300 new SOS
+(`TestLongSegmentWithADeadSectorBesideASnapshotDoesNotKeepMostOfTheLimit`). A count for each segment is left to try.

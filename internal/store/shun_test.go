@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/internal/message"
 )
 
@@ -134,15 +135,30 @@ func TestLongSegmentWithADeadSectorIsCutDownBesideASnapshot(t *testing.T) {
 	checkCutDown(t, s, all[4000:])
 }
 
-func TestDeadSectorInALongSegmentBesideASnapshotHoldsNoOtherThinningUp(t *testing.T) {
+// deadBesideASnapshot is a store with so many of some messages in a long segment, which has a dead sector and is a snapshot's too.
+func deadBesideASnapshot(t *testing.T, all []*message.Message, inLong int) *Store {
 	const limit = 2 << 20
-	all := flood(8000, 200, 200)
-	folder := goOn(t, goOn(t, flooded(), 0, all[:2000]), 2*limit, all[2000:4000])
+	folder := goOn(t, goOn(t, flooded(), 0, all[:inLong]), 2*limit, all[inLong:])
 	shared := folder.names[logName]
 	folder.snapshot, shared.deadHead = []*memFile{shared}, true
-	s := openLimited(t, folder, limit, new(outage).on(folder, "no file", inline()))
-	for _, m := range all[4000:] {
-		must(t, s.Append(m))
+	return openLimited(t, folder, limit, new(outage).on(folder, "no file", inline()))
+}
+
+func TestLongSegmentWithADeadSectorBesideASnapshotDoesNotKeepMostOfTheLimit(t *testing.T) {
+	all := flood(9000, 200, 200)
+	s := deadBesideASnapshot(t, all[:3700], 3600)
+	if checkCutDown(t, s, all[3700:]); s.Holds(all[100].Key) && s.Holds(all[101].Key) {
+		t.Error("it keeps the oldest messages whole")
+	}
+}
+
+func TestKnownBugDeadSectorInALongSegmentBesideASnapshotHoldsOtherThinningUp(t *testing.T) {
+	all := flood(8000, 200, 200)
+	s := deadBesideASnapshot(t, all[:4000], 2000)
+	var symptom error
+	for i := 4000; i < len(all) && symptom == nil; i++ {
+		symptom = s.Append(all[i])
 		s.EndSync(s.BeginSync()())
 	}
+	knownbug.Shows(t, symptom)
 }

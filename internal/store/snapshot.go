@@ -44,9 +44,9 @@ func (s *Store) hasSnapshot() bool {
 }
 
 // cannotCut reports whether a snapshot has a segment too, and the disk has no room for the copy that a cut must make.
-// A quota or a dead sector shows only in a copy that has failed, which is tried again once there is nothing else to thin.
+// A quota shows only in a copy that has failed, which is tried again once there is nothing else to thin.
 func (s *Store) cannotCut(g *segment) bool {
-	return (g.size() > s.free/4*3 || g.copyTried) && s.folder.Shared(g.name())
+	return (g.size() > s.free/4*3 || g.copyTried && !g.isBad()) && s.folder.Shared(g.name())
 }
 
 // countOwn reads the next few segments that are not spared, while others are, for how much of them is the node's own.

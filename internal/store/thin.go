@@ -142,13 +142,12 @@ func (s *Store) makeRoom() bool {
 		t.made.runs, r.stretches = s.nextRun(), append(r.stretches, t)
 	}
 	if len(r.stretches) == 0 {
-		again := false
 		for _, g := range s.log.closed() {
-			again, g.copyTried = again || g.copyTried, false
+			g.copyTried = false
 		}
 		open := s.log.end() - s.log.segments[len(segments)].From
 		s.exhausted = s.exhausted || !starved && s.usedBytes()-open > int64(s.limit)
-		return (starved || again) && splitOne()
+		return starved && splitOne()
 	}
 	if s.cautious { // the last had no room, so this is as small as a round can be
 		for _, g := range r.stretches[0].old {
