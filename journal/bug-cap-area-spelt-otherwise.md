@@ -28,9 +28,9 @@
 
 **Left, with no fix.** A wholly unlike name for one area, with no geocode or outline to tell, is the very input of "The whole valley", which the documents and CAP itself say ends the order.
 A Cancel for a part that repeats every outline and geocode, as for "Ash" of "Ash, Birch", also ends it all.
-While any listed notice has two spellings of one name, they stay apart in every chain. An alert that an earlier release read has only its words as clues, until it is read again. A Cancel that names one area rightly and rewords another leaves that one standing. It fails if it has all the order's words, and otherwise gives a note and exit code 0.
+Two spellings that one notice lists stay apart in its chain. An alert that an earlier release read has only its words as clues, until it is read again. A Cancel that names one area rightly and rewords another leaves that one standing. It fails if it has all the order's words, and otherwise gives a note and exit code 0.
 
 **Tests.** `TestAnEndForOneAreaThatIsSpeltOtherwiseLeavesTheRest` and the others in `clues_test.go`. Expected to fail: `TestAnEndForOneAreaUnderAnUnlikeNameLeavesTheRest`, `TestAnEndForAllInWordsThatFitSomeAreasEndsTheOrder`,
-`TestAnEndForAPartThatRepeatsEveryOutlineLeavesTheRest`, `TestSpellingsThatOneNoticeListsApartAreAlikeInAnotherChain`, `TestATranslatedEndWithAllOfAnOrdersWordsIsNoFailure`.
+`TestAnEndForAPartThatRepeatsEveryOutlineLeavesTheRest`, `TestATranslatedEndWithAllOfAnOrdersWordsIsNoFailure`.
 
 **Cost.** Records grow by about 35 bytes for each area with geocodes, after the point where earlier releases stop reading them. An end for everything whose words fit only some areas, as "Ash and nearby" for "Ash; Birch" or "Tidewater County" for "Ash County; Baltimore City", now needs a withdrawal by hand. So does one that rewords the last area that is left. If such an end is read first, its order is sent, and named.

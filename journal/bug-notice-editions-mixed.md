@@ -11,4 +11,5 @@
 **Test.** `TestTwoEditionsWithOneSeqAreNeverMixed`. On real nodes 0 of 15 runs were garbled, where the tester had 6.
 
 **Cost.** An optional key of up to 17 bytes in each part of a notice that has several. A node of an earlier release ignores it, and can still mix two editions.
-The key also moves the cuts. A model tester showed that such a node can therefore mix two sendings of one alert, if a desk is restored, upgraded and reads the alert again before it has caught up. `TestALongNoticeIsCutWhereEarlierReleasesCutIt` is expected to fail.
+The key also moves the cuts. A model tester showed that such a node then mixed two sendings of one alert, from a desk that was restored and upgraded. So an alert as it was written has no `sum` (`TestALongNoticeIsCutWhereEarlierReleasesCutIt`).
+One key that sends it twice with different `--language` can still mix them.

@@ -158,3 +158,16 @@ func TestAFastScriptsClaimStaysVoidBesideAFasterOne(t *testing.T) {
 		t.Errorf("two crews have set out since, and it is %s", got)
 	}
 }
+
+func TestAClaimThatOneCloseNamesStaysVoidAfterAnotherDesksClose(t *testing.T) {
+	help := sos(1, 10, "help")
+	r := newRig(t, 0, help, say(2, 1200, OnMyWay, help), say(3, 600, OnMyWay, help))
+	r.index.SetTrust(Trust{[32]byte(keyOf(0)): "County EOC", [32]byte(keyOf(county)): "County EOC"})
+	r.now = time.Unix(30, 0)
+	c, _ := r.view().Call(help.ID, 0)
+	v := r.view(send(0, 30, Body{Act: Close, Call: help.ID, Seq: c.NextSeq, Voids: c.Voids}),
+		send(county, 31, Body{Act: Close, Call: help.ID, Seq: c.NextSeq + 1}), say(1, 40, Update, help))
+	if c, _ = v.Call(help.ID, 0); c.Coming > 0 {
+		t.Errorf("both crews were sent home, and it is %s", summary(v, help))
+	}
+}

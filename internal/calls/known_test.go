@@ -2,7 +2,6 @@ package calls
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -47,29 +46,4 @@ func TestAFastScriptsClaimStaysVoidAfterACloseThatDoesNotNameIt(t *testing.T) {
 			knownbug.Shows(t, symptom)
 		})
 	}
-}
-
-func TestAClaimThatOneCloseNamesStaysVoidAfterAnotherDesksClose(t *testing.T) {
-	help := sos(1, 10, "help")
-	r := newRig(t, 0, help, say(2, 1200, OnMyWay, help), say(3, 600, OnMyWay, help))
-	r.index.SetTrust(Trust{[32]byte(keyOf(0)): "County EOC", [32]byte(keyOf(county)): "County EOC"})
-	r.now = time.Unix(30, 0)
-	c, _ := r.view().Call(help.ID, 0)
-	v := r.view(send(0, 30, Body{Act: Close, Call: help.ID, Seq: c.NextSeq, Voids: c.Voids}),
-		send(county, 31, Body{Act: Close, Call: help.ID, Seq: c.NextSeq + 1}), say(1, 40, Update, help))
-	var symptom error
-	if c, _ = v.Call(help.ID, 0); c.Coming > 0 {
-		symptom = fmt.Errorf("both crews were sent home, and it is %s", summary(v, help))
-	}
-	knownbug.Shows(t, symptom)
-}
-
-// A node of an earlier release picks between two such sendings part by part.
-func TestALongNoticeIsCutWhereEarlierReleasesCutIt(t *testing.T) {
-	room := floodlight.MaxBodyBytes - len(Body{Act: Announce, Topic: "valley", Seq: 1, Part: MaxParts, Parts: MaxParts}.Encode())
-	var symptom error
-	if got := len(Parse(announce(t, county, 1, strings.Repeat("Leave. ", 500))[0].Body).Text); got != room {
-		symptom = fmt.Errorf("its first part has %d bytes, and had %d", got, room)
-	}
-	knownbug.Shows(t, symptom)
 }

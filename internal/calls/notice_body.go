@@ -63,10 +63,15 @@ func (t noticeTrailer) keys() NoticeKeys {
 
 // NoticeBodies encodes a notice, in as many messages as its text needs. Send each as an SOS.
 // It needs Text, Topic and a Seq, and takes UntilS, At and the NoticeKeys.
-func NoticeBodies(notice Body) ([][]byte, error) {
+func NoticeBodies(notice Body) ([][]byte, error) { return noticeBodies(notice, true) }
+
+// FixedNoticeBodies is for a text that its Seq determines. It has no Sum, so that every release makes the same messages of it.
+func FixedNoticeBodies(notice Body) ([][]byte, error) { return noticeBodies(notice, false) }
+
+func noticeBodies(notice Body, summed bool) ([][]byte, error) {
 	text := strings.ToValidUTF8(notice.Text, "\uFFFD")
 	notice.Act, notice.Text, notice.Part, notice.Parts = Announce, "", MaxParts, MaxParts
-	if trailer := notice.Encode(); len(trailer)+len(text) > floodlight.MaxBodyBytes {
+	if trailer := notice.Encode(); summed && len(trailer)+len(text) > floodlight.MaxBodyBytes {
 		notice.Sum = crc32.ChecksumIEEE(append(trailer, text...))
 	}
 	room := floodlight.MaxBodyBytes - len(notice.Encode())

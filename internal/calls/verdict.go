@@ -18,6 +18,7 @@ type verdict struct {
 	lastClose *statement            // by a trusted key, whether or not it stands
 	undone    *statement            // the latest word that shows a trusted close to have been undone
 	reopens   map[office]*statement // each one's latest
+	voiding   []*statement          // the words of trusted keys that name claims
 }
 
 // office is the keys that are trusted under one name, or one key that is not trusted.
@@ -69,7 +70,7 @@ func (v *verdict) sentHome(s *statement) bool {
 	if v.undone == nil || !s.act.Claims() || s.seq > v.undone.seq {
 		return false
 	}
-	return !s.timed || s.sent <= v.undone.sent || s.seq+pushedBy >= v.undone.seq || s.voidedBy(v.undone)
+	return !s.timed || s.sent <= v.undone.sent || s.seq+pushedBy >= v.undone.seq || slices.ContainsFunc(v.voiding, s.voidedBy)
 }
 
 // lapsed reports whether one of the claims has run out. Those on a call that has ended stay as they were.
@@ -87,6 +88,9 @@ func (v *verdict) end(state State, s *statement) {
 
 // note takes in what a statement means even when it is not its author's last.
 func (v *verdict) note(s *statement) {
+	if s.voids != "" && s.voice.trusted() {
+		v.voiding = append(v.voiding, s)
+	}
 	later := func(than *statement) bool { return than == nil || latestFirst(s, than) < 0 }
 	switch {
 	case s.act == Update && s.byCaller():

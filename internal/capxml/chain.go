@@ -131,7 +131,7 @@ func (h history) byEndElsewhere(x, end *record, direct bool) []effect {
 		return []effect{{by: end, areas: end.areas}}
 	case elsewhere:
 		return []effect{{by: end, doubt: doubtDropped}}
-	case direct && !unread && !x.lifts && h.singlesOut(end, x):
+	case direct && !unread && !x.lifts && (x.early || h.singlesOut(end, x)):
 		return []effect{{by: end, doubt: doubtPart}}
 	case direct && !unread:
 		return []effect{{by: end}}

@@ -131,7 +131,13 @@ func (all blocks) clues() clues {
 }
 
 // respell gives each alert its areas also as the others spell them. The one that is being read remembers those spellings.
-func respell(read map[string]*record, own *record, remembered clues) {
+func (h history) respell(own *record, remembered clues) {
+	read, tied := h.read, reachable(own.topic, func(topic string) []string {
+		if a := h.read[topic]; a != nil {
+			return slices.Concat(a.refers.topics(), h.followers[topic])
+		}
+		return h.followers[topic]
+	})
 	plain, used := map[string]string{}, map[string]bool{}
 	for _, a := range append(slices.Collect(maps.Values(read)), &record{clues: remembered}) {
 		for _, pair := range a.clues.of(spellingClue) {
@@ -143,7 +149,10 @@ func respell(read map[string]*record, own *record, remembered clues) {
 			used[name] = true
 		}
 	}
-	for _, a := range read {
+	for topic, a := range read {
+		if a != own && !tied[topic] {
+			continue
+		}
 		for _, names := range a.warns { // names that one notice lists apart are other places
 			listed := map[string]string{}
 			for _, name := range names {

@@ -250,3 +250,23 @@ func TestAnEndInDoubtThatHasWithdrawnItsOrderIsNotShownAgain(t *testing.T) {
 		t.Errorf("the notices are %+v", d.notices())
 	}
 }
+
+func TestARespeltEndThatIsReadBeforeItsOrdersRecordLeavesTheRest(t *testing.T) {
+	d, end := &desk{t: t, key: 1}, alert(10, "Cancel", block("Over", "St Marys", ""), 0)
+	d.read(end)
+	plan, _ := d.plan(alert(0, "Alert", edition("Leave", "St. Mary's; Calvert")))
+	d.say(plan.Bodies[0])
+	d.read(end)
+	if err := lost(d, "Calvert"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSpellingsThatOneNoticeListsApartAreAlikeInAnotherChain(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	d.read(alert(1, "Alert", block("Road", "St. Mary's; St. Mary’s", "")), alert(0, "Alert", block("Leave", "St. Mary's", continued)),
+		alert(10, "Cancel", block("Over", "St. Mary’s", continued), 0))
+	if err := standing(d, "Leave"); err != nil {
+		t.Error(err)
+	}
+}

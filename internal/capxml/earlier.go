@@ -80,6 +80,9 @@ func (a *record) catchUp(notices []schema.Notice) {
 	}
 	if len(a.clues) == 0 {
 		a.clues = cluesInNames(names)
+		a.early = a.turn == 0 && len(names) > 0 && slices.ContainsFunc(notices, func(n schema.Notice) bool {
+			return !listed(strings.Join(names, areaBreak)).with(nil).covers(originOf(n).areas)
+		})
 	}
 }
 

@@ -122,16 +122,6 @@ func TestAnEndForAllInWordsThatFitSomeAreasEndsTheOrder(t *testing.T) {
 	knownbug.Shows(t, standing(d, "Leave"))
 }
 
-// A notice is sent before its alert's record, and the names that it has lost are then spelt nowhere.
-func TestARespeltEndThatIsReadBeforeItsOrdersRecordLeavesTheRest(t *testing.T) {
-	d, end := &desk{t: t, key: 1}, alert(10, "Cancel", block("Over", "St Marys", ""), 0)
-	d.read(end)
-	plan, _ := d.plan(alert(0, "Alert", edition("Leave", "St. Mary's; Calvert")))
-	d.say(plan.Bodies[0])
-	d.read(end)
-	knownbug.Shows(t, lost(d, "Calvert"))
-}
-
 func TestAnEndForAPartThatRepeatsEveryOutlineLeavesTheRest(t *testing.T) {
 	const other = "<circle>39,-76 1</circle>"
 	for name, c := range map[string][2]string{
@@ -147,13 +137,6 @@ func TestAnEndForAPartThatRepeatsEveryOutlineLeavesTheRest(t *testing.T) {
 			knownbug.Shows(t, lost(d, "Cedar"))
 		})
 	}
-}
-
-func TestSpellingsThatOneNoticeListsApartAreAlikeInAnotherChain(t *testing.T) {
-	d := &desk{t: t, key: 1}
-	d.read(alert(1, "Alert", block("Road", "St. Mary's; St. Mary’s", "")), alert(0, "Alert", block("Leave", "St. Mary's", continued)),
-		alert(10, "Cancel", block("Over", "St. Mary’s", continued), 0))
-	knownbug.Shows(t, standing(d, "Leave"))
 }
 
 // The notice comes out right.

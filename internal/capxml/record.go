@@ -33,6 +33,8 @@ type record struct {
 	clues            clues
 
 	warns []set // the areas of its notices, which is not sent
+	// early says that a notice was sent without some of its areas, and the record that spells those has not followed yet.
+	early bool
 }
 
 // referred is some alerts, each with the topics that it may have.

@@ -162,8 +162,8 @@ func newRelay(b Bulletin, notices []schema.Notice, now time.Time) *relay {
 			a.warns = append(a.warns, originOf(n).names()...)
 		}
 	}
-	respell(read, r.own, remembered)
 	r.history = newHistory(read)
+	r.respell(r.own, remembered)
 	r.later = r.after(r.own.topic, func(_, _ *record) bool { return true })
 	return r
 }
@@ -384,7 +384,11 @@ func (r *relay) send(withdrawal calls.Body) {
 }
 
 func (r *relay) announce(notice calls.Body) {
-	bodies, err := calls.NoticeBodies(notice)
+	encode := calls.NoticeBodies
+	if notice.Seq == r.seq() { // the alert as it was written
+		encode = calls.FixedNoticeBodies
+	}
+	bodies, err := encode(notice)
 	r.plan.Bodies, r.err = append(r.plan.Bodies, bodies...), cmp.Or(r.err, err)
 }
 
