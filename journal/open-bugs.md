@@ -12,6 +12,9 @@ Where no test is named, none has been written yet. The testers were models, and 
 | A backup with no `senders` (of `7fbccfa`, or of `e3c66b8` before it thinned), unpacked over its folder of a moment later that was killed while thinning, can lack others' messages of two rounds | `TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole` | Nothing known: [the files are just those of a crash](bug-restore-taken-for-crash.md). [Their times mislead](bug-times-pick-wrong-course.md). |
 | Where either is of `7fbccfa`, a backup unpacked over a shorter course of a full folder comes back only as far as the limit has room | `TestEarlierReleasesBackupOverItsShorterCourseIsWholeUnderItsLimit` | [Nothing in the files tells](bug-abandoned-course-wins.md). [An attempt by their times failed](bug-times-pick-wrong-course.md). |
 | [Reads of part of the log that fail](bug-long-read-error.md) for over a minute, or any for over 5 s during a start, count as damage until they work again. A follower of history then gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` | A cursor does not say whether its reader passed the stretch before the loss. |
+| [A follower that crosses damage](bug-follower-crosses-damage-untold.md) on a full node is not told of messages there that read well again and are then given up | `TestKnownBugFollowerThatCrossesDamageIsNotToldOfWhatIsThenGivenUp` | An attempt that kept them left nothing to thin. |
+| Where own messages fill the limit, [a follower is not told of SOS and orders](bug-given-up-at-end-of-history.md) that are given up after the last plain status | `TestKnownBugFollowerIsNotToldOfSOSThatWereGivenUpAtTheEndOfHistory` | To spare the very last message reopened calls. |
+| [A message that was written off twice](bug-old-copy-counted-as-given-up.md) can count twice in `given_up` | `TestKnownBugMessageThatWasWrittenOffTwiceIsCountedTwice` | The same attempt as for a follower that crosses damage. |
 | [A fast clock's all-clear](bug-cap-fast-end-kills-order.md) that is read after a later order ends it, if neither refers to the other | `TestAFastClocksEndThatIsReadLateLeavesALaterOrder` | Nothing known: it is just like a right clock's, read in order. |
 | [An outdated notice stands](bug-cap-outdated-stands.md) if a CAP sender refers only to its first alert, and its alerts are read out of order or change their `event`. The command exits 1. This came with a fix | `TestAlertsThatReferOnlyToTheFirstComeToTheSameInAnyOrder`, `TestAnUpdateThatChangesItsEventEndsTheOneBefore` | One attempt lost orders. The same input can mean that the order holds. |
 | [So it does](bug-cap-outdated-stands.md) after a Cancel or Update that rewords its area, or a Cancel that refers to or follows an alert which the desk missed. The command exits 1 | `TestAnEndInOtherWordsEndsAnOrderWhoseFirstAlertWasMissed`, `TestAnEndThatRefersToAMissedAlertEndsTheUpdateBeforeThat` | An attempt by polygons lost an order. |
@@ -21,20 +24,21 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A fast script's claim](bug-script-claim-after-fast-clock.md) still counts again beside a faster one if the close does not name it in `voids`: that of an earlier release, or for a thirteenth | `TestAFastScriptsClaimStaysVoidAfterACloseThatDoesNotNameIt` | Nothing known: it is just like a right clock's later claim. |
 | [Twelve desks at a forgetful hub](bug-desk-behind-forgetful-hub.md) get several boats' older SOS in up to two minutes, not one. A desk can say that it is current until a boat that knows of less than it does has been searched. Since that fix, live status at a busy hub took 31 s in one run of ten | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
 | [An honest SOS is late under spam](bug-sos-under-spam.md) on a slow radio. In a mesh of over 250 phones, or if the flooder uses few keys, it may not arrive until the flood ends | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | Four attempts failed, and a fifth mended a part. |
-| [An old message in a forgotten span](bug-fast-clock-hides-present.md), or a restored node's own, comes only at 512 KiB of a neighbour's log a second, while the node says that it is current. Others' do not come if over 1,024 (or a sixteenth of the room) are found, hardly in a hub's turns, and not from deep in an earlier release | | An index by sender. Not built. |
-| [A recall leaves out](bug-recall-skips-memory.md) what a relay holds only in memory | `TestRecallListsWhatARelayHoldsOnlyInMemory` | Not attempted. |
+| [An old message in a forgotten span](bug-fast-clock-hides-present.md), or a restored node's own, comes slowly. [The node says that it is current](bug-current-while-digging.md) until the first find at a neighbour that it meets later, between a hub's turns, and while it digs for its own with no keys forgotten. Others' do not come if over 1,024 (or a sixteenth of the room) are found, hardly in a hub's turns, and not from deep in an earlier release | `TestKnownBugForgetfulNodeIsCurrentUntilItsDigAtALaterLinkFindsSomething`, `TestKnownBugManyMessagesDeepInAForgottenSpanDoNotCome` | An index by sender. Not built. |
+| [A full hub with one link](bug-full-hub-with-one-link.md) passes on only what its disk holds | `TestKnownBugFullHubWithOneLinkPassesOnOnlyWhatItHolds` | Errands that outlast their link. Not attempted. |
 | [No link](bug-no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 | With IPv6 off, no link [where only one has the other in its subnet](bug-no-link-unequal-masks.md), or [on a second segment with the same subnet](bug-no-link-same-subnet-twice.md) | two cases of `TestBrokenNetworks` | Announce the second port to all, which would slow other dials. Not built. |
-| [A full hub's turn](bug-full-hub-strands.md) covers only about 14,000 vain keys, or 1,000 on Bluetooth. This is calculated. [Status behind keys that nobody has](bug-boat-behind-unavailable-keys.md) may never be asked for in such turns | `TestErrandBehindManyVainOnesIsRunInShortTurns`, `TestStatusBehindKeysThatNobodyHasComesInShortTurns` | |
+| [A message behind keys that nobody has](bug-boat-behind-unavailable-keys.md) is late at [a hub](bug-full-hub-strands.md), by two turns for each 2,000 or so | `TestKnownBugStatusBehindKeysThatNobodyHasIsLateInShortTurns` | Those questions are held to a hundredth of the radio. |
 | [A surrounded phone](bug-surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage` | Not attempted. |
-| [A full relay said `catching_up` for minutes](bug-relay-awaits-one-key.md) for one message, in 1 of 40 runs of act `forgetful` | | Three causes are fixed, and none is known to be that one. It did not come in 48 runs since. |
+| [A full relay said `catching_up` for minutes](bug-relay-awaits-one-key.md) for one message, in 1 of 40 runs of act `forgetful` | | Three causes are fixed, and none is known to be that one. It did not come in 48 runs since, or on 161 seeds in virtual time. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
 | [A hung read of the index or the memory, and a rebuild,](bug-long-calls-hold-the-lock.md) hold the node's lock, and so for up to a minute do reads of the index and the log that fail together. So do reads of the second copies and of files that are set aside | `TestKnownBugHungReadOfTheIndexHoldsItsCallUp`, `TestKnownBugRebuildReadsTheWholeLogInOneCall`, `TestKnownBugIndexAndLogThatFailTogetherHoldACallUp` | A state in which the protocol relays from memory and puts off searches. Not built. |
 | [Sound messages near a sector that hangs](bug-unread-taken-for-absent.md) wait as long as it does: about 100 of 3,000 | `TestKnownBugSoundMessagesNearAHungSectorWaitWithIt` | Reads that bypass the kernel's cache. Not built. |
-| [On a disk with no room](bug-full-btrfs-no-start.md), a node does not start after a backup was unpacked over its thinned folder | `TestRestoreOverAThinnedFolderStartsOnAFullDisk` | A segment that stands for part of its file. Not attempted. |
+| [Many slow reads](bug-slow-reads-drop-links.md), each under a quarter of a second, hold the node's lock, so links drop and an SOS can take 6 s | `TestKnownBugManySlowReadsHoldACallUp` | A budget for them did not keep the links. |
+| [A read of the memory that hangs in a merge](bug-hung-merge-stops-thinning.md) stops all thinning | `TestKnownBugHungReadOfTheMemoryHoldsThinningUp` | It needs the fix for hung reads under the lock. Not built. |
 | [Two nodes that share a weak network and a good one](bug-stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | Not attempted. |
 | [Plain worlds 122753 and 700044](bug-late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
-| About one run of `bluetooth-boats` in forty [heals late](bug-late-worlds.md) | | |
+| About one run of `bluetooth-boats` in forty [heals late](bug-late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
 | [Hubs in series](bug-hubs-in-series.md) are late on 15 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | No change of the weights helped. |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
 | Where thirty laptops are firewalled and [one opens its firewall](bug-desk-never-called.md), an SOS takes 71 s (one run; over 100 s at `e3c66b8`) | `TestLaptopAmongThirtyWalledOnesSoonCallsOneThatOpensItsFirewall` | Each tries every other in turn. One whose beacon shows links could go first. |
@@ -46,9 +50,9 @@ Where no test is named, none has been written yet. The testers were models, and 
 - A node of `04a729d` does not say why it cannot link.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
 - The outside check still waives catch-up at a node that has a limit, lets a running copy lack messages if it reports damage, and puts no bound on a gap.
-- Leads in the mesh: a desk that stays at a tenth of the messages behind a forgetful hub with one link; a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a `kept_since` that was 17 s off beside earlier releases; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4.
-- Leads in the store: a hung read of the memory in a merge that holds up thinning; slow reads that drop links; flaky reads that are written off beside a dead sector, and swell `given_up`; a split over unreadable records.
-- Leads in the clients: an API that refused connections in 1 run of 85, and not in 127 since.
+- Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; relinking that grows slower with each new lease behind a dead router.
+- Leads in the store: a bad sector that recovers; a last group that counts as synced after a write-back error at a start; a split whose truncation fails. [Others did not come again](store-leads.md).
+- Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since.
 
 ## No fix
 
@@ -56,7 +60,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | --- | --- | --- |
 | A message's only copy is on a disk that is wiped or rolled back. | There is no other place to get it from. | |
 | A crash in a hand-over skips a batch, which is reported and stays in history. | At most once forces that choice. | |
-| With nothing else to thin, own messages in a few sectors that have failed for minutes go, unless they have a second copy. | [The alternative is to refuse every SOS](bug-thinning-deletes-unread.md). | |
+| With nothing else to thin, or in the split of a long segment, own messages in a few sectors that have failed for minutes go, unless they have a second copy. | [The alternative is to refuse every SOS](bug-thinning-deletes-unread.md). | `TestKnownBugSplitLosesOwnMessagesInASectorThatFailsForMinutes` |
 | After its memory is lost, a node counts as given up what an application has, past the first message that it does not list. | [No id is left to compare](bug-restore-forgets-given-up.md). | `TestKnownBugApplicationThatLacksAnEarlyMessageIsToldOfTooManyOnceTheMemoryIsLost` |
 | A retry from a restored disk is handed over again once its id is forgotten. | [A finite disk cannot remember every id](bug-forgotten-twin.md). | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` |
 | A full phone gives up others' oldest messages, and one whose own fill it refuses more. Beside a snapshot of hard links it may have room for few. | The disk is finite. | |
