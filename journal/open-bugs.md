@@ -15,10 +15,14 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A follower that crosses damage](bug-follower-crosses-damage-untold.md) on a full node is not told of messages there that read well again and are then given up | `TestKnownBugFollowerThatCrossesDamageIsNotToldOfWhatIsThenGivenUp` | An attempt that kept them left nothing to thin. |
 | Where own messages fill the limit, [a follower is not told of SOS and orders](bug-given-up-at-end-of-history.md) that are given up after the last plain status | `TestKnownBugFollowerIsNotToldOfSOSThatWereGivenUpAtTheEndOfHistory` | To spare the very last message reopened calls. |
 | [A message that was written off twice](bug-old-copy-counted-as-given-up.md) can count twice in `given_up` | `TestKnownBugMessageThatWasWrittenOffTwiceIsCountedTwice` | The same attempt as for a follower that crosses damage. |
+| [A Cancel for a part](bug-cap-area-spelt-otherwise.md), in other words, that repeats every outline and geocode ends the whole order, with exit code 0 | `TestAnEndForAPartThatRepeatsEveryOutlineLeavesTheRest` | To doubt it left orders standing that every release has ended. |
 | [A fast clock's all-clear](bug-cap-fast-end-kills-order.md) that is read after a later order ends it, if neither refers to the other | `TestAFastClocksEndThatIsReadLateLeavesALaterOrder` | Nothing known: it is just like a right clock's, read in order. |
 | [An outdated notice stands](bug-cap-outdated-stands.md) if a CAP sender refers only to its first alert, and its alerts are read out of order or change their `event`. The command exits 1. This came with a fix | `TestAlertsThatReferOnlyToTheFirstComeToTheSameInAnyOrder`, `TestAnUpdateThatChangesItsEventEndsTheOneBefore` | One attempt lost orders. The same input can mean that the order holds. |
 | [So it does](bug-cap-outdated-stands.md) after a Cancel or Update that rewords its area, or a Cancel that refers to or follows an alert which the desk missed. The command exits 1 | `TestAnEndInOtherWordsEndsAnOrderWhoseFirstAlertWasMissed`, `TestAnEndThatRefersToAMissedAlertEndsTheUpdateBeforeThat` | An attempt by polygons lost an order. |
 | With no geocodes, a Cancel in one language leaves the area in another. The command exits 1 | `TestACancellationEndsAnAreaInEveryLanguage` | [Nothing short of a dictionary](bug-cap-translated-area.md). |
+| [A Cancel for everything](bug-cap-area-spelt-otherwise.md), in other words that fit only some of the order's names, leaves it standing. The command exits 1, as it can for a right Cancel of a part. This came with a fix | `TestAnEndForAllInWordsThatFitSomeAreasEndsTheOrder`, `TestATranslatedEndWithAllOfAnOrdersWordsIsNoFailure` | The same input can mean only those areas. |
+| [A translation with no area](bug-cap-cancel-repeats-block.md) stands after a Cancel, beside a block that names none. So it does in a notice of an earlier release, which came with a fix. The command exits 1 | `TestATranslationWithNoAreaEndsBesideABlockThatStands` | A mark for each block. Not built. |
+| [A former desk browser's cancel](bug-pass-cancel-after-restore.md) does nothing if its restored node lacks the call | `TestFormerDeskCancelsACallThatItsNodeHasLost` | The page could say in which role it called. Not built. |
 | [A desk that lacks a caller's latest update](bug-closes-left-open.md) cannot close her call elsewhere. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | [A script's word with no `seq` that is retried from a restored disk](bug-twins-order-words.md) has two times, so two nodes can differ on whether a crew is coming | `TestARetryFromARestoredDiskOrdersAScriptsWordsAlikeEverywhere` | History would have to show both twins. Not built. |
 | [A fast script's claim](bug-script-claim-after-fast-clock.md) still counts again beside a faster one if the close does not name it in `voids`: that of an earlier release, or for a thirteenth | `TestAFastScriptsClaimStaysVoidAfterACloseThatDoesNotNameIt` | Nothing known: it is just like a right clock's later claim. |
@@ -29,19 +33,22 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [No link](bug-no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 | With IPv6 off, no link [where only one has the other in its subnet](bug-no-link-unequal-masks.md), or [on a second segment with the same subnet](bug-no-link-same-subnet-twice.md) | two cases of `TestBrokenNetworks` | Announce the second port to all, which would slow other dials. Not built. |
 | [A message behind keys that nobody has](bug-boat-behind-unavailable-keys.md) is late at [a hub](bug-full-hub-strands.md), by two turns for each 2,000 or so | `TestKnownBugStatusBehindKeysThatNobodyHasIsLateInShortTurns` | Those questions are held to a hundredth of the radio. |
-| [A surrounded phone](bug-surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage` | Not attempted. |
+| [A surrounded phone](bug-surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage` | One attempt only moved the limit to 30 s, and one made quiet meshes dial. |
 | [A full relay said `catching_up` for minutes](bug-relay-awaits-one-key.md) for one message, in 1 of 40 runs of act `forgetful` | | Three causes are fixed, and none is known to be that one. It did not come in 48 runs since, or on 161 seeds in virtual time. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
 | [A hung read of the index or the memory, and a rebuild,](bug-long-calls-hold-the-lock.md) hold the node's lock, and so for up to a minute do reads of the index and the log that fail together. So do reads of the second copies and of files that are set aside | `TestKnownBugHungReadOfTheIndexHoldsItsCallUp`, `TestKnownBugRebuildReadsTheWholeLogInOneCall`, `TestKnownBugIndexAndLogThatFailTogetherHoldACallUp` | A state in which the protocol relays from memory and puts off searches. Not built. |
 | [Sound messages near a sector that hangs](bug-unread-taken-for-absent.md) wait as long as it does: about 100 of 3,000 | `TestKnownBugSoundMessagesNearAHungSectorWaitWithIt` | Reads that bypass the kernel's cache. Not built. |
 | [Many slow reads](bug-slow-reads-drop-links.md), each under a quarter of a second, hold the node's lock, so links drop and an SOS can take 6 s | `TestKnownBugManySlowReadsHoldACallUp` | A budget for them did not keep the links. |
 | [A read of the memory that hangs in a merge](bug-hung-merge-stops-thinning.md) stops all thinning | `TestKnownBugHungReadOfTheMemoryHoldsThinningUp` | It needs the fix for hung reads under the lock. Not built. |
-| [Two nodes that share a weak network and a good one](bug-stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | Not attempted. |
+| [A dead sector in a long segment that a snapshot shares](bug-dead-sector-beside-snapshot.md) stops all thinning for about a minute, in which a full node relays others' messages from memory. This came with a fix | `TestKnownBugDeadSectorInALongSegmentBesideASnapshotHoldsOtherThinningUp` | One attempt was worse. Count failures for each segment. |
+| [Snapshots of hard links that fill a full node's disk](bug-snapshots-refuse-sos.md) have its own SOS and its inbox refused | `TestKnownBugSnapshotsOfAFullNodeKeepItsSOSOut` | Keep room that thinning may not use. Not attempted. |
+| [Two nodes that share a weak network and a good one](bug-stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | One attempt missed a cable that was put back, and trusted forged beacons. |
 | [Plain worlds 122753 and 700044](bug-late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
 | About one run of `bluetooth-boats` in forty [heals late](bug-late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
 | [Hubs in series](bug-hubs-in-series.md) are late on 15 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | No change of the weights helped. |
+| [A hub with more dependants than slots](bug-hub-on-long-path.md) is late at round trips of 2 s and more | `TestHubOnALongPathKeepsEveryPromise` | Other lengths of turn did not help. A shorter dial needs a new handshake. |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
-| Where thirty laptops are firewalled and [one opens its firewall](bug-desk-never-called.md), an SOS takes 71 s (one run; over 100 s at `e3c66b8`) | `TestLaptopAmongThirtyWalledOnesSoonCallsOneThatOpensItsFirewall` | Each tries every other in turn. One whose beacon shows links could go first. |
+| Where laptops are firewalled and [one opens its firewall](bug-opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | | The first call is by chance. |
 | [A node keeps changing its parent](bug-tree-never-settles.md) in about one still mesh of a thousand | `TestNobodyChangesParentOnceAMeshIsStill` | A fix made an overloaded world late, and was undone. |
 
 ## Reported, and not yet looked at again
@@ -50,9 +57,10 @@ Where no test is named, none has been written yet. The testers were models, and 
 - A node of `04a729d` does not say why it cannot link.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
 - The outside check still waives catch-up at a node that has a limit, lets a running copy lack messages if it reports damage, and puts no bound on a gap.
-- Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; relinking that grows slower with each new lease behind a dead router.
-- Leads in the store: a bad sector that recovers; a last group that counts as synced after a write-back error at a start; a split whose truncation fails. [Others did not come again](store-leads.md).
+- Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; relinking that grows slower with each new lease behind a dead router.
+- Leads in the store: a bad sector that recovers; a last group that counts as synced after a write-back error at a start; a split whose truncation fails; a postponed cut of a shared file that may refuse every SOS; an inbox's count that was 3,050 too high after a resume beside a dead sector, once. [Others did not come again](store-leads.md).
 - Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since.
+- Leads in calls and notices: a phone with a fast clock that expires orders early while a fast desk's notice is listed; an alert with two VTEC codes that can stand twice if it is read again after an upgrade; a block with no area and its own `expires` that outlives a Cancel which repeats it, with exit code 0; a follower that keeps a claim as lapsed after a fast clock is put right.
 
 ## No fix
 
@@ -71,6 +79,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | The cursors of an earlier release's messages are not checked. | [Released programs compare those very numbers](bug-bookmarks-and-earlier-releases.md). | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
 | A call that has lost its first message is misdated in CAP, if a program's updates give no `call_s`. | [No message that is left has the date](bug-cap-export-times.md). | `TestAStandInWhoseUpdatesDoNotDateItsCallRefersToItsAlert` |
 | A CAP Cancel for one area, under a wholly unlike name and with no geocode or outline to tell, ends the whole order. | [It is just like other words for all the areas](bug-cap-area-spelt-otherwise.md). | `TestAnEndForOneAreaUnderAnUnlikeNameLeavesTheRest` |
+| Two places that are each named in one language end together, if they share a geocode or only one has any. | [But for a name, that is a translation](bug-cap-translated-area.md). | `TestAnEndLeavesAnotherPlaceThatIsNamedOnlyInAnotherLanguage` |
 | `sos_kept_since` ignores a clock that is far ahead. | [One phone could make all say that they keep nothing](bug-kept-since-too-early.md). | `TestTimeSinceWhichAllIsKeptAllowsForAClockFarAhead` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |
 | Keys that a neighbour only names keep a node catching up. | [An honest full relay sends the very same bytes](bug-named-keys.md). | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` |

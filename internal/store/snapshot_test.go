@@ -1,11 +1,13 @@
 package store
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 
+	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/retention"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -215,4 +217,25 @@ func TestSnapshotInTheMiddleOfASplitIsNoRestore(t *testing.T) {
 	if got := s.Stats(); folder.snapshot == nil || s.Mark() != p.store.Mark() || got.Messages != want.Messages || got.Damaged > 0 || got.GivenUp == 0 {
 		t.Errorf("it had %+v, has %+v, and has set aside %v", want, got, filesLike(folder, "aside"))
 	}
+}
+
+func TestKnownBugSnapshotsOfAFullNodeKeepItsSOSOut(t *testing.T) {
+	t.Parallel()
+	all, folder := flood(40_000, 200, 1000), flooded()
+	folder.capacity, folder.tellsFree = 12e6, true
+	p := newPhone(t, openLimited(t, folder, 0, inline()))
+	var symptom error
+	for i := 0; i < len(all) && symptom == nil; i += 4000 {
+		p.endure(all[i:i+4000], 200)
+		upkeep(t, p.store, 2)
+		if p.endure(ownSOS(i, 1), 1) > 0 {
+			symptom = fmt.Errorf("beside %d snapshots an SOS is refused: %+v", i/4000, p.store.Stats())
+		}
+		for _, f := range folder.names {
+			if !slices.Contains(folder.snapshot, f) {
+				folder.snapshot = append(folder.snapshot, f)
+			}
+		}
+	}
+	knownbug.Shows(t, symptom)
 }
