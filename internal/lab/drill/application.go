@@ -142,11 +142,10 @@ func (p *phone) keep(batch floodlight.Batch) {
 // send makes one row of the scenario's Sends, once. One that fell due while the machine was frozen is not made.
 func (p *phone) send(row int) {
 	m, s, send := p.machine, p.session, p.machine.World.Sends[row]
-	late := m.now() - send.At
-	if late > live.FreezeGap {
+	if m.now()-max(send.At, p.backedUp) > live.FreezeGap {
 		return
 	}
-	m.meter.late(late)
+	m.meter.late(m.now() - send.At)
 	s.tasks.Go(func() {
 		node, err := s.client()
 		if err != nil {

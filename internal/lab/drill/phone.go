@@ -26,6 +26,7 @@ type phone struct {
 	crashed, paused bool // what the scenario asks for
 	diskFaultsDone  int  // before the machine restarted
 	struck          time.Duration
+	backedUp        time.Duration // when its last backup ended, which held up its sends
 
 	node       *rig.Node
 	nodePaused bool
@@ -157,6 +158,9 @@ func (p *phone) apply(ctx context.Context, f scenario.Fault) (err error) {
 	}
 	if kept := p.note(f); isDiskFault(f.Kind) {
 		await(ctx, kept) // or a restart of the machine would do it again, to a newer disk
+	}
+	if f.Kind == scenario.Backup {
+		p.backedUp = p.machine.now()
 	}
 	return nil
 }
