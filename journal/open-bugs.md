@@ -15,6 +15,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A follower that crosses damage](bug-follower-crosses-damage-untold.md) on a full node is not told of messages there that read well again and are then given up | `TestKnownBugFollowerThatCrossesDamageIsNotToldOfWhatIsThenGivenUp` | An attempt that kept them left nothing to thin. |
 | Where own messages fill the limit, [a follower is not told of SOS and orders](bug-given-up-at-end-of-history.md) that are given up after the last plain status | `TestKnownBugFollowerIsNotToldOfSOSThatWereGivenUpAtTheEndOfHistory` | To spare the very last message reopened calls. |
 | [A message that was written off twice](bug-old-copy-counted-as-given-up.md) can count twice in `given_up` | `TestKnownBugMessageThatWasWrittenOffTwiceIsCountedTwice` | The same attempt as for a follower that crosses damage. |
+| [A Cancel for one area that is read in the middle of its order](bug-cap-end-amid-order.md), at the same time or after that was cut off, can end all of it, with exit code 0 | `TestAnEndThatIsReadBetweenAnOrdersTwoNoticesLeavesTheOther`, `TestARespeltEndThatIsReadInTheMiddleOfALongRecordLeavesTheRest` | One attempt mended a part. Let an order's first message say how many follow. |
 | [A Cancel for a part](bug-cap-area-spelt-otherwise.md), in other words, that repeats every outline and geocode ends the whole order, with exit code 0 | `TestAnEndForAPartThatRepeatsEveryOutlineLeavesTheRest` | To doubt it left orders standing that every release has ended. |
 | [A fast clock's all-clear](bug-cap-fast-end-kills-order.md) that is read after a later order ends it, if neither refers to the other | `TestAFastClocksEndThatIsReadLateLeavesALaterOrder` | Nothing known: it is just like a right clock's, read in order. |
 | [An outdated notice stands](bug-cap-outdated-stands.md) if a CAP sender refers only to its first alert, and its alerts are read out of order or change their `event`. The command exits 1. This came with a fix | `TestAlertsThatReferOnlyToTheFirstComeToTheSameInAnyOrder`, `TestAnUpdateThatChangesItsEventEndsTheOneBefore` | One attempt lost orders. The same input can mean that the order holds. |
@@ -22,6 +23,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | With no geocodes, a Cancel in one language leaves the area in another. The command exits 1 | `TestACancellationEndsAnAreaInEveryLanguage` | [Nothing short of a dictionary](bug-cap-translated-area.md). |
 | [A Cancel for everything](bug-cap-area-spelt-otherwise.md), in other words that fit only some of the order's names, leaves it standing. The command exits 1, as it can for a right Cancel of a part. This came with a fix | `TestAnEndForAllInWordsThatFitSomeAreasEndsTheOrder`, `TestATranslatedEndWithAllOfAnOrdersWordsIsNoFailure` | The same input can mean only those areas. |
 | [A translation with no area](bug-cap-cancel-repeats-block.md) stands after a Cancel, beside a block that names none. So it does in a notice of an earlier release, which came with a fix. The command exits 1 | `TestATranslationWithNoAreaEndsBesideABlockThatStands` | A mark for each block. Not built. |
+| [A restored desk that sends a long alert again](bug-cap-restored-desk-mixes-alert.md) in other words, before it has caught up, garbles it | `TestALongAlertThatARestoredDeskSendsInOtherWordsIsNotMixed` | Tell editions apart by `source`. Not attempted. |
 | [A former desk browser's cancel](bug-pass-cancel-after-restore.md) does nothing if its restored node lacks the call | `TestFormerDeskCancelsACallThatItsNodeHasLost` | The page could say in which role it called. Not built. |
 | [A desk that lacks a caller's latest update](bug-closes-left-open.md) cannot close her call elsewhere. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | [A script's word with no `seq` that is retried from a restored disk](bug-twins-order-words.md) has two times, so two nodes can differ on whether a crew is coming | `TestARetryFromARestoredDiskOrdersAScriptsWordsAlikeEverywhere` | History would have to show both twins. Not built. |

@@ -54,7 +54,11 @@ func TestARequestThatHasArrivedIsNeverClosedToMakeRoom(t *testing.T) {
 			first, err := net.Dial("tcp", listener.Addr().String())
 			check(t, err)
 			defer first.Close()
-			check(t, r.request("POST /first", "").Write(first))
+			body := sos("help")
+			if late == "before its handler" { // only a request with no body is watched by then
+				body = ""
+			}
+			check(t, r.request(post, body).Write(first))
 
 			var once atomic.Bool
 			heldUp, caughtUp := make(chan struct{}), make(chan struct{})

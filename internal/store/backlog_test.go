@@ -30,6 +30,9 @@ func TestRestoreOverAThinnedFolderStartsOnAFullDisk(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			folder := unpack(backup, goOn(t, backup, limit, course(2, 700)))
 			want := openLimited(t, folder.copied(), 0, spacious()).Stats()
+			limited := folder.copied()
+			fill(limited)
+			checkHolds(t, openLimited(t, limited, limit, spacious()), held)
 			fill(folder)
 			s := openLimited(t, folder, 0, spacious())
 			before := folder.copied()
