@@ -52,6 +52,8 @@ Where no test is named, none has been written yet. The testers were models, and 
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
 | Where laptops are firewalled and [one opens its firewall](bug-opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | | The first call is by chance. |
 | [A node keeps changing its parent](bug-tree-never-settles.md) in about one still mesh of a thousand | `TestNobodyChangesParentOnceAMeshIsStill` | A fix made an overloaded world late, and was undone. |
+| [A stop on a read-only disk](bug-read-only-stop-exits-1.md) exits 1, not 0 | | Not attempted. |
+| [After a backup is unpacked over a full folder](bug-over-limit-after-restore.md), `disk_bytes` can be over the limit for under a second | | Not attempted. |
 
 ## Reported, and not yet looked at again
 
@@ -59,7 +61,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 - A node of `04a729d` does not say why it cannot link.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
 - The outside check still waives catch-up at a node that has a limit, lets a running copy lack messages if it reports damage, and puts no bound on a gap.
-- Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; relinking that grows slower with each new lease behind a dead router.
+- Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
 - Leads in the store: a bad sector that recovers; a last group that counts as synced after a write-back error at a start; a split whose truncation fails; a postponed cut of a shared file that may refuse every SOS; an inbox's count that was 3,050 too high after a resume beside a dead sector, once. [Others did not come again](store-leads.md).
 - Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since.
 - Leads in calls and notices: a phone with a fast clock that expires orders early while a fast desk's notice is listed; an alert with two VTEC codes that can stand twice if it is read again after an upgrade; a block with no area and its own `expires` that outlives a Cancel which repeats it, with exit code 0; a follower that keeps a claim as lapsed after a fast clock is put right.
