@@ -12,4 +12,4 @@
 
 **Cost.** An optional key of up to 17 bytes in each part of a notice that has several. A node of an earlier release ignores it, and can still mix two editions.
 The key also moves the cuts. A model tester showed that such a node then mixed two sendings of one alert, from a desk that was restored and upgraded. So an alert as it was written has no `sum` (`TestALongNoticeIsCutWhereEarlierReleasesCutIt`).
-One key that sends it twice with different `--language` can still mix them.
+Two sendings of such an alert are [told apart by their `source`](bug-cap-restored-desk-mixes-alert.md).

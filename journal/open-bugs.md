@@ -23,7 +23,6 @@ Where no test is named, none has been written yet. The testers were models, and 
 | With no geocodes, a Cancel in one language leaves the area in another. The command exits 1 | `TestACancellationEndsAnAreaInEveryLanguage` | [Nothing short of a dictionary](bug-cap-translated-area.md). |
 | [A Cancel for everything](bug-cap-area-spelt-otherwise.md), in other words that fit only some of the order's names, leaves it standing. The command exits 1, as it can for a right Cancel of a part. This came with a fix | `TestAnEndForAllInWordsThatFitSomeAreasEndsTheOrder`, `TestATranslatedEndWithAllOfAnOrdersWordsIsNoFailure` | The same input can mean only those areas. |
 | [A translation with no area](bug-cap-cancel-repeats-block.md) stands after a Cancel, beside a block that names none. So it does in a notice of an earlier release, which came with a fix. The command exits 1 | `TestATranslationWithNoAreaEndsBesideABlockThatStands` | A mark for each block. Not built. |
-| [A restored desk that sends a long alert again](bug-cap-restored-desk-mixes-alert.md) in other words, before it has caught up, garbles it | `TestALongAlertThatARestoredDeskSendsInOtherWordsIsNotMixed` | Tell editions apart by `source`. Not attempted. |
 | [A former desk browser's cancel](bug-pass-cancel-after-restore.md) does nothing if its restored node lacks the call | `TestFormerDeskCancelsACallThatItsNodeHasLost` | The page could say in which role it called. Not built. |
 | [A desk that lacks a caller's latest update](bug-closes-left-open.md) cannot close her call elsewhere. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | [A script's word with no `seq` that is retried from a restored disk](bug-twins-order-words.md) has two times, so two nodes can differ on whether a crew is coming | `TestARetryFromARestoredDiskOrdersAScriptsWordsAlikeEverywhere` | History would have to show both twins. Not built. |

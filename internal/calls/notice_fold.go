@@ -3,6 +3,7 @@ package calls
 import (
 	"bytes"
 	"cmp"
+	"hash/crc32"
 	"strings"
 	"time"
 
@@ -38,8 +39,8 @@ func (d *edition) add(e floodlight.Entry, body Body, r record, earlier *edition)
 	if body.Act == Withdraw {
 		number, parts = 0, 1
 	}
-	seq, from := seqOf(e.Message, body), key(e.Origin)
-	switch later := cmp.Or(cmp.Compare(seq, d.seq), parts-len(d.parts), bytes.Compare(from[:], d.key[:]), cmp.Compare(body.Sum, d.sum)); {
+	seq, from, sum := seqOf(e.Message, body), key(e.Origin), sumOf(body)
+	switch later := cmp.Or(cmp.Compare(seq, d.seq), parts-len(d.parts), bytes.Compare(from[:], d.key[:]), cmp.Compare(sum, d.sum)); {
 	case later < 0:
 		if earlier != nil {
 			earlier.add(e, body, r, nil)
@@ -49,12 +50,20 @@ func (d *edition) add(e floodlight.Entry, body Body, r record, earlier *edition)
 		if earlier != nil {
 			*earlier = *d
 		}
-		*d = edition{seq, from, body.Sum, make([]part, parts)}
+		*d = edition{seq, from, sum, make([]part, parts)}
 	}
 	p := part{r, date(body.UntilS), body.Priority, body.ReplacedBy}
 	if old := &d.parts[number]; cmp.Or(cmp.Compare(p.tag, old.tag), cmp.Compare(p.at, old.at)) > 0 {
 		*old = p
 	}
+}
+
+// sumOf tells long texts with one seq apart. A relayed alert may have no Sum, but its Source has a digest of its words.
+func sumOf(body Body) uint32 {
+	if body.Sum == 0 && body.Parts > 1 {
+		return crc32.ChecksumIEEE([]byte(body.Source))
+	}
+	return body.Sum
 }
 
 // first is the first part that has arrived.

@@ -166,20 +166,6 @@ func TestARespeltEndThatIsReadInTheMiddleOfALongRecordLeavesTheRest(t *testing.T
 	knownbug.Shows(t, lost(d, "Calvert"))
 }
 
-func TestALongAlertThatARestoredDeskSendsInOtherWordsIsNotMixed(t *testing.T) {
-	d := &desk{t: t, key: 1}
-	for _, place := range []string{"Ash", "Elm"} {
-		words := "<description>" + strings.Repeat("Leave "+place+". ", 500) + "</description>"
-		plan, _ := (&desk{t: t, key: 1}).plan(alert(0, "Alert", block("Flood", "Mill", words)))
-		d.say(plan.Bodies...)
-	}
-	var symptom error
-	if text := d.texts(true)[0]; strings.Contains(text, "Ash") && strings.Contains(text, "Elm") {
-		symptom = errors.New("the notice has parts of both")
-	}
-	knownbug.Shows(t, symptom)
-}
-
 func TestAnEndThatIsReadBetweenAnOrdersTwoNoticesLeavesTheOther(t *testing.T) {
 	later := strings.Replace(edition("Leave", "St. Mary's"), when(600), when(700), 1)
 	order := alert(0, "Alert", edition("Leave", "Calvert")+later)

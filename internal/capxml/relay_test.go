@@ -515,3 +515,18 @@ func TestALongNoticeIsCutWhereEarlierReleasesCutIt(t *testing.T) {
 		t.Errorf("it has %d parts, and the sum %d", first.Parts, first.Sum)
 	}
 }
+
+// Ids decide between two messages, and by chance they can favour one sending throughout. So there are many.
+func TestALongAlertThatARestoredDeskSendsInOtherWordsIsNotMixed(t *testing.T) {
+	d := &desk{t: t, key: 1}
+	var sendings []string
+	for ward := 10; ward < 60; ward++ {
+		words := "<description>" + strings.Repeat(fmt.Sprint("Leave ward ", ward, ". "), 1000) + "</description>"
+		restored := &desk{t: t, key: 1}
+		d.say(restored.read(alert(0, "Alert", block("Flood", "Mill", words))).Bodies...)
+		sendings = append(sendings, restored.texts(true)...)
+		if got := d.texts(true); len(got) != 1 || !slices.Contains(sendings, got[0]) {
+			t.Fatalf("after %d sendings, what is in force is none of them", len(sendings))
+		}
+	}
+}
