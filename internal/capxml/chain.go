@@ -71,6 +71,8 @@ const (
 	doubtEvent   = "is of its chain and for its area, but about another event"
 	doubtBranch  = "refers only to an earlier one of its chain"
 	doubtClock   = "refers only to an earlier one of its chain, and their dates and the order of reading do not agree on which came last"
+
+	doubtUnfinished = "follows it, but the sending of one of their chain was cut off; repeat the command that failed"
 )
 
 // effectsOn returns what other alerts do to one.
@@ -95,6 +97,8 @@ func (h history) byFollowers(x *record, names []set) (effects []effect) {
 		case y.reach == "" || y.exercise && !x.exercise:
 		case direct && y.mixed() && (len(names) == 0 || len(y.areas) == 0):
 			effects = append(effects, effect{by: y, doubt: doubtArea})
+		case direct && y.reach != whole && len(names) == 0 && x.unfinished:
+			effects = append(effects, effect{by: y, doubt: doubtUnfinished})
 		case direct && (y.reach == whole || len(names) == 0):
 			effects = append(effects, effect{by: y})
 		case touches && !straight[topic] && !y.mayEdit(x):
@@ -131,6 +135,8 @@ func (h history) byEndElsewhere(x, end *record, direct bool) []effect {
 		return []effect{{by: end, areas: end.areas}}
 	case elsewhere:
 		return []effect{{by: end, doubt: doubtDropped}}
+	case direct && !unread && h.unfinishedUpTo(end):
+		return []effect{{by: end, doubt: doubtUnfinished}}
 	case direct && !unread && !x.lifts && (x.early || h.singlesOut(end, x)):
 		return []effect{{by: end, doubt: doubtPart}}
 	case direct && !unread:
@@ -165,6 +171,13 @@ func (h history) meaning(end *record) (elsewhere, unread bool) {
 		}
 	}
 	return elsewhere, unread
+}
+
+// unfinishedUpTo reports whether an end, or an alert before it, may have areas or clues that are not known yet.
+func (h history) unfinishedUpTo(end *record) bool {
+	return end.unfinished || slices.ContainsFunc(slices.Collect(maps.Keys(h.before(end.topic))), func(topic string) bool {
+		return h.read[topic] != nil && h.read[topic].unfinished
+	})
 }
 
 // unread reports whether an alert has been read under none of the topics that it may have.

@@ -255,7 +255,7 @@ func TestARespeltEndThatIsReadBeforeItsOrdersRecordLeavesTheRest(t *testing.T) {
 	d, end := &desk{t: t, key: 1}, alert(10, "Cancel", block("Over", "St Marys", ""), 0)
 	d.read(end)
 	plan, _ := d.plan(alert(0, "Alert", edition("Leave", "St. Mary's; Calvert")))
-	d.say(plan.Bodies[0])
+	d.say(plan.Bodies[1]) // its notice, without its opening
 	d.read(end)
 	if err := lost(d, "Calvert"); err != nil {
 		t.Error(err)

@@ -152,28 +152,3 @@ func lost(d *desk, area string) error {
 	}
 	return nil
 }
-
-func TestARespeltEndThatIsReadInTheMiddleOfALongRecordLeavesTheRest(t *testing.T) {
-	names := []string{"St. Mary's", "Calvert"}
-	for ward := range 98 {
-		names = append(names, fmt.Sprint("Ward ", ward))
-	}
-	d := &desk{t: t, key: 1}
-	order, end := alert(0, "Alert", places("Leave", "", names...)), alert(10, "Cancel", block("Over", "St Marys", ""), 0)
-	plan, _ := d.plan(order)
-	d.say(plan.Bodies[:len(plan.Bodies)-1]...)
-	d.read(end, order, end)
-	knownbug.Shows(t, lost(d, "Calvert"))
-}
-
-func TestAnEndThatIsReadBetweenAnOrdersTwoNoticesLeavesTheOther(t *testing.T) {
-	later := strings.Replace(edition("Leave", "St. Mary's"), when(600), when(700), 1)
-	order := alert(0, "Alert", edition("Leave", "Calvert")+later)
-	for area, other := range map[string]string{"St. Mary's": "Calvert", "Calvert": "St. Mary's"} {
-		d, end := &desk{t: t, key: 1}, alert(10, "Cancel", block("Over", area, ""), 0)
-		plan, _ := d.plan(order)
-		d.say(plan.Bodies[0])
-		d.read(end, order, end)
-		knownbug.Shows(t, lost(d, other))
-	}
-}

@@ -35,6 +35,9 @@ type record struct {
 	warns []set // the areas of its notices, which is not sent
 	// early says that a notice was sent without some of its areas, and the record that spells those has not followed yet.
 	early bool
+	// messages is how many of its own the office has. If it is unfinished, more are to come, and perhaps more notices.
+	messages   int
+	unfinished bool
 }
 
 // referred is some alerts, each with the topics that it may have.
@@ -105,7 +108,7 @@ func recordOf(n schema.Notice) (a record, ok bool) {
 	a.clues = clues(strings.Fields(more)).with(nil)
 	events, lists, _ := strings.Cut(lists, "/")
 	areas, alerts, _ := strings.Cut(lists, "/")
-	a.topic = strings.Split(name+".", ".")[1]
+	a.topic, a.messages = strings.Split(name+".", ".")[1], 1
 	a.events, a.areas, a.refers = parseSet(events), parseSet(areas), parseReferred(alerts)
 	return a, err == nil
 }

@@ -31,7 +31,7 @@ type Plan struct {
 	Notes  []string // for whoever runs the desk
 	// Failure says that the alert did not do what it was for. Bodies should still be sent.
 	Failure error
-	// Waits says that a notice lacks a part, which another command may be about to send. Lasting is the rest of Failure.
+	// Waits says that a notice or an alert lacks a part, which another command may be about to send. Lasting is the rest of Failure.
 	Waits   bool
 	Lasting error
 }
@@ -76,6 +76,7 @@ func (b Bulletin) Plan(notices []schema.Notice, now time.Time) (Plan, error) {
 	if b.cancel && r.matched {
 		r.showCancelled()
 	}
+	r.open()
 
 	const unmatched = "no notice is from an alert that this one refers to"
 	switch {
@@ -95,6 +96,7 @@ type relay struct {
 	history
 	own     *record
 	again   bool            // it has been read before
+	resumes bool            // that reading has not sent everything
 	later   map[string]bool // the alerts that follow it
 	now     time.Time
 	held    map[string]schema.Notice   // by topic
@@ -126,6 +128,7 @@ func newRelay(b Bulletin, notices []schema.Notice, now time.Time) *relay {
 		if a, ok := recordOf(n); ok && read[a.topic] != nil {
 			begun := read[a.topic]
 			begun.refers, begun.areas, begun.clues = append(begun.refers, a.refers...), begun.areas.with(a.areas), begun.clues.with(a.clues)
+			begun.messages++
 		} else if ok {
 			read[a.topic], turn = &a, max(turn, a.turn)
 		} else if n.Act == calls.Announce {
@@ -134,6 +137,7 @@ func newRelay(b Bulletin, notices []schema.Notice, now time.Time) *relay {
 		}
 	}
 	r.recall(read, notices)
+	markUnfinished(read, r.held)
 	r.replaces = slices.Clone(b.replaces)
 	for i, earlier := range r.replaces {
 		if r.relayedFormerly(earlier) {
@@ -150,7 +154,7 @@ func newRelay(b Bulletin, notices []schema.Notice, now time.Time) *relay {
 	}
 	var remembered clues
 	if before := read[r.own.topic]; before != nil {
-		remembered = before.clues
+		remembered, r.resumes = before.clues, before.unfinished
 		if r.again, r.own.ahead = true, before.ahead; before.turn != 0 || !r.sentLast(notices) {
 			r.own.turn = before.turn
 		}
@@ -194,9 +198,8 @@ func (r *relay) publish(p part, f fate) {
 		body.UntilS = p.until.Unix()
 	}
 	old, isHeld := r.held[p.topic]
-	first := r.held[r.topic]
 	switch {
-	case old.Withdrawal != nil, !isHeld && first.Withdrawal != nil && endingOf(first).reach != onePart, r.outdatedFormerly():
+	case old.Withdrawal != nil, !isHeld && r.withdrawnWholly(f), r.outdatedFormerly():
 		return
 	case !isHeld:
 	case originOf(old).words == from.words && (old.MissingParts == 0 || old.Seq > r.seq()+lead):
@@ -220,6 +223,14 @@ func (r *relay) publish(p part, f fate) {
 	} else {
 		r.checkDoubts(r.own, p.topic, p.coverage, f)
 	}
+}
+
+// withdrawnWholly reports whether a withdrawal of the alert's first notice stands for those that are not held.
+// It does not if only that notice's areas ended, before the others could be sent.
+func (r *relay) withdrawnWholly(f fate) bool {
+	first := r.held[r.topic]
+	alone := endingOf(first).reach == onePart || r.resumes && !f.whole && originOf(first).over(first.Text, f.gone)
+	return first.Withdrawal != nil && !alone
 }
 
 // root is the earliest alert that this one is known to follow, or else itself.
@@ -278,7 +289,11 @@ func (r *relay) checkDoubts(x *record, topic string, c coverage, f fate) {
 	for _, e := range f.doubts {
 		open := slices.DeleteFunc(slices.Clone(e.areas), gone.has)
 		if (e.areas == nil || open.touches(c.names())) && (x == r.own || e.by == r.own || !r.again && (r.later[x.topic] || r.later[e.by.topic])) {
-			r.fail("%s still stands, though it may have ended: the alert of %s %s; if it has ended, withdraw or update it",
+			tell := r.fail
+			if e.doubt == doubtUnfinished {
+				tell = r.wait
+			}
+			tell("%s still stands, though it may have ended: the alert of %s %s; if it has ended, withdraw or update it",
 				topic, time.Unix(e.by.sent, 0).Local().Format(time.DateTime+" MST"), e.doubt)
 			return
 		}
@@ -293,8 +308,7 @@ func (r *relay) narrow(n schema.Notice, ended set) {
 		// If this very step was cut short, the edition before has what is missing.
 		begun, _, _ := strings.Cut(n.Text, calls.Gap)
 		if body.Text = c.without(n.EarlierText, ended); body.Text == n.EarlierText || !strings.HasPrefix(body.Text, begun) {
-			r.plan.Waits = true
-			r.plan.Failure = errors.Join(r.plan.Failure, fmt.Errorf("%s lacks a part, so it may still name areas that this alert ends; read its own alert again", n.Topic))
+			r.wait("%s lacks a part, so it may still name areas that this alert ends; read its own alert again", n.Topic)
 			return
 		}
 	}
@@ -394,6 +408,11 @@ func (r *relay) announce(notice calls.Body) {
 
 func (r *relay) note(format string, args ...any) {
 	r.plan.Notes = append(r.plan.Notes, fmt.Sprintf(format, args...))
+}
+
+// wait adds to the plan's Failure what another command may be about to mend.
+func (r *relay) wait(format string, args ...any) {
+	r.plan.Waits, r.plan.Failure = true, errors.Join(r.plan.Failure, fmt.Errorf(format, args...))
 }
 
 // fail adds to the plan's Failure.

@@ -511,7 +511,7 @@ func TestAnEditionThatIsStillBeingSentIsNoLastingFailure(t *testing.T) {
 // A node of an earlier release picks between two sendings of one alert part by part.
 func TestALongNoticeIsCutWhereEarlierReleasesCutIt(t *testing.T) {
 	plan, _ := (&desk{t: t, key: 1}).plan(alert(0, "Alert", block("Flood", "Ash", "<description>"+strings.Repeat("Leave. ", 500)+"</description>")))
-	if first := calls.Parse(plan.Bodies[0]); first.Parts < 2 || first.Sum != 0 {
+	if first := calls.Parse(plan.Bodies[1]); first.Parts < 2 || first.Sum != 0 {
 		t.Errorf("it has %d parts, and the sum %d", first.Parts, first.Sum)
 	}
 }
