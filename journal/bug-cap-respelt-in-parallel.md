@@ -8,6 +8,6 @@
 
 **Test.** `TestARespeltEndThatIsReadBeforeItsOrdersRecordLeavesTheRest`.
 
-**Left.** [The same loss in other shapes of order](bug-cap-end-amid-order.md).
+[The same loss in other shapes of order](bug-cap-end-amid-order.md) has a fix of its own.
 
 **Cost.** The Cancel's command exits 1 in such a run, though the notice is right. An order that a release with no records has narrowed also stands after an end in other words, and is named.
