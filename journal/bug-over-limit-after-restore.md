@@ -1,7 +1,11 @@
 # After a restore over a full folder, the node is over its limit for a moment (open)
 
-**Found by** a tester, a model, in two records of requests under faults: `disk_bytes` was 5% and 14% over, for under a second. One run of `a28b1ab` did not show it, so it may be new.
+**Found by** a tester, a model, in two records of requests under faults: `disk_bytes` was 5% and 14% over, for under a second. One run of `a28b1ab` did not show it.
 
-**Cause,** which is a guess: the folder has the files of both until the node has thinned.
+**Cause,** traced on the fake disk. There are two. The log can go on from the backup's whole segments into those that the folder wrote later, and so have more than either had: 36% over in the test.
+And own messages that were saved after the backup return whatever the room. The first thinning brings the folder under its limit.
 
-No fix has been tried, and there is no test.
+**Test.** `TestKnownBugBackupOverAFullFolderStartsOverItsLimit`. It also checks that one round of upkeep ends it.
+
+**No fix was built.** The files are over the limit before the node starts, and `disk_bytes` is true. A start could thin before it answers, which would free the room no sooner,
+and would hold an SOS up for as long as that takes, or as a read hangs.

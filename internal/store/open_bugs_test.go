@@ -55,3 +55,18 @@ func TestEarlierReleasesBackupOverAFolderThatWasThinningIsWhole(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
+
+// The log goes on from the backup's segments into those that came after it, and own messages return whatever the room.
+func TestKnownBugBackupOverAFullFolderStartsOverItsLimit(t *testing.T) {
+	const limit = 300 << 10
+	backup := goOn(t, flooded(), limit, flood(1000, 200, 300))
+	s := openLimited(t, unpack(backup, goOn(t, backup, limit, course(2, 500))), limit, spacious())
+	var symptom error
+	if bytes := s.Stats().Bytes; bytes > limit {
+		symptom = fmt.Errorf("it starts with %d bytes", bytes)
+	}
+	if upkeep(t, s, 1); s.Stats().Bytes > limit {
+		t.Errorf("after its first upkeep it has %+v", s.Stats())
+	}
+	knownbug.Shows(t, symptom)
+}
