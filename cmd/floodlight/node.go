@@ -145,7 +145,11 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 		announceShelter(out, place, func(path string) string { return f.link(listener, path) })
 		servers.Go(func() error { return api.ServeRoles(ctx, public, handler, place.Tokens, place.Certificate) })
 	}
-	return errors.Join(servers.Wait(), node.Close())
+	err = servers.Wait()
+	if closeErr := node.Close(); closeErr != nil { // no answer rests on what a stop writes
+		cfg.Logger.Warn("the node has stopped, but not cleanly", "cause", closeErr)
+	}
+	return err
 }
 
 func (f *nodeFlags) config() (cfg floodlight.Config, err error) {
