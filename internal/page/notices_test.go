@@ -146,3 +146,15 @@ func TestPhoneThatSleepsWithAnAnswerOnItsWayTrustsItsClock(t *testing.T) {
 		window.fetch = (...request) => slept ? Promise.reject(new Error()) : ask(...request).finally(() => (slept = 2 * 3600e3));`)
 	tab.See(`#notices .ended[data-key$="bridge"]`, "Expired")
 }
+
+func TestRestOfANoticeThatWasAcknowledgedInPartIsAnAlert(t *testing.T) {
+	desk, tab := newCounty(t, browsertest.Phone)
+	desk.say(calls.Body{Act: calls.Announce, Topic: "dam", Seq: 1, Part: 1, Parts: 2, Text: "The dam is being watched. "})
+	tab.See("#alerts", "The dam is being watched.")
+	tab.Click("#alerts .ok")
+	tab.Until(`!document.querySelector("#alerts .ok")`)
+	desk.say(calls.Body{Act: calls.Announce, Topic: "dam", Seq: 1, Part: 2, Parts: 2, Text: "Leave Mill Lane now."})
+	tab.See("#alerts", "Official notice: County EOC\n\nLeave Mill Lane now.")
+	tab.Click("#alerts .ok")
+	tab.Until(`!document.querySelector("#alerts .ok")`)
+}

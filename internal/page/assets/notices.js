@@ -24,6 +24,12 @@ const ended = (notice) => notice.withdrawn === true || expired(notice);
 const edition = (notice) => `${notice.edition}${notice.withdrawn ? " withdrawn" : ""}`;
 
 /**
+ * An edition that was acknowledged while it lacked a part. The rest is news when it comes, unless the notice has ended.
+ * @param {Notice} notice
+ */
+const inPart = (notice) => `${edition(notice)} in part`;
+
+/**
  * @param {Stored<string[]>} list
  * @param {string[]} editions
  */
@@ -87,7 +93,7 @@ export class Notices {
 
   /** @param {Notice[]} notices */
   #acknowledge(notices) {
-    remember(this.#seen, notices.map(edition));
+    remember(this.#seen, notices.map((notice) => (notice.missing ? inPart(notice) : edition(notice))));
     const others = this.#texts.get().filter(([topic]) => !notices.some((notice) => notice.topic === topic));
     /** @type {[string, string][]} */
     const texts = notices.filter((notice) => !ended(notice)).map(({ topic, text }) => [topic, text.slice(0, mostLetters)]);
@@ -139,7 +145,7 @@ export class Notices {
   /** @returns {Alert[]} */
   alerts() {
     const [seen, texts] = [new Set(this.#seen.get()), new Map(this.#texts.get())];
-    const fresh = this.#all.filter((notice) => !seen.has(edition(notice)));
+    const fresh = this.#all.filter((notice) => !seen.has(edition(notice)) && !(seen.has(inPart(notice)) && (notice.missing || ended(notice))));
     // However many had expired before they came, they are one alert, which waits behind all others.
     const stale = fresh.filter((notice) => !notice.withdrawn && expired(notice));
     return [...fresh.filter((notice) => !stale.includes(notice)), ...stale.slice(0, 1)].map((notice) => {
