@@ -114,6 +114,7 @@ type Call struct {
 	id, seen floodlight.ID
 	heard    int
 	voids    string
+	shown    calls.Call // without its replies
 }
 
 func newCall(c calls.Call) *Call {
@@ -129,6 +130,7 @@ func newCall(c calls.Call) *Call {
 	for _, reply := range c.Replies {
 		call.Replies.posts = append(call.Replies.posts, newReply(reply))
 	}
+	call.shown, call.shown.Replies = c, nil
 	return call
 }
 

@@ -53,7 +53,8 @@ func (n *Node) CallForHelp(draft *Draft, idempotencyKey string) (Result, error) 
 // Answer says something about a call, and returns the id of that message. Give the Call as the user saw it: an
 // ActResolved or ActClose does not count against news that came later. The draft may be left out.
 // An ActUpdate also repeats the call, for phones that have given up its earlier messages.
-// If its caller has ended it, the update is sent as a new call, which has the id that is returned.
+// If its caller has ended it, or the node has lost it or does not have its key, as after a wipe, the update is sent
+// as a new call, which has the id that is returned.
 func (n *Node) Answer(call *Call, act string, draft *Draft) (Result, error) {
 	body, err := draft.body()
 	switch {
@@ -74,10 +75,14 @@ func (n *Node) Answer(call *Call, act string, draft *Draft) (Result, error) {
 	if act == ActClose || act == ActReopen {
 		body.Voids = call.voids
 	}
+	if act == ActUpdate {
+		n.updating.Lock()
+		defer n.updating.Unlock()
+	}
 	if err := n.read(func(v *calls.View) {
 		body.Seq = max(time.Now().UnixMilli(), v.NextSeq(call.id, ""))
-		if now, held := v.Call(call.id, 0); held && now.First.Own && body.Act == calls.Update {
-			body = now.News(body)
+		if body.Act == calls.Update {
+			body = v.News(call.shown, body)
 		}
 	}); err != nil {
 		return noText, err

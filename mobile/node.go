@@ -70,6 +70,7 @@ type Node struct {
 	log   *logqueue.Writer
 
 	trusting sync.Mutex
+	updating sync.Mutex // an update repeats the details that it has read, so no other may come between
 }
 
 // Open starts a node and its radio.

@@ -11,45 +11,71 @@ import (
 // BlankCall is the text of a call whose caller wrote nothing.
 const BlankCall = "SOS"
 
-// News is the caller's update, or a new call with the same words and details if she has ended this one for good.
-func (c Call) News(update Body) Body {
-	b := c.repeating(update)
-	if c.State != StateCancelled && c.State != StateResolved {
-		return b
+// News is the body in which the node sends its caller's update of a call that she was shown. If readers would not count
+// that, it is a new call with the same words and details: she has ended the old one for good, or the node has lost it or its key.
+func (v *View) News(shown Call, update Body) Body {
+	id := update.Call
+	if v.fold.byID[id] == nil {
+		v.recall(id)
+		v.fold.settle(v.to)
 	}
-	text := cmp.Or(strings.Trim(b.Earlier+"\n"+b.Text, "\n"), BlankCall)
-	return Body{Text: text, Name: b.Name, People: b.People, At: b.At, AtS: b.AtS, WithinM: b.WithinM, ForOther: b.ForOther}
+	c, held := v.Call(id, 0)
+	switch {
+	case !held:
+		return shown.anew(update)
+	case c.over() || shown.over() || !c.First.Own && !v.me.Equal(c.First.Message.Origin):
+		return c.anew(update)
+	}
+	update.Seq = max(update.Seq, c.NextSeq)
+	update = grown(update, func(b *Body) { b.CallS = max(c.Began.Unix(), 0) })
+	return c.withWords(grown(update, c.fill), func(b *Body, words string) { b.Earlier = words })
 }
 
-// repeating adds to the caller's update the time, the details and the words of her call, as far as there is room,
-// since a full phone may keep only the update. Of the words the oldest go first, so that no place is given without a later move.
-func (c Call) repeating(update Body) Body {
-	grow := func(change func(*Body)) bool {
-		longer := update
-		change(&longer)
-		fits := len(longer.Encode()) <= floodlight.MaxBodyBytes
-		if fits {
-			update = longer
-		}
-		return fits
-	}
-	grow(func(b *Body) { b.CallS = max(c.Began.Unix(), 0) })
-	grow(func(b *Body) {
-		if b.Name, b.ForOther = cmp.Or(b.Name, c.Name), c.First.ForOther; b.People == 0 && !b.Uncounted {
-			b.People = c.People
-		}
-		if b.At == nil && !b.Moved && c.At != nil {
-			b.At, b.AtS, b.WithinM = c.At, c.AtS, c.WithinM
-		}
+// over reports whether the caller has ended the call for good.
+func (c Call) over() bool { return c.State == StateCancelled || c.State == StateResolved }
+
+// anew makes a call of an update.
+func (c Call) anew(update Body) Body {
+	call := Body{Text: update.Text, Name: update.Name, People: update.People, At: update.At, AtS: update.AtS, WithinM: update.WithinM}
+	call = grown(call, func(b *Body) {
+		b.Moved, b.Uncounted = update.Moved, update.Uncounted
+		c.fill(b)
+		b.Moved, b.Uncounted = false, false
 	})
+	call = c.withWords(call, func(b *Body, words string) { b.Text = strings.Trim(words+"\n"+b.Text, "\n") })
+	call.Text = cmp.Or(call.Text, BlankCall)
+	return call
+}
+
+// grown is a body after a change, if there is room for that.
+func grown(b Body, change func(*Body)) Body {
+	longer := b
+	if change(&longer); len(longer.Encode()) > floodlight.MaxBodyBytes {
+		return b
+	}
+	return longer
+}
+
+// fill adds the call's details that a body neither gives nor takes back, since a full phone may keep only that body.
+func (c Call) fill(b *Body) {
+	if b.Name, b.ForOther = cmp.Or(b.Name, c.Name), c.First.ForOther; b.People == 0 && !b.Uncounted {
+		b.People = c.People
+	}
+	if b.At == nil && !b.Moved && c.At != nil {
+		b.At, b.AtS, b.WithinM = c.At, c.AtS, c.WithinM
+	}
+}
+
+// withWords puts the call's words into a body, as far as there is room. The oldest go first, so that no place is given without a later move.
+func (c Call) withWords(body Body, put func(b *Body, words string)) Body {
 	const step = 16
 	words := []rune(c.words())
 	for from := max(len(words)-floodlight.MaxBodyBytes, 0); from < len(words); from += step {
-		if grow(func(b *Body) { b.Earlier = strings.Repeat("…", min(from, 1)) + string(words[from:]) }) {
-			break
+		if longer := grown(body, func(b *Body) { put(b, strings.Repeat("…", min(from, 1))+string(words[from:])) }); longer != body {
+			return longer
 		}
 	}
-	return update
+	return body
 }
 
 // words is all that the caller has written, in order and each line once.

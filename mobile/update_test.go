@@ -1,0 +1,184 @@
+package mobile
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"floodlight.example/floodlight/internal/calls"
+	"floodlight.example/floodlight/internal/knownbug"
+	"floodlight.example/floodlight/radio/inproc"
+)
+
+func millLane() *Draft {
+	return &Draft{Text: "12 Mill Lane", Name: "Ana", People: 3, At: NewPosition(1, 2), AtTime: 1e9}
+}
+
+// wantNewCall checks that an update of millLane's call makes an open call with all that she has said.
+func wantNewCall(t *testing.T, n *Node, old *Call, words string) {
+	t.Helper()
+	c, err := n.Call(must(n.Answer(old, ActUpdate, &Draft{Text: "Sunk", People: 4})))
+	if err != nil {
+		t.Fatalf("her news is no call: %v", err)
+	}
+	if c.State != "open" || c.First.Text != words+"\nSunk" || c.Name != "Ana" || c.People != 4 || c.At == nil || c.At.Lon != 2 {
+		t.Errorf("her news is %+v, begun by %+v", c, c.First)
+	}
+}
+
+// phone is an app's node that can be restored from a backup, in reach of a desk.
+type phone struct {
+	*Node
+	t           *testing.T
+	air         inproc.Air
+	dir, backup string
+	desk        *Node
+}
+
+func newPhone(t *testing.T) *phone {
+	p := &phone{t: t, dir: t.TempDir(), backup: t.TempDir()}
+	p.air.SetRange(1, 2, true)
+	p.Node, p.desk = open(t, p.dir, &p.air, 1), open(t, t.TempDir(), &p.air, 2)
+	return p
+}
+
+func (p *phone) backUp() {
+	check(p.t, p.Close())
+	check(p.t, os.CopyFS(p.backup, os.DirFS(p.dir)))
+	p.Node = open(p.t, p.dir, &p.air, 1)
+}
+
+// restore is a wipe if there is no backup.
+func (p *phone) restore(inReach bool) {
+	check(p.t, p.Close())
+	check(p.t, os.RemoveAll(p.dir))
+	check(p.t, os.CopyFS(p.dir, os.DirFS(p.backup)))
+	p.air.SetRange(1, 2, inReach)
+	p.Node = open(p.t, p.dir, &p.air, 1)
+}
+
+func held(*Call) bool        { return true }
+func cancelled(c *Call) bool { return c.State == "cancelled" }
+
+// crowdedOut makes millLane's call, and then others until a small list has dropped it. Each of them ends with an act.
+// The Call is from before anything was said about it.
+func crowdedOut(t *testing.T, others int, last string) (*Node, *Call) {
+	n := must(Open(NewConfig(t.TempDir())))
+	t.Cleanup(func() { check(t, n.Close()) })
+	n.calls = calls.NewIndex(n.node, calls.Options{MaxBytes: 16 << 10})
+	old := must(n.Call(must(n.CallForHelp(millLane(), ""))))
+	must(n.Answer(old, ActUpdate, NewDraft("In the loft")))
+	must(n.Answer(old, last, nil))
+	for range others {
+		must(n.Answer(must(n.Call(must(n.CallForHelp(nil, "")))), last, nil))
+	}
+	if _, err := n.Call(old.First.ID); err == nil {
+		t.Fatalf("the list still has her call after %d others", others)
+	}
+	return n, old
+}
+
+func TestAnUpdateOfAnEndedCallThatTheListHasDroppedIsANewCall(t *testing.T) {
+	n, old := crowdedOut(t, 30, ActCancel)
+	wantNewCall(t, n, old, "12 Mill Lane\nIn the loft")
+	n, old = crowdedOut(t, 150, ActCancel) // too many for the shelf
+	wantNewCall(t, n, old, "12 Mill Lane")
+}
+
+func TestAnUpdateOfAnOpenCallThatTheListHasDroppedRepeatsIt(t *testing.T) {
+	n, old := crowdedOut(t, 30, ActUpdate)
+	must(n.Answer(old, ActUpdate, NewDraft("Rising")))
+	if sent := calls.Parse(must(n.Newest(End, 1)).Get(0).Body); sent.Call != old.id || sent.Earlier != "12 Mill Lane\nIn the loft" {
+		t.Errorf("her update is %+v", sent)
+	}
+}
+
+func TestARestoredPhoneKnowsItsCallThatCameBack(t *testing.T) {
+	p := newPhone(t)
+	p.backUp()
+	id := must(p.CallForHelp(millLane(), ""))
+	await(t, p.desk, id, held)
+	p.restore(true)
+	old := await(t, p.Node, id, held)
+	must(p.Answer(old, ActUpdate, NewDraft("In the loft")))
+	if sent := calls.Parse(must(p.Newest(End, 1)).Get(0).Body); sent.Act != calls.Update || sent.Earlier != "12 Mill Lane" {
+		t.Errorf("her update of the open call is %+v", sent)
+	}
+	must(p.Answer(old, ActCancel, nil))
+	wantNewCall(t, p.Node, old, "12 Mill Lane\nIn the loft")
+}
+
+func TestAnUpdateFromAWipedPhoneIsANewCall(t *testing.T) {
+	p := newPhone(t)
+	id := must(p.CallForHelp(millLane(), ""))
+	await(t, p.desk, id, held)
+	p.restore(true)
+	wantNewCall(t, p.Node, await(t, p.Node, id, held), "12 Mill Lane")
+}
+
+func TestALongUpdateThatBecomesACallKeepsItsDetails(t *testing.T) {
+	n := must(Open(NewConfig(t.TempDir())))
+	defer n.Close()
+	old, text := must(n.Call(must(n.CallForHelp(millLane(), "")))), strings.Repeat("x", 1900)
+	must(n.Answer(old, ActCancel, nil))
+	c := must(n.Call(must(n.Answer(old, ActUpdate, NewDraft(text)))))
+	if c.At == nil || c.People != 3 || c.Name != "Ana" || c.First.Text != "12 Mill Lane\n"+text {
+		t.Errorf("her news is %+v, and begins %.20q", c, c.First.Text)
+	}
+	if c = must(n.Call(must(n.Answer(old, ActUpdate, &Draft{Moved: true, Uncounted: true})))); c.At != nil || c.People != 0 || c.Name != "Ana" {
+		t.Errorf("she took back her position and count, and the call is %+v", c)
+	}
+}
+
+func TestWordsFromAnotherThreadLeaveANewPosition(t *testing.T) {
+	n := must(Open(NewConfig(t.TempDir())))
+	defer n.Close()
+	for i := range 50 {
+		c := must(n.Call(must(n.CallForHelp(millLane(), ""))))
+		var threads sync.WaitGroup
+		for _, draft := range []*Draft{NewDraft("Still here"), {At: NewPosition(5, 6), People: 5}, NewDraft("Hurry")} {
+			threads.Go(func() { must(n.Answer(c, ActUpdate, draft)) })
+		}
+		threads.Wait()
+		if c = must(n.Call(c.First.ID)); c.At.Lon != 6 || c.People != 5 {
+			t.Fatalf("call %d has gone back to %v and %d people", i, *c.At, c.People)
+		}
+	}
+}
+
+func TestKnownBugAnUpdateFromAPhoneThatHasLostItsCancelReachesNoCrew(t *testing.T) {
+	p := newPhone(t)
+	id := must(p.CallForHelp(millLane(), ""))
+	p.backUp()
+	must(p.Answer(must(p.Call(id)), ActCancel, nil))
+	await(t, p.desk, id, cancelled)
+	p.restore(false)
+	must(p.Answer(must(p.Call(id)), ActUpdate, NewDraft("Sunk")))
+	p.air.SetRange(1, 2, true)
+	await(t, p.Node, id, cancelled)
+	var symptom error
+	if must(p.Calls(&Query{OnlyOpen: true, Search: "Sunk"})).Total == 0 {
+		symptom = fmt.Errorf("the phone has learnt that %s had ended, and no open call has her news", id)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestKnownBugWordsFromARestoredPhoneMoveItsCallBack(t *testing.T) {
+	p := newPhone(t)
+	id := must(p.CallForHelp(millLane(), ""))
+	p.backUp()
+	// An early Seq, so that her words are the later however the clock runs.
+	moved := calls.Body{Act: calls.Update, Call: must(p.Call(id)).id, Seq: 1, At: &calls.Position{Lat: 5, Lon: 6}, AtS: 1e9 + 60, People: 5}
+	must(p.Send(KindSOS, moved.Encode(), ""))
+	await(t, p.desk, id, func(c *Call) bool { return c.People == 5 })
+	p.restore(false)
+	must(p.Answer(must(p.Call(id)), ActUpdate, NewDraft("Still here")))
+	p.air.SetRange(1, 2, true)
+	var symptom error
+	if c := await(t, p.desk, id, func(c *Call) bool { return c.Updates.Size() == 2 }); c.At.Lon != 6 || c.People != 5 {
+		symptom = fmt.Errorf("she sent only words, and the desk has gone back to %v and %d people", *c.At, c.People)
+	}
+	knownbug.Shows(t, symptom)
+}
