@@ -1,28 +1,18 @@
-# Snapshots that fill a full node's disk have its own SOS refused (mended in part, and still open)
+# Snapshots that fill a full node's disk have its own SOS refused (open)
 
 **Found by** two testers, both models, with default settings on a disk of 30 MB. After five `cp -al` and two restores, an SOS got 507 and the inbox failed, in 4 of 5 runs. `a28b1ab` does the same.
 
-**Cause.** Once the index left new messages next to no room, the node [thinned shared segments after all](bug-snapshot-spiral.md), however little was free. That did two kinds of harm.
-Each draft took room and freed none. And the shared segments counted towards the limit again, so the folder was at once above the ceilings of own SOS and of marks, with free space left.
+**Cause.** Once the index leaves new messages next to no room, the node [thins shared segments after all](bug-snapshot-spiral.md), however little is free. Each draft then takes room and frees none.
+And the shared segments count towards the limit again, so the folder is at once above the ceilings of own SOS and of marks, with some space still free.
 
-**Fix.** While the disk sets the limit and has 8 MiB or less free, shared segments stay spared. Others' messages stop at their ceiling, and what is left goes to the owner.
-A `--max-bytes` that only thinning them can meet is still met: without that exception the node stayed over it and refused others' messages.
+**Test.** `TestKnownBugSnapshotsOfAFullNodeKeepItsSOSOut` shows the refused SOS on the fake disk.
 
-One snapshot after another, with a few thousand messages between them. The real nodes were on 30 MB of ext4, one run each:
+**An attempt that landed, and was undone.** Shared segments stayed spared while the disk had 8 MiB or less free. That helped where snapshots pile up. On 30 MB of real ext4, an SOS was refused from the fifth or not in five,
+where it had been from the third or fourth. On the fake disk it was beside 8 in place of 4.
 
-| | before | after |
-| --- | --- | --- |
-| real, running, bodies of 1 KB | SOS and inbox refused from the 3rd snapshot, with 136 KB free | neither in 5, and then 139 more SOS |
-| real, restarted at each | SOS refused from the 4th | from the 5th, with 32 KB free |
-| the same, all SOS of 2 KB | SOS and inbox refused from the 3rd | SOS from the 5th, with nothing free; the inbox not in 5 |
-| fake disk of 12 MB | SOS refused beside 4 | beside 8, with nothing free |
-| fake disk of 60 MB, small bodies | SOS refused beside 4, after drafts had taken 4 MB | none beside 7, with 1.1 MB free |
+I had not tried snapshots that are taken in turn, the oldest being removed. Some snapshot then always has every old segment, so one that is spared is never freed. The drafts that I took for waste are what brings the room back.
+With two kept on a fake disk of 130 MB, the node ended up keeping none of the new messages, where it had kept 29%. On 30 MB it refused its SOS for good, where it had refused one.
 
-The testers' own story no longer refused an SOS in two runs of either build, so it shows nothing. It can end with others' messages refused.
-
-**Test.** `TestSnapshotsLeaveTheLastOfTheDiskToTheOwner`, `TestSnapshotOnASmallDiskLetsALowerMaxBytesBeMet`.
-
-**Cost.** None was seen. In each of these runs the old build stopped storing others' messages as soon, or sooner.
-
-**Left.** Each snapshot keeps what the node has written since the last, and each restart copies the files that are changed in place. So enough of them fill any disk, and an SOS is then refused
-(`TestKnownBugSnapshotsOfAFullNodeKeepItsSOSOut`). To keep more from others' messages would put that off, and make the node stop showing them sooner. That was not built.
+**A second attempt,** on the fake disk only, left thinning alone and let own SOS and marks pass their ceilings meanwhile. In eight stories of 36 rounds it refused the SOS in 94 rounds, against 149.
+But those writes took the room that thinning needs. Once all snapshots were removed, the node stayed stuck in 5 stories of 9, against 4, and in 4 with nothing free, against 1. It was not kept.
+A floor for the drafts on top of that had SOS refused on 130 MB, where none had been.

@@ -1,15 +1,10 @@
 package store
 
-import "floodlight.example/floodlight/internal/retention"
-
 // A segment that a snapshot of hard links has too costs nothing to keep, and thinning it only adds a copy. So where the disk is
 // what limits a full folder, such segments are left as they are, and out of both its size and its limit.
 
-// lastFreeBytes of a disk are not spent on copies of such segments. The owner's SOS and hand-overs need them.
-const lastFreeBytes = 8 << 20
-
 // reviewSnapshot finds those segments. It finds none if their index would leave new messages next to no room, since only
-// thinning them frees that, unless it is the disk that is down to its last free bytes.
+// thinning them frees that.
 func (s *Store) reviewSnapshot() {
 	before := s.log.sparedBytes
 	used, claimed := s.usedBytes()+before, s.claimedBytes()+before
@@ -24,10 +19,9 @@ func (s *Store) reviewSnapshot() {
 				pinned += g.pinned
 			}
 		}
-		rest, free := s.limitNow(claimed-spared, spared)
+		rest, _ := s.limitNow(claimed-spared, spared)
 		left := rest.Target() - s.bytesBesideLog() - int64(rest)/16
-		drained := free <= lastFreeBytes && s.isDisks(rest+retention.Limit(spared))
-		if s.copyRoomLeft = left + s.ownCopyBytes() - pinned; left < 0 && !drained {
+		if s.copyRoomLeft = left + s.ownCopyBytes() - pinned; left < 0 {
 			shared = nil
 		}
 	}

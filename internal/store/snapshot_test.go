@@ -219,16 +219,17 @@ func TestSnapshotInTheMiddleOfASplitIsNoRestore(t *testing.T) {
 	}
 }
 
-// snapshotUntilRefused takes one snapshot after another of a node under traffic, until that refuses an SOS.
-func snapshotUntilRefused(t *testing.T) (p *phone, folder *memFolder, symptom error) {
+func TestKnownBugSnapshotsOfAFullNodeKeepItsSOSOut(t *testing.T) {
+	t.Parallel()
 	all, folder := flood(40_000, 200, 1000), flooded()
 	folder.capacity, folder.tellsFree = 12e6, true
-	p = newPhone(t, openLimited(t, folder, 0, inline()))
-	for i := 0; i < len(all); i += 4000 {
+	p := newPhone(t, openLimited(t, folder, 0, inline()))
+	var symptom error
+	for i := 0; i < len(all) && symptom == nil; i += 4000 {
 		p.endure(all[i:i+4000], 200)
 		upkeep(t, p.store, 2)
 		if p.endure(ownSOS(i, 1), 1) > 0 {
-			return p, folder, fmt.Errorf("beside %d snapshots an SOS is refused: %+v", i/4000, p.store.Stats())
+			symptom = fmt.Errorf("beside %d snapshots an SOS is refused: %+v", i/4000, p.store.Stats())
 		}
 		for _, f := range folder.names {
 			if !slices.Contains(folder.snapshot, f) {
@@ -236,51 +237,5 @@ func snapshotUntilRefused(t *testing.T) (p *phone, folder *memFolder, symptom er
 			}
 		}
 	}
-	return p, folder, nil
-}
-
-func TestSnapshotsLeaveTheLastOfTheDiskToTheOwner(t *testing.T) {
-	t.Parallel()
-	p, folder, refusal := snapshotUntilRefused(t)
-	if free, _ := folder.Free(); refusal != nil && free > 0 {
-		t.Errorf("with %d bytes free, %v", free, refusal)
-	}
-	for _, name := range filesLike(folder, "kept") {
-		if !folder.Shared(name) {
-			t.Errorf("it has spent room on %s", name)
-		}
-	}
-	if p.drain(); slices.ContainsFunc(p.saved, func(m *message.Message) bool { return !p.handed[m.ID] }) {
-		t.Error("a saved message is not handed over")
-	}
-	folder.snapshot = nil
-	upkeep(t, p.store, 5)
-	if refused := p.endure(slices.Concat(ownSOS(50_000, 1), course(1, 200)), 10); refused > 0 {
-		t.Errorf("without the snapshots it refuses %d: %+v", refused, p.store.Stats())
-	}
-}
-
-// In the end its own messages take all the room that the snapshots have left.
-func TestKnownBugSnapshotsOfAFullNodeKeepItsSOSOut(t *testing.T) {
-	t.Parallel()
-	_, _, symptom := snapshotUntilRefused(t)
 	knownbug.Shows(t, symptom)
-}
-
-// Only thinning the shared segments can meet the limit, and the disk has the room for that.
-func TestSnapshotOnASmallDiskLetsALowerMaxBytesBeMet(t *testing.T) {
-	t.Parallel()
-	const limit = 36e6
-	all, folder := flood(34_000, 200, 1000), flooded()
-	p := newPhone(t, openLimited(t, folder, 64e6, inline()))
-	p.endure(all[:32_000], 200)
-	must(t, p.store.Close())
-	folder.snapshot = slices.Collect(maps.Values(folder.names))
-	folder.capacity, folder.tellsFree = folder.used()+10e6, true
-	p.start(openLimited(t, folder, limit, inline()))
-	upkeep(t, p.store, 5)
-	p.endure(all[32_000:], 200)
-	if checkHolds(t, p.store, all[len(all)-100:]); p.store.Stats().Bytes > limit {
-		t.Errorf("it has %+v", p.store.Stats())
-	}
 }
