@@ -181,28 +181,46 @@ func TestForgetfulPhoneCatchesUpWhateverTheClocks(t *testing.T) {
 	}
 }
 
+// buriedCalls leaves three calls at a relay, under far more than the phone can keep. The phone is off, and has lost the first, its own.
+func buriedCalls(t *testing.T, mesh *meshtest.Mesh) (calls []floodlight.ID) {
+	must(mesh.Add("phone", small))
+	relay, caller := must(mesh.Add("relay")), must(mesh.Add("caller"))
+	wantError(t, mesh.Stop("phone"), nil)
+	replaceDir(t, mesh.Dir("backup"), mesh.Dir("phone"))
+	phone := must(mesh.Restart("phone"))
+	mesh.Connect("phone", "relay")
+	calls = send(t, phone, "Help", 1)
+	eventually(t, "the relay to have its call", func() bool { return hasAll(relay, calls...) })
+	wantError(t, mesh.Stop("phone"), nil)
+	mesh.Connect("caller", "relay")
+	calls = append(calls, send(t, caller, "Two on the roof", 2)...)
+	eventually(t, "the relay to have all calls", func() bool { return hasAll(relay, calls...) })
+	wantError(t, mesh.Stop("caller"), nil)
+	time.Sleep(time.Minute)
+	hoard(t, relay, 10_000)
+	replaceDir(t, mesh.Dir("phone"), mesh.Dir("backup"))
+	return calls
+}
+
+// The others' calls may come before the rest of the backlog, and then rightly make way for it.
+func TestForgetfulPhoneDigsUpItsOwnCallWhileItCatchesUp(t *testing.T) {
+	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
+		calls := buriedCalls(t, mesh)
+		phone := must(mesh.Restart("phone"))
+		if time.Sleep(5 * time.Minute); !hasAll(phone, calls[0]) {
+			t.Errorf("it lacks it, and its status is %+v", phone.Status())
+		}
+	})
+}
+
+// It has forgotten the time of the relay's whole backlog, so nothing but a dig can bring them.
 func TestForgetfulPhoneDigsUpAnOldCallAndItsOwn(t *testing.T) {
 	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
-		var dir string
-		must(mesh.Add("phone", small, func(cfg *floodlight.Config) { dir = cfg.Dir }))
-		relay, caller := must(mesh.Add("relay")), must(mesh.Add("caller"))
-		wantError(t, mesh.Stop("phone"), nil)
-		backup := filepath.Join(t.TempDir(), "backup")
-		wantError(t, os.CopyFS(backup, os.DirFS(dir)), nil)
+		calls := buriedCalls(t, mesh)
+		wantError(t, mesh.Stop("relay"), nil)
 		phone := must(mesh.Restart("phone"))
-		mesh.Connect("phone", "relay")
-		calls := send(t, phone, "Help", 1)
-		eventually(t, "the relay to have its call", func() bool { return hasAll(relay, calls...) })
-		wantError(t, mesh.Stop("phone"), nil)
-		mesh.Connect("caller", "relay")
-		calls = append(calls, send(t, caller, "Two on the roof", 2)...)
-		eventually(t, "the relay to have all calls", func() bool { return hasAll(relay, calls...) })
-		wantError(t, mesh.Stop("caller"), nil)
-		time.Sleep(time.Minute)
-		hoard(t, relay, 10_000)
-
-		replaceDir(t, dir, backup)
-		phone = must(mesh.Restart("phone"))
+		outlive(t, mesh)
+		must(mesh.Restart("relay"))
 		time.Sleep(5 * time.Minute)
 		for i, call := range calls {
 			if !hasAll(phone, call) {

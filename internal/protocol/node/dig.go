@@ -185,8 +185,9 @@ func (n *Node) takeDug(s link.Slot, a wire.Arrivals, bytes int) {
 		}
 		*d = dig{Place: d.Place}
 	}
-	if len(wanted) > 0 {
-		n.owe(wanted)
+	if len(wanted) > 0 { // whatever room the present catch-up has left, since they are not listed again
+		n.cfg.Store.Miss(wanted)
+		n.await(wanted)
 		n.seekAll(s)
 	}
 	if !stuck && n.awaitedDigs() != 0 {

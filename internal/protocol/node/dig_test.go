@@ -44,6 +44,31 @@ func TestRestoredFullNodeGetsItsOwnCallBack(t *testing.T) {
 	}
 }
 
+func TestFindsOfADigComeThoughACatchUpHasNoRoomJustThen(t *testing.T) {
+	t.Parallel()
+	r, from, all := smallForgetfulRig(t)
+	from.leave()
+	slow := slowClocks("slow", 1)[0]
+	relay, offers := r.link(0, append([]*message.Message{slow}, all...)...), 0
+	relay.overhear = func(kind wire.Type, payload []byte) {
+		if q, err := wire.ParseRecall(payload); kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowRecall && err == nil && q.Deep && offers < 3 {
+			offers++
+			var keys []message.Key
+			for range 400 {
+				m := r.message(message.Status, 200)
+				must(t, relay.disk.Append(m))
+				keys = append(keys, m.Key)
+			}
+			for some := range slices.Chunk(keys, wire.MaxKeys) {
+				relay.say(wire.TypeHaveOld, wire.AppendKeys(nil, some))
+			}
+		}
+	}
+	if r.run(time.Minute); !r.disk.Has(slow.Key) || r.status().CatchingUp {
+		t.Errorf("after %d offers it has the message: %t, and its status is %+v", offers, r.disk.Has(slow.Key), r.status())
+	}
+}
+
 func TestDiggingIsSlowEndsAndFetchesNoHistoryThatWouldPushOutTheNew(t *testing.T) {
 	t.Parallel()
 	r, from, all := smallForgetfulRig(t)

@@ -120,7 +120,14 @@ func (n *Node) noteMissed(from link.Slot, keys []message.Key) []message.Key {
 
 // owe takes keys that a neighbour has listed, and has no body for.
 func (n *Node) owe(keys []message.Key) {
-	if n.cfg.Store.Miss(keys); len(keys) > 0 && len(n.owed.Keys()) < maxOwed && n.affords(keys[0].Kind(), n.outlook().Keeps) {
+	if n.cfg.Store.Miss(keys); len(keys) > 0 && n.affords(keys[0].Kind(), n.outlook().Keeps) {
+		n.await(keys)
+	}
+}
+
+// await has missed keys asked for as soon as there is room, however old they are.
+func (n *Node) await(keys []message.Key) {
+	if len(n.owed.Keys()) < maxOwed {
 		// Those that the store cannot note, or has just forgotten, are news to each search. Nothing would end a second wait.
 		n.owed.Add(slices.DeleteFunc(keys, func(key message.Key) bool { return n.owed.Has(key) || n.had(key) })...)
 		n.owedUntil = n.now + owedFor
