@@ -56,6 +56,11 @@ func endsWithin(done <-chan struct{}, wait time.Duration) bool {
 	case <-done:
 		return true
 	case <-late:
+	}
+	select { // a process that was held up finds that both have come
+	case <-done:
+		return true
+	default:
 		return false
 	}
 }

@@ -71,3 +71,14 @@ func TestHungDiskHoldsNoCallUp(t *testing.T) {
 	checkHolds(t, s, all)
 	must(t, s.Close())
 }
+
+// The wait is over before it has begun, as for a process that was paused just then.
+func TestWorkThatHasEndedIsNeverTakenForAStall(t *testing.T) {
+	done := make(chan struct{})
+	close(done)
+	for range 1000 {
+		if !endsWithin(done, time.Nanosecond) {
+			t.Fatal("it is late")
+		}
+	}
+}
