@@ -24,7 +24,7 @@ const (
 	// answerTimeout is the longest wait for a hello or a beacon that is due.
 	answerTimeout = 5 * time.Second
 	dialTicks     = 7
-	// longestProbe ends before the dial would, so that the next attempt is made.
+	// longestProbe is about as long as a dial waits for any other answer.
 	longestProbe = dialTicks*streams.TickPeriod - 100*time.Millisecond
 )
 
@@ -118,7 +118,9 @@ func (r *Radio) connect(ctx context.Context, at endpoint, renew func()) (streams
 		}
 		renew()
 		conn := &carrier{stream: stream}
+		midway := time.AfterFunc(longestProbe/2, renew) // or on a busy machine the dial could end before the probe
 		err = sendProbe(conn, hello{try.purpose, r.LocalAddr().Port()}, min(probeTimeout+2*time.Since(began), longestProbe))
+		midway.Stop()
 		if keep(); err == nil {
 			fitRetries(stream.Conn)
 			return conn, nil
