@@ -135,7 +135,7 @@ type exporter struct {
 	began      place             // where the reader took up, which the spool reaches only later
 	from       floodlight.Cursor // changes before this have been printed
 	lapsesFrom time.Time         // and so have the lapses before this
-	again      bool              // the reader may hold any call, as it no longer is
+	known      floodlight.Cursor // the reader may hold any call from before this
 }
 
 // begin takes up from a cursor that an earlier run printed.
@@ -153,7 +153,7 @@ func (x *exporter) begin(ctx context.Context, at calls.Cursor, end floodlight.Cu
 		x.began.pass(before.Entries[0])
 		before.Entries[0] = withPlaces(before.Entries[0])
 	}
-	x.from, x.lapsesFrom = min(at.From, end), at.LapsesFrom(before, x.Now())
+	x.from, x.known, x.lapsesFrom = min(at.From, end), min(at.Known(), end), at.LapsesFrom(before, x.Now())
 	if !at.Fits(before, end, x.Trust) {
 		x.cmd.PrintErrln("The cursor is from another history, or from other trusted keys. Printing every call again.")
 		x.startOver()
@@ -161,21 +161,19 @@ func (x *exporter) begin(ctx context.Context, at calls.Cursor, end floodlight.Cu
 	return nil
 }
 
-func (x *exporter) startOver() { x.began, x.from, x.again = place{}, floodlight.Start, true }
+func (x *exporter) startOver() { x.began, x.from, x.known = place{}, floodlight.Start, floodlight.End }
 
 // writeChanges prints what the reader has yet to hear, and returns when a claim will next lapse, or zero.
 func (x *exporter) writeChanges(ctx context.Context) (time.Time, error) {
 	until := x.Now().Truncate(time.Second).Add(time.Second)
-	known := x.from
-	if x.again {
-		known = floodlight.End
-	}
-	next, err := x.spool.WriteLapses(ctx, x.out, x.Selection, x.from, x.lapsesFrom, until)
+	next, err := x.spool.WriteLapses(ctx, x.out, x.Selection, x.from, x.known, x.lapsesFrom, until)
 	if err == nil {
-		err = x.spool.WriteChanges(ctx, x.out, x.Selection, x.from, known)
+		err = x.spool.WriteChanges(ctx, x.out, x.Selection, x.from, x.known)
 	}
 	x.from, x.lapsesFrom = max(x.from, x.at()), until
-	x.again = x.again && x.from == floodlight.Start
+	if x.from != floodlight.Start {
+		x.known = x.from
+	}
 	return next, err
 }
 

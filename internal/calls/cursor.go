@@ -16,6 +16,8 @@ type Cursor struct {
 	// began is where history ended when the follower began at its start. It was never given an earlier
 	// version of a call that last changed before then, so need not hear that its filter drops that call.
 	began floodlight.Cursor
+	// known is past From for a follower that stopped while it was given every call again. It may hold any that began before.
+	known floodlight.Cursor
 	// mark stands for the message before From and the trusted keys. A plain place in history has none.
 	mark uint32
 	// lapse is the first that the follower has not heard of, or zero if the cursor does not say.
@@ -24,6 +26,20 @@ type Cursor struct {
 
 // Misfit is a cursor that fits no history.
 var Misfit = Cursor{From: floodlight.End - 1}
+
+// After is the cursor of a follower that has heard all up to and with a message, and the lapses before a time.
+func After(e floodlight.Entry, trust Trust, lapsesFrom time.Time) Cursor {
+	return Cursor{From: e.At + 1, mark: markWith(markOf(e), trust.mark()), lapse: lapsePoint{when: secondOf(lapsesFrom)}}
+}
+
+// Known is the place in history before which the follower may hold any call.
+func (at Cursor) Known() floodlight.Cursor { return max(at.From, at.known) }
+
+// Knowing is the cursor for a follower that may also hold any call that history had before a place.
+func (at Cursor) Knowing(before floodlight.Cursor) Cursor {
+	at.known = before
+	return at
+}
 
 // markOf tells a message from whatever another history has at its place, even itself: that arrived at another time,
 // or begins at another byte.
@@ -80,11 +96,14 @@ func firstOf(page floodlight.Page) (e floodlight.Entry) {
 	return e
 }
 
-// String gives FROM[-BEGAN][.MARK[.SECOND[.PLACE]]], which followers need not understand.
+// String gives FROM[-BEGAN][_KNOWN][.MARK[.SECOND[.PLACE]]], which followers need not understand.
 func (at Cursor) String() string {
 	text := strconv.AppendUint(nil, uint64(at.From), 10)
 	if at.From < at.began {
 		text = fmt.Appendf(text, "-%d", at.began)
+	}
+	if at.From < at.known {
+		text = fmt.Appendf(text, "_%d", at.known)
 	}
 	for _, part := range []uint64{uint64(at.mark), uint64(at.lapse.when), uint64(at.lapse.at)} {
 		if part == 0 {
@@ -95,7 +114,7 @@ func (at Cursor) String() string {
 	return string(text)
 }
 
-var cursorText = regexp.MustCompile(`^(\d{1,19})(?:-(\d{1,19}))?(?:\.([0-9a-z]{1,7})(?:\.([0-9a-z]{1,7})(?:\.([0-9a-z]{1,12}))?)?)?$`)
+var cursorText = regexp.MustCompile(`^(\d{1,19})(?:-(\d{1,19}))?(?:_(\d{1,19}))?(?:\.([0-9a-z]{1,7})(?:\.([0-9a-z]{1,7})(?:\.([0-9a-z]{1,12}))?)?)?$`)
 
 // ParseCursor reads "start", "end", a place in history, or what String wrote.
 func ParseCursor(text string) (Cursor, error) {
@@ -112,5 +131,5 @@ func ParseCursor(text string) (Cursor, error) {
 		n, _ := strconv.ParseUint(parts[part], base, 64) // a part that is left out is zero
 		return floodlight.Cursor(n)
 	}
-	return Cursor{number(1, 10), number(2, 10), uint32(number(3, 36)), lapsePoint{second(number(4, 36)), number(5, 36)}}, nil
+	return Cursor{number(1, 10), number(2, 10), number(3, 10), uint32(number(4, 36)), lapsePoint{second(number(5, 36)), number(6, 36)}}, nil
 }

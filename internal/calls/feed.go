@@ -93,7 +93,7 @@ func (v *View) Feed(at Cursor, filter Filter, most int) (Feed, error) {
 		return got, nil
 	}
 
-	changes := v.Changes(at.From, at.From, filter, most-len(got.Items))
+	changes := v.Changes(at.From, at.Known(), filter, most-len(got.Items))
 	at.lapse = lapsePoint{when: v.now + 1}
 	for _, id := range changes.IDs {
 		c := v.fold.byID[id]

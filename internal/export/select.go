@@ -49,7 +49,7 @@ func (s *Spool) WriteAll(ctx context.Context, w *Writer, which Selection) error 
 		list := func(v *calls.View) []floodlight.ID {
 			return v.List(calls.Query{Filter: which.Filter, Order: calls.ByClock, Most: math.MaxInt}).IDs
 		}
-		return s.write(ctx, w, ends, which, list, func(c *schema.Call) bool {
+		return s.write(ctx, w, ends, which, list, nil, func(c *schema.Call) bool {
 			c.Next, c.Cursor, c.NextSeq, c.Heard, c.Voids = 0, "", 0, 0, "" // they are for talking to one node
 			if c.State != calls.StateOpen {
 				hasClosed[s.last[floodlight.ID(c.ID).Tag()]] = true
@@ -86,20 +86,22 @@ func (s *Spool) latestFirst() []int32 {
 
 // WriteChanges writes the calls that changed from a cursor on, as calls.View.Changes picks them.
 func (s *Spool) WriteChanges(ctx context.Context, w *Writer, which Selection, from, known floodlight.Cursor) error {
-	first, _ := slices.BinarySearchFunc(s.links, from, func(l link, at floodlight.Cursor) int { return cmp.Compare(l.at, at) })
 	var ends []int32
-	for i := first; i < len(s.links); i++ {
+	for i := s.before(from); i < len(s.links); i++ {
 		if !s.links[i].followed {
 			ends = append(ends, int32(i))
 		}
 	}
 	list := func(v *calls.View) []floodlight.ID { return v.Changes(from, known, which.Filter, math.MaxInt).IDs }
-	return s.write(ctx, w, ends, which, list, func(*schema.Call) bool { return true })
+	held := s.clip(known)
+	cursor := func(own calls.Cursor) calls.Cursor { return own.Knowing(held) }
+	return s.write(ctx, w, ends, which, list, cursor, func(*schema.Call) bool { return true })
 }
 
 // WriteLapses writes the open calls that have not changed from a cursor on, but on which a claim has lapsed from
-// one time until before another. It returns when the next claim lapses, or zero.
-func (s *Spool) WriteLapses(ctx context.Context, w *Writer, which Selection, from floodlight.Cursor, since, until time.Time) (next time.Time, err error) {
+// one time until before another. It returns when the next claim lapses, or zero. Each has the reader's cursor, since its own
+// would take the reader back to before calls that it holds.
+func (s *Spool) WriteLapses(ctx context.Context, w *Writer, which Selection, from, known floodlight.Cursor, since, until time.Time) (next time.Time, err error) {
 	var ends []int32
 	plain := since.Equal(calls.LongAgo)
 	for _, claim := range s.claims {
@@ -111,18 +113,32 @@ func (s *Spool) WriteLapses(ctx context.Context, w *Writer, which Selection, fro
 			ends = append(ends, s.last[claim.tag])
 		}
 	}
+	if len(ends) == 0 {
+		return next, nil
+	}
+	if err := s.out.Flush(); err != nil {
+		return next, err
+	}
+	last, err := s.entry(s.links[s.before(from)-1])
+	if err != nil {
+		return next, err
+	}
+	reader := calls.After(last, which.Trust, since).Knowing(s.clip(known))
+	cursor := func(calls.Cursor) calls.Cursor { return reader }
 	slices.Sort(ends)
 	list := func(v *calls.View) []floodlight.ID {
 		return v.Changes(floodlight.Start, floodlight.Start, which.Filter, math.MaxInt).IDs
 	}
-	return next, s.write(ctx, w, slices.Compact(ends), which, list, func(c *schema.Call) bool {
+	return next, s.write(ctx, w, slices.Compact(ends), which, list, cursor, func(c *schema.Call) bool {
 		byHerNode := func(r schema.Reply) bool { return r.Sender == c.Sender && !r.ByCaller && !r.Outdated }
 		return c.Lapsed > 0 || plain && c.State == calls.StateOpen && slices.ContainsFunc(c.Replies, byHerNode)
 	})
 }
 
-// write folds and encodes chains in batches, several at once, and writes the batches in order.
-func (s *Spool) write(ctx context.Context, w *Writer, ends []int32, which Selection, list func(*calls.View) []floodlight.ID, keep func(*schema.Call) bool) error {
+// write folds and encodes chains in batches, several at once, and writes the batches in order. cursor, unless it is nil, replaces each call's own.
+func (s *Spool) write(ctx context.Context, w *Writer, ends []int32, which Selection,
+	list func(*calls.View) []floodlight.ID, cursor func(calls.Cursor) calls.Cursor, keep func(*schema.Call) bool,
+) error {
 	encode := func(batch []int32) (rows [][]byte, err error) {
 		v, err := s.fold(batch, which)
 		if err != nil {
@@ -130,6 +146,9 @@ func (s *Spool) write(ctx context.Context, w *Writer, ends []int32, which Select
 		}
 		for _, id := range list(v) {
 			c, _ := v.Call(id, math.MaxInt) // an excerpt loses nothing
+			if cursor != nil {
+				c.After = cursor(c.After)
+			}
 			if doc := schema.FromCall(c); keep(&doc) {
 				if w.trails {
 					doc.Trail = v.Trail(id)

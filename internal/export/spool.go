@@ -88,23 +88,42 @@ func (s *Spool) Add(e floodlight.Entry) error {
 	return err
 }
 
+// before counts the messages before a place in history.
+func (s *Spool) before(place floodlight.Cursor) int {
+	n, _ := slices.BinarySearchFunc(s.links, place, func(l link, at floodlight.Cursor) int { return cmp.Compare(l.at, at) })
+	return n
+}
+
+// entry reads a message again, once the file has been flushed.
+func (s *Spool) entry(l link) (e floodlight.Entry, err error) {
+	record := make([]byte, l.size)
+	if _, err := s.file.ReadAt(record, l.offset); err != nil {
+		return e, err
+	}
+	e = floodlight.Entry{At: l.at, Next: l.at + 1, Late: l.late}
+	if l.arrived != 0 {
+		e.Arrived = time.Unix(int64(l.arrived), 0)
+	}
+	e.Message, _, err = schema.CutMessage(record)
+	return e, err
+}
+
+// clip takes a place back to just past the message before it, which tells the same calls apart.
+func (s *Spool) clip(place floodlight.Cursor) floodlight.Cursor {
+	if n := s.before(place); n > 0 {
+		return s.links[n-1].at + 1
+	}
+	return place
+}
+
 // fold reads the chains that have these ends. It may be called from several goroutines, between Adds.
 func (s *Spool) fold(ends []int32, which Selection) (*calls.View, error) {
 	var entries []floodlight.Entry
 	for _, i := range ends {
 		for ; i >= 0; i = s.links[i].previous {
-			l := s.links[i]
-			record := make([]byte, l.size)
-			if _, err := s.file.ReadAt(record, l.offset); err != nil {
-				return nil, err
-			}
-			m, _, err := schema.CutMessage(record)
+			e, err := s.entry(s.links[i])
 			if err != nil {
 				return nil, err
-			}
-			e := floodlight.Entry{Message: m, At: l.at, Next: l.at + 1, Late: l.late}
-			if l.arrived != 0 {
-				e.Arrived = time.Unix(int64(l.arrived), 0)
 			}
 			entries = append(entries, e)
 		}

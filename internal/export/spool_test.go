@@ -173,7 +173,7 @@ func TestAFollowerIsGivenACallAgainWhenItsClaimLapses(t *testing.T) {
 	for since, want := range map[time.Time]int{began: 1, began.Add(time.Second): 0} {
 		var next time.Time
 		got := collect(t, func(w *Writer) (err error) {
-			next, err = s.WriteLapses(t.Context(), w, Selection{Filter: calls.Filter{Untaken: true}}, entries[6].Next, since, began.Add(time.Second))
+			next, err = s.WriteLapses(t.Context(), w, Selection{Filter: calls.Filter{Untaken: true}}, entries[6].Next, entries[6].Next, since, began.Add(time.Second))
 			return err
 		})
 		if len(got) != want || want == 1 && !strings.Contains(got[0], `"text":"left"`) || !next.Equal(began.Add(calls.ClaimTime)) {
