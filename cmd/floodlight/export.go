@@ -82,7 +82,7 @@ func (f *exportFlags) run(cmd *cobra.Command, c *client.Client, _ []string) (err
 	if err != nil {
 		return err
 	}
-	x.SetClock(status.Now)
+	x.SetNode(status)
 	if err := x.begin(ctx, from, status.End.Place()); err != nil {
 		return err
 	}
@@ -183,7 +183,7 @@ func (x *exporter) read(ctx context.Context) (client.Status, error) {
 	if err != nil {
 		return status, err
 	}
-	x.SetClock(status.Now)
+	x.SetNode(status)
 	trust, err := x.client.Trust(ctx)
 	if err != nil {
 		return status, err
@@ -205,9 +205,9 @@ func (x *exporter) read(ctx context.Context) (client.Status, error) {
 		givenUp += entry.GivenUp
 	}
 	noteGivenUp(x.cmd, givenUp)
-	if x.KeptSince = status.KeptSince; givenUp > 0 { // perhaps since the status
+	if givenUp > 0 { // perhaps since the status
 		later, err := statusOf(ctx, x.client)
-		x.KeptSince = later.KeptSince
+		x.SetNode(later)
 		return status, err
 	}
 	return status, nil

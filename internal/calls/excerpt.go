@@ -4,17 +4,20 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"slices"
-	"time"
 
 	"floodlight.example/floodlight"
 )
 
 // ViewOf folds an excerpt of history, which must be in order. A call depends on no other, so the
-// view is right about each call whose messages are all there. keptSince is the node's Status.KeptSince.
-func ViewOf(entries []floodlight.Entry, options Options, keptSince time.Time) *View {
+// view is right about each call whose messages are all there. Of the node's status it needs
+// the identities, which may be left out, and what has been given up.
+func ViewOf(entries []floodlight.Entry, options Options, node floodlight.Status) *View {
 	source := excerpt(entries)
-	v := newView(source, source.Status(), options)
-	v.keeps(floodlight.Status{KeptSince: keptSince})
+	if node.End = source.Status().End; len(node.Identity) != ed25519.PublicKeySize {
+		node.Identity = make([]byte, ed25519.PublicKeySize)
+	}
+	v := newView(source, node, options)
+	v.keeps(node)
 	for _, e := range entries {
 		v.add(e)
 	}
@@ -25,8 +28,7 @@ func ViewOf(entries []floodlight.Entry, options Options, keptSince time.Time) *V
 // excerpt is a Source for a view that has read it all, and asks only for single messages.
 type excerpt []floodlight.Entry
 
-func (x excerpt) Status() floodlight.Status {
-	status := floodlight.Status{Identity: make([]byte, ed25519.PublicKeySize)}
+func (x excerpt) Status() (status floodlight.Status) {
 	if len(x) > 0 {
 		status.End = x[len(x)-1].Next
 	}

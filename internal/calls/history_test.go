@@ -26,7 +26,7 @@ func TestLiveCallsComeByArrivalAndLateOnesByTheirClocks(t *testing.T) {
 		if ownError > -year {
 			want = append(want, arrive(0, -year, true))
 		}
-		if got := ViewOf(history, Options{}, time.Time{}).List(Query{Most: 9}).IDs; !slices.Equal(got, want) {
+		if got := ViewOf(history, Options{}, floodlight.Status{}).List(Query{Most: 9}).IDs; !slices.Equal(got, want) {
 			t.Errorf("with the node's clock %s, got %v, want %v", name, got, want)
 		}
 	}

@@ -276,7 +276,7 @@ func (x *trial) export() {
 	s, exported := spoolOf(x, x.disk.entries), map[floodlight.ID]bool{}
 	defer s.Close()
 	for _, line := range collect(x.T, func(w *Writer) error {
-		return s.WriteAll(x.Context(), w, Selection{Trust: trust, KeptSince: x.disk.keptSince})
+		return s.WriteAll(x.Context(), w, Selection{Trust: trust, node: x.disk.Status()})
 	}) {
 		var c schema.Call
 		check(x, json.Unmarshal([]byte(line), &c))

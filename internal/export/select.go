@@ -3,6 +3,8 @@ package export
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
+	"encoding/hex"
 	"errors"
 	"math"
 	"runtime"
@@ -21,8 +23,8 @@ const batchCalls, mostWorkers = 256, 8
 type Selection struct {
 	Filter calls.Filter
 	Trust  calls.Trust
-	// KeptSince is that of the node's status. Older calls are marked as partial.
-	KeptSince time.Time
+	// node has as much of the node's status as a call depends on.
+	node floodlight.Status
 	// ahead is how far the node's clock is ahead of this machine's.
 	ahead time.Duration
 }
@@ -30,10 +32,18 @@ type Selection struct {
 // sameClock is how far apart two clocks may seem by a reading in whole seconds that has taken a while to arrive.
 const sameClock = 5 * time.Second
 
-// SetClock takes a reading of the node's clock, or zero for none. That dates the arrival of claims, so they must lapse by it.
-func (s *Selection) SetClock(now time.Time) {
-	if s.ahead = time.Until(now); now.IsZero() || s.ahead.Abs() < sameClock {
+// SetNode takes a fresh status. The node's clock dates the arrival of claims, so they must lapse by it. Its keys and
+// what it has given up decide which calls are partial, and the numbers for its next word on each.
+func (s *Selection) SetNode(status schema.Status) {
+	if s.ahead = time.Until(status.Now); status.Now.IsZero() || s.ahead.Abs() < sameClock {
 		s.ahead = 0
+	}
+	s.node = floodlight.Status{GivenUp: status.GivenUp, KeptSince: status.KeptSince, SOSKeptSince: status.SOSKeptSince}
+	s.node.Identity, _ = hex.DecodeString(status.Identity)
+	for _, text := range status.Earlier {
+		if key, _ := hex.DecodeString(text); len(key) == ed25519.PublicKeySize {
+			s.node.Former = append(s.node.Former, key)
+		}
 	}
 }
 

@@ -129,5 +129,5 @@ func (s *Spool) fold(ends []int32, which Selection) (*calls.View, error) {
 		}
 	}
 	slices.SortFunc(entries, func(a, b floodlight.Entry) int { return cmp.Compare(a.At, b.At) })
-	return calls.ViewOf(entries, calls.Options{Trust: which.Trust, Now: which.Now}, which.KeptSince), nil
+	return calls.ViewOf(entries, calls.Options{Trust: which.Trust, Now: which.Now}, which.node), nil
 }

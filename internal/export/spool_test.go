@@ -91,7 +91,7 @@ func rush(dice *rand.Rand) (messages []floodlight.Message) {
 
 func TestBatchesAgreeWithOneFoldOfEverything(t *testing.T) {
 	entries := entriesOf(rush(rand.New(rand.NewPCG(1, 2))))
-	s, whole := spoolOf(t, entries), calls.ViewOf(entries, calls.Options{Trust: trust}, time.Time{})
+	s, whole := spoolOf(t, entries), calls.ViewOf(entries, calls.Options{Trust: trust}, floodlight.Status{})
 	defer s.Close()
 	docs := func(ids []floodlight.ID, withNext bool) (lines []string) {
 		for _, id := range ids {
