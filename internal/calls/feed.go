@@ -56,12 +56,41 @@ func (f *fold) lapsesFrom(from lapsePoint) []lapse {
 	return f.lapses[first:]
 }
 
+// lostLapses are the times at which trimmed claims lapse, in order. No follower hears of those lapses.
+type lostLapses []second
+
+func (l *lostLapses) note(voices ...*voice) {
+	for _, v := range voices {
+		if s := v.stance(); s != nil && s.act.Claims() && (!v.call.held || v.call.state == StateOpen) {
+			*l = append(*l, s.lapses)
+		}
+	}
+}
+
+// tidy must follow note. Of those that have passed it keeps the latest, so that about an hour's seconds are left at most.
+func (l *lostLapses) tidy(now second) {
+	slices.Sort(*l)
+	all := slices.Compact(*l)
+	passed, _ := slices.BinarySearch(all, now+1)
+	*l = slices.Clone(all[max(passed-1, 0):])
+}
+
+// since reports whether any has passed from a time on, and how long it is until the next does, or zero.
+func (l lostLapses) since(from, now second) (missed bool, next time.Duration) {
+	passed, _ := slices.BinarySearch(l, now+1)
+	if passed < len(l) {
+		next = time.Duration(l[passed]-now) * time.Second
+	}
+	return passed > 0 && l[passed-1] >= from, next
+}
+
 // Feed is a stretch of what a follower has yet to hear.
 type Feed struct {
 	Items []Item
 	Next  Cursor // asks for what follows them all
 	More  bool   // there is more already
-	// Missed is as in Changes. Restarted says that the cursor did not fit, so this is the start of the calls.
+	// Missed is as in Changes, or says that a claim has lapsed that is no longer in the index. Restarted
+	// says that the cursor did not fit, so this is the start of the calls.
 	Missed, Restarted bool
 	// NextLapse is how long it is until a call may change with no message, or zero.
 	NextLapse time.Duration
@@ -89,6 +118,7 @@ func (v *View) Feed(at Cursor, filter Filter, most int) (Feed, error) {
 	}
 	at.lapse.when = secondOf(at.LapsesFrom(before, v.now.time()))
 	at.From, at.mark = min(at.From, v.to), markWith(markOf(firstOf(before)), v.fold.trustMark)
+	got.Missed, got.NextLapse = v.fold.unheard.since(at.lapse.when, v.now)
 	if v.feedLapses(&got, at, filter, most); got.More {
 		return got, nil
 	}
@@ -107,7 +137,7 @@ func (v *View) Feed(at Cursor, filter Filter, most int) (Feed, error) {
 	if !changes.More {
 		err = v.move(&at, v.to)
 	}
-	got.Next, got.More, got.Missed = at, changes.More, changes.Missed || got.Restarted
+	got.Next, got.More, got.Missed = at, changes.More, got.Missed || changes.Missed || got.Restarted
 	return got, err
 }
 
@@ -123,7 +153,8 @@ func (v *View) feedLapses(got *Feed, at Cursor, filter Filter, most int) {
 	terms, given := strings.Fields(searchable(filter.Search)), map[*call]bool{}
 	for _, l := range v.fold.lapsesFrom(at.lapse) {
 		if l.when > v.now {
-			got.NextLapse = time.Duration(l.when-v.now) * time.Second
+			wait := time.Duration(l.when-v.now) * time.Second
+			got.NextLapse = min(wait, cmp.Or(got.NextLapse, wait))
 			return
 		}
 		c := l.claim.voice.call

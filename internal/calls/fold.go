@@ -58,6 +58,7 @@ type fold struct {
 	dropped floodlight.Cursor // past the last change of every call that was trimmed, or lost an answer
 	// orphaned is past the last change of every call that was not held then, or has since left history.
 	orphaned floodlight.Cursor
+	unheard  lostLapses
 }
 
 // signsAs reports whether the node can still speak for the calls of a key.

@@ -77,9 +77,11 @@ func (f *fold) trim(maxBytes int) {
 		}
 		if e.voice != nil {
 			c.incomplete = true
+			f.unheard.note(e.voice)
 			f.dropVoice(e.voice)
 			continue
 		}
+		f.unheard.note(c.voices...)
 		c.voices = slices.DeleteFunc(c.voices, func(v *voice) bool { return !f.dropVoice(v) })
 		f.shelf.put(c, maxBytes/shelfShare)
 		delete(f.byID, c.id)
@@ -159,7 +161,7 @@ func (f *fold) appendEntries(entries []entry, c *call) []entry {
 func (f *fold) compact() {
 	old := *f
 	*f = *newFold(old.me, old.former, old.trust)
-	f.bytes, f.dropped, f.orphaned, f.shelf = old.bytes, old.dropped, old.orphaned, old.shelf
+	f.bytes, f.dropped, f.orphaned, f.unheard, f.shelf = old.bytes, old.dropped, old.orphaned, old.unheard, old.shelf
 	for _, c := range old.byID {
 		f.byID[c.id] = c
 		if kept := slices.DeleteFunc(c.voices, func(v *voice) bool { return old.voices[v.speaker] == nil }); len(kept) < len(c.voices) || !c.held {

@@ -73,6 +73,7 @@ func (v *View) advance(status floodlight.Status) error {
 	v.fold.settle(v.to)
 	if v.full() {
 		v.fold.trim(v.maxBytes)
+		v.fold.unheard.tidy(v.now)
 		v.unchecked = slices.DeleteFunc(v.unchecked, func(c *call) bool { return v.fold.byID[c.id] != c })
 		v.fold.settle(v.to)
 	}

@@ -123,7 +123,8 @@ type Calls struct {
 	Calls []Call `json:"calls"`
 	Next  string `json:"next"`
 	More  bool   `json:"more"`
-	// Missed says that the node has dropped, from its memory or its full disk, a call that changed after the cursor asked for.
+	// Missed says that the node has dropped, from its memory or its full disk, a call that changed after the cursor asked for,
+	// if only by the lapse of a claim.
 	Missed bool `json:"missed"`
 	// Restarted says that the cursor was from another history or other trusted keys, so these are the calls from the
 	// start: forget the earlier ones. Missed is then set too.
