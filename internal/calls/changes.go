@@ -57,7 +57,7 @@ func (v *View) Changes(from, known floodlight.Cursor, filter Filter, most int) C
 	// A reply without its call may only be early, unless calls have been forgotten or given up.
 	got := Changes{Next: from, Missed: from < v.fold.dropped || from < v.fold.orphaned && (v.fold.shelf.forgot > 0 || v.sosSince != 0 && v.givenUp > 0)}
 	for _, change := range v.fold.changesFrom(from) {
-		if c := change.call; c.held && c.changed == change.at && (filter.admits(&c.standing, v.now) || c.mayBeKnown(known, filter)) && c.mentions(terms, v.to) {
+		if c := change.call; c.held && c.changed == change.at && v.concerns(c, known, filter, terms) {
 			if got.More = len(calls) >= most; got.More {
 				break
 			}
@@ -71,6 +71,15 @@ func (v *View) Changes(from, known floodlight.Cursor, filter Filter, most int) C
 		got.Next = calls[len(calls)-1].changed + 1
 	}
 	return got
+}
+
+// concerns reports whether a follower is given a call that has changed. One that has ended may have been found by
+// words that the index no longer has. Only then are those read again, or each of a caller's many updates would cost that.
+func (v *View) concerns(c *call, known floodlight.Cursor, filter Filter, terms []string) bool {
+	if c.mentions(terms, v.to) {
+		return filter.admits(&c.standing, v.now) || c.mayBeKnown(known, filter)
+	}
+	return c.state != StateOpen && c.mayBeKnown(known, filter) && v.mayHaveMentioned(c, terms)
 }
 
 // mayBeKnown reports whether a follower may have been given a call from the history before a cursor. One that came

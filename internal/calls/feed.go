@@ -125,12 +125,13 @@ func (v *View) Feed(at Cursor, filter Filter, most int) (Feed, error) {
 
 	changes := v.Changes(at.From, at.Known(), filter, most-len(got.Items))
 	at.lapse = lapsePoint{when: v.now + 1}
+	terms := strings.Fields(searchable(filter.Search))
 	for _, id := range changes.IDs {
 		c := v.fold.byID[id]
 		if err = v.move(&at, c.changed+1); err != nil {
 			return got, err
 		}
-		if c.changed >= at.began || filter.admits(&c.standing, v.now) {
+		if c.changed >= at.began || v.concerns(c, floodlight.Start, filter, terms) {
 			got.Items = append(got.Items, Item{id, at})
 		}
 	}

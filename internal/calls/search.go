@@ -51,3 +51,23 @@ func (c *call) mentions(terms []string, asOf floodlight.Cursor) bool {
 	}
 	return true
 }
+
+// mayHaveMentioned is like mentions, but also reads the updates that later ones have replaced.
+func (v *View) mayHaveMentioned(c *call, terms []string) bool {
+	var replaced []string
+	for _, voice := range c.voices {
+		if !c.standIn && !voice.author.speaksFor(c.author) {
+			continue
+		}
+		if len(voice.replaced) == MostSteps {
+			return true
+		}
+		for _, m := range voice.replaced {
+			if p, ok := v.post(m.record); ok && p.Act == Update {
+				replaced = append(replaced, wordsOf(floodlight.Entry{Message: p.Message}, p.Body))
+			}
+		}
+	}
+	words := strings.Join(replaced, " ")
+	return c.mentions(slices.DeleteFunc(slices.Clone(terms), func(term string) bool { return strings.Contains(words, term) }), v.to)
+}
