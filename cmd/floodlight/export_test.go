@@ -2,15 +2,20 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"floodlight.example/floodlight/client"
+	"floodlight.example/floodlight/internal/calls"
 )
 
 func TestExportGivesCallsAndTheirStates(t *testing.T) {
@@ -99,15 +104,68 @@ func TestExportLapsesClaimsByTheNodesClock(t *testing.T) {
 	id := u.run("send", "--sos", "roof")
 	u.run("send", "--sos", "\x1e"+`{"floodlight":1,"act":"on_my_way","device":"boat","call":"`+id+`"}`)
 	for later, want := range map[time.Duration]string{59 * time.Minute: `"on_the_way":1`, 61 * time.Minute: `"lapsed":1`} {
-		node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(address, "http://")})
-		node.ModifyResponse = func(r *http.Response) error {
-			r.Header.Set("Date", time.Now().Add(later).UTC().Format(http.TimeFormat))
-			return nil
-		}
-		between := httptest.NewServer(node)
-		if got := u.run("export", "--format", "json", "--api", between.Listener.Addr().String()); !strings.Contains(got, want) {
+		if got := u.run("export", "--format", "json", "--api", withClockAhead(t, address, later)); !strings.Contains(got, want) {
 			t.Errorf("%v later by the node's clock, the call is %s", later, got)
 		}
-		between.Close()
+	}
+}
+
+// withClockAhead returns another address for a node, at which its clock reads later.
+func withClockAhead(t *testing.T, address string, later time.Duration) string {
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(address, "http://")})
+	node.ModifyResponse = func(r *http.Response) error {
+		r.Header.Set("Date", time.Now().Add(later).UTC().Format(http.TimeFormat))
+		return nil
+	}
+	between := httptest.NewServer(node)
+	t.Cleanup(between.Close)
+	return between.Listener.Addr().String()
+}
+
+func TestAReaderThatResumesFromALapseHearsThatALaterCallHasEnded(t *testing.T) {
+	u := newUser(t)
+	_, address := u.startNode("--api", "127.0.0.1:0")
+	u.env = append(u.env, "FLOODLIGHT_API="+address)
+	u.reply(u.run("send", "--sos", "roof"), calls.Body{Act: calls.OnMyWay, Device: "boat"})
+	attic := u.run("send", "--sos", "attic")
+	cursor := u.calls("--open", "--from", "start")[1].Cursor
+	lapsed := u.calls("--open", "--from", cursor, "--api", withClockAhead(t, address, 61*time.Minute))
+	if len(lapsed) != 1 || lapsed[0].Lapsed != 1 {
+		t.Fatalf("an hour later come %+v", lapsed)
+	}
+	u.reply(attic, calls.Body{Act: calls.Cancel})
+	ended := func(c client.Call) bool { return c.Text == "attic" && c.State == calls.StateCancelled }
+	for _, from := range []string{lapsed[0].Cursor, fmt.Sprint(lapsed[0].Next)} {
+		if got := u.calls("--open", "--from", from); !slices.ContainsFunc(got, ended) {
+			t.Errorf("from %s come %+v", from, got)
+		}
+	}
+}
+
+func TestAReaderThatStopsWhileEveryCallIsPrintedAgainIsGivenTheRest(t *testing.T) {
+	u := newUser(t)
+	u.startNode()
+	u.run("send", "--sos", "roof")
+	u.reply(u.run("send", "--sos", "attic"), calls.Body{Act: calls.Cancel})
+	u.reply(u.run("send", "--sos", "quay"), calls.Body{Act: calls.Cancel})
+	cursor := "999999999" // of a longer history
+	for _, want := range []string{"roof", "attic", "quay"} {
+		got := u.calls("--open", "--from", cursor)
+		if len(got) == 0 || got[0].Text != want {
+			t.Fatalf("from %s come %+v, and not first %q", cursor, got, want)
+		}
+		cursor = got[0].Cursor
+	}
+	u.reply(u.run("send", "--sos", "never mind"), calls.Body{Act: calls.Cancel})
+	if got := u.calls("--open", "--from", cursor); len(got) > 0 {
+		t.Errorf("once it has them all, the filter lets through %+v", got)
+	}
+}
+
+func TestExportNumbersADesksNextWordAfterEveryClaim(t *testing.T) {
+	u, fast := newCounty(t), time.Now().Add(10*time.Minute).UnixMilli()
+	u.reply(u.run("send", "--sos", "roof"), calls.Body{Act: calls.OnMyWay, Device: "boat", Seq: fast})
+	if got := u.calls("--from", "start"); len(got) != 1 || got[0].NextSeq != fast+1 {
+		t.Errorf("after a claim numbered %d come %+v", fast, got)
 	}
 }

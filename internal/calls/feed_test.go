@@ -2,6 +2,7 @@ package calls
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -185,6 +186,53 @@ func TestAPageEndsInAGoodCursorThoughItsLastReplyIsGivenUp(t *testing.T) {
 	for _, at := range []Cursor{start.Next, start.Items[0].Next} {
 		if next := page(at); next.Restarted || len(next.Items) != 1 || next.Items[0].ID != second.ID {
 			t.Errorf("the page after %v is %+v", at, next)
+		}
+	}
+}
+
+func TestAFollowerIsToldOnceOfEachLapseThatTheListHasDropped(t *testing.T) {
+	const limit = 64 << 10
+	first, second, untaken := sos(1, 400, "first"), sos(2, 400, "second"), Filter{Untaken: true}
+	r, cursor := newRig(t, limit), "start"
+	for i := range 1000 {
+		if i == 300 {
+			r.view(first, second, say(3, 410, OnMyWay, first), say(3, 420, OnMyWay, second))
+		}
+		r.view(stranger(100+i, "help"))
+		cursor = r.feed(cursor, untaken, 9).Next.String()
+	}
+	for name, r := range map[string]*rig{"running": r, "restarted": newRig(t, limit, r.log...)} {
+		if v := r.view(); summary(v, first) != "not held" || summary(v, second) != "not held" {
+			t.Fatalf("%s, the list still has a call that was taken", name)
+		}
+		cursor := cursor
+		for _, want := range []struct {
+			now, wait int64
+			missed    bool
+		}{{4009, 1, false}, {4010, 10, true}, {4010, 10, false}, {4019, 1, false}, {9000, 0, true}, {9001, 0, false}} {
+			r.now = time.Unix(want.now, 0)
+			got := r.feed(cursor, untaken, 9)
+			if cursor = got.Next.String(); got.Missed != want.missed || got.NextLapse != time.Duration(want.wait)*time.Second {
+				t.Errorf("%s, it is given %+v, want %+v", name, got, want)
+			}
+		}
+	}
+}
+
+func TestAFollowerOfASearchHearsOfAnEndThoughTheWordsWereReplaced(t *testing.T) {
+	for _, texts := range []int64{mostUpdates, mostUpdates + MostSteps + 1} {
+		found, other, insulin := sos(1, 1, "roof"), sos(2, 1, "roof"), Filter{States: []State{StateOpen}, Search: "roof insulin"}
+		r := newRig(t, 0, found, other, send(1, 2, Body{Text: "needs insulin", Act: Update, Call: found.ID}))
+		cursor := r.feed("start", insulin, 9).Next.String()
+		for i := range texts {
+			r.view(send(1, 3+i, Body{Text: fmt.Sprint("battery ", i), Act: Update, Call: found.ID}))
+		}
+		for i := range int64(2 * mostUpdates) {
+			r.view(send(2, 3+i, Body{Text: fmt.Sprint("battery ", i), Act: Update, Call: other.ID}))
+		}
+		r.view(say(1, 900, Cancel, found), say(2, 900, Cancel, other))
+		if got := r.feed(cursor, insulin, 9); len(got.Items) != 1 || got.Items[0].ID != found.ID {
+			t.Errorf("after %d more texts it is given %+v", texts, got)
 		}
 	}
 }

@@ -181,3 +181,15 @@ func TestAFollowerIsGivenACallAgainWhenItsClaimLapses(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullNodeCountsAFirstMessageThatItHasGivenUpAsHeard(t *testing.T) {
+	s := spoolOf(t, entriesOf([]floodlight.Message{say(1, 20, calls.Update, sos(1, 1, "roof"))}))
+	defer s.Close()
+	for want, status := range map[string]schema.Status{`"heard":1,`: {}, `"heard":2,`: {GivenUp: 1, KeptSince: time.Unix(10, 0), SOSKeptSince: time.Unix(10, 0)}} {
+		var which Selection
+		which.SetNode(status)
+		if got := collect(t, func(w *Writer) error { return s.WriteChanges(t.Context(), w, which, 0, 0) }); len(got) != 1 || !strings.Contains(got[0], want) {
+			t.Errorf("with %d given up come %q, want %s", status.GivenUp, got, want)
+		}
+	}
+}
