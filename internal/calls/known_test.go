@@ -23,6 +23,24 @@ func TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere(t *testing.T)
 	knownbug.Shows(t, symptom)
 }
 
+func TestAFollowerOfASearchHearsOfAMoveThoughTheWordsWereReplaced(t *testing.T) {
+	help, insulin := sos(1, 1, "roof"), Filter{Search: "insulin"}
+	r := newRig(t, 0, help, send(1, 2, Body{Text: "needs insulin", Act: Update, Call: help.ID}))
+	for i := range int64(mostUpdates - 1) {
+		r.view(send(1, 3+i, Body{Text: fmt.Sprint("battery ", i), Act: Update, Call: help.ID}))
+	}
+	held := r.feed("start", insulin, 9)
+	if len(held.Items) != 1 {
+		t.Fatalf("at first it is given %+v", held)
+	}
+	r.view(send(1, 900, Body{Text: "in the boat", Act: Update, Call: help.ID, At: &Position{1, 1}}))
+	var symptom error
+	if got := r.feed(held.Next.String(), insulin, 9); len(got.Items) == 0 && !got.Missed {
+		symptom = fmt.Errorf("she has moved, and it is given %+v", got)
+	}
+	knownbug.Shows(t, symptom)
+}
+
 // Its messages are just those of a script with a right clock that sets out after the reopening.
 func TestAFastScriptsClaimStaysVoidAfterACloseThatDoesNotNameIt(t *testing.T) {
 	for name, crews := range map[string]int{"the close has no voids": 2, "it has no room for them all": mostVoids + 1} {

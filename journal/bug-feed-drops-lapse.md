@@ -1,0 +1,15 @@
+# The feed said nothing of a lapse on a call that the list had dropped
+
+**Found by** a model tester, on real nodes. `a28b1ab` has it too.
+
+**How it showed.** With `--calls-memory 1MB` and 3,000 calls, a taken call was dropped from the list, and its claim then lapsed. A follower that was current all along held it as taken for good, and never got `missed`.
+
+**Cause.** `missed` went only by places in history, and the follower was past the call's last message. A lapse has no message.
+
+**Fix.** The list keeps the seconds at which trimmed claims lapse. A follower whose cursor passes one gets `missed`, and a waiting request wakes for it.
+
+**Considered, and not built.** To keep only the latest such time would say `missed` to every request for up to an hour, so no follower could wait. To bring the call back would need what the shelf may have forgotten.
+
+**Test.** `TestAFollowerIsToldOnceOfEachLapseThatTheListHasDropped`. The tester's script now gets `missed` once with 1 MB, and never with 100 MB.
+
+**Cost.** About 15 KB. A list that is over its limit also says `missed` at the lapse of a trimmed claim whose call has since come back, or which the follower's filter would not pick.
