@@ -39,9 +39,9 @@ func (g guestRations) of(kind floodlight.Kind, body calls.Body) ration {
 	return g.calls
 }
 
-// vet returns the bodies to save for a guest, her own last, and what gives her ration back if they are not saved. Each is
+// vet returns the body to save for a guest, and what gives her ration back if it is not saved. The body is
 // written afresh from what was understood, so it has nothing that a later release might take for an order.
-func (s *server) vet(r *http.Request, kind floodlight.Kind, raw []byte, key string) (bodies [][]byte, refund func(), err error) {
+func (s *server) vet(r *http.Request, kind floodlight.Kind, raw []byte, key string) (vetted []byte, refund func(), err error) {
 	role, body := RoleOf(r), calls.Parse(raw)
 	switch {
 	case len(raw) == 0:
@@ -55,12 +55,10 @@ func (s *server) vet(r *http.Request, kind floodlight.Kind, raw []byte, key stri
 	if !allowed {
 		return nil, nil, forbidden("the act %s is not for the role %v", body.Act, role)
 	}
-	secret := body.Device
 	if body.Device, err = s.deviceFor(r, body); err != nil {
 		return nil, nil, err
 	}
-	vetted := body.Encode()
-	if len(vetted) > floodlight.MaxBodyBytes {
+	if vetted = body.Encode(); len(vetted) > floodlight.MaxBodyBytes {
 		return nil, nil, fmt.Errorf("%w: it has %d with the trailer that names its device", floodlight.ErrTooLong, len(vetted))
 	}
 	now, address := time.Now(), addressOf(r.RemoteAddr)
@@ -91,9 +89,6 @@ func (s *server) vet(r *http.Request, kind floodlight.Kind, raw []byte, key stri
 		case lost: // unlike a claim of resolved, a cancel does nothing to a call that is not hers
 			body.Act = calls.Cancel
 			vetted, err = body.Encode(), nil
-			if HasPass(r, secret) { // she may have made it in either role
-				bodies = append(bodies, calls.Body{Act: calls.Cancel, Call: body.Call, Seq: body.Seq, Device: secret}.Encode())
-			}
 		}
 	}
 	refund = func() {
@@ -105,7 +100,7 @@ func (s *server) vet(r *http.Request, kind floodlight.Kind, raw []byte, key stri
 		refund()
 		return nil, nil, err
 	}
-	return append(bodies, vetted), refund, nil
+	return vetted, refund, nil
 }
 
 // maySay refuses every act that it does not know.

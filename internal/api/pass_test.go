@@ -4,10 +4,8 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"testing"
 
-	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/api/schema"
 	"floodlight.example/floodlight/internal/calls"
 )
@@ -38,28 +36,5 @@ func TestAPassSpeaksOnlyForTheCallsOfItsDevice(t *testing.T) {
 	}
 	if say(pass, cancel).id(); r.callNow(anns).State != calls.StateCancelled {
 		t.Error("her own call is still open")
-	}
-}
-
-// Her words stay out of the message that has the desk's trust, since the call may be another's.
-func TestAPassEndsALostCallUnderBothDevices(t *testing.T) {
-	r, _ := rolesRig(t)
-	end := calls.Body{Act: calls.Resolved, Call: floodlight.ID{1}, Seq: 7, Device: "ann", Text: "all safe"}
-	say := func() floodlight.ID {
-		return r.do(post+"?kind=sos", string(end.Encode()), "Content-Type: "+schema.BinaryType, "Idempotency-Key: k", passHeader+": "+passUnder(testTokens[Desk], "ann")).id()
-	}
-	id, again := say(), say()
-	page, err := r.node.History(floodlight.Start, 9)
-	check(t, err)
-	var got []calls.Body
-	for _, e := range page.Entries {
-		got = append(got, calls.Parse(e.Body))
-	}
-	want := []calls.Body{
-		{Act: calls.Cancel, Call: end.Call, Seq: 7, Device: "ann"},
-		{Act: calls.Cancel, Call: end.Call, Seq: 7, Device: Resident.Device("ann"), Text: end.Text},
-	}
-	if !slices.Equal(got, want) || id != page.Entries[1].ID || again != id {
-		t.Errorf("saved are %+v, and the ids were %v and %v", got, id, again)
 	}
 }

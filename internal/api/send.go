@@ -35,9 +35,9 @@ func (s *server) send(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	bodies, refund := [][]byte{body}, func() {}
+	refund := func() {}
 	if RoleOf(r).Guest() {
-		if bodies, refund, err = s.vet(r, kind, body, key); err != nil {
+		if body, refund, err = s.vet(r, kind, body, key); err != nil {
 			return err
 		}
 	}
@@ -47,12 +47,10 @@ func (s *server) send(w http.ResponseWriter, r *http.Request) error {
 	if kind == floodlight.KindStatus {
 		limits.Until = arrivalOf(r).Add(decideWithin)
 	}
-	var id floodlight.ID
-	for _, body := range bodies {
-		if id, err = s.node.SendLimited(context.WithoutCancel(r.Context()), kind, body, key, limits); err != nil {
-			refund()
-			return err
-		}
+	id, err := s.node.SendLimited(context.WithoutCancel(r.Context()), kind, body, key, limits)
+	if err != nil {
+		refund()
+		return err
 	}
 	return answer(w, http.StatusCreated, schema.Saved{ID: schema.ID(id)})
 }
