@@ -135,7 +135,7 @@ func (h history) byEndElsewhere(x, end *record, direct bool) []effect {
 		return []effect{{by: end, areas: end.areas}}
 	case elsewhere:
 		return []effect{{by: end, doubt: doubtDropped}}
-	case direct && !unread && h.unfinishedUpTo(end):
+	case direct && !unread && h.unfinishedBetween(x, end):
 		return []effect{{by: end, doubt: doubtUnfinished}}
 	case direct && !unread && !x.lifts && (x.early || h.singlesOut(end, x)):
 		return []effect{{by: end, doubt: doubtPart}}
@@ -173,10 +173,12 @@ func (h history) meaning(end *record) (elsewhere, unread bool) {
 	return elsewhere, unread
 }
 
-// unfinishedUpTo reports whether an end, or an alert before it, may have areas or clues that are not known yet.
-func (h history) unfinishedUpTo(end *record) bool {
+// unfinishedBetween reports whether an end, or an alert before it, may have clues that are not known yet. Those that x
+// itself follows are left out, since nobody has a reason to read them again.
+func (h history) unfinishedBetween(x, end *record) bool {
+	outdated := h.before(x.topic)
 	return end.unfinished || slices.ContainsFunc(slices.Collect(maps.Keys(h.before(end.topic))), func(topic string) bool {
-		return h.read[topic] != nil && h.read[topic].unfinished
+		return !outdated[topic] && h.read[topic] != nil && h.read[topic].unfinished
 	})
 }
 

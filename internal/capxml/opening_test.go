@@ -84,3 +84,16 @@ func TestAnEndInOtherWordsEndsAnOrderWithNoOpeningAndNoRecord(t *testing.T) {
 	}
 	d.expect()
 }
+
+func TestAnAlertThatWasCutOffAndThenReplacedNeedNotBeReadAgain(t *testing.T) {
+	first := alert(0, "Alert", edition("First", "Ash")+strings.Replace(edition("First", "Birch"), when(600), when(700), 1))
+	for area, stands := range map[string]bool{"The valley": false, "Birch": true} {
+		d := &desk{t: t, key: 1}
+		plan, _ := d.plan(first)
+		d.say(plan.Bodies[:2]...)
+		err := d.failures(alert(10, "Update", edition("Second", "Ash"), 0), alert(20, "Cancel", block("Over", area, ""), 10))
+		if got := orders(d); (len(got) > 0) != stands || (err != nil) != stands {
+			t.Errorf("after an end for %s, in force is %q, and the failure is %v", area, got, err)
+		}
+	}
+}
