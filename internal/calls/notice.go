@@ -97,13 +97,14 @@ func (v *View) notice(n *notice) Notice {
 		}
 	}
 	got.Updated = got.Follows || n.firstSeq < n.text.seq
-	got.Partial = n.when <= v.notices.forgotten || before(v.sosSince, uint32(got.Message.Sent.Unix()), n.when) && (n.text.key != v.fold.me || v.sharesOffice())
+	from := n.text.key
 	if n.withdrawn() {
 		withdrawal, _ := v.post(n.withdrawal.parts[0].record)
 		if got.Withdrawal = &withdrawal; got.Topic == "" {
-			got.Post = withdrawal
+			got.Post, from = withdrawal, n.withdrawal.key
 		}
 	}
+	got.Partial = n.when <= v.notices.forgotten || before(v.sosSince, uint32(got.Message.Sent.Unix()), n.when) && (from != v.fold.me || v.sharesOffice())
 	return got
 }
 

@@ -27,10 +27,12 @@ func (r *relay) open() {
 }
 
 // markUnfinished marks the records that have fewer messages than their openings say, and gives them the areas that they lack.
+// An opening says nothing once the node may have given up what followed it.
 func markUnfinished(read map[string]*record, held map[string]schema.Notice) {
 	for topic, a := range read {
-		count, areas, _ := strings.Cut(held[topic+openingSuffix].Source, " ")
-		if messages, _ := strconv.Atoi(count); a.messages < messages {
+		opening := held[topic+openingSuffix]
+		count, areas, _ := strings.Cut(opening.Source, " ")
+		if messages, _ := strconv.Atoi(count); a.messages < messages && !opening.Partial {
 			a.unfinished, a.areas = true, a.areas.with(parseSet(areas))
 		}
 	}

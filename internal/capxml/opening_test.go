@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"floodlight.example/floodlight/internal/calls"
 )
@@ -94,6 +95,18 @@ func TestAnAlertThatWasCutOffAndThenReplacedNeedNotBeReadAgain(t *testing.T) {
 		err := d.failures(alert(10, "Update", edition("Second", "Ash"), 0), alert(20, "Cancel", block("Over", area, ""), 10))
 		if got := orders(d); (len(got) > 0) != stands || (err != nil) != stands {
 			t.Errorf("after an end for %s, in force is %q, and the failure is %v", area, got, err)
+		}
+	}
+}
+
+func TestAnOpeningWhoseRecordMayHaveBeenGivenUpHoldsNoEndUp(t *testing.T) {
+	for kept, stands := range map[time.Duration]bool{time.Hour: false, -time.Hour: true} {
+		d := &desk{t: t, key: 1, keptSince: time.Now().Add(kept)}
+		order, _ := d.plan(alert(0, "Alert", edition("Leave", "Ash")))
+		d.say(order.Bodies[:2]...)
+		err := d.failures(alert(10, "Cancel", block("Over", "The valley", ""), 0))
+		if got := orders(d); (len(got) > 0) != stands || (err != nil) != stands {
+			t.Errorf("with all kept since %v from now, in force is %q, and the failure is %v", kept, got, err)
 		}
 	}
 }

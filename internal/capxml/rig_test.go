@@ -86,6 +86,19 @@ type desk struct {
 	key      byte
 	language string
 	log      callstest.Log
+	// keptSince is since when it has every SOS, or zero if it has given up none.
+	keptSince time.Time
+}
+
+type source struct {
+	*callstest.Log
+	keptSince time.Time
+}
+
+func (s source) Status() floodlight.Status {
+	status := s.Log.Status()
+	status.SOSKeptSince = s.keptSince
+	return status
 }
 
 func keyOf(who byte) []byte { return bytes.Repeat([]byte{who}, 32) }
@@ -109,7 +122,7 @@ func (d *desk) announce(body calls.Body) {
 }
 
 func (d *desk) view(read func(*calls.View)) {
-	index := calls.NewIndex(&d.log, calls.Options{Trust: calls.Trust{[32]byte(keyOf(1)): "County", [32]byte(keyOf(2)): "County"}})
+	index := calls.NewIndex(source{&d.log, d.keptSince}, calls.Options{Trust: calls.Trust{[32]byte(keyOf(1)): "County", [32]byte(keyOf(2)): "County"}})
 	if err := index.ReadAll(context.Background(), read); err != nil {
 		d.t.Fatal(err)
 	}
