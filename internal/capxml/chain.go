@@ -78,7 +78,7 @@ const (
 // effectsOn returns what other alerts do to one.
 func (h history) effectsOn(x *record) []effect {
 	names := x.warns
-	if len(names) > 0 { // some of its parts may never have been sent
+	if len(names) > 0 || x.trimmed { // some of its parts may never have been sent
 		names = append(slices.Clone(names), x.areas)
 	}
 	return append(h.byFollowers(x, names), h.byRivals(x, names)...)

@@ -298,3 +298,14 @@ func TestAnEndAfterAMissedUpdateNamesTheOrderBeforeThat(t *testing.T) {
 		}
 	}
 }
+
+func TestReadingAnEndAgainLeavesANoticeOfNoAreaWhoseOthersWereNeverSent(t *testing.T) {
+	leave, boil := block("Leave", "Ash", ""), strings.Replace(nowhere("Boil"), when(600), when(700), 1)
+	for _, blocks := range []string{leave + boil, boil + leave} {
+		d, order, end := &desk{t: t, key: 1}, alert(0, "Alert", blocks), alert(10, "Cancel", block("Over", "Ash", ""), 0)
+		d.read(end, order, end, order)
+		d.expect("Boil")
+		d.read(alert(20, "Cancel", "", 0))
+		d.expect()
+	}
+}

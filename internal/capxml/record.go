@@ -33,6 +33,8 @@ type record struct {
 	clues            clues
 
 	warns []set // the areas of its notices, which is not sent
+	// trimmed says that a notice for some of its areas had ended before it could be sent.
+	trimmed bool
 	// early says that a notice was sent without some of its areas, and the record that spells those has not followed yet.
 	early bool
 	// messages is how many of its own the office has. If it is unfinished, more are to come, and perhaps more notices.

@@ -166,6 +166,11 @@ func newRelay(b Bulletin, notices []schema.Notice, now time.Time) *relay {
 			a.warns = append(a.warns, originOf(n).names()...)
 		}
 	}
+	for _, n := range notices {
+		if e := endingOf(n); e.reach == onePart && len(e.areas) > 0 && read[alertOf(n)] != nil {
+			read[alertOf(n)].trimmed = true
+		}
+	}
 	r.history = newHistory(read)
 	r.respell(r.own, remembered)
 	r.later = r.after(r.own.topic, func(_, _ *record) bool { return true })
