@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"floodlight.example/floodlight/internal/inbox"
 	"floodlight.example/floodlight/internal/message"
@@ -84,11 +85,13 @@ func Run(t *testing.T, newDisk func(t *testing.T) Disk) {
 			break
 		}
 		t.Run("", func(t *testing.T) {
-			c := &checker{T: t, Disk: newDisk(t), random: rand.New(rand.NewPCG(seed, 0))}
-			for range 1200 {
-				c.step()
-			}
-			c.checkSet()
+			synctest.Test(t, func(t *testing.T) { // or a busy machine would pass for a hung disk
+				c := &checker{T: t, Disk: newDisk(t), random: rand.New(rand.NewPCG(seed, 0))}
+				for range 1200 {
+					c.step()
+				}
+				c.checkSet()
+			})
 		})
 	}
 }
