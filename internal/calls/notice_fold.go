@@ -58,10 +58,12 @@ func (d *edition) add(e floodlight.Entry, body Body, r record, earlier *edition)
 	}
 }
 
-// sumOf tells long texts with one seq apart. A relayed alert may have no Sum, but its Source has a digest of its words.
+// sumOf tells long texts with one seq apart. A relayed alert may have no Sum, but its Source begins with a digest of its
+// words. The rest depends on what the desk knew, and only its length moves the cuts.
 func sumOf(body Body) uint32 {
 	if body.Sum == 0 && body.Parts > 1 {
-		return crc32.ChecksumIEEE([]byte(body.Source))
+		words, _, _ := strings.Cut(body.Source, " ")
+		return crc32.ChecksumIEEE([]byte(words)) + uint32(len(body.Source))
 	}
 	return body.Sum
 }

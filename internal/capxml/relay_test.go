@@ -530,3 +530,20 @@ func TestALongAlertThatARestoredDeskSendsInOtherWordsIsNotMixed(t *testing.T) {
 		}
 	}
 }
+
+// A desk that lacks the start of a chain gives its notice another Source.
+func TestARestoredDeskCompletesALongAlertThatWasCutOff(t *testing.T) {
+	for first := range 9 {
+		d := &desk{t: t, key: 1}
+		d.read(alert(first, "Alert", edition("First", "Ash")), alert(10, "Update", edition("Second", "Ash"), first))
+		for last := 20; last < 30; last++ {
+			long := alert(last, "Update", block("Leave", fmt.Sprint("Ward ", last), "<description>"+strings.Repeat("Go now. ", 500)+"</description>"), 10)
+			plan, _ := d.plan(long)
+			d.say(plan.Bodies[:2]...)
+			d.say((&desk{t: t, key: 1}).read(long).Bodies...)
+		}
+		if got := fmt.Sprint(d.texts(true)); strings.Count(got, "Go now.") != 10*500 {
+			t.Fatalf("%d parts are missing", strings.Count(got, calls.Gap))
+		}
+	}
+}
