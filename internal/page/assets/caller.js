@@ -1,7 +1,7 @@
 // Gives a caller one call: the first SOS makes it, and each later one is news of it. News that no open call can take becomes a new call.
 
 import { lines } from "./form.js";
-import { blankCall, changed, changes, detailsOf, newCall, repeating, sameDetails, withDetails, withoutOld, wordsOf } from "./news.js";
+import { blankCall, changed, changes, detailsOf, newCall, repeating, sameDetails, withDetails, withLost, withoutOld, wordsOf } from "./news.js";
 import { device, nextSeq, requestBoard } from "./node.js";
 import { asksForHelp, ends, makesCall } from "./outbox.js";
 import { Recent, Stored } from "./storage.js";
@@ -16,6 +16,7 @@ import { say } from "./words.js";
 
 const mostStopped = 10;
 const mostOpen = 10;
+const mostAdded = 100;
 /** Words that are given back leave her room for more. */
 const roomToType = " ".repeat(300);
 /** For so long after an exercise, a call that its end closed may have been a real one. */
@@ -63,6 +64,8 @@ export class Caller {
   #made;
   /** What her form held at her last message to each call. */
   #sent = new Stored("sent-to", /** @type {[call: string, sent: {id: string, details: Trailer, asWords?: string}][]} */ ([]));
+  /** The last news that she added to each call that is not her own. */
+  #added = new Stored("added", /** @type {{id: string, trailer: Trailer}[]} */ ([]));
   /** Calls that were made for someone else, which only the first message says, and not in every release. */
   #separate = new Recent("separate");
   /** Words of a practice call that were given back, and must not go out with a real SOS on another day. */
@@ -158,7 +161,8 @@ export class Caller {
     const hers = update.type === "news";
     // A try that may have been saved stays the same message. If that came too late, #resend finds it.
     if (update.trailer.call && call?.mine && update.unanswered > 0) return { value: {} };
-    if (update.trailer.call && call?.mine && !this.#over(call, before)) return { value: { trailer: withDetails(call, update.text, update.trailer) } };
+    const news = call ? withLost(call, update, this.#lost(call)) : update.trailer;
+    if (update.trailer.call && call?.mine && !this.#over(call, before)) return { value: { trailer: withDetails(call, update.text, news) } };
 
     const [first, ...others] = hers ? this.#ownCalls(board, before) : [];
     const details = changed({}, update.details ?? update.trailer);
@@ -170,8 +174,17 @@ export class Caller {
     if (update.unasked || ending(id, this.#outbox.pending.filter(({ turn }) => turn > update.turn))) return { value: null };
     const words = Date.now() / 1000 > practiceUntilS(call) ? "" : call ? wordsOf(call) : (update.subject ?? latest)?.words ?? "";
     if (hers) return { value: { type: "call", details, ...newCall(words, withoutOld(update, this.#lastWords, words), details, update.asWords) } };
-    const theirs = changed(call ? detailsOf(call) : (update.subject?.details ?? {}), update.trailer);
+    const theirs = changed(call ? detailsOf(call) : (update.subject?.details ?? {}), news);
     return { value: { type: "separate", ...newCall(words, update.text, { ...theirs, for_other: true }) } };
+  }
+
+  /**
+   * The last news that she added to a call, if a restore has left the node with neither that nor any later word.
+   * @param {Call} call
+   */
+  #lost(call) {
+    const last = this.#added.get().find(({ trailer }) => trailer.call === call.id);
+    return last && (last.trailer.seq ?? 0) >= call.next_seq && !call.updates.some(({ id }) => id === last.id) ? last.trailer : undefined;
   }
 
   /**
@@ -239,6 +252,10 @@ export class Caller {
     if (ends(message)) for (const list of [this.#ended, this.#settled]) list.add(call);
     if (message.type === "separate") this.#separate.add(id);
     if (message.type === "call") this.#latest.set({ id, words: wordsOf(message) });
+    if (message.type === "reply" && message.trailer.act === "update") {
+      const others = this.#added.get().filter(({ trailer }) => trailer.call !== call);
+      this.#added.set([...others.slice(-mostAdded), { id, trailer: { ...message.trailer, earlier: undefined } }]);
+    }
     if (!asksForHelp(message)) return;
     this.#called.set(true);
     this.#sent.set([...this.#sent.get().filter(([other]) => other !== call).slice(-mostOpen), [call, { id, details: message.details ?? message.trailer, asWords: message.asWords }]]);

@@ -58,6 +58,20 @@ export function detailsOf({ name, people, at, at_s, within_m, device, for_other 
 }
 
 /**
+ * Gives again, where there is room, what an update changed that the node has lost. The node's older details would undo it.
+ * @param {Call} call
+ * @param {{text: string, trailer: Trailer}} news
+ * @param {Trailer} [lost]
+ * @returns {Trailer}
+ */
+export function withLost(call, { text, trailer }, lost) {
+  if (!lost) return trailer;
+  const before = detailsOf(call);
+  const both = { ...trailer, ...changes(changed(changed(before, lost), trailer), before), device: trailer.device };
+  return fitsWith(text, both) ? both : trailer;
+}
+
+/**
  * An update also repeats the details, the time and the words of its call, where there is room, since a full phone may keep only the update.
  * @param {Call} call
  * @param {string} text
