@@ -110,3 +110,22 @@ func TestAnOpeningWhoseRecordMayHaveBeenGivenUpHoldsNoEndUp(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatWithAShorterRecordFinishesAnAlert(t *testing.T) {
+	d, names := &desk{t: t, key: 1}, wards()
+	order, _ := d.plan(alert(0, "Alert", places("Leave", "", names...)))
+	d.say(order.Bodies[:2]...)
+	if err := d.failures(alert(0, "Alert", block("Leave", strings.Join(names, areaBreak), "")), alert(10, "Cancel", block("Over", "The valley", ""), 0)); err != nil {
+		t.Error(err)
+	}
+	d.expect()
+}
+
+// The second notice may have been withdrawn by hand, and then given up with its withdrawal.
+func TestAFinishedAlertWhoseFirstNoticeHasEndedSendsNoOtherAgain(t *testing.T) {
+	d, order := &desk{t: t, key: 1}, alert(0, "Alert", block("Leave", "Ash", "")+block("Stay", "Birch", laterEnd))
+	plan, _ := d.plan(order)
+	d.say(slices.Delete(plan.Bodies, 2, 3)...)
+	d.read(alert(10, "Cancel", block("Over", "Ash", ""), 0), order)
+	d.expect()
+}
