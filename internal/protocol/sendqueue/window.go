@@ -23,8 +23,10 @@ const (
 	queueTarget = 100 * time.Millisecond
 	// mostExcused bounds the delay that is put down to retries, because the least window did not cure it.
 	mostExcused = 500 * time.Millisecond
-	// A delay beyond that is another program's queue, once the least window has not cured it for foreignAfter.
+	// A delay is another program's queue, or a longer path, once a window under smallWindow has not cured it for foreignAfter.
+	// To excuse it would leave the window where it is.
 	foreignAfter = 3 * time.Second
+	smallWindow  = 2 * leastWindow
 	// On a slow radio it may be the least windows of all the links at both ends.
 	ownQueueBytes = 16 * leastWindow
 	// Control goes past the window. A link is choked once that has put chokedBytes more on it than an SOS waits for.
@@ -49,7 +51,7 @@ type window struct {
 	choked                  bool
 
 	foreignTrip time.Duration // the least round trip since another program's queue was found, or zero
-	// When the least window began to be too much, or zero, and the least round trip since.
+	// When a small window began to be too much, or zero, and the least round trip since.
 	stuckAt, stuckTrip time.Duration
 }
 
@@ -121,9 +123,10 @@ func (q *Queue) Acked(now time.Duration, slot link.Slot, leastTrip time.Duration
 	if q.ready.Put(slot, true); p.train && p.at == q.trainLeft {
 		q.timeTrain(now, trip-w.baseTrip())
 	}
-	target := w.baseTrip()*3/2 + queueTarget + w.excused
+	allowed := w.baseTrip()*3/2 + queueTarget
+	target := allowed + w.excused
 	gain := float64(target-trip) / float64(trip)
-	w.watchForeign(now, trip, gain < 0 && w.size == leastWindow && w.excused == mostExcused && trip > q.LinkAirtime(slot, ownQueueBytes))
+	w.watchForeign(now, trip, w.size < smallWindow && trip > max(allowed, q.LinkAirtime(slot, ownQueueBytes)))
 	switch {
 	case gain > 0 && p.limited:
 		w.size = min(w.size+int(float64(p.bytes)*min(gain, 1)), mostWindow)

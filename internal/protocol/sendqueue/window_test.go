@@ -30,9 +30,11 @@ func (r *rig) delayed(delay, period time.Duration) int {
 }
 
 func TestAnotherProgramsQueueDoesNotStarveALink(t *testing.T) {
-	r := newRig(t, wifi)
-	r.delayed(20*time.Millisecond, 10*time.Second)
-	if waiting := r.delayed(time.Second, 40*time.Second); waiting > 50 {
-		t.Errorf("%d messages wait for a path that has room for them all", waiting)
+	for delay := 200 * time.Millisecond; delay <= time.Second; delay += 100 * time.Millisecond {
+		r := newRig(t, wifi)
+		r.delayed(20*time.Millisecond, 10*time.Second)
+		if waiting := r.delayed(delay, 40*time.Second); waiting > 50 {
+			t.Errorf("at a round trip of %v, %d messages wait for a path that has room for them all", delay, waiting)
+		}
 	}
 }
