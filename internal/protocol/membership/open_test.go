@@ -2,7 +2,10 @@ package membership_test
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/internal/lab/judge"
@@ -74,4 +77,49 @@ func TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage(t *testing.T) {
 		}
 		knownbug.Shows(r.t, symptom)
 	})
+}
+
+// longestWaitForATurn has the node alone call twice as many laptops as it has slots, which name so many ways in.
+func (r *rig) longestWaitForATurn(rivals uint8, dialSeconds int) (longest time.Duration) {
+	const settled = time.Minute
+	laptops := several(14, wire.SeveralSlots, r.foreigner)
+	linkedAt, dialled := map[*phone]time.Duration{}, map[*end]int{}
+	for r.now < 5*time.Minute {
+		r.label.Root = r.beacon.Root
+		r.get(nil)
+		for _, e := range r.dialling() {
+			if dialled[e]++; dialled[e] >= dialSeconds {
+				r.connect(e, asLeaf)
+			}
+		}
+		for _, p := range laptops {
+			p.Root, p.Rivals = abroad+uint32(p.addr), rivals
+			if slices.ContainsFunc(r.ends, func(e *end) bool { return e.addr == p.addr && e.up && !e.closed }) {
+				p.Root, linkedAt[p] = r.label.Root, r.now
+			}
+			longest = max(longest, r.now-max(linkedAt[p], settled))
+		}
+		r.scans(1, laptops...)
+	}
+	return longest
+}
+
+// A message may wait for its sender's turn, and then for its reader's.
+func lateInTurns(wait time.Duration) error {
+	if 2*wait <= 30*time.Second {
+		return nil
+	}
+	return fmt.Errorf("a laptop waited %v for its turn", wait)
+}
+
+func TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns(t *testing.T) {
+	eachRig(t, 7, func(r *rig) {
+		r.scans(30) // its own beacon is now that of a laptop which hears nobody
+		knownbug.Shows(r.t, lateInTurns(r.longestWaitForATurn(r.beacon.Rivals, 1)))
+	})
+}
+
+// A dial takes five round trips, here of 600 ms.
+func TestKnownBugDeskThatTakesNoCallsGivesTurnsSlowly(t *testing.T) {
+	eachRig(t, 7, func(r *rig) { knownbug.Shows(r.t, lateInTurns(r.longestWaitForATurn(1, 3))) })
 }

@@ -1,9 +1,11 @@
 package sendqueue_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"floodlight.example/floodlight/internal/knownbug"
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/protocol/sendqueue"
 )
@@ -37,4 +39,16 @@ func TestAnotherProgramsQueueDoesNotStarveALink(t *testing.T) {
 			t.Errorf("at a round trip of %v, %d messages wait for a path that has room for them all", delay, waiting)
 		}
 	}
+}
+
+// Even the rate that the neighbour names is three times what the messages need.
+func TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue(t *testing.T) {
+	r := newRig(t, wifi)
+	r.delayed(20*time.Millisecond, 10*time.Second)
+	r.SetPeerRate(0, 80_000)
+	var symptom error
+	if waiting := r.delayed(500*time.Millisecond, 40*time.Second); waiting > 50 {
+		symptom = fmt.Errorf("%d messages wait for a path that has room for them all", waiting)
+	}
+	knownbug.Shows(t, symptom)
 }
