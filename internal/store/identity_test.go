@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -85,5 +87,23 @@ func TestMessagesOfFormatVersion1StayOwnUnderAnyLaterKey(t *testing.T) {
 		if lost := slices.DeleteFunc(own, func(e Entry) bool { return s.Holds(e.Message.Key) }); len(lost) > 0 {
 			t.Errorf("when %s, %d own messages are given up", story, len(lost))
 		}
+	}
+}
+
+// A program that restores a backup does not sync it.
+func TestPowerCutSoonAfterARestoreTakesNothing(t *testing.T) {
+	all := someMessages(20)
+	_, backup, _ := lived(t, all)
+	folder := newMemFolder()
+	for name, file := range backup.names {
+		f, err := folder.Open(name)
+		must(t, err)
+		_, err = f.WriteAt(file.data, 0)
+		must(t, errors.Join(err, f.Close()))
+	}
+	key := mustOpen(t, folder, tiny).Identity()
+	s := mustOpen(t, folder.afterCut(rand.New(rand.NewPCG(1, 1)), 0), tiny)
+	if storetest.CheckSet(t, s, all); !s.Identity().Equal(key) {
+		t.Error("the node has another key")
 	}
 }
