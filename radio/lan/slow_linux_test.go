@@ -57,12 +57,20 @@ func mirror(t *testing.T, oneWay time.Duration) {
 }
 
 func TestNeitherEndOfALongPathRepeatsAPacketWithinItsRoundTrip(t *testing.T) {
+	waitsOut(t, 2600*time.Millisecond)
+}
+
+func TestNeitherEndOfAPathOfOverASecondRepeatsAPacketWithinItsRoundTrip(t *testing.T) {
+	waitsOut(t, 1300*time.Millisecond)
+}
+
+func waitsOut(t *testing.T, roundTrip time.Duration) {
 	t.Parallel()
 	if os.Getenv(insideVariable) == "" {
 		if unix.Access("/dev/net/tun", unix.W_OK) != nil {
 			t.Skip("this machine has no tunnel devices")
 		}
-		out, err := inside(t, newNamespace(t, "long"), "^"+t.Name()+"$").CombinedOutput()
+		out, err := inside(t, newNamespace(t, roundTrip.String()), "^"+t.Name()+"$").CombinedOutput()
 		if err == nil && strings.Contains(string(out), "--- SKIP") {
 			t.Skip(string(out))
 		} else if err != nil {
@@ -70,7 +78,6 @@ func TestNeitherEndOfALongPathRepeatsAPacketWithinItsRoundTrip(t *testing.T) {
 		}
 		return
 	}
-	const roundTrip = 2600 * time.Millisecond
 	mirror(t, roundTrip/2)
 	r := newSlowPath(t, 0).near
 	r.slowTicksLeft.Store(slowTicks)

@@ -13,9 +13,6 @@ import (
 // would outlast a link's patience, and each new link adds to the load. It is the least that the kernel allows.
 const mostRetryMillis = 1000
 
-// longTripMillis is the round trip beyond which that has TCP repeat so much that a sound link falls silent.
-const longTripMillis = 2200
-
 // attempts are what a dial tries, in order. The second fits the least that IPv4 promises to carry.
 var attempts = []attempt{{fullSegment, forLink}, {536, forLink}}
 
@@ -47,8 +44,8 @@ func fitRetries(conn net.Conn) {
 		return
 	}
 	_ = raw.Control(func(fd uintptr) { // as in tune, it is only a help
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Rtt/1000 > longTripMillis {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(info.Rtt/1000)*5/4)
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, max(int(info.Rtt/1000)*5/4, mostRetryMillis))
 		}
 	})
 }
