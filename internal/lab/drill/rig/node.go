@@ -139,7 +139,9 @@ func (n *Node) freeze(frozen bool) {
 	if frozen {
 		signal = syscall.SIGSTOP
 	}
-	_ = n.cmd.Process.Signal(signal) // a process that has ended is reported as that
+	if n.cmd.Process.Signal(signal) == nil && frozen { // a process that has ended is reported as that
+		awaitStop(n.cmd.Process.Pid)
+	}
 }
 
 // Cost is what a process used.

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -34,6 +35,12 @@ func startPacked(cmd *exec.Cmd) error {
 // orphanProof has the kernel kill a node when the drill dies. A group of its own keeps the terminal's Ctrl-C from it.
 func orphanProof() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// awaitStop returns once every thread of a child has stopped, or it has ended. Until then a call of its can still change a file.
+func awaitStop(pid int) {
+	for errors.Is(unix.Waitid(unix.P_PID, pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil), unix.EINTR) {
+	}
 }
 
 // peakResidentBytes does not use rusage, whose peak includes the drill's own memory from before the exec.

@@ -14,5 +14,8 @@ func startPacked(cmd *exec.Cmd) error { return cmd.Start() }
 // drill dies, a running node sees its radio's pipe close, and the kernel hangs up on a stopped one.
 func orphanProof() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
+// awaitStop waits only on Linux, which can tell of a stop without reaping a child that has ended.
+func awaitStop(int) {}
+
 // peakResidentBytes is measured only on Linux.
 func peakResidentBytes(int) int64 { return 0 }
