@@ -4,7 +4,7 @@
 
 **Cause.** The radio lets TCP wait at most 1 s to repeat a packet, for the sake of weak, full paths. That is less than such a round trip, so TCP timed out with nothing lost, and stalled until the link was taken for dead.
 
-**Fix.** Each end reads the kernel's round trip after the probe. Beyond 2.2 s, the longest at which the tester saw no drop, the limit becomes a quarter more than that (`fitRetries`).
+**Fix.** Each end reads the kernel's round trip after the probe, and the limit becomes a quarter more than that (`fitRetries`). At first that held only beyond 2.2 s, the longest at which the tester saw no drop, which [was not enough](bug-burst-throttles-long-path.md).
 
 | real pair, one run each unless counted | before | after |
 | --- | --- | --- |
