@@ -346,6 +346,21 @@ func TestDrillSharesPhonesBySpeed(t *testing.T) {
 	}
 }
 
+func TestDrillThatIsOverIsNotRejoined(t *testing.T) {
+	u := newUser(t)
+	u.writeLine(2, 0, 12*time.Second)
+	gates := []*gate{newGate(t), newGate(t)}
+	flags := func(index int) []string {
+		return []string{"--hosts", gates[0].front + "," + gates[1].front, "--index", strconv.Itoa(index), "--listen", gates[index].back, "--speed", "1", "--keep"}
+	}
+	for _, machine := range []*exec.Cmd{u.startDrill("Waiting", flags(0)...), u.startDrill("Waiting", flags(1)...)} {
+		check(t, machine.Wait())
+	}
+	for index := range gates {
+		u.fails(exitFailed, "from another drill", append([]string{"drill", "line", "--out", "run"}, flags(index)...)...)
+	}
+}
+
 func (u *user) writeOther() {
 	world, err := scenario.Read(filepath.Join(u.home, "line"))
 	check(u.t, err)

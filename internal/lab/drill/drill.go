@@ -116,7 +116,7 @@ func runInFleet(ctx context.Context, options Options) (*Outcome, error) {
 	}
 	if options.Index != 0 {
 		options.say("Machine 0 has this machine's record, and gives the verdict.")
-		options.remove(dir)
+		options.finish(dir)
 		return nil, nil
 	}
 	options.say("Gathering the other machines' records.")
@@ -126,7 +126,7 @@ func runInFleet(ctx context.Context, options Options) (*Outcome, error) {
 	}
 	outcome, err := conclude(options, homes, append([]fleet.Journal{own}, journals...))
 	if err == nil {
-		options.remove(dir)
+		options.finish(dir)
 		options.remove(copies)
 	}
 	return outcome, err
@@ -142,6 +142,13 @@ func (o *Options) fingerprint() string {
 }
 
 func (o *Options) say(format string, args ...any) { fmt.Fprintf(o.Progress, format+"\n", args...) }
+
+func (o *Options) finish(dir string) {
+	if err := os.WriteFile(filepath.Join(dir, finishedName), nil, 0o600); err != nil {
+		o.say("Could not mark the run as finished: %v", err)
+	}
+	o.remove(dir)
+}
 
 func (o *Options) remove(dir string) {
 	if o.Keep {

@@ -24,11 +24,17 @@ const MeasureSpeed = -1
 
 const speedTrial = 2 * time.Second
 
+// finishedName marks a machine's folder whose run is over, and so cannot be rejoined.
+const finishedName = "finished"
+
 var errOtherDrill = errors.New("this is from another drill; remove its folder, or name another with --data")
 
 // share learns every machine's share of the phones, and keeps it in the machine's folder for a restart.
 func (o *Options) share(ctx context.Context, others *fleet.Fleet, dir string) ([]int, error) {
 	path := filepath.Join(dir, "shares.json")
+	if _, err := os.Stat(filepath.Join(dir, finishedName)); err == nil {
+		return nil, &os.PathError{Op: "rejoin from", Path: dir, Err: errOtherDrill}
+	}
 	var known []int
 	// Shares bind only a machine whose run began. Those of a start that was given up may be outdated.
 	if journal, err := os.Stat(filepath.Join(dir, journalName)); err == nil && journal.Size() > 0 {
