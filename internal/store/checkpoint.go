@@ -102,7 +102,7 @@ func (s *Store) nextBatchBytes() int64 {
 func (s *Store) prepareCheckpoint() {
 	s.pollCheckpoint()
 	due := s.reshaped || s.index.written >= s.checkpointChanges || s.begun-s.checkpointAt >= s.checkpointBytes
-	if !due || s.saving != nil || s.thinning || !s.checkpoints() {
+	if !due || s.saving != nil || s.thinning || !s.checkpoints() || s.squeezed() {
 		return
 	}
 	s.index.written, s.checkpointAt, s.reshaped = 0, s.begun, false

@@ -161,7 +161,7 @@ func (s *Store) settledCeiling(class retention.Class) int64 {
 		s.lenient = s.limit
 	}
 	switch lowered := s.lenient > s.limit && used > int64(s.limit); {
-	case class < retention.OwnStatus && lowered && !s.MakingRoom() && s.canMeetLimit(): // or the phone would show nothing new until it had thinned
+	case class < retention.OwnStatus && lowered && !s.MakingRoom() && s.canMeetLimit() && !s.squeezed(): // or the phone would show nothing new until it had thinned
 		return s.lenient.Ceiling(class)
 	case class < retention.OwnStatus && s.MakingRoom():
 		return min(s.limit.Ceiling(class), s.rationed)
@@ -176,6 +176,12 @@ func (s *Store) settledCeiling(class retention.Class) int64 {
 // canMeetLimit reports whether thinning may yet bring the folder under its limit. If not, it would give up for good each
 // message that it took, and the node does better to relay from memory until it has room.
 func (s *Store) canMeetLimit() bool { return s.ownInLimit() < s.limit.Target() && !s.exhausted }
+
+// squeezed reports whether the folder is over its limit, with so little free that anything but thinning could take it all.
+func (s *Store) squeezed() bool {
+	used := s.usedBytes()
+	return used > int64(s.limit) && s.free < used/32+2*s.reserveBytes
+}
 
 // fit finds room for a write, within the limit and on the disk.
 func (s *Store) fit(payloadBytes int, class retention.Class) error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"floodlight.example/floodlight/internal/inbox"
+	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 // syncer tracks groups: the records that one write and one sync make durable together.
@@ -111,7 +112,8 @@ func (s *Store) closeForThinning() {
 // is done once until the disk has had room again, and never to a claim that is small, or for next to nothing.
 func (s *Store) mayLend() bool {
 	use := s.use()
-	return s.free < sectorBytes && s.next == nil && !s.lent && s.log.size-s.log.end() >= s.reserveBytes/4 && use.Own < use.Bytes/2
+	stuck := s.free < sectorBytes || s.free < s.reserveBytes/4 && vfs.IsFull(s.failure)
+	return stuck && s.next == nil && !s.lent && s.log.size-s.log.end() >= s.reserveBytes/4 && use.Own < use.Bytes/2
 }
 
 // BeginSync closes the open group. The function that it returns writes and syncs the group, and may run
