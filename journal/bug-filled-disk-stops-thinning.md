@@ -20,8 +20,11 @@ The tester's script, on real disks with 0 to 300 KB left:
 | without the first part | 2 of 4 |
 | without the second | 1 of 9 |
 | without the third | 2 of 9 |
-| with all | 0 of 19 |
+| with all | 0 of 9, and 0 of 10 with a narrower rule for the loan |
 
 **Test.** `TestDiskThatAnotherProgramFillsOnce`.
 
 **Cost.** For the second or two that this lasts, others' messages reach history late, and the node says `catching_up`. A program that goes on filling the disk can take the loan in a few more cases.
+
+**Left.** The tester's other script adds bursts of 200 SOS and 40 of the node's own each second. On ext4, XFS and tmpfs the node got stuck in 1 run of 11, on a machine under great load, against 2 of 6 before.
+It had given up two messages, and had nothing free. That was not traced. On btrfs both builds were stuck in their one run, since zeros claim nothing there, and so there is nothing to lend.

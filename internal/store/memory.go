@@ -137,10 +137,11 @@ func (s *Store) rewriteMemory() bool {
 		e := edition{span{s.runFiles[first].From, s.runFiles[end-1].To}, s.runFiles[first].number + 1}
 		s.writeRun(e, first, end, write, func(*gone.Run) {})
 	}
+	hadNoRoom := s.rewriting != nil && vfs.IsFull(s.failure) // so thinning has the next turn
 	if s.rewriting != nil {
 		s.rewriting.NoteDamage()
 	}
-	if s.rewriting = nil; s.memory.Unread() > 0 {
+	if s.rewriting = nil; hadNoRoom || s.memory.Unread() > 0 {
 		return false
 	}
 	s.rewriting = ask(s, func() *gone.Rewrite {

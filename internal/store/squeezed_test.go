@@ -2,10 +2,13 @@ package store
 
 import (
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"floodlight.example/floodlight/internal/message"
 	"floodlight.example/floodlight/internal/store/storetest"
+	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 func othersSOS(from, count int) (all []*message.Message) {
@@ -54,9 +57,7 @@ func TestDiskThatAnotherProgramFillsOnce(t *testing.T) {
 			for second := range slices.Chunk(later, 200) {
 				for some := range slices.Chunk(second, 4) {
 					p.endure(some, len(some))
-					if p.store.Tidy(); p.store.checkpointAt != checkpoint && p.store.squeezed() {
-						t.Fatal("a checkpoint takes the room that thinning needs")
-					}
+					p.store.Tidy()
 				}
 				p.store.Maintain()
 			}
@@ -65,6 +66,15 @@ func TestDiskThatAnotherProgramFillsOnce(t *testing.T) {
 			}
 		})
 	}
+	t.Run("writes no checkpoint between two rounds", func(t *testing.T) {
+		p := filled(t, 300e3)
+		checkpoint := p.store.checkpointAt
+		p.store.reviewLimit()
+		p.store.reshaped = true
+		if takesSOS(t, p); p.store.checkpointAt != checkpoint {
+			t.Error("a checkpoint has taken the room")
+		}
+	})
 	t.Run("takes no more of others' messages meanwhile", func(t *testing.T) {
 		p := filled(t, 300e3)
 		p.store.Maintain()
@@ -73,4 +83,37 @@ func TestDiskThatAnotherProgramFillsOnce(t *testing.T) {
 		}
 		takesSOS(t, p)
 	})
+}
+
+func TestMergeWithNoRoomStopsNoThinning(t *testing.T) {
+	t.Parallel()
+	const limit = 1 << 20
+	folder := &mergeless{memFolder: flooded()}
+	s, err := open(folder, Options{MaxBytes: limit}, inline())
+	must(t, err)
+	all := flood(6000, 200, 200)
+	p := newPhone(t, s)
+	for _, m := range all {
+		p.endure([]*message.Message{m}, 1)
+		if s.resting {
+			s.Maintain()
+		}
+	}
+	if checkHolds(t, s, all[len(all)-100:]); folder.refused == 0 {
+		t.Error("no merge was due")
+	}
+}
+
+// mergeless has no room for a run of the memory that replaces others.
+type mergeless struct {
+	*memFolder
+	refused int
+}
+
+func (d *mergeless) Open(name string) (vfs.File, error) {
+	if strings.HasPrefix(name, gonePrefix) && !strings.HasSuffix(strings.TrimSuffix(name, vfs.DraftSuffix), ".0") {
+		d.refused++
+		return nil, syscall.ENOSPC
+	}
+	return d.memFolder.Open(name)
 }
