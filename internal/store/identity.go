@@ -221,5 +221,7 @@ func (s *Store) Home(length int) []byte {
 	return home
 }
 
-// SetHome records a place durably.
-func (s *Store) SetHome(place []byte) error { return writeHeader(s.folder, homeName, homeMagic, place) }
+// SetHome records a place durably. On a stalled disk that is done before the next sync ends, and no error is known.
+func (s *Store) SetHome(place []byte) error {
+	return s.log.inTurn(func() error { return writeHeader(s.folder, homeName, homeMagic, place) })
+}

@@ -70,3 +70,26 @@ func TestKnownBugBackupOverAFullFolderStartsOverItsLimit(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
+
+// The kill comes once the memory has a round's keys, and before the thinned segment has its name.
+func TestKnownBugKillWhileThinningCountsMessagesAsHeldAndAsGivenUp(t *testing.T) {
+	folder := flooded()
+	s, err := open(folder, Options{MaxBytes: 300 << 10, Wake: func() {}}, inline())
+	must(t, err)
+	stored := 0
+	for _, m := range course(1, 2000) {
+		must(t, s.Append(m))
+		s.EndSync(s.BeginSync()())
+		for stored++; s.next != nil && len(s.runFiles) == 0; {
+			s.Tidy()
+		}
+		if len(s.runFiles) > 0 {
+			break
+		}
+	}
+	var symptom error
+	if stats := mustOpen(t, folder.copied(), inline()).Stats(); stats.Messages+stats.GivenUp > stored {
+		symptom = fmt.Errorf("of %d messages it holds %d, and has given up %d", stored, stats.Messages, stats.GivenUp)
+	}
+	knownbug.Shows(t, symptom)
+}

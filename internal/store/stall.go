@@ -46,6 +46,22 @@ func (s *stall) try(write func() error) error {
 	return errStalled
 }
 
+// inTurn is try for a write that cannot be done without. It is left to follow any that is stuck.
+func (s *stall) inTurn(write func() error) error {
+	before := s.stuck
+	s.stuck = nil
+	err := s.try(func() error {
+		if before != nil {
+			<-before
+		}
+		return write()
+	})
+	if errors.Is(err, errStalled) {
+		return nil
+	}
+	return err
+}
+
 // endsWithin waits for done to be closed, for ever if wait is zero.
 func endsWithin(done <-chan struct{}, wait time.Duration) bool {
 	var late <-chan time.Time

@@ -72,6 +72,27 @@ func TestHungDiskHoldsNoCallUp(t *testing.T) {
 	must(t, s.Close())
 }
 
+func TestHomeIsNotedOnAHungDiskWithoutHoldingACallUp(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		folder := &freezable{Folder: mustLock(t, dir), thawed: make(chan struct{})}
+		s, err := open(folder, Options{}, defaultTuning)
+		must(t, err)
+		folder.frozen.Store(true)
+		time.AfterFunc(time.Minute, func() { close(folder.thawed) })
+		began := time.Now()
+		must(t, s.SetHome([]byte("first")))
+		must(t, s.SetHome([]byte("later")))
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("the calls take %v", took)
+		}
+		if must(t, s.syncNow()); string(s.Home(5)) != "later" {
+			t.Errorf("after a sync its home is %q", s.Home(5))
+		}
+		must(t, s.Close())
+	})
+}
+
 // The wait is over before it has begun, as for a process that was paused just then.
 func TestWorkThatHasEndedIsNeverTakenForAStall(t *testing.T) {
 	done := make(chan struct{})
