@@ -80,10 +80,10 @@ func TestKnownBugKillWhileThinningCountsMessagesAsHeldAndAsGivenUp(t *testing.T)
 	for _, m := range course(1, 2000) {
 		must(t, s.Append(m))
 		s.EndSync(s.BeginSync()())
-		for stored++; s.next != nil && len(s.runFiles) == 0; {
+		for stored++; s.next != nil && len(filesLike(folder, gonePrefix)) == 0; {
 			s.Tidy()
 		}
-		if len(s.runFiles) > 0 {
+		if len(filesLike(folder, gonePrefix)) > 0 {
 			break
 		}
 	}
