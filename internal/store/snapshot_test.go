@@ -239,3 +239,26 @@ func TestKnownBugSnapshotsOfAFullNodeKeepItsSOSOut(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
+
+// cloning has a snapshot that shares the blocks of its files, and is no link to them.
+type cloning struct{ *memFolder }
+
+func (cloning) Shared(string) bool { return false }
+
+func TestKnownBugCloneOfAFullNodeMakesItGiveUpItsHistory(t *testing.T) {
+	t.Parallel()
+	all, folder := flood(48_000, 200, 1000), flooded()
+	folder.capacity, folder.tellsFree = 120e6, true
+	s, err := open(cloning{folder}, Options{}, inline())
+	must(t, err)
+	p := newPhone(t, s)
+	p.endure(all[:44_000], 200)
+	before := s.Stats()
+	folder.snapshot = slices.Collect(maps.Values(folder.names))
+	p.endure(all[44_000:], 200)
+	var symptom error
+	if after := s.Stats(); after.Messages < before.Messages*2/3 {
+		symptom = fmt.Errorf("it goes from %d messages to %d", before.Messages, after.Messages)
+	}
+	knownbug.Shows(t, symptom)
+}
