@@ -1,4 +1,4 @@
-# A disk that another program filled once could stop thinning for good
+# A disk that another program filled once could stop thinning for good (mended in part, and still open)
 
 **Found by** a tester, a model, with default settings on real ext4 and XFS: a relay with 42 MB, one `dd`, and 200 messages a second. In 7 runs of 18 it stayed over its limit of 32 MB
 with nothing free, and refused every SOS and the inbox from then on. `a28b1ab` does the same.
@@ -28,3 +28,4 @@ The tester's script, on real disks with 0 to 300 KB left:
 
 **Left.** The tester's other script adds bursts of 200 SOS and 40 of the node's own each second. On ext4, XFS and tmpfs the node got stuck in 1 run of 11, on a machine under great load, against 2 of 6 before.
 It had given up two messages, and had nothing free. That was not traced. On btrfs both builds were stuck in their one run, since zeros claim nothing there, and so there is nothing to lend.
+Whatever takes the loan before a round has ended leaves the node like that until room is made on the disk (`TestKnownBugFilledDiskIsNeverThinnedOnceItsLoanIsLost`). A thinning that needs no room would end it, and was not built.
