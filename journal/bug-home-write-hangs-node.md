@@ -10,4 +10,4 @@
 
 **Cost.** If the write fails after that wait, the log does not say so.
 
-**Left,** from reading the code: a folder that hears its original takes a new key under the lock, and that write has no bound. It has not been shown, and has no test.
+**Left.** [Taking a new key](bug-new-key-hangs-node.md) still has no such bound.
