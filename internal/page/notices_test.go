@@ -1,6 +1,7 @@
 package page_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"floodlight.example/floodlight/internal/browsertest"
 	"floodlight.example/floodlight/internal/calls"
+	"floodlight.example/floodlight/internal/knownbug"
 )
 
 // newCounty gives a desk, and the open page of a phone that trusts it.
@@ -157,4 +159,19 @@ func TestRestOfANoticeThatWasAcknowledgedInPartIsAnAlert(t *testing.T) {
 	tab.See("#alerts", "Official notice: County EOC\n\nLeave Mill Lane now.")
 	tab.Click("#alerts .ok")
 	tab.Until(`!document.querySelector("#alerts .ok")`)
+}
+
+func TestKnownBugPartOfANoticeThatStillLacksAnotherIsNoAlert(t *testing.T) {
+	desk, tab := newCounty(t, browsertest.Phone)
+	desk.say(calls.Body{Act: calls.Announce, Topic: "dam", Seq: 1, Part: 1, Parts: 3, Text: "The dam is being watched. "})
+	tab.See("#alerts", "The dam is being watched.")
+	tab.Click("#alerts .ok")
+	tab.Until(`!document.querySelector("#alerts .ok")`)
+	desk.say(calls.Body{Act: calls.Announce, Topic: "dam", Seq: 1, Part: 2, Parts: 3, Text: "Leave Mill Lane now."})
+	tab.See("#notices", "Leave Mill Lane now.")
+	var symptom error
+	if !browsertest.Eval[bool](tab, `!!document.querySelector("#alerts .ok")`) {
+		symptom = errors.New("the order to leave has come with no alert")
+	}
+	knownbug.Shows(t, symptom)
 }
