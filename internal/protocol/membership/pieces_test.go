@@ -137,6 +137,17 @@ func TestHubGivesUpANewDialForABetterClaim(t *testing.T) {
 	}
 }
 
+func TestTurnOfADistantDependantGoesByItsOwnRoundTrip(t *testing.T) {
+	eachRig(t, 1, func(r *rig) {
+		only, waiter := r.hub(1)[0], r.foreigner(wire.OneSlot)
+		only.busy, only.trip = true, time.Second
+		r.scans(8, waiter)
+		r.want(r.call(waiter).closed, "a turn has ended within ten round trips")
+		r.scans(3, waiter)
+		r.want(!r.call(waiter).closed && only.closed, "a turn goes on for ever")
+	})
+}
+
 func TestHubKeepsADialThatIsNearlyDone(t *testing.T) {
 	eachRig(t, 1, func(r *rig) {
 		r.hub(1)

@@ -48,7 +48,7 @@ type end struct {
 	addr                       radio.Addr
 	slot                       link.Slot
 	advert                     wire.Advert
-	heardAt                    time.Duration
+	heardAt, trip              time.Duration
 	outgoing, up, closed, busy bool // busy: it has not reconciled
 	mute                       bool
 }
@@ -112,6 +112,7 @@ func (r *rig) Reconciled(s link.Slot) bool                         { return !r.a
 func (r *rig) Fetching(link.Slot) bool                             { return false }
 func (r *rig) Client() link.Slot                                   { return link.None }
 func (r *rig) AliveAt(s link.Slot) time.Duration                   { return r.at(s).heardAt }
+func (r *rig) BridgeTrip(s link.Slot) time.Duration                { return r.at(s).trip }
 func (r *rig) Latest(message.Kind, int) []message.Key              { return r.stored }
 
 // kin is a phone of the node's piece that has nothing special to offer.

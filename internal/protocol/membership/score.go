@@ -162,7 +162,8 @@ func (v *Views) useless(now time.Duration, s link.Slot) bool {
 
 // hadTurn reports whether a link has exchanged what its ends had, or has had long enough.
 func (v *Views) hadTurn(now time.Duration, s link.Slot) bool {
-	return v.cfg.Node.Reconciled(s) && !v.cfg.Node.Fetching(s) && !v.slots[s].spans || now >= v.slots[s].since+longestTurn+turnTrips*v.cfg.Tree.RoundTrip()
+	trip := max(v.cfg.Tree.RoundTrip(), v.cfg.Node.BridgeTrip(s))
+	return v.cfg.Node.Reconciled(s) && !v.cfg.Node.Fetching(s) && !v.slots[s].spans || now >= v.slots[s].since+longestTurn+turnTrips*trip
 }
 
 // rotates reports whether a hub has any slot that does not lead to another.

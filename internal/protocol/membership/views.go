@@ -38,6 +38,8 @@ type Node interface {
 	// AliveAt is when the node sent the last frame that the neighbour has answered. A frame that comes in proves
 	// less, since it may have been on its way for seconds.
 	AliveAt(s link.Slot) time.Duration
+	// BridgeTrip is the least round trip of a hub's bridge, or else zero.
+	BridgeTrip(s link.Slot) time.Duration
 	// Latest lists the keys of the node's latest messages of one kind.
 	Latest(kind message.Kind, most int) []message.Key
 }

@@ -74,7 +74,18 @@ func (n *Node) measureTrips() {
 }
 
 // trip is a link's round trip, as far as it is believable.
-func (n *Node) trip(s link.Slot) time.Duration { return min(n.links[s].RoundTrip, 3*n.typicalTrip) }
+func (n *Node) trip(s link.Slot) time.Duration {
+	return min(n.links[s].RoundTrip, 3*max(n.typicalTrip, (*wiring)(n).BridgeTrip(s)))
+}
+
+// BridgeTrip is the least round trip of a hub's bridge, or else zero. A hub must believe it, or it closes the link before
+// anything has crossed. Other nodes need not, and would give a liar seconds with each message.
+func (w *wiring) BridgeTrip(s link.Slot) time.Duration {
+	if least := w.links[s].Quickest(); least != link.Never && w.Bridge(s) && w.views.Hub(w.now) {
+		return least
+	}
+	return 0
+}
 
 func (n *Node) onAdvert(s link.Slot, payload []byte) error {
 	advert, err := wire.ParseAdvert(payload)
