@@ -1,0 +1,24 @@
+# A hub starved its one distant neighbour
+
+**Found by** a tester, a model, on real nodes: a desk with 7 slots, 9 near laptops, and one shelter at a round trip of 1.5 s. After 110 s the desk had none of the shelter's 300 SOS, and said that it was current. With all ten paths long, or a slot for each, nothing was late. `a28b1ab` has it too.
+
+**Cause.** A neighbour can fake its round trip, so a node goes by the median of its links, here 1 ms. It gave up each pull from the shelter before an answer could come, counted those against the link, and closed it as useless. A turn of 3.5 s was also too short for a search and a fetch.
+
+**Fix.** A hub believes the least round trip of a bridge, in that link's turn and in its patience with pulls.
+
+**A first try** had every node do so. With 5% of a valley of 500 posing as bridges of 3 s and withholding what they offered, the SOS p99 rose from 0.7 s to 7 and 11 s. With hubs alone it stays at 0.7 s.
+
+| real nodes, one run each | before | after |
+| --- | --- | --- |
+| 300 saved SOS at 1.5 s | none in 110 s | all in 17 s |
+| the same at 1 s | 90 s | 13 s |
+| late of 1,200, at 20 a second and 1.5 s | 989 | 0 |
+| late of 6,000, at 100 a second and 0.6 s | 1,142 | 280 |
+
+**Tests.** `TestOnlyAHubWaitsOutTheRoundTripOfItsOneDistantBridge` and `TestTurnOfADistantDependantGoesByItsOwnRoundTrip`.
+
+**Cost.** A distant dependant, or one that poses as that, can hold a hub's slot for up to 27.5 s, and a pull of the hub's for several seconds.
+
+## Still open
+
+The last row's late messages were all status, which took up to 59 s. The first try had none late in its one run of that. The cause was not traced, and no test shows it.
