@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"floodlight.example/floodlight/internal/inbox"
 	"floodlight.example/floodlight/internal/message"
@@ -108,24 +109,26 @@ func TestHistoryPages(t *testing.T) {
 
 // The sync and the checkpoint run beside other calls. This is for the race detector above all.
 func TestSyncRunsBesideOtherCalls(t *testing.T) {
-	dir, all := t.TempDir(), someMessages(3000)
-	s, err := Open(dir, Options{})
-	must(t, err)
-	s.checkpointChanges, s.tailBytes = 500, 4<<10
-	for group := range slices.Chunk(all, 100) {
-		sync, done := s.BeginSync(), make(chan error)
-		go func() { done <- sync() }()
-		for _, m := range group {
-			must(t, s.Append(m))
-			s.Maintain()
+	synctest.Test(t, func(t *testing.T) { // or a busy machine would pass for a hung disk
+		dir, all := t.TempDir(), someMessages(3000)
+		s, err := Open(dir, Options{})
+		must(t, err)
+		s.checkpointChanges, s.tailBytes = 500, 4<<10
+		for group := range slices.Chunk(all, 100) {
+			sync, done := s.BeginSync(), make(chan error)
+			go func() { done <- sync() }()
+			for _, m := range group {
+				must(t, s.Append(m))
+				s.Maintain()
+			}
+			s.EndSync(<-done)
 		}
-		s.EndSync(<-done)
-	}
-	must(t, s.Close())
-	s, err = Open(dir, Options{})
-	must(t, err)
-	storetest.CheckSet(t, s, all)
-	must(t, s.Close())
+		must(t, s.Close())
+		s, err = Open(dir, Options{})
+		must(t, err)
+		storetest.CheckSet(t, s, all)
+		must(t, s.Close())
+	})
 }
 
 // The folder has every kind of record: four messages are handed over, one of them is damaged and has come back,
