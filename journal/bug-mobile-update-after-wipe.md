@@ -10,4 +10,4 @@
 
 **Test.** `TestAnUpdateFromAWipedPhoneIsANewCall`.
 
-**Cost.** Crews see both calls until a desk closes the old one, whose cancel is ignored for the same reason. The node cannot tell her call from a stranger's, so an app that updates a stranger's call, which did nothing, now makes a call.
+**Cost.** Crews see both calls until a desk closes the old one, whose cancel is ignored for the same reason. The node cannot tell her call from a stranger's, so an app that updates a stranger's call, which did nothing, [now makes a call](bug-mobile-strangers-update.md).

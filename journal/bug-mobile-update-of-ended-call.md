@@ -10,4 +10,4 @@
 
 **Test.** `TestAnUpdateOfACallThatSheHasEndedIsANewCall`.
 
-**Cost.** An app that goes on updating the ended call makes a new call each time.
+**Cost.** An app that goes on updating the ended call makes a new call [after each start](bug-mobile-updates-make-many-calls.md).

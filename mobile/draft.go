@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -54,7 +55,7 @@ func (n *Node) CallForHelp(draft *Draft, idempotencyKey string) (Result, error) 
 // ActResolved or ActClose does not count against news that came later. The draft may be left out.
 // An ActUpdate also repeats the call, for phones that have given up its earlier messages.
 // If its caller has ended it, or the node has lost it or does not have its key, as after a wipe, the update is sent
-// as a new call, which has the id that is returned.
+// as a new call, which has the id that is returned. Until Close, later updates of the old call go to that one.
 func (n *Node) Answer(call *Call, act string, draft *Draft) (Result, error) {
 	body, err := draft.body()
 	switch {
@@ -76,16 +77,35 @@ func (n *Node) Answer(call *Call, act string, draft *Draft) (Result, error) {
 		body.Voids = call.voids
 	}
 	if act == ActUpdate {
-		n.updating.Lock()
-		defer n.updating.Unlock()
+		return n.update(call, body)
 	}
-	if err := n.read(func(v *calls.View) {
-		body.Seq = max(time.Now().UnixMilli(), v.NextSeq(call.id, ""))
-		if body.Act == calls.Update {
-			body = v.News(call.shown, body)
-		}
-	}); err != nil {
+	if err := n.read(func(v *calls.View) { body.Seq = max(time.Now().UnixMilli(), v.NextSeq(call.id, "")) }); err != nil {
 		return noText, err
 	}
 	return n.Send(KindSOS, body.Encode(), "")
+}
+
+// update sends the caller's news of a call, or of the one that has taken its place.
+func (n *Node) update(call *Call, body calls.Body) (Result, error) {
+	n.updating.Lock()
+	defer n.updating.Unlock()
+	shown := call.shown
+	for next, ok := n.successors[body.Call]; ok; next, ok = n.successors[next] {
+		body.Call, shown.State = next, calls.StateOpen
+	}
+	about := body.Call
+	if err := n.read(func(v *calls.View) {
+		body.Seq = time.Now().UnixMilli()
+		body = v.News(shown, body)
+	}); err != nil {
+		return noText, err
+	}
+	id, err := n.node.Send(context.Background(), floodlight.KindSOS, body.Encode(), "")
+	if err != nil {
+		return noText, coded(err)
+	}
+	if body.Act == "" {
+		n.successors[about] = id
+	}
+	return textOf(id.String()), nil
 }

@@ -71,6 +71,8 @@ type Node struct {
 
 	trusting sync.Mutex
 	updating sync.Mutex // an update repeats the details that it has read, so no other may come between
+
+	successors map[floodlight.ID]floodlight.ID // the calls that updates of others became; updating guards it
 }
 
 // Open starts a node and its radio.
@@ -95,7 +97,8 @@ func Open(config *Config) (_ *Node, err error) {
 		return nil, coded(err)
 	}
 	_ = trust.SetAside(cfg.Dir) // if it fails, Trust says so
-	return &Node{node: node, dir: config.Dir, log: log, calls: calls.NewIndex(node, calls.Options{Trust: trusted.Keys(), MaxBytes: callsBytes})}, nil
+	index := calls.NewIndex(node, calls.Options{Trust: trusted.Keys(), MaxBytes: callsBytes})
+	return &Node{node: node, dir: config.Dir, log: log, calls: index, successors: map[floodlight.ID]floodlight.ID{}}, nil
 }
 
 // Close leaves the mesh, stops the radio and frees the folder. Calls that are waiting fail with "closed".

@@ -118,6 +118,26 @@ func TestAnUpdateFromAWipedPhoneIsANewCall(t *testing.T) {
 	wantNewCall(t, p.Node, await(t, p.Node, id, held), "12 Mill Lane")
 }
 
+func TestLaterUpdatesOfAnOldCallGoToTheOneThatTookItsPlace(t *testing.T) {
+	n, stranger := must(Open(NewConfig(t.TempDir()))), must(Open(NewConfig(t.TempDir())))
+	defer n.Close()
+	defer stranger.Close()
+	ended := must(n.Call(must(n.CallForHelp(millLane(), ""))))
+	must(n.Answer(ended, ActCancel, nil))
+	for _, old := range []*Call{must(n.Call(ended.First.ID)), must(stranger.Call(must(stranger.CallForHelp(millLane(), ""))))} {
+		for range 2 {
+			id := must(n.Answer(old, ActUpdate, &Draft{People: 4}))
+			must(n.Answer(old, ActUpdate, &Draft{At: NewPosition(5, 6)}))
+			must(n.Answer(old, ActUpdate, NewDraft("Hurry")))
+			open, c := must(n.Calls(&Query{OnlyOpen: true})).Total, must(n.Call(id))
+			if open != 1 || c.At.Lon != 6 || c.People != 4 || c.Updates.Size() != 2 {
+				t.Fatalf("%d calls are open, and the first is %+v", open, c)
+			}
+			must(n.Answer(c, ActCancel, nil))
+		}
+	}
+}
+
 func TestALongUpdateThatBecomesACallKeepsItsDetails(t *testing.T) {
 	n := must(Open(NewConfig(t.TempDir())))
 	defer n.Close()
@@ -127,6 +147,7 @@ func TestALongUpdateThatBecomesACallKeepsItsDetails(t *testing.T) {
 	if c.At == nil || c.People != 3 || c.Name != "Ana" || c.First.Text != "12 Mill Lane\n"+text {
 		t.Errorf("her news is %+v, and begins %.20q", c, c.First.Text)
 	}
+	must(n.Answer(c, ActCancel, nil))
 	if c = must(n.Call(must(n.Answer(old, ActUpdate, &Draft{Moved: true, Uncounted: true})))); c.At != nil || c.People != 0 || c.Name != "Ana" {
 		t.Errorf("she took back her position and count, and the call is %+v", c)
 	}
@@ -179,6 +200,18 @@ func TestKnownBugWordsFromARestoredPhoneMoveItsCallBack(t *testing.T) {
 	var symptom error
 	if c := await(t, p.desk, id, func(c *Call) bool { return c.Updates.Size() == 2 }); c.At.Lon != 6 || c.People != 5 {
 		symptom = fmt.Errorf("she sent only words, and the desk has gone back to %v and %d people", *c.At, c.People)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestKnownBugAnUpdateOfAStrangersCallMakesACall(t *testing.T) {
+	p := newPhone(t)
+	id := must(p.CallForHelp(millLane(), ""))
+	must(p.Answer(must(p.Call(id)), ActCancel, nil))
+	must(p.desk.Answer(await(t, p.desk, id, cancelled), ActUpdate, NewDraft("Taken to the school")))
+	var symptom error
+	if open := must(p.desk.Calls(&Query{OnlyOpen: true})).Total; open > 0 {
+		symptom = fmt.Errorf("she has cancelled, and a stranger's update has made %d call in her name", open)
 	}
 	knownbug.Shows(t, symptom)
 }
