@@ -6,10 +6,12 @@
 
 **Cause.** `missed` went only by places in history, and the follower was past the call's last message. A lapse has no message.
 
-**Fix.** The list keeps the seconds at which trimmed claims lapse. A follower whose cursor passes one gets `missed`, and a waiting request wakes for it.
+**Fix.** The list keeps the seconds at which trimmed claims lapse. A follower that goes on from each page's `next`, and passes one, gets `missed`, and a waiting request wakes for it.
+
+**What stays.** A follower that goes on from a call's `cursor` or `next` is told only if it is waiting at that moment, since [it would otherwise be told for ever](bug-feed-spins-on-dropped-lapse.md). `TestAFollowerWithACallsCursorIsToldOfADroppedLapse` is expected to fail.
 
 **Considered, and not built.** To keep only the latest such time would say `missed` to every request for up to an hour, so no follower could wait. To bring the call back would need what the shelf may have forgotten.
 
 **Test.** `TestAFollowerIsToldOnceOfEachLapseThatTheListHasDropped`. The tester's script now gets `missed` once with 1 MB, and never with 100 MB.
 
-**Cost.** About 15 KB. A list that is over its limit also says `missed` at the lapse of a trimmed claim whose call has since come back, or which the follower's filter would not pick.
+**Cost.** About 15 KB. A list that is over its limit can also [say `missed` needlessly](bug-feed-missed-needlessly.md).

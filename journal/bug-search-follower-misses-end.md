@@ -6,10 +6,10 @@
 
 **Cause.** The index keeps the words of a caller's latest 20 texts, and a follower was given only calls that still had the words.
 
-**Fix.** For a call that has ended and that the follower may hold, the replaced updates are read again from history. A caller's latest 200 are remembered. Past that the end is given whatever the words, as it is for `near`.
+**Fix.** For a call that has ended or [reopened](bug-search-follower-misses-reopening.md), and that the follower may hold, the replaced updates are read again from history. A caller's latest 200 are remembered. Past that, or if one cannot be read, the call is given whatever the words.
 
-**What stays.** While such a call is open the search does not pick it, so the follower does not hear that it has moved or been taken. `TestAFollowerOfASearchHearsOfAMoveThoughTheWordsWereReplaced` is expected to fail. The same reading for open calls would cost up to 200 reads under the list's lock at each update of each tracker, and was not built. Nor is an end given if a full disk has given up the update with the words.
+**What stays.** While such a call is open the search does not pick it, so the follower does not hear that it has moved or been taken. `TestAFollowerOfASearchHearsOfAMoveThoughTheWordsWereReplaced` is expected to fail. The same reading for open calls would cost up to 200 reads under the list's lock at each update of each tracker, and was not built. Nor is the end given of a call that lacks its first message, or after a restart if a full disk has given up the update with the words.
 
 **Test.** `TestAFollowerOfASearchHearsOfAnEndThoughTheWordsWereReplaced`. The tester's script fails before the fix and passes after it.
 
-**Cost.** Up to 200 reads of history for each ended call that a search does not pick, and none for a call with nothing replaced.
+**Cost.** Up to 200 reads of history for each change of an ended or reopened call that a search does not pick, and none for a call with nothing replaced.

@@ -73,13 +73,14 @@ func (v *View) Changes(from, known floodlight.Cursor, filter Filter, most int) C
 	return got
 }
 
-// concerns reports whether a follower is given a call that has changed. One that has ended may have been found by
-// words that the index no longer has. Only then are those read again, or each of a caller's many updates would cost that.
+// concerns reports whether a follower is given a call that has changed. It may have found the call by words that the
+// index no longer has. Those are read again only for an end or a reopening, or each of a caller's many updates would cost
+// that. The end of a stand-in is left out, since its first message can undo that with no sign.
 func (v *View) concerns(c *call, known floodlight.Cursor, filter Filter, terms []string) bool {
 	if c.mentions(terms, v.to) {
 		return filter.admits(&c.standing, v.now) || c.mayBeKnown(known, filter)
 	}
-	return c.state != StateOpen && c.mayBeKnown(known, filter) && v.mayHaveMentioned(c, terms)
+	return (c.state != StateOpen && !c.standIn || c.reopened) && c.mayBeKnown(known, filter) && v.mayHaveMentioned(c, terms)
 }
 
 // mayBeKnown reports whether a follower may have been given a call from the history before a cursor. One that came

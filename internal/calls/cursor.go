@@ -96,14 +96,13 @@ func firstOf(page floodlight.Page) (e floodlight.Entry) {
 	return e
 }
 
-// String gives FROM[-BEGAN][_KNOWN][.MARK[.SECOND[.PLACE]]], which followers need not understand.
+// String gives FROM[-BEGAN|-0KNOWN][.MARK[.SECOND[.PLACE]]], which followers need not understand.
 func (at Cursor) String() string {
 	text := strconv.AppendUint(nil, uint64(at.From), 10)
-	if at.From < at.began {
-		text = fmt.Appendf(text, "-%d", at.began)
-	}
 	if at.From < at.known {
-		text = fmt.Appendf(text, "_%d", at.known)
+		text = fmt.Appendf(text, "-0%d", at.known)
+	} else if at.From < at.began {
+		text = fmt.Appendf(text, "-%d", at.began)
 	}
 	for _, part := range []uint64{uint64(at.mark), uint64(at.lapse.when), uint64(at.lapse.at)} {
 		if part == 0 {
@@ -114,7 +113,7 @@ func (at Cursor) String() string {
 	return string(text)
 }
 
-var cursorText = regexp.MustCompile(`^(\d{1,19})(?:-(\d{1,19}))?(?:_(\d{1,19}))?(?:\.([0-9a-z]{1,7})(?:\.([0-9a-z]{1,7})(?:\.([0-9a-z]{1,12}))?)?)?$`)
+var cursorText = regexp.MustCompile(`^(\d{1,19})(?:-0(\d{1,18})|-(\d{1,19}))?(?:\.([0-9a-z]{1,7})(?:\.([0-9a-z]{1,7})(?:\.([0-9a-z]{1,12}))?)?)?$`)
 
 // ParseCursor reads "start", "end", a place in history, or what String wrote.
 func ParseCursor(text string) (Cursor, error) {
@@ -131,5 +130,5 @@ func ParseCursor(text string) (Cursor, error) {
 		n, _ := strconv.ParseUint(parts[part], base, 64) // a part that is left out is zero
 		return floodlight.Cursor(n)
 	}
-	return Cursor{number(1, 10), number(2, 10), number(3, 10), uint32(number(4, 36)), lapsePoint{second(number(5, 36)), number(6, 36)}}, nil
+	return Cursor{number(1, 10), number(3, 10), number(2, 10), uint32(number(4, 36)), lapsePoint{second(number(5, 36)), number(6, 36)}}, nil
 }

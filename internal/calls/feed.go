@@ -116,9 +116,10 @@ func (v *View) Feed(at Cursor, filter Filter, most int) (Feed, error) {
 	if at.From == floodlight.Start {
 		at.began = v.to
 	}
+	// A call's own cursor does not move on with time, so its follower would be told at every request and could never wait.
+	got.Missed, got.NextLapse = v.fold.unheard.since(cmp.Or(at.lapse.when, v.now+1), v.now)
 	at.lapse.when = secondOf(at.LapsesFrom(before, v.now.time()))
 	at.From, at.mark = min(at.From, v.to), markWith(markOf(firstOf(before)), v.fold.trustMark)
-	got.Missed, got.NextLapse = v.fold.unheard.since(at.lapse.when, v.now)
 	if v.feedLapses(&got, at, filter, most); got.More {
 		return got, nil
 	}

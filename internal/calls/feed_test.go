@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -233,6 +234,58 @@ func TestAFollowerOfASearchHearsOfAnEndThoughTheWordsWereReplaced(t *testing.T) 
 		r.view(say(1, 900, Cancel, found), say(2, 900, Cancel, other))
 		if got := r.feed(cursor, insulin, 9); len(got.Items) != 1 || got.Items[0].ID != found.ID {
 			t.Errorf("after %d more texts it is given %+v", texts, got)
+		}
+	}
+}
+
+func TestAFollowerOfASearchThatHeardOfACloseHearsOfTheReopening(t *testing.T) {
+	help, insulin := sos(1, 1, "roof"), Filter{States: []State{StateOpen}, Search: "insulin"}
+	r := newRig(t, 0, help, send(1, 2, Body{Text: "needs insulin", Act: Update, Call: help.ID}))
+	cursor := r.feed("start", insulin, 9).Next.String()
+	for i := range int64(mostUpdates) {
+		r.view(send(1, 3+i, Body{Text: fmt.Sprint("battery ", i), Act: Update, Call: help.ID}))
+	}
+	c, _ := r.view().Call(help.ID, 0)
+	for i, m := range []floodlight.Message{send(county, 100, Body{Act: Close, Call: help.ID, Seen: c.Seen}), say(1, 101, Update, help)} {
+		c, _ = r.view(m).Call(help.ID, 0)
+		got := r.feed(cursor, insulin, 9)
+		if cursor = got.Next.String(); len(got.Items) != 1 || c.State != []State{StateClosed, StateOpen}[i] {
+			t.Errorf("once it is %s, it is given %+v", c.State, got)
+		}
+	}
+}
+
+// Its follower would be given no call, and so no other cursor, and could never wait again.
+func TestACallsCursorIsNotToldOfADroppedLapseAtEveryRequest(t *testing.T) {
+	r, _, last := pastADroppedClaim(t)
+	r.now = time.Unix(9000, 0)
+	c, _ := r.view().Call(last.ID, 0)
+	for _, cursor := range []string{c.After.String(), fmt.Sprint(c.After.From)} {
+		if got := r.feed(cursor, Filter{}, 9); got.Missed || len(got.Items) > 0 {
+			t.Errorf("%s gives %+v", cursor, got)
+		}
+	}
+}
+
+// pastADroppedClaim has trimmed a call whose claim has yet to lapse.
+func pastADroppedClaim(t *testing.T) (r *rig, taken, last floodlight.Message) {
+	taken = sos(1, 1, "taken")
+	r = newRig(t, 64<<10, taken, say(3, 10, OnMyWay, taken))
+	for i := range 400 {
+		last = stranger(100+i, "help")
+		r.view(last)
+	}
+	if got := summary(r.view(), taken); got != "not held" {
+		t.Fatalf("the call is still in the list, %s", got)
+	}
+	return r, taken, last
+}
+
+func TestEveryCursorHasTheReleasedForm(t *testing.T) {
+	released := regexp.MustCompile(`^[0-9]+(-[0-9]+)?([.][0-9a-z]+){0,3}$`)
+	for _, at := range []Cursor{{From: 84, mark: 1}, {From: 84, began: 502, mark: 1}, {From: 84, known: 502, mark: 1, lapse: lapsePoint{7, 9}}} {
+		if back, err := ParseCursor(at.String()); !released.MatchString(at.String()) || back != at || err != nil {
+			t.Errorf("%s reads back as %#v, %v", at, back, err)
 		}
 	}
 }

@@ -41,6 +41,33 @@ func TestAFollowerOfASearchHearsOfAMoveThoughTheWordsWereReplaced(t *testing.T) 
 	knownbug.Shows(t, symptom)
 }
 
+func TestAFollowerWithACallsCursorIsToldOfADroppedLapse(t *testing.T) {
+	r, _, last := pastADroppedClaim(t)
+	c, _ := r.view().Call(last.ID, 0)
+	r.now = time.Unix(9000, 0)
+	var symptom error
+	if got := r.feed(c.After.String(), Filter{}, 9); !got.Missed && len(got.Items) == 0 {
+		symptom = fmt.Errorf("the claim has lapsed, and it is given %+v", got)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestAFollowerMissesNothingByTheLapseOfACallThatCameBackAndEnded(t *testing.T) {
+	r, taken, _ := pastADroppedClaim(t)
+	cursor := r.feed("end", Filter{}, 9).Next.String()
+	r.view(say(1, 600, Cancel, taken))
+	told := r.feed(cursor, Filter{}, 9)
+	if len(told.Items) != 1 || told.Missed {
+		t.Fatalf("at the cancel it is given %+v", told)
+	}
+	r.now = time.Unix(9000, 0)
+	var symptom error
+	if got := r.feed(told.Next.String(), Filter{}, 9); got.Missed {
+		symptom = fmt.Errorf("it has heard all, and is given %+v", got)
+	}
+	knownbug.Shows(t, symptom)
+}
+
 // Its messages are just those of a script with a right clock that sets out after the reopening.
 func TestAFastScriptsClaimStaysVoidAfterACloseThatDoesNotNameIt(t *testing.T) {
 	for name, crews := range map[string]int{"the close has no voids": 2, "it has no room for them all": mostVoids + 1} {

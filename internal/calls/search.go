@@ -63,7 +63,9 @@ func (v *View) mayHaveMentioned(c *call, terms []string) bool {
 			return true
 		}
 		for _, m := range voice.replaced {
-			if p, ok := v.post(m.record); ok && p.Act == Update {
+			if p, ok := v.post(m.record); !ok {
+				return true
+			} else if p.Act == Update {
 				replaced = append(replaced, wordsOf(floodlight.Entry{Message: p.Message}, p.Body))
 			}
 		}
