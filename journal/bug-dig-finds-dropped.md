@@ -1,6 +1,6 @@
 # What a dig had found was dropped if a catch-up had no room just then
 
-**Found by** a model that ran the tests as many separate processes. `TestForgetfulPhoneDigsUpAnOldCallAndItsOwn` failed in 11 of 30 runs on one processor, and in none of 24 on more. It was not shown on the program itself.
+**Found by** a model that ran the tests as many separate processes. `TestForgetfulPhoneDigsUpAnOldCallAndItsOwn` failed in 15 of 41 runs on one processor, and in none of 24 on more. It was not shown on the program itself.
 
 **How it showed.** A full phone that had been restored never got its own call back from a neighbour that had it, and said that it was current. Others' messages that only a [dig](bug-fast-clock-hides-present.md#deeper-than-a-recall) finds could be lost to it in the same way.
 
