@@ -8,4 +8,4 @@
 
 **Test.** `TestPowerCutSoonAfterARestoreTakesNothing`. With the fix, the tester's script keeps the key and all 300.
 
-**Cost.** One more sync for each file at each start, and after a restore the time to write it out. A file whose sync fails is not tried again.
+**Cost.** [A slower start](bug-start-syncs-one-by-one.md), and after a restore the time to write it out. A file whose sync fails is not tried again.

@@ -210,6 +210,14 @@ func (d *memFolder) Sync() error {
 	return nil
 }
 
+func (d *memFolder) SyncFiles() {
+	for _, name := range slices.Sorted(maps.Keys(d.names)) {
+		if f := d.names[name]; len(f.pending) > 0 {
+			_ = f.Sync()
+		}
+	}
+}
+
 func (d *memFolder) Close() error { return nil }
 
 func (f *memFile) ReadAt(b []byte, at int64) (int, error) {

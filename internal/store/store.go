@@ -160,7 +160,7 @@ func open(folder vfs.Folder, opts Options, t tuning) (*Store, error) {
 	if err := s.load(); err != nil {
 		return nil, errors.Join(err, s.release())
 	}
-	vfs.SyncFiles(folder) // after the log's own sync, which must be the one to hear of a failed write
+	folder.SyncFiles() // after the log's own sync, which must be the one to hear of a failed write
 	return s, nil
 }
 
