@@ -152,3 +152,18 @@ func lost(d *desk, area string) error {
 	}
 	return nil
 }
+
+// An earlier release sends no opening, and a spare desk may get one late.
+func TestAnEndThatIsReadAmidAnOrderWithNoOpeningLeavesTheRest(t *testing.T) {
+	later := strings.Replace(edition("Leave", "St. Mary's"), when(600), when(700), 1)
+	order := alert(0, "Alert", edition("Leave", "Calvert")+later)
+	var symptom error
+	for area, other := range map[string]string{"St. Mary's": "Calvert", "Calvert": "St. Mary's"} {
+		d, end := &desk{t: t, key: 1}, alert(10, "Cancel", block("Over", area, ""), 0)
+		plan, _ := d.plan(order)
+		d.say(plan.Bodies[1])
+		d.read(end, order, end)
+		symptom = errors.Join(symptom, lost(d, other))
+	}
+	knownbug.Shows(t, symptom)
+}
