@@ -21,4 +21,9 @@
 
 ## Still open
 
-The last row's late messages were all status, which took up to 59 s. The first try had none late in its one run of that. The cause was not traced, and no test shows it.
+The last row's late messages were all status, which took up to 59 s. The first try had none late in its one run of that.
+
+A second tester, a model, then had SOS late too. With three of ten dependants at 1.5 s and 30 SOS a second, the worst took 36, 63 and 70 s in three runs. Before the fix, nearly all had still not come 35 s after the last send.
+With one dependant at 1.2 s and 2,000 saved SOS at each end, all had crossed after 82 and 99 s. With a slot for each, all was on time.
+
+By reading, a turn still ends in the middle of a fetch, and the next dial takes five round trips, though the near dependants could share the other slots. No test shows it, since the simulated radio has one latency for all links.

@@ -6,6 +6,6 @@
 
 **Fix.** A start syncs every file that has bytes, before it answers. That comes after the log's own sync, which would otherwise miss a failed write that this one had heard of.
 
-**Test.** `TestPowerCutSoonAfterARestoreTakesNothing`. With the fix, the tester's script keeps the key and all 300.
+**Tests.** `TestPowerCutSoonAfterARestoreTakesNothing`, and for a real disk `TestSyncFilesWritesOutWhatAnotherProgramHasLeftInTheCache`. With the fix, the tester's script keeps the key and all 300.
 
 **Cost.** [A slower start](bug-start-syncs-one-by-one.md), and after a restore the time to write it out. A file whose sync fails is not tried again.

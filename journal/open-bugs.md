@@ -61,7 +61,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A hub with more dependants than slots](bug-hub-on-long-path.md) is late at round trips of 2 s and more | `TestHubOnALongPathKeepsEveryPromise` | Other lengths of turn did not help. A shorter dial needs a new handshake. |
 | [Laptops that hear no beacons](bug-deaf-laptops-wait-for-turns.md) wait minutes for turns at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | A laptop could learn that it is deaf. Not built. |
 | [A hub that takes no calls](bug-desk-that-takes-no-calls.md) is late from a round trip of 0.6 s | `TestKnownBugDeskThatTakesNoCallsGivesTurnsSlowly` | Not attempted. |
-| [A hub with one distant dependant](bug-hub-starves-distant-neighbour.md) had status late, by up to 29 s, at 100 messages a second | | Two causes are fixed. The rest was not traced. |
+| [A busy hub with near and distant dependants](bug-hub-starves-distant-neighbour.md) is late: SOS took up to 70 s at a round trip of 1.5 s, and status 59 s at 0.6 s | | Two causes are fixed. End the near ones' turns first. Not built. |
 | [A link behind somebody's upload](bug-grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
 | [A path that grows to 1 s or more](bug-burst-throttles-long-path.md) after its link was made can be throttled by a burst | | Read the round trip again while the link lasts. Not built. |
 | [On a starved machine](bug-starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | | The cause was not isolated. |
