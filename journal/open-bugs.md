@@ -32,7 +32,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A desk that lacks a caller's latest update](bug-closes-left-open.md) cannot close her call elsewhere. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | [A script's word with no `seq` that is retried from a restored disk](bug-twins-order-words.md) has two times, so two nodes can differ on whether a crew is coming | `TestARetryFromARestoredDiskOrdersAScriptsWordsAlikeEverywhere` | History would have to show both twins. Not built. |
 | [A fast script's claim](bug-script-claim-after-fast-clock.md) still counts again beside a faster one if the close does not name it in `voids`: that of an earlier release, or for a thirteenth | `TestAFastScriptsClaimStaysVoidAfterACloseThatDoesNotNameIt` | Nothing known: it is just like a right clock's later claim. |
-| [A follower of a search](bug-search-follower-misses-end.md) hears only of a call's end or reopening, not of a move or a claim, once 20 later texts have replaced the update with its words | `TestAFollowerOfASearchHearsOfAMoveThoughTheWordsWereReplaced` | Read the replaced updates at each change, up to 200 under the list's lock. Not built. |
+| [A follower of a search](bug-search-follower-misses-end.md) hears only of a call's end or reopening, not of a move or a claim, once 20 later texts have replaced the update with its words. Of a call that lacks its first message it then hears nothing | `TestAFollowerOfASearchHearsOfAMoveThoughTheWordsWereReplaced` | Read the replaced updates at each change, up to 200 under the list's lock. Not built. |
 | Past the list's limit, [a follower that goes on from a call's `cursor`](bug-feed-drops-lapse.md), not the page's `next`, is not told of a lapse on a dropped call | `TestAFollowerWithACallsCursorIsToldOfADroppedLapse` | To tell it made its long polls spin. |
 | Past the list's limit, [the feed can say `missed` needlessly](bug-feed-missed-needlessly.md), once for a dropped claim whose call came back. This came with a fix | `TestAFollowerMissesNothingByTheLapseOfACallThatCameBackAndEnded` | Count the claims of each second. Not built. |
 | [A part of a long notice that comes while another is still missing](bug-middle-of-notice-untold.md) raises no alert, if the first was acknowledged | `TestKnownBugPartOfANoticeThatStillLacksAnotherIsNoAlert` | Remember how many were missing. Not built. |

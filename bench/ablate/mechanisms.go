@@ -316,7 +316,7 @@ var mechanisms = []mechanism{
 	row("recall", "No search finds what a wrong clock has put in a forgotten span", "node TestForgetfulNodeIsNotCurrentUntilANeighbourHasRecalledAll",
 		edit{"node/catchup.go", "«n.workOnRecall(s)»", ""}),
 	row("search-during-fetch", "A node must count what a full neighbour has missed, however long its own fetch takes", "node TestNodeCountsWhatANeighbourHasMissedWhileItStillFetchesFromIt",
-		edit{"node/catchup.go", "«l.missedMore» && rested", "false"}),
+		edit{"node/catchup.go", "urgent := «l.missedMore»", "false"}),
 	row("inquiry-refund", "Only questions that bring no answer are held to a hundredth of a link", "node TestQuestionsThatAreAnsweredAreNotHeldToThatShare",
 		edit{"node/kept.go", "«n.refundInquiries(from, keys)»", ""}),
 	row("call-again", "A turn at a hub can end before a node is current, or has heard that its message has passed", "node TestDependantCallsAgainUntilItHasHeardThatItsMessagePassed",

@@ -62,6 +62,31 @@ func TestNodeCountsWhatANeighbourHasMissedWhileItStillFetchesFromIt(t *testing.T
 	}
 }
 
+// The relay has had those messages, so it never says that it has missed them.
+func TestNodeCountsWhatARelayOfferedAndThenGaveUpWhileItStillFetchesFromIt(t *testing.T) {
+	for _, kind := range []message.Kind{message.SOS, message.Status} {
+		r := newRig(t, wifi)
+		relay, run := r.dripping()
+		relay.say(wire.TypeStanding, wire.AppendStanding(nil, wire.Standing{Flags: wire.Short}))
+		for range 300 {
+			must(t, relay.disk.Append(r.message(message.SOS, 8)))
+		}
+		run(2 * time.Second)
+		away, keys := r.library.NewDisk(), []message.Key(nil)
+		for range 200 {
+			m := r.message(kind, 8)
+			must(t, away.Append(m))
+			keys = append(keys, m.Key)
+		}
+		relay.disk.Miss(keys)
+		relay.say(wire.TypeHaveOld, wire.AppendKeys(nil, keys))
+		run(5 * time.Second)
+		if s := r.status(); s.Received > 200 || s.Unavailable != len(keys) {
+			t.Errorf("it has fetched %d of 300, and knows of %d of the 200 that the relay has given up", s.Received, s.Unavailable)
+		}
+	}
+}
+
 func TestSearchesDuringAFetchLeaveASlowLinkToIt(t *testing.T) {
 	const rate, seconds = 25_000, 40
 	r := newRig(t, wifi)
