@@ -55,7 +55,7 @@ func (n *Node) CallForHelp(draft *Draft, idempotencyKey string) (Result, error) 
 // ActResolved or ActClose does not count against news that came later. The draft may be left out.
 // An ActUpdate also repeats the call, for phones that have given up its earlier messages.
 // If its caller has ended it, or the node has lost it or does not have its key, as after a wipe, the update is sent
-// as a new call, which has the id that is returned. Until Close, later updates of the old call go to that one.
+// as a new call, which has the id that is returned. Until Close, later updates of the old call go to that one, unless the old has come back.
 func (n *Node) Answer(call *Call, act string, draft *Draft) (Result, error) {
 	body, err := draft.body()
 	switch {
@@ -89,13 +89,12 @@ func (n *Node) Answer(call *Call, act string, draft *Draft) (Result, error) {
 func (n *Node) update(call *Call, body calls.Body) (Result, error) {
 	n.updating.Lock()
 	defer n.updating.Unlock()
-	shown := call.shown
-	for next, ok := n.successors[body.Call]; ok; next, ok = n.successors[next] {
-		body.Call, shown.State = next, calls.StateOpen
-	}
-	about := body.Call
+	shown, about := call.shown, call.id
 	if err := n.read(func(v *calls.View) {
-		body.Seq = time.Now().UnixMilli()
+		for next, ok := n.successors[about]; ok && !v.TakesNews(about); next, ok = n.successors[next] {
+			about, shown.State = next, calls.StateOpen
+		}
+		body.Call, body.Seq = about, time.Now().UnixMilli()
 		body = v.News(shown, body)
 	}); err != nil {
 		return noText, err

@@ -138,6 +138,21 @@ func TestLaterUpdatesOfAnOldCallGoToTheOneThatTookItsPlace(t *testing.T) {
 	}
 }
 
+func TestACallThatHasComeBackTakesItsUpdatesAgain(t *testing.T) {
+	p := newPhone(t)
+	p.backUp()
+	id := must(p.CallForHelp(millLane(), ""))
+	old := must(p.Call(id))
+	await(t, p.desk, id, held)
+	p.restore(false)
+	wantNewCall(t, p.Node, old, "12 Mill Lane")
+	p.air.SetRange(1, 2, true)
+	must(p.Answer(await(t, p.Node, id, held), ActUpdate, &Draft{At: NewPosition(5, 6)}))
+	if c := must(p.Call(id)); c.At.Lon != 6 {
+		t.Errorf("her first call is still at %v", *c.At)
+	}
+}
+
 func TestALongUpdateThatBecomesACallKeepsItsDetails(t *testing.T) {
 	n := must(Open(NewConfig(t.TempDir())))
 	defer n.Close()

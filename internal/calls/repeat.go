@@ -14,21 +14,31 @@ const BlankCall = "SOS"
 // News is the body in which the node sends its caller's update of a call that she was shown. If readers would not count
 // that, it is a new call with the same words and details: she has ended the old one for good, or the node has lost it or its key.
 func (v *View) News(shown Call, update Body) Body {
-	id := update.Call
-	if v.fold.byID[id] == nil {
-		v.recall(id)
-		v.fold.settle(v.to)
-	}
-	c, held := v.Call(id, 0)
+	c, held := v.recalled(update.Call)
 	switch {
 	case !held:
 		return shown.anew(update)
-	case c.over() || shown.over() || !c.First.Own && !v.me.Equal(c.First.Message.Origin):
+	case shown.over() || !v.TakesNews(update.Call):
 		return c.anew(update)
 	}
 	update.Seq = max(update.Seq, c.NextSeq)
 	update = grown(update, func(b *Body) { b.CallS = max(c.Began.Unix(), 0) })
 	return c.withWords(grown(update, c.fill), func(b *Body, words string) { b.Earlier = words })
+}
+
+// TakesNews reports whether the node has a call, and readers would count its update of that.
+func (v *View) TakesNews(id floodlight.ID) bool {
+	c, held := v.recalled(id)
+	return held && !c.over() && (c.First.Own || v.me.Equal(c.First.Message.Origin))
+}
+
+// recalled is Call, but also finds one that is on the shelf.
+func (v *View) recalled(id floodlight.ID) (Call, bool) {
+	if v.fold.byID[id] == nil {
+		v.recall(id)
+		v.fold.settle(v.to)
+	}
+	return v.Call(id, 0)
 }
 
 // over reports whether the caller has ended the call for good.
