@@ -85,14 +85,20 @@ func (n *Node) Answer(call *Call, act string, draft *Draft) (Result, error) {
 	return n.Send(KindSOS, body.Encode(), "")
 }
 
+// successor is the call that an update of another became.
+type successor struct {
+	id      floodlight.ID
+	forGood bool // she had ended the other, which a restored node may not know
+}
+
 // update sends the caller's news of a call, or of the one that has taken its place.
 func (n *Node) update(call *Call, body calls.Body) (Result, error) {
 	n.updating.Lock()
 	defer n.updating.Unlock()
 	shown, about := call.shown, call.id
 	if err := n.read(func(v *calls.View) {
-		for next, ok := n.successors[about]; ok && !v.TakesNews(about); next, ok = n.successors[next] {
-			about, shown.State = next, calls.StateOpen
+		for next, ok := n.successors[about]; ok && (next.forGood || !v.TakesNews(about)); next, ok = n.successors[about] {
+			about, shown.State = next.id, calls.StateOpen
 		}
 		body.Call, body.Seq = about, time.Now().UnixMilli()
 		body = v.News(shown, body)
@@ -104,7 +110,7 @@ func (n *Node) update(call *Call, body calls.Body) (Result, error) {
 		return noText, coded(err)
 	}
 	if body.Act == "" {
-		n.successors[about] = id
+		n.successors[about] = successor{id, shown.Over()}
 	}
 	return textOf(id.String()), nil
 }

@@ -72,7 +72,7 @@ type Node struct {
 	trusting sync.Mutex
 	updating sync.Mutex // an update repeats the details that it has read, so no other may come between
 
-	successors map[floodlight.ID]floodlight.ID // the calls that updates of others became; updating guards it
+	successors map[floodlight.ID]successor // updating guards it
 }
 
 // Open starts a node and its radio.
@@ -98,7 +98,7 @@ func Open(config *Config) (_ *Node, err error) {
 	}
 	_ = trust.SetAside(cfg.Dir) // if it fails, Trust says so
 	index := calls.NewIndex(node, calls.Options{Trust: trusted.Keys(), MaxBytes: callsBytes})
-	return &Node{node: node, dir: config.Dir, log: log, calls: index, successors: map[floodlight.ID]floodlight.ID{}}, nil
+	return &Node{node: node, dir: config.Dir, log: log, calls: index, successors: map[floodlight.ID]successor{}}, nil
 }
 
 // Close leaves the mesh, stops the radio and frees the folder. Calls that are waiting fail with "closed".

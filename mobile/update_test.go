@@ -153,6 +153,21 @@ func TestACallThatHasComeBackTakesItsUpdatesAgain(t *testing.T) {
 	}
 }
 
+func TestUpdatesOfACallWhoseCancelTheNodeHasLostMakeOneNewCall(t *testing.T) {
+	p := newPhone(t)
+	id := must(p.CallForHelp(millLane(), ""))
+	p.backUp()
+	must(p.Answer(must(p.Call(id)), ActCancel, nil))
+	ended := must(p.Call(id))
+	p.restore(false)
+	again := must(p.Answer(ended, ActUpdate, NewDraft("Sunk")))
+	must(p.Answer(ended, ActUpdate, &Draft{People: 7}))
+	must(p.Answer(must(p.Call(id)), ActUpdate, &Draft{At: NewPosition(5, 6)}))
+	if c := must(p.Call(again)); c.People != 7 || c.At.Lon != 6 {
+		t.Errorf("her new call has %d people at %v", c.People, *c.At)
+	}
+}
+
 func TestALongUpdateThatBecomesACallKeepsItsDetails(t *testing.T) {
 	n := must(Open(NewConfig(t.TempDir())))
 	defer n.Close()

@@ -18,7 +18,7 @@ func (v *View) News(shown Call, update Body) Body {
 	switch {
 	case !held:
 		return shown.anew(update)
-	case shown.over() || !v.TakesNews(update.Call):
+	case shown.Over() || !v.TakesNews(update.Call):
 		return c.anew(update)
 	}
 	update.Seq = max(update.Seq, c.NextSeq)
@@ -29,7 +29,7 @@ func (v *View) News(shown Call, update Body) Body {
 // TakesNews reports whether the node has a call, and readers would count its update of that.
 func (v *View) TakesNews(id floodlight.ID) bool {
 	c, held := v.recalled(id)
-	return held && !c.over() && (c.First.Own || v.me.Equal(c.First.Message.Origin))
+	return held && !c.Over() && (c.First.Own || v.me.Equal(c.First.Message.Origin))
 }
 
 // recalled is Call, but also finds one that is on the shelf.
@@ -41,8 +41,8 @@ func (v *View) recalled(id floodlight.ID) (Call, bool) {
 	return v.Call(id, 0)
 }
 
-// over reports whether the caller has ended the call for good.
-func (c Call) over() bool { return c.State == StateCancelled || c.State == StateResolved }
+// Over reports whether the caller has ended the call for good.
+func (c Call) Over() bool { return c.State == StateCancelled || c.State == StateResolved }
 
 // anew makes a call of an update.
 func (c Call) anew(update Body) Body {
