@@ -20,4 +20,4 @@ Why `7d5a265` was worse than `b1872b8` was not traced. The two ran at different 
 
 **Test.** `TestNodeCountsWhatARelayOfferedAndThenGaveUpWhileItStillFetchesFromIt`.
 
-**Cost.** During a fetch from a full neighbour, a search a second, whose lists take up to a twentieth of the link. No format changes.
+**Cost.** During a fetch from a full neighbour, up to a search a second, whose lists take [a twentieth of what the link brings](bug-searches-crowd-slow-path.md). No format changes.

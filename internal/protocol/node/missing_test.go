@@ -69,7 +69,7 @@ func TestNodeCountsWhatARelayOfferedAndThenGaveUpWhileItStillFetchesFromIt(t *te
 		relay, run := r.dripping()
 		relay.say(wire.TypeStanding, wire.AppendStanding(nil, wire.Standing{Flags: wire.Short}))
 		for range 300 {
-			must(t, relay.disk.Append(r.message(message.SOS, 8)))
+			must(t, relay.disk.Append(r.message(message.SOS, 1000)))
 		}
 		run(2 * time.Second)
 		away, keys := r.library.NewDisk(), []message.Key(nil)
@@ -84,6 +84,24 @@ func TestNodeCountsWhatARelayOfferedAndThenGaveUpWhileItStillFetchesFromIt(t *te
 		if s := r.status(); s.Received > 200 || s.Unavailable != len(keys) {
 			t.Errorf("it has fetched %d of 300, and knows of %d of the 200 that the relay has given up", s.Received, s.Unavailable)
 		}
+	}
+}
+
+// Both radios are fast, and only the path is slow.
+func TestSearchesOfAFullRelayTakeLittleOfWhatItsLinkBrings(t *testing.T) {
+	r := newRig(t, wifi)
+	relay, run := r.dripping()
+	relay.say(wire.TypeStanding, wire.AppendStanding(nil, wire.Standing{Flags: wire.Short}))
+	for range 1500 {
+		must(t, relay.disk.Append(r.message(message.SOS, 500)))
+	}
+	run(5 * time.Second)
+	was := r.status()
+	run(40 * time.Second)
+	now := r.status()
+	bodies := (now.Received - was.Received) * uint64(len(r.message(message.SOS, 500).Raw))
+	if share := 1 - float64(bodies)/float64(now.BytesReceived-was.BytesReceived); share > 0.1 {
+		t.Errorf("all but messages took %.2f of what came", share)
 	}
 }
 

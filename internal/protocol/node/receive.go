@@ -12,7 +12,7 @@ import (
 func (n *Node) receive(s link.Slot, frame []byte, more bool) {
 	l := &n.links[s]
 	overdue := l.Overdue(n.now)
-	l.HeardAt = n.now
+	l.HeardAt, l.heardBytes = n.now, l.heardBytes+len(frame)
 	n.scheduler.BytesReceived += uint64(len(frame))
 	if l.narrow {
 		n.widenPath(s, len(frame))
