@@ -53,7 +53,7 @@ func TestEventsSurviveAnySplit(t *testing.T) {
 	got := make(chan radio.Event, 1)
 	check(t, node.Start(func(events []radio.Event) {
 		for _, e := range events {
-			e.Frame = slices.Clone(e.Frame)
+			e.Frame, e.Beacon = slices.Clone(e.Frame), slices.Clone(e.Beacon)
 			got <- e
 		}
 	}))
