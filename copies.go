@@ -23,7 +23,7 @@ const copyClockSlack = 10 * time.Minute
 //
 // A copy cannot be told from a folder that was moved to another disk or restored there, which must keep its key,
 // until the other one is heard. Then a folder that has left the key's home takes a new key. Signing makes a place
-// the key's home. journal/copied-folders.md has the options.
+// the key's home. journal/design/copied-folders.md has the options.
 type copyWatch struct {
 	place  whereabouts.Place
 	atHome bool

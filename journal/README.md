@@ -1,20 +1,20 @@
 # The journal
 
 Each file records one decision or one bug, as it stood when it was written: the problem, the options with their numbers, and the wrong guesses.
-[The manual](../docs/README.md) describes today's product. Files named `bug-*` are single bugs, and [the open ones](open-bugs.md) have a list.
+[The manual](../docs/README.md) describes today's product. [design/](design/) has the decisions and [bugs/](bugs/) the single bugs, and [the open ones](open-bugs.md) have a list.
 
 ## Read these first
 
-1. [The first version](first-version.md), and the choices that everything else rests on
-2. [The simulator](simulator.md)
-3. [Judging every phone](judging.md)
-4. [One tree or several](one-tree.md)
-5. [What each mechanism gains by itself](mechanisms.md)
-6. [Splitting the node](design-node-parts.md)
-7. [Shared air](design-shared-air.md), and [one price for it](design-medium.md)
-8. [A store whose files are written once](design-store.md)
-9. [A message says what its writer had seen](design-calls.md), and on that [dispatch](design-dispatch.md) and [stations](design-stations.md)
-10. [Never guess that an order has ended](design-notices.md)
+1. [The first version](design/first-version.md), and the choices that everything else rests on
+2. [The simulator](design/simulator.md)
+3. [Judging every phone](design/judging.md)
+4. [One tree or several](design/one-tree.md)
+5. [What each mechanism gains by itself](design/mechanisms.md)
+6. [Splitting the node](design/node-parts.md)
+7. [Shared air](design/shared-air.md), and [one price for it](design/medium.md)
+8. [A store whose files are written once](design/store.md)
+9. [A message says what its writer had seen](design/calls.md), and on that [dispatch](design/dispatch.md) and [stations](design/stations.md)
+10. [Never guess that an order has ended](design/notices.md)
 
 ## Every design note
 
@@ -22,123 +22,123 @@ Each file records one decision or one bug, as it stood when it was written: the 
 
 ### The whole
 
-- [The first choices](first-version.md). Holds, but for the store and admission.
-- [Splitting the node into parts](design-node-parts.md). Holds.
-- [What each mechanism gains](mechanisms.md). The method holds. The figures predate [today's rules](../docs/protocol.md).
-- [Trying to delete mechanisms](design-fewer-mechanisms.md). Predates [today's rules](../docs/protocol.md).
-- [Bugs found by reading the protocol](review.md). A record.
-- [What fixes cost in speed](cost-of-the-fixes.md). A record of the former store.
+- [The first choices](design/first-version.md). Holds, but for the store and admission.
+- [Splitting the node into parts](design/node-parts.md). Holds.
+- [What each mechanism gains](design/mechanisms.md). The method holds. The figures predate [today's rules](../docs/protocol.md).
+- [Trying to delete mechanisms](design/fewer-mechanisms.md). Predates [today's rules](../docs/protocol.md).
+- [Bugs found by reading the protocol](design/review.md). A record.
+- [What fixes cost in speed](design/cost-of-the-fixes.md). A record of the former store.
 
 ### Links
 
-- [Which phones to link to](link-choice.md). Revised by [link-planner](link-planner.md) and [design-shape](design-shape.md).
-- [Merging clusters, and taking turns](merging.md). Replaced by [link-planner](link-planner.md).
-- [One link between two crowds](sole-links.md). Replaced by [link-planner](link-planner.md).
-- [Worlds that missed the deadline](hard-worlds.md). Its link rules were replaced by [link-planner](link-planner.md).
-- [One rule for every dial](link-planner.md). Holds.
-- [Needless dials and cuts](link-storms.md). Holds.
-- [The tree on scarce air](design-shape.md). Holds.
-- [An idle mesh on batteries](design-upkeep.md). Holds.
-- [Hostile phones](strangers.md). Holds. The figures are old.
+- [Which phones to link to](design/link-choice.md). Revised by [link-planner](design/link-planner.md) and [shape](design/shape.md).
+- [Merging clusters, and taking turns](design/merging.md). Replaced by [link-planner](design/link-planner.md).
+- [One link between two crowds](design/sole-links.md). Replaced by [link-planner](design/link-planner.md).
+- [Worlds that missed the deadline](design/hard-worlds.md). Its link rules were replaced by [link-planner](design/link-planner.md).
+- [One rule for every dial](design/link-planner.md). Holds.
+- [Needless dials and cuts](design/link-storms.md). Holds.
+- [The tree on scarce air](design/shape.md). Holds.
+- [An idle mesh on batteries](design/upkeep.md). Holds.
+- [Hostile phones](design/strangers.md). Holds. The figures are old.
 
 ### Spreading messages
 
-- [One tree or several](one-tree.md). Holds. [lanes](lanes.md) adds trees to large meshes.
-- [More trees for large meshes](lanes.md). Holds.
-- [A second parent on the longest path](spine.md). Holds.
-- [Batches for phones off that path](batching.md). Holds.
-- [When to pull and announce](pull-timing.md). Holds on free air. See [today's rules](../docs/protocol.md).
-- [Fewer bytes on the air](bytes.md). Holds.
-- [Compact bodies](design-compact.md). Holds.
-- [Measuring the radio](measuring.md). Holds. [today's rules](../docs/protocol.md) adds shared air.
-- [Thirty real nodes behind one queue](design-real-crowd.md). Holds.
+- [One tree or several](design/one-tree.md). Holds. [lanes](design/lanes.md) adds trees to large meshes.
+- [More trees for large meshes](design/lanes.md). Holds.
+- [A second parent on the longest path](design/spine.md). Holds.
+- [Batches for phones off that path](design/batching.md). Holds.
+- [When to pull and announce](design/pull-timing.md). Holds on free air. See [today's rules](../docs/protocol.md).
+- [Fewer bytes on the air](design/bytes.md). Holds.
+- [Compact bodies](design/compact.md). Holds.
+- [Measuring the radio](design/measuring.md). Holds. [today's rules](../docs/protocol.md) adds shared air.
+- [Thirty real nodes behind one queue](design/real-crowd.md). Holds.
 
 ### Overload
 
-- [Admitting status by what is delivered](design-admission.md). Holds.
-- [A full radio](overload.md). Pulling holds. Refusal was replaced by [design-admission](design-admission.md).
-- [Waiting before a save](intake.md). The wait holds. Its rules were replaced by [design-admission](design-admission.md).
-- [The first fair rate](admission.md). Replaced by [design-admission](design-admission.md).
-- [Forecasting late messages](signal.md). Replaced by [design-admission](design-admission.md).
-- [Early trials of that](first-trials.md). Replaced by [design-admission](design-admission.md).
-- [Later trials, and bursts of SOS](loaded-worlds.md). Its admission was replaced by [design-admission](design-admission.md).
-- [Bursts that have ended](ended-bursts.md). Replaced by [design-admission](design-admission.md).
-- [Bursts on slow radios](bursts.md). Revised by [today's rules](../docs/protocol.md) and [design-admission](design-admission.md).
+- [Admitting status by what is delivered](design/admission.md). Holds.
+- [A full radio](design/overload.md). Pulling holds. Refusal was replaced by [admission](design/admission.md).
+- [Waiting before a save](design/intake.md). The wait holds. Its rules were replaced by [admission](design/admission.md).
+- [The first fair rate](design/first-admission.md). Replaced by [admission](design/admission.md).
+- [Forecasting late messages](design/signal.md). Replaced by [admission](design/admission.md).
+- [Early trials of that](design/first-trials.md). Replaced by [admission](design/admission.md).
+- [Later trials, and bursts of SOS](design/loaded-worlds.md). Its admission was replaced by [admission](design/admission.md).
+- [Bursts that have ended](design/ended-bursts.md). Replaced by [admission](design/admission.md).
+- [Bursts on slow radios](design/bursts.md). Revised by [today's rules](../docs/protocol.md) and [admission](design/admission.md).
 
 ### Catching up
 
-- [What catch-up costs](catch-up.md). Holds.
-- [One clock for every deadline](deadlines.md). Holds.
-- [Keeping old messages out of the way](backlog.md). Its pace was revised by [today's rules](../docs/protocol.md).
-- [Old messages in the gaps](spacing.md). Its pace was revised by [today's rules](../docs/protocol.md).
-- [Boats behind one gateway](need.md). Predates [today's rules](../docs/protocol.md).
-- [Returning on Bluetooth](design-return.md). Holds.
-- [Fetching through full relays](errands.md). Replaced by [design-pipe](design-pipe.md).
-- [A full relay as a pipe](design-pipe.md). Holds.
+- [What catch-up costs](design/catch-up.md). Holds.
+- [One clock for every deadline](design/deadlines.md). Holds.
+- [Keeping old messages out of the way](design/backlog.md). Its pace was revised by [today's rules](../docs/protocol.md).
+- [Old messages in the gaps](design/spacing.md). Its pace was revised by [today's rules](../docs/protocol.md).
+- [Boats behind one gateway](design/need.md). Predates [today's rules](../docs/protocol.md).
+- [Returning on Bluetooth](design/return.md). Holds.
+- [Fetching through full relays](design/errands.md). Replaced by [pipe](design/pipe.md).
+- [A full relay as a pipe](design/pipe.md). Holds.
 
 ### The store
 
-- [Files that are written once](design-store.md). Holds.
-- [The first store](store.md). Replaced by [design-store](design-store.md).
-- [A limit on the folder](bounded-disk.md). The aims hold. The method was replaced by [design-store](design-store.md).
-- [Room before a write](making-room.md). Replaced by [design-store](design-store.md).
-- [Suspicions that were no bugs](store-leads.md). A record of the former store.
-- [A disk that fails every sync](bad-disk.md). Predates [design-store](design-store.md).
-- [Snapshots and lower limits](design-room.md). Holds.
-- [A disk that hangs](design-store-hung-disk.md). Holds.
-- [Copies and damage](design-store-mending.md). Holds.
-- [A model to test against](design-store-model.md). Holds.
-- [Upgrades and backups](design-upgrade.md). Holds.
-- [At most once, after ids are forgotten](forgotten-senders.md). Holds.
-- [Orders on a full phone](standing-orders.md). The rule holds, in [design-store](design-store.md).
-- [Two nodes from one folder](copied-folders.md). Holds.
+- [Files that are written once](design/store.md). Holds.
+- [The first store](design/first-store.md). Replaced by [store](design/store.md).
+- [A limit on the folder](design/bounded-disk.md). The aims hold. The method was replaced by [store](design/store.md).
+- [Room before a write](design/making-room.md). Replaced by [store](design/store.md).
+- [Suspicions that were no bugs](design/store-leads.md). A record of the former store.
+- [A disk that fails every sync](design/bad-disk.md). Predates [store](design/store.md).
+- [Snapshots and lower limits](design/room.md). Holds.
+- [A disk that hangs](design/store-hung-disk.md). Holds.
+- [Copies and damage](design/store-mending.md). Holds.
+- [A model to test against](design/store-model.md). Holds.
+- [Upgrades and backups](design/upgrade.md). Holds.
+- [At most once, after ids are forgotten](design/forgotten-senders.md). Holds.
+- [Orders on a full phone](design/standing-orders.md). The rule holds, in [store](design/store.md).
+- [Two nodes from one folder](design/copied-folders.md). Holds.
 
 ### Calls, notices and screens
 
-- [A message says what its writer had seen](design-calls.md). Holds.
-- [The index on disk](design-index-of-calls.md). Holds.
-- [The first list of calls](calls.md). Largely replaced by [design-calls](design-calls.md) and [design-index-of-calls](design-index-of-calls.md).
-- [Sorting, claims and reopening](dispatch.md). Revised by [design-calls](design-calls.md) and [design-dispatch](design-dispatch.md).
-- [The export, the feed and trusted keys](desk.md). Trust holds. See [design-index-of-calls](design-index-of-calls.md) and [design-notices](design-notices.md).
-- [Triage and assignments](design-dispatch.md). Holds.
-- [Who hears the desk](design-stations.md). Holds.
-- [Sequences of CAP alerts](cap-sequences.md). Replaced by [design-notices](design-notices.md).
-- [When an order ends](design-notices.md). Holds.
-- [What the page sends](page-answers.md). Largely replaced by [design-page-acts](design-page-acts.md).
-- [The page sends acts](design-page-acts.md). Holds.
-- [The desk's screen](design-desk-screen.md). Holds.
-- [An offline map](design-map.md). Holds.
-- [Residents on a shelter's laptop](roles.md). Holds. Its limits were revised by [design-shared-address](design-shared-address.md).
-- [A shelter behind one router](design-shared-address.md). Holds.
+- [A message says what its writer had seen](design/calls.md). Holds.
+- [The index on disk](design/index-of-calls.md). Holds.
+- [The first list of calls](design/first-calls.md). Largely replaced by [calls](design/calls.md) and [index-of-calls](design/index-of-calls.md).
+- [Sorting, claims and reopening](design/first-dispatch.md). Revised by [calls](design/calls.md) and [dispatch](design/dispatch.md).
+- [The export, the feed and trusted keys](design/desk.md). Trust holds. See [index-of-calls](design/index-of-calls.md) and [notices](design/notices.md).
+- [Triage and assignments](design/dispatch.md). Holds.
+- [Who hears the desk](design/stations.md). Holds.
+- [Sequences of CAP alerts](design/cap-sequences.md). Replaced by [notices](design/notices.md).
+- [When an order ends](design/notices.md). Holds.
+- [What the page sends](design/page-answers.md). Largely replaced by [page-acts](design/page-acts.md).
+- [The page sends acts](design/page-acts.md). Holds.
+- [The desk's screen](design/desk-screen.md). Holds.
+- [An offline map](design/map.md). Holds.
+- [Residents on a shelter's laptop](design/roles.md). Holds. Its limits were revised by [shared-address](design/shared-address.md).
+- [A shelter behind one router](design/shared-address.md). Holds.
 
 ### Interfaces and radios
 
-- [What the API may cost](http-api.md). Holds.
-- [The inbox and history](library-inbox.md). Holds.
-- [The `inbox` command](inbox-command.md). Holds.
-- [The mobile binding](mobile.md). Holds.
-- [The Android app](design-android.md). Holds.
-- [A second reading of the app](android-reading.md). A record.
-- [Wi-Fi and Ethernet](lan-radio.md). Holds.
-- [Bluetooth on Linux](bluetooth-radio.md). Holds.
+- [What the API may cost](design/http-api.md). Holds.
+- [The inbox and history](design/library-inbox.md). Holds.
+- [The `inbox` command](design/inbox-command.md). Holds.
+- [The mobile binding](design/mobile.md). Holds.
+- [The Android app](design/android.md). Holds.
+- [A second reading of the app](design/android-reading.md). A record.
+- [Wi-Fi and Ethernet](design/lan-radio.md). Holds.
+- [Bluetooth on Linux](design/bluetooth-radio.md). Holds.
 
 ### Measuring and testing
 
-- [Measuring a node](node-cost.md). [design-cpu](design-cpu.md) has newer figures.
-- [The cost of waking](node-wakeups.md). [design-cpu](design-cpu.md) has newer figures.
-- [CPU for each delivery](design-cpu.md). Holds.
-- [The earlier protocol's figures](figures-before-the-medium.md).
-- [The simulator](simulator.md). Holds.
-- [Its model of shared air](design-shared-air.md). Holds.
-- [The judge](judging.md). Holds.
-- [Realistic faults of radios](harder-worlds.md). Holds.
-- [Which random worlds are fair](design-feasible-worlds.md). Holds.
-- [The size of a record](record-size.md). Holds.
-- [The report](run-report.md). Its headline was replaced by [design-main-cluster](design-main-cluster.md).
-- [What the report leads with](design-main-cluster.md). Holds.
-- [What limits localmesh2](localmesh2.md). Holds.
-- [Real processes on a simulated radio](drill.md). Holds.
-- [The outside check](outside-check.md). Holds.
-- [A test script that hung](lead-resume-script-hung.md). Not a bug of the product.
-- [Quicker tests](design-quick-tests.md). Holds.
-- [Building a release](release.md). Holds.
+- [Measuring a node](design/node-cost.md). [cpu](design/cpu.md) has newer figures.
+- [The cost of waking](design/node-wakeups.md). [cpu](design/cpu.md) has newer figures.
+- [CPU for each delivery](design/cpu.md). Holds.
+- [The earlier protocol's figures](design/figures-before-the-medium.md).
+- [The simulator](design/simulator.md). Holds.
+- [Its model of shared air](design/shared-air.md). Holds.
+- [The judge](design/judging.md). Holds.
+- [Realistic faults of radios](design/harder-worlds.md). Holds.
+- [Which random worlds are fair](design/feasible-worlds.md). Holds.
+- [The size of a record](design/record-size.md). Holds.
+- [The report](design/run-report.md). Its headline was replaced by [main-cluster](design/main-cluster.md).
+- [What the report leads with](design/main-cluster.md). Holds.
+- [What limits localmesh2](design/localmesh2.md). Holds.
+- [Real processes on a simulated radio](design/drill.md). Holds.
+- [The outside check](design/outside-check.md). Holds.
+- [A test script that hung](bugs/resume-script-hung.md). Not a bug of the product.
+- [Quicker tests](design/quick-tests.md). Holds.
+- [Building a release](design/release.md). Holds.

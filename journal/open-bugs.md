@@ -1,6 +1,6 @@
 # Open bugs
 
-Every known bug is in one of three states. A **fixed** one has a file `bug-*.md` here, which names its test, or is in one of the last two tables.
+Every known bug is in one of three states. A **fixed** one has a file in [bugs/](bugs/), which names its test, or is in one of the last two tables.
 An **open** one is below, worst first. Its test runs, sets the bug off and ends in `knownbug.Shows`, so it fails once the bug is gone.
 Where no test is named, none has been written yet. The testers were models, and so were the authors.
 
@@ -8,56 +8,56 @@ Where no test is named, none has been written yet. The testers were models, and 
 
 | bug | test | left to try |
 | --- | --- | --- |
-| A backup that is unpacked over a folder, and fills its disk to the last byte, has an SOS refused. [The model test](design-store-model.md) fails about 1 fresh seed in 2,000 | `TestBackupThatFillsTheDiskKeepsNoSOSOut` | Not traced. |
+| A backup that is unpacked over a folder, and fills its disk to the last byte, has an SOS refused. [The model test](design/store-model.md) fails about 1 fresh seed in 2,000 | `TestBackupThatFillsTheDiskKeepsNoSOSOut` | Not traced. |
 | An upgraded segment that is damaged, and then loses its file of keys, counts a message that it has fetched again in `given_up` | | The model test never starts from an upgraded folder. |
 | `town-air-full` saves more status than its densest place clears in time, on about half of the seeds | `TestKnownBugFullTownSavesTooMuchStatus` | Not traced. |
-| [`tidewater-air`](design-shape.md) breaks reach, though a strip of 2,621 of its phones does not | | A second design at full size. One run takes about two core-hours. |
-| [After ten minutes away on phones' Bluetooth](design-return.md), phones whose only way in is a boat get history late, in about one valley of six | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Only pulling gained nothing. |
-| [Full Bluetooth between phones](design-shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach`, `TestKnownBugSOSThatFillPhoneBluetoothAreLate` | SOS alone nearly fill it. |
-| [A desk that lacks a caller's latest update](bug-closes-left-open.md) cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
-| [Twelve desks at a forgetful hub](bug-desk-behind-forgetful-hub.md) can take over a minute to get several boats' older SOS. They say `catching_up` meanwhile | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
-| [An honest SOS is late under spam](bug-sos-under-spam.md) on a slow radio: in 2 draws of 60, and in 5 of 9 with spam of one byte | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | |
-| [A full hub with one link](bug-full-hub-with-one-link.md) passes on only what its disk holds | `TestKnownBugFullHubWithOneLinkPassesOnOnlyWhatItHolds` | A pipe that outlasts its link. Not attempted. |
-| [A forgetful relay](design-pipe.md#a-mesh-of-two-releases) hides the time that it has forgotten from a phone of another release, which says that it is current | `TestKnownBugForgetfulRelayOfAnEarlierReleaseHidesOldMessages` | Bring back tours. |
-| [No link](bug-no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
-| With IPv6 off, no link [where only one has the other in its subnet](bug-no-link-unequal-masks.md), or [on a second segment with the same subnet](bug-no-link-same-subnet-twice.md) | two cases of `TestBrokenNetworks` | Announce the second port to all, which would slow other dials. Not built. |
-| [A surrounded phone](bug-surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage` | One attempt only moved the limit to 30 s, and one made quiet meshes dial. |
+| [`tidewater-air`](design/shape.md) breaks reach, though a strip of 2,621 of its phones does not | | A second design at full size. One run takes about two core-hours. |
+| [After ten minutes away on phones' Bluetooth](design/return.md), phones whose only way in is a boat get history late, in about one valley of six | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Only pulling gained nothing. |
+| [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach`, `TestKnownBugSOSThatFillPhoneBluetoothAreLate` | SOS alone nearly fill it. |
+| [A desk that lacks a caller's latest update](bugs/closes-left-open.md) cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
+| [Twelve desks at a forgetful hub](bugs/desk-behind-forgetful-hub.md) can take over a minute to get several boats' older SOS. They say `catching_up` meanwhile | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
+| [An honest SOS is late under spam](bugs/sos-under-spam.md) on a slow radio: in 2 draws of 60, and in 5 of 9 with spam of one byte | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | |
+| [A full hub with one link](bugs/full-hub-with-one-link.md) passes on only what its disk holds | `TestKnownBugFullHubWithOneLinkPassesOnOnlyWhatItHolds` | A pipe that outlasts its link. Not attempted. |
+| [A forgetful relay](design/pipe.md#a-mesh-of-two-releases) hides the time that it has forgotten from a phone of another release, which says that it is current | `TestKnownBugForgetfulRelayOfAnEarlierReleaseHidesOldMessages` | Bring back tours. |
+| [No link](bugs/no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
+| With IPv6 off, no link [where only one has the other in its subnet](bugs/no-link-unequal-masks.md), or [on a second segment with the same subnet](bugs/no-link-same-subnet-twice.md) | two cases of `TestBrokenNetworks` | Announce the second port to all, which would slow other dials. Not built. |
+| [A surrounded phone](bugs/surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage` | One attempt only moved the limit to 30 s, and one made quiet meshes dial. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
-| [Two nodes that share a weak network and a good one](bug-stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | One attempt missed a cable that was put back, and trusted forged beacons. |
-| [Plain worlds 122753 and 700044](bug-late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
+| [Two nodes that share a weak network and a good one](bugs/stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | One attempt missed a cable that was put back, and trusted forged beacons. |
+| [Plain worlds 122753 and 700044](bugs/late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
 | In overloaded world 9300013, of hubs, two status messages have not arrived when the run ends | `TestKnownBugOverloadedHubsHoldStatusUp` | Not traced. |
-| With a sixth more messages, `bluetooth-boats` [heals late](bug-late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
-| [Hubs in series](bug-hubs-in-series.md) are late on 15 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | No change of the weights helped. |
-| [`aachen`](bug-hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |
-| [`phone-town`](design-shape.md) misses 20 s, and on some seeds reach | `TestKnownBugTownOnPhoneBluetoothIsLate` | No change of the tree's shape helped. |
-| [A hub with more dependants than slots](bug-hub-on-long-path.md) is late at round trips of 2 s and more | `TestHubOnALongPathKeepsEveryPromise` | Other lengths of turn did not help. A shorter dial needs a new handshake. |
-| [Laptops that hear no beacons](bug-deaf-laptops-wait-for-turns.md) wait minutes for turns at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | A laptop could learn that it is deaf. Not built. |
-| [A hub that takes no calls](bug-desk-that-takes-no-calls.md) is late from a round trip of 0.6 s | `TestKnownBugDeskThatTakesNoCallsGivesTurnsSlowly` | Not attempted. |
-| [A busy hub with near and distant dependants](bug-hub-starves-distant-neighbour.md) is late: SOS took up to 70 s at a round trip of 1.5 s, and status 59 s at 0.6 s | | Two causes are fixed. End the near ones' turns first. Not built. |
-| [A link behind somebody's upload](bug-grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
-| [A path that grows to 1 s or more](bug-burst-throttles-long-path.md) after its link was made can be throttled by a burst | | Read the round trip again while the link lasts. Not built. |
-| [On a starved machine](bug-starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | | It takes 10 to 19 CPU-seconds, so about a quarter of a core. Why slow syncs make the relays late is not known. |
+| With a sixth more messages, `bluetooth-boats` [heals late](bugs/late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
+| [Hubs in series](bugs/hubs-in-series.md) are late on 15 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | No change of the weights helped. |
+| [`aachen`](bugs/hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |
+| [`phone-town`](design/shape.md) misses 20 s, and on some seeds reach | `TestKnownBugTownOnPhoneBluetoothIsLate` | No change of the tree's shape helped. |
+| [A hub with more dependants than slots](bugs/hub-on-long-path.md) is late at round trips of 2 s and more | `TestHubOnALongPathKeepsEveryPromise` | Other lengths of turn did not help. A shorter dial needs a new handshake. |
+| [Laptops that hear no beacons](bugs/deaf-laptops-wait-for-turns.md) wait minutes for turns at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | A laptop could learn that it is deaf. Not built. |
+| [A hub that takes no calls](bugs/desk-that-takes-no-calls.md) is late from a round trip of 0.6 s | `TestKnownBugDeskThatTakesNoCallsGivesTurnsSlowly` | Not attempted. |
+| [A busy hub with near and distant dependants](bugs/hub-starves-distant-neighbour.md) is late: SOS took up to 70 s at a round trip of 1.5 s, and status 59 s at 0.6 s | | Two causes are fixed. End the near ones' turns first. Not built. |
+| [A link behind somebody's upload](bugs/grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
+| [A path that grows to 1 s or more](bugs/burst-throttles-long-path.md) after its link was made can be throttled by a burst | | Read the round trip again while the link lasts. Not built. |
+| [On a starved machine](bugs/starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | | It takes 10 to 19 CPU-seconds, so about a quarter of a core. Why slow syncs make the relays late is not known. |
 | A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | Chromium allows no service worker there. |
 | A call that comes in a catch-up from a slow clock overstates its wait | `TestACallFromASlowClockDoesNotJumpTheQueue` | |
 | A start after failed seals passes a limit of 100 KB by 2% | `TestStartAfterFailedSealsKeepsToATinyLimit` | Not traced. |
-| [In the app](android-reading.md), a position or an unsaved SOS waits while the page is not shown, and a node that dies at each start can be turned off only in Settings | | A test needs Android. |
+| [In the app](design/android-reading.md), a position or an unsaved SOS waits while the page is not shown, and a node that dies at each start can be turned off only in Settings | | A test needs Android. |
 | On a machine with ten times more work than cores, an SOS took over 5 s to save in 3 drills of 3. `b099ad5` did not | | A save now syncs two files. |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
-| Where laptops are firewalled and [one opens its firewall](bug-opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | | The first call is by chance. |
+| Where laptops are firewalled and [one opens its firewall](bugs/opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | | The first call is by chance. |
 
 ## Reported, and not yet looked at again
 
-- Since [the node measures its medium](design-medium.md), and not traced: `bluetooth` saves about half as much status; `surge` heals later; `flotillas` had a median p99 of 1.40 s against 1.23; 4 random worlds of 585 were late, against 1; after a split is mended in `phone-village`, status can wait 10 to 20 s at idle radios.
+- Since [the node measures its medium](design/medium.md), and not traced: `bluetooth` saves about half as much status; `surge` heals later; `flotillas` had a median p99 of 1.40 s against 1.23; 4 random worlds of 585 were late, against 1; after a split is mended in `phone-village`, status can wait 10 to 20 s at idle radios.
 - Real processes at 22 to a core, and new seeds of the three `tidewater` valleys. `long-absence` 903, and `town` 2701 at 1,300 a second, kept every promise at `589ba4c`, and `tidewater-heavy` 7310 did at `e3c66b8`.
-- A node of `04a729d` does not say why it cannot link. Off Linux, [a drill's backup](bug-drill-backup-of-running-node.md) does not wait for its node to stop.
+- A node of `04a729d` does not say why it cannot link. Off Linux, [a drill's backup](bugs/drill-backup-of-running-node.md) does not wait for its node to stop.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
 - The outside check still waives catch-up at a node that has a limit, lets a running copy lack messages if it reports damage, and puts no bound on a gap.
 - Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; 15,000 messages of backlog that took 60 to 90 s at a round trip of 1.5 s; a few live SOS that waited 30 to 100 s behind a catch-up on a slow link; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
-- The store is new. [The old one's leads](store-leads.md) have not been tried on it. Off Linux, a log of format 1 that fills its disk may give up its newest messages in an upgrade.
-- [A full relay once said `catching_up` for minutes](bug-relay-awaits-one-key.md). [The pipe](design-pipe.md) has since replaced that code.
-- [The model test](design-store-model.md) lets one bad byte excuse the loss of any of others' messages. `statfs`, `lstat` and `close` are still [called under the node's lock](design-store-hung-disk.md).
+- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. Off Linux, a log of format 1 that fills its disk may give up its newest messages in an upgrade.
+- [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
+- [The model test](design/store-model.md) lets one bad byte excuse the loss of any of others' messages. `statfs`, `lstat` and `close` are still [called under the node's lock](design/store-hung-disk.md).
 - The short outside check deletes no `keys` file of a node that has a limit, where it used to delete the index. The long one does.
-- [Chromium once crashed](bug-chromium-crashes-in-fontconfig.md) under a test of the page.
+- [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
 - Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since; `/v1/latest` ranking as newest an SOS that a paused relay had held; a program that poses as 1,000 phones, and so uses up its address's first calls.
 - Leads in calls and notices: a phone with a fast clock that expires orders early while a fast desk's notice is listed; a follower that keeps a claim as lapsed after a fast clock is put right; a phone whose room for orders is filled by those in force, and loses the Cancels beside them; two cut-off desks that each end the other of two updates, and so end both; a hung disk under the index of calls, which is mapped into memory.
 
@@ -68,24 +68,24 @@ Where no test is named, none has been written yet. The testers were models, and 
 | A message's only copy is on a disk that is wiped or rolled back. | There is no other place to get it from. | |
 | A crash in a hand-over skips a batch, which is reported and stays in history. | At most once forces that choice. | |
 | Snapshots of hard links that fill a node's disk have its own SOS refused, once its reserve of up to 1 MiB is spent. | Deleting a shared file frees nothing. | `TestSnapshotsThatFillTheDiskKeepNoSOSOut` |
-| Reads that fail for over a minute, or during a start after a crash, count as damage. A follower of history gets those messages again once they work. | [A dead sector answers alike until then](bug-long-read-error.md#no-fix-is-possible). | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` |
-| On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages. | [It looks like another program that takes whatever is freed](design-room.md#what-is-forced). | |
-| After a resume, a node that has forgotten ids can miscount `given_up` beside a gap. | [Two applications can send lists that it cannot tell apart](design-store-mending.md#guesses-were-taken-for-facts). | |
-| A retry from a restored disk is handed over again once its id is forgotten. | [A finite disk cannot remember every id](bug-forgotten-twin.md). | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` |
+| Reads that fail for over a minute, or during a start after a crash, count as damage. A follower of history gets those messages again once they work. | [A dead sector answers alike until then](bugs/long-read-error.md#no-fix-is-possible). | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` |
+| On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages. | [It looks like another program that takes whatever is freed](design/room.md#what-is-forced). | |
+| After a resume, a node that has forgotten ids can miscount `given_up` beside a gap. | [Two applications can send lists that it cannot tell apart](design/store-mending.md#guesses-were-taken-for-facts). | |
+| A retry from a restored disk is handed over again once its id is forgotten. | [A finite disk cannot remember every id](bugs/forgotten-twin.md). | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` |
 | A full phone gives up others' oldest messages, and one whose own fill it refuses more. Beside a snapshot of hard links it may have room for few. | The disk is finite. | |
-| A message whose clock was set back into a forgotten span is not caught up on. A live one is shown and counted, but not handed over. | [It may have been handed over before](bug-clock-set-back-unheard.md). | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn` |
+| A message whose clock was set back into a forgotten span is not caught up on. A live one is shown and counted, but not handed over. | [It may have been handed over before](bugs/clock-set-back-unheard.md). | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn` |
 | "Passed" stays true if the phone that confirmed a message later gives it up. | It was true, and the origin cannot know when that ends. | |
 | After a wipe, only a desk can end the calls that the node had made. | Their key is gone. | |
-| The cursors of an earlier release's messages are not checked. | [Released programs compare those very numbers](bug-bookmarks-and-earlier-releases.md). | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
-| A call that has lost its first message has no date in CAP, if a program's updates give no `call_s`. The alert says so. | [No message that is left has the date](bug-cap-export-times.md). | `TestAStandInWhoseUpdatesDoNotDateItsCallSaysSo` |
+| The cursors of an earlier release's messages are not checked. | [Released programs compare those very numbers](bugs/bookmarks-and-earlier-releases.md). | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
+| A call that has lost its first message has no date in CAP, if a program's updates give no `call_s`. The alert says so. | [No message that is left has the date](bugs/cap-export-times.md). | `TestAStandInWhoseUpdatesDoNotDateItsCallSaysSo` |
 | A second person on a shared phone who gives no other name adds to the first one's call. | Nothing tells them apart. | |
 | A latitude that has lost its minus is not asked about, if the browser knows no earlier place. | It is a real place. | |
-| `sos_kept_since` counts a message from a clock that is far ahead by its arrival. | [One phone could make all say that they keep nothing](bug-kept-since-too-early.md). | `TestAMessageFromAClockFarAheadCountsByItsArrival` |
+| `sos_kept_since` counts a message from a clock that is far ahead by its arrival. | [One phone could make all say that they keep nothing](bugs/kept-since-too-early.md). | `TestAMessageFromAClockFarAheadCountsByItsArrival` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |
-| Keys that a neighbour only names keep a node catching up. | [An honest full relay sends the very same bytes](bug-named-keys.md). | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` |
-| Past 256 connections, new readers are closed. | [Any cap has a reader beyond it](bug-crowd-starves-readers.md), and with none an SOS waits. | `TestKnownBugReadersBeyondTheCapAreClosed` |
-| A weak, full path can drop its link, which costs a dial. | [Five silent seconds cannot be told from death](bug-links-with-no-fix.md). | |
-| A pair can hold two links for a round trip, if its driver changes addresses and gives no caller's beacon. | [That breaks the driver's contract](bug-links-with-no-fix.md). | |
+| Keys that a neighbour only names keep a node catching up. | [An honest full relay sends the very same bytes](bugs/named-keys.md). | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` |
+| Past 256 connections, new readers are closed. | [Any cap has a reader beyond it](bugs/crowd-starves-readers.md), and with none an SOS waits. | `TestKnownBugReadersBeyondTheCapAreClosed` |
+| A weak, full path can drop its link, which costs a dial. | [Five silent seconds cannot be told from death](bugs/links-with-no-fix.md). | |
+| A pair can hold two links for a round trip, if its driver changes addresses and gives no caller's beacon. | [That breaks the driver's contract](bugs/links-with-no-fix.md). | |
 | A flood under many keys pushes out real calls. | Keys are free. | |
 | With no token any local user has full power, and guesses from the node's own machine are not limited. | They all share one address, so one guesser could shut out every SOS. | |
 
@@ -95,17 +95,17 @@ These were open at `b099ad5`. Their own files here still describe the old design
 
 | bugs | design | tests |
 | --- | --- | --- |
-| A running copy lacked own messages; a filled disk refused SOS | [The store](design-store.md) | `TestCopyOfARunningFullNodeHasAllThatItHadSaved`, `TestDiskThatAnotherProgramFillsKeepsNoSOSOut` |
+| A running copy lacked own messages; a filled disk refused SOS | [The store](design/store.md) | `TestCopyOfARunningFullNodeHasAllThatItHadSaved`, `TestDiskThatAnotherProgramFillsKeepsNoSOSOut` |
 | Wrong counts after damage or a kill | The same | `TestDamagedMessagesAreCountedOnceThoughTheyAreGivenUp`, `TestPowerCutAtEveryStepOfGivingUpSpace` |
 | Slow reads dropped links; hung or dead sectors stopped thinning, or cost own messages | The same | `TestHungOrSlowReadsOfMessagesHoldNoCallUp`, `TestHungMergeStopsNoDeletion`, `TestSavedMessageOutlivesAnyFaultOfOneFile` |
-| Clones, unpacked backups and lower limits cost others' history | [Giving up space](design-room.md) | in that file's table |
-| A hung disk held the node up | [A disk that hangs](design-store-hung-disk.md) | `TestNewKeyOnAHungDiskHoldsNoCallUp` |
-| Desks behind full relays lacked messages, or said that they were current | [The pipe](design-pipe.md) | `TestManyMessagesDeepInAForgottenSpanCome`, `TestForgetfulNodeIsNotCurrentUntilItHasDugAtALaterLink` |
-| Old backups that were unpacked over each other | [The upgrade](design-upgrade.md) | `TestAMixOfOldFoldersKeepsEveryMessageAndAsksTheApplication` |
-| CAP alerts that ended the wrong order, or none, unseen | [Notices](design-notices.md) | `TestNoticesAreThoseOfAPlainModelHoweverAlertsAreRead`, `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt` |
-| Restored phones that moved a call back; updates that became calls | [Calls](design-calls.md) | `TestWordsFromARestoredPhoneDoNotMoveItsCallBack`, `TestAnUpdateOfAStrangersCallIsRefused` |
+| Clones, unpacked backups and lower limits cost others' history | [Giving up space](design/room.md) | in that file's table |
+| A hung disk held the node up | [A disk that hangs](design/store-hung-disk.md) | `TestNewKeyOnAHungDiskHoldsNoCallUp` |
+| Desks behind full relays lacked messages, or said that they were current | [The pipe](design/pipe.md) | `TestManyMessagesDeepInAForgottenSpanCome`, `TestForgetfulNodeIsNotCurrentUntilItHasDugAtALaterLink` |
+| Old backups that were unpacked over each other | [The upgrade](design/upgrade.md) | `TestAMixOfOldFoldersKeepsEveryMessageAndAsksTheApplication` |
+| CAP alerts that ended the wrong order, or none, unseen | [Notices](design/notices.md) | `TestNoticesAreThoseOfAPlainModelHoweverAlertsAreRead`, `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt` |
+| Restored phones that moved a call back; updates that became calls | [Calls](design/calls.md) | `TestWordsFromARestoredPhoneDoNotMoveItsCallBack`, `TestAnUpdateOfAStrangersCallIsRefused` |
 | Scripts' claims under fast clocks and retries; a former desk's cancel | The same | `TestNoFastScriptsClaimCountsAfterAClose`, `TestARetryFromARestoredDiskOrdersAScriptsWordsAlikeEverywhere`, `TestFormerDeskCancelsACallThatItsNodeHasLost` |
-| A feed that missed changes, or said `missed` needlessly | [The index](design-index-of-calls.md) | `TestAFollowerOfASearchHearsOfEveryChangeThoughTheWordsWereReplaced`, `TestMissedMeansOnlyARealLoss` |
+| A feed that missed changes, or said `missed` needlessly | [The index](design/index-of-calls.md) | `TestAFollowerOfASearchHearsOfEveryChangeThoughTheWordsWereReplaced`, `TestMissedMeansOnlyARealLoss` |
 
 ## Fixed at f523d34
 

@@ -5,7 +5,7 @@ package mobile
 import "bytes"
 
 // Two of gobind's choices are unsafe in Objective-C, so here strings and arrays travel in objects where they would meet
-// those. journal/mobile.md has the options.
+// those. journal/design/mobile.md has the options.
 
 // Text is a string from a call that can fail. gobind declares a bare one non-null, so Swift would not throw.
 type Text struct{ Value string }

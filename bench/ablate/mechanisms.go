@@ -1,6 +1,6 @@
 package main
 
-// A mechanism is a rule of the protocol that can be switched off by itself. journal/mechanisms.md has what each gains.
+// A mechanism is a rule of the protocol that can be switched off by itself. journal/design/mechanisms.md has what each gains.
 type mechanism struct {
 	name, reason string
 	test         string // its folder and its name
@@ -248,7 +248,7 @@ var mechanisms = []mechanism{
 
 	// The gate.
 
-	// Membership. journal/link-planner.md has the figures.
+	// Membership. journal/design/link-planner.md has the figures.
 	row("returner-dials-several", "A phone that returns is called by nobody, and one dial may be slow", "membership TestReturnerDialsSeveralAtOnce",
 		edit{"membership/plan.go", "«v.up == 0 && !v.rush»", "false"}),
 	row("dials-cost", "If every slot dials, nobody can answer", "membership TestInARushHalfOfTheSlotsStayOpen",

@@ -9,7 +9,7 @@ import (
 
 // ClaimTime is how long a helper's "on my way" or "resolved" counts, unless it is said again. A boat
 // may sink, and anyone may lie, so only the caller or a trusted key can keep a call from others for
-// longer. See journal/dispatch.md.
+// longer. See journal/design/first-dispatch.md.
 const ClaimTime = time.Hour
 
 // LapseOf is when a message stops counting, if it is a claim. The hour runs from its arrival, unless

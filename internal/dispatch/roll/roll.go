@@ -1,5 +1,5 @@
 // Package roll is the roll call of stations. A Herald says now and then that its node is there, which orders
-// it holds and, at a desk, which calls it has. Call reads those words. journal/design-stations.md has the reasons.
+// it holds and, at a desk, which calls it has. Call reads those words. journal/design/stations.md has the reasons.
 package roll
 
 import (

@@ -2,7 +2,7 @@
 //
 // Readers order such words by the seq in their trailers, or else by their messages' times, which are whole seconds.
 // So a word with no seq is dated after the node's last on its subject. Every reader, of any version, then finds it the
-// later one, and it need not wait. Package calls has the format, and journal/dispatch.md the other options.
+// later one, and it need not wait. Package calls has the format, and journal/design/first-dispatch.md the other options.
 package turn
 
 import (

@@ -32,7 +32,7 @@ func TestFloodlightBesideItsRivals(t *testing.T) {
 	}
 	t.Parallel()
 	// Plumtree runs on the same node and moves with it, so the tight limit is against its mean over 64 draws at 04a729d.
-	// Floodlight is 5% inside that, which 16 draws can tell: see journal/localmesh2.md.
+	// Floodlight is 5% inside that, which 16 draws can tell: see journal/design/localmesh2.md.
 	const releasedPlumtreeS = 1.020
 	ours, flood, plumtree := mean(t, "floodlight", 16), mean(t, "flood", 4), mean(t, "plumtree", 4)
 	for _, limit := range []struct {

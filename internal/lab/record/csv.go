@@ -15,7 +15,7 @@ import (
 	"floodlight.example/floodlight/internal/lab/scenario"
 )
 
-// gzipLevel is the fastest, since the default saves only a seventh more (journal/record-size.md).
+// gzipLevel is the fastest, since the default saves only a seventh more (journal/design/record-size.md).
 const gzipLevel = gzip.BestSpeed
 
 const bufferBytes = 1 << 20

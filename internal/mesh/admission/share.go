@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Times are in seconds, and rates in bytes a second. journal/design-admission.md has the trials.
+// Times are in seconds, and rates in bytes a second. journal/design/admission.md has the trials.
 const (
 	// Up to calmDelay the mesh has room. What it is sure to carry halves with each halvedBy beyond
 	// that, and at shutAt it is offered no more than that.

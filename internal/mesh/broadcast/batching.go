@@ -9,7 +9,7 @@ import (
 // A wake-up costs as much as a signature, and signatures are cheaper in batches. Only the nodes on the longest paths
 // must pass each message on at once. So under traffic, a subtree with slack (see tree.HasSlack) gets its messages in
 // batches, each held up only once on its way. Its nodes pass a batch on, tick and sync in the one wake-up.
-// journal/batching.md has the figures.
+// journal/design/batching.md has the figures.
 
 const (
 	// holdFor is how long a batch is gathered.

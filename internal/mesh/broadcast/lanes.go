@@ -7,7 +7,7 @@ import (
 )
 
 // SOS takes the main lane, and old messages keep out of it. Fresh status goes where its origin put it: in the main
-// lane, which is the shortest, until the traffic is heavy enough to queue there. journal/lanes.md has the figures.
+// lane, which is the shortest, until the traffic is heavy enough to queue there. journal/design/lanes.md has the figures.
 
 // Status goes aside when one copy of the fresh traffic takes asideFrom of a typical radio, and until it is under
 // asideUntil. A phone with five links in the main lane is then nearly half busy.

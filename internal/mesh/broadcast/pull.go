@@ -18,7 +18,7 @@ const (
 	// A fresh one waits for some round trips, at least leastPullWait, and up to maxLag for the tree's queues.
 	sosTrips, statusTrips time.Duration = 4, 6
 	leastPullWait, maxLag               = 140 * time.Millisecond, 300 * time.Millisecond
-	// Status waits spareHopWait more for each hop that the subtree can spare, up to mostSpareWait; journal/bytes.md.
+	// Status waits spareHopWait more for each hop that the subtree can spare, up to mostSpareWait; journal/design/bytes.md.
 	spareHopWait, mostSpareWait = 10 * time.Millisecond, 600 * time.Millisecond
 	// An old one waits for leastOldWait, or while the tree is bringing other old ones, up to mostOldWait.
 	leastOldWait, mostOldWait = 400 * time.Millisecond, 15 * time.Second

@@ -1,6 +1,6 @@
 // Package compact shortens bodies on a link, without loss. It cuts a body into the phrases of a fixed table, and
 // sends a code for each. It parses nothing, so a body that the table did not foresee is only longer.
-// journal/design-compact.md has the sizes, and the other options.
+// journal/design/compact.md has the sizes, and the other options.
 package compact
 
 import (

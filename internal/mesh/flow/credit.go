@@ -12,7 +12,7 @@ import (
 
 // Priority ends at a radio's own queue, and a sender cannot see the one at the far end. So under traffic each node
 // grants each link a credit: the bytes a second of old messages that it has room for. A link goes by the lesser of
-// its two ends'. A share is a part of the radio's time. journal/backlog.md has the figures.
+// its two ends'. A share is a part of the radio's time. journal/design/backlog.md has the figures.
 
 const (
 	// fullUse is the most of a radio that fresh and old messages should take together.
@@ -123,7 +123,7 @@ func (f *Flow) reviewAllowance(share, elapsed float64) {
 		}
 		f.allowance = min(f.allowance, min(quickUse/typicalCopies-share/typical, mostCredit)*typical)
 	}
-	if f.allowance < leastCredit || f.starved() { // fresh messages wait for the CPU behind old ones; journal/drill.md
+	if f.allowance < leastCredit || f.starved() { // fresh messages wait for the CPU behind old ones; journal/design/drill.md
 		f.allowance = leastCredit
 	}
 	if room = max(hurriedUse-max(f.broadcast.Copies(), 1)*share, leastHaste); f.hasty == 0 {

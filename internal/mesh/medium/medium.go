@@ -3,7 +3,7 @@
 //
 // Where phones share a channel, each frame waits for the others'. That wait is the same for all of
 // them, so each can turn it into the same price: the spacing of its frames. The price settles where
-// the crowd's frames fit. journal/design-medium.md has the sums and the trials.
+// the crowd's frames fit. journal/design/medium.md has the sums and the trials.
 package medium
 
 import (

@@ -7,7 +7,7 @@ import (
 )
 
 // Every tunable value of membership is here. A scenario's name says where one was measured, and
-// journal/link-planner.md has the figures. The others follow from their neighbours, as each comment says.
+// journal/design/link-planner.md has the figures. The others follow from their neighbours, as each comment says.
 
 // Values of phones, in points. A point is a second of another piece's waiting.
 const (
@@ -26,14 +26,14 @@ const (
 )
 
 // linkValues is the value of one more link, by how many the node has. The first three beat any margin. Each link
-// after the fifth costs announcements and adds little (journal/link-choice.md).
+// after the fifth costs announcements and adds little (journal/design/link-choice.md).
 var linkValues = [...]float64{64, 48, 34, 7, 6}
 
-// Short cuts. A node with tallHeight hops below it takes one of about a hop (journal/link-choice.md).
+// Short cuts. A node with tallHeight hops below it takes one of about a hop (journal/design/link-choice.md).
 const (
 	hopValue                    = 2 // for each hop gained
 	trunkCutValue, mostCutValue = 14, 24
-	// The spine and its strands are a few phones in a hundred, and can pay for a swap at both ends (journal/spine.md).
+	// The spine and its strands are a few phones in a hundred, and can pay for a swap at both ends (journal/design/spine.md).
 	spineValue         = 26
 	tallHeight         = 4
 	tallGain, leafGain = tree.Hop * 3 / 4, 5 * tree.Hop
@@ -78,9 +78,9 @@ const (
 
 	// The passive view holds a hub's dependants, and remembers a phone that a scan shows one time in eight.
 	maxPassive, memoryScans = 64, 16
-	// A node that knows of densePhones is in a town, where paths are short anyway, and retries cost room (journal/bytes.md).
+	// A node that knows of densePhones is in a town, where paths are short anyway, and retries cost room (journal/design/bytes.md).
 	densePhones = 44
-	// crowdPhones is how many phones of its own piece make a node one way in among many (journal/strangers.md).
+	// crowdPhones is how many phones of its own piece make a node one way in among many (journal/design/strangers.md).
 	crowdPhones = 12
 	// soleRivals is the most phones of other pieces that a hub's dependant hears.
 	soleRivals = 2
@@ -101,7 +101,7 @@ const (
 	maxClosed                  = 5                // shown in the status
 	proofWait                  = 10 * time.Second // three of the longest round trips
 
-	// A turn ends after longestTurn and turnTrips round trips, even with more to exchange (journal/merging.md).
+	// A turn ends after longestTurn and turnTrips round trips, even with more to exchange (journal/design/merging.md).
 	longestTurn, turnTrips = 3500 * time.Millisecond, 8
 	levelFor               = 10 * time.Minute // costs an idle dependant about ten dials an hour
 	dueFor                 = 15 * time.Second // outlasts another phone's turn that joins the two pieces, and the beacons' lag
@@ -115,7 +115,7 @@ const (
 	bringsShare = 1.0 / 8
 
 	// A node is starved when nothing has come for stallAfter, leastSigns beacons say that something should have, and
-	// signsWait has let it arrive. A new link has trialFor to bring it (journal/strangers.md).
+	// signsWait has let it arrive. A new link has trialFor to bring it (journal/design/strangers.md).
 	stallAfter, leastSigns = 600 * time.Millisecond, 3
 	signsWait, trialFor    = 400 * time.Millisecond, 700 * time.Millisecond
 	// It waits starveIntervals of upkeep more. A scarce medium makes messages late for everyone, and dials would keep it full.

@@ -280,7 +280,7 @@ func TestQuestionsAreDividedAmongLinksAndNotRepeatedAtOnce(t *testing.T) {
 	}
 }
 
-// journal/bug-questions-fill-slow-link.md
+// journal/bugs/questions-fill-slow-link.md
 func TestVainQuestionsThatArePassedOnTakeAHundredthOfASlowLink(t *testing.T) {
 	t.Parallel()
 	const rate, seconds = 25_000, 20

@@ -3,7 +3,7 @@
 // linked, and the messages pass through its memory.
 //
 // A call finds the other end (call.go). The caller then fetches from it (fetch.go), in rounds
-// (round.go). journal/design-pipe.md has the options.
+// (round.go). journal/design/pipe.md has the options.
 package pipe
 
 import (

@@ -23,11 +23,11 @@ const (
 const LeastSpan = 28
 
 // OnesWeight is what one narrow phone counts for, from 1 down. The more there are, the more likely
-// it is to be narrow only for a moment; journal/signal.md.
+// it is to be narrow only for a moment; journal/design/signal.md.
 func (p Phones) OnesWeight() float64 { return min(float64(few)/float64(p), 1) }
 
 // UsualWorst is the delay that the unluckiest phone has when the mesh has room: under a second
-// among a hundred, and ten among forty thousand; journal/design-admission.md.
+// among a hundred, and ten among forty thousand; journal/design/admission.md.
 func (p Phones) UsualWorst() time.Duration {
 	return time.Duration(2 * math.Log1p(float64(p)/float64(2*few)) * float64(time.Second))
 }
@@ -49,7 +49,7 @@ func (p Phones) Small() bool { return p <= small }
 func (p Phones) MayHang() bool { return p <= prompt }
 
 // Wide reports whether a cluster has side lanes. It keeps them until it shrinks by a third. In a
-// smaller one paths are too short for them to gain what their adverts cost; journal/lanes.md.
+// smaller one paths are too short for them to gain what their adverts cost; journal/design/lanes.md.
 func (p Phones) Wide(was bool) bool { return p >= wide || was && p >= wide*2/3 }
 
 // Affords reports whether a cluster can pay for side lanes, when some of its phones cannot. It
@@ -57,5 +57,5 @@ func (p Phones) Wide(was bool) bool { return p >= wide || was && p >= wide*2/3 }
 func (p Phones) Affords(thrifty Phones, did bool) bool { return thrifty < p/8 || did && thrifty < p/4 }
 
 // Long reports whether what is lost at each hop adds up: queues to seconds, and the lack of a
-// second parent to a tenth of one; journal/backlog.md and spine.md.
+// second parent to a tenth of one; journal/design/backlog.md and spine.md.
 func (h Hops) Long() bool { return h >= long }

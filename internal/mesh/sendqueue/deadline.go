@@ -9,7 +9,7 @@ import (
 
 // An old message is held back only while its deadline is safe: while all that waits with it could still go at
 // sureShare of the radio, with spareTime left for the hops after. Otherwise its link is in a hurry, and old
-// messages share it with fresh status. journal/deadlines.md has the figures.
+// messages share it with fresh status. journal/design/deadlines.md has the figures.
 const sureShare, spareTime = 0.25, 20 * time.Second
 
 // Absence is the last time that a phone was off, paused or out of all range. The zero Absence is none.

@@ -227,7 +227,7 @@ func (q *Queue) timeTrain(now, took time.Duration) {
 	}
 }
 
-// SetStarved says that the node is short of CPU, so that a train would time the wait for that; journal/drill.md.
+// SetStarved says that the node is short of CPU, so that a train would time the wait for that; journal/design/drill.md.
 func (q *Queue) SetStarved(starved bool) { q.starved = starved }
 
 // Received counts a frame that the radio has brought.

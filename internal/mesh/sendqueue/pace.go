@@ -11,7 +11,7 @@ import (
 
 // Neither a radio's queue nor the air has priorities, and a frame has a cost whatever it holds. So on
 // shared air each link sends in turns, and status and old messages each keep to a pace.
-// journal/design-medium.md has the figures.
+// journal/design/medium.md has the figures.
 const (
 	// A link with halvingHops beyond it has half of a leaf's gap. The waits along a path then add up
 	// to the logarithm of its length, at little cost, since most links lead to few phones.
@@ -27,7 +27,7 @@ const (
 	// longestPause bounds the wait after one message, since the pace may rise meanwhile.
 	longestPause = 2 * time.Second
 	// Where backlog is spaced, it stays off the radio for spacing times the airtime of each message that is sent, and
-	// for at most longestSpace after the last. More spacing heals later for little gain (journal/spacing.md).
+	// for at most longestSpace after the last. More spacing heals later for little gain (journal/design/spacing.md).
 	spacing, longestSpace = 2, 50 * time.Millisecond
 )
 
@@ -73,7 +73,7 @@ func (q *Queue) setPace(slot link.Slot) {
 func (q *Queue) Credit(slot link.Slot) float64 { return q.outlets[slot].oldRate }
 
 // paceAt is when a link is due to send a message, and the earliest that it may. Backlog may go half
-// a frame early, so that it seldom needs a wake-up of its own (journal/batching.md).
+// a frame early, so that it seldom needs a wake-up of its own (journal/design/batching.md).
 func (q *Queue) paceAt(o *outlet, c class, bytes int) (due, earliest time.Duration) {
 	switch {
 	case c == freshSOS:

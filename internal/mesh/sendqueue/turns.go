@@ -8,7 +8,7 @@ import (
 
 // Links take turns at a slow radio. With equal turns, a phone that has five neighbours to fetch from would be done
 // in half the time of one that has a single gateway. So a link's share grows with the square of what its
-// neighbour lacks, and all finish together. journal/need.md has the figures.
+// neighbour lacks, and all finish together. journal/design/need.md has the figures.
 
 const (
 	// A neighbour that lacks needStep messages weighs four times as much as one that lacks none.

@@ -10,7 +10,7 @@ import (
 // A heartbeat's number counts seconds, and a link carries only those that begin a period of its
 // slower end. So a crowd, or a phone at rest, gets few of them, and slows nobody nearer the root.
 // A node that needs one sooner asks, as in Babel. The root's answer comes down only the links that
-// the question went up. journal/design-upkeep.md has the figures.
+// the question went up. journal/design/upkeep.md has the figures.
 
 // Heartbeat is the shortest time between a root's heartbeats.
 const Heartbeat = time.Second

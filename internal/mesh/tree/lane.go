@@ -10,7 +10,7 @@ import (
 )
 
 // A large cluster has several spanning trees from its one root, called lanes, as in SplitStream. A phone that is
-// on a long path in one lane is a leaf in the others, so its radio has little queue. journal/lanes.md has the figures.
+// on a long path in one lane is a leaf in the others, so its radio has little queue. journal/design/lanes.md has the figures.
 
 // Lane numbers one of the spanning trees.
 type Lane uint8

@@ -9,7 +9,7 @@ import (
 // Long links make short paths, but take the most air and lose the most frames. A link's air is
 // spent once, while the hops that it saves count for every phone below it. So where air is scarce,
 // those phones share its fare: a leaf goes far round for a short link, and a trunk does not.
-// journal/design-shape.md has the figures.
+// journal/design/shape.md has the figures.
 
 // SetSignal gives the node's own readings of a linked phone.
 func (t *Tree) SetSignal(s link.Slot, own link.Signal) {
@@ -34,7 +34,7 @@ func (t *Tree) inertia() uint32 {
 // aversion is the distance that a node with hops to spare would add, to be rid of a link's retries.
 // It is no part of the distance that others go by. The children of a long path have none, since the
 // spine finds its second parents among them. Nor is there any in a side lane, whose long paths it
-// would lengthen by a tenth. journal/bytes.md has the figures.
+// would lengthen by a tenth. journal/design/bytes.md has the figures.
 func (t *Tree) aversion(l *lane, s link.Slot) uint32 {
 	n := &t.neighbours[s]
 	if l.number != Main || t.height > thriftHeight || t.SpareHops() < batchSlack || n.Height >= strandHeight {

@@ -7,7 +7,7 @@ import (
 )
 
 // A message has reached everyone only when it has crossed the main lane's longest path. Every other way has time
-// to spare, and its phones can spend that on saving their batteries. journal/batching.md has the figures.
+// to spare, and its phones can spend that on saving their batteries. journal/design/batching.md has the figures.
 
 // beyond is the hops to the farthest phone that way, for a link of the tree.
 func (t *Tree) beyond(s link.Slot) uint32 {

@@ -12,7 +12,7 @@ import (
 // the spine, so every retry and every break there is in its spread time. Each phone of the spine therefore takes a
 // second parent, and they push to each other. The way from there back to the spine is a strand, and a message goes on
 // by whichever is first. Strands are a few hops long, so this costs under two copies for each phone of the spine.
-// The root names its heirs by their heights, and they theirs. journal/spine.md has the figures.
+// The root names its heirs by their heights, and they theirs. journal/design/spine.md has the figures.
 
 // spine is the node's part in that.
 type spine struct {

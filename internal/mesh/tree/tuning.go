@@ -28,7 +28,7 @@ const (
 	strongDBm, unheardDBm, aversionPerDB = -82, -88, 5
 )
 
-// Scarce air; design-shape.md.
+// Scarce air; shape.md.
 const (
 	// fullFare is what the air of the longest link is worth to one phone.
 	// However many share it, it costs trunkFare, since its frames are slow and hold up their sender's others.

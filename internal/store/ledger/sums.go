@@ -7,7 +7,7 @@ import (
 )
 
 // To answer one question of a search, a node asks each run thousands of times what is below a key.
-// Runs never change, so neither of the memories here can go stale. See journal/bug-starved-catch-up-is-late.md.
+// Runs never change, so neither of the memories here can go stale. See journal/bugs/starved-catch-up-is-late.md.
 
 const (
 	// markRows bounds the rows that are added up twice while their page stays in the cache.

@@ -1,9 +1,0 @@
-# A second desk's close undid the first one's `voids`
-
-**Found by** a model tester. One desk closes a call and [names a fast script's claim](bug-script-claim-after-fast-clock.md). Another, which is cut off and lacks that claim, closes it too. When the call reopens, the claim counts again, for up to an hour. `a28b1ab` does so too.
-
-**Cause.** Only the latest close was asked.
-
-**Fix.** A claim that any trusted key has named stays void.
-
-**Test.** `TestAClaimThatOneCloseNamesStaysVoidAfterAnotherDesksClose`. **Cost.** None.

@@ -1,66 +1,0 @@
-# CPU a delivery, and sends a second
-
-## The problem
-
-40,000 real processes broke the deadline for want of CPU. The aim was 0.75 of `b099ad5`'s CPU a delivery, with no slower a
-spread. The write-once store had just made it 1.4 to 1.5 times. **It is now 0.94 to 1.08, so the aim was missed.**
-
-Shares are from `perf` over drills of 50 to 120 phones at 200 messages a second. Pairs ran at once on a 32-core AMD EPYC VM
-at a load of 60 to 350. Each is one run, and two drills of one program differ by about 5%. [What a node costs](../docs/node-cost.md) has the quiet figures.
-
-## The roofline
-
-| part of a delivery of 180 µs, in a mesh of 100 | share | set by |
-| --- | --- | --- |
-| the hand-over: two syncs 10%, Go's threads around them 8%, HTTP at both ends 9%, the rest 3% | 30% | how often, 4 to 10 a second |
-| waking for frames and timers, with the drill's radio | 25% | how often |
-| the signature | 20% | the library, and the size of a batch |
-| protocol, store, collector, start | 25% | no one function has 2% |
-
-Work for each message is about 55 µs, and the rest is for each wake-up. A sync that appends sleeps three times, for its data, its size and the
-flush, and Go adds as many context switches again. So what is left can be bought only with delay.
-
-## What gained, each by itself
-
-| change | gain | cost |
-| --- | --- | --- |
-| Segments grow fivefold from 32 KiB, where they were 1/64 of the folder | 165 to 129 µs with no small ones at all. The four that stay take 2% | More of a young folder is in one file |
-| Sends yield before their flush | 1.1 sends a sync to 22, and 2.3 times the sends | An SOS waits for goroutines that are ready |
-| Filters of tags for the open segment and small files of keys, and totals kept in tables | Its lookups were 40% of a store with no limit, and 4% of a drill, where they are now 2% | Under 1 MB |
-| A binary body is not searched for an act | 2.8% | |
-| A seal neither hashes nor copies messages | 4% of the store alone | |
-| The server's poll of a socket is a raw call | three context switches a hand-over | |
-| Lists and buffers are used again | a tenth of the garbage for the hand-over's buffer alone | |
-| Under 50 messages a second, an SOS is synced at once | `village`'s SOS p99 in the simulator, 0.36 to 0.32 s over four seeds | A sync for each |
-
-## Second designs, none kept
-
-| design | CPU, beside its control | why not |
-| --- | --- | --- |
-| Every phone takes batches, and syncs every 250 ms | 0.92 | Only a mesh with slack for that can have it. |
-| and every 800 ms | 0.84 | See below. |
-| and batches are 120 ms apart | 0.82 | Even this misses 0.75. |
-| Three times the garbage between collections | 0.95 | 36 MB, where 30 are allowed. |
-| A build guided by a profile | 0.94 and 1.03 | It is within noise, and each build takes 100 CPU-seconds more. |
-| The seal overwrites room that the first sync has made | 209 µs a hand-over's syncs, against 238 | It saves 1%, and bytes would change under a copy. |
-| Zeros are written ahead of the log, as the old store did | 123 µs, and half the wait | It saves 5%. A slow copy would read zeros and then later records, which is damage. |
-| The log and the own file are synced at once | 366 µs a send, against 420. The old store's one overwrite took 158 | A cut between them looks like damage. |
-
-The last three were timed as bare system calls, on ext4 with no journal. They are why one sender in a row gets 0.6 of the old store's rate.
-
-**Spacing by slack looked free, and was not.** A phone's own hand-over delays nobody else, so I let any phone wait 12 ms for each hop of its slack,
-up to 600 ms. On three valleys of 704 phones and 8 km, p99 went from 1.42, 1.35 and 1.58 s to 1.57, 1.62 and 1.72. At 6 ms a hop it was 1.53, 1.49
-and 1.59. The last phones were in a town, and believed that they had 35 hops to spare. Slack would have to be measured in time. It would also
-do little for a full machine, whose nodes already sync only every 300 ms.
-
-The signature library signs in 11 µs where the standard one takes 20, but only with x86 assembly. So the secret key stays with the standard one.
-
-## Wrong guesses
-
-- **That density was a matter of CPU alone.** Three drills with 840 nodes on one virtual disk had a p99 of 2.7 to 3.5 s against the simulator's 1.5, with
-  their cores 65 to 82% busy. `b099ad5` had 2.0 to 3.2 s. With 360 nodes on that disk it was 1.5 to 1.6 s. A node asks for up to 20 syncs a second.
-- **That a filter changes no behaviour.** Its hash had a random seed, so the reads of a model life differed from run to run. One such life then found a real bug, in [forgetting](design-store-model.md).
-- **That a smoothed rate could say when an SOS may have its own sync.** It lags, so each burst began with 35 more syncs. A leaky bucket of three messages does not.
-
-On a machine at a load of 200 to 350, drills of the new store had SOS take over 5 s to save, in all three pairs, where `b099ad5`'s did not. A save
-there waits for the CPU after each of the disk's answers, and it has about twice as many.

@@ -1,61 +1,0 @@
-# A model of the store
-
-The new store had none of the old one's fixes, and its tests took one kind of fault at a time. `internal/store/modeltest`
-mixes them. Its author did not write the store. All findings are model-labelled.
-
-## How it works
-
-The model is a list of arrivals, a set of keys, the saved messages and an application. A seed draws about half of the kinds of
-step, so many lives have no damage, and their counts are checked exactly.
-
-The store's chores run on goroutines, as in a node. Under `testing/synctest` each call on the disk first sleeps for a time that is a hash of
-the call and the clock. So one goroutine runs at a time, in an order that the seed fixes. 200 seeds gave the same counts on 1, 4 and 16 cores.
-The cost is that any change to the store's I/O gives each seed a new life, so a seed is no lasting test of one bug.
-
-## What it found
-
-At first 65 of 1,200 seeds failed, some by the model's own mistakes.
-
-| fault | cause | fix |
-| --- | --- | --- |
-| The end of history went back at a restart | The last segments had been given up whole, and only their summaries had it | Each file of keys has the next number |
-| Held messages vanished from history | A file of such a segment, even an empty one, made a segment with no numbers | It is a stray |
-| One bad sector cost a saved message | The second copy went without a look at the first | The first is read just before |
-| A restore cost a saved message | A foreign copy went because the ledger had the key | History's copy is read first |
-| A message was handed over twice | A replay with no log took a torn write for history | Only an id's latest number counts |
-| Given-up logs read as damage | A full disk had no room for the seal that said so | The empty file `spent` |
-| An SOS was refused with room to spare | It was written during a sync of others' messages | The end of the sync decides on a retry |
-| Six times the limit after a power cut | The reserve was never synced | It is |
-| Range sums were wrong | A crash dropped corrections, or a missed key that a later record took away | Both are allowed for |
-
-Nine mutations of the store, such as a missing sync or an ignored list of ids, each failed 1 to 19 of the first 24 seeds.
-
-## What the model first asked for, and no longer does
-
-- Once files are damaged or missing, `given_up` may count twins, and the sums need be right only after recovery.
-- A draft, or a torn write in another file, is no copy that the store must find.
-- An SOS may be refused within a second of an I/O error, or when the only files to give have no keys on the disk yet.
-- The limit may be passed for an SOS or a mark while the disk fails, and by a rewrite of keys after it was lowered.
-- A write that a failed sync lost, and that the next start read from the cache, counts as damage.
-
-## What is left
-
-After those fixes, 5 of 9,200 new seeds failed. Two were then fixed: a torn write made a damaged file of own messages count as whole,
-and a dead first sector went unnoticed in a replay that followed a segment with no files, so that its messages were handed over again.
-
-- A running copy could cut a list of ids short unnoticed, and a failed sync had its cursors used again. Both [have been mended](design-store-mending.md).
-
-About one fresh seed in 2,000 still finds something. These came from the next 10,000, and each is mended and has a test:
-
-| seed | what went wrong | cause |
-| --- | --- | --- |
-| 61161 | The limit was passed by 3%. | Pieces were written beside their file in a folder that had met its limit. |
-| 300012 | An SOS was refused. | A deletion counted as failing while it was being tried again. |
-| 400586 | An SOS was refused. | One seal's success cleared another's failure. |
-| a variant of 129 | Ranks were wrong. | A key was forgotten, and its removal in a later file then counted as less than none. |
-| 700154 | A saved message was lost. | After an older copy was unpacked, the only spare that had it was deleted before it was taken back. |
-| 1000014 | A lost message counted as held. | Its copy was made from a damaged log, and a failed sync undid the audit. The scrub now counts each copy. |
-
-Four of those tests only run their seed, which a change to the store can lead down another path. Seeds 1300571 and 1400320 still fail, and have not been traced.
-
-It does not cover upgrades, `floodlight backup`, the index's claim on the folder, or limits over 1 MB.
