@@ -55,7 +55,7 @@ type Status struct {
 
 	Counters
 	// Reasons counts, since Open, why the node has acted: by act ("dial", "close", "pull" or "refusal"), and then
-	// by cause. docs/architecture.md explains the causes, which may change between versions.
+	// by cause. docs/engineer/architecture.md explains the causes, which may change between versions.
 	Reasons map[string]map[string]uint64
 }
 

@@ -1,4 +1,4 @@
-// Package internal_test holds the layers that docs/architecture.md describes.
+// Package internal_test holds the layers that docs/engineer/architecture.md describes.
 package internal_test
 
 import (

@@ -1,7 +1,7 @@
 # The journal
 
 Each file records one decision or one bug, as it stood when it was written: the problem, the options with their numbers, and the wrong guesses.
-[The manual](../docs/README.md) describes today's product. [design/](design/) has the decisions and [bugs/](bugs/) the single bugs, and [the open ones](open-bugs.md) have a list.
+[The manual](../docs/README.md) describes today's product. [design/](design) has the decisions and [bugs/](bugs) the single bugs, and [the open ones](open-bugs.md) have a list.
 
 ## Read these first
 
@@ -24,8 +24,8 @@ Each file records one decision or one bug, as it stood when it was written: the 
 
 - [The first choices](design/first-version.md). Holds, but for the store and admission.
 - [Splitting the node into parts](design/node-parts.md). Holds.
-- [What each mechanism gains](design/mechanisms.md). The method holds. The figures predate [today's rules](../docs/protocol.md).
-- [Trying to delete mechanisms](design/fewer-mechanisms.md). Predates [today's rules](../docs/protocol.md).
+- [What each mechanism gains](design/mechanisms.md). The method holds. The figures predate [today's rules](../docs/engineer/protocol.md).
+- [Trying to delete mechanisms](design/fewer-mechanisms.md). Predates [today's rules](../docs/engineer/protocol.md).
 - [Bugs found by reading the protocol](design/review.md). A record.
 - [What fixes cost in speed](design/cost-of-the-fixes.md). A record of the former store.
 
@@ -47,10 +47,10 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [More trees for large meshes](design/lanes.md). Holds.
 - [A second parent on the longest path](design/spine.md). Holds.
 - [Batches for phones off that path](design/batching.md). Holds.
-- [When to pull and announce](design/pull-timing.md). Holds on free air. See [today's rules](../docs/protocol.md).
+- [When to pull and announce](design/pull-timing.md). Holds on free air. See [today's rules](../docs/engineer/protocol.md).
 - [Fewer bytes on the air](design/bytes.md). Holds.
 - [Compact bodies](design/compact.md). Holds.
-- [Measuring the radio](design/measuring.md). Holds. [today's rules](../docs/protocol.md) adds shared air.
+- [Measuring the radio](design/measuring.md). Holds. [today's rules](../docs/engineer/protocol.md) adds shared air.
 - [Thirty real nodes behind one queue](design/real-crowd.md). Holds.
 
 ### Overload
@@ -63,15 +63,15 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [Early trials of that](design/first-trials.md). Replaced by [admission](design/admission.md).
 - [Later trials, and bursts of SOS](design/loaded-worlds.md). Its admission was replaced by [admission](design/admission.md).
 - [Bursts that have ended](design/ended-bursts.md). Replaced by [admission](design/admission.md).
-- [Bursts on slow radios](design/bursts.md). Revised by [today's rules](../docs/protocol.md) and [admission](design/admission.md).
+- [Bursts on slow radios](design/bursts.md). Revised by [today's rules](../docs/engineer/protocol.md) and [admission](design/admission.md).
 
 ### Catching up
 
 - [What catch-up costs](design/catch-up.md). Holds.
 - [One clock for every deadline](design/deadlines.md). Holds.
-- [Keeping old messages out of the way](design/backlog.md). Its pace was revised by [today's rules](../docs/protocol.md).
-- [Old messages in the gaps](design/spacing.md). Its pace was revised by [today's rules](../docs/protocol.md).
-- [Boats behind one gateway](design/need.md). Predates [today's rules](../docs/protocol.md).
+- [Keeping old messages out of the way](design/backlog.md). Its pace was revised by [today's rules](../docs/engineer/protocol.md).
+- [Old messages in the gaps](design/spacing.md). Its pace was revised by [today's rules](../docs/engineer/protocol.md).
+- [Boats behind one gateway](design/need.md). Predates [today's rules](../docs/engineer/protocol.md).
 - [Returning on Bluetooth](design/return.md). Holds.
 - [Fetching through full relays](design/errands.md). Replaced by [pipe](design/pipe.md).
 - [A full relay as a pipe](design/pipe.md). Holds.

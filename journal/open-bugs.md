@@ -1,6 +1,6 @@
 # Open bugs
 
-Every known bug is in one of three states. A **fixed** one has a file in [bugs/](bugs/), which names its test, or is in one of the last two tables.
+Every known bug is in one of three states. A **fixed** one has a file in [bugs/](bugs), which names its test, or is in one of the last two tables.
 An **open** one is below, worst first. Its test runs, sets the bug off and ends in `knownbug.Shows`, so it fails once the bug is gone.
 Where no test is named, none has been written yet. The testers were models, and so were the authors.
 

@@ -1,7 +1,7 @@
 // Package mobile is a Floodlight node for Android and iOS apps, in the types that gobind can bind.
 //
 // Ids, keys and receipts are hex strings, cursors are 64-bit integers, and times are Unix seconds.
-// Every method of Node may wait for the disk, so call none on the UI thread. docs/mobile.md is the guide.
+// Every method of Node may wait for the disk, so call none on the UI thread. docs/developer/mobile.md is the guide.
 package mobile
 
 import (

@@ -1,5 +1,5 @@
 // Package rescue is a Floodlight node that understands calls for help and official notices. It makes,
-// answers and lists them, by the rules of docs/calls.md. Package client does the same for a node in
+// answers and lists them, by the rules of docs/developer/calls.md. Package client does the same for a node in
 // another process.
 package rescue
 

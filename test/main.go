@@ -1,7 +1,7 @@
 //go:build unix
 
 // Command outside checks a floodlight binary against its promises, as its clients see them.
-// See docs/outside-check.md.
+// See docs/engineer/outside-check.md.
 package main
 
 import (

@@ -2,7 +2,7 @@
 //
 //	go run ./android/build -keystore county.p12 -trust county.txt -id org.example.floodlight
 //
-// docs/android.md lists what it needs.
+// docs/county/android.md lists what it needs.
 package main
 
 import (

@@ -12,7 +12,7 @@ import (
 	"floodlight.example/floodlight/internal/support/browsertest"
 )
 
-// county types the commands of docs/county.md, each on the laptops that its block names.
+// county types the commands of docs/county/setup.md, each on the laptops that its block names.
 type county struct {
 	t       *testing.T
 	steps   []string
@@ -53,7 +53,7 @@ func TestCountyFollowsItsPage(t *testing.T) {
 	if n == nil {
 		return
 	}
-	page, err := os.ReadFile("../../docs/county.md")
+	page, err := os.ReadFile("../../docs/county/setup.md")
 	check(t, err)
 	desk, spare, school, church := n.laptop("desk"), n.laptop("spare"), n.laptop("school"), n.laptop("church")
 	c := &county{t: t, steps: strings.Split(string(page), "\n## ")[1:], laptops: []*laptop{desk, spare, school, church}, nodes: map[*laptop]*process{}}

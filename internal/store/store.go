@@ -2,7 +2,7 @@
 //
 // History is a row of segments. Each has a log, and copies of what must outlive that. No file with a
 // message in it is ever changed, so giving up space is one unlink, and a message is held for as long as a
-// file has it. The ledger remembers every key, held or not. docs/storage.md has the format, and what each
+// file has it. The ledger remembers every key, held or not. docs/engineer/storage.md has the format, and what each
 // kind of fault costs.
 package store
 

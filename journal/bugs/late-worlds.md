@@ -13,7 +13,7 @@ Physics forces neither.
 **What failed.** Each of the mechanisms that `bench/ablate` lists was switched off in turn, on six draws of each world. None cured either. The best were `sole-way-in` for 122753 (174 breaches to 95), and `lots` for 700044 (1,099 to 25), which made the other worse.
 
 **`bluetooth-boats` 7309** keeps every promise at `e3c66b8`, healing in 57.8 s, and in 53.6 s after [the fix for surrounded phones](surrounded-among-few.md). No cause was removed: any change of timing moves a seed by that much, and
-[about one in forty](../../docs/performance.md#hard-loads) misses.
+[about one in forty](../../docs/engineer/performance.md#hard-loads) misses.
 Valley 2614 heals in 60.2 s, and in 53 to 58 s with three other draws of the radio. `TestKnownBugBluetoothBoatsHealLate` begins with the late draw, and tries up to twenty, so that a change of timing alone does not hide the bug. A draw takes half a minute.
 
 ## Worlds that seemed never to deliver
@@ -34,5 +34,5 @@ So these are late, and not lost. Each also misses at `5668655`. The last column 
 
 ## The same seeds before and after tallies, digging and the changes to turns
 
-On the seeds of [the table](../../docs/performance.md#random-worlds), `5668655` missed in 2 plain worlds and 29 hard ones, and `bedde3d` in 1 and 28. Nearly all are the same worlds, so those changes neither mend nor harm them.
+On the seeds of [the table](../../docs/engineer/performance.md#random-worlds), `5668655` missed in 2 plain worlds and 29 hard ones, and `bedde3d` in 1 and 28. Nearly all are the same worlds, so those changes neither mend nor harm them.
 At `5668655`, `hub`, `surge`, `bluetooth-boats`, `mixed-town` and `long-absence` kept every promise on seeds 8,301 to 8,303.

@@ -1,7 +1,7 @@
 # Questions that nobody could answer filled another phone's slow link
 
 **Found by** a model tester, as a regression of passing questions on through full phones. A boat with 10,000 old status messages has a fast link to a full relay, which has one of 200 kbit/s to a full phone.
-No phone keeps the messages. The idle slow link carried 55 to 65 kbit/s, against 12 to 13 before. Live status was not late. `docs/wire.md` allows such rounds about a hundredth of the radio.
+No phone keeps the messages. The idle slow link carried 55 to 65 kbit/s, against 12 to 13 before. Live status was not late. `docs/engineer/wire.md` allows such rounds about a hundredth of the radio.
 
 **Cause.** The origin paces its rounds by its own link. The relay passed each question on as it came, unless the onward link was choked.
 

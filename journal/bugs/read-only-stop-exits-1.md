@@ -1,6 +1,6 @@
 # A stop on a read-only disk exited 1
 
-**Found by** a tester, a model, in a record of requests under faults. After SIGTERM the node printed the disk's error and exited 1, where [the manual](../../docs/cli.md) says 0. Nothing was lost. `a28b1ab` does the same.
+**Found by** a tester, a model, in a record of requests under faults. After SIGTERM the node printed the disk's error and exited 1, where [the manual](../../docs/developer/cli.md) says 0. Nothing was lost. `a28b1ab` does the same.
 
 **Cause.** Closing the store writes once more: a seal, others' latest messages, or zeros over a write that had failed. The command returned that error as its own. A full or broken disk did the same.
 

@@ -11,7 +11,7 @@ So `shelter` delivered 64%, and `town-air-full` 27%. On phones' Bluetooth it hel
 
 ## The design
 
-Every node hears every message, so it knows what is delivered, and a sketch of 64 sums counts the origins by what they send. [The manual](../../docs/protocol.md#admission) has the rule.
+Every node hears every message, so it knows what is delivered, and a sketch of 64 sums counts the origins by what they send. [The manual](../../docs/engineer/protocol.md#admission) has the rule.
 The hard part is the dead time. Word of a full place takes ten seconds, what is heard can never exceed what fits, and by then thousands of origins have messages waiting.
 
 ## Each mechanism switched off by itself
@@ -63,7 +63,7 @@ Fresh random worlds with four or more links, from seed 7101, at `73f749c3` again
 | unequal | 124 | 1 | 3 | 142,137 | 147,935 |
 
 The misses are overload 7280, and unequal 7140 (in both), 7245 and 7258. Of 552 other worlds, which had served for tuning, 2 missed against none, and plain ones refused 1,927 against 1,029.
-The [table of capacities](../../docs/air.md#what-it-carries) is of `e54e5c9b`. Its old baselines ran at `1340687`, which has the protocol of `b099ad5` and the model of shared air.
+The [table of capacities](../../docs/engineer/air.md#what-it-carries) is of `e54e5c9b`. Its old baselines ran at `1340687`, which has the protocol of `b099ad5` and the model of shared air.
 
 ## What failed
 

@@ -56,6 +56,6 @@ Unknown: whether ART's verifier takes dx's code, whether Bionic and SELinux star
 
 ## Ran
 
-- [The county's steps](../../docs/android.md#what-a-county-must-do) 1 to 3, in a fresh clone, with the packages and tools already fetched. The APK had the desk's key and the county's id.
+- [The county's steps](../../docs/county/android.md#what-a-county-must-do) 1 to 3, in a fresh clone, with the packages and tools already fetched. The APK had the desk's key and the county's id.
 - Four nodes under the app's Java on the fake Bluetooth took 120 calls, through 10 kills and 5 spells with Bluetooth off. Each then held exactly those 120, within 4 s, and 4 of 4 answers were notified.
   That was one run, with amd64 nodes and no sleep, and is not among the tests.

@@ -107,7 +107,7 @@ so I wrote the same check on `filippo.io/edwards25519`, which is kept up. The be
 | in 32s | | 24 | 20 | 45 | 29 |
 
 The change would cost about 9 µs a delivery on x86, and the equation would be ours to get right. Without assembly, as on a phone, the
-runs were too noisy to tell them apart. The [rules and their test vectors](../../docs/wire.md#signatures) now stand without the library, so
+runs were too noisy to tell them apart. The [rules and their test vectors](../../docs/engineer/wire.md#signatures) now stand without the library, so
 it can be replaced on the day that it breaks.
 
 ## Backlog in a large mesh

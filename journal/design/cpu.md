@@ -6,7 +6,7 @@
 spread. The write-once store had just made it 1.4 to 1.5 times. **It is now 0.94 to 1.08, so the aim was missed.**
 
 Shares are from `perf` over drills of 50 to 120 phones at 200 messages a second. Pairs ran at once on a 32-core AMD EPYC VM
-at a load of 60 to 350. Each is one run, and two drills of one program differ by about 5%. [What a node costs](../../docs/node-cost.md) has the quiet figures.
+at a load of 60 to 350. Each is one run, and two drills of one program differ by about 5%. [What a node costs](../../docs/engineer/node-cost.md) has the quiet figures.
 
 ## The roofline
 

@@ -215,7 +215,7 @@ Tidewater's lateness it caused is not known.
 
 ## A starved node is not a slow radio
 
-Tidewater then broke the deadline for 136 and 115 pairs ([the figures](../../docs/drill.md#tidewater)). My rehearsal had promised more: backlog at 50 µs, over in
+Tidewater then broke the deadline for 136 and 115 pairs ([the figures](../../docs/engineer/drill.md#tidewater)). My rehearsal had promised more: backlog at 50 µs, over in
 12 s. On the fleet each message more cost about 95 µs, and the machines were full for 20 s.
 
 Asking 4,919 nodes for their status in the second run showed what the rehearsal, on one machine and too short, had not. At 25 s, 4 put their radio too

@@ -1,12 +1,12 @@
 # The mesh's figures before it measured its medium
 
-These are simulated runs of the protocol that [the price of the air](medium.md) replaced. [Today's](../../docs/performance.md) are in the manual.
+These are simulated runs of the protocol that [the price of the air](medium.md) replaced. [Today's](../../docs/engineer/performance.md) are in the manual.
 
-Unless a table says otherwise, runs are of the [reference scenarios](../../docs/scenarios.md#reference-scenarios) at `9ad6afc`, on seeds from 2,701, which were not tuned on. A preset has the same shape, but its own draw for a seed.
+Unless a table says otherwise, runs are of the [reference scenarios](../../docs/engineer/scenarios.md#reference-scenarios) at `9ad6afc`, on seeds from 2,701, which were not tuned on. A preset has the same shape, but its own draw for a seed.
 
 ## On shared air
 
-Here phones [take turns on a few channels](../../docs/air.md), by a model that is good to about a factor of two. **A town on three channels carries about 5 messages a second.** Past what fits, the mesh collapses instead of refusing enough status. Runs are at `d4b9cbd`, on seeds 1 to 3. "Never" means not within the run.
+Here phones [take turns on a few channels](../../docs/engineer/air.md), by a model that is good to about a factor of two. **A town on three channels carries about 5 messages a second.** Past what fits, the mesh collapses instead of refusing enough status. Runs are at `d4b9cbd`, on seeds 1 to 3. "Never" means not within the run.
 
 | Preset | Channels | `--rate` | Runs that kept every promise | SOS spread p99 | Sends refused | Idle air load |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -22,7 +22,7 @@ Here phones [take turns on a few channels](../../docs/air.md), by a model that i
 
 ## On phones' Bluetooth
 
-These have the 0.1 Mbit/s [that phones get](../../docs/bluetooth.md#what-it-carries). **The mesh carries 2 to 5 messages a second.** Runs are at `d4b9cbd`, on seeds 1 to 3. The presets' bodies average 70 bytes, and the page's about 170, for which each size in `sends.csv` was multiplied by 2.45.
+These have the 0.1 Mbit/s [that phones get](../../docs/county/bluetooth.md#what-it-carries). **The mesh carries 2 to 5 messages a second.** Runs are at `d4b9cbd`, on seeds 1 to 3. The presets' bodies average 70 bytes, and the page's about 170, for which each size in `sends.csv` was multiplied by 2.45.
 
 | Preset | Bodies | `--rate` | Runs that kept every promise | SOS spread p99 | Sends refused |
 | --- | --- | --- | --- | --- | --- |
@@ -39,7 +39,7 @@ Along a straight road, with a still phone every 12 m and an SOS of 174 bytes eve
 
 ## Tidewater
 
-It has 40,000 phones along 30 km, 200 messages a second, and 3,000 boats that return at once. Every run kept every promise and refused nothing. The [baselines](../../docs/baselines.md) share Floodlight's membership and queues.
+It has 40,000 phones along 30 km, 200 messages a second, and 3,000 boats that return at once. Every run kept every promise and refused nothing. The [baselines](../../docs/engineer/baselines.md) share Floodlight's membership and queues.
 
 | | Floodlight, three seeds | Floodlight, seed 2,701 | `plumtree`, the same | `flood`, the same |
 | --- | --- | --- | --- | --- |

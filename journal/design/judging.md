@@ -158,7 +158,7 @@ walk about. Boats have their radios off, go on sending, and all return in one in
 peak runs from 30 s until 35 s before the end, and a fifth of it is SOS.
 
 `floodlight scenario new --help` lists the flags for its size, load and faults. `--radio` is `wifi`,
-[`phone-bluetooth`](../../docs/bluetooth.md#what-it-carries), or an ideal `bluetooth` of 1.4 Mbit/s and 30 ms a hop.
+[`phone-bluetooth`](../../docs/county/bluetooth.md#what-it-carries), or an ideal `bluetooth` of 1.4 Mbit/s and 30 ms a hop.
 
 ### Random worlds
 

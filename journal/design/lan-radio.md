@@ -119,7 +119,7 @@ shut elsewhere. Instead the radio looks at the index once a second, and binds ag
 | the network | the radio |
 | --- | --- |
 | has lost its router, so machines have old leases, self-assigned addresses or none | Links over link-local IPv6, which each interface gives itself. |
-| the same, with IPv6 off | Links between two that run Linux 5.7 or later, by [a second port](../../docs/lan.md#how-it-behaves) that bypasses their routes, unless one drops the other's packets (`rp_filter`), or only one has the other in its subnet. A machine that has the same subnet on two segments links on only one. |
+| the same, with IPv6 off | Links between two that run Linux 5.7 or later, by [a second port](../../docs/county/lan.md#wire-format) that bypasses their routes, unless one drops the other's packets (`rp_filter`), or only one has the other in its subnet. A machine that has the same subnet on two segments links on only one. |
 | comes and goes with an adapter that is unplugged | Follows it by its name, also for a link-local `--listen` or `--peer`. |
 | is slow to answer, as behind a full buffer | Links, with round trips of up to 3 s. From 2.5 s the first dial fails. From 2 s, or from 0.6 s if it takes no calls or is busy and also has near neighbours, messages are late at a node that more depend on than it has slots, so raise its `--max-links`. |
 | passes TCP and no UDP | Links with `--peer`, after 3 s. |
@@ -129,7 +129,7 @@ shut elsewhere. Instead the radio looks at the index once a second, and binds ag
 | --- | --- |
 | Beacons | Once a second, to 239.255.70.76 and ff12::4746, port 4746, on each interface. Also to each named peer, which answers; over TCP while it answers no UDP. |
 | Interfaces and names | Listed again every 3 s, and resolved again every 10 s. |
-| Dead links | A link with nothing to say sends a keepalive. One on which no byte comes for 5 to 6 s ends. Where the nodes [send no pulses](../../docs/protocol.md#upkeep), there are none, and TCP ends the link after 12 s with no answer. |
+| Dead links | A link with nothing to say sends a keepalive. One on which no byte comes for 5 to 6 s ends. Where the nodes [send no pulses](../../docs/engineer/protocol.md#upkeep), there are none, and TCP ends the link after 12 s with no answer. |
 | Loss | On Linux 6.15 and later, TCP waits at most 1 s to repeat a packet, or a round trip and a quarter if that was longer when the link was made. A weak, full path can still drop a link, which costs a dial. |
 | Packet size | On Linux, TCP segments are held to 1,220 bytes. Each dial sends one both ways, and after 2 s and two round trips without an answer, or 7 s at most, tries 536. Other systems try again, and then pace the link. |
 | Other subnets | While it hears a beacon from outside its own IPv4 subnets, a node on Linux also listens on a free port of each interface, which takes calls only from that segment. Its beacons go to port 4745 of the same group. A `--listen` that names a host turns this off. |

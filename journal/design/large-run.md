@@ -2,7 +2,7 @@
 
 ## The questions
 
-One machine of 32 cores has shown that 22 nodes a core keep a strip of 90 hops within 1.25 times the simulator's p99 ([the figures](../../docs/drill.md#one-machine)).
+One machine of 32 cores has shown that 22 nodes a core keep a strip of 90 hops within 1.25 times the simulator's p99 ([the figures](../../docs/engineer/drill.md#one-machine)).
 It holds about 700 nodes, and so leaves three questions that only more machines can answer.
 
 1. **Side lanes** begin at 1,500 phones, and no real process has run them since the controller changed. Do they cost what the simulator says?

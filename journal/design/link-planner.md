@@ -13,7 +13,7 @@ have the values and most rules as switches.
 ## The design
 
 Phones have a value and slots a worth, on one scale, and the node swaps when the gain beats what it has lately spent.
-[architecture.md](../../docs/protocol.md#membership) has the rule. Three things replaced most of the old cases.
+[architecture.md](../../docs/engineer/protocol.md#membership) has the rule. Three things replaced most of the old cases.
 
 - **A beacon says how many phones of other pieces it hears.** That is the number who might call it, so each draws a lot at
   those odds. It replaced witnesses, circles, Bloom filters and the five waits that were built on them.

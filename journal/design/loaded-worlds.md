@@ -62,7 +62,7 @@ measured between that and 1,000, so the limit of 250 is a guess.
 its 26 s. The first refusal used to make the overload "lasting", and so took the whole line with it. That is the 4 points.
 
 Together, on 1,309 worlds of the three families, misses went from 23 to 13. Some of those had been tuned on. On 1,328 fresh ones there were 5, and 3 once `Spare` went by the weighed delay.
-`docs/performance.md` has the final count.
+`docs/engineer/performance.md` has the final count.
 
 ## Bursts of SOS
 

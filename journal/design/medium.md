@@ -13,7 +13,7 @@ the air has no priorities, and delay was taken for failure. A node is told nothi
 
 Frames carry their sender's clock, so each shows how long it waited. Everyone in a crowd meets about the same wait, and turns it into the same price.
 The price sets a gap between a link's frames, and a pace for status and for old messages. It rises until the frames fit.
-Each link has one pace for old messages: the lesser of its credit and the air's room. [The protocol](../../docs/protocol.md#the-medium) has the rules.
+Each link has one pace for old messages: the lesser of its credit and the air's room. [The protocol](../../docs/engineer/protocol.md#the-medium) has the rules.
 
 ## Each part by itself
 

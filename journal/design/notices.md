@@ -7,7 +7,7 @@ the order of reading, and cut areas out of the issuer's text. Ten known wrong an
 `bugs/cap-*` files show each repair adding a guess. Doubt went to an exit code, which no resident sees.
 
 A model-made study ran a plain rule on the 1,880 stories of the old tests. It ended no order that the old code kept, and kept and asked about one in 23%.
-That rule is in `docs/notices.md`.
+That rule is in `docs/county/notices.md`.
 
 ## Where the rule runs
 

@@ -94,7 +94,7 @@ page and `report.json` (`cut_off`) have up to 100.
 
 | a row says | meaning |
 | --- | --- |
-| the gap to the main cluster is 802 m | Relays or a [long link](../../docs/scenarios.md#the-files) must span that distance (`main_gap_m`). A nearer phone that is cut off too is named beside it (`gap_m`). |
+| the gap to the main cluster is 802 m | Relays or a [long link](../../docs/engineer/scenarios.md#the-files) must span that distance (`main_gap_m`). A nearer phone that is cut off too is named beside it (`gap_m`). |
 | In range of the main cluster, but not linked | Slots or the protocol fell short, unless nothing was sent meanwhile: phones that take turns at a hub stay away while there is no news. |
 | 2 SOS waited there | Its phones had them and the main cluster had not, whenever they were sent. |
 | The long link... | Why that link did not help then: it was out of service, its far end was off the air, it was never used, or it was used at other times. |
@@ -108,7 +108,7 @@ page and `report.json` (`cut_off`) have up to 100.
 ### The map
 
 It replays the clusters, with the main one in blue, and up to six messages spreading. Crosses mark the phones at which a promise was broken, dashed
-frames the stretches, triangles hostile phones, and pale lines the first 500 long links. On [shared air](../../docs/air.md), red shading shows how full it was in each 10 s.
+frames the stretches, triangles hostile phones, and pale lines the first 500 long links. On [shared air](../../docs/engineer/air.md), red shading shows how full it was in each 10 s.
 **Show**, beside a row, goes to its time and place, and draws its gap as a dotted line.
 
 | to | do this |

@@ -6,7 +6,7 @@ Every figure so far gave each phone 20 Mbit/s of its own. In `tidewater`'s large
 spot, and every one is owed every message. By arithmetic, with a 511-byte message, 200 µs for each access and no upkeep at all,
 three channels carry 9 messages a second there on today's links (79 m long, one access a copy), and 110 on the shortest links
 in batches. So the headline of 200 a second rested on the radio's model. This entry is about measuring that. The protocol is
-unchanged, and [docs/air.md](../../docs/air.md) has the rules.
+unchanged, and [docs/engineer/air.md](../../docs/engineer/air.md) has the rules.
 
 ## One record on any number of cores
 
@@ -48,7 +48,7 @@ They were not run again with the present code, which gives the prototype's cover
 
 ## What it shows
 
-[docs/performance.md](../../docs/performance.md#on-shared-air) has the capacities. A test of a known bug kept the
+[docs/engineer/performance.md](../../docs/engineer/performance.md#on-shared-air) has the capacities. A test of a known bug kept the
 collapse in view. `go run ./bench/gap` sorts the air by use. For `shelter` at 100 a second, in % of the channel:
 
 | from | load | beacons | access | headers and retries | messages | announcements and searches | adverts | flow and padding |

@@ -138,7 +138,7 @@ but at least 0.05 ms. That is what lets phones run in parallel.
 `internal/lab/simdisk` passes the same conformance test as the real store. A sync takes `sync_ms`, and
 covers what was written before it began. A crash loses all else. A sync that is under way finishes
 during a pause, but the node hears of it only at the resume, so a crash in between puts a batch in
-`held.csv`. With `disk_mb` it gives up messages by [the real store's policy](../../docs/storage.md#a-full-disk), in no time,
+`held.csv`. With `disk_mb` it gives up messages by [the real store's policy](../../docs/engineer/storage.md#a-full-disk), in no time,
 and counts the bytes that a real folder would take. It never fails or rots; the real store's tests cover those.
 
 A phone's key is on its disk: a wipe makes a new one, and a restore brings back the old one. Each

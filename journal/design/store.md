@@ -9,7 +9,7 @@ It had grown to 12,400 lines, and about twenty open bugs came from those three c
 ## The choice
 
 Copy what must outlive a segment when it closes, and free space by unlinking. Name each file after the start that wrote it. A message is held if a file has it.
-[Storage](../../docs/storage.md) describes the result. An engine was rejected earlier: none has range sums, and all rewrite files.
+[Storage](../../docs/engineer/storage.md) describes the result. An engine was rejected earlier: none has range sums, and all rewrite files.
 
 | choice | instead of | why |
 | --- | --- | --- |

@@ -247,12 +247,12 @@ first 10 to 12 s are judged and measured, and a longer flood is not.
   lacks and none comes, it gives up its oldest links, but for its parent, and dials three phones drawn by lot. One message is enough, and
   the escape takes 3 to 6 s. Among few, and for a phone's own message, one beacon is enough while nothing comes: a phone that for 10 s names a message which the node lacks,
   or shows that it lacks the node's own, counts as another piece. That escape takes 11 to 20 s, and gives a liar only what a false label does.
-- **Lying beacons and callers** are held to the [dial budget](../../docs/protocol.md#membership). In a crowd they cost a phone
+- **Lying beacons and callers** are held to the [dial budget](../../docs/engineer/protocol.md#membership). In a crowd they cost a phone
   about ten dials or spare links at once, and then a dial in 9 s and a spare link in 3 s.
 - **Posing as another phone** does not cost that phone its link. An id that is not proven counts for 10 s.
 - **A false report that the mesh is full** cannot push the traffic below [a fiftieth of a typical radio](../../docs/promises.md#a-slow-phone), and never holds up an SOS.
 - **A flood of SOS** is marked by the flooder's neighbours, so other SOS pass it everywhere else. The mark costs a message nothing but that.
-- **Bad bytes** meet [stated limits](../../docs/wire.md), bounded queues, and fuzz tests of each parser and of a whole node.
+- **Bad bytes** meet [stated limits](../../docs/engineer/wire.md), bounded queues, and fuzz tests of each parser and of a whole node.
 
 ### What is not
 
@@ -269,17 +269,17 @@ first 10 to 12 s are judged and measured, and a longer flood is not.
   radio's address, so anyone can follow a phone.
 - **A long flood of spam.** On a slow radio, honest SOS near a flooder with many links can be late. In a mesh of over 250 phones, or if it uses few keys, they may not arrive while it lasts (`journal/bugs/sos-under-spam.md`).
 - **Spam's other costs.** Every phone stores and is handed all of it, and a full one gives up older messages for it. Status is refused
-  while it lasts. A flooder that stays under a third of the radio is not marked. Spam about the flooder's own call [is kept with it](../../docs/storage.md#a-full-disk),
+  while it lasts. A flooder that stays under a third of the radio is not marked. Spam about the flooder's own call [is kept with it](../../docs/engineer/storage.md#a-full-disk),
   so a full phone rewrites it up to 16 times, and loses its lot of old history first.
 - **A false want of room.** A neighbour that says that it is full may ask for the same messages for ever, as an honest relay has to.
 - **False need.** A neighbour that says it lacks thousands of messages gets most of the turns at a slow radio. A fresh SOS waits for no turn. What this costs status has not been measured.
 - **Lies about absent messages.** A neighbour can name keys that no message has. They spread like real ones, and keep nodes saying that they lack something. Those with future times get a quarter of
-  [the memory](../../docs/storage.md#when-the-memory-is-full), and others can push older real keys out of it. It can also claim a queue or a failed disk, to the same end.
+  [the memory](../../docs/engineer/storage.md#when-the-memory-is-full), and others can push older real keys out of it. It can also claim a queue or a failed disk, to the same end.
 - **False calls for old messages, and false notices.** Made-up calls and searches take up to a tenth of each link between full phones. False echoes can crowd out the true sources, and so delay old messages that have to come through full phones.
   Made-up notices take at most an eighth of a full phone's room. On a phone that does not trust the desk, many keys can push out its orders.
-- **A program on a shelter's Wi-Fi.** [Rations](../../docs/api.md#roles) go by network address, so one that takes many gets many. With the node's own certificate it can also pose as the laptop.
+- **A program on a shelter's Wi-Fi.** [Rations](../../docs/developer/api.md#roles) go by network address, so one that takes many gets many. With the node's own certificate it can also pose as the laptop.
 - **False addresses.** The simulated radio gives true ones, so posing was tested only as copying beacons and
-  adverts. [The LAN radio](../../docs/lan.md) ties an address to a key. A phone that keeps changing its address escapes its
+  adverts. [The LAN radio](../../docs/county/lan.md) ties an address to a key. A phone that keeps changing its address escapes its
   bans. One that relays a whole link between two phones passes both proofs, and can keep them from linking directly.
   Neither is measured.
 - **Battery.** Strangers can keep their neighbours dialling, or sending: see the slots and airtime below.

@@ -79,7 +79,7 @@ The folder had 36,200 messages in 79 MB, from `b099ad5`, on loop devices and tmp
 
 | the folder is | the node |
 | --- | --- |
-| on a nearly full disk | converts a few megabytes at a time, in the room that the old index leaves. Like any node, it gives up other phones' oldest messages [while the disk is short](../../docs/storage.md#a-full-disk). |
+| on a nearly full disk | converts a few megabytes at a time, in the room that the old index leaves. Like any node, it gives up other phones' oldest messages [while the disk is short](../../docs/engineer/storage.md#a-full-disk). |
 | beside a snapshot (`cp -al`, btrfs) with no room for a copy | runs from the old files, more slowly, and converts them once there is room. |
 | on a disk that is read-only, or has no room at all | shows history and relays. It upgrades, and saves again, once it can write. |
 | several old backups, unpacked over each other | keeps every message of each, and asks the inbox's program what it has. If they disagree, readers of history begin again. |

@@ -7,7 +7,7 @@ its links. On a battery, bytes hardly matter and wake-ups do. The floor is one s
 
 ## The design
 
-[The protocol](../../docs/protocol.md#upkeep) has the rules. Three choices shaped them:
+[The protocol](../../docs/engineer/protocol.md#upkeep) has the rules. Three choices shaped them:
 
 - **Each node has its own period, and a link that of its slower end.** An earlier trial slowed the root's heartbeat for everyone.
   That took p99 from 0.6 to 4.1 s where power is a wire, and sent 74 bytes a second with 2.1 wake-ups among moving phones.

@@ -34,7 +34,7 @@ import (
 const (
 	// DefaultMaxLinks is about as many connections as phones' controllers hold.
 	DefaultMaxLinks = 7
-	// bitsPerSecond is what others have measured between phones. See docs/bluetooth.md.
+	// bitsPerSecond is what others have measured between phones. See docs/county/bluetooth.md.
 	bitsPerSecond = 100_000
 	// dialTicks is long, since Android makes one connection at a time, between its scans.
 	dialTicks = 12

@@ -1,5 +1,5 @@
 // Package call gives meaning to message bodies. Parse reads one, Fold makes a call of the messages
-// about it, and Compose writes the next. All three are pure, and docs/calls.md has their rules.
+// about it, and Compose writes the next. All three are pure, and docs/developer/calls.md has their rules.
 //
 // A body is text, which may end in a trailer: the byte 0x1E and one JSON object.
 //

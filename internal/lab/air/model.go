@@ -2,7 +2,7 @@
 //
 // Each phone's radio is an actor, a Phone, that does no I/O and has its own random source. Phones
 // know of each other only through timestamped Signals and through beacons, and their Host carries
-// both. docs/simulator.md lists what is modelled, and where the model approximates.
+// both. docs/engineer/simulator.md lists what is modelled, and where the model approximates.
 package air
 
 import (

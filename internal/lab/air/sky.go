@@ -12,7 +12,7 @@ import (
 // the edge of range, and the multiple of the basic rate that it then carries.
 var rateSteps = [...]struct{ dB, times float64 }{{18, 10}, {17, 9}, {16, 8}, {12, 6}, {8, 4}, {5, 3}, {3, 2}}
 
-// sky is the air that phones share. docs/air.md gives its rules.
+// sky is the air that phones share. docs/engineer/air.md gives its rules.
 type sky struct {
 	scenario.Air
 	access, longestBurst time.Duration

@@ -1,4 +1,4 @@
-// Package hostile makes simulated phones misbehave. docs/threats.md says what each way achieves.
+// Package hostile makes simulated phones misbehave. docs/engineer/threats.md says what each way achieves.
 //
 // A stranger is an ordinary node.Node behind a radio port that tampers with all that it says and
 // hears, so it always speaks the current protocol, and the product needs no switch for it.

@@ -1,5 +1,5 @@
 // Package judge decides whether a run kept each promise, at every phone, and measures it.
-// docs/scenarios.md gives the rules.
+// docs/engineer/scenarios.md gives the rules.
 package judge
 
 import (

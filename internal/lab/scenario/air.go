@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Air is the [air] table. docs/air.md explains each setting.
+// Air is the [air] table. docs/engineer/air.md explains each setting.
 type Air struct {
 	Channels    int     `toml:"channels"`         // 0 means that the air is not shared
 	ShareM      float64 `toml:"share_m,omitzero"` // 0 means range_m

@@ -1,5 +1,5 @@
 // Package scenario is the ground truth of a lab run: where the phones are, how they move, what they
-// send and what breaks. docs/scenarios.md describes the files.
+// send and what breaks. docs/engineer/scenarios.md describes the files.
 //
 // Get a Scenario from Read, or fill one in from New and call Prepare. After that it must not be
 // changed, and every method is safe to call from many goroutines.

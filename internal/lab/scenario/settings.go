@@ -21,7 +21,7 @@ type Settings struct {
 	Processor Processor `toml:"processor"`
 }
 
-// Radio is the [radio] table. docs/scenarios.md explains each setting.
+// Radio is the [radio] table. docs/engineer/scenarios.md explains each setting.
 type Radio struct {
 	RangeM             float64    `toml:"range_m"`
 	DeviceMbitS        float64    `toml:"device_mbit_s"`

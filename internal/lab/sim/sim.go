@@ -1,7 +1,7 @@
 // Package sim runs a scenario in virtual time, with the real core on every phone.
 //
 // Time moves in windows as long as the radio's lookahead. Within one, no phone can affect another,
-// so the phones run on any number of cores and the record is the same. docs/simulator.md has more.
+// so the phones run on any number of cores and the record is the same. docs/engineer/simulator.md has more.
 package sim
 
 import (

@@ -29,7 +29,7 @@ const (
 // Feasible says why no protocol could be relied on to carry all of a small world's sends in time, or
 // returns nil. It looks at the world alone. For every steady component that the promise covers, it
 // draws up one plan (a spanning tree, whose overfull phones take turns) and checks that the plan
-// fits the radio. docs/scenarios.md states the rule.
+// fits the radio. docs/engineer/scenarios.md states the rule.
 func Feasible(world *scenario.Scenario) error { return newSurvey(world).check(world.Sends) }
 
 // survey holds the plans, which stay the same when all radios are slowed alike.

@@ -7,7 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 )
 
-// This file builds the Presets on the Bluetooth that phones have. docs/bluetooth.md says where its numbers come from.
+// This file builds the Presets on the Bluetooth that phones have. docs/county/bluetooth.md says where its numbers come from.
 
 func phoneRadio() scenario.Radio {
 	r := scenario.DefaultSettings().Radio

@@ -160,7 +160,7 @@ func Glance(raw []byte) (Message, error) {
 
 // Verify reports whether the origin signed the message. It is a busy node's largest cost, and this
 // library takes a third less time than the standard one. Every node must accept the same signatures,
-// so the library's default rules are part of the format. docs/wire.md lists them.
+// so the library's default rules are part of the format. docs/engineer/wire.md lists them.
 func (m *Message) Verify() bool {
 	return voi.Verify(voi.PublicKey(m.Origin()), signed(m.Raw), m.signature())
 }

@@ -10,7 +10,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 )
 
-// The vectors were made with plain integer arithmetic from the rules in docs/wire.md, and not with this package's library.
+// The vectors were made with plain integer arithmetic from the rules in docs/engineer/wire.md, and not with this package's library.
 func TestSignatureVectors(t *testing.T) {
 	file, err := os.Open("testdata/signatures.csv")
 	if err != nil {

@@ -1,5 +1,5 @@
 // Package node is one Floodlight node, with no I/O: a deterministic state machine that real nodes and
-// the simulator both run. It only routes: docs/architecture.md says which part owns what.
+// the simulator both run. It only routes: docs/engineer/architecture.md says which part owns what.
 //
 // The host makes one call at a time, and passes a monotonic time that may start anywhere from zero.
 // After any run of calls it calls Flush, and it calls Flush again at the time that Flush returns.

@@ -1,5 +1,5 @@
 // Package reason names why a node dials, closes a link, pulls a message or refuses a send, and counts each.
-// docs/architecture.md and docs/protocol.md say what each name means.
+// docs/engineer/architecture.md and docs/engineer/protocol.md say what each name means.
 package reason
 
 import (

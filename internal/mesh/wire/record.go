@@ -1,7 +1,7 @@
 // Package wire encodes what nodes say to each other: beacons, and the records on a link.
 //
 // A link is a stream of records, cut into frames wherever the radio needs. A record is a varint
-// (length<<4 | type) and that many bytes. docs/wire.md describes each type.
+// (length<<4 | type) and that many bytes. docs/engineer/wire.md describes each type.
 package wire
 
 import (

@@ -1,5 +1,5 @@
 // Package format is the layout of a data folder of version 3: the names of its files, and the bytes
-// in them. docs/storage.md describes it. Package ledger has the layout of the files of keys.
+// in them. docs/engineer/storage.md describes it. Package ledger has the layout of the files of keys.
 package format
 
 import (

@@ -113,7 +113,7 @@ paths:
                   given_up: { type: integer, description: "Messages between the last of these and next that the node has given up." }
                   restarted: { type: boolean, description: "The cursor was from another history, so it was taken for start." }
             application/octet-stream:
-              schema: { type: string, format: binary, description: "The page packed, if Accept asks for that. docs/api.md has the layout." }
+              schema: { type: string, format: binary, description: "The page packed, if Accept asks for that. docs/developer/api.md has the layout." }
             text/event-stream:
               schema: { type: string }
         "400": { $ref: "#/components/responses/Malformed" }
@@ -169,7 +169,7 @@ paths:
               schema:
                 type: string
                 format: binary
-                description: If the Accept header is just this type. docs/api.md gives the layout.
+                description: If the Accept header is just this type. docs/developer/api.md gives the layout.
             application/json:
               schema:
                 type: object
