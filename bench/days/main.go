@@ -2,7 +2,7 @@
 
 // Command days puts a real store through days of peak traffic, as fast as it will go, and says what it holds.
 //
-//	go run ./bench/days -dir DIR [-max-bytes N] [-hours N]
+//	go run ./bench/days -dir DIR [-max-bytes N] [-hours N] [-cold DIR]
 package main
 
 import (
@@ -30,8 +30,9 @@ const (
 
 var (
 	dir      = flag.String("dir", "", "folder in which to keep data for the run (default: the temporary one)")
-	maxBytes = flag.Int64("max-bytes", 2e9, "the folder's limit")
+	maxBytes = flag.Int64("max-bytes", 2e9, "the folder's limit, or 0 for none but the disk")
 	hours    = flag.Int("hours", 72, "of traffic, at 200 messages a second")
+	cold     = flag.String("cold", "", "folder on a real disk, in which a copy of the data relays for one more minute with nothing cached")
 )
 
 func must[T any](value T, err error) T {
@@ -70,6 +71,9 @@ func main() {
 	again := must(store.Open(folder, store.Options{MaxBytes: *maxBytes}))
 	fmt.Printf("it opens again in %v\n", time.Since(began).Round(time.Millisecond))
 	must(0, again.Close())
+	if *cold != "" {
+		p.goOnCold(folder)
+	}
 }
 
 func (p *phone) wake() {
