@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -450,5 +452,32 @@ func TestNoCallIsSparedForBeingTheLatest(t *testing.T) {
 	s := openLimited(t, ownThenOthers(t, call), 300<<10)
 	if upkeep(s, 10); s.Holds(call.Key) {
 		t.Error("it stays, though own messages fill the limit")
+	}
+}
+
+// While seals fail, SOS take the room that is kept for those. So the next start has room for only one at a time.
+func TestStartAfterFailedSealsKeepsToATinyLimit(t *testing.T) {
+	const limit = 100 << 10
+	all, folder := flood(1000, 200, 200), flooded()
+	p := newPhone(t, openLimited(t, folder, limit))
+	p.endure(all[:800], 5)
+	folder.Fault = func(op memfs.Op, name string, _, _ int64) error {
+		if op == memfs.Write && strings.HasPrefix(name, "keys.") {
+			return syscall.EIO
+		}
+		return nil
+	}
+	for some := range slices.Chunk(all[800:], 20) {
+		p.receive(some...)
+		p.flush()
+	}
+	for i := 0; folder.Used() < limit-3000; i++ {
+		if !p.save(ownSOS(i, 1)[0]) {
+			t.Fatalf("an SOS is refused at %d bytes: %v", folder.Used(), p.failed)
+		}
+	}
+	after := folder.Copy()
+	if checkHolds(t, openLimited(t, after, limit), p.saved); after.Peak > limit {
+		t.Errorf("the folder took %d bytes before the start, and %d in it", folder.Used(), after.Peak)
 	}
 }

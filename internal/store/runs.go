@@ -113,12 +113,25 @@ func (s *Store) replaceRuns(first, end int, made ...*run) {
 func (s *Store) beginSeals() {
 	first := true // of those that have no file
 	for _, r := range s.runs {
-		due := r.layer != nil && r.file == nil && !r.busy && r.triedIn <= s.round && s.busy[sealing] < mostAtOnce
+		due := r.layer != nil && r.file == nil && !r.busy && r.triedIn <= s.round && s.maySeal()
 		if due && (first || !r.findsMissed()) {
 			s.seal(r)
 		}
 		first = first && r.file != nil
 	}
+}
+
+// cramped reports whether the files have taken the room that is kept for seals and merges, as SOS may while those fail.
+func (s *Store) cramped() bool {
+	return s.maxBytes > 0 && !s.lowered && s.diskBytes() > retention.Limit(s.maxBytes).Ceiling(retention.OwnSOS)
+}
+
+// maySeal has a cramped folder give up each log before it seals the next. A start cannot until it knows its state.
+func (s *Store) maySeal() bool {
+	if s.cramped() {
+		return s.next != 0 && s.busy[sealing]+s.busy[sweeping] == 0 && !s.shedWaits
+	}
+	return s.busy[sealing] < mostAtOnce
 }
 
 // findsMissed reports whether a layer in memory takes away a missed key. No log has those, so the layer that
@@ -214,6 +227,9 @@ func (s *Store) roomToRewrite(runs []*run) bool {
 	bytes := -s.steady.RewriteBytes()
 	for _, r := range runs {
 		bytes += r.Bytes
+	}
+	if s.cramped() && s.unsealed > 0 {
+		return false
 	}
 	if s.drafting = min(max(bytes, 0), int64(s.steady)/16); s.drafting > 0 {
 		s.shed()
