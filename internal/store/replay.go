@@ -108,10 +108,11 @@ func (s *Store) replay(lost *run) {
 	if made.Extra < lost.Extra {
 		made.notes.Next = 0 // which is where the last of them ends
 	}
-	reader, files, known := s.readerOf(g, lost.failures >= deadRounds), g.files(), g.Summary
+	reader, files := s.readerOf(g, lost.failures >= deadRounds), g.files()
+	known, whole := s.knownOf(g)
 	var got segment.Replayed
 	s.aside(replaying, func() error {
-		got = reader.Replay(files, known)
+		got = reader.Replay(files, known, whole)
 		return reader.Err
 	}, func(err error) {
 		if err != nil {
@@ -140,6 +141,24 @@ func (s *Store) replay(lost *run) {
 			s.ledgerChanged()
 		}
 	})
+}
+
+// knownOf is what a replay is told of a segment. No log has all of one that an upgrade made. But in a folder that has
+// never given anything up, those have every number up to the head's Last between them.
+func (s *Store) knownOf(g *stock) (known format.Summary, whole bool) {
+	known, at := g.Summary, slices.Index(s.segments, g)
+	first := slices.IndexFunc(s.head.Line, func(start format.Start) bool { return start.Segment > 0 }) // since the upgrade
+	upgraded := s.head.Last > s.head.First && at >= 0 && first >= 0 && g.Segment < s.head.Line[first].Segment
+	if !upgraded || s.spentNoted || max(s.state.Spent, s.allNotes().State.Spent) > 0 {
+		return known, false
+	}
+	if known.From = s.head.First; at > 0 {
+		known.From = s.segments[at-1].To
+	}
+	if s.segments[at+1].Segment >= s.head.Line[first].Segment {
+		known.To = s.head.Last
+	}
+	return known, true
 }
 
 // dropUnmissed keeps a replayed layer from taking away missed keys that a crash has dropped.

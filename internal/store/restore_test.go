@@ -164,3 +164,59 @@ func TestNodeStartsOnADiskThatTakesNoWritesAndSavesOnceItDoes(t *testing.T) {
 		}
 	}
 }
+
+// The backup has nothing to give, and its reserve is spent. So only the other history's files can make room.
+func TestBackupThatFillsTheDiskKeepsNoSOSOut(t *testing.T) {
+	t.Parallel()
+	all := course(1, 300)
+	backup := goOn(t, flooded(), 0, nil)
+	backup.Put(reserveName, nil)
+	for _, ownFiles := range []bool{true, false} { // without them, logs and spares have the only copies
+		mixed := goOn(t, backup, 0, all).Unpack(backup)
+		for _, name := range filesOn(mixed, format.Own) {
+			if !ownFiles {
+				mixed.Delete(name)
+			}
+		}
+		for step, saved := 1, false; !saved; step++ {
+			folder, sos := mixed.Copy(), ownSOS(0, 1)
+			folder.Capacity, folder.CutAt = folder.Used(), step
+			if s, err := OpenFolder(folder, Options{}); err == nil {
+				saved = newPhone(t, s).save(sos[0])
+			}
+			after := folder.AfterCut(rand.New(rand.NewPCG(uint64(step), 0)), 0.5)
+			after.Capacity = 0
+			s := mustOpen(t, after)
+			if checkHolds(t, s, ownOf(all)); saved {
+				checkHolds(t, s, sos)
+			} else if folder.Steps < step {
+				t.Fatal("the SOS is refused")
+			}
+			if !s.Mark().Forgotten() {
+				t.Fatalf("after a cut at step %d the application is not asked what it has", step)
+			}
+		}
+	}
+}
+
+func TestInboxIsShutThoughTheLastForeignFileHasGoneForAnSOS(t *testing.T) {
+	backup := goOn(t, flooded(), 0, nil)
+	backup.Put(reserveName, nil)
+	folder := backup.Copy()
+	newPhone(t, mustOpen(t, folder)).endure(course(1, 8)[1:], 5)
+	folder = folder.Copy().Unpack(backup)
+	folder.Fault = func(op memfs.Op, _ string, _, _ int64) error {
+		if op == memfs.Write {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	foreign := filesOn(folder, format.Log)[0]
+	if newPhone(t, mustOpen(t, folder)).save(ownSOS(0, 1)[0]) || slices.Contains(folder.Names(), foreign) {
+		t.Fatalf("the folder has %v", folder.Names())
+	}
+	folder = folder.Copy()
+	if s := mustOpen(t, folder); !s.Mark().Forgotten() || slices.Contains(folder.Names(), mixedName) {
+		t.Errorf("the mark is %v, and the folder has %v", s.Mark(), folder.Names())
+	}
+}

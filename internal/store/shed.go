@@ -18,8 +18,8 @@ import (
 const (
 	// reserveName is a file of nothing, which is cut shorter when the owner's SOS or a mark finds the disk full.
 	reserveName = "reserve"
-	// spentName is an empty file, which says what format.AllSpent does where the disk has no room for a seal.
-	spentName = "spent"
+	// mixedName is an empty file, which stands for foreign files that had to go before a seal could shut the inbox.
+	mixedName = "mixed"
 	// asidePrefix begins the names of files that could not be read to their ends, and may have something to give.
 	asidePrefix = "aside."
 	// restartBytes is more than the notes of a stop and a start take. They push no message out until another comes.
@@ -90,7 +90,7 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 // maySpare reports whether the store has a file to give for the owner's SOS. A deletion that failed is worth
 // waiting for while it is being tried again.
 func (s *Store) maySpare() bool {
-	return s.spareBytes+s.retiredBytes > 0 && (!s.failing[sweeping] || s.busy[sweeping] > 0)
+	return (s.spareBytes+s.retiredBytes > 0 || s.spareStray() != nil) && (!s.failing[sweeping] || s.busy[sweeping] > 0)
 }
 
 // shed deletes files until the folder is under its target.
@@ -110,6 +110,9 @@ func (s *Store) shed() {
 		files, parts := s.describe()
 		victim := s.limit.Victim(files, s.unixSeconds())
 		if victim < 0 {
+			if s.shedWaits = s.starved && s.shedStray(); s.shedWaits {
+				return
+			}
 			// The open segment is all that is left. It is not closed for each mark of a folder that stays full.
 			needed := s.awaited != 0 || s.refused && s.couldFit(format.MaxRecordBytes, retention.OthersStatus)
 			s.closeDue, s.starved, s.spareBytes = s.closeDue || needed && s.open().From < s.open().To && !s.starved, false, 0
@@ -198,7 +201,7 @@ func (s *Store) beginSweep() {
 			return err
 		}
 		if notes {
-			err := errors.Join(vfs.Touch(folder, spentName), folder.Sync())
+			err := errors.Join(vfs.Touch(folder, format.SpentName), folder.Sync())
 			if noted = err == nil; !noted && !vfs.IsFull(err) {
 				left = all
 				return err

@@ -47,7 +47,8 @@ func (s *Store) load() error {
 		s.logger.Warn("the data folder had no key, so this node has a new identity")
 	}
 	s.half, s.reserve = s.head.Limit, sizes[reserveName]
-	_, s.spentNoted = sizes[spentName]
+	_, s.spentNoted = sizes[format.SpentName]
+	_, s.mixed = sizes[mixedName]
 	foreign := s.placeFiles(files)
 	s.head.Line, s.headDue = append(s.head.Line, format.Start{ID: format.NewID(), Segment: s.open().Segment, From: unknownCursor}), true
 	s.named = s.start()
@@ -406,7 +407,7 @@ func (s *Store) noteForeign(files []segment.File) {
 	for _, f := range files {
 		s.strays = append(s.strays, &stray{File: f, foreign: true})
 	}
-	if slices.ContainsFunc(files, func(f segment.File) bool { return s.head.Rank(f.Name) < 0 }) {
+	if s.mixed || slices.ContainsFunc(files, func(f segment.File) bool { return s.head.Rank(f.Name) < 0 }) {
 		s.logger.Warn("the folder has files of another history; their messages come back, and the application will be asked what it has", "files", len(files))
 		s.shutFor = s.serial()
 		s.settleDoubts()

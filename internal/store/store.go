@@ -78,6 +78,7 @@ type Store struct {
 	strays []*stray
 	// shutFor is the Serial of the doubt that foreign files have raised, or zero.
 	shutFor     uint64
+	mixed       bool          // the folder has mixedName
 	homeWritten chan struct{} // closed when the latest SetHome has ended
 
 	losses, drops uint64

@@ -1,11 +1,15 @@
 package store
 
 import (
+	"errors"
+	"math"
 	"slices"
 
+	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/segment"
+	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 // adoptBytes of a file, at most, are read at one go.
@@ -20,6 +24,9 @@ type stray struct {
 	syncedAt int64 // the State's Written, by which all from there is in the log
 	flawed   bool
 	failures int
+
+	checking bool // whether it has the only copy of an own message
+	keptTo   int  // the round until which it is taken to
 }
 
 func (f *stray) finished() bool { return f.read >= f.Bytes }
@@ -72,6 +79,7 @@ func (s *Store) beginAdoption() {
 		return reader.Err
 	}, func(err error) {
 		switch {
+		case !slices.Contains(s.strays, f): // it has made way for an SOS
 		case !s.adopt(found, f.foreign):
 			s.resting[adopting] = true
 		case err != nil: // the others need not wait for it
@@ -115,6 +123,9 @@ func (s *Store) releaseStrays() {
 	if s.shutFor != 0 && s.synced.state.Settled < s.shutFor {
 		return
 	}
+	if s.mixed {
+		s.litter, s.mixed = append(s.litter, litter{name: mixedName}), false
+	}
 	s.strays = slices.DeleteFunc(s.strays, func(f *stray) bool {
 		safe := f.finished() && f.syncedAt <= s.synced.state.Written && !s.headDue
 		if safe && f.foreign {
@@ -124,6 +135,65 @@ func (s *Store) releaseStrays() {
 		}
 		return safe
 	})
+}
+
+// spareStray is the next foreign file to give up for a write of the owner's, or nil. To take its messages in needs
+// room, which on a full disk only such files can give.
+func (s *Store) spareStray() *stray {
+	for _, f := range s.strays {
+		if f.foreign && f.Shelf != format.Own && f.Shelf != format.Order && f.keptTo <= s.round {
+			return f
+		}
+	}
+	return nil
+}
+
+// shedStray has that one deleted, unless an own message would go with it. It reports whether there is any.
+func (s *Store) shedStray() bool {
+	f := s.spareStray()
+	if f == nil || f.checking || s.busy[checking] >= mostAtOnce {
+		return f != nil
+	}
+	var owns []segment.File
+	for _, o := range s.strays {
+		if o.Shelf == format.Own && o.Segment == f.Segment {
+			owns = append(owns, o.File)
+		}
+	}
+	reader, file, only := s.readerOf(nil, false), f.File, map[message.Key]bool{}
+	notes := s.synced.state.Settled < s.shutFor
+	f.checking = true
+	s.aside(checking, func() error {
+		for m := range reader.Messages([]segment.File{file}, unknownCursor) {
+			if m.Flags&format.Mine != 0 {
+				only[m.Message.Key] = true
+			}
+		}
+		for m := range reader.Messages(owns, unknownCursor) {
+			delete(only, m.Message.Key)
+		}
+		if reader.Err != nil || !notes {
+			return reader.Err
+		}
+		return errors.Join(vfs.Touch(reader.Folder, mixedName), reader.Folder.Sync())
+	}, func(err error) {
+		f.checking, f.keptTo, s.mixed = false, s.round+1, s.mixed || notes
+		needed := false
+		switch {
+		case err != nil || s.apart(func() {
+			for key := range only {
+				m := s.get(key)
+				needed = needed || m.Message == nil || m.Number >= s.synced.next
+			}
+		}) != nil:
+		case needed:
+			f.keptTo = math.MaxInt
+		case slices.Contains(s.strays, f):
+			s.strays = slices.DeleteFunc(s.strays, func(o *stray) bool { return o == f })
+			s.litter, s.starved = append(s.litter, litter{name: f.String(), bytes: f.Bytes}), false
+		}
+	})
+	return true
 }
 
 // rewindStrays follows a failed sync.

@@ -36,6 +36,9 @@ type State struct {
 // AllSpent is the Spent of a folder that has ever been near its limit.
 const AllSpent = 1<<48 - 1
 
+// SpentName is an empty file which says the same, where the disk has had no room for a seal or has lost it.
+const SpentName = "spent"
+
 // Summary describes a closed segment.
 type Summary struct {
 	Segment  uint64

@@ -222,7 +222,7 @@ func (l *life) checkHistory(held map[inbox.Cursor]store.Entry, givenUp int) {
 		case e.exposed && (!l.quiet || forgotten.Has(e.m.Key)): // a restore can bring back a file whose keys are forgotten
 		case !l.store.Holds(e.m.Key):
 			l.fail("history shows %s at %d, which is not held", name(e.m), e.at)
-		case e.m.Body()[sortAt] == order && !l.crowded && !slices.Contains(orders, e.m.Key):
+		case sortOf(e.m.Body()) == order && !l.crowded && !slices.Contains(orders, e.m.Key):
 			l.fail("the order %s at %d is not listed", name(e.m), e.at)
 		}
 		gap = bounds{}
@@ -246,7 +246,7 @@ func (l *life) checkAbsent(e entry) {
 	case l.mayBeLost(e):
 	case l.isOwn(e.m):
 		l.fail("the own message %s at %d is given up", name(e.m), e.at)
-	case e.m.Body()[sortAt] == order && !l.crowded:
+	case sortOf(e.m.Body()) == order && !l.crowded:
 		l.fail("the order %s at %d is given up", name(e.m), e.at)
 	}
 }
@@ -335,7 +335,7 @@ func (l *life) checkSaved() {
 func (l *life) ownBytes() (total int64) {
 	own := map[message.ID]bool{}
 	for _, e := range l.history {
-		if e.m != nil && (l.isOwn(e.m) || e.m.Body()[sortAt] == reply && own[judge{}.About(e.m.Body())]) {
+		if e.m != nil && (l.isOwn(e.m) || sortOf(e.m.Body()) == reply && own[judge{}.About(e.m.Body())]) {
 			own[e.m.ID] = l.isOwn(e.m)
 			total += int64(len(e.m.Raw)) + recordHeadBytes
 		}

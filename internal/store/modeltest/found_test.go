@@ -88,3 +88,9 @@ func TestSpareStaysUntilItsMessagesAreBackInHistory(t *testing.T) { runLife(t, 7
 
 // A copy is made from a damaged log. That is given up, and a failed sync then undoes what its audit had found.
 func TestScrubFindsACopyThatLacksAMessage(t *testing.T) { runLife(t, 1000014) }
+
+// Own SOS pass their ceiling while seals fail, and the next start has a dozen segments to seal and to merge.
+func TestStartMakesRoomBetweenItsSeals(t *testing.T) { runLife(t, 1400320) }
+
+// A backup is unpacked over a later folder, whose files then fill the disk.
+func TestForeignFilesMakeWayForAnSOS(t *testing.T) { runLife(t, 1300571) }

@@ -17,6 +17,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/store/released/samples"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
@@ -30,13 +31,12 @@ var (
 
 // life is one seed's world.
 type life struct {
-	t       *testing.T
-	seed    uint64
-	random  *rand.Rand
-	symptom *error
-	began   time.Time
-	story   story
-	counts  counts
+	t      *testing.T
+	seed   uint64
+	random *rand.Rand
+	began  time.Time
+	story  story
+	counts counts
 
 	model
 	mesh
@@ -104,7 +104,7 @@ var steps = []step{
 	{"unpacking", 1, false, func(l *life) { l.restore(true) }},
 }
 
-func (l *life) live() {
+func (l *life) live(earlier *samples.Sample) {
 	var deck []step
 	for _, s := range steps {
 		if s.usual || l.oneIn(2) {
@@ -112,7 +112,9 @@ func (l *life) live() {
 		}
 	}
 	l.limit, l.meanBody, l.background, l.withinLimit = l.drawLimit(), pick(l, 20, 200, 600), !l.oneIn(4), true
-	l.mount(memfs.New())
+	if l.mount(memfs.New()); earlier != nil {
+		l.inherit(earlier)
+	}
 	l.start()
 	for range pick(l, 30, 80, 200) {
 		s := pick(l, deck...)
@@ -130,11 +132,11 @@ func (l *life) live() {
 	l.checkRecovered()
 }
 
-func runLife(t *testing.T, seed uint64) *life { return runLifeTo(t, seed, nil) }
+func runLife(t *testing.T, seed uint64) *life { return runLifeFrom(t, seed, nil) }
 
-// runLifeTo puts a broken promise in symptom, unless that is nil, and then fails no test.
-func runLifeTo(t *testing.T, seed uint64, symptom *error) *life {
-	l := &life{seed: seed, symptom: symptom, random: rand.New(rand.NewPCG(seed, 0)), counts: counts{}, arrived: map[message.ID]bool{}}
+// runLifeFrom begins with an earlier release's folder, or with an empty one if that is nil.
+func runLifeFrom(t *testing.T, seed uint64, earlier *samples.Sample) *life {
+	l := &life{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), counts: counts{}, arrived: map[message.ID]bool{}}
 	l.known, l.strays = map[message.Key]bool{}, map[message.Key]bool{}
 	l.byKey, l.missed, l.passed = map[message.Key]*message.Message{}, map[message.Key]bool{}, map[message.Key]bool{}
 	l.app.has, l.app.told = map[message.ID]got{}, map[message.ID]bool{}
@@ -151,7 +153,7 @@ func runLifeTo(t *testing.T, seed uint64, symptom *error) *life {
 					l.fail("panic: %v\n%s", cause, debug.Stack())
 				}
 			}()
-			l.live()
+			l.live(earlier)
 		})
 	})
 	return l
@@ -244,10 +246,6 @@ func (l *life) count(what string) {
 
 func (l *life) fail(text string, args ...any) {
 	synctest.Wait()
-	if l.symptom != nil {
-		*l.symptom = fmt.Errorf(text, args...)
-		l.t.SkipNow()
-	}
 	sizes, _ := l.disk.List()
 	last := l.story.lines[max(len(l.story.lines)-*storyLines, 0):]
 	if testing.Verbose() {

@@ -25,6 +25,13 @@ const (
 	mostOrders = 6
 )
 
+func sortOf(body []byte) byte {
+	if len(body) < leastBody { // as in an earlier release's folder
+		return plain
+	}
+	return body[sortAt]
+}
+
 var desk = [ed25519.PublicKeySize]byte{'d', 'e', 's', 'k'}
 
 type judge struct{}
@@ -32,11 +39,11 @@ type judge struct{}
 func (judge) Trusted() retention.Offices { return retention.Offices{desk: "County"} }
 
 func (judge) Order(body []byte) (retention.Order, bool) {
-	return retention.Order{Topic: string(body[:sortAt]), Seq: 1}, body[sortAt] == order
+	return retention.Order{Topic: string(body[:min(sortAt, len(body))]), Seq: 1}, sortOf(body) == order
 }
 
 func (judge) About(body []byte) (id message.ID) {
-	if body[sortAt] == reply {
+	if sortOf(body) == reply {
 		copy(id[:], body[sortAt+1:])
 	}
 	return id

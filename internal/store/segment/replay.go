@@ -25,13 +25,14 @@ type Replayed struct {
 }
 
 // Replay reads a segment that no file of keys covers, as after a crash. known has what others say of its
-// numbers and of its log's size, or zeros.
-func (r *Reader) Replay(files []File, known format.Summary) Replayed {
+// numbers and of its log's size, or zeros. whole says that none of its messages can have been given up.
+func (r *Reader) Replay(files []File, known format.Summary, whole bool) Replayed {
 	p := Replayed{Summary: known, Doubt: format.Doubt{Unknown: math.MaxUint64}, handed: map[uint64]uint64{}}
 	clear(p.Summary.Counts[:])
 	var changes []format.Record
 	log := slices.IndexFunc(files, func(f File) bool { return f.Shelf == format.Log })
-	if log >= 0 && r.converted(files[log]) {
+	converted := log >= 0 && r.converted(files[log])
+	if converted {
 		p.Summary.LogBytes, log = files[log].Bytes, -1
 	}
 	to := cmp.Or(known.To, math.MaxUint64)
@@ -42,9 +43,9 @@ func (r *Reader) Replay(files []File, known format.Summary) Replayed {
 	} else {
 		p.Doubt = format.Doubt{Serial: 1} // what it had given up is forgotten
 	}
-	next := p.Summary.From
+	next, found := p.Summary.From, false
 	reach := func(number uint64) {
-		for ; log >= 0 && next < number; next++ {
+		for ; (whole || log >= 0) && next < number; next++ {
 			p.lose(next)
 		}
 		for ; len(changes) > 0 && changes[0].Number <= number; changes = changes[1:] {
@@ -52,6 +53,10 @@ func (r *Reader) Replay(files []File, known format.Summary) Replayed {
 		}
 	}
 	for m := range r.Messages(files, to) {
+		for ; converted && found && next < m.Number; next++ { // the earlier release had not thinned these
+			p.lose(next)
+		}
+		found = true
 		reach(m.Number)
 		if p.Summary.From, next = cmp.Or(p.Summary.From, m.Number), m.After(); m.InHistory() {
 			p.Summary.Counts[m.Flags.Copies()]++

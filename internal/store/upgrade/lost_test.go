@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"floodlight.example/floodlight/internal/store"
+	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/released/samples"
 )
 
@@ -72,5 +73,46 @@ func TestAnUpgradedFolderFetchesAgainTheSOSOfAMissingFile(t *testing.T) {
 				t.Fatalf("history has %d messages, and had %d; %+v; %v", len(got), len(was), stats, err)
 			}
 		})
+	}
+}
+
+func TestDamageToAnUpgradedSegmentIsNotGivenUpThoughItsKeysAreLost(t *testing.T) {
+	upgraded := unpacked("b099ad5/killed")
+	var was []store.Entry
+	with(t, upgraded, store.Options{}, func(s *store.Store) { was, _ = s.History(0, everything) })
+	fetch := func(s *store.Store) {
+		for range 10 {
+			s.Maintain()
+		}
+		var err error
+		for _, e := range was {
+			if !s.Has(e.Message.Key) {
+				err = errors.Join(err, s.AppendLate(e.Message))
+			}
+		}
+		err = errors.Join(err, syncNow(s))
+		if got, givenUp := history(s), s.GivenUp(0, s.End()); err != nil || len(got) != len(was) || givenUp+s.Stats().GivenUp > 0 {
+			t.Fatalf("history has %d messages of %d, and has given up %d; %+v; %v", len(got), len(was), givenUp, s.Stats(), err)
+		}
+	}
+	for _, file := range upgraded.Names() {
+		if !strings.HasPrefix(file, "log.") && !strings.HasPrefix(file, "sos.") {
+			continue
+		}
+		for trial := range 12 {
+			folder, data := upgraded.Copy(), upgraded.Bytes(file)
+			data[(len(data)-1)*(trial%3)/2] ^= 0x55
+			if folder.Put(file, data); trial&1 == 0 {
+				with(t, folder, store.Options{}, fetch)
+			}
+			damaged, _ := format.ParseName(file)
+			for _, text := range folder.Names() {
+				if name, _ := format.ParseName(text); name.Shelf == format.Keys && (trial < 6 || name.Segment <= damaged.Segment && damaged.Segment < name.Extra) {
+					folder.Delete(text)
+				}
+			}
+			with(t, folder, store.Options{}, fetch)
+			with(t, folder, store.Options{}, fetch)
+		}
 	}
 }

@@ -186,6 +186,9 @@ func (u *upgrade) commit() error {
 			err = vfs.Replace(u.folder, name, writing(u.small[name]))
 		}
 	}
+	if err == nil && u.Notes.State.Spent == format.AllSpent {
+		err = vfs.Touch(u.folder, format.SpentName)
+	}
 	for _, name := range u.Unexplained {
 		if _, there := sizes[name]; err == nil && there {
 			aside := fmt.Sprintf("aside.%x.%s", u.Start, name)

@@ -1,0 +1,50 @@
+package modeltest
+
+import (
+	"crypto/ed25519"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/store/released/samples"
+)
+
+// The model must know every message, so it takes the folders that had given none up. A life's limit may then thin them.
+func TestLivesOfUpgradedFoldersKeepEveryPromise(t *testing.T) {
+	all := samples.All()
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(name string) bool { return all[name].GivenUp > 0 })
+	for i := range (seedCount() + 1) / 2 {
+		seed := *firstSeed + i
+		runLifeFrom(t, seed, all[names[seed%uint64(len(names))]])
+	}
+}
+
+// inherit puts an earlier release's files in the folder, for the first start to upgrade. That then owes what the
+// release had shown. The sample has only ids, so the messages are read from a copy.
+func (l *life) inherit(sample *samples.Sample) {
+	for _, file := range slices.Sorted(maps.Keys(sample.Files)) {
+		l.disk.Put(file, sample.Files[file])
+	}
+	copied := open(l.t, l.disk.Copy())
+	defer copied.Close()
+	entries, _ := copied.History(0, math.MaxInt)
+	l.own = copied.Identity().Public().(ed25519.PublicKey)
+	for i, was := range sample.History {
+		e, m := entries[i], entries[i].Message
+		if m.ID.String() != was.ID {
+			l.fail("the upgrade has changed entry %d", i)
+		}
+		l.byKey[m.Key], l.known[m.Key], l.passed[m.Key], l.sent = m, true, copied.Passed(m.Key), append(l.sent, m)
+		if l.arrive(entry{m: m, at: e.At, next: e.Next}); l.isOwn(m) {
+			l.saved = append(l.saved, m)
+		}
+		if slices.Contains(sample.Taken, was.ID) {
+			l.app.keep(m)
+		}
+	}
+	l.durable, l.app.receipt, l.app.at = l.end(), copied.Mark().Receipt, copied.Mark().Cursor
+	l.withinLimit, l.wasLarger, l.crashes = false, true, l.oneIn(2)
+	time.Sleep(time.Until(time.Unix(int64(entries[0].Message.Key.UnixSeconds()), 0)))
+}
