@@ -1,20 +1,23 @@
 # The journal
 
-Each file records one decision or one bug, as it stood when it was written: the problem, the options with their numbers, and the wrong guesses.
-[The manual](../docs/README.md) describes today's product. [design/](design) has the decisions and [bugs/](bugs) the single bugs, and [the open ones](open-bugs.md) have a list.
+Each file records one decision or one bug, as it stood when it was written: the problem, the options with their numbers, and the wrong guesses. [The manual](../docs/README.md) describes today's product.
 
-## Read these first
+- [design/](design) has the decisions. This page lists them all.
+- [bugs/](bugs) has a file for each bug, named for its symptom. Search it before you change a rule that looks needless.
+- [open-bugs.md](open-bugs.md) lists those that are still open.
 
-1. [The first version](design/first-version.md), and the choices that everything else rests on
-2. [The simulator](design/simulator.md)
-3. [Judging every phone](design/judging.md)
-4. [One tree or several](design/one-tree.md)
-5. [What each mechanism gains by itself](design/mechanisms.md)
-6. [Splitting the node](design/node-parts.md)
-7. [Shared air](design/shared-air.md), and [one price for it](design/medium.md)
-8. [A store whose files are written once](design/store.md)
-9. [A message says what its writer had seen](design/calls.md), and on that [dispatch](design/dispatch.md) and [stations](design/stations.md)
-10. [Never guess that an order has ended](design/notices.md)
+## Read these ten first
+
+1. [The first version](design/first-version.md) has the choices that everything else rests on.
+2. [The simulator](design/simulator.md) says how 40,000 phones run in parallel and give the same record each time.
+3. [One tree or several](design/one-tree.md) says why messages follow a tree from a root.
+4. [One link planner](design/link-planner.md) has the one rule for dialling, which replaced 28.
+5. [One clock for every deadline](design/deadlines.md) says how a message can be held back safely.
+6. [One price for shared air](design/medium.md) says how a crowd shares a few channels.
+7. [Admitting status](design/admission.md) says what an overloaded mesh refuses.
+8. [A store whose files are written once](design/store.md) says how a node runs for ever on a small disk.
+9. [A message says what its writer had seen](design/calls.md), so calls need no clocks.
+10. [What each mechanism gains by itself](design/mechanisms.md) shows how to tell whether a rule is needed.
 
 ## Every design note
 
@@ -24,15 +27,16 @@ Each file records one decision or one bug, as it stood when it was written: the 
 
 - [The first choices](design/first-version.md). Holds, but for the store and admission.
 - [Splitting the node into parts](design/node-parts.md). Holds.
-- [What each mechanism gains](design/mechanisms.md). The method holds. The figures predate [today's rules](../docs/engineer/protocol.md).
-- [Trying to delete mechanisms](design/fewer-mechanisms.md). Predates [today's rules](../docs/engineer/protocol.md).
+- [The protocol's rules, with their numbers](design/protocol-rules.md). As of `7c5e9c0`.
+- [What each mechanism gains](design/mechanisms.md). The method holds. The figures predate [medium](design/medium.md).
+- [Trying to delete mechanisms](design/fewer-mechanisms.md). A record, from before [medium](design/medium.md).
 - [Bugs found by reading the protocol](design/review.md). A record.
 - [What fixes cost in speed](design/cost-of-the-fixes.md). A record of the former store.
 
 ### Links
 
 - [Which phones to link to](design/link-choice.md). Revised by [link-planner](design/link-planner.md) and [shape](design/shape.md).
-- [Merging clusters, and taking turns](design/merging.md). Replaced by [link-planner](design/link-planner.md).
+- [Merging clusters, and taking turns](design/merging.md). Exact bridges and turns hold. The rest was replaced by [link-planner](design/link-planner.md).
 - [One link between two crowds](design/sole-links.md). Replaced by [link-planner](design/link-planner.md).
 - [Worlds that missed the deadline](design/hard-worlds.md). Its link rules were replaced by [link-planner](design/link-planner.md).
 - [One rule for every dial](design/link-planner.md). Holds.
@@ -47,10 +51,10 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [More trees for large meshes](design/lanes.md). Holds.
 - [A second parent on the longest path](design/spine.md). Holds.
 - [Batches for phones off that path](design/batching.md). Holds.
-- [When to pull and announce](design/pull-timing.md). Holds on free air. See [today's rules](../docs/engineer/protocol.md).
+- [When to pull and announce](design/pull-timing.md). Holds on free air. See [medium](design/medium.md).
 - [Fewer bytes on the air](design/bytes.md). Holds.
 - [Compact bodies](design/compact.md). Holds.
-- [Measuring the radio](design/measuring.md). Holds. [today's rules](../docs/engineer/protocol.md) adds shared air.
+- [Measuring the radio](design/measuring.md). Holds. [medium](design/medium.md) adds shared air.
 - [Thirty real nodes behind one queue](design/real-crowd.md). Holds.
 
 ### Overload
@@ -63,27 +67,28 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [Early trials of that](design/first-trials.md). Replaced by [admission](design/admission.md).
 - [Later trials, and bursts of SOS](design/loaded-worlds.md). Its admission was replaced by [admission](design/admission.md).
 - [Bursts that have ended](design/ended-bursts.md). Replaced by [admission](design/admission.md).
-- [Bursts on slow radios](design/bursts.md). Revised by [today's rules](../docs/engineer/protocol.md) and [admission](design/admission.md).
+- [Bursts on slow radios](design/bursts.md). Revised by [medium](design/medium.md) and [admission](design/admission.md).
 
 ### Catching up
 
 - [What catch-up costs](design/catch-up.md). Holds.
 - [One clock for every deadline](design/deadlines.md). Holds.
-- [Keeping old messages out of the way](design/backlog.md). Its pace was revised by [today's rules](../docs/engineer/protocol.md).
-- [Old messages in the gaps](design/spacing.md). Its pace was revised by [today's rules](../docs/engineer/protocol.md).
-- [Boats behind one gateway](design/need.md). Predates [today's rules](../docs/engineer/protocol.md).
+- [Keeping old messages out of the way](design/backlog.md). Its pace was revised by [medium](design/medium.md).
+- [Old messages in the gaps](design/spacing.md). Its pace was revised by [medium](design/medium.md).
+- [Boats behind one gateway](design/need.md). Holds. The figures predate [medium](design/medium.md).
 - [Returning on Bluetooth](design/return.md). Holds.
-- [Fetching through full relays](design/errands.md). Replaced by [pipe](design/pipe.md).
+- [Fetching through full relays](design/errands.md). Replaced by [pipe](design/pipe.md), except on links to earlier releases.
 - [A full relay as a pipe](design/pipe.md). Holds.
 
 ### The store
 
 - [Files that are written once](design/store.md). Holds.
+- [Its exact rules](design/store-rules.md). As of `7c5e9c0`.
 - [The first store](design/first-store.md). Replaced by [store](design/store.md).
 - [A limit on the folder](design/bounded-disk.md). The aims hold. The method was replaced by [store](design/store.md).
 - [Room before a write](design/making-room.md). Replaced by [store](design/store.md).
 - [Suspicions that were no bugs](design/store-leads.md). A record of the former store.
-- [A disk that fails every sync](design/bad-disk.md). Predates [store](design/store.md).
+- [A disk that fails every sync](design/bad-disk.md). The rule holds, in [store](design/store.md).
 - [Snapshots and lower limits](design/room.md). Holds.
 - [A disk that hangs](design/store-hung-disk.md). Holds.
 - [Copies and damage](design/store-mending.md). Holds.
@@ -124,10 +129,11 @@ Each file records one decision or one bug, as it stood when it was written: the 
 
 ### Measuring and testing
 
-- [Measuring a node](design/node-cost.md). [cpu](design/cpu.md) has newer figures.
-- [The cost of waking](design/node-wakeups.md). [cpu](design/cpu.md) has newer figures.
+- [Measuring a node](design/node-cost.md). The method holds. [cpu](design/cpu.md) has newer figures.
+- [The cost of waking](design/node-wakeups.md). Holds. [cpu](design/cpu.md) has newer figures.
 - [CPU for each delivery](design/cpu.md). Holds.
-- [The earlier protocol's figures](design/figures-before-the-medium.md).
+- [The earlier protocol's figures](design/figures-before-the-medium.md). A record.
+- [Figures for single parts](design/figures-of-parts.md). A record.
 - [The simulator](design/simulator.md). Holds.
 - [Its model of shared air](design/shared-air.md). Holds.
 - [The judge](design/judging.md). Holds.
@@ -138,7 +144,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [What the report leads with](design/main-cluster.md). Holds.
 - [What limits localmesh2](design/localmesh2.md). Holds.
 - [Real processes on a simulated radio](design/drill.md). Holds.
+- [40,000 real processes, while machines fail](design/large-run.md). A record.
 - [The outside check](design/outside-check.md). Holds.
-- [A test script that hung](bugs/resume-script-hung.md). Not a bug of the product.
 - [Quicker tests](design/quick-tests.md). Holds.
 - [Building a release](design/release.md). Holds.

@@ -81,3 +81,21 @@ Sharing by Android's share sheet would be easier for residents than a hotspot, b
 | 10. The temporary folder | Set by the app's node, and by `mobile`. |
 | 11. No DNS or local time | The app names no peers, and its Go shows no time of day. |
 | 12. `ble` cannot run; link keys follow the mount namespace | `radio/phone`. A new link key costs only a new address, so that stays. |
+
+## How it works
+
+Java reports facts and obeys orders. It runs `android/node` as a child process, and starts it again if it dies or is stuck for five alarms. Packages `android/internal/app` and `radio/phone` list the orders, and make the decisions.
+
+The page is on a lasting loopback port, with a new token at each start. Each wake lock has an end, and an alarm wakes the phone every 22 to 39 s. On the fake Android, an idle phone held its lock 14 to 16% of the time among neighbours, and not at all alone. Alarms add about 4%.
+
+## What is tested
+
+`android/check` takes about a minute once Go's cache is warm.
+
+| part | how |
+| --- | --- |
+| The APK | Signature, alignment, manifest and dex are verified. The Java compiles against Android 10's API alone. |
+| Bluetooth | The app's Java passes [the conformance test](../../docs/developer/radio-drivers.md#the-conformance-test) on a JVM, against a fake with Android's known faults. The fake is a model's reading of Android's source. |
+| The main activity | On the same fake, it follows a restarted node, tries a failed load again, and opens Settings. |
+| Both nodes | Under QEMU they carry an SOS, an answer and a notice through a full disk, a kill and a hang. Each system call that they make there must be one that Android 10 allows. |
+| **Never run** | Installation. Android's runtime, loader and SELinux. The service, alarms, notifications, permission dialogs, WebView and the activities' real life cycle, which a second model has [only read](android-reading.md). Any real Bluetooth or Wi-Fi, and so any link between a phone and a laptop. Sleep, battery life, and makers' task killers. |

@@ -80,3 +80,50 @@ hidden while a faster one is heard and has not failed. Moving a working link to 
 QEMU runs with `-icount shift=0,sleep=off`: the guest's clock counts instructions and skips idle time. A busy host
 cannot make it miss a deadline, and 820 s of the guest's time took 40 s, with the build. So a test can wait for a real
 change of address. Rates measured there mean nothing, since `btvirt` has no airtime.
+
+## With the lan radio
+
+| | |
+| --- | --- |
+| Cap | `--max-links` counts the links of both radios. |
+| Pairs | Two nodes hold one link, however many radios hear each other. |
+| Choice | A node that both radios hear is dialled on the LAN. After two failed dials in a row, the other radio gets a turn. |
+| Change | A link stays on the radio where it began. If it breaks, the next dial chooses afresh. |
+
+## How it behaves
+
+| | |
+| --- | --- |
+| Adverts | Every 100 to 150 ms. A new beacon is on the air within a second. |
+| Scans | 600 ms at a time, with gaps of 200 to 400 ms. Filters apply in software. A dial ends the scan under way. On a battery there is one every 4 s, once links have not changed for 15 s. |
+| The desktop's scans | They come first: when one is asked for or has ended, the radio makes none for 7 s. An adapter with only Low Energy gives no sign of the asking, so there it pauses once a minute. |
+| Dials | Up to three tries of 3 s, within 10 s. The node with the greater beacon waits 300 ms, so that two do not cross. |
+| Rate | The node's first guess is 0.1 Mbit/s. |
+| Links | Keys, keepalives and limits are [the lan radio's](../../docs/engineer/wire.md#the-lan-radio), but a beacon has at most 24 bytes. |
+
+A controller may allow fewer connections than `--max-links`, and dials past that fail. An address proves nothing, so
+whoever answers at it may hold any key.
+
+### Adapters that cannot call once they are called
+
+Before Linux 6.11, the kernel lets an adapter make a connection while it holds one that another device made only if the
+driver vouches for that. A Raspberry Pi's does not, nor do those of many USB sticks. On such an adapter:
+
+- Dials fail at once while it is called, and the log says so. It can still be called by any number.
+- If the node keeps asking for a peer of another mesh for 5 to 10 s, the radio hangs up on its callers, makes that call, and
+  leaves the node to call them back. It does so at most once in 15 s, and never for a second way within one mesh.
+- It hangs up on nothing but nodes. So while another device has called it, it can only be called.
+
+## Tests
+
+```sh
+sudo apt-get install --no-install-recommends qemu-system-x86 linux-image-amd64 bluez-test-tools dbus-daemon busybox-static
+go test -tags full ./radio/ble
+```
+
+The tests boot Debian's kernel in QEMU, with no network device, and make controllers with `btvirt`. They cover Bluetooth 4 and 5,
+adapters that fail, a Raspberry Pi's limit, an adapter shared with `bluetoothd`, and real nodes that carry an SOS between Bluetooth and a LAN.
+They take about five minutes of CPU.
+
+`btvirt` has no range or airtime, and fails a connection at once if its peer's advert is off for a moment. So range, rate and
+power are unmeasured, and no test has a crowd that starts together.

@@ -54,3 +54,12 @@ Its three kinds of document were checked against the OASIS schema with `xmllint`
 
 The first run on the JVM died at the first beacon: the slice pointed into a struct that also holds pointers, which cgo refuses to pass. No Go test could have shown that, and
 gobind had skipped nothing. Slices are now copied on the way out. Reports are queued on the way in, because `dial` reporting `down` at once is the natural thing to write, and would deadlock.
+
+## Calls as CAP, at `7c5e9c0`
+
+- A call is an `Alert` whose identifier is its id. Once anything has been said about it, it is an `Update`, or a `Cancel` if it has ended. `incidents` has the id in all.
+- Its status is `Actual`, or `Exercise` if it is marked as practice. It is `Restricted`, `Rescue` and `Likely`, and by its danger `Extreme`, `Severe` or `Moderate`.
+- Its area is a circle as wide as the position is coarse, or of 10 m. A caller who has moved has no circle.
+- Each version refers to all that any desk may have made of the call's messages, in any order of arrival. Past 1,000 such versions it keeps up to 4,000 of this desk's own, and then the likeliest others.
+- A version is dated by its latest message, but for any whose clock was over 5 minutes ahead. Desks that got such a message at different times may give one version two names.
+- If the first message is missing and no update dates it, the version has the parameter `first_sent_unknown`, and only `incidents` ties it to the first.

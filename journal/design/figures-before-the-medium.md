@@ -39,7 +39,7 @@ Along a straight road, with a still phone every 12 m and an SOS of 174 bytes eve
 
 ## Tidewater
 
-It has 40,000 phones along 30 km, 200 messages a second, and 3,000 boats that return at once. Every run kept every promise and refused nothing. The [baselines](../../docs/engineer/baselines.md) share Floodlight's membership and queues.
+It has 40,000 phones along 30 km, 200 messages a second, and 3,000 boats that return at once. Every run kept every promise and refused nothing. The [baselines](../../docs/engineer/simulator.md#baselines) share Floodlight's membership and queues.
 
 | | Floodlight, three seeds | Floodlight, seed 2,701 | `plumtree`, the same | `flood`, the same |
 | --- | --- | --- | --- | --- |

@@ -100,3 +100,21 @@ SOS for 0.7 s at most, but the resume takes 10.8 s against 4.8 s, since each ste
 Under the race detector on a busy machine, an SOS waited 14 to 20 s behind 266 clients that asked for history and did not read it. The doorman was meant to give each
 connection a send buffer of 128 KB, but it asked a wrapped connection whether it was TCP, and the answer was always no. So the kernel took 3.9 MB for each client, all of which the node encoded first.
 With the buffer set beneath the wrappers, that test takes 1.5 s. Reading 135,000 messages by `history`, `curl` or `export` takes as long as before.
+
+## The rules for connections
+
+This is how it stood at `7c5e9c0`.
+
+The server holds 256 connections. At that cap it closes each one after its answer. It also closes the one whose client
+has kept it waiting longest, for a request, a body or to take an answer, once that adds up to 250 ms. Readers take turns at history and at the list of calls,
+and once one has waited for 350 ms the newest in that queue is closed, while the others are answered. A request that has arrived is not closed for being unread. So no stalled client and no crowd of readers holds up an SOS.
+Up to 64 connections that rest between requests neither count nor are closed. With more, a request can meet a closed one, and must be repeated.
+A node that may open fewer than 1,280 files holds a quarter as many connections as that in all. The resting ones go first, and then viewers and waiting statuses.
+A request must arrive within 20 s (a resume must not pause that long), and a client that takes under 32 KB in 90 s is dropped. On Linux so is a viewer that has vanished; elsewhere the system decides when. Nothing is
+queued for a slow reader: history is read from the store about 32 KB at a time.
+
+The address of `--https` has 2,048 connections of its own, or half of the limit on files. At that cap it first closes those of the network address that has most, if that is over 8 and has had no answer for 2 s.
+A client there gets 2 s more to finish a request. An address gets 6,000 handshakes and then 50 a second, and its residents' reads a quarter of the node's time.
+
+A resume's list can have 4 GiB on a node with little memory: all but its last 131,072 ids wait in the
+system's temporary folder, at 16 bytes each.

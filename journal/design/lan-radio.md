@@ -119,7 +119,7 @@ shut elsewhere. Instead the radio looks at the index once a second, and binds ag
 | the network | the radio |
 | --- | --- |
 | has lost its router, so machines have old leases, self-assigned addresses or none | Links over link-local IPv6, which each interface gives itself. |
-| the same, with IPv6 off | Links between two that run Linux 5.7 or later, by [a second port](../../docs/county/lan.md#wire-format) that bypasses their routes, unless one drops the other's packets (`rp_filter`), or only one has the other in its subnet. A machine that has the same subnet on two segments links on only one. |
+| the same, with IPv6 off | Links between two that run Linux 5.7 or later, by [a second port](../../docs/engineer/wire.md#the-lan-radio) that bypasses their routes, unless one drops the other's packets (`rp_filter`), or only one has the other in its subnet. A machine that has the same subnet on two segments links on only one. |
 | comes and goes with an adapter that is unplugged | Follows it by its name, also for a link-local `--listen` or `--peer`. |
 | is slow to answer, as behind a full buffer | Links, with round trips of up to 3 s. From 2.5 s the first dial fails. From 2 s, or from 0.6 s if it takes no calls or is busy and also has near neighbours, messages are late at a node that more depend on than it has slots, so raise its `--max-links`. |
 | passes TCP and no UDP | Links with `--peer`, after 3 s. |

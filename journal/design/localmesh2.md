@@ -131,3 +131,16 @@ second. With `+steady-links` it delivers 99.8%, and with `+no-path` only 87%. Th
 
     floodlight scenario new thin --phones 2000 --length 10 --rate 100 --duration 80 --boats 0 --churn 0
     floodlight sim thin --out run --protocol localmesh2
+
+## Variants of the baselines
+
+`plumtree` pulls at once, which was fastest, and `plumtree+300ms` waits. With `flood+pull` or `plumtree+pull`, a swamped radio pulls status.
+
+`localmesh2` floods over three random links. Suffixes turn its features off:
+
+| suffix | turns off |
+| --- | --- |
+| `+no-echo` | Sending a message back the way it came |
+| `+no-path` | A list of hops, which grows by 30 bytes at each |
+| `+steady-links` | Dropping a random link for each new caller |
+| `+catch-up` | Keeping nothing for phones that were away |

@@ -27,3 +27,14 @@ arrays are in a small interface that each side declares.
 From Android 11, an app may not list interfaces the way Go does, so discovery would join no group. Java's own list works. A
 library that works round this in Go needs a linker flag that turns a safety check off. Instead the app says what it has, which
 a test on the JVM can do in just the same way. A phone that joins a network after `open` is on it within 3 s.
+
+## Which phone radios fit
+
+| radio | fits? | why |
+| --- | --- | --- |
+| Android 10 and later, Bluetooth LE | Yes | Apps can use L2CAP channels with no pairing. `radio/phone/air.go` has Android's limits on scans and adverts. |
+| iOS, Bluetooth LE | Only in the foreground | An app [can advertise](https://developer.apple.com/documentation/corebluetooth/cbperipheralmanager/1393252-startadvertising) only a name and service UUIDs, so peers would have to connect to read its beacon. In the background only iOS can read even those. |
+| Android, Wi-Fi Aware | Not with one data interface | In the trials of [Knit](https://github.com/getknit/knit), Pixels 7 to 9 held one outgoing link or several incoming, and never both. No links could stand in a chain. |
+| iOS, Wi-Fi Aware | No | Devices [must be paired first](https://developer.apple.com/videos/play/wwdc2025/228/). |
+| Android, Nearby Connections | In shape | [`P2P_CLUSTER`](https://developers.google.com/nearby/connections/strategies) lets each phone call and be called by several. |
+| The `lan` radio | Yes | [The app must help](../../docs/developer/mobile.md#wi-fi-and-hotspots) with discovery. |

@@ -59,3 +59,27 @@ The rule, its records, the doubts and the relay are about 1,000 lines, in place 
 
 The issuer's clock is also read for this: a Cancel of an unknown alert is not put beside orders dated after it, or it would follow its sender for ever. That ends nothing.
 The page takes a short capitalised word before a full stop for an abbreviation. When that is wrong, an alert shows two sentences in place of one.
+
+## The exact rules
+
+This is how it stood at `7c5e9c0`.
+
+The text for phones is `CMAMlongtext` or `CMAMtext`. `Evacuate`, `Shelter`, `AllClear` and `Exercise` are spelt out in English. VTEC codes are read from `VTEC` or `NWSVTEC`.
+
+Floodlight never edits an alert's text, and never guesses that it has ended. Before it expires, its notice ends only if:
+
+1. an `Update` refers to it that has no VTEC code, and is not just an all-clear;
+2. a `Cancel` or an all-clear that names no area refers to it;
+3. the Cancels, all-clears and VTEC alerts that refer to it together repeat each of its places. A Cancel that refers to one of those Cancels counts too; or
+4. the desk says so.
+
+An alert refers to others by sender, identifier and time, in `references` or `expiredReferences`. Its own sender is tried too, as real ones misname themselves.
+
+A place is one name in `areaDesc`, between semicolons, ignoring only case and spacing. Where both alerts give geocodes or outlines, those must be equal too.
+With a VTEC code, a place is a UGC zone. A block with no area is a place of its own, known by its words. Past 4,000 places in an alert, rule 3 does not apply.
+
+An `unordered` alert is marked `older` if its issuer dated it before the order. VTEC alerts for different zones do not stand beside each other, nor does an older alert that has expired.
+
+Earlier releases show a Cancel as a withdrawn notice of its own. They learn of an end only from a running desk, which sends it within seconds of having both alerts.
+Upgrade an office's desks together, and then read again the alerts in force, with all that refer to them or that they refer to.
+A [full phone](../../docs/engineer/storage.md#a-full-disk) keeps orders longest, and then the words beside them. It marks an old order as possibly outdated.

@@ -215,13 +215,13 @@ The short form's narrowest margin is in `crowd`. Of the 5 s that an SOS has ther
 | A disk that has failed, or that other programs fill; the lot's share; `kept_since`; pipes through a crowd | The check sets only `--max-bytes`, on chains of a few nodes, for minutes. | [The store's tests](../../docs/engineer/storage.md#checks), and those of `internal/mesh/node` |
 | `catching_up` on a node that has a limit | It fetches only what it can keep, so no count is owed. Its neighbours' claims are judged. | The tests of `internal/mesh/node` |
 | Catch-up within 30 s at a node that has a limit | The verdict cannot tell what it may decline, and wants only live messages and notices there. | The tests of `internal/mesh/node` |
-| [A slow phone](../../docs/promises.md#a-slow-phone) gets SOS first, and holds the others to no less than a fiftieth | No act has one slow radio among many fast ones. | The tests of `internal/mesh/node` |
+| [A slow phone](../../docs/promises.md#a-slow-radio) gets SOS first, and holds the others to no less than a fiftieth | No act has one slow radio among many fast ones. | The tests of `internal/mesh/node` |
 | "Passed" outlives a restart at a desk or a shelter | The check does not watch notices and guests' calls. | The same verdict, at the other nodes |
 | Damage to the log's headers, the key or the memory's files | The changed byte is always among the messages. | [The store's tests](../../docs/engineer/storage.md#checks) |
 | `Floodlight-Run` tells a client of a restart | The clients do not send it. | The tests of `client` |
 | A crash during a hand-over skips at most 256 messages | The verdict does not bound the size of a gap. | The tests of `internal/mesh/inbox`, for the size of a batch |
 | Forged messages, and hostile neighbours | The clients speak only HTTP. | [The simulator's misbehaving phones](../../docs/engineer/threats.md) |
-| Discovery, and Bluetooth | The check must send nothing to a real network. | [The lan radio's tests](../../docs/county/lan.md#tests) |
+| Discovery, and Bluetooth | The check must send nothing to a real network. | [The lan radio's tests](../../CONTRIBUTING.md) |
 | The node's own token, certificates, foreign origins, malformed requests, a resume's memory | Faults do not bear on them. | The tests of `internal/web/api` |
 | The command line, the page's screen, the export, CAP alerts, the lapse of claims, the feed's filters, and the Go and mobile libraries | They are clients of the same node. | Their own tests |
 | Folders and frames of v0.1.0; a second node on one folder | It runs one binary, and one process on each folder. | The fixtures of `internal/store` and `internal/mesh/wire`, and the library's tests |

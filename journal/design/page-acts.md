@@ -37,3 +37,26 @@ Two guards that I expected to delete had to come back, and old tests showed both
 | A bookmark that lost its role | A line tells crews to scan again. | A token in the address would go to anyone with whom the page is shared. |
 | Practice or real | Whatever the button showed when she began to press. | Deciding at the send would make practice of an SOS that was begun before the exercise. |
 | A released page's unsent call | Its very body is posted, under its key. | As an act it would be another message, and so a second call if a try had been saved. |
+
+## The page's rules at `7c5e9c0`
+
+**Locate me** works only on `localhost` or over HTTPS. An SOS does not wait for it: the fix follows as an update, or an alert says that it did not. A fix replaces another position only if it is good to 100 m. A resident's phone is never tracked.
+
+| She gives | The page |
+| --- | --- |
+| `38.314, -76.421`, `N 38° 18.840 W 076° 25.260`, `38°18'50.4"N 76°25'15.6"W`, `18S UH 7577 4160` | reads it, and writes back what it understood |
+| a tap on the map, or a link from Google, Apple, Bing, OpenStreetMap or Waze | takes the place, with a margin if it is coarse |
+| `39,42`, `-76.4, 38.3`, degrees among words, a link with two pins, a place 50 km from any that this browser has used | asks, and sends it as words until she answers |
+| a short link or a route | warns that it gives no position |
+| an address | sends it as words |
+
+A position that she may have left is asked about before her next call. Crews see a margin over 100 m, "as of" an old position's time, "Moved" if she has left it, and "Two positions" if nobody can tell which is later.
+
+The list is that of one moment, so its pages neither repeat nor skip. Senders with over 10 open calls can be hidden in your own browser. Taps are ignored for 0.7 s on a button that has just moved, but never on **SOS**.
+
+| Who | Is told of |
+| --- | --- |
+| Everyone | A new, updated or withdrawn notice |
+| A caller | Each answer, note and lapse, and the closing or reopening of her call |
+| Whoever answered a call | Its callers' news and notes, its end, and its opening again |
+| A crew | Also a job that is given or taken back, who else comes or turns back, and when its own word stops counting |

@@ -60,3 +60,11 @@ collapse in view. `go run ./bench/gap` sorts the air by use. For `shelter` at 10
 So idle air goes on the number of bursts, and hardly on their bytes. On the slowest paths there, 73 s of 80 were spent waiting to be pulled,
 and only 7 s waiting for the air. The idle load of `town-air` is twice that of `quarter-air` at the same density. The likely cause is side lanes, which start at 1,500 phones.
 Peak load says little: it was 99% even in runs that kept every promise at 5 a second.
+
+## Edge cases of the model
+
+A phone whose radio is off takes no air. Frames that still wait for their burst are dropped when their link ends, or their phone
+crashes or pauses. A long link takes air like any other link of at most half the range.
+
+`air_load` and `idle_air_load` come from `air.csv`, so a moving phone counts only at the posts that hear it at the start, middle and end of the 10 s. A load
+can pass 1 a little, since a burst counts when it ends.

@@ -250,7 +250,7 @@ first 10 to 12 s are judged and measured, and a longer flood is not.
 - **Lying beacons and callers** are held to the [dial budget](../../docs/engineer/protocol.md#membership). In a crowd they cost a phone
   about ten dials or spare links at once, and then a dial in 9 s and a spare link in 3 s.
 - **Posing as another phone** does not cost that phone its link. An id that is not proven counts for 10 s.
-- **A false report that the mesh is full** cannot push the traffic below [a fiftieth of a typical radio](../../docs/promises.md#a-slow-phone), and never holds up an SOS.
+- **A false report that the mesh is full** cannot push the traffic below [a fiftieth of a typical radio](../../docs/promises.md#a-slow-radio), and never holds up an SOS.
 - **A flood of SOS** is marked by the flooder's neighbours, so other SOS pass it everywhere else. The mark costs a message nothing but that.
 - **Bad bytes** meet [stated limits](../../docs/engineer/wire.md), bounded queues, and fuzz tests of each parser and of a whole node.
 
@@ -284,3 +284,18 @@ first 10 to 12 s are judged and measured, and a longer flood is not.
   Neither is measured.
 - **Battery.** Strangers can keep their neighbours dialling, or sending: see the slots and airtime below.
 - **Strangers that work together** are not measured, and more than 5% of them only in small towns (`journal/design/link-storms.md`).
+
+## The ways
+
+| way | what it does |
+| --- | --- |
+| `alter`, `forge`, `replay`, `garbage` | Flips bits, sends badly signed copies, repeats old messages, or sends noise. |
+| `backdate`, `full`, `boast` | Lies about messages' ages, a full mesh, or what it holds. |
+| `swallow`, `tease`, `drip` | Relays nothing, announces and never serves, or serves one message a second. |
+| `leech` | Asks for the same messages for ever. |
+| `usurp`, `usurp-again`, `usurp-quit`, `outbeat` | Claims to be the tree's root: steadily, anew each second, on and off, or by running ahead of the real one. |
+| `lure`, `turncoat`, `dangle` | Claims to be next to the root, leads its children through false trees, or claims to be everyone's child. |
+| `foreign`, `mirage`, `bait`, `pose` | Has the beacon of a new cluster (`mirage` then refuses dials), of a hub with news, or of another phone. |
+| `evict`, `barge`, `barge-stay` | Dials phones that have no free slot, so that they close a link. |
+| `squat`, `squat-pulse` | Takes 16 links and is silent, or only keeps them alive. |
+| `spam`, `spam-small` | Fills its radio with SOS of 2 KB, or of 1 byte, under 1,000 keys. |
