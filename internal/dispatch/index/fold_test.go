@@ -133,7 +133,7 @@ func everything(v *View) (all []any) {
 	return []any{string(doc)}
 }
 
-// modelSummary is summary by the rules of docs/county/page.md, worked out the slow way from every message.
+// modelSummary is summary by the rules of docs/developer/calls.md, worked out the slow way from every message.
 func modelSummary(help floodlight.Message, messages []floodlight.Message) string {
 	type phone struct {
 		key    byte

@@ -1,4 +1,4 @@
-// Package baseline holds the protocols that Floodlight is measured against. docs/engineer/baselines.md describes them.
+// Package baseline holds the protocols that Floodlight is measured against. docs/engineer/simulator.md describes them.
 package baseline
 
 import (
