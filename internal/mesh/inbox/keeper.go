@@ -80,6 +80,7 @@ type Keeper struct {
 	dirty    bool // something was written since the last sync began
 	busy     bool // a sync is under way
 	nextSync time.Duration
+	rest     rest
 
 	unsynced, inSync []save
 
@@ -302,6 +303,9 @@ func (k *Keeper) flush(now time.Duration) time.Duration {
 	if k.busy {
 		return Never
 	}
+	if k.rest.follow(now, k.spacing) {
+		k.nextSync = max(k.nextSync, k.rest.until)
+	}
 	wanted := k.inbox == waiting && k.unhanded && now >= k.readAt
 	if urgent := len(k.unsynced) > 0 || k.inbox == marked; !urgent {
 		if !k.dirty && !wanted {
@@ -311,13 +315,18 @@ func (k *Keeper) flush(now time.Duration) time.Duration {
 			return k.nextSync
 		}
 	}
-	if wanted {
+	// A hand-over takes the disk twice as long, so a send that breaks a rest goes without it.
+	breaksRest := len(k.unsynced) > 0 && now < k.rest.until
+	if wanted && (!breaksRest || k.behind) {
 		k.claim(now)
 	}
 	if !k.dirty && len(k.unsynced) == 0 && k.inbox != marked {
 		return Never
 	}
-	k.nextSync = now + k.spacing
+	if !breaksRest {
+		k.nextSync = now + k.spacing
+		k.rest.time(now)
+	}
 	if k.inbox == marked {
 		k.inbox, k.behind = syncing, k.unhanded
 	}
