@@ -83,7 +83,7 @@ func (c *CatchUp) Lag() Lag {
 		return Outrun
 	case c.Unavailable() > 0:
 		return Unavailable
-	case c.pipes.Finding(c.Up()) || c.recalling() != 0:
+	case c.pipes.Finding(c.Up()) || c.pipes.Walled() || c.recalling() != 0:
 		return Hidden
 	}
 	return Current

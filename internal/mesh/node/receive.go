@@ -62,6 +62,8 @@ func (n *Node) onFlow(s link.Slot, payload []byte) error {
 		return n.pipes.OnEcho(s, payload)
 	case wire.FlowPiped:
 		return n.pipes.OnPiped(s, payload)
+	case wire.FlowTour:
+		n.catchUp.OnTour(s)
 	case wire.FlowRecall:
 		return n.catchUp.OnRecall(s, payload)
 	case wire.FlowArrivals:

@@ -74,7 +74,7 @@ func (p *Pipes) renew() {
 
 // hidden is the keys of one kind that the node has a use for, and that a search of some links may not show.
 func (p *Pipes) hidden(links link.Set, kind message.Kind) (span keyset.Span) {
-	for s := range (links & p.pipes).All() {
+	for s := range links.All() {
 		span.To = max(span.To, p.catchUp.Standing(s).Hidden[kind])
 	}
 	if span.To != 0 {
@@ -89,7 +89,7 @@ func (p *Pipes) hidden(links link.Set, kind message.Kind) (span keyset.Span) {
 
 // Blocks reports whether the searches of some links prove nothing until a round has.
 func (p *Pipes) Blocks(links link.Set) bool {
-	links &^= p.cleared
+	links &= p.pipes &^ p.cleared
 	return p.hidden(links, message.Status).To+p.hidden(links, message.SOS).To != 0
 }
 
