@@ -10,7 +10,6 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
-	"floodlight.example/floodlight/internal/support/knownbug"
 	"floodlight.example/floodlight/rescue"
 )
 
@@ -130,12 +129,4 @@ func TestAFullDeskStillListsASilentStation(t *testing.T) {
 			t.Error("the desk still has the SOS of that time")
 		}
 	})
-}
-
-func TestACallFromASlowClockDoesNotJumpTheQueue(t *testing.T) {
-	var symptom error
-	if wait := waitOfALateCall(t, -5*time.Hour); wait > 10*time.Minute {
-		symptom = fmt.Errorf("it is said to have waited %v", wait)
-	}
-	knownbug.Shows(t, symptom)
 }

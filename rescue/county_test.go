@@ -145,7 +145,10 @@ func waitOfALateCall(t *testing.T, ahead time.Duration) (wait time.Duration) {
 		time.Sleep(5 * time.Minute)
 		c.link(1, true)
 		time.Sleep(5 * time.Minute)
-		wait = time.Duration(c.desk(0).Calls[0].WaitS) * time.Second
+		row := c.desk(0).Calls[0]
+		if wait = time.Duration(row.WaitS) * time.Second; !row.WaitUnsure {
+			t.Error("the desk is not told that the caller's clock dates the call")
+		}
 	})
 	return wait
 }
@@ -153,6 +156,14 @@ func waitOfALateCall(t *testing.T, ahead time.Duration) (wait time.Duration) {
 func TestACallFromAFastClockWaitsFromItsArrival(t *testing.T) {
 	if wait := waitOfALateCall(t, 5*time.Hour); wait < 3*time.Minute || wait > 5*time.Minute {
 		t.Errorf("it has waited %v", wait)
+	}
+}
+
+func TestACallFromASlowClockDoesNotJumpTheQueue(t *testing.T) {
+	for _, slow := range []time.Duration{0, 10 * time.Minute, 5 * time.Hour, 20 * 365 * 24 * time.Hour} {
+		if wait := waitOfALateCall(t, -slow); wait < 9*time.Minute || wait > 10*time.Minute {
+			t.Errorf("from a clock that is %v slow, it has waited %v", slow, wait)
+		}
 	}
 }
 

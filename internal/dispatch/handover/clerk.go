@@ -141,7 +141,8 @@ func (c clerk) call(row schema.Case) []string {
 		answers = join("\n", answers, c.answers(d))
 	}
 	return []string{
-		join(" ", row.Code, when(row.Exercise != "", "PRACTICE")), strings.ToUpper(string(row.Danger)), state, Span(row.WaitS),
+		join(" ", row.Code, when(row.Exercise != "", "PRACTICE")), strings.ToUpper(string(row.Danger)), state,
+		join(" ", Span(row.WaitS), when(row.WaitUnsure, "by the caller's clock")),
 		join("\n", row.Name, when(row.People > 0, "people: "+strconv.Itoa(row.People)), when(row.ForOther, "for someone else"), when(row.Via != "", "via "+row.Via)),
 		join("\n", row.Place, position(row.At), when(row.WasAt != nil, "MOVED from "+position(row.WasAt))), words, answers,
 	}

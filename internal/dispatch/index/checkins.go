@@ -36,7 +36,7 @@ func (v *View) CheckIns(name string, most int) (found []CheckIn, more bool) {
 		if len(found) == most {
 			return found, true
 		}
-		found = append(found, CheckIn{p, v.age(d)})
+		found = append(found, CheckIn{p, v.age(d.At, v.progress.Clock.date(d))})
 	}
 	return found, false
 }

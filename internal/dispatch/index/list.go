@@ -186,7 +186,7 @@ func (l *listing) offer(r *row, gone bool) {
 	got := ranked{id: r.id, tie: ^r.spoke.At, sender: r.sender, phone: r.phone, tier: l.tierOf(r), gone: gone}
 	switch l.query.Order {
 	case ByWait:
-		got.rank, got.tie = float64(l.progress.Clock.date(r.made)), r.made.At
+		got.rank, got.tie = float64(l.beganAsOf(r, l.end)), r.made.At
 	case ByDistance:
 		got.rank = r.metresFrom(l.query.From)
 	case ByClock:

@@ -14,7 +14,7 @@ import (
 const MostOnRoll = 2000
 
 // rollTables hold what is about no call. Each value begins with its message's dated.
-var rollTables = [...]tables.Table{stationTable, receiptTable, signOnTable, checkInTable, strikeTable}
+var rollTables = [...]tables.Table{stationTable, receiptTable, signOnTable, checkInTable, strikeTable, clockTable}
 
 const datedBytes = 16
 
@@ -34,6 +34,9 @@ func fileRoll(tx *tables.Tx, p *call.Post) {
 	switch {
 	case p.Act == call.Here && p.Device == "":
 		inTurn(stationTable, append(d[:datedBytes:datedBytes], p.Holds...))
+		if !p.Late {
+			tx.Put(clockTable, tables.Key{A: from, B: at}, le.AppendUint32(d[:datedBytes:datedBytes], uint32(secondOf(p.Message.Sent))))
+		}
 		for mark := range p.Got.All() {
 			tx.Put(receiptTable, tables.Key{A: uint64(mark), B: at}, le.AppendUint64(d, from))
 		}

@@ -19,7 +19,7 @@ func (v *View) Tally() (t Tally) {
 		if !r.open() {
 			continue
 		}
-		wait := v.age(r.made)
+		wait := v.wait(r)
 		t.Open, t.OldestOpen = t.Open+1, max(t.OldestOpen, wait)
 		if r.untaken(v.now) {
 			t.Untaken, t.OldestUntaken = t.Untaken+1, max(t.OldestUntaken, wait)

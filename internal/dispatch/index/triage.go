@@ -56,14 +56,15 @@ type Counts struct {
 
 // Case is a call, with the gravest danger and the longest wait of it and its duplicates.
 type Case struct {
-	ID       floodlight.ID
-	Code     call.Code
-	Danger   call.Danger
-	Stage    Stage
-	Wait     time.Duration
-	At       *call.Position // good to a metre or two
-	Moved    bool           // she has left there
-	Practice bool
+	ID         floodlight.ID
+	Code       call.Code
+	Danger     call.Danger
+	Stage      Stage
+	Wait       time.Duration
+	WaitUnsure bool           // the call came in a catch-up, so its sender's clock dates it
+	At         *call.Position // good to a metre or two
+	Moved      bool           // she has left there
+	Practice   bool
 }
 
 // Triage is a page of the desk's list: real calls before practice, the gravest first, and then the longest
@@ -98,8 +99,8 @@ func (v *View) merged(main row, duplicates []*row) *row {
 			continue
 		}
 		main.danger, main.people = min(main.danger, r.danger), max(main.people, r.people)
-		if v.progress.Clock.latestFirst(r.made, main.made) > 0 {
-			main.made = r.made
+		if cmp.Or(cmp.Compare(v.began(r), v.began(&main)), cmp.Compare(r.made.At, main.made.At)) < 0 {
+			main.made, main.sender, main.marks = r.made, r.sender, main.marks&^late|r.marks&late
 		}
 		if pending(r.taken, v.now) {
 			main.taken = r.taken
@@ -152,7 +153,7 @@ func mostUrgent(a, b urgency) int {
 }
 
 func (v *View) urgencyOf(r *row) urgency {
-	u := urgency{int(r.danger), v.progress.Clock.date(r.made), uint64(r.made.At), r.changed}
+	u := urgency{int(r.danger), v.began(r), uint64(r.made.At), r.changed}
 	if !r.open() {
 		u = urgency{tag: ^uint64(r.changed), changed: r.changed}
 	} else if r.is(practice) {
@@ -195,21 +196,11 @@ func (v *View) Triage(q TriageQuery) (t Triage) {
 
 func (v *View) caseOf(r *row) Case {
 	c := Case{
-		ID: r.id, Code: v.codeOf(r), Danger: call.Dangers[r.danger], Stage: r.stage(v.now), Wait: v.age(r.made),
+		ID: r.id, Code: v.codeOf(r), Danger: call.Dangers[r.danger], Stage: r.stage(v.now), Wait: v.wait(r), WaitUnsure: r.is(late),
 		Moved: r.is(moved), Practice: r.is(practice),
 	}
 	if r.is(placed) {
 		c.At = new(call.Position{Lat: float64(r.lat), Lon: float64(r.lon)}.Rounded())
 	}
 	return c
-}
-
-// age runs from its arrival for a message that the node cannot date.
-func (v *View) age(d dated) time.Duration {
-	when := v.progress.Clock.date(d)
-	if when <= 0 {
-		p, _ := v.post(d.At)
-		when = v.progress.Clock.date(dated{d.At, dateOf(cmp.Or(p.Entry().Arrived, v.now.time()))})
-	}
-	return max(time.Duration(date(v.now)-when)*time.Second, 0)
 }

@@ -21,6 +21,7 @@ type View struct {
 	now      second
 	basis    uint32                // stands for the folder and the trusted keys, once a cursor has needed it
 	trusted  map[sender]string     // once it is needed
+	clocks   map[sender]reading    // likewise, the last of each station
 	unread   atomic.Pointer[error] // a read of history failed, so an answer may lack a message
 }
 

@@ -1169,6 +1169,7 @@ components:
         <<: *group
         stage: { $ref: "#/components/schemas/Stage" }
         wait_s: { type: integer, description: "Until now, or until it ended." }
+        wait_unsure: { type: boolean, description: "The call came in a catch-up, so its sender's clock dates it." }
     Counts:
       description: Of all calls, whatever the query. A call and its duplicates are one.
       type: object

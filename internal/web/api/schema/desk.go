@@ -45,6 +45,8 @@ type Case struct {
 	Group
 	Stage index.Stage `json:"stage"`
 	WaitS int64       `json:"wait_s"` // until now, or until it ended
+	// WaitUnsure says that the call came in a catch-up, so its sender's clock dates it.
+	WaitUnsure bool `json:"wait_unsure,omitzero"`
 }
 
 // Desk is all that a desk's screen shows.

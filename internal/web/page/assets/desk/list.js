@@ -59,7 +59,7 @@ function cell(className, ...children) {
 const drawn = (row, chosen) => keyed(row.id, make("tr", `${row.stage} ${row.id === chosen ? "chosen" : ""}`,
   make("td", "", row.danger && row.danger !== "normal" && make("span", row.danger, row.danger === "life" ? say.lifeTag : row.danger)),
   make("td", "code", row.code),
-  make("td", "", row.stage !== "ended" && brief(row.wait_s)),
+  make("td", "", row.stage !== "ended" && brief(row.wait_s) + (row.wait_unsure ? "?" : "")),
   make("td", "people", headcount(row)),
   cell("", where(row)), cell("", ...what(row)), cell(...standing(row))));
 

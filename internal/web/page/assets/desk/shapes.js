@@ -9,6 +9,7 @@
  * @typedef {object} Listed
  * @property {Stage} stage
  * @property {number} [wait_s]
+ * @property {boolean} [wait_unsure]
  * @property {Danger} [danger]
  * @property {string} [name_unverified]
  * @property {number} on_the_way
