@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -66,6 +67,7 @@ type Client struct {
 	base      string
 	token     string
 	transport *http.Transport
+	idleLine  atomic.Pointer[line]
 }
 
 // New returns a client for the node at addr, which is HOST:PORT, an http or https URL, or unix:PATH.
@@ -104,7 +106,10 @@ func New(addr, token string) (*Client, error) {
 }
 
 // Close drops the connections that are not in use.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.transport.CloseIdleConnections()
+	c.idleLine.Swap(nil).close()
+}
 
 // Send saves a message on the node and returns its id, as [floodlight.Node.Send] does.
 // If the error is not an [*Error], or is one with status 500, the message may have been saved: retry with the same key.
@@ -146,11 +151,15 @@ func (c *Client) call(ctx context.Context, method, path string, header http.Head
 	switch {
 	case err == nil:
 		pinned.learn(response)
-		defer response.Body.Close()
 		err = decode(response, answer)
 	case errors.Is(err, ErrNoNode):
 		return err
 	}
+	return c.explain(ctx, err)
+}
+
+// explain tells a node's own answer from a failure to get one.
+func (c *Client) explain(ctx context.Context, err error) error {
 	if _, refused := errors.AsType[*Error](err); err == nil || refused || errors.Is(err, floodlight.ErrOtherHistory) {
 		return err
 	}
@@ -181,6 +190,14 @@ func callPacked[T any](ctx context.Context, c *Client, method, path string, unpa
 }
 
 func decode(response *http.Response, answer any) error {
+	if u, wanted := answer.(*upgrade); wanted {
+		if conn, switched := response.Body.(io.ReadWriteCloser); switched {
+			u.line = &line{conn}
+			return nil
+		}
+		answer = u.unpack
+	}
+	defer response.Body.Close()
 	body := io.LimitReader(response.Body, maxAnswerBytes)
 	switch answer := answer.(type) {
 	case *schema.Notices, *Preview:

@@ -21,7 +21,7 @@ var _ floodlight.Inbox = (*Client)(nil)
 // The next batch names it in Skipped, and [Client.Between] reads it from history.
 func (c *Client) Take(ctx context.Context, shown floodlight.Receipt, most int) (floodlight.Batch, error) {
 	for {
-		batch, err := c.Poll(ctx, shown, most, schema.MaxWait)
+		batch, err := c.ask(ctx, schema.Ask{Shown: shown, Most: limit(most, floodlight.MaxBatch)})
 		if !errors.Is(err, floodlight.ErrUnreadable) && (err != nil || batch.Receipt != shown) { // the node has waited a minute
 			return batch, err
 		}
@@ -31,8 +31,11 @@ func (c *Client) Take(ctx context.Context, shown floodlight.Receipt, most int) (
 // Poll is like Take, but waits no longer than wait (a minute at most) for a new message.
 // If none comes, the batch has no messages.
 func (c *Client) Poll(ctx context.Context, shown floodlight.Receipt, most int, wait time.Duration) (floodlight.Batch, error) {
-	path := fmt.Sprintf("/v1/inbox?receipt=%s&limit=%d&wait=%s", shown, limit(most, floodlight.MaxBatch), seconds(wait))
-	return callPacked(ctx, c, http.MethodPost, path, schema.Unpack)
+	return callPacked(ctx, c, http.MethodPost, inboxPath(shown, most, wait), schema.Unpack)
+}
+
+func inboxPath(shown floodlight.Receipt, most int, wait time.Duration) string {
+	return fmt.Sprintf("/v1/inbox?receipt=%s&limit=%d&wait=%s", shown, limit(most, floodlight.MaxBatch), seconds(wait))
 }
 
 // Resume follows [floodlight.ErrUnknownReceipt], as [floodlight.Node.Resume] does.

@@ -58,6 +58,7 @@ type server struct {
 	// Whatever waits for the node does so in a room, so that together they leave connections for an SOS.
 	capacity          gate.Capacity
 	inbox, inboxQueue gate.Room // for the one request that is at the inbox, and those that wait for it
+	lines             gate.Room // for the connections that have left HTTP
 	waiters           gate.Room // for the requests that wait for news
 	latests           gate.Room
 	// Readers of all calls may wait long for history to be read, and pages do not wait behind them.
@@ -75,7 +76,7 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 		node:     node, version: cfg.Version, calls: cmp.Or(cfg.Calls, index.New(node, index.Options{})), keys: cfg.Trust,
 		inbox: make(gate.Room, 1), inboxQueue: make(gate.Room, maxInboxQueue), waiters: make(gate.Room, most.Waiters), latests: make(gate.Room, maxLatests),
 		allCalls: make(gate.Room, 2), allNotices: make(gate.Room, 1), pages: make(gate.Room, 2), screens: make(gate.Room, 2),
-		capacity: most, rations: newGuestRations(),
+		lines: make(gate.Room, maxLines), capacity: most, rations: newGuestRations(),
 	}
 	s.writer, s.station = act.NewWriter(node, s.calls), cfg.Station
 	s.certificateEnd, s.herald = cfg.CertificateEnd, cfg.Herald

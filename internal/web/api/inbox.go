@@ -32,13 +32,16 @@ func (s *server) take(w http.ResponseWriter, r *http.Request) error {
 	if q.err != nil {
 		return q.err
 	}
+	if wait == schema.MaxWait && s.upgrade(w, r, schema.Ask{Shown: shown, Most: most}) {
+		return nil
+	}
 	batch, err := s.poll(r.Context(), shown, most, wait)
 	if errors.Is(err, floodlight.ErrUnknownReceipt) {
 		return fmt.Errorf("%w; POST the ids that you have to /v1/inbox/resume", err)
 	} else if err != nil {
 		return err
 	}
-	batch.Skipped = floodlight.Gap{From: s.node.Bookmark(batch.Skipped.From), To: s.node.Bookmark(batch.Skipped.To)}
+	batch = s.withBookmarks(batch)
 	if r.Header.Get("Accept") != schema.BinaryType {
 		return answer(w, http.StatusOK, schema.FromBatch(batch))
 	}
@@ -48,6 +51,11 @@ func (s *server) take(w http.ResponseWriter, r *http.Request) error {
 		write(w, http.StatusOK, schema.BinaryType, *packed)
 	}
 	return err
+}
+
+func (s *server) withBookmarks(batch floodlight.Batch) floodlight.Batch {
+	batch.Skipped = floodlight.Gap{From: s.node.Bookmark(batch.Skipped.From), To: s.node.Bookmark(batch.Skipped.To)}
+	return batch
 }
 
 var batchBuffers = sync.Pool{New: func() any { return new([]byte) }}

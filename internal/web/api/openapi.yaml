@@ -162,6 +162,8 @@ paths:
           schema: { type: integer, minimum: 1, maximum: 256, default: 256 }
         - $ref: "#/components/parameters/Wait"
       responses:
+        "101":
+          description: "The request had wait=60 and Upgrade: floodlight-inbox, and the connection is now a line. docs/developer/api.md gives the layout."
         "200":
           description: A batch, which may have no messages. Keep its receipt even then.
           content:

@@ -128,6 +128,10 @@ func run(ctx context.Context, server *http.Server, listener net.Listener) error 
 		held = sends.Load() > 0
 		stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
 		err := server.Shutdown(stopping)
+		for err == nil && sends.Load() > 0 { // Shutdown does not wait for a connection that has left HTTP
+			time.Sleep(queueCheck)
+			err = stopping.Err()
+		}
 		if cancel(); err == nil {
 			return nil
 		}

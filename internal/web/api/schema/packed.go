@@ -55,6 +55,7 @@ func Unpack(packed []byte) (floodlight.Batch, error) {
 		return floodlight.Batch{}, err
 	}
 	batch, err := doc.Decode()
+	batch.Messages = slices.Grow(batch.Messages, countMessages(rest))
 	for len(rest) > 0 && err == nil {
 		var m floodlight.Message
 		m, rest, err = CutMessage(rest)
@@ -64,6 +65,13 @@ func Unpack(packed []byte) (floodlight.Batch, error) {
 		return floodlight.Batch{}, err
 	}
 	return batch, nil
+}
+
+func countMessages(packed []byte) (count int) {
+	for at := 0; at+bodyAt <= len(packed); count++ {
+		at += bodyAt + int(binary.BigEndian.Uint16(packed[at+lengthAt:]))
+	}
+	return count
 }
 
 // AppendMessage packs one message.
