@@ -10,3 +10,6 @@ It holds about 700 nodes, and so leaves three questions that only more machines 
 3. **Depth.** Does the density hold over 300 hops, where each hop may wait for a core, while machines lose power, are cut off and stand still?
 
 `town` on 26 machines of 8 cores is the smallest run that answers the first two at the full run's density, and rehearses the faults. Only `tidewater` on 256 answers the third.
+
+That rehearsal kept every promise, but took 15 s where the simulator takes 0.9. So there is a fourth question, which a quiet host of 32 cores has not shown:
+what makes the boats' burst so late on small VMs whose hosts take time back? A deep valley with side lanes needs 1,800 phones, and so 12 machines for each variant.
