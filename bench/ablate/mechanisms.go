@@ -140,7 +140,7 @@ var mechanisms = []mechanism{
 	row("starved-gauge", "A node that is short of CPU puts off timing its radio", "node TestANodeShortOfCPUPutsOffTimingItsRadio",
 		edit{"sendqueue/gauge.go", "if «q.starved» {", "false"}),
 	row("starved-credit", "A node that is starved of CPU grants backlog the least credit", "node TestAStarvedNodeGrantsBacklogTheLeastCredit",
-		edit{"flow/credit.go", "|| «f.starved()»", "false"}),
+		edit{"flow/credit.go", "«f.affordable()»", "1e9"}),
 
 	// Repair.
 	row("grafting", "A lazy link that is always first mends a tree that seems whole", "node TestLazyLinkIsGraftedWhileTheParentBringsNothing",

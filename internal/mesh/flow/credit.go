@@ -123,9 +123,7 @@ func (f *Flow) reviewAllowance(share, elapsed float64) {
 		}
 		f.allowance = min(f.allowance, min(quickUse/typicalCopies-share/typical, mostCredit)*typical)
 	}
-	if f.allowance < leastCredit || f.starved() { // fresh messages wait for the CPU behind old ones; journal/design/drill.md
-		f.allowance = leastCredit
-	}
+	f.allowance = min(max(f.allowance, leastCredit), f.affordable()) // fresh messages wait for the CPU behind old ones
 	if room = max(hurriedUse-max(f.broadcast.Copies(), 1)*share, leastHaste); f.hasty == 0 {
 		f.haste = room
 	} else {

@@ -107,6 +107,7 @@ func (f *Flow) Named() link.Set { return f.sets().Union() }
 func (f *Flow) MeasureRadio(elapsed time.Duration) {
 	f.Queue.SetStarved(f.starved())
 	f.Queue.Gauge(f.Now, f.links.Settled(), f.catchUp.Reconciled())
+	f.Medium.SetProcessorWait(f.frameWait())
 	f.Medium.Review(elapsed, f.Queue.Rate(), f.Views.Known())
 	f.measureTraffic(elapsed.Seconds())
 }

@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// UsualSyncSpacing groups the syncs of relayed messages. It is paid once, at the hand-over, and never on the way.
@@ -20,22 +23,51 @@ const (
 	lateMemory = 8
 	// starvedFor is how long a node counts as starved, after it was last as short as can be.
 	starvedFor = 10 * time.Second
+	// Meanwhile it grants old messages starvedCredit of its radio, and then twice as much for each recovery.
+	starvedCredit, recovery = 0.007, 1500 * time.Millisecond
+	// In a large cluster, where the waits of many hops add up, it also leaves starvedSpacing between syncs.
+	starvedSpacing = 500 * time.Millisecond
+	// A tick that is over longestWait late was held by a pause, and not by other work.
+	longestWait = 200 * time.Millisecond
 )
 
 // processor is how well the CPU keeps up. A frame waits for it about as long as a timer does, and a fresh
 // message pays that at every hop. So a node whose timer is late syncs less often. One that is starved
-// puts off timing its radio, and where links have credits it grants the least, unless a deadline is near.
-type processor struct{ late, starvedUntil time.Duration }
+// puts off timing its radio, and where links have credits it grants very little, unless a deadline is near.
+// journal/design/large-run.md has the figures.
+type processor struct {
+	late         time.Duration // how steadily the ticks are late
+	wait         time.Duration // and by how much
+	starvedUntil time.Duration
+}
 
 // NoteLate takes the lateness of one tick. One alone, as after a pause, does not amount to a shortage.
 func (p *processor) NoteLate(now, late time.Duration) {
 	p.late += (min(late, lateMemory*shortAt) - p.late) / lateMemory
+	p.wait += (min(late, longestWait) - p.wait) / (2 * lateMemory)
 	if p.late >= shortestAt {
 		p.starvedUntil = now + starvedFor
 	}
 }
 
 func (f *Flow) starved() bool { return f.Now < f.starvedUntil }
+
+// affordable is the share of the radio that the CPU allows each copy of the old messages. All the nodes that a
+// burst has starved recover together, so they do that by degrees.
+func (f *Flow) affordable() float64 {
+	if f.starvedUntil == 0 {
+		return math.Inf(1)
+	}
+	return starvedCredit * math.Exp2(float64(max(f.Now-f.starvedUntil, 0))/float64(recovery))
+}
+
+// frameWait is how long a frame waits for a starved CPU. It comes when the CPU is busiest, and so waits longer than a tick.
+func (f *Flow) frameWait() time.Duration {
+	if !f.starved() {
+		return 0
+	}
+	return 2 * f.wait
+}
 
 // shortage is 1 for a node that has the CPU it needs, and up to maxShortage for one that has not.
 func (p *processor) shortage() float64 {
@@ -44,6 +76,9 @@ func (p *processor) shortage() float64 {
 
 // SyncSpacing is how far apart syncs are to be.
 func (f *Flow) SyncSpacing() time.Duration {
+	if f.Tree.Wide() && f.starved() {
+		return starvedSpacing
+	}
 	spacing := UsualSyncSpacing
 	if f.broadcast.Batched() {
 		spacing = min(time.Duration(f.Tree.Slack())*hopSpacing, batchedSpacing)

@@ -50,6 +50,8 @@ type Medium struct {
 	bytes int // since the last Review
 	use   float64
 
+	processorWait time.Duration
+
 	// Sums over the frames that have come lately, which fade together.
 	frames, delays float64
 	own, wait      time.Duration
@@ -64,13 +66,16 @@ func New(slots, bitsPerSecond int) *Medium {
 // Carried counts a frame that the radio has sent or brought.
 func (m *Medium) Carried(bytes int) { m.bytes += bytes + FramingBytes }
 
+// SetProcessorWait gives the part of each frame's delay that is the node's own, and says nothing of the air.
+func (m *Medium) SetProcessorWait(wait time.Duration) { m.processorWait = wait }
+
 // Review takes the radio's rate in bytes a second, and how many phones the node has heard.
 func (m *Medium) Review(elapsed time.Duration, rate float64, crowd int) {
 	kept := math.Exp(-elapsed.Seconds() / memory)
 	m.use = kept*m.use*m.rate/rate + (1-kept)*float64(m.bytes)/rate/elapsed.Seconds()
 	m.rate, m.crowd, m.bytes = rate, max(crowd-fewPhones, 0), 0
 
-	m.own = max(m.mean()-m.airtime(idleQueueBytes+m.use*fullQueueBytes), 0)
+	m.own = max(m.mean()-m.processorWait-m.airtime(idleQueueBytes+m.use*fullQueueBytes), 0)
 	m.frames, m.delays = kept*m.frames, kept*m.delays
 
 	m.wait = max(m.median()-usualDelay, 0)

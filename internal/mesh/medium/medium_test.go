@@ -20,11 +20,13 @@ type place struct {
 	crowd int
 	delay func(frame int) time.Duration
 	told  [links]wire.Timing
+	cpu   time.Duration
 }
 
 // listen spends ten seconds there. The neighbours' clocks wrap round meanwhile.
 func (p place) listen(t *testing.T) *medium.Medium {
 	m := medium.New(links, wifi)
+	m.SetProcessorWait(p.cpu)
 	for frame := range 100 {
 		sent, delay := time.Duration(frame)*100*ms, time.Duration(0)
 		if frame > 0 {
@@ -43,7 +45,7 @@ func (p place) listen(t *testing.T) *medium.Medium {
 
 func waiting(wait time.Duration) place {
 	told := wire.Timing{Wait: wait, LinkWait: wait}
-	return place{60, func(int) time.Duration { return wait }, [links]wire.Timing{told, told, told}}
+	return place{60, func(int) time.Duration { return wait }, [links]wire.Timing{told, told, told}, 0}
 }
 
 func TestPriceRisesWithTheWaitAndOldMessagesYieldFirst(t *testing.T) {
@@ -76,5 +78,17 @@ func TestOldMessagesYieldOnTheFullerChannel(t *testing.T) {
 	_, usual := m.Room(0)
 	if _, old := m.Room(1); old > usual/10 {
 		t.Errorf("it has room for %.0f bytes a second, and the others for %.0f", old, usual)
+	}
+}
+
+func TestAWaitForTheProcessorIsNoWaitForAir(t *testing.T) {
+	p := waiting(60 * ms)
+	p.told[0].Wait = 0 // so the node's own figure decides
+	if !p.listen(t).Crowded() {
+		t.Fatal("the same delay does not count as full air")
+	}
+	p.cpu = 60 * ms
+	if m := p.listen(t); m.Spacing() != 0 || m.Crowding() != 0 {
+		t.Errorf("the price is %v, and crowding %.2f", m.Spacing(), m.Crowding())
 	}
 }
