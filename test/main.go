@@ -14,6 +14,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -25,6 +26,7 @@ import (
 func main() {
 	var c rig.Config
 	flag.StringVar(&c.Binary, "binary", "", "the floodlight `file` to check (default: build this checkout's)")
+	flag.StringVar(&c.Earlier, "from", "", "the floodlight `file` of an earlier release, which adds the act upgrade")
 	flag.StringVar(&c.Dir, "out", "", "a `folder` for the records, and the nodes' data and logs (default: a temporary one)")
 	flag.Uint64Var(&c.Seed, "seed", 1, "chooses the faults and the messages")
 	flag.BoolVar(&c.Long, "long", false, "run the long form")
@@ -72,8 +74,14 @@ func play(ctx context.Context, c rig.Config) (paths []string, err error) {
 		}
 	}
 	var acts sync.WaitGroup
-	errs := make([]error, len(rig.Acts))
-	for i, act := range rig.Acts {
+	all := slices.Clone(rig.Acts)
+	if c.Earlier != "" {
+		all = append(all, rig.Upgrade)
+	} else if c.Only == rig.Upgrade.Name {
+		return nil, errors.New("the act upgrade needs -from")
+	}
+	errs := make([]error, len(all))
+	for i, act := range all {
 		if i == firstWave && runtime.NumCPU() < coresForAll {
 			acts.Wait()
 		}

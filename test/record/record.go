@@ -32,6 +32,8 @@ const (
 	Wipe    Op = "wipe"    // the folder is removed
 	Corrupt Op = "corrupt" // one byte of the log is changed
 	Clone   Op = "clone"   // the folder, which has not run yet, is a copy of Peer's
+	Upgrade Op = "upgrade" // the stopped node's program, of an earlier release, is replaced
+	Halfway Op = "halfway" // the last kill has left the folder partly converted
 	Crowd   Op = "crowd"   // stalled clients begin to hold more connections than the node allows
 	Clear   Op = "clear"   // they have gone
 	Level   Op = "level"   // the mesh has had its time to link and agree
@@ -130,7 +132,8 @@ type Event struct {
 
 	MaxLinks int    `json:"max_links,omitempty"`
 	Quota    int    `json:"quota_bytes,omitempty"`
-	Gently   bool   `json:"gently,omitempty"` // the signal is SIGTERM
+	Earlier  bool   `json:"earlier,omitempty"` // the program is of an earlier release
+	Gently   bool   `json:"gently,omitempty"`  // the signal is SIGTERM
 	Count    string `json:"count,omitempty"`
 	Stuck    []int  `json:"stuck,omitempty"` // nodes that were catching up even when every lost folder had joined the mesh, after its end
 

@@ -34,14 +34,9 @@ func county(m *mesh) {
 	m.senders.Go(func() { town.chatter(time.Second) })
 
 	// Both desks speak on the same topics, and a stranger does too. The first orders are then left to grow old.
-	w, seq := m.writer('n', 0), 0
-	announce := func(topic string) {
-		seq++
-		word := record.Word{Act: []string{"notice", "notice", "withdraw"}[w.dice.IntN(3)], Topic: topic, Seq: seq}
-		m.nodes[w.dice.IntN(3)].deliver(w.say(nil, word))
-	}
+	w := m.writer('n', 0)
 	for i := range 40 {
-		announce(fmt.Sprint("old ", i%10))
+		m.announce(w, fmt.Sprint("old ", i%10))
 	}
 	flood := func() { town.pour(w, limit/10/size, size, 5, 20*time.Millisecond) }
 	for range 20 {
@@ -53,7 +48,7 @@ func county(m *mesh) {
 	}
 	m.strikeEach([]*node{desk, spare, phone}, kinds, func() {
 		flood()
-		announce(fmt.Sprint("new ", w.dice.IntN(5)))
+		m.announce(w, fmt.Sprint("new ", w.dice.IntN(5)))
 	})
 	welcome()
 	striker{m.writer('w', 0), time.Second}.wipe(town)
@@ -79,8 +74,19 @@ func county(m *mesh) {
 	desk.stop(syscall.SIGKILL)
 	spare.orderThroughACrash(record.Undo, "/v1/exercise/undo", map[string]string{"note": w.line()})
 	desk.start()
+	spare.cancelCalls(w, residents)
+}
+
+// announce has one of the first three nodes send or withdraw a notice.
+func (m *mesh) announce(w *writer, topic string) {
+	m.announced++
+	word := record.Word{Act: []string{"notice", "notice", "withdraw"}[w.dice.IntN(3)], Topic: topic, Seq: m.announced}
+	m.nodes[w.dice.IntN(3)].deliver(w.say(nil, word))
+}
+
+func (n *node) cancelCalls(w *writer, residents []*visitor) {
 	for _, r := range residents {
-		spare.deliver(w.say(r, record.Word{Act: "cancel", Call: r.call}))
+		n.deliver(w.say(r, record.Word{Act: "cancel", Call: r.call}))
 	}
 }
 
@@ -101,14 +107,20 @@ func (n *node) trustOffice() {
 		return
 	}
 	for _, key := range n.mesh.office {
-		err := os.MkdirAll(n.dir, 0o700)
-		add := exec.CommandContext(n.mesh.ctx, n.mesh.binary, "trust", "add", "--data", n.dir, key, "County")
-		add.Env = []string{}
-		if said, addErr := add.CombinedOutput(); errors.Join(err, addErr) != nil {
-			n.mesh.fail(fmt.Errorf("trust add: %w: %s", errors.Join(err, addErr), said))
+		if err := errors.Join(os.MkdirAll(n.dir, 0o700), n.mesh.command(n.program(), "trust", "add", "--data", n.dir, key, "County")); err != nil {
+			n.mesh.fail(err)
 		}
 		n.mesh.note(record.Event{Op: record.Trust, Node: n.index, Origin: short(key)})
 	}
+}
+
+func (m *mesh) command(program string, args ...string) error {
+	cmd := exec.CommandContext(m.ctx, program, args...)
+	cmd.Env = []string{}
+	if said, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w: %s", args, err, said)
+	}
+	return nil
 }
 
 func (m *mesh) tally() {

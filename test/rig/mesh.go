@@ -25,11 +25,12 @@ const patience = 90 * time.Second
 
 // Config is what an act needs.
 type Config struct {
-	Binary string // floodlight
-	Dir    string // for the nodes' folders and logs
-	Seed   uint64
-	Long   bool
-	Only   string // the name of one act, or empty for all
+	Binary  string // floodlight
+	Earlier string // a floodlight of an earlier release, for Upgrade
+	Dir     string // for the nodes' folders and logs
+	Seed    uint64
+	Long    bool
+	Only    string // the name of one act, or empty for all
 }
 
 // An Act is a mesh, its load and its faults.
@@ -41,7 +42,7 @@ type Act struct {
 // Run plays the act. An error means that it could not go on; the events up to then are returned too.
 func (a Act) Run(ctx context.Context, c Config) ([]record.Event, error) {
 	m := &mesh{
-		binary: c.Binary, dir: filepath.Join(c.Dir, a.Name), seed: c.Seed, long: c.Long, began: time.Now(),
+		binary: c.Binary, earlier: c.Earlier, dir: filepath.Join(c.Dir, a.Name), seed: c.Seed, long: c.Long, began: time.Now(),
 		web: &http.Client{Transport: &http.Transport{
 			MaxIdleConnsPerHost: 32, ResponseHeaderTimeout: patience,
 			TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, // as a resident does, at a shelter with its own certificate
@@ -63,6 +64,7 @@ func (a Act) Run(ctx context.Context, c Config) ([]record.Event, error) {
 
 type mesh struct {
 	binary, dir string
+	earlier     string
 	seed        uint64
 	long        bool
 	web         *http.Client
@@ -70,6 +72,7 @@ type mesh struct {
 	wires       []*wire
 	lanes       int      // of faults so far, in strikeEach
 	office      []string // the keys that every node trusts
+	announced   int      // notices and withdrawals so far
 
 	ctx      context.Context // its end kills every process
 	fail     context.CancelCauseFunc

@@ -30,8 +30,9 @@ type node struct {
 	dir      string
 	flags    []string
 	maxLinks int
-	quota    int // --max-bytes, or 0
-	disk     int // counts the times that the folder was tampered with
+	quota    int  // --max-bytes, or 0
+	disk     int  // counts the times that the folder was tampered with
+	earlier  bool // it runs the earlier release
 
 	running atomic.Pointer[process]
 	forget  atomic.Bool // asks for a new application
@@ -72,7 +73,7 @@ func (n *node) start() {
 	if n.mesh.ctx.Err() != nil {
 		return
 	}
-	n.mesh.note(record.Event{Op: record.Start, Node: n.index, MaxLinks: n.maxLinks, Quota: n.quota})
+	n.noteStart()
 	n.trustOffice()
 	p, err := n.launch()
 	if err != nil {
@@ -83,7 +84,35 @@ func (n *node) start() {
 	n.readHistory(p)
 }
 
+func (n *node) noteStart() {
+	n.mesh.note(record.Event{Op: record.Start, Node: n.index, MaxLinks: n.maxLinks, Quota: n.quota, Earlier: n.earlier})
+}
+
+func (n *node) program() string {
+	if n.earlier {
+		return n.mesh.earlier
+	}
+	return n.mesh.binary
+}
+
+// launch runs a process until it answers.
 func (n *node) launch() (*process, error) {
+	p, output, err := n.spawn()
+	if err != nil {
+		return nil, err
+	}
+	err = p.readAddresses(output, slices.Contains(n.flags, "--https"))
+	go func() { _, _ = io.Copy(io.Discard, output) }() // the log has it
+	if err != nil {
+		return nil, fmt.Errorf("%w: see %s.log", err, n.dir)
+	}
+	state, err := n.readStatus(p)
+	p.origin = short(state.Identity)
+	return p, err
+}
+
+// spawn begins a process, whose output the caller must read to its end.
+func (n *node) spawn() (*process, io.Reader, error) {
 	args := append([]string{
 		"node", "--data", n.dir, "--api", "127.0.0.1:0", "--listen", "127.0.0.1:0", "--no-discovery",
 		"--max-links", strconv.Itoa(n.maxLinks),
@@ -93,15 +122,15 @@ func (n *node) launch() (*process, error) {
 	}
 	log, err := os.OpenFile(n.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	output, input := io.Pipe()
-	p := &process{cmd: exec.CommandContext(n.mesh.ctx, n.mesh.binary, args...), disk: n.disk, ended: make(chan struct{})}
+	p := &process{cmd: exec.CommandContext(n.mesh.ctx, n.program(), args...), disk: n.disk, ended: make(chan struct{})}
 	p.cmd.Env = []string{"GOTRACEBACK=all"} // and none of the user's FLOODLIGHT_ settings
 	p.cmd.Stdout = io.MultiWriter(log, input)
 	p.cmd.Stderr = p.cmd.Stdout
 	if err := p.cmd.Start(); err != nil {
-		return nil, errors.Join(err, log.Close())
+		return nil, nil, errors.Join(err, log.Close())
 	}
 	n.mesh.tasks.Go(func() {
 		n.noteExit(p, p.cmd.Wait())
@@ -109,14 +138,7 @@ func (n *node) launch() (*process, error) {
 		log.Close()
 		close(p.ended)
 	})
-	err = p.readAddresses(output, slices.Contains(n.flags, "--https"))
-	go func() { _, _ = io.Copy(io.Discard, output) }() // the log has it
-	if err != nil {
-		return nil, fmt.Errorf("%w: see %s", err, log.Name())
-	}
-	state, err := n.readStatus(p)
-	p.origin = short(state.Identity)
-	return p, err
+	return p, output, nil
 }
 
 func (p *process) readAddresses(output io.Reader, shelter bool) (err error) {
@@ -172,10 +194,12 @@ func (n *node) inspect() (size int, exposed []string) {
 
 // stop ends the process, and waits until its last answers are recorded.
 func (n *node) stop(signal syscall.Signal) {
-	p := n.running.Load()
-	if p == nil {
-		return
+	if p := n.running.Load(); p != nil {
+		n.end(p, signal)
 	}
+}
+
+func (n *node) end(p *process, signal syscall.Signal) {
 	n.mesh.note(record.Event{Op: record.Kill, Node: n.index, Gently: signal == syscall.SIGTERM})
 	p.signal.Store(int32(signal))
 	_ = p.cmd.Process.Signal(signal) // if it has ended already, the record says so

@@ -180,6 +180,8 @@ func (j *judge) step(e record.Event, n *node) {
 		j.Counts[string(e.Op)]++
 		j.changeDisk(e.Op, n)
 		n.changeFolder(e.Op)
+	case record.Upgrade, record.Halfway:
+		j.Counts[string(e.Op)]++ // and they excuse nothing
 	case record.Clone:
 		j.clone(n, j.node(e.Peer))
 	case record.Crowd:
