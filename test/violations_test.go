@@ -80,6 +80,11 @@ var violations = []violation{
 	{"two sends make one message", "storm", verdict.Retry, repeat(func(e event) bool { return e.Key == "" && e.ID != "" })},
 	{"a gap is not reported", "storm", verdict.Gaps, changeAll(is(record.Take), func(e *event) { e.Gap, e.Skipped = false, nil })},
 	{"a gap for no reason", "full-mesh", verdict.Gaps, changeAll(kept, func(e *event) { e.Gap = true })},
+	{"a gap has more than was lost", "storm", verdict.Gaps, changeAll(kept, func(e *event) {
+		if e.Gap {
+			e.Messages, e.Skipped = nil, slices.Concat(e.Skipped, e.Messages)
+		}
+	})},
 	{"a receipt is forgotten", "full-mesh", verdict.Receipts, changeAll(kept, func(e *event) { e.Code, e.Err = http.StatusConflict, "unknown_receipt" })},
 	{"the stream repeats", "storm", verdict.Cursors, repeat(is(record.Stream))},
 	{"the stream skips", "full-mesh", verdict.Cursors, func(r events) events {
@@ -113,6 +118,14 @@ var violations = []violation{
 	}},
 	{"catch-up is late beside a node that once had a limit", "full-disk", verdict.Reach, arrivesLate},
 	{"catch-up is late beside a node that has a limit", "long-flood", verdict.Reach, arrivesLate},
+	{"a node with a limit never fetches the one message that it missed", "long-flood", verdict.Reach, missesOne(event{Op: record.Slow, At: time.Hour})},
+	{"a node with a limit is current without it", "long-flood", verdict.Current, missesOne(event{Op: record.Status, Code: http.StatusOK, State: &record.State{}})},
+	{"a running copy lacks its own messages, and reports damage", "long-flood", verdict.Saved, func(r events) events {
+		at := r[len(r)-1].At
+		return append(r[:len(r)-1], event{Op: record.Backup, Node: relay}, event{Op: record.Restore, Node: relay},
+			event{Op: record.Status, Node: relay, Code: http.StatusOK, State: &record.State{Damaged: 1}},
+			event{Op: record.History, Node: relay, Code: http.StatusOK, Began: at})
+	}},
 	{"SOS is given up first", "long-flood", verdict.Bounded, changeAll(is(record.Send), func(e *event) {
 		e.Kind = map[string]string{"sos": "status", "status": "sos"}[e.Kind]
 	})},
@@ -287,8 +300,18 @@ func arrivesLate(r events) events {
 	return r
 }
 
+// missesOne has the origin show a message before the leaf's first start, and ends the record with one more event.
+func missesOne(then event) func(events) events {
+	return func(r events) events {
+		start := func(node int) event { return r[slices.IndexFunc(r, both(is(record.Start), of(node)))] }
+		shown := event{Op: record.Stream, Node: origin, Code: http.StatusOK, Messages: []record.Message{{ID: "missed"}}}
+		return slices.Concat(r[:slices.IndexFunc(r, is(record.Start))], events{start(origin), shown, start(leaf), then})
+	}
+}
+
 // Nodes of long-flood, and of county.
 const (
+	leaf, origin        = 0, 1
 	relay, behind       = 2, 3
 	fullPhone, newcomer = 3, 4
 )

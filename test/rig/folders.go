@@ -100,6 +100,18 @@ func longFlood(m *mesh) {
 	meetOrigin()
 	m.level()
 	pour(0.25)
+	if !m.long {
+		return
+	}
+
+	// The full nodes miss less than they can keep, so the promise of reach binds for their catch-up.
+	m.expect("messages fetched under a limit")
+	m.level()
+	each([]*node{leaf, relay}, func(n *node) { n.stop(syscall.SIGKILL) })
+	sleep(m.ctx, 3*time.Second) // messages are dated in whole seconds
+	pour(0.04)
+	each([]*node{leaf, relay}, (*node).start)
+	sleep(m.ctx, calm)
 }
 
 // strikeEach does every kind of fault to each of some nodes, side by side, and repeats something until that is over.

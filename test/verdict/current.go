@@ -47,16 +47,24 @@ func (j *judge) owed(n *node, at time.Duration, askers ...*node) (most int) {
 	return most
 }
 
+// noteLack takes every message that a node is not known to have had for one of the longest.
+func (j *judge) noteLack(n *node, had int) {
+	n.outrun = n.outrun || n.quota > 0 && (len(j.sends.meaning)-had)*(maxBodyBytes+overhead) > surelyFetched(n.quota)
+}
+
 func (j *judge) checkCurrent(s record.State, n *node) {
-	now := j.event.Began
+	now, has := j.event.Began, s.Messages+s.GivenUp
+	j.noteLack(n, min(has, len(n.held)))
+	if n.saidAt != 0 {
+		j.noteLack(n, n.said.Messages+n.said.GivenUp)
+	}
 	n.said, n.saidAt, n.current = s, now, !s.CatchingUp
 	if n.current {
 		j.hold(Current, n.met, "it claims to be current, and has met no neighbour")
 	}
-	if n.quota > 0 {
-		return // it fetches only what it can keep
+	if n.outrun = n.outrun || s.DiskRefusing; n.quota > 0 && (n.outrun || n.changed) {
+		return // it may have declined messages, and no status counts those
 	}
-	has := s.Messages + s.GivenUp
 	if n.current {
 		j.hold(Current, has >= n.floor, "it claims to be current with %d messages, and every neighbour had %d", has, n.floor)
 	}

@@ -11,16 +11,16 @@ import (
 
 // disk is what a node's folder must hold.
 type disk struct {
-	held                times           // since when: what the node said it had saved, or showed in its history
-	lastRead            times           // when a reading last began that had a message which the node may give up
-	arrivals            []time.Duration // those times, in order
-	backup              times
-	backupMayTear, torn bool // files may have vanished while it was copied; and that copy has been restored, and not yet read
-	damaged             int  // messages that a corrupt byte may have cost, until history is next read
-	bounded             bool // it has run under a limit, so it may have given up some of held
-	gaveUp              set  // those, once it has room and its history has been read; nil until then
-	wipedAt             time.Duration
-	changed             bool // it has been tampered with at some time
+	held     times           // since when: what the node said it had saved, or showed in its history
+	lastRead times           // when a reading last began that had a message which the node may give up
+	arrivals []time.Duration // those times, in order
+	backup   times
+	damaged  int  // messages that a corrupt byte may have cost, until history is next read
+	bounded  bool // it has run under a limit, so it may have given up some of held
+	gaveUp   set  // those, once it has room and its history has been read; nil until then
+	wipedAt  time.Duration
+	changed  bool // it has been tampered with at some time
+	outrun   bool // it has at some time lacked more than a catch-up is sure to fetch under its limit
 	readings
 }
 
@@ -36,6 +36,10 @@ func (d *disk) limit(limited bool) {
 	}
 }
 
+// surelyFetched is how many bytes a catch-up must bring to a folder with so much room for others' messages.
+// It is said to fetch about what the folder can keep, newest first, with half of that open to status.
+func surelyFetched(room int) int { return room / 4 }
+
 // mustKeep reports whether a node may no longer give up a message that it has had.
 func (j *judge) mustKeep(id string, n *node) bool {
 	return !n.bounded || j.isOwn(id, n) || n.gaveUp != nil && !n.gaveUp[id]
@@ -47,11 +51,11 @@ func (j *judge) changeDisk(op record.Op, n *node) {
 	before := n.held
 	switch op {
 	case record.Backup:
-		n.backup, n.backupMayTear = maps.Clone(n.held), n.up && n.quota > 0
+		n.backup = maps.Clone(n.held)
 		return
 	case record.Restore:
 		n.reset(n.backup)
-		n.wipedAt, n.torn = 0, n.backupMayTear
+		n.wipedAt = 0
 	case record.Wipe:
 		n.reset(times{})
 		n.wipedAt = j.event.At
@@ -101,15 +105,15 @@ func (j *judge) checkKept(e record.Event, n *node, read set) {
 			if _, placed := n.placed[id]; placed && !read[id] {
 				left++
 			}
-		case !read[id] && (n.damaged > 0 || n.torn && n.said.Damaged > 0):
-			n.damaged = max(n.damaged-1, 0)
+		case !read[id] && n.damaged > 0:
+			n.damaged--
 			delete(n.held, id)
 			n.reset(n.held)
 		default:
 			j.hold(Saved, read[id], "%s, held since %.3f s, is gone", id, since.Seconds())
 		}
 	}
-	if n.damaged, n.torn = 0, false; n.quota == 0 {
+	if n.damaged = 0; n.quota == 0 {
 		n.gaveUp = gone
 	}
 	j.hold(Told, e.GivenUp == 0 || n.bounded, "history says that messages were given up, and the disk has no limit")

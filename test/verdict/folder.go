@@ -13,9 +13,9 @@ func (n *node) changeFolder(op record.Op) {
 	switch op {
 	case record.Backup:
 		n.copied = n.folder
+		n.copied.mayBeDamaged = n.folder.mayBeDamaged || n.running // a copy of a file that is being written may have holes
 	case record.Restore:
 		n.folder = n.copied
-		n.folder.mayBeDamaged = true // a copy of a file that is being written may have holes
 	case record.Wipe:
 		n.folder = folder{}
 	default:

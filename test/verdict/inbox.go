@@ -9,6 +9,9 @@ import (
 // listedBytes is what each id in a resume is said to need of a disk.
 const listedBytes = 56
 
+// maxBatch is the most messages that one hand-over has, and so that one crash can skip.
+const maxBatch = 256
+
 // inbox is what a node's application knows.
 type inbox struct {
 	have     set  // kept, from batches and from gaps
@@ -16,6 +19,7 @@ type inbox struct {
 	toldOf   int  // messages that the batches it kept said were given up
 	tampered bool // the folder or the application was changed, since the last batch of messages that was kept
 	unsure   bool // an answer was lost since the last one that was kept
+	lost     int  // the most messages that those answers can have had
 }
 
 func (j *judge) checkTake(e record.Event, n *node) {
@@ -23,12 +27,17 @@ func (j *judge) checkTake(e record.Event, n *node) {
 		j.hold(Receipts, n.tampered, "the receipt is unknown, though the folder was left alone")
 	}
 	if e.Err != "" {
-		n.unsure = n.unsure || e.Code == 0
+		if e.Code == 0 {
+			n.unsure, n.lost = true, n.lost+maxBatch
+		}
 		return
 	}
+	j.hold(Gaps, len(e.Messages) <= maxBatch, "a batch of %d messages", len(e.Messages))
 	if e.Gap {
 		j.Counts["gaps"]++
 		j.hold(Gaps, n.unsure || n.tampered, "a gap, though no answer was lost")
+		skipped := len(slices.DeleteFunc(slices.Clone(e.Skipped), func(m record.Message) bool { return n.have[m.ID] }))
+		j.hold(Gaps, skipped <= n.lost, "a gap of %d messages, and the lost answers had at most %d", skipped, n.lost)
 	}
 	if e.GivenUp > 0 {
 		j.Counts["batches with given_up"]++
@@ -39,8 +48,10 @@ func (j *judge) checkTake(e record.Event, n *node) {
 		n.dropped[m.ID] = true
 	}
 	if n.unsure = e.Dropped; e.Dropped {
+		n.lost += len(e.Messages)
 		return
 	}
+	n.lost = 0
 	for _, m := range slices.Concat(e.Messages, e.Skipped) {
 		n.have[m.ID] = true
 		delete(n.dropped, m.ID)

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -29,6 +30,7 @@ func (j *judge) changeRadio(e record.Event, n *node) {
 	case record.Start:
 		n.up, n.running, n.maxLinks, n.quota = true, true, e.MaxLinks, e.Quota
 		n.limit(n.quota > 0)
+		j.noteLack(n, len(n.held))
 		n.claims = claims{startedAt: e.At, floor: math.MaxInt}
 		for _, other := range j.inRange(n) {
 			n.floor = min(n.floor, other.surelyHeld())
@@ -68,7 +70,7 @@ func (j *judge) heard(n *node) []*node {
 
 // checkReach judges the stable stretch that is now ending. A message is due wherever one of its
 // holders can be reached, which covers its origin and also a node that is catching up. One from before the
-// mesh had formed is due only if some node is bound to keep it, and then not at a node with a limit, which may decline it.
+// mesh had formed is due only if some node is bound to keep it, and at a node with a limit only if it is among the newest.
 func (j *judge) checkReach() {
 	if j.event.At < j.stableAt+settling+spread {
 		return
@@ -87,6 +89,10 @@ func (j *judge) checkReach() {
 				}
 			}
 		}
+		fetchesFrom := map[*node]time.Duration{}
+		for _, n := range component {
+			fetchesFrom[n] = j.fetchesFrom(n)
+		}
 		for id, since := range first {
 			due := max(since, j.stableAt+settling) + spread
 			if due > j.event.At {
@@ -94,12 +100,34 @@ func (j *judge) checkReach() {
 			}
 			j.Counts["messages with a deadline"]++
 			for _, n := range component {
-				if got, held := n.held[id]; n.quota == 0 || live(id) {
-					j.hold(Reach, held && got <= due, "node %d did not have %s by %.3f s", n.index, id, due.Seconds())
+				if !live(id) && j.sends.firstSeen[id] < fetchesFrom[n] {
+					continue
+				}
+				got, held := n.held[id]
+				j.hold(Reach, held && got <= due, "node %d did not have %s by %.3f s", n.index, id, due.Seconds())
+				if n.quota > 0 && since < n.startedAt && got > n.startedAt {
+					j.Counts["messages fetched under a limit"]++
 				}
 			}
 		}
 	}
+}
+
+// fetchesFrom gives the time since which all that was sent, up to the first deadline, surely fits a node's catch-up.
+func (j *judge) fetchesFrom(n *node) time.Duration {
+	if n.quota == 0 {
+		return 0
+	}
+	sent, room := j.sends.firstSeen, surelyFetched(n.quota-j.ownBytes(n))
+	for _, id := range slices.SortedFunc(maps.Keys(sent), func(a, b string) int { return cmp.Compare(sent[b], sent[a]) }) {
+		if sent[id] > j.stableAt+settling+spread {
+			continue
+		}
+		if room -= j.sends.of(id).bytes + overhead; room < 0 {
+			return sent[id] + datedWithin
+		}
+	}
+	return 0
 }
 
 func (j *judge) components() (all [][]*node) {

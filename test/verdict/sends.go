@@ -11,6 +11,8 @@ import (
 
 const (
 	maxBodyBytes = 2048
+	// overhead is generous for what a message takes of a disk, beside its body.
+	overhead = 250
 	// statusWithin is what the documents tell a client to allow.
 	statusWithin = 30 * time.Second
 	// syncWithin is allowed for a send that does not wait, since the disk may be busy.
@@ -115,7 +117,6 @@ func (j *judge) checkSend(e record.Event, n *node) {
 
 // ownBytes is a generous measure of the room that a node's own messages take.
 func (j *judge) ownBytes(n *node) (sum int) {
-	const overhead = 250
 	for id := range n.held {
 		if j.isOwn(id, n) {
 			sum += j.sends.of(id).bytes + overhead
