@@ -198,14 +198,17 @@ func (s striker) wipe(n *node) {
 // dropIndex deletes what a node can make again. It is not recorded as tampering, because it is said to cost nothing.
 func (s striker) dropIndex(n *node) {
 	s.stopBusy(n, syscall.SIGKILL)
-	names := []string{"head", "reserve", "cache"}
+	var names []string
 	for _, keys := range filesLike(n.dir, "keys.*") {
 		// Those with no logs are a full node's only memory of what it gave up.
 		if n.quota == 0 || hasLogs(n.dir, keys) {
 			names = append(names, keys)
 		}
 	}
-	for _, name := range names {
+	if n.oldData && len(names) > 0 {
+		n.note(record.Unkey)
+	}
+	for _, name := range append(names, headFile, "reserve", "cache") {
 		if err := os.RemoveAll(filepath.Join(n.dir, name)); err != nil {
 			n.mesh.fail(err)
 		}

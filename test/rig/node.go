@@ -33,6 +33,7 @@ type node struct {
 	quota    int  // --max-bytes, or 0
 	disk     int  // counts the times that the folder was tampered with
 	earlier  bool // it runs the earlier release
+	oldData  bool // its folder was of an earlier format
 
 	running atomic.Pointer[process]
 	forget  atomic.Bool // asks for a new application

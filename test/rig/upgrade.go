@@ -93,7 +93,7 @@ func (s striker) upgrade(n *node) {
 	s.wait(n)
 	s.stopBusy(n, []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[s.dice.IntN(2)])
 	answered := n.latestKeyed()
-	n.earlier = false
+	n.earlier, n.oldData = false, !n.converted()
 	n.note(record.Upgrade)
 	for life := range 5 {
 		n.killConverting(life > 0, 1+s.dice.IntN(1<<life))
