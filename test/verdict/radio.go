@@ -89,25 +89,30 @@ func (j *judge) checkReach() {
 				}
 			}
 		}
-		fetchesFrom := map[*node]time.Duration{}
-		for _, n := range component {
-			fetchesFrom[n] = j.fetchesFrom(n)
+		j.checkDeadlines(component, first, live)
+	}
+}
+
+// checkDeadlines is given the messages that are due in a component, and since when it has had each.
+func (j *judge) checkDeadlines(component []*node, first times, live func(string) bool) {
+	fetchesFrom := map[*node]time.Duration{}
+	for _, n := range component {
+		fetchesFrom[n] = j.fetchesFrom(n)
+	}
+	for id, since := range first {
+		due := max(since, j.stableAt+settling) + spread
+		if due > j.event.At {
+			continue
 		}
-		for id, since := range first {
-			due := max(since, j.stableAt+settling) + spread
-			if due > j.event.At {
+		j.Counts["messages with a deadline"]++
+		for _, n := range component {
+			if !live(id) && j.sends.firstSeen[id] < fetchesFrom[n] {
 				continue
 			}
-			j.Counts["messages with a deadline"]++
-			for _, n := range component {
-				if !live(id) && j.sends.firstSeen[id] < fetchesFrom[n] {
-					continue
-				}
-				got, held := n.held[id]
-				j.hold(Reach, held && got <= due, "node %d did not have %s by %.3f s", n.index, id, due.Seconds())
-				if n.quota > 0 && since < n.startedAt && got > n.startedAt {
-					j.Counts["messages fetched under a limit"]++
-				}
+			got, held := n.held[id]
+			j.hold(Reach, held && got <= due, "node %d did not have %s by %.3f s", n.index, id, due.Seconds())
+			if n.quota > 0 && since < n.startedAt && got > n.startedAt {
+				j.Counts["messages fetched under a limit"]++
 			}
 		}
 	}
