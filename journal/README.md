@@ -146,5 +146,6 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [Real processes on a simulated radio](design/drill.md). Holds.
 - [40,000 real processes, while machines fail](design/large-run.md). A record.
 - [The outside check](design/outside-check.md). Holds.
+- [The outside check of the new store, and of an upgrade](design/upgrade-check.md). Holds.
 - [Quicker tests](design/quick-tests.md). Holds.
 - [Building a release](design/release.md). Holds.

@@ -16,7 +16,7 @@ import (
 // Promise names something that the documents promise a client.
 type Promise string
 
-// The promises, as docs/engineer/outside-check.md lists them.
+// The promises, which journal/design/upgrade-check.md gives in words.
 const (
 	Saved     Promise = "saved"
 	Reach     Promise = "reach"
