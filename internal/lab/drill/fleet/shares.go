@@ -46,16 +46,22 @@ func (f *Fleet) decideShares(waited time.Duration) ([]int, bool) {
 	return sharesOf(f.speeds, len(f.Hosts)), true
 }
 
-// sharesOf takes a machine that is missing to be of middling speed, since it may yet join.
+// sharesOf takes a machine that is missing to be of middling speed, since it may yet join. The quickest fifth count
+// as no quicker than the rest: a host that was idle in the trial may not stay so, and one full machine sets the tail.
 func sharesOf(speeds map[int]int, machines int) []int {
-	middling := slices.Sorted(maps.Values(speeds))[len(speeds)/2]
+	sorted := slices.Sorted(maps.Values(speeds))
+	middling, most := sorted[len(sorted)/2], 0
+	if working := slices.DeleteFunc(sorted, func(speed int) bool { return speed == 0 }); len(working) > 0 {
+		most = working[len(working)*4/5]
+	}
 	shares, total := make([]int, machines), 0
 	for machine := range shares {
 		speed, heard := speeds[machine]
 		if !heard {
 			speed = middling
 		}
-		shares[machine], total = speed, total+speed
+		shares[machine] = min(speed, most)
+		total += shares[machine]
 	}
 	if total == 0 {
 		return slices.Repeat([]int{1}, machines)

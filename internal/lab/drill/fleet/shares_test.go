@@ -21,3 +21,10 @@ func TestShares(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLuckyTrialOverloadsNoMachine(t *testing.T) {
+	speeds := map[int]int{0: 20, 1: 13, 2: 21, 3: 30, 4: 20, 5: 22, 6: 0}
+	if got, want := sharesOf(speeds, len(speeds)), []int{20, 13, 21, 22, 20, 22, 0}; !slices.Equal(got, want) {
+		t.Errorf("the shares are %v, not %v", got, want)
+	}
+}
