@@ -18,13 +18,14 @@ type inbox struct {
 	dropped  set  // handed over by this disk, and lost by the application
 	toldOf   int  // messages that the batches it kept said were given up
 	tampered bool // the folder or the application was changed, since the last batch of messages that was kept
+	unkeyed  bool // since then a converted folder has lost keys, so the application may be asked what it has
 	unsure   bool // an answer was lost since the last one that was kept
 	lost     int  // the most messages that those answers can have had
 }
 
 func (j *judge) checkTake(e record.Event, n *node) {
 	if e.Err == "unknown_receipt" {
-		j.hold(Receipts, n.tampered, "the receipt is unknown, though the folder was left alone")
+		j.hold(Receipts, n.tampered || n.unkeyed, "the receipt is unknown, though the folder was left alone")
 	}
 	if e.Err != "" {
 		if e.Code == 0 {
@@ -57,6 +58,7 @@ func (j *judge) checkTake(e record.Event, n *node) {
 		delete(n.dropped, m.ID)
 	}
 	n.tampered = n.tampered && len(e.Messages) == 0
+	n.unkeyed = n.unkeyed && len(e.Messages) == 0
 	n.toldOf += e.GivenUp
 }
 

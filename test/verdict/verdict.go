@@ -183,7 +183,7 @@ func (j *judge) step(e record.Event, n *node) {
 	case record.Upgrade, record.Halfway:
 		j.Counts[string(e.Op)]++ // and they excuse nothing
 	case record.Unkey:
-		n.tampered = true // so the application may be asked what it has
+		n.unkeyed = true
 	case record.Clone:
 		j.clone(n, j.node(e.Peer))
 	case record.Crowd:
