@@ -215,7 +215,7 @@ Tidewater's lateness it caused is not known.
 
 ## A starved node is not a slow radio
 
-Tidewater then broke the deadline for 136 and 115 pairs ([the figures](../../docs/engineer/drill.md#tidewater)). My rehearsal had promised more: backlog at 50 µs, over in
+Tidewater then broke the deadline for 136 and 115 pairs ([the figures](#the-figures-at-8760dc1)). My rehearsal had promised more: backlog at 50 µs, over in
 12 s. On the fleet each message more cost about 95 µs, and the machines were full for 20 s.
 
 Asking 4,919 nodes for their status in the second run showed what the rehearsal, on one machine and too short, had not. At 25 s, 4 put their radio too
@@ -237,3 +237,36 @@ I expected that to be the whole cause. The trials are `town` on 18 machines, 28 
 - **Trains wait for a minute at most,** or a phone whose timers are always coarse would never learn that its radio is slow. Such a phone does keep the least credit.
 - **The slow SOS were probably the drill's doing,** by the trial above. The table has not been run again with all nodes alike.
 - The last row is one run, and nothing larger has been run. The simulator's timers are late only where phones stall or pause: its records of `village` and of a cut of `mixed-town` are the same to the byte.
+
+## The figures at `8760dc1`
+
+These ran at `8760dc1`, on 8-core AMD EPYC VMs that differed in speed by a factor of 2, and whose network used the same cores.
+[Later runs](large-run.md) kept the deadline.
+
+**At the full rate, 40,000 real processes on 226 machines broke the 30 s deadline, in both runs.** About 22 nodes shared each core.
+
+| | the simulator | first run | second run |
+| --- | --- | --- | --- |
+| phone and message pairs past the deadline | 0 | **136** of 475 million | **115** of 476 million |
+| spread p50; p99 | 3.7; 5.4 s | 13.0; 31.4 s | 13.8; 31.6 s |
+| SOS spread p99 | 5.5 s | 19.5 s | 19.5 s |
+| heal p99 | 11.6 s | 37.0 s | 38.7 s |
+| status refused | | 25 | 7 |
+| machines that did not keep up | | 96 | 73 |
+
+Nothing was handed over twice or altered, and no SOS was refused. Spread p99 was 5.3 s until the boats returned, and then the machines were full for 20 s.
+Nodes [took the wait for the CPU for a slow radio](drill.md#a-starved-node-is-not-a-slow-radio), and that drill
+[favoured relays](drill.md#relays-first). Both have been mended.
+
+### Machine faults
+
+Each of these met a loss of power that dropped unsynced writes, a partition of 16 to 18 s and a pause of 8 or 9 s, at its peak.
+All kept every promise, by the drill's judge and by a separately written one.
+
+| scenario | processes | machines | spread p99 | at |
+| --- | --- | --- | --- | --- |
+| `town` | 4,000 | 36 | 6.6 s | `8760dc1` |
+| `surge` | 449 | 4 | 29 s, and 1.2 s for SOS | `8760dc1` |
+| two valleys at 100 a second | 96 | 6 network namespaces, each with a file system | | `0dec8b0` |
+
+`town` has also kept every promise over 1,000 entries in `--hosts`, on 125 machines. No drill has run on 1,000 separate machines.
