@@ -129,17 +129,29 @@ type latch struct {
 	shut        atomic.Bool
 }
 
+// The kernel may give one of its own ports to another program before the drill has taken it, so these are below them.
+var (
+	firstPort  = 20_000 + rand.Int32N(10_000)
+	portsGiven atomic.Int32
+)
+
+// unusedAddress never gives one twice. It tries each by calling it, since a child that is being started would keep a listener open.
+func unusedAddress() string {
+	for {
+		address := fmt.Sprint("127.0.0.1:", firstPort+portsGiven.Add(1))
+		taken, err := net.Dial("tcp", address)
+		if err != nil {
+			return address
+		}
+		taken.Close()
+	}
+}
+
 func newGate(t *testing.T) *latch {
 	front, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	t.Cleanup(func() { front.Close() })
-	// The kernel may give one of its own ports to another program before the drill has taken it, so this is below them.
-	var back net.Listener
-	for back == nil {
-		back, _ = net.Listen("tcp", fmt.Sprint("127.0.0.1:", 20_000+rand.IntN(10_000))) // if it is taken, try another
-	}
-	g := &latch{front: front.Addr().String(), back: back.Addr().String()}
-	check(t, back.Close())
+	g := &latch{front: front.Addr().String(), back: unusedAddress()}
 	go func() {
 		for outer, err := front.Accept(); err == nil; outer, err = front.Accept() {
 			inner, err := net.Dial("tcp", g.back)
