@@ -38,8 +38,14 @@ func goesOn(event []string) bool { return !slices.Contains([]string{"CAN", "EXP"
 
 func (in *info) language() string { return cmp.Or(strings.TrimSpace(in.Language), "en-US") }
 
-func (in *info) speaks(language string) bool {
-	return language == "" || strings.HasPrefix(strings.ToLower(in.language())+"-", strings.ToLower(language)+"-")
+func (all blocks) without(unwanted func(info) bool) blocks {
+	return slices.DeleteFunc(slices.Clone(all), unwanted)
+}
+
+func (all blocks) in(language string) blocks {
+	return all.without(func(in info) bool {
+		return language != "" && !strings.HasPrefix(strings.ToLower(in.language())+"-", strings.ToLower(language)+"-")
+	})
 }
 
 // parameter ignores case, since senders write both CMAMtext and CMAMText.
@@ -58,14 +64,8 @@ func (in *info) asks(response string) bool {
 }
 
 // order is what a headline may leave to the response types to say. An order overrules an all-clear.
-func (in *info) order() (words string) {
-	if in.asks("Evacuate") {
-		words = "EVACUATE. "
-	}
-	if in.asks("Shelter") {
-		words += "TAKE SHELTER. "
-	}
-	return words
+func (in *info) order() string {
+	return textIf(in.asks("Evacuate"), "EVACUATE. ") + textIf(in.asks("Shelter"), "TAKE SHELTER. ")
 }
 
 func (in *info) allClear() bool { return in.asks("AllClear") && in.order() == "" }
@@ -130,9 +130,7 @@ func (in *info) words() (string, error) {
 	}
 	headline, instruction, description := cmp.Or(prose(in.Headline), prose(in.Event)), prose(in.Instruction), prose(in.Description)
 	short := in.phoneText()
-	if slices.Contains([]string{headline, instruction, description}, short) {
-		short = ""
-	}
+	short = textIf(!slices.Contains([]string{headline, instruction, description}, short), short)
 	opening := []string{in.order() + headline, short, instruction, in.areaLine()}
 	if in.allClear() { // nobody should read on without knowing where
 		opening = []string{allClearMark + headline, in.areaLine(), short, instruction}

@@ -83,10 +83,6 @@ func (b Bulletin) Text() string {
 	return join(blockBreak, texts...)
 }
 
-func (a *Alert) lifts() bool {
-	return a.MsgType == "Cancel" || !slices.ContainsFunc(a.Infos, func(in info) bool { return !in.allClear() })
-}
-
 func (a *Alert) coded() bool {
 	return slices.ContainsFunc(a.Infos, func(in info) bool { return vtec.MatchString(in.parameter(eventCode)) })
 }
@@ -96,7 +92,7 @@ func (a *Alert) clears() blocks {
 	if a.MsgType != "Alert" || a.coded() {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(a.Infos), func(in info) bool { return !in.allClear() })
+	return a.Infos.without(func(in info) bool { return !in.allClear() })
 }
 
 // series tells apart the events of a weather service, which sends those of a whole country under one name.
@@ -111,12 +107,10 @@ func (a *Alert) series() string {
 
 func (a *Alert) reach() notice.Reach {
 	placed := slices.ContainsFunc(a.Infos, func(in info) bool { return len(in.places(false)) > 0 })
-	switch {
-	case a.lifts() && !placed:
-		return notice.Wholly
-	case a.lifts() || a.coded():
+	switch lifts := a.MsgType == "Cancel" || !slices.ContainsFunc(a.Infos, func(in info) bool { return !in.allClear() }); {
+	case lifts && placed, !lifts && a.coded():
 		return notice.InItsPlaces
-	case len(a.clears()) > 0:
+	case !lifts && len(a.clears()) > 0:
 		return notice.WhereClear
 	}
 	return notice.Wholly
@@ -127,17 +121,16 @@ func (b *Bulletin) wordCancel(a *Alert, language string) error {
 	if len(b.replaces) == 0 {
 		return errors.New("the alert cancels, and has no <references> to say what")
 	}
-	if !slices.ContainsFunc(a.Infos, func(in info) bool { return in.speaks(language) }) {
-		language = ""
+	spoken := a.Infos.in(language)
+	if len(spoken) == 0 {
+		spoken = a.Infos
 	}
 	var subjects, details []string
 	reasons := []string{prose(a.Note)}
-	for _, in := range a.Infos {
-		if in.speaks(language) {
-			subjects = append(subjects, join(paragraphBreak, prose(in.Event), in.areaLine()))
-			reasons = append(reasons, cmp.Or(in.phoneText(), prose(in.Headline)))
-			details = append(details, prose(in.Instruction), prose(in.Description))
-		}
+	for _, in := range spoken {
+		subjects = append(subjects, join(paragraphBreak, prose(in.Event), in.areaLine()))
+		reasons = append(reasons, cmp.Or(in.phoneText(), prose(in.Headline)))
+		details = append(details, prose(in.Instruction), prose(in.Description))
 	}
 	for _, more := range append(reasons, details...) {
 		if b.reason == "" || !strings.Contains(b.reason, more) && len(b.reason)+len(more) < maxReasonBytes {
@@ -168,10 +161,7 @@ func (b *Bulletin) keep(parts []part) {
 }
 
 func (b *Bulletin) mark(text string) string {
-	if b.record.Exercise && text != "" {
-		return exerciseMark + text
-	}
-	return text
+	return textIf(b.record.Exercise && text != "", exerciseMark) + text
 }
 
 // wordParts numbers the topics before it leaves out other languages, so that desks agree on them.
@@ -184,10 +174,7 @@ func (b *Bulletin) wordParts(all blocks, language string) error {
 	for i, g := range groups {
 		section := notice.Section{Number: i + 1, Clear: g.allClear, Places: g.places(b.record.Coded)}
 		p := part{topic: section.Topic(b.topic), until: g.until, priority: call.Low, section: section}
-		for _, in := range g.blocks {
-			if !in.speaks(language) {
-				continue
-			}
+		for _, in := range g.in(language) {
 			words, err := in.words()
 			if err != nil {
 				return err
@@ -204,7 +191,7 @@ func (b *Bulletin) wordParts(all blocks, language string) error {
 	switch b.keep(parts); {
 	case len(b.parts) > 0:
 		return nil
-	case len(all) > 0 && !slices.ContainsFunc(all, func(in info) bool { return in.speaks(language) }):
+	case len(all) > 0 && len(all.in(language)) == 0:
 		return fmt.Errorf("the alert is not in %.40q, only in %.20q", language, all.languages())
 	}
 	return errors.New("the alert has no <info> with anything to say")
@@ -219,10 +206,7 @@ type group struct {
 // byEnd puts the all-clears last.
 func (all blocks) byEnd() (groups []group, err error) {
 	for _, allClear := range []bool{false, true} {
-		for _, in := range all {
-			if in.allClear() != allClear {
-				continue
-			}
+		for _, in := range all.without(func(in info) bool { return in.allClear() != allClear }) {
 			until, err := in.end()
 			if err != nil {
 				return nil, err
@@ -263,4 +247,11 @@ func (a *Alert) textBytes() int {
 // join leaves out the empty ones.
 func join(between string, texts ...string) string {
 	return strings.Join(slices.DeleteFunc(texts, func(text string) bool { return text == "" }), between)
+}
+
+func textIf(holds bool, text string) string {
+	if holds {
+		return text
+	}
+	return ""
 }

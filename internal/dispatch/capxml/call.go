@@ -30,7 +30,11 @@ func FromCall(c schema.Call) Alert {
 		Scope: "Restricted", Restriction: "For rescue services: it has personal details.", Incidents: floodlight.ID(c.ID).String(),
 		Infos: blocks{describe(c)},
 	}
-	if a.References = referencesTo(earlier, a.Sender, c.ID); a.References != "" {
+	var references []string
+	for _, v := range earlier {
+		references = append(references, a.Sender+","+v.identifier(c.ID)+","+formatTime(v.sent))
+	}
+	if a.References = strings.Join(references, " "); a.References != "" {
 		a.MsgType = "Update"
 	}
 	if c.State != call.StateOpen {
@@ -38,7 +42,7 @@ func FromCall(c schema.Call) Alert {
 		a.Note = fmt.Sprintf("%s by %s", c.State, cmp.Or(c.ClosedBy, "the caller"))
 	}
 	if c.Exercise != "" {
-		a.Status, a.Note = "Exercise", strings.TrimSuffix("Exercise "+c.Exercise+": "+a.Note, ": ")
+		a.Status, a.Note = "Exercise", join(": ", "Exercise "+c.Exercise, a.Note)
 	}
 	return a
 }
@@ -47,17 +51,18 @@ func describe(c schema.Call) info {
 	first := c.Post
 	first.Sent = began(c).UTC()
 	lines := slices.Concat([]string{first.Line("call")}, c.UpdateLines(), c.RivalLines(), c.ReplyLines())
-	kind := "SOS: "
-	if c.Exercise != "" {
-		kind = "EXERCISE SOS: "
-	}
+	undated := c.StandIn && c.Began.IsZero()
 	in := info{
 		Category: []string{"Rescue"}, Event: "Call for help", Urgency: "Immediate", Severity: "Severe", Certainty: "Likely",
-		Headline:    fmt.Sprintf("%.*s", maxHeadlineRunes, strings.TrimSuffix(kind+plain(c.Text), ": ")),
-		Description: strings.Join(lines, "\n"),
-		Parameters: []parameter{
+		Headline: fmt.Sprintf("%.*s", maxHeadlineRunes, join(": ", textIf(c.Exercise != "", "EXERCISE ")+"SOS", plain(c.Text))),
+		Description: strings.Join(lines, "\n") + textIf(c.Partial, "\nSome messages about this call may be missing.") +
+			textIf(undated, "\nIts first message is missing, so it was made earlier than this says. Match its alerts by their incidents."),
+		Parameters: slices.DeleteFunc([]parameter{
 			{"state", string(c.State)}, {"on_the_way", strconv.Itoa(c.Coming)}, {"said_resolved", strconv.Itoa(c.SaidResolved)},
-		},
+			{"people", textIf(c.People > 0, strconv.Itoa(c.People))}, {"name_unverified", plain(c.Name)}, {"via", plain(c.Via)},
+			{"lapsed", textIf(c.Lapsed > 0, strconv.Itoa(c.Lapsed))}, {"reopened", textIf(c.Reopened, "true")},
+			{"partial", textIf(c.Partial, "true")}, {"first_sent_unknown", textIf(undated, "true")},
+		}, func(p parameter) bool { return p.Value == "" }),
 	}
 	switch c.Danger {
 	case call.Life:
@@ -65,36 +70,10 @@ func describe(c schema.Call) info {
 	case call.Minor:
 		in.Severity = "Moderate"
 	}
-	if c.People > 0 {
-		in.Parameters = append(in.Parameters, parameter{"people", strconv.Itoa(c.People)})
-	}
-	if c.Name != "" {
-		in.Parameters = append(in.Parameters, parameter{"name_unverified", plain(c.Name)})
-	}
-	if c.Via != "" {
-		in.Parameters = append(in.Parameters, parameter{"via", plain(c.Via)})
-	}
 	if c.ForOther {
 		in.Event = "Call for help for someone else"
 	}
-	if c.Lapsed > 0 {
-		in.Parameters = append(in.Parameters, parameter{"lapsed", strconv.Itoa(c.Lapsed)})
-	}
-	if c.Reopened {
-		in.Parameters = append(in.Parameters, parameter{"reopened", "true"})
-	}
-	if c.Partial {
-		in.Description += "\nSome messages about this call may be missing."
-		in.Parameters = append(in.Parameters, parameter{"partial", "true"})
-	}
-	if c.StandIn && c.Began.IsZero() {
-		in.Description += "\nIts first message is missing, so it was made earlier than this says. Match its alerts by their incidents."
-		in.Parameters = append(in.Parameters, parameter{"first_sent_unknown", "true"})
-	}
-	given := "The position that the caller gave"
-	if !c.AtTime.IsZero() {
-		given += ", as of " + formatTime(c.AtTime)
-	}
+	given := "The position that the caller gave" + textIf(!c.AtTime.IsZero(), ", as of "+formatTime(c.AtTime))
 	if c.At != nil {
 		in.Areas = []*area{{Description: given, Circles: []string{fmt.Sprintf("%.6f,%.6f %s", c.At.Lat, c.At.Lon, strconv.FormatFloat(float64(cmp.Or(c.WithinM, usualRadiusM))/1000, 'f', -1, 64))}}}
 	} else if c.WasAt != nil { // with no circle, or a map would send crews there

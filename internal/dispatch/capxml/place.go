@@ -45,10 +45,7 @@ func (a *area) shape() string {
 		all = append(all, digest(code.Name+" "+code.Value))
 	}
 	slices.Sort(all)
-	if text := join(" ", slices.Compact(all)...); text != "" {
-		return digest(text)
-	}
-	return ""
+	return textIf(len(all) > 0, digest(strings.Join(slices.Compact(all), " ")))
 }
 
 // places goes by zones in an alert with a VTEC code, whose outline shrinks as a storm moves on.
@@ -96,8 +93,5 @@ func (in *info) areaLine() string {
 	for _, a := range in.Areas {
 		names = append(names, a.names()...)
 	}
-	if len(names) == 0 {
-		return ""
-	}
-	return "Area: " + strings.Join(names, "; ")
+	return textIf(len(names) > 0, "Area: "+strings.Join(names, "; "))
 }

@@ -37,21 +37,21 @@ func (r reference) seq() int64 { return max(r.sent.UnixMilli(), 1) }
 var spacedComma = regexp.MustCompile(`\s*,\s*`)
 
 // parseReferences takes each to mean an alert of the sender that it names, or of this one. Real senders misname themselves there.
-func (a *Alert) parseReferences(element, list string) (all []reference, count int, err error) {
+func (a *Alert) parseReferences(element, list string) (all []reference, err error) {
 	for text := range strings.FieldsSeq(spacedComma.ReplaceAllString(list, ",")) {
 		fields := strings.Split(text, ",")
-		if count++; len(fields) != 3 {
-			return nil, 0, fmt.Errorf("each of <%s> is sender,identifier,sent, not %.80q", element, text)
+		if len(fields) != 3 {
+			return nil, fmt.Errorf("each of <%s> is sender,identifier,sent, not %.80q", element, text)
 		}
 		for _, sender := range []string{fields[0], a.Sender} {
 			r, err := newReference(sender, fields[1], element, fields[2])
 			if err != nil {
-				return nil, 0, err
+				return nil, err
 			}
 			all = append(all, r)
 		}
 	}
-	return all, count, nil
+	return all, nil
 }
 
 // replaces includes expiredReferences, where the US weather service lists the alerts that are past their <expires>.
@@ -59,15 +59,14 @@ func (a *Alert) parseReferences(element, list string) (all []reference, count in
 // The references of a first Alert are only related to it, unless it has an all-clear or a VTEC code.
 func (a *Alert) replaces(self reference) (all []reference, err error) {
 	if a.MsgType != "Alert" || a.coded() || len(a.clears()) > 0 {
-		var count int
-		if all, count, err = a.parseReferences("references", a.References); err != nil {
+		if all, err = a.parseReferences("references", a.References); err != nil {
 			return nil, err
-		} else if count > maxReferences {
+		} else if len(all) > 2*maxReferences { // each is read in two ways
 			return nil, fmt.Errorf("an alert has at most %d <references>", maxReferences)
 		}
 	}
 	for _, in := range a.Infos {
-		expired, _, err := a.parseReferences(expiredReferences, in.parameter(expiredReferences))
+		expired, err := a.parseReferences(expiredReferences, in.parameter(expiredReferences))
 		if err != nil {
 			return nil, err
 		}

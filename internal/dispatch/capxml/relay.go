@@ -42,15 +42,19 @@ func (b Bulletin) Relay(desk Desk, replaces []schema.Notice, now time.Time) (Res
 	if err != nil {
 		return Result{}, err
 	}
-	if i := slices.IndexFunc(slices.Concat(replaces, b.referred(listed)), isReal); i >= 0 && b.record.Exercise {
+	referred := func(n schema.Notice) bool { return isReal(n) && slices.Contains(b.record.Refers, alertOf(n.Topic)) }
+	if b.record.Exercise && (slices.ContainsFunc(replaces, isReal) || slices.ContainsFunc(listed, referred)) {
 		return Result{}, errors.New("the alert is an exercise, and would end a notice that is not marked as one")
 	}
-	steps := []func() error{r.remember, r.publish, r.replace, r.settle, r.ask}
+	steps := []func() error{r.remember, r.publish, r.replace, r.settle, r.settle, r.ask}
 	if b.followFormer(&r.record, listed) {
 		steps = nil
 	}
 	for _, step := range steps {
-		if err := step(); err != nil {
+		if err = step(); err == nil && len(r.due) > 0 {
+			err = desk.Say(r.due...)
+		}
+		if r.due = nil; err != nil {
 			return r.Result, err
 		}
 	}
@@ -68,10 +72,6 @@ func alertOf(topic string) string {
 	return stem
 }
 
-func (b Bulletin) referred(all []schema.Notice) []schema.Notice {
-	return slices.DeleteFunc(slices.Clone(all), func(n schema.Notice) bool { return !slices.Contains(b.record.Refers, alertOf(n.Topic)) })
-}
-
 type relay struct {
 	Bulletin
 	Result
@@ -79,7 +79,10 @@ type relay struct {
 	replaced  []schema.Notice
 	now       time.Time
 	published bool
+	due       [][]byte // to be said once the present step has ended well
 }
+
+func (r *relay) withdraw(body call.Body) { r.due = append(r.due, notice.Withdrawal(body)) }
 
 // held returns what the office has said on the alert's own topics.
 func (r *relay) held() (map[string]schema.Notice, error) {
@@ -94,17 +97,13 @@ func (r *relay) held() (map[string]schema.Notice, error) {
 // remember sends the record. It goes first, so that the node can say which of the notices have already ended.
 func (r *relay) remember() error {
 	held, err := r.held()
-	if err != nil {
-		return err
-	}
-	var bodies [][]byte
 	for _, note := range r.record.Notes(r.topic) {
 		if before := held[note.Topic]; before.Source != note.Source {
 			note.Seq = before.Seq + 1
-			bodies = append(bodies, notice.Withdrawal(note))
+			r.withdraw(note)
 		}
 	}
-	return r.desk.Say(bodies...)
+	return err
 }
 
 func (r *relay) publish() error {
@@ -112,7 +111,6 @@ func (r *relay) publish() error {
 	if err != nil {
 		return err
 	}
-	var bodies [][]byte
 	for _, p := range r.parts {
 		body, due := r.edition(p, held[p.topic])
 		if !due {
@@ -123,7 +121,7 @@ func (r *relay) publish() error {
 			return err
 		}
 		if r.record.Cancel { // which is withdrawn from the start, so that no release takes it for an order
-			bodies = append(bodies, notice.Withdrawal(call.Body{Topic: p.topic, Seq: body.Seq, Text: r.reason}))
+			r.withdraw(call.Body{Topic: p.topic, Seq: body.Seq, Text: r.reason})
 		} else {
 			r.Topics = append(r.Topics, p.topic)
 		}
@@ -131,9 +129,9 @@ func (r *relay) publish() error {
 			at := p.until.Local().Format(time.DateTime + " MST")
 			r.Notes = append(r.Notes, fmt.Sprintf("%s expired at %s, so phones will take it as expired.", p.topic, at))
 		}
-		bodies, r.published = append(bodies, text...), true
+		r.due, r.published = append(r.due, text...), true
 	}
-	return r.desk.Say(bodies...)
+	return nil
 }
 
 // edition returns a part as a notice, and whether it must be sent. The same alert in other words is a correction.
@@ -160,32 +158,22 @@ func (r *relay) replace() error {
 	if !r.record.Cancel {
 		reason, successor = notice.Replaced, r.parts[0].topic
 	}
-	var bodies [][]byte
 	for _, n := range r.replaced {
 		if n.Withdrawal == nil && alertOf(n.Topic) != r.topic {
-			bodies = append(bodies, notice.Withdrawal(notice.Ending(n.Topic, n.Seq, reason, successor, r.now)))
-		}
-	}
-	return r.desk.Say(bodies...)
-}
-
-// settle sends the withdrawals that the records imply. It looks twice, as an alert that was never sent
-// counts against others only once it has been withdrawn.
-func (r *relay) settle() error {
-	for range 2 {
-		ended, err := r.desk.Implied()
-		if err != nil || len(ended) == 0 {
-			return err
-		}
-		var bodies [][]byte
-		for _, n := range ended {
-			bodies = append(bodies, notice.Withdrawal(Ending(n, r.now)))
-		}
-		if err := r.desk.Say(bodies...); err != nil {
-			return err
+			r.withdraw(notice.Ending(n.Topic, n.Seq, reason, successor, r.now))
 		}
 	}
 	return nil
+}
+
+// settle sends the withdrawals that the records imply. It runs twice, as an alert that was never sent
+// counts against others only once it has been withdrawn.
+func (r *relay) settle() error {
+	ended, err := r.desk.Implied()
+	for _, n := range ended {
+		r.withdraw(Ending(n, r.now))
+	}
+	return err
 }
 
 // Ending is the withdrawal that is due for a notice whose end is Implied.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strings"
 	"time"
 
 	"floodlight.example/floodlight"
@@ -184,22 +183,9 @@ func versions(c schema.Call) (now version, earlier []version) {
 	return now, append([]version{first}, earlier...)
 }
 
-// before is those of its versions that may have come before one.
-func (s stage) before(now version) (some []version) {
-	for _, v := range s.versions(now.trust) {
-		if v == now || s.rival && v.count == now.count && v.marks == now.marks {
-			break
-		}
-		if !v.standIn || v.last != (floodlight.ID{}) { // the update that stands in is never fast
-			some = append(some, v)
-		}
-	}
-	return some
-}
-
-// versions has those with a part of the call before those with all of it. The trust that holds now comes last, as it may
-// have followed any other.
-func (s stage) versions(now trust) (all []version) {
+// before is those of its versions that may have come before one. Those with a part of the call come before those with
+// all of it. The trust that holds now comes last, as it may have followed any other.
+func (s stage) before(now version) (all []version) {
 	trusts := []trust{noneTrusted}
 	if s.closed {
 		trusts = append(trusts, trusted)
@@ -207,23 +193,19 @@ func (s stage) versions(now trust) (all []version) {
 	if s.closed && s.officials > 1 {
 		trusts = append(trusts, partlyOpen, partlyClosed)
 	}
-	if i := slices.Index(trusts, now); i > 0 {
-		trusts = append(slices.Delete(trusts, i, i+1), now)
+	if i := slices.Index(trusts, now.trust); i > 0 {
+		trusts = append(slices.Delete(trusts, i, i+1), now.trust)
 	}
 	for _, s.standIn = range []bool{true, false} {
 		for _, s.trust = range trusts {
 			for s.lapsed = 0; s.lapsed <= s.mostLapsed && (s.updated || !s.standIn); s.lapsed++ {
-				all = append(all, s.version)
+				if s.version == now || s.rival && s.count == now.count && s.marks == now.marks {
+					return all
+				} else if !s.standIn || s.last != (floodlight.ID{}) { // the update that stands in is never fast
+					all = append(all, s.version)
+				}
 			}
 		}
 	}
 	return all
-}
-
-func referencesTo(all []version, sender string, call schema.ID) string {
-	list := make([]string, len(all))
-	for i, v := range all {
-		list[i] = sender + "," + v.identifier(call) + "," + formatTime(v.sent)
-	}
-	return strings.Join(list, " ")
 }
