@@ -23,7 +23,7 @@ type group struct {
 	log, own *appender
 	spoilt   []*appender
 
-	marks, sheds               bool
+	marks, ownSOS, sheds       bool
 	mayUseReserve, usedReserve bool
 	reserve, keptReserve       int64
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -199,18 +200,20 @@ func TestBackupThatFillsTheDiskKeepsNoSOSOut(t *testing.T) {
 	}
 }
 
+func noRoomToWrite(op memfs.Op, _ string, _, _ int64) error {
+	if op == memfs.Write {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
 func TestInboxIsShutThoughTheLastForeignFileHasGoneForAnSOS(t *testing.T) {
 	backup := goOn(t, flooded(), 0, nil)
 	backup.Put(reserveName, nil)
 	folder := backup.Copy()
 	newPhone(t, mustOpen(t, folder)).endure(course(1, 8)[1:], 5)
 	folder = folder.Copy().Unpack(backup)
-	folder.Fault = func(op memfs.Op, _ string, _, _ int64) error {
-		if op == memfs.Write {
-			return syscall.ENOSPC
-		}
-		return nil
-	}
+	folder.Fault = noRoomToWrite
 	foreign := filesOn(folder, format.Log)[0]
 	if newPhone(t, mustOpen(t, folder)).save(ownSOS(0, 1)[0]) || slices.Contains(folder.Names(), foreign) {
 		t.Fatalf("the folder has %v", folder.Names())
@@ -218,5 +221,19 @@ func TestInboxIsShutThoughTheLastForeignFileHasGoneForAnSOS(t *testing.T) {
 	folder = folder.Copy()
 	if s := mustOpen(t, folder); !s.Mark().Forgotten() || slices.Contains(folder.Names(), mixedName) {
 		t.Errorf("the mark is %v, and the folder has %v", s.Mark(), folder.Names())
+	}
+}
+
+func TestSOSIsTriedAgainIfItFailsWithASyncThatBeganWithoutIt(t *testing.T) {
+	folder := goOn(t, flooded(), 0, course(1, 100))
+	folder.Put(reserveName, nil)
+	folder.Fault = noRoomToWrite
+	s := mustOpen(t, folder)
+	must(t, s.SetMark(inbox.Mark{Receipt: inbox.Receipt{1}}))
+	sync := s.BeginSync()
+	must(t, s.Append(ownSOS(0, 1)[0]))
+	err := sync()
+	if s.EndSync(err); !errors.As(err, new(Shortage)) {
+		t.Errorf("the SOS fails with %v, though there are files to give up", err)
 	}
 }

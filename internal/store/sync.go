@@ -112,7 +112,7 @@ func (s *Store) BeginSync() func() error {
 		}
 	}
 	ownSOS, marks, others := s.unsynced()
-	g.log, g.own, g.marks = s.appending[0], s.appending[1], marks
+	g.log, g.own, g.marks, g.ownSOS = s.appending[0], s.appending[1], marks, ownSOS
 	if g.mayUseReserve = (ownSOS || g.marks) && !others; ownSOS { // so that what is saved can be handed over
 		g.keptReserve = s.wantedReserve() / 4
 	}
@@ -144,7 +144,8 @@ func (s *Store) endSync(err error) {
 	}
 	if full, is := errors.AsType[*fullDisk](err); is {
 		// The owner's writes are worth another try once others' have been refused, or some file has gone.
-		if ownSOS, marks, _ := s.unsynced(); g.sheds || (ownSOS || marks) && !g.mayUseReserve {
+		// So is an SOS that came during the sync, which has had none yet.
+		if ownSOS, marks, _ := s.unsynced(); g.sheds || ownSOS && !g.ownSOS || (ownSOS || marks) && !g.mayUseReserve {
 			full.error = errors.Join(Shortage{}, full.error)
 		}
 	}
