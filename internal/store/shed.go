@@ -34,6 +34,7 @@ type litter struct {
 	name  string
 	bytes int64
 	aside bool // it is to be kept under another name
+	last  bool // it goes only once those before it have durably gone
 }
 
 func (s *Store) litterBytes() (bytes int64) {
@@ -162,7 +163,8 @@ func (s *Store) spendAll() {
 // discard is all of giving up space.
 func (s *Store) discard(g *stock, p *part) {
 	g.remove(p)
-	s.litter = append(s.litter, litter{name: p.String(), bytes: p.Bytes})
+	// An upgraded segment that has its log and lacks its SOS would count as damaged.
+	s.litter = append(s.litter, litter{name: p.String(), bytes: p.Bytes, last: p.Shelf == format.SOS && g.To <= s.head.Last})
 	s.noteGivenUp(g)
 	s.surveyDue = true
 	// It may have stood in for a damaged file that could not be mended.
@@ -209,9 +211,12 @@ func (s *Store) beginSweep() {
 		}
 		for _, l := range all {
 			var err error
+			if l.last {
+				err = cmp.Or(failure, folder.Sync())
+			}
 			if l.aside {
 				err = folder.Rename(l.name, asidePrefix+l.name)
-			} else {
+			} else if err == nil || vfs.IsFull(err) {
 				err = folder.Remove(l.name)
 			}
 			if err != nil {

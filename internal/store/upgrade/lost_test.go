@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"floodlight.example/floodlight/internal/store"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/released/samples"
+	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
 // An upgraded segment's log has only those of its messages that no other file has.
@@ -115,4 +117,23 @@ func TestDamageToAnUpgradedSegmentIsNotGivenUpThoughItsKeysAreLost(t *testing.T)
 			with(t, folder, store.Options{}, fetch)
 		}
 	}
+}
+
+// A power cut that undoes only the log's deletion leaves the same files.
+func TestUpgradedSOSAreNotDeletedBeforeTheirLog(t *testing.T) {
+	folder := unpacked("b099ad5/killed")
+	with(t, folder, store.Options{}, func(*store.Store) {})
+	folder = folder.Copy()
+	folder.Fault = func(op memfs.Op, name string, _, _ int64) error {
+		if op == memfs.Remove && strings.HasPrefix(name, "log.") {
+			return syscall.EIO
+		}
+		return nil
+	}
+	with(t, folder, store.Options{MaxBytes: 4 << 10}, func(s *store.Store) { s.Maintain() })
+	with(t, folder.Copy(), store.Options{}, func(s *store.Store) {
+		if history(s); s.Stats().Damaged > 0 {
+			t.Errorf("what was given up counts as damage: %+v", s.Stats())
+		}
+	})
 }
