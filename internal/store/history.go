@@ -48,29 +48,35 @@ func (s *Store) numberAt(c inbox.Cursor) (number uint64, known bool) {
 	}
 	lo, hi, places := s.head.First, s.head.Last, s.head.Places
 	after := sort.Search(len(places), func(i int) bool { return places[i].Cursor > c })
+	loAt, hiAt := inbox.Cursor(0), inbox.Cursor(s.head.Base)
 	if after < len(places) {
-		hi = places[after].Number
+		hi, hiAt = places[after].Number, places[after].Cursor
 	}
 	if c == 0 {
 		return lo, true
 	} else if after > 0 {
-		if lo = places[after-1].Number; places[after-1].Cursor == c {
+		if lo, loAt = places[after-1].Number, places[after-1].Cursor; loAt == c {
 			return lo, true
 		}
 	}
-	for lo < hi {
+	for probes := 0; lo < hi; probes++ {
 		var first segment.Stored
 		mid := (lo + hi) / 2
+		if probes < 6 { // those cursors were offsets in a file, so they grow about as the numbers do
+			mid = min(lo+uint64(0.5+float64(hi-lo)*float64(c-loAt)/float64(hiAt-loAt)), hi-1)
+		}
 		whole := s.walk(mid, hi, func(m segment.Stored) bool { first = m; return false })
-		switch at, _ := first.Cursors(); {
+		switch at, next := first.Cursors(); {
 		case first.Message == nil && !whole:
 			return 0, false
-		case first.Message == nil || at > c:
+		case first.Message == nil:
 			hi = mid
+		case at > c:
+			hi, hiAt = mid, at
 		case at == c:
 			return first.Number, true
 		default:
-			lo = first.After()
+			lo, loAt = first.After(), min(next, c)
 		}
 	}
 	return lo, true
