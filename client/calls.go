@@ -1,11 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/errgroup"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -44,15 +49,26 @@ func (c *Client) Calls(ctx context.Context, cursor string, filter Filter, wait t
 func (c *Client) WholeCalls(ctx context.Context, cursor string, filter Filter, wait time.Duration) (Calls, error) {
 	var doc struct {
 		Calls
-		Whole []schema.WholeCall `json:"calls"`
+		Whole []jsontext.Value `json:"calls"`
 	}
 	err := c.call(ctx, http.MethodGet, feedPath(cursor, filter, wait)+"&whole=true", nil, nil, &doc)
 	page := doc.Calls
 	page.Calls = make([]Call, len(doc.Whole))
-	for i := range doc.Whole {
-		page.Calls[i] = doc.Whole[i].Decode()
+	const decoders = 4
+	var decoding errgroup.Group
+	for first := range decoders {
+		decoding.Go(func() error {
+			for i := first; i < len(doc.Whole); i += decoders {
+				var whole schema.WholeCall
+				if err := json.Unmarshal(doc.Whole[i], &whole); err != nil {
+					return fmt.Errorf("%w from %s: %w", ErrBroken, c.addr, err)
+				}
+				page.Calls[i] = whole.Decode()
+			}
+			return nil
+		})
 	}
-	return page, err
+	return page, cmp.Or(err, decoding.Wait())
 }
 
 func feedPath(cursor string, filter Filter, wait time.Duration) string {

@@ -10,6 +10,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index/tables"
+	"floodlight.example/floodlight/internal/support/lean"
 )
 
 const (
@@ -109,9 +110,12 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	return d, nil
 }
 
-// inParallel calls f for each number below n. It leaves half of the cores to the node.
+// inParallel calls f for each number below n. It leaves a thread to the node.
 func inParallel(n int, f func(i int)) {
-	const batch, mostWorkers = 64, 8
+	const batch, mostWorkers = 16, 8
+	if n >= foldBatch {
+		lean.Burst()
+	}
 	var next atomic.Int32
 	work := func() {
 		for from := int(next.Add(batch)) - batch; from < n; from = int(next.Add(batch)) - batch {
@@ -121,7 +125,7 @@ func inParallel(n int, f func(i int)) {
 		}
 	}
 	var others sync.WaitGroup
-	for range min(n/batch, runtime.GOMAXPROCS(0)/2, mostWorkers) - 1 {
+	for range min(n/batch/4, runtime.GOMAXPROCS(0)-1, mostWorkers) - 1 {
 		others.Go(work)
 	}
 	work()

@@ -14,7 +14,7 @@ const (
 	// mostLeft bounds Feed.Left.
 	mostLeft = 5000
 	// foldBatch is how many of a feed's calls are folded side by side.
-	foldBatch = 128
+	foldBatch = 256
 )
 
 // Feed is what a follower is told beside the calls.
@@ -48,7 +48,6 @@ type change struct {
 	after       Cursor
 	call        Call
 	stillExists bool
-	last        *floodlight.Entry // its last message, if that has been read
 }
 
 var batches = sync.Pool{New: func() any { return new([foldBatch]change) }}
@@ -60,6 +59,7 @@ type feeding struct {
 	Feed
 	terms  search
 	batch  []change
+	near   []floodlight.Entry // room for readTogether
 	full   bool
 	sparse bool // most messages of this stretch are not the last of a call
 }
@@ -178,10 +178,10 @@ func (f *feeding) add(r *row, give, left bool) bool {
 func (f *feeding) flush() bool {
 	batch := f.batch
 	f.batch = batch[:0]
-	f.readTogether(batch)
+	near := f.readTogether(batch)
 	inParallel(len(batch), func(i int) {
 		if c := &batch[i]; c.places != nil && !f.full {
-			c.call, c.stillExists = f.fold(&c.row, c.places, c.last, f.MostReplies, c.after)
+			c.call, c.stillExists = f.fold(&c.row, c.places, near, f.MostReplies, c.after)
 		}
 	})
 	for i := range batch {
@@ -203,19 +203,25 @@ func (f *feeding) flush() bool {
 	return true
 }
 
-// readTogether gets a batch's last messages in one read, which halves their cost where they are neighbours.
-func (f *feeding) readTogether(batch []change) {
-	if f.sparse || len(batch) < foldBatch {
-		return
+// readTogether reads the stretch of history in which a batch's calls last changed, unless few of its messages are
+// wanted. One read costs as much as several messages.
+func (f *feeding) readTogether(batch []change) (near []floodlight.Entry) {
+	const mostPerCall = 4
+	if f.sparse || f.full || len(batch) < foldBatch/2 {
+		return nil
 	}
-	page, _ := f.tables.source.History(batch[0].row.changed, len(batch)) // what it lacks is read again
-	next, used := 0, 0
-	for i := range page.Entries {
-		if c := &batch[next]; page.Entries[i].At == c.row.changed {
-			if c.last, next = &page.Entries[i], next+1; c.places != nil {
-				used++
-			}
+	wanted, last := 0, batch[len(batch)-1].row.changed
+	for i := range batch {
+		wanted += min(len(batch[i].places), 1)
+	}
+	near = f.near[:0]
+	for from := batch[0].row.changed; from <= last && !f.sparse; f.sparse = len(near) > mostPerCall*wanted {
+		page, _ := f.tables.source.History(from, max(len(batch)-len(near), len(batch)/8)) // what it lacks is read again
+		if len(page.Entries) == 0 {
+			break
 		}
+		near, from = append(near, page.Entries...), page.Next
 	}
-	f.sparse = used < len(batch)/2
+	f.near = near
+	return near
 }

@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -118,11 +119,13 @@ func (v *View) Call(id floodlight.ID, mostReplies int) (Call, bool) {
 	return c, ok
 }
 
-// fold may be called from any goroutine.
-func (v *View) fold(r *row, places []floodlight.Cursor, last *floodlight.Entry, mostReplies int, after Cursor) (c Call, ok bool) {
-	var fresh []call.Post
-	if last != nil {
-		fresh = []call.Post{v.folder.reader.Post(*last)}
+// fold may be called from any goroutine. near is a stretch of history that has been read already.
+func (v *View) fold(r *row, places []floodlight.Cursor, near []floodlight.Entry, mostReplies int, after Cursor) (c Call, ok bool) {
+	fresh := make([]call.Post, 0, min(len(places), len(near)))
+	for _, at := range places {
+		if i := sort.Search(len(near), func(i int) bool { return near[i].At >= at }); i < len(near) && near[i].At == at {
+			fresh = append(fresh, v.folder.reader.Post(near[i]))
+		}
 	}
 	posts, err := v.folder.posts(places, fresh)
 	v.fail(err)

@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
+	"time"
 )
 
 // Go lets garbage grow as large as the live heap, which doubles what every stored message costs in memory.
@@ -15,11 +17,44 @@ const (
 	minGarbagePercent = 25
 )
 
+// A burst has up to mostThreads, and burstGarbageBytes.
+const (
+	mostThreads       = 4
+	burstGarbageBytes = 24 << 20
+	burstTime         = time.Second
+)
+
+// spare is what Runtime has set aside.
+var spare struct {
+	sync.Mutex
+	threads int
+	burst   *time.Timer // nil unless one is under way
+}
+
+// Burst lifts those limits for the next second, for bulk work that somebody waits for.
+func Burst() {
+	spare.Lock()
+	defer spare.Unlock()
+	if spare.burst != nil {
+		spare.burst.Reset(burstTime)
+	}
+	if spare.burst != nil || spare.threads == 0 {
+		return
+	}
+	runtime.GOMAXPROCS(spare.threads)
+	spare.burst = time.AfterFunc(burstTime, func() {
+		spare.Lock()
+		defer spare.Unlock()
+		runtime.GOMAXPROCS(1)
+		spare.burst = nil
+	})
+}
+
 // Runtime does so, unless the environment says otherwise.
 func Runtime() {
 	// A node's work is serial anyway, and a second thread costs a wake-up for each event.
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(1)
+		spare.threads = min(runtime.GOMAXPROCS(1), mostThreads)
 	}
 	if os.Getenv("GOGC") == "" {
 		limitGarbage(struct{}{})
@@ -30,7 +65,13 @@ func Runtime() {
 func limitGarbage(struct{}) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	debug.SetGCPercent(garbagePercent(live[0].Value.Uint64()))
+	percent := garbagePercent(live[0].Value.Uint64())
+	spare.Lock()
+	defer spare.Unlock()
+	if spare.burst != nil {
+		percent = max(percent, int(100*burstGarbageBytes/max(live[0].Value.Uint64(), 2*garbageBytes)))
+	}
+	debug.SetGCPercent(percent)
 	runtime.AddCleanup(new(*byte), limitGarbage, struct{}{})
 }
 

@@ -103,8 +103,9 @@ func newCallsPage(v *index.View, follower index.Follower, whole bool) *callsPage
 	p := &callsPage{encoded: pageBuffers.Get().(*bytes.Buffer)}
 	p.encoded.Reset()
 	p.encoded.WriteString(`{"calls":[`)
-	if follower.MostReplies = mostReplies; whole {
-		follower.MostReplies = math.MaxInt
+	pageBytes := callsPageBytes
+	if follower.MostReplies = mostReplies; whole { // as an export asks
+		follower.MostReplies, pageBytes = math.MaxInt, 4*callsPageBytes
 	}
 	var doc schema.WholeCall
 	follower.Take = func(c *index.Call) bool {
@@ -117,7 +118,7 @@ func newCallsPage(v *index.View, follower index.Follower, whole bool) *callsPage
 			doc.Call = schema.FromCall(*c)
 		}
 		abortOn(json.MarshalWrite(p.encoded, &doc))
-		return p.encoded.Len() < callsPageBytes
+		return p.encoded.Len() < pageBytes
 	}
 	p.Feed = v.Feed(follower)
 	return p
