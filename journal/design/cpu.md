@@ -55,6 +55,47 @@ do little for a full machine, whose nodes already sync only every 300 ms.
 
 The signature library signs in 11 µs where the standard one takes 20, but only with x86 assembly. So the secret key stays with the standard one.
 
+## A line for the inbox
+
+HTTP at both ends was a tenth of a delivery, though a batch was already packed. The client now upgrades its connection, and then sends 18 bytes
+for each batch (`c73ac767`). Beside its control, in drills of 66 phones, that took 266 µs to 248. It is one pair. What is left of it is mostly the kernel's two writes.
+
+- **Why an upgrade.** A released node or a proxy ignores the header and answers as before, so the client needs no other fallback. A request with an endless body would be refused by a released node.
+- **Why the node does not push.** A batch counts as handed over before it is written, so each must follow the receipt of the last.
+- **The cost.** The gate cannot take such a connection back, so there are at most two. A stop must wait for them itself, or it would lose a batch that was being synced.
+
+## A slow disk rests
+
+When syncs took longer than their spacing, a node kept the disk busy all the time. A send waited for one hand-over's two syncs, and then shared another's.
+Now, after two slow syncs, the disk rests for as long again, and a send that comes meanwhile goes without a hand-over (`df00fc7f`).
+
+Two strips of 360 phones ran at once for 66 s on one disk, on a machine that ran nothing else, three times in turn. The later commit has the line too.
+
+| | `7c5e9c0` | `c73ac767` |
+| --- | --- | --- |
+| spread p99, the worse strip | 1.24, 1.20, 1.80 s | 1.00, 0.64, 1.41 s |
+| save p99, a status's wait included | 0.74, 0.85, 1.08 s | 0.67, 0.52, 1.01 s |
+| CPU a delivery | 203 to 220 µs | 177 to 211 µs |
+
+A disk of 8 ms never rests, and a simulated valley's record was the same byte for byte. One that is slow and not shared pays: a hand-over comes up to
+one sync later, and at most 1 s. The drills at a load of 200, below, were not run again.
+
+## Third designs, none kept
+
+| design | result |
+| --- | --- |
+| A build guided by the profiles of 66 nodes | 1.04, 1.01 and 1.00 of the CPU. |
+| After a sync that answered a crowd, poll the sockets before the next begins | 17.0 and 18.5 sends a sync, against 17.0 and 17.3. |
+| Two signatures in one equation | 27.7 µs each against 31.1, or 24.1 against 25.1 for a known origin. Each would be unpacked twice, so it was not built. In 32s they take 16.3 and 13.3. |
+| Keeping freed memory from the system | Not built: `madvise` is under 0.1% of a drill. |
+
+**One sync for a hand-over must weaken a guard.** With the mark in the same sync as its messages, a hole before a mark is either a torn write that was never
+answered, or damage to a batch that was. The disk looks the same. Taking it for the first can repeat a batch, and for the second asks for a resume after a plain power cut.
+
+With side lanes forced on and seven origins in eight unknown, the peak of a drill of 90 phones is: signatures 25%, syncs 12%, the drill's own process 13%,
+Go's scheduler and monitor 11%, and the collector 7%. The largest maker of garbage is the signature library. In a plain drill of 66, a node woke about 3,300 times for
+3,320 messages, and a third of those were for frames with no message. Fewer of them is the largest lead that is left, and it is a change of the protocol.
+
 ## Wrong guesses
 
 - **That density was a matter of CPU alone.** Three drills with 840 nodes on one virtual disk had a p99 of 2.7 to 3.5 s against the simulator's 1.5, with
