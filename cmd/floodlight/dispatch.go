@@ -29,7 +29,7 @@ func newDispatchCommand() *cobra.Command {
 		directCommand(call.Assign, "CREW [WORDS...]", "Give a call to a crew"),
 		directCommand(call.Unassign, "CREW", "Take a call from a crew"),
 		directCommand(call.Join, "MAIN_CALL", "Say that a call is a duplicate of another"),
-		directCommand(call.Split, "", "Say that it is not"),
+		directCommand(call.Split, "", "Undo a join"),
 		listCommand("crews", "Show the crews that have signed on", (*client.Client).Crews, printCrew),
 	)
 	return cmd

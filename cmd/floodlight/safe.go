@@ -23,6 +23,7 @@ func newSafeCommand() *cobra.Command {
 	cmd.AddCommand(clientCommand(add, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		id, err := c.CheckIn(cmd.Context(), args[0], strings.Join(args[1:], " "), "")
 		if err == nil {
+			cmd.PrintErrf("Checked in under the name %q.\n", args[0]) // an unquoted surname goes as words, which no search finds
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), id)
 		}
 		return err
