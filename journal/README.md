@@ -93,6 +93,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [A disk that hangs](design/store-hung-disk.md). Holds.
 - [Copies and damage](design/store-mending.md). Holds.
 - [A model to test against](design/store-model.md). Holds.
+- [What became of each loss and wrong answer](design/losses-and-wrong-answers.md). Holds.
 - [Upgrades and backups](design/upgrade.md). Holds.
 - [At most once, after ids are forgotten](design/forgotten-senders.md). Holds.
 - [Orders on a full phone](design/standing-orders.md). The rule holds, in [store](design/store.md).

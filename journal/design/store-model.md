@@ -56,6 +56,6 @@ About one fresh seed in 2,000 still finds something. These came from the next 10
 | 700154 | A saved message was lost. | After an older copy was unpacked, the only spare that had it was deleted before it was taken back. |
 | 1000014 | A lost message counted as held. | Its copy was made from a damaged log, and a failed sync undid the audit. The scrub now counts each copy. |
 
-Four of those tests only run their seed, which a change to the store can lead down another path. Seeds 1300571 and 1400320 still fail, and have not been traced.
+Four of those tests only run their seed, which a change to the store can lead down another path. Seeds 1300571 and 1400320 [were mended later](losses-and-wrong-answers.md#found-since-and-mended).
 
-It does not cover upgrades, `floodlight backup`, the index's claim on the folder, or limits over 1 MB.
+It does not cover upgrades of full folders, `floodlight backup`, the index's claim on the folder, or limits over 1 MB.
