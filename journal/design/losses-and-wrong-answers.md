@@ -36,7 +36,7 @@ A row is **gone**, shown to the reader as a **doubt**, **forced** by missing inf
 | A restored phone moves its call back, or reaches no crew | gone | `TestWordsFromARestoredPhoneDoNotMoveItsCallBack`, `TestAnUpdateFromAPhoneThatHasLostItsCancelOpensTheCallAgain` |
 | An update makes a new call | gone | `TestAnUpdateOfAStrangersCallIsRefused`, `TestAWipedPhoneMakesOneNewCallHoweverOftenItStarts` |
 | The feed misses changes, or says `missed` needlessly | gone | `TestAFollowerOfASearchHearsOfEveryChangeThoughTheWordsWereReplaced`, `TestMissedMeansOnlyARealLoss` |
-| Further parts of a notice raise no alert | gone | `TestRestOfANoticeThatWasAcknowledgedInPartIsAnAlert` |
+| Further parts of a notice raise no alert | gone | `TestPartOfANoticeThatStillLacksAnotherIsAnAlert` |
 | A former desk's cancel does nothing | gone | `TestFormerDeskCancelsACallThatItsNodeHasLost` |
 | CAP misdates a call with no first message | doubt: the alert says so | `TestAStandInWhoseUpdatesDoNotDateItsCallSaysSo` |
 | A full desk cannot close a call | doubt: crews are told why it is open | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` |
