@@ -26,6 +26,9 @@ type inbox struct {
 func (j *judge) checkTake(e record.Event, n *node) {
 	if e.Err == "unknown_receipt" {
 		j.hold(Receipts, n.tampered || n.unkeyed, "the receipt is unknown, though the folder was left alone")
+		if n.unkeyed {
+			clear(n.dropped) // its resume will say that it lacks these, as after any damage
+		}
 	}
 	if e.Err != "" {
 		if e.Code == 0 {
