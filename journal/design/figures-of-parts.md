@@ -45,6 +45,8 @@ Two neighbours of an earlier release raise that to 4 to 13. No battery's life ha
 | Six nodes in a chain, on links of 0.1 Mbit/s | 10 calls | 2.1 to 4.6 s |
 | 30 nodes behind one queue of 2 Mbit/s | 2 calls, and 50 status, of which about 30% are saved | calls 10 to 15 s; status 26 to 32 s, counting its wait to be saved |
 
+In three runs at `40ded53d`, the chain took 2.8 to 3.0 s. In the crowd, calls took 8.3 to 10.8 s, and status 27 to 33 s, with 28 to 38% saved.
+
 ## Bluetooth along a road, simulated
 
 | A still road, with a phone every 12 m and an SOS every 2 s | 6 km | 12 km | 15 km | 18 km |

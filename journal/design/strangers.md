@@ -177,6 +177,8 @@ each. What is left of the delay is a scan and a dial.
 
 At `0f8c505` all 25 ways ran on town seed 61. Each kept every promise and refused nothing, and the slowest SOS p99 was 5.7 s, under `tease`.
 
+At `40ded53d`, every way but spam ran once on the valley below. Each kept every promise and refused nothing. SOS p99 was at most 1.0 s, except under `outbeat` (3.0), `lure` (1.8), `dangle` (3.4), `turncoat` (1.5), `barge` (2.3).
+
 ## Every way, measured at `8760dc1`
 
 These runs are from before the controller for shared air, and the present admission.
