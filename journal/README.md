@@ -77,6 +77,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [Old messages in the gaps](design/spacing.md). Its pace was revised by [medium](design/medium.md).
 - [Boats behind one gateway](design/need.md). Holds. The figures predate [medium](design/medium.md).
 - [Returning on Bluetooth](design/return.md). Holds.
+- [Broken links on Bluetooth](design/slow-breaks.md). Holds.
 - [Fetching through full relays](design/errands.md). Replaced by [pipe](design/pipe.md), except on links to earlier releases.
 - [A full relay as a pipe](design/pipe.md). Holds.
 

@@ -3,8 +3,10 @@
 ## The problem
 
 In `phone-return`, 15 boats come back after ten minutes. Each lacks 1,200 messages, and together they bring about 500 that everyone
-lacks. They should heal in 45 s. **They take 55, 50 and 60 s, and the first run breaks reach** (seeds 7101 to 7103, at `73f749c`).
+lacks. They should heal in 45 s. **They took 55, 50 and 60 s, and the first run broke reach** (seeds 7101 to 7103, at `73f749c`).
 There `plumtree` takes 60 to 68 s and `flood` 85 s or more, and both break reach every time. Seeds 101 to 103 took 48 to 50 s at `74c4391f`.
+
+[A third design](#fetching-from-the-phones-that-stayed) takes 41 to 51 s on seeds 8101 to 8106, for 47 to 54 s before. **Two of the six still miss.**
 
 ## Where the time goes
 
@@ -45,3 +47,48 @@ Mean heal time, each beside its own baseline, since other rules changed meanwhil
 - Pulling uses the idle leaves, but it doubles announcements and adds a want for each message, and the riverside is full either way.
 - I first put routine searches off on every radio. `bluetooth-boats` then broke reach on three of nine seeds, for none before, and on two with a wait of only 5 s more.
   So a search early in a wave seems to help where it is cheap. It now waits only where it would take over a hundredth of the radio.
+
+## Fetching from the phones that stayed
+
+A log of every frame showed two limits, which is probably why no single change above gained much.
+The boats' 500 messages cross the residents' tree in about 45 s. And the worst boat has its history after 48 s:
+boats linked to each other, so three of them shared one resident, and hundreds of their requests waited there.
+
+On a radio under 0.38 Mbit/s, a phone that is catching up now:
+
+- charges a toll, and so becomes a leaf;
+- does not count a link to another such phone, and dials several others at once;
+- asks such a phone last;
+- counts a round trip as 150 ms at most when it sizes its requests, since a link made under load has never shown its true one.
+
+Mean heal time of a prototype on seeds 8105 to 8110, with one part off at a time. The old rules took 48 s there. Under 2 s is noise.
+
+| off | seconds | kept |
+| --- | --- | --- |
+| nothing | 42.3 | |
+| small requests | 46.4 | yes |
+| the toll | 45.3 | yes |
+| not counting those links | 44.9 | yes |
+| asking them last | 44.4 | yes |
+| thrift, and so no grafts, on an idle radio | 43.8 | no |
+| three times the toll for a third child | 42.4 | no, though the median resident was done 6 s sooner with it |
+
+Then with [pulses](slow-breaks.md), which cost about 2 s here, on seeds 8103 to 8110. The first four rows add up.
+
+| change | seconds | kept |
+| --- | --- | --- |
+| none | 46.2 | |
+| Dial phones that charge no toll and are in a large piece | 45.7 | yes |
+| Dial several at once | 44.4 | yes |
+| Charge the toll from the moment of return | 44.1 | yes |
+| Wait 3 s, or 8 s, for the tree before pulling an old message | 45.4; 44.1 | no: SOS took 2 to 5 s longer |
+| A resident that serves a boat charges a toll too | 45.2 | no |
+| Push nothing old between two boats | 44.9 | no |
+
+Pulling all old messages lost again: 46.7 s for 41.6, on four seeds.
+
+Every row above also had a search list a range, and not split it, when the two counts differed much.
+That failed `TestFloodlightBesideItsRivals`, and was left out. The mean of seeds 8101 to 8106 was 48.5 s with it and 45.5 without,
+so my sum that it would save round trips did not show in a run.
+
+What is left is the first limit: the last residents have the boats' messages after about 44 s.
