@@ -109,6 +109,10 @@ func (f *Flow) MeasureRadio(elapsed time.Duration) {
 	f.Queue.Gauge(f.Now, f.links.Settled(), f.catchUp.Reconciled())
 	f.Medium.SetProcessorWait(f.frameWait())
 	f.Medium.Review(elapsed, f.Queue.Rate(), f.Views.Known())
+	f.Medium.Expect(f.Tree.CommonCrowding())
+	for s := range f.Up().All() {
+		f.Tree.SetJam(s, f.Medium.Jam(s))
+	}
 	f.measureTraffic(elapsed.Seconds())
 }
 

@@ -37,12 +37,15 @@ const (
 	halfFull = 100 * time.Millisecond
 	// crowdingMemory is how long full air is remembered, in seconds. Links take a while to remake.
 	crowdingMemory = 600.0
+	// Word of full air counts for hearsay of the node's own finding, so that it cannot keep itself alive,
+	// and a trunk keeps its long links where the air is not yet full.
+	hearsay = 0.6
 	// An upkeep frame goes on a link once in upkeepAirtimes of its own airtime, which is 4% of a
 	// radio with five links. On full air it goes once in upkeepSpacings, up to longestPeriod.
 	upkeepAirtimes, upkeepSpacings, longestPeriod = 250, 8, 4 * time.Second
 )
 
-// Medium is one node's figures. They change only in Review.
+// Medium is one node's figures. They change only at a tick.
 type Medium struct {
 	paths []path
 	crowd int
@@ -78,6 +81,7 @@ func (m *Medium) Review(elapsed time.Duration, rate float64, crowd int) {
 	m.own = max(m.mean()-m.processorWait-m.airtime(idleQueueBytes+m.use*fullQueueBytes), 0)
 	m.frames, m.delays = kept*m.frames, kept*m.delays
 
+	m.reviewJams(elapsed)
 	m.wait = max(m.median()-usualDelay, 0)
 	m.crowding = max(m.crowding*math.Exp(-elapsed.Seconds()/crowdingMemory), min(float64(m.Spacing())/float64(2*halfFull), 1))
 }
@@ -135,8 +139,12 @@ func (m *Medium) Fullness() float64 {
 	return max(min(m.use, 1), float64(m.Spacing())/float64(m.Spacing()+halfFull))
 }
 
-// Crowding is from 0 to 1: how surely the air here has been full in the last minutes.
+// Crowding is from 0 to 1: how surely the air here has been full in the last minutes, or is about to be.
 func (m *Medium) Crowding() float64 { return m.crowding }
+
+// Expect takes word that the air is full in much of the mesh. The wait shows nothing until a place is nearly full
+// too, and by then it has no room to remake its links in.
+func (m *Medium) Expect(crowding float64) { m.crowding = max(m.crowding, hearsay*crowding) }
 
 // Period is how often each link can afford a frame of upkeep with so many bytes.
 func (m *Medium) Period(bytes int) time.Duration {

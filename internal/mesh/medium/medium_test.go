@@ -92,3 +92,31 @@ func TestAWaitForTheProcessorIsNoWaitForAir(t *testing.T) {
 		t.Errorf("the price is %v, and crowding %.2f", m.Spacing(), m.Crowding())
 	}
 }
+
+func TestJamOutlastsItsQueueAndThenFades(t *testing.T) {
+	if jam := waiting(40 * ms).listen(t).Jam(0); jam != 0 {
+		t.Errorf("full air alone makes a jam of %v", jam)
+	}
+	p := waiting(0)
+	p.delay = func(frame int) time.Duration { return time.Duration(1-frame/50) * 250 * ms }
+	m := p.listen(t)
+	soon := m.Jam(0)
+	if m.Review(time.Minute, wifi/8, p.crowd); soon < 100*ms || m.Jam(0) != 0 {
+		t.Errorf("the jam is %v after five seconds, and %v a minute later", soon, m.Jam(0))
+	}
+}
+
+func TestWordOfFullAirDoesNotKeepItselfAlive(t *testing.T) {
+	m := waiting(0).listen(t)
+	if m.Expect(1); !m.Crowded() || m.Spacing() != 0 {
+		t.Errorf("crowding is %.2f, and the price %v", m.Crowding(), m.Spacing())
+	}
+	for range 60 {
+		echo := m.Crowding()
+		m.Review(time.Minute, wifi/8, 60)
+		m.Expect(echo)
+	}
+	if m.Crowding() > 0.01 {
+		t.Errorf("an hour later, crowding is %.2f", m.Crowding())
+	}
+}

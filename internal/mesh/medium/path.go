@@ -1,6 +1,7 @@
 package medium
 
 import (
+	"math"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
@@ -19,6 +20,8 @@ const (
 	outlier = 3
 	// pathMemory is the frames that a link's own mean is over.
 	pathMemory = 8
+	// Full air alone delays a frame by up to jammedFrom. A jam fades over jamMemory seconds, since it ends as soon as its link is left.
+	jammedFrom, worstJam, jamMemory = 50 * time.Millisecond, 350 * time.Millisecond, 30.0
 )
 
 // path is the timing of one link. Differences are in milliseconds, and wrap round.
@@ -28,10 +31,25 @@ type path struct {
 	latelyFrom            time.Duration
 	stampedAt             time.Duration
 	delay, told, toldLink time.Duration
+	worst                 time.Duration // of its delays of late
 }
 
 // Lost forgets a link.
 func (m *Medium) Lost(s link.Slot) { m.paths[s] = path{} }
+
+// Jam is how long a neighbour's frames have lately waited, beyond what anyone's do on full air. A radio sends one
+// burst at a time and waits for the air before each, so a few long links or one full channel can be too much for it.
+func (m *Medium) Jam(s link.Slot) time.Duration {
+	return min(max(m.paths[s].worst-jammedFrom, 0), worstJam)
+}
+
+func (m *Medium) reviewJams(elapsed time.Duration) {
+	kept := math.Exp(-elapsed.Seconds() / jamMemory)
+	for i := range m.paths {
+		p := &m.paths[i]
+		p.worst = max(p.delay, time.Duration(kept*float64(p.worst)))
+	}
+}
 
 // Stamp returns the timing for a frame that is about to go, if one is due.
 func (m *Medium) Stamp(now time.Duration, s link.Slot) (_ wire.Timing, due bool) {

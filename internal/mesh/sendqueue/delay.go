@@ -41,7 +41,7 @@ func (q *Queue) Measure(now, elapsed time.Duration, links link.Set) Delays {
 		o := &q.outlets[slot]
 		fresh, old, due := 0, 0, link.Never
 		if b := o.backlog; b != nil {
-			fresh, old, due = b.queues[freshSOS].bytes+b.queues[freshStatus].bytes, b.spreading(), o.backlogDue()
+			fresh, old, due = b.fresh(), b.spreading(), o.backlogDue()
 		}
 		o.late = q.Late(float64(old), due-now)
 		o.delays = Delays{
@@ -69,5 +69,8 @@ func (q *Queue) Swamped(links link.Set) link.Set {
 // Delays is a link's delays at the last Measure.
 func (q *Queue) Delays(slot link.Slot) Delays { return q.outlets[slot].delays }
 
-// spreading is the bytes of old messages that wait to be pushed.
+// fresh is the bytes of fresh messages that wait to be pushed.
+func (b *backlog) fresh() int { return b.queues[freshSOS].bytes + b.queues[freshStatus].bytes }
+
+// spreading is the same for old ones.
 func (b *backlog) spreading() int { return b.queues[oldSOS].bytes + b.queues[pushedBacklog].bytes }

@@ -13,8 +13,8 @@ import (
 // shared air each link sends in turns, and status and old messages each keep to a pace.
 // journal/design/medium.md has the figures.
 const (
-	// A link with halvingHops beyond it has half of a leaf's gap. The waits along a path then add up
-	// to the logarithm of its length, at little cost, since most links lead to few phones.
+	// A link with halvingHops beyond it has half of a leaf's gap. The waits along a path of any length then
+	// add up to ten gaps at most, at little cost, since most links lead to few phones.
 	halvingHops = 6
 	// Old messages get up to trunkTimes the air on such a link.
 	trunkTimes = 2
@@ -59,14 +59,21 @@ func (q *Queue) SetCredit(slot link.Slot, credit float64) {
 // setPace follows the medium.
 func (q *Queue) setPace(slot link.Slot) {
 	o := &q.outlets[slot]
-	weight := 1 + float64(o.beyond)/halvingHops
-	o.gap, o.statusRate, o.oldRate = time.Duration(float64(q.medium.Gap())/weight), 0, o.credit
+	far := float64(o.beyond) / halvingHops
+	o.gap, o.statusRate, o.oldRate = time.Duration(float64(q.medium.Gap())/(1+far*max(far, 1))), 0, o.credit
 	if status, old := q.medium.Room(slot); status > 0 {
 		old *= math.Exp2(max(o.oldAge-oldUrgentFrom, 0).Seconds() / oldUrgentAfter)
-		behind := 1 + q.delays.Fresh.Seconds()
+		weight, behind := 1+far, 1+q.delays.Fresh.Seconds()
 		o.statusRate = status * weight * weight
 		o.oldRate = min(old*min(weight, trunkTimes)/behind/behind, cmp.Or(o.credit, q.rate))
 	}
+}
+
+// rests reports whether a link is between two turns. Once its fresh messages fill a burst, to wait would save
+// no air, unless their pace would let only a few of them go.
+func (q *Queue) rests(now time.Duration, o *outlet) bool {
+	full := o.backlog != nil && o.backlog.fresh() >= q.rooms[freshStatus]*9/10 && o.statusAt <= o.sentAt
+	return o.gap > 0 && !o.sending && now < o.sentAt+o.gap && !full
 }
 
 // Credit is the pace of a link's old messages, in bytes a second. Zero is no limit.

@@ -55,15 +55,7 @@ func TestSpacedBacklogWaitsForAGapUnlessItIsInAHurry(t *testing.T) {
 func TestOnFullAirOnlySOSNeverYieldsAndTheRestGainWithAge(t *testing.T) {
 	const messages, wait = 1000, 80 * time.Millisecond
 	sent := func(kind message.Kind, age time.Duration) int {
-		r := newRig(t, wifi)
-		for frame := range time.Duration(50) {
-			timing := wire.AppendTiming(nil, wire.Timing{Wait: wait, LinkWait: wait})
-			if err := r.air.OnTiming(r.now+min(frame, 1)*wait, 0, timing[1:]); err != nil {
-				t.Fatal(err)
-			}
-		}
-		r.air.Review(time.Second, r.Rate(), 60)
-		r.SetCredit(0, 0)
+		r := onFullAir(t, wait)
 		r.push(messages, kind, age, 1, 1)
 		for end := r.now + 4*time.Second; r.now < end; {
 			if r.SetCredit(0, 0); !r.step() { // as each tick does
@@ -76,5 +68,45 @@ func TestOnFullAirOnlySOSNeverYieldsAndTheRestGainWithAge(t *testing.T) {
 	backlog, due := sent(message.Status, wire.FreshFor), sent(message.Status, old-10*time.Second)
 	if sos < messages || young > messages/4 || held < 4*young || backlog == 0 || backlog > young || due < 2*backlog {
 		t.Errorf("it sent %d SOS; %d young status and %d held up; %d old ones and %d nearly due", sos, young, held, backlog, due)
+	}
+}
+
+// onFullAir is a rig in a crowd whose frames wait so long.
+func onFullAir(t *testing.T, wait time.Duration) *rig {
+	r := newRig(t, wifi)
+	for frame := range time.Duration(50) {
+		timing := wire.AppendTiming(nil, wire.Timing{Wait: wait, LinkWait: wait})
+		if err := r.air.OnTiming(r.now+min(frame, 1)*wait, 0, timing[1:]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.air.Review(time.Second, r.Rate(), 60)
+	r.SetCredit(0, 0)
+	return r
+}
+
+func TestLinkWaitsOutItsGapOnlyToFillABurst(t *testing.T) {
+	for name, c := range map[string]struct {
+		wait     time.Duration
+		beyond   uint32
+		messages int
+		goes     bool
+	}{
+		"a few for a leaf":    {25 * time.Millisecond, 0, 3, false},
+		"a few for a trunk":   {25 * time.Millisecond, 60, 3, true},
+		"a burst for a leaf":  {25 * time.Millisecond, 0, 30, true},
+		"a burst that yields": {80 * time.Millisecond, 0, 30, false},
+	} {
+		r := onFullAir(t, c.wait)
+		r.SetBeyond(0, c.beyond)
+		r.now += time.Second
+		r.push(3, message.Status, fresh, 1, 1)
+		r.Flush(r.now)
+		r.now += 10 * time.Millisecond
+		r.push(c.messages, message.Status, fresh, 1, 1)
+		r.push(1, message.SOS, fresh, 1, 1)
+		if r.Flush(r.now); (r.SentAt(0) == r.now) != c.goes {
+			t.Errorf("%s: the last frame went %v ago", name, r.now-r.SentAt(0))
+		}
 	}
 }

@@ -224,7 +224,7 @@ func (q *Queue) Flush(now time.Duration) time.Duration {
 	}
 	var resting link.Set // between two turns
 	for slot := range (moving | q.unsent).All() {
-		if o := &q.outlets[slot]; o.gap > 0 && !o.sending && now < o.sentAt+o.gap {
+		if o := &q.outlets[slot]; q.rests(now, o) {
 			resting.Put(slot, true)
 			q.due = min(q.due, o.sentAt+o.gap)
 		} else if o.sending = false; o.gap > 0 {

@@ -212,7 +212,7 @@ func (t *Tree) grace() time.Duration {
 
 // offer is this node's distance with s as its parent.
 func (t *Tree) offer(l *lane, s link.Slot) uint32 {
-	w, hop := t.way(l, s), uint32(Hop+t.neighbours[s].extra)+t.fare(t.Length(s))
+	w, hop := t.way(l, s), uint32(Hop+t.neighbours[s].extra)+t.fare(t.Length(s))+t.neighbours[s].jam
 	return min(w.Distance+w.Toll+hop-min(w.Debt, repaid), wire.MaxMeasure)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/tree"
+	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
 var fullRadio = tree.Load{Interval: 2 * time.Second, Fullness: 0.8}
@@ -92,5 +93,51 @@ func TestBeaconsNameTheirHeartbeatInADeepTreeWithoutLanes(t *testing.T) {
 	m.run(20 * time.Second)
 	if end := m.phones[0]; end.Wide() || end.Place(m.now).Beacon.Beat == 0 {
 		t.Errorf("%d hops deep, the beacon is %+v", end.Depth(), end.Place(m.now).Beacon)
+	}
+}
+
+// The first neighbour is three hops nearer the root than the second, and then its frames begin to wait.
+func TestDeepTreeOnScarceAirGoesRoundAJammedRelay(t *testing.T) {
+	for name, c := range map[string]struct {
+		depth    uint32
+		crowding float64
+		parent   link.Slot
+	}{"free air": {200, 0, 0}, "shallow": {30, 1, 0}, "deep and scarce": {200, 1, 1}} {
+		node := newMesh(t, 1, 1).phones[0]
+		node.SetLoad(0, tree.Load{Crowding: c.crowding})
+		for s := range link.Slot(2) {
+			node.Linked(0, s)
+			node.SetSignal(s, link.Signal{DBm: -40, Readings: 10})
+		}
+		for beat := uint32(1); beat <= 8; beat++ {
+			for s := range link.Slot(2) {
+				node.Heard(time.Duration(beat)*tree.Heartbeat, s, &wire.Advert{
+					Label: wire.Label{Rank: 9, Root: 1}, Beat: beat, Depth: c.depth, Distance: (20 + 3*uint32(s)) * tree.Hop,
+				}, step)
+			}
+			if beat == 4 {
+				node.SetJam(node.Parent(), 350*time.Millisecond)
+			}
+		}
+		if node.Parent() != c.parent {
+			t.Errorf("%s: the parent is %d", name, node.Parent())
+		}
+	}
+}
+
+func TestWordOfFullAirCountsOnlyIfMuchOfALargeClusterBearsItOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		phones uint32
+		flags  wire.AdvertFlags
+		want   float64
+	}{"small": {1000, 0, 0}, "with side lanes": {4000, wire.Wide, 0}, "too thrifty for them": {4000, 0, 1}} {
+		node := newMesh(t, 1, 1).phones[0]
+		node.Linked(0, 0)
+		node.Heard(time.Second, 0, &wire.Advert{
+			Label: wire.Label{Rank: 9, Root: 1}, Beat: 1, Total: c.phones, Flags: c.flags, Side: wire.Side{Crowding: 255},
+		}, step)
+		if node.MeshCrowding() != 1 || node.CommonCrowding() != c.want {
+			t.Errorf("%s: it hears %v, and believes %v", name, node.MeshCrowding(), node.CommonCrowding())
+		}
 	}
 }

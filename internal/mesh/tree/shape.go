@@ -110,6 +110,14 @@ func (t *Tree) moved(from, to uint8) bool {
 // MeshCrowding is the greatest Load.Crowding on the tree.
 func (t *Tree) MeshCrowding() float64 { return float64(t.without(link.None).Crowding) / math.MaxUint8 }
 
+// CommonCrowding is the same, if so many phones bear it out that a large cluster has given up its side lanes. Otherwise it is zero.
+func (t *Tree) CommonCrowding() float64 {
+	if t.wide || !t.Phones().Wide(false) {
+		return 0
+	}
+	return t.MeshCrowding()
+}
+
 // Narrowest is the least traffic that any phone on the tree can carry.
 func (t *Tree) Narrowest() wire.Narrow { return t.without(link.None).Narrow }
 

@@ -2,8 +2,10 @@ package tree
 
 import (
 	"cmp"
+	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/mesh/scale"
 )
 
 // Long links make short paths, but take the most air and lose the most frames. A link's air is
@@ -23,6 +25,16 @@ func (t *Tree) Length(s link.Slot) float64 { return t.neighbours[s].length }
 // fare is what a link of some length would add to the node's distance.
 func (t *Tree) fare(length float64) uint32 {
 	return uint32(t.load.Crowding * length * (fullFare/float64(t.size) + length*trunkFare))
+}
+
+// SetJam gives the time that a neighbour's frames wait for its own radio. Where air is scarce that counts
+// as the hops that it would pay for, so the tree goes round a relay that has too much to send.
+// That takes dials, and is worth them only where jams add up.
+func (t *Tree) SetJam(s link.Slot, jam time.Duration) {
+	if !scale.Hops(t.Depth()).Long() {
+		jam = 0
+	}
+	t.neighbours[s].jam = uint32(t.load.Crowding * Hop * float64(jam) / float64(hopTime))
 }
 
 // inertia is what the duplicates of a change of parent cost, where the medium is scarce and in use.

@@ -28,6 +28,7 @@ type neighbour struct {
 	trip     time.Duration
 	signal   link.Signal // by the node's own readings
 	length   float64
+	jam      uint32 // as a distance
 	ways     [Lanes]way
 	loopedAt time.Duration // when its link last ceased to be a bridge
 	followAt time.Duration // see hearLabel

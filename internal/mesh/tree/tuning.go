@@ -35,6 +35,8 @@ const (
 	fullFare, trunkFare = 300 * Hop, 5 * Hop
 	// Shared air is spent on a copy whoever sends it, so only a trunk keeps tolls: trunkTolls of them, from trunkSize phones.
 	trunkTolls, trunkSize = 0.2, 200
+	// A jam of hopTime counts as a hop; jams.md.
+	hopTime = 12 * time.Millisecond
 	// A change of parent costs duplicates, so a link must be moveLength shorter to be worth one.
 	moveLength = 0.06
 	// A full medium adds moveToll for each second of Load.Interval, and half of that above moveSize phones.
