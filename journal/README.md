@@ -42,6 +42,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [One rule for every dial](design/link-planner.md). Holds.
 - [Needless dials and cuts](design/link-storms.md). Holds.
 - [The tree on scarce air](design/shape.md). Holds.
+- [Jams on shared air](design/jams.md). Holds.
 - [An idle mesh on batteries](design/upkeep.md). Holds.
 - [Hostile phones](design/strangers.md). Holds. The figures are old.
 
