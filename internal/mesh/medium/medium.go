@@ -17,6 +17,8 @@ import (
 const (
 	// FramingBytes is about what a radio adds to each frame.
 	FramingBytes = 40
+	// SlowRate is the bytes a second under which a radio cannot afford upkeep on each link in each second.
+	SlowRate = 47_000
 	// memory is the seconds that the wait and the use are means over.
 	memory = 2.0
 	// usualDelay is what jitter and retries add to a frame on free air.
@@ -151,6 +153,9 @@ func (m *Medium) Period(bytes int) time.Duration {
 	air := max(upkeepSpacings*m.Spacing(), time.Duration(m.crowding*float64(longestPeriod/2)))
 	return min(max(upkeepAirtimes*m.airtime(float64(bytes+FramingBytes)), air), longestPeriod)
 }
+
+// Slow reports whether the node's own radio is as slow as the Bluetooth between phones.
+func (m *Medium) Slow() bool { return m.rate < SlowRate }
 
 // Crowded reports whether the air, and not the node's own radio, is what runs short here.
 func (m *Medium) Crowded() bool { return m.crowding > 0.5 }

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
@@ -14,7 +15,8 @@ const batteryPeriod = 4
 
 // rest is how little upkeep the node does.
 type rest struct {
-	settledAt time.Duration // a while after its start, and after the last wave of messages
+	settledAt time.Duration // a while after its start
+	busyUntil time.Duration // a while after the last wave of messages
 	period    uint8         // of the heartbeats that the medium affords
 	battery   bool
 	dozing    bool // it ticks only when it is woken anyway, as it is by each scan
@@ -32,6 +34,15 @@ func (r *rest) slept(late time.Duration) bool { return r.dozing && late <= wire.
 // watchful reports whether the node can afford pulses, which show a dead link before the radio does.
 func (r *rest) watchful() bool { return r.period == 1 && !r.battery }
 
+// thriftyGap is what a node that cannot promises instead. Under traffic a slow radio has a frame on most links
+// at each tick anyway, and a break that lasts leaves it a backlog. Shared air has no room for the other frames.
+func (n *Node) thriftyGap() time.Duration {
+	if base := &n.base; base.Medium.Slow() && !base.Medium.Crowded() && base.Now < n.busyUntil {
+		return part.IdleTick * 3 / 2
+	}
+	return link.Unwatched
+}
+
 func (n *Node) ticksEarly() bool {
 	return n.broadcast.TicksEarly() || n.dozing && n.base.Now >= n.tickedAt+part.IdleTick
 }
@@ -45,10 +56,10 @@ func (n *Node) pace() {
 		n.period = max(n.period/2, 1)
 	}
 	if n.flow.MessageRate() >= 1 { // old messages have deadlines too
-		n.settledAt = base.Now + wire.FreshFor
+		n.busyUntil = base.Now + wire.FreshFor
 	}
 	wish := n.period
-	if base.Resting = n.battery && base.Now >= max(n.settledAt, n.broadcast.LiveUntil()); base.Resting {
+	if base.Resting = n.battery && base.Now >= max(n.settledAt, n.busyUntil, n.broadcast.LiveUntil()); base.Resting {
 		wish = wire.MaxPeriod
 	} else if n.battery {
 		wish = max(wish, batteryPeriod)

@@ -88,7 +88,7 @@ func (n *Node) pulse() (period time.Duration) {
 	for s := range base.Up().All() {
 		gap := min(max(gap, base.Queue.LinkAirtime(s, 10<<10)*3/2), link.MaxGap)
 		if !n.watchful() {
-			gap = link.Unwatched
+			gap = n.thriftyGap()
 		}
 		n.links.Pulse(s, max(gap, n.broadcast.LeastGap(s)), period)
 	}

@@ -115,7 +115,7 @@ func (t *Table) Pulse(s link.Slot, gap, tick time.Duration) {
 	if l.strict {
 		gap = min(gap, link.MaxGap)
 	}
-	if resting := gap == link.Unwatched || l.excused; resting != l.resting && t.rester != nil {
+	if resting := gap == link.Unwatched || l.excused || t.lenient(s); resting != l.resting && t.rester != nil {
 		l.resting = resting
 		t.rester.Rest(l.id, resting)
 	}

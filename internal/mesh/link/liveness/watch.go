@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/mesh/medium"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -11,6 +12,12 @@ import (
 func (t *Table) slack(s link.Slot) time.Duration {
 	return 30*time.Millisecond + 2*t.slots[s].RoundTrip + t.stall +
 		t.Queue.LinkAirtime(s, radio.QueueBytes/2) + 4*t.Medium.Spacing()
+}
+
+// lenient reports whether only the radio may close a link. A slow one can hold a frame for seconds, and a new link costs it dear.
+func (t *Table) lenient(s link.Slot) bool {
+	theirs := t.Queue.PeerRate(s)
+	return !t.slots[s].strict && (t.Medium.Slow() || theirs > 0 && theirs < medium.SlowRate)
 }
 
 // noteStall takes how late a link was that seemed dead, and then spoke. Where phones stall, to go round
@@ -31,6 +38,8 @@ func (t *Table) Watch() {
 				t.setSilent(s, true)
 			}
 			switch {
+			case t.lenient(s):
+				continue
 			case t.Tree.Bridges().Has(s):
 				limit += 200 * time.Millisecond
 			case t.Tree.Orphan() || t.silent.Len() > 1:
