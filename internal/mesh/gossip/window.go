@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/medium"
 	"floodlight.example/floodlight/internal/mesh/message"
 )
 
@@ -19,6 +20,8 @@ const (
 	fillingShare, leastFillingShare = 2.5, 1
 	// answerTime is what the neighbour may add to that round trip.
 	answerTime = 50 * time.Millisecond
+	// A slow radio's link may have had a queue all its life, so its round trip counts up to slowTrip. A long path earns the rest.
+	slowTrip = 150 * time.Millisecond
 	// promptMessages is the most that may be ahead of one that is served promptly.
 	promptMessages = 6
 	// maxAsked bounds the messages asked of one link in one lane.
@@ -39,6 +42,9 @@ func (w *windows) weigh(bytes int) { w.meanBytes += (bytes - w.meanBytes) / 8 }
 
 // size is the most messages that may be outstanding in one of a link's lanes.
 func (w *windows) size(from *source, filling bool, links int, trip time.Duration) int {
+	if w.bytesPerSecond() < medium.SlowRate {
+		trip = min(trip, slowTrip)
+	}
 	share := leastShare
 	if filling {
 		share = max(fillingShare/float64(links), leastFillingShare)
