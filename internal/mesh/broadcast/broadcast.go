@@ -56,6 +56,7 @@ type (
 		Deny(to link.Set, key message.Key)
 		Filling(s link.Slot) bool
 		Keep(from link.Slot, m *message.Message, age time.Duration) (news bool)
+		Lacking() link.Set
 		LeaveUntold(s link.Slot)
 		Repeats(m *message.Message, age time.Duration) bool
 		SettleDeclined(s link.Slot)

@@ -44,6 +44,8 @@ func (b *Broadcast) PullWait(now time.Duration, s link.Slot, lane gossip.Lane) t
 	switch {
 	case b.links.Silent().Has(s):
 		return link.MaxGap
+	case !lane.Fresh() && b.spares(s):
+		return mostOldWait
 	case b.sure.Has(s), b.flow.Pulling() && lane.Kind() == message.Status:
 		return 0 // a tree link announces only what it is not going to push, and nothing is pushed to a node that pulls
 	case lane.Fresh() && (b.cfg.Eager != nil || b.trunkOverdue()):
@@ -53,6 +55,12 @@ func (b *Broadcast) PullWait(now time.Duration, s link.Slot, lane gossip.Lane) t
 	default:
 		return b.oldWait(now, s)
 	}
+}
+
+// spares reports whether a neighbour is catching up too, while one that is not has more for the node.
+func (b *Broadcast) spares(s link.Slot) bool {
+	fellows := b.presence.Fellows()
+	return fellows.Has(s) && b.catchUp.Lacking()&^fellows != 0
 }
 
 // trunkOverdue reports whether a link that brings much of the traffic is late with a frame, though not yet silent.

@@ -11,6 +11,8 @@ import (
 const (
 	// A phone pays tollPerSlowness for each time that its radio is slower than its neighbours', up to mostToll.
 	tollPerSlowness, mostToll = 2 * tree.Hop, 24 * tree.Hop
+	// A slow radio that is catching up has about a fifth of its rate left for others.
+	returningSlowness = 4
 	// The mesh waits for a radio with soundShare of the typical rate. One may be measured as low as tooSlowShare.
 	soundShare, tooSlowShare = 0.1, 0.07
 )
@@ -24,6 +26,9 @@ type slowness struct {
 // slowToll makes it a leaf.
 func (f *Flow) slowToll() uint32 {
 	times := max(f.typicalRate/f.Queue.Rate()-1, 0)
+	if f.presence.Returning() && f.Medium.Slow() {
+		times += returningSlowness
+	}
 	return uint32(min(tollPerSlowness*times, mostToll)) / tree.Hop * tree.Hop
 }
 

@@ -65,7 +65,7 @@ func (v *Views) dialBest(now time.Duration) bool {
 	}
 	links := (v.taken &^ v.place.Silent &^ v.probing()).Len()
 	for s := range (v.up &^ v.place.Silent).All() {
-		if v.useless(now, s) {
+		if v.useless(now, s) || v.cfg.Node.Fellow(s) {
 			links--
 		}
 	}
@@ -118,6 +118,8 @@ func (v *Views) cost(c choice, worth float64) float64 {
 		cost, underWay = cost+roomCosts[c.to.Room], 0
 	case worth > 0:
 		cost += roomCosts[c.to.Room] + swapCost
+	case c.value >= joinValue && v.cfg.Node.Swamped(): // its first three links are for speed, and the queue is its own
+		return cost + roomCosts[c.to.Room]
 	default:
 		cost += roomCosts[c.to.Room]
 	}

@@ -109,6 +109,9 @@ func (r *rig) Unlinked(now time.Duration, s link.Slot)             { r.tree.Lost
 func (r *rig) Anchor(link.Slot) bool                               { return false }
 func (r *rig) Awaited(link.Slot) bool                              { return false }
 func (r *rig) Reconciled(s link.Slot) bool                         { return !r.at(s).busy }
+func (r *rig) Fellow(link.Slot) bool                               { return false }
+func (r *rig) Slow() bool                                          { return false }
+func (r *rig) Swamped() bool                                       { return false }
 func (r *rig) Piping(link.Slot) bool                               { return false }
 func (r *rig) AliveAt(s link.Slot) time.Duration                   { return r.at(s).heardAt }
 func (r *rig) BridgeTrip(s link.Slot) time.Duration                { return r.at(s).trip }

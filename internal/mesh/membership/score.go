@@ -52,7 +52,11 @@ func (v *Views) airCost(length float64) float64 {
 // relayCost steers links to leaves where radios are slow. A relay has little left for a link's upkeep, catch-up and pulls.
 func (v *Views) relayCost(p *peer) float64 {
 	if load := v.cfg.Tree.Load(); load.Thrifty() {
-		return childCost * (1 - load.Crowding) * float64(tree.Children(&p.Beacon))
+		children := float64(tree.Children(&p.Beacon))
+		if v.cfg.Node.Slow() { // one that charges even its first child, or is in a small piece, is probably catching up
+			children += float64(p.Toll)/tree.Hop + headStart(math.MaxUint8) - headStart(int(p.Piece))
+		}
+		return childCost * (1 - load.Crowding) * children
 	}
 	return 0
 }

@@ -29,6 +29,11 @@ type Node interface {
 	Reconciled(s link.Slot) bool
 	// Awaited reports whether the node could not be current if it had to do without the rest of a link's catch-up.
 	Awaited(s link.Slot) bool
+	// Fellow reports whether both ends of a link are catching up, and need other links for that.
+	Fellow(s link.Slot) bool
+	// Slow reports whether the radio is very slow, and Swamped whether the node also has much to catch up on.
+	Slow() bool
+	Swamped() bool
 	// Piping reports whether a link is in use by a phone that fetches through the node.
 	Piping(s link.Slot) bool
 	// Anchor reports whether a link must stay, so that those which take turns can fetch through the node.

@@ -84,6 +84,9 @@ func (w *wiring) AliveAt(s link.Slot) time.Duration    { return w.links.AliveAt(
 func (w *wiring) BridgeTrip(s link.Slot) time.Duration { return w.links.BridgeTrip(s) }
 func (w *wiring) Reconciled(s link.Slot) bool          { return w.catchUp.Reconciled().Has(s) }
 func (w *wiring) Awaited(s link.Slot) bool             { return w.catchUp.Awaits(s) }
+func (w *wiring) Fellow(s link.Slot) bool              { return w.presence.Fellows().Has(s) }
+func (w *wiring) Swamped() bool                        { return w.presence.Swamped() }
+func (w *wiring) Slow() bool                           { return w.base.Medium.Slow() }
 func (w *wiring) Piping(s link.Slot) bool              { return w.pipes.Busy(s) }
 func (w *wiring) Anchor(s link.Slot) bool              { return w.pipes.Anchor(s) }
 
