@@ -52,7 +52,7 @@ Seeds 7101 to 7103, at `73f749c3`. **`town-air-full` misses its must, and `phone
 | `shelter` | kept | 3.6, 4.5, 3.3 | 16 to 22% of status |
 | `phone-surge` | kept | 8.5, 8.0, 29.0 | 65, 49.5 and 60% of all |
 
-The town saves half as much again as it must, so a lower `shutAt` on crowded air is the next thing to try. A longer slow start did not help seed 7102.
+A longer slow start did not help seed 7102.
 
 Fresh random worlds with four or more links, from seed 7101, at `73f749c3` against `1340687`. The whole protocol differs, and not only admission.
 
@@ -65,9 +65,38 @@ Fresh random worlds with four or more links, from seed 7101, at `73f749c3` again
 The misses are overload 7280, and unequal 7140 (in both), 7245 and 7258. Of 552 other worlds, which had served for tuning, 2 missed against none, and plain ones refused 1,927 against 1,029.
 The [table of capacities](../../docs/engineer/air.md#what-it-carries) is of `e54e5c9b`. Its old baselines ran at `1340687`, which has the protocol of `b099ad5` and the model of shared air.
 
+## Weighing a delay by what a queue does
+
+This round followed the figures above. Every gate's state was printed every 2 s. The trials came before the tree was routed round jammed relays.
+
+| scenario | what the trace showed |
+| --- | --- |
+| `town-air-full` 7102 | A tenth of the phones were 3 to 7 s late for 12 s, which passed for the usual worst among 4,000. Word below that level also moved only with heartbeats. Origins at the crowd's edge sent freely, so 500 origins counted as 50. The town admitted 119 a second, where about 30 fit. |
+| `bluetooth` | Foresight and the squeeze made the gate swing every 12 s. It delivered 17 KB/s of status, where about 27 fit. |
+| `phone-village`, `phone-town` | While its tree is remade, a town of 2,000 counts itself as 66 to 5,649. A high count then left 64 phantom origins, and a low one let one narrow phone set the rate of all. |
+
+Rows were measured one after another, so each has some of the others in it.
+
+| change | gain | cost |
+| --- | --- | --- |
+| Phones on dear air tell their delay at full weight | `town-air-full` 7102: reach broken 174,990 times to none, SOS 27.5 to 9.9. 7101: 7 times to none, 13.9 to 11.4. | Status saved 21 to 16%, and 17 to 12% |
+| Word of a crowd counts once the node's own air has been somewhat full | 7101: about 45 are saved in the third and fourth seconds, not 146 | `town-air` 7101 saved 86 to 89% |
+| A slow start only over the sure load, and not on a phone that has just returned | `town-air` 7101: 86 to 97% saved | none seen |
+| The squeeze only on crowded air, or where links take turns | `phone-surge`, 6 seeds: 29 to 33% saved | none seen; with no squeeze at all `shelter`'s SOS go from 3.8 to 4.4 |
+| Foresight only where links take turns | `bluetooth` 28 to 32% saved; `shelter`, 6 seeds, 16 to 20% | Probably most of this: with all the changes `surge` saves 64 to 66%, not 57%, but its p99 is 50 to 53 s, not 35 |
+| Fewer phantom origins, and lateness that rises a second a second | `phone-village`, 12 seeds: the p99 wait in the gate falls from 4.3 to 3.1 s | Its spread p99 did not move: 8.6 to 8.7 |
+| A large mesh remembers its size and depth | `phone-town` 8102 refuses about none, not 83 | none seen |
+
+With all of them `town-air-full` kept every promise on 7101 and 7102, with SOS at 10.7 and 8.3 s. It saved 10.5 and 13.2% of status, so **7101 still misses its 12%**.
+In one of seven trial runs of 7101 the tree was remade under load, and a town's air then stayed full for 25 s on SOS alone: SOS p99 28 s. No gate can cure that.
+
+The late random worlds have no common cause. Overload 7280 is a world of hubs, and broke reach on six draws of six before and after, on average 2,350 and 4,550 times.
+Unequal 7258 is late on SOS, and 7245 on backlog.
+
 ## What failed
 
 - **A soft maximum of the phones' delays over the tree.** It needs no rule by size. But among 80 phones it takes 5.5 s off the one gateway that matters: 26 misses in the hard worlds, against 25 with a plain maximum, and one of them broke reach 13 times as often. It also changed the meaning of a byte that released nodes read.
+- **Twice the delay on free air.** `bluetooth` saved 41% of status, as the first gate had. But `surge` broke reach 600,000 times, and `phone-surge` on one seed of eight.
 - **An equal share and nothing else.** One of thousands has a fortieth of a message a second. `quarter-air` refused 13% of status, and 2% once a rare sender could save up for one message.
 - **Giving spare room to whoever waits.** After a shut period all are waiting: `shelter` saved 132 KB/s where 20 fit, and broke reach 35,000 times. Spare room is now shared by a count of those who may be waiting, which falls slowly.
 - **A ceiling learnt from late messages,** as TCP has. Most nodes never saw enough of them, and the origins that did the harm saw fewest. A byte in the advert replaced it.
