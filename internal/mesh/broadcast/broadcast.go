@@ -96,18 +96,18 @@ type Broadcast struct {
 }
 
 type slot struct {
-	aside     bool              // the fresh status that it sends takes the side lanes
-	flooding  bool              // see police
-	firsts    [tree.Lanes]int32 // see grafting
-	ages      []byte            // see TellAges
-	sosBytes  int               // fresh, since the last tick
-	sosShare  float64           // of the radio, that one copy of those takes
-	sosLately float64           // the same, with a short memory
-	unreadable
-	id       radio.Link
-	served   int // messages that it has asked for
-	askedSOS int
-	unpacker wire.Unpacker
+	aside      bool              // the fresh status that it sends takes the side lanes
+	flooding   bool              // see police
+	firsts     [tree.Lanes]int32 // see grafting
+	ages       []byte            // see TellAges
+	sosBytes   int               // fresh, since the last tick
+	sosShare   float64           // of the radio, that one copy of those takes
+	sosLately  float64           // the same, with a short memory
+	unreadKeys []message.Key     // see NotSent
+	id         radio.Link
+	served     int // messages that it has asked for
+	askedSOS   int
+	unpacker   wire.Unpacker
 }
 
 // New returns that of a node with no links.

@@ -11,11 +11,6 @@ import (
 // maxUnread bounds those that wait on one link. A neighbour asks again for what does not come.
 const maxUnread = 8192
 
-// unreadable is one link's part in that.
-type unreadable struct {
-	unreadKeys []message.Key
-}
-
 // NotSent takes a queued message that Get did not give.
 func (b *Broadcast) NotSent(s link.Slot, key message.Key) {
 	l := &b.slots[s]

@@ -89,9 +89,6 @@ func (c *CatchUp) SearchForLosses() {
 	c.suspect, c.current, c.searched = c.Up(), false, 0
 }
 
-// FallBehind takes proof that the node lacks messages.
-func (c *CatchUp) FallBehind() { c.current, c.Changed = false, true }
-
 // Abreast reports whether the node has lately been level with a neighbour, and no search has found more since.
 func (c *CatchUp) Abreast() bool { return !c.Away() && c.lacking == 0 }
 

@@ -61,9 +61,6 @@ func (c *CatchUp) Reconciled() link.Set { return c.caughtUp & c.theyCaughtUp }
 // One that waits for its turn at a link, or mends a break, is not away.
 func (c *CatchUp) Away() bool { return c.Now >= c.presentUntil }
 
-// Dropped notes that a link has to be searched again.
-func (c *CatchUp) Dropped(s link.Slot) { c.suspect.Put(s, true) }
-
 // Linked starts on a new link.
 func (c *CatchUp) Linked(s link.Slot) {
 	c.slots[s].returned, c.slots[s].untoldGivenUp = !c.current || c.Away(), c.store.Outlook().Senders.Latest
@@ -278,7 +275,7 @@ func (c *CatchUp) finishSearch(s link.Slot) {
 // Unserved notes that a link has not sent messages that it offered. It has to be searched again.
 func (c *CatchUp) Unserved(s link.Slot, count int) {
 	c.Views.Unserved(s, count)
-	c.Dropped(s)
+	c.SearchAgain(link.Only(s))
 }
 
 // SearchAgain has some links searched again, once they have brought what they offered.

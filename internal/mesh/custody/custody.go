@@ -13,14 +13,6 @@ import (
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
-// Keeper is what it needs of an inbox.Keeper.
-type Keeper interface {
-	Append(m *message.Message) error
-	Await(ticket uint64, m *message.Message)
-	SetPassed(keys []message.Key)
-	SyncsToCover() (syncs int)
-}
-
 type (
 	// Broadcast is what it needs of package broadcast.
 	Broadcast interface {
@@ -51,12 +43,12 @@ type (
 // Custody is one node's.
 type Custody struct {
 	*part.Base
-	slots []passing
-	saving
+	slots   []passing
+	unsaved map[message.Key]link.Set // own messages that are written and not yet synced, with the links that have asked for each
 	sweeping
 
 	store     Store
-	keeper    Keeper
+	keeper    *inbox.Keeper
 	holdings  *holdings.Holdings
 	broadcast Broadcast
 	admission Admission
@@ -65,7 +57,7 @@ type Custody struct {
 
 // New starts with the messages in a store that still await word.
 func New(
-	base *part.Base, slots int, store Store, keeper Keeper, holdings *holdings.Holdings,
+	base *part.Base, slots int, store Store, keeper *inbox.Keeper, holdings *holdings.Holdings,
 	broadcast Broadcast, admission Admission, catchUp CatchUp,
 ) Custody {
 	c := Custody{

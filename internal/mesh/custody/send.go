@@ -6,11 +6,6 @@ import (
 	"floodlight.example/floodlight/internal/mesh/part"
 )
 
-// saving is the node's own messages that are written, and not yet synced.
-type saving struct {
-	unsaved map[message.Key]link.Set // with the links that have asked for it
-}
-
 // PutOff holds back an own message that a neighbour's search has found before it is saved.
 func (c *Custody) PutOff(s link.Slot, key message.Key) bool {
 	asked, unsaved := c.unsaved[key]

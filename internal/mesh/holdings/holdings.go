@@ -3,6 +3,7 @@
 package holdings
 
 import (
+	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/part"
@@ -19,12 +20,6 @@ type Store interface {
 	SignsAs(origin []byte) bool
 	Losses() uint64
 	Outlook() retention.Outlook
-}
-
-// Keeper is what it needs of an inbox.Keeper.
-type Keeper interface {
-	Append(m *message.Message) error
-	AppendLate(m *message.Message) error
 }
 
 type (
@@ -44,7 +39,7 @@ type (
 type Holdings struct {
 	*part.Base
 	store  Store
-	keeper Keeper
+	keeper *inbox.Keeper
 	disk
 	cargo
 	run         uint32 // see wire.Place
@@ -56,7 +51,7 @@ type Holdings struct {
 
 // New starts from what a store has. run must be odd, and differ at every start.
 func New(
-	base *part.Base, run uint32, store Store, keeper Keeper,
+	base *part.Base, run uint32, store Store, keeper *inbox.Keeper,
 	custody Custody, catchUp CatchUp,
 ) Holdings {
 	return Holdings{
@@ -64,6 +59,3 @@ func New(
 		custody: custody, catchUp: catchUp,
 	}
 }
-
-// CameBy counts the messages that the node has stored or carried in this run.
-func (h *Holdings) CameBy() int { return h.cameBy }

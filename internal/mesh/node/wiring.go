@@ -109,7 +109,7 @@ func (w *wiring) LeastTrip(s link.Slot) time.Duration {
 func (w *wiring) Rate() float64                   { return w.base.Queue.Rate() }
 func (w *wiring) Credit(s link.Slot) float64      { return w.base.Queue.Credit(s) }
 func (w *wiring) Hurried(s link.Slot) bool        { return w.flow.Hasty().Has(s) }
-func (w *wiring) Dropped(s link.Slot)             { w.catchUp.Dropped(s) }
+func (w *wiring) Dropped(s link.Slot)             { w.catchUp.SearchAgain(link.Only(s)) }
 func (w *wiring) Unserved(s link.Slot, count int) { w.catchUp.Unserved(s, count) }
 
 func (w *wiring) PullWait(now time.Duration, s link.Slot, lane gossip.Lane) time.Duration {

@@ -133,9 +133,6 @@ func (t *Tree) Trunk(k Lane) link.Set {
 	return trunk
 }
 
-// Height is the length, in hops, of the longest path down from this node.
-func (t *Tree) Height() uint32 { return t.height }
-
 // Depth is the length, in hops, of the longest path from the root.
 func (t *Tree) Depth() uint32 { return max(t.depth, t.height) }
 
