@@ -37,7 +37,7 @@ func (c *CatchUp) ReviewCurrency() {
 	c.current = c.current && !unfinished
 	c.reviewDoubt()
 	if !c.current {
-		awaited := c.awaited()
+		awaited := up.Where(func(s link.Slot) bool { return c.State(s) != Level })
 		sources |= awaited
 		for s := range c.believed().All() {
 			awaited.Put(s, true)

@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/radio"
@@ -24,9 +25,9 @@ import (
 //     are fetched at the end, unless they are more than it can keep.
 
 const (
-	// A deep question costs deepCost, and they may run deepAhead of that. They take at most one part
-	// in deepShare of the radio, and a tenth of the neighbour's time.
-	deepCost, deepAhead, deepShare = time.Second, 30 * time.Second, 100
+	// A deep question costs deepCost, and they may run deepAhead of that. They take at most their
+	// part.VainShare of the radio, and a tenth of the neighbour's time.
+	deepCost, deepAhead = time.Second, 30 * time.Second
 	// mostRecalled is more phones than take turns at one hub.
 	mostRecalled = 256
 )
@@ -133,14 +134,6 @@ func (c *CatchUp) awaitsRecall(s link.Slot) bool {
 	return l.recalling || l.deepOwed && !mute
 }
 
-// recalling is the links for which that holds.
-func (c *CatchUp) recalling() (links link.Set) {
-	for s := range c.Up().All() {
-		links.Put(s, c.awaitsRecall(s))
-	}
-	return links
-}
-
 // recallDeep asks the next deep question, of the link that has waited longest.
 func (c *CatchUp) recallDeep() {
 	if c.Now < c.deepAt || !c.holdings.Short() && c.declining == 0 || c.holdings.Spilling() || c.Behind() != 0 {
@@ -165,7 +158,7 @@ func (c *CatchUp) recallDeep() {
 	}
 	q.From, q.GivenUp = c.placesOf(next).deep, l.untoldGivenUp[:min(len(l.untoldGivenUp), wire.MaxGivenUp)]
 	l.untoldGivenUp = l.untoldGivenUp[len(q.GivenUp):]
-	c.deepAt = c.Now + deepShare*c.Queue.Airtime(c.askRecall(next, q))
+	c.deepAt = c.Now + part.VainShare*c.Queue.Airtime(c.askRecall(next, q))
 	if !l.returned || !l.deepOwed {
 		c.deepPaidAt = max(c.deepPaidAt, c.Now) + deepCost
 	}
@@ -221,7 +214,7 @@ func (c *CatchUp) OnArrivals(s link.Slot, payload []byte) error {
 			l.deepTo = a.Next
 		}
 	} else {
-		c.deepAt = max(c.deepAt+deepShare*c.Queue.Airtime(len(payload)), c.Now+min(9*(c.Now-l.recalledAt), deepCost))
+		c.deepAt = max(c.deepAt+part.VainShare*c.Queue.Airtime(len(payload)), c.Now+min(9*(c.Now-l.recalledAt), deepCost))
 		l.deepDone = !a.More || a.Next.Run == l.deepTo.Run && holdings.LogCursor(a.Next) >= holdings.LogCursor(l.deepTo)
 		l.deepOwed = l.deepOwed && !l.deepDone
 		wanted = append(wanted, p.takeFinds(c.fits(outlook.Keeps), l.deepDone)...)

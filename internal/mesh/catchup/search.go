@@ -123,7 +123,7 @@ func (c *CatchUp) recheckSpacing() time.Duration {
 	spacing := c.Stretch(recheckEvery)
 	if c.HasRoom() && (c.lacking != 0 || c.Now < c.broadcast.BacklogAt()+recheckEvery/2) {
 		const relisted = 4 * wire.MaxKeys
-		spacing = max(spacing, min(c.Queue.Airtime(100*relisted*part.KeyBytes), wire.MaxAge))
+		spacing = max(spacing, min(c.Queue.Airtime(part.VainShare*relisted*part.KeyBytes), wire.MaxAge))
 	}
 	return spacing
 }
@@ -196,7 +196,7 @@ func (c *CatchUp) Work() {
 			return c.Puller.Room(s, kind) && (kind == message.SOS || c.flow.MaySearchStatus())
 		}
 		for _, span := range forgotten {
-			l.session.Skip(wire.Range{Lo: span.Lo(), Hi: span.Hi()})
+			l.session.Skip(wire.RangeOf(span))
 		}
 		mostKeys := 1 + int(answersTime/max(c.Queue.LinkAirtime(s, part.KeyBytes), time.Microsecond))
 		if l.session.Ask(known, room, mostKeys, func(ask wire.Part) { c.ask(s, ask) }); !l.session.Idle() {

@@ -15,8 +15,8 @@ import (
 // and one has missed. A node that lacks some follows it with a seek: the same search, over only the
 // keys that each has had, and only where it lacks any. Keys that nobody has then cost nothing.
 
-// Answers that bring nothing take a hundredth of a link, and may run seekAhead of that.
-const seekShare, seekAhead = 100, 10 * time.Second
+// Answers that bring nothing take their part.VainShare of a link, and may run seekAhead of that.
+const seekAhead = 10 * time.Second
 
 // sought is one link's part.
 type sought struct {
@@ -60,7 +60,7 @@ func (c *CatchUp) takeSought(s link.Slot, answer wire.Answer, bytes int) error {
 
 func (c *CatchUp) chargeSeek(s link.Slot, bytes int) {
 	l := &c.slots[s]
-	l.seekAt = max(l.seekAt, c.Now) + max(seekShare*c.Queue.LinkAirtime(s, bytes), part.LeastAnswerCost)
+	l.seekAt = max(l.seekAt, c.Now) + max(part.VainShare*c.Queue.LinkAirtime(s, bytes), part.LeastAnswerCost)
 }
 
 // found has a message fetched from a link, as if its search had found it.

@@ -31,20 +31,7 @@ func (c *CatchUp) State(s link.Slot) State {
 func (c *CatchUp) fetchesFrom(s link.Slot) bool { return c.lacking.Has(s) || c.Puller.Behind(s) }
 
 // Behind is the links that are Fetching.
-func (c *CatchUp) Behind() (links link.Set) {
-	for s := range c.Up().All() {
-		links.Put(s, c.fetchesFrom(s))
-	}
-	return links
-}
-
-// awaited is the links that are not Level.
-func (c *CatchUp) awaited() (links link.Set) {
-	for s := range c.Up().All() {
-		links.Put(s, c.State(s) != Level)
-	}
-	return links
-}
+func (c *CatchUp) Behind() link.Set { return c.Up().Where(c.fetchesFrom) }
 
 // Awaits reports whether a link that is ending leaves the node behind. One that is current must have found something there.
 func (c *CatchUp) Awaits(s link.Slot) bool {
@@ -83,7 +70,7 @@ func (c *CatchUp) Lag() Lag {
 		return Outrun
 	case c.Unavailable() > 0:
 		return Unavailable
-	case c.pipes.Finding(c.Up()) || c.pipes.Walled() || c.recalling() != 0:
+	case c.pipes.Finding(c.Up()) || c.pipes.Walled() || c.Up().Where(c.awaitsRecall) != 0:
 		return Hidden
 	}
 	return Current

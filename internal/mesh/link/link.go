@@ -52,6 +52,14 @@ func (set Set) All() iter.Seq[Slot] {
 	}
 }
 
+// Where is the slots of the set for which something holds.
+func (set Set) Where(holds func(Slot) bool) Set {
+	for s := range set.All() {
+		set.Put(s, holds(s))
+	}
+	return set
+}
+
 // Sets lists the sets that a part keeps, so that a link which ends is taken out of them all.
 type Sets []*Set
 

@@ -162,11 +162,8 @@ func (v *Views) slotOf(addr radio.Addr, id link.ID) link.Slot {
 func (v *Views) free() int { return len(v.slots) - v.taken.Len() }
 
 // dialling is the slots of the node's own dials that are under way.
-func (v *Views) dialling() (dials link.Set) {
-	for s := range (v.taken &^ v.up).All() {
-		dials.Put(s, v.slots[s].outgoing)
-	}
-	return dials
+func (v *Views) dialling() link.Set {
+	return (v.taken &^ v.up).Where(func(s link.Slot) bool { return v.slots[s].outgoing })
 }
 
 func (v *Views) take(now time.Duration, id radio.Link, p *peer, value float64) *slot {

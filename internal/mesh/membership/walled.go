@@ -67,11 +67,8 @@ func (s *survey) rivals() uint8 {
 }
 
 // probing is the slot, if any, of a dial to a walled phone.
-func (v *Views) probing() (dials link.Set) {
-	for s := range (v.taken &^ v.up).All() {
-		dials.Put(s, v.slots[s].probe)
-	}
-	return dials
+func (v *Views) probing() link.Set {
+	return (v.taken &^ v.up).Where(func(s link.Slot) bool { return v.slots[s].probe })
 }
 
 // mayProbe lets the node dial one walled phone at a time, and seldom close a link for it.

@@ -9,9 +9,10 @@ import (
 const (
 	// KeyBytes is about what a key takes in a list on the wire.
 	KeyBytes = 9
-	// VainBytes is the airtime that each key asked about in vain is charged: both ways, a hundred
-	// times over. So looking for what nobody has takes a hundredth of the radio on each link.
-	VainBytes = 100 * 2 * KeyBytes
+	// VainShare holds each way of looking for what nobody may have to one part in so many of the radio.
+	VainShare = 100
+	// VainBytes is the airtime that each key asked about in vain is charged, for both ways.
+	VainBytes = VainShare * 2 * KeyBytes
 	// LeastAnswerCost is what an answer that brings nothing is charged, for the reading.
 	LeastAnswerCost = 100 * time.Millisecond
 )

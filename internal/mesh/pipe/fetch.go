@@ -127,7 +127,7 @@ func (p *Pipes) onReply(r wire.Piped) {
 		return
 	}
 	if f.trip, f.heardAt = cmp.Or(f.trip, p.Now-f.heardAt), p.Now; !likely(f.Source) {
-		p.paidAt = max(p.paidAt, p.Now) + max(vainShare*p.Queue.Airtime(len(r.Body)), part.LeastAnswerCost)
+		p.paidAt = max(p.paidAt, p.Now) + max(part.VainShare*p.Queue.Airtime(len(r.Body)), part.LeastAnswerCost)
 	}
 	if r.Type == wire.TypeGone {
 		keys, _ := wire.ParseKeys(r.Body, nil)

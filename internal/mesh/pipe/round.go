@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/reconcile"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
@@ -18,9 +19,9 @@ import (
 const (
 	// A call is repeated after repeatEvery, for what no event would show.
 	repeatEvery = 20 * time.Second
-	// Everybody's calls together, and a node's searches of unlikely sources, take one part in
-	// vainShare of its radio. Those may run vainAhead of that, and a call that is due twice as far.
-	vainShare, vainAhead = 100, 2 * time.Minute
+	// Everybody's calls together, and a node's searches of unlikely sources, take their
+	// part.VainShare of its radio. Those may run vainAhead of that, and a call that is due twice as far.
+	vainAhead = 2 * time.Minute
 	// mostSearched bounds the editions that the node remembers.
 	mostSearched = 1024
 )
@@ -176,7 +177,7 @@ func (p *Pipes) sample(lacks keyset.Ordered) (sample []message.Key) {
 func (p *Pipes) hear(e wire.Echo, bytes int) {
 	const copies = 8 // of a call, that one phone sends and hears
 	if p.sources = best(append(p.sources, e.Sources...)); p.unheard {
-		p.paidAt = max(p.paidAt, p.Now) + min(time.Duration(1+e.Callers)*p.Queue.Airtime(vainShare*copies*bytes), vainAhead)
+		p.paidAt = max(p.paidAt, p.Now) + min(time.Duration(1+e.Callers)*p.Queue.Airtime(part.VainShare*copies*bytes), vainAhead)
 	}
 	p.unheard = slices.ContainsFunc(p.open, func(c *call) bool { return c.from == link.None && c.pending != 0 })
 	p.incomplete = p.incomplete || e.Partial

@@ -48,7 +48,7 @@ func (t *Tree) reviewLabel(now time.Duration) {
 		}
 		if t.root && n.Root == t.label.Root && n.Beat > t.beat {
 			// Someone else beats under this label, by chance or by design. Leave it to them.
-			t.found(now, wire.Label{Rank: rank(t.size), Root: t.rand.Uint32()})
+			t.found(now)
 		}
 		if t.mayJoin(now, s) && (best == link.None || n.Beats(t.neighbours[best].Label) ||
 			n.Label == t.neighbours[best].Label && t.offer(&t.lane, s) < t.offer(&t.lane, best)) {
@@ -62,7 +62,7 @@ func (t *Tree) reviewLabel(now time.Duration) {
 		t.follow(now, &t.lane, best)
 		t.reviewLabel(now) // a parent's new label may lose to one that the old beat
 	} else if (t.stale || t.orphan) && now >= t.expiry() {
-		t.found(now, wire.Label{Rank: rank(t.size), Root: t.rand.Uint32()})
+		t.found(now)
 	}
 }
 
@@ -107,7 +107,8 @@ func (t *Tree) relabel(now time.Duration) {
 }
 
 // found makes this node the root of a new cluster.
-func (t *Tree) found(now time.Duration, label wire.Label) {
+func (t *Tree) found(now time.Duration) {
+	label := wire.Label{Rank: rank(t.size), Root: t.rand.Uint32()}
 	t.relabel(now)
 	t.root, t.parent, t.label, t.total, t.depth, t.shrunkAt = true, link.None, label, t.size, t.height, now
 	t.lead(now, 1)
@@ -118,7 +119,7 @@ func (t *Tree) beatAsRoot(now time.Duration) {
 		t.shrunkAt = now
 	} else if now >= t.shrunkAt+demoteAfter {
 		// A root that was carried off with a few phones must not re-root the valley when it returns.
-		t.found(now, wire.Label{Rank: rank(t.size), Root: t.rand.Uint32()})
+		t.found(now)
 		return
 	}
 	if rank(t.size) > t.label.Rank {

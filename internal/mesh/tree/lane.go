@@ -49,9 +49,7 @@ type lane struct {
 }
 
 func (l *lane) forget(s link.Slot) {
-	for _, set := range [...]*link.Set{&l.children, &l.grafts, &l.asked} {
-		set.Put(s, false)
-	}
+	link.Sets{&l.children, &l.grafts, &l.asked}.Remove(s)
 	if l.parent == s {
 		l.parent = link.None
 	}

@@ -81,7 +81,7 @@ type Tree struct {
 func New(now time.Duration, id link.ID, slots int, random *rand.Rand) *Tree {
 	t := &Tree{id: id, neighbours: make([]neighbour, slots), rand: random, lane: lane{parent: link.None}, measures: measures{size: 1}}
 	t.second, t.pace = link.None, pace{wish: 1, period: 1}
-	t.found(now, wire.Label{Root: random.Uint32()})
+	t.found(now)
 	return t
 }
 
@@ -104,9 +104,7 @@ func (t *Tree) Identify(s link.Slot, id link.ID) { t.neighbours[s].id = id }
 
 // Lost ends a link.
 func (t *Tree) Lost(now time.Duration, s link.Slot) {
-	for _, set := range [...]*link.Set{&t.up, &t.heard, &t.silent, &t.tell, &t.later, &t.askers} {
-		set.Put(s, false)
-	}
+	link.Sets{&t.up, &t.heard, &t.silent, &t.tell, &t.later, &t.askers}.Remove(s)
 	t.forget(s)
 	for i := range t.sides {
 		t.sides[i].forget(s)
@@ -242,7 +240,7 @@ func (t *Tree) review(now time.Duration) {
 		t.reviewParent(now, &t.lane)
 	}
 	if t.severed() {
-		t.found(now, wire.Label{Rank: rank(t.size), Root: t.rand.Uint32()})
+		t.found(now)
 		t.reviewLabel(now)
 	}
 	for l := range t.lanes {
