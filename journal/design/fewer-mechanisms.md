@@ -52,3 +52,26 @@ To delete the three, take out `Hurried` from `gossip.Node`, `returnWait` from `b
 - **These deletions cannot shrink the protocol.** Five of them took out 22 lines, so all thirty might take 150. Only replacing whole parts will.
 - [spacing.md](spacing.md) found that fifteen mechanisms together were worth a second in the heavy valley. Eight of those are among the twelve, which cost nothing there.
   So the second is probably in `lent-credit`, `pace-easing`, `filling-window`, `earned-window`, `credit-window` or `distrust`. The seventh, `drain-in-turn`, is only for slow radios.
+
+## Looking for dead and repeated code
+
+The protocol is `internal/mesh` without tests, and without `message`, `inbox`, `keyset`, `idset` and `retention`, which lay outside `internal/protocol` at `b099ad5`.
+
+| | lines | without comments, blanks and imports | numeric literals but 0, 1 and 2 |
+| --- | --- | --- | --- |
+| `b099ad5` | 13,968 | 9,935 | 702 |
+| before this search | 16,833 | 11,706 | 829 |
+
+The guess was that the split into parts had left much to delete. It had not: about 55 lines went. Three methods had no caller, and a few short rules had copies.
+The plain tests of the mesh and the simulator reach 97.8% of the mesh's statements, and most of the rest handle errors.
+The new packages `pipe`, `compact` and `medium` have 1,586 lines. Comments, blanks and imports grew by 1,094.
+
+The rule in `myLot` by which a crowd counts rivals itself was suspected of slowing `flotillas`. These are p99 in seconds, on seeds 7102 to 7113 at 10 messages a second:
+
+| | median | runs over 2 s | seed 7102 at the full rate |
+| --- | --- | --- | --- |
+| `1340687` | 1.23 | 2 | 1.23 |
+| with the rule | 1.40 | 3 | 4.46 |
+| without | 1.28 | 3 | 3.45 |
+
+It does not cause the slow runs. It may cost a tenth of a second, which twelve seeds cannot settle. It stays for the dials that it saves in [storms](shape.md).
