@@ -46,7 +46,7 @@ Three checks, by different authors, ran on one binary.
 1. **The repository's long form,** with the new act `upgrade`. Eight nodes begin on the earlier release, with two desks, a shelter, and two full relays that are the only way between the halves.
    They take about 60 sends a second throughout, on top of 10 MB of history. Each is upgraded in turn while another is killed, paused and cut off, and the half-upgraded mesh is held still for 75 s, so that the deadline binds.
    A node is killed five times as it converts, each time after a drawn number of changes to its folder. Some convert while cut off, some have the old folder put back, and some return to the earlier release first. Then each meets a crash, a restore, lost files and a changed byte.
-2. **A second recorder and judge,** in Python and outside the repository. It gives each node a network namespace and shaped links, and excuses nothing. It also checks `kept_since`, `backup` and `restore`, and calls against a model.
+2. **A second recorder and judge,** in Python and outside the repository. It gives each node a network namespace and shaped links, and excuses nothing. It also checks the inbox on a connection that has left HTTP, `kept_since`, `backup` and `restore`, and calls against a model.
 3. **150 scripts** from earlier testers, one for each reported bug. Thirteen name files or commands that have changed, and have adapted set-ups. I compared each with its original: twelve have the same test of the result, and one has a stricter one.
 
 ## Three excuses that have gone
@@ -58,3 +58,44 @@ Three checks, by different authors, ran on one binary.
 | all catch-up at a node with a limit | the newest messages by the deadline, up to a quarter of its room. The long `long-flood` has a new last part for that. The node's claim to be current is judged too, until it has lacked more than that, or been tampered with. |
 
 The last cannot go whole: a status does not count the messages that a full node has declined.
+
+## Results
+
+These are one run of each at `49029354`, on a busy machine of 32 cores.
+
+| check | sends saved | result |
+| --- | --- | --- |
+| the long form with `-seed 1001`, and `-from` a binary of `b099ad5` | 133,889 | Ten acts of twelve kept every promise, `upgrade` among them. **`boat` and `forgetful` each broke `feed` once.** |
+| `upgrade` from `7c5e9c0` | 18,079 | Every promise kept. |
+| the second judge: no limits, limits, and an upgrade from each release | 20,141 | No flag with no limits. The others' flags are all about full nodes, and are below. |
+| the scripts | | 150 of 150 |
+
+### The bug that is open: a full node can reopen a cancelled call
+
+A full node gave up a caller's cancel and kept her call. After a restart, its feed gave the call again as `open`, with no `missed`.
+In both acts the call had come by catch-up. The store gives up whole files, and a catch-up arrives backwards, so the cancel's file can be the first to go.
+
+To see it, make 150 calls at one node, and cancel them within the second. Let a node of 300 KB catch up, follow its feed, and restart it after each further 100 SOS.
+
+| release | came again as open, of 150 |
+| --- | --- |
+| `b099ad5` | 0, 0, 0 |
+| `7c5e9c0` | 25, 25, 32 |
+| `49029354` | 25, 27, 32 |
+
+Each of those was marked `partial`, which the manual says may hide an end. But a dispatcher who knew better is told that the call is open, so the verdict has not been eased.
+Two earlier long runs and eight short ones did not meet it.
+
+### Every other flag, in all runs
+
+| flag | traced to |
+| --- | --- |
+| `given_up` was 1 at a node with no limit, at `7c5e9c0` | The product: an upgraded segment that was damaged, and then lost its keys. It was known, and `616c6c58` mends it. |
+| A converted folder that lost `keys.*` asked for a resume | My act, which took that loss for free. A converted log has no hand-overs. The verdict now allows that one question, and the manual names it. |
+| Four messages were handed over twice | My verdict. The application had lost that answer just before such a resume, and said that it lacked them. It kept each once. |
+| Full nodes drop old messages, and after a wipe do not fetch them all | Documented. |
+| 97 saved messages left the mesh | Only their origin's disk had ever shown them, and it was rolled back. Documented. |
+| A closed call stays closed after its desk says `resolved`; crews stop counting after a close | The second judge's model of calls is older than those rules. All nodes agreed with each other. |
+| Under an eighth of a limit was kept whole: 278 KB of 2.5 MB | The second judge counts an SOS once, and the store keeps two copies, which makes 347 KB. |
+
+Behind a relay that had forgotten keys, a node of the other release lacked about 4,500 of 8,300 messages, until all were upgraded. It now says `catching_up` meanwhile.
