@@ -53,3 +53,13 @@ Each row is one run. **Fleets differ by more than most changes do,** so only row
 - **Polling** is a setting of the machines, and not of Floodlight. A virtual core that halts must wait for its host again. With polling the median share
   taken back fell from 10 and 18% to 2%, and a delivery's cost by 10 and 20%. It does not help a machine that is full.
 - **The first seconds of a burst are still slow.** No node knows that it is short of CPU until then. A slow start for every wave of backlog would cost real phones healing time, and was not built.
+
+## The first full run
+
+`tidewater`, seed 9101, ran at `e20764b` on 256 VMs of 8 cores, with the faults that [the manual](../../docs/engineer/drill.md#tidewater) lists. **It kept every promise,** by both judges, and refused nothing.
+Spread p50 and p99 were 9.9 and 20.0 s, SOS took 14.8 s, and healing 46 s. Until the boats returned, p99 was 5.0 to 5.2 s.
+
+One machine made that tail. Of 3,764 messages that took over 9.5 s, 3,761 came last to it or to its four neighbours. Its trial of speed gave 1.44 times the median, so it took 225 phones,
+and then cost as much for each as any other. The quickest fifth of the machines now count as no quicker than the rest.
+
+That leaves one question, which again needs all 256: with no such machine, is p99 within twice the simulator's?
