@@ -8,17 +8,17 @@ Where no test is named, none has been written yet. The testers were models, and 
 
 | bug | test | left to try |
 | --- | --- | --- |
-| A backup that is unpacked over a folder, and fills its disk to the last byte, has an SOS refused. [The model test](design/store-model.md) fails about 1 fresh seed in 2,000 | `TestBackupThatFillsTheDiskKeepsNoSOSOut` | Not traced. |
-| An upgraded segment that is damaged, and then loses its file of keys, counts a message that it has fetched again in `given_up` | | The model test never starts from an upgraded folder. |
-| `town-air-full` saves more status than its densest place clears in time, on about half of the seeds | `TestKnownBugFullTownSavesTooMuchStatus` | Not traced. |
-| [`tidewater-air`](design/shape.md) breaks reach, though a strip of 2,621 of its phones does not | | A second design at full size. One run takes about two core-hours. |
+| [A relay with a full disk gave up a cancel but kept the call](design/upgrade-check.md), which had come in a catch-up. After a restart its feed showed the call as `open`, marked `partial`, with no `missed`. `7c5e9c0` does it too, and `b099ad5` did not show it | | It broke the long outside check on seed 1001, and can break the short one. |
+| An upgraded folder that has been half full, is damaged and loses its keys can [overcount `given_up`](design/losses-and-wrong-answers.md) | | The model test starts only from old folders that had given nothing up. |
+| `town-air-full` saves more status than its densest place clears in time: 3 of 3 fresh seeds broke reach at `c059b7e`. In 1 trial run of 7 it fell behind on SOS alone | `TestKnownBugFullTownSavesTooMuchStatus` | Refusing status sooner mended only the seeds that it was tuned on. |
+| [`tidewater-air`](design/jams.md) broke `reach` and `never_lost` in one run of two, on builds just before `c059b7e` | | Status that waited goes before the boats' backlog. One run takes about two core-hours. |
 | [After ten minutes away on phones' Bluetooth](design/return.md), phones whose only way in is a boat get history late, in about one valley of six | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Only pulling gained nothing. |
 | [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach`, `TestKnownBugSOSThatFillPhoneBluetoothAreLate` | SOS alone nearly fill it. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md) cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | [Twelve desks at a forgetful hub](bugs/desk-behind-forgetful-hub.md) can take over a minute to get several boats' older SOS. They say `catching_up` meanwhile | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
 | [An honest SOS is late under spam](bugs/sos-under-spam.md) on a slow radio: in 2 draws of 60, and in 5 of 9 with spam of one byte | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | |
 | [A full hub with one link](bugs/full-hub-with-one-link.md) passes on only what its disk holds | `TestKnownBugFullHubWithOneLinkPassesOnOnlyWhatItHolds` | A pipe that outlasts its link. Not attempted. |
-| [A forgetful relay](design/pipe.md#a-mesh-of-two-releases) hides the time that it has forgotten from a phone of another release, which says that it is current | `TestKnownBugForgetfulRelayOfAnEarlierReleaseHidesOldMessages` | Bring back tours. |
+| [A forgetful relay](design/pipe.md#a-mesh-of-two-releases) hides the time that it has forgotten from a phone of another release. Only its neighbour says `catching_up`, and for as long as the link lasts | `TestNodeIsNotCurrentBehindAForgetfulRelayOfAnEarlierRelease` checks only that it says so | Bring back tours. |
 | [No link](bugs/no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 | With IPv6 off, no link [where only one has the other in its subnet](bugs/no-link-unequal-masks.md), or [on a second segment with the same subnet](bugs/no-link-same-subnet-twice.md) | two cases of `TestBrokenNetworks` | Announce the second port to all, which would slow other dials. Not built. |
 | [A surrounded phone](bugs/surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage` | One attempt only moved the limit to 30 s, and one made quiet meshes dial. |
@@ -38,20 +38,24 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A path that grows to 1 s or more](bugs/burst-throttles-long-path.md) after its link was made can be throttled by a burst | | Read the round trip again while the link lasts. Not built. |
 | [On a starved machine](bugs/starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | | It takes 10 to 19 CPU-seconds, so about a quarter of a core. Why slow syncs make the relays late is not known. |
 | A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | Chromium allows no service worker there. |
-| A call that comes in a catch-up from a slow clock overstates its wait | `TestACallFromASlowClockDoesNotJumpTheQueue` | |
-| A start after failed seals passes a limit of 100 KB by 2% | `TestStartAfterFailedSealsKeepsToATinyLimit` | Not traced. |
+| A call that comes in a catch-up from a slow clock, other than a station's, overstates its wait. The desk marks it | | |
+| On Windows, or beside a hard-linked key, an original that was off takes its copy's call for its own, if a script wrote the body | | |
+| A full node with cgo peaks at 30.1 to 30.8 MB, over the 30 allowed. It was 28.7 to 29.5 | | Not traced. |
+| At the desk, A opens no dialog straight after an arrow key | | The call has probably not loaded yet. |
+| `GET /v1/exercise?search=WORD` takes 3.5 to 4.1 s at 200,000 calls. An export takes 7.3 s, where `b099ad5` took 4.1 | | |
 | [In the app](design/android-reading.md), a position or an unsaved SOS waits while the page is not shown, and a node that dies at each start can be turned off only in Settings | | A test needs Android. |
-| On a machine with ten times more work than cores, an SOS took over 5 s to save in 3 drills of 3. `b099ad5` did not | | A save now syncs two files. |
+| On a machine with ten times more work than cores, an SOS took over 5 s to save in 3 drills of 3. `b099ad5` did not | | A save now syncs two files. Not run again since a slow disk rests between hand-overs. |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
 | Where laptops are firewalled and [one opens its firewall](bugs/opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | | The first call is by chance. |
 
 ## Reported, and not yet looked at again
 
-- Since [the node measures its medium](design/medium.md), and not traced: `bluetooth` saves about half as much status; `surge` heals later; `flotillas` had a median p99 of 1.40 s against 1.23; 4 random worlds of 585 were late, against 1; after a split is mended in `phone-village`, status can wait 10 to 20 s at idle radios.
+- Since [the node measures its medium](design/medium.md), and not traced: `bluetooth` saves less status; `surge` heals later; `flotillas` had a median p99 of 1.40 s against 1.23; 4 random worlds of 585 were late, against 1; after a split is mended in `phone-village`, status can wait 10 to 20 s at idle radios.
 - Real processes at 22 to a core, and new seeds of the three `tidewater` valleys. `long-absence` 903, and `town` 2701 at 1,300 a second, kept every promise at `589ba4c`, and `tidewater-heavy` 7310 did at `e3c66b8`.
 - A node of `04a729d` does not say why it cannot link. Off Linux, [a drill's backup](bugs/drill-backup-of-running-node.md) does not wait for its node to stop.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
-- The outside check still waives catch-up at a node that has a limit, lets a running copy lack messages if it reports damage, and puts no bound on a gap.
+- `station set` prints nothing. `status` does not explain "spare" and "tree", and its link ids match no fingerprint. `history` is mostly "roll" lines.
+- On trial builds, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed, and `town-air-full` 7101 saved 10.5% of status, where 12 are needed. `phone-village` misses its 8 s on some seeds.
 - Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; 15,000 messages of backlog that took 60 to 90 s at a round trip of 1.5 s; a few live SOS that waited 30 to 100 s behind a catch-up on a slow link; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
 - The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. Off Linux, a log of format 1 that fills its disk may give up its newest messages in an upgrade.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
