@@ -192,7 +192,7 @@ var mechanisms = []mechanism{
 
 	// The signs of delay.
 	row("queue-sign", "Fresh messages wait to be pushed or pulled", "admission TestQueueThatLastsCountsInFull",
-		edit{"admission/delay.go", "max(«queue», late)", "0"}),
+		edit{"admission/delay.go", "max(«queue», m.late)", "0"}),
 	row("age-sign", "A message's age is the sum of the queues that it has met", "admission TestLatenessCountsOnlyIfItLasts",
 		edit{"admission/delay.go", "«m.late+(late-m.late)/memory»", "0"}),
 	row("foresight", "What arrives tells of the queues as they were", "admission TestRisingLatenessCountsForMoreThanSteady",

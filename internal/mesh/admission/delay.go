@@ -7,10 +7,9 @@ const (
 	lateRise, lateFall time.Duration = 8, 16
 	// A dying link or a mended break looks like a long queue for a moment. So a delay counts only as
 	// fast as an overload builds one up, and one that is no longer seen fades, in seconds a second.
-	// What leaves a queue in order is never more than a second later than what left a second before.
 	riseSpeed = 2.0
 	fadeSpeed = 3.0
-	// What arrives in bursts tells of the queues as they were. So there lateness counts for foresight times more, as far as it
+	// What arrives tells of the queues as they were. So lateness counts for foresight times more, as far as it
 	// is above its mean over usualOver.
 	foresight = 2.0
 	usualOver = 4 * time.Second
@@ -20,16 +19,12 @@ const (
 type Meter struct {
 	late, usual, delay time.Duration
 	arrived            bool
-	bursty             bool // links take turns, so all that is late comes at once
 }
 
 func times(d time.Duration, by float64) time.Duration { return time.Duration(by * float64(d)) }
 
 // Arrived takes how much later a fresh message came than the length of its way explains.
 func (m *Meter) Arrived(late time.Duration) {
-	if !m.bursty {
-		late = min(late, m.delay+time.Second)
-	}
 	memory := lateFall // messages
 	if late > m.late {
 		memory = lateRise
@@ -39,9 +34,6 @@ func (m *Meter) Arrived(late time.Duration) {
 
 // Foreseen is how late a message that is saved now will come, if lateness goes on rising.
 func (m *Meter) Foreseen() time.Duration {
-	if !m.bursty {
-		return m.delay
-	}
 	late := min(m.late, m.delay)
 	return max(late+times(max(late-m.usual, 0), foresight), m.delay)
 }
@@ -52,10 +44,6 @@ func (m *Meter) Read(elapsed, queue time.Duration) time.Duration {
 		m.late = min(m.late, max(m.late-times(elapsed, fadeSpeed), 0))
 	}
 	m.usual += times(max(m.late, 0)-m.usual, min(elapsed.Seconds()/usualOver.Seconds(), 1))
-	late := m.late
-	if !m.bursty {
-		late = min(late, m.delay+elapsed)
-	}
-	m.delay, m.arrived = min(max(queue, late), m.delay+times(elapsed, riseSpeed)), false
+	m.delay, m.arrived = min(max(queue, m.late), m.delay+times(elapsed, riseSpeed)), false
 	return m.delay
 }

@@ -35,18 +35,11 @@ func TestQueueThatLastsCountsInFull(t *testing.T) {
 }
 
 func TestRisingLatenessCountsForMoreThanSteady(t *testing.T) {
-	m := Meter{bursty: true}
+	var m Meter
 	lateFor(&m, 2*time.Second, 2*time.Second)
 	rising := m.Foreseen()
 	if lateFor(&m, time.Minute, 2*time.Second); rising < 3*time.Second || m.Foreseen() > 2100*time.Millisecond {
 		t.Errorf("2 s count as %v at first, and %v in the end", rising, m.Foreseen())
-	}
-}
-
-func TestMendedBreakCountsNoFasterThanAQueueCouldGrow(t *testing.T) {
-	var m Meter
-	if lateFor(&m, 3*time.Second, 10*time.Second); m.Foreseen() > 3*time.Second {
-		t.Errorf("three seconds of late messages count as %v", m.Foreseen())
 	}
 }
 

@@ -198,9 +198,9 @@ func TestOriginsGrowMoreSlowlyAfterADelay(t *testing.T) {
 
 func TestCrowdStartsAsIfEveryPhoneWereSending(t *testing.T) {
 	rate := func(heard int, crowd float64) float64 {
-		return afterCrowd(heard, Mesh{Sure: capacity / 3, Most: capacity, Crowd: crowd}).rate
+		return afterCrowd(heard, Mesh{Sure: capacity, Most: capacity, Crowd: crowd}).rate
 	}
-	if free, crowded := rate(30, 0), rate(30, 4000); 20*crowded > free || rate(5, 4000) != rate(5, 0) || rate(1000, 4000) != rate(1000, 0) {
+	if free, crowded := rate(50, 0), rate(50, 4000); 20*crowded > free || rate(5, 4000) != rate(5, 0) || rate(1000, 4000) != rate(1000, 0) {
 		t.Errorf("the rate is %.0f on free air and %.0f in a crowd, or a trickle or a torrent is held back", free, crowded)
 	}
 }

@@ -12,7 +12,7 @@ const (
 	calmDelay = 1.0
 	halvedBy  = 3.0
 	shutAt    = 6.0
-	// Status clears only in the room that SOS leave, so its delay counts up to mostSqueeze times, unless the mesh is robust.
+	// Status clears only in the room that SOS leave, so its delay counts up to mostSqueeze times.
 	mostSqueeze = 3.0
 	// The present load is that of loadMemory. What the mesh has delivered is a mean over at least shownMemory.
 	loadMemory  = 1.5
@@ -32,7 +32,6 @@ type Mesh struct {
 	Least          float64       // the traffic that no word of a delay takes from it
 	Heard, Unheard float64       // phones on the tree, and those that may be sending out of its hearing
 	Crowd          float64       // phones that may begin together on crowded air
-	Robust         float64       // from 0 to 1: how surely it carries no less for having a queue
 	Delay          time.Duration // that queues add to a status
 	Lag            time.Duration // until a node hears what the others have saved
 }
@@ -75,13 +74,12 @@ func (s *share) update(elapsed float64, mesh Mesh) {
 	s.status, s.sos, s.shown, s.own, s.last = quick*s.status, quick*s.sos, slow*s.shown, slow*s.own, slow*s.last
 	s.origins.fade(math.Exp(-elapsed / originMemory))
 
-	squeeze := min(1+(1-mesh.Robust)*s.sos/(s.shown+1), mostSqueeze)
-	open := max(1-squeeze*delay/shutAt, 0)
+	open := max(1-delay/shutAt*min(1+s.sos/(s.shown+1), mostSqueeze), 0)
 	growth := 1 + 2/(2+s.wary)
 	s.allowed = max(
 		open*min(growth*s.shown, mesh.Most-s.sos),
 		math.Exp2(-max(delay-calmDelay, 0)/halvedBy)*mesh.Sure-s.sos,
-		open*open*max(mesh.Sure, min(s.sos, mesh.Most))/4, // something to grow from, where SOS take all that is sure
+		open*open*mesh.Sure/4, // something to grow from, where SOS take all that is sure
 		mesh.Least-s.sos, 1)
 
 	over := max(s.status/s.allowed, 1) // the count is low while origins are starting
@@ -92,16 +90,14 @@ func (s *share) update(elapsed float64, mesh Mesh) {
 		pieces = min(1+mesh.Unheard/mesh.Heard, count)
 	}
 	part := max(1/max(count, mesh.Unheard), s.own/(s.shown+1)/math.Sqrt(pieces))
-	// Where a wrong guess does little harm, the unheard are taken to send no more often than the heard.
-	unheard := mesh.Unheard * max(1-mesh.Robust, min((count+4*fewWaiting)/(mesh.Heard+1), 1))
-	s.rate = s.allowed*part/(over*over) + max(s.allowed-s.status, 0)/max(fewWaiting, s.waiting, unheard)
+	s.rate = s.allowed*part/(over*over) + max(s.allowed-s.status, 0)/max(fewWaiting, s.waiting, mesh.Unheard)
 }
 
 // count is the origins to share among. held is from 0 to 1: how surely they are being held back just now.
 func (s *share) count(elapsed, held, kept float64) float64 {
 	// A load that has just doubled may be far more than has been heard of it, and crowded air would take minutes over that.
 	rising := 1 - float64(s.origins.bytes)/originMemory/(s.status+1)
-	if s.starting *= kept; rising > 0.5 && s.status > s.sos && s.status+s.sos > s.mesh.Sure && s.wary < 1 {
+	if s.starting *= kept; rising > 0.5 && s.status > s.sos && s.status+s.sos > s.mesh.Sure/2 && s.wary < 1 {
 		s.starting = max(s.starting, rising*s.mesh.Crowd)
 	}
 	if s.starting > 0 && s.shown > 3*s.mesh.Sure { // the air is not so scarce after all

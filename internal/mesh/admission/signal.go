@@ -7,7 +7,6 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
-	"floodlight.example/floodlight/internal/mesh/scale"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
@@ -20,9 +19,7 @@ const (
 	// Upkeep takes more of a slow radio: half, at slowRadio bytes a second.
 	slowRadio = 10000.0
 	// Crowded air is shared by an unknown number of phones. There a radio counts as one of crowdRadio.
-	// Word of a crowd elsewhere could be a lie, so it counts only for feltMemory after the node has felt a delay itself,
-	// or once its own air has been as much as someCrowding.
-	someCrowding = 0.25
+	// Word of a crowd elsewhere could be a lie, so it counts only for feltMemory after the node has felt a delay itself.
 	crowdRadio   = 36000.0
 	largestCrowd = 4000.0
 	feltMemory   = 60 * time.Second
@@ -37,8 +34,6 @@ const (
 	backlogSpare = 20 * time.Second
 	// Air that fills shows in the spacing of frames before anything comes late. A message waits for spacedHops of those.
 	spacedHops = 2.0
-	// Backlog alone takes the spacing up to dearAir. What is late beyond that is late for a whole crowd.
-	dearAir = 500 * time.Millisecond
 	// A message that comes strayAfter later than the delay explains was held by a break, and is no part of the present load.
 	strayAfter = 3 * time.Second
 )
@@ -48,7 +43,6 @@ type signal struct {
 	meter, backlogMeter Meter
 	copies              float64 // a typical radio over what the narrowest phone carries
 	phones              float64 // in the mesh, on the tree or not
-	most, lag           float64 // the phones on the tree of late, and the seconds that word took to cross it
 	care                float64 // from 0 to 1: how much room status has lately taken from backlog
 	felt                float64 // the worst of its own delays of late, in seconds
 }
@@ -62,7 +56,11 @@ func (a *Admission) Arrived(m *message.Message, stamp sendqueue.Stamp, fresh, ow
 	mesh := &a.gate.mesh
 	late := a.Now - stamp.Born - mesh.Lag
 	if (status || late > a.meter.late) && !a.presence.Returning() { // a status would be at least as late as an SOS
-		a.meter.Arrived(late)
+		if mesh.Unheard < mesh.Heard/2 { // or links take turns, and all that is late comes in bursts
+			a.meter.Arrived(min(late, a.meter.delay+time.Second))
+		} else {
+			a.meter.Arrived(late)
+		}
 	}
 	switch {
 	case late > mesh.Delay+strayAfter:
@@ -97,7 +95,7 @@ func overrun(takes, left time.Duration, trust, care float64) time.Duration {
 func (a *Admission) measureBacklog(elapsed time.Duration, queued sendqueue.Delays) {
 	const harmless = 0.07 // of a radio
 	a.care = max(a.care*math.Exp(-elapsed.Seconds()/(2*feltMemory).Seconds()), min(a.gate.shown/a.flow.TypicalRate()/harmless-1, 1))
-	trust := math.Pow(min(10*a.size().OnesWeight(), 1), 2)
+	trust := math.Pow(min(10*a.Tree.Phones().OnesWeight(), 1), 2)
 	care := trust * a.care
 	takes, left := a.flow.OldToFetch()
 	held := times(a.backlogMeter.delay, math.Exp(-elapsed.Seconds()/(care*care*wire.FreshFor.Seconds()+0.1))) // or status would rush back in
@@ -114,27 +112,21 @@ func (a *Admission) updateGate() {
 		elapsed = 0
 	}
 	a.survey(math.Exp(-elapsed.Seconds() / partedMemory.Seconds()))
-	mesh := Mesh{Unheard: mostUnheard, Lag: seconds(a.lag)}
+	mesh := Mesh{Unheard: mostUnheard, Lag: a.wordTrip()}
 	if !cutOff {
 		mesh.Heard, mesh.Unheard = float64(phones), min(a.phones-float64(phones), mostUnheard)
 	}
 	a.felt = max(a.felt*math.Exp(-elapsed.Seconds()/feltMemory.Seconds()), a.meter.delay.Seconds())
-	a.meter.bursty = a.Tree.HasHubs() || a.size().OnesWeight() == 1 && mesh.Unheard >= mesh.Heard/2
 	told := a.Tree.MeshCrowding()
-	mesh.Delay = max(a.size().Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), a.meter.Foreseen(), times(a.Medium.Spacing(), spacedHops),
+	mesh.Delay = max(phones.Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), a.meter.Foreseen(), times(a.Medium.Spacing(), spacedHops),
 		min(a.gate.mesh.Delay, seconds(shutAt))-elapsed) // origins have messages waiting by the time that it falls
 
-	crowding := max(a.Medium.Crowding(), told*min(max(min(a.felt, a.gate.wary), a.Medium.Crowding()/someCrowding), 1))
-	if !a.meter.bursty {
-		mesh.Robust = (1 - crowding) * mesh.Heard / (mesh.Heard + mesh.Unheard + 1)
-	}
+	crowding := max(a.Medium.Crowding(), told*min(a.felt, a.gate.wary, 1))
 	typical := a.flow.TypicalRate()
 	radio, narrowest := typical*math.Pow(min(crowdRadio/typical, 1), crowding), typical/a.copies
 	left := typical / (typical + slowRadio)
 	mesh.Sure, mesh.Most, mesh.Least = left*sureShare*min(radio, 2*narrowest), left*narrowest, leastShare*radio
-	if !a.presence.Returning() { // to which any load seems to have just begun
-		mesh.Crowd = crowding * min(mesh.Heard, largestCrowd)
-	}
+	mesh.Crowd = crowding * min(mesh.Heard, largestCrowd)
 	a.gate.Update(a.Now, mesh)
 }
 
@@ -142,19 +134,12 @@ func (a *Admission) updateGate() {
 func (a *Admission) survey(kept float64) {
 	const chain = 2 // copies cross a radio where the tree does not branch
 	phones := a.Tree.Phones()
-	// While a large tree is remade, it counts only a piece of itself, though messages still come from all of it.
-	if a.size().Small() {
-		a.most, a.lag = 0, 0
-	}
-	a.most, a.lag = max(float64(phones), kept*a.most), max(a.wordTrip().Seconds(), kept*a.lag)
 	copies := min(max(a.flow.TypicalRate()/a.Tree.Narrowest().Rate(), 1), 1/leastShare)
-	a.copies = max(chain*math.Pow(copies/chain, a.size().OnesWeight()), kept*a.copies)
+	a.copies = max(chain*math.Pow(copies/chain, phones.OnesWeight()), kept*a.copies)
 	if a.phones = max(float64(phones), kept*a.phones); a.Tree.HasHubs() {
 		a.phones = max(a.phones, hubPieces*float64(phones))
 	}
 }
-
-func (s *signal) size() scale.Phones { return scale.Phones(s.most) }
 
 // wordTrip is how long word takes to cross the mesh, when it meets no queue.
 func (a *Admission) wordTrip() time.Duration {
@@ -170,8 +155,7 @@ func (a *Admission) Pressure() uint8 {
 	if a.flow.TooSlow() {
 		return 0
 	}
-	shared := min(a.meter.late, a.meter.delay, times(a.Medium.Spacing()-dearAir, spacedHops))
-	return uint8(min(4*max(a.meter.delay, a.backlogMeter.delay, a.size().Worst(shared))/time.Second, math.MaxUint8))
+	return uint8(min(4*max(a.meter.delay, a.backlogMeter.delay)/time.Second, math.MaxUint8))
 }
 
 // FreshDelay is the delay that fresh messages meet at this node.

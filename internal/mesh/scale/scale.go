@@ -38,18 +38,8 @@ func (p Phones) Delay(worst time.Duration, borneOut float64) time.Duration {
 	const alarm = 12 * time.Second
 	usual := p.UsualWorst()
 	worst -= time.Duration((1 - borneOut) * float64(min(usual, max(alarm-usual, 0))))
-	return time.Duration(float64(max(worst-usual, 0)) / p.discount())
+	return time.Duration(float64(max(worst-usual, 0)) / min(max(usual.Seconds(), 0.5), 2))
 }
-
-// Worst undoes Delay. It is what a phone tells of a delay that is borne out, and no outlier.
-func (p Phones) Worst(delay time.Duration) time.Duration {
-	if delay <= 0 {
-		return 0
-	}
-	return p.UsualWorst() + time.Duration(float64(delay)*p.discount())
-}
-
-func (p Phones) discount() float64 { return min(max(p.UsualWorst().Seconds(), 0.5), 2) }
 
 // Small reports whether the origins of a flood can be counted quickly.
 func (p Phones) Small() bool { return p <= small }

@@ -2,7 +2,6 @@ package scale_test
 
 import (
 	"testing"
-	"time"
 
 	"floodlight.example/floodlight/internal/mesh/scale"
 )
@@ -16,14 +15,6 @@ func TestClusterThatHoversRoundAThresholdKeepsItsLanes(t *testing.T) {
 	}
 	if wide || changes != 2 {
 		t.Errorf("the lanes came or went %d times, and are there at the end: %v", changes, wide)
-	}
-}
-
-func TestDelayOfACrowdCountsInFullAtAnySize(t *testing.T) {
-	for _, p := range []scale.Phones{2, 200, 4000, 40_000} {
-		if delay := p.Delay(p.Worst(2*time.Second), 1); (delay-2*time.Second).Abs() > time.Millisecond || p.Worst(0) != 0 {
-			t.Errorf("among %d phones, 2 s count as %v, and none is told as %v", p, delay, p.Worst(0))
-		}
 	}
 }
 

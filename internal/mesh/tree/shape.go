@@ -104,8 +104,7 @@ func (t *Tree) Pressing(s link.Slot) bool {
 // moved reports whether a pressure has changed by a second, beyond what some phone always has.
 func (t *Tree) moved(from, to uint8) bool {
 	const perSecond = 4
-	usual := uint32(t.Phones().UsualWorst() * perSecond / time.Second)
-	return differ(max(uint32(from), usual)-usual, max(uint32(to), usual)-usual, perSecond)
+	return differ(uint32(from), uint32(to), perSecond) && time.Duration(max(from, to))*time.Second/perSecond > t.Phones().UsualWorst()
 }
 
 // MeshCrowding is the greatest Load.Crowding on the tree.
