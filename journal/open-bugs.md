@@ -10,8 +10,8 @@ Where no test is named, none has been written yet. The testers were models, and 
 | --- | --- | --- |
 | [A relay with a full disk gave up a cancel but kept the call](design/upgrade-check.md), which had come in a catch-up. After a restart its feed showed the call as `open`, marked `partial`, with no `missed`. `7c5e9c0` does it too, and `b099ad5` did not show it | | It broke the long outside check on seed 1001, and can break the short one. |
 | An upgraded folder that has been half full, is damaged and loses its keys can [overcount `given_up`](design/losses-and-wrong-answers.md) | | The model test starts only from old folders that had given nothing up. |
-| `town-air-full` saves more status than its densest place clears in time: 3 of 3 fresh seeds broke reach at `c059b7e`. In 1 trial run of 7 it fell behind on SOS alone | `TestKnownBugFullTownSavesTooMuchStatus` | Refusing status sooner mended only the seeds that it was tuned on. |
-| [`tidewater-air`](design/jams.md) broke `reach` and `never_lost` in one run of two, on builds just before `c059b7e` | | Status that waited goes before the boats' backlog. One run takes about two core-hours. |
+| `town-air-full` saves more status than its densest place clears in time, on many seeds | `TestKnownBugFullTownSavesTooMuchStatus` | Refusing status sooner broke reach on 3 of 3 fresh seeds, broke `surge`, and was taken out. |
+| [`tidewater-air`](design/jams.md) broke `reach` and `never_lost` in one run of two, on builds just before `3b958cd` | | Status that waited goes before the boats' backlog. One run takes about two core-hours. |
 | [After ten minutes away on phones' Bluetooth](design/return.md), phones whose only way in is a boat get history late, in about one valley of six | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Only pulling gained nothing. |
 | [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach`, `TestKnownBugSOSThatFillPhoneBluetoothAreLate` | SOS alone nearly fill it. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md) cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
@@ -55,7 +55,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 - A node of `04a729d` does not say why it cannot link. Off Linux, [a drill's backup](bugs/drill-backup-of-running-node.md) does not wait for its node to stop.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
 - `station set` prints nothing. `status` does not explain "spare" and "tree", and its link ids match no fingerprint. `history` is mostly "roll" lines.
-- On trial builds, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed, and `town-air-full` 7101 saved 10.5% of status, where 12 are needed. `phone-village` misses its 8 s on some seeds.
+- On a trial build, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed. `phone-village` misses its 8 s on some seeds.
 - Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; 15,000 messages of backlog that took 60 to 90 s at a round trip of 1.5 s; a few live SOS that waited 30 to 100 s behind a catch-up on a slow link; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
 - The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. Off Linux, a log of format 1 that fills its disk may give up its newest messages in an upgrade.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
