@@ -109,3 +109,8 @@ Unequal 7258 is late on SOS, and 7245 on backlog.
 - That backlog needed no memory of its own. Its sign vanishes as soon as status is held, and status then rushes back in.
 - That any refusal shows a lasting overload. Over HTTP a burst fills the line in a second, and the outside check found that nothing might wait afterwards.
 - That one weight for backlog would suit all sizes. A few boats' wild guesses held everyone's status in `mixed-town` for 18 s.
+
+## Taken out again
+
+The weighing of delays in the section above was merged as `dd71c37` and `4dc184a`, and reverted. On seeds 9101 to 9103, which it had not been tuned on, `surge` broke reach in two runs of three (81 and 18,112 pairs), with a p99 of 50 to 55 s.
+`town-air-full` broke it in all three, and in one of three on a build that differed by one unrelated rule. It did raise the status that `bluetooth` saves to 33%.

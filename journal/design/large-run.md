@@ -63,3 +63,11 @@ One machine made that tail. Of 3,764 messages that took over 9.5 s, 3,761 came l
 and then cost as much for each as any other. The quickest fifth of the machines now count as no quicker than the rest.
 
 That leaves one question, which again needs all 256: with no such machine, is p99 within twice the simulator's?
+
+## The second
+
+At `c059b7e` every promise was kept again, and p99 was 12.3 s. From the boats' return until 75 s, through all three faults, it stayed under 6.3 s.
+Then the host of one machine took back 39% of its time. That machine and its neighbour were last for about nine in ten of the messages that took over 9.5 s. No trial at the start can foresee that.
+
+So the density does hold over 300 hops, but with no room for a machine that loses a third of its speed, and among 256 there tends to be one. Twice the simulator's p99 is missed.
+What is left to try is a cheaper delivery, such as one signature for a boat's whole backlog. I did not run it again for a better draw.

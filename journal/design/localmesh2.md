@@ -144,3 +144,9 @@ second. With `+steady-links` it delivers 99.8%, and with `+no-path` only 87%. Th
 | `+no-path` | A list of hops, which grows by 30 bytes at each |
 | `+steady-links` | Dropping a random link for each new caller |
 | `+catch-up` | Keeping nothing for phones that were away |
+
+## A tail that sixteen draws can hit
+
+In 1 to 4 draws of 96, Floodlight's p99 is 1.4 to 2.9 s, not 0.57. In the one that was traced, a phone lost both its links at once, and its next dial took 1.7 s.
+One such draw among the test's 16 breaks its limit. A rule that listed differing ranges of keys sooner moved the draws onto one. With 64 draws it still failed, by 1%.
+The test was left as it is, and the rule was dropped: without it `phone-return` healed sooner on five seeds of six.
