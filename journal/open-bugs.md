@@ -8,7 +8,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 
 | bug | test | left to try |
 | --- | --- | --- |
-| [A relay with a full disk gave up a cancel but kept the call](design/upgrade-check.md), which had come in a catch-up. After a restart its feed showed the call as `open`, marked `partial`, with no `missed`. `7c5e9c0` does it too, and `b099ad5` did not show it | | It broke the long outside check on seed 1001, and can break the short one. |
+| [A relay with a full disk gave up a cancel but kept the call](design/upgrade-check.md), which had come in a catch-up. After a restart its feed showed the call as `open`, marked `partial`, with no `missed`. `7c5e9c0` does it too, and `b099ad5` did not show it | `TestKnownBugCallReopensOnceItsCancelIsGivenUp` | It broke the long outside check on seed 1001, and can break the short one. |
 | An upgraded folder that has been half full, is damaged and loses its keys can [overcount `given_up`](design/losses-and-wrong-answers.md) | | The model test starts only from old folders that had given nothing up. |
 | `town-air-full` saves more status than its densest place clears in time, on many seeds | `TestKnownBugFullTownSavesTooMuchStatus` | Refusing status sooner broke reach on 3 of 3 fresh seeds, broke `surge`, and was taken out. |
 | [`tidewater-air`](design/jams.md) broke `reach` and `never_lost` in one run of two, on builds just before `3b958cd` | | Status that waited goes before the boats' backlog. One run takes about two core-hours. |
