@@ -169,7 +169,7 @@ func (t *Tree) Due() time.Duration {
 	default:
 		due = min(due, t.staleAt(t.expectedAt(), t.period))
 	}
-	for s := range t.up.All() {
+	for s := range (t.up &^ t.silent).All() { // those that reviewLabel looks at
 		due = min(due, cmp.Or(t.neighbours[s].followAt, due))
 	}
 	if t.reportOwed {
