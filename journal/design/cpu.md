@@ -3,7 +3,7 @@
 ## The problem
 
 40,000 real processes broke the deadline for want of CPU. The aim was 0.75 of `b099ad5`'s CPU a delivery, with no slower a
-spread. The write-once store had just made it 1.4 to 1.5 times. **It is now 0.94 to 1.08, so the aim was missed.**
+spread. The write-once store had just made it 1.4 to 1.5 times. **It is now 0.93 to 1.00 in meshes of 240 and 360, and up to 1.06 in one of 66, so the aim was missed.**
 
 Shares are from `perf` over drills of 50 to 120 phones at 200 messages a second. Pairs ran at once on a 32-core AMD EPYC VM
 at a load of 60 to 350. Each is one run, and two drills of one program differ by about 5%. [What a node costs](../../docs/engineer/node-cost.md) has the quiet figures.
