@@ -68,6 +68,7 @@ type Client struct {
 	token     string
 	transport *http.Transport
 	idleLine  atomic.Pointer[line]
+	noLines   atomic.Bool // a request for one has failed where a plain one worked
 }
 
 // New returns a client for the node at addr, which is HOST:PORT, an http or https URL, or unix:PATH.

@@ -26,7 +26,7 @@ func (u *upgrade) unpack(packed []byte) (err error) {
 
 // ask is Poll with the longest wait, on a line if it can have one.
 func (c *Client) ask(ctx context.Context, ask schema.Ask) (floodlight.Batch, error) {
-	if ctx.Value(runKey{}) != nil || ctx.Err() != nil { // a line may be to another run
+	if ctx.Value(runKey{}) != nil || ctx.Err() != nil || c.noLines.Load() { // a line may be to another run
 		return c.Poll(ctx, ask.Shown, ask.Most, schema.MaxWait)
 	}
 	if l := c.idleLine.Swap(nil); l != nil {
@@ -38,10 +38,15 @@ func (c *Client) ask(ctx context.Context, ask schema.Ask) (floodlight.Batch, err
 	}
 	var answer upgrade
 	header := http.Header{"Accept": {schema.BinaryType}, "Connection": {"Upgrade"}, "Upgrade": {schema.InboxLine}}
-	if err := c.call(ctx, http.MethodPost, inboxPath(ask.Shown, ask.Most, schema.MaxWait), header, nil, &answer); answer.line == nil {
-		return answer.batch, err
+	err := c.call(ctx, http.MethodPost, inboxPath(ask.Shown, ask.Most, schema.MaxWait), header, nil, &answer)
+	if answer.line != nil {
+		return c.await(ctx, answer.line)
 	}
-	return c.await(ctx, answer.line)
+	if errors.Is(err, ErrBroken) { // some proxies refuse an upgrade that they do not know
+		answer.batch, err = c.Poll(ctx, ask.Shown, ask.Most, schema.MaxWait)
+		c.noLines.Store(err == nil)
+	}
+	return answer.batch, err
 }
 
 // await reads an answer, and then keeps the line for the next request or closes it.

@@ -160,3 +160,20 @@ func TestApplicationThatLeavesItsLineLosesNothing(t *testing.T) {
 	}
 	e.pass(t, c, floodlight.Receipt{})
 }
+
+// Some proxies refuse an upgrade that they do not know.
+func TestTakeWorksThroughAProxyThatRefusesALine(t *testing.T) {
+	node, _ := start(t)
+	e, handler, refusals := &exchange{Node: node}, api.New(node, api.Config{}), atomic.Int32{}
+	c := connect(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Upgrade") == "" {
+			handler.ServeHTTP(w, r)
+			return
+		}
+		refusals.Add(1)
+		w.WriteHeader(http.StatusForbidden)
+	}))
+	if e.pass(t, c, e.pass(t, c, floodlight.Receipt{})); refusals.Load() != 1 {
+		t.Errorf("it asked for a line %d times", refusals.Load())
+	}
+}

@@ -60,9 +60,10 @@ The signature library signs in 11 µs where the standard one takes 20, but only 
 HTTP at both ends was a tenth of a delivery, though a batch was already packed. The client now upgrades its connection, and then sends 18 bytes
 for each batch (`c73ac767`). Beside its control, in drills of 66 phones, that took 266 µs to 248. It is one pair. What is left of it is mostly the kernel's two writes.
 
-- **Why an upgrade.** A released node or a proxy ignores the header and answers as before, so the client needs no other fallback. A request with an endless body would be refused by a released node.
+- **Why an upgrade.** A released node or a proxy ignores the header and answers as before. Where a proxy refuses it, the client asks again plainly, and keeps to that. A request with an endless body would be refused by a released node.
 - **Why the node does not push.** A batch counts as handed over before it is written, so each must follow the receipt of the last.
 - **The cost.** The gate cannot take such a connection back, so there are at most two. A stop must wait for them itself, or it would lose a batch that was being synced.
+- **What a review found.** A read deadline of 80 s ran while a request waited, so a node that was paused for longer said that it was closed, and `Consume` ended. Only the time between requests is limited now (`TestRequestOnALineOutlastsAPauseOfItsNode`). The gate added up all of a line's waits, and so at its cap cut off a healthy reader in the middle of a batch (`TestEachBatchOnALineHasItsOwnGraceAtTheCap`).
 
 ## A slow disk rests
 

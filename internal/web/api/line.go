@@ -17,8 +17,6 @@ import (
 const (
 	// maxLines bounds the connections that the gate cannot take back. Any more are answered in HTTP.
 	maxLines = 2
-	// lineLife is the longest time from one request on a line to the next.
-	lineLife = schema.MaxWait + gate.ReadTimeout
 	// lastAnswerWithin is how long a line that is ending may take over its answer.
 	lastAnswerWithin = 3 * time.Second
 )
@@ -49,10 +47,11 @@ func (s *server) serveLine(ctx context.Context, conn net.Conn, requests io.Reade
 	defer end()
 	context.AfterFunc(ctx, func() { _ = conn.SetWriteDeadline(time.Now().Add(lastAnswerWithin)) }) // it may be closed
 	// Reading goes on during a wait, so that no batch is handed to an application that has left.
+	// It has no deadline, which a pause of the node would outlast.
 	asks := make(chan schema.Ask, 1)
 	go func() {
 		defer end()
-		for conn.SetReadDeadline(time.Now().Add(lineLife)) == nil {
+		for {
 			next, err := schema.ReadAsk(requests)
 			if err != nil || len(asks) > 0 {
 				return
@@ -60,9 +59,15 @@ func (s *server) serveLine(ctx context.Context, conn net.Conn, requests io.Reade
 			asks <- next
 		}
 	}()
+	idle := time.NewTimer(gate.ReadTimeout)
+	defer idle.Stop()
 	for s.answerAsk(ctx, conn, ask) == nil {
+		idle.Reset(gate.ReadTimeout)
 		select {
 		case ask = <-asks:
+			gate.NextRequest(ctx)
+		case <-idle.C:
+			return
 		case <-ctx.Done():
 			return
 		}

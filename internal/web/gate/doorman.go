@@ -241,6 +241,13 @@ func (v *visitor) beginStage(waiting bool) {
 	}
 }
 
+// NextRequest does that for a connection that has left HTTP, or all its waits would count against one grace.
+func NextRequest(ctx context.Context) {
+	if v, attended := ctx.Value(visitorKey{}).(*visitor); attended {
+		v.beginStage(false)
+	}
+}
+
 // setResting reports whether the server is full, before any room is made.
 func (v *visitor) setResting(rests bool) (full bool) {
 	d := v.door
