@@ -86,6 +86,8 @@ var violations = []violation{
 		}
 	})},
 	{"a receipt is forgotten", "full-mesh", verdict.Receipts, changeAll(kept, func(e *event) { e.Code, e.Err = http.StatusConflict, "unknown_receipt" })},
+	{"lost keys excuse a repeat", "full-mesh", verdict.Once, afterLostKeys(func(*event) {})},
+	{"lost keys excuse a gap", "full-mesh", verdict.Gaps, afterLostKeys(func(e *event) { e.Messages, e.Gap = nil, true })},
 	{"the stream repeats", "storm", verdict.Cursors, repeat(is(record.Stream))},
 	{"the stream skips", "full-mesh", verdict.Cursors, func(r events) events {
 		at := slices.IndexFunc(r, is(record.Stream))
@@ -298,6 +300,17 @@ func arrivesLate(r events) events {
 		r[i].At += 61 * time.Second
 	}
 	return r
+}
+
+// afterLostKeys follows a batch that was kept with a loss of keys, a refused receipt, and a changed copy of that batch.
+func afterLostKeys(change func(*event)) func(events) events {
+	return func(r events) events {
+		at := slices.IndexFunc(r, kept)
+		again := r[at]
+		change(&again)
+		refused := event{Op: record.Take, Node: again.Node, At: again.At, Code: http.StatusConflict, Err: "unknown_receipt"}
+		return slices.Insert(r, at+1, event{Op: record.Unkey, Node: again.Node, At: again.At}, refused, again)
+	}
 }
 
 // missesOne has the origin show a message before the leaf's first start, and ends the record with one more event.
