@@ -3,10 +3,18 @@
 package android_test
 
 import (
+	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"floodlight.example/floodlight/internal/support/knownbug"
 )
+
+// owner runs testdata/fake/example/floodlight/Owner.java.
+func owner() string {
+	return run("java -XX:-UsePerfData -cp", filepath.Join(work, "classes"), "example.floodlight.Owner")
+}
 
 func TestTheActivityFollowsItsNode(t *testing.T) {
 	t.Parallel()
@@ -17,7 +25,27 @@ a new node with the screen off: http://node/?token=2 []
 unlocking opens [permissions]
 a new node with an SOS unsaved: http://node/?token=3
 `
-	if got := run("java -XX:-UsePerfData -cp", filepath.Join(work, "classes"), "example.floodlight.Owner"); !strings.Contains(got, want) {
+	if got := owner(); !strings.Contains(got, want) {
 		t.Errorf("got:\n%swant:\n%s", got, want)
 	}
+}
+
+// ownerSees is the symptom if the owner's steps print a line.
+func ownerSees(line string) error {
+	if !strings.Contains(owner(), line+"\n") {
+		return nil
+	}
+	return errors.New(line)
+}
+
+// The app's only way to turn itself off is a link on that page.
+func TestKnownBugNodeThatDiesAtEachStartLeavesNoSelfCheck(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, ownerSees("with a dead node the self-check shows null"))
+}
+
+// The SOS is only in the page's storage, so only a page can send it.
+func TestKnownBugUnsavedSOSWaitsWhileTheAppIsClosed(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, ownerSees("a new node, once the app is closed with an SOS unsaved, loads []"))
 }

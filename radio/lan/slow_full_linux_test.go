@@ -3,20 +3,24 @@
 package lan
 
 import (
+	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"floodlight.example/floodlight/internal/support/knownbug"
 	"floodlight.example/floodlight/radio/internal/streams"
 )
 
 // mirror makes 10.9.0.2 this machine again, as seen over a long path. To swap a packet's addresses keeps its checksums.
-func mirror(t *testing.T, oneWay time.Duration) {
+func mirror(t *testing.T, oneWay func() time.Duration) {
 	fd, request := must(unix.Open("/dev/net/tun", unix.O_RDWR, 0)), must(unix.NewIfreq("mirror"))
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
 	must(0, unix.IoctlIfreq(fd, unix.TUNSETIFF, request))
@@ -27,7 +31,7 @@ func mirror(t *testing.T, oneWay time.Duration) {
 			p := make([]byte, 1500)
 			if size, err := unix.Read(fd, p); err == nil && p[0]>>4 == 4 {
 				p[15], p[19] = p[19], p[15]
-				time.AfterFunc(oneWay, func() { _, _ = unix.Write(fd, p[:size]) })
+				time.AfterFunc(oneWay(), func() { _, _ = unix.Write(fd, p[:size]) })
 			}
 		}
 	}()
@@ -41,21 +45,23 @@ func TestNeitherEndOfAPathOfOverASecondRepeatsAPacketWithinItsRoundTrip(t *testi
 	waitsOut(t, 1300*time.Millisecond)
 }
 
-func waitsOut(t *testing.T, roundTrip time.Duration) {
+// overMirror runs a test in a namespace of its own, with the two ends of a connection that has crossed the mirror.
+func overMirror(t *testing.T, oneWay func() time.Duration, test func(dialler, listener streams.Conn)) {
 	t.Parallel()
 	if os.Getenv(insideVariable) == "" {
 		if unix.Access("/dev/net/tun", unix.W_OK) != nil {
 			t.Skip("this machine has no tunnel devices")
 		}
-		out, err := inside(t, newNamespace(t, roundTrip.String()), "^"+t.Name()+"$").CombinedOutput()
+		out, err := inside(t, newNamespace(t, oneWay().String()), "^"+t.Name()+"$").CombinedOutput()
 		if err == nil && strings.Contains(string(out), "--- SKIP") {
 			t.Skip(string(out))
 		} else if err != nil {
 			t.Fatalf("%v\n%s", err, out)
 		}
+		t.Logf("%s", out)
 		return
 	}
-	mirror(t, roundTrip/2)
+	mirror(t, oneWay)
 	r := newSlowPath(t, 0).near
 	r.slowTicksLeft.Store(slowTicks)
 	s := must(bind(netip.MustParseAddrPort("10.9.0.1:4747"), 0))
@@ -66,17 +72,52 @@ func waitsOut(t *testing.T, roundTrip time.Duration) {
 		must(0, r.readHello(conn))
 		answered <- conn
 	}()
-	dialled := must(r.connect(t.Context(), endpoint{AddrPort: netip.MustParseAddrPort("10.9.0.2:4747")}, func() {}))
-	for end, conn := range map[string]streams.Conn{"dialler": dialled, "listener": <-answered} {
-		var millis int
-		var err error
-		must(0, must(conn.(*carrier).stream.Conn.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
-			millis, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
-		}))
-		if conn.Close(); err != nil {
-			t.Skip("this kernel cannot limit the wait")
-		} else if time.Duration(millis)*time.Millisecond < roundTrip {
-			t.Errorf("the %s waits at most %d ms", end, millis)
-		}
+	dialler := must(r.connect(t.Context(), endpoint{AddrPort: netip.MustParseAddrPort("10.9.0.2:4747")}, func() {}))
+	defer dialler.Close()
+	listener := <-answered
+	defer listener.Close()
+	test(dialler, listener)
+}
+
+// longestWait is the most that an end waits before it repeats a packet.
+func longestWait(t *testing.T, conn streams.Conn) time.Duration {
+	var millis int
+	var err error
+	must(0, must(conn.(*carrier).stream.Conn.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
+		millis, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
+	}))
+	if err != nil {
+		t.Skip("this kernel cannot limit the wait")
 	}
+	return time.Duration(millis) * time.Millisecond
+}
+
+func waitsOut(t *testing.T, roundTrip time.Duration) {
+	overMirror(t, func() time.Duration { return roundTrip / 2 }, func(dialler, listener streams.Conn) {
+		for end, conn := range map[string]streams.Conn{"dialler": dialler, "listener": listener} {
+			if wait := longestWait(t, conn); wait < roundTrip {
+				t.Errorf("the %s waits at most %v", end, wait)
+			}
+		}
+	})
+}
+
+// TCP then repeats packets that were not lost, which BBR takes for the work of a policer.
+func TestKnownBugPathThatGrowsLongRepeatsPacketsWithinItsRoundTrip(t *testing.T) {
+	const roundTrip = 1500 * time.Millisecond
+	var oneWay atomic.Int64
+	overMirror(t, func() time.Duration { return time.Duration(oneWay.Load()) }, func(dialler, listener streams.Conn) {
+		oneWay.Store(int64(roundTrip / 2))
+		must(0, listener.SetDeadline(time.Time{}))
+		go func() { _, _ = io.Copy(listener, listener) }()
+		packet := make([]byte, 100)
+		for range 6 { // time enough to learn the new round trip
+			must(0, exchange(dialler, packet, packet, time.Minute))
+		}
+		var symptom error
+		if wait := longestWait(t, dialler); wait < roundTrip {
+			symptom = fmt.Errorf("after six round trips of %v it still waits at most %v", roundTrip, wait)
+		}
+		knownbug.Shows(t, symptom)
+	})
 }

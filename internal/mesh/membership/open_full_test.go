@@ -5,6 +5,7 @@ package membership_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,4 +91,24 @@ func TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns(t *testing.T) {
 // A dial takes five round trips, here of 600 ms.
 func TestKnownBugDeskThatTakesNoCallsGivesTurnsSlowly(t *testing.T) {
 	eachRig(t, 7, func(r *rig) { knownbug.Shows(r.t, lateInTurns(r.longestWaitForATurn(1, 3))) })
+}
+
+// No beacon shows that a firewall has opened until somebody has got through it, so each laptop is tried in its turn.
+func TestKnownBugLaptopThatOpensItsFirewallWaitsForItsTurn(t *testing.T) {
+	eachRig(t, 7, func(r *rig) {
+		laptops := several(30, wire.SeveralSlots, r.foreigner)
+		r.firewalled(300, nil, laptops...)
+		hung := r.dialling()[0]
+		hung.closed = true
+		r.Ended(r.now, r.Slot(hung.id), true)
+		justTried := laptops[slices.IndexFunc(laptops, func(p *phone) bool { return p.addr == hung.addr })]
+		var symptom error
+		if calls, _ := r.firewalled(60, justTried, laptops...); calls == 0 {
+			symptom = errors.New("it has not been called in a minute")
+		}
+		if calls, _ := r.firewalled(120, justTried, laptops...); calls == 0 {
+			r.t.Error("its turn never comes")
+		}
+		knownbug.Shows(r.t, symptom)
+	})
 }

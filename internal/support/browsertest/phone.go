@@ -45,3 +45,21 @@ func (tab *Tab) Locate(lat, lon float64) {
 		tab.t.Fatal(err)
 	}
 }
+
+// Hide takes the tab out of sight, as a locked screen would, and returns what shows it again.
+func (tab *Tab) Hide() (show func()) {
+	tab.t.Helper()
+	set := func(state browser.WindowState) {
+		window, err := chromedp.Call(tab.ctx, browser.GetWindowForTarget, browser.GetWindowForTargetParams{})
+		if err == nil {
+			bounds := browser.SetWindowBoundsParams{WindowID: window.WindowID, Bounds: &browser.Bounds{WindowState: state}}
+			_, err = chromedp.Call(tab.ctx, browser.SetWindowBounds, bounds)
+		}
+		if err != nil {
+			tab.t.Fatal(err)
+		}
+	}
+	set(browser.WindowStateMinimized)
+	tab.Until("document.hidden")
+	return func() { set(browser.WindowStateNormal) }
+}

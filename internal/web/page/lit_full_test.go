@@ -3,9 +3,14 @@
 package page_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
+	"time"
 
+	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/support/browsertest"
+	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
 func TestTheScreenStaysLitUntilAFixComesOrFails(t *testing.T) {
@@ -18,4 +23,25 @@ func TestTheScreenStaysLitUntilAFixComesOrFails(t *testing.T) {
 		browsertest.Eval[any](tab, end)
 		tab.Until("lit === 0")
 	}
+}
+
+// Chromium's own service gives the position, and is asked only once the screen is locked, as if it had been slow.
+func TestKnownBugPositionWaitsWhileThePageIsHidden(t *testing.T) {
+	p := newPhone(t, newMesh(t), "a", "")
+	her := p.open(browsertest.Desktop, `const ask = Geolocation.prototype.getCurrentPosition;
+		Geolocation.prototype.getCurrentPosition = function (...how) { window.fix = () => ask.apply(this, how) }`)
+	her.Locate(38.3, -76.4)
+	her.Click("#locate")
+	pressSOS(her)
+	allSaved(her)
+	show := her.Hide()
+	browsertest.Eval[any](her, "fix(), 0")
+	time.Sleep(3 * time.Second)
+	var symptom error
+	if !slices.ContainsFunc(p.said(), func(b call.Body) bool { return b.At != nil }) {
+		symptom = errors.New("her position is not sent until she looks at the page")
+	}
+	show()
+	her.See("#own .place", "38.30000° N, 76.40000° W")
+	knownbug.Shows(t, symptom)
 }

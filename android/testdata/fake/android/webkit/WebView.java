@@ -2,8 +2,13 @@ package android.webkit;
 
 import android.net.Uri;
 import android.view.View;
+import java.util.ArrayList;
+import java.util.List;
 
 public final class WebView extends View {
+    /** By any view of the app. */
+    public static final List<String> LOADS = new ArrayList<>();
+
     public String url;
     /** The page has a message that no node has saved, and so asks not to be left. */
     public boolean unsaved;
@@ -13,6 +18,7 @@ public final class WebView extends View {
     public WebView(Object context) { }
 
     public void loadUrl(String next) {
+        LOADS.add(next);
         if (unsaved) {
             chrome.onJsBeforeUnload(this, url, "", () -> url = next);
         } else {

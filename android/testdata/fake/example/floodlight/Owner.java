@@ -1,5 +1,7 @@
 package example.floodlight;
 
+import android.webkit.WebView;
+
 /** Uses the app's main activity as a phone's owner would, and prints what comes of each step. */
 final class Owner {
     public static void main(String[] args) {
@@ -30,6 +32,22 @@ final class Owner {
         app.web.unsaved = true;
         serve("/", 3);
         System.out.println("a new node with an SOS unsaved: " + app.web.url);
+
+        Screen.page = Screen.check = null;
+        Screen.trouble = "dead";
+        Screen.changed();
+        app.onClick(app.banner);
+        CheckActivity check = new CheckActivity();
+        check.onCreate(null);
+        check.onResume();
+        System.out.println("with a dead node the self-check shows " + check.web.url);
+        check.onDestroy();
+
+        app.onPause();
+        app.onDestroy();
+        WebView.LOADS.clear();
+        serve("/", 4);
+        System.out.println("a new node, once the app is closed with an SOS unsaved, loads " + WebView.LOADS);
     }
 
     private static void serve(String path, int token) {
