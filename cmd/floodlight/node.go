@@ -95,7 +95,7 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 		return err
 	}
 	trusted := trust.NewWatch(f.dir, cfg.Logger)
-	cfg.Meanings = meanings.Calls(trusted.Keys)
+	cfg.Meanings = meanings.Calls(trusted.Promptly)
 	kind, argument, _ := strings.Cut(f.radio, ":")
 	fit, ok := radios[kind]
 	if !ok {

@@ -340,7 +340,7 @@ func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Finding
 	g.endSpell()
 	for _, p := range g.parts {
 		p.holes, p.dead, p.hint = map[int64]bool{}, reader.Dead[p.Name], hint{}
-		p.close() // a missing file may have been put back
+		s.letGo(&p.file) // a missing file may have been put back
 		for _, hole := range reader.Holes {
 			if hole.In != p.Name {
 				continue
@@ -373,7 +373,7 @@ func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Finding
 			s.litter = append(s.litter, litter{name: made.String(), bytes: made.Bytes})
 			continue
 		}
-		if g.remove(old); old.Name != made.Name {
+		if s.remove(g, old); old.Name != made.Name {
 			s.litter = append(s.litter, litter{name: old.String(), bytes: old.Bytes})
 		}
 		g.add(made).copies = s.copiesOfOrder(made)

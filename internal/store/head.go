@@ -83,7 +83,7 @@ func lineOf(files []segment.File) (line []format.Start) {
 func (s *Store) startAgain() {
 	s.closeSegment()
 	for _, p := range s.open().parts { // a segment that has no more than a loose seal begins again
-		s.open().remove(p)
+		s.remove(s.open(), p)
 	}
 	for _, a := range s.appending {
 		if a != nil && a.file != nil {

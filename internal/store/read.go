@@ -176,6 +176,6 @@ func (s *Store) openPart(p *part) (err error) {
 func (s *Store) closeOldFiles(keep int) {
 	s.opened = slices.DeleteFunc(s.opened, func(p *part) bool { return p.file == nil })
 	for ; len(s.opened) > keep; s.opened = s.opened[1:] {
-		s.opened[0].close()
+		s.letGo(&s.opened[0].file)
 	}
 }

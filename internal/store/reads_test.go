@@ -16,6 +16,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/segment"
+	"floodlight.example/floodlight/internal/store/vfs"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
@@ -379,4 +380,70 @@ func TestHungMergeStopsNoDeletion(t *testing.T) {
 	if refused := p.relay(flood(12_000, 200, 200)); refused > 0 || folder.Peak > limit || p.store.Stats().GivenUp == 0 {
 		t.Errorf("%d were refused, with a peak of %d bytes", refused, folder.Peak)
 	}
+}
+
+// remote is a folder on a network's disk, where the calls that move no data can hang too.
+type remote struct {
+	*memfs.Folder
+	hung *atomic.Bool
+}
+
+type remoteFile struct {
+	vfs.File
+	disk remote
+}
+
+func (d remote) wait() {
+	if d.hung.Load() {
+		time.Sleep(time.Hour)
+	}
+}
+
+func (d remote) Free() (int64, bool)     { d.wait(); return d.Folder.Free() }
+func (d remote) Shared(name string) bool { d.wait(); return d.Folder.Shared(name) }
+func (f remoteFile) Close() error        { f.disk.wait(); return f.File.Close() }
+
+func (d remote) Open(name string) (vfs.File, error) {
+	f, err := d.Folder.Open(name)
+	return remoteFile{f, d}, err
+}
+
+func (d remote) Read(name string) (vfs.File, error) {
+	f, err := d.Folder.Read(name)
+	if err != nil {
+		return nil, err
+	}
+	return remoteFile{f, d}, nil
+}
+
+func TestHungCloseOrStatfsHoldsNoCallUp(t *testing.T) {
+	const limit = 8 << 20 // so that no send waits for a deletion
+	all := flood(9000, 200, 200)
+	folder := remote{goOn(t, flooded(), 3<<20, all[:6000]), new(atomic.Bool)}
+	folder.Capacity = limit * 4
+	synctest.Test(t, func(t *testing.T) {
+		s, err := OpenFolder(folder, Options{MaxBytes: limit, Wake: func() {}})
+		must(t, err)
+		folder.hung.Store(true)
+		for i, sos := range ownSOS(0, 300) {
+			promptly(t, "a round", func() {
+				s.History(0, 10_000) // which opens more files than may stay so
+				for _, m := range all[6000+10*i:][:10] {
+					_ = s.Append(m) // the node relays from memory what is refused
+				}
+				must(t, errors.Join(s.Append(sos), s.syncNow()))
+			})
+			promptly(t, "upkeep", s.Maintain)
+			time.Sleep(time.Second)
+		}
+		if stats := s.Stats(); stats.Limit != limit || stats.Damaged > 0 {
+			t.Errorf("meanwhile it says %+v", stats)
+		}
+		folder.hung.Store(false)
+		time.Sleep(2 * time.Hour)
+		upkeep(s, 2*lateRounds)
+		s.settle()
+		checkHolds(t, s, ownSOS(0, 300))
+		must(t, s.Close())
+	})
 }

@@ -48,6 +48,8 @@ type room struct {
 	quotaAt  moment
 	quotaIn  int  // the round
 	lowered  bool // the start found the folder over maxBytes, and the chores that follow from that go on
+	said     freeRoom
+	asking   *task[freeRoom]
 
 	shape
 	sharing
@@ -137,9 +139,27 @@ func (s *Store) takenBytes() int64 { return s.usedBytes() + s.litterBytes() + s.
 // diskBytes is the size of all files just now.
 func (s *Store) diskBytes() int64 { return s.fileBytes() + s.litterBytes() + s.retiredBytes }
 
+// freeRoom is what the disk said when the folder had some size.
+type freeRoom struct {
+	bytes, folderBytes int64
+	known              bool
+}
+
+// freeBytes goes by the disk's last answer for as long as the next is late.
+func (s *Store) freeBytes() (bytes int64, known bool) {
+	size := s.diskBytes()
+	if said, err := briefly(s, &s.asking, func() (freeRoom, error) {
+		free, known := s.folder.Free()
+		return freeRoom{free, size, known}, nil
+	}); err == nil {
+		s.said = said
+	}
+	return max(s.said.bytes+s.said.folderBytes-size, 0), s.said.known
+}
+
 // reviewLimit follows the room on the disk, which other programs use too.
 func (s *Store) reviewLimit() {
-	free, known := s.folder.Free()
+	free, known := s.freeBytes()
 	if known { // a claim does not shrink with the disk, so past its share it is like another program's files
 		rest := retention.LimitOnDisk(s.diskBytes()-s.claimed, free)
 		s.claimed = min(s.claim, int64(rest)/(5-claimFifths)*claimFifths)

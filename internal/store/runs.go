@@ -26,12 +26,6 @@ type run struct {
 	cleanFor retention.Forgotten // it has no keys to forget there
 }
 
-func (r *run) close() {
-	if r.file != nil {
-		_ = r.file.Close() // it was only read
-	}
-}
-
 func openRun(folder vfs.Folder, f segment.File) (*run, error) {
 	file, err := folder.Read(f.String())
 	if err != nil {
@@ -93,7 +87,8 @@ func layersOf(runs []*run) (layers []ledger.Layer) {
 // replaceRuns puts some runs in the place of those from first up to end.
 func (s *Store) replaceRuns(first, end int, made ...*run) {
 	for _, old := range s.runs[first:end] {
-		if old.close(); old.file != nil {
+		if old.file != nil {
+			s.letGo(&old.file)
 			s.retire(old.String(), old.Bytes)
 		}
 	}

@@ -162,7 +162,7 @@ func (s *Store) spendAll() {
 
 // discard is all of giving up space.
 func (s *Store) discard(g *stock, p *part) {
-	g.remove(p)
+	s.remove(g, p)
 	// An upgraded segment that has its log and lacks its SOS would count as damaged.
 	s.litter = append(s.litter, litter{name: p.String(), bytes: p.Bytes, last: p.Shelf == format.SOS && g.To <= s.head.Last})
 	s.noteGivenUp(g)

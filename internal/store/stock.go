@@ -48,8 +48,8 @@ func (g *stock) add(f segment.File) *part {
 	return g.parts[at]
 }
 
-func (g *stock) remove(p *part) {
-	p.close()
+func (s *Store) remove(g *stock, p *part) {
+	s.letGo(&p.file)
 	g.parts = slices.DeleteFunc(slices.Clone(g.parts), func(o *part) bool { return o == p })
 	if g.part(p.Shelf) == nil {
 		g.shelves &^= 1 << p.Shelf
@@ -99,13 +99,6 @@ func (g *stock) held() (count int) {
 		}
 	}
 	return count
-}
-
-func (p *part) close() {
-	if p.file != nil {
-		_ = p.file.Close() // it was only read
-		p.file = nil
-	}
 }
 
 func (s *Store) open() *stock { return s.segments[len(s.segments)-1] }

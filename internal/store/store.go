@@ -140,11 +140,11 @@ func (s *Store) Close() error {
 func (s *Store) release() error {
 	s.closeAppending()
 	for _, a := range s.spoilt {
-		_ = a.file.Close() // nothing more in it counts
+		s.letGo(&a.file)
 	}
 	s.closeOldFiles(0)
 	for _, r := range s.runs {
-		r.close()
+		s.letGo(&r.file)
 	}
 	return s.folder.Close()
 }

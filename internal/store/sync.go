@@ -261,8 +261,8 @@ func (s *Store) closeAppending() {
 	for i, a := range s.appending {
 		if s.appending[i] = nil; a != nil && a.stale {
 			s.spoilt = append(s.spoilt, a)
-		} else if a != nil && a.file != nil {
-			_ = a.file.Close() // all that counts in it is synced
+		} else if a != nil {
+			s.letGo(&a.file)
 		}
 	}
 }
@@ -273,7 +273,7 @@ func (s *Store) closeSpoilt() {
 		if a.stale {
 			return false
 		}
-		if _ = a.file.Close(); a.name.Segment == s.open().Segment {
+		if s.letGo(&a.file); a.name.Segment == s.open().Segment {
 			s.litter = append(s.litter, litter{name: a.name.String()})
 		}
 		return true

@@ -1,6 +1,10 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"floodlight.example/floodlight/internal/store/vfs"
+)
 
 // task is some I/O on a goroutine of its own, so that a call can give up waiting for it. It must touch
 // nothing that a call may change.
@@ -41,9 +45,12 @@ func briefly[T any](s *Store, slot **task[T], work func() (T, error)) (value T, 
 		return work()
 	}
 	if began := time.Now(); *slot == nil {
-		if *slot = begin(work); s.wasted < mostWasted {
-			(*slot).endsWithin(stallWait)
+		wait := stallWait
+		if s.wasted >= mostWasted {
+			wait = time.Millisecond // which does for what the kernel has in memory
 		}
+		*slot = begin(work)
+		(*slot).endsWithin(wait)
 		if took := time.Since(began); took >= slowRead {
 			s.wasted += took
 		}
@@ -54,4 +61,12 @@ func briefly[T any](s *Store, slot **task[T], work func() (T, error)) (value T, 
 	}
 	*slot = nil
 	return t.value, t.err
+}
+
+// letGo closes a file, if there is one, in which all that counts is synced. A network's disk can hang even that.
+func (s *Store) letGo(file *vfs.File) {
+	if f := *file; f != nil {
+		*file = nil
+		_, _ = briefly(s, new(*task[bool]), func() (bool, error) { return true, f.Close() })
+	}
 }

@@ -36,7 +36,7 @@ type Station struct {
 // Open starts a node with the trusted keys of its folder. indexBytes is index.Options.MaxBytes.
 func Open(cfg floodlight.Config, indexBytes int) (*Station, error) {
 	trusted := trust.NewWatch(cfg.Dir, cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)))
-	cfg.Meanings = meanings.Calls(trusted.Keys)
+	cfg.Meanings = meanings.Calls(trusted.Promptly)
 	node, err := floodlight.Open(cfg)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"time"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
 )
@@ -21,12 +22,21 @@ type Watch struct {
 	read   os.FileInfo // nil if there was no file
 	keys   call.Trust
 	unread bool // that file could not be opened or read, which may pass with no change to it
+
+	prompt struct { // see Promptly
+		sync.Mutex
+		last call.Trust
+		look chan call.Trust // nil unless one is overdue
+	}
 }
+
+// promptWait is the longest that Promptly waits for the disk.
+const promptWait = time.Second / 4
 
 // NewWatch trusts no key for as long as the list cannot be read, since that must not keep an SOS from being sent.
 func NewWatch(dir string, logger *slog.Logger) *Watch {
 	w := &Watch{dir: dir, logger: logger}
-	w.Keys()
+	w.prompt.last = w.Keys()
 	return w
 }
 
@@ -72,6 +82,29 @@ func (w *Watch) Keys() call.Trust {
 		}
 	}
 	return w.keys
+}
+
+// Promptly is Keys for a node, which must not wait for a disk that hangs. Meanwhile it gives the last list.
+func (w *Watch) Promptly() call.Trust {
+	p := &w.prompt
+	p.Lock()
+	defer p.Unlock()
+	if p.look != nil {
+		select {
+		case p.last = <-p.look:
+		default:
+			return p.last
+		}
+	}
+	look := make(chan call.Trust, 1)
+	go func() { look <- w.Keys() }()
+	select {
+	case p.last = <-look:
+		p.look = nil
+	case <-time.After(promptWait):
+		p.look = look
+	}
+	return p.last
 }
 
 func same(a, b os.FileInfo) bool {

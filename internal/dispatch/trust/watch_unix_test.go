@@ -8,7 +8,9 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
 )
@@ -28,4 +30,28 @@ func TestWatchFollowsAFolderThatIsRenamed(t *testing.T) {
 	expect("after a removal", nil, Edit(moved, func(keys call.Trust) error { clear(keys); return nil }))
 	expect("through a link out of the folder", county,
 		os.Rename(moved, dir), os.WriteFile(elsewhere, []byte(Format(county)), 0o600), os.Remove(Path(dir)), os.Symlink(elsewhere, Path(dir)))
+}
+
+// A pipe with no writer hangs whoever opens it, as a disk may.
+func TestListThatHangsHoldsNoNodeUp(t *testing.T) {
+	dir := t.TempDir()
+	if err := Edit(dir, func(keys call.Trust) error { maps.Copy(keys, county); return nil }); err != nil {
+		t.Fatal(err)
+	}
+	w := NewWatch(dir, slog.New(slog.DiscardHandler))
+	if err := errors.Join(os.Remove(Path(dir)), syscall.Mkfifo(Path(dir), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for range 10_000 { // which would take 40 minutes if each waited
+		if keys := w.Promptly(); !maps.Equal(keys, county) {
+			t.Fatal("meanwhile the keys are", keys)
+		}
+	}
+	writer, err := os.OpenFile(Path(dir), os.O_WRONLY, 0)
+	if err := errors.Join(err, os.Remove(Path(dir)), writer.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for len(w.Promptly()) > 0 { // until the list is found gone
+		time.Sleep(time.Millisecond)
+	}
 }
