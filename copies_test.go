@@ -299,7 +299,7 @@ func TestOriginalRemembersThatItHasHeardItsCopy(t *testing.T) {
 }
 
 // A folder that is restored in its place, and an original that was off while its copy called, hold and hear the same messages.
-func resolvesAsTheCaller(t *testing.T, mesh *meshtest.Mesh, restored bool) bool {
+func resolvesAsTheCaller(t *testing.T, mesh *meshtest.Mesh, restored bool, whileOff ...func(dir string)) bool {
 	caller := must(mesh.Add("original", withCalls(nil))).Status().Identity
 	wantError(t, mesh.Stop("original"), nil)
 	replaceDir(t, mesh.Dir("copy"), mesh.Dir("original"))
@@ -314,6 +314,9 @@ func resolvesAsTheCaller(t *testing.T, mesh *meshtest.Mesh, restored bool) bool 
 	eventually(t, "her call in town", func() bool { return hasAll(town, help) })
 	if wantError(t, mesh.Stop(from), nil); restored {
 		replaceDir(t, mesh.Dir("original"), mesh.Dir("copy"))
+	}
+	for _, do := range whileOff {
+		do(mesh.Dir("original"))
 	}
 	time.Sleep(time.Minute)
 	node := must(mesh.Restart("original"))
@@ -332,6 +335,16 @@ func TestFolderThatIsRestoredInItsPlaceResolvesItsLostCall(t *testing.T) {
 func TestOriginalThatWasOffAnswersItsCopyAsAHelper(t *testing.T) {
 	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
 		if resolvesAsTheCaller(t, mesh, false) {
+			t.Error("a script on the original ends the copy's call, where it should only claim that")
+		}
+	})
+}
+
+func TestSnapshotOfHardLinksPassesForNoRestore(t *testing.T) {
+	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
+		if resolvesAsTheCaller(t, mesh, false, func(dir string) {
+			wantError(t, os.Link(filepath.Join(dir, "identity"), filepath.Join(t.TempDir(), "identity")), nil)
+		}) {
 			t.Error("a script on the original ends the copy's call, where it should only claim that")
 		}
 	})

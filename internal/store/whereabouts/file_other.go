@@ -3,5 +3,3 @@
 package whereabouts
 
 func fileID(string) string { return "" }
-
-func fileLife(string) string { return "" }

@@ -16,11 +16,3 @@ func fileID(dir string) string {
 	}
 	return fmt.Sprint(stat.Ino)
 }
-
-func fileLife(path string) string {
-	var stat unix.Stat_t
-	if unix.Stat(path, &stat) != nil {
-		return ""
-	}
-	return fmt.Sprint(stat.Ino, stat.Ctim.Nano())
-}

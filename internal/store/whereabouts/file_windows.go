@@ -19,6 +19,3 @@ func fileID(dir string) string {
 	}
 	return fmt.Sprint(info.VolumeSerialNumber, info.FileIndexHigh, info.FileIndexLow)
 }
-
-// fileLife is empty, since a copy over a file leaves its id and its times as they were.
-func fileLife(string) string { return "" }

@@ -74,9 +74,9 @@ func (p Place) Same(other Place) bool {
 	return p.Machine == other.Machine && cards && (p.Path == other.Path || p.File == other.File && p.File != mark{})
 }
 
-// Life stands for a file until anything is done to it, such as putting a backup in its place.
-// It is zero if the system does not show that.
-func Life(path string) [8]byte { return markOf(fileLife(path)) }
+// Life stands for a file and its folder until a backup is put in the place of either. A snapshot of hard links
+// leaves it the same. It is zero if the system does not show that.
+func Life(path string) [8]byte { return markOf(fileLife(path) + fileLife(filepath.Dir(path))) }
 
 func absolute(dir string) string {
 	if path, err := filepath.Abs(dir); err == nil {
