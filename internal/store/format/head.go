@@ -106,7 +106,12 @@ type Head struct {
 	Places []Place
 	// Line is the starts that have led here, the oldest first.
 	Line []Start
+	// Whole is the segments that an upgrade made of files from which nothing had been given up.
+	Whole []Bounds
 }
+
+// Bounds is the numbers of a segment's messages.
+type Bounds struct{ Segment, From, To uint64 }
 
 // Place is a cursor of an earlier format, and the number of the first message after it.
 type Place struct {
@@ -139,6 +144,7 @@ func (h *Head) code(c *codec) {
 		code(c, &s.ID, &s.Segment)
 		code(c, &s.From)
 	})
+	codeList(c, &h.Whole, func(b *Bounds, c *codec) { code(c, &b.Segment, &b.From, &b.To) })
 }
 
 // Rank is the place in the line of the start that wrote a file, or -1 if the file is foreign.

@@ -40,6 +40,14 @@ func (p *Part) Add(m Message, label uint64) {
 	p.Last = Place{m.EndsAt, m.Number, m.At, m.Next, label}
 }
 
+// First is the first place.
+func (p *Part) First() (first Place) {
+	for first = range p.All() {
+		break
+	}
+	return first
+}
+
 // All yields the places in order.
 func (p *Part) All() iter.Seq[Place] {
 	return func(yield func(Place) bool) {

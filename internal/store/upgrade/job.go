@@ -51,16 +51,14 @@ func (p *plan) jobs() (jobs []*job) {
 	if p.Head != nil {
 		j := &job{segment: number, bytes: int64(len(p.ListedTags)+len(p.ListedNumbers)) * keyBytes}
 		j.run = func(_ vfs.Folder, made emit) error { return p.convertLists(j.segment, made) }
-		jobs, number = append(jobs, j), number+1
+		jobs = append(jobs, j)
 	}
 	fileFrom := len(jobs)
 	for i := range p.Parts {
 		part := &p.Parts[i]
-		j := &job{segment: number + uint64(i), reads: map[string]int64{part.File: part.Last.EndsAt}}
-		for place := range part.All() {
-			j.from = place.EndsAt - int64(place.Next-place.At)
-			break
-		}
+		j := &job{segment: p.firstPart() + uint64(i), reads: map[string]int64{part.File: part.Last.EndsAt}}
+		place := part.First()
+		j.from = place.EndsAt - int64(place.Next-place.At)
 		for _, bytes := range p.measure(part) {
 			j.bytes += bytes
 		}
@@ -71,6 +69,17 @@ func (p *plan) jobs() (jobs []*job) {
 		jobs = slices.Insert(jobs, fileFrom, j)
 	}
 	return jobs
+}
+
+// firstPart is the segment of the first part.
+func (p *plan) firstPart() (number uint64) {
+	for _, m := range p.Memories {
+		number += p.filesOf(m)
+	}
+	if p.Head != nil {
+		number++
+	}
+	return number
 }
 
 func (p *plan) name(shelf format.Shelf, segment, extra uint64) format.Name {

@@ -79,13 +79,28 @@ func TestAnUpgradedFolderFetchesAgainTheSOSOfAMissingFile(t *testing.T) {
 }
 
 func TestDamageToAnUpgradedSegmentIsNotGivenUpThoughItsKeysAreLost(t *testing.T) {
-	upgraded := unpacked("b099ad5/killed")
+	damageAndLoseKeys(t, "b099ad5/killed", false)
+}
+
+func TestDamageToAnUpgradedSegmentIsNotGivenUpInAFolderThatHasBeenHalfFull(t *testing.T) {
+	for _, name := range []string{"b099ad5/killed", "b099ad5/full", "all/upgraded"} {
+		t.Run(name, func(t *testing.T) { damageAndLoseKeys(t, name, true) })
+	}
+}
+
+// Once a folder is spent, nothing tells what a segment without its log has lost from what it has given up.
+func damageAndLoseKeys(t *testing.T, sample string, spent bool) {
+	upgraded, gaveUp := unpacked(sample), 0
 	var was []store.Entry
-	with(t, upgraded, store.Options{}, func(s *store.Store) { was, _ = s.History(0, everything) })
+	with(t, upgraded, store.Options{}, func(s *store.Store) { was, _ = s.History(0, everything); gaveUp = s.GivenUp(0, s.End()) })
+	if spent {
+		upgraded.Put(format.SpentName, nil)
+	}
 	fetch := func(s *store.Store) {
 		for range 10 {
 			s.Maintain()
 		}
+		_ = s.Try(func() { history(s) }) // which finds what the scrub has not got to
 		var err error
 		for _, e := range was {
 			if !s.Has(e.Message.Key) {
@@ -93,14 +108,18 @@ func TestDamageToAnUpgradedSegmentIsNotGivenUpThoughItsKeysAreLost(t *testing.T)
 			}
 		}
 		err = errors.Join(err, syncNow(s))
-		if got, givenUp := history(s), s.GivenUp(0, s.End()); err != nil || len(got) != len(was) || givenUp+s.Stats().GivenUp > 0 {
-			t.Fatalf("history has %d messages of %d, and has given up %d; %+v; %v", len(got), len(was), givenUp, s.Stats(), err)
+		if got, givenUp := history(s), s.GivenUp(0, s.End()); err != nil || len(got) != len(was) || givenUp != gaveUp || s.Stats().GivenUp > gaveUp {
+			t.Fatalf("history has %d messages of %d, and has given up %d, not %d; %+v; %v", len(got), len(was), givenUp, gaveUp, s.Stats(), err)
 		}
 	}
-	for _, file := range upgraded.Names() {
-		if !strings.HasPrefix(file, "log.") && !strings.HasPrefix(file, "sos.") {
-			continue
-		}
+	files := slices.DeleteFunc(slices.Sorted(slices.Values(upgraded.Names())), func(file string) bool {
+		log := strings.Replace(file, "sos.", "log.", 1)
+		return !strings.HasPrefix(log, "log.") || len(upgraded.Bytes(log)) == 0 && spent
+	})
+	if gaveUp > 0 { // the log that follows what was thinned, and the last SOS
+		files = []string{files[0], files[len(files)-1]}
+	}
+	for _, file := range files {
 		for trial := range 12 {
 			folder, data := upgraded.Copy(), upgraded.Bytes(file)
 			data[(len(data)-1)*(trial%3)/2] ^= 0x55

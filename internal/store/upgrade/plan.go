@@ -262,6 +262,12 @@ func (p *planner) takeState() {
 	}
 	slices.Sort(p.Orders)
 	p.Memories, p.Damaged = old.Memories, old.Damaged+len(old.Unexplained)
+	for i, part := range p.Parts {
+		if !part.Thinned {
+			bounds := format.Bounds{Segment: p.firstPart() + uint64(i), From: first + uint64(part.First().Number), To: first + uint64(part.Last.Number) + 1}
+			p.Head.Whole = append(p.Head.Whole, bounds)
+		}
+	}
 	if old.Doubt != "" {
 		p.Logger.Warn("the folder cannot tell what was handed over, so the application will be asked what it has", "cause", old.Doubt)
 	}
