@@ -93,7 +93,7 @@ func (l *life) checkStart() {
 		}
 	}
 	for _, e := range l.history[l.after(l.durable):] {
-		if !e.exposed {
+		if !e.exposed || e.spared && !l.keysHarmed {
 			l.fail("history was synced up to %d, and has lost the entry at %d", l.end(), e.at)
 		}
 	}
@@ -212,6 +212,9 @@ func (l *life) checkHistory(held map[inbox.Cursor]store.Entry, givenUp int) {
 			l.checkAbsent(e)
 			continue
 		}
+		if e.spared {
+			l.counts["message spared by damage"]++
+		}
 		switch delete(held, e.next); {
 		case !bytes.Equal(got.Message.Raw, e.m.Raw):
 			l.fail("history has %s at %d, where %s was", name(got.Message), e.at, name(e.m))
@@ -243,6 +246,10 @@ func (l *life) checkAbsent(e entry) {
 	case e.exposed && l.store.Holds(e.m.Key) && l.isBackAsTwin(e):
 	case l.store.Holds(e.m.Key):
 		l.fail("%s at %d is said to be held, and is not in history", name(e.m), e.at)
+	case !l.everShort && (!e.exposed || e.spared):
+		l.fail("%s at %d is gone from a folder that has always had room", name(e.m), e.at)
+	case e.spared && !l.keysHarmed && !l.store.Has(e.m.Key) && !l.store.Outlook().Forgotten.Has(e.m.Key):
+		l.fail("%s at %d is lost, though the damage had missed it", name(e.m), e.at)
 	case l.mayBeLost(e):
 	case l.isOwn(e.m):
 		l.fail("the own message %s at %d is given up", name(e.m), e.at)

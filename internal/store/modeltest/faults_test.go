@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/vfs"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
@@ -142,7 +143,7 @@ func (l *life) fill() {
 	quota, greedy := l.oneIn(4), l.oneIn(8)
 	l.disk.set(func() { l.disk.Capacity, l.disk.Quota, l.disk.Greedy = l.disk.Used()+room, quota, greedy })
 	l.note("%d bytes are free of %d; by quota: %v; and what is freed is taken: %v", room, l.disk.Capacity, quota, greedy)
-	l.filled = true
+	l.filled, l.everShort = true, true
 }
 
 func (l *life) makeRoom() {
@@ -182,11 +183,34 @@ func (l *life) damage(dead bool) {
 		l.disk.Put(file, data)
 	}
 	l.harm()
+	l.spare(file, sound, at)
 	// What a torn write has left in another file of own messages is no second copy.
 	left := l.disk.readable(func(other string) bool { return other == file || !strings.HasPrefix(other, "own.") })
 	l.saved = slices.DeleteFunc(l.saved, func(m *message.Message) bool {
 		return strings.HasPrefix(file, "own.") && bytes.Contains(sound, m.Raw) && !bytes.Contains(left, m.Raw)
 	})
+}
+
+// spare finds the arrivals that the damage at one place of a file is no excuse to lose.
+func (l *life) spare(file string, sound []byte, at int) {
+	name, _ := format.ParseName(file)
+	left := l.disk.readable(func(other string) bool { return other == file })
+	if name.Shelf == format.Log { // where damage that no synced seal follows is like a torn write, which ends the log
+		sealed, end := 0, 0
+		for r := range name.Scan(func(b []byte, from int64) int { return copy(b, left[from:]) }, 0, int64(len(left))) {
+			if sealed = end; r.Kind == format.Seal {
+				end = int(r.Offset)
+			}
+		}
+		left = left[:max(at, sealed)]
+	}
+	l.keysHarmed = name.Shelf == format.Keys
+	others := l.disk.readable(func(other string) bool {
+		return other != file && name.Shelf != format.Log && strings.HasPrefix(other, "log.")
+	})
+	for i, e := range l.history[:l.after(l.durable)] {
+		l.history[i].spared = e.m != nil && (!bytes.Contains(sound, e.m.Raw) || bytes.Contains(left, e.m.Raw) || !l.everShort && bytes.Contains(others, e.m.Raw))
+	}
 }
 
 // harm follows the destruction of some bytes. A saved message is still owed if any file has it.

@@ -63,6 +63,8 @@ type life struct {
 	crowded              bool // own messages have taken half of a limit
 	withinLimit          bool // the folder has met its limit, and must keep to it
 	wasLarger            bool // its limit
+	everShort            bool // it has had a limit, or a full disk
+	keysHarmed           bool // so nothing may be left of a message that is given up
 	quiet                bool // the node has recovered, and nothing is going wrong
 }
 
@@ -166,6 +168,7 @@ var mustHappen = []string{
 	"hard links", "file missed by a copy", "restore in place of the folder", "restore over the folder",
 	"message taken back", "receipt refused", "resume", "cursor refused", "batch lost", "message skipped", "twin",
 	"key forgotten", "own message saved", "message handed over", "given_up known exactly", "whole check", "catch-up",
+	"message spared by damage",
 }
 
 // enoughSeeds have each of those many times over.

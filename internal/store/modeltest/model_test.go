@@ -15,7 +15,9 @@ type entry struct {
 	check    uint64 // that goes with next, once it has been given out
 	// exposed says that the folder has been damaged, or copied with files missing, since it came. Then it may
 	// be lost, as long as the store denies having it.
-	exposed  bool
+	exposed bool
+	// spared says that this was one fault, which missed it or left it another copy. So it may only be given up.
+	spared   bool
 	again    bool // its id had come before, and was forgotten
 	replaced bool // its id has come again since
 }
@@ -123,7 +125,7 @@ func (m *model) mostUnseen() (count int) {
 func (m *model) expose() {
 	m.exposedTo = max(m.durable, m.end())
 	for i := range m.history {
-		m.history[i].exposed = true
+		m.history[i].exposed, m.history[i].spared = true, false
 	}
 	for key := range m.known {
 		m.known[key] = false

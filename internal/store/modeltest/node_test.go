@@ -42,6 +42,7 @@ func (l *life) open() bool {
 	if l.background {
 		options.Wake = func() { p.untidy.Store(true); p.stir() }
 	}
+	l.everShort = l.everShort || l.limit != 0
 	_, _, before := l.disk.state()
 	if *traceFiles {
 		sizes, _ := l.disk.List()
