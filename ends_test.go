@@ -3,6 +3,7 @@ package floodlight_test
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +42,49 @@ func TestFullPhoneKeepsTheEndOfEachCallThatItKeeps(t *testing.T) {
 		}), nil)
 		if kept == 0 || kept == len(ids) || folderBytes(mesh.Dir("phone")) > 1e6 {
 			t.Errorf("it has kept %d of %d calls, in %d bytes", kept, len(ids), folderBytes(mesh.Dir("phone")))
+		}
+	})
+}
+
+// A catch-up goes backwards, and within a second in any order, so an end can be in an earlier file than its call.
+func TestCallThatCameByCatchUpDoesNotReopenOnceItsEndIsGivenUp(t *testing.T) {
+	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
+		town, desk := must(mesh.Add("town")), must(mesh.Add("desk"))
+		trust := call.Trust{[ed25519.PublicKeySize]byte(desk.Status().Identity): "County"}
+		mesh.Connect("desk", "town")
+		time.Sleep(10 * time.Second)
+		ids := burst(t, town, floodlight.KindSOS, 150, 100)
+		for i, id := range ids {
+			from, body := town, call.Body{Act: []call.Act{call.Cancel, call.Resolved, call.Close}[i%3], Call: id, Seq: 2}
+			if i%2 == 0 {
+				body.Seen = must(town.Send(t.Context(), floodlight.KindSOS, call.Body{Text: "Rising", Act: call.Update, Call: id, Seq: 1}.Encode(), ""))
+			}
+			if body.Act == call.Close {
+				from = desk
+			}
+			must(from.Send(t.Context(), floodlight.KindSOS, body.Encode(), fmt.Sprint(i)))
+		}
+		time.Sleep(10 * time.Second)
+		phone := must(mesh.Add("phone", limited(4e5), withCalls(trust)))
+		mesh.Connect("town", "phone")
+		eventually(t, "the catch-up", func() bool { return hasAll(phone, history(town)...) })
+		var shown []int
+		for range 12 {
+			burst(t, town, floodlight.KindSOS, 50, 300)
+			time.Sleep(10 * time.Second)
+			phone, shown = must(mesh.Restart("phone")), append(shown, 0)
+			wantError(t, index.New(phone, index.Options{Trust: trust}).ReadAll(t.Context(), func(v *index.View) {
+				for _, id := range ids {
+					if help, held := v.Call(id, 1); held {
+						if shown[len(shown)-1]++; help.State == call.StateOpen {
+							t.Errorf("%v is open again", id)
+						}
+					}
+				}
+			}), nil)
+		}
+		if shown[0] != len(ids) || slices.Min(shown) > len(ids)/2 {
+			t.Errorf("it never had all the calls, or never gave most of them up: %v", shown)
 		}
 	})
 }

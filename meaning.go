@@ -23,9 +23,17 @@ type Meanings interface {
 	// sender's if both had one key. It is asked if that message is under the node's key and may be from a copy of its folder.
 	// The node then signs the body with a second key.
 	Answers(body, first []byte) bool
-	// About returns the id of the message that a body amends or answers, or zero. While a full node keeps that
-	// message, it keeps each SOS about it from its sender or a trusted key.
+	// About returns the id of the message that a body amends or answers, or zero. A full node keeps such a
+	// body as long as an SOS.
 	About(body []byte) ID
+}
+
+// Pleader is a Meanings whose node, when its disk is full, keeps the bodies that are About an SOS for as long as it
+// keeps that or an earlier plea. So a call does not outlast its end. About and Pleads may then be called from any goroutine.
+type Pleader interface {
+	Meanings
+	// Pleads reports whether a body that is About an SOS asks for help too, so that readers show it even without that.
+	Pleads(body []byte) bool
 }
 
 // Order places a message among those of its sender. Topic names the order, and on one topic a higher Seq

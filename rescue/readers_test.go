@@ -41,6 +41,7 @@ var histories = flag.Uint64("histories", 3, "how many to play against the model"
 type phone struct {
 	*rescue.Node
 	dir     string
+	limit   int64
 	backups []string
 	wrongBy atomic.Int64
 	index   *index.Index
@@ -90,12 +91,19 @@ func (v *valley) check(err error) {
 
 func (v *valley) start(i int) {
 	p := v.phones[i]
-	p.Node = must(rescue.Open(floodlight.Config{Dir: p.dir, Clock: p.now, Radio: v.air.NewRadio(inproc.DefaultLimits(radio.Addr(1 + i)))}))
+	own := v.air.NewRadio(inproc.DefaultLimits(radio.Addr(1 + i)))
+	p.Node = must(rescue.Open(floodlight.Config{Dir: p.dir, Clock: p.now, MaxBytes: p.limit, Radio: own}))
 	p.index = index.New(p.Node.Node, index.Options{Now: p.now})
 	p.api = api.New(p.Node.Node, api.Config{
 		Calls: p.index, Trust: func() call.Trust { return must(trust.Load(p.dir)) },
 		Mounts: map[string]http.Handler{"/": page.New(p.Node, p.index)},
 	})
+}
+
+func (v *valley) trustDesks(p *phone) {
+	for _, desk := range v.phones[calltest.Desk:] {
+		v.check(p.Trust(desk.Status().Identity, "County EOC"))
+	}
 }
 
 func (v *valley) stop(i int) {
@@ -229,6 +237,9 @@ func (v *valley) inFeed(p *phone) schema.Call {
 func (v *valley) inExport(p *phone) (c schema.Call) {
 	var file bytes.Buffer
 	x := export.Export{Feed: p.feed, Out: export.JSON(&file), Note: v.t.Error}
+	if p.limit != 0 { // it says that older messages are left out
+		x.Note = func(...any) {}
+	}
 	v.check(errors.Join(x.All(v.t.Context()), x.Out.Close(), json.UnmarshalRead(&file, &c)))
 	return c
 }
@@ -263,13 +274,14 @@ func play(t *testing.T, histories uint64, prepare func(*valley)) {
 				defer v.stop(i)
 			}
 			for _, p := range v.phones {
-				for _, desk := range v.phones[calltest.Desk:] {
-					v.check(p.Trust(desk.Status().Identity, "County EOC"))
-				}
+				v.trustDesks(p)
 			}
 			prepare(v)
 			if _, err := calltest.Play(v, v.county, v.Rand, 60); err != nil {
 				t.Fatal(err)
+			}
+			if v.county.Crews == nil {
+				v.fillADisk()
 			}
 		})
 	}

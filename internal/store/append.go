@@ -69,6 +69,7 @@ func (s *Store) write(m *message.Message, flags format.Flags) error {
 	s.log(stored.Record)
 	s.next, s.tail, s.tailBytes = s.next+1, append(s.tail, stored), s.tailBytes+stored.Bytes()
 	s.noteOwn(stored)
+	s.noteWord(stored)
 	for _, e := range segment.Entries(make([]ledger.Entry, 0, 4), stored.Record, m.Key) {
 		s.ledger.Put(e)
 	}

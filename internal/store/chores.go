@@ -19,6 +19,7 @@ const (
 	reserving
 	surveying
 	trimming
+	wordKeeping
 	rekeying
 	lanes
 )

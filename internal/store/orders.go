@@ -12,6 +12,7 @@ import (
 )
 
 // Orders says which messages are standing orders, or are about another. A full folder keeps those for longer.
+// It keeps a call's words with the call only if this is also a segment.Calls.
 type Orders interface {
 	Order(body []byte) (retention.Order, bool)
 	Trusted() retention.Offices

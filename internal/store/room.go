@@ -8,6 +8,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
 
@@ -93,7 +94,7 @@ func (s *Store) reshaped() {
 			}
 			if s.spares(p) {
 				s.pinnedBytes += p.Bytes
-			} else if p.Shelf != format.Own && p.Shelf < format.Order && g.sealed {
+			} else if _, may := segment.Tiers[p.Shelf]; may && g.sealed {
 				s.spareBytes += p.Bytes
 			}
 		}
@@ -130,7 +131,7 @@ func (s *Store) fileBytes() int64 {
 
 // usedBytes is that size once all that is written has been synced and sealed.
 func (s *Store) usedBytes() int64 {
-	return s.fileBytes() + s.owedBytes + s.open().owed + s.unsyncedBytes + s.drafting - s.outgrownBytes()
+	return s.fileBytes() + s.owedBytes + s.open().owed + s.unsyncedBytes + s.drafting + s.carrying - s.outgrownBytes()
 }
 
 // takenBytes adds the files that are still to be deleted.

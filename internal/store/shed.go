@@ -59,22 +59,31 @@ func (p *part) turn() int {
 	return 4
 }
 
+// dateOf is zero for a file that no date deletes.
+func (g *stock) dateOf(p *part) uint32 {
+	if p.Shelf > format.Log {
+		return p.piece.Date
+	}
+	return g.Dates[p.Shelf].Date
+}
+
 // describe lists the files that could be deleted.
 func (s *Store) describe() (files []retention.File, parts []*part) {
+	roomForWords := s.roomForWords()
 	for _, g := range s.segments {
 		first := math.MaxInt
 		for _, p := range g.parts {
-			first = min(first, p.turn())
+			if p.Shelf != format.Piece || !p.staying() {
+				first = min(first, p.turn())
+			}
 		}
 		for _, p := range g.parts {
 			tier, may := segment.Tiers[p.Shelf]
 			if !may || s.spares(p) {
 				continue
 			}
-			f := retention.File{Tier: tier, Bytes: p.Bytes, Date: p.piece.Date, Since: s.state.Written - g.Written}
-			if p.Shelf != format.Piece {
-				f.Date = g.Dates[p.Shelf].Date
-			} else if p.piece.Calls {
+			f := retention.File{Tier: tier, Bytes: p.Bytes, Date: g.dateOf(p), Since: s.state.Written - g.Written}
+			if p.piece.Calls {
 				f.Tier = retention.Calls
 			}
 			// A reader of single messages hears of those given up from the next, so the last stay unless they are in the way.
@@ -82,6 +91,9 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 				p.Shelf != format.Piece && f.Bytes <= int64(s.limit)/16 && !s.refused && s.couldFit(0, retention.OthersStatus)
 			f.Waits = p.turn() > first && tier != retention.Spares || !g.sealed || last || p.Shelf == format.Spare && s.isStray(p) ||
 				g.guardedFrom <= s.round && s.round < g.guardedTo && g.backsOwn(p)
+			if p.staying() && p.Bytes <= roomForWords {
+				f.Waits, roomForWords = true, roomForWords-p.Bytes
+			}
 			files, parts = append(files, f), append(parts, p)
 		}
 	}
@@ -96,7 +108,7 @@ func (s *Store) maySpare() bool {
 
 // shed deletes files until the folder is under its target.
 func (s *Store) shed() {
-	defer func() { s.ownSound = nil }()
+	defer func() { s.ownSound, s.sheds = nil, s.sheds+1 }()
 	s.dropRetired()
 	if s.ordersChanged && (s.lastOrder < s.open().From || len(s.orders) > 2*retention.MostOrders) {
 		s.reviewOrders()
@@ -121,17 +133,29 @@ func (s *Store) shed() {
 			return
 		}
 		p := parts[victim]
-		g := s.between(p.Segment, p.Segment+1)[0]
+		g := s.stockOf(p)
 		s.shedWaits = p.Shelf == format.Log && !s.copiesChecked(g) || s.cutting(g, p, target-s.usedBytes()+p.Bytes) ||
 			g.backsOwn(p) && !s.ownChecked(g)
 		if s.shedWaits {
 			return
 		}
+		var going []*part
+		if going, s.shedWaits = s.keepWords(g, p); s.shedWaits {
+			return
+		}
+		s.giveUp(going...)
+	}
+}
+
+func (s *Store) giveUp(files ...*part) {
+	for _, p := range files {
 		s.spendAll()
-		s.discard(g, p)
+		s.discard(s.stockOf(p), p)
 		s.starved = false
 	}
 }
+
+func (s *Store) stockOf(p *part) *stock { return s.between(p.Segment, p.Segment+1)[0] }
 
 // justStarted reports whether no message has come since the start.
 func (s *Store) justStarted() bool { return s.next <= uint64(s.head.Line[len(s.head.Line)-1].From) }

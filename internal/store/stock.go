@@ -33,6 +33,10 @@ type part struct {
 	dead   segment.Sectors
 	piece  segment.Contents
 	cutBy  int // the round from which it may go, though its pieces have not been written
+
+	words []segment.Word // nil unless it is among the next to go, and has been read
+	stays func() bool    // for the sake of its words, or nil
+	gone  bool
 }
 
 // end is the number after the messages of an order or a piece.
@@ -50,6 +54,7 @@ func (g *stock) add(f segment.File) *part {
 
 func (s *Store) remove(g *stock, p *part) {
 	s.letGo(&p.file)
+	p.words, p.stays, p.gone = nil, nil, true
 	g.parts = slices.DeleteFunc(slices.Clone(g.parts), func(o *part) bool { return o == p })
 	if g.part(p.Shelf) == nil {
 		g.shelves &^= 1 << p.Shelf

@@ -18,6 +18,7 @@ import (
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/identity"
 	"floodlight.example/floodlight/internal/store/ledger"
+	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/upgrade"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
@@ -72,6 +73,7 @@ type Store struct {
 	remembering
 	passing
 	mending
+	wording
 	orders []heldOrder
 	offer  offer
 	gap    inbox.Gap // that the latest batch reported, and its application may be reading
@@ -112,7 +114,7 @@ func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
 	if s.clock == nil {
 		s.clock = time.Now
 	}
-	if s.judge == nil {
+	if s.calls, _ = s.judge.(segment.Calls); s.judge == nil {
 		s.judge = noOrders{}
 	}
 	s.ledger, s.done = ledger.New(s.ledgerFailed), make(chan func(), mostChores)

@@ -69,8 +69,11 @@ func (s *Store) cameAgain(g *stock, m segment.Stored) bool {
 // walkParts reads the first of some files, and turns to the others for each stretch that it lacks.
 func (s *Store) walkParts(g *stock, parts []*part, from, to uint64, visit func(format.Record) bool) bool {
 	for len(parts) > 0 && parts[0].Extra != 0 && (parts[0].end() <= from || parts[0].Extra >= to) {
-		shelf, past := parts[0].Shelf, parts[0].Extra >= to
-		parts = parts[sort.Search(len(parts), func(i int) bool { return parts[i].Shelf != shelf || !past && parts[i].end() > from }):]
+		shelf, past, skip := parts[0].Shelf, parts[0].Extra >= to, 1
+		if past || shelf == format.Order { // pieces may overlap, so their ends are in no order
+			skip = sort.Search(len(parts), func(i int) bool { return parts[i].Shelf != shelf || !past && parts[i].end() > from })
+		}
+		parts = parts[skip:]
 	}
 	if from >= to || len(parts) == 0 || parts[0].Shelf == format.Sent {
 		return true

@@ -58,3 +58,8 @@ func (Calls) About(raw []byte) floodlight.ID {
 	}
 	return body.Call
 }
+
+// Pleads takes an update, which stands in for a call whose first message has gone.
+func (Calls) Pleads(raw []byte) bool { return call.ParseIfAct(raw).Act == call.Update }
+
+var _ floodlight.Pleader = Calls(nil)

@@ -21,7 +21,7 @@ const (
 	Spare              // a copy of Own
 	Log                // all that arrived, and all else that the store was told
 	Order              // a copy of one standing order
-	Piece              // part of a file that was too large for a lowered limit
+	Piece              // part of a file that was too large for a lowered limit, or whose words a call still needs
 	Sent               // the latest time of each sender, until the file of senders has it
 	Keys               // a run of the ledger
 )

@@ -49,6 +49,8 @@ func (judge) About(body []byte) (id message.ID) {
 	return id
 }
 
+func (judge) Pleads(body []byte) bool { return len(body)%2 == 0 }
+
 // mesh is all that has ever been sent.
 type mesh struct {
 	sent     []*message.Message

@@ -64,14 +64,18 @@ func (r *Reader) Cut(c Cutting) (made map[File]Contents, err error) {
 		if c.Room -= p.bytes; c.Room < 0 || err != nil {
 			break
 		}
-		w := NewWriter(r.Folder, format.Name{Shelf: format.Piece, Start: c.Start, Segment: c.Summary.Segment, Extra: p.messages[0].Number})
-		for _, m := range p.messages {
-			w.Add(m.Record)
-		}
 		var file File
-		if file, err = w.Finish(r.Err); err == nil {
+		if file, err = r.writePiece(c.Start, c.Summary.Segment, p.messages); err == nil {
 			made[file] = p.contents
 		}
 	}
 	return made, errors.Join(err, r.Folder.Sync())
+}
+
+func (r *Reader) writePiece(start, segment uint64, messages []Stored) (File, error) {
+	w := NewWriter(r.Folder, format.Name{Shelf: format.Piece, Start: start, Segment: segment, Extra: messages[0].Number})
+	for _, m := range messages {
+		w.Add(m.Record)
+	}
+	return w.Finish(r.Err)
 }

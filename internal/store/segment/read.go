@@ -187,11 +187,11 @@ func (r *Reader) merged(files []File, to uint64) iter.Seq2[format.Record, format
 	earlier := func(a, b *source) int { return cmp.Compare(a.head.Number, b.head.Number) }
 	return func(yield func(format.Record, format.Shelves) bool) {
 		var sources []*source
-		for shelf := range format.Piece + 1 {
-			next, stop := iter.Pull(r.shelf(files, shelf))
+		for _, row := range rows(files) {
+			next, stop := iter.Pull(r.row(row))
 			defer stop()
 			head, more := next()
-			sources = append(sources, &source{shelf, next, head, more})
+			sources = append(sources, &source{row[0].Shelf, next, head, more})
 		}
 		for {
 			if sources = slices.DeleteFunc(sources, func(s *source) bool { return !s.more }); len(sources) == 0 {
@@ -207,7 +207,7 @@ func (r *Reader) merged(files []File, to uint64) iter.Seq2[format.Record, format
 				return
 			}
 			for _, s := range sources {
-				if shelves.Has(s.shelf) {
+				if s.head.Number == first.Number {
 					s.head, s.more = s.next()
 				}
 			}
@@ -215,13 +215,23 @@ func (r *Reader) merged(files []File, to uint64) iter.Seq2[format.Record, format
 	}
 }
 
-// shelf yields the records of one shelf's messages. Only Order and Piece have several files.
-func (r *Reader) shelf(files []File, shelf format.Shelf) iter.Seq[format.Record] {
+// rows puts the files of messages in lists whose numbers rise. The orders make one, and pieces may overlap.
+func rows(files []File) (all [][]File) {
+	for shelf := range format.Piece + 1 {
+		row := slices.DeleteFunc(slices.Clone(files), func(f File) bool { return f.Shelf != shelf })
+		if shelf == format.Piece {
+			all = slices.AppendSeq(all, slices.Chunk(row, 1))
+		} else if len(row) > 0 {
+			all = append(all, row)
+		}
+	}
+	return all
+}
+
+// row yields the records of some files' messages.
+func (r *Reader) row(files []File) iter.Seq[format.Record] {
 	return func(yield func(format.Record) bool) {
 		for _, f := range files {
-			if f.Shelf != shelf {
-				continue
-			}
 			for record := range r.Records(f, 0) {
 				if record.Kind == format.Message && !yield(record) {
 					return

@@ -1,0 +1,273 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"floodlight.example/floodlight/internal/mesh/retention"
+	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/segment"
+)
+
+// Files go whole, and neither arrival nor any clock puts a call in an earlier file than its end. So the words of a
+// file that pleas elsewhere still need are carried over to a piece, which stays as long as those do.
+
+const (
+	// Pleas are looked for in the files of about the same date: in so many bytes of them, and at least so many.
+	nearBytes, nearFiles = 16 << 20, 4
+	// hurriedRounds takes the place of cutRounds while the owner waits for room.
+	hurriedRounds = 2
+)
+
+// wording is the store's care for the words on calls.
+type wording struct {
+	calls    segment.Calls  // or nil
+	arrived  []segment.Word // the pleas that have no copies yet, once the folder is filling
+	carrying int64          // bytes of the piece that is being written
+	wordsAt  int            // the round in which the latest chore began
+	sheds    int
+}
+
+// noteWord takes each message that is written.
+func (s *Store) noteWord(m segment.Stored) {
+	if s.calls == nil || s.state.Spent != format.AllSpent || m.Flags.Copies()&^(1<<format.Own) == 0 {
+		return
+	}
+	unsealed := s.segments[max(len(s.segments)-2-mostUnsealed, 0)].From
+	for len(s.arrived) > 0 && int32(s.arrived[0].Number-uint32(unsealed)) < 0 {
+		s.arrived = s.arrived[1:]
+	}
+	if w, is := segment.WordOf(m, s.calls); is && w.Role != segment.Reply {
+		s.arrived = append(s.arrived, w)
+	}
+}
+
+func (p *part) staying() bool { return p.stays != nil && p.stays() }
+
+// isRemnant reports whether a file has only words that were carried over.
+func (p *part) isRemnant() bool {
+	return p.Shelf == format.Piece && len(p.words) == len(p.piece.Copies) &&
+		!slices.ContainsFunc(p.words, func(w segment.Word) bool { return w.Role == segment.First })
+}
+
+func (p *part) hasCalls() bool {
+	return p.Shelf == format.Piece || segment.Tiers[p.Shelf] == retention.Calls || p.Shelf == format.Lot
+}
+
+// roomForWords bounds the files that stay for their words, of which a stranger can send any number.
+func (s *Store) roomForWords() int64 {
+	if s.starved {
+		return 0
+	}
+	return (s.target() - s.pinnedBytes - s.ownBytes - s.fixedBytes()) / 3
+}
+
+// keepWords is told of the file that is next to go. It returns those that may, or that the deletion must wait.
+// With neither, the file is staying.
+func (s *Store) keepWords(g *stock, p *part) (going []*part, waits bool) {
+	alone := []*part{p}
+	if s.calls == nil || !p.hasCalls() || g.lostSome() || s.starved {
+		return alone, false
+	}
+	if s.busy[wordKeeping] > 0 { // a disk that hangs must not keep the folder full
+		rounds := cutRounds
+		if s.awaited != 0 {
+			rounds = hurriedRounds
+		}
+		return alone, s.round < s.wordsAt+rounds
+	}
+	if s.readWords(alone) {
+		return nil, true
+	} else if len(g.goingWith(p)) == 0 || p.Shelf == format.Piece && !p.isRemnant() {
+		return alone, false
+	}
+	near := s.filesNear(p)
+	if s.readWords(near) {
+		return nil, true
+	}
+	room := s.roomForWords()
+	for _, g := range s.segments {
+		for _, other := range g.parts {
+			if other != p && other.staying() {
+				room -= other.Bytes
+			}
+		}
+	}
+	if p.Shelf != format.Piece {
+		return s.carry(g, p, near, room)
+	}
+	// Pieces can need each other, and then go together.
+	going, p.stays = alone, nil
+	for i := 0; i < len(going) && p.Bytes <= room; i++ {
+		found := s.needsOf(going[i], near)
+		if p.stays = found.lasts; p.stays != nil {
+			return nil, false
+		}
+		going = append(going, slices.DeleteFunc(found.remnants, func(o *part) bool { return slices.Contains(going, o) })...)
+	}
+	return going, false
+}
+
+// carry writes the words that must outlast a file, which then goes.
+func (s *Store) carry(g *stock, p *part, near []*part, room int64) (going []*part, waits bool) {
+	words, bytes := s.needsOf(p, near).words, int64(0)
+	for _, w := range words {
+		bytes += int64(w.Bytes)
+	}
+	ceiling := s.working().Ceiling(retention.Marks) + s.pinnedBytes
+	switch this := s.sheds; {
+	case bytes == 0 || bytes > room || s.headDue:
+		return []*part{p}, false
+	case s.usedBytes()+bytes <= ceiling && s.takenBytes()+bytes > ceiling && len(s.litter) > 0 && !s.failing[sweeping]:
+		return nil, true
+	case s.takenBytes()+bytes > ceiling && p.Bytes <= room && !p.staying(): // others make way for the piece
+		p.stays = func() bool { return s.sheds == this }
+		return nil, false
+	case s.takenBytes()+bytes > ceiling:
+		return []*part{p}, false
+	}
+	reader, from, start := s.readerOf(g, false), p.File, s.named
+	var made segment.File
+	var contents segment.Contents
+	s.carrying, s.wordsAt = bytes, s.round
+	s.aside(wordKeeping, func() error { made, contents = reader.Carry(from, start, words); return nil }, func(error) {
+		if s.carrying = 0; made.Bytes > 0 && (p.gone || g.lostSome()) {
+			s.litter = append(s.litter, litter{name: made.String(), bytes: made.Bytes})
+		} else if made.Bytes > 0 {
+			g.add(made).piece = contents
+		}
+		if !p.gone {
+			s.giveUp(p)
+		}
+	})
+	return nil, true
+}
+
+// goingWith lists the words that only one file of a segment has, but for first messages, which need nothing.
+func (g *stock) goingWith(p *part) (words []segment.Word) {
+	for _, w := range p.words {
+		number := g.From + uint64(w.Number-uint32(g.From))
+		if w.Role != segment.First && !(g.shelves &^ (1 << p.Shelf)).Hold(format.Shelves(w.Copies)) && (p.Shelf == format.Piece || !g.inPiece(number) && g.order(number) == nil) {
+			words = append(words, w)
+		}
+	}
+	return words
+}
+
+// needs is what pleas elsewhere need of a file.
+type needs struct {
+	words    []segment.Word
+	remnants []*part     // that have such pleas
+	lasts    func() bool // while one of any other file is known to be held. It is nil if there is none
+}
+
+func (s *Store) needsOf(p *part, near []*part) (n needs) {
+	words, byCall := s.stockOf(p).goingWith(p), map[uint32][]int{}
+	for i, w := range words {
+		byCall[w.Call] = append(byCall[w.Call], i)
+	}
+	needed := make([]bool, len(words))
+	needsSome := func(pleas []segment.Word) (some bool) {
+		for _, plea := range earliestPleas(pleas, byCall) {
+			for _, i := range byCall[plea.Call] {
+				if words[i].Amends(plea) {
+					needed[i], some = true, true
+				}
+			}
+		}
+		return some
+	}
+	for _, other := range near {
+		switch {
+		case other == p || !needsSome(other.words):
+		case other.isRemnant():
+			n.remnants = append(n.remnants, other)
+		default:
+			n.lasts = func() bool { return !other.gone }
+		}
+	}
+	uncopied := slices.DeleteFunc(slices.Clone(s.arrived), func(w segment.Word) bool {
+		number := s.next - uint64(uint32(s.next)-w.Number)
+		g := s.segmentOf(number)
+		return number < s.synced.next && (g == nil || g.sealed)
+	})
+	if open := s.open(); needsSome(uncopied) && n.lasts == nil {
+		round := s.round
+		n.lasts = func() bool { return !open.sealed && s.round == round }
+	}
+	for i, w := range words {
+		if needed[i] {
+			n.words = append(n.words, w)
+		}
+	}
+	return n
+}
+
+// earliestPleas gives one for each of some calls, since the words that a later one needs are among those that it does.
+func earliestPleas(words []segment.Word, calls map[uint32][]int) map[uint32]segment.Word {
+	pleas := map[uint32]segment.Word{}
+	for _, w := range words {
+		if had, some := pleas[w.Call]; w.Role != segment.Reply && calls[w.Call] != nil && (!some || had.Amends(w)) {
+			pleas[w.Call] = w
+		}
+	}
+	return pleas
+}
+
+// filesNear lists those in which the pleas for a file's words are looked for, and forgets the words of all others.
+func (s *Store) filesNear(p *part) []*part {
+	type dated struct {
+		*part
+		gap int64
+	}
+	var all []dated
+	date := int64(s.stockOf(p).dateOf(p))
+	for _, g := range s.segments {
+		for _, other := range g.parts {
+			if gap := int64(g.dateOf(other)) - date; other.hasCalls() && other != p {
+				all = append(all, dated{other, max(gap, -gap)})
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b dated) int { return cmp.Compare(a.gap, b.gap) })
+	near, bytes := []*part{p}, int64(0)
+	for i, other := range all {
+		if bytes += other.Bytes; bytes <= nearBytes || i < nearFiles {
+			near = append(near, other.part)
+		} else {
+			other.words = nil
+		}
+	}
+	return near
+}
+
+// readWords reports whether some files' words have yet to be read, and has that done.
+func (s *Store) readWords(files []*part) bool {
+	var unread []*part
+	var reads []func() []segment.Word
+	for _, p := range files {
+		if p.words == nil {
+			g := s.stockOf(p)
+			reader, file, to, calls := s.readerOf(g, false), p.File, g.To, s.calls
+			unread, reads = append(unread, p), append(reads, func() []segment.Word { return reader.Words(file, to, calls) })
+		}
+	}
+	if len(unread) == 0 {
+		return false
+	}
+	words := make([][]segment.Word, len(unread))
+	s.wordsAt = s.round
+	s.aside(wordKeeping, func() error {
+		for i, read := range reads {
+			words[i] = read()
+		}
+		return nil
+	}, func(error) {
+		for i, p := range unread {
+			if !p.gone {
+				p.words = words[i]
+			}
+		}
+	})
+	return true
+}
