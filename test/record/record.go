@@ -159,6 +159,7 @@ type Event struct {
 	Path   string `json:"path,omitempty"`
 
 	Messages  []Message `json:"messages,omitempty"`
+	OnLine    bool      `json:"on_line,omitempty"`  // the inbox's connection had left HTTP
 	Gap       bool      `json:"gap,omitempty"`      // the answer had "skipped"
 	Skipped   []Message `json:"skipped,omitempty"`  // what history had there
 	Dropped   bool      `json:"dropped,omitempty"`  // the application lost the answer before keeping it

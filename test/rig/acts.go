@@ -30,6 +30,7 @@ func storm(m *mesh) {
 	for i := 1; i < nodes; i += 2 {
 		m.nodes[i].maxLinks = 3 // of four in range, so that the cap binds
 	}
+	m.expect("batches on a line")
 	m.open()
 	for _, n := range m.nodes {
 		m.senders.Go(func() { n.chatter(time.Duration(nodes) * time.Second / time.Duration(sendsPerS)) })

@@ -21,10 +21,12 @@ type application struct {
 	*node
 	dice    *rand.Rand
 	receipt string
+	line    line
 }
 
 func (n *node) consume() {
 	app := application{node: n, dice: n.mesh.dice('a', n.index)}
+	defer app.line.close()
 	for sleep(n.mesh.ctx, 20*time.Millisecond) {
 		if n.forget.Load() {
 			app.beginAfresh()
@@ -45,6 +47,19 @@ func (a *application) beginAfresh() {
 	a.forget.Store(false)
 }
 
+// poll asks for a batch. At every other node it does so on a line, which the earlier release lacks.
+func (a *application) poll(p *process, limit int) request {
+	r, wait := request{method: http.MethodPost}, 1
+	if a.index%2 == 1 && p.cmd.Args[0] == a.mesh.binary {
+		r.header, wait = http.Header{"Connection": {"Upgrade"}, "Upgrade": {"floodlight-inbox"}}, 60
+		r.through = func(dial func() (*http.Response, error)) (*http.Response, error) {
+			return a.line.exchange(a.mesh.ctx, p, a.receipt, limit, dial)
+		}
+	}
+	r.path = fmt.Sprintf("/v1/inbox?wait=%d&limit=%d&receipt=%s", wait, limit, a.receipt)
+	return r
+}
+
 func (a *application) take(p *process) {
 	var batch struct {
 		Messages []entry
@@ -53,10 +68,9 @@ func (a *application) take(p *process) {
 		GivenUp  int `json:"given_up"`
 	}
 	limit := []int{7, 256, 256}[a.dice.IntN(3)]
-	path := fmt.Sprintf("/v1/inbox?wait=1&limit=%d&receipt=%s", limit, a.receipt)
-	r, packed := request{method: http.MethodPost, path: path}, a.dice.IntN(2) == 0
+	r, packed := a.poll(p, limit), a.dice.IntN(2) == 0
 	var unpacked []entry
-	if packed {
+	if packed || r.through != nil {
 		r.unpack = unpackBatch(&unpacked)
 	}
 	e := a.ask(p, record.Take, r, &batch)
@@ -68,6 +82,9 @@ func (a *application) take(p *process) {
 		gap := a.readPages(p, batch.Skipped.From, batch.Skipped.To, packed)
 		e.Gap, e.Skipped, e.GivenUp = true, gap.Messages, e.GivenUp+gap.GivenUp
 		e.Dropped = e.Dropped || gap.Err != ""
+	}
+	if e.OnLine = a.line.conn != nil; e.Dropped || e.Code == 0 {
+		a.line.close()
 	}
 	a.mesh.note(e)
 	switch {

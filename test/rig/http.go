@@ -52,6 +52,8 @@ type request struct {
 	as           *visitor                                  // on the shelter's address
 	fresh        bool                                      // on a connection of its own
 	unpack       func([]byte) (document []byte, err error) // asks for a packed answer, and takes its messages out
+	// through, if set, gets the answer. It need not dial, which makes the request in HTTP.
+	through func(dial func() (*http.Response, error)) (*http.Response, error)
 }
 
 func (n *node) request(ctx context.Context, p *process, r request) (*http.Response, error) {
@@ -74,6 +76,9 @@ func (n *node) request(ctx context.Context, p *process, r request) (*http.Respon
 	}
 	if r.fresh {
 		return (&http.Client{Transport: &http.Transport{DisableKeepAlives: true, ResponseHeaderTimeout: patience}}).Do(req)
+	}
+	if r.through != nil {
+		return r.through(func() (*http.Response, error) { return n.mesh.web.Do(req) })
 	}
 	return n.mesh.web.Do(req)
 }

@@ -37,6 +37,9 @@ func (j *judge) checkTake(e record.Event, n *node) {
 		return
 	}
 	j.hold(Gaps, len(e.Messages) <= maxBatch, "a batch of %d messages", len(e.Messages))
+	if e.OnLine {
+		j.Counts["batches on a line"]++
+	}
 	if e.Gap {
 		j.Counts["gaps"]++
 		j.hold(Gaps, n.unsure || n.tampered, "a gap, though no answer was lost")
