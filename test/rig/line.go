@@ -44,6 +44,8 @@ func (l *line) exchange(ctx context.Context, p *process, receipt string, limit i
 		l.conn, l.to = response.Body.(io.ReadWriteCloser), p
 	}
 	conn := l.conn
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	response, err := askOnLine(conn, ask)
 	l.answered = time.Now()
