@@ -16,6 +16,7 @@ const (
 type NoticeKeys struct {
 	Priority Priority
 	// Follows says that a notice takes the place of an earlier edition or of other notices, which a node may not have.
+	// A withdrawal has it if it settles which of some notices stands, after each was replaced by another of them.
 	Follows bool
 	// ReplacedBy is the topic that takes the place of the notice which a withdrawal ends.
 	ReplacedBy string

@@ -33,7 +33,9 @@ func Ending(topic string, lastSeq int64, reason, replacedBy string, now time.Tim
 func (n Notice) End(now time.Time) [][]byte {
 	words := n.Question.Words
 	if i := slices.IndexFunc(words, func(w Word) bool { return !w.Cancels && (w.Why != Untied || len(n.Beside) == 0) }); i >= 0 {
-		return [][]byte{Withdrawal(Ending(n.Topic, n.LastSeq, Replaced, words[i].Topic, now))}
+		ending := Ending(n.Topic, n.LastSeq, Replaced, words[i].Topic, now)
+		ending.Follows = n.Question.again
+		return [][]byte{Withdrawal(ending)}
 	}
 	return [][]byte{Withdrawal(Ending(n.Topic, n.LastSeq, cmp.Or(words[0].Reason, Cancelled), "", now))}
 }

@@ -28,6 +28,7 @@ type part struct {
 	tag        uint64
 	untilS     int64
 	priority   call.Priority
+	follows    bool
 	replacedBy string
 	source     string
 }
@@ -53,7 +54,7 @@ func (d *edition) add(e floodlight.Entry, body call.Body, earlier *edition) {
 		}
 		*d = edition{seq, from, sum, make([]part, parts)}
 	}
-	p := part{e.At, e.ID.Tag(), body.UntilS, body.Priority, body.ReplacedBy, body.Source}
+	p := part{e.At, e.ID.Tag(), body.UntilS, body.Priority, body.Follows, body.ReplacedBy, body.Source}
 	if old := &d.parts[number]; cmp.Or(cmp.Compare(p.tag, old.tag), cmp.Compare(p.at, old.at)) > 0 {
 		*old = p
 	}
@@ -92,15 +93,18 @@ type said struct {
 	earlier          edition // the text before this one
 	firstSeq         int64   // of its earliest edition
 	when             float64 // of its latest message
+	contested        bool    // its withdrawal is void: see breakCircles
 }
 
-func (s *said) withdrawn() bool { return s.withdrawal.parts != nil && s.withdrawal.seq >= s.text.seq }
+func (s *said) withdrawn() bool {
+	return s.withdrawal.parts != nil && s.withdrawal.seq >= s.text.seq && !s.contested
+}
 
 // revived reports whether the desk has put it back in force after a withdrawal. Relaying a notice that
 // an earlier release had withdrawn in advance is no such thing.
 func (s *said) revived() bool {
 	relayed := s.withdrawal.first().source != "" && s.text.seq == s.withdrawal.seq+1
-	return s.withdrawal.parts != nil && !s.withdrawn() && !relayed
+	return s.withdrawal.parts != nil && !s.withdrawn() && !relayed && !s.contested
 }
 
 // heard is false for a notice that only a record tells of.

@@ -77,6 +77,7 @@ type Question struct {
 	Words []Word // the latest of them
 
 	topics []string // of them all
+	again  bool     // the office has given answers that undo each other
 }
 
 // MayBe is false for nearly every body that is no notice and no withdrawal of one, and spares it the parsing.

@@ -128,7 +128,7 @@ func (r *reading) addVerdict(n *Notice, from *relayed) {
 	case !from.withdrawn() && !from.expired(r.nowS):
 		all := r.doubts().about(from, r.nowS)
 		if open := r.doubts().open(from, all); len(open) > 0 {
-			n.Question = &Question{Words: r.words(from, open)}
+			n.Question = &Question{Words: r.words(from, open), again: from.contested}
 			for _, d := range open {
 				n.Question.topics = append(n.Question.topics, d.name)
 			}

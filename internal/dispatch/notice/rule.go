@@ -86,6 +86,7 @@ func bySuccession(a, b *alert) int {
 
 // judge applies the rule to all that has been said.
 func judge(from topics) alerts {
+	from.breakCircles()
 	all := gather(from)
 	for _, n := range all.notices {
 		if n.current() && (n.heard() || !n.Unsent) {
