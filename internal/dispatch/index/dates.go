@@ -97,12 +97,21 @@ func (c *clock) readBack(entries []floodlight.Entry) {
 	}
 }
 
+// limitAfter is the earliest time to which the clock has gone back since a place in history, if it has.
+func (c *clock) limitAfter(at floodlight.Cursor) (limit date, ok bool) {
+	if len(c.Setbacks) == 0 || c.Setbacks[len(c.Setbacks)-1].Before <= at {
+		return 0, false
+	}
+	return c.Setbacks[sort.Search(len(c.Setbacks), func(i int) bool { return c.Setbacks[i].Before > at })].Limit, true
+}
+
 // date puts the messages that would be too late into the second before their limit, in their own order.
 func (c *clock) date(d dated) date {
-	if len(c.Setbacks) == 0 || c.Setbacks[len(c.Setbacks)-1].Before <= d.At {
+	limit, ok := c.limitAfter(d.At)
+	if !ok {
 		return d.When
 	}
-	limit := c.Setbacks[sort.Search(len(c.Setbacks), func(i int) bool { return c.Setbacks[i].Before > d.At })].Limit - 1
+	limit--
 	if ahead := d.When - limit; ahead > 0 {
 		return limit + ahead/(ahead+date(clockSlack/time.Second))
 	}

@@ -75,6 +75,7 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	d.id = id
 	d.setPlaces(places)
 	posts, err := f.posts(places, fresh)
+	clock.endClaims(posts)
 	c, ok := call.Fold(id, posts, f.reader)
 	if err != nil || !ok {
 		return d, err

@@ -73,7 +73,7 @@ func (v *View) Feed(follower Follower) Feed {
 	f.batch = batch[:0]
 	f.begin()
 	from := f.At.From
-	if f.lapses() && f.changes() && f.flush() {
+	if f.setBack() && f.lapses() && f.changes() && f.flush() {
 		f.Next = v.moveTo(f.At, v.End())
 	}
 	f.Missed = f.Missed || f.Restarted || v.Cut() && from < v.progress.From || v.givenUp(from, f.Next.From)
@@ -105,6 +105,7 @@ func (f *feeding) begin() {
 
 // lapses leaves out the calls that the follower is to be given anyway, for a message.
 func (f *feeding) lapses() (more bool) {
+	rewound := f.rewind()
 	given, plain := map[floodlight.Cursor]bool{}, f.At.lapse.when == 1
 	for key, lost := range f.tx.From(lapseTable, tables.Key{A: uint64(f.At.lapse.when), B: uint64(f.At.lapse.changed)}) {
 		if plain && len(lost) > 0 { // or each of its polls would bring most calls of a full node
@@ -118,9 +119,9 @@ func (f *feeding) lapses() (more bool) {
 		if given[l.changed] || l.changed >= f.At.From {
 			continue
 		}
-		if r := rowAt(f.tx, l.changed); f.Filter.admits(r, f.now) && f.mentions(r, f.terms) {
+		if r := rowAt(f.tx, l.changed); (rewound || f.Filter.admits(r, f.now)) && f.Filter.mayAdmit(r) && f.mentions(r, f.terms) {
 			f.At.lapse, given[l.changed] = lapse{l.when, l.changed + 1}, true
-			if !f.add(r, true, false) {
+			if !f.addAgain(r) {
 				return false
 			}
 		}
@@ -163,6 +164,12 @@ func (f *feeding) couldHavePicked(r *row, before floodlight.Cursor) bool {
 		then.setPosition(p.At)
 		return f.Filter.covers(&then) && senderOf(p.Message.Origin) == r.sender
 	})
+}
+
+// addAgain is add for a call that has changed with no message.
+func (f *feeding) addAgain(r *row) bool {
+	picked := f.Filter.admits(r, f.now)
+	return f.add(r, picked || f.Filter.covers(r), !picked)
 }
 
 // add reports whether the page has room for more.

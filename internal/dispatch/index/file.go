@@ -39,6 +39,9 @@ func idleTwin(e floodlight.Entry) bool {
 }
 
 func (c *callTables) file(tx *tables.Tx, p *progress, entries []floodlight.Entry) error {
+	if err := c.followSetback(tx, p); err != nil {
+		return err
+	}
 	if slices.ContainsFunc(entries, idleTwin) {
 		entries = slices.DeleteFunc(slices.Clone(entries), idleTwin)
 	}

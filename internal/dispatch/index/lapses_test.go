@@ -32,11 +32,79 @@ func TestAFollowerIsToldOnceThatAClaimWasGivenUp(t *testing.T) {
 	}
 }
 
+// untakenFollower holds the calls that nobody has taken.
+type untakenFollower struct {
+	cursor string
+	held   map[floodlight.ID]bool
+}
+
+// poll fails unless the follower then agrees with the list.
+func (f *untakenFollower) poll(r *rig) {
+	untaken := Filter{Untaken: true}
+	for range 2 { // a loss that is found within the second of a poll is told in the next
+		r.now = r.now.Add(time.Second)
+		for more := true; more; {
+			got := r.feed(f.cursor, untaken, 1)
+			for _, id := range got.ids {
+				f.held[id] = true
+			}
+			maps.DeleteFunc(f.held, func(id floodlight.ID, _ bool) bool { return slices.Contains(got.Left, id) })
+			f.cursor, more = got.Next.String(), got.More
+		}
+	}
+	want := r.view().List(Query{Filter: untaken, Most: math.MaxInt}).IDs
+	if len(f.held) != len(want) || slices.ContainsFunc(want, func(id floodlight.ID) bool { return !f.held[id] }) {
+		r.t.Fatalf("it holds %v, and the list has %v", f.held, want)
+	}
+}
+
+func TestAFollowerHasEveryUntakenCallWhenAFastClockIsPutRight(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		calls := []floodlight.Message{sos(1, 2900, "one"), sos(2, 2900, "two"), sos(3, 2900, "three")}
+		r, follower := newRig(t, calls...), untakenFollower{"start", map[floodlight.ID]bool{}}
+		r.now = time.Unix(1e9, 0)
+		var ahead time.Duration
+		chat := func() {
+			r.Arrive(send(5, r.now.Unix(), call.Body{Act: call.Note, Seq: int64(len(r.Entries)), Call: floodlight.ID{1}}), r.now, false)
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"claim": func(t *rapid.T) {
+				r.Arrive(say(byte(20+len(r.Entries)), r.now.Unix(), call.OnMyWay, rapid.SampledFrom(calls).Draw(t, "call")), r.now, false)
+			},
+			"wait": func(*rapid.T) { r.now = r.now.Add(40 * time.Minute) },
+			"set the clock": func(t *rapid.T) {
+				was := ahead
+				ahead = rapid.SampledFrom([]time.Duration{0, 30 * time.Minute, 3 * time.Hour, 999 * time.Hour}).Draw(t, "ahead")
+				chat() // a mesh is never silent for long, and only arrivals show a later reader what the clock has said
+				if r.now = r.now.Add(ahead - was); rapid.Bool().Draw(t, "asks first") {
+					follower.poll(r)
+				}
+				chat()
+			},
+			"restart": func(*rapid.T) { r.restart() },
+			"poll":    func(*rapid.T) { follower.poll(r) },
+		})
+	})
+}
+
+func TestAClaimFromBeforeAFastClockWasPutRightNeverCountsAgain(t *testing.T) {
+	help := sos(1, 2900, "help")
+	r := newRig(t, help)
+	r.Arrive(say(2, 3000, call.OnMyWay, help), r.now.Add(5*time.Hour), false)
+	r.view()
+	r.Arrive(sos(3, 3000, "another"), r.now, false)
+	for range 14 {
+		if v := r.view(); inShort(v, help) != "open, 0 coming, 0 say resolved" || v.Tally().Untaken != 2 {
+			t.Fatalf("at %v it is %s, and the tally is %+v", r.now.Unix(), inShort(v, help), v.Tally())
+		}
+		r.now = r.now.Add(30 * time.Minute)
+	}
+}
+
 func TestAFollowerHasEveryUntakenCallWhicheverClaimsAreGivenUp(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		calls := []floodlight.Message{sos(1, 2900, "one"), sos(2, 2900, "two"), sos(3, 2900, "three")}
-		r, untaken := newRig(t, calls...), Filter{Untaken: true}
-		cursor, held := "start", map[floodlight.ID]bool{}
+		r, follower := newRig(t, calls...), untakenFollower{"start", map[floodlight.ID]bool{}}
 		var claims []floodlight.Message
 		t.Repeat(map[string]func(*rapid.T){
 			"claim": func(t *rapid.T) {
@@ -55,24 +123,7 @@ func TestAFollowerHasEveryUntakenCallWhicheverClaimsAreGivenUp(t *testing.T) {
 			},
 			"restart": func(*rapid.T) { r.restart() },
 			"list":    func(*rapid.T) { r.view() },
-			"poll": func(t *rapid.T) {
-				// A loss that is found within the second of a poll is told in the next.
-				for range 2 {
-					r.now = r.now.Add(time.Second)
-					for more := true; more; {
-						got := r.feed(cursor, untaken, 1)
-						for _, id := range got.ids {
-							held[id] = true
-						}
-						maps.DeleteFunc(held, func(id floodlight.ID, _ bool) bool { return slices.Contains(got.Left, id) })
-						cursor, more = got.Next.String(), got.More
-					}
-				}
-				want := r.view().List(Query{Filter: untaken, Most: math.MaxInt}).IDs
-				if len(held) != len(want) || slices.ContainsFunc(want, func(id floodlight.ID) bool { return !held[id] }) {
-					t.Fatalf("it holds %v, and the list has %v", held, want)
-				}
-			},
+			"poll":    func(*rapid.T) { follower.poll(r) },
 		})
 	})
 }

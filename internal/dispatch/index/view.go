@@ -129,6 +129,7 @@ func (v *View) fold(r *row, places []floodlight.Cursor, near []floodlight.Entry,
 	}
 	posts, err := v.folder.posts(places, fresh)
 	v.fail(err)
+	v.progress.Clock.endClaims(posts)
 	if c.Call, ok = call.Fold(r.id, posts, v.folder.reader); !ok {
 		return c, false
 	}
@@ -147,6 +148,7 @@ func (v *View) Posts(id floodlight.ID) []call.Post {
 	}
 	posts, err := v.folder.posts(r.places(), nil)
 	v.fail(err)
+	v.progress.Clock.endClaims(posts)
 	return posts
 }
 
