@@ -4,6 +4,7 @@ package page_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -47,6 +48,26 @@ func TestDeskFitsALaptopAndAPhone(t *testing.T) {
 		desk.Look(fmt.Sprint("desk-narrow-dialog-", i))
 		desk.Click("#back")
 	}
+}
+
+func TestDeskKeysDoNotWaitForTheNode(t *testing.T) {
+	_, p := newDesk(t)
+	for _, text := range []string{"On the roof", "In the attic", "Up a tree"} {
+		p.say(call.Body{Text: text, Device: text})
+	}
+	desk := p.openDesk(laptop)
+	desk.See("#rows", "Up a tree")
+	desk.Keys(kb.ArrowDown)
+	desk.See("#chosen", "On the roof")
+	typed := make(chan struct{})
+	p.meddle.Store(new(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		<-typed
+		node.ServeHTTP(w, r)
+	}))
+	desk.Keys(kb.ArrowDown + kb.ArrowDown + "a")
+	close(typed)
+	desk.See("#sheet", "Assign")
+	desk.See("#sheet-subject", "Up a tree")
 }
 
 func TestDeskUndoesEachOfItsActs(t *testing.T) {

@@ -31,6 +31,8 @@ export class Chosen {
   #crews = [];
   #office = "";
   #gone = "";
+  /** @type {{id: string, selector: string} | undefined} a key that came before the call did */
+  #pressed;
   #options = find("#options", HTMLSelectElement);
   #page;
 
@@ -41,6 +43,15 @@ export class Chosen {
 
   get call() {
     return this.#calls.find(({ id }) => id === this.id);
+  }
+
+  get reading() {
+    return this.id !== "" && !this.call && this.#gone !== this.id;
+  }
+
+  /** @param {string} selector finds the button of an act. Only the first counts: the rest may be meant for its dialog. */
+  pressOnceRead(selector) {
+    if (this.#pressed?.id !== this.id) this.#pressed = { id: this.id, selector };
   }
 
   /** @type {(board: Board, desk: Desk) => void} */
@@ -55,6 +66,11 @@ export class Chosen {
     patch(find("#chosen", HTMLElement), call ? [...this.#ties(call), callCard(call)] : [make("li", "empty", blank)]);
     patch(find("#acts", HTMLElement), (call ? this.#offers(call) : []).map(([name, label, ariaKeyShortcuts, open]) =>
       Object.assign(button(label, "", () => this.call && open.call(this, this.call)), { name, ariaKeyShortcuts })));
+    const pressed = this.#pressed;
+    if (!pressed || (pressed.id === this.id && this.reading)) return;
+    this.#pressed = undefined;
+    const act = find("#acts", HTMLElement).querySelector(pressed.selector);
+    if (pressed.id === this.id && act instanceof HTMLElement && !this.#page.dialogs.sheet.isOpen) act.click();
   }
 
   /** @type {(call: Call) => [name: string, label: string, key: string, open: (call: Call) => void][]} */

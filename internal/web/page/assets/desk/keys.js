@@ -2,20 +2,25 @@
 
 import { find } from "../dom.js";
 
-/** @import { List } from "./list.js" */
+/**
+ * @import { Chosen } from "./call.js"
+ * @import { List } from "./list.js"
+ */
 
 /** @type {Record<string, string>} the buttons that are not this screen's own */
 const others = { K: "#alerts .ok", S: "#alerts li:first-child .see", ESCAPE: "#back" };
 
-/** @param {List} list */
-export function listenToKeys(list) {
+/** @type {(list: List, chosen: Chosen) => void} */
+export function listenToKeys(list, chosen) {
   addEventListener("keydown", (event) => {
     const { key, target, ctrlKey, metaKey, altKey } = event;
     const inDialog = document.body.matches(".sheet-open");
     if (ctrlKey || metaKey || altKey || (target instanceof Element && target.matches("input, textarea, select"))) return;
     const selector = others[key.toUpperCase()] ?? (inDialog ? "" : `[aria-keyshortcuts="${CSS.escape(key)}" i]`);
-    const pressed = selector && document.querySelector(selector);
-    if (pressed instanceof HTMLElement) pressed.click();
+    const pressed = selector ? document.querySelector(selector) : null;
+    const forTheCall = pressed ? pressed.matches("#acts *") : !inDialog && /^[a-z]$/i.test(key);
+    if (forTheCall && chosen.reading) chosen.pressOnceRead(selector);
+    else if (pressed instanceof HTMLElement) pressed.click();
     else if (inDialog) return;
     else if (key === "/") find("#find", HTMLInputElement).select();
     else if (key === "ArrowUp" || key === "ArrowDown") list.step(key === "ArrowUp" ? -1 : 1);

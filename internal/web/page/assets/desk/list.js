@@ -127,9 +127,12 @@ export class List {
 
   /** @param {1 | -1} by */
   step(by) {
-    const place = this.#place + (this.#ids.includes(this.#chosen) ? by : Math.min(by, 0));
-    const id = this.#ids[Math.max(0, Math.min(place, this.#ids.length - 1))];
-    if (id) this.#choose(id);
+    const next = this.#place + (this.#ids.includes(this.#chosen) ? by : Math.min(by, 0));
+    const place = Math.max(0, Math.min(next, this.#ids.length - 1));
+    const id = this.#ids[place];
+    if (!id) return;
+    [this.#place, this.#chosen] = [place, id]; // the next key may come before the node's answer
+    this.#choose(id);
     this.#element.querySelector(".chosen")?.scrollIntoView({ block: "nearest" });
   }
 

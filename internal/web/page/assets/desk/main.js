@@ -190,7 +190,7 @@ find("#new-order", HTMLElement).addEventListener("click", () => {
 find("#report", HTMLElement).addEventListener("click", openReport);
 find("#enlarge", HTMLElement).addEventListener("click", () => setText(find("#enlarge", HTMLElement), document.body.classList.toggle("large-map") ? "Back to the list" : "Large map"));
 setText(find("#map-key", HTMLElement), say.map.key);
-listenToKeys(list);
+listenToKeys(list, chosen);
 wide.addEventListener("change", () => wide.matches && ["list", "map"].includes(panels.current) && panels.pick("call"));
 chosen.id = draft("chosen");
 panels.pick(wide.matches ? "call" : "list");
