@@ -125,6 +125,21 @@ func TestPhoneWithAFastClockShowsAnOrderInForce(t *testing.T) {
 	tab.See(`#notices [data-key$="mill-lane"]`, "Until")
 }
 
+func TestAnotherDesksFastClockExpiresNoOrderOnAFastPhone(t *testing.T) {
+	desk := newPhone(t, newMesh(t), "desk", "")
+	trustAll([]*phone{desk}, desk)
+	desk.say(call.Body{Act: call.Announce, Topic: "mill-lane", Text: "Leave Mill Lane now", UntilS: time.Now().Add(time.Hour).Unix()})
+	desk.say(call.Body{Act: call.Announce, Topic: "water", Text: "Boil your water"})
+	tab := desk.open(browsertest.Phone, `const [now, json] = [Date.now, Response.prototype.json]; Date.now = () => now() + 5 * 3600e3;
+		Response.prototype.json = async function () {
+			const board = await json.call(this), water = board.notices?.find(({ topic, same }) => !same && topic.endsWith("water"));
+			if (water) Object.assign(water, { fingerprint: "0123-4567-89ab-cdef", sent_s: water.sent_s + 5 * 3600 });
+			return board;
+		}`)
+	tab.See(`#notices [data-key$="water"]`, "Boil")
+	tab.See(`#notices [data-key$="mill-lane"]:not(.ended)`, "Expired, by this phone's clock")
+}
+
 func TestSlowNodeShowsNoExpiredOrderAsSurelyInForce(t *testing.T) {
 	desk := newPhone(t, newMesh(t), "desk", "")
 	trustAll([]*phone{desk}, desk)

@@ -168,7 +168,8 @@ const exercisePatienceMs = 300000;
 const clockSlackMs = 60000;
 /** How far this phone's clock is ahead of the node's, to within the slack. */
 let aheadMs = 0;
-let latestNoticeMs = 0;
+/** @type {Map<string, number>} the latest date of each desk's notices */
+const latestNoticeMs = new Map();
 
 const storedDevice = new Stored("device", randomName());
 /** What tells this browser's messages from those of the node's other phones. */
@@ -248,8 +249,11 @@ async function ask(path, options, ms, attempt) {
  */
 export const request = (path, body, method = body ? "POST" : "GET") => ask(path, { ...(body && post(body)), method }, patienceMs, new AbortController());
 
-/** The earlier of this phone's time and the node's, in ms, since either clock may be fast. A notice's date can show that the node's is slow. */
-export const earliestNow = () => Math.min(Date.now(), Math.max(Date.now() - aheadMs, latestNoticeMs));
+/**
+ * The earlier of this phone's time and the node's, in ms, since either clock may be fast.
+ * @param {string} desk the fingerprint of one whose notices' dates can show that, by its clock, the node's is slow
+ */
+export const earliestNow = (desk) => Math.min(Date.now(), Math.max(Date.now() - aheadMs, latestNoticeMs.get(desk) ?? 0));
 
 /**
  * @param {URLSearchParams} query
@@ -259,7 +263,10 @@ export async function requestBoard(query) {
   query.set("device", device);
   /** @type {Answer<Board>} */
   const answer = await request(`/page/board?${query}`);
-  if (answer.value?.notices) latestNoticeMs = Math.max(0, ...answer.value.notices.map(({ same, sent_s }) => (same ? latestNoticeMs : 1000 * sent_s)));
+  if (answer.value?.notices?.every(({ same }) => !same)) latestNoticeMs.clear();
+  for (const { same, fingerprint, sent_s } of answer.value?.notices ?? []) {
+    if (!same) latestNoticeMs.set(fingerprint, Math.max(latestNoticeMs.get(fingerprint) ?? 0, 1000 * sent_s));
+  }
   if (answer.value?.pass && answer.value.pass !== pass.get()) pass.set(answer.value.pass);
   return answer;
 }

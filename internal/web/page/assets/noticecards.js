@@ -27,7 +27,7 @@ export function wordCard(word, readAll) {
 }
 
 /** @param {Notice} notice */
-export const expired = (notice) => (notice.until_s ?? Infinity) < earliestNow() / 1000;
+export const expired = (notice) => (notice.until_s ?? Infinity) < earliestNow(notice.fingerprint) / 1000;
 
 /** @param {Notice} notice that the node's clock may still have in force */
 export const expiredHere = (notice) => (notice.until_s ?? Infinity) < Date.now() / 1000;
