@@ -29,7 +29,9 @@ func (u *user) prints(pattern string, args ...string) string {
 func TestAShiftAtTheCommandLine(t *testing.T) {
 	u := newCounty(t)
 	u.fails(exitUsage, "kinds", "station", "set", "--kind", "castle", "EOC")
-	u.run("station", "set", "--kind", "desk", "--at", "18S UH 7577 4161", "County", "EOC")
+	if _, said := u.exits(0, "station", "set", "--kind", "desk", "--at", "18S UH 7577 4161", "County", "EOC"); !strings.Contains(said, `"County EOC"`) {
+		t.Errorf("naming the station says %q", said)
+	}
 	u.prints("desk +County EOC: heard", "station", "list")
 	u.run("send", "--sos", "--at", "18S UH 7577 4161", "Two on the roof")
 	code := u.prints(`- (\w{3}-\w{3})\n`, "report")

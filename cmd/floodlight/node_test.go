@@ -169,4 +169,5 @@ func TestSOSCrossesTwoHopsOfLoopback(t *testing.T) {
 			t.Fatal("the middle node does not show its two links")
 		}
 	}
+	u.prints("A tree link .* A spare one", "status", "--api", "unix:b.sock")
 }

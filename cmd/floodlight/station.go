@@ -28,7 +28,11 @@ trusts its own key also tells callers that it has their calls.`,
 	cmd.AddCommand(
 		newStationSetCommand(),
 		clientCommand(off, func(cmd *cobra.Command, c *client.Client, _ []string) error {
-			return c.SetStation(cmd.Context(), client.Setting{})
+			if err := c.SetStation(cmd.Context(), client.Setting{}); err != nil {
+				return err
+			}
+			cmd.PrintErrln("This node is no longer a station.")
+			return nil
 		}),
 		listCommand("list", "Show the stations, first those that are silent or lack an order", (*client.Client).Stations, printStation),
 		officialCommand(forget, func(o *official, args []string) error { return o.client.ForgetStation(forget.Context(), args[0]) }),
@@ -51,7 +55,11 @@ func newStationSetCommand() *cobra.Command {
 		if err := s.Check(); err != nil {
 			return usageErrorf("%w", err)
 		}
-		return c.SetStation(cmd.Context(), s)
+		if err := c.SetStation(cmd.Context(), s); err != nil {
+			return err
+		}
+		cmd.PrintErrf("This node is now the station %q, of the kind %s.\n", s.Name, s.Kind)
+		return nil
 	})
 }
 

@@ -63,6 +63,9 @@ func printStatus(out io.Writer, s client.Status) error {
 		fmt.Fprintf(table, "\t%s\t%s\tup %v\tround trip %v\t%d queued\n", link.Peer, role,
 			roundSeconds(link.AgeSeconds, time.Second), roundSeconds(link.RoundTripSeconds, 100*time.Microsecond), link.Queued)
 	}
+	if len(s.Links) > 0 {
+		fmt.Fprintln(table, "\tA tree link carries every message. A spare one hears of them, and takes over if that fails.")
+	}
 	for _, link := range s.Closed {
 		fmt.Fprintf(table, "\t%s\tclosed\t%v ago\t%s\n", link.Peer, roundSeconds(link.AgoSeconds, time.Second), link.Cause)
 	}
