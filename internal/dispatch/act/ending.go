@@ -60,11 +60,16 @@ func (e Ending) seen(at index.Cursor, unmarked bool) string {
 	return at.String() + kind + strconv.FormatUint(uint64(sum), 36)
 }
 
-// each yields the calls in a state, by their callers' latest word.
+// inState lists the calls in a state, by their callers' latest word.
+func inState(v *index.View, state call.State, filter index.Filter) []floodlight.ID {
+	filter.States = []call.State{state}
+	return v.List(index.Query{Filter: filter, Order: index.ByNews, Most: math.MaxInt}).IDs
+}
+
+// each yields those.
 func each(v *index.View, state call.State, filter index.Filter, mostReplies int) iter.Seq[index.Call] {
 	return func(yield func(index.Call) bool) {
-		filter.States = []call.State{state}
-		for _, id := range v.List(index.Query{Filter: filter, Order: index.ByNews, Most: math.MaxInt}).IDs {
+		for _, id := range inState(v, state, filter) {
 			if c, held := v.Call(id, mostReplies); held && c.State == state && !yield(c) {
 				return
 			}
@@ -77,9 +82,9 @@ func (e Ending) picks(c *index.Call, o office) bool {
 		!slices.ContainsFunc(o.others, func(other Exercise) bool { return other.ID == c.Exercise })
 }
 
-// PreviewEnding says what an ending would do now. It shows each call that it would close, with no
-// replies, by its caller's latest word. If it has to start again, so does their count.
-func (w *Writer) PreviewEnding(ctx context.Context, e Ending, show func(i int, c index.Call)) (p Preview, err error) {
+// PreviewEnding says what an ending would do now. It shows the first calls that it would close, with no
+// replies, by their callers' latest word. If it has to start again, so does their count.
+func (w *Writer) PreviewEnding(ctx context.Context, e Ending, most int, show func(i int, c index.Call)) (p Preview, err error) {
 	o, err := w.office(ctx)
 	if err != nil {
 		return p, err
@@ -91,10 +96,15 @@ func (w *Writer) PreviewEnding(ctx context.Context, e Ending, show func(i int, c
 		declared := o.any || v.List(index.Query{Filter: index.Filter{Exercise: true}}).Total > 0
 		p.Open, p.Unmarked = 0, *cmp.Or(e.Unmarked, new(!declared))
 		p.Seen, p.Undoable = e.seen(v.Here(), p.Unmarked), len(latestEnding(v, o.name))
-		for c := range each(v, call.StateOpen, index.Filter{Search: e.Search, Exercise: !p.Unmarked}, 0) {
-			if e.picks(&c, o) {
-				show(p.Open, c)
-				p.Open++
+		for _, id := range inState(v, call.StateOpen, index.Filter{Search: e.Search, Exercise: !p.Unmarked}) {
+			if p.Open >= most && len(o.others) == 0 { // its id says all that is needed, and spares reading its messages
+				if !slices.Contains(e.Except, id) {
+					p.Open++
+				}
+			} else if c, held := v.Call(id, 0); held && c.State == call.StateOpen && e.picks(&c, o) {
+				if p.Open++; p.Open <= most {
+					show(p.Open-1, c)
+				}
 			}
 		}
 	})

@@ -30,7 +30,7 @@ func openDesk(t testing.TB) *station.Station {
 }
 
 func preview(t testing.TB, desk *station.Station) act.Preview {
-	p, err := desk.Writer.PreviewEnding(t.Context(), act.Ending{}, func(int, index.Call) {})
+	p, err := desk.Writer.PreviewEnding(t.Context(), act.Ending{}, 0, func(int, index.Call) {})
 	check(t, err)
 	return p
 }

@@ -49,11 +49,7 @@ func (s *server) previewEnding(w http.ResponseWriter, r *http.Request) error {
 		return q.err
 	}
 	var shown []schema.Call
-	p, err := s.writer.PreviewEnding(r.Context(), ending, func(i int, c index.Call) {
-		if i < most {
-			shown = append(shown[:i], schema.FromCall(c))
-		}
-	})
+	p, err := s.writer.PreviewEnding(r.Context(), ending, most, func(i int, c index.Call) { shown = append(shown[:i], schema.FromCall(c)) })
 	if err != nil {
 		return err
 	}
