@@ -110,3 +110,18 @@ A full node that gave up a claim freed its call with no message, and a follower 
 An index that is built later cannot know which claims went, so it files one for each open call from before `kept_since`, unless that is over two hours ago.
 So a rebuild can repeat calls, and changes none. A count of claims in the cursor would need no such state, but says only that some claim went, and
 every call would have to come again at each loss.
+
+## A clock that is put right
+
+A follower that had asked while the node's clock was fast kept a claim as lapsed. Its cursor then says a time in the future, so the feed gives those calls again,
+from the last lapse backwards. A random test of that found two more. A claim that was heard under the fast clock counted again, hours later, as the clock came up to it.
+It now lapses for good at the setback, which history's arrivals show. And a follower that was away during the setback heard of no lapse before its cursor's time.
+
+## A disk that hangs
+
+A read of the mapped file that hangs is a page fault, in which Go cannot hand its one thread on. So the whole node stops, where a hung read of history stops only its reader.
+`TestKnownBugHungReadOfTheIndexStopsTheNode` shows it through FUSE: an SOS waited all 15 s. More threads would last only until the next collection. A cure needs an engine that reads by calls.
+
+## Two slow readers
+
+The preview of an ending folded every call that it counted. With 111,386 of 200,000 calls matching, on a machine with three to five times its work, that took 8.6 s, and now takes 0.3 to 1.1 s.

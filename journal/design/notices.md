@@ -83,3 +83,11 @@ An `unordered` alert is marked `older` if its issuer dated it before the order. 
 Earlier releases show a Cancel as a withdrawn notice of its own. They learn of an end only from a running desk, which sends it within seconds of having both alerts.
 Upgrade an office's desks together, and then read again the alerts in force, with all that refer to them or that they refer to.
 A [full phone](../../docs/engineer/storage.md#a-full-disk) keeps orders longest, and then the words beside them. It marks an old order as possibly outdated.
+
+## Three leads, tried
+
+| lead | found | now |
+| --- | --- | --- |
+| Two cut-off desks each end the update that the other keeps | Each notice was "replaced" by the other, so both left every page. | Withdrawals that make a circle are void, both stand, and the office is asked again. Its answer is marked `follows`, or it would only close the circle again. To let the later withdrawal win at once was rejected: that is a guess by two desks' clocks. Earlier releases still show neither. |
+| A fast phone, beside a fast desk's notice | The page took any notice's date as proof that its node was slow. | Only the dates of the desk that sent the order count. If that desk and the phone are both fast, the order says "Expired, by this phone's clock". |
+| A full room for orders loses a Cancel | It does, after the orders in force. | The order was already marked as possibly replaced, at every step: `TestAFullPhoneWithNoRoomForACancelDoubtsItsOrder`. |

@@ -70,9 +70,9 @@ These are one run of each at `49029354`, on a busy machine of 32 cores.
 | the second judge: no limits, limits, and an upgrade from each release | 20,141 | No flag with no limits. The others' flags are all about full nodes, and are below. |
 | the scripts | | 150 of 150 |
 
-### The bug that is open: a full node can reopen a cancelled call
+### A full node could reopen a cancelled call
 
-A full node gave up a caller's cancel and kept her call. After a restart, its feed gave the call again as `open`, with no `missed`.
+[It has since been mended](words-with-their-calls.md). A full node gave up a caller's cancel and kept her call. After a restart, its feed gave the call again as `open`, with no `missed`.
 In both acts the call had come by catch-up. The store gives up whole files, and a catch-up arrives backwards, so the cancel's file can be the first to go.
 
 To see it, make 150 calls at one node, and cancel them within the second. Let a node of 300 KB catch up, follow its feed, and restart it after each further 100 SOS.

@@ -1,0 +1,93 @@
+//go:build full
+
+package main
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"floodlight.example/floodlight/internal/support/knownbug"
+)
+
+// hangingDisk passes a folder through FUSE, and holds up its reads when it is told to.
+type hangingDisk struct {
+	fuse.RawFileSystem
+	hangs atomic.Bool
+	hung  chan struct{}
+	freed chan struct{}
+}
+
+func (d *hangingDisk) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	if d.hangs.CompareAndSwap(true, false) {
+		close(d.hung)
+		<-d.freed
+	}
+	return d.RawFileSystem.Read(cancel, in, buf)
+}
+
+// Open has the kernel ask for each read, where it would go straight to the file.
+func (d *hangingDisk) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	defer func() { out.OpenFlags, out.BackingID = 0, 0 }()
+	return d.RawFileSystem.Open(cancel, in, out)
+}
+
+func (d *hangingDisk) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	defer func() { out.OpenFlags, out.BackingID = 0, 0 }()
+	return d.RawFileSystem.Create(cancel, in, name, out)
+}
+
+func mountHanging(t *testing.T, at string) *hangingDisk {
+	root, err := fs.NewLoopbackRoot(t.TempDir())
+	check(t, errors.Join(err, os.MkdirAll(at, 0o700)))
+	disk := &hangingDisk{RawFileSystem: fs.NewNodeFS(root, new(fs.Options)), hung: make(chan struct{}), freed: make(chan struct{})}
+	server, err := fuse.NewServer(disk, at, &fuse.MountOptions{DirectMount: true})
+	if err != nil {
+		t.Skip("it needs FUSE:", err)
+	}
+	go server.Serve()
+	t.Cleanup(func() { check(t, server.Unmount()) })
+	check(t, server.WaitMount())
+	return disk
+}
+
+// The index's file is mapped, so a read that hangs is a page fault, in which Go cannot hand the node's thread on.
+func TestKnownBugHungReadOfTheIndexStopsTheNode(t *testing.T) {
+	u := newUser(t)
+	data := filepath.Join(u.home, "data")
+	if out, err := exec.Command("go", "run", "../../bench/calls", "-calls", "20000", data).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	disk := mountHanging(t, filepath.Join(data, "cache"))
+	node, _ := u.startNode("--data", data)
+	u.run("export", "--search", "nothing")
+	node.stop(os.Interrupt)
+	u.startNode("--data", data)
+	u.run("export", "--search", "nothing")
+
+	index, err := os.Open(filepath.Join(data, "cache", "calls")) // which empties the kernel's cache of it
+	check(t, errors.Join(err, index.Close()))
+	disk.hangs.Store(true)
+	free := sync.OnceFunc(func() { close(disk.freed) })
+	defer free()
+	u.start("export", "--search", "nothing")
+	select {
+	case <-disk.hung:
+	case <-time.After(patience):
+		t.Fatal("the index is not read from its file")
+	}
+	var symptom error
+	stalled := time.AfterFunc(15*time.Second, free)
+	if u.run("send", "--sos", "help"); !stalled.Stop() {
+		symptom = errors.New("an SOS was saved only once the read had ended")
+	}
+	knownbug.Shows(t, symptom)
+}

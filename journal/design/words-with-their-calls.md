@@ -1,0 +1,44 @@
+# A full folder keeps a call's words with the call
+
+## The problem
+
+[The outside check](upgrade-check.md) found a cancelled call open again on a full node. The old store had kept each word on a call while it kept the call.
+The write-once store deletes whole files by date, and had lost that rule unnoticed: its test brought calls and ends live, in order. A catch-up goes backwards,
+and within a second in any order. A close from a slow clock, or an end whose call's first message has gone while an update stands in, does the same.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Break ties of date the other way | On paper. Within a second no order of files is right. |
+| A file waits for those with its calls, and a circle goes at once | On paper. Each file has words on the one before, so one late call closes a circle round all of history. |
+| Readers hide a call from before `sos_kept_since` | On paper. It hides the old SOS that a boat has just brought. |
+| A new state, "unknown" | On paper. A follower who had been told `cancelled` would still be told less. |
+| The ledger remembers that a call had an end | On paper. It needs a new format, and cannot say whether the end saw the pleas that are left. |
+| **Before a file goes, its words that a plea elsewhere needs are written as a piece** | Chosen. Pieces existed for lowered limits, so the format is the same. |
+
+A reply is needed by any plea of its call, since its clock may be another's. An update is needed by the first message and by earlier updates: without it a
+call would show as closed though she had asked again. In the usual order the pleas have gone first, and nothing is written.
+A piece stays while a file with such a plea does. Pieces that need only each other go together.
+
+Pleas are found by reading the files of about the same date, up to 16 MB, once each. The ledger would find a first message anywhere, but no update, and under the node's lock.
+The cost is one more read of each file of SOS before it goes, and 16 bytes of memory for each message in those 16 MB.
+
+## Checks
+
+| test | with the rule switched off |
+| --- | --- |
+| `TestNoPleaOutlastsALaterWordOnItsCall`: 48 seeds of bursts in any order, slow clocks and restarts | 6 of its first 6 seeds fail |
+| `TestCallThatCameByCatchUpDoesNotReopenOnceItsEndIsGivenUp`, on real nodes | fails |
+| `TestEveryReaderAgreesWithThePlainModel`, which now ends each history on a full disk | failed on its fourth seed |
+
+The long outside check then kept every promise on seed 1001.
+
+## What is left
+
+A call can still outlast its end, and is then marked `partial`:
+
+- if the words that calls need pass a third of the room, since a stranger can send any number (`TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`);
+- if the call arrives after its end has gone, or in a file more than 16 MB away by date;
+- if it is the node's own, and the room for replies to those is full;
+- if the disk has no room for the piece, hangs for 5 s, or has damage in that segment.
