@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -286,4 +287,30 @@ func TestDamagedCopyIsMendedBeforeItsLogGoes(t *testing.T) {
 	}
 	checkHistory(t, p.store, all)
 	checkHolds(t, p.store, slices.DeleteFunc(all, func(m *message.Message) bool { return m.Kind() != message.SOS }))
+}
+
+func TestSegmentThatIsMissingWholeIsNotGivenUp(t *testing.T) {
+	all := someMessages(3000)
+	sound := goOn(t, flooded(), 0, all)
+	for missing := range uint64(3) {
+		folder := sound.Copy()
+		for _, text := range folder.Names() {
+			if name, is := format.ParseName(text); is && name.Segment == missing {
+				folder.Delete(text)
+			}
+		}
+		s := mustOpen(t, folder)
+		for _, m := range all {
+			if !s.Has(m.Key) {
+				must(t, s.AppendLate(m))
+			}
+		}
+		must(t, errors.Join(s.Exclude(nil, true), s.SetMark(inbox.Mark{Receipt: inbox.Receipt{1}}), s.syncNow()))
+		page := s.After(0, 2*len(all), false)
+		due, end := s.Unhanded(2*len(all), nil)
+		if givenUp := s.GivenUp(0, end) + s.Missed(end) + page.GivenUp; len(due) != len(all) || givenUp > 0 ||
+			slices.ContainsFunc(page.Entries, func(e Entry) bool { return e.GivenUp > 0 }) {
+			t.Errorf("without segment %d, the inbox has %d of %d, and some count as given up: %d", missing, len(due), len(all), givenUp)
+		}
+	}
 }

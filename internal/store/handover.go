@@ -82,7 +82,7 @@ func (s *Store) extend(o *offer, most, left int) {
 	reach := func(number uint64, passed bool) {
 		if o.next < number {
 			listed := s.ledger.Counts(ledger.ListedNumbers).Between(s.onList(o.next), s.onList(number))
-			lacking := max(s.count(o.next, number)-listed, 0)
+			lacking := max(s.passedOver(o.next, number)-listed, 0)
 			if o.givenUp += lacking; passed || listed > 0 || o.next < s.head.Last {
 				o.passed += lacking
 			}

@@ -96,6 +96,15 @@ func (s *Store) count(from, to uint64) int {
 	return max(int(to-from-unused)-lost, 0)
 }
 
+// passedOver is count for a stretch in which a reader has found nothing. A folder that has always had room has given
+// none of it up, though it may have lost whole segments, and so the ledger's word of them.
+func (s *Store) passedOver(from, to uint64) int {
+	if s.state.Spent == 0 && s.state.Since == [2]uint32{} {
+		return 0
+	}
+	return s.count(from, to)
+}
+
 // End is the cursor after all synced history.
 func (s *Store) End() inbox.Cursor { return inbox.Cursor(s.synced.next) }
 
@@ -113,14 +122,14 @@ func (s *Store) After(from inbox.Cursor, most int, twins bool) Page {
 	number, known := s.numberAt(page.Next)
 	if most > 0 && known && s.walkWith(twins, number, s.synced.next, func(m segment.Stored) bool {
 		e := s.entry(m)
-		e.GivenUp, number, page.Next = s.count(number, m.Number), m.After(), e.Next
+		e.GivenUp, number, page.Next = s.passedOver(number, m.Number), m.After(), e.Next
 		if page.Entries == nil {
 			page.Entries = make([]Entry, 0, min(uint64(most), s.synced.next-m.Number, inbox.MaxBatch))
 		}
 		page.Entries = append(page.Entries, e)
 		return len(page.Entries) < most
 	}) {
-		page.Next, page.GivenUp = s.End(), s.count(number, s.synced.next)
+		page.Next, page.GivenUp = s.End(), s.passedOver(number, s.synced.next)
 	}
 	return page
 }
@@ -172,8 +181,9 @@ func (s *Store) HistoryBelow(key message.Key, keys int) (entries []Entry, next m
 func (s *Store) GivenUp(from, to inbox.Cursor) (count int) {
 	first, _ := s.numberAt(from)
 	end, _ := s.numberAt(to)
-	count = s.count(first, end)
-	s.walk(first, end, func(segment.Stored) bool { count--; return true })
+	if count = s.passedOver(first, end); count > 0 {
+		s.walk(first, end, func(segment.Stored) bool { count--; return true })
+	}
 	return count
 }
 

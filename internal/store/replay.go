@@ -143,27 +143,16 @@ func (s *Store) replay(lost *run) {
 	})
 }
 
-// knownOf is what a replay is told of a segment. No log has all of one that an upgrade made. But in a folder that has
-// never given anything up, those have every number up to the head's Last between them. In any other,
-// one that was made whole is so while it has its log, which goes first.
+// knownOf is what a replay is told of a segment. No log has all of one that an upgrade made. But it goes first,
+// so while it is there, the segment has given nothing up.
 func (s *Store) knownOf(g *stock) (known format.Summary, whole bool) {
-	known, at := g.Summary, slices.Index(s.segments, g)
-	first := slices.IndexFunc(s.head.Line, func(start format.Start) bool { return start.Segment > 0 }) // since the upgrade
-	upgraded := s.head.Last > s.head.First && at >= 0 && first >= 0 && g.Segment < s.head.Line[first].Segment
-	if !upgraded || s.spentNoted || max(s.state.Spent, s.allNotes().State.Spent) > 0 {
-		made := slices.IndexFunc(s.head.Whole, func(b format.Bounds) bool { return b.Segment == g.Segment })
-		if whole = made >= 0 && g.shelves.Has(format.Log); whole {
-			known.From, known.To = s.head.Whole[made].From, s.head.Whole[made].To
+	known = g.Summary
+	for _, made := range s.head.Whole {
+		if made.Segment == g.Segment && g.shelves.Has(format.Log) {
+			known.From, known.To, whole = made.From, made.To, true
 		}
-		return known, whole
 	}
-	if known.From = s.head.First; at > 0 {
-		known.From = s.segments[at-1].To
-	}
-	if s.segments[at+1].Segment >= s.head.Line[first].Segment {
-		known.To = s.head.Last
-	}
-	return known, true
+	return known, whole
 }
 
 // dropUnmissed keeps a replayed layer from taking away missed keys that a crash has dropped.

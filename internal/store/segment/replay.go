@@ -31,8 +31,7 @@ func (r *Reader) Replay(files []File, known format.Summary, whole bool) Replayed
 	clear(p.Summary.Counts[:])
 	var changes []format.Record
 	log := slices.IndexFunc(files, func(f File) bool { return f.Shelf == format.Log })
-	converted := log >= 0 && r.converted(files[log])
-	if converted {
+	if log >= 0 && r.converted(files[log]) {
 		p.Summary.LogBytes, log = files[log].Bytes, -1
 	}
 	to := cmp.Or(known.To, math.MaxUint64)
@@ -43,7 +42,7 @@ func (r *Reader) Replay(files []File, known format.Summary, whole bool) Replayed
 	} else {
 		p.Doubt = format.Doubt{Serial: 1} // what it had given up is forgotten
 	}
-	next, found := p.Summary.From, false
+	next := p.Summary.From
 	reach := func(number uint64) {
 		for ; (whole || log >= 0) && next < number; next++ {
 			p.lose(next)
@@ -53,10 +52,6 @@ func (r *Reader) Replay(files []File, known format.Summary, whole bool) Replayed
 		}
 	}
 	for m := range r.Messages(files, to) {
-		for ; converted && found && next < m.Number; next++ { // the earlier release had not thinned these
-			p.lose(next)
-		}
-		found = true
 		reach(m.Number)
 		if p.Summary.From, next = cmp.Or(p.Summary.From, m.Number), m.After(); m.InHistory() {
 			p.Summary.Counts[m.Flags.Copies()]++

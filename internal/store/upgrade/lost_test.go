@@ -156,3 +156,33 @@ func TestUpgradedSOSAreNotDeletedBeforeTheirLog(t *testing.T) {
 		}
 	})
 }
+
+func TestUpgradedSegmentThatIsMissingWholeIsNotGivenUp(t *testing.T) {
+	for _, sample := range []string{"e548390/stopped", "b099ad5/killed"} {
+		upgraded := unpacked(sample)
+		var was []store.Entry
+		with(t, upgraded, store.Options{}, func(s *store.Store) { was, _ = s.History(0, everything) })
+		for missing := range uint64(8) {
+			folder := upgraded.Copy()
+			for _, text := range folder.Names() {
+				if name, is := format.ParseName(text); is && (name.Shelf == format.Keys || name.Segment == missing) {
+					folder.Delete(text)
+				}
+			}
+			for range 2 {
+				with(t, folder, store.Options{}, func(s *store.Store) {
+					var err error
+					for _, e := range was {
+						if !s.Has(e.Message.Key) {
+							err = errors.Join(err, s.AppendLate(e.Message))
+						}
+					}
+					err = errors.Join(err, syncNow(s))
+					if got, givenUp := history(s), s.GivenUp(0, s.End()); err != nil || len(got) != len(was) || givenUp > 0 {
+						t.Fatalf("without segment %d, %s has %d messages of %d, and has given up %d: %v", missing, sample, len(got), len(was), givenUp, err)
+					}
+				})
+			}
+		}
+	}
+}
