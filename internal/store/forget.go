@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
 	"sort"
@@ -142,10 +141,7 @@ func (g *stock) lacksSome() bool {
 }
 
 func writeSenders(folder vfs.Folder, senders format.Senders) error {
-	return vfs.Replace(folder, format.SendersName, func(w io.Writer) error {
-		_, err := w.Write(senders.Bytes())
-		return err
-	})
+	return vfs.Replace(folder, format.SendersName, vfs.Bytes(senders.Bytes()))
 }
 
 // distrustSenders takes it that any message up to the latest that the store has had may have been given up.

@@ -87,10 +87,7 @@ func ReadSmall(folder vfs.Folder, name, magic string) (value []byte, version uin
 
 // WriteSmall durably replaces a small file.
 func WriteSmall(folder vfs.Folder, name, magic string, value []byte) error {
-	return vfs.Replace(folder, name, func(w io.Writer) error {
-		_, err := w.Write(Small(magic, Version, value))
-		return err
-	})
+	return vfs.Replace(folder, name, vfs.Bytes(Small(magic, Version, value)))
 }
 
 // Head says which files are the folder's history. Any other is foreign.

@@ -1,10 +1,10 @@
 package ledger
 
 import (
-	"bufio"
 	"errors"
 	"hash/crc32"
 	"io"
+	"slices"
 	"sort"
 
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -56,8 +56,8 @@ type section struct {
 
 // Write writes the run that stands for some adjoining layers, the oldest first, with the entries that
 // pass keep. That may be nil.
-func Write(to io.Writer, layers []Layer, keep func(Entry) bool, notes []byte) error {
-	w, p := bufio.NewWriterSize(to, 32<<10), new(page)
+func Write(w io.Writer, layers []Layer, keep func(Entry) bool, notes []byte) error {
+	p := new(page)
 	var contents []byte
 	var d draft
 	for s := range sections {
@@ -93,8 +93,8 @@ func Write(to io.Writer, layers []Layer, keep func(Entry) bool, notes []byte) er
 	}
 	contents = append(contents, notes...)
 	contents = le.AppendUint32(contents, uint32(len(contents)))
-	_, _ = w.Write(le.AppendUint32(contents, crc32.Checksum(contents, castagnoli))) // Flush reports it
-	return w.Flush()
+	_, err := w.Write(le.AppendUint32(contents, crc32.Checksum(contents, castagnoli)))
+	return err
 }
 
 // Open reads a run's contents, and returns its notes.
@@ -275,7 +275,7 @@ func (r *Run) reader(s Section) func() ([]Entry, error) {
 		if err := r.read(r.file.ReadAt, s, number, p); err != nil {
 			return nil, err
 		}
-		number, rows = number+1, rows[:0]
+		number, rows = number+1, slices.Grow(rows[:0], p.rows)
 		for row := range p.rows {
 			rows = append(rows, p.entry(s, row))
 		}

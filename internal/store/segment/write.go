@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
@@ -27,11 +28,14 @@ type Writer struct {
 	err    error
 }
 
+var buffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 32<<10) }}
+
 // NewWriter begins a file. Finish must follow.
 func NewWriter(folder vfs.Folder, name format.Name) *Writer {
 	w := &Writer{folder: folder, made: File{Name: name}}
 	if w.file, w.err = folder.Open(w.draft()); w.err == nil {
-		w.buffer, w.err = bufio.NewWriterSize(io.NewOffsetWriter(w.file, 0), 32<<10), w.file.Truncate(0)
+		w.buffer, w.err = buffers.Get().(*bufio.Writer), w.file.Truncate(0)
+		w.buffer.Reset(io.NewOffsetWriter(w.file, 0))
 	}
 	return w
 }
@@ -60,6 +64,7 @@ func (w *Writer) Finish(failure error) (File, error) {
 	if w.buffer == nil {
 		return w.made, err
 	}
+	defer buffers.Put(w.buffer)
 	if err == nil {
 		err = w.buffer.Flush()
 	}

@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -183,7 +182,7 @@ func (u *upgrade) commit() error {
 	u.saved = u.saved || err == nil
 	for _, name := range slices.Sorted(maps.Keys(u.small)) { // so the one that earlier releases look at is first
 		if err == nil {
-			err = vfs.Replace(u.folder, name, writing(u.small[name]))
+			err = vfs.Replace(u.folder, name, vfs.Bytes(u.small[name]))
 		}
 	}
 	if err == nil && u.Notes.State.Spent == format.AllSpent {
@@ -203,21 +202,12 @@ func (u *upgrade) commit() error {
 	return err
 }
 
-func writing(data []byte) func(io.Writer) error {
-	return func(w io.Writer) error {
-		_, err := w.Write(data)
-		return err
-	}
-}
-
 func (u *upgrade) convert(j *job) error {
 	var made []string
 	var failure error
 	err := u.run(j, func(file format.Name, data []byte) {
 		if name := file.String(); failure == nil && !u.marks[droppedPrefix+name] {
-			if _, failure = vfs.Draft(u.folder, name, writing(data)); failure == nil {
-				failure = u.folder.Rename(name+vfs.DraftSuffix, name)
-			}
+			failure = vfs.Put(u.folder, name, vfs.Bytes(data))
 			made = append(made, name)
 		}
 	})
