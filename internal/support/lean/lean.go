@@ -17,6 +17,12 @@ const (
 	minGarbagePercent = 25
 )
 
+// A heap that is under leanBytes keeps to about that, which leaves the process under 30 MB. It has at least leanGarbageBytes.
+const (
+	leanBytes        = 4 << 20
+	leanGarbageBytes = 3 << 19
+)
+
 // A burst has up to mostThreads, and burstGarbageBytes.
 const (
 	mostThreads       = 4
@@ -76,5 +82,9 @@ func limitGarbage(struct{}) {
 }
 
 func garbagePercent(liveBytes uint64) int {
-	return max(int(100*garbageBytes/max(liveBytes, garbageBytes)), minGarbagePercent)
+	garbage := uint64(garbageBytes)
+	if liveBytes < leanBytes {
+		garbage = max(leanBytes-liveBytes, leanGarbageBytes)
+	}
+	return max(int(100*garbage/max(liveBytes, garbage)), minGarbagePercent)
 }
