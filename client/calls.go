@@ -47,11 +47,44 @@ func (c *Client) Calls(ctx context.Context, cursor string, filter Filter, wait t
 
 // WholeCalls is like Calls, but each call has all of its replies, and its Trail.
 func (c *Client) WholeCalls(ctx context.Context, cursor string, filter Filter, wait time.Duration) (Calls, error) {
-	var doc struct {
-		Calls
-		Whole []jsontext.Value `json:"calls"`
+	return c.decodeWhole(c.fetchWhole(ctx, cursor, filter, wait))
+}
+
+// ReadWholeCalls returns WholeCalls for one filter and one goroutine. It asks for the page that follows while it decodes
+// one, so that a long reading does not keep the node waiting.
+func (c *Client) ReadWholeCalls(filter Filter) func(ctx context.Context, cursor string, wait time.Duration) (Calls, error) {
+	var ahead chan wholePage
+	var aheadFrom string
+	return func(ctx context.Context, cursor string, wait time.Duration) (Calls, error) {
+		var doc wholePage
+		if ahead != nil && cursor == aheadFrom {
+			doc = <-ahead
+		} else {
+			doc = c.fetchWhole(ctx, cursor, filter, wait)
+		}
+		if ahead = nil; doc.err == nil && doc.More {
+			next := make(chan wholePage, 1)
+			go func() { next <- c.fetchWhole(ctx, doc.Next, filter, 0) }()
+			ahead, aheadFrom = next, doc.Next
+		}
+		return c.decodeWhole(doc)
 	}
+}
+
+// wholePage is one whose calls have yet to be decoded.
+type wholePage struct {
+	Calls
+	Whole []jsontext.Value `json:"calls"`
+	err   error
+}
+
+func (c *Client) fetchWhole(ctx context.Context, cursor string, filter Filter, wait time.Duration) (doc wholePage) {
 	err := c.call(ctx, http.MethodGet, feedPath(cursor, filter, wait)+"&whole=true", nil, nil, &doc)
+	doc.err = err
+	return doc
+}
+
+func (c *Client) decodeWhole(doc wholePage) (Calls, error) {
 	page := doc.Calls
 	page.Calls = make([]Call, len(doc.Whole))
 	const decoders = 4
@@ -68,7 +101,7 @@ func (c *Client) WholeCalls(ctx context.Context, cursor string, filter Filter, w
 			return nil
 		})
 	}
-	return page, cmp.Or(err, decoding.Wait())
+	return page, cmp.Or(doc.err, decoding.Wait())
 }
 
 func feedPath(cursor string, filter Filter, wait time.Duration) string {

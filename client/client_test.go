@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -251,5 +252,29 @@ func TestNewChecksTheAddress(t *testing.T) {
 		if _, err := client.New(addr, ""); (err == nil) != good {
 			t.Errorf("%q: %v", addr, err)
 		}
+	}
+}
+
+func TestReadingAheadGivesThePagesThatAreAskedFor(t *testing.T) {
+	node, c := start(t)
+	var senders sync.WaitGroup
+	for range 2*floodlight.MaxPage + 1 {
+		senders.Go(func() {
+			if _, err := node.Send(t.Context(), floodlight.KindSOS, []byte("help"), ""); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	senders.Wait()
+	read, cursors := c.ReadWholeCalls(client.Filter{}), []string{"start"}
+	for _, page := range []int{0, 1, 0, 2, 1, 2} {
+		got, err := read(t.Context(), cursors[page], 0)
+		check(t, err)
+		want, err := c.WholeCalls(t.Context(), cursors[page], client.Filter{}, 0)
+		check(t, err)
+		if !slices.EqualFunc(got.Calls, want.Calls, func(a, b client.Call) bool { return a.ID == b.ID }) || got.More != (page < 2) {
+			t.Fatalf("page %d has %d calls, which are not the %d that it should", page, len(got.Calls), len(want.Calls))
+		}
+		cursors = append(cursors, got.Next)
 	}
 }

@@ -2,13 +2,11 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"io"
 	"net/url"
 	"os"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -66,10 +64,7 @@ func (f *exportFlags) run(cmd *cobra.Command, c *client.Client, _ []string) erro
 	if err != nil {
 		return usageErrorf("%w", err)
 	}
-	x := &export.Export{From: cmp.Or(f.from, "start"), Note: cmd.PrintErrln}
-	x.Feed = func(ctx context.Context, cursor string, wait time.Duration) (client.Calls, error) {
-		return c.WholeCalls(ctx, cursor, filter, wait)
-	}
+	x := &export.Export{From: cmp.Or(f.from, "start"), Feed: c.ReadWholeCalls(filter), Note: cmd.PrintErrln}
 	if _, err := index.ParseCursor(x.From); err != nil {
 		return usageErrorf("--from: %w", err)
 	}

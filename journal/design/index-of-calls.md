@@ -125,3 +125,6 @@ A read of the mapped file that hangs is a page fault, in which Go cannot hand it
 ## Two slow readers
 
 The preview of an ending folded every call that it counted. With 111,386 of 200,000 calls matching, on a machine with three to five times its work, that took 8.6 s, and now takes 0.3 to 1.1 s.
+
+An export kept the node idle while it decoded a page, and now asks for the next meanwhile. GeoJSON of 200,000 calls fell from 8.2 to 9.9 s to 6.9 to 8.6 s, in seven pairs of runs on a busy machine.
+Encoding on four threads then gained nothing, nor did a quarter of the collections. The node's one thread is the limit, and its profile is flat: a third folds, and a third encodes.
