@@ -33,7 +33,7 @@ func (s *Store) noteWord(m segment.Stored) {
 	if s.calls == nil || s.state.Spent != format.AllSpent || m.Flags.Copies()&^(1<<format.Own) == 0 {
 		return
 	}
-	unsealed := s.segments[max(len(s.segments)-2-mostUnsealed, 0)].From
+	unsealed := s.segments[max(len(s.segments)-1-s.unsealed, 0)].From
 	for len(s.arrived) > 0 && int32(s.arrived[0].Number-uint32(unsealed)) < 0 {
 		s.arrived = s.arrived[1:]
 	}
