@@ -62,6 +62,7 @@ func mountHanging(t *testing.T, at string) *hangingDisk {
 // The index's file is mapped, so a read that hangs is a page fault, in which Go cannot hand the node's thread on.
 func TestKnownBugHungReadOfTheIndexStopsTheNode(t *testing.T) {
 	u := newUser(t)
+	u.env = append(u.env, "GOMAXPROCS=") // a node that is given more threads stops only at its next collection
 	data := filepath.Join(u.home, "data")
 	if out, err := exec.Command("go", "run", "../../bench/calls", "-calls", "20000", data).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
