@@ -22,8 +22,9 @@ A model tester then showed that a restart made the original forget that it had h
 **Cost.** After a restore to another place, a script's "resolved" on a call that the backup lacked is a claim. It can still cancel.
 
 **The other way round.** An original that was off while its copy called has the same bytes as a folder restored in its place, and that was long taken to have no fix.
-But a restore makes the file `identity` anew. So the folder notes that file's inode and time of change, and takes for its own only calls from before the last start that found them changed
-(`TestOriginalThatWasOffAnswersItsCopyAsAHelper`). A disk image that is rolled back, or an `rsync` that skips the file, now gives a claim, which crews see and which hides no plea.
-A hard link to the file passes for a restore, as does any start on Windows.
+But a restore makes the file `identity` anew. So the folder notes the ids of that file and of itself, with their times of birth on Linux, and takes for its own only calls from before the last start that found them changed
+(`TestOriginalThatWasOffAnswersItsCopyAsAHelper`). A disk image that is rolled back, or a backup that is written over the old file, now gives a claim, which crews see and which hides no plea.
+The file's time of change was used at first. A hard link moves that too, and Windows keeps none, so both passed for a restore (`TestSnapshotOfHardLinksPassesForNoRestore`).
+Windows has not been run. On FAT, which makes its ids up afresh, a new mount may still pass for one.
 
 **Also weighed.** The copy could mark the calls that it makes. A mark in the body would make a retry another message, and a second key for its calls would change the sender of every folder that has only moved. Neither was built.

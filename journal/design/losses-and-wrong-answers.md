@@ -19,7 +19,7 @@ A row is **gone**, shown to the reader as a **doubt**, **forced** by missing inf
 
 | row | now | evidence |
 | --- | --- | --- |
-| A rebuild, a hung index or a new key holds the node up | gone. **Open:** `statfs`, `lstat` and `close` are still called under its lock | `TestHungLedgerOrOpenHoldsNoCallUpAndRepeatsNothing`, `TestNewKeyOnAHungDiskHoldsNoCallUp` |
+| A rebuild, a hung index or a new key holds the node up | gone | `TestHungLedgerOrOpenHoldsNoCallUpAndRepeatsNothing`, `TestNewKeyOnAHungDiskHoldsNoCallUp`, `TestHungCloseOrStatfsHoldsNoCallUp`, `TestListThatHangsHoldsNoNodeUp` |
 | Sound messages wait beside a hung sector | gone | `TestSoundMessagesNearAHungSectorAreRead` |
 | Slow reads drop links, and hung ones stop thinning | gone | `TestHungOrSlowReadsOfMessagesHoldNoCallUp`, `TestHungMergeStopsNoDeletion` |
 | Snapshots fill the disk, and an SOS is refused | forced once the reserve is spent: deleting a shared file frees nothing | `TestSnapshotsThatFillTheDiskKeepNoSOSOut` |
@@ -41,9 +41,9 @@ A row is **gone**, shown to the reader as a **doubt**, **forced** by missing inf
 | CAP misdates a call with no first message | doubt: the alert says so | `TestAStandInWhoseUpdatesDoNotDateItsCallSaysSo` |
 | A full desk cannot close a call | doubt: crews are told why it is open | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` |
 | Scripts under fast clocks or retries | gone | `TestNoFastScriptsClaimCountsAfterAClose`, `TestARetryFromARestoredDiskOrdersAScriptsWordsAlikeEverywhere` |
-| A folder that was off ends its copy's call | gone. **Open** [on Windows, and beside a hard link to its key](../bugs/off-copy-ends-call.md), for a script's raw body | `TestOriginalThatWasOffAnswersItsCopyAsAHelper` |
+| A folder that was off ends its copy's call | [gone](../bugs/off-copy-ends-call.md), though not run on Windows | `TestOriginalThatWasOffAnswersItsCopyAsAHelper`, `TestSnapshotOfHardLinksPassesForNoRestore` |
 | An old cursor misses a restore | forced: released programs compare those very numbers | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
-| `given_up` is wrong, or untold | gone. Forced once ids are forgotten, or the keys of a folder that has been half full are lost | `TestDamageHidesNoCountOfWhatWasGivenUp`, `TestFollowerIsToldOfMessagesThatWereGivenUpAtTheEndOfHistory`, `TestResumeCountsAsGivenUpOnlyWhatTheApplicationLacks` |
+| `given_up` is wrong, or untold | gone. Forced once ids are forgotten, or a folder that has been half full loses both a segment's log and its keys | `TestDamageHidesNoCountOfWhatWasGivenUp`, `TestFollowerIsToldOfMessagesThatWereGivenUpAtTheEndOfHistory`, `TestResumeCountsAsGivenUpOnlyWhatTheApplicationLacks` |
 | `sos_kept_since` ignores clocks far ahead | by definition: they count by their arrival | `TestAMessageFromAClockFarAheadCountsByItsArrival` |
 | A full relay once said `catching_up` for minutes | its code is gone | [The pipe](pipe.md) replaced it. |
 
@@ -55,11 +55,16 @@ A row is **gone**, shown to the reader as a **doubt**, **forced** by missing inf
 | A start passed a tiny limit | It sealed every segment before it could delete a log. I first blamed its merges, and without those the peak rose from 104 to 109 KB. | `TestStartAfterFailedSealsKeepsToATinyLimit` |
 | An upgraded segment counted damage as given up | A replay took every missing number for that. | `TestDamageToAnUpgradedSegmentIsNotGivenUpThoughItsKeysAreLost` |
 | It counted what was given up as damage | A power cut undid the first of two deletions. | `TestUpgradedSOSAreNotDeletedBeforeTheirLog` |
+| It still did at its ends, once the folder had been half full | Nothing said where it began and ended. The head now does. | `TestDamageToAnUpgradedSegmentIsNotGivenUpInAFolderThatHasBeenHalfFull` |
+| Any segment that was missing whole, with its keys, counted as given up | A folder that has always had room now counts nothing so. | `TestSegmentThatIsMissingWholeIsNotGivenUp` |
 | An SOS failed with a sync that had begun without it | It got no try of its own. | `TestSOSIsTriedAgainIfItFailsWithASyncThatBeganWithoutIt` |
 | A slow clock overstated a wait | A station's next live word shows its error. Other callers give none, so each late call's wait is also marked as a doubt. | `TestACallFromASlowClockDoesNotJumpTheQueue` |
 | "Current" behind a forgetful relay of the other release | Now a doubt, in both directions. | `TestNodeIsNotCurrentBehindAForgetfulRelayOfAnEarlierRelease` |
 
-The model found the fourth in 3 of 8,000 lives that begin from an earlier release's folder, and the fifth in 1 of 8,000 others. It begins only from folders that had given nothing up.
+The model found the fourth in 3 of 8,000 lives that begin from an earlier release's folder, and the seventh in 1 of 8,000 others.
+
+Without its log and its keys, nothing says whether the numbers around damage to a segment had been SOS, or status that was given up. They count as given up,
+which tells the application too much and never too little (`TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`).
 
 For the last, real nodes were a boat with 20,121 messages, a relay of 200 KB and a desk, with one of those two at `b099ad5`. The desk got under 7,900, before and after, and now says `catching_up`.
 The flag `Doubtful` was not used: it passes between nodes that are not current, and would outlast the upgrade. Tours would bring the messages, but are a second search only for old programs.
@@ -107,5 +112,9 @@ Without tests and their helpers. The aim was a third fewer, and it was missed.
 | `backup` and `restore`, which are new | | 612 |
 | migration: `released` and `upgrade` | within the store's | 2,951 |
 | all | 13,398 | 15,080 |
+
+Since then, carrying a call's later words has added 415 lines. A reading of all of the store for dead and repeated code took out about 110, and the mending above added 60,
+so like for like it is 11,881 (11% fewer). What went was a file that could be opened to write on a read-only disk, a second way to write drafts, the unsharing of a file, and a replay's guesses at bounds.
+`duplicates` finds only imports. A third fewer is 8,932, and would take dropping a promise, such as copies by `cp`, unpacked backups or hung reads.
 
 `capxml` has 1,398 lines, and had 2,822.

@@ -74,7 +74,7 @@ wire having changed in between, and showed a fine 8 µs a message for carrying n
 
 The index adds under 4 bytes a message, and Go's collector lets garbage grow as large as the live heap, which
 doubles that. A low fixed `GOGC` would collect a young node's small heap about every second. So the command sets
-the percentage after each collection, to allow 3 MB of garbage, and never under 25%. I did not run an hour with
+the percentage after each collection, to allow 3 MB of garbage ([now less for a small heap](store-costs.md)), and never under 25%. I did not run an hour with
 the default beside it.
 
 I lost an hour here. The first true hour showed a beautifully flat 18.5 MB, and I wrote it into the docs while it

@@ -29,7 +29,16 @@ One hand-off for all the pages of a look-up would win most of the rest back. It 
 
 A read spans up to 32 KiB, and no more were begun within 64 KiB of four that hung, so one sector kept about 100 messages from their readers.
 Now a read that meets a hung one goes sector by sector, and up to 128 may hang. The rule of nearness is gone. Pages that the kernel itself reads together with the bad one still wait.
-The opening of a file is given up in the same way. `statfs`, `lstat` and `close` are still called under the lock, and could hang on a network file system.
+The opening of a file is given up in the same way.
+
+## Calls that move no data
+
+On a network's disk `statfs`, `stat` and `close` can hang too. Each now runs on a goroutine, and is waited for as a read is.
+
+- While `statfs` is late, the store goes by its last answer, less what the folder has grown since.
+- A `close` is waited for, and not just begun, because a deleted file frees its room only once it is closed.
+- The `stat` was not the store's. The node asked for the trusted keys under its lock, and that looked at their file. It now gets the last list after 250 ms.
+- Once a round's waits are spent, each still gets a millisecond. Otherwise a `statfs` from memory would always be a round late.
 
 ## A new key
 

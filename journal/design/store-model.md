@@ -58,4 +58,12 @@ About one fresh seed in 2,000 still finds something. These came from the next 10
 
 Four of those tests only run their seed, which a change to the store can lead down another path. Seeds 1300571 and 1400320 [were mended later](losses-and-wrong-answers.md#found-since-and-mended).
 
-It does not cover upgrades of full folders, `floodlight backup`, the index's claim on the folder, or limits over 1 MB.
+## What damage excuses
+
+One bad byte used to excuse the loss of any of others' messages, and nothing checked that a folder with room gave none up. Now a message is spared unless the damage touches it,
+or it is in a log's last write, where damage looks like a cut. A spared message must stay in a folder that has always had room, and elsewhere keep its key.
+An audit that was made to lose one sound status in eight failed the new check in 2 lives of 150, and passed the old model's 150. Damage to a file of keys in a full folder, and a second fault, still excuse more.
+
+Lives also begin from old folders that had given messages up, of which the model knows only the counts and the keys.
+
+It does not cover `floodlight backup`, the index's claim on the folder, or limits over 1 MB.

@@ -45,6 +45,19 @@ What failed:
 
 The two passes that make the plan are still on one core.
 
+### A long log that can only be cut
+
+Without holes, as off Linux or on FAT, a log of format 1 frees room only from its end. If it fills its disk, the upgrade waits with all of it held, and new messages then need room that its oldest cannot give at once.
+These are 10,000 messages in 4 MB, with 120 KB free, after 200 s of sends (`TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn`).
+
+| | messages held | SOS given up | sends refused | oldest first |
+| --- | --- | --- | --- | --- |
+| with holes | 8,081 | none | none | yes |
+| without (chosen) | 4,000 | none | none | no, but the newest 500 stay |
+| telling the store that its oldest free room too (`7e97a669`) | 2,371 | 824 | 2 | yes |
+
+To give up one step in eight from the middle, during the upgrade, should hold about as many as holes do. It was not built: the upgrade itself would then lose messages, before anyone could make room.
+
 ## Backups
 
 The study had the node hold off deletion. An open file does that without the node's help, so `backup` opens all files, and lists again until no name has changed.
