@@ -3,7 +3,10 @@
 package hostile_test
 
 import (
+	"errors"
+	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"floodlight.example/floodlight/internal/lab/hostile"
@@ -30,10 +33,18 @@ func TestHonestPhonesKeepThePromises(t *testing.T) {
 }
 
 func TestHonestSOSAreOnTimeUnderALongFloodOfSpam(t *testing.T) {
-	t.Parallel()
-	var late error
-	for draw := int64(0); draw < 400 && late == nil; draw++ {
-		_, late = underSpam(t, draw)
+	if t.Parallel(); testing.Short() {
+		t.Skip("it can take hundreds of draws to show")
 	}
-	knownbug.Shows(t, late)
+	var late [8]error // of the draws that run side by side
+	for first := 0; first < 1200 && errors.Join(late[:]...) == nil; first += len(late) {
+		var draws sync.WaitGroup
+		for i := range late {
+			draws.Go(func() {
+				t.Run(fmt.Sprint(first+i), func(t *testing.T) { _, late[i] = underSpam(t, int64(first+i)) })
+			})
+		}
+		draws.Wait()
+	}
+	knownbug.Shows(t, errors.Join(late[:]...))
 }
