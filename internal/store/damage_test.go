@@ -314,3 +314,46 @@ func TestSegmentThatIsMissingWholeIsNotGivenUp(t *testing.T) {
 		}
 	}
 }
+
+// As when a backup is unpacked over a folder that had given the file up, and has since lost its keys.
+func TestCopyThatComesBackAfterItsKeysWereMadeAgainRepeatsNothing(t *testing.T) {
+	for _, shelf := range []format.Shelf{format.Late, format.Own} {
+		t.Run(shelf.String(), func(t *testing.T) { comeBack(t, shelf) })
+	}
+}
+
+func comeBack(t *testing.T, shelf format.Shelf) {
+	all := slices.Insert(someMessages(3000), 500, ownSOS(0, 3)...)
+	sound := goOn(t, flooded(), 0, all)
+	files := filesOn(sound, shelf)
+	folder, back := sound.Copy(), files[len(files)/2]
+	gone, _ := format.ParseName(back)
+	for _, text := range folder.Names() {
+		if name, is := format.ParseName(text); is && name.Segment == gone.Segment && name.Shelf != format.Lot {
+			folder.Delete(text)
+		}
+	}
+	must(t, mustOpen(t, folder).Close())
+	folder.Put(back, sound.Bytes(back))
+	s, handed := mustOpen(t, folder), map[message.ID]int{}
+	must(t, errors.Join(s.Exclude(nil, true), s.SetMark(inbox.Mark{Receipt: inbox.Receipt{1}}), s.syncNow()))
+	for turn := range byte(2) {
+		due, end := s.Unhanded(2*len(all), nil)
+		for _, m := range due {
+			handed[m.ID]++
+		}
+		must(t, s.SetMark(inbox.Mark{Receipt: inbox.Receipt{2 + turn}, Cursor: end}))
+		for _, m := range all {
+			if !s.Has(m.Key) {
+				must(t, s.AppendLate(m))
+			}
+		}
+		must(t, s.syncNow())
+	}
+	for i, m := range all {
+		if handed[m.ID] != 1 {
+			t.Fatalf("message %d is handed over %d times", i, handed[m.ID])
+		}
+	}
+	checkHolds(t, s, all)
+}

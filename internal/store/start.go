@@ -361,6 +361,7 @@ func (s *Store) recallFile(g *stock, p *part, retries *int) {
 	}
 	if p.Shelf == format.Own {
 		g.suspected = g.suspected || count < g.Counts[1<<format.Own]
+		strays = strays || count > g.Counts[1<<format.Own] // it was away when its keys were made again
 	} else if len(found) == 0 { // an audit notes the order once any of its files can be read
 		g.suspected = true
 	}

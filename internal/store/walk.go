@@ -41,7 +41,7 @@ func (s *Store) walkWith(twins bool, from, to uint64, visit func(segment.Stored)
 			if !ok || !wanted(m) {
 				return true
 			}
-			return m.InHistory() && (hides && s.ledger.Has(ledger.Lost, ledger.Word(m.Number)) || s.cameAgain(g, m)) || visit(m)
+			return m.InHistory() && (hides && s.ledger.Has(ledger.Lost, ledger.Word(m.Number)) || s.isVoid(g, m)) || visit(m)
 		}) {
 			return false
 		}
@@ -56,14 +56,17 @@ func (s *Store) walkWith(twins bool, from, to uint64, visit func(segment.Stored)
 	return true
 }
 
-// cameAgain reports whether history has a message under a later number too. Only a part of the ledger that was lost
-// could have said that this one is void.
-func (s *Store) cameAgain(g *stock, m segment.Stored) bool {
+// isVoid reports whether history has a message under a later number too, or will once that is fetched, since its file
+// was away when its keys were made again. Only a part of the ledger that was lost could have said so.
+func (s *Store) isVoid(g *stock, m segment.Stored) bool {
 	if g.Segment >= s.state.Settled>>serialBits {
 		return false
 	}
-	id, _ := s.ledger.Find(ledger.IDs, ledger.Word(m.Message.Key.Tag))
-	return segment.IDValue(id).Number() > m.Number
+	key, failures := m.Message.Key, s.ledgerFailures
+	if id, in := s.ledger.Find(ledger.IDs, ledger.Word(key.Tag)); in != nil {
+		return segment.IDValue(id).Number() > m.Number
+	}
+	return m.Flags&format.Mine == 0 && !s.forgotten.Has(key) && !s.Has(key) && s.lostRuns == 0 && s.ledgerFailures == failures
 }
 
 // walkParts reads the first of some files, and turns to the others for each stretch that it lacks.

@@ -66,4 +66,8 @@ An audit that was made to lose one sound status in eight failed the new check in
 
 Lives also begin from old folders that had given messages up, of which the model knows only the counts and the keys.
 
+Two of 8,200 fresh lives then failed. In 5600330 a restore brought back a copy that had been away when its segment's keys were made again. History showed its messages and the set lacked them,
+so they could be **handed over twice**. Others' now stay hidden until they are fetched, and the node's own are taken back (`TestCopyThatComesBackAfterItsKeysWereMadeAgainRepeatsNothing`).
+In 5600687 the model was wrong: it took a look-up in a hung page for a no. It now asks again once the disk answers.
+
 It does not cover `floodlight backup`, the index's claim on the folder, or limits over 1 MB.

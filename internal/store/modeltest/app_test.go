@@ -20,6 +20,7 @@ type application struct {
 	ids     []message.ID // that it has, in order
 	has     map[message.ID]got
 	told    map[message.ID]bool // that it has missed these
+	unsure  []entry             // that it may have been told of
 	listed  int                 // of ids, in its last resume
 	// vague is how many of those the store had no key for. It cannot tell them from others that it has forgotten.
 	vague int
@@ -112,6 +113,7 @@ func (l *life) Handed(batch inbox.Batch, err error) {
 		l.counts["resume"]++
 		a.listed, a.vague, to = len(a.ids), 0, 0
 		clear(a.told)
+		a.unsure = nil
 		l.disk.watch(l.countVague)
 	case !l.quiet && l.oneIn(12):
 		l.note("which is lost on its way")
@@ -151,6 +153,12 @@ func (l *life) checkSkipped(gap inbox.Gap) {
 	}
 }
 
+// tell takes an arrival that a batch has passed over. Unless the store remembers it, it is owed when it comes again.
+func (l *life) tell(e entry) {
+	id, key := e.m.ID, e.m.Key
+	l.app.told[id] = l.app.told[id] || l.store.Outlook().Forgotten.Has(key) || l.store.Has(key) && !e.replaced
+}
+
 // checkBatch accounts for each arrival that the mark has passed.
 func (l *life) checkBatch(batch inbox.Batch, to inbox.Cursor) {
 	a, left, forgotten := &l.app, batch.Messages, l.store.Outlook().Forgotten
@@ -178,7 +186,9 @@ func (l *life) checkBatch(batch inbox.Batch, to inbox.Cursor) {
 		case has && first.place < a.listed && !e.exposed && !e.replaced && !e.again && !forgotten.Has(e.m.Key):
 		case has, l.mayBeLost(e), a.told[e.m.ID]:
 			givenUp.add(false)
-			a.told[e.m.ID] = a.told[e.m.ID] || forgotten.Has(e.m.Key) || l.store.Has(e.m.Key) && !e.replaced // or else it is owed when it comes again
+			if l.store.Try(func() { l.tell(e) }) != nil { // the store does not try a page again while a read of it hangs
+				a.unsure = append(a.unsure, e)
+			}
 		case !e.replaced && l.store.Holds(e.m.Key) && (!e.exposed || l.store.Get(e.m.Key) != nil) && !forgotten.Has(e.m.Key):
 			l.fail("%s at %d is held, and is not handed over", name(e.m), e.at)
 		default:

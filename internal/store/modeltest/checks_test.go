@@ -420,6 +420,11 @@ func (l *life) checkRecovered() {
 
 func (l *life) checkCatchUp() {
 	const limitPerID = 4 * 56 // a resume with more ids may be refused
+	for _, e := range l.app.unsure {
+		if latest := l.latest(e.m.ID); latest != nil && latest.at == e.at {
+			l.disk.watch(func() { l.tell(e) })
+		}
+	}
 	for _, m := range l.sent {
 		if l.offer(m, true) {
 			l.await("a catch-up", func() bool { l.noteCrowding(); return l.crowded || !l.offer(m, true) })
