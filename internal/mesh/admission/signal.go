@@ -116,6 +116,9 @@ func (a *Admission) updateGate() {
 	if !cutOff {
 		mesh.Heard, mesh.Unheard = float64(phones), min(a.phones-float64(phones), mostUnheard)
 	}
+	if mesh.Unheard < mesh.Heard/2 { // these few are no more likely to be sending than the others
+		mesh.Unheard *= min(a.gate.origins.count()/mesh.Heard, 1)
+	}
 	a.felt = max(a.felt*math.Exp(-elapsed.Seconds()/feltMemory.Seconds()), a.meter.delay.Seconds())
 	told := a.Tree.MeshCrowding()
 	mesh.Delay = max(phones.Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), a.meter.Foreseen(), times(a.Medium.Spacing(), spacedHops),
