@@ -16,6 +16,8 @@ import (
 const (
 	// maxPushedBacklog is far enough below the scheduler's limit that a flood never costs a link.
 	maxPushedBacklog = 8192
+	// On a slow radio a neighbour has time to get a queued message elsewhere, and would then push it back.
+	slowPushedBacklog = 8
 )
 
 var (
@@ -115,7 +117,7 @@ func (b *Broadcast) forward(m *message.Message, stamp sendqueue.Stamp, from link
 		// Pushes of SOS would race the pulls.
 		push &^= b.flow.Pullers()
 		for s := range push.All() { // a link that is far behind fetches at its own pace
-			push.Put(s, b.Queue.Queued(s) < maxPushedBacklog)
+			push.Put(s, b.Queue.Queued(s) < b.mostPushed())
 		}
 	}
 	if fresh {
@@ -130,6 +132,14 @@ func (b *Broadcast) forward(m *message.Message, stamp sendqueue.Stamp, from link
 	b.announceStamped(m.Key, stamp, lacking&^push|asked) // word of it takes it out of the queue of a neighbour that was asked
 	b.admission.Arrived(m, stamp, fresh, from == link.None)
 	b.flow.NoteTraffic(m, fresh, searchedFor)
+}
+
+// mostPushed is the queue from which a link is only told of messages that have been held up.
+func (b *Broadcast) mostPushed() int {
+	if b.Medium.Slow() {
+		return slowPushedBacklog
+	}
+	return maxPushedBacklog
 }
 
 // OnKeys takes an announcement, or a pull.

@@ -7,12 +7,13 @@ import (
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
-// strainedAt is the share of fresh traffic at which a third child costs more.
+// strainedAt is the share of fresh traffic at which a third child costs more. On a slow radio it always does,
+// since any wave of backlog fills that, and the tree cannot move under one (journal/design/return.md).
 const strainedAt = 0.15
 
 // Load adds how good a relay the node makes.
 func (f *Flow) Load(load *tree.Load) {
-	load.Strained = f.peakShare > strainedAt
+	load.Strained = f.peakShare > strainedAt || f.Medium.Slow()
 	load.Narrow = f.narrow()
 	load.Toll += f.slowToll()
 }
@@ -34,8 +35,9 @@ func (f *Flow) timeToFetch(messages int, perSecond float64) time.Duration {
 }
 
 // narrow is the traffic that the node can carry, with only the copies that no other phone could take from it.
+// A link that is new, or whose other end has a new label, is a bridge only for a moment.
 func (f *Flow) narrow() wire.Narrow {
-	copies := max(f.Tree.Bridges().Len(), min(f.broadcast.Eager().Len(), 2))
+	copies := max((f.Tree.Bridges() & f.Tree.Branches()).Len(), min(f.broadcast.Eager().Len(), 2))
 	if f.Views.Hub(f.Now) {
 		waiting, _ := f.Views.Around()
 		copies = f.Up().Len() + waiting

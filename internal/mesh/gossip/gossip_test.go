@@ -339,3 +339,19 @@ func TestASoleHolderIsAskedAgainWhileItServesMoreThanItFails(t *testing.T) {
 		t.Errorf("%d are missing, and the links to search again are %b", r.Missing(), r.dropped)
 	}
 }
+
+// longTrip is a node whose links have shown only their round trips under load.
+type longTrip struct{ *rig }
+
+func (longTrip) LeastTrip(link.Slot) time.Duration { return 3 * time.Second }
+
+func TestSlowRadioAsksForLittleHoweverLongTheRoundTripSeems(t *testing.T) {
+	r := newRigOn(t, 100_000, 0)
+	r.Puller = gossip.NewPuller(longTrip{r}, slots, rand.New(rand.NewPCG(0, 0)))
+	for n := range 1000 {
+		r.Offer(r.now, 0, key(n), gossip.Found)
+	}
+	if asked := len(r.run(patience / 2)); asked == 0 || float64(asked*message.TypicalBytes) > r.rate {
+		t.Errorf("it has asked for %d, which is not within a second of its radio", asked)
+	}
+}

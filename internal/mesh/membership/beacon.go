@@ -74,10 +74,13 @@ func (v *Views) setFilter(now time.Duration) {
 	}
 }
 
+// moving reports whether a link of the node has broken lately.
+func (v *Views) moving() bool { return v.restless > 0.5 }
+
 // needsKin reports whether the node may have to dial a phone of its own piece at any moment. One that walks loses its
 // links within seconds of each other, and cannot wait for a filter to end.
 func (v *Views) needsKin() bool {
-	return v.place.Orphan || v.place.Spine || v.place.Silent != 0 || v.restless > 0.5 || v.up.Len() < min(len(v.slots), 3)
+	return v.place.Orphan || v.place.Spine || v.place.Silent != 0 || v.moving() || v.up.Len() < min(len(v.slots), 3)
 }
 
 // hearsNews reports whether a phone of the node's own piece has just named a message that it lacks.

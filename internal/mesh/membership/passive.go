@@ -39,6 +39,7 @@ func (p *peer) hub() bool { return p.Flags&wire.IsHub != 0 }
 type survey struct {
 	scannedAt      time.Duration
 	mostSeen       int       // in one scan
+	lastSeen       int       // in the last
 	kin, foreign   int       // phones in range, of the node's piece and of others
 	walled         int       // of the others, and not counted with them
 	mostWalled     bool      // of the phones that it has dialled
@@ -52,7 +53,7 @@ type survey struct {
 // Scanned takes a scan's result, and acts on it.
 func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	v.locate(now)
-	v.mostSeen = max(v.mostSeen, len(sightings))
+	v.mostSeen, v.lastSeen = max(v.mostSeen, len(sightings)), len(sightings)
 	for i := range v.passive {
 		v.passive[i].missed++
 	}

@@ -13,6 +13,7 @@ func (v *Views) Plan(now time.Duration) {
 	v.locate(now)
 	v.planAt = link.Never
 	v.shed(now)
+	v.leaveFellows(now)
 	for v.dialBest(now) {
 	}
 	if v.news.starveAt != 0 {
@@ -57,22 +58,22 @@ func (c choice) orBetter(other choice) choice {
 
 // dialBest dials the phone that gains most, in a free slot or that of the least link, and reports whether there was one.
 func (v *Views) dialBest(now time.Duration) bool {
-	give, worth := link.None, 0.0
+	give, worth, vain := link.None, 0.0, v.dialling().Where(v.vain)
 	if v.free() == 0 {
-		if give, worth = v.cheapest(now, v.up); give == link.None {
+		if give, worth = v.cheapest(now, v.up|vain); give == link.None {
 			return false
 		}
 	}
-	links := (v.taken &^ v.place.Silent &^ v.probing()).Len()
+	links := (v.taken &^ v.place.Silent &^ v.probing() &^ vain).Len()
 	for s := range (v.up &^ v.place.Silent).All() {
-		if v.useless(now, s) || v.cfg.Node.Fellow(s) {
+		if v.useless(now, s) || v.cfg.Node.Fellow(s) || give == link.None && v.deadEnd(s) {
 			links--
 		}
 	}
 	var best, probe choice
 	for i := range v.passive {
 		c := choice{to: &v.passive[i]}
-		if c.to.missed >= memoryScans || v.isWalled(c.to) && !v.mayProbe(now, c.to) {
+		if c.to.missed >= memoryScans || v.isWalled(c.to) && !v.mayProbe(now, c.to) || v.gone(c.to) && v.dialling() != 0 {
 			continue
 		}
 		c.value, c.why = v.value(now, c.to, links, worth >= bridgeWorth)
@@ -83,7 +84,7 @@ func (v *Views) dialBest(now time.Duration) bool {
 		if gain <= 0 || !v.callable(now, c.to) {
 			continue
 		}
-		if c.rank = gain + v.appeal(c.to, c.why) - v.relayCost(c.to); c.why == reason.DialJoin {
+		if c.rank = gain + v.appeal(c.to, c.why) - v.relayCost(c.to) - v.doubt(c.to); c.why == reason.DialJoin {
 			c.rank -= roomCosts[c.to.Room]
 		} else if c.why == reason.DialFirstLinks || c.why == reason.DialFill {
 			// Phones that come back together have free slots, but none of what was missed
@@ -118,7 +119,7 @@ func (v *Views) cost(c choice, worth float64) float64 {
 		cost, underWay = cost+roomCosts[c.to.Room], 0
 	case worth > 0:
 		cost += roomCosts[c.to.Room] + swapCost
-	case c.value >= joinValue && v.cfg.Node.Swamped(): // its first three links are for speed, and the queue is its own
+	case c.value >= joinValue && v.cfg.Node.Slow() && !v.rush: // a dial takes seconds there, so the first three go together
 		return cost + roomCosts[c.to.Room]
 	default:
 		cost += roomCosts[c.to.Room]

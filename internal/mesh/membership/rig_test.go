@@ -32,6 +32,7 @@ type rig struct {
 	label   wire.Label
 	reasons reason.Counts
 	random  *rand.Rand
+	slow    bool
 
 	ends     []*end // by radio.Link, from 1
 	stored   []message.Key
@@ -50,7 +51,7 @@ type end struct {
 	advert                     wire.Advert
 	heardAt, trip              time.Duration
 	outgoing, up, closed, busy bool // busy: it has not reconciled
-	mute                       bool
+	mute, fellow               bool
 }
 
 // phone is a beacon in range.
@@ -109,9 +110,8 @@ func (r *rig) Unlinked(now time.Duration, s link.Slot)             { r.tree.Lost
 func (r *rig) Anchor(link.Slot) bool                               { return false }
 func (r *rig) Awaited(link.Slot) bool                              { return false }
 func (r *rig) Reconciled(s link.Slot) bool                         { return !r.at(s).busy }
-func (r *rig) Fellow(link.Slot) bool                               { return false }
-func (r *rig) Slow() bool                                          { return false }
-func (r *rig) Swamped() bool                                       { return false }
+func (r *rig) Fellow(s link.Slot) bool                             { return r.at(s).fellow }
+func (r *rig) Slow() bool                                          { return r.slow }
 func (r *rig) Piping(link.Slot) bool                               { return false }
 func (r *rig) AliveAt(s link.Slot) time.Duration                   { return r.at(s).heardAt }
 func (r *rig) BridgeTrip(s link.Slot) time.Duration                { return r.at(s).trip }

@@ -115,7 +115,8 @@ func (v *Views) callerValue(now time.Duration, p *peer, costsBridge bool) float6
 
 // appeal chooses among phones of like value, and is within a point or two. A weak signal is a long hop, and long hops
 // make a short path. But a phone that walks loses its long links all together, so its second link is a short one, and so
-// is any that is made in a town. The noise keeps a crowd from all choosing the same phone.
+// is any that is made in a town, or on the move with a slow radio.
+// The noise keeps a crowd from all choosing the same phone.
 func (v *Views) appeal(p *peer, why reason.Reason) float64 {
 	const middling, dBPerPoint = 85, 16 // of loss
 	reach := float64(-p.signal.DBm) - middling
@@ -124,6 +125,8 @@ func (v *Views) appeal(p *peer, why reason.Reason) float64 {
 		return 4 * v.cfg.Rand.Float64() // by lot, since a liar can have the best of any other score
 	case why == reason.DialShortCut || why == reason.DialSecondWay:
 		reach = 0
+	case v.moving() && v.cfg.Node.Slow():
+		reach *= -nearFirst
 	case why != reason.DialFirstLinks && why != reason.DialFill || v.taken.Len() == 1 || len(v.passive) >= densePhones:
 		reach /= -2
 	}
@@ -136,6 +139,8 @@ func (v *Views) worth(now time.Duration, s link.Slot) float64 {
 	switch {
 	case !v.up.Has(s) && sl.probe:
 		return 0
+	case v.dialling().Has(s) && v.vain(s):
+		return vainWorth
 	case !v.up.Has(s):
 		return sl.value + sunkWorth*float64(now-sl.since)/float64(v.dialTime)
 	case v.useless(now, s):

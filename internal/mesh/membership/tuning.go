@@ -22,6 +22,7 @@ const (
 	hubCallBonus = 8  // so that two hubs do so at once; rooftops
 	hubBonus     = 20 // longer than a round, so that a link between hubs stays; rooftops
 	sizeBonus    = 2  // for each doubling of a piece from 8 phones to 64
+	nearFirst    = 3  // times the appeal of a signal, for a slow radio on the move; phone-village
 	largeFirst   = 2  // times that, for a first link, so that it outweighs roomCosts; bluetooth-boats
 )
 
@@ -41,6 +42,7 @@ const (
 
 // Worths of links, and other costs, in points.
 const (
+	vainWorth   = 8  // a dial to a phone that has gone, which only a first link may replace; phone-village
 	silentWorth = 17 // it may yet speak, so it goes after any spare link
 	loopWorth   = 18 // the tree has to be mended
 	bridgeWorth = 40 // a piece has to wait
@@ -52,6 +54,8 @@ const (
 	busyCost     = 8  // of a link that is only for safety, for each second of queue in the mesh, up to two; slow gateways
 	fullAirCost  = 50 // of the longest link where air is scarcest; quarter-air
 	childCost    = 2  // of each child that a phone has, where radios are slow; phone-town
+	missedCost   = 6  // of each scan that a phone was not in, where radios are slow, so that it outweighs childCost; phone-village
+	lotCost      = 5  // at most, which is less; phone-return
 	underWayCost = 96 // of own dials in all slots, so that half stay open to callers; blackout
 )
 

@@ -31,9 +31,8 @@ type Node interface {
 	Awaited(s link.Slot) bool
 	// Fellow reports whether both ends of a link are catching up, and need other links for that.
 	Fellow(s link.Slot) bool
-	// Slow reports whether the radio is very slow, and Swamped whether the node also has much to catch up on.
+	// Slow reports whether the radio is very slow.
 	Slow() bool
-	Swamped() bool
 	// Piping reports whether a link is in use by a phone that fetches through the node.
 	Piping(s link.Slot) bool
 	// Anchor reports whether a link must stay, so that those which take turns can fetch through the node.
@@ -260,6 +259,9 @@ func (v *Views) banned(now time.Duration, addr radio.Addr) bool {
 func (v *Views) Ended(now time.Duration, s link.Slot, unreached bool) {
 	if p := v.peerOf(s); p != nil && v.dialling().Has(s) {
 		p.noteDial(now, unreached)
+	}
+	if v.place.Silent.Has(s) {
+		v.restless++
 	}
 	v.release(now, s, reason.CloseRadio)
 	v.Plan(now)

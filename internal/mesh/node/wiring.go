@@ -51,7 +51,7 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link) {
 	base.Queue.Control(s, wire.TypeHello, wire.AppendHello(nil, base.Views.Hello(s)))
 	base.Queue.Control(s, wire.TypeFlow, []byte{byte(wire.FlowCompact), compact.Version})
 	if !w.watchful() {
-		w.links.Pulse(s, link.Unwatched, 0)
+		w.links.Pulse(s, (*Node)(w).thriftyGap(), 0)
 	}
 	w.flow.Linked(s)
 	w.custody.Linked(s)
@@ -85,7 +85,6 @@ func (w *wiring) BridgeTrip(s link.Slot) time.Duration { return w.links.BridgeTr
 func (w *wiring) Reconciled(s link.Slot) bool          { return w.catchUp.Reconciled().Has(s) }
 func (w *wiring) Awaited(s link.Slot) bool             { return w.catchUp.Awaits(s) }
 func (w *wiring) Fellow(s link.Slot) bool              { return w.presence.Fellows().Has(s) }
-func (w *wiring) Swamped() bool                        { return w.presence.Swamped() }
 func (w *wiring) Slow() bool                           { return w.base.Medium.Slow() }
 func (w *wiring) Piping(s link.Slot) bool              { return w.pipes.Busy(s) }
 func (w *wiring) Anchor(s link.Slot) bool              { return w.pipes.Anchor(s) }

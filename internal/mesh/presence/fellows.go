@@ -11,14 +11,9 @@ import (
 // manyMissing messages take about a second of such a radio.
 const manyMissing = 64
 
-// Swamped reports whether the node is such a phone.
-func (p *Presence) Swamped() bool {
-	return p.returning && p.Medium.Slow() && p.Puller.Missing() > manyMissing
-}
-
-// Fellows is the neighbours that have lately come back too, while the node is Swamped.
+// Fellows is the neighbours that have lately come back too, while the node is such a phone.
 func (p *Presence) Fellows() link.Set {
-	if !p.Swamped() {
+	if !p.returning || !p.Medium.Slow() || p.Puller.Missing() <= manyMissing {
 		return 0
 	}
 	return p.Queue.MissedBy(p.Up(), p.Now-wire.FreshFor)

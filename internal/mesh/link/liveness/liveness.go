@@ -140,6 +140,9 @@ func (t *Table) Promising() bool {
 func (t *Table) OnPulse(s link.Slot, payload []byte) error {
 	l := &t.slots[s]
 	gap, err := wire.ParsePulse(payload)
+	if l.excused && gap != link.Unwatched && l.promised != link.Unwatched {
+		l.promised = 0 // the neighbour ignored it while it wanted no pulses, and a busy link has none to repeat it
+	}
 	if l.excused = gap == link.Unwatched; l.promised != link.Unwatched {
 		l.Gap = gap
 	}

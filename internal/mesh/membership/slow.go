@@ -1,0 +1,53 @@
+package membership
+
+import (
+	"time"
+
+	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/mesh/reason"
+)
+
+// On the Bluetooth between phones, scans are seconds apart, and a dial takes as long to fail as to succeed. A phone that
+// moves loses its links together, and would spend that time on those that it has just left behind.
+// journal/design/slow-breaks.md has the figures.
+
+// gone reports whether the last scan had room for a phone, and did not show it.
+func (v *Views) gone(p *peer) bool {
+	return p.missed > 0 && v.lastSeen < v.mostSeen && v.cfg.Node.Slow()
+}
+
+// vain reports whether a slot's phone has gone.
+func (v *Views) vain(s link.Slot) bool {
+	p := v.peerOf(s)
+	return p != nil && v.gone(p)
+}
+
+// doubt is the points by which a phone ranks lower, for the scans that have not shown it. A node that stands still adds
+// some by lot. Phones that come back together see the same beacons, and would all fetch from the same few.
+func (v *Views) doubt(p *peer) float64 {
+	switch {
+	case !v.cfg.Node.Slow():
+		return 0
+	case v.moving():
+		return missedCost * float64(p.missed)
+	}
+	return missedCost*float64(p.missed) + lotCost*v.cfg.Rand.Float64()
+}
+
+// deadEnd reports whether a link leads only to phones that hang on the node, and so is no way round a break.
+func (v *Views) deadEnd(s link.Slot) bool {
+	t := v.cfg.Tree
+	return s != t.Parent() && (t.Bridges() & t.Branches()).Has(s) && v.cfg.Node.Slow()
+}
+
+// leaveFellows closes the spare links to phones that are catching up too, once the node has another to fetch from.
+// Each would be told of all that the node fetches (journal/design/return.md).
+func (v *Views) leaveFellows(now time.Duration) {
+	fellows, t := v.up.Where(v.cfg.Node.Fellow), v.cfg.Tree
+	if v.up&^fellows&^v.place.Silent == 0 {
+		return
+	}
+	for s := range (fellows &^ t.Branches() &^ t.Bridges()).All() {
+		v.Close(now, s, reason.CloseSwapped)
+	}
+}
