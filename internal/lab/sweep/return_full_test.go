@@ -3,9 +3,11 @@
 package sweep_test
 
 import (
+	"fmt"
 	"testing"
 
 	"floodlight.example/floodlight/internal/lab/judge"
+	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
@@ -21,4 +23,29 @@ func TestKnownBugReturnOnPhoneBluetoothIsLate(t *testing.T) {
 		late = report.Err()
 	}
 	knownbug.Shows(t, late)
+}
+
+// firstMiss runs one draw of a preset after another, until a figure is over its limit.
+func firstMiss(t *testing.T, name string, limit float64, figure func(*record.Report) float64) error {
+	if t.Parallel(); testing.Short() {
+		t.Skip("each valley takes over a hundred thousand hand-overs")
+	}
+	for seed := int64(2); seed < 60; seed++ {
+		report := run(t, preset(t, name, seed, 0))
+		wantOnlyBroken(t, report, judge.Reach, judge.NeverLost)
+		if figure(report) > limit {
+			return fmt.Errorf("seed %d took %.1f s", seed, figure(report))
+		}
+	}
+	return nil
+}
+
+// What the boats bring crosses the tree at the pace of its relays with three copies.
+func TestKnownBugReturnOnPhoneBluetoothHealsSlowly(t *testing.T) {
+	knownbug.Shows(t, firstMiss(t, "phone-return", 45, func(r *record.Report) float64 { return r.HealP99S }))
+}
+
+// A few phones lose their last link, and then a dial or two fail.
+func TestKnownBugVillageOnPhoneBluetoothHasALongTail(t *testing.T) {
+	knownbug.Shows(t, firstMiss(t, "phone-village", 8, func(r *record.Report) float64 { return r.SpreadP99S }))
 }
