@@ -38,7 +38,8 @@ func alone(test func(*testing.T)) func(*testing.T) {
 		return test
 	}
 	return func(t *testing.T) {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
+		t.Parallel()
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", fmt.Sprint("-test.short=", testing.Short()), "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
 		child.Env = append(os.Environ(), variable+"=1")
 		if out, err := child.CombinedOutput(); err != nil || !strings.Contains(string(out), "--- PASS: "+t.Name()) {
 			t.Errorf("%v: %s", err, out)
@@ -53,7 +54,12 @@ func flood(t *testing.T, room int64, live, cut bool, message func(i int) floodli
 	h := indextest.Of(own, answered, say(0, 1, call.OnMyWay, answered), say(4, 1, call.Cancel, floodedCall),
 		honest, say(5, 1, call.OnMyWay, honest), floodedCall)
 	before := h.Entries
-	for i := range floodMessages {
+	count := floodMessages
+	// Each step of the reading folds a flooded call whole. A quarter of its replies still take thrice the memory, once parsed.
+	if testing.Short() && call.Parse(message(0).Body).Call == floodedCall.ID {
+		count /= 4
+	}
+	for i := range count {
 		h.Add(message(i))
 	}
 	whole, empty := h.Entries, heapBytes()
