@@ -177,6 +177,8 @@ var mechanisms = []mechanism{
 		edit{"gossip/ask.go", "«window = min(window, p.windows.within(credit, trip))»", ""}),
 	row("side-lanes", "Heavy status keeps out of the lane that SOS takes", "node TestOnlyHeavyStatusTakesTheSideLanes",
 		edit{"broadcast/lanes.go", "aside := «b.Tree.Wide()»", "false"}),
+	row("strayed-backlog", "To push what came from outside its lane makes a duplicate", "node TestBacklogFromOutsideItsLaneIsOnlyAnnouncedUnderHeavyTraffic",
+		edit{"broadcast/relay.go", "«b.aside» && !fresh &&", "false"}),
 	row("spacing", "Several links' turns fall together, and a fresh message would meet them all", "sendqueue TestSpacedBacklogWaitsForAGapUnlessItIsInAHurry",
 		edit{"sendqueue/pace.go", "if «q.spaced» {", "false"}),
 	row("early-pace", "Paced backlog seldom needs a wake-up of its own", "sendqueue TestPacedBacklogSharesWakeUpsAndLosesNoCredit",

@@ -189,3 +189,34 @@ func TestCopyForTheLongestPathOfItsLaneGoesFirst(t *testing.T) {
 		r.run(time.Second)
 	}
 }
+
+// inEveryLane has a puppet be in the side lanes what it is in the main one.
+func (p *puppet) inEveryLane() *puppet {
+	p.amend = func(a *wire.Advert) {
+		for i := range a.Sides {
+			a.Sides[i] = wire.Way{Beat: a.Beat, Distance: a.Distance, Flags: a.Flags & wire.Child}
+		}
+	}
+	return p
+}
+
+func TestBacklogFromOutsideItsLaneIsOnlyAnnouncedUnderHeavyTraffic(t *testing.T) {
+	for name, c := range map[string]struct {
+		share          float64
+		inLane, pushed bool
+	}{"light": {0.03, false, true}, "heavy": {0.15, false, false}, "heavy, by its lane": {0.15, true, true}} {
+		r := newRig(t, wifi)
+		parent, child, from := r.parent(wire.Wide, 10).inEveryLane(), r.link(wire.Child|wire.Wide).inEveryLane(), r.link(wire.Wide)
+		if c.inLane {
+			from = parent
+		}
+		child.deaf = true
+		r.carry(parent, wifi, c.share, 5*time.Second)
+		old, announced := from.pushAged(1, justOld), false
+		child.overhear = func(kind wire.Type, _ []byte) { announced = announced || kind == wire.TypeHaveOld }
+		r.carry(parent, wifi, c.share, 500*time.Millisecond)
+		if pushed := child.disk.Holds(old.Key); pushed != c.pushed || announced == pushed {
+			t.Errorf("%s: pushed is %v, and announced %v", name, pushed, announced)
+		}
+	}
+}
