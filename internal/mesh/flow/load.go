@@ -11,9 +11,13 @@ import (
 // since any wave of backlog fills that, and the tree cannot move under one (journal/design/return.md).
 const strainedAt = 0.15
 
+// heavyAt is the share of a typical radio from which the side lanes get ready for status. They take several heartbeats to move.
+const heavyAt = 0.05
+
 // Load adds how good a relay the node makes.
 func (f *Flow) Load(load *tree.Load) {
 	load.Strained = f.peakShare > strainedAt || f.Medium.Slow()
+	load.Heavy = f.Tree.Wide() && f.peakShare*f.Queue.Rate() > heavyAt*f.typicalRate
 	load.Narrow = f.narrow()
 	load.Toll += f.slowToll()
 }

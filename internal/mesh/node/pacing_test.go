@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/store/storetest"
 	"floodlight.example/floodlight/radio"
@@ -218,5 +219,18 @@ func TestBacklogFromOutsideItsLaneIsOnlyAnnouncedUnderHeavyTraffic(t *testing.T)
 		if pushed := child.disk.Holds(old.Key); pushed != c.pushed || announced == pushed {
 			t.Errorf("%s: pushed is %v, and announced %v", name, pushed, announced)
 		}
+	}
+}
+
+func TestSideLanesMayShareTheSpineBeforeStatusTakesThem(t *testing.T) {
+	toll := func(share float64) uint32 {
+		r := newRig(t, wifi)
+		parent, other := r.link(wire.Wide|wire.Spine), r.link(wire.Wide)
+		parent.leads, parent.span, parent.reach = true, 200, 150
+		r.carry(parent, wifi, share, 5*time.Second)
+		return other.heard.Sides[0].Toll
+	}
+	if light, heavy := toll(0.03), toll(0.065); light < heavy+8*tree.Hop {
+		t.Errorf("a child in a side lane pays %d under light traffic, and %d under heavier", light, heavy)
 	}
 }

@@ -17,6 +17,7 @@ type measures struct{ size, thrifty, exits uint32 }
 type Load struct {
 	Toll     uint32        // charged to every child, by a node that makes a poor relay
 	Strained bool          // the radio is nearly full, so children beyond two pay more
+	Heavy    bool          // status takes the side lanes or is about to, so they must be short
 	Crowding float64       // how scarce the air is here, from 0 to 1
 	Fullness float64       // of the radio or the air, from 0 to 1
 	Interval time.Duration // how often it can afford a frame on every link

@@ -53,7 +53,7 @@ func (t *Tree) toll(l *lane, s link.Slot) uint32 {
 			return t.tollAt(rank)
 		}
 	}
-	if t.Carries() {
+	if t.Carries() && !t.load.Heavy {
 		return spineToll + uint32(rank)*Hop + t.load.Toll
 	}
 	copies, long := 1+float64(rank+1)*LanePart, float64(min(tallest, longHeight))/longHeight

@@ -75,6 +75,7 @@ const (
 	// A phone on a strand ranks as a subtree of strandHeight: after the spine, and before a side branch.
 	strandHeight = 24
 	// The spine and its strands charge spineToll in the side lanes, so that backlog goes round them.
+	// That way is a third longer, so they do not where status takes it too; heavy-valley.md.
 	spineToll = 12 * Hop
 	// spineLinger covers a heartbeat's way down and the heights' way back.
 	spineLinger = 2 * Heartbeat
