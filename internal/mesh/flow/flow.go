@@ -195,6 +195,13 @@ func (f *Flow) TypicalRate() float64 { return f.typicalRate }
 // MessageRate is the new messages a second.
 func (f *Flow) MessageRate() float64 { return f.rate }
 
+// Freshness is from 0 to 1: how surely fresh messages are what fills the air. Backlog fills any air and
+// yields it again, so the price says nothing of an overload once wavePart of the messages are old.
+func (f *Flow) Freshness() float64 {
+	const wavePart = 0.33
+	return max(1-f.oldRate/(f.rate+1)/wavePart, 0)
+}
+
 // MeanBytes is what a message has lately taken from the radio.
 func (f *Flow) MeanBytes() float64 { return f.meanBytes }
 

@@ -19,6 +19,7 @@ func (f *Flow) Load(load *tree.Load) {
 	load.Strained = f.peakShare > strainedAt || f.Medium.Slow()
 	load.Heavy = f.Tree.Wide() && f.peakShare*f.Queue.Rate() > heavyAt*f.typicalRate
 	load.Narrow = f.narrow()
+	load.Price = time.Duration(f.Freshness() * float64(f.Medium.Spacing()))
 	load.Toll += f.slowToll()
 }
 
