@@ -245,6 +245,11 @@ func (s *Store) settleDoubts() {
 	if s.shutFor > s.state.Settled { // the other history may have handed over anything
 		doubt.Serial = s.shutFor
 		s.shutInbox()
+		if s.count(0, s.next) > s.held() { // and have been the only one to know that the file of senders is stale
+			s.distrustSenders()
+			s.senders.Covered++
+			s.state.Folded = s.senders.Covered
+		}
 	}
 	for _, r := range s.runs {
 		if r.notes.Doubt.Serial > s.state.Settled {

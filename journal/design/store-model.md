@@ -70,4 +70,7 @@ Two of 8,200 fresh lives then failed. In 5600330 a restore brought back a copy t
 so they could be **handed over twice**. Others' now stay hidden until they are fetched, and the node's own are taken back (`TestCopyThatComesBackAfterItsKeysWereMadeAgainRepeatsNothing`).
 In 5600687 the model was wrong: it took a look-up in a hung page for a no. It now asks again once the disk answers.
 
+One of the next 6,000, seed 5800663, was handed a message twice too. An unpacked backup had put back an old `senders`, and the only seals that showed it stale were in files of another history.
+Once the message's key was forgotten, nothing covered it. Such files now make the store distrust `senders`. Its test only runs that seed.
+
 It does not cover `floodlight backup`, the index's claim on the folder, or limits over 1 MB.

@@ -94,3 +94,6 @@ func TestStartMakesRoomBetweenItsSeals(t *testing.T) { runLife(t, 1400320) }
 
 // A backup is unpacked over a later folder, whose files then fill the disk.
 func TestForeignFilesMakeWayForAnSOS(t *testing.T) { runLife(t, 1300571) }
+
+// A backup brings back its file of senders, and only files of another history say that there had been a later one.
+func TestStaleSendersOfAnUnpackedBackupLetNothingBeHandedOverTwice(t *testing.T) { runLife(t, 5800663) }
