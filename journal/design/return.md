@@ -7,6 +7,7 @@ lacks. They should heal in 45 s. **They took 55, 50 and 60 s, and the first run 
 There `plumtree` takes 60 to 68 s and `flood` 85 s or more, and both break reach every time. Seeds 101 to 103 took 48 to 50 s at `74c4391f`.
 
 [A third design](#fetching-from-the-phones-that-stayed) takes 41 to 51 s on seeds 8101 to 8106, for 47 to 54 s before. **Two of the six still miss.**
+[A fourth](#both-limits-at-once) takes 38 to 47 s, and misses on 6 seeds of 32, where the third missed on 18.
 
 ## Where the time goes
 
@@ -92,3 +93,43 @@ That failed `TestFloodlightBesideItsRivals`, and was left out. The mean of seeds
 so my sum that it would save round trips did not show in a run.
 
 What is left is the first limit: the last residents have the boats' messages after about 44 s.
+
+## Both limits at once
+
+Timing the two limits apart showed why single changes had seemed useless. Each eased one limit, and the other then set the figure.
+*History* is when the worst boat has the residents' messages. *Wave* is when 95% of residents have the boats'. On a slow radio now:
+
+- a third child always pays the higher toll, since the tree cannot move once a wave has filled it;
+- a phone that is back closes its spare links to others that are. They took about a fifth of its bytes, much of that in announcements;
+- an old message is only announced on a link that has 8 queued. Its neighbour would get it elsewhere, and push it back;
+- a phone that stands still chooses whom to dial partly by lot. In one trace, three residents each served three to six boats.
+
+Means of seeds 401 to 420, which were not tuned on, at `138770b6` with one rule off at a time. About 1 s is noise.
+
+| off | history | wave | heal | over 45 s | broke reach |
+| --- | --- | --- | --- | --- | --- |
+| all, which is `e8d83fd4` | 42.6 | 44.2 | 45.3 | 11 | 1 |
+| nothing | 38.6 | 42.6 | 42.6 | 3 | 2 |
+| the toll | 39.2 | 45.6 | 45.2 | 10 | 2 |
+| closing those links | 42.3 | 42.3 | 44.0 | 4 | 2 |
+| the short queue | 40.9 | 42.2 | 43.4 | 6 | 2 |
+| the lot | 39.1 | 42.5 | 42.6 | 3 | 2 |
+
+**The lot shows no gain there,** though it gained 1.5 s on the 15 seeds that it was tuned on. It is the first to take out.
+Seeds 301 to 312 went from 45.2 to 42.8 s, and from 7 misses to 3. The first two rules alone gained 3.9 s on ten tuning seeds, and 0.7 s on twelve new ones.
+
+These lost. Commit `da10f1d4` has a switch for each of the first four.
+
+| change | seeds | heal, from and to | |
+| --- | --- | --- | --- |
+| Pull an old message after 5 round trips | 10 | 46.6, 47.0 | The wave was 2 s quicker, and SOS 4 s slower. Twelve round trips gained nothing either. |
+| Half the window for old messages | 10 | 46.6, 48.2 | SOS p99 fell from 10.5 to 7.2 s. That is a trade worth another look. |
+| Tell a fellow nothing of what a search found | 10 | 42.7, 43.0 | |
+| Eight times the toll for a third child | 10 | 43.0, 44.6 | |
+| Pull sooner while the radio is idle | 15 | 43.0, 44.1 | |
+| A queue of 2, and twice the lot | 15 | 43.2, 45.8 | |
+
+**What is left.** The wave is about 560 messages, and relays with three copies are 85 to 95% busy with it. Three copies alone take 22 s, after 8 s for a link.
+So 37 s needs smaller messages, or a second tree. `TestKnownBugReturnOnPhoneBluetoothHealsSlowly` shows the miss.
+Phones whose only way in is a boat are no better off. In two traces, the boat still had 540 and 790 messages queued for one of them at 40 s.
+Reach broke on 3 of 44 seeds before, and on 5 of 47 after, of which 15 were tuned on.
