@@ -60,7 +60,8 @@ Each file records one decision or one bug, as it stood when it was written: the 
 
 ### Overload
 
-- [Admitting status by what is delivered](design/admission.md). Holds.
+- [Admitting status by what is delivered](design/admission.md). Holds. [dearest-air](design/dearest-air.md) revises it for crowded air.
+- [The price of the dearest air](design/dearest-air.md). Holds.
 - [A full radio](design/overload.md). Pulling holds. Refusal was replaced by [admission](design/admission.md).
 - [Waiting before a save](design/intake.md). The wait holds. Its rules were replaced by [admission](design/admission.md).
 - [The first fair rate](design/first-admission.md). Replaced by [admission](design/admission.md).
@@ -76,6 +77,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [One clock for every deadline](design/deadlines.md). Holds.
 - [Keeping old messages out of the way](design/backlog.md). Its pace was revised by [medium](design/medium.md).
 - [Old messages in the gaps](design/spacing.md). Its pace was revised by [medium](design/medium.md).
+- [The heavy valley's tail and healing](design/heavy-valley.md). Holds.
 - [Boats behind one gateway](design/need.md). Holds. The figures predate [medium](design/medium.md).
 - [Returning on Bluetooth](design/return.md). Holds.
 - [Broken links on Bluetooth](design/slow-breaks.md). Holds.
@@ -96,6 +98,8 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [Copies and damage](design/store-mending.md). Holds.
 - [A model to test against](design/store-model.md). Holds.
 - [What became of each loss and wrong answer](design/losses-and-wrong-answers.md). Holds.
+- [A full node's memory, and a lone sender's syncs](design/store-costs.md). Holds.
+- [Keeping words with their calls](design/words-with-their-calls.md). Holds.
 - [Upgrades and backups](design/upgrade.md). Holds.
 - [At most once, after ids are forgotten](design/forgotten-senders.md). Holds.
 - [Orders on a full phone](design/standing-orders.md). The rule holds, in [store](design/store.md).
@@ -150,5 +154,6 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [40,000 real processes, while machines fail](design/large-run.md). A record.
 - [The outside check](design/outside-check.md). Holds.
 - [The outside check of the new store, and of an upgrade](design/upgrade-check.md). Holds.
+- [The last outside check](design/last-check.md). A record.
 - [Quicker tests](design/quick-tests.md). Holds.
 - [Building a release](design/release.md). Holds.

@@ -8,15 +8,18 @@ Where no test is named, none has been written yet. The testers were models, and 
 
 | bug | test | left to try |
 | --- | --- | --- |
-| [A relay with a full disk gave up a cancel but kept the call](design/upgrade-check.md), which had come in a catch-up. After a restart its feed showed the call as `open`, marked `partial`, with no `missed`. `7c5e9c0` does it too, and `b099ad5` did not show it | `TestKnownBugCallReopensOnceItsCancelIsGivenUp` | It broke the long outside check on seed 1001, and can break the short one. |
-| An upgraded folder that has been half full, is damaged and loses its keys can [overcount `given_up`](design/losses-and-wrong-answers.md) | | The model test starts only from old folders that had given nothing up. |
-| `town-air-full` saves more status than its densest place clears in time, on many seeds | `TestKnownBugFullTownSavesTooMuchStatus` | Refusing status sooner broke reach on 3 of 3 fresh seeds, broke `surge`, and was taken out. |
+| [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if words fill a third of the room, the call comes after its end has gone or far from it, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | Carry a caller's and a desk's words before strangers'. |
+| [A read of the index of calls that hangs](design/index-of-calls.md#a-disk-that-hangs) stops the whole node, since the file is mapped | `TestKnownBugHungReadOfTheIndexStopsTheNode` | An engine that reads by system calls. |
+| [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. Seek status back to the oldest that the logs hold. |
+| Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
 | [`tidewater-air`](design/jams.md) broke `reach` and `never_lost` in one run of two, on builds just before `3b958cd` | | Status that waited goes before the boats' backlog. One run takes about two core-hours. |
-| [After ten minutes away on phones' Bluetooth](design/return.md), phones whose only way in is a boat get history late, in about one valley of six | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Only pulling gained nothing. |
+| [After ten minutes away on phones' Bluetooth](design/return.md), phones whose only way in is a boat get history late, in about one valley of ten | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Only pulling gained nothing. |
+| [`phone-return`](design/return.md#both-limits-at-once) heals in over 45 s on about one seed in five | `TestKnownBugReturnOnPhoneBluetoothHealsSlowly` | Relays are full. Smaller messages, or a second tree. |
+| [`phone-village`](design/slow-breaks.md#the-tail-of-phone-village) misses its 8 s on about one seed in four | `TestKnownBugVillageOnPhoneBluetoothHasALongTail` | More links gained nothing. It is mostly dials that fail. |
 | [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach`, `TestKnownBugSOSThatFillPhoneBluetoothAreLate` | SOS alone nearly fill it. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md) cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | [Twelve desks at a forgetful hub](bugs/desk-behind-forgetful-hub.md) can take over a minute to get several boats' older SOS. They say `catching_up` meanwhile | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
-| [An honest SOS is late under spam](bugs/sos-under-spam.md) on a slow radio: in 2 draws of 60, and in 5 of 9 with spam of one byte | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | |
+| [An honest SOS is late under spam](bugs/sos-under-spam.md) on a slow radio: in 1 draw of 280. An earlier build was late in 5 of 9 with spam of one byte | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | |
 | [A full hub with one link](bugs/full-hub-with-one-link.md) passes on only what its disk holds | `TestKnownBugFullHubWithOneLinkPassesOnOnlyWhatItHolds` | A pipe that outlasts its link. Not attempted. |
 | [A forgetful relay](design/pipe.md#a-mesh-of-two-releases) hides the time that it has forgotten from a phone of another release. Only its neighbour says `catching_up`, and for as long as the link lasts | `TestNodeIsNotCurrentBehindAForgetfulRelayOfAnEarlierRelease` checks only that it says so | Bring back tours. |
 | [No link](bugs/no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
@@ -29,41 +32,38 @@ Where no test is named, none has been written yet. The testers were models, and 
 | With a sixth more messages, `bluetooth-boats` [heals late](bugs/late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
 | [Hubs in series](bugs/hubs-in-series.md) are late on 15 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | No change of the weights helped. |
 | [`aachen`](bugs/hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |
-| [`phone-town`](design/shape.md) misses 20 s, and on some seeds reach | `TestKnownBugTownOnPhoneBluetoothIsLate` | No change of the tree's shape helped. |
+| [`phone-town`](design/slow-breaks.md) misses 20 s, and on some seeds reach, when boats drift off its end | `TestKnownBugTownOnPhoneBluetoothIsLate` | No change of the tree's shape helped. |
 | [A hub with more dependants than slots](bugs/hub-on-long-path.md) is late at round trips of 2 s and more | `TestHubOnALongPathKeepsEveryPromise` | Other lengths of turn did not help. A shorter dial needs a new handshake. |
 | [Laptops that hear no beacons](bugs/deaf-laptops-wait-for-turns.md) wait minutes for turns at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | A laptop could learn that it is deaf. Not built. |
 | [A hub that takes no calls](bugs/desk-that-takes-no-calls.md) is late from a round trip of 0.6 s | `TestKnownBugDeskThatTakesNoCallsGivesTurnsSlowly` | Not attempted. |
-| [A busy hub with near and distant dependants](bugs/hub-starves-distant-neighbour.md) is late: SOS took up to 70 s at a round trip of 1.5 s, and status 59 s at 0.6 s | | Two causes are fixed. End the near ones' turns first. Not built. |
+| [A busy hub with near and distant dependants](bugs/hub-starves-distant-neighbour.md) is late: SOS took up to 70 s at a round trip of 1.5 s, and status 59 s at 0.6 s | `TestKnownBugBusyHubWithNearAndDistantDependantsIsLate` | Two causes are fixed. End the near ones' turns first. Not built. |
 | [A link behind somebody's upload](bugs/grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
-| [A path that grows to 1 s or more](bugs/burst-throttles-long-path.md) after its link was made can be throttled by a burst | | Read the round trip again while the link lasts. Not built. |
+| [A path that grows to 1 s or more](bugs/burst-throttles-long-path.md) after its link was made can be throttled by a burst | `TestKnownBugPathThatGrowsLongRepeatsPacketsWithinItsRoundTrip` | Read the round trip again while the link lasts. Not built. |
 | [On a starved machine](bugs/starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | | It takes 10 to 19 CPU-seconds, so about a quarter of a core. Why slow syncs make the relays late is not known. |
 | A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | Chromium allows no service worker there. |
-| A call that comes in a catch-up from a slow clock, other than a station's, overstates its wait. The desk marks it | | |
-| On Windows, or beside a hard-linked key, an original that was off takes its copy's call for its own, if a script wrote the body | | |
-| A full node with cgo peaks at 30.1 to 30.8 MB, over the 30 allowed. It was 28.7 to 29.5 | | Not traced. |
-| At the desk, A opens no dialog straight after an arrow key | | The call has probably not loaded yet. |
-| `GET /v1/exercise?search=WORD` takes 3.5 to 4.1 s at 200,000 calls. An export takes 7.3 s, where `b099ad5` took 4.1 | | |
-| [In the app](design/android-reading.md), a position or an unsaved SOS waits while the page is not shown, and a node that dies at each start can be turned off only in Settings | | A test needs Android. |
+| A call that comes in a catch-up from a slow clock, other than a station's, overstates its wait. The desk marks it | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | |
+| An export of 200,000 calls takes about 1.5 times as long as `b099ad5`'s. That is an estimate, from two separate timings | | [Its profile is flat](design/index-of-calls.md#two-slow-readers). |
+| [In the app](design/android-reading.md), a position or an unsaved SOS waits while the page is not shown, and a node that dies at each start can be turned off only in Settings | `TestKnownBugPositionWaitsWhileThePageIsHidden`, `TestKnownBugUnsavedSOSWaitsWhileTheAppIsClosed`, `TestKnownBugNodeThatDiesAtEachStartLeavesNoSelfCheck` | |
 | On a machine with ten times more work than cores, an SOS took over 5 s to save in 3 drills of 3. `b099ad5` did not | | A save now syncs two files. Not run again since a slow disk rests between hand-overs. |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
-| Where laptops are firewalled and [one opens its firewall](bugs/opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | | The first call is by chance. |
+| Where laptops are firewalled and [one opens its firewall](bugs/opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | `TestKnownBugLaptopThatOpensItsFirewallWaitsForItsTurn` | The first call is by chance. |
 
 ## Reported, and not yet looked at again
 
-- Since [the node measures its medium](design/medium.md), and not traced: `bluetooth` saves less status; `surge` heals later; `flotillas` had a median p99 of 1.40 s against 1.23; 4 random worlds of 585 were late, against 1; after a split is mended in `phone-village`, status can wait 10 to 20 s at idle radios.
+- Since [the node measures its medium](design/medium.md), and not traced: `bluetooth` saves less status; `surge` heals later; `flotillas` had a median p99 of 1.40 s against 1.23; 4 random worlds of 585 were late, against 1.
 - Real processes at 22 to a core, and new seeds of the three `tidewater` valleys. `long-absence` 903, and `town` 2701 at 1,300 a second, kept every promise at `589ba4c`, and `tidewater-heavy` 7310 did at `e3c66b8`.
 - A node of `04a729d` does not say why it cannot link. Off Linux, [a drill's backup](bugs/drill-backup-of-running-node.md) does not wait for its node to stop.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
-- `station set` prints nothing. `status` does not explain "spare" and "tree", and its link ids match no fingerprint. `history` is mostly "roll" lines.
-- On a trial build, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed. `phone-village` misses its 8 s on some seeds.
+- The link ids of `status` match no fingerprint. `history` is mostly "roll" lines. `close` and `exercise end` print ids, not calls' codes. `trust remove` prints nothing.
+- An open Assign dialog does not notice a crew that signs on. Port 80 sends a typed IP address on to that address, not to the certificate's name. The desk says that an assignment is "saved on this phone".
+- Each reply has its call folded whole, so a flood of replies on one call costs by its square: 60,000 took 77 s with 4 MB for the index.
+- On a trial build, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed. `shelter` 206 misses its 5 s for SOS. Two builds near [the price of the dearest air](design/dearest-air.md) broke reach on `town-air` 202, and the cause is not proved.
 - Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; 15,000 messages of backlog that took 60 to 90 s at a round trip of 1.5 s; a few live SOS that waited 30 to 100 s behind a catch-up on a slow link; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
-- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. Off Linux, a log of format 1 that fills its disk may give up its newest messages in an upgrade.
+- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md) still finds something in about one fresh life of 5,000. The last two finds were messages handed over twice after a backup was unpacked by hand, and are mended. How a restore is told on Windows has not been run, and on FAT a new mount may pass for one.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
-- [The model test](design/store-model.md) lets one bad byte excuse the loss of any of others' messages. `statfs`, `lstat` and `close` are still [called under the node's lock](design/store-hung-disk.md).
 - The short outside check deletes no `keys` file of a node that has a limit, where it used to delete the index. The long one does.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
 - Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since; `/v1/latest` ranking as newest an SOS that a paused relay had held; a program that poses as 1,000 phones, and so uses up its address's first calls.
-- Leads in calls and notices: a phone with a fast clock that expires orders early while a fast desk's notice is listed; a follower that keeps a claim as lapsed after a fast clock is put right; a phone whose room for orders is filled by those in force, and loses the Cancels beside them; two cut-off desks that each end the other of two updates, and so end both; a hung disk under the index of calls, which is mapped into memory.
 
 ## No fix
 
@@ -75,6 +75,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | Reads that fail for over a minute, or during a start after a crash, count as damage. A follower of history gets those messages again once they work. | [A dead sector answers alike until then](bugs/long-read-error.md#no-fix-is-possible). | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages. | [It looks like another program that takes whatever is freed](design/room.md#what-is-forced). | |
 | After a resume, a node that has forgotten ids can miscount `given_up` beside a gap. | [Two applications can send lists that it cannot tell apart](design/store-mending.md#guesses-were-taken-for-facts). | |
+| Damage counts in `given_up` once its segment has lost both its log and its keys, in a folder that has been half full. | [Nothing else says what had been given up](design/losses-and-wrong-answers.md). | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone` |
 | A retry from a restored disk is handed over again once its id is forgotten. | [A finite disk cannot remember every id](bugs/forgotten-twin.md). | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` |
 | A full phone gives up others' oldest messages, and one whose own fill it refuses more. Beside a snapshot of hard links it may have room for few. | The disk is finite. | |
 | A message whose clock was set back into a forgotten span is not caught up on. A live one is shown and counted, but not handed over. | [It may have been handed over before](bugs/clock-set-back-unheard.md). | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn` |
