@@ -204,6 +204,11 @@ func (l *life) spare(file string, sound []byte, at int) {
 		}
 		left = left[:max(at, sealed)]
 	}
+	var records [][]byte // since a message goes with its record's head, which is longer in an upgraded file
+	for r := range name.Scan(func(b []byte, from int64) int { return copy(b, left[from:]) }, 0, int64(len(left))) {
+		records = append(records, slices.Clone(r.Payload))
+	}
+	left = bytes.Join(records, nil)
 	l.keysHarmed = name.Shelf == format.Keys
 	others := l.disk.readable(func(other string) bool {
 		return other != file && name.Shelf != format.Log && strings.HasPrefix(other, "log.")
