@@ -100,10 +100,10 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 	return files, parts
 }
 
-// maySpare reports whether the store has a file to give for the owner's SOS. A deletion that failed is worth
-// waiting for while it is being tried again.
+// maySpare reports whether the store has a file to give for the owner's SOS, or will once that is sealed. A deletion
+// that failed is worth waiting for while it is being tried again.
 func (s *Store) maySpare() bool {
-	return (s.spareBytes+s.retiredBytes > 0 || s.spareStray() != nil) && (!s.failing[sweeping] || s.busy[sweeping] > 0)
+	return (s.spareBytes+s.retiredBytes > 0 || s.busy[sealing] > 0 || s.spareStray() != nil) && (!s.failing[sweeping] || s.busy[sweeping] > 0)
 }
 
 // shed deletes files until the folder is under its target.

@@ -73,4 +73,6 @@ In 5600687 the model was wrong: it took a look-up in a hung page for a no. It no
 One of the next 6,000, seed 5800663, was handed a message twice too. An unpacked backup had put back an old `senders`, and the only seals that showed it stale were in files of another history.
 Once the message's key was forgotten, nothing covered it. Such files now make the store distrust `senders`. Its test only runs that seed.
 
+Two of the next 2,400 failed. In 5900968 an SOS was refused while seals had the last room, and were about to free more. It now waits for them. In 5900095 the model had allowed too little for the head of an upgraded record.
+
 It does not cover `floodlight backup`, the index's claim on the folder, or limits over 1 MB.

@@ -97,3 +97,8 @@ func TestForeignFilesMakeWayForAnSOS(t *testing.T) { runLife(t, 1300571) }
 
 // A backup brings back its file of senders, and only files of another history say that there had been a later one.
 func TestStaleSendersOfAnUnpackedBackupLetNothingBeHandedOverTwice(t *testing.T) { runLife(t, 5800663) }
+
+// Seals take the last room of a disk whose reserve is spent, and their logs can then go.
+func TestSOSWaitsForTheSealsThatHaveTakenItsRoom(t *testing.T) {
+	runUpgradedLife(t, 5900968, false)
+}

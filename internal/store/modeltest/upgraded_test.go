@@ -19,12 +19,15 @@ func TestLivesOfUpgradedFullFoldersKeepEveryPromise(t *testing.T) { runUpgradedL
 
 // runUpgradedLives takes one in so many of the usual seeds. Of what a full folder had given up, the model knows only the count.
 func runUpgradedLives(t *testing.T, full bool, oneIn uint64) {
+	for i := range (seedCount() + oneIn - 1) / oneIn {
+		runUpgradedLife(t, *firstSeed+i, full)
+	}
+}
+
+func runUpgradedLife(t *testing.T, seed uint64, full bool) {
 	all := samples.All()
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(name string) bool { return all[name].GivenUp > 0 != full })
-	for i := range (seedCount() + oneIn - 1) / oneIn {
-		seed := *firstSeed + i
-		runLifeFrom(t, seed, all[names[seed%uint64(len(names))]])
-	}
+	runLifeFrom(t, seed, all[names[seed%uint64(len(names))]])
 }
 
 // inherit puts an earlier release's files in the folder, for the first start to upgrade. That then owes what the
