@@ -3,7 +3,7 @@
 ## The problem
 
 40,000 real processes broke the deadline for want of CPU. The aim was 0.75 of `b099ad5`'s CPU a delivery, with no slower a
-spread. The write-once store had just made it 1.4 to 1.5 times. **It is now 0.93 to 1.00 in meshes of 240 and 360, and up to 1.06 in one of 66, so the aim was missed.**
+spread. The write-once store had just made it 1.4 to 1.5 times. **At `138770b6` it is 0.92 to 1.01 in a strip of 360, and 1.01 to 1.03 in a valley of 240, so the aim was missed.**
 
 Shares are from `perf` over drills of 50 to 120 phones at 200 messages a second. Pairs ran at once on a 32-core AMD EPYC VM
 at a load of 60 to 350. Each is one run, and two drills of one program differ by about 5%. [What a node costs](../../docs/engineer/node-cost.md) has the quiet figures.
@@ -96,6 +96,58 @@ answered, or damage to a batch that was. The disk looks the same. Taking it for 
 With side lanes forced on and seven origins in eight unknown, the peak of a drill of 90 phones is: signatures 25%, syncs 12%, the drill's own process 13%,
 Go's scheduler and monitor 11%, and the collector 7%. The largest maker of garbage is the signature library. In a plain drill of 66, a node woke about 3,300 times for
 3,320 messages, and a third of those were for frames with no message. Fewer of them is the largest lead that is left, and it is a change of the protocol.
+
+## The last profile, and the floor
+
+These are `perf`'s shares of whole drills of 80 s at `e8d83fd4`, on a busy Xeon. They replace the first table for that commit.
+
+| part | valley of 120, 128 µs | strip of 90, 176 µs |
+| --- | --- | --- |
+| the signature | 31% | 33% |
+| protocol | 15% | 14% |
+| store, of which sealing is 3% | 13% | 10% |
+| a node's wake-ups: poller, scheduler, pipes and timer | 12% | 14% |
+| writes and syncs, with Go's monitor thread | 9% | 9% |
+| the node's HTTP and line | 4% | 4% |
+| the collector | 5% | 3% |
+| the drill's own process | 10% | 11% |
+
+Starting, the seconds with no traffic and writing the record are a tenth, spread over those rows. At the peak, the valley's median node woke each second about
+37 times for messages, 13 for other frames, 15 for the radio's `Drained`, and 5 for its timer, and it synced 5 times.
+
+On the quiet EPYC a known origin's signature takes 36 µs alone, 21 in eights and 19 in 32s. So with this library, the signature, the drill's process, the fixed tenth and
+the kernel's part of five hand-overs a second are over half of today's cost. To reach 0.75, all the rest would have to halve, and no function in it has 1%.
+
+| kept | gain by itself | cost |
+| --- | --- | --- |
+| The last 512 or so origins stay unpacked, in a map (`c700d83f`), and a batch hashes a message once (`376966d9`, 0.5% by the profile) | Among 360 origins, 27.4 to 21.3 µs a signature in eights, and 41.5 to 36.5 alone. Among 4,096, nothing (medians of five). Two pairs of drills of 360 gave 0.99 and 0.90 | 0.4 MB of heap. In 32s among strangers, 25.9 to 27.9 µs, which is within the runs' range |
+| One read of the clock for a radio's events, and one allocation for a message that is handed over | 0.3% by the profile. Not timed alone | |
+| The drill's radio visits only the nodes that it owes events (`209fc034`) | 0.3% by the profile. Not timed alone | |
+
+All of them together gave 0.97 in a strip of 240, and 1.00 in the valley, in one pair each. That is within the noise of two drills, whose trees differ. The old cache had a slot for each first byte
+and waited for a second sight, in the belief that unpacking costs extra. But a batch unpacks each key anyway, and one stranger made it drop the tables of all the others.
+
+## Fourth designs, none kept
+
+Spread is the simulator's mean p99 over the seeds, for the strip of 360 and a valley of 704 phones and 8 km. A phone's *lead* is the longest path less its own longest way, in hops.
+
+| design | spread | syncs | CPU, beside its control |
+| --- | --- | --- | --- |
+| Batches are held for 100 or 200 ms, not 40 | 0.05 to 0.08 s more in a drill | | 1.01 and 1.01, on a full machine |
+| Convoys: a message that joins a long path waits 40 or 100 ms for one that comes through (`4da6dce7`), with the next row | strip, 6 seeds: 1.28 to 1.29 and 1.30 s | | 0.98 and 0.99, on a full disk |
+| Phones on the long path sync by their slack too (`3c55646e`) | 16 and 20 seeds: 1.26 to 1.28 s, and 1.37 to 1.37 | 11 and 8% fewer | 1.01 and 1.02 |
+| Every phone syncs each 60 ms, and 8 more for each hop of lead, up to 300 (`4da6dce7`) | 1.26 to 1.25 s, and 1.37 to 1.37 | 13% fewer | not timed |
+| each 100 ms, and 10 more, up to 500 | 8 seeds: 1.27 to 1.32 s, and 1.45 to 1.59 | 36% fewer | not timed |
+| each 60 ms, and 10 more, up to 500 | 1.27 to 1.28 s, and 1.45 to 1.55 | 25 and 19% fewer | 0.99, one after the other |
+| `GOGC=300` | | | 1.01, and 35 MB |
+
+- **Longer batches save little,** since a frame holds ten messages whatever the wait, and eight signatures have most of a batch's gain.
+- **Convoys are there already.** Links keep order, so each retry gathers the messages behind it.
+- The third and fourth rows cost no spread, and would spare a shared disk. Their CPU could not be told from noise, so the protocol was left alone.
+- **Not built: syncs that Go's runtime does not see.** Its monitor and the second thread are about 4%. `io_uring` would remove that, but Android does not let an app use it.
+- **Not built: a radio that wakes no node for `Drained`.** That is a fifth of a drill's wake-ups. The LAN driver has none, so it would only flatter the drill.
+
+At 22.5 nodes a core, the strip took 1.05 to 1.08 times the simulator's p99 in four runs of six. It took 1.19 and 1.41 times in the two in which the host took back 17 and 11% of the cores.
 
 ## Wrong guesses
 
