@@ -10,6 +10,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | --- | --- | --- |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if words fill a third of the room, the call comes after its end has gone or far from it, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | Carry a caller's and a desk's words before strangers'. |
 | [A read of the index of calls that hangs](design/index-of-calls.md#a-disk-that-hangs) stops the whole node, since the file is mapped | `TestKnownBugHungReadOfTheIndexStopsTheNode` | An engine that reads by system calls. |
+| [An SOS is refused](design/store-model.md) if a snapshot is removed, a quota is met and the reserve is low, all before the store's next look at the disk | `TestKnownBugSOSIsRefusedJustAfterASnapshotHasGone` | Look again before refusing. Not attempted. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. Seek status back to the oldest that the logs hold. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
 | [`tidewater-air`](design/jams.md) broke `reach` and `never_lost` in one run of two, on builds just before `3b958cd` | | Status that waited goes before the boats' backlog. One run takes about two core-hours. |
@@ -43,6 +44,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | Chromium allows no service worker there. |
 | A call that comes in a catch-up from a slow clock, other than a station's, overstates its wait. The desk marks it | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | |
 | An export of 200,000 calls takes about 1.5 times as long as `b099ad5`'s. That is an estimate, from two separate timings | | [Its profile is flat](design/index-of-calls.md#two-slow-readers). |
+| A start that follows failed seals can pass a tiny limit for a moment: 158,588 bytes of 153,600, in 1 of 600 fresh lives. Nothing is lost | | Not traced. `go test -tags full ./internal/store/modeltest -run TestLivesKeep -first 7800437 -seeds 1` shows it. |
 | [In the app](design/android-reading.md), a position or an unsaved SOS waits while the page is not shown, and a node that dies at each start can be turned off only in Settings | `TestKnownBugPositionWaitsWhileThePageIsHidden`, `TestKnownBugUnsavedSOSWaitsWhileTheAppIsClosed`, `TestKnownBugNodeThatDiesAtEachStartLeavesNoSelfCheck` | |
 | On a machine with ten times more work than cores, an SOS took over 5 s to save in 3 drills of 3. `b099ad5` did not | | A save now syncs two files. Not run again since a slow disk rests between hand-overs. |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |

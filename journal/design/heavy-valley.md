@@ -6,7 +6,7 @@
 The tail was put down to radios' queues, and the healing to the backlog's pace. Both guesses were mostly wrong.
 
 The whole valley takes over three core-hours, and was not run for this entry. The trials are on stretches of it, with the towns thinned to 26 to 30
-neighbours. Each row is one run of `bench/gap`, in seconds. Commit `d799c169`, on the branch `trial-heavy-valley`, has the switches.
+neighbours. Each row is one run of `bench/gap`, in seconds. Commit `d799c169` has the switches.
 
 - *Long* stretches keep only the sends from 47 to 69 s, so they have the first 9 s of the wave, and no heal time.
 - *Short* ones keep every send. Their thresholds of size are lowered, so that they have side lanes and count as deep.
