@@ -53,6 +53,10 @@ Each is one run, on a machine of 32 cores that had much other work.
 | `b8ab5df8` | the desk's load | 67 | 2,077 | Every promise kept, in 9,346 checks. |
 | `b8ab5df8` | the scripts | 142 | | 149 of 150 |
 | `85b0661e` | the second judge: tiny disks, low caps, slow links, several faults a second, an upgrade of full nodes | 60 | 28,312 | Six runs, whose flags are all below. |
+| **`5cc7c50d`, the last code** | long, seed 2201 | 80 | 125,916 | The brief's five promises were kept in all twelve acts. **`long-flood` broke `passed`** for one SOS. |
+| `5cc7c50d` | the second judge: no limits, limits, and an upgrade | 42 to 81 | 11,426 | Its only flag is that full nodes give up messages. It noticed 30 spoilt records of 30. |
+| `5cc7c50d` | the desk's load | 44 | 1,983 | Every promise kept, in 9,683 checks. |
+| `5cc7c50d` | the scripts | 70 | | 149 of 150. `power_cut_after_resume` gave no verdict in 600 s. |
 
 ### A full relay can keep older status than it declines
 
@@ -66,11 +70,20 @@ A variant showed it on `b099ad5` in 3 runs of 5.
 
 The promise of reach does not bind a node that has missed more than it can keep. But the manual says that such a node fetches the newest first, so the verdict has not been eased.
 
+### An SOS stayed "not passed" for 88 s
+
+A relay of 2 MB had just been restored. It saved an SOS, and was killed 0.4 s later, just as both its neighbours got that. They had no limit, and 23,000 messages each.
+The relay was linked to both within a second, and then said `catching_up` for 80 s. The SOS was still not passed when that ended, and became so only after another restart.
+
+Nothing was lost or late, and the error is toward "not yet". But its caller is told that no other node has it. The cause in the code was not found, and no test shows it yet.
+A guess is that the node asks for word of such an SOS only once it is level.
+
 ### Every other flag
 
 | flag | traced to |
 | --- | --- |
 | `notices_stall_a_shelter`: updates took up to 14 s, at a load of about 200 | The script asks for two free cores, and its node got a fifth of one. It now runs after the others. |
+| `power_cut_after_resume` ran out of time, with no output | Not traced. It was right at `e8d83fd` and `b8ab5df8`. |
 | Full nodes give up messages | Documented. |
 | A node of 1.5 MB that had missed 1.2 MB never fetched the oldest 167 status messages | Documented: its own messages left it less room than that. |
 | 40 saved messages left the mesh | Only their origin's disk had shown them, and it was wiped or rolled back. Documented. |
