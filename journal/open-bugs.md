@@ -12,8 +12,9 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A read of the index of calls that hangs](design/index-of-calls.md#a-disk-that-hangs) stops the whole node, since the file is mapped | `TestKnownBugHungReadOfTheIndexStopsTheNode` | An engine that reads by system calls. |
 | [An SOS is refused](design/store-model.md) if a snapshot is removed, a quota is met and the reserve is low, all before the store's next look at the disk | `TestKnownBugSOSIsRefusedJustAfterASnapshotHasGone` | Look again before refusing. Not attempted. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. Seek status back to the oldest that the logs hold. |
+| [An SOS stayed "not passed" for 88 s](design/last-check.md#an-sos-stayed-not-passed-for-88-s) at a restored, full relay that was killed just after saving it, though both neighbours had it | | It broke `passed` in the long outside check on seed 2201. Not traced. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
-| [`tidewater-air`](design/jams.md) broke `reach` and `never_lost` in one run of two, on builds just before `3b958cd` | | Status that waited goes before the boats' backlog. One run takes about two core-hours. |
+| [`tidewater-air`](design/jams.md) breaks `reach` and `never_lost` in most runs: 43,416 and 14 times on seed 11001 | | Status that waited goes before the boats' backlog. One run takes about two core-hours. |
 | [After ten minutes away on phones' Bluetooth](design/return.md), phones whose only way in is a boat get history late, in about one valley of ten | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Only pulling gained nothing. |
 | [`phone-return`](design/return.md#both-limits-at-once) heals in over 45 s on about one seed in five | `TestKnownBugReturnOnPhoneBluetoothHealsSlowly` | Relays are full. Smaller messages, or a second tree. |
 | [`phone-village`](design/slow-breaks.md#the-tail-of-phone-village) misses its 8 s on about one seed in four | `TestKnownBugVillageOnPhoneBluetoothHasALongTail` | More links gained nothing. It is mostly dials that fail. |
@@ -52,7 +53,8 @@ Where no test is named, none has been written yet. The testers were models, and 
 
 ## Reported, and not yet looked at again
 
-- Since [the node measures its medium](design/medium.md), and not traced: `bluetooth` saves less status; `surge` heals later; `flotillas` had a median p99 of 1.40 s against 1.23; 4 random worlds of 585 were late, against 1.
+- Since [the node measures its medium](design/medium.md), and not traced: `bluetooth` saves less status; `surge` heals later; 4 random worlds of 585 were late, against 1.
+- `tidewater-mixed` [went from 14.7 to 19.3 s](design/heavy-valley.md#the-whole-valleys), in one run each. `town` 11003 took 2.6 s, where other seeds take 1. `town-air-full` 11003 misses its 12 s for SOS by 0.3.
 - Real processes at 22 to a core, and new seeds of the three `tidewater` valleys. `long-absence` 903, and `town` 2701 at 1,300 a second, kept every promise at `589ba4c`, and `tidewater-heavy` 7310 did at `e3c66b8`.
 - A node of `04a729d` does not say why it cannot link. Off Linux, [a drill's backup](bugs/drill-backup-of-running-node.md) does not wait for its node to stop.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
@@ -65,6 +67,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - The short outside check deletes no `keys` file of a node that has a limit, where it used to delete the index. The long one does.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
+- The script that cuts the power after a resume [once gave no verdict in 600 s](design/last-check.md#every-other-flag).
 - Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since; `/v1/latest` ranking as newest an SOS that a paused relay had held; a program that poses as 1,000 phones, and so uses up its address's first calls.
 
 ## No fix

@@ -79,6 +79,21 @@ They are about a second slower in the tail, and would pay a round trip at most o
 **32 s is missed.** With almost no duplicates and radios 75% busy, the worst boat still takes 35 s. By our sums, the 24 s that seemed possible needs every radio 85% full,
 and none with much over two copies.
 
+## The whole valleys
+
+Each is one run of the preset's seed 1. `461b095` also has the changes for [Bluetooth](slow-breaks.md) and [shared air](dearest-air.md).
+
+| valley | commit | spread p99 | SOS p99 | heal p99 | refused |
+| --- | --- | --- | --- | --- | --- |
+| heavy | `73f749c` | 7.0 | 6.1 | 40 | 0 |
+| heavy | `461b095` | 6.84 | 6.26 | 38.2 | 0 |
+| mixed | `73f749c` | 17.7 | 6.5 | 37 | 0 |
+| mixed | `e8d83fd` | 14.7 | 6.3 | 37.3 | 0 |
+| mixed | `461b095` | 19.3 | 6.8 | 36.8 | 9 |
+
+**The stretch's 17% did not carry over, and 6.3 s is missed.** Status is now only 0.6 s behind SOS, which themselves take about that long. One run cannot tell whether
+the mixed valley got worse by these rules. If more seeds say so, the rule on the spine's toll should go.
+
 ## Wrong guesses
 
 - **That we had reached 29 s.** On the 3 km stretch, four variants healed in 29 to 30 s. But a mesh of under 1,000 phones trusts each phone's fear for its backlog, so
