@@ -24,6 +24,7 @@ const (
 )
 
 type batching struct {
+	busy       bool     // with enough traffic for any of this to pay
 	batched    bool     // the node's own subtree has slack
 	batchedFor link.Set // links to subtrees that have
 	sparse     link.Set // whose announcements and pulses go together, and seldom
@@ -34,7 +35,7 @@ func (b *Broadcast) reviewBatching() {
 	sparse, was := link.Set(0), b.batchedFor
 	b.batched, b.batchedFor = false, 0
 	// Eager links that the host has chosen have nothing to do with the tree's slack, and nor have the side lanes.
-	if b.flow.MessageRate() >= batchRate && b.Queue.MayBatch() && b.cfg.Eager == nil && !b.aside {
+	if b.busy = b.flow.MessageRate() >= batchRate && b.Queue.MayBatch() && b.cfg.Eager == nil && !b.aside; b.busy {
 		sparse, b.batchedFor = b.Tree.WithSlack()
 		sparse &^= b.eager
 		if b.batched = b.Tree.HasSlack(); b.batched {
@@ -63,6 +64,9 @@ func (b *Broadcast) batch(from link.Slot, push func()) {
 	}
 	b.Queue.Hold(held, until, push)
 }
+
+// SpendsSlack reports whether nodes that have slack are to save CPU with it.
+func (b *Broadcast) SpendsSlack() bool { return b.busy }
 
 // TicksEarly reports whether the tick is to share the wake-up of a batch.
 func (b *Broadcast) TicksEarly() bool { return b.fed && b.Now >= b.TickAt-EarlyBy }

@@ -20,7 +20,7 @@ type (
 	Broadcast interface {
 		Aside() bool
 		BacklogOn(s link.Slot) (part float64)
-		Batched() bool
+		SpendsSlack() bool
 		Copies() (copies float64)
 		Eager() link.Set
 		Thrifty() bool

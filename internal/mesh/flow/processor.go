@@ -8,8 +8,9 @@ import (
 const (
 	// UsualSyncSpacing groups the syncs of relayed messages. It is paid once, at the hand-over, and never on the way.
 	UsualSyncSpacing = 100 * time.Millisecond
-	// A node that gets batches leaves hopSpacing between syncs for each hop of its slack, up to batchedSpacing.
-	hopSpacing, batchedSpacing = 12 * time.Millisecond, 250 * time.Millisecond
+	// Under traffic a node leaves hopSpacing between syncs for each hop of its slack, up to slackSpacing. That holds
+	// on a long path too, since its own hand-over delays no other node.
+	hopSpacing, slackSpacing = 12 * time.Millisecond, 250 * time.Millisecond
 	// In a large cluster any node goes by its slack, down to leastSpacing.
 	leastSpacing = 30 * time.Millisecond
 
@@ -79,12 +80,12 @@ func (f *Flow) SyncSpacing() time.Duration {
 	if f.Tree.Wide() && f.starved() {
 		return starvedSpacing
 	}
-	spacing := UsualSyncSpacing
-	if f.broadcast.Batched() {
-		spacing = min(time.Duration(f.Tree.Slack())*hopSpacing, batchedSpacing)
+	spacing, bySlack := UsualSyncSpacing, time.Duration(f.Tree.Slack())*hopSpacing
+	if f.broadcast.SpendsSlack() {
+		spacing = min(max(bySlack, spacing), slackSpacing)
 	}
 	if f.Tree.Wide() { // few of its phones are last, and the whole mesh waits for their syncs
-		spacing = min(spacing, max(time.Duration(f.Tree.Slack())*hopSpacing, leastSpacing))
+		spacing = min(spacing, max(bySlack, leastSpacing))
 	}
 	return min(time.Duration(float64(spacing)*f.shortage()), longestSyncSpacing)
 }

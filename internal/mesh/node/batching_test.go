@@ -162,3 +162,18 @@ func TestAnSOSIsSyncedAtOnceUnlessTheMeshIsBusy(t *testing.T) {
 		t.Errorf("ten SOS took %d syncs on a busy mesh", sos)
 	}
 }
+
+func TestANodeOnALongPathSyncsByItsOwnSlack(t *testing.T) {
+	for reach, want := range map[uint32]int{50: 16, 80: 21, 99: 40} {
+		r := newRig(t, wifi)
+		parent, onward := r.link(0), r.link(wire.Child)
+		parent.leads, parent.span, parent.reach = true, 100, reach
+		onward.amend = func(a *wire.Advert) { a.Height = 99 - reach }
+		r.run(4 * time.Second)
+		r.stream(parent, 2*time.Second)
+		r.syncs = 0
+		if behind := r.stream(parent, 4*time.Second); r.syncs < want-1 || r.syncs > want+1 || behind[onward] > 0 {
+			t.Errorf("%d hops along a path of 100, 4 s took %d syncs, and the next node was %v behind", reach, r.syncs, behind[onward])
+		}
+	}
+}
