@@ -62,10 +62,8 @@ func (b *Batch) Verify(m *Message) bool {
 			return true
 		}
 	}
-	if key := b.origins.find(m.Origin()); key != nil {
-		return voi.VerifyExpanded(key, signed(m.Raw), m.signature())
-	}
-	return m.Verify()
+	key := b.origins.find(m.Origin())
+	return key != nil && voi.VerifyExpanded(key, signed(m.Raw), m.signature())
 }
 
 // verifyTogether marks the first few wanted messages as good, if there are several and all of them are.
@@ -81,11 +79,11 @@ func (b *Batch) verifyTogether(from []expectation) {
 	}
 	b.verifier.Reset()
 	for _, e := range group {
-		if key := b.origins.find(e.m.Origin()); key != nil {
-			b.verifier.AddExpanded(key, signed(e.m.Raw), e.m.signature())
-		} else {
-			b.verifier.ForceNoPublicKeyExpansion().Add(voi.PublicKey(e.m.Origin()), signed(e.m.Raw), e.m.signature())
+		key := b.origins.find(e.m.Origin())
+		if b.spoiled = key == nil; b.spoiled {
+			return
 		}
+		b.verifier.AddExpanded(key, signed(e.m.Raw), e.m.signature())
 	}
 	b.spoiled = !b.verifier.VerifyBatchOnly(rand.Reader)
 	for _, e := range group {
