@@ -25,6 +25,7 @@ type Batch struct {
 
 type expectation struct {
 	m            *Message
+	sum          digest
 	wanted, good bool
 }
 
@@ -34,8 +35,8 @@ func (b *Batch) Expect(each func(visit func(raw []byte)), held func(Key) bool) {
 	clear(b.expected)
 	b.expected, b.next, b.spoiled = b.expected[:0], 0, false
 	each(func(raw []byte) {
-		if m, err := Parse(raw); err == nil {
-			b.expected = append(b.expected, expectation{m: m, wanted: !held(m.Key)})
+		if m, sum, err := parse(raw); err == nil {
+			b.expected = append(b.expected, expectation{m: m, sum: sum, wanted: !held(m.Key)})
 		}
 	})
 }
@@ -63,7 +64,7 @@ func (b *Batch) Verify(m *Message) bool {
 		}
 	}
 	key := b.origins.find(m.Origin())
-	return key != nil && voi.VerifyExpanded(key, signed(m.Raw), m.signature())
+	return key != nil && voi.VerifyExpanded(key, m.signed(), m.signature())
 }
 
 // verifyTogether marks the first few wanted messages as good, if there are several and all of them are.
@@ -83,7 +84,7 @@ func (b *Batch) verifyTogether(from []expectation) {
 		if b.spoiled = key == nil; b.spoiled {
 			return
 		}
-		b.verifier.AddExpanded(key, signed(e.m.Raw), e.m.signature())
+		b.verifier.AddExpanded(key, e.sum.signed(e.m.Raw), e.m.signature())
 	}
 	b.spoiled = !b.verifier.VerifyBatchOnly(rand.Reader)
 	for _, e := range group {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -96,17 +97,52 @@ func TestABatchAcceptsJustWhatVerifyDoes(t *testing.T) {
 	})
 }
 
-// BenchmarkBatch takes messages from one origin, and from more than a Batch remembers.
-func BenchmarkBatch(b *testing.B) {
-	for _, origins := range []int{1, 1024} {
-		raws := make([][]byte, 1024)
-		for i := range raws {
-			m, err := message.Sign(ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", i%origins)), message.Draft{Body: fmt.Appendf(nil, "%300d", i)})
-			if err != nil {
-				b.Fatal(err)
-			}
-			raws[i] = m.Raw
+func fromOrigins(t testing.TB, origins, count int) [][]byte {
+	raws := make([][]byte, count)
+	for i := range raws {
+		m, err := message.Sign(ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", i%origins)), message.Draft{Body: fmt.Appendf(nil, "%300d", i)})
+		if err != nil {
+			t.Fatal(err)
 		}
+		raws[i] = m.Raw
+	}
+	return raws
+}
+
+func TestABatchStaysRightAndSmallAmongManyOrigins(t *testing.T) {
+	const size = 4
+	raws := fromOrigins(t, 3000, 3600)
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	var batch message.Batch
+	before := heap()
+	for at := 0; at < len(raws); at += size {
+		forged := at/size%5 == 0
+		if forged {
+			raws[at][len(raws[at])-ed25519.SignatureSize-1] ^= 1
+		}
+		batch.Expect(each(raws[at:at+size]), nothingHeld)
+		for i, raw := range raws[at : at+size] {
+			if m, err := batch.Parse(raw); err != nil || batch.Verify(m) == (forged && i == 0) {
+				t.Fatalf("message %d was misjudged: %v", at+i, err)
+			}
+		}
+	}
+	if grown := heap() - before; grown > 2<<20 {
+		t.Errorf("the keys of 3,000 origins take %d bytes", grown)
+	}
+	runtime.KeepAlive(raws)
+	runtime.KeepAlive(&batch)
+}
+
+// BenchmarkBatch takes messages from one origin, from a village, and from far more than a Batch remembers.
+func BenchmarkBatch(b *testing.B) {
+	for _, origins := range []int{1, 360, 4096} {
+		raws := fromOrigins(b, origins, 4096)
 		for _, size := range []int{1, 2, 4, 8, 32} {
 			b.Run(fmt.Sprintf("origins=%d/size=%d", origins, size), func(b *testing.B) {
 				var batch message.Batch

@@ -138,16 +138,24 @@ func Sign(signer ed25519.PrivateKey, d Draft) (*Message, error) {
 	copy(raw[originAt:], signer[ed25519.SeedSize:])
 	copy(raw[nonceAt:], d.Nonce[:])
 	copy(raw[bodyAt:], d.Body)
-	copy(raw[bodyAt+len(d.Body):], ed25519.Sign(signer, signed(raw)))
-	return index(raw), nil
+	sum := digestOf(raw)
+	copy(raw[bodyAt+len(d.Body):], ed25519.Sign(signer, sum.signed(raw)))
+	return sum.index(raw), nil
 }
 
 // Parse copies an encoded message and works out its id. It does not check the signature.
 func Parse(raw []byte) (*Message, error) {
+	m, _, err := parse(raw)
+	return m, err
+}
+
+func parse(raw []byte) (*Message, digest, error) {
 	if _, err := Glance(raw); err != nil {
-		return nil, err
+		return nil, digest{}, err
 	}
-	return index(slices.Clone(raw)), nil
+	raw = slices.Clone(raw)
+	sum := digestOf(raw)
+	return sum.index(raw), sum, nil
 }
 
 // Glance is Parse without the copy or the hash, so the result has no ID, and its Key no Tag.
@@ -162,15 +170,11 @@ func Glance(raw []byte) (Message, error) {
 // library takes a third less time than the standard one. Every node must accept the same signatures,
 // so the library's default rules are part of the format. docs/engineer/wire.md lists them.
 func (m *Message) Verify() bool {
-	return voi.Verify(voi.PublicKey(m.Origin()), signed(m.Raw), m.signature())
+	return voi.Verify(voi.PublicKey(m.Origin()), m.signed(), m.signature())
 }
 
+func (m *Message) signed() []byte    { return digestOf(m.Raw).signed(m.Raw) }
 func (m *Message) signature() []byte { return m.Raw[len(m.Raw)-ed25519.SignatureSize:] }
-
-func index(raw []byte) *Message {
-	sum := digest(raw)
-	return &Message{Raw: raw, ID: ID(sum[:]), Key: keyOf(raw, ID(sum[:]).Tag())}
-}
 
 func keyOf(raw []byte, tag uint64) Key {
 	kind := Status
@@ -180,8 +184,10 @@ func keyOf(raw []byte, tag uint64) Key {
 	return NewKey(kind, binary.BigEndian.Uint32(raw[timeAt:]), tag)
 }
 
-// digest hashes what the id commits to.
-func digest(raw []byte) (sum [sha256.Size]byte) {
+// digest is the hash of what the id commits to.
+type digest [sha256.Size]byte
+
+func digestOf(raw []byte) (sum digest) {
 	h := sha256.New()
 	h.Write(raw[:timeAt])
 	h.Write(raw[originAt : len(raw)-ed25519.SignatureSize])
@@ -189,9 +195,12 @@ func digest(raw []byte) (sum [sha256.Size]byte) {
 	return sum
 }
 
+func (sum digest) index(raw []byte) *Message {
+	return &Message{Raw: raw, ID: ID(sum[:]), Key: keyOf(raw, ID(sum[:]).Tag())}
+}
+
 // signed is the text under the signature. Its prefix keeps it apart from any other use of the key.
-func signed(raw []byte) []byte {
-	sum := digest(raw)
+func (sum digest) signed(raw []byte) []byte {
 	return slices.Concat([]byte("floodlight message"), sum[:], raw[timeAt:originAt])
 }
 
