@@ -57,8 +57,9 @@ func (n *Node) deliver(events []radio.Event) {
 	if n.closed {
 		return
 	}
-	n.core.RadioAll(n.now(), events)
-	n.maintain()
+	now := n.now()
+	n.core.RadioAll(now, events)
+	n.maintain(now)
 	n.flush()
 }
 
@@ -68,13 +69,13 @@ func (n *Node) tick() {
 	if n.closed {
 		return
 	}
-	n.maintain()
+	n.maintain(n.now())
 	n.timerAt = inbox.Never
 	n.flush()
 }
 
-func (n *Node) maintain() {
-	if now := n.now(); now >= n.upkeepAt {
+func (n *Node) maintain(now time.Duration) {
+	if now >= n.upkeepAt {
 		n.upkeepAt = now + upkeepPeriod
 		n.store.Maintain()
 		n.core.SetBattery(n.radio.Limits().Battery)

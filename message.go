@@ -42,12 +42,14 @@ type Message struct {
 
 // export copies, because the node goes on relaying the original's bytes.
 func export(m *message.Message) Message {
+	const originBytes = ed25519.PublicKeySize
+	both := bytes.Join([][]byte{m.Origin(), m.Body()}, nil)
 	return Message{
 		ID:     m.ID,
 		Kind:   m.Kind(),
-		Origin: bytes.Clone(m.Origin()),
+		Origin: both[:originBytes:originBytes],
 		Sent:   time.Unix(int64(m.Key.UnixSeconds()), 0).UTC(),
-		Body:   bytes.Clone(m.Body()),
+		Body:   both[originBytes:],
 	}
 }
 
