@@ -48,6 +48,7 @@ type Air struct {
 	queue    air.Queue
 	phones   []*phone // by number; nil if it is on another machine
 	local    []*phone
+	owed     []*phone      // those of them with records that their nodes have yet to be sent
 	peers    map[int]*peer // the machines that can be heard now
 	zero     time.Time
 	now      time.Duration
@@ -112,9 +113,7 @@ func (a *Air) step() {
 	a.advance()
 	a.readAll()
 	a.handleDue()
-	for _, p := range a.local {
-		p.flush()
-	}
+	a.owed = slices.DeleteFunc(a.owed, (*phone).flush)
 	a.tendPeers()
 }
 

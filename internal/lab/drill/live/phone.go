@@ -26,6 +26,7 @@ type phone struct {
 
 	pipe       *pipe // nil while it is switched off
 	paused     bool
+	owed       bool // see Air.owed
 	clockError time.Duration
 
 	// A node numbers its own dials oddly, and knows other links as twice the radio's number.
@@ -116,6 +117,7 @@ func (a *Air) SetClock(number int, by time.Duration) {
 
 func (p *phone) tellClock() {
 	p.pipe.out = tether.Record{Kind: tether.Clock, Number: uint64(p.clockError)}.Append(p.pipe.out)
+	p.owe()
 }
 
 // obey makes a call for the node.
@@ -149,13 +151,21 @@ func (p *phone) forget(link radio.Link) {
 	delete(p.known, link)
 }
 
-func (p *phone) flush() {
-	if p.pipe == nil {
-		return
+func (p *phone) owe() {
+	if !p.owed {
+		p.owed, p.air.owed = true, append(p.air.owed, p)
 	}
-	if p.pipe.write(); len(p.pipe.out) > mostUnsentBytes {
-		p.radio.Lose(p.air.now, func(int) bool { return true })
+}
+
+// flush writes to the node, and reports whether it is owed nothing more.
+func (p *phone) flush() (done bool) {
+	if p.pipe != nil {
+		if p.pipe.write(); len(p.pipe.out) > mostUnsentBytes {
+			p.radio.Lose(p.air.now, func(int) bool { return true })
+		}
 	}
+	p.owed = p.pipe != nil && len(p.pipe.out) > 0
+	return !p.owed
 }
 
 func (p *phone) Deliver(event *radio.Event) {
@@ -170,6 +180,7 @@ func (p *phone) Deliver(event *radio.Event) {
 		p.forget(event.Link)
 	}
 	p.pipe.out = tether.AppendEvent(p.pipe.out, &e)
+	p.owe()
 }
 
 func (p *phone) Post(s *air.Signal) {
