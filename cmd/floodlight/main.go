@@ -2,6 +2,7 @@
 package main
 
 import (
+"floodlight.example/floodlight/internal/mesh/inbox"
 	"context"
 	"errors"
 	"fmt"
@@ -75,7 +76,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal cancels the command's context. A second one ends the process at once.
 	context.AfterFunc(ctx, stop)
-	os.Exit(execute(ctx, newRootCommand()))
+	rc := execute(ctx, newRootCommand())
+	if os.Args[1] == "sim" {println("SYNCS", inbox.XSyncs.Load())}
+	os.Exit(rc)
 }
 
 func newRootCommand() *cobra.Command {

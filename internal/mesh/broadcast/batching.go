@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/mesh/part"
 )
 
 // A wake-up costs as much as a signature, and signatures are cheaper in batches. Only the nodes on the longest paths
@@ -27,16 +28,18 @@ type batching struct {
 	batched    bool     // the node's own subtree has slack
 	batchedFor link.Set // links to subtrees that have
 	sparse     link.Set // whose announcements and pulses go together, and seldom
+	busy bool
 	fed        bool     // by a batch, since the last Flush
 }
 
 func (b *Broadcast) reviewBatching() {
 	sparse, was := link.Set(0), b.batchedFor
-	b.batched, b.batchedFor = false, 0
+	b.batched, b.batchedFor, b.busy = false, 0, false
 	// Eager links that the host has chosen have nothing to do with the tree's slack, and nor have the side lanes.
 	if b.flow.MessageRate() >= batchRate && b.Queue.MayBatch() && b.cfg.Eager == nil && !b.aside {
 		sparse, b.batchedFor = b.Tree.WithSlack()
 		sparse &^= b.eager
+		b.busy = true
 		if b.batched = b.Tree.HasSlack(); b.batched {
 			sparse.Put(b.Tree.Parent(), true)
 		}
@@ -60,6 +63,10 @@ func (b *Broadcast) batch(from link.Slot, push func()) {
 	until := b.Now + holdFor
 	if b.batched { // it can most likely ride with the next batch from above
 		until += holdFor / 2
+	}
+	if part.XC > 0 && b.busy && !b.batched {
+		inner := push
+		push = func() { b.Queue.Hold(b.Tree.Joined(from)&^held, b.Now+part.XC, inner) }
 	}
 	b.Queue.Hold(held, until, push)
 }
@@ -87,3 +94,4 @@ func (b *Broadcast) Pulsed() {
 		b.Announce()
 	}
 }
+func (b *Broadcast) Busy() bool { return b.busy }

@@ -21,6 +21,7 @@ type (
 		Aside() bool
 		BacklogOn(s link.Slot) (part float64)
 		Batched() bool
+		Busy() bool
 		Copies() (copies float64)
 		Eager() link.Set
 		Thrifty() bool

@@ -3,6 +3,7 @@ package flow
 import (
 	"math"
 	"time"
+	"floodlight.example/floodlight/internal/mesh/part"
 )
 
 const (
@@ -83,8 +84,17 @@ func (f *Flow) SyncSpacing() time.Duration {
 	if f.broadcast.Batched() {
 		spacing = min(time.Duration(f.Tree.Slack())*hopSpacing, batchedSpacing)
 	}
+	if part.XS > 0 && part.XA == 0 && f.broadcast.Busy() {
+		spacing = max(spacing, min(time.Duration(f.Tree.Slack())*hopSpacing, part.XS))
+	} else if part.XS > 0 && f.broadcast.Busy() {
+		x := min(part.XA+time.Duration(f.Tree.Lead())*part.XB, part.XS)
+		if f.broadcast.Batched() || f.Tree.Slack() > 8 {
+			x = max(x, spacing)
+		}
+		spacing = x
+	}
 	if f.Tree.Wide() { // few of its phones are last, and the whole mesh waits for their syncs
 		spacing = min(spacing, max(time.Duration(f.Tree.Slack())*hopSpacing, leastSpacing))
 	}
-	return min(time.Duration(float64(spacing)*f.shortage()), longestSyncSpacing)
+	return min(time.Duration(float64(spacing)*f.shortage()), max(spacing, longestSyncSpacing))
 }

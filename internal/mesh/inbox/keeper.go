@@ -332,6 +332,7 @@ func (k *Keeper) flush(now time.Duration) time.Duration {
 	}
 	k.dirty, k.busy = false, true
 	k.unsynced, k.inSync = k.inSync, k.unsynced
+	XSyncs.Add(1)
 	k.host.StartSync()
 	return Never
 }

@@ -79,3 +79,29 @@ func (t *Tree) Below(s link.Slot) uint32 {
 	}
 	return 0
 }
+
+// Joined returns the links by which a message that came by one link joins others that have come much farther.
+func (t *Tree) Joined(from link.Slot) (links link.Set) {
+	way, far := uint32(batchSlack), link.Set(0)
+	if from != link.None {
+		if !t.Branches().Has(from) {
+			return 0
+		}
+		way += t.beyond(from)
+	}
+	for s := range t.Branches().All() {
+		far.Put(s, t.beyond(s) >= way)
+	}
+	switch far.Len() {
+	case 0:
+		return 0
+	case 1:
+		return t.Branches() &^ far
+	}
+	return t.Branches()
+}
+
+func (t *Tree) Lead() uint32 {
+	span := t.spanFor(link.None)
+	return span - min(t.reach(link.None), span)
+}

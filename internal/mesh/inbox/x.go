@@ -1,0 +1,3 @@
+package inbox
+import "sync/atomic"
+var XSyncs atomic.Int64
