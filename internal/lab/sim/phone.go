@@ -167,6 +167,7 @@ func (p *phone) boot() {
 		p.worker.fail(err)
 		return
 	}
+	dbgHook(node, p)
 	const coldFrom = 100 // phones. Fewer stay in the cache, and to prefetch them only costs time
 	if p.node, p.stirred = node, true; len(p.world.phones) >= coldFrom {
 		p.footprint = prefetch.FootprintOf(node)

@@ -32,6 +32,7 @@ type Mesh struct {
 	Least          float64       // the traffic that no word of a delay takes from it
 	Heard, Unheard float64       // phones on the tree, and those that may be sending out of its hearing
 	Crowd          float64       // phones that may begin together on crowded air
+	Crowding, Price float64
 	Delay          time.Duration // that queues add to a status
 	Lag            time.Duration // until a node hears what the others have saved
 }
@@ -74,12 +75,13 @@ func (s *share) update(elapsed float64, mesh Mesh) {
 	s.status, s.sos, s.shown, s.own, s.last = quick*s.status, quick*s.sos, slow*s.shown, slow*s.own, slow*s.last
 	s.origins.fade(math.Exp(-elapsed / originMemory))
 
-	open := max(1-delay/shutAt*min(1+s.sos/(s.shown+1), mostSqueeze), 0)
-	growth := 1 + 2/(2+s.wary)
+	open := max(1-delay/shutAt*min(1+(1-kNoSq*mesh.Crowding)*s.sos/(s.shown+1), mostSqueeze), 0)
+	cheap := 1 / (1 + kDiv*mesh.Price)
+	growth := (1 + 2/(2+s.wary)) * cheap
 	s.allowed = max(
-		open*min(growth*s.shown, mesh.Most-s.sos),
+		open*min(growth*max(s.shown, kBase*mesh.Crowding*s.sos), mesh.Most-s.sos),
 		math.Exp2(-max(delay-calmDelay, 0)/halvedBy)*mesh.Sure-s.sos,
-		open*open*mesh.Sure/4, // something to grow from, where SOS take all that is sure
+		open*open*max(mesh.Sure/4, kFloor*mesh.Crowding*s.sos*cheap), // something to grow from, where SOS take all that is sure
 		mesh.Least-s.sos, 1)
 
 	over := max(s.status/s.allowed, 1) // the count is low while origins are starting

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"floodlight.example/floodlight/internal/support/kn"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
@@ -44,6 +45,7 @@ type signal struct {
 	copies              float64 // a typical radio over what the narrowest phone carries
 	phones              float64 // in the mesh, on the tree or not
 	care                float64 // from 0 to 1: how much room status has lately taken from backlog
+	dear float64
 	felt                float64 // the worst of its own delays of late, in seconds
 }
 
@@ -117,16 +119,18 @@ func (a *Admission) updateGate() {
 		mesh.Heard, mesh.Unheard = float64(phones), min(a.phones-float64(phones), mostUnheard)
 	}
 	a.felt = max(a.felt*math.Exp(-elapsed.Seconds()/feltMemory.Seconds()), a.meter.delay.Seconds())
-	told := a.Tree.MeshCrowding()
-	mesh.Delay = max(phones.Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), a.meter.Foreseen(), times(a.Medium.Spacing(), spacedHops),
+	told, price := a.Tree.MeshCrowding(), a.Tree.MeshPrice().Seconds()
+	a.dear = max(a.dear*math.Exp(-elapsed.Seconds()/partedMemory.Seconds()), price)
+	mesh.Delay = max(phones.Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), a.meter.Foreseen()-times(a.meter.Foreseen()-a.meter.delay, kNoFore*a.Medium.Crowding()), times(a.Medium.Spacing(), kLocal), seconds(kPrice*math.Pow(price, kPow)),
 		min(a.gate.mesh.Delay, seconds(shutAt))-elapsed) // origins have messages waiting by the time that it falls
 
-	crowding := max(a.Medium.Crowding(), told*min(a.felt, a.gate.wary, 1))
+	crowding := max(a.Medium.Crowding(), told*min(a.felt, a.gate.wary, 1), kCommon*a.Tree.CommonCrowding(), told*min(kGated*a.dear, 4*a.Medium.Crowding(), 1))
 	typical := a.flow.TypicalRate()
 	radio, narrowest := typical*math.Pow(min(crowdRadio/typical, 1), crowding), typical/a.copies
 	left := typical / (typical + slowRadio)
 	mesh.Sure, mesh.Most, mesh.Least = left*sureShare*min(radio, 2*narrowest), left*narrowest, leastShare*radio
 	mesh.Crowd = crowding * min(mesh.Heard, largestCrowd)
+	mesh.Crowding, mesh.Price = crowding, price
 	a.gate.Update(a.Now, mesh)
 }
 
@@ -171,3 +175,8 @@ func (a *Admission) Risk() time.Duration {
 
 // Calm reports whether the mesh has room for all the status that is offered.
 func (a *Admission) Calm() bool { return a.Risk() < seconds(calmDelay) }
+
+var kPrice, kCommon, kLocal = kn.F("PRICE", 0), kn.F("COMMON", 0), kn.F("LOCAL", 2)
+var kPow, kGated, kFloor = kn.F("POW", 1), kn.F("GATED", 0), kn.F("FLOOR", 0)
+var kDiv = kn.F("DIV", 0)
+var kNoSq, kBase, kNoFore = kn.F("NOSQ", 0), kn.F("BASE", 0), kn.F("NOFORE", 0)

@@ -3,6 +3,7 @@ package broadcast
 import (
 	"time"
 
+	"floodlight.example/floodlight/internal/support/kn"
 	"floodlight.example/floodlight/internal/mesh/gossip"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -101,7 +102,7 @@ func (b *Broadcast) freshWait(s link.Slot, kind message.Kind) time.Duration {
 	wait, thrift := sosTrips*b.links.Trip(s), b.thrift()*4/5
 	if kind == message.Status {
 		wait = statusTrips*b.links.Trip(s) + time.Duration(b.flow.SteadyShare()*float64(time.Second)) + b.leisure()
-		thrift = 2 * b.thrift()
+		thrift = 2*b.thrift() + min(time.Duration(kPull*float64(b.Medium.Spacing())), 12*time.Second)
 	}
 	return max(wait, leastPullWait, thrift) + min(b.lag[kind], maxLag+4*b.Medium.Gap())
 }
@@ -138,6 +139,13 @@ func (b *Broadcast) Patience(s link.Slot, lane gossip.Lane) time.Duration {
 
 // Want sends a pull.
 func (b *Broadcast) Want(s link.Slot, keys []message.Key, searched int) {
+	for _, k := range keys {
+		if k.Kind() == message.SOS { b.Counters.D[0]++ }
+	}
+	if b.unfed() { b.Counters.D[1] += uint64(len(keys)) }
+	if b.eager.Has(s) { b.Counters.D[2] += uint64(len(keys)) }
+	if _, since := b.Views.Peer(s); b.Now < since+10*time.Second { b.Counters.D[3] += uint64(len(keys)) }
+	b.Counters.D[4] += uint64(searched)
 	why := reason.PullLate
 	if b.flow.Pulling() || b.eager.Has(s) {
 		why = reason.PullNoPush
@@ -149,3 +157,5 @@ func (b *Broadcast) Want(s link.Slot, keys []message.Key, searched int) {
 	b.Counters.Pulled += uint64(len(keys))
 	b.Queue.Control(s, wire.TypeWant, wire.AppendKeys(scratch.Bytes[:0], keys))
 }
+
+var kPull = kn.F("PULL", 0)

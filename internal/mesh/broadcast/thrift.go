@@ -3,6 +3,7 @@ package broadcast
 import (
 	"time"
 
+	"floodlight.example/floodlight/internal/support/kn"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/radio"
@@ -41,6 +42,7 @@ func (b *Broadcast) unfed() bool {
 		return false
 	}
 	quiet := b.Now - b.fedAt - b.Medium.Gap() - 2*b.Medium.Wait() - b.Queue.Airtime(radio.QueueBytes/2)
+	quiet -= time.Duration(kUnfed * b.Medium.Crowding() * float64(time.Second))
 	return quiet > missedMessages*b.fedEvery && quiet < longestUnfed
 }
 
@@ -53,3 +55,5 @@ func (b *Broadcast) sound() {
 		b.Puller.Wake()
 	}
 }
+
+var kUnfed = kn.F("UNFED", 0)

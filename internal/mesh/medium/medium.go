@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"floodlight.example/floodlight/internal/support/kn"
 	"floodlight.example/floodlight/internal/mesh/link"
 )
 
@@ -127,6 +128,7 @@ func (m *Medium) Room(s link.Slot) (status, old float64) {
 	}
 	// Channels are not equally full, and a long link may have a queue of its own.
 	own := price * min(max(float64(m.paths[s].toldLink)/float64(m.wait+usualDelay), 1/mostDearer), mostDearer)
+	price = math.Pow(price, 1-kOwn) * math.Pow(own, kOwn)
 	return statusRoom / math.Pow(price, 5), oldRoom / (own * own * own)
 }
 
@@ -159,3 +161,4 @@ func (m *Medium) Slow() bool { return m.rate < SlowRate }
 
 // Crowded reports whether the air, and not the node's own radio, is what runs short here.
 func (m *Medium) Crowded() bool { return m.crowding > 0.5 }
+var kOwn = kn.F("OWN", 0)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"floodlight.example/floodlight/internal/support/kn"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
@@ -40,7 +41,7 @@ func (m *Medium) Lost(s link.Slot) { m.paths[s] = path{} }
 // Jam is how long a neighbour's frames have lately waited, beyond what anyone's do on full air. A radio sends one
 // burst at a time and waits for the air before each, so a few long links or one full channel can be too much for it.
 func (m *Medium) Jam(s link.Slot) time.Duration {
-	return min(max(m.paths[s].worst-jammedFrom, 0), worstJam)
+	return min(max(m.paths[s].worst-kJamFrom, 0), worstJam)
 }
 
 func (m *Medium) reviewJams(elapsed time.Duration) {
@@ -84,3 +85,4 @@ func (m *Medium) OnTiming(now time.Duration, s link.Slot, payload []byte) error 
 
 // lesser is min for numbers that wrap round.
 func lesser(a, b uint16) uint16 { return a + uint16(min(int16(b-a), 0)) }
+var kJamFrom = time.Duration(kn.F("JAMFROM", 50))*time.Millisecond

@@ -49,6 +49,7 @@ type Node struct {
 	catchUp   catchup.CatchUp
 	pipes     pipe.Pipes
 
+	Dbg Dbg
 	signer  ed25519.PrivateKey
 	entropy io.Reader
 }

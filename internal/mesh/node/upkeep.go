@@ -69,6 +69,7 @@ func (n *Node) takeStock(elapsed time.Duration) {
 
 	n.flow.Review(elapsed, queued)
 	n.links.Review(elapsed)
+	n.dbg()
 }
 
 // pulse keeps the promise to be heard, and returns the time until the next tick.

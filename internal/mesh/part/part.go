@@ -50,6 +50,7 @@ type Counters struct {
 	Received, Duplicates, Invalid uint64 // message bodies from links: new, already held, and badly signed
 	Pulled                        uint64 // messages asked for by key
 	Refused                       uint64 // status sends, because the mesh was full
+	D [5]uint64
 	Dials                         uint64
 	BytesSent, BytesReceived      uint64 // in frames
 	Reasons                       reason.Counts

@@ -218,7 +218,7 @@ func (t *Tree) offer(l *lane, s link.Slot) uint32 {
 func (t *Tree) cheapest(l *lane, among link.Set) link.Slot {
 	best, least := link.None, uint32(0)
 	for s := range among.All() {
-		cost := t.offer(l, s) + t.aversion(l, s)
+		cost := t.offer(l, s) + t.aversion(l, s) + t.neighbours[s].shun
 		if s != l.parent {
 			cost += stickiness + t.inertia()
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"floodlight.example/floodlight/internal/support/kn"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/scale"
 	"floodlight.example/floodlight/internal/mesh/wire"
@@ -18,6 +19,7 @@ type Load struct {
 	Toll     uint32        // charged to every child, by a node that makes a poor relay
 	Strained bool          // the radio is nearly full, so children beyond two pay more
 	Crowding float64       // how scarce the air is here, from 0 to 1
+	Price    time.Duration // of the air here
 	Fullness float64       // of the radio or the air, from 0 to 1
 	Interval time.Duration // how often it can afford a frame on every link
 	Crowded  bool          // its slots take turns
@@ -77,7 +79,7 @@ func (t *Tree) measure(now time.Duration) {
 	}
 	for s := range t.Branches().All() {
 		n, side := &t.neighbours[s], t.without(s)
-		if side.Hubs != n.toldSide.Hubs || t.moved(n.toldSide.Pressure, side.Pressure) {
+		if side.Hubs != n.toldSide.Hubs || t.moved(n, side) {
 			t.Owe(link.Only(s))
 		}
 	}
@@ -98,14 +100,21 @@ func (t *Tree) MeshPressure() time.Duration {
 
 // Pressing reports whether origins beyond a link should hear of a change in that soon.
 func (t *Tree) Pressing(s link.Slot) bool {
-	return t.Branches().Has(s) && t.moved(t.neighbours[s].toldSide.Pressure, t.without(s).Pressure)
+	return t.Branches().Has(s) && t.moved(&t.neighbours[s], t.without(s))
 }
 
 // moved reports whether a pressure has changed by a second, beyond what some phone always has.
-func (t *Tree) moved(from, to uint8) bool {
+func (t *Tree) moved(n *neighbour, to wire.Side) bool {
+	from := n.toldSide
 	const perSecond = 4
-	return differ(uint32(from), uint32(to), perSecond) && time.Duration(max(from, to))*time.Second/perSecond > t.Phones().UsualWorst()
+	return differ(uint32(from.Pressure), uint32(to.Pressure), perSecond) && time.Duration(max(from.Pressure, to.Pressure))*time.Second/perSecond > t.Phones().UsualWorst() ||
+		from.Price != to.Price && int(max(from.Price, to.Price))*3/2 >= int(n.Price)
 }
+
+var _ = kn.F
+
+// MeshPrice is the greatest Load.Price on the tree.
+func (t *Tree) MeshPrice() time.Duration { return time.Duration(t.without(link.None).Price) * wire.PriceStep }
 
 // MeshCrowding is the greatest Load.Crowding on the tree.
 func (t *Tree) MeshCrowding() float64 { return float64(t.without(link.None).Crowding) / math.MaxUint8 }
@@ -124,7 +133,9 @@ func (t *Tree) Narrowest() wire.Narrow { return t.without(link.None).Narrow }
 // without sums up this node's side of a link.
 func (t *Tree) without(except link.Slot) wire.Side {
 	side := wire.Side{Pressure: t.load.Pressure, Narrow: t.load.Narrow, Hubs: t.load.Hubs, Crowding: uint8(t.load.Crowding * math.MaxUint8)}
+	side.Price = uint8(min(t.load.Price/wire.PriceStep, math.MaxUint8))
 	for s := range (t.Branches() &^ link.Only(except)).All() {
+		side.Price = max(side.Price, t.neighbours[s].Price)
 		side.Pressure, side.Hubs = max(side.Pressure, t.neighbours[s].Pressure), side.Hubs.With(t.neighbours[s].Hubs)
 		side.Narrow, side.Crowding = max(side.Narrow, t.neighbours[s].Narrow), max(side.Crowding, t.neighbours[s].Crowding)
 	}

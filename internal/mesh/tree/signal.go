@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"floodlight.example/floodlight/internal/support/kn"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/scale"
 )
@@ -31,7 +32,9 @@ func (t *Tree) fare(length float64) uint32 {
 // as the hops that it would pay for, so the tree goes round a relay that has too much to send.
 // That takes dials, and is worth them only where jams add up.
 func (t *Tree) SetJam(s link.Slot, jam time.Duration) {
-	if !scale.Hops(t.Depth()).Long() {
+	t.neighbours[s].shun = 0
+	if !scale.Hops(t.Depth()).Long() && !kJam {
+		t.neighbours[s].shun = uint32(kShun * t.load.Crowding * Hop * float64(jam) / float64(hopTime))
 		jam = 0
 	}
 	t.neighbours[s].jam = uint32(t.load.Crowding * Hop * float64(jam) / float64(hopTime))
@@ -54,3 +57,7 @@ func (t *Tree) aversion(l *lane, s link.Slot) uint32 {
 	}
 	return uint32(min(max((strongDBm-cmp.Or(n.signal.DBm, unheardDBm))*aversionPerDB, 0), mostAversion))
 }
+
+var kJam = kn.B("JAM")
+var kShun = kn.F("SHUN", 0)
+var kBeat = kn.B("BEAT")

@@ -33,6 +33,7 @@ type neighbour struct {
 	loopedAt time.Duration // when its link last ceased to be a bridge
 	followAt time.Duration // see hearLabel
 	toldUp   measures      // what it was last told
+	shun uint32
 	toldSide wire.Side
 }
 
