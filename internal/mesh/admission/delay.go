@@ -32,10 +32,11 @@ func (m *Meter) Arrived(late time.Duration) {
 	m.late, m.arrived = m.late+(late-m.late)/memory, true
 }
 
-// Foreseen is how late a message that is saved now will come, if lateness goes on rising.
-func (m *Meter) Foreseen() time.Duration {
+// Foreseen is how late a message that is saved now will come, if lateness goes on rising. The need to guess
+// that is from 0 to 1: crowded air has a price, which tells of it sooner.
+func (m *Meter) Foreseen(need float64) time.Duration {
 	late := min(m.late, m.delay)
-	return max(late+times(max(late-m.usual, 0), foresight), m.delay)
+	return m.delay + times(max(late+times(max(late-m.usual, 0), foresight)-m.delay, 0), need)
 }
 
 // Read returns the delay, given how long the node's own queues will take.

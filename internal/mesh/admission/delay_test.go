@@ -37,9 +37,12 @@ func TestQueueThatLastsCountsInFull(t *testing.T) {
 func TestRisingLatenessCountsForMoreThanSteady(t *testing.T) {
 	var m Meter
 	lateFor(&m, 2*time.Second, 2*time.Second)
-	rising := m.Foreseen()
-	if lateFor(&m, time.Minute, 2*time.Second); rising < 3*time.Second || m.Foreseen() > 2100*time.Millisecond {
-		t.Errorf("2 s count as %v at first, and %v in the end", rising, m.Foreseen())
+	rising := m.Foreseen(1)
+	if priced := m.Foreseen(0); priced > 2*time.Second {
+		t.Errorf("2 s count as %v where the air has a price", priced)
+	}
+	if lateFor(&m, time.Minute, 2*time.Second); rising < 3*time.Second || m.Foreseen(1) > 2100*time.Millisecond {
+		t.Errorf("2 s count as %v at first, and %v in the end", rising, m.Foreseen(1))
 	}
 }
 

@@ -204,3 +204,22 @@ func TestCrowdStartsAsIfEveryPhoneWereSending(t *testing.T) {
 		t.Errorf("the rate is %.0f on free air and %.0f in a crowd, or a trickle or a torrent is held back", free, crowded)
 	}
 }
+
+// onCrowdedAir is the status that is allowed beside a capacity's worth of SOS, as a part of that.
+func onCrowdedAir(shown float64, price, delay time.Duration) float64 {
+	s := share{shown: shown * capacity, sos: capacity}
+	s.update(0, Mesh{Most: 100 * capacity, Crowding: 1, Price: price, Delay: delay})
+	return s.allowed / capacity
+}
+
+func TestOriginsGrowOnlyWhileTheDearestAirIsCheap(t *testing.T) {
+	if cheap, dear := onCrowdedAir(1, time.Second/4, 0), onCrowdedAir(1, 3*time.Second, 0); cheap < 1.5 || dear > 0.7 {
+		t.Errorf("they may send %.2f of what is delivered on cheap air, and %.2f on dear", cheap, dear)
+	}
+}
+
+func TestStatusOnCrowdedAirOutlastsAHiccup(t *testing.T) {
+	if during, after := onCrowdedAir(0.5, 0, 2*time.Second), onCrowdedAir(0, time.Second/2, 0); during < 0.5 || after < 0.5 {
+		t.Errorf("status may be %.2f of the SOS during a short delay, and %.2f after a pause", during, after)
+	}
+}

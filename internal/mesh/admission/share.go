@@ -14,6 +14,10 @@ const (
 	shutAt    = 6.0
 	// Status clears only in the room that SOS leave, so its delay counts up to mostSqueeze times.
 	mostSqueeze = 3.0
+	// Crowded air carries less once it has a queue, so there its price takes the place of that: the origins stop growing
+	// when the dearest air costs steadyPrice. They grow from at least sosPart of what it carries in SOS.
+	steadyPrice = 1.25
+	sosPart     = 0.5
 	// The present load is that of loadMemory. What the mesh has delivered is a mean over at least shownMemory.
 	loadMemory  = 1.5
 	shownMemory = 4.0
@@ -32,6 +36,8 @@ type Mesh struct {
 	Least          float64       // the traffic that no word of a delay takes from it
 	Heard, Unheard float64       // phones on the tree, and those that may be sending out of its hearing
 	Crowd          float64       // phones that may begin together on crowded air
+	Crowding       float64       // from 0 to 1: how surely shared air is what runs short
+	Price          time.Duration // of the dearest air
 	Delay          time.Duration // that queues add to a status
 	Lag            time.Duration // until a node hears what the others have saved
 }
@@ -74,10 +80,10 @@ func (s *share) update(elapsed float64, mesh Mesh) {
 	s.status, s.sos, s.shown, s.own, s.last = quick*s.status, quick*s.sos, slow*s.shown, slow*s.own, slow*s.last
 	s.origins.fade(math.Exp(-elapsed / originMemory))
 
-	open := max(1-delay/shutAt*min(1+s.sos/(s.shown+1), mostSqueeze), 0)
-	growth := 1 + 2/(2+s.wary)
+	open := max(1-delay/shutAt*min(1+(1-mesh.Crowding)*s.sos/(s.shown+1), mostSqueeze), 0)
+	growth := (1 + 2/(2+s.wary)) / (1 + mesh.Price.Seconds()/steadyPrice)
 	s.allowed = max(
-		open*min(growth*s.shown, mesh.Most-s.sos),
+		open*min(growth*max(s.shown, mesh.Crowding*sosPart*s.sos), mesh.Most-s.sos),
 		math.Exp2(-max(delay-calmDelay, 0)/halvedBy)*mesh.Sure-s.sos,
 		open*open*mesh.Sure/4, // something to grow from, where SOS take all that is sure
 		mesh.Least-s.sos, 1)

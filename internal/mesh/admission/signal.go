@@ -20,6 +20,9 @@ const (
 	slowRadio = 10000.0
 	// Crowded air is shared by an unknown number of phones. There a radio counts as one of crowdRadio.
 	// Word of a crowd elsewhere could be a lie, so it counts only for feltMemory after the node has felt a delay itself.
+	// If its own air has had someCrowding, it also counts for pricedMemory after any air has had a price.
+	someCrowding = 0.25
+	pricedMemory = 10 * time.Second
 	crowdRadio   = 36000.0
 	largestCrowd = 4000.0
 	feltMemory   = 60 * time.Second
@@ -45,6 +48,7 @@ type signal struct {
 	phones              float64 // in the mesh, on the tree or not
 	care                float64 // from 0 to 1: how much room status has lately taken from backlog
 	felt                float64 // the worst of its own delays of late, in seconds
+	priced              float64 // from 0 to 1: how lately some air has had a price
 }
 
 // Arrived counts a new message. One that was fetched after an absence is no load on the mesh.
@@ -117,16 +121,18 @@ func (a *Admission) updateGate() {
 		mesh.Heard, mesh.Unheard = float64(phones), min(a.phones-float64(phones), mostUnheard)
 	}
 	a.felt = max(a.felt*math.Exp(-elapsed.Seconds()/feltMemory.Seconds()), a.meter.delay.Seconds())
-	told := a.Tree.MeshCrowding()
-	mesh.Delay = max(phones.Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), a.meter.Foreseen(), times(a.Medium.Spacing(), spacedHops),
+	mesh.Price = times(a.Tree.MeshPrice(), 1-a.flow.OldPart()) // backlog fills any air, and yields it to status
+	a.priced = max(a.priced*math.Exp(-elapsed.Seconds()/pricedMemory.Seconds()), min(float64(mesh.Price)/float64(wire.PriceStep), 1))
+	told, own := a.Tree.MeshCrowding(), a.Medium.Crowding()
+	mesh.Delay = max(phones.Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), a.meter.Foreseen(1-own), times(a.Medium.Spacing(), spacedHops),
 		min(a.gate.mesh.Delay, seconds(shutAt))-elapsed) // origins have messages waiting by the time that it falls
 
-	crowding := max(a.Medium.Crowding(), told*min(a.felt, a.gate.wary, 1))
+	crowding := max(own, told*max(min(a.felt, a.gate.wary, 1), min(a.priced, own/someCrowding)))
 	typical := a.flow.TypicalRate()
 	radio, narrowest := typical*math.Pow(min(crowdRadio/typical, 1), crowding), typical/a.copies
 	left := typical / (typical + slowRadio)
 	mesh.Sure, mesh.Most, mesh.Least = left*sureShare*min(radio, 2*narrowest), left*narrowest, leastShare*radio
-	mesh.Crowd = crowding * min(mesh.Heard, largestCrowd)
+	mesh.Crowding, mesh.Crowd = crowding, crowding*min(mesh.Heard, largestCrowd)
 	a.gate.Update(a.Now, mesh)
 }
 

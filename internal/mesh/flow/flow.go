@@ -195,6 +195,9 @@ func (f *Flow) TypicalRate() float64 { return f.typicalRate }
 // MessageRate is the new messages a second.
 func (f *Flow) MessageRate() float64 { return f.rate }
 
+// OldPart is the part of those that are old.
+func (f *Flow) OldPart() float64 { return min(f.oldRate/(f.rate+1), 1) }
+
 // MeanBytes is what a message has lately taken from the radio.
 func (f *Flow) MeanBytes() float64 { return f.meanBytes }
 

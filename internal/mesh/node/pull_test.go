@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -60,5 +61,17 @@ func TestALinkThatIsOftenFirstIsGraftedOnlyWhereTimeIsShort(t *testing.T) {
 		if grafted := lazy.heard.Flags&wire.Graft != 0; grafted != want {
 			t.Errorf("with %d hops to spare, grafted is %v", spareHops, grafted)
 		}
+	}
+}
+
+func TestParentMayStallLongerOnCrowdedAirBeforeOthersAreAsked(t *testing.T) {
+	r := newRig(t, wifi)
+	parent, other := r.link(0), r.link(0)
+	parent.leads, parent.amend = true, func(a *wire.Advert) { a.Total, a.Crowding = 4000, math.MaxUint8 }
+	other.amend = func(a *wire.Advert) { a.Distance = 1000 }
+	r.run(settled)
+	r.stream(parent, 10*time.Second)
+	if took := r.timeToGet(other.offer(wire.TypeHaveFresh, 1), func() { r.run(step) }); took < time.Second || took > 2*time.Second {
+		t.Errorf("it was pulled after %v", took)
 	}
 }

@@ -138,3 +138,16 @@ func TestWordOfACrowdCountsOnlyOnceTheNodeHasFeltADelay(t *testing.T) {
 		t.Errorf("%d were saved on its word alone, and %d after late messages", lie, felt)
 	}
 }
+
+func TestWordOfDearAirCountsForACrowdOnlyWhereTheNodeHasSomeSignOfOne(t *testing.T) {
+	saved := func(phones uint32, price uint8) int {
+		r := newRig(t, wifi)
+		p := r.link(0)
+		p.leads, p.amend = true, func(a *wire.Advert) { a.Total, a.Crowding, a.Price = phones, math.MaxUint8, price }
+		r.run(settled)
+		return r.swamp(5 * time.Second)
+	}
+	if lie, cheap, dear := saved(10, math.MaxUint8), saved(4000, 0), saved(4000, 1); 3*dear > cheap || lie < cheap {
+		t.Errorf("%d were saved on one phone's word, and in a crowd %d on cheap air and %d on dear", lie, cheap, dear)
+	}
+}

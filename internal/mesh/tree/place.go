@@ -50,7 +50,7 @@ func (t *Tree) Place(now time.Duration) Place {
 		Bar:      uint8(min(bar(second), wire.MaxBar)),
 	}
 	// Elsewhere distances hardly move, and an idle phone's beacon can stay as it is.
-	if t.wide || scale.Hops(t.Depth()).Long() && t.Period() < RestPeriod {
+	if t.wide || (scale.Hops(t.Depth()).Long() || t.CommonCrowding() > 0) && t.Period() < RestPeriod {
 		p.Beacon.Beat = wire.BeatOf(t.beat)
 	}
 	if t.settled(now) {

@@ -139,5 +139,36 @@ func TestWordOfFullAirCountsOnlyIfMuchOfALargeClusterBearsItOut(t *testing.T) {
 		if node.MeshCrowding() != 1 || node.CommonCrowding() != c.want {
 			t.Errorf("%s: it hears %v, and believes %v", name, node.MeshCrowding(), node.CommonCrowding())
 		}
+		if named := node.Place(time.Second).Beacon.Beat != 0; named != (c.phones > 1000) {
+			t.Errorf("%s: that its beacon names the heartbeat is %v", name, named)
+		}
+	}
+}
+
+func TestEachStepOfTheDearestPriceCrossesTheTreeAtOnce(t *testing.T) {
+	m := newMesh(t, 20, 1)
+	for i := range len(m.phones) - 1 {
+		m.link(i, i+1, step)
+	}
+	m.run(20 * time.Second)
+	for _, from := range []int{0, 19} { // one of them is up the tree
+		for _, price := range []time.Duration{2 * time.Second, 2*time.Second - wire.PriceStep, wire.PriceStep, 0} {
+			m.phones[from].SetLoad(m.now, tree.Load{Price: price})
+			if m.run(40 * step); m.phones[19-from].MeshPrice() != price {
+				t.Errorf("a price of %v at phone %d is %v at the far end", price, from, m.phones[19-from].MeshPrice())
+			}
+		}
+	}
+}
+
+func TestPriceFarBelowTheDearestWaitsForAHeartbeat(t *testing.T) {
+	m := meshLedByFirst(t, 2)
+	m.perform([]string{"link", "a-b"})
+	m.phones[0].SetLoad(m.now, tree.Load{Price: 2 * time.Second})
+	m.run(5 * time.Second)
+	for price, want := range map[time.Duration]bool{time.Second / 2: false, 3 * time.Second: true} {
+		if m.phones[1].SetLoad(m.now, tree.Load{Price: price}); m.phones[1].Pressing(m.end(1, 0).slot) != want {
+			t.Errorf("beside 2 s, whether %v is pressing is not %v", price, want)
+		}
 	}
 }

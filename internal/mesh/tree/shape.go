@@ -18,6 +18,7 @@ type Load struct {
 	Toll     uint32        // charged to every child, by a node that makes a poor relay
 	Strained bool          // the radio is nearly full, so children beyond two pay more
 	Crowding float64       // how scarce the air is here, from 0 to 1
+	Price    time.Duration // of the air here, just now
 	Fullness float64       // of the radio or the air, from 0 to 1
 	Interval time.Duration // how often it can afford a frame on every link
 	Crowded  bool          // its slots take turns
@@ -77,7 +78,7 @@ func (t *Tree) measure(now time.Duration) {
 	}
 	for s := range t.Branches().All() {
 		n, side := &t.neighbours[s], t.without(s)
-		if side.Hubs != n.toldSide.Hubs || t.moved(n.toldSide.Pressure, side.Pressure) {
+		if side.Hubs != n.toldSide.Hubs || t.moved(n, side) {
 			t.Owe(link.Only(s))
 		}
 	}
@@ -96,14 +97,25 @@ func (t *Tree) MeshPressure() time.Duration {
 	return time.Duration(t.without(link.None).Pressure) * time.Second / 4
 }
 
-// Pressing reports whether origins beyond a link should hear of a change in that soon.
-func (t *Tree) Pressing(s link.Slot) bool {
-	return t.Branches().Has(s) && t.moved(t.neighbours[s].toldSide.Pressure, t.without(s).Pressure)
+// MeshPrice is the greatest Load.Price on the tree.
+func (t *Tree) MeshPrice() time.Duration {
+	return time.Duration(t.without(link.None).Price) * wire.PriceStep
 }
 
-// moved reports whether a pressure has changed by a second, beyond what some phone always has.
-func (t *Tree) moved(from, to uint8) bool {
+// Pressing reports whether origins beyond a link should hear of a change in either soon.
+func (t *Tree) Pressing(s link.Slot) bool {
+	return t.Branches().Has(s) && t.moved(&t.neighbours[s], t.without(s))
+}
+
+// moved reports whether a side is news to a neighbour. Its pressure is, once that has changed by a second, beyond
+// what some phone always has. Any step of its price is, unless the neighbour knows of much dearer air: steps
+// that were left to heartbeats would take half a minute to cross a town.
+func (t *Tree) moved(n *neighbour, side wire.Side) bool {
 	const perSecond = 4
+	if told := n.toldSide.Price; told != side.Price && int(max(told, side.Price))*3/2 >= int(n.Price) {
+		return true
+	}
+	from, to := n.toldSide.Pressure, side.Pressure
 	return differ(uint32(from), uint32(to), perSecond) && time.Duration(max(from, to))*time.Second/perSecond > t.Phones().UsualWorst()
 }
 
@@ -124,7 +136,9 @@ func (t *Tree) Narrowest() wire.Narrow { return t.without(link.None).Narrow }
 // without sums up this node's side of a link.
 func (t *Tree) without(except link.Slot) wire.Side {
 	side := wire.Side{Pressure: t.load.Pressure, Narrow: t.load.Narrow, Hubs: t.load.Hubs, Crowding: uint8(t.load.Crowding * math.MaxUint8)}
+	side.Price = uint8(min(t.load.Price/wire.PriceStep, math.MaxUint8))
 	for s := range (t.Branches() &^ link.Only(except)).All() {
+		side.Price = max(side.Price, t.neighbours[s].Price)
 		side.Pressure, side.Hubs = max(side.Pressure, t.neighbours[s].Pressure), side.Hubs.With(t.neighbours[s].Hubs)
 		side.Narrow, side.Crowding = max(side.Narrow, t.neighbours[s].Narrow), max(side.Crowding, t.neighbours[s].Crowding)
 	}

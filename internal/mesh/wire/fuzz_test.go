@@ -76,7 +76,7 @@ func FuzzKeys(f *testing.F)   { fuzzCodec(f, parseKeys, writeKeys, sampleKeys) }
 func FuzzAsk(f *testing.F)    { fuzzCodec(f, wire.ParseAsk, writeAsk, sampleAsk) }
 func FuzzAnswer(f *testing.F) { fuzzCodec(f, wire.ParseAnswer, writeAnswer, sampleAnswer) }
 func FuzzAdvert(f *testing.F) {
-	fuzzCodec(f, wire.ParseAdvert, writeAdvert, wire.Advert{Beat: 9, Size: 300}, wire.Advert{Missing: 3})
+	fuzzCodec(f, wire.ParseAdvert, writeAdvert, wire.Advert{Beat: 9, Size: 300}, wire.Advert{Missing: 3}, wire.Advert{Side: wire.Side{Price: 5}})
 }
 func FuzzBeacon(f *testing.F) {
 	fuzzCodec(f, parseBeacon, writeBeacon, wire.Beacon{ID: 9, Rivals: 2}, wire.Beacon{Beat: wire.BeatOf(128)})
