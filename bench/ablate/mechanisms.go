@@ -216,7 +216,7 @@ var mechanisms = []mechanism{
 	row("least-share", "A liar cannot stop all status", "node TestLiarLeavesStatusAFiftiethOfTheRadio",
 		edit{"admission/share.go", "«mesh.Least-s.sos»", "0"}),
 	row("shown", "Nobody knows what a mesh carries until it has carried it", "admission TestOverloadFillsTheMeshAndStaysInTime",
-		edit{"admission/share.go", "«growth*s.shown»", "0"}),
+		edit{"admission/share.go", "growth*max(«s.shown»,", "0"}),
 	row("fair-rate", "Status waits for its origin's share of the mesh", "admission TestOverloadFillsTheMeshAndStaysInTime",
 		edit{"admission/share.go", "max(«count», mesh", "1"}),
 	row("leftovers", "Not every origin that is counted takes its share", "admission TestRunawayGrowsIntoWhatOthersDoNotTake",

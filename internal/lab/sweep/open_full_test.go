@@ -120,13 +120,3 @@ func TestKnownBugTownOnPhoneBluetoothIsLate(t *testing.T) {
 	}
 	knownbug.Shows(t, late)
 }
-
-// In about half of its draws, the town saves more status than its densest place clears in time.
-func TestKnownBugFullTownSavesTooMuchStatus(t *testing.T) {
-	if t.Parallel(); testing.Short() {
-		t.Skip("it takes sixteen million hand-overs")
-	}
-	knownbug.Shows(t, firstLate(t, 8, preset(t, "town-air-full", 1, 0), func(t *testing.T, report *record.Report) {
-		wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // which has a deadline too
-	}))
-}

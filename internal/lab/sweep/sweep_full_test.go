@@ -109,3 +109,15 @@ func TestFullShelterRefusesStatusAndKeepsEveryPromise(t *testing.T) {
 		t.Errorf("%d were saved and %d refused: %v", report.Saved, report.Refused, report.Err())
 	}
 }
+
+// Its SOS alone take two thirds of the air at its centre, and status is offered at four times their rate.
+func TestFullTownSavesOnlyTheStatusThatItClearsInTime(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it takes sixteen million hand-overs")
+	}
+	report := run(t, preset(t, "town-air-full", 1, 0))
+	status := report.Saved - (report.SOS.Sent - report.SOS.NotSaved)
+	if saved := float64(status) / float64(status+report.Refused); report.Err() != nil || report.SOSSpreadP99S > 12 || saved < 0.12 {
+		t.Errorf("SOS took %.1f s, and %.3f of status was saved: %v", report.SOSSpreadP99S, saved, report.Err())
+	}
+}
