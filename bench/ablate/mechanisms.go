@@ -229,6 +229,8 @@ var mechanisms = []mechanism{
 		edit{"tree/shape.go", "«told != side.Price»", "false"}),
 	row("priced-crowding", "Origins at a crowd's edge would feel no delay until it is swamped", "node TestWordOfDearAirCountsForACrowdOnlyWhereTheNodeHasSomeSignOfOne",
 		edit{"admission/signal.go", "min(«a.priced», own/someCrowding)", "0"}),
+	row("wave-price", "Backlog fills any air, and yields it to status", "node TestPriceHoldsNoStatusWhileBacklogIsItsCause",
+		edit{"admission/signal.go", "«a.flow.OldPart()»", "0"}),
 	row("sos-part", "After a pause, status on crowded air would grow from nothing", "admission TestStatusOnCrowdedAirOutlastsAHiccup",
 		edit{"admission/share.go", "«mesh.Crowding*sosPart*s.sos»", "0"}),
 	row("crowd-stall", "One relay's stall would set a whole subtree pulling over long links", "node TestParentMayStallLongerOnCrowdedAirBeforeOthersAreAsked",

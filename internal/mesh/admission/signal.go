@@ -37,6 +37,8 @@ const (
 	backlogSpare = 20 * time.Second
 	// Air that fills shows in the spacing of frames before anything comes late. A message waits for spacedHops of those.
 	spacedHops = 2.0
+	// Backlog fills any air, and yields it to status. So once wavePart of the messages are old, the price says nothing of status.
+	wavePart = 0.33
 	// A message that comes strayAfter later than the delay explains was held by a break, and is no part of the present load.
 	strayAfter = 3 * time.Second
 )
@@ -121,7 +123,7 @@ func (a *Admission) updateGate() {
 		mesh.Heard, mesh.Unheard = float64(phones), min(a.phones-float64(phones), mostUnheard)
 	}
 	a.felt = max(a.felt*math.Exp(-elapsed.Seconds()/feltMemory.Seconds()), a.meter.delay.Seconds())
-	mesh.Price = times(a.Tree.MeshPrice(), 1-a.flow.OldPart()) // backlog fills any air, and yields it to status
+	mesh.Price = times(a.Tree.MeshPrice(), max(1-a.flow.OldPart()/wavePart, 0))
 	a.priced = max(a.priced*math.Exp(-elapsed.Seconds()/pricedMemory.Seconds()), min(float64(mesh.Price)/float64(wire.PriceStep), 1))
 	told, own := a.Tree.MeshCrowding(), a.Medium.Crowding()
 	mesh.Delay = max(phones.Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), a.meter.Foreseen(1-own), times(a.Medium.Spacing(), spacedHops),

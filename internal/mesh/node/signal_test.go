@@ -151,3 +151,20 @@ func TestWordOfDearAirCountsForACrowdOnlyWhereTheNodeHasSomeSignOfOne(t *testing
 		t.Errorf("%d were saved on one phone's word, and in a crowd %d on cheap air and %d on dear", lie, cheap, dear)
 	}
 }
+
+func TestPriceHoldsNoStatusWhileBacklogIsItsCause(t *testing.T) {
+	saved := func(old int) int {
+		r := newRig(t, wifi)
+		p, price := r.link(0), uint8(0)
+		p.leads, p.amend = true, func(a *wire.Advert) { a.Total, a.Crowding, a.Price = 4000, math.MaxUint8, price }
+		for r.run(settled); r.now < settled+5*time.Second; r.run(100 * time.Millisecond) {
+			p.pushAged(old, wire.FreshFor+time.Second)
+		}
+		price = 6
+		r.run(500 * time.Millisecond)
+		return r.swamp(2 * time.Second)
+	}
+	if without, with := saved(0), saved(5); with < 2*without {
+		t.Errorf("%d were saved beside backlog, and %d without", with, without)
+	}
+}
