@@ -208,7 +208,7 @@ func TestCrowdStartsAsIfEveryPhoneWereSending(t *testing.T) {
 // onCrowdedAir is the status that is allowed beside a capacity's worth of SOS, as a part of that.
 func onCrowdedAir(shown float64, price, delay time.Duration) float64 {
 	s := share{shown: shown * capacity, sos: capacity}
-	s.update(0, Mesh{Most: 100 * capacity, Crowding: 1, Price: price, Delay: delay})
+	s.update(0, Mesh{Most: 100 * capacity, ByPrice: 1, Price: price, Delay: delay})
 	return s.allowed / capacity
 }
 

@@ -123,10 +123,11 @@ func (a *Admission) updateGate() {
 		mesh.Heard, mesh.Unheard = float64(phones), min(a.phones-float64(phones), mostUnheard)
 	}
 	a.felt = max(a.felt*math.Exp(-elapsed.Seconds()/feltMemory.Seconds()), a.meter.delay.Seconds())
-	mesh.Price = times(a.Tree.MeshPrice(), max(1-a.flow.OldPart()/wavePart, 0))
+	telling := max(1-a.flow.OldPart()/wavePart, 0)
+	mesh.Price = times(a.Tree.MeshPrice(), telling)
 	a.priced = max(a.priced*math.Exp(-elapsed.Seconds()/pricedMemory.Seconds()), min(float64(mesh.Price)/float64(wire.PriceStep), 1))
 	told, own := a.Tree.MeshCrowding(), a.Medium.Crowding()
-	mesh.Delay = max(phones.Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), a.meter.Foreseen(1-own), times(a.Medium.Spacing(), spacedHops),
+	mesh.Delay = max(phones.Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), a.meter.Foreseen(1-telling*own), times(a.Medium.Spacing(), spacedHops),
 		min(a.gate.mesh.Delay, seconds(shutAt))-elapsed) // origins have messages waiting by the time that it falls
 
 	crowding := max(own, told*max(min(a.felt, a.gate.wary, 1), min(a.priced, own/someCrowding)))
@@ -134,7 +135,7 @@ func (a *Admission) updateGate() {
 	radio, narrowest := typical*math.Pow(min(crowdRadio/typical, 1), crowding), typical/a.copies
 	left := typical / (typical + slowRadio)
 	mesh.Sure, mesh.Most, mesh.Least = left*sureShare*min(radio, 2*narrowest), left*narrowest, leastShare*radio
-	mesh.Crowding, mesh.Crowd = crowding, crowding*min(mesh.Heard, largestCrowd)
+	mesh.ByPrice, mesh.Crowd = telling*crowding, crowding*min(mesh.Heard, largestCrowd)
 	a.gate.Update(a.Now, mesh)
 }
 

@@ -17,8 +17,9 @@ const (
 	// After longestUnfed it is the traffic that has stopped.
 	longestUnfed = 8 * time.Second
 	mostThrift   = 2 * time.Second
-	// On crowded air any relay upstream may stall for crowdStall, and all below it would pull over their longest links.
-	crowdStall = 2 * time.Second
+	// On crowded air any relay upstream may stall, and all below it would pull over their longest links.
+	// So each hop of the tree's depth is given hopStall, up to longestStall.
+	hopStall, longestStall = 70 * time.Millisecond, 2 * time.Second
 )
 
 // feed is the messages that the parent has brought.
@@ -43,7 +44,7 @@ func (b *Broadcast) unfed() bool {
 		return false
 	}
 	quiet := b.Now - b.fedAt - b.Medium.Gap() - 2*b.Medium.Wait() - b.Queue.Airtime(radio.QueueBytes/2)
-	quiet -= time.Duration(b.Medium.Crowding() * float64(crowdStall))
+	quiet -= time.Duration(b.Medium.Crowding() * float64(min(time.Duration(b.Tree.Depth())*hopStall, longestStall)))
 	return quiet > missedMessages*b.fedEvery && quiet < longestUnfed
 }
 

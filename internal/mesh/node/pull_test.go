@@ -67,7 +67,7 @@ func TestALinkThatIsOftenFirstIsGraftedOnlyWhereTimeIsShort(t *testing.T) {
 func TestParentMayStallLongerOnCrowdedAirBeforeOthersAreAsked(t *testing.T) {
 	r := newRig(t, wifi)
 	parent, other := r.link(0), r.link(0)
-	parent.leads, parent.amend = true, func(a *wire.Advert) { a.Total, a.Crowding = 4000, math.MaxUint8 }
+	parent.leads, parent.amend = true, func(a *wire.Advert) { a.Total, a.Depth, a.Crowding = 4000, 40, math.MaxUint8 }
 	other.amend = func(a *wire.Advert) { a.Distance = 1000 }
 	r.run(settled)
 	r.stream(parent, 10*time.Second)
