@@ -25,7 +25,7 @@ type (
 	// Flow is what it needs of package flow.
 	Flow interface {
 		Fetching() time.Duration
-		OldPart() float64
+		Freshness() float64
 		OldToFetch() (takes, left time.Duration)
 		TooSlow() bool
 		TypicalRate() float64

@@ -37,8 +37,6 @@ const (
 	backlogSpare = 20 * time.Second
 	// Air that fills shows in the spacing of frames before anything comes late. A message waits for spacedHops of those.
 	spacedHops = 2.0
-	// Backlog fills any air, and yields it to status. So once wavePart of the messages are old, the price says nothing of status.
-	wavePart = 0.33
 	// A message that comes strayAfter later than the delay explains was held by a break, and is no part of the present load.
 	strayAfter = 3 * time.Second
 )
@@ -123,7 +121,7 @@ func (a *Admission) updateGate() {
 		mesh.Heard, mesh.Unheard = float64(phones), min(a.phones-float64(phones), mostUnheard)
 	}
 	a.felt = max(a.felt*math.Exp(-elapsed.Seconds()/feltMemory.Seconds()), a.meter.delay.Seconds())
-	telling := max(1-a.flow.OldPart()/wavePart, 0)
+	telling := a.flow.Freshness()
 	mesh.Price = times(a.Tree.MeshPrice(), telling)
 	a.priced = max(a.priced*math.Exp(-elapsed.Seconds()/pricedMemory.Seconds()), min(float64(mesh.Price)/float64(wire.PriceStep), 1))
 	told, own := a.Tree.MeshCrowding(), a.Medium.Crowding()

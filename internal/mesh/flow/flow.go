@@ -195,8 +195,12 @@ func (f *Flow) TypicalRate() float64 { return f.typicalRate }
 // MessageRate is the new messages a second.
 func (f *Flow) MessageRate() float64 { return f.rate }
 
-// OldPart is the part of those that are old.
-func (f *Flow) OldPart() float64 { return min(f.oldRate/(f.rate+1), 1) }
+// Freshness is from 0 to 1: how surely fresh messages are what fills the air. Backlog fills any air and
+// yields it again, so the price says nothing of an overload once wavePart of the messages are old.
+func (f *Flow) Freshness() float64 {
+	const wavePart = 0.33
+	return max(1-f.oldRate/(f.rate+1)/wavePart, 0)
+}
 
 // MeanBytes is what a message has lately taken from the radio.
 func (f *Flow) MeanBytes() float64 { return f.meanBytes }

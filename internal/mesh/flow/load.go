@@ -14,6 +14,7 @@ const strainedAt = 0.15
 func (f *Flow) Load(load *tree.Load) {
 	load.Strained = f.peakShare > strainedAt
 	load.Narrow = f.narrow()
+	load.Price = time.Duration(f.Freshness() * float64(f.Medium.Spacing()))
 	load.Toll += f.slowToll()
 }
 

@@ -26,7 +26,7 @@ func (n *Node) settle() {
 // load is what the parts have to tell the tree about the node.
 func (n *Node) load() (load tree.Load) {
 	load.Crowding, load.Fullness = n.base.Medium.Crowding(), n.base.Medium.Fullness()
-	load.Interval, load.Price = n.base.Interval(), n.base.Medium.Spacing()
+	load.Interval = n.base.Interval()
 	n.base.Views.Load(n.base.Now, &load)
 	n.flow.Load(&load)
 	load.Pressure = n.admission.Pressure()
