@@ -39,7 +39,7 @@ func main() {
 	if options.Factory, err = baseline.Find(options.Protocol); err != nil {
 		log.Fatal(err)
 	}
-	debug.SetGCPercent(40)
+	debug.SetGCPercent(200)
 	tracer := trace.New(world, len(world.Sends)/max(*sample, 1))
 	tracer.Watch(&options)
 	why := closes{}
@@ -51,7 +51,9 @@ func main() {
 		log.Fatal(err)
 	}
 	printFigures(world, report)
+	tracer.Wave()
 	paths := tracer.Paths(report.Result)
+	tracer.Far(paths)
 	printTime(report.Run, tracer, paths)
 	printBytes(tracer.Bytes(), report)
 	measured := map[int]bool{}
@@ -89,6 +91,17 @@ func printFigures(world *scenario.Scenario, r *record.Report) {
 	for _, at := range slices.Sorted(maps.Keys(periods)) {
 		slices.Sort(periods[at])
 		fmt.Printf(" %.0f:%.2f", at.Seconds(), periods[at][len(periods[at])*95/100].Seconds())
+	}
+	for _, kind := range []string{"sos", "status"} {
+		var l []time.Duration
+		for _, spread := range r.Spreads {
+			if fmt.Sprint(world.Sends[spread.Send].Kind) == kind {
+				l = append(l, spread.Watched.Took)
+			}
+		}
+		if slices.Sort(l); len(l) > 0 {
+			fmt.Printf("\nwatched %s p50 %.2f p90 %.2f p99 %.2f", kind, l[len(l)/2].Seconds(), l[len(l)*9/10].Seconds(), l[len(l)*99/100].Seconds())
+		}
 	}
 	if heals := slices.SortedFunc(slices.Values(r.Heals), func(a, b judge.Heal) int { return int(a.Took - b.Took) }); len(heals) > 0 {
 		fmt.Printf("\nheal p10 %.1f p50 %.1f p90 %.1f", heals[len(heals)/10].Took.Seconds(), heals[len(heals)/2].Took.Seconds(),

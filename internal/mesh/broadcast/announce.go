@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"floodlight.example/floodlight/internal/support/xp"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/gossip"
@@ -8,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
+	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
@@ -15,6 +17,8 @@ import (
 
 // shortBatch is the size of an announcement to a neighbour that is waiting to pull.
 const shortBatch = 16
+
+const joinFor = 200 * time.Millisecond
 
 // announcing is what the node has yet to announce.
 type announcing struct {
@@ -126,7 +130,9 @@ func (b *Broadcast) Offered(s link.Slot, keys []message.Key, word gossip.Word) (
 		wanted++
 		at, word := b.dateOffer(s, i, key, word)
 		b.Puller.Offer(at, s, key, word)
-		if !word.Searched() && (b.pushes[b.laneOf(key, fresh)] &^ b.sure).Has(s) {
+		if !word.Searched() && (b.pushes[b.laneOf(key, fresh)]&^b.sure).Has(s) &&
+			(xp.Rush == 0 || !fresh || !b.aside || key.Kind() == message.SOS || b.Now < b.slots[s].joinedAt[tree.SideLane(key)]+joinFor) ||
+			xp.Rush > 0 && fresh && b.aside && !word.Searched() && b.pushes[tree.Main].Has(s) && b.Now < b.slots[s].joinedAt[tree.Main]+joinFor && xp.Rush > 1 {
 			b.Puller.Rush(s, key, fresh)
 		}
 	}

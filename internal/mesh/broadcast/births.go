@@ -46,7 +46,7 @@ func (b *births) note(now time.Duration, key message.Key, stamp sendqueue.Stamp)
 	p := (*ledger)[len(*ledger)-1]
 	p.earliest, p.latest, p.due = min(p.earliest, key.UnixSeconds()), max(p.latest, key.UnixSeconds()), max(p.due, due)
 	p.tags[p.count], p.born[p.count] = uint32(key.Tag)&^1, uint16((stamp.Born-p.opened+wire.MaxAge)/birthUnit)
-	if stamp.Flood {
+	if stamp.Flood || key.Kind() == message.Status && !stamp.Aside {
 		p.tags[p.count]++
 	}
 	p.count++
@@ -67,7 +67,7 @@ func (b *births) find(now time.Duration, key message.Key) sendqueue.Stamp {
 					continue
 				}
 				if born := p.opened - wire.MaxAge + time.Duration(p.born[i])*birthUnit; now-born < ledger.limit {
-					return sendqueue.Stamp{Born: born, Flood: tag&1 != 0}
+					return sendqueue.Stamp{Born: born, Flood: tag&1 != 0 && key.Kind() == message.SOS, Aside: tag&1 == 0}
 				}
 			}
 		}

@@ -96,8 +96,9 @@ type Broadcast struct {
 }
 
 type slot struct {
-	aside      bool              // the fresh status that it sends takes the side lanes
-	flooding   bool              // see police
+	aside      bool // the fresh status that it sends takes the side lanes
+	flooding   bool // see police
+	joinedAt   [tree.Lanes]time.Duration
 	firsts     [tree.Lanes]int32 // see grafting
 	ages       []byte            // see TellAges
 	sosBytes   int               // fresh, since the last tick

@@ -4,6 +4,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/tree"
+	"floodlight.example/floodlight/internal/support/xp"
 )
 
 // SOS takes the main lane, and old messages keep out of it. Fresh status goes where its origin put it: in the main
@@ -66,8 +67,10 @@ func (b *Broadcast) reviewLanes() {
 	for k := range tree.Lanes {
 		pushes := b.pushed(k)
 		for s := range (pushes &^ b.pushes[k]).All() {
-			if b.Tree.Wide() {
-				b.Puller.Hasten(s, func(key message.Key, fresh bool) bool { return b.laneOf(key, fresh) == k })
+			if b.slots[s].joinedAt[k] = b.Now; b.Tree.Wide() {
+				b.Puller.Hasten(s, func(key message.Key, fresh bool) bool {
+					return b.laneOf(key, fresh) == k || xp.Rush > 1 && fresh && k == tree.Main
+				})
 			}
 			b.Puller.Wake()
 			b.announceBy(b.Now)

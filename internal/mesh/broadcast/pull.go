@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"floodlight.example/floodlight/internal/support/xp"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/gossip"
@@ -92,7 +93,7 @@ func (b *Broadcast) oldWait(now time.Duration, s link.Slot) time.Duration {
 	if b.presence.Returning() {
 		return returnWait
 	}
-	return mostOldWait + oldThrifts*b.thrift()
+	return time.Duration(xp.OldWait*float64(time.Second)) + oldThrifts*b.thrift()
 }
 
 // freshWait weighs speed round a dead link against airtime: each pull costs about two duplicates,

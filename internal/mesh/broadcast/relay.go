@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"errors"
+	"floodlight.example/floodlight/internal/support/xp"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/gossip"
@@ -115,7 +116,16 @@ func (b *Broadcast) forward(m *message.Message, stamp sendqueue.Stamp, from link
 		// Pushes of SOS would race the pulls.
 		push &^= b.flow.Pullers()
 		for s := range push.All() { // a link that is far behind fetches at its own pace
-			push.Put(s, b.Queue.Queued(s) < maxPushedBacklog)
+			push.Put(s, b.Queue.Queued(s) < maxPushedBacklog && (fresh || !b.aside || float64(b.Queue.Queued(s)) < xp.Short))
+		}
+		if xp.Dup > 0 && b.aside && from != link.None && (!fresh && !b.pushes[lane].Has(from)) {
+			push = 0
+		}
+	}
+	if xp.Dup > 0 && b.aside && !fresh && b.presence.Absence().Missed(born) {
+		// History goes only to those who ask.
+		if searchedFor && b.Now-born < wire.FreshFor {
+			push = 0
 		}
 	}
 	if fresh {
@@ -158,7 +168,7 @@ func (b *Broadcast) Publish(m *message.Message, asked link.Set) {
 	if m.Kind() == message.Status && b.presence.Rejoining() {
 		born = b.presence.Absence().End - wire.FreshFor
 	}
-	b.forward(m, sendqueue.Stamp{Born: born, Aside: b.aside}, link.None)
+	b.forward(m, sendqueue.Stamp{Born: born, Aside: b.aside && !(xp.Far > 0 && b.Tree.Outlying(xp.Far))}, link.None)
 	for s := range (asked & b.Up() &^ (b.pushing & b.sure)).All() {
 		b.SendBorn(s, m.Key, b.Now)
 	}

@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"floodlight.example/floodlight/internal/support/xp"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
@@ -34,7 +35,7 @@ func (b *Broadcast) Serve(s link.Slot, keys []message.Key) error {
 // Send queues a message that the node holds for one link, with the age that it remembers.
 func (b *Broadcast) Send(s link.Slot, key message.Key) {
 	stamp := b.births.find(b.Now, key)
-	stamp.Aside = b.aside
+	stamp.Aside = b.aside && (xp.Far == 0 || stamp.Aside)
 	b.Queue.Serve(b.Now, s, key, stamp)
 }
 

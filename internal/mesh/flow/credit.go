@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"floodlight.example/floodlight/internal/support/xp"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
@@ -110,18 +111,18 @@ func (f *Flow) reviewAllowance(share, elapsed float64) {
 		copies += f.backlogPart(s)
 	}
 	copies = max(copies, 1)
-	room := fullUse - f.broadcast.Copies()*share
+	room := xp.Full - f.broadcast.Copies()*share
 	if f.waveFrom == f.Now {
 		f.allowance = room / copies
 	} else { // not every link has backlog, so the others may have more until the radio is full
-		f.allowance = min(f.allowance+(fullUse-f.use)/copies*min(gain*elapsed, 1), mostLent*room)
+		f.allowance = min(f.allowance+(xp.Full-f.use)/copies*min(gain*elapsed, 1), mostLent*room)
 	}
 	// Every phone goes by one figure here, whatever its own load, since the least would hold up a whole lane.
 	if typical := f.typicalRate / rate; f.deep() && f.statusRate >= part.BusyRate || share >= heavyShare*typical {
-		if share >= heavyShare*typical {
+		if share >= heavyShare*typical && xp.Own > 0 {
 			f.allowance = min(f.allowance, room/copies)
 		}
-		f.allowance = min(f.allowance, min(quickUse/typicalCopies-share/typical, mostCredit)*typical)
+		f.allowance = min(f.allowance, min(xp.Quick/typicalCopies-share/typical, xp.Most)*typical)
 	}
 	f.allowance = min(max(f.allowance, leastCredit), f.affordable()) // fresh messages wait for the CPU behind old ones
 	if room = max(hurriedUse-max(f.broadcast.Copies(), 1)*share, leastHaste); f.hasty == 0 {

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"floodlight.example/floodlight/internal/support/xp"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/tree"
@@ -13,8 +14,14 @@ const strainedAt = 0.15
 // Load adds how good a relay the node makes.
 func (f *Flow) Load(load *tree.Load) {
 	load.Strained = f.peakShare > strainedAt
+	if xp.Spine > 0 && f.broadcast.Aside() {
+		load.Strained = f.peakShare*0.5 > strainedAt
+	}
 	load.Narrow = f.narrow()
 	load.Toll += f.slowToll()
+	if f.presence.Returning() && f.broadcast.Aside() && f.Puller.Missing() > 64 {
+		load.Toll += uint32(xp.Toll * tree.Hop)
+	}
 }
 
 // OldToFetch is how long the old messages that the node has to fetch will take, and the time left.

@@ -3,6 +3,7 @@
 package scale
 
 import (
+	"floodlight.example/floodlight/internal/support/xp"
 	"math"
 	"time"
 )
@@ -50,7 +51,7 @@ func (p Phones) MayHang() bool { return p <= prompt }
 
 // Wide reports whether a cluster has side lanes. It keeps them until it shrinks by a third. In a
 // smaller one paths are too short for them to gain what their adverts cost; journal/design/lanes.md.
-func (p Phones) Wide(was bool) bool { return p >= wide || was && p >= wide*2/3 }
+func (p Phones) Wide(was bool) bool { return float64(p) >= xp.Wide || was && float64(p) >= xp.Wide*2/3 }
 
 // Affords reports whether a cluster can pay for side lanes, when some of its phones cannot. It
 // gives them up for a quarter of its phones, and takes them again under an eighth.
@@ -58,4 +59,4 @@ func (p Phones) Affords(thrifty Phones, did bool) bool { return thrifty < p/8 ||
 
 // Long reports whether what is lost at each hop adds up: queues to seconds, and the lack of a
 // second parent to a tenth of one; journal/design/backlog.md and spine.md.
-func (h Hops) Long() bool { return h >= long }
+func (h Hops) Long() bool { return float64(h) >= xp.Long }

@@ -2,6 +2,7 @@ package sendqueue
 
 import (
 	"cmp"
+	"floodlight.example/floodlight/internal/support/xp"
 	"math"
 	"time"
 
@@ -101,7 +102,7 @@ func (q *Queue) paceAt(o *outlet, c class, bytes int) (due, earliest time.Durati
 // links' turns fall together, and a fresh message would meet them all. So the radio is also kept clear for a while.
 func (q *Queue) spend(now time.Duration, o *outlet, c class, bytes int, age time.Duration) {
 	if q.spaced {
-		q.freeAt = min(max(q.freeAt, now)+spacing*q.Airtime(bytes), now+longestSpace)
+		q.freeAt = min(max(q.freeAt, now)+time.Duration(xp.Spacing*float64(q.Airtime(bytes))), now+longestSpace)
 	}
 	if !c.fresh() && o.oldRate > 0 {
 		o.oldAge = age

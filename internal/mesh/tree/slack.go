@@ -79,3 +79,8 @@ func (t *Tree) Below(s link.Slot) uint32 {
 	}
 	return 0
 }
+
+// Outlying reports whether the way to the farthest phone is over some part of the longest path, in a cluster that has a spine.
+func (t *Tree) Outlying(part float64) bool {
+	return t.long && float64(t.reach(link.None)) > part*float64(t.spanFor(link.None))
+}

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"floodlight.example/floodlight/internal/support/xp"
 	"slices"
 
 	"floodlight.example/floodlight/internal/mesh/link"
@@ -58,7 +59,7 @@ func (t *Tree) toll(l *lane, s link.Slot) uint32 {
 	}
 	copies, long := 1+float64(rank+1)*LanePart, float64(min(tallest, longHeight))/longHeight
 	excess := max(copies-meanCopies, 0)
-	return uint32(excess*(copyToll+excess*Hop)+long*long*max(copies-trunkCopies, 0)*trunkToll) + t.load.Toll
+	return uint32(xp.Copy*excess*(copyToll+excess*Hop)+long*long*max(copies-trunkCopies, 0)*trunkToll) + t.load.Toll
 }
 
 // tollAt is the main lane's toll for a child of some rank.
