@@ -25,12 +25,12 @@ const LeastSpan = 28
 
 // OnesWeight is what one narrow phone counts for, from 1 down. The more there are, the more likely
 // it is to be narrow only for a moment; journal/design/signal.md.
-func (p Phones) OnesWeight() float64 { return min(float64(few)/float64(p), 1) }
+func (p Phones) OnesWeight() float64 { return min(float64(few)/float64(p)/xp.Times, 1) }
 
 // UsualWorst is the delay that the unluckiest phone has when the mesh has room: under a second
 // among a hundred, and ten among forty thousand; journal/design/admission.md.
 func (p Phones) UsualWorst() time.Duration {
-	return time.Duration(2 * math.Log1p(float64(p)/float64(2*few)) * float64(time.Second))
+	return time.Duration(2 * math.Log1p(xp.Times*float64(p)/float64(2*few)) * float64(time.Second))
 }
 
 // Delay is what the worst phone's delay says of the mesh's. Among a few it is that of one hop, and a

@@ -21,6 +21,7 @@ var (
 	Short   = get("SHORT", 8192)
 	Toll    = get("TOLL", 0)
 	Copy    = get("COPY", 1)
+	Times   = get("TIMES", 1)
 	Spine   = get("SPINE", 0)
 	Far     = get("FAR", 0)
 	Quick   = get("QUICK", 0.7)
