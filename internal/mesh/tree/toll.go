@@ -54,12 +54,12 @@ func (t *Tree) toll(l *lane, s link.Slot) uint32 {
 			return t.tollAt(rank)
 		}
 	}
-	if t.Carries() {
+	if t.Carries() && xp.SpineToll > 0 {
 		return spineToll + uint32(rank)*Hop + t.load.Toll
 	}
 	copies, long := 1+float64(rank+1)*LanePart, float64(min(tallest, longHeight))/longHeight
 	excess := max(copies-meanCopies, 0)
-	return uint32(xp.Copy*excess*(copyToll+excess*Hop)+long*long*max(copies-trunkCopies, 0)*trunkToll) + t.load.Toll
+	return uint32(xp.Copy*excess*(copyToll+excess*Hop)+long*long*max(copies-trunkCopies, 0)*trunkToll*xp.TrunkToll) + t.load.Toll
 }
 
 // tollAt is the main lane's toll for a child of some rank.
