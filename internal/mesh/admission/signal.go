@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"floodlight.example/floodlight/internal/mesh/xp"
 	"cmp"
 	"math"
 	"time"
@@ -116,6 +117,7 @@ func (a *Admission) updateGate() {
 	if !cutOff {
 		mesh.Heard, mesh.Unheard = float64(phones), min(a.phones-float64(phones), mostUnheard)
 	}
+if xUH > 0 && !cutOff { mesh.Unheard = min(mesh.Unheard, (a.phones/float64(phones)-1)*xUH*a.gate.origins.count()) }
 	a.felt = max(a.felt*math.Exp(-elapsed.Seconds()/feltMemory.Seconds()), a.meter.delay.Seconds())
 	told := a.Tree.MeshCrowding()
 	mesh.Delay = max(phones.Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), a.meter.Foreseen(), times(a.Medium.Spacing(), spacedHops),
@@ -136,7 +138,7 @@ func (a *Admission) survey(kept float64) {
 	phones := a.Tree.Phones()
 	copies := min(max(a.flow.TypicalRate()/a.Tree.Narrowest().Rate(), 1), 1/leastShare)
 	a.copies = max(chain*math.Pow(copies/chain, phones.OnesWeight()), kept*a.copies)
-	if a.phones = max(float64(phones), kept*a.phones); a.Tree.HasHubs() {
+	if a.phones = max(float64(phones), kept*a.phones); a.Tree.HasHubs() && xHB == 0 {
 		a.phones = max(a.phones, hubPieces*float64(phones))
 	}
 }
@@ -171,3 +173,7 @@ func (a *Admission) Risk() time.Duration {
 
 // Calm reports whether the mesh has room for all the status that is offered.
 func (a *Admission) Calm() bool { return a.Risk() < seconds(calmDelay) }
+
+var xHB = xp.V("HB", 0)
+
+var xUH = xp.V("UH", 0)

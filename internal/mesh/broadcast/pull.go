@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"floodlight.example/floodlight/internal/mesh/xp"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/gossip"
@@ -89,6 +90,7 @@ func (b *Broadcast) oldWait(now time.Duration, s link.Slot) time.Duration {
 		!b.catchUp.CaughtUp().Has(s) && (now > since+newFor && !b.Thrifty() || b.catchUp.Filling(s)) {
 		return leastOldWait + b.links.Trip(s) + b.thrift()
 	}
+	if xOW > 0 && b.Medium.Slow() && !b.presence.Returning() { return min(time.Duration(xOW*float64(b.links.RoundTrip(s))), mostOldWait) }
 	if b.presence.Returning() {
 		return returnWait
 	}
@@ -149,3 +151,5 @@ func (b *Broadcast) Want(s link.Slot, keys []message.Key, searched int) {
 	b.Counters.Pulled += uint64(len(keys))
 	b.Queue.Control(s, wire.TypeWant, wire.AppendKeys(scratch.Bytes[:0], keys))
 }
+
+var xOW = xp.V("OW", 0)

@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"floodlight.example/floodlight/internal/mesh/xp"
 	"errors"
 	"time"
 
@@ -93,6 +94,7 @@ func (b *Broadcast) forward(m *message.Message, stamp sendqueue.Stamp, from link
 	if m.Kind() == message.Status {
 		lacking &^= b.flow.SOSOnlyPeers()
 	}
+	if xNF > 0 && !fresh && searchedFor { lacking &^= b.presence.Fellows() }
 	lane := laneOf(m.Key, fresh, stamp.Aside)
 	push := lacking & b.onward(lane, from)
 	if from == link.None && b.unfed() {
@@ -163,3 +165,5 @@ func (b *Broadcast) Publish(m *message.Message, asked link.Set) {
 		b.SendBorn(s, m.Key, b.Now)
 	}
 }
+
+var xNF = xp.V("NF", 0)

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"floodlight.example/floodlight/internal/mesh/xp"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/tree"
@@ -12,7 +13,7 @@ const strainedAt = 0.15
 
 // Load adds how good a relay the node makes.
 func (f *Flow) Load(load *tree.Load) {
-	load.Strained = f.peakShare > strainedAt
+	load.Strained = f.peakShare > strainedAt || xST > 0 && f.Medium.Slow()
 	load.Narrow = f.narrow()
 	load.Toll += f.slowToll()
 }
@@ -36,8 +37,8 @@ func (f *Flow) timeToFetch(messages int, perSecond float64) time.Duration {
 // narrow is the traffic that the node can carry, with only the copies that no other phone could take from it.
 func (f *Flow) narrow() wire.Narrow {
 	copies := max(f.Tree.Bridges().Len(), min(f.broadcast.Eager().Len(), 2))
-	if f.Views.Hub(f.Now) {
-		waiting, _ := f.Views.Around()
+	if xNB > 0 { copies = max((f.Tree.Bridges()&f.Tree.Branches()).Len(), min(f.broadcast.Eager().Len(), 2)) }
+	if waiting, _ := f.Views.Around(); f.Views.Hub(f.Now) && (xHW == 0 || waiting >= int(xHW)) {
 		copies = f.Up().Len() + waiting
 	}
 	if copies == 0 || f.TooSlow() {
@@ -45,3 +46,9 @@ func (f *Flow) narrow() wire.Narrow {
 	}
 	return wire.NarrowTo(f.Queue.Rate() / float64(copies))
 }
+
+var xNB = xp.V("NB", 0)
+
+var xHW = xp.V("HW", 0)
+
+var xST = xp.V("ST", 0)

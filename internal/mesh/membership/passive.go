@@ -38,6 +38,7 @@ func (p *peer) hub() bool { return p.Flags&wire.IsHub != 0 }
 // survey sums up the scans.
 type survey struct {
 	scannedAt      time.Duration
+lastSeen int
 	mostSeen       int       // in one scan
 	kin, foreign   int       // phones in range, of the node's piece and of others
 	walled         int       // of the others, and not counted with them
@@ -52,6 +53,7 @@ type survey struct {
 // Scanned takes a scan's result, and acts on it.
 func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	v.locate(now)
+v.lastSeen = len(sightings)
 	v.mostSeen = max(v.mostSeen, len(sightings))
 	for i := range v.passive {
 		v.passive[i].missed++

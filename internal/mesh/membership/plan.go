@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"floodlight.example/floodlight/internal/mesh/xp"
 	"math"
 	"time"
 
@@ -13,6 +14,12 @@ func (v *Views) Plan(now time.Duration) {
 	v.locate(now)
 	v.planAt = link.Never
 	v.shed(now)
+	if xCB > 0 {
+		fellows := v.up.Where(v.cfg.Node.Fellow)
+		for s := range fellows.All() {
+			if (v.up&^fellows).Len() >= int(xCB) && !v.cfg.Tree.Branches().Has(s) { v.Close(now, s, reason.CloseSwapped) }
+		}
+	}
 	for v.dialBest(now) {
 	}
 	if v.news.starveAt != 0 {
@@ -59,16 +66,25 @@ func (c choice) orBetter(other choice) choice {
 func (v *Views) dialBest(now time.Duration) bool {
 	give, worth := link.None, 0.0
 	if v.free() == 0 {
-		if give, worth = v.cheapest(now, v.up); give == link.None {
+		among := v.up
+		if xDN > 1 && v.cfg.Node.Slow() && v.lastSeen < v.mostSeen { among |= v.dialling().Where(func(s link.Slot) bool { p := v.peerOf(s); return p != nil && p.missed > 0 }) }
+		if give, worth = v.cheapest(now, among); give == link.None {
 			return false
 		}
 	}
 	links := (v.taken &^ v.place.Silent &^ v.probing()).Len()
 	for s := range (v.up &^ v.place.Silent).All() {
-		if v.useless(now, s) || v.cfg.Node.Fellow(s) {
+		if v.useless(now, s) || v.cfg.Node.Fellow(s) || v.cfg.Node.Slow() && v.cfg.Tree.Inward(s) && (xCH == 1 || xCH == 2 && (v.place.Orphan || v.cfg.Tree.Bridges().Has(v.cfg.Tree.Parent()))) {
 			links--
 		}
 	}
+	if xDN > 0 && v.cfg.Node.Slow() && v.lastSeen < v.mostSeen {
+		for s := range v.dialling().All() {
+			if p := v.peerOf(s); p != nil && p.missed > 0 { links-- }
+		}
+	}
+	if xML > 0 && v.cfg.Node.Slow() && v.restless > 0.5+xMR && (xMS == 0 || v.lastSeen < int(xMS)) { links -= min(int(xML), max(links-2,0)) }
+links = max(links,0)
 	var best, probe choice
 	for i := range v.passive {
 		c := choice{to: &v.passive[i]}
@@ -79,6 +95,7 @@ func (v *Views) dialBest(now time.Duration) bool {
 		if c.value == 0 {
 			continue
 		}
+		if xDN > 0 && v.cfg.Node.Slow() && v.lastSeen < v.mostSeen && c.to.missed > 0 && v.dialling() != 0 { continue }
 		gain := c.value - v.cost(c, worth)
 		if gain <= 0 || !v.callable(now, c.to) {
 			continue
@@ -89,6 +106,7 @@ func (v *Views) dialBest(now time.Duration) bool {
 			// Phones that come back together have free slots, but none of what was missed
 			c.rank += largeFirst*headStart(int(c.to.Piece)) - v.airCost(c.to.length)
 		}
+		if v.cfg.Node.Slow() { c.rank -= xFR*float64(c.to.missed) }
 		if v.isWalled(c.to) {
 			probe = probe.orEarlier(c)
 		} else {
@@ -118,6 +136,8 @@ func (v *Views) cost(c choice, worth float64) float64 {
 		cost, underWay = cost+roomCosts[c.to.Room], 0
 	case worth > 0:
 		cost += roomCosts[c.to.Room] + swapCost
+	case xUW == 2 && c.value >= joinValue && v.cfg.Node.Slow() && !v.rush, xUW == 1 && c.value >= joinValue && v.cfg.Node.Slow() && (v.place.Orphan || v.place.Silent != 0):
+return cost + roomCosts[c.to.Room]
 	case c.value >= joinValue && v.cfg.Node.Swamped(): // its first three links are for speed, and the queue is its own
 		return cost + roomCosts[c.to.Room]
 	default:
@@ -220,3 +240,19 @@ func (v *Views) giveUp(now time.Duration, s link.Slot, worth float64, p *peer) {
 	}
 	v.Close(now, s, why)
 }
+
+var xCH = xp.V("CH", 0)
+
+var xUW = xp.V("UW", 0)
+
+var xFR = xp.V("FR", 0)
+
+var xDN = xp.V("DN", 0)
+
+var xML = xp.V("ML", 0)
+
+var xCB = xp.V("CB", 0)
+
+var xMS = xp.V("MS", 0)
+
+var xMR = xp.V("MR", 0)

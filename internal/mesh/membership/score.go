@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"floodlight.example/floodlight/internal/mesh/xp"
 	"math"
 	"math/bits"
 	"time"
@@ -37,6 +38,7 @@ func (v *Views) value(now time.Duration, p *peer, links int, costsBridge bool) (
 		return value, why
 	}
 	consider(near && me.Orphan && p.Distance < me.Beacon.Distance, rootValue, reason.DialRoot)
+	consider(xSW > 0 && p.missed == 0 && v.cfg.Node.Slow() && !me.Root && !me.Orphan && v.dialling() == 0 && v.cfg.Tree.Bridges().Has(v.cfg.Tree.Parent()) && v.cfg.Tree.Hangs() && p.Distance <= me.Beacon.Distance, xSW, reason.DialSecondWay)
 	if p.missed == 0 && me.Beacon.Flags&(wire.Settled|wire.Unrooted) == wire.Settled && !me.Root && len(v.slots) > 2 {
 		points, r := v.shortCut(p)
 		consider(true, points, r)
@@ -124,6 +126,8 @@ func (v *Views) appeal(p *peer, why reason.Reason) float64 {
 		return 4 * v.cfg.Rand.Float64() // by lot, since a liar can have the best of any other score
 	case why == reason.DialShortCut || why == reason.DialSecondWay:
 		reach = 0
+	case xNR > 0 && v.cfg.Node.Slow() && v.restless > 0.5:
+reach *= -xNR
 	case why != reason.DialFirstLinks && why != reason.DialFill || v.taken.Len() == 1 || len(v.passive) >= densePhones:
 		reach /= -2
 	}
@@ -136,6 +140,8 @@ func (v *Views) worth(now time.Duration, s link.Slot) float64 {
 	switch {
 	case !v.up.Has(s) && sl.probe:
 		return 0
+	case xDN > 1 && v.cfg.Node.Slow() && v.dialling().Has(s) && v.lastSeen < v.mostSeen && v.peerOf(s) != nil && v.peerOf(s).missed > 0:
+return 8
 	case !v.up.Has(s):
 		return sl.value + sunkWorth*float64(now-sl.since)/float64(v.dialTime)
 	case v.useless(now, s):
@@ -191,3 +197,7 @@ func (v *Views) rotates() bool {
 	}
 	return false
 }
+
+var xNR = xp.V("NR", 0)
+
+var xSW = xp.V("SW", 0)

@@ -7,6 +7,7 @@
 package membership
 
 import (
+	"floodlight.example/floodlight/internal/mesh/xp"
 	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
@@ -261,6 +262,7 @@ func (v *Views) Ended(now time.Duration, s link.Slot, unreached bool) {
 	if p := v.peerOf(s); p != nil && v.dialling().Has(s) {
 		p.noteDial(now, unreached)
 	}
+if xRS > 0 && v.place.Silent.Has(s) { v.restless++ }
 	v.release(now, s, reason.CloseRadio)
 	v.Plan(now)
 }
@@ -287,7 +289,12 @@ func (v *Views) Hub(now time.Duration) bool { return now < v.hubUntil }
 
 // Load fills in whether the node is a hub, and which hubs it waits for.
 func (v *Views) Load(now time.Duration, load *tree.Load) {
+	if xHW > 0 { w, _ := v.Around(); load.Crowded = v.Hub(now) && w >= int(xHW); if load.Crowded { load.Hubs = v.hubs.With(wire.Hub(v.self)) }; return }
 	if load.Crowded, load.Hubs = v.Hub(now), v.hubs; load.Crowded {
 		load.Hubs = load.Hubs.With(wire.Hub(v.self))
 	}
 }
+
+var xRS = xp.V("RS", 0)
+
+var xHW = xp.V("HW", 0)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"floodlight.example/floodlight/internal/mesh/xp"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/admission"
@@ -51,7 +52,9 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link) {
 	base.Queue.Control(s, wire.TypeHello, wire.AppendHello(nil, base.Views.Hello(s)))
 	base.Queue.Control(s, wire.TypeFlow, []byte{byte(wire.FlowCompact), compact.Version})
 	if !w.watchful() {
-		w.links.Pulse(s, link.Unwatched, 0)
+		g := link.Unwatched
+if xLK > 0 { g = (*Node)(w).thriftyGap() }
+w.links.Pulse(s, g, 0)
 	}
 	w.flow.Linked(s)
 	w.custody.Linked(s)
@@ -123,3 +126,5 @@ func (w *wiring) Patience(s link.Slot, lane gossip.Lane) time.Duration {
 func (w *wiring) Want(s link.Slot, keys []message.Key, searched int) {
 	w.broadcast.Want(s, keys, searched)
 }
+
+var xLK = xp.V("LK", 0)

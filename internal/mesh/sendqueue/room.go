@@ -1,6 +1,7 @@
 package sendqueue
 
 import (
+	"floodlight.example/floodlight/internal/mesh/xp"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
@@ -57,7 +58,7 @@ func (q *Queue) hasRoom(now time.Duration, slot link.Slot, c class, bytes int) b
 	const framing = 16
 	o := &q.outlets[slot]
 	switch {
-	case !o.window.open(c):
+	case !o.window.open(c), xWN > 0 && !c.fresh() && q.medium.Slow() && o.window.size == leastWindow && o.window.unacked >= leastWindow/2:
 		return false
 	case c != freshSOS && q.slow() && q.crowded(now, slot):
 		return false
@@ -91,3 +92,5 @@ func (q *Queue) crowded(now time.Duration, own link.Slot) bool {
 	}
 	return busy >= busyLinks
 }
+
+var xWN = xp.V("WN", 0)

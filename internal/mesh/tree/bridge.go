@@ -73,6 +73,10 @@ func (t *Tree) Fragile(now time.Duration) bool {
 	return now < t.labelledAt+fragileFor && t.bridges != 0
 }
 
+func (t *Tree) Inward(s link.Slot) bool { return t.children.Has(s) && t.neighbours[s].Exits == 0 }
+
+func (t *Tree) Hangs() bool { return t.exits == 0 }
+
 // severed reports whether the node has lost the only link from its subtree to the rest.
 func (t *Tree) severed() bool {
 	return !t.root && t.parent == link.None && t.sumExits() == 0

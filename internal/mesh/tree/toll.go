@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"floodlight.example/floodlight/internal/mesh/xp"
 	"slices"
 
 	"floodlight.example/floodlight/internal/mesh/link"
@@ -68,7 +69,7 @@ func (t *Tree) tollAt(rank int) uint32 {
 	}
 	toll := childTolls[min(rank, len(childTolls)-1)]
 	if t.load.Strained && rank >= 2 && !t.wide {
-		toll *= 3
+		toll *= 3+uint32(xT3)
 	}
 	if t.height >= trunkHeight && rank >= 2 {
 		toll *= 3 // a long path runs through here
@@ -84,3 +85,5 @@ func Children(b *wire.Beacon) int {
 	rank, _ := slices.BinarySearch(childTolls[:2], uint32(b.FullToll))
 	return rank
 }
+
+var xT3 = xp.V("T3", 0)

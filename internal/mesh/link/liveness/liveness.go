@@ -3,6 +3,7 @@
 package liveness
 
 import (
+	"floodlight.example/floodlight/internal/mesh/xp"
 	"slices"
 	"time"
 
@@ -140,6 +141,10 @@ func (t *Table) Promising() bool {
 func (t *Table) OnPulse(s link.Slot, payload []byte) error {
 	l := &t.slots[s]
 	gap, err := wire.ParsePulse(payload)
+	if xPF > 0 && l.excused && gap != link.Unwatched && l.promised != link.Unwatched {
+		l.promised = 0
+		if xPF > 1 { t.Pulse(s, gap, 0) }
+	}
 	if l.excused = gap == link.Unwatched; l.promised != link.Unwatched {
 		l.Gap = gap
 	}
@@ -196,3 +201,5 @@ func (t *Table) Silent() link.Set { return t.silent }
 
 // QuickestTrip is the least round trip of the links.
 func (t *Table) QuickestTrip() time.Duration { return t.quickestTrip }
+
+var xPF = xp.V("PF", 0)

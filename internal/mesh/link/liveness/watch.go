@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"floodlight.example/floodlight/internal/mesh/xp"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
@@ -10,6 +11,7 @@ import (
 
 // slack is how late a frame may be on a sound link.
 func (t *Table) slack(s link.Slot) time.Duration {
+if xSL > 0 && t.lenient(s) { return t.slots[s].RoundTrip + time.Duration(min(2*t.Medium.Use(),1)*float64(t.stall+t.Queue.LinkAirtime(s, radio.QueueBytes/2))) }
 	return 30*time.Millisecond + 2*t.slots[s].RoundTrip + t.stall +
 		t.Queue.LinkAirtime(s, radio.QueueBytes/2) + 4*t.Medium.Spacing()
 }
@@ -38,7 +40,7 @@ func (t *Table) Watch() {
 				t.setSilent(s, true)
 			}
 			switch {
-			case t.lenient(s):
+			case t.lenient(s) && !(xBR == 1 && t.Tree.Bridges().Has(s) || xBR == 2 && (t.Tree.Bridges().Has(s) || t.Tree.Orphan()) || xBR == 3):
 				continue
 			case t.Tree.Bridges().Has(s):
 				limit += 200 * time.Millisecond
@@ -73,3 +75,7 @@ func (t *Table) setSilent(s link.Slot, silent bool) {
 		t.Views.Wake()
 	}
 }
+
+var xSL = xp.V("SL", 0)
+
+var xBR = xp.V("BR", 0)
