@@ -76,7 +76,10 @@ func (p Place) Same(other Place) bool {
 
 // Life stands for a file and its folder until a backup is put in the place of either. A snapshot of hard links
 // leaves it the same. It is zero if the system does not show that.
-func Life(path string) [8]byte { return markOf(fileLife(path) + fileLife(filepath.Dir(path))) }
+func Life(path string) [8]byte {
+	dir := filepath.Dir(path)
+	return markOf(fileID(path) + birth(path) + fileID(dir) + birth(dir))
+}
 
 func absolute(dir string) string {
 	if path, err := filepath.Abs(dir); err == nil {
