@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
@@ -72,4 +73,23 @@ func TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare(t *testing.T) {
 		}
 	}
 	shows(t, open, "calls are open again")
+}
+
+// The log and the keys were all that said whether the numbers around the damage had been SOS, or status that has gone.
+func TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone(t *testing.T) {
+	const limit = 1 << 20
+	sound := goOn(t, flooded(), limit, flood(6000, 200, 200))
+	lacking := func(damaged bool) int {
+		folder := sound.Copy()
+		for _, name := range filesOn(folder, format.Keys) {
+			folder.Delete(name)
+		}
+		if damaged {
+			flip(folder, slices.Concat(filesOn(folder, format.SOS), filesOn(folder, format.Late))[0], 100, 101)
+		}
+		s := openLimited(t, folder, 2*limit)
+		upkeep(s, 100)
+		return s.GivenUp(0, s.End())
+	}
+	shows(t, lacking(true)-lacking(false), "damaged messages count as given up")
 }

@@ -18,6 +18,7 @@ type entry struct {
 	exposed bool
 	// spared says that this was one fault, which missed it or left it another copy. So it may only be given up.
 	spared   bool
+	gone     bool // an earlier release had given it up, so it has no message
 	again    bool // its id had come before, and was forgotten
 	replaced bool // its id has come again since
 }
@@ -115,7 +116,7 @@ func (m *model) vacant(from, to inbox.Cursor) int {
 func (m *model) mostUnseen() (count int) {
 	var at inbox.Cursor
 	for _, e := range m.history {
-		if count, at = count+m.vacant(at, e.at), e.next; e.m == nil {
+		if count, at = count+m.vacant(at, e.at), e.next; e.m == nil && !e.gone {
 			count++
 		}
 	}

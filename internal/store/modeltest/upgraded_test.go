@@ -8,14 +8,20 @@ import (
 	"testing"
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/inbox"
+	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/released/samples"
 )
 
-// The model must know every message, so it takes the folders that had given none up. A life's limit may then thin them.
-func TestLivesOfUpgradedFoldersKeepEveryPromise(t *testing.T) {
+func TestLivesOfUpgradedFoldersKeepEveryPromise(t *testing.T) { runUpgradedLives(t, false, 2) }
+
+func TestLivesOfUpgradedFullFoldersKeepEveryPromise(t *testing.T) { runUpgradedLives(t, true, 4) }
+
+// runUpgradedLives takes one in so many of the usual seeds. Of what a full folder had given up, the model knows only the count.
+func runUpgradedLives(t *testing.T, full bool, oneIn uint64) {
 	all := samples.All()
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(name string) bool { return all[name].GivenUp > 0 })
-	for i := range (seedCount() + 1) / 2 {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(name string) bool { return all[name].GivenUp > 0 != full })
+	for i := range (seedCount() + oneIn - 1) / oneIn {
 		seed := *firstSeed + i
 		runLifeFrom(t, seed, all[names[seed%uint64(len(names))]])
 	}
@@ -31,7 +37,13 @@ func (l *life) inherit(sample *samples.Sample) {
 	defer copied.Close()
 	entries, _ := copied.History(0, math.MaxInt)
 	l.own = copied.Identity().Public().(ed25519.PublicKey)
+	for _, key := range copied.KeysBelow(message.EndKey, 1<<30, nil) {
+		l.known[key], l.missed[key] = false, !copied.Has(key)
+	}
 	for i, was := range sample.History {
+		for at := entries[i].At - inbox.Cursor(was.GivenUp); at < entries[i].At; at++ { // as late as they can be, so after any mark among them
+			l.history = append(l.history, entry{at: at, next: at + 1, gone: true})
+		}
 		e, m := entries[i], entries[i].Message
 		if m.ID.String() != was.ID {
 			l.fail("the upgrade has changed entry %d", i)
