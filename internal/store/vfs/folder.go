@@ -100,9 +100,9 @@ func (d osFolder) stat(name string) (fs.FileInfo, error) {
 
 func (d osFolder) Open(name string) (File, error) {
 	if to := d.target(name); to != "" { // its disk may be away, and an empty file must not stand in for it
-		return openWith(func(flag int) (*os.File, error) { return os.OpenFile(to, flag&^os.O_CREATE, 0) })
+		return opened(os.OpenFile(to, os.O_RDWR, 0))
 	}
-	return openWith(func(flag int) (*os.File, error) { return d.root.OpenFile(name, flag, 0o600) })
+	return opened(d.root.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600))
 }
 
 func (d osFolder) Read(name string) (File, error) {
@@ -110,21 +110,10 @@ func (d osFolder) Read(name string) (File, error) {
 	if err != nil && d.target(name) != "" {
 		f, err = os.Open(d.target(name))
 	}
-	if err != nil {
-		return nil, err
-	}
-	return newFile(f), nil
+	return opened(f, err)
 }
 
-func openWith(open func(flag int) (*os.File, error)) (File, error) {
-	f, err := open(os.O_RDWR)
-	if errors.Is(err, fs.ErrNotExist) { // a frozen disk allows the first
-		f, err = open(os.O_RDWR | os.O_CREATE)
-	} else if errors.Is(err, syscall.EROFS) {
-		if f, readErr := open(os.O_RDONLY); readErr == nil {
-			return readOnlyFile{newFile(f), open}, nil
-		}
-	}
+func opened(f *os.File, err error) (File, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -9,10 +9,10 @@ func Free(dir string) (bytes int64, known bool) {
 		return 0, false
 	}
 	defer root.Close()
-	opened, err := root.Open(".")
+	folder, err := root.Open(".")
 	if err != nil {
 		return 0, false
 	}
-	defer opened.Close()
-	return osFolder{root: root, dir: opened}.Free()
+	defer folder.Close()
+	return osFolder{root: root, dir: folder}.Free()
 }

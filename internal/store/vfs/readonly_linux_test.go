@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-func TestFolderOnAReadOnlyDiskIsLocked(t *testing.T) {
+func TestFolderOnAReadOnlyDiskIsLockedAndRead(t *testing.T) {
 	const inside = "FLOODLIGHT_READ_ONLY_DIR"
 	dir := os.Getenv(inside)
 	if dir == "" {
@@ -36,6 +36,7 @@ func TestFolderOnAReadOnlyDiskIsLocked(t *testing.T) {
 	for _, lockIsLost := range []bool{false, true} {
 		folder, err := Lock(dir)
 		must(err)
+		must(Replace(folder, "log", Bytes([]byte("SOS"))))
 		if lockIsLost {
 			must(folder.Remove(lockName))
 		}
@@ -46,7 +47,20 @@ func TestFolderOnAReadOnlyDiskIsLocked(t *testing.T) {
 		if _, err := Lock(dir); !errors.Is(err, ErrLocked) {
 			t.Errorf("a second lock gives %v", err)
 		}
-		must(folder.Close())
+		log, err := folder.Read("log")
+		must(err)
+		b := make([]byte, 3)
+		if _, err := log.ReadAt(b, 0); err != nil || string(b) != "SOS" {
+			t.Errorf("it reads %q, with %v", b, err)
+		}
+		if err := Cut(folder, "log", 2); !IsRefusal(err) {
+			t.Errorf("a change gives %v", err)
+		}
 		must(syscall.Mount("", dir, "", syscall.MS_REMOUNT, ""))
+		must(Cut(folder, "log", 2))
+		if n, _ := log.ReadAt(b, 0); string(b[:n]) != "SO" {
+			t.Errorf("once the disk is writable and it is cut, it reads %q", b[:n])
+		}
+		must(errors.Join(log.Close(), folder.Close()))
 	}
 }

@@ -45,7 +45,7 @@ func TestCloseDoesNotWaitForACallThatHangs(t *testing.T) {
 	if err := syscall.Mkfifo(path, 0o600); err != nil {
 		t.Skip(err)
 	}
-	f, err := openWith(func(flag int) (*os.File, error) { return os.OpenFile(path, flag, 0) })
+	f, err := opened(os.OpenFile(path, os.O_RDWR, 0))
 	if err != nil {
 		t.Fatal(err)
 	}
