@@ -3,6 +3,7 @@ package upgrade
 import (
 	"fmt"
 	"math"
+	"slices"
 	"syscall"
 
 	"floodlight.example/floodlight/internal/mesh/retention"
@@ -28,7 +29,7 @@ func (u *upgrade) next() (*job, error) {
 	room := roomIn(u.folder)
 	mayCopy := copyFits(u.pending, room)
 	for _, j := range u.pending {
-		if j.bytes+blocksBytes <= room && (mayCopy || !u.copies(j)) {
+		if j.bytes+blocksBytes <= room && (mayCopy || !u.waits(j) && !u.copies(j)) {
 			return j, nil
 		}
 	}
@@ -55,6 +56,20 @@ func (u *upgrade) copies(j *job) bool {
 		}
 	}
 	return false
+}
+
+// waits reports whether a job's old bytes can go only with later ones, since their file can only be cut from its end.
+func (u *upgrade) waits(j *job) bool {
+	for name, end := range j.reads {
+		if !u.punches && u.readsPast(name, end) {
+			return true
+		}
+	}
+	return false
+}
+
+func (u *upgrade) readsPast(name string, end int64) bool {
+	return slices.ContainsFunc(u.pending, func(j *job) bool { return j.reads[name] > end })
 }
 
 // canPunch tries it on the lock, which is empty.

@@ -89,6 +89,7 @@ type upgrade struct {
 	roomAtFirst        int64
 	released, regained int64 // of the old files, and of the disk by that
 	tight              bool  // the disk has no room to spare for a second folder
+	punches            bool  // it can free the middle of a file
 }
 
 // begin returns nil if there is nothing to do.
@@ -127,7 +128,7 @@ func begin(folder vfs.Folder, o Options) (*upgrade, error) {
 		return nil, err
 	}
 	jobs := u.jobs()
-	u.tight = !copyFits(jobs, roomIn(folder))
+	u.tight, u.punches = !copyFits(jobs, roomIn(folder)), canPunch(folder)
 	u.pending = slices.DeleteFunc(jobs, func(j *job) bool { return u.isDone(j, sizes) })
 	if u.Head != nil && (!u.saved || bytes.Equal(spare, format.Encode(*u.Head))) { // or else a store has run since
 		head := format.Small(format.HeadMagic, format.Version, format.Encode(*u.Head))
@@ -226,9 +227,8 @@ func (u *upgrade) convert(j *job) error {
 	u.pending = slices.DeleteFunc(u.pending, func(o *job) bool { return o == j })
 	err = u.release(slices.Sorted(maps.Keys(j.reads)))
 	for name, end := range j.reads {
-		later := func(o *job) bool { return o.reads[name] > end }
 		among := func(o *job) bool { return max(o.from, j.from) < min(o.reads[name], end) }
-		if slices.ContainsFunc(u.pending, later) && !slices.ContainsFunc(u.pending, among) && !u.folder.Shared(name) {
+		if u.readsPast(name, end) && !slices.ContainsFunc(u.pending, among) && !u.folder.Shared(name) {
 			_ = vfs.Punch(u.folder, name, j.from, end) // or else it is freed with the later ones
 		}
 	}

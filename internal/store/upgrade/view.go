@@ -24,7 +24,6 @@ type view struct {
 	mu      sync.Mutex
 	upgrade *upgrade
 	refusal error
-	punches bool
 	unmade  map[string]*unmade
 	loaded  []*job // whose files of messages are in memory, the latest last
 }
@@ -42,7 +41,7 @@ const mostLoaded = 3
 func newView(u *upgrade, refusal error) (*view, error) {
 	v := &view{
 		Folder: u.folder, stop: make(chan struct{}), stopped: make(chan struct{}),
-		upgrade: u, refusal: refusal, punches: canPunch(u.folder), unmade: map[string]*unmade{},
+		upgrade: u, refusal: refusal, unmade: map[string]*unmade{},
 	}
 	for name, data := range u.small {
 		v.unmade[name] = &unmade{size: int64(len(data)), data: data}
@@ -144,8 +143,11 @@ func (v *view) Remove(name string) error {
 		}
 		f.job.bytes -= f.size
 		delete(v.unmade, name)
-		if v.frees(f) && f.job.bytes <= roomIn(v.Folder) { // the store counts on the room at once
-			_ = v.upgrade.convert(f.job) // or else it is done later
+		if v.frees(f) && !v.upgrade.waits(f.job) && f.job.bytes <= roomIn(v.Folder) { // the store counts on the room at once
+			// Any that it has given up before may have waited for this one. After an error the rest is done later.
+			for err := v.upgrade.convert(f.job); err == nil && !v.upgrade.punches && len(v.upgrade.pending) > 0; {
+				err = v.upgrade.step()
+			}
 			v.forgetMade()
 		}
 	}
@@ -159,9 +161,10 @@ func (v *view) Exists(name string) (bool, error) {
 	return v.Folder.Exists(name)
 }
 
-// frees reports whether the disk gains room by the removal of a file that is not made yet.
+// frees reports whether the disk gains room by the removal of a file that is not made yet. Where that waits for
+// later ones, it counts all the same, or the store would give up its newest messages and spare its oldest.
 func (v *view) frees(f *unmade) bool {
-	return v.punches && v.upgrade.committed && !v.upgrade.copies(f.job)
+	return v.upgrade.committed && !v.upgrade.copies(f.job)
 }
 
 func (v *view) Shared(name string) bool {
