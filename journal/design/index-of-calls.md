@@ -120,7 +120,32 @@ It now lapses for good at the setback, which history's arrivals show. And a foll
 ## A disk that hangs
 
 A read of the mapped file that hangs is a page fault, in which Go cannot hand its one thread on. So the whole node stops, where a hung read of history stops only its reader.
-`TestKnownBugHungReadOfTheIndexStopsTheNode` shows it through FUSE: an SOS waited all 15 s. More threads would last only until the next collection. A cure needs an engine that reads by calls.
+`TestKnownBugHungReadOfTheIndexStopsTheNode` shows it through FUSE: an SOS waited all 15 s.
+
+| option | result |
+| --- | --- |
+| More threads | On paper. They last only until the next collection. |
+| Read each page by a call just before it is touched | On paper. The system may drop it in between, and bbolt does not say which page is next. |
+| Lock the mapping in memory | On paper. That is 600 MB, and needs a privilege. |
+| The index in a process of its own | On paper. Every fold reads history, and a library cannot start one. |
+| Pebble or SQLite | See [the engine](#the-engine): 15 MB or 5 MB more, and look-ups seven to ten times as slow. |
+| A B+ tree of our own that reads by calls | Built at `8fcd4423`, in about 670 lines. It cures the hang, and was not taken. |
+
+That tree is small because changes come sorted and in bulk, from one writer, and a file in doubt is thrown away. With it a new SOS was saved while the index hung, though a word on a call still waited.
+Here are 1,480,000 calls in 2 million messages, over HTTP, in turn on four cores of a busy machine. Each is three runs, but the build is one.
+
+| | bbolt, at `04b7b438` | the tree |
+| --- | --- | --- |
+| from a start to the whole list | 0.47 to 0.54 s | 0.40 to 0.42 s |
+| the same, with a cold cache | 0.59 to 1.14 s | 0.48 to 0.53 s |
+| a search | 0.54 to 0.74 s | 0.59 to 0.62 s |
+| the feed's CPU for a call | 32 to 33 µs | 34 to 35 µs |
+| anonymous memory | 16 to 17 MB | 19 to 22 MB |
+| the first build's CPU | 139 s | 85 s |
+| the file | 657 MB | 470 MB |
+
+**bbolt stays.** The index is meant to stand on a well-kept engine. A fault in a new one could give a wrong list at any desk, where the hang needs a failing disk.
+The tree had only its author's tests. SQLite under the same tables would meet both aims, if its cost in memory can be borne, and is the next thing to try.
 
 ## Two slow readers
 
