@@ -8,11 +8,9 @@ Where no test is named, none has been written yet. The testers were models, and 
 
 | bug | test | left to try |
 | --- | --- | --- |
-| [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if words fill a third of the room, the call comes after its end has gone or far from it, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | Carry a caller's and a desk's words before strangers'. |
-| [A read of the index of calls that hangs](design/index-of-calls.md#a-disk-that-hangs) stops the whole node, since the file is mapped | `TestKnownBugHungReadOfTheIndexStopsTheNode` | An engine that reads by system calls. |
-| [An SOS is refused](design/store-model.md) if a snapshot is removed, a quota is met and the reserve is low, all before the store's next look at the disk | `TestKnownBugSOSIsRefusedJustAfterASnapshotHasGone` | Look again before refusing. Not attempted. |
-| [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. Seek status back to the oldest that the logs hold. |
-| [An SOS stayed "not passed" for 88 s](design/last-check.md#an-sos-stayed-not-passed-for-88-s) at a restored, full relay that was killed just after saving it, though both neighbours had it | | It broke `passed` in the long outside check on seed 2201. Not traced. |
+| [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
+| [A read of the index of calls that hangs](design/index-of-calls.md#a-disk-that-hangs) stops the whole node, since the file is mapped | `TestKnownBugHungReadOfTheIndexStopsTheNode` | A well-kept engine that reads by system calls. One of our own cured it, and was not taken. |
+| [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
 | [`tidewater-air`](design/jams.md) breaks `reach` and `never_lost` in most runs: 43,416 and 14 times on seed 11001 | | Status that waited goes before the boats' backlog. One run takes about two core-hours. |
 | [After ten minutes away on phones' Bluetooth](design/return.md), phones whose only way in is a boat get history late, in about one valley of ten | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Only pulling gained nothing. |
@@ -45,7 +43,6 @@ Where no test is named, none has been written yet. The testers were models, and 
 | A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | Chromium allows no service worker there. |
 | A call that comes in a catch-up from a slow clock, other than a station's, overstates its wait. The desk marks it | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | |
 | An export of 200,000 calls takes about 1.5 times as long as `b099ad5`'s. That is an estimate, from two separate timings | | [Its profile is flat](design/index-of-calls.md#two-slow-readers). |
-| A start that follows failed seals can pass a tiny limit for a moment: 158,588 bytes of 153,600, in 1 of 600 fresh lives. Nothing is lost | | Not traced. `go test -tags full ./internal/store/modeltest -run TestLivesKeep -first 7800437 -seeds 1` shows it. |
 | [In the app](design/android-reading.md), a position or an unsaved SOS waits while the page is not shown, and a node that dies at each start can be turned off only in Settings | `TestKnownBugPositionWaitsWhileThePageIsHidden`, `TestKnownBugUnsavedSOSWaitsWhileTheAppIsClosed`, `TestKnownBugNodeThatDiesAtEachStartLeavesNoSelfCheck` | |
 | On a machine with ten times more work than cores, an SOS took over 5 s to save in 3 drills of 3. `b099ad5` did not | | A save now syncs two files. Not run again since a slow disk rests between hand-overs. |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
@@ -65,9 +62,9 @@ Where no test is named, none has been written yet. The testers were models, and 
 - Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; 15,000 messages of backlog that took 60 to 90 s at a round trip of 1.5 s; a few live SOS that waited 30 to 100 s behind a catch-up on a slow link; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
 - The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md) still finds something in about one fresh life of 5,000. The last two finds were messages handed over twice after a backup was unpacked by hand, and are mended. How a restore is told on Windows has not been run, and on FAT a new mount may pass for one. On Android and 32-bit ARM, a restore is not noticed if its files get the numbers of the old ones.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
+- [A status can stay "not passed"](bugs/passed-never-asked.md) until an overload ends. A restored, full relay once said `catching_up` for 80 s, which is not explained.
 - The short outside check deletes no `keys` file of a node that has a limit, where it used to delete the index. The long one does.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
-- The script that cuts the power after a resume [once gave no verdict in 600 s](design/last-check.md#every-other-flag).
 - Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since; `/v1/latest` ranking as newest an SOS that a paused relay had held; a program that poses as 1,000 phones, and so uses up its address's first calls.
 
 ## No fix

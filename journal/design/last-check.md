@@ -19,6 +19,7 @@ All five promises of the brief have a verdict in `test/`, as does each row of th
 | Stations, assignments, duplicates, check-ins, CAP, TAK and the screens | the county's guide | only package tests, and some scripts |
 | A node with no link for 30 s saves every status at once. One whose disk has failed still relays | the promises | only package tests, and one script for the disk |
 
+Three are judged loosely: a status's wait at 30 s and not 26, a full node's reach only up to a quarter of its room, and a count of missed messages only as a lower bound.
 Power cuts, scale, radios, wrong clocks and hostile nodes are left to other tests, as before.
 
 ## Method
@@ -37,9 +38,9 @@ Only the first of these is in the repository.
 | `damage_hides_given_up` | It is changed in the oldest file of SOS that has outlived its log. |
 | `lost_headers_wipe_log`, `both_headers_gone` | The headers are `head` and `format`. |
 | `hard_link_snapshot_emptied`, `restore_over_thinned`, `second_upgrade_cuts_log` | Only the printed size of the log. They still fail on `7fbccfa`. |
-| `power_cut_after_resume` | The cut follows the deletion of a log. |
+| `power_cut_after_resume` | The cut follows the deletion of a log. That log came back in none of 16 cuts, so the script no longer reaches the hazard that it was written for. |
 | `exercise_exports_as_actual` | The exercise is declared, and both exports must say `Exercise`. With none declared, an unmarked call is still exported as `Actual` after `exercise end`. |
-| `open_files_lose_messages`, `file_limit_counts_as_damage` | Restarts make over 1,300 files. These two had been passing with 22, and so with no trigger. |
+| `open_files_lose_messages`, `file_limit_counts_as_damage` | Restarts make more files than the process may open. These two had been passing with 22, and so with no trigger. A build that closes no file breaks the second, but passes the first. |
 
 ## Results
 
@@ -53,10 +54,12 @@ Each is one run, on a machine of 32 cores that had much other work.
 | `b8ab5df8` | the desk's load | 67 | 2,077 | Every promise kept, in 9,346 checks. |
 | `b8ab5df8` | the scripts | 142 | | 149 of 150 |
 | `85b0661e` | the second judge: tiny disks, low caps, slow links, several faults a second, an upgrade of full nodes | 60 | 28,312 | Six runs, whose flags are all below. |
-| **`5cc7c50d`, the last code** | long, seed 2201 | 80 | 125,916 | The brief's five promises were kept in all twelve acts. **`long-flood` broke `passed`** for one SOS. |
+| `5cc7c50d` | long, seed 2201 | 80 | 125,916 | The brief's five promises were kept in all twelve acts. **`long-flood` broke `passed`** for one SOS. |
 | `5cc7c50d` | the second judge: no limits, limits, and an upgrade | 42 to 81 | 11,426 | Its only flag is that full nodes give up messages. It noticed 30 spoilt records of 30. |
 | `5cc7c50d` | the desk's load | 44 | 1,983 | Every promise kept, in 9,683 checks. |
 | `5cc7c50d` | the scripts | 70 | | 149 of 150. `power_cut_after_resume` gave no verdict in 600 s. |
+| `04b7b438` | the long `upgrade` alone, seed 6101 | | 17,933 | Every promise kept. |
+| `04b7b438` | the scripts, adapted anew by another model | 40 to 76 | | 150 of 150 |
 
 ### A full relay can keep older status than it declines
 
@@ -68,22 +71,21 @@ Live messages had made that date recent. The relay passed the messages on to the
 It is no effect of load. `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` showed it in 30 runs of 30 in virtual time, with no fault. With no live messages during the catch-up it did not show in 10 tries.
 A variant showed it on `b099ad5` in 3 runs of 5.
 
-The promise of reach does not bind a node that has missed more than it can keep. But the manual says that such a node fetches the newest first, so the verdict has not been eased.
+The promise of reach does not bind a node that has missed more than it can keep. But the manual says that such a node fetches the newest first, so the verdict has not been eased. [One fix](../bugs/older-status-before-newer.md) cost more than it gained.
 
 ### An SOS stayed "not passed" for 88 s
 
 A relay of 2 MB had just been restored. It saved an SOS, and was killed 0.4 s later, just as both its neighbours got that. They had no limit, and 23,000 messages each.
 The relay was linked to both within a second, and then said `catching_up` for 80 s. The SOS was still not passed when that ended, and became so only after another restart.
 
-Nothing was lost or late, and the error is toward "not yet". But its caller is told that no other node has it. The cause in the code was not found, and no test shows it yet.
-A guess is that the node asks for word of such an SOS only once it is level.
+Nothing was lost or late, and the error is toward "not yet". But its caller is told that no other node has it. [A cause that fits](../bugs/passed-never-asked.md) has since been fixed.
 
 ### Every other flag
 
 | flag | traced to |
 | --- | --- |
 | `notices_stall_a_shelter`: updates took up to 14 s, at a load of about 200 | The script asks for two free cores, and its node got a fifth of one. It now runs after the others. |
-| `power_cut_after_resume` ran out of time, with no output | Not traced. It was right at `e8d83fd` and `b8ab5df8`. |
+| `power_cut_after_resume` ran out of time, with no output | Probably the script: its `strace` can wait for ever on the killed node. A new copy hung so in 6 runs of 11, and in none of 17 once it killed `strace` too. |
 | Full nodes give up messages | Documented. |
 | A node of 1.5 MB that had missed 1.2 MB never fetched the oldest 167 status messages | Documented: its own messages left it less room than that. |
 | 40 saved messages left the mesh | Only their origin's disk had shown them, and it was wiped or rolled back. Documented. |

@@ -28,7 +28,8 @@ The cost is one more read of each file of SOS before it goes, and 20 bytes of me
 
 Words have a third of the room, and at first whichever came up for deletion first took it. So helpers' replies could leave none for an end: of 60 ended calls with three long, older replies each, 29 were open again at once.
 Only a caller or a trusted key can end a call, so the last third of that room is now kept for their words, and none of the 60 reopens (`TestStrangersRepliesPushOutNoEndOfACall`).
-The price is that others' replies have two ninths of the room. To throw out pieces that are staying would waste no room, but needs two kinds of piece. It was not built.
+The price is that others' replies have two ninths of the room, and so have the closes of a desk that the node does not trust.
+With 275 of those in 400 KB, dated before their calls, 69 calls outlasted their closes, and none had before. It was taken since that needs a narrow range of load, where any larger flood of replies set the old fault off. To throw out pieces that are staying would waste no room, but needs two kinds of piece. It was not built.
 
 ## Checks
 
