@@ -96,4 +96,4 @@ Commit `da10f1d4` has a switch for each trial. These were not kept:
 
 **`phone-town`** gave 32, 27 and 18 s on seeds 301 to 303 before, and 35, 19 and 20 s after. Seed 301 broke reach both times.
 There, seven boats drifted off the valley's end. They took 7 s to find that they were a piece of their own, and 14 s more to link again, with some dials spent on each other.
-About 200 messages then came through one boat with four tree links, beside the live traffic.
+About 200 messages then came through one boat with four tree links, beside the live traffic. [Thin places](thin-places.md) goes on from there.

@@ -16,7 +16,8 @@ type peer struct {
 	signal link.Signal
 	length float64 // that a link to it would have, as of its last beacon
 	metAt  time.Duration
-	missed int // scans since the last one that it was in
+	missed int  // scans since the last one that it was in
+	away   bool // one of those showed all who were in range
 
 	apartSince time.Duration // since when it has waited in another piece, or Never
 	lot        float64       // drawn at each sighting: see myLot
@@ -40,6 +41,8 @@ type survey struct {
 	scannedAt      time.Duration
 	mostSeen       int       // in one scan
 	lastSeen       int       // in the last
+	whole          bool      // that showed all who were in range; see takeRoll
+	away           int       // phones that have left, and are not counted below
 	kin, foreign   int       // phones in range, of the node's piece and of others
 	walled         int       // of the others, and not counted with them
 	mostWalled     bool      // of the phones that it has dialled
@@ -57,13 +60,19 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	for i := range v.passive {
 		v.passive[i].missed++
 	}
+	again := 0
 	for _, seen := range sightings {
 		if b, ok := wire.ParseBeacon(seen.Beacon); ok && b.ID != v.self {
-			v.note(now, seen, b)
+			p := v.entry(now, seen.Peer, b.ID)
+			if p.missed == 1 {
+				again++
+			}
+			v.note(now, p, seen, b)
 		} else if version := wire.BeaconVersion(seen.Beacon); version != wire.Version && version != 0 {
 			v.otherVersion, v.otherVersionAt = version, now
 		}
 	}
+	v.takeRoll(again)
 	v.fade(now - v.scannedAt)
 	v.scannedAt = now
 	v.takeSurvey()
@@ -73,7 +82,7 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 }
 
 // Deserted reports whether no phone is in range.
-func (v *Views) Deserted() bool { return v.kin+v.foreign+v.walled == 0 }
+func (v *Views) Deserted() bool { return v.kin+v.foreign+v.walled+v.away == 0 }
 
 // OtherVersion is a version of the protocol, not the node's own, that it has heard in the last minute, or zero.
 func (v *Views) OtherVersion(now time.Duration) int {
@@ -150,12 +159,11 @@ func (v *Views) peerOf(s link.Slot) (latest *peer) {
 	return latest
 }
 
-func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
-	p := v.entry(now, seen.Peer, b.ID)
+func (v *Views) note(now time.Duration, p *peer, seen radio.Sighting, b wire.Beacon) {
 	if p.missed >= memoryScans {
 		p.apartSince, p.wall = link.Never, wall{}
 	}
-	p.hungUp = false
+	p.hungUp, p.away = false, false
 	p.belied = v.noteGap(now, p, &b) && b.Root == v.place.Beacon.Root
 	p.Beacon, p.missed, p.signal = b, 0, p.signal.With(link.Signal{DBm: seen.SignalDBm, Readings: 1})
 	p.length = p.signal.Length()
@@ -173,13 +181,15 @@ func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 }
 
 func (v *Views) takeSurvey() {
-	v.kin, v.foreign, v.walled, v.walledFull, v.hubs = 0, 0, 0, false, 0
+	v.kin, v.foreign, v.walled, v.away, v.walledFull, v.hubs = 0, 0, 0, 0, false, 0
 	v.countWalls()
 	newcomers := 0
 	for i := range v.passive {
 		p := &v.passive[i]
 		switch {
 		case p.missed >= memoryScans:
+		case p.away:
+			v.away++
 		case !v.apart(p):
 			v.kin++
 		case v.isWalled(p):

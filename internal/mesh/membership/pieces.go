@@ -132,6 +132,9 @@ func (v *Views) myLot(now time.Duration, p *peer) bool {
 		rivals = v.ways(p) // it cannot call the node instead
 	}
 	odds := float64(rivals * min(rivals, v.mostSeen))
+	if v.whole { // the node need not guess how many of the other piece can be called
+		odds = float64(rivals * min(rivals, v.foreign))
+	}
 	if p.Room == wire.NoRoom {
 		odds *= float64(max(rivals/soleRivals, 1))
 	}

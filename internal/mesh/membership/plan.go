@@ -76,7 +76,7 @@ func (v *Views) dialBest(now time.Duration) bool {
 		if c.to.missed >= memoryScans || v.isWalled(c.to) && !v.mayProbe(now, c.to) || v.gone(c.to) && v.dialling() != 0 {
 			continue
 		}
-		c.value, c.why = v.value(now, c.to, links, worth >= bridgeWorth)
+		c.value, c.why = v.value(now, c.to, links, worth)
 		if c.value == 0 {
 			continue
 		}

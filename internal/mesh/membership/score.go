@@ -12,8 +12,9 @@ import (
 )
 
 // value is what a link to a phone would gain, by the best of the reasons that apply, for a node that has this many
-// links of use. Only another piece is worth a bridge, or worth calling when it has no room.
-func (v *Views) value(now time.Duration, p *peer, links int, costsBridge bool) (value float64, why reason.Reason) {
+// links of use, and would give up a slot of some worth. Only another piece is worth a bridge, or worth calling when it has no room.
+func (v *Views) value(now time.Duration, p *peer, links int, worth float64) (value float64, why reason.Reason) {
+	costsBridge := worth >= bridgeWorth
 	consider := func(applies bool, points float64, r reason.Reason) {
 		if applies && points > value {
 			value, why = points, r
@@ -33,6 +34,7 @@ func (v *Views) value(now time.Duration, p *peer, links int, costsBridge bool) (
 		consider(near, linkValues[links]-v.airCost(p.length), reason.DialFill)
 	}
 	consider(near && v.starved(now) && v.news.lacks(&p.Beacon), starvedValue, reason.DialStarved)
+	consider(p.missed == 0, v.tieValue(now, p, worth), reason.DialShortCut)
 	if p.Root != me.Beacon.Root || p.Flags&(wire.Unrooted|wire.IsHub) != 0 {
 		return value, why
 	}
@@ -150,7 +152,7 @@ func (v *Views) worth(now time.Duration, s link.Slot) float64 {
 	case !v.hadTurn(now, s):
 		return math.Inf(1)
 	case t.Spare(now, s):
-		return 1 + float64(min(t.Worth(s), 8))/4 + v.airCost(1-t.Length(s))/10
+		return 1 + v.tieWorth(now, s) + float64(min(t.Worth(s), 8))/4 + v.airCost(1-t.Length(s))/10
 	}
 	beyond := headStart(bits.Len32(t.Beyond(s)))
 	if v.inCrowd() && v.Brings(s) {

@@ -16,6 +16,15 @@ func (v *Views) gone(p *peer) bool {
 	return p.missed > 0 && v.lastSeen < v.mostSeen && v.cfg.Node.Slow()
 }
 
+// takeRoll follows a scan, of whose phones some were in the one before too. A scan that had room, or showed much the same
+// few phones, has shown all in range. The others have left: a boat would go on counting a town for a minute, and leave its calls to that.
+func (v *Views) takeRoll(again int) {
+	v.whole = v.cfg.Node.Slow() && !v.filtering && (v.lastSeen <= v.mostSeen*2/3 || v.lastSeen < crowdPhones && 3*again >= 2*v.lastSeen)
+	for i := 0; v.whole && i < len(v.passive); i++ {
+		v.passive[i].away = v.passive[i].missed > 0
+	}
+}
+
 // vain reports whether a slot's phone has gone.
 func (v *Views) vain(s link.Slot) bool {
 	p := v.peerOf(s)

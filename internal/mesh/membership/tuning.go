@@ -40,6 +40,10 @@ const (
 	tallGain, leafGain = tree.Hop * 3 / 4, 5 * tree.Hop
 )
 
+// Links in thin places, by the neighbours that the two ends share (journal/design/thin-places.md). A link is
+// worth more than any that may be closed for one of its kind, so two phones do not keep taking each other's slot.
+var tiePoints = [...]struct{ value, worth float64 }{{33, 10}, {20, 4}}
+
 // Worths of links, and other costs, in points.
 const (
 	vainWorth   = 8  // a dial to a phone that has gone, which only a first link may replace; phone-village

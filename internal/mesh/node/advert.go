@@ -19,8 +19,32 @@ func (n *Node) settle() {
 	if len(n.slots) > 0 {
 		base.Views.Advertise(base.Now)
 	}
+	if base.Medium.Slow() {
+		n.forestall()
+	}
 	base.Changed = false
 	base.WakeBy(min(base.Tree.Due(), base.Views.Due()))
+}
+
+// forestall sends the records by which a slow radio avoids the breaks that it would take long to mend.
+func (n *Node) forestall() {
+	base := &n.base
+	if s := base.Tree.NameSuccessor(); s != link.None {
+		base.Queue.Control(s, wire.TypeFlow, []byte{byte(wire.FlowSucceed)})
+	}
+	ties, owed := base.Views.TellTies(base.Now)
+	for s := range owed.All() {
+		base.Queue.Control(s, wire.TypeFlow, wire.AppendTies(nil, &ties))
+	}
+}
+
+func (n *Node) onTies(s link.Slot, payload []byte) error {
+	ties, err := wire.ParseTies(payload)
+	if err == nil {
+		n.base.Views.OnTies(s, ties)
+		n.base.WakeBy(n.base.Views.Due())
+	}
+	return err
 }
 
 // load is what the parts have to tell the tree about the node.

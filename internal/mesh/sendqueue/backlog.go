@@ -92,6 +92,9 @@ func (q *Queue) drain(now time.Duration, slot link.Slot) {
 		if !ok {
 			return
 		}
+		if c == freshStatus && q.medium.Slow() {
+			b.queues[c].favourAsked()
+		}
 		e := b.queues[c].pop()
 		if !b.leave(e) {
 			continue

@@ -21,6 +21,9 @@ func rank(size uint32) uint8 { return uint8(bits.Len32(size) / 2) }
 // QueueLag is how much full radios may hold a heartbeat up. To take that for a split would cost links when they are needed most.
 func (t *Tree) QueueLag() time.Duration { return min(4*t.roundTrip, 6*Heartbeat) }
 
+// mendLag is what rare heartbeats add to the time in which a root's lost subtree hangs itself on again, and is counted.
+func (t *Tree) mendLag() time.Duration { return 4 * (min(t.Period(), 4*Heartbeat) - Heartbeat) }
+
 // staleAt is when a node that is due a heartbeat at some time will take any live label.
 func (t *Tree) staleAt(due time.Duration, period uint8) time.Duration {
 	return due + time.Duration(period)*Heartbeat*3/2 + t.QueueLag()
@@ -47,8 +50,12 @@ func (t *Tree) reviewLabel(now time.Duration) {
 			n.followAt = 0
 		}
 		if t.root && n.Root == t.label.Root && n.Beat > t.beat {
-			// Someone else beats under this label, by chance or by design. Leave it to them.
-			t.found(now)
+			// Someone else beats under this label: its successor, or another by chance or by design. Leave it to them.
+			if t.yielding && !t.children.Has(s) {
+				t.follow(now, &t.lane, s)
+			} else {
+				t.found(now)
+			}
 		}
 		if t.mayJoin(now, s) && (best == link.None || n.Beats(t.neighbours[best].Label) ||
 			n.Label == t.neighbours[best].Label && t.offer(&t.lane, s) < t.offer(&t.lane, best)) {
@@ -110,6 +117,7 @@ func (t *Tree) relabel(now time.Duration) {
 func (t *Tree) found(now time.Duration) {
 	label := wire.Label{Rank: rank(t.size), Root: t.rand.Uint32()}
 	t.relabel(now)
+	t.succession = succession{}
 	t.root, t.parent, t.label, t.total, t.depth, t.shrunkAt = true, link.None, label, t.size, t.height, now
 	t.lead(now, 1)
 }
@@ -117,7 +125,7 @@ func (t *Tree) found(now time.Duration) {
 func (t *Tree) beatAsRoot(now time.Duration) {
 	if rank(t.size)+1 >= t.label.Rank || now > t.advancedAt+demoteAfter {
 		t.shrunkAt = now
-	} else if now >= t.shrunkAt+demoteAfter {
+	} else if now >= t.shrunkAt+demoteAfter+t.mendLag() {
 		// A root that was carried off with a few phones must not re-root the valley when it returns.
 		t.found(now)
 		return

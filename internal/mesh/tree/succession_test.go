@@ -1,0 +1,101 @@
+package tree_test
+
+import (
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/mesh/wire"
+)
+
+// bereft is a settled mesh whose root, a, has just lost its child h, and has named b, which has most below it.
+func bereft(t *testing.T, period uint8, links ...string) (m *mesh, label uint32) {
+	t.Helper()
+	m = meshLedByFirst(t, 8)
+	m.perform(append([]string{"link", "a-b-c-d", "b-e", "a-f-g", "a-h"}, links...))
+	for _, p := range m.phones {
+		p.SetPeriod(m.now, period)
+	}
+	m.run(2 * time.Minute)
+	root := m.phones[0]
+	if m.parent(root) != nil || root.NameSuccessor() != link.None {
+		t.Fatalf("a is not a root that means to stay: %v", m)
+	}
+	m.lose(m.end(0, 7))
+	if root.NameSuccessor() != m.end(0, 1).slot || root.NameSuccessor() != link.None {
+		t.Fatal("it has not named b, once")
+	}
+	return m, m.label(root)
+}
+
+func (m *mesh) wantRoot(root int, label uint32) {
+	m.t.Helper()
+	for _, p := range m.phones[:7] {
+		if m.label(p) != label || (m.parent(p) == nil) != (p.number == root) {
+			m.t.Fatalf("%v has label %d for %d, in %v", p, m.label(p), label, m)
+		}
+	}
+}
+
+func TestSuccessorKeepsTheLabel(t *testing.T) {
+	for _, period := range []uint8{1, 4, wire.MaxPeriod} {
+		m, label := bereft(t, period, "g-d")
+		m.phones[1].Succeed(m.now, m.end(1, 0).slot)
+		m.run(time.Second)
+		m.wantRoot(1, label)
+		m.run(3 * time.Minute)
+		m.wantRoot(1, label)
+	}
+}
+
+// An earlier release ignores the word.
+func TestRootStaysUntilItsSuccessorBeats(t *testing.T) {
+	m, label := bereft(t, 4, "g-d")
+	m.phones[2].Succeed(m.now, m.end(2, 1).slot) // its parent is no root
+	m.run(time.Minute)
+	m.wantRoot(0, label)
+}
+
+func TestLinkThatBreaksDuringASuccessionLeavesEachLabelOneRoot(t *testing.T) {
+	for _, ways := range [][]string{nil, {"g-d"}} {
+		m, _ := bereft(t, 4, ways...)
+		down, up := m.end(0, 1), m.end(1, 0)
+		m.phones[1].Succeed(m.now, up.slot)
+		m.lose(down)
+		m.lose(up)
+		m.run(time.Minute)
+		roots, labels := 0, map[uint32]bool{}
+		for _, p := range m.phones[:7] {
+			if labels[m.label(p)] = true; m.parent(p) == nil {
+				roots++
+			}
+		}
+		if pieces := 2 - len(ways); roots != pieces || len(labels) != pieces {
+			t.Errorf("%d pieces have %d roots and %d labels", pieces, roots, len(labels))
+		}
+	}
+}
+
+func TestRootWithRareHeartbeatsWaitsForItsSubtreeToBeCountedAgain(t *testing.T) {
+	m := newMesh(t, 1, 1)
+	root := m.phones[0]
+	root.SetPeriod(0, 4)
+	root.Linked(0, 0)
+	report := func(size uint32, seconds int) uint32 {
+		for range seconds {
+			m.now += time.Second
+			a := root.Advert(0)
+			a.Flags, a.Size, a.Distance = wire.Child, size, 16
+			root.Heard(m.now, 0, &a, step)
+			root.Tick(m.now)
+		}
+		return m.label(root)
+	}
+	label := report(2000, 20)
+	if report(100, 12) != label {
+		t.Error("it has given up its label within three heartbeats")
+	}
+	if report(100, 8) == label {
+		t.Error("it has kept a rank that it is far too small for")
+	}
+}
