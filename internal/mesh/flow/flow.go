@@ -195,12 +195,25 @@ func (f *Flow) TypicalRate() float64 { return f.typicalRate }
 // MessageRate is the new messages a second.
 func (f *Flow) MessageRate() float64 { return f.rate }
 
-// Freshness is from 0 to 1: how surely fresh messages are what fills the air. Backlog fills any air and
-// yields it again, so the price says nothing of an overload once wavePart of the messages are old.
+// LongAndCrowded reports whether messages must cross one crowd after another, each of which shares its air.
+func (f *Flow) LongAndCrowded() bool { return f.Medium.Crowded() && f.deep() && !f.Tree.Wide() }
+
+// Freshness is from 0 to 1: how surely dear air means that too much status is being saved. Backlog fills any air and
+// yields it again, so beside that the price says nothing. But a long way through crowds leaves backlog no time to yield.
 func (f *Flow) Freshness() float64 {
-	const wavePart = 0.33
-	return max(1-f.oldRate/(f.rate+1)/wavePart, 0)
+	if f.LongAndCrowded() {
+		return 1
+	}
+	return f.FreshPart()
 }
+
+// FreshPart falls from 1 to 0 as old messages become wavePart of all that come.
+func (f *Flow) FreshPart() float64 {
+	const wavePart = 0.33
+	return max(1-f.oldPart()/wavePart, 0)
+}
+
+func (f *Flow) oldPart() float64 { return min(f.oldRate/(f.rate+1), 1) }
 
 // MeanBytes is what a message has lately taken from the radio.
 func (f *Flow) MeanBytes() float64 { return f.meanBytes }

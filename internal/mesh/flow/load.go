@@ -19,8 +19,18 @@ func (f *Flow) Load(load *tree.Load) {
 	load.Strained = f.peakShare > strainedAt || f.Medium.Slow()
 	load.Heavy = f.Tree.Wide() && f.peakShare*f.Queue.Rate() > heavyAt*f.typicalRate
 	load.Narrow = f.narrow()
-	load.Price = time.Duration(f.Freshness() * float64(f.Medium.Spacing()))
+	load.Price = time.Duration(f.priceWeight() * float64(f.Medium.Spacing()))
 	load.Toll += f.slowToll()
+}
+
+// priceWeight is what the air's price counts for with the origins. Backlog stops at a lower price than status does, so
+// where it has no time for that, a little of it makes the air dearer. Once it is most of the traffic, to hold status
+// would gain it little; journal/design/long-valley.md.
+func (f *Flow) priceWeight() float64 {
+	if f.LongAndCrowded() {
+		return min(1+4*f.oldPart(), 2*(1-f.oldPart()))
+	}
+	return f.FreshPart()
 }
 
 // OldToFetch is how long the old messages that the node has to fetch will take, and the time left.

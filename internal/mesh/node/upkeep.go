@@ -71,6 +71,19 @@ func (n *Node) takeStock(elapsed time.Duration) {
 	n.links.Review(elapsed)
 }
 
+// watchedTrunk is the links that have pulses under traffic although the air is shared. A long trunk has a break every
+// few seconds, which would hold up half of the mesh until the radio gave the link up. Its links are few, and seldom idle.
+func (n *Node) watchedTrunk() (links link.Set) {
+	const trunkHeight = 25
+	if n.watchful() || n.base.Medium.Slow() || n.flow.MessageRate() < part.BusyRate || !n.flow.LongAndCrowded() {
+		return 0
+	}
+	for s := range n.base.Up().All() {
+		links.Put(s, n.base.Tree.Below(s) >= trunkHeight)
+	}
+	return links
+}
+
 // pulse keeps the promise to be heard, and returns the time until the next tick.
 func (n *Node) pulse() (period time.Duration) {
 	base := &n.base
@@ -85,9 +98,15 @@ func (n *Node) pulse() (period time.Duration) {
 	if alert := max(fragileTick, base.Interval()); n.watchful() && alert < period && base.Tree.Fragile(base.Now) {
 		period, gap = alert, alert*3/2
 	}
+	trunk := n.watchedTrunk()
+	if trunk != 0 {
+		period = min(period, fragileTick)
+	}
 	for s := range base.Up().All() {
 		gap := min(max(gap, base.Queue.LinkAirtime(s, 10<<10)*3/2), link.MaxGap)
-		if !n.watchful() {
+		if trunk.Has(s) {
+			gap = 2 * fragileTick
+		} else if !n.watchful() {
 			gap = n.thriftyGap()
 		}
 		n.links.Pulse(s, max(gap, n.broadcast.LeastGap(s)), period)

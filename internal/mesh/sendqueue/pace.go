@@ -16,8 +16,9 @@ const (
 	// A link with halvingHops beyond it has half of a leaf's gap. The waits along a path of any length then
 	// add up to ten gaps at most, at little cost, since most links lead to few phones.
 	halvingHops = 6
-	// Old messages get up to trunkTimes the air on such a link.
-	trunkTimes = 2
+	// Old messages get up to branchTimes the air on such a link. One with over trunkHops beyond it holds up whole towns,
+	// so their price there is divided by its hops. Their room goes by the cube of that (journal/design/long-valley.md).
+	branchTimes, trunkHops = 2, 2 * halvingHops
 	// A status gets twice the air for each urgentAfter seconds of its age, so the oldest in a crowd go first.
 	// Old messages do the same, more slowly.
 	urgentAfter, oldUrgentAfter, oldUrgentFrom = 2.0, 8.0, wire.MaxAge / 2
@@ -65,7 +66,9 @@ func (q *Queue) setPace(slot link.Slot) {
 		old *= math.Exp2(max(o.oldAge-oldUrgentFrom, 0).Seconds() / oldUrgentAfter)
 		weight, behind := 1+far, 1+q.delays.Fresh.Seconds()
 		o.statusRate = status * weight * weight
-		o.oldRate = min(old*min(weight, trunkTimes)/behind/behind, cmp.Or(o.credit, q.rate))
+		trunk := max(float64(o.beyond)/trunkHops, 1)
+		old *= min(weight, branchTimes) * trunk * trunk * trunk
+		o.oldRate = min(old/behind/behind, cmp.Or(o.credit, q.rate))
 	}
 }
 

@@ -71,6 +71,21 @@ func TestOnFullAirOnlySOSNeverYieldsAndTheRestGainWithAge(t *testing.T) {
 	}
 }
 
+func TestBacklogCrossesFullAirOnATrunk(t *testing.T) {
+	sent := func(beyond uint32) int {
+		r := onFullAir(t, 40*time.Millisecond)
+		r.SetBeyond(0, beyond)
+		r.push(1000, message.Status, wire.FreshFor, 1, 1)
+		for end := r.now + 4*time.Second; r.now < end && r.step(); {
+			r.SetCredit(0, 0)
+		}
+		return len(r.ends[0].got)
+	}
+	if leaf, branch, trunk := sent(0), sent(12), sent(100); leaf == 0 || branch > 3*leaf || branch > 250 || trunk < 1000 {
+		t.Errorf("it sent %d to a leaf, %d on a branch and %d on a trunk", leaf, branch, trunk)
+	}
+}
+
 // onFullAir is a rig in a crowd whose frames wait so long.
 func onFullAir(t *testing.T, wait time.Duration) *rig {
 	r := newRig(t, wifi)
