@@ -13,7 +13,9 @@ import (
 // crowdedParent puts the node in a large cluster of some depth, whose air is shared.
 func (r *rig) crowdedParent(depth uint32, price *uint8) *puppet {
 	p := r.link(0)
-	p.leads, p.amend = true, func(a *wire.Advert) { a.Total, a.Depth, a.Crowding, a.Price = 4000, depth, math.MaxUint8, *price }
+	p.leads, p.amend = true, func(a *wire.Advert) {
+		a.Total, a.Depth, a.Crowding, a.Price, a.Period = 4000, depth, math.MaxUint8, *price, 2
+	}
 	return p
 }
 
@@ -56,9 +58,10 @@ func TestBacklogInALongMeshMakesItsAirDearerToTheOrigins(t *testing.T) {
 
 // hearCrowd gives the node a scan of so many phones like itself.
 func (r *rig) hearCrowd(phones int) {
-	scan := radio.Event{Kind: radio.Scanned}
+	scan, beacon := radio.Event{Kind: radio.Scanned}, r.beacon
 	for i := range phones {
-		scan.Sightings = append(scan.Sightings, radio.Sighting{Peer: radio.Addr(1000 + i), Beacon: r.beacon.Fit(32)})
+		beacon.ID++
+		scan.Sightings = append(scan.Sightings, radio.Sighting{Peer: radio.Addr(1000 + i), Beacon: beacon.Fit(32)})
 	}
 	r.node.Radio(r.now, &scan)
 }
@@ -76,7 +79,7 @@ func TestOnSharedAirOnlyALongBusyTrunkHasPulses(t *testing.T) {
 	} {
 		r := newRig(t, wifi)
 		parent, child := r.crowdedParent(c.depth, new(uint8)), r.link(wire.Child)
-		child.amend = func(a *wire.Advert) { a.Height = c.height }
+		child.amend = func(a *wire.Advert) { a.Height, a.Period = c.height, 2 }
 		up, down := parent.promises(), child.promises()
 		for r.run(settled); r.now < settled+5*time.Second; r.run(100 * time.Millisecond) {
 			parent.pushAged(c.messages, 0)
