@@ -23,12 +23,11 @@ func (f *Flow) Load(load *tree.Load) {
 	load.Toll += f.slowToll()
 }
 
-// priceWeight is what the air's price counts for with the origins. Backlog stops at a lower price than status does, so
-// where it has no time for that, a little of it makes the air dearer. Once it is most of the traffic, to hold status
-// would gain it little; journal/design/long-valley.md.
+// priceWeight is what the air's price counts for with the origins. Where backlog has no time to yield, that is all of it,
+// until backlog is most of the traffic. To hold status would then gain it little; journal/design/long-valley.md.
 func (f *Flow) priceWeight() float64 {
 	if f.LongAndCrowded() {
-		return min(1+4*f.oldPart(), 2*(1-f.oldPart()))
+		return min(2*(1-f.oldPart()), 1)
 	}
 	return f.FreshPart()
 }

@@ -35,7 +35,7 @@ func TestPriceHoldsStatusBesideBacklogInALongMesh(t *testing.T) {
 	}
 }
 
-func TestBacklogInALongMeshMakesItsAirDearerToTheOrigins(t *testing.T) {
+func TestPriceIsToldInALongMeshUntilBacklogHasTheAirToItself(t *testing.T) {
 	const wait = 80 * time.Millisecond
 	told := func(depth uint32, oldInFive int) int {
 		r := newRig(t, wifi)
@@ -51,7 +51,7 @@ func TestBacklogInALongMeshMakesItsAirDearerToTheOrigins(t *testing.T) {
 		return int(p.heard.Price)
 	}
 	none, little, all, town := told(200, 0), told(200, 1), told(200, 5), told(30, 1)
-	if none == 0 || 3*little < 4*none || 3*all > none || town >= none {
+	if none == 0 || little != none || 3*all > none || town >= none {
 		t.Errorf("it tells a price of %d with no backlog, %d with a little, %d with nothing else, and %d with a little in a town", none, little, all, town)
 	}
 }
