@@ -81,5 +81,5 @@ The draw that `TestFullTownSavesOnlyTheStatusThatItClearsInTime` runs broke reac
 
 The goal of 8 s and 20% is not met. Channels are unequal, and twenty of a place's 280 phones take 35 to 45% of its fullest one, mostly on slow links.
 
-**`tidewater-air` still breaks reach:** 43,416 times on seed 11001, with an SOS p99 of 19.0 s, healing in 59.2 s and 1.7% of status refused. The lead at the end of [jams.md](jams.md) is still untried.
-Beside backlog the new rules stand aside, so they do not cure it.
+**`tidewater-air` still broke reach:** 43,416 times on seed 11001, with an SOS p99 of 19.0 s, healing in 59.2 s and 1.7% of status refused.
+Beside backlog the new rules stood aside. In [a long valley](long-valley.md) they no longer do.

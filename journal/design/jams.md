@@ -69,3 +69,4 @@ The last row could feed itself on free air, and gained nothing. Early short link
 ## What is left
 
 The margin is a few seconds, and some draws have none. Status that waited at its origin is let in from 90 to 115 s, just when the backlog needs the air, and it goes first although it has more time to spare.
+[long-valley.md](long-valley.md) takes that up.
