@@ -9,6 +9,8 @@ const (
 	// fast as an overload builds one up, and one that is no longer seen fades, in seconds a second.
 	riseSpeed = 2.0
 	fadeSpeed = 3.0
+	// Where links take turns, nothing comes between two turns, however full the mesh is.
+	turnsFadeSpeed = 0.4
 	// What arrives tells of the queues as they were. So lateness counts for foresight times more, as far as it
 	// is above its mean over usualOver.
 	foresight = 2.0
@@ -18,6 +20,7 @@ const (
 // Meter works out the delay that queues add to a status on its way to one node. The zero Meter is ready.
 type Meter struct {
 	late, usual, delay time.Duration
+	lastTurn, queue    time.Duration // see InTurns
 	arrived            bool
 }
 
@@ -25,12 +28,20 @@ func times(d time.Duration, by float64) time.Duration { return time.Duration(by 
 
 // Arrived takes how much later a fresh message came than the length of its way explains.
 func (m *Meter) Arrived(late time.Duration) {
+	m.late, m.lastTurn, m.arrived = follow(m.late, late), follow(m.lastTurn, late), true
+}
+
+func follow(typical, late time.Duration) time.Duration {
 	memory := lateFall // messages
-	if late > m.late {
+	if late > typical {
 		memory = lateRise
 	}
-	m.late, m.arrived = m.late+(late-m.late)/memory, true
+	return typical + (late-typical)/memory
 }
+
+// InTurns is the delay where links take turns. A turn is too short to show whether lateness lasts or rises,
+// so what it has brought counts in full until the next.
+func (m *Meter) InTurns() time.Duration { return max(m.queue, m.lastTurn) }
 
 // Foreseen is how late a message that is saved now will come, if lateness goes on rising. The need to guess
 // that is from 0 to 1: crowded air has a price, which tells of it sooner.
@@ -43,8 +54,9 @@ func (m *Meter) Foreseen(need float64) time.Duration {
 func (m *Meter) Read(elapsed, queue time.Duration) time.Duration {
 	if !m.arrived {
 		m.late = min(m.late, max(m.late-times(elapsed, fadeSpeed), 0))
+		m.lastTurn = max(m.lastTurn-times(elapsed, turnsFadeSpeed), 0)
 	}
 	m.usual += times(max(m.late, 0)-m.usual, min(elapsed.Seconds()/usualOver.Seconds(), 1))
-	m.delay, m.arrived = min(max(queue, m.late), m.delay+times(elapsed, riseSpeed)), false
+	m.delay, m.queue, m.arrived = min(max(queue, m.late), m.delay+times(elapsed, riseSpeed)), queue, false
 	return m.delay
 }

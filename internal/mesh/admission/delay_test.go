@@ -52,3 +52,14 @@ func TestBacklogCountsOnlyNearItsDeadline(t *testing.T) {
 		t.Errorf("it is a delay of %v, %v and %v", far, near, past)
 	}
 }
+
+func TestLatenessOfATurnCountsInFullUntilTheNext(t *testing.T) {
+	var m Meter
+	lateFor(&m, 3*time.Second, 15*time.Second)
+	during := m.InTurns()
+	m.Read(10*time.Second, 0)
+	between := m.InTurns()
+	if lateFor(&m, 6*time.Second, 0); during < 14*time.Second || between < 10*time.Second || m.InTurns() > time.Second {
+		t.Errorf("15 s count as %v in their turn, %v ten seconds later, and %v after a timely turn", during, between, m.InTurns())
+	}
+}

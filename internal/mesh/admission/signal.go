@@ -49,7 +49,14 @@ type signal struct {
 	care                float64 // from 0 to 1: how much room status has lately taken from backlog
 	felt                float64 // the worst of its own delays of late, in seconds
 	priced              float64 // from 0 to 1: how lately some air has had a price
+	turnsUntil          time.Duration
 }
+
+// takesTurns reports whether some phone's links have lately taken turns, in a mesh so small that much of it may depend on them.
+func (a *Admission) takesTurns() bool { return a.Now < a.turnsUntil }
+
+// whole reports whether the node hears most of the mesh, and all the time.
+func (a *Admission) whole(mesh *Mesh) bool { return mesh.Unheard < mesh.Heard/2 && !a.takesTurns() }
 
 // Arrived counts a new message. One that was fetched after an absence is no load on the mesh.
 func (a *Admission) Arrived(m *message.Message, stamp sendqueue.Stamp, fresh, own bool) {
@@ -60,7 +67,7 @@ func (a *Admission) Arrived(m *message.Message, stamp sendqueue.Stamp, fresh, ow
 	mesh := &a.gate.mesh
 	late := a.Now - stamp.Born - mesh.Lag
 	if (status || late > a.meter.late) && !a.presence.Returning() { // a status would be at least as late as an SOS
-		if mesh.Unheard < mesh.Heard/2 { // or links take turns, and all that is late comes in bursts
+		if a.whole(mesh) { // or all that is late comes in bursts
 			a.meter.Arrived(min(late, a.meter.delay+time.Second))
 		} else {
 			a.meter.Arrived(late)
@@ -120,7 +127,7 @@ func (a *Admission) updateGate() {
 	if !cutOff {
 		mesh.Heard, mesh.Unheard = float64(phones), min(a.phones-float64(phones), mostUnheard)
 	}
-	if mesh.Unheard < mesh.Heard/2 { // these few are no more likely to be sending than the others
+	if a.whole(&mesh) { // these few are no more likely to be sending than the others
 		mesh.Unheard *= min(a.gate.origins.count()/mesh.Heard, 1)
 	}
 	a.felt = max(a.felt*math.Exp(-elapsed.Seconds()/feltMemory.Seconds()), a.meter.delay.Seconds())
@@ -128,7 +135,11 @@ func (a *Admission) updateGate() {
 	mesh.Price = times(a.Tree.MeshPrice(), telling)
 	a.priced = max(a.priced*math.Exp(-elapsed.Seconds()/pricedMemory.Seconds()), min(float64(mesh.Price)/float64(wire.PriceStep), 1))
 	told, own := a.Tree.MeshCrowding(), a.Medium.Crowding()
-	mesh.Delay = max(phones.Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), a.meter.Foreseen(1-telling*own), times(a.Medium.Spacing(), spacedHops),
+	foreseen := a.meter.Foreseen(1 - telling*own)
+	if a.takesTurns() {
+		foreseen = a.meter.InTurns()
+	}
+	mesh.Delay = max(phones.Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), foreseen, times(a.Medium.Spacing(), spacedHops),
 		min(a.gate.mesh.Delay, seconds(shutAt))-elapsed) // origins have messages waiting by the time that it falls
 
 	crowding := max(own, told*max(min(a.felt, a.gate.wary, 1), min(a.priced, own/someCrowding)))
@@ -148,6 +159,9 @@ func (a *Admission) survey(kept float64) {
 	a.copies = max(chain*math.Pow(copies/chain, phones.OnesWeight()), kept*a.copies)
 	if a.phones = max(float64(phones), kept*a.phones); a.Tree.HasHubs() {
 		a.phones = max(a.phones, hubPieces*float64(phones))
+		if phones.Small() {
+			a.turnsUntil = a.Now + wire.FreshFor
+		}
 	}
 }
 
@@ -165,7 +179,11 @@ func (a *Admission) Pressure() uint8 {
 	if a.flow.TooSlow() {
 		return 0
 	}
-	return uint8(min(4*max(a.meter.delay, a.backlogMeter.delay)/time.Second, math.MaxUint8))
+	delay := max(a.meter.delay, a.backlogMeter.delay)
+	if a.takesTurns() {
+		delay = max(delay, a.meter.InTurns())
+	}
+	return uint8(min(4*delay/time.Second, math.MaxUint8))
 }
 
 // FreshDelay is the delay that fresh messages meet at this node.

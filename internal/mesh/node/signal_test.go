@@ -168,3 +168,18 @@ func TestPriceHoldsNoStatusWhileBacklogIsItsCause(t *testing.T) {
 		t.Errorf("%d were saved beside backlog, and %d without", with, without)
 	}
 }
+
+func TestLateTurnHoldsStatusUntilTheNext(t *testing.T) {
+	saved := func(age time.Duration) int {
+		r := newRig(t, bluetooth)
+		p := r.link(wire.Child)
+		p.amend = func(a *wire.Advert) { a.Size, a.Hubs = 140, wire.Hub(7) } // as four hubs count themselves
+		r.run(settled)
+		p.pushAged(40, age)
+		r.run(15 * time.Second)
+		return r.swamp(10 * time.Second)
+	}
+	if timely, late := saved(0), saved(20*time.Second); 3*late > timely {
+		t.Errorf("%d were saved after a late turn, and %d after a timely one", late, timely)
+	}
+}

@@ -54,9 +54,9 @@ func (p *Presence) Review(abreast bool) {
 	}
 }
 
-// Alone reports whether the node has no mesh to wait for.
+// Alone reports whether the node has no mesh to wait for. One that has just started, and hears a phone, is about to join.
 func (p *Presence) Alone() bool {
-	return p.Up() == 0 && (!p.everLinked || p.Now >= p.linkedAt+wire.FreshFor)
+	return p.Up() == 0 && (!p.everLinked && p.Views.Deserted() || p.Now >= p.linkedAt+wire.FreshFor)
 }
 
 // OutOfRange reports whether it is alone and hears no phone.
