@@ -5,7 +5,10 @@ package sweep_test
 import (
 	"testing"
 
+	"floodlight.example/floodlight/internal/lab/judge"
+	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/lab/worlds"
+	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
 // Their links take turns. In the first two, phones start in the middle of the overload.
@@ -17,6 +20,19 @@ func TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime(t *testing.T) {
 			if report := run(t, world); report.Err() != nil || report.Refused == 0 {
 				t.Errorf("%d were refused: %v", report.Refused, report.Err())
 			}
+		})
+	}
+}
+
+// Pieces that each admit their fill and then merge, and one slow phone that falls behind.
+func TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate(t *testing.T) {
+	for _, seed := range []int64{7140, 30457} {
+		world := worlds.Random(worlds.Unequal, seed)
+		t.Run(world.Name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Shows(t, firstLate(t, 20, world, func(t *testing.T, report *record.Report) {
+				wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // which has a deadline too
+			}))
 		})
 	}
 }
