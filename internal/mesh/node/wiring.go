@@ -55,7 +55,7 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link) {
 	}
 	w.flow.Linked(s)
 	w.custody.Linked(s)
-	w.presence.TellBack(s)
+	w.presence.Linked(s)
 	base.Queue.Time(now, s)
 	base.Tree.Linked(now, s)
 	w.catchUp.Linked(s)

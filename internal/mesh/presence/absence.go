@@ -25,12 +25,18 @@ func (p *Presence) returnFor(period time.Duration) {
 func (p *Presence) comeBack() {
 	p.absence = sendqueue.Absence{End: p.Now, Real: true}
 	for s := range p.Up().All() {
-		p.TellBack(s)
+		p.tellBack(s)
 	}
 }
 
-// TellBack tells a neighbour when the last absence ended, while that matters.
-func (p *Presence) TellBack(s link.Slot) {
+// Linked takes a new link. A turn at a hub can be over before the next tick.
+func (p *Presence) Linked(s link.Slot) {
+	p.linkedAt, p.everLinked = p.Now, true
+	p.tellBack(s)
+}
+
+// tellBack tells a neighbour when the last absence ended, while that matters.
+func (p *Presence) tellBack(s link.Slot) {
 	if p.absence.Due(p.Now) != link.Never {
 		p.Queue.Control(s, wire.TypeFlow, []byte{byte(wire.FlowBack), byte((p.Now - p.absence.End) / wire.AgeStep)})
 	}
