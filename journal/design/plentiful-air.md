@@ -40,21 +40,22 @@ Cells are late worlds, and refusals. Only the last row has worlds that served fo
 
 | worlds | `1340687` | `04b7b43` | now |
 | --- | --- | --- | --- |
-| 1,040 of hubs or relays: `overload` and `unequal`, seeds 40001 to 45000 | 5; 4,086,081 | 15; 4,070,870 | 5; 4,150,085 |
-| 621 of any shape: the same families, seeds 30001 to 30500 | 0; 1,675,003 | 2; 1,647,134 | **3**; 1,655,981 |
-| 309 `plain`, of those seeds | 0; 826 | 0; 1,001 | 0; **1,160** |
-| The manual's 585, from seed 7101 | 1 | 3 | **4** |
+| 1,040 of hubs or relays: `overload` and `unequal`, seeds 40001 to 45000 | 5; 4,086,081 | 15; 4,070,870 | 5; 4,150,710 |
+| 621 of any shape: the same families, seeds 30001 to 30500 | 0; 1,675,003 | 2; 1,647,134 | **3**; 1,655,301 |
+| 309 `plain`, of those seeds | 0; 826 | 0; 1,001 | 0; **1,166** |
+| The manual's 585, from seed 7101 | 1 | 3 | 3 |
 
-So the gain shows only among worlds of turns, which save 8% fewer messages for it. The two newly late worlds in the other rows miss by 3 and 5 pairs,
-and on twelve other draws were late once, both before and after. `hub` and `rooftops` refuse nothing. `phone-village`, `phone-sos`, `phone-surge` and `phone-return`
+So the gain shows only among worlds of turns, which save 8% fewer messages for it. The one newly late world in the other rows misses by 3 pairs,
+and on four other draws was late once, both before and after. `hub` and `rooftops` refuse nothing. `phone-village`, `phone-sos`, `phone-surge` and `phone-return`
 give the same figures as before on two or three seeds, and `quarter-air`, `surge` and `bluetooth` on one. `shelter` saves 25% over three seeds, against 24%.
+
+The first row's sweep showed a fourth fault. In `overload` 41370 a phone's turns were shorter than its tick, and it noticed none for 30 s. It then took itself for alone, and saved 201 status at once.
+Each link now counts as it comes up, which took that world from 2 late draws of 49 to none. The row had 5 late worlds without that fix too.
+The table has the fix, and so has one seed each of the seven small scenarios. All other figures are from before it.
 
 **What is left.** `unequal` 7140 is as late as before, and was at `1340687` too. Its pieces each admit what they can carry, and then merge.
 `overload` 7280 is still late on three draws of four, with 48 breaches on average where it had 3,881. `unequal` 7245 and 20001 are on two.
 In `unequal` 30457 one slow phone is late on every draw, and on none at `1340687`. That is not traced.
-
-In `overload` 41370 a phone's turns are shorter than its tick, and it notices none for 30 s. It then takes itself for alone, and saves 201 status at once.
-That world is late on 2 draws of 49, against none before and one at `1340687`.
 
 ## `bluetooth` saves less
 

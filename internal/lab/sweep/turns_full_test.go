@@ -11,9 +11,9 @@ import (
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-// Their links take turns. In the first two, phones start in the middle of the overload.
+// Their links take turns. In the first two, phones start in the middle of the overload. In the last, a turn is shorter than a tick.
 func TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime(t *testing.T) {
-	for seed, family := range map[int64]worlds.Family{20068: worlds.Overload, 20168: worlds.Overload, 20400: worlds.Unequal} {
+	for seed, family := range map[int64]worlds.Family{20068: worlds.Overload, 20168: worlds.Overload, 20400: worlds.Unequal, 41370: worlds.Overload} {
 		world := worlds.Random(family, seed)
 		t.Run(world.Name, func(t *testing.T) {
 			t.Parallel()
