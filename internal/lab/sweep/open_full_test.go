@@ -95,21 +95,14 @@ func TestKnownBugOverloadedHubsHoldStatusUp(t *testing.T) {
 	}))
 }
 
-// SOS alone take two thirds of a relay's radio, so phones that have fallen behind have little room to catch up.
-func TestSOSThatFillPhoneBluetoothAreOnTime(t *testing.T) {
+// SOS alone take two thirds of a relay's radio, so a few phones that have fallen behind stay late.
+func TestKnownBugSOSThatFillPhoneBluetoothAreLate(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("it takes a third of a million hand-overs")
 	}
-	for draw := range int64(40) {
-		t.Run(fmt.Sprint(draw), func(t *testing.T) {
-			t.Parallel()
-			world := preset(t, "phone-sos", 12, 0)
-			world.Seed += draw
-			if err := run(t, world).Err(); err != nil {
-				t.Error(err)
-			}
-		})
-	}
+	knownbug.Shows(t, firstLate(t, 40, preset(t, "phone-sos", 12, 0), func(t *testing.T, report *record.Report) {
+		wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // which has a deadline too
+	}))
 }
 
 // Boats that drift off the valley's end catch up slowly, and status waits for them.

@@ -20,18 +20,15 @@ func (n *Node) settle() {
 		base.Views.Advertise(base.Now)
 	}
 	if base.Medium.Slow() {
-		n.forestall()
+		n.tellTies()
 	}
 	base.Changed = false
 	base.WakeBy(min(base.Tree.Due(), base.Views.Due()))
 }
 
-// forestall sends the records by which a slow radio avoids the breaks that it would take long to mend.
-func (n *Node) forestall() {
+// tellTies sends the record by which a slow radio avoids the breaks that it would take long to mend.
+func (n *Node) tellTies() {
 	base := &n.base
-	if s := base.Tree.NameSuccessor(); s != link.None {
-		base.Queue.Control(s, wire.TypeFlow, []byte{byte(wire.FlowSucceed)})
-	}
 	ties, owed := base.Views.TellTies(base.Now)
 	for s := range owed.All() {
 		base.Queue.Control(s, wire.TypeFlow, wire.AppendTies(nil, &ties))
