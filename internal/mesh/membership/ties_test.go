@@ -104,3 +104,24 @@ func TestSlowRadioCallsTheOnlyPhoneOfAnotherPieceAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestRootOnASlowRadioStaysBehindWhenItsPhoneLeaves(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed int64) {
+		road := func(durationS float64) *stage {
+			s := newStage(seed, durationS)
+			s.Radio.DeviceMbitS = 0.1
+			s.scatter(30, 6, 0, 200)
+			return s
+		}
+		root, s := road(41).run(t).at(40).root(0), road(260)
+		s.move(40, root, s.Phones[root].X)
+		s.move(240, root, 340)
+		f, other := s.run(t), (root+1)%30
+		if f.at(40).root(other) != root {
+			t.Fatal("another phone is the root")
+		}
+		if before, after := f.at(40)[other].Cluster, f.at(259)[other].Cluster; before != after {
+			t.Errorf("those that stayed have had to change their label from %v to %v", before, after)
+		}
+	})
+}

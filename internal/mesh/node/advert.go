@@ -20,15 +20,18 @@ func (n *Node) settle() {
 		base.Views.Advertise(base.Now)
 	}
 	if base.Medium.Slow() {
-		n.tellTies()
+		n.forestall()
 	}
 	base.Changed = false
 	base.WakeBy(min(base.Tree.Due(), base.Views.Due()))
 }
 
-// tellTies sends the record by which a slow radio avoids the breaks that it would take long to mend.
-func (n *Node) tellTies() {
+// forestall sends the records by which a slow radio avoids the breaks that it would take long to mend.
+func (n *Node) forestall() {
 	base := &n.base
+	if s := base.Tree.NameSuccessor(); s != link.None {
+		base.Queue.Control(s, wire.TypeFlow, []byte{byte(wire.FlowSucceed)})
+	}
 	ties, owed := base.Views.TellTies(base.Now)
 	for s := range owed.All() {
 		base.Queue.Control(s, wire.TypeFlow, wire.AppendTies(nil, &ties))

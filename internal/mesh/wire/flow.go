@@ -38,8 +38,11 @@ const (
 // FlowCompact has one more byte: the compact.Version in which the sender takes bodies.
 const FlowCompact Flow = 40
 
-// FlowTies has the sender's Ties. Only slow radios send it.
-const FlowTies Flow = 49
+// The kinds that only slow radios send.
+const (
+	FlowSucceed Flow = 48 + iota // the sender is the root, and the receiver is to take its place
+	FlowTies                     // the rest is the sender's Ties
+)
 
 // AgeStep is the unit of FlowAges and FlowBack.
 const AgeStep = 250 * time.Millisecond
