@@ -43,6 +43,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [Needless dials and cuts](design/link-storms.md). Holds.
 - [The tree on scarce air](design/shape.md). Holds.
 - [Jams on shared air](design/jams.md). Holds.
+- [Backlog on a long way through crowds](design/long-valley.md). Holds.
 - [An idle mesh on batteries](design/upkeep.md). Holds.
 - [Hostile phones](design/strangers.md). Holds. The figures are old.
 
@@ -62,6 +63,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 
 - [Admitting status by what is delivered](design/admission.md). Holds. [dearest-air](design/dearest-air.md) revises it for crowded air.
 - [The price of the dearest air](design/dearest-air.md). Holds.
+- [What got worse where air is plentiful](design/plentiful-air.md). Holds. It revises [admission](design/admission.md) where links take turns.
 - [A full radio](design/overload.md). Pulling holds. Refusal was replaced by [admission](design/admission.md).
 - [Waiting before a save](design/intake.md). The wait holds. Its rules were replaced by [admission](design/admission.md).
 - [The first fair rate](design/first-admission.md). Replaced by [admission](design/admission.md).
@@ -81,6 +83,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [Boats behind one gateway](design/need.md). Holds. The figures predate [medium](design/medium.md).
 - [Returning on Bluetooth](design/return.md). Holds.
 - [Broken links on Bluetooth](design/slow-breaks.md). Holds.
+- [Thin places and moving roots](design/thin-places.md). Holds.
 - [Fetching through full relays](design/errands.md). Replaced by [pipe](design/pipe.md), except on links to earlier releases.
 - [A full relay as a pipe](design/pipe.md). Holds.
 

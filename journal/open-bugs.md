@@ -12,10 +12,13 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A read of the index of calls that hangs](design/index-of-calls.md#a-disk-that-hangs) stops the whole node, since the file is mapped | `TestKnownBugHungReadOfTheIndexStopsTheNode` | A well-kept engine that reads by system calls. One of our own cured it, and was not taken. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
-| [`tidewater-air`](design/jams.md) breaks `reach` and `never_lost` in most runs: 43,416 and 14 times on seed 11001 | | Status that waited goes before the boats' backlog. One run takes about two core-hours. |
+| [`tidewater-air`](design/long-valley.md#what-is-left) refuses 10.2 to 18% of status, where the aim is 10%, and broke `reach` 34 times in one run of three | | A fair rate that follows the heavy senders sooner. The late status, at a walking phone, is not traced. One run takes 90 core-minutes. |
+| `town-air-full` 11002 broke `reach` 3 times, at one phone, by up to a second | | Not traced. Six other seeds kept every promise. |
+| [A few overloaded random worlds](design/plentiful-air.md#late-random-worlds) are late: 3 of 585, against 1 at `1340687` | `TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate` | Pieces admit their fill and then merge. One slow phone's case is not traced. |
+| [`bluetooth` saves a quarter of its status](design/plentiful-air.md#bluetooth-saves-less), where `1340687` saved two fifths | | Letting it pull won that back, and broke reach in `surge`. Bound the slowest pull first. |
 | [After ten minutes away on phones' Bluetooth](design/return.md), phones whose only way in is a boat get history late, in about one valley of ten | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Only pulling gained nothing. |
 | [`phone-return`](design/return.md#both-limits-at-once) heals in over 45 s on about one seed in five | `TestKnownBugReturnOnPhoneBluetoothHealsSlowly` | Relays are full. Smaller messages, or a second tree. |
-| [`phone-village`](design/slow-breaks.md#the-tail-of-phone-village) misses its 8 s on about one seed in four | `TestKnownBugVillageOnPhoneBluetoothHasALongTail` | More links gained nothing. It is mostly dials that fail. |
+| [`phone-village`](design/slow-breaks.md#the-tail-of-phone-village) misses its 8 s on about one seed in five | `TestKnownBugVillageOnPhoneBluetoothHasALongTail` | More links gained nothing. It is mostly dials that fail. |
 | [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach`, `TestKnownBugSOSThatFillPhoneBluetoothAreLate` | SOS alone nearly fill it. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md) cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | [Twelve desks at a forgetful hub](bugs/desk-behind-forgetful-hub.md) can take over a minute to get several boats' older SOS. They say `catching_up` meanwhile | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
@@ -32,7 +35,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | With a sixth more messages, `bluetooth-boats` [heals late](bugs/late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
 | [Hubs in series](bugs/hubs-in-series.md) are late on 15 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | No change of the weights helped. |
 | [`aachen`](bugs/hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |
-| [`phone-town`](design/slow-breaks.md) misses 20 s, and on some seeds reach, when boats drift off its end | `TestKnownBugTownOnPhoneBluetoothIsLate` | No change of the tree's shape helped. |
+| [`phone-town`](design/thin-places.md#what-is-left) misses 20 s on about one seed in eight, and refuses a few status on as many | `TestKnownBugTownOnPhoneBluetoothIsLate` | Lend an origin a few status while the mesh is calm. |
 | [A hub with more dependants than slots](bugs/hub-on-long-path.md) is late at round trips of 2 s and more | `TestHubOnALongPathKeepsEveryPromise` | Other lengths of turn did not help. A shorter dial needs a new handshake. |
 | [Laptops that hear no beacons](bugs/deaf-laptops-wait-for-turns.md) wait minutes for turns at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | A laptop could learn that it is deaf. Not built. |
 | [A hub that takes no calls](bugs/desk-that-takes-no-calls.md) is late from a round trip of 0.6 s | `TestKnownBugDeskThatTakesNoCallsGivesTurnsSlowly` | Not attempted. |
@@ -50,8 +53,8 @@ Where no test is named, none has been written yet. The testers were models, and 
 
 ## Reported, and not yet looked at again
 
-- Since [the node measures its medium](design/medium.md), and not traced: `bluetooth` saves less status; `surge` heals later; 4 random worlds of 585 were late, against 1.
-- `tidewater-mixed` [went from 14.7 to 19.3 s](design/heavy-valley.md#the-whole-valleys), in one run each. `town` 11003 took 2.6 s, where other seeds take 1. `town-air-full` 11003 misses its 12 s for SOS by 0.3.
+- Since [the node measures its medium](design/medium.md), and not traced: `surge` heals later.
+- `tidewater-mixed` [went from 14.7 to 19.3 s](design/heavy-valley.md#the-whole-valleys), in one run each. Its tail is probably [that of its unluckiest slow phone](design/plentiful-air.md#tidewater-mixed). `town` 11003 took 2.6 s, where other seeds take 1.
 - Real processes at 22 to a core, and new seeds of the three `tidewater` valleys. `long-absence` 903, and `town` 2701 at 1,300 a second, kept every promise at `589ba4c`, and `tidewater-heavy` 7310 did at `e3c66b8`.
 - A node of `04a729d` does not say why it cannot link. Off Linux, [a drill's backup](bugs/drill-backup-of-running-node.md) does not wait for its node to stop.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.

@@ -56,7 +56,12 @@ Pulses show best before the boats return. In *long*, the median SOS of 55 to 60 
 The rows differ in seed, so they do not rank the builds. The last holds status back least and is the simplest, and nothing suggests that the others would do better on its seed.
 The referee judged the last two records, and found no breach at the watched phones. The old rules were not run on the new seeds.
 
+At `fe472012`, which has other changes too, seeds 11002 and 11003 kept every promise over all phones. SOS took 16.2 and 16.5 s, and 10.2 and 12.6% of status was refused.
+
 ## Elsewhere
+
+That commit also ran beside `04b7b438` on five new seeds of `town-air`. SOS took a mean of 7.0 s for 7.3, and **3.4% of status was refused, for 1.9%**. On seeds 11001 to 11003 they took 8.1 to 9.6 s, for 6.9 to 7.6.
+On four new seeds of `town-air-full` they took 8.7 s for 8.3. Its seed 11002 now breaks reach three times, and 11003 takes 10.3 s for 12.3.
 
 | `town-air`, before and after | SOS | heal | status refused |
 | --- | --- | --- | --- |
@@ -80,4 +85,4 @@ A fair rate that followed that sooner might win back much. The cube and pulses w
 
 **Reach still broke 34 times on 12002.** The five that the report lists are at one walking phone, and are not backlog. They are status of 62 s, when it was changing links, and came at 97 s. The cause was not traced.
 
-`town-air-full` 11003 still takes 12.3 s for its SOS. At the watched phones it takes 6.5, so a few stragglers set it. They were not traced.
+When `town-air-full` 11003 took 12.3 s for its SOS, it took 6.5 at the watched phones, so a few stragglers set it. They were not traced.

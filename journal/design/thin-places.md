@@ -31,7 +31,24 @@ Town seed 107 went from 12 to 26 s. The traced seeds 1, 2 and 301 went from 35, 
 In the valleys of 200 a phone takes one or two more slots, and sends 1 to 3% more. The median message of `phone-sos` and `phone-surge` takes about 0.5 s longer.
 `phone-night` is as quiet. `village`, `bluetooth`, `bluetooth-boats` (two seeds each) and `town-air` (one) gave the same figures. Both kept every promise in 129 random worlds.
 
-The preset `phone-sos` 12 broke reach in 1 draw of 40 before, and in none of 139 now. Its test is now an ordinary one, though so rare a fault may only have moved.
+The preset `phone-sos` 12 broke reach in 1 draw of 40 before, and in none of 139 after, so its test was made an ordinary one. That was too soon.
+Beside [the new questions about SOS](../bugs/passed-never-asked.md), 1 draw of 120 is late, against 8 at `04b7b438`. The test again expects its bug.
+
+## A label with two roots
+
+A model that had not written it added succession to the random test of trees. In 7 of 1,500 meshes a label kept two roots, and two pieces with one label do not dial each other.
+
+To take succession out (`ba9a302d`) showed what it gains by itself. `phone-town` 11001 to 11003 took 18, 29 and 35 s for 13, 16 and 12, and refused 22 status for none.
+Seeds 101 to 116 hardly differed: a mean of 16.2 s for 16.0. `phone-village` missed 8 s in 16 runs of 50, for 10. So it was mended instead, and those first three seeds had a part in that choice.
+
+| cause | rule now |
+| --- | --- |
+| The successor's link broke together with the only other way, so it did not seem a bridge. | Whenever that link ends, the root takes a new label. |
+| Over a slow link, the successor's beats came no sooner than the root's own, so neither gave way. | A root that cannot follow its successor takes a new label. |
+| By reading: a root could name two, or give away a label that its child had not yet taken. | It names one at a time, and the child checks the label. |
+
+A wrong guess was that silent links were the cause. Now none of 24,000 such meshes fails, half of them with two releases. The side lanes also start again at the new root, since each had kept two needless copies.
+One cost is left: a successor of an earlier release never takes over, so the root takes a needless label when that link ends.
 
 ## Each change
 
