@@ -110,6 +110,9 @@ func (f *simFlags) run(cmd *cobra.Command, dir string) (err error) {
 		defer func() { err = errors.Join(err, stop()) }()
 	}
 	f.options.Observe, f.options.ObserveEvery = simProgress(cmd.ErrOrStderr(), world.Duration()), 100*time.Millisecond
+	if p := os.Getenv("TRACE"); p != "" {
+f.options.Observe, f.options.ObserveEvery = traceTo(p), time.Second
+}
 	report, err := sim.Run(cmd.Context(), world, f.options)
 	if err != nil {
 		return err

@@ -126,6 +126,9 @@ func (a *Admission) updateGate() {
 	a.felt = max(a.felt*math.Exp(-elapsed.Seconds()/feltMemory.Seconds()), a.meter.delay.Seconds())
 	telling := a.flow.Freshness()
 	mesh.Price = times(a.Tree.MeshPrice(), telling)
+	if kHOLD > 0 && a.Tree.Depth() >= 60 {
+mesh.Price = times(a.Tree.MeshPrice(), 1+(kHOLD-1)*min(2*(1-telling), 1))
+}
 	a.priced = max(a.priced*math.Exp(-elapsed.Seconds()/pricedMemory.Seconds()), min(float64(mesh.Price)/float64(wire.PriceStep), 1))
 	told, own := a.Tree.MeshCrowding(), a.Medium.Crowding()
 	mesh.Delay = max(phones.Delay(a.Tree.MeshPressure(), max(min(a.felt/2, 1), told)), a.meter.Foreseen(1-telling*own), times(a.Medium.Spacing(), spacedHops),

@@ -27,6 +27,7 @@ var (
 
 // relay is the state of the way forward.
 type relay struct {
+ZZ [5]float64
 	births      births
 	liveSeconds uint32           // the clock of the last message that came promptly
 	lag         [2]time.Duration // by kind: how long the tree's fresh messages have waited lately
@@ -133,6 +134,7 @@ func (b *Broadcast) forward(m *message.Message, stamp sendqueue.Stamp, from link
 		send()
 	}
 	b.announceStamped(m.Key, stamp, lacking&^push|asked) // word of it takes it out of the queue of a neighbour that was asked
+	if !fresh { b.ZZ[0]++ } else if m.Kind() == message.Status { b.ZZ[1]++; b.ZZ[3] += (b.Now-born).Seconds() } else { b.ZZ[2]++; b.ZZ[4] += (b.Now-born).Seconds() }
 	b.admission.Arrived(m, stamp, fresh, from == link.None)
 	b.flow.NoteTraffic(m, fresh, searchedFor)
 }

@@ -199,6 +199,9 @@ func (f *Flow) MessageRate() float64 { return f.rate }
 // yields it again, so the price says nothing of an overload once wavePart of the messages are old.
 func (f *Flow) Freshness() float64 {
 	const wavePart = 0.33
+if left := (f.lastDue-f.Now).Seconds(); left > 0 && left < kDUE {
+return 1
+}
 	return max(1-f.oldRate/(f.rate+1)/wavePart, 0)
 }
 

@@ -20,6 +20,9 @@ func (f *Flow) Load(load *tree.Load) {
 	load.Heavy = f.Tree.Wide() && f.peakShare*f.Queue.Rate() > heavyAt*f.typicalRate
 	load.Narrow = f.narrow()
 	load.Price = time.Duration(f.Freshness() * float64(f.Medium.Spacing()))
+	if kHOLD > 0 && f.deep() {
+load.Price = f.Medium.Spacing()
+}
 	load.Toll += f.slowToll()
 }
 

@@ -85,9 +85,20 @@ func (n *Node) pulse() (period time.Duration) {
 	if alert := max(fragileTick, base.Interval()); n.watchful() && alert < period && base.Tree.Fragile(base.Now) {
 		period, gap = alert, alert*3/2
 	}
+	var trunk link.Set
+	if kPULSE > 0 && !n.watchful() && base.Medium.Crowded() && n.flow.MessageRate() >= part.BusyRate {
+		for s := range base.Up().All() {
+			trunk.Put(s, float64(base.Tree.Below(s)) >= kPULSE)
+		}
+	}
+	if trunk != 0 {
+		period = min(period, fragileTick)
+	}
 	for s := range base.Up().All() {
 		gap := min(max(gap, base.Queue.LinkAirtime(s, 10<<10)*3/2), link.MaxGap)
-		if !n.watchful() {
+		if trunk.Has(s) {
+gap = 2*fragileTick
+} else if !n.watchful() {
 			gap = n.thriftyGap()
 		}
 		n.links.Pulse(s, max(gap, n.broadcast.LeastGap(s)), period)

@@ -65,7 +65,11 @@ func (q *Queue) setPace(slot link.Slot) {
 		old *= math.Exp2(max(o.oldAge-oldUrgentFrom, 0).Seconds() / oldUrgentAfter)
 		weight, behind := 1+far, 1+q.delays.Fresh.Seconds()
 		o.statusRate = status * weight * weight
-		o.oldRate = min(old*min(weight, trunkTimes)/behind/behind, cmp.Or(o.credit, q.rate))
+		old *= max(min(weight, trunkTimes), math.Pow(far/3, kTW))
+		if kEDF > 0 {
+			old = max(old, o.statusRate*math.Exp2(min(o.oldAge.Seconds()-kEDF, 0)/urgentAfter))
+		}
+		o.oldRate = min(old/behind/behind, cmp.Or(o.credit, q.rate))
 	}
 }
 
