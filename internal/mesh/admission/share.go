@@ -36,6 +36,7 @@ type Mesh struct {
 	Least          float64       // the traffic that no word of a delay takes from it
 	Heard, Unheard float64       // phones on the tree, and those that may be sending out of its hearing
 	Crowd          float64       // phones that may begin together on crowded air
+	Freed float64
 	ByPrice        float64       // from 0 to 1: how surely an overload will show in Price
 	Price          time.Duration // of the dearest air
 	Delay          time.Duration // that queues add to a status
@@ -50,6 +51,7 @@ type share struct {
 	waiting     float64 // origins that may have been held back
 	status, sos float64 // the present load
 	shown       float64 // the status that the mesh has delivered
+	old float64
 	own, last   float64 // the node's part of that: its last message, which shows no rate yet, is kept apart
 	wary        float64 // the worst delay of late, beyond calmDelay
 
@@ -78,12 +80,13 @@ func (s *share) update(elapsed float64, mesh Mesh) {
 	s.mesh, s.wary = mesh, max(s.wary*math.Exp(-elapsed/waryMemory), min(delay, shutAt)-calmDelay)
 	quick, slow := math.Exp(-elapsed/loadMemory), math.Exp(-elapsed/s.memory())
 	s.status, s.sos, s.shown, s.own, s.last = quick*s.status, quick*s.sos, slow*s.shown, slow*s.own, slow*s.last
+	s.old *= slow
 	s.origins.fade(math.Exp(-elapsed / originMemory))
 
 	open := max(1-delay/shutAt*min(1+(1-mesh.ByPrice)*s.sos/(s.shown+1), mostSqueeze), 0)
 	growth := (1 + 2/(2+s.wary)) / (1 + mesh.Price.Seconds()/steadyPrice)
 	s.allowed = max(
-		open*min(growth*max(s.shown, mesh.ByPrice*sosPart*s.sos), mesh.Most-s.sos),
+		open*min(growth*max(s.shown+mesh.Freed*s.old, mesh.ByPrice*sosPart*s.sos), mesh.Most-s.sos),
 		math.Exp2(-max(delay-calmDelay, 0)/halvedBy)*mesh.Sure-s.sos,
 		open*open*mesh.Sure/4, // something to grow from, where SOS take all that is sure
 		mesh.Least-s.sos, 1)

@@ -54,6 +54,9 @@ type signal struct {
 // Arrived counts a new message. One that was fetched after an absence is no load on the mesh.
 func (a *Admission) Arrived(m *message.Message, stamp sendqueue.Stamp, fresh, own bool) {
 	status := m.Kind() == message.Status
+	if !fresh {
+a.gate.old += a.cost(m)/a.gate.memory()
+}
 	if !fresh || stamp.Flood || own && status {
 		return
 	}
@@ -128,6 +131,7 @@ func (a *Admission) updateGate() {
 	mesh.Price = times(a.Tree.MeshPrice(), telling)
 	if kHOLD > 0 && a.Tree.Depth() >= 60 {
 mesh.Price = times(a.Tree.MeshPrice(), 1+(kHOLD-1)*min(2*(1-telling), 1))
+mesh.Freed = kOLD*min(2*a.Medium.Crowding(), 1)
 }
 	a.priced = max(a.priced*math.Exp(-elapsed.Seconds()/pricedMemory.Seconds()), min(float64(mesh.Price)/float64(wire.PriceStep), 1))
 	told, own := a.Tree.MeshCrowding(), a.Medium.Crowding()

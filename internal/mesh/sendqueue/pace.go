@@ -65,7 +65,7 @@ func (q *Queue) setPace(slot link.Slot) {
 		old *= math.Exp2(max(o.oldAge-oldUrgentFrom, 0).Seconds() / oldUrgentAfter)
 		weight, behind := 1+far, 1+q.delays.Fresh.Seconds()
 		o.statusRate = status * weight * weight
-		old *= max(min(weight, trunkTimes), math.Pow(far/3, kTW))
+		old *= max(min(weight, trunkTimes), math.Pow(far/3, kTW), kCUBE*far*far*far)
 		if kEDF > 0 {
 			old = max(old, o.statusRate*math.Exp2(min(o.oldAge.Seconds()-kEDF, 0)/urgentAfter))
 		}
