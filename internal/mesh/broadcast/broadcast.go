@@ -29,7 +29,7 @@ type Config struct {
 type (
 	// Flow is what it needs of package flow.
 	Flow interface {
-		Freshness() float64
+		FreshPart() float64
 		FreshShare() float64
 		MessageRate() float64
 		NoteOld(born time.Duration)

@@ -44,7 +44,7 @@ func (b *Broadcast) unfed() bool {
 		return false
 	}
 	quiet := b.Now - b.fedAt - b.Medium.Gap() - 2*b.Medium.Wait() - b.Queue.Airtime(radio.QueueBytes/2)
-	quiet -= time.Duration(b.Medium.Crowding() * b.flow.Freshness() * float64(min(time.Duration(b.Tree.Depth())*hopStall, longestStall)))
+	quiet -= time.Duration(b.Medium.Crowding() * b.flow.FreshPart() * float64(min(time.Duration(b.Tree.Depth())*hopStall, longestStall)))
 	return quiet > missedMessages*b.fedEvery && quiet < longestUnfed
 }
 

@@ -198,6 +198,13 @@ func (f *Flow) MessageRate() float64 { return f.rate }
 // Freshness is from 0 to 1: how surely fresh messages are what fills the air. Backlog fills any air and
 // yields it again, so the price says nothing of an overload once wavePart of the messages are old.
 func (f *Flow) Freshness() float64 {
+if kDEEP > 0 && f.deep() {
+return 1
+}
+return f.FreshPart()
+}
+
+func (f *Flow) FreshPart() float64 {
 	const wavePart = 0.33
 if left := (f.lastDue-f.Now).Seconds(); left > 0 && left < kDUE {
 return 1

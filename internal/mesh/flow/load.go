@@ -23,6 +23,9 @@ func (f *Flow) Load(load *tree.Load) {
 	if kHOLD > 0 && f.deep() {
 load.Price = f.Medium.Spacing()
 }
+	if kDEEP > 1 && f.deep() {
+load.Price = time.Duration(float64(load.Price)*(1+(kDEEP-1)*min(2*(1-f.FreshPart()), 1)))
+}
 	load.Toll += f.slowToll()
 }
 
