@@ -18,7 +18,7 @@ const (
 // Meter works out the delay that queues add to a status on its way to one node. The zero Meter is ready.
 type Meter struct {
 	late, usual, delay time.Duration
-	arrived            bool
+	arrived, bursty            bool
 }
 
 func times(d time.Duration, by float64) time.Duration { return time.Duration(by * float64(d)) }
@@ -36,11 +36,15 @@ func (m *Meter) Arrived(late time.Duration) {
 // that is from 0 to 1: crowded air has a price, which tells of it sooner.
 func (m *Meter) Foreseen(need float64) time.Duration {
 	late := min(m.late, m.delay)
-	return m.delay + times(max(late+times(max(late-m.usual, 0), foresight)-m.delay, 0), need)
+	return m.delay + times(max(late+times(max(late-m.usual, 0), xFore)-m.delay, 0), need)
 }
 
 // Read returns the delay, given how long the node's own queues will take.
 func (m *Meter) Read(elapsed, queue time.Duration) time.Duration {
+	fadeSpeed, riseSpeed := fadeSpeed, riseSpeed
+	if m.bursty {
+		fadeSpeed, riseSpeed = xFade, xRise
+	}
 	if !m.arrived {
 		m.late = min(m.late, max(m.late-times(elapsed, fadeSpeed), 0))
 	}

@@ -26,6 +26,7 @@ const (
 // intake is the status messages that wait to be saved, and what they wait for.
 type intake struct {
 	gate            Gate
+	dbg [3]float64
 	waiting         list.List // of part.Send
 	byTicket        map[uint64]*list.Element
 	tries           map[message.ID]int // of each message that waits
@@ -37,7 +38,7 @@ type intake struct {
 
 // gateWait is how long a status would have to wait, were it first in line.
 func (a *Admission) gateWait(send part.Send) time.Duration {
-	if a.presence.Alone() {
+	if a.alone() {
 		return 0
 	}
 	a.updateGate()
@@ -48,6 +49,9 @@ func (a *Admission) gateWait(send part.Send) time.Duration {
 // overload may not, since it would swamp the mesh again.
 func (a *Admission) spare() bool {
 	delay := max(a.gate.mesh.Delay, a.Tree.MeshPressure()-a.Tree.Phones().UsualWorst())
+	if a.meter.bursty {
+		delay = max(delay, seconds(xWorst*a.worst))
+	}
 	delay += times(overdraft*2/3, a.Medium.Crowding()) // there the way itself takes that long
 	return a.Now >= a.turnedAwayUntil && a.gate.Rush(float64(a.waitingBytes)-a.gate.inHand) < overdraft-delay
 }
@@ -96,8 +100,16 @@ func (a *Admission) Offer(send part.Send, most int) error {
 
 // spend saves a status, and charges it to the node's fair rate.
 func (a *Admission) spend(send part.Send) error {
+	switch {
+	case a.alone():
+		a.dbg[2] += a.cost(send.Message)
+	case a.gate.Wait(a.cost(send.Message), float64(uint16(send.Key.Tag))/(1<<16)) > 0:
+		a.dbg[1] += a.cost(send.Message)
+	default:
+		a.dbg[0] += a.cost(send.Message)
+	}
 	err := a.custody.Save(send)
-	if err == nil && !a.presence.Alone() {
+	if err == nil && !a.alone() {
 		a.gate.Spend(send.Origin()[0], a.cost(send.Message))
 	}
 	return err

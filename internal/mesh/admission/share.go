@@ -57,7 +57,7 @@ type share struct {
 }
 
 // memory is long enough for word of the last growth to have come back.
-func (s *share) memory() float64 { return shownMemory + 2*(s.mesh.Lag.Seconds()+s.wary) }
+func (s *share) memory() float64 { return shownMemory + 2*(s.mesh.Lag.Seconds()+s.wary+xRound*s.mesh.Unheard/(1+s.mesh.Heard+s.mesh.Unheard)) }
 
 // HearSOS counts a fresh SOS, from any origin.
 func (s *share) HearSOS(bytes float64) { s.sos += bytes / loadMemory }
@@ -80,7 +80,7 @@ func (s *share) update(elapsed float64, mesh Mesh) {
 	s.status, s.sos, s.shown, s.own, s.last = quick*s.status, quick*s.sos, slow*s.shown, slow*s.own, slow*s.last
 	s.origins.fade(math.Exp(-elapsed / originMemory))
 
-	open := max(1-delay/shutAt*min(1+(1-mesh.ByPrice)*s.sos/(s.shown+1), mostSqueeze), 0)
+	open := max(1-delay/shutAt*min(1+(1-mesh.ByPrice)*s.sos/(s.shown+1), xSq), 0)
 	growth := (1 + 2/(2+s.wary)) / (1 + mesh.Price.Seconds()/steadyPrice)
 	s.allowed = max(
 		open*min(growth*max(s.shown, mesh.ByPrice*sosPart*s.sos), mesh.Most-s.sos),
@@ -95,8 +95,12 @@ func (s *share) update(elapsed float64, mesh Mesh) {
 	if mesh.Heard > 0 {
 		pieces = min(1+mesh.Unheard/mesh.Heard, count)
 	}
-	part := max(1/max(count, mesh.Unheard), s.own/(s.shown+1)/math.Sqrt(pieces))
-	s.rate = s.allowed*part/(over*over) + max(s.allowed-s.status, 0)/max(fewWaiting, s.waiting, mesh.Unheard)
+	part := max(1/max(count, mesh.Unheard), s.own/(s.shown+1)/math.Pow(pieces, xPow))
+	seen := 1.0
+	if xRoom {
+		seen = (1+mesh.Heard)/(1+mesh.Heard+mesh.Unheard)
+	}
+	s.rate = s.allowed*part/(over*over) + seen*max(s.allowed-s.status, 0)/max(fewWaiting, s.waiting, mesh.Unheard)
 }
 
 // count is the origins to share among. held is from 0 to 1: how surely they are being held back just now.

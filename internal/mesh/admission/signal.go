@@ -48,6 +48,8 @@ type signal struct {
 	phones              float64 // in the mesh, on the tree or not
 	care                float64 // from 0 to 1: how much room status has lately taken from backlog
 	felt                float64 // the worst of its own delays of late, in seconds
+	worst float64
+	turnsUntil time.Duration
 	priced              float64 // from 0 to 1: how lately some air has had a price
 }
 
@@ -58,16 +60,16 @@ func (a *Admission) Arrived(m *message.Message, stamp sendqueue.Stamp, fresh, ow
 		return
 	}
 	mesh := &a.gate.mesh
-	late := a.Now - stamp.Born - mesh.Lag
+	late := a.Now - stamp.Born - times(mesh.Lag, xLag)
 	if (status || late > a.meter.late) && !a.presence.Returning() { // a status would be at least as late as an SOS
-		if mesh.Unheard < mesh.Heard/2 { // or links take turns, and all that is late comes in bursts
+		if mesh.Unheard < mesh.Heard/2 && !a.meter.bursty { // or links take turns, and all that is late comes in bursts
 			a.meter.Arrived(min(late, a.meter.delay+time.Second))
 		} else {
 			a.meter.Arrived(late)
 		}
 	}
 	switch {
-	case late > mesh.Delay+strayAfter:
+	case late > mesh.Delay+strayAfter && !(xStray && a.meter.bursty):
 	case status:
 		a.gate.HearStatus(m.Origin()[0], a.cost(m))
 	default:
@@ -109,8 +111,8 @@ func (a *Admission) measureBacklog(elapsed time.Duration, queued sendqueue.Delay
 // updateGate gives the gate the latest word of the mesh.
 func (a *Admission) updateGate() {
 	elapsed, phones := a.Now-a.gate.at, a.Tree.Phones()
-	cutOff := !a.presence.Alone() && a.Up()&^a.links.Silent() == 0
-	if a.presence.Alone() {
+	cutOff := !a.alone() && a.Up()&^a.links.Silent() == 0
+	if a.alone() {
 		elapsed = time.Hour
 	} else if cutOff || a.Tree.Orphan() { // no news is not good news: all that it saves is owed when its links return
 		elapsed = 0
@@ -120,10 +122,18 @@ func (a *Admission) updateGate() {
 	if !cutOff {
 		mesh.Heard, mesh.Unheard = float64(phones), min(a.phones-float64(phones), mostUnheard)
 	}
-	if mesh.Unheard < mesh.Heard/2 { // these few are no more likely to be sending than the others
+	if a.Tree.HasHubs() && phones.Small() {
+		a.turnsUntil = a.Now + wire.FreshFor
+	}
+	turns := xHub && a.Now < a.turnsUntil
+	if mesh.Unheard < mesh.Heard/2 && !turns { // these few are no more likely to be sending than the others
 		mesh.Unheard *= min(a.gate.origins.count()/mesh.Heard, 1)
 	}
 	a.felt = max(a.felt*math.Exp(-elapsed.Seconds()/feltMemory.Seconds()), a.meter.delay.Seconds())
+	if a.meter.bursty = mesh.Unheard >= mesh.Heard/2; xHub {
+		a.meter.bursty = turns
+	}
+	a.worst = max(a.worst*math.Exp(-elapsed.Seconds()/feltMemory.Seconds()), a.meter.late.Seconds(), a.Tree.MeshPressure().Seconds())
 	telling := a.flow.Freshness()
 	mesh.Price = times(a.Tree.MeshPrice(), telling)
 	a.priced = max(a.priced*math.Exp(-elapsed.Seconds()/pricedMemory.Seconds()), min(float64(mesh.Price)/float64(wire.PriceStep), 1))

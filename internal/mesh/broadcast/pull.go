@@ -102,6 +102,7 @@ func (b *Broadcast) freshWait(s link.Slot, kind message.Kind) time.Duration {
 	if kind == message.Status {
 		wait = statusTrips*b.links.Trip(s) + time.Duration(b.flow.SteadyShare()*float64(time.Second)) + b.leisure()
 		thrift = 2 * b.thrift()
+		return max(wait, leastPullWait, thrift) + min(b.lag[kind], time.Duration(xMaxLag*float64(maxLag))+4*b.Medium.Gap())
 	}
 	return max(wait, leastPullWait, thrift) + min(b.lag[kind], maxLag+4*b.Medium.Gap())
 }

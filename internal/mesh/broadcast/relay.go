@@ -99,7 +99,7 @@ func (b *Broadcast) forward(m *message.Message, stamp sendqueue.Stamp, from link
 	push := lacking & b.onward(lane, from)
 	if from == link.None && b.unfed() {
 		push = lacking
-	} else if strayed := from != link.None && !b.pushes[lane].Has(from); b.aside && !fresh && (strayed || searchedFor) {
+	} else if strayed := from != link.None && !b.pushes[lane].Has(from); b.aside && !xNoAnn && !fresh && (strayed || searchedFor) {
 		// Some link of the lane probably has a copy in its queue, which word takes out. The others pull it at once.
 		push = 0
 	} else if strayed && b.Thrifty() {

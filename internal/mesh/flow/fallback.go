@@ -35,11 +35,11 @@ type fallback struct {
 // to show when it could take them again: the traffic must have come to fit the radio.
 func (f *Flow) reviewOverrun() {
 	overrun := f.overrun & f.broadcast.Eager()
-	if f.broadcast.Copies()*f.freshShare < relievedAt {
+	if f.broadcast.Copies()*f.freshShare < xRel {
 		overrun = 0
 	}
 	for s := range (f.Up() &^ f.links.Silent()).All() {
-		overrun.Put(s, overrun.Has(s) || f.Queue.Delays(s).Fresh > overrunAt ||
+		overrun.Put(s, overrun.Has(s) || f.Queue.Delays(s).Fresh.Seconds() > xOver ||
 			f.Queue.Delays(s).Backlog > oldOverrunAt && !f.deep())
 	}
 	if overrun &^= f.Tree.Bridges(); f.broadcast.Thrifty() { // no other link has more room, and pulls take some
@@ -52,7 +52,7 @@ func (f *Flow) reviewOverrun() {
 }
 
 func (f *Flow) reviewPulling() {
-	own := f.overrun != 0 && (f.broadcast.Copies()*f.freshShare >= relievedAt || f.oldRate > f.statusRate)
+	own := f.overrun != 0 && (f.broadcast.Copies()*f.freshShare >= xRel || f.oldRate > f.statusRate)
 	if own || f.overrunPeers&f.broadcast.Eager() != 0 ||
 		max(f.timeToPull(), f.timeToPullAll(gossip.AnnouncedOld, f.oldRate)) > pullsLeft {
 		f.pullingUntil = f.Now + pullingFor

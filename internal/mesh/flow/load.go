@@ -17,7 +17,7 @@ const heavyAt = 0.05
 // Load adds how good a relay the node makes.
 func (f *Flow) Load(load *tree.Load) {
 	load.Strained = f.peakShare > strainedAt || f.Medium.Slow()
-	load.Heavy = f.Tree.Wide() && f.peakShare*f.Queue.Rate() > heavyAt*f.typicalRate
+	load.Heavy = !xNoHeavy && f.Tree.Wide() && f.peakShare*f.Queue.Rate() > heavyAt*f.typicalRate
 	load.Narrow = f.narrow()
 	load.Price = time.Duration(f.Freshness() * float64(f.Medium.Spacing()))
 	load.Toll += f.slowToll()

@@ -71,3 +71,6 @@ func (p *Presence) Rejoining() bool {
 	_, outside := p.Views.Around()
 	return outside || p.Up() == 0
 }
+
+// Unheard is a trial.
+func (p *Presence) Unheard() bool { return p.Now > p.nearAt+unheardFor }
