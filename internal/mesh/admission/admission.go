@@ -27,6 +27,7 @@ type (
 		Fetching() time.Duration
 		Freshness() float64
 		OldToFetch() (takes, left time.Duration)
+		Pulling() bool
 		TooSlow() bool
 		TypicalRate() float64
 	}

@@ -35,6 +35,9 @@ func (m *Meter) Arrived(late time.Duration) {
 // Foreseen is how late a message that is saved now will come, if lateness goes on rising. The need to guess
 // that is from 0 to 1: crowded air has a price, which tells of it sooner.
 func (m *Meter) Foreseen(need float64) time.Duration {
+	if m.bursty && xNoFore {
+		return m.delay
+	}
 	late := min(m.late, m.delay)
 	return m.delay + times(max(late+times(max(late-m.usual, 0), xFore)-m.delay, 0), need)
 }

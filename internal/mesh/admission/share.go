@@ -39,6 +39,7 @@ type Mesh struct {
 	ByPrice        float64       // from 0 to 1: how surely an overload will show in Price
 	Price          time.Duration // of the dearest air
 	Delay          time.Duration // that queues add to a status
+	Pulls bool
 	Lag            time.Duration // until a node hears what the others have saved
 }
 
@@ -80,6 +81,10 @@ func (s *share) update(elapsed float64, mesh Mesh) {
 	s.status, s.sos, s.shown, s.own, s.last = quick*s.status, quick*s.sos, slow*s.shown, slow*s.own, slow*s.last
 	s.origins.fade(math.Exp(-elapsed / originMemory))
 
+	xSq := xSq
+	if mesh.Pulls {
+		xSq = 1
+	}
 	open := max(1-delay/shutAt*min(1+(1-mesh.ByPrice)*s.sos/(s.shown+1), xSq), 0)
 	growth := (1 + 2/(2+s.wary)) / (1 + mesh.Price.Seconds()/steadyPrice)
 	s.allowed = max(

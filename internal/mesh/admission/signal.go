@@ -61,6 +61,9 @@ func (a *Admission) Arrived(m *message.Message, stamp sendqueue.Stamp, fresh, ow
 	}
 	mesh := &a.gate.mesh
 	late := a.Now - stamp.Born - times(mesh.Lag, xLag)
+	if status && a.flow.Pulling() {
+		late -= times(mesh.Lag, xPlag-1)
+	}
 	if (status || late > a.meter.late) && !a.presence.Returning() { // a status would be at least as late as an SOS
 		if mesh.Unheard < mesh.Heard/2 && !a.meter.bursty { // or links take turns, and all that is late comes in bursts
 			a.meter.Arrived(min(late, a.meter.delay+time.Second))
@@ -147,6 +150,7 @@ func (a *Admission) updateGate() {
 	left := typical / (typical + slowRadio)
 	mesh.Sure, mesh.Most, mesh.Least = left*sureShare*min(radio, 2*narrowest), left*narrowest, leastShare*radio
 	mesh.ByPrice, mesh.Crowd = telling*crowding, crowding*min(mesh.Heard, largestCrowd)
+	mesh.Pulls = xPsq && a.flow.Pulling()
 	a.gate.Update(a.Now, mesh)
 }
 

@@ -14,6 +14,8 @@ var (
 	xPow        = x.F("pow", 0.5)
 	xRound = x.F("round", 0)
 	xHub = x.On("hub")
+	xPlag, xPsq = x.F("plag", 1), x.On("psq")
+	xNoFore = x.On("nofore")
 	xRoom       = x.On("room")
 )
 
@@ -22,7 +24,7 @@ func (a *Admission) alone() bool {
 		return a.presence.OutOfRange()
 	}
 	if xEar2 {
-		return a.presence.OutOfRange() && a.presence.Unheard()
+		return a.presence.OutOfRange() || a.presence.Unheard()
 	}
 	return a.presence.Alone()
 }

@@ -73,4 +73,4 @@ func (p *Presence) Rejoining() bool {
 }
 
 // Unheard is a trial.
-func (p *Presence) Unheard() bool { return p.Now > p.nearAt+unheardFor }
+func (p *Presence) Unheard() bool { return p.Up() == 0 && p.Now >= p.linkedAt+wire.FreshFor }
