@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -61,8 +62,8 @@ func (s *Store) countOwn(m segment.Stored) {
 func (s *Store) unpassed(kind message.Kind, before uint64) []sent {
 	if !s.waitingKnown {
 		s.waiting = [2][]sent{}
-		s.waitingKnown = nil == s.apart(func() {
-			s.ledger.Set(ledger.Waiting).Down(message.EndKey, s.ledger.Count(ledger.Waiting), func(e ledger.Entry) {
+		s.waitingKnown = nil == s.apart(func() { // not by the ledger's count, which after a replay may be short until it is corrected
+			s.ledger.Set(ledger.Waiting).Down(message.EndKey, math.MaxInt, func(e ledger.Entry) {
 				s.waiting[e.Key.Kind()] = append(s.waiting[e.Key.Kind()], sent{e.Value, e.Key})
 			})
 		})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -72,5 +73,27 @@ func TestPassedOutlivesDeletionAndRestarts(t *testing.T) {
 		if own := passed || s.AwaitsWord(all[i].Key); [2]bool{own, passed} != want {
 			t.Errorf("message %d is own: %v, and passed: %v", i, own, passed)
 		}
+	}
+}
+
+// journal/bugs/passed-never-asked.md
+func TestLossOfAPassedMessageHidesNoneThatAwaitsWord(t *testing.T) {
+	for _, waiting := range []int{1, 20} {
+		folder, own := flooded(), ownSOS(0, 1+waiting)
+		p := newPhone(t, mustOpen(t, folder))
+		p.endure(own[:1], 1)
+		p.keeper.SetPassed(keysOf(own[:1]))
+		p.endure(own[1:], 1)
+		killed := folder.Copy()
+		for _, name := range killed.Names() {
+			if at := bytes.Index(killed.Bytes(name), own[0].Raw); at >= 0 {
+				flip(killed, name, at, at+1)
+			}
+		}
+		s := mustOpen(t, killed)
+		if s.Has(own[0].Key) {
+			t.Fatal("the damage has missed a copy")
+		}
+		checkPassed(t, s, keysOf(own[1:]), nil)
 	}
 }
