@@ -31,6 +31,10 @@ type passing struct {
 	askKind    message.Kind // that the round has got to
 	askFrom    inbox.Cursor
 
+	overdue     []message.Key // SOS that awaited word when askOverdue last looked
+	overdueFrom inbox.Cursor
+	overdueAt   time.Duration
+
 	sweepBelow message.Key // among those that have left
 	sweepFrom  inbox.Cursor
 	acksDue    int // before the sweep goes on
@@ -84,8 +88,29 @@ func (c *Custody) Review() {
 		}
 		if l.justSent = nil; c.Now >= l.askAt && !paused {
 			c.askRound(s)
+		} else if paused && c.Now >= l.overdueAt {
+			c.askOverdue(s)
 		}
 	}
+}
+
+// askOverdue stands in for the rounds while they pause, which may be for hours. It asks only about SOS that have waited a whole rest.
+func (c *Custody) askOverdue(s link.Slot) {
+	l := &c.slots[s]
+	if l.asking || !c.Queue.Open(s) {
+		return
+	}
+	keys := slices.DeleteFunc(l.overdue, func(key message.Key) bool { return !c.store.AwaitsWord(key) })
+	if l.asking = len(keys) > 0; l.asking {
+		c.tellKeys(s, wire.FlowKeep, keys)
+	}
+	l.overdueAt = c.Now + roundRest + c.vainTime(s, len(keys))
+	l.overdue, l.overdueFrom = c.store.Unpassed(message.SOS, l.overdueFrom, wire.MaxKeys)
+}
+
+// vainTime is how long a link's share takes to pay for so many keys.
+func (c *Custody) vainTime(s link.Slot, keys int) time.Duration {
+	return time.Duration(c.Up().Len()) * c.Queue.LinkAirtime(s, keys*part.VainBytes/2)
 }
 
 // reviewSweep starts one that is due, unless the next question of a round will do as well.
@@ -147,7 +172,7 @@ func (c *Custody) askRound(s link.Slot) {
 			l.inRound, l.askKind = l.askKind == message.SOS, message.Status
 		}
 	}
-	if l.askAt = c.Now + time.Duration(c.Up().Len())*c.Queue.LinkAirtime(s, len(keys)*part.VainBytes/2); !l.inRound {
+	if l.askAt = c.Now + c.vainTime(s, len(keys)); !l.inRound {
 		l.askAt += roundRest
 	}
 	if l.asking = len(keys) > 0; l.asking {

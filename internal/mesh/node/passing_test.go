@@ -367,3 +367,37 @@ func TestVainQuestionsHoldUpNoNewOneAndShutOutNoRepeat(t *testing.T) {
 		t.Error("some questions are never repeated")
 	}
 }
+
+// journal/bugs/passed-never-asked.md
+func TestSOSWhoseFirstQuestionWasInVainPassesDuringAnOverload(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(*rig, *puppet){
+		"the neighbour gets it by another way": func(r *rig, p *puppet) { must(t, p.disk.Append(r.saved[0])) },
+		"a failed sync loses the answer": func(r *rig, p *puppet) {
+			r.syncErr = errSync
+			p.want([]message.Key{r.saved[0].Key})
+			r.run(time.Second)
+			r.syncErr = nil
+		},
+	} {
+		r := newRig(t, wifi)
+		must(t, r.send(message.SOS))
+		r.run(time.Minute)
+		p := r.link(wire.Child)
+		overload := func(period time.Duration) {
+			for end := r.now + period; r.now < end; r.run(20 * time.Millisecond) {
+				m := r.message(message.Status, 50)
+				must(t, p.disk.Append(m))
+				p.out = wire.AppendMessage(p.out, 8*time.Second, m.Raw)
+			}
+		}
+		r.run(time.Minute)
+		if overload(20 * time.Second); r.passed() > 0 || p.heard.Pressure < 4 {
+			t.Fatalf("%d passed too soon, at a pressure of %d", r.passed(), p.heard.Pressure)
+		}
+		befall(r, p)
+		if overload(8 * time.Second); r.passed() != 1 {
+			t.Errorf("when %s, it is not passed", name)
+		}
+	}
+}
