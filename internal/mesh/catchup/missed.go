@@ -21,6 +21,7 @@ const owedFor, maxOwed = 2 * time.Minute, 1 << 16
 // has a use for: at its neighbours (seek.go), and beyond the full ones (package pipe).
 type missing struct {
 	fetched   [2]int64    // by kind: the room that the present catch-up has taken
+	dated     [2]tally    // the same by date
 	owed      keyset.List // missed for want of a body, not of room
 	owedEver  int         // since that was last let go
 	owedUntil time.Duration
@@ -62,6 +63,7 @@ func (c *CatchUp) fits(bytes int64) int64 {
 func (c *CatchUp) noteFetched(m *message.Message, late bool) {
 	if bytes := retention.MessageBytes(m); late {
 		c.fetched[m.Kind()] += bytes
+		c.dated[m.Kind()].add(m.Key.UnixSeconds(), bytes)
 	} else {
 		c.fetched[m.Kind()] = max(c.fetched[m.Kind()]-bytes, 0)
 	}
@@ -72,7 +74,8 @@ func (c *CatchUp) Wants(s link.Slot, key message.Key, word gossip.Word) bool {
 	if word == gossip.AnnouncedFresh {
 		return true
 	}
-	switch outlook := c.holdings.Outlook(); {
+	outlook := c.holdings.Outlook()
+	switch turn := c.turnOf(s, key, outlook.Keeps); {
 	case outlook.Forgotten.Has(key):
 		if word == gossip.AnnouncedOld { // only its sender would tell whether it is new
 			c.slots[s].recallDue = true
@@ -81,7 +84,10 @@ func (c *CatchUp) Wants(s link.Slot, key message.Key, word gossip.Word) bool {
 		return false
 	case outlook.TooOld(key) && !c.owed.Has(key) && keyset.Has(c.store, key):
 		return false
-	case !c.affords(key.Kind(), outlook.Keeps):
+	case turn == putOff: // it is not noted as missed, so the next search finds it, even after a restart
+		c.suspect.Put(s, true)
+		return false
+	case turn == doneWithout:
 		c.declined = append(c.declined, key)
 		return false
 	case c.holdings.Spilling() && word.Searched() && !c.holdings.SpillHasRoom():
@@ -149,7 +155,7 @@ func (c *CatchUp) await(keys []message.Key) {
 func (c *CatchUp) reviewMissing() {
 	if c.unfinished|c.suspect|c.Behind() == 0 && c.pipes.ToCome() == 0 &&
 		!c.holdings.Spilling() && c.Now > c.staleAt+time.Second {
-		c.fetched = [2]int64{}
+		c.fetched, c.dated = [2]int64{}, [2]tally{}
 	}
 	if c.Now >= c.owedUntil {
 		if len(c.owed.Keys()) > 0 { // a recall may have gone on past them

@@ -13,10 +13,18 @@ func (p *Puller) Searched(key message.Key) bool { return p.absent[key].word.Sear
 // Backlog is the most old messages of one kind that any link has offered and not yet sent.
 func (p *Puller) Backlog(kind message.Kind) (most int) {
 	for s := range p.active.All() {
-		q := &p.sources[s].lanes[LaneOf(kind, false)]
-		most = max(most, q.offered.Len()+q.outstanding)
+		most = max(most, p.BacklogOf(s, kind))
 	}
 	return most
+}
+
+// BacklogOf is the same for one link.
+func (p *Puller) BacklogOf(s link.Slot, kind message.Kind) int {
+	if !p.active.Has(s) {
+		return 0
+	}
+	q := &p.sources[s].lanes[LaneOf(kind, false)]
+	return q.offered.Len() + q.outstanding
 }
 
 // Gone takes a neighbour's word that it has no body for a message. That is an answer, so the link keeps its
