@@ -24,9 +24,6 @@ func (c *CatchUp) turnOf(s link.Slot, key message.Key, keeps int64) turn {
 	if c.affords(key.Kind(), keeps) {
 		return takenNow
 	}
-	if key.Kind() == message.SOS {
-		return doneWithout
-	}
 	older, others := c.dated[key.Kind()].around(key.UnixSeconds())
 	switch left := c.fits(keeps/2 - others); {
 	case left > int64(c.Puller.BacklogOf(s, key.Kind())):
