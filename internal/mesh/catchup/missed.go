@@ -84,10 +84,10 @@ func (c *CatchUp) Wants(s link.Slot, key message.Key, word gossip.Word) bool {
 		return false
 	case outlook.TooOld(key) && !c.owed.Has(key) && keyset.Has(c.store, key):
 		return false
-	case turn == putOff && word.Searched(): // it is not noted as missed, so the next search finds it, even after a restart
+	case turn == putOff: // it is not noted as missed, so the next search finds it, even after a restart
 		c.suspect.Put(s, true)
 		return false
-	case turn == doneWithout || !word.Searched() && !c.affords(key.Kind(), outlook.Keeps):
+	case turn == doneWithout:
 		c.declined = append(c.declined, key)
 		return false
 	case c.holdings.Spilling() && word.Searched() && !c.holdings.SpillHasRoom():
