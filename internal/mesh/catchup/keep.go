@@ -24,7 +24,7 @@ func (c *CatchUp) Keep(from link.Slot, m *message.Message, age time.Duration) (n
 	// The store shows one that it doubts, and does not hand it over.
 	mayRepeat := outlook.MayRepeat(m) && (late || !outlook.Senders.Doubts(retention.SentOf(m)))
 	// One that it has carried may have become worth its room since.
-	if news = !c.holdings.Carries(m.Key) || searched && (c.HasUseFor(m.Key)); c.pipes.Pass(from, m, age) {
+	if news = !c.holdings.Carries(m.Key) || searched && (c.HasUseFor(m.Key) || c.isUnknown(m.Key)); c.pipes.Pass(from, m, age) {
 		news = !mayRepeat && (searched || !late || c.HasUseFor(m.Key) && c.MayFetch(m.Kind())) && !c.holdings.Had(m.Key)
 	}
 	owed, order := c.owed.Remove(m.Key), c.orders.Remove(m.Key) // even if it is only carried

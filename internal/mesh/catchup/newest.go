@@ -24,11 +24,10 @@ func (c *CatchUp) turnOf(s link.Slot, key message.Key, keeps int64) turn {
 	if c.affords(key.Kind(), keeps) {
 		return takenNow
 	}
-	older, others := c.dated[key.Kind()].around(key.UnixSeconds())
-	switch left := c.fits(keeps/2 - others); {
+	switch left := c.fits(keeps/2 - c.dated[key.Kind()].since(key.UnixSeconds())); {
 	case left > int64(c.Puller.BacklogOf(s, key.Kind())):
 		return takenNow
-	case left > 0 && older > 0:
+	case left > 0:
 		return putOff
 	}
 	return doneWithout
@@ -63,14 +62,12 @@ func (t *tally) add(unixSeconds uint32, bytes int64) {
 	}
 }
 
-// around divides the room between the messages that are surely older than a time, and the others.
-func (t *tally) around(unixSeconds uint32) (older, others int64) {
+// since leaves out the messages that are surely older than a time.
+func (t *tally) since(unixSeconds uint32) (bytes int64) {
 	for _, p := range t.periods {
-		if p.number < unixSeconds>>t.shift {
-			older += p.bytes
-		} else {
-			others += p.bytes
+		if p.number >= unixSeconds>>t.shift {
+			bytes += p.bytes
 		}
 	}
-	return older, others
+	return bytes
 }

@@ -35,6 +35,7 @@ func TestFullNodeFetchesTheNewestWhicheverLinkOffersFirst(t *testing.T) {
 		"at once":             {0, 10, 50, 10, false},
 		"later":               {4 * time.Second, 10, 50, 10, false},
 		"many small":          {4 * time.Second, 1000, 10, 1000, false},
+		"many small, at once": {0, 1000, 10, 1000, false},
 		"small, with a crash": {4 * time.Second, 1000, 10, 1000, true},
 		"more than it keeps":  {4 * time.Second, 3000, 2000, 100, false},
 	} {
