@@ -3,6 +3,10 @@
 package main
 
 import (
+	"bufio"
+	"os"
+	"floodlight.example/floodlight/internal/lab/air"
+	"floodlight.example/floodlight/internal/mesh/node"
 	"context"
 	"flag"
 	"fmt"
@@ -41,16 +45,34 @@ func main() {
 	}
 	debug.SetGCPercent(40)
 	tracer := trace.New(world, len(world.Sends)/max(*sample, 1))
-	tracer.Watch(&options)
+	if *sample > 0 {
+ tracer.Watch(&options)
+}
 	why := closes{}
 	if *steps > 0 {
 		options.Observe = why.observe
+	}
+	if path := os.Getenv("DUMP"); path != "" {
+		f, _ := os.Create(path)
+		w := bufio.NewWriter(f)
+		defer w.Flush()
+		options.Observe = func(v sim.View) {
+			why.observe(v)
+			for i := range v.Phones() {
+				if n, now := v.Node(i); n != nil && v.Now > 58*time.Second {
+					fmt.Fprintf(w, "%d %.0f %s\n", i, v.Now.Seconds(), n.(*node.Node).Debug(now, air.Who))
+				}
+			}
+		}
 	}
 	report, err := sim.Run(context.Background(), world, options)
 	if err != nil {
 		log.Fatal(err)
 	}
 	printFigures(world, report)
+ if *sample == 0 {
+return
+}
 	paths := tracer.Paths(report.Result)
 	printTime(report.Run, tracer, paths)
 	printBytes(tracer.Bytes(), report)

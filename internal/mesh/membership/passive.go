@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"floodlight.example/floodlight/internal/support/knob"
 	"math"
 	"time"
 
@@ -16,6 +17,7 @@ type peer struct {
 	signal link.Signal
 	length float64 // that a link to it would have, as of its last beacon
 	metAt  time.Duration
+	away bool
 	missed int // scans since the last one that it was in
 
 	apartSince time.Duration // since when it has waited in another piece, or Never
@@ -45,6 +47,8 @@ type survey struct {
 	mostWalled     bool      // of the phones that it has dialled
 	walledFull     bool      // one of those has no free slot
 	hubs           wire.Hubs // among the others
+	sparse bool
+	lately int
 	rush           bool      // most of them are looking for their first links
 	otherVersion   int
 	otherVersionAt time.Duration
@@ -54,8 +58,10 @@ type survey struct {
 func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	v.locate(now)
 	v.mostSeen, v.lastSeen = max(v.mostSeen, len(sightings)), len(sightings)
+	v.sparse = v.cfg.Node.Slow() && !v.filtering && v.lastSeen <= v.mostSeen*2/3
 	for i := range v.passive {
 		v.passive[i].missed++
+		v.passive[i].away = v.passive[i].away || v.sparse && knob.On['a']
 	}
 	for _, seen := range sightings {
 		if b, ok := wire.ParseBeacon(seen.Beacon); ok && b.ID != v.self {
@@ -73,7 +79,7 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 }
 
 // Deserted reports whether no phone is in range.
-func (v *Views) Deserted() bool { return v.kin+v.foreign+v.walled == 0 }
+func (v *Views) Deserted() bool { return v.kin+v.foreign+v.walled+v.lately == 0 }
 
 // OtherVersion is a version of the protocol, not the node's own, that it has heard in the last minute, or zero.
 func (v *Views) OtherVersion(now time.Duration) int {
@@ -155,7 +161,7 @@ func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 	if p.missed >= memoryScans {
 		p.apartSince, p.wall = link.Never, wall{}
 	}
-	p.hungUp = false
+	p.hungUp, p.away = false, false
 	p.belied = v.noteGap(now, p, &b) && b.Root == v.place.Beacon.Root
 	p.Beacon, p.missed, p.signal = b, 0, p.signal.With(link.Signal{DBm: seen.SignalDBm, Readings: 1})
 	p.length = p.signal.Length()
@@ -176,10 +182,13 @@ func (v *Views) takeSurvey() {
 	v.kin, v.foreign, v.walled, v.walledFull, v.hubs = 0, 0, 0, false, 0
 	v.countWalls()
 	newcomers := 0
+	v.lately = 0
 	for i := range v.passive {
 		p := &v.passive[i]
 		switch {
 		case p.missed >= memoryScans:
+		case p.away:
+			v.lately++
 		case !v.apart(p):
 			v.kin++
 		case v.isWalled(p):

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"floodlight.example/floodlight/internal/support/knob"
 	"math"
 	"math/bits"
 	"time"
@@ -37,6 +38,15 @@ func (v *Views) value(now time.Duration, p *peer, links int, costsBridge bool) (
 		return value, why
 	}
 	consider(near && me.Orphan && p.Distance < me.Beacon.Distance, rootValue, reason.DialRoot)
+	if v.sparse && p.missed == 0 && len(v.slots) > 2 && !me.Root && v.cfg.Tree.Period() < tree.RestPeriod && now < v.news.born+freshFor && p.Distance < me.Beacon.Distance {
+		ways := v.cfg.Tree.Nearer(p.Distance+tree.Hop/2)
+		for s := range v.dialling().All() {
+			if q := v.peerOf(s); q != nil && q.missed == 0 && q.Distance <= p.Distance+tree.Hop/2 {
+				ways++
+			}
+		}
+		consider(knob.On['e'] && ways < 2 || knob.On['f'] && ways < 2 && v.moving() || knob.On['g'] && ways < 1, 30, reason.DialShortCut)
+	}
 	if p.missed == 0 && me.Beacon.Flags&(wire.Settled|wire.Unrooted) == wire.Settled && !me.Root && len(v.slots) > 2 {
 		points, r := v.shortCut(p)
 		consider(true, points, r)

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"floodlight.example/floodlight/internal/support/knob"
 	"math/bits"
 	"time"
 
@@ -117,7 +118,7 @@ func (t *Tree) found(now time.Duration) {
 func (t *Tree) beatAsRoot(now time.Duration) {
 	if rank(t.size)+1 >= t.label.Rank || now > t.advancedAt+demoteAfter {
 		t.shrunkAt = now
-	} else if now >= t.shrunkAt+demoteAfter {
+	} else if now >= t.shrunkAt+demoteAfter && (!knob.On['d'] || now >= t.shrunkAt+4*min(t.Period(), 4*Heartbeat)-Heartbeat) {
 		// A root that was carried off with a few phones must not re-root the valley when it returns.
 		t.found(now)
 		return

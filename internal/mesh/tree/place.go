@@ -108,6 +108,16 @@ func (t *Tree) Worth(s link.Slot) int {
 	return int(height)
 }
 
+// Nearer counts the live links to phones within some distance of the root.
+func (t *Tree) Nearer(distance uint32) (count int) {
+	for s := range (t.kin() &^ t.children).All() {
+		if n := &t.neighbours[s]; n.Distance <= distance && n.Adrift == 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // Beyond is the number of phones whose way to the node runs over this link.
 func (t *Tree) Beyond(s link.Slot) uint32 {
 	switch n := &t.neighbours[s]; {

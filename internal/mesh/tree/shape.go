@@ -17,6 +17,7 @@ type measures struct{ size, thrifty, exits uint32 }
 type Load struct {
 	Toll     uint32        // charged to every child, by a node that makes a poor relay
 	Strained bool          // the radio is nearly full, so children beyond two pay more
+	Behind bool
 	Heavy    bool          // status takes the side lanes or is about to, so they must be short
 	Crowding float64       // how scarce the air is here, from 0 to 1
 	Price    time.Duration // of the air here, just now

@@ -66,6 +66,9 @@ func (t *Tree) tollAt(rank int) uint32 {
 	if t.root {
 		rank = max(rank-1, 0) // it has no link to a parent
 	}
+	if t.load.Behind && rank > 0 {
+ rank += 2
+}
 	toll := childTolls[min(rank, len(childTolls)-1)]
 	if t.load.Strained && rank >= 2 && !t.wide {
 		toll *= 3
