@@ -19,7 +19,7 @@ const heavyAt = 0.05
 func (f *Flow) Load(load *tree.Load) {
 	load.Strained = f.peakShare > strainedAt || f.Medium.Slow()
 	load.Heavy = f.Tree.Wide() && f.peakShare*f.Queue.Rate() > heavyAt*f.typicalRate
-	load.Behind = knob.On['c'] && f.Medium.Slow() && f.Puller.Missing() > 64
+	load.Behind = knob.On['c'] && f.Medium.Slow() && f.Puller.Missing() > 32
 	load.Narrow = f.narrow()
 	load.Price = time.Duration(f.Freshness() * float64(f.Medium.Spacing()))
 	load.Toll += f.slowToll()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"floodlight.example/floodlight/internal/support/knob"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/tree"
@@ -16,6 +17,11 @@ func (n *Node) settle() {
 	n.broadcast.Reshape()
 	n.catchUp.ReviewCurrency()
 	n.advertise()
+	if base.Medium.Slow() && knob.On['h'] {
+		if s := base.Tree.NameSuccessor(); s != link.None {
+			base.Queue.Control(s, wire.TypeFlow, []byte{byte(wire.FlowSucceed)})
+		}
+	}
 	if len(n.slots) > 0 {
 		base.Views.Advertise(base.Now)
 	}

@@ -56,6 +56,9 @@ func (n *Node) onFlow(s link.Slot, payload []byte) error {
 		n.broadcast.OnAges(s, payload[1:])
 	case wire.FlowBack:
 		n.presence.OnBack(s, value)
+	case wire.FlowSucceed:
+		n.base.Tree.Succeed(n.base.Now, s)
+		n.broadcast.Reshape()
 	case wire.FlowCall:
 		return n.pipes.OnCall(s, payload)
 	case wire.FlowEcho:

@@ -48,8 +48,12 @@ func (t *Tree) reviewLabel(now time.Duration) {
 			n.followAt = 0
 		}
 		if t.root && n.Root == t.label.Root && n.Beat > t.beat {
-			// Someone else beats under this label, by chance or by design. Leave it to them.
-			t.found(now)
+			// Someone else beats under this label: its successor, or another by chance or by design. Leave it to them.
+			if t.yielding && !t.children.Has(s) {
+				t.follow(now, &t.lane, s)
+			} else {
+				t.found(now)
+			}
 		}
 		if t.mayJoin(now, s) && (best == link.None || n.Beats(t.neighbours[best].Label) ||
 			n.Label == t.neighbours[best].Label && t.offer(&t.lane, s) < t.offer(&t.lane, best)) {
@@ -111,6 +115,7 @@ func (t *Tree) relabel(now time.Duration) {
 func (t *Tree) found(now time.Duration) {
 	label := wire.Label{Rank: rank(t.size), Root: t.rand.Uint32()}
 	t.relabel(now)
+	t.succession = succession{}
 	t.root, t.parent, t.label, t.total, t.depth, t.shrunkAt = true, link.None, label, t.size, t.height, now
 	t.lead(now, 1)
 }

@@ -64,6 +64,7 @@ type Tree struct {
 	orphanedAt time.Duration
 
 	pace
+	succession
 	measures
 	load Load
 	spine
@@ -104,6 +105,9 @@ func (t *Tree) Identify(s link.Slot, id link.ID) { t.neighbours[s].id = id }
 
 // Lost ends a link.
 func (t *Tree) Lost(now time.Duration, s link.Slot) {
+	if t.root {
+		t.loseChild(now, s)
+	}
 	link.Sets{&t.up, &t.heard, &t.silent, &t.tell, &t.later, &t.askers}.Remove(s)
 	t.forget(s)
 	for i := range t.sides {

@@ -82,3 +82,5 @@ func ParseTiming(payload []byte) (Timing, error) {
 	t := Timing{Clock: uint16(r.fixed(2)), Wait: ms(), LinkWait: ms()}
 	return t, r.err
 }
+
+const FlowSucceed Flow = 48
