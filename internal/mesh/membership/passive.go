@@ -48,7 +48,7 @@ type survey struct {
 	walledFull     bool      // one of those has no free slot
 	hubs           wire.Hubs // among the others
 	sparse bool
-	lately int
+	lately, again int
 	rush           bool      // most of them are looking for their first links
 	otherVersion   int
 	otherVersionAt time.Duration
@@ -58,10 +58,9 @@ type survey struct {
 func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 	v.locate(now)
 	v.mostSeen, v.lastSeen = max(v.mostSeen, len(sightings)), len(sightings)
-	v.sparse = v.cfg.Node.Slow() && !v.filtering && v.lastSeen <= v.mostSeen*2/3
+	v.again = 0
 	for i := range v.passive {
 		v.passive[i].missed++
-		v.passive[i].away = v.passive[i].away || v.sparse && knob.On['a']
 	}
 	for _, seen := range sightings {
 		if b, ok := wire.ParseBeacon(seen.Beacon); ok && b.ID != v.self {
@@ -69,6 +68,10 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 		} else if version := wire.BeaconVersion(seen.Beacon); version != wire.Version && version != 0 {
 			v.otherVersion, v.otherVersionAt = version, now
 		}
+	}
+	v.sparse = v.cfg.Node.Slow() && !v.filtering && (v.lastSeen <= v.mostSeen*2/3 || knob.On['s'] && v.lastSeen < crowdPhones && v.again*3 >= v.lastSeen*2)
+	for i := range v.passive {
+		v.passive[i].away = v.passive[i].away || v.sparse && knob.On['a'] && v.passive[i].missed > 0
 	}
 	v.fade(now - v.scannedAt)
 	v.scannedAt = now
@@ -161,6 +164,9 @@ func (v *Views) note(now time.Duration, seen radio.Sighting, b wire.Beacon) {
 	if p.missed >= memoryScans {
 		p.apartSince, p.wall = link.Never, wall{}
 	}
+	if p.missed == 1 {
+v.again++
+}
 	p.hungUp, p.away = false, false
 	p.belied = v.noteGap(now, p, &b) && b.Root == v.place.Beacon.Root
 	p.Beacon, p.missed, p.signal = b, 0, p.signal.With(link.Signal{DBm: seen.SignalDBm, Readings: 1})

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"floodlight.example/floodlight/internal/support/knob"
 	"slices"
 	"time"
 
@@ -132,6 +133,9 @@ func (v *Views) myLot(now time.Duration, p *peer) bool {
 		rivals = v.ways(p) // it cannot call the node instead
 	}
 	odds := float64(rivals * min(rivals, v.mostSeen))
+	if v.sparse && knob.On['b'] {
+ odds = float64(rivals * min(rivals, v.foreign))
+}
 	if p.Room == wire.NoRoom {
 		odds *= float64(max(rivals/soleRivals, 1))
 	}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"floodlight.example/floodlight/internal/support/knob"
 	"math"
 	"time"
 
@@ -77,6 +78,17 @@ func (v *Views) dialBest(now time.Duration) bool {
 			continue
 		}
 		c.value, c.why = v.value(now, c.to, links, worth >= bridgeWorth)
+		if n, known := v.shared(now, c.to.ID); known && c.to.missed == 0 && c.to.Room != 0 && !c.to.hub() && !v.Hub(now) {
+			value := 0.0
+			if n == 0 && worth < 10 {
+				value = 33
+			} else if n == 1 && knob.On['u'] && worth < 4 {
+				value = 20
+			}
+			if value > c.value {
+				c.value, c.why = value, reason.DialShortCut
+			}
+		}
 		if c.value == 0 {
 			continue
 		}

@@ -160,6 +160,9 @@ func (v *Views) worth(now time.Duration, s link.Slot) float64 {
 	case !v.hadTurn(now, s):
 		return math.Inf(1)
 	case t.Spare(now, s):
+		if n, known := v.shared(now, sl.id); known && n < 2 {
+			return float64(11-6*n) + float64(min(t.Worth(s), 8))/4
+		}
 		return 1 + float64(min(t.Worth(s), 8))/4 + v.airCost(1-t.Length(s))/10
 	}
 	beyond := headStart(bits.Len32(t.Beyond(s)))

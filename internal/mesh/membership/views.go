@@ -71,6 +71,8 @@ type slot struct {
 	brought  float64 // new messages lately, less those that it offered and did not serve
 	level    level   // where the two ends will stand once they have reconciled
 	identity
+
+	ties, toldTies wire.Ties // the neighbour's, and the node's as it last told them
 }
 
 type ban struct {

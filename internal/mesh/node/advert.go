@@ -24,6 +24,11 @@ func (n *Node) settle() {
 	}
 	if len(n.slots) > 0 {
 		base.Views.Advertise(base.Now)
+		if knob.On['t'] {
+		base.Views.TellTies(base.Now, func(s link.Slot, ties *wire.Ties) {
+			base.Queue.Control(s, wire.TypeFlow, wire.AppendTies(nil, ties))
+		})
+		}
 	}
 	base.Changed = false
 	base.WakeBy(min(base.Tree.Due(), base.Views.Due()))

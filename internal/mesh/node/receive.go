@@ -59,6 +59,11 @@ func (n *Node) onFlow(s link.Slot, payload []byte) error {
 	case wire.FlowSucceed:
 		n.base.Tree.Succeed(n.base.Now, s)
 		n.broadcast.Reshape()
+	case wire.FlowTies:
+		ties, err := wire.ParseTies(payload)
+		n.base.Views.OnTies(s, ties)
+		n.base.WakeBy(n.base.Views.Due())
+		return err
 	case wire.FlowCall:
 		return n.pipes.OnCall(s, payload)
 	case wire.FlowEcho:

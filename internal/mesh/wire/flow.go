@@ -84,3 +84,5 @@ func ParseTiming(payload []byte) (Timing, error) {
 }
 
 const FlowSucceed Flow = 48
+
+const FlowTies Flow = 49
