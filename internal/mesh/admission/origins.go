@@ -1,5 +1,9 @@
 package admission
 
+import (
+	"floodlight.example/floodlight/internal/support/knob"
+)
+
 // origins counts the origins that share the status which a node hears, each by how much it sends:
 // two runaways among a hundred modest phones count as little over two. That is the square of the
 // sum of their bytes, over the sum of the squares, which is Alon, Matias and Szegedy's sketch.
@@ -32,5 +36,8 @@ func (o *origins) count() float64 {
 	for _, sum := range o.sums {
 		squares += sum * sum
 	}
+	if knob.On['n'] {
+return max(float64((o.bytes*o.bytes-o.alone)/max(squares-o.alone, o.alone, 1)), 1)
+}
 	return max(float64((o.bytes*o.bytes-o.alone)/max(squares-o.alone, o.alone/4, 1)), 1)
 }

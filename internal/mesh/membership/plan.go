@@ -82,7 +82,7 @@ func (v *Views) dialBest(now time.Duration) bool {
 			value := 0.0
 			if n == 0 && worth < 10 {
 				value = 33
-			} else if n == 1 && knob.On['u'] && worth < 4 {
+			} else if n == 1 && knob.On['u'] && (!knob.On['y'] || v.cfg.Tree.Load().Fullness < 0.6) && worth < 4 {
 				value = 20
 			}
 			if value > c.value {

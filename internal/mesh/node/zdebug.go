@@ -28,5 +28,5 @@ func (n *Node) Debug(now time.Duration, who func(radio.Addr) int) string {
 			s += fmt.Sprintf("(q%d,o%d)", q, o)
 		}
 	}
-	return s + " | " + b.Views.Debug(who)
+	return s + " | " + b.Views.Debug(who) + n.admission.Debug()
 }

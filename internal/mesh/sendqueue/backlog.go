@@ -1,6 +1,7 @@
 package sendqueue
 
 import (
+	"floodlight.example/floodlight/internal/support/knob"
 	"cmp"
 	"time"
 
@@ -91,6 +92,9 @@ func (q *Queue) drain(now time.Duration, slot link.Slot) {
 		c, ok := q.pick(now, slot)
 		if !ok {
 			return
+		}
+		if c == freshStatus && q.medium.Slow() && knob.On['o'] {
+			b.queues[c].favourAsked()
 		}
 		e := b.queues[c].pop()
 		if !b.leave(e) {

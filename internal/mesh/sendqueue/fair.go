@@ -57,6 +57,20 @@ func (q *fairQueue) push(e entry) {
 // peek is the entry that pop would return.
 func (q *fairQueue) peek() *entry { return &q.lanes[(q.cursor+1)%len(q.lanes)].heap[0] }
 
+// favourAsked gives the next turn to what the neighbour has asked for, if that is older than all that is to be pushed.
+// With equal turns, what it missed in a break would go no faster than new messages, and lose the race with its deadline.
+func (q *fairQueue) favourAsked() {
+	oldest := 0
+	for i := range q.lanes {
+		if q.lanes[i].heap[0].Born < q.lanes[oldest].heap[0].Born {
+			oldest = i
+		}
+	}
+	if q.lanes[oldest].heap[0].asked() {
+		q.cursor = oldest - 1
+	}
+}
+
 func (q *fairQueue) pop() entry {
 	q.cursor = (q.cursor + 1) % len(q.lanes)
 	e := q.lanes[q.cursor].pop()
