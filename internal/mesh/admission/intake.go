@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"floodlight.example/floodlight/internal/support/knob"
 	"container/list"
 	"time"
 
@@ -130,6 +131,10 @@ func (in *intake) release(e *list.Element) part.Send {
 func (a *Admission) Admit() time.Duration {
 	for a.waiting.Len() > 0 {
 		wait, lastAt := a.gateWait(a.oldest()), a.oldest().At+longestWait
+		if knob.On['k'] && a.Medium.Slow() && a.gate.mesh.Delay < seconds(calmDelay) && a.Now >= a.oldest().At+lastingWait && a.Now >= a.turnedAwayUntil &&
+			a.gate.inHand > -3*a.cost(a.oldest().Message) {
+			wait = 0
+		}
 		if wait > 0 && a.Now < lastAt {
 			return min(a.Now+min(max(wait, time.Millisecond), part.ShortestTick), lastAt)
 		}
