@@ -31,6 +31,7 @@ func (c *CatchUp) Keep(from link.Slot, m *message.Message, age time.Duration) (n
 	if !news || mayRepeat {
 		c.holdings.Carry(m)
 	} else {
+		owed = owed || outlook.TooOld(m.Key) && c.wanted(m.Kind()).Has(m.Key)
 		c.noteFetched(m, late)
 		c.holdings.Put(m, holdings.Arrival{Fresh: age < wire.FreshFor, Late: late, Owed: owed, Order: order})
 	}

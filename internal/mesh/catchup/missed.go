@@ -26,6 +26,8 @@ type missing struct {
 	owedEver  int         // since that was last let go
 	owedUntil time.Duration
 	orders    keyset.List // those of them that are standing orders
+	// overrunUntil is owedFor after it last missed more than it can keep. The tallies last that long.
+	overrunUntil time.Duration
 	// Of the keys that a link has just offered: those for which the disk has no room, and the spill.
 	declined, deferred []message.Key
 	denied             []denial
@@ -88,7 +90,7 @@ func (c *CatchUp) Wants(s link.Slot, key message.Key, word gossip.Word) bool {
 		c.suspect.Put(s, true)
 		return false
 	case turn == doneWithout:
-		c.declined = append(c.declined, key)
+		c.declined, c.overrunUntil = append(c.declined, key), c.Now+owedFor
 		return false
 	case c.holdings.Spilling() && word.Searched() && !c.holdings.SpillHasRoom():
 		c.deferred = append(c.deferred, key)
@@ -99,7 +101,7 @@ func (c *CatchUp) Wants(s link.Slot, key message.Key, word gossip.Word) bool {
 
 // HasUseFor reports whether the node would keep a message that it has missed.
 func (c *CatchUp) HasUseFor(key message.Key) bool {
-	return c.holdings.Outlook().Wanted(key.Kind()).Has(key) || c.owed.Has(key) || c.holdings.Postponed().Has(key)
+	return c.wanted(key.Kind()).Has(key) || c.owed.Has(key) || c.holdings.Postponed().Has(key)
 }
 
 // SettleDeclined notes as missed what a link has offered and the node had no room for.
@@ -135,8 +137,11 @@ func (c *CatchUp) Owe(from link.Slot, keys []message.Key) {
 	c.store.Miss(keys)
 	if c.affords(keys[0].Kind(), outlook.Keeps) {
 		c.await(keys)
+	} else {
+		c.overrunUntil = c.Now + owedFor
 	}
 	if int64(c.owedEver) > c.fits(outlook.Keeps) { // it has missed more than it can keep, so only the newest count
+		c.overrunUntil = c.Now + owedFor
 		c.owed.RemoveFunc(func(key message.Key) bool { return !c.orders.Has(key) && !outlook.Forgotten.Has(key) })
 	}
 }
@@ -155,7 +160,12 @@ func (c *CatchUp) await(keys []message.Key) {
 func (c *CatchUp) reviewMissing() {
 	if c.unfinished|c.suspect|c.Behind() == 0 && c.pipes.ToCome() == 0 &&
 		!c.holdings.Spilling() && c.Now > c.staleAt+time.Second {
-		c.fetched, c.dated = [2]int64{}, [2]tally{}
+		if c.Now >= c.overrunUntil {
+			c.dated = [2]tally{}
+		} else if c.fetched != [2]int64{} {
+			c.seeking = c.Up()
+		}
+		c.fetched = [2]int64{}
 	}
 	if c.Now >= c.owedUntil {
 		if len(c.owed.Keys()) > 0 { // a recall may have gone on past them
@@ -170,7 +180,7 @@ func (c *CatchUp) reviewMissing() {
 func (c *CatchUp) Lacks() keyset.Ordered {
 	var wanted keyset.Ordered = missed{c.store}
 	for _, kind := range [...]message.Kind{message.Status, message.SOS} {
-		if old := (keyset.Span{From: keyset.OfKind(kind, 0).From, To: c.holdings.Outlook().Wanted(kind).From}); old.From < old.To {
+		if old := (keyset.Span{From: keyset.OfKind(kind, 0).From, To: c.wanted(kind).From}); old.From < old.To {
 			wanted = keyset.Without{Set: wanted, Span: old}
 		}
 	}
@@ -190,9 +200,8 @@ func (m missed) KeysBelow(key message.Key, most int, to []message.Key) []message
 
 // Unavailable counts the missed messages that the node has a use for.
 func (c *CatchUp) Unavailable() (count int) {
-	outlook := c.holdings.Outlook()
 	for _, kind := range [...]message.Kind{message.Status, message.SOS} {
-		count += c.store.Lacking(outlook.Wanted(kind))
+		count += c.store.Lacking(c.wanted(kind))
 	}
 	return max(count+len(c.holdings.Postponed().Keys()), len(c.owed.Keys()))
 }

@@ -2,8 +2,10 @@ package catchup
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
+	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 )
@@ -32,6 +34,18 @@ func (c *CatchUp) turnOf(s link.Slot, key message.Key, keeps int64) turn {
 		return putOff
 	}
 	return doneWithout
+}
+
+// wanted is the keys of one kind that are worth seeking. After a catch-up that has had to do without some, it
+// includes those that would have come first, had a link offered them in time.
+func (c *CatchUp) wanted(kind message.Kind) keyset.Span {
+	outlook := c.holdings.Outlook()
+	span := outlook.Wanted(kind)
+	if c.Now < c.overrunUntil {
+		from := keyset.OfKind(kind, c.dated[kind].reach(outlook.Keeps/2)).From
+		span.From = min(span.From, max(from, outlook.Forgotten[kind].To))
+	}
+	return span
 }
 
 // mostPeriods bounds a tally. Past that, they become twice as long.
@@ -73,4 +87,14 @@ func (t *tally) around(unixSeconds uint32) (older, others int64) {
 		}
 	}
 	return older, others
+}
+
+// reach is the earliest time that some message is surely older than, and from which they take less than some room.
+func (t *tally) reach(room int64) uint32 {
+	for i, p := range slices.Backward(t.periods) {
+		if room -= p.bytes; room <= 0 || i == 0 {
+			return uint32(min((uint64(p.number)+1)<<t.shift, math.MaxUint32))
+		}
+	}
+	return math.MaxUint32
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
@@ -35,6 +36,7 @@ func TestFullNodeFetchesTheNewestWhicheverLinkOffersFirst(t *testing.T) {
 		"at once":             {0, 10, 50, 10, false},
 		"later":               {4 * time.Second, 10, 50, 10, false},
 		"many small":          {4 * time.Second, 1000, 10, 1000, false},
+		"many small, at once": {0, 1000, 10, 1000, false},
 		"small, with a crash": {4 * time.Second, 1000, 10, 1000, true},
 		"more than it keeps":  {4 * time.Second, 3000, 2000, 100, false},
 	} {
@@ -79,6 +81,21 @@ func TestFullNodeFetchesTheNewestWhicheverLinkOffersFirst(t *testing.T) {
 				t.Errorf("it has gone on to fetch %d more", r.status().Pulled-settled.Pulled)
 			}
 		})
+	}
+}
+
+func TestFullNodeSeeksWhatWasGoneIfItHasFetchedOlder(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, wifi)
+	older, newer := r.statuses(3000, 2000), r.statuses(1000, 10)
+	r.fillWithLive()
+	gone := r.diskOf(newer...).KeysBelow(message.EndKey, len(newer), nil)
+	r.link(0, older...).disk.Miss(gone)
+	r.run(10 * time.Second)
+	r.link(0, newer...)
+	if r.run(10 * time.Second); r.disk.Lacking(keyset.OfKind(message.Status, newer[0].Key.UnixSeconds())) > 0 ||
+		r.disk.Has(older[2000].Key) || r.status().CatchingUp {
+		t.Errorf("it holds %d newer and %d older, and its status is %+v", r.countHeld(newer), r.countHeld(older), r.status())
 	}
 }
 
