@@ -65,18 +65,17 @@ A relay of 1 MB was wiped, and caught up between a boat with 5 MB and a town. It
 The boat's link used up the room that one catch-up may take, so the relay took only the keys of the town's. A full node then seeks only status that is newer than the median date of its logs.
 Live messages had made that date recent. The relay passed the messages on to the boat, and did not claim to have them.
 
-It is no effect of load. `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` showed it in 30 runs of 30 in virtual time, with no fault. With no live messages during the catch-up it did not show in 10 tries.
+It is no effect of load. A test showed it in 30 runs of 30 in virtual time, with no fault. With no live messages during the catch-up it did not show in 10 tries.
 A variant showed it on `b099ad5` in 3 runs of 5.
 
-The promise of reach does not bind a node that has missed more than it can keep. But the manual says that such a node fetches the newest first, so the verdict has not been eased.
+The promise of reach does not bind a node that has missed more than it can keep. But the manual says that such a node fetches the newest first, so the verdict has not been eased. It has [since been fixed](../bugs/older-status-before-newer.md).
 
 ### An SOS stayed "not passed" for 88 s
 
 A relay of 2 MB had just been restored. It saved an SOS, and was killed 0.4 s later, just as both its neighbours got that. They had no limit, and 23,000 messages each.
 The relay was linked to both within a second, and then said `catching_up` for 80 s. The SOS was still not passed when that ended, and became so only after another restart.
 
-Nothing was lost or late, and the error is toward "not yet". But its caller is told that no other node has it. The cause in the code was not found, and no test shows it yet.
-A guess is that the node asks for word of such an SOS only once it is level.
+Nothing was lost or late, and the error is toward "not yet". But its caller is told that no other node has it. [A cause that fits](../bugs/passed-never-asked.md) has since been fixed.
 
 ### Every other flag
 

@@ -57,6 +57,7 @@ From 88% of the limit (94% of 2 GB) the node deletes from whichever kind is furt
 ### Catching up
 
 One catch-up fetches about what the folder can keep, the newest first, with half of that open to status however many SOS there are.
+Within that half [only newer messages count against a key](../bugs/older-status-before-newer.md), whichever link brought them.
 Of the rest the node takes only the keys, at 9 bytes each, so that later searches find only what is new, whatever its time.
 
 A neighbour that has given a message up says so, and the node asks its other links. While it has a use for such messages it says `catching_up`,
