@@ -26,6 +26,10 @@ type group struct {
 	marks, ownSOS, sheds       bool
 	mayUseReserve, usedReserve bool
 	reserve, keptReserve       int64
+
+	// Before the owner's writes are refused for a snapshot's sake, the sync looks whether that still has these files.
+	pinned []format.Name
+	shared map[format.Name]bool
 }
 
 // appender adds to one of the open segment's files.
@@ -56,6 +60,7 @@ func (g *group) sync() error {
 		switch full := vfs.IsFull(err) && !isTooLarge(err); {
 		case full && g.mayUseReserve && g.cutReserve():
 		case full:
+			g.shared = survey(g.folder, g.pinned)
 			return &fullDisk{diskError(err)}
 		default:
 			return diskError(err)

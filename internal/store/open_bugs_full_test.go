@@ -3,7 +3,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -93,22 +92,4 @@ func TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone(t *testing.T) 
 		return s.GivenUp(0, s.End())
 	}
 	shows(t, lacking(true)-lacking(false), "damaged messages count as given up")
-}
-
-// Until its next look at the disk, the store spares every file as the snapshot's.
-func TestKnownBugSOSIsRefusedJustAfterASnapshotHasGone(t *testing.T) {
-	folder := goOn(t, flooded(), 256<<10, flood(1000, 200, 200))
-	folder.Snapshot(true)
-	folder.Capacity = folder.Used() + 1000
-	s, refused := openLimited(t, folder, 16<<20), 0
-	folder.DropSnapshots()
-	folder.Capacity, folder.Quota = folder.Used(), true
-	err := s.Append(ownSOS(0, 1)[0])
-	if err == nil {
-		err = s.syncNow()
-	}
-	if _, waits := errors.AsType[Shortage](err); err != nil && !waits {
-		refused++
-	}
-	shows(t, refused, "SOS is refused beside files that could go")
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"syscall"
 	"testing"
@@ -97,5 +98,29 @@ func TestOnlyLogOfADiskThatFillsMakesWayForSOS(t *testing.T) {
 	for i := 0; p.store.ownBytes < reserve/2; i++ {
 		p.savesAll(ownSOS(i, 1))
 		upkeep(p.store, 1)
+	}
+}
+
+// Until its next look at the disk, the store spares every file as the snapshot's.
+func TestSOSIsRefusedForASnapshotOnlyWhileThatLasts(t *testing.T) {
+	for _, gone := range []bool{true, false} {
+		folder := goOn(t, flooded(), 256<<10, flood(1000, 200, 200))
+		folder.Snapshot(true)
+		folder.Capacity = folder.Used() + 1000
+		s, sos := openLimited(t, folder, 16<<20), ownSOS(0, 1)[0]
+		held := s.Stats().Messages
+		if gone {
+			folder.DropSnapshots()
+		}
+		folder.Capacity, folder.Quota = folder.Used(), true
+		must(t, s.Append(sos))
+		err := s.BeginSync()()
+		s.EndSync(err)
+		if _, waits := errors.AsType[Shortage](err); waits != gone {
+			t.Fatalf("the snapshot has gone: %v, but the SOS is to wait: %v (%v)", gone, waits, err)
+		}
+		if saved := newPhone(t, s).save(sos); saved != gone || !gone && s.Stats().Messages < held {
+			t.Errorf("the snapshot has gone: %v, saved: %v, and of %d messages it holds %d", gone, saved, held, s.Stats().Messages)
+		}
 	}
 }

@@ -60,6 +60,32 @@ func (s *Store) sealedFiles() (names []format.Name) {
 	return names
 }
 
+func (s *Store) pinnedFiles() (names []format.Name) {
+	for _, g := range s.segments {
+		for _, p := range g.parts {
+			if s.spares(p) {
+				names = append(names, p.Name)
+			}
+		}
+	}
+	return names
+}
+
+// unpin takes a survey of those, and reports whether any has been let go.
+func (s *Store) unpin(shared map[format.Name]bool) (some bool) {
+	for _, g := range s.segments {
+		for _, p := range g.parts {
+			if still, asked := shared[p.Name]; asked && !still {
+				p.shared, some = false, true
+			}
+		}
+	}
+	if some {
+		s.reshaped()
+	}
+	return some
+}
+
 // survey finds out which of some files a snapshot has too.
 func survey(folder vfs.Folder, names []format.Name) map[format.Name]bool {
 	shared := map[format.Name]bool{}

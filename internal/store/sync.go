@@ -116,7 +116,10 @@ func (s *Store) BeginSync() func() error {
 	if g.mayUseReserve = (ownSOS || g.marks) && !others; ownSOS { // so that what is saved can be handed over
 		g.keptReserve = s.wantedReserve() / 4
 	}
-	g.sheds = g.mayUseReserve && (ownSOS || !s.headDue) && s.maySpare()
+	insists := g.mayUseReserve && (ownSOS || !s.headDue)
+	if g.sheds = insists && s.maySpare(); insists && !g.sheds {
+		g.pinned = s.pinnedFiles()
+	}
 	return g.sync
 }
 
@@ -143,6 +146,7 @@ func (s *Store) endSync(err error) {
 		s.ranOut(nil)
 	}
 	if full, is := errors.AsType[*fullDisk](err); is {
+		g.sheds = g.sheds || s.unpin(g.shared) && s.maySpare()
 		// The owner's writes are worth another try once others' have been refused, or some file has gone.
 		// So is an SOS that came during the sync, which has had none yet.
 		if ownSOS, marks, _ := s.unsynced(); g.sheds || ownSOS && !g.ownSOS || (ownSOS || marks) && !g.mayUseReserve {

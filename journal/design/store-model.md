@@ -75,7 +75,8 @@ Once the message's key was forgotten, nothing covered it. Such files now make th
 
 Two of the next 2,400 failed. In 5900968 an SOS was refused while seals had the last room, and were about to free more. It now waits for them. In 5900095 the model had allowed too little for the head of an upgraded record.
 
-One of the last 2,900 failed, and is **open**. In 6000353 a snapshot was removed, a quota was met at once, and an SOS came before the store had looked at the disk again.
-It was refused, since every file still passed for the snapshot's and the reserve was small (`TestKnownBugSOSIsRefusedJustAfterASnapshotHasGone`).
+One of the next 2,900 failed. In 6000353 a snapshot was removed, a quota was met at once, and an SOS came before the store had looked at the disk again.
+It was refused, since every file still passed for the snapshot's and the reserve was small. A sync that would refuse the owner for a snapshot's sake now first looks at those files
+(`TestSOSIsRefusedForASnapshotOnlyWhileThatLasts`). It is waiting for the disk anyway, so no lock is held, and a sync that works looks at nothing.
 
 It does not cover `floodlight backup`, the index's claim on the folder, or limits over 1 MB.
