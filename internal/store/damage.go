@@ -374,7 +374,7 @@ func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Finding
 			continue
 		}
 		if s.remove(g, old); old.Name != made.Name {
-			s.litter = append(s.litter, litter{name: old.String(), bytes: old.Bytes})
+			s.litter = append(s.litter, litter{name: old.String(), bytes: old.size()})
 		}
 		g.add(made).copies = s.copiesOfOrder(made)
 	}

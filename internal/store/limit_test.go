@@ -481,3 +481,23 @@ func TestStartAfterFailedSealsKeepsToATinyLimit(t *testing.T) {
 		t.Errorf("the folder took %d bytes before the start, and %d in it", folder.Used(), after.Peak)
 	}
 }
+
+// No log is ever cut, so it keeps that write for as long as it stays.
+func TestWriteThatACrashHasTornCountsAgainstTheLimit(t *testing.T) {
+	const limit = 200 << 10
+	all := flood(1500, 200, 200)
+	for _, sealed := range []bool{false, true} {
+		folder := flooded()
+		newPhone(t, openLimited(t, folder, limit)).endure(all[:3], 3)
+		folder = folder.Copy()
+		log := filesOn(folder, format.Log)[0]
+		if folder.Put(log, append(folder.Bytes(log), make([]byte, limit/3)...)); sealed {
+			must(t, openLimited(t, folder, limit).Close())
+		}
+		p := newPhone(t, openLimited(t, folder, limit))
+		if p.endure(all[3:], 5); folder.Peak > limit {
+			t.Errorf("the folder has taken %d bytes; an earlier start had sealed the log: %v", folder.Peak, sealed)
+		}
+		checkHolds(t, p.store, all[len(all)-20:])
+	}
+}

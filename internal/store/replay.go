@@ -176,7 +176,7 @@ func (s *Store) endReplay(g *stock, got segment.Replayed, reader *segment.Reader
 	g.Summary = got.Summary
 	for _, p := range g.parts {
 		if p.dead = reader.Dead[p.Name]; p.Shelf == format.Log {
-			p.Bytes = g.LogBytes
+			p.endAt(g.LogBytes)
 		}
 	}
 	// Files with no records say nothing of their numbers, and the next segment goes on from this one.

@@ -89,13 +89,13 @@ func (s *Store) reshaped() {
 	s.shape, s.mayBegin = shape{}, true
 	for _, g := range s.segments[:len(s.segments)-1] {
 		for _, p := range g.parts {
-			if s.closedBytes += p.Bytes; p.shared {
-				s.sharedBytes += p.Bytes
+			if s.closedBytes += p.size(); p.shared {
+				s.sharedBytes += p.size()
 			}
 			if s.spares(p) {
-				s.pinnedBytes += p.Bytes
+				s.pinnedBytes += p.size()
 			} else if _, may := segment.Tiers[p.Shelf]; may && g.sealed {
-				s.spareBytes += p.Bytes
+				s.spareBytes += p.size()
 			}
 		}
 		if s.closedHeld += g.held(); !g.sealed {

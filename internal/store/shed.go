@@ -82,7 +82,7 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 			if !may || s.spares(p) {
 				continue
 			}
-			f := retention.File{Tier: tier, Bytes: p.Bytes, Date: g.dateOf(p), Since: s.state.Written - g.Written}
+			f := retention.File{Tier: tier, Bytes: p.size(), Date: g.dateOf(p), Since: s.state.Written - g.Written}
 			if p.piece.Calls {
 				f.Tier = retention.Calls
 			}
@@ -134,7 +134,7 @@ func (s *Store) shed() {
 		}
 		p := parts[victim]
 		g := s.stockOf(p)
-		s.shedWaits = p.Shelf == format.Log && !s.copiesChecked(g) || s.cutting(g, p, target-s.usedBytes()+p.Bytes) ||
+		s.shedWaits = p.Shelf == format.Log && !s.copiesChecked(g) || s.cutting(g, p, target-s.usedBytes()+p.size()) ||
 			g.backsOwn(p) && !s.ownChecked(g)
 		if s.shedWaits {
 			return
@@ -188,7 +188,7 @@ func (s *Store) spendAll() {
 func (s *Store) discard(g *stock, p *part) {
 	s.remove(g, p)
 	// An upgraded segment that has its log and lacks its SOS would count as damaged.
-	s.litter = append(s.litter, litter{name: p.String(), bytes: p.Bytes, last: p.Shelf == format.SOS && g.To <= s.head.Last})
+	s.litter = append(s.litter, litter{name: p.String(), bytes: p.size(), last: p.Shelf == format.SOS && g.To <= s.head.Last})
 	s.noteGivenUp(g)
 	s.surveyDue = true
 	// It may have stood in for a damaged file that could not be mended.

@@ -307,7 +307,8 @@ func (s *Store) expectFiles() {
 			g.add(segment.File{Name: name})
 		}
 		if log := g.part(format.Log); log != nil {
-			g.suspected, log.Bytes = log.Bytes < g.LogBytes, g.LogBytes
+			g.suspected = log.Bytes < g.LogBytes
+			log.endAt(g.LogBytes)
 		}
 		if name.Shelf = format.Own; !g.shelves.Has(format.Own) && g.Counts[1<<format.Own] > 0 {
 			g.add(segment.File{Name: name})

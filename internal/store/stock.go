@@ -27,6 +27,7 @@ type part struct {
 	opening *task[vfs.File]
 	hint    hint
 
+	torn   int64          // what a crash has left after a log's Bytes. It is never read, but takes room
 	copies format.Shelves // an order's other copies
 	shared bool           // a snapshot has it too, so deleting it frees nothing
 	holes  map[int64]bool // offsets of those that an audit has dealt with
@@ -38,6 +39,12 @@ type part struct {
 	stays func() bool    // for the sake of its words, or nil
 	gone  bool
 }
+
+// size is the room that the file takes.
+func (p *part) size() int64 { return p.Bytes + p.torn }
+
+// endAt says how much of a log counts.
+func (p *part) endAt(bytes int64) { p.Bytes, p.torn = bytes, max(p.size()-bytes, 0) }
 
 // end is the number after the messages of an order or a piece.
 func (p *part) end() uint64 { return max(p.Extra+1, p.piece.To) }

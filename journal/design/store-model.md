@@ -79,4 +79,7 @@ One of the next 2,900 failed. In 6000353 a snapshot was removed, a quota was met
 It was refused, since every file still passed for the snapshot's and the reserve was small. A sync that would refuse the owner for a snapshot's sake now first looks at those files
 (`TestSOSIsRefusedForASnapshotOnlyWhileThatLasts`). It is waiting for the disk anyway, so no lock is held, and a sync that works looks at nothing.
 
+In 7800437 a start passed its limit by 3%. The failed seals before it were a wrong guess: they had only used up the margin. A power cut had torn a write of 12 KB, which stays in its log,
+and the store counted only the log's sound part. So each crash could hide a sync's worth of room until that log went. It now counts the file (`TestWriteThatACrashHasTornCountsAgainstTheLimit`).
+
 It does not cover `floodlight backup`, the index's claim on the folder, or limits over 1 MB.
