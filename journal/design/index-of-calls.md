@@ -17,10 +17,10 @@ A Go map took 1.8 s of CPU for the same, most of it to make the rows.
 | Pebble 2.1.7 | 15.1 MB | 2.9 s | 54 µs | 116 MB |
 | SQLite (modernc 1.64) | 4.9 MB | 6.4 s | 37 µs | 119 MB |
 
-bbolt won on size and on reads, and its mapping makes the system's cache the only one for rows. It has no checksums, and
-writes in place. Two things make up for that:
+bbolt won on size and on reads, and its mapping made the system's cache the only one for rows. [That mapping later cost it
+its place](#a-disk-that-hangs). It has no checksums, and writes in place. Two things made up for that:
 
-- Each value ends in a CRC, and a panic or a fault inside the engine becomes a rebuild.
+- Each value ended in a CRC, and a panic or a fault inside the engine became a rebuild.
 - A seal beside the file holds its inode, size and time of change after the last commit. A copy, a link, an overwrite or a
   deletion breaks it, and the file is then never parsed. I first meant to verify the contents at each start. But a torn
   tree can have a cycle, in which bbolt's cursor would grow until the node died. The price is that a faithful copy of a
@@ -119,8 +119,43 @@ It now lapses for good at the setback, which history's arrivals show. And a foll
 
 ## A disk that hangs
 
-A read of the mapped file that hangs is a page fault, in which Go cannot hand its one thread on. So the whole node stops, where a hung read of history stops only its reader.
-`TestKnownBugHungReadOfTheIndexStopsTheNode` shows it through FUSE: an SOS waited all 15 s. More threads would last only until the next collection. A cure needs an engine that reads by calls.
+A read of bbolt's mapped file that hung was a page fault, in which Go cannot hand its one thread on. So the whole node stopped, where a hung read of history stops only its reader.
+Through FUSE, an SOS waited all 15 s (`TestHungReadOfTheIndexHoldsNoSOSUp`).
+
+| option | result |
+| --- | --- |
+| More threads | On paper. They last only until the next collection. |
+| Read each page by a call just before it is touched | On paper. The system may drop it in between, and bbolt does not say which page is next. |
+| Lock the mapping in memory | On paper. That is 600 MB, and needs a privilege. |
+| The index in a process of its own | On paper. Every fold reads history, and a library cannot start one. |
+| Pebble or SQLite | See [the engine](#the-engine): 15 MB or 5 MB more, and look-ups seven to ten times as slow. |
+| **A small B+ tree that reads by calls** | Chosen: package `tables/tree`, of about 670 lines. Its users lost about 200. |
+
+It can be small because the index asks little. Changes come sorted and in bulk, from one writer, and a file in doubt is thrown away.
+
+- A write streams the changed leaves into new pages, and takes in the next node wherever one would be thin.
+- There is no list of free pages. Each write marks what the latest root and the readers' roots lead to, which takes only the branches. So a write that fails has nothing to undo.
+- A reference has its node's checksum. That finds a lost write too, which a checksum of each value did not, and rules out a cycle.
+- Only 1 MB of branches is cached. A pass reads up to 64 KB at a time into one buffer, so its values last only until the next.
+  Three callers kept rows longer, and now copy them. The index's tests also pass with a trial cursor that spoils each value after its turn.
+
+1,480,000 calls in 2 million messages, over HTTP, beside `04b7b438`, in turn on four cores of a machine with more work than cores. Three runs each, and one of the build.
+
+| | bbolt | the tree |
+| --- | --- | --- |
+| from a start to the whole list | 0.47 to 0.54 s | 0.40 to 0.42 s |
+| the same, with the file dropped from the system's cache | 0.59 to 1.14 s | 0.48 to 0.53 s |
+| a screen: latest | 0.32 to 0.38 s | 0.24 to 0.28 s |
+| a search | 0.54 to 0.74 s | 0.59 to 0.62 s |
+| the feed's CPU for a call | 32 to 33 µs | 34 to 35 µs |
+| the node's memory, and the anonymous part | 621 MB, 16 to 17 MB | 39 to 41 MB, 19 to 22 MB |
+| the first build's CPU, and its peak of memory | 139 s, 973 MB | 85 s, 138 MB |
+| the file | 657 MB | 470 MB |
+
+bbolt's memory was mostly the system's cache, which the tree uses too, uncounted. The feed is a little dearer, probably since each call's code now costs a read.
+A start no longer reads the whole file first. The cold figures are of a virtual disk, and no spinning one was tried.
+
+A new call reads nothing, so it is saved and relayed while the index hangs. Lists wait for the disk, and so does a word on a call, which has to read that call first.
 
 ## Two slow readers
 

@@ -2,37 +2,22 @@ package tables
 
 import (
 	"errors"
-	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
-	"time"
 
-	"github.com/tidwall/btree"
-	bolt "go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
+	"floodlight.example/floodlight/internal/dispatch/index/tables/tree"
 )
 
-const (
-	// Whenever bbolt doubles its mapping, it copies all that it is writing and holds up the readers.
-	firstMappingBytes = 128 << 20
-	growthBytes       = 256 << 10
-	entryBytes        = 36 // in the file, beside its value
-	leafHeadBytes     = 16
-)
+// slackBytes are claimed beyond what the changes of a save should take.
+const slackBytes = 512 << 10
 
-var errNoRoom = errors.New("the index may not grow")
-
-// file is a bbolt file with a seal beside it, which says how the file system described the file
-// after the last write. bbolt survives a crash, but may do anything with a copy that was made while
-// it wrote, and would write through a hard link into a backup. Copying, linking, overwriting and
-// deleting all break the seal, and then the file is never parsed.
+// file is a tree.File with a seal beside it, which says how the file system described the file
+// after the last write. A copy may have been made during a write, and a write through a hard link would
+// go into a backup. Copying, linking, overwriting and deleting all break the seal, and then the file is not used.
 type file struct {
 	path    string
 	claim   func(bytes int64) bool
-	db      *bolt.DB // nil until there is a file
+	db      *tree.File // nil until there is a file
 	seal    string
 	claimed int64
 	partial bool // it has only some of a save's changes, so the next start must not take it up
@@ -62,34 +47,14 @@ func (f *file) reopen() {
 		return
 	}
 	seal, _ := os.ReadFile(f.sealPath())
-	if f.seal = string(seal); f.seal == "" || f.seal != describe(f.path) {
-		f.remove()
-	} else if size, err := preload(f.path); err != nil || !f.grow(size) || guard(f.open) != nil {
+	if f.seal = string(seal); f.seal == "" || f.seal != describe(f.path) || f.open() != nil || !f.grow(f.db.Size()) {
 		f.remove()
 	}
-}
-
-// preload reads a file in order. Through bbolt's mapping, a cold one would come a page at a time.
-func preload(path string) (size int64, err error) {
-	in, err := os.Open(path)
-	if err != nil {
-		return 0, err
-	}
-	defer in.Close()
-	// The wrappers keep both ends from using small buffers of their own.
-	return io.CopyBuffer(struct{ io.Writer }{io.Discard}, struct{ io.Reader }{in}, make([]byte, 256<<10))
 }
 
 func (f *file) open() (err error) {
 	_ = os.Mkdir(filepath.Dir(f.path), 0o700) // Open says if it is missing
-	options := bolt.Options{Timeout: time.Millisecond, FreelistType: bolt.FreelistMapType, NoStatistics: true}
-	options.NoSync, options.NoFreelistSync = f.nameless, f.nameless
-	if runtime.GOOS != "windows" { // where a mapping grows its file
-		options.InitialMmapSize = firstMappingBytes
-	}
-	if f.db, err = bolt.Open(f.path, 0o600, &options); err == nil {
-		f.db.AllocSize = growthBytes
-	}
+	f.db, err = tree.Open(f.path)
 	return err
 }
 
@@ -104,7 +69,7 @@ func (f *file) close() {
 
 func (f *file) remove() {
 	if f.db != nil {
-		_ = guard(f.db.Close)
+		_ = f.db.Close()
 	}
 	if f.db = nil; f.path != "" {
 		_, _ = os.Remove(f.sealPath()), os.Remove(f.path) // write tries again
@@ -120,45 +85,25 @@ func (f *file) grow(bytes int64) bool {
 	return granted
 }
 
-// write makes all of the changes or none.
-func (f *file) write(changes *btree.BTreeG[change]) error {
-	more := int64(2 * growthBytes)
-	changes.Scan(func(c change) bool {
-		more += fileBytes(c)
-		return true
-	})
+// write makes all of the changes or none. A claim that is too large takes room from messages, and one that is too
+// small costs a second try.
+func (f *file) write(changes []tree.Change) error {
+	more := int64(slackBytes)
+	for _, c := range changes {
+		more += c.Bytes()
+	}
 	if f.db == nil {
 		if err := f.create(more); err != nil {
 			f.remove()
 			return err
 		}
 	}
-	defer f.reseal()
-	return guard(func() error {
-		for need := f.used() + more; f.grow(max(need, f.claimed)); need = f.claimed + max(more, f.claimed/16) {
-			f.db.MaxSize = int(f.claimed)
-			err := f.db.Update(func(tx *bolt.Tx) error { return apply(tx, changes) })
-			if !errors.Is(err, bolterrors.ErrMaxSizeReached) {
-				return err
-			}
+	for need := f.db.Size() + more; f.grow(max(need, f.claimed)); need = f.claimed + max(more, f.claimed/16) {
+		if err := f.db.Write(changes, f.claimed); !errors.Is(err, tree.ErrNoRoom) {
+			return err
 		}
-		return errNoRoom
-	})
-}
-
-// fileBytes is about what a change adds to the file. A claim that is too large takes room from messages,
-// and one that is too small costs a second write. bbolt puts at least two entries in a leaf, and a leaf in whole pages.
-func fileBytes(c change) int64 {
-	entry, page := entryBytes+len(c.value), os.Getpagesize()
-	if c.value == nil {
-		return int64(entry)
 	}
-	filled := page
-	if c.key.B != 0 { // see apply
-		filled /= 2
-	}
-	perLeaf := max((filled-leafHeadBytes)/entry, 2)
-	return int64((leafHeadBytes + perLeaf*entry + page - 1) / page * page / perLeaf)
+	return tree.ErrNoRoom
 }
 
 func (f *file) create(bytes int64) error {
@@ -166,48 +111,7 @@ func (f *file) create(bytes int64) error {
 		return err
 	}
 	if !f.grow(bytes) {
-		return errNoRoom
+		return tree.ErrNoRoom
 	}
 	return f.open()
-}
-
-func (f *file) used() (bytes int64) {
-	_ = f.db.View(func(tx *bolt.Tx) error { // the write that follows fails too
-		bytes = tx.Size()
-		return nil
-	})
-	return bytes
-}
-
-func apply(tx *bolt.Tx, changes *btree.BTreeG[change]) (err error) {
-	var bucket *bolt.Bucket
-	var table Table
-	changes.Scan(func(c change) bool {
-		if bucket == nil || c.table != table {
-			if bucket, err = tx.CreateBucketIfNotExists([]byte{byte(c.table)}); err != nil {
-				return false
-			}
-			if table = c.table; c.key.B == 0 { // such keys come in order, so their pages need no spare room
-				bucket.FillPercent = 1
-			}
-		}
-		if c.value == nil {
-			err = bucket.Delete(c.key.encode())
-		} else {
-			err = bucket.Put(c.key.encode(), withSum(c.key, c.value))
-		}
-		return err == nil
-	})
-	return err
-}
-
-// guard turns bbolt's panics, and faults in its mapping, into ErrDamaged.
-func guard(f func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", ErrDamaged, cause)
-		}
-	}()
-	return f()
 }

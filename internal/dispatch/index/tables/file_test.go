@@ -21,7 +21,7 @@ func TestASaveThatCannotFitClaimsNothing(t *testing.T) {
 			})
 			check(t, s.Update(func(tx *Tx) error {
 				for i := range uint64(4 << 20 / valueBytes) {
-					tx.Put(0, Key{i, b}, make([]byte, valueBytes))
+					tx.Put(0, Key{A: i, B: b}, make([]byte, valueBytes))
 				}
 				return nil
 			}))

@@ -4,8 +4,7 @@ import (
 	"errors"
 	"os"
 
-	"github.com/tidwall/btree"
-	bolt "go.etcd.io/bbolt"
+	"floodlight.example/floodlight/internal/dispatch/index/tables/tree"
 )
 
 // Scratch is where a Set moves when its file may not grow. What is there lasts only until Close.
@@ -18,7 +17,7 @@ type Scratch struct {
 }
 
 // moved returns a copy of a file, with some changes made.
-func (s Scratch) moved(from file, changes *btree.BTreeG[change]) (file, error) {
+func (s Scratch) moved(from file, changes []tree.Change) (file, error) {
 	var claimed int64
 	to := file{nameless: true, claim: func(bytes int64) bool {
 		granted := bytes <= claimed || s.Claim(bytes-claimed)
@@ -32,13 +31,13 @@ func (s Scratch) moved(from file, changes *btree.BTreeG[change]) (file, error) {
 		return file{}, err
 	}
 	switch to.path = out.Name(); {
-	case !to.grow(from.claimed + growthBytes):
-		err = errNoRoom
+	case !to.grow(from.claimed + slackBytes):
+		err = tree.ErrNoRoom
 	case from.db != nil:
-		err = from.db.View(func(tx *bolt.Tx) error { return tx.CopyFile(to.path, 0o600) })
+		_, err = from.db.WriteTo(out)
 	}
 	if err = errors.Join(err, out.Close()); err == nil {
-		err = guard(to.open)
+		err = to.open()
 	}
 	_ = os.Remove(to.path) // so that a crash leaves nothing. Windows allows it only once the file is closed.
 	if err == nil {

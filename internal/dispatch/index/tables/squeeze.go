@@ -2,64 +2,49 @@ package tables
 
 import (
 	"errors"
+	"slices"
 
-	"github.com/tidwall/btree"
-	bolt "go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
+	"floodlight.example/floodlight/internal/dispatch/index/tables/tree"
 )
 
 // mostPerStep is how many changes squeeze first tries to make together.
 const mostPerStep = 4096
 
 // save writes changes, with more room if it can get that.
-func (f *file) save(changes *btree.BTreeG[change]) error {
+func (f *file) save(changes []tree.Change) error {
 	err := f.write(changes)
-	if errors.Is(err, errNoRoom) && f.db != nil {
+	if f.db == nil {
+		return err
+	}
+	if errors.Is(err, tree.ErrNoRoom) {
 		err = f.squeeze(changes)
 	}
-	if f.partial {
+	if err == nil && !f.nameless {
+		err = f.db.Sync()
 		f.partial = err != nil
-		f.reseal()
 	}
+	f.reseal()
 	return err
 }
 
 // squeeze makes changes in a file that may not grow, as on a full node, which loses as many messages
-// as it gains. bbolt uses a page again only after the transaction that freed it, so the deletions go
+// as it gains. A page can be used again only after the write that freed it, so the deletions go
 // first, and all in steps. If it fails, the file is good only together with the changes.
-func (f *file) squeeze(changes *btree.BTreeG[change]) error {
+func (f *file) squeeze(changes []tree.Change) error {
 	f.partial = true
 	f.reseal()
-	f.db.MaxSize, f.db.NoSync = int(f.claimed), true
-	defer func() { f.db.NoSync = f.nameless }()
-	return guard(func() error {
-		for _, deletions := range []bool{true, false} {
-			if err := f.inSteps(changes, deletions); err != nil {
+	for _, deletions := range []bool{true, false} {
+		rest := slices.DeleteFunc(slices.Clone(changes), func(c tree.Change) bool { return deletions != (c.Value == nil) })
+		for most := mostPerStep; len(rest) > 0; {
+			step := rest[:min(most, len(rest))]
+			switch err := f.db.Write(step, f.claimed); {
+			case err == nil:
+				rest = rest[len(step):]
+			case errors.Is(err, tree.ErrNoRoom) && most > 1:
+				most /= 4
+			default:
 				return err
 			}
-		}
-		return f.db.Sync()
-	})
-}
-
-// inSteps makes either the deletions or the other changes.
-func (f *file) inSteps(changes *btree.BTreeG[change], deletions bool) error {
-	var from change
-	for most, more := mostPerStep, true; more; {
-		step, next, rest := newChanges(), from, false
-		changes.Ascend(from, func(c change) bool {
-			if next, rest = c, step.Len() == most; !rest && deletions == (c.value == nil) {
-				step.Load(c)
-			}
-			return !rest
-		})
-		switch err := f.db.Update(func(tx *bolt.Tx) error { return apply(tx, step) }); {
-		case err == nil:
-			from, more = next, rest
-		case errors.Is(err, bolterrors.ErrMaxSizeReached) && most > 1:
-			most /= 4
-		default:
-			return err
 		}
 	}
 	return nil

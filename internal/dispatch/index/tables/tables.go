@@ -1,33 +1,27 @@
 // Package tables keeps a few sorted tables that can always be made again from something else.
 //
-// Changes go to memory, and Save writes them to a bbolt file in the background. Readers see both
+// Changes go to memory, and Save writes them to a file in the background. Readers see both
 // together, so a disk that is full or slow changes no answer and holds up no reader.
 package tables
 
 import (
-	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tidwall/btree"
+
+	"floodlight.example/floodlight/internal/dispatch/index/tables/tree"
 )
 
 // ErrDamaged says that the file gave nonsense. Intact is false from then on, until Clear.
-var ErrDamaged = errors.New("the index's file is damaged")
+var ErrDamaged = tree.ErrDamaged
 
 // Table names a table.
-type Table byte
+type Table = tree.Table
 
 // Key orders the entries of a table.
-type Key struct{ A, B uint64 }
-
-func (k Key) compare(other Key) int {
-	if k.A != other.A {
-		return cmp.Compare(k.A, other.A)
-	}
-	return cmp.Compare(k.B, other.B)
-}
+type Key = tree.Key
 
 // change is an entry that the file may not have yet.
 type change struct {
@@ -42,8 +36,17 @@ func (c change) bytes() int { return 120 + cap(c.value) }
 
 func newChanges() *btree.BTreeG[change] {
 	return btree.NewBTreeGOptions(func(a, b change) bool {
-		return a.table < b.table || a.table == b.table && a.key.compare(b.key) < 0
+		return a.table < b.table || a.table == b.table && a.key.Compare(b.key) < 0
 	}, btree.Options{NoLocks: true})
+}
+
+func inOrder(changes *btree.BTreeG[change]) []tree.Change {
+	all := make([]tree.Change, 0, changes.Len())
+	changes.Scan(func(c change) bool {
+		all = append(all, tree.Change{Table: c.table, Key: c.key, Value: c.value})
+		return true
+	})
+	return all
 }
 
 // Set is the tables of one file. Its owner calls its methods in turn, but each Tx that Begin has
@@ -131,7 +134,7 @@ func (s *Set) Begin() *Tx {
 func (s *Set) begin() *Tx {
 	tx := &Tx{set: s, changes: s.changes}
 	if s.file.db != nil {
-		tx.disk, tx.failed = s.file.db.Begin(false)
+		tx.disk = s.file.db.Read()
 	}
 	return tx
 }
@@ -163,9 +166,10 @@ func (s *Set) Save() {
 	if s.unsaved = 0; s.file.path == "" || s.changes.Len() == 0 || !s.Intact() {
 		return
 	}
-	f, changes, mayMove := s.file, s.changes, s.Scratch.Dir != "" && !s.file.nameless && s.held > s.Scratch.Bytes
+	f, unsaved, mayMove := s.file, s.changes, s.Scratch.Dir != "" && !s.file.nameless && s.held > s.Scratch.Bytes
 	s.saving, s.turn = true, s.turn+1
 	s.saver.Go(func() {
+		changes := inOrder(unsaved)
 		err := f.save(changes)
 		if err != nil && mayMove && !errors.Is(err, ErrDamaged) {
 			if moved, failed := s.Scratch.moved(f, changes); failed == nil {

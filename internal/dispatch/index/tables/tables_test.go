@@ -46,8 +46,8 @@ func TestTablesAgreeWithAMapWhetherOrNotTheyAreSaved(t *testing.T) {
 	for turn := range 300 {
 		table, from := Table(turn%2), Key{A: dice.Uint64N(10)}
 		var want []string
-		for _, key := range slices.SortedFunc(maps.Keys(model[table]), Key.compare) {
-			if key.compare(from) >= 0 {
+		for _, key := range slices.SortedFunc(maps.Keys(model[table]), Key.Compare) {
+			if key.Compare(from) >= 0 {
 				want = append(want, fmt.Sprint(key, model[table][key], model[table][key]))
 			}
 		}
@@ -56,7 +56,7 @@ func TestTablesAgreeWithAMapWhetherOrNotTheyAreSaved(t *testing.T) {
 		}
 		check(t, s.Update(func(tx *Tx) error {
 			for range 10 {
-				key, value := Key{dice.Uint64N(20), dice.Uint64N(3)}, "abc"[:dice.IntN(4)]
+				key, value := Key{A: dice.Uint64N(20), B: dice.Uint64N(3)}, "abc"[:dice.IntN(4)]
 				if dice.IntN(3) == 0 {
 					tx.Delete(table, key)
 					delete(model[table], key)
