@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/segment"
@@ -211,16 +212,61 @@ func (s *Store) readerOf(g *stock, writesOff bool) *segment.Reader {
 func (s *Store) copiesChecked(g *stock) bool {
 	if g.checkedBy == 0 && g.shelves&format.Copies != 0 && s.busy[checking] < mostAtOnce {
 		reader, job, whole := s.readerOf(g, false), segment.Sealing{Summary: g.Summary, Files: g.files()}, false
+		var short segment.File
 		g.checkedBy = s.round + 2
-		s.aside(checking, func() error { whole = reader.CopiesAreWhole(job); return nil }, func(error) {
-			if whole || reader.Err != nil {
-				g.checkedBy = -1
-			} else {
+		s.aside(checking, func() error { short, whole = reader.CheckCopies(job); return nil }, func(error) {
+			if !whole && reader.Err == nil {
 				g.suspected = true
+			} else if whole || !s.renew(g, short) {
+				g.checkedBy = -1
 			}
 		})
 	}
 	return s.round >= g.checkedBy
+}
+
+// renew has a copy of others' messages that cannot be read written again, and reports whether it has begun. The log
+// cannot stay for the minute that tells a dead sector from a passing failure.
+func (s *Store) renew(g *stock, old segment.File) bool {
+	log := g.part(format.Log)
+	fits := s.takenBytes()+old.Bytes <= s.working().Ceiling(retention.Marks)+s.pinnedBytes
+	if old.Shelf == format.Own || old.Shelf == format.Spare || log == nil || !fits || s.starved || s.headDue || g.auditing || !s.free(auditing) {
+		return false
+	}
+	reader, job, from := s.readerOf(g, false), segment.Sealing{Start: s.named, Summary: g.Summary}, log.File
+	var made segment.File
+	var failed, unsynced error
+	g.auditing, s.carrying = true, s.carrying+old.Bytes
+	s.aside(auditing, func() error {
+		if made, failed = reader.Renew(job, from, old.Shelf); failed == nil {
+			unsynced = reader.Folder.Sync()
+		}
+		return nil // the log goes all the same
+	}, func(error) {
+		g.auditing, g.checkedBy, s.carrying = false, -1, s.carrying-old.Bytes
+		if unsynced != nil && made.Name != old.Name {
+			s.litter = append(s.litter, litter{name: made.String(), bytes: made.Bytes})
+		} else if failed == nil {
+			s.replaceCopy(g, made)
+		}
+	})
+	return true
+}
+
+// replaceCopy takes a file that has been made again.
+func (s *Store) replaceCopy(g *stock, made segment.File) {
+	old := g.part(made.Shelf)
+	if made.Shelf == format.Order {
+		old = g.order(made.Extra)
+	}
+	if old == nil { // it was given up meanwhile
+		s.litter = append(s.litter, litter{name: made.String(), bytes: made.Bytes})
+		return
+	}
+	if s.remove(g, old); old.Name != made.Name {
+		s.litter = append(s.litter, litter{name: old.String(), bytes: old.size()})
+	}
+	g.add(made).copies = s.copiesOfOrder(made)
 }
 
 // backsOwn reports whether a file is a second copy of a segment's own messages.
@@ -238,7 +284,7 @@ func (s *Store) ownChecked(g *stock) bool {
 	all := g.files()
 	g.guardedFrom, g.guardedTo = s.round+2, math.MaxInt
 	s.aside(checking, func() error {
-		if !reader.CopiesAreWhole(job) {
+		if _, sound := reader.CheckCopies(job); !sound {
 			for m, in := range reader.Messages(all, to) {
 				whole = whole && (in.Has(format.Own) || !m.Flags.Copies().Has(format.Own))
 			}
@@ -365,18 +411,7 @@ func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Finding
 		}
 	}
 	for _, made := range found.Mended {
-		old := g.part(made.Shelf)
-		if made.Shelf == format.Order {
-			old = g.order(made.Extra)
-		}
-		if old == nil { // it was given up meanwhile
-			s.litter = append(s.litter, litter{name: made.String(), bytes: made.Bytes})
-			continue
-		}
-		if s.remove(g, old); old.Name != made.Name {
-			s.litter = append(s.litter, litter{name: old.String(), bytes: old.size()})
-		}
-		g.add(made).copies = s.copiesOfOrder(made)
+		s.replaceCopy(g, made)
 	}
 	for number, shown := range found.Sound {
 		if shown && g.lostSome() && s.ledger.Has(ledger.Lost, ledger.Word(number)) { // it reads well after all

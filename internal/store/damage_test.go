@@ -289,6 +289,21 @@ func TestDamagedCopyIsMendedBeforeItsLogGoes(t *testing.T) {
 	checkHolds(t, p.store, slices.DeleteFunc(all, func(m *message.Message) bool { return m.Kind() != message.SOS }))
 }
 
+// A sector is written off only after a minute, and by then the log has gone.
+func TestCopyWithADeadSectorIsWrittenAgainBeforeItsLogGoes(t *testing.T) {
+	const limit = 1 << 20
+	all := flood(2500, 200, 300)
+	folder := goOn(t, flooded(), limit, all[:500])
+	failReads(folder, filesOn(folder, format.SOS)[0], 100, 101, always)
+	p := newPhone(t, openLimited(t, folder, limit))
+	if p.receiveUnread(all[500:]); p.store.segments[0].shelves.Has(format.Log) {
+		t.Fatal("the log has not gone")
+	}
+	upkeep(p.store, 2*deadRounds)
+	checkHistory(t, p.store, all)
+	checkHolds(t, p.store, slices.DeleteFunc(all, func(m *message.Message) bool { return m.Kind() != message.SOS }))
+}
+
 func TestSegmentThatIsMissingWholeIsNotGivenUp(t *testing.T) {
 	all := someMessages(3000)
 	sound := goOn(t, flooded(), 0, all)

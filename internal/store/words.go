@@ -23,7 +23,7 @@ const (
 type wording struct {
 	calls    segment.Calls  // or nil
 	arrived  []segment.Word // the pleas that have no copies yet, once the folder is filling
-	carrying int64          // bytes of the piece that is being written
+	carrying int64          // bytes that are being written before a file goes
 	wordsAt  int            // the round in which the latest chore began
 	sheds    int
 }
@@ -129,9 +129,9 @@ func (s *Store) carry(g *stock, p *part, near []*part, room int64) (going []*par
 	reader, from, start := s.readerOf(g, false), p.File, s.named
 	var made segment.File
 	var contents segment.Contents
-	s.carrying, s.wordsAt = bytes, s.round
+	s.carrying, s.wordsAt = s.carrying+bytes, s.round
 	s.aside(wordKeeping, func() error { made, contents = reader.Carry(from, start, words); return nil }, func(error) {
-		if s.carrying = 0; made.Bytes > 0 && (p.gone || g.lostSome()) {
+		if s.carrying -= bytes; made.Bytes > 0 && (p.gone || g.lostSome()) {
 			s.litter = append(s.litter, litter{name: made.String(), bytes: made.Bytes})
 		} else if made.Bytes > 0 {
 			g.add(made).piece = contents

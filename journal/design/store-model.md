@@ -82,4 +82,8 @@ It was refused, since every file still passed for the snapshot's and the reserve
 In 7800437 a start passed its limit by 3%. The failed seals before it were a wrong guess: they had only used up the margin. A power cut had torn a write of 12 KB, which stays in its log,
 and the store counted only the log's sound part. So each crash could hide a sync's worth of room until that log went. It now counts the file (`TestWriteThatACrashHasTornCountsAgainstTheLimit`).
 
+One of the next 4,200 failed, as it does at `04b7b438`. In 8602434 a copy of another's SOS had a dead sector, and the folder filled within the minute that writes one off. Its log went, since a copy
+that cannot be read must not hold deletions up. The copy is now written again from the log first, if there is room (`TestCopyWithADeadSectorIsWrittenAgainBeforeItsLogGoes`).
+To write the sector off at once would have been less code, but would count a passing failure as damage.
+
 It does not cover `floodlight backup`, the index's claim on the folder, or limits over 1 MB.

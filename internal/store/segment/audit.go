@@ -57,8 +57,8 @@ func (r *Reader) Audit(s Sealing, layer ledger.Layer) (Findings, error) {
 	return f, r.Err
 }
 
-// CopiesAreWhole reports whether a segment's copies have as many messages as were meant for them.
-func (r *Reader) CopiesAreWhole(s Sealing) bool {
+// CheckCopies reports whether a segment's copies give as many messages as were meant for them, or the first that does not.
+func (r *Reader) CheckCopies(s Sealing) (short File, whole bool) {
 	for _, f := range s.Files {
 		if f.Shelf >= format.Log {
 			continue
@@ -70,10 +70,27 @@ func (r *Reader) CopiesAreWhole(s Sealing) bool {
 			}
 		}
 		if lacking > 0 {
-			return false
+			return f, false
 		}
 	}
-	return true
+	return File{}, true
+}
+
+// Renew makes a copy again from the log alone, if that has all of its messages. The caller must sync the folder.
+func (r *Reader) Renew(s Sealing, log File, shelf format.Shelf) (File, error) {
+	w, lacking := NewWriter(r.Folder, format.Name{Shelf: shelf, Start: s.Start, Segment: s.Summary.Segment}), s.Summary.MeantFor(shelf)
+	for record := range r.merged([]File{log}, s.Summary.To) {
+		if !record.Flags.Copies().Has(shelf) {
+			continue
+		}
+		if w.Add(record); record.InHistory() {
+			lacking--
+		}
+	}
+	if lacking > 0 && r.Err == nil {
+		return w.Finish(format.ErrDamaged)
+	}
+	return w.Finish(r.Err)
 }
 
 // expect gives the shelves that should have each message.
