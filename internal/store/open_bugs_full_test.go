@@ -9,9 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
-	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
@@ -46,33 +44,9 @@ func TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes(t *testing
 	shows(t, len(again), "messages come again")
 }
 
-// A reader is told that such a call is partial.
+// Here the callers' own words fill it. A reader is told that such a call is partial.
 func TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare(t *testing.T) {
-	p := newPhone(t, openWithCalls(t, flooded(), 400<<10))
-	var pleas, ends, replies []*message.Message
-	for i := range 60 {
-		plea := wordOn(message.ID{}, segment.First, i, floodStart-1000, 100)
-		pleas, ends = append(pleas, plea), append(ends, wordOn(plea.ID, segment.Reply, 100+i, floodStart-2000, 60))
-		for j := range 3 {
-			replies = append(replies, wordOn(plea.ID, segment.Reply, 1e6+3*i+j, floodStart-3000, 800))
-		}
-	}
-	for some := range slices.Chunk(slices.Concat(replies, ends, pleas), 5) {
-		p.storeAll(some, true)
-	}
-	if len(heldBy(p.store, ends)) < len(ends) {
-		t.Fatal("some ends went before their calls had come")
-	}
-	open := 0
-	for i := 0; i < 300 && open == 0; i++ {
-		p.storeAll([]*message.Message{wordOn(message.ID{}, segment.First, 2e6+i, floodStart, 800)}, false)
-		for j, plea := range pleas {
-			if p.store.Holds(plea.Key) && !p.store.Holds(ends[j].Key) {
-				open++
-			}
-		}
-	}
-	shows(t, open, "calls are open again")
+	shows(t, reopenedBesideReplies(t, nil, nil), "calls are open again")
 }
 
 // The log and the keys were all that said whether the numbers around the damage had been SOS, or status that has gone.

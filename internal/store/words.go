@@ -110,10 +110,11 @@ func (s *Store) keepWords(g *stock, p *part) (going []*part, waits bool) {
 
 // carry writes the words that must outlast a file, which then goes.
 func (s *Store) carry(g *stock, p *part, near []*part, room int64) (going []*part, waits bool) {
-	words, bytes := s.needsOf(p, near).words, int64(0)
-	for _, w := range words {
-		bytes += int64(w.Bytes)
+	words := s.needsOf(p, near).words
+	if bytesOf(words) > room-s.roomForWords()/3 { // the last of it is kept for those that can end a call
+		words = s.decisive(words, near)
 	}
+	bytes := bytesOf(words)
 	ceiling := s.working().Ceiling(retention.Marks) + s.pinnedBytes
 	switch this := s.sheds; {
 	case bytes == 0 || bytes > room || s.headDue:
@@ -141,6 +142,37 @@ func (s *Store) carry(g *stock, p *part, near []*part, room int64) (going []*par
 		}
 	})
 	return nil, true
+}
+
+func bytesOf(words []segment.Word) (bytes int64) {
+	for _, w := range words {
+		bytes += int64(w.Bytes)
+	}
+	return bytes
+}
+
+// decisive leaves the words of each call's caller, and those of trusted keys.
+func (s *Store) decisive(words []segment.Word, near []*part) []segment.Word {
+	type voice struct{ call, by uint32 }
+	trusted, decides := map[uint32]bool{}, map[voice]bool{}
+	for key := range s.judge.Trusted() {
+		trusted[segment.Voice(key[:])] = true
+	}
+	for _, w := range words {
+		decides[voice{w.Call, w.By}] = trusted[w.By]
+	}
+	noteCallers := func(pleas []segment.Word) {
+		for _, plea := range pleas {
+			if _, spoke := decides[voice{plea.Call, plea.By}]; spoke && plea.Role != segment.Reply {
+				decides[voice{plea.Call, plea.By}] = true
+			}
+		}
+	}
+	noteCallers(s.arrived)
+	for _, p := range near {
+		noteCallers(p.words)
+	}
+	return slices.DeleteFunc(words, func(w segment.Word) bool { return !decides[voice{w.Call, w.By}] })
 }
 
 // goingWith lists the words that only one file of a segment has, but for first messages, which need nothing.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/storetest"
@@ -20,6 +21,9 @@ type byRole struct{ noOrders }
 
 const roleAt = 8
 
+var deskKey = [ed25519.PublicKeySize]byte{1, 2, 3}
+
+func (byRole) Trusted() retention.Offices   { return retention.Offices{deskKey: "desk"} }
 func (byRole) About(body []byte) message.ID { return message.ID(body[roleAt+1:]) }
 func (byRole) Pleads(body []byte) bool      { return segment.Role(body[roleAt]) == segment.Plea }
 
@@ -147,5 +151,43 @@ func TestFloodOfWordsOnACallThatStaysLeavesRoomForCalls(t *testing.T) {
 	}
 	if held := len(heldBy(p.store, calls)); held < 100 || folder.Peak > limit {
 		t.Errorf("it has %d calls, and had a peak of %d bytes", held, folder.Peak)
+	}
+}
+
+// reopenedBesideReplies counts the calls that outlast their ends, when older replies would fill the room for words.
+// A nil key is the callers'.
+func reopenedBesideReplies(t *testing.T, ender, replier []byte) (open int) {
+	p := newPhone(t, openWithCalls(t, flooded(), 400<<10))
+	var pleas, ends, replies []*message.Message
+	for i := range 60 {
+		plea := wordOn(message.ID{}, segment.First, i, floodStart-1000, 100)
+		pleas, ends = append(pleas, plea), append(ends, storetest.From(ender, wordOn(plea.ID, segment.Reply, 100+i, floodStart-2000, 60)))
+		for j := range 3 {
+			replies = append(replies, storetest.From(replier, wordOn(plea.ID, segment.Reply, 1e6+3*i+j, floodStart-3000, 800)))
+		}
+	}
+	for some := range slices.Chunk(slices.Concat(replies, ends, pleas), 5) {
+		p.storeAll(some, true)
+	}
+	if len(heldBy(p.store, ends)) < len(ends) {
+		t.Fatal("some ends went before their calls had come")
+	}
+	for i := 0; i < 300 && open == 0; i++ {
+		p.storeAll([]*message.Message{wordOn(message.ID{}, segment.First, 2e6+i, floodStart, 800)}, false)
+		for j, plea := range pleas {
+			if p.store.Holds(plea.Key) && !p.store.Holds(ends[j].Key) {
+				open++
+			}
+		}
+	}
+	return open
+}
+
+func TestStrangersRepliesPushOutNoEndOfACall(t *testing.T) {
+	t.Parallel()
+	for who, ender := range map[string][]byte{"their callers": nil, "a desk": deskKey[:]} {
+		if open := reopenedBesideReplies(t, ender, []byte("stranger")); open > 0 {
+			t.Errorf("%d calls that %s had ended are open again", open, who)
+		}
 	}
 }

@@ -22,7 +22,13 @@ call would show as closed though she had asked again. In the usual order the ple
 A piece stays while a file with such a plea does. Pieces that need only each other go together.
 
 Pleas are found by reading the files of about the same date, up to 16 MB, once each. The ledger would find a first message anywhere, but no update, and under the node's lock.
-The cost is one more read of each file of SOS before it goes, and 16 bytes of memory for each message in those 16 MB.
+The cost is one more read of each file of SOS before it goes, and 20 bytes of memory for each message in those 16 MB.
+
+## Whose words come first
+
+Words have a third of the room, and at first whichever came up for deletion first took it. So helpers' replies could leave none for an end: of 60 ended calls with three long, older replies each, 29 were open again at once.
+Only a caller or a trusted key can end a call, so the last third of that room is now kept for their words, and none of the 60 reopens (`TestStrangersRepliesPushOutNoEndOfACall`).
+The price is that others' replies have two ninths of the room. To throw out pieces that are staying would waste no room, but needs two kinds of piece. It was not built.
 
 ## Checks
 
@@ -38,7 +44,7 @@ The long outside check then kept every promise on seed 1001.
 
 A call can still outlast its end, and is then marked `partial`:
 
-- if the words that calls need pass a third of the room, since a stranger can send any number (`TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`);
+- if callers' and desks' own words pass their share, from a ninth to a third of the room. A stranger can make calls, and say any amount about them (`TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`);
 - if the call arrives after its end has gone, or in a file more than 16 MB away by date;
 - if it is the node's own, and the room for replies to those is full;
 - if the disk has no room for the piece, hangs for 5 s, or has damage in that segment.

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -25,12 +26,16 @@ const (
 // Word is a message of a call, in as few bytes as will tell what it needs beside it.
 type Word struct {
 	Call   uint32 // the start of its id. Two calls that share that are only kept together needlessly
+	By     uint32 // see Voice
 	Sent   uint32
 	Number uint32 // the end of it, which is enough within a segment
 	Bytes  uint16
 	Copies uint8
 	Role   Role
 }
+
+// Voice is the start of a key. One that shares it with a caller's only has its words kept like hers.
+func Voice(key []byte) uint32 { return binary.BigEndian.Uint32(key) }
 
 // WordOf reports false for a message of no call.
 func WordOf(m Stored, calls Calls) (Word, bool) {
@@ -41,7 +46,7 @@ func WordOf(m Stored, calls Calls) (Word, bool) {
 			w.Role = Plea
 		}
 	}
-	w.Call = uint32(tag >> 32)
+	w.Call, w.By = uint32(tag>>32), Voice(m.Message.Origin())
 	return w, m.InHistory() && (w.Role != First || m.Message.Kind() == message.SOS)
 }
 
