@@ -9,6 +9,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | bug | test | left to try |
 | --- | --- | --- |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
+| [Many short starts use up a low limit on open files](design/last-check.md#many-short-starts-use-up-the-open-files), and an SOS is then refused | | Count the files of keys among those that the store may close. Not attempted. |
 | [A read of the index of calls that hangs](design/index-of-calls.md#a-disk-that-hangs) stops the whole node, since the file is mapped | `TestKnownBugHungReadOfTheIndexStopsTheNode` | A well-kept engine that reads by system calls. One of our own cured it, and was not taken. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |

@@ -60,6 +60,8 @@ Each is one run, on a machine of 32 cores that had much other work.
 | `5cc7c50d` | the scripts | 70 | | 149 of 150. `power_cut_after_resume` gave no verdict in 600 s. |
 | `04b7b438` | the long `upgrade` alone, seed 6101 | | 17,933 | Every promise kept. |
 | `04b7b438` | the scripts, adapted anew by another model | 40 to 76 | | 150 of 150 |
+| **`3cd1a91a`, the last code** | long, seed 6201 | 27 | 129,984 | Every promise kept, in all twelve acts. |
+| `3cd1a91a` | the scripts | | | 149 of 150. **An SOS was not saved** in the set-up of `file_limit_counts_as_damage`. |
 
 ### A full relay can keep older status than it declines
 
@@ -79,6 +81,13 @@ A relay of 2 MB had just been restored. It saved an SOS, and was killed 0.4 s la
 The relay was linked to both within a second, and then said `catching_up` for 80 s. The SOS was still not passed when that ended, and became so only after another restart.
 
 Nothing was lost or late, and the error is toward "not yet". But its caller is told that no other node has it. [A cause that fits](../bugs/passed-never-asked.md) has since been fixed.
+
+### Many short starts use up the open files
+
+That set-up starts a node 300 times under a limit of 256 files, and sends one SOS each time. One send failed, and the script did not keep the answer. It did not happen again in 40 runs, half of them at `04b7b438`, which had up to 130 files open.
+
+With a limit of 128 and a nearly empty folder, the 110th start failed in 12 runs of 12, on both commits. The SOS got a 500, "too many open files", and so did a retry 12 s later. The node had 111 files of keys open, about one for each start.
+So the first failure probably had this cause, with merges that had fallen behind.
 
 ### Every other flag
 
