@@ -39,6 +39,7 @@ type chores struct {
 	failing  [lanes]bool // and that has been logged
 	mayBegin bool        // something has changed since begin last looked
 	round    int
+	hurried  bool // a start is waiting for them
 	closing  bool
 }
 

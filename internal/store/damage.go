@@ -386,7 +386,7 @@ func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Finding
 	g.endSpell()
 	for _, p := range g.parts {
 		p.holes, p.dead, p.hint = map[int64]bool{}, reader.Dead[p.Name], hint{}
-		s.letGo(&p.file) // a missing file may have been put back
+		letGo(s, &p.file) // a missing file may have been put back
 		for _, hole := range reader.Holes {
 			if hole.In != p.Name {
 				continue

@@ -8,11 +8,10 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/store/segment"
-	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 const (
-	// mostOpenFiles bounds those that are kept open for reading, so that sockets and a low limit leave some.
+	// mostOpenFiles bounds those that are kept open for reading, of all kinds, so that sockets and a low limit leave some.
 	mostOpenFiles = 48
 	// stallWait is the longest that a call waits for the disk.
 	stallWait = time.Second / 4
@@ -30,7 +29,6 @@ var errStalled = errors.New("the disk is not answering")
 
 // reader reads files for the store's calls, none of which a bad disk may hold up for long.
 type reader struct {
-	opened   []*part // in order of opening
 	late     []*lateRead
 	buffer   []byte        // for the next read, unless a late one has taken it
 	lateAt   int           // the last round in which one was begun, or under way
@@ -74,9 +72,10 @@ func (s *Store) stop(cause error) { s.cutShort = fmt.Errorf("%w: %w", inbox.ErrU
 
 // read is segment.Read, but gives up on a disk that does not answer.
 func (s *Store) read(p *part, b []byte, offset int64) (n int, err error) {
-	if err := s.openPart(p); err != nil {
-		return 0, err
-	} else if s.wake == nil {
+	if p.file == nil {
+		p.file = s.folder.File(p.String())
+	}
+	if s.wake == nil {
 		return segment.Read(p.file, b, offset, p.dead)
 	}
 	if n, err = s.readBriefly(p, b, offset); !errors.Is(err, errStalled) {
@@ -93,8 +92,7 @@ func (s *Store) read(p *part, b []byte, offset int64) (n int, err error) {
 }
 
 func (s *Store) readBriefly(p *part, b []byte, offset int64) (int, error) {
-	cached, can := p.file.(interface{ ReadCached([]byte, int64) bool })
-	if can && len(p.dead) == 0 && cached.ReadCached(b, offset) {
+	if len(p.dead) == 0 && p.file.ReadCached(b, offset) {
 		return len(b), nil
 	}
 	r := s.readAside(p, len(b), offset)
@@ -151,31 +149,5 @@ func (s *Store) restLateReads() {
 	}
 	if last := len(s.late) - 1; last >= 0 && !s.late[last].endsWithin(0) {
 		s.lateAt = s.round
-	}
-}
-
-// openPart leaves a missing file nil, which reads as damage.
-func (s *Store) openPart(p *part) (err error) {
-	if p.file != nil {
-		return nil
-	} else if p.opening == nil && s.wasted >= mostWasted {
-		return errStalled
-	}
-	s.closeOldFiles(mostOpenFiles - 1)
-	open := func() (vfs.File, error) { return segment.Open(s.folder, p.Name) }
-	if p.file, err = briefly(s, &p.opening, open); err != nil && p.opening == nil { // the process may have run out of files
-		s.closeOldFiles(0)
-		p.file, err = briefly(s, &p.opening, open)
-	}
-	if p.file != nil {
-		s.opened = append(s.opened, p)
-	}
-	return err
-}
-
-func (s *Store) closeOldFiles(keep int) {
-	s.opened = slices.DeleteFunc(s.opened, func(p *part) bool { return p.file == nil })
-	for ; len(s.opened) > keep; s.opened = s.opened[1:] {
-		s.letGo(&s.opened[0].file)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/vfs"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
@@ -93,7 +94,7 @@ func TestLogThatIsCutShortRepeatsNothingThoughTheNextIsGone(t *testing.T) {
 	p.drain()
 	must(t, p.store.Close())
 	next := p.store.runs[1]
-	keys, err := openRun(folder, next.File)
+	keys, err := openRun(vfs.NewPool(folder, 1), next.File)
 	must(t, err)
 	_, err = p.store.writeRun(p.store.folder, []*run{keys})(nil, nil) // as a merge does once the segment has no files
 	must(t, err)

@@ -15,7 +15,7 @@ import (
 type run struct {
 	segment.File              // only the segments, until it has a file
 	layer        ledger.Layer // nil if it is lost, and has yet to be replayed
-	file         vfs.File     // nil while the layer is in memory
+	file         *vfs.Pooled  // nil while the layer is in memory
 	notes        format.Notes // without their Segments
 
 	busy     bool                // a chore is about to replace it
@@ -26,11 +26,8 @@ type run struct {
 	cleanFor retention.Forgotten // it has no keys to forget there
 }
 
-func openRun(folder vfs.Folder, f segment.File) (*run, error) {
-	file, err := folder.Read(f.String())
-	if err != nil {
-		return nil, err
-	}
+func openRun(folder *vfs.Pool, f segment.File) (*run, error) {
+	file := folder.File(f.String())
 	layer, notes, err := ledger.Open(file, f.Bytes)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -56,7 +53,7 @@ func (s *Store) writeRun(folder vfs.Folder, from []*run) func(keep func(ledger.E
 		}
 		file, err := segment.WriteKeys(folder, name, layers, keep, notes)
 		if err == nil {
-			made, err = openRun(folder, file)
+			made, err = openRun(s.folder, file)
 		}
 		if err != nil {
 			return nil, errors.Join(err, folder.Remove(name.String()))
@@ -88,7 +85,7 @@ func layersOf(runs []*run) (layers []ledger.Layer) {
 func (s *Store) replaceRuns(first, end int, made ...*run) {
 	for _, old := range s.runs[first:end] {
 		if old.file != nil {
-			s.letGo(&old.file)
+			letGo(s, &old.file)
 			s.retire(old.String(), old.Bytes)
 		}
 	}
@@ -208,7 +205,11 @@ func (s *Store) mergeable() []*run {
 			total += s.runs[end].Bytes
 		}
 		// A copy that is under way may miss what a merge replaces, so small runs wait until there are many.
-		if end-first > 1 && (end-first >= 12 || total >= min(most/16, 1<<20)) && (total >= 3*r.Bytes-r.Bytes/8 || total > most/2 && total > r.Bytes+r.Bytes/8) {
+		many := end-first >= 12
+		if s.hurried && (!many || total > mergedAtStart) {
+			continue
+		}
+		if end-first > 1 && (many || total >= min(most/16, 1<<20)) && (total >= 3*r.Bytes-r.Bytes/8 || total > most/2 && total > r.Bytes+r.Bytes/8) {
 			return s.runs[first:end]
 		}
 	}
@@ -235,13 +236,16 @@ func (s *Store) roomToRewrite(runs []*run) bool {
 
 // beginMerge merges runs, or rewrites one that has keys to forget.
 func (s *Store) beginMerge() {
-	if !s.idle(merging) || s.litterBytes() > 0 || s.beginCorrections() {
+	if !s.idle(merging) || s.litterBytes() > 0 || s.hurried && s.mergeable() == nil || s.beginCorrections() {
 		return
 	}
 	if s.uncounted && s.forgotten != (retention.Forgotten{}) { // it cannot tell which keys must stay
 		return
 	}
-	from := s.stale()
+	var from []*run
+	if !s.hurried {
+		from = s.stale()
+	}
 	if from == nil {
 		from = s.mergeable()
 	}

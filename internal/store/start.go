@@ -22,6 +22,9 @@ const (
 	startRetries = 50
 	// adoptedAtStart bounds the others' messages that a start waits for. The rest come back while the node runs.
 	adoptedAtStart = 32 << 20
+	// mergedAtStart bounds each merge that a start waits for, since a large one can take seconds. A node that is
+	// stopped again at once makes no others, and each start adds a run.
+	mergedAtStart = 1 << 20
 )
 
 func (s *Store) load() error {
@@ -429,9 +432,9 @@ func (s *Store) adoptAtStart() {
 		}
 		return bytes > adoptedAtStart
 	})
-	s.resting[merging] = true // which can take seconds
+	s.hurried = true
 	for s.Tidy(); s.restless && s.syncNow() == nil; {
 		s.Tidy()
 	}
-	s.strays, s.resting[merging] = append(s.strays, later...), false
+	s.strays, s.hurried, s.mayBegin = append(s.strays, later...), false, true
 }

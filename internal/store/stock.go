@@ -23,9 +23,8 @@ type stock struct {
 // part is one file of a segment.
 type part struct {
 	segment.File
-	file    vfs.File // nil until it is needed
-	opening *task[vfs.File]
-	hint    hint
+	file *vfs.Pooled // nil until it is needed
+	hint hint
 
 	torn   int64          // what a crash has left after a log's Bytes. It is never read, but takes room
 	copies format.Shelves // an order's other copies
@@ -60,7 +59,7 @@ func (g *stock) add(f segment.File) *part {
 }
 
 func (s *Store) remove(g *stock, p *part) {
-	s.letGo(&p.file)
+	letGo(s, &p.file)
 	p.words, p.stays, p.gone = nil, nil, true
 	g.parts = slices.DeleteFunc(slices.Clone(g.parts), func(o *part) bool { return o == p })
 	if g.part(p.Shelf) == nil {

@@ -51,7 +51,7 @@ type Store struct {
 	clock  func() time.Time
 	logger *slog.Logger
 	judge  Orders
-	folder vfs.Folder
+	folder *vfs.Pool
 
 	head    format.Head
 	line    atomic.Pointer[[]format.Start] // the head's, for Starts
@@ -108,8 +108,8 @@ func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
-	s := &Store{folder: folder, clock: opts.Clock, judge: opts.Orders}
-	s.found.folder = folder
+	s := &Store{folder: vfs.NewPool(folder, mostOpenFiles), clock: opts.Clock, judge: opts.Orders}
+	s.found.folder = s.folder
 	s.logger, s.maxBytes = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)), opts.MaxBytes
 	if s.clock == nil {
 		s.clock = time.Now
@@ -142,11 +142,15 @@ func (s *Store) Close() error {
 func (s *Store) release() error {
 	s.closeAppending()
 	for _, a := range s.spoilt {
-		s.letGo(&a.file)
+		letGo(s, &a.file)
 	}
-	s.closeOldFiles(0)
+	for _, g := range s.segments {
+		for _, p := range g.parts {
+			letGo(s, &p.file)
+		}
+	}
 	for _, r := range s.runs {
-		s.letGo(&r.file)
+		letGo(s, &r.file)
 	}
 	return s.folder.Close()
 }

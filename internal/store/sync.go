@@ -266,7 +266,7 @@ func (s *Store) closeAppending() {
 		if s.appending[i] = nil; a != nil && a.stale {
 			s.spoilt = append(s.spoilt, a)
 		} else if a != nil {
-			s.letGo(&a.file)
+			letGo(s, &a.file)
 		}
 	}
 }
@@ -277,7 +277,7 @@ func (s *Store) closeSpoilt() {
 		if a.stale {
 			return false
 		}
-		if s.letGo(&a.file); a.name.Segment == s.open().Segment {
+		if letGo(s, &a.file); a.name.Segment == s.open().Segment {
 			s.litter = append(s.litter, litter{name: a.name.String()})
 		}
 		return true

@@ -1,9 +1,8 @@
 package store
 
 import (
+	"io"
 	"time"
-
-	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 // task is some I/O on a goroutine of its own, so that a call can give up waiting for it. It must touch
@@ -64,9 +63,13 @@ func briefly[T any](s *Store, slot **task[T], work func() (T, error)) (value T, 
 }
 
 // letGo closes a file, if there is one, in which all that counts is synced. A network's disk can hang even that.
-func (s *Store) letGo(file *vfs.File) {
-	if f := *file; f != nil {
-		*file = nil
+func letGo[F interface {
+	comparable
+	io.Closer
+}](s *Store, file *F) {
+	var none F
+	if f := *file; f != none {
+		*file = none
 		_, _ = briefly(s, new(*task[bool]), func() (bool, error) { return true, f.Close() })
 	}
 }
