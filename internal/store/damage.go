@@ -61,6 +61,7 @@ type trouble struct {
 	suspected, auditing bool
 	auditedIn           int // the round
 	checkedBy           int // the round from which its log may go, though its copies have not been read
+	mendBy              int // until this round other files go before its log, to make room for a copy that it must mend
 	// In these rounds its own messages keep a second copy, since the first is in doubt.
 	guardedFrom, guardedTo int
 }
@@ -382,6 +383,11 @@ func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Finding
 	if g.unreadRounds >= deadRounds {
 		s.writesOffTo = s.round + calmRounds
 	}
+	if !found.NoRoom {
+		g.mendBy = 0
+	} else if g.checkedBy > 0 { // its log is next to go
+		g.mendBy = s.round + briefRounds
+	}
 	g.suspected, g.checkedBy = false, min(-g.checkedBy, 0)
 	g.endSpell()
 	for _, p := range g.parts {
@@ -419,6 +425,16 @@ func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Finding
 			break
 		}
 	}
+}
+
+// unmended returns the segments whose logs wait for room in which to mend a copy.
+func (s *Store) unmended() (waiting []*stock) {
+	for _, g := range s.segments {
+		if s.round < g.mendBy {
+			waiting = append(waiting, g)
+		}
+	}
+	return waiting
 }
 
 func (g *stock) lostSome() bool { return g.lost != [len(g.lost)]int32{} }

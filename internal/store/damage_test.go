@@ -304,6 +304,19 @@ func TestCopyWithADeadSectorIsWrittenAgainBeforeItsLogGoes(t *testing.T) {
 	checkHolds(t, p.store, slices.DeleteFunc(all, func(m *message.Message) bool { return m.Kind() != message.SOS }))
 }
 
+func TestDamagedCopyIsMendedBeforeItsLogGoesThoughTheDiskIsFull(t *testing.T) {
+	all := flood(2500, 200, 300)
+	folder := goOn(t, flooded(), 4<<20, all)
+	flip(folder, filesOn(folder, format.SOS)[0], 100, 101)
+	p := newPhone(t, openLimited(t, folder, 4<<20))
+	folder.Capacity = folder.Used()
+	if p.savesAll(ownSOS(0, 5)); p.store.segments[0].shelves.Has(format.Log) {
+		t.Fatal("the log has not gone")
+	}
+	p.scrubAll()
+	checkHolds(t, p.store, slices.DeleteFunc(all, func(m *message.Message) bool { return m.Kind() != message.SOS }))
+}
+
 func TestSegmentThatIsMissingWholeIsNotGivenUp(t *testing.T) {
 	all := someMessages(3000)
 	sound := goOn(t, flooded(), 0, all)

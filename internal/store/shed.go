@@ -90,7 +90,7 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 			last := g.From < g.To && g.To == s.synced.next && f.Date != 0 && s.awaited == 0 && !s.starved &&
 				p.Shelf != format.Piece && f.Bytes <= int64(s.limit)/16 && !s.refused && s.couldFit(0, retention.OthersStatus)
 			f.Waits = p.turn() > first && tier != retention.Spares || !g.sealed || last || p.Shelf == format.Spare && s.isStray(p) ||
-				g.guardedFrom <= s.round && s.round < g.guardedTo && g.backsOwn(p)
+				g.guardedFrom <= s.round && s.round < g.guardedTo && g.backsOwn(p) || p.Shelf == format.Log && s.round < g.mendBy
 			if p.staying() && p.Bytes <= roomForWords {
 				f.Waits, roomForWords = true, roomForWords-p.Bytes
 			}
@@ -123,6 +123,10 @@ func (s *Store) shed() {
 		files, parts := s.describe()
 		victim := s.limit.Victim(files, s.unixSeconds())
 		if victim < 0 {
+			if waiting := s.unmended(); len(waiting) > 0 { // nothing else can make that room
+				waiting[0].mendBy = 0
+				continue
+			}
 			if s.shedWaits = s.starved && s.shedStray(); s.shedWaits {
 				return
 			}
@@ -248,7 +252,12 @@ func (s *Store) beginSweep() {
 			}
 		}
 		return failure
-	}, func(error) { s.litter, s.spentNoted = append(left, s.litter[len(all):]...), noted })
+	}, func(error) {
+		s.litter, s.spentNoted = append(left, s.litter[len(all):]...), noted
+		for _, g := range s.unmended() {
+			g.suspected = true
+		}
+	})
 }
 
 func (s *Store) wantedReserve() int64 {

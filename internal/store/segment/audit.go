@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
+	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 // Findings is how a segment's files differ from what the ledger says of them.
@@ -15,6 +16,7 @@ type Findings struct {
 	Sound   map[uint64]bool // numbers of messages that were read
 	Lacking format.Shelves  // that lack a message which they should have
 	Mended  []File          // new copies, in the place of those that lacked a message which another file has
+	NoRoom  bool            // for some such copy
 	Orders  []Stored        // the messages that have a file each
 }
 
@@ -46,12 +48,12 @@ func (r *Reader) Audit(s Sealing, layer ledger.Layer) (Findings, error) {
 	slices.SortFunc(f.Lost, message.Key.Compare)
 	for shelf := range format.Log {
 		if mends.Has(shelf) && r.Err == nil {
-			f.Mended = r.mend(s, shelf, 0, f.Mended)
+			r.mend(s, shelf, 0, &f)
 		}
 	}
 	for _, number := range badOrders {
 		if r.Err == nil {
-			f.Mended = r.mend(s, format.Order, number, f.Mended)
+			r.mend(s, format.Order, number, &f)
 		}
 	}
 	return f, r.Err
@@ -125,8 +127,8 @@ func expect(s Sealing, layer ledger.Layer) (map[message.Key]format.Shelves, erro
 	}))
 }
 
-// mend adds a new file for a shelf to those that are made. If that fails, the next audit tries again.
-func (r *Reader) mend(s Sealing, shelf format.Shelf, order uint64, made []File) []File {
+// mend adds a new file for a shelf to the findings. If that fails, the next audit tries again.
+func (r *Reader) mend(s Sealing, shelf format.Shelf, order uint64, f *Findings) {
 	again := Reader{Folder: r.Folder, Tries: r.Tries, Dead: r.Dead}
 	w := NewWriter(r.Folder, format.Name{Shelf: shelf, Start: s.Start, Segment: s.Summary.Segment, Extra: order})
 	for m := range again.Messages(s.Files, s.Summary.To) {
@@ -136,10 +138,8 @@ func (r *Reader) mend(s Sealing, shelf format.Shelf, order uint64, made []File) 
 	}
 	file, err := w.Finish(again.Err)
 	if err != nil {
-		return made
+		f.NoRoom = f.NoRoom || vfs.IsFull(err)
+	} else if r.Folder.Sync() == nil { // or else a later start takes one of the two for foreign
+		f.Mended = append(f.Mended, file)
 	}
-	if r.Folder.Sync() != nil { // a later start takes one of the two for foreign
-		return made
-	}
-	return append(made, file)
 }
