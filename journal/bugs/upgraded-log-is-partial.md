@@ -11,4 +11,4 @@ The model test begins with an empty folder, and the upgrade's tests did no harm 
 
 **Tests.** `internal/store/upgrade/lost_test.go`.
 
-**Left over.** If such a segment has been damaged and then loses its keys, `given_up` counts the damaged message, though that is fetched again. No test shows this.
+**Mended later.** If such a segment was damaged and then lost its keys, `given_up` counted the damaged message (`TestDamageToAnUpgradedSegmentIsNotGivenUpThoughItsKeysAreLost`).

@@ -86,4 +86,7 @@ One of the next 4,200 failed, as it does at `04b7b438`. In 8602434 a copy of ano
 that cannot be read must not hold deletions up. The copy is now written again from the log first, if there is room (`TestCopyWithADeadSectorIsWrittenAgainBeforeItsLogGoes`).
 To write the sector off at once would have been less code, but would count a passing failure as damage.
 
+One of the next 1,750 failed. In 9700129 a copy of SOS was damaged, and the disk then filled. Its new copy had no room, the log went all the same, and one SOS had to be fetched again.
+Other files now go first, for up to five seconds (`TestDamagedCopyIsMendedBeforeItsLogGoesThoughTheDiskIsFull`). If nothing else can go, the log still does, since the owner's SOS may be waiting for that room.
+
 It does not cover `floodlight backup`, the index's claim on the folder, or limits over 1 MB.
