@@ -48,6 +48,23 @@ func TestManyShortStartsLeaveFewFilesOfKeys(t *testing.T) {
 	}
 }
 
+func TestShortStartsOfAFullFolderMergeItsKeysWithinItsLimit(t *testing.T) {
+	t.Parallel()
+	const limit = 300_000
+	folder := goOn(t, flooded(), limit, flood(1500, 200, 200))
+	for i, m := range ownSOS(0, 80) {
+		p := newPhone(t, openLimited(t, folder, limit))
+		if len(p.store.runs) > 24 {
+			t.Fatalf("start %d has left %d files of keys", i, len(p.store.runs))
+		}
+		p.store.resting[merging] = true // as if it were killed before any merge had ended
+		if !p.save(m) || folder.Peak > limit {
+			t.Fatalf("start %d has taken %d bytes, and its SOS: %v", i, folder.Peak, p.failed)
+		}
+		folder = folder.Killed()
+	}
+}
+
 // unmerged returns a folder with a file of keys for each of some messages.
 func unmerged(t *testing.T, all []*message.Message) *memfs.Folder {
 	folder := flooded()

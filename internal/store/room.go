@@ -187,11 +187,13 @@ func (s *Store) working() retention.Limit { return s.limit - retention.Limit(s.p
 // target is the size that the folder is kept under. One that has just been upgraded needs no margin until
 // a message comes, and so still has all that it had.
 func (s *Store) target() int64 {
-	if s.next == s.head.Base && s.head.Last > s.head.First && !s.refused && len(s.strays) == 0 {
+	if s.justUpgraded() && !s.refused && len(s.strays) == 0 {
 		return int64(s.limit)
 	}
 	return s.working().Target() + s.pinnedBytes
 }
+
+func (s *Store) justUpgraded() bool { return s.next == s.head.Base && s.head.Last > s.head.First }
 
 // ranOut follows a write that the disk had no room for, whatever it says is free.
 func (s *Store) ranOut(err error) {

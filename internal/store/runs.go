@@ -198,18 +198,22 @@ func (s *Store) copiesOfOrder(f segment.File) format.Shelves {
 // for a second copy of its runs. So they grow threefold, and then fill up to that room.
 func (s *Store) mergeable() []*run {
 	most := s.steady.RewriteBytes()
-	most = max(most, min(int64(s.steady)/16, s.spareBytes/4)) // for which old messages make way a little early
+	if !s.hurried { // a start pushes no message out
+		most = max(most, min(int64(s.steady)/16, s.spareBytes/4)) // for which old messages make way a little early
+	} else if s.justUpgraded() { // so it has yet to make that room
+		return nil
+	}
 	for first, r := range s.runs {
 		end, total := first, int64(0)
 		for ; end < len(s.runs) && s.runs[end].rewritable() && total+s.runs[end].Bytes <= most; end++ {
 			total += s.runs[end].Bytes
 		}
 		// A copy that is under way may miss what a merge replaces, so small runs wait until there are many.
-		many := end-first >= 12
-		if s.hurried && (!many || total > mergedAtStart) {
+		const many = 12
+		if s.hurried && (len(s.runs)-first < many || total > mergedAtStart) {
 			continue
 		}
-		if end-first > 1 && (many || total >= min(most/16, 1<<20)) && (total >= 3*r.Bytes-r.Bytes/8 || total > most/2 && total > r.Bytes+r.Bytes/8) {
+		if end-first > 1 && (end-first >= many || total >= min(most/16, 1<<20)) && (total >= 3*r.Bytes-r.Bytes/8 || total > most/2 && total > r.Bytes+r.Bytes/8) {
 			return s.runs[first:end]
 		}
 	}

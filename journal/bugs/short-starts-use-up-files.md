@@ -8,7 +8,7 @@
 
 1. All files that are kept open for reading are in one pool of 48 (`vfs.Pool`), which chores share. The one that has been idle for longest is closed. Only a read that is under way, as on a hung disk, holds a file beyond that.
 2. When the process has no file left, idle ones make way for any open of the store's, such as that of a new log. Before, they made way only for reads.
-3. A start waits for a merge once twelve files of keys take at most 1 MiB. Larger merges begin with its first sync, and a clean stop waits for them.
+3. A start waits for a merge of up to 1 MiB, once there are twelve files of keys. Larger merges begin with its first sync, and a clean stop waits for them.
 
 **Tests.** `TestFolderWithMoreFilesOfKeysThanMayBeOpen`, `TestFilesThatAreKeptOpenMakeWayForAnSOS` and `TestManyShortStartsLeaveFewFilesOfKeys`, in that order.
 
@@ -19,6 +19,8 @@ A real node with a limit of 128 files saved one SOS at each start. Each row is o
 | `1bdd30c8` | the 112th SOS was refused | 127 | 111 |
 | now, stopped each time | 1,000 | 48 | 14 |
 | now, killed each time | 300 | 47 | 18 |
+
+**What failed.** At first a start also merged a folder that had just been upgraded. On a full disk that cost 129 status messages (`TestLongLogThatFillsItsDiskGivesUpItsOldest`). It now uses only the room that is kept for merges.
 
 **Not built.** Merging alone does nothing on a full or read-only disk. The old list of open files belonged to the store's calls, so a merge would still have opened all of its files at once.
 
