@@ -51,3 +51,19 @@ A model that had not written it found two regressions, and one costs SOS, where 
 
 Nor was it whole. The tally is only in memory. After a restart, or those two minutes, a key that was noted as missed is again sought only if it is newer than the middle of the logs.
 The one relay that failed had restarted.
+
+## A second fix, by rank
+
+`c3035260` leaves the catch-up alone. A full node whose logs hold N status also seeks any that it has missed among the newest N keys that it knows. That needs no tally, so it outlasts a restart.
+**It was not taken either.** The figures are from its prototype, `bf9eacef` (`trial_full_test.go`, with `QUARTERS=0` and `4`). Each world ran once, and they do not repeat exactly.
+
+| | without | with |
+| --- | --- | --- |
+| the known bug's test | shows it | does not. With N/2 it still did |
+| worlds, of 24, whose relay never had some status that was newer than all of the boat's backlog | 20 | 0 |
+| or some status among the newest 200 KB of messages | 24 | 13 |
+| worlds, of 40, in which a desk behind two full relays lacked SOS of three brief visitors | 1 (178 SOS) | 3 (178, 141 and 50) |
+| or lacked only status | 4 | 2 |
+
+One against three may be chance, but it points the way that the first fix did, and does not show that no SOS is lost. The cause was not traced, and `long-split` was not run.
+A few hundred visitors' worlds would settle it, at about ten core-seconds each. Begin with 102 and 134.

@@ -55,11 +55,11 @@ func (p *Pool) closeOne(keep int) bool {
 		p.mu.Unlock()
 		return false
 	}
-	file, closed := oldest.detach(), make(chan error, 1)
+	file, closed := oldest.detach(), make(chan struct{})
 	p.mu.Unlock()
-	go func() { closed <- file.Close() }()
+	go func() { _ = file.Close(); close(closed) }() // it was only read
 	select {
-	case <-closed: // it was only read
+	case <-closed:
 	case <-time.After(closeWait):
 	}
 	return true
