@@ -143,6 +143,8 @@ var mechanisms = []mechanism{
 		edit{"flow/hurry.go", "«f.hasty = 0»", ""}),
 	row("told-ages", "A status that was held up is pulled ahead of newer ones", "node TestHeldUpStatusIsPulledAheadOfNewer",
 		edit{"broadcast/ages.go", "AnnouncedFresh && «key.Kind() == message.Status»", "false"}),
+	row("withheld", "A neighbour that takes status again is told to search for what it was not sent", "node TestNeighbourThatTakesStatusAgainIsToldToSearchForWhatWasWithheld",
+		edit{"broadcast/lanes.go", "«b.ownUp()»", ""}),
 	row("fresh-finds-at-once", "A fresh message that a search finds does not wait as backlog does", "gossip TestFreshFindWaitsOnlyAsAFreshMessageDoes",
 		edit{"gossip/ask.go", "|| «q.offered.At(0).fresh»", "false"}),
 	row("fresh-finds-oldest-first", "A search goes from the newest, and the oldest is due first", "gossip TestOverdueFindsAreAskedForOldestFirst",

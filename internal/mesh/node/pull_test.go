@@ -75,3 +75,28 @@ func TestParentMayStallLongerOnCrowdedAirBeforeOthersAreAsked(t *testing.T) {
 		t.Errorf("it was pulled after %v", took)
 	}
 }
+
+// A phone searches when it decides to take status again, but its advert may follow that search by seconds.
+func TestNeighbourThatTakesStatusAgainIsToldToSearchForWhatWasWithheld(t *testing.T) {
+	for kind, want := range map[message.Kind]int{message.Status: 1, message.SOS: 0} {
+		r := newRig(t, wifi)
+		source, slow := r.link(wire.Child), r.link(wire.Child|wire.SOSOnly)
+		told := 0
+		slow.overhear = func(t wire.Type, payload []byte) {
+			if standing, _ := wire.ParseStanding(payload); t == wire.TypeStanding && standing.Flags&wire.MissedMore != 0 {
+				told++
+				slow.session.Start()
+			}
+		}
+		r.run(time.Second)
+		m := r.message(kind, 100)
+		source.push(m)
+		if r.run(2 * time.Second); told != 0 || slow.disk.Has(m.Key) != (kind == message.SOS) {
+			t.Errorf("%v: while it took only SOS it was told to search %d times, and has %d messages", kind, told, slow.held())
+		}
+		slow.flags &^= wire.SOSOnly
+		if r.run(4 * time.Second); told != want || !slow.disk.Has(m.Key) {
+			t.Errorf("%v: afterwards it was told to search %d times, and has %d messages", kind, told, slow.held())
+		}
+	}
+}
