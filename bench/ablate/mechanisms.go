@@ -146,7 +146,7 @@ var mechanisms = []mechanism{
 	row("withheld", "A neighbour that takes status again is told to search for what it was not sent", "node TestNeighbourThatTakesStatusAgainIsToldToSearchForWhatWasWithheld",
 		edit{"broadcast/lanes.go", "«b.ownUp()»", ""}),
 	row("fresh-finds-at-once", "A fresh message that a search finds does not wait as backlog does", "gossip TestFreshFindWaitsOnlyAsAFreshMessageDoes",
-		edit{"gossip/ask.go", "|| «q.offered.At(0).fresh»", "false"}),
+		edit{"gossip/pull.go", "return «foundTier» +", "oldTier"}),
 	row("fresh-finds-oldest-first", "A search goes from the newest, and the oldest is due first", "gossip TestOverdueFindsAreAskedForOldestFirst",
 		edit{"gossip/pull.go", "if «word == FoundFresh» {", "false"}),
 	row("seems-live", "A relay cannot send an SOS the slow way by lying about its age", "node TestSOSIsNotMadeOldByALie",

@@ -2,6 +2,7 @@ package gossip_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,5 +63,59 @@ func TestLinksDivideTheWindowOfAPhoneThatCatchesUp(t *testing.T) {
 	}
 	if one, two, four := eachAsked(1), eachAsked(2), eachAsked(4); two > one*6/10 || four < one/3 {
 		t.Errorf("a lone link is asked for %d, each of two for %d, and each of four for %d", one, two, four)
+	}
+}
+
+// newPacedRig is a node on dear air, where a link carries a few old messages a second.
+func newPacedRig(t *testing.T) waveRig {
+	r := newWaveRig(t, 0, false)
+	r.credit = 600
+	return r
+}
+
+func TestFreshFindIsNotBuriedByBacklogThatIsRushed(t *testing.T) {
+	r := newPacedRig(t)
+	r.Offer(r.now, 0, key(0), gossip.FoundFresh)
+	for n := 1; n <= 100; n++ {
+		r.Offer(r.now, 0, key(n), gossip.AnnouncedOld)
+		r.Rush(0, key(n), false)
+	}
+	if pulls := r.run(r.wait); !slices.Contains(pulls, pull{0, key(0)}) {
+		t.Errorf("it is not among the %d pulls", len(pulls))
+	}
+}
+
+func TestFreshFindIsStillFreshWhenItsLinkIsLost(t *testing.T) {
+	r := newPacedRig(t)
+	for s := range link.Slot(2) {
+		r.Offer(r.now, s, key(0), gossip.FoundFresh)
+	}
+	r.want(r.wait, pull{0, key(0)})
+	for n := 1; n <= 100; n++ {
+		r.Offer(r.now, 1, key(n), gossip.Found)
+	}
+	r.run(trip)
+	r.Lost(0)
+	r.want(trip, pull{1, key(0)})
+}
+
+func TestLinkMayKeepAFreshFindOnlyAsLongAsAFreshMessage(t *testing.T) {
+	r := newPacedRig(t)
+	for s := range link.Slot(2) {
+		r.Offer(r.now, s, key(0), gossip.FoundFresh)
+	}
+	r.want(r.wait, pull{0, key(0)})
+	r.want(patience, pull{1, key(0)})
+}
+
+func TestNodeIsBehindALinkUntilItsFreshFindsHaveCome(t *testing.T) {
+	r := newPacedRig(t)
+	r.Offer(r.now, 0, key(0), gossip.FoundFresh)
+	r.Offer(r.now, 0, key(1), gossip.AnnouncedFresh)
+	offered := r.Behind(0)
+	r.run(r.wait)
+	asked := r.Behind(0)
+	if r.arrive(0, key(0)); !offered || !asked || r.Behind(0) {
+		t.Errorf("behind is %v once it is found, %v once asked for, and %v once it has come", offered, asked, r.Behind(0))
 	}
 }
