@@ -43,10 +43,18 @@ func (o *outlet) weight(c class) int64 {
 	return weights[c]
 }
 
+// backDoubt is how far the two ends of a link may differ on whether a message was sent before one came back, since ages
+// are told in steps and take time to come. What the neighbour may have asked for as fresh must not be served as backlog.
+const backDoubt = 4 * wire.AgeStep
+
 // classOf is a message's class on this link. One that the neighbour missed while it was away is old there,
 // and keeps its age for the phones beyond.
 func (o *outlet) classOf(now time.Duration, kind message.Kind, stamp Stamp, pushed bool) class {
-	switch sos, fresh := kind == message.SOS, now-stamp.Born < wire.FreshFor && !o.Missed(stamp.Born); {
+	born := stamp.Born
+	if !pushed {
+		born += backDoubt
+	}
+	switch sos, fresh := kind == message.SOS, now-stamp.Born < wire.FreshFor && !o.Missed(born); {
 	case fresh && stamp.Flood:
 		return flood
 	case fresh && sos:

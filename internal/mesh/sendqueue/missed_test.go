@@ -6,6 +6,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
+	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -20,6 +21,22 @@ func TestSlowRadioSendsWhatANeighbourMissedBeforeNewerStatus(t *testing.T) {
 		}
 		if r.finish(); r.bytesBefore(is(missed)) < r.bytesBefore(is(pushed)) != missedFirst {
 			t.Errorf("beside pushes that are %v old, the younger messages were done first", pushedAge)
+		}
+	}
+}
+
+func TestWhatANeighbourAsksForFromTheMomentOfItsReturnGoesAheadOfBacklog(t *testing.T) {
+	for before, first := range map[time.Duration]bool{2 * wire.AgeStep: true, 2 * time.Second: false} {
+		r := newRig(t, wifi)
+		back := r.now - time.Second
+		r.SetBack(0, back)
+		for range 30 {
+			r.Serve(r.now, 0, r.message(message.Status, 1, 400).Key, sendqueue.Stamp{Born: r.now - old})
+		}
+		m := r.message(message.Status, 2, 400)
+		r.Serve(r.now, 0, m.Key, sendqueue.Stamp{Born: back - before})
+		if r.finish(); r.bytesBefore(is(m)) == 0 != first {
+			t.Errorf("a message from %v before the return came after %d bytes", before, r.bytesBefore(is(m)))
 		}
 	}
 }
