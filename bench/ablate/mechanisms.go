@@ -245,6 +245,8 @@ var mechanisms = []mechanism{
 		edit{"broadcast/relay.go", "«b.Queue.Swamped(push)»", "0"}),
 	row("slow-toll", "A slow phone becomes a leaf", "node TestSlowPhonesBecomeLeaves",
 		edit{"flow/load.go", "«f.slowToll()»", "0"}),
+	row("status-on-crowded-air", "On crowded air a long link is not taken for a radio with room for SOS alone", "node TestPhoneThatSeemsSlowOnCrowdedAirStillTakesStatusBesideBacklog",
+		edit{"flow/slow.go", "«!f.Medium.Crowded()»", "true"}),
 	row("sos-only", "Even announcements could fill a very slow radio", "node TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind",
 		edit{"flow/slow.go", "«f.sosOnlyUntil = f.Now + holdFor»", ""}),
 	row("strained", "A third child costs more under heavy traffic", "node TestHeavyTrafficMakesALastChildDearer",

@@ -100,3 +100,19 @@ func TestNeighbourThatTakesStatusAgainIsToldToSearchForWhatWasWithheld(t *testin
 		}
 	}
 }
+
+func TestPhoneThatSeemsSlowOnCrowdedAirStillTakesStatusBesideBacklog(t *testing.T) {
+	for crowding, want := range map[uint8]bool{0: true, math.MaxUint8: false} {
+		r := newRig(t, wifi/30)
+		parent := r.link(0)
+		parent.leads, parent.amend = true, func(a *wire.Advert) { a.Total, a.Crowding = 4000, crowding }
+		parent.say(wire.TypeFlow, []byte{byte(wire.FlowRate), wire.EncodeRate(10 * wifi)})
+		r.run(settled)
+		parent.withholds = true
+		parent.offer(wire.TypeHaveOld, 8000)
+		r.run(4 * time.Second)
+		if got := parent.heard.Flags&wire.SOSOnly != 0; got != want {
+			t.Errorf("at a crowding of %d it asks for SOS alone: %v", crowding, got)
+		}
+	}
+}
