@@ -19,7 +19,9 @@ if the neighbour got it later from another, or a failed sync lost the answer.
 
 **Fix.** The list is read to its end. While rounds pause, each link is still asked about SOS that have waited 3 s, within the rounds' share. Both only add questions, so "passed" needs the same proof.
 
-**No fix.** Status still waits for the end of an overload.
+**Status** at first still waited for the end of the overload. It is now asked about in the same way, once it has waited 3 s more than the delay of fresh messages.
+It has a pace of its own, or a long list of status would put off the next question about an SOS. So vain questions can take two hundredths of a link, if both kinds have long lists.
+`TestStatusThatANeighbourHasPassesDuringAnOverload` fails at `1bdd30c8`.
 
 **Tests.** `TestLossOfAPassedMessageHidesNoneThatAwaitsWord`, `TestSOSSavedJustBeforeAKillPassesThoughAnEarlierOneIsDamaged` and `TestSOSWhoseFirstQuestionWasInVainPassesDuringAnOverload`. All fail at `04b7b438`.
 

@@ -31,9 +31,7 @@ type passing struct {
 	askKind    message.Kind // that the round has got to
 	askFrom    inbox.Cursor
 
-	overdue     []message.Key // SOS that awaited word when askOverdue last looked
-	overdueFrom inbox.Cursor
-	overdueAt   time.Duration
+	overdueSOS, overdueStatus overdue
 
 	sweepBelow message.Key // among those that have left
 	sweepFrom  inbox.Cursor
@@ -41,6 +39,13 @@ type passing struct {
 
 	keeps      []keep // the neighbour's questions
 	*inquiring        // nil until the node passes one on, which few ever do
+}
+
+// overdue is how far askOverdue has got with one kind of message.
+type overdue struct {
+	keys []message.Key // that awaited word when it last looked
+	from inbox.Cursor
+	at   time.Duration
 }
 
 // sweeping is the node's part.
@@ -88,24 +93,26 @@ func (c *Custody) Review() {
 		}
 		if l.justSent = nil; c.Now >= l.askAt && !paused {
 			c.askRound(s)
-		} else if paused && c.Now >= l.overdueAt {
-			c.askOverdue(s)
+		} else if paused && !l.asking && c.Queue.Open(s) {
+			c.askOverdue(s, &l.overdueSOS, message.SOS, roundRest)
+			c.askOverdue(s, &l.overdueStatus, message.Status, roundRest+c.admission.FreshDelay())
 		}
 	}
 }
 
-// askOverdue stands in for the rounds while they pause, which may be for hours. It asks only about SOS that have waited a whole rest.
-func (c *Custody) askOverdue(s link.Slot) {
-	l := &c.slots[s]
-	if l.asking || !c.Queue.Open(s) {
+// askOverdue stands in for the rounds while they pause, which may be for hours. It asks only about messages that have
+// waited a whole rest, and so have had time to leave. Each kind has its own pace, so that status holds up no SOS.
+func (c *Custody) askOverdue(s link.Slot, o *overdue, kind message.Kind, rest time.Duration) {
+	if c.Now < o.at {
 		return
 	}
-	keys := slices.DeleteFunc(l.overdue, func(key message.Key) bool { return !c.store.AwaitsWord(key) })
-	if l.asking = len(keys) > 0; l.asking {
+	keys := slices.DeleteFunc(o.keys, func(key message.Key) bool { return !c.store.AwaitsWord(key) })
+	if len(keys) > 0 {
+		c.slots[s].asking = true
 		c.tellKeys(s, wire.FlowKeep, keys)
 	}
-	l.overdueAt = c.Now + roundRest + c.vainTime(s, len(keys))
-	l.overdue, l.overdueFrom = c.store.Unpassed(message.SOS, l.overdueFrom, wire.MaxKeys)
+	o.at = c.Now + rest + c.vainTime(s, len(keys))
+	o.keys, o.from = c.store.Unpassed(kind, o.from, wire.MaxKeys)
 }
 
 // vainTime is how long a link's share takes to pay for so many keys.

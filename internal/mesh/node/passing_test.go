@@ -384,20 +384,69 @@ func TestSOSWhoseFirstQuestionWasInVainPassesDuringAnOverload(t *testing.T) {
 		must(t, r.send(message.SOS))
 		r.run(time.Minute)
 		p := r.link(wire.Child)
-		overload := func(period time.Duration) {
-			for end := r.now + period; r.now < end; r.run(20 * time.Millisecond) {
-				m := r.message(message.Status, 50)
-				must(t, p.disk.Append(m))
-				p.out = wire.AppendMessage(p.out, 8*time.Second, m.Raw)
-			}
-		}
 		r.run(time.Minute)
-		if overload(20 * time.Second); r.passed() > 0 || p.heard.Pressure < 4 {
+		if p.overload(r, 20*time.Second); r.passed() > 0 || p.heard.Pressure < 4 {
 			t.Fatalf("%d passed too soon, at a pressure of %d", r.passed(), p.heard.Pressure)
 		}
 		befall(r, p)
-		if overload(8 * time.Second); r.passed() != 1 {
+		if p.overload(r, 8*time.Second); r.passed() != 1 {
 			t.Errorf("when %s, it is not passed", name)
 		}
+	}
+}
+
+// overload has a neighbour push status that has been on its way for 8 s.
+func (p *puppet) overload(r *rig, period time.Duration) {
+	for end := r.now + period; r.now < end; r.run(20 * time.Millisecond) {
+		m := r.message(message.Status, 50)
+		must(r.t, p.disk.Append(m))
+		p.out = wire.AppendMessage(p.out, 8*time.Second, m.Raw)
+	}
+}
+
+// overloadedWithOwnStatus is a node in an overloaded mesh, whose neighbour lacks all that the node has saved.
+func overloadedWithOwnStatus(t *testing.T, count int) (*rig, *puppet) {
+	r := newRig(t, wifi)
+	for range count {
+		must(t, r.send(message.Status))
+		r.run(100 * time.Millisecond)
+	}
+	r.run(time.Minute)
+	p := r.link(wire.Child)
+	r.run(time.Minute)
+	if p.overload(r, 40*time.Second); len(r.saved) != count || r.passed() > 0 || p.heard.Pressure < 4 {
+		t.Fatalf("%d of %d passed too soon, at a pressure of %d", r.passed(), len(r.saved), p.heard.Pressure)
+	}
+	return r, p
+}
+
+// journal/bugs/passed-never-asked.md
+func TestStatusThatANeighbourHasPassesDuringAnOverload(t *testing.T) {
+	t.Parallel()
+	for count, within := range map[int]time.Duration{2: 15 * time.Second, 2*wire.MaxKeys + 2: 45 * time.Second} {
+		r, p := overloadedWithOwnStatus(t, count)
+		for i := 0; i < count; i += 2 {
+			must(t, p.disk.Append(r.saved[i]))
+		}
+		p.overload(r, within)
+		for i, m := range r.saved {
+			if passed := r.node.Passed(m.Key); passed != (i%2 == 0) {
+				t.Fatalf("status %d of %d: passed is %v, and the neighbour has only the even ones", i, count, passed)
+			}
+		}
+	}
+}
+
+func TestVainQuestionsAboutStatusInAnOverloadAreRare(t *testing.T) {
+	t.Parallel()
+	r, p := overloadedWithOwnStatus(t, 2*wire.MaxKeys)
+	asked := 0
+	p.overhear = func(kind wire.Type, payload []byte) {
+		if kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowKeep {
+			asked++
+		}
+	}
+	if p.overload(r, time.Minute); asked > 6 {
+		t.Errorf("it asked %d times in a minute, while messages took 8 s", asked)
 	}
 }
