@@ -16,12 +16,18 @@ type succession struct {
 	successor link.Set // the link of the one that it has named. It names no second, or both might take over
 }
 
-// loseChild takes the end of a root's link.
-func (t *Tree) loseChild(now time.Duration, s link.Slot) {
-	t.restless = t.restless || t.children.Has(s)
+// loseLink takes the end of a root's link, once that is forgotten.
+func (t *Tree) loseLink(now time.Duration, s link.Slot, child bool) {
+	t.restless = t.restless || child
 	if t.successor.Has(s) { // it may have taken over, and two pieces with one label would not dial each other
-		t.found(now)
+		t.secede(now)
 	}
+}
+
+// secede leaves the label to the successor. The new one is ranked without that subtree, or it could beat the old.
+func (t *Tree) secede(now time.Duration) {
+	t.measure(now)
+	t.found(now)
 }
 
 // giveWay has a root leave its label to anyone else who beats under it: its successor, or another by chance or by design.
@@ -31,8 +37,10 @@ func (t *Tree) giveWay(now time.Duration, s link.Slot) {
 	switch ahead := n.Beat > t.beat; {
 	case ahead && t.successor != 0 && !t.children.Has(s):
 		t.follow(now, &t.lane, s)
-	case ahead, t.successor.Has(s) && n.Distance == 0:
+	case ahead:
 		t.found(now)
+	case t.successor.Has(s) && n.Distance == 0:
+		t.secede(now)
 	}
 }
 

@@ -165,3 +165,25 @@ func TestSuccessionsMakeNoLoopAndLeaveEachLabelOneRoot(t *testing.T) {
 		}
 	}
 }
+
+// With the rank of the whole piece, its new label would beat the successor's one time in two.
+func TestRootThatIsCutOffFromItsSuccessorComesBackUnderTheOldLabel(t *testing.T) {
+	for draws := range 8 {
+		m := meshLedByFirst(t, 20)
+		m.perform([]string{"link", "a-t", "a-b-c-d-e-f-g-h-i-j-k-l-m-n-o-p-q-r-s"})
+		m.run(time.Minute)
+		root, label := m.phones[0], m.label(m.phones[0])
+		if m.perform([]string{"cut", "a-t"}); root.NameSuccessor() != m.end(0, 1).slot {
+			t.Fatal("it has not named b")
+		}
+		for range draws {
+			m.random.Uint32()
+		}
+		m.phones[1].Succeed(m.now, m.end(1, 0).slot)
+		m.perform([]string{"cut", "a-b"})
+		m.run(time.Second)
+		m.perform([]string{"link", "a-c"})
+		m.run(10 * time.Second)
+		m.wantRoot(1, label)
+	}
+}

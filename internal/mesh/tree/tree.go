@@ -105,13 +105,14 @@ func (t *Tree) Identify(s link.Slot, id link.ID) { t.neighbours[s].id = id }
 
 // Lost ends a link.
 func (t *Tree) Lost(now time.Duration, s link.Slot) {
-	if t.root {
-		t.loseChild(now, s)
-	}
+	child := t.children.Has(s)
 	link.Sets{&t.up, &t.heard, &t.silent, &t.tell, &t.later, &t.askers}.Remove(s)
 	t.forget(s)
 	for i := range t.sides {
 		t.sides[i].forget(s)
+	}
+	if t.root {
+		t.loseLink(now, s, child)
 	}
 	t.review(now)
 }
