@@ -65,6 +65,19 @@ func TestOneOfTwoCrossedDialsSurvives(t *testing.T) {
 	})
 }
 
+// On a long path the dial that lost a crossing can come after the one that won is up.
+func TestCrossingDialThatComesLateLeavesTheNewLinkAlone(t *testing.T) {
+	eachRig(t, 4, func(r *rig) {
+		p := r.kin(wire.SeveralSlots)
+		r.scans(4, p)
+		own := r.connect(r.wantDial(p, reason.DialFirstLinks), asParent)
+		r.scans(2, p)
+		r.want(r.call(p).closed && !own.closed, "a link has been closed for a dial that is older")
+		r.scans(1, p)
+		r.want(!r.call(p).closed && own.closed, "a caller that has restarted does not replace its ghost")
+	})
+}
+
 func TestCallerBeatsAnOwnDialThatHasNotGotThrough(t *testing.T) {
 	eachRig(t, 4, func(r *rig) {
 		firewalled := r.foreigner(wire.SeveralSlots)

@@ -64,6 +64,7 @@ type slot struct {
 	link     radio.Link
 	addr     radio.Addr
 	since    time.Duration // of the dial, and then of the link
+	took     time.Duration // the dial, if it was the node's own
 	outgoing bool
 	probe    bool    // the dial is to a walled phone
 	spans    bool    // a gap, so its ends may be awaiting the message from strangers
@@ -200,7 +201,8 @@ func (v *Views) soleLink(now time.Duration, caller *peer, unreached bool) bool {
 	// When two dials cross, the lower id keeps its own, unless that has not got through, and may never do.
 	// Otherwise the caller no longer knows of its slot here, which is a ghost. But anyone can copy a beacon,
 	// so a ghost under another address must be left to go silent.
-	replace := v.slots[s].addr == caller.addr
+	// And a link that is younger than a dial is no ghost: the caller began before it was up, and has since taken it.
+	replace := v.slots[s].addr == caller.addr && now >= v.slots[s].since+v.slots[s].took
 	if v.dialling().Has(s) {
 		replace = unreached || v.slots[s].id < v.self
 	}
@@ -217,7 +219,8 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 	}
 	sl := &v.slots[s]
 	if sl.outgoing {
-		v.dialTime += (now - sl.since - v.dialTime) / 4
+		sl.took = now - sl.since
+		v.dialTime += (sl.took - v.dialTime) / 4
 	}
 	sl.since = now
 	v.up.Put(s, true)
