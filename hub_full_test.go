@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"floodlight.example/floodlight"
-	"floodlight.example/floodlight/internal/support/knownbug"
 	"floodlight.example/floodlight/meshtest"
 	"floodlight.example/floodlight/radio"
 )
@@ -135,13 +134,11 @@ func TestBusyHubWithASlotForEachDistantDependantIsOnTime(t *testing.T) {
 	})
 }
 
-// The five distant ones could keep a slot each, while the near ones took turns at the other two.
-func TestKnownBugBusyHubWithNearAndDistantDependantsIsLate(t *testing.T) {
+// The five distant ones keep a slot each, while the near ones take turns at the other two.
+func TestBusyHubWithNearAndDistantDependantsIsOnTime(t *testing.T) {
 	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
-		var symptom error
 		if late := lateAtAHub(t, mesh, 7); late > 0 {
-			symptom = fmt.Errorf("an SOS was late at a node %d times", late)
+			t.Errorf("an SOS was late at a node %d times", late)
 		}
-		knownbug.Shows(t, symptom)
 	})
 }

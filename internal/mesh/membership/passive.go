@@ -24,6 +24,7 @@ type peer struct {
 	cut        bool          // it has waited since a bridge to it ended, or it called, whatever its beacon says
 	hungUp     bool          // it has taken a link and ended it, both since its last beacon
 	waited     time.Duration // for its last link with the node
+	trip       time.Duration // the round trip of that link
 	level      level         // as of that link's end
 	levelAt    time.Duration
 	dueUntil   time.Duration // see again.go; zero if it is due no turn

@@ -80,6 +80,7 @@ func (v *Views) met(now time.Duration, first *peer) {
 // seconds before a beacon says so.
 func (v *Views) parted(now time.Duration, s link.Slot, p *peer, why reason.Reason) {
 	t := v.cfg.Tree
+	p.trip = v.trip(s)
 	if v.cfg.Node.Reconciled(s) {
 		p.level, p.levelAt = v.slots[s].level, now
 	}

@@ -148,6 +148,18 @@ func TestTurnOfADistantDependantGoesByItsOwnRoundTrip(t *testing.T) {
 	})
 }
 
+func TestHubEndsTheTurnsOfNearDependantsFirst(t *testing.T) {
+	eachRig(t, 2, func(r *rig) {
+		links, waiter := r.hub(2), r.foreigner(wire.OneSlot)
+		distant, near := links[0], links[1]
+		distant.trip, near.trip, near.busy = time.Second, time.Millisecond, true
+		r.scans(1, waiter)
+		r.want(r.call(waiter).closed, "the distant one has been cut off, though the near one's turn will soon end")
+		near.trip = time.Second
+		r.want(!r.call(waiter).closed && distant.closed, "no slot takes turns where all are distant")
+	})
+}
+
 func TestHubKeepsADialThatIsNearlyDone(t *testing.T) {
 	eachRig(t, 1, func(r *rig) {
 		r.hub(1)

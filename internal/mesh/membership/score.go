@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"time"
@@ -170,7 +171,25 @@ func (v *Views) worth(now time.Duration, s link.Slot) float64 {
 	case t.LeadsOn(s) && v.rotates(): // to wait for a turn at both hubs would be to wait twice
 		return bridgeWorth + hubBonus
 	}
-	return bridgeWorth + beyond
+	return bridgeWorth + max(beyond, v.farWorth(s))
+}
+
+// farWorth is what a hub saves by giving the next turn in its quickest slot, and not in this one. Dials and turns last so
+// many round trips, so several near phones can have theirs in the time that a distant one takes to come back.
+func (v *Views) farWorth(s link.Slot) float64 {
+	var farther time.Duration
+	for other := range v.taken.All() {
+		farther = max(farther, v.trip(s)-v.trip(other))
+	}
+	return min(tripWorth*farther.Truncate(tripStep).Seconds(), hubBonus)
+}
+
+// trip is the round trip of a hub's slot.
+func (v *Views) trip(s link.Slot) time.Duration {
+	if !v.up.Has(s) {
+		return v.slots[s].trip
+	}
+	return cmp.Or(v.cfg.Node.BridgeTrip(s), v.slots[s].trip)
 }
 
 // useless reports whether a link is not doing a link's job, whatever the neighbour says of its place in the tree.

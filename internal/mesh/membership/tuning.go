@@ -53,6 +53,9 @@ const (
 	firstCut    = 8  // more while the node is no hub, for the waiter to find another way in; leipzig
 	feedBonus   = 12 // more in a crowd for a tree link that brings messages; hostile lure
 	sunkWorth   = 20 // what a dial gains over its usual time; hub
+	// A hub's bridge is worth more for each second of round trip beyond its quickest slot's: two dials of five, and
+	// two turns. Less than a tripStep is noise (journal/bugs/hub-starves-distant-neighbour.md).
+	tripWorth, tripStep = 2 * (5 + turnTrips), 100 * time.Millisecond
 
 	swapCost     = 4  // of closing a sound link for anything but another piece; town
 	busyCost     = 8  // of a link that is only for safety, for each second of queue in the mesh, up to two; slow gateways

@@ -7,6 +7,7 @@
 package membership
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
@@ -65,6 +66,7 @@ type slot struct {
 	addr     radio.Addr
 	since    time.Duration // of the dial, and then of the link
 	took     time.Duration // the dial, if it was the node's own
+	trip     time.Duration // that is expected, until the link is timed
 	outgoing bool
 	probe    bool    // the dial is to a walled phone
 	spans    bool    // a gap, so its ends may be awaiting the message from strangers
@@ -171,6 +173,7 @@ func (v *Views) dialling() link.Set {
 func (v *Views) take(now time.Duration, id radio.Link, p *peer, value float64) *slot {
 	s := v.Slot(0)
 	v.slots[s] = slot{link: id, addr: p.addr, since: now, value: value, spans: p.belied, identity: identity{id: p.ID, radio: p.Radio}}
+	v.slots[s].trip = cmp.Or(p.trip, v.cfg.Tree.RoundTrip())
 	v.taken.Put(s, true)
 	return &v.slots[s]
 }
