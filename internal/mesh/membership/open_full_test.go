@@ -89,8 +89,12 @@ func TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns(t *testing.T) {
 }
 
 // A dial takes five round trips, here of 600 ms.
-func TestKnownBugDeskThatTakesNoCallsGivesTurnsSlowly(t *testing.T) {
-	eachRig(t, 7, func(r *rig) { knownbug.Shows(r.t, lateInTurns(r.longestWaitForATurn(1, 3))) })
+func TestDeskThatTakesNoCallsGivesTurnsInTime(t *testing.T) {
+	eachRig(t, 7, func(r *rig) {
+		if err := lateInTurns(r.longestWaitForATurn(1, 3)); err != nil {
+			r.t.Error(err)
+		}
+	})
 }
 
 // No beacon shows that a firewall has opened until somebody has got through it, so each laptop is tried in its turn.

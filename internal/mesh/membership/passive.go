@@ -27,6 +27,7 @@ type peer struct {
 	trip       time.Duration // the round trip of that link
 	level      level         // as of that link's end
 	levelAt    time.Duration
+	calls      habit         // for its turns
 	dueUntil   time.Duration // see again.go; zero if it is due no turn
 
 	failures int // dials in a row that came to nothing

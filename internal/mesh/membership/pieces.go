@@ -63,12 +63,22 @@ func (v *Views) enlist(now time.Duration, p *peer, lot float64) {
 	p.Root, p.apartSince, p.missed, p.cut, p.lot = ^v.place.Beacon.Root, now, 0, true, lot
 }
 
+// habit is whether a phone calls the node. Each turn takes it one step down. A hub behind a firewall has to make every call itself.
+type habit int8
+
+const (
+	never habit = iota - 1
+	perhaps
+	lastTime
+	justNow
+)
+
 // met notes a new link, which ends the wait of the phone's whole piece.
 func (v *Views) met(now time.Duration, first *peer) {
 	if first.waited = 0; first.apartSince == link.Never {
 		return
 	}
-	first.waited = now - first.apartSince
+	first.waited, first.calls = now-first.apartSince, max(first.calls-1, never)
 	for i := range v.passive {
 		if p := &v.passive[i]; p == first || p.ID == first.ID && p.ID != 0 || p.Root == first.Root && !p.cut && !first.cut {
 			p.apartSince = link.Never

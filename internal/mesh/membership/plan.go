@@ -80,7 +80,7 @@ func (v *Views) dialBest(now time.Duration) bool {
 		if c.value == 0 {
 			continue
 		}
-		gain := c.value - v.cost(c, worth)
+		gain := c.value - v.cost(now, c, worth)
 		if gain <= 0 || !v.callable(now, c.to) {
 			continue
 		}
@@ -107,12 +107,14 @@ func (v *Views) dialBest(now time.Duration) bool {
 }
 
 // cost is what a dial must beat: the link that it replaces, the margin, and the dials under way, which may yet meet the need.
-func (v *Views) cost(c choice, worth float64) float64 {
+func (v *Views) cost(now time.Duration, c choice, worth float64) float64 {
 	cost, underWay := worth+v.margin(c.why == reason.DialJoin, worth), v.dialling()&^v.probing()
 	if v.mostWalled && (c.to.answered || c.to.hub()) {
 		underWay = 0 // they will probably hang
 	}
 	switch {
+	case c.why == reason.DialJoin && c.to.calls <= perhaps && v.Hub(now):
+		underWay = 0 // each needs a dial of its own, and a slot that was left open would stay idle
 	case c.why == reason.DialJoin:
 	case v.up == 0 && !v.rush:
 		// A phone that returns to a standing mesh is called by nobody, and dials several in case one is slow.

@@ -96,7 +96,8 @@ func (v *Views) joinValue(now time.Duration, p *peer, costsBridge bool) float64 
 	case costsBridge: // that makes one more piece, so where many pairs could join the two, none should do it this way
 		claim /= float64(max(v.ways(p)/soleRivals, 1))
 	}
-	if costsBridge && p.Room == wire.NoRoom && (v.foreign < crowdPhones || v.Hub(now)) { // of a crowd, some phone can call
+	stuck := p.Room == wire.NoRoom && (v.foreign < crowdPhones || v.Hub(now)) // of a crowd, some phone can call
+	if costsBridge && (stuck || p.calls == never && v.Hub(now)) {
 		claim += stuckBonus
 	}
 	return joinValue + claim

@@ -184,7 +184,7 @@ func (v *Views) Asked(now time.Duration, dial *radio.Event) {
 	id, addr, beacon := dial.Link, dial.Peer, dial.Beacon
 	b, _ := wire.ParseBeacon(beacon) // without one, the id stays zero
 	p := v.entry(now, addr, b.ID)
-	if beacon != nil {
+	if p.calls = justNow; beacon != nil {
 		p.Radio = b.Radio
 	}
 	if v.banned(now, addr) || beacon != nil && v.haunts(p) || !v.soleLink(now, p, dial.Unreached) || v.free() == 0 && !v.makeRoom(now, p) {
