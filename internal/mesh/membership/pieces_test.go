@@ -193,6 +193,17 @@ func TestHubCallsAnotherAtOnce(t *testing.T) {
 	})
 }
 
+func TestHubKeepsItsDialToAnotherWhenADependantCalls(t *testing.T) {
+	eachRig(t, 1, func(r *rig) {
+		r.hub(1)
+		other, waiter := r.foreigner(wire.NoRoom), r.foreigner(wire.OneSlot)
+		other.Flags, other.Rivals = other.Flags|wire.IsHub, 8
+		r.scans(1, other, waiter)
+		dial := r.wantDial(other, reason.DialJoin)
+		r.want(r.call(waiter).closed && !dial.closed, "the dial to another hub has been given up")
+	})
+}
+
 func TestHubGoesOnCallingAnotherThatScansMiss(t *testing.T) {
 	eachRig(t, 4, func(r *rig) {
 		r.hub(4)

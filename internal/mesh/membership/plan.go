@@ -169,6 +169,9 @@ func (v *Views) dial(now time.Duration, c choice) {
 	v.cfg.Reasons[c.why]++
 	sl := v.take(now, v.cfg.Port.Dial(c.to.addr), c.to, c.value)
 	sl.outgoing, sl.probe = true, v.isWalled(c.to)
+	if c.why == reason.DialJoin && c.to.hub() && v.Hub(now) { // worth as much whichever calls, or any dependant would displace it
+		sl.value = v.callerValue(now, c.to, true)
+	}
 }
 
 // makeRoom frees a slot for a caller, and reports whether it did. A dial that has only just begun is cheap to give up,

@@ -100,6 +100,9 @@ func (v *Views) joinValue(now time.Duration, p *peer, costsBridge bool) float64 
 	if costsBridge && (stuck || p.calls == never && v.Hub(now)) {
 		claim += stuckBonus
 	}
+	if v.Hub(now) && !p.hub() && p.calls > perhaps && p.Room != wire.NoRoom { // its own call holds a slot half as long
+		claim = max(claim-callerBonus, 0)
+	}
 	return joinValue + claim
 }
 
