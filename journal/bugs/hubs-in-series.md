@@ -20,6 +20,22 @@ With no waste two rounds would take 25 s, so physics does not force the miss, bu
 A second design had the hub refuse any caller that is not among the four to seven with the best claims, and never give up a dial for a better one. All of 16 seeds then broke reach, against 3, presumably since slots stood idle.
 Deadlines counted from a dependant's first new message did not mend that.
 
+**What helped a little.** A trace showed that any dependant displaced a hub's own dial to the next hub. That dial is now worth as much as the other hub's call.
+A hub also waits 20 s longer before it calls a dependant that calls by itself. Commits `b87d8567` and `65d404fe` have the switches.
+
+| change, on seeds from 101 | late, of 50 | mean slowest message (s) | breaches at Aachen's three worst hubs, 6 seeds | `rooftops` p99 (s), 8 seeds |
+| --- | --- | --- | --- | --- |
+| none | 10 | 29.0 | 2,551 | 16.7 |
+| the dial between hubs | 3 | 28.2 | 1,740 | 16.4 |
+| the wait for callers | 4 | 28.3 | 2,870 | |
+| **both, as kept** | 3 | 28.1 | 1,368 | 15.4 (7 seeds) |
+| both, and the link between hubs is worth 4 less | 0 | 26.4 | 1,177 | 18.1 |
+
+The last also took `aachen` 101 from 40,000 breaches to 71,000, so it was not kept. Nor were a head start for news that fades as more dependants have some, a shorter rest, or a quicker beacon: each gained about 0.5 s here, and none helped busy hubs clearly.
+
+On 100 new seeds, what was kept took the breaches from 60 to 10, but the late seeds only from 13 to 9. The mean slowest message went from 28.8 to 27.9 s.
+`rooftops` was then within noise, at 15.9 s for 16.2. So is the whole of `aachen`: 41,000, 108,000 and 72,000 breaches, for 44,000, 95,000 and 76,000 at `1bdd30c8`.
+
 ## Aachen: turns in order cannot keep reach
 
 Thirty of its phones have more pieces than slots. A dial holds a hub's slot for 0.5 to 1.5 s, and a tenth fail, which makes 1.11 s. At 40 messages a second the exchange takes 0.17 s more.

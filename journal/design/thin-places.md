@@ -50,6 +50,10 @@ Seeds 101 to 116 hardly differed: a mean of 16.2 s for 16.0. `phone-village` mis
 A wrong guess was that silent links were the cause. Now none of 24,000 such meshes fails, half of them with two releases. The side lanes also start again at the new root, since each had kept two needless copies.
 One cost is left: a successor of an earlier release never takes over, so the root takes a needless label when that link ends.
 
+A second reader, a model, found that the root ranked its new label by the whole piece, the lost successor's subtree included. So one time in two, a lone phone that came back relabelled the town.
+It now counts its subtree again first (`TestRootThatIsCutOffFromItsSuccessorComesBackUnderTheOldLabel`). That is rare: 30 seeds of `phone-village` gave the same hand-overs.
+By reading, a child that changes its parent just as it is named does not take over either, at the same cost. 1,200 more random meshes, with periods that change, left no label two roots.
+
 ## Each change
 
 Trials used the last third of `phone-town`, about 340 phones, with all of its traffic, on seeds 1 to 24. About 1.5 s is noise, so only the whole is sure.
