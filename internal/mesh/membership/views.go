@@ -7,6 +7,7 @@
 package membership
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
@@ -64,6 +65,8 @@ type slot struct {
 	link     radio.Link
 	addr     radio.Addr
 	since    time.Duration // of the dial, and then of the link
+	took     time.Duration // the dial, if it was the node's own
+	trip     time.Duration // that is expected, until the link is timed
 	outgoing bool
 	probe    bool    // the dial is to a walled phone
 	spans    bool    // a gap, so its ends may be awaiting the message from strangers
@@ -170,6 +173,7 @@ func (v *Views) dialling() link.Set {
 func (v *Views) take(now time.Duration, id radio.Link, p *peer, value float64) *slot {
 	s := v.Slot(0)
 	v.slots[s] = slot{link: id, addr: p.addr, since: now, value: value, spans: p.belied, identity: identity{id: p.ID, radio: p.Radio}}
+	v.slots[s].trip = cmp.Or(p.trip, v.cfg.Tree.RoundTrip())
 	v.taken.Put(s, true)
 	return &v.slots[s]
 }
@@ -180,7 +184,7 @@ func (v *Views) Asked(now time.Duration, dial *radio.Event) {
 	id, addr, beacon := dial.Link, dial.Peer, dial.Beacon
 	b, _ := wire.ParseBeacon(beacon) // without one, the id stays zero
 	p := v.entry(now, addr, b.ID)
-	if beacon != nil {
+	if p.calls = justNow; beacon != nil {
 		p.Radio = b.Radio
 	}
 	if v.banned(now, addr) || beacon != nil && v.haunts(p) || !v.soleLink(now, p, dial.Unreached) || v.free() == 0 && !v.makeRoom(now, p) {
@@ -200,7 +204,8 @@ func (v *Views) soleLink(now time.Duration, caller *peer, unreached bool) bool {
 	// When two dials cross, the lower id keeps its own, unless that has not got through, and may never do.
 	// Otherwise the caller no longer knows of its slot here, which is a ghost. But anyone can copy a beacon,
 	// so a ghost under another address must be left to go silent.
-	replace := v.slots[s].addr == caller.addr
+	// And a link that is younger than a dial is no ghost: the caller began before it was up, and has since taken it.
+	replace := v.slots[s].addr == caller.addr && now >= v.slots[s].since+v.slots[s].took
 	if v.dialling().Has(s) {
 		replace = unreached || v.slots[s].id < v.self
 	}
@@ -217,7 +222,8 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 	}
 	sl := &v.slots[s]
 	if sl.outgoing {
-		v.dialTime += (now - sl.since - v.dialTime) / 4
+		sl.took = now - sl.since
+		v.dialTime += (sl.took - v.dialTime) / 4
 	}
 	sl.since = now
 	v.up.Put(s, true)
