@@ -1,0 +1,86 @@
+package admission
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/support/knownbug"
+)
+
+// hear gives a gate so many bytes a second of status, from a few hundred origins.
+func hear(g *Gate, load float64, mesh Mesh, period time.Duration) {
+	random, due := rand.New(rand.NewPCG(1, uint64(g.at))), 0.0
+	for end := g.at + period; g.at < end; g.Update(g.at+step, mesh) {
+		for due += load * step.Seconds(); due >= messageBytes; due -= messageBytes {
+			g.HearStatus(byte(random.Uint32()), messageBytes)
+		}
+	}
+}
+
+func TestRoomThatNobodyTakesSoonGoesToThoseWhoWait(t *testing.T) {
+	afterDelay := func(load float64, calmFor time.Duration) (shares float64) {
+		g, mesh := new(Gate), Mesh{Sure: capacity, Most: capacity, Lag: 2 * time.Second, Delay: 5 * time.Second}
+		hear(g, load, mesh, 20*time.Second)
+		mesh.Delay = 0
+		hear(g, load, mesh, calmFor)
+		return g.rate * g.origins.count() / g.allowed
+	}
+	if shares := afterDelay(capacity/2, 8*time.Second); shares < 5 {
+		t.Errorf("half of the mesh has been idle for 8 s, and an origin has only %.1f equal shares", shares)
+	}
+	if shares := afterDelay(capacity/2, time.Second); shares > 2 {
+		t.Errorf("an origin has %.1f equal shares before it can have heard what the others take", shares)
+	}
+	if shares := afterDelay(capacity, 8*time.Second); shares > 1.2 {
+		t.Errorf("an origin has %.1f equal shares of a full mesh", shares)
+	}
+}
+
+// usedAfterCrowd is the part of a long valley's room that origins with endless lines use, for a period after
+// thousands of modest ones have stopped sending.
+func usedAfterCrowd(period time.Duration) (used float64) {
+	const heavy, crowdEnds = 130, time.Minute
+	mesh := Mesh{Sure: capacity / 5, Most: capacity, Lag: 7 * time.Second}
+	gates, random := make([]Gate, heavy), rand.New(rand.NewPCG(1, 2))
+	onTheWay := make([][]int, mesh.Lag/step) // the origins of each step's messages
+	for now := step; now <= crowdEnds+period; now += step {
+		var saved []int
+		if now <= crowdEnds {
+			for range int(0.8 * capacity * step.Seconds() / messageBytes) {
+				saved = append(saved, heavy+random.IntN(4096))
+			}
+		}
+		for i := range gates {
+			g := &gates[i]
+			for _, origin := range onTheWay[0] {
+				if origin != i {
+					g.HearStatus(byte(origin*origin>>3), messageBytes)
+				}
+			}
+			for g.Update(now, mesh); g.Wait(messageBytes, random.Float64()) == 0; saved = append(saved, i) {
+				g.Spend(byte(i*i>>3), messageBytes)
+			}
+		}
+		if onTheWay = append(onTheWay[1:], saved); now > crowdEnds {
+			used += float64(len(saved)) * messageBytes / capacity / period.Seconds()
+		}
+	}
+	return used
+}
+
+func TestHeavySendersTakeWhatACrowdLeaves(t *testing.T) {
+	if used := usedAfterCrowd(longestWait); used < 0.8 || used > 1 {
+		t.Errorf("for as long as a status can wait, they used %.2f of the mesh", used)
+	}
+}
+
+// Word that the crowd has stopped takes 7 s, and the count of origins remembers it for longer.
+func TestKnownBugHeavySendersLeaveALongValleyIdleAtFirst(t *testing.T) {
+	var idle error
+	if used := usedAfterCrowd(longestWait / 2); used < 0.8 {
+		idle = fmt.Errorf("they used %.2f of the mesh", used)
+	}
+	knownbug.Shows(t, idle)
+}
