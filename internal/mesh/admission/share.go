@@ -26,7 +26,9 @@ const (
 	originMemory = 10.0
 	fewWaiting   = 8.0
 	// If no room at all is taken in the time that word of it needs, the guess of who waits falls by e to the power refuted.
-	refuted = 3.0
+	// Not where word takes over staleLag: a long valley gained little by it, and its SOS were slower; journal/design/unused-room.md.
+	refuted  = 3.0
+	staleLag = 4.0
 	// waryMemory is how long a delay makes the origins slow to grow.
 	waryMemory = 20.0
 )
@@ -103,7 +105,8 @@ func (s *share) update(elapsed float64, mesh Mesh) {
 
 // count is the origins to share among. held is from 0 to 1: how surely they are being held back just now.
 func (s *share) count(elapsed, held, kept float64) float64 {
-	if held == 0 { // origins that were waiting would have taken the room, so what is left of it shows that they are fewer
+	// Origins that were waiting would have taken the room, so what is left of it shows that they are fewer.
+	if held == 0 && s.mesh.Lag.Seconds() < staleLag {
 		kept = min(kept, math.Exp(-refuted*(1-s.status/s.allowed)*elapsed/(loadMemory+s.mesh.Lag.Seconds())))
 	}
 	// A load that has just doubled may be far more than has been heard of it, and crowded air would take minutes over that.

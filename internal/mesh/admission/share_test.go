@@ -38,14 +38,14 @@ func TestRoomThatNobodyTakesSoonGoesToThoseWhoWait(t *testing.T) {
 	}
 }
 
-// usedAfterCrowd is the part of a long valley's room that origins with endless lines use, for a period after
+// usedAfterCrowd is the part of a mesh's room that origins with endless lines use, for as long as a status can wait after
 // thousands of modest ones have stopped sending.
-func usedAfterCrowd(period time.Duration) (used float64) {
+func usedAfterCrowd(lag time.Duration) (used float64) {
 	const heavy, crowdEnds = 130, time.Minute
-	mesh := Mesh{Sure: capacity / 5, Most: capacity, Lag: 7 * time.Second}
+	mesh := Mesh{Sure: capacity / 5, Most: capacity, Lag: lag}
 	gates, random := make([]Gate, heavy), rand.New(rand.NewPCG(1, 2))
 	onTheWay := make([][]int, mesh.Lag/step) // the origins of each step's messages
-	for now := step; now <= crowdEnds+period; now += step {
+	for now := step; now <= crowdEnds+longestWait; now += step {
 		var saved []int
 		if now <= crowdEnds {
 			for range int(0.8 * capacity * step.Seconds() / messageBytes) {
@@ -64,22 +64,22 @@ func usedAfterCrowd(period time.Duration) (used float64) {
 			}
 		}
 		if onTheWay = append(onTheWay[1:], saved); now > crowdEnds {
-			used += float64(len(saved)) * messageBytes / capacity / period.Seconds()
+			used += float64(len(saved)) * messageBytes / capacity / longestWait.Seconds()
 		}
 	}
 	return used
 }
 
 func TestHeavySendersTakeWhatACrowdLeaves(t *testing.T) {
-	if used := usedAfterCrowd(longestWait); used < 0.8 || used > 1 {
-		t.Errorf("for as long as a status can wait, they used %.2f of the mesh", used)
+	if used := usedAfterCrowd(2 * time.Second); used < 0.8 || used > 1 {
+		t.Errorf("they used %.2f of the mesh", used)
 	}
 }
 
 // Word that the crowd has stopped takes 7 s, and the count of origins remembers it for longer.
-func TestKnownBugHeavySendersLeaveALongValleyIdleAtFirst(t *testing.T) {
+func TestKnownBugHeavySendersLeaveALongValleyIdle(t *testing.T) {
 	var idle error
-	if used := usedAfterCrowd(longestWait / 2); used < 0.8 {
+	if used := usedAfterCrowd(7 * time.Second); used < 0.8 {
 		idle = fmt.Errorf("they used %.2f of the mesh", used)
 	}
 	knownbug.Shows(t, idle)
