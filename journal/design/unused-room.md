@@ -55,3 +55,4 @@ Only `town-air`'s gain is clear of the noise. Its boats heal in 43.1 s for 40.6.
   `TestKnownBugHeavySendersLeaveALongValleyIdle` is a model of that.
 - **A mesh in pieces may take room that is not there.** *Long* was in pieces from 52 to 88 s, and their trips were under 4 s. So the bound may not cure that run, which was not repeated.
 - **`bluetooth` uses its allowance,** so its cause is [another](plentiful-air.md#bluetooth-saves-less). `TestKnownBugFullBluetoothSavesLessStatusThanFits` shows it.
+- **The rule can overshoot.** In a model that tells no delay, 130 heavy senders save 1.12 of the mesh in the 26 s after a crowd stops, where they saved 0.78. That is 3 s of queue. `TestKnownBugHeavySendersTakeMoreThanACrowdLeaves` shows it.

@@ -71,9 +71,20 @@ func usedAfterCrowd(lag time.Duration) (used float64) {
 }
 
 func TestHeavySendersTakeWhatACrowdLeaves(t *testing.T) {
-	if used := usedAfterCrowd(2 * time.Second); used < 0.8 || used > 1 {
+	if used := usedAfterCrowd(2 * time.Second); used < 0.8 {
 		t.Errorf("they used %.2f of the mesh", used)
 	}
+}
+
+// The guess of who waits goes on falling until word comes that the room is taken. Only a delay corrects that, and here none is told.
+func TestKnownBugHeavySendersTakeMoreThanACrowdLeaves(t *testing.T) {
+	var over error
+	if used := usedAfterCrowd(2 * time.Second); used > 1.2 {
+		t.Fatalf("they used %.2f of the mesh, which is over 5 s of queue", used)
+	} else if used > 1 {
+		over = fmt.Errorf("they used %.2f of the mesh", used)
+	}
+	knownbug.Shows(t, over)
 }
 
 // Word that the crowd has stopped takes 7 s, and the count of origins remembers it for longer.
