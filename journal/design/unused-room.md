@@ -37,6 +37,7 @@ Cells are before and after. These are of `10e9f4d1`, which lacks the bound of 4 
 | 367 `overload`, `unequal` and `plain` worlds from 51001 | refused: 697,611, 696,918; in plain ones 277, 290 | | 0, 0 |
 
 Only `town-air`'s gain is clear of the noise. Its boats heal in 43.1 s for 40.6. `phone-town` 2 refuses none for 10, and since those now wait, its p99 is 33 s for 26.
+With the bound it refuses 5, and `town-air` 1 refuses 1 for 150, with SOS at 8.0 for 7.6.
 
 ## What failed
 

@@ -107,7 +107,8 @@ func (s *share) update(elapsed float64, mesh Mesh) {
 func (s *share) count(elapsed, held, kept float64) float64 {
 	// Origins that were waiting would have taken the room, so what is left of it shows that they are fewer.
 	if held == 0 && s.mesh.Lag.Seconds() < staleLag {
-		kept = min(kept, math.Exp(-refuted*(1-s.status/s.allowed)*elapsed/(loadMemory+s.mesh.Lag.Seconds())))
+		taken := s.status / s.allowed
+		kept = min(kept, math.Exp(-refuted*(1-taken)*elapsed/(loadMemory+s.mesh.Lag.Seconds())))
 	}
 	// A load that has just doubled may be far more than has been heard of it, and crowded air would take minutes over that.
 	rising := 1 - float64(s.origins.bytes)/originMemory/(s.status+1)
