@@ -133,3 +133,79 @@ These lost. Commit `da10f1d4` has a switch for each of the first four.
 So 37 s needs smaller messages, or a second tree. `TestKnownBugReturnOnPhoneBluetoothHealsSlowly` shows the miss.
 Phones whose only way in is a boat are no better off. In two traces, the boat still had 540 and 790 messages queued for one of them at 40 s.
 Reach broke on 3 of 44 seeds before, and on 5 of 47 after, of which 15 were tuned on.
+
+## Pockets
+
+A *pocket* is some residents who are out of range of the rest, until a boat joins them. 52 of 373 valleys have one.
+At `1bdd30c8`, **reach broke in 20 of 25 valleys with a pocket, and in none of 20 without.** Nothing below was kept.
+
+### The bytes
+
+Percent of the radio's bytes, both ways, in the first 45 s. Means of seeds 1, 11 and 21, from a log of every frame.
+
+| | boats | the 15 busiest residents |
+| --- | --- | --- |
+| New messages, about 150 bytes each, of which 64 are the signature | 59 | 60 |
+| The radio's framing | 12 | 15 |
+| Retries | 7 | 7 |
+| Searches | 9 | 3 |
+| Announcements | 5 | 6 |
+| Wants | 3 | 2 |
+| Duplicates | 2 | 5 |
+| Adverts, padding and the rest | 3 | 2 |
+
+Retries take 10 to 23% of a link into a pocket. Each further link of a boat costs it about 35 kB in keys and frames, which is 3 s.
+
+### The seconds
+
+A pocket has 60 s for about 1,300 messages.
+
+| | seconds of a full radio |
+| --- | --- |
+| The boat links to the pocket | after 3 to 18 |
+| The boat takes them in and passes them on | about 54 |
+| The pocket's first phone does so, to one child | 40 to 44 |
+| The same, to two children | about 63 |
+
+The last three rows overlap. So a pocket is in time only if it links early, its tree is a chain, and two radios stay nearly full throughout.
+They do not: a boat with three sources takes in up to four messages for each that it passes on. In two seeds it also sent much of the history to two phones of one pocket.
+
+### Trials
+
+Each change's effect by itself, fitted to 100 runs of ten valleys with pockets, with about half of the switches on in each.
+The standard errors are 0.8 and 0.6 s. Commit `875f8648` has the switches.
+
+| change | last phone (s) | heal (s) |
+| --- | --- | --- |
+| Ask for less while a bridge has a queue | -3.2 | +1.2 |
+| Push all backlog over a bridge, with no announcements or wants | -2.0 | -0.4 |
+| Do not time the radio under backlog | -1.7 | +0.7 |
+| A full relay pushes to one child, and the others pull from idle neighbours | -1.4 | +0.8 |
+| A boat's toll rises with each child | -1.1 | -0.4 |
+| A full relay's lazy links get no word of old messages | -0.2 | -1.1 |
+| Ask in a random order | +0.2 | +0.5 |
+| Announce even on a choked link | +1.5 | +0.1 |
+| Gather small frames for 0.5 s | +1.6 | -0.1 |
+| Frames of 1,100 bytes, not 700 | +3.0 | -1.0 |
+
+To stop asking altogether came in bursts, and left the radio idle between them. A credit of 0.3 of the radio was smoother, and went on to new seeds:
+the first 20 with a pocket from 1001 on, and all of 2001 to 2025, of which five have one.
+
+| | pockets: broke reach | last phone | heal | 2001 to 2025: broke reach | heal | over 45 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `1bdd30c8` | 15 | 71.6 | 47.7 | 5 | 45.2 | 10 |
+| Credit and pushes, which is `81279046` | 12 | 66.5 | 55.5 | 5 | 47.4 | 12 |
+| Those, and gathering from `161e73b9` | 11 | 68.1 | 53.9 | 4 | 46.2 | 10 |
+| Pushes and gathering | 13 | 71.0 | 46.5 | | | |
+| Credit and gathering | 16 | 71.5 | 49.8 | | | |
+
+The credit moves the wait from the pocket to the boat, and saved only pockets of one or two phones.
+Gathering took `phone-town` from a p99 of 17.9 to 21.2 s on seeds 901 to 905, and broke a promise in one.
+
+### Wrong guesses
+
+- **That something throttled the link into the pocket,** since the boat ended with its radio 40% busy. The phone at the other end was full, with three copies.
+- **That credits, or the boats' greater need, held up the wave.** Without either, ten valleys healed in 44.2 and 43.8 s, for 44.2 s.
+- **That a tree of short links would save retries.** A fare for length doubled the duplicates, and healed no sooner.
+
+A pocket of three or more needs a chain, and fewer links at its boat. Both are choices of links, and neither has been tried.
