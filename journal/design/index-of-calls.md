@@ -153,3 +153,17 @@ The preview of an ending folded every call that it counted. With 111,386 of 200,
 
 An export kept the node idle while it decoded a page, and now asks for the next meanwhile. GeoJSON of 200,000 calls fell from 8.2 to 9.9 s to 6.9 to 8.6 s, in seven pairs of runs on a busy machine.
 Encoding on four threads then gained nothing, nor did a quarter of the collections. The node's one thread is the limit, and its profile is flat: a third folds, and a third encodes.
+
+## A flood of replies
+
+Each step of a reading folded a call whole, so a flood on one call cost by its square. Now a step that meets a call of 64 messages or more
+notes only the places, reads on until it has taken in as many messages as such calls had, and folds them once. A view is still exactly one stretch of history.
+
+| one run each, on a busy machine | before | after |
+| --- | --- | --- |
+| 60,000 replies with 4 MB for the index, read forwards | 59 s | 8.0 s |
+| the same, read backwards after a start | 25 s | 4.9 s |
+| messages read for 3,000 replies (`TestAFloodOfRepliesIsReadOnlyAFewTimes`) | 151,000 | under 12,000 |
+
+A read that finds one new reply still folds its call whole, as showing that call does. A step also ends once other calls have filled its memory, so a flood among many calls gains less.
+A fold that goes on from a saved state would cure both. It was not built: a late message can change what each earlier one counts for.

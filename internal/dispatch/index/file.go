@@ -11,6 +11,9 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/index/tables"
 )
 
+// longCall is how many messages a call needs to be folded only once in a step.
+const longCall = 64
+
 // callTables files each message under its call, and keeps the calls' rows up to date.
 type callTables struct {
 	follower
@@ -24,6 +27,7 @@ type callTables struct {
 type revision struct {
 	id     floodlight.ID
 	was    *row // nil for a new call
+	had    int  // how many messages that has, if only some have come
 	places []floodlight.Cursor
 	fresh  []call.Post // those that need not be read again
 	shrunk bool        // history has lost some
@@ -60,20 +64,52 @@ func (c *callTables) file(tx *tables.Tx, p *progress, entries []floodlight.Entry
 		}
 	}
 	c.fileStatuses(tx, p, posts)
-	revisions := slices.SortedFunc(maps.Values(byID), func(a, b *revision) int { return cmp.Compare(a.places[0], b.places[0]) })
-	return c.revise(tx, p, slices.DeleteFunc(revisions, func(r *revision) (unchanged bool) {
-		var had []floodlight.Cursor
-		if r.was = rowOf(tx, r.id); r.was != nil {
-			had = r.was.places()
+	revisions := slices.SortedFunc(maps.Values(byID), byFirstPlace)
+	return c.revise(tx, p, slices.DeleteFunc(revisions, func(r *revision) (notNow bool) {
+		if earlier := p.unfolded[r.id]; earlier != nil {
+			earlier.places = append(earlier.places, r.places...)
+			return true
 		}
-		r.places = append(r.places, had...)
-		slices.Sort(r.places)
-		r.places = slices.Compact(r.places)
-		return len(r.places) == len(had)
+		if !r.addTo(rowOf(tx, r.id)) {
+			return true
+		}
+		if r.had >= longCall {
+			if r.fresh = nil; p.unfolded == nil {
+				p.unfolded = map[floodlight.ID]*revision{}
+			}
+			p.unfolded[r.id] = r
+		}
+		return r.had >= longCall
 	}))
 }
 
+func byFirstPlace(a, b *revision) int { return cmp.Compare(a.places[0], b.places[0]) }
+
+// addTo joins a revision's places with those of its call's row, if there is one, and reports whether any is new.
+func (r *revision) addTo(was *row) bool {
+	var had []floodlight.Cursor
+	if r.was = was; was != nil {
+		had = was.places()
+	}
+	r.places, r.had = append(r.places, had...), len(had)
+	slices.Sort(r.places)
+	r.places = slices.Compact(r.places)
+	return len(r.places) > r.had
+}
+
+func (c *callTables) settle(tx *tables.Tx, p *progress) error {
+	revisions := slices.SortedFunc(maps.Values(p.unfolded), byFirstPlace)
+	p.unfolded = nil
+	for _, r := range revisions {
+		r.addTo(rowOf(tx, r.id))
+	}
+	return c.revise(tx, p, revisions)
+}
+
 func (c *callTables) forget(tx *tables.Tx, p *progress, lost func(floodlight.Cursor) bool) error {
+	if err := c.settle(tx, p); err != nil {
+		return err
+	}
 	forgetStatuses(tx, p, lost)
 	forgetRoll(tx, lost)
 	var revisions []*revision

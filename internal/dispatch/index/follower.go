@@ -59,16 +59,20 @@ type progress struct {
 	Doubted doubted
 
 	cut bool // there is no room for what is before From
+	// unfolded has, during one step, the calls that are too long to fold again for each few messages.
+	unfolded map[floodlight.ID]*revision
 }
 
 func (p *progress) reading() bool { return p.Behind || !p.Whole && !p.cut }
 
-// filer is what a follower tells of history. Both methods are undone if either fails.
+// filer is what a follower tells of history. All of a step is undone if any method fails.
 type filer interface {
 	// file takes messages in any order, and may have had them before.
 	file(tx *tables.Tx, p *progress, entries []floodlight.Entry) error
 	// forget drops the messages that history has lost.
 	forget(tx *tables.Tx, p *progress, lost func(floodlight.Cursor) bool) error
+	// settle ends a step.
+	settle(tx *tables.Tx, p *progress) error
 }
 
 // follower keeps tables in step with history. They grow from its end in both directions, so the
@@ -123,28 +127,48 @@ func (f *follower) advance(to filer) error {
 	if err != nil {
 		return err
 	}
+	var filed int
 	if changed := f.changedSpans(next.Stretches); len(changed)+len(entries) > 0 {
-		err = f.set.Update(func(tx *tables.Tx) error {
-			if err := f.readAgain(tx, &next, changed, to); err != nil {
-				return err
+		err = f.set.Update(func(tx *tables.Tx) (err error) {
+			if err = f.readAgain(tx, &next, changed, to); err == nil {
+				filed, err = f.fileOn(tx, &next, entries, to)
 			}
-			for some := range slices.Chunk(entries, filedAtOnce) {
-				if err := to.file(tx, &next, some); err != nil {
-					return err
-				}
-			}
-			return nil
+			return err
 		})
 	}
 	if err != nil {
 		return err
 	}
-	f.progress, f.unsaved = next, f.unsaved+len(entries)
+	f.progress, f.unsaved = next, f.unsaved+filed
 	if f.saveIfDue() {
 		return nil
 	}
 	f.begin(f.source.Status(), next.Basis)
 	return f.advance(to)
+}
+
+// fileOn files some messages. If they have long calls folded again, it reads on until it has taken in as many
+// as those calls had. So the folding costs no more than the reading, where it would grow by its square.
+func (f *follower) fileOn(tx *tables.Tx, p *progress, entries []floodlight.Entry, to filer) (filed int, err error) {
+	for err == nil {
+		for some := range slices.Chunk(entries, filedAtOnce) {
+			if err := to.file(tx, p, some); err != nil {
+				return 0, err
+			}
+		}
+		if filed += len(entries); !p.reading() || filed >= p.toFoldAgain() || tx.Bytes() > f.stepBytes() {
+			return filed, to.settle(tx, p)
+		}
+		entries, err = f.readMore(p)
+	}
+	return 0, err
+}
+
+func (p *progress) toFoldAgain() (messages int) {
+	for _, r := range p.unfolded {
+		messages += r.had
+	}
+	return messages
 }
 
 func (f *follower) readMore(p *progress) ([]floodlight.Entry, error) {

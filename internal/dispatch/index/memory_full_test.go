@@ -55,7 +55,7 @@ func flood(t *testing.T, room int64, live, cut bool, message func(i int) floodli
 		honest, say(5, 1, call.OnMyWay, honest), floodedCall)
 	before := h.Entries
 	count := floodMessages
-	// Each step of the reading folds a flooded call whole. A quarter of its replies still take thrice the memory, once parsed.
+	// A flooded call is slow to fold. A quarter of its replies still take thrice the memory, once parsed.
 	if testing.Short() && call.Parse(message(0).Body).Call == floodedCall.ID {
 		count /= 4
 	}

@@ -126,6 +126,8 @@ func (n *noticeTables) forget(tx *tables.Tx, _ *progress, lost func(floodlight.C
 	return nil
 }
 
+func (*noticeTables) settle(*tables.Tx, *progress) error { return nil }
+
 func forgetNotices(tx *tables.Tx, lost func(floodlight.Cursor) bool) (count int) {
 	return tx.DeleteFunc(noticeTable, func(key tables.Key, _ []byte) bool { return lost(floodlight.Cursor(key.A)) })
 }

@@ -48,6 +48,9 @@ func (tx *Tx) fail(cause any) error {
 	return fmt.Errorf("%w: %v", ErrDamaged, cause)
 }
 
+// Bytes is about how much memory its changes take.
+func (tx *Tx) Bytes() int { return tx.bytes }
+
 // Put keeps value, which must not be nil. It is only for the Tx of an Update.
 func (tx *Tx) Put(table Table, key Key, value []byte) {
 	c := change{table, tx.set.turn, key, value}
