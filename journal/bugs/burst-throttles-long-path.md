@@ -8,4 +8,25 @@
 
 **Test.** `TestNeitherEndOfAPathOfOverASecondRepeatsAPacketWithinItsRoundTrip`. With the tester's script, 4 of 10 meshes were late before and none after, when the worst SOS took 6 s.
 
-**Cost.** A link that was made behind a queue of over 0.8 s keeps the longer limit, so a run of losses can drop it sooner. A path that grows that long later keeps the short limit, and so still has this bug until its link is made again.
+## A path that grows long after its link was made
+
+The limit was set once, so such a link kept the short one. Now each end fits it again when bytes come, at most once a second, so it also falls again.
+
+Two real nodes, whose round trip grew from 20 ms to 2 or 2.5 s within 30 s. Then one sent 300 statuses of 1,000 bytes at once, and 400 SOS at 10 a second. Twelve runs each:
+
+| the limit, or 1 s if that is more | links dropped | TCP timeouts | worst SOS | runs with late status |
+| --- | --- | --- | --- | --- |
+| Set once (`1bdd30c8`) | 9 | 207 | 30.8 s | 9 |
+| The kernel's mean, plus its deviation or a quarter | 0 | 20 | 13.0 s | 9 |
+| The mean plus the deviation, and a quarter more (chosen) | 0 | 3 | 8.6 s | 8 |
+
+The mean takes in an eighth of each sample, so it lags. The deviation is about that lag, so the second row has no margin: in twelve earlier runs it once left 168 SOS late.
+
+**Test.** `TestPathThatGrowsLongRepeatsNoPacketWithinItsRoundTrip`.
+
+**Cost.** Two system calls a second for each link that hears anything. Five idle nodes had a fifth more context switches, in one run with wires and one with batteries. With 5% loss at 1.5 and 2.7 s, 24 runs had 62 drops and 6 late runs before, and 64 and 5 after. Behind [a weak port](../design/lan-radio.md#a-weak-port), the worst SOS of six runs took 9.3 s before and 10.0 s after.
+
+**Left.** None of these has a test.
+
+- The burst's status is as late as before, by up to 66 s. In the worst run the node had [taken its radio for slow](grown-round-trip-starves-link.md#still-open).
+- A jump from 20 ms to 2.5 s drops the link before anything can be measured, so the first trials, which jumped, showed little. In the one run that was traced, two new links then dropped under the backlog, with no packet lost, and SOS took up to 44 s. That run had the second row's limit. At `1bdd30c8` they took up to 57 s.

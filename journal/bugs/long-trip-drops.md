@@ -14,4 +14,4 @@
 
 **Test.** `TestNeitherEndOfALongPathRepeatsAPacketWithinItsRoundTrip`, over a tunnel that delays packets. It needs root and Linux 6.15.
 
-**Cost.** A link that was made behind a queue of over 2.2 s keeps the longer limit. A path that becomes that slow later keeps the short one until its link drops, and so does an end that runs an earlier release.
+**Cost.** An end that runs an earlier release keeps the short limit. So did a path that became slow later, until [the limit followed the round trip](burst-throttles-long-path.md#a-path-that-grows-long-after-its-link-was-made).

@@ -20,8 +20,9 @@ const pieceBytes = 480
 
 // carrier is a connection that may come to be paced.
 type carrier struct {
-	stream socket.Stream
-	paced  atomic.Pointer[net.Conn] // takes its place, if set
+	stream   socket.Stream
+	paced    atomic.Pointer[net.Conn] // takes its place, if set
+	fittedAt time.Time                // the reader's
 }
 
 func (c *carrier) conn() net.Conn {
@@ -31,9 +32,18 @@ func (c *carrier) conn() net.Conn {
 	return &c.stream
 }
 
-func (c *carrier) Read(buffer []byte) (int, error) { return c.conn().Read(buffer) }
-func (c *carrier) Write(data []byte) (int, error)  { return c.conn().Write(data) }
-func (c *carrier) SetDeadline(t time.Time) error   { return c.conn().SetDeadline(t) }
+// Read also has TCP's retries follow the round trip, since the machine is awake anyway when bytes have come.
+func (c *carrier) Read(buffer []byte) (int, error) {
+	size, err := c.conn().Read(buffer)
+	if time.Since(c.fittedAt) >= refitPeriod {
+		c.fittedAt = time.Now()
+		fitRetries(c.stream.Conn)
+	}
+	return size, err
+}
+
+func (c *carrier) Write(data []byte) (int, error) { return c.conn().Write(data) }
+func (c *carrier) SetDeadline(t time.Time) error  { return c.conn().SetDeadline(t) }
 
 func (c *carrier) TryWrite(data []byte) int {
 	if c.paced.Load() != nil {

@@ -3,7 +3,6 @@
 package lan
 
 import (
-	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -15,7 +14,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"floodlight.example/floodlight/internal/support/knownbug"
 	"floodlight.example/floodlight/radio/internal/streams"
 )
 
@@ -102,8 +100,8 @@ func waitsOut(t *testing.T, roundTrip time.Duration) {
 	})
 }
 
-// TCP then repeats packets that were not lost, which BBR takes for the work of a policer.
-func TestKnownBugPathThatGrowsLongRepeatsPacketsWithinItsRoundTrip(t *testing.T) {
+// TCP would repeat packets that were not lost, which BBR takes for the work of a policer.
+func TestPathThatGrowsLongRepeatsNoPacketWithinItsRoundTrip(t *testing.T) {
 	const roundTrip = 1500 * time.Millisecond
 	var oneWay atomic.Int64
 	overMirror(t, func() time.Duration { return time.Duration(oneWay.Load()) }, func(dialler, listener streams.Conn) {
@@ -114,10 +112,14 @@ func TestKnownBugPathThatGrowsLongRepeatsPacketsWithinItsRoundTrip(t *testing.T)
 		for range 6 { // time enough to learn the new round trip
 			must(0, exchange(dialler, packet, packet, time.Minute))
 		}
-		var symptom error
 		if wait := longestWait(t, dialler); wait < roundTrip {
-			symptom = fmt.Errorf("after six round trips of %v it still waits at most %v", roundTrip, wait)
+			t.Errorf("after six round trips of %v it still waits at most %v", roundTrip, wait)
 		}
-		knownbug.Shows(t, symptom)
+		oneWay.Store(0)
+		for deadline := time.Now().Add(patience); longestWait(t, dialler) > mostRetryMillis*time.Millisecond; time.Sleep(10 * time.Millisecond) {
+			if must(0, exchange(dialler, packet, packet, time.Minute)); time.Now().After(deadline) {
+				t.Fatalf("on a path that is short again it may wait %v", longestWait(t, dialler))
+			}
+		}
 	})
 }

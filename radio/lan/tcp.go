@@ -24,6 +24,8 @@ const (
 	// answerTimeout is the longest wait for a hello or a beacon that is due.
 	answerTimeout = 5 * time.Second
 	dialTicks     = 7
+	// refitPeriod is the least time between two readings of a link's round trip.
+	refitPeriod = time.Second
 	// longestProbe is about as long as a dial waits for any other answer.
 	longestProbe = dialTicks*streams.TickPeriod - 100*time.Millisecond
 )

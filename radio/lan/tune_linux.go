@@ -38,6 +38,7 @@ func tune(ip netip.Addr, segment, via int) func(_, _ string, raw syscall.RawConn
 }
 
 // fitRetries has a connection on a long path wait out its round trip before it repeats a packet.
+// The kernel's mean lags far behind a round trip that has just grown, and its deviation makes up for that.
 func fitRetries(conn net.Conn) {
 	raw, err := conn.(syscall.Conn).SyscallConn()
 	if err != nil {
@@ -45,7 +46,8 @@ func fitRetries(conn net.Conn) {
 	}
 	_ = raw.Control(func(fd uintptr) { // as in tune, it is only a help
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, max(int(info.Rtt/1000)*5/4, mostRetryMillis))
+			micros := (info.Rtt + info.Rttvar) * 5 / 4
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, max(int(micros/1000), mostRetryMillis))
 		}
 	})
 }
