@@ -28,7 +28,8 @@ func (r *Radio) announce() {
 		r.slowTicksLeft.Add(-1)
 	}
 	if r.discovery != nil {
-		r.discovery.announce(func(conn *net.UDPConn, to netip.AddrPort) { r.sendBeacon(conn, to, false) })
+		ask := r.deafness.tick()
+		r.discovery.announce(func(conn *net.UDPConn, to netip.AddrPort) { r.sendBeacon(conn, to, ask) })
 		r.announceToStrays()
 		if r.lonelyTicks.Add(1) == warnTicks {
 			r.cfg.Logger.Warn("no other node is heard on this network; if there is one, a firewall or the access point "+
@@ -106,6 +107,10 @@ func (r *Radio) hear(e *ear, raw []byte, from netip.AddrPort) {
 	for _, peer := range r.named {
 		peer.heardByUDP(from)
 	}
+	if d.from == r.Limits().Addr {
+		return
+	}
+	r.deafness.heard(e.group)
 	if d.wantsAnswer {
 		r.sendBeacon(e.reply.Load().udp, from, false)
 	}

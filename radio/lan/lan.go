@@ -75,6 +75,7 @@ type Radio struct {
 	ports     []*port    // one for each version of IP
 	discovery *discovery // nil if it is off
 	ears      []*ear
+	deafness  deafness
 	strays
 
 	lonelyTicks   atomic.Int32 // since another radio was last heard

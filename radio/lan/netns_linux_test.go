@@ -78,13 +78,31 @@ func TestDiscoveryOnOneMachine(t *testing.T) {
 	})
 }
 
+// withholdAnswers lets no datagram leave a machine for a radio's own port.
+func withholdAnswers(t *testing.T, namespace string) {
+	ip(t, "-n %s -6 rule add ipproto udp dport %d blackhole", namespace, DefaultPort)
+}
+
 func TestRadioIsFoundThoughTheBeaconPortIsTaken(t *testing.T) {
 	t.Parallel()
 	here, there := newNamespace(t, "deaf"), newNamespace(t, "hearing")
 	ip(t, "-n %s link add eth0 up type veth peer name eth0 netns %s", here, there)
 	ip(t, "-n %s link set eth0 up", there)
+	withholdAnswers(t, there)
 	deaf := startLaptop(t, here, `"TakeBeaconPort": true`)
 	deaf.awaitText("cannot listen for beacons")
+	fmt.Fprintln(deaf.input, "on the roof")
+	startLaptop(t, there, "").await("got on the roof")
+}
+
+// The one that hears cannot dial, so only one that has learnt of it can make the link.
+func TestRadioThatHearsNoGroupFindsItsNeighbour(t *testing.T) {
+	t.Parallel()
+	here, there := newNamespace(t, "asking"), newNamespace(t, "answering")
+	ip(t, "-n %s link add eth0 up type veth peer name eth0 netns %s", here, there)
+	ip(t, "-n %s link set eth0 up", there)
+	ip(t, "-n %s -6 rule add ipproto tcp dport %d blackhole", there, DefaultPort)
+	deaf := startLaptop(t, here, `"TakeBeaconPort": true`)
 	fmt.Fprintln(deaf.input, "on the roof")
 	startLaptop(t, there, "").await("got on the roof")
 }

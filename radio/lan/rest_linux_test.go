@@ -14,6 +14,7 @@ func TestDozingRadioHearsANewcomerAndFindsADeadLink(t *testing.T) {
 	here, there := newNamespace(t, "dozing"), newNamespace(t, "coming")
 	ip(t, "-n %s link add eth0 up type veth peer name eth0 netns %s", here, there)
 	ip(t, "-n %s link set eth0 up", there)
+	withholdAnswers(t, here)
 	dozing := startLaptop(t, here, `"OnBattery": true`)
 	time.Sleep(25 * time.Second)
 	coming := startLaptop(t, there, `"TakeBeaconPort": true`) // so that it hears nobody, and cannot dial
