@@ -100,6 +100,9 @@ func (r *Radio) hear(e *ear, raw []byte, from netip.AddrPort) {
 		from = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), from.Port())
 	}
 	d, err := parseDatagram(raw)
+	if err == nil && e.group {
+		r.noteRoute(d.from, from)
+	}
 	if err != nil || !e.wanted(from.Addr()) {
 		return
 	}

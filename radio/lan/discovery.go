@@ -48,6 +48,7 @@ type discovery struct {
 	ticks   int
 	lastErr string
 	subnets atomic.Pointer[[]subnet]
+	all     atomic.Pointer[[]Network] // also those that discovery leaves alone, since they have routes too
 }
 
 type subnet struct {
@@ -119,6 +120,24 @@ func (d *discovery) inSubnets(source netip.Addr) bool {
 	})
 }
 
+// routed reports whether the routes surely lead to a source: it is in a subnet of discovery's, and of no second interface.
+func (d *discovery) routed(source netip.Addr) bool {
+	if !d.inSubnets(source) {
+		return false
+	}
+	interfaces := 0
+	for _, n := range *d.all.Load() {
+		if source.Is4() && n.contains(source) {
+			interfaces++
+		}
+	}
+	return interfaces <= 1
+}
+
+func (d *discovery) isLoopback(index int) bool {
+	return slices.ContainsFunc(*d.subnets.Load(), func(s subnet) bool { return s.index == index && s.Addr().IsLoopback() })
+}
+
 func (d *discovery) bound() bool { return d.host.IsValid() && !d.host.IsUnspecified() }
 
 func (d *discovery) refresh() {
@@ -131,6 +150,7 @@ func (d *discovery) refresh() {
 	for _, n := range networks {
 		subnets = append(subnets, d.subnetsOf(n)...)
 	}
+	d.all.Store(&networks)
 	d.subnets.Store(&subnets)
 	for _, g := range d.groups {
 		address, joined := net.UDPAddrFromAddrPort(g.address), map[int]net.Interface{}

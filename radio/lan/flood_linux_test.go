@@ -24,6 +24,11 @@ const (
 	noUDP        = "ip rule add ipproto udp blackhole; ip -6 rule add ipproto udp blackhole; "
 	noTCP        = "ip rule add ipproto tcp blackhole; ip -6 rule add ipproto tcp blackhole; "
 	public       = "ip address add 2001:db8::%d/64 dev eth0 nodad; "
+	wide         = "ip address add 192.168.0.7/16 dev eth0; " // it holds oldLease, which does not hold it
+	// otherSegment comes before eth0 in the routes.
+	otherSegment = "ip link add eth1 up type veth peer name end; ip link set end up; ip address add 10.1.0.%d/24 dev eth1; "
+	makesNoCalls = "ip rule add ipproto tcp sport 4747 pref 1 lookup main; ip rule add ipproto tcp pref 2 blackhole; "
+	takesNoCalls = "ip rule add ipproto tcp sport 4747 blackhole; "
 )
 
 func reversePathFilter(mode int) string {
@@ -59,12 +64,32 @@ func TestBrokenNetworks(t *testing.T) {
 			warning: "cannot be linked to", bug: true,
 		},
 		{
-			name: "no IPv6, and only one has the other in its subnet", warning: "cannot be linked to", bug: true,
+			name:  "no IPv6, and only one has the other in its subnet",
 			setup: [2]string{noIPv6 + "ip address add 192.168.0.7/16 dev eth0", noIPv6 + reversePathFilter(0) + "ip address add 192.168.1.5/24 dev eth0"},
 		},
 		{
-			name: "no IPv6, and one has that subnet on another segment first", warning: "cannot be linked to", bug: true,
+			name:  "no IPv6, and one has that subnet on another segment first",
 			setup: [2]string{second + noIPv6, noIPv6 + reversePathFilter(0) + "ip link add eth1 up type veth peer name end; ip link set end up; ip address add 10.1.0.9/24 dev eth1; " + first},
+		},
+		{name: "unequal masks, and the wider makes no calls", setup: [2]string{noIPv6 + wide + makesNoCalls, noIPv6 + oldLease}},
+		{name: "unequal masks, and the wider takes no calls", setup: [2]string{noIPv6 + wide + takesNoCalls, noIPv6 + oldLease}},
+		{
+			name:  "one address on two segments, and the neighbour makes no calls",
+			setup: [2]string{noIPv6 + second + makesNoCalls, noIPv6 + reversePathFilter(2) + fmt.Sprintf(otherSegment, 1) + first},
+		},
+		{
+			name: "one subnet on two segments, of which one is chosen, and the neighbour takes no calls", config: [2]string{1: `"Interfaces": ["eth0"]`},
+			setup: [2]string{noIPv6 + second + takesNoCalls, noIPv6 + reversePathFilter(2) + fmt.Sprintf(otherSegment, 9) + first},
+		},
+		{
+			name: "both have that subnet on another segment first",
+			setup: [2]string{
+				noIPv6 + reversePathFilter(2) + fmt.Sprintf(otherSegment, 8) + second, noIPv6 + reversePathFilter(2) + fmt.Sprintf(otherSegment, 9) + first,
+			},
+		},
+		{
+			name: "one subnet on two segments, and sources are dropped that its route does not lead to", warning: "cannot be linked to", bug: true,
+			setup: [2]string{noIPv6 + second, noIPv6 + reversePathFilter(1) + fmt.Sprintf(otherSegment, 9) + first},
 		},
 		{name: "no address of any kind", setup: [2]string{noIPv6, noIPv6}, warning: "no other node is heard"},
 		{name: "only TCP, with one side named", setup: [2]string{first + noUDP, second + noUDP}, config: [2]string{`"Peers": ["10.1.0.2"]`}},

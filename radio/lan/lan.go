@@ -98,6 +98,7 @@ func New(cfg Config) (*Radio, error) {
 		return nil, err
 	}
 	r := &Radio{cfg: cfg, named: named, hosted: hosted}
+	r.stranded.suspects = map[radio.Addr]*suspect{}
 	r.core, err = streams.New(streams.Config[endpoint]{
 		Dir: cfg.Dir, Logger: cfg.Logger, Battery: cfg.Battery,
 		Connect: r.connect, Listen: r.collect, Tick: r.announce, DialTicks: dialTicks,

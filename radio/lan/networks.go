@@ -18,6 +18,10 @@ type Network struct {
 	Bind func(fd uintptr) error
 }
 
+func (n Network) contains(ip netip.Addr) bool {
+	return slices.ContainsFunc(n.Addresses, func(own netip.Prefix) bool { return own.Contains(ip) })
+}
+
 // SystemNetworks asks the system. Loopback counts, though it does not claim to do multicast, so that nodes on one
 // machine meet with no network at all.
 func SystemNetworks() (networks []Network, _ error) {
@@ -62,7 +66,7 @@ func (r *Radio) binderFor(at endpoint) func(fd uintptr) error {
 	}
 	networks, _ := r.cfg.Networks() // discovery reports that
 	for _, n := range networks {
-		if slices.ContainsFunc(n.Addresses, func(own netip.Prefix) bool { return own.Contains(at.Addr()) }) {
+		if n.contains(at.Addr()) {
 			return n.Bind
 		}
 	}

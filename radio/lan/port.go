@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 
 	"floodlight.example/floodlight/internal/support/socket"
 )
@@ -41,7 +42,7 @@ func (r *Radio) openPort(host netip.Addr, number uint16) error {
 	}
 }
 
-// bind opens a port. With an interface as via, TCP goes straight to the phones on that.
+// bind opens a port. With an interface as via, it goes straight to the phones on that.
 func bind(at netip.AddrPort, via int) (*sockets, error) {
 	at = byIndex(at)
 	host := at.Addr()
@@ -51,12 +52,24 @@ func bind(at netip.AddrPort, via int) (*sockets, error) {
 	if err != nil {
 		return nil, err
 	}
-	udp, err := net.ListenUDP(network("udp", host), net.UDPAddrFromAddrPort(netip.AddrPortFrom(host, uint16(tcp.Addr().(*net.TCPAddr).Port))))
+	udp, err := listenUDP(netip.AddrPortFrom(host, uint16(tcp.Addr().(*net.TCPAddr).Port)), via)
 	if err != nil {
 		tcp.Close()
 		return nil, err
 	}
 	return &sockets{tcp.(*net.TCPListener), udp, socket.InterfaceIndex(host)}, nil
+}
+
+func listenUDP(at netip.AddrPort, via int) (*net.UDPConn, error) {
+	var config net.ListenConfig
+	if via != 0 {
+		config.Control = func(_, _ string, raw syscall.RawConn) error { return bypassRoutes(raw, via) }
+	}
+	conn, err := config.ListenPacket(context.Background(), network("udp", at.Addr()), at.String())
+	if err != nil {
+		return nil, err
+	}
+	return conn.(*net.UDPConn), nil
 }
 
 // followAdapter binds a link-local port again if its adapter has come back, since that gives it a new index.

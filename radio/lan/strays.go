@@ -7,18 +7,19 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"golang.org/x/net/ipv4"
 
 	"floodlight.example/floodlight/internal/support/socket"
+	"floodlight.example/floodlight/radio"
 	"floodlight.example/floodlight/radio/internal/streams"
 )
 
 // A stray is a radio on the same segment whose IPv4 address is in none of this machine's subnets, as when a router has died.
 // Each end's routes then lead nowhere, or to that router. So while a radio hears one, it has a second port on each interface
 // that bypasses the routes. Beacons from that port go to strayGroup, where each interface has its own socket to hear them,
-// so that a dial knows which to take.
+// so that a dial knows which to take. The port also hails each stranded neighbour at its usual port, and the answer shows
+// which interface reaches that.
 var strayGroup = netip.AddrPortFrom(group4.Addr(), 4745)
 
 // strayTicks is how long those ports outlast the last stray. Their links last longer.
@@ -29,6 +30,7 @@ type strays struct {
 	strayPorts     map[int]*strayPort // by interface
 	strayCalls     chan streams.Conn
 	strayWarning   sync.Once
+	stranded       stranded
 }
 
 type strayPort struct {
@@ -42,6 +44,17 @@ func (r *Radio) heeds(source netip.Addr) bool {
 		r.strayTicksLeft.Store(strayTicks)
 	}
 	return r.discovery.covers(source)
+}
+
+// noteRoute takes another radio's beacon to a group, whether or not it is heeded.
+func (r *Radio) noteRoute(peer radio.Addr, from netip.AddrPort) {
+	switch {
+	case !canBypassRoutes || r.discovery.bound() || peer == r.Limits().Addr:
+	case r.discovery.routed(from.Addr()):
+		r.stranded.clear(peer)
+	case from.Addr().Is4() && !from.Addr().IsLoopback():
+		r.stranded.doubt(peer, from)
+	}
 }
 
 // serveStrays takes the calls to all such ports.
@@ -61,6 +74,10 @@ func (r *Radio) serveStrays() {
 
 // announceToStrays opens and closes those ports, and sends a beacon from each.
 func (r *Radio) announceToStrays() {
+	hail := r.stranded.tick()
+	if len(hail) > 0 {
+		r.strayTicksLeft.Store(strayTicks)
+	}
 	var wanted map[int]net.Interface
 	if r.strayTicksLeft.Load() > 0 {
 		r.strayTicksLeft.Add(-1)
@@ -75,6 +92,11 @@ func (r *Radio) announceToStrays() {
 	for index, ifi := range wanted {
 		if p := r.strayPorts[index]; p != nil {
 			r.sendBeacon(p.udp, strayGroup, false)
+			for _, to := range hail {
+				if !r.discovery.isLoopback(index) { // which would take any address for this machine's
+					r.sendBeacon(p.udp, to, true)
+				}
+			}
 		} else if err := r.openStrayPort(ifi); err != nil {
 			r.strayWarning.Do(func() {
 				r.cfg.Logger.Warn("a node of another subnet can be reached only by IPv6; IPv4 needs Linux 5.7", "interface", ifi.Name, "error", err)
@@ -88,13 +110,12 @@ func (r *Radio) openStrayPort(ifi net.Interface) error {
 	if err != nil {
 		return err
 	}
-	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error { return bypassRoutes(raw, ifi.Index) }}
-	group, err := config.ListenPacket(context.Background(), "udp4", strayGroup.String())
+	group, err := listenUDP(strayGroup, ifi.Index)
 	if err != nil {
 		return errors.Join(err, s.Close())
 	}
 	err = errors.Join(ipv4.NewPacketConn(group).JoinGroup(&ifi, net.UDPAddrFromAddrPort(strayGroup)),
-		ipv4.NewPacketConn(s.udp).SetMulticastInterface(&ifi))
+		ipv4.NewPacketConn(s.udp).SetMulticastInterface(&ifi), ipv4.NewPacketConn(s.udp).SetTTL(1))
 	if err != nil {
 		return errors.Join(err, s.Close(), group.Close())
 	}
@@ -106,20 +127,32 @@ func (r *Radio) openStrayPort(ifi net.Interface) error {
 		s.Close()
 		group.Close()
 	})
-	r.core.Go(func(context.Context) { r.hearStrays(group.(*net.UDPConn), ifi.Index) })
+	r.core.Go(func(context.Context) { readDatagrams(group, ifi.Index, r.heardStray) })
+	r.core.Go(func(context.Context) { readDatagrams(s.udp, ifi.Index, r.heard) })
 	r.core.Go(func(context.Context) { r.acceptStrays(open, s.tcp) })
 	return nil
 }
 
-func (r *Radio) hearStrays(group *net.UDPConn, via int) {
+// heardStray takes a beacon from another's second port.
+func (r *Radio) heardStray(d datagram, from endpoint) {
+	if !r.discovery.routed(from.Addr()) {
+		r.heard(d, from)
+	}
+	if !r.discovery.inSubnets(from.Addr()) { // one in a subnet that is here twice must go on holding the ports open
+		r.stranded.clear(d.from)
+	}
+}
+
+// readDatagrams reads a socket that is tied to an interface, until it is closed.
+func readDatagrams(conn *net.UDPConn, via int, heard func(datagram, endpoint)) {
 	buffer := make([]byte, datagramBytes+1)
 	for {
-		size, from, err := socket.ReadDatagram(group, buffer)
+		size, from, err := socket.ReadDatagram(conn, buffer)
 		if err != nil {
 			return
 		}
-		if d, err := parseDatagram(buffer[:size]); err == nil && !from.Addr().IsUnspecified() && !r.discovery.inSubnets(from.Addr()) {
-			r.heard(d, endpoint{from, via})
+		if d, err := parseDatagram(buffer[:size]); err == nil && !from.Addr().IsUnspecified() {
+			heard(d, endpoint{from, via})
 		}
 	}
 }
