@@ -9,5 +9,6 @@
 **Tests.** Four cases of `TestBrokenNetworks`.
 
 **Cost.** The radio does not ask the system which segment has the route. So with IPv6 off it also hails the neighbours on that one, and a laptop with Wi-Fi and a cable to one network hails all.
+While the radio dozes, its second ports have mailboxes too, or each such neighbour would wake it every second (`TestDozingRadioHearsItsSecondPortThroughMailboxes`).
 
 **Still open** with strict `rp_filter`, where the kernel drops all that comes from that subnet on the second segment. A fifth case shows that.

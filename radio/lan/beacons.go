@@ -71,9 +71,7 @@ type ear struct {
 	group  bool
 	reply  *port
 	wanted func(source netip.Addr) bool
-
-	mailbox *socket.Mailbox // takes the place of a socket while the radio dozes
-	muted   *net.UDPConn    // that socket
+	mail   mail
 }
 
 // datagramBuffer has one byte more than a datagram, so that a longer one shows as such.
@@ -122,25 +120,40 @@ func (r *Radio) hear(e *ear, raw []byte, from netip.AddrPort) {
 // collect hears the beacons that have waited for this scan. While the radio dozes they do, or each
 // neighbour would wake it every second.
 func (r *Radio) collect() {
+	dozing := r.core.Dozing()
 	for _, e := range r.ears {
-		if e.mailbox != nil {
-			var buffer datagramBuffer
-			e.mailbox.Empty(buffer[:], func(raw []byte, from netip.AddrPort) { r.hear(e, raw, from) })
-		}
-		switch conn := e.conn(); {
-		case !r.core.Dozing():
-			e.closeMailbox()
-		case conn != e.muted:
-			e.closeMailbox()
-			e.mailbox, _ = socket.NewMailbox(conn, e.group) // without one, beacons still come as they did
-			e.muted = conn
-		}
+		e.mail.collect(e.conn(), e.group, dozing, func(raw []byte, from netip.AddrPort) { r.hear(e, raw, from) })
+	}
+	for index, p := range r.strayPorts {
+		p.groupMail.collect(p.group, true, dozing, hearVia(index, r.heardStray))
+		p.mail.collect(p.udp, false, dozing, hearVia(index, r.heard))
 	}
 }
 
-func (e *ear) closeMailbox() {
-	if e.mailbox != nil {
-		e.mailbox.Close()
+// mail holds a socket's datagrams while the radio dozes.
+type mail struct {
+	box   *socket.Mailbox
+	muted *net.UDPConn // the socket whose place it takes
+}
+
+func (m *mail) collect(conn *net.UDPConn, group, dozing bool, hear func(raw []byte, from netip.AddrPort)) {
+	if m.box != nil {
+		var buffer datagramBuffer
+		m.box.Empty(buffer[:], hear)
 	}
-	e.mailbox, e.muted = nil, nil
+	switch {
+	case !dozing:
+		m.close()
+	case conn != m.muted:
+		m.close()
+		m.box, _ = socket.NewMailbox(conn, group) // without one, beacons still come as they did
+		m.muted = conn
+	}
+}
+
+func (m *mail) close() {
+	if m.box != nil {
+		m.box.Close()
+	}
+	*m = mail{}
 }

@@ -129,7 +129,10 @@ func (r *Radio) Start(deliver func([]radio.Event)) error { return r.core.Start(d
 func (r *Radio) Stop() error {
 	r.core.Stop()
 	for _, e := range r.ears {
-		e.closeMailbox()
+		e.mail.close()
+	}
+	for _, p := range r.strayPorts {
+		p.close()
 	}
 	return nil
 }

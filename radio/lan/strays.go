@@ -35,7 +35,15 @@ type strays struct {
 
 type strayPort struct {
 	*sockets
-	close context.CancelFunc
+	group           *net.UDPConn
+	shut            context.CancelFunc
+	mail, groupMail mail
+}
+
+func (p *strayPort) close() {
+	p.mail.close()
+	p.groupMail.close()
+	p.shut()
 }
 
 // heeds reports whether a beacon to a group may be heeded, and notes a stray.
@@ -120,15 +128,15 @@ func (r *Radio) openStrayPort(ifi net.Interface) error {
 		return errors.Join(err, s.Close(), group.Close())
 	}
 	open, shut := context.WithCancel(context.Background())
-	r.strayPorts[ifi.Index] = &strayPort{s, shut}
+	r.strayPorts[ifi.Index] = &strayPort{sockets: s, group: group, shut: shut}
 	r.core.Go(func(ctx context.Context) {
 		defer context.AfterFunc(ctx, shut)()
 		<-open.Done()
 		s.Close()
 		group.Close()
 	})
-	r.core.Go(func(context.Context) { readDatagrams(group, ifi.Index, r.heardStray) })
-	r.core.Go(func(context.Context) { readDatagrams(s.udp, ifi.Index, r.heard) })
+	r.core.Go(func(context.Context) { readDatagrams(group, hearVia(ifi.Index, r.heardStray)) })
+	r.core.Go(func(context.Context) { readDatagrams(s.udp, hearVia(ifi.Index, r.heard)) })
 	r.core.Go(func(context.Context) { r.acceptStrays(open, s.tcp) })
 	return nil
 }
@@ -143,17 +151,24 @@ func (r *Radio) heardStray(d datagram, from endpoint) {
 	}
 }
 
-// readDatagrams reads a socket that is tied to an interface, until it is closed.
-func readDatagrams(conn *net.UDPConn, via int, heard func(datagram, endpoint)) {
+// hearVia takes what comes to a socket that is tied to an interface.
+func hearVia(via int, heard func(datagram, endpoint)) func([]byte, netip.AddrPort) {
+	return func(raw []byte, from netip.AddrPort) {
+		if d, err := parseDatagram(raw); err == nil && !from.Addr().IsUnspecified() {
+			heard(d, endpoint{from, via})
+		}
+	}
+}
+
+// readDatagrams reads a socket until it is closed.
+func readDatagrams(conn *net.UDPConn, hear func([]byte, netip.AddrPort)) {
 	buffer := make([]byte, datagramBytes+1)
 	for {
 		size, from, err := socket.ReadDatagram(conn, buffer)
 		if err != nil {
 			return
 		}
-		if d, err := parseDatagram(buffer[:size]); err == nil && !from.Addr().IsUnspecified() {
-			heard(d, endpoint{from, via})
-		}
+		hear(buffer[:size], from)
 	}
 }
 

@@ -17,7 +17,7 @@ type Mailbox struct {
 	muted syscall.RawConn
 }
 
-// NewMailbox binds a second socket to the address of conn. The newer of two gets what is sent to
+// NewMailbox binds a second socket to the address and interface of conn. The newer of two gets what is sent to
 // one machine, and both get what is sent to a group.
 func NewMailbox(conn *net.UDPConn, group bool) (_ *Mailbox, err error) {
 	m := &Mailbox{fd: -1}
@@ -46,6 +46,9 @@ func (m *Mailbox) open(first int, group bool) error {
 	}
 	if family == unix.AF_INET6 {
 		err = unix.SetsockoptInt(m.fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 1)
+	}
+	if index, _ := unix.GetsockoptInt(first, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX); index > 0 { // old kernels lack the option
+		err = cmp.Or(err, unix.SetsockoptInt(m.fd, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, index))
 	}
 	share := func(on int) error {
 		return cmp.Or(unix.SetsockoptInt(first, unix.SOL_SOCKET, unix.SO_REUSEADDR, on),
