@@ -75,6 +75,7 @@ type Radio struct {
 	ports     []*port    // one for each version of IP
 	discovery *discovery // nil if it is off
 	ears      []*ear
+	deafness  deafness
 	strays
 
 	lonelyTicks   atomic.Int32 // since another radio was last heard
@@ -97,6 +98,7 @@ func New(cfg Config) (*Radio, error) {
 		return nil, err
 	}
 	r := &Radio{cfg: cfg, named: named, hosted: hosted}
+	r.stranded.suspects = map[radio.Addr]*suspect{}
 	r.core, err = streams.New(streams.Config[endpoint]{
 		Dir: cfg.Dir, Logger: cfg.Logger, Battery: cfg.Battery,
 		Connect: r.connect, Listen: r.collect, Tick: r.announce, DialTicks: dialTicks,
@@ -127,7 +129,10 @@ func (r *Radio) Start(deliver func([]radio.Event)) error { return r.core.Start(d
 func (r *Radio) Stop() error {
 	r.core.Stop()
 	for _, e := range r.ears {
-		e.closeMailbox()
+		e.mail.close()
+	}
+	for _, p := range r.strayPorts {
+		p.close()
 	}
 	return nil
 }
