@@ -38,10 +38,15 @@ func ownerSees(line string) error {
 	return errors.New(line)
 }
 
-// The app's only way to turn itself off is a link on that page.
-func TestKnownBugNodeThatDiesAtEachStartLeavesNoSelfCheck(t *testing.T) {
+func TestTheAppCanBeTurnedOffWhileItsNodeIsDead(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, ownerSees("with a dead node the self-check shows null"))
+	const want = `buttons beside the self-check: 0
+with a dead node the banner says: dead tap
+after turn_off, on: false, closed: true
+`
+	if got := owner(); !strings.Contains(got, want) {
+		t.Errorf("got:\n%swant:\n%s", got, want)
+	}
 }
 
 // The SOS is only in the page's storage, so only a page can send it.

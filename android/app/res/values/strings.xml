@@ -8,6 +8,7 @@
   <string name="dead">Floodlight has stopped, and is starting again. Nothing is sent or received meanwhile. If this stays, restart the phone, and call for help another way.</string>
   <string name="stopped">Android has stopped Floodlight, so nothing is sent or received. Tap to start it again.</string>
   <string name="tap">Tap here.</string>
+  <string name="turn_off">Turn Floodlight off until you open it again</string>
   <string name="no_web_view">Floodlight cannot show its page. In Settings, under Apps, turn on or update Android System WebView.</string>
   <string name="state_channel">Floodlight is running</string>
   <string name="news_channel">Answers and official notices</string>

@@ -25,9 +25,14 @@ final class Links {
             Intent report = new Intent(Intent.ACTION_SEND).setType("text/plain").putExtra(Intent.EXTRA_TEXT, link.getQueryParameter("text"));
             open(from, Intent.createChooser(report, null));
         } else if ("stop".equals(link.getHost())) {
-            Starter.turnOff(from);
-            from.finishAffinity();
+            turnOff(from);
         }
+    }
+
+    /** An activity that stayed would turn the app on again. */
+    static void turnOff(Activity from) {
+        Starter.turnOff(from);
+        from.finishAffinity();
     }
 
     /** A maker may have left out any screen of Settings. */

@@ -18,6 +18,7 @@ import android.widget.TextView;
 abstract class WebActivity extends Activity {
     private static final long RELOAD_MILLIS = 1000;
 
+    LinearLayout column;
     TextView banner;
     /** Null on a phone whose WebView is missing or switched off. */
     WebView web;
@@ -26,7 +27,6 @@ abstract class WebActivity extends Activity {
     private String loaded;
     /** That is the self-check's, which also takes the page's place while the node cannot start. */
     private boolean checking;
-    private LinearLayout column;
     private boolean fresh;
 
     /** Returns null while there is no node. */
@@ -109,7 +109,7 @@ abstract class WebActivity extends Activity {
         if (web == null) {
             text = getString(R.string.no_web_view);
         } else if (address() == null) {
-            text = Screen.trouble != null ? Screen.trouble : getString(R.string.starting);
+            text = Screen.trouble == null ? getString(R.string.starting) : text != null ? text : Screen.trouble;
         } else if (!address().equals(loaded)) {
             loaded = address();
             checking = loaded.equals(Screen.check);

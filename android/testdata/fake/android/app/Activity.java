@@ -9,6 +9,8 @@ import java.util.List;
 public class Activity {
     public final List<String> started = new ArrayList<>();
     public final float density = 1;
+    public View content;
+    public boolean finished;
 
     protected void onCreate(Bundle saved) { }
     protected void onResume() { }
@@ -18,9 +20,9 @@ public class Activity {
     public void onRequestPermissionsResult(int request, String[] permissions, int[] results) { }
     public void startActivity(Intent intent) { started.add(intent.action); }
     public void requestPermissions(String[] permissions, int request) { started.add("permissions"); }
-    public void setContentView(View view) { }
+    public void setContentView(View view) { content = view; }
     public void moveTaskToBack(boolean any) { }
-    public void finishAffinity() { }
+    public void finishAffinity() { finished = true; }
     public void recreate() { }
     public Activity getResources() { return this; }
     public Activity getDisplayMetrics() { return this; }

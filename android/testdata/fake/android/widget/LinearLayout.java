@@ -1,6 +1,8 @@
 package android.widget;
 
 import android.view.View;
+import java.util.ArrayList;
+import java.util.List;
 
 public final class LinearLayout extends View {
     public record LayoutParams(int width, int height, float weight) {
@@ -9,8 +11,10 @@ public final class LinearLayout extends View {
 
     public static final int VERTICAL = 1;
 
+    public final List<View> children = new ArrayList<>();
+
     public LinearLayout(Object context) { }
     public void setOrientation(int orientation) { }
-    public void addView(View child, LayoutParams... layout) { }
-    public void removeView(View child) { }
+    public void addView(View child, LayoutParams... layout) { children.add(child); }
+    public void removeView(View child) { children.remove(child); }
 }

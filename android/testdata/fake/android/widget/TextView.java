@@ -2,9 +2,11 @@ package android.widget;
 
 import android.view.View;
 
-public final class TextView extends View {
+public class TextView extends View {
+    public String text;
+
     public TextView(Object context) { }
-    public void setText(String text) { }
+    public void setText(String given) { text = given; }
     public void setTextColor(int color) { }
     public void setGravity(int gravity) { }
 }

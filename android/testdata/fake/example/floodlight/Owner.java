@@ -1,6 +1,10 @@
 package example.floodlight;
 
+import android.view.View;
 import android.webkit.WebView;
+import android.widget.Button;
+import android.widget.LinearLayout;
+import java.util.List;
 
 /** Uses the app's main activity as a phone's owner would, and prints what comes of each step. */
 final class Owner {
@@ -33,14 +37,16 @@ final class Owner {
         serve("/", 3);
         System.out.println("a new node with an SOS unsaved: " + app.web.url);
 
-        Screen.page = Screen.check = null;
-        Screen.trouble = "dead";
-        Screen.changed();
-        app.onClick(app.banner);
         CheckActivity check = new CheckActivity();
         check.onCreate(null);
         check.onResume();
-        System.out.println("with a dead node the self-check shows " + check.web.url);
+        System.out.println("buttons beside the self-check: " + buttons(check).size());
+        die();
+        System.out.println("with a dead node the banner says: " + app.banner.text);
+        for (Button button : buttons(check)) {
+            button.performClick();
+            System.out.println("after " + button.text + ", on: " + Starter.on + ", closed: " + check.finished);
+        }
         check.onDestroy();
 
         app.onPause();
@@ -48,6 +54,17 @@ final class Owner {
         WebView.LOADS.clear();
         serve("/", 4);
         System.out.println("a new node, once the app is closed with an SOS unsaved, loads " + WebView.LOADS);
+    }
+
+    private static List<Button> buttons(WebActivity activity) {
+        return ((LinearLayout) activity.content).children.stream()
+                .filter(view -> view instanceof Button && view.visibility == View.VISIBLE).map(Button.class::cast).toList();
+    }
+
+    private static void die() {
+        Screen.page = Screen.check = null;
+        Screen.trouble = "dead";
+        Screen.changed();
     }
 
     private static void serve(String path, int token) {

@@ -2,6 +2,8 @@ package example.floodlight;
 
 /** Takes the place of the app's, since the fake has no services. */
 final class Starter {
-    static void turnOn(Object context) { }
-    static void turnOff(Object context) { }
+    static boolean on;
+
+    static void turnOn(Object context) { on = true; }
+    static void turnOff(Object context) { on = false; }
 }
