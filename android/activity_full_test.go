@@ -3,12 +3,9 @@
 package android_test
 
 import (
-	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
 // owner runs testdata/fake/example/floodlight/Owner.java.
@@ -30,14 +27,6 @@ a new node with an SOS unsaved: http://node/?token=3
 	}
 }
 
-// ownerSees is the symptom if the owner's steps print a line.
-func ownerSees(line string) error {
-	if !strings.Contains(owner(), line+"\n") {
-		return nil
-	}
-	return errors.New(line)
-}
-
 func TestTheAppCanBeTurnedOffWhileItsNodeIsDead(t *testing.T) {
 	t.Parallel()
 	const want = `buttons beside the self-check: 0
@@ -49,8 +38,28 @@ after turn_off, on: false, closed: true
 	}
 }
 
-// The SOS is only in the page's storage, so only a page can send it.
-func TestKnownBugUnsavedSOSWaitsWhileTheAppIsClosed(t *testing.T) {
+// The SOS is only in the page's storage, so only a page can send it. Each step lists the pages that run off the screen.
+func TestAPageRunsOffTheScreenUntilItsSOSIsSaved(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, ownerSees("a new node, once the app is closed with an SOS unsaved, loads []"))
+	const want = `locked with nothing to send: []
+in front with an SOS unsaved: []
+locked: [http://node/?token=4]
+the node dies: []
+the app is closed, and a node starts: [http://node/?token=5]
+the phone restarts with a full disk: []
+there is room again: [http://node/?token=6]
+kept awake: true
+a load fails, and an alarm comes: [http://node/?token=6]
+the renderer dies: []
+two alarms, the first with no WebView: [http://node/?token=6]
+left to work: true
+replaced if it lacks a file: true
+the SOS is saved: []
+`
+	got := owner()
+	for line := range strings.Lines(want) {
+		if !strings.Contains(got, "\n"+line) {
+			t.Fatalf("got:\n%swant:\n%s", got, line)
+		}
+	}
 }

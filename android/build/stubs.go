@@ -13,6 +13,9 @@ import (
 // age, so the list is turned into sources that do nothing. The compiler reads those, and never compiles them.
 const apiFile = "api/current.txt"
 
+// runtimeRetention is the one annotation that the stubs keep. Without it, Android would not see the app's @JavascriptInterface.
+const runtimeRetention = "@java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME) "
+
 var (
 	annotation = regexp.MustCompile(`@[\w.]*[A-Z][\w.]*(\((?:[^()"]|"[^"]*"|\([^()]*\))*\))? ?`)
 	classHead  = regexp.MustCompile(`^(.*?(?:class|interface|enum) )(?:([\w.]+)\.)?(\w+)(.*) \{$`)
@@ -106,6 +109,7 @@ func stubs(api string) map[string]string {
 	var c *class
 	for line := range strings.Lines(api) {
 		line, value, constant := strings.Cut(strings.TrimSpace(line), " = ")
+		retained := strings.Contains(line, runtimeRetention)
 		if line = annotation.ReplaceAllString(line, ""); constant {
 			value, _, _ = strings.Cut(value, " // ")
 			line += " = " + value
@@ -126,7 +130,9 @@ func stubs(api string) map[string]string {
 			c.constants = append(c.constants, rest[strings.LastIndex(rest, " ")+1:len(rest)-1])
 		case "public", "protected":
 			m := classHead.FindStringSubmatch(line)
-			c = newClass(m[1], m[3], m[4])
+			if c = newClass(m[1], m[3], m[4]); retained {
+				c.head = runtimeRetention + c.head
+			}
 			classes[name{pkg, strings.TrimPrefix(m[2]+"."+m[3], ".")}] = c
 			if outer := classes[name{pkg, m[2]}]; outer != nil {
 				outer.nested = append(outer.nested, c)

@@ -2,6 +2,7 @@
 
 import { Alerts } from "./alerts.js";
 import { Another } from "./another.js";
+import { tellUnsent } from "./app.js";
 import { Caller, isHers } from "./caller.js";
 import { callCard, callRow, lostCard, statusCard } from "./cards.js";
 import { Crew, jobHeading } from "./crew.js";
@@ -49,7 +50,7 @@ const crew = new Crew(sheet, details);
 const reader = new Reader(sheet, details, crew, sendReply);
 const notices = new Notices(sheet, draw);
 /** @type {Outbox} */
-const outbox = new Outbox("outbox", { address: (news) => caller.address(news), resume: (letter) => recall.resume(letter), refused, saved, stopped });
+const outbox = new Outbox("outbox", { address: (news) => caller.address(news), resume: (letter) => recall.resume(letter), refused, saved, stopped, changed: tellApp });
 const caller = new Caller(outbox, alerts, details);
 const recall = new Recall(outbox, alerts, watch.ids);
 const exercise = new Exercise(sheet, alerts);
@@ -155,6 +156,11 @@ function refused(message, code) {
 function stopped(message) {
   giveBack(message);
   for (const part of [caller, recall]) part.stopped(message);
+}
+
+/** It waits for the step under way, in which one message may give way to another. */
+function tellApp() {
+  queueMicrotask(() => tellUnsent(outbox.pending.length > 0));
 }
 
 /** @param {string} id */

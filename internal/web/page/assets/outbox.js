@@ -43,6 +43,7 @@ import { say } from "./words.js";
  * @property {(letter: Letter) => Pending | undefined} [resume] finds a stopped message that a letter repeats
  * @property {(message: Pending, saved: Saved) => void} saved
  * @property {(message: Pending) => void} stopped
+ * @property {() => void} [changed] follows every change to what it holds
  */
 
 const retryMs = 2000;
@@ -222,6 +223,7 @@ export class Outbox {
   }
 
   #show() {
+    this.#hooks.changed?.();
     const list = find("#outbox", HTMLElement);
     steadily(() => growLightly(list, () => patch(list, this.pending.map((message) => keyed(message.key, this.#trouble(message)
       ? make("li", "condition bad",

@@ -1,13 +1,8 @@
 package example.floodlight;
 
 import android.content.Intent;
-import android.net.Uri;
 import android.os.Bundle;
 import android.view.View;
-import android.webkit.GeolocationPermissions;
-import android.webkit.JsResult;
-import android.webkit.WebChromeClient;
-import android.webkit.WebView;
 
 /** The page on which people call for help. Its banner leads to the self-check. */
 public final class MainActivity extends WebActivity implements View.OnClickListener {
@@ -25,22 +20,9 @@ public final class MainActivity extends WebActivity implements View.OnClickListe
     @Override protected void onCreate(Bundle saved) {
         super.onCreate(saved);
         banner.setOnClickListener(this);
-        if (web == null) {
-            return;
+        if (web != null) {
+            Page.equip(web, this);
         }
-        web.getSettings().setJavaScriptEnabled(true);
-        web.getSettings().setDomStorageEnabled(true);
-        web.setWebChromeClient(new WebChromeClient() {
-            @Override public void onGeolocationPermissionsShowPrompt(String origin, GeolocationPermissions.Callback answer) {
-                answer.invoke(origin, own(Uri.parse(origin)), false);
-            }
-
-            /** A page that holds an SOS asks to stay. But it has stored that, and only the next page has the token to send it. */
-            @Override public boolean onJsBeforeUnload(WebView view, String url, String message, JsResult result) {
-                result.confirm();
-                return true;
-            }
-        });
     }
 
     @Override void show() {

@@ -68,6 +68,7 @@ public final class NodeService extends Service implements Node.Host, Handler.Cal
         tray = new Tray(this);
         state = getString(R.string.starting);
         awake = new Awake(getSystemService(PowerManager.class));
+        Screen.courier = new Courier(this, awake);
         // Android lets an app run a program only from its folder of libraries.
         node = new Node(Arrays.asList(getApplicationInfo().nativeLibraryDir + "/libfloodlight.so",
                 getNoBackupFilesDir().getPath(), getCacheDir().getPath(), getApplicationInfo().sourceDir), this, awake);
@@ -120,12 +121,14 @@ public final class NodeService extends Service implements Node.Host, Handler.Cal
         Screen.check = null;
         Screen.trouble = null;
         Screen.changed();
+        Screen.courier = null;
     }
 
     void alarm() {
         Starter.setAlarm(this);
         node.alarm();
         report();
+        Screen.courier.alarm();
     }
 
     private void report() {

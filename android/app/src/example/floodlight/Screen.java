@@ -1,5 +1,6 @@
 package example.floodlight;
 
+import android.net.Uri;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,13 +16,32 @@ final class Screen {
     static boolean opened;
     /** Hidden ones too, since a page needs each new node's token to send an SOS that it still holds. */
     static final List<WebActivity> LIVING = new ArrayList<>();
+    /** Null while there is no service. */
+    static Courier courier;
 
     private Screen() {
+    }
+
+    /** Whether a link leads to the node. */
+    static boolean own(Uri link) {
+        return page != null && page.startsWith(link.getScheme() + "://" + link.getAuthority() + "/");
+    }
+
+    static boolean pageInFront() {
+        for (WebActivity activity : LIVING) {
+            if (activity instanceof MainActivity && activity.inFront) {
+                return true;
+            }
+        }
+        return false;
     }
 
     static void changed() {
         for (WebActivity activity : LIVING) {
             activity.show();
+        }
+        if (courier != null) {
+            courier.review();
         }
     }
 }

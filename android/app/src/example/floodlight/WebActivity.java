@@ -1,7 +1,7 @@
 package example.floodlight;
 
 import android.app.Activity;
-import android.net.Uri;
+import android.content.Context;
 import android.os.Bundle;
 import android.util.Log;
 import android.view.Gravity;
@@ -35,8 +35,12 @@ abstract class WebActivity extends Activity {
     /** Returns what the banner says while the page is there, or null for no banner. */
     abstract String heading();
 
-    final boolean own(Uri link) {
-        return address() != null && address().startsWith(link.getScheme() + "://" + link.getAuthority() + "/");
+    /** Throws on a phone whose WebView is missing or switched off. */
+    static WebView newWebView(Context context) {
+        WebView made = new WebView(context);
+        made.getSettings().setAllowFileAccess(false);
+        made.getSettings().setAllowContentAccess(false);
+        return made;
     }
 
     @Override protected void onCreate(Bundle saved) {
@@ -52,14 +56,12 @@ abstract class WebActivity extends Activity {
         column.addView(banner);
         setContentView(column);
         try {
-            web = new WebView(this);
+            web = newWebView(this);
         } catch (RuntimeException e) {
             Log.w(Job.TAG, e);
             return;
         }
         web.setBackgroundColor(getColor(R.color.ground));
-        web.getSettings().setAllowFileAccess(false);
-        web.getSettings().setAllowContentAccess(false);
         web.setWebViewClient(new Client());
         column.addView(web, new LinearLayout.LayoutParams(LinearLayout.LayoutParams.MATCH_PARENT, 0, 1));
     }
@@ -73,11 +75,12 @@ abstract class WebActivity extends Activity {
         if (checking) {
             reloadSoon();
         }
-        show();
+        Screen.changed();
     }
 
     @Override protected void onPause() {
         inFront = false;
+        Screen.changed();
         super.onPause();
     }
 
@@ -125,7 +128,7 @@ abstract class WebActivity extends Activity {
 
     private final class Client extends WebViewClient {
         @Override public boolean shouldOverrideUrlLoading(WebView view, WebResourceRequest request) {
-            if (own(request.getUrl())) {
+            if (Screen.own(request.getUrl())) {
                 return false;
             }
             if (checking) {

@@ -1,12 +1,13 @@
 package android.app;
 
+import android.content.Context;
 import android.content.Intent;
 import android.os.Bundle;
 import android.view.View;
 import java.util.ArrayList;
 import java.util.List;
 
-public class Activity {
+public class Activity extends Context {
     public final List<String> started = new ArrayList<>();
     public final float density = 1;
     public View content;

@@ -12,6 +12,7 @@ public class View {
 
     public final List<Runnable> delayed = new ArrayList<>();
     public int visibility;
+    public boolean wasAttached;
     private OnClickListener listener;
 
     public void postDelayed(Runnable work, long millis) { delayed.add(work); }

@@ -15,6 +15,6 @@ public final class LinearLayout extends View {
 
     public LinearLayout(Object context) { }
     public void setOrientation(int orientation) { }
-    public void addView(View child, LayoutParams... layout) { children.add(child); }
+    public void addView(View child, LayoutParams... layout) { child.wasAttached = children.add(child); }
     public void removeView(View child) { children.remove(child); }
 }

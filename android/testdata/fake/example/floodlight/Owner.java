@@ -1,5 +1,7 @@
 package example.floodlight;
 
+import android.content.Context;
+import android.os.PowerManager;
 import android.view.View;
 import android.webkit.WebView;
 import android.widget.Button;
@@ -8,7 +10,7 @@ import java.util.List;
 
 /** Uses the app's main activity as a phone's owner would, and prints what comes of each step. */
 final class Owner {
-    public static void main(String[] args) {
+    public static void main(String[] args) throws ReflectiveOperationException {
         MainActivity app = new MainActivity();
         app.onCreate(null);
         app.onResume();
@@ -49,11 +51,64 @@ final class Owner {
         }
         check.onDestroy();
 
-        app.onPause();
-        app.onDestroy();
-        WebView.LOADS.clear();
+        leaveAnSOSUnsaved(app);
+    }
+
+    private static void leaveAnSOSUnsaved(MainActivity app) throws ReflectiveOperationException {
+        startService();
         serve("/", 4);
-        System.out.println("a new node, once the app is closed with an SOS unsaved, loads " + WebView.LOADS);
+        app.onPause();
+        offScreen("locked with nothing to send");
+        app.onResume();
+        app.web.tellUnsent(true);
+        offScreen("in front with an SOS unsaved");
+        app.onPause();
+        offScreen("locked");
+        die();
+        offScreen("the node dies");
+        app.onDestroy();
+        serve("/", 5);
+        offScreen("the app is closed, and a node starts");
+        die();
+        PowerManager power = startService();
+        serve("/check", 6);
+        offScreen("the phone restarts with a full disk");
+        serve("/", 6);
+        offScreen("there is room again");
+        System.out.println("kept awake: " + (power.heldUntil > 0));
+
+        WebView.LIVING.get(0).fail();
+        Screen.courier.alarm();
+        offScreen("a load fails, and an alarm comes");
+        WebView.LIVING.get(0).crash();
+        Screen.changed();
+        offScreen("the renderer dies");
+        WebView.missing = true;
+        Screen.courier.alarm();
+        WebView.missing = false;
+        Screen.courier.alarm();
+        offScreen("two alarms, the first with no WebView");
+        WebView courier = WebView.LIVING.get(0);
+        courier.tellUnsent(true);
+        courier.fail("/v1/calls");
+        Screen.courier.alarm();
+        System.out.println("left to work: " + WebView.LIVING.equals(List.of(courier)));
+        courier.fail("/assets/main.js");
+        Screen.courier.alarm();
+        System.out.println("replaced if it lacks a file: " + (WebView.LIVING.get(0) != courier));
+        WebView.LIVING.get(0).tellUnsent(false);
+        offScreen("the SOS is saved");
+    }
+
+    /** Does what NodeService does. */
+    private static PowerManager startService() {
+        PowerManager power = new PowerManager();
+        Screen.courier = new Courier(new Context(), new Awake(power));
+        return power;
+    }
+
+    private static void offScreen(String step) {
+        System.out.println(step + ": " + WebView.LIVING.stream().filter(web -> !web.wasAttached).map(web -> web.url).toList());
     }
 
     private static List<Button> buttons(WebActivity activity) {
