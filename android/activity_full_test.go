@@ -56,6 +56,21 @@ left to work: true
 replaced if it lacks a file: true
 the SOS is saved: []
 `
+	ownerSees(t, want)
+}
+
+// The type 0x10 is connectedDevice, and 0x8 is location.
+func TestTheServiceMayLocateWhereAndroidAllowsAndStartsWhereNot(t *testing.T) {
+	t.Parallel()
+	ownerSees(t, `API 29: 0x18 at boot, 0x18 once opened, 0x18 with location refused
+API 31: 0x10 at boot, 0x18 once opened, 0x18 with location refused
+API 34: 0x10 at boot, 0x18 once opened, 0x10 with location refused
+`)
+}
+
+// ownerSees lets the app's log come between the lines.
+func ownerSees(t *testing.T, want string) {
+	t.Helper()
 	got := owner()
 	for line := range strings.Lines(want) {
 		if !strings.Contains(got, "\n"+line) {

@@ -32,6 +32,7 @@ func TestTheAPKIsOneThatAndroidTakes(t *testing.T) {
 	manifest := run("aapt dump badging", apk) + run("aapt dump xmltree", apk, "AndroidManifest.xml")
 	for _, want := range []string{
 		"package: name='org.example.county'", "\nsdkVersion:'29'", "native-code: 'arm64-v8a' 'armeabi-v7a'\n", "application-label-es:",
+		"FOREGROUND_SERVICE_CONNECTED_DEVICE", "FOREGROUND_SERVICE_LOCATION",
 		`extractNativeLibs\(0x010104ea\)=\(type 0x12\)0xffffffff`, `allowBackup\(0x01010280\)=\(type 0x12\)0x0\n`,
 		`foregroundServiceType\(0x01010599\)=\(type 0x11\)0x18\n`, `usesPermissionFlags\(0x01010644\)=\(type 0x11\)0x10000\n`,
 	} {

@@ -5,6 +5,8 @@ package page_test
 import (
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"floodlight.example/floodlight/internal/support/browsertest"
 )
 
@@ -29,4 +31,36 @@ func TestTheAppsSecondTabSendsAnSOSThatAClosedPageLeft(t *testing.T) {
 	app.Another(p.url+"/?token=new", browsertest.Screen{Width: 1, Height: 1}, inApp)
 	app.Until(appKnowsOfNone)
 	p.wantSaid("SOS")
+}
+
+// Her own tab finds nothing while it is hidden. The app's tab is not hidden, and gets its position from Chromium's own service.
+func TestTheAppsSecondTabSendsAPositionThatAHiddenPageOwes(t *testing.T) {
+	mesh := newMesh(t)
+	for _, herSearchEnds := range []string{"fix", "noFix"} {
+		p := newPhone(t, mesh, herSearchEnds, "")
+		her := p.open(browsertest.Desktop, inApp, slowFix)
+		her.Click("#locate")
+		pressSOS(her)
+		her.See("#own > li", "")
+		allSaved(her)
+		her.Until(appKnowsOfUnsent)
+
+		app := her.Another(p.url+"/assets/icon.svg", browsertest.Screen{Width: 1, Height: 1}, inApp)
+		app.Locate(38.3, -76.4)
+		app.Do(chromedp.Navigate(p.url))
+		app.Until(appKnowsOfNone)
+		app.Close()
+		if said := p.said(); len(said) != 2 || said[1].At == nil || said[1].At.Lat != 38.3 {
+			t.Fatalf("the node has sent %+v", said)
+		}
+
+		her.Until(`!document.querySelector("#position-note").innerText.includes("Looking")`)
+		found := textOf(her, "#position-note")
+		browsertest.Eval[any](her, herSearchEnds+"(), 0")
+		if note := textOf(her, "#position-note"); note != found {
+			t.Errorf("after %s her page says %q, where it said %q", herSearchEnds, note, found)
+		}
+		absent(t, her, "#alerts li")
+		absent(t, her, "#outbox li")
+	}
 }

@@ -25,6 +25,7 @@ func TestTheScreenStaysLitUntilAFixComesOrFails(t *testing.T) {
 	}
 }
 
+// This is a browser, which has no second tab as the app has.
 // Chromium's own service gives the position, and is asked only once the screen is locked, as if it had been slow.
 func TestKnownBugPositionWaitsWhileThePageIsHidden(t *testing.T) {
 	p := newPhone(t, newMesh(t), "a", "")

@@ -160,7 +160,7 @@ function stopped(message) {
 
 /** It waits for the step under way, in which one message may give way to another. */
 function tellApp() {
-  queueMicrotask(() => tellUnsent(outbox.pending.length > 0));
+  queueMicrotask(() => tellUnsent(outbox.pending.length > 0 || sos.owesPosition));
 }
 
 /** @param {string} id */
@@ -210,6 +210,7 @@ const speaksFor = (call) => isHers(call) && call.state === "open" && !call.disow
 
 function draw() {
   steadily(showOwn);
+  tellApp();
 }
 
 /** Draws all that depends on what this browser has sent, answered and acknowledged. */

@@ -32,8 +32,8 @@ const read = (text) => readGrid(text.trim()) ?? readPosition(text, words.spanish
 const placeIn = (text) => JSON.stringify(read(text).at) ?? "";
 
 export class PlaceField {
-  /** Locate me was pressed, and has not answered yet. */
-  locating = false;
+  /** @type {string | undefined} what the field held when Locate me was pressed, until that has answered */
+  #sought;
   /** Why Locate me found nothing. */
   #failure = "";
   /** @type {{at: Place, metres: number} | undefined} a fix that was not allowed to replace what the field holds */
@@ -181,6 +181,15 @@ export class PlaceField {
     return this.typed !== "" && this.typed === lastFix.get();
   }
 
+  /** @param {string} before what the field held when a search began, which another tab's may since have made needless */
+  #foundSince(before) {
+    return this.isFix && this.typed !== before;
+  }
+
+  get locating() {
+    return this.#sought !== undefined && !this.#foundSince(this.#sought);
+  }
+
   /** @param {Place} at is her answer to which place she means */
   #choose(at) {
     const place = words.place(at);
@@ -222,24 +231,26 @@ export class PlaceField {
    * @param {(outcome: "taken" | "offered" | "failed") => void} done
    */
   locate(done) {
-    const before = this.typed;
-    this.locating = true;
+    const before = (this.#sought = this.typed);
     // A hidden page gets no position, and with no internet a first fix outlasts a screen's timeout.
     const lit = navigator.wakeLock?.request("screen").catch(() => undefined);
-    const dim = () => void lit?.then((lock) => lock?.release());
+    const end = () => {
+      this.#sought = undefined;
+      void lit?.then((lock) => lock?.release());
+    };
     navigator.geolocation.getCurrentPosition(({ coords }) => {
-      dim();
+      end();
+      if (this.#foundSince(before)) return done("taken");
       const fix = { at: { lat: coords.latitude, lon: coords.longitude }, metres: Math.ceil(coords.accuracy) };
       trustPlace(fix.at);
       lastFix.set(words.place(fix.at));
       const taken = this.typed === "" || (this.typed === before && fix.metres <= coarseMetres);
-      this.locating = false;
       if (taken) this.put(words.place(fix.at), fix.metres);
       else [this.#failure, this.#offered] = ["", fix];
       done(taken ? "taken" : "offered");
     }, (error) => {
-      dim();
-      this.locating = false;
+      end();
+      if (this.#foundSince(before)) return done("taken");
       this.#offered = undefined;
       this.#failure = error.code === error.PERMISSION_DENIED ? say.locateDenied : say.locateFailed;
       done("failed");

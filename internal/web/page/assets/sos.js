@@ -58,6 +58,10 @@ export class SOS {
     return this.#page.caller.calling(this.#practice);
   }
 
+  get owesPosition() {
+    return this.#owed.get();
+  }
+
   #locate() {
     const { form, caller, alerts, redraw } = this.#page;
     this.#owed.set(this.calling);

@@ -6,7 +6,6 @@ import android.content.BroadcastReceiver;
 import android.content.Context;
 import android.content.Intent;
 import android.content.IntentFilter;
-import android.content.pm.ServiceInfo;
 import android.location.LocationManager;
 import android.net.ConnectivityManager;
 import android.net.LinkProperties;
@@ -26,7 +25,6 @@ import java.util.List;
 
 /** Runs the node, tells it the facts, and carries out its orders on the main thread. */
 public final class NodeService extends Service implements Node.Host, Handler.Callback {
-    private static final int ANDROID_12 = 31;
     private static final int ANDROID_13 = 33;
     /** Context.RECEIVER_EXPORTED. Bluetooth's broadcasts are not the system's own, and a forged one only has the facts read again. */
     private static final int EXPORTED = 2;
@@ -93,10 +91,8 @@ public final class NodeService extends Service implements Node.Host, Handler.Cal
 
     /** Each startForegroundService must be answered by a startForeground. */
     @Override public int onStartCommand(Intent intent, int flags, int id) {
-        // Before Android 12, a scan counts as a use of location.
-        int location = Build.VERSION.SDK_INT < ANDROID_12 ? ServiceInfo.FOREGROUND_SERVICE_TYPE_LOCATION : 0;
         try {
-            startForeground(Tray.STATE_ID, tray.state(state), ServiceInfo.FOREGROUND_SERVICE_TYPE_CONNECTED_DEVICE | location);
+            Foreground.enter(this, Tray.STATE_ID, tray.state(state));
             tray.remove(Tray.STOPPED);
         } catch (IllegalStateException | SecurityException e) {
             // From Android 12 this can be refused to a service that the system itself has started again.

@@ -1,6 +1,9 @@
 package example.floodlight;
 
+import android.app.Notification;
+import android.app.Service;
 import android.content.Context;
+import android.os.Build;
 import android.os.PowerManager;
 import android.view.View;
 import android.webkit.WebView;
@@ -52,6 +55,20 @@ final class Owner {
         check.onDestroy();
 
         leaveAnSOSUnsaved(app);
+
+        for (int sdk : new int[] {29, 31, 34}) {
+            Build.VERSION.SDK_INT = sdk;
+            System.out.printf("API %d: %#x at boot, %#x once opened, %#x with location refused%n",
+                    sdk, serviceTypes(false, true), serviceTypes(true, true), serviceTypes(true, false));
+        }
+    }
+
+    private static int serviceTypes(boolean opened, boolean permitted) {
+        Service service = new Service();
+        Screen.opened = opened;
+        service.mayLocate = opened && permitted;
+        Foreground.enter(service, 1, new Notification());
+        return service.types;
     }
 
     private static void leaveAnSOSUnsaved(MainActivity app) throws ReflectiveOperationException {
