@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -182,4 +183,32 @@ func TestCrewIsPlacedOnlyByItsChoiceAndLeavesTheBoard(t *testing.T) {
 	desk.Click("#crews .remove")
 	desk.Click("#choices [name=do]")
 	desk.See("#crews", "No crew has signed on")
+}
+
+func TestAnOpenAssignDialogFollowsTheCrews(t *testing.T) {
+	_, p := newDesk(t)
+	id := p.say(call.Body{Text: "On the roof", Device: "hers"})
+	duty := func(name string, off bool) {
+		p.clock.ahead.Add(int64(time.Second))
+		p.say(call.Body{Act: call.SignOn, Call: call.NoCall, Name: name, Device: name, DeskKeys: call.DeskKeys{Off: off}})
+	}
+	desk := p.openDesk(laptop)
+	choose(desk, call.CodeOf(id).String())
+	desk.Click("#acts [name=assign]")
+	desk.See("#sheet-effect", "No crew is on duty")
+	duty("Truck", false)
+	desk.See("#options", "Truck · free")
+	desk.See("#sheet-effect", "The crew is alerted")
+
+	// Neither a newcomer nor a leaver moves a row, or the choice.
+	duty("Boat", false)
+	desk.See("#options :nth-child(2)", "Boat")
+	desk.See("#options :checked", "Truck")
+	duty("Truck", true)
+	desk.See("#options :first-child", "Truck · off duty")
+	desk.See("#choices [name=do]:disabled", "Assign")
+
+	pickOption(desk, "Boat")
+	desk.Click("#choices [name=do]:enabled")
+	desk.See("#chosen .entry", "Boat")
 }

@@ -2,7 +2,7 @@
 // screen when its dialog opened, so it answers nothing that came later.
 
 import { callCard } from "../cards.js";
-import { button, find, keyed, make, patch } from "../dom.js";
+import { button, find, keyed, make, patch, setText } from "../dom.js";
 import { request, room } from "../node.js";
 import { say } from "../words.js";
 import { crewStates, jobStates } from "./phrases.js";
@@ -13,6 +13,8 @@ import { crewStates, jobStates } from "./phrases.js";
  * @import { Page } from "../sheet.js"
  * @import { Dialogs } from "./dialogs.js"
  * @import { Crew, Desk } from "./shapes.js"
+ *
+ * @typedef {[value: string, label: string, unfit?: boolean]} Offer
  */
 
 /** @type {(call: Call, label: string) => Page["note"]} */
@@ -112,32 +114,54 @@ export class Chosen {
   }
 
   /**
-   * @param {[value: string, label: string][]} options
-   * @param {Omit<Page, "choices">} page
+   * @param {() => Omit<Page, "choices"> & {options: Offer[]}} build is asked again at each redraw
    * @param {string} label
    * @param {(value: string, note: string) => void} pick
    */
-  #oneOf(options, page, label, pick) {
-    this.#options.replaceChildren(...options.map(([value, text], i) => new Option(text, value, i === 0, i === 0)));
-    const choice = { name: "do", label, primary: true, disabled: options.length === 0, pick: (/** @type {string} */ note) => pick(this.#options.value, note) };
-    this.#page.dialogs.open("#options", () => ({ ...page, form: find("#one-of", HTMLElement), choices: [choice] }));
+  #oneOf(build, label, pick) {
+    this.#options.replaceChildren();
+    this.#page.dialogs.open("#options", () => {
+      const { options, ...page } = build();
+      this.#offer(options);
+      const disabled = this.#options.selectedOptions[0]?.disabled ?? true;
+      return { ...page, form: find("#one-of", HTMLElement), choices: [{ name: "do", label, primary: true, disabled, pick: (note) => pick(this.#options.value, note) }] };
+    });
+  }
+
+  /** @param {Offer[]} options are added at the end, and none is taken out, so that no click or Enter lands on another */
+  #offer(options) {
+    const list = this.#options;
+    const shown = new Map([...list.options].map((option) => [option.value, option]));
+    for (const [value, text, unfit = false] of options) {
+      const option = shown.get(value);
+      shown.delete(value);
+      if (option) setText(Object.assign(option, { disabled: unfit }), text);
+      else if (!unfit) list.add(new Option(text, value, list.length === 0, list.length === 0));
+    }
+    for (const gone of shown.values()) gone.disabled = true;
+  }
+
+  /** @returns {Offer[]} */
+  get #crewOptions() {
+    const rank = (/** @type {Crew} */ { state }) => Object.keys(crewStates).indexOf(state);
+    return [...this.#crews].sort((a, b) => rank(a) - rank(b) || a.name.localeCompare(b.name, "en", { numeric: true }))
+      .map(({ id, name, state, via, quiet_s = 0 }) => [id, [name, crewStates[state][1], `heard ${say.ago(quiet_s)}`, via].filter(Boolean).join(" · "), state === "off"]);
   }
 
   /** @param {Call} call */
   #assign(call) {
-    const rank = (/** @type {Crew} */ { state }) => Object.keys(crewStates).indexOf(state);
-    const crews = this.#crews.filter(({ state }) => state !== "off").sort((a, b) => rank(a) - rank(b) || a.name.localeCompare(b.name, "en", { numeric: true }));
-    const effect = crews.length > 0 ? "The crew is alerted. If it does not accept, the job goes overdue." : `No crew is on duty. A crew opens its sheet's page, and taps “${say.crew.signOn}”.`;
-    this.#oneOf(crews.map(({ id, name, state, via, quiet_s = 0 }) => [id, [name, crewStates[state][1], `heard ${say.ago(quiet_s)}`, via].filter(Boolean).join(" · ")]),
-      { title: `Assign ${call.code} to`, subject: [callCard(call)], effect, note: noteOn(call, "Words for the crew (optional)") },
+    const effect = () => (this.#crews.some(({ state }) => state !== "off") ? "The crew is alerted. If it does not accept, the job goes overdue."
+      : `No crew is on duty. A crew opens its sheet's page, and taps “${say.crew.signOn}”.`);
+    this.#oneOf(() => ({ options: this.#crewOptions, title: `Assign ${call.code} to`, subject: [callCard(call)], effect: effect(), note: noteOn(call, "Words for the crew (optional)") }),
       "Assign", (crew, note) => this.#send(call, "The assignment of", { act: "assign", crew }, note));
   }
 
   /** @param {Call} call */
   #triage(call) {
-    this.#oneOf([["life", say.page.life], ["normal", "Normal"], ["low", "Low: it can wait"]],
-      { title: `The danger of ${call.code}`, subject: [callCard(call)], effect: "This overrides the caller, until she says anew that a life is in danger." },
-      "Set the danger", (danger) => this.#send(call, "The danger of", { act: "triage", danger: /** @type {Danger} */ (danger) }));
+    this.#oneOf(() => ({
+      options: [["life", say.page.life], ["normal", "Normal"], ["low", "Low: it can wait"]],
+      title: `The danger of ${call.code}`, subject: [callCard(call)], effect: "This overrides the caller, until she says anew that a life is in danger.",
+    }), "Set the danger", (danger) => this.#send(call, "The danger of", { act: "triage", danger: /** @type {Danger} */ (danger) }));
   }
 
   /** @type {(call: Call, act: "note" | "close" | "reopen", verb: string, label: string, effect: string) => void} */
