@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
@@ -211,4 +212,16 @@ func TestAnOpenAssignDialogFollowsTheCrews(t *testing.T) {
 	pickOption(desk, "Boat")
 	desk.Click("#choices [name=do]:enabled")
 	desk.See("#chosen .entry", "Boat")
+}
+
+func TestTheDeskDoesNotCallItselfAPhone(t *testing.T) {
+	_, p := newDesk(t)
+	id := p.say(call.Body{Text: "On the roof", Device: "hers"})
+	p.say(call.Body{Act: call.SignOn, Call: call.NoCall, Name: "Boat 7", Device: "boat"})
+	desk := p.openDesk(laptop)
+	p.refusePosts(http.StatusInsufficientStorage)
+	assign(desk, id)
+	desk.See("#outbox", "This node's disk is full")
+	p.serveRoles()
+	desk.See("#announcer", "The assignment of "+call.CodeOf(id).String()+" is saved on this node.")
 }

@@ -14,7 +14,7 @@ import { Dialogs } from "./dialogs.js";
 import { listenToKeys } from "./keys.js";
 import { List } from "./list.js";
 import { Orders } from "./orders.js";
-import { tally } from "./phrases.js";
+import { speakToDesk, tally } from "./phrases.js";
 import { Rosters } from "./rosters.js";
 import { Tabs } from "./tabs.js";
 import { takeCall } from "./taking.js";
@@ -29,6 +29,7 @@ const { say } = words;
 const pollMs = 1000;
 const wide = matchMedia("(min-width: 62rem)");
 
+speakToDesk();
 const alerts = new Alerts(redraw);
 const alarms = new Alarms();
 const dialogs = new Dialogs();

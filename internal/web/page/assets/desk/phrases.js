@@ -1,6 +1,7 @@
 // The desk's own words. It is in English only.
 
 import { make } from "../dom.js";
+import { en } from "../en.js";
 import { say } from "../words.js";
 
 /**
@@ -41,3 +42,13 @@ export const whyUnsaved = ({ status, error }) =>
  * @param {boolean} [grave]
  */
 export const tally = (count, grave) => make("span", grave && count > 0 ? "count" : "tally", say.number(count));
+
+/** Changes the page's words that take the desk's node for a phone. */
+export function speakToDesk() {
+  Object.assign(say, {
+    saved: (/** @type {string} */ label) => `${label} is saved on this node.`,
+    troubles: { ...say.troubles, disk: "This node's disk is full: free some space." },
+    missing: (/** @type {number} */ n) => en.missing(n).replace("this phone", "this node"),
+  });
+  for (const name of /** @type {const} */ (["someMissing", "firstMissing", "notOfficial", "noticeGone", "expired"])) say[name] = en[name].replace("this phone", "this node");
+}
