@@ -21,8 +21,8 @@ or the first 8 or more digits of that. Its duplicates are closed with it.
 
 It counts on the nodes that trust this node's key. The call opens again by itself if its
 caller turns out to have sent news that had not arrived here.`,
-		Example: `  floodlight close 6a3da369 "Both are at the school"
-  floodlight close --undo 6a3da369`,
+		Example: `  floodlight close K7M-2QX "Both are at the school"
+  floodlight close --undo K7M-2QX`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	undo := cmd.Flags().Bool("undo", false, "open again a call that was closed under this node's trusted name, from any desk or browser")
@@ -57,7 +57,7 @@ func (o *official) close(id, note string, undo bool) error {
 	case !undo && c.Missing > 0:
 		o.cmd.PrintErrf("Messages of its caller's that have not arrived: %d. It opens again if they have words.\n", c.Missing)
 	}
-	return o.tell("%s is %s. Its caller's last word was: %s\n", whole, c.State, oneLine(latest.Text))
+	return o.tell("%s is %s. Its caller's last word was: %s\n", c.Code, c.State, oneLine(latest.Text))
 }
 
 // unsentOr says that a refusal sent nothing, and gives advice for any other failure.

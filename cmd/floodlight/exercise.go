@@ -63,7 +63,7 @@ If no exercise was ever declared, no call is marked as practice, and it offers e
 A call that arrives after the preview stays open, and so does one whose caller has said
 anything that this node had not seen. It counts on the nodes that trust this node's key.`,
 		Example: `  floodlight exercise end "The exercise is over"
-  floodlight exercise end --except 6a3da369
+  floodlight exercise end --except K7M-2QX
   floodlight exercise end --search drill --yes`,
 	}
 	flags := cmd.Flags()
@@ -127,7 +127,7 @@ func (o *official) showPreview(preview client.Preview) error {
 		if i := slices.IndexFunc(c.Updates, func(p client.Post) bool { return p.Text != "" }); i >= 0 {
 			words += " / " + c.Updates[i].Text
 		}
-		fmt.Fprintf(&text, "%.8s  %s  %s  %s\n", floodlight.ID(c.ID), localTime(c.Sent), mark, oneLine(words))
+		fmt.Fprintf(&text, "%s  %s  %s  %s\n", c.Code, localTime(c.Sent), mark, oneLine(words))
 	}
 	if unmarked > 0 {
 		fmt.Fprintf(&text, "Not marked as practice, so they may be real: %d\n", unmarked)

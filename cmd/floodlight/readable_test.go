@@ -3,6 +3,9 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/call"
 )
 
 func TestStatusNamesALinkAsItsOtherEndNamesItself(t *testing.T) {
@@ -13,4 +16,15 @@ func TestStatusNamesALinkAsItsOtherEndNamesItself(t *testing.T) {
 			t.Errorf("no link is to %s:\n%s", radio, status)
 		}
 	}
+}
+
+func TestCloseAndExerciseEndNameCallsByTheirCodes(t *testing.T) {
+	u := newCounty(t)
+	id, err := floodlight.ParseID(u.run("send", "--sos", "roof"))
+	check(t, err)
+	code := call.CodeOf(id).String()
+	u.prints("^"+code+"  .*roof", "exercise", "end", "--dry-run")
+	u.prints("to close: 0", "exercise", "end", "--dry-run", "--except", code)
+	u.prints("^"+code+" is closed", "close", id.String())
+	u.prints("^"+code+" is open", "close", "--undo", code)
 }
