@@ -28,3 +28,14 @@ func TestCloseAndExerciseEndNameCallsByTheirCodes(t *testing.T) {
 	u.prints("^"+code+" is closed", "close", id.String())
 	u.prints("^"+code+" is open", "close", "--undo", code)
 }
+
+func TestTrustRemoveSaysWhichKeysWent(t *testing.T) {
+	u := newCounty(t)
+	u.run("trust", "add", countyKey, "County EOC")
+	u.run("trust", "add", strings.Repeat("cd", 32), "Fire")
+	own := u.prints(`^node +([\w-]+)`, "status")
+	out, notes := u.exits(0, "trust", "remove", "County EOC")
+	if out != "" || strings.Count(notes, "no longer trusts") != 2 || !strings.Contains(notes, own+" as County EOC.") {
+		t.Errorf("it printed %q and %q", out, notes)
+	}
+}

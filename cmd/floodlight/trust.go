@@ -103,16 +103,26 @@ func newTrustRemoveCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}, func(cmd *cobra.Command, dir string, args []string) error {
 		which := strings.Join(args, " ")
-		return editTrust(cmd, dir, func(keys client.Trust) error {
-			before := len(keys)
-			maps.DeleteFunc(keys, func(key trust.Key, name string) bool {
-				return which == name || strings.EqualFold(which, fmt.Sprintf("%x", key)) || strings.EqualFold(which, floodlight.Fingerprint(key[:]))
-			})
-			if len(keys) == before {
+		removed := client.Trust{}
+		err := editTrust(cmd, dir, func(keys client.Trust) error {
+			for key, name := range keys {
+				if which == name || strings.EqualFold(which, fmt.Sprintf("%x", key)) || strings.EqualFold(which, floodlight.Fingerprint(key[:])) {
+					removed[key] = name
+					delete(keys, key)
+				}
+			}
+			if len(removed) == 0 {
 				return fmt.Errorf("%s has no %q", trust.Path(dir), which)
 			}
 			return nil
 		})
+		if err != nil {
+			return err
+		}
+		for key, name := range removed {
+			cmd.PrintErrf("%s no longer trusts %s as %s.\n", dir, floodlight.Fingerprint(key[:]), name)
+		}
+		return nil
 	})
 }
 
