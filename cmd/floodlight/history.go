@@ -12,6 +12,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/client"
+	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/web/api/schema"
 )
 
@@ -19,6 +20,7 @@ type historyFlags struct {
 	from         string
 	last         int
 	follow, json bool
+	all          bool
 	place        // of what has been printed
 	passed       func(givenUp int)
 }
@@ -32,7 +34,9 @@ func newHistoryCommand() *cobra.Command {
 With --last, up to 1,000, those that came late by catch-up are placed by when they were sent.
 
 Each line has the time by the sender's clock, the start of the id, the kind, the sender's
-fingerprint and the text. Reading history changes nothing, so any number can do it.`,
+fingerprint and the text. Reading history changes nothing, so any number can do it.
+
+Stations and crews say every few minutes that they are there. Only --all and --json show that.`,
 		Example: `  floodlight history
   floodlight history --last 20 --follow
   floodlight history --json --from CURSOR   go on from the "next" of an earlier line`,
@@ -42,6 +46,7 @@ fingerprint and the text. Reading history changes nothing, so any number can do 
 	flags.IntVarP(&f.last, "last", "n", 0, "show only the latest `N` messages")
 	flags.StringVar(&f.from, "from", "start", "begin at this `cursor`, or at start or end")
 	flags.BoolVarP(&f.follow, "follow", "f", false, "go on showing messages as they arrive")
+	flags.BoolVar(&f.all, "all", false, "also show the stations' and crews' word that they are there")
 	flags.BoolVar(&f.json, "json", false, "print JSON, one message a line")
 	cmd.MarkFlagsMutuallyExclusive("last", "from")
 	return clientCommand(cmd, f.run)
@@ -72,16 +77,17 @@ func (f *historyFlags) show(cmd *cobra.Command, c *client.Client) error {
 	if f.at() >= status.End.Place() && f.at() == f.bookmark {
 		f.bookmark = status.End
 	}
-	var latest floodlight.Page
+	latest, enough, err := f.latest(ctx, c)
 	switch {
-	case f.last > floodlight.MaxPage:
-		var late bool
-		if f.bookmark, late, err = stepBack(ctx, c, status.End, f.last); late {
-			cmd.PrintErrln("These are the last to arrive. Some came by catch-up, which fetches the oldest last, so for the latest use --last 1000 or less.")
-		}
-	case f.last > 0:
-		latest, err = c.Latest(ctx, f.last)
+	case err != nil:
+		return err
+	case enough:
 		f.bookmark, status.End = latest.Next, latest.Next
+	case f.last > 0:
+		var late bool
+		if f.bookmark, late, err = f.stepBack(ctx, c, status.End); late {
+			cmd.PrintErrln("These are the last to arrive. Some came by catch-up, which fetches the oldest last, so for the latest use --all with --last 1000 or less.")
+		}
 	case cmd.Flags().Changed("last"):
 		f.bookmark = status.End
 	}
@@ -121,17 +127,48 @@ func (f *historyFlags) show(cmd *cobra.Command, c *client.Client) error {
 	})
 }
 
-// stepBack returns the cursor that is count messages before another, and whether any of those came late.
-func stepBack(ctx context.Context, c *client.Client, at floodlight.Cursor, count int) (_ floodlight.Cursor, late bool, _ error) {
-	for count > 0 {
-		page, err := c.Newest(ctx, at, count)
+// hides reports whether a message only answers the roll, and is not asked for.
+func (f *historyFlags) hides(entry floodlight.Entry) bool {
+	if f.all || f.json {
+		return false
+	}
+	body := call.Parse(entry.Body)
+	return (body.Act == call.Here || body.Act == call.SignOn) && body.Text == ""
+}
+
+// latest returns the messages for --last, if one page reaches back far enough.
+func (f *historyFlags) latest(ctx context.Context, c *client.Client) (_ floodlight.Page, enough bool, _ error) {
+	if f.last == 0 || f.last > floodlight.MaxPage {
+		return floodlight.Page{}, false, nil
+	}
+	for _, most := range []int{f.last, floodlight.MaxPage} {
+		page, err := c.Latest(ctx, most)
+		if err != nil {
+			return page, false, err
+		}
+		whole := len(page.Entries) < most
+		if shown := slices.DeleteFunc(page.Entries, f.hides); whole || len(shown) >= f.last {
+			page.Entries = shown[:min(f.last, len(shown))]
+			return page, true, nil
+		}
+	}
+	return floodlight.Page{}, false, nil
+}
+
+// stepBack returns the cursor that is --last shown messages before another, and whether any of those came late.
+func (f *historyFlags) stepBack(ctx context.Context, c *client.Client, at floodlight.Cursor) (_ floodlight.Cursor, late bool, _ error) {
+	for count := f.last; ; {
+		page, err := c.Newest(ctx, at, floodlight.MaxPage)
 		if err != nil || len(page.Entries) == 0 {
 			return at, late, err
 		}
-		at, count = page.Next, count-len(page.Entries)
-		late = late || slices.ContainsFunc(page.Entries, func(e floodlight.Entry) bool { return e.Late })
+		for _, entry := range slices.DeleteFunc(page.Entries, f.hides) {
+			if late, count = late || entry.Late, count-1; count == 0 {
+				return entry.At, late, nil
+			}
+		}
+		at = page.Next
 	}
-	return at, late, nil
 }
 
 func (f *historyFlags) printUpTo(ctx context.Context, out io.Writer, c *client.Client, end floodlight.Cursor) error {
@@ -177,6 +214,9 @@ func (f *historyFlags) printNext(out io.Writer, entry floodlight.Entry) error {
 }
 
 func (f *historyFlags) printEntry(out io.Writer, entry floodlight.Entry) error {
+	if f.hides(entry) {
+		return nil
+	}
 	if f.json {
 		return printJSON(out, schema.FromEntry(entry))
 	}

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,5 +39,45 @@ func TestTrustRemoveSaysWhichKeysWent(t *testing.T) {
 	out, notes := u.exits(0, "trust", "remove", "County EOC")
 	if out != "" || strings.Count(notes, "no longer trusts") != 2 || !strings.Contains(notes, own+" as County EOC.") {
 		t.Errorf("it printed %q and %q", out, notes)
+	}
+}
+
+func TestHistoryLeavesTheRollOutUnlessAsked(t *testing.T) {
+	u := newUser(t)
+	here := string(call.Body{Act: call.Here, Call: call.NoCall, Name: "School"}.Encode())
+	crew := string(call.Body{Act: call.SignOn, Call: call.NoCall, Name: "Boat 7"}.Encode())
+	node, err := floodlight.Open(floodlight.Config{Dir: filepath.Join(u.home, "desk")})
+	check(t, err)
+	held := slices.Concat([]string{"one", "two"}, slices.Repeat([]string{here}, floodlight.MaxPage), []string{"three", crew, "four", here})
+	for _, body := range held {
+		_, err := node.Send(t.Context(), floodlight.KindSOS, []byte(body), "")
+		check(t, err)
+	}
+	check(t, node.Close())
+	u.startNode("--data", "desk")
+
+	for flags, want := range map[string]string{
+		"": "one two three four", "--last 1": "four", "--last 2": "three four", "--last 3": "two three four", "--last 1001": "one two three four",
+		"--last 2 --all": "four School]",
+	} {
+		var ends []string
+		for line := range strings.Lines(u.run(strings.Fields("history " + flags)...)) {
+			ends = append(ends, strings.TrimSpace(line[strings.LastIndex(line, " "):]))
+		}
+		if got := strings.Join(ends, " "); got != want {
+			t.Errorf("history %s shows %.80q, want %q", flags, got, want)
+		}
+	}
+	for _, flag := range []string{"--all", "--json"} {
+		if got := 1 + strings.Count(u.run("history", flag), "\n"); got != len(held) {
+			t.Errorf("history %s shows %d of %d messages", flag, got, len(held))
+		}
+	}
+	follower := u.start("history", "--last", "1", "--follow")
+	follower.expect("four")
+	u.run("send", "--file", u.write("crew", crew))
+	u.run("send", "five")
+	if line := follower.expect(""); !strings.HasSuffix(line, "five") {
+		t.Errorf("the follower got %q", line)
 	}
 }
