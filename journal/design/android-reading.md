@@ -48,11 +48,9 @@ From memory only: the flags of `PendingIntent`, the channels' rules, that 127.0.
 
 Unknown: whether ART's verifier takes dx's code, whether Bionic and SELinux start either node, whether a WebView that has long been hidden runs a new page, and how hotspots are listed on 16.
 
-## Still wrong
+## Fixed later
 
-- Chromium gives a hidden page no position (`Geolocation::UpdateGeolocationConnection`). The page now keeps the screen lit for a fix. If its owner locks the phone first, the SOS has none until the page is shown again.
-- An SOS that no node has saved is only in the page's storage. If its activity is closed, it waits until the app is opened.
-- While the node dies at each start there is no self-check, so only Settings can turn the app off.
+A position or an unsaved SOS waited while the page was not shown, and only Settings could turn off a node that died at each start. See [a page off the screen](android-courier.md).
 
 ## Ran
 
