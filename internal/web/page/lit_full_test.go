@@ -46,3 +46,14 @@ func TestKnownBugPositionWaitsWhileThePageIsHidden(t *testing.T) {
 	her.See("#own .place", "38.30000° N, 76.40000° W")
 	knownbug.Shows(t, symptom)
 }
+
+func TestTakingAnEarlierFixDoesNotEndASearch(t *testing.T) {
+	her := newPhone(t, newMesh(t), "a", "").open(browsertest.Desktop, slowFix)
+	her.Fill("#position", "14 Mill Lane")
+	her.Click("#locate")
+	browsertest.Eval[any](her, "fix(900), 0")
+	her.Click("#locate")
+	her.Click("#position-choices .fix")
+	browsertest.Eval[any](her, "fix(9), 0")
+	her.See("#position-choices .fix", "38.30000° N")
+}

@@ -32,7 +32,7 @@ const read = (text) => readGrid(text.trim()) ?? readPosition(text, words.spanish
 const placeIn = (text) => JSON.stringify(read(text).at) ?? "";
 
 export class PlaceField {
-  /** @type {string | undefined} what the field held when Locate me was pressed, until that has answered */
+  /** @type {string | undefined} the last fix when Locate me was pressed, until that has answered */
   #sought;
   /** Why Locate me found nothing. */
   #failure = "";
@@ -181,9 +181,9 @@ export class PlaceField {
     return this.typed !== "" && this.typed === lastFix.get();
   }
 
-  /** @param {string} before what the field held when a search began, which another tab's may since have made needless */
-  #foundSince(before) {
-    return this.isFix && this.typed !== before;
+  /** @param {string} known the last fix when a search began, which another tab's may since have made needless */
+  #foundSince(known) {
+    return this.isFix && this.typed !== known;
   }
 
   get locating() {
@@ -231,7 +231,8 @@ export class PlaceField {
    * @param {(outcome: "taken" | "offered" | "failed") => void} done
    */
   locate(done) {
-    const before = (this.#sought = this.typed);
+    const [before, known] = [this.typed, lastFix.get()];
+    this.#sought = known;
     // A hidden page gets no position, and with no internet a first fix outlasts a screen's timeout.
     const lit = navigator.wakeLock?.request("screen").catch(() => undefined);
     const end = () => {
@@ -240,7 +241,7 @@ export class PlaceField {
     };
     navigator.geolocation.getCurrentPosition(({ coords }) => {
       end();
-      if (this.#foundSince(before)) return done("taken");
+      if (this.#foundSince(known)) return done("taken");
       const fix = { at: { lat: coords.latitude, lon: coords.longitude }, metres: Math.ceil(coords.accuracy) };
       trustPlace(fix.at);
       lastFix.set(words.place(fix.at));
@@ -250,7 +251,7 @@ export class PlaceField {
       done(taken ? "taken" : "offered");
     }, (error) => {
       end();
-      if (this.#foundSince(before)) return done("taken");
+      if (this.#foundSince(known)) return done("taken");
       this.#offered = undefined;
       this.#failure = error.code === error.PERMISSION_DENIED ? say.locateDenied : say.locateFailed;
       done("failed");
