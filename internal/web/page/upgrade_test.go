@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/support/browsertest"
 )
 
@@ -48,6 +49,22 @@ func TestCallerKeepsHerCallThroughAnUpgrade(t *testing.T) {
 	tab.Click("#choices [name=resolved]")
 	crew.See(row(hers), "The caller says help has come")
 	tab.See("#sos", "Hold to send")
+}
+
+// That release's call for a neighbour does not say so. Only the answer to its send tells the page.
+func TestAnUnansweredCallForANeighbourIsNotTakenForHers(t *testing.T) {
+	p := newPhone(t, newMesh(t), "a", "")
+	hers := p.say(call.Body{Text: "In the attic", Device: "0717923a2a731ab7"})
+	theirs := p.say(call.Body{Text: "My neighbour", Device: "0717923a2a731ab7"})
+	p.meddlePosts(loseAnswer)
+	tab := p.open(browsertest.Phone, strings.NewReplacer("HERS", hers.String(), "THEIRS", theirs.String(), "PLACED", fmt.Sprint(time.Now().Unix())).Replace(releasedStorage))
+	tab.See("#own", "The old man opposite")
+	p.meddle.Store(nil)
+	allSaved(tab)
+	p.wantSaid("In the attic", "My neighbour", "The old man opposite", "update:The water is rising")
+	if got := p.said()[3].Call; got != hers {
+		t.Errorf("her news went to %v", got)
+	}
 }
 
 // unsentStorage is what the page of b099ad5 left. Her SOS had been tried, and her news waited behind it.

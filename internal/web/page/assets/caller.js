@@ -237,6 +237,8 @@ export class Caller {
    */
   update(board, wanted, gone, asked) {
     for (const call of board.shown) this.#rescue(call);
+    // An earlier release's call for someone else passes for hers until the node has answered its send.
+    if (this.#outbox.pending.some(({ type, raw, text }) => type === "separate" && raw && wanted.some((call) => isHers(call) && call.text === text))) return;
     const before = this.#open.get();
     const open = wanted.filter((call) => isHers(call) && (call.asked_again || !this.#ended.has(call.id)))
       .map((call) => this.#read(call, before.find(({ id }) => id === call.id)));
