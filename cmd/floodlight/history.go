@@ -85,8 +85,13 @@ func (f *historyFlags) show(cmd *cobra.Command, c *client.Client) error {
 		f.bookmark, status.End = latest.Next, latest.Next
 	case f.last > 0:
 		var late bool
-		if f.bookmark, late, err = f.stepBack(ctx, c, status.End); late {
-			cmd.PrintErrln("These are the last to arrive. Some came by catch-up, which fetches the oldest last, so for the latest use --all with --last 1000 or less.")
+		if f.bookmark, late, err = f.stepBack(ctx, c, status.End); late && f.last > floodlight.MaxPage {
+			cmd.PrintErrln("These are the last to arrive. Some came by catch-up, which fetches the oldest last, so for the latest use --last 1000 or less.")
+		} else if late && err == nil {
+			f.bookmark, status.End = latest.Next, latest.Next
+			latest.Entries, err = f.topUp(ctx, c, latest)
+		} else {
+			latest.Entries = nil
 		}
 	case cmd.Flags().Changed("last"):
 		f.bookmark = status.End
@@ -136,23 +141,40 @@ func (f *historyFlags) hides(entry floodlight.Entry) bool {
 	return (body.Act == call.Here || body.Act == call.SignOn) && body.Text == ""
 }
 
-// latest returns the messages for --last, if one page reaches back far enough.
-func (f *historyFlags) latest(ctx context.Context, c *client.Client) (_ floodlight.Page, enough bool, _ error) {
+// latest returns the messages for --last, as far back as one page reaches.
+func (f *historyFlags) latest(ctx context.Context, c *client.Client) (page floodlight.Page, enough bool, err error) {
 	if f.last == 0 || f.last > floodlight.MaxPage {
 		return floodlight.Page{}, false, nil
 	}
 	for _, most := range []int{f.last, floodlight.MaxPage} {
-		page, err := c.Latest(ctx, most)
-		if err != nil {
+		if page, err = c.Latest(ctx, most); err != nil {
 			return page, false, err
 		}
 		whole := len(page.Entries) < most
-		if shown := slices.DeleteFunc(page.Entries, f.hides); whole || len(shown) >= f.last {
-			page.Entries = shown[:min(f.last, len(shown))]
+		if page.Entries = slices.DeleteFunc(page.Entries, f.hides); whole || len(page.Entries) >= f.last {
+			page.Entries = page.Entries[:min(f.last, len(page.Entries))]
 			return page, true, nil
 		}
 	}
-	return floodlight.Page{}, false, nil
+	return page, false, nil
+}
+
+// topUp adds to a page of the latest those that were sent next before them. A catch-up may have left them anywhere.
+func (f *historyFlags) topUp(ctx context.Context, c *client.Client, latest floodlight.Page) ([]floodlight.Entry, error) {
+	have := map[floodlight.ID]bool{}
+	for _, entry := range latest.Entries {
+		have[entry.ID] = true
+	}
+	var older []floodlight.Entry
+	for at := latest.Next; ; {
+		page, err := c.Newest(ctx, at, floodlight.MaxPage)
+		if err != nil || len(page.Entries) == 0 {
+			return slices.Concat(latest.Entries, older), err
+		}
+		older = append(older, slices.DeleteFunc(page.Entries, func(e floodlight.Entry) bool { return have[e.ID] || f.hides(e) })...)
+		slices.SortStableFunc(older, func(a, b floodlight.Entry) int { return b.Sent.Compare(a.Sent) })
+		older, at = older[:min(len(older), f.last-len(latest.Entries))], page.Next
+	}
 }
 
 // stepBack returns the cursor that is --last shown messages before another, and whether any of those came late.

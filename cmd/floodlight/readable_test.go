@@ -3,11 +3,15 @@ package main
 import (
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/store"
+	"floodlight.example/floodlight/internal/store/storetest"
 )
 
 func TestStatusNamesALinkAsItsOtherEndNamesItself(t *testing.T) {
@@ -79,5 +83,37 @@ func TestHistoryLeavesTheRollOutUnlessAsked(t *testing.T) {
 	u.run("send", "five")
 	if line := follower.expect(""); !strings.HasSuffix(line, "five") {
 		t.Errorf("the follower got %q", line)
+	}
+}
+
+// A catch-up fetches the oldest last, and the roll has since filled all but two places of the latest page.
+func TestHistoryFindsALateJoinersLatestBehindTheRoll(t *testing.T) {
+	u, now := newUser(t), uint32(time.Now().Unix())
+	s, err := store.Open(filepath.Join(u.home, "desk"), store.Options{})
+	check(t, err)
+	var newestFirst []string
+	for age := range uint32(1500) {
+		m := storetest.Unsigned(uint64(age), floodlight.KindSOS, now-60-age, 8)
+		check(t, s.AppendLate(m))
+		newestFirst = append(newestFirst, m.ID.String()[:8])
+	}
+	check(t, s.Close())
+	node, err := floodlight.Open(floodlight.Config{Dir: filepath.Join(u.home, "desk")})
+	check(t, err)
+	for range floodlight.MaxPage - 2 {
+		_, err := node.Send(t.Context(), floodlight.KindSOS, call.Body{Act: call.Here, Call: call.NoCall, Name: "School"}.Encode(), "")
+		check(t, err)
+	}
+	check(t, node.Close())
+	u.startNode("--data", "desk")
+
+	for _, last := range []int{2, 5, 1000} {
+		var got []string
+		for line := range strings.Lines(u.run("history", "--last", strconv.Itoa(last))) {
+			got = append(got, strings.Fields(line)[2])
+		}
+		if slices.Reverse(got); !slices.Equal(got, newestFirst[:last]) {
+			t.Errorf("--last %d shows %d messages, and leaves out %d that are newer", last, len(got), slices.Index(newestFirst, got[0]))
+		}
 	}
 }
