@@ -44,6 +44,7 @@ func TestAPageRunsOffTheScreenUntilItsSOSIsSaved(t *testing.T) {
 	const want = `locked with nothing to send: []
 in front with an SOS unsaved: []
 locked: [http://node/?token=4]
+the pages take themselves for off the screen: [false, true]
 the node dies: []
 the app is closed, and a node starts: [http://node/?token=5]
 the phone restarts with a full disk: []
@@ -54,6 +55,7 @@ the renderer dies: []
 two alarms, the first with no WebView: [http://node/?token=6]
 left to work: true
 replaced if it lacks a file: true
+loads in an hour in which each renderer dies: at most 20
 the SOS is saved: []
 `
 	ownerSees(t, want)

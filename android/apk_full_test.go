@@ -50,8 +50,10 @@ func TestTheAPKIsOneThatAndroidTakes(t *testing.T) {
 			t.Errorf("the dex has no public %s", name[1])
 		}
 	}
-	if !regexp.MustCompile(`'setUnsent'\n *VISIBILITY_RUNTIME Landroid/webkit/JavascriptInterface;`).MatchString(run("dexdump -a", apk)) {
-		t.Error("WebView would not let the page call setUnsent")
+	for _, method := range []string{"setUnsent", "offScreen"} {
+		if !regexp.MustCompile(`'` + method + `'\n *VISIBILITY_RUNTIME Landroid/webkit/JavascriptInterface;`).MatchString(run("dexdump -a", apk)) {
+			t.Errorf("WebView would not let the page call %s", method)
+		}
 	}
 	if len(components) != 4 || strings.Contains(dex, "invoke-custom") || regexp.MustCompile(`descriptor *: 'L(android|java)/`).MatchString(dex) {
 		t.Errorf("the dex has lambdas or stubs, or the components are not %v", components)

@@ -16,6 +16,8 @@ It rests on `BrowserViewRenderer::IsClientVisible`: a WebView that has never bee
 
 The page tells the app whether anything is unsent, and the app keeps that word on disk. The second tab lives only while that is so, a node is serving, and the page is not in front.
 The phone is kept awake for 15 s at each load. A position that comes later may wait for the next alarm, which is due every 22 s.
+A page that keeps failing is loaded ever less often, down to once in six minutes.
+The second tab settles a position only by sending it. If it finds none, or one that may not replace what she wrote, the position stays owed by her own page.
 
 From Android 12 the service starts as before, and only then asks for the type `location`, so a refusal cannot stop the node.
 
@@ -30,6 +32,7 @@ With no node, the self-check's screen has a button of Android's own. It is not o
 
 ## What is left
 
-- The Java ran on the fake, and the two tabs in desktop Chromium. They have not run together. `NodeService` is only compiled. The rules for the type `location` are mostly from memory.
-- After a restart, Android gives no position until the app has been opened. The SOS goes, and the page says that the position was not found.
+- The Java ran on the fake, and the two tabs in desktop Chromium. They have not run together. `NodeService` is only compiled. A refused type leaves the service in the foreground, by `ActiveServices.java` in GrapheneOS's copy of Android 15.
+- After a restart, Android gives no position until the app has been opened. The SOS goes, and the position waits until then.
+- The second tab has no time limit. While the node refuses a message, it polls each second that the phone is awake. It holds no wake lock for that.
 - In a browser, a position still waits while the page is hidden: `TestKnownBugPositionWaitsWhileThePageIsHidden`. No page can change that.

@@ -228,10 +228,11 @@ export class PlaceField {
 
   /**
    * A fix replaces what the field holds only if it is a fine one, and she has not written there since she asked for it.
+   * @param {string} before what it held then
    * @param {(outcome: "taken" | "offered" | "failed") => void} done
    */
-  locate(done) {
-    const [before, known] = [this.typed, lastFix.get()];
+  locate(before, done) {
+    const known = lastFix.get();
     this.#sought = known;
     // A hidden page gets no position, and with no internet a first fix outlasts a screen's timeout.
     const lit = navigator.wakeLock?.request("screen").catch(() => undefined);

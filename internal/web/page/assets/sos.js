@@ -1,5 +1,6 @@
 // The SOS button, and what it asks before it sends.
 
+import { offScreen } from "./app.js";
 import { content } from "./cards.js";
 import { asCall } from "./details.js";
 import { find, make, setText } from "./dom.js";
@@ -20,6 +21,10 @@ import { say } from "./words.js";
 export class SOS {
   /** She has been told that the position will follow. */
   #owed = new Stored("owed", false);
+  /** What the position's field held when she pressed Locate me, for any tab that takes up the search. */
+  #soughtOver = new Stored("sought-over", "");
+  /** The app's second tab has found nothing to send, and leaves the position to her own page. */
+  #gaveUp = false;
   /** Her form has words that she began while the button was real. */
   #inEarnest = new Stored("in-earnest", false);
   /** It has words that she began as practice. */
@@ -41,8 +46,8 @@ export class SOS {
     onClick("#real-sos", () => this.#confirm(undefined));
     onClick("#send-update", () => this.send(this.#practice));
     onClick("#afresh", () => page.caller.startAfresh());
-    onClick("#locate", () => this.#locate());
-    if (this.#owed.get()) this.#locate();
+    onClick("#locate", () => this.#locate(page.form.place.typed));
+    if (this.#owed.get()) this.#locate(this.#soughtOver.get());
   }
 
   /** The exercise that the big button calls in. It is never practice for one who has begun to ask for real help. */
@@ -59,18 +64,23 @@ export class SOS {
   }
 
   get owesPosition() {
-    return this.#owed.get();
+    return this.#owed.get() && !this.#gaveUp;
   }
 
-  #locate() {
+  /** @param {string} before */
+  #locate(before) {
     const { form, caller, alerts, redraw } = this.#page;
     this.#owed.set(this.calling);
-    form.place.locate((outcome) => {
+    this.#soughtOver.set(before);
+    form.place.locate(before, (outcome) => {
+      this.#gaveUp = offScreen && outcome !== "taken";
+      if (this.#gaveUp) return redraw();
       if (this.#owed.get() && this.calling) {
         if (outcome === "taken") caller.sendFix(this.#practice);
         else alerts.tell(outcome === "offered" ? say.fixUnsent : say.fixFailed, false);
       }
       this.#owed.set(false);
+      this.#soughtOver.set("");
       redraw();
     });
   }

@@ -16,6 +16,9 @@ import java.util.Objects;
 final class Courier extends WebViewClient {
     /** Enough to load the page and send. What comes later goes when the phone next wakes. */
     private static final long LOAD_MILLIS = 15_000;
+    private static final int PROMPT_LOADS = 3;
+    /** About six minutes. */
+    private static final int MOST_ALARMS_SKIPPED = 15;
 
     private final Context context;
     private final Awake awake;
@@ -23,6 +26,9 @@ final class Courier extends WebViewClient {
     /** The address that was last tried. */
     private String tried;
     private boolean failed;
+    /** Pages that were loaded from that address. Each kept the phone awake, so each is followed by a longer rest. */
+    private int loads;
+    private int alarmsToSkip;
 
     Courier(Context context, Awake awake) {
         this.context = context;
@@ -33,13 +39,14 @@ final class Courier extends WebViewClient {
         boolean served = Screen.page != null && !Screen.page.equals(Screen.check);
         String wanted = served && !Screen.pageInFront() && Page.hasUnsent(context, Screen.page) ? Screen.page : null;
         if (!Objects.equals(wanted, tried)) {
+            loads = alarmsToSkip = 0;
             load(wanted);
         }
     }
 
     /** Only an alarm has a failure tried again, so that a phone with too little memory does not spin. */
     void alarm() {
-        if (failed) {
+        if (failed && alarmsToSkip-- <= 0) {
             load(tried);
         }
     }
@@ -58,8 +65,9 @@ final class Courier extends WebViewClient {
             failed = true;
             return;
         }
+        alarmsToSkip = Math.min(++loads - PROMPT_LOADS, MOST_ALARMS_SKIPPED);
         awake.hold(LOAD_MILLIS);
-        Page.equip(web, context);
+        Page.equip(web, context, true);
         web.setWebViewClient(this);
         web.loadUrl(address);
     }

@@ -21,7 +21,7 @@ public final class MainActivity extends WebActivity implements View.OnClickListe
         super.onCreate(saved);
         banner.setOnClickListener(this);
         if (web != null) {
-            Page.equip(web, this);
+            Page.equip(web, this, false);
         }
     }
 

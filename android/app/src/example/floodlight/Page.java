@@ -14,13 +14,15 @@ import android.webkit.WebView;
 /** What the page on which people call for help gets from the app, on the screen or off it. */
 public final class Page extends WebChromeClient {
     private final SharedPreferences unsent;
+    private final boolean offScreen;
 
-    private Page(Context context) {
+    private Page(Context context, boolean offScreen) {
         unsent = unsent(context);
+        this.offScreen = offScreen;
     }
 
-    static void equip(WebView web, Context context) {
-        Page page = new Page(context);
+    static void equip(WebView web, Context context, boolean offScreen) {
+        Page page = new Page(context, offScreen);
         web.getSettings().setJavaScriptEnabled(true);
         web.getSettings().setDomStorageEnabled(true);
         web.setWebChromeClient(page);
@@ -44,6 +46,10 @@ public final class Page extends WebChromeClient {
                 Screen.changed();
             }
         });
+    }
+
+    @JavascriptInterface public boolean offScreen() {
+        return offScreen;
     }
 
     @Override public void onGeolocationPermissionsShowPrompt(String origin, GeolocationPermissions.Callback answer) {

@@ -15,9 +15,9 @@ public final class WebView extends View {
     public String url;
     /** The page has a message that no node has saved, and so asks not to be left. */
     public boolean unsaved;
+    public Object app;
     private WebViewClient client;
     private WebChromeClient chrome;
-    private Object app;
     private boolean scripts, storage;
 
     public WebView(Object context) {

@@ -81,6 +81,7 @@ final class Owner {
         offScreen("in front with an SOS unsaved");
         app.onPause();
         offScreen("locked");
+        System.out.println("the pages take themselves for off the screen: " + WebView.LIVING.stream().map(web -> ((Page) web.app).offScreen()).toList());
         die();
         offScreen("the node dies");
         app.onDestroy();
@@ -113,6 +114,15 @@ final class Owner {
         courier.fail("/assets/main.js");
         Screen.courier.alarm();
         System.out.println("replaced if it lacks a file: " + (WebView.LIVING.get(0) != courier));
+        int loads = 0;
+        for (int alarm = 0; alarm < 3600 / 22 || WebView.LIVING.isEmpty() && alarm < 4000 / 22; alarm++) {
+            if (!WebView.LIVING.isEmpty()) {
+                loads++;
+                WebView.LIVING.get(0).crash();
+            }
+            Screen.courier.alarm();
+        }
+        System.out.println("loads in an hour in which each renderer dies: " + (loads <= 20 ? "at most 20" : loads));
         WebView.LIVING.get(0).tellUnsent(false);
         offScreen("the SOS is saved");
     }
