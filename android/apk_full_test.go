@@ -32,6 +32,7 @@ func TestTheAPKIsOneThatAndroidTakes(t *testing.T) {
 	manifest := run("aapt dump badging", apk) + run("aapt dump xmltree", apk, "AndroidManifest.xml")
 	for _, want := range []string{
 		"package: name='org.example.county'", "\nsdkVersion:'29'", "native-code: 'arm64-v8a' 'armeabi-v7a'\n", "application-label-es:",
+		"FOREGROUND_SERVICE_CONNECTED_DEVICE", "FOREGROUND_SERVICE_LOCATION",
 		`extractNativeLibs\(0x010104ea\)=\(type 0x12\)0xffffffff`, `allowBackup\(0x01010280\)=\(type 0x12\)0x0\n`,
 		`foregroundServiceType\(0x01010599\)=\(type 0x11\)0x18\n`, `usesPermissionFlags\(0x01010644\)=\(type 0x11\)0x10000\n`,
 	} {
@@ -47,6 +48,11 @@ func TestTheAPKIsOneThatAndroidTakes(t *testing.T) {
 	for _, name := range components {
 		if !regexp.MustCompile(`'Lexample/floodlight/` + name[1] + `;'\n.*PUBLIC`).MatchString(dex) {
 			t.Errorf("the dex has no public %s", name[1])
+		}
+	}
+	for _, method := range []string{"setUnsent", "offScreen"} {
+		if !regexp.MustCompile(`'` + method + `'\n *VISIBILITY_RUNTIME Landroid/webkit/JavascriptInterface;`).MatchString(run("dexdump -a", apk)) {
+			t.Errorf("WebView would not let the page call %s", method)
 		}
 	}
 	if len(components) != 4 || strings.Contains(dex, "invoke-custom") || regexp.MustCompile(`descriptor *: 'L(android|java)/`).MatchString(dex) {

@@ -12,6 +12,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/client"
+	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/web/api/schema"
 )
 
@@ -19,6 +20,7 @@ type historyFlags struct {
 	from         string
 	last         int
 	follow, json bool
+	all          bool
 	place        // of what has been printed
 	passed       func(givenUp int)
 }
@@ -32,7 +34,9 @@ func newHistoryCommand() *cobra.Command {
 With --last, up to 1,000, those that came late by catch-up are placed by when they were sent.
 
 Each line has the time by the sender's clock, the start of the id, the kind, the sender's
-fingerprint and the text. Reading history changes nothing, so any number can do it.`,
+fingerprint and the text. Reading history changes nothing, so any number can do it.
+
+Stations and crews say every few minutes that they are there. Only --all and --json show that.`,
 		Example: `  floodlight history
   floodlight history --last 20 --follow
   floodlight history --json --from CURSOR   go on from the "next" of an earlier line`,
@@ -42,6 +46,7 @@ fingerprint and the text. Reading history changes nothing, so any number can do 
 	flags.IntVarP(&f.last, "last", "n", 0, "show only the latest `N` messages")
 	flags.StringVar(&f.from, "from", "start", "begin at this `cursor`, or at start or end")
 	flags.BoolVarP(&f.follow, "follow", "f", false, "go on showing messages as they arrive")
+	flags.BoolVar(&f.all, "all", false, "also show the stations' and crews' word that they are there")
 	flags.BoolVar(&f.json, "json", false, "print JSON, one message a line")
 	cmd.MarkFlagsMutuallyExclusive("last", "from")
 	return clientCommand(cmd, f.run)
@@ -72,16 +77,22 @@ func (f *historyFlags) show(cmd *cobra.Command, c *client.Client) error {
 	if f.at() >= status.End.Place() && f.at() == f.bookmark {
 		f.bookmark = status.End
 	}
-	var latest floodlight.Page
+	latest, enough, err := f.latest(ctx, c)
 	switch {
-	case f.last > floodlight.MaxPage:
-		var late bool
-		if f.bookmark, late, err = stepBack(ctx, c, status.End, f.last); late {
-			cmd.PrintErrln("These are the last to arrive. Some came by catch-up, which fetches the oldest last, so for the latest use --last 1000 or less.")
-		}
-	case f.last > 0:
-		latest, err = c.Latest(ctx, f.last)
+	case err != nil:
+		return err
+	case enough:
 		f.bookmark, status.End = latest.Next, latest.Next
+	case f.last > 0:
+		var late bool
+		if f.bookmark, late, err = f.stepBack(ctx, c, status.End); late && f.last > floodlight.MaxPage {
+			cmd.PrintErrln("These are the last to arrive. Some came by catch-up, which fetches the oldest last, so for the latest use --last 1000 or less.")
+		} else if late && err == nil {
+			f.bookmark, status.End = latest.Next, latest.Next
+			latest.Entries, err = f.topUp(ctx, c, latest)
+		} else {
+			latest.Entries = nil
+		}
 	case cmd.Flags().Changed("last"):
 		f.bookmark = status.End
 	}
@@ -121,17 +132,65 @@ func (f *historyFlags) show(cmd *cobra.Command, c *client.Client) error {
 	})
 }
 
-// stepBack returns the cursor that is count messages before another, and whether any of those came late.
-func stepBack(ctx context.Context, c *client.Client, at floodlight.Cursor, count int) (_ floodlight.Cursor, late bool, _ error) {
-	for count > 0 {
-		page, err := c.Newest(ctx, at, count)
+// hides reports whether a message only answers the roll, and is not asked for.
+func (f *historyFlags) hides(entry floodlight.Entry) bool {
+	if f.all || f.json {
+		return false
+	}
+	body := call.Parse(entry.Body)
+	return (body.Act == call.Here || body.Act == call.SignOn) && body.Text == ""
+}
+
+// latest returns the messages for --last, as far back as one page reaches.
+func (f *historyFlags) latest(ctx context.Context, c *client.Client) (page floodlight.Page, enough bool, err error) {
+	if f.last == 0 || f.last > floodlight.MaxPage {
+		return floodlight.Page{}, false, nil
+	}
+	for _, most := range []int{f.last, floodlight.MaxPage} {
+		if page, err = c.Latest(ctx, most); err != nil {
+			return page, false, err
+		}
+		whole := len(page.Entries) < most
+		if page.Entries = slices.DeleteFunc(page.Entries, f.hides); whole || len(page.Entries) >= f.last {
+			page.Entries = page.Entries[:min(f.last, len(page.Entries))]
+			return page, true, nil
+		}
+	}
+	return page, false, nil
+}
+
+// topUp adds to a page of the latest those that were sent next before them. A catch-up may have left them anywhere.
+func (f *historyFlags) topUp(ctx context.Context, c *client.Client, latest floodlight.Page) ([]floodlight.Entry, error) {
+	have := map[floodlight.ID]bool{}
+	for _, entry := range latest.Entries {
+		have[entry.ID] = true
+	}
+	var older []floodlight.Entry
+	for at := latest.Next; ; {
+		page, err := c.Newest(ctx, at, floodlight.MaxPage)
+		if err != nil || len(page.Entries) == 0 {
+			return slices.Concat(latest.Entries, older), err
+		}
+		older = append(older, slices.DeleteFunc(page.Entries, func(e floodlight.Entry) bool { return have[e.ID] || f.hides(e) })...)
+		slices.SortStableFunc(older, func(a, b floodlight.Entry) int { return b.Sent.Compare(a.Sent) })
+		older, at = older[:min(len(older), f.last-len(latest.Entries))], page.Next
+	}
+}
+
+// stepBack returns the cursor that is --last shown messages before another, and whether any of those came late.
+func (f *historyFlags) stepBack(ctx context.Context, c *client.Client, at floodlight.Cursor) (_ floodlight.Cursor, late bool, _ error) {
+	for count := f.last; ; {
+		page, err := c.Newest(ctx, at, floodlight.MaxPage)
 		if err != nil || len(page.Entries) == 0 {
 			return at, late, err
 		}
-		at, count = page.Next, count-len(page.Entries)
-		late = late || slices.ContainsFunc(page.Entries, func(e floodlight.Entry) bool { return e.Late })
+		for _, entry := range slices.DeleteFunc(page.Entries, f.hides) {
+			if late, count = late || entry.Late, count-1; count == 0 {
+				return entry.At, late, nil
+			}
+		}
+		at = page.Next
 	}
-	return at, late, nil
 }
 
 func (f *historyFlags) printUpTo(ctx context.Context, out io.Writer, c *client.Client, end floodlight.Cursor) error {
@@ -177,6 +236,9 @@ func (f *historyFlags) printNext(out io.Writer, entry floodlight.Entry) error {
 }
 
 func (f *historyFlags) printEntry(out io.Writer, entry floodlight.Entry) error {
+	if f.hides(entry) {
+		return nil
+	}
 	if f.json {
 		return printJSON(out, schema.FromEntry(entry))
 	}

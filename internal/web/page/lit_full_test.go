@@ -25,6 +25,7 @@ func TestTheScreenStaysLitUntilAFixComesOrFails(t *testing.T) {
 	}
 }
 
+// This is a browser, which has no second tab as the app has.
 // Chromium's own service gives the position, and is asked only once the screen is locked, as if it had been slow.
 func TestKnownBugPositionWaitsWhileThePageIsHidden(t *testing.T) {
 	p := newPhone(t, newMesh(t), "a", "")
@@ -44,4 +45,15 @@ func TestKnownBugPositionWaitsWhileThePageIsHidden(t *testing.T) {
 	show()
 	her.See("#own .place", "38.30000° N, 76.40000° W")
 	knownbug.Shows(t, symptom)
+}
+
+func TestTakingAnEarlierFixDoesNotEndASearch(t *testing.T) {
+	her := newPhone(t, newMesh(t), "a", "").open(browsertest.Desktop, slowFix)
+	her.Fill("#position", "14 Mill Lane")
+	her.Click("#locate")
+	browsertest.Eval[any](her, "fix(900), 0")
+	her.Click("#locate")
+	her.Click("#position-choices .fix")
+	browsertest.Eval[any](her, "fix(9), 0")
+	her.See("#position-choices .fix", "38.30000° N")
 }

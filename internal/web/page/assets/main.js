@@ -2,6 +2,7 @@
 
 import { Alerts } from "./alerts.js";
 import { Another } from "./another.js";
+import { tellUnsent } from "./app.js";
 import { Caller, isHers } from "./caller.js";
 import { callCard, callRow, lostCard, statusCard } from "./cards.js";
 import { Crew, jobHeading } from "./crew.js";
@@ -49,7 +50,7 @@ const crew = new Crew(sheet, details);
 const reader = new Reader(sheet, details, crew, sendReply);
 const notices = new Notices(sheet, draw);
 /** @type {Outbox} */
-const outbox = new Outbox("outbox", { address: (news) => caller.address(news), resume: (letter) => recall.resume(letter), refused, saved, stopped });
+const outbox = new Outbox("outbox", { address: (news) => caller.address(news), resume: (letter) => recall.resume(letter), refused, saved, stopped, changed: tellApp });
 const caller = new Caller(outbox, alerts, details);
 const recall = new Recall(outbox, alerts, watch.ids);
 const exercise = new Exercise(sheet, alerts);
@@ -157,6 +158,11 @@ function stopped(message) {
   for (const part of [caller, recall]) part.stopped(message);
 }
 
+/** It waits for the step under way, in which one message may give way to another. */
+function tellApp() {
+  queueMicrotask(() => tellUnsent(outbox.pending.length > 0 || sos.owesPosition));
+}
+
 /** @param {string} id */
 function dismissButton(id) {
   return button(say.dismiss, "dismiss", () => {
@@ -204,6 +210,7 @@ const speaksFor = (call) => isHers(call) && call.state === "open" && !call.disow
 
 function draw() {
   steadily(showOwn);
+  tellApp();
 }
 
 /** Draws all that depends on what this browser has sent, answered and acknowledged. */
