@@ -80,7 +80,7 @@ type shape struct {
 	closedBytes, sharedBytes, pinnedBytes, ledgerBytes, owedBytes, spareBytes int64
 
 	closedHeld, unsealed int
-	recent               uint32    // see retention.Recent; zero until it is needed
+	recent, newest       uint32    // see retention.Recent; zero until it is needed
 	stretches            []Stretch // likewise
 }
 

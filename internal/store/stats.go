@@ -2,11 +2,14 @@ package store
 
 import (
 	"math"
+	"os"
+	"strconv"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/retention"
+	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 )
 
@@ -36,9 +39,21 @@ func (s *Store) reach() retention.Reach {
 	if s.recent == 0 {
 		files, _ := s.describe()
 		s.recent = retention.Recent(files)
+		held := 0
+		for _, g := range s.segments {
+			if g.shelves.Has(format.Log) {
+				held += int(g.Counts[0] + g.Counts[1<<format.Lot])
+			}
+		}
+		known := keyset.Union{s.ledger.Counts(ledger.Keys), s.remembered(s.ledger.Counts(ledger.Missed))}
+		if s.apart(func() { s.newest = retention.Newest(known, held*trialQuarters/4) }) != nil {
+			s.newest = s.recent
+		}
 	}
-	return retention.Reach{Since: s.state.Since, Recent: s.recent}
+	return retention.Reach{Since: s.state.Since, Recent: s.recent, Newest: s.newest}
 }
+
+var trialQuarters, _ = strconv.Atoi(os.Getenv("QUARTERS"))
 
 // Outlook implements inbox.Store.
 func (s *Store) Outlook() retention.Outlook {

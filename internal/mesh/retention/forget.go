@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"math"
 
 	"floodlight.example/floodlight/internal/mesh/keyset"
@@ -125,7 +126,7 @@ func (l Limit) Outlook(use Use, forgotten Forgotten, senders Senders, reach func
 	}
 	if l.Full(use) {
 		r := reach()
-		switch o.WantedFrom = r.Recent; {
+		switch o.WantedFrom = min(r.Recent, cmp.Or(r.Newest, r.Recent)); {
 		case relays:
 			o.SOSFrom = r.Recent
 		case r.Since[message.SOS] != 0:
@@ -150,4 +151,14 @@ func (o Outlook) Wanted(kind message.Kind) keyset.Span {
 	wanted := keyset.OfKind(kind, o.wantedFrom(kind))
 	wanted.From = max(wanted.From, o.Forgotten[kind].To)
 	return wanted
+}
+
+// Newest is the time from which a set has so many keys of status.
+func Newest(known keyset.Ordered, count int) uint32 {
+	all := keyset.OfKind(message.Status, 0)
+	first, end := known.Below(all.Lo()).Count, known.Below(all.Hi()).Count
+	if count <= 0 || end <= first {
+		return math.MaxUint32
+	}
+	return keyset.KeyAt(known, max(end-count, first)).UnixSeconds() + 1
 }

@@ -102,4 +102,5 @@ type Reach struct {
 	Since [2]uint32
 	// Recent is the middle of that time, for status if there is any. A full disk has a use only for status that is newer.
 	Recent uint32
+	Newest uint32
 }
