@@ -45,7 +45,7 @@ func trials(t *testing.T, world func(*meshtest.Mesh, *rand.Rand, func(*floodligh
 
 func trialSmall(cfg *floodlight.Config) { cfg.MaxBytes = 1_000_000 }
 
-// It prints how much status a relay lacks, of the newest quarter of its room.
+// It prints how much status a relay never had, of the newest quarter of its room.
 func TestTrialNewest(t *testing.T) {
 	trials(t, func(mesh *meshtest.Mesh, r *rand.Rand, say func(*floodlight.Node, bool, int), sent *[]trialSent) string {
 		boat, town := must(mesh.Add("boat")), must(mesh.Add("town"))
@@ -62,10 +62,21 @@ func TestTrialNewest(t *testing.T) {
 		}
 		time.Sleep(40 * time.Second)
 		relay := must(mesh.Add("relay", trialSmall))
+		var has []floodlight.ID // ever
+		at := floodlight.Start
+		watch := func(d time.Duration) {
+			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+				page := must(relay.History(at, 0))
+				for _, e := range page.Entries {
+					has = append(has, e.ID)
+				}
+				at = page.Next
+			}
+		}
 		live := func(count int, gap time.Duration) {
 			for range count {
 				say(boat, false, 20)
-				time.Sleep(gap)
+				watch(gap)
 			}
 		}
 		gap := time.Duration(20+r.IntN(150)) * time.Millisecond
@@ -76,8 +87,8 @@ func TestTrialNewest(t *testing.T) {
 			relay = must(mesh.Restart("relay"))
 		}
 		live(r.IntN(100), gap)
-		time.Sleep(reachDeadline)
-		has, room, lacks, ofTown := history(relay), 200_000, 0, 0
+		watch(reachDeadline)
+		room, lacks, ofTown := 200_000, 0, 0
 		for i, m := range slices.Backward(*sent) {
 			if room -= m.size; room > 0 && !m.sos && !slices.Contains(has, m.id) {
 				if lacks++; i >= older {
