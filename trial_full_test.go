@@ -107,7 +107,7 @@ func TestTrialVisitors(t *testing.T) {
 		time.Sleep(40 * time.Second)
 		for _, boat := range boats {
 			size, every := 1000+r.IntN(1000), 2+r.IntN(4)
-			for i := range (300_000 + r.IntN(500_000)) / size {
+			for i := range (600_000 + r.IntN(1_400_000)) / size {
 				say(boat, i%every == 0, size)
 				time.Sleep(40 * time.Millisecond)
 			}
@@ -120,7 +120,7 @@ func TestTrialVisitors(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		for _, boat := range r.Perm(3) {
 			mesh.Connect(fmt.Sprint(boat), "near")
-			time.Sleep(time.Duration(1000+r.IntN(2000)) * time.Millisecond)
+			time.Sleep(time.Duration(300+r.IntN(2000)) * time.Millisecond)
 			mesh.Cut(fmt.Sprint(boat), "near")
 			time.Sleep(time.Duration(r.IntN(3000)) * time.Millisecond)
 		}
