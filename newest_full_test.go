@@ -10,13 +10,12 @@ import (
 	"time"
 
 	"floodlight.example/floodlight"
-	"floodlight.example/floodlight/internal/support/knownbug"
 	"floodlight.example/floodlight/meshtest"
 )
 
 // The boat's older messages use up the catch-up's room, so the relay takes only the keys of the town's.
-// It then seeks only status that is newer than the middle of its logs, which live messages have made recent.
-func TestKnownBugFullRelayKeepsOlderStatusThanItDeclines(t *testing.T) {
+// Those are older than the middle of its logs, which live messages have made recent.
+func TestFullRelayFetchesStatusThatIsNewerThanSomeItKeeps(t *testing.T) {
 	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
 		status := func(node *floodlight.Node, size, count int, gap time.Duration) (ids []floodlight.ID) {
 			for i := range count {
@@ -50,13 +49,11 @@ func TestKnownBugFullRelayKeepsOlderStatusThanItDeclines(t *testing.T) {
 		held := func(ids []floodlight.ID) int {
 			return len(slices.DeleteFunc(ids, func(id floodlight.ID) bool { return !slices.Contains(has, id) }))
 		}
-		var symptom error
 		if got := held(newer); got < len(newer) {
-			symptom = fmt.Errorf("it holds %d of the %d newer ones, and %d older", got, len(newer), held(older))
+			t.Errorf("it holds %d of the %d newer ones, and %d older", got, len(newer), held(older))
 			if since := relay.Status().KeptSince; since.Before(newerAt) {
 				t.Errorf("it says that it has everything since %v", since)
 			}
 		}
-		knownbug.Shows(t, symptom)
 	})
 }

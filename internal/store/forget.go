@@ -45,7 +45,7 @@ func (s *Store) Miss(keys []message.Key) {
 		s.ledger.PutAll(entries)
 		s.open().owed += entryBytes * int64(len(entries))
 		s.log(format.Record{Kind: format.Changes, Number: s.next}) // so that the segment has a log to close
-		s.restless = true
+		s.restless, s.recent = true, 0
 	}
 }
 

@@ -80,7 +80,7 @@ type shape struct {
 	closedBytes, sharedBytes, pinnedBytes, ledgerBytes, owedBytes, spareBytes int64
 
 	closedHeld, unsealed int
-	recent               uint32    // see retention.Recent; zero until it is needed
+	recent, earned       uint32    // see retention.Reach; zero until they are needed
 	stretches            []Stretch // likewise
 }
 

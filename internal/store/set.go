@@ -119,8 +119,11 @@ func (s *Store) keys() keyset.Ordered {
 func (s *Store) Below(key message.Key) message.Summary { return s.keys().Below(key) }
 
 // KeyAt implements message.Set. It returns EndKey if damage has just taken the rank away.
-func (s *Store) KeyAt(rank int) message.Key {
-	return keyset.KeyAt(keyset.Union{s.ledger.Counts(ledger.Keys), s.remembered(s.ledger.Counts(ledger.Missed))}, rank)
+func (s *Store) KeyAt(rank int) message.Key { return keyset.KeyAt(s.ranks(), rank) }
+
+// ranks is keys, but faster, for a caller that has no use for sums.
+func (s *Store) ranks() keyset.Ordered {
+	return keyset.Union{s.ledger.Counts(ledger.Keys), s.remembered(s.ledger.Counts(ledger.Missed))}
 }
 
 // KeysBelow implements message.Set.

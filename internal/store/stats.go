@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/retention"
+	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 )
 
@@ -35,9 +36,17 @@ func (s *Store) use() retention.Use {
 func (s *Store) reach() retention.Reach {
 	if s.recent == 0 {
 		files, _ := s.describe()
-		s.recent = retention.Recent(files)
+		held := 0
+		for _, g := range s.segments[:len(s.segments)-1] {
+			if g.shelves.Has(format.Log) {
+				held += int(g.Counts[0] + g.Counts[1<<format.Lot])
+			}
+		}
+		if s.recent = retention.Recent(files); s.apart(func() { s.earned = retention.Earned(s.ranks(), held) }) != nil {
+			s.earned = s.recent
+		}
 	}
-	return retention.Reach{Since: s.state.Since, Recent: s.recent}
+	return retention.Reach{Since: s.state.Since, Recent: s.recent, Earned: s.earned}
 }
 
 // Outlook implements inbox.Store.

@@ -241,6 +241,7 @@ func (d *Disk) Miss(keys []message.Key) {
 	}
 	if len(added) > 0 {
 		d.lacking.Add(added...)
+		d.reach.Recent = 0
 		d.forget()
 	}
 }

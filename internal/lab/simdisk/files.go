@@ -49,6 +49,7 @@ type stock struct {
 	sizes
 	from, end int   // in the log
 	writtenTo int64 // the disk's written, at that end
+	status    int   // of others, in its log
 	dates     [format.Log + 1]format.Dates
 }
 
@@ -84,7 +85,9 @@ func (d *Disk) closeSegments() {
 		var sample segment.Sample
 		for ; g.end < d.synced.logged && g.sizes[format.Log] < d.limit.SegmentBytes(); g.end++ {
 			e := entries[d.log[g.end]&numberMask]
-			g.add(e, d.flags[g.end])
+			if g.add(e, d.flags[g.end]); e.Kind() == message.Status && !d.owns(e) {
+				g.status++
+			}
 			sample.Add(format.Record{Flags: d.flags[g.end], Arrived: cmp.Or(d.present, math.MaxUint32)}, e.Key)
 		}
 		if g.sizes[format.Log] < d.limit.SegmentBytes() {
@@ -148,7 +151,13 @@ func (d *Disk) shed() bool {
 func (d *Disk) reaches() retention.Reach {
 	if d.reach.Recent == 0 {
 		all, _ := d.describe()
-		d.reach.Recent = retention.Recent(all)
+		held := 0
+		for _, g := range d.segments {
+			if g.sizes[format.Log] > 0 {
+				held += g.status
+			}
+		}
+		d.reach.Recent, d.reach.Earned = retention.Recent(all), retention.Earned(d, held)
 	}
 	return d.reach
 }

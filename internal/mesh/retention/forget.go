@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"math"
 
 	"floodlight.example/floodlight/internal/mesh/keyset"
@@ -125,7 +126,7 @@ func (l Limit) Outlook(use Use, forgotten Forgotten, senders Senders, reach func
 	}
 	if l.Full(use) {
 		r := reach()
-		switch o.WantedFrom = r.Recent; {
+		switch o.WantedFrom = min(r.Recent, cmp.Or(r.Earned, r.Recent)); {
 		case relays:
 			o.SOSFrom = r.Recent
 		case r.Since[message.SOS] != 0:

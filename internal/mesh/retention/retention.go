@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/message"
 )
 
@@ -100,6 +101,23 @@ func median(stamps []uint32) uint32 {
 type Reach struct {
 	// Since is, for each kind, the time from which none has been given up.
 	Since [2]uint32
-	// Recent is the middle of that time, for status if there is any. A full disk has a use only for status that is newer.
+	// Recent is the middle of that time, for status if there is any.
 	Recent uint32
+	// Earned is how far back its status would go, if it held the newest. A full disk has a use only for status
+	// that is newer than that, or than Recent.
+	Earned uint32
+}
+
+// Earned takes all the keys that a disk knows, had or missed, and the count of others' status in its logs. It holds
+// some that is older than any which it has missed from that time on. To fetch one changes no rank, so that ends.
+func Earned(known keyset.Ordered, held int) uint32 {
+	if held == 0 {
+		return 0
+	}
+	all := keyset.OfKind(message.Status, 0)
+	rank := known.Below(all.Hi()).Count - held
+	if rank < known.Below(all.Lo()).Count { // damage has taken some
+		return 0
+	}
+	return keyset.KeyAt(known, rank).UnixSeconds() + 1
 }
