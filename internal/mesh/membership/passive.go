@@ -23,6 +23,8 @@ type peer struct {
 	lot        float64       // drawn at each sighting: see myLot
 	cut        bool          // it has waited since a bridge to it ended, or it called, whatever its beacon says
 	hungUp     bool          // it has taken a link and ended it, both since its last beacon
+	called, mute bool
+	trip time.Duration
 	waited     time.Duration // for its last link with the node
 	level      level         // as of that link's end
 	levelAt    time.Duration

@@ -69,6 +69,7 @@ func (v *Views) met(now time.Duration, first *peer) {
 		return
 	}
 	first.waited = now - first.apartSince
+	first.mute, first.called = !first.called, false
 	for i := range v.passive {
 		if p := &v.passive[i]; p == first || p.ID == first.ID && p.ID != 0 || p.Root == first.Root && !p.cut && !first.cut {
 			p.apartSince = link.Never
@@ -80,6 +81,7 @@ func (v *Views) met(now time.Duration, first *peer) {
 // seconds before a beacon says so.
 func (v *Views) parted(now time.Duration, s link.Slot, p *peer, why reason.Reason) {
 	t := v.cfg.Tree
+	p.trip = v.trip(s)
 	if v.cfg.Node.Reconciled(s) {
 		p.level, p.levelAt = v.slots[s].level, now
 	}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"time"
@@ -97,6 +98,8 @@ func (v *Views) joinValue(now time.Duration, p *peer, costsBridge bool) float64 
 	}
 	if costsBridge && p.Room == wire.NoRoom && (v.foreign < crowdPhones || v.Hub(now)) { // of a crowd, some phone can call
 		claim += stuckBonus
+	} else if costsBridge && p.mute && v.Hub(now) {
+		claim += kMute
 	}
 	return joinValue + claim
 }
@@ -170,7 +173,25 @@ func (v *Views) worth(now time.Duration, s link.Slot) float64 {
 	case t.LeadsOn(s) && v.rotates(): // to wait for a turn at both hubs would be to wait twice
 		return bridgeWorth + hubBonus
 	}
-	return bridgeWorth + beyond
+	return bridgeWorth + max(beyond, v.farWorth(s))
+}
+
+// farWorth is what a hub saves by ending its quickest bridge's turn in place of this one. Dials and turns last so many
+// round trips, so many near phones can share a slot in the time that one distant phone takes to come back.
+func (v *Views) farWorth(s link.Slot) float64 {
+	trip := v.trip(s)
+	quickest := trip
+	for other := range v.taken.All() {
+		quickest = min(quickest, v.trip(other))
+	}
+	return min(kFar*(trip-quickest).Truncate(100*time.Millisecond).Seconds(), hubBonus)
+}
+
+func (v *Views) trip(s link.Slot) time.Duration {
+	if !v.up.Has(s) {
+		return v.slots[s].trip
+	}
+	return cmp.Or(v.cfg.Node.BridgeTrip(s), v.slots[s].trip)
 }
 
 // useless reports whether a link is not doing a link's job, whatever the neighbour says of its place in the tree.

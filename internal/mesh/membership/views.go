@@ -65,6 +65,7 @@ type slot struct {
 	addr     radio.Addr
 	since    time.Duration // of the dial, and then of the link
 	outgoing bool
+	took, trip time.Duration
 	probe    bool    // the dial is to a walled phone
 	spans    bool    // a gap, so its ends may be awaiting the message from strangers
 	value    float64 // that it was dialled for
@@ -169,7 +170,7 @@ func (v *Views) dialling() link.Set {
 
 func (v *Views) take(now time.Duration, id radio.Link, p *peer, value float64) *slot {
 	s := v.Slot(0)
-	v.slots[s] = slot{link: id, addr: p.addr, since: now, value: value, spans: p.belied, identity: identity{id: p.ID, radio: p.Radio}}
+	v.slots[s] = slot{link: id, addr: p.addr, since: now, value: value, trip: p.trip, spans: p.belied, identity: identity{id: p.ID, radio: p.Radio}}
 	v.taken.Put(s, true)
 	return &v.slots[s]
 }
@@ -180,11 +181,13 @@ func (v *Views) Asked(now time.Duration, dial *radio.Event) {
 	id, addr, beacon := dial.Link, dial.Peer, dial.Beacon
 	b, _ := wire.ParseBeacon(beacon) // without one, the id stays zero
 	p := v.entry(now, addr, b.ID)
+	p.called, p.mute = true, false
 	if beacon != nil {
 		p.Radio = b.Radio
 	}
 	if v.banned(now, addr) || beacon != nil && v.haunts(p) || !v.soleLink(now, p, dial.Unreached) || v.free() == 0 && !v.makeRoom(now, p) {
 		v.cfg.Port.Close(id)
+	if kTrace>0 {v.trace(now, "refuse", addr)}
 		return
 	}
 	v.take(now, id, p, v.callerValue(now, p, v.Hub(now)))
@@ -200,7 +203,7 @@ func (v *Views) soleLink(now time.Duration, caller *peer, unreached bool) bool {
 	// When two dials cross, the lower id keeps its own, unless that has not got through, and may never do.
 	// Otherwise the caller no longer knows of its slot here, which is a ghost. But anyone can copy a beacon,
 	// so a ghost under another address must be left to go silent.
-	replace := v.slots[s].addr == caller.addr
+	replace := v.slots[s].addr == caller.addr && (kCross == 0 || now >= v.slots[s].since+v.slots[s].took)
 	if v.dialling().Has(s) {
 		replace = unreached || v.slots[s].id < v.self
 	}
@@ -217,9 +220,11 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 	}
 	sl := &v.slots[s]
 	if sl.outgoing {
+		sl.took = now - sl.since
 		v.dialTime += (now - sl.since - v.dialTime) / 4
 	}
 	sl.since = now
+	if kTrace>0 {v.trace(now, "up", sl.addr, sl.outgoing)}
 	v.up.Put(s, true)
 	if p := v.peerOf(s); p != nil {
 		if sl.outgoing {
@@ -271,6 +276,7 @@ func (v *Views) Ended(now time.Duration, s link.Slot, unreached bool) {
 
 func (v *Views) release(now time.Duration, s link.Slot, why reason.Reason) {
 	v.cfg.Reasons[why]++
+	if kTrace>0 {v.trace(now, "end", v.slots[s].addr, why, v.up.Has(s), (now-v.slots[s].since).Milliseconds(), "rec", v.cfg.Node.Reconciled(s), "w", float32(v.worth(now, s)), v.cfg.Node.BridgeTrip(s), v.Hub(now))}
 	wasUp, addr := v.up.Has(s), v.slots[s].addr
 	if p := v.peerOf(s); p != nil && wasUp {
 		v.parted(now, s, p, why)
