@@ -76,6 +76,16 @@ func (v *Views) Got(now time.Duration, from link.Slot, key message.Key, born tim
 	*n.newest() = wire.MarkOf(key)
 	if from == link.None {
 		n.savedAt = now
+		for i := range v.passive {
+			if p := &v.passive[i]; p.hub() && v.apart(p) {
+				if kWake > 0 && p.failures == 0 {
+					p.retryAt = min(p.retryAt, now+time.Second)
+				}
+				if kAir > 0 {
+					v.refreshAt = 0
+				}
+			}
+		}
 	} else {
 		v.slots[from].brought++
 		v.slots[from].level.count++

@@ -23,8 +23,8 @@ type peer struct {
 	lot        float64       // drawn at each sighting: see myLot
 	cut        bool          // it has waited since a bridge to it ended, or it called, whatever its beacon says
 	hungUp     bool          // it has taken a link and ended it, both since its last beacon
-	called, mute bool
-	trip time.Duration
+	calls      int
+	trip       time.Duration
 	waited     time.Duration // for its last link with the node
 	level      level         // as of that link's end
 	levelAt    time.Duration
@@ -50,7 +50,8 @@ type survey struct {
 	mostWalled     bool      // of the phones that it has dialled
 	walledFull     bool      // one of those has no free slot
 	hubs           wire.Hubs // among the others
-	rush           bool      // most of them are looking for their first links
+	quiet          float64
+	rush           bool // most of them are looking for their first links
 	otherVersion   int
 	otherVersionAt time.Duration
 }
@@ -212,6 +213,15 @@ func (v *Views) takeSurvey() {
 	strays := max(v.kin-int(v.cfg.Tree.Phones())+1, 0)
 	v.kin, v.foreign = v.kin-strays, v.foreign+strays
 	v.rush = newcomers > 0
+	if kNews > 0 && v.Hub(v.scannedAt) {
+		n := 0
+		for i := range v.passive {
+			if p := &v.passive[i]; p.missed < memoryScans && v.apart(p) && v.news.lacks(&p.Beacon) {
+				n++
+			}
+		}
+		v.quiet += (max(1-3*float64(n)/float64(max(v.foreign, 1)), 0) - v.quiet) / 4
+	}
 }
 
 // failed notes a dial that did not become a link.

@@ -69,7 +69,7 @@ func (v *Views) met(now time.Duration, first *peer) {
 		return
 	}
 	first.waited = now - first.apartSince
-	first.mute, first.called = !first.called, false
+	first.calls = max(first.calls-1, 0)
 	for i := range v.passive {
 		if p := &v.passive[i]; p == first || p.ID == first.ID && p.ID != 0 || p.Root == first.Root && !p.cut && !first.cut {
 			p.apartSince = link.Never
@@ -97,7 +97,7 @@ func (v *Views) parted(now time.Duration, s link.Slot, p *peer, why reason.Reaso
 	switch {
 	case why != reason.CloseUseless && !t.Loops(now).Has(s) && (t.Bridges().Has(s) || v.Hub(now) || p.hub()):
 		if v.enlist(now, p, 0); why != reason.CloseSilent { // its next turn is about as far off as the last was
-			p.retryAt = max(p.retryAt, now+retryGap+time.Duration(restShare*float64(min(p.waited, slowRetry/2))))
+			p.retryAt = max(p.retryAt, now+retryGap+time.Duration(kRest*float64(min(p.waited, slowRetry/2))))
 		}
 		if why != reason.CloseViolation && v.cfg.Node.Awaited(s) {
 			v.owe(now, p)

@@ -113,7 +113,7 @@ func (v *Views) cost(c choice, worth float64) float64 {
 		underWay = 0 // they will probably hang
 	}
 	switch {
-	case c.why == reason.DialJoin && kPar > 0 && c.to.mute && v.Hub(v.scannedAt):
+	case c.why == reason.DialJoin && kPar > 0 && c.to.calls == 0 && v.Hub(v.scannedAt):
 		underWay = 0
 	case c.why == reason.DialJoin:
 	case v.up == 0 && !v.rush:
@@ -166,7 +166,9 @@ func (v *Views) dial(now time.Duration, c choice) {
 		v.spend(now, c.why == reason.DialJoin)
 	}
 	v.dials++
-	if kTrace>0 {v.trace(now, "dial", c.to.addr, int(c.value))}
+	if kTrace > 0 {
+		v.trace(now, "dial", c.to.addr, int(c.value))
+	}
 	v.cfg.Reasons[c.why]++
 	sl := v.take(now, v.cfg.Port.Dial(c.to.addr), c.to, c.value)
 	sl.outgoing, sl.probe = true, v.isWalled(c.to)

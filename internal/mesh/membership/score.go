@@ -77,6 +77,9 @@ func (v *Views) claim(now time.Duration, p *peer) float64 {
 	claim := (now - p.apartSince).Seconds() + headStart(int(p.Piece))
 	if v.news.lacks(&p.Beacon) {
 		claim += newsBonus
+		if v.Hub(now) && !p.hub() {
+			claim += kNews * v.quiet
+		}
 	}
 	if v.inCrowd() && !v.Hub(now) { // only the wait since the node last spent counts, or false claims would outlast any margin
 		claim = min(claim, crowdClaim+(now-v.spentAt).Seconds())
@@ -92,14 +95,17 @@ func (v *Views) joinValue(now time.Duration, p *peer, costsBridge bool) float64 
 	claim := v.claim(now, p)
 	switch {
 	case p.hub() && v.Hub(now):
-		claim += hubCallBonus
+		claim += hubCallBonus + kHubDial
 	case costsBridge: // that makes one more piece, so where many pairs could join the two, none should do it this way
 		claim /= float64(max(v.ways(p)/soleRivals, 1))
 	}
 	if costsBridge && p.Room == wire.NoRoom && (v.foreign < crowdPhones || v.Hub(now)) { // of a crowd, some phone can call
 		claim += stuckBonus
-	} else if costsBridge && p.mute && v.Hub(now) {
+	} else if costsBridge && p.calls == 0 && v.Hub(now) {
 		claim += kMute
+	}
+	if v.Hub(now) && !p.hub() && p.calls > 0 && p.Room != wire.NoRoom {
+		claim = max(claim-kOwn, 0)
 	}
 	return joinValue + claim
 }
@@ -113,7 +119,7 @@ func (v *Views) callerValue(now time.Duration, p *peer, costsBridge bool) float6
 	case v.inCrowd() && !costsBridge:
 		return joinValue + v.claim(now, p)
 	case p.hub():
-		return joinValue + callerBonus + hubBonus + v.claim(now, p)
+		return joinValue + callerBonus + hubBonus + kHubCall + v.claim(now, p)
 	}
 	return joinValue + callerBonus + v.claim(now, p)
 }
@@ -147,7 +153,7 @@ func (v *Views) worth(now time.Duration, s link.Slot) float64 {
 	case v.dialling().Has(s) && v.vain(s):
 		return vainWorth
 	case !v.up.Has(s):
-		return sl.value + sunkWorth*float64(now-sl.since)/float64(v.dialTime)
+		return sl.value + kHold + kSunk*float64(now-sl.since)/float64(v.dialTime)
 	case v.useless(now, s):
 		return 0
 	case v.place.Silent.Has(s):
@@ -171,7 +177,7 @@ func (v *Views) worth(now time.Duration, s link.Slot) float64 {
 	case !v.Hub(now):
 		return bridgeWorth + firstCut + beyond
 	case t.LeadsOn(s) && v.rotates(): // to wait for a turn at both hubs would be to wait twice
-		return bridgeWorth + hubBonus
+		return bridgeWorth + hubBonus + kBack
 	}
 	return bridgeWorth + max(beyond, v.farWorth(s))
 }

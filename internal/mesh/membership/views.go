@@ -7,6 +7,7 @@
 package membership
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
@@ -61,16 +62,16 @@ type Config struct {
 
 // slot is a dial, and then its link.
 type slot struct {
-	link     radio.Link
-	addr     radio.Addr
-	since    time.Duration // of the dial, and then of the link
-	outgoing bool
+	link       radio.Link
+	addr       radio.Addr
+	since      time.Duration // of the dial, and then of the link
+	outgoing   bool
 	took, trip time.Duration
-	probe    bool    // the dial is to a walled phone
-	spans    bool    // a gap, so its ends may be awaiting the message from strangers
-	value    float64 // that it was dialled for
-	brought  float64 // new messages lately, less those that it offered and did not serve
-	level    level   // where the two ends will stand once they have reconciled
+	probe      bool    // the dial is to a walled phone
+	spans      bool    // a gap, so its ends may be awaiting the message from strangers
+	value      float64 // that it was dialled for
+	brought    float64 // new messages lately, less those that it offered and did not serve
+	level      level   // where the two ends will stand once they have reconciled
 	identity
 
 	ties, toldTies wire.Ties // the neighbour's, and the node's as it last told them
@@ -170,7 +171,7 @@ func (v *Views) dialling() link.Set {
 
 func (v *Views) take(now time.Duration, id radio.Link, p *peer, value float64) *slot {
 	s := v.Slot(0)
-	v.slots[s] = slot{link: id, addr: p.addr, since: now, value: value, trip: p.trip, spans: p.belied, identity: identity{id: p.ID, radio: p.Radio}}
+	v.slots[s] = slot{link: id, addr: p.addr, since: now, value: value, trip: cmp.Or(p.trip, v.cfg.Tree.RoundTrip()), spans: p.belied, identity: identity{id: p.ID, radio: p.Radio}}
 	v.taken.Put(s, true)
 	return &v.slots[s]
 }
@@ -181,13 +182,15 @@ func (v *Views) Asked(now time.Duration, dial *radio.Event) {
 	id, addr, beacon := dial.Link, dial.Peer, dial.Beacon
 	b, _ := wire.ParseBeacon(beacon) // without one, the id stays zero
 	p := v.entry(now, addr, b.ID)
-	p.called, p.mute = true, false
+	p.calls = 2
 	if beacon != nil {
 		p.Radio = b.Radio
 	}
 	if v.banned(now, addr) || beacon != nil && v.haunts(p) || !v.soleLink(now, p, dial.Unreached) || v.free() == 0 && !v.makeRoom(now, p) {
 		v.cfg.Port.Close(id)
-	if kTrace>0 {v.trace(now, "refuse", addr)}
+		if kTrace > 0 {
+			v.trace(now, "refuse", addr)
+		}
 		return
 	}
 	v.take(now, id, p, v.callerValue(now, p, v.Hub(now)))
@@ -224,7 +227,9 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 		v.dialTime += (now - sl.since - v.dialTime) / 4
 	}
 	sl.since = now
-	if kTrace>0 {v.trace(now, "up", sl.addr, sl.outgoing)}
+	if kTrace > 0 {
+		v.trace(now, "up", sl.addr, sl.outgoing)
+	}
 	v.up.Put(s, true)
 	if p := v.peerOf(s); p != nil {
 		if sl.outgoing {
@@ -276,7 +281,9 @@ func (v *Views) Ended(now time.Duration, s link.Slot, unreached bool) {
 
 func (v *Views) release(now time.Duration, s link.Slot, why reason.Reason) {
 	v.cfg.Reasons[why]++
-	if kTrace>0 {v.trace(now, "end", v.slots[s].addr, why, v.up.Has(s), (now-v.slots[s].since).Milliseconds(), "rec", v.cfg.Node.Reconciled(s), "w", float32(v.worth(now, s)), v.cfg.Node.BridgeTrip(s), v.Hub(now))}
+	if kTrace > 0 {
+		v.trace(now, "end", v.slots[s].addr, why, v.up.Has(s), (now - v.slots[s].since).Milliseconds(), "rec", v.cfg.Node.Reconciled(s), "w", float32(v.worth(now, s)), v.cfg.Node.BridgeTrip(s), v.Hub(now))
+	}
 	wasUp, addr := v.up.Has(s), v.slots[s].addr
 	if p := v.peerOf(s); p != nil && wasUp {
 		v.parted(now, s, p, why)
