@@ -168,6 +168,9 @@ func (v *Views) dial(now time.Duration, c choice) {
 	v.dials++
 	v.cfg.Reasons[c.why]++
 	sl := v.take(now, v.cfg.Port.Dial(c.to.addr), c.to, c.value)
+	if kHold > 0 && c.to.hub() && v.Hub(now) && c.why == reason.DialJoin {
+		sl.value = v.callerValue(now, c.to, true)
+	}
 	sl.outgoing, sl.probe = true, v.isWalled(c.to)
 }
 

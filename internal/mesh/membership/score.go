@@ -92,13 +92,16 @@ func (v *Views) joinValue(now time.Duration, p *peer, costsBridge bool) float64 
 	claim := v.claim(now, p)
 	switch {
 	case p.hub() && v.Hub(now):
-		claim += hubCallBonus
+		claim += hubCallBonus + kHubDial
 	case costsBridge: // that makes one more piece, so where many pairs could join the two, none should do it this way
 		claim /= float64(max(v.ways(p)/soleRivals, 1))
 	}
 	stuck := p.Room == wire.NoRoom && (v.foreign < crowdPhones || v.Hub(now)) // of a crowd, some phone can call
 	if costsBridge && (stuck || p.calls == never && v.Hub(now)) {
 		claim += stuckBonus
+	}
+	if v.Hub(now) && !p.hub() && p.calls > perhaps && p.Room != wire.NoRoom {
+		claim = max(claim-kOwn, 0)
 	}
 	return joinValue + claim
 }
@@ -170,7 +173,7 @@ func (v *Views) worth(now time.Duration, s link.Slot) float64 {
 	case !v.Hub(now):
 		return bridgeWorth + firstCut + beyond
 	case t.LeadsOn(s) && v.rotates(): // to wait for a turn at both hubs would be to wait twice
-		return bridgeWorth + hubBonus
+		return bridgeWorth + hubBonus + kBack
 	}
 	return bridgeWorth + max(beyond, v.farWorth(s))
 }
