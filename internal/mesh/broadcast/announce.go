@@ -8,6 +8,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
@@ -75,6 +76,9 @@ func (b *Broadcast) Announce() {
 	b.announceAt = link.Never
 	var quiet link.Set
 	thrift := b.thrift() - part.ShortestTick
+	if trial.On("quick") && !b.flow.Full() && b.HasOldNews() {
+		thrift = min(thrift, time.Duration(trial.V["quick"]*float64(time.Second)))
+	}
 	for s := range (b.Up() &^ b.eager &^ b.Tree.Bridges() &^ b.flow.PullingPeers()).All() {
 		quiet.Put(s, !b.Queue.Unsent(s) && (b.sparse.Has(s) || b.Now < b.Queue.SentAt(s)+thrift))
 	}
@@ -94,6 +98,9 @@ func (b *Broadcast) tell(news *gossip.Announcer, t wire.Type, quiet link.Set) {
 	defer scratch.Release()
 	for s := range (b.Up() &^ quiet).All() {
 		if keys := news.Keys(s, scratch.Keys[:0]); len(keys) > 0 {
+			if t == wire.TypeHaveOld && b.catchUp.PutOff(s) {
+				continue
+			}
 			if t == wire.TypeHaveOld && b.Queue.Choked(s) { // a search will find them, at the link's own pace
 				b.catchUp.LeaveUntold(s)
 				continue
@@ -126,6 +133,13 @@ func (b *Broadcast) Offered(s link.Slot, keys []message.Key, word gossip.Word) (
 		wanted++
 		at, word := b.dateOffer(s, i, key, word)
 		b.Puller.Offer(at, s, key, word)
+		if h := b.Puller.Holders(key); trial.On("rush") && word == gossip.AnnouncedOld && h&b.sure&b.flow.FullPeers() != 0 {
+			for o := range (h &^ b.flow.FullPeers() &^ b.sure).All() {
+				if o == s || b.sure.Has(s) {
+					b.Puller.Rush(o, key, false)
+				}
+			}
+		}
 		if !word.Searched() && (b.pushes[b.laneOf(key, fresh)] &^ b.sure).Has(s) {
 			b.Puller.Rush(s, key, fresh)
 		}

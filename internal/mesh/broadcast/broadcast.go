@@ -36,6 +36,8 @@ type (
 		NoteTraffic(m *message.Message, fresh, searchedFor bool)
 		Pullers() link.Set
 		Pulling() bool
+		Full() bool
+		FullPeers() link.Set
 		PullingPeers() link.Set
 		SOSOnlyPeers() link.Set
 		SteadyShare() float64
@@ -58,6 +60,7 @@ type (
 		Filling(s link.Slot) bool
 		Keep(from link.Slot, m *message.Message, age time.Duration) (news bool)
 		Lacking() link.Set
+		PutOff(s link.Slot) bool
 		LeaveUntold(s link.Slot)
 		Repeats(m *message.Message, age time.Duration) bool
 		SettleDeclined(s link.Slot)

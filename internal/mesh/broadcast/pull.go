@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/reason"
 	"floodlight.example/floodlight/internal/mesh/tree"
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/radio"
 )
@@ -46,6 +47,11 @@ func (b *Broadcast) PullWait(now time.Duration, s link.Slot, lane gossip.Lane) t
 		return link.MaxGap
 	case !lane.Fresh() && b.spares(s):
 		return mostOldWait
+	case !lane.Fresh() && trial.On("wait") && b.flow.FullPeers().Has(s) && (b.sure.Has(s) || trial.On("pull")) && !b.Tree.Bridges().Has(s) &&
+		b.Up()&^b.sure&^b.flow.FullPeers() != 0 && !b.catchUp.Lacking().Has(s):
+		return time.Duration(trial.V["wait"] * float64(time.Second))
+	case !lane.Fresh() && trial.On("pull") && b.Medium.Slow():
+		return 0
 	case b.sure.Has(s), b.flow.Pulling() && lane.Kind() == message.Status:
 		return 0 // a tree link announces only what it is not going to push, and nothing is pushed to a node that pulls
 	case lane.Fresh() && (b.cfg.Eager != nil || b.trunkOverdue()):

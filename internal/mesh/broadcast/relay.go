@@ -10,6 +10,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
 	"floodlight.example/floodlight/internal/mesh/tree"
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
@@ -120,7 +121,18 @@ func (b *Broadcast) forward(m *message.Message, stamp sendqueue.Stamp, from link
 		// Pushes of SOS would race the pulls.
 		push &^= b.flow.Pullers()
 		for s := range push.All() { // a link that is far behind fetches at its own pace
-			push.Put(s, b.Queue.Queued(s) < b.mostPushed())
+			push.Put(s, b.Queue.Queued(s) < b.mostPushed() || trial.On("bpush") && b.Tree.Bridges().Has(s) && b.Queue.Queued(s) < maxPushedBacklog)
+		}
+	}
+	if !fresh && b.Medium.Slow() {
+		if trial.On("pull") {
+			push &= b.Tree.Bridges()
+		} else if trial.On("one") && b.flow.Full() {
+			if br := push & b.Tree.Bridges(); br != 0 {
+				push = br
+			} else {
+				push = b.Queue.First(push)
+			}
 		}
 	}
 	if fresh {

@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/reconcile"
 	"floodlight.example/floodlight/internal/mesh/retention"
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/support/fifo"
 )
@@ -36,6 +37,7 @@ type slot struct {
 	listed     int           // keys of messages that the last search was offered
 	heardFrom  int           // what the link had brought when that began
 	filling    bool          // see Filling
+	begun      bool
 	recall
 	sought
 	linkStanding
@@ -186,6 +188,11 @@ func (c *CatchUp) Work() {
 	worked := c.working
 	for s := range worked.All() {
 		l := &c.slots[s]
+		if c.putsOff(s) {
+			c.working.Put(s, false)
+			continue
+		}
+		l.begun = true
 		c.workOnRecall(s)
 		c.answerAsks(s)
 		c.working.Put(s, l.asks.Len() > 0 || l.theirRecall != nil)
@@ -219,6 +226,12 @@ func (c *CatchUp) Work() {
 		c.Views.Plan(c.Now) // the next turn can begin
 		c.Changed = true
 	}
+}
+
+func (c *CatchUp) putsOff(s link.Slot) bool {
+	_, since := c.Views.Peer(s)
+	return trial.On("off") && !c.slots[s].begun && c.Medium.Slow() && c.Puller.Missing() > 64 && c.Medium.Use() > trial.V["off"] &&
+		c.Now < since+20*time.Second && (c.lacking&^c.presence.Fellows()).Len() >= 2
 }
 
 func (c *CatchUp) owesAnswer(s link.Slot) bool {
@@ -283,3 +296,5 @@ func (c *CatchUp) SearchAgain(links link.Set) { c.suspect |= links }
 
 // Filling reports whether the node was back from an absence when a link's search last found something.
 func (c *CatchUp) Filling(s link.Slot) bool { return c.slots[s].filling }
+
+func (c *CatchUp) PutOff(s link.Slot) bool { return trial.On("off") && !c.slots[s].begun }

@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/scale"
 	"floodlight.example/floodlight/internal/mesh/tree"
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
@@ -74,6 +75,10 @@ func (f *Flow) reviewCredits(elapsed time.Duration) {
 				part = max(part, f.haste/float64(hurried.Len()))
 			}
 			l.granted = max(wire.EncodeRate(part*f.Queue.Rate()/airPerByte), 1)
+		}
+		if back := f.Queue.MissedBy(f.Up(), f.Now-wire.BacklogFor); trial.On("cap") && f.Medium.Slow() && f.oldRate >= 1 && !f.presence.Returning() && back.Has(s) &&
+			!f.catchUp.Reconciled().Has(s) && !f.Tree.Bridges().Has(s) && (f.broadcast.Eager()&^back).Len() >= 2 && f.Medium.Use() > 0.6 {
+			l.granted = wire.EncodeRate(trial.V["cap"] * f.Queue.Rate() / float64(back.Len()) / float64((f.broadcast.Eager()&^back).Len()-1))
 		}
 		const third, twofold = 4, 8 // steps of a rate
 		if rise := int(l.granted-1) - int(l.toldCredit-1); f.oldRate >= 1 && (rise < -third || rise > twofold) {

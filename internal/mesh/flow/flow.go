@@ -12,6 +12,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/presence"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
@@ -51,6 +52,7 @@ type Flow struct {
 	slowness
 	credits
 	hurry
+	fullness
 	rates
 	processor
 	fetching time.Duration
@@ -95,7 +97,7 @@ func (f *Flow) Unlinked(s link.Slot) {
 
 func (f *Flow) sets() link.Sets {
 	return link.Sets{
-		&f.narrowPaths, &f.overrun, &f.hurried,
+		&f.narrowPaths, &f.overrun, &f.hurried, &f.toldFull, &f.fullPeers,
 		&f.overrunPeers, &f.hurriedPeers, &f.pullingPeers, &f.sosOnlyPeers,
 	}
 }
@@ -105,7 +107,7 @@ func (f *Flow) Named() link.Set { return f.sets().Union() }
 
 // MeasureRadio begins a tick. It measures the radio's rate, and the traffic against that.
 func (f *Flow) MeasureRadio(elapsed time.Duration) {
-	f.Queue.SetStarved(f.starved())
+	f.Queue.SetStarved(f.starved() || trial.On("nopad") && f.Medium.Slow() && (f.oldRate >= 1 || f.catchUp.Unfinished() != 0))
 	f.Queue.Gauge(f.Now, f.links.Settled(), f.catchUp.Reconciled())
 	f.Medium.SetProcessorWait(f.frameWait())
 	f.Medium.Review(elapsed, f.Queue.Rate(), f.Views.Known())
@@ -128,6 +130,9 @@ func (f *Flow) MeasureQueues(elapsed time.Duration) sendqueue.Delays {
 // Review acts on a tick's measures.
 func (f *Flow) Review(elapsed time.Duration, queued sendqueue.Delays) {
 	f.reviewOverrun()
+	if trial.On("one") || trial.On("pull") || trial.On("rush") {
+		f.reviewFull()
+	}
 	f.reviewHurry(queued)
 	f.reviewCredits(elapsed)
 }
@@ -156,6 +161,9 @@ func (f *Flow) OnAdvert(s link.Slot, advert *wire.Advert) {
 	f.hearFlags(s, advert.Flags)
 	f.slots[s].theirCredit = advert.Credit
 	f.Queue.SetMissing(s, int(advert.Missing)*wire.MissingStep)
+	if trial.On("noneed") && f.Medium.Slow() && !f.Tree.Bridges().Has(s) {
+		f.Queue.SetMissing(s, 0)
+	}
 	f.setCredit(s)
 	f.reviewPulling()
 }
@@ -169,6 +177,9 @@ func (f *Flow) OnRecord(s link.Slot, kind wire.Flow, value byte) {
 		f.Queue.Acked(f.Now, s, f.links.MeasuredTrip(s))
 	case wire.FlowNarrow:
 		f.setNarrow(s, value != 0)
+	case wire.FlowFull:
+		f.fullPeers.Put(s, value != 0)
+		f.Puller.Wake()
 	case wire.FlowRate:
 		f.Queue.SetPeerRate(s, wire.DecodeRate(value))
 	}

@@ -5,6 +5,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
@@ -129,7 +130,7 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 		if q.refillAt = window * 3 / 4; q.outstanding >= window {
 			break
 		}
-		if lane.Fresh() && q.shuffled == 0 && q.offered.Len() > window {
+		if (lane.Fresh() || trial.On("shuffle") && !q.filling) && q.shuffled == 0 && q.offered.Len() > window {
 			p.windows.shuffle(q, now-wait)
 		}
 		head := *q.offered.At(0)

@@ -329,3 +329,6 @@ func (p *Puller) disown(s link.Slot, key message.Key, a absent) {
 		p.absent[key] = a
 	}
 }
+
+// Holders is the links that have offered a missing message.
+func (p *Puller) Holders(key message.Key) link.Set { return p.absent[key].holders }

@@ -112,6 +112,9 @@ func (w *wiring) Dropped(s link.Slot)             { w.catchUp.SearchAgain(link.O
 func (w *wiring) Unserved(s link.Slot, count int) { w.catchUp.Unserved(s, count) }
 
 func (w *wiring) PullWait(now time.Duration, s link.Slot, lane gossip.Lane) time.Duration {
+	if !lane.Fresh() && w.flow.Yields(s) {
+		return wire.MaxAge
+	}
 	return w.broadcast.PullWait(now, s, lane)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -49,6 +50,9 @@ func (q *Queue) resize() {
 		// The radio need not report less than WindowBytes, so to wait for less could be to wait for ever.
 		q.rooms[c] = max(min(q.bytesIn(inRadio[c]), most), q.limits.WindowBytes())
 		q.packs[c] = max(min(q.bytesIn(frame), q.limits.FrameBytes), leastPackBytes)
+		if !c.fresh() {
+			q.packs[c] = max(q.packs[c], int(trial.V["pack"]))
+		}
 	}
 }
 

@@ -249,3 +249,13 @@ func (q *Queue) Flush(now time.Duration) time.Duration {
 	}
 	return min(q.due, q.releaseDue(now))
 }
+
+// First is the one of some links that is served first.
+func (q *Queue) First(links link.Set) link.Set {
+	for _, s := range q.order {
+		if links.Has(s) {
+			return link.Only(s)
+		}
+	}
+	return 0
+}

@@ -42,6 +42,7 @@ const FlowCompact Flow = 40
 const (
 	FlowSucceed Flow = 48 + iota // the sender is the root, and the receiver is to take its place
 	FlowTies                     // the rest is the sender's Ties
+	FlowFull
 )
 
 // AgeStep is the unit of FlowAges and FlowBack.
@@ -61,7 +62,7 @@ func DecodeRate(rate byte) float64 { return math.Exp2(float64(rate) / rateSteps)
 // ParseFlow reads a flow record. Only the kinds with one more byte have a value.
 func ParseFlow(payload []byte) (kind Flow, value byte, err error) {
 	r := reader{rest: payload}
-	if kind = Flow(r.fixed(1)); kind == FlowRate || kind == FlowBack || kind == FlowNarrow || kind == FlowCompact {
+	if kind = Flow(r.fixed(1)); kind == FlowRate || kind == FlowBack || kind == FlowNarrow || kind == FlowCompact || kind == FlowFull {
 		value = byte(r.fixed(1))
 	}
 	return kind, value, r.err
