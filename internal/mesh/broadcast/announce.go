@@ -20,6 +20,7 @@ const shortBatch = 16
 // announcing is what the node has yet to announce.
 type announcing struct {
 	freshNews, oldNews gossip.Announcer
+asked link.Set
 	untold             link.Set      // links whose announcements wait for a frame
 	announceAt         time.Duration // of announcements that cannot wait for the tick
 }
@@ -51,11 +52,19 @@ func (b *Broadcast) announceStamped(key message.Key, stamp sendqueue.Stamp, to l
 	if b.Now-stamp.Born < wire.FreshFor && !stamp.Flood {
 		old = b.Queue.MissedBy(to, stamp.Born)
 	}
+to &^= old
+if trial.On("mute") && !b.presence.Returning() {
+mute := b.flow.FullPeers()
+if b.flow.Full() {
+mute = b.Up()
+}
+old &^= mute &^ b.eager & b.catchUp.CaughtUp() &^ b.Queue.MissedBy(b.Up(), b.Now-wire.BacklogFor) &^ b.asked
+}
 	if old != 0 {
 		b.announceLater(key, false, old)
 	}
-	if to != old {
-		b.announceLater(key, true, to&^old)
+	if to != 0 {
+		b.announceLater(key, true, to)
 	}
 }
 

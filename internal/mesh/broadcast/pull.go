@@ -48,7 +48,7 @@ func (b *Broadcast) PullWait(now time.Duration, s link.Slot, lane gossip.Lane) t
 	case !lane.Fresh() && b.spares(s):
 		return mostOldWait
 	case !lane.Fresh() && trial.On("wait") && b.flow.FullPeers().Has(s) && (b.sure.Has(s) || trial.On("pull")) && !b.Tree.Bridges().Has(s) &&
-		b.Up()&^b.sure&^b.flow.FullPeers() != 0 && !b.catchUp.Lacking().Has(s):
+		b.Up()&^b.sure&^b.flow.FullPeers() != 0 && !(b.catchUp.Lacking().Has(s) && b.catchUp.Filling(s)):
 		return time.Duration(trial.V["wait"] * float64(time.Second))
 	case !lane.Fresh() && trial.On("pull") && b.Medium.Slow():
 		return 0

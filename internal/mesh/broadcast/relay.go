@@ -152,7 +152,7 @@ func (b *Broadcast) forward(m *message.Message, stamp sendqueue.Stamp, from link
 // mostPushed is the queue from which a link is only told of messages that have been held up.
 func (b *Broadcast) mostPushed() int {
 	if b.Medium.Slow() {
-		return slowPushedBacklog
+		return slowPushedBacklog + int(trial.V["q"])
 	}
 	return maxPushedBacklog
 }

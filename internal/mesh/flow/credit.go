@@ -80,6 +80,9 @@ func (f *Flow) reviewCredits(elapsed time.Duration) {
 			!f.catchUp.Reconciled().Has(s) && !f.Tree.Bridges().Has(s) && (f.broadcast.Eager()&^back).Len() >= 2 && f.Medium.Use() > 0.6 {
 			l.granted = wire.EncodeRate(trial.V["cap"] * f.Queue.Rate() / float64(back.Len()) / float64((f.broadcast.Eager()&^back).Len()-1))
 		}
+if trial.On("yc") && f.Yields(s) {
+l.granted = wire.EncodeRate(trial.V["yc"]*f.Queue.Rate()/float64(f.catchUp.Lacking().Len()))
+}
 		const third, twofold = 4, 8 // steps of a rate
 		if rise := int(l.granted-1) - int(l.toldCredit-1); f.oldRate >= 1 && (rise < -third || rise > twofold) {
 			f.Tree.Owe(link.Only(s))
@@ -91,7 +94,7 @@ func (f *Flow) reviewCredits(elapsed time.Duration) {
 // limitsBacklog reports whether there is anything for credits to protect.
 func (f *Flow) limitsBacklog(share float64) bool {
 	switch {
-	case share < lightShare:
+	case share < lightShare, trial.On("nocredit") && f.Medium.Slow():
 		return false
 	case f.deep() || f.Tree.Wide() && (share >= heavyShare || f.Now > f.waveFrom+shortWave):
 		return true

@@ -108,7 +108,11 @@ func (f *Flow) Named() link.Set { return f.sets().Union() }
 // MeasureRadio begins a tick. It measures the radio's rate, and the traffic against that.
 func (f *Flow) MeasureRadio(elapsed time.Duration) {
 	f.Queue.SetStarved(f.starved() || trial.On("nopad") && f.Medium.Slow() && (f.oldRate >= 1 || f.catchUp.Unfinished() != 0))
-	f.Queue.Gauge(f.Now, f.links.Settled(), f.catchUp.Reconciled())
+	sound := f.links.Settled()
+if trial.On("nopad2") && f.Medium.Slow() && f.oldRate >= 1 {
+sound = 0
+}
+f.Queue.Gauge(f.Now, sound, f.catchUp.Reconciled())
 	f.Medium.SetProcessorWait(f.frameWait())
 	f.Medium.Review(elapsed, f.Queue.Rate(), f.Views.Known())
 	f.Medium.Expect(f.Tree.CommonCrowding())
@@ -130,7 +134,7 @@ func (f *Flow) MeasureQueues(elapsed time.Duration) sendqueue.Delays {
 // Review acts on a tick's measures.
 func (f *Flow) Review(elapsed time.Duration, queued sendqueue.Delays) {
 	f.reviewOverrun()
-	if trial.On("one") || trial.On("pull") || trial.On("rush") {
+	if trial.On("one") || trial.On("mute") || trial.On("pull") || trial.On("rush") {
 		f.reviewFull()
 	}
 	f.reviewHurry(queued)

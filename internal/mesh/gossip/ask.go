@@ -109,6 +109,9 @@ func (p *Puller) window(s link.Slot, lane Lane, fresh bool) int {
 	if credit := p.node.Credit(s); credit > 0 && !fresh {
 		window = min(window, p.windows.within(credit, trip))
 	}
+if y, ok := p.node.(interface{ Yields(link.Slot) bool }); ok && !fresh && trial.On("yw") && y.Yields(s) {
+window = min(window, max(int(trial.V["yw"])/p.active.Len(), 4))
+}
 	return window
 }
 

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/mesh/medium"
 	"floodlight.example/floodlight/internal/mesh/message"
 )
@@ -46,7 +47,7 @@ func (w *windows) size(from *source, filling bool, links int, trip time.Duration
 		trip = min(trip, slowTrip)
 	}
 	share := leastShare
-	if filling {
+	if filling || trial.On("wide") {
 		share = max(fillingShare/float64(links), leastFillingShare)
 	}
 	bytes := int(share*w.bytesPerSecond()*(trip+answerTime).Seconds()) + message.MaxBytes

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/mesh/admission"
 	"floodlight.example/floodlight/internal/mesh/broadcast"
 	"floodlight.example/floodlight/internal/mesh/catchup"
@@ -112,7 +113,7 @@ func (w *wiring) Dropped(s link.Slot)             { w.catchUp.SearchAgain(link.O
 func (w *wiring) Unserved(s link.Slot, count int) { w.catchUp.Unserved(s, count) }
 
 func (w *wiring) PullWait(now time.Duration, s link.Slot, lane gossip.Lane) time.Duration {
-	if !lane.Fresh() && w.flow.Yields(s) {
+	if !lane.Fresh() && !trial.On("yw") && !trial.On("yc") && w.flow.Yields(s) {
 		return wire.MaxAge
 	}
 	return w.broadcast.PullWait(now, s, lane)
@@ -125,3 +126,5 @@ func (w *wiring) Patience(s link.Slot, lane gossip.Lane) time.Duration {
 func (w *wiring) Want(s link.Slot, keys []message.Key, searched int) {
 	w.broadcast.Want(s, keys, searched)
 }
+
+func (w *wiring) Yields(s link.Slot) bool { return w.flow.Yields(s) }

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/mesh/compact"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/medium"
@@ -34,6 +35,7 @@ type outlet struct {
 	need
 	pacing
 	packing
+urgent bool
 	backlog       *backlog
 	bulk          bool // the last message written was old
 	aside         bool // as the neighbour was last told
@@ -194,6 +196,7 @@ func (q *Queue) write(now time.Duration, slot link.Slot, c class, m *message.Mes
 	if o.unsent() > 0 && !q.batched.Has(slot) && o.gap == 0 && (o.unsent()+bytes > q.packs[c] || o.credit > 0 && o.bulk == c.fresh()) {
 		q.emit(now, slot)
 	}
+o.urgent = o.urgent || c == freshSOS
 	o.bulk, o.lastBytes = !c.fresh(), bytes
 	if c == freshStatus && stamp.Aside != o.aside {
 		o.aside, *o.buffer() = stamp.Aside, wire.AppendAside(*o.buffer(), stamp.Aside)
@@ -241,6 +244,13 @@ func (q *Queue) Flush(now time.Duration) time.Duration {
 			q.drain(now, slot)
 		}
 		if (q.unsent &^ resting).Has(slot) {
+if o := &q.outlets[slot]; trial.On("gap") && q.medium.Slow() && q.medium.Use() > trial.V["guse"] && !o.urgent && !q.bridges.Has(slot) && o.unsent() < q.packs[pushedBacklog]-200 {
+if at := o.sentAt + time.Duration(trial.V["gap"]*float64(time.Second)); now < at {
+q.due = min(q.due, at)
+continue
+}
+}
+q.outlets[slot].urgent = false
 			if w := &q.outlets[slot].window; w.unprobed >= w.size/probesAWindow { // after much control, or a batch
 				q.probe(now, slot, false)
 			}

@@ -3,6 +3,7 @@ package sendqueue
 import (
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
@@ -76,7 +77,7 @@ func (q *Queue) Choked(slot link.Slot) bool {
 	o := &q.outlets[slot]
 	w := &o.window
 	w.choked = w.unacked > w.size+w.size/2+chokedBytes || w.choked && (o.backlog != nil || !w.open(pushedBacklog))
-	return w.choked
+	return w.choked && !trial.On("nochoke")
 }
 
 // open reports whether a message of this class may be sent. SOS has some room of its own.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/scale"
 )
@@ -24,6 +25,10 @@ func (t *Tree) Length(s link.Slot) float64 { return t.neighbours[s].length }
 
 // fare is what a link of some length would add to the node's distance.
 func (t *Tree) fare(length float64) uint32 {
+if trial.On("fare") && t.load.Strained {
+return uint32(trial.V["fare"]*Hop*length*length*length)
+}
+
 	return uint32(t.load.Crowding * length * (fullFare/float64(t.size) + length*trunkFare))
 }
 

@@ -3,6 +3,7 @@ package tree
 import (
 	"slices"
 
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
@@ -76,6 +77,9 @@ func (t *Tree) tollAt(rank int) uint32 {
 	if !t.load.Strained {
 		toll -= uint32(float64(toll) * t.load.Crowding * (1 - trunkTolls*min(float64(t.size)/trunkSize, 1)))
 	}
+if trial.On("rank") {
+toll += uint32(rank)*t.load.Toll
+}
 	return toll + t.load.Toll
 }
 
