@@ -130,6 +130,7 @@ func (f *Flow) Review(elapsed time.Duration, queued sendqueue.Delays) {
 	f.reviewOverrun()
 	f.reviewHurry(queued)
 	f.reviewCredits(elapsed)
+	f.Queue.SetGathering(f.gathering())
 }
 
 // Advertise adds what the node asks of a neighbour to an advert that is about to be sent.

@@ -60,3 +60,9 @@ func (f *Flow) reviewSOSOnly() {
 
 // MaySearchStatus reports whether a search may list more status.
 func (f *Flow) MaySearchStatus() bool { return !f.SOSOnly() || f.Puller.Missing() < wire.MaxKeys }
+
+// gathering reports whether a slow radio is busy enough with backlog for small frames to be worth putting together.
+func (f *Flow) gathering() bool {
+	const busyUse = 0.3
+	return f.Medium.Slow() && f.oldRate >= 1 && f.Medium.Use() > busyUse
+}

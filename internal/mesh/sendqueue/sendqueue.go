@@ -70,6 +70,8 @@ type Queue struct {
 	limits radio.Limits
 	gauge
 	delays Delays
+
+	gathering bool
 }
 
 // New returns a queue for a radio.
@@ -194,7 +196,7 @@ func (q *Queue) write(now time.Duration, slot link.Slot, c class, m *message.Mes
 	if o.unsent() > 0 && !q.batched.Has(slot) && o.gap == 0 && (o.unsent()+bytes > q.packs[c] || o.credit > 0 && o.bulk == c.fresh()) {
 		q.emit(now, slot)
 	}
-	o.bulk, o.lastBytes = !c.fresh(), bytes
+	o.bulk, o.urgent, o.lastBytes = !c.fresh(), o.urgent || c == freshSOS, bytes
 	if c == freshStatus && stamp.Aside != o.aside {
 		o.aside, *o.buffer() = stamp.Aside, wire.AppendAside(*o.buffer(), stamp.Aside)
 	}
@@ -240,7 +242,7 @@ func (q *Queue) Flush(now time.Duration) time.Duration {
 		if moving.Has(slot) {
 			q.drain(now, slot)
 		}
-		if (q.unsent &^ resting).Has(slot) {
+		if (q.unsent &^ resting).Has(slot) && !q.gathers(now, slot) {
 			if w := &q.outlets[slot].window; w.unprobed >= w.size/probesAWindow { // after much control, or a batch
 				q.probe(now, slot, false)
 			}

@@ -23,6 +23,7 @@ type stream struct {
 	inRadio int
 	sentAt  time.Duration
 	whole   bool // the hello has gone, and the last frame ended with a record
+	urgent  bool // out has a fresh SOS
 
 	held      bool // see Hold
 	heldUntil time.Duration
@@ -73,7 +74,7 @@ func (q *Queue) emit(now time.Duration, slot link.Slot) {
 	}
 	if len(rest) == 0 {
 		buffers.Put(st.out)
-		st.out, q.outlets[slot].bulk = nil, false
+		st.out, st.urgent, q.outlets[slot].bulk = nil, false, false
 		q.unsent.Put(slot, false)
 	} else if len(rest) > maxUnsentBytes {
 		q.node.Overflowed(slot)
