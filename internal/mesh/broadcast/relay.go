@@ -120,7 +120,7 @@ func (b *Broadcast) forward(m *message.Message, stamp sendqueue.Stamp, from link
 		// Pushes of SOS would race the pulls.
 		push &^= b.flow.Pullers()
 		for s := range push.All() { // a link that is far behind fetches at its own pace
-			push.Put(s, b.Queue.Queued(s) < b.mostPushed())
+			push.Put(s, b.Queue.Queued(s) < b.mostPushed(s))
 		}
 	}
 	if fresh {
@@ -138,7 +138,10 @@ func (b *Broadcast) forward(m *message.Message, stamp sendqueue.Stamp, from link
 }
 
 // mostPushed is the queue from which a link is only told of messages that have been held up.
-func (b *Broadcast) mostPushed() int {
+func (b *Broadcast) mostPushed(s link.Slot) int {
+	if b.Tree.Bridges().Has(s) { // the neighbour has nowhere else to get them
+		return maxPushedBacklog
+	}
 	if b.Medium.Slow() {
 		return slowPushedBacklog
 	}

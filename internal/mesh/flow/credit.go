@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
@@ -33,6 +34,9 @@ const (
 	waveLull = 2 * time.Second
 	// In a shallow mesh under light traffic, a wave of up to shortWave is best got over with.
 	shortWave = 4 * time.Second
+	// A slow radio that has over passingQueue messages waiting at a bridge takes in what it has missed with passingShare.
+	// Each of them has to go out again, and keys, frames and retries take a third of the radio; journal/design/return.md.
+	passingQueue, passingShare = 24, 0.3
 	// airPerByte is the radio's time that a frame's byte takes, with retries and the radio's own framing.
 	airPerByte = 1.13
 )
@@ -75,12 +79,23 @@ func (f *Flow) reviewCredits(elapsed time.Duration) {
 			}
 			l.granted = max(wire.EncodeRate(part*f.Queue.Rate()/airPerByte), 1)
 		}
+		if f.outpacesBridge(s) {
+			most := max(wire.EncodeRate(passingShare*f.Queue.Rate()/float64(f.catchUp.Lacking().Len())), 1)
+			l.granted = min(cmp.Or(l.granted, most), most)
+		}
 		const third, twofold = 4, 8 // steps of a rate
 		if rise := int(l.granted-1) - int(l.toldCredit-1); f.oldRate >= 1 && (rise < -third || rise > twofold) {
 			f.Tree.Owe(link.Only(s))
 		}
 		f.setCredit(s)
 	}
+}
+
+// outpacesBridge reports whether a link brings a slow radio history faster than that passes it on to phones with no other way in.
+// Several senders would take most of the radio, and those phones would start in earnest only when the node had finished.
+func (f *Flow) outpacesBridge(from link.Slot) bool {
+	return f.Medium.Slow() && f.catchUp.Lacking().Has(from) &&
+		(f.Tree.Bridges()&^link.Only(from)).Where(func(s link.Slot) bool { return f.Queue.Queued(s) > passingQueue }) != 0
 }
 
 // limitsBacklog reports whether there is anything for credits to protect.
