@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"floodlight.example/floodlight/internal/mesh/dbg"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -159,7 +160,7 @@ func (p *phone) boot() {
 	p.disk.Serve(ed25519.PublicKey(signer[ed25519.SeedSize:]), w.scenario.Phones[p.number].DiskBytes())
 	p.radio.Start(p.now)
 	node, err := w.start(int(p.number), p.nodeTime(), node.Config{
-		Signer: signer, Port: &p.radio, Limits: p.radio.Limits(),
+		Dbg: dbg.New(int(p.number), p.radio.Limits().Addr, p.clockShift, p.now), Signer: signer, Port: &p.radio, Limits: p.radio.Limits(),
 		Store: &p.disk, Host: p, Checker: w.library, Entropy: &p.entropy,
 	})
 	if err != nil {

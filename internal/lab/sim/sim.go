@@ -7,6 +7,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"floodlight.example/floodlight/internal/mesh/dbg"
 	"fmt"
 	"runtime"
 	"time"
@@ -48,6 +49,7 @@ const heapBytesPerPhone, heapBytesPerDelivery = 60 << 10, 14
 // Run runs a prepared scenario from its seed, and judges it. A broken promise is not an error, but
 // part of the report. A node that panics or breaks the radio's limits is.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*record.Report, error) {
+	defer dbg.Dump()
 	options.Protocol = cmp.Or(options.Protocol, DefaultProtocol)
 	if options.Factory == nil {
 		if options.Factory = Floodlight; options.Protocol != DefaultProtocol {

@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"floodlight.example/floodlight/internal/mesh/dbg"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/gossip"
@@ -125,6 +126,15 @@ func (b *Broadcast) Offered(s link.Slot, keys []message.Key, word gossip.Word) (
 		}
 		wanted++
 		at, word := b.dateOffer(s, i, key, word)
+		if b.Dbg != nil {
+			r := b.Dbg.Rec(key)
+			if r.Offers++; r.Offer == 0 {
+				r.Offer, r.Word = b.Dbg.T(b.Now), int8(word)
+			}
+			if b.Dbg.Verbose {
+				b.Dbg.Log(b.Now, "offer s%d m%d word %d", s, dbg.Index(key), word)
+			}
+		}
 		b.Puller.Offer(at, s, key, word)
 		if !word.Searched() && (b.pushes[b.laneOf(key, fresh)] &^ b.sure).Has(s) {
 			b.Puller.Rush(s, key, fresh)

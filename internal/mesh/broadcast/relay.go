@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"errors"
+	"floodlight.example/floodlight/internal/mesh/dbg"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/gossip"
@@ -89,6 +90,21 @@ func (b *Broadcast) OnMessage(s link.Slot, payload []byte) error {
 func (b *Broadcast) forward(m *message.Message, stamp sendqueue.Stamp, from link.Slot) {
 	born := stamp.Born
 	b.Views.Got(b.Now, from, m.Key, born)
+	if b.Dbg != nil {
+		r := b.Dbg.Rec(m.Key)
+		if r.Got == 0 {
+			r.Got, r.Born, r.From, r.Fresh = b.Dbg.T(b.Now), b.Dbg.T(born), -1, b.fresh(born)
+			if from != link.None {
+				a, _ := b.Views.Peer(from)
+				r.From, r.Pulled = int16(dbg.Phone(a)), b.Puller.Asked(m.Key).Has(from)
+			} else {
+				b.Dbg.Publish(b.Now, m.Key, born != b.Now)
+			}
+		}
+		if b.Dbg.Verbose {
+			b.Dbg.Log(b.Now, "got s%d m%d %v age %.1f pulled %v", from, dbg.Index(m.Key), m.Kind(), (b.Now - born).Seconds(), r.Pulled)
+		}
+	}
 	asked := b.Puller.Asked(m.Key) &^ link.Only(from)
 	holders, searchedFor := b.Puller.Arrived(b.Now, from, m)
 	lacking, fresh := b.Up()&^link.Only(from)&^holders, b.fresh(born)

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"floodlight.example/floodlight/internal/mesh/dbg"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
@@ -55,6 +56,7 @@ func (p *Puller) Run(now time.Duration) {
 		for lane := range Lane(lanes) {
 			if now >= p.giveUpAt(s, lane) {
 				from := &p.sources[s]
+				p.Dbg.Log(now, "giveup s%d lane %d n %d", s, lane, from.lanes[lane].outstanding)
 				from.failed += from.lanes[lane].outstanding
 				p.node.Unserved(s, from.lanes[lane].outstanding)
 				p.release(s, lane, lane.Fresh() && from.served > from.failed)
@@ -143,6 +145,16 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 			}
 			a.askedOn, a.askedAt, a.lane = s, now, lane
 			p.absent[head.key] = a
+			if p.Dbg != nil {
+				r := p.Dbg.Rec(head.key)
+				if r.Asks++; r.Ask == 0 {
+					r.Ask = p.Dbg.T(now)
+				}
+				r.LastAsk, r.Lane = p.Dbg.T(now), int8(lane)
+				if p.Dbg.Verbose {
+					p.Dbg.Log(now, "ask s%d m%d lane %d", s, dbg.Index(head.key), lane)
+				}
+			}
 			q.asked.Push(offer{key: head.key, at: now})
 			if q.outstanding++; q.outstanding == 1 || q.outstanding > q.peak {
 				q.peak = q.outstanding

@@ -3,6 +3,7 @@
 package gossip
 
 import (
+	"floodlight.example/floodlight/internal/mesh/dbg"
 	"math/rand/v2"
 	"time"
 
@@ -117,6 +118,7 @@ type source struct {
 
 // Puller fetches each missing message once, from one of the neighbours that have it.
 type Puller struct {
+	Dbg     *dbg.Node
 	absent  map[message.Key]absent
 	words   [FoundFresh + 1]int // how many of them the node first heard of in each way
 	due     time.Duration

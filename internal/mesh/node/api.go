@@ -7,6 +7,7 @@ package node
 
 import (
 	"crypto/ed25519"
+	"floodlight.example/floodlight/internal/mesh/dbg"
 	"io"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 
 // Config is what a node is made of.
 type Config struct {
+	Dbg     *dbg.Node
 	Signer  ed25519.PrivateKey
 	LinkKey ed25519.PrivateKey // proven to neighbours; nil for Signer
 	Port    radio.Port

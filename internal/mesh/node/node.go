@@ -95,6 +95,7 @@ func New(now time.Duration, cfg Config) (*Node, error) {
 	})
 	base.Queue = sendqueue.New(now, cfg.Port, cfg.Limits, slots, base.Medium, events)
 	base.Puller = gossip.NewPuller(events, slots, random)
+	base.Dbg, base.Puller.Dbg = cfg.Dbg, cfg.Dbg
 	n.assemble(cfg, binary.BigEndian.Uint32(hash[:])|1)
 	return n, nil
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"floodlight.example/floodlight/internal/mesh/dbg"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
@@ -41,6 +42,13 @@ func (n *Node) upkeep() {
 func (n *Node) tick() {
 	if elapsed := n.base.Now - n.tickedAt; elapsed > 0 {
 		n.takeStock(elapsed)
+	}
+	if b := &n.base; b.Dbg != nil && b.Dbg.Verbose {
+		b.Dbg.Log(b.Now, "tick parent %d price %.2f wait %.3f pulling %v missing %d risk %.1f rate %.0f dup %d", b.Tree.Parent(), b.Medium.Spacing().Seconds(), b.Medium.Wait().Seconds(), n.flow.Pulling(), b.Puller.Missing(), n.admission.Risk().Seconds(), b.Queue.Rate(), b.Counters.Duplicates)
+		for s := range b.Up().All() {
+			a, _ := b.Views.Peer(s)
+			b.Dbg.Log(b.Now, "  link s%d peer %d eager %v silent %v cmp %v trip %.2f %s | %s", s, dbg.Phone(a), n.broadcast.Eager().Has(s), n.links.Silent().Has(s), n.catchUp.Compared().Has(s), n.links.Trip(s).Seconds(), b.Queue.Debug(s), b.Puller.Debug(b.Now, s))
+		}
 	}
 	// The ways that messages take follow from those figures, and the announcements from the ways.
 	n.broadcast.Review()

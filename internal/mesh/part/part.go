@@ -3,6 +3,7 @@
 package part
 
 import (
+	"floodlight.example/floodlight/internal/mesh/dbg"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/gossip"
@@ -43,6 +44,7 @@ type Base struct {
 	Puller *gossip.Puller
 
 	Counters Counters
+	Dbg      *dbg.Node
 }
 
 // Counters only ever grow, from the node's start.

@@ -23,6 +23,9 @@ func (p *Presence) returnFor(period time.Duration) {
 
 // comeBack ends an absence.
 func (p *Presence) comeBack() {
+	if p.Dbg != nil {
+		p.Dbg.Away = p.Dbg.T(p.Now)
+	}
 	p.absence = sendqueue.Absence{End: p.Now, Real: true}
 	for s := range p.Up().All() {
 		p.tellBack(s)
