@@ -25,11 +25,13 @@ type Rec struct {
 }
 
 type Node struct {
-	Phone   int
-	Shift   time.Duration
-	Verbose bool
-	recs    []Rec
-	Away    float32
+	Phone         int
+	Shift         time.Duration
+	Verbose       bool
+	Slow, SOSOnly bool
+	Rate          float64
+	recs          []Rec
+	Away          float32
 }
 
 var (
@@ -108,7 +110,7 @@ func Dump() {
 	soon := make([]int, len(keys))
 	for _, n := range nodes {
 		for i, r := range n.recs {
-			if r.Got != 0 && r.Got-saved[i] < 12 {
+			if r.Got != 0 && r.Fresh && r.Got-saved[i] < 12 {
 				soon[i]++
 			}
 		}
@@ -147,7 +149,33 @@ func Dump() {
 		}
 		worst = append(worst, w)
 	}
-	fmt.Println("HAND", over)
+	var slow [4]int
+	for _, n := range nodes {
+		for i, b := range []bool{n.Rate < 1e6, n.Rate < 47000, n.Slow, n.SOSOnly} {
+			if b {
+				slow[i]++
+			}
+		}
+	}
+	var ph [3]int
+	for _, w := range worst {
+		for j := range ph {
+			if w.d > float32(15+5*j) {
+				ph[j]++
+			}
+		}
+	}
+	var stuck [3]int
+	for _, n := range nodes {
+		for i, r := range n.recs {
+			for j := range stuck {
+				if r.Got != 0 && r.Offer != 0 && !odd[i] && soon[i] >= 300 && saved[i] > n.Away && r.Got-r.Offer > float32(6+4*j) {
+					stuck[j]++
+				}
+			}
+		}
+	}
+	fmt.Println("HAND", over, "phones", ph, "offered6/10/14", stuck, "slow", slow)
 	for k, v := range blame {
 		fmt.Printf("BLAME %.2f %s\n", v/float32(over[1]), k)
 	}

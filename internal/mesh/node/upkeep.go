@@ -50,6 +50,9 @@ func (n *Node) tick() {
 			b.Dbg.Log(b.Now, "  link s%d peer %d eager %v silent %v cmp %v trip %.2f %s | %s", s, dbg.Phone(a), n.broadcast.Eager().Has(s), n.links.Silent().Has(s), n.catchUp.Compared().Has(s), n.links.Trip(s).Seconds(), b.Queue.Debug(s), b.Puller.Debug(b.Now, s))
 		}
 	}
+	if d := n.base.Dbg; d != nil {
+		d.Rate, d.Slow, d.SOSOnly = n.base.Queue.Rate(), d.Slow || n.base.Medium.Slow(), d.SOSOnly || n.flow.SOSOnly()
+	}
 	// The ways that messages take follow from those figures, and the announcements from the ways.
 	n.broadcast.Review()
 	n.keeper.SetSpacing(n.flow.SyncSpacing())
