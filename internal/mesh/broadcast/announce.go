@@ -21,6 +21,7 @@ const shortBatch = 16
 type announcing struct {
 	freshNews, oldNews gossip.Announcer
 	untold             link.Set      // links whose announcements wait for a frame
+	withheld           link.Set      // links that had asked for SOS alone when some status came
 	announceAt         time.Duration // of announcements that cannot wait for the tick
 }
 
@@ -69,6 +70,15 @@ func (b *Broadcast) withdraw(links link.Set, kind message.Kind, fresh bool) {
 	for s := range (links & b.Up()).All() {
 		b.Queue.Withdraw(s, kind, fresh, func(key message.Key) { b.announceLater(key, fresh, link.Only(s)) })
 	}
+}
+
+// ownUp has a neighbour that takes status again search for what it was not told of. It cannot time that search itself:
+// status is withheld until its word has come, which on scarce air is seconds after it has changed its mind.
+func (b *Broadcast) ownUp() {
+	for s := range (b.withheld & b.Up() &^ b.flow.SOSOnlyPeers()).All() {
+		b.catchUp.LeaveUntold(s)
+	}
+	b.withheld &= b.flow.SOSOnlyPeers()
 }
 
 // Announce sends the batched announcements. A sparse lazy link gets its own with whatever frame it gets next.

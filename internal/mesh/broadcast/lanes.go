@@ -125,6 +125,7 @@ func (b *Broadcast) Reshape() {
 	b.withdraw(pushing&^b.pushing, message.Status, true)
 	b.withdraw(b.unpushed&^unpushed, message.Status, false)
 	b.withdraw(was&^b.eager, message.SOS, true)
+	b.ownUp()
 	b.reviewBatching()
 	b.Queue.SetBridges(b.Tree.Bridges())
 	for s := range b.Up().All() {

@@ -109,6 +109,7 @@ func (b *Broadcast) forward(m *message.Message, stamp sendqueue.Stamp, from link
 	holders, searchedFor := b.Puller.Arrived(b.Now, from, m)
 	lacking, fresh := b.Up()&^link.Only(from)&^holders, b.fresh(born)
 	if m.Kind() == message.Status {
+		b.withheld |= lacking & b.flow.SOSOnlyPeers()
 		lacking &^= b.flow.SOSOnlyPeers()
 	}
 	lane := laneOf(m.Key, fresh, stamp.Aside)

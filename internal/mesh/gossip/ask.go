@@ -53,7 +53,7 @@ func (p *Puller) release(s link.Slot, lane Lane, again bool) {
 // Run sends the pulls that are due, and gives up on links that do not serve theirs.
 func (p *Puller) Run(now time.Duration) {
 	for s := range p.active.All() {
-		for lane := range Lane(lanes) {
+		for lane := range lanes {
 			if now >= p.giveUpAt(s, lane) {
 				from := &p.sources[s]
 				p.Dbg.Log(now, "giveup s%d lane %d n %d", s, lane, from.lanes[lane].outstanding)
@@ -70,7 +70,7 @@ func (p *Puller) Run(now time.Duration) {
 	p.due = link.Never
 	for s := range p.active.All() {
 		due := link.Never
-		for lane := Lane(lanes); lane > 0; lane-- {
+		for lane := lanes; lane > 0; lane-- {
 			due = min(due, p.ask(now, s, lane-1), p.giveUpAt(s, lane-1))
 		}
 		p.active.Put(s, due != link.Never)
@@ -103,11 +103,11 @@ func (p *Puller) giveUpAt(s link.Slot, lane Lane) time.Duration {
 	return link.Never
 }
 
-// window is the most messages that may be outstanding in one of a link's lanes, when the next is fresh or not.
-func (p *Puller) window(s link.Slot, lane Lane, fresh bool) int {
+// window is the most messages that may be outstanding in one of a link's lanes.
+func (p *Puller) window(s link.Slot, lane Lane) int {
 	from, trip := &p.sources[s], p.node.LeastTrip(s)
-	window := p.windows.size(from, from.lanes[lane].filling || !lane.Fresh() && (fresh || p.node.Hurried(s)), p.active.Len(), trip)
-	if credit := p.node.Credit(s); credit > 0 && !fresh {
+	window := p.windows.size(from, from.lanes[lane].filling || !lane.Fresh() && p.node.Hurried(s), p.active.Len(), trip)
+	if credit := p.node.Credit(s); credit > 0 && !lane.Fresh() {
 		window = min(window, p.windows.within(credit, trip))
 	}
 	return window
@@ -122,16 +122,10 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 	wait, due := p.wait(now, s, lane), link.Never
 	var keys []message.Key
 	searched := 0
-	as := lane // a fresh find waits as a fresh message does
-	window := p.window(s, lane, lane.Fresh())
-	for q.offered.Len() > 0 {
-		if next := LaneOf(lane.Kind(), lane.Fresh() || q.offered.At(0).fresh); next != as {
-			as, wait, window = next, p.wait(now, s, next), p.window(s, lane, next.Fresh())
-		}
-		if q.refillAt = window * 3 / 4; q.outstanding >= window {
-			break
-		}
-		if lane.Fresh() && q.shuffled == 0 && q.offered.Len() > window {
+	window := p.window(s, lane)
+	q.refillAt = window * 3 / 4
+	for q.offered.Len() > 0 && q.outstanding < window {
+		if lane.tier() == announcedTier && q.shuffled == 0 && q.offered.Len() > window {
 			p.windows.shuffle(q, now-wait)
 		}
 		head := *q.offered.At(0)
@@ -159,7 +153,7 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 			if q.outstanding++; q.outstanding == 1 || q.outstanding > q.peak {
 				q.peak = q.outstanding
 			}
-			if a.word.Searched() && !lane.Fresh() { // or a whole batch of fresh ones could be served as history
+			if a.word.Searched() && lane.tier() != announcedTier { // or a whole batch of fresh ones could be served as history
 				searched++
 			}
 			if keys = append(keys, head.key); len(keys) == wire.MaxKeys {

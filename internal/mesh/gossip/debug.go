@@ -12,7 +12,7 @@ func (p *Puller) Debug(now time.Duration, s link.Slot) (out string) {
 	}
 	for l := range Lane(lanes) {
 		if q := &p.sources[s].lanes[l]; q.offered.Len()+q.outstanding > 0 {
-			out += fmt.Sprintf("L%d off %d out %d/%d wait %.1f; ", l, q.offered.Len(), q.outstanding, p.window(s, l, l.Fresh()), p.wait(now, s, l).Seconds())
+			out += fmt.Sprintf("L%d off %d out %d/%d wait %.1f; ", l, q.offered.Len(), q.outstanding, p.window(s, l), p.wait(now, s, l).Seconds())
 		}
 	}
 	return

@@ -10,11 +10,10 @@ import (
 // Searched reports whether a missing message is one that catch-up found.
 func (p *Puller) Searched(key message.Key) bool { return p.absent[key].word.Searched() }
 
-// Backlog is the most old messages of one kind that any link has offered and not yet sent.
+// Backlog is the most old or found messages of one kind that any link has offered and not yet sent.
 func (p *Puller) Backlog(kind message.Kind) (most int) {
 	for s := range p.active.All() {
-		q := &p.sources[s].lanes[LaneOf(kind, false)]
-		most = max(most, q.offered.Len()+q.outstanding)
+		most = max(most, p.sources[s].backlog(kind))
 	}
 	return most
 }

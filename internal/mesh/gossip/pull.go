@@ -19,21 +19,34 @@ const (
 	roomOffers = 2048
 )
 
-// Lane separates pulls that wait for different times: by kind, and by whether the message is fresh.
+// Lane separates pulls that wait for different times: by kind, and by the word that the node has had of the message.
+// A higher lane is more urgent.
 type Lane uint8
 
-const lanes = 4
+// Each tier has a lane for status, and then one for SOS. What a search finds fresh has a tier of its own:
+// it is owed to catch-up as old messages are, but among those it would take their pace, and miss its deadline.
+const (
+	oldTier Lane = 2 * iota
+	foundTier
+	announcedTier
+	lanes
+)
 
-// LaneOf is the lane for a message. A higher lane is more urgent.
-func LaneOf(kind message.Kind, fresh bool) Lane {
-	if fresh {
-		return Lane(kind) | 2
+func laneOf(kind message.Kind, word Word) Lane {
+	switch word {
+	case AnnouncedFresh:
+		return announcedTier + Lane(kind)
+	case FoundFresh:
+		return foundTier + Lane(kind)
+	default:
+		return oldTier + Lane(kind)
 	}
-	return Lane(kind)
 }
 
+func (l Lane) tier() Lane { return l &^ 1 }
+
 // Fresh reports whether the lane is for fresh messages.
-func (l Lane) Fresh() bool { return l&2 != 0 }
+func (l Lane) Fresh() bool { return l.tier() != oldTier }
 
 // Kind is the kind of the lane's messages.
 func (l Lane) Kind() message.Kind { return message.Kind(l & 1) }
@@ -86,16 +99,15 @@ type absent struct {
 	word    Word // the first
 }
 
-// mayAsk allows a second pull for a message that turns out to be fresh, and is stuck in line with old ones.
+// mayAsk allows a second pull for a message that turns out to be more urgent than those that it is in line with.
 func (a *absent) mayAsk(now time.Duration, lane Lane) bool {
 	const stuckAfter = 100 * time.Millisecond
-	return a.askedOn == link.None || lane.Fresh() && !a.lane.Fresh() && now >= a.askedAt+stuckAfter
+	return a.askedOn == link.None || lane > a.lane && now >= a.askedAt+stuckAfter
 }
 
 type offer struct {
-	key   message.Key
-	at    time.Duration
-	fresh bool // though it is among a search's finds
+	key message.Key
+	at  time.Duration
 }
 
 type queues struct {
@@ -104,7 +116,7 @@ type queues struct {
 	outstanding    int
 	peak           int  // the most outstanding, since there were none
 	refillAt       int  // the number outstanding at which more are asked for
-	filling        bool // the latest word was Found
+	filling        bool // the latest word came from a search
 	shuffled       int  // offers at the front that have been
 }
 
@@ -168,16 +180,19 @@ func (p *Puller) Wake() {
 
 // Room reports whether catch-up may offer more keys of this kind from the link.
 func (p *Puller) Room(s link.Slot, kind message.Kind) bool {
-	return !p.active.Has(s) || p.sources[s].lanes[LaneOf(kind, false)].offered.Len() < roomOffers
+	q := p.sources[s].lanes
+	return !p.active.Has(s) || q[laneOf(kind, Found)].offered.Len()+q[laneOf(kind, FoundFresh)].offered.Len() < roomOffers
 }
 
-// Behind reports whether the link has offered old messages that have not come yet.
+// Behind reports whether the link has offered messages that have not come yet: old ones, or any that a search found.
 func (p *Puller) Behind(s link.Slot) bool {
-	if !p.active.Has(s) {
-		return false
-	}
-	q := p.sources[s].lanes
-	return q[0].offered.Len()+q[0].outstanding+q[1].offered.Len()+q[1].outstanding > 0
+	return p.active.Has(s) && p.sources[s].backlog(message.Status)+p.sources[s].backlog(message.SOS) > 0
+}
+
+// backlog counts those of one kind.
+func (s *source) backlog(kind message.Kind) int {
+	old, found := &s.lanes[laneOf(kind, Found)], &s.lanes[laneOf(kind, FoundFresh)]
+	return old.offered.Len() + old.outstanding + found.offered.Len() + found.outstanding
 }
 
 // Outstanding is the number of messages that the link has been asked for and has not sent.
@@ -200,7 +215,7 @@ func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, word Wor
 	if a.holders.Has(s) && (word != AnnouncedFresh || a.word == AnnouncedFresh) {
 		return
 	}
-	lane := LaneOf(key.Kind(), word == AnnouncedFresh)
+	lane := laneOf(key.Kind(), word)
 	q := p.queues(s, lane)
 	if q.offered.Len()+q.outstanding >= maxOffers {
 		p.node.Dropped(s)
@@ -213,11 +228,11 @@ func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, word Wor
 		p.words[word]++
 	}
 	a.holders.Put(s, true)
-	q.filling = word == Found
+	q.filling = word.Searched()
 	p.absent[key] = a
 	if word == FoundFresh {
-		q.offered.PushFront(offer{key, now, true})
-		p.due = min(p.due, now+p.wait(now, s, LaneOf(lane.Kind(), true)))
+		q.offered.PushFront(offer{key, now})
+		p.due = min(p.due, now+p.wait(now, s, lane))
 		return
 	}
 	q.offered.Push(offer{})
@@ -235,7 +250,10 @@ func (p *Puller) Hasten(s link.Slot, missed func(key message.Key, fresh bool) bo
 	if !p.active.Has(s) {
 		return
 	}
-	for lane := range Lane(lanes) {
+	for lane := range lanes {
+		if lane.tier() == foundTier {
+			continue
+		}
 		q := &p.sources[s].lanes[lane]
 		for i := q.offered.Len() - 1; i >= 0 && q.offered.At(i).at != 0 && q.offered.Len() < maxOffers; i-- {
 			key := q.offered.At(i).key
@@ -249,7 +267,11 @@ func (p *Puller) Hasten(s link.Slot, missed func(key message.Key, fresh bool) bo
 
 // Rush ends the wait for one message that a link has announced.
 func (p *Puller) Rush(s link.Slot, key message.Key, fresh bool) {
-	if q := p.queues(s, LaneOf(key.Kind(), fresh)); q.offered.Len() < maxOffers {
+	word := AnnouncedOld
+	if fresh {
+		word = AnnouncedFresh
+	}
+	if q := p.queues(s, laneOf(key.Kind(), word)); q.offered.Len() < maxOffers {
 		q.offered.PushFront(offer{key: key})
 		p.due = 0
 	}
@@ -311,7 +333,7 @@ func (p *Puller) forget(key message.Key, a absent) {
 // Lost forgets a link, and asks others for what was asked of it.
 func (p *Puller) Lost(s link.Slot) {
 	if p.active.Has(s) {
-		for lane := range Lane(lanes) {
+		for lane := range lanes {
 			p.release(s, lane, false)
 		}
 	}
