@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"floodlight.example/floodlight/internal/mesh/dbg"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/gossip"
@@ -36,7 +37,7 @@ func (b *Broadcast) dateOffer(s link.Slot, i int, key message.Key, word gossip.W
 		return b.Now, word
 	}
 	switch born := b.Now - time.Duration(ages[i])*wire.AgeStep; {
-	case word == gossip.Found && b.fresh(born):
+	case word == gossip.Found && b.fresh(born) && !(dbg.Margin && b.presence.Absence().Missed(born-2*wire.AgeStep-b.links.Trip(s))):
 		return born, gossip.FoundFresh
 	case word == gossip.AnnouncedFresh && key.Kind() == message.Status: // an SOS's age could be a flooder's lie
 		return born, word

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -16,6 +17,9 @@ import (
 )
 
 func On(name string) bool { return slices.Contains(strings.Split(os.Getenv("TRY"), ","), name) }
+
+var Margin = On("margin")
+var GivenUp [6]atomic.Int64
 
 type Rec struct {
 	Got, Born, Offer, Ask, LastAsk float32
@@ -175,7 +179,7 @@ func Dump() {
 			}
 		}
 	}
-	fmt.Println("HAND", over, "phones", ph, "offered6/10/14", stuck, "slow", slow)
+	fmt.Println("HAND", over, "phones", ph, "offered6/10/14", stuck, "slow", slow, "gaveup", GivenUp[0].Load(), GivenUp[1].Load(), GivenUp[2].Load())
 	for k, v := range blame {
 		fmt.Printf("BLAME %.2f %s\n", v/float32(over[1]), k)
 	}

@@ -57,6 +57,7 @@ func (p *Puller) Run(now time.Duration) {
 			if now >= p.giveUpAt(s, lane) {
 				from := &p.sources[s]
 				p.Dbg.Log(now, "giveup s%d lane %d n %d", s, lane, from.lanes[lane].outstanding)
+				dbg.GivenUp[lane/2].Add(1)
 				from.failed += from.lanes[lane].outstanding
 				p.node.Unserved(s, from.lanes[lane].outstanding)
 				p.release(s, lane, lane.Fresh() && from.served > from.failed)
