@@ -21,6 +21,8 @@ func On(name string) bool { return slices.Contains(strings.Split(os.Getenv("TRY"
 var Margin = On("margin")
 var GivenUp [6]atomic.Int64
 
+var Lenient = On("lenient")
+
 type Rec struct {
 	Got, Born, Offer, Ask, LastAsk float32
 	From                           int16

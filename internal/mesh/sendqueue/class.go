@@ -1,6 +1,7 @@
 package sendqueue
 
 import (
+	"floodlight.example/floodlight/internal/mesh/dbg"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -46,7 +47,11 @@ func (o *outlet) weight(c class) int64 {
 // classOf is a message's class on this link. One that the neighbour missed while it was away is old there,
 // and keeps its age for the phones beyond.
 func (o *outlet) classOf(now time.Duration, kind message.Kind, stamp Stamp, pushed bool) class {
-	switch sos, fresh := kind == message.SOS, now-stamp.Born < wire.FreshFor && !o.Missed(stamp.Born); {
+	born := stamp.Born
+	if dbg.Lenient && !pushed {
+		born += time.Second
+	}
+	switch sos, fresh := kind == message.SOS, now-stamp.Born < wire.FreshFor && !o.Missed(born); {
 	case fresh && stamp.Flood:
 		return flood
 	case fresh && sos:
