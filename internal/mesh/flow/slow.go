@@ -40,10 +40,12 @@ func (f *Flow) SOSOnly() bool { return f.sosOnlyUntil != 0 }
 
 // reviewSOSOnly keeps status away from a phone that is far slower than its neighbours and has fallen behind.
 // Even announcements could fill its radio. It searches for the status that it lacks, at its own pace.
+// On crowded air neither figure shows that: a long link is measured as a slow radio, and backlog waits by design.
+// The search would then put fresh status behind all of that backlog (journal/design/stragglers.md).
 func (f *Flow) reviewSOSOnly() {
 	const behindAt, holdFor = 3 * time.Second, 30 * time.Second
 	was := f.SOSOnly()
-	if f.TooSlow() && f.timeToFetch(f.Puller.Missing(), 0) > behindAt {
+	if f.TooSlow() && !f.Medium.Crowded() && f.timeToFetch(f.Puller.Missing(), 0) > behindAt {
 		f.sosOnlyUntil = f.Now + holdFor
 	} else if f.Now >= f.sosOnlyUntil || f.Queue.Rate() >= soundShare*f.typicalRate { // it was measured too low
 		f.sosOnlyUntil = 0
