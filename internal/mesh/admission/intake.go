@@ -47,6 +47,9 @@ func (a *Admission) gateWait(send part.Send) time.Duration {
 // spare reports whether the line may go ahead of its rate, when it can wait no longer. What is left of an
 // overload may not, since it would swamp the mesh again.
 func (a *Admission) spare() bool {
+	if g := &a.gate; kLOAN > 0 && a.roomy() && a.Now >= a.turnedAwayUntil && -g.inHand*min(g.origins.count(), (g.shown+1)/(g.own+g.last+1)) < kLOAN*(g.allowed-g.status) {
+		return true
+	}
 	delay := max(a.gate.mesh.Delay, a.Tree.MeshPressure()-a.Tree.Phones().UsualWorst())
 	delay += times(overdraft*2/3, a.Medium.Crowding()) // there the way itself takes that long
 	return a.Now >= a.turnedAwayUntil && a.gate.Rush(float64(a.waitingBytes)-a.gate.inHand) < overdraft-delay
@@ -76,7 +79,7 @@ func (a *Admission) Offer(send part.Send, most int) error {
 		return a.spend(send)
 	case a.lineFull():
 		return a.refuse(reason.RefuseLineFull, wait)
-	case a.lasting() && wait+a.lineTakes() > lastingWait:
+	case a.lasting() && wait+a.lineTakes() > lastingWait && !(kLAST > 0 && a.roomy() && a.waiting.Len() == 0):
 		a.refusedUntil = a.Now + longestWait/2
 		return a.refuse(reason.RefuseOverRate, wait)
 	}

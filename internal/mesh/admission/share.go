@@ -102,9 +102,12 @@ func (s *share) update(elapsed float64, mesh Mesh) {
 // count is the origins to share among. held is from 0 to 1: how surely they are being held back just now.
 func (s *share) count(elapsed, held, kept float64) float64 {
 	// A load that has just doubled may be far more than has been heard of it, and crowded air would take minutes over that.
+	if held == 0 {
+		kept = min(kept, math.Exp(-kUNUSED*(1-s.status/s.allowed)*elapsed/(loadMemory+s.mesh.Lag.Seconds())))
+	}
 	rising := 1 - float64(s.origins.bytes)/originMemory/(s.status+1)
-	if s.starting *= kept; rising > 0.5 && s.status > s.sos && s.status+s.sos > s.mesh.Sure/2 && s.wary < 1 {
-		s.starting = max(s.starting, rising*s.mesh.Crowd)
+	if s.starting *= math.Exp(-elapsed / s.memory()); rising > kRISE && s.status > s.sos && s.status+s.sos > s.mesh.Sure/2 && s.wary < 1 {
+		s.starting = max(s.starting, 0.85*math.Pow(min(rising/0.85, 1), kPOW)*s.mesh.Crowd)
 	}
 	if s.starting > 0 && s.shown > 3*s.mesh.Sure { // the air is not so scarce after all
 		s.starting, s.waiting = 0, min(s.waiting, s.origins.count())

@@ -89,6 +89,7 @@ func (a *Admission) Measure(elapsed time.Duration, queued sendqueue.Delays) {
 	grace := max(a.presence.Absence().End+wire.FreshFor-a.Now, 0) // nothing is due at a phone until a minute after its return
 	a.meter.Read(elapsed, max(queued.Fresh, a.flow.Fetching()-grace))
 	a.measureBacklog(elapsed, queued)
+	defer a.trace(elapsed)
 	a.updateGate()
 }
 
