@@ -47,6 +47,7 @@ type share struct {
 	mesh        Mesh
 	origins     origins
 	starting    float64 // origins that may have begun together
+	steady      float64
 	waiting     float64 // origins that may have been held back
 	status, sos float64 // the present load
 	shown       float64 // the status that the mesh has delivered
@@ -106,7 +107,10 @@ func (s *share) count(elapsed, held, kept float64) float64 {
 		kept = min(kept, math.Exp(-kUNUSED*(1-s.status/s.allowed)*elapsed/(loadMemory+s.mesh.Lag.Seconds())))
 	}
 	rising := 1 - float64(s.origins.bytes)/originMemory/(s.status+1)
-	if s.starting *= math.Exp(-elapsed / s.memory()); rising > kRISE && s.status > s.sos && s.status+s.sos > s.mesh.Sure/2 && s.wary < 1 {
+	if rising < 0.25 {
+		s.steady = float64(s.origins.bytes) / originMemory
+	}
+	if s.starting *= kept; rising > kRISE && s.status > kLEAP*s.steady && s.status > s.sos && s.status+s.sos > s.mesh.Sure/2 && s.wary < 1 {
 		s.starting = max(s.starting, 0.85*math.Pow(min(rising/0.85, 1), kPOW)*s.mesh.Crowd)
 	}
 	if s.starting > 0 && s.shown > 3*s.mesh.Sure { // the air is not so scarce after all

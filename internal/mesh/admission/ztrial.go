@@ -32,3 +32,5 @@ var kPOW, kUNUSED, kLOAN, kLAST = knob("POW", 1), knob("UNUSED", 0), knob("LOAN"
 func (a *Admission) roomy() bool {
 	return a.gate.mesh.Delay < seconds(calmDelay) && a.gate.status < a.gate.allowed
 }
+
+var kLEAP = knob("LEAP", 0)
