@@ -9,16 +9,15 @@ Where no test is named, none has been written yet. The testers were models, and 
 | bug | test | left to try |
 | --- | --- | --- |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
-| [Many short starts use up a low limit on open files](design/last-check.md#many-short-starts-use-up-the-open-files), and an SOS is then refused | | Count the files of keys among those that the store may close. Not attempted. |
-| [A read of the index of calls that hangs](design/index-of-calls.md#a-disk-that-hangs) stops the whole node, since the file is mapped | `TestKnownBugHungReadOfTheIndexStopsTheNode` | A well-kept engine that reads by system calls. One of our own cured it, and was not taken. |
-| [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors. |
+| [A read of the index of calls that hangs](design/index-of-calls.md#a-disk-that-hangs) stops the whole node, since the file is mapped | `TestKnownBugHungReadOfTheIndexStopsTheNode` | SQLite cures it at `ba274305`. That still needs the app's checks, and to be shown to fit in 30 MB. |
+| [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and a second may: in 3 worlds of 40, against 1. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
-| [`tidewater-air`](design/long-valley.md#what-is-left) refuses 10.2 to 18% of status, where the aim is 10%, and broke `reach` 34 times in one run of three | | A fair rate that follows the heavy senders sooner. The late status, at a walking phone, is not traced. One run takes 90 core-minutes. |
-| `town-air-full` 11002 broke `reach` 3 times, at one phone, by up to a second | | Not traced. Six other seeds kept every promise. |
+| [`tidewater-air`](design/long-valley.md#what-is-left) refuses 10.2 to 18% of status, where the aim is 10%, and broke `reach` 34 times in one run of three | `TestKnownBugHeavySendersLeaveALongValleyIdle`, for the refusals, in a model of the gates | [A fair rate that follows sooner](design/unused-room.md) gained little, and slowed SOS. [Four causes of late status](design/stragglers.md) are mended, and the valley has not been run since. One run takes 90 core-minutes. |
+| [Heavy senders can save an eighth more than fits](design/unused-room.md#what-is-left) just after a crowd stops, in a model of the gates | `TestKnownBugHeavySendersTakeMoreThanACrowdLeaves` | Count the room that has been given out, and not yet heard of. |
 | [A few overloaded random worlds](design/plentiful-air.md#late-random-worlds) are late: 3 of 585, against 1 at `1340687` | `TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate` | Pieces admit their fill and then merge. One slow phone's case is not traced. |
 | [`bluetooth` saves a quarter of its status](design/plentiful-air.md#bluetooth-saves-less), where `1340687` saved two fifths | | Letting it pull won that back, and broke reach in `surge`. Bound the slowest pull first. |
-| [After ten minutes away on phones' Bluetooth](design/return.md), phones whose only way in is a boat get history late, in about one valley of ten | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Only pulling gained nothing. |
-| [`phone-return`](design/return.md#both-limits-at-once) heals in over 45 s on about one seed in five | `TestKnownBugReturnOnPhoneBluetoothHealsSlowly` | Relays are full. Smaller messages, or a second tree. |
+| [After ten minutes away on phones' Bluetooth](design/return.md#pockets), phones whose only way in is a boat get history late. One valley in seven has such phones, and four of five of those break reach | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Pacing the boat gained them 5 s and cost it 8 s. Link them in a chain, and give the boat fewer links. |
+| [`phone-return`](design/return.md#both-limits-at-once) heals in over 45 s on about two seeds in five | `TestKnownBugReturnOnPhoneBluetoothHealsSlowly` | Relays are full. Smaller messages, or a second tree. |
 | [`phone-village`](design/slow-breaks.md#the-tail-of-phone-village) misses its 8 s on about one seed in five | `TestKnownBugVillageOnPhoneBluetoothHasALongTail` | More links gained nothing. It is mostly dials that fail. |
 | [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach`, `TestKnownBugSOSThatFillPhoneBluetoothAreLate` | SOS alone nearly fill it. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md) cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
@@ -27,27 +26,25 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A full hub with one link](bugs/full-hub-with-one-link.md) passes on only what its disk holds | `TestKnownBugFullHubWithOneLinkPassesOnOnlyWhatItHolds` | A pipe that outlasts its link. Not attempted. |
 | [A forgetful relay](design/pipe.md#a-mesh-of-two-releases) hides the time that it has forgotten from a phone of another release. Only its neighbour says `catching_up`, and for as long as the link lasts | `TestNodeIsNotCurrentBehindAForgetfulRelayOfAnEarlierRelease` checks only that it says so | Bring back tours. |
 | [No link](bugs/no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
-| With IPv6 off, no link [where only one has the other in its subnet](bugs/no-link-unequal-masks.md), or [on a second segment with the same subnet](bugs/no-link-same-subnet-twice.md) | two cases of `TestBrokenNetworks` | Announce the second port to all, which would slow other dials. Not built. |
+| With IPv6 off and strict `rp_filter`, or off Linux, no link [on a second segment with the same subnet](bugs/no-link-same-subnet-twice.md) | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 | [A surrounded phone](bugs/surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage` | One attempt only moved the limit to 30 s, and one made quiet meshes dial. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
 | [Two nodes that share a weak network and a good one](bugs/stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | One attempt missed a cable that was put back, and trusted forged beacons. |
 | [Plain worlds 122753 and 700044](bugs/late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
 | In overloaded world 9300013, of hubs, two status messages have not arrived when the run ends | `TestKnownBugOverloadedHubsHoldStatusUp` | Not traced. |
 | With a sixth more messages, `bluetooth-boats` [heals late](bugs/late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
-| [Hubs in series](bugs/hubs-in-series.md) are late on 15 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | No change of the weights helped. |
+| [Hubs in series](bugs/hubs-in-series.md) are late on 9 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | A link between hubs that is worth less cured that, and made `rooftops` and `aachen` worse. |
 | [`aachen`](bugs/hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |
 | [`phone-town`](design/thin-places.md#what-is-left) misses 20 s on about one seed in eight, and refuses a few status on as many | `TestKnownBugTownOnPhoneBluetoothIsLate` | Lend an origin a few status while the mesh is calm. |
 | [A hub with more dependants than slots](bugs/hub-on-long-path.md) is late at round trips of 2 s and more | `TestHubOnALongPathKeepsEveryPromise` | Other lengths of turn did not help. A shorter dial needs a new handshake. |
-| [Laptops that hear no beacons](bugs/deaf-laptops-wait-for-turns.md) wait minutes for turns at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | A laptop could learn that it is deaf. Not built. |
-| [A hub that takes no calls](bugs/desk-that-takes-no-calls.md) is late from a round trip of 0.6 s | `TestKnownBugDeskThatTakesNoCallsGivesTurnsSlowly` | Not attempted. |
-| [A busy hub with near and distant dependants](bugs/hub-starves-distant-neighbour.md) is late: SOS took up to 70 s at a round trip of 1.5 s, and status 59 s at 0.6 s | `TestKnownBugBusyHubWithNearAndDistantDependantsIsLate` | Two causes are fixed. End the near ones' turns first. Not built. |
+| [Laptops that no UDP reaches](bugs/deaf-laptops-wait-for-turns.md) wait minutes for turns at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | Fixed where only port 4746 is shut. |
 | [A link behind somebody's upload](bugs/grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
-| [A path that grows to 1 s or more](bugs/burst-throttles-long-path.md) after its link was made can be throttled by a burst | `TestKnownBugPathThatGrowsLongRepeatsPacketsWithinItsRoundTrip` | Read the round trip again while the link lasts. Not built. |
+| [After a path has grown to 2 s](bugs/burst-throttles-long-path.md#a-path-that-grows-long-after-its-link-was-made), a burst of status is late. A jump to 2.5 s drops the link, and new ones under the backlog, so SOS can be late too | | TCP's part is fixed. Why the new links drop is not traced. |
 | [On a starved machine](bugs/starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | | It takes 10 to 19 CPU-seconds, so about a quarter of a core. Why slow syncs make the relays late is not known. |
 | A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | Chromium allows no service worker there. |
 | A call that comes in a catch-up from a slow clock, other than a station's, overstates its wait. The desk marks it | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | |
 | An export of 200,000 calls takes about 1.5 times as long as `b099ad5`'s. That is an estimate, from two separate timings | | [Its profile is flat](design/index-of-calls.md#two-slow-readers). |
-| [In the app](design/android-reading.md), a position or an unsaved SOS waits while the page is not shown, and a node that dies at each start can be turned off only in Settings | `TestKnownBugPositionWaitsWhileThePageIsHidden`, `TestKnownBugUnsavedSOSWaitsWhileTheAppIsClosed`, `TestKnownBugNodeThatDiesAtEachStartLeavesNoSelfCheck` | |
+| After a reboot, [the app](design/android-courier.md) sends an unsaved SOS, but gets no position until it is opened | | |
 | On a machine with ten times more work than cores, an SOS took over 5 s to save in 3 drills of 3. `b099ad5` did not | | A save now syncs two files. Not run again since a slow disk rests between hand-overs. |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
 | Where laptops are firewalled and [one opens its firewall](bugs/opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | `TestKnownBugLaptopThatOpensItsFirewallWaitsForItsTurn` | The first call is by chance. |
@@ -59,14 +56,15 @@ Where no test is named, none has been written yet. The testers were models, and 
 - Real processes at 22 to a core, and new seeds of the three `tidewater` valleys. `long-absence` 903, and `town` 2701 at 1,300 a second, kept every promise at `589ba4c`, and `tidewater-heavy` 7310 did at `e3c66b8`.
 - A node of `04a729d` does not say why it cannot link. Off Linux, [a drill's backup](bugs/drill-backup-of-running-node.md) does not wait for its node to stop.
 - LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
-- The link ids of `status` match no fingerprint. `history` is mostly "roll" lines. `close` and `exercise end` print ids, not calls' codes. `trust remove` prints nothing.
-- An open Assign dialog does not notice a crew that signs on. Port 80 sends a typed IP address on to that address, not to the certificate's name. The desk says that an assignment is "saved on this phone".
-- Each reply has its call folded whole, so a flood of replies on one call costs by its square: 60,000 took 77 s with 4 MB for the index.
+- [Each start that saves a message](bugs/short-starts-use-up-files.md) leaves three small files, which every later start syncs. The 1,000th took about 0.7 s.
+- About 20 phones of 4,000 on shared air [measure their radio far too low](design/stragglers.md#what-is-left).
+- With IPv6 off, six laptops that each had Wi-Fi and a cable to one network sent 122 datagrams a second, where they used to send 16. Answers to deaf laptops grow as their number times that of the others.
+- A read that finds a new reply [folds its call whole](design/index-of-calls.md#a-flood-of-replies), so a live flood on one call makes each read dearer.
 - On a trial build, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed. `shelter` 206 misses its 5 s for SOS. Two builds near [the price of the dearest air](design/dearest-air.md) broke reach on `town-air` 202, and the cause is not proved.
 - Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; 15,000 messages of backlog that took 60 to 90 s at a round trip of 1.5 s; a few live SOS that waited 30 to 100 s behind a catch-up on a slow link; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
 - The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md) still finds something in about one fresh life of 5,000. The last two finds were messages handed over twice after a backup was unpacked by hand, and are mended. How a restore is told on Windows has not been run, and on FAT a new mount may pass for one. On Android and 32-bit ARM, a restore is not noticed if its files get the numbers of the old ones.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
-- [A status can stay "not passed"](bugs/passed-never-asked.md) until an overload ends. A restored, full relay once said `catching_up` for 80 s, which is not explained.
+- A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
 - The short outside check deletes no `keys` file of a node that has a limit, where it used to delete the index. The long one does.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
 - Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since; `/v1/latest` ranking as newest an SOS that a paused relay had held; a program that poses as 1,000 phones, and so uses up its address's first calls.
@@ -93,6 +91,8 @@ Where no test is named, none has been written yet. The testers were models, and 
 | A latitude that has lost its minus is not asked about, if the browser knows no earlier place. | It is a real place. | |
 | `sos_kept_since` counts a message from a clock that is far ahead by its arrival. | [One phone could make all say that they keep nothing](bugs/kept-since-too-early.md). | `TestAMessageFromAClockFarAheadCountsByItsArrival` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |
+| While a disk fails writes, SOS can take a folder past a very small `--max-bytes`. | No log can go until it is sealed, so the only other answer is to refuse the SOS. | `TestSOSPassesTheLimitWhileOneOfTwoSealsFails` |
+| In a browser, an SOS's position waits while the page is hidden. | [Chromium gives a hidden page none](design/android-courier.md). | `TestKnownBugPositionWaitsWhileThePageIsHidden` |
 | Keys that a neighbour only names keep a node catching up. | [An honest full relay sends the very same bytes](bugs/named-keys.md). | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` |
 | Past 256 connections, new readers are closed. | [Any cap has a reader beyond it](bugs/crowd-starves-readers.md), and with none an SOS waits. | `TestKnownBugReadersBeyondTheCapAreClosed` |
 | A weak, full path can drop its link, which costs a dial. | [Five silent seconds cannot be told from death](bugs/links-with-no-fix.md). | |

@@ -145,7 +145,21 @@ Here are 1,480,000 calls in 2 million messages, over HTTP, in turn on four cores
 | the file | 657 MB | 470 MB |
 
 **bbolt stays.** The index is meant to stand on a well-kept engine. A fault in a new one could give a wrong list at any desk, where the hang needs a failing disk.
-The tree had only its author's tests. SQLite under the same tables would meet both aims, if its cost in memory can be borne, and is the next thing to try.
+The tree had only its author's tests.
+
+**SQLite was then built too,** at `ba274305`, whose copy of this file has its design. An SOS is saved, and another relayed, while a read hangs. On a busy machine, with the same calls:
+
+| | bbolt | SQLite |
+| --- | --- | --- |
+| a full relay's peak memory, five runs | 28.1 to 29.6 MB | 27.9 to 30.4 MB |
+| the same, built with cgo | 29.7 to 31.2 MB | 29.8 to 31.9 MB |
+| from a start to the whole list, cold | 0.94 to 2.8 s | 0.42 to 1.1 s |
+| a warm list | 0.33 s | 0.49 s |
+| the feed, for a call | 12 to 19 µs | 13 to 24 µs |
+| the file | 646 MB | 419 MB |
+| the stripped program | 24.3 MB | 29.8 MB |
+
+It is not taken yet. It went past 30 MB, a reader that hangs on history comes to hold up all readers, and neither the app's checks nor the whole model of calls have been run on it.
 
 ## Two slow readers
 
