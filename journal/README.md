@@ -44,6 +44,8 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [The tree on scarce air](design/shape.md). Holds.
 - [Jams on shared air](design/jams.md). Holds.
 - [Backlog on a long way through crowds](design/long-valley.md). Holds.
+- [The slowest hand-overs on shared air](design/stragglers.md). Holds.
+- [Room that nobody takes](design/unused-room.md). Holds. It revises [admission](design/admission.md).
 - [An idle mesh on batteries](design/upkeep.md). Holds.
 - [Hostile phones](design/strangers.md). Holds. The figures are old.
 
@@ -134,6 +136,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [The mobile binding](design/mobile.md). Holds.
 - [The Android app](design/android.md). Holds.
 - [A second reading of the app](design/android-reading.md). A record.
+- [A page off the screen](design/android-courier.md). Holds.
 - [Wi-Fi and Ethernet](design/lan-radio.md). Holds.
 - [Bluetooth on Linux](design/bluetooth-radio.md). Holds.
 
