@@ -19,7 +19,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [After ten minutes away on phones' Bluetooth](design/return.md#pockets), phones whose only way in is a boat get history late. One valley in seven has such phones, and four of five of those break reach | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Pacing the boat gained them 5 s and cost it 8 s. Link them in a chain, and give the boat fewer links. |
 | [`phone-return`](design/return.md#both-limits-at-once) heals in over 45 s on about two seeds in five | `TestKnownBugReturnOnPhoneBluetoothHealsSlowly` | Relays are full. Smaller messages, or a second tree. |
 | [`phone-village`](design/slow-breaks.md#the-tail-of-phone-village) misses its 8 s on about one seed in five | `TestKnownBugVillageOnPhoneBluetoothHasALongTail` | More links gained nothing. It is mostly dials that fail. |
-| [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach`, `TestKnownBugSOSThatFillPhoneBluetoothAreLate` | SOS alone nearly fill it. |
+| [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach` | SOS alone nearly fill it. They were late in 1 draw of 40, and are now in none, which does not prove a fix. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md) cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | [Twelve desks at a forgetful hub](bugs/desk-behind-forgetful-hub.md) can take over a minute to get several boats' older SOS. They say `catching_up` meanwhile | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
 | [An honest SOS is late under spam](bugs/sos-under-spam.md) on a slow radio: in 1 draw of 280. An earlier build was late in 5 of 9 with spam of one byte | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | |

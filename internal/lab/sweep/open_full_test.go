@@ -95,14 +95,14 @@ func TestKnownBugOverloadedHubsHoldStatusUp(t *testing.T) {
 	}))
 }
 
-// SOS alone take two thirds of a relay's radio, so a few phones that have fallen behind stay late.
-func TestKnownBugSOSThatFillPhoneBluetoothAreLate(t *testing.T) {
+// SOS alone take two thirds of a relay's radio, so a phone that falls behind has little room to catch up.
+func TestSOSThatFillPhoneBluetoothAreOnTime(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("it takes a third of a million hand-overs")
 	}
-	knownbug.Shows(t, firstLate(t, 40, preset(t, "phone-sos", 12, 0), func(t *testing.T, report *record.Report) {
-		wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // which has a deadline too
-	}))
+	if err := firstLate(t, 40, preset(t, "phone-sos", 12, 0), func(*testing.T, *record.Report) {}); err != nil {
+		t.Error(err)
+	}
 }
 
 // Boats that drift off the valley's end catch up slowly, and status waits for them.
