@@ -96,7 +96,7 @@ var mechanisms = []mechanism{
 	row("ties-stay", "The other way out of such a group would be closed as a spare link", "membership TestCallerTakesTheSpareLinkThatNeighboursCanStandInFor",
 		edit{"membership/score.go", "«v.tieWorth(now, s)»", "0"}),
 	row("succession", "A root that moves keeps tearing the tree up", "membership TestRootOnASlowRadioStaysBehindWhenItsPhoneLeaves",
-		edit{"tree/succession.go", "|| «t.children.Has(s)»", "false"}),
+		edit{"tree/succession.go", "|| «child»", "false"}),
 	row("patient-root", "A root whose subtree is hanging itself on again would relabel a town", "tree TestRootWithRareHeartbeatsWaitsForItsSubtreeToBeCountedAgain",
 		edit{"tree/label.go", "«min(t.Period(), 4*Heartbeat)»", "Heartbeat"}),
 	row("missed-first", "Status that was missed in a break would go no faster than new status", "sendqueue TestSlowRadioSendsWhatANeighbourMissedBeforeNewerStatus",
