@@ -27,7 +27,7 @@ type run struct {
 }
 
 func openRun(folder *vfs.Pool, f segment.File) (*run, error) {
-	file := folder.File(f.String())
+	file := folder.Needed(f.String())
 	layer, notes, err := ledger.Open(file, f.Bytes)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

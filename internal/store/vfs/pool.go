@@ -68,8 +68,9 @@ func (p *Pool) closeOne(keep int) bool {
 // Pooled is a file for reading, which is opened whenever that needs it. A missing one reads as empty.
 // It is safe for concurrent use.
 type Pooled struct {
-	pool *Pool
-	name string
+	pool   *Pool
+	name   string
+	needed bool
 
 	file     File // nil unless it is among the pool's open ones
 	readers  int
@@ -79,6 +80,9 @@ type Pooled struct {
 
 // File makes no call on the disk.
 func (p *Pool) File(name string) *Pooled { return &Pooled{pool: p, name: name} }
+
+// Needed is File, but a read fails while the file is missing.
+func (p *Pool) Needed(name string) *Pooled { return &Pooled{pool: p, name: name, needed: true} }
 
 // ReadAt implements io.ReaderAt.
 func (f *Pooled) ReadAt(b []byte, offset int64) (int, error) {
@@ -90,7 +94,7 @@ func (f *Pooled) ReadAt(b []byte, offset int64) (int, error) {
 		return file.ReadAt(b, offset)
 	}
 	file, err := f.pool.Read(f.name)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && !f.needed {
 		return 0, io.EOF
 	} else if err != nil {
 		return 0, err
