@@ -45,7 +45,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [Jams on shared air](design/jams.md). Holds.
 - [Backlog on a long way through crowds](design/long-valley.md). Holds.
 - [The slowest hand-overs on shared air](design/stragglers.md). Holds.
-- [Room that nobody takes](design/unused-room.md). Holds. It revises [admission](design/admission.md).
+- [Room that nobody takes](design/unused-room.md). A record.
 - [An idle mesh on batteries](design/upkeep.md). Holds.
 - [Hostile phones](design/strangers.md). Holds. The figures are old.
 

@@ -12,8 +12,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 | [A read of the index of calls that hangs](design/index-of-calls.md#a-disk-that-hangs) stops the whole node, since the file is mapped | `TestKnownBugHungReadOfTheIndexStopsTheNode` | SQLite cures it at `ba274305`. That still needs the app's checks, and to be shown to fit in 30 MB. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and a second may: in 3 worlds of 40, against 1. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
-| [`tidewater-air`](design/long-valley.md#what-is-left) refuses 10.2 to 18% of status, where the aim is 10%, and broke `reach` 34 times in one run of three | `TestKnownBugHeavySendersLeaveALongValleyIdle`, for the refusals, in a model of the gates | [A fair rate that follows sooner](design/unused-room.md) gained little, and slowed SOS. [Four causes of late status](design/stragglers.md) are mended, and the valley has not been run since. One run takes 90 core-minutes. |
-| [Heavy senders can save an eighth more than fits](design/unused-room.md#what-is-left) just after a crowd stops, in a model of the gates | `TestKnownBugHeavySendersTakeMoreThanACrowdLeaves` | Count the room that has been given out, and not yet heard of. |
+| [`tidewater-air`](design/long-valley.md#what-is-left) refuses 10.2 to 18% of status, where the aim is 10%, and broke `reach` 34 times in one run of three | `TestKnownBugHeavySendersLeaveALongValleyIdle`, for the refusals, in a model of the gates | [A fair rate that follows sooner](design/unused-room.md) gained little there, slowed SOS, and saved more than fits. [Four causes of late status](design/stragglers.md) are mended, and the valley has not been run since. One run takes 90 core-minutes. |
 | [A few overloaded random worlds](design/plentiful-air.md#late-random-worlds) are late: 3 of 585, against 1 at `1340687` | `TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate` | Pieces admit their fill and then merge. One slow phone's case is not traced. |
 | [`bluetooth` saves a quarter of its status](design/plentiful-air.md#bluetooth-saves-less), where `1340687` saved two fifths | | Letting it pull won that back, and broke reach in `surge`. Bound the slowest pull first. |
 | [After ten minutes away on phones' Bluetooth](design/return.md#pockets), phones whose only way in is a boat get history late. One valley in seven has such phones, and four of five of those break reach | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Pacing the boat gained them 5 s and cost it 8 s. Link them in a chain, and give the boat fewer links. |

@@ -285,8 +285,6 @@ var mechanisms = []mechanism{
 		edit{"admission/share.go", "max(«count», mesh", "1"}),
 	row("leftovers", "Not every origin that is counted takes its share", "admission TestRunawayGrowsIntoWhatOthersDoNotTake",
 		edit{"admission/share.go", "«s.own/(s.shown+1)»", "0"}),
-	row("unused-room", "Room that nobody takes shows that few origins are waiting", "admission TestRoomThatNobodyTakesSoonGoesToThoseWhoWait",
-		edit{"admission/share.go", "if «held == 0»", "false"}),
 	row("squeeze", "Status clears only in the room that SOS leave", "admission TestDelayCountsForMoreWhereSOSTakeMostOfTheMesh",
 		edit{"admission/share.go", "«s.sos/(s.shown+1)»", "0"}),
 	row("price", "Full air shows in its price long before messages come late", "admission TestOriginsGrowOnlyWhileTheDearestAirIsCheap",

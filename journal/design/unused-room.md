@@ -1,5 +1,9 @@
 # Give room that nobody takes to those who wait
 
+**The rule below was taken out again, with its tests.** It is at `3272314d`. In a model of the gates with no feedback from delay, it let heavy senders take 1.12 to 1.31
+of what the mesh carries, at lags of 1 to 3.5 s. Without it they stay within that. Its first test had shown this, and had been eased. Half the rate of fall
+gave at most 1.00, and has not been simulated.
+
 A model ran these trials, in `sim`, beside `1bdd30c8`. "SOS" is the SOS spread p99 in seconds. Seeds 1 to 6 and 12002 served for tuning, and those from 301 did not.
 Commit `70987a60` has the switches, and a trace of every origin's gate.
 

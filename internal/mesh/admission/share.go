@@ -25,10 +25,6 @@ const (
 	// At least fewWaiting share any room to spare.
 	originMemory = 10.0
 	fewWaiting   = 8.0
-	// If no room at all is taken in the time that word of it needs, the guess of who waits falls by e to the power refuted.
-	// Not where word takes over staleLag: a long valley gained little by it, and its SOS were slower; journal/design/unused-room.md.
-	refuted  = 3.0
-	staleLag = 4.0
 	// waryMemory is how long a delay makes the origins slow to grow.
 	waryMemory = 20.0
 )
@@ -105,11 +101,6 @@ func (s *share) update(elapsed float64, mesh Mesh) {
 
 // count is the origins to share among. held is from 0 to 1: how surely they are being held back just now.
 func (s *share) count(elapsed, held, kept float64) float64 {
-	// Origins that were waiting would have taken the room, so what is left of it shows that they are fewer.
-	if held == 0 && s.mesh.Lag.Seconds() < staleLag {
-		taken := s.status / s.allowed
-		kept = min(kept, math.Exp(-refuted*(1-taken)*elapsed/(loadMemory+s.mesh.Lag.Seconds())))
-	}
 	// A load that has just doubled may be far more than has been heard of it, and crowded air would take minutes over that.
 	rising := 1 - float64(s.origins.bytes)/originMemory/(s.status+1)
 	if s.starting *= kept; rising > 0.5 && s.status > s.sos && s.status+s.sos > s.mesh.Sure/2 && s.wary < 1 {

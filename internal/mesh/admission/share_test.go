@@ -19,25 +19,6 @@ func hear(g *Gate, load float64, mesh Mesh, period time.Duration) {
 	}
 }
 
-func TestRoomThatNobodyTakesSoonGoesToThoseWhoWait(t *testing.T) {
-	afterDelay := func(load float64, calmFor time.Duration) (shares float64) {
-		g, mesh := new(Gate), Mesh{Sure: capacity, Most: capacity, Lag: 2 * time.Second, Delay: 5 * time.Second}
-		hear(g, load, mesh, 20*time.Second)
-		mesh.Delay = 0
-		hear(g, load, mesh, calmFor)
-		return g.rate * g.origins.count() / g.allowed
-	}
-	if shares := afterDelay(capacity/2, 8*time.Second); shares < 5 {
-		t.Errorf("half of the mesh has been idle for 8 s, and an origin has only %.1f equal shares", shares)
-	}
-	if shares := afterDelay(capacity/2, time.Second); shares > 2 {
-		t.Errorf("an origin has %.1f equal shares before it can have heard what the others take", shares)
-	}
-	if shares := afterDelay(capacity, 8*time.Second); shares > 1.2 {
-		t.Errorf("an origin has %.1f equal shares of a full mesh", shares)
-	}
-}
-
 // usedAfterCrowd is the part of a mesh's room that origins with endless lines use, for as long as a status can wait after
 // thousands of modest ones have stopped sending.
 func usedAfterCrowd(lag time.Duration) (used float64) {
@@ -68,23 +49,6 @@ func usedAfterCrowd(lag time.Duration) (used float64) {
 		}
 	}
 	return used
-}
-
-func TestHeavySendersTakeWhatACrowdLeaves(t *testing.T) {
-	if used := usedAfterCrowd(2 * time.Second); used < 0.8 {
-		t.Errorf("they used %.2f of the mesh", used)
-	}
-}
-
-// The guess of who waits goes on falling until word comes that the room is taken. Only a delay corrects that, and here none is told.
-func TestKnownBugHeavySendersTakeMoreThanACrowdLeaves(t *testing.T) {
-	var over error
-	if used := usedAfterCrowd(2 * time.Second); used > 1.2 {
-		t.Fatalf("they used %.2f of the mesh, which is over 5 s of queue", used)
-	} else if used > 1 {
-		over = fmt.Errorf("they used %.2f of the mesh", used)
-	}
-	knownbug.Shows(t, over)
 }
 
 // Word that the crowd has stopped takes 7 s, and the count of origins remembers it for longer.
