@@ -9,16 +9,6 @@ import (
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-// hear gives a gate so many bytes a second of status, from a few hundred origins.
-func hear(g *Gate, load float64, mesh Mesh, period time.Duration) {
-	random, due := rand.New(rand.NewPCG(1, uint64(g.at))), 0.0
-	for end := g.at + period; g.at < end; g.Update(g.at+step, mesh) {
-		for due += load * step.Seconds(); due >= messageBytes; due -= messageBytes {
-			g.HearStatus(byte(random.Uint32()), messageBytes)
-		}
-	}
-}
-
 // usedAfterCrowd is the part of a mesh's room that origins with endless lines use, for as long as a status can wait after
 // thousands of modest ones have stopped sending.
 func usedAfterCrowd(lag time.Duration) (used float64) {
