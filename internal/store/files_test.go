@@ -3,6 +3,7 @@ package store
 import (
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
@@ -13,7 +14,7 @@ import (
 func limitFiles(folder *memfs.Folder, most int) (refused *int) {
 	refused = new(int)
 	folder.Fault = func(op memfs.Op, _ string, _, _ int64) error {
-		if op != memfs.Open || folder.OpenFiles < most {
+		if op != memfs.Open || folder.OpenFiles() < most {
 			return nil
 		}
 		*refused++
@@ -27,25 +28,27 @@ const workingFiles = 8
 
 func TestManyShortStartsLeaveFewFilesOfKeys(t *testing.T) {
 	t.Parallel()
-	for _, killed := range []bool{false, true} {
-		folder, all := flooded(), ownSOS(0, 150)
-		for i, m := range all {
-			refused := limitFiles(folder, mostOpenFiles+workingFiles)
-			p := newPhone(t, mustOpen(t, folder))
-			if !p.save(m) || *refused > 0 {
-				t.Fatalf("start %d had %d files refused, and its SOS: %v", i, *refused, p.failed)
+	synctest.Test(t, func(t *testing.T) { // in real time, a slow close is not waited for
+		for _, killed := range []bool{false, true} {
+			folder, all := flooded(), ownSOS(0, 150)
+			for i, m := range all {
+				refused := limitFiles(folder, mostOpenFiles+workingFiles)
+				p := newPhone(t, mustOpen(t, folder))
+				if !p.save(m) || *refused > 0 {
+					t.Fatalf("start %d had %d files refused, and its SOS: %v", i, *refused, p.failed)
+				}
+				if killed {
+					folder = folder.Killed()
+				} else {
+					must(t, p.store.Close())
+				}
 			}
-			if killed {
-				folder = folder.Killed()
-			} else {
-				must(t, p.store.Close())
+			s := mustOpen(t, folder)
+			if checkHolds(t, s, all); len(s.runs) > 16 || len(filesOn(folder, format.Keys)) > 32 {
+				t.Errorf("a look-up reads %d of %d files of keys", len(s.runs), len(filesOn(folder, format.Keys)))
 			}
 		}
-		s := mustOpen(t, folder)
-		if checkHolds(t, s, all); len(s.runs) > 16 || len(filesOn(folder, format.Keys)) > 32 {
-			t.Errorf("a look-up reads %d of %d files of keys", len(s.runs), len(filesOn(folder, format.Keys)))
-		}
-	}
+	})
 }
 
 func TestShortStartsOfAFullFolderMergeItsKeysWithinItsLimit(t *testing.T) {
@@ -82,32 +85,36 @@ func unmerged(t *testing.T, all []*message.Message) *memfs.Folder {
 
 func TestFolderWithMoreFilesOfKeysThanMayBeOpen(t *testing.T) {
 	t.Parallel()
-	all := ownSOS(0, 3*mostOpenFiles)
-	made := unmerged(t, all)
-	for _, full := range []bool{false, true} { // a full disk has no room for a merge
-		folder, peak := made.Copy(), 0
-		if full {
-			folder.Capacity, folder.Greedy = folder.Used(), true
+	synctest.Test(t, func(t *testing.T) { // in real time, a slow close is not waited for
+		all := ownSOS(0, 3*mostOpenFiles)
+		made := unmerged(t, all)
+		for _, full := range []bool{false, true} { // a full disk has no room for a merge
+			folder, peak := made.Copy(), 0
+			if full {
+				folder.Capacity, folder.Greedy = folder.Used(), true
+			}
+			folder.Fault = func(memfs.Op, string, int64, int64) error { peak = max(peak, folder.OpenFiles()); return nil }
+			p := newPhone(t, mustOpen(t, folder))
+			checkKnown(t, p.store, keysOf(all))
+			checkHistory(t, p.store, all)
+			p.savesAll(ownSOS(len(all), 1))
+			if must(t, p.store.Close()); peak > mostOpenFiles+workingFiles || folder.OpenFiles() != 0 {
+				t.Errorf("%d files were open at once, and %d are left so", peak, folder.OpenFiles())
+			}
 		}
-		folder.Fault = func(memfs.Op, string, int64, int64) error { peak = max(peak, folder.OpenFiles); return nil }
-		p := newPhone(t, mustOpen(t, folder))
-		checkKnown(t, p.store, keysOf(all))
-		checkHistory(t, p.store, all)
-		p.savesAll(ownSOS(len(all), 1))
-		if must(t, p.store.Close()); peak > mostOpenFiles+workingFiles || folder.OpenFiles != 0 {
-			t.Errorf("%d files were open at once, and %d are left so", peak, folder.OpenFiles)
-		}
-	}
+	})
 }
 
 func TestFilesThatAreKeptOpenMakeWayForAnSOS(t *testing.T) {
-	all := course(1, 600)
-	folder := goOn(t, flooded(), 0, all)
-	p := newPhone(t, mustOpen(t, folder))
-	checkHistory(t, p.store, all)
-	limitFiles(folder, folder.OpenFiles) // sockets have taken the rest
-	if !p.save(ownSOS(0, 1)[0]) {
-		t.Error(p.failed)
-	}
-	checkHolds(t, p.store, all)
+	synctest.Test(t, func(t *testing.T) { // in real time, a slow close is not waited for
+		all := course(1, 600)
+		folder := goOn(t, flooded(), 0, all)
+		p := newPhone(t, mustOpen(t, folder))
+		checkHistory(t, p.store, all)
+		limitFiles(folder, folder.OpenFiles()) // sockets have taken the rest
+		if !p.save(ownSOS(0, 1)[0]) {
+			t.Error(p.failed)
+		}
+		checkHolds(t, p.store, all)
+	})
 }

@@ -340,15 +340,17 @@ func TestHungWritesHoldNoCallUp(t *testing.T) {
 }
 
 func TestFolderWithMoreFilesThanMayBeOpen(t *testing.T) {
-	all := flood(6000, 200, 200)
-	folder := goOn(t, flooded(), 3<<20, all)
-	s := openLimited(t, folder, 3<<20)
-	if checkHistory(t, s, all); len(folder.Names()) < 2*mostOpenFiles || folder.OpenFiles > mostOpenFiles {
-		t.Errorf("%d of %d files are open", folder.OpenFiles, len(folder.Names()))
-	}
-	if must(t, s.Close()); folder.OpenFiles != 0 {
-		t.Errorf("%d are left open", folder.OpenFiles)
-	}
+	synctest.Test(t, func(t *testing.T) { // in real time, a slow close is not waited for
+		all := flood(6000, 200, 200)
+		folder := goOn(t, flooded(), 3<<20, all)
+		s := openLimited(t, folder, 3<<20)
+		if checkHistory(t, s, all); len(folder.Names()) < 2*mostOpenFiles || folder.OpenFiles() > mostOpenFiles {
+			t.Errorf("%d of %d files are open", folder.OpenFiles(), len(folder.Names()))
+		}
+		if must(t, s.Close()); folder.OpenFiles() != 0 {
+			t.Errorf("%d are left open", folder.OpenFiles())
+		}
+	})
 }
 
 func TestDamagedMessagesAreCountedOnceThoughTheyAreGivenUp(t *testing.T) {

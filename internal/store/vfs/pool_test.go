@@ -35,8 +35,8 @@ func TestPoolGivesManyReadersTheirFilesAndKeepsFewOpen(t *testing.T) {
 				}
 			})
 		}
-		if readers.Wait(); folder.OpenFiles != 8 {
-			t.Errorf("%d files are open", folder.OpenFiles)
+		if readers.Wait(); folder.OpenFiles() != 8 {
+			t.Errorf("%d files are open", folder.OpenFiles())
 		}
 	})
 }
@@ -54,8 +54,8 @@ func TestPooledFileThatIsClosedWhileItOpensStaysClosed(t *testing.T) {
 		synctest.Wait()
 		_ = file.Close()
 		time.Sleep(time.Minute)
-		if _, err := file.ReadAt(make([]byte, 1), 0); !errors.Is(err, fs.ErrClosed) || folder.OpenFiles != 0 || folder.Reads != 1 {
-			t.Errorf("after %d reads it gives %v, and %d files are open", folder.Reads, err, folder.OpenFiles)
+		if _, err := file.ReadAt(make([]byte, 1), 0); !errors.Is(err, fs.ErrClosed) || folder.OpenFiles() != 0 || folder.Reads != 1 {
+			t.Errorf("after %d reads it gives %v, and %d files are open", folder.Reads, err, folder.OpenFiles())
 		}
 	})
 }

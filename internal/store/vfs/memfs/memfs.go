@@ -46,10 +46,11 @@ type Folder struct {
 	// Fault may fail a call, or block it. A read or write is of the bytes from up to to.
 	Fault func(op Op, name string, from, to int64) error
 
-	Peak                    int64 // the most bytes that have been used
-	Reads, Syncs, OpenFiles int
+	Peak         int64 // the most bytes that have been used
+	Reads, Syncs int
 
 	mu                 sync.Mutex
+	openFiles          int
 	names, syncedNames map[string]*file
 	elsewhere          []*file // that keep their room whatever becomes of their names here
 }
@@ -210,6 +211,12 @@ func (d *Folder) Used() int64 {
 	return d.used()
 }
 
+// OpenFiles counts those that have not been closed.
+func (d *Folder) OpenFiles() int {
+	defer d.lock()()
+	return d.openFiles
+}
+
 func (d *Folder) used() (bytes int64) {
 	for _, f := range d.names {
 		if !f.kept {
@@ -258,7 +265,7 @@ func (d *Folder) open(name string, create bool) (opened vfs.File, _ error) {
 		default:
 			d.names[name] = new(file)
 		}
-		opened, d.OpenFiles = handle{d, d.names[name], name}, d.OpenFiles+1
+		opened, d.openFiles = handle{d, d.names[name], name}, d.openFiles+1
 		return nil
 	})
 	return opened, err
@@ -341,7 +348,7 @@ type handle struct {
 
 func (h handle) Close() error {
 	defer h.folder.lock()()
-	h.folder.OpenFiles--
+	h.folder.openFiles--
 	return nil
 }
 
