@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,8 +15,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
 // hangingDisk passes a folder through FUSE, and holds up its reads when it is told to.
@@ -59,10 +58,10 @@ func mountHanging(t *testing.T, at string) *hangingDisk {
 	return disk
 }
 
-// The index's file is mapped, so a read that hangs is a page fault, in which Go cannot hand the node's thread on.
-func TestKnownBugHungReadOfTheIndexStopsTheNode(t *testing.T) {
+// If the index's file were mapped, this would be a page fault, in which Go cannot hand the node's thread on.
+func TestHungReadOfTheIndexHoldsNoSOSUp(t *testing.T) {
 	u := newUser(t)
-	u.env = append(u.env, "GOMAXPROCS=") // a node that is given more threads stops only at its next collection
+	u.env = append(u.env, "GOMAXPROCS=") // a node that is given more threads would stop only at its next collection
 	data := filepath.Join(u.home, "data")
 	if out, err := exec.Command("go", "run", "../../bench/calls", "-calls", "20000", data).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -71,7 +70,10 @@ func TestKnownBugHungReadOfTheIndexStopsTheNode(t *testing.T) {
 	node, _ := u.startNode("--data", data)
 	u.run("export", "--search", "nothing")
 	node.stop(os.Interrupt)
-	u.startNode("--data", data)
+	loopback := []string{"--radio", "lan", "--listen", "127.0.0.1:0", "--no-discovery"}
+	node, _ = u.startNode(append(loopback, "--data", data)...)
+	node.expect("node ")
+	radio := strings.TrimPrefix(node.expect("its radio is on "), "its radio is on ")
 	u.run("export", "--search", "nothing")
 
 	index, err := os.Open(filepath.Join(data, "cache", "calls")) // which empties the kernel's cache of it
@@ -85,10 +87,20 @@ func TestKnownBugHungReadOfTheIndexStopsTheNode(t *testing.T) {
 	case <-time.After(patience):
 		t.Fatal("the index is not read from its file")
 	}
-	var symptom error
 	stalled := time.AfterFunc(15*time.Second, free)
-	if u.run("send", "--sos", "help"); !stalled.Stop() {
-		symptom = errors.New("an SOS was saved only once the read had ended")
+	if u.run("send", "--sos", "help meanwhile"); !stalled.Stop() {
+		t.Error("an SOS was saved only once the read had ended")
 	}
-	knownbug.Shows(t, symptom)
+	for _, name := range []string{"a", "b"} {
+		u.startNode(append(loopback, "--peer", radio, "--data", name, "--api", "unix:"+name+".sock")...)
+	}
+	u.run("send", "--api", "unix:a.sock", "--sos", "help relayed")
+	for deadline := time.Now().Add(patience); !strings.Contains(u.run("export", "--api", "unix:b.sock", "--search", "relayed"), "help relayed"); time.Sleep(200 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the node relays no SOS meanwhile")
+		}
+	}
+	if free(); !strings.Contains(u.run("export", "--search", "meanwhile"), "help meanwhile") {
+		t.Error("the index lacks that SOS afterwards")
+	}
 }

@@ -17,7 +17,7 @@ A Go map took 1.8 s of CPU for the same, most of it to make the rows.
 | Pebble 2.1.7 | 15.1 MB | 2.9 s | 54 µs | 116 MB |
 | SQLite (modernc 1.64) | 4.9 MB | 6.4 s | 37 µs | 119 MB |
 
-bbolt won on size and on reads, and its mapping makes the system's cache the only one for rows. It has no checksums, and
+bbolt came first, until [a disk that hangs](#a-disk-that-hangs) had SQLite take its place. It won on size and on reads, and its mapping makes the system's cache the only one for rows. It has no checksums, and
 writes in place. Two things make up for that:
 
 - Each value ends in a CRC, and a panic or a fault inside the engine becomes a rebuild.
@@ -119,8 +119,8 @@ It now lapses for good at the setback, which history's arrivals show. And a foll
 
 ## A disk that hangs
 
-A read of the mapped file that hangs is a page fault, in which Go cannot hand its one thread on. So the whole node stops, where a hung read of history stops only its reader.
-`TestKnownBugHungReadOfTheIndexStopsTheNode` shows it through FUSE: an SOS waited all 15 s.
+A read of bbolt's mapped file that hangs is a page fault, in which Go cannot hand its one thread on. So the whole node stopped, where a hung read of history stops only its reader.
+Through FUSE, an SOS waited all 15 s. Now one is saved and one is relayed meanwhile (`TestHungReadOfTheIndexHoldsNoSOSUp`). Lists and words on a call still wait.
 
 | option | result |
 | --- | --- |
@@ -128,7 +128,8 @@ A read of the mapped file that hangs is a page fault, in which Go cannot hand it
 | Read each page by a call just before it is touched | On paper. The system may drop it in between, and bbolt does not say which page is next. |
 | Lock the mapping in memory | On paper. That is 600 MB, and needs a privilege. |
 | The index in a process of its own | On paper. Every fold reads history, and a library cannot start one. |
-| Pebble or SQLite | See [the engine](#the-engine): 15 MB or 5 MB more, and look-ups seven to ten times as slow. |
+| Pebble, or SQLite with a row for each entry | See [the engine](#the-engine): 15 MB or 5 MB more, and look-ups seven to ten times as slow. Not built. |
+| **SQLite with a row for each block of entries** | Chosen. See [below](#sqlite-in-blocks). |
 | A B+ tree of our own that reads by calls | Built at `8fcd4423`, in about 670 lines. It cures the hang, and was not taken. |
 
 That tree is small because changes come sorted and in bulk, from one writer, and a file in doubt is thrown away. With it a new SOS was saved while the index hung, though a word on a call still waited.
@@ -144,22 +145,34 @@ Here are 1,480,000 calls in 2 million messages, over HTTP, in turn on four cores
 | the first build's CPU | 139 s | 85 s |
 | the file | 657 MB | 470 MB |
 
-**bbolt stays.** The index is meant to stand on a well-kept engine. A fault in a new one could give a wrong list at any desk, where the hang needs a failing disk.
-The tree had only its author's tests.
+The tree was not taken, since the index is meant to stand on a well-kept engine, and it had only its author's tests.
 
-**SQLite was then built too,** at `ba274305`, whose copy of this file has its design. An SOS is saved, and another relayed, while a read hangs. On a busy machine, with the same calls:
+### SQLite in blocks
 
-| | bbolt | SQLite |
+- **The binding is ncruces'.** It takes a file layer written in Go, so SQLite makes no system call of its own, and it runs nothing at a start. modernc's was not tried again.
+- **A row is a block of entries,** of 16 KB where keys come in order and 4 KB elsewhere. SQLite keeps the tree and the free pages, and our code splits and joins blocks. With 4 KB for all, a list took 0.68 s and a search 1.4 s, against 0.49 and 0.89.
+- **Blocks leave no gaps between their keys,** and each has a CRC. So damage to SQLite's own pages cannot pass for a missing entry (`TestNoDamagedPageGivesAWrongAnswer`).
+- **There is no WAL,** which maps a file and needs room twice. The changes in memory hide what a save is writing, so it need only wait for the readers that began before it. The price is that a reader who hangs on history holds that save up, and all readers once the next is due.
+- **There is no journal on disk.** A mark in the file is cleared and synced before a save, and set after it. A crash in between costs a rebuild, as a broken seal did. Pages that the disk refuses stay in memory, so a full disk cannot tear the tree.
+
+The same 1,480,000 calls, on a machine with about 1.5 times its work. The first five rows are three runs each over HTTP, in turn. The next three are one run of `BenchmarkDesk` on one thread.
+
+| | bbolt, at `1bdd30c8` | SQLite |
 | --- | --- | --- |
-| a full relay's peak memory, five runs | 28.1 to 29.6 MB | 27.9 to 30.4 MB |
-| the same, built with cgo | 29.7 to 31.2 MB | 29.8 to 31.9 MB |
-| from a start to the whole list, cold | 0.94 to 2.8 s | 0.42 to 1.1 s |
-| a warm list | 0.33 s | 0.49 s |
-| the feed, for a call | 12 to 19 µs | 13 to 24 µs |
+| from a start to the whole list | 0.49 to 0.85 s | 0.37 to 0.76 s |
+| the same, with the index out of the cache | 0.94 to 2.8 s | 0.42 to 1.1 s |
+| a search's CPU | 0.68 to 0.72 s | 0.60 to 1.03 s |
+| the feed's CPU for a call | 12 to 19 µs | 13 to 24 µs |
+| anonymous and mapped memory after those | 38 to 39 MB, and 620 | 38 to 40 MB, and 23 |
+| a list, a search, and 1,000 calls of the feed | 0.33 s, 0.82 s, 23 ms | 0.49 s, 0.89 s, 31 ms |
+| the first build | 77 s | 57 s |
 | the file | 646 MB | 419 MB |
 | the stripped program | 24.3 MB | 29.8 MB |
+| a full relay's peak, in each run of `bench/relay -for 68s -rate 800 -bounded -max-bytes 20000000 load`, side by side | 29.2, 28.8, 29.6, 28.6, 28.1 MB | 29.2, 30.4, 29.2, 27.9, 28.0 MB |
+| the same with cgo | 31.2, 30.8, 29.8, 29.8, 29.7 MB | 31.7, 31.9, 30.3, 29.8, 30.3 MB |
 
-It is not taken yet. It went past 30 MB, a reader that hangs on history comes to hold up all readers, and neither the app's checks nor the whole model of calls have been run on it.
+So a warm list and the feed are dearer, and a cold start, a build and the file are cheaper. A relay never runs SQLite, and one look showed the same anonymous and mapped memory in both.
+Both builds pass 30 MB in some runs on so busy a machine.
 
 ## Two slow readers
 

@@ -174,7 +174,7 @@ func (f *feeding) addAgain(r *row) bool {
 
 // add reports whether the page has room for more.
 func (f *feeding) add(r *row, give, left bool) bool {
-	f.batch = append(f.batch, change{row: *r, left: left, after: f.At})
+	f.batch = append(f.batch, change{row: r.clone(), left: left, after: f.At})
 	if give {
 		f.batch[len(f.batch)-1].places = r.places()
 	}

@@ -116,7 +116,7 @@ func (c *callTables) forget(tx *tables.Tx, p *progress, lost func(floodlight.Cur
 	for r := range rowsFrom(tx, 0) {
 		for s := range r.placesBack() {
 			if lost(s) {
-				revisions = append(revisions, &revision{id: r.id, was: new(*r), places: slices.DeleteFunc(r.places(), lost), shrunk: true})
+				revisions = append(revisions, &revision{id: r.id, was: new(r.clone()), places: slices.DeleteFunc(r.places(), lost), shrunk: true})
 				break
 			}
 		}

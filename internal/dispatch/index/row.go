@@ -169,7 +169,13 @@ func (r *row) decode(key tables.Key, encoded []byte) {
 	r.earlier = rest
 }
 
-// rowsFrom yields the rows in the order of their last change. Each is good only until the next.
+func (r *row) clone() row {
+	c := *r
+	c.earlier = slices.Clone(r.earlier)
+	return c
+}
+
+// rowsFrom yields the rows in the order of their last change. Each is good only until the next, unless it is cloned.
 func rowsFrom(tx *tables.Tx, from floodlight.Cursor) iter.Seq[*row] {
 	return func(yield func(*row) bool) {
 		var r row

@@ -23,7 +23,7 @@ func (c *callTables) followTrust() error {
 		var revisions []*revision
 		for r := range rowsFrom(tx, floodlight.Start) {
 			if r.is(official) {
-				revisions = append(revisions, &revision{id: r.id, was: new(*r), places: r.places()})
+				revisions = append(revisions, &revision{id: r.id, was: new(r.clone()), places: r.places()})
 			}
 		}
 		if err := c.revise(tx, &next, revisions); err != nil {

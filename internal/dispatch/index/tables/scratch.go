@@ -5,7 +5,6 @@ import (
 	"os"
 
 	"github.com/tidwall/btree"
-	bolt "go.etcd.io/bbolt"
 )
 
 // Scratch is where a Set moves when its file may not grow. What is there lasts only until Close.
@@ -32,17 +31,17 @@ func (s Scratch) moved(from file, changes *btree.BTreeG[change]) (file, error) {
 		return file{}, err
 	}
 	switch to.path = out.Name(); {
-	case !to.grow(from.claimed + growthBytes):
+	case !to.grow(from.claimed + slackBytes):
 		err = errNoRoom
 	case from.db != nil:
-		err = from.db.View(func(tx *bolt.Tx) error { return tx.CopyFile(to.path, 0o600) })
+		err = from.db.pages.copyTo(out)
 	}
 	if err = errors.Join(err, out.Close()); err == nil {
-		err = guard(to.open)
+		err = to.open(0)
 	}
 	_ = os.Remove(to.path) // so that a crash leaves nothing. Windows allows it only once the file is closed.
 	if err == nil {
-		err = to.write(changes)
+		err = to.save(changes)
 	}
 	if err != nil {
 		to.remove()

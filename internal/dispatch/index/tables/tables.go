@@ -1,6 +1,6 @@
 // Package tables keeps a few sorted tables that can always be made again from something else.
 //
-// Changes go to memory, and Save writes them to a bbolt file in the background. Readers see both
+// Changes go to memory, and Save writes them to an SQLite file in the background. Readers see both
 // together, so a disk that is full or slow changes no answer and holds up no reader.
 package tables
 
@@ -16,7 +16,7 @@ import (
 // ErrDamaged says that the file gave nonsense. Intact is false from then on, until Clear.
 var ErrDamaged = errors.New("the index's file is damaged")
 
-// Table names a table.
+// Table names a table. The last value is not to be used.
 type Table byte
 
 // Key orders the entries of a table.
@@ -129,9 +129,10 @@ func (s *Set) Begin() *Tx {
 }
 
 func (s *Set) begin() *Tx {
-	tx := &Tx{set: s, changes: s.changes}
+	tx := &Tx{set: s, changes: s.changes, idle: map[Table]*cursor{}}
 	if s.file.db != nil {
-		tx.disk, tx.failed = s.file.db.Begin(false)
+		tx.db, tx.readers = s.file.db, s.file.db.readers
+		tx.readers.Add(1)
 	}
 	return tx
 }
@@ -158,6 +159,9 @@ func (s *Set) Saving() bool {
 
 // Save waits for the one before, and begins to write the changes. If that fails they stay in
 // memory for the next.
+//
+// The file keeps no old versions. A Tx that begins from now on has all of these changes, which hide
+// whatever the file says of their keys meanwhile. So the writing only has to wait for those that began earlier.
 func (s *Set) Save() {
 	s.saver.Wait()
 	if s.unsaved = 0; s.file.path == "" || s.changes.Len() == 0 || !s.Intact() {
@@ -165,7 +169,12 @@ func (s *Set) Save() {
 	}
 	f, changes, mayMove := s.file, s.changes, s.Scratch.Dir != "" && !s.file.nameless && s.held > s.Scratch.Bytes
 	s.saving, s.turn = true, s.turn+1
+	earlier := new(sync.WaitGroup)
+	if f.db != nil {
+		earlier, f.db.readers = f.db.readers, earlier
+	}
 	s.saver.Go(func() {
+		earlier.Wait()
 		err := f.save(changes)
 		if err != nil && mayMove && !errors.Is(err, ErrDamaged) {
 			if moved, failed := s.Scratch.moved(f, changes); failed == nil {

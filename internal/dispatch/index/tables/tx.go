@@ -1,51 +1,44 @@
 package tables
 
 import (
-	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"iter"
-	"runtime/debug"
+	"slices"
+	"sync"
 
 	"github.com/tidwall/btree"
-	bolt "go.etcd.io/bbolt"
 )
 
-// Tx is the tables at one moment, for one goroutine. Its values are good until Run returns.
+// Tx is the tables at one moment, for one goroutine.
 type Tx struct {
 	set     *Set
 	changes *btree.BTreeG[change]
-	bytes   int      // of the changes that it has made
-	freed   int      // and of those that they replace
-	disk    *bolt.Tx // nil while there is no file
-	buckets map[Table]*bolt.Bucket
-	failed  error
-	inFile  bool // a panic now is the file's fault
+	bytes   int       // of the changes that it has made
+	freed   int       // and of those that they replace
+	db      *database // nil while there is no file
+	readers *sync.WaitGroup
+	idle    map[Table]*cursor // each still has the block that it read last
 }
+
+// damage is the panic that ends a Tx whose file has failed.
+type damage struct{ err error }
 
 // Run calls f, which alone may use the Tx. A file that gives nonsense ends f with ErrDamaged.
 func (tx *Tx) Run(f func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // the file is mapped
 	defer func() {
-		if tx.disk != nil {
-			_ = tx.disk.Rollback() // it wrote nothing
+		if tx.db != nil {
+			tx.readers.Done()
 		}
-		if cause := recover(); cause != nil {
-			if _, fault := cause.(interface{ Addr() uintptr }); !fault && !tx.inFile {
-				panic(cause)
-			}
-			err = tx.fail(cause)
+		switch cause := recover().(type) {
+		case nil:
+		case damage:
+			tx.set.damaged.Store(true)
+			err = cause.err
+		default:
+			panic(cause)
 		}
 	}()
-	if tx.failed != nil {
-		return tx.fail(tx.failed)
-	}
 	return f()
-}
-
-func (tx *Tx) fail(cause any) error {
-	tx.set.damaged.Store(true)
-	return fmt.Errorf("%w: %v", ErrDamaged, cause)
 }
 
 // Bytes is about how much memory its changes take.
@@ -98,38 +91,27 @@ func (tx *Tx) Get(table Table, key Key) []byte {
 // Need is Get for an entry that only damage can have removed.
 func (tx *Tx) Need(table Table, key Key) []byte {
 	value := tx.Get(table, key)
-	if tx.inFile = value == nil; tx.inFile {
-		panic("an entry is missing")
+	if value == nil {
+		panic(damage{fmt.Errorf("%w: an entry is missing", ErrDamaged)})
 	}
 	return value
 }
 
-func (tx *Tx) saved(table Table, key Key) (value []byte) {
-	tx.inFile = true
-	if bucket := tx.bucket(table); bucket != nil {
-		if stored := bucket.Get(key.encode()); stored != nil {
-			value = checked(key, stored)
-		}
+func (tx *Tx) saved(table Table, key Key) []byte {
+	c := tx.seek(table, key)
+	defer c.release()
+	if c.key != key {
+		return nil
 	}
-	tx.inFile = false
-	return value
+	return slices.Clone(c.value)
 }
 
-func (tx *Tx) bucket(table Table) *bolt.Bucket {
-	if tx.disk != nil && tx.buckets == nil {
-		tx.buckets = map[Table]*bolt.Bucket{}
-		_ = tx.disk.ForEach(func(name []byte, b *bolt.Bucket) error {
-			tx.buckets[Table(name[0])] = b
-			return nil
-		})
-	}
-	return tx.buckets[table]
-}
-
-// From yields a table's entries in order, from a key on. The Tx must not be changed meanwhile.
+// From yields a table's entries in order, from a key on. Each value is good only until the next.
+// The Tx must not be changed meanwhile.
 func (tx *Tx) From(table Table, from Key) iter.Seq2[Key, []byte] {
 	return func(yield func(Key, []byte) bool) {
 		file, more := tx.seek(table, from), true
+		defer file.release()
 		tx.changes.Ascend(change{table: table, key: from}, func(c change) bool {
 			if c.table != table {
 				return false
@@ -160,64 +142,45 @@ func (tx *Tx) Under(table Table, a uint64) iter.Seq2[Key, []byte] {
 // cursor walks a table of the file.
 type cursor struct {
 	tx    *Tx
-	bolt  *bolt.Cursor
+	table Table
+	block block
+	rest  entries // of the block
 	key   Key
 	value []byte // nil at the end
 }
 
 func (tx *Tx) seek(table Table, from Key) *cursor {
-	c := &cursor{tx: tx}
-	tx.inFile = true
-	if bucket := tx.bucket(table); bucket != nil {
-		c.bolt = bucket.Cursor()
-		c.take(c.bolt.Seek(from.encode()))
+	c := tx.idle[table]
+	if delete(tx.idle, table); c == nil {
+		c = &cursor{tx: tx, table: table}
 	}
-	tx.inFile = false
+	if at := (spot{table, from}); tx.db != nil {
+		if !c.block.covers(at) {
+			c.read(at)
+		}
+		_, c.rest = c.block.entries.split(at)
+		c.next()
+	}
 	return c
 }
 
+func (c *cursor) release() { c.tx.idle[c.table] = c }
+
+func (c *cursor) read(at spot) {
+	if err := c.tx.db.find(at, &c.block); err != nil {
+		panic(damage{err})
+	}
+}
+
 func (c *cursor) next() {
-	c.tx.inFile = true
-	c.take(c.bolt.Next())
-	c.tx.inFile = false
-}
-
-func (c *cursor) take(key, stored []byte) {
-	if c.value = nil; key != nil {
-		if c.key = (Key{A: binary.BigEndian.Uint64(key)}); len(key) > 8 {
-			c.key.B = binary.BigEndian.Uint64(key[8:])
-		}
-		c.value = checked(c.key, stored)
+	for len(c.rest) == 0 && c.block.to.table == c.table {
+		at := c.block.to
+		c.read(at)
+		_, c.rest = c.block.entries.split(at)
 	}
-}
-
-func (k Key) encode() []byte {
-	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 16), k.A)
-	if k.B != 0 {
-		encoded = binary.BigEndian.AppendUint64(encoded, k.B)
+	var at spot
+	if at, c.value, c.rest = c.rest.cut(); at.table != c.table {
+		c.value = nil
 	}
-	return encoded
-}
-
-// bbolt has no checksums of its own, so each value in the file ends with one.
-const sumBytes = 4
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func sum(key Key, value []byte) uint32 {
-	both := key.A ^ key.B
-	return crc32.Update(uint32(both^both>>32), castagnoli, value)
-}
-
-func withSum(key Key, value []byte) []byte {
-	stored := append(make([]byte, 0, len(value)+sumBytes), value...)
-	return binary.LittleEndian.AppendUint32(stored, sum(key, value))
-}
-
-func checked(key Key, stored []byte) []byte {
-	end := len(stored) - sumBytes
-	if sum(key, stored[:end]) != binary.LittleEndian.Uint32(stored[end:]) {
-		panic("a checksum is wrong")
-	}
-	return stored[:end:end]
+	c.key = at.key
 }
