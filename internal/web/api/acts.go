@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -86,8 +85,7 @@ func (s *server) write(w http.ResponseWriter, r *http.Request, example string, s
 			return err
 		}
 	}
-	once := call.OnceOf(key, floodlight.ID(*cmp.Or(doc.Continues, new(schema.ID))), doc.Intent)
-	return s.speak(r, doc, s.rations.of(floodlight.KindSOS, call.Body{Act: doc.Act}), once, func(who call.Speaker) error {
+	return s.speak(r, doc, func(who call.Speaker) error {
 		saved, err := save(doc, who, key)
 		if err != nil {
 			return err
@@ -96,22 +94,13 @@ func (s *server) write(w http.ResponseWriter, r *http.Request, example string, s
 	})
 }
 
-// speak has something saved for a phone. A guest pays for it from a ration, unless that fails.
-func (s *server) speak(r *http.Request, from schema.Act, ration ration, once string, save func(call.Speaker) error) (err error) {
+// speak has something saved for a phone.
+func (s *server) speak(r *http.Request, from schema.Act, save func(call.Speaker) error) error {
 	if len(from.Device) > maxDeviceBytes {
 		return malformed("a device has at most %d bytes", maxDeviceBytes)
 	}
-	who, refund := s.speakerOf(r, from), func() {}
-	if RoleOf(r).Guest() {
-		if refund, err = s.rations.charge(r, ration, who.Devices[0], once); err != nil {
-			return err
-		}
-	}
 	defer gate.HoldStop(r.Context())()
-	if err = save(who); err != nil {
-		refund()
-	}
-	return err
+	return save(s.speakerOf(r, from))
 }
 
 func (s *server) via() string { return cmp.Or(s.station, s.herald.Setting().Name) }
@@ -149,23 +138,6 @@ func (role Role) mayDo(doc *schema.Act) error {
 		doc.Side = call.AsCaller
 	}
 	return nil
-}
-
-// charge takes nothing for a retry, which makes no second message.
-func (g guestRations) charge(r *http.Request, ration ration, device, once string) (refund func(), err error) {
-	now, forget := time.Now(), func() {}
-	if once != "" {
-		var repeat bool
-		if repeat, forget = g.paid.note(now, r.URL.Path, device, once); repeat {
-			return forget, nil
-		}
-	}
-	giveBack, err := ration.take(now, gate.AddressOf(r.RemoteAddr), device)
-	if err != nil {
-		forget()
-		return nil, err
-	}
-	return func() { giveBack(); forget() }, nil
 }
 
 func readJSON(w http.ResponseWriter, r *http.Request, doc any, example string) error {

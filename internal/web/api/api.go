@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	_ "embed" // for the OpenAPI description
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -46,6 +47,7 @@ type Config struct {
 
 type server struct {
 	node    *floodlight.Node
+	sender  rationed
 	version string
 	calls   *index.Index
 	keys    func() call.Trust
@@ -63,7 +65,6 @@ type server struct {
 	latests           gate.Room
 	// Readers of all calls may wait long for history to be read, and pages do not wait behind them.
 	allCalls, allNotices, pages, screens gate.Room
-	rations                              guestRations
 	// stepping makes readers of history take turns on half of the cores, or a send would wait for the CPU behind all of them.
 	stepping gate.Room
 }
@@ -76,9 +77,9 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 		node:     node, version: cfg.Version, calls: cmp.Or(cfg.Calls, index.New(node, index.Options{})), keys: cfg.Trust,
 		inbox: make(gate.Room, 1), inboxQueue: make(gate.Room, maxInboxQueue), waiters: make(gate.Room, most.Waiters), latests: make(gate.Room, maxLatests),
 		allCalls: make(gate.Room, 2), allNotices: make(gate.Room, 1), pages: make(gate.Room, 2), screens: make(gate.Room, 2),
-		lines: make(gate.Room, maxLines), capacity: most, rations: newGuestRations(),
+		lines: make(gate.Room, maxLines), capacity: most, sender: rationed{node, newGuestRations()},
 	}
-	s.writer, s.station = act.NewWriter(node, s.calls), cfg.Station
+	s.writer, s.station = act.NewWriter(s.sender, s.calls), cfg.Station
 	s.certificateEnd, s.herald = cfg.CertificateEnd, cfg.Herald
 	mux := http.NewServeMux()
 	run := rand.Text()
@@ -174,7 +175,8 @@ func (rt route) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if err := handle(w, r); err != nil {
-		if r.Context().Err() != nil { // the node is stopping, or nobody is left to read this
+		// The node is stopping, or nobody is left to read this. Any other failure may have left a message saved.
+		if ended := r.Context().Err(); ended != nil && errors.Is(err, ended) {
 			err = floodlight.ErrClosed
 		}
 		drain(r)

@@ -27,7 +27,7 @@ func (s *server) signOn(w http.ResponseWriter, r *http.Request) error {
 		return forbidden("the role %v needs a device for that", RoleOf(r))
 	}
 	var doc schema.Crew
-	return answerIf(w, &doc, s.speak(r, schema.Act{Device: in.Device}, s.rations.replies, "", func(who call.Speaker) error {
+	return answerIf(w, &doc, s.speak(r, schema.Act{Device: in.Device}, func(who call.Speaker) error {
 		id, err := s.writer.SignOn(r.Context(), who, in.Name, in.At, in.Off)
 		if err != nil {
 			return err

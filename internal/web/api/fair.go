@@ -21,10 +21,9 @@ type ration struct {
 
 // take charges the address only for what its phones may send, so that a runaway phone leaves room for the others there.
 func (r ration) take(now time.Time, address, device string) (refund func(), err error) {
-	const what = "such messages have come from this phone or its address"
 	phone, shared, forget := address+" "+device, r.addresses, func() {}
 	if wait, taken := r.phones.Take(now, phone, 0); !taken {
-		return nil, tooFast(what, wait)
+		return nil, tooFast(overRation, wait)
 	}
 	if r.newcomers != nil {
 		var known bool
@@ -33,12 +32,22 @@ func (r ration) take(now time.Time, address, device string) (refund func(), err 
 		}
 	}
 	undo := func() { r.phones.GiveBack(phone); forget() }
-	if wait, taken := shared.Take(now, address, 0); !taken {
+	giveBack, err := takeShared(now, shared, address)
+	if err != nil {
 		undo()
-		return nil, tooFast(what, wait)
+		return nil, err
 	}
-	return func() { undo(); shared.GiveBack(address) }, nil
+	return func() { undo(); giveBack() }, nil
 }
+
+func takeShared(now time.Time, shared *gate.Buckets, address string) (refund func(), err error) {
+	if wait, taken := shared.Take(now, address, 0); !taken {
+		return nil, tooFast(overRation, wait)
+	}
+	return func() { shared.GiveBack(address) }, nil
+}
+
+const overRation = "such messages have come from this phone or its address"
 
 func tooFast(what string, wait time.Duration) error {
 	seconds := int(math.Ceil(wait.Seconds()))

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/web/gate"
@@ -48,16 +49,27 @@ func (role Role) Device(secret string) string {
 		return call.GuestMark
 	}
 	sum := sha256.Sum256([]byte("floodlight device " + secret))
-	return call.GuestMark + base64.RawURLEncoding.EncodeToString(sum[:])[:15]
+	return (call.GuestMark + base64.RawURLEncoding.EncodeToString(sum[:]))[:guestDeviceBytes]
 }
 
-type roleKey struct{}
+const guestDeviceBytes = 16
+
+// visit is who makes a request.
+type visit struct {
+	role    Role
+	address string
+	paid    *atomic.Bool // for a message, in this request
+}
+
+type visitKey struct{}
+
+func visitOf(ctx context.Context) visit {
+	v, _ := ctx.Value(visitKey{}).(visit)
+	return v
+}
 
 // RoleOf returns the role in which a request was made.
-func RoleOf(r *http.Request) Role {
-	role, _ := r.Context().Value(roleKey{}).(Role)
-	return role
-}
+func RoleOf(r *http.Request) Role { return visitOf(r.Context()).role }
 
 // Tokens are the secrets of the roles that have one.
 type Tokens map[Role]string
@@ -79,7 +91,7 @@ func WithRoles(tokens Tokens, next http.Handler) http.Handler {
 			role = Metrics
 		}
 		ctx := context.WithValue(r.Context(), deskTokenKey{}, tokens[Desk])
-		r = r.WithContext(context.WithValue(ctx, roleKey{}, role))
+		r = r.WithContext(context.WithValue(ctx, visitKey{}, visit{role, gate.AddressOf(r.RemoteAddr), new(atomic.Bool)}))
 		switch allowed := scrapes || role <= weakestFor(r); {
 		case !allowed && role == Resident && token != "":
 			refuseToken(w)

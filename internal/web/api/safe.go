@@ -20,8 +20,7 @@ func (s *server) checkIn(w http.ResponseWriter, r *http.Request) error {
 	if err := readJSON(w, r, &in, `{"name": "Ann Lee", "text": "At my sister's"}`); err != nil {
 		return err
 	}
-	once := call.OnceOf(key, floodlight.ID{}, call.Intent{Name: in.Name, Text: in.Text})
-	return s.speak(r, schema.Act{Device: in.Device}, s.rations.checkIns, once, func(who call.Speaker) error {
+	return s.speak(r, schema.Act{Device: in.Device}, func(who call.Speaker) error {
 		who.Via = s.via()
 		body, err := call.ComposeCheckIn(who, in.Name, in.Text)
 		if err != nil {
@@ -44,7 +43,7 @@ func (s *server) withdrawCheckIn(w http.ResponseWriter, r *http.Request) error {
 	} else if RoleOf(r).Guest() && in.Device == "" {
 		return forbidden("the role %v needs a device for that", RoleOf(r))
 	}
-	return answerIf(w, &struct{}{}, s.speak(r, schema.Act{Device: in.Device}, s.rations.replies, "", func(who call.Speaker) error {
+	return answerIf(w, &struct{}{}, s.speak(r, schema.Act{Device: in.Device}, func(who call.Speaker) error {
 		return s.writer.WithdrawCheckIn(r.Context(), who, id)
 	}))
 }

@@ -38,16 +38,12 @@ func (s *server) send(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	refund := func() {}
 	if RoleOf(r).Guest() {
-		if body, refund, err = s.vet(r, kind, body, key); err != nil {
+		if body, err = s.vet(r, body); err != nil {
 			return err
 		}
 	}
-	if err = s.save(w, r, kind, body, key); err != nil {
-		refund()
-	}
-	return err
+	return s.save(w, r, kind, body, key)
 }
 
 func (s *server) save(w http.ResponseWriter, r *http.Request, kind floodlight.Kind, body []byte, key string) error {
@@ -57,7 +53,7 @@ func (s *server) save(w http.ResponseWriter, r *http.Request, kind floodlight.Ki
 	if kind == floodlight.KindStatus {
 		limits.Until = gate.ArrivalOf(r).Add(decideWithin)
 	}
-	id, err := s.node.SendLimited(context.WithoutCancel(r.Context()), kind, body, key, limits)
+	id, err := s.sender.SendLimited(context.WithoutCancel(r.Context()), kind, body, key, limits)
 	if err != nil {
 		return err
 	}
