@@ -42,7 +42,8 @@ func (s *Shelter) Certificate(hello *tls.ClientHelloInfo) (*tls.Certificate, err
 func (s *Shelter) ownCertificate(host string) *tls.Certificate {
 	s.own.mu.Lock()
 	defer s.own.mu.Unlock()
-	if s.own.byHost[host] == nil {
+	// The clock may have been set since, and a sheet must show the one that the next start will serve.
+	if kept := s.own.byHost[host]; kept == nil || ends(kept, time.Now()) {
 		s.own.byHost[host] = s.loadOwn(host, time.Now())
 	}
 	return s.own.byHost[host]
@@ -56,12 +57,16 @@ func (s *Shelter) loadOwn(host string, now time.Time) *tls.Certificate {
 		if now.Before(certificate.Leaf.NotBefore) {
 			s.Logger.Warn("the certificate is not yet valid; set the clock, or delete the file if the clock is right", "file", name)
 		}
-		if now.Add(renewal).Before(certificate.Leaf.NotAfter) {
+		if !ends(certificate, now) {
 			return certificate
 		}
 		s.Logger.Warn("a certificate has ended or soon will, and is replaced", "file", name)
 		name = fmt.Sprintf("%s.%d.pem", strings.ReplaceAll(host, ":", "-"), edition)
 	}
+}
+
+func ends(certificate *tls.Certificate, now time.Time) bool {
+	return !now.Add(renewal).Before(certificate.Leaf.NotAfter)
 }
 
 func parseOwn(text string) (*tls.Certificate, error) {
