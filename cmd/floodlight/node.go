@@ -154,6 +154,7 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	herald := roll.NewHerald(node, calls, f.dir)
 	herald.Trust = trusted.Keys
 	served := api.Config{Token: f.token, Version: version(), Calls: calls, Trust: trusted.Keys, Station: f.https.station, Herald: herald, Mounts: mounts}
+	served.TrustFault = trusted.Fault
 	if f.https.cert != "" {
 		served.CertificateEnd = place.CountyEnd
 	}

@@ -47,6 +47,9 @@ func printStatus(out io.Writer, s client.Status) error {
 	fmt.Fprintf(table, "state\t%s\n", strings.Join(nodeStates(s), "; "))
 	fmt.Fprintf(table, "messages\t%s, in %s\n", humanize.Comma(int64(s.Messages)), humanize.Bytes(uint64(s.DiskBytes)))
 	fmt.Fprintf(table, "history\t%s\n", describeHistory(s))
+	if s.TrustFault != "" {
+		fmt.Fprintf(table, "trust\tthe list of keys needs mending, so orders may be missing: %s\n", oneLine(s.TrustFault))
+	}
 	if s.MaxLinks > 0 {
 		fmt.Fprintf(table, "radio\t%s, as its neighbours list it among their links\n", s.Addr)
 	}

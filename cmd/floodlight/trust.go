@@ -106,7 +106,7 @@ func newTrustRemoveCommand() *cobra.Command {
 		removed := client.Trust{}
 		err := editTrust(cmd, dir, func(keys client.Trust) error {
 			for key, name := range keys {
-				if which == name || strings.EqualFold(which, fmt.Sprintf("%x", key)) || strings.EqualFold(which, floodlight.Fingerprint(key[:])) {
+				if strings.EqualFold(which, name) || strings.EqualFold(which, fmt.Sprintf("%x", key)) || strings.EqualFold(which, floodlight.Fingerprint(key[:])) {
 					removed[key] = name
 					delete(keys, key)
 				}

@@ -26,6 +26,8 @@ type NoticeKeys struct {
 	Sum uint32
 	// Outline is where it holds, as EncodeOutlines gives it.
 	Outline string
+	// Hearsay has the other keys on whose alerts a withdrawal rests: the first 32 hex digits of each, between spaces.
+	Hearsay string
 }
 
 // noticeTrailer ignores a value of another type, as a trailer does for its later keys.
@@ -36,10 +38,11 @@ type noticeTrailer struct {
 	Source     any `json:"source,omitempty"`
 	Sum        any `json:"sum,omitempty"`
 	Outline    any `json:"outline,omitempty"`
+	Hearsay    any `json:"hearsay,omitempty"`
 }
 
 func (k NoticeKeys) trailer() noticeTrailer {
-	return noticeTrailer{given(k.Priority), given(k.Follows), given(k.ReplacedBy), given(k.Source), given(k.Sum), given(k.Outline)}
+	return noticeTrailer{given(k.Priority), given(k.Follows), given(k.ReplacedBy), given(k.Source), given(k.Sum), given(k.Outline), given(k.Hearsay)}
 }
 
 func (t noticeTrailer) keys() NoticeKeys {
@@ -52,6 +55,7 @@ func (t noticeTrailer) keys() NoticeKeys {
 	k.ReplacedBy, _ = t.ReplacedBy.(string)
 	k.Source, _ = t.Source.(string)
 	k.Outline, _ = t.Outline.(string)
+	k.Hearsay, _ = t.Hearsay.(string)
 	if sum, _ := t.Sum.(float64); sum > 0 && sum <= math.MaxUint32 {
 		k.Sum = uint32(sum)
 	}

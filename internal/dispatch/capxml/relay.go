@@ -179,7 +179,7 @@ func (r *relay) settle() error {
 // Ending is the withdrawal that is due for a notice whose end is Implied.
 func Ending(n schema.Notice, now time.Time) call.Body {
 	body := notice.Ending(n.Topic, n.Seq, n.Withdrawal.Text, n.ReplacedBy, now)
-	if n.Act != call.Announce {
+	if body.Hearsay = n.Hearsay; n.Act != call.Announce {
 		body.Source = notice.NeverSent
 	}
 	return body

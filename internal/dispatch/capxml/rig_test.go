@@ -159,7 +159,9 @@ func (d *desk) On(topics ...string) ([]schema.Notice, error) {
 }
 
 func (d *desk) Implied() ([]schema.Notice, error) {
-	return d.look(func() ([]notice.Notice, error) { return d.board.Implied(floodlight.Status{}, time.Now()) })
+	return d.look(func() ([]notice.Notice, error) {
+		return d.board.Implied(floodlight.Status{Identity: keyOf(d.key)}, time.Now())
+	})
 }
 
 func (d *desk) must(err error) {

@@ -53,7 +53,7 @@ type Options struct {
 type Index struct {
 	source  Source
 	options Options
-	trust   atomic.Pointer[call.Trust]
+	trust   atomic.Pointer[func() call.Trust]
 	idle    *time.Timer
 	closed  atomic.Bool
 	room    room
@@ -83,7 +83,13 @@ func New(source Source, options Options) *Index {
 }
 
 // SetTrust replaces the trusted keys.
-func (x *Index) SetTrust(trust call.Trust) { x.trust.Store(new(maps.Clone(trust))) }
+func (x *Index) SetTrust(trust call.Trust) {
+	trust = maps.Clone(trust)
+	x.FollowTrust(func() call.Trust { return trust })
+}
+
+// FollowTrust has each read ask for the trusted keys. A list that keys has returned must not change.
+func (x *Index) FollowTrust(keys func() call.Trust) { x.trust.Store(&keys) }
 
 // Now is the time by Options.Now.
 func (x *Index) Now() time.Time { return x.options.Now() }

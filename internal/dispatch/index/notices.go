@@ -54,7 +54,7 @@ func (x *Index) NoticesSoFar() (board *notice.Board, reading bool, err error) {
 		x.notices.tables = new(noticeTables)
 		x.notices.tables.open(x, noticesFile)
 	}
-	n, trust := x.notices.tables, *x.trust.Load()
+	n, trust := x.notices.tables, (*x.trust.Load())()
 	if err = n.update(status, trust); errors.Is(err, tables.ErrDamaged) {
 		err = n.update(status, trust)
 	}

@@ -33,7 +33,7 @@ func (x *Index) view() (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, trust, now := x.calls.tables, *x.trust.Load(), x.options.Now()
+	c, trust, now := x.calls.tables, (*x.trust.Load())(), x.options.Now()
 	if c == nil {
 		c = new(callTables)
 		c.open(x, callsFile)

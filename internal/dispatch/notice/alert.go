@@ -12,6 +12,7 @@ type alert struct {
 	// Record is zero until all of it has arrived, and for what an earlier release relayed.
 	Record
 	recorded bool
+	by       key // that signed its record
 	notices  []*relayed
 
 	refers, referrers []*alert
@@ -80,6 +81,7 @@ func (all alerts) addNotice(a *alert, s *said, number int) *relayed {
 
 func (all alerts) addRecord(a *alert, from topics) {
 	a.Record, a.recorded = from.record(a.topic)
+	a.by = from[topic{a.office, a.name + recordMark + "1"}].withdrawal.key
 	for _, name := range a.Refers {
 		earlier := all.get(topic{a.office, name})
 		a.refers, earlier.referrers = append(a.refers, earlier), append(earlier.referrers, a)

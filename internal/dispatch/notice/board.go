@@ -2,6 +2,7 @@ package notice
 
 import (
 	"crypto/ed25519"
+	"encoding/hex"
 	"maps"
 	"math"
 	"slices"
@@ -28,6 +29,7 @@ type History interface {
 type Board struct {
 	history History
 	trust   call.Trust
+	halves  map[string]bool // the first half of each of those keys, in hex
 
 	mu         sync.Mutex
 	official   topics
@@ -40,7 +42,11 @@ type Board struct {
 
 // NewBoard makes an empty one. The trusted keys must not change.
 func NewBoard(history History, trust call.Trust) *Board {
-	return &Board{history: history, trust: trust, official: topics{}, unverified: topics{}, forgotten: math.Inf(-1), list: new(List), stale: true}
+	halves := map[string]bool{}
+	for k := range trust {
+		halves[hex.EncodeToString(k[:len(key{})])] = true
+	}
+	return &Board{history: history, trust: trust, halves: halves, official: topics{}, unverified: topics{}, forgotten: math.Inf(-1), list: new(List), stale: true}
 }
 
 // Office is the name under which a key is trusted, or empty.
@@ -49,7 +55,7 @@ func (b *Board) Office(key ed25519.PublicKey) string { return b.trust.Name(key) 
 // Add takes in any message, in any order. Its date, in Unix seconds, orders the lists.
 func (b *Board) Add(e floodlight.Entry, when float64) {
 	body := call.Parse(e.Body)
-	if body.Topic == "" {
+	if body.Topic == "" || !b.trustsAll(body.Hearsay) {
 		return
 	}
 	b.mu.Lock()
@@ -63,6 +69,16 @@ func (b *Board) Add(e floodlight.Entry, when float64) {
 	}
 	b.official.add(office, e, body, when)
 	b.forgotten, b.judged, b.stale = max(b.forgotten, b.official.trim(mostOfficialTopics)), nil, true
+}
+
+// trustsAll reports whether each key of a call.NoticeKeys.Hearsay is trusted.
+func (b *Board) trustsAll(hearsay string) bool {
+	for half := range strings.FieldsSeq(hearsay) {
+		if !b.halves[half] {
+			return false
+		}
+	}
+	return true
 }
 
 // trim keeps the notices in force, then the rest of their threads, and then the latest.

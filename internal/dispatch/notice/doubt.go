@@ -84,7 +84,7 @@ func (d doubts) about(n *relayed, nowS int64) (all []doubt) {
 		return other.alert == a || other.alert.Exercise && !a.Exercise || n.Clear && other.Clear || otherZones
 	}
 	if others := slices.DeleteFunc(slices.Clone(t.current), apart); len(others) > 0 {
-		earlier, witnesses := a.reachable(func(from *alert) []*alert { return from.refers }), a.witnesses()
+		earlier, witnesses := a.reachable(func(from *alert) []*alert { return from.refers }), a.witnesses(anyAlert)
 		for _, other := range others {
 			spent := other.expired(nowS) && other.alert.SentS < a.SentS && !witnesses[other.alert]
 			if !earlier[other.alert] && !spent {

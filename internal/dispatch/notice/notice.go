@@ -36,6 +36,8 @@ type Notice struct {
 
 	// Implied says that a later alert has ended it, and that no desk has sent its Withdrawal yet.
 	Implied bool
+	// Hearsay is what the node's own withdrawal must then carry, so that it does not outlast the removal of a stolen key.
+	Hearsay string
 	// Stray says that it is a cancellation of alerts of which the node has none.
 	Stray bool
 

@@ -121,7 +121,7 @@ func (r *reading) addVerdict(n *Notice, from *relayed) {
 		} else if !by.Cancels {
 			withdrawal.Text, withdrawal.ReplacedBy = Replaced, from.endedBy.lead().name
 		}
-		by.Body = withdrawal
+		by.Body, n.Hearsay = withdrawal, from.hearsay(r.status.Identity)
 		if n.Withdrawal, n.Implied = &by.Post, true; n.Topic == "" {
 			n.Post, n.LastSeq = by.Post, max(n.LastSeq, from.alert.SentS*1000)
 		}

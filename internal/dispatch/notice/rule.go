@@ -1,7 +1,10 @@
 package notice
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/ed25519"
+	"encoding/hex"
 	"maps"
 	"slices"
 	"strings"
@@ -41,22 +44,22 @@ func (set places) hasAll(some []Place) bool {
 }
 
 // witnesses are the alerts whose places count against this one.
-func (a *alert) witnesses() map[*alert]bool {
+func (a *alert) witnesses(counts func(*alert) bool) map[*alert]bool {
 	return a.reachable(func(from *alert) []*alert {
 		return slices.DeleteFunc(slices.Clone(from.referrers), func(later *alert) bool {
-			return from != a && (!from.Cancel || !later.Cancel) || later.Exercise && !a.Exercise || later.lead() == nil
+			return from != a && (!from.Cancel || !later.Cancel) || later.Exercise && !a.Exercise || later.lead() == nil || !counts(later)
 		})
 	})
 }
 
-// ender returns an alert that has a part in the notice's end, or nil if it has not ended.
-func (n *relayed) ender() *alert {
+// ender returns an alert that has a part in the notice's end, or nil if it has not ended. It goes by those that count.
+func (n *relayed) ender(counts func(*alert) bool) *alert {
 	if len(n.alert.referrers) == 0 || n.revived() {
 		return nil
 	}
 	var ender *alert
 	wholly, repeated := false, places{}
-	for _, w := range slices.SortedFunc(maps.Keys(n.alert.witnesses()), bySuccession) {
+	for _, w := range slices.SortedFunc(maps.Keys(n.alert.witnesses(counts)), bySuccession) {
 		if w.Reach == Wholly && slices.Contains(w.refers, n.alert) {
 			ender, wholly = w, true
 		}
@@ -71,6 +74,23 @@ func (n *relayed) ender() *alert {
 		return ender
 	}
 	return nil
+}
+
+func anyAlert(*alert) bool { return true }
+
+// hearsay returns the other keys whose alerts bear on an ended notice, unless a key's own alerts give it the same end.
+func (n *relayed) hearsay(me ed25519.PublicKey) string {
+	own := func(a *alert) bool { return bytes.HasPrefix(me, a.by[:]) }
+	if n.ender(own) == n.endedBy {
+		return ""
+	}
+	others := map[string]bool{}
+	for w := range n.alert.witnesses(anyAlert) {
+		if !own(w) {
+			others[hex.EncodeToString(w.by[:])] = true
+		}
+	}
+	return strings.Join(slices.Sorted(maps.Keys(others)), " ")
 }
 
 // bySuccession puts last the alert that is best named as a notice's end. If any replaces it, it was not just cancelled.
@@ -90,7 +110,7 @@ func judge(from topics) alerts {
 	all := gather(from)
 	for _, n := range all.notices {
 		if n.current() && (n.heard() || !n.Unsent) {
-			n.endedBy = n.ender()
+			n.endedBy = n.ender(anyAlert)
 		}
 	}
 	return all

@@ -27,10 +27,11 @@ type Station struct {
 	Writer *act.Writer
 	Herald *roll.Herald
 
-	dir      string
-	trusting sync.Mutex
-	stop     context.CancelFunc
-	running  sync.WaitGroup
+	dir     string
+	trusted *trust.Watch
+	release func()
+	stop    context.CancelFunc
+	running sync.WaitGroup
 }
 
 // Open starts a node with the trusted keys of its folder. indexBytes is index.Options.MaxBytes.
@@ -42,9 +43,11 @@ func Open(cfg floodlight.Config, indexBytes int) (*Station, error) {
 		return nil, err
 	}
 	_ = trust.SetAside(cfg.Dir) // if it fails, EditTrust says so
-	calls := index.New(node, index.Options{Dir: cfg.Dir, Trust: trusted.Keys(), MaxBytes: indexBytes, Now: cfg.Clock})
+	calls := index.New(node, index.Options{Dir: cfg.Dir, MaxBytes: indexBytes, Now: cfg.Clock})
+	calls.FollowTrust(trusted.Keys)
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Station{Node: node, Index: calls, Writer: act.NewWriter(node, calls), Herald: roll.NewHerald(node, calls, cfg.Dir), dir: cfg.Dir, stop: stop}
+	s.trusted, s.release = trusted, trusted.Hold()
 	s.running.Go(func() { s.Herald.Run(ctx) })
 	return s, nil
 }
@@ -54,23 +57,17 @@ func (s *Station) Close() error {
 	s.stop()
 	s.running.Wait()
 	s.Index.Close()
+	defer s.release()
 	return s.Node.Close()
 }
 
 // EditTrust changes the trusted keys, in the folder too.
 func (s *Station) EditTrust(change func(call.Trust)) error {
-	s.trusting.Lock()
-	defer s.trusting.Unlock()
-	var edited call.Trust
-	err := trust.Edit(s.dir, func(keys call.Trust) error {
+	defer s.trusted.Reread()
+	return trust.Edit(s.dir, func(keys call.Trust) error {
 		change(keys)
-		edited = keys
 		return nil
 	})
-	if err == nil {
-		s.Index.SetTrust(edited)
-	}
-	return err
 }
 
 // Notices returns those in force, by priority and then the latest first. Up to MostEnded others follow.

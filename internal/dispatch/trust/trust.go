@@ -1,15 +1,18 @@
 // Package trust keeps the keys that a node trusts, in a text file of its data folder.
 //
 // Each line has a key's 64 hex digits and then its name. Empty lines, and those that begin with #, are skipped.
+// Names that differ only in their capitals are one office's.
 package trust
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,28 +62,50 @@ func ParseLine(line string) (key Key, name string, err error) {
 	return key, name, nil
 }
 
-// Parse reads a list of keys.
+// Parse reads a list of keys. If some lines are bad, it returns the keys of the others with the error.
 func Parse(in io.Reader) (call.Trust, error) {
-	text, err := textfile.Read(in, maxBytes)
-	if err != nil {
-		return nil, err
-	}
-	keys, number := call.Trust{}, 0
+	l, err := parse(in)
+	return l.keys, err
+}
+
+type list struct {
+	keys call.Trust
+	bad  []string // lines
+}
+
+func parse(in io.Reader) (list, error) {
+	l, number := list{keys: call.Trust{}}, 0
+	text, textErr := textfile.Read(in, maxBytes)
+	var lineErr error
 	for line := range strings.Lines(text) {
 		line, number = strings.TrimSpace(line), number+1
 		if line == "" || line[0] == '#' {
 			continue
 		}
 		key, name, err := ParseLine(line)
-		switch {
-		case err != nil:
-			return nil, fmt.Errorf("line %d: %w", number, err)
-		case keys[key] != "" && keys[key] != name:
-			return nil, fmt.Errorf("line %d: this key already has the name %q", number, keys[key])
+		if old := l.keys[key]; err == nil && old != "" && !strings.EqualFold(old, name) {
+			err = fmt.Errorf("this key already has the name %q", old)
 		}
-		keys[key] = name
+		if err != nil {
+			l.bad, lineErr = append(l.bad, line), cmp.Or(lineErr, fmt.Errorf("line %d: %w", number, err))
+		} else {
+			l.keys[key] = name
+		}
 	}
-	return keys, nil
+	spellAlike(l.keys)
+	return l, cmp.Or(lineErr, textErr)
+}
+
+// spellAlike gives each office one name, whatever the order of its keys.
+func spellAlike(keys call.Trust) {
+	spellings := map[string]string{}
+	for _, name := range keys {
+		office := strings.ToUpper(name)
+		spellings[office] = min(cmp.Or(spellings[office], name), name)
+	}
+	for key, name := range keys {
+		keys[key] = spellings[strings.ToUpper(name)]
+	}
 }
 
 // Format is the reverse of Parse.
@@ -96,22 +121,30 @@ func Format(keys call.Trust) string {
 // Path is where a data folder keeps its list.
 func Path(dir string) string { return filepath.Join(dir, "trust", fileName) }
 
-// Load reads a data folder's list, which is empty if there is none.
-func Load(dir string) (call.Trust, error) { return load(os.Open(Path(dir))) }
+// Load is Parse for a data folder's list, which is empty if there is none.
+func Load(dir string) (call.Trust, error) {
+	l, err := load(os.Open(Path(dir)))
+	return l.keys, err
+}
 
-func load(file *os.File, err error) (call.Trust, error) {
+func load(file *os.File, err error) (list, error) {
 	if errors.Is(err, fs.ErrNotExist) {
-		return call.Trust{}, nil
+		return list{keys: call.Trust{}}, nil
 	}
 	return parseOpened(file, err)
 }
 
-// SetAside makes way for a new list if a data folder's is damaged. It is for phones, where nobody can mend a file.
+// SetAside moves the bad lines of a data folder's list to another file. It is for phones, where nobody can mend them.
 func SetAside(dir string) error {
 	if _, err := Load(dir); err == nil || unreadable(err) {
 		return nil
 	}
-	return os.Rename(Path(dir), Path(dir)+".damaged")
+	return rewrite(dir, func(l list, err error) (string, error) {
+		if unreadable(err) {
+			return "", err
+		}
+		return Format(l.keys), os.WriteFile(Path(dir)+".damaged", []byte(strings.Join(l.bad, "\n")), 0o600)
+	})
 }
 
 // unreadable tells a failure of the system's from a fault in the list.
@@ -121,22 +154,49 @@ func unreadable(err error) bool {
 }
 
 // ParseFile reads a list of keys from a file.
-func ParseFile(path string) (call.Trust, error) { return parseOpened(os.Open(path)) }
+func ParseFile(path string) (call.Trust, error) {
+	l, err := parseOpened(os.Open(path))
+	return l.keys, err
+}
 
-func parseOpened(file *os.File, err error) (call.Trust, error) {
+func parseOpened(file *os.File, err error) (list, error) {
 	if err != nil {
-		return nil, err
+		return list{}, err
 	}
 	defer file.Close()
-	keys, err := Parse(file)
+	l, err := parse(file)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", file.Name(), err)
+		err = fmt.Errorf("%s: %w", file.Name(), err)
 	}
-	return keys, nil
+	return l, err
 }
 
 // Edit changes a data folder's list, durably and in one step. A node may have the folder open.
+// From a list with bad lines, keys can only be removed. Those lines stay to be mended, unless they have such a key.
 func Edit(dir string, change func(call.Trust) error) error {
+	return rewrite(dir, func(l list, fault error) (string, error) {
+		if fault != nil {
+			if fault = fmt.Errorf("%w\nMend that file, or remove it and add the keys again", fault); len(l.keys) == 0 {
+				return "", fault
+			}
+		}
+		removed := maps.Clone(l.keys)
+		if err := change(l.keys); err != nil {
+			return "", errors.Join(err, fault)
+		}
+		before := len(removed)
+		maps.DeleteFunc(removed, func(key Key, name string) bool { return l.keys[key] == name })
+		if onlyRemoves := len(removed) > 0 && len(l.keys)+len(removed) == before; fault != nil && !onlyRemoves {
+			return "", fault
+		}
+		for key := range removed {
+			l.bad = slices.DeleteFunc(l.bad, func(line string) bool { return strings.Contains(strings.ToLower(line), hex.EncodeToString(key[:])) })
+		}
+		return Format(l.keys) + strings.Join(append(l.bad, ""), "\n"), nil
+	})
+}
+
+func rewrite(dir string, revise func(list, error) (string, error)) error {
 	folder, err := vfs.Lock(filepath.Dir(Path(dir)))
 	if errors.Is(err, vfs.ErrLocked) {
 		return errors.New("another program is changing the trusted keys")
@@ -144,15 +204,10 @@ func Edit(dir string, change func(call.Trust) error) error {
 		return err
 	}
 	defer folder.Close()
-	keys, err := Load(dir)
+	text, err := revise(load(os.Open(Path(dir))))
 	if err != nil {
-		return fmt.Errorf("%w\nMend that file, or remove it and add the keys again", err)
-	}
-	if err := change(keys); err != nil {
 		return err
-	}
-	text := Format(keys)
-	if len(text) > maxBytes {
+	} else if len(text) > maxBytes {
 		return fmt.Errorf("the list of keys would be longer than %d bytes", maxBytes)
 	}
 	return vfs.Replace(folder, fileName, func(w io.Writer) error {

@@ -45,7 +45,7 @@ func TestWatchFollowsEditsAndOutlivesABadOne(t *testing.T) {
 	if err := Edit(dir, func(keys call.Trust) error { maps.Copy(keys, county); return nil }); err != nil || !maps.Equal(w.Keys(), county) {
 		t.Fatal(w.Keys(), err)
 	}
-	if err := os.WriteFile(Path(dir), []byte("oops"), 0o600); err != nil || !maps.Equal(w.Keys(), county) || !maps.Equal(w.Keys(), county) || strings.Count(log.String(), "line 1") != 1 {
+	if err := os.WriteFile(Path(dir), []byte("oops\n"+Format(county)), 0o600); err != nil || !maps.Equal(w.Keys(), county) || !maps.Equal(w.Keys(), county) || strings.Count(log.String(), "line 1") != 1 {
 		t.Fatal(w.Keys(), err, log)
 	}
 	if err := os.Remove(Path(dir)); err != nil || len(w.Keys()) != 0 {

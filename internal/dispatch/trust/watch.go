@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -17,11 +18,11 @@ type Watch struct {
 	dir    string
 	logger *slog.Logger
 
-	mu     sync.Mutex
-	held   *os.Root    // nil unless Hold has opened the folder
-	read   os.FileInfo // nil if there was no file
-	keys   call.Trust
-	unread bool // that file could not be opened or read, which may pass with no change to it
+	mu    sync.Mutex
+	held  *os.Root    // nil unless Hold has opened the folder
+	read  os.FileInfo // nil if there was no file
+	keys  call.Trust
+	fault atomic.Pointer[error] // in that file, or in the reading of it, which may pass with no change to it
 
 	prompt struct { // see Promptly
 		sync.Mutex
@@ -63,22 +64,31 @@ func (w *Watch) find() (os.FileInfo, func() (*os.File, error)) {
 	return info, func() (*os.File, error) { return os.Open(Path(w.dir)) }
 }
 
-// Keys returns the list as it is now, or the last good one. The caller must not change it.
-func (w *Watch) Keys() call.Trust {
+// Keys returns the sound lines of the list as it is now, or as it last could be read. The caller must not change them.
+func (w *Watch) Keys() call.Trust { return w.look(false) }
+
+// Fault says what is wrong with the list, if anything is.
+func (w *Watch) Fault() error {
+	w.Promptly()
+	return *w.fault.Load()
+}
+
+// Reread is for after an edit, which may be too quick for the file's date to show.
+func (w *Watch) Reread() { w.look(true) }
+
+func (w *Watch) look(again bool) call.Trust {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now, open := w.find()
-	if changed := w.keys == nil || !same(now, w.read); changed || w.unread {
-		keys, err := load(open())
-		switch w.read, w.unread = now, unreadable(err); {
-		case err == nil:
-			w.keys = keys
-		case !changed:
-		case w.keys == nil:
-			w.logger.Error("no key is trusted until the list of them is mended", "cause", err)
+	if changed := w.keys == nil || !same(now, w.read); changed || again || unreadable(*w.fault.Load()) {
+		l, err := load(open())
+		if w.read = now; !unreadable(err) {
+			w.keys = l.keys
+		} else if w.keys == nil {
 			w.keys = call.Trust{}
-		default:
-			w.logger.Warn("the trusted keys stay as they were", "cause", err)
+		}
+		if w.fault.Store(&err); changed && err != nil {
+			w.logger.Error("the list of trusted keys needs mending", "cause", err, "trusted", len(w.keys))
 		}
 	}
 	return w.keys

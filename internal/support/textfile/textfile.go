@@ -14,6 +14,7 @@ import (
 )
 
 // Read takes UTF-8, or whatever a byte order mark announces, and ends every line with a plain newline.
+// If only some bytes are wrong, the text comes with the error, for a caller that can use its sound lines.
 func Read(in io.Reader, maxBytes int) (string, error) {
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(in, unicode.BOMOverride(transform.Nop)), int64(maxBytes)+1))
 	switch {
@@ -22,7 +23,7 @@ func Read(in io.Reader, maxBytes int) (string, error) {
 	case len(text) > maxBytes:
 		return "", fmt.Errorf("it is longer than the limit of %d bytes", maxBytes)
 	case !utf8.Valid(text) || bytes.IndexByte(text, 0) >= 0:
-		return "", errors.New("it is not text in UTF-8; save it as that")
+		err = errors.New("it is not text in UTF-8; save it as that")
 	}
-	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), nil
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), err
 }

@@ -35,6 +35,8 @@ type Config struct {
 	Calls *index.Index
 	// Trust gives the trusted keys as they are now, and must be quick. With none, the index keeps those that it has.
 	Trust func() call.Trust
+	// TrustFault says what is wrong with the list of those keys. It may be nil.
+	TrustFault func() error
 	// Station is the name of the place where the node stands, which the calls of its guests carry.
 	Station string
 	// Herald speaks for the node as a station, and gives the default of Station. With none it cannot be made one.
@@ -56,6 +58,7 @@ type server struct {
 	herald  *roll.Herald
 
 	certificateEnd func() time.Time
+	trustFault     func() error
 
 	// Whatever waits for the node does so in a room, so that together they leave connections for an SOS.
 	capacity          gate.Capacity
@@ -80,7 +83,7 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 		lines: make(gate.Room, maxLines), capacity: most, sender: rationed{node, newGuestRations()},
 	}
 	s.writer, s.station = act.NewWriter(s.sender, s.calls), cfg.Station
-	s.certificateEnd, s.herald = cfg.CertificateEnd, cfg.Herald
+	s.certificateEnd, s.trustFault, s.herald = cfg.CertificateEnd, cfg.TrustFault, cfg.Herald
 	mux := http.NewServeMux()
 	run := rand.Text()
 	for path, route := range s.routes() {
@@ -204,6 +207,11 @@ func drain(r *http.Request) {
 func (s *server) status(w http.ResponseWriter, _ *http.Request) error {
 	doc := schema.FromStatus(s.node.Status(), s.version)
 	doc.Folder, doc.End = s.node.Folder(), s.node.Bookmark(doc.End)
+	if s.trustFault != nil {
+		if err := s.trustFault(); err != nil {
+			doc.TrustFault = strings.ToValidUTF8(err.Error(), "?")
+		}
+	}
 	return answer(w, http.StatusOK, doc)
 }
 

@@ -1107,6 +1107,7 @@ components:
         earlier_text: { type: string, description: "While parts are missing, the text of the edition before." }
         partial: { type: boolean, description: "It is older than the history that a full node keeps whole, so it may have been replaced or withdrawn." }
         withdrawal: { $ref: "#/components/schemas/Post" }
+        hearsay: { type: string, description: "For an implied end, the other keys on whose alerts it rests, as this node's withdrawal would name them." }
         implied: { type: boolean, description: "A later alert has ended it, and stands in for a withdrawal that no desk has sent yet." }
         stray: { type: boolean, description: It cancels alerts of which the node has none. }
         beside:
@@ -1429,6 +1430,7 @@ components:
         given_up: { type: integer, description: "Messages that the node had and has given up, as far as it remembers." }
         kept_since: { type: string, format: date-time, description: "About how far back it has every message. One that is dated far ahead counts by its arrival. Absent while it has all that it knows of." }
         sos_kept_since: { type: string, format: date-time, description: The same for SOS. }
+        trust_fault: { type: string, description: "What is wrong with the list of trusted keys. Only its sound lines count." }
         damaged: { type: integer, description: Corrupt records found. Their messages are fetched again. }
         reasons:
           description: "Why the node has acted since it started: counts by act (dial, close, pull, refusal), then by cause."

@@ -24,6 +24,7 @@ type Notice struct {
 	Outlines     [][]call.Position `json:"outlines,omitzero"`
 
 	Implied  bool      `json:"implied,omitzero"` // a later alert has ended it, and no desk has sent its withdrawal yet
+	Hearsay  string    `json:"hearsay,omitzero"` // the other keys on whose alerts that rests
 	Stray    bool      `json:"stray,omitzero"`   // it cancels alerts of which the node has none
 	Beside   []Word    `json:"beside,omitzero"`  // what else its issuer has said that may bear on it
 	Question *Question `json:"question,omitzero"`
@@ -73,7 +74,7 @@ func FromNotice(n notice.Notice) Notice {
 	doc := Notice{
 		Post: fromPost(n.Post), Topic: n.Topic, Seq: n.LastSeq, Priority: n.Priority, Updated: n.Updated,
 		MissingParts: n.Missing, Partial: n.Partial, Source: n.Source, EarlierText: n.Earlier,
-		Implied: n.Implied, Stray: n.Stray, Beside: fromWords(n.Beside), Outlines: n.Outlines(),
+		Implied: n.Implied, Hearsay: n.Hearsay, Stray: n.Stray, Beside: fromWords(n.Beside), Outlines: n.Outlines(),
 	}
 	if q := n.Question; q != nil {
 		doc.Question = &Question{q.ID, fromWords(q.Words)}

@@ -49,6 +49,7 @@ type Status struct {
 	KeptSince    time.Time         `json:"kept_since,omitzero"`
 	SOSKeptSince time.Time         `json:"sos_kept_since,omitzero"`
 	Damaged      int               `json:"damaged"`
+	TrustFault   string            `json:"trust_fault,omitzero"`
 
 	Counters Counters                     `json:"counters"`
 	Reasons  map[string]map[string]uint64 `json:"reasons"`
