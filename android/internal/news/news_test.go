@@ -178,6 +178,29 @@ func TestACrewHearsOfItsJob(t *testing.T) {
 	})
 }
 
+func TestACrewHearsOfAJobThatIsAlreadyOverdue(t *testing.T) {
+	inTown(t, func(w *town) {
+		must(w.phone.Writer.SignOn(w.t.Context(), call.Speaker{Devices: []string{"page"}}, "Boat", nil, false))
+		id := w.call(w.stranger)
+		w.expect(0)
+		must(w.desk.Writer.Act(w.t.Context(), id, call.Speaker{}, call.Intent{Act: call.Assign, Crew: call.CrewOf(w.phone.Node.Status().Identity, "page")}, ""))
+		time.Sleep(call.AcceptTime + time.Minute)
+		w.expect(1, fmt.Sprintf("The desk asks you to go to call %v|", call.CodeOf(id)))
+	})
+}
+
+func TestAHelperIsQuotedTheCallerWhateverArrivedLast(t *testing.T) {
+	inTown(t, func(w *town) {
+		id := w.call(w.stranger)
+		w.expect(0)
+		w.act(w.phone, id, call.OnMyWay, "")
+		w.expect(0)
+		w.act(w.stranger, id, call.Update, "On the barn now")
+		w.act(w.desk, id, call.Note, "In the attic")
+		w.expect(1, "A call that you answered has news|Someone writes: On the barn now\nVerified · County: In the attic")
+	})
+}
+
 func TestACallerHearsOfAHelperOnTheCallThatHersIsJoinedTo(t *testing.T) {
 	inTown(t, func(w *town) {
 		hers, main := w.call(w.phone), w.call(w.stranger)

@@ -129,6 +129,9 @@ func forCaller(c *index.Group, language say.Language) (note Note, ok bool) {
 }
 
 func ofJob(job index.Job, language say.Language) (note Note, ok bool) {
+	if job.Answer == call.JobWaiting { // it may be overdue by the time it reaches the phone
+		job.State = job.Answer
+	}
 	title, ok := map[call.Job]say.Phrase{call.JobWaiting: say.NewJob, call.JobRecalled: say.Recalled}[job.State]
 	return Note{Tag: digest("job", job.Call), Title: title.In(language, job.Code), version: string(job.State)}, ok
 }
@@ -139,14 +142,15 @@ func forHelper(c *call.Call, language say.Language) Note {
 		ids = append(ids, update.Message.ID)
 	}
 	title, lapsed := say.CallNews, slices.ContainsFunc(c.Said, func(own call.Reply) bool { return own.Act == call.OnMyWay && own.Lapsed })
-	switch {
-	case c.State != call.StateOpen:
+	// Neither clocks nor the order of arrival can say whose word came last, so the caller's is quoted beside the others'.
+	var hers call.Post
+	if c.State != call.StateOpen {
 		title, lapsed = say.CallEnded, false
-	case len(c.Updates) > 0 && c.Updates[0].Cursor > latest.Cursor:
-		latest = c.Updates[0]
+	} else if i := slices.IndexFunc(c.Updates, func(p call.Post) bool { return p.Text != "" }); i >= 0 {
+		hers = c.Updates[i]
 	}
 	if lapsed {
 		title = say.StillGoing
 	}
-	return Note{Title: title.In(language), Text: text(language, quote(latest, language)), version: digest(c.State, lapsed, ids), sequel: true}
+	return Note{Title: title.In(language), Text: text(language, quote(hers, language), quote(latest, language)), version: digest(c.State, lapsed, ids), sequel: true}
 }

@@ -208,7 +208,10 @@ func (t *thread) stale(v *value) bool {
 	if v.At == nil && v.Place == "" {
 		return false
 	}
-	return slices.ContainsFunc(t.updates, func(w *word) bool {
+	return slices.ContainsFunc(t.words, func(w *word) bool {
+		if w.Act != Update && w.Act != Note || !t.byCaller(w) {
+			return false
+		}
 		if w.Text == "" || v.since == (Stamp{}) {
 			return w.Text != ""
 		}

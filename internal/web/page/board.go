@@ -51,6 +51,7 @@ type board struct {
 	MyCalls  []*shownCall `json:"my_calls"` // sent or answered by the reader, and still open
 	Shown    []*shownCall `json:"shown"`    // asked for, and not among MyCalls
 	Reopened []*shownCall `json:"reopened"` // for an office: those that it closed, and that want help again
+	Heard    *heard       `json:"heard,omitzero"`
 
 	Statuses   []*post `json:"statuses"`
 	StatusPage paging  `json:"status_page"`
@@ -122,6 +123,7 @@ func newBoard(node Node, v *index.View, official *notice.Board, req request) *bo
 		StatusPage:  paging{statuses.AsOf, 0, pageSize, statuses.Total, statuses.Newer},
 	}
 	b.Notices, b.NoticesDigest = r.notices(official, status)
+	b.Heard = r.heard()
 	b.Exercise = runningExercise(r.official, status)
 	if !status.SOSKeptSince.IsZero() {
 		b.KeptSinceS = status.SOSKeptSince.Unix()

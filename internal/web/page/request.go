@@ -40,6 +40,7 @@ type request struct {
 	noLists       bool   // the desk's screen has its own
 	noticesDigest string // of those that the page has
 	statusAsOf    floodlight.Cursor
+	heardSince    *floodlight.Cursor // a bookmark, or End for a screen that has none yet
 	skipStatus    int
 }
 
@@ -65,6 +66,13 @@ func parseRequest(r *http.Request) (req request, err error) {
 	}
 	if req.statusAsOf, req.skipStatus, err = parsePage(query, "status"); err != nil {
 		return req, err
+	}
+	if query.Has("heard_since") {
+		since, err := strconv.ParseUint(cmp.Or(query.Get("heard_since"), fmt.Sprint(uint64(floodlight.End))), 10, 64)
+		if err != nil {
+			return req, errors.New("heard_since is a cursor")
+		}
+		req.heardSince = new(floodlight.Cursor(since))
 	}
 	if len(query["shown"]) > mostShown {
 		return req, fmt.Errorf("shown names at most %d calls", mostShown)

@@ -85,11 +85,11 @@ func TestQuestionIsNoPromiseToCome(t *testing.T) {
 	her.Click("#alerts .see")
 	her.Look("own-sheet-narrow")
 	sendNote(her, "Number 14")
-	acknowledge(crew, "The caller: Note. Number 14")
+	acknowledge(crew, "has news\n\nNumber 14")
 	reload(crew)
 	crew.See(firstRow, "Nobody is on the way")
 	absent(t, crew, "#going li")
-	her.See("#own .replies", "Number 14")
+	her.See("#own .story", "Number 14")
 	absent(t, her, "#alerts li")
 }
 

@@ -19,9 +19,10 @@ func TestRowGivesTheAddressThatSheMovedTo(t *testing.T) {
 		pressSOS(her)
 		crew.See(firstRow, address)
 	}
+	crew.See(firstRow, "Now at: Lincoln School")
 	sendSOS(her, "Bring insulin")
 	crew.See(firstRow, "Bring insulin")
-	if text := textOf(crew, firstRow); !strings.Contains(text, "Now at: Lincoln School") || strings.Contains(text, "Elm") {
+	if text := textOf(crew, firstRow); !strings.Contains(text, "Before the news: Lincoln School") || strings.Contains(text, "Elm") {
 		t.Errorf("the row says %q", text)
 	}
 	crew.Look("address-row-narrow")

@@ -20,6 +20,8 @@ import { say } from "./words.js";
  * @property {boolean} [quiet]
  * @property {boolean} [last] it waits behind all others
  * @property {() => void} [see]
+ * @property {() => void} [seeFirst] in place of see, for one that stands for several things: it acknowledges only the first
+ * @property {string} [latest] changes when it should sound anew, though its buttons stay
  * @property {() => void} acknowledge
  */
 
@@ -76,26 +78,31 @@ export class Alerts {
    * Raises an alert that belongs to no call, in place of any quiet one.
    * @param {string} title
    * @param {boolean} quiet
+   * @param {string} [text]
    */
-  tell(title, quiet) {
-    this.#told.set([{ key: `${Date.now()} ${title}`, title, quiet }, ...this.#told.get().filter((alert) => !alert.quiet && alert.title !== title)]);
+  tell(title, quiet, text) {
+    this.untell(title, text);
+    this.#told.set([{ key: `${Date.now()} ${title} ${text}`, title, quiet, text }, ...this.#told.get().filter((alert) => !alert.quiet)]);
     this.#redraw();
   }
 
-  /** @param {string} title of an alert from tell that no longer holds */
-  untell(title) {
-    this.#told.set(this.#told.get().filter((alert) => alert.title !== title));
+  /**
+   * @param {string} title of an alert from tell that no longer holds
+   * @param {string} [text]
+   */
+  untell(title, text) {
+    this.#told.set(this.#told.get().filter((alert) => alert.title !== title || alert.text !== text));
   }
 
   /** @param {Alert[]} others each stays, and sounds again, until it is acknowledged */
   show(others) {
-    const alerts = [...this.#told.get().map((alert) => ({ ...alert, acknowledge: () => this.untell(alert.title) })), ...others]
+    const alerts = [...this.#told.get().map((alert) => ({ ...alert, acknowledge: () => this.untell(alert.title, alert.text) })), ...others]
       .sort((a, b) => Number(a.last ?? false) - Number(b.last ?? false));
     patch(find("#alerts", HTMLElement), alerts.slice(0, mostDrawn).map((alert) => this.#row(alert)));
     find("#alert-count", HTMLElement).hidden = alerts.length <= 1;
     setText(find("#alert-count", HTMLElement), say.alertCount(alerts.length));
     this.#showAbility();
-    const loud = alerts.filter(({ quiet }) => !quiet).map(({ key }) => key);
+    const loud = alerts.filter(({ quiet }) => !quiet).map(({ key, latest = "" }) => key + latest);
     const fresh = loud.some((key) => !this.#sounded.has(key));
     if (fresh) find("#bars", HTMLElement).scrollTop = 0;
     if (fresh || (loud.length > 0 && performance.now() > this.#repeatAt)) {
@@ -106,7 +113,7 @@ export class Alerts {
   }
 
   /** @param {Alert} alert */
-  #row({ key, title, text, lines = text ? [{ text }] : [], about, official, quiet, see, acknowledge }) {
+  #row({ key, title, text, lines = text ? [{ text }] : [], about, official, quiet, see, seeFirst, acknowledge }) {
     /** @param {() => void} [then] */
     const done = (then) => () => {
       acknowledge();
@@ -115,6 +122,6 @@ export class Alerts {
     };
     return keyed(key, make("li", quiet ? "quiet" : official ? "official" : "",
       make("div", "", make("strong", "", title), ...lines.map(paragraph), quote("line about", about ?? "")),
-      make("p", "buttons", see && button(say.see, "see", done(see)), button(say.ok, "ok", done()))));
+      make("p", "buttons", (see || seeFirst) && button(say.see, "see", seeFirst ?? done(see)), button(say.ok, "ok", done()))));
   }
 }

@@ -64,10 +64,12 @@ export class Another {
       if (fresh.includes(fields.text)) theirs.fields.text.add(fields.text.typed);
       if (fresh.includes(fields.people)) theirs.fields.people.put(fields.people.typed);
       if (fresh.includes(fields.position)) theirs.place.copy(own.place);
+      if (own.freshDanger) theirs.danger.put("life");
       own.disclaim();
     };
     this.#sheet.open(() => ({
-      title: say.whose.title, effect: say.whose.effect, subject: [make("li", "card", ...own.fresh.map(({ typed }) => quote("text", typed)))],
+      title: say.whose.title, effect: say.whose.effect,
+      subject: [make("li", "card", ...own.fresh.map(({ typed }) => quote("text", typed)), own.freshDanger && make("p", "facts", make("span", "fact life", say.page.life)))],
       choices: [{ name: "mine", label: say.whose.mine, pick: keep }, { name: "theirs", label: say.whose.theirs, pick: move }],
     }));
   }

@@ -50,6 +50,12 @@ const ending = (id, letters) => letters.some((m) => ends(m) && m.call === id);
 /** @type {(parts: Part[], call: Hers) => Part[]} */
 const untold = (parts, { told }) => parts.filter(({ name, value }) => value !== (told?.[name]?.value ?? ""));
 
+/** @param {Part} part */
+const isDanger = ({ name }) => name === "danger";
+
+/** @param {Part} part */
+const isAllClear = (part) => isDanger(part) && !part.value;
+
 export class Caller {
   #open = new Stored("open", /** @type {Hers[]} */ ([]));
   /** Her last call, if it ended without her word. Her next SOS continues it. */
@@ -146,11 +152,14 @@ export class Caller {
     // Pressing again while the node is away must not pile up copies.
     if (waiting && (waiting.anew || makesCall(waiting)) && typed === "" && this.unsent(exercise).length === 0) return;
     if (calling && typed && !this.unsent(exercise).some((part) => part.name === "position")) this.#form.mayHaveMoved();
-    const parts = this.#form.parts(false);
+    // Only one letter says that the danger has passed, so that to stop it is enough.
+    const regraded = !calling || this.unsent(exercise).some(isDanger);
+    const meant = (/** @type {Part} */ part) => regraded || !isAllClear(part);
+    const parts = this.#form.parts(false).filter(meant);
     /** @type {Letter} */
     const anew = { type: "call", ...asCall(typed, parts), parts, exercise, from: [name, typed] };
     this.#outbox.send(calling
-      ? { type: "news", text: typed, intent: {}, parts: this.#form.parts(true), exercise, anew, from: anew.from }
+      ? { type: "news", text: typed, intent: {}, parts: this.#form.parts(true).filter(meant), exercise, anew, from: anew.from }
       : continuing(anew, this.continued(exercise)));
     this.#form.sent(calling, Boolean(exercise));
   }
@@ -222,7 +231,9 @@ export class Caller {
   }
 
   /** @param {Pending} message that its sender has taken out of the outbox */
-  stopped({ call, parts = [], unanswered }) {
+  stopped({ type, call, parts = [], unanswered, exercise }) {
+    const saidAgain = this.#outbox.pending.some((m) => m.type === "news" && m.parts?.some(isAllClear));
+    if (type === "news" && parts.some(isAllClear) && !saidAgain && this.calling(exercise)) this.#form.danger.put("life");
     if (unanswered > 0) this.#open.edit((all) => {
       const told = all.find(({ id }) => id === call)?.told ?? {};
       for (const { name } of parts) told[name] = inDoubt; // only the node knows what went
@@ -261,7 +272,7 @@ export class Caller {
     this.#ended.add(call.id);
     /** @type {Pick<Letter, "type" | "from">} */
     const kind = isHers(call) ? { type: "call", from: [this.#form.fields.text.name, last.text] } : { type: "separate", from: ["another", last.text] };
-    this.#outbox.add({ key: last.id, turn: 0 }, "new", { ...kind, text: "", intent: { continues: call.id }, exercise: call.exercise });
+    this.#outbox.add({ key: last.id, turn: 0 }, "new", { ...kind, text: "", intent: { continues: call.id, side: "caller" }, exercise: call.exercise });
     this.#alerts.tell(say.resent, false);
   }
 
@@ -281,6 +292,17 @@ export class Caller {
 }
 
 /**
+ * A note changes nothing, so a close would stand over it, and her position would pass for current. Hers goes as an update.
+ * @type {(call: Call, note: Letter) => Letter}
+ */
+export function noteAsNews(call, note) {
+  const { text, from } = note;
+  /** @type {Letter} */
+  const anew = { type: isHers(call) ? "call" : "separate", text, from, intent: { for_other: call.for_other }, exercise: call.exercise };
+  return { ...note, intent: { ...note.intent, act: "update" }, anew: continuing(anew, { id: call.id, words: wordsOf(call) }) };
+}
+
+/**
  * The node fills in the details that a new call leaves out, so it must be told of those that she has taken back.
  * @param {Letter} letter is a new call
  * @param {Hers} [call] whose words the node is to repeat in it
@@ -292,5 +314,5 @@ export function continuing(letter, call) {
   const { moved, uncounted, danger } = asNews("", changed).intent;
   // The words that are repeated may name the place.
   const text = lines(letter.text, changed.some(({ name, value }) => name === "position" && !value) && say.leftPosition);
-  return { ...letter, text, intent: { continues: call.id, earlier: call.words, moved, uncounted, danger, ...letter.intent } };
+  return { ...letter, text, intent: { continues: call.id, side: "caller", earlier: call.words, moved, uncounted, danger, ...letter.intent } };
 }

@@ -98,7 +98,7 @@ export function callRow(call, open) {
   const update = call.first_missing && words.latestNews(call) === call.text ? undefined : call.updates[0] ?? call.note;
   const about = [call.mine && words.own(call).title, words.headcount(call), !call.mine && words.whereabouts(call)];
   // Her first words may name a place that she has left, so the present one comes before them.
-  const place = call.place && (call.place === call.first_place ? call.place : say.nowAt(call.place));
+  const place = call.place && (call.place === call.first_place ? call.place : (call.stale === "news" ? say.earlierAt : say.nowAt)(call.place));
   const gist = [place, call.text].filter(Boolean).join(" · ");
   const row = keyed("row", button("", "row", () => open(call.id)));
   row.append(

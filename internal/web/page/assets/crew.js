@@ -11,6 +11,7 @@ import * as words from "./words.js";
  * @import { Alert } from "./alerts.js"
  * @import { OwnForm } from "./form.js"
  * @import { Board, Call, Place } from "./node.js"
+ * @import { Letter, Outbox } from "./outbox.js"
  * @import { Sheet } from "./sheet.js"
  *
  * @typedef {{name: string, off?: boolean, tracked?: boolean, told?: boolean}} Duty told says that the node has saved it
@@ -20,6 +21,8 @@ import * as words from "./words.js";
 const { say } = words;
 const repeatMs = 60000;
 const retryMs = 3000;
+/** For how long one who may be on the move is taken to be where they were. */
+const stillThereS = 150;
 
 /** @param {Call} call */
 const isOffered = ({ job }) => job?.state === "waiting" || job?.state === "overdue";
@@ -44,10 +47,11 @@ export class Crew {
   #known = new Stored("known-jobs", /** @type {Record<string, Known>} */ ({}));
   #name = new Field("crew-name");
   #tracked = find("#crew-tracked", HTMLInputElement);
-  /** @type {Place | undefined} */
+  /** @type {{at: Place, takenS: number} | undefined} */
   #fix;
   #timer = 0;
-  /** Reports go one at a time, so that none overtakes a signing off. */
+  /** A report is on its way, which a signing off must not overtake. */
+  reporting = false;
   #reported = Promise.resolve();
   #away = true;
   /** @type {Promise<unknown> | undefined} */
@@ -55,12 +59,15 @@ export class Crew {
   /** @type {boolean | undefined} whether the page would open without the node, once that is known */
   #opensOffline;
   #form;
+  #outbox;
 
   /**
    * @param {Sheet} sheet
    * @param {OwnForm} form
+   * @param {Outbox} outbox
    */
-  constructor(sheet, form) {
+  constructor(sheet, form, outbox) {
+    this.#outbox = outbox;
     this.#form = form;
     find("#duty", HTMLElement).addEventListener("click", () => this.#ask(sheet));
     find("#crew", HTMLElement).addEventListener("change", () => sheet.redraw());
@@ -68,7 +75,45 @@ export class Crew {
     addEventListener("beforeunload", (event) => {
       if (this.#away && !this.#opensOffline && this.calls.length > 0) event.preventDefault();
     });
+    const duty = this.#duty.get();
+    if (duty?.off && !this.#leaving) queueMicrotask(() => this.#signOff(duty.name)); // an earlier release kept it out of the outbox
     void this.#report();
+  }
+
+  get #leaving() {
+    return this.#outbox.pending.some(({ type }) => type === "off");
+  }
+
+  /** @param {string} name */
+  #signOff(name) {
+    this.#duty.set({ name, tracked: this.#duty.get()?.tracked, off: true });
+    this.#outbox.send({ type: "off", text: "", intent: { name, off: true }, from: [this.#name.name, ""] });
+  }
+
+  /** @param {Letter} letter */
+  saved({ type }) {
+    if (type === "off" && this.#duty.get()?.off) this.#duty.set(null);
+  }
+
+  /** @param {Letter} letter */
+  stopped({ type }) {
+    const duty = this.#duty.get();
+    if (type !== "off" || !duty?.off) return;
+    this.#duty.set({ ...duty, off: false });
+    void this.#report();
+  }
+
+  /** Where distances are from, and when the reader was there, if they may have left since. */
+  get here() {
+    const { place } = this.#form;
+    const { at, takenS } = this.#fix && this.#fix.takenS >= (place.takenS ?? 0) ? this.#fix : place;
+    const moves = this.name || this.#fix || place.isFix;
+    return { at, oldS: !moves ? place.oldS : takenS && Date.now() / 1000 - takenS > stillThereS ? takenS : undefined };
+  }
+
+  /** The calls of the jobs that it has been told of. Only the node can say why one is no longer listed. */
+  get ids() {
+    return Object.keys(this.#known.get());
   }
 
   /** The crew's name, while it is signed on. */
@@ -95,7 +140,7 @@ export class Crew {
       const [{ name }, { typed }] = [this, this.#name];
       this.#name.show();
       const on = { name: "on", label: say.crew.signOn, primary: true, disabled: typed === "", pick: () => set({ name: typed, tracked: this.#tracked.checked }) };
-      const off = name ? [{ name: "off", label: say.crew.signOff, pick: () => set({ name, off: true }) }] : [];
+      const off = name ? [{ name: "off", label: say.crew.signOff, pick: () => this.#signOff(name) }] : [];
       return { title: say.crew.title, form: find("#crew", HTMLElement), subject: [], effect: name && this.calls.length > 0 ? say.crew.leaving : say.crew.effect, choices: [...off, on] };
     });
   }
@@ -108,21 +153,23 @@ export class Crew {
   /** @param {boolean} locate */
   async #send(locate) {
     const duty = this.#duty.get();
-    if (!duty) return;
-    if (duty.tracked && locate) this.#locate();
-    const { place } = this.#form;
-    const at = duty.tracked ? this.#fix ?? (place.oldS ? undefined : place.at) : undefined;
-    const { value } = await request("/v1/crews", { device, name: duty.name, off: duty.off, at });
-    if (value && JSON.stringify(duty) === JSON.stringify(this.#duty.get())) this.#duty.set(duty.off ? null : { ...duty, told: true });
+    if (!duty || duty.off) return;
+    const [{ place }, { here }] = [this.#form, this];
+    if ((duty.tracked || place.isFix) && locate) this.#locate();
+    const at = !duty.tracked ? undefined : !here.oldS ? here.at : place.oldS || this.#fix ? undefined : place.at;
+    this.reporting = !this.#leaving;
+    const { value } = this.reporting ? await request("/v1/crews", { device, name: duty.name, at }) : {};
+    this.reporting = false;
+    if (value && JSON.stringify(duty) === JSON.stringify(this.#duty.get())) this.#duty.set({ ...duty, told: true });
     clearTimeout(this.#timer);
     this.#timer = setTimeout(() => this.#report(), value && this.#duty.get()?.told ? repeatMs : retryMs);
   }
 
   #locate() {
     navigator.geolocation.getCurrentPosition(({ coords }) => {
-      this.#fix = { lat: coords.latitude, lon: coords.longitude };
+      this.#fix = { at: { lat: coords.latitude, lon: coords.longitude }, takenS: Math.floor(Date.now() / 1000) };
       void this.#report(false);
-    }, () => (this.#fix = undefined), { enableHighAccuracy: true, timeout: repeatMs, maximumAge: repeatMs / 2 });
+    }, null, { enableHighAccuracy: true, timeout: repeatMs, maximumAge: repeatMs / 2 });
   }
 
   /** @param {Board | undefined} board is none if the node did not answer */

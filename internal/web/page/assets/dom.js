@@ -88,6 +88,9 @@ export function patch(parent, fresh) {
 /** @param {(string | false | undefined)[]} all */
 export const lines = (...all) => all.filter(Boolean).join("\n");
 
+/** @param {string} name that a stranger chose, for a sentence whose other words it must not reorder */
+export const isolated = (name) => (/[^\0-\u058f]/.test(name) ? `\u2068${name.replace(/[\u2029\u202a-\u202e\u2066-\u2069]|\p{Cc}/gu, "")}\u2069` : name);
+
 /** @param {string} text what a screen reader should say next */
 export function announce(text) {
   find("#announcer", HTMLElement).textContent = text;

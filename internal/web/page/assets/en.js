@@ -153,6 +153,7 @@ export const en = {
   locatingInCall: "Looking for your position… It will be sent when it is found.",
   fixFailed: "Your position could not be found, so it was not sent. Write where you are, and tap Send update.",
   fixUnsent: "A position was found, but not sent: the one that you gave may be better. To use it, tap it in My SOS, and then Send update.",
+  fixAfterHelp: "A position was found, but not sent: someone says that your call is resolved. If you still need help, tap Send update.",
   stillThere: "It is still right",
   /** @type {OfText} */
   distancesFrom: (time) => `Distances are from your position of ${time}.`,
@@ -171,14 +172,14 @@ export const en = {
     effect: (name) => `This phone already has an open call, from ${name}.`,
     unnamed: "This phone already has an open call, with no name.",
     same: "The same person: change the name",
-    other: "Someone else: send a new SOS",
+    other: "Someone else here: send a new SOS",
   },
   whose: { title: "Who is this about?", effect: "You typed it in the form for your own SOS, and have not sent it.", mine: "Me", theirs: "The other person" },
   askSeparate: "Call for someone else",
   separateEffect: "This call is for them. If you need help too, send your own SOS.",
   otherNewsEffect: "It is added to this call, and says that help is still needed.",
 
-  labels: { safe: "Your “I am safe”", call: "Your SOS", separate: "Your call for someone else", news: "Your update", reply: "Your answer", status: "Your message" },
+  labels: { off: "Your signing off", safe: "Your “I am safe”", call: "Your SOS", separate: "Your call for someone else", news: "Your update", reply: "Your answer", status: "Your message" },
   /** @type {OfText} */
   saving: (label) => `${label}: saving…`,
   /** @type {OfText} */
@@ -189,6 +190,7 @@ export const en = {
     away: "Floodlight is not answering.",
     busy: "The network is busy, and takes only SOS for now.",
     tooFast: "Too many have been sent at once.",
+    noCall: "That call is not here now, and may come back.",
     disk: "This phone's storage is full: free some space.",
     refused: "Open the link that you were given again.",
   },
@@ -292,6 +294,8 @@ export const en = {
   nowAt: (place) => `Now at: ${place}`,
   /** @type {OfText} */
   wasAt: (place) => `Was at: ${place}`,
+  /** @type {OfText} */
+  earlierAt: (place) => `Before the news: ${place}`,
   beforeNews: "This position is from before the latest news.",
   wordLapsed: "Answer lapsed",
   cancelled: "Cancelled by the caller",
@@ -435,7 +439,7 @@ export const en = {
     /** @type {OfText} */
     listed: (name) => `${name} is listed as safe.`,
     /** @type {OfText} */
-    stillListed: (name) => `You have an open SOS, and ${name} is listed as safe. End whichever is no longer true.`,
+    stillListed: (name) => `You have an open SOS, and have said that ${name} is safe. End whichever is no longer true.`,
     takeBack: "Take it back",
     cannot: "It could not be taken back from here, so others may still see that name as safe.",
     said: "Said: I am safe",

@@ -123,6 +123,11 @@ export class OwnForm extends Form {
       field.typed !== "" && field.typed !== hers[field.name]?.trim() && !(field === this.fields.position && this.place.isFix));
   }
 
+  /** Whether she has said since then that a life is in danger. */
+  get freshDanger() {
+    return this.danger.typed !== "" && !this.#hers.get().life;
+  }
+
   /** The name that it held then, if the present one is not just a longer or shorter form of that. */
   get formerName() {
     const [former = "", now] = [this.#hers.get().name, this.#nameField.typed];

@@ -3,18 +3,19 @@
 import { Alerts } from "./alerts.js";
 import { Another } from "./another.js";
 import { tellUnsent } from "./app.js";
-import { Caller, isHers } from "./caller.js";
+import { Caller, isHers, noteAsNews } from "./caller.js";
 import { callCard, callRow, lostCard, statusCard } from "./cards.js";
 import { Crew, jobHeading } from "./crew.js";
 import { Crowds } from "./crowds.js";
-import { announce, button, find, make, patch, setText, steadily } from "./dom.js";
+import { announce, button, find, lines, make, patch, setText, steadily } from "./dom.js";
 import { Exercise, translateExercise } from "./exercise.js";
 import { Feed } from "./feed.js";
 import { OwnForm, showRoom } from "./form.js";
 import { CrewMap } from "./map/crew.js";
 import { requestBoard, room } from "./node.js";
 import { Notices } from "./notices.js";
-import { asksForHelp, ends, giveBack, isUpdate, makesCall, Outbox } from "./outbox.js";
+import { asksForHelp, ends, gistOf, giveBack, isUpdate, makesCall, Outbox } from "./outbox.js";
+import { Polls } from "./polls.js";
 import { Reader } from "./reader.js";
 import { Recall } from "./recall.js";
 import { Safe } from "./safe.js";
@@ -34,6 +35,7 @@ import * as words from "./words.js";
 const { say } = words;
 const pollMs = 1000;
 const quietMs = 10000;
+const mostShown = 201; // as in request.go
 
 words.translatePage();
 const search = kept(find("#search", HTMLInputElement));
@@ -46,11 +48,14 @@ const alerts = new Alerts(draw);
 const watch = new Watch();
 const details = new OwnForm();
 const sheet = new Sheet(() => reader.closed());
-const crew = new Crew(sheet, details);
-const reader = new Reader(sheet, details, crew, sendReply);
 const notices = new Notices(sheet, draw);
 /** @type {Outbox} */
-const outbox = new Outbox("outbox", { address: (news) => caller.address(news), resume: (letter) => recall.resume(letter), refused, saved, stopped, changed: tellApp });
+const outbox = new Outbox("outbox", {
+  address: (news) => caller.address(news), resume: (letter) => recall.resume(letter), refused, saved, stopped, changed: tellApp,
+  holds: ({ type }) => type === "off" && crew.reporting,
+});
+const crew = new Crew(sheet, details, outbox);
+const reader = new Reader(sheet, details, crew, sendReply);
 const caller = new Caller(outbox, alerts, details);
 const recall = new Recall(outbox, alerts, watch.ids);
 const exercise = new Exercise(sheet, alerts);
@@ -68,7 +73,7 @@ const statuses = new Feed(find("#statuses", HTMLElement), "status", drawStatus, 
 
 /** The list goes back to Nearest when the reader has a position again. */
 let wantedOrder = order.value;
-let latestPoll = 0;
+const polls = new Polls();
 let pollTimer = 0;
 /** @type {Board | undefined} */
 let lastBoard;
@@ -86,8 +91,8 @@ function openCall(id) {
 function showForms() {
   sos.show();
   statusText.show();
-  find("[value=distance]", HTMLOptionElement, order).disabled = !details.place.at;
-  const possibleOrder = wantedOrder === "distance" && !details.place.at ? "latest" : wantedOrder;
+  find("[value=distance]", HTMLOptionElement, order).disabled = !crew.here.at;
+  const possibleOrder = wantedOrder === "distance" && !crew.here.at ? "latest" : wantedOrder;
   if (order.value !== possibleOrder) order.value = possibleOrder;
   sendStatus.disabled = !showRoom(find("#status-room", HTMLElement), room(statusText.typed, { name: details.name })) || statusText.typed === "";
 }
@@ -104,9 +109,9 @@ function sendForAnother(letter) {
  */
 function sendReply(call, reply) {
   if (reply.intent.act === "update") return stillNeeded(call, reply.text);
-  if (isHers(call) && reply.text) details.mayHaveMoved();
+  if (isHers(call) && (reply.text || reply.intent.act === "resolved")) details.mayHaveMoved();
   watch.add(call);
-  outbox.send(reply);
+  outbox.send(call.mine && reply.intent.act === "note" ? noteAsNews(call, reply) : reply);
   if (reply.intent.act === "on_my_way") crew.setsOut(call);
 }
 
@@ -126,7 +131,7 @@ function stillNeeded(call, note) {
  * @param {Saved} answer
  */
 function saved(message, answer) {
-  for (const part of [caller, recall, another, safe]) part.saved(message, answer);
+  for (const part of [caller, recall, another, safe, crew]) part.saved(message, answer);
   const [{ call, as }, { text, exercise, intent: { act, for_other } }] = [answer, message];
   if (makesCall(message) || asksForHelp(message)) {
     watch.addOwn({ id: call, text, for_other, as, exercise });
@@ -148,14 +153,15 @@ function refused(message, code) {
   giveBack(message);
   const call = [...watch.calls, ...watch.lost].find(({ id }) => id === message.call) ?? {};
   const hers = message.intent.side === "caller";
-  if (!(hers && code === "call_ended")) alerts.tell(hers ? words.own(call).disowned : code === "call_ended" ? say.tooLate : say.notTaken, false);
+  const why = code === "call_ended" ? say.tooLate : hers ? words.own(call).disowned : say.notTaken;
+  if (message.text || !(hers && code === "call_ended")) alerts.tell(why, false, lines(message.code, gistOf(message)));
   return [];
 }
 
 /** @param {Pending} message */
 function stopped(message) {
   giveBack(message);
-  for (const part of [caller, recall]) part.stopped(message);
+  for (const part of [caller, recall, crew]) part.stopped(message);
 }
 
 /** It waits for the step under way, in which one message may give way to another. */
@@ -267,7 +273,7 @@ function showLists(board) {
   setText(find("#calls .empty", HTMLElement), search.value.trim() || filter.value === "untaken" ? say.noMatch : say.noCalls);
   setText(find("#fingerprint", HTMLElement), board.fingerprint);
   document.title = board.open > 0 ? `(${say.number(board.open)}) Floodlight` : "Floodlight";
-  setText(find("#reach", HTMLElement), words.reach(board, details.place.oldTime));
+  setText(find("#reach", HTMLElement), words.reach(board, crew.here.oldS));
   crowds.show(board);
   document.body.classList.toggle("has-map", board.map === true);
   find("#to-desk", HTMLElement).hidden = !board.office;
@@ -291,11 +297,11 @@ function announceCalls(before, now) {
 
 /** @param {string[]} watched */
 function boardQuery(watched) {
-  const here = details.place.at;
+  const here = crew.here.at;
   const query = new URLSearchParams({ order: order.value, search: search.value });
   if (here) query.set("here", `${here.lat},${here.lon}`);
   if (filter.value === "untaken") query.set("untaken", "");
-  for (const id of new Set([...watched, reader.id])) if (id) query.append("shown", id);
+  for (const id of [...new Set([...watched, reader.id, ...crew.ids])].filter(Boolean).slice(0, mostShown)) query.append("shown", id);
   for (const part of [calls, crowds, statuses, notices]) part.addTo(query);
   return query;
 }
@@ -309,13 +315,13 @@ function showBoard(board, watched, saves) {
   if (lastBoard && board.role !== "resident") announceCalls(lastBoard, board);
   lastBoard = caller.mark(board);
   translateExercise(board);
-  const { oldS } = details.place;
+  const { oldS } = crew.here;
   for (const { way } of [...board.calls, ...board.my_calls, ...board.shown]) if (way) way.from_s = oldS;
   if (board.role !== document.body.dataset.role) showRole(board.role);
   showCondition(words.links(board), words.conditions(board));
   watch.update(board, watched);
   if (saves === caller.saves) caller.update(board, recall.update(board), watch.gone, watched);
-  for (const part of [reader, notices, exercise]) part.update(board);
+  for (const part of [reader, notices, exercise, sos]) part.update(board);
   showLists(board);
 }
 
@@ -328,10 +334,12 @@ const reconnect = () => void open("/", "_blank", "noopener");
 /** Asks for the board now, and again every second, whatever the answer. Only the latest request counts. */
 async function refresh() {
   clearTimeout(pollTimer);
-  const poll = ++latestPoll;
+  const ended = polls.begin();
   const [watched, { saves }] = [watch.ids, caller];
   const { value: board, status } = await requestBoard(boardQuery(watched));
-  if (poll !== latestPoll) return;
+  const poll = ended();
+  if (poll === "late") steadily(() => showCondition(["bad", say.away], [["bad", say.awayNotice]]));
+  if (poll !== "latest") return;
   // A hidden page with no call or job to watch for asks for nothing, so it costs no battery and the node can drop its index.
   if (!document.hidden || watched.length > 0 || crew.name) pollTimer = setTimeout(refresh, board?.reading ? 0 : pollMs);
   steadily(() => {

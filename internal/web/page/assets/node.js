@@ -96,6 +96,8 @@ import { randomName, Stored } from "./storage.js";
  * @typedef {Post & Life} Call
  * @typedef {{as_of: string, as_of_s?: number, size: number, total: number, newer: number}} Paging
  *
+ * @typedef {{call: string, code: string, life?: boolean, practice?: boolean, post: Post}} Heard
+ *
  * @typedef {object} Board
  * @property {string} fingerprint
  * @property {"owner" | "desk" | "crew" | "resident"} role
@@ -126,6 +128,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {Post[]} statuses
  * @property {Paging} status_page
  * @property {Post} [my_status]
+ * @property {{words: Heard[], next: string, more?: boolean}} [heard]
  *
  * @typedef {object} Preview of the end of an exercise, as in the API
  * @property {number} open
@@ -142,6 +145,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {string} [into]
  * @property {boolean} [moved]
  * @property {boolean} [uncounted]
+ * @property {boolean} [off]
  * @property {boolean} [for_other]
  * @property {string} [continues]
  * @property {string} [earlier]
@@ -159,7 +163,7 @@ import { randomName, Stored } from "./storage.js";
  */
 
 const mostBytes = 1500;
-const patienceMs = 8000;
+export const patienceMs = 8000;
 // A status may wait for room in the mesh.
 const statusPatienceMs = 30000;
 // The end of an exercise waits for all of history to be read, and saves a message for each call.
@@ -278,6 +282,7 @@ export async function requestBoard(query) {
  */
 export async function requestSave({ type, text, call, intent, exercise, key, raw }, attempt) {
   const headers = { "Idempotency-Key": key };
+  if (type === "off") return ask("/v1/crews", post({ ...intent, device }), patienceMs, attempt);
   if (type === "safe") return ask(call ? `/v1/safe/${call}/withdraw` : "/v1/safe", post({ text: text || undefined, ...intent, device }, headers), statusPatienceMs, attempt);
   if (type !== "status" && !raw) {
     const body = { text, ...intent, device, exercise: call ? undefined : exercise };

@@ -1,6 +1,7 @@
 // Holds each message until the node has saved it. Every try carries the same idempotency key, so a lost
 // answer, or a second tab, never makes two messages. The browser's storage outlives the tab.
 
+import { inWords } from "./details.js";
 import { announce, button, find, growLightly, keyed, make, patch, steadily } from "./dom.js";
 import { requestSave } from "./node.js";
 import { addToDraft, fillDrafts, randomName, Shelf } from "./storage.js";
@@ -15,10 +16,12 @@ import { say } from "./words.js";
 
 /**
  * @typedef {object} Letter
- * @property {"call" | "news" | "separate" | "reply" | "status" | "safe"} type news is an update to this browser's call,
- *   whichever that turns out to be; a separate call is for someone else
+ * @property {"call" | "news" | "separate" | "reply" | "status" | "safe" | "off"} type news is an update to this browser's call,
+ *   whichever that turns out to be; a separate call is for someone else; off is a crew's signing off
  * @property {string} text
  * @property {string} [label] names it while it waits, in place of its type
+ * @property {string} [shown] the button that was pressed for it
+ * @property {string} [code] of its call
  * @property {Intent} intent
  * @property {string} [call] that it is about
  * @property {string} [exercise] that it is practice for
@@ -27,6 +30,7 @@ import { say } from "./words.js";
  * @property {Part[]} [parts] the details that it gives her own call
  * @property {Letter} [anew] the call to make instead, if this is news that no call takes
  * @property {string} [raw] the body that an earlier release wrote for it
+ * @property {boolean} [plain] the node refused its details, which are now among its words
  * @property {boolean} [resumed] this call has the key of one that was stopped
  *
  * @typedef {object} Progress
@@ -43,15 +47,16 @@ import { say } from "./words.js";
  * @property {(letter: Letter) => Pending | undefined} [resume] finds a stopped message that a letter repeats
  * @property {(message: Pending, saved: Saved) => void} saved
  * @property {(message: Pending) => void} stopped
+ * @property {(message: Pending) => boolean} [holds] says that it must wait a moment
  * @property {() => void} [changed] follows every change to what it holds
  */
 
 const retryMs = 2000;
 const queueMs = 100;
 /** The answers that mean that nothing was saved. */
-const refusals = [401, 403, 429, 507];
-/** The refusals of an act that are about its call, so that trying again cannot help. */
-const verdicts = [404, 409];
+const refusals = [400, 401, 403, 404, 429, 507];
+/** The refusals that are about the message or its call, so that trying again cannot help. */
+const verdicts = [400, 404, 409, 413];
 
 export class Outbox {
   /** @type {Shelf<Pending>} */
@@ -172,7 +177,7 @@ export class Outbox {
     for (let message; (message = this.#find(key));) {
       const attempt = new AbortController();
       this.#attempts.set(key, attempt);
-      if (this.#ahead(key)) {
+      if (this.#ahead(key) || this.#hooks.holds?.(message)) {
         await pause(queueMs);
       } else if (message.type === "news" && !message.call) {
         const letters = this.#hooks.address?.(message);
@@ -205,7 +210,9 @@ export class Outbox {
       this.#hooks.saved(message, value); // first, as another tab goes on to the next message once this one is gone
       this.#drop(key);
       announce(say.saved(labelOf(message)));
-    } else if (message.call && code && verdicts.includes(status ?? 0)) {
+    } else if (status === 400 && error && isPlea(message) && !message.plain && !message.raw) {
+      this.#replace(message, [{ ...message, ...inWords(message), plain: true }]);
+    } else if (error && this.#isFinal(message, status ?? 0)) {
       this.#replace(message, this.#hooks.refused(message, code, error));
     } else {
       this.#edit(key, (m) => Object.assign(m, { trouble: explain(status, m), unanswered: m.unanswered - Number(refusals.includes(status ?? 0)) }));
@@ -213,6 +220,15 @@ export class Outbox {
       return (retryAfterS ?? 0) * 1000 || retryMs;
     }
     return 0;
+  }
+
+  /**
+   * A restored node may yet get a call back, so an answer to it waits, unless its crew has signed off since.
+   * @type {(message: Pending, status: number) => boolean}
+   */
+  #isFinal(message, status) {
+    if (status === 404 && message.intent.side === "helper") return this.pending.some(({ type, turn }) => type === "off" && turn > message.turn);
+    return Boolean(message.call) && (isPlea(message) ? status === 404 || status === 409 : verdicts.includes(status));
   }
 
   /** @param {string} key */
@@ -227,7 +243,8 @@ export class Outbox {
     const list = find("#outbox", HTMLElement);
     steadily(() => growLightly(list, () => patch(list, this.pending.map((message) => keyed(message.key, this.#trouble(message)
       ? make("li", "condition bad",
-          make("p", "", make("strong", "", say.notSaved(labelOf(message))), ` ${this.#trouble(message)} ${this.#stored.lasting ? say.retrying : say.keepOpen}`),
+          make("p", "", make("strong", "", say.notSaved(labelOf(message))), ` ${this.#trouble(message)} ${this.#stored.lasting ? say.retrying : say.keepOpen}`,
+            make("bdi", "line", [message.code, gistOf(message)].filter(Boolean).join(" · "))),
           button(say.stop, "stop", () => this.#stop(message.key)))
       : make("li", "condition", make("p", "", say.saving(labelOf(message)))))))));
   }
@@ -238,6 +255,9 @@ export function giveBack({ from, also = {} }) {
   addToDraft(...from);
   fillDrafts(also);
 }
+
+/** @param {Letter} letter gives what its sender pressed and wrote */
+export const gistOf = ({ shown, text }) => [shown, text].filter(Boolean).join(": ");
 
 /** @param {number} ms */
 const pause = (ms) => new Promise((wake) => setTimeout(wake, ms));
@@ -260,12 +280,19 @@ export const ends = ({ intent }) => intent.act === "cancel" || intent.act === "r
 /** @param {Letter} letter */
 export const isUpdate = ({ type, intent }) => type === "news" || intent.act === "update";
 
+/** @param {Letter} letter */
+const isPlea = (letter) => makesCall(letter) || isUpdate(letter);
+
+/** @param {Letter} letter */
+const isCrews = ({ type, intent }) => type === "off" || intent.side === "helper";
+
 /**
- * Words about one call go in order. But a plea never waits for an end: it makes a new call.
+ * Words about one call go in order, and signing off is about all that a crew has answered. But a plea never waits for an end: it makes a new call.
  * @param {Letter} letter
  * @param {Letter} earlier
  */
 function follows(letter, earlier) {
+  if (letter.type === "off" || earlier.type === "off") return isCrews(letter) && isCrews(earlier);
   if (letter.type === "news") return asksForHelp(earlier) && earlier.exercise === letter.exercise;
   if (letter.type !== "reply" || (isUpdate(letter) && ends(earlier))) return false;
   return earlier.call === letter.call || (ends(letter) && earlier.type === "news");
@@ -280,6 +307,8 @@ function explain(status, letter) {
     case undefined:
     case 503:
       return say.troubles.away;
+    case 404:
+      return letter.call ? say.troubles.noCall : say.error(status);
     case 429:
       return mayWait(letter) ? say.troubles.busy : say.troubles.tooFast;
     case 507:

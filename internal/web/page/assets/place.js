@@ -2,10 +2,10 @@
 
 import { part } from "./details.js";
 import { button, find, patch, setText } from "./dom.js";
-import { learnGrid, readGrid } from "./grid.js";
+import { gridIn, learnGrid, readGrid } from "./grid.js";
 import { LazyMap } from "./map/lazy.js";
 import { bytes } from "./node.js";
-import { besidePlace, coarseMetres, readPosition } from "./position.js";
+import { besidePlace, coarseMetres, readPosition, samePlace, writePosition } from "./position.js";
 import { checked, trustPlace } from "./region.js";
 import { draft, saveDraft, saveDrafts, Stored } from "./storage.js";
 import * as words from "./words.js";
@@ -18,7 +18,9 @@ import * as words from "./words.js";
 const { say } = words;
 const oldPositionS = 3600;
 const mostPlaceBytes = 200;
-const patienceMs = 300000;
+/** Half of the way round the Earth, and the widest margin that a node takes. */
+const mostMetres = 20e6;
+export const locateMs = 300000;
 
 /** When her position was taken, in a browser whose drafts do not say. */
 const placed = new Stored("placed", 0);
@@ -26,10 +28,15 @@ const lastFix = new Stored("fix", "");
 const nowS = () => Math.floor(Date.now() / 1000);
 
 /** @param {string} text */
-const read = (text) => readGrid(text.trim()) ?? readPosition(text, words.spanish);
+const read = (text, spanish = words.spanish) => readGrid(text.trim()) ?? readPosition(text, spanish);
+
+const language = () => (words.spanish ? "es" : "en");
 
 /** @param {string} text */
 const placeIn = (text) => JSON.stringify(read(text).at) ?? "";
+
+/** A field's drafts are named by these. */
+const suffixes = ["", " taken", " within", " of", " doubt", " language", " sent"];
 
 export class PlaceField {
   /** @type {string | undefined} the last fix when Locate me was pressed, until that has answered */
@@ -77,7 +84,7 @@ export class PlaceField {
     const place = placeIn(text);
     [this.#failure, this.#offered] = ["", undefined];
     if (text.trim() === "" || (place && place !== draft(`${this.#field.name} of`))) this.put(text);
-    else this.#field.put(text, { [`${this.#field.name} doubt`]: "" });
+    else this.#field.put(text, { [`${this.#field.name} doubt`]: "", [`${this.#field.name} language`]: language() });
   }
 
   /**
@@ -87,21 +94,44 @@ export class PlaceField {
   put(text, metres, takenS = nowS()) {
     const { name } = this.#field;
     [this.#failure, this.#offered] = ["", undefined];
-    this.#field.put(text, { [`${name} taken`]: text && `${takenS}`, [`${name} within`]: `${metres ?? ""}`, [`${name} of`]: placeIn(text), [`${name} doubt`]: "" });
+    this.#field.put(text, {
+      [`${name} taken`]: text && `${takenS}`, [`${name} within`]: `${metres ?? ""}`, [`${name} of`]: placeIn(text), [`${name} doubt`]: "", [`${name} language`]: text && language(),
+    });
   }
 
-  /** @param {PlaceField} other */
+  /** @param {PlaceField} other gives its position with its age, its margin and any doubt */
   copy(other) {
-    const { at_s, within_m } = other.#details;
-    this.put(other.typed, within_m, at_s);
+    const { name } = this.#field;
+    [this.#failure, this.#offered] = ["", undefined];
+    this.#field.put(other.typed, { ...Object.fromEntries(suffixes.map((suffix) => [name + suffix, draft(other.#field.name + suffix)])), [`${name} taken`]: `${other.takenS ?? ""}` });
   }
 
   get typed() {
     return this.#field.typed;
   }
 
+  /** A text keeps the language in which it was written. */
+  get #spanish() {
+    return (draft(`${this.#field.name} language`) || language()) === "es";
+  }
+
+  /** Words that she adds to a position which she has sent do not put it in question. */
   get #reading() {
-    return checked(read(this.typed));
+    const [reading, sent] = [read(this.typed, this.#spanish), draft(`${this.#field.name} sent`)];
+    const at = sent ? reading.choices.find((choice) => samePlace(choice, JSON.parse(sent))) : undefined;
+    const alone = reading.choices.every(({ lat, lon }) => Math.abs(lat) === Math.abs(at?.lat ?? NaN) && Math.abs(lon) === Math.abs(at?.lon ?? NaN));
+    return checked(at && alone ? { at, metres: reading.metres, choices: [] } : reading);
+  }
+
+  /** @param {string} place is written out among the field's words, if it has any */
+  #beside(place) {
+    const { typed } = this;
+    const grid = readGrid(typed) && gridIn(typed);
+    return !grid ? besidePlace(typed, place, this.#spanish) : grid === typed ? "" : typed.replace(grid, place);
+  }
+
+  get takenS() {
+    return this.#details.at_s;
   }
 
   get at() {
@@ -111,14 +141,14 @@ export class PlaceField {
   /** What the field says that a position cannot. */
   get #asWords() {
     const { at, typed } = this;
-    return at ? besidePlace(typed, words.place(at), words.spanish) : typed;
+    return at ? this.#beside(writePosition(at, this.#spanish)) : typed;
   }
 
   /** @returns {Details} */
   get #details() {
     const { at, metres } = this.#reading;
     const [taken, within] = ["taken", "within"].map((what) => Number(draft(`${this.#field.name} ${what}`)) || undefined);
-    return at ? { at, at_s: taken ?? (Math.floor(placed.get()) || undefined), within_m: metres ?? within } : {};
+    return at ? { at, at_s: taken ?? (Math.floor(placed.get()) || undefined), within_m: Math.min(metres ?? within ?? 0, mostMetres) || undefined } : {};
   }
 
   /**
@@ -156,6 +186,7 @@ export class PlaceField {
   /** @param {boolean} calling it went with news */
   sent(calling) {
     const [{ at }, name] = [this, `${this.#field.name} doubt`];
+    saveDraft(`${this.#field.name} sent`, JSON.stringify(at) ?? "");
     if (this.inDoubt(calling)) saveDraft(name, "now");
     else if (at) trustPlace(at);
     else if (!draft(name)) saveDraft(name, `${nowS() + oldPositionS}`); // words carry no time for crews to judge by
@@ -163,7 +194,7 @@ export class PlaceField {
 
   /** @returns {Drafts} */
   get drafts() {
-    return Object.fromEntries(["", " taken", " within", " of", " doubt"].map((suffix) => this.#field.name + suffix).map((name) => [name, draft(name)]));
+    return Object.fromEntries(suffixes.map((suffix) => this.#field.name + suffix).map((name) => [name, draft(name)]));
   }
 
   /** When the position was taken, if that was long ago. */
@@ -194,7 +225,7 @@ export class PlaceField {
   #choose(at) {
     const place = words.place(at);
     trustPlace(at);
-    this.put(besidePlace(this.typed, place, words.spanish) || place, this.#reading.metres);
+    this.put(this.#beside(place) || place, this.#reading.metres);
   }
 
   /** What the page makes of the field's text. */
@@ -256,6 +287,6 @@ export class PlaceField {
       this.#offered = undefined;
       this.#failure = error.code === error.PERMISSION_DENIED ? say.locateDenied : say.locateFailed;
       done("failed");
-    }, { enableHighAccuracy: true, timeout: patienceMs });
+    }, { enableHighAccuracy: true, timeout: locateMs });
   }
 }

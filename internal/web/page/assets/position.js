@@ -168,7 +168,7 @@ const mostWords = 40;
  * @param {string} written
  * @param {boolean} spanish
  */
-function findDegrees(written, spanish) {
+function longestDegrees(written, spanish) {
   const whole = written.trim().replace(/[\s.,;!?]+$/, "");
   if (readDegrees(whole, spanish, false).length > 0) return whole;
   if (!/\p{L}{2}/u.test(whole)) return "";
@@ -181,6 +181,32 @@ function findDegrees(written, spanish) {
 /** @param {string[]} parts */
 const hasWords = (parts) => /[\p{L}\p{N}]/u.test(parts.join(""));
 
+/** @type {(a: Place, b: Place) => boolean} */
+export const samePlace = (a, b) => Math.hypot(a.lat - b.lat, a.lon - b.lon) < sameDegrees;
+
+/**
+ * A point of the compass beside numbers that have none may belong to her words, as in "south side" or "N Main St".
+ * @param {string} written
+ * @param {boolean} spanish
+ * @returns {{degrees: string, found: Found[]}} the part of the text that gives a position, and what it may mean, the likeliest first
+ */
+function findDegrees(written, spanish) {
+  const run = longestDegrees(written, spanish);
+  const [, before, bare = "", after] = /^(\p{L}+\s+)?([^\p{L}]*?)(\s+\p{L}+)?$/u.exec(run) ?? [];
+  const [found, plain] = [readDegrees(run, spanish, false), readDegrees(bare, spanish, false)];
+  const [among, signed] = [hasWords(written.split(run)), /[-−]\d/.test(bare)];
+  const agree = found.some(({ at }) => plain.some((other) => samePlace(at, other.at)));
+  const hers = (among && !(before && after)) || (signed && !agree);
+  if (plain.length === 0 || !hers || /LAT|LON|LNG/i.test(run)) return { degrees: run, found };
+  return { degrees: bare, found: signed ? plain : [...plain, ...found] };
+}
+
+/** @param {string} written gives its links, unless none of them gives a place */
+function placedLinks(written) {
+  const links = tightened(written).match(linkPattern);
+  return links?.some((link) => readLinked(link).length > 0) ? links : undefined;
+}
+
 /**
  * The words that stand beside a link or degrees, if there are any, with the place written out among them.
  * @param {string} written
@@ -188,7 +214,7 @@ const hasWords = (parts) => /[\p{L}\p{N}]/u.test(parts.join(""));
  */
 export function besidePlace(written, place, spanish = false) {
   const linked = tightened(written).split(linkPattern);
-  const degrees = linked.length === 1 && findDegrees(written, spanish);
+  const degrees = !placedLinks(written) && findDegrees(linked.join(" link "), spanish).degrees;
   const parts = degrees ? written.split(degrees) : linked;
   return parts.length > 1 && hasWords(parts) ? parts.join(place) : "";
 }
@@ -200,12 +226,11 @@ export function besidePlace(written, place, spanish = false) {
  * @returns {Found[]}
  */
 function readTyped(written, spanish) {
-  const degrees = findDegrees(written, spanish);
+  const { degrees, found } = findDegrees(written, spanish);
   if (!degrees) return [];
   const rest = written.split(degrees);
   const among = hasWords(rest) && !writtenOut.test(degrees);
-  return [degrees, findDegrees(rest.join(" "), spanish)].flatMap((text) => readDegrees(text, spanish, false))
-    .map((found) => ({ ...found, doubtful: found.doubtful || among }));
+  return [...found, ...findDegrees(rest.join(" "), spanish).found].map((one) => ({ ...one, doubtful: one.doubtful || among }));
 }
 
 /**
@@ -215,9 +240,9 @@ function readTyped(written, spanish) {
  */
 export function readPosition(written, spanish) {
   const links = tightened(written).match(linkPattern);
-  const found = links ? links.flatMap(readLinked) : readTyped(written, spanish);
+  const found = placedLinks(written)?.flatMap(readLinked) ?? readTyped(links ? tightened(written).replace(linkPattern, " link ") : written, spanish);
   const sure = !found.some(({ doubtful }) => doubtful);
-  const choices = found.map(({ at }) => at).filter((at, i, all) => all.findIndex((other) => Math.hypot(at.lat - other.lat, at.lon - other.lon) < sameDegrees) === i);
+  const choices = found.map(({ at }) => at).filter((at, i, all) => all.findIndex((other) => samePlace(at, other)) === i);
   const widest = Math.round(Math.max(...found.map(({ metres }) => metres)));
   const metres = widest > coarseMetres ? widest : undefined;
   if (choices.length === 1 && sure) return { at: choices[0], metres, unsigned: found[0]?.unsigned, choices: [] };

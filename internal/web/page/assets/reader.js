@@ -78,7 +78,7 @@ export class Reader {
     if (!call) return { title: !board || board.reading ? say.page.connecting : say.gone, subject: [] };
     if (!this.#versions.includes(version(call)) && this.#versions.push(version(call)) > 1) settle(find("#choices", HTMLElement));
     const choices = offers(call, board?.office).map(([act, label], i, all) => ({
-      name: act, label, primary: i === all.length - 1, needsNote: act === "note", pick: (/** @type {string} */ note) => this.reply(call, act, note),
+      name: act, label, primary: i === all.length - 1, needsNote: act === "note", pick: (/** @type {string} */ note) => this.reply(call, act, note, act === "note" ? say.acts.note : label),
     }));
     const asks = choices.length > 0;
     return {
@@ -94,10 +94,11 @@ export class Reader {
    * @param {Call} call
    * @param {Act} act
    * @param {string} note
+   * @param {string} shown
    */
-  reply(call, act, note) {
+  reply(call, act, note, shown) {
     /** @type {Intent} */
     const speaker = call.mine && !["reopen", "on_my_way", "withdraw"].includes(act) ? { side: "caller", as: call.as } : { side: "helper", name: this.#name };
-    this.#send(call, { type: "reply", call: call.id, text: note, intent: { act, version: call.version, ...speaker }, from: [call.id, note] });
+    this.#send(call, { type: "reply", call: call.id, code: call.code, shown, text: note, intent: { act, version: call.version, ...speaker }, from: [call.id, note] });
   }
 }

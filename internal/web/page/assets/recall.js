@@ -61,7 +61,7 @@ export class Recall {
     if (makesCall(message)) this.#made.add(call);
     // The first try may have made a call that has been closed since.
     if (message.resumed) this.#outbox.add(message, "still", {
-      type: message.type === "call" ? "news" : "reply", call, text: "", intent: { act: "update" }, parts: [],
+      type: message.type === "call" ? "news" : "reply", call, text: "", intent: { act: "update", side: "caller" }, parts: [],
       exercise: message.exercise, anew: { ...message, resumed: false }, from: [message.from[0], ""],
     });
   }
@@ -76,7 +76,7 @@ export class Recall {
       const message = this.#stopped.get().find((m) => this.#madeBy(call, m));
       if (!message) return true;
       this.#forget(message);
-      this.#outbox.add(message, "cancel", { type: "reply", call: call.id, text: "", intent: { act: "cancel", as: call.as }, from: [call.id, ""] });
+      this.#outbox.add(message, "cancel", { type: "reply", call: call.id, text: "", intent: { act: "cancel", side: "caller", as: call.as }, from: [call.id, ""] });
       this.#alerts.tell(say.recalled, false);
       return false;
     });

@@ -78,7 +78,9 @@ export class Safe {
   }
 
   /** @type {(letter: Letter, saved: Pick<Saved, "id">) => void} */
-  saved({ type, call, intent: { name = "" } }, { id }) {
+  saved({ type, call, exercise, intent: { name = "" } }, { id }) {
+    if (type === "call" && !exercise) for (const listed of this.#listed.get()) this.#alerts.tell(say.safe.stillListed(listed.name), false);
+    for (const listed of this.#listed.get()) if (listed.id === call) this.#alerts.untell(say.safe.stillListed(listed.name));
     if (type === "safe") this.#listed.set([...this.#listed.get().filter((other) => other.id !== (call ?? id)), ...(call ? [] : [{ id, name }])]);
   }
 

@@ -95,7 +95,7 @@ export class Sheet {
     const page = this.#page;
     const note = this.#note.value.trim();
     this.close();
-    page?.choices?.find((choice) => choice.name === name)?.pick(note);
     if (page?.note) saveDraft(page.note.draft, "");
+    page?.choices?.find((choice) => choice.name === name)?.pick(note);
   }
 }

@@ -1,10 +1,12 @@
 // The SOS button, and what it asks before it sends.
 
 import { offScreen } from "./app.js";
+import { isHers } from "./caller.js";
 import { content } from "./cards.js";
 import { asCall } from "./details.js";
 import { find, make, setText } from "./dom.js";
 import { onHold } from "./hold.js";
+import { locateMs } from "./place.js";
 import { Stored } from "./storage.js";
 import { showView } from "./views.js";
 import { say } from "./words.js";
@@ -12,8 +14,10 @@ import { say } from "./words.js";
 /**
  * @import { Alerts } from "./alerts.js"
  * @import { Caller } from "./caller.js"
+ * @import { Part } from "./details.js"
  * @import { Exercise } from "./exercise.js"
  * @import { OwnForm } from "./form.js"
+ * @import { Board } from "./node.js"
  * @import { Outbox } from "./outbox.js"
  * @import { Sheet } from "./sheet.js"
  */
@@ -25,6 +29,10 @@ export class SOS {
   #soughtOver = new Stored("sought-over", "");
   /** The app's second tab has found nothing to send, and leaves the position to her own page. */
   #gaveUp = false;
+  /** A position was found long after she asked for it, and waits for the node to say how her call stands. */
+  #lateFix = false;
+  /** Someone has said that her call is resolved, and she has not said otherwise. */
+  #helped = false;
   /** Her form has words that she began while the button was real. */
   #inEarnest = new Stored("in-earnest", false);
   /** It has words that she began as practice. */
@@ -47,7 +55,7 @@ export class SOS {
     onClick("#send-update", () => this.send(this.#practice));
     onClick("#afresh", () => page.caller.startAfresh());
     onClick("#locate", () => this.#locate(page.form.place.typed));
-    if (this.#owed.get()) this.#locate(this.#soughtOver.get());
+    if (this.#owed.get()) this.#locate(this.#soughtOver.get(), true);
   }
 
   /** The exercise that the big button calls in. It is never practice for one who has begun to ask for real help. */
@@ -67,22 +75,44 @@ export class SOS {
     return this.#owed.get() && !this.#gaveUp;
   }
 
-  /** @param {string} before */
-  #locate(before) {
-    const { form, caller, alerts, redraw } = this.#page;
+  /**
+   * @param {string} before
+   * @param {boolean} resumed an earlier page began the search
+   */
+  #locate(before, resumed = false) {
+    const [{ form, redraw }, beganMs] = [this.#page, Date.now()];
     this.#owed.set(this.calling);
     this.#soughtOver.set(before);
     form.place.locate(before, (outcome) => {
       this.#gaveUp = offScreen && outcome !== "taken";
       if (this.#gaveUp) return redraw();
-      if (this.#owed.get() && this.calling) {
-        if (outcome === "taken") caller.sendFix(this.#practice);
-        else alerts.tell(outcome === "offered" ? say.fixUnsent : say.fixFailed, false);
-      }
-      this.#owed.set(false);
-      this.#soughtOver.set("");
+      this.#lateFix = outcome === "taken" && (resumed || Date.now() - beganMs > locateMs);
+      if (this.#lateFix) this.#soughtOver.set(form.place.typed);
+      else this.#endSearch(outcome);
       redraw();
     });
+  }
+
+  /**
+   * Any update asks for help anew, so after a rescue only she may send one.
+   * @param {"taken" | "offered" | "failed"} outcome
+   */
+  #endSearch(outcome) {
+    const { caller, alerts } = this.#page;
+    this.#lateFix = false;
+    if (this.#owed.get() && this.calling) {
+      if (outcome === "taken" && !this.#helped) caller.sendFix(this.#practice);
+      else alerts.tell({ taken: say.fixAfterHelp, offered: say.fixUnsent, failed: say.fixFailed }[outcome], false);
+    }
+    this.#owed.set(false);
+    this.#soughtOver.set("");
+  }
+
+  /** @param {Board} board */
+  update({ my_calls, reading }) {
+    if (reading) return;
+    this.#helped = my_calls.some((call) => isHers(call) && (call.said_resolved > 0 || call.replies.some(({ act, lapsed }) => act === "resolved" && lapsed)));
+    if (this.#lateFix) this.#endSearch("taken");
   }
 
   /**
@@ -122,10 +152,21 @@ export class SOS {
     find("#sos-room", HTMLElement).scrollIntoView({ block: "nearest" });
   }
 
-  /** @param {boolean} calling */
-  #preview(calling) {
+  /**
+   * The details that a sheet shows. Beside an open call, those are her position and what is new.
+   * @param {string | undefined} exercise
+   */
+  #shownParts(exercise) {
+    const { form, caller } = this.#page;
+    if (!caller.calling(exercise)) return form.parts(false);
+    const names = [...caller.unsent(exercise), ...form.othersParts].map(({ name }) => name);
+    return form.parts(true).filter(({ name }) => names.includes(name));
+  }
+
+  /** @param {Part[]} parts */
+  #preview(parts) {
     const { form } = this.#page;
-    const { text, intent } = asCall(form.fields.text.typed, form.parts(calling));
+    const { text, intent } = asCall(form.fields.text.typed, parts);
     const fingerprint = find("#fingerprint", HTMLElement).textContent ?? "";
     return make("li", "card", ...content({ ...intent, act: undefined, id: "", sent_s: 0, fingerprint, mine: true, text, stale: form.place.oldTime ? "age" : undefined }));
   }
@@ -139,7 +180,7 @@ export class SOS {
     const asked = exercise ? say.askPractice : calling ? say.askAgain : askNew;
     const real = { name: "real", label: say.page.realSOS, pick: () => this.#confirm(undefined) };
     sheet.open(() => ({
-      ...asked, subject: [this.#preview(calling)],
+      ...asked, subject: [this.#preview(this.#shownParts(exercise))],
       choices: [
         ...(exercise ? [real] : []), ...(calling ? [this.#someoneElse(exercise)] : []),
         { name: "sos", label: asked.send, primary: true, pick: () => this.send(exercise) },
@@ -154,21 +195,24 @@ export class SOS {
   #askWho(exercise) {
     const { form: { formerName }, sheet } = this.#page;
     sheet.open(() => ({
-      title: say.who.title, effect: formerName ? say.who.effect(formerName) : say.who.unnamed, subject: [this.#preview(false)],
+      title: say.who.title, effect: formerName ? say.who.effect(formerName) : say.who.unnamed, subject: [this.#preview(this.#shownParts(exercise))],
       choices: [{ name: "same", label: say.who.same, pick: () => this.#send(exercise) }, { ...this.#someoneElse(exercise), primary: true }],
     }));
   }
 
   /** @param {string | undefined} exercise */
   #someoneElse(exercise) {
-    const { form, outbox, redraw } = this.#page;
-    const pick = () => {
+    const { form, outbox, sheet, redraw } = this.#page;
+    const send = () => {
       const { typed } = form.fields.text;
       outbox.send({ type: "separate", ...asCall(typed, form.othersParts), exercise, from: ["another", typed] });
       form.disclaim(true);
       showView("help");
       redraw();
     };
+    const asked = exercise ? say.askPractice : say.askSOS;
+    const confirm = () => sheet.open(() => ({ ...asked, subject: [this.#preview(form.othersParts)], choices: [{ name: "sos", label: asked.send, primary: true, pick: send }] }));
+    const pick = () => (JSON.stringify(asCall("", form.othersParts)) === JSON.stringify(asCall("", this.#shownParts(exercise))) ? send() : confirm());
     return { name: "other", label: say.who.other, pick };
   }
 

@@ -26,7 +26,7 @@ function upgraded({ type, text, from, also, key, turn, unanswered, details, unas
   const intent = { at: at && { lat: at[0], lon: at[1] }, at_s, within_m, people, name };
   if (type === "reply") {
     const anew = { text, from, intent: { ...intent, for_other: true, earlier: subject?.words } };
-    return { ...letter, call: trailer.call, intent: { act: "update", ...intent, moved, uncounted }, anew: { ...anew, type: "separate" } };
+    return { ...letter, call: trailer.call, intent: { act: "update", side: "caller", ...intent, moved, uncounted }, anew: { ...anew, type: "separate" } };
   }
   const parts = partsOf(intent).filter((part) => part.value);
   return { ...letter, intent: {}, parts, anew: unasked ? undefined : { type: "call", text, from, intent, parts } };

@@ -175,11 +175,11 @@ export function conditions(board) {
 /**
  * How much of the past the lists hold, and what their distances are from.
  * @param {Board} board
- * @param {string} [placedAt] when the reader's own position was taken, if that was long ago
+ * @param {number} [placedS] when the reader's own position was taken, if that was long ago
  */
-export function reach(board, placedAt) {
+export function reach(board, placedS) {
   const since = board.cut ? say.cut : board.kept_since_s && say.keptSince(time(board.kept_since_s));
-  return [since, board.missing > 0 && board.catching_up && say.toCome(board.missing), placedAt && say.distancesFrom(placedAt)].filter(Boolean).join(" ");
+  return [since, board.missing > 0 && board.catching_up && say.toCome(board.missing), placedS && say.distancesFrom(time(placedS))].filter(Boolean).join(" ");
 }
 
 /**

@@ -2,13 +2,14 @@
 // screen when its dialog opened, so it answers nothing that came later.
 
 import { callCard } from "../cards.js";
-import { button, find, keyed, make, patch, setText } from "../dom.js";
+import { button, find, isolated, keyed, make, patch, setText } from "../dom.js";
 import { request, room } from "../node.js";
+import { saveDraft } from "../storage.js";
 import { say } from "../words.js";
 import { crewStates, jobStates } from "./phrases.js";
 
 /**
- * @import { Answer, Assignment, Board, Call, Danger, Intent } from "../node.js"
+ * @import { Answer, Assignment, Board, Call, Danger, Intent, Post } from "../node.js"
  * @import { Outbox } from "../outbox.js"
  * @import { Page } from "../sheet.js"
  * @import { Dialogs } from "./dialogs.js"
@@ -17,11 +18,17 @@ import { crewStates, jobStates } from "./phrases.js";
  * @typedef {[value: string, label: string, unfit?: boolean]} Offer
  */
 
-/** @type {(call: Call, label: string) => Page["note"]} */
-const noteOn = ({ id }, label) => ({ label, draft: id, room: (text) => room(text) });
+/** @type {(id: string, act: Intent["act"]) => string} Words that were meant for one act never go with another. */
+const draftOf = (id, act) => (act === "note" ? id : `${act} ${id}`);
+
+/** @type {(call: Call, act: Intent["act"], label: string) => Page["note"]} */
+const noteOn = ({ id }, act, label) => ({ label, draft: draftOf(id, act), room: (text) => room(text) });
 
 /** @type {(call: Call) => Call} A call that the desk took by telephone is one to answer, like any other. */
 const asHelper = (call) => ({ ...call, mine: false, duplicates: call.duplicates?.map(asHelper) });
+
+/** @param {Call} call gives its callers' latest notes. A program or an earlier release sends those, and no close waits for one. */
+const notesOf = (call) => [call, ...(call.duplicates ?? [])].flatMap(({ note }) => note ?? []);
 
 export class Chosen {
   id = "";
@@ -91,8 +98,8 @@ export class Chosen {
     const tie = (key, tone, text, label, undo) =>
       keyed(`${call.id} ${key}`, make("li", "entry", make("div", tone, text), call.state === "open" && this.#office !== "" && button(label, key.split(" ")[0] ?? "", undo)));
     /** @type {(on: Call, job: Assignment) => HTMLElement} */
-    const assigned = (on, { crew, name, state, text }) => tie(`unassign ${on.id} ${crew}`, jobStates[state][0], `${name}: ${jobStates[state][1]}${text ? ` (${text})` : ""}`,
-      "Take back", () => this.#undo(on.id, `Taking back the job of ${name} at`, { act: "unassign", crew }));
+    const assigned = (on, { crew, name, state, text }) => tie(`unassign ${on.id} ${crew}`, jobStates[state][0], `${isolated(name)}: ${jobStates[state][1]}${text ? ` (${text})` : ""}`,
+      "Take back", () => this.#undo(on.id, `Taking back the job of ${isolated(name)} at`, { act: "unassign", crew }));
     return [
       under && tie("main", "warn", `A duplicate of ${under.code}`, "Go to that call", () => this.#page.choose(this.call?.under?.id ?? under.id)),
       danger_by ? tie("untriage", "", `${danger_by} set the danger to “${danger}”${said_danger && danger !== "life" ? ". The caller says that a life is in danger." : ""}`,
@@ -110,7 +117,7 @@ export class Chosen {
 
   /** @type {(call: Call, label: string, intent: Intent, text?: string) => void} */
   #send({ id, code, version }, label, intent, text = "") {
-    this.#page.outbox.send({ type: "reply", label: `${label} ${code}`, call: id, text, intent: { ...intent, version, side: "helper" }, from: [id, text] });
+    this.#page.outbox.send({ type: "reply", label: `${label} ${code}`, call: id, text, intent: { ...intent, version, side: "helper" }, from: [draftOf(id, intent.act), text] });
   }
 
   /**
@@ -145,14 +152,14 @@ export class Chosen {
   get #crewOptions() {
     const rank = (/** @type {Crew} */ { state }) => Object.keys(crewStates).indexOf(state);
     return [...this.#crews].sort((a, b) => rank(a) - rank(b) || a.name.localeCompare(b.name, "en", { numeric: true }))
-      .map(({ id, name, state, via, quiet_s = 0 }) => [id, [name, crewStates[state][1], `heard ${say.ago(quiet_s)}`, via].filter(Boolean).join(" · "), state === "off"]);
+      .map(({ id, name, state, via, quiet_s = 0 }) => [id, [isolated(name), crewStates[state][1], `heard ${say.ago(quiet_s)}`, via].filter(Boolean).join(" · "), state === "off"]);
   }
 
   /** @param {Call} call */
   #assign(call) {
     const effect = () => (this.#crews.some(({ state }) => state !== "off") ? "The crew is alerted. If it does not accept, the job goes overdue."
       : `No crew is on duty. A crew opens its sheet's page, and taps “${say.crew.signOn}”.`);
-    this.#oneOf(() => ({ options: this.#crewOptions, title: `Assign ${call.code} to`, subject: [callCard(call)], effect: effect(), note: noteOn(call, "Words for the crew (optional)") }),
+    this.#oneOf(() => ({ options: this.#crewOptions, title: `Assign ${call.code} to`, subject: [callCard(call)], effect: effect(), note: noteOn(call, "assign", "Words for the crew (optional)") }),
       "Assign", (crew, note) => this.#send(call, "The assignment of", { act: "assign", crew }, note));
   }
 
@@ -164,11 +171,20 @@ export class Chosen {
     }), "Set the danger", (danger) => this.#send(call, "The danger of", { act: "triage", danger: /** @type {Danger} */ (danger) }));
   }
 
-  /** @type {(call: Call, act: "note" | "close" | "reopen", verb: string, label: string, effect: string) => void} */
-  #withNote(call, act, verb, label, effect) {
-    const choice = { name: "do", label: verb, primary: true, needsNote: act === "note", pick: (/** @type {string} */ note) => this.#send(call, label, { act }, note) };
-    const note = noteOn(call, act === "note" ? "A note or a question" : "Why (optional)");
-    this.#page.dialogs.open("#note", () => ({ title: `${verb}: ${call.code}`, subject: [callCard(call)], effect, note, choices: [choice] }));
+  /** @type {(call: Call, act: "note" | "close" | "reopen", verb: string, label: string, effect: string, unread?: Post[]) => void} */
+  #withNote(call, act, verb, label, effect, unread = []) {
+    /** @param {string} text */
+    const pick = (text) => {
+      const now = this.#calls.find(({ id }) => id === call.id) ?? call;
+      const since = act === "close" ? notesOf(now).filter(({ id }) => !notesOf(call).some((seen) => seen.id === id)) : [];
+      if (since.length === 0) return this.#send(call, label, { act }, text);
+      saveDraft(draftOf(call.id, act), text);
+      this.#withNote(now, act, verb, label, effect, since);
+    };
+    const warnings = () => unread.map(({ text }) => make("li", "condition warn", "Not closed. The caller has just written: ", make("bdi", "", text)));
+    const choice = { name: "do", label: verb, primary: true, needsNote: act === "note", pick };
+    const note = noteOn(call, act, act === "note" ? "A note or a question" : "Why (optional)");
+    this.#page.dialogs.open("#note", () => ({ title: `${verb}: ${call.code}`, subject: [...warnings(), callCard(call)], effect, note, choices: [choice] }));
   }
 
   /** @param {Call} call */

@@ -1,6 +1,6 @@
 // The table of calls. Its order is live, so it only chooses a call: nothing is sent from a row.
 
-import { find, keyed, make, patch, setText } from "../dom.js";
+import { find, isolated, keyed, make, patch, setText } from "../dom.js";
 import * as words from "../words.js";
 import { brief, jobStates, tally } from "./phrases.js";
 import { Tabs } from "./tabs.js";
@@ -44,9 +44,9 @@ function standing(row) {
   const jobs = [row, ...duplicates].flatMap(({ assignments = [] }) => assignments).sort((a, b) => Number(jobStates[b.state][0] === tone) - Number(jobStates[a.state][0] === tone));
   if (stage === "overdue" && jobs.every((job) => job.state === "ended")) return [tone, "lost its crew: the call that it was joined to has ended"];
   const going = replies.find(({ act, outdated }) => act === "on_my_way" && !outdated)?.name_unverified;
-  const unasked = stage !== "taken" ? stage : said_resolved > 0 ? say.saidResolved(said_resolved) : on_the_way === 1 && going ? `on the way: ${going}` : "on the way";
+  const unasked = stage !== "taken" ? stage : said_resolved > 0 ? say.saidResolved(said_resolved) : on_the_way === 1 && going ? `on the way: ${isolated(going)}` : "on the way";
   const told = jobs.some((job) => jobStates[job.state][0] === tone);
-  return [tone, [...(told ? [] : [unasked]), ...jobs.map((job) => `${jobStates[job.state][1]}: ${job.name}`)].join(", ")];
+  return [tone, [...(told ? [] : [unasked]), ...jobs.map((job) => `${jobStates[job.state][1]}: ${isolated(job.name)}`)].join(", ")];
 }
 
 /** @type {(className: string, ...children: (Node | string | false | undefined)[]) => HTMLElement} one that may be cut, so it has its whole text as a title */

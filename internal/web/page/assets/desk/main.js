@@ -6,6 +6,7 @@ import { CountyMap } from "../map/county.js";
 import { request, requestBoard, token } from "../node.js";
 import { Notices } from "../notices.js";
 import { giveBack, Outbox } from "../outbox.js";
+import { Polls } from "../polls.js";
 import { draft, saveDraft } from "../storage.js";
 import * as words from "../words.js";
 import { Alarms } from "./alarms.js";
@@ -13,6 +14,7 @@ import { Chosen } from "./call.js";
 import { Dialogs } from "./dialogs.js";
 import { listenToKeys } from "./keys.js";
 import { List } from "./list.js";
+import { News } from "./news.js";
 import { Orders } from "./orders.js";
 import { speakToDesk, tally } from "./phrases.js";
 import { Rosters } from "./rosters.js";
@@ -32,13 +34,14 @@ const wide = matchMedia("(min-width: 62rem)");
 speakToDesk();
 const alerts = new Alerts(redraw);
 const alarms = new Alarms();
+const news = new News();
 const dialogs = new Dialogs();
 const notices = new Notices(dialogs.sheet, redraw);
 const outbox = new Outbox("desk-outbox", {
   saved: ({ type }, { call }) => (type === "separate" && !dialogs.sheet.isOpen ? choose(call) : refresh()),
   refused(letter, _, cause) {
     giveBack(letter);
-    alerts.tell(`${letter.label} was refused: ${cause}`, false);
+    alerts.tell(`${letter.label} was refused: ${cause}`, false, letter.text);
     return [];
   },
   stopped(letter) {
@@ -59,7 +62,7 @@ const panels = new Tabs(find("#panels", HTMLElement),
 let last;
 /** @type {{text: string, acknowledged?: boolean} | undefined} why they are not those of now */
 let fault;
-let latestPoll = 0;
+const polls = new Polls();
 let pollTimer = 0;
 /** The call that the map was last moved to. */
 let revealed = "";
@@ -140,7 +143,7 @@ function showMap(desk) {
 function redraw() {
   steadily(() => {
     const away = fault && !fault.acknowledged ? [{ key: "fault", title: fault.text, acknowledge: () => fault && (fault.acknowledged = true) }] : [];
-    alerts.show([...away, ...alarms.alerts(choose, { stations: () => panels.pick("stations"), jobs: showOverdue }), ...notices.doubts()]);
+    alerts.show([...away, ...news.alerts(choose), ...alarms.alerts({ stations: () => panels.pick("stations"), jobs: showOverdue }), ...notices.doubts()]);
     showFault();
     chosen.show();
     dialogs.sheet.redraw();
@@ -162,12 +165,17 @@ function explain({ status, error }) {
 /** Asks for the screen now, and again every second, whatever the answer. Only the latest request counts. */
 async function refresh() {
   clearTimeout(pollTimer);
-  const poll = ++latestPoll;
-  const query = new URLSearchParams([["lists", "none"], ...[chosen.id, chosen.other, alarms.unseen].filter(Boolean).map((id) => ["shown", id])]);
-  notices.addTo(query);
+  const ended = polls.begin();
+  const query = new URLSearchParams([["lists", "none"], ...[chosen.id, chosen.other].filter(Boolean).map((id) => ["shown", id])]);
+  for (const part of [notices, news]) part.addTo(query);
   /** @type {[Answer<Desk>, Answer<Board>]} */
   const answers = await Promise.all([request(`/v1/desk?${list.query}`), requestBoard(query)]);
-  if (poll !== latestPoll) return;
+  const poll = ended();
+  if (poll === "late") {
+    fault ??= { text: explain({}) };
+    redraw();
+  }
+  if (poll !== "latest") return;
   pollTimer = setTimeout(refresh, pollMs);
   const [{ value: desk }, { value: board }] = answers;
   if (desk && board) {
@@ -175,6 +183,7 @@ async function refresh() {
     chosen.update(board, desk);
     notices.update(board);
     alarms.update(desk, board);
+    news.update(board, query);
     list.answered(desk);
     void map.refresh();
   } else {

@@ -1,6 +1,6 @@
 // The desk's own words. It is in English only.
 
-import { make } from "../dom.js";
+import { isolated, make } from "../dom.js";
 import { en } from "../en.js";
 import { say } from "../words.js";
 
@@ -28,7 +28,7 @@ const mostLacksNamed = 2;
 
 /** @param {Station} station gives what is wrong with it, if anything */
 export function trouble({ silent, quiet_s = 0, lacks = [], more_lacks = 0 }) {
-  const named = lacks.slice(0, mostLacksNamed).map(({ text, withdrawn }) => `${withdrawn ? "the withdrawal of " : ""}“${text}”`);
+  const named = lacks.slice(0, mostLacksNamed).map(({ text, withdrawn }) => `${withdrawn ? "the withdrawal of " : ""}“${isolated(text)}”`);
   if (lacks.length > named.length) named.push(`${lacks.length + more_lacks - named.length} more`);
   return [silent && `silent for ${say.ago(quiet_s).replace(/ ago$/, "")}`, lacks.length > 0 && `lacks ${named.join(" and ")}`].filter(Boolean).join(", ");
 }

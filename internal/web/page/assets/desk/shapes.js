@@ -64,8 +64,6 @@
  * @property {number} [total]
  * @property {Partial<Record<Stage | "open" | "life" | "people", number>>} counts
  * @property {Row[]} calls
- * @property {string} [newest]
- * @property {string} [newest_call]
  * @property {Station[]} stations
  * @property {Crew[]} crews
  * @property {Order[]} orders

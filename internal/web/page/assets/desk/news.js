@@ -1,0 +1,84 @@
+// What others have said on calls, until the desk acknowledges it. News has an alert for each call.
+// New calls wait in the list anyway, so they share one that counts them, and those with a life in danger another.
+
+import { isolated } from "../dom.js";
+import { Stored } from "../storage.js";
+import * as words from "../words.js";
+
+/**
+ * @import { Alert } from "../alerts.js"
+ * @import { Board, Heard } from "../node.js"
+ */
+
+const { say } = words;
+const mostKept = 1000;
+const mostNamed = 3;
+
+/** @param {Heard} word */
+const heading = ({ practice, life, code }) => [practice && say.practice, life && say.lifeTag, code].filter(Boolean).join(" ");
+
+/** @param {Heard} word */
+const groupOf = ({ post, call, life, practice }) => (post.id !== call ? call : life && !practice ? "life" : "new");
+
+/** @param {Heard} word */
+const line = ({ post }) => (post.act === "update" ? { text: words.news(post) } : { by: post, text: [words.replied(post), post.text].filter(Boolean).join(". ") });
+
+export class News {
+  #stored = new Stored("desk-news", { since: "", unseen: /** @type {Heard[]} */ ([]), more: false });
+
+  /** @param {URLSearchParams} query */
+  addTo(query) {
+    query.set("heard_since", this.#stored.get().since);
+  }
+
+  /** @type {(board: Board, query: URLSearchParams) => void} */
+  update({ heard }, query) {
+    const { since, unseen, more } = this.#stored.get();
+    if (!heard || heard.next === since || query.get("heard_since") !== since) return; // another tab has taken it in
+    const all = [...unseen, ...heard.words.filter(({ post }) => !unseen.some((word) => word.post.id === post.id))];
+    const kept = new Set([...all].sort((a, b) => Number(groupOf(a) === "new") - Number(groupOf(b) === "new")).slice(0, mostKept));
+    this.#stored.set({ since: heard.next, unseen: all.filter((word) => kept.has(word)), more: more || heard.more === true || all.length > mostKept });
+  }
+
+  /** @param {(word: Heard) => boolean} seen */
+  #forget(seen) {
+    this.#stored.edit((all) => (all.unseen = all.unseen.filter((word) => !seen(word))));
+  }
+
+  /**
+   * @param {(id: string) => void} choose
+   * @returns {Alert[]} the oldest first, so that a new one moves none
+   */
+  alerts(choose) {
+    const { unseen, more } = this.#stored.get();
+    /** @type {Map<string, [Heard, ...Heard[]]>} */
+    const groups = new Map();
+    for (const word of unseen) if (!groups.get(groupOf(word))?.push(word)) groups.set(groupOf(word), [word]);
+    const alerts = [...groups].map(([group, all]) => (group === all[0].call ? this.#ofCall(all, choose) : this.#ofNewCalls(all, choose)));
+    const acknowledge = () => this.#stored.edit((all) => (all.more = false));
+    return more ? [...alerts, { key: "more news", title: "More has come than these alerts can name. Look through the open calls.", acknowledge }] : alerts;
+  }
+
+  /** @type {(all: [Heard, ...Heard[]], choose: (id: string) => void) => Alert} */
+  #ofCall(all, choose) {
+    const [[first], ids] = [all, all.map(({ post }) => post.id)];
+    return {
+      key: ids.join(), title: `News of ${heading(all[all.length - 1] ?? first)}`, lines: all.map(line),
+      see: () => choose(first.call), acknowledge: () => this.#forget(({ post }) => ids.includes(post.id)),
+    };
+  }
+
+  /** @type {(all: [Heard, ...Heard[]], choose: (id: string) => void) => Alert} */
+  #ofNewCalls(all, choose) {
+    const [first] = all;
+    const seeFirst = () => {
+      this.#forget(({ post }) => post.id === first.call);
+      choose(first.call);
+    };
+    return {
+      key: first.call, latest: all[all.length - 1]?.call, title: all.length > 1 ? `New SOS: ${say.number(all.length)} calls` : "New SOS",
+      about: all.slice(0, mostNamed).map((word) => `${heading(word)}: ${isolated(word.post.text)}`).join(" · "),
+      seeFirst, acknowledge: () => this.#forget((word) => groupOf(word) === groupOf(first)),
+    };
+  }
+}
