@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"floodlight.example/floodlight/internal/store/backup"
+	"floodlight.example/floodlight/internal/store/identity"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
 
@@ -22,7 +23,8 @@ func newBackupCommand() *cobra.Command {
 		Long: `Copy a node's data folder into one file: its messages, its key and its settings.
 
 The node may be running. The file has the node's secret key, so keep it as safe as the node.
-An earlier backup of that name is replaced once the new one is whole. "-" is standard output.`,
+An earlier backup of that name is replaced once the new one is whole, unless it has a key or
+own messages that the folder lacks. "-" is standard output.`,
 		Example: `  floodlight backup /media/stick/desk.zip
   sudo floodlight backup --data /var/lib/floodlight desk.zip`,
 		Args: cobra.ExactArgs(1),
@@ -42,6 +44,9 @@ An earlier backup of that name is replaced once the new one is whole. "-" is sta
 			return fmt.Errorf("no backup was made: %w", err)
 		}
 		cmd.PrintErrf("Backed up %s: %d files, %s.\n", dir, made.Files, humanize.Bytes(uint64(made.Bytes)))
+		if identity.In(dir) == nil {
+			return fmt.Errorf("the backup has only messages and settings: %w\nStop the node, and restore an earlier backup", backup.ErrNoKey)
+		}
 		return nil
 	})
 }
@@ -66,6 +71,9 @@ func backUpTo(ctx context.Context, path, dir string) (made backup.Summary, err e
 		return made, fmt.Errorf("there is no room for it in %s", filepath.Dir(path))
 	} else if err != nil {
 		return made, err
+	}
+	if err := checkReplacement(path, draft.Name()); err != nil {
+		return made, fmt.Errorf("%s stays, since %w\nRestore it first, or choose another name", path, err)
 	}
 	return made, errors.Join(os.Rename(draft.Name(), path), vfs.SyncDir(filepath.Dir(path)))
 }
@@ -92,6 +100,17 @@ func checkDestination(path, dir string) error {
 	return nil
 }
 
+// checkReplacement fails if the file at a path may be a better backup than a draft.
+func checkReplacement(path, draft string) error {
+	err := withArchive(path, func(earlier *backup.Archive) error {
+		return withArchive(draft, func(later *backup.Archive) error { return later.MayReplace(earlier) })
+	})
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, backup.ErrCutOff) {
+		return withArchive(draft, func(*backup.Archive) error { return nil })
+	}
+	return err
+}
+
 func withArchive(path string, use func(*backup.Archive) error) error {
 	if info, err := os.Stat(path); path == "-" || err == nil && !info.Mode().IsRegular() {
 		return errors.New("it must be a file that floodlight backup has made")
@@ -110,66 +129,4 @@ func withArchive(path string, use func(*backup.Archive) error) error {
 		return err
 	}
 	return use(archive)
-}
-
-func newRestoreCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "restore FILE",
-		Short: "Put a backup into a node's data folder",
-		Long: `Put a backup into a node's data folder, which may be new or may have been used. Stop its node first.
-
-Messages that the node has saved since the backup stay. Its settings, such as the keys that it
-trusts, become the backup's. If the backup is damaged or there is no room, nothing changes.`,
-		Example: `  floodlight restore /media/stick/desk.zip
-  floodlight restore --check desk.zip      only see that the backup is whole`,
-		Args: cobra.ExactArgs(1),
-	}
-	var folder dataFolder
-	folder.addFlag(cmd)
-	check := cmd.Flags().Bool("check", false, "read all of the backup, and restore nothing")
-	otherNode := cmd.Flags().Bool("other-node", false, "let a node that has sent messages take another node's backup, and its identity")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		err := withArchive(args[0], func(archive *backup.Archive) error {
-			if !*check {
-				return restore(cmd, archive, folder, *otherNode)
-			}
-			err := archive.Check(cmd.Context())
-			if err == nil {
-				cmd.PrintErrf("The backup of %s is whole: %d files, %s.\n", dateOf(archive), archive.Files, humanize.Bytes(uint64(archive.Bytes)))
-			}
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("cannot restore %s: %w", args[0], err)
-		}
-		return nil
-	}
-	return cmd
-}
-
-func dateOf(archive *backup.Archive) string { return archive.Made.Local().Format(time.DateTime) }
-
-func restore(cmd *cobra.Command, archive *backup.Archive, folder dataFolder, otherNode bool) error {
-	err := folder.findChecked(cmd.Context())
-	if _, statErr := os.Stat(folder.dir); err == nil && statErr == nil && !backup.MayRestoreTo(folder.dir) {
-		err = checkDataFolder(folder.dir)
-	}
-	if err != nil {
-		return err
-	}
-	keepOwner := ownerKeeper(folder.dir)
-	done, err := archive.Restore(cmd.Context(), folder.dir, otherNode)
-	switch err = errors.Join(err, keepOwner()); {
-	case errors.Is(err, vfs.ErrLocked):
-		return fmt.Errorf("a node is running on %s\nStop it first", folder.dir)
-	case errors.Is(err, backup.ErrOtherNode):
-		return fmt.Errorf("%w\nTo make this node that one, and keep the messages of both, add --other-node", err)
-	case err != nil:
-		return err
-	}
-	cmd.PrintErrf("Restored the backup of %s to %s, which needed %d of its %d files.\n", dateOf(archive), folder.dir, done.Files, archive.Files)
-	for _, name := range done.Replaced {
-		cmd.PrintErrf("The folder had another %s, which is now %[1]s%s.\n", name, backup.ReplacedSuffix)
-	}
-	return nil
 }

@@ -399,6 +399,7 @@ func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Finding
 			}
 			// A file of own messages may end in a write that a crash has torn.
 			damage := p.Shelf != format.Own || found.Lacking.Has(format.Own)
+			damage = damage && !s.wasGivenUp(g, p) // an earlier backup may have had only its beginning
 			if p.holes[hole.Offset] = true; damage && !s.ledger.Has(ledger.Holes, hole.Key()) {
 				s.logger.Error("a file is damaged, and any messages that only it had will be fetched again", "file", p.String(), "offset", hole.Offset)
 				s.change(ledger.Add(ledger.Holes, hole.Key(), 0))

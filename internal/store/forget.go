@@ -179,7 +179,7 @@ func (s *Store) isStale(r *run) bool {
 			return true
 		}
 	}
-	return r.cleanFor != s.forgotten && slices.ContainsFunc(s.forgotten[:], func(span keyset.Span) bool {
+	return r.lacksSummary || r.cleanFor != s.forgotten && slices.ContainsFunc(s.forgotten[:], func(span keyset.Span) bool {
 		return layer.MayHave(ledger.Keys, span.Lo(), span.Hi()) || layer.MayHave(ledger.Missed, span.Lo(), span.Hi())
 	})
 }

@@ -24,6 +24,8 @@ type run struct {
 	bad      *ledger.ReadError   // the latest read that failed, until it works
 	triedIn  int                 // the round from which it may be tried again
 	cleanFor retention.Forgotten // it has no keys to forget there
+
+	lacksSummary bool // of a segment that has been taken back
 }
 
 func openRun(folder *vfs.Pool, f segment.File) (*run, error) {

@@ -89,7 +89,7 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 			// A reader of single messages hears of those given up from the next, so the last stay unless they are in the way.
 			last := g.From < g.To && g.To == s.synced.next && f.Date != 0 && s.awaited == 0 && !s.starved &&
 				p.Shelf != format.Piece && f.Bytes <= int64(s.limit)/16 && !s.refused && s.couldFit(0, retention.OthersStatus)
-			f.Waits = p.turn() > first && tier != retention.Spares || !g.sealed || last || p.Shelf == format.Spare && s.isStray(p) ||
+			f.Waits = p.turn() > first && tier != retention.Spares || !g.sealed || last || (p.Shelf == format.Spare || p.torn > 0 && s.hurried) && s.isStray(p) ||
 				g.guardedFrom <= s.round && s.round < g.guardedTo && g.backsOwn(p) || p.Shelf == format.Log && s.round < g.mendBy
 			if p.staying() && p.Bytes <= roomForWords {
 				f.Waits, roomForWords = true, roomForWords-p.Bytes
@@ -121,7 +121,7 @@ func (s *Store) shed() {
 	}
 	for s.shedWaits = false; s.starved || s.usedBytes()-s.passingBytes() > min(target, cmp.Or(s.awaited, math.MaxInt64)); {
 		files, parts := s.describe()
-		victim := s.limit.Victim(files, s.unixSeconds())
+		victim := s.victim(files, parts)
 		if victim < 0 {
 			if waiting := s.unmended(); len(waiting) > 0 { // nothing else can make that room
 				waiting[0].mendBy = 0

@@ -56,7 +56,9 @@ func (s *Store) load() error {
 	s.head.Line, s.headDue = append(s.head.Line, format.Start{ID: format.NewID(), Segment: s.open().Segment, From: unknownCursor}), true
 	s.named = s.start()
 	s.reshaped()
+	s.strays = straysOf(foreign) // which the limit must not take for another program's files
 	s.reviewLimit()
+	s.strays = nil
 	s.pruneLine(files, 1)
 	s.lowered = s.maxBytes > 0 && s.fileBytes() > s.maxBytes
 	s.replayAll()
@@ -273,7 +275,9 @@ func (s *Store) resume(foreign []segment.File) {
 			s.correct(wrong)
 		}
 	}
+	s.sinceAtStart, foreign = s.state.Since, s.takeBack(foreign)
 	s.recall()
+	s.noteTails()
 	s.loadSenders()
 	s.state.Unhanded, _ = s.firstUnhanded()
 	s.synced.state.Unhanded, s.synced.state.Since = s.state.Unhanded, s.state.Since
@@ -404,14 +408,20 @@ func (s *Store) loadSenders() {
 	}
 }
 
-// noteForeign makes strays of files from another history, as after a backup was unpacked over the folder.
-func (s *Store) noteForeign(files []segment.File) {
+// straysOf puts foreign files in the order in which their messages are to come back.
+func straysOf(files []segment.File) (strays []*stray) {
 	slices.SortStableFunc(files, func(a, b segment.File) int {
 		return cmp.Or(cmp.Compare(min(a.Shelf, format.SOS), min(b.Shelf, format.SOS)), cmp.Compare(a.Segment, b.Segment), cmp.Compare(b.Shelf, a.Shelf))
 	})
 	for _, f := range files {
-		s.strays = append(s.strays, &stray{File: f, foreign: true})
+		strays = append(strays, &stray{File: f, foreign: true})
 	}
+	return strays
+}
+
+// noteForeign makes strays of files from another history, as after a backup was unpacked over the folder.
+func (s *Store) noteForeign(files []segment.File) {
+	s.strays = append(s.strays, straysOf(files)...)
 	if s.mixed || slices.ContainsFunc(files, func(f segment.File) bool { return s.head.Rank(f.Name) < 0 }) {
 		s.logger.Warn("the folder has files of another history; their messages come back, and the application will be asked what it has", "files", len(files))
 		s.shutFor = s.serial()

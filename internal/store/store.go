@@ -78,6 +78,8 @@ type Store struct {
 	offer  offer
 	gap    inbox.Gap // that the latest batch reported, and its application may be reading
 	strays []*stray
+	// sinceAtStart is the State's Since, before this start gave anything up.
+	sinceAtStart [2]uint32
 	// shutFor is the Serial of the doubt that foreign files have raised, or zero.
 	shutFor     uint64
 	mixed       bool          // the folder has mixedName

@@ -8,6 +8,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
@@ -20,10 +21,13 @@ const adoptBytes = 256 << 10
 type stray struct {
 	segment.File
 	foreign  bool  // it goes once those are synced
+	tail     bool  // see noteTails
+	from     int64 // the offset at which it begins
 	read     int64 // up to which offset
 	syncedAt int64 // the State's Written, by which all from there is in the log
 	flawed   bool
 	failures int
+	handed   map[uint64]bool // the tags that a tail says were handed over; nil until it has been read
 
 	checking bool // whether it has the only copy of an own message
 	keptTo   int  // the round until which it is taken to
@@ -66,7 +70,14 @@ func (s *Store) beginAdoption() {
 	reader, file, from, to := s.readerOf(nil, f.failures >= deadRounds), f.File, f.read, f.Bytes
 	var found []segment.Stored
 	step := min(adoptBytes, s.steady.SegmentBytes())
+	handed, first, unscanned := f.handed, f.from, f.tail && f.handed == nil
 	s.aside(adopting, func() error {
+		if unscanned {
+			if handed = handedIn(reader, file, first); reader.Err != nil {
+				handed = nil
+				return reader.Err
+			}
+		}
 		for r := range reader.Records(file, from) {
 			if m, ok := segment.Parse(r); ok {
 				found = append(found, m)
@@ -78,9 +89,9 @@ func (s *Store) beginAdoption() {
 		}
 		return reader.Err
 	}, func(err error) {
-		switch {
+		switch f.handed = handed; {
 		case !slices.Contains(s.strays, f): // it has made way for an SOS
-		case !s.adopt(found, f.foreign):
+		case !s.adopt(found, f):
 			s.resting[adopting] = true
 		case err != nil: // the others need not wait for it
 			f.failures, s.strays = f.failures+1, append(slices.DeleteFunc(s.strays, func(o *stray) bool { return o == f }), f)
@@ -93,20 +104,25 @@ func (s *Store) beginAdoption() {
 }
 
 // adopt reports false if the ledger cannot tell which of some messages are new.
-func (s *Store) adopt(found []segment.Stored, foreign bool) bool {
-	before, recent := s.next, s.reach().Recent
+func (s *Store) adopt(found []segment.Stored, from *stray) bool {
+	before := s.next
 	unsure := s.apart(func() {
 		for _, m := range found {
-			own, flags := m.Flags&format.Mine != 0, m.Flags&(format.Mine|format.Waits|format.CameLate)
-			if !own {
-				flags = format.CameLate
-			} else {
-				s.get(m.Message.Key) // if history's copy is damaged, this one must stay until the ledger knows
+			key, flags := m.Message.Key, format.CameLate
+			switch {
+			case from.tail && m.Flags&format.Waits != 0:
+				continue
+			case m.Flags&format.Mine != 0:
+				flags = m.Flags & (format.Mine | format.Waits | format.CameLate)
+				s.get(key) // if history's copy is damaged, this one must stay until the ledger knows
+			case s.IsIdentity(m.Message.Origin()): // it came while the folder had another key
+				flags |= format.Mine
 			}
-			bytes := 2 * retention.MessageBytes(m.Message)
-			newer := foreign && m.Message.Key.UnixSeconds() > recent && s.couldFit(bytes, retention.OthersStatus)
-			fits := own || (newer || s.usedBytes()+bytes <= s.target()) && !s.forgotten.Has(m.Message.Key)
-			if fits && !s.Has(m.Message.Key) && s.needWholeLedger() && s.cutShort == nil {
+			fits := flags&format.Mine != 0 || s.worthRoom(m, from) && !s.forgotten.Has(key)
+			if fits && !s.Has(key) && s.needWholeLedger() && s.cutShort == nil {
+				if from.handed[key.Tag] && !s.ledger.Has(ledger.ListedTags, s.onList(key.Tag)) {
+					s.change(ledger.Add(ledger.ListedTags, s.onList(key.Tag), 0))
+				}
 				s.cutShort = s.write(m.Message, flags)
 			}
 		}
@@ -116,6 +132,20 @@ func (s *Store) adopt(found []segment.Stored, foreign bool) bool {
 		s.losses, s.restless = s.losses+1, true
 	}
 	return unsure == nil
+}
+
+// worthRoom reports whether another's message fits, or may push out older ones. Each sort is judged by how far back
+// the folder keeps that sort.
+func (s *Store) worthRoom(m segment.Stored, from *stray) bool {
+	bytes, since := 2*retention.MessageBytes(m.Message), s.state.Since[message.Status]
+	switch copies := m.Flags.Copies(); {
+	case m.Flags&format.Standing != 0 || copies.Has(format.Own):
+		since = 0
+	case copies.Has(format.SOS) || copies.Has(format.Late):
+		since = s.state.Since[message.SOS]
+	}
+	newer := (from.foreign || from.tail) && m.Message.Key.UnixSeconds() >= since
+	return newer && s.couldFit(bytes, retention.OthersStatus) || s.usedBytes()+bytes <= s.target()
 }
 
 // releaseStrays lets go of those whose messages are safe, once the disk says that the inbox is shut for them.
@@ -199,6 +229,6 @@ func (s *Store) shedStray() bool {
 // rewindStrays follows a failed sync.
 func (s *Store) rewindStrays() {
 	for _, f := range s.strays {
-		f.read = 0
+		f.read = f.from
 	}
 }

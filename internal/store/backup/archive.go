@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/store/format"
-	"floodlight.example/floodlight/internal/store/identity"
 	"floodlight.example/floodlight/internal/store/upgrade"
 )
 
@@ -64,7 +63,7 @@ func Open(file io.ReaderAt, size int64) (*Archive, error) {
 	}
 	// These decide what a restore leaves out, so damage to one must not pass for its absence.
 	for _, f := range files.File {
-		if isHead(f.Name) || f.Name == identity.Name || f.Name == upgrade.PlanName {
+		if isHead(f.Name) || goesWithKey(f.Name) || f.Name == upgrade.PlanName {
 			if err := extract(context.Background(), io.Discard, f); err != nil {
 				return nil, err
 			}
@@ -79,12 +78,15 @@ func (a *Archive) small(name string) []byte {
 	return data
 }
 
-// Check reads all of the backup.
+// Check reads all of the backup, and sees that it has a key.
 func (a *Archive) Check(ctx context.Context) error {
 	for _, f := range a.files.File {
 		if err := extract(ctx, io.Discard, f); err != nil {
 			return err
 		}
+	}
+	if a.Key() == nil {
+		return ErrNoKey
 	}
 	return nil
 }

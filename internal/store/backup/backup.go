@@ -63,6 +63,9 @@ func Write(ctx context.Context, w io.Writer, dir string) (Summary, error) {
 	if upgradeProgress(dir) != progress {
 		return Summary{}, errors.New("the folder is being upgraded; try again in a minute")
 	}
+	if wasThinned(dir, files) {
+		return Summary{}, errors.New("a node of an earlier release is making room in the folder; stop it first")
+	}
 	mark := comment + made.Made.UTC().Format(time.RFC3339) + ", " + sumOf(names)
 	return made, errors.Join(archive.SetComment(mark), archive.Close())
 }
@@ -81,9 +84,16 @@ func upgradeProgress(dir string) (progress int) {
 	return progress
 }
 
-func exists(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
+// wasThinned reports whether a node of an earlier release has given up messages since its files were listed. It
+// moves those that it keeps, and cuts files short though they are open.
+func wasThinned(dir string, files []*source) bool {
+	return slices.ContainsFunc(files, func(f *source) bool {
+		if !released.IsData(f.name) || f.name == "runs" {
+			return false
+		}
+		now, err := os.Stat(filepath.Join(dir, f.name))
+		return err != nil || !os.SameFile(now, f.info) || now.Size() < f.info.Size()
+	})
 }
 
 // source is one file of a folder.

@@ -36,12 +36,13 @@ type node struct {
 	dir   string
 	own   []message.ID
 	heard uint64
+	limit int64
 }
 
-func newNode(t *testing.T) *node { return &node{t: t, dir: t.TempDir()} }
+func newNode(t *testing.T) *node { return &node{t: t, dir: t.TempDir(), limit: 500_000} }
 
 func (n *node) start() *node {
-	n.Store = must(store.Open(n.dir, store.Options{MaxBytes: 500_000}))
+	n.Store = must(store.Open(n.dir, store.Options{MaxBytes: n.limit}))
 	return n
 }
 
@@ -113,7 +114,7 @@ func (n *node) tryRestore(data []byte, otherNode bool) (backup.Result, error) {
 	if err != nil {
 		return backup.Result{}, err
 	}
-	return archive.Restore(n.t.Context(), n.dir, otherNode)
+	return archive.Restore(n.t.Context(), n.dir, backup.Options{OtherNode: otherNode})
 }
 
 func (n *node) restore(data []byte) *node {
@@ -224,10 +225,14 @@ func TestARestoreBringsBackSettingsButNotAKeyThatWasGivenUp(t *testing.T) {
 	key := n.stop().Identity()
 	n.put("trust/keys.txt", "county\nstranger\n")
 	must(0, os.RemoveAll(filepath.Join(n.dir, "cache")))
-	done, files := must(n.tryRestore(data, false)), n.files()
+	before := n.files()
+	if _, err := n.tryRestore(data, false); !errors.Is(err, backup.ErrOtherNode) || !maps.Equal(before, n.files()) {
+		t.Fatalf("a key that was given up came back unasked: %v", err)
+	}
+	done, files := must(n.tryRestore(data, true)), n.files()
 	trusted := filepath.Join("trust", "keys.txt")
 	if _, cached := files["cache"]; cached || files[trusted] != "county\n" || files[trusted+backup.ReplacedSuffix] != "county\nstranger\n" ||
-		!slices.Equal(done.Replaced, []string{"trust/keys.txt"}) || !n.start().stop().Identity().Equal(key) {
+		len(done.SetAside) != 1 || !n.start().stop().SignsAs(key[32:]) {
 		t.Errorf("it has done %+v, and has %v", done, slices.Sorted(maps.Keys(files)))
 	}
 }

@@ -23,14 +23,17 @@ import (
 const Name = "identity"
 
 // FormerPrefix begins the name of each key that the node has had before the last.
-const FormerPrefix = sharedName + "."
+const FormerPrefix = SharedName + "."
+
+// The other files of keys.
+const (
+	SpareName   = "identity.spare"   // a copy, which mends the first
+	SharedName  = "identity.shared"  // the key that Renewed last replaced; earlier ones have a number after that
+	DamagedName = "identity.damaged" // what could not be mended
+)
 
 const (
 	magic = "floodlight key\n\x00"
-
-	spareName   = "identity.spare"   // a copy, which mends the first
-	sharedName  = "identity.shared"  // the key that Renewed last replaced; earlier ones have a number after that
-	damagedName = "identity.damaged" // what could not be mended
 
 	firstKeyName  = "identity.first" // the public half of the first key, once that has been replaced
 	firstKeyMagic = "floodlight was\n\x00"
@@ -38,7 +41,7 @@ const (
 
 // IsName reports whether a file is one of the keys'.
 func IsName(name string) bool {
-	return slices.Contains([]string{Name, spareName, damagedName, firstKeyName}, name) || strings.HasPrefix(name, sharedName)
+	return slices.Contains([]string{Name, SpareName, DamagedName, firstKeyName}, name) || strings.HasPrefix(name, SharedName)
 }
 
 // Keys is a folder's keys.
@@ -88,8 +91,20 @@ func public(key ed25519.PrivateKey) []byte { return key[ed25519.SeedSize:] }
 
 // In is the public key in a real folder, which a node may have open. It is nil if none can be read.
 func In(dir string) ed25519.PublicKey {
-	b, _ := os.ReadFile(filepath.Join(dir, Name))
-	return Public(b)
+	return Public(Present(func(name string) []byte {
+		b, _ := os.ReadFile(filepath.Join(dir, name))
+		return b
+	}))
+}
+
+// Present returns the bytes of the first sound copy of a node's key, or nil. read gives a file's bytes, or nil.
+func Present(read func(name string) []byte) []byte {
+	for _, name := range []string{Name, SpareName} {
+		if b := read(name); Public(b) != nil {
+			return b
+		}
+	}
+	return nil
 }
 
 // Public is the public key in the bytes of a file, or nil.
@@ -126,7 +141,7 @@ func newKey() ed25519.PrivateKey {
 // with a new key can still call for help. A copy that only cannot be read may be sound, and is left as it is.
 func (k *Keys) load() (made bool, err error) {
 	key, err := k.readKey(Name)
-	spare, spareErr := k.readKey(spareName)
+	spare, spareErr := k.readKey(SpareName)
 	switch damaged := errors.Is(err, format.ErrDamaged); {
 	case err == nil:
 	case errors.Is(err, format.ErrNewer):
@@ -143,7 +158,7 @@ func (k *Keys) load() (made bool, err error) {
 			errors.Join(err, spareErr))
 	default:
 		k.logger.Error("the node's key is damaged beyond repair; restore the file identity from a backup to get it back")
-		if err := k.folder.Rename(Name, damagedName); err != nil {
+		if err := k.folder.Rename(Name, DamagedName); err != nil {
 			return false, err
 		}
 	}
@@ -166,16 +181,16 @@ func (k *Keys) load() (made bool, err error) {
 }
 
 // earlierKeyName names the keys that were replaced before the last, from 1 on.
-func earlierKeyName(number int) string { return fmt.Sprintf("%s.%04d", sharedName, number) }
+func earlierKeyName(number int) string { return fmt.Sprintf("%s.%04d", SharedName, number) }
 
 // loadFormer leaves out a key that cannot be read, since that must not stop the node.
 func (k *Keys) loadFormer() {
 	sizes, _ := k.folder.List()
 	earlier := slices.DeleteFunc(slices.Sorted(maps.Keys(sizes)), func(name string) bool {
-		return !strings.HasPrefix(name, sharedName+".") || strings.HasSuffix(name, vfs.DraftSuffix)
+		return !strings.HasPrefix(name, SharedName+".") || strings.HasSuffix(name, vfs.DraftSuffix)
 	})
-	for _, name := range append(earlier, sharedName) {
-		if key, _ := k.readKey(name); key != nil {
+	for _, name := range append(earlier, SharedName) {
+		if key, _ := k.readKey(name); key != nil && !key.Equal(k.identity) { // a restore can bring one back
 			k.addFormer(key)
 		}
 	}
@@ -189,12 +204,12 @@ func (k *Keys) addFormer(key ed25519.PrivateKey) {
 // shelveFormer frees the name of the key that was last replaced.
 func (k *Keys) shelveFormer() error {
 	sizes, err := k.folder.List()
-	if _, exists := sizes[sharedName]; err != nil || !exists {
+	if _, exists := sizes[SharedName]; err != nil || !exists {
 		return err
 	}
 	for number := 1; ; number++ {
 		if _, taken := sizes[earlierKeyName(number)]; !taken {
-			return errors.Join(k.folder.Rename(sharedName, earlierKeyName(number)), k.folder.Sync())
+			return errors.Join(k.folder.Rename(SharedName, earlierKeyName(number)), k.folder.Sync())
 		}
 	}
 }
@@ -215,8 +230,8 @@ func (k *Keys) notedFirstKey() bool {
 
 // writeSpare may fail, but must not leave an earlier key to mend this one.
 func (k *Keys) writeSpare() {
-	if k.writeKey(spareName, k.identity) != nil {
-		_ = k.folder.Remove(spareName)
+	if k.writeKey(SpareName, k.identity) != nil {
+		_ = k.folder.Remove(SpareName)
 	}
 }
 
@@ -226,7 +241,7 @@ func (k *Keys) Renewed() (*Keys, error) {
 	key := newKey()
 	err := k.shelveFormer()
 	if err == nil {
-		err = k.writeKey(sharedName, k.identity)
+		err = k.writeKey(SharedName, k.identity)
 	}
 	if err == nil {
 		err = k.writeKey(Name, key)

@@ -3,6 +3,7 @@
 package shelter
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
@@ -65,6 +66,13 @@ func Open(cfg Config) *Shelter {
 		s.readCounty()
 	}
 	return s
+}
+
+// IsToken reports whether a node would take a file's bytes for a token.
+func IsToken(data []byte) bool {
+	text, _ := textfile.Read(bytes.NewReader(data), maxFileBytes)
+	_, err := parseToken(text)
+	return err == nil
 }
 
 func parseToken(text string) (string, error) {

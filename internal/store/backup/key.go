@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"strings"
+
+	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/identity"
+	"floodlight.example/floodlight/internal/store/released"
+	"floodlight.example/floodlight/internal/store/segment"
+)
+
+// Reasons why a folder would not get the right key.
+var (
+	ErrOtherNode = errors.New("it is another node's backup, or from before this node took a new key, and this folder has messages of its own")
+	ErrNoKey     = errors.New("both copies of the node's key are damaged or missing")
+)
+
+// Key is the public half of the backup's key, or nil if it has no sound copy.
+func (a *Archive) Key() ed25519.PublicKey { return identity.Public(identity.Present(a.small)) }
+
+// goesWithKey reports whether a file is a key, or says something of one.
+func goesWithKey(name string) bool {
+	return identity.IsName(name) || name == "home" || name == "radio.key"
+}
+
+// planKey gives the folder the backup's key, or refuses. Only the keys that the two sign with now are compared: copies
+// of one disk image share a history and a former key, and are different nodes.
+func (r *restore) planKey() error {
+	ours, theirs := identity.Present(r.ours), identity.Present(r.small)
+	head, theirHead := headOf(r.ours), headOf(r.small)
+	related := head != nil && theirHead != nil && head.Secret == theirHead.Secret
+	unrelated := head != nil && theirHead != nil && !related
+	if theirs == nil {
+		if r.sameNode = related && ours != nil; !r.sameNode && !r.OtherNode {
+			return ErrNoKey
+		}
+		return nil
+	}
+	r.sameNode = identity.Public(ours).Equal(r.Key())
+	lostKey := ours == nil && !unrelated || related && r.ours(identity.DamagedName) != nil && r.ours(identity.SharedName) == nil
+	sent := !r.sameNode && r.hasSent()
+	if sent && !lostKey && !r.OtherNode {
+		return ErrOtherNode
+	}
+	if !r.sameNode {
+		r.retire(ours, sent)
+	}
+	for _, f := range r.files.File {
+		isCopy := f.Name == identity.Name || f.Name == identity.SpareName
+		had, data := r.ours(f.Name), r.small(f.Name)
+		if !goesWithKey(f.Name) || isCopy || bytes.Equal(had, data) || r.sameNode && had != nil && f.Name != "radio.key" {
+			continue
+		}
+		if strings.HasPrefix(f.Name, identity.SharedName) && identity.Public(had) != nil {
+			r.retire(had, true)
+		}
+		r.take(keying, writing(f.Name, data))
+	}
+	for _, name := range []string{identity.SpareName, identity.Name} {
+		if had := r.ours(name); !identity.Public(had).Equal(r.Key()) {
+			s := writing(name, theirs)
+			if ours == nil && had == nil && exists(r.path(name)) { // it may be sound, once it can be read
+				s.asideAs = r.asideName(name)
+			}
+			r.take(keying, s)
+		}
+	}
+	r.sameNode = r.sameNode || lostKey && related
+	return nil
+}
+
+// retire keeps a key that is being replaced. As a former key, it can still end the calls that it has made.
+func (r *restore) retire(key []byte, sent bool) {
+	if key != nil && sent {
+		r.add(saving, writing(identity.FormerPrefix+rand.Text(), key))
+	} else if key != nil {
+		r.add(saving, writing(r.asideName(identity.Name), key))
+	}
+}
+
+// hasSent reports whether this very folder may have saved a message. One that it has only heard under its key is a copy's.
+func (r *restore) hasSent() bool {
+	reader := segment.Reader{Folder: r.folder}
+	for file, size := range r.sizes {
+		if size > 0 && released.IsData(file) {
+			return true
+		}
+		if name, ok := format.ParseName(file); ok && slices.Contains([]format.Shelf{format.Own, format.Spare}, name.Shelf) {
+			for record := range reader.Records(segment.File{Name: name, Bytes: size}, 0) {
+				if record.Flags&(format.Mine|format.CameLate) == format.Mine {
+					return true
+				}
+			}
+		}
+	}
+	return reader.Err != nil || len(reader.Holes) > 0
+}

@@ -1,0 +1,11 @@
+# A restore brought back a removed key and a replaced token
+
+A tester, which was a model, found it at `8177236a` with the script `restore_revives_stolen_desk_token`. The stolen token sent a verified order again.
+
+**Cause.** Settings became the backup's, whatever had happened since.
+
+**Fix.** If the same node has changed its list of keys or a token after the backup was made, keys that the list no longer has stay out, and the token stays. The command names each. Restored files keep their dates, so that a spare takes each day's new keys.
+
+**Test.** `TestSettingsBecomeTheBackupsButForWhatWasRevoked`, which failed without the fix. The script now passes.
+
+**What is left.** A clock that was set back between the backup and the change hides the change. A list that damage has emptied passes for one whose keys were all removed; they are named, and can be added again.
