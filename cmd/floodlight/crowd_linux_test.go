@@ -71,7 +71,7 @@ var hogs = []struct {
 			conn.Close()
 		}
 	}},
-	{"silent connections", 3000, func(ctx context.Context, p *phone) {
+	{"silent connections", 9000, func(ctx context.Context, p *phone) {
 		if conn, err := p.dialer.DialContext(ctx, "tcp", p.door); err == nil {
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			_, _ = io.Copy(io.Discard, conn) // until the node closes it

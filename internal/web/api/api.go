@@ -62,12 +62,12 @@ type server struct {
 
 	// Whatever waits for the node does so in a room, so that together they leave connections for an SOS.
 	capacity          gate.Capacity
-	inbox, inboxQueue gate.Room // for the one request that is at the inbox, and those that wait for it
-	lines             gate.Room // for the connections that have left HTTP
-	waiters           gate.Room // for the requests that wait for news
+	inbox, inboxQueue gate.Room  // for the one request that is at the inbox, and those that wait for it
+	lines             gate.Room  // for the connections that have left HTTP
+	waiters           *roleRooms // for the requests that wait for news
 	latests           gate.Room
 	// Readers of all calls may wait long for history to be read, and pages do not wait behind them.
-	allCalls, allNotices, pages, screens gate.Room
+	allCalls, allNotices, pages, screens, lookups *roleRooms
 	// stepping makes readers of history take turns on half of the cores, or a send would wait for the CPU behind all of them.
 	stepping gate.Room
 }
@@ -78,10 +78,11 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 	s := &server{
 		stepping: make(gate.Room, max(runtime.GOMAXPROCS(0)/2, 1)),
 		node:     node, version: cfg.Version, calls: cmp.Or(cfg.Calls, index.New(node, index.Options{})), keys: cfg.Trust,
-		inbox: make(gate.Room, 1), inboxQueue: make(gate.Room, maxInboxQueue), waiters: make(gate.Room, most.Waiters), latests: make(gate.Room, maxLatests),
-		allCalls: make(gate.Room, 2), allNotices: make(gate.Room, 1), pages: make(gate.Room, 2), screens: make(gate.Room, 2),
+		inbox: make(gate.Room, 1), inboxQueue: make(gate.Room, maxInboxQueue), waiters: newRoleRooms(most.Waiters), latests: make(gate.Room, maxLatests),
+		allCalls: newRoleRooms(2), allNotices: newRoleRooms(1), pages: newRoleRooms(2), screens: newRoleRooms(2), lookups: newRoleRooms(2),
 		lines: make(gate.Room, maxLines), capacity: most, sender: rationed{node, newGuestRations()},
 	}
+	s.pages[Crew] = make(gate.Room, 1) // such a board scans every call, and a second would only take the CPU from the others
 	s.writer, s.station = act.NewWriter(s.sender, s.calls), cfg.Station
 	s.certificateEnd, s.trustFault, s.herald = cfg.CertificateEnd, cfg.TrustFault, cfg.Herald
 	mux := http.NewServeMux()
@@ -95,7 +96,7 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 	for pattern, handler := range cfg.Mounts {
 		mux.Handle(pattern, s.mount(handler))
 	}
-	return Guard(cfg.Token, mux)
+	return Guard(cfg.Token, withBudgets(mux))
 }
 
 // mount takes every request but those for the page's files to be one that reads the calls.
@@ -108,13 +109,13 @@ func (s *server) mount(handler http.Handler) http.HandlerFunc {
 		if pageFile(r) {
 			handler.ServeHTTP(w, r)
 		} else {
-			s.pages.Serve(reading, w, r)
+			s.pages.of(r.Context()).Serve(reading, w, r)
 		}
 	}
 }
 
 func (s *server) routes() map[string]route {
-	acts, endings, orders, settings := make(gate.Room, maxActs), make(gate.Room, 1), make(gate.Room, 1), make(gate.Room, 1)
+	acts, endings, orders, settings := newRoleRooms(maxActs), make(gate.Room, 1), make(gate.Room, 1), make(gate.Room, 1)
 	signOns := make(gate.Room, maxSignOns) // which wait for all of history, and must not keep a caller's act waiting
 	return map[string]route{
 		"/v1/latest":             {http.MethodGet: s.latest},
@@ -122,7 +123,7 @@ func (s *server) routes() map[string]route {
 		"/v1/inbox":              {http.MethodPost: s.take},
 		"/v1/inbox/resume":       {http.MethodPost: s.resume},
 		"/v1/calls":              {http.MethodGet: s.changes, http.MethodPost: s.makeCall},
-		"/v1/calls/{id}/acts":    {http.MethodPost: s.within(acts, s.act)},
+		"/v1/calls/{id}/acts":    {http.MethodPost: s.withinOwn(acts, s.act)},
 		"/v1/calls/{id}":         {http.MethodGet: s.call},
 		"/v1/exercise":           {http.MethodGet: s.within(endings, s.previewEnding)},
 		"/v1/exercise/start":     {http.MethodPost: s.within(endings, s.startExercise)},
@@ -138,12 +139,12 @@ func (s *server) routes() map[string]route {
 		"/v1/position":           {http.MethodGet: s.position},
 		"/v1/station":            {http.MethodGet: s.ownStation, http.MethodPut: s.within(settings, s.setStation), http.MethodDelete: s.within(settings, s.setStation)},
 		"/v1/stations":           {http.MethodGet: s.stations},
-		"/v1/stations/{id}":      {http.MethodDelete: s.within(acts, s.forgetStation)},
+		"/v1/stations/{id}":      {http.MethodDelete: s.withinOwn(acts, s.forgetStation)},
 		"/v1/crews":              {http.MethodGet: s.crews, http.MethodPost: s.within(signOns, s.signOn)},
-		"/v1/crews/{id}":         {http.MethodDelete: s.within(acts, s.forgetCrew)},
+		"/v1/crews/{id}":         {http.MethodDelete: s.withinOwn(acts, s.forgetCrew)},
 		"/v1/jobs":               {http.MethodGet: s.jobs},
-		"/v1/safe":               {http.MethodGet: s.within(s.pages, s.people), http.MethodPost: s.checkIn},
-		"/v1/safe/{id}/withdraw": {http.MethodPost: s.within(acts, s.withdrawCheckIn)},
+		"/v1/safe":               {http.MethodGet: s.withinOwn(s.pages, s.people), http.MethodPost: s.checkIn},
+		"/v1/safe/{id}/withdraw": {http.MethodPost: s.withinOwn(acts, s.withdrawCheckIn)},
 		"/v1/trust":              {http.MethodGet: s.trust},
 		"/v1/status":             {http.MethodGet: s.status},
 		"/metrics":               {http.MethodGet: s.metrics},

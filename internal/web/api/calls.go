@@ -39,12 +39,7 @@ func (s *server) updateTrust() call.Trust {
 }
 
 func (s *server) readCalls(ctx context.Context, read func(*index.View)) error {
-	if err := s.allCalls.Enter(ctx); err != nil {
-		return err
-	}
-	defer s.allCalls.Leave()
-	s.updateTrust()
-	return s.calls.ReadAll(ctx, read)
+	return s.inRoom(ctx, s.allCalls, func() error { return s.calls.ReadAll(ctx, read) })
 }
 
 func (s *server) changes(w http.ResponseWriter, r *http.Request) error {
@@ -59,10 +54,10 @@ func (s *server) changes(w http.ResponseWriter, r *http.Request) error {
 		return q.err
 	}
 	if wait > 0 {
-		if !s.waiters.TryEnter() {
+		if !s.waiters.of(r.Context()).TryEnter() {
 			return tooManyViewers()
 		}
-		defer s.waiters.Leave()
+		defer s.waiters.of(r.Context()).Leave()
 	}
 	var left []floodlight.ID // these alone end no wait, or every call elsewhere would wake a follower
 	for deadline := time.Now().Add(wait); ; {

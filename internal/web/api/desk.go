@@ -26,12 +26,7 @@ const (
 
 // readSoFar is readCalls for a screen, which would sooner have the latest calls now than all of them later.
 func (s *server) readSoFar(ctx context.Context, read func(*index.View)) error {
-	if err := s.screens.Enter(ctx); err != nil {
-		return err
-	}
-	defer s.screens.Leave()
-	s.updateTrust()
-	return s.calls.Read(read)
+	return s.inRoom(ctx, s.screens, func() error { return s.calls.Read(read) })
 }
 
 // withNotices gives a reader of the calls all the notices too.

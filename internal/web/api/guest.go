@@ -88,15 +88,12 @@ func madeBy(call index.Call, device string) bool {
 // callByID reads no more history than it must.
 func (s *server) callByID(ctx context.Context, id floodlight.ID) (call index.Call, held bool, err error) {
 	for reading := true; (!held || call.Partial) && reading && err == nil; {
-		if err := s.pages.Enter(ctx); err != nil {
-			return call, false, err
-		}
-		s.updateTrust()
-		err = cmp.Or(ctx.Err(), s.calls.Read(func(v *index.View) {
-			call, held = v.Call(id, 0)
-			reading = v.Reading()
+		err = cmp.Or(ctx.Err(), s.inRoom(ctx, s.lookups, func() error {
+			return s.calls.Read(func(v *index.View) {
+				call, held = v.Call(id, 0)
+				reading = v.Reading()
+			})
 		}))
-		s.pages.Leave()
 	}
 	return call, held, err
 }

@@ -43,7 +43,7 @@ func (s *server) history(w http.ResponseWriter, r *http.Request) error {
 	k := s.walk(r.Context(), min(at, end), newest)
 	k.restarted = other != nil
 	if waits := wait > 0 && k.at == end && !k.restarted; follow || waits {
-		if !s.waiters.TryEnter() {
+		if !s.waiters.of(r.Context()).TryEnter() {
 			if !wantsStream(r) {
 				return tooManyViewers()
 			}
@@ -56,11 +56,11 @@ func (s *server) history(w http.ResponseWriter, r *http.Request) error {
 			return nil
 		}
 		if follow {
-			defer s.waiters.Leave()
+			defer s.waiters.of(r.Context()).Leave()
 			return s.stream(r.Context(), w, k)
 		}
 		err := s.await(r.Context(), k.at, wait)
-		if s.waiters.Leave(); err != nil {
+		if s.waiters.of(r.Context()).Leave(); err != nil {
 			return err
 		}
 	}

@@ -34,13 +34,12 @@ func (s *server) notices(w http.ResponseWriter, r *http.Request) error {
 }
 
 // board has all of history.
-func (s *server) board(ctx context.Context) (*notice.Board, error) {
-	if err := s.allNotices.Enter(ctx); err != nil {
-		return nil, err
-	}
-	defer s.allNotices.Leave()
-	s.updateTrust()
-	return s.calls.Notices(ctx)
+func (s *server) board(ctx context.Context) (board *notice.Board, err error) {
+	err = s.inRoom(ctx, s.allNotices, func() error {
+		board, err = s.calls.Notices(ctx)
+		return err
+	})
+	return board, err
 }
 
 func (s *server) findNotices(ctx context.Context, query url.Values) ([]notice.Notice, error) {

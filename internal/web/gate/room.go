@@ -12,7 +12,7 @@ const (
 	// MaxKeptConnections may rest between requests, beyond those.
 	MaxKeptConnections = 64
 	// maxRoleConnections has room for a large shelter, where each open page keeps a connection or two.
-	maxRoleConnections = 2048
+	maxRoleConnections = 8192
 	// SpareConnections are left by viewers and waiting statuses, for an SOS and for the small rooms.
 	SpareConnections = 32
 )

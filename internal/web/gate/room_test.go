@@ -77,10 +77,10 @@ func TestSilentClientsMakeRoomWhenFilesRunOut(t *testing.T) {
 }
 
 func TestConnectionsLeaveFilesForTheStore(t *testing.T) {
-	if got, want := capacityFor(1<<20), (Capacity{256, 64, 2048, 128, 96}); got != want {
+	if got, want := capacityFor(1<<20), (Capacity{256, 64, 8192, 128, 96}); got != want {
 		t.Errorf("with no limit to speak of: %v", got)
 	}
-	for files := 160; files < 5000; files++ {
+	for files := 160; files < 20_000; files++ {
 		c := capacityFor(files)
 		if c.connections+c.kept+c.roleConnections > files*3/4 || min(c.Waiters, c.WaitingSends) < 1 || c.Waiters+c.WaitingSends+SpareConnections > c.connections {
 			t.Fatalf("with %d files: %v", files, c)

@@ -7,9 +7,10 @@ import (
 	"time"
 )
 
-// After each turn an address rests for restPerWork times as long as that took, up to longestRest.
+// After each turn an address rests for as long as that took, up to longestRest, and twice more for its first surelyWork.
+// What is past that may be others' work, for which the turn lost the CPU.
 // Rests under shortestRest are saved up, since a timer would make each a millisecond long.
-const restPerWork, shortestRest, longestRest = 3, 10 * time.Millisecond, 200 * time.Millisecond
+const surelyWork, shortestRest, longestRest = 2 * time.Millisecond, 10 * time.Millisecond, 200 * time.Millisecond
 
 // Turns lets each address do one thing at a time, with rests, so that none can keep the CPU busy.
 type Turns struct {
@@ -49,7 +50,8 @@ func (t *Turns) await(ctx context.Context, address string) (done func(), ok bool
 		began := time.Now()
 		return func() {
 			pass := func() { <-q.turn; leave() }
-			if q.owed += restPerWork * time.Since(began); q.owed < shortestRest {
+			took := time.Since(began)
+			if q.owed += took + 2*min(took, surelyWork); q.owed < shortestRest {
 				pass()
 				return
 			}

@@ -6,6 +6,7 @@ package page
 
 import (
 	"embed"
+	"io"
 	"io/fs"
 	"net/http"
 	"path"
@@ -82,9 +83,10 @@ func serveAsset(w http.ResponseWriter, r *http.Request, name string) {
 		w.Header().Set("Service-Worker-Allowed", "/")
 	}
 	if agreeOnGzip(w, r) {
-		content = zippedAsset(name, content)
+		_, _ = w.Write(zippedAsset(name, content)) // the browser has gone
+	} else if file, err := assets.Open("assets/" + name); err == nil { // so that a slow reader holds no copy
+		_, _ = io.Copy(w, file)
 	}
-	_, _ = w.Write(content) // the browser has gone
 }
 
 func setHeaders(w http.ResponseWriter, contentType string) {
