@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"floodlight.example/floodlight/internal/mesh/idset"
 	"floodlight.example/floodlight/internal/mesh/inbox"
@@ -221,7 +222,10 @@ func Consume(ctx context.Context, inbox Inbox, c Consumer) error {
 	}
 	var sieve idset.Set
 	for {
-		batch, err := inbox.Take(ctx, c.Receipt, MaxBatch)
+		batch, err := lostFirstBatch(ctx, inbox, c.Receipt)
+		if batch.Receipt == (Receipt{}) && (err == nil || errors.Is(err, ErrUnreadable)) {
+			batch, err = inbox.Take(ctx, c.Receipt, MaxBatch)
+		}
 		if errors.Is(err, ErrUnknownReceipt) {
 			var have []ID
 			if have, err = c.Have(); err == nil {
@@ -243,4 +247,23 @@ func Consume(ctx context.Context, inbox Inbox, c Consumer) error {
 			return err
 		}
 	}
+}
+
+// lostFirstBatch polls for an application that has no receipt, which Take tells of a lost batch only with the next news.
+func lostFirstBatch(ctx context.Context, inbox Inbox, shown Receipt) (Batch, error) {
+	type remote interface {
+		Poll(ctx context.Context, shown Receipt, most int, wait time.Duration) (Batch, error)
+	}
+	type local interface {
+		Poll(ctx context.Context, shown Receipt, most int) (Batch, error)
+	}
+	if shown == (Receipt{}) {
+		switch inbox := inbox.(type) {
+		case local:
+			return inbox.Poll(ctx, shown, MaxBatch)
+		case remote:
+			return inbox.Poll(ctx, shown, MaxBatch, 0)
+		}
+	}
+	return Batch{}, nil
 }

@@ -26,21 +26,31 @@ func (n *Node) Latest(most int) (Page, error) {
 	if err != nil {
 		return Page{}, err
 	}
-	sentBy := believedTimes(found, n.Status().Identity)
+	page.Entries = latestOf(found, n.Status().Identity, most)
+	return page, nil
+}
+
+func latestOf(found []Entry, own ed25519.PublicKey, most int) (latest []Entry) {
+	sentBy := believedTimes(found, own)
 	live := slices.DeleteFunc(slices.Clone(found), func(e Entry) bool { return e.Late })
 	late := slices.DeleteFunc(found, func(e Entry) bool { return !e.Late })
 	slices.SortFunc(live, func(a, b Entry) int { return cmp.Compare(b.At, a.At) })
 	slices.SortFunc(late, func(a, b Entry) int {
 		return cmp.Or(sentBy[b.At].Compare(sentBy[a.At]), b.Sent.Compare(a.Sent), cmp.Compare(b.At, a.At))
 	})
-	for len(page.Entries) < most && len(live)+len(late) > 0 {
+	for i := len(live) - 1; i > 0; i-- { // a live message is no older than the one before it, whatever its clock says
+		if before := sentBy[live[i].At]; sentBy[live[i-1].At].Before(before) {
+			sentBy[live[i-1].At] = before
+		}
+	}
+	for len(latest) < most && len(live)+len(late) > 0 {
 		next := &live
 		if len(live) == 0 || len(late) > 0 && late[0].At > live[0].At && !late[0].Sent.Before(sentBy[live[0].At]) {
 			next = &late
 		}
-		page.Entries, *next = append(page.Entries, (*next)[0]), (*next)[1:]
+		latest, *next = append(latest, (*next)[0]), (*next)[1:]
 	}
-	return page, nil
+	return latest
 }
 
 // believedTimes gives each entry's time of sending, by its place. A sender whose clock stands out as fast is

@@ -20,7 +20,6 @@ import (
 	"net/url"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -37,8 +36,6 @@ const maxAnswerBytes = 16 << 20
 
 // maxNoticesBytes is the same for a list of notices, which is not paged.
 const maxNoticesBytes = 1 << 30
-
-const crowdedPause, crowdedPatience = 20 * time.Millisecond, 10 * time.Second
 
 // Ways to get no answer.
 var (
@@ -60,15 +57,16 @@ type Error = schema.Problem
 // Status is the document that GET /v1/status returns. It follows [floodlight.Status].
 type Status = schema.Status
 
-// Client is a connection to one node. Its methods may be called from any goroutine. None of them has a
-// time limit of its own, so give the context one.
+// Client is a connection to one node. Its methods may be called from any goroutine. One that waits for news
+// notices a connection that has gone silent. None has any other time limit, so give the context one.
 type Client struct {
 	addr      string
 	base      string
 	token     string
 	transport *http.Transport
 	idleLine  atomic.Pointer[line]
-	noLines   atomic.Bool // a request for one has failed where a plain one worked
+	leftAt    atomic.Pointer[time.Time] // when Take last left a request unanswered
+	noLines   atomic.Bool               // a request for one has failed where a plain one worked
 }
 
 // New returns a client for the node at addr, which is HOST:PORT, an http or https URL, or unix:PATH.
@@ -168,17 +166,6 @@ func (c *Client) explain(ctx context.Context, err error) error {
 		return ctx.Err()
 	}
 	return fmt.Errorf("%w from %s: %w", ErrBroken, c.addr, err)
-}
-
-// roundTrip repeats a GET that is closed with no answer, as a node does to new readers when it has too many.
-func (c *Client) roundTrip(request *http.Request) (*http.Response, error) {
-	for began := time.Now(); ; time.Sleep(crowdedPause) {
-		response, err := c.transport.RoundTrip(request)
-		closed := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
-		if !closed || request.Method != http.MethodGet || time.Since(began) > crowdedPatience {
-			return response, err
-		}
-	}
 }
 
 // callPacked is call for an answer that comes packed.

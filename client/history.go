@@ -3,10 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"net/http"
-	"sync"
 	"time"
 
 	"floodlight.example/floodlight"
@@ -46,7 +46,7 @@ func (c *Client) Follow(ctx context.Context, from floodlight.Cursor) iter.Seq2[f
 // FollowPages is Follow a page at a time. A page may be empty, and so can tell of messages that
 // the node has given up before another comes.
 func (c *Client) FollowPages(ctx context.Context, from floodlight.Cursor) iter.Seq2[floodlight.Page, error] {
-	return c.pages(ctx, from, floodlight.End, "&wait="+seconds(schema.MaxWait))
+	return c.pages(ctx, from, floodlight.End, "&wait="+seconds(schema.FollowWait))
 }
 
 // Between yields the messages from one cursor up to another, or to the present end of history.
@@ -101,9 +101,22 @@ func (c *Client) fetchAhead(ctx context.Context, at, to floodlight.Cursor, waitQ
 	if waitQuery == "" && (at == to || at == at.Place() && at >= to.Place()) { // only the node can tell whose a bookmark is
 		return nil
 	}
-	fetch := sync.OnceValues(func() (floodlight.Page, error) { return c.page(ctx, at, floodlight.MaxPage, waitQuery) })
-	go fetch() //nolint:errcheck // the caller gets the same result
-	return fetch
+	if at == floodlight.End { // which must not move if the request is repeated
+		waitQuery = ""
+	}
+	var page floodlight.Page
+	fetched := make(chan error, 1)
+	go func() {
+		err := errSilent
+		for errors.Is(err, errSilent) {
+			page, err = c.page(ctx, at, floodlight.MaxPage, waitQuery)
+		}
+		fetched <- err
+	}()
+	return func() (floodlight.Page, error) {
+		err := <-fetched
+		return page, err
+	}
 }
 
 func (c *Client) page(ctx context.Context, at floodlight.Cursor, most int, query string) (floodlight.Page, error) {

@@ -22,7 +22,11 @@ var _ floodlight.Inbox = (*Client)(nil)
 func (c *Client) Take(ctx context.Context, shown floodlight.Receipt, most int) (floodlight.Batch, error) {
 	for {
 		batch, err := c.ask(ctx, schema.Ask{Shown: shown, Most: limit(most, floodlight.MaxBatch)})
-		if !errors.Is(err, floodlight.ErrUnreadable) && (err != nil || batch.Receipt != shown) { // the node has waited a minute
+		switch left := c.leftAt.Load(); {
+		case errors.Is(err, floodlight.ErrInboxBusy) && left != nil && time.Since(*left) < schema.FollowWait+patience:
+			time.Sleep(crowdedPause) // the node may not know yet that the earlier request has been left
+		case errors.Is(err, floodlight.ErrUnreadable), errors.Is(err, errSilent), err == nil && batch.Receipt == shown:
+		default:
 			return batch, err
 		}
 	}

@@ -11,7 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/client"
+	"floodlight.example/floodlight/internal/web/api/schema"
 )
 
 // answerTimeout is how long a command waits for an answer that the node should give at once.
@@ -77,23 +79,28 @@ const reconnectDelay = 500 * time.Millisecond
 // A quick restart between two requests counts as losing it. A node that has no place for one more viewer is asked again.
 func keepFollowing(cmd *cobra.Command, c *client.Client, follow func(context.Context) error) error {
 	ctx := cmd.Context()
-	for {
+	for lostAt := (time.Time{}); ; {
 		err := follow(client.OneRun(ctx))
 		if ctx.Err() != nil {
 			return nil // an interrupt is how following ends
 		}
+		// The node may still hold the request whose connection broke.
+		ownRequest := errors.Is(err, floodlight.ErrInboxBusy) && time.Since(lostAt) < schema.MaxWait
 		if isAway(err) {
 			cmd.PrintErrln("The node went away. Waiting for it to come back.")
-		} else if !isBusy(err) {
+		} else if !isBusy(err) && !ownRequest {
 			return err
 		}
-		for isAway(err) || isBusy(err) {
+		for again := true; again; again = isAway(err) || isBusy(err) {
 			select {
 			case <-ctx.Done():
 				return nil
 			case <-time.After(reconnectDelay):
-				_, err = c.Status(ctx)
+				_, err = statusOf(ctx, c)
 			}
+		}
+		if !ownRequest {
+			lostAt = time.Now()
 		}
 	}
 }

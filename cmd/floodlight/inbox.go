@@ -139,7 +139,7 @@ func (r *inboxReader) drain(ctx context.Context) error {
 			return err
 		}
 		if r.follow {
-			wait = schema.MaxWait
+			wait = schema.FollowWait
 		}
 	}
 }

@@ -55,7 +55,7 @@ func (x *Export) Changes(ctx context.Context) error { return x.catchUp(ctx, 0) }
 
 // Follow is like Changes, but goes on until it fails. It may then be called again.
 func (x *Export) Follow(ctx context.Context) (err error) {
-	for wait := time.Duration(0); err == nil; wait = schema.MaxWait {
+	for wait := time.Duration(0); err == nil; wait = schema.FollowWait {
 		err = x.catchUp(ctx, wait)
 	}
 	return err

@@ -92,6 +92,7 @@ type Keeper struct {
 	most     int
 	shown    Receipt
 	batch    Batch
+	rivals   rivals
 }
 
 // New returns a keeper that leaves spacing between syncs, unless a send or a full batch is waiting.
@@ -170,7 +171,7 @@ func (k *Keeper) Take(shown Receipt, most int) (Gap, error) {
 	if k.inbox != idle {
 		return Gap{}, ErrInboxBusy
 	}
-	mark := k.store.Mark()
+	mark := k.rivals.markFor(shown, k.store.Mark())
 	if !mark.knows(shown) {
 		return Gap{}, ErrUnknownReceipt
 	}
@@ -238,8 +239,10 @@ func (k *Keeper) mark(to Cursor) error {
 	if _, err := io.ReadFull(k.entropy, k.batch.Receipt[:]); err != nil {
 		return err
 	}
-	err := k.store.SetMark(Mark{Receipt: k.batch.Receipt, Cursor: to, Shown: k.shown, ShownCursor: k.batch.Skipped.From})
+	last, next := k.store.Mark(), Mark{Receipt: k.batch.Receipt, Cursor: to, Shown: k.shown, ShownCursor: k.batch.Skipped.From}
+	err := k.store.SetMark(next)
 	if err == nil {
+		k.rivals.note(last, next)
 		k.inbox = marked
 	}
 	return err
@@ -270,7 +273,7 @@ func (k *Keeper) claim(now time.Duration) {
 	}
 	// The store may have found damage, and forgotten its receipts, since Take looked.
 	err = ErrUnknownReceipt
-	if k.store.Mark().knows(k.shown) {
+	if k.rivals.markFor(k.shown, k.store.Mark()).knows(k.shown) {
 		err = k.mark(end)
 	}
 	if err != nil {

@@ -32,7 +32,7 @@ func (s *server) take(w http.ResponseWriter, r *http.Request) error {
 	if q.err != nil {
 		return q.err
 	}
-	if wait == schema.MaxWait && s.upgrade(w, r, schema.Ask{Shown: shown, Most: most}) {
+	if wait >= schema.FollowWait && s.upgrade(w, r, schema.Ask{Shown: shown, Most: most}, wait) {
 		return nil
 	}
 	batch, err := s.poll(r.Context(), shown, most, wait)

@@ -22,7 +22,7 @@ const (
 )
 
 // upgrade serves a request, and all that follow it, on a schema.InboxLine. If it reports false, it has done nothing.
-func (s *server) upgrade(w http.ResponseWriter, r *http.Request, first schema.Ask) bool {
+func (s *server) upgrade(w http.ResponseWriter, r *http.Request, first schema.Ask, wait time.Duration) bool {
 	if !strings.EqualFold(r.Header.Get("Upgrade"), schema.InboxLine) || !r.ProtoAtLeast(1, 1) || !s.lines.TryEnter() {
 		return false
 	}
@@ -37,12 +37,12 @@ func (s *server) upgrade(w http.ResponseWriter, r *http.Request, first schema.As
 	switched.Header.Set("Connection", "Upgrade")
 	switched.Header.Set("Upgrade", schema.InboxLine)
 	if switched.Write(buffered) == nil && buffered.Flush() == nil {
-		s.serveLine(r.Context(), conn, buffered, first)
+		s.serveLine(r.Context(), conn, buffered, first, wait)
 	}
 	return true
 }
 
-func (s *server) serveLine(ctx context.Context, conn net.Conn, requests io.Reader, ask schema.Ask) {
+func (s *server) serveLine(ctx context.Context, conn net.Conn, requests io.Reader, ask schema.Ask, wait time.Duration) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	context.AfterFunc(ctx, func() { _ = conn.SetWriteDeadline(time.Now().Add(lastAnswerWithin)) }) // it may be closed
@@ -61,7 +61,7 @@ func (s *server) serveLine(ctx context.Context, conn net.Conn, requests io.Reade
 	}()
 	idle := time.NewTimer(gate.ReadTimeout)
 	defer idle.Stop()
-	for s.answerAsk(ctx, conn, ask) == nil {
+	for s.answerAsk(ctx, conn, ask, wait) == nil {
 		idle.Reset(gate.ReadTimeout)
 		select {
 		case ask = <-asks:
@@ -74,11 +74,11 @@ func (s *server) serveLine(ctx context.Context, conn net.Conn, requests io.Reade
 	}
 }
 
-func (s *server) answerAsk(ctx context.Context, to io.Writer, ask schema.Ask) (err error) {
+func (s *server) answerAsk(ctx context.Context, to io.Writer, ask schema.Ask, wait time.Duration) (err error) {
 	var batch floodlight.Batch
 	if ask.Most < 1 || ask.Most > floodlight.MaxBatch {
 		err = malformed("limit must be from 1 to %d, not %d", floodlight.MaxBatch, ask.Most)
-	} else if batch, err = s.poll(ctx, ask.Shown, ask.Most, schema.MaxWait); errors.Is(err, context.Canceled) {
+	} else if batch, err = s.poll(ctx, ask.Shown, ask.Most, wait); errors.Is(err, context.Canceled) {
 		err = floodlight.ErrClosed
 	}
 	packed := batchBuffers.Get().(*[]byte)

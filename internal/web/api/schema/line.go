@@ -25,7 +25,7 @@ const (
 	mostAnswerBytes        = 1 << 20 // about twice the largest batch
 )
 
-// Ask is a request on an InboxLine. It waits up to MaxWait.
+// Ask is a request on an InboxLine. It waits as long as the request for the line did.
 type Ask struct {
 	Shown floodlight.Receipt
 	Most  int

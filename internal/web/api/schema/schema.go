@@ -28,6 +28,9 @@ const BinaryType = "application/octet-stream"
 // MaxWait is the longest that one request waits for a message.
 const MaxWait = time.Minute
 
+// FollowWait is what a follower asks for, since many proxies give up on a request after 30 or 60 s.
+const FollowWait = 25 * time.Second
+
 // ID is a message's id, as hex digits.
 type ID floodlight.ID
 
