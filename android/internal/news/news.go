@@ -38,7 +38,7 @@ type Tray interface {
 // memory outlasts a restart. If it is lost, the owner is told again of what stands.
 type memory struct {
 	Read  floodlight.Cursor // a bookmark
-	Calls []floodlight.ID   // that she has made or answered, the latest last
+	Calls []floodlight.ID   // that she has made, answered or been given, the latest last
 	Crew  call.Crew         `json:",omitzero"` // under which she has signed on, if she has
 	Told  map[string]string // the version of each tag
 	Shown []string          // tags, the latest last
@@ -106,6 +106,9 @@ func (w *Watch) jobs(v *index.View, language say.Language) (notes []Note) {
 	crew, _ := v.Crew(w.Crew, mostCalls)
 	for _, job := range crew.Jobs {
 		if note, ok := ofJob(job, language); ok {
+			if !slices.Contains(w.Calls, job.Call) && len(notes) < mostCalls/2 {
+				w.follow(job.Call)
+			}
 			notes = append(notes, note)
 		}
 	}
@@ -129,8 +132,7 @@ func (w *Watch) findOwnCalls(ctx context.Context) error {
 			if body.Act == call.SignOn {
 				w.Crew = call.CrewOf(me, body.Device)
 			} else if id, ok := call.About(e.Message, body); ok {
-				w.Calls = moveLast(w.Calls, id)
-				w.Calls = w.Calls[max(len(w.Calls)-mostCalls, 0):]
+				w.follow(id)
 			}
 		}
 		if at, w.Read = page.Next, node.Bookmark(page.Next); len(page.Entries) < floodlight.MaxPage {
@@ -138,6 +140,11 @@ func (w *Watch) findOwnCalls(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+func (w *Watch) follow(id floodlight.ID) {
+	w.Calls = moveLast(w.Calls, id)
+	w.Calls = w.Calls[max(len(w.Calls)-mostCalls, 0):]
 }
 
 func moveLast[T comparable](list []T, item T) []T {

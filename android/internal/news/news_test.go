@@ -186,6 +186,8 @@ func TestACrewHearsOfAJobThatIsAlreadyOverdue(t *testing.T) {
 		must(w.desk.Writer.Act(w.t.Context(), id, call.Speaker{}, call.Intent{Act: call.Assign, Crew: call.CrewOf(w.phone.Node.Status().Identity, "page")}, ""))
 		time.Sleep(call.AcceptTime + time.Minute)
 		w.expect(1, fmt.Sprintf("The desk asks you to go to call %v|", call.CodeOf(id)))
+		w.act(w.desk, id, call.Note, "The bridge is out")
+		w.expect(2, "A call that you answered has news|Verified · County: The bridge is out")
 	})
 }
 

@@ -1032,6 +1032,7 @@ components:
         closed_by: { type: string, description: The name of the trusted key that closed it. }
         reopened: { type: boolean, description: "It is open, and a trusted key had closed it. Claims from before that do not count." }
         for_other: { type: boolean, description: It was made for someone other than its sender. }
+        position_stale: { type: boolean, description: "She has written since she gave her position, and may have told of a move." }
         was_at: *position
         lapsed: { type: integer, description: "How many helpers have said nothing for an hour, and no longer count." }
         on_the_way: { type: integer }

@@ -56,6 +56,9 @@ type board struct {
 	Statuses   []*post `json:"statuses"`
 	StatusPage paging  `json:"status_page"`
 	MyStatus   *post   `json:"my_status,omitempty"`
+
+	CheckInsPassed []string       `json:"check_ins_passed,omitempty"`
+	StationAt      *call.Position `json:"station_at,omitzero"`
 }
 
 // paging says where a page is in its list.
@@ -124,6 +127,14 @@ func newBoard(node Node, v *index.View, official *notice.Board, req request) *bo
 	}
 	b.Notices, b.NoticesDigest = r.notices(official, status)
 	b.Heard = r.heard()
+	for _, id := range req.checkIns {
+		if p, held := v.CheckIn(id); held && r.post(p).Passed {
+			b.CheckInsPassed = append(b.CheckInsPassed, id.String())
+		}
+	}
+	if station, is := v.OwnStation(); is {
+		b.StationAt = station.At
+	}
 	b.Exercise = runningExercise(r.official, status)
 	if !status.SOSKeptSince.IsZero() {
 		b.KeptSinceS = status.SOSKeptSince.Unix()

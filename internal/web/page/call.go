@@ -103,8 +103,10 @@ type shownCall struct {
 	AllUpdates  bool    `json:"all_updates,omitzero"` // none that the node has is left out
 	Replies     []*post `json:"replies"`
 	MoreReplies int     `json:"more_replies"`
-	Note        *post   `json:"note,omitzero"`    // the caller's latest, which a row shows though it has no replies
-	MyWord      *post   `json:"my_word,omitzero"` // the reader's last word as a helper
+	Note        *post   `json:"note,omitzero"`     // the caller's latest, which a row shows though it has no replies
+	MyWord      *post   `json:"my_word,omitzero"`  // the reader's last word as a helper
+	Abridged    bool    `json:"abridged,omitzero"` // a row lacks some of its updates or replies
+	JobDone     bool    `json:"job_done,omitzero"` // the reader has called its job resolved, however long ago
 	// Withdrawn says that the reader has reopened the call, or turned back from it, since its latest close.
 	Withdrawn bool `json:"withdrawn_since_close,omitzero"`
 }
@@ -121,7 +123,7 @@ func (r reader) readCalls(ids []floodlight.ID, replies int) []*shownCall {
 }
 
 func (r reader) trimmed(c index.Call, replies int) *shownCall {
-	note := r.callersNote(c.Replies)
+	note, answered := r.callersNote(c.Replies), len(c.Replies) > 0
 	c.Trim(replies)
 	got := r.call(c)
 	got.Note = note
@@ -129,6 +131,7 @@ func (r reader) trimmed(c index.Call, replies int) *shownCall {
 		// "I still need help" must not hide "we moved".
 		got.Updates, got.AllUpdates = slices.Concat(got.Updates[:1], tellingUpdate(got.Updates)), false
 	}
+	got.Abridged = replies == 0 && (answered || len(got.Updates) < len(c.Updates))
 	return got
 }
 
@@ -159,6 +162,7 @@ func (r reader) call(c index.Call) *shownCall {
 	got.At, got.AtS, got.WithinM, got.Place = c.At, c.AtS, c.WithinM, c.Place
 	got.People, got.Name, got.Partial = c.People, c.Name, c.Partial
 	got.AllUpdates = len(c.Updates) < call.MostUpdates
+	got.JobDone = slices.ContainsFunc(c.Assignments, func(a call.Assignment) bool { return a.Crew == r.crew && a.Answer == call.JobDone })
 	got.markReplaced()
 	got.markGraded()
 	got.Code, got.Grid, got.Danger, got.SaidDanger = c.Code.String(), c.At.Grid(), c.Danger, c.SaidDanger == call.Life

@@ -31,11 +31,12 @@ type request struct {
 	// devices are the values of call.Body.Device that the reader sends under.
 	devices []string
 	// callers also has the one under which a guest has called as the desk, and pass is the desk's proof of that.
-	callers []string
-	pass    string
-	here    *call.Position
-	calls   index.Query
-	shown   []floodlight.ID // calls that are wanted in full, wherever they are in the list
+	callers  []string
+	pass     string
+	here     *call.Position
+	calls    index.Query
+	shown    []floodlight.ID // calls that are wanted in full, wherever they are in the list
+	checkIns []floodlight.ID // the reader's own
 
 	noLists       bool   // the desk's screen has its own
 	noticesDigest string // of those that the page has
@@ -74,17 +75,25 @@ func parseRequest(r *http.Request) (req request, err error) {
 		}
 		req.heardSince = new(floodlight.Cursor(since))
 	}
-	if len(query["shown"]) > mostShown {
-		return req, fmt.Errorf("shown names at most %d calls", mostShown)
+	if req.shown, err = parseIDs(query, "shown"); err != nil {
+		return req, err
 	}
-	for _, text := range query["shown"] {
+	req.checkIns, err = parseIDs(query, "check_in")
+	return req, err
+}
+
+func parseIDs(query url.Values, name string) (ids []floodlight.ID, _ error) {
+	if len(query[name]) > mostShown {
+		return nil, fmt.Errorf("%s names at most %d", name, mostShown)
+	}
+	for _, text := range query[name] {
 		id, err := floodlight.ParseID(text)
 		if err != nil {
-			return req, err
+			return nil, err
 		}
-		req.shown = append(req.shown, id)
+		ids = append(ids, id)
 	}
-	return req, nil
+	return ids, nil
 }
 
 func parseList(query url.Values) (q index.Query, here *call.Position, err error) {

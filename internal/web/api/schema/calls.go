@@ -67,9 +67,10 @@ type Call struct {
 	DangerBy     string         `json:"danger_by,omitzero"`   // the office, if Danger is a desk's word
 	SaidDanger   call.Danger    `json:"said_danger,omitzero"` // the caller's own
 	Assignments  []Assignment   `json:"assignments,omitzero"`
-	JoinedTo     ID             `json:"joined_to,omitzero"` // the call of which a desk says that it is a duplicate
-	WasAt        *call.Position `json:"was_at,omitzero"`    // the last position of a caller who has moved
-	ForOther     bool           `json:"for_other,omitzero"` // it was made for someone other than its sender
+	JoinedTo     ID             `json:"joined_to,omitzero"`      // the call of which a desk says that it is a duplicate
+	WasAt        *call.Position `json:"was_at,omitzero"`         // the last position of a caller who has moved
+	Stale        bool           `json:"position_stale,omitzero"` // she has written since she gave her position
+	ForOther     bool           `json:"for_other,omitzero"`      // it was made for someone other than its sender
 	State        call.State     `json:"state"`
 	ClosedBy     string         `json:"closed_by,omitzero"`
 	Coming       int            `json:"on_the_way"`
@@ -118,7 +119,7 @@ func FromCall(c index.Call) Call {
 	doc := Call{
 		Post: fromPost(c.First), State: c.State, ClosedBy: c.ClosedBy, Coming: c.Coming, SaidResolved: c.SaidResolved,
 		Partial: c.Partial, MoreReplies: c.MoreReplies, Next: c.After.From, Cursor: c.After.String(),
-		WasAt: c.WasAt, ForOther: c.First.ForOther, Reopened: c.Reopened, Lapsed: c.Lapsed, NextSeq: c.NextSeq, Heard: c.Heard, StandIn: c.StandIn,
+		WasAt: c.WasAt, Stale: c.Stale, ForOther: c.First.ForOther, Reopened: c.Reopened, Lapsed: c.Lapsed, NextSeq: c.NextSeq, Heard: c.Heard, StandIn: c.StandIn,
 	}
 	doc.Name, doc.People, doc.At, doc.Began = c.Name, c.People, c.At, c.Began
 	doc.AtTime, doc.WithinM, doc.Moved = timeOf(c.AtS), c.WithinM, c.Moved

@@ -3,13 +3,14 @@
 
 import { continuing, hasLost, wordsOf } from "./caller.js";
 import { callCard, quote } from "./cards.js";
-import { asCall, asNews } from "./details.js";
+import { asCall, asNews, dangerPart } from "./details.js";
 import { find, make } from "./dom.js";
 import { Form } from "./form.js";
 import { fillDrafts, Stored } from "./storage.js";
 import { say } from "./words.js";
 
 /**
+ * @import { Part } from "./details.js"
  * @import { Exercise } from "./exercise.js"
  * @import { OwnForm } from "./form.js"
  * @import { Call, Saved } from "./node.js"
@@ -19,6 +20,15 @@ import { say } from "./words.js";
  */
 
 const mostAdded = 100;
+
+/** @type {(call: Call | undefined, parts: Part[], rest: Pick<Letter, "exercise" | "from" | "also">) => Letter} news of a call, or else a new one */
+function letterOf(call, parts, rest) {
+  const [, typed] = rest.from;
+  const { text, intent } = asCall(typed, parts);
+  /** @type {Letter} */
+  const anew = { type: "separate", text, intent: { ...intent, for_other: true }, ...rest };
+  return call ? { ...anew, type: "reply", call: call.id, ...asNews(typed, parts), anew: continuing(anew, { id: call.id, words: wordsOf(call) }) } : anew;
+}
 
 export class Another {
   #element = find("#other", HTMLElement);
@@ -49,6 +59,11 @@ export class Another {
   /** @type {(letter: Letter, saved: Saved) => void} */
   saved({ call, also }, saved) {
     if (call && also) this.#added.set([{ ...saved, drafts: also }, ...this.#added.get()].slice(0, mostAdded));
+  }
+
+  /** @type {(call: Call, life: boolean) => void} */
+  sayDanger(call, life) {
+    this.#send(letterOf(call, [dangerPart(life)], { exercise: call.exercise, from: [call.id, ""] }));
   }
 
   /** She may have begun in her own form. Left there, a neighbour's address would move her own call. */
@@ -86,6 +101,7 @@ export class Another {
     this.#sheet.open(() => {
       form.show(call ? say.onlyIfChanged : say.theirPositionUse);
       find("#with-me", HTMLElement).hidden = this.#own.place.typed === "";
+      form.danger.element.hidden = call?.said_danger === true && !call.exercise && !form.danger.typed; // its card can lower that
       const { blank } = form;
       const disabled = !form.fits || (!call && blank);
       const realCall = call?.exercise ? undefined : call; // real need is never news of a practice call
@@ -107,10 +123,7 @@ export class Another {
     const { fields: { text: { name, typed } }, drafts: also } = this.#form;
     // In news, an empty field leaves its detail as it was.
     const parts = this.#form.parts(false).filter((part) => part.value && !(call && part.name === "name"));
-    const { text, intent } = asCall(typed, parts);
-    /** @type {Letter} */
-    const anew = { type: "separate", text, intent: { ...intent, for_other: true }, exercise, from: [name, typed], also };
-    this.#send(call ? { ...anew, type: "reply", call: call.id, ...asNews(typed, parts), anew: continuing(anew, { id: call.id, words: wordsOf(call) }) } : anew);
+    this.#send(letterOf(call, parts, { exercise, from: [name, typed], also }));
     this.#added.set(this.#added.get().filter((added) => added.call !== call?.id || !hasLost(call, added.id)));
     this.#form.clear();
   }

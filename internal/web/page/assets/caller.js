@@ -299,7 +299,7 @@ export function noteAsNews(call, note) {
   const { text, from } = note;
   /** @type {Letter} */
   const anew = { type: isHers(call) ? "call" : "separate", text, from, intent: { for_other: call.for_other }, exercise: call.exercise };
-  return { ...note, intent: { ...note.intent, act: "update" }, anew: continuing(anew, { id: call.id, words: wordsOf(call) }) };
+  return { ...note, exercise: call.exercise, intent: { ...note.intent, act: "update" }, anew: continuing(anew, { id: call.id, words: wordsOf(call) }) };
 }
 
 /**

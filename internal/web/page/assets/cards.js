@@ -64,6 +64,7 @@ export function facts(post) {
   const { people, way, mine, at, at_s, within_m, was_at, place, moved, danger, grid } = post;
   const all = [
     (mine ? post.said_danger ?? (!post.code && danger === "life") : danger === "life") && make("span", "fact life", say.page.life),
+    !mine && post.said_danger && danger !== "life" && make("span", "warn", say.saidLife),
     people ? make("span", "fact", say.people(people)) : undefined,
     way && !mine ? make("span", "fact", words.way(way, within_m)) : undefined,
     at && make("span", "place", words.place(at), words.margin(within_m)),
@@ -145,6 +146,8 @@ export function callCard(call, buttons) {
     quote("text", post === call ? lines(call.text, call.first_place !== call.place && call.first_place && say.wasAt(call.first_place)) : words.news(post))));
   return keyed(call.id, make("li", `card whole ${tone(call)}`,
     make("div", "bar", make("h3", "state", own ? words.own(call).title : words.heading(call)), call.updates.length === 0 && time(call)),
+    ...(call.waiting ?? []).map((gist) => make("p", "condition warn", say.unsent(gist))),
+    call.abridged && make("p", "condition warn", say.abridged),
     call.for_other && !own && make("p", "hint", call.mine ? words.own(call).title : say.forOther),
     own && call.said_resolved > 0 && make("p", "condition bad", words.own(call).saidResolved),
     own && call.said_resolved > 0 && buttons && make("div", "actions", buttons.stillNeed),
@@ -153,7 +156,7 @@ export function callCard(call, buttons) {
     own && call.reached && !call.reached_latest && make("p", "hint", say.reachedEarlier(call.reached)),
     make("p", "hint", `${own ? say.yourCode : say.code} `, make("strong", "code", call.code)),
     call.under && make("p", "hint", say.joinedTo(call.under.code)),
-    call.job && call.state === "open" && make("div", "job", make("strong", "", say.crew.from(call.job.by)), quote("text", call.job.text ?? "")),
+    call.job && call.job.state !== "declined" && call.state === "open" && make("div", "job", make("strong", "", say.crew.from(call.job.by)), quote("text", call.job.text ?? "")),
     buttons?.life,
     call.mine === true && call.state === "closed" && !call.exercise && make("p", "condition bad", words.own(call).closed),
     !call.mine && call.state === "open" && call.my_word?.act === "on_my_way" && call.my_word.outdated &&

@@ -15,6 +15,7 @@ import * as words from "./words.js";
  * @property {string} answers the marks of some replies
  * @property {string} [lapsed] the same
  * @property {string} [sentHome] the mark of the reader's "on my way", if a close has made it void
+ * @property {string} [graded] the danger that a desk has given it
  * @property {boolean} [own] the reader sent the call
  * @property {boolean} [disowned]
  * @property {boolean} [again] it is hers, and open though she had ended it
@@ -28,10 +29,13 @@ const { say } = words;
 const mark = ({ id }) => id.slice(0, 6);
 
 /**
- * To a helper, it is no news that another is still on the way.
+ * To a helper, it is no news that another is still on the way, unless they say more.
  * @type {(call: Call, reply: Post) => string}
  */
-const answerMark = (call, reply) => (!call.mine && reply.act === "on_my_way" ? `${reply.fingerprint} ${reply.device};` : mark(reply));
+const answerMark = (call, reply) => (!call.mine && reply.act === "on_my_way" ? `${reply.fingerprint} ${reply.device};${reply.text && mark(reply)}` : mark(reply));
+
+/** @type {(call: Call, reply: Post) => boolean} A crew that answers its own call does so under a second device. */
+const isOwn = (call, reply) => Boolean(call.mine ? reply.by_caller || (reply.fingerprint === call.fingerprint && reply.device === `${call.as}+`) : reply.mine);
 
 /** @param {Post} reply */
 const callsResolved = ({ act, outdated }) => (act === "resolved" || act === "close") && !outdated;
@@ -50,9 +54,8 @@ function telling(call) {
   const replies = call.state === "open" ? call.replies : [];
   const helping = call.my_word?.act === "on_my_way";
   return {
-    answers: call.replies.filter((reply) => !(call.mine ? reply.by_caller : reply.mine) && (reply.act === "note"
-      ? call.mine || helping || reply.by_caller
-      : replies.includes(reply) && (call.mine || (helping && (callsResolved(reply) || comesOrGoes(reply)))))),
+    answers: call.replies.filter((reply) => !isOwn(call, reply) &&
+      (isNote(reply) || (replies.includes(reply) && (call.mine || reply.text !== "" || (helping && (callsResolved(reply) || comesOrGoes(reply))))))),
     lapsed: (call.mine ? replies : call.state === "open" && call.my_word ? [call.my_word] : [])
       .filter(({ act, lapsed, recalled, unconfirmed }) => act === "on_my_way" && (lapsed || (call.mine && recalled && unconfirmed))),
   };
@@ -61,6 +64,10 @@ function telling(call) {
 /** @param {Call} call gives a helper what the callers of its duplicates have said, oldest first */
 const joinedWords = ({ mine, state, duplicates = [] }) => (mine || state !== "open" ? [] : duplicates).flatMap((other) =>
   [other, ...[...other.updates].reverse(), ...(other.note ? [other.note] : [])].map((post) => ({ mark: mark(post), text: `${other.code}: ${post === other ? post.text : words.news(post)}` })));
+
+/** @param {Call} call gives a helper who is going, or was asked to, the danger that a desk has set */
+const gradeOf = ({ mine, state, job, my_word, danger_by, danger = "normal" }) =>
+  (!mine && state === "open" && danger_by && (job || my_word?.act === "on_my_way") ? danger : undefined);
 
 /**
  * @param {Call} call
@@ -72,9 +79,9 @@ export function seenOf(call) {
   const word = call.state === "open" && call.my_word;
   return {
     sentHome: word && word.act === "on_my_way" && word.outdated && !word.lapsed && !word.recalled ? mark(word) : undefined,
-    state: ownEnd ? "open" : call.state, news: call.mine ? "" : (call.updates[0]?.id ?? ""), heard: call.mine ? undefined : call.heard,
+    state: ownEnd ? "open" : call.state, news: call.mine || (call.abridged && !call.all_updates) ? "" : (call.updates[0]?.id ?? ""), heard: call.mine ? undefined : call.heard,
     answers: answers.map((reply) => answerMark(call, reply)).join(""), lapsed: lapsed.map(mark).join(""), own: call.mine, disowned: call.disowned,
-    again: call.mine && call.asked_again, joined: joinedWords(call).map((said) => said.mark).join("") || undefined,
+    graded: gradeOf(call), again: call.mine && call.asked_again, joined: joinedWords(call).map((said) => said.mark).join("") || undefined,
   };
 }
 
@@ -88,8 +95,9 @@ const answer = (reply) => ({ by: reply, text: [words.replied(reply) + words.stan
  */
 export function change(call, seen) {
   const joined = joinedWords(call).filter((said) => !seen.joined?.includes(said.mark));
-  const [title = joined.length > 0 && say.alertNews, lines = []] = ownChange(call, seen) ?? [];
-  return title ? [title, [...lines, ...joined]] : undefined;
+  const more = sentences(...joined, gradeOf(call) && gradeOf(call) !== seen.graded && say.regraded(call.danger_by ?? "", call.danger === "life"));
+  const [title = more.length > 0 && say.alertNews, lines = []] = ownChange(call, seen) ?? [];
+  return title ? [title, [...lines, ...more]] : undefined;
 }
 
 /** @type {typeof change} */
@@ -144,7 +152,7 @@ function forCaller(call, newState, answers, lapsed) {
  */
 function forHelper(call, newState, answers, lapsed, updates) {
   const news = updates.map(words.news).filter((text, i, all) => text !== all[i - 1]);
-  if (call.state !== "open") return newState ? [say.alertClosed, sentences(words.callState(call), call.replies[0]?.text, ...news.map((text) => `${say.news}: ${text}`), ...answers.map(answer))] : [say.alertNews, sentences(...news, ...answers.map(answer))];
+  if (call.state !== "open") return newState ? [call.job && !call.my_word ? say.crew.closed : say.alertClosed, sentences(words.callState(call), call.replies[0]?.text, ...news.map((text) => `${say.news}: ${text}`), ...answers.map(answer))] : [say.alertNews, sentences(...news, ...answers.map(answer))];
   const others = answers.some(callsResolved) ? say.alertResolved : answers.every(isNote) ? say.alertNews : answers.filter((reply) => !isNote(reply)).pop()?.act === "withdraw" ? say.alertTurnedBack : say.alertJoined;
   const title = newState ? say.alertReopened : updates.length > 0 ? say.alertNews : answers.length > 0 ? others : say.alertLapsed;
   const uncounted = call.my_word?.act === "on_my_way" && call.my_word.outdated && (newState || lapsed.length > 0);

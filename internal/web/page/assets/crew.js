@@ -1,16 +1,17 @@
 // A crew's duty and its jobs. The jobs are kept in the browser, since doing one takes the crew out of reach.
 
 import { callCard } from "./cards.js";
-import { find, lines, setText } from "./dom.js";
+import { find, lines, make, setText } from "./dom.js";
 import { device, request } from "./node.js";
 import { keepPage, saveFile } from "./offline.js";
 import { Field, fillDrafts, Stored } from "./storage.js";
+import { withWaiting } from "./waiting.js";
 import * as words from "./words.js";
 
 /**
  * @import { Alert } from "./alerts.js"
  * @import { OwnForm } from "./form.js"
- * @import { Board, Call, Place } from "./node.js"
+ * @import { Answer, Board, Call, Place } from "./node.js"
  * @import { Letter, Outbox } from "./outbox.js"
  * @import { Sheet } from "./sheet.js"
  *
@@ -28,7 +29,7 @@ const stillThereS = 150;
 const isOffered = ({ job }) => job?.state === "waiting" || job?.state === "overdue";
 
 /** @param {Call} call */
-export const awaitsAnswer = (call) => call.state === "open" && isOffered(call) && (call.job?.state === "waiting" || call.my_word?.act !== "on_my_way");
+export const awaitsAnswer = (call) => call.state === "open" && isOffered(call) && !call.job_done && (call.job?.state === "waiting" || call.my_word?.act !== "on_my_way");
 
 /** @param {Call} call */
 export const jobHeading = (call) =>
@@ -54,6 +55,7 @@ export class Crew {
   reporting = false;
   #reported = Promise.resolve();
   #away = true;
+  #heardS = 0;
   /** @type {Promise<unknown> | undefined} */
   #keeping;
   /** @type {boolean | undefined} whether the page would open without the node, once that is known */
@@ -127,8 +129,18 @@ export class Crew {
     return this.#kept.get().calls;
   }
 
+  /** @param {Call} call gives it with the answers that wait to be sent */
+  expected(call) {
+    return withWaiting(call, this.#outbox.pending);
+  }
+
   /** @param {Sheet} sheet */
   #ask(sheet) {
+    /** @type {string[]} */
+    let inUse = [];
+    void request("/v1/crews").then((/** @type {Answer<{crews: {name: string, state: string}[]}>} */ { value }) => {
+      inUse = (value?.crews ?? []).filter(({ state, name }) => state !== "off" && name !== this.#duty.get()?.name).map(({ name }) => name.toLowerCase());
+    });
     fillDrafts({ [this.#name.name]: this.name ?? "" });
     this.#tracked.checked = this.#duty.get()?.tracked ?? false;
     /** @param {Duty} duty */
@@ -140,8 +152,9 @@ export class Crew {
       const [{ name }, { typed }] = [this, this.#name];
       this.#name.show();
       const on = { name: "on", label: say.crew.signOn, primary: true, disabled: typed === "", pick: () => set({ name: typed, tracked: this.#tracked.checked }) };
+      const warning = inUse.includes(typed.toLowerCase()) && make("li", "condition warn", say.crew.nameInUse);
       const off = name ? [{ name: "off", label: say.crew.signOff, pick: () => this.#signOff(name) }] : [];
-      return { title: say.crew.title, form: find("#crew", HTMLElement), subject: [], effect: name && this.calls.length > 0 ? say.crew.leaving : say.crew.effect, choices: [...off, on] };
+      return { title: say.crew.title, form: find("#crew", HTMLElement), subject: [warning], effect: name && this.calls.length > 0 ? say.crew.leaving : say.crew.effect, choices: [...off, on] };
     });
   }
 
@@ -177,13 +190,15 @@ export class Crew {
     this.#away = !board;
     if (!board || board.reading) return;
     const calls = board.my_calls.filter((call) => call.state === "open" && (isOffered(call) || call.job?.state === "accepted" || call.my_word?.act === "on_my_way"));
-    const kept = { calls, asOfS: calls.length > 0 ? 60 * Math.floor(Date.now() / 60000) : 0 };
+    this.#heardS = 60 * Math.floor(Date.now() / 60000);
+    const kept = { calls, asOfS: calls.length > 0 ? this.#heardS : 0 };
     if (JSON.stringify(kept) !== JSON.stringify(this.#kept.get())) this.#kept.set(kept);
     const known = this.#known.get();
     for (const call of [...board.my_calls, ...board.shown]) {
       const answered = call.job && !awaitsAnswer(call);
       if (answered && calls.includes(call)) known[call.id] = noted(call);
       else if (answered) delete known[call.id]; // the crew ended the job itself, or is told of the call's end
+      else if (awaitsAnswer(call)) known[call.id] ??= { code: call.code }; // it may be read, and taken back, before its alert is acknowledged
       else if (call.state !== "open" || call.my_word?.recalled) delete known[call.id]?.going;
     }
     if (JSON.stringify(known) !== JSON.stringify(this.#known.get())) this.#known.set(known);
@@ -196,7 +211,7 @@ export class Crew {
    */
   alerts(see) {
     const [known, { calls }] = [this.#known.get(), this];
-    const given = calls.filter((call) => awaitsAnswer(call) && known[call.id]?.job !== call.job?.id).map((call) => ({
+    const given = calls.filter((call) => awaitsAnswer(this.expected(call)) && known[call.id]?.job !== call.job?.id).map((call) => ({
       key: `job ${call.id}`, title: say.crew.given(call.code), text: gist(call),
       see: () => see(call.id), acknowledge: () => this.#known.edit((all) => (all[call.id] = noted(call))),
     }));
@@ -218,8 +233,9 @@ export class Crew {
     find("#save-jobs", HTMLElement).hidden = !fragile;
   }
 
-  /** @param {Call} call goes into a file, if that is all that would outlast a reload out of reach */
+  /** @param {Call} call is kept, and goes into a file, if that is all that would outlast a reload out of reach */
   setsOut(call) {
+    if (!this.calls.some(({ id }) => id === call.id)) this.#kept.edit((kept) => Object.assign(kept, { calls: [call, ...kept.calls], asOfS: kept.asOfS || this.#heardS }));
     if (call.job && this.#opensOffline === false) this.#save(`floodlight-job-${call.code}.txt`, [call]);
   }
 

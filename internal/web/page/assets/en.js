@@ -204,6 +204,8 @@ export const en = {
   stoppedCall: "Your SOS may already have gone out. If so, this page will cancel it. Your text is back where you typed it.",
   recalled: "The SOS that you stopped had already gone out, so it is being cancelled. If you need help, send SOS again.",
   tooLate: "Your answer was not sent: that call has ended.",
+  /** @type {OfText} */
+  notSent: (text) => `Not sent: ${text}`,
   notTaken: "Your answer was not sent: that call has changed, or is no longer here.",
   resent: "That call can take no more news, so your news is being sent as a new call. If help is not needed, end the new call.",
 
@@ -213,6 +215,7 @@ export const en = {
   openCalls: (n, more) => (more ? `${number(n)}+ open calls` : count(n, "open call", "open calls")),
   noCalls: "No call for help has reached this phone.",
   noMatch: "No call matches.",
+  unasked: "Not connected: this is still the earlier list, and not the one that you asked for.",
   /** @type {(n: number, sender: string) => string} */
   crowd: (n, sender) => `${number(n)} open calls come from one sender, ${sender}.`,
   /** @type {OfNumber} */
@@ -262,6 +265,7 @@ export const en = {
   forOther: "Sent for someone else. The name is the sender's.",
   incomplete: "Incomplete",
   someMissing: "Some messages about this call may be missing from this phone.",
+  abridged: "This is only part of the call. The rest will show when Floodlight answers.",
   lost: "This call is no longer here, but crews may still have it. Cancel it if help is no longer needed.",
   repeated: "Earlier words, repeated in the news",
   firstMissing: "The first message of this call is missing from this phone. This is its later news.",
@@ -331,7 +335,7 @@ export const en = {
   nowPeople: (n) => `Now ${count(n, "person", "people")}`,
   newCount: "The number of people has changed",
   firstCall: "First call",
-  acts: { update: "Still needs help", cancel: "Cancelled", on_my_way: "On the way", resolved: "Says it is resolved", close: "Says it is resolved", note: "Note", withdraw: "Took their word back" },
+  acts: { update: "Still needs help", cancel: "Cancelled", on_my_way: "On the way", resolved: "Says it is resolved", close: "Says it is resolved", note: "Note", withdraw: "Is not coming" },
   closedIt: "Closed the call",
   reopenedIt: "Reopened the call",
   aHelper: "A helper",
@@ -365,6 +369,8 @@ export const en = {
   see: "See",
 
   alertNews: "A call that you answered has news",
+  /** @type {(office: string, life: boolean) => string} */
+  regraded: (office, life) => `${office}: ${life ? "a life is in danger" : "the danger is ranked lower"}`,
   earlierNews: "An earlier message from the caller has only now arrived.",
   alertClosed: "A call that you answered has closed",
   alertReopened: "A call that was closed is open again",
@@ -421,6 +427,7 @@ export const en = {
   lessDanger: "less danger",
   untellLife: "Say that the danger has passed",
   lifeNoLonger: "No life is in danger now",
+  saidLife: "The caller says that a life is in danger. The desk has ranked it lower.",
   code: "Code:",
   yourCode: "If asked, give this code:",
   /** @type {OfText} */
@@ -441,6 +448,7 @@ export const en = {
     /** @type {OfText} */
     stillListed: (name) => `You have an open SOS, and have said that ${name} is safe. End whichever is no longer true.`,
     takeBack: "Take it back",
+    real: "This is not part of the exercise: it stays listed until you take it back.",
     cannot: "It could not be taken back from here, so others may still see that name as safe.",
     said: "Said: I am safe",
     nobody: "No such name has reached this place yet. That does not mean that they are in danger.",
@@ -462,6 +470,8 @@ export const en = {
     /** @type {OfText} */
     from: (office) => `Your job, from ${office}`,
     jobs: "Your jobs",
+    nameInUse: "A crew of this name is on duty already. If that is you at another help point, your jobs stay there. Use another name here, and tell the desk.",
+    closed: "A call that you were given has closed",
     turnBack: "If you had said that you were going, open the call and turn back.",
     /** @type {OfText} */
     unknown: (code) => `This help point no longer has your job ${code}`,

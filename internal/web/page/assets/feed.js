@@ -1,7 +1,7 @@
 // A list in pages, which the node gives as it was at one moment. So it holds still under its reader, and its
 // pages neither repeat nor skip. Its rows still change in place; new ones wait behind a button, or for a lull.
 
-import { find, patch, setText, settle } from "./dom.js";
+import { find, make, patch, setText, settle } from "./dom.js";
 import { phrasing, say } from "./words.js";
 
 /** @import { Paging } from "./node.js" */
@@ -119,6 +119,13 @@ export class Feed {
       [this.#asOf, this.#skip] = [now, 0];
       if (paging.newer > 0) this.#refresh();
     }
+  }
+
+  /** The node is away. Rows that were for another search, order or page must not pass for those that were asked for. */
+  unanswered() {
+    if (!this.#asked || this.#drawn === "") return;
+    if (!this.#list.querySelector(".unasked")) this.#list.prepend(make("li", "condition warn unasked", say.unasked));
+    this.#drawn = "unasked";
   }
 
   /** @param {number} shown */

@@ -13,7 +13,7 @@ import { say } from "./words.js";
  */
 
 const warnBytes = 200;
-const mostNameLetters = 40;
+export const mostNameLetters = 40;
 
 /**
  * Says how much room is left once there is little, and reports whether the text fits.

@@ -18,6 +18,7 @@ import { asksForHelp, ends, gistOf, giveBack, isUpdate, makesCall, Outbox } from
 import { Polls } from "./polls.js";
 import { Reader } from "./reader.js";
 import { Recall } from "./recall.js";
+import { trustStation } from "./region.js";
 import { Safe } from "./safe.js";
 import { Sheet } from "./sheet.js";
 import { SOS } from "./sos.js";
@@ -113,6 +114,7 @@ function sendReply(call, reply) {
   watch.add(call);
   outbox.send(call.mine && reply.intent.act === "note" ? noteAsNews(call, reply) : reply);
   if (reply.intent.act === "on_my_way") crew.setsOut(call);
+  draw();
 }
 
 /**
@@ -139,7 +141,7 @@ function saved(message, answer) {
   }
   if (ends(message)) watch.ended(call);
   const last = !outbox.pending.some((other) => other.turn > message.turn && other.call === call);
-  if ((act === "withdraw" || act === "reopen") && last) watch.remove(call);
+  if (((act === "withdraw" && !text) || act === "reopen") && last) watch.remove(call); // words may get an answer
   void refresh();
 }
 
@@ -182,13 +184,14 @@ function ownCard(call) {
   const own = words.own(call);
   const stillNeed = () => stillNeeded(lastBoard?.my_calls.find(({ id }) => id === call.id) ?? call, "");
   const sayDanger = () => {
+    if (!isHers(call)) return another.sayDanger(call, !call.said_danger);
     details.danger.put(call.said_danger ? "" : "life");
     stillNeed();
   };
   const open = call.state === "open" && !call.disowned;
   return callCard(call, {
     stillNeed: button(own.stillNeed, "primary", stillNeed),
-    life: open && isHers(call) ? button(call.said_danger ? say.untellLife : say.tellLife, call.said_danger ? "link" : "wide life", sayDanger) : undefined,
+    life: open ? button(call.said_danger ? say.untellLife : say.tellLife, call.said_danger ? "link" : "wide life", sayDanger) : undefined,
     news: open && !isHers(call) ? button(say.doNews, "add-news", stillNeed) : undefined,
     end: open ? button(own.end, "end", () => openCall(call.id)) : dismissButton(call.id),
   });
@@ -205,7 +208,8 @@ function ownLostCard(call) {
 /** @param {Call} call */
 function pinnedRow(call) {
   const row = drawCall(call);
-  const job = call.state === "open" && jobHeading(call);
+  const [waiting] = call.waiting?.slice(-1) ?? [];
+  const job = call.state === "open" && (waiting ? say.unsent(waiting) : jobHeading(call));
   if (job) row.prepend(make("p", "job", job));
   if (call.state !== "open") row.append(dismissButton(call.id));
   return row;
@@ -224,12 +228,13 @@ function showOwn() {
   const watched = watch.calls;
   const own = [...watched, ...(lastBoard?.my_calls ?? []).filter(({ id }) => !watched.some((call) => call.id === id))].filter(({ mine }) => mine)
     .sort((a, b) => Number(speaksFor(b)) - Number(speaksFor(a)));
-  const going = lastBoard ? watched.filter((call) => pinned(call) && !call.mine) : crew.calls;
+  const going = (lastBoard ? watched : crew.calls).map((call) => crew.expected(call))
+    .filter((call) => !lastBoard || (!call.mine && (pinned(call) || (call.waiting?.length && crew.calls.some(({ id }) => id === call.id)))));
   alerts.show([...notices.alerts(), ...crew.alerts(openCall), ...watch.alerts(openCall)]);
   notices.show();
   crew.show();
   safe.show(caller.calling());
-  find("#life", HTMLElement).hidden = sos.calling && own.some(speaksFor);
+  find("#life", HTMLElement).hidden = sos.calling && !sos.practising && own.some(speaksFor);
   patch(find("#own", HTMLElement), [...own.map(ownCard), ...watch.lost.map(ownLostCard)]);
   patch(find("#going", HTMLElement), going.map(pinnedRow));
   find("#answered", HTMLElement).hidden = going.length === 0;
@@ -302,7 +307,7 @@ function boardQuery(watched) {
   if (here) query.set("here", `${here.lat},${here.lon}`);
   if (filter.value === "untaken") query.set("untaken", "");
   for (const id of [...new Set([...watched, reader.id, ...crew.ids])].filter(Boolean).slice(0, mostShown)) query.append("shown", id);
-  for (const part of [calls, crowds, statuses, notices]) part.addTo(query);
+  for (const part of [calls, crowds, statuses, notices, safe]) part.addTo(query);
   return query;
 }
 
@@ -321,7 +326,8 @@ function showBoard(board, watched, saves) {
   showCondition(words.links(board), words.conditions(board));
   watch.update(board, watched);
   if (saves === caller.saves) caller.update(board, recall.update(board), watch.gone, watched);
-  for (const part of [reader, notices, exercise, sos]) part.update(board);
+  for (const part of [reader, notices, exercise, sos, safe]) part.update(board);
+  trustStation(board.station_at);
   showLists(board);
 }
 
@@ -344,12 +350,21 @@ async function refresh() {
   if (!document.hidden || watched.length > 0 || crew.name) pollTimer = setTimeout(refresh, board?.reading ? 0 : pollMs);
   steadily(() => {
     crew.update(board);
+    if (!board) for (const feed of [calls, statuses]) feed.unanswered();
     if (board) showBoard(board, watched, saves);
     else if (status === 401 || status === 403) showCondition(["bad", say.refused], [["bad", say.refusedNotice]]);
     else if (status || location.protocol !== "https:") showCondition(["bad", say.away], [["bad", say.awayNotice]]);
     else showCondition(["bad", say.away], [["bad", say.unreachable, button(say.reconnect, "reconnect", reconnect)]]);
     draw();
   });
+}
+
+function switchLanguage() {
+  words.switchLanguage();
+  showRole(draft("role"));
+  outbox.resume();
+  draw();
+  void refresh();
 }
 
 find("#details", HTMLElement).addEventListener("change", showForms);
@@ -361,13 +376,8 @@ sendStatus.addEventListener("click", () => {
   outbox.send({ type: "status", text: statusText.typed, intent: { name: details.name }, from: [statusText.name, statusText.typed] });
   statusText.put("");
 });
-find("#language", HTMLElement).addEventListener("click", () => {
-  words.switchLanguage();
-  showRole(draft("role"));
-  outbox.resume();
-  draw();
-  void refresh();
-});
+find("#language", HTMLElement).addEventListener("click", switchLanguage);
+addEventListener("storage", () => words.switchedElsewhere() && switchLanguage());
 document.addEventListener("visibilitychange", refresh);
 startViews(sheet);
 showRole(draft("role"));

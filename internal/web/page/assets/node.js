@@ -91,6 +91,9 @@ import { randomName, Stored } from "./storage.js";
  * @property {number} more_replies
  * @property {Post} [my_word]
  * @property {Post} [note] the caller's latest
+ * @property {boolean} [abridged] as a row of the list, it lacks some updates or replies
+ * @property {boolean} [job_done] the reader has called its job resolved, however long ago
+ * @property {string[]} [waiting] set by the page: what the outbox holds for it
  * @property {boolean} [disowned] set by the page: it sent the call, under a key that the node no longer has
  *
  * @typedef {Post & Life} Call
@@ -128,6 +131,8 @@ import { randomName, Stored } from "./storage.js";
  * @property {Post[]} statuses
  * @property {Paging} status_page
  * @property {Post} [my_status]
+ * @property {string[]} [check_ins_passed] of those that were asked about
+ * @property {Place} [station_at]
  * @property {{words: Heard[], next: string, more?: boolean}} [heard]
  *
  * @typedef {object} Preview of the end of an exercise, as in the API

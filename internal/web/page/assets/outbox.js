@@ -238,12 +238,21 @@ export class Outbox {
     if (message) this.#hooks.stopped(message);
   }
 
+  /**
+   * That the node is away is also said above the page, so a small screen may leave it out here.
+   * @param {Pending} message
+   */
+  #why(message) {
+    const [trouble, { lasting }] = [this.#trouble(message), this.#stored];
+    return make("span", lasting && trouble === say.troubles.away ? "why" : "", ` ${trouble} ${lasting ? say.retrying : say.keepOpen}`);
+  }
+
   #show() {
     this.#hooks.changed?.();
     const list = find("#outbox", HTMLElement);
     steadily(() => growLightly(list, () => patch(list, this.pending.map((message) => keyed(message.key, this.#trouble(message)
       ? make("li", "condition bad",
-          make("p", "", make("strong", "", say.notSaved(labelOf(message))), ` ${this.#trouble(message)} ${this.#stored.lasting ? say.retrying : say.keepOpen}`,
+          make("p", "", make("strong", "", say.notSaved(labelOf(message))), this.#why(message),
             make("bdi", "line", [message.code, gistOf(message)].filter(Boolean).join(" · "))),
           button(say.stop, "stop", () => this.#stop(message.key)))
       : make("li", "condition", make("p", "", say.saving(labelOf(message)))))))));
@@ -284,6 +293,9 @@ export const isUpdate = ({ type, intent }) => type === "news" || intent.act === 
 const isPlea = (letter) => makesCall(letter) || isUpdate(letter);
 
 /** @param {Letter} letter */
+const forHerself = (letter) => asksForHelp(letter.anew ?? letter);
+
+/** @param {Letter} letter */
 const isCrews = ({ type, intent }) => type === "off" || intent.side === "helper";
 
 /**
@@ -293,7 +305,7 @@ const isCrews = ({ type, intent }) => type === "off" || intent.side === "helper"
  */
 function follows(letter, earlier) {
   if (letter.type === "off" || earlier.type === "off") return isCrews(letter) && isCrews(earlier);
-  if (letter.type === "news") return asksForHelp(earlier) && earlier.exercise === letter.exercise;
+  if (isUpdate(letter) && forHerself(letter) && forHerself(earlier) && earlier.exercise === letter.exercise) return true;
   if (letter.type !== "reply" || (isUpdate(letter) && ends(earlier))) return false;
   return earlier.call === letter.call || (ends(letter) && earlier.type === "news");
 }

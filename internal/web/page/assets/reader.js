@@ -25,6 +25,8 @@ export class Reader {
   #board;
   /** @type {string[]} each version of the call that has been on show */
   #versions = [];
+  /** The call that the board was asked for. */
+  #asked = "";
   #sheet;
   #details;
   #crew;
@@ -65,7 +67,7 @@ export class Reader {
 
   /** @param {Board} board */
   update(board) {
-    this.#board = board;
+    [this.#board, this.#asked] = [board, this.id];
   }
 
   /**
@@ -74,16 +76,17 @@ export class Reader {
    */
   #page(id) {
     const board = this.#board;
-    const call = (board ? [...board.my_calls, ...board.shown, ...board.calls] : this.#crew.calls).find((c) => c.id === id);
-    if (!call) return { title: !board || board.reading ? say.page.connecting : say.gone, subject: [] };
+    const known = (board ? [...board.my_calls, ...board.shown, ...board.calls] : this.#crew.calls).find((c) => c.id === id);
+    if (!known) return { title: !board || board.reading || this.#asked !== id ? say.page.connecting : say.gone, subject: [] };
+    const call = this.#crew.expected(known);
     if (!this.#versions.includes(version(call)) && this.#versions.push(version(call)) > 1) settle(find("#choices", HTMLElement));
-    const choices = offers(call, board?.office).map(([act, label], i, all) => ({
+    const choices = offers(call, call.abridged ? undefined : board?.office).map(([act, label], i, all) => ({
       name: act, label, primary: i === all.length - 1, needsNote: act === "note", pick: (/** @type {string} */ note) => this.reply(call, act, note, act === "note" ? say.acts.note : label),
     }));
     const asks = choices.length > 0;
     return {
       title: call.mine ? own(call).title : say.callTitle,
-      subject: [this.#versions.length > 1 && make("li", "condition warn", say.changedWhileOpen), callCard(call)],
+      subject: [this.#versions.length > 1 && make("li", "condition warn", say.changedWhileOpen), !asks && draft(id) !== "" && make("li", "condition warn", say.notSent(draft(id))), callCard(call)],
       effect: asks ? (call.mine ? own(call).endEffect : say.replyEffect) : "",
       note: asks ? { label: call.mine ? say.note : say.noteOrQuestion, draft: id, room: (note) => room(note, { name: this.#name }) } : undefined,
       choices,

@@ -19,6 +19,14 @@ const eastOrWest = (a, b) => 180 - Math.abs(180 - (Math.abs(a - b) % 360));
 /** @type {(a: Place, b: Place) => boolean} */
 const near = (a, b) => Math.hypot(a.lat - b.lat, eastOrWest(a.lon, b.lon) * Math.cos(a.lat * Math.PI / 180)) < nearDegrees;
 
+/** @type {Place[]} */
+let station = [];
+
+/** @param {Place} [at] is where the node says that it is, and so near where this phone is */
+export function trustStation(at) {
+  station = at ? [at] : [];
+}
+
 /** @param {Place} at was found by the phone, chosen or sent */
 export function trustPlace(at) {
   known.set([at, ...known.get().filter((other) => !near(at, other))].slice(0, mostKnown));
@@ -31,7 +39,7 @@ export function trustPlace(at) {
  */
 export function checked(reading) {
   const { choices, at = choices.length === 1 ? choices[0] : undefined, unsigned, metres } = reading;
-  const places = known.get();
+  const places = [...known.get(), ...station];
   const likely = (/** @type {Place} */ place) => places.some((other) => near(place, other));
   if (!at || likely(at)) return reading;
   const slips = [at, { lat: at.lon, lon: at.lat }]

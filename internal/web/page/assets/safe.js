@@ -3,6 +3,7 @@
 import { quote } from "./cards.js";
 import { button, find, keyed, make, patch, setText } from "./dom.js";
 import { en } from "./en.js";
+import { mostNameLetters, showRoom } from "./form.js";
 import { request } from "./node.js";
 import { draft, Field, fillDrafts, Stored } from "./storage.js";
 import { showView } from "./views.js";
@@ -10,7 +11,7 @@ import { say } from "./words.js";
 
 /**
  * @import { Alerts } from "./alerts.js"
- * @import { Answer, Saved } from "./node.js"
+ * @import { Answer, Board, Saved } from "./node.js"
  * @import { Letter, Outbox } from "./outbox.js"
  * @import { Sheet } from "./sheet.js"
  *
@@ -20,6 +21,7 @@ import { say } from "./words.js";
 
 const typingMs = 300;
 const pollMs = 5000;
+const mostFollowed = 50;
 
 /** @param {Person} person */
 const personCard = ({ id, name_unverified, text = "", via, ago_s = 0 }) => keyed(id, make("li", "card",
@@ -34,6 +36,8 @@ export class Safe {
   /** Whom this browser has checked in. */
   #listed = new Stored("safe", /** @type {{id: string, name: string}[]} */ ([]));
   #timer = 0;
+  /** @type {Pick<Board, "exercise" | "check_ins_passed">} */
+  #board = {};
   #outbox;
   #alerts;
 
@@ -48,14 +52,16 @@ export class Safe {
     const form = find("#safe", HTMLElement);
     form.addEventListener("change", () => sheet.redraw());
     for (const opener of document.querySelectorAll(".open-safe")) opener.addEventListener("click", () => {
-      if (this.#listed.get().length === 0) fillDrafts({ [this.#name.name]: draft("name").slice(0, this.#name.element.maxLength) });
+      if (this.#listed.get().length === 0) fillDrafts({ [this.#name.name]: draft("name") });
       sheet.open(() => {
         for (const field of [this.#name, this.#text]) field.show();
+        const left = mostNameLetters - [...this.#name.typed].length;
+        const fits = showRoom(find("#safe-room", HTMLElement), left < 0 ? left : Infinity);
         const choices = [
           { name: "seek", label: say.page.seek, pick: seek },
-          { name: "safe", label: say.safe.send, primary: true, disabled: this.#name.typed === "", pick: () => this.#checkIn() },
+          { name: "safe", label: say.safe.send, primary: true, disabled: !fits || this.#name.typed === "", pick: () => this.#checkIn() },
         ];
-        return { title: say.page.iAmSafe, form, subject: [], effect: say.safe.effect, choices };
+        return { title: say.page.iAmSafe, form, subject: [this.#board.exercise && make("li", "condition warn", say.safe.real)], effect: say.safe.effect, choices };
       });
     });
     const seek = () => {
@@ -68,6 +74,16 @@ export class Safe {
       this.#showFound([], "");
       this.#searchIn(typingMs);
     });
+  }
+
+  /** @param {URLSearchParams} query */
+  addTo(query) {
+    for (const { id } of this.#listed.get().slice(-mostFollowed)) query.append("check_in", id);
+  }
+
+  /** @param {Board} board */
+  update(board) {
+    this.#board = board;
   }
 
   #checkIn() {
@@ -93,12 +109,18 @@ export class Safe {
 
   /** @param {boolean} calling she has a real call open, which a relative who finds her would not learn of */
   show(calling) {
-    patch(find("#checked-in", HTMLElement), this.#listed.get().map(({ id, name }) => {
-      const takeBack = () => this.#outbox.send({ type: "safe", call: id, text: "", intent: {}, from: [this.#text.name, ""] });
+    const latest = new Map(this.#listed.get().map(({ name, id }) => [name, id]));
+    patch(find("#checked-in", HTMLElement), [...latest].map(([name, id]) => {
+      const progress = this.#board.check_ins_passed?.includes(id) ? say.stepPassed : say.stepNotPassed;
       return keyed(id, make("li", "card",
         make("p", calling ? "warn" : "good", (calling ? say.safe.stillListed : say.safe.listed)(name)),
-        make("p", "bar", make("span", "progress", say.stepSaved), button(say.safe.takeBack, "link", takeBack))));
+        make("p", "bar", make("span", "progress", progress), button(say.safe.takeBack, "link", () => this.#takeBack(name)))));
     }));
+  }
+
+  /** @param {string} name may have been checked in more than once */
+  #takeBack(name) {
+    for (const { id } of this.#listed.get().filter((listed) => listed.name === name)) this.#outbox.send({ type: "safe", call: id, text: "", intent: {}, from: [this.#text.name, ""] });
   }
 
   /** @param {number} ms */

@@ -66,6 +66,7 @@ export class Watch {
 
   /** @param {Call} call as its reader has seen it */
   add(call) {
+    if (!this.#calls.has(call.id)) this.#calls.set(call.id, call);
     this.#put(call.id, { ...seenOf(call), open: canCancel(call) ? brief(call) : undefined });
   }
 
@@ -146,17 +147,17 @@ export class Watch {
       if (!call || !title) return [];
       const finished = call.state !== "open" && (seen.dismissed || !pinned(call));
       const acknowledge = () => (finished ? this.dismiss(id) : this.add(call));
-      return [{ key: `${id} ${JSON.stringify(seenOf(call))}`, title, lines, about: call.mine && !call.for_other ? undefined : call.text, see: () => see(id), acknowledge }];
+      return [{ key: `${id} ${JSON.stringify(seenOf(call))}`, title, lines, about: call.mine && !call.for_other ? undefined : `${call.text} · ${call.code}`, see: () => see(id), acknowledge }];
     });
   }
 }
 
 /**
  * A call that its helper has marked resolved is no longer above the list, but is still watched, in case the caller disagrees.
- * So is one that has opened again, until its helper says again that they are going.
+ * So is one that has opened again, until its helper says again that they are going, unless it is still their job.
  * @param {Call | undefined} call
  */
 export function pinned(call) {
   const word = call?.my_word;
-  return call?.mine === true || (call !== undefined && awaitsAnswer(call)) || (word?.act === "on_my_way" && (call?.state !== "open" || !word.outdated || word.lapsed === true || word.recalled === true));
+  return call?.mine === true || call?.job?.state === "overdue" || (call !== undefined && awaitsAnswer(call)) || (word?.act === "on_my_way" && (call?.state !== "open" || !word.outdated || word.lapsed === true || word.recalled === true));
 }

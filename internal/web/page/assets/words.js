@@ -30,6 +30,9 @@ export function switchLanguage() {
   translatePage();
 }
 
+/** Whether another tab has chosen the other language. */
+export const switchedElsewhere = () => chosen.get() === (spanish ? "en" : "es");
+
 /** Changes whenever the same facts would be put in other words. Times gain a date at midnight. */
 export const phrasing = () => `${locale} ${new Date().toDateString()}`;
 

@@ -5,7 +5,7 @@ import { callCard } from "../cards.js";
 import { button, find, isolated, keyed, make, patch, setText } from "../dom.js";
 import { request, room } from "../node.js";
 import { saveDraft } from "../storage.js";
-import { say } from "../words.js";
+import { headcount, say } from "../words.js";
 import { crewStates, jobStates } from "./phrases.js";
 
 /**
@@ -30,6 +30,12 @@ const asHelper = (call) => ({ ...call, mine: false, duplicates: call.duplicates?
 /** @param {Call} call gives its callers' latest notes. A program or an earlier release sends those, and no close waits for one. */
 const notesOf = (call) => [call, ...(call.duplicates ?? [])].flatMap(({ note }) => note ?? []);
 
+/** @param {Call} call */
+const isLife = ({ danger, state }) => danger === "life" && state === "open";
+
+/** @param {Call} call is a duplicate, whose own card may be out of sight */
+const joinedLine = (call) => [`${call.code} is joined to this call`, isLife(call) && say.page.life, call.state === "open" && headcount(call)].filter(Boolean).join(" · ");
+
 export class Chosen {
   id = "";
   /** The call that it is about to be joined to. */
@@ -39,6 +45,8 @@ export class Chosen {
   /** @type {Crew[]} */
   #crews = [];
   #office = "";
+  /** @type {Set<string>} each call and crew that this screen has parted, so that the crew is offered last for it */
+  #recalled = new Set();
   #gone = "";
   /** @type {{id: string, selector: string} | undefined} a key that came before the call did */
   #pressed;
@@ -69,12 +77,14 @@ export class Chosen {
     this.#gone = this.call || board.reading ? "" : this.id;
   }
 
-  show() {
+  /** @param {boolean} away the node does not answer */
+  show(away) {
     const { call } = this;
-    const blank = !this.id ? "Choose a call with a click, or with ↑ and ↓." : this.#gone === this.id ? "This node no longer has that call." : "Reading…";
+    const blank = !this.id ? "Choose a call with a click, or with ↑ and ↓." : this.#gone === this.id ? "This node no longer has that call." : away ? "This call cannot be read until the node answers." : "Reading…";
     patch(find("#chosen", HTMLElement), call ? [...this.#ties(call), callCard(call)] : [make("li", "empty", blank)]);
     patch(find("#acts", HTMLElement), (call ? this.#offers(call) : []).map(([name, label, ariaKeyShortcuts, open]) =>
       Object.assign(button(label, "", () => this.call && open.call(this, this.call)), { name, ariaKeyShortcuts })));
+    if (away) this.#pressed = undefined;
     const pressed = this.#pressed;
     if (!pressed || (pressed.id === this.id && this.reading)) return;
     this.#pressed = undefined;
@@ -105,13 +115,14 @@ export class Chosen {
       danger_by ? tie("untriage", "", `${danger_by} set the danger to “${danger}”${said_danger && danger !== "life" ? ". The caller says that a life is in danger." : ""}`,
         "Undo", () => this.#undo(call.id, "The danger of", { act: "triage" })) : undefined,
       ...[call, ...duplicates].flatMap((on) => (on.assignments ?? []).map((job) => assigned(on, job))),
-      ...(under ? [] : duplicates).map(({ id, code }) => tie(`split ${id}`, "", `${code} is joined to this call`, "Undo", () => this.#undo(id, "Undoing the join of", { act: "split" }))),
+      ...(under ? [] : duplicates).map((other) => tie(`split ${other.id}`, isLife(other) ? "bad" : "", joinedLine(other), "Undo", () => this.#undo(other.id, "Undoing the join of", { act: "split" }))),
     ];
   }
 
   /** @type {(id: string, label: string, intent: Intent) => void} */
   #undo(id, label, intent) {
     const call = [this.call, ...(this.call?.duplicates ?? [])].find((other) => other?.id === id);
+    if (intent.act === "unassign") this.#recalled.add(`${this.id} ${intent.crew}`);
     if (call) this.#send(call, label, intent);
   }
 
@@ -150,7 +161,7 @@ export class Chosen {
 
   /** @returns {Offer[]} */
   get #crewOptions() {
-    const rank = (/** @type {Crew} */ { state }) => Object.keys(crewStates).indexOf(state);
+    const rank = (/** @type {Crew} */ { id, state }) => Object.keys(crewStates).indexOf(this.#recalled.has(`${this.id} ${id}`) ? "off" : state);
     return [...this.#crews].sort((a, b) => rank(a) - rank(b) || a.name.localeCompare(b.name, "en", { numeric: true }))
       .map(({ id, name, state, via, quiet_s = 0 }) => [id, [isolated(name), crewStates[state][1], `heard ${say.ago(quiet_s)}`, via].filter(Boolean).join(" · "), state === "off"]);
   }
@@ -167,7 +178,8 @@ export class Chosen {
   #triage(call) {
     this.#oneOf(() => ({
       options: [["life", say.page.life], ["normal", "Normal"], ["low", "Low: it can wait"]],
-      title: `The danger of ${call.code}`, subject: [callCard(call)], effect: "This overrides the caller, until she says anew that a life is in danger.",
+      title: `The danger of ${call.code}`, subject: [callCard(call)],
+      effect: `This overrides the caller, until she says anew that a life is in danger.${call.duplicates && !call.under ? " It goes to the joined calls too, and stays if they are split off." : ""}`,
     }), "Set the danger", (danger) => this.#send(call, "The danger of", { act: "triage", danger: /** @type {Danger} */ (danger) }));
   }
 

@@ -26,8 +26,8 @@ export class Dialogs {
     const element = find("#sheet", HTMLElement);
     addEventListener("popstate", () => this.sheet.close());
     element.addEventListener("change", () => this.sheet.redraw());
-    element.addEventListener("keydown", (event) => {
-      if (event.key !== "Enter" || event.repeat || !(event.ctrlKey || (event.target instanceof Element && event.target.matches("input, #options")))) return;
+    addEventListener("keydown", (event) => {
+      if (!this.sheet.isOpen || event.key !== "Enter" || event.repeat || !(event.ctrlKey || (event.target instanceof Element && event.target.matches("#sheet input, #options")))) return;
       event.preventDefault();
       /** @type {HTMLElement | null} */ (element.querySelector("#choices .primary"))?.click();
     });

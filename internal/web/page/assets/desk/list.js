@@ -9,12 +9,17 @@ import { Tabs } from "./tabs.js";
 
 const { say } = words;
 const pageSize = 25;
+/** For how long after the pointer has moved over the rows they keep their places. */
+const aimMs = 2000;
 
 /** @param {Row} row gives the calls that it stands for */
 const members = (row) => [row, ...(row.duplicates ?? []).filter(({ state }) => state === row.state)];
 
+/** @param {Row} row gives any doubt first, as a narrow column loses its end */
+const placeOf = ({ place, grid, within_m, position_stale }) => (position_stale ? "Earlier: " : "") + (place || `${words.margin(grid ? within_m : 0)} ${grid ?? ""}`.trim());
+
 /** @param {Row} row */
-const where = (row) => members(row).map((call) => words.whereabouts(call) || call.place || (call.grid && `${words.margin(call.within_m)} ${call.grid}`.trim())).find(Boolean)
+const where = (row) => members(row).map((call) => words.whereabouts(call) || placeOf(call)).find(Boolean)
   ?? (row.via ? `via ${row.via}` : "");
 
 /** @param {Row} row */
@@ -55,8 +60,8 @@ function cell(className, ...children) {
   return Object.assign(element, { title: element.textContent });
 }
 
-/** @type {(row: Row, chosen: string) => HTMLElement} */
-const drawn = (row, chosen) => keyed(row.id, make("tr", `${row.stage} ${row.id === chosen ? "chosen" : ""}`,
+/** @type {(row: Row, chosen: string, left: boolean) => HTMLElement} */
+const drawn = (row, chosen, left) => keyed(row.id, make("tr", `${row.stage} ${row.id === chosen ? "chosen" : ""} ${left ? "left" : ""}`,
   make("td", "", row.danger && row.danger !== "normal" && make("span", row.danger, row.danger === "life" ? say.lifeTag : row.danger)),
   make("td", "code", row.code),
   make("td", "", row.stage !== "ended" && brief(row.wait_s) + (row.wait_unsure ? "?" : "")),
@@ -74,6 +79,11 @@ export class List {
   #chosen = "";
   /** Enter was pressed in the search, whose answer may be yet to come. */
   #wantsFirst = false;
+  /** @type {Row[]} */
+  #rows = [];
+  #aimingUntil = 0;
+  /** The query that the rows are for. */
+  #answered = "";
   #stages;
   #choose;
 
@@ -102,6 +112,8 @@ export class List {
     });
     find("#previous", HTMLElement).addEventListener("click", () => turnTo(this.#skip - pageSize));
     find("#next", HTMLElement).addEventListener("click", () => turnTo(this.#skip + pageSize));
+    for (const type of ["pointermove", "pointerdown"]) this.#element.addEventListener(type, () => (this.#aimingUntil = performance.now() + aimMs));
+    this.#element.addEventListener("mouseleave", () => (this.#aimingUntil = 0));
     this.#element.addEventListener("click", ({ target }) => {
       const id = target instanceof Element && target.closest("tr")?.dataset.key;
       if (id) choose(id);
@@ -122,6 +134,7 @@ export class List {
   answered({ calls: [first] }) {
     const wanted = this.#wantsFirst && !this.#chosen && !document.body.matches(".sheet-open");
     this.#wantsFirst = false;
+    if (this.#answered !== `${this.query}`) [this.#answered, this.#rows] = [`${this.query}`, []];
     if (wanted && first) this.#choose(first.id);
   }
 
@@ -136,12 +149,23 @@ export class List {
     this.#element.querySelector(".chosen")?.scrollIntoView({ block: "nearest" });
   }
 
-  /** @type {(desk: Desk, chosen: string) => void} */
-  show({ calls, counts, total = 0, reading }, chosen) {
+  /**
+   * Under a pointer, rows change in place. One that has left the page stays, dimmed, and new ones come last.
+   * @param {Row[]} fresh
+   */
+  #placed(fresh) {
+    const held = performance.now() < this.#aimingUntil ? this.#rows : [];
+    return [...new Map([...held, ...fresh].map((row) => [row.id, row])).values()].slice(0, pageSize);
+  }
+
+  /** @type {(desk: Desk, chosen: string, away: boolean) => void} */
+  show({ calls: fresh, counts, total = 0, reading }, chosen, away) {
+    const unknown = away && this.#answered !== `${this.query}`;
+    const calls = (this.#rows = unknown ? [] : this.#placed(fresh));
     [this.#ids, this.#chosen] = [calls.map(({ id }) => id), chosen];
     if (this.#ids.includes(chosen)) this.#place = this.#ids.indexOf(chosen);
-    const none = reading || total > 0 ? "Reading…" : this.#search.value.trim() ? "No call under this heading matches." : "No call here.";
-    patch(this.#element, calls.length > 0 ? calls.map((row) => drawn(row, chosen)) : [make("tr", "none", make("td", "empty", none))]);
+    const none = unknown ? "This list cannot be read until the node answers." : reading || total > 0 ? "Reading…" : this.#search.value.trim() ? "No call under this heading matches." : "No call here.";
+    patch(this.#element, calls.length > 0 ? calls.map((row) => drawn(row, chosen, !fresh.includes(row))) : [make("tr", "none", make("td", "empty", none))]);
     this.#stages.show((name) => tally(counts[/** @type {Stage} */ (name)] ?? 0, name === "overdue"));
     setText(find("#range", HTMLElement), calls.length > 0 ? say.range(this.#skip + 1, this.#skip + calls.length, total) : "");
     find("#previous", HTMLButtonElement).disabled = this.#skip === 0;

@@ -145,11 +145,11 @@ function redraw() {
     const away = fault && !fault.acknowledged ? [{ key: "fault", title: fault.text, acknowledge: () => fault && (fault.acknowledged = true) }] : [];
     alerts.show([...away, ...news.alerts(choose), ...alarms.alerts({ stations: () => panels.pick("stations"), jobs: showOverdue }), ...notices.doubts()]);
     showFault();
-    chosen.show();
+    chosen.show(Boolean(fault));
     dialogs.sheet.redraw();
     if (!last) return;
     showFrame(last.desk, last.board);
-    list.show(last.desk, chosen.id);
+    list.show(last.desk, chosen.id, Boolean(fault));
     rosters.show(last.desk);
     if (panels.current === "orders") orders.show(last.desk);
     showMap(last.desk);
@@ -184,6 +184,7 @@ async function refresh() {
     notices.update(board);
     alarms.update(desk, board);
     news.update(board, query);
+    orders.update(desk);
     list.answered(desk);
     void map.refresh();
   } else {

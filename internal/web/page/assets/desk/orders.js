@@ -4,7 +4,7 @@
 import { button, find, keyed, make, patch, setText } from "../dom.js";
 import { request, room } from "../node.js";
 import { noticeCard } from "../noticecards.js";
-import { draft, Field, fillDrafts, saveDraft } from "../storage.js";
+import { draft, Field, fillDrafts, saveDraft, Stored } from "../storage.js";
 import { say } from "../words.js";
 import { whyUnsaved } from "./phrases.js";
 
@@ -32,6 +32,10 @@ export class Orders {
   #form = find("#ordering", HTMLElement);
   /** @type {Place[] | undefined} the area that is being drawn. With none, an update keeps the order's own. */
   #corners;
+  /** @type {Stored<Record<string, {priority: string, lasts: string, corners?: Place[]}>>} what goes with each unsent text */
+  #settings = new Stored("order-settings", {});
+  /** @type {Stored<Record<string, number>>} the edition of each topic that this desk has withdrawn */
+  #withdrawn = new Stored("orders-withdrawn", {});
   /** How many are on their way to the node. */
   #sending = 0;
   /** @type {Map<string, string>} what the desk was told of each request that failed */
@@ -42,6 +46,7 @@ export class Orders {
   constructor(page) {
     this.#page = page;
     find("#order-clear", HTMLElement).addEventListener("click", () => this.#draw([]));
+    this.#form.addEventListener("change", () => this.#keepSettings());
   }
 
   /** The corners to show on the map, while the form is open. */
@@ -51,6 +56,19 @@ export class Orders {
 
   get unsent() {
     return this.#sending > 0 ? "An order is being sent…" : draft(this.#text.element.id).trim() !== "" && !this.drawing && "A new order has been written, and is not sent.";
+  }
+
+  #keepSettings() {
+    this.#settings.edit((all) => (all[this.#text.name] = { priority: this.#priority.value, lasts: this.#lasts.value, corners: this.#corners }));
+  }
+
+  /** @param {Desk} desk may have an order that another desk has put back in force */
+  update({ orders, office }) {
+    const withdrawn = new Map(Object.entries(this.#withdrawn.get()));
+    for (const { topic, text } of orders.filter((order) => order.verified === office && (withdrawn.get(order.topic) ?? order.seq) !== order.seq)) {
+      this.#withdrawn.edit((all) => delete all[topic]);
+      this.#page.alerts.tell("An order that you withdrew is in force again", false, text);
+    }
   }
 
   /** @param {Desk} desk */
@@ -71,6 +89,7 @@ export class Orders {
   /** @param {Place[]} corners */
   #draw(corners) {
     this.#corners = corners;
+    this.#keepSettings();
     this.#page.redraw();
   }
 
@@ -94,7 +113,9 @@ export class Orders {
     const order = await this.#read(listed);
     if (!order) return;
     const { topic, seq, text: whole } = order;
-    const pick = (/** @type {string} */ text) => this.#send("/v1/notices/withdraw", { topic, seq, text });
+    const pick = async (/** @type {string} */ text) => {
+      if ((await this.#send("/v1/notices/withdraw", { topic, seq, text })).value) this.#withdrawn.edit((all) => (all[topic] = seq));
+    };
     this.#page.dialogs.open("#note", () => ({
       title: "Withdraw this order?", subject: [make("li", "card notice", make("p", "text", whole))], effect: "Every page is alerted that it no longer holds.",
       note: { label: "Why (optional)", draft: `withdraw ${topic}`, room: (text) => room(text) }, choices: [{ name: "do", label: "Withdraw it", primary: true, pick }],
@@ -104,15 +125,16 @@ export class Orders {
   /** @param {Order} [order] that it replaces */
   write(order) {
     this.#text.subject = order && `${order.topic} ${order.seq}`;
+    const begun = this.#text.typed ? this.#settings.get()[this.#text.name] : undefined;
     fillDrafts({ [this.#text.name]: order?.text ?? "" });
-    [this.#priority.value, this.#lasts.value] = order ? [`${order.priority ?? 0}`, "same"] : ["1", "0"];
+    [this.#priority.value, this.#lasts.value] = begun ? [begun.priority, begun.lasts] : order ? [`${order.priority ?? 0}`, "same"] : ["1", "0"];
     find("[value=same]", HTMLOptionElement, this.#lasts).disabled = !order;
-    this.#corners = undefined;
+    this.#corners = begun?.corners;
     this.#ask(order);
   }
 
   /** @param {Order} [order] */
-  #ask(order) {
+  #ask(order, overtaken = false) {
     this.#page.dialogs.open("#order-text", () => {
       const corners = this.#corners?.length ?? 0;
       const kept = !this.#corners && Boolean(order?.outlines);
@@ -122,7 +144,11 @@ export class Orders {
       find("#order-clear", HTMLButtonElement).disabled = !kept && corners === 0;
       const disabled = this.#text.typed === "" || corners === 1 || corners === 2;
       return {
-        title: order ? "Update the order" : "A new order", form: this.#form, subject: [order?.missing_parts ? make("li", "condition warn", say.partMissing) : undefined],
+        title: order ? "Update the order" : "A new order", form: this.#form,
+        subject: [
+          overtaken && make("li", "condition warn", "Your update would replace what it now says: ", make("bdi", "", order?.text)),
+          order?.missing_parts ? make("li", "condition warn", say.partMissing) : undefined,
+        ],
         effect: "It alerts every page in the county. Residents get only the words, so name the area in them.",
         choices: [{ name: "do", label: order ? "Send the update" : "Send the order", primary: true, disabled, pick: () => this.#submit(order) }],
       };
@@ -132,15 +158,27 @@ export class Orders {
   /** @param {Order} [order] */
   async #submit(order) {
     const [{ name, typed }, hours, corners] = [this.#text, Number(this.#lasts.value), this.#corners];
-    const sent = await this.#send(order ? "/v1/notices/update" : "/v1/notices", {
+    const { value: sent, status } = await this.#send(order ? "/v1/notices/update" : "/v1/notices", {
       topic: order?.topic, seq: order?.seq, text: typed, priority: Number(this.#priority.value), outlines: corners && (corners.length > 0 ? [corners] : []),
       for_s: hours * 3600 || undefined, forever: (order && hours === 0) || undefined,
     });
-    if (sent && draft(name).trim() === typed) saveDraft(name, "");
-    else if (!sent && !this.#page.dialogs.sheet.isOpen && this.#text.name === name) this.#ask(order);
+    if (sent && draft(name).trim() === typed) this.#discard(name);
+    const latest = order && status === 409 ? await this.#read(order) : undefined;
+    if (sent || this.#page.dialogs.sheet.isOpen || this.#text.name !== name) return;
+    if (!latest || latest.seq === order?.seq) return this.#ask(order);
+    this.#discard(name);
+    this.#text.subject = `${latest.topic} ${latest.seq}`;
+    this.#text.put(typed);
+    this.#ask(latest, true);
   }
 
-  /** @type {(path: string, body: object) => Promise<boolean>} */
+  /** @param {string} name of a draft */
+  #discard(name) {
+    saveDraft(name, "");
+    this.#settings.edit((all) => delete all[name]);
+  }
+
+  /** @type {(path: string, body: object) => Promise<Answer<unknown>>} */
   async #send(path, body) {
     this.#sending++;
     this.#page.redraw();
@@ -153,6 +191,6 @@ export class Orders {
       alerts.tell(failure, false);
     }
     this.#page.refresh();
-    return Boolean(answer.value);
+    return answer;
   }
 }

@@ -10,6 +10,7 @@
  * @property {Stage} stage
  * @property {number} [wait_s]
  * @property {boolean} [wait_unsure]
+ * @property {boolean} [position_stale]
  * @property {Danger} [danger]
  * @property {string} [name_unverified]
  * @property {number} on_the_way

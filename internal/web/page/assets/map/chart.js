@@ -92,6 +92,7 @@ export class Chart {
 
   /** What is in view, as south, west, north and east. There is none while it follows the marks, or across the date line. */
   get box() {
+    this.#map.updateSize(); // it had none while it was hidden
     const [west = 0, south, east = 0, north] = transformExtent(this.#view.calculateExtent(), "EPSG:3857", "EPSG:4326");
     return this.#placed && west >= -180 && east <= 180 ? [south, west, north, east].join() : undefined;
   }
@@ -109,7 +110,8 @@ export class Chart {
 
   /** @param {Place} at is brought into view, unless it is there */
   reveal(at) {
-    if (containsCoordinate(this.#view.calculateExtent(), project(at))) return;
+    const inner = this.#map.getSize()?.map((px) => Math.max(1, px - 4 * fingerPx));
+    if (containsCoordinate(this.#view.calculateExtent(inner), project(at))) return;
     this.#placed = true;
     this.#view.setCenter(project(at));
   }

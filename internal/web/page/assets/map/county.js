@@ -42,6 +42,11 @@ export class CountyMap extends LazyMap {
     void this.#draw();
   }
 
+  /** @param {string[]} ids gives their pins, the most urgent first */
+  pinsOf(ids) {
+    return this.#pins.pins.filter(({ id }) => ids.includes(id));
+  }
+
   async #draw() {
     /** @type {Mark[]} */
     const calls = this.#pins.pins.map(({ id, code, at, danger, stage, moved, practice }) => ({

@@ -1,6 +1,6 @@
 // The county's map for a crew, in the sheet.
 
-import { find } from "../dom.js";
+import { button, find, make } from "../dom.js";
 import { request } from "../node.js";
 import { say } from "../words.js";
 import { CountyMap } from "./county.js";
@@ -18,6 +18,7 @@ export class CrewMap {
   /** @type {Omit<Forces, "orders">} */
   #forces = { crews: [], stations: [] };
   #timer = 0;
+  /** @type {CountyMap} */
   #map;
   #notices;
 
@@ -28,7 +29,13 @@ export class CrewMap {
    */
   constructor(sheet, notices, openCall) {
     this.#notices = notices;
-    this.#map = new CountyMap(find("#map", HTMLElement), ({ calls: [id] }) => id && openCall(id));
+    this.#map = new CountyMap(find("#map", HTMLElement), ({ calls }) => {
+      const pins = this.#map.pinsOf(calls);
+      const rows = () => pins.map(({ id, code, danger, practice }) =>
+        make("li", "", button([practice && say.practice, danger === "life" && say.lifeTag, code].filter(Boolean).join(" · "), "wide", () => openCall(id))));
+      if (pins.length > 1) sheet.open(() => ({ title: say.openCalls(pins.length, false), subject: rows() }));
+      else if (calls[0]) openCall(calls[0]);
+    });
     find("#open-map", HTMLElement).addEventListener("click", () => {
       sheet.open(() => ({ title: say.page.map, subject: [], form: find("#county", HTMLElement), effect: say.map.key }));
       void this.#refresh();

@@ -1,0 +1,24 @@
+// A call as it will be once the outbox is sent, so that a crew out of reach can go on with its job.
+
+import { device } from "./node.js";
+import { gistOf } from "./outbox.js";
+
+/**
+ * @import { Call } from "./node.js"
+ * @import { Pending } from "./outbox.js"
+ */
+
+const jobStates = /** @type {const} */ ({ on_my_way: "accepted", resolved: "done", withdraw: "declined" });
+
+/** @type {(call: Call, letters: Pending[]) => Call} */
+export function withWaiting(call, letters) {
+  const about = letters.filter((letter) => letter.call === call.id && letter.shown);
+  const then = { ...call, waiting: about.map(gistOf) };
+  for (const { key, text, intent: { act, side } } of about) {
+    if (side !== "helper" || (act !== "on_my_way" && act !== "resolved" && act !== "withdraw")) continue;
+    const before = then.my_word?.act;
+    then.my_word = { id: key, fingerprint: "", sent_s: 0, device, mine: true, text, act, replaces: before === "notice" ? undefined : before };
+    then.job &&= { ...then.job, state: jobStates[act] };
+  }
+  return then;
+}
