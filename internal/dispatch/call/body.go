@@ -307,7 +307,8 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 	if t.Seen != "" {
 		b.Seen, seenErr = message.ParseID(t.Seen)
 	}
-	return cmp.Or(callErr, seenErr) == nil
+	// An update that names no call still asks for help.
+	return cmp.Or(callErr, seenErr) == nil && (b.Act != Update || b.Call != message.ID{})
 }
 
 // CheckDetails names what would make readers take the whole body for text, or drop a detail.

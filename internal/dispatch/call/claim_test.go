@@ -103,7 +103,7 @@ func TestARestoredCrewIsUnconfirmedUntilItSpeaksAgain(t *testing.T) {
 	her.everywhere("open, 1 coming")
 }
 
-func TestACrewThatTakesBackResolvedIsStillOnItsWay(t *testing.T) {
+func TestAWithdrawIsNeverSentAsAClaim(t *testing.T) {
 	her, crew, _ := called(t, call.Intent{})
 	for _, step := range []struct {
 		act  call.Act
@@ -111,7 +111,7 @@ func TestACrewThatTakesBackResolvedIsStillOnItsWay(t *testing.T) {
 	}{
 		{call.Resolved, "open, 1 say resolved"}, {call.Withdraw, "open"},
 		{call.OnMyWay, "open, 1 coming"}, {call.Resolved, "open, 1 say resolved"},
-		{call.Withdraw, "open, 1 coming"}, {call.Withdraw, "open"},
+		{call.Withdraw, "open"}, {call.Resolved, "open, 1 say resolved"}, {call.OnMyWay, "open, 1 coming"}, {call.Withdraw, "open"},
 	} {
 		crew.say(step.act, "")
 		her.everywhere(step.want)

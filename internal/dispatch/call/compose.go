@@ -15,7 +15,7 @@ func Compose(id floodlight.ID, posts []Post, r Reader, who Speaker, in Intent) (
 	switch {
 	case !known:
 		return Body{}, fmt.Errorf("%w: there is no act %.40q", ErrMalformed, in.Act)
-	case id == floodlight.ID{}: // which a body cannot name
+	case reserved(id):
 		return Body{}, ErrNotFound
 	case in.Side != "" && in.Side != AsCaller && in.Side != AsHelper:
 		return Body{}, fmt.Errorf("%w: the side is %s or %s", ErrMalformed, AsCaller, AsHelper)
@@ -91,16 +91,15 @@ func (d *draft) asCaller(in Intent) error {
 	if slices.Contains(rules[in.Act].refused, state) || in.Act == Update && state != StateOpen && d.first.Exercise != "" {
 		return fmt.Errorf("%w: it is %s", ErrEnded, state)
 	}
-	pleas := listed(stamped(d.updates), true)
 	switch in.Act {
 	case Note:
 		d.note()
 	case Update:
 		// It saw only the updates whose values it carries, or it would replace one that it never had.
-		d.stamp(d.updates, pleas)
+		d.stamp(d.updates, listed(stamped(d.updates), true))
 		d.update(in)
 	default:
-		if d.stamp(nil, pleas, d.seen.pleas); in.Act == Resolved && !d.first.Own {
+		if d.stamp(nil, d.pleasHeld(), d.seen.pleas); in.Act == Resolved && !d.first.Own {
 			d.body.Seen = d.seen.latest // a copy of her folder signs it as a helper's claim
 		}
 	}
@@ -124,8 +123,6 @@ func (d *draft) asHelper() error {
 		return nil
 	case d.body.Act == Reopen && !slices.ContainsFunc(v.standing, func(w *word) bool { return w.Verified == office }):
 		return fmt.Errorf("%w, which is %s", ErrNotClosed, v.state)
-	case d.body.Act == Withdraw && v.state == StateOpen && d.wasComing(d.voices[me], v):
-		d.body.Act = OnMyWay
 	}
 	rule, own := rules[d.body.Act], d.voices[me]
 	saw := []knowledge{listed(stamped(own), false)}
@@ -165,13 +162,6 @@ func (d *draft) helpersDevice(stances map[author]stance) string {
 	return devices[0]
 }
 
-// wasComing reports whether a helper's last word is Resolved, and without it she would be on her way.
-func (d *draft) wasComing(said []*word, v verdict) bool {
-	i := slices.IndexFunc(said, func(w *word) bool { return w.Act != Resolved })
-	return i > 0 && said[i].Act == OnMyWay && Pending(LapseOf(said[i].Entry()), d.Now) &&
-		!slices.ContainsFunc(v.undone, func(end *word) bool { return !said[i].answers(end) })
-}
-
 // note needs no stamp, since nothing depends on who saw it. Its Seq only counts the notes.
 func (d *draft) note() {
 	d.body.Seq = 1 + int64(len(where(d.words, func(w *word) bool {
@@ -188,11 +178,14 @@ func (d *draft) stamp(earlier []*word, saw ...knowledge) {
 	}
 	d.body.Stamp = Stamp{d.who.Run, 1}
 	for _, w := range stamped(earlier) {
-		if s := w.Stamp; w.Device == d.body.Device && all[s.Run] == (reach{n: s.N}) && d.who.Resumes != nil && d.who.Resumes(s) {
+		if s := w.Stamp; w.Device == d.body.Device && all[s.Run].n == s.N && all[s.Run].whole() && d.who.Resumes != nil && d.who.Resumes(s) {
 			d.body.Stamp = Stamp{s.Run, s.N + 1}
 			delete(all, s.Run)
 			break
 		}
+	}
+	if d.body.Act == Update || d.body.Act == Cancel { // of which readers ask only what they knew of
+		all = all.allRead()
 	}
 	d.body.Saw = all.String()
 	d.body.Seq = max(d.Now.UnixMilli(), d.nextSeq(d.body.Device))

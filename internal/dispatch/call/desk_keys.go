@@ -38,6 +38,9 @@ const (
 // NoCall is the id of a call that never comes. Every release shows nothing of a reply to it.
 var NoCall = message.ID(bytes.Repeat([]byte{0xff}, len(message.ID{})))
 
+// reserved reports whether no call can have an id.
+func reserved(id message.ID) bool { return id == NoCall || id == message.ID{} }
+
 // Directs reports whether the act is one by which a trusted key runs a call.
 func (a Act) Directs() bool {
 	return a == Triage || a == Assign || a == Unassign || a == Join || a == Split

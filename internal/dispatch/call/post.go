@@ -89,7 +89,7 @@ func (b *Body) stamped() bool { return b.Stamp.N != 0 }
 // About returns the call that a message makes or is about, if there is one.
 func About(m floodlight.Message, body Body) (id floodlight.ID, ok bool) {
 	switch {
-	case body.Topic != "", body.Call == NoCall:
+	case body.Topic != "", body.Act != "" && reserved(body.Call):
 		return id, false
 	case body.Act != "":
 		return body.Call, true

@@ -5,9 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
-	"maps"
-	"math/bits"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -41,16 +38,23 @@ func (s Stamp) String() string {
 	return s.Run + ":" + strconv.FormatUint(uint64(s.N), 10)
 }
 
-// parseStamp gives the zero Stamp for anything else.
+// parseStamp gives the zero Stamp for anything else. A run has no character that a list of stamps
+// gives a meaning to, or that JSON would lengthen.
 func parseStamp(text string) Stamp {
 	run, number, _ := strings.Cut(text, ":")
-	if run == "" || strings.ContainsAny(run, " ,") {
-		return Stamp{}
-	}
-	if n, err := strconv.ParseUint(number, 10, 31); err == nil && n > 0 {
-		return Stamp{run, uint32(n)}
+	unfit := func(c rune) bool { return c <= ' ' || c > '~' || strings.ContainsRune(`,/"\`, c) }
+	if n := parseNumber(number); n > 0 && run != "" && !strings.ContainsFunc(run, unfit) {
+		return Stamp{run, n}
 	}
 	return Stamp{}
+}
+
+// parseNumber reads the N of a stamp. Anything else is zero.
+func parseNumber(text string) uint32 {
+	if n, err := strconv.ParseUint(text, 10, 31); err == nil {
+		return uint32(n)
+	}
+	return 0
 }
 
 // stampOf names a message that has no stamp by its id, as a run of one.
@@ -80,69 +84,4 @@ func parseSince(text, run string) (since [details]Stamp) {
 		}
 	}
 	return since
-}
-
-// reach is how much of a run somebody knew of: all up to n. Bit i of lacks says that she had not
-// read message n-i itself, since a catch-up brings the latest first.
-type reach struct{ n, lacks uint32 }
-
-func (a reach) with(b reach) reach {
-	if a.n < b.n {
-		a, b = b, a
-	}
-	beyond := a.n - b.n
-	return reach{a.n, a.lacks & (b.lacks<<beyond | (1<<beyond - 1))}
-}
-
-// knowledge is what somebody knew of each run.
-type knowledge map[string]reach
-
-func (k knowledge) covers(s Stamp) bool { return k[s.Run].n >= s.N }
-
-func (k knowledge) read(s Stamp) bool {
-	r := k[s.Run]
-	return r.n >= s.N && r.lacks>>(r.n-s.N)&1 == 0
-}
-
-// hearOf adds that a message exists, and hold that it has been read too.
-func (k knowledge) hearOf(s Stamp) { k[s.Run] = k[s.Run].with(reach{s.N, 1<<s.N - 1}) }
-func (k knowledge) hold(s Stamp)   { k[s.Run] = k[s.Run].with(reach{s.N, 1<<s.N - 2}) }
-
-func (k knowledge) add(other knowledge) {
-	for run, r := range other {
-		k[run] = k[run].with(r)
-	}
-}
-
-func (k knowledge) lacking() (count int) {
-	for _, r := range k {
-		count += bits.OnesCount32(r.lacks)
-	}
-	return count
-}
-
-// String is the form of Body.Saw: stamps with spaces between, each with any lacks after a slash.
-func (k knowledge) String() string {
-	var texts []string
-	for _, run := range slices.Sorted(maps.Keys(k)) {
-		text := Stamp{run, k[run].n}.String()
-		if lacks := k[run].lacks; lacks != 0 {
-			text += "/" + strconv.FormatUint(uint64(lacks), 16)
-		}
-		texts = append(texts, text)
-	}
-	return strings.Join(texts, " ")
-}
-
-// parseKnowledge leaves out what it cannot read, which can only keep a call open.
-func parseKnowledge(text string) knowledge {
-	k := knowledge{}
-	for field := range strings.FieldsSeq(text) {
-		stamp, mask, hasMask := strings.Cut(field, "/")
-		lacks, err := strconv.ParseUint(mask, 16, 32)
-		if s := parseStamp(stamp); s.N > 0 && (err == nil || !hasMask) {
-			k[s.Run] = reach{s.N, uint32(lacks)}
-		}
-	}
-	return k
 }

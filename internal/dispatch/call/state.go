@@ -18,73 +18,6 @@ const (
 // Over reports whether the caller herself has ended the call.
 func (s State) Over() bool { return s == StateCancelled || s == StateResolved }
 
-// sight is what some ends saw between them.
-type sight struct {
-	everything bool
-	first      bool
-	unstamped  bool      // the updates that have no stamp
-	wrote      knowledge // by the caller's ends: she need not read again what she wrote
-	read       knowledge // by anybody else's
-}
-
-func (t *thread) sightOf(ends []*word) sight {
-	s := sight{wrote: knowledge{}, read: knowledge{}}
-	for _, end := range ends {
-		hers := end.Act != Close && t.byCaller(end)
-		all := hers || t.heardAll(end) && t.namesLatest(end)
-		first := hers || all && !end.stamped() || end.stamped() && !end.saw.covers(unreadFirst)
-		s.first, s.unstamped = s.first || first, s.unstamped || all
-		switch {
-		case !end.stamped():
-			s.everything = s.everything || all
-		case hers:
-			s.wrote.add(end.saw)
-		case !t.misled(end):
-			s.read.add(end.saw)
-		}
-	}
-	return s
-}
-
-// misled reports whether an end answers a stranger who passed for the caller at a node that lacked
-// the first message. His stamps may be those of pleas that she has yet to make.
-func (t *thread) misled(end *word) bool {
-	return end.Heard != 0 && !t.namesLatest(end) &&
-		slices.ContainsFunc(t.words, func(w *word) bool { return w.Message.ID == end.Seen && !t.byCaller(w) })
-}
-
-// saw takes an update with no words for seen if a later one was, since that carries its details.
-func (s sight) saw(update *word) bool {
-	switch {
-	case s.everything:
-		return true
-	case !update.stamped():
-		return s.unstamped
-	}
-	return update.in(s.wrote) || slices.ContainsFunc(update.stamps, s.read.read) ||
-		update.Text == "" && update.in(s.read)
-}
-
-// endedBy reports whether some ends saw every plea between them.
-func (t *thread) endedBy(ends []*word) bool { return t.sawAll(ends, t.updates) }
-
-func (t *thread) sawAll(ends, updates []*word) bool {
-	if len(ends) == 0 {
-		return false
-	}
-	s := t.sightOf(ends)
-	// An end that had no room for a run saw what the updates that it lists had seen of it.
-	before := knowledge{}
-	for _, update := range updates {
-		_, named := s.read[update.Stamp.Run]
-		if !s.saw(update) && (named || !update.in(before)) {
-			return false
-		}
-		before.add(update.saw)
-	}
-	return s.first || t.standIn
-}
-
 // takenBack reports whether a close's sender has since said otherwise, or its office has reopened it.
 func (t *thread) takenBack(end *word, reopenings []*word) bool {
 	return slices.ContainsFunc(t.voices[end.by], func(w *word) bool {
@@ -107,8 +40,7 @@ type verdict struct {
 
 func (t *thread) verdict() verdict {
 	v := verdict{state: StateOpen, undone: t.closes}
-	v.hers = where(t.words, func(w *word) bool { return (w.Act == Cancel || w.Act == Resolved) && t.byCaller(w) })
-	v.kept = t.keptCloses()
+	v.hers, v.kept = t.herEnds(), t.keptCloses()
 	ends := slices.Concat(v.hers, v.kept)
 	if !t.endedBy(ends) {
 		return v
@@ -136,6 +68,10 @@ func (t *thread) verdict() verdict {
 		})
 	}
 	return v
+}
+
+func (t *thread) herEnds() []*word {
+	return where(t.words, func(w *word) bool { return (w.Act == Cancel || w.Act == Resolved) && t.byCaller(w) })
 }
 
 // keptCloses leaves out those that were taken back, and with a close that had no room to list

@@ -21,7 +21,8 @@ type word struct {
 	order  int64
 	ids    []floodlight.ID
 	stamps []Stamp
-	saw    knowledge // nil if it has no stamp
+	saw    knowledge   // nil if it has no stamp
+	saws   []knowledge // of each try, since a restored disk has seen less
 }
 
 func newWord(p *Post) *word {
@@ -32,11 +33,16 @@ func newWord(p *Post) *word {
 	}
 	if p.stamped() {
 		if w.saw = parseKnowledge(p.Saw); p.Stamp.N > 1 {
-			w.saw[p.Stamp.Run] = reach{n: p.Stamp.N - 1}
+			w.saw[p.Stamp.Run] = wholeTo(p.Stamp.N - 1)
 		} else {
 			delete(w.saw, p.Stamp.Run)
 		}
 	}
+	if p.Act == Update { // the marks are an end's own, and must not reach it as hearsay
+		delete(w.saw, unreadFirst.Run)
+		delete(w.saw, onlyListed.Run)
+	}
+	w.saws = []knowledge{w.saw}
 	return w
 }
 
@@ -175,6 +181,7 @@ func (t *thread) joinTries() {
 		try, again := earliest[m]
 		if again {
 			try.ids, try.stamps = append(try.ids, w.ids...), append(try.stamps, w.stamps...)
+			try.saws = append(try.saws, w.saw)
 		} else {
 			earliest[m] = w
 		}
@@ -195,14 +202,17 @@ func (w *word) speaksFor(caller author) bool {
 func known(words []*word, hearsay bool) knowledge {
 	k := knowledge{}
 	for _, w := range words {
-		for _, s := range w.stamps {
-			k.hold(s)
-		}
-		if hearsay {
-			for run, r := range w.saw {
-				k.hearOf(Stamp{run, r.n})
+		for i, s := range w.stamps {
+			k[s.Run] = reach{max(k[s.Run].n, s.N), append(k[s.Run].read, span{s.N, s.N})}
+			if hearsay {
+				for run, r := range w.saws[i] {
+					k.hearOf(Stamp{run, r.n})
+				}
 			}
 		}
+	}
+	for run, r := range k {
+		k[run] = reach{r.n, united(r.read)}
 	}
 	return k
 }

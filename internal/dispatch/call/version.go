@@ -19,15 +19,12 @@ type version struct {
 
 const versionMark = "v"
 
-// unreadFirst is listed by whoever lacks a call's first message, which has no stamp.
-var unreadFirst = Stamp{"-", 1}
-
 func (t *thread) version() (v version) {
 	if t.standIn || t.missing() > 0 || slices.ContainsFunc(t.updates, func(w *word) bool { return !w.stamped() }) {
 		v.heard = t.heardHere()
 	}
 	if len(t.updates) > 0 {
-		v.pleas, v.latest = listed(stamped(t.updates), true), t.updates[0].Message.ID
+		v.pleas, v.latest = t.pleasHeld(), t.updates[0].Message.ID
 	}
 	if t.standIn && !t.GaveUp && v.pleas != nil {
 		v.pleas.hearOf(unreadFirst)

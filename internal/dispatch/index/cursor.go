@@ -19,7 +19,7 @@ type Cursor struct {
 	began floodlight.Cursor
 	// known is past From for a follower that is being given every call again.
 	known floodlight.Cursor
-	// mark stands for the history before From and the trusted keys. A plain place in history has none.
+	// mark stands for the history before From and began, and the trusted keys. A plain place in history has none.
 	mark uint32
 	// lapse is the first that the follower has not heard of, or zero if the cursor does not say.
 	lapse lapse
@@ -90,7 +90,7 @@ func (v *View) markAt(at floodlight.Cursor) uint32 {
 }
 
 func (v *View) moveTo(at Cursor, place floodlight.Cursor) Cursor {
-	at.From, at.mark = place, v.markAt(place)
+	at.From, at.mark = place, v.markAt(max(place, at.began))
 	return at
 }
 
@@ -103,11 +103,11 @@ func (v *View) Fits(at Cursor) bool {
 	switch place := at.From.Place(); {
 	case place == floodlight.Start || place == floodlight.End:
 		return true
-	case place > v.End():
+	case max(place, at.began) > v.End():
 		return false
 	case place != at.From:
 		return v.tables.source.Bookmark(place) == at.From
-	case at.mark == v.markAt(place):
+	case at.mark == v.markAt(max(place, at.began)):
 		return true
 	}
 	e := v.entryBefore(at.From)

@@ -183,7 +183,9 @@ func (r reader) call(c index.Call) *shownCall {
 	if word, said := c.SaidBy(r.devices...); said && !got.Mine {
 		got.MyWord = r.reply(word)
 		last := slices.IndexFunc(got.Replies, func(p *post) bool { return p.ID == got.MyWord.ID || p.Act == call.Close && p.Verified != "" })
-		got.Withdrawn = word.Act == call.Withdraw && last >= 0 && got.Replies[last].ID == got.MyWord.ID
+		if last >= 0 && got.Replies[last].ID == got.MyWord.ID {
+			got.MyWord.Replaces, got.Withdrawn = got.Replies[last].Replaces, word.Act == call.Withdraw
+		}
 	}
 	return got
 }

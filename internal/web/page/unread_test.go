@@ -62,7 +62,9 @@ func TestCrewThatUndoesResolvedIsStillOnItsWay(t *testing.T) {
 	answer(crew, row(id), call.OnMyWay)
 	answer(crew, "#going ", call.Resolved)
 	crew.See(firstRow, "1 says resolved")
-	answer(crew, firstRow, call.Withdraw)
+	crew.Click(firstRow + ".row")
+	crew.See("#choices [name=on_my_way]", "Undo resolved")
+	crew.Click("#choices [name=on_my_way]")
 	crew.See("#going", "1 on the way")
 }
 

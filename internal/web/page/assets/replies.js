@@ -21,5 +21,7 @@ export function offers(call, office) {
   if (!office) always.shift();
   if (awaitsAnswer(call)) return [...always, ...job];
   if (word === "on_my_way") return [...always, ["withdraw", say.doTurnBack], ["resolved", say.doResolve], ["on_my_way", say.doStillGo]];
+  const wasComing = word === "resolved" && call.my_word?.replaces === "on_my_way";
+  if (wasComing) return [...always, ["withdraw", say.doTurnBack], ["on_my_way", say.doUndo]];
   return [...always, word === "resolved" ? ["withdraw", say.doUndo] : ["resolved", say.doResolve], ["on_my_way", say.doGo]];
 }
