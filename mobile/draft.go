@@ -58,11 +58,8 @@ func (n *Node) Answer(shown *Call, act string, draft *Draft) (Result, error) {
 	}
 	intent := draft.intent()
 	intent.Act, intent.Version = call.Act(act), shown.shown.Version
-	// A restored node may not know that she has ended it.
-	if intent.Act == call.Update && shown.shown.Over() && n.Status().Fingerprint == shown.First.Sender {
-		return noText, coded(call.ErrEnded)
-	}
-	saved, err := n.station.Writer.Act(context.Background(), shown.id, call.Speaker{}, intent, cmp.Or(draft, new(Draft)).Key)
+	who := call.Speaker{Ended: shown.shown.Over() && n.Status().Fingerprint == shown.First.Sender}
+	saved, err := n.station.Writer.Act(context.Background(), shown.id, who, intent, cmp.Or(draft, new(Draft)).Key)
 	return idOf(saved.ID, err)
 }
 

@@ -228,7 +228,7 @@ func TestTwoDesksDispatchApartAndMeetAgain(t *testing.T) {
 		act(boat, duplicate, rescue.Intent{Act: rescue.Update, Text: "We are next door", Danger: rescue.Life})
 		screensAfter(time.Minute, "life waiting+1; Boat 7 free.Truck free.")
 		act(desk, main, rescue.Intent{Act: rescue.Close, Version: row.Version})
-		if row = c.desk(0).Calls[0]; floodlight.ID(row.ID) != duplicate || row.Duplicates[0].State != call.StateClosed {
+		if row = c.desk(0).Calls[0]; floodlight.ID(row.ID) != duplicate || row.Duplicates != nil || c.desk(0).Counts.Ended != 1 {
 			t.Errorf("after a close that had not seen the duplicate's news, the row is %+v", row)
 		}
 	})

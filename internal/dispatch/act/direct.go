@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"slices"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -16,29 +18,45 @@ func (w *Writer) Find(ctx context.Context, name string) (id floodlight.ID, err e
 	return id, cmp.Or(readErr, err)
 }
 
-// compose adds to call.Compose what depends on other calls, and on the crews.
-func compose(v *index.View, id floodlight.ID, posts []call.Post, who call.Speaker, in call.Intent) (body call.Body, err error) {
+// compose adds to call.Compose what depends on the crews and on other calls, and the bodies that go to those.
+func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who call.Speaker, in call.Intent) (body call.Body, others []call.Body, err error) {
 	if in.Act == call.Join && in.Into != "" {
-		into, err := v.Find(in.Into)
+		into, err := w.Find(ctx, in.Into)
 		if err != nil {
-			return body, err
+			return body, nil, err
 		}
 		in.Into = into.String()
 	}
-	switch body, err = call.Compose(id, posts, v.Reader(), who, in); {
-	case err != nil:
-	case in.Act == call.Join:
-		err = checkJoin(v, id, body.Into)
-	case in.Act == call.Assign:
-		crew, signedOn := v.Crew(in.Crew, 0)
-		if body.CrewName = crew.Name; !signedOn {
-			return body, unknown("the node knows of no crew %v; it must sign on first", in.Crew)
-		} else if crew.Off {
-			return body, unknown("the crew %q has signed off", crew.Name)
-		}
-		err = body.Fit()
+	if body, err = call.Compose(id, r.posts, r.reader, who, in); err != nil {
+		return body, nil, err
 	}
-	return body, err
+	// A desk that took a call by telephone still writes its notes as the desk.
+	desksNote := in.Act == call.Note && in.Side != call.AsCaller && r.reader.Trust.Of(r.reader.Identity, body) != ""
+	if !desksNote && (in.Act == call.Note || call.IsHers(id, r.posts, r.reader, body)) {
+		return body, nil, nil
+	}
+	// What is joined to the call may be far older than it.
+	readErr := w.index.ReadAll(ctx, func(v *index.View) {
+		switch in.Act {
+		case call.Join:
+			err = checkJoin(v, id, body.Into)
+		case call.Assign:
+			err = nameCrew(v, &body)
+		default:
+			others, err = alongWith(v, id, who, in, body)
+		}
+	})
+	return body, others, cmp.Or(readErr, err)
+}
+
+func nameCrew(v *index.View, body *call.Body) error {
+	crew, signedOn := v.Crew(body.Crew, 0)
+	if body.CrewName = crew.Name; !signedOn {
+		return unknown("the node knows of no crew %v; it must sign on first", body.Crew)
+	} else if crew.Off {
+		return unknown("the crew %q has signed off", crew.Name)
+	}
+	return body.Fit()
 }
 
 func checkJoin(v *index.View, id, into floodlight.ID) error {
@@ -54,23 +72,43 @@ func checkJoin(v *index.View, id, into floodlight.ID) error {
 	return nil
 }
 
-// alongWith returns the duplicates to which an act on their main call goes too: those that the user has seen.
-// A desk's note does, since the one in danger may be any of their callers.
-func alongWith(v *index.View, id floodlight.ID, in call.Intent, body call.Body) (targets []target) {
-	desksNote := in.Act == call.Note && in.Side != call.AsCaller && v.Reader().Trust.Of(v.Reader().Identity, body) != ""
-	if in.Act != call.Close && in.Act != call.Reopen && in.Act != call.Triage && !desksNote {
-		return nil
-	}
-	g, _ := v.Group(id, 0)
-	if g.Main != nil {
-		return nil
-	}
-	for _, c := range g.Duplicates {
-		if version, seen := call.Covered(in.Version, c.First.Message.ID); seen && c.State == g.State {
-			targets = append(targets, target{c.First.Message.ID, version})
+// alongWith writes what an act says to the other calls of its group: those that the user has seen, and that no earlier try reached.
+func alongWith(v *index.View, id floodlight.ID, who call.Speaker, in call.Intent, body call.Body) (bodies []call.Body, err error) {
+	g, _ := v.Group(id, math.MaxInt)
+	for _, c := range g.Others() {
+		version, seen := v.Covered(in.Version, &c)
+		its, goes := along(v.Reader(), &g, &c, in, body)
+		if _, tried := who.Tried(c.Posts, v.Reader()); !goes || !seen || tried || c.State != g.State {
+			continue
 		}
+		its.Side = call.AsHelper
+		more, err := composeAll(v, []target{{c.First.Message.ID, version}}, call.Speaker{Devices: who.Devices, Once: who.Once, Along: true}, its)
+		if err != nil {
+			return nil, err
+		}
+		bodies = append(bodies, more...)
 	}
-	return targets
+	return bodies, nil
+}
+
+// along is what an act on one call of a group means for another.
+func along(r call.Reader, g *index.Group, other *index.Call, in call.Intent, body call.Body) (its call.Intent, goes bool) {
+	switch in.Act {
+	case call.Close, call.Reopen, call.Triage, call.Note: // the one in danger may be any of their callers
+		return in, g.Main == nil
+	case call.Resolved: // so that any caller's next plea undoes it
+		return in, true
+	case call.OnMyWay, call.Withdraw:
+		return call.Intent{Act: call.Withdraw, Name: in.Name}, slices.ContainsFunc(other.Said, func(said call.Reply) bool {
+			return said.Act == call.Resolved && call.CrewOf(said.Message.Origin, said.Device) == call.CrewOf(r.Identity, body.Device)
+		})
+	case call.Unassign:
+		return in, slices.ContainsFunc(other.Assignments, func(a call.Assignment) bool { return a.Crew == in.Crew }) ||
+			slices.ContainsFunc(other.Replies, func(said call.Reply) bool {
+				return said.Act == call.OnMyWay && !said.Outdated && call.CrewOf(said.Message.Origin, said.Device) == in.Crew
+			})
+	}
+	return in, false
 }
 
 // reworded is one of the reasons for a refusal, in words for something other than a call or an exercise.

@@ -25,8 +25,8 @@ const (
 	// sendsAtOnce share a write to the disk.
 	sendsAtOnce = 256
 	readAtOnce  = 16 * sendsAtOnce
-	// beforeExercise comes before the id of each running exercise in a Preview's Seen.
-	beforeExercise = "__"
+	// beforeExercise comes before the id of each running exercise in a Preview's Seen, and spared too if it is another office's.
+	beforeExercise, spared = "__", "not-"
 )
 
 // Ending picks the open calls that the end of an exercise closes.
@@ -108,6 +108,9 @@ func (w *Writer) PreviewEnding(ctx context.Context, e Ending, most int, show fun
 			}
 		}
 	})
+	for _, x := range o.others {
+		p.Seen += beforeExercise + spared + x.ID
+	}
 	for _, x := range o.running {
 		p.Seen += beforeExercise + x.ID
 	}
@@ -136,6 +139,11 @@ func (w *Writer) EndExercise(ctx context.Context, e Ending, seen, note string) (
 	o, err := w.officeFor(ctx, note)
 	if err != nil {
 		return 0, err
+	}
+	for _, name := range shown { // it may have ended since, and its calls were not in the preview
+		if id, another := strings.CutPrefix(name, spared); another {
+			o.others = append(o.others, Exercise{ID: id})
+		}
 	}
 	unmarked := *cmp.Or(e.Unmarked, new(strings.HasPrefix(scope, "u")))
 	fits := slices.ContainsFunc([]Ending{{}, {Search: e.Search}, e}, func(wider Ending) bool { return wider.seen(at, unmarked) == seen })
@@ -233,7 +241,7 @@ func (w *Writer) sayAll(ctx context.Context, targets []target, in call.Intent, b
 	for some := range slices.Chunk(targets, readAtOnce) {
 		var bodies []call.Body
 		var refusal error
-		err := w.index.ReadAll(ctx, func(v *index.View) { bodies, refusal = composeAll(v, some, nil, in) })
+		err := w.index.ReadAll(ctx, func(v *index.View) { bodies, refusal = composeAll(v, some, call.Speaker{}, in) })
 		if err = cmp.Or(err, refusal); err != nil {
 			return said, err
 		}
@@ -255,10 +263,10 @@ func (w *Writer) sayAll(ctx context.Context, targets []target, in call.Intent, b
 }
 
 // composeAll begins a run for each call, so it need not wait for its turn.
-func composeAll(v *index.View, targets []target, devices []string, in call.Intent) (bodies []call.Body, err error) {
+func composeAll(v *index.View, targets []target, who call.Speaker, in call.Intent) (bodies []call.Body, err error) {
 	for _, t := range targets {
-		in.Version = t.version
-		body, err := call.Compose(t.id, v.Posts(t.id), v.Reader(), call.Speaker{Devices: devices, Run: call.NewRun()}, in)
+		in.Version, who.Run = t.version, call.NewRun()
+		body, err := call.Compose(t.id, v.Posts(t.id), v.Reader(), who, in)
 		if err == nil {
 			bodies = append(bodies, body)
 		} else if !errors.Is(err, call.ErrEnded) && !errors.Is(err, call.ErrNotClosed) && !errors.Is(err, call.ErrNotFound) {

@@ -115,6 +115,8 @@ type Body struct {
 	// written before. They are for a node that lacks the first message.
 	CallS   int64  `json:"-"`
 	Earlier string `json:"-"`
+	// Restates says that an Update is its call's first message again, with what that takes over from the one that it Continues.
+	Restates bool `json:"-"`
 	// Seen is the caller's latest update that the sender of a Resolved or a Close knew of. Any other
 	// update outdates the claim. An id cannot be guessed, so nobody can answer an update in advance.
 	Seen message.ID `json:"-"`
@@ -169,6 +171,7 @@ type actTrailer struct {
 	Uncounted any    `json:"uncounted,omitempty"`
 	CallS     any    `json:"call_s,omitempty"`
 	Earlier   any    `json:"earlier,omitempty"`
+	Restates  any    `json:"restates,omitempty"`
 	Reopen    any    `json:"reopen,omitempty"`
 	Batch     any    `json:"batch,omitempty"`
 	Does      any    `json:"does,omitempty"`
@@ -259,13 +262,15 @@ func parseTrailer(raw []byte) (body Body, ok bool) {
 		if !body.At.Valid() {
 			return Body{}, false
 		}
-	} else if t.Act == "" {
+	} else {
 		body.LastAt = pair(t.LastAt)
+	}
+	if ok = t.Act == "" || body.parseAct(raw, t.Call); t.Act != "" && !body.Restates {
+		body.LastAt = nil
 	}
 	if body.At != nil || body.LastAt != nil {
 		body.AtS, body.WithinM = int64(count(t.AtS)), int(min(count(t.WithinM), MaxWithinM))
 	}
-	ok = t.Act == "" || body.parseAct(raw, t.Call)
 	return body, ok
 }
 
@@ -298,7 +303,7 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 	}
 	if b.Act == Update {
 		b.Earlier, _ = t.Earlier.(string)
-		b.CallS = int64(count(t.CallS))
+		b.CallS, b.Restates = int64(count(t.CallS)), t.Restates == true && b.stamped()
 	}
 	var callErr, seenErr error
 	if b.Call, callErr = message.ParseID(call); b.Act.hidden() {
@@ -351,7 +356,7 @@ func (b Body) Encode() []byte {
 		actTrailer{
 			Seq: b.Seq, Seen: idText(b.Seen), Topic: b.Topic, UntilS: b.UntilS, Part: b.Part, Parts: b.Parts, noticeTrailer: b.trailer(),
 			Moved: given(b.Moved), Uncounted: given(b.Uncounted), Reopen: given(b.Reopen), Batch: given(b.Batch), Heard: given(b.Heard),
-			CallS: given(b.CallS), Earlier: given(b.Earlier),
+			CallS: given(b.CallS), Earlier: given(b.Earlier), Restates: given(b.Restates),
 			Stamp: given(b.Stamp.String()), Saw: given(b.Saw), Since: given(sinceText(b.Since, b.Stamp.Run)),
 		},
 	}

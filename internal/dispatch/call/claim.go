@@ -121,7 +121,9 @@ func (t *thread) tally(c *Call, v verdict) {
 		if s.counts {
 			c.TakenUntil = t.later(c.TakenUntil, lapses)
 		}
-		if s.counts && s.Act != OnMyWay {
+		if s.counts && s.Act == OnMyWay {
+			c.ComingUntil = t.later(c.ComingUntil, lapses)
+		} else if s.counts {
 			c.SaidResolvedUntil = t.later(c.SaidResolvedUntil, lapses)
 		}
 	}

@@ -1,7 +1,8 @@
 package call
 
 import (
-	"math/bits"
+	"encoding/base32"
+	"encoding/binary"
 	"strings"
 
 	"floodlight.example/floodlight"
@@ -9,55 +10,60 @@ import (
 
 const (
 	// codeLetters is Crockford's base 32, which has no two characters that look alike.
-	codeLetters              = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
-	letterBits, groupLetters = 5, 3
-	groupBits                = letterBits * groupLetters
-	leastGroups, mostGroups  = 2, 4
+	codeLetters             = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
+	groupLetters            = 3
+	leastGroups, mostGroups = 2, 9 // which is the whole id
 )
 
 // Code is the start of a call's id, in a form to say over a radio, such as K7M-2QX.
-type Code struct {
-	start uint64 // with zeros after its bits
-	bits  int
-}
+type Code struct{ letters string }
 
 // CodeOf is a call's shortest.
 func CodeOf(id floodlight.ID) Code { return codeIn(id, leastGroups) }
 
 func codeIn(id floodlight.ID, groups int) Code {
-	n := min(groups, mostGroups) * groupBits
-	return Code{id.Tag() &^ (^uint64(0) >> n), n}
+	return Code{codeEncoding.EncodeToString(append(id[:], 0))[:groups*groupLetters]}
 }
+
+// Begins reports whether an id begins with the code.
+func (c Code) Begins(id floodlight.ID) bool { return c == codeIn(id, len(c.letters)/groupLetters) }
 
 // Unlike lengthens a call's code until another's id does not begin with it.
 func (c Code) Unlike(id, other floodlight.ID) Code {
-	return codeIn(id, max(c.bits/groupBits, bits.LeadingZeros64(id.Tag()^other.Tag())/groupBits+1))
+	for id != other && c.Begins(other) {
+		c = codeIn(id, len(c.letters)/groupLetters+1)
+	}
+	return c
 }
 
 // Tags gives the least and the greatest Tag of the ids that begin with the code.
-func (c Code) Tags() (least, most uint64) { return c.start, c.start | ^uint64(0)>>c.bits }
+func (c Code) Tags() (least, most uint64) { return c.tagWith("0"), c.tagWith("Z") }
 
-func (c Code) String() string {
-	text := make([]byte, 0, 16)
-	for at := 0; at < c.bits; at += letterBits {
-		if at > 0 && at%groupBits == 0 {
-			text = append(text, '-')
-		}
-		text = append(text, codeLetters[c.start<<at>>(64-letterBits)])
-	}
-	return string(text)
+func (c Code) tagWith(filling string) uint64 {
+	const letters = 16 // which make whole bytes
+	start, _ := codeEncoding.DecodeString((c.letters + strings.Repeat(filling, letters))[:letters])
+	return binary.BigEndian.Uint64(start)
 }
 
-var heardAs = strings.NewReplacer("-", "", " ", "", "O", "0", "I", "1", "L", "1")
+func (c Code) String() string {
+	var groups []string
+	for rest := c.letters; rest != ""; rest = rest[groupLetters:] {
+		groups = append(groups, rest[:groupLetters])
+	}
+	return strings.Join(groups, "-")
+}
+
+var (
+	codeEncoding = base32.NewEncoding(codeLetters)
+	heardAs      = strings.NewReplacer("-", "", " ", "", "O", "0", "I", "1", "L", "1")
+)
 
 // ParseCode reads one as somebody may have written it down.
 func ParseCode(text string) (c Code, ok bool) {
-	for _, letter := range heardAs.Replace(strings.ToUpper(text)) {
-		value := strings.IndexRune(codeLetters, letter)
-		if c.bits += letterBits; value < 0 || c.bits > mostGroups*groupBits {
-			return Code{}, false
-		}
-		c.start |= uint64(value) << (64 - c.bits)
+	letters := heardAs.Replace(strings.ToUpper(text))
+	if groups := len(letters) / groupLetters; strings.Trim(letters, codeLetters) != "" ||
+		len(letters)%groupLetters != 0 || groups < leastGroups || groups > mostGroups {
+		return Code{}, false
 	}
-	return c, c.bits >= leastGroups*groupBits && c.bits%groupBits == 0
+	return Code{letters}, true
 }

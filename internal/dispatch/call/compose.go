@@ -24,6 +24,9 @@ func Compose(id floodlight.ID, posts []Post, r Reader, who Speaker, in Intent) (
 	if err != nil {
 		return Body{}, err
 	}
+	if in.Act == Update && who.Ended {
+		return Body{}, ErrEnded
+	}
 	t, held := newThread(id, posts, r)
 	d := draft{thread: t, who: who, body: body, seen: t.version()}
 	d.body.Act, d.body.Call, d.body.Once = in.Act, id, who.Once
@@ -53,6 +56,15 @@ func Compose(id floodlight.ID, posts []Post, r Reader, who Speaker, in Intent) (
 		return Body{}, err
 	}
 	return d.body, d.body.Fit()
+}
+
+// IsHers reports whether readers will take a body from Compose for the caller's own, or for no call's.
+func IsHers(id floodlight.ID, posts []Post, r Reader, body Body) bool {
+	if rules[body.Act].side != "" {
+		return rules[body.Act].side == AsCaller
+	}
+	t, _ := newThread(id, posts, r)
+	return r.signsAs(t.first.Message.Origin) && body.Device == t.caller.device
 }
 
 // draft is a body on its way to being written.
@@ -131,6 +143,9 @@ func (d *draft) asHelper() error {
 	}
 	if rule.answers && d.directions != nil {
 		saw = append(saw, d.seenOn(topicOf(Assign, CrewOf(d.Identity, d.body.Device))))
+	}
+	if d.who.Along && d.body.Act == Close {
+		saw = append(saw, d.seenOn(topicOf(Join, 0)))
 	}
 	if rule.pleas {
 		saw, d.body.Seen, d.body.Heard = append(saw, d.seen.pleas), d.seen.latest, d.seen.heard

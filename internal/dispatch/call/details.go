@@ -96,7 +96,7 @@ func (t *thread) values(detail int) (all []*value) {
 	if len(all) > 0 {
 		bySince[Stamp{}] = all[0]
 	}
-	for _, w := range slices.Backward(t.updates) {
+	for _, w := range slices.Backward(t.news()) {
 		d, ok := w.given(detail)
 		if !ok {
 			continue
@@ -209,7 +209,7 @@ func (t *thread) stale(v *value) bool {
 		return false
 	}
 	return slices.ContainsFunc(t.words, func(w *word) bool {
-		if w.Act != Update && w.Act != Note || !t.byCaller(w) {
+		if w == t.restated || w.Act != Update && w.Act != Note || !t.byCaller(w) {
 			return false
 		}
 		if w.Text == "" || v.since == (Stamp{}) {

@@ -45,6 +45,15 @@ func (t *thread) joinedTo() (into floodlight.ID) {
 	return into
 }
 
+// splitOff reports whether a close came by way of a join that another desk undid, neither knowing of the other.
+func (t *thread) splitOff(end *word) bool {
+	all := t.directions[topicOf(Join, 0)]
+	joins := where(all, func(w *word) bool { return w.Act == Join && w.in(end.saw) })
+	return joins != nil && slices.ContainsFunc(all, func(split *word) bool {
+		return split.Act == Split && !split.follows(end) && !slices.ContainsFunc(joins, func(join *word) bool { return join.follows(split) })
+	})
+}
+
 // Job is where a crew stands with a call.
 type Job string
 
@@ -138,6 +147,9 @@ func (d *draft) direct() error {
 		if saw = append(saw, d.seen.pleas); d.seen.heard != 0 {
 			d.body.Seen = d.seen.latest
 		}
+	}
+	if d.body.Act == Split {
+		saw = append(saw, d.seen.closes)
 	}
 	d.stamp(nil, saw...)
 	return nil

@@ -29,9 +29,9 @@ type Call struct {
 	// Coming and SaidResolved count the people, other than the caller, whose last word that is.
 	// Lapsed and Unconfirmed count those whose word does not count: see Reply.
 	Coming, SaidResolved, Lapsed, Unconfirmed int
-	// TakenUntil is when the last claim lapses or lapsed, and SaidResolvedUntil the last that calls
-	// it resolved. See Pending.
-	TakenUntil, SaidResolvedUntil time.Time
+	// TakenUntil is when the last claim lapses or lapsed, ComingUntil the last of those who are
+	// on their way, and SaidResolvedUntil the last that calls it resolved. See Pending.
+	TakenUntil, ComingUntil, SaidResolvedUntil time.Time
 
 	ClosedBy   string // for StateClosed, the name of the trusted key
 	Reopened   bool   // it is open, and a trusted key had closed it
@@ -92,7 +92,7 @@ func (t *thread) fold(c *Call) {
 	seen := t.version()
 	c.Version, c.NextSeq, c.Seen, c.Heard = seen.String(), t.nextSeq(""), seen.latest, t.heardHere()
 
-	updates := slices.Concat(shownUpdates(t.updates), t.rivalCallers())
+	updates := slices.Concat(shownUpdates(t.news()), t.rivalCallers())
 	c.Updates = postsOf(updates)
 	shown := map[*word]*Post{}
 	for i, w := range updates {

@@ -97,8 +97,15 @@ type Speaker struct {
 	Devices, Callers []string
 	// As is the one of those under which it made a call, if the node no longer has that.
 	As *string
-	// Via is the name of the node, for a guest's call.
-	Via string
+	// Via is the name of the node, for a guest's call, and Vias has those that it may have had at an earlier try.
+	Via  string
+	Vias []string
+	// Ended says that she has been shown her own end of the call, which a restored node may lack.
+	Ended bool
+	// Partial says that the node has not read all of its messages about the call.
+	Partial bool
+	// Along says that the act is on another call, and reaches this one because they are joined.
+	Along bool
 
 	// Once is Body.Once, as OnceOf gives it.
 	Once string
@@ -117,6 +124,20 @@ func (s Speaker) devices() []string {
 
 // All is every device under which the speaker may have made a call.
 func (s Speaker) All() []string { return slices.Concat(s.devices(), s.Callers) }
+
+// Formerly is each other way in which the speaker may have made a call, in another role or under another name.
+func (s Speaker) Formerly() (all []Speaker) {
+	vias := append([]string{""}, s.Vias...)
+	slices.Sort(vias)
+	for _, via := range slices.Compact(vias) {
+		for i, device := range s.All() {
+			if i > 0 || via != s.Via {
+				all = append(all, Speaker{Devices: []string{device}, Via: via, Once: s.Once})
+			}
+		}
+	}
+	return all
+}
 
 // OnceOf is the same for each try at an act under one idempotency key, and empty if there is no key.
 func OnceOf(key string, about floodlight.ID, in Intent) string {

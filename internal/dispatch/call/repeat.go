@@ -1,6 +1,7 @@
 package call
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -22,7 +23,7 @@ func (d *draft) update(in Intent) {
 	for detail := range details {
 		if _, news := (&Post{Body: *b}).given(detail); news {
 			b.Since[detail] = b.Stamp
-		} else if v := d.onlyValue(detail); v != nil {
+		} else if v := d.onlyValue(detail); v != nil && (!d.who.Partial || v.carriers != nil) {
 			repeats = append(repeats, func(b *Body) { b.give(detail, v.Details); b.Since[detail] = v.since })
 		}
 	}
@@ -51,6 +52,24 @@ func (t *thread) onlyValue(detail int) *value {
 // call, that gives its words, and the details that the intent leaves out. An old call that the node
 // has lost needs only the id of its first message.
 func ComposeCall(old *Call, who Speaker, in Intent) (Body, error) {
+	return composeCall(old, who, in, func(*Body) {})
+}
+
+// Restate writes the update that adds an old call's words and details to a first message that was
+// written without them. It reports false if there are none. Each try at it has the same stamp.
+func Restate(first Post, old *Call, who Speaker, in Intent) (Body, bool) {
+	who.Devices, who.Via = []string{first.Device}, first.Via
+	name := digest(first.Message.ID.String())
+	mark := func(b *Body) {
+		b.Act, b.Call, b.Restates, b.Continues = Update, first.Message.ID, true, floodlight.ID{}
+		b.Stamp, b.Once, b.Seq = Stamp{name[:runLetters], 1}, name[:onceLetters], 1
+	}
+	b, err := composeCall(old, who, in, mark)
+	mark(&first.Body)
+	return b, err == nil && !bytes.Equal(b.Encode(), first.Encode())
+}
+
+func composeCall(old *Call, who Speaker, in Intent, mark func(*Body)) (Body, error) {
 	if in.Act != "" {
 		return Body{}, fmt.Errorf("%w: a new call has no act", ErrMalformed)
 	}
@@ -61,6 +80,7 @@ func ComposeCall(old *Call, who Speaker, in Intent) (Body, error) {
 	if b.ForOther = in.ForOther; old != nil {
 		b.Continues, b.Once, b.ForOther = old.First.Message.ID, who.Once, in.ForOther || old.First.ForOther
 	}
+	mark(&b)
 	b.grow(func(b *Body) { b.Via = short(who.Via, MaxPlaceBytes) })
 	if old != nil && (old.Exercise == "" || in.Exercise != "") { // a real call has nothing of a practice one
 		b.grow(func(b *Body) { b.takeOver(old, in) })
@@ -72,6 +92,22 @@ func ComposeCall(old *Call, who Speaker, in Intent) (Body, error) {
 	}
 	b.Text = cmp.Or(b.Text, BlankCall)
 	return b, b.Fit()
+}
+
+// restate puts an update that Restates in place of the first message. It is still a plea, but no news.
+func (t *thread) restate(w *word) {
+	b := &t.first.Body
+	b.Text, b.Name, b.People, b.Danger, b.ForOther = w.Text, w.Name, w.People, w.Danger, w.ForOther
+	b.At, b.LastAt, b.AtS, b.WithinM, b.Place = w.At, w.LastAt, w.AtS, w.WithinM, w.Place
+	t.restated = w
+}
+
+// news is the caller's updates, but for one that is shown as her first message.
+func (t *thread) news() []*word {
+	if t.restated == nil {
+		return t.updates
+	}
+	return where(t.updates, func(w *word) bool { return w != t.restated })
 }
 
 // takeOver gives a position as her present one only if she has written nothing since.

@@ -86,6 +86,6 @@ func (t *thread) keptCloses() []*word {
 		if back && len(end.saw) >= mostRuns {
 			reopenings = append(reopenings, end)
 		}
-		return !back
+		return !back && !t.splitOff(end)
 	})
 }

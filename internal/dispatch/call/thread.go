@@ -110,11 +110,12 @@ type thread struct {
 	standIn bool
 	caller  author
 
-	words   []*word
-	voices  map[author][]*word // what each has said as a helper, but for notes
-	updates []*word            // the caller's
-	closes  []*word            // by trusted keys
-	heard   int
+	words    []*word
+	voices   map[author][]*word // what each has said as a helper, but for notes
+	updates  []*word            // the caller's
+	closes   []*word            // by trusted keys
+	heard    int
+	restated *word // the one of the updates that is shown as the first message
 
 	directions map[topic][]*word // by trusted keys
 }
@@ -156,6 +157,9 @@ func newThread(id floodlight.ID, posts []Post, r Reader) (*thread, bool) {
 			on := topicOf(w.Act, w.Crew)
 			t.directions[on] = append(t.directions[on], w)
 		}
+	}
+	if all := where(t.updates, func(w *word) bool { return w.Restates }); len(all) == 1 && !t.standIn && t.first.Continues != (floodlight.ID{}) {
+		t.restate(all[0])
 	}
 	t.heard = t.countHeard()
 	return t, true

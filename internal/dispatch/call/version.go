@@ -54,7 +54,7 @@ func (v version) String() string {
 }
 
 func parseVersion(text string) (v version, err error) {
-	if text, _, _ = strings.Cut(text, beforeDuplicate); text == versionMark {
+	if text, _, _ = strings.Cut(text, AfterVersion); text == versionMark {
 		return v, nil
 	}
 	wrong := fmt.Errorf("%w: %.40q is not the version of a call", ErrMalformed, text)
@@ -74,17 +74,5 @@ func parseVersion(text string) (v version, err error) {
 	return v, nil
 }
 
-// beforeDuplicate is in no call's own version.
-const beforeDuplicate = ", "
-
-// Covering adds to a call's version that its reader has seen a duplicate too.
-func Covering(version string, duplicate *Call) string {
-	return version + beforeDuplicate + duplicate.First.Message.ID.String() + duplicate.Version
-}
-
-// Covered is the reverse of Covering. It reports false if the reader has not seen that duplicate.
-func Covered(version string, duplicate floodlight.ID) (string, bool) {
-	_, rest, found := strings.Cut(version, beforeDuplicate+duplicate.String())
-	its, _, _ := strings.Cut(rest, beforeDuplicate)
-	return its, version == "" || found && its != ""
-}
+// AfterVersion is in no call's own version. What follows it is about other calls, and Compose ignores it.
+const AfterVersion = ", "

@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/hex"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -26,12 +27,25 @@ func (v *View) tagged(least, most uint64, but floodlight.Cursor) (rows []*row) {
 	return slices.DeleteFunc(rows, func(r *row) bool { return !r.is(shown) })
 }
 
+// imitates reports whether a call's id is made up from another's. No first message vouches for it, and chance would not make them so alike.
+func (r *row) imitates(other *row) bool {
+	const alikeBits = 60
+	return r.is(standIn) && !other.is(standIn) && bits.LeadingZeros64(r.id.Tag()^other.id.Tag()) >= alikeBits
+}
+
+// coded returns the calls that a code may mean.
+func (v *View) coded(code call.Code) []*row {
+	least, most := code.Tags()
+	all := slices.DeleteFunc(v.tagged(least, most, floodlight.End), func(r *row) bool { return !code.Begins(r.id) })
+	return slices.DeleteFunc(slices.Clone(all), func(r *row) bool { return slices.ContainsFunc(all, r.imitates) })
+}
+
 // codeOf is the shortest code by which Find gives the call.
 func (v *View) codeOf(r *row) call.Code {
 	code := call.CodeOf(r.id)
 	least, most := code.Tags()
 	for _, other := range v.tagged(least, most, r.changed) {
-		if other.open() || !r.open() {
+		if (other.open() || !r.open() || r.imitates(other)) && !other.imitates(r) {
 			code = code.Unlike(r.id, other.id)
 		}
 	}
@@ -44,8 +58,7 @@ func (v *View) Find(name string) (floodlight.ID, error) {
 	found, isDigits := v.beginning(strings.ToLower(name))
 	code, isCode := call.ParseCode(name)
 	if isCode && found == nil {
-		least, most := code.Tags()
-		if found = v.tagged(least, most, floodlight.End); slices.ContainsFunc(found, (*row).open) {
+		if found = v.coded(code); slices.ContainsFunc(found, (*row).open) {
 			found = slices.DeleteFunc(found, func(r *row) bool { return !r.open() })
 		}
 	}

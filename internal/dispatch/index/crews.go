@@ -115,7 +115,11 @@ func (v *View) Crew(id call.Crew, mostJobs int) (c Crew, held bool) {
 		if heard := v.heard(d.spoke); heard.After(c.Heard) {
 			c.Heard = heard
 		}
-		if state := d.job.At(d.due.time(), v.now.time()); d.job != "" && (d.assigned || state != call.JobOverdue) {
+		state := d.job.At(d.due.time(), v.now.time())
+		if state == call.JobDone {
+			state = v.jobOn(rowAt(v.tx, floodlight.Cursor(key.B)), state)
+		}
+		if d.job != "" && (d.assigned || state != call.JobOverdue) {
 			c.MoreJobs, c.Overdue = c.MoreJobs+1, c.Overdue || state == call.JobOverdue
 			first.offer(urgency{class: slices.Index(jobs[:], state), tag: ^key.B, changed: floodlight.Cursor(key.B)})
 		}

@@ -85,6 +85,9 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	d.sender, d.phone = senderOf(first.Message.Origin), uint32(phoneOf(first.Device))
 	d.state = byte(slices.Index(states[:], c.State))
 	d.taken, d.saidResolved = secondOf(c.TakenUntil), secondOf(c.SaidResolvedUntil)
+	if d.coming = secondOf(c.ComingUntil); c.State != call.StateOpen { // its first reply ended it
+		d.ended = secondOf(call.LapseOf(c.Replies[0].Entry()).Add(-call.ClaimTime))
+	}
 	d.mark(shown, true)
 	d.mark(reopened, c.Reopened)
 	d.mark(practice, c.Exercise != "")
@@ -94,7 +97,7 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	d.mark(ownKey, first.Message.Origin.Equal(f.reader.Identity))
 	d.setPosition(cmp.Or(c.At, c.WasAt))
 	d.mark(moved, c.Moved)
-	if d.danger, d.people, d.into = byte(c.Danger.Rank()), uint16(c.People), c.JoinedTo.Tag(); c.Spoke[0].Act == call.Update {
+	if d.danger, d.people, d.into = byte(c.Danger.Rank()), uint16(c.People), c.JoinedTo; c.Spoke[0].Act == call.Update {
 		d.plea = call.MarkOf(c.Spoke[0].Message.ID)
 	}
 	for i := range c.Assignments {
@@ -107,7 +110,7 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 			d.spoke = spoke
 		}
 	}
-	d.words, d.links = encodeWords(d.sender, c.Words), slices.Concat(lapsesOf(&c), involvementsOf(&c), joinsOf(&c), dealingsOf(&c, clock))
+	d.words, d.links = encodeWords(d.sender, c.Words), slices.Concat(lapsesOf(&c), involvementsOf(&c, d.is(ownKey)), joinsOf(&c), dealingsOf(&c, clock))
 	return d, nil
 }
 

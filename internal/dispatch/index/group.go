@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"floodlight.example/floodlight"
@@ -12,9 +13,11 @@ import (
 // Group is a call with all that the node knows of it from other messages than its own.
 type Group struct {
 	Call
-	// Duplicates are the other calls that are joined into it or into its Main, directly or not. A main call's Version covers them.
+	// Duplicates are the other calls that are joined into it or into its Main, directly or not. Its Version covers them, and the Main.
 	Duplicates []Call
 	Main       *Call // the call among whose Duplicates it is
+	// StillOpen are the calls that are joined into it, and that it has ended without.
+	StillOpen []Call
 	// Reached is the office whose desk has said that it has the call, and ReachedLatest that it has her latest update too.
 	Reached       string
 	ReachedLatest bool
@@ -28,34 +31,53 @@ func joinsOf(c *call.Call) []link {
 }
 
 // covers reports whether a call may stand for one that is joined into it. No call is hidden behind
-// one that has ended without it, and no real one behind practice.
+// one that has ended without it, and no real one behind practice. One that was closed alone has a row by which to reopen it.
 func (r *row) covers(duplicate *row) bool {
-	return (r.open() || !duplicate.open()) && r.is(practice) == duplicate.is(practice)
+	return (r.state == duplicate.state || states[duplicate.state].Over()) && r.is(practice) == duplicate.is(practice)
+}
+
+// target is the call that one is joined into, or nil if the node has none to show.
+func (v *View) target(r *row) *row {
+	if r.joined() {
+		if into := rowOf(v.tx, r.into); into != nil && into.is(shown) {
+			return into
+		}
+	}
+	return nil
+}
+
+// joinedInto returns the calls whose target one is. Anyone can make up an id with the same tag.
+func (v *View) joinedInto(main *row) (all []*row) {
+	for key := range v.tx.Under(joinTable, main.id.Tag()) {
+		if r := rowAt(v.tx, floodlight.Cursor(key.B)); r.into == main.id {
+			all = append(all, r)
+		}
+	}
+	return all
 }
 
 func byID(a, b *row) int { return bytes.Compare(a.id[:], b.id[:]) }
 
 // mainOf follows the joins to their end. Desks that were cut off may have made a ring, which its least id heads.
 func (v *View) mainOf(r *row) *row {
-	for path := []*row{r}; r.into != 0; path = append(path, r) {
-		next := v.tagged(r.into, r.into, floodlight.End)
-		if len(next) != 1 || !next[0].covers(r) {
-			break
+	for path := []*row{r}; ; path = append(path, r) {
+		next := v.target(r)
+		if next == nil || !next.covers(r) {
+			return r
 		}
-		r = next[0]
+		r = next
 		if i := slices.IndexFunc(path, func(met *row) bool { return met.id == r.id }); i >= 0 {
 			return slices.MinFunc(path[i:], byID)
 		}
 	}
-	return r
 }
 
 // duplicatesOf is for a call that is its own main.
 func (v *View) duplicatesOf(main *row) []*row {
 	all := []*row{main}
 	for i := 0; i < len(all); i++ {
-		for key := range v.tx.Under(joinTable, all[i].id.Tag()) {
-			if r := rowAt(v.tx, floodlight.Cursor(key.B)); r.id != main.id && all[i].covers(r) {
+		for _, r := range v.joinedInto(all[i]) {
+			if r.id != main.id && all[i].covers(r) {
 				all = append(all, r)
 			}
 		}
@@ -93,12 +115,55 @@ func (v *View) Group(id floodlight.ID, mostReplies int) (g Group, ok bool) {
 		case held && other == main:
 			g.Main = &c
 		case held:
-			if g.Duplicates = append(g.Duplicates, c); main.id == id {
-				g.Version = call.Covering(g.Version, &c.Call)
-			}
+			g.Duplicates = append(g.Duplicates, c)
 		}
 	}
+	for _, other := range v.stillOpen(r) {
+		if c, held := v.Call(other.id, mostReplies); held && other.id != main.id {
+			g.StillOpen = append(g.StillOpen, c)
+		}
+	}
+	g.Version = v.covering(g.Version, g.Others())
 	return g, true
+}
+
+func (v *View) stillOpen(r *row) (open []*row) {
+	for _, left := range v.joinedInto(r) {
+		if !r.open() && left.open() {
+			open = append(append(open, left), v.duplicatesOf(left)...)
+		}
+	}
+	slices.SortFunc(open, byID)
+	return slices.DeleteFunc(open, func(r *row) bool { return !r.open() })
+}
+
+// takenUntil is when a group's claims lapse, or zero if none counts. It is taken if somebody is going to any of its
+// open calls, or if each of them is said to be resolved.
+func takenUntil(members []*row, now second) second {
+	coming, resolved := second(0), second(math.MaxUint32)
+	for _, r := range members {
+		if r.open() && pending(r.coming, now) {
+			coming = max(coming, r.coming)
+		}
+		if r.open() && !pending(r.saidResolved, now) {
+			resolved = 0
+		} else if r.open() {
+			resolved = min(resolved, r.saidResolved)
+		}
+	}
+	return max(coming, resolved)
+}
+
+// jobOn is the state of a job on a call, given what it would be if that stood alone. None is done while a joined call asks for help.
+func (v *View) jobOn(r *row, alone call.Job) call.Job {
+	if alone != call.JobDone {
+		return alone
+	}
+	main := v.mainOf(r)
+	if takenUntil(append(v.duplicatesOf(main), main), v.now) == 0 {
+		return call.JobOverdue
+	}
+	return alone
 }
 
 // Others are all the calls that are one emergency with it, the main one first.
@@ -133,7 +198,7 @@ func (g *Group) Help() (coming int, elsewhere []call.Reply) {
 	return coming, elsewhere
 }
 
-// takenTogether returns the calls of each group in which some call was taken, by a place in history and at a time.
+// takenTogether returns the calls of each group that was taken, by a place in history and at a time.
 func (v *View) takenTogether(groups map[floodlight.Cursor][]*row, end floodlight.Cursor, at second) map[floodlight.ID]bool {
 	taken := map[floodlight.ID]bool{}
 	for main, duplicates := range groups {
@@ -143,11 +208,11 @@ func (v *View) takenTogether(groups map[floodlight.Cursor][]*row, end floodlight
 			if r.changed >= end {
 				r = &v.asOf(r, end).row
 			}
-			if r.open() && (heads || r.into != 0) {
+			if r.open() && (heads || r.joined()) {
 				then = append(then, r)
 			}
 		}
-		if slices.ContainsFunc(then, func(r *row) bool { return !r.untaken(at) }) {
+		if takenUntil(then, at) != 0 {
 			for _, r := range then {
 				taken[r.id] = true
 			}
@@ -158,5 +223,6 @@ func (v *View) takenTogether(groups map[floodlight.Cursor][]*row, end floodlight
 
 // leftBehind reports whether a call is joined into one that has ended without it, and that had a crew.
 func (v *View) leftBehind(r *row) bool {
-	return r.into != 0 && slices.ContainsFunc(v.tagged(r.into, r.into, floodlight.End), func(main *row) bool { return !main.open() && main.due != 0 })
+	main := v.target(r)
+	return main != nil && !main.open() && main.due != 0
 }

@@ -13,11 +13,11 @@ type involvement byte
 
 const (
 	sentOpen involvement = iota
-	sentEnded
 	going
+	continues // filed under the tag of the old call, and not under a phone
 )
 
-func involvementsOf(c *call.Call) (links []link) {
+func involvementsOf(c *call.Call, ownKey bool) (links []link) {
 	add := func(device string, how involvement) {
 		links = append(links, link{phoneTable, phoneOf(device), le.AppendUint64([]byte{byte(how)}, uint64(c.First.Cursor))})
 	}
@@ -28,8 +28,10 @@ func involvementsOf(c *call.Call) (links []link) {
 	}
 	if c.First.Own && c.State == call.StateOpen {
 		add(c.First.Device, sentOpen)
-	} else if c.First.Own {
-		add(c.First.Device, sentEnded)
+	}
+	// A restored node gets its own calls back over a link, so they need not be Own.
+	if old := c.First.Continues; old != (floodlight.ID{}) && (c.First.Own || ownKey) {
+		links = append(links, link{phoneTable, old.Tag(), le.AppendUint64([]byte{byte(continues)}, uint64(c.First.Cursor))})
 	}
 	return links
 }
@@ -37,18 +39,21 @@ func involvementsOf(c *call.Call) (links []link) {
 // Involving returns the open calls that one of this node's phones sent, and those to which its last word
 // is OnMyWay, outdated or not: up to most of each, latest first. The phone is a Body.Device, and the empty one is the node itself.
 func (v *View) Involving(device string, most int) (sent, goingTo []floodlight.ID) {
-	return v.involving(device, most, sentOpen), v.involving(device, most, going)
+	return v.involving(phoneOf(device), most, sentOpen), v.involving(phoneOf(device), most, going)
 }
 
-// SentBy returns the latest calls of one of this node's phones, in any state.
-func (v *View) SentBy(device string, most int) []floodlight.ID {
-	return v.involving(device, most, sentOpen, sentEnded)
+// Continuing returns this node's latest calls that take over from one, in any state, earliest first.
+func (v *View) Continuing(old floodlight.ID) []floodlight.ID {
+	const most = 200
+	ids := v.involving(old.Tag(), most, continues)
+	slices.Reverse(ids)
+	return ids
 }
 
-func (v *View) involving(device string, most int, how ...involvement) []floodlight.ID {
-	phone, latest := phoneOf(device), newLatest(most)
+func (v *View) involving(phone uint64, most int, how involvement) []floodlight.ID {
+	latest := newLatest(most)
 	for key, value := range v.tx.Under(phoneTable, phone) {
-		if slices.Contains(how, involvement(value[0])) {
+		if how == involvement(value[0]) {
 			latest.offer(made{floodlight.Cursor(le.Uint64(value[1:])), floodlight.Cursor(key.B)})
 		}
 	}

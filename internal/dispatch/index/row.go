@@ -65,20 +65,22 @@ type row struct {
 	phone       uint32 // enough of it to tell one sender's phones apart
 	sent        second // by the caller's clock
 	lat, lon    float32
-	// taken is when the last claim lapses, and saidResolved the last that calls it resolved.
-	taken, saidResolved second
-	due, lastDue        second    // when the first and the last of its assignments are overdue, or zero if it has none
-	into                uint64    // the tag of the call that it is joined into
-	plea                call.Mark // of her latest update
-	people              uint16
-	danger              byte // in call.Dangers
-	state               byte // in states
-	marks               marks
-	earlier             []byte // the steps back from place to each other one
+	// taken is when the last claim lapses, coming the last of going, and saidResolved the last that calls it resolved.
+	taken, coming, saidResolved second
+	ended                       second
+	due, lastDue                second        // when the first and the last of its assignments are overdue, or zero if it has none
+	into                        floodlight.ID // the call that it is joined into
+	plea                        call.Mark     // of her latest update
+	people                      uint16
+	danger                      byte // in call.Dangers
+	state                       byte // in states
+	marks                       marks
+	earlier                     []byte // the steps back from place to each other one
 }
 
 func (r *row) is(m marks) bool { return r.marks&m != 0 }
 func (r *row) open() bool      { return r.state == 0 && r.is(shown) }
+func (r *row) joined() bool    { return r.into != floodlight.ID{} }
 
 func (r *row) mark(m marks, yes bool) {
 	if yes {
@@ -147,7 +149,7 @@ func (r *row) encode() []byte {
 	for _, at := range [...]floodlight.Cursor{r.began, r.made.At, r.spoke.At} {
 		b = binary.AppendUvarint(b, uint64(r.changed-at))
 	}
-	for _, n := range [...]uint64{uint64(r.due), uint64(r.lastDue), r.into, uint64(r.plea), uint64(r.people)} {
+	for _, n := range [...]uint64{uint64(r.due), uint64(r.lastDue), le.Uint64(r.into[:]), le.Uint64(r.into[8:]), uint64(r.plea), uint64(r.people), uint64(r.coming), uint64(r.ended)} {
 		b = binary.AppendUvarint(b, n)
 	}
 	return append(b, r.earlier...)
@@ -165,7 +167,10 @@ func (r *row) decode(key tables.Key, encoded []byte) {
 	r.made.At = r.changed - floodlight.Cursor(cutNumber(&rest))
 	r.spoke.At = r.changed - floodlight.Cursor(cutNumber(&rest))
 	r.due, r.lastDue = second(cutNumber(&rest)), second(cutNumber(&rest))
-	r.into, r.plea, r.people = cutNumber(&rest), call.Mark(cutNumber(&rest)), uint16(cutNumber(&rest))
+	le.PutUint64(r.into[:], cutNumber(&rest))
+	le.PutUint64(r.into[8:], cutNumber(&rest))
+	r.plea, r.people = call.Mark(cutNumber(&rest)), uint16(cutNumber(&rest))
+	r.coming, r.ended = second(cutNumber(&rest)), second(cutNumber(&rest))
 	r.earlier = rest
 }
 

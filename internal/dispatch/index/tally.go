@@ -15,13 +15,15 @@ type Tally struct {
 
 // Tally takes one pass over the calls, and reads no history.
 func (v *View) Tally() (t Tally) {
+	groups, _ := v.groups()
+	helped := v.takenTogether(groups, v.End(), v.now)
 	for r := range rowsFrom(v.tx, 0) {
 		if !r.open() {
 			continue
 		}
 		wait := v.wait(r)
 		t.Open, t.OldestOpen = t.Open+1, max(t.OldestOpen, wait)
-		if r.untaken(v.now) {
+		if r.untaken(v.now) && !helped[r.id] {
 			t.Untaken, t.OldestUntaken = t.Untaken+1, max(t.OldestUntaken, wait)
 		}
 	}

@@ -68,7 +68,7 @@ type Case struct {
 }
 
 // Triage is a page of the desk's list: real calls before practice, the gravest first, and then the longest
-// wait. Ended calls go by their last message, the latest first.
+// wait. Ended calls go by when they ended, the latest first.
 type Triage struct {
 	Cases  []Case
 	Total  int
@@ -94,6 +94,7 @@ func (r *row) stage(now second) Stage {
 
 // merged is a row that stands for a call and its open duplicates.
 func (v *View) merged(main row, duplicates []*row) *row {
+	members := append([]*row{new(main)}, duplicates...)
 	for _, r := range duplicates {
 		if !r.open() {
 			continue
@@ -102,9 +103,6 @@ func (v *View) merged(main row, duplicates []*row) *row {
 		if cmp.Or(cmp.Compare(v.began(r), v.began(&main)), cmp.Compare(r.made.At, main.made.At)) < 0 {
 			main.made, main.sender, main.marks = r.made, r.sender, main.marks&^late|r.marks&late
 		}
-		if pending(r.taken, v.now) {
-			main.taken = r.taken
-		}
 		if main.due == 0 || r.stage(v.now) == Overdue {
 			main.due, main.lastDue = r.due, r.lastDue
 		}
@@ -112,7 +110,9 @@ func (v *View) merged(main row, duplicates []*row) *row {
 			main.lat, main.lon, main.marks = r.lat, r.lon, main.marks|r.marks&(placed|moved)
 		}
 	}
-	if main.stage(v.now) == Waiting && v.leftBehind(&main) {
+	main.taken = takenUntil(members, v.now)
+	undone := main.taken == 0 && slices.ContainsFunc(members, func(r *row) bool { return r.open() && r.due != 0 && pending(r.saidResolved, v.now) })
+	if undone || main.stage(v.now) == Waiting && v.leftBehind(&main) {
 		main.due, main.lastDue = v.now, v.now
 	}
 	return &main
@@ -155,7 +155,7 @@ func mostUrgent(a, b urgency) int {
 func (v *View) urgencyOf(r *row) urgency {
 	u := urgency{int(r.danger), v.began(r), uint64(r.made.At), r.changed}
 	if !r.open() {
-		u = urgency{tag: ^uint64(r.changed), changed: r.changed}
+		u = urgency{made: -date(r.ended), tag: ^uint64(r.changed), changed: r.changed}
 	} else if r.is(practice) {
 		u.class += len(call.Dangers)
 	}
@@ -175,11 +175,11 @@ func (v *View) Triage(q TriageQuery) (t Triage) {
 		if plea := max(r.spoke.At, r.made.At) + 1; r.open() && plea > t.Newest {
 			t.Newest, t.NewestCall = plea, r.id
 		}
-		if !r.is(shown) || r.into != 0 && hidden[r.changed] {
+		if !r.is(shown) || r.joined() && hidden[r.changed] {
 			continue
 		}
 		whole, others := r, duplicates[r.changed]
-		if others != nil || r.into != 0 {
+		if others != nil || r.joined() {
 			whole = v.merged(*r, others)
 		}
 		stage := whole.stage(v.now)

@@ -26,6 +26,14 @@ type View struct {
 	unread   atomic.Pointer[error] // a read of history failed, so an answer may lack a message
 }
 
+// Reader is a node with some status as package call knows it.
+func (x *Index) Reader(status floodlight.Status) call.Reader {
+	return call.Reader{
+		Trust: (*x.trust.Load())(), Identity: status.Identity, Former: status.Former, Now: x.options.Now(),
+		GaveUp: status.GivenUp > 0 && !status.SOSKeptSince.IsZero(),
+	}
+}
+
 func (x *Index) view() (*View, error) {
 	x.calls.Lock()
 	defer x.calls.Unlock()
@@ -33,7 +41,8 @@ func (x *Index) view() (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, trust, now := x.calls.tables, (*x.trust.Load())(), x.options.Now()
+	c, reader := x.calls.tables, x.Reader(status)
+	now := reader.Now
 	if c == nil {
 		c = new(callTables)
 		c.open(x, callsFile)
@@ -42,10 +51,7 @@ func (x *Index) view() (*View, error) {
 		x.calls.tables, c.departed, c.folder.history, c.viewed = c, nil, &c.follower, secondOf(now)
 		c.folder.forget()
 	}
-	c.folder.reader = call.Reader{
-		Trust: trust, Identity: status.Identity, Former: status.Former, Now: now,
-		GaveUp: status.GivenUp > 0 && !status.SOSKeptSince.IsZero(),
-	}
+	c.folder.reader = reader
 	if err := c.followTrust(); err != nil {
 		return nil, err
 	}
@@ -116,6 +122,9 @@ func (v *View) Call(id floodlight.ID, mostReplies int) (Call, bool) {
 	}
 	c, ok := v.fold(r, r.places(), nil, mostReplies, v.moveTo(Cursor{}, r.changed+1))
 	c.Code = v.codeOf(r)
+	for i := range c.Assignments {
+		c.Assignments[i].State = v.jobOn(r, c.Assignments[i].State)
+	}
 	return c, ok
 }
 

@@ -40,6 +40,9 @@ type Herald struct {
 	setting atomic.Pointer[Setting]
 	changed chan struct{}
 
+	saving sync.Mutex // for its files, and names
+	names  []string
+
 	mu                    sync.Mutex
 	news, receipts, fulls *rate.Limiter
 	told                  *Setting // by the last word of this run
@@ -88,7 +91,10 @@ func (h *Herald) Set(ctx context.Context, s Setting) error {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err := s.save(h.dir); err != nil {
+	h.saving.Lock()
+	err := saveAs(h.dir, fileName, s)
+	h.saving.Unlock()
+	if err != nil {
 		return err
 	}
 	h.setting.Store(&s)

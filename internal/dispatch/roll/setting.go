@@ -78,11 +78,11 @@ func load(dataDir string) (s Setting, err error) {
 	return s, nil
 }
 
-func (s Setting) save(dataDir string) error {
+func saveAs(dataDir, name string, doc any) error {
 	folder, err := vfs.Lock(filepath.Join(dataDir, folderName))
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	return vfs.Replace(folder, fileName, func(w io.Writer) error { return json.MarshalWrite(w, s) })
+	return vfs.Replace(folder, name, func(w io.Writer) error { return json.MarshalWrite(w, doc) })
 }

@@ -105,22 +105,16 @@ func (s *server) speak(r *http.Request, from schema.Act, save func(call.Speaker)
 
 func (s *server) via() string { return cmp.Or(s.station, s.herald.Setting().Name) }
 
-// speakerOf gives a request each identity that it can prove.
 func (s *server) speakerOf(r *http.Request, doc schema.Act) call.Speaker {
-	role := RoleOf(r)
-	who := call.Speaker{Devices: []string{role.Device(doc.Device)}, As: doc.As}
-	if role.Guest() {
+	who := SpeakerOf(r, doc.Device)
+	if who.As = doc.As; RoleOf(r).Guest() {
 		who.Via = s.via()
 	}
-	if doc.Device == "" {
-		return who
+	if RoleOf(r) != Owner {
+		who.Vias = s.herald.Names(s.via())
 	}
-	// One with the desk's token may have been a guest before, and the other way round.
-	if who.Devices = slices.Compact(append(who.Devices, Crew.Device(doc.Device))); HasPass(r, doc.Device) {
-		who.Callers = []string{doc.Device}
-	}
-	if FromOwnMachine(r) { // what the node's programs send belongs to its own screen
-		who.Devices = append(who.Devices, "")
+	if doc.Side == call.AsCaller && FromOwnMachine(r) { // the calls of the node's programs belong to its own screen
+		who.Callers = append(who.Callers, "")
 	}
 	return who
 }

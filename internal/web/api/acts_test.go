@@ -132,7 +132,8 @@ func TestARetryGetsTheSameAnswerWhateverHasHappenedSince(t *testing.T) {
 		if first == nil {
 			first = answers
 		}
-		if saved := r.node.Status().Messages; fmt.Sprint(answers) != fmt.Sprint(first) || saved != len(answers) || answers[5].Call != answers[4].ID {
+		// The one message more has what the second call takes over from the first.
+		if saved := r.node.Status().Messages; fmt.Sprint(answers) != fmt.Sprint(first) || saved != len(answers)+1 || answers[5].Call != answers[4].ID {
 			t.Errorf("%d messages are saved, and the answers are %v after %v", saved, answers, first)
 		}
 		r.stop()
@@ -159,7 +160,7 @@ func TestAFormerDeskCancelsACallThatItsNodeHasLost(t *testing.T) {
 	shelterOn(t, dir).stop()
 	check(t, os.CopyFS(backup, os.DirFS(dir)))
 	made := shelterOn(t, dir).callAs(Desk, `{"device":"ann"}`)
-	r, cancel := shelterOn(t, backup), `{"act":"resolved","device":"ann","as":"ann"}`
+	r, cancel := shelterOn(t, backup), fmt.Sprintf(`{"act":"resolved","device":"ann","as":%q}`, made.As)
 	if got := r.actAs(Resident, made, cancel, passHeader+": "+passUnder(testTokens[Desk], "ann")).acted(); got.As != made.As {
 		t.Errorf("she called as %q, and cancels as %q", made.As, got.As)
 	}

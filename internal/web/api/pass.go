@@ -5,11 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"net/http"
+	"slices"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
 )
 
-// The desk's messages show their device to the mesh, so a guest who names one proves nothing. A browser that has the
+// A desk's device may be a plain name, or in a raw message, so a guest who names one proves nothing. A browser that has the
 // desk's token is given a pass for its device, with which it can go on with its own calls as a guest.
 
 const passHeader = "Floodlight-Pass"
@@ -41,12 +42,26 @@ func HasPass(r *http.Request, device string) bool {
 	return pass != "" && RoleOf(r).Guest() && same(pass, passFor(r, device))
 }
 
+// SpeakerOf gives the phone that names a device each identity that its request can prove.
+func SpeakerOf(r *http.Request, device string) call.Speaker {
+	role := RoleOf(r)
+	who := call.Speaker{Devices: []string{role.Device(device)}}
+	switch {
+	case device == "":
+	case !role.Guest(): // she may have been a guest before
+		who.Devices = slices.Compact(append(who.Devices, device, Crew.Device(device)))
+	case HasPass(r, device):
+		who.Callers = []string{Desk.Device(device), device}
+	}
+	return who
+}
+
 // deviceFor is the device that a guest's message carries: the desk's, for her word on a call that she made as that.
 func (s *server) deviceFor(r *http.Request, body call.Body) (string, error) {
 	if callersAct, _ := Resident.maySay(body); callersAct && HasPass(r, body.Device) {
 		help, _, err := s.callByID(r.Context(), body.Call)
-		if err != nil || madeBy(help, body.Device) {
-			return body.Device, err
+		if err != nil || madeBy(help, body.Device) || madeBy(help, Desk.Device(body.Device)) {
+			return help.First.Device, err
 		}
 	}
 	return RoleOf(r).Device(body.Device), nil

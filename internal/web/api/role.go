@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/hex"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -40,11 +41,14 @@ func (role Role) MarshalText() ([]byte, error) { return []byte(role.String()), n
 func (role Role) Guest() bool { return role >= Crew }
 
 // Device is what the messages of a phone carry, given the device that the phone itself names. Every message is
-// public, so a guest's is a hash: copying it gives no power over her calls. It is as long as the page's own.
+// public, and one phone may be in any of these roles in turn, so it is a hash: copying it gives no power over her calls.
 func (role Role) Device(secret string) string {
 	switch {
-	case !role.Guest():
+	case role == Owner, role == Desk && secret == "":
 		return secret
+	case role == Desk:
+		sum := sha256.Sum256([]byte("floodlight desk " + secret))
+		return hex.EncodeToString(sum[:8])
 	case secret == "":
 		return call.GuestMark
 	}

@@ -21,8 +21,10 @@ func (s *server) checkIn(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return s.speak(r, schema.Act{Device: in.Device}, func(who call.Speaker) error {
-		who.Via = s.via()
-		body, err := call.ComposeCheckIn(who, in.Name, in.Text)
+		who.Via, who.Vias = s.via(), s.herald.Names(s.via())
+		body, err := s.writer.AsFirstTried(floodlight.KindStatus, who, key, func(who call.Speaker) (call.Body, error) {
+			return call.ComposeCheckIn(who, in.Name, in.Text)
+		})
 		if err != nil {
 			return err
 		}

@@ -151,7 +151,8 @@ func (r reader) involved() (ids []floodlight.ID) {
 		sent, going := r.view.Involving(device, mostPinned)
 		if device == "" {
 			sent = sent[:min(len(sent), mostUnmarked)]
-		} else if !slices.Contains(r.devices, device) {
+		}
+		if !slices.Contains(r.helpers, device) {
 			going = nil // a pass gives no power over what she has answered
 		}
 		ids = slices.Concat(ids, sent, slices.DeleteFunc(going, listed))

@@ -180,7 +180,7 @@ func (r reader) call(c index.Call) *shownCall {
 		metres, degrees := r.here.Toward(*c.At)
 		got.Way = &way{metres, degrees}
 	}
-	if word, said := c.SaidBy(r.devices...); said && !got.Mine {
+	if word, said := c.SaidBy(r.helpers...); said && !got.Mine {
 		got.MyWord = r.reply(word)
 		last := slices.IndexFunc(got.Replies, func(p *post) bool { return p.ID == got.MyWord.ID || p.Act == call.Close && p.Verified != "" })
 		if last >= 0 && got.Replies[last].ID == got.MyWord.ID {

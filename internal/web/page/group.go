@@ -59,6 +59,9 @@ func (r reader) group(g index.Group, replies int) *shownCall {
 			c.Coming = max(c.Coming, coming)
 			return r.group(index.Group{Call: c}, replies)
 		})
+		for _, c := range g.StillOpen {
+			got.Duplicates = append(got.Duplicates, r.group(index.Group{Call: c}, replies))
+		}
 	}
 	return got
 }

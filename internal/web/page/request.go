@@ -30,6 +30,8 @@ type request struct {
 	device string // as the browser knows it. A guest's is a secret, which goes back to her alone.
 	// devices are the values of call.Body.Device that the reader sends under.
 	devices []string
+	// helpers leaves out the node's own, whose claims no browser can take back.
+	helpers []string
 	// callers also has the one under which a guest has called as the desk, and pass is the desk's proof of that.
 	callers  []string
 	pass     string
@@ -52,15 +54,12 @@ func parseRequest(r *http.Request) (req request, err error) {
 	query := r.URL.Query()
 	req.noticesDigest, req.noLists = query.Get("notices"), query.Get("lists") == "none"
 	if req.role, req.device = api.RoleOf(r), query.Get("device"); req.device != "" {
-		// One with the desk's token may have been a guest before.
-		req.devices = slices.Compact([]string{req.role.Device(req.device), api.Crew.Device(req.device)})
+		who := api.SpeakerOf(r, req.device)
+		req.devices, req.helpers, req.callers, req.pass = who.Devices, who.Devices, who.All(), api.IssuePass(r, req.device)
 	}
 	// What the node's programs send has no device. It belongs to the node's own screen, not to the phones around it.
 	if api.FromOwnMachine(r) {
-		req.devices = append(req.devices, "")
-	}
-	if req.callers, req.pass = req.devices, api.IssuePass(r, req.device); api.HasPass(r, req.device) {
-		req.callers = append(slices.Clip(req.devices), req.device)
+		req.devices, req.callers = append(req.devices, ""), append(req.callers, "")
 	}
 	if req.calls, req.here, err = parseList(query); err != nil {
 		return req, err

@@ -1,0 +1,140 @@
+package act_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/act"
+	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index"
+	"floodlight.example/floodlight/internal/dispatch/index/indextest"
+)
+
+var (
+	noon   = time.Unix(1_800_000_000, 0)
+	county = call.Trust{{1}: "County", {2}: "County", {3}: "Coast Guard"}
+)
+
+// node has its history in memory, and hears only what a test gives it.
+type node struct {
+	*indextest.History
+	*act.Writer
+	t     *testing.T
+	index *index.Index
+	// failsIn counts down the sends until one fails.
+	failsIn int
+}
+
+func newNode(t *testing.T, key byte) *node {
+	n := &node{History: indextest.Of(), t: t}
+	n.Node.Identity = append([]byte{key}, make([]byte, 31)...)
+	n.start(n.History)
+	return n
+}
+
+// start gives the node an index that has read nothing.
+func (n *node) start(source index.Source) {
+	n.index = index.New(source, index.Options{Trust: county, MaxBytes: 1 << 20, Now: func() time.Time { return noon }})
+	n.t.Cleanup(n.index.Close)
+	n.Writer = act.NewWriter(disk{n.History, n}, n.index)
+}
+
+type disk struct {
+	*indextest.History
+	node *node
+}
+
+func (d disk) idOf(body []byte, key string) floodlight.ID {
+	if key == "" {
+		key = fmt.Sprint("none ", len(d.Entries))
+	}
+	sum := sha256.Sum256(fmt.Append(nil, d.Node.Identity, key, string(body)))
+	return floodlight.ID(sum[:])
+}
+
+func (d disk) Find(id floodlight.ID) (floodlight.Message, bool) {
+	if i := slices.IndexFunc(d.Entries, func(e floodlight.Entry) bool { return e.ID == id }); i >= 0 {
+		return d.Entries[i].Message, true
+	}
+	return floodlight.Message{}, false
+}
+
+func (d disk) Repeats(_ floodlight.Kind, body []byte, key string) bool {
+	_, held := d.Find(d.idOf(body, key))
+	return held
+}
+
+func (d disk) Send(_ context.Context, kind floodlight.Kind, body []byte, key string) (floodlight.ID, error) {
+	if d.node.failsIn--; d.node.failsIn == 0 {
+		return floodlight.ID{}, floodlight.ErrDiskFull
+	}
+	id := d.idOf(body, key)
+	if _, held := d.Find(id); !held {
+		d.Arrive(floodlight.Message{ID: id, Kind: kind, Origin: d.Node.Identity, Sent: noon, Body: body}, noon, false)
+	}
+	return id, nil
+}
+
+func (n *node) hear(other *node) *node {
+	for _, e := range other.Entries {
+		if _, held := (disk{History: n.History}).Find(e.ID); !held {
+			n.Arrive(e.Message, noon, true)
+		}
+	}
+	return n
+}
+
+// flood adds strangers' calls.
+func (n *node) flood(count int) {
+	for range count {
+		id := disk{History: n.History}.idOf(nil, "")
+		n.Arrive(floodlight.Message{ID: id, Kind: floodlight.KindSOS, Origin: make([]byte, 32), Sent: noon, Body: []byte("Help")}, noon, false)
+	}
+}
+
+func phone(device string) call.Speaker { return call.Speaker{Devices: []string{device}} }
+
+func (n *node) sos(device string, in call.Intent) floodlight.ID {
+	saved, err := n.Call(n.t.Context(), phone(device), in, "")
+	check(n.t, err)
+	return saved.Call
+}
+
+func (n *node) do(device string, id floodlight.ID, in call.Intent) {
+	n.t.Helper()
+	_, err := n.Act(n.t.Context(), id, phone(device), in, "")
+	check(n.t, err)
+}
+
+// say acts on a call as the node shows it.
+func (n *node) say(device string, id floodlight.ID, a call.Act) {
+	n.t.Helper()
+	n.do(device, id, call.Intent{Act: a, Text: string(a), Version: n.group(id).Version})
+}
+
+func (n *node) join(duplicate, main floodlight.ID) {
+	n.do("clerk", duplicate, call.Intent{Act: call.Join, Into: main.String()})
+}
+
+func (n *node) signOn(device string, off bool) call.Crew {
+	crew, err := n.SignOn(n.t.Context(), phone(device), device, nil, off)
+	check(n.t, err)
+	return crew
+}
+
+func (n *node) read(f func(*index.View)) { check(n.t, n.index.ReadAll(n.t.Context(), f)) }
+
+func (n *node) group(id floodlight.ID) (g index.Group) {
+	n.read(func(v *index.View) { g, _ = v.Group(id, 99) })
+	return g
+}
+
+func (n *node) rows(stage index.Stage) (t index.Triage) {
+	n.read(func(v *index.View) { t = v.Triage(index.TriageQuery{Stage: stage, Most: 99}) })
+	return t
+}
