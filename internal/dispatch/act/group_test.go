@@ -235,3 +235,11 @@ func TestAnEndingSparesAnotherOfficesCallsThoughItsExerciseHasEnded(t *testing.T
 		t.Errorf("it closed %d calls that were not in its preview: %v", closed, err)
 	}
 }
+
+func TestAnEndedCallShowsTheJoinedCallsThatAreStillOpen(t *testing.T) {
+	n, main, duplicate := joinedPair(t)
+	n.say("ann", main, call.Cancel)
+	if open := n.group(main).StillOpen; len(open) != 1 || open[0].First.Message.ID != duplicate {
+		t.Errorf("it shows %d", len(open))
+	}
+}

@@ -402,7 +402,7 @@ paths:
                 crew: { type: string, description: "For assign and unassign: a crew's id." }
                 into: { type: string, description: "For join: the other call's id or code." }
                 version: { type: string, description: "The call's, as the user saw it. Without it she has seen all that the node has." }
-                side: { type: string, enum: [caller, helper], description: "Without it, whoever made the call speaks as its caller." }
+                side: { type: string, enum: [caller, helper], description: "Without it, whoever made the call speaks as its caller. With caller, a device on the node's own machine also speaks for calls that have no device." }
                 as: { type: string, description: "That of the call's own answer, for its cancel at a node that has lost it." }
       responses: *acted
   /v1/calls/{id}:
