@@ -4,4 +4,4 @@
 
 **Cause and fix.** Every local request was lent the node's empty device. It is now lent only with `side: caller`, and only for calls. The API and the page take a phone's devices from one function.
 
-**Test.** `TestADeviceSpeaksAsTheNodeOnlyIfItSaysThatItIsTheCaller`. **Cost.** The node's own page no longer shows or takes back its programs' claims as its own.
+**Test.** `TestADeviceSpeaksAsTheNodeOnlyIfItSaysThatItIsTheCaller`. **Cost.** The node's own page can no longer take back its programs' claims.

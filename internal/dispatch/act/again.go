@@ -64,9 +64,7 @@ func (w *Writer) takeOver(ctx context.Context, id floodlight.ID, old *call.Call,
 		first, err := w.call(ctx, old, who, in, key)
 		return savedOf(first), err
 	}
-	alone := in
-	alone.Earlier = ""
-	first, err := w.call(ctx, new(lost(id)), who, alone, key)
+	first, err := w.call(ctx, new(lost(id)), who, in, key)
 	if err == nil {
 		w.restate(ctx, first, old, who, in)
 	}

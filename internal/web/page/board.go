@@ -151,8 +151,7 @@ func (r reader) involved() (ids []floodlight.ID) {
 		sent, going := r.view.Involving(device, mostPinned)
 		if device == "" {
 			sent = sent[:min(len(sent), mostUnmarked)]
-		}
-		if !slices.Contains(r.helpers, device) {
+		} else if !slices.Contains(r.devices, device) {
 			going = nil // a pass gives no power over what she has answered
 		}
 		ids = slices.Concat(ids, sent, slices.DeleteFunc(going, listed))

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -181,13 +182,22 @@ func (r reader) call(c index.Call) *shownCall {
 		got.Way = &way{metres, degrees}
 	}
 	if word, said := c.SaidBy(r.helpers...); said && !got.Mine {
-		got.MyWord = r.reply(word)
-		last := slices.IndexFunc(got.Replies, func(p *post) bool { return p.ID == got.MyWord.ID || p.Act == call.Close && p.Verified != "" })
-		if last >= 0 && got.Replies[last].ID == got.MyWord.ID {
-			got.MyWord.Replaces, got.Withdrawn = got.Replies[last].Replaces, word.Act == call.Withdraw
-		}
+		got.MyWord = cmp.Or(got.sinceClose(word), r.reply(word))
+	}
+	if word, said := c.SaidBy(r.devices...); said && !got.Mine {
+		got.Withdrawn = word.Act == call.Withdraw && got.sinceClose(word) != nil
 	}
 	return got
+}
+
+// sinceClose finds a reply among those that are later than every trusted close.
+func (c *shownCall) sinceClose(reply call.Reply) *post {
+	id := reply.Message.ID.String()
+	last := slices.IndexFunc(c.Replies, func(p *post) bool { return p.ID == id || p.Act == call.Close && p.Verified != "" })
+	if last < 0 || c.Replies[last].ID != id {
+		return nil
+	}
+	return c.Replies[last]
 }
 
 func (c *shownCall) markReplaced() {

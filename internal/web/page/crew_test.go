@@ -27,7 +27,7 @@ func TestCrewTakesItsWordBack(t *testing.T) {
 		want string
 	}{
 		{call.OnMyWay, "1 on the way"}, {call.Withdraw, "Nobody is on the way"}, {call.OnMyWay, "1 on the way"},
-		{call.Resolved, "1 says resolved"}, {call.Withdraw, "1 on the way"}, {call.Withdraw, "Nobody is on the way"},
+		{call.Resolved, "1 says resolved"}, {call.OnMyWay, "1 on the way"}, {call.Withdraw, "Nobody is on the way"},
 		{call.Resolved, "1 says resolved"}, {call.Withdraw, "Nobody is on the way"},
 	} {
 		answer(crew, "#calls .feed ", step.act)

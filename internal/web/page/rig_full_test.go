@@ -249,8 +249,14 @@ func (p *phone) said() (bodies []call.Body) {
 		p.t.Fatal(err)
 	}
 	for _, entry := range history.Entries {
-		if entry.Origin.Equal(p.Status().Identity) {
-			bodies = append(bodies, call.Parse(entry.Body))
+		switch body := call.Parse(entry.Body); {
+		case !entry.Origin.Equal(p.Status().Identity):
+		case body.Restates: // readers take it for the call before it
+			first := &bodies[len(bodies)-1]
+			body.Act, body.Continues = "", first.Continues
+			*first = body
+		default:
+			bodies = append(bodies, body)
 		}
 	}
 	return bodies
