@@ -206,9 +206,9 @@ func TestScriptsAnswerGivesNoPowerOverHerCall(t *testing.T) {
 	id := p.say(call.Body{Text: "In the attic", Device: "her phone"})
 	p.say(call.Body{Act: call.OnMyWay, Call: id})
 	tab := p.open(browsertest.Desktop)
-	tab.See("#going", "1 on the way")
-	answer(tab, "#going ", call.Resolved)
-	tab.See(firstRow, "Open · 1 says resolved")
+	tab.See(firstRow, "1 on the way")
+	answer(tab, firstRow, call.Resolved)
+	tab.See(firstRow, "1 on the way · 1 says resolved")
 	tab.See("#calls-title", "1 open call")
 }
 
