@@ -101,8 +101,8 @@ memory, every message, and every call listed.
 | A nameless file in the data folder | It would pass the limit, and hide that from `du`. |
 
 So the index takes only spare room, and otherwise moves to a nameless file in the temporary folder, where the export already sorts. That costs a build at
-each start. If that disk is short too, it begins again from the end of history, stops when a quarter of its memory is used, and says so to every reader.
-It reuses the backward reading that was there, so no code removes a row. Strangers' notices are then left out, or they would push out an order.
+each start. If that disk is short too, it begins again with the latest messages by date, stops when a quarter of its memory is used, and says so to every reader.
+It then [makes each call whole](../bugs/cut-index-lists-ended-calls.md). No code removes a row. Strangers' notices are then left out, or they would push out an order.
 
 ## A claim that is given up
 

@@ -58,7 +58,10 @@ type progress struct {
 	Began   floodlight.Cursor
 	Doubted doubted
 
-	cut bool // there is no room for what is before From
+	cut   bool // there is no room for all that is before From
+	sieve sieve
+	torn  bool // a call may lack some messages from there
+	grown int  // about the bytes of what has come since Began
 	// unfolded has, during one step, the calls that are too long to fold again for each few messages.
 	unfolded map[floodlight.ID]*revision
 }
@@ -71,6 +74,8 @@ type filer interface {
 	file(tx *tables.Tx, p *progress, entries []floodlight.Entry) error
 	// forget drops the messages that history has lost.
 	forget(tx *tables.Tx, p *progress, lost func(floodlight.Cursor) bool) error
+	// needs reports whether what is filed would be wrong without a message.
+	needs(tx *tables.Tx, e floodlight.Entry) bool
 	// settle ends a step.
 	settle(tx *tables.Tx, p *progress) error
 }
@@ -141,7 +146,7 @@ func (f *follower) advance(to filer) error {
 	}
 	f.progress, f.unsaved = next, f.unsaved+filed
 	if f.saveIfDue() {
-		return nil
+		return f.mend(to)
 	}
 	f.begin(f.source.Status(), next.Basis)
 	return f.advance(to)
@@ -175,25 +180,11 @@ func (f *follower) readMore(p *progress) ([]floodlight.Entry, error) {
 	var pages [][]floodlight.Entry
 	length, room := f.pageLength(), f.stepBytes()
 	for p.Behind = true; len(pages) < pagesPerRead && room >= 0 && p.reading(); {
-		read, from := f.source.Newest, p.From
-		if p.Behind {
-			read, from = f.source.History, p.To
-		}
-		page, err := read(from, length)
+		page, err := f.readPage(p, length)
 		if err != nil {
 			return nil, err
 		}
-		if full := len(page.Entries) == length; p.Behind {
-			p.Clock.readOn(page.Entries)
-			p.To, p.Bookmark, p.Behind = page.Next, f.source.Bookmark(page.Next), full
-		} else {
-			p.Clock.readBack(page.Entries)
-			p.From, p.Whole = page.Next, !full
-		}
-		pages = append(pages, page.Entries)
-		for i := range page.Entries {
-			room -= messageBytes + len(page.Entries[i].Body)
-		}
+		pages, room = append(pages, page), room-bytesToFile(page)
 	}
 	if p.Whole {
 		p.From = floodlight.Start
@@ -201,9 +192,30 @@ func (f *follower) readMore(p *progress) ([]floodlight.Entry, error) {
 	return slices.Concat(pages...), nil
 }
 
+func (f *follower) readPage(p *progress, length int) ([]floodlight.Entry, error) {
+	switch {
+	case p.Behind:
+		page, err := f.source.History(p.To, length)
+		p.Clock.readOn(page.Entries)
+		p.To, p.Bookmark, p.Behind = page.Next, f.source.Bookmark(page.Next), len(page.Entries) == length
+		p.grown += bytesToFile(page.Entries)
+		return page.Entries, err
+	case f.cramped:
+		return f.sift(p, length)
+	}
+	page, err := f.source.Newest(p.From, length)
+	p.Clock.readBack(page.Entries)
+	p.From, p.Whole = page.Next, len(page.Entries) < length
+	return page.Entries, err
+}
+
 func (f *follower) save() {
+	p := f.progress
+	if p.sifting() { // which a later start cannot take up
+		p = progress{}
+	}
 	if f.set.Update(func(tx *tables.Tx) error {
-		encoded, err := json.Marshal(&f.progress)
+		encoded, err := json.Marshal(&p)
 		tx.Put(progressTable, tables.Key{}, encoded)
 		return err
 	}) == nil {

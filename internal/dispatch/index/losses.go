@@ -26,6 +26,10 @@ func (f *follower) changedSpans(now []floodlight.Stretch) (merged []span) {
 	spans, p := f.doubts, &f.progress
 	f.doubts = nil
 	f.mu.Unlock()
+	from := p.From
+	if p.sifting() {
+		from = floodlight.Start
+	}
 	if !slices.Equal(p.Stretches, now) {
 		edges := []floodlight.Cursor{floodlight.End}
 		for _, s := range slices.Concat(p.Stretches, now) {
@@ -33,7 +37,7 @@ func (f *follower) changedSpans(now []floodlight.Stretch) (merged []span) {
 		}
 		slices.Sort(edges)
 		for i, edge := range edges[:len(edges)-1] {
-			if s := (span{max(edge, p.From), min(edges[i+1], p.To)}); s.from < s.to && stretchAt(p.Stretches, edge) != stretchAt(now, edge) {
+			if s := (span{max(edge, from), min(edges[i+1], p.To)}); s.from < s.to && stretchAt(p.Stretches, edge) != stretchAt(now, edge) {
 				spans = append(spans, s)
 			}
 		}
@@ -65,7 +69,7 @@ func (f *follower) readAgain(tx *tables.Tx, p *progress, spans []span, to filer)
 			for _, e := range inside {
 				held = append(held, e.At)
 			}
-			if err := to.file(tx, p, inside); err != nil {
+			if err := to.file(tx, p, p.needed(tx, inside, to)); err != nil {
 				return err
 			}
 			s.from = page.Next

@@ -8,7 +8,7 @@ import (
 
 // Of Options.MaxBytes, changes that no disk has yet may take half, and the caches of a folder most of the rest.
 // They are saved from a quarter on: to the data folder if it has room to spare, or else to the temporary folder.
-// Only if both refuse do the tables leave out the oldest history, and their readers are then told so.
+// Only if both refuse do the tables leave out the oldest calls, and their readers are then told so.
 
 const (
 	// messageBytes is about what filing a message takes beside its body.
@@ -22,6 +22,13 @@ func (f *follower) pageLength() int {
 	return min(max(f.stepBytes()/(messageBytes+floodlight.MaxBodyBytes), 1), floodlight.MaxPage)
 }
 
+func bytesToFile(entries []floodlight.Entry) (bytes int) {
+	for i := range entries {
+		bytes += messageBytes + len(entries[i].Body)
+	}
+	return bytes
+}
+
 func (f *follower) stepBytes() int { return f.maxBytes / 12 }
 
 // saveIfDue reports false if the tables fit neither a disk nor their memory, so that they must begin again.
@@ -33,7 +40,7 @@ func (f *follower) saveIfDue() (fit bool) {
 		f.save()
 		f.set.Wait()
 		held = f.set.Held()
-		if held > f.maxBytes/2 && (!f.cramped || p.To > p.Began) {
+		if held > f.maxBytes/2 && (!f.cramped || p.grown > f.stepBytes()) {
 			f.cramped = true
 			return false
 		}

@@ -19,6 +19,7 @@ func (c *callTables) followTrust() error {
 		return nil
 	}
 	c.folder.forget()
+	next.torn = true // other strikes may count now
 	err := c.set.Update(func(tx *tables.Tx) error {
 		var revisions []*revision
 		for r := range rowsFrom(tx, floodlight.Start) {
