@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"floodlight.example/floodlight/internal/store/vfs"
 )
 
@@ -39,6 +41,8 @@ type chores struct {
 	failing  [lanes]bool // and that has been logged
 	mayBegin bool        // something has changed since begin last looked
 	round    int
+	seconds  int // that the rounds have taken, which are far apart on a resting node
+	roundAt  time.Time
 	hurried  bool // a start is waiting for them
 	closing  bool
 }

@@ -34,7 +34,6 @@ const (
 type mending struct {
 	scrubbed                   format.Name // the file that the scrub has got to
 	scrubbedTo                 uint64
-	unscrubbed                 int32 // of the messages that a copy should have
 	scrubbedRun, scrubbedPages int
 	writesOffTo                int // the round
 	rollBacks                  int
@@ -60,7 +59,7 @@ type trouble struct {
 
 	suspected, auditing bool
 	auditedIn           int // the round
-	checkedBy           int // the round from which its log may go, though its copies have not been read
+	checkedBy           int // the round from which its next file may go, though its copies have not been read
 	mendBy              int // until this round other files go before its log, to make room for a copy that it must mend
 	// In these rounds its own messages keep a second copy, since the first is in doubt.
 	guardedFrom, guardedTo int
@@ -136,7 +135,7 @@ func (s *Store) scrub() {
 		at := slices.IndexFunc(g.parts, func(p *part) bool { return p.Name == s.scrubbed })
 		for _, p := range g.parts[max(at, 0):] {
 			if p.Name != s.scrubbed {
-				s.scrubbed, s.scrubbedTo, s.unscrubbed = p.Name, g.From, g.MeantFor(p.Shelf)
+				s.scrubbed, s.scrubbedTo = p.Name, g.From
 			}
 			if left -= segment.SectorBytes; left < 0 {
 				return
@@ -144,16 +143,10 @@ func (s *Store) scrub() {
 				continue
 			}
 			_ = s.apart(func() { // a spell or an audit has begun, and the next pass comes back
-				whole := s.stream(g, p, s.scrubbedTo, g.To+1, func(r format.Record) bool {
-					if s.scrubbedTo, left = r.After(), left-r.Bytes(); r.InHistory() {
-						s.unscrubbed--
-					}
+				s.stream(g, p, s.scrubbedTo, g.To+1, func(r format.Record) bool {
+					s.scrubbedTo, left = r.After(), left-r.Bytes()
 					return left >= 0
 				})
-				// One that was made from a damaged log has no hole to show it.
-				if audited := p.holes != nil; whole && s.unscrubbed > 0 && p.Shelf < format.Log && g.sealed && !audited {
-					s.suspect(g)
-				}
 			})
 			if left < 0 {
 				return
@@ -208,11 +201,17 @@ func (s *Store) readerOf(g *stock, writesOff bool) *segment.Reader {
 	return reader
 }
 
-// copiesChecked reports whether a segment can do without its log, which can mend the copies while it is there.
+// copiesChecked reports whether a segment can do without a file, which can mend the copies while it is there.
 // If not, it has them read. It waits only briefly for a disk that does not give them.
-func (s *Store) copiesChecked(g *stock) bool {
-	if g.checkedBy == 0 && g.shelves&format.Copies != 0 && s.busy[checking] < mostAtOnce {
+func (s *Store) copiesChecked(g *stock, going *part) bool {
+	if going.Shelf != format.Log && !g.shelves.Has(format.Order) {
+		return true
+	}
+	if g.checkedBy == 0 && g.shelves&(format.Copies|1<<format.Order) != 0 && s.busy[checking] < mostAtOnce {
 		reader, job, whole := s.readerOf(g, false), segment.Sealing{Summary: g.Summary, Files: g.files()}, false
+		if going.Shelf != format.Log { // only orders must outlast it
+			job.Files = slices.DeleteFunc(job.Files, func(f segment.File) bool { return f.Shelf != format.Order })
+		}
 		var short segment.File
 		g.checkedBy = s.round + 2
 		s.aside(checking, func() error { short, whole = reader.CheckCopies(job); return nil }, func(error) {
@@ -229,17 +228,19 @@ func (s *Store) copiesChecked(g *stock) bool {
 // renew has a copy of others' messages that cannot be read written again, and reports whether it has begun. The log
 // cannot stay for the minute that tells a dead sector from a passing failure.
 func (s *Store) renew(g *stock, old segment.File) bool {
-	log := g.part(format.Log)
+	from := slices.DeleteFunc(g.files(), func(f segment.File) bool {
+		return f.Shelf > format.Log || f.Shelf != format.Log && g.shelves.Has(format.Log) && old.Shelf != format.Order
+	})
 	fits := s.takenBytes()+old.Bytes <= s.working().Ceiling(retention.Marks)+s.pinnedBytes
-	if old.Shelf == format.Own || old.Shelf == format.Spare || log == nil || !fits || s.starved || s.headDue || g.auditing || !s.free(auditing) {
+	if old.Shelf == format.Own || old.Shelf == format.Spare || len(from) == 0 || !fits || s.starved || s.headDue || g.auditing || !s.free(auditing) {
 		return false
 	}
-	reader, job, from := s.readerOf(g, false), segment.Sealing{Start: s.named, Summary: g.Summary}, log.File
+	reader, job := s.readerOf(g, false), segment.Sealing{Start: s.named, Summary: g.Summary, Files: from}
 	var made segment.File
 	var failed, unsynced error
 	g.auditing, s.carrying = true, s.carrying+old.Bytes
 	s.aside(auditing, func() error {
-		if made, failed = reader.Renew(job, from, old.Shelf); failed == nil {
+		if made, failed = reader.Renew(job, old.Name); failed == nil {
 			unsynced = reader.Folder.Sync()
 		}
 		return nil // the log goes all the same

@@ -310,7 +310,11 @@ func TestDamagedCopyIsMendedBeforeItsLogGoesThoughTheDiskIsFull(t *testing.T) {
 	flip(folder, filesOn(folder, format.SOS)[0], 100, 101)
 	p := newPhone(t, openLimited(t, folder, 4<<20))
 	folder.Capacity = folder.Used()
-	if p.savesAll(ownSOS(0, 5)); p.store.segments[0].shelves.Has(format.Log) {
+	for second := range 2 * fullRounds { // since nothing goes for a disk that is full only briefly
+		p.savesAll(ownSOS(5*second, 5))
+		p.store.seconds++ // with no scrub, which would find the damage first
+	}
+	if p.store.segments[0].shelves.Has(format.Log) {
 		t.Fatal("the log has not gone")
 	}
 	p.scrubAll()

@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -42,6 +44,7 @@ type appender struct {
 	// loose is the last seal, if that is not synced. The next sync writes it again, since a failed one may lose it.
 	loose, nextLoose []byte
 	stale            bool // a failed sync may have left more
+	tries            int  // to remove that, since the file was closed
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -61,11 +64,19 @@ func (g *group) sync() error {
 		case full && g.mayUseReserve && g.cutReserve():
 		case full:
 			g.shared = survey(g.folder, g.pinned)
-			return &fullDisk{diskError(err)}
+			return &fullDisk{g.failure(err)}
 		default:
-			return diskError(err)
+			return g.failure(err)
 		}
 	}
+}
+
+// failure says that the disk is full, and so that nothing was saved, only if no start can find the node's own messages.
+func (g *group) failure(err error) error {
+	if g.own.stale || slices.ContainsFunc(g.spoilt, func(a *appender) bool { return a.stale && a.name.Shelf == format.Own }) {
+		return fmt.Errorf("the write has failed, and cannot be undone: %w", err)
+	}
+	return diskError(err)
 }
 
 // fullDisk ends a sync that found no room. EndSync makes a Shortage of it if the owner's writes are worth another
@@ -78,7 +89,10 @@ func (f *fullDisk) Unwrap() error { return f.error }
 func isTooLarge(err error) bool { return errors.Is(err, syscall.EFBIG) }
 
 func (g *group) write() error {
-	for _, a := range append([]*appender{g.log, g.own}, g.spoilt...) {
+	for _, a := range g.spoilt {
+		_ = a.cutBack() // its sector may never take a write again, and the next segment says where it ends
+	}
+	for _, a := range [...]*appender{g.log, g.own} {
 		if err := a.cutBack(); err != nil {
 			return err
 		}

@@ -17,8 +17,6 @@ const (
 	mostUnsyncedBytes = 8 << 20
 	// mostUnsealed segments may have their part of the ledger in memory, before others' messages wait.
 	mostUnsealed = 6
-	// quotaRounds of upkeep after the disk has refused a write, the store tries again for all that it says is free.
-	quotaRounds = 60
 	// claimFifths of the limit is the most that ClaimRoom takes.
 	claimFifths = 3
 )
@@ -45,14 +43,12 @@ type room struct {
 	half     int64           // of the disk, which is the limit of a folder that is given none
 	limit    retention.Limit // the lower of that and what the disk allows just now
 	steady   retention.Limit // the same for shares, which a moment on a full disk must not take to nothing
-	quota    int64           // the folder's size when the disk last refused a write, or zero
-	quotaAt  moment
-	quotaIn  int  // the round
-	lowered  bool // the start found the folder over maxBytes, and the chores that follow from that go on
+	lowered  bool            // the start found the folder over maxBytes, and the chores that follow from that go on
 	said     freeRoom
 	asking   *task[freeRoom]
 
 	shape
+	pinch
 	sharing
 	lingering
 	reserve    int64 // bytes in its file
@@ -172,10 +168,7 @@ func (s *Store) reviewLimit() {
 		own = retention.Limit(cmp.Or(s.maxBytes, s.half))
 		disk = s.limitOnDisk(files, free, own)
 	}
-	if s.quota != 0 && s.round-s.quotaIn < quotaRounds {
-		disk = min(disk, retention.Limit(s.quota))
-	}
-	s.limit = min(own, disk)
+	s.limit = min(s.softened(min(own, disk), free), s.limitByQuota(free, known))
 	if s.steady = max(s.limit, min(own, 32e6)); s.steady < steady-steady/16 {
 		s.ordersChanged = true
 	}
@@ -197,9 +190,8 @@ func (s *Store) justUpgraded() bool { return s.next == s.head.Base && s.head.Las
 
 // ranOut follows a write that the disk had no room for, whatever it says is free.
 func (s *Store) ranOut(err error) {
-	// If nothing could be written since the last time, what was deleted then has not helped.
-	if !isTooLarge(err) && !s.headDue && s.spareBytes > 0 && (s.quota == 0 || s.synced.next != s.quotaAt.next) {
-		s.quota, s.quotaAt, s.quotaIn = s.diskBytes(), s.synced, s.round
+	if !isTooLarge(err) && !s.headDue {
+		s.noteQuota()
 	}
 	s.awaited = cmp.Or(s.awaited, s.usedBytes())
 	s.reviewLimit()

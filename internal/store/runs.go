@@ -29,7 +29,7 @@ type run struct {
 }
 
 func openRun(folder *vfs.Pool, f segment.File) (*run, error) {
-	file := folder.Needed(f.String())
+	file := folder.File(f.String())
 	layer, notes, err := ledger.Open(file, f.Bytes)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -34,6 +34,7 @@ type litter struct {
 	name  string
 	bytes int64
 	aside bool // it is to be kept under another name
+	tries int  // that have failed, on a disk that took other writes
 	last  bool // it goes only once those before it have durably gone
 }
 
@@ -90,7 +91,7 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 			last := g.From < g.To && g.To == s.synced.next && f.Date != 0 && s.awaited == 0 && !s.starved &&
 				p.Shelf != format.Piece && f.Bytes <= int64(s.limit)/16 && !s.refused && s.couldFit(0, retention.OthersStatus)
 			f.Waits = p.turn() > first && tier != retention.Spares || !g.sealed || last || (p.Shelf == format.Spare || p.torn > 0 && s.hurried) && s.isStray(p) ||
-				g.guardedFrom <= s.round && s.round < g.guardedTo && g.backsOwn(p) || p.Shelf == format.Log && s.round < g.mendBy
+				g.guardedFrom <= s.round && s.round < g.guardedTo && g.backsOwn(p) || p.turn() == first && s.round < g.mendBy
 			if p.staying() && p.Bytes <= roomForWords {
 				f.Waits, roomForWords = true, roomForWords-p.Bytes
 			}
@@ -131,14 +132,14 @@ func (s *Store) shed() {
 				return
 			}
 			// The open segment is all that is left. It is not closed for each mark of a folder that stays full.
-			needed := s.awaited != 0 || s.refused && s.couldFit(format.MaxRecordBytes, retention.OthersStatus)
+			needed := s.awaited != 0 || s.pinched || s.refused && s.couldFit(format.MaxRecordBytes, retention.OthersStatus)
 			s.closeDue, s.starved, s.spareBytes = s.closeDue || needed && s.open().From < s.open().To && !s.starved, false, 0
 			s.closeIfDue()
 			return
 		}
 		p := parts[victim]
 		g := s.stockOf(p)
-		s.shedWaits = p.Shelf == format.Log && !s.copiesChecked(g) || s.cutting(g, p, target-s.usedBytes()+p.size()) ||
+		s.shedWaits = !s.copiesChecked(g, p) || s.cutting(g, p, target-s.usedBytes()+p.size()) ||
 			g.backsOwn(p) && !s.ownChecked(g)
 		if s.shedWaits {
 			return
@@ -154,7 +155,10 @@ func (s *Store) shed() {
 func (s *Store) giveUp(files ...*part) {
 	for _, p := range files {
 		s.spendAll()
-		s.discard(s.stockOf(p), p)
+		g := s.stockOf(p)
+		if s.discard(g, p); g.shelves.Has(format.Order) {
+			g.checkedBy = 0
+		}
 		s.starved = false
 	}
 }
@@ -253,6 +257,13 @@ func (s *Store) beginSweep() {
 		}
 		return failure
 	}, func(error) {
+		for i := range left {
+			if s.failures == 0 {
+				left[i].tries++
+			}
+		}
+		// One with a damaged inode can never go, and would hold up merges for good. The next start tries again.
+		left = slices.DeleteFunc(left, func(l litter) bool { return l.tries > deadRounds })
 		s.litter, s.spentNoted = append(left, s.litter[len(all):]...), noted
 		for _, g := range s.unmended() {
 			g.suspected = true
@@ -289,7 +300,14 @@ func (s *Store) beginReserve() {
 		}
 		had, _ = file.Size()
 		return errors.Join(err, file.Close())
-	}, func(error) { s.reserve = had })
+	}, func(error) {
+		if s.reserve = had; lends { // before another write takes that room
+			s.resting[sealing] = false
+			for _, r := range s.runs {
+				r.triedIn = 0
+			}
+		}
+	})
 }
 
 // fill gives a file a size, with bytes that no file system can compress.

@@ -18,14 +18,26 @@ import (
 
 // A start tells a disk that is resetting from one that has lost data by trying again.
 const (
-	retryPause   = 100 * time.Millisecond
-	startRetries = 50
+	retryPause    = 100 * time.Millisecond
+	startPatience = briefRounds * time.Second
 	// adoptedAtStart bounds the others' messages that a start waits for. The rest come back while the node runs.
 	adoptedAtStart = 32 << 20
 	// mergedAtStart bounds each merge that a start waits for, since a large one can take seconds. A node that is
 	// stopped again at once makes no others, and each start adds a run.
 	mergedAtStart = 1 << 20
 )
+
+// patience is the time that a start may still spend on reads that fail, each of which can take seconds.
+type patience time.Duration
+
+// allows takes the beginning of a try that has failed. It pauses and reports true if there is time for another.
+func (p *patience) allows(began time.Time) bool {
+	if *p -= patience(time.Since(began) + retryPause); *p < 0 {
+		return false
+	}
+	time.Sleep(retryPause)
+	return true
+}
 
 func (s *Store) load() error {
 	sizes, err := s.folder.List()
@@ -34,6 +46,7 @@ func (s *Store) load() error {
 	}
 	var files []segment.File
 	for _, text := range slices.Sorted(maps.Keys(sizes)) {
+		s.folder.Expect(text)
 		if name, ok := format.ParseName(strings.TrimSuffix(text, vfs.DraftSuffix)); ok && text == name.String() {
 			files = append(files, segment.File{Name: name, Bytes: sizes[text]})
 		} else if ok {
@@ -94,7 +107,10 @@ func (s *Store) placeFiles(files []segment.File) (foreign []segment.File) {
 			s.litter = append(s.litter, litter{name: f.String(), bytes: f.Bytes})
 		}
 	}
-	retries := 12 * startRetries // since what only a run has is lost with it
+	retries := patience(startPatience)
+	if s.spentNoted || s.head.Last > s.head.First { // what only a run has is lost with it
+		retries = patience(deadRounds * time.Second)
+	}
 	for _, f := range files {
 		place := f.Name
 		switch place.Start = 0; {
@@ -130,19 +146,19 @@ func (s *Store) placeFiles(files []segment.File) (foreign []segment.File) {
 	return foreign
 }
 
-func (s *Store) placeRun(f segment.File, retries *int) {
+func (s *Store) placeRun(f segment.File, retries *patience) {
 	replaced := slices.ContainsFunc(s.runs, func(r *run) bool { return max(r.Segment, f.Segment) < min(r.Extra, f.Extra) })
 	for !replaced {
+		began := time.Now()
 		r, err := openRun(s.folder, f)
 		if err == nil {
 			r.cleanFor, s.runs = r.notes.Forgotten, append(s.runs, r)
 			return
 		}
-		if *retries--; errors.Is(err, ledger.ErrDamaged) || *retries < 0 {
+		if errors.Is(err, ledger.ErrDamaged) || !retries.allows(began) {
 			s.logger.Error("a file of keys is being made again from the messages", "file", f.String(), "cause", err)
 			break
 		}
-		time.Sleep(retryPause)
 	}
 	s.litter = append(s.litter, litter{name: f.String(), bytes: f.Bytes})
 }
@@ -227,7 +243,7 @@ func (s *Store) replayAll() {
 	}
 	for began := time.Now(); s.lostRuns > 0; {
 		lost := s.runs[slices.IndexFunc(s.runs, func(r *run) bool { return r.layer == nil })]
-		if lost.failures > 0 && time.Since(began) > startRetries*retryPause {
+		if lost.failures > 0 && time.Since(began) > startPatience {
 			lost.failures = deadRounds
 		} else if s.resting[replaying] {
 			time.Sleep(retryPause)
@@ -333,7 +349,7 @@ func (s *Store) expectFiles() {
 
 // recall reads the own messages and the orders.
 func (s *Store) recall() {
-	retries := startRetries
+	retries := patience(startPatience)
 	for _, g := range slices.Clone(s.segments) {
 		g.suspected = g.suspected || g.lostSome() // a file may have been put back
 		if own, spare := g.part(format.Own), g.part(format.Spare); own != nil && spare != nil && spare.Bytes > own.Bytes {
@@ -351,7 +367,7 @@ func (s *Store) recall() {
 	s.reshaped()
 }
 
-func (s *Store) recallFile(g *stock, p *part, retries *int) {
+func (s *Store) recallFile(g *stock, p *part, retries *patience) {
 	found, whole := s.readPatiently(p.File, retries)
 	count, strays := int32(0), false
 	for _, m := range found {
@@ -379,17 +395,17 @@ func (s *Store) recallFile(g *stock, p *part, retries *int) {
 }
 
 // readPatiently returns a file's messages, and reports whether all of it could be read.
-func (s *Store) readPatiently(f segment.File, retries *int) (found []segment.Stored, whole bool) {
-	for ; ; *retries-- {
+func (s *Store) readPatiently(f segment.File, retries *patience) (found []segment.Stored, whole bool) {
+	for {
+		began := time.Now()
 		reader := segment.Reader{Folder: s.folder, Tries: 2}
 		found = nil
 		for m := range reader.Messages([]segment.File{f}, unknownCursor) {
 			found = append(found, m)
 		}
-		if whole = reader.Err == nil && len(reader.Dead) == 0; whole || *retries <= 0 {
+		if whole = reader.Err == nil && len(reader.Dead) == 0; whole || !retries.allows(began) {
 			return found, whole
 		}
-		time.Sleep(retryPause)
 	}
 }
 

@@ -23,8 +23,9 @@ type stock struct {
 // part is one file of a segment.
 type part struct {
 	segment.File
-	file *vfs.Pooled // nil until it is needed
-	hint hint
+	file  *vfs.Pooled // nil until it is needed
+	hint  hint
+	tally tally
 
 	torn   int64          // what a crash has left after a log's Bytes. It is never read, but takes room
 	copies format.Shelves // an order's other copies

@@ -106,12 +106,12 @@ func Open(dir string, opts Options) (*Store, error) {
 
 // OpenFolder is Open for any kind of folder, which it closes in the end.
 func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
-	folder, err := upgrade.Run(folder, upgrade.Options{MaxBytes: opts.MaxBytes, Logger: opts.Logger, Judge: opts.Orders})
+	folder, err := upgrade.Run(vfs.Lenient(folder), upgrade.Options{MaxBytes: opts.MaxBytes, Logger: opts.Logger, Judge: opts.Orders})
 	if err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
 	s := &Store{folder: vfs.NewPool(folder, mostOpenFiles), clock: opts.Clock, judge: opts.Orders}
-	s.found.folder = s.folder
+	s.found.folder, s.roundAt = s.folder, time.Now()
 	s.logger, s.maxBytes = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)), opts.MaxBytes
 	if s.clock == nil {
 		s.clock = time.Now
@@ -166,7 +166,7 @@ func (s *Store) Drops() uint64 { return s.drops }
 // Maintain does a little upkeep, and should be called about once a second. It checks the next stretch
 // of history for damage, and follows the room on the disk. Losses may change.
 func (s *Store) Maintain() {
-	s.round++
+	s.round, s.seconds, s.roundAt = s.round+1, s.seconds+max(int(time.Since(s.roundAt)/time.Second), 1), time.Now()
 	s.resting, s.mayBegin = [lanes]bool{}, true
 	s.restless = s.restless || s.failures > 0
 	s.reviewReads()

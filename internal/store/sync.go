@@ -134,14 +134,16 @@ func (s *Store) unsynced() (ownSOS, marks, others bool) {
 
 // EndSync takes the result of the sync. After an error, every write since the last good sync is forgotten.
 func (s *Store) EndSync(err error) {
-	s.endSync(err)
+	if s.endSync(err); s.pinched {
+		s.reviewLimit()
+	}
 	s.Tidy()
 	s.regainRoom()
 }
 
 func (s *Store) endSync(err error) {
 	g := s.group
-	if s.group, s.syncsFull = nil, errors.Is(err, inbox.ErrDiskFull); g.usedReserve {
+	if s.group, s.syncsFull = nil, errors.Is(diskError(err), inbox.ErrDiskFull); g.usedReserve {
 		s.reserve = g.reserve
 		s.ranOut(nil)
 	}
@@ -154,7 +156,7 @@ func (s *Store) endSync(err error) {
 		}
 	}
 	if g.head == nil { // so it is on the disk
-		s.closeSpoilt()
+		s.closeSpoilt(err == nil)
 	}
 	if err != nil {
 		s.undone = s.undone || g.head == nil && g.next > s.synced.next
@@ -271,10 +273,15 @@ func (s *Store) closeAppending() {
 	}
 }
 
-// closeSpoilt lets go of those that have been cut back. Any of the open segment are an earlier start's, and empty.
-func (s *Store) closeSpoilt() {
+// closeSpoilt lets go of those that have been cut back, or that keep failing while other files work.
+// Any of the open segment are an earlier start's, and empty.
+func (s *Store) closeSpoilt(othersWork bool) {
+	const mostTries = 3
 	s.spoilt = slices.DeleteFunc(s.spoilt, func(a *appender) bool {
-		if a.stale {
+		if othersWork {
+			a.tries++
+		}
+		if a.stale && a.tries < mostTries {
 			return false
 		}
 		if letGo(s, &a.file); a.name.Segment == s.open().Segment {

@@ -18,6 +18,21 @@ type hint struct {
 	next   uint64 // no message after it has a lower number
 }
 
+// tally counts a file's messages of history, up to an offset.
+type tally struct {
+	to       int64
+	messages int32
+}
+
+func (t *tally) add(g *stock, r format.Record) {
+	if r.Offset != t.to {
+		return
+	}
+	if t.to = r.End; r.InHistory() && g.Has(r.Number) {
+		t.messages++
+	}
+}
+
 // walk visits the messages of history with numbers from one up to another, until visit returns false.
 // It reports whether it got to the end. It stops short of what cannot be read, which Try reports.
 func (s *Store) walk(from, to uint64, visit func(segment.Stored) bool) (whole bool) {
@@ -100,7 +115,7 @@ func (s *Store) stream(g *stock, p *part, from, to uint64, visit func(format.Rec
 	}
 	at := s.seek(g, p, from)
 	for r := range p.Scan(read, at, p.Bytes) {
-		switch {
+		switch p.tally.add(g, r); {
 		case r.Offset != at && r.Number > from && !s.crosses(g, p, at):
 			return false
 		case r.Number >= to:
@@ -115,6 +130,17 @@ func (s *Store) stream(g *stock, p *part, from, to uint64, visit func(format.Rec
 			} else if from == to {
 				return true
 			}
+		}
+	}
+	// A copy that was cut short, or made from a damaged log, has no hole to show it.
+	if audited := p.holes != nil; failure == nil && p.Shelf < format.Log && g.sealed && !audited {
+		for r := range p.Scan(read, p.tally.to, p.Bytes) {
+			p.tally.to = r.Offset
+			p.tally.add(g, r)
+		}
+		if failure == nil && p.tally.messages < g.MeantFor(p.Shelf) {
+			s.suspect(g)
+			return false
 		}
 	}
 	if failure != nil {

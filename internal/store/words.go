@@ -30,7 +30,7 @@ type wording struct {
 
 // noteWord takes each message that is written.
 func (s *Store) noteWord(m segment.Stored) {
-	if s.calls == nil || s.state.Spent != format.AllSpent || m.Flags.Copies()&^(1<<format.Own) == 0 {
+	if s.calls == nil || s.state.Spent != format.AllSpent || m.Flags.Copies() == 0 {
 		return
 	}
 	unsealed := s.segments[max(len(s.segments)-1-s.unsealed, 0)].From
@@ -151,13 +151,18 @@ func bytesOf(words []segment.Word) (bytes int64) {
 	return bytes
 }
 
-// decisive leaves the words of each call's caller, and those of trusted keys.
-func (s *Store) decisive(words []segment.Word, near []*part) []segment.Word {
-	type voice struct{ call, by uint32 }
-	trusted, decides := map[uint32]bool{}, map[voice]bool{}
+func (s *Store) trustedVoices() map[uint32]bool {
+	trusted := map[uint32]bool{}
 	for key := range s.judge.Trusted() {
 		trusted[segment.Voice(key[:])] = true
 	}
+	return trusted
+}
+
+// decisive leaves the words of each call's caller, and those of trusted keys.
+func (s *Store) decisive(words []segment.Word, near []*part) []segment.Word {
+	type voice struct{ call, by uint32 }
+	trusted, decides := s.trustedVoices(), map[voice]bool{}
 	for _, w := range words {
 		decides[voice{w.Call, w.By}] = trusted[w.By]
 	}
@@ -199,10 +204,12 @@ func (s *Store) needsOf(p *part, near []*part) (n needs) {
 		byCall[w.Call] = append(byCall[w.Call], i)
 	}
 	needed := make([]bool, len(words))
-	needsSome := func(pleas []segment.Word) (some bool) {
+	trusted := s.trustedVoices()
+	needsSome := func(pleas []segment.Word, own bool) (some bool) {
 		for _, plea := range earliestPleas(pleas, byCall) {
 			for _, i := range byCall[plea.Call] {
-				if words[i].Amends(plea) {
+				// What an own message needs stays for good, so no stranger may add to it.
+				if words[i].Amends(plea) && (!own || trusted[words[i].By] || words[i].By == plea.By) {
 					needed[i], some = true, true
 				}
 			}
@@ -211,7 +218,7 @@ func (s *Store) needsOf(p *part, near []*part) (n needs) {
 	}
 	for _, other := range near {
 		switch {
-		case other == p || !needsSome(other.words):
+		case other == p || !needsSome(other.words, other.Shelf == format.Own):
 		case other.isRemnant():
 			n.remnants = append(n.remnants, other)
 		default:
@@ -223,7 +230,7 @@ func (s *Store) needsOf(p *part, near []*part) (n needs) {
 		g := s.segmentOf(number)
 		return number < s.synced.next && (g == nil || g.sealed)
 	})
-	if open := s.open(); needsSome(uncopied) && n.lasts == nil {
+	if open := s.open(); needsSome(uncopied, false) && n.lasts == nil {
 		round := s.round
 		n.lasts = func() bool { return !open.sealed && s.round == round }
 	}
@@ -253,16 +260,18 @@ func (s *Store) filesNear(p *part) []*part {
 		gap int64
 	}
 	var all []dated
-	date := int64(s.stockOf(p).dateOf(p))
+	near, date := []*part{p}, int64(s.stockOf(p).dateOf(p))
 	for _, g := range s.segments {
 		for _, other := range g.parts {
 			if gap := int64(g.dateOf(other)) - date; other.hasCalls() && other != p {
 				all = append(all, dated{other, max(gap, -gap)})
+			} else if other.Shelf == format.Own && g.sealed { // which outlasts any word
+				near = append(near, other)
 			}
 		}
 	}
 	slices.SortStableFunc(all, func(a, b dated) int { return cmp.Compare(a.gap, b.gap) })
-	near, bytes := []*part{p}, int64(0)
+	var bytes int64
 	for i, other := range all {
 		if bytes += other.Bytes; bytes <= nearBytes || i < nearFiles {
 			near = append(near, other.part)

@@ -75,7 +75,7 @@ func (d *disk) off() bool {
 
 // fault first sleeps for a time that hardly any other call has. So calls go on one at a time, in a fixed order.
 func (d *disk) fault(op memfs.Op, name string, from, to int64) error {
-	if _, watched, _ := d.state(); watched && op <= memfs.Read {
+	if _, watched, _ := d.state(); watched && op <= memfs.Read || op == memfs.Stat {
 		return nil
 	}
 	most := 100 * time.Microsecond
@@ -134,7 +134,7 @@ func (d *disk) hitsDead(name string, from, to int64) bool {
 
 // bytesOf sums the files whose names begin in some way.
 func (d *disk) bytesOf(prefix string) (total int64) {
-	sizes, _ := d.List()
+	sizes := d.Sizes()
 	for name, size := range sizes {
 		if strings.HasPrefix(name, prefix) {
 			total += size
@@ -146,7 +146,7 @@ func (d *disk) bytesOf(prefix string) (total int64) {
 // unrememberedBytes sums the files of the segments that no file of keys covers. To give those up, a store must
 // first find room for their keys.
 func (d *disk) unrememberedBytes() (total int64) {
-	sizes, _ := d.List()
+	sizes := d.Sizes()
 	covered := map[uint64]bool{}
 	for text := range sizes {
 		if name, _ := format.ParseName(text); name.Shelf == format.Keys {

@@ -249,7 +249,7 @@ func (l *life) count(what string) {
 
 func (l *life) fail(text string, args ...any) {
 	synctest.Wait()
-	sizes, _ := l.disk.List()
+	sizes := l.disk.Sizes()
 	last := l.story.lines[max(len(l.story.lines)-*storyLines, 0):]
 	if testing.Verbose() {
 		l.t.Log("files: ", sizes)

@@ -45,7 +45,7 @@ func (l *life) open() bool {
 	l.everShort = l.everShort || l.limit != 0
 	_, _, before := l.disk.state()
 	if *traceFiles {
-		sizes, _ := l.disk.List()
+		sizes := l.disk.Sizes()
 		l.note("files: %v", sizes)
 	}
 	s, err := store.OpenFolder(l.disk.Folder, options)

@@ -62,10 +62,10 @@ func (r *Reader) Audit(s Sealing, layer ledger.Layer) (Findings, error) {
 // CheckCopies reports whether a segment's copies give as many messages as were meant for them, or the first that does not.
 func (r *Reader) CheckCopies(s Sealing) (short File, whole bool) {
 	for _, f := range s.Files {
-		if f.Shelf >= format.Log {
+		if f.Shelf >= format.Log && f.Shelf != format.Order {
 			continue
 		}
-		lacking := s.Summary.MeantFor(f.Shelf)
+		lacking := s.meantFor(f.Shelf)
 		for record := range r.Records(f, 0) {
 			if record.InHistory() && s.Summary.Has(record.Number) { // a crash may have left more
 				lacking--
@@ -78,11 +78,18 @@ func (r *Reader) CheckCopies(s Sealing) (short File, whole bool) {
 	return File{}, true
 }
 
-// Renew makes a copy again from the log alone, if that has all of its messages. The caller must sync the folder.
-func (r *Reader) Renew(s Sealing, log File, shelf format.Shelf) (File, error) {
-	w, lacking := NewWriter(r.Folder, format.Name{Shelf: shelf, Start: s.Start, Segment: s.Summary.Segment}), s.Summary.MeantFor(shelf)
-	for record := range r.merged([]File{log}, s.Summary.To) {
-		if !record.Flags.Copies().Has(shelf) {
+func (s Sealing) meantFor(shelf format.Shelf) int32 {
+	if shelf == format.Order {
+		return 1
+	}
+	return s.Summary.MeantFor(shelf)
+}
+
+// Renew makes a copy again from other files, if those have all of its messages. The caller must sync the folder.
+func (r *Reader) Renew(s Sealing, old format.Name) (File, error) {
+	w, lacking := NewWriter(r.Folder, format.Name{Shelf: old.Shelf, Start: s.Start, Segment: old.Segment, Extra: old.Extra}), s.meantFor(old.Shelf)
+	for record := range r.merged(s.Files, s.Summary.To) {
+		if !record.Flags.Copies().Has(old.Shelf) && record.Number != old.Extra {
 			continue
 		}
 		if w.Add(record); record.InHistory() {
@@ -99,7 +106,7 @@ func (r *Reader) Renew(s Sealing, log File, shelf format.Shelf) (File, error) {
 func expect(s Sealing, layer ledger.Layer) (map[message.Key]format.Shelves, error) {
 	numbers, orders, layers := map[uint64]uint64{}, map[uint64]bool{}, []ledger.Layer{layer}
 	for _, f := range s.Files {
-		orders[f.Extra] = f.Shelf == format.Order
+		orders[f.Extra] = orders[f.Extra] || f.Shelf == format.Order
 	}
 	err := ledger.Scan(layers, ledger.IDs, func(e ledger.Entry) bool {
 		if number := IDValue(e.Value).Number(); e.Present && s.Summary.Has(number) {

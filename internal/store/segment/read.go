@@ -47,7 +47,7 @@ func Read(file io.ReaderAt, b []byte, offset int64, dead Sectors) (n int, err er
 	return n, nil
 }
 
-// Open opens a file for Read. One that is missing is nil.
+// Open opens a file for Read. One that the folder never had is nil.
 func Open(folder vfs.Folder, name format.Name) (vfs.File, error) {
 	file, err := folder.Read(name.String())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -55,6 +55,11 @@ func Open(folder vfs.Folder, name format.Name) (vfs.File, error) {
 	}
 	return file, err
 }
+
+// unopened is a file that cannot be opened. It is as if each of its sectors failed.
+type unopened struct{ cause error }
+
+func (u unopened) ReadAt([]byte, int64) (int, error) { return 0, u.cause }
 
 // Hole is the place in a file of some bytes that are no record.
 type Hole struct {
@@ -82,9 +87,13 @@ type Reader struct {
 // Records yields a file's records from an offset on. A payload is valid only until the next.
 func (r *Reader) Records(f File, from int64) iter.Seq[format.Record] {
 	return func(yield func(format.Record) bool) {
-		file, failure := Open(r.Folder, f.Name)
-		if file != nil {
-			defer file.Close()
+		var file io.ReaderAt
+		opened, failure := Open(r.Folder, f.Name)
+		if opened != nil {
+			defer opened.Close()
+			file = opened
+		} else if failure != nil && !vfs.IsOutOfFiles(failure) {
+			file, failure = unopened{failure}, nil
 		}
 		read := func(b []byte, offset int64) (n int) {
 			if failure == nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/store/format"
 )
 
 // Calls says which messages are words on a call. Its methods may be called from any goroutine.
@@ -37,7 +38,7 @@ type Word struct {
 // Voice is the start of a key. One that shares it with a caller's only has its words kept like hers.
 func Voice(key []byte) uint32 { return binary.BigEndian.Uint32(key) }
 
-// WordOf reports false for a message of no call.
+// WordOf reports false for a message of no call. Any of the node's own may begin one, as a check-in can be withdrawn.
 func WordOf(m Stored, calls Calls) (Word, bool) {
 	w := Word{Sent: m.Message.Key.UnixSeconds(), Number: uint32(m.Number), Bytes: uint16(m.Bytes()), Copies: uint8(m.Flags.Copies())}
 	tag, about := m.Message.Key.Tag, calls.About(m.Message.Body())
@@ -47,7 +48,7 @@ func WordOf(m Stored, calls Calls) (Word, bool) {
 		}
 	}
 	w.Call, w.By = uint32(tag>>32), Voice(m.Message.Origin())
-	return w, m.InHistory() && (w.Role != First || m.Message.Kind() == message.SOS)
+	return w, m.InHistory() && (w.Role != First || m.Message.Kind() == message.SOS || m.Flags&format.Mine != 0)
 }
 
 // Amends reports whether a plea of the same call would mislead without the word. A reply may be from any clock, so

@@ -129,17 +129,25 @@ func (d osFolder) Exists(name string) (bool, error) {
 }
 
 func (d osFolder) List() (map[string]int64, error) {
-	entries, err := fs.ReadDir(d.root.FS(), ".")
-	sizes := map[string]int64{}
-	for _, entry := range entries {
-		switch info, infoErr := d.stat(entry.Name()); {
+	dir, err := d.root.Open(".")
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	names, err := dir.Readdirnames(0) // ReadDir stops at the first that it cannot look at
+	sizes, bad := map[string]int64{}, Unlisted{}
+	for _, name := range names {
+		switch info, infoErr := d.stat(name); {
 		case infoErr == nil:
-			sizes[entry.Name()] = info.Size()
-		case entry.Type() == fs.ModeSymlink: // which Open will fail on
-			sizes[entry.Name()] = 0
+			sizes[name] = info.Size()
+		case d.target(name) != "": // which Open will fail on
+			sizes[name] = 0
 		case !errors.Is(infoErr, fs.ErrNotExist):
-			err = infoErr
+			bad[name] = infoErr
 		}
+	}
+	if err == nil && len(bad) > 0 {
+		return sizes, bad
 	}
 	return sizes, err
 }

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -13,8 +14,12 @@ import (
 // closeWait is the longest that one file waits for another to close, which can hang on a network's disk.
 const closeWait = time.Second / 8
 
+// ErrAway says that a file which the folder had, and has not removed, cannot be found. It may yet come back.
+var ErrAway = errors.New("a file is missing")
+
 // Pool is a folder that keeps files open for reading: at most so many, unless more than that are being read at once.
 // When the process runs out of files, those make way for any that is opened through it.
+// It tells a file that is away from one that there never was.
 type Pool struct {
 	Folder
 	most int
@@ -22,21 +27,60 @@ type Pool struct {
 	mu    sync.Mutex // never held during a call on the disk
 	open  []*Pooled
 	reads uint64
+	names sync.Map // of the files that there should be
 }
 
 // NewPool takes over a folder.
-func NewPool(folder Folder, most int) *Pool { return &Pool{Folder: folder, most: most} }
+func NewPool(folder Folder, most int) *Pool {
+	return &Pool{Folder: folder, most: min(most, mostFiles()/4)} // sockets cannot make them give way
+}
+
+// Expect takes the name of a file that the folder has.
+func (p *Pool) Expect(name string) { p.names.Store(name, true) }
+
+// Rename implements Folder.
+func (p *Pool) Rename(from, to string) error {
+	err := p.Folder.Rename(from, to)
+	if err == nil {
+		p.names.Delete(from)
+		p.Expect(to)
+	}
+	return err
+}
+
+// Remove implements Folder.
+func (p *Pool) Remove(name string) error {
+	p.names.Delete(name)
+	return p.Folder.Remove(name)
+}
 
 // Open implements Folder.
-func (p *Pool) Open(name string) (File, error) { return p.insist(p.Folder.Open, name) }
+func (p *Pool) Open(name string) (File, error) {
+	file, err := p.insist(p.Folder.Open, name)
+	if err == nil {
+		p.Expect(name)
+	}
+	return file, err
+}
 
 // Read implements Folder.
-func (p *Pool) Read(name string) (File, error) { return p.insist(p.Folder.Read, name) }
+func (p *Pool) Read(name string) (File, error) {
+	file, err := p.insist(p.Folder.Read, name)
+	if _, expected := p.names.Load(name); expected && errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s", ErrAway, name)
+	}
+	return file, err
+}
+
+// IsOutOfFiles reports whether err means that no more files may be open.
+func IsOutOfFiles(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
 
 func (p *Pool) insist(open func(string) (File, error), name string) (File, error) {
 	for {
 		file, err := open(name)
-		if ranOut := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE); !ranOut || !p.closeOne(0) {
+		if !IsOutOfFiles(err) || !p.closeOne(0) {
 			return file, err
 		}
 	}
@@ -65,12 +109,11 @@ func (p *Pool) closeOne(keep int) bool {
 	return true
 }
 
-// Pooled is a file for reading, which is opened whenever that needs it. A missing one reads as empty.
+// Pooled is a file for reading, which is opened whenever that needs it. One that the folder never had reads as empty.
 // It is safe for concurrent use.
 type Pooled struct {
-	pool   *Pool
-	name   string
-	needed bool
+	pool *Pool
+	name string
 
 	file     File // nil unless it is among the pool's open ones
 	readers  int
@@ -80,9 +123,6 @@ type Pooled struct {
 
 // File makes no call on the disk.
 func (p *Pool) File(name string) *Pooled { return &Pooled{pool: p, name: name} }
-
-// Needed is File, but a read fails while the file is missing.
-func (p *Pool) Needed(name string) *Pooled { return &Pooled{pool: p, name: name, needed: true} }
 
 // ReadAt implements io.ReaderAt.
 func (f *Pooled) ReadAt(b []byte, offset int64) (int, error) {
@@ -94,7 +134,7 @@ func (f *Pooled) ReadAt(b []byte, offset int64) (int, error) {
 		return file.ReadAt(b, offset)
 	}
 	file, err := f.pool.Read(f.name)
-	if errors.Is(err, fs.ErrNotExist) && !f.needed {
+	if errors.Is(err, fs.ErrNotExist) {
 		return 0, io.EOF
 	} else if err != nil {
 		return 0, err

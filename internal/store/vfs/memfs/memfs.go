@@ -30,6 +30,7 @@ const (
 	Sync // of the folder if the name is empty
 	Rename
 	Remove
+	Stat Op = -1 // of each file, by List
 )
 
 // Folder is safe for concurrent use, but its fields may be used only while no call is under way.
@@ -279,12 +280,30 @@ func (d *Folder) Exists(name string) (bool, error) {
 
 // List implements vfs.Folder.
 func (d *Folder) List() (map[string]int64, error) {
+	sizes, bad := d.Sizes(), vfs.Unlisted{}
+	if d.Fault == nil {
+		return sizes, nil
+	}
+	for _, name := range d.Names() {
+		if err := d.Fault(Stat, name, 0, 0); err != nil {
+			bad[name] = err
+			delete(sizes, name)
+		}
+	}
+	if len(bad) > 0 {
+		return sizes, bad
+	}
+	return sizes, nil
+}
+
+// Sizes is a List that never fails.
+func (d *Folder) Sizes() map[string]int64 {
 	defer d.lock()()
 	sizes := map[string]int64{}
 	for name, f := range d.names {
 		sizes[name] = int64(len(f.data))
 	}
-	return sizes, nil
+	return sizes
 }
 
 // Shared implements vfs.Folder.

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"floodlight.example/floodlight/internal/mesh/retention"
+	"floodlight.example/floodlight/internal/store/segment"
+)
+
+// Another program may fill the disk for only a moment, and what the store gives up for that is gone for good.
+// So the limit follows a sudden fall only once that has lasted, and a rise at once.
+
+// These count rounds of upkeep, or seconds where those are longer.
+const (
+	// crowdedRounds is how long the store keeps room that it would leave to other programs.
+	crowdedRounds = 60
+	// fullRounds is how long others' messages wait for a disk with no room, before old ones make way.
+	fullRounds = 4
+	// quotaRounds after a lasting quota has refused a write, the store tries again for all that the disk says is free.
+	quotaRounds = 60
+)
+
+// pinch is what the store knows of a disk that has less room than the folder was made for.
+type pinch struct {
+	quota   int64 // the folder's size when the disk last refused a write, or zero once there is more room
+	quotaAt moment
+	reached int64 // the least that the folder and the free room have come to since
+
+	firstRefusal, lastRefusal int // in seconds
+
+	pinched      bool // the limit is waiting to fall
+	pinchedIn    int  // the second
+	pinchedBytes int64
+}
+
+// noteQuota follows a write that the disk had no room for.
+func (s *Store) noteQuota() {
+	if s.lastRefusal = s.seconds; s.quota == 0 {
+		s.firstRefusal = s.seconds
+	}
+	// If nothing could be written since the last time, what was deleted then has not helped.
+	if s.spareBytes > 0 && (s.quota == 0 || s.synced.next != s.quotaAt.next) {
+		s.quota, s.quotaAt, s.reached = s.diskBytes(), s.synced, int64(retention.Unlimited)
+	}
+}
+
+// limitByQuota takes what the disk says is free.
+func (s *Store) limitByQuota(free int64, known bool) retention.Limit {
+	reach, more := s.diskBytes()+free, s.quota/4
+	s.reached = min(s.reached, reach)
+	if known && reach > s.reached+more || s.diskBytes() > s.quota+more || s.seconds-s.lastRefusal >= quotaRounds {
+		s.quota = 0
+	}
+	if s.quota == 0 || s.lastRefusal-s.firstRefusal < fullRounds {
+		return retention.Unlimited
+	}
+	return retention.Limit(s.quota)
+}
+
+// softened is the limit for now, of a folder that the disk allows so much.
+func (s *Store) softened(allowed retention.Limit, free int64) retention.Limit {
+	if !s.pinched {
+		s.pinchedIn, s.pinchedBytes = s.seconds, s.diskBytes()
+	}
+	waited, grown := s.seconds-s.pinchedIn, s.diskBytes()-s.pinchedBytes
+	sudden := s.pinched || allowed < s.limit-s.limit/16
+	s.pinched = sudden && allowed < s.limit && allowed.Target() < s.usedBytes() && s.sharedBytes == 0 && waited < crowdedRounds
+	switch runningOut := waited > 0 && s.quota == 0 && grown > max(free, 4*segment.SectorBytes); {
+	case !s.pinched:
+		return allowed
+	case waited < fullRounds && !runningOut:
+		return s.limit
+	}
+	return min(s.limit, max(allowed, retention.Limit(s.diskBytes()+free)))
+}

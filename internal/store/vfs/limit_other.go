@@ -1,0 +1,7 @@
+//go:build !unix
+
+package vfs
+
+import "math"
+
+func mostFiles() int { return math.MaxInt32 }
