@@ -91,7 +91,9 @@ func (n *Node) noteHome() {
 // It fails only if the key depends on an earlier message that cannot be read.
 func (n *Node) signerFor(request node.SendRequest) (signer ed25519.PrivateKey, err error) {
 	n.copies.signedUntil = max(n.copies.signedUntil, request.UnixSeconds)
-	n.makeHome()
+	if routine, tells := n.meanings.(interface{ Routine(body []byte) bool }); !tells || !routine.Routine(request.Body) {
+		n.makeHome()
+	}
 	err = n.store.Try(func() { signer = n.chooseSigner(request) })
 	if len(n.store.FormerIdentities()) == 0 && !n.copies.home.Elsewhere {
 		return signer, nil

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -58,11 +60,13 @@ func backUpTo(ctx context.Context, path, dir string) (made backup.Summary, err e
 	if err := checkDestination(path, dir); err != nil {
 		return made, err
 	}
+	removeDrafts(path)
 	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+vfs.DraftSuffix)
 	if err != nil {
 		return made, fmt.Errorf("cannot write in %s: %w", filepath.Dir(path), errors.Unwrap(err))
 	}
 	defer os.Remove(draft.Name())
+	vfs.Hold(draft)
 	made, err = backup.Write(ctx, draft, dir)
 	if err == nil {
 		err = draft.Sync()
@@ -76,6 +80,17 @@ func backUpTo(ctx context.Context, path, dir string) (made backup.Summary, err e
 		return made, fmt.Errorf("%s stays, since %w\nRestore it first, or choose another name", path, err)
 	}
 	return made, errors.Join(os.Rename(draft.Name(), path), vfs.SyncDir(filepath.Dir(path)))
+}
+
+// removeDrafts frees the room that backups to a path took before they were killed.
+func removeDrafts(path string) {
+	isDraft := regexp.MustCompile(`^\.\d+` + regexp.QuoteMeta(vfs.DraftSuffix) + `$`).MatchString
+	entries, _ := os.ReadDir(filepath.Dir(path))
+	for _, entry := range entries {
+		if ending, beside := strings.CutPrefix(entry.Name(), filepath.Base(path)); beside && isDraft(ending) && !vfs.Held(os.Open(path+ending)) {
+			_ = os.Remove(path + ending) // or else the backup may find no room, and says so
+		}
+	}
 }
 
 func checkDestination(path, dir string) error {

@@ -81,3 +81,16 @@ func TestSettingsBecomeTheBackupsButForWhatWasRevoked(t *testing.T) {
 	u.run("restore", "bare.zip")
 	trusts(dir, "")
 }
+
+func TestABackupRemovesTheDraftOfOneThatWasKilled(t *testing.T) {
+	u := newUser(t)
+	node, _ := u.startNode()
+	defer node.kill()
+	for _, name := range []string{"desk.zip.123.new", "desk.zip.mine.new"} {
+		check(t, os.WriteFile(filepath.Join(u.home, name), []byte("PK"), 0o600))
+	}
+	u.run("backup", "desk.zip")
+	if left, _ := filepath.Glob(filepath.Join(u.home, "desk.zip.*")); len(left) != 1 || !strings.Contains(left[0], "mine") {
+		t.Errorf("beside the backup are %v", left)
+	}
+}

@@ -86,11 +86,11 @@ func (s *Store) unpin(shared map[format.Name]bool) (some bool) {
 	return some
 }
 
-// survey finds out which of some files a snapshot has too.
+// survey finds out which of some files a snapshot has too, or a backup that is under way.
 func survey(folder vfs.Folder, names []format.Name) map[format.Name]bool {
 	shared := map[format.Name]bool{}
 	for _, name := range names {
-		if shared[name] = folder.Shared(name.String()); !shared[name] {
+		if shared[name] = folder.Shared(name.String()) || vfs.Held(folder.Read(name.String())); !shared[name] {
 			shared[name], _ = vfs.Cloned(folder, name.String())
 		}
 	}

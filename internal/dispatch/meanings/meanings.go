@@ -62,4 +62,7 @@ func (Calls) About(raw []byte) floodlight.ID {
 // Pleads takes an update, which stands in for a call whose first message has gone.
 func (Calls) Pleads(raw []byte) bool { return call.ParseIfAct(raw).Act == call.Update }
 
+// Routine takes a station's word, which a copy of its folder says too, before it can have heard the original.
+func (Calls) Routine(raw []byte) bool { return call.ParseIfAct(raw).Act == call.Here }
+
 var _ floodlight.Pleader = Calls(nil)

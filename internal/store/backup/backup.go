@@ -53,6 +53,9 @@ func Write(ctx context.Context, w io.Writer, dir string) (Summary, error) {
 	archive, made := zip.NewWriter(w), Summary{Made: time.Now().Truncate(time.Second)}
 	var names []string
 	for _, f := range files {
+		if _, err := filepath.Localize(f.name); err != nil {
+			return Summary{}, fmt.Errorf("the name %q is not UTF-8; rename that file, or move it out of the folder", f.name)
+		}
 		names = append(names, f.name)
 		bytes, err := f.addTo(ctx, archive, dir)
 		if err != nil {
@@ -211,7 +214,7 @@ func hold(dir string, files []*source) error {
 	}
 	defer root.Close()
 	for i, f := range files {
-		if isOwn(f.name) {
+		if isOwn(f.name) || path.Base(f.name) == "lock" {
 			continue
 		}
 		// On Windows, only a file that is opened this way can still be deleted.
@@ -224,6 +227,7 @@ func hold(dir string, files []*source) error {
 		} else if err != nil {
 			return fmt.Errorf("read the folder: %w", err)
 		}
+		vfs.Hold(f.file)
 	}
 	return nil
 }

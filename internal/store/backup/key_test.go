@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -76,5 +77,31 @@ func TestAnEarlierReleaseThatCutsItsFilesMeanwhileFailsTheBackup(t *testing.T) {
 	must(backup.Write(t.Context(), io.Discard, n.dir))
 	if _, err := backup.Write(t.Context(), &meddler{meanwhile: func() { n.each("log*", empty) }}, n.dir); err == nil {
 		t.Error("a backup of files that were cut short passed for whole")
+	}
+}
+
+func TestANewKeyIsNotWrittenOverTheLastCopyOfTheOldOne(t *testing.T) {
+	n := newNode(t).start().stop()
+	key := n.Identity()
+	n.each("identity", os.Remove).start().stop().each("identity.replaced.*", func(path string) error {
+		return os.Rename(path, filepath.Join(n.dir, "identity"))
+	})
+	if !n.start().stop().Identity().Equal(key) {
+		t.Error("no file has the old key")
+	}
+}
+
+func TestAFileWhoseNameNoBackupCanHaveIsRefusedAtOnce(t *testing.T) {
+	n := newNode(t).start().stop()
+	if os.WriteFile(filepath.Join(n.dir, "se\xf1as.txt"), nil, 0o600) != nil {
+		return // nor can this file system have it
+	}
+	w := &meddler{meanwhile: func() {}}
+	if _, err := backup.Write(t.Context(), w, n.dir); err == nil {
+		if _, err := newNode(t).tryRestore(w.bytes, false); err != nil {
+			t.Errorf("the backup was made, and its restore gave %v", err)
+		}
+	} else if !strings.Contains(err.Error(), "as.txt") {
+		t.Errorf("the refusal does not name the file: %v", err)
 	}
 }

@@ -35,13 +35,16 @@ const (
 const (
 	magic = "floodlight key\n\x00"
 
+	replacedPrefix = "identity.replaced." // a key whose first copy was removed or written over. It signs nothing
+
 	firstKeyName  = "identity.first" // the public half of the first key, once that has been replaced
 	firstKeyMagic = "floodlight was\n\x00"
 )
 
 // IsName reports whether a file is one of the keys'.
 func IsName(name string) bool {
-	return slices.Contains([]string{Name, SpareName, DamagedName, firstKeyName}, name) || strings.HasPrefix(name, SharedName)
+	return slices.Contains([]string{Name, SpareName, DamagedName, firstKeyName}, name) ||
+		strings.HasPrefix(name, SharedName) || strings.HasPrefix(name, replacedPrefix)
 }
 
 // Keys is a folder's keys.
@@ -174,10 +177,21 @@ func (k *Keys) load() (made bool, err error) {
 	}
 	k.loadFormer()
 	if !key.Equal(spare) {
-		k.noteReplaced(spare)
-		k.writeSpare()
+		if k.noteReplaced(spare); k.setAside(spare) {
+			k.writeSpare()
+		}
 	}
 	return made, nil
+}
+
+// setAside frees the name of a spare that may be the last copy of its key, since a disk can lose the first too.
+func (k *Keys) setAside(spare ed25519.PrivateKey) bool {
+	if spare == nil || k.SignsAs(public(spare)) {
+		return true
+	}
+	name := fmt.Sprintf("%s%x", replacedPrefix, public(spare)[:8])
+	k.logger.Warn("the node's key has changed; to get the old one back, stop the node and rename this file to identity, and otherwise delete it", "file", name)
+	return k.folder.Rename(SpareName, name) == nil && k.folder.Sync() == nil
 }
 
 // earlierKeyName names the keys that were replaced before the last, from 1 on.
