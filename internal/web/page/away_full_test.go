@@ -21,7 +21,7 @@ func TestAJobCanBeFinishedOutOfReach(t *testing.T) {
 	boat.Resize(browsertest.Narrow)
 	boat.Click("#language")
 	boat.See("#outbox", "Su respuesta")
-	boat.Until(`document.querySelector("main").clientHeight > 130`)
+	boat.Until(`document.querySelector("#outbox:not([data-settling]) .why") && document.querySelector("main").clientHeight > 220`)
 	boat.Look("waiting-es-narrow")
 	boat.Click("#language")
 	pick(boat, call.Resolved, "Both are out")

@@ -93,3 +93,34 @@ func TestASecondTabFollowsTheLanguageAndItsButtonHoldsIt(t *testing.T) {
 		second.Look(fmt.Sprint("sos-es200-", screen.Width))
 	}
 }
+
+func TestHerWordOnTheDangerCountsAfterTheDesks(t *testing.T) {
+	_, p := newDesk(t)
+	desk, her := p.openDesk(laptop), p.openAs("", browsertest.Desktop)
+	her.Click("#life")
+	sendSOS(her, "Father is unwell")
+	id := ownID(her)
+	choose(desk, call.CodeOf(id).String())
+	desk.Keys("d")
+	pickOption(desk, "Low")
+	desk.Keys("\r")
+	desk.See(deskRow(id), "low")
+	her.Fill("#sos-text", "He has stopped breathing")
+	her.Click("#own button.life")
+	desk.See(deskRow(id), "LIFE")
+}
+
+func TestANewCallHasNoDangerThatSheUnticked(t *testing.T) {
+	_, p := newDesk(t)
+	desk, her := p.openDesk(laptop), p.openAs("", browsertest.Desktop)
+	her.Click("#life")
+	sendSOS(her, "Father cannot breathe")
+	choose(desk, call.CodeOf(ownID(her)).String())
+	desk.Keys("c\r")
+	acknowledge(her, "Closed by")
+	her.Click("#life")
+	sendSOS(her, "We only need water")
+	if got := p.awaitSaid("only need water"); got.Danger == call.Life {
+		t.Errorf("the new call is %+v", got)
+	}
+}

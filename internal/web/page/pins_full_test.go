@@ -130,3 +130,18 @@ func TestAPositionThatComesAfterARescueAsksForNoHelp(t *testing.T) {
 	her.See("#alerts", "found, but not sent")
 	p.wantSaid("SOS", "resolved:")
 }
+
+func TestAFixThatFollowsHerAddressKeepsIt(t *testing.T) {
+	p := newPhone(t, newMesh(t), "a", "")
+	her := p.open(browsertest.Desktop, slowFix)
+	her.Fill("#position", "Riverside Towers, flat 4B")
+	her.Click("#locate")
+	pressSOS(her)
+	ownID(her)
+	browsertest.Eval[any](her, "fix(), 0")
+	her.See("#own .place", "38.30000° N")
+	her.See("#own .in-words", "flat 4B")
+	if text := textOf(her, "#own"); strings.Contains(text, "Was at") {
+		t.Errorf("her call reads %q", text)
+	}
+}

@@ -85,3 +85,15 @@ func TestNobodyFindsHerSafeDuringHerSOS(t *testing.T) {
 	relative.See("#found li:only-child", "Ana")
 	her.See("#alerts", "You have an open SOS, and have said that María José Núñez is safe")
 }
+
+func TestAnOrderThatRepeatsOrMovesASentenceIsAlertedWhole(t *testing.T) {
+	tab := newPhone(t, newMesh(t), "a", "").open(browsertest.Phone)
+	const before = "Mill Lane is flooding. Leave now. Oak Street is at risk. Stay indoors."
+	for _, now := range []string{
+		"Mill Lane is flooding. Leave now. Oak Street is at risk. Leave now.", "Mill Lane is flooding. Stay indoors. Oak Street is at risk. Leave now.",
+	} {
+		if got := browsertest.Eval[string](tab, `import("/assets/difference.js").then((m) => m.difference("`+before+`", "`+now+`").added)`); got != now {
+			t.Errorf("the alert of %q says %q", now, got)
+		}
+	}
+}

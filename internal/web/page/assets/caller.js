@@ -132,6 +132,11 @@ export class Caller {
     return [...this.#open.get(), this.#cutShort.get()].find((call) => call && call.exercise === exercise) ?? undefined;
   }
 
+  /** @param {string} id of a call whose danger a desk has lowered. Her next news gives hers anew. */
+  insist(id) {
+    this.#open.edit((all) => Object.assign(all.find((call) => call.id === id)?.told ?? {}, { danger: inDoubt }));
+  }
+
   startAfresh() {
     this.#cutShort.set(null);
   }
@@ -314,5 +319,5 @@ export function continuing(letter, call) {
   const { moved, uncounted, danger } = asNews("", changed).intent;
   // The words that are repeated may name the place.
   const text = lines(letter.text, changed.some(({ name, value }) => name === "position" && !value) && say.leftPosition);
-  return { ...letter, text, intent: { continues: call.id, side: "caller", earlier: call.words, moved, uncounted, danger, ...letter.intent } };
+  return { ...letter, text, intent: { continues: call.id, side: "caller", earlier: call.words, moved, uncounted, ...letter.intent, danger: letter.intent.danger ?? danger } };
 }

@@ -143,7 +143,7 @@ export function callCard(call, buttons) {
   const story = [...call.updates, ...(call.first_missing && !call.repeated ? [] : [call])].map((post) => make("li", "",
     post === call && call.repeated ? make("p", "bar hint", say.repeated) : call.updates.length > 0 && make("p", "bar hint", post === call ? say.firstCall : say.news, time(post)),
     post.binary && make("p", "hint", say.binary),
-    quote("text", post === call ? lines(call.text, call.first_place !== call.place && call.first_place && say.wasAt(call.first_place)) : words.news(post))));
+    quote("text", post === call ? lines(call.text, call.first_place && !call.place?.includes(call.first_place) && say.wasAt(call.first_place)) : words.news(post))));
   return keyed(call.id, make("li", `card whole ${tone(call)}`,
     make("div", "bar", make("h3", "state", own ? words.own(call).title : words.heading(call)), call.updates.length === 0 && time(call)),
     ...(call.waiting ?? []).map((gist) => make("p", "condition warn", say.unsent(gist))),

@@ -29,8 +29,11 @@ function sentences(text) {
  * @returns {{added: string, dropped: string}} nothing counts as dropped that a missing part may hold
  */
 export function difference(before, now) {
-  const [earlier, later] = [new Set(sentences(before)), new Set(sentences(now))];
+  const [was, is] = [sentences(before), sentences(now)];
+  const [earlier, later] = [new Set(was), new Set(is)];
+  // A sentence that is moved or repeated may now be meant for other people, so only the whole says what has changed.
+  const rearranged = was.filter((sentence) => later.has(sentence)).join("\n") !== is.filter((sentence) => earlier.has(sentence)).join("\n");
   const added = [...later].filter((sentence) => !earlier.has(sentence) && sentence !== gap);
   const dropped = [...earlier].filter((sentence) => !later.has(sentence) && !sentence.includes(gap) && !now.includes(gap));
-  return { added: added.join("\n"), dropped: dropped.join(" ") };
+  return { added: rearranged ? now : added.join("\n"), dropped: dropped.join(" ") };
 }

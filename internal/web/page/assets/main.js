@@ -183,15 +183,17 @@ function dismissButton(id) {
 function ownCard(call) {
   const own = words.own(call);
   const stillNeed = () => stillNeeded(lastBoard?.my_calls.find(({ id }) => id === call.id) ?? call, "");
+  const grave = call.said_danger === true && call.danger === "life";
   const sayDanger = () => {
-    if (!isHers(call)) return another.sayDanger(call, !call.said_danger);
-    details.danger.put(call.said_danger ? "" : "life");
+    if (!isHers(call)) return another.sayDanger(call, !grave);
+    if (!grave) caller.insist(call.id);
+    details.danger.put(grave ? "" : "life");
     stillNeed();
   };
   const open = call.state === "open" && !call.disowned;
   return callCard(call, {
     stillNeed: button(own.stillNeed, "primary", stillNeed),
-    life: open ? button(call.said_danger ? say.untellLife : say.tellLife, call.said_danger ? "link" : "wide life", sayDanger) : undefined,
+    life: open ? button(grave ? say.untellLife : say.tellLife, grave ? "link" : "wide life", sayDanger) : undefined,
     news: open && !isHers(call) ? button(say.doNews, "add-news", stillNeed) : undefined,
     end: open ? button(own.end, "end", () => openCall(call.id)) : dismissButton(call.id),
   });

@@ -25,6 +25,8 @@ export const locateMs = 300000;
 /** When her position was taken, in a browser whose drafts do not say. */
 const placed = new Stored("placed", 0);
 const lastFix = new Stored("fix", "");
+/** Words that went as her position while it was being sought. They are of the same place, so the fix joins them. */
+const awaitingFix = new Stored("awaiting-fix", "");
 const nowS = () => Math.floor(Date.now() / 1000);
 
 /** @param {string} text */
@@ -187,6 +189,7 @@ export class PlaceField {
   sent(calling) {
     const [{ at }, name] = [this, `${this.#field.name} doubt`];
     saveDraft(`${this.#field.name} sent`, JSON.stringify(at) ?? "");
+    if (this.locating && !at && !draft(name)) awaitingFix.set(this.typed);
     if (this.inDoubt(calling)) saveDraft(name, "now");
     else if (at) trustPlace(at);
     else if (!draft(name)) saveDraft(name, `${nowS() + oldPositionS}`); // words carry no time for crews to judge by
@@ -272,19 +275,23 @@ export class PlaceField {
       void lit?.then((lock) => lock?.release());
     };
     navigator.geolocation.getCurrentPosition(({ coords }) => {
+      const sent = awaitingFix.get();
+      awaitingFix.set("");
       end();
       if (this.#foundSince(known)) return done("taken");
       const fix = { at: { lat: coords.latitude, lon: coords.longitude }, metres: Math.ceil(coords.accuracy) };
       trustPlace(fix.at);
-      lastFix.set(words.place(fix.at));
       const taken = this.typed === "" || (this.typed === before && fix.metres <= coarseMetres);
-      if (taken) this.put(words.place(fix.at), fix.metres);
+      const beside = taken && this.typed === sent && !this.inDoubt(false) && this.#reading.choices.length === 0 && sent;
+      lastFix.set([words.place(fix.at), beside].filter(Boolean).join(" · "));
+      if (taken) this.put(lastFix.get(), fix.metres);
       else [this.#failure, this.#offered] = ["", fix];
       done(taken ? "taken" : "offered");
     }, (error) => {
       end();
       if (this.#foundSince(known)) return done("taken");
       this.#offered = undefined;
+      awaitingFix.set("");
       this.#failure = error.code === error.PERMISSION_DENIED ? say.locateDenied : say.locateFailed;
       done("failed");
     }, { enableHighAccuracy: true, timeout: locateMs });
