@@ -92,7 +92,7 @@ func (f *endFlags) run(o *official, args []string) error {
 		if err != nil {
 			return err
 		}
-		if err := o.showPreview(preview); err != nil || preview.Open == 0 && preview.Exercise == nil {
+		if err := o.showPreview(preview); err != nil || preview.Open == 0 && (preview.Exercise == nil || preview.Exercise.By != o.name) {
 			return err
 		}
 		if f.seen = preview.Seen; f.dryRun {

@@ -29,14 +29,14 @@ At first a full desk gave up all of a silent station's words, and the alarm went
 | A list in each word | 300 notices are 2,400 bytes. |
 | Each order once | A lost word is a false alarm for good. |
 
-So a word has 6 bytes for each order that none of the station's last 20 words had, and a reader goes by its last 40. The station reads its own words from the index, so a restart repeats nothing.
+So a word [names every order](../bugs/station-holds-what-it-lost.md), in 6 bytes each, if there are at most 100. Otherwise it names those that none of the station's last 20 words had, and a reader goes by its last 40. The station reads its own words from the index.
 Half of a mark is the topic, which shows that a station holds an order whose withdrawal it lacks.
 
 Receipts for calls are 6 bytes each too. They are not messages of the call, so the feed does not have `reached`: the index files a call under its last message, and one word is about 150 calls.
 
 ## Cost
 
-Fifty real nodes in a line, on a fake clock, measured on the last link, with the mesh's framing:
+These figures are from when every word named only what was new. Fifty real nodes in a line, on a fake clock, measured on the last link, with the mesh's framing:
 
 | share of 0.1 Mbit/s | on the earlier links | on those with compact bodies |
 | --- | --- | --- |

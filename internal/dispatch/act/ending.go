@@ -40,7 +40,7 @@ type Ending struct {
 
 // Preview is what an ending would do.
 type Preview struct {
-	Exercise *Exercise // the office's, if one is running
+	Exercise *Exercise // one that is running, which may be another office's
 	Unmarked bool
 	Open     int    // how many calls it would close
 	Seen     string // for EndExercise
@@ -89,13 +89,11 @@ func (w *Writer) PreviewEnding(ctx context.Context, e Ending, most int, show fun
 	if err != nil {
 		return p, err
 	}
-	if len(o.running) > 0 {
-		p.Exercise = &o.running[0]
-	}
+	p.Exercise = o.exercise()
 	readErr := w.index.ReadAll(ctx, func(v *index.View) {
 		declared := o.any || v.List(index.Query{Filter: index.Filter{Exercise: true}}).Total > 0
 		p.Open, p.Unmarked = 0, *cmp.Or(e.Unmarked, new(!declared))
-		p.Seen, p.Undoable = e.seen(v.Here(), p.Unmarked), len(latestEnding(v, o.name))
+		p.Seen, p.Undoable = e.seen(v.Here(), p.Unmarked), len(latestEnding(v, o))
 		for _, id := range inState(v, call.StateOpen, index.Filter{Search: e.Search, Exercise: !p.Unmarked}) {
 			if p.Open >= most && len(o.others) == 0 { // its id says all that is needed, and spares reading its messages
 				if !slices.Contains(e.Except, id) {
@@ -178,50 +176,10 @@ func previewed(v *index.View, c *index.Call, end floodlight.Cursor) bool {
 		return true
 	}
 	id := c.First.Message.ID
-	before := slices.DeleteFunc(slices.Clone(c.Posts), func(p call.Post) bool { return p.Cursor >= end })
+	before := slices.DeleteFunc(slices.Clone(c.Posts), func(p call.Post) bool { return p.Cursor >= end && !p.Act.Directs() })
 	then, held := call.Fold(id, before, v.Reader())
 	return held && then.State == call.StateOpen && then.Version == c.Version &&
 		len(then.Spoke) == len(c.Spoke) && slices.Equal(then.Words, c.Words)
-}
-
-// UndoEnding opens again the calls that the office's latest ending still holds closed, and counts them.
-func (w *Writer) UndoEnding(ctx context.Context, note string) (int, error) {
-	w.ending.Lock()
-	defer w.ending.Unlock()
-	o, err := w.officeFor(ctx, note)
-	if err != nil {
-		return 0, err
-	}
-	var targets []target
-	if err := w.index.ReadAll(ctx, func(v *index.View) { targets = latestEnding(v, o.name) }); err != nil {
-		return 0, err
-	}
-	return w.sayAll(ctx, targets, call.Intent{Act: call.Reopen, Text: note}, 0)
-}
-
-func latestEnding(v *index.View, office string) []target {
-	if office == "" {
-		return nil
-	}
-	var latest call.Post
-	endings := map[uint32][]target{}
-	for c := range each(v, call.StateClosed, index.Filter{}, math.MaxInt) {
-		closes := slices.DeleteFunc(slices.Clone(c.Replies), func(r call.Reply) bool {
-			return r.Act != call.Close || r.Outdated || r.Verified != office
-		})
-		// A reopening takes back every close of the office, and one that was sent singly must stay.
-		if slices.ContainsFunc(closes, func(r call.Reply) bool { return r.Batch == 0 }) {
-			continue
-		}
-		for _, r := range closes {
-			endings[r.Batch] = append(endings[r.Batch], target{c.First.Message.ID, c.Version})
-			byTime := call.LapseOf(r.Entry()).Compare(call.LapseOf(latest.Entry()))
-			if latest.Batch == 0 || cmp.Or(byTime, cmp.Compare(r.Cursor, latest.Cursor)) > 0 {
-				latest = r.Post
-			}
-		}
-	}
-	return slices.Compact(endings[latest.Batch])
 }
 
 func (w *Writer) officeFor(ctx context.Context, note string) (office, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -66,9 +67,10 @@ func Running(notices []notice.Notice, now time.Time) (Exercise, bool) {
 type office struct {
 	name    string // under which it trusts its own key, if it does
 	now     time.Time
-	any     bool       // some exercise has been declared
-	running []Exercise // by this office
-	others  []Exercise // running, by other offices
+	any     bool          // some exercise has been declared
+	running []Exercise    // by this office
+	others  []Exercise    // running, by other offices
+	ended   notice.Notice // declared the latest that this office has ended
 }
 
 func (w *Writer) office(ctx context.Context) (o office, err error) {
@@ -86,16 +88,29 @@ func (w *Writer) office(ctx context.Context) (o office, err error) {
 			o.others = append(o.others, e)
 		}
 	}
+	for _, n := range notices {
+		if n.Verified == o.name && n.Withdrawal != nil && n.Act == call.Announce && n.Edition > o.ended.Edition {
+			o.ended = n
+		}
+	}
 	return o, err
+}
+
+// exercise is one that is running, and the office's own if it has one.
+func (o office) exercise() *Exercise {
+	if all := slices.Concat(o.running, o.others); len(all) > 0 {
+		return &all[0]
+	}
+	return nil
 }
 
 // Exercise returns the one that is running, if there is one.
 func (w *Writer) Exercise(ctx context.Context) (*Exercise, error) {
 	o, err := w.office(ctx)
-	if o.running = append(o.running, o.others...); err != nil || len(o.running) == 0 {
+	if err != nil {
 		return nil, err
 	}
-	return &o.running[0], nil
+	return o.exercise(), nil
 }
 
 // StartExercise declares one. The text and the end may be left out.
@@ -118,7 +133,8 @@ func (w *Writer) StartExercise(ctx context.Context, text string, until time.Time
 	}
 	e := Exercise{ID: call.NewExerciseID(), Text: strings.TrimSpace(exerciseText + "\n" + text), By: o.name, Until: time.Unix(until.Unix(), 0).UTC()}
 	body := call.Body{
-		Act: call.Announce, Text: e.Text, Topic: ExerciseTopic + e.ID, Seq: o.now.UnixMilli(), UntilS: until.Unix(),
+		Act: call.Announce, Text: e.Text, Topic: ExerciseTopic + e.ID, UntilS: until.Unix(),
+		Seq:        min(max(o.now.UnixMilli(), o.ended.Edition+1), call.MaxSeq-1),
 		NoticeKeys: call.NoticeKeys{Priority: call.Low},
 	}
 	if err = body.Fit(); err == nil {

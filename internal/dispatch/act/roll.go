@@ -40,7 +40,9 @@ func (w *Writer) SignOn(ctx context.Context, who call.Speaker, name string, at *
 	}
 	now, rest := w.index.Now(), signOnTime
 	switch {
-	case at != nil && last.At == nil || last.Name != body.Name || last.Off != off:
+	case last.Cursor < w.index.Began(): // the folder may be a backup, which lacks a later word
+		rest = 0
+	case !off && last.Struck, at != nil && last.At == nil || last.Name != body.Name || last.Off != off:
 		rest = 0
 	case off:
 		return id, nil
@@ -117,11 +119,11 @@ func (w *Writer) strike(ctx context.Context, who call.Speaker, refusal error, fi
 	if err = cmp.Or(readErr, err); err != nil {
 		return err
 	}
-	body := call.Body{Act: call.Strike, Call: call.NoCall, Seq: 1, Seen: target.Message.ID, Device: who.All()[0]}
-	if target.Own && slices.Contains(who.All(), target.Device) {
-		body.Device = target.Device
+	body, signer := call.ComposeStrike(&target), reader.Identity
+	if body.Device = who.All()[0]; target.Own && slices.Contains(who.All(), target.Device) {
+		body.Device, signer = target.Device, target.Message.Origin // which may be a former key
 	}
-	if p := reader.Post(floodlight.Entry{Message: floodlight.Message{Origin: reader.Identity, Body: body.Encode()}}); !p.Strikes(&target) {
+	if p := reader.Post(floodlight.Entry{Message: floodlight.Message{Origin: signer, Body: body.Encode()}}); !p.Strikes(&target) {
 		return refusal
 	}
 	_, err = w.send(ctx, body, string(call.Strike))

@@ -76,9 +76,10 @@ type DeskKeys struct {
 	CrewName string // as the desk knew it, for a node that lacks the crew's own word
 	Into     message.ID
 
-	Kind   string // of a station
+	Kind   string // of a station. In a Strike that names a Crew, the act of the words that it strikes.
 	EveryS int    // how soon its next word is due
 	Holds  Marks  // of orders
+	Afresh bool   // the Holds of the station's earlier words no longer count
 	Got    Marks  // of pleas
 	Off    bool   // the station or the crew has stood down
 	First  bool   // the station has just started, or been set
@@ -93,6 +94,7 @@ type deskTrailer struct {
 	Kind     any `json:"kind,omitempty"`
 	EveryS   any `json:"every,omitempty"`
 	Holds    any `json:"holds,omitempty"`
+	Afresh   any `json:"afresh,omitempty"`
 	Got      any `json:"got,omitempty"`
 	Off      any `json:"off,omitempty"`
 	First    any `json:"first,omitempty"`
@@ -104,13 +106,13 @@ func (k DeskKeys) trailerOn(call message.ID) deskTrailer {
 	}
 	return deskTrailer{
 		given(idText(call)), given(k.Crew), given(k.CrewName), given(idText(k.Into)),
-		given(k.Kind), given(k.EveryS), given(k.Holds.text()), given(k.Got.text()), given(k.Off), given(k.First),
+		given(k.Kind), given(k.EveryS), given(k.Holds.text()), given(k.Afresh), given(k.Got.text()), given(k.Off), given(k.First),
 	}
 }
 
 func (t deskTrailer) deskKeys() DeskKeys {
 	k := DeskKeys{
-		CrewName: short(t.CrewName, MaxPlaceBytes), Into: idOf(t.Into), Kind: short(t.Kind, MaxNameRunes), Off: t.Off == true,
+		CrewName: short(t.CrewName, MaxPlaceBytes), Into: idOf(t.Into), Kind: short(t.Kind, MaxNameRunes), Off: t.Off == true, Afresh: t.Afresh == true,
 		EveryS: int(min(count(t.EveryS), 1<<30)), Holds: parseMarks(t.Holds), Got: parseMarks(t.Got), First: t.First == true,
 	}
 	if crew, ok := t.Crew.(string); ok {

@@ -45,5 +45,18 @@ func (p *Post) ChecksIn() bool {
 
 // Strikes reports whether a message takes another off its list.
 func (p *Post) Strikes(other *Post) bool {
-	return p.Act == Strike && p.Seen == other.Message.ID && (p.Verified != "" || authorOf(p) == authorOf(other))
+	named := p.Seen == other.Message.ID || p.Crew == other.Speaker() && p.Kind == string(other.Act) && p.Kind != "" && other.Order() < p.Seq
+	return p.Act == Strike && named && (p.Verified != "" || authorOf(p) == authorOf(other))
+}
+
+// Speaker is the phone, or the station, that sent a message.
+func (p *Post) Speaker() Crew { return CrewOf(p.Message.Origin, p.Device) }
+
+// ComposeStrike also strikes the earlier words of a station or a crew, since a full node may keep only one of those.
+func ComposeStrike(target *Post) Body {
+	b := Body{Act: Strike, Call: NoCall, Seq: 1, Seen: target.Message.ID}
+	if target.Act != "" {
+		b.Crew, b.Kind, b.Seq = target.Speaker(), string(target.Act), max(target.Order(), 1)
+	}
+	return b
 }

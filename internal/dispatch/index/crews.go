@@ -59,12 +59,13 @@ func dealingsOf(c *call.Call, clock *clock) (links []link) {
 	for i := range c.Assignments {
 		if a := &c.Assignments[i]; a.Answer != call.JobEnded {
 			all[a.Crew] = dealing{all[a.Crew].spoke, a.Answer, secondOf(a.Due), true}
+			links = append(links, link{jobTable, uint64(a.Crew), append(newDated(a.Entry()).encode(), a.CrewName...)})
 		}
 	}
 	for crew, d := range all {
 		links = append(links, link{crewTable, uint64(crew), d.encode()})
 	}
-	slices.SortFunc(links, func(a, b link) int { return cmp.Compare(a.from, b.from) })
+	slices.SortStableFunc(links, func(a, b link) int { return cmp.Compare(a.from, b.from) })
 	return links
 }
 
@@ -84,29 +85,56 @@ type Crew struct {
 	Heard     time.Time // and its latest word of any kind
 	Jobs      []Job     // the most pressing first
 	MoreJobs  int
+	Struck    bool
 	Overdue   bool // some job is
 }
 
-// Crews returns those that have not been struck off, or have a job.
-func (v *View) Crews(mostJobs int) (all []Crew) {
-	for id := range v.speakers(signOnTable) {
-		if c, held := v.Crew(call.Crew(id), mostJobs); held && (len(c.Jobs)+c.MoreJobs > 0 || !v.Struck(&c.Post)) {
-			if all = append(all, c); len(all) == MostOnRoll {
-				break
-			}
+// Crews returns those that have a job, or have signed on and not been struck off. Past MostOnRoll it leaves
+// out first those that are off duty, and then the free ones that have been quiet for longest.
+func (v *View) Crews(mostJobs int) []Crew {
+	ids := slices.AppendSeq(slices.Collect(v.speakers(signOnTable)), v.speakers(jobTable))
+	slices.Sort(ids)
+	first := newBest(MostOnRoll, func(a, b *Crew) int {
+		return cmp.Or(a.rank()-b.rank(), b.Heard.Compare(a.Heard), cmp.Compare(a.ID, b.ID))
+	})
+	for _, id := range slices.Compact(ids) {
+		if c, held := v.Crew(call.Crew(id), mostJobs); len(c.Jobs)+c.MoreJobs > 0 || held && !c.Struck {
+			first.offer(&c)
 		}
+	}
+	var all []Crew
+	for _, c := range first.sorted() {
+		all = append(all, *c)
 	}
 	return all
 }
 
-// Crew reports false if the node does not know that it has signed on. Its jobs are given even so.
+func (c *Crew) rank() int {
+	switch {
+	case len(c.Jobs)+c.MoreJobs > 0:
+		return 0
+	case !c.Off:
+		return 1
+	}
+	return 2
+}
+
+// Crew reports false if the node does not know that it has signed on. Its jobs are given even so, with the name that they have.
 func (v *View) Crew(id call.Crew, mostJobs int) (c Crew, held bool) {
 	c.ID = id
 	for _, value := range v.tx.Under(signOnTable, uint64(id)) {
 		d := decodeDated(value)
 		if c.Post, held = v.post(d.At); held {
-			c.SignedOn, c.Heard = v.heard(d), v.heard(d)
+			c.SignedOn, c.Heard, c.Struck = v.heard(d), v.heard(d), v.Struck(&c.Post)
 			break
+		}
+	}
+	if !held {
+		for _, value := range v.tx.Under(jobTable, uint64(id)) {
+			// It had signed on by then.
+			if name, given := string(value[datedBytes:]), v.heard(decodeDated(value)); cmp.Or(given.Compare(c.Heard), cmp.Compare(name, c.Name)) > 0 {
+				c.Name, c.Heard = name, given
+			}
 		}
 	}
 	first := newBest(mostJobs, mostUrgent)

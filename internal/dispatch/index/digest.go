@@ -110,6 +110,9 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 			d.spoke = spoke
 		}
 	}
+	if c.StandIn && !c.Began.IsZero() { // both times are by her clock
+		d.made.When -= max(dateOf(first.Message.Sent)-dateOf(c.Began), 0)
+	}
 	d.words, d.links = encodeWords(d.sender, c.Words), slices.Concat(lapsesOf(&c), involvementsOf(&c, d.is(ownKey)), joinsOf(&c), dealingsOf(&c, clock))
 	return d, nil
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// layout must change with the tables' form, and with any rule of package call that a row depends on.
-	layout = 7
+	layout = 8
 	// pagesPerRead bounds the history that one read takes in, so that the first answer comes quickly.
 	pagesPerRead = 20
 	// filedAtOnce bounds the messages that are held parsed.
@@ -41,6 +41,7 @@ const (
 	checkInTable                      // tag of its id, place: name
 	strikeTable                       // tag of the message that it strikes, place
 	clockTable                        // station, place of a word that was heard live: the station's time
+	jobTable                          // a crew that has an assignment, place: its name there
 )
 
 // progress is how much of which history some tables stand for. Its slices are never edited.

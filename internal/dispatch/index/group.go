@@ -104,8 +104,8 @@ func (v *View) Group(id floodlight.ID, mostReplies int) (g Group, ok bool) {
 		return g, false
 	}
 	r := rowOf(v.tx, id)
-	g.Reached = v.receiver(call.MarkOf(id), "")
-	g.ReachedLatest = g.Reached != "" && (r.plea == 0 || v.receiver(r.plea, g.Reached) != "")
+	g.Reached = v.reached(&g.First, call.MarkOf(id), "")
+	g.ReachedLatest = g.Reached != "" && (r.plea == 0 || v.reached(&g.First, r.plea, g.Reached) != "")
 	main := v.mainOf(r)
 	for _, other := range append(v.duplicatesOf(main), main) {
 		if other.id == id {

@@ -57,6 +57,8 @@ type Index struct {
 	idle    *time.Timer
 	closed  atomic.Bool
 	room    room
+	began   floodlight.Cursor
+	shown   shownReceipts
 
 	// Each of the two has its own lock and its own place in history, so a notice never waits for calls.
 	calls   turns[*callTables]
@@ -71,9 +73,10 @@ func New(source Source, options Options) *Index {
 	if node, ok := source.(*floodlight.Node); ok {
 		source = floodlight.WithTwins{Node: node}
 	}
-	x := &Index{source: source, options: options}
+	x := &Index{source: source, options: options, began: source.Status().End}
 	x.SetTrust(options.Trust)
 	x.room.count(source, options.Dir)
+	x.shown.dir = x.room.dir
 	x.idle = time.AfterFunc(IdleTime, func() {
 		x.release()
 		debug.FreeOSMemory() // a quiet node would take minutes more to collect it
@@ -94,11 +97,15 @@ func (x *Index) FollowTrust(keys func() call.Trust) { x.trust.Store(&keys) }
 // Now is the time by Options.Now.
 func (x *Index) Now() time.Time { return x.options.Now() }
 
+// Began is where history ended when the index was made.
+func (x *Index) Began() floodlight.Cursor { return x.began }
+
 // Close saves the index and frees its files. Later reads fail with floodlight.ErrClosed.
 func (x *Index) Close() {
 	x.closed.Store(true)
 	x.idle.Stop()
 	x.release()
+	x.shown.close()
 }
 
 func (x *Index) release() {

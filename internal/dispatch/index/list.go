@@ -196,3 +196,13 @@ func (l *listing) offer(r *row, gone bool) {
 	}
 	l.first.offer(got)
 }
+
+// EverClosed returns, among some others, every call that a trusted key has closed.
+func (v *View) EverClosed() (ids []floodlight.ID) {
+	for r := range rowsFrom(v.tx, floodlight.Start) {
+		if r.is(reopened) || r.is(official) && !r.open() {
+			ids = append(ids, r.id)
+		}
+	}
+	return ids
+}

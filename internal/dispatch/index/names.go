@@ -6,13 +6,10 @@ import (
 	"unicode"
 )
 
-// unstroked has the Latin letters that Unicode does not take apart, as an English keyboard gives them.
-var unstroked = strings.NewReplacer("đ", "d", "ð", "d", "ł", "l", "ø", "o", "ı", "i", "ħ", "h", "ß", "ss", "æ", "ae", "œ", "oe", "þ", "th")
-
 // plainName has a space after each word. Each ideograph is a word, since such names have no spaces.
 func plainName(name string) (plain []byte) {
 	var spaced []rune
-	for _, r := range unstroked.Replace(string(appendPlain(nil, name))) {
+	for _, r := range plainly(name) {
 		switch {
 		case unicode.Is(unicode.Ideographic, r):
 			spaced = append(spaced, ' ', r, ' ')

@@ -15,6 +15,13 @@ func TestARelativeFindsANameAsSheWouldTypeIt(t *testing.T) {
 		"Ana Delacruz":     {"de la cruz, ana", "Ana de la Rosa"},
 		"Nguyễn Văn Đức":   {"duc nguyen", "duc tran"},
 		"Søren Łukasz":     {"soren lukasz", "oren"},
+		"Kaʻena Makani":    {"Kaena|Ka'ena|ka`ena|Ka’ena", "Kaina"},
+		"مُحَمَّد أحمد":    {"محمد|احمد|محـمد", "محمود"},
+		"علی کریمی":        {"علي|كريمي", "عمر"},
+		"שָׂרָה לוי":       {"שרה", "שירה"},
+		"ΝΙΚΟΣ ΠΑΠΠΑΣ":     {"Νικος|νίκος παππάς", "Νικη"},
+		"Jörg STRAẞE":      {"strasse|Straße", "strase"},
+		"कुमार":            {"कुमार", "कमार"},
 		"李明":               {"李|李明", "李华"},
 	} {
 		for i, names := range sought {

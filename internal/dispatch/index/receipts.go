@@ -17,15 +17,33 @@ func (v *View) offices() map[sender]string {
 	return v.trusted
 }
 
-// receiver is the first by name of the offices that have said that they have a plea. It may be kept to one.
-func (v *View) receiver(plea call.Mark, only string) (office string) {
+// receivers are the trusted keys that have said that they have a plea.
+func (v *View) receivers(plea call.Mark) (all []sender) {
 	for _, value := range v.tx.Under(receiptTable, uint64(plea)) {
-		name := v.offices()[sender(le.Uint64(value[datedBytes:]))]
-		if name != "" && (only == "" || name == only) && (office == "" || name < office) {
+		if by := sender(le.Uint64(value[datedBytes:])); v.offices()[by] != "" {
+			all = append(all, by)
+		}
+	}
+	return all
+}
+
+// firstOffice goes by name, and may be kept to one.
+func (v *View) firstOffice(keys []sender, only string) (office string) {
+	for _, by := range keys {
+		if name := v.offices()[by]; name != "" && (only == "" || name == only) && (office == "" || name < office) {
 			office = name
 		}
 	}
 	return office
+}
+
+// reached is the firstOffice that has a plea on some call.
+func (v *View) reached(first *call.Post, plea call.Mark, only string) string {
+	keys := v.receivers(plea)
+	if first.Own {
+		keys = v.shown.with(plea, keys)
+	}
+	return v.firstOffice(keys, only)
 }
 
 // Unreceipted returns up to most marks, for the open calls and their latest updates of which the node's office has
@@ -39,7 +57,7 @@ func (v *View) Unreceipted(from, to floodlight.Cursor, most int) (marks []call.M
 			return marks, r.changed
 		}
 		for _, mark := range [...]call.Mark{call.MarkOf(r.id), r.plea} {
-			if r.open() && mark != 0 && v.receiver(mark, office) == "" {
+			if r.open() && mark != 0 && v.firstOffice(v.receivers(mark), office) == "" {
 				marks = append(marks, mark)
 			}
 		}

@@ -3,6 +3,7 @@ package index
 import (
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight"
@@ -23,7 +24,7 @@ func fileRoll(tx *tables.Tx, p *call.Post) {
 		return
 	}
 	d, at := newDated(p.Entry()).encode(), uint64(p.Cursor)
-	from := uint64(call.CrewOf(p.Message.Origin, p.Device))
+	from := uint64(p.Speaker())
 	// One sender's words go by their Seq, the latest first, whatever order they came in.
 	inTurn := func(table tables.Table, value []byte) {
 		key := tables.Key{A: from, B: ^(uint64(p.Order())<<11 | p.Message.ID.Tag()>>53)}
@@ -33,7 +34,11 @@ func fileRoll(tx *tables.Tx, p *call.Post) {
 	}
 	switch {
 	case p.Act == call.Here && p.Device == "":
-		inTurn(stationTable, append(d[:datedBytes:datedBytes], p.Holds...))
+		afresh := byte(0)
+		if p.Afresh {
+			afresh = 1
+		}
+		inTurn(stationTable, slices.Concat(d, []byte{afresh}, []byte(p.Holds)))
 		if !p.Late {
 			tx.Put(clockTable, tables.Key{A: from, B: at}, le.AppendUint32(d[:datedBytes:datedBytes], uint32(secondOf(p.Message.Sent))))
 		}
@@ -44,6 +49,9 @@ func fileRoll(tx *tables.Tx, p *call.Post) {
 		inTurn(signOnTable, d)
 	case p.Act == call.Strike:
 		tx.Put(strikeTable, tables.Key{A: p.Seen.Tag(), B: at}, d)
+		if p.Crew != 0 {
+			tx.Put(strikeTable, tables.Key{A: uint64(p.Crew), B: at}, d)
+		}
 	case p.ChecksIn():
 		tx.Put(checkInTable, tables.Key{A: p.Message.ID.Tag(), B: at}, append(d, plainName(p.Name)...))
 	}
@@ -71,20 +79,26 @@ func (v *View) speakers(table tables.Table) iter.Seq[uint64] {
 
 // Struck reports whether a message's sender, or a trusted key, has taken it off its list.
 func (v *View) Struck(p *call.Post) bool {
-	for key := range v.tx.Under(strikeTable, p.Message.ID.Tag()) {
-		if strike, held := v.post(floodlight.Cursor(key.B)); held && strike.Strikes(p) {
-			return true
+	for _, name := range [...]uint64{p.Message.ID.Tag(), uint64(p.Speaker())} {
+		for key := range v.tx.Under(strikeTable, name) {
+			if strike, held := v.post(floodlight.Cursor(key.B)); held && strike.Strikes(p) {
+				return true
+			}
 		}
 	}
 	return false
 }
 
-// heard is when a message was sent, by the node's clock. One that it cannot date is from long ago.
+// heard is when a message was sent, by the node's clock. One that it cannot date goes by its arrival.
 func (v *View) heard(d dated) time.Time {
+	if d.When < 0 {
+		p, _ := v.post(d.At)
+		d.When = dateOf(p.Arrived)
+	}
 	return time.Unix(int64(max(v.progress.Clock.date(d), 0)), 0).UTC()
 }
 
-// StationWords is how many of a station's latest words say which orders it holds.
+// StationWords is how many of a station's latest words say which orders it holds, unless one of them begins afresh.
 const StationWords = 40
 
 // Station is what a node has said of itself.
@@ -131,9 +145,33 @@ func (v *View) station(from uint64) (s Station, held bool) {
 			s.Post, held = v.post(d.At)
 			s.Heard = v.heard(d)
 		}
-		if s.Holding = append(s.Holding, call.Marks(value[datedBytes:])); len(s.Holding) == StationWords {
+		if s.Holding = append(s.Holding, call.Marks(value[datedBytes+1:])); len(s.Holding) == StationWords || held && value[datedBytes] != 0 {
 			break
 		}
 	}
+	if held && s.Late {
+		if lag := v.lagOf(from); lag > leastLag*time.Second {
+			e := s.Entry()
+			if e.Sent = e.Sent.Add(lag); e.Sent.Sub(e.Arrived) <= leastLag*time.Second { // or its clock has been set since
+				s.Heard = v.heard(newDated(e))
+			}
+		}
+	}
 	return s, held
+}
+
+// lagOf is how slow a station's clock was at the latest word that was heard live.
+func (v *View) lagOf(station uint64) time.Duration {
+	const mostWords = 500 // about a day's
+	left := mostWords
+	for _, value := range v.tx.Under(stationTable, station) {
+		d := decodeDated(value)
+		if live := v.tx.Get(clockTable, tables.Key{A: station, B: uint64(d.At)}); live != nil {
+			return v.heard(d).Sub(second(le.Uint32(live[datedBytes:])).time())
+		}
+		if left--; left == 0 {
+			break
+		}
+	}
+	return 0
 }

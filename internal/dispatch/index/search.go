@@ -2,55 +2,24 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
-	"unicode/utf8"
-
-	"golang.org/x/text/unicode/norm"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 )
 
-// mostSpelt bounds the bytes into which one character is taken apart. One ligature has 33.
-const mostSpelt = 9
-
-// appendPlain adds text without its capitals and accents, and with plain apostrophes.
-func appendPlain(words []byte, text string) []byte {
-	for i, r := range text {
-		if r < utf8.RuneSelf {
-			words = append(words, byte(unicode.ToLower(r)))
-			continue
-		}
-		spelt := norm.NFKD.PropertiesString(text[i:]).Decomposition()
-		if spelt == nil || len(spelt) > mostSpelt {
-			words = appendPlainRune(words, r)
-			continue
-		}
-		for _, part := range string(spelt) {
-			words = appendPlainRune(words, part)
-		}
-	}
-	return words
-}
-
-func appendPlainRune(words []byte, r rune) []byte {
-	switch {
-	case r == '’' || r == '‘' || r == 'ʼ':
-		return append(words, '\'')
-	case 0x300 <= r && r <= 0x36f: // an accent
-		return words
-	}
-	return utf8.AppendRune(words, unicode.ToLower(r))
-}
+// plainWords leaves out apostrophes, as people often do.
+func plainWords(text string) string { return strings.ReplaceAll(plainly(text), "'", "") }
 
 // encodeWords is what a call is found by.
 func encodeWords(from sender, texts []string) []byte {
 	words := le.AppendUint64(make([]byte, 0, 512), uint64(from))
 	for _, text := range texts {
-		words = appendPlain(append(words, ' '), text)
+		words = append(append(words, ' '), plainWords(text)...)
 	}
 	return bytes.Clone(words)
 }
@@ -70,7 +39,7 @@ var fingerprintStart = regexp.MustCompile(`^[0-9a-f]{4}(-[0-9a-f]{4}){0,2}(-[0-9
 
 func parseSearch(text string) (terms search) {
 	const punctuation = `.:!?¿¡"'“”„«»()。؟`
-	plain := string(appendPlain(nil, text))
+	plain := plainWords(text)
 	for word := range strings.FieldsFuncSeq(plain, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(",;、،", r) }) {
 		if word = strings.Trim(word, punctuation); word == "" {
 			continue
@@ -84,8 +53,8 @@ func parseSearch(text string) (terms search) {
 		}
 		terms = append(terms, t)
 	}
-	if plain = strings.TrimSpace(plain); len(terms) == 0 && plain != "" { // "???" must not find every call
-		return search{{text: []byte(plain)}}
+	if plain = strings.TrimSpace(plain); len(terms) == 0 && strings.TrimSpace(text) != "" { // "???" must not find every call
+		return search{{text: []byte(cmp.Or(plain, text))}}
 	}
 	if code, ok := call.ParseCode(plain); ok {
 		terms[0].code = &code

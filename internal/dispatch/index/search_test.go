@@ -18,3 +18,15 @@ func TestSearch(t *testing.T) {
 		t.Errorf("its words take %d bytes", len(words))
 	}
 }
+
+func TestASearchOfCallsSpellsNamesAsOneOfPeopleDoes(t *testing.T) {
+	words := encodeWords(0, []string{"Đặng, Søren, Kaʻena, O'Brien, مُحَمَّد, שָׂרָה and ΝΙΚΟΣ"})
+	for _, text := range []string{"dang", "Soren", "kaena", "Ka'ena", "obrien", "محمد", "שרה", "Νίκος"} {
+		if !parseSearch(text).finds(words) {
+			t.Errorf("%q does not find it", text)
+		}
+	}
+	if parseSearch("'").finds(encodeWords(0, []string{"help"})) {
+		t.Error("an apostrophe finds every call")
+	}
+}

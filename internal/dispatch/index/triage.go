@@ -61,7 +61,7 @@ type Case struct {
 	Danger     call.Danger
 	Stage      Stage
 	Wait       time.Duration
-	WaitUnsure bool           // the call came in a catch-up, so its sender's clock dates it
+	WaitUnsure bool           // the call came in a catch-up, or lacks its first message, so its sender's clock dates it
 	At         *call.Position // good to a metre or two
 	Moved      bool           // she has left there
 	Practice   bool
@@ -101,7 +101,7 @@ func (v *View) merged(main row, duplicates []*row) *row {
 		}
 		main.danger, main.people = min(main.danger, r.danger), max(main.people, r.people)
 		if cmp.Or(cmp.Compare(v.began(r), v.began(&main)), cmp.Compare(r.made.At, main.made.At)) < 0 {
-			main.made, main.sender, main.marks = r.made, r.sender, main.marks&^late|r.marks&late
+			main.made, main.sender, main.marks = r.made, r.sender, main.marks&^(late|standIn)|r.marks&(late|standIn)
 		}
 		if main.due == 0 || r.stage(v.now) == Overdue {
 			main.due, main.lastDue = r.due, r.lastDue
@@ -196,7 +196,7 @@ func (v *View) Triage(q TriageQuery) (t Triage) {
 
 func (v *View) caseOf(r *row) Case {
 	c := Case{
-		ID: r.id, Code: v.codeOf(r), Danger: call.Dangers[r.danger], Stage: r.stage(v.now), Wait: v.wait(r), WaitUnsure: r.is(late),
+		ID: r.id, Code: v.codeOf(r), Danger: call.Dangers[r.danger], Stage: r.stage(v.now), Wait: v.wait(r), WaitUnsure: r.is(late | standIn),
 		Moved: r.is(moved), Practice: r.is(practice),
 	}
 	if r.is(placed) {

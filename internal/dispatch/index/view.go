@@ -14,6 +14,7 @@ import (
 // View answers one goroutine's questions about one moment of an index.
 type View struct {
 	tables   *callTables
+	shown    *shownReceipts
 	tx       *tables.Tx
 	folder   folder
 	progress progress
@@ -64,7 +65,7 @@ func (x *Index) view() (*View, error) {
 		return nil, err
 	}
 	c.viewed = secondOf(now)
-	return &View{tables: c, tx: c.set.Begin(), folder: c.folder, progress: c.progress, departed: c.departed, status: status, now: secondOf(now)}, nil
+	return &View{shown: &x.shown, tables: c, tx: c.set.Begin(), folder: c.folder, progress: c.progress, departed: c.departed, status: status, now: secondOf(now)}, nil
 }
 
 func (v *View) fail(err error) {

@@ -15,13 +15,17 @@ type Calls func() call.Trust
 
 // Order takes anyone's notice, since a relay may not trust the desk that the phones beyond it do.
 func (Calls) Order(raw []byte) (floodlight.Order, bool) {
-	if !bytes.Contains(raw, []byte(`"topic"`)) && !bytes.HasSuffix(raw, []byte(`"first":true}`)) { // which spares nearly every body the parsing
+	if !bytes.Contains(raw, []byte(`"topic"`)) && !bytes.HasSuffix(raw, []byte(`"first":true}`)) &&
+		!bytes.HasSuffix(raw, []byte(`"kind":"here"}`)) { // which spares nearly every body the parsing
 		return floodlight.Order{}, false
 	}
 	body := call.Parse(raw)
 	if body.Act == call.Here && body.First {
 		// A full node keeps this after all orders in force, so that a silent station never just leaves its list.
 		return floodlight.Order{Topic: "\x1estation", Seq: body.Seq, Ended: true}, true
+	}
+	if body.Act == call.Strike && body.Kind == string(call.Here) { // which must last as long
+		return floodlight.Order{Topic: "\x1estrike " + body.Crew.String(), Seq: body.Seq, Ended: true}, true
 	}
 	order := floodlight.Order{Topic: body.Topic, Seq: body.Seq, UntilS: body.UntilS, Ended: body.Act == call.Withdraw}
 	order.Group, order.About = notice.Ties(body)
@@ -36,7 +40,7 @@ func (c Calls) Trusted() map[[ed25519.PublicKeySize]byte]string { return c() }
 func (Calls) Amends(raw, first []byte, sentHere bool) bool {
 	body, caller := call.Parse(raw), call.Parse(first).Device
 	switch {
-	case body.Act != call.Update && body.Act != call.Cancel && body.Act != call.Resolved && body.Act != call.Note:
+	case body.Act != call.Update && body.Act != call.Cancel && body.Act != call.Resolved && body.Act != call.Note && body.Act != call.Strike:
 		return false
 	case body.Device != "":
 		return body.Device == caller

@@ -1,9 +1,11 @@
 package roll
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,8 +21,8 @@ import (
 const (
 	// calmAfter is how long there must have been no word on any call, and no order in force, for a CalmPeriod.
 	calmAfter = 6 * time.Hour
-	// Beside a few at once, a station has one word in newsTime. A desk has more for its receipts, and
-	// more again for as many as fill a word.
+	// Beside a few at once, a station has one word in newsTime. It has more for the ends of orders and a desk's
+	// receipts, and more again for as many as fill a word.
 	fewWords                            = 3
 	newsTime, receiptTime, fullWordTime = 2 * time.Minute, 10 * time.Second, 2 * time.Second
 	// mostMarks fit into a message beside the longest Setting.
@@ -29,12 +31,19 @@ const (
 	batchTime, idleTime = time.Second, 5 * time.Second
 )
 
+// Node is the part of a *floodlight.Node that a Herald uses.
+type Node interface {
+	Status() floodlight.Status
+	Wait(ctx context.Context, after floodlight.Cursor) error
+	Send(ctx context.Context, kind floodlight.Kind, body []byte, key string) (floodlight.ID, error)
+}
+
 // Herald speaks for a node that is a station. Its methods may be called from any goroutine.
 type Herald struct {
 	// Trust, if it is set before Run, gives the trusted keys as they are now. Otherwise the index has them.
 	Trust func() call.Trust
 
-	node    *floodlight.Node
+	node    Node
 	index   *index.Index
 	dir     string
 	setting atomic.Pointer[Setting]
@@ -54,12 +63,12 @@ type Herald struct {
 
 // ledger is how far a desk has come with its receipts. New calls do not wait for those that it had at first.
 type ledger struct {
-	office           string
+	trust            call.Trust // by which receipts counted
 	old, began, live floodlight.Cursor
 }
 
 // NewHerald makes the one of a node, with the Setting that its data folder has.
-func NewHerald(node *floodlight.Node, x *index.Index, dir string) *Herald {
+func NewHerald(node Node, x *index.Index, dir string) *Herald {
 	h := &Herald{
 		node: node, index: x, dir: dir, changed: make(chan struct{}, 1),
 		news: rate.NewLimiter(rate.Every(newsTime), fewWords), receipts: rate.NewLimiter(rate.Every(receiptTime), fewWords),
@@ -69,9 +78,7 @@ func NewHerald(node *floodlight.Node, x *index.Index, dir string) *Herald {
 	if err != nil {
 		slog.Warn("the node is no station until it is set again", "cause", err)
 	}
-	if h.setting.Store(&s); s == (Setting{}) {
-		h.told = &s
-	}
+	h.setting.Store(&s)
 	return h
 }
 
@@ -132,6 +139,7 @@ type word struct {
 	call.Body
 	ledger ledger // after it
 	news   bool   // readers would learn something from it, beside its receipts for calls
+	ends   bool   // such as that an order has ended
 	full   bool
 }
 
@@ -157,12 +165,12 @@ func (h *Herald) speak(ctx context.Context) error {
 		kind = floodlight.KindSOS
 	case due && len(h.node.Status().Links) > 0:
 		h.news.ReserveN(now, 1)
-	case !w.news || !h.news.AllowN(now, 1):
+	case !w.news || !h.news.AllowN(now, 1) && (!w.ends || !h.receipts.AllowN(now, 1)):
 		return nil
 	}
-	// A full mesh must not pass for a cut one.
+	// A full mesh or disk must not pass for a cut.
 	_, err = h.node.Send(ctx, kind, w.Encode(), "")
-	if _, refused := errors.AsType[*floodlight.MeshFullError](err); refused {
+	if _, refused := errors.AsType[*floodlight.MeshFullError](err); refused || kind != floodlight.KindSOS && errors.Is(err, floodlight.ErrDiskFull) {
 		_, err = h.node.Send(ctx, floodlight.KindSOS, w.Encode(), "")
 	}
 	if err == nil {
@@ -192,7 +200,7 @@ func (h *Herald) compose(ctx context.Context, s Setting, now time.Time) (w word,
 		if h.looked, w.EveryS = v.End(), int(Period.Seconds()); now.Sub(h.stirred) > calmAfter {
 			w.EveryS = int(CalmPeriod.Seconds())
 		}
-		if w.addHolds(orders, said.Holding); s.Kind == Desk && v.Trusted() != "" {
+		if w.addHolds(orders, said, now); s.Kind == Desk && v.Trusted() != "" {
 			if w.addReceipts(v, h.ledger); w.Got == "" {
 				h.ledger = w.ledger
 			}
@@ -201,26 +209,38 @@ func (h *Herald) compose(ctx context.Context, s Setting, now time.Time) (w word,
 	return w, err
 }
 
-// addHolds names each order again long before readers forget that it was named, so that lost words do no harm.
-func (w *word) addHolds(orders []Order, before []call.Marks) {
-	known, lately := receiptsIn(before), receiptsIn(before[:min(len(before), index.StationWords/2)])
-	var news, repeats []call.Mark
+// addHolds names every order in force, so that a reader needs no earlier word. If they are too many, it names
+// each again long before readers forget it.
+func (w *word) addHolds(orders []Order, said index.Station, now time.Time) {
+	const room = mostMarks * 2 / 3
+	editions, spoke := editionsOf(orders), cmp.Or(said.Heard, now)
+	known := receiptsIn(said.Holding, spoke, editions)
+	lately := receiptsIn(said.Holding[:min(len(said.Holding), index.StationWords/2)], spoke, editions)
+	lost := maps.Clone(known.outdated)
+	var news, repeats, rest, ends []call.Mark
 	for i := range orders {
-		switch o := &orders[i]; {
-		case o.Missing > 0 && o.Withdrawal == nil:
+		o := &orders[i]
+		switch delete(lost, o.mark>>editionBits); {
+		case o.Missing > 0 && o.inForce():
 		case known.lack(o):
 			news = append(news, o.mark)
-		case lately.lack(o):
+		case o.inForce() && lately.lack(o):
 			repeats = append(repeats, o.mark)
+		case o.inForce():
+			rest = append(rest, o.mark)
+		case o.Withdrawal != nil && now.Sub(o.Heard) < travelTime: // a reader may hear it after this word
+			ends = append(ends, o.mark)
 		}
+		w.ends = w.ends || !o.inForce() && known.lack(o)
 	}
-	all := slices.Concat(news, repeats)
-	w.Holds, w.news = call.MarksOf(all[:min(len(all), mostMarks*2/3)]), len(news) > 0
+	all := slices.Concat(news, repeats, rest, ends)
+	w.Holds, w.news = call.MarksOf(all[:min(len(all), room)]), len(news)+len(lost) > 0
+	w.Afresh = len(all)-len(ends) <= room || len(lost) > 0 || len(said.Holding) == 0
 }
 
 func (w *word) addReceipts(v *index.View, l ledger) {
-	if l.office != v.Trusted() {
-		l = ledger{office: v.Trusted(), began: v.End(), live: v.End()}
+	if trust := v.Reader().Trust; !maps.Equal(l.trust, trust) {
+		l = ledger{trust: trust, began: v.End(), live: v.End()}
 	}
 	var live, old []call.Mark
 	room := mostMarks - len(w.Holds)/call.MarkBytes

@@ -43,7 +43,7 @@ type Station struct {
 	Lagging   bool      `json:"-"`              // it has lacked something for a Period
 }
 
-// Lack is an order in force that a station has not said that it holds, or the withdrawal of one that it has.
+// Lack is an order in force that a station has not said that it holds, or the end of one that it may still show.
 type Lack struct {
 	Topic     string `json:"topic"`
 	Office    string `json:"office"`
@@ -58,8 +58,11 @@ type Order struct {
 	Held, Lacking []string // the ids of stations
 
 	// Half of a mark stands for the topic, and the rest for the edition. It is odd for a withdrawal.
-	mark call.Mark
+	mark    call.Mark
+	expired bool
 }
+
+func (o *Order) inForce() bool { return o.Withdrawal == nil && !o.expired }
 
 const editionBits = 4 * call.MarkBytes
 
@@ -70,40 +73,57 @@ func ordersOf(list *notice.List, now time.Time) (orders []Order) {
 	}
 	all := list.First(notice.Most)
 	for i := range all {
-		switch n, topic := &all[i], digest(all[i].Topic)<<editionBits; {
-		case n.UntilS != 0 && n.UntilS < now.Unix():
-		case n.Withdrawal != nil:
+		if n, topic := &all[i], digest(all[i].Topic)<<editionBits; n.Withdrawal != nil {
 			orders = append(orders, Order{Notice: n, mark: topic | digest(n.LastSeq) | 1})
-		default:
-			orders = append(orders, Order{Notice: n, mark: topic | digest(n.Edition, n.Text)&^1})
+		} else {
+			orders = append(orders, Order{Notice: n, mark: topic | digest(n.Edition, n.Text)&^1, expired: expired(n, now)})
 		}
 	}
 	return orders
 }
 
-// receipts is the marks in some of a station's words, and the topics of those that were in force.
-type receipts struct{ marks, topics map[call.Mark]bool }
+// expired waits for the desk's clock too, as the pages do.
+func expired(n *notice.Notice, now time.Time) bool {
+	return n.UntilS != 0 && n.UntilS < now.Unix()-max(n.Heard.Unix()-n.Message.Sent.Unix(), 0)
+}
 
-func receiptsIn(words []call.Marks) receipts {
-	r := receipts{map[call.Mark]bool{}, map[call.Mark]bool{}}
+func editionsOf(orders []Order) map[call.Mark]bool {
+	marks := map[call.Mark]bool{}
+	for i := range orders {
+		marks[orders[i].mark] = true
+	}
+	return marks
+}
+
+// receipts is what some of a station's words say.
+type receipts struct {
+	marks    map[call.Mark]bool
+	outdated map[call.Mark]bool // the topics on which it shows an edition that is not the latest
+	at       time.Time          // of the last of them
+}
+
+func receiptsIn(words []call.Marks, at time.Time, latest map[call.Mark]bool) receipts {
+	r := receipts{map[call.Mark]bool{}, map[call.Mark]bool{}, at}
 	for _, holds := range words {
 		for mark := range holds.All() {
-			if r.marks[mark] = true; mark&1 == 0 {
-				r.topics[mark>>editionBits] = true
+			if r.marks[mark] = true; mark&1 == 0 && !latest[mark] {
+				r.outdated[mark>>editionBits] = true
 			}
 		}
 	}
 	return r
 }
 
+// lack allows that the station may have had an order since it last spoke.
 func (r receipts) lack(o *Order) bool {
-	return !r.marks[o.mark] && (o.Withdrawal == nil || r.topics[o.mark>>editionBits])
+	return !r.marks[o.mark] && (o.inForce() || r.outdated[o.mark>>editionBits] || o.Withdrawal != nil && !r.at.After(o.Heard))
 }
 
 // Call returns the stations, with alarms first and then by name, and the orders with their receipts.
 func Call(v *index.View, list *notice.List) (stations []Station, orders []Order) {
 	now := v.Reader().Now
 	stations, orders = []Station{}, ordersOf(list, now)
+	editions := editionsOf(orders)
 	for _, said := range v.Stations() {
 		s := Station{
 			ID: floodlight.Fingerprint(said.Message.Origin), Setting: Setting{said.Name, Other, said.Place, said.At}, Grid: said.At.Grid(),
@@ -113,7 +133,7 @@ func Call(v *index.View, list *notice.List) (stations []Station, orders []Order)
 		if kind := Kind(said.Kind); slices.Contains(Kinds, kind) {
 			s.Kind = kind
 		}
-		s.check(orders, receiptsIn(said.Holding), now)
+		s.check(orders, receiptsIn(said.Holding, said.Heard, editions), now)
 		stations = append(stations, s)
 	}
 	slices.SortFunc(stations, func(a, b Station) int {
@@ -125,7 +145,7 @@ func Call(v *index.View, list *notice.List) (stations []Station, orders []Order)
 		}
 		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.ID, b.ID))
 	})
-	return stations, orders
+	return stations, slices.DeleteFunc(orders, func(o Order) bool { return o.expired })
 }
 
 // silent reports whether a station has missed two words. A plea ends the calm, so one is then due at once.
@@ -161,7 +181,7 @@ func (s *Station) check(orders []Order, given receipts, now time.Time) {
 				continue
 			}
 			line, _, _ := strings.Cut(o.Text, "\n")
-			s.Lacks = append(s.Lacks, Lack{o.Topic, o.Verified, fmt.Sprintf("%.80s", line), o.Withdrawal != nil, max(int64(since.Seconds()), 0)})
+			s.Lacks = append(s.Lacks, Lack{o.Topic, o.Verified, fmt.Sprintf("%.80s", line), !o.inForce(), max(int64(since.Seconds()), 0)})
 		}
 	}
 	s.Alarm = s.Silent || s.Lagging

@@ -31,6 +31,7 @@ func (c *CatchUp) Keep(from link.Slot, m *message.Message, age time.Duration) (n
 		c.holdings.Carry(m)
 	} else {
 		c.noteFetched(m, late)
+		late = late || age+c.presence.Unread() >= wire.FreshFor // or its arrival would date it
 		c.holdings.Put(m, holdings.Arrival{Fresh: age < wire.FreshFor, Late: late, Owed: owed, Order: order})
 	}
 	if !news {

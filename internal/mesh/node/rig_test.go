@@ -41,6 +41,8 @@ type faultyDisk struct {
 	losses uint64
 	orders []message.Key // that stand
 	reading
+
+	lastLate message.Key
 }
 
 func (d *faultyDisk) Losses() uint64 { return d.losses + d.Disk.Losses() }
@@ -59,7 +61,10 @@ func (d *faultyDisk) Append(m *message.Message) error {
 	return d.Disk.Append(m)
 }
 
-func (d *faultyDisk) AppendLate(m *message.Message) error { return d.Append(m) }
+func (d *faultyDisk) AppendLate(m *message.Message) error {
+	d.lastLate = m.Key
+	return d.Append(m)
+}
 
 // trusting spares the tests the cost of signatures.
 type trusting struct{ message.Direct }

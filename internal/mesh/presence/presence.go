@@ -20,21 +20,34 @@ type Presence struct {
 	everLinked bool
 	returning  bool          // it is fetching what it missed while it was off, paused or long out of range
 	returnEnds time.Duration // at the earliest, since the first neighbours may be returning too
+	wokeAt     time.Duration
+	pause      time.Duration // which ended then
 }
 
 // New returns that of a node which has just started.
 func New(base *part.Base) Presence {
 	p := Presence{Base: base, linkedAt: base.Now, nearAt: base.Now}
 	p.Paused(link.Never)
+	p.pause = 0 // nothing has waited for a node that was off
 	return p
 }
 
 // Paused takes how long the node has stood still, if that is more than a stall.
 func (p *Presence) Paused(pause time.Duration) {
+	p.wokeAt, p.pause = p.Now, pause
 	p.returnFor(longAbsence / 4)
 	if pause > part.HeldUpAfter {
 		p.comeBack()
 	}
+}
+
+// Unread is how long what it reads now may have lain in its radio, while it stood still.
+func (p *Presence) Unread() time.Duration {
+	const drainTime = time.Second
+	if p.Now > p.wokeAt+drainTime {
+		return 0
+	}
+	return p.pause
 }
 
 // OnBack takes how long ago a neighbour's absence ended.

@@ -1,0 +1,13 @@
+# A full shelter forgot that a call had reached the desk
+
+**Found by** a model tester (`full_shelter_forgets_reached`). The call stayed, and its receipt went.
+
+**Cause.** A desk's word is about up to 150 calls, so the store keeps it with none.
+
+**Fix.** The index notes each receipt that it shows for an own call, in `cache/receipts`. It counts only while its key is trusted.
+
+**Test.** `TestAnOwnCallThatHasReachedTheDeskStaysSo`, which failed before.
+
+**Not chosen.** A desk that repeated receipts would take 80 minutes to go round 4,000 calls. Keeping the words would use up the room for closes.
+
+**What is left.** The file has the latest 3,072 to 4,096, and is in no backup. A receipt that is given up before anybody has read it is not shown.
