@@ -35,7 +35,7 @@ func (c *Client) roundTrip(request *http.Request) (*http.Response, error) {
 		switch closed := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET); {
 		case get && waitS == 0 && errors.Is(err, errSilent):
 			allowed *= 2
-		case !get || !closed || time.Since(began) > crowdedPatience:
+		case !get || !closed || request.Context().Err() != nil || time.Since(began) > crowdedPatience:
 			return response, err
 		}
 	}

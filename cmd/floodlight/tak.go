@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -53,7 +54,7 @@ func (f takFlags) dialer(address string) (func(context.Context) (net.Conn, error
 	plain := &net.Dialer{Timeout: answerTimeout}
 	dial, port := plain.DialContext, "8087"
 	if server.Scheme == "tls" {
-		config, err := f.tlsConfig()
+		config, err := f.tlsConfig(server.Hostname())
 		if err != nil {
 			return nil, err
 		}
@@ -66,12 +67,16 @@ func (f takFlags) dialer(address string) (func(context.Context) (net.Conn, error
 	}, nil
 }
 
-func (f takFlags) tlsConfig() (*tls.Config, error) {
-	config := &tls.Config{ServerName: f.serverName}
+func (f takFlags) tlsConfig(host string) (*tls.Config, error) {
+	config := &tls.Config{ServerName: cmp.Or(f.serverName, host)}
 	if f.ca != "" {
 		pem, err := os.ReadFile(f.ca)
 		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(pem) {
 			return nil, cmp.Or(err, fmt.Errorf("--ca: %s has no certificate in PEM", f.ca))
+		}
+		config.InsecureSkipVerify = true // since verifyServer does it
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			return verifyServer(state.PeerCertificates, config.RootCAs, config.ServerName)
 		}
 	}
 	if f.cert != "" || f.key != "" {
@@ -82,4 +87,19 @@ func (f takFlags) tlsConfig() (*tls.Config, error) {
 		config.Certificates = []tls.Certificate{own}
 	}
 	return config, nil
+}
+
+// verifyServer makes the usual checks, but takes the common name of a certificate that has no other, as FreeTAKServer's.
+func verifyServer(chain []*x509.Certificate, roots *x509.CertPool, name string) error {
+	leaf, options := chain[0], x509.VerifyOptions{DNSName: name, Roots: roots, Intermediates: x509.NewCertPool()}
+	for _, c := range chain[1:] {
+		options.Intermediates.AddCert(c)
+	}
+	if len(leaf.DNSNames)+len(leaf.IPAddresses) == 0 {
+		if options.DNSName = ""; !strings.EqualFold(leaf.Subject.CommonName, name) {
+			return fmt.Errorf("its certificate is for %q, not %q (see --server-name)", leaf.Subject.CommonName, name)
+		}
+	}
+	_, err := leaf.Verify(options)
+	return err
 }

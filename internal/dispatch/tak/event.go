@@ -49,7 +49,15 @@ type point struct {
 	HeightWithin string `xml:"le,attr"`
 }
 
+// link names the marker that an alert is about. ATAK lists and announces no alert without one.
+type link struct {
+	UID      string `xml:"uid,attr"`
+	Type     string `xml:"type,attr"`
+	Relation string `xml:"relation,attr"`
+}
+
 type detail struct {
+	Link    link `xml:"link"`
 	Contact struct {
 		Callsign string `xml:"callsign,attr"`
 	} `xml:"contact"`
@@ -74,6 +82,7 @@ func newEvent(uid, kind string, now time.Time) event {
 // eventOf is an emergency while the call is open, and then its cancellation.
 func eventOf(c *schema.Call, now time.Time) event {
 	e, d := newEvent("floodlight-"+floodlight.ID(c.ID).String(), alertType, now), &detail{Remarks: remarks(c)}
+	d.Link = link{e.UID, alertType, "p-p"}
 	words := []string{"SOS", c.Code}
 	if c.Exercise != "" {
 		e.Opex, words[0] = "e-"+c.Exercise, "EXERCISE"
@@ -95,9 +104,17 @@ func eventOf(c *schema.Call, now time.Time) event {
 	d.Contact.Callsign = strings.Join(words, " ")
 	if d.Emergency.Callsign, e.Detail = d.Contact.Callsign, d; c.State == call.StateOpen {
 		d.Emergency.Type = "911 Alert"
-	} else {
-		e.Type, d.Emergency.Cancel = cancelType, true
+		return e
 	}
+	return e.cancelled("")
+}
+
+// cancelled ends an alert. ATAK briefly shows the reason, after the alert's name.
+func (e event) cancelled(reason string) event {
+	d := *e.Detail
+	d.Emergency.Type, d.Emergency.Cancel = "", true
+	d.Emergency.Callsign += reason
+	e.Type, e.Detail = cancelType, &d
 	return e
 }
 
@@ -116,6 +133,9 @@ func remarks(c *schema.Call) string {
 	add(c.Partial, "Doubt", "some messages may be missing")
 	add(c.JoinedTo != schema.ID{}, "Duplicate of", call.CodeOf(floodlight.ID(c.JoinedTo)))
 	news := c.UpdateLines()
+	if latest := c.Latest(); latest.Act == call.Note {
+		news = append(news, latest.Line("note"))
+	}
 	slices.Reverse(news)
 	all := strings.Join(slices.Concat(lines, c.AssignmentLines(), c.RivalLines(), news, []string{c.Line("call")}, c.ReplyLines()), "\n")
 	return fmt.Sprintf("%.*s", mostRemarkRunes, all)

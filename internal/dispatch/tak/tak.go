@@ -77,10 +77,14 @@ func (s *Sender) serve(ctx context.Context, conn net.Conn) error {
 	defer lose(nil)
 	context.AfterFunc(ctx, func() { conn.Close() })
 	go func() { lose(fmt.Errorf("%w: %w", errLost, listen(conn))) }()
-	err := s.send(ctx, func(e event) {
-		encoded, _ := xml.Marshal(e) // it has only texts
+	err := s.send(ctx, func(events ...event) {
+		var lines []byte
+		for _, e := range events {
+			encoded, _ := xml.Marshal(e) // it has only texts
+			lines = append(append(lines, encoded...), '\n')
+		}
 		_ = conn.SetWriteDeadline(time.Now().Add(deadTime))
-		if _, err := conn.Write(append(encoded, '\n')); err != nil {
+		if _, err := conn.Write(lines); err != nil {
 			lose(fmt.Errorf("%w: %w", errLost, err))
 		}
 	})
@@ -89,8 +93,9 @@ func (s *Sender) serve(ctx context.Context, conn net.Conn) error {
 }
 
 // send asks for the changes before each page of a sweep, so that no new call waits behind the old ones.
-func (s *Sender) send(ctx context.Context, write func(event)) error {
+func (s *Sender) send(ctx context.Context, write func(...event)) error {
 	var pinged time.Time
+	shown := newShown()
 	ping := func() {
 		if time.Since(pinged) >= pingTime {
 			pinged = time.Now()
@@ -104,7 +109,11 @@ func (s *Sender) send(ctx context.Context, write func(event)) error {
 			return false, err
 		}
 		for i := range page.Calls {
-			write(eventOf(&page.Calls[i], time.Now()))
+			write(shown.eventsFor(&page.Calls[i], time.Now())...)
+			ping()
+		}
+		for _, e := range shown.repeats(time.Now()) {
+			write(e)
 			ping()
 		}
 		if ctx.Err() == nil {
@@ -121,6 +130,9 @@ func (s *Sender) send(ctx context.Context, write func(event)) error {
 			sweeps = append([]sweep{openCalls}, sweeps...)
 		} else if len(sweeps) == 0 {
 			wait = pingTime
+		}
+		if len(shown.unsettled) > 0 {
+			wait = min(wait, settleTime)
 		}
 		if _, err := pass(&s.news, nil, wait); err != nil {
 			return err
