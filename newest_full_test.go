@@ -10,13 +10,11 @@ import (
 	"time"
 
 	"floodlight.example/floodlight"
-	"floodlight.example/floodlight/internal/support/knownbug"
 	"floodlight.example/floodlight/meshtest"
 )
 
-// The boat's older messages use up the catch-up's room, so the relay takes only the keys of the town's.
-// It then seeks only status that is newer than the middle of its logs, which live messages have made recent.
-func TestKnownBugFullRelayKeepsOlderStatusThanItDeclines(t *testing.T) {
+// Which of the town's status the relay keeps depends on timing: see TestKnownBugFullRelayKeepsOlderStatusThanItDeclines, in package node.
+func TestFullRelayPassesOnStatusThatItDeclinesAndDoesNotClaimIt(t *testing.T) {
 	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
 		status := func(node *floodlight.Node, size, count int, gap time.Duration) (ids []floodlight.ID) {
 			for i := range count {
@@ -27,10 +25,9 @@ func TestKnownBugFullRelayKeepsOlderStatusThanItDeclines(t *testing.T) {
 		}
 		boat, town := must(mesh.Add("boat")), must(mesh.Add("town"))
 		time.Sleep(40 * time.Second)
-		var older []floodlight.ID
 		for i := range 600 {
 			send(t, boat, fmt.Sprintf("%2000d", i), 1)
-			older = append(older, status(boat, 2000, 1, 40*time.Millisecond)...)
+			status(boat, 2000, 1, 40*time.Millisecond)
 		}
 		time.Sleep(10 * time.Second)
 		newerAt, newer := time.Now(), status(town, 10, 10, 0)
@@ -50,13 +47,10 @@ func TestKnownBugFullRelayKeepsOlderStatusThanItDeclines(t *testing.T) {
 		held := func(ids []floodlight.ID) int {
 			return len(slices.DeleteFunc(ids, func(id floodlight.ID) bool { return !slices.Contains(has, id) }))
 		}
-		var symptom error
-		if got := held(newer); got < len(newer) {
-			symptom = fmt.Errorf("it holds %d of the %d newer ones, and %d older", got, len(newer), held(older))
+		if held(newer) < len(newer) {
 			if since := relay.Status().KeptSince; since.Before(newerAt) {
 				t.Errorf("it says that it has everything since %v", since)
 			}
 		}
-		knownbug.Shows(t, symptom)
 	})
 }
