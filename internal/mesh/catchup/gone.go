@@ -66,6 +66,7 @@ func (c *CatchUp) OnGone(s link.Slot, payload []byte) error {
 	if err != nil {
 		return err
 	}
+	c.pipes.OnGone(s, gone)
 	l := &c.slots[s]
 	nowhere := slices.DeleteFunc(gone.Keys,
 		func(key message.Key) bool { return c.Puller.Gone(c.Now, s, key) || c.holdings.Had(key) })

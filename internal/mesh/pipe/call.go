@@ -13,7 +13,8 @@ import (
 
 // A call spreads through the phones that are pipes, and ends at those that are not. Each echoes it
 // once all its other links have, with the best sources that they and it know of. So the caller
-// gets one short list however large the mesh is, and knows when it is whole.
+// gets one short list however large the mesh is, and knows when it is whole. A caller with room
+// repeats a call whose echo was full, and gets the next sources, until it has heard of them all.
 
 const (
 	// mostCalls bounds those that are remembered of one link.
@@ -40,6 +41,10 @@ type call struct {
 	from      link.Slot // None for the node's own
 	at        time.Duration
 	pending   link.Set
+
+	room   bool          // the caller has, so it may ask for more
+	untold []wire.Source // that the last echo had no room for
+	more   link.Set      // links whose last echo was full
 }
 
 // OnStanding follows a change of a neighbour's standing. A new link is put the last call of each
@@ -82,10 +87,12 @@ func (p *Pipes) OnCall(s link.Slot, payload []byte) error {
 	case err != nil:
 	case known != nil && known.pending.Has(s): // the two have crossed, and each counts as an echo
 		p.echoed(known, link.Only(s))
+	case known != nil && known.from == s && known.pending == 0:
+		p.turnPage(known)
 	case known != nil || !p.admits(s):
 		p.send(s, wire.AppendEcho(nil, wire.Echo{Number: q.Number, Partial: known == nil}))
 	default:
-		c := &call{Echo: p.echo(q), payload: slices.Clone(payload), from: s}
+		c := &call{Echo: p.echo(q), payload: slices.Clone(payload), from: s, room: q.Room}
 		var onward link.Set
 		if p.pipesFor(s) { // a link that is not yet searched may not have said that it takes calls
 			onward = (p.takers | p.Up()&^p.catchUp.Compared()) &^ link.Only(s)
@@ -94,6 +101,7 @@ func (p *Pipes) OnCall(s link.Slot, payload []byte) error {
 				c.Sources = append(c.Sources, p.sourceOn(other))
 			}
 		}
+		p.open = append(p.open, c)
 		p.spread(c, onward)
 		p.Work()
 	}
@@ -163,8 +171,18 @@ func (p *Pipes) spread(c *call, links link.Set) {
 	for s := range links.All() {
 		c.pending.Put(s, p.send(s, c.payload))
 	}
-	c.at, c.Partial, p.open = p.Now, c.Partial || c.pending != links, append(p.open, c)
+	c.at, c.Partial = p.Now, c.Partial || c.pending != links
 	p.echoed(c, 0)
+}
+
+// turnPage echoes a call again, with the next sources. It first asks for more, unless it can fill the echo.
+func (p *Pipes) turnPage(c *call) {
+	var links link.Set
+	if len(c.untold) < wire.MaxSources {
+		links, c.more = c.more, 0
+	}
+	c.Sources, c.untold = c.untold, nil
+	p.spread(c, links)
 }
 
 // OnEcho takes an echo. One that comes late, as from a new link, goes on by itself.
@@ -183,7 +201,10 @@ func (p *Pipes) OnEcho(s link.Slot, payload []byte) error {
 		}
 	}
 	c.Partial, c.Callers = c.Partial || e.Partial, min(c.Callers+e.Callers, wire.MaxMeasure)
-	c.Sources = best(c.Sources)
+	c.Sources = p.best(c.Sources)
+	if c.room && wire.EchoFull(len(e.Sources), len(payload)) {
+		c.more.Put(s, true)
+	}
 	p.echoed(c, link.Only(s))
 	p.Work()
 	return nil
@@ -193,8 +214,8 @@ func (p *Pipes) OnEcho(s link.Slot, payload []byte) error {
 // still hold a few old messages: their own, and their lot.
 func likely(s wire.Source) bool { return s.Hits > 0 || s.Room }
 
-// best puts the most promising sources first, and drops the last.
-func best(sources []wire.Source) []wire.Source {
+// best puts the most promising sources first. It keeps an echo's worth for each link, and two for the node's own and those left over.
+func (p *Pipes) best(sources []wire.Source) []wire.Source {
 	rank := func(s wire.Source) int {
 		if s.Room {
 			return 2*int(s.Hits) + 1
@@ -204,7 +225,7 @@ func best(sources []wire.Source) []wire.Source {
 	slices.SortStableFunc(sources, func(a, b wire.Source) int {
 		return cmp.Or(rank(b)-rank(a), b.Stock-a.Stock, len(a.Way)-len(b.Way))
 	})
-	return sources[:min(len(sources), wire.MaxSources)]
+	return sources[:min(len(sources), (len(p.slots)+2)*wire.MaxSources)]
 }
 
 // echoed notes that some links have no more to say to a call, and echoes it if none has.
@@ -215,7 +236,10 @@ func (p *Pipes) echoed(c *call, links link.Set) {
 	if c.from == link.None {
 		p.hear(c.Echo, len(c.payload))
 	} else {
-		p.send(c.from, wire.AppendEcho(nil, c.Echo))
+		page, rest := c.Page()
+		if p.send(c.from, page); c.room {
+			c.untold = p.best(append(c.untold, rest...))
+		}
 	}
 	c.Echo = wire.Echo{Number: c.Number}
 }

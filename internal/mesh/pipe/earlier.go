@@ -1,6 +1,8 @@
 package pipe
 
 import (
+	"slices"
+
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/reconcile"
@@ -49,7 +51,7 @@ func (p *Pipes) nameEarlier() {
 	for s := range (p.earlier() &^ p.named).All() {
 		p.named.Put(s, true)
 		for _, c := range p.lastCalls(s) {
-			c.Sources = best(append(c.Sources, p.sourceOn(s)))
+			c.Sources = p.best(append(c.Sources, p.sourceOn(s)))
 			p.echoed(c, 0)
 		}
 	}
@@ -89,6 +91,22 @@ func (p *Pipes) OnRelayedAnswer(s link.Slot, payload []byte) {
 	l.asks, l.put, reply.Body = l.asks[1:], l.put-1, payload
 	p.Use(s, 0)
 	p.route(reply)
+}
+
+// OnGone takes keys that such a neighbour has no body for. It fetches those only on an errand. So the caller is told
+// of the ones that its ask has turned up, and the neighbour is sent for the ones that a caller then wants.
+func (p *Pipes) OnGone(s link.Slot, gone wire.Gone) {
+	switch {
+	case gone.Listed && p.Relaying(s):
+		reply := p.slots[s].asks[0].reply
+		reply.Type, reply.Body = wire.TypeGone, wire.AppendKeys(nil, gone.Keys)
+		p.route(reply)
+	case !gone.Listed && p.earlier().Has(s):
+		wanted := slices.DeleteFunc(slices.Clone(gone.Keys), func(key message.Key) bool { return p.wanters(key)&^link.Only(s) == 0 })
+		if len(wanted) > 0 {
+			p.sendAs(s, wire.TypeErrand, wire.AppendErrand(nil, wire.Errand{Ways: wire.MaxWays, Keys: wanted}))
+		}
+	}
 }
 
 // OnErrand sends what the node holds of an errand. A pipe shares out its ways along the tree for the rest.

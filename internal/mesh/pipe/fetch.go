@@ -30,24 +30,43 @@ type fetch struct {
 	asked   map[message.Key]time.Duration // when
 	surplus int                           // that the source has, until the search says more
 	listed  bool                          // something that the node lacks
+	// A source of an earlier release also names what it has no body for, and can be sent for that. Nobody says if it is not to be had.
+	named   []message.Key // and not yet sent for
+	sentFor map[message.Key]bool
 
 	window         int
 	trip           time.Duration // of the first ask
 	delay, heardAt time.Duration
 }
 
-func (f *fetch) awaits(key message.Key) bool { return f != nil && f.asked[key] != 0 }
-
-// ToCome is about how many messages the node has yet to get from the source that it is searching.
-func (p *Pipes) ToCome() int {
-	f := p.fetch
-	switch {
-	case f == nil:
-		return 0
-	case !f.Room: // it has had more than it holds
-		return len(f.found) + len(f.asked)
+// fetchOf is the fetch that awaits a message, or nil.
+func (p *Pipes) fetchOf(key message.Key) (awaiting *fetch) {
+	for _, f := range p.fetches {
+		if f.asked[key] != 0 {
+			return f
+		} else if f.sentFor[key] {
+			awaiting = f
+		}
 	}
-	return max(f.surplus, f.session.Likely()+len(f.found)+len(f.asked))
+	return awaiting
+}
+
+// needs reports whether a message is to be asked for: the node lacks it, has room, and has asked no source that holds it.
+func (p *Pipes) needs(key message.Key) bool {
+	f := p.fetchOf(key)
+	return (f == nil || f.asked[key] == 0) && !p.holdings.Had(key) && p.catchUp.MayFetch(key.Kind())
+}
+
+// ToCome is about how many messages the node has yet to get from the sources that it is searching.
+func (p *Pipes) ToCome() (most int) {
+	for _, f := range p.fetches {
+		count := len(f.found) + len(f.asked)
+		if f.Room { // or it has had more than it holds
+			count = max(f.surplus, f.session.Likely()+count)
+		}
+		most = max(most, count)
+	}
+	return most
 }
 
 func (p *Pipes) beginFetch(source wire.Source) {
@@ -55,12 +74,12 @@ func (p *Pipes) beginFetch(source wire.Source) {
 		return
 	}
 	f := &fetch{
-		Source: source, number: p.next(), asked: map[message.Key]time.Duration{},
+		Source: source, number: p.next(), asked: map[message.Key]time.Duration{}, sentFor: map[message.Key]bool{},
 		window: leastWindow, delay: time.Duration(len(source.Way)) * p.Tree.RoundTrip(), heardAt: p.Now,
 	}
 	// Two phones with room compare everything, which is quicker than to wait for the keys to spread.
 	whole := source.Room && p.catchUp.HasRoom()
-	if p.fetch = f; whole {
+	if p.fetches = append(p.fetches, f); whole {
 		f.surplus = source.Stock - summarise(p.holdings.Stored(), p.called).Count
 	}
 	f.session.Seek(func(r wire.Range) wire.Range {
@@ -69,49 +88,65 @@ func (p *Pipes) beginFetch(source wire.Source) {
 		}
 		return reconcile.Around(p.catchUp.Lacks(), r).Join(r.Within(p.hidden(p.pipes, r.Lo.Kind())))
 	})
+	p.workOnFetch(f)
 }
 
-func (p *Pipes) workOnFetch() {
-	f, open := p.fetch, true
-	put := func(t wire.Type, body []byte) {
-		open = open && p.route(wire.Piped{Type: t, Number: f.number, Source: f.ID, Ahead: f.Way, Body: body})
-	}
+// nextWants moves keys into the windows, and returns them.
+func (p *Pipes) nextWants(f *fetch) (keys []message.Key) {
 	if len(f.asked) <= f.window*3/4 {
-		var keys []message.Key
 		for ; len(f.found) > 0 && len(f.asked) < f.window; f.found = f.found[1:] {
-			if key := f.found[0]; !p.holdings.Had(key) && p.catchUp.MayFetch(key.Kind()) {
+			if key := f.found[0]; p.needs(key) {
 				keys, f.asked[key] = append(keys, key), p.Now
 			}
 		}
-		for some := range slices.Chunk(keys, wire.MaxKeys) {
-			put(wire.TypeWant, wire.AppendKeys(nil, some))
+	}
+	if len(f.sentFor) <= mostWindow*3/4 {
+		for ; len(f.named) > 0 && len(f.sentFor) < mostWindow; f.named = f.named[1:] {
+			if key := f.named[0]; p.needs(key) {
+				keys, f.sentFor[key] = append(keys, key), true
+			}
 		}
 	}
-	if len(f.found) < 2*mostWindow && (likely(f.Source) || p.Now >= p.paidAt-vainAhead) {
+	return keys
+}
+
+func (p *Pipes) workOnFetch(f *fetch) {
+	open, patience := true, leastPatience+p.waited+4*f.delay
+	put := func(t wire.Type, body []byte) {
+		open = open && p.route(wire.Piped{Type: t, Number: f.number, Source: f.ID, Ahead: f.Way, Body: body})
+	}
+	if len(f.sentFor) > 0 && p.Now-f.heardAt > patience {
+		clear(f.sentFor)
+		f.heardAt = p.Now
+	}
+	for some := range slices.Chunk(p.nextWants(f), wire.MaxKeys) {
+		put(wire.TypeWant, wire.AppendKeys(nil, some))
+	}
+	if len(f.found)+len(f.named) < 2*mostWindow && (likely(f.Source) || p.Now >= p.paidAt-vainAhead) {
 		mostKeys := wire.MaxKeys + int(f.trip/max(recordShare*p.Queue.Airtime(part.KeyBytes), time.Microsecond))
 		f.session.Ask(p.holdings.Stored(), p.catchUp.MayFetch, min(mostKeys, 16*mostWindow), func(ask wire.Part) {
 			put(wire.TypeAsk, wire.AppendAsk(nil, ask))
 		})
 	}
-	if silent := p.Now - f.heardAt; !open || silent > leastPatience+p.waited+4*f.delay {
+	if silent := p.Now - f.heardAt; !open || silent > patience {
 		p.waited = min(silent, echoTimeout)
-		p.endFetch(false)
-	} else if !f.session.Waiting() && len(f.found)+len(f.asked) == 0 {
-		p.endFetch(true)
+		p.endFetch(f, false)
+	} else if !f.session.Waiting() && len(f.found)+len(f.asked)+len(f.named)+len(f.sentFor) == 0 {
+		p.endFetch(f, true)
 	}
 }
 
 // endFetch notes what a search has shown. The keys of what has not come are missed ones from then on.
-func (p *Pipes) endFetch(done bool) {
-	f := p.fetch
-	if p.fetch = nil; done && !f.listed && f.session.Idle() {
+func (p *Pipes) endFetch(f *fetch, done bool) {
+	p.fetches = slices.DeleteFunc(p.fetches, func(other *fetch) bool { return other == f })
+	if done && !f.listed && f.session.Idle() {
 		if p.searched == nil || len(p.searched) == mostSearched {
 			p.searched = map[uint32]uint32{}
 		}
 		p.searched[f.ID] = f.Edition + p.era
 	}
-	if p.fruitful { // the other sources were chosen for what the node lacked before
-		p.sources = nil
+	if p.fruitful && !p.sweeps(f.Source) { // the other sources were chosen for what the node lacked before
+		p.sources, p.paged = nil, nil
 	}
 	if !done && (likely(f.Source) || f.listed) {
 		p.Stir()
@@ -120,24 +155,31 @@ func (p *Pipes) endFetch(done bool) {
 	}
 }
 
-// onReply takes a source's answer, or its word that it has given up some messages since.
+// onReply takes a source's answer, or its word that it has no body for some messages.
 func (p *Pipes) onReply(r wire.Piped) {
-	f := p.fetch
-	if f == nil || r.Number != f.number {
+	at := slices.IndexFunc(p.fetches, func(f *fetch) bool { return f.number == r.Number })
+	if at < 0 {
 		return
 	}
-	if f.trip, f.heardAt = cmp.Or(f.trip, p.Now-f.heardAt), p.Now; !likely(f.Source) {
+	f := p.fetches[at]
+	needless := func(key message.Key) bool { return p.holdings.Had(key) || !p.catchUp.HasUseFor(key) }
+	f.trip, f.heardAt = cmp.Or(f.trip, p.Now-f.heardAt), p.Now
+	if p.trip = f.trip; !likely(f.Source) {
 		p.paidAt = max(p.paidAt, p.Now) + max(part.VainShare*p.Queue.Airtime(len(r.Body)), part.LeastAnswerCost)
 	}
 	if r.Type == wire.TypeGone {
 		keys, _ := wire.ParseKeys(r.Body, nil)
 		for _, key := range keys {
-			delete(f.asked, key)
+			if f.asked[key] != 0 {
+				delete(f.asked, key)
+			} else if f.session.Waiting() && len(f.named) < mostWanted && !needless(key) {
+				f.named, f.listed = append(f.named, key), true
+			}
 		}
 	} else if a, err := wire.ParseAnswer(r.Body); err != nil || f.session.Answered(p.holdings.Stored(), a) != nil {
-		p.endFetch(false)
+		p.endFetch(f, false)
 	} else {
-		a.Keys = slices.DeleteFunc(a.Keys, func(key message.Key) bool { return p.holdings.Had(key) || !p.catchUp.HasUseFor(key) })
+		a.Keys = slices.DeleteFunc(a.Keys, needless)
 		f.found, f.listed = append(f.found, a.Keys...), f.listed || len(a.Keys) > 0
 	}
 	p.Work()
@@ -146,18 +188,21 @@ func (p *Pipes) onReply(r wire.Piped) {
 // Arrived takes a new message of some age, and reports whether the node had asked a source for it.
 // Work must then follow.
 func (p *Pipes) Arrived(key message.Key, age time.Duration) bool {
-	f := p.fetch
-	if !f.awaits(key) {
+	f := p.fetchOf(key)
+	if f == nil {
 		return false
 	}
-	f.delay, f.heardAt, f.surplus, p.waited = p.Now-f.asked[key], p.Now, 0, 0
-	if f.delay < f.trip+queueFor {
-		f.window = min(f.window+1, mostWindow)
+	if f.heardAt, f.surplus, p.waited = p.Now, 0, 0; f.asked[key] == 0 {
+		delete(f.sentFor, key)
+	} else if f.delay = p.Now - f.asked[key]; f.delay < f.trip+queueFor {
+		f.window = min(f.window+1, mostWindow/len(p.fetches))
 	} else {
 		f.window = max(f.window-1, leastWindow)
 	}
 	if delete(f.asked, key); age >= part.HeldUpAfter { // or it was on its way in any case
-		p.fruitful, p.unsure = true, true
+		if p.fruitful, p.unsure = true, true; p.sweeps(f.Source) { // so the searches have not been in vain
+			p.paidAt = min(p.paidAt, p.Now)
+		}
 		p.renew()
 		p.catchUp.CallAfresh()
 	}

@@ -92,8 +92,10 @@ func (p *Pipes) Unlinked(s link.Slot) {
 	p.slots[s] = slot{}
 	p.sets().Remove(s)
 	p.open = slices.DeleteFunc(p.open, func(c *call) bool { return c.from == s })
-	if p.fetch != nil && first(p.fetch.Way) == s {
-		p.endFetch(false)
+	for _, f := range slices.Clone(p.fetches) {
+		if first(f.Way) == s {
+			p.endFetch(f, false)
+		}
 	}
 }
 
@@ -255,7 +257,7 @@ func (p *Pipes) wanters(key message.Key) (links link.Set) {
 }
 
 // Awaits reports whether a message has been asked for through the node, or by it.
-func (p *Pipes) Awaits(key message.Key) bool { return p.wanters(key) != 0 || p.fetch.awaits(key) }
+func (p *Pipes) Awaits(key message.Key) bool { return p.wanters(key) != 0 || p.fetchOf(key) != nil }
 
 // Pass sends a message on to those that want it, and reports whether there were any.
 func (p *Pipes) Pass(from link.Slot, m *message.Message, age time.Duration) bool {

@@ -23,7 +23,9 @@ const (
 	// part.VainShare of its radio. Those may run vainAhead of that, and a call that is due twice as far.
 	vainAhead = 2 * time.Minute
 	// mostSearched bounds the editions that the node remembers.
-	mostSearched = 1024
+	mostSearched = 1 << 16
+	// Up to mostFetches full phones are searched at once: one more for each fetchTrip that an answer takes.
+	mostFetches, fetchTrip = 6, 50 * time.Millisecond
 )
 
 // round is the node's part as a caller.
@@ -34,9 +36,11 @@ type round struct {
 
 	number     uint32 // of the last call or search
 	called     [2]keyset.Span
-	unheard    bool // the call has yet to be echoed
+	unheard    bool  // the call has yet to be echoed
+	paged      *call // that call, while the rest of its sources are worth asking for
 	sources    []wire.Source
-	fetch      *fetch
+	fetches    []*fetch
+	trip       time.Duration     // to the last source that answered
 	searched   map[uint32]uint32 // by source, the last edition that had nothing for the node
 	era        uint32            // is added to those, so that they lapse together
 	fruitful   bool              // the round has brought messages
@@ -100,17 +104,25 @@ func (p *Pipes) Finding(links link.Set) bool {
 }
 
 func (p *Pipes) workOnRound() {
-	for p.calledOn != 0 && !p.unheard || p.fetch != nil || len(p.sources) > 0 {
+	for _, f := range slices.Clone(p.fetches) {
+		p.workOnFetch(f)
+	}
+	for p.calledOn != 0 && !p.unheard || len(p.fetches)+len(p.sources) > 0 {
 		switch {
-		case p.fetch != nil:
-			if p.workOnFetch(); p.fetch != nil {
-				return
-			}
 		case len(p.sources) > 0:
 			// A stranger is likelier to have news than a phone that has been searched before.
 			at := max(slices.IndexFunc(p.sources, func(s wire.Source) bool { return s.Hits > 0 || s.Room && p.searched[s.ID] == 0 }), 0)
-			p.beginFetch(p.sources[at])
+			source := p.sources[at]
+			if !p.mayBegin(source) {
+				return
+			}
 			p.sources = slices.Delete(p.sources, at, at+1)
+			p.beginFetch(source)
+		case len(p.fetches) > 0:
+			return
+		case p.hasNextPage():
+			p.unheard = true
+			p.turnPage(p.paged)
 		default:
 			p.endRound()
 		}
@@ -118,6 +130,23 @@ func (p *Pipes) workOnRound() {
 	if p.calledOn == 0 && p.callDue() {
 		p.call()
 	}
+}
+
+// sweeps reports whether a source is one of many that the node must go through, since each holds a few messages that no
+// other does. One with room is likely to have all that the others have, and a node without room soon has its fill.
+func (p *Pipes) sweeps(source wire.Source) bool { return !source.Room && p.catchUp.HasRoom() }
+
+// mayBegin reports whether a source may be searched beside the present ones. That gains time only where they wait for
+// round trips, and not for the radio.
+func (p *Pipes) mayBegin(source wire.Source) bool {
+	each := max(fetchTrip, recordShare*p.Queue.LinkAirtime(first(source.Way), wire.MaxKeys*part.KeyBytes))
+	return len(p.fetches) == 0 ||
+		p.sweeps(source) && p.sweeps(p.fetches[0].Source) && len(p.fetches) < min(1+int(p.trip/each), mostFetches)
+}
+
+// hasNextPage reports whether the round's echo has left out sources, and the node can afford to search them.
+func (p *Pipes) hasNextPage() bool {
+	return slices.Contains(p.open, p.paged) && p.paged.more != 0 && p.Now >= p.paidAt-vainAhead
 }
 
 func (p *Pipes) callDue() bool {
@@ -150,7 +179,9 @@ func (p *Pipes) call() {
 	q.Number, q.Had, q.Sample = p.next(), summarise(p.holdings.Stored(), q.Spans), p.sample(lacks)
 	p.called, p.calledOn, p.repeatAt = q.Spans, p.pipes, p.Now+repeatEvery
 	p.unheard, p.news, p.fruitful, p.incomplete = true, false, false, false
-	p.spread(&call{Echo: wire.Echo{Number: q.Number}, payload: wire.AppendCall(nil, q), from: link.None}, p.pipes)
+	p.paged = &call{Echo: wire.Echo{Number: q.Number}, payload: wire.AppendCall(nil, q), from: link.None, room: q.Room}
+	p.open = append(p.open, p.paged)
+	p.spread(p.paged, p.pipes)
 }
 
 // next is a number that no other phone is likely to be using.
@@ -176,7 +207,10 @@ func (p *Pipes) sample(lacks keyset.Ordered) (sample []message.Key) {
 // hear takes an echo of one of the node's own calls, which had so many bytes.
 func (p *Pipes) hear(e wire.Echo, bytes int) {
 	const copies = 8 // of a call, that one phone sends and hears
-	if p.sources = best(append(p.sources, e.Sources...)); p.unheard {
+	if p.sources = p.best(append(p.sources, e.Sources...)); !p.catchUp.HasRoom() {
+		p.sources = p.sources[:min(len(p.sources), wire.MaxSources)]
+	}
+	if p.unheard {
 		p.paidAt = max(p.paidAt, p.Now) + min(time.Duration(1+e.Callers)*p.Queue.Airtime(part.VainShare*copies*bytes), vainAhead)
 	}
 	p.unheard = slices.ContainsFunc(p.open, func(c *call) bool { return c.from == link.None && c.pending != 0 })

@@ -67,17 +67,25 @@ type Echo struct {
 
 // AppendEcho appends the payload of a flow record. It leaves off the sources that do not fit.
 func AppendEcho(to []byte, e Echo) []byte {
-	start := len(to)
-	to = binary.BigEndian.AppendUint32(append(to, byte(FlowEcho)), e.Number)
+	page, _ := e.Page()
+	return append(to, page...)
+}
+
+// EchoFull reports whether an echo with so many sources and bytes has no room for another source.
+func EchoFull(sources, bytes int) bool { return sources == MaxSources || bytes > MaxRecordBytes/2 }
+
+// Page is the payload of a flow record, and the sources that do not fit in it.
+func (e Echo) Page() (payload []byte, rest []Source) {
+	to := binary.BigEndian.AppendUint32([]byte{byte(FlowEcho)}, e.Number)
 	to = binary.AppendUvarint(append(to, bit(e.Partial)), uint64(e.Callers))
-	for _, s := range e.Sources {
-		if len(to)-start > MaxRecordBytes/2 {
-			break
+	for i, s := range e.Sources {
+		if EchoFull(i, len(to)) {
+			return to, e.Sources[i:]
 		}
 		to = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(to, s.ID), s.Edition)
 		to = appendWay(binary.AppendUvarint(append(to, s.Hits, bit(s.Room)), uint64(s.Stock)), s.Way)
 	}
-	return to
+	return to, nil
 }
 
 // ParseEcho reads what AppendEcho wrote.
@@ -85,7 +93,7 @@ func ParseEcho(payload []byte) (Echo, error) {
 	r := reader{rest: payload}
 	r.fixed(1)
 	e := Echo{Number: uint32(r.fixed(4)), Partial: r.fixed(1) != 0, Callers: int(r.uvarint(MaxMeasure))}
-	for len(r.rest) > 0 && len(e.Sources) < MaxSources && len(payload)-len(r.rest) <= MaxRecordBytes/2 {
+	for len(r.rest) > 0 && !EchoFull(len(e.Sources), len(payload)-len(r.rest)) {
 		e.Sources = append(e.Sources, Source{
 			uint32(r.fixed(4)), uint32(r.fixed(4)), uint8(r.fixed(1)), r.fixed(1) != 0, int(r.uvarint(maxCount)), r.way(),
 		})
