@@ -3,6 +3,8 @@
 package holdings
 
 import (
+	"time"
+
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -44,6 +46,7 @@ type Holdings struct {
 	cargo
 	run         uint32 // see wire.Place
 	spillNumber uint64 // the last that a message has been given
+	cameAt      time.Duration
 
 	custody Custody
 	catchUp CatchUp

@@ -2,6 +2,7 @@ package holdings
 
 import (
 	"cmp"
+	"time"
 
 	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -101,4 +102,7 @@ func (h *Holdings) Latest(kind message.Kind, most int) []message.Key {
 }
 
 // NoteCameBy counts a new message, whether it is to be stored or only carried.
-func (h *Holdings) NoteCameBy() { h.cameBy++ }
+func (h *Holdings) NoteCameBy() { h.cameBy, h.cameAt = h.cameBy+1, h.Now }
+
+// CameAt is when the last of those came.
+func (h *Holdings) CameAt() time.Duration { return h.cameAt }

@@ -66,13 +66,13 @@ func (i *identity) lot() uint64 { return i.mine.Nonce ^ i.theirs.Nonce }
 
 // haunts reports whether one of the node's slots may be the ghost of a phone's former self, from before it was wiped
 // and took a new key and address. A link that has answered since the phone appeared is not.
-func (v *Views) haunts(p *peer) bool {
+func (v *Views) haunts(p *peer) (haunted bool) {
 	for s := range v.taken.All() {
-		if sl := &v.slots[s]; sl.radio == p.Radio && sl.id != p.ID && sl.addr != p.addr && (!v.up.Has(s) || v.cfg.Node.AliveAt(s) <= p.metAt) {
-			return true
+		if sl := &v.slots[s]; sl.radio == p.Radio && sl.id != p.ID && sl.addr != p.addr && (!v.up.Has(s) || !v.cfg.Node.AliveSince(s, p.metAt)) {
+			haunted = true
 		}
 	}
-	return false
+	return haunted
 }
 
 // expire frees the slot of a dial that the radio never settles, and forgets an id that was never proven,

@@ -38,9 +38,9 @@ type Node interface {
 	Piping(s link.Slot) bool
 	// Anchor reports whether a link must stay, so that those which take turns can fetch through the node.
 	Anchor(s link.Slot) bool
-	// AliveAt is when the node sent the last frame that the neighbour has answered. A frame that comes in proves
-	// less, since it may have been on its way for seconds.
-	AliveAt(s link.Slot) time.Duration
+	// AliveSince reports whether the neighbour has answered a frame that was sent after some time, and if not sees to it that
+	// a live one soon does. A frame that comes in proves less, since it may have been on its way for seconds.
+	AliveSince(s link.Slot, at time.Duration) bool
 	// BridgeTrip is the least round trip of a hub's bridge, or else zero.
 	BridgeTrip(s link.Slot) time.Duration
 	// Latest lists the keys of the node's latest messages of one kind.

@@ -43,6 +43,11 @@ func (n *Node) thriftyGap() time.Duration {
 	return link.Unwatched
 }
 
+// underTraffic reports whether any message, fresh or old, may still be on its way round.
+func (n *Node) underTraffic() bool {
+	return n.base.Now < max(n.broadcast.LiveUntil(), n.holdings.CameAt()+wire.FreshFor)
+}
+
 func (n *Node) ticksEarly() bool {
 	return n.broadcast.TicksEarly() || n.dozing && n.base.Now >= n.tickedAt+part.IdleTick
 }

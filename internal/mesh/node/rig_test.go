@@ -75,6 +75,7 @@ func (trusting) Verify(*message.Message) bool { return true }
 type rig struct {
 	t       *testing.T
 	node    *node.Node
+	port    radio.Port // in the place of the rig itself, from the next start
 	library *simdisk.Library
 	disk    faultyDisk
 	now     time.Duration
@@ -122,7 +123,7 @@ func (r *rig) start(bitsPerSecond int) {
 	r.disk.Serve(r.origin, 0)
 	var err error
 	r.node, err = node.New(r.now, node.Config{
-		Signer: signer, Port: r, Store: &r.disk, Host: r,
+		Signer: signer, Port: cmp.Or[radio.Port](r.port, r), Store: &r.disk, Host: r,
 		Limits:  radio.Limits{Addr: 100, MaxLinks: 7, FrameBytes: 4096, BeaconBytes: 32, BitsPerSecond: bitsPerSecond},
 		Checker: trusting{}, Expect: r.expect, Entropy: rand.NewChaCha8([32]byte{byte(len(r.puppets))}),
 	})
@@ -244,6 +245,7 @@ type puppet struct {
 	mute             bool          // about what it keeps, as a node of an earlier release is
 	kept             []message.Key // as it was told
 	silent           bool
+	rests            bool   // it sends no heartbeats
 	lateMs           uint16 // that it adds to its round trip
 	disk             *simdisk.Disk
 	log              *simdisk.Disk    // that it recalls from
@@ -339,7 +341,7 @@ func (p *puppet) act() {
 		p.partial = p.partial[size:]
 	}
 	p.session.Ask(p.disk, func(message.Kind) bool { return true }, math.MaxInt, func(ask wire.Part) { p.say(wire.TypeAsk, wire.AppendAsk(nil, ask)) })
-	if r.now%(500*time.Millisecond) == 0 {
+	if r.now%(500*time.Millisecond) == 0 && !p.rests {
 		p.advertise()
 	}
 	if len(p.out) > 0 {

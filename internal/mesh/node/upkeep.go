@@ -69,6 +69,7 @@ func (n *Node) takeStock(elapsed time.Duration) {
 
 	n.flow.Review(elapsed, queued)
 	n.links.Review(elapsed)
+	n.links.WatchResting(n.underTraffic())
 }
 
 // watchedTrunk is the links that have pulses under traffic although the air is shared. A long trunk has a break every

@@ -80,7 +80,8 @@ func (w *wiring) Unlinked(now time.Duration, s link.Slot) {
 
 // The rest of membership.Node.
 
-func (w *wiring) AliveAt(s link.Slot) time.Duration    { return w.links.AliveAt(s) }
+func (w *wiring) AliveSince(s link.Slot, at time.Duration) bool { return w.links.AliveSince(s, at) }
+
 func (w *wiring) BridgeTrip(s link.Slot) time.Duration { return w.links.BridgeTrip(s) }
 func (w *wiring) Reconciled(s link.Slot) bool          { return w.catchUp.Reconciled().Has(s) }
 func (w *wiring) Awaited(s link.Slot) bool             { return w.catchUp.Awaits(s) }

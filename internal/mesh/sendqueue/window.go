@@ -48,6 +48,7 @@ type window struct {
 	readUnacked             int           // at the gauge's last reading
 	leastTrip, excused      time.Duration // leastTrip is zero until the first acknowledgement
 	probes                  fifo.Queue[probe]
+	answeredAt              time.Duration // when the last probe that has been answered was sent
 	choked                  bool
 
 	foreignTrip time.Duration // the least round trip since another program's queue was found, or zero
@@ -98,6 +99,15 @@ func (q *Queue) count(now time.Duration, slot link.Slot, bytes int) {
 	}
 }
 
+// Probe asks a neighbour to acknowledge all that it has been sent.
+func (q *Queue) Probe(now time.Duration, slot link.Slot) {
+	q.probe(now, slot, false)
+	q.unsent.Put(slot, true)
+}
+
+// AnsweredAt is when the node sent the last probe that a neighbour has answered.
+func (q *Queue) AnsweredAt(slot link.Slot) time.Duration { return q.outlets[slot].window.answeredAt }
+
 func (q *Queue) probe(now time.Duration, slot link.Slot, train bool) {
 	o := &q.outlets[slot]
 	if w := &o.window; w.probes.Len() < mostProbes {
@@ -115,7 +125,7 @@ func (q *Queue) Acked(now time.Duration, slot link.Slot, leastTrip time.Duration
 	}
 	p := w.probes.Pop()
 	trip := max(now-p.at, time.Microsecond)
-	if w.leastTrip == 0 {
+	if w.answeredAt = p.at; w.leastTrip == 0 {
 		w.leastTrip = trip
 		w.size = max(w.size, q.guessWindow(slot))
 	}

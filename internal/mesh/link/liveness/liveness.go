@@ -51,10 +51,11 @@ type slot struct {
 	id         radio.Link
 	heardBytes int
 	promised   time.Duration // the longest gap that this node leaves
-	aliveAt    time.Duration
-	strict     bool // the neighbour cannot do without pulses
-	excused    bool // it wants none
-	resting    bool // as the radio was last told
+	aliveAt    time.Duration // when it sent the last advert that the neighbour has answered
+	probedAt   time.Duration // see WatchResting
+	strict     bool          // the neighbour cannot do without pulses
+	excused    bool          // it wants none
+	resting    bool          // as the radio was last told
 }
 
 // New returns a table with no links.
@@ -96,7 +97,11 @@ func (t *Table) Heard(s link.Slot, bytes int) {
 // HeldUp takes how long the node itself has stood still. It does not blame its neighbours for that.
 func (t *Table) HeldUp(late time.Duration) {
 	for s := range t.Up().All() {
-		t.slots[s].HeardAt = min(t.slots[s].HeardAt+late, t.Now)
+		l := &t.slots[s]
+		if l.probedAt > l.HeardAt {
+			l.probedAt = min(l.probedAt+late, t.Now)
+		}
+		l.HeardAt = min(l.HeardAt+late, t.Now)
 	}
 	if late <= LongestStall {
 		t.noteStall(late) // phones of a kind stall alike
@@ -178,9 +183,6 @@ func (t *Table) Due() time.Duration { return t.watchAt }
 
 // Overdue is how long ago a link's next frame should have come. It is negative until then.
 func (t *Table) Overdue(s link.Slot) time.Duration { return t.slots[s].Overdue(t.Now) }
-
-// AliveAt is when the node sent the last frame that the neighbour has answered.
-func (t *Table) AliveAt(s link.Slot) time.Duration { return t.slots[s].aliveAt }
 
 // RoundTrip is a link's, as the neighbour's stamps give it.
 func (t *Table) RoundTrip(s link.Slot) time.Duration { return t.slots[s].RoundTrip }
