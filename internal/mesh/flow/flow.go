@@ -108,6 +108,7 @@ func (f *Flow) MeasureRadio(elapsed time.Duration) {
 	f.Queue.SetStarved(f.starved())
 	f.Queue.Gauge(f.Now, f.links.Settled(), f.catchUp.Reconciled())
 	f.Medium.SetProcessorWait(f.frameWait())
+	f.Medium.SetPhones(int(f.Tree.Phones()))
 	f.Medium.Review(elapsed, f.Queue.Rate(), f.Views.Known())
 	f.Medium.Expect(f.Tree.CommonCrowding())
 	for s := range f.Up().All() {

@@ -56,6 +56,7 @@ type Medium struct {
 	use   float64
 
 	processorWait time.Duration
+	jitter        jitter
 
 	// Sums over the frames that have come lately, which fade together.
 	frames, delays float64
@@ -79,6 +80,7 @@ func (m *Medium) Review(elapsed time.Duration, rate float64, crowd int) {
 	kept := math.Exp(-elapsed.Seconds() / memory)
 	m.use = kept*m.use*m.rate/rate + (1-kept)*float64(m.bytes)/rate/elapsed.Seconds()
 	m.rate, m.crowd, m.bytes = rate, max(crowd-fewPhones, 0), 0
+	m.jitter.review(elapsed, m.use, rate, crowd)
 
 	m.own = max(m.mean()-m.processorWait-m.airtime(idleQueueBytes+m.use*fullQueueBytes), 0)
 	m.frames, m.delays = kept*m.frames, kept*m.delays

@@ -76,7 +76,7 @@ func (m *Medium) OnTiming(now time.Duration, s link.Slot, payload []byte) error 
 		p.least, p.lately, p.latelyFrom = p.lately, difference, now
 	}
 	p.least, p.lately, p.told = lesser(p.least, difference), lesser(p.lately, difference), timing.Wait
-	delay := min(time.Duration(difference-p.least)*time.Millisecond, time.Second)
+	delay := m.jitter.excuse(min(time.Duration(difference-p.least)*time.Millisecond, time.Second))
 	p.delay, p.toldLink = p.delay+(delay-p.delay)/pathMemory, timing.LinkWait
 	m.frames, m.delays = m.frames+1, m.delays+float64(min(delay, outlier*max(m.mean(), usualDelay)))
 	return nil
