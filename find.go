@@ -7,16 +7,16 @@ import (
 	"floodlight.example/floodlight/internal/mesh/node"
 )
 
-// Find returns the message with an id. It reports false if the node does not have it, or cannot read it now.
-func (n *Node) Find(id ID) (found Message, held bool) {
+// Find returns the message with an id, and whether this very folder sent it. One that cannot be read now is not held.
+func (n *Node) Find(id ID) (found Message, sentHere, held bool) {
 	_ = n.call(func() error {
 		return n.store.Try(func() {
-			if m, _ := n.store.FindSent(id); m != nil {
-				found, held = export(m), true
+			if m, here := n.store.FindSent(id); m != nil {
+				found, sentHere, held = export(m), here, true
 			}
 		})
 	})
-	return found, held
+	return found, sentHere, held
 }
 
 // Repeats reports whether a Send would be the retry of a message that Find gives.

@@ -27,6 +27,7 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 	done := sync.OnceFunc(w.turn(id))
 	defer done()
 	who.Once = call.OnceOf(key, id, in)
+	missing := false
 	// Her calls that continue it, directly or through others, come in the order in which she made them.
 	for chain, i := []floodlight.ID{id}, 0; i < len(chain); i++ {
 		r, err := w.read(ctx, chain[i], until)
@@ -36,6 +37,7 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 		chain = append(chain, slices.DeleteFunc(r.next, func(next floodlight.ID) bool { return slices.Contains(chain, next) })...)
 		// A resident may not read a stranger's call. After a wipe, only its device shows that it is hers.
 		c, held := call.Fold(chain[i], r.posts, r.reader)
+		missing = missing || i == 0 && !held
 		if !held || !slices.Contains(who.All(), c.First.Device) && (i > 0 || who.All()[0] != "") {
 			continue
 		}
@@ -55,20 +57,23 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 		in.Act = call.Update
 		return w.act(ctx, next, who, in, until)
 	}
-	return w.takeOver(ctx, id, &old, who, in, key)
+	first, err := w.takeOver(ctx, id, &old, who, in, key)
+	if err == nil && missing { // the old one may be open elsewhere; the call is saved even if this is not
+		_, _ = w.send(ctx, call.ComposeContinued(first), string(call.Join))
+	}
+	return savedOf(first), err
 }
 
 // takeOver makes the call. With a key its id must not depend on what the node has of the old one, so that follows it.
-func (w *Writer) takeOver(ctx context.Context, id floodlight.ID, old *call.Call, who call.Speaker, in call.Intent, key string) (Saved, error) {
+func (w *Writer) takeOver(ctx context.Context, id floodlight.ID, old *call.Call, who call.Speaker, in call.Intent, key string) (call.Post, error) {
 	if key == "" {
-		first, err := w.call(ctx, old, who, in, key)
-		return savedOf(first), err
+		return w.call(ctx, old, who, in, key)
 	}
 	first, err := w.call(ctx, new(lost(id)), who, in, key)
 	if err == nil {
 		w.restate(ctx, first, old, who, in)
 	}
-	return savedOf(first), err
+	return first, err
 }
 
 // restate never fails a call that is saved: its caller would be told that it is not.
@@ -76,4 +81,24 @@ func (w *Writer) restate(ctx context.Context, first call.Post, old *call.Call, w
 	if body, adds := call.Restate(first, old, who, in); adds {
 		_, _ = w.send(ctx, body, body.Once)
 	}
+}
+
+// endContinued writes a caller's end of a call to the one that it took over from while the node had lost that.
+func (w *Writer) endContinued(ctx context.Context, id floodlight.ID, r record, who call.Speaker, in call.Intent) ([]call.Body, error) {
+	c, _ := call.Fold(id, r.posts, r.reader)
+	oldID := c.First.Continues
+	if oldID == (floodlight.ID{}) || !slices.Contains(who.All(), c.First.Device) {
+		return nil, nil
+	}
+	old, err := w.read(ctx, oldID, time.Time{})
+	_, tried := who.Tried(old.posts, old.reader)
+	if err != nil || tried || !slices.ContainsFunc(old.posts, func(p call.Post) bool { return p.Into == id && p.Message.Origin.Equal(c.First.Message.Origin) }) {
+		return nil, err
+	}
+	in.Version, in.Side, who.Run, who.Resumes = "", call.AsCaller, call.NewRun(), nil
+	var bodies []call.Body
+	if body, refusal := call.Compose(oldID, old.posts, old.reader, who, in); refusal == nil { // or it never was hers
+		bodies = append(bodies, body)
+	}
+	return bodies, nil
 }

@@ -33,7 +33,10 @@ func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who ca
 	// A desk that took a call by telephone still writes its notes as the desk.
 	desksNote := in.Act == call.Note && in.Side != call.AsCaller && r.reader.Trust.Of(r.reader.Identity, body) != ""
 	if !desksNote && (in.Act == call.Note || call.IsHers(id, r.posts, r.reader, body)) {
-		return body, nil, nil
+		if in.Act == call.Cancel || in.Act == call.Resolved {
+			others, err = w.endContinued(ctx, id, r, who, in)
+		}
+		return body, others, err
 	}
 	// What is joined to the call may be far older than it.
 	readErr := w.index.ReadAll(ctx, func(v *index.View) {
@@ -64,12 +67,25 @@ func checkJoin(v *index.View, id, into floodlight.ID) error {
 	switch main, _ := v.Group(into, 0); {
 	case main.State != call.StateOpen:
 		return fmt.Errorf("%w: %v is %s", call.ErrEnded, main.Code, main.State)
-	case into == id || main.Main != nil && main.Main.First.Message.ID == id:
+	case leadsTo(&main, id):
 		return fmt.Errorf("%w: %v is this call, or one of its duplicates", call.ErrMalformed, main.Code)
 	case (main.Exercise == "") != (duplicate.Exercise == ""):
 		return fmt.Errorf("%w: one of the calls is real, and one is practice", call.ErrMalformed)
 	}
 	return nil
+}
+
+// leadsTo reports whether a call is another, or is under it in its group.
+func leadsTo(g *index.Group, id floodlight.ID) bool {
+	into := map[floodlight.ID]floodlight.ID{}
+	for _, c := range append(g.Others(), g.Call) {
+		into[c.First.Message.ID] = cmp.Or(c.JoinedTo, c.ContinuedIn)
+	}
+	at, head := g.First.Message.ID, cmp.Or(g.Main, &g.Call).First.Message.ID
+	for left := len(into); left > 0 && at != id && at != head; left-- {
+		at = into[at]
+	}
+	return at == id
 }
 
 // alongWith writes what an act says to the other calls of its group: those that the user has seen, and that no earlier try reached.

@@ -105,7 +105,7 @@ func (w *Writer) search(ctx context.Context, id floodlight.ID) record {
 		}
 		before, r.partial = page.Next, len(page.Entries) > 0 && !r.hasAll(id)
 	}
-	if first, held := w.node.Find(id); held && r.partial {
+	if first, _, held := w.node.Find(id); held && r.partial {
 		r.posts = append(r.posts, r.reader.Post(floodlight.Entry{Message: first}))
 	}
 	return r

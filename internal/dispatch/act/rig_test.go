@@ -57,15 +57,15 @@ func (d disk) idOf(body []byte, key string) floodlight.ID {
 	return floodlight.ID(sum[:])
 }
 
-func (d disk) Find(id floodlight.ID) (floodlight.Message, bool) {
+func (d disk) Find(id floodlight.ID) (m floodlight.Message, sentHere, held bool) {
 	if i := slices.IndexFunc(d.Entries, func(e floodlight.Entry) bool { return e.ID == id }); i >= 0 {
-		return d.Entries[i].Message, true
+		return d.Entries[i].Message, !d.Entries[i].Late, true
 	}
-	return floodlight.Message{}, false
+	return floodlight.Message{}, false, false
 }
 
 func (d disk) Repeats(_ floodlight.Kind, body []byte, key string) bool {
-	_, held := d.Find(d.idOf(body, key))
+	_, _, held := d.Find(d.idOf(body, key))
 	return held
 }
 
@@ -74,7 +74,7 @@ func (d disk) Send(_ context.Context, kind floodlight.Kind, body []byte, key str
 		return floodlight.ID{}, floodlight.ErrDiskFull
 	}
 	id := d.idOf(body, key)
-	if _, held := d.Find(id); !held {
+	if _, _, held := d.Find(id); !held {
 		d.Arrive(floodlight.Message{ID: id, Kind: kind, Origin: d.Node.Identity, Sent: noon, Body: body}, noon, false)
 	}
 	return id, nil
@@ -82,7 +82,7 @@ func (d disk) Send(_ context.Context, kind floodlight.Kind, body []byte, key str
 
 func (n *node) hear(other *node) *node {
 	for _, e := range other.Entries {
-		if _, held := (disk{History: n.History}).Find(e.ID); !held {
+		if _, _, held := (disk{History: n.History}).Find(e.ID); !held {
 			n.Arrive(e.Message, noon, true)
 		}
 	}

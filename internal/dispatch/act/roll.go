@@ -64,11 +64,14 @@ func (w *Writer) turnBack(ctx context.Context, who call.Speaker, id call.Crew, n
 	if err := w.index.ReadAll(ctx, func(v *index.View) { crew, _ = v.Crew(id, mostGivenUp) }); err != nil {
 		return err
 	}
+	calls := crew.Dormant
 	for _, job := range crew.Jobs {
-		if job.Answer == call.JobDone || job.Answer == call.JobDeclined {
-			continue
+		if job.Answer != call.JobDone && job.Answer != call.JobDeclined {
+			calls = append(calls, job.Call)
 		}
-		_, err := w.Act(ctx, job.Call, who, call.Intent{Act: call.Withdraw, Side: call.AsHelper, Name: name}, "")
+	}
+	for _, job := range slices.Backward(calls) {
+		_, err := w.Act(ctx, job, who, call.Intent{Act: call.Withdraw, Side: call.AsHelper, Name: name}, "")
 		if err != nil && !errors.Is(err, call.ErrEnded) {
 			return err
 		}

@@ -5,6 +5,7 @@ package act
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +21,7 @@ const mostRuns = 20_000
 type Node interface {
 	Status() floodlight.Status
 	Newest(before floodlight.Cursor, most int) (floodlight.Page, error)
-	Find(id floodlight.ID) (floodlight.Message, bool)
+	Find(id floodlight.ID) (m floodlight.Message, sentHere, held bool)
 	Repeats(kind floodlight.Kind, body []byte, idempotencyKey string) bool
 	Send(ctx context.Context, kind floodlight.Kind, body []byte, idempotencyKey string) (floodlight.ID, error)
 }
@@ -112,7 +113,7 @@ func (w *Writer) turnOf(tag uint64) (done func()) {
 
 func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in call.Intent, until time.Time) (Saved, error) {
 	r, err := w.read(ctx, id, until)
-	if try, again := who.Tried(r.posts, r.reader); err != nil || again {
+	if try, again := w.tried(who, r); err != nil || again {
 		return savedOf(try), err
 	}
 	who.Run, who.Resumes, who.Partial = call.NewRun(), func(s call.Stamp) bool { return w.resume(id, s) }, r.partial
@@ -131,6 +132,19 @@ func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 		w.remember(id, body.Stamp)
 	}
 	return saved, err
+}
+
+// tried also finds a try that a copied folder signed with its key as a helper.
+func (w *Writer) tried(who call.Speaker, r record) (call.Post, bool) {
+	for _, p := range r.posts {
+		if who.Once == "" || p.Once != who.Once || p.Own {
+			continue
+		}
+		if _, sentHere, _ := w.node.Find(p.Message.ID); sentHere {
+			r.reader.Former = append(slices.Clip(r.reader.Former), p.Message.Origin)
+		}
+	}
+	return who.Tried(r.posts, r.reader)
 }
 
 // resume forgets the run, so that a stamp whose send fails in doubt is not given again.

@@ -111,7 +111,11 @@ func (d *draft) asCaller(in Intent) error {
 		d.stamp(d.updates, listed(stamped(d.updates), true))
 		d.update(in)
 	default:
-		if d.stamp(nil, d.pleasHeld(), d.seen.pleas); in.Act == Resolved && !d.first.Own {
+		saw := []knowledge{d.seen.pleas}
+		if d.body.Device == d.caller.device { // she wrote them all, but the node knows only what its user read
+			saw = append(saw, d.pleasHeld())
+		}
+		if d.stamp(nil, saw...); in.Act == Resolved && !d.first.Own {
 			d.body.Seen = d.seen.latest // a copy of her folder signs it as a helper's claim
 		}
 	}
@@ -140,6 +144,9 @@ func (d *draft) asHelper() error {
 	saw := []knowledge{listed(stamped(own), false)}
 	if rule.closes {
 		saw = append(saw, d.seen.closes)
+	}
+	if rule.closes && rule.answers { // a claim must count too where more keys are trusted
+		saw = append(saw, listed(where(d.words, func(w *word) bool { return w.Act == Close && w.Verified == "" }), false).allRead())
 	}
 	if rule.answers && d.directions != nil {
 		saw = append(saw, d.seenOn(topicOf(Assign, CrewOf(d.Identity, d.body.Device))))

@@ -45,6 +45,20 @@ func (t *thread) joinedTo() (into floodlight.ID) {
 	return into
 }
 
+// continuedIn is the call that the caller says has taken over from this one. Any desk's word comes first.
+func (t *thread) continuedIn() floodlight.ID {
+	hers := slices.IndexFunc(t.words, func(w *word) bool { return w.Act == Join && w.by == t.caller })
+	if hers < 0 || t.register(topicOf(Join, 0)) != nil {
+		return floodlight.ID{}
+	}
+	return t.words[hers].Into
+}
+
+// ComposeContinued writes a caller's word to a call that her node has lost, that a first message takes over from it.
+func ComposeContinued(first Post) Body {
+	return Body{Act: Join, Call: first.Continues, Device: first.Device, Seq: 1, DeskKeys: DeskKeys{Into: first.Message.ID}}
+}
+
 // splitOff reports whether a close came by way of a join that another desk undid, neither knowing of the other.
 func (t *thread) splitOff(end *word) bool {
 	all := t.directions[topicOf(Join, 0)]
@@ -82,6 +96,8 @@ type Assignment struct {
 	Answer Job // which no clock changes
 	State  Job
 	Due    time.Time // zero if the desk must act already
+	// WouldWait is until when the job would wait for an answer, if its ended call opened again.
+	WouldWait time.Time
 }
 
 func (t *thread) assignments(state State, stances map[author]stance) (all []Assignment) {
@@ -91,8 +107,10 @@ func (t *thread) assignments(state State, stances map[author]stance) (all []Assi
 			continue
 		}
 		a := Assignment{Post: *given[0].Post, Answer: JobEnded}
-		if state == StateOpen {
-			a.Answer, a.Due = t.answer(given, stances)
+		if answer, due := t.answer(given, stances); state == StateOpen {
+			a.Answer, a.Due = answer, due
+		} else if answer == JobWaiting {
+			a.WouldWait = due
 		}
 		a.State = a.Answer.At(a.Due, t.Now)
 		all = append(all, a)

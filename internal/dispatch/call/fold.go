@@ -25,6 +25,7 @@ type Call struct {
 	DangerBy    string // the office, if it is a desk's word that counts
 	Assignments []Assignment
 	JoinedTo    floodlight.ID // the call of which a desk says that this is a duplicate
+	ContinuedIn floodlight.ID // the call that she made when her node had lost this one, if that is hers
 
 	// Coming and SaidResolved count the people, other than the caller, whose last word that is.
 	// Lapsed and Unconfirmed count those whose word does not count: see Reply.
@@ -87,7 +88,7 @@ func (t *thread) fold(c *Call) {
 	case StateClosed:
 		c.ClosedBy = v.closer.Verified
 	}
-	c.Missing, c.JoinedTo = t.missing(), t.joinedTo()
+	c.Missing, c.JoinedTo, c.ContinuedIn = t.missing(), t.joinedTo(), t.continuedIn()
 	c.Partial = t.standIn || c.Missing > 0
 	seen := t.version()
 	c.Version, c.NextSeq, c.Seen, c.Heard = seen.String(), t.nextSeq(""), seen.latest, t.heardHere()

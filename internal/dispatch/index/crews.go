@@ -10,8 +10,8 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/index/tables"
 )
 
-// jobs has the states in which a crew's list shows a call, the most pressing first, after that of no job.
-var jobs = [...]call.Job{"", call.JobWaiting, call.JobRecalled, call.JobOverdue, call.JobAccepted, call.JobDone, call.JobDeclined}
+// jobs has the states in which a crew's list shows a call, the most pressing first, between two that it does not show.
+var jobs = [...]call.Job{"", call.JobWaiting, call.JobRecalled, call.JobOverdue, call.JobAccepted, call.JobDone, call.JobDeclined, call.JobEnded}
 
 // dealing is what a crew has to do with a call.
 type dealing struct {
@@ -54,12 +54,17 @@ func dealingsOf(c *call.Call, clock *clock) (links []link) {
 				d.job = call.JobRecalled
 			}
 		}
+		if r.Act == call.OnMyWay && !r.Outdated && c.State != call.StateOpen {
+			d.job, d.due = call.JobEnded, secondOf(call.LapseOf(r.Entry()))
+		}
 		all[crew] = d
 	}
 	for i := range c.Assignments {
 		if a := &c.Assignments[i]; a.Answer != call.JobEnded {
 			all[a.Crew] = dealing{all[a.Crew].spoke, a.Answer, secondOf(a.Due), true}
 			links = append(links, link{jobTable, uint64(a.Crew), append(newDated(a.Entry()).encode(), a.CrewName...)})
+		} else if !a.WouldWait.IsZero() {
+			all[a.Crew] = dealing{all[a.Crew].spoke, a.Answer, max(all[a.Crew].due, secondOf(a.WouldWait)), true}
 		}
 	}
 	for crew, d := range all {
@@ -87,6 +92,8 @@ type Crew struct {
 	MoreJobs  int
 	Struck    bool
 	Overdue   bool // some job is
+	// Dormant are the ended calls that would count on it if they opened again.
+	Dormant []floodlight.ID
 }
 
 // Crews returns those that have a job, or have signed on and not been struck off. Past MostOnRoll it leaves
@@ -142,6 +149,12 @@ func (v *View) Crew(id call.Crew, mostJobs int) (c Crew, held bool) {
 		d := decodeDealing(value)
 		if heard := v.heard(d.spoke); heard.After(c.Heard) {
 			c.Heard = heard
+		}
+		if d.job == call.JobEnded {
+			if pending(d.due, v.now) && len(c.Dormant) < mostJobs {
+				c.Dormant = append(c.Dormant, rowAt(v.tx, floodlight.Cursor(key.B)).id)
+			}
+			continue
 		}
 		state := d.job.At(d.due.time(), v.now.time())
 		if state == call.JobDone {

@@ -97,7 +97,8 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	d.mark(ownKey, first.Message.Origin.Equal(f.reader.Identity))
 	d.setPosition(cmp.Or(c.At, c.WasAt))
 	d.mark(moved, c.Moved)
-	if d.danger, d.people, d.into = byte(c.Danger.Rank()), uint16(c.People), c.JoinedTo; c.Spoke[0].Act == call.Update {
+	d.mark(continued, c.ContinuedIn != floodlight.ID{})
+	if d.danger, d.people, d.into = byte(c.Danger.Rank()), uint16(c.People), cmp.Or(c.JoinedTo, c.ContinuedIn); c.Spoke[0].Act == call.Update {
 		d.plea = call.MarkOf(c.Spoke[0].Message.ID)
 	}
 	for i := range c.Assignments {
@@ -113,7 +114,7 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	if c.StandIn && !c.Began.IsZero() { // both times are by her clock
 		d.made.When -= max(dateOf(first.Message.Sent)-dateOf(c.Began), 0)
 	}
-	d.words, d.links = encodeWords(d.sender, c.Words), slices.Concat(lapsesOf(&c), involvementsOf(&c, d.is(ownKey)), joinsOf(&c), dealingsOf(&c, clock))
+	d.words, d.links = encodeWords(d.sender, c.Words), slices.Concat(lapsesOf(&c), involvementsOf(&c, d.is(ownKey)), joinsOf(&d.row), dealingsOf(&c, clock))
 	return d, nil
 }
 

@@ -23,11 +23,16 @@ type Group struct {
 	ReachedLatest bool
 }
 
-func joinsOf(c *call.Call) []link {
-	if c.JoinedTo == (floodlight.ID{}) {
+func joinsOf(r *row) []link {
+	if !r.joined() {
 		return nil
 	}
-	return []link{{joinTable, c.JoinedTo.Tag(), []byte{}}}
+	return []link{{joinTable, r.into.Tag(), []byte{}}}
+}
+
+// goesInto lets a caller join only calls of her own.
+func (r *row) goesInto(main *row) bool {
+	return r.into == main.id && (!r.is(continued) || r.sender == main.sender && r.phone == main.phone)
 }
 
 // covers reports whether a call may stand for one that is joined into it. No call is hidden behind
@@ -39,7 +44,7 @@ func (r *row) covers(duplicate *row) bool {
 // target is the call that one is joined into, or nil if the node has none to show.
 func (v *View) target(r *row) *row {
 	if r.joined() {
-		if into := rowOf(v.tx, r.into); into != nil && into.is(shown) {
+		if into := rowOf(v.tx, r.into); into != nil && into.is(shown) && r.goesInto(into) {
 			return into
 		}
 	}
@@ -49,7 +54,7 @@ func (v *View) target(r *row) *row {
 // joinedInto returns the calls whose target one is. Anyone can make up an id with the same tag.
 func (v *View) joinedInto(main *row) (all []*row) {
 	for key := range v.tx.Under(joinTable, main.id.Tag()) {
-		if r := rowAt(v.tx, floodlight.Cursor(key.B)); r.into == main.id {
+		if r := rowAt(v.tx, floodlight.Cursor(key.B)); r.goesInto(main) {
 			all = append(all, r)
 		}
 	}

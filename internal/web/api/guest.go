@@ -14,42 +14,53 @@ import (
 
 // vet returns the body to save for a guest. It is written afresh from what was understood, so it has nothing
 // that a later release might take for an order.
-func (s *server) vet(r *http.Request, raw []byte) (vetted []byte, err error) {
+func (s *server) vet(r *http.Request, kind floodlight.Kind, raw []byte, key string) (_ floodlight.Kind, vetted []byte, err error) {
 	role, body := RoleOf(r), call.Parse(raw)
 	switch {
 	case len(raw) == 0:
-		return nil, floodlight.ErrEmpty
+		return kind, nil, floodlight.ErrEmpty
 	case body.Binary:
-		return nil, forbidden("the role %v sends only text", role)
+		return kind, nil, forbidden("the role %v sends only text", role)
 	case body.Act != "" && body.Device == "":
-		return nil, forbidden("the role %v needs a device in the trailer of a reply", role)
+		return kind, nil, forbidden("the role %v needs a device in the trailer of a reply", role)
 	}
 	needsOwnCall, allowed := role.maySay(body)
 	if !allowed {
-		return nil, forbidden("the act %s is not for the role %v", body.Act, role)
+		return kind, nil, forbidden("the act %s is not for the role %v", body.Act, role)
 	}
 	if body.Device, err = s.deviceFor(r, body); err != nil {
-		return nil, err
+		return kind, nil, err
 	}
 	body.Via = "" // which is for the node to say
 	if vetted = body.Encode(); len(vetted) > floodlight.MaxBodyBytes {
-		return nil, fmt.Errorf("%w: it has %d with the trailer that names its device", floodlight.ErrTooLong, len(vetted))
+		return kind, nil, fmt.Errorf("%w: it has %d with the trailer that names its device", floodlight.ErrTooLong, len(vetted))
 	}
 	if !needsOwnCall {
-		return vetted, nil
+		return kind, vetted, nil
 	}
-	switch err = s.checkCaller(r.Context(), body); {
-	case !errors.Is(err, errCallLost):
-		return vetted, err
-	case body.Act == call.Update: // her words must reach the crews all the same
-		body.Act, body.Call, body.Seq, body.CallS = "", floodlight.ID{}, 0, 0
-		if body.Earlier != "" {
-			body.Text, body.Earlier = body.Earlier+"\n"+body.Text, ""
-		}
-	default: // unlike a claim of resolved, a cancel does nothing to a call that is not hers
+	// A retry is saved as its first try was, whatever the node has lost or fetched since.
+	if s.node.Repeats(kind, vetted, key) {
+		return kind, vetted, nil
+	}
+	lostKind, lost := forLostCall(kind, body)
+	if err = s.checkCaller(r.Context(), body); errors.Is(err, errCallLost) || s.node.Repeats(lostKind, lost, key) {
+		return lostKind, lost, nil
+	}
+	return kind, vetted, err
+}
+
+// forLostCall is what a caller's reply is saved as if the node cannot speak for its call.
+func forLostCall(kind floodlight.Kind, body call.Body) (floodlight.Kind, []byte) {
+	if body.Act != call.Update { // unlike a claim of resolved, a cancel does nothing to a call that is not hers
 		body.Act = call.Cancel
+		return kind, body.Encode()
 	}
-	return body.Encode(), nil
+	// Her words must reach the crews all the same.
+	body.Act, body.Call, body.Seq, body.CallS = "", floodlight.ID{}, 0, 0
+	if body.Earlier != "" {
+		body.Text, body.Earlier = body.Earlier+"\n"+body.Text, ""
+	}
+	return floodlight.KindSOS, body.Encode()
 }
 
 // maySay refuses every act that it does not know.

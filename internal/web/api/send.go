@@ -39,7 +39,7 @@ func (s *server) send(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if RoleOf(r).Guest() {
-		if body, err = s.vet(r, body); err != nil {
+		if kind, body, err = s.vet(r, kind, body, key); err != nil {
 			return err
 		}
 	}

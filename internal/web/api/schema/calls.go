@@ -128,7 +128,7 @@ func FromCall(c index.Call) Call {
 	if c.State == call.StateOpen && c.Coming+c.SaidResolved > 0 {
 		doc.TakenUntil = c.TakenUntil
 	}
-	doc.Code, doc.Grid, doc.JoinedTo = c.Code.String(), c.At.Grid(), ID(c.JoinedTo)
+	doc.Code, doc.Grid, doc.JoinedTo = c.Code.String(), c.At.Grid(), ID(cmp.Or(c.JoinedTo, c.ContinuedIn))
 	doc.Danger, doc.DangerBy, doc.SaidDanger = c.Danger, c.DangerBy, c.SaidDanger
 	for _, a := range c.Assignments {
 		doc.Assignments = append(doc.Assignments, Assignment{a.Crew, a.CrewName, a.Verified, a.Text, a.State, a.Due})
