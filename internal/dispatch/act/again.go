@@ -83,22 +83,28 @@ func (w *Writer) restate(ctx context.Context, first call.Post, old *call.Call, w
 	}
 }
 
-// endContinued writes a caller's end of a call to the one that it took over from while the node had lost that.
-func (w *Writer) endContinued(ctx context.Context, id floodlight.ID, r record, who call.Speaker, in call.Intent) ([]call.Body, error) {
+// withHerEnd writes what must go with a caller's end of her call.
+func (w *Writer) withHerEnd(ctx context.Context, id floodlight.ID, r record, who call.Speaker, in call.Intent) (bodies []call.Body, err error) {
+	end := func(id floodlight.ID, r record, once string, in call.Intent) {
+		she := call.Speaker{Devices: who.Devices, Callers: who.Callers, Once: once, Run: call.NewRun()}
+		if body, refusal := call.Compose(id, r.posts, r.reader, she, in); refusal == nil { // or it never was hers
+			bodies = append(bodies, body)
+		}
+	}
 	c, _ := call.Fold(id, r.posts, r.reader)
+	if in.Act == call.Resolved && in.Side == call.AsCaller && !c.First.Own && c.First.Message.Origin.Equal(r.reader.Identity) {
+		end(id, r, "", call.Intent{Act: call.Cancel, Version: in.Version}) // a copy of her folder signs Resolved as a helper's claim
+	}
 	oldID := c.First.Continues
 	if oldID == (floodlight.ID{}) || !slices.Contains(who.All(), c.First.Device) {
-		return nil, nil
+		return bodies, nil
 	}
+	// The call that it took over from, while the node had lost that, ends with it.
 	old, err := w.read(ctx, oldID, time.Time{})
-	_, tried := who.Tried(old.posts, old.reader)
-	if err != nil || tried || !slices.ContainsFunc(old.posts, func(p call.Post) bool { return p.Into == id && p.Message.Origin.Equal(c.First.Message.Origin) }) {
-		return nil, err
+	if _, tried := who.Tried(old.posts, old.reader); !tried && slices.ContainsFunc(old.posts, func(p call.Post) bool {
+		return p.Into == id && p.Stamp == call.Stamp{} && p.Message.Origin.Equal(c.First.Message.Origin)
+	}) {
+		end(oldID, old, who.Once, call.Intent{Act: in.Act, Text: in.Text, Side: call.AsCaller})
 	}
-	in.Version, in.Side, who.Run, who.Resumes = "", call.AsCaller, call.NewRun(), nil
-	var bodies []call.Body
-	if body, refusal := call.Compose(oldID, old.posts, old.reader, who, in); refusal == nil { // or it never was hers
-		bodies = append(bodies, body)
-	}
-	return bodies, nil
+	return bodies, err
 }

@@ -95,3 +95,26 @@ func TestAPleaDoesNotWaitForTheIndex(t *testing.T) {
 		})
 	}
 }
+
+func TestARetryByCodeFindsItsActOnceTheCallIsGivenUp(t *testing.T) {
+	n := newNode(t, 9)
+	id := n.sos("ann", call.Intent{})
+	n.say("boat", id, call.OnMyWay)
+	n.GiveUp(noon, func(e floodlight.Entry) bool { return e.ID == id })
+	for _, name := range []string{call.CodeOf(id).String(), id.String()[:8]} {
+		if got, err := n.Find(t.Context(), name); got != id {
+			t.Errorf("%s gives %v", name, err)
+		}
+	}
+}
+
+func TestACallersResolvedEndsItsCallThoughItIsSignedAsAHelpers(t *testing.T) {
+	n := newNode(t, 9)
+	id := n.sos("", call.Intent{})
+	spare := newNode(t, 9).hear(n)
+	spare.do("", id, call.Intent{Act: call.Resolved, Side: call.AsCaller})
+	spare.Entries[len(spare.Entries)-1].Origin = make([]byte, 32)
+	if n.hear(spare).group(id).State == call.StateOpen {
+		t.Error("it is open")
+	}
+}

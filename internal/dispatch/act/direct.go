@@ -3,6 +3,7 @@ package act
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -12,9 +13,15 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/index"
 )
 
-// Find returns the id of the call with a code, or whose id begins so.
+// Find returns the id of the call with a code, or whose id begins so. The node may have given up all of it but a reply, which can be retried.
 func (w *Writer) Find(ctx context.Context, name string) (id floodlight.ID, err error) {
-	readErr := w.index.ReadAll(ctx, func(v *index.View) { id, err = v.Find(name) })
+	readErr := w.index.ReadAll(ctx, func(v *index.View) {
+		if id, err = v.Find(name); errors.Is(err, call.ErrNotFound) {
+			if answered, none := v.FindAnswered(name); none == nil {
+				id, err = answered, nil
+			}
+		}
+	})
 	return id, cmp.Or(readErr, err)
 }
 
@@ -34,7 +41,7 @@ func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who ca
 	desksNote := in.Act == call.Note && in.Side != call.AsCaller && r.reader.Trust.Of(r.reader.Identity, body) != ""
 	if !desksNote && (in.Act == call.Note || call.IsHers(id, r.posts, r.reader, body)) {
 		if in.Act == call.Cancel || in.Act == call.Resolved {
-			others, err = w.endContinued(ctx, id, r, who, in)
+			others, err = w.withHerEnd(ctx, id, r, who, in)
 		}
 		return body, others, err
 	}
@@ -64,7 +71,9 @@ func nameCrew(v *index.View, body *call.Body) error {
 
 func checkJoin(v *index.View, id, into floodlight.ID) error {
 	duplicate, _ := v.Call(id, 0)
-	switch main, _ := v.Group(into, 0); {
+	switch main, held := v.Group(into, 0); {
+	case !held:
+		return call.ErrNotFound
 	case main.State != call.StateOpen:
 		return fmt.Errorf("%w: %v is %s", call.ErrEnded, main.Code, main.State)
 	case leadsTo(&main, id):

@@ -14,7 +14,7 @@ import (
 
 const leastIDDigits = 8
 
-// tagged returns the calls whose ids' tags are in a range, but for the one that last changed at a place.
+// tagged returns the rows whose ids' tags are in a range, but for the one that last changed at a place.
 func (v *View) tagged(least, most uint64, but floodlight.Cursor) (rows []*row) {
 	for key := range v.tx.From(idTable, tables.Key{A: least}) {
 		if key.A > most {
@@ -24,7 +24,7 @@ func (v *View) tagged(least, most uint64, but floodlight.Cursor) (rows []*row) {
 			rows = append(rows, rowAt(v.tx, at))
 		}
 	}
-	return slices.DeleteFunc(rows, func(r *row) bool { return !r.is(shown) })
+	return rows
 }
 
 // imitates reports whether a call's id is made up from another's. No first message vouches for it, and chance would not make them so alike.
@@ -34,9 +34,9 @@ func (r *row) imitates(other *row) bool {
 }
 
 // coded returns the calls that a code may mean.
-func (v *View) coded(code call.Code) []*row {
+func (v *View) coded(code call.Code, isShown bool) []*row {
 	least, most := code.Tags()
-	all := slices.DeleteFunc(v.tagged(least, most, floodlight.End), func(r *row) bool { return !code.Begins(r.id) })
+	all := slices.DeleteFunc(v.tagged(least, most, floodlight.End), func(r *row) bool { return r.is(shown) != isShown || !code.Begins(r.id) })
 	return slices.DeleteFunc(slices.Clone(all), func(r *row) bool { return slices.ContainsFunc(all, r.imitates) })
 }
 
@@ -45,7 +45,7 @@ func (v *View) codeOf(r *row) call.Code {
 	code := call.CodeOf(r.id)
 	least, most := code.Tags()
 	for _, other := range v.tagged(least, most, r.changed) {
-		if (other.open() || !r.open() || r.imitates(other)) && !other.imitates(r) {
+		if other.is(shown) && (other.open() || !r.open() || r.imitates(other)) && !other.imitates(r) {
 			code = code.Unlike(r.id, other.id)
 		}
 	}
@@ -54,11 +54,16 @@ func (v *View) codeOf(r *row) call.Code {
 
 // Find returns the call with a code, or whose id begins with 8 or more hex digits. Of several, it takes the
 // only one that is open.
-func (v *View) Find(name string) (floodlight.ID, error) {
-	found, isDigits := v.beginning(strings.ToLower(name))
+func (v *View) Find(name string) (floodlight.ID, error) { return v.find(name, true) }
+
+// FindAnswered is Find for the calls of which the node has only replies.
+func (v *View) FindAnswered(name string) (floodlight.ID, error) { return v.find(name, false) }
+
+func (v *View) find(name string, isShown bool) (floodlight.ID, error) {
+	found, isDigits := v.beginning(strings.ToLower(name), isShown)
 	code, isCode := call.ParseCode(name)
 	if isCode && found == nil {
-		if found = v.coded(code); slices.ContainsFunc(found, (*row).open) {
+		if found = v.coded(code, isShown); slices.ContainsFunc(found, (*row).open) {
 			found = slices.DeleteFunc(found, func(r *row) bool { return !r.open() })
 		}
 	}
@@ -75,7 +80,7 @@ func (v *View) Find(name string) (floodlight.ID, error) {
 	return found[0].id, nil
 }
 
-func (v *View) beginning(digits string) (found []*row, ok bool) {
+func (v *View) beginning(digits string, isShown bool) (found []*row, ok bool) {
 	var least, most floodlight.ID
 	spare := 2*len(least) - len(digits)
 	if len(digits) < leastIDDigits || spare < 0 || strings.Trim(digits, "0123456789abcdef") != "" {
@@ -84,7 +89,7 @@ func (v *View) beginning(digits string) (found []*row, ok bool) {
 	_, _ = hex.Decode(least[:], []byte(digits+strings.Repeat("0", spare)))
 	_, _ = hex.Decode(most[:], []byte(digits+strings.Repeat("f", spare)))
 	for _, r := range v.tagged(least.Tag(), most.Tag(), floodlight.End) {
-		if strings.HasPrefix(r.id.String(), digits) {
+		if r.is(shown) == isShown && strings.HasPrefix(r.id.String(), digits) {
 			found = append(found, r)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/web/api/schema"
 )
 
 func TestADeviceSpeaksAsTheNodeOnlyIfItSaysThatItIsTheCaller(t *testing.T) {
@@ -51,6 +52,24 @@ func TestARetryKeepsItsIDUnderAnyNameOfTheStationAndInAnyRole(t *testing.T) {
 					first[request] = id
 				}
 			}
+		}
+	}
+}
+
+func TestAGuestsUpdateOfALostCallIsACallWhateverItsKind(t *testing.T) {
+	r := shelterOn(t, t.TempDir())
+	body := call.Body{Act: call.Update, Call: floodlight.ID{1}, Device: "ann", Text: "Trapped"}
+	id := r.do(post+"?kind=status", string(body.Encode()), bearer(Resident), "Content-Type: "+schema.BinaryType).id()
+	if got := r.callNow(id); got.Text != "Trapped" {
+		t.Errorf("the call is %+v", got)
+	}
+}
+
+func TestANodeThatMayHaveBeenAStationSaysThatItIsNone(t *testing.T) {
+	r := newDeskRig(t)
+	for range 2 {
+		if r.as(Desk, "DELETE /v1/station", "").want(http.StatusOK); r.node.Status().Messages != 1 {
+			t.Errorf("it has sent %d messages", r.node.Status().Messages)
 		}
 	}
 }

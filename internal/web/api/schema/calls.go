@@ -67,7 +67,7 @@ type Call struct {
 	DangerBy     string         `json:"danger_by,omitzero"`   // the office, if Danger is a desk's word
 	SaidDanger   call.Danger    `json:"said_danger,omitzero"` // the caller's own
 	Assignments  []Assignment   `json:"assignments,omitzero"`
-	JoinedTo     ID             `json:"joined_to,omitzero"`      // the call of which a desk says that it is a duplicate
+	JoinedTo     ID             `json:"joined_to,omitzero"`      // the call of which a desk, or its caller, says that it is a duplicate
 	WasAt        *call.Position `json:"was_at,omitzero"`         // the last position of a caller who has moved
 	Stale        bool           `json:"position_stale,omitzero"` // she has written since she gave her position
 	ForOther     bool           `json:"for_other,omitzero"`      // it was made for someone other than its sender
