@@ -83,28 +83,22 @@ func (w *Writer) restate(ctx context.Context, first call.Post, old *call.Call, w
 	}
 }
 
-// withHerEnd writes what must go with a caller's end of her call.
+// withHerEnd writes a caller's end of a call to the one that it took over from while the node had lost that.
 func (w *Writer) withHerEnd(ctx context.Context, id floodlight.ID, r record, who call.Speaker, in call.Intent) (bodies []call.Body, err error) {
-	end := func(id floodlight.ID, r record, once string, in call.Intent) {
-		she := call.Speaker{Devices: who.Devices, Callers: who.Callers, Once: once, Run: call.NewRun()}
-		if body, refusal := call.Compose(id, r.posts, r.reader, she, in); refusal == nil { // or it never was hers
-			bodies = append(bodies, body)
-		}
-	}
 	c, _ := call.Fold(id, r.posts, r.reader)
-	if in.Act == call.Resolved && in.Side == call.AsCaller && !c.First.Own && c.First.Message.Origin.Equal(r.reader.Identity) {
-		end(id, r, "", call.Intent{Act: call.Cancel, Version: in.Version}) // a copy of her folder signs Resolved as a helper's claim
-	}
 	oldID := c.First.Continues
 	if oldID == (floodlight.ID{}) || !slices.Contains(who.All(), c.First.Device) {
-		return bodies, nil
+		return nil, nil
 	}
-	// The call that it took over from, while the node had lost that, ends with it.
 	old, err := w.read(ctx, oldID, time.Time{})
-	if _, tried := who.Tried(old.posts, old.reader); !tried && slices.ContainsFunc(old.posts, func(p call.Post) bool {
+	if _, tried := who.Tried(old.posts, old.reader); err != nil || tried || !slices.ContainsFunc(old.posts, func(p call.Post) bool {
 		return p.Into == id && p.Stamp == call.Stamp{} && p.Message.Origin.Equal(c.First.Message.Origin)
 	}) {
-		end(oldID, old, who.Once, call.Intent{Act: in.Act, Text: in.Text, Side: call.AsCaller})
+		return nil, err
 	}
-	return bodies, err
+	in.Version, in.Side, who.Run, who.Resumes = "", call.AsCaller, call.NewRun(), nil
+	if body, refusal := call.Compose(oldID, old.posts, old.reader, who, in); refusal == nil { // or it never was hers
+		bodies = append(bodies, body)
+	}
+	return bodies, nil
 }

@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/meanings"
 )
 
 func (n *node) again(device string, old floodlight.ID, text, key string) act.Saved {
@@ -70,7 +71,7 @@ func TestAPleaDoesNotWaitForTheIndex(t *testing.T) {
 			n.do("ann", id, call.Intent{Act: call.Update, People: 3})
 			n.flood(8000)
 			promptly := func(do func()) {
-				n.start(slowDisk{disk{n.History, n}, 10 * time.Millisecond})
+				n.start(slowDisk{disk{new(*n.History), n}, 10 * time.Millisecond}) // a copy, since it reads on during the send
 				n.Writer = act.NewWriter(slowDisk{disk{n.History, n}, each}, n.index)
 				began := time.Now()
 				if do(); time.Since(began) > 5*time.Second {
@@ -108,13 +109,14 @@ func TestARetryByCodeFindsItsActOnceTheCallIsGivenUp(t *testing.T) {
 	}
 }
 
-func TestACallersResolvedEndsItsCallThoughItIsSignedAsAHelpers(t *testing.T) {
-	n := newNode(t, 9)
-	id := n.sos("", call.Intent{})
-	spare := newNode(t, 9).hear(n)
-	spare.do("", id, call.Intent{Act: call.Resolved, Side: call.AsCaller})
-	spare.Entries[len(spare.Entries)-1].Origin = make([]byte, 32)
-	if n.hear(spare).group(id).State == call.StateOpen {
-		t.Error("it is open")
+func TestACallersResolvedIsNoHelpersAnswer(t *testing.T) {
+	for _, side := range []call.Side{"", call.AsCaller} {
+		n := newNode(t, 9)
+		id := n.sos("", call.Intent{})
+		spare := newNode(t, 9).hear(n)
+		spare.do("", id, call.Intent{Act: call.Resolved, Side: side})
+		if got := meanings.Calls(nil).Answers(spare.Entries[1].Body, spare.Entries[0].Body); got != (side == "") {
+			t.Errorf("with the side %q, it is %v that a copied folder signs it as a helper", side, got)
+		}
 	}
 }

@@ -117,6 +117,8 @@ type Body struct {
 	Earlier string `json:"-"`
 	// Restates says that an Update is its call's first message again, with what that takes over from the one that it Continues.
 	Restates bool `json:"-"`
+	// Hers says that the sender of a Resolved spoke as the caller, so that a copy of her folder does not sign it as a helper's.
+	Hers bool `json:"-"`
 	// Seen is the caller's latest update that the sender of a Resolved or a Close knew of. Any other
 	// update outdates the claim. An id cannot be guessed, so nobody can answer an update in advance.
 	Seen message.ID `json:"-"`
@@ -172,6 +174,7 @@ type actTrailer struct {
 	CallS     any    `json:"call_s,omitempty"`
 	Earlier   any    `json:"earlier,omitempty"`
 	Restates  any    `json:"restates,omitempty"`
+	Hers      any    `json:"hers,omitempty"`
 	Reopen    any    `json:"reopen,omitempty"`
 	Batch     any    `json:"batch,omitempty"`
 	Does      any    `json:"does,omitempty"`
@@ -293,6 +296,7 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 	if does, _ := t.Does.(string); b.Act == Withdraw && Act(does).later() {
 		b.Act, b.Reopen = Act(does), false
 	}
+	b.Hers = t.Hers == true && b.Act == Resolved
 	stamp, _ := t.Stamp.(string)
 	if b.Stamp = parseStamp(stamp); len(b.Stamp.Run) != runLetters {
 		b.Stamp = Stamp{}
@@ -356,7 +360,7 @@ func (b Body) Encode() []byte {
 		actTrailer{
 			Seq: b.Seq, Seen: idText(b.Seen), Topic: b.Topic, UntilS: b.UntilS, Part: b.Part, Parts: b.Parts, noticeTrailer: b.trailer(),
 			Moved: given(b.Moved), Uncounted: given(b.Uncounted), Reopen: given(b.Reopen), Batch: given(b.Batch), Heard: given(b.Heard),
-			CallS: given(b.CallS), Earlier: given(b.Earlier), Restates: given(b.Restates),
+			CallS: given(b.CallS), Earlier: given(b.Earlier), Restates: given(b.Restates), Hers: given(b.Hers),
 			Stamp: given(b.Stamp.String()), Saw: given(b.Saw), Since: given(sinceText(b.Since, b.Stamp.Run)),
 		},
 	}

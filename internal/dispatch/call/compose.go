@@ -116,7 +116,7 @@ func (d *draft) asCaller(in Intent) error {
 			saw = append(saw, d.pleasHeld())
 		}
 		if d.stamp(nil, saw...); in.Act == Resolved && !d.first.Own {
-			d.body.Seen = d.seen.latest // a copy of her folder signs it as a helper's claim
+			d.body.Seen, d.body.Hers = d.seen.latest, in.Side == AsCaller // or a copy of her folder signs it as a helper's claim
 		}
 	}
 	return nil

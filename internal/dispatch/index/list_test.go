@@ -209,6 +209,6 @@ func TestAHeldListCountsEachCallThatNeedsACrewAgain(t *testing.T) {
 }
 
 func beginning(v *View, digits string) []*row {
-	found, _ := v.beginning(digits)
+	found, _ := v.beginning(digits, true)
 	return found
 }
