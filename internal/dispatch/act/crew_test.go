@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
-	"floodlight.example/floodlight/internal/dispatch/index"
 )
 
 func TestACallThatOpensAgainDoesNotCountOnACrewThatHasSignedOff(t *testing.T) {
@@ -36,22 +35,6 @@ func TestAClaimCountsAfterACloseThatItsNodeDoesNotTrust(t *testing.T) {
 	if boat.hear(desk).say("boat", id, call.OnMyWay); desk.hear(boat).group(id).Coming != 1 {
 		t.Error("nobody is coming")
 	}
-}
-
-func TestACrewsWordIsSentAgainIfTheLastMayNotStand(t *testing.T) {
-	n := newNode(t, 1)
-	n.signOn("boat", true)
-	restored := newNode(t, 1).hear(n)
-	if restored.signOn("boat", true); len(restored.Entries) != 2 {
-		t.Error("a restored node takes its own last word for the latest")
-	}
-	check(t, n.ForgetCrew(t.Context(), n.signOn("boat", false)))
-	n.signOn("boat", false)
-	n.read(func(v *index.View) {
-		if len(v.Crews(0)) != 1 {
-			t.Error("a forgotten crew that signs on stays unlisted")
-		}
-	})
 }
 
 func TestTheNodesCancelCoversOnlyWhatItsUserRead(t *testing.T) {

@@ -51,7 +51,7 @@ func (Calls) Amends(raw, first []byte, sentHere bool) bool {
 // Answers takes the acts that anyone may say, where no device tells the speaker from the caller.
 func (Calls) Answers(raw, first []byte) bool {
 	body := call.Parse(raw)
-	return (body.Act.Claims() || body.Act == call.Withdraw) && body.Device == "" && call.Parse(first).Device == ""
+	return (body.Act.Claims() || body.Act == call.Withdraw) && !body.Hers && body.Device == "" && call.Parse(first).Device == ""
 }
 
 // About takes every act on a call, and a strike. A station's word is about nothing, so a full node gives it up early.

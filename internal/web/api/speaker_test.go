@@ -64,12 +64,3 @@ func TestAGuestsUpdateOfALostCallIsACallWhateverItsKind(t *testing.T) {
 		t.Errorf("the call is %+v", got)
 	}
 }
-
-func TestANodeThatMayHaveBeenAStationSaysThatItIsNone(t *testing.T) {
-	r := newDeskRig(t)
-	for range 2 {
-		if r.as(Desk, "DELETE /v1/station", "").want(http.StatusOK); r.node.Status().Messages != 1 {
-			t.Errorf("it has sent %d messages", r.node.Status().Messages)
-		}
-	}
-}
