@@ -163,12 +163,16 @@ func (c *court) chargeLate(p *phone, i int, w *window, app *life) {
 	if p.crashed(m.At, w.to) || c.phones[m.Phone].crashed(m.At, w.to) || !c.owedByOrigin(m, w, w.component[p.number]) {
 		rule = NeverLost
 	}
+	got := app.handed(m.column)
 	p.charges.add(rule, func() Violation {
 		fate := "never came"
-		if got := app.handed(m.column); got != scenario.Never {
+		if got != scenario.Never {
 			fate = "came at " + scenario.FormatSeconds(got.Truncate(time.Millisecond)) + " s"
 		}
 		return c.violation(w.to, p.number, m.ID, "lacked %v %v, which phone %d saved at %.3f s; it %s",
 			m.Kind, m.ID, c.World.Number(m.Phone), seconds(m.done), fate)
 	})
+	if got == scenario.Never {
+		p.charges[rule].NeverCame++
+	}
 }

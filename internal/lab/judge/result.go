@@ -82,6 +82,8 @@ type Promise struct {
 	// Untested says why the run could not have broken the rule. It is empty if it could.
 	Untested string   `json:"untested,omitempty"`
 	Breaches []Breach `json:"-"`
+	// NeverCame counts the violations whose message the phone still lacked when the run ended.
+	NeverCame int `json:"-"`
 }
 
 // Name is the promise's title without its explanation.
@@ -196,6 +198,7 @@ func (r *Result) sentence(all []charges, tested map[Rule]bool) {
 			if found == nil {
 				continue
 			}
+			p.NeverCame += found.NeverCame
 			if p.Violations, p.Examples = p.Violations+found.Violations, append(p.Examples, found.Examples...); phone < len(r.Run.Phones) {
 				p.Breaches = append(p.Breaches, Breach{phone, found.Violations, found.Examples[0]})
 			}

@@ -90,9 +90,7 @@ func TestKnownBugFullPhoneBluetoothBreaksReach(t *testing.T) {
 }
 
 func TestKnownBugOverloadedHubsHoldStatusUp(t *testing.T) {
-	knownbug.Shows(t, firstLate(t, 100, worlds.Random(worlds.Overload, 9300013), func(t *testing.T, report *record.Report) {
-		wantOnlyBroken(t, report, judge.Reach)
-	}))
+	knownbug.Shows(t, firstLate(t, 100, lengthened(worlds.Random(worlds.Overload, 9300013)), wantOnlyLate))
 }
 
 // SOS alone take two thirds of a relay's radio, so a phone that falls behind has little room to catch up.
@@ -111,7 +109,7 @@ func TestKnownBugTownOnPhoneBluetoothIsLate(t *testing.T) {
 		t.Skip("it takes two million hand-overs")
 	}
 	var late error
-	for seed := int64(2); seed < 10 && late == nil; seed++ {
+	for seed := int64(2); seed < 42 && late == nil; seed++ {
 		report := run(t, preset(t, "phone-town", seed, 0))
 		wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // which has a deadline too
 		if late = report.Err(); late == nil && report.SpreadP99S > 20 {

@@ -4,7 +4,6 @@ package sweep_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -55,20 +54,27 @@ func hasFewLinks(world *scenario.Scenario) bool {
 	return slices.ContainsFunc(world.Phones, func(p scenario.Phone) bool { return p.Cap < 4 })
 }
 
+const moreS = 300
+
+// lengthened keeps a world as it ends for moreS, so that a late message can be told from a lost one.
+func lengthened(world *scenario.Scenario) *scenario.Scenario {
+	for i := range world.Contacts {
+		if world.Contacts[i].To >= world.Duration() {
+			world.Contacts[i].To += moreS * time.Second
+		}
+	}
+	world.DurationS += moreS
+	return world
+}
+
 // Phones with fewer than four links may miss the deadline.
 func TestWithFewLinksEverythingArrivesInTheEnd(t *testing.T) {
-	const moreS = 300
 	for seed := range int64(24) {
 		world := worlds.Random(worlds.Plain, seed+1)
 		if !hasFewLinks(world) || testing.Short() && seed >= 6 {
 			continue
 		}
-		for i := range world.Contacts {
-			if world.Contacts[i].To >= world.Duration() {
-				world.Contacts[i].To += moreS * time.Second
-			}
-		}
-		world.DurationS += moreS
+		lengthened(world)
 		t.Run(world.Name, func(t *testing.T) {
 			t.Parallel()
 			if err := world.Prepare(); err != nil {
@@ -92,10 +98,8 @@ func TestWithFewLinksEverythingArrivesInTheEnd(t *testing.T) {
 func wantNoneLost(t *testing.T, report *record.Report) {
 	t.Helper()
 	for _, promise := range report.Promises {
-		for _, breach := range promise.Breaches {
-			if strings.HasSuffix(breach.First.Text, "never came") {
-				t.Errorf("phone %d %s", breach.Phone, breach.First.Text)
-			}
+		if promise.NeverCame > 0 {
+			t.Errorf("on seed %d, the message never came in %d breaches of %s", report.Seed, promise.NeverCame, promise.Rule)
 		}
 	}
 }

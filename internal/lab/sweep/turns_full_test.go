@@ -30,8 +30,9 @@ func TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate(t *testing.T) {
 		world := worlds.Random(worlds.Unequal, seed)
 		t.Run(world.Name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.Shows(t, firstLate(t, 20, world, func(t *testing.T, report *record.Report) {
+			knownbug.Shows(t, firstLate(t, 20, lengthened(world), func(t *testing.T, report *record.Report) {
 				wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // which has a deadline too
+				wantNoneLost(t, report)
 			}))
 		})
 	}

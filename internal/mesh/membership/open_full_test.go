@@ -13,11 +13,11 @@ import (
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-// A message may wait for a turn at each hub. Which runs are late shifts with any change of timing, so it tries several.
+// A message may wait for a turn at each hub. Which runs are late shifts with any change of timing, so it tries one after another.
 func TestHubsInSeriesKeepEveryPromise(t *testing.T) {
 	t.Parallel()
 	var late error
-	for seed := int64(1); seed <= 16 && late == nil; seed++ {
+	for seed := int64(1); seed <= 160 && late == nil; seed++ {
 		late = hubsInSeries(seed, 1, 20, 20, 20, 20).lateness(t)
 	}
 	knownbug.Shows(t, late)
