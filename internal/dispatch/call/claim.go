@@ -153,18 +153,19 @@ func (t *thread) later(a, b time.Time) time.Time {
 }
 
 // shownReplies has every note, and each author's latest of each other act. Of closes it also has
-// the latest that had seen other news.
+// the latest that had seen other news, and of a helper's acts the latest with each text.
 func (t *thread) shownReplies(stances map[author]stance) []*word {
 	type kind struct {
-		by  author
-		act Act
+		by   author
+		act  Act
+		text string
 	}
 	shown := map[kind][]floodlight.ID{}
 	return where(t.words, func(w *word) bool {
 		if w.Act.later() || w.Act == Update || w.Act == Cancel && !t.byCaller(w) {
 			return w.Act == Note
 		}
-		k := kind{w.by, w.Act}
+		k := kind{by: w.by, act: w.Act}
 		if w.Reopen {
 			k.act = Reopen
 		}
@@ -172,6 +173,9 @@ func (t *thread) shownReplies(stances map[author]stance) []*word {
 		show := len(seen) == 0 || w.Act == Close && len(seen) == 1 && seen[0] != w.Seen
 		if show {
 			shown[k] = append(seen, w.Seen)
+		}
+		if k.text = w.Text; k.text != "" && w.Act != Close && !w.Reopen && !t.byCaller(w) {
+			show, shown[k] = shown[k] == nil, w.ids
 		}
 		return show || w == stances[w.by].word
 	})

@@ -1,8 +1,11 @@
 package desk
 
 import (
+	"cmp"
 	"slices"
 
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/notice"
 	"floodlight.example/floodlight/internal/dispatch/roll"
@@ -13,6 +16,11 @@ import (
 func Report(v *index.View, notices *notice.List, own roll.Setting, most int) schema.Report {
 	screen, orders := screen(v, notices, own, index.TriageQuery{Most: most})
 	doc := schema.Report{Desk: screen, Node: v.Status().Fingerprint, Ended: cases(v, v.Triage(index.TriageQuery{Stage: index.Ended, Most: most}))}
+	for _, rows := range [][]schema.Case{doc.Calls, doc.Ended} {
+		for i := range rows {
+			rows[i].Directions = directions(v, rows[i].Group)
+		}
+	}
 	for _, n := range notices.First(notice.Most) {
 		order := roll.Order{Notice: &n}
 		if i := slices.IndexFunc(orders, func(o roll.Order) bool { return o.Topic == n.Topic && o.Verified == n.Verified }); i >= 0 {
@@ -21,4 +29,24 @@ func Report(v *index.View, notices *notice.List, own roll.Setting, most int) sch
 		doc.Orders = append(doc.Orders, orderOf(order))
 	}
 	return doc
+}
+
+func directions(v *index.View, g schema.Group) (all []schema.Direction) {
+	for _, c := range append([]schema.Call{g.Call}, g.Duplicates...) {
+		for _, p := range v.Posts(floodlight.ID(c.ID)) {
+			if !p.Act.Directs() || p.Verified == "" {
+				continue
+			}
+			d := schema.Direction{Sent: p.Message.Sent.UTC(), By: p.Verified, Code: c.Code, Act: p.Act, To: string(p.Danger), Text: p.Text}
+			if p.Crew != 0 {
+				crew, _ := v.Crew(p.Crew, 0)
+				d.To = cmp.Or(crew.Name, p.Crew.String())
+			} else if p.Act == call.Join {
+				d.To = call.CodeOf(p.Into).String()
+			}
+			all = append(all, d)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b schema.Direction) int { return a.Sent.Compare(b.Sent) })
+	return all
 }

@@ -129,6 +129,8 @@ func (c clerk) crew(crew schema.Crew) []string {
 	return []string{crew.Name, string(crew.State), position(crew.At), c.heard(crew.Heard, crew.QuietS), join(", ", jobs...)}
 }
 
+func people(n int) string { return when(n > 0, "people: "+strconv.Itoa(n)) }
+
 var callColumns = []string{"Code", "Danger", "State", "Waited", "Who", "Where", "Words", "Answers"}
 
 func (c clerk) call(row schema.Case) []string {
@@ -136,14 +138,22 @@ func (c clerk) call(row schema.Case) []string {
 	if row.State != call.StateOpen {
 		state = join(" by ", string(row.State), row.ClosedBy)
 	}
+	most := row.People
 	for _, d := range row.Duplicates {
-		words = join("\n", words, fmt.Sprintf("Duplicate %s (%s):", d.Code, join(", ", string(d.State), d.Name, d.Grid)), c.words(d))
+		words = join("\n", words, fmt.Sprintf("Duplicate %s (%s):", d.Code, join(", ", string(d.State), d.Name, people(d.People), d.Grid)), c.words(d))
 		answers = join("\n", answers, c.answers(d))
+		if d.State == row.State {
+			most = max(most, d.People)
+		}
+	}
+	for _, d := range row.Directions {
+		what := join(" ", string(d.Act), when(d.Code != row.Code, d.Code), d.To, when(d.Act == call.Triage && d.To == "", "undone"), "by", d.By)
+		answers = join("\n", answers, c.said(schema.Post{Sent: d.Sent, Text: d.Text}, what))
 	}
 	return []string{
 		join(" ", row.Code, when(row.Exercise != "", "PRACTICE")), strings.ToUpper(string(row.Danger)), state,
 		join(" ", Span(row.WaitS), when(row.WaitUnsure, "by the caller's clock")),
-		join("\n", row.Name, when(row.People > 0, "people: "+strconv.Itoa(row.People)), when(row.ForOther, "for someone else"), when(row.Via != "", "via "+row.Via)),
+		join("\n", row.Name, people(most), when(row.ForOther, "for someone else"), when(row.Via != "", "via "+row.Via)),
 		join("\n", row.Place, position(row.At), when(row.WasAt != nil, "MOVED from "+position(row.WasAt))), words, answers,
 	}
 }

@@ -1174,6 +1174,20 @@ components:
         stage: { $ref: "#/components/schemas/Stage" }
         wait_s: { type: integer, description: "Until now, or until it ended." }
         wait_unsure: { type: boolean, description: "The call came in a catch-up, so its sender's clock dates it." }
+        directions:
+          description: Only in a report. What desks did to the call and its duplicates, the earliest first, whether or not it still stands.
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [sent, by, code, act]
+            properties:
+              sent: { type: string, format: date-time }
+              by: { type: string }
+              code: { type: string }
+              act: { type: string, enum: [triage, assign, unassign, join, split] }
+              to: { type: string, description: "The crew's name, the danger, or the other call's code." }
+              text: { type: string }
     Counts:
       description: Of all calls, whatever the query. A call and its duplicates are one.
       type: object

@@ -4,6 +4,7 @@ package page_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -91,4 +92,18 @@ func TestADeskWithNoNodeShowsNoListAsAnother(t *testing.T) {
 	p.serveRoles()
 	desk.See("#chosen", "On the roof")
 	hidden(t, desk, "#sheet")
+}
+
+func TestAnAnswerShowsIfContactIsLostJustAfterItIsSaved(t *testing.T) {
+	p, boat, _, _ := withJob(t)
+	roles := *p.meddle.Load()
+	p.meddle.Store(new(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if r.Method == http.MethodGet {
+			hangUp(w, r, node)
+		}
+		roles(w, r, node)
+	}))
+	answer(boat, "#going ", call.OnMyWay)
+	boat.Click("#going .row")
+	boat.See("#choices", "Mark resolved")
 }

@@ -3,6 +3,7 @@
 package page_test
 
 import (
+	"strings"
 	"testing"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -92,4 +93,22 @@ func TestADeskHearsThatAnotherHasClosedItsCall(t *testing.T) {
 	desk.See("#rows", "LIFE")
 	v.Connect("desk", "spare")
 	desk.See("#alerts", "Closed the call. No answer")
+}
+
+func TestTheReportHasThePeopleOfJoinedCallsAndAllThatTheDeskDid(t *testing.T) {
+	p, _, desk, id := withJob(t)
+	desk.Click("#chosen .unassign")
+	code := call.CodeOf(p.say(call.Body{Text: "Trapped", Device: "his", People: 5})).String()
+	choose(desk, code)
+	desk.Keys("d\r")
+	desk.Click("#acts [name=join]")
+	desk.Keys(call.CodeOf(id).String())
+	desk.Click("#choices [name=do]:enabled")
+	allSaved(desk)
+	report := browsertest.Eval[string](desk, `fetch("/v1/report?token=desk").then((answer) => answer.text())`)
+	for _, want := range []string{"<td>people: 5", " assign Boat 7 by County EOC", " unassign Boat 7 by", " triage " + code + " life by"} {
+		if !strings.Contains(report, want) {
+			t.Errorf("the report lacks %q:\n%s", want, report)
+		}
+	}
 }

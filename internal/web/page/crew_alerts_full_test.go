@@ -73,3 +73,24 @@ func TestAFinishedJobDoesNotComeBackAsNew(t *testing.T) {
 	absent(t, boat, "#alerts li")
 	boat.See("#choices", "Mark resolved")
 }
+
+func TestACrewHearsHowTheCallsJoinedToItsJobStand(t *testing.T) {
+	p, boat, desk, id := withJob(t)
+	answer(boat, "#going ", call.OnMyWay)
+	code := call.CodeOf(p.say(call.Body{Text: "Bleeding", Device: "his", Danger: call.Life})).String()
+	join := func() {
+		desk.See("#rows", code)
+		choose(desk, code)
+		desk.Keys("j" + call.CodeOf(id).String())
+		desk.Click("#choices [name=do]:enabled")
+		acknowledge(boat, code+" for one emergency. A life is in danger. Bleeding")
+	}
+	join()
+	boat.See("#going .life", "LIFE")
+	desk.Click("#chosen .main")
+	desk.Click("#chosen .split")
+	acknowledge(boat, code+" is no longer joined")
+	join()
+	p.say(call.Body{Act: call.Cancel, Call: id, Seq: 1, Device: "hers"})
+	acknowledge(boat, code+", which was joined to this one, is still open")
+}

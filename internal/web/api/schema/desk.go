@@ -47,6 +47,18 @@ type Case struct {
 	WaitS int64       `json:"wait_s"` // until now, or until it ended
 	// WaitUnsure says that the call came in a catch-up, so its sender's clock dates it.
 	WaitUnsure bool `json:"wait_unsure,omitzero"`
+	// Directions are only in a Report, the earliest first.
+	Directions []Direction `json:"directions,omitzero"`
+}
+
+// Direction is what a desk did to a call or one of its duplicates, whether or not that still stands.
+type Direction struct {
+	Sent time.Time `json:"sent"`
+	By   string    `json:"by"`
+	Code string    `json:"code"` // of the call
+	Act  call.Act  `json:"act"`
+	To   string    `json:"to,omitzero"` // the crew's name, the danger, or the other call's code
+	Text string    `json:"text,omitzero"`
 }
 
 // Desk is all that a desk's screen shows.

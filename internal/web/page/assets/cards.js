@@ -85,6 +85,9 @@ export function content(post, readAll) {
   return [post.binary && make("p", "hint", say.binary), ...prose(post.text, readAll), facts(post), byline(post)];
 }
 
+/** @param {Call} call or one that is joined to it is open, with a life in danger */
+export const anyLife = (call) => [call, ...(call.duplicates ?? [])].some(({ danger, state }) => danger === "life" && state === "open");
+
 /** @param {Call} call */
 function tone(call) {
   return call.state !== "open" ? "closed" : call.coming > 0 ? "open answered" : (call.said_resolved > 0 || call.old) && !call.mine ? "open claimed" : "open";
@@ -103,7 +106,7 @@ export function callRow(call, open) {
   const gist = [place, call.text].filter(Boolean).join(" · ");
   const row = keyed("row", button("", "row", () => open(call.id)));
   row.append(
-    make("span", "bar", make("strong", "state line", call.danger === "life" && call.state === "open" && make("span", "life", say.lifeTag), words.heading(call)), time(call.updates[0] ?? call)),
+    make("span", "bar", make("strong", "state line", anyLife(call) && make("span", "life", say.lifeTag), words.heading(call)), time(call.updates[0] ?? call)),
     make("span", "gist", quote(update ? "line" : "lines", gist), update && make("p", "line news", `${say.news}: `, make("bdi", "", words.latestNews(call)))),
     make("span", "bar hint",
       make("span", "line", about.filter(Boolean).map((fact) => `${fact} · `).join(""), call.via && make("bdi", "", `${call.via} · `), make("bdi", "", call.name ?? call.fingerprint)),

@@ -12,6 +12,7 @@ import * as words from "./words.js";
  * @property {string} news the id of the latest update
  * @property {number} [heard] how much the caller had said
  * @property {string} [joined] the marks of what the callers of its duplicates have said
+ * @property {string[]} [partners]
  * @property {string} answers the marks of some replies
  * @property {string} [lapsed] the same
  * @property {string} [sentHome] the mark of the reader's "on my way", if a close has made it void
@@ -61,9 +62,19 @@ function telling(call) {
   };
 }
 
-/** @param {Call} call gives a helper what the callers of its duplicates have said, oldest first */
-const joinedWords = ({ mine, state, duplicates = [] }) => (mine || state !== "open" ? [] : duplicates).flatMap((other) =>
-  [other, ...[...other.updates].reverse(), ...(other.note ? [other.note] : [])].map((post) => ({ mark: mark(post), text: `${other.code}: ${post === other ? post.text : words.news(post)}` })));
+/** @param {Call} call gives a helper how each call stands that is joined to it, and what its caller has said, oldest first */
+const joinedWords = ({ mine, state, duplicates = [] }) => duplicates.filter((other) => !mine && (state === "open" || other.state === "open")).flatMap((other) => {
+  const gist = [other.danger === "life" && say.page.life, other.text].filter(Boolean).join(". ");
+  if (state !== "open") return { mark: `${mark(other)} left;`, text: `${say.stillNeedsHelp(other.code)} ${gist}` };
+  return [
+    { mark: mark(other), text: `${say.joinedTo(other.code)} ${gist}` },
+    ...[...[...other.updates].reverse(), ...(other.note ? [other.note] : [])].map((post) => ({ mark: mark(post), text: `${other.code}: ${words.news(post)}` })),
+    ...(other.state === "open" ? [] : [{ mark: `${mark(other)} ended;`, text: `${other.code}: ${words.callState(other)}. ${other.replies[0]?.text ?? ""}` }]),
+  ];
+});
+
+/** @param {Call} call gives a helper the codes of the open calls that are joined to it */
+const partners = ({ mine, state, duplicates = [] }) => duplicates.filter((other) => !mine && state === "open" && other.state === "open").map(({ code }) => code);
 
 /** @param {Call} call gives a helper who is going, or was asked to, the danger that a desk has set */
 const gradeOf = ({ mine, state, job, my_word, danger_by, danger = "normal" }) =>
@@ -81,7 +92,8 @@ export function seenOf(call) {
     sentHome: word && word.act === "on_my_way" && word.outdated && !word.lapsed && !word.recalled ? mark(word) : undefined,
     state: ownEnd ? "open" : call.state, news: call.mine || (call.abridged && !call.all_updates) ? "" : (call.updates[0]?.id ?? ""), heard: call.mine ? undefined : call.heard,
     answers: answers.map((reply) => answerMark(call, reply)).join(""), lapsed: lapsed.map(mark).join(""), own: call.mine, disowned: call.disowned,
-    graded: gradeOf(call), again: call.mine && call.asked_again, joined: joinedWords(call).map((said) => said.mark).join("") || undefined,
+    graded: gradeOf(call), partners: partners(call),
+    again: call.mine && call.asked_again, joined: joinedWords(call).map((said) => said.mark).join("") || undefined,
   };
 }
 
@@ -95,7 +107,8 @@ const answer = (reply) => ({ by: reply, text: [words.replied(reply) + words.stan
  */
 export function change(call, seen) {
   const joined = joinedWords(call).filter((said) => !seen.joined?.includes(said.mark));
-  const more = sentences(...joined, gradeOf(call) && gradeOf(call) !== seen.graded && say.regraded(call.danger_by ?? "", call.danger === "life"));
+  const parted = (seen.partners ?? []).filter((code) => call.state === "open" && !call.duplicates?.some((other) => other.code.startsWith(code) || code.startsWith(other.code)));
+  const more = sentences(...joined, ...parted.map(say.parted), gradeOf(call) && gradeOf(call) !== seen.graded && say.regraded(call.danger_by ?? "", call.danger === "life"));
   const [title = more.length > 0 && say.alertNews, lines = []] = ownChange(call, seen) ?? [];
   return title ? [title, [...lines, ...more]] : undefined;
 }

@@ -1,6 +1,6 @@
 // A crew's duty and its jobs. The jobs are kept in the browser, since doing one takes the crew out of reach.
 
-import { callCard } from "./cards.js";
+import { anyLife, callCard } from "./cards.js";
 import { find, lines, make, setText } from "./dom.js";
 import { device, request } from "./node.js";
 import { keepPage, saveFile } from "./offline.js";
@@ -12,7 +12,7 @@ import * as words from "./words.js";
  * @import { Alert } from "./alerts.js"
  * @import { OwnForm } from "./form.js"
  * @import { Answer, Board, Call, Place } from "./node.js"
- * @import { Letter, Outbox } from "./outbox.js"
+ * @import { Letter, Outbox, Pending } from "./outbox.js"
  * @import { Sheet } from "./sheet.js"
  *
  * @typedef {{name: string, off?: boolean, tracked?: boolean, told?: boolean}} Duty told says that the node has saved it
@@ -36,7 +36,7 @@ export const jobHeading = (call) =>
   (awaitsAnswer(call) ? say.crew.answer : call.job ? say.crew.from(call.job.by) : call.my_word?.recalled && say.crew.takenBack(call.code));
 
 /** @param {Call} call */
-const gist = (call) => lines([call, ...(call.duplicates ?? [])].some(({ danger, state }) => danger === "life" && state === "open") && say.page.life, call.job?.text, call.place, call.text);
+const gist = (call) => lines(anyLife(call) && say.page.life, call.job?.text, call.place, call.text);
 
 /** @type {(call: Call) => Known} */
 const noted = (call) => ({ code: call.code, job: call.job?.id, going: awaitsAnswer(call) ? undefined : lines(gist(call), call.grid) });
@@ -56,6 +56,8 @@ export class Crew {
   #reported = Promise.resolve();
   #away = true;
   #heardS = 0;
+  /** @type {Pending[]} since the last board */
+  #saved = [];
   /** @type {Promise<unknown> | undefined} */
   #keeping;
   /** @type {boolean | undefined} whether the page would open without the node, once that is known */
@@ -92,9 +94,10 @@ export class Crew {
     this.#outbox.send({ type: "off", text: "", intent: { name, off: true }, from: [this.#name.name, ""] });
   }
 
-  /** @param {Letter} letter */
-  saved({ type }) {
-    if (type === "off" && this.#duty.get()?.off) this.#duty.set(null);
+  /** @param {Pending} letter */
+  saved(letter) {
+    this.#saved.push(letter);
+    if (letter.type === "off" && this.#duty.get()?.off) this.#duty.set(null);
   }
 
   /** @param {Letter} letter */
@@ -131,7 +134,7 @@ export class Crew {
 
   /** @param {Call} call gives it with the answers that wait to be sent */
   expected(call) {
-    return withWaiting(call, this.#outbox.pending);
+    return withWaiting(call, this.#saved, this.#outbox.pending);
   }
 
   /** @param {Sheet} sheet */
@@ -190,6 +193,7 @@ export class Crew {
     this.#away = !board;
     if (!board || board.reading) return;
     const calls = board.my_calls.filter((call) => call.state === "open" && (isOffered(call) || call.job?.state === "accepted" || call.my_word?.act === "on_my_way"));
+    this.#saved = [];
     this.#heardS = 60 * Math.floor(Date.now() / 60000);
     const kept = { calls, asOfS: calls.length > 0 ? this.#heardS : 0 };
     if (JSON.stringify(kept) !== JSON.stringify(this.#kept.get())) this.#kept.set(kept);

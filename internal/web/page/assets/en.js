@@ -436,6 +436,10 @@ export const en = {
   reachedEarlier: (office) => `${office} has this call, but has not said that it has the latest news.`,
   /** @type {OfText} */
   joinedTo: (code) => `The desk takes this and call ${code} for one emergency.`,
+  /** @type {OfText} */
+  stillNeedsHelp: (code) => `Call ${code}, which was joined to this one, is still open.`,
+  /** @type {OfText} */
+  parted: (code) => `Call ${code} is no longer joined to this one. It has ended, or the desk has split them.`,
   duplicates: "Also called about this:",
   /** @type {OfNumber} */
   ago: (s) => (s < 120 ? "just now" : s < 7200 ? `${Math.floor(s / 60)} minutes ago` : s < 172800 ? `${Math.floor(s / 3600)} hours ago` : `${number(Math.floor(s / 86400))} days ago`),

@@ -372,6 +372,8 @@ export const es = {
   stepReached: (office) => `Llegó a la central del condado (${office})`,
   reachedEarlier: (office) => `${office} tiene esta llamada, pero no ha confirmado la última novedad.`,
   joinedTo: (code) => `La central considera que esta llamada y la ${code} son una misma emergencia.`,
+  stillNeedsHelp: (code) => `La llamada ${code}, que estaba unida a esta, sigue abierta.`,
+  parted: (code) => `La llamada ${code} ya no está unida a esta. Terminó, o la central las separó.`,
   duplicates: "También llamaron por esto:",
   ago: (s) => (s < 120 ? "ahora mismo" : s < 7200 ? `hace ${Math.floor(s / 60)} minutos` : s < 172800 ? `hace ${Math.floor(s / 3600)} horas` : `hace ${number(Math.floor(s / 86400))} días`),
 

@@ -31,6 +31,7 @@ export class Exercise {
   /** @type {string[]} the calls of the preview that the desk keeps open */
   #kept = [];
   #listed = 0;
+  #office = "";
   #sheet;
   #alerts;
 
@@ -50,7 +51,8 @@ export class Exercise {
   }
 
   /** @param {Board} board */
-  update({ exercise, office }) {
+  update({ exercise, office = "" }) {
+    this.#office = office;
     const now = exercise ? { id: exercise.id, by: exercise.by, endMs: Date.now() + 1000 * exercise.left_s } : null;
     if (now?.id !== this.declared?.id) this.#declared.set(now);
     const opener = find("#exercise", HTMLElement);
@@ -74,7 +76,8 @@ export class Exercise {
    * @param {Preview} preview
    * @returns {Page}
    */
-  #page({ exercise: running, open, latest, seen, undoable }) {
+  #page({ exercise: declared, open, latest, seen, undoable }) {
+    const running = declared?.by === this.#office; // another office's is not this one's to end
     const { exercise } = say;
     const closing = latest.filter(({ id }) => !this.#kept.includes(id));
     const count = open - this.#kept.length;
@@ -82,7 +85,7 @@ export class Exercise {
     /** @type {(Choice | false)[]} */
     const offers = [
       undoable > 0 && { name: "undo", label: exercise.undo(undoable), pick: () => this.#order("undo", {}, exercise.undone) },
-      (Boolean(running) || count > 0) && { name: "end", label: exercise.end(count), primary: Boolean(running), pick: () => this.#order("end", ending, exercise.ended) },
+      (running || count > 0) && { name: "end", label: exercise.end(count), primary: running, pick: () => this.#order("end", ending, exercise.ended) },
       !running && { name: "start", label: exercise.start, primary: true, pick: (text) => this.#order("start", { text: text || undefined }, () => exercise.started) },
     ];
     return {

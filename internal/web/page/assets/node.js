@@ -140,7 +140,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {{id: string, text: string, sent: string, updates?: {text: string}[]}[]} latest
  * @property {string} seen
  * @property {number} undoable
- * @property {{id: string}} [exercise]
+ * @property {{id: string, by: string}} [exercise]
  *
  * @typedef {Pick<Post, "name" | "people" | "at" | "at_s" | "within_m" | "place" | "danger">} Details
  *

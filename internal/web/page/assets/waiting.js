@@ -10,10 +10,15 @@ import { gistOf } from "./outbox.js";
 
 const jobStates = /** @type {const} */ ({ on_my_way: "accepted", resolved: "done", withdraw: "declined" });
 
-/** @type {(call: Call, letters: Pending[]) => Call} */
-export function withWaiting(call, letters) {
-  const about = letters.filter((letter) => letter.call === call.id && letter.shown);
-  const then = { ...call, waiting: about.map(gistOf) };
+/**
+ * @param {Call} call
+ * @param {Pending[]} saved since the node last gave the call
+ * @param {Pending[]} waiting
+ * @returns {Call}
+ */
+export function withWaiting(call, saved, waiting) {
+  const about = [...saved, ...waiting].filter((letter) => letter.call === call.id && letter.shown);
+  const then = { ...call, waiting: about.filter((letter) => waiting.includes(letter)).map(gistOf) };
   for (const { key, text, intent: { act, side } } of about) {
     if (side !== "helper" || (act !== "on_my_way" && act !== "resolved" && act !== "withdraw")) continue;
     const before = then.my_word?.act;

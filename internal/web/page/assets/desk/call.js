@@ -1,7 +1,7 @@
 // The chosen call, and what the desk can do about it. Each act goes with the version that was on the
 // screen when its dialog opened, so it answers nothing that came later.
 
-import { callCard } from "../cards.js";
+import { anyLife, callCard } from "../cards.js";
 import { button, find, isolated, keyed, make, patch, setText } from "../dom.js";
 import { request, room } from "../node.js";
 import { saveDraft } from "../storage.js";
@@ -30,11 +30,8 @@ const asHelper = (call) => ({ ...call, mine: false, duplicates: call.duplicates?
 /** @param {Call} call gives its callers' latest notes. A program or an earlier release sends those, and no close waits for one. */
 const notesOf = (call) => [call, ...(call.duplicates ?? [])].flatMap(({ note }) => note ?? []);
 
-/** @param {Call} call */
-const isLife = ({ danger, state }) => danger === "life" && state === "open";
-
 /** @param {Call} call is a duplicate, whose own card may be out of sight */
-const joinedLine = (call) => [`${call.code} is joined to this call`, isLife(call) && say.page.life, call.state === "open" && headcount(call)].filter(Boolean).join(" · ");
+const joinedLine = (call) => [`${call.code} is joined to this call`, anyLife(call) && say.page.life, call.state === "open" && headcount(call)].filter(Boolean).join(" · ");
 
 export class Chosen {
   id = "";
@@ -115,7 +112,7 @@ export class Chosen {
       danger_by ? tie("untriage", "", `${danger_by} set the danger to “${danger}”${said_danger && danger !== "life" ? ". The caller says that a life is in danger." : ""}`,
         "Undo", () => this.#undo(call.id, "The danger of", { act: "triage" })) : undefined,
       ...[call, ...duplicates].flatMap((on) => (on.assignments ?? []).map((job) => assigned(on, job))),
-      ...(under ? [] : duplicates).map((other) => tie(`split ${other.id}`, isLife(other) ? "bad" : "", joinedLine(other), "Undo", () => this.#undo(other.id, "Undoing the join of", { act: "split" }))),
+      ...(under ? [] : duplicates).map((other) => tie(`split ${other.id}`, anyLife(other) ? "bad" : "", joinedLine(other), "Undo", () => this.#undo(other.id, "Undoing the join of", { act: "split" }))),
     ];
   }
 
