@@ -44,9 +44,9 @@ type TriageQuery struct {
 // Counts take a call and its duplicates as one.
 type Counts struct {
 	Open     int `json:"open"`
-	Life     int `json:"life"`     // of those, with a life in danger
-	Practice int `json:"practice"` // and marked as practice
-	People   int `json:"people"`   // in them all, with one for a call that does not say
+	Life     int `json:"life"`     // of those, real and with a life in danger
+	Practice int `json:"practice"` // of those, marked as practice
+	People   int `json:"people"`   // in the real ones, with one for a call that does not say
 	Waiting  int `json:"waiting"`
 	Assigned int `json:"assigned"`
 	Taken    int `json:"taken"`
@@ -132,11 +132,10 @@ func (c *Counts) add(r *row, stage Stage) {
 	case Overdue:
 		c.Overdue++
 	}
-	if c.Open, c.People = c.Open+1, c.People+max(int(r.people), 1); call.Dangers[r.danger] == call.Life {
-		c.Life++
-	}
-	if r.is(practice) {
+	if c.Open++; r.is(practice) {
 		c.Practice++
+	} else if c.People += max(int(r.people), 1); call.Dangers[r.danger] == call.Life {
+		c.Life++
 	}
 }
 

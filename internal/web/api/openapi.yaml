@@ -1195,9 +1195,9 @@ components:
       required: [open, life, practice, people, waiting, assigned, taken, overdue, ended]
       properties:
         open: { type: integer }
-        life: { type: integer }
+        life: { type: integer, description: Open calls with a life in danger. Practice is left out. }
         practice: { type: integer }
-        people: { type: integer, description: "With one for each open call that does not say." }
+        people: { type: integer, description: "In the open calls that are not practice, with one for each that does not say." }
         waiting: { type: integer }
         assigned: { type: integer }
         taken: { type: integer }

@@ -112,3 +112,15 @@ func TestTheReportHasThePeopleOfJoinedCallsAndAllThatTheDeskDid(t *testing.T) {
 		}
 	}
 }
+
+func TestPracticeIsNotCountedAmongLivesAndPeople(t *testing.T) {
+	_, p := newDesk(t)
+	desk := p.openDesk(laptop)
+	p.say(call.Body{Text: "Trapped", Device: "hers", Danger: call.Life, People: 3})
+	p.say(call.Body{Text: "A drill", Device: "his", Danger: call.Life, People: 32, Exercise: "ex-drill1"})
+	desk.See("#totals", "2 open calls")
+	if text := textOf(desk, "#totals"); !strings.Contains(text, "1 with a life") || !strings.Contains(text, "at least 3 people") {
+		t.Errorf("the desk says %q", text)
+	}
+	desk.See("#alerts", "Practice")
+}
