@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
-	"floodlight.example/floodlight/internal/web/api"
 	"floodlight.example/floodlight/internal/web/gate"
 	"floodlight.example/floodlight/internal/web/shelter"
 )
@@ -68,7 +67,7 @@ func (f *httpsFlags) serve(ctx context.Context, listener net.Listener, handler h
 			}
 		}()
 	}
-	return gate.ServeTLS(ctx, listener, api.WithRoles(s.Tokens, handler), s.Certificate)
+	return gate.ServeTLS(ctx, listener, s.WithRoles(handler), s.Certificate)
 }
 
 func announceShelter(out io.Writer, s *shelter.Shelter, link func(path string) string) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -20,6 +21,7 @@ import (
 type inboxFlags struct {
 	state        string
 	follow, json bool
+	used         string // the name of the usual ledger, once there has been one
 }
 
 func newInboxCommand() *cobra.Command {
@@ -70,7 +72,7 @@ func (f *inboxFlags) statePath(ctx context.Context, c *client.Client, status cli
 	if err != nil {
 		return "", fmt.Errorf("%w; name a file with --state", err)
 	}
-	return usualLedger(dir, status, func(receipt floodlight.Receipt) (bool, error) {
+	return usualLedger(dir, f.used, status, func(receipt floodlight.Receipt) (bool, error) {
 		// What this hands over is reported as skipped when the receipt is shown again, and is printed then.
 		_, err := c.Poll(ctx, receipt, 1, 0)
 		if errors.Is(err, floodlight.ErrUnknownReceipt) {
@@ -85,6 +87,7 @@ func (f *inboxFlags) read(ctx context.Context, cmd *cobra.Command, c *client.Cli
 	if err != nil {
 		return err
 	}
+	f.used = filepath.Base(path)
 	l, err := openLedger(path)
 	if err != nil {
 		return err

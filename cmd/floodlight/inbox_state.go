@@ -18,7 +18,8 @@ import (
 // usualLedger is the path of a node's ledger in dir. A folder can take a new key, and a key can outlive its log.
 // So the ledger is named after the first key seen, and an empty file NAME.uses.LEDGER leads to it from each folder and key.
 // An earlier release left no such file. Its ledger is the one with a receipt that the node knows, or else that of an earlier key.
-func usualLedger(dir string, status client.Status, knows func(floodlight.Receipt) (bool, error)) (string, error) {
+// A follower gives the one that it has used so far, which serves for a node that has none.
+func usualLedger(dir, soFar string, status client.Status, knows func(floodlight.Receipt) (bool, error)) (string, error) {
 	if _, err := hex.DecodeString(status.Identity + status.Folder); err != nil || status.Identity == "" {
 		return "", fmt.Errorf("the node's identity %.80q or folder %.80q is not hex", status.Identity, status.Folder)
 	}
@@ -29,7 +30,7 @@ func usualLedger(dir string, status client.Status, knows func(floodlight.Receipt
 	if err != nil {
 		return "", err
 	}
-	ledger := cmp.Or(uses[status.Folder], uses[status.Identity])
+	ledger := cmp.Or(uses[status.Folder], uses[status.Identity], soFar)
 	if ledger == "" {
 		if ledger, err = earlierLedger(dir, unclaimed, status, knows); err != nil {
 			return "", err

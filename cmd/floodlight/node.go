@@ -155,6 +155,9 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	herald.Trust = trusted.Keys
 	served := api.Config{Token: f.token, Version: version(), Calls: calls, Trust: trusted.Keys, Station: f.https.station, Herald: herald, Mounts: mounts}
 	served.TrustFault = trusted.Fault
+	if place != nil {
+		served.DeskToken = func() string { return place.Tokens()[api.Desk] }
+	}
 	if f.https.cert != "" {
 		served.CertificateEnd = place.CountyEnd
 	}

@@ -72,8 +72,13 @@ func describeBody(body call.Body) string {
 		facts = append(facts, fmt.Sprintf("unchecked %s: %s", body.Act, body.Topic))
 	case body.Call == call.NoCall:
 		facts = append(facts, string(body.Act))
+	case body.Reopen:
+		facts = append(facts, fmt.Sprintf("%s: %.8s", call.Reopen, body.Call))
 	case body.Act != "":
 		facts = append(facts, fmt.Sprintf("%s: %.8s", strings.ReplaceAll(string(body.Act), "_", " "), body.Call))
+	}
+	if body.Exercise != "" && body.Topic == "" {
+		facts = append(facts, "PRACTICE")
 	}
 	if body.Parts > 1 {
 		facts = append(facts, fmt.Sprintf("part %d of %d", body.Part, body.Parts))

@@ -31,6 +31,8 @@ var openAPI []byte
 type Config struct {
 	Token   string // empty for none, which Listen allows only on loopback
 	Version string
+	// DeskToken gives that of the role Desk, with which any user of the machine speaks for the office. It may be nil.
+	DeskToken func() string
 	// Calls is the index that the server shares with whatever it mounts. With none, it makes its own.
 	Calls *index.Index
 	// Trust gives the trusted keys as they are now, and must be quick. With none, the index keeps those that it has.
@@ -80,9 +82,10 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 		node:     node, version: cfg.Version, calls: cmp.Or(cfg.Calls, index.New(node, index.Options{})), keys: cfg.Trust,
 		inbox: make(gate.Room, 1), inboxQueue: make(gate.Room, maxInboxQueue), waiters: newRoleRooms(most.Waiters), latests: make(gate.Room, maxLatests),
 		allCalls: newRoleRooms(2), allNotices: newRoleRooms(1), pages: newRoleRooms(2), screens: newRoleRooms(2), lookups: newRoleRooms(2),
-		lines: make(gate.Room, maxLines), capacity: most, sender: rationed{node, newGuestRations()},
+		lines: make(gate.Room, maxLines), capacity: most,
 	}
 	s.pages[Crew] = make(gate.Room, 1) // such a board scans every call, and a second would only take the CPU from the others
+	s.sender = rationed{node, newGuestRations(), s.checkUser}
 	s.writer, s.station = act.NewWriter(s.sender, s.calls), cfg.Station
 	s.certificateEnd, s.trustFault, s.herald = cfg.CertificateEnd, cfg.TrustFault, cfg.Herald
 	mux := http.NewServeMux()
@@ -96,7 +99,7 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 	for pattern, handler := range cfg.Mounts {
 		mux.Handle(pattern, s.mount(handler))
 	}
-	return Guard(cfg.Token, withBudgets(mux))
+	return Guard(cfg.Token, markUnproven(cfg, withBudgets(mux)))
 }
 
 // mount takes every request but those for the page's files to be one that reads the calls.
@@ -137,7 +140,7 @@ func (s *server) routes() map[string]route {
 		"/v1/pins":               {http.MethodGet: s.pins},
 		"/v1/report":             {http.MethodGet: s.report},
 		"/v1/position":           {http.MethodGet: s.position},
-		"/v1/station":            {http.MethodGet: s.ownStation, http.MethodPut: s.within(settings, s.setStation), http.MethodDelete: s.within(settings, s.setStation)},
+		"/v1/station":            {http.MethodGet: s.ownStation, http.MethodPut: s.within(settings, s.forOffice(s.setStation)), http.MethodDelete: s.within(settings, s.forOffice(s.setStation))},
 		"/v1/stations":           {http.MethodGet: s.stations},
 		"/v1/stations/{id}":      {http.MethodDelete: s.withinOwn(acts, s.forgetStation)},
 		"/v1/crews":              {http.MethodGet: s.crews, http.MethodPost: s.within(signOns, s.signOn)},

@@ -15,6 +15,8 @@ import (
 	"floodlight.example/floodlight/internal/web/gate"
 )
 
+const unguessableBytes = 12
+
 // Guard keeps other web sites away from next. With a token it also keeps away whoever lacks that.
 // Without one it answers only to loopback's names, which defeats DNS rebinding.
 func Guard(token string, next http.Handler) http.Handler {
@@ -37,7 +39,8 @@ func Guard(token string, next http.Handler) http.Handler {
 			given := takeToken(r)
 			right := same(given, token)
 			var err error
-			if !overOwnAddress(r) { // or one program there could shut out the screen, and all that a proxy serves
+			// A limit on the node's machine lets one program shut out all that a proxy serves, so only a short token has one.
+			if !overOwnAddress(r) || len(token) < unguessableBytes && gate.FromOtherUser(r.Context()) {
 				err = guesses.try(time.Now(), gate.AddressOf(r.RemoteAddr), given, right)
 			}
 			switch {

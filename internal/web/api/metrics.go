@@ -70,7 +70,7 @@ func (s *server) certificateMetrics() []metric {
 		return nil
 	}
 	left := max(time.Until(s.certificateEnd()), 0)
-	return []metric{{"certificate_left_seconds", "How long the county's certificate lasts, or 0 if it has ended or cannot be read.", int64(left.Seconds())}}
+	return []metric{{"certificate_left_seconds", "How long the county's certificate lasts, or 0 if it is not valid for this node now or cannot be read.", int64(left.Seconds())}}
 }
 
 // metrics writes Prometheus's text format. A name that ends in _total is a counter.

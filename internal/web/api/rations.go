@@ -18,6 +18,7 @@ import (
 type rationed struct {
 	*floodlight.Node
 	rations *guestRations
+	check   func(context.Context, floodlight.Kind, []byte) error // may refuse anyone's message first
 }
 
 func (n rationed) Send(ctx context.Context, kind floodlight.Kind, body []byte, key string) (floodlight.ID, error) {
@@ -25,6 +26,9 @@ func (n rationed) Send(ctx context.Context, kind floodlight.Kind, body []byte, k
 }
 
 func (n rationed) SendLimited(ctx context.Context, kind floodlight.Kind, body []byte, key string, limits floodlight.WaitLimits) (id floodlight.ID, err error) {
+	if err := n.check(ctx, kind, body); err != nil {
+		return id, err
+	}
 	if from := visitOf(ctx); from.role.Guest() {
 		settle, refusal := n.rations.charge(time.Now(), from, kind, body, key)
 		if refusal != nil {

@@ -74,6 +74,7 @@ type visitor struct {
 	opened  time.Time
 	cancel  context.CancelFunc // ends its requests. The server does not notice a close behind pipelined ones.
 
+	ownUser     atomic.Bool // see FromOtherUser
 	hasDeadline atomic.Bool // for writes, set by the server
 	// expected is whether reads have a deadline. One that has none only watches for the client to leave.
 	expected atomic.Bool

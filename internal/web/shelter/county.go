@@ -37,14 +37,18 @@ func loadCounty(certFile, keyFile string) (*tls.Certificate, error) {
 	return &certificate, nil
 }
 
-// Watch takes up the county's certificate whenever its files are renewed or mended, until ctx ends.
+// Watch takes up the tokens and the county's certificate whenever their files change, until ctx ends.
 func (s *Shelter) Watch(ctx context.Context) {
-	for s.CertFile != "" {
+	for tokens, county := time.Tick(tokenCheck), time.Tick(countyCheck); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(countyCheck):
-			s.readCounty()
+		case <-tokens:
+			s.readTokens()
+		case <-county:
+			if s.CertFile != "" {
+				s.readCounty()
+			}
 		}
 	}
 }
@@ -53,7 +57,7 @@ func (s *Shelter) Watch(ctx context.Context) {
 func (s *Shelter) readCounty() {
 	fresh, err := loadCounty(s.CertFile, cmp.Or(s.KeyFile, s.CertFile))
 	found := fmt.Sprint(err)
-	if err == nil {
+	if s.spoilt.Store(err != nil); err == nil {
 		found = string(bytes.Join(fresh.Certificate, nil))
 		s.county.Store(fresh)
 	}
@@ -75,6 +79,9 @@ func (s *Shelter) warnOf(c *tls.Certificate) {
 	if end := c.Leaf.NotAfter; time.Until(end) < renewal {
 		s.Logger.Warn("the certificate has ended or soon will, and browsers then warn of it", "end", end)
 	}
+	if start := c.Leaf.NotBefore; time.Now().Before(start) {
+		s.Logger.Warn("the certificate is not yet valid, so browsers will warn of it", "start", start)
+	}
 	if len(c.Certificate) == 1 && !bytes.Equal(c.Leaf.RawIssuer, c.Leaf.RawSubject) {
 		s.Logger.Warn("the certificate has no chain, which browsers cannot fetch without the internet; give a file such as fullchain.pem",
 			"issuer", c.Leaf.Issuer.String())
@@ -86,12 +93,14 @@ func (s *Shelter) warnOf(c *tls.Certificate) {
 	}
 }
 
-// CountyEnd is when the county's certificate ends, or zero if there is none.
+// CountyEnd is when the county's certificate ends. It is zero if browsers will warn of that now, or after a restart.
 func (s *Shelter) CountyEnd() time.Time {
-	if c := s.county.Load(); c != nil {
-		return c.Leaf.NotAfter
+	c := s.county.Load()
+	misnamed := func(door Door) bool { return c.Leaf.VerifyHostname(door.host) != nil }
+	if c == nil || s.spoilt.Load() || time.Now().Before(c.Leaf.NotBefore) || slices.ContainsFunc(s.Doors(), misnamed) {
+		return time.Time{}
 	}
-	return time.Time{}
+	return c.Leaf.NotAfter
 }
 
 // countyName is the first host that its certificate is good for, or empty if that has only wildcards or addresses.

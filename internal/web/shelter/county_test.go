@@ -41,7 +41,11 @@ func TestTheCountysFilesAreFollowedAndNeverStopTheShelter(t *testing.T) {
 			must(0, os.WriteFile(path, []byte(step.file), 0o600))
 			time.Sleep(time.Minute)
 			synctest.Wait()
-			if want := must(parseOwn(step.want)).Leaf; !served(s).Equal(want) || !s.CountyEnd().Equal(want.NotAfter) {
+			want, end := must(parseOwn(step.want)).Leaf, time.Time{}
+			if step.file == step.want {
+				end = want.NotAfter
+			}
+			if !served(s).Equal(want) || !s.CountyEnd().Equal(end) {
 				t.Errorf("after step %d it serves one that ends at %v", i, served(s).NotAfter)
 			}
 		}
@@ -69,7 +73,7 @@ func TestACertificateWithoutItsChainIsWarnedOf(t *testing.T) {
 // A browser has no way past its warning for a name that is on its HSTS list, as those under .gov are.
 func TestASheetWithANameAlsoHasTheAddressAndTheWayPastAWarning(t *testing.T) {
 	s, _ := open(t.TempDir(), write(t, selfSigned(school, time.Now())))
-	for path, query := range map[string]string{"/sheet": "", "/sheet/crew": "?token=" + s.Tokens[api.Crew]} {
+	for path, query := range map[string]string{"/sheet": "", "/sheet/crew": "?token=" + s.Tokens()[api.Crew]} {
 		got := httptest.NewRecorder()
 		s.Sheets()["GET "+path].ServeHTTP(got, httptest.NewRequest(http.MethodGet, path, nil))
 		for _, want := range []string{">https://" + school + "/" + query + "<", ">https://" + host + "/" + query + "<", "may warn"} {

@@ -76,7 +76,7 @@ func (s *Shelter) sheet(door Door, role api.Role) sheet {
 
 func (s *Shelter) entrance(door Door, role api.Role) entrance {
 	link := door.URL
-	if token := s.Tokens[role]; token != "" {
+	if token := s.Tokens()[role]; token != "" {
 		link += "?token=" + token
 	}
 	return entrance{link, must(qrcode.Image(link))}

@@ -47,21 +47,26 @@ type Config struct {
 // Shelter is the secrets of one node. Its methods may be called from any goroutine.
 type Shelter struct {
 	Config
-	Tokens api.Tokens
 
+	tokens atomic.Pointer[api.Tokens]
+	misses map[api.Role]int // of its file, since that was last read
 	own    ownCertificates
 	county atomic.Pointer[tls.Certificate]
-	found  string // in the county's files, when the log was last told of them
+	spoilt atomic.Bool // the county's files no longer hold one
+	found  string      // in the county's files, when the log was last told of them
 	told   time.Time
 }
 
 // Open reads the tokens, and makes those that are missing or damaged. It cannot fail, since no trouble with
 // a file may keep residents from calling: a secret that cannot be saved lasts until the node stops.
 func Open(cfg Config) *Shelter {
-	s := &Shelter{Config: cfg, Tokens: api.Tokens{}, own: ownCertificates{byHost: map[string]*tls.Certificate{}}}
+	s := &Shelter{Config: cfg, misses: map[api.Role]int{}, own: ownCertificates{byHost: map[string]*tls.Certificate{}}}
+	tokens := api.Tokens{}
 	for _, role := range []api.Role{api.Crew, api.Desk, api.Metrics} {
-		s.Tokens[role] = keep(s, role.String()+".token", rand.Text, parseToken)
+		tokens[role] = keep(s, tokenFile(role), rand.Text, parseToken)
 	}
+	s.tokens.Store(&tokens)
+	s.readTokens()
 	if s.CertFile != "" {
 		s.readCounty()
 	}

@@ -48,8 +48,8 @@ func TestSecretsOutliveARestart(t *testing.T) {
 	first, _ := open(dir)
 	leaf := first.ownCertificate(host).Leaf
 	second, log := open(dir)
-	if !maps.Equal(first.Tokens, second.Tokens) || first.Tokens[api.Crew] == first.Tokens[api.Desk] || !leaf.Equal(second.ownCertificate(host).Leaf) || log.Len() > 0 {
-		t.Errorf("the tokens were %v and are %v, or the certificate changed: %s", first.Tokens, second.Tokens, log)
+	if !maps.Equal(first.Tokens(), second.Tokens()) || first.Tokens()[api.Crew] == first.Tokens()[api.Desk] || !leaf.Equal(second.ownCertificate(host).Leaf) || log.Len() > 0 {
+		t.Errorf("the tokens were %v and are %v, or the certificate changed: %s", first.Tokens(), second.Tokens(), log)
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(leaf)
@@ -66,8 +66,8 @@ func TestNoTroubleWithAFileStopsTheShelter(t *testing.T) {
 		must(0, writeText(filepath.Join(dir, "https", name), text))
 	}
 	s, log := open(dir)
-	if len(s.Tokens[api.Crew]) < 16 || s.Tokens[api.Desk] != "chosen-by-the-county" {
-		t.Errorf("the tokens are %v", s.Tokens)
+	if len(s.Tokens()[api.Crew]) < 16 || s.Tokens()[api.Desk] != "chosen-by-the-county" {
+		t.Errorf("the tokens are %v", s.Tokens())
 	}
 	for _, name := range []string{host, "localhost"} {
 		if end := s.ownCertificate(name).Leaf.NotAfter; time.Until(end) < 365*day {
@@ -79,8 +79,8 @@ func TestNoTroubleWithAFileStopsTheShelter(t *testing.T) {
 	}
 
 	s, log = open(write(t, "not a folder"))
-	if s.Tokens[api.Crew] == "" || s.ownCertificate(host).Leaf == nil || !strings.Contains(log.String(), "until the node stops") {
-		t.Errorf("with no disk, the tokens are %v and the log is %s", s.Tokens, log)
+	if s.Tokens()[api.Crew] == "" || s.ownCertificate(host).Leaf == nil || !strings.Contains(log.String(), "until the node stops") {
+		t.Errorf("with no disk, the tokens are %v and the log is %s", s.Tokens(), log)
 	}
 }
 
@@ -89,7 +89,7 @@ func TestASecretThatCannotBeReadIsLeftAlone(t *testing.T) {
 	path := filepath.Join(dir, "https", "crew.token")
 	must(0, os.Mkdir(filepath.Dir(path), 0o700))
 	must(0, os.Symlink(dir, path)) // which opens, and fails to be read
-	if s, log := open(dir); s.Tokens[api.Crew] == "" || must(os.Lstat(path)).Mode().IsRegular() {
+	if s, log := open(dir); s.Tokens()[api.Crew] == "" || must(os.Lstat(path)).Mode().IsRegular() {
 		t.Errorf("the file was replaced, or there is no token: %s", log)
 	}
 }
@@ -139,7 +139,7 @@ func TestCountyCertificateAsPeopleSaveIt(t *testing.T) {
 func TestEachSheetsCodeHoldsItsLink(t *testing.T) {
 	s, _ := open(t.TempDir())
 	const door = "https://" + host + "/"
-	for path, want := range map[string]string{"/sheet": door, "/sheet/crew": door + "?token=" + s.Tokens[api.Crew], "/sheet/desk": door + "?token=" + s.Tokens[api.Desk]} {
+	for path, want := range map[string]string{"/sheet": door, "/sheet/crew": door + "?token=" + s.Tokens()[api.Crew], "/sheet/desk": door + "?token=" + s.Tokens()[api.Desk]} {
 		got := httptest.NewRecorder()
 		s.Sheets()["GET "+path].ServeHTTP(got, httptest.NewRequest(http.MethodGet, path, nil))
 		page := html.UnescapeString(got.Body.String())
