@@ -11,3 +11,5 @@
 **Test.** `TestNoRepeatedRequestSavesMoreThanAPhonesRations`, which saved 258 messages before, against 21.
 
 **Cost.** A request that is over its ration now reads its call before it is refused. A sign-on that sends nothing is free.
+
+**Left.** A program that claims many devices can fill a very small shelter within its address's rations, which are sized for a crowd behind a router (`TestKnownBugOneAddressFillsASmallShelter`). No fix was tried.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnotherUserCallsForHelpButDoesNotSpeakForTheOffice`.
 
-**Cost.** Clerks at a desk that runs as the service need `sudo`, the desk's sheet or a token. Other systems, and a Linux that hides that table, are as before: only Linux could be tested. Any user can still read, and empty the inbox.
+**Cost.** Clerks at a desk that runs as the service need `sudo`, the desk's sheet or a token. Other systems, and a Linux that hides that table, are as before: only Linux could be tested. Any user can still read, and empty the inbox (`TestKnownBugAnotherUserEmptiesTheInbox`).

@@ -1,0 +1,53 @@
+//go:build full
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/support/knownbug"
+)
+
+func TestKnownBugOneAddressFillsASmallShelter(t *testing.T) {
+	u := newUser(t)
+	_, link := u.startShelter("--max-bytes", "1MB")
+	door := strings.Trim(strings.TrimPrefix(link, "https:"), "/")
+	hog, long := newPhone(door, net.IPv4(127, 66, 0, 1)), strings.Repeat("x", 1900)
+	for device, status := 0, http.StatusCreated; status == http.StatusCreated; device++ {
+		status, _ = hog.send(t.Context(), "sos", call.Body{Text: long, Device: fmt.Sprint(device)})
+	}
+	var symptom error
+	if status, answer := newPhone(door, net.IPv4(127, 2, 0, 1)).send(t.Context(), "sos", call.Body{Text: long, Device: "ann"}); status == http.StatusInsufficientStorage {
+		symptom = fmt.Errorf("another resident's SOS got %s", answer)
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestKnownBugAnotherUserEmptiesTheInbox(t *testing.T) {
+	u := newUser(t)
+	_, address := u.startNode("--api", "127.0.0.1:0")
+	u.run("send", "--api", address, "--sos", "Two on the roof")
+	curl := u.asNobody()
+	curl.Path, curl.Args = "/bin/sh", []string{"sh", "-c", "curl --silent --noproxy '*' -X POST " + address + "/v1/inbox"}
+	out, err := curl.Output()
+	if check(t, err); strings.Contains(string(out), "Two on the roof") {
+		err = errors.New("she was handed the application's batch")
+	}
+	knownbug.Shows(t, err)
+}
+
+func TestKnownBugEndingClosesARealCallWhereNoExerciseIsKnown(t *testing.T) {
+	u := newCounty(t)
+	u.run("send", "--sos", "Two on the roof")
+	var symptom error
+	if strings.Contains(u.run("exercise", "end", "--yes"), "Calls closed: 1") {
+		symptom = errors.New("a call that is not marked as practice was closed without --unmarked")
+	}
+	knownbug.Shows(t, symptom)
+}
