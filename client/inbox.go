@@ -42,6 +42,8 @@ func inboxPath(shown floodlight.Receipt, most int, wait time.Duration) string {
 	return fmt.Sprintf("/v1/inbox?receipt=%s&limit=%d&wait=%s", shown, limit(most, floodlight.MaxBatch), seconds(wait))
 }
 
+const resumePath = "/v1/inbox/resume"
+
 // Resume follows [floodlight.ErrUnknownReceipt], as [floodlight.Node.Resume] does.
 func (c *Client) Resume(ctx context.Context, refused floodlight.Receipt, have []floodlight.ID) (floodlight.Receipt, error) {
 	doc := schema.Resume{Receipt: refused, Have: make([]schema.ID, len(have))}
@@ -53,7 +55,7 @@ func (c *Client) Resume(ctx context.Context, refused floodlight.Receipt, have []
 		return floodlight.Receipt{}, err
 	}
 	var resumed schema.Resumed
-	err = c.call(ctx, http.MethodPost, "/v1/inbox/resume", http.Header{"Content-Type": {"application/json"}}, body, &resumed)
+	err = c.call(ctx, http.MethodPost, resumePath, http.Header{"Content-Type": {"application/json"}}, body, &resumed)
 	return resumed.Receipt, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -14,6 +15,8 @@ import (
 const (
 	// patience is how long past its wait an answer may take to begin.
 	patience = 30 * time.Second
+	// resumePatience is that for a list of millions of ids.
+	resumePatience = 10 * time.Minute
 	// longestSilence is that within an answer.
 	longestSilence = 90 * time.Second
 
@@ -27,7 +30,9 @@ var errSilent = errors.New("the connection has gone silent")
 func (c *Client) roundTrip(request *http.Request) (*http.Response, error) {
 	waitS, _ := strconv.ParseFloat(request.URL.Query().Get("wait"), 64)
 	get, allowed := request.Method == http.MethodGet, patience+time.Duration(waitS*float64(time.Second))
-	if !get && !request.URL.Query().Has("wait") {
+	if strings.HasSuffix(request.URL.Path, resumePath) {
+		allowed = resumePatience
+	} else if !get && !request.URL.Query().Has("wait") {
 		return c.transport.RoundTrip(request)
 	}
 	for began := time.Now(); ; time.Sleep(crowdedPause) {

@@ -51,7 +51,7 @@ func inTunnel(t *testing.T, proxy func(http.Handler) http.Handler, test func(con
 		go server.Serve(u) //nolint:errcheck // it ends when it is closed
 		defer server.Close()
 		defer synctest.Wait()
-		ctx, stop := context.WithTimeout(t.Context(), 10*time.Minute)
+		ctx, stop := context.WithTimeout(t.Context(), 20*time.Minute)
 		defer stop()
 		u.transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
 			client, near := net.Pipe()
@@ -151,6 +151,7 @@ func TestNoReadHangsOnASilentConnection(t *testing.T) {
 			"Wait":    func() error { return u.Wait(ctx, floodlight.End, time.Minute) },
 			"Calls":   func() error { _, err := u.Calls(ctx, "end", Filter{}, time.Minute); return err },
 			"Poll":    func() error { _, err := u.Poll(ctx, floodlight.Receipt{}, 0, 0); return err },
+			"Resume":  func() error { _, err := u.Resume(ctx, floodlight.Receipt{}, nil); return err },
 			"History": func() error { _, err := u.History(ctx, floodlight.Start, 0); return err },
 		} {
 			if _, err := u.Status(ctx); err != nil {

@@ -89,7 +89,13 @@ func (n *Node) AwaitNews(after, waitMillis int64) (int64, error) {
 	if err := n.node.Wait(ctx, floodlight.Cursor(after)); err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return 0, coded(err)
 	}
-	return int64(n.node.Status().End), nil
+	end := n.node.Status().End
+	if end == floodlight.Start { // as a node says too that has been closed meanwhile
+		if _, err := n.node.History(end, 1); errors.Is(err, floodlight.ErrClosed) {
+			return 0, coded(err)
+		}
+	}
+	return int64(end), nil
 }
 
 // Passed reports whether a message that was sent here is on a neighbour's disk. That is not delivery.

@@ -4,7 +4,7 @@
 
 **Cause.** The tunnel kept the connection open, and no poll had a deadline.
 
-**Fix.** The Go client gives up on a poll 30 s after its wait, and on an answer that stops for 90 s. `Take` and `Follow` then ask again. A read that does not wait is repeated with twice the patience, since the node may be reading a long history.
+**Fix.** The Go client gives up on a poll 30 s after its wait, and on an answer that stops for 90 s. `Take` and `Follow` then ask again. A resume has 10 minutes. A read that does not wait is repeated with twice the patience, since the node may be reading a long history.
 
 **Test.** `TestFollowersOutlastTunnelsAndProxies`, `TestNoReadHangsOnASilentConnection`.
 
