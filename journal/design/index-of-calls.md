@@ -152,7 +152,7 @@ The tree was not taken, since the index is meant to stand on a well-kept engine,
 - **The binding is ncruces'.** It takes a file layer written in Go, so SQLite makes no system call of its own, and it runs nothing at a start. modernc's was not tried again.
 - **A row is a block of entries,** of 16 KB where keys come in order and 4 KB elsewhere. SQLite keeps the tree and the free pages, and our code splits and joins blocks. With 4 KB for all, a list took 0.68 s and a search 1.4 s, against 0.49 and 0.89.
 - **Blocks leave no gaps between their keys,** and each has a CRC. So damage to SQLite's own pages cannot pass for a missing entry (`TestNoDamagedPageGivesAWrongAnswer`).
-- **There is no WAL,** which maps a file and needs room twice. The changes in memory hide what a save is writing, so it need only wait for the readers that began before it. The price is that a reader who hangs on history holds that save up, and all readers once the next is due.
+- **There is no WAL,** which maps a file and needs room twice. The changes in memory hide what a save is writing, so it need only wait for the readers that began before it. One who hangs on history is [overtaken](../bugs/hung-reader-holds-up-others.md).
 - **There is no journal on disk.** A mark in the file is cleared and synced before a save, and set after it. A crash in between costs a rebuild, as a broken seal did. Pages that the disk refuses stay in memory, so a full disk cannot tear the tree.
 
 The same 1,480,000 calls, on a machine with about 1.5 times its work. The first five rows are three runs each over HTTP, in turn. The next three are one run of `BenchmarkDesk` on one thread.

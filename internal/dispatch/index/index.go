@@ -114,11 +114,14 @@ func (x *Index) release() {
 }
 
 // Read takes in a bounded stretch of history, the latest first, and calls f with the result, which is
-// good until f returns. Readers run side by side. f must not call Read, and is called a second time
-// if the file fails under it.
+// good until f returns. Readers run side by side. f must not call Read, and is called again
+// if the file fails or moves on under it.
 func (x *Index) Read(f func(*View)) error {
 	err := x.read(f)
 	if errors.Is(err, tables.ErrDamaged) {
+		err = x.read(f)
+	}
+	for errors.Is(err, tables.ErrOvertaken) {
 		err = x.read(f)
 	}
 	return err

@@ -19,7 +19,7 @@ const setUp = `
 
 // database keeps blocks in SQLite. Any goroutine may find one, while one at a time writes.
 type database struct {
-	readers *sync.WaitGroup // each Tx since the last Save began; see Set.Save
+	readers *readers // each Tx since the last Save began; see Set.Save
 	// unsure is from a sync that failed. The system may have dropped those writes, and would not say so again.
 	unsure error
 
@@ -32,7 +32,7 @@ type database struct {
 
 // openDatabase takes over a file, which may be empty, and closes it if it fails.
 func openDatabase(file *os.File) (*database, error) {
-	db := &database{readers: new(sync.WaitGroup), pages: pages{file: file, unwritten: map[int64]*[pageBytes]byte{}}}
+	db := &database{readers: new(readers), pages: pages{file: file, unwritten: map[int64]*[pageBytes]byte{}}}
 	name := fmt.Sprintf("tables-%p", db)
 	vfs.Register(name, &db.pages)
 	if err := db.use(func() error {
@@ -67,7 +67,10 @@ func openDatabase(file *os.File) (*database, error) {
 
 // close waits for the readers.
 func (db *database) close() {
-	db.readers.Wait()
+	db.readers.finish()
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.broken = ErrOvertaken
 	for _, part := range []func() error{db.get.Close, db.put.Close, db.erase.Close, db.conn.Close, db.pages.file.Close} {
 		_ = guard(part) // what matters has been synced
 	}

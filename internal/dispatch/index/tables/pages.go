@@ -2,6 +2,7 @@ package tables
 
 import (
 	"errors"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -11,11 +12,19 @@ import (
 
 const pageBytes = 16 << 10
 
+// diskFile is an *os.File, unless a test makes it fail.
+type diskFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+}
+
 // pages is all that SQLite sees of the system: one file, with no locks and no journal beside it.
 // It is read by system calls and never mapped, since Go cannot hand a thread on during a page fault, so a
 // read that hung would stop the whole node. Writes wait in memory for flush, so none fails under SQLite.
 type pages struct {
-	file      *os.File
+	file      diskFile
 	size      int64
 	unwritten map[int64]*[pageBytes]byte // by offset
 	spare     []*[pageBytes]byte

@@ -169,12 +169,12 @@ func (s *Set) Save() {
 	}
 	f, changes, mayMove := s.file, s.changes, s.Scratch.Dir != "" && !s.file.nameless && s.held > s.Scratch.Bytes
 	s.saving, s.turn = true, s.turn+1
-	earlier := new(sync.WaitGroup)
+	earlier := new(readers)
 	if f.db != nil {
 		earlier, f.db.readers = f.db.readers, earlier
 	}
 	s.saver.Go(func() {
-		earlier.Wait()
+		earlier.finish()
 		err := f.save(changes)
 		if err != nil && mayMove && !errors.Is(err, ErrDamaged) {
 			if moved, failed := s.Scratch.moved(f, changes); failed == nil {

@@ -1,10 +1,10 @@
 package tables
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 
 	"github.com/tidwall/btree"
 )
@@ -16,11 +16,11 @@ type Tx struct {
 	bytes   int       // of the changes that it has made
 	freed   int       // and of those that they replace
 	db      *database // nil while there is no file
-	readers *sync.WaitGroup
+	readers *readers
 	idle    map[Table]*cursor // each still has the block that it read last
 }
 
-// damage is the panic that ends a Tx whose file has failed.
+// damage is the panic that ends a Tx whose file has failed, or moved on.
 type damage struct{ err error }
 
 // Run calls f, which alone may use the Tx. A file that gives nonsense ends f with ErrDamaged.
@@ -32,8 +32,9 @@ func (tx *Tx) Run(f func() error) (err error) {
 		switch cause := recover().(type) {
 		case nil:
 		case damage:
-			tx.set.damaged.Store(true)
-			err = cause.err
+			if err = cause.err; !errors.Is(err, ErrOvertaken) {
+				tx.set.damaged.Store(true)
+			}
 		default:
 			panic(cause)
 		}
@@ -167,7 +168,11 @@ func (tx *Tx) seek(table Table, from Key) *cursor {
 func (c *cursor) release() { c.tx.idle[c.table] = c }
 
 func (c *cursor) read(at spot) {
-	if err := c.tx.db.find(at, &c.block); err != nil {
+	err := c.tx.db.find(at, &c.block)
+	if c.tx.readers.moving.Store(true); c.tx.readers.overtaken.Load() {
+		err = ErrOvertaken
+	}
+	if err != nil {
 		panic(damage{err})
 	}
 }

@@ -1,0 +1,64 @@
+package index
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"floodlight.example/floodlight"
+)
+
+// hanging is a history whose next read can be made to hang.
+type hanging struct {
+	Source
+	next atomic.Bool
+}
+
+const hangTime = time.Minute
+
+func (h *hanging) History(from floodlight.Cursor, most int) (floodlight.Page, error) {
+	page, err := h.Source.History(from, most)
+	if h.next.Swap(false) {
+		time.Sleep(hangTime)
+	}
+	return page, err
+}
+
+func TestAReaderThatHangsOnHistoryHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		disk := &hanging{Source: r.History}
+		x := New(disk, Options{Dir: t.TempDir(), MaxBytes: 80_000})
+		defer x.Close()
+		count := func() (calls int) {
+			check(t, x.ReadAll(t.Context(), func(v *View) { calls = v.List(Query{}).Total }))
+			return calls
+		}
+		r.grow(2000)
+		count()
+		synctest.Wait()
+
+		var hung sync.WaitGroup
+		var counted int
+		var err error
+		hung.Go(func() {
+			hang := sync.OnceFunc(func() { disk.next.Store(true) })
+			err = x.Read(func(v *View) {
+				hang()
+				v.Call(stranger(0, "0").ID, 0)
+				counted = v.List(Query{}).Total
+			})
+		})
+		synctest.Wait()
+		began := time.Now()
+		r.grow(2000)
+		if calls := count(); calls != 800 || time.Since(began) > 5*time.Second {
+			t.Errorf("another reader counts %d calls after %v", calls, time.Since(began))
+		}
+		if hung.Wait(); counted != 800 || err != nil {
+			t.Errorf("the one that hung counts %d: %v", counted, err)
+		}
+	})
+}
