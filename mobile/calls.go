@@ -261,7 +261,7 @@ func (n *Node) Calls(query *Query) (*Calls, error) {
 	page := new(Calls)
 	if err := n.read(func(v *index.View) {
 		list := v.List(q)
-		page.Total, page.AsOf, page.Cut = list.Total, int64(list.AsOf), v.Cut()
+		page.Total, page.AsOf, page.Cut, page.calls = list.Total, int64(list.AsOf), v.Cut(), nil
 		page.Hidden, page.AsOfTime, page.crowds = list.Hidden, list.AsOfS, list.Crowds
 		for _, id := range list.IDs {
 			if c, held := v.Group(id, mostReplies); held {

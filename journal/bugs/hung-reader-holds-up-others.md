@@ -8,4 +8,6 @@
 
 **Test.** `TestAReaderThatHangsOnHistoryHoldsUpNoOther`. The other reader waited the whole minute before.
 
+**On the way.** The list of `mobile` would have repeated calls when it was begun again. That was found by reading, and its fix has no test.
+
 **What is left.** A read that hangs while the index takes in new messages still holds up all lists, though no SOS or plea.

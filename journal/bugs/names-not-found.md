@@ -10,4 +10,4 @@
 
 **Not chosen.** Dropping every mark would take the vowels out of Hindi and Thai.
 
-**Cost.** The index is built again once. Filing a call is slower, by an amount that was not measured.
+**Cost.** The index is built again once. Folding the 70 letters of a call takes 3 µs, in one run on a busy machine.
