@@ -4,7 +4,7 @@
 
 **Cause.** Any delay over the least counted as a wait for the mesh's own frames, and set [the price of the air](../design/medium.md). To send less did not lower it, so the price stayed.
 
-**Fix.** A node judges the jitter while its mesh has sent too little to fill any air for 15 s, and takes that off each frame's delay from then on (`medium/jitter.go`).
+**Fix.** A node judges the jitter while its mesh has sent too little to fill any air for 15 s, and takes that off each frame's delay from then on (`medium/jitter.go`). The script now takes 24 s.
 
 **Tests.** `TestJitterThatAnIdleMeshMeetsTooHasNoPrice` had prices of 0.5 to 8.6 s without the fix. `TestUnevenWaitOfABusyMeshHasAPrice` guards the other side.
 
