@@ -11,6 +11,8 @@ A full phone that brings an old message also pays off the searches that were in 
 **Tests.** `TestDeskGetsTheSOSOfEveryFullPhoneInACrowd` lacked 17 of 100 without the fix. `TestRepeatedCallGetsEverySourceOnce` checks the relay's part.
 The script depends on luck, and passed once on the old code too.
 
+**What failed.** At first a neighbour whose echoes were always full kept a round from ending. A round now stops asking for more once it has long brought nothing (`TestEchoesThatAreAlwaysFullDoNotHoldUpTheNextCall`).
+
 **Not taken.** To send every source at once needs no state, but each call would then cost bytes for every phone of the mesh.
 
 **Cost.** No record has changed. A relay keeps up to about 300 sources of each such call for a minute. In `long-split`, seeds 1 to 3, the desks had the backlog 30 to 40 s after the meeting, as before.

@@ -97,3 +97,25 @@ func TestRepeatedCallGetsEverySourceOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestEchoesThatAreAlwaysFullDoNotHoldUpTheNextCall(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, wifi)
+	liar, calls := r.link(wire.Child).stand(wire.Short|wire.TakesCalls, allHidden), map[uint32]bool{}
+	var due []byte
+	onFlow(liar, wire.FlowCall, wire.ParseCall, func(q wire.Call) {
+		calls[q.Number], due = true, wire.AppendEcho(nil, wire.Echo{Number: q.Number, Sources: make([]wire.Source, wire.MaxSources)})
+	})
+	onFlow(liar, wire.FlowPiped, wire.ParsePiped, func(q wire.Piped) {
+		liar.say(wire.TypeFlow, wire.AppendPiped(nil, wire.Piped{Type: wire.TypeAnswer, Number: q.Number, Body: wire.AppendAnswer(nil, wire.Answer{})}))
+	})
+	for r.now < 2*time.Minute {
+		if r.run(time.Second); due != nil {
+			liar.say(wire.TypeFlow, due)
+			due = nil
+		}
+	}
+	if len(calls) < 2 || r.status().CatchingUp {
+		t.Errorf("it has made %d calls, and catching up is %t", len(calls), r.status().CatchingUp)
+	}
+}

@@ -144,9 +144,11 @@ func (p *Pipes) mayBegin(source wire.Source) bool {
 		p.sweeps(source) && p.sweeps(p.fetches[0].Source) && len(p.fetches) < min(1+int(p.trip/each), mostFetches)
 }
 
-// hasNextPage reports whether the round's echo has left out sources, and the node can afford to search them.
+// hasNextPage reports whether the round's echo has left out sources, and the node can afford to search them. A round that
+// brings nothing must end, or a liar could hold up the next. That one passes quickly over those that have been searched.
 func (p *Pipes) hasNextPage() bool {
-	return slices.Contains(p.open, p.paged) && p.paged.more != 0 && p.Now >= p.paidAt-vainAhead
+	return slices.Contains(p.open, p.paged) && p.paged.more != 0 && p.Now >= p.paidAt-vainAhead &&
+		p.Now < max(p.doubtUntil, p.repeatAt)
 }
 
 func (p *Pipes) callDue() bool {
