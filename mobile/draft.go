@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -57,7 +58,8 @@ func (n *Node) Answer(shown *Call, act string, draft *Draft) (Result, error) {
 		return noText, errNoCall
 	}
 	intent := draft.intent()
-	intent.Act, intent.Version = call.Act(act), shown.shown.Version
+	intent.Act = call.Act(act)
+	intent.Version, _, _ = strings.Cut(shown.shown.Version, call.AfterVersion) // a Call does not show its duplicates
 	who := call.Speaker{Ended: shown.shown.Over() && n.Status().Fingerprint == shown.First.Sender}
 	saved, err := n.station.Writer.Act(context.Background(), shown.id, who, intent, cmp.Or(draft, new(Draft)).Key)
 	return idOf(saved.ID, err)

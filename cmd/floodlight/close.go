@@ -31,14 +31,11 @@ caller turns out to have sent news that had not arrived here.`,
 
 func (o *official) close(id, note string, undo bool) error {
 	ctx := o.cmd.Context()
-	c, err := o.client.Call(ctx, id)
+	c, err := o.client.Group(ctx, id)
 	if err != nil {
 		return err
 	}
-	intent, latest := client.Intent{Act: call.Close, Text: note, Version: c.Version}, c.Post
-	if len(c.Updates) > 0 {
-		latest = c.Updates[0]
-	}
+	intent, lastWords := client.Intent{Act: call.Close, Text: note, Version: c.Version}, lastWordsOf(c)
 	if undo {
 		intent.Act = call.Reopen
 	}
@@ -47,7 +44,7 @@ func (o *official) close(id, note string, undo bool) error {
 		return unsentOr(err, "it may have been saved; repeat the command")
 	}
 	o.noteIfAlone(1)
-	switch c, err = o.client.Call(ctx, whole.String()); {
+	switch c, err = o.client.Group(ctx, whole.String()); {
 	case err != nil:
 		return err
 	case undo && c.State == call.StateClosed:
@@ -57,7 +54,16 @@ func (o *official) close(id, note string, undo bool) error {
 	case !undo && c.Missing > 0:
 		o.cmd.PrintErrf("Messages of its caller's that have not arrived: %d. It opens again if they have words.\n", c.Missing)
 	}
-	return o.tell("%s is %s. Its caller's last word was: %s\n", c.Code, c.State, oneLine(latest.Text))
+	return o.tell("%s is %s. %s", c.Code, c.State, lastWords)
+}
+
+// lastWordsOf is the clerk's only warning of a plea that she had not read.
+func lastWordsOf(c client.Group) string {
+	text := fmt.Sprintf("Its caller's last word was: %s\n", oneLine(c.Latest().Text))
+	for _, d := range c.Duplicates {
+		text += fmt.Sprintf("That of its duplicate %s was: %s\n", d.Code, oneLine(d.Latest().Text))
+	}
+	return text
 }
 
 // unsentOr says that a refusal sent nothing, and gives advice for any other failure.

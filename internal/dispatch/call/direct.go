@@ -147,12 +147,26 @@ func (t *thread) recalled(claim *word) bool {
 		return false
 	}
 	on := topicOf(Assign, CrewOf(claim.Message.Origin, claim.Device))
-	seen, standing := where(t.directions[on], claim.follows), t.register(on)
-	return slices.ContainsFunc(t.directions[on], func(recall *word) bool {
-		knows := func(w *word) bool { return w == recall || w.follows(recall) }
-		return recall.Act == Unassign && !slices.ContainsFunc(seen, knows) &&
-			!slices.ContainsFunc(standing, func(w *word) bool { return w.Act == Assign && !knows(w) })
+	all := t.directions[on]
+	seen := behind(where(all, claim.follows), all)
+	var assigners []knowledge
+	for _, w := range where(t.register(on), func(w *word) bool { return w.Act == Assign }) {
+		assigners = append(assigners, behind([]*word{w}, all))
+	}
+	return slices.ContainsFunc(all, func(recall *word) bool {
+		return recall.Act == Unassign && !recall.in(seen) && !slices.ContainsFunc(assigners, func(k knowledge) bool { return !recall.in(k) })
 	})
+}
+
+// behind is some of a topic's words and all that they saw. One that had no room for all saw what those had seen.
+func behind(some, all []*word) knowledge {
+	k := known(some, true)
+	for _, w := range all {
+		if len(k) > mostRuns && w.in(k) {
+			k.add(w.saw)
+		}
+	}
+	return k
 }
 
 // direct writes a desk's word. Each is a run of its own, so that to have seen one says nothing of another.

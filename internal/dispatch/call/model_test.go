@@ -64,6 +64,7 @@ func (w *world) Look(i int) (held []floodlight.ID, version string, shown map[str
 
 func TestFoldAgreesWithThePlainModel(t *testing.T) {
 	play(t, calltest.County{}, "open", "cancelled", "resolved", "closed", "with a crew", "with rivals")
+	play(t, calltest.County{Resolves: true}, "with a crew")
 }
 
 func TestDispatchAgreesWithThePlainModel(t *testing.T) {
@@ -72,6 +73,8 @@ func TestDispatchAgreesWithThePlainModel(t *testing.T) {
 		county.Crews[node] = call.CrewOf(keyOf(node), "")
 	}
 	play(t, county, "life", "low", "joined", "waiting", "accepted", "declined", "overdue", "ended")
+	county.Resolves = true
+	play(t, county, "done")
 }
 
 func play(t *testing.T, county calltest.County, kinds ...string) {

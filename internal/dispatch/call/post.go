@@ -35,11 +35,12 @@ func (t Trust) Of(origin ed25519.PublicKey, body Body) string {
 
 // Reader is the node at which messages are read.
 type Reader struct {
-	Trust    Trust
-	Identity ed25519.PublicKey
-	Former   []ed25519.PublicKey // the keys that it has left to copies of its folder
-	Now      time.Time           // decides only whether claims have lapsed
-	GaveUp   bool                // its disk has given up some SOS, which will not come again
+	Trust     Trust
+	Identity  ed25519.PublicKey
+	Former    []ed25519.PublicKey // the keys that it has left to copies of its folder
+	Now       time.Time           // decides only whether claims have lapsed
+	GaveUp    bool                // its disk has given up some SOS, which will not come again
+	KeptSince time.Time           // none of them is from after this, if it is known
 }
 
 func (r Reader) signsAs(key ed25519.PublicKey) bool {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -79,7 +80,7 @@ func TestADeskClosesWhateverACallerWritesByHand(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		her, _, desk := called(t, call.Intent{})
 		stamp := func() call.Stamp {
-			run := append(runs, fmt.Sprintf("%05d", random.IntN(1000)))[min(random.IntN(3*len(runs)), len(runs))]
+			run := append(runs, fmt.Sprintf("r%04d", random.IntN(1000)))[min(random.IntN(3*len(runs)), len(runs))]
 			return call.Stamp{Run: run, N: random.Uint32N(1<<random.IntN(32)) + 1}
 		}
 		updates := 1 + random.IntN([]int{4, 60}[seed%2])
@@ -112,4 +113,23 @@ func TestNoCallHasAReservedID(t *testing.T) {
 			t.Errorf("with no id, %s is about %v, %v", act, id, ok)
 		}
 	}
+}
+
+func TestAFullDeskDoesNotTakeARecentFirstMessageForGivenUp(t *testing.T) {
+	her, _, desk := called(t, call.Intent{Text: "Sinking"})
+	desk.restore(her.say(call.Update, ""))
+	desk.GaveUp, desk.KeptSince = true, noon.Add(-time.Hour)
+	desk.closeAsShown()
+	her.everywhere("open")
+}
+
+func TestAClaimOutweighsEveryRecallBeforeTheOneThatItSaw(t *testing.T) {
+	her, crew, desk := called(t, call.Intent{})
+	for range 10 {
+		for _, act := range []call.Act{call.Assign, call.Unassign} {
+			desk.do(call.Intent{Act: act, Crew: call.CrewOf(crew.Identity, "")})
+		}
+	}
+	crew.catchUp().say(call.OnMyWay, "")
+	her.everywhere("open, 1 coming")
 }

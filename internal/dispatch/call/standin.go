@@ -65,6 +65,15 @@ func (t *thread) began() time.Time {
 	return time.Time{}
 }
 
+// firstGivenUp reports whether a missing first message is old enough for the node to have given it up. Her clock may be fast.
+func (t *thread) firstGivenUp() bool {
+	began := t.began()
+	if ahead := t.first.Message.Sent.Sub(t.first.Arrived); ahead > 0 && !t.first.Arrived.IsZero() {
+		began = began.Add(-ahead)
+	}
+	return t.standIn && t.GaveUp && (t.KeptSince.IsZero() || !began.After(t.KeptSince))
+}
+
 // rivalCallers returns the latest update of each other key that may have made a call with no first
 // message, so that none can hide another's words.
 func (t *thread) rivalCallers() []*word {

@@ -52,7 +52,7 @@ func (t *thread) countHeard() int {
 // heardHere is the Body.Heard for an end that is sent now. A first message that the node may have
 // given up will not come again, and counts, or it could never close the call where others hold that.
 func (t *thread) heardHere() int {
-	if t.standIn && t.GaveUp {
+	if t.firstGivenUp() {
 		return t.heard + 1
 	}
 	return t.heard

@@ -26,7 +26,7 @@ func (t *thread) version() (v version) {
 	if len(t.updates) > 0 {
 		v.pleas, v.latest = t.pleasHeld(), t.updates[0].Message.ID
 	}
-	if t.standIn && !t.GaveUp && v.pleas != nil {
+	if t.standIn && !t.firstGivenUp() && v.pleas != nil {
 		v.pleas.hearOf(unreadFirst)
 	}
 	if len(t.closes) > 0 {

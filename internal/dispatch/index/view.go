@@ -31,7 +31,7 @@ type View struct {
 func (x *Index) Reader(status floodlight.Status) call.Reader {
 	return call.Reader{
 		Trust: (*x.trust.Load())(), Identity: status.Identity, Former: status.Former, Now: x.options.Now(),
-		GaveUp: status.GivenUp > 0 && !status.SOSKeptSince.IsZero(),
+		GaveUp: status.GivenUp > 0 && !status.SOSKeptSince.IsZero(), KeptSince: status.SOSKeptSince,
 	}
 }
 

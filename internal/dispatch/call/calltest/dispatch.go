@@ -13,6 +13,8 @@ import (
 type County struct {
 	Crews map[int]call.Crew // by node
 	Calls []string          // others, to join it into
+	// Resolves has crews say Resolved too. It is for a World whose readers tell that from a lapsed OnMyWay.
+	Resolves bool
 }
 
 var dispatchActs = [Nodes][]call.Act{
@@ -110,6 +112,12 @@ func (all events) jobs(crew int) (may []call.Job) {
 		case !own(e) || all.any(func(later *event) bool { return own(later) && later.had[e] }):
 		case e.act == call.Withdraw:
 			may = append(may, call.JobDeclined)
+		case e.act == call.Resolved && all.any(func(p *event) bool { return p.plea() && !e.read[p] }):
+			if may = append(may, call.JobOverdue); !all.any(func(p *event) bool { return p.plea() && !e.read[p] && p.text != "" }) {
+				may = append(may, call.JobDone)
+			}
+		case e.act == call.Resolved:
+			may = append(may, call.JobDone)
 		default:
 			may = append(may, call.JobAccepted)
 		}

@@ -63,7 +63,7 @@ type game struct {
 }
 
 // Play takes a world through a random history, and checks each look that a node takes at the call.
-// It returns what those showed. Unless the county is zero, its desks dispatch.
+// It returns what those showed. If the county has crews, its desks dispatch.
 func Play(w World, county County, random *rand.Rand, steps int) ([]Shown, error) {
 	g := &game{World: w, county: county, Rand: random, byID: map[floodlight.ID]*event{}, all: events{}}
 	err := g.do(Caller, "", nil)
@@ -113,6 +113,9 @@ func (g *game) step(node int) error {
 		act := hers[g.IntN(len(hers))]
 		if node == Caller && roll >= 95 {
 			act = []call.Act{call.Cancel, call.Resolved}[roll%2]
+		}
+		if g.county.Resolves && (node == Crew || node == OtherCrew) && roll >= 80 {
+			act = call.Resolved
 		}
 		return g.do(node, act, now.read)
 	}
