@@ -14,4 +14,4 @@
 
 **Cost.** Only while the index is cut: a pass over history after each late call, and after each word on a call that was left out. Once there is room again it is built more slowly, message by message. Neither was timed.
 
-**What is left.** A call that is heard live gets no such pass. So an end that overtook it is missed, if the index began again between the two.
+**A first try** spared every live call that pass, and so missed an end that had overtaken one (`TestACutIndexFindsAnEndThatOvertookItsCall`). It is now spared only from 30 s after the index began again.

@@ -114,9 +114,12 @@ func (n *noticeTables) needs(_ *tables.Tx, e floodlight.Entry) bool {
 	return n.trust.Name(e.Origin) != ""
 }
 
-// beginsLive reports whether a call was made just now, so that older history has nothing about it.
-func (r *revision) beginsLive() bool {
-	return slices.ContainsFunc(r.fresh, func(p call.Post) bool { return p.Message.ID == r.id && !p.Late })
+// madeAfter reports whether a call was surely made after a date, so that what had arrived by then is not about it.
+func (r *revision) madeAfter(then date) bool {
+	const liveSeconds = 30 // for which a live message may be on its way
+	return slices.ContainsFunc(r.fresh, func(p call.Post) bool {
+		return p.Message.ID == r.id && !p.Late && (p.Arrived.IsZero() || dateOf(p.Arrived) > then+liveSeconds)
+	})
 }
 
 // leftOut gives the messages that a cut index may lack, if their bodies have some text.

@@ -86,3 +86,16 @@ func TestACutIndexFindsEveryCheckInThatStands(t *testing.T) {
 		t.Error("her check-in could not be withdrawn")
 	}
 }
+
+func TestACutIndexFindsAnEndThatOvertookItsCall(t *testing.T) {
+	r, first := crampedRig(t), sos(1, 2990, "help")
+	r.Arrive(say(county, 1, call.Close, first), r.now, true)
+	for i := range 1000 {
+		r.Arrive(stranger(10+i, "help"), r.now, true)
+	}
+	r.view()
+	r.Arrive(first, r.now.Add(10*time.Second), false)
+	if c, _ := r.view().Call(first.ID, 0); c.State != call.StateClosed || !r.view().Cut() {
+		t.Errorf("it is %s; cut: %v", c.State, r.view().Cut())
+	}
+}

@@ -73,7 +73,7 @@ func (c *callTables) file(tx *tables.Tx, p *progress, entries []floodlight.Entry
 		if !r.addTo(rowOf(tx, r.id)) {
 			return true
 		}
-		if p.torn = p.torn || r.was == nil && !r.beginsLive(); r.had >= longCall {
+		if p.torn = p.torn || r.was == nil && !r.madeAfter(p.sieve.order.Last); r.had >= longCall {
 			if r.fresh = nil; p.unfolded == nil {
 				p.unfolded = map[floodlight.ID]*revision{}
 			}
