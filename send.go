@@ -28,6 +28,17 @@ func (n *Node) Send(ctx context.Context, kind Kind, body []byte, idempotencyKey 
 	return n.SendLimited(ctx, kind, body, idempotencyKey, WaitLimits{})
 }
 
+// RoomForSOS returns ErrDiskFull if the folder's limit leaves no room for so many more SOS of the largest size. Ask it
+// before sending several that are of no use apart. It reserves nothing.
+func (n *Node) RoomForSOS(count int) error {
+	return n.call(func() error {
+		if !n.store.CouldFitSOS(count, MaxBodyBytes) {
+			return ErrDiskFull
+		}
+		return nil
+	})
+}
+
 // WaitLimits bound the wait of a status, for a server at which each one holds a connection.
 type WaitLimits struct {
 	// Most is how many may wait at once, or zero for no limit. One more ends the wait of the oldest,

@@ -55,7 +55,7 @@ func (w *Words) Get(i int) *Word { return at(w.words, i) }
 
 func newNotice(from notice.Notice) *Notice {
 	n := &Notice{
-		Topic: from.Topic, Post: newPost(from.Post), MissingParts: from.Missing, Until: from.UntilS,
+		Topic: from.Topic, Post: newPost(from.Post), MissingParts: from.Missing, Until: from.EndS(),
 		Priority: int(from.Priority), Updated: from.Updated, Partial: from.Partial, Stray: from.Stray, Beside: new(Words),
 	}
 	for _, w := range from.Beside {

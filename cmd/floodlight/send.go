@@ -150,8 +150,8 @@ func (f *sendFlags) body(stdin io.Reader, args []string) ([]byte, error) {
 func (f *sendFlags) withDetails(text string) ([]byte, error) {
 	body := f.details
 	if f.at != "" {
-		at, ok := call.ParseTypedPosition(f.at)
-		if body.At = &at; !ok {
+		at, withinM, ok := call.ParseCoarsePosition(f.at, nil)
+		if body.At, body.WithinM = &at, withinM; !ok {
 			return nil, usageErrorf("--at is %s, not %.40q", call.PositionForm, f.at)
 		}
 	}

@@ -46,7 +46,7 @@ func exercises(notices []notice.Notice, now time.Time) (all []Exercise) {
 	for _, n := range notices {
 		if id, ok := strings.CutPrefix(n.Topic, ExerciseTopic); ok && call.IsExerciseID(id) {
 			// An exercise that never ended would make practice of every later call.
-			until := time.Unix(cmp.Or(n.UntilS, n.Message.Sent.Add(ExerciseTime).Unix()), 0).UTC()
+			until := time.Unix(cmp.Or(n.EndS(), n.Message.Sent.Add(ExerciseTime).Unix()), 0).UTC()
 			all = append(all, Exercise{id, n.Text, n.Verified, until, n.Withdrawal == nil && now.Before(until), n.LastSeq})
 		}
 	}

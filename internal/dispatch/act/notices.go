@@ -25,7 +25,7 @@ var ErrStands = errors.New("a notice with other words stands on that topic")
 
 // Order is what a desk says in a notice. An update keeps the end, the priority and the outlines that it leaves out.
 type Order struct {
-	Topic string `json:"topic,omitzero"` // for a new one, by default made from the text
+	Topic string `json:"topic,omitzero"` // for a new one, by default made from the text and the outlines
 	Text  string `json:"text,omitzero"`  // in a withdrawal, the reason
 	// One of these gives its end.
 	Until   time.Time `json:"until,omitzero"`
@@ -69,26 +69,27 @@ func (o Order) fill(b *call.Body, now time.Time) error {
 	return fmt.Errorf("%w: %s", call.ErrMalformed, wrong)
 }
 
-// says reports whether a notice stands as a body would make it. Phones must not be told of an update
-// for a repeated request, whose "6 hours" end a little later.
-func says(n notice.Notice, b call.Body, now time.Time) bool {
-	later, since := time.Duration(b.UntilS-n.UntilS)*time.Second, now.Sub(time.UnixMilli(n.LastSeq))
+// repeats reports whether the request has already made a notice stand as a body would. Phones must not be told of an update
+// for that, though its "6 hours" end a little later. The same order given later is sent, as a cut-off desk may have withdrawn it.
+func (o Order) repeats(n notice.Notice, b call.Body, now time.Time) bool {
+	later, since := time.Duration(b.UntilS-n.EndS())*time.Second, now.Sub(time.UnixMilli(n.LastSeq))
+	repeated := now.Sub(n.Heard) < repeatTime || o.Seq != 0 && o.Seq != n.LastSeq
 	return stands(n, now) && n.Text == b.Text && n.Priority == b.Priority && n.Outline == b.Outline &&
-		(later == 0 || later.Abs() < repeatTime && (later-since).Abs() < runTime)
+		(later == 0 && repeated || later.Abs() < repeatTime && (later-since).Abs() < runTime)
 }
 
 func stands(n notice.Notice, now time.Time) bool {
-	return n.Act == call.Announce && n.Withdrawal == nil && n.Missing == 0 && (n.UntilS == 0 || n.UntilS > now.Unix())
+	return n.Act == call.Announce && n.Withdrawal == nil && n.Missing == 0 && (n.UntilS == 0 || n.EndS() > now.Unix())
 }
 
 // SendNotice makes a notice, and returns it.
 func (w *Writer) SendNotice(ctx context.Context, o Order) (notice.Notice, error) {
-	sum := sha256.Sum256([]byte(strings.TrimSpace(o.Text)))
+	sum := sha256.Sum256([]byte(strings.TrimSpace(o.Text) + call.EncodeOutlines(o.Outlines)))
 	body := call.Body{Topic: cmp.Or(o.Topic, fmt.Sprintf("%x", sum[:4]))}
 	return w.amend(ctx, body.Topic, func(old notice.Notice, now time.Time) ([][]byte, error) {
-		if err := o.fill(&body, now); err != nil || says(old, body, now) {
+		if err := o.fill(&body, now); err != nil || o.repeats(old, body, now) {
 			return nil, err
-		} else if stands(old, now) && old.Text != body.Text {
+		} else if stands(old, now) && (old.Text != body.Text || o.Topic == "" && old.Outline != body.Outline) {
 			return nil, fmt.Errorf("%w: update %q instead", ErrStands, body.Topic)
 		}
 		return nextEdition(body, old, now)
@@ -99,10 +100,10 @@ func (w *Writer) SendNotice(ctx context.Context, o Order) (notice.Notice, error)
 func (w *Writer) UpdateNotice(ctx context.Context, o Order) (notice.Notice, error) {
 	return w.amend(ctx, o.Topic, func(old notice.Notice, now time.Time) ([][]byte, error) {
 		body := call.Body{Topic: o.Topic, At: old.At, NoticeKeys: call.NoticeKeys{Priority: old.Priority, Follows: true, Source: old.Source, Outline: old.Outline}}
-		if old.UntilS > now.Unix() {
-			body.UntilS = old.UntilS
+		if old.EndS() > now.Unix() {
+			body.UntilS = old.EndS()
 		}
-		if err := o.fill(&body, now); err != nil || old.Updated && says(old, body, now) {
+		if err := o.fill(&body, now); err != nil || old.Updated && o.repeats(old, body, now) {
 			return nil, err
 		} else if err := o.changes(old); err != nil {
 			return nil, err
@@ -158,13 +159,30 @@ func (w *Writer) amend(ctx context.Context, topic string, next func(old notice.N
 	}
 	bodies, err := next(old, w.index.Now())
 	ctx = context.WithoutCancel(ctx) // or half a notice would stand
-	for ; len(bodies) > 0 && err == nil; bodies = bodies[1:] {
-		_, err = w.node.Send(ctx, floodlight.KindSOS, bodies[0], OfficialKey)
+	if err == nil {
+		err = w.sendWhole(ctx, bodies)
 	}
 	if err != nil {
 		return notice.Notice{}, err
 	}
 	return w.notice(ctx, topic)
+}
+
+// sendWhole begins only if all the bodies fit, since the first part of an edition replaces the one before.
+func (w *Writer) sendWhole(ctx context.Context, bodies [][]byte) error {
+	if len(bodies) > 1 {
+		if err := w.node.RoomForSOS(len(bodies)); err != nil {
+			return err
+		}
+	}
+	for i, body := range bodies {
+		if _, err := w.node.Send(ctx, floodlight.KindSOS, body, OfficialKey); err != nil && i == 0 {
+			return err
+		} else if err != nil { // which is not wrapped, as it would say that nothing was saved
+			return fmt.Errorf("only %d of the notice's %d messages went out, so send it again: %s", i, len(bodies), err.Error())
+		}
+	}
+	return nil
 }
 
 func (w *Writer) notice(ctx context.Context, topic string) (notice.Notice, error) {

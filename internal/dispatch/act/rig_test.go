@@ -69,6 +69,8 @@ func (d disk) Repeats(_ floodlight.Kind, body []byte, key string) bool {
 	return held
 }
 
+func (disk) RoomForSOS(int) error { return nil }
+
 func (d disk) Send(_ context.Context, kind floodlight.Kind, body []byte, key string) (floodlight.ID, error) {
 	if d.node.failsIn--; d.node.failsIn == 0 {
 		return floodlight.ID{}, floodlight.ErrDiskFull

@@ -23,6 +23,7 @@ type Node interface {
 	Newest(before floodlight.Cursor, most int) (floodlight.Page, error)
 	Find(id floodlight.ID) (m floodlight.Message, sentHere, held bool)
 	Repeats(kind floodlight.Kind, body []byte, idempotencyKey string) bool
+	RoomForSOS(count int) error
 	Send(ctx context.Context, kind floodlight.Kind, body []byte, idempotencyKey string) (floodlight.ID, error)
 }
 

@@ -14,6 +14,7 @@ const (
 	paragraphBreak = "\n\n"
 	blockBreak     = "\n\n———\n\n"
 	exerciseMark   = "EXERCISE. "
+	cancelMark     = "CANCELLED. "
 	allClearMark   = "ALL CLEAR. "
 	// lastYear is the last that a notice can end in. Senders write later ones for "never".
 	lastYear = 2105

@@ -21,6 +21,8 @@ const (
 	maxRawTextBytes = 4 * maxTextBytes
 	// maxReasonBytes is what a withdrawal has room for.
 	maxReasonBytes = floodlight.MaxBodyBytes - 200
+	// wholeTime is how long all the words of a long cancellation stand as a notice.
+	wholeTime = 24 * time.Hour
 )
 
 // Bulletin is what an alert has to say to the public.
@@ -30,6 +32,7 @@ type Bulletin struct {
 	record   notice.Record
 	parts    []part // the gravest first. A cancellation has one, which says what it is about, and where
 	reason   string // for a cancellation
+	whole    part   // all its words, if they are too many for a reason
 }
 
 // part is the blocks that end together, which make one notice.
@@ -76,6 +79,9 @@ func ReadBulletin(in io.Reader, language string) (Bulletin, error) {
 
 // Text is what phones will be shown.
 func (b Bulletin) Text() string {
+	if b.whole.text != "" {
+		return b.whole.text
+	}
 	texts := []string{b.reason}
 	for _, p := range b.parts {
 		texts = append(texts, p.text)
@@ -130,12 +136,18 @@ func (b *Bulletin) wordCancel(a *Alert, language string) error {
 	for _, in := range spoken {
 		subjects = append(subjects, join(paragraphBreak, prose(in.Event), in.areaLine()))
 		reasons = append(reasons, cmp.Or(in.phoneText(), prose(in.Headline)))
-		details = append(details, prose(in.Instruction), prose(in.Description))
+		details = append(details, prose(in.Headline), prose(in.Instruction), prose(in.Description))
 	}
+	var all string
 	for _, more := range append(reasons, details...) {
+		all = join(paragraphBreak, all, textIf(!strings.Contains(all, more), more))
 		if b.reason == "" || !strings.Contains(b.reason, more) && len(b.reason)+len(more) < maxReasonBytes {
 			b.reason = join(paragraphBreak, b.reason, more)
 		}
+	}
+	if all != b.reason || len(all) > maxReasonBytes {
+		text := b.mark(cancelMark + join(paragraphBreak, append(slices.Clone(subjects), all)...))
+		b.whole = part{topic: b.topic + ".words", text: text, until: b.sent.Add(wholeTime), priority: call.Low}
 	}
 	b.reason = b.mark(cmp.Or(b.reason, notice.Cancelled))
 	b.keep([]part{{

@@ -10,6 +10,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/support/inert"
 	"floodlight.example/floodlight/internal/web/api/schema"
 )
@@ -43,8 +44,16 @@ func FromCall(c schema.Call) Alert {
 	}
 	if c.Exercise != "" {
 		a.Status, a.Note = "Exercise", join(": ", "Exercise "+c.Exercise, a.Note)
+	} else if endedAsPractice(c) {
+		a.Status, a.Note = "Exercise", "Ended with an exercise: "+a.Note
 	}
 	return a
+}
+
+// endedAsPractice reports whether the close that stands is part of the end of an exercise.
+func endedAsPractice(c schema.Call) bool {
+	return c.State == call.StateClosed && len(c.Replies) > 0 &&
+		slices.ContainsFunc(c.Trail, func(step index.Step) bool { return step.Ending && schema.ID(step.ID) == c.Replies[0].ID })
 }
 
 func describe(c schema.Call) info {
@@ -54,7 +63,7 @@ func describe(c schema.Call) info {
 	undated := c.StandIn && c.Began.IsZero()
 	in := info{
 		Category: []string{"Rescue"}, Event: "Call for help", Urgency: "Immediate", Severity: "Severe", Certainty: "Likely",
-		Headline: fmt.Sprintf("%.*s", maxHeadlineRunes, join(": ", textIf(c.Exercise != "", "EXERCISE ")+"SOS", plain(c.Text))),
+		Headline: fmt.Sprintf("%.*s", maxHeadlineRunes, join(": ", textIf(c.Exercise != "" || endedAsPractice(c), "EXERCISE ")+"SOS", plain(c.Text))),
 		Description: strings.Join(lines, "\n") + textIf(c.Partial, "\nSome messages about this call may be missing.") +
 			textIf(undated, "\nIts first message is missing, so it was made earlier than this says. Match its alerts by their incidents."),
 		Parameters: slices.DeleteFunc([]parameter{

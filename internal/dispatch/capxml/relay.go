@@ -46,7 +46,7 @@ func (b Bulletin) Relay(desk Desk, replaces []schema.Notice, now time.Time) (Res
 	if b.record.Exercise && (slices.ContainsFunc(replaces, isReal) || slices.ContainsFunc(listed, referred)) {
 		return Result{}, errors.New("the alert is an exercise, and would end a notice that is not marked as one")
 	}
-	steps := []func() error{r.remember, r.publish, r.replace, r.settle, r.settle, r.ask}
+	steps := []func() error{r.remember, r.publish, r.publishWhole, r.replace, r.settle, r.settle, r.ask}
 	if b.followFormer(&r.record, listed) {
 		steps = nil
 	}
@@ -132,6 +132,22 @@ func (r *relay) publish() error {
 		r.due, r.published = append(r.due, text...), true
 	}
 	return nil
+}
+
+// publishWhole sends the words of a long cancellation as a plain notice, since a withdrawal is only one message.
+func (r *relay) publishWhole() error {
+	if r.whole.text == "" {
+		return nil
+	}
+	held, err := r.held()
+	old := held[r.whole.topic]
+	if err != nil || old.Withdrawal != nil || old.Text == r.whole.text || old.Seq > r.seq()+notice.Lead {
+		return err
+	}
+	body, _ := r.edition(r.whole, old)
+	body.Source, r.Topics, r.published = "", append(r.Topics, body.Topic), true
+	r.due, err = notice.Bodies(body)
+	return err
 }
 
 // edition returns a part as a notice, and whether it must be sent. The same alert in other words is a correction.

@@ -76,6 +76,24 @@ func (v version) identifier(call schema.ID) string {
 	return name + string(v.trust)
 }
 
+// UnderOtherTrust has the identifiers that a call's present messages could have with other trusted keys.
+func UnderOtherTrust(c schema.Call) (identifiers []string) {
+	if !slices.ContainsFunc(c.Trail, official) {
+		return nil
+	}
+	now, _ := versions(c)
+	other := now
+	for _, other.trust = range []trust{noneTrusted, trusted, partlyOpen, partlyClosed} {
+		if other != now {
+			identifiers = append(identifiers, other.identifier(c.ID))
+		}
+	}
+	return identifiers
+}
+
+// Reference is how later alerts refer to this one.
+func (a *Alert) Reference() string { return a.Sender + "," + a.Identifier + "," + a.Sent }
+
 // stage is some of a call's messages, and what they allow its version to be.
 type stage struct {
 	version
@@ -193,7 +211,7 @@ func (s stage) before(now version) (all []version) {
 	if s.closed && s.officials > 1 {
 		trusts = append(trusts, partlyOpen, partlyClosed)
 	}
-	if i := slices.Index(trusts, now.trust); i > 0 {
+	if i := slices.Index(trusts, now.trust); i >= 0 {
 		trusts = append(slices.Delete(trusts, i, i+1), now.trust)
 	}
 	for _, s.standIn = range []bool{true, false} {

@@ -6,8 +6,6 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -17,7 +15,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"floodlight.example/floodlight"
-	"floodlight.example/floodlight/internal/dispatch/capxml"
 	"floodlight.example/floodlight/internal/support/inert"
 	"floodlight.example/floodlight/internal/web/api/schema"
 )
@@ -59,19 +56,6 @@ func encodeJSON(doc any, end string) ([]byte, error) {
 // JSON writes each call on a line, as the API gives it.
 func JSON(out io.Writer) *Writer {
 	return newWriter(out, "", func(c *schema.Call) ([]byte, error) { return encodeJSON(c, "\n") })
-}
-
-// CAP writes each call as a file in a folder, since a CAP document has one alert, and lists the paths on out.
-// A file gets its name only when it is whole, for the programs that watch the folder.
-func CAP(out io.Writer, dir string) *Writer {
-	return newWriter(out, "", func(c *schema.Call) ([]byte, error) {
-		alert := capxml.FromCall(*c)
-		path, draft := filepath.Join(dir, alert.Identifier+".xml"), filepath.Join(dir, "."+alert.Identifier+".part")
-		if err := os.WriteFile(draft, alert.Encode(), 0o666); err != nil {
-			return nil, err
-		}
-		return []byte(path + "\n"), os.Rename(draft, path)
-	})
 }
 
 // CSV writes one row a call. It begins with a byte order mark, without which spreadsheets

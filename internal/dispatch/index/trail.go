@@ -9,7 +9,7 @@ import (
 
 const (
 	// MostSteps bounds a trail.
-	MostSteps = 200
+	MostSteps = 1000
 	// fastClock is how far ahead of the node's clock, and of the caller's, a step's must be to count as wrong.
 	fastClock = 5 * time.Minute
 )
@@ -20,6 +20,7 @@ type Step struct {
 	Sent     time.Time     `json:"sent"`
 	Act      call.Act      `json:"act"`
 	Reopen   bool          `json:"reopen,omitzero"`
+	Ending   bool          `json:"ending,omitzero"`   // it is part of the end of an exercise
 	Verified bool          `json:"verified,omitzero"` // its key is trusted
 	Office   string        `json:"office,omitzero"`   // under that name
 	Lapsed   bool          `json:"lapsed,omitzero"`   // it is a claim, and too old to count
@@ -36,6 +37,7 @@ func (c *Call) Trail() (steps []Step) {
 			steps = append(steps, Step{
 				ID: p.Message.ID, Sent: p.Message.Sent, Act: p.Act, Reopen: p.Reopen, Verified: p.Verified != "", Office: p.Verified,
 				Lapsed: p.Act.Claims() && !pending(secondOf(call.LapseOf(p.Entry())), c.now),
+				Ending: p.Batch != 0,
 				Fast:   ahead(p)-fastClock > ahead(&c.First),
 			})
 		}

@@ -26,7 +26,7 @@ type edition struct {
 type part struct {
 	at         floodlight.Cursor
 	tag        uint64
-	untilS     int64
+	untilS     int64 // by the node's clock
 	priority   call.Priority
 	follows    bool
 	replacedBy string
@@ -127,9 +127,20 @@ func (all topics) add(office string, e floodlight.Entry, body call.Body, when fl
 	if s.when = max(s.when, when); body.Act == call.Withdraw {
 		s.withdrawal.add(e, body, nil)
 	} else {
+		body.UntilS += behind(e, body, when)
 		s.text.add(e, body, &s.earlier)
 		s.firstSeq = min(s.firstSeq, seqOf(e.Message, body))
 	}
+}
+
+// behind is by how many seconds a desk's clock was behind the node's, if it set a notice's end and that is plain to see.
+// A relayed alert's end is by its issuer's clock.
+func behind(e floodlight.Entry, body call.Body, when float64) int64 {
+	const slackS = 5 * 60
+	if lag := int64(when) - e.Sent.Unix(); lag > slackS && body.UntilS != 0 && body.Source == "" && !e.Arrived.IsZero() {
+		return lag
+	}
+	return 0
 }
 
 func latestFirst(a, b *said) int {

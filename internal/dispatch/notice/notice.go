@@ -33,6 +33,7 @@ type Notice struct {
 	Edition    int64      // the Seq of its text
 	LastSeq    int64      // of its latest edition or withdrawal
 	Heard      time.Time  // when the latest message on its topic was sent, by the node's clock
+	BehindS    int64      // how far the clock that set UntilS was behind the node's
 
 	// Implied says that a later alert has ended it, and that no desk has sent its Withdrawal yet.
 	Implied bool
@@ -44,6 +45,9 @@ type Notice struct {
 	Beside   []Word    // what else its issuer has said that may bear on it, the latest first
 	Question *Question // nil unless the desk has yet to say whether it has ended
 }
+
+// EndS is when it expires by the node's clock, in Unix seconds, or zero.
+func (n Notice) EndS() int64 { return n.UntilS + n.BehindS }
 
 // Word is another notice, as it bears on one that is in force.
 type Word struct {

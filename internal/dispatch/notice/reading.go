@@ -77,6 +77,9 @@ func (r *reading) notice(s *said) Notice {
 			n.Earlier = earlier.Text
 		}
 	}
+	if n.UntilS != 0 {
+		n.BehindS = s.text.first().untilS - n.UntilS
+	}
 	n.Updated = n.Follows || s.firstSeq < s.text.seq
 	if s.withdrawn() {
 		withdrawal, _ := r.post(s.withdrawal.first())

@@ -1375,7 +1375,7 @@ components:
       type: object
       additionalProperties: false
       properties:
-        topic: { type: string, description: "For a new notice, by default one made from the text." }
+        topic: { type: string, description: "For a new notice, by default one made from the text and the outlines." }
         text: { type: string }
         until: { type: string, format: date-time }
         for_s: { type: integer, description: "In place of until." }

@@ -80,7 +80,7 @@ func FromNotice(n notice.Notice) Notice {
 		doc.Question = &Question{q.ID, fromWords(q.Words)}
 	}
 	if n.UntilS != 0 {
-		doc.Until = time.Unix(n.UntilS, 0).UTC()
+		doc.Until = time.Unix(n.EndS(), 0).UTC()
 	}
 	if w := n.Withdrawal; w != nil {
 		doc.Withdrawal, doc.ReplacedBy = new(fromPost(*w)), w.ReplacedBy

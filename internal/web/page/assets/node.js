@@ -48,7 +48,7 @@ import { randomName, Stored } from "./storage.js";
  * @typedef {Post & {topic: string, why: "part" | "elsewhere" | "unclear" | "unordered" | "untied", cancels?: boolean, reason?: string, older?: boolean}} Word
  * @typedef {{topic: string, id: string, words: Word[]}} Question
  * @typedef {{stray?: boolean, beside?: Word[], question?: Question}} Doubts
- * @typedef {Post & Doubts & {topic: string, edition: string, same?: boolean, updated?: boolean, until_s?: number, missing?: number, withdrawn?: boolean, reason?: string, declares?: boolean, outlines?: Place[][]}} Notice
+ * @typedef {Post & Doubts & {topic: string, edition: string, same?: boolean, updated?: boolean, until_s?: number, behind_s?: number, missing?: number, withdrawn?: boolean, reason?: string, declares?: boolean, outlines?: Place[][]}} Notice
  *
  * @typedef {object} Life
  * @property {string} code
@@ -263,6 +263,9 @@ export const request = (path, body, method = body ? "POST" : "GET") => ask(path,
  * @param {string} desk the fingerprint of one whose notices' dates can show that, by its clock, the node's is slow
  */
 export const earliestNow = (desk) => Math.min(Date.now(), Math.max(Date.now() - aheadMs, latestNoticeMs.get(desk) ?? 0));
+
+/** @param {Notice} notice ends later by as much as its desk's clock is behind both the node's and this phone's */
+export const endS = ({ until_s = Infinity, behind_s = 0 }) => until_s + Math.max(0, behind_s + Math.min(aheadMs, 0) / 1000);
 
 /**
  * @param {URLSearchParams} query

@@ -2,7 +2,7 @@
 
 import { badge, facts, prose, quote, time } from "./cards.js";
 import { button, keyed, make } from "./dom.js";
-import { earliestNow } from "./node.js";
+import { earliestNow, endS } from "./node.js";
 import * as words from "./words.js";
 
 /** @import { Notice, Word } from "./node.js" */
@@ -27,10 +27,10 @@ export function wordCard(word, readAll) {
 }
 
 /** @param {Notice} notice */
-export const expired = (notice) => (notice.until_s ?? Infinity) < earliestNow(notice.fingerprint) / 1000;
+export const expired = (notice) => endS(notice) < earliestNow(notice.fingerprint) / 1000;
 
 /** @param {Notice} notice that the node's clock may still have in force */
-export const expiredHere = (notice) => (notice.until_s ?? Infinity) < Date.now() / 1000;
+export const expiredHere = (notice) => endS(notice) < Date.now() / 1000;
 
 /**
  * Warnings of what the node may lack.
@@ -71,7 +71,7 @@ export function noticeCard(notice, readAll, dismiss, asking) {
     facts(notice),
     !ended && expiredHere(notice) && make("p", "warn", say.expired),
     ...lacks(notice),
-    !ended && notice.until_s ? make("p", "hint", say.until(words.time(notice.until_s))) : undefined,
+    !ended && notice.until_s ? make("p", "hint", say.until(words.time(endS(notice)))) : undefined,
     notice.stray && make("p", "warn", say.strayCancel),
     ...(notice.beside ?? []).map((word) => wordCard(word, readAll)),
     asking,

@@ -2,7 +2,7 @@
 
 import { difference } from "./difference.js";
 import { button, find, make, patch, setText } from "./dom.js";
-import { requestAnswer } from "./node.js";
+import { endS, requestAnswer } from "./node.js";
 import { advice, expired, expiredHere, noticeCard, noticeRow, wordCard, wording } from "./noticecards.js";
 import { Stored } from "./storage.js";
 import * as words from "./words.js";
@@ -56,10 +56,11 @@ function remember(list, editions) {
  * @param {Notice} notice
  * @param {string} before
  */
-function news({ text, until_s }, before) {
+function news(notice, before) {
+  const { text, until_s } = notice;
   const { added, dropped } = difference(before, text);
   const changes = `${added}\n${dropped && say.noLongerSays(dropped)}`.trim();
-  return changes || (until_s ? `${say.until(words.time(until_s))} · ${text}` : text);
+  return changes || (until_s ? `${say.until(words.time(endS(notice)))} · ${text}` : text);
 }
 
 export class Notices {

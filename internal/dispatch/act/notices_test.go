@@ -1,0 +1,88 @@
+package act_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/act"
+	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index"
+	"floodlight.example/floodlight/internal/dispatch/notice"
+	"floodlight.example/floodlight/internal/web/api/schema"
+)
+
+// hearOrder gives the node a word of the county's on Mill Lane, live.
+func (n *node) hearOrder(key byte, body call.Body, sent, arrived time.Time) {
+	body.Topic, body.Seq = "mill", sent.UnixMilli()
+	id := disk{History: n.History}.idOf(nil, "")
+	n.Arrive(floodlight.Message{ID: id, Kind: floodlight.KindSOS, Origin: append([]byte{key}, make([]byte, 31)...), Sent: sent, Body: body.Encode()}, arrived, false)
+}
+
+func inForce(t *testing.T, x *index.Index, now time.Time) (all []notice.Notice) {
+	board, err := x.Notices(t.Context())
+	check(t, err)
+	list, err := board.List(floodlight.Status{}, now)
+	check(t, err)
+	for _, n := range list.First(0) {
+		if doc := schema.FromNotice(n); doc.InForce(now) {
+			all = append(all, n)
+		}
+	}
+	return all
+}
+
+func TestAnOrderGivenAgainOutlastsAnEarlierWithdrawalElsewhere(t *testing.T) {
+	desk, before := newNode(t, 1), noon.Add(-6*time.Minute)
+	desk.hearOrder(1, call.Body{Act: call.Announce, Text: "Leave", NoticeKeys: call.NoticeKeys{Follows: true}}, before, before)
+	for range 2 {
+		_, err := desk.UpdateNotice(t.Context(), act.Order{Topic: "mill", Text: "Leave"})
+		check(t, err)
+	}
+	desk.hearOrder(2, call.Body{Act: call.Withdraw}, noon.Add(-time.Minute), noon)
+	if got := inForce(t, desk.index, noon); len(got) != 1 || len(desk.Entries) != 3 {
+		t.Errorf("%d orders stand after %d messages, want 1 after 3", len(got), len(desk.Entries))
+	}
+}
+
+func TestTheSameWordsForAnotherAreaAreAnotherOrder(t *testing.T) {
+	desk := newNode(t, 1)
+	for _, lat := range []float64{38, 39, 39} {
+		_, err := desk.SendNotice(t.Context(), act.Order{Text: "Leave", Outlines: [][]call.Position{{{Lat: lat}, {Lat: lat + .1}, {Lat: lat, Lon: .1}}}})
+		check(t, err)
+	}
+	if got := inForce(t, desk.index, noon); len(got) != 2 {
+		t.Errorf("%d orders stand, want 2", len(got))
+	}
+}
+
+func TestASlowDesksOrderLastsAsLongAsItWasGivenFor(t *testing.T) {
+	shelter, sent := newNode(t, 9), noon.Add(-5*time.Hour)
+	shelter.hearOrder(1, call.Body{Act: call.Announce, Text: "Leave", UntilS: sent.Add(4 * time.Hour).Unix()}, sent, noon)
+	for after, want := range map[time.Duration]int{0: 1, 239 * time.Minute: 1, 241 * time.Minute: 0} {
+		if got := inForce(t, shelter.index, noon.Add(after)); len(got) != want {
+			t.Errorf("after %v, %d orders stand, want %d", after, len(got), want)
+		}
+	}
+}
+
+func TestANoticeWithNoRoomLeavesTheLastEditionWhole(t *testing.T) {
+	desk, err := floodlight.Open(floodlight.Config{Dir: t.TempDir(), MaxBytes: 2e6})
+	check(t, err)
+	defer desk.Close()
+	x := index.New(desk, index.Options{Trust: call.Trust{[32]byte(desk.Status().Identity): "County"}})
+	defer x.Close()
+	w, dice, noise := act.NewWriter(desk, x), rand.NewChaCha8([32]byte{}), make([]byte, 27_000)
+	last, err := w.SendNotice(t.Context(), act.Order{Topic: "mill", Text: "Leave"})
+	for next := last; err == nil; {
+		_, _ = dice.Read(noise)
+		last = next
+		next, err = w.UpdateNotice(t.Context(), act.Order{Topic: "mill", Text: fmt.Sprintf("%x", noise)})
+	}
+	if got := inForce(t, x, time.Now())[0]; !errors.Is(err, floodlight.ErrDiskFull) || got.Text != last.Text {
+		t.Errorf("after %q the order lacks %d parts", err, got.Missing)
+	}
+}
