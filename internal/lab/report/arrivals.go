@@ -20,6 +20,9 @@ const mostStranded = 100
 type Arrivals struct {
 	Reached int `json:"sos_reached"`
 	Never   int `json:"sos_never_reached"`
+	// Recent is how many of the latter may still have been on the way: their senders were in it, and the run ended soon after.
+	Recent int `json:"sos_on_the_way"`
+	Phones int `json:"phones_p50"` // in it, over the looks
 	// From the send, over those that reached it.
 	P50S float64 `json:"p50_s"`
 	MaxS float64 `json:"max_s"`
@@ -49,7 +52,18 @@ type Stranded struct {
 }
 
 func (s *survey) arrivals(result *judge.Result) *Arrivals {
-	all := &Arrivals{}
+	all, last := &Arrivals{}, mainCluster{root: none}
+	var sizes []int
+	for _, main := range s.mains {
+		if main.root != none {
+			last, sizes = main, append(sizes, main.size)
+		}
+	}
+	if slices.Sort(sizes); len(sizes) > 0 {
+		all.Phones = sizes[len(sizes)/2]
+	}
+	// Everyone is only the phones that still run, and so may be none of the main cluster.
+	inLast := func(h holder) bool { return last.root == none || last.has(h.phone) }
 	for _, call := range result.SOS.Each {
 		if call.Fate != judge.NotSaved {
 			all.each = append(all.each, arrival{Call: call})
@@ -62,7 +76,7 @@ func (s *survey) arrivals(result *judge.Result) *Arrivals {
 			for i := range some {
 				a := &some[i]
 				holders = appendHolders(holders[:0], result, a.Send)
-				if a.at = s.arrival(holders); a.Fate == judge.Everyone && a.at == scenario.Never {
+				if a.at = s.arrival(holders); a.Fate == judge.Everyone && a.at == scenario.Never && slices.ContainsFunc(holders, inLast) {
 					a.at = s.world.Sends[a.Send].At + a.Last.Took // though no look saw it
 				}
 			}
@@ -73,7 +87,9 @@ func (s *survey) arrivals(result *judge.Result) *Arrivals {
 	var never []scenario.Send
 	for _, a := range all.each {
 		if send := s.world.Sends[a.Send]; a.at == scenario.Never {
-			never = append(never, send)
+			if never = append(never, send); send.At > s.world.Duration()-judge.Deadline && s.mains[len(s.mains)-1].has(send.Phone) {
+				all.Recent++
+			}
 		} else {
 			tookS = append(tookS, float64(max(a.at-send.At, 0))/1e9)
 		}
@@ -153,12 +169,29 @@ func (s *survey) stranded(sends []scenario.Send) (rows []Stranded, places int) {
 			row.Senders = append(row.Senders, s.world.Number(send.Phone))
 		}
 		slices.Sort(row.Senders)
-		if row.Senders = slices.Compact(row.Senders); !row.InMain {
+		if row.Senders = slices.Compact(row.Senders); row.Off {
+			row.View = new(s.instant(s.lookAfter(s.offSince(int(root)))).view(root))
+		} else if !row.InMain {
 			row.View = new(end.view(root))
 		}
 		rows = append(rows, row)
 	}
 	return rows, len(roots)
+}
+
+// offSince is when a phone that is off the air at the end left it. It may have drifted far since.
+func (s *survey) offSince(phone int) (since time.Duration) {
+	var state absence
+	for _, fault := range s.world.Faults {
+		if fault.Phone != phone || fault.At >= s.world.Duration() {
+			continue
+		}
+		if state == (absence{}) {
+			since = fault.At
+		}
+		state.apply(fault.Kind)
+	}
+	return since
 }
 
 // Who says whose SOS they are.

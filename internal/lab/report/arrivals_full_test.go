@@ -35,6 +35,8 @@ func TestPageLeadsWithTheSOSThatNeverLeftAndDrawsTheGap(t *testing.T) {
 		t.Errorf("the gap has %d pixels west of the middle and %d east, and had %d before it was asked for", west, east, before)
 	}
 	tab.Look("stranded-desktop")
+	tab.Click("#stretches button")
+	tab.See("#pointed", "Phone 5 is in a cluster apart from the main one")
 	tab.Resize(browsertest.Phone)
 	tab.Click("#stranded button")
 	tab.Look("stranded-phone")

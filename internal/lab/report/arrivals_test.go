@@ -79,7 +79,7 @@ func TestVerdictLeadsWithTheSOSThatNeverLeftAndTheGapToTheTown(t *testing.T) {
 func TestGapIsGivenThoughAnotherCutOffClusterIsInRange(t *testing.T) {
 	s := twoHamlets()
 	s.Phones[7].X, s.Phones[8].X = 700, 800
-	s.expect(t, "In range of another cluster, but not linked to it. At 70 s that is cut off too: the gap to the main cluster is 700 m, from phone 7")
+	s.expect(t, "In range of another phone, but not linked to it. At 70 s that is cut off too: the gap to the main cluster is 700 m, from phone 7")
 }
 
 func TestRowCountsEverySOSThatWaitedInIt(t *testing.T) {
@@ -96,7 +96,7 @@ func TestRowCountsEverySOSThatWaitedInIt(t *testing.T) {
 func TestSOSOutlivesItsSenderInTheReport(t *testing.T) {
 	s := twoHamlets()
 	s.Faults = []scenario.Fault{{At: scenario.Seconds(60), Phone: 8, Kind: scenario.Crash}}
-	s.expect(t, "1 SOS from phone 8, sent at 5.0 s. Off the air at the end. At x 902 m, y 0 m. Out of range at 120 s: the gap to the main cluster is 902 m",
+	s.expect(t, "1 SOS from phone 8, sent at 5.0 s. Off the air at the end. At x 902 m, y 0 m. Out of range at 60 s: the gap to the main cluster is 902 m",
 		"1 SOS from phone 7, sent at 50.0 s. Alone at the end.", "2 SOS waited there")
 }
 

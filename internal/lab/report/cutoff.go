@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"floodlight.example/floodlight/internal/lab/judge"
@@ -55,6 +56,7 @@ type CutOff struct {
 	Partly []int `json:"partly"`            // those of Phones that were in the main cluster for some of the time
 	SOS    int   `json:"sos"`               // that Phones had while they were cut off, and the main cluster had not
 	Never  int   `json:"sos_never_reached"` // those of them that it never got
+	Copies int   `json:"sos_copies"`        // likewise, but not counted in SOS, as their senders were on the air elsewhere
 	Saved  int   `json:"saved"`             // messages that any phone saved meanwhile
 }
 
@@ -132,8 +134,13 @@ func (s *survey) row(listed *stretch, view View, result *judge.Result, calls []a
 			c.Saved++
 		}
 	}
+	off := sync.OnceValue(func() []bool { return s.at(view.at).off })
 	for i := range calls {
-		if call := &calls[i]; s.waited(call, c.members, period, result) {
+		switch call, sender := &calls[i], s.world.Sends[calls[i].Send].Phone; {
+		case !s.waited(call, c.members, period, result):
+		case !slices.Contains(c.members, sender) && !off()[sender]:
+			c.Copies++
+		default:
 			if c.SOS++; call.at == scenario.Never {
 				c.Never++
 			}
@@ -159,7 +166,7 @@ func (s *survey) waited(call *arrival, phones []int, period scenario.Span, resul
 	})
 }
 
-// Summary says in one sentence how much was cut off.
+// Summary says how much was cut off.
 func (c *CutOffs) Summary() string {
 	if c.Phones == 0 && c.Stretches == 0 {
 		return fmt.Sprintf("From %g s on, no phone on the air was cut off from the main cluster for %s or more.", c.SinceS, clock(leastCutOff))
@@ -168,7 +175,17 @@ func (c *CutOffs) Summary() string {
 	if c.Stretches == 1 {
 		stretches = "one stretch"
 	}
-	return fmt.Sprintf("Cut off from the main cluster for %s or more: %s, in %s.", clock(leastCutOff), many(c.Phones, "phone"), stretches)
+	text := fmt.Sprintf("Cut off from the main cluster for %s or more: %s, in %s.", clock(leastCutOff), many(c.Phones, "phone"), stretches)
+	named := map[int]bool{}
+	for _, row := range c.Worst {
+		for _, phone := range row.Phones {
+			named[phone] = true
+		}
+	}
+	if len(c.Worst) == c.Stretches && len(named) < c.Phones {
+		text += fmt.Sprintf(" The rows leave out %s that came and went.", many(c.Phones-len(named), "phone"))
+	}
+	return text
 }
 
 // When gives the first and the last look that found the cluster cut off.
@@ -187,7 +204,8 @@ func (c *CutOff) Story() string {
 	say(c.SOS > 0 && c.Never == 0, count(c.SOS)+" SOS waited there, and reached the main cluster later.")
 	say(c.SOS > 0 && c.Never == c.SOS, count(c.SOS)+" SOS waited there, and never reached the main cluster.")
 	say(c.Never > 0 && c.Never < c.SOS, fmt.Sprintf("%s SOS waited there, of which %s never reached the main cluster.", count(c.SOS), count(c.Never)))
-	say(c.Saved+c.SOS == 0, "Nothing was sent anywhere meanwhile.") // a phone that takes turns at a hub does not dial while there is no news
+	say(c.Copies > 0, "It had "+count(c.Copies)+" SOS from elsewhere that the main cluster lacked.")
+	say(c.Saved+c.SOS+c.Copies == 0, "Nothing was sent anywhere meanwhile.") // a phone that takes turns at a hub does not dial while there is no news
 	return strings.Join(append(sentences, map[Ending]string{
 		JoinedMain: "Then it joined the main cluster.", JoinedOther: "Then it joined others that were cut off.",
 		Split: "Then it split.", OffTheAir: "Then it went off the air.", NotEnded: "Still cut off at the end.",

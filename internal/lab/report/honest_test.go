@@ -55,7 +55,7 @@ func TestVerdictDoesNotReassureWrongly(t *testing.T) {
 			line(t, 3, 50, 125, 40, func(s *scenario.Scenario) { s.Radio.DialS = [2]float64{200, 200} }),
 			[]string{"125 s Calls for help: 3 of 3 SOS never reached the main cluster.", "Promises broken: Reach (6 violations).",
 				"0 of 3 SOS reached everyone, 3 reached nobody", "missed 2 phones within reach",
-				"SOS spread p99 never", "3 never got round", "BROKEN Reach", "In range of another cluster, but not linked"},
+				"SOS spread p99 never", "3 never got round", "BROKEN Reach", "In range of another phone, but not linked"},
 			[]string{"125.000 s"},
 		},
 		"a boat is away": {

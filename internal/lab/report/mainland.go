@@ -8,10 +8,12 @@ import (
 const none = -1 // for a cluster's root, or a phone
 
 // mainland follows the main cluster from look to look. It goes by its phones and not by its size, so a cluster that
-// outgrows it is still cut off from it.
+// outgrows it for less than half the run is still cut off from it.
 type mainland struct {
 	// say is each phone's part in choosing. It runs out while the phone is away, and so outlasts a broken link.
 	say []time.Duration
+	// core is the phones that are in the largest cluster for most of the run. A cluster with most of them is the main one.
+	core []int32
 }
 
 // newMainland begins with the phones that are most often in the largest cluster.
@@ -26,10 +28,13 @@ func newMainland(m *mesh) *mainland {
 			}
 		}
 	}
-	land, most := &mainland{make([]time.Duration, len(often))}, slices.Max(often)
+	land, most := &mainland{say: make([]time.Duration, len(often))}, slices.Max(often)
 	for phone, times := range often {
 		if 2*times >= most {
 			land.say[phone] = leastCutOff
+		}
+		if 2*times > samples {
+			land.core = append(land.core, int32(phone))
 		}
 	}
 	return land
@@ -43,17 +48,29 @@ func (l *mainland) follow(pieces *clusters, every time.Duration) int32 {
 			votes[root] += say
 		}
 	}
-	most := slices.Max(votes)
-	if most == 0 {
+	main := l.withCore(pieces)
+	if most := slices.Max(votes); main == none && most == 0 {
 		return none
+	} else if main == none {
+		main = int32(slices.Index(votes, most))
 	}
-	main := int32(slices.Index(votes, most))
 	for phone := range l.say {
 		if l.say[phone] = max(l.say[phone]-every, 0); pieces.root(int32(phone)) == main {
 			l.say[phone] = leastCutOff
 		}
 	}
 	return main
+}
+
+func (l *mainland) withCore(pieces *clusters) int32 {
+	held := make([]int, len(l.say))
+	for _, phone := range l.core {
+		root := pieces.root(phone)
+		if held[root]++; 2*held[root] > len(l.core) && pieces.size[root] > 1 {
+			return root
+		}
+	}
+	return none
 }
 
 // mainCluster is the main cluster at one look.

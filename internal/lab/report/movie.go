@@ -58,7 +58,8 @@ type area struct {
 	Box   [4]int  `json:"box"` // left, bottom, right and top
 	FromS float64 `json:"from_s"`
 	ToS   float64 `json:"to_s"`
-	AtS   float64 `json:"at_s"` // when its phones were in the box
+	AtS   float64 `json:"at_s"`          // when its phones were in the box
+	Gap   []int   `json:"gap,omitempty"` // its ends, the near one first
 }
 
 // gap is the way from a cluster that is cut off to the main one. It is drawn at the instant that it was measured.
@@ -131,7 +132,12 @@ func newMovie(result *judge.Result, mesh *survey, found Findings) *movie {
 		}
 		left, bottom := c.scaled(around.low)
 		right, top := c.scaled(around.high)
-		m.Areas = append(m.Areas, area{[4]int{left, bottom, right, top}, cutOff.FromS, cutOff.ToS, cutOff.AtS})
+		a := area{[4]int{left, bottom, right, top}, cutOff.FromS, cutOff.ToS, cutOff.AtS, nil}
+		if cutOff.HasGap() {
+			ends := m.drawn(cutOff.gapEnds[0], cutOff.gapEnds[1])
+			a.Gap = ends[:]
+		}
+		m.Areas = append(m.Areas, a)
 	}
 	for _, v := range found.withGaps() {
 		m.Gaps = append(m.Gaps, gap{m.drawn(v.gapEnds[0], v.gapEnds[1]), v.MainGapM, v.AtS})

@@ -62,11 +62,11 @@ func twoChains(t *testing.T, reached int) string {
 func TestReportReplaysAMergeAndAnSOS(t *testing.T) {
 	t.Parallel()
 	tab := browsertest.Open(t, twoChains(t, 6), browsertest.Phone)
-	tab.See("h1", hostileName+": Promises that this run does not test: Never lost.\n1 of 1 SOS reached everyone")
+	tab.See("h1", hostileName+": 1 of 1 SOS reached everyone\nPromises that this run does not test: Never lost.")
 	tab.See("#verdict", "No promise was broken")
 	tab.See(".figures", "Spread time, p99\n5.00 s")
 	tab.See("section", "Interference between different phones' links is not modelled")
-	for share, want := range map[string]string{"0": "No links yet", "0.1": "3 of the 6 phones on the air are in the largest of 2 clusters", "0.2": "All 6 phones"} {
+	for share, want := range map[string]string{"0": "No links at this moment", "0.1": "3 of the 6 phones on the air are in the largest of 2 clusters", "0.2": "All 6 phones"} {
 		tab.Fill("#time", share)
 		tab.See("#census", want)
 	}

@@ -21,7 +21,7 @@ type story struct {
 	send int
 }
 
-// pickStories chooses an SOS that never reached the main cluster, a typical one and
+// pickStories chooses an SOS that never reached the main cluster, a typical one that did,
 // the slowest of those that reached everyone within reach, one of each
 // kind that fell short, and the slowest status that was measured.
 func pickStories(result *judge.Result, main *Arrivals) []story {
@@ -34,13 +34,17 @@ func pickStories(result *judge.Result, main *Arrivals) []story {
 	if i := slices.IndexFunc(main.each, func(a arrival) bool { return a.at == scenario.Never }); i >= 0 {
 		add("An SOS that never reached the main cluster", main.each[i].Send, cmp.Or(main.each[i].Last.Took, judge.Deadline))
 	}
+	if calls := slices.DeleteFunc(slices.Clone(main.each), func(a arrival) bool { return a.at == scenario.Never || !a.InReach() }); len(calls) > 0 {
+		slices.SortStableFunc(calls, func(a, b arrival) int { return cmp.Or(a.Missed-b.Missed, cmp.Compare(a.Last.Took, b.Last.Took)) })
+		typical := calls[(len(calls)-1)/2]
+		add("A typical SOS", typical.Send, typical.Last.Took)
+	}
 	withFate := func(fate judge.Fate) []judge.Call {
 		return slices.DeleteFunc(slices.Clone(result.SOS.Each), func(c judge.Call) bool { return c.Fate != fate })
 	}
 	if calls := slices.DeleteFunc(slices.Clone(result.SOS.Each), func(c judge.Call) bool { return !c.InReach() }); len(calls) > 0 {
 		slices.SortStableFunc(calls, func(a, b judge.Call) int { return cmp.Compare(a.Last.Took, b.Last.Took) })
-		typical, slowest := calls[(len(calls)-1)/2], calls[len(calls)-1]
-		add("A typical SOS", typical.Send, typical.Last.Took)
+		slowest := calls[len(calls)-1]
 		add("The slowest SOS", slowest.Send, slowest.Last.Took)
 	}
 	if calls := withFate(judge.Some); len(calls) > 0 {
@@ -68,6 +72,7 @@ func (m *movie) tell(s *story, result *judge.Result) {
 		delay := -1
 		if at := result.HandedAt(phone, s.send); at != scenario.Never {
 			delay = int(max(0, at-send.At).Milliseconds())
+			s.TookS = max(s.TookS, (at - send.At).Seconds())
 		}
 		s.Delays = append(s.Delays, delay)
 	}

@@ -77,7 +77,7 @@ func TestRowsFollowClusters(t *testing.T) {
 	t.Parallel()
 	const quiet = " Nothing was sent anywhere meanwhile. "
 	const hamlet = "20 to 120 s: 3 phones (4-6). Around x 600 m, y 0 m, and 200 m across. Out of range at "
-	const unlinked = "In range of another cluster, but not linked to it. At 110 s that is cut off too: "
+	const unlinked = "In range of another phone, but not linked to it. At 110 s that is cut off too: "
 	const again = "Some or all were cut off before that too, in another cluster." + quiet + "Still cut off at the end."
 	valley := func() *script { // a town of four, and a hamlet of three
 		s := newScript(120, 0, 100, 200, 300, 500, 600, 700)

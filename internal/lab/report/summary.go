@@ -42,6 +42,10 @@ func Headline(r *judge.Result, main *Arrivals) string {
 	if main.Never > 0 {
 		text, those = fmt.Sprintf("%s of %s SOS never reached the main cluster", count(main.Never), count(sos.Sent)), "more"
 	}
+	if main.Recent > 0 {
+		text = fmt.Sprintf("%s of %s SOS had not reached the main cluster when the run ended (%s may still have been on the way)",
+			count(main.Never), count(sos.Sent), count(main.Recent))
+	}
 	var missed []int
 	for _, call := range main.each {
 		if call.at != scenario.Never && call.Missed > 0 {
@@ -100,6 +104,7 @@ func AboutCalls(r *judge.Result, main *Arrivals) (sentences []string) {
 	if main != nil {
 		say(main.Reached > 0, "Reaching most of the main cluster took %.2f s at the median and %.2f s at most, with any wait for a sender that was away or cut off.",
 			main.P50S, main.MaxS)
+		say(main.Reached > 0 && main.Phones > 0 && 2*main.Phones <= phones, "The main cluster typically had only %s of the %s.", count(main.Phones), many(phones, "phone"))
 	}
 	say(r.SOSMessages > 0 && r.SpreadPhones[1] > 1 && r.SOSSpreadP99S < r.Run.World.DurationS,
 		"Within the largest group that stayed on and in range, 99%% of SOS got to every phone in %.2f s.", r.SOSSpreadP99S)
@@ -118,7 +123,17 @@ func AboutCalls(r *judge.Result, main *Arrivals) (sentences []string) {
 
 // Sends says how the sends were answered.
 func Sends(r *judge.Result) string {
-	return fmt.Sprintf("Sends: %s saved, %s refused, %s unknown. Hand-overs: %s.", count(r.Saved), count(r.Refused), count(r.Unknown), count(r.HandOvers))
+	text := fmt.Sprintf("Sends: %s saved, %s refused, %s unknown. Hand-overs: %s.", count(r.Saved), count(r.Refused), count(r.Unknown), count(r.HandOvers))
+	status := map[judge.Outcome]int{}
+	for row, send := range r.Run.World.Sends {
+		if send.Kind == message.Status && r.Run.World.Phones[send.Phone].Honest() {
+			status[r.Run.Saves[row].Outcome]++
+		}
+	}
+	if refused, answered := status[judge.Refused], status[judge.Refused]+status[judge.Saved]; refused > 0 {
+		text += fmt.Sprintf(" Status refused: %s of the %s answered (%.3g%%).", count(refused), count(answered), 100*float64(refused)/float64(answered))
+	}
+	return text
 }
 
 // Figure is one measure of a run, and what it is a measure of.

@@ -189,7 +189,7 @@ func (v *View) HasGap() bool { return v != nil && v.MainNearest != none && !v.In
 func (v *View) gap() string {
 	state := fmt.Sprintf("Out of range at %g s", v.AtS)
 	if v.InRange {
-		state = fmt.Sprintf("In range of another cluster, but not linked to it. At %g s that is cut off too", v.AtS)
+		state = fmt.Sprintf("In range of another phone, but not linked to it. At %g s that is cut off too", v.AtS)
 	}
 	switch {
 	case v.InRangeOfMain:

@@ -42,7 +42,7 @@ export const commas = (n) => n.toLocaleString("en");
 
 /** @param {Census} census */
 export function describe({ on, clusters, largest }) {
-  if (clusters === 0) return `Phones on the air: ${commas(on)}. No links yet.`;
+  if (clusters === 0) return `Phones on the air: ${commas(on)}. No links at this moment.`;
   if (largest === on) return `All ${commas(on)} phones on the air are one mesh.`;
   return `${commas(largest)} of the ${commas(on)} phones on the air are in ${clusters === 1 ? "one cluster" : `the largest of ${commas(clusters)} clusters`}.`;
 }

@@ -12,7 +12,7 @@ import { MeshMap, commas, describe, element, unpack } from "./map.js";
  * @property {number[]} numbers
  * @property {string[]} labels
  * @property {number[]} broken
- * @property {{box: number[], from_s: number, to_s: number, at_s: number}[]} areas
+ * @property {{box: number[], from_s: number, to_s: number, at_s: number, gap?: [number, number]}[]} areas
  * @property {{ends: [number, number], from_s: number, to_s: number}[]} long_links
  * @property {string} places
  * @property {number[]} movers
@@ -146,17 +146,34 @@ function goTo(timeS, where) {
   show();
 }
 
+/** @param {number[]} phones */
+function around(phones) {
+  const along = (/** @type {number} */ axis) => phones.map((phone) => places[2 * phone + axis] ?? 0);
+  return [Math.min, Math.max].flatMap((end) => [end(...along(0)), end(...along(1))]);
+}
+
+/** @param {number[]} box */
+const across = ([left = 0, bottom = 0, right = 0, top = 0]) => Math.hypot(right - left, top - bottom);
+
+/** @param {Movie["areas"][number]} area is shown whole, unless its gap would then be too small to see */
+const viewOf = ({ box, gap }) => (gap && across(box) > 8 * across(around(gap)) ? around(gap) : box);
+
+const invitation = element("#pointed", HTMLElement).textContent;
 document.querySelectorAll("#stretches button").forEach((button, i) => {
   const area = movie.areas[i];
-  if (area) button.addEventListener("click", () => goTo(area.at_s, () => area.box));
+  if (!area) return;
+  button.addEventListener("click", () => {
+    map.picked = area.gap?.[0] ?? -1;
+    element("#pointed", HTMLElement).textContent = invitation;
+    goTo(area.at_s, () => viewOf(area));
+  });
 });
 for (const button of document.querySelectorAll("button[data-phone]")) {
   const drawn = (/** @type {string} */ name) => movie.numbers.indexOf(Number(button.getAttribute(name) ?? button.getAttribute("data-phone")));
   const phones = [drawn("data-phone"), drawn("data-other")];
-  const along = (/** @type {number} */ axis) => phones.map((phone) => places[2 * phone + axis] ?? 0);
   button.addEventListener("click", () => {
     map.picked = drawn("data-phone");
-    goTo(Number(button.getAttribute("data-at")), () => [Math.min, Math.max].flatMap((end) => [end(...along(0)), end(...along(1))]));
+    goTo(Number(button.getAttribute("data-at")), () => around(phones));
   });
 }
 playButton.addEventListener("click", () => (animation ? pause() : play(share % 1)));
