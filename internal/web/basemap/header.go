@@ -64,6 +64,8 @@ func readHeader(file io.ReaderAt, size int64) (h header, err error) {
 		return h, errors.New("is compressed with something other than gzip")
 	case h.MinZoom > h.MaxZoom || h.Bounds[0] > h.Bounds[2] || h.Bounds[1] > h.Bounds[3]:
 		return h, errors.New("has a damaged header: its bounds or zoom levels are the wrong way round")
+	case h.Bounds == [4]int32{}:
+		return h, errors.New("has no bounds, so the map would open at 0,0; `pmtiles edit` can set them")
 	}
 	return h, nil
 }

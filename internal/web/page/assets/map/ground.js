@@ -26,8 +26,10 @@ const line = (color, width = 1) => new Style({ stroke: new Stroke({ color, width
 /** @type {(color: string, zIndex: number) => Style} */
 const area = (color, zIndex) => new Style({ fill: new Fill({ color }), zIndex });
 
-const water = /water|ocean|river|stream|hydro/i;
-const road = /road|street|transportation/i;
+const water = /^(water(way|_name|_(polygons|lines)(_labels)?)?|ocean)$/i;
+const road = /^(roads|transportation(_name)?|streets|street_labels(_points)?|street_polygons|streets_polygons_labels)$/i;
+/** For a ferry or a railway, which must not pass for a bridge or a street. */
+const dashes = new Style({ stroke: new Stroke({ color: "#4b5769", lineDash: [3, 6] }), zIndex: 3 });
 
 /**
  * The first rule that fits a feature's layer, and then its kind, draws it. The names are those of
@@ -36,11 +38,13 @@ const road = /road|street|transportation/i;
  */
 const rules = [
   { layer: water, Polygon: area("#16405f", 2), LineString: line("#2a6a99", 1.5), named: true },
+  { layer: /^ferries$/i, LineString: dashes, named: true },
+  { layer: road, kind: /ferry|^(rail|light_rail|monorail|narrow_gauge|funicular|subway|tram|transit|aerialway)/, LineString: dashes, named: true },
   { layer: road, kind: /^(highway|major|main|motorway|trunk|primary|secondary)/, LineString: line("#76839a", 2.5), named: true },
   { layer: road, LineString: line("#4b5769", 1.2), named: true },
-  { layer: /building/i, Polygon: area("#2f3947", 3) },
-  { layer: /land|park/i, kind: /park|wood|forest|grass|wetland|reserve/, Polygon: area("#16251f", 1) },
-  { layer: /^(earth|land|park$|pois?\b|poi_|housen|addresses|transit|sites|hillshade|contour)/i },
+  { layer: /^buildings?$/i, Polygon: area("#2f3947", 3) },
+  { layer: /^(land(use|cover)?|park)$/i, kind: /park|wood|forest|grass|wetland|reserve/, Polygon: area("#16251f", 1) },
+  { layer: /^(earth|land(use|cover)?|park|pois?|housenumber|addresses|transit|sites|hillshade|contours?)$/i },
   { layer: /./, Polygon: line("#3c4656"), LineString: line("#3c4656"), named: true },
 ];
 
@@ -51,7 +55,7 @@ const labels = {
 };
 
 /** @param {FeatureLike} feature */
-function style(feature) {
+export function style(feature) {
   const shape = /** @type {keyof labels} */ (feature.getGeometry()?.getType().replace("Multi", ""));
   const rule = rules.find(({ layer, kind }) => layer.test(feature.get("mvt layer")) && (!kind || kind.test(feature.get("kind") ?? feature.get("class"))));
   const name = feature.get("name") ?? feature.get("NAME");
