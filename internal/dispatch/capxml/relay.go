@@ -138,6 +138,9 @@ func (r *relay) publish() error {
 func (r *relay) publishWhole() error {
 	if r.whole.text == "" {
 		return nil
+	} else if r.whole.until.Before(r.now) {
+		r.Notes = append(r.Notes, "The cancellation is over a day old, so only those of its words that fit in one message were sent.")
+		return nil
 	}
 	held, err := r.held()
 	old := held[r.whole.topic]

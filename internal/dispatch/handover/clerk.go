@@ -85,6 +85,10 @@ func position(at *call.Position) string {
 	return join("\n", at.Grid(), fmt.Sprintf("%.5f, %.5f", at.Lat, at.Lon))
 }
 
+func margin(c schema.Call) string {
+	return when(c.At != nil && c.WithinM > 0, fmt.Sprintf("within %d m", c.WithinM))
+}
+
 // Lacks names what a station has given no receipt for.
 func Lacks(s roll.Station) (lines []string) {
 	for _, lack := range s.Lacks {
@@ -140,7 +144,7 @@ func (c clerk) call(row schema.Case) []string {
 	}
 	most := row.People
 	for _, d := range row.Duplicates {
-		words = join("\n", words, fmt.Sprintf("Duplicate %s (%s):", d.Code, join(", ", string(d.State), d.Name, people(d.People), d.Grid)), c.words(d))
+		words = join("\n", words, fmt.Sprintf("Duplicate %s (%s):", d.Code, join(", ", string(d.State), d.Name, people(d.People), d.Grid, margin(d))), c.words(d))
 		answers = join("\n", answers, c.answers(d))
 		if d.State == row.State {
 			most = max(most, d.People)
@@ -154,7 +158,7 @@ func (c clerk) call(row schema.Case) []string {
 		join(" ", row.Code, when(row.Exercise != "", "PRACTICE")), strings.ToUpper(string(row.Danger)), state,
 		join(" ", Span(row.WaitS), when(row.WaitUnsure, "by the caller's clock")),
 		join("\n", row.Name, people(most), when(row.ForOther, "for someone else"), when(row.Via != "", "via "+row.Via)),
-		join("\n", row.Place, position(row.At), when(row.WasAt != nil, "MOVED from "+position(row.WasAt))), words, answers,
+		join("\n", row.Place, position(row.At), margin(row.Call), when(row.WasAt != nil, "MOVED from "+position(row.WasAt))), words, answers,
 	}
 }
 
