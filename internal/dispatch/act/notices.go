@@ -99,6 +99,9 @@ func (w *Writer) SendNotice(ctx context.Context, o Order) (notice.Notice, error)
 // UpdateNotice replaces a notice's text. It also puts back in force one that has ended.
 func (w *Writer) UpdateNotice(ctx context.Context, o Order) (notice.Notice, error) {
 	return w.amend(ctx, o.Topic, func(old notice.Notice, now time.Time) ([][]byte, error) {
+		if old.Cancels { // which no node lists as in force
+			return nil, fmt.Errorf("%w: %q is a cancellation, so send a new notice instead", call.ErrMalformed, o.Topic)
+		}
 		body := call.Body{Topic: o.Topic, At: old.At, NoticeKeys: call.NoticeKeys{Priority: old.Priority, Follows: true, Source: old.Source, Outline: old.Outline}}
 		if old.EndS() > now.Unix() {
 			body.UntilS = old.EndS()

@@ -86,3 +86,21 @@ func TestANoticeWithNoRoomLeavesTheLastEditionWhole(t *testing.T) {
 		t.Errorf("after %q the order lacks %d parts", err, got.Missing)
 	}
 }
+
+func TestACancellationCannotBeUpdatedIntoAnOrderThatNobodySees(t *testing.T) {
+	const topic = "cap-0123456789ab"
+	desk := newNode(t, 1)
+	record := notice.Record{SentS: noon.Unix(), Series: "s", Cancel: true, Refers: []string{"cap-ba9876543210"}, Sections: []notice.Section{{Number: 1, Clear: true}}}
+	bodies := [][]byte{call.Body{Act: call.Announce, Topic: topic, Seq: 1, Text: "Evacuation", NoticeKeys: call.NoticeKeys{Source: "abcd"}}.Encode()}
+	for _, note := range append(record.Notes(topic), call.Body{Topic: topic}) {
+		note.Seq = 1
+		bodies = append(bodies, notice.Withdrawal(note))
+	}
+	for _, body := range bodies {
+		_, err := disk{desk.History, desk}.Send(t.Context(), floodlight.KindSOS, body, "")
+		check(t, err)
+	}
+	if _, err := desk.UpdateNotice(t.Context(), act.Order{Topic: topic, Text: "Leave after all"}); !errors.Is(err, call.ErrMalformed) {
+		t.Errorf("got %v, and %d orders stand", err, len(inForce(t, desk.index, noon)))
+	}
+}

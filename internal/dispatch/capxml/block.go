@@ -45,7 +45,8 @@ func (all blocks) without(unwanted func(info) bool) blocks {
 
 func (all blocks) in(language string) blocks {
 	return all.without(func(in info) bool {
-		return language != "" && !strings.HasPrefix(strings.ToLower(in.language())+"-", strings.ToLower(language)+"-")
+		has, wanted := strings.ToLower(in.language())+"-", strings.ToLower(language)+"-"
+		return language != "" && !strings.HasPrefix(has, wanted) && !strings.HasPrefix(wanted, has)
 	})
 }
 

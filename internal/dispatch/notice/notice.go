@@ -39,8 +39,8 @@ type Notice struct {
 	Implied bool
 	// Hearsay is what the node's own withdrawal must then carry, so that it does not outlast the removal of a stolen key.
 	Hearsay string
-	// Stray says that it is a cancellation of alerts of which the node has none.
-	Stray bool
+	// Cancels says that it is a cancellation of alerts, and Stray that the node has none of those.
+	Cancels, Stray bool
 
 	Beside   []Word    // what else its issuer has said that may bear on it, the latest first
 	Question *Question // nil unless the desk has yet to say whether it has ended

@@ -115,7 +115,7 @@ func (r *reading) sharesOffice() bool {
 func (r *reading) addVerdict(n *Notice, from *relayed) {
 	switch {
 	case from.alert.Cancel:
-		n.Stray = !slices.ContainsFunc(from.alert.refers, (*alert).known)
+		n.Cancels, n.Stray = true, !slices.ContainsFunc(from.alert.refers, (*alert).known)
 	case from.endedBy != nil:
 		by := r.word(doubt{relayed: from.endedBy.lead()})
 		withdrawal := call.Body{Act: call.Withdraw, Topic: from.name, Text: cmp.Or(by.Reason, Cancelled)}

@@ -24,3 +24,10 @@ func TestEveryWordOfALongCancelIsShown(t *testing.T) {
 		t.Errorf("in force: %.80q", standing)
 	}
 }
+
+func TestARegionsLanguageKeepsBlocksWithNoRegion(t *testing.T) {
+	doc := alert(10, "Alert", block("Flood", "Ash", "")+block("Fire", "Birch", "<language>en</language>")+block("Fuego", "Birch", inSpanish))
+	if text := bulletin(t, doc, "en-US").Text(); !strings.Contains(text, "Fire") || strings.Contains(text, "Fuego") {
+		t.Errorf("the text is %q", text)
+	}
+}
