@@ -53,6 +53,7 @@ func TestOutOfReachNothingPartialPassesForWhole(t *testing.T) {
 	crew.Click(row(id) + ".row")
 	crew.See("#sheet", "This is only part of the call")
 	crew.Click("#choices [name=on_my_way]")
+	absent(t, crew, "#alerts li")
 	far.meddle.Store(nil)
 	crew.See("#alerts", "Live wire at the gate")
 	gone(crew, ".unasked")
@@ -106,4 +107,14 @@ func TestAnAnswerShowsIfContactIsLostJustAfterItIsSaved(t *testing.T) {
 	answer(boat, "#going ", call.OnMyWay)
 	boat.Click("#going .row")
 	boat.See("#choices", "Mark resolved")
+}
+
+func TestAnAlertOutlastsAReloadOutOfReach(t *testing.T) {
+	p, boat, _, id := withJob(t)
+	p.say(call.Body{Act: call.Update, Call: id, Seq: 1, Text: "The roof is giving way", Device: "hers"})
+	boat.See("#alerts", "giving way")
+	boat.Until(`await caches.match("/") && (await navigator.serviceWorker.ready).active.state === "activated"`)
+	p.meddle.Store(new(hangUp))
+	reload(boat)
+	boat.See("#alerts", "giving way")
 }

@@ -383,6 +383,7 @@ addEventListener("storage", () => words.switchedElsewhere() && switchLanguage())
 document.addEventListener("visibilitychange", refresh);
 startViews(sheet);
 showRole(draft("role"));
+watch.resume(crew.calls);
 reader.resume();
 outbox.resume();
 draw();

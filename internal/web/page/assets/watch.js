@@ -64,6 +64,11 @@ export class Watch {
     if (seen?.open) this.#put(id, { ...seen, ended: true });
   }
 
+  /** @param {Call[]} calls were kept in the browser. They stand in until the node answers, so that their alerts outlast a reload. */
+  resume(calls) {
+    this.#calls = new Map(calls.map((call) => [call.id, call]));
+  }
+
   /** @param {Call} call as its reader has seen it */
   add(call) {
     if (!this.#calls.has(call.id)) this.#calls.set(call.id, call);
@@ -143,7 +148,7 @@ export class Watch {
       const reset = seen.open && seen.open.fingerprint !== this.#fingerprint ? own(seen.open).disowned : undefined;
       if (this.gone.includes(id)) return seen.toldGone === this.#fingerprint || (seen.toldGone === true && !reset) ? [] : [{ key: id, title: say.alertGone, text: reset, acknowledge: forget }];
       const call = this.#calls.get(id);
-      const [title, lines] = (call && change(call, seen)) ?? [];
+      const [title, lines] = (call && !call.abridged ? change(call, seen) : undefined) ?? [];
       if (!call || !title) return [];
       const finished = call.state !== "open" && (seen.dismissed || !pinned(call));
       const acknowledge = () => (finished ? this.dismiss(id) : this.add(call));
