@@ -31,7 +31,7 @@ func (c *Client) NoticesOn(ctx context.Context, topics ...string) ([]Notice, err
 // Order is a notice's Topic and Text, its end, Priority and Outlines.
 type Order = act.Order
 
-// SendNotice makes a notice, at a node that trusts its own key. A repeat sends nothing.
+// SendNotice makes a notice, at a node that trusts its own key. A repeat within 5 minutes sends nothing.
 func (c *Client) SendNotice(ctx context.Context, o Order) (Notice, error) {
 	return c.announce(ctx, "", o)
 }

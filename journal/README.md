@@ -4,7 +4,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 
 - [design/](design) has the decisions. This page lists them all.
 - [bugs/](bugs) has a file for each bug, named for its symptom. Search it before you change a rule that looks needless.
-- [open-bugs.md](open-bugs.md) lists those that are still open.
+- [open-bugs.md](open-bugs.md) lists those that are still open, with their tests, and the limits that no fix can lift.
 
 ## Read these ten first
 
@@ -113,7 +113,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 ### Calls, notices and screens
 
 - [A message says what its writer had seen](design/calls.md). Holds.
-- [The index on disk](design/index-of-calls.md). Holds.
+- [The index on disk](design/index-of-calls.md). Holds, with SQLite in place of bbolt.
 - [The first list of calls](design/first-calls.md). Largely replaced by [calls](design/calls.md) and [index-of-calls](design/index-of-calls.md).
 - [Sorting, claims and reopening](design/first-dispatch.md). Revised by [calls](design/calls.md) and [dispatch](design/dispatch.md).
 - [The export, the feed and trusted keys](design/desk.md). Trust holds. See [index-of-calls](design/index-of-calls.md) and [notices](design/notices.md).

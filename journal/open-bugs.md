@@ -1,52 +1,128 @@
 # Open bugs
 
-Every known bug is in one of three states. A **fixed** one has a file in [bugs/](bugs), which names its test, or is in one of the last two tables.
-An **open** one is below, worst first. Its test runs, sets the bug off and ends in `knownbug.Shows`, so it fails once the bug is gone.
-Where no test is named, none has been written yet. The testers were models, and so were the authors.
+A **fixed** bug has a file in [bugs/](bugs), which names its test or says that it has none, or is in one of the last two tables.
+The **open** ones are below, in the order of [the README's list](../README.md#known-issues). Each test there sets its bug off and ends in `knownbug.Shows`, so it fails once the bug is gone.
+The testers were models, and so were the authors.
 
 ## Open
 
-| bug | test | left to try |
+### Lost or repeated data, and an SOS kept out
+
+| bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
-| [A read of the index of calls that hangs](design/index-of-calls.md#a-disk-that-hangs) stops the whole node, since the file is mapped | `TestKnownBugHungReadOfTheIndexStopsTheNode` | SQLite cures it at `ba274305`. That still needs the app's checks, and to be shown to fit in 30 MB. |
-| [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and a second may: in 3 worlds of 40, against 1. |
+| A node whose file `identity` is lost starts with a new key, though it has a sound spare | `TestKnownBugLosingTheFileIdentityPassesForAWishForANewKey` | [Notes](bugs/missing-key-file.md). |
+| A node that is restored on a slow clock can take a new key, and then cannot end its calls | `TestKnownBugRestoredNodeWithASlowClockTakesItselfForACopy` | [Notes](bugs/slow-clock-restore-takes-new-key.md). |
+| A restore can trust a removed key again, if the folder has lost its own key, its trust list has a bad line, or its clock was set back. It can also drop a good key or token, or give a copy its twin's key | no test | [Notes](bugs/restore-revives-stolen-token.md). |
+| A folder of `7fbccfa` that gets its own backup hides later messages until it is upgraded. A restore also leaves out files that a later backup has forgotten | no test | [Notes](bugs/refreshed-spare-loses-calls.md). |
+| A backup of folder version 1 or 2 is replaced without a check that the new one has all its messages | no test | [Notes](bugs/backup-replaces-other-key.md). |
+| A disk that stays full for over 4 s costs other nodes' oldest messages, which are not fetched again once there is room. A lifted quota can keep the limit low for a minute | no test | [Notes](bugs/brief-full-disk-drops-calls.md). |
+| On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
-| [`tidewater-air`](design/long-valley.md#what-is-left) refuses 10.2 to 18% of status, where the aim is 10%, and broke `reach` 34 times in one run of three | `TestKnownBugHeavySendersLeaveALongValleyIdle`, for the refusals, in a model of the gates | [A fair rate that follows sooner](design/unused-room.md) gained little there, slowed SOS, and saved more than fits. [Four causes of late status](design/stragglers.md) are mended, and the valley has not been run since. One run takes 90 core-minutes. |
-| [A few overloaded random worlds](design/plentiful-air.md#late-random-worlds) are late: 3 of 585, against 1 at `1340687` | `TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate` | Pieces admit their fill and then merge. One slow phone's case is not traced. |
-| [`bluetooth` saves a quarter of its status](design/plentiful-air.md#bluetooth-saves-less), where `1340687` saved two fifths | | Letting it pull won that back, and broke reach in `surge`. Bound the slowest pull first. |
-| [After ten minutes away on phones' Bluetooth](design/return.md#pockets), phones whose only way in is a boat get history late. One valley in seven has such phones, and four of five of those break reach | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Pacing the boat gained them 5 s and cost it 8 s. Link them in a chain, and give the boat fewer links. |
-| [`phone-return`](design/return.md#both-limits-at-once) heals in over 45 s on about two seeds in five | `TestKnownBugReturnOnPhoneBluetoothHealsSlowly` | Relays are full. Smaller messages, or a second tree. |
-| [`phone-village`](design/slow-breaks.md#the-tail-of-phone-village) misses its 8 s on about one seed in five | `TestKnownBugVillageOnPhoneBluetoothHasALongTail` | More links gained nothing. It is mostly dials that fail. |
-| [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach` | SOS alone nearly fill it. They were late in 1 draw of 40, and are now in none, which does not prove a fix. |
-| [A desk that lacks a caller's latest update](bugs/closes-left-open.md) cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
-| [Twelve desks at a forgetful hub](bugs/desk-behind-forgetful-hub.md) can take over a minute to get several boats' older SOS. They say `catching_up` meanwhile | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
+| A retry from a restored disk is handed over again at a node that has forgotten its id | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` | [Notes](bugs/forgotten-twin.md). Let a retry carry its first time. |
+| After a copy is put back by hand, a follower can get repeats with no `restarted`. On Android and 32-bit ARM the node may not notice the copy at all | `TestKnownBugFollowerGetsRepeatsAfterACopyCutsALogShort`; no test of the second | [Notes](bugs/follower-repeats-after-copy.md). |
+| Reads that fail during a start, or for over a minute, count as damage, and a follower later gets those messages again. Files that a start misses stay hidden until the next | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes`; no test of missing files | [Notes](bugs/long-read-error.md). Put messages back in their old place, and give a start's log its minute. |
+| A node that starts before its disk is mounted signs with another key until it is restarted | no test | [Notes](bugs/late-mount.md). |
+| An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | no test | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
+| `given_up` can be wrong, with no sign of doubt, after a resume at a node that has forgotten ids, or after damage to both a log and its keys | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`; no test of the resume | [The exact count cannot be known](design/store-mending.md#guesses-were-taken-for-facts) after a resume, but bounds can. Keep each segment's counts in `head`. |
+| A folder that is moved with `cp` keeps the old disk's limit | no test | [Notes](bugs/restored-folder-takes-whole-disk.md). |
+
+### Wrong answers about calls and orders
+
+| bug | test | notes, and what is left to try |
+| --- | --- | --- |
+| An order from a desk with a slow clock can show as expired at a node that gets it in a catch-up | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp` | [Notes](bugs/slow-desk-order-arrives-expired.md). |
+| `exercise end` at a node that knows of no exercise offers to close every open call | `TestKnownBugEndingClosesARealCallWhereNoExerciseIsKnown` | Always require `--unmarked`. |
+| A caller's plain `note`, from the API or an earlier release's page, alerts the desk but does not reopen a call that was closed meanwhile | no test | [Notes](bugs/close-over-callers-note.md). |
+| [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
+| A backup from between a call and its end reopens it, at a full node that has given up both | no test | |
+| [A desk that lacks one of a caller's updates](bugs/closes-left-open.md) cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
+| `notice cap` on a full disk, or a disk that fails between two parts, can leave part of a notice | no test | [Notes](bugs/refused-notice-replaces-order.md). |
+| The Go client's `Call` leaves out a call's duplicates, though a close with its version covers them | no test | Found by reading. [`mobile` had the same fault](bugs/mobile-close-ends-unseen-duplicate.md). |
+| A node that has lost the first try gives a retried act another id. If its station's name has changed too, a retried call or check-in becomes a second one | `TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry`, `TestKnownBugARetryIsASecondCallAtANodeThatLostBothItAndItsName` | [Notes](bugs/retry-after-station-set.md). |
+| A full desk can raise a false alarm about a station, and a full shelter may not show that a call has reached the desk | `TestKnownBugFullDeskGoesByAStationsOlderWord`, `TestKnownBugReceiptThatIsGivenUpUnreadIsNotShown` | [The desk](bugs/full-desk-misreads-stations.md), [the shelter](bugs/full-shelter-forgets-reached.md). |
+| A call that comes in a catch-up from a slow clock, other than a station's, overstates its wait. The desk marks it | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | |
+| After a shelter's node is wiped, its residents cannot end their calls | no test | A key pair in her browser could sign the end. |
+| If a reader removes exported CAP files, a change of trusted keys can reuse an ended alert's identifier | no test | [Notes](bugs/cap-reopened-call-stays-cancelled.md). |
+| A short cursor, into an earlier release's messages, passes unchecked on another history. `missing` can be too low during a catch-up | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked`; no test of `missing` | [Released programs compare those numbers](bugs/bookmarks-and-earlier-releases.md), but a folder with no such history could refuse them. [`missing`](bugs/missing-when-groups-meet.md). |
+
+### Messages that may never arrive
+
+| bug | test | notes, and what is left to try |
+| --- | --- | --- |
 | [An honest SOS is late under spam](bugs/sos-under-spam.md) on a slow radio: in 1 draw of 280. An earlier build was late in 5 of 9 with spam of one byte | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | |
+| In a mesh of over 250 nodes, or if the spam has few keys, [an honest SOS may not arrive until it ends](bugs/sos-under-spam.md) | no test | |
+| [A forgetful relay](design/pipe.md#a-mesh-of-two-releases) hides the time that it has forgotten from a phone of another release. Only its neighbour says `catching_up`, and does so even if it lacks nothing | no test; `TestNodeIsNotCurrentBehindAForgetfulRelayOfAnEarlierRelease` checks only that it says so | Bring back tours. |
+| A relay of `8177236a` [passes on only 32 full nodes as sources](bugs/desk-asks-only-32-full-phones.md), and [strands SOS behind one of `b099ad5`](bugs/half-upgraded-relays-strand-sos.md) | no test | |
 | [A full hub with one link](bugs/full-hub-with-one-link.md) passes on only what its disk holds | `TestKnownBugFullHubWithOneLinkPassesOnOnlyWhatItHolds` | A pipe that outlasts its link. Not attempted. |
-| [A forgetful relay](design/pipe.md#a-mesh-of-two-releases) hides the time that it has forgotten from a phone of another release. Only its neighbour says `catching_up`, and for as long as the link lasts | `TestNodeIsNotCurrentBehindAForgetfulRelayOfAnEarlierRelease` checks only that it says so | Bring back tours. |
+| [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and a second may: in 3 worlds of 40, against 1. |
+| A node that has forgotten a span of time misses messages from a clock that was set back into it, and may not fetch again those that it loses there | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn`; no test of the second | [The sender](bugs/clock-set-back-unheard.md) could stamp no earlier than its latest message. [The loss](bugs/recalled-then-lost.md). |
 | [No link](bugs/no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 | With IPv6 off and strict `rp_filter`, or off Linux, no link [on a second segment with the same subnet](bugs/no-link-same-subnet-twice.md) | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
-| [A surrounded phone](bugs/surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage` | One attempt only moved the limit to 30 s, and one made quiet meshes dial. |
-| A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
-| [Two nodes that share a weak network and a good one](bugs/stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | One attempt missed a cable that was put back, and trusted forged beacons. |
-| [Plain worlds 122753 and 700044](bugs/late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
-| In overloaded world 9300013, of hubs, two status messages have not arrived when the run ends | `TestKnownBugOverloadedHubsHoldStatusUp` | Not traced. |
-| With a sixth more messages, `bluetooth-boats` [heals late](bugs/late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
+
+### Late messages
+
+| bug | test | notes, and what is left to try |
+| --- | --- | --- |
+| Status that is saved where the air is quiet can choke a crowd further on, and come minutes late | `TestKnownBugStatusFromQuietAirChokesAFarCrowd` | [Two attempts failed](bugs/far-crowd.md). |
 | [Hubs in series](bugs/hubs-in-series.md) are late on 9 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | A link between hubs that is worth less cured that, and made `rooftops` and `aachen` worse. |
 | [`aachen`](bugs/hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |
-| [`phone-town`](design/thin-places.md#what-is-left) misses 20 s on about one seed in eight, and refuses a few status on as many | `TestKnownBugTownOnPhoneBluetoothIsLate` | Lend an origin a few status while the mesh is calm. |
 | [A hub with more dependants than slots](bugs/hub-on-long-path.md) is late at round trips of 2 s and more | `TestHubOnALongPathKeepsEveryPromise` | Other lengths of turn did not help. A shorter dial needs a new handshake. |
-| [Laptops that no UDP reaches](bugs/deaf-laptops-wait-for-turns.md) wait minutes for turns at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | Fixed where only port 4746 is shut. |
-| [A link behind somebody's upload](bugs/grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
-| [After a path has grown to 2 s](bugs/burst-throttles-long-path.md#a-path-that-grows-long-after-its-link-was-made), a burst of status is late. A jump to 2.5 s drops the link, and new ones under the backlog, so SOS can be late too | | TCP's part is fixed. Why the new links drop is not traced. |
-| [On a starved machine](bugs/starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | | It takes 10 to 19 CPU-seconds, so about a quarter of a core. Why slow syncs make the relays late is not known. |
-| A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | Chromium allows no service worker there. |
-| A call that comes in a catch-up from a slow clock, other than a station's, overstates its wait. The desk marks it | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | |
-| An export of 200,000 calls takes about 1.5 times as long as `b099ad5`'s. That is an estimate, from two separate timings | | [Its profile is flat](design/index-of-calls.md#two-slow-readers). |
-| After a reboot, [the app](design/android-courier.md) sends an unsaved SOS, but gets no position until it is opened | | |
-| On a machine with ten times more work than cores, an SOS took over 5 s to save in 3 drills of 3. `b099ad5` did not | | A save now syncs two files. Not run again since a slow disk rests between hand-overs. |
+| [Twelve desks at a forgetful hub](bugs/desk-behind-forgetful-hub.md) can take over a minute to get several boats' older SOS. They say `catching_up` meanwhile | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
+| [`tidewater-air`](design/long-valley.md#what-is-left) refuses 10.2 to 18% of status, where the aim is 10%, and broke `reach` 34 times in one run of three | `TestKnownBugHeavySendersLeaveALongValleyIdle`, for the refusals, in a model of the gates | [A fair rate that follows sooner](design/unused-room.md) gained little there, slowed SOS, and saved more than fits. [Four causes of late status](design/stragglers.md) are mended, and the valley has not been run since. One run takes 90 core-minutes. |
+| [`town-air-full`](design/stragglers.md) misses a bound in 2 runs of 3. A link's patience has no bound, ages run 4 to 6 s short, and about 20 phones of 4,000 measure their radio far too low | no test | |
+| [After ten minutes away on phones' Bluetooth](design/return.md#pockets), phones whose only way in is a boat get history late. One valley in seven has such phones, and four of five of those break reach | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Pacing the boat gained them 5 s and cost it 8 s. Link them in a chain, and give the boat fewer links. |
+| [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach` | SOS alone nearly fill it. They were late in 1 draw of 40, and are now in none, which does not prove a fix. |
+| With a sixth more messages, `bluetooth-boats` [heals late](bugs/late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
+| [A few overloaded random worlds](design/plentiful-air.md#late-random-worlds) are late: 3 of 585, against 1 at `1340687`. Run to its end, `unequal` 7140 breaks reach 23,095 times. All arrive | `TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate` | Pieces admit their fill and then merge. One slow phone's case is not traced. |
+| In overloaded world 9300013, of hubs, messages are late, SOS among them. A status took 87 s. All arrive | `TestKnownBugOverloadedHubsHoldStatusUp` | Not traced. |
+| [Plain worlds 122753 and 700044](bugs/late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
+| [Worlds `overload` 7280, and `unequal` 7245 and 20001](design/plentiful-air.md), are late on half of their draws or more. A phone with under four links can miss the 30 s | no test | |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
+| [A link behind somebody's upload](bugs/grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
+| [After a path has grown to 2 s](bugs/burst-throttles-long-path.md#a-path-that-grows-long-after-its-link-was-made), a burst of status is late. A jump to 2.5 s drops the link, and new ones under the backlog, so SOS can be late too | no test | TCP's part is fixed. Why the new links drop is not traced. |
+| [Jitter](bugs/jitter-stalls-catch-up.md) that is slight, or begins while the mesh is busy, is taken for full air | no test | |
+| [On a starved machine](bugs/starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | no test | It takes 10 to 19 CPU-seconds, so about a quarter of a core. Why slow syncs make the relays late is not known. |
+| [Slow syncs](bugs/starved-catch-up-is-late.md) broke reach with CPU to spare, at `b099ad5` | no test | The cause is not known. |
+| [A lone holder](bugs/desk-asks-only-32-full-phones.md) among many hundreds of full phones is found only after minutes | no test | Calculated, and not run. |
+| [Laptops that no UDP reaches](bugs/deaf-laptops-wait-for-turns.md) wait minutes for turns at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | Fixed where only port 4746 is shut. |
 | Where laptops are firewalled and [one opens its firewall](bugs/opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | `TestKnownBugLaptopThatOpensItsFirewallWaitsForItsTurn` | The first call is by chance. |
+| [Two nodes that share a weak network and a good one](bugs/stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | One attempt missed a cable that was put back, and trusted forged beacons. |
+
+### Abuse and crowds
+
+| bug | test | notes, and what is left to try |
+| --- | --- | --- |
+| With no token, any user of the machine can read and empty the inbox. Off Linux she can also speak for the office | `TestKnownBugAnotherUserEmptiesTheInbox`; no test off Linux | [Notes](bugs/local-user-speaks-as-county.md). |
+| A program that poses as many phones can use up its address's rations, and fill a very small shelter so that it refuses SOS | `TestKnownBugOneAddressFillsASmallShelter` | [Notes](bugs/free-retries.md). |
+| A flood under many keys buries real calls, and pushes them off full phones. False notices push out orders where the desk is not trusted | no test | Keep first the calls that a trusted desk has acted on, and share room by the link of arrival. |
+| A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
+| [Keys that a neighbour only names](bugs/named-keys.md) keep a node catching up, and push out older real ones | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp`, for the first | An honest full relay sends the same bytes. No expiry was tried. |
+| [A surrounded phone](bugs/surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage` | One attempt only moved the limit to 30 s, and one made quiet meshes dial. |
+| A neighbour can make a node say that it has caught up, or take most of a slow radio by false need. Beacons can be forged or flooded, and hide up to 7% of single messages. A new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries | no test | [Notes](design/strangers.md). |
+| Past 256 connections to the API, new readers are turned away. Sends get in | `TestKnownBugReadersBeyondTheCapAreClosed` | [Some cap is needed](bugs/crowd-starves-readers.md). Scale it with the limit on open files. |
+| With 200,000 calls, 300 crews' pages time each other out. Ending an exercise of 90,000 calls takes 283 MB. A read that hangs while calls are indexed holds up all lists | no test | Each list passes over all calls, and an ending's preview is not paged. [The read](bugs/hung-reader-holds-up-others.md). |
+
+### The pages and the app
+
+| bug | test | notes, and what is left to try |
+| --- | --- | --- |
+| A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | Chromium allows no service worker there. |
+| After a reboot, [the app](design/android-courier.md) sends an unsaved SOS, but gets no position until it is opened | no test | |
+| Holding SOS in two tabs at one instant makes two calls | no test | [Notes](bugs/pages-left-as-they-are.md). |
+| A desk's row can move just as it is clicked, and K can acknowledge an alert of that same instant. A crew's alert quotes only the later of two updates that come together | no test | [Notes](bugs/rows-move-under-pointer.md). |
+| A latitude that has lost its minus is not asked about, if the browser knows no earlier place and its node has no position | no test | [Notes](bugs/lost-minus-at-a-station.md). |
+
+## Missed targets
+
+These miss an aim for speed, and break no promise.
+
+| miss | test | notes, and what is left to try |
+| --- | --- | --- |
+| [`bluetooth` saves a quarter of its status](design/plentiful-air.md#bluetooth-saves-less), where `1340687` saved two fifths | `TestKnownBugFullBluetoothSavesLessStatusThanFits` | Letting it pull won that back, and broke reach in `surge`. Bound the slowest pull first. |
+| [`phone-return`](design/return.md#both-limits-at-once) heals in over 45 s on about two seeds in five | `TestKnownBugReturnOnPhoneBluetoothHealsSlowly` | Relays are full. Smaller messages, or a second tree. |
+| [`phone-village`](design/slow-breaks.md#the-tail-of-phone-village) misses its 8 s on about one seed in five | `TestKnownBugVillageOnPhoneBluetoothHasALongTail` | More links gained nothing. It is mostly dials that fail. |
+| [`phone-town`](design/thin-places.md#what-is-left) misses 20 s on about one seed in eight, and refuses a few status on as many | `TestKnownBugTownOnPhoneBluetoothIsLate` | Lend an origin a few status while the mesh is calm. |
+| An export of 200,000 calls takes about 1.5 times as long as `b099ad5`'s. That is an estimate, from two separate timings | no test | [Its profile is flat](design/index-of-calls.md#two-slow-readers). |
 
 ## Reported, and not yet looked at again
 
@@ -54,9 +130,7 @@ Where no test is named, none has been written yet. The testers were models, and 
 - `tidewater-mixed` [went from 14.7 to 19.3 s](design/heavy-valley.md#the-whole-valleys), in one run each. Its tail is probably [that of its unluckiest slow phone](design/plentiful-air.md#tidewater-mixed). `town` 11003 took 2.6 s, where other seeds take 1.
 - Real processes at 22 to a core, and new seeds of the three `tidewater` valleys. `long-absence` 903, and `town` 2701 at 1,300 a second, kept every promise at `589ba4c`, and `tidewater-heavy` 7310 did at `e3c66b8`.
 - A node of `04a729d` does not say why it cannot link. Off Linux, [a drill's backup](bugs/drill-backup-of-running-node.md) does not wait for its node to stop.
-- LAN beacons can be forged or flooded, a new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries.
-- [Each start that saves a message](bugs/short-starts-use-up-files.md) leaves three small files, which every later start syncs. The 1,000th took about 0.7 s.
-- About 20 phones of 4,000 on shared air [measure their radio far too low](design/stragglers.md#what-is-left).
+- [Each start that saves a message](bugs/short-starts-use-up-files.md) leaves small files, which every later start syncs. Only the `own` ones are packed. Before that, the 1,000th start took about 0.7 s.
 - With IPv6 off, six laptops that each had Wi-Fi and a cable to one network sent 122 datagrams a second, where they used to send 16. Answers to deaf laptops grow as their number times that of the others.
 - A read that finds a new reply [folds its call whole](design/index-of-calls.md#a-flood-of-replies), so a live flood on one call makes each read dearer.
 - On a trial build, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed. `shelter` 206 misses its 5 s for SOS. Two builds near [the price of the dearest air](design/dearest-air.md) broke reach on `town-air` 202, and the cause is not proved.
@@ -64,9 +138,12 @@ Where no test is named, none has been written yet. The testers were models, and 
 - The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md) still finds something in about one fresh life of 5,000. The last two finds were messages handed over twice after a backup was unpacked by hand, and are mended. How a restore is told on Windows has not been run, and on FAT a new mount may pass for one. On Android and 32-bit ARM, a restore is not noticed if its files get the numbers of the old ones.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
-- The short outside check deletes no `keys` file of a node that has a limit, where it used to delete the index. The long one does.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
-- Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since; `/v1/latest` ranking as newest an SOS that a paused relay had held; a program that poses as 1,000 phones, and so uses up its address's first calls.
+- Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since; `/v1/latest` ranking as newest an SOS that a paused relay had held.
+- Leads in backups: one unreadable sector or dangling link may stop any backup; a killed restore leaves its staged files; a token that is deleted just before a restore comes back; a stand-in keeps the desk's secret key as a former one; a backup from over 250 starts ago [counts as another history](bugs/own-backup-rolls-folder-back.md); "a file is damaged" after a full folder got its own backup, in 1 run of 2; a station that is listed twice after `--other-node`.
+- Leads on disks: on an aborted ext4, `status` never names the disk; `station set` fails on a full folder, yet takes effect; on Windows, [`Close` may wait for a hung read](bugs/close-waits-for-hung-read.md).
+- Leads in calls, mostly from reading: a retry by code may meet a newer call of that code; a stale close of a joined row may close only its duplicates; `close --undo` may reopen a duplicate that was closed singly; a removed desk's receipts are not repeated before a restart; `export --from end --follow` may miss a change of trust across a restart; a restored desk's alarm once named an old call.
+- [A firewalled hub](bugs/firewalled-hub.md) has not been tried in series. Nothing checks a CAP alert's signature, or the APK that one phone gives another.
 
 ## No fix
 
@@ -75,29 +152,17 @@ Where no test is named, none has been written yet. The testers were models, and 
 | A message's only copy is on a disk that is wiped or rolled back. | There is no other place to get it from. | |
 | A crash in a hand-over skips a batch, which is reported and stays in history. | At most once forces that choice. | |
 | Snapshots of hard links that fill a node's disk have its own SOS refused, once its reserve of up to 1 MiB is spent. | Deleting a shared file frees nothing. | `TestSnapshotsThatFillTheDiskKeepNoSOSOut` |
-| Reads that fail for over a minute, or during a start after a crash, count as damage. A follower of history gets those messages again once they work. | [A dead sector answers alike until then](bugs/long-read-error.md#no-fix-is-possible). | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` |
-| On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages. | [It looks like another program that takes whatever is freed](design/room.md#what-is-forced). | |
-| After a resume, a node that has forgotten ids can miscount `given_up` beside a gap. | [Two applications can send lists that it cannot tell apart](design/store-mending.md#guesses-were-taken-for-facts). | |
-| Damage counts in `given_up` once its segment has lost both its log and its keys, in a folder that has been half full. | [Nothing else says what had been given up](design/losses-and-wrong-answers.md). | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone` |
-| A retry from a restored disk is handed over again once its id is forgotten. | [A finite disk cannot remember every id](bugs/forgotten-twin.md). | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` |
 | A full phone gives up others' oldest messages, and one whose own fill it refuses more. Beside a snapshot of hard links it may have room for few. | The disk is finite. | |
-| A message whose clock was set back into a forgotten span is not caught up on. A live one is shown and counted, but not handed over. | [It may have been handed over before](bugs/clock-set-back-unheard.md). | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn` |
 | "Passed" stays true if the phone that confirmed a message later gives it up. | It was true, and the origin cannot know when that ends. | |
-| After a wipe, only a desk can end the calls that the node had made. | Their key is gone. | |
-| The cursors of an earlier release's messages are not checked. | [Released programs compare those very numbers](bugs/bookmarks-and-earlier-releases.md). | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
+| After a wipe, only a desk can end the calls that a phone had made. | Their key is gone. | |
 | A call that has lost its first message has no date in CAP, if a program's updates give no `call_s`. The alert says so. | [No message that is left has the date](bugs/cap-export-times.md). | `TestAStandInWhoseUpdatesDoNotDateItsCallSaysSo` |
 | A second person on a shared phone who gives no other name adds to the first one's call. | Nothing tells them apart. | |
-| A latitude that has lost its minus is not asked about, if the browser knows no earlier place. | It is a real place. | |
 | `sos_kept_since` counts a message from a clock that is far ahead by its arrival. | [One phone could make all say that they keep nothing](bugs/kept-since-too-early.md). | `TestAMessageFromAClockFarAheadCountsByItsArrival` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |
 | While a disk fails writes, SOS can take a folder past a very small `--max-bytes`. | No log can go until it is sealed, so the only other answer is to refuse the SOS. | `TestSOSPassesTheLimitWhileOneOfTwoSealsFails` |
 | In a browser, an SOS's position waits while the page is hidden. | [Chromium gives a hidden page none](design/android-courier.md). | `TestKnownBugPositionWaitsWhileThePageIsHidden` |
-| Keys that a neighbour only names keep a node catching up. | [An honest full relay sends the very same bytes](bugs/named-keys.md). | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` |
-| Past 256 connections, new readers are closed. | [Any cap has a reader beyond it](bugs/crowd-starves-readers.md), and with none an SOS waits. | `TestKnownBugReadersBeyondTheCapAreClosed` |
 | A weak, full path can drop its link, which costs a dial. | [Five silent seconds cannot be told from death](bugs/links-with-no-fix.md). | |
 | A pair can hold two links for a round trip, if its driver changes addresses and gives no caller's beacon. | [That breaks the driver's contract](bugs/links-with-no-fix.md). | |
-| A flood under many keys pushes out real calls. | Keys are free. | |
-| With no token any local user has full power, and guesses from the node's own machine are not limited. | They all share one address, so one guesser could shut out every SOS. | |
 
 ## Gone with a design
 

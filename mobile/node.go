@@ -50,7 +50,7 @@ func (w logWriter) Write(line []byte) (int, error) {
 type Config struct {
 	// Dir is the data folder. Keep it out of the system's backups, which would copy its key to other phones.
 	Dir string
-	// MaxBytes limits the size of the folder. With zero it takes what the disk can spare.
+	// MaxBytes limits the size of the folder. With zero it takes half of the disk's free space.
 	MaxBytes int64
 	// LAN links the node to others on the same Wi-Fi, Bluetooth to those near it, and Radio over a medium of the app's own.
 	// With none it is alone.

@@ -93,7 +93,7 @@ func noticeOf(n notice.Notice, err error) (Notice, error) {
 	return schema.FromNotice(n), nil
 }
 
-// SendNotice makes an official notice, at a node that trusts its own key. A repeat sends nothing.
+// SendNotice makes an official notice, at a node that trusts its own key. A repeat within 5 minutes sends nothing.
 func (n *Node) SendNotice(ctx context.Context, o Order) (Notice, error) {
 	return noticeOf(n.station.Writer.SendNotice(ctx, o))
 }

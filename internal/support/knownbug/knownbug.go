@@ -9,7 +9,7 @@ import "testing"
 func Shows(t testing.TB, symptom error) {
 	t.Helper()
 	if symptom == nil {
-		t.Error("this known bug no longer shows: make its test an ordinary one, and take it out of journal/open-bugs.md and docs/known-issues.md")
+		t.Error("this known bug no longer shows: make its test an ordinary one, and take it out of journal/open-bugs.md and README.md")
 		return
 	}
 	t.Logf("known bug: %v", symptom)

@@ -630,7 +630,7 @@ paths:
       responses:
         <<: *writeFailures
         "200":
-          description: It keeps the end, the priority and the outlines that are left out.
+          description: It keeps the priority and the outlines that are left out, and the end unless that has passed.
           content: { application/json: { schema: { $ref: "#/components/schemas/Notice" } } }
   /v1/notices/withdraw:
     post:
@@ -948,7 +948,7 @@ components:
     ID: { type: string, pattern: "^[0-9a-f]{32}$" }
     Identity: { type: string, pattern: "^[0-9a-f]{64}$", description: A node's Ed25519 public key. }
     Kind: { type: string, enum: [sos, status] }
-    Cursor: { type: string, pattern: "^[0-9]+$", description: "A place in one history, which the node checks. A later place has a greater number, below 2^63." }
+    Cursor: { type: string, pattern: "^[0-9]+$", description: "A place in one history, which the node checks. For a call, only its cursor is checked, and not its next. A later place has a greater number, below 2^63." }
     Receipt: { type: string, pattern: "^([0-9a-f]{32})?$", description: Empty before the first hand-over. }
     Draft:
       description: Give text or base64, not both.
