@@ -1,4 +1,4 @@
-# An outdated notice stands where a CAP sender's references do not settle it (open)
+# An outdated notice stands where a CAP sender's references do not settle it (gone with its design)
 
 **Found by** model testers. It came with [the rework of chains](cap-other-branch-ends-order.md) and [its rule for clocks](cap-fast-end-kills-order.md). The command exits 1 and names the notice.
 

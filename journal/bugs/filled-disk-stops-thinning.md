@@ -1,4 +1,4 @@
-# A disk that another program filled once could stop thinning for good (mended in part, and still open)
+# A disk that another program filled once could stop thinning for good (gone with its design)
 
 **Found by** a tester, a model, with default settings on real ext4 and XFS: a relay with 42 MB, one `dd`, and 200 messages a second. In 7 runs of 18 it stayed over its limit of 32 MB
 with nothing free, and refused every SOS and the inbox from then on. `a28b1ab` does the same.

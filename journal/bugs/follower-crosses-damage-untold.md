@@ -1,4 +1,4 @@
-# A follower that crosses damage on a full node is not told of what is then given up there (open)
+# A follower that crosses damage on a full node is not told of what is then given up there (gone with its design)
 
 **Found by** a model, with a tester's script of flaky reads. In 6 runs of 8 a follower's messages and counts came to less than the node had had. Since [flaky reads are tried again](flaky-reads-written-off.md), they did in none of 6. The cause below was shown on the fake disk, and not traced in those runs.
 

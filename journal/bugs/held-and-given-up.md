@@ -1,4 +1,4 @@
-# After a kill while thinning, messages count as both held and given up (open)
+# After a kill while thinning, messages count as both held and given up (gone with its design)
 
 **Found by** a tester, a model, who killed a full node and started it with a higher limit. `messages` and `given_up` came to 57 to 93 more than had been sent. History's own gaps were right. `a28b1ab` does the same.
 

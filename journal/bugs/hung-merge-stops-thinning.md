@@ -1,4 +1,4 @@
-# A read of the memory that hangs in a merge stops all thinning (open)
+# A read of the memory that hangs in a merge stops all thinning (gone with its design)
 
 **Found by** a model, by reading. On the fake disk the folder then fills, and others' messages are refused until the read ends.
 

@@ -1,4 +1,4 @@
-# A part of a notice that comes while another is still missing raises no alert (open)
+# A part of a notice that comes while another is still missing raises no alert (gone with its design)
 
 **Found by** a model tester, as a gap in [the fix for the rest of a notice](rest-of-notice-untold.md). A notice of three parts is acknowledged with one. The second is shown in silence, and the alert comes only with the third.
 

@@ -1,4 +1,4 @@
-# After a restore over a full folder, the node is over its limit for a moment (open)
+# After a restore over a full folder, the node is over its limit for a moment (gone with its design)
 
 **Found by** a tester, a model, in two records of requests under faults: `disk_bytes` was 5% and 14% over, for under a second. One run of `a28b1ab` did not show it.
 

@@ -1,4 +1,4 @@
-# A former desk browser's cancel does nothing if its node has lost the call (open)
+# A former desk browser's cancel does nothing if its node has lost the call (gone with its design)
 
 **Found by** a model tester. A browser calls as the desk, goes on as a resident, and cancels while its node, restored from before the call, has no neighbour. The cancel is saved, and the call stays open. Her page shows it again once it is back, and she can then end it.
 
@@ -11,4 +11,4 @@ Any resident could then cancel her later calls. That is worse than a call which 
 
 **Left to try.** The page could remember in which role it made each call, and say so.
 
-**Test.** `TestFormerDeskCancelsACallThatItsNodeHasLost` is expected to fail.
+**Test.** `TestFormerDeskCancelsACallThatItsNodeHasLost` passes since [calls were designed anew](../design/calls.md).

@@ -1,4 +1,4 @@
-# Many slow reads hold the node's lock, and its links drop (open)
+# Many slow reads hold the node's lock, and its links drop (gone with its design)
 
 **Found by** a tester, a model, as a lead. On real nodes whose uncached reads took 200 ms each, a boat lost five or more links in a minute while a newcomer caught up. The newcomer got 400 to 700 of 3,000 messages, and an own SOS took up to 5.8 s. At 100 ms it got all, with three or four drops. Nothing is lost.
 

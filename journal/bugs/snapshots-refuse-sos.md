@@ -1,4 +1,4 @@
-# Snapshots that fill a full node's disk have its own SOS refused (open)
+# Snapshots that fill a full node's disk have its own SOS refused (no fix)
 
 **Found by** two testers, both models, with default settings on a disk of 30 MB. After five `cp -al` and two restores, an SOS got 507 and the inbox failed, in 4 of 5 runs. `a28b1ab` does the same.
 
