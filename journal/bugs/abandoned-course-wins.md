@@ -27,3 +27,5 @@ Where either course is of `7fbccfa`, the one that ends first wins. The other's m
 that both have are of their common past or are derived, so their contents do not say which is the backup. To make room by thinning would spoil the shorter backup, which is whole today. The files' times might tell.
 
 [An attempt to tell by the files' times](times-pick-wrong-course.md) lost more than it saved, and was undone.
+
+**Test today.** `TestBackupUnpackedOverAnyFolderIsWholeAndKeepsWhatThatSaved`. The tests that are named above are gone.

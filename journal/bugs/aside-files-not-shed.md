@@ -5,3 +5,5 @@
 **Cause.** They were listed in the step that sifts strays, which such a start leaves out.
 
 **Fix.** Every start lists them. **Test.** `TestFilesThatWereSetAsideGoFirstAfterAStartThatCouldNotWrite`. **Cost.** One more listing of the folder at a start.
+
+**Test today.** `TestNodeStartsOnADiskThatTakesNoWritesAndSavesOnceItDoes` and `TestBackupThatFillsTheDiskKeepsNoSOSOut`. The tests that are named above are gone.

@@ -10,3 +10,5 @@ undone what was taken from it. It stays if it has damage, a saved message that h
 **Test.** `TestFilesThatAreSetAsideLeaveARestoredBackupItsRoom`, `TestShortDiskKeepsWhatMayBeASavedMessagesOnlyCopy`.
 
 **Cost.** Others' messages in such a file are given up with it. The node waits while it reads one.
+
+**Test today.** `TestBackupUnpackedOverAnyFolderIsWholeAndKeepsWhatThatSaved`, only in part: it checks that the backup is whole only once the limit is lifted. The tests that are named above are gone.

@@ -17,3 +17,5 @@ One that is over four times the usual size is now split all the same, which hold
 **Cost.** A segment with a dead sector stays as it is, which is about 1/64 of the limit.
 
 **Left.** A hung read of the memory, in a merge, still holds the other chores up.
+
+**Test today.** `TestUnreadableFilesStopNeitherDeletionNorAnSOS`. The tests that are named above are gone.

@@ -12,3 +12,5 @@ read again every 5 s and at a start, and what is sound is appended, also in fold
 **What went wrong on the way.** The first version [wedged the node](revived-unsynced.md), and [counted messages twice](revived-counted-twice.md).
 
 **Cost.** The node could wait 5 s under its lock, and past that a read still counted as damage, until [a later fix](long-read-error.md).
+
+**Test today.** `TestNoReaderPassesOverAFailedReadOrTakesItForDamage` and `TestDeadSectorIsWrittenOffOnceAndItsMessagesComeBack`. The tests that are named above are gone.

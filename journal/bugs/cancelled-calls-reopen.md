@@ -11,3 +11,5 @@
 **Test.** `TestPastItsMemoryTheIndexShowsCallsWholeOrMarked`.
 
 **Cost.** None.
+
+**Test today.** `TestACutIndexShowsEachCallRightlyOrNotAtAll`. The tests that are named above are gone.

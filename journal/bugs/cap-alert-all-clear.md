@@ -9,3 +9,5 @@
 **Tried first.** Treating them as any other end. A model tester showed that an all-clear for another area, beside a new order, was then taken for the whole in other words, and that an Update of such an alert reached through it. Where that is in doubt the order now stands, and is named (`TestAnOrderThatMayHaveEndedStandsAndIsNamed`).
 
 **Test.** `TestSequencesComeToTheSameInAnyOrder` ("one that names no area", "and one beside a new warning", "or for another area"). **Cost.** None.
+
+**Test today.** `TestAnOrderEndsOnExactEvidence`. See its story "an all-clear with none". The tests that are named above are gone.

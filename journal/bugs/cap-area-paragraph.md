@@ -7,3 +7,5 @@
 **Fix.** Such a paragraph keeps its block only if it still names one of the notice's own areas.
 
 **Test.** `TestSequencesComeToTheSameInAnyOrder`, the row on prose with such a label. **Cost.** None.
+
+**Test today.** `TestASendersOwnAreaParagraphKeepsNoOrderStanding`. The tests that are named above are gone.

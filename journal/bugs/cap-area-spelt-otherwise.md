@@ -34,3 +34,5 @@ Two spellings that one notice lists stay apart in its chain. An alert that an ea
 `TestAnEndForAPartThatRepeatsEveryOutlineLeavesTheRest`, `TestATranslatedEndWithAllOfAnOrdersWordsIsNoFailure`.
 
 **Cost.** Records grow by about 35 bytes for each area with geocodes, after the point where earlier releases stop reading them. An end for everything whose words fit only some areas, as "Ash and nearby" for "Ash; Birch" or "Tidewater County" for "Ash County; Baltimore City", now needs a withdrawal by hand. So does one that rewords the last area that is left. If such an end is read first, its order is sent, and named.
+
+**Test today.** `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt`. See its stories "an unlike name" and "like names", which are also read at once. The tests that are named above are gone.

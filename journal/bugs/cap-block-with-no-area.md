@@ -10,3 +10,5 @@ A block in a language that names no area at all is taken for a translation, and 
 **Tests.** `TestSequencesComeToTheSameInAnyOrder`, `TestSequencesThatReferOnlyToTheFirstAlert` and `TestAnOrderThatMayHaveEndedStandsAndIsNamed`, each in its rows on blocks with no area.
 
 **Cost.** Two bytes in such a notice, which earlier releases pass over. General advice with no area must be withdrawn by hand after a Cancel that names areas.
+
+**Test today.** `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt`. See its story "a block with no area", which is also read again. The tests that are named above are gone.

@@ -14,3 +14,5 @@
 A translation with no area stands beside a block that is spared, since a notice's text does not say which is which: `TestATranslationWithNoAreaEndsBesideABlockThatStands` is expected to fail. The command names the notice.
 
 **Cost.** 6 bytes in a record for each such block.
+
+**Test today.** `TestAnOrderEndsOnExactEvidence`. See its story "a block with no area is repeated". The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Test.** `TestSequencesComeToTheSameInAnyOrder`.
 
 **Cost.** None.
+
+**Test today.** `TestNoticesAreThoseOfAPlainModelHoweverAlertsAreRead`. It reads generated alerts shuffled, interrupted, at once and again, some from wrong clocks. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Test.** `TestSequencesComeToTheSameInAnyOrder`.
 
 **Cost.** One more request for each alert.
+
+**Test today.** `TestAnOrderEndsOnExactEvidence`. See its stories "each names the last" and "each end names the last". The tests that are named above are gone.

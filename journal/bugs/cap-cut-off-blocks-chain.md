@@ -9,3 +9,5 @@
 **Test.** `TestAnAlertThatWasCutOffAndThenReplacedNeedNotBeReadAgain`. **Cost.** Four bytes for each area.
 
 **Left.** An earlier release that repeats a cut-off order of many areas writes a shorter record than the opening says. The order stays unfinished until this release reads it.
+
+**Test today.** `TestNoticesAreThoseOfAPlainModelHoweverAlertsAreRead`, only in part: it always reads an interrupted alert again before it checks. The tests that are named above are gone.

@@ -7,3 +7,5 @@
 **Fix.** Only the digest of the words counts, and the length of `source`, which decides where the text is cut.
 
 **Test.** `TestARestoredDeskCompletesALongAlertThatWasCutOff`. **Cost.** None.
+
+**Test today.** `TestRepeatingALongAlertThatWasCutShortCompletesIt`. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Test.** `TestRepeatingAnAlertThatWasCutShortCompletesIt`.
 
 **Cost.** The index keeps the places of two editions of a topic.
+
+**Test today.** `TestRepeatingALongAlertThatWasCutShortCompletesIt`. The tests that are named above are gone.

@@ -10,3 +10,5 @@ It is not ended at once, since the same input can be two chains: [an outdated no
 **Test.** `TestAnEndAfterAMissedUpdateNamesTheOrderBeforeThat`.
 
 **Cost.** The command also fails where the older order is truly another chain's.
+
+**Test today.** `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt`. See its stories "only a place ties the end" and "only the sender does". The tests that are named above are gone.

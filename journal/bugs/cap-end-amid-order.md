@@ -39,3 +39,5 @@ That first version had two regressions, which a tester found: [a replaced alert 
 **Cost.** One more message of about 100 bytes for each alert but a small Cancel. It takes a place among the withdrawals that a full node keeps, and among the topics that a node remembers. An order whose command was cut off outlasts a Cancel for everything in other words until that command is repeated.
 
 **Left.** A spare desk that gets an order's notice before its opening, and reads the Cancel in that moment, does as before. So does any desk with an order that an earlier release was sending.
+
+**Test today.** `TestNoticesAreThoseOfAPlainModelHoweverAlertsAreRead`. It reads generated alerts shuffled, interrupted, at once and again, some from wrong clocks. The tests that are named above are gone.

@@ -9,3 +9,5 @@
 **Test.** `TestSequencesThatReferOnlyToTheFirstAlert`, to which the story has moved from `TestAnOrderThatMayHaveEndedStandsAndIsNamed`. [Generated chains](cap-outdated-stands.md) went from 0 of 40 right to 40.
 
 **Cost.** Such a Cancel ends an update of either alert in its areas, whatever its event, as one that refers to a single first alert does.
+
+**Test today.** `TestAnEndForTwoAlertsEndsOnlyWhatItNames`. The order in doubt now stands, and the desk is asked. The tests that are named above are gone.

@@ -12,3 +12,5 @@ Taking it literally then would put a cancelled order into force whenever its Can
 **Test.** `TestAnEndForOneAreaLeavesAnotherAlertThatItRefersTo`. Expected to fail: `TestAnEndThatIsReadFirstLeavesAnotherAlertThatItRefersTo`.
 
 **Cost.** None.
+
+**Test today.** `TestAnEndForTwoAlertsEndsOnlyWhatItNames`. The order in doubt now stands, and the desk is asked. The tests that are named above are gone.

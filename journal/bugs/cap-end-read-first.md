@@ -12,3 +12,5 @@
 
 **Cost.** If a Cancel words its area otherwise, and the desk never gets one of its alerts, the others stay in force and the command exits with 1. Before, they ended. A standing order
 that the desk is told about was judged better than one lost in silence.
+
+**Test today.** `TestNoticesAreThoseOfAPlainModelHoweverAlertsAreRead`. It reads generated alerts shuffled, interrupted, at once and again, some from wrong clocks. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Test.** `TestAnExerciseThatIsReadFirstStopsNoRealAlert`.
 
 **Cost.** None.
+
+**Test today.** `TestAnExerciseNeverEndsARealOrder`. The tests that are named above are gone.

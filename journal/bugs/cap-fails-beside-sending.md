@@ -7,3 +7,5 @@
 **Fix.** It waits and looks again while a part is missing, and that failure counts only at the last look.
 
 **Test.** `TestAnEditionThatIsStillBeingSentIsNoLastingFailure`. **Cost.** A part that is truly missing is reported about 2 s later.
+
+**Test today.** `TestNoticesAreThoseOfAPlainModelHoweverAlertsAreRead`. It reads generated alerts shuffled, interrupted, at once and again, some from wrong clocks. The tests that are named above are gone.

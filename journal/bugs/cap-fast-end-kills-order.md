@@ -14,3 +14,5 @@ or about the same event (`internal/capxml/rival.go`). Otherwise both stand, and 
 **Tests.** `TestAFastClocksAlertEndsNoneThatRefersToIt`, `TestAFastClocksAllClearLeavesALaterOrderThatDoesNotReferToIt`, `TestSequencesThatReferOnlyToTheFirstAlert`.
 
 **Cost.** Such a sender's alerts used to come to the same in any order. Read out of order, an outdated one now stands, with exit code 1: that is the very input of this bug. So it does if an update changes its `event`. [That is open](cap-outdated-stands.md).
+
+**Test today.** `TestNoticesAreThoseOfAPlainModelHoweverAlertsAreRead`. It reads generated alerts shuffled, interrupted, at once and again, some from wrong clocks. The tests that are named above are gone.

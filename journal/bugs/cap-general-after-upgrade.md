@@ -9,3 +9,5 @@
 **Test.** `TestABlockWithNoAreaOfAnEarlierReleasesNoticeOutlastsTheOthers`.
 
 **Cost.** A text does not say its language. So in a notice of an earlier release, a translation that names no area also stands, and the command names it.
+
+**Test today.** `TestAlertsFollowWhatAnEarlierReleaseNoted`, only in part: each of its orders' blocks has an area. The tests that are named above are gone.

@@ -7,3 +7,5 @@
 **Fix.** Only blocks that the notice keeps count.
 
 **Test.** `TestABlockWithNoAreaThatIsLeftOutKeepsNoOrderStanding`. **Cost.** None. A notice that `a28b1ab` marked so keeps its mark.
+
+**Test today.** None was found that sets this bug off. The tests that are named above are gone.

@@ -14,3 +14,5 @@ from another place: the first case still ends both, with a note, and the second 
 **Test.** `TestSequencesComeToTheSameInAnyOrder`, `TestAnAreaThatEndsInOneLanguageOfTwoIsAFailure`. The rest is in [a later fix](cap-translated-area.md).
 
 **Cost.** None.
+
+**Test today.** `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt`. See its story "an end in one language". The order now stands, and the desk is asked. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Test.** `TestSequencesComeToTheSameInAnyOrder`.
 
 **Cost.** None.
+
+**Test today.** `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt`. An order in doubt now stands, and the desk is asked. The tests that are named above are gone.

@@ -9,3 +9,5 @@
 **Test.** `TestAnOpeningWhoseRecordMayHaveBeenGivenUpHoldsNoEndUp`.
 
 **Cost.** An order that was cut off, and is not repeated before its node has given up SOS of that time, can still be ended wholly by a Cancel for a part.
+
+**Test today.** `TestAFullPhoneWithNoRoomForACancelDoubtsItsOrder`, only in part: its full node is a phone, and not the desk that reads the Cancel. The tests that are named above are gone.

@@ -12,3 +12,5 @@ In the others a sender referred only to its latest alert, and they were read new
 **Test.** `TestOnlyTheLastOrderStandsWhicheverAlertsASenderRefersTo` (18,000 longer stories passed once), `TestAnEndReachesAnAlertThroughOneThatWasNeverSent`, `TestAFastClocksAlertThatIsReadAgainEndsNoLaterOne`.
 
 **Cost.** One more small message for a Cancel, and up to two for an alert that ends before it is sent. Of two updates of one alert whose areas overlap, the earlier now loses the shared ones.
+
+**Test today.** `TestNoticesAreThoseOfAPlainModelHoweverAlertsAreRead`. It reads generated alerts shuffled, interrupted, at once and again, some from wrong clocks. The tests that are named above are gone.

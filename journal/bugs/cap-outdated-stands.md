@@ -30,3 +30,5 @@ So `e3c66b8` was right in the second and fourth rows by the very guesses that lo
 
 **Also tried.** Taking an end with the very outline of an order for the same place, which [records now hold](cap-area-spelt-otherwise.md). It mended the third story where both have one polygon. It also ended the order in its twin, with exit code 0,
 if the Cancel for the dropped area carries the polygon that is still warned, or the sender gives all its alerts one outline. It was taken out. A geocode is no better, since two towns can share one.
+
+**Test today.** `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt`. An order in doubt now stands, and the desk is asked. The tests that are named above are gone.

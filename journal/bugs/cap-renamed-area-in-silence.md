@@ -9,3 +9,5 @@
 **Tests.** `TestAnOrderThatMayHaveEndedStandsAndIsNamed`. One story of `TestAnEndThatMayMeanAnUnreadAlertIsAFailure` was the first of these and expected no failure. It now expects this one.
 
 **Cost.** The command also fails where the order had truly moved. Someone must still withdraw the notice: [nothing tells which is meant](cap-outdated-stands.md).
+
+**Test today.** `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt`. An order in doubt now stands, and the desk is asked. The tests that are named above are gone.

@@ -7,3 +7,5 @@
 **Fix.** An alert with a notice that had ended before it could be sent counts as having its areas.
 
 **Test.** `TestReadingAnEndAgainLeavesANoticeOfNoAreaWhoseOthersWereNeverSent`. **Cost.** None.
+
+**Test today.** `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt`. See its story "a block with no area", which is also read again. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 [The same loss in other shapes of order](cap-end-amid-order.md) has a fix of its own.
 
 **Cost.** The Cancel's command exits 1 in such a run, though the notice is right. An order that a release with no records has narrowed also stands after an end in other words, and is named.
+
+**Test today.** `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt`. See its stories "an unlike name" and "like names", which are also read at once. The tests that are named above are gone.

@@ -18,3 +18,5 @@ For a list, giving the Spanish block the English names that remain was weighed, 
 `TestACancellationEndsAnAreaInEveryLanguage`, `TestAnEndLeavesAnotherPlaceThatIsNamedOnlyInAnotherLanguage`.
 
 **Cost.** 10 bytes in each message of a notice for each area whose name is translated, within 1,300 for all its areas. A true translation with no geocode stands after a Cancel in one language, until it is withdrawn by hand.
+
+**Test today.** `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt`. See its story "an end in one language". The order now stands, and the desk is asked. The tests that are named above are gone.

@@ -13,3 +13,5 @@
 **Test.** `TestSequencesComeToTheSameInAnyOrder`.
 
 **Cost.** A reference with another sender's name may send two withdrawals.
+
+**Test today.** `TestAnOrderEndsOnExactEvidence`. See its story "two senders, one id". The tests that are named above are gone.

@@ -9,3 +9,5 @@
 **Tried first.** Sparing the block from every VTEC Update that had none of its own. A model tester showed that an ordinary `CON` then left an outdated translation beside the new order.
 
 **Test.** `TestAVTECUpdateForOneAreaLeavesABlockWithNone`. **Cost.** That block must be withdrawn by hand.
+
+**Test today.** `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt`, only in part: VTEC and a block with no area are in separate stories. The tests that are named above are gone.

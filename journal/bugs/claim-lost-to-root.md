@@ -9,3 +9,5 @@
 **Test.** `TestClaimIsKeptWhenAnotherProgramFillsTheDisk`.
 
 **Cost.** Such a node has 512 KiB for SOS, where it had claimed 1 MiB.
+
+**Test today.** `TestDiskThatAnotherProgramFillsKeepsNoSOSOut`. The tests that are named above are gone.

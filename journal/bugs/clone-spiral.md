@@ -20,3 +20,5 @@ On a fake disk of 130 MB with two snapshots kept, a node that sees no sharing ke
 One that spares shared segments kept 29% on average, none in many rounds, and often had nothing free. To lose old history is better than to stop taking new messages.
 
 **Left to try.** Spare clones only while tens of megabytes stay free, so that the fall is put off for one backup and still comes in time for many. Free space on btrfs lags by about that much.
+
+**Test today.** `TestSnapshotOrCloneLeavesAFullNodeItsHistory`. The tests that are named above are gone.

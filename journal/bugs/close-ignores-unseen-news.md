@@ -14,3 +14,5 @@ A full node still counts a missing first message, which it may have given up.
 **Test.** `TestEarlierWordsThatTheDeskHadNotSeenReopenACall`, `TestAFirstMessageOrAMoveThatTheDeskHadNotSeenReopensACall`.
 
 **Cost.** About 10 bytes in a close. Past 20 updates the count stops. Older nodes ignore it.
+
+**Test today.** `TestACloseEndsNoWordsThatTheDeskHadNotRead` and `TestADeskThatLacksTheFirstMessageClosesItOnlyIfItWillNeverCome`. The tests that are named above are gone.

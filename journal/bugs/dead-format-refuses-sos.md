@@ -7,3 +7,5 @@
 **Fix.** One header is enough. A `format` that can be neither read nor written is replaced by a new file, which lies elsewhere.
 
 **Test.** `TestDeadSectorUnderTheFormatKeepsNoSOSOut`. **Cost.** None.
+
+**Test today.** `TestDeadSectorUnderOneHeadStopsNoStart`, only in part: it starts and reads, but sends nothing. The tests that are named above are gone.

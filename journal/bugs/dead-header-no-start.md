@@ -9,3 +9,5 @@
 **Test.** `TestDeadSectorUnderOneHeaderStopsNoStart`.
 
 **Cost.** The folder then has one header, and each start spends its 5 s on the other.
+
+**Test today.** `TestDeadSectorUnderOneHeadStopsNoStart`. The tests that are named above are gone.

@@ -10,3 +10,5 @@ The error advised moving the file away, which after an upgrade is most of histor
 **Test.** `TestDeadSectorInASegmentThatWasBeingSplitStopsNoStart`. The tester's three scripts pass.
 
 **Cost.** None. A start is still refused if a shared part cannot be read and may differ.
+
+**Test today.** `TestNoUnreadableFileStopsAStartOrCostsASavedMessage`, only in part: its segments do not overlap. The tests that are named above are gone.

@@ -14,3 +14,5 @@ A simulated hub of 12 dependants did not show the bug on three seeds. Nor did th
 **Cost.** About five more turns for each dependant whose source leaves halfway.
 
 **Left over.** If no errand has brought it anything for a minute, it waits for news, a round or its call of every ten minutes.
+
+**Test today.** `TestDeskAtAFullHubWithOneLinkKnowsThatItIsBehind`, only in part: it checks only that the desk does not say that it is current. The tests that are named above are gone.

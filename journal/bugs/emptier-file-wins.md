@@ -12,3 +12,5 @@ count of what was given up, less what the files beside it account for. That had 
 **Test.** `TestBackupsUnpackedOverTheirLaterFolderKeepTheirThinnedSegments`, and the count in `TestBackupThatIsRefreshedInPlaceIsWhole`.
 
 **Cost.** The first start after a restore reads every segment that overlaps another.
+
+**Test today.** `TestBackupUnpackedOverAnyFolderIsWholeAndKeepsWhatThatSaved` and `TestFullFoldersThatAreUnpackedOverEachOtherKeepTheNewerMessages`. The tests that are named above are gone.

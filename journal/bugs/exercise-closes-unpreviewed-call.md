@@ -13,3 +13,5 @@
 **Test.** `TestAnEndingSparesACallThatWasReopenedSinceItsPreview`, `TestAPreviewFitsOnlyItsOwnSearchAndExceptions`.
 
 **Cost.** None.
+
+**Test today.** `TestAnEndingClosesOnlyWhatTheDeskSaw`. The tests that are named above are gone.

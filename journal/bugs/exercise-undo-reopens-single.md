@@ -11,3 +11,5 @@
 **Test.** `TestAnUndoLeavesACallThatWasAlsoClosedSingly`.
 
 **Cost.** None.
+
+**Test today.** `TestAnEndingClosesOnlyWhatTheDeskSaw`. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Test.** `TestAFullNodeCountsAFirstMessageThatItHasGivenUpAsHeard`. The tester's script fails before the fix and passes after it.
 
 **Cost.** None.
+
+**Test today.** `TestADeskThatLacksTheFirstMessageClosesItOnlyIfItWillNeverCome`, only in part: it checks the close, and not the export's `heard`. The tests that are named above are gone.

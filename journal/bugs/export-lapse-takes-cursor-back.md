@@ -13,3 +13,5 @@
 **Test.** `TestAReaderThatResumesFromALapseHearsThatALaterCallHasEnded`. The tester's script fails before the fix and passes after it, with `--open` and with `--untaken`.
 
 **Cost.** None. As before, a reader that resumes from a lapse's line is given that lapse again.
+
+**Test today.** `TestAClaimLapsesByTheNodesClockAndAReaderCanGoOnFromThatLine`. The tests that are named above are gone.

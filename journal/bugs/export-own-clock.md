@@ -7,3 +7,5 @@
 **Fix.** The export reads the node's clock from the `Date` of each status, which every release sends, and goes by that if it is 5 s or more from its own.
 
 **Test.** `TestExportLapsesClaimsByTheNodesClock`. **Cost.** None. Behind a proxy that writes its own `Date`, the proxy's clock counts.
+
+**Test today.** `TestAClaimLapsesByTheNodesClockAndAReaderCanGoOnFromThatLine`. The tests that are named above are gone.

@@ -7,3 +7,5 @@
 **Fix.** Chores go on, and the store asks for a sync each second until one succeeds.
 
 **Test.** `TestFailedSyncDoesNotStopThinning`.
+
+**Test today.** `TestFailingSyncsCostNoLinkAndNoRestart`, only in part: its failing node has no space to give up. The tests that are named above are gone.

@@ -9,3 +9,5 @@
 **Test.** `TestOneFailedWriteSetsNoOthersMessagesAsideForGood` fails each step in turn. Before, it had 121 messages of 474.
 
 **Cost.** That next start asks the application again what it has.
+
+**Test today.** `TestFaultAtEveryStepOfTheStartAfterARestore`. The tests that are named above are gone.

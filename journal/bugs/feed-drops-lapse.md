@@ -17,3 +17,5 @@
 **Cost.** About 15 KB. A list that is over its limit can also [say `missed` needlessly](feed-missed-needlessly.md).
 
 **Since then** [the index on disk](../design/index-of-calls.md) drops no call and no words, so what was left open here is gone.
+
+**Test today.** `TestEveryKindOfCursorIsToldOfALapseOnce` and `TestAFollowerIsToldOnceThatAClaimWasGivenUp`, only in part: neither drops a call for want of memory. The tests that are named above are gone.

@@ -13,3 +13,5 @@
 **Test.** `TestAGapIsFoundAnywhereInAFollowersStretch`.
 
 **Cost.** On a node that has given anything up, a follower's stretch is read once more, up to its first gap.
+
+**Test today.** `TestMissedMeansOnlyARealLoss`. The tests that are named above are gone.

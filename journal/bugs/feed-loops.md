@@ -10,3 +10,5 @@ the next request found another message before that place, so the node refused th
 **Test.** `TestAPageEndsInAGoodCursorThoughItsLastReplyIsGivenUp`, and the tester's script.
 
 **Cost.** One more read of history for each call of a page. The `cursor` of a single call still comes from the index: an export that resumes from such a one starts over once, and says so.
+
+**Test today.** `TestTheFeedGoesOnFromAPageWhoseLastReplyWasGivenUp`. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Test.** `TestACallThatLosesAnAnswerIsMarkedAndItsFollowerTold`.
 
 **Cost.** None.
+
+**Test today.** `TestAFollowerIsToldOnceThatAClaimWasGivenUp`, only in part: it checks that the follower is told, and not the call's mark. The tests that are named above are gone.

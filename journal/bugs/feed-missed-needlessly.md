@@ -13,3 +13,5 @@
 **Test.** `TestAFollowerMissesNothingByTheLapseOfACallThatCameBackAndEnded` is expected to fail.
 
 **Since then** [the index on disk](../design/index-of-calls.md) drops no call and no words, so what was left open here is gone.
+
+**Test today.** `TestEveryKindOfCursorIsToldOfALapseOnce` and `TestMissedMeansOnlyARealLoss`. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Test.** `TestAFollowerIsGivenWhatItMayHoldAndNothingFromElsewhere`.
 
 **Cost.** A follower of open calls is also given the ended ones of a catch-up.
+
+**Test today.** `TestAFollowerIsGivenWhatItsFilterCouldHavePickedAndTheIDsOfTheRest`. The tests that are named above are gone.

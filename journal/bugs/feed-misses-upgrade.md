@@ -11,3 +11,5 @@
 **Test.** `TestAPlainCursorHearsOfTheClaimsThatNoLongerHoldACall`.
 
 **Cost.** A program that gives `export --from` a line's `next`, and not its `cursor`, gets those calls on each run.
+
+**Test today.** `TestEveryKindOfCursorIsToldOfALapseOnce`, only in part: it has the lapse, but no script's claim. The tests that are named above are gone.

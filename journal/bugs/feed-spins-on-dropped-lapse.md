@@ -11,3 +11,5 @@
 **Test.** `TestACallsCursorIsNotToldOfADroppedLapseAtEveryRequest`. The tester's script makes one request in 3 s.
 
 **Cost.** Such a follower still has the earlier bug.
+
+**Test today.** `TestEveryKindOfCursorIsToldOfALapseOnce` and `TestAFollowerIsToldOnceThatAClaimWasGivenUp`, only in part: neither drops a call for want of memory. The tests that are named above are gone.

@@ -29,3 +29,5 @@ The tester's script, on real disks with 0 to 300 KB left:
 **Left.** The tester's other script adds bursts of 200 SOS and 40 of the node's own each second. On ext4, XFS and tmpfs the node got stuck in 1 run of 11, on a machine under great load, against 2 of 6 before.
 It had given up two messages, and had nothing free. That was not traced. On btrfs both builds were stuck in their one run, since zeros claim nothing there, and so there is nothing to lend.
 Whatever takes the loan before a round has ended leaves the node like that until room is made on the disk (`TestKnownBugFilledDiskIsNeverThinnedOnceItsLoanIsLost`). A thinning that needs no room would end it, and was not built.
+
+**Test today.** `TestDiskThatAnotherProgramFillsKeepsNoSOSOut`. The tests that are named above are gone.

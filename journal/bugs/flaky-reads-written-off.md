@@ -13,3 +13,5 @@
 **Cost.** Up to 20 ms more for a read of a dead sector, in those 10 s.
 
 **Left.** Reads that all fail in those 10 s, or that are slow to fail, are still written off, [as are those of a start](long-read-error.md).
+
+**Test today.** `TestFlakyReadsAreNoDamageAndRepeatNothing`, only in part: it has no dead sector beside them. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Test.** `TestAFollowerIsGivenWhatItMayHoldAndNothingFromElsewhere`.
 
 **Cost.** None.
+
+**Test today.** `TestAReaderThatStopsWhileEveryCallIsPrintedAgainIsGivenTheRest`. The tests that are named above are gone.

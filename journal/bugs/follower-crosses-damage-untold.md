@@ -10,3 +10,5 @@
 Where half failed, most of the log was holes. Thinning freed nothing, so there was no room to take them back in, and it went round for ever. To set them down as pinned instead would leave that folder full for good.
 
 **Not built.** To drop them uncounted would leave the readers that are behind untold as well.
+
+**Test today.** `TestDamagedMessagesAreCountedOnceThoughTheyAreGivenUp` and `TestDamageHidesNoCountOfWhatWasGivenUp`. The tests that are named above are gone.

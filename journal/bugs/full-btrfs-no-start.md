@@ -27,3 +27,5 @@ My first version ended too soon, since fitting the memory to the log renames fil
 **Test.** `TestRestoreOverAThinnedFolderStartsOnAFullDisk`, `TestPowerCutWhileARestoredFolderIsPutInOrderLate`, `TestSegmentThatCannotBeCutStopsNoStart`. The tester's three stories on a real btrfs disk pass.
 
 **Cost.** Until there is room such a node refuses sends and hands nothing over, and it cannot thin to make that room. The copied parts stay in memory.
+
+**Test today.** `TestNodeStartsOnADiskThatTakesNoWritesAndSavesOnceItDoes`, only in part: its disk is a fake one, and not btrfs. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Cost.** 16 bytes for each message of a round, while that lasts.
 
 **Left.** A crash just after the round can lose the correction. A reader of history whose cursor is inside such a count gets all of it, since the node does not know where readers are.
+
+**Test today.** `TestSlowApplicationIsToldOnlyOfWhatItMisses`. The tests that are named above are gone.

@@ -9,3 +9,5 @@
 **Test.** `TestSnapshotOfHardLinksOutlivesThinning`.
 
 **Cost.** One copy of the last segment and the index at the next start. Windows is not covered.
+
+**Test today.** `TestSnapshotOfHardLinksOutlivesDeletion`. The tests that are named above are gone.

@@ -9,3 +9,5 @@ That lasts until the segment is thinned again, which under the same limit is at 
 
 **No fix was built.** A start after a restore takes such keys out of the memory (`fitMemory`), and could do so after a kill too. But it sets the whole memory aside if that does not fit
 or cannot be written, which shuts the inbox. On a full disk that is worse than a count which is a little high.
+
+**Test today.** `TestPowerCutAtEveryStepOfGivingUpSpace`. The tests that are named above are gone.

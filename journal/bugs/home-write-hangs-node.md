@@ -11,3 +11,5 @@
 **Cost.** If the write fails after that wait, the log does not say so.
 
 **Left.** [Taking a new key](new-key-hangs-node.md) still has no such bound.
+
+**Test today.** `TestHungWritesHoldNoCallUp`. The tests that are named above are gone.

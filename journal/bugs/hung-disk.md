@@ -11,3 +11,5 @@
 **Cost.** A hand-off for each such write.
 
 **Left.** [Reads and other long calls](long-calls-hold-the-lock.md).
+
+**Test today.** `TestHungOrSlowReadsOfMessagesHoldNoCallUp` and `TestHungWritesHoldNoCallUp`. The tests that are named above are gone.

@@ -7,3 +7,5 @@
 **Test.** `TestKnownBugHungReadOfTheMemoryHoldsThinningUp`, which holds the merge back.
 
 **Not built.** A time limit on the merge would gain little by itself. Each new message is looked up in a random page of every run, so one soon meets the same page, and [that read holds the whole node](long-calls-hold-the-lock.md).
+
+**Test today.** `TestHungMergeStopsNoDeletion`. The tests that are named above are gone.

@@ -13,3 +13,5 @@
 **Test.** `TestACursorOfAKilledRunIsRefusedAfterARollbackToAnOlderRelease`.
 
 **Cost.** One bit in each arrival. After a rollback with no restore, a reader whose cursor is past the last noted message begins again for nothing.
+
+**Test today.** None was found that sets this bug off. The tests that are named above are gone.

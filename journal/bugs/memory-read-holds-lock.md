@@ -19,3 +19,5 @@ The 5 s now count the time that the reads take, so a sector that is slow to fail
 **Not taken.** To drop the run after 5 s, as at first: a disk that resets then empties the memory for good.
 
 **Cost.** A message whose look-up needs the page reaches this node's history up to a minute late. Meanwhile a neighbour's search does not find the keys of that section.
+
+**Test today.** `TestFailedReadsOfTheLedgerKeepNoSOSOutAndLoseNothing`. The tests that are named above are gone.

@@ -10,3 +10,5 @@ every message and its own SOS, with 200 to 400 KB free. It was not shown on a re
 **Test.** `TestMergeWithNoRoomStopsNoThinning`.
 
 **Cost.** Until the merge has room, there is one round of thinning a second.
+
+**Test today.** `TestHungMergeStopsNoDeletion`, only in part: its merge never ends, where this one lacked room. The tests that are named above are gone.

@@ -9,3 +9,5 @@
 **Left to try.** Remember how many parts were missing, and alert when fewer are.
 
 **Test.** `TestKnownBugPartOfANoticeThatStillLacksAnotherIsNoAlert`.
+
+**Test today.** `TestPartOfANoticeThatStillLacksAnotherIsAnAlert`. The tests that are named above are gone.

@@ -12,3 +12,5 @@ The state of that `Call` alone would not do, since it may be from before the can
 **Tests.** `TestAnUpdateOfAnEndedCallThatTheListHasDroppedIsANewCall`, `TestAnUpdateOfAnOpenCallThatTheListHasDroppedRepeatsIt`.
 
 **Cost.** A call that the node has lost may be open elsewhere, and crews then see two. The new one has the details of the app's `Call`, however old. Each `Call` also holds the bodies of its caller's messages.
+
+**Test today.** `TestSheCallsAgainAfterSheHasEndedHerCall`, only in part: its list has dropped no call. The tests that are named above are gone.

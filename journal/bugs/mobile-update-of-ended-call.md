@@ -11,3 +11,5 @@
 **Test.** `TestAnUpdateOfACallThatSheHasEndedIsANewCall`.
 
 **Cost.** An app that goes on updating the ended call makes a new call [after each start](mobile-updates-make-many-calls.md).
+
+**Test today.** `TestSheCallsAgainAfterSheHasEndedHerCall`. An app now uses `callAgain` for such news. The tests that are named above are gone.

@@ -7,3 +7,5 @@
 **Fix.** It keeps the places of the latest 200 that it has replaced. Past those it still gives the call, which is then not known to have been elsewhere.
 
 **Test.** `TestManyUpdatesBringNoCallFromElsewhere`. **Cost.** 8 bytes for each.
+
+**Test today.** `TestAFollowerIsGivenWhatItsFilterCouldHavePickedAndTheIDsOfTheRest`. The tests that are named above are gone.

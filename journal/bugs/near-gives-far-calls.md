@@ -11,3 +11,5 @@
 **Test.** `TestAFollowerIsGivenWhatItMayHoldAndNothingFromElsewhere`.
 
 **Cost.** None.
+
+**Test today.** `TestAFollowerIsGivenWhatItsFilterCouldHavePickedAndTheIDsOfTheRest`. The tests that are named above are gone.

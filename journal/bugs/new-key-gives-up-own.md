@@ -10,3 +10,5 @@ Keeping the private half would leave a desk's key on every tablet from which it 
 **Test.** `TestMessagesOfFormatVersion1StayOwnUnderAnyLaterKey`.
 
 **Cost.** One small file, in folders whose key has changed.
+
+**Test today.** `TestAFloodAfterAnUpgradeSparesOwnMessagesAndOrdersAndIsCounted`, only in part: its node takes no new key. The tests that are named above are gone.

@@ -12,3 +12,5 @@ and none from a claim under 256 KiB, or where own messages are most of the folde
 **Test.** `TestFolderIsThinnedOnADiskWithNoFreeByte`, `TestClaimIsLentOnlyOnce`.
 
 **Cost.** If another program does take it, SOS have half as much room. A limit that the disk sets is lower by that room: about 2 MB, or 1% of a large folder.
+
+**Test today.** `TestDiskThatAnotherProgramFillsKeepsNoSOSOut` and `TestOnlyLogOfADiskThatFillsMakesWayForSOS`. The tests that are named above are gone.

@@ -9,3 +9,5 @@
 **Test.** `TestNodeSavesWithoutTheDerivedFilesThatItCannotMake`. The tester's script passes on both file systems, by both ways in.
 
 **Cost.** The index stays in memory until its file can be made.
+
+**Test today.** `TestNodeStartsOnADiskThatTakesNoWritesAndSavesOnceItDoes`, only in part: it deletes no file first. The tests that are named above are gone.

@@ -14,3 +14,5 @@
 
 **Left.** A message that was written off twice, and whose two old copies go in one round, is counted twice (`TestKnownBugMessageThatWasWrittenOffTwiceIsCountedTwice`). So with hundreds of holes, history's counts still came to up to 69 too many of 12,000, where they had been up to 357. The inbox's were within 3. In six traced stories such pairs were the whole surplus.
 [To keep what is in a hole](follower-crosses-damage-untold.md) mended that in one story, and hung the next.
+
+**Test today.** `TestDamagedMessagesAreCountedOnceThoughTheyAreGivenUp`, only in part: no message in it is written off twice. The tests that are named above are gone.

@@ -9,3 +9,5 @@
 **Test.** `TestTourLeavesOutNeighboursThatWouldIgnoreIt`.
 
 **Cost.** Two bytes at the start of a link. A boat that itself runs the earlier release is still not searched through a forgetful relay.
+
+**Test today.** None was found that sets this bug off. The tests that are named above are gone.

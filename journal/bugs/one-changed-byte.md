@@ -9,3 +9,5 @@
 **Test.** `TestSavedMessageOutlivesAnyOneChangedByte`.
 
 **Cost.** An old message in a thinned segment is not repaired.
+
+**Test today.** `TestSavedMessageOutlivesAnyFaultOfOneFile`. The tests that are named above are gone.

@@ -12,3 +12,5 @@ Only the few voices that can move or end a call are counted with it. Capping the
 **Test.** `TestOneKeyPushesOutNobodyElsesCall`.
 
 **Cost.** A trim sorts its entries three times, where it did twice. It runs once in each quarter of the memory.
+
+**Test today.** `TestOneKeyCannotFillTheScreen` and `TestFloodsPushOutNothingAndStayInBounds`. The tests that are named above are gone.

@@ -9,3 +9,5 @@
 **Test.** `TestFolderWithMoreSegmentsThanOpenFiles`.
 
 **Cost.** Old messages of a folder over 500 MB may cost an open.
+
+**Test today.** `TestFolderWithMoreFilesThanMayBeOpen`, only in part: it bounds the open files, and fails no open. The tests that are named above are gone.

@@ -9,3 +9,5 @@ And own messages that were saved after the backup return whatever the room. The 
 
 **No fix was built.** The files are over the limit before the node starts, and `disk_bytes` is true. A start could thin before it answers, which would free the room no sooner,
 and would hold an SOS up for as long as that takes, or as a read hangs.
+
+**Test today.** `TestBackupUnpackedOverAnyFolderIsWholeAndKeepsWhatThatSaved`. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Test.** `TestFirstSecondCopiesGoOnAfterARestart`.
 
 **Cost.** Where not all fit, each start reads the log back to the oldest that has a second copy.
+
+**Test today.** None was found that sets this bug off. The tests that are named above are gone.

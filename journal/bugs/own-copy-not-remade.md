@@ -9,3 +9,5 @@
 Another tester found that an SOS saved while the disk was full had no copy either, since the failed write was ignored. It is now owed, and tried again.
 
 **Test.** `TestSecondCopiesAreMadeAgainOnceThereIsRoom`, `TestSOSThatIsSavedOnAFullDiskGetsItsSecondCopyLater`. **Cost.** That one reading of the log.
+
+**Test today.** None was found that sets this bug off. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Test.** `TestRestartsAndFailedSyncsLeaveTheLatestSecondCopies`.
 
 **Cost.** None.
+
+**Test today.** None was found that sets this bug off. The tests that are named above are gone.

@@ -9,3 +9,5 @@
 **Test.** `TestStartThatTakesMessagesBackWakesNobody`.
 
 **Cost.** None.
+
+**Test today.** `TestBackupUnpackedOverAnyFolderIsWholeAndKeepsWhatThatSaved`, only in part: it starts full, mixed folders, and the second copies of that day are gone. The tests that are named above are gone.

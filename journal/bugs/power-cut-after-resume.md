@@ -7,3 +7,5 @@
 **Fix.** The folder is synced before the thinning counts, not before the old files go.
 
 **Test.** `TestPowerCutJustAfterAResumeOnAThinningFolder`.
+
+**Test today.** `TestResumeThatIsCutOffRepeatsNothing`, only in part: its folder is not full. The tests that are named above are gone.

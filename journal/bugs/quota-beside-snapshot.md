@@ -9,3 +9,5 @@
 **Test.** `TestSharedSegmentThatCannotBeCopiedStopsNoThinning`.
 
 **Cost.** After a passing failure such a segment keeps its room until then, or until the snapshot goes or the node restarts.
+
+**Test today.** `TestDiskThatAnotherProgramFillsKeepsNoSOSOut`, only in part: it has a quota, but no snapshot. The tests that are named above are gone.

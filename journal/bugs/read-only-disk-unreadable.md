@@ -11,3 +11,5 @@
 **Test.** `TestFileOnADiskThatHasGoneReadOnlyCanBeRead`, and the tester's script.
 
 **Cost.** None.
+
+**Test today.** `TestFolderOnAReadOnlyDiskIsLockedAndRead`. The tests that are named above are gone.

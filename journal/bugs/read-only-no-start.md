@@ -14,3 +14,5 @@ After a remount it saved again without a restart, and handed nothing over twice.
 
 **Later.** Another tester, a model, found starts that were still refused there: with no `lock`, with [no index files](no-start-without-derived-files.md), and with [a segment that had yet to be cut](full-btrfs-no-start.md#restores).
 The lock on the folder itself now does for the first, which the same test shows. A release that knows only the file would not see it once the disk is writable.
+
+**Test today.** `TestNodeStartsOnADiskThatTakesNoWritesAndSavesOnceItDoes` and `TestFolderOnAReadOnlyDiskIsLockedAndRead`. The tests that are named above are gone.

@@ -9,3 +9,5 @@
 **Test.** `TestBackupThatIsRefreshedInPlaceIsWhole`, `TestShorterCourseIsNotJoinedToAThinnedOne`.
 
 **Cost.** Two courses can pass for one if, up to that end, the shorter has saved nothing and the longer has kept nothing. The application is asked what it has in either case.
+
+**Test today.** `TestBackupUnpackedOverAnyFolderIsWholeAndKeepsWhatThatSaved` and `TestFullFoldersThatAreUnpackedOverEachOtherKeepTheNewerMessages`. The tests that are named above are gone.

@@ -7,3 +7,5 @@
 **Fix.** A start excuses only a folder that is over its limit, or one so full of its own messages that thinning could not make room for marks.
 
 **Test.** `TestFolderThatStartsWithinItsLimitStaysWithinIt`. **Cost.** After such a start, sends wait for thinning, as they did before it.
+
+**Test today.** `TestPowerCutAtEveryStepOfGivingUpSpace`. The tests that are named above are gone.

@@ -21,3 +21,5 @@ with any stray, and the receipts are forgotten. Each destructive step now has a 
 in a small file stop a node, as a model tester showed. It now stays only where nothing is written (`TestUnreadableFileOfAClosedSegmentStopsNoStart`).
 
 **Cost.** One more open and read of each segment at a start. Files that are set aside take room until the operator removes them.
+
+**Test today.** `TestBackupUnpackedOverAnyFolderIsWholeAndKeepsWhatThatSaved`. The tests that are named above are gone.

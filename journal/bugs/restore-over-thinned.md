@@ -11,3 +11,5 @@
 **What went wrong on the way.** The cut after a split was not synced, so a power cut could look like a restore, and the memory was set aside. The crash of an earlier release has no such file, as a model tester showed (`TestEarlierReleaseThatWasKilledWhileItThinned`).
 
 **Cost.** A killed node whose last two rounds alone are undone by a restore keeps them thinned.
+
+**Test today.** `TestBackupUnpackedOverAnyFolderIsWholeAndKeepsWhatThatSaved`. The tests that are named above are gone.

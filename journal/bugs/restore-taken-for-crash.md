@@ -14,3 +14,5 @@ If the folder has not even begun a new segment since, the files are just those t
 Taking the fuller file after every crash would undo a thinning that a resume has relied on, and so hand messages over twice. Taking them back at the end of history would show them twice after a plain kill.
 
 [An attempt to tell by the files' times](times-pick-wrong-course.md) lost more than it saved, and was undone.
+
+**Test today.** `TestBackupUnpackedOverAnyFolderIsWholeAndKeepsWhatThatSaved`, only in part: no folder in it was stopped while it gave up space. The tests that are named above are gone.

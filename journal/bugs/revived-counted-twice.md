@@ -7,3 +7,5 @@
 **Fix.** It is taken off the count, and thinning drops it silently.
 
 **Test.** `TestMessagesThatComeBackAreCountedOnce`.
+
+**Test today.** `TestDeadSectorIsWrittenOffOnceAndItsMessagesComeBack`. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Test.** `TestMessagesThatComeBackKeepToTheLimit`.
 
 **Cost.** On a full node they return over several seconds.
+
+**Test today.** None was found that sets this bug off. The tests that are named above are gone.

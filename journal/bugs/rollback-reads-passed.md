@@ -9,3 +9,5 @@
 **Test.** `TestMessagesThatPassInOrderAreWrittenInTheShortForm`.
 
 **Cost.** What passed out of order still counts as damage there, so going back is not clean in every case.
+
+**Test today.** None was found that sets this bug off. The tests that are named above are gone.

@@ -7,3 +7,5 @@
 **Fix.** They count until they are removed.
 
 **Test.** `TestRoomThatARoundFreesIsNotUsedBeforeItsFilesAreGone`.
+
+**Test today.** `TestPowerCutAtEveryStepOfGivingUpSpace`. The tests that are named above are gone.

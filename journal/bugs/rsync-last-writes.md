@@ -9,3 +9,5 @@
 **Test.** `TestStopChangesTheSizeOfTheLastSegment`.
 
 **Cost.** A killed node still needs `rsync -c`.
+
+**Test today.** None was found that sets this bug off. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **What went wrong on the way.** Renaming the full file to an old name made a name that the copy had not listed.
 
 **Cost.** An open and an unsynced write for each sync that has a send, and up to 1/64 of the limit. That share was [too small](own-copy-too-small.md).
+
+**Test today.** `TestCopyOfARunningFullNodeHasAllThatItHadSaved`. The tests that are named above are gone.

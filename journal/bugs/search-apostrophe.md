@@ -7,3 +7,5 @@
 **Fix.** Curved apostrophes count as the straight one, in the page, the feed, the export and `exercise end`.
 
 **Test.** `TestASearchFindsAnApostropheHoweverItWasTyped`. **Cost.** None.
+
+**Test today.** `TestSearch`. The tests that are named above are gone.

@@ -15,3 +15,5 @@
 **Cost.** Up to 200 reads of history for each change of an ended or reopened call that a search does not pick, and none for a call with nothing replaced.
 
 **Since then** [the index on disk](../design/index-of-calls.md) drops no call and no words, so what was left open here is gone.
+
+**Test today.** `TestAFollowerOfASearchHearsOfEveryChangeThoughTheWordsWereReplaced`. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Test.** `TestAFollowerOfASearchThatHeardOfACloseHearsOfTheReopening`. The tester's script passes.
 
 **Cost.** The same reads for a reopened call.
+
+**Test today.** `TestAFollowerOfASearchHearsOfEveryChangeThoughTheWordsWereReplaced`. The tests that are named above are gone.

@@ -13,3 +13,5 @@
 **Cost.** Once the files are full, the failed one is dropped first, though it may have the later messages.
 
 **Left.** With a dead last block in both files, copying still stands until the operator removes one.
+
+**Test today.** `TestFileThatTakesNoWritesKeepsOutOnlyOneSOS`, only in part: its bad file is the log, and not a second copy. The tests that are named above are gone.

@@ -7,3 +7,5 @@
 **Fix.** A claim that any trusted key has named stays void.
 
 **Test.** `TestAClaimThatOneCloseNamesStaysVoidAfterAnotherDesksClose`. **Cost.** None.
+
+**Test today.** `TestNoFastScriptsClaimCountsAfterAClose`, only in part: only one desk closes the call. The tests that are named above are gone.

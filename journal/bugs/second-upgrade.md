@@ -7,3 +7,5 @@
 **Fix.** A header of version 1 makes every other segment a stray.
 
 **Test.** `TestSecondUpgradeKeepsWhatEitherVersionSaved`.
+
+**Test today.** None was found that sets this bug off. The tests that are named above are gone.

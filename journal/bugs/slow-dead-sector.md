@@ -12,3 +12,5 @@ With 7 s to fail, every pass over history took 42 s, where a call waits 25 s. Wi
 **Test.** `TestSectorThatIsSlowToFailIsWrittenOffAndThenHoldsNoReaderUp`.
 
 **Cost.** One read is always under way for each such stretch, up to 16.
+
+**Test today.** `TestSectorThatIsSlowToFailHoldsAStartUpOnlyBriefly`, only in part: it times a start, and not a reader. The tests that are named above are gone.

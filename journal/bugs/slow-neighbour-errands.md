@@ -9,3 +9,5 @@
 **Test.** `TestSlowNeighbourDoesNotPaceTheErrandsOfAnother`: 234 of 2,000 without the fix.
 
 **Cost.** What the slow phone wants is fetched a second time for it.
+
+**Test today.** `TestSlowCallerDoesNotPaceAnother`. The tests that are named above are gone.

@@ -8,3 +8,5 @@
 
 **An attempt that failed.** After half a second of slow reads in a round, the rest were left to the background. At 200 ms the newcomer then got all in the minute, and an SOS took under 2 s.
 But links still dropped in all eight runs, and at 40 ms beside three readers of history they dropped five times or more, where they had not before. The machine was loaded, and each case was run once or twice. It was not kept.
+
+**Test today.** `TestHungOrSlowReadsOfMessagesHoldNoCallUp`. The tests that are named above are gone.

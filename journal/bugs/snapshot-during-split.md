@@ -10,3 +10,5 @@ It was what [an earlier fix](split-beside-snapshot-fills-disk.md) had left, and 
 **Test.** `TestSnapshotInTheMiddleOfASplitIsNoRestore`.
 
 **Cost.** One piece is written in vain. A cut that fails for another reason, such as a failed truncation, still leaves its piece.
+
+**Test today.** None was found that sets this bug off. The tests that are named above are gone.

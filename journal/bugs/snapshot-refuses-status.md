@@ -13,3 +13,5 @@ Those are the segments since the snapshot, so there are none at first. All own m
 **Test.** `TestSnapshotOfHardLinksLeavesRoomForOwnStatus`, also after the room has filled and the node has restarted.
 
 **Cost.** Beside a snapshot on a full disk, each new segment is read once more, at about 8 MiB a second. After a restart there, own status can be refused until that is done.
+
+**Test today.** `TestSnapshotsOfHardLinksKeepNothingOutWhileTheDiskHasRoom`, only in part: it does not fill the room for own status. The tests that are named above are gone.

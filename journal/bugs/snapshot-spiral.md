@@ -20,3 +20,5 @@ They now give way only to what cannot be thinned.
 cannot hold both, and the node thins as before.
 
 This fix [had own status refused early](snapshot-refuses-status.md).
+
+**Test today.** `TestSnapshotOrCloneLeavesAFullNodeItsHistory`. The tests that are named above are gone.

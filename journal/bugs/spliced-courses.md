@@ -9,3 +9,5 @@
 **Test.** `TestShorterCourseIsNotJoinedToALongerOne`.
 
 **Cost.** After a restore over the same folder, others' later messages are fetched again.
+
+**Test today.** `TestBackupUnpackedOverAnyFolderIsWholeAndKeepsWhatThatSaved`. The tests that are named above are gone.

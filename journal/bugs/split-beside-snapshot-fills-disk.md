@@ -14,3 +14,5 @@
 It now takes its own SOS, keeps the free space, and recovers by itself once the snapshot is gone.
 
 **Cost.** One `lstat` for each outsize segment in a round.
+
+**Test today.** `TestANodeSendsBesideASnapshotThatLeavesNoRoomToConvert`, only in part: it has the upgrade, but no lowered limit. The tests that are named above are gone.

@@ -9,3 +9,5 @@
 **Test.** `TestCancelOfEitherKindStaysWithItsCall`.
 
 **Cost.** Each thinning reads its segment twice.
+
+**Test today.** `TestCancelOfEitherKindStaysForAsLongAsItsCall`. The tests that are named above are gone.

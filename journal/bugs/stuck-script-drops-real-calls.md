@@ -11,3 +11,5 @@
 **Test.** `TestOneKeyPushesOutNobodyElsesCall`.
 
 **Cost.** None.
+
+**Test today.** `TestOneKeyCannotFillTheScreen` and `TestFloodsPushOutNothingAndStayInBounds`. The tests that are named above are gone.

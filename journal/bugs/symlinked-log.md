@@ -7,3 +7,5 @@
 **Fix.** Links are followed. One that leads nowhere stops the start, unless it is for a derived file: that exception came from a second tester.
 
 **Test.** `TestLogThatIsASymbolicLink`.
+
+**Test today.** `TestLogsThatAreSymbolicLinksLoseNoMessage`. The tests that are named above are gone.

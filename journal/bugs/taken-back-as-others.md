@@ -9,3 +9,5 @@
 **Test.** `TestMessagesThatAreTakenBackUnderALostKeyStayOwn`, `TestBackupUnpackedOverANewFolderKeepsWhatThatSaved`.
 
 **Cost.** What the replaced folder had saved is never given up.
+
+**Test today.** `TestBackupUnpackedOverAnyFolderIsWholeAndKeepsWhatThatSaved`, only in part: it checks that they come back, and not that they count as own. The tests that are named above are gone.

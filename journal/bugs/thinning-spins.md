@@ -9,3 +9,5 @@
 **Test.** `TestThinningThatCannotFinishRests`.
 
 **Cost.** None.
+
+**Test today.** None was found that sets this bug off. The tests that are named above are gone.

@@ -9,3 +9,5 @@
 **Test.** `TestUpgradeWhoseLogsHeaderCouldNotBeReadIsNotLaterTakenForARestore`. Its first version counted the segments wrongly, and failed for that.
 
 **Cost.** A backup of format 1 whose `format` is damaged is placed by its records, as any other is. One more sync at a start that mends a header.
+
+**Test today.** `TestAFailedReadIsNoDamageUnlessItsSectorIsDead`, only in part: it reads the old folder, and starts no node afterwards. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **What went wrong on the way.** Each piece wastes part of a block, so splitting alone used up 256 KB. The pieces so far are now thinned first.
 
 **Cost.** The first pieces to be thinned are the newest.
+
+**Test today.** `TestADiskTooFullForOneStepGivesUpTheOldestAndGoesOn`. The tests that are named above are gone.

@@ -11,3 +11,5 @@
 **Cost.** None. As with any shared last segment, a disk with no room for a new one still has records added to the snapshot's.
 
 **Later.** Another tester, a model, found that on a disk with no free block `format` was still changed in place. The upgrade now waits for room to copy that file, and the node stores nothing meanwhile (`TestUpgradeWithNoRoomLeavesASnapshotItsHeaders`).
+
+**Test today.** `TestANodeSendsBesideASnapshotThatLeavesNoRoomToConvert`. The tests that are named above are gone.

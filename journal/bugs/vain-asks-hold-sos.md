@@ -9,3 +9,5 @@
 **Test.** `TestNewlyMissedKeysAreAskedForAheadOfHopelessOnes`.
 
 **Cost.** None. Hopeless keys whose times lie among the new ones are still asked for with them.
+
+**Test today.** `TestNewlyMissedMessagesDoNotWaitForHopelessOnes`. The tests that are named above are gone.
