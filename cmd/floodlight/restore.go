@@ -84,6 +84,9 @@ func restore(cmd *cobra.Command, archive *backup.Archive, folder dataFolder, oth
 	for _, what := range done.Revoked {
 		cmd.PrintErrln(what)
 	}
+	if done.KeptKey {
+		cmd.PrintErrln("The node keeps its present key, since it has left the backup's to a copy of its folder.")
+	}
 	if done.LeftOut > 0 {
 		cmd.PrintErrf("The disk had no room for %d files of others' messages, which are older than all of the folder's.\n", done.LeftOut)
 	}
@@ -100,7 +103,7 @@ func revoke(name string, backedUp, later []byte) (kept []byte, revoked []string)
 	}
 	keys, _ := trust.Parse(bytes.NewReader(backedUp))
 	still, err := trust.Parse(bytes.NewReader(later))
-	if err != nil { // damage is no removal
+	if err != nil && len(still) == 0 { // a list that is all damage shows no removal
 		return backedUp, nil
 	}
 	for key, office := range keys {

@@ -80,6 +80,17 @@ func TestSettingsBecomeTheBackupsButForWhatWasRevoked(t *testing.T) {
 	}
 	u.run("restore", "bare.zip")
 	trusts(dir, "")
+	u.run("restore", "tuesday.zip")
+	trusts(dir, "County")
+
+	list := filepath.Join(dir, "trust/keys.txt")
+	check(t, os.WriteFile(list, []byte(county+" County\nmistyped\n"), 0o600))
+	check(t, os.Chtimes(list, time.Time{}, time.Now().Add(2*time.Minute)))
+	check(t, os.Remove(filepath.Join(dir, "identity")))
+	node, _ = u.startNode()
+	node.stop(syscall.SIGTERM)
+	u.run("restore", "tuesday.zip")
+	trusts(dir, "County")
 }
 
 func TestABackupRemovesTheDraftOfOneThatWasKilled(t *testing.T) {

@@ -8,4 +8,4 @@ A tester, which was a model, found it at `8177236a` with the script `restore_kee
 
 **Test.** `TestAFolderThatOnceHadTheBackupsKeyGetsItBack`, which failed without the fix. The script now passes.
 
-**Cost.** A node that has taken a new key since its backup, and has sent messages, now needs `--other-node`, and then has the old key again. `TestARestoreBringsBackSettingsButNotAKeyThatWasGivenUp` wanted the new key kept in silence. It now wants that refusal, with no file changed.
+**Cost.** A node whose operator has replaced its key since the backup, and which has sent messages, now needs `--other-node`. One that [left its key to a copy](restore-gives-back-twins-key.md) keeps the new one.

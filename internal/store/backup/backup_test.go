@@ -225,14 +225,10 @@ func TestARestoreBringsBackSettingsButNotAKeyThatWasGivenUp(t *testing.T) {
 	key := n.stop().Identity()
 	n.put("trust/keys.txt", "county\nstranger\n")
 	must(0, os.RemoveAll(filepath.Join(n.dir, "cache")))
-	before := n.files()
-	if _, err := n.tryRestore(data, false); !errors.Is(err, backup.ErrOtherNode) || !maps.Equal(before, n.files()) {
-		t.Fatalf("a key that was given up came back unasked: %v", err)
-	}
-	done, files := must(n.tryRestore(data, true)), n.files()
+	done, files := must(n.tryRestore(data, false)), n.files()
 	trusted := filepath.Join("trust", "keys.txt")
 	if _, cached := files["cache"]; cached || files[trusted] != "county\n" || files[trusted+backup.ReplacedSuffix] != "county\nstranger\n" ||
-		len(done.SetAside) != 1 || !n.start().stop().SignsAs(key[32:]) {
+		!slices.Equal(slices.Collect(maps.Keys(done.SetAside)), []string{"trust/keys.txt"}) || !n.start().stop().Identity().Equal(key) {
 		t.Errorf("it has done %+v, and has %v", done, slices.Sorted(maps.Keys(files)))
 	}
 }

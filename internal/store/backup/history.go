@@ -12,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/released"
@@ -57,7 +58,37 @@ func (r *restore) planHistory(ctx context.Context) error {
 		}
 		r.take(filling, s)
 	}
+	if len(oldest) > 0 && r.gaveUpLaterCalls(first) {
+		oldest = nil
+	}
 	return r.fit(oldest)
+}
+
+// gaveUpLaterCalls reports whether the folder has given up calls and acts from after the backup. The backup's calls
+// would then come back without their ends.
+func (r *restore) gaveUpLaterCalls(first map[format.Shelf]uint64) bool {
+	for _, shelf := range []format.Shelf{format.Log, format.SOS, format.Late} {
+		if oldest, some := first[shelf]; some && r.reaches(oldest) {
+			return false
+		}
+	}
+	for name, size := range r.sizes {
+		if parsed, ok := format.ParseName(name); ok && parsed.Shelf == format.Keys && r.stateIn(name, size).Since[message.SOS] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// stateIn is zero for a file of keys that cannot be read.
+func (r *restore) stateIn(name string, size int64) format.State {
+	file, err := r.folder.Read(name)
+	if err != nil {
+		return format.State{}
+	}
+	defer file.Close()
+	_, notes, _ := ledger.Open(file, size)
+	return format.Decode[format.Notes](notes).State
 }
 
 // firstSegments gives the folder's oldest, for each shelf from which a full node deletes in order.
@@ -105,10 +136,7 @@ func (r *restore) planHead(ctx context.Context) (goesOn bool) {
 	} else if theirs == nil && r.sameNode {
 		head = ours
 	}
-	goesOn = head != nil && !slices.ContainsFunc(r.files.File, func(f *zip.File) bool {
-		name, ok := format.ParseName(f.Name)
-		return ok && head.Rank(name) < 0
-	})
+	goesOn = head != nil && r.ledToBy(head)
 	switch {
 	case goesOn && len(head.Line) > len(ours.Line):
 		r.writeHead(*head)
@@ -126,6 +154,14 @@ func (r *restore) planHead(ctx context.Context) (goesOn bool) {
 	return goesOn
 }
 
+// ledToBy reports whether all the backup's files are of a head's history.
+func (r *restore) ledToBy(head *format.Head) bool {
+	return !slices.ContainsFunc(r.files.File, func(f *zip.File) bool {
+		name, ok := format.ParseName(f.Name)
+		return ok && head.Rank(name) < 0
+	})
+}
+
 func (r *restore) writeHead(head format.Head) {
 	for _, name := range []string{format.SpareHeadName, format.HeadName} {
 		r.take(heading, writing(name, format.Small(format.HeadMagic, format.Version, format.Encode(head))))
@@ -140,9 +176,14 @@ func (r *restore) endsLater() bool {
 			last = max(last, name.Segment)
 		}
 	}
+	return r.reaches(last + 1)
+}
+
+// reaches reports whether the backup has some segment, or a later one.
+func (r *restore) reaches(segment uint64) bool {
 	return slices.ContainsFunc(r.files.File, func(f *zip.File) bool {
 		name, ok := format.ParseName(f.Name)
-		return ok && name.Segment > last
+		return ok && name.Segment >= segment
 	})
 }
 
@@ -161,7 +202,7 @@ func withStartsOf(head format.Head, earlier []format.Start) *format.Head {
 		head.Line, next, dropped = slices.Insert(head.Line, at, dropped...), at+len(dropped)+1, nil
 	}
 	for _, start := range dropped {
-		if next > 0 && next < len(head.Line) && head.Line[next].Segment == start.Segment && head.Line[next].From == start.From {
+		if next < len(head.Line) && head.Line[next].Segment == start.Segment && head.Line[next].From == start.From {
 			head.Line, next = slices.Insert(head.Line, next, start), next+1
 		}
 	}

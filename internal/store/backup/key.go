@@ -42,6 +42,11 @@ func (r *restore) planKey() error {
 		return nil
 	}
 	r.sameNode = identity.Public(ours).Equal(r.Key())
+	itsOwn := related && r.ledToBy(withStartsOf(*head, theirHead.Line))
+	if !r.sameNode && itsOwn && ours != nil && r.hasLeft(r.Key()) {
+		r.sameNode, r.done.KeptKey = true, true
+		return nil
+	}
 	lostKey := ours == nil && !unrelated || related && r.ours(identity.DamagedName) != nil && r.ours(identity.SharedName) == nil
 	sent := !r.sameNode && r.hasSent()
 	if sent && !lostKey && !r.OtherNode {
@@ -70,8 +75,18 @@ func (r *restore) planKey() error {
 			r.take(keying, s)
 		}
 	}
-	r.sameNode = r.sameNode || lostKey && related
+	r.sameNode = r.sameNode || itsOwn || lostKey && related
 	return nil
+}
+
+// hasLeft reports whether a key is one of the folder's former ones.
+func (r *restore) hasLeft(key ed25519.PublicKey) bool {
+	for name := range r.sizes {
+		if strings.HasPrefix(name, identity.SharedName) && key.Equal(identity.Public(r.ours(name))) {
+			return true
+		}
+	}
+	return false
 }
 
 // retire keeps a key that is being replaced. As a former key, it can still end the calls that it has made.

@@ -25,7 +25,7 @@ func (n *node) clone() *node {
 func TestAFolderThatOnceHadTheBackupsKeyGetsItBack(t *testing.T) {
 	desk := newNode(t).start().stop()
 	spare := desk.clone().stop()
-	if !spare.restore(desk.backUp()).start().stop().Identity().Equal(desk.Identity()) || len(spare.FormerIdentities()) > 0 {
+	if !spare.restore(desk.start().work(1).stop().backUp()).start().stop().Identity().Equal(desk.Identity()) || len(spare.FormerIdentities()) > 0 {
 		t.Error("a spare from the desk's image has not become the desk")
 	}
 	shelter := newNode(t).start().work(1).stop()

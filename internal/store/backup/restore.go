@@ -24,6 +24,7 @@ type Result struct {
 	Files    int               // of the backup's, that the folder lacked or had otherwise
 	SetAside map[string]string // the new names of the settings and the key that no longer count, by their old ones
 	Revoked  []string          // what Options.Revoke has kept out
+	KeptKey  bool              // the node has since left the backup's key to a copy, and goes on with its own
 	LeftOut  int               // files older than all the folder's, for which the disk had no room
 }
 
@@ -36,7 +37,7 @@ type restore struct {
 	sizes  map[string]int64
 	owner  *owner
 
-	sameNode bool // the folder has the backup's key
+	sameNode bool // the backup is the folder's own, or has its key
 	steps    [phases][]step
 	done     Result
 }

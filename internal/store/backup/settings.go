@@ -46,41 +46,50 @@ func (r *restore) planSettings(ctx context.Context) {
 		files, _ := list(r.dir, dir) // there may be none
 		for _, f := range files {
 			if !backedUp[f.name] && path.Base(f.name) != "lock" && !strings.Contains(f.name, ReplacedSuffix) {
-				r.add(filling, step{name: f.name, asideAs: r.asideName(f.name)})
+				r.add(setting, step{name: f.name, asideAs: r.asideName(f.name)})
 			}
 		}
 	}
 	taken := slices.Collect(maps.Values(r.done.SetAside))
 	for _, f := range r.files.File {
 		if strings.Contains(f.Name, ReplacedSuffix) && isSetting(f.Name) && !exists(r.path(f.Name)) && !slices.Contains(taken, f.Name) {
-			r.take(filling, extracting(ctx, f))
+			r.take(setting, extracting(ctx, f))
 		}
 	}
 }
 
 func (r *restore) planSetting(ctx context.Context, f *zip.File) {
 	s, had := extracting(ctx, f), r.ours(f.Name)
-	if changed := r.changed(f.Name); r.sameNode && r.Revoke != nil && had != nil && changed.After(r.Made) && extract(ctx, io.Discard, f) == nil {
-		if kept, revoked := r.Revoke(f.Name, r.small(f.Name), had); len(revoked) > 0 {
+	if later, changed := r.latest(f.Name); r.sameNode && r.Revoke != nil && later != nil && changed.After(r.Made) && extract(ctx, io.Discard, f) == nil {
+		if kept, revoked := r.Revoke(f.Name, r.small(f.Name), later); len(revoked) > 0 {
 			if r.done.Revoked = append(r.done.Revoked, revoked...); bytes.Equal(kept, had) {
 				return
 			}
 			s = writing(f.Name, kept)
-			s.modified = changed // so that the next restore sees it too
+			s.modified = f.Modified
 		}
 	}
 	if had != nil { // by a copy, so that the node is never without it
-		r.add(saving, writing(r.asideName(f.Name), had))
+		aside := writing(r.asideName(f.Name), had)
+		aside.modified = f.Modified // another node's says nothing of what this one has revoked
+		if info, err := os.Stat(r.path(f.Name)); err == nil && r.sameNode {
+			aside.modified = info.ModTime()
+		}
+		r.add(saving, aside)
 	} else if exists(r.path(f.Name)) {
 		s.asideAs = r.asideName(f.Name)
 	}
-	r.take(filling, s)
+	r.take(setting, s)
 }
 
-// changed is when a setting was last written. A restored one has the time that it had in its backup.
-func (r *restore) changed(name string) (at time.Time) {
-	if info, err := os.Stat(r.path(name)); err == nil {
-		at = info.ModTime()
+// latest returns a setting as it was last changed, which a restore may since have set aside. A restored one has the
+// time that it had in its backup.
+func (r *restore) latest(name string) (data []byte, changed time.Time) {
+	files, _ := list(r.dir, path.Dir(name)) // there may be none
+	for _, f := range files {
+		if (f.name == name || strings.HasPrefix(f.name, name+ReplacedSuffix)) && f.info.ModTime().After(changed) {
+			data, changed = r.ours(f.name), f.info.ModTime()
+		}
 	}
-	return at
+	return data, changed
 }

@@ -27,8 +27,9 @@ const (
 type phase int
 
 const (
-	saving phase = iota // what is about to be replaced
-	keying              // before any message, so that a second try knows whose those are
+	saving  phase = iota // what is about to be replaced
+	setting              // before the key, so that a second try does not take another node's settings for later ones
+	keying               // before any message, so that a second try knows whose those are
 	filling
 	heading // last, since the head says which of the other files count
 	phases

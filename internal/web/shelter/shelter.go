@@ -110,8 +110,11 @@ func keep[T any](s *Shelter, name string, fresh func() string, parse func(string
 		s.Logger.Warn("a secret is replaced by a new one", "file", path, "cause", err)
 	}
 	text = fresh()
+	damaged, _ := os.Stat(path)
 	if err := writeText(path, text); err != nil {
 		s.Logger.Warn("a new secret lasts only until the node stops", "file", path, "cause", err)
+	} else if damaged != nil {
+		_ = os.Chtimes(path, time.Time{}, damaged.ModTime()) // or else a restore takes it for the operator's change
 	}
 	secret, _ = parse(text) // a fresh one is well formed
 	return secret
