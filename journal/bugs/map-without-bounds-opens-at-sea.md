@@ -2,10 +2,10 @@
 
 **Found by** a model tester (`map_without_bounds_opens_at_sea`).
 
-**Cause.** The check of the header allowed bounds that were all zero.
+**Cause.** The pages were given the header's bounds even if they were all zero.
 
-**Fix.** The node refuses that file at its start, like other bad ones, and says how to mend it.
+**Fix.** The node takes them from the tiles that the file's root directory names. A first fix refused the file, which kept an upgraded node from starting, and so from taking SOS.
 
-**Test.** `TestRefusesAFileWithNoBounds`.
+**Test.** `TestAFileWithNoBoundsOpensAtItsTiles`.
 
-**Cost.** A node with such a file no longer starts until it is mended or left out.
+**Cost.** The root directory of a large file names only some of its tiles, so the first view can be smaller than the map.

@@ -2,13 +2,15 @@ package basemap_test
 
 import (
 	"bytes"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
+
+	json "github.com/go-json-experiment/json/v1"
 
 	"floodlight.example/floodlight/internal/web/basemap"
 )
@@ -46,10 +48,26 @@ func TestServesAFileThatWasCopiedOverTheOld(t *testing.T) {
 	expect("with junk in its place", http.StatusOK, larger)
 }
 
-func TestRefusesAFileWithNoBounds(t *testing.T) {
+func TestAFileWithNoBoundsOpensAtItsTiles(t *testing.T) {
+	bounds := func(content []byte) [4]float64 {
+		m, err := basemap.Open(write(t, filepath.Join(t.TempDir(), "county.pmtiles"), content))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer m.Close()
+		w := httptest.NewRecorder()
+		m.ServeAbout(w, nil)
+		var about struct{ Bounds [4]float64 }
+		if err := json.Unmarshal(w.Body.Bytes(), &about); err != nil {
+			t.Fatal(err)
+		}
+		return about.Bounds
+	}
 	content := readSample(t)
+	want := bounds(content)
 	clear(content[102:118])
-	if _, err := basemap.Open(write(t, filepath.Join(t.TempDir(), "county.pmtiles"), content)); err == nil || !strings.Contains(err.Error(), "has no bounds") {
-		t.Errorf("got %v", err)
+	const tileDegrees = 360.0 / (1 << 12)
+	if got := bounds(content); !slices.EqualFunc(got[:], want[:], func(a, b float64) bool { return math.Abs(a-b) < 2*tileDegrees }) {
+		t.Errorf("it opens at %v, want about %v", got, want)
 	}
 }

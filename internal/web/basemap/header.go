@@ -64,8 +64,6 @@ func readHeader(file io.ReaderAt, size int64) (h header, err error) {
 		return h, errors.New("is compressed with something other than gzip")
 	case h.MinZoom > h.MaxZoom || h.Bounds[0] > h.Bounds[2] || h.Bounds[1] > h.Bounds[3]:
 		return h, errors.New("has a damaged header: its bounds or zoom levels are the wrong way round")
-	case h.Bounds == [4]int32{}:
-		return h, errors.New("has no bounds, so the map would open at 0,0; `pmtiles edit` can set them")
 	}
 	return h, nil
 }
@@ -75,8 +73,11 @@ func (h header) describe(file io.ReaderAt) (about, error) {
 	for i, bound := range h.Bounds {
 		a.Bounds[i] = float64(bound) / 1e7
 	}
-	if _, err := h.read(file, h.Root); err != nil {
+	root, err := h.read(file, h.Root)
+	if err != nil {
 		return a, fmt.Errorf("has a damaged directory: %w", err)
+	} else if h.Bounds == [4]int32{} {
+		a.Bounds = boundsOf(root)
 	}
 	var metadata struct {
 		Attribution string `json:"attribution"`
