@@ -38,16 +38,19 @@ type town struct {
 func (w *town) Show(n Note)       { w.tray[n.Tag], w.sounded = n, append(w.sounded, n.Title+"|"+n.Text) }
 func (w *town) Remove(tag string) { delete(w.tray, tag) }
 
-func inTown(t *testing.T, story func(*town)) {
+func inTown(t *testing.T, story func(*town)) { inTownWithSlowDesk(t, 0, story) }
+
+func inTownWithSlowDesk(t *testing.T, by time.Duration, story func(*town)) {
 	synctest.Test(t, func(t *testing.T) {
 		var air inproc.Air
-		open := func(addr radio.Addr) *station.Station {
-			s := must(station.Open(floodlight.Config{Dir: t.TempDir(), Radio: air.NewRadio(inproc.DefaultLimits(addr))}, 0))
+		open := func(addr radio.Addr, behind time.Duration) *station.Station {
+			clock := func() time.Time { return time.Now().Add(-behind) }
+			s := must(station.Open(floodlight.Config{Dir: t.TempDir(), Clock: clock, Radio: air.NewRadio(inproc.DefaultLimits(addr))}, 0))
 			air.SetRange(addr, addr%3+1, true)
 			t.Cleanup(func() { s.Close() })
 			return s
 		}
-		w := &town{t: t, phone: open(1), desk: open(2), stranger: open(3), memory: filepath.Join(t.TempDir(), "news"), tray: map[string]Note{}}
+		w := &town{t: t, phone: open(1, 0), desk: open(2, by), stranger: open(3, 0), memory: filepath.Join(t.TempDir(), "news"), tray: map[string]Note{}}
 		for _, s := range []*station.Station{w.phone, w.desk} {
 			must(0, s.EditTrust(func(keys call.Trust) { keys[trust.Key(w.desk.Node.Status().Identity)] = "County" }))
 		}
@@ -99,6 +102,14 @@ func TestEachChangeOfAnOfficialNoticeSoundsOnce(t *testing.T) {
 		w.announce(w.desk, call.Body{Topic: "boil", Seq: 1, Text: "Boil water", UntilS: time.Now().Unix() + 15})
 		w.expect(2, "Aviso oficial · County|Boil water")
 		w.expect(1)
+	})
+}
+
+func TestASlowDesksOrderSounds(t *testing.T) {
+	inTownWithSlowDesk(t, 5*time.Hour, func(w *town) {
+		w.expect(0)
+		w.announce(w.desk, call.Body{Topic: "go", Seq: 1, Text: "Leave", UntilS: w.desk.Index.Now().Add(4 * time.Hour).Unix()})
+		w.expect(1, "Official notice · County|Leave")
 	})
 }
 

@@ -1,6 +1,7 @@
 package act_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -17,7 +18,7 @@ import (
 
 // hearOrder gives the node a word of the county's on Mill Lane, live.
 func (n *node) hearOrder(key byte, body call.Body, sent, arrived time.Time) {
-	body.Topic, body.Seq = "mill", sent.UnixMilli()
+	body.Topic, body.Seq = "mill", cmp.Or(body.Seq, sent.UnixMilli())
 	id := disk{History: n.History}.idOf(nil, "")
 	n.Arrive(floodlight.Message{ID: id, Kind: floodlight.KindSOS, Origin: append([]byte{key}, make([]byte, 31)...), Sent: sent, Body: body.Encode()}, arrived, false)
 }
@@ -102,5 +103,15 @@ func TestACancellationCannotBeUpdatedIntoAnOrderThatNobodySees(t *testing.T) {
 	}
 	if _, err := desk.UpdateNotice(t.Context(), act.Order{Topic: topic, Text: "Leave after all"}); !errors.Is(err, call.ErrMalformed) {
 		t.Errorf("got %v, and %d orders stand", err, len(inForce(t, desk.index, noon)))
+	}
+}
+
+func TestAnUpdateAtASlowDeskKeepsTheEnd(t *testing.T) {
+	shelter, end := newNode(t, 9), noon.Add(time.Hour).Unix()
+	for i, behind := range []time.Duration{0, 5 * time.Hour, 5 * time.Hour} {
+		shelter.hearOrder(byte(1+min(i, 1)), call.Body{Act: call.Announce, Seq: int64(1 + i), Text: "Leave", UntilS: end}, noon.Add(-behind), noon)
+		if got := inForce(t, shelter.index, noon)[0].EndS(); got != end {
+			t.Errorf("edition %d ends %d s later", i, got-end)
+		}
 	}
 }

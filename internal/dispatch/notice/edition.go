@@ -86,7 +86,7 @@ func (d *edition) whole() bool {
 
 type topic struct{ office, name string }
 
-// said is what an office has said on one topic. It is the same in whatever order the messages were added.
+// said is what an office has said on one topic. But for a moved end, it is the same in whatever order the messages were added.
 type said struct {
 	topic
 	text, withdrawal edition
@@ -94,6 +94,7 @@ type said struct {
 	firstSeq         int64   // of its earliest edition
 	when             float64 // of its latest message
 	contested        bool    // its withdrawal is void: see breakCircles
+	untilS, behindS  int64   // the last end that was heard live, as it was sent, and by how much it was moved
 }
 
 func (s *said) withdrawn() bool {
@@ -127,7 +128,12 @@ func (all topics) add(office string, e floodlight.Entry, body call.Body, when fl
 	if s.when = max(s.when, when); body.Act == call.Withdraw {
 		s.withdrawal.add(e, body, nil)
 	} else {
-		body.UntilS += behind(e, body, when)
+		if !e.Late && body.UntilS != s.untilS { // an update that keeps the end has not set it by its own clock
+			s.untilS, s.behindS = body.UntilS, behind(e, body, when)
+		}
+		if body.UntilS == s.untilS {
+			body.UntilS += s.behindS
+		}
 		s.text.add(e, body, &s.earlier)
 		s.firstSeq = min(s.firstSeq, seqOf(e.Message, body))
 	}
