@@ -21,6 +21,8 @@ const (
 	maxRawTextBytes = 4 * maxTextBytes
 	// maxReasonBytes is what a withdrawal has room for.
 	maxReasonBytes = floodlight.MaxBodyBytes - 200
+	// maxWholeBytes is what the notice with a cancellation's words has room for.
+	maxWholeBytes = call.MaxParts * (floodlight.MaxBodyBytes - 250)
 	// wholeTime is how long all the words of a long cancellation stand as a notice.
 	wholeTime = 24 * time.Hour
 )
@@ -33,6 +35,7 @@ type Bulletin struct {
 	parts    []part // the gravest first. A cancellation has one, which says what it is about, and where
 	reason   string // for a cancellation
 	whole    part   // all its words, if they are too many for a reason
+	cut      bool   // they are too many even for that
 }
 
 // part is the blocks that end together, which make one notice.
@@ -147,7 +150,10 @@ func (b *Bulletin) wordCancel(a *Alert, language string) error {
 	}
 	if all != b.reason || len(all) > maxReasonBytes {
 		text := b.mark(cancelMark + join(paragraphBreak, append(slices.Clone(subjects), all)...))
-		b.whole = part{topic: b.topic + ".words", text: text, until: b.sent.Add(wholeTime), priority: call.Low}
+		if len(text) > maxWholeBytes {
+			text, b.cut = strings.ToValidUTF8(text[:maxWholeBytes], "")+notice.Gap, true
+		}
+		b.whole = part{topic: b.topic + notice.WordsMark, text: text, until: b.sent.Add(wholeTime), priority: call.Low}
 	}
 	b.reason = b.mark(cmp.Or(b.reason, notice.Cancelled))
 	b.keep([]part{{

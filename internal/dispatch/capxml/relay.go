@@ -46,7 +46,7 @@ func (b Bulletin) Relay(desk Desk, replaces []schema.Notice, now time.Time) (Res
 	if b.record.Exercise && (slices.ContainsFunc(replaces, isReal) || slices.ContainsFunc(listed, referred)) {
 		return Result{}, errors.New("the alert is an exercise, and would end a notice that is not marked as one")
 	}
-	steps := []func() error{r.remember, r.publish, r.publishWhole, r.replace, r.settle, r.settle, r.ask}
+	steps := []func() error{r.remember, r.publish, r.replace, r.settle, r.publishWhole, r.settle, r.ask}
 	if b.followFormer(&r.record, listed) {
 		steps = nil
 	}
@@ -136,11 +136,14 @@ func (r *relay) publish() error {
 
 // publishWhole sends the words of a long cancellation as a plain notice, since a withdrawal is only one message.
 func (r *relay) publishWhole() error {
-	if r.whole.text == "" {
+	switch {
+	case r.whole.text == "":
 		return nil
-	} else if r.whole.until.Before(r.now) {
+	case r.whole.until.Before(r.now):
 		r.Notes = append(r.Notes, "The cancellation is over a day old, so only those of its words that fit in one message were sent.")
 		return nil
+	case r.cut:
+		r.Notes = append(r.Notes, "The cancellation has more words than a notice holds, so their end is left out.")
 	}
 	held, err := r.held()
 	old := held[r.whole.topic]

@@ -31,3 +31,40 @@ func TestARegionsLanguageKeepsBlocksWithNoRegion(t *testing.T) {
 		t.Errorf("the text is %q", text)
 	}
 }
+
+func cancelWithAdvice(sentences int) string {
+	return alert(20, "Cancel", "<info><event>Evacuation</event><headline>Go home</headline><instruction>"+strings.Repeat("Boil all water. ", sentences)+"</instruction></info>", 10)
+}
+
+func (d *desk) expectAlone(start string) {
+	d.t.Helper()
+	var standing []string
+	for _, n := range d.notices() {
+		if n.InForce(at(30)) {
+			standing = append(standing, n.Text)
+		}
+	}
+	if len(standing) != 1 || !strings.HasPrefix(standing[0], start) {
+		d.t.Errorf("in force: %.40q, want only %q", standing, start)
+	}
+}
+
+func TestAnOrderThatReplacesALongCancelEndsItsWords(t *testing.T) {
+	first, cancel, again := alert(10, "Alert", nowhere("Evacuation")), cancelWithAdvice(130), alert(30, "Update", nowhere("Leave again"), 10, 20)
+	for _, docs := range [][]string{{first, cancel, again}, {again, cancel, first}, {first, again, cancel, cancel}} {
+		d := newDesk(t)
+		d.read(docs...)
+		d.expectAlone("Leave again")
+		if due, err := d.Implied(); len(due) > 0 || err != nil {
+			t.Errorf("%d withdrawals were not sent: %v", len(due), err)
+		}
+	}
+}
+
+func TestACancelWithMoreWordsThanANoticeHoldsStillCancels(t *testing.T) {
+	d := newDesk(t)
+	if result := d.read(alert(10, "Alert", nowhere("Evacuation")), cancelWithAdvice(5000)); len(result.Notes) != 1 {
+		t.Errorf("the desk is told %q", result.Notes)
+	}
+	d.expectAlone("CANCELLED. Evacuation")
+}

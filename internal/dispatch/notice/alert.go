@@ -27,6 +27,12 @@ type relayed struct {
 	endedBy *alert
 }
 
+// WordsMark follows a cancellation's topic in that of the notice which has all its words.
+const WordsMark = ".words"
+
+// cancels reports whether it is the notice by which a cancellation says what it cancels.
+func (n *relayed) cancels() bool { return n.alert.Cancel && !strings.HasSuffix(n.name, WordsMark) }
+
 // alerts is all that have a topic on a board.
 type alerts struct {
 	byTopic map[topic]*alert

@@ -148,7 +148,7 @@ func (b *Board) find(status floodlight.Status, now time.Time, match func(s *said
 	var all []Notice
 	r := b.reading(status, now)
 	try := func(s *said) {
-		if from := r.alerts.notices[s]; match(s, from != nil && from.endedBy != nil && !from.alert.Cancel) {
+		if from := r.alerts.notices[s]; match(s, from != nil && from.endedBy != nil && !from.cancels()) {
 			if n := r.notice(s); n.Topic != "" {
 				all = append(all, n)
 			}

@@ -84,7 +84,7 @@ func (r *reading) stage(s *said) stage {
 	switch {
 	case s.text.parts == nil, replaced && r.official[topic{s.office, successor}] != nil:
 		return unlisted
-	case n != nil && n.alert.Cancel:
+	case n != nil && n.cancels():
 		if !s.withdrawn() {
 			return unlisted
 		}
@@ -117,7 +117,7 @@ func (r *reading) list() *List {
 		if len(l.notices) == Most {
 			break
 		}
-		if n := r.alerts.notices[s]; n != nil && n.alert.Cancel && (beside[s.topic] || r.toldByAnEnd(n.alert)) {
+		if n := r.alerts.notices[s]; n != nil && n.cancels() && (beside[s.topic] || r.toldByAnEnd(n.alert)) {
 			continue
 		}
 		n := r.notice(s)

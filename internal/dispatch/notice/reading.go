@@ -114,7 +114,7 @@ func (r *reading) sharesOffice() bool {
 // addVerdict adds what other alerts make of a relayed notice.
 func (r *reading) addVerdict(n *Notice, from *relayed) {
 	switch {
-	case from.alert.Cancel:
+	case from.cancels():
 		n.Cancels, n.Stray = true, !slices.ContainsFunc(from.alert.refers, (*alert).known)
 	case from.endedBy != nil:
 		by := r.word(doubt{relayed: from.endedBy.lead()})

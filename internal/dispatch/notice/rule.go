@@ -113,7 +113,22 @@ func judge(from topics) alerts {
 			n.endedBy = n.ender(anyAlert)
 		}
 	}
+	all.endWords(from)
 	return all
+}
+
+// endWords ends the words of each long cancellation that an order has replaced. Until then they are a plain notice.
+func (all alerts) endWords(from topics) {
+	for _, a := range all.byTopic {
+		s := from[topic{a.office, a.name + WordsMark}]
+		if s == nil || s.withdrawn() || len(a.Sections) == 0 {
+			continue
+		}
+		words := &relayed{said: s, Section: a.Sections[0], alert: a}
+		if words.endedBy = words.ender(anyAlert); words.endedBy != nil && !words.endedBy.Cancel {
+			all.notices[s] = words
+		}
+	}
 }
 
 // current reports whether nothing has taken the notice back. It may have expired. That of a cancellation
