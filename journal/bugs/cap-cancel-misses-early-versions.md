@@ -8,4 +8,4 @@
 
 **Test.** `TestTheCancelOfALongCallRefersToItsEarlyVersions`.
 
-**Cost.** A long call's trail is up to five times as large. Versions past the 200th have other identifiers than an earlier release gave them.
+**Cost.** A long call's trail is up to five times as large. Versions past the 200th have other identifiers than an earlier release gave them, so later ones refer to both.

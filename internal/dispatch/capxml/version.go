@@ -136,11 +136,28 @@ func (s stage) after(c schema.Call, last index.Step) stage {
 	return s
 }
 
+// given has the stages that this desk may itself have named, the latest first.
+func given(c schema.Call, own []stage) (all []stage) {
+	const formerSteps = 200 // where the count stopped in the alerts that readers have from earlier releases
+	var former []stage
+	full := len(own) == index.MostSteps
+	for i, s := range slices.Backward(own) {
+		stopped := own[len(own)-1].after(c, c.Trail[i])
+		if all = append(all, s); full {
+			all = append(all, stopped)
+		}
+		if stopped.count = formerSteps; full || s.count >= formerSteps && len(own) > formerSteps {
+			former = append(former, stopped)
+		}
+	}
+	return append(all, former...)
+}
+
 // candidates yields the stages that a desk may have had, the likeliest first: this one's own, and then those that lack fewest messages.
 func candidates(c schema.Call, own []stage) iter.Seq[stage] {
 	return func(yield func(stage) bool) {
-		for i, s := range slices.Backward(own) {
-			if !yield(s) || len(own) == index.MostSteps && !yield(own[len(own)-1].after(c, c.Trail[i])) {
+		for _, s := range given(c, own) {
+			if !yield(s) {
 				return
 			}
 		}
@@ -179,7 +196,7 @@ func versions(c schema.Call) (now version, earlier []version) {
 	now.marks = marks{c.Lapsed, trustOf(c), c.StandIn}
 
 	listed, due := map[version]bool{}, map[version]bool{}
-	for _, s := range slices.Backward(own) {
+	for _, s := range given(c, own) {
 		for _, v := range s.before(now) {
 			if v.standIn == now.standIn && len(due) < mostOwnVersions-1 {
 				due[v] = true

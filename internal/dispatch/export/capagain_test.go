@@ -57,3 +57,19 @@ func TestACallThatEndsWithAnExerciseIsExportedAsOne(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCancelOfALongCallRefersToItsLastVersion(t *testing.T) {
+	help := sos(1, 50, "drifting")
+	messages := []floodlight.Message{help}
+	for i := range int64(1005) {
+		messages = append(messages, say(1, 60+i, call.Update, help))
+	}
+	entries := entriesOf(append(messages, say(1, 2000, call.Cancel, help)))
+	last, cancel := exportCAP(t, t.TempDir(), entries[:len(messages)], nil), exportCAP(t, t.TempDir(), entries, nil)
+	if !refers(cancel, last) {
+		t.Error("it leaves that out")
+	}
+	if last.Identifier = strings.TrimSuffix(last.Identifier, "-1000") + "-200"; !refers(cancel, last) {
+		t.Error("it leaves out the name that an earlier release gave that")
+	}
+}
