@@ -1,6 +1,7 @@
 package act
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -95,6 +96,11 @@ func (w *Writer) withHerEnd(ctx context.Context, id floodlight.ID, r record, who
 		return p.Into == id && p.Stamp == call.Stamp{} && p.Message.Origin.Equal(c.First.Message.Origin)
 	}) {
 		return nil, err
+	}
+	// Practice ends no real call, and one that a desk has split off is another emergency.
+	if was, held := call.Fold(oldID, old.posts, old.reader); c.Exercise != "" && was.Exercise == "" ||
+		held && cmp.Or(was.ContinuedIn, was.JoinedTo) == (floodlight.ID{}) {
+		return nil, nil
 	}
 	in.Version, in.Side, who.Run, who.Resumes = "", call.AsCaller, call.NewRun(), nil
 	if body, refusal := call.Compose(oldID, old.posts, old.reader, who, in); refusal == nil { // or it never was hers

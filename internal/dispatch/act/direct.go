@@ -25,6 +25,8 @@ func (w *Writer) Find(ctx context.Context, name string) (id floodlight.ID, err e
 	return id, cmp.Or(readErr, err)
 }
 
+var errNeedsAll = errors.New("the index has not read all of history")
+
 // compose adds to call.Compose what depends on the crews and on other calls, and the bodies that go to those.
 func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who call.Speaker, in call.Intent) (body call.Body, others []call.Body, err error) {
 	if in.Act == call.Join && in.Into != "" {
@@ -46,17 +48,26 @@ func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who ca
 		return body, others, err
 	}
 	// What is joined to the call may be far older than it.
-	readErr := w.index.ReadAll(ctx, func(v *index.View) {
-		switch in.Act {
-		case call.Join:
+	readErr := w.index.Read(func(v *index.View) {
+		switch others, err = nil, nil; {
+		case v.Reading() && standsAlone(id, r, in.Act):
+		case v.Reading():
+			err = errNeedsAll
+		case in.Act == call.Join:
 			err = checkJoin(v, id, body.Into)
-		case call.Assign:
+		case in.Act == call.Assign:
 			err = nameCrew(v, &body)
 		default:
 			others, err = alongWith(v, id, who, in, body)
 		}
 	})
 	return body, others, cmp.Or(readErr, err)
+}
+
+// standsAlone reports whether a crew's answer undoes no Resolved, which would stand on the joined calls too.
+func standsAlone(id floodlight.ID, r record, act call.Act) bool {
+	c, _ := call.Fold(id, r.posts, r.reader)
+	return (act == call.OnMyWay || act == call.Withdraw) && !slices.ContainsFunc(c.Said, func(said call.Reply) bool { return said.Act == call.Resolved })
 }
 
 func nameCrew(v *index.View, body *call.Body) error {

@@ -61,7 +61,13 @@ func (w *Writer) SignOn(ctx context.Context, who call.Speaker, name string, at *
 // turnBack gives up the jobs that a crew has not finished, so that nobody waits for one that has gone home.
 func (w *Writer) turnBack(ctx context.Context, who call.Speaker, id call.Crew, name string) error {
 	var crew index.Crew
-	if err := w.index.ReadAll(ctx, func(v *index.View) { crew, _ = v.Crew(id, mostGivenUp) }); err != nil {
+	if err := w.index.ReadAll(ctx, func(v *index.View) {
+		crew, _ = v.Crew(id, mostGivenUp)
+		crew.Dormant = slices.DeleteFunc(crew.Dormant, func(job floodlight.ID) bool { // a withdrawal would take back its own close
+			c, _ := v.Call(job, 0)
+			return slices.ContainsFunc(c.Said, func(said call.Reply) bool { return said.Act == call.Close && slices.Contains(who.All(), said.Device) })
+		})
+	}); err != nil {
 		return err
 	}
 	calls := crew.Dormant
@@ -70,7 +76,8 @@ func (w *Writer) turnBack(ctx context.Context, who call.Speaker, id call.Crew, n
 			calls = append(calls, job.Call)
 		}
 	}
-	for _, job := range slices.Backward(calls) {
+	for i, job := range slices.Backward(calls) {
+		who.AfterEnd = i < len(crew.Dormant)
 		_, err := w.Act(ctx, job, who, call.Intent{Act: call.Withdraw, Side: call.AsHelper, Name: name}, "")
 		if err != nil && !errors.Is(err, call.ErrEnded) {
 			return err

@@ -5,6 +5,7 @@ package act
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -99,9 +100,22 @@ func (w *Writer) Act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 	if in.Act == call.Update {
 		until = time.Now().Add(pleaPatience)
 	}
-	defer w.turn(id)()
 	who.Once = call.OnceOf(key, id, in)
-	return w.act(ctx, id, who, in, until)
+	inTurn := func() (Saved, error) {
+		defer w.turn(id)()
+		return w.act(ctx, id, who, in, until)
+	}
+	// It waits for the index out of turn, or it would hold up the caller's plea.
+	for needsAll := in.Act.Directs(); ; needsAll = true {
+		if needsAll {
+			if err := w.index.ReadAll(ctx, func(*index.View) {}); err != nil {
+				return Saved{}, err
+			}
+		}
+		if saved, err := inTurn(); !errors.Is(err, errNeedsAll) {
+			return saved, err
+		}
+	}
 }
 
 func (w *Writer) turn(id floodlight.ID) (done func()) { return w.turnOf(id.Tag()) }

@@ -119,6 +119,8 @@ type Body struct {
 	Restates bool `json:"-"`
 	// Hers says that the sender of a Resolved spoke as the caller, so that a copy of her folder does not sign it as a helper's.
 	Hers bool `json:"-"`
+	// AfterEnd says that a Withdraw is from a crew that signed off once the call had ended. It is news only if that opens again.
+	AfterEnd bool `json:"-"`
 	// Seen is the caller's latest update that the sender of a Resolved or a Close knew of. Any other
 	// update outdates the claim. An id cannot be guessed, so nobody can answer an update in advance.
 	Seen message.ID `json:"-"`
@@ -175,6 +177,7 @@ type actTrailer struct {
 	Earlier   any    `json:"earlier,omitempty"`
 	Restates  any    `json:"restates,omitempty"`
 	Hers      any    `json:"hers,omitempty"`
+	AfterEnd  any    `json:"after_end,omitempty"`
 	Reopen    any    `json:"reopen,omitempty"`
 	Batch     any    `json:"batch,omitempty"`
 	Does      any    `json:"does,omitempty"`
@@ -296,7 +299,7 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 	if does, _ := t.Does.(string); b.Act == Withdraw && Act(does).later() {
 		b.Act, b.Reopen = Act(does), false
 	}
-	b.Hers = t.Hers == true && b.Act == Resolved
+	b.Hers, b.AfterEnd = t.Hers == true && b.Act == Resolved, t.AfterEnd == true && b.Act == Withdraw
 	stamp, _ := t.Stamp.(string)
 	if b.Stamp = parseStamp(stamp); len(b.Stamp.Run) != runLetters {
 		b.Stamp = Stamp{}
@@ -360,7 +363,7 @@ func (b Body) Encode() []byte {
 		actTrailer{
 			Seq: b.Seq, Seen: idText(b.Seen), Topic: b.Topic, UntilS: b.UntilS, Part: b.Part, Parts: b.Parts, noticeTrailer: b.trailer(),
 			Moved: given(b.Moved), Uncounted: given(b.Uncounted), Reopen: given(b.Reopen), Batch: given(b.Batch), Heard: given(b.Heard),
-			CallS: given(b.CallS), Earlier: given(b.Earlier), Restates: given(b.Restates), Hers: given(b.Hers),
+			CallS: given(b.CallS), Earlier: given(b.Earlier), Restates: given(b.Restates), Hers: given(b.Hers), AfterEnd: given(b.AfterEnd),
 			Stamp: given(b.Stamp.String()), Saw: given(b.Saw), Since: given(sinceText(b.Since, b.Stamp.Run)),
 		},
 	}

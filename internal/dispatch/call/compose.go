@@ -29,7 +29,7 @@ func Compose(id floodlight.ID, posts []Post, r Reader, who Speaker, in Intent) (
 	}
 	t, held := newThread(id, posts, r)
 	d := draft{thread: t, who: who, body: body, seen: t.version()}
-	d.body.Act, d.body.Call, d.body.Once = in.Act, id, who.Once
+	d.body.Act, d.body.Call, d.body.Once, d.body.AfterEnd = in.Act, id, who.Once, who.AfterEnd
 	if in.Version != "" {
 		if d.seen, err = parseVersion(in.Version); err != nil {
 			return Body{}, err

@@ -106,6 +106,8 @@ type Speaker struct {
 	Partial bool
 	// Along says that the act is on another call, and reaches this one because they are joined.
 	Along bool
+	// AfterEnd is Body.AfterEnd.
+	AfterEnd bool
 
 	// Once is Body.Once, as OnceOf gives it.
 	Once string
