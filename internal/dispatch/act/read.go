@@ -39,9 +39,9 @@ func (w *Writer) read(ctx context.Context, id floodlight.ID, until time.Time) (r
 	}
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
-	indexed := make(chan answer, 1)
+	indexed, end := make(chan answer, 1), w.node.Status().End
 	go func() {
-		r, err := w.fromIndex(asking, id)
+		r, err := w.fromIndex(asking, id, end)
 		indexed <- answer{r, err}
 		stop()
 	}()
@@ -69,8 +69,8 @@ func (w *Writer) read(ctx context.Context, id floodlight.ID, until time.Time) (r
 }
 
 // fromIndex has the index take in no more history than it must.
-func (w *Writer) fromIndex(ctx context.Context, id floodlight.ID) (r record, err error) {
-	for end, enough := w.node.Status().End, false; !enough && err == nil; {
+func (w *Writer) fromIndex(ctx context.Context, id floodlight.ID, end floodlight.Cursor) (r record, err error) {
+	for enough := false; !enough && err == nil; {
 		err = cmp.Or(ctx.Err(), w.index.Read(func(v *index.View) {
 			r = record{reader: v.Reader(), posts: v.Posts(id), next: v.Continuing(id)}
 			enough = !v.Reading() || v.End() >= end && r.hasAll(id)
