@@ -99,8 +99,12 @@ func (s *server) speak(r *http.Request, from schema.Act, save func(call.Speaker)
 	if len(from.Device) > maxDeviceBytes {
 		return malformed("a device has at most %d bytes", maxDeviceBytes)
 	}
+	who := s.speakerOf(r, from)
+	if err := s.asListed(r, from, &who); err != nil {
+		return err
+	}
 	defer gate.HoldStop(r.Context())()
-	return save(s.speakerOf(r, from))
+	return save(who)
 }
 
 func (s *server) via() string { return cmp.Or(s.station, s.herald.Setting().Name) }

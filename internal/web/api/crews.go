@@ -27,7 +27,7 @@ func (s *server) signOn(w http.ResponseWriter, r *http.Request) error {
 		return forbidden("the role %v needs a device for that", RoleOf(r))
 	}
 	var doc schema.Crew
-	return answerIf(w, &doc, s.speak(r, schema.Act{Device: in.Device}, func(who call.Speaker) error {
+	return answerIf(w, &doc, s.speak(r, schema.Act{Device: in.Device, Intent: call.Intent{Act: call.SignOn}}, func(who call.Speaker) error {
 		id, err := s.writer.SignOn(r.Context(), who, in.Name, in.At, in.Off)
 		if err != nil {
 			return err
@@ -43,7 +43,7 @@ func (s *server) jobs(w http.ResponseWriter, r *http.Request) error {
 	}
 	var doc schema.Jobs
 	return answerIf(w, &doc, s.readCalls(r.Context(), func(v *index.View) {
-		doc = desk.Jobs(v, call.CrewOf(v.Reader().Identity, RoleOf(r).Device(q.values.Get("device"))))
+		doc = desk.Jobs(v, call.CrewOf(v.Reader().Identity, RoleOf(r).CrewDevice(v, q.values.Get("device"))))
 	}))
 }
 

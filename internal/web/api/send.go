@@ -42,6 +42,8 @@ func (s *server) send(w http.ResponseWriter, r *http.Request) error {
 		if kind, body, err = s.vet(r, kind, body, key); err != nil {
 			return err
 		}
+	} else if RoleOf(r) == Desk {
+		body = s.asCalled(body)
 	}
 	return s.save(w, r, kind, body, key)
 }

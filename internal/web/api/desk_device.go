@@ -1,0 +1,55 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index"
+	"floodlight.example/floodlight/internal/web/api/schema"
+)
+
+// Messages carry a device of the role Desk either plain or hashed. A call or a crew goes on in the form in which it began.
+
+// callersDevice is empty too if the node lacks the call. It does not wait for the index.
+func (s *server) callersDevice(id floodlight.ID) string {
+	first, _, _ := s.node.Find(id)
+	return call.Parse(first.Body).Device
+}
+
+// asCalled hashes the device of a raw reply if its call has that hash.
+func (s *server) asCalled(raw []byte) []byte {
+	body := call.Parse(raw)
+	if body.Act == "" || body.Device == "" || s.callersDevice(body.Call) != Desk.Device(body.Device) {
+		return raw
+	}
+	body.Device = Desk.Device(body.Device)
+	return body.Encode()
+}
+
+// CrewDevice is Device, except for a crew that is known by its plain one.
+func (role Role) CrewDevice(v *index.View, device string) string {
+	if role == Desk {
+		if crew, held := v.Crew(call.CrewOf(v.Reader().Identity, device), 0); held || crew.MoreJobs > 0 {
+			return device
+		}
+	}
+	return role.Device(device)
+}
+
+// asListed makes that the speaker's usual device, for what a crew says.
+func (s *server) asListed(r *http.Request, from schema.Act, who *call.Speaker) error {
+	crewsAct := slices.Contains([]call.Act{call.SignOn, call.OnMyWay, call.Withdraw, call.Resolved}, from.Act)
+	if RoleOf(r) != Desk || from.Device == "" || !crewsAct || from.Side == call.AsCaller {
+		return nil
+	}
+	choose := func(v *index.View) {
+		i := slices.Index(who.Devices, Desk.CrewDevice(v, from.Device))
+		who.Devices[0], who.Devices[i] = who.Devices[i], who.Devices[0]
+	}
+	if from.Act == call.SignOn {
+		return s.readCalls(r.Context(), choose)
+	}
+	return s.inRoom(r.Context(), s.lookups, func() error { return s.calls.Read(choose) }) // an answer does not wait for all of history
+}
