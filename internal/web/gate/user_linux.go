@@ -15,6 +15,9 @@ import (
 
 // userAt returns who has the other end of a connection within this machine.
 func userAt(theirs, ours *net.TCPAddr) (uid int, err error) {
+	if uid, found := askKernel(theirs, ours); found {
+		return uid, nil
+	}
 	for range 3 { // a table that changes while it is read can skip a row
 		if uid, err = findSocket("/proc/net/tcp", socketName(theirs.IP.To4(), theirs.Port), socketName(ours.IP.To4(), ours.Port)); err == nil {
 			return uid, nil
