@@ -1,6 +1,7 @@
 package shelter
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"io/fs"
@@ -51,6 +52,10 @@ func (s *Shelter) readTokens() {
 			if s.misses[role]++; misses > 0 {
 				delete(s.misses, role)
 				tokens[role] = keep(s, tokenFile(role), rand.Text, parseToken)
+			}
+		} else if seen && !errors.Is(err, fs.ErrNotExist) {
+			if s.misses[role]++; misses == 1 {
+				s.Logger.Error("a token's file cannot be used, so the old token still works", "file", filepath.Join(folder, tokenFile(role)), "cause", cmp.Or(err, bad))
 			}
 		}
 	}
