@@ -19,12 +19,16 @@ func TestKnownBugOneAddressFillsASmallShelter(t *testing.T) {
 	_, link := u.startShelter("--max-bytes", "1MB")
 	door := strings.Trim(strings.TrimPrefix(link, "https:"), "/")
 	hog, long := newPhone(door, net.IPv4(127, 66, 0, 1)), strings.Repeat("x", 1900)
-	for device, status := 0, http.StatusCreated; status == http.StatusCreated; device++ {
-		status, _ = hog.send(t.Context(), "sos", call.Body{Text: long, Device: fmt.Sprint(device)})
-	}
 	var symptom error
-	if status, answer := newPhone(door, net.IPv4(127, 2, 0, 1)).send(t.Context(), "sos", call.Body{Text: long, Device: "ann"}); status == http.StatusInsufficientStorage {
-		symptom = fmt.Errorf("another resident's SOS got %s", answer)
+	// A full node may find a little more room after a refusal. The hog then takes that too, and the next resident calls.
+	for device, resident := 0, 0; symptom == nil && resident < 20; resident++ {
+		for status := http.StatusCreated; status == http.StatusCreated; device++ {
+			status, _ = hog.send(t.Context(), "sos", call.Body{Text: long, Device: fmt.Sprint(device)})
+		}
+		hers := call.Body{Text: long, Device: fmt.Sprint("resident", resident)}
+		if status, answer := newPhone(door, net.IPv4(127, 2, 0, 1)).send(t.Context(), "sos", hers); status == http.StatusInsufficientStorage {
+			symptom = fmt.Errorf("another resident's SOS got %s", answer)
+		}
 	}
 	knownbug.Shows(t, symptom)
 }
@@ -33,10 +37,8 @@ func TestKnownBugAnotherUserEmptiesTheInbox(t *testing.T) {
 	u := newUser(t)
 	_, address := u.startNode("--api", "127.0.0.1:0")
 	u.run("send", "--api", address, "--sos", "Two on the roof")
-	curl := u.asNobody()
-	curl.Path, curl.Args = "/bin/sh", []string{"sh", "-c", "curl --silent --noproxy '*' -X POST " + address + "/v1/inbox"}
-	out, err := curl.Output()
-	if check(t, err); strings.Contains(string(out), "Two on the roof") {
+	var err error
+	if strings.Contains(u.curlAsNobody("-X", "POST", address+"/v1/inbox"), "Two on the roof") {
 		err = errors.New("she was handed the application's batch")
 	}
 	knownbug.Shows(t, err)

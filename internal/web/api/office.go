@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -14,10 +15,18 @@ import (
 
 type unprovenKey struct{}
 
-// markUnproven notes the requests that no token vouches for.
+// DeskSheetPath is where a node shows the desk's token, so to read it is to speak for the office.
+const DeskSheetPath = "/sheet/desk"
+
+// markUnproven notes the requests that no token vouches for, and keeps other users from the desk's sheet.
 func markUnproven(cfg Config, next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if cfg.Token == "" && r.Method != http.MethodGet && (cfg.DeskToken == nil || !same(takeToken(r), cfg.DeskToken())) {
+		sheet := cfg.DeskToken != nil && r.URL.Path == DeskSheetPath
+		if cfg.Token == "" && (sheet || r.Method != http.MethodGet) && (cfg.DeskToken == nil || !same(takeToken(r), cfg.DeskToken())) {
+			if sheet && gate.FromOtherUser(r.Context()) {
+				refuse(w, forbidden("you are not the node's own user, so add ?token=TOKEN to this address; root finds that in the data folder, as https/desk.token"))
+				return
+			}
 			r = r.WithContext(context.WithValue(r.Context(), unprovenKey{}, true))
 		}
 		next.ServeHTTP(w, r)
@@ -44,12 +53,15 @@ func (s *server) checkUser(ctx context.Context, kind floodlight.Kind, raw []byte
 	}
 	body := call.Parse(raw)
 	official := body.Topic != "" || body.Act == call.Close || body.Act == call.Reopen || body.Reopen || body.Act.Directs()
+	asGuest := strings.HasPrefix(body.Device, call.GuestMark) // which anyone can copy from a message
 	switch {
-	case kind == floodlight.KindSOS && body.Act == "" && !official, body.Act == call.Update, body.Act == call.Cancel:
+	case kind == floodlight.KindSOS && body.Act == "" && !official, gate.KnownAsOwnUser(ctx):
 		return nil
-	case gate.KnownAsOwnUser(ctx), !official && !s.isOffice(), !gate.FromOtherUser(ctx):
+	case (body.Act == call.Update || body.Act == call.Cancel) && !asGuest && (body.Device != "" || s.callersDevice(body.Call) == ""):
+		return nil // with no device, it would speak for all of the node's callers
+	case !official && !s.isOffice(), !gate.FromOtherUser(ctx):
 		return nil
-	case body.Act == call.Resolved || body.Act == call.Note:
+	case (body.Act == call.Resolved || body.Act == call.Note) && !asGuest:
 		if err := s.checkCaller(ctx, body); !errors.Is(err, errCallLost) {
 			return err
 		}

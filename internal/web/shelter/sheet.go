@@ -39,7 +39,7 @@ func (s *Shelter) Sheets() map[string]http.Handler {
 	return map[string]http.Handler{
 		"GET " + SheetPath:           s.sheetFor(api.Resident),
 		"GET " + SheetPath + "/crew": s.sheetFor(api.Crew),
-		"GET " + SheetPath + "/desk": s.sheetFor(api.Desk),
+		"GET " + api.DeskSheetPath:   s.sheetFor(api.Desk),
 	}
 }
 
