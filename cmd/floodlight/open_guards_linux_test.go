@@ -53,3 +53,17 @@ func TestKnownBugEndingClosesARealCallWhereNoExerciseIsKnown(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
+
+func TestKnownBugAnotherUserCancelsACallUnderItsPlainDevice(t *testing.T) {
+	u := newUser(t)
+	_, address := u.startNode("--api", "127.0.0.1:0")
+	u.env = append(u.env, "FLOODLIGHT_API="+address)
+	u.run("trust", "add", "--file", u.write("county.txt", u.run("trust", "key", "County EOC")))
+	anns := address + "/v1/calls/" + u.run("send", "--sos", string(call.Body{Text: "Help", Device: "ann"}.Encode()))
+	u.curlAsNobody(anns+"/acts", "-d", `{"act": "cancel", "device": "ann"}`)
+	var symptom error
+	if strings.Contains(u.curlAsNobody(anns), `"state":"cancelled"`) {
+		symptom = errors.New("she has cancelled a call that root made")
+	}
+	knownbug.Shows(t, symptom)
+}

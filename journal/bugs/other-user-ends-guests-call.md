@@ -8,4 +8,4 @@
 
 **Test.** `TestAnotherUserDoesNotSpeakForAnOfficesGuest`.
 
-**Cost.** One look-up for an update or cancel with no device. She can still copy the device of a call that was made on `--api` or with the desk's token.
+**Cost.** One look-up for an update or cancel with no device. She can still copy the device of a call that was made on `--api` or with the desk's token: `TestKnownBugAnotherUserCancelsACallUnderItsPlainDevice`.
