@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Still open.** A desk with a fast clock takes the others for slow, so its update still puts off the end by its error. It cannot tell which clock is wrong, and the other guess would end an order early.
+**Still open.** A desk with a fast clock takes the others for slow, so its update still puts off the end by its error. It cannot tell which clock is wrong, and the other guess would end an order early: `TestKnownBugAFastDesksUpdatePutsOffTheEnd`.
