@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
 )
 
@@ -70,6 +71,7 @@ func rebuilding(t *testing.T, atOldest func()) (*node, floodlight.ID) {
 	n.flood(2000)
 	id := n.sos("ann", call.Intent{})
 	n.start(watchedDisk{slowDisk{disk: disk{new(*n.History), n}}, atOldest}) // a copy, since it reads on during a send
+	n.Writer = act.NewWriter(disk{n.History, n}, n.index)
 	return n, id
 }
 

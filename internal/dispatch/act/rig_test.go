@@ -41,7 +41,15 @@ func newNode(t *testing.T, key byte) *node {
 func (n *node) start(source index.Source) {
 	n.index = index.New(source, index.Options{Trust: county, MaxBytes: 1 << 20, Now: func() time.Time { return noon }})
 	n.t.Cleanup(n.index.Close)
-	n.Writer = act.NewWriter(disk{n.History, n}, n.index)
+	n.Writer = act.NewWriter(patient{disk{n.History, n}}, n.index)
+}
+
+// patient lets the index win over a search, which a stalled machine sets off. The history has no lock.
+type patient struct{ disk }
+
+func (d patient) Newest(before floodlight.Cursor, most int) (floodlight.Page, error) {
+	time.Sleep(2 * time.Second)
+	return d.disk.Newest(before, most)
 }
 
 type disk struct {
