@@ -10,10 +10,15 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
+| SOS that a node saves before its disk is mounted are hidden after its next start, and signed with another key | no test | [Notes](bugs/late-mount.md). |
+| The index of calls can take the room of a nearly full node's own SOS, which are then refused | no test | The store cannot ask for that room back. |
+| Many tiny files can fill a small disk, or use up its inodes, so that SOS are refused | no test | Packing them failed 5 of 1,881 lives of the store's model, and was left out. |
+| A node that is nearly full of its own messages shows no new order | no test | |
+| On a full disk that also fails or hangs, an SOS can be refused though room could be made | no test | Seeds 31002764 and 31001499 of [the store's model](design/store-model.md), at `8177236a`. |
 | A node whose file `identity` is lost starts with a new key, though it has a sound spare | `TestKnownBugLosingTheFileIdentityPassesForAWishForANewKey` | [Notes](bugs/missing-key-file.md). |
 | A node that is restored on a slow clock can take a new key, and then cannot end its calls | `TestKnownBugRestoredNodeWithASlowClockTakesItselfForACopy` | [Notes](bugs/slow-clock-restore-takes-new-key.md). |
-| A restore can trust a removed key again, if the folder has lost its own key, its trust list has a bad line, or its clock was set back. It can also drop a good key or token, or give a copy its twin's key | no test | [Notes](bugs/restore-revives-stolen-token.md). |
-| A folder of `7fbccfa` that gets its own backup hides later messages until it is upgraded. A restore also leaves out files that a later backup has forgotten | no test | [Notes](bugs/refreshed-spare-loses-calls.md). |
+| A restore can trust a removed key again, if the clock was set back before the removal | no test | [Notes](bugs/restore-revives-stolen-token.md). |
+| A folder of `7fbccfa` that gets its own backup hides later messages until it is upgraded. A restore also leaves out files that a later backup has forgotten | no test | [The first](bugs/restore-hides-old-releases-calls.md), [the second](bugs/refreshed-spare-loses-calls.md). |
 | A backup of folder version 1 or 2 is replaced without a check that the new one has all its messages | no test | [Notes](bugs/backup-replaces-other-key.md). |
 | A disk that stays full for over 4 s costs other nodes' oldest messages, which are not fetched again once there is room. A lifted quota can keep the limit low for a minute | no test | [Notes](bugs/brief-full-disk-drops-calls.md). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
@@ -21,8 +26,8 @@ The testers were models, and so were the authors.
 | A retry from a restored disk is handed over again at a node that has forgotten its id | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` | [Notes](bugs/forgotten-twin.md). Let a retry carry its first time. |
 | After a copy is put back by hand, a follower can get repeats with no `restarted`. On Android and 32-bit ARM the node may not notice the copy at all | `TestKnownBugFollowerGetsRepeatsAfterACopyCutsALogShort`; no test of the second | [Notes](bugs/follower-repeats-after-copy.md). |
 | Reads that fail during a start, or for over a minute, count as damage, and a follower later gets those messages again. Files that a start misses stay hidden until the next | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes`; no test of missing files | [Notes](bugs/long-read-error.md). Put messages back in their old place, and give a start's log its minute. |
-| A node that starts before its disk is mounted signs with another key until it is restarted | no test | [Notes](bugs/late-mount.md). |
 | An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | no test | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
+| A failed write and then a power cut can shut the inbox | no test | The abandoned log passes for another history. |
 | `given_up` can be wrong, with no sign of doubt, after a resume at a node that has forgotten ids, or after damage to both a log and its keys | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`; no test of the resume | [The exact count cannot be known](design/store-mending.md#guesses-were-taken-for-facts) after a resume, but bounds can. Keep each segment's counts in `head`. |
 | A folder that is moved with `cp` keeps the old disk's limit | no test | [Notes](bugs/restored-folder-takes-whole-disk.md). |
 
@@ -31,18 +36,22 @@ The testers were models, and so were the authors.
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
 | An order from a desk with a slow clock can show as expired at a node that gets it in a catch-up | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp` | [Notes](bugs/slow-desk-order-arrives-expired.md). |
+| A notice stands too long if a desk with a fast clock updates it, or one with a slow clock gives its end as a time of day | `TestKnownBugAFastDesksUpdatePutsOffTheEnd`; no test of the second | [Notes](bugs/update-moves-end.md). |
+| A long CAP Cancel's words stand for up to 24 hours beside a new order that does not refer to it | no test | [Notes](bugs/cancel-words-outlast-new-order.md). |
+| An open SOS under only a first or last name hides every check-in of that name from the same phone or screen | `TestKnownBugAnSOSUnderAFirstNameHidesOtherPeoplesCheckIns` | [Notes](bugs/first-name-hides-check-ins.md). |
 | `exercise end` at a node that knows of no exercise offers to close every open call | `TestKnownBugEndingClosesARealCallWhereNoExerciseIsKnown` | Always require `--unmarked`. |
 | A caller's plain `note`, from the API or an earlier release's page, alerts the desk but does not reopen a call that was closed meanwhile | no test | [Notes](bugs/close-over-callers-note.md). |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
-| A backup from between a call and its end reopens it, at a full node that has given up both | no test | |
 | [A desk that lacks one of a caller's updates](bugs/closes-left-open.md) cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | `notice cap` on a full disk, or a disk that fails between two parts, can leave part of a notice | no test | [Notes](bugs/refused-notice-replaces-order.md). |
 | The Go client's `Call` leaves out a call's duplicates, though a close with its version covers them | no test | Found by reading. [`mobile` had the same fault](bugs/mobile-close-ends-unseen-duplicate.md). |
 | A node that has lost the first try gives a retried act another id. If its station's name has changed too, a retried call or check-in becomes a second one | `TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry`, `TestKnownBugARetryIsASecondCallAtANodeThatLostBothItAndItsName` | [Notes](bugs/retry-after-station-set.md). |
+| A helper with the desk's token can count twice, if it answers by both `/v1/calls` and `/v1/messages` | no test | Found by reading. The two routes can give it different devices. |
+| A desk of an earlier release does not show "for someone else", or the place that she left, on a call that continues another under a retry key | no test | |
 | A full desk can raise a false alarm about a station, and a full shelter may not show that a call has reached the desk | `TestKnownBugFullDeskGoesByAStationsOlderWord`, `TestKnownBugReceiptThatIsGivenUpUnreadIsNotShown` | [The desk](bugs/full-desk-misreads-stations.md), [the shelter](bugs/full-shelter-forgets-reached.md). |
 | A call that comes in a catch-up from a slow clock, other than a station's, overstates its wait. The desk marks it | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | |
 | After a shelter's node is wiped, its residents cannot end their calls | no test | A key pair in her browser could sign the end. |
-| If a reader removes exported CAP files, a change of trusted keys can reuse an ended alert's identifier | no test | [Notes](bugs/cap-reopened-call-stays-cancelled.md). |
+| If a reader removes exported CAP files, a change of trusted keys can reuse an ended alert's identifier. A reader that drops exercises misses the end of an unmarked practice call | no test | [The first](bugs/cap-reopened-call-stays-cancelled.md), [the second](bugs/unmarked-exercise-exports-as-actual.md). |
 | A short cursor, into an earlier release's messages, passes unchecked on another history. `missing` can be too low during a catch-up | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked`; no test of `missing` | [Released programs compare those numbers](bugs/bookmarks-and-earlier-releases.md), but a folder with no such history could refuse them. [`missing`](bugs/missing-when-groups-meet.md). |
 
 ### Messages that may never arrive
@@ -88,11 +97,12 @@ The testers were models, and so were the authors.
 | Where laptops are firewalled and [one opens its firewall](bugs/opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | `TestKnownBugLaptopThatOpensItsFirewallWaitsForItsTurn` | The first call is by chance. |
 | [Two nodes that share a weak network and a good one](bugs/stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | One attempt missed a cable that was put back, and trusted forged beacons. |
 
-### Abuse and crowds
+### Abuse, crowds and commands
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| With no token, any user of the machine can read and empty the inbox. Off Linux she can also speak for the office | `TestKnownBugAnotherUserEmptiesTheInbox`; no test off Linux | [Notes](bugs/local-user-speaks-as-county.md). |
+| With no token, any user of the machine can read and empty the inbox, and end calls that were made there. Off Linux she can also speak for the office | `TestKnownBugAnotherUserEmptiesTheInbox`, `TestKnownBugAnotherUserCancelsACallUnderItsPlainDevice`; no test off Linux | [Notes](bugs/local-user-speaks-as-county.md). |
+| A token whose file is overwritten with a malformed one goes on working until a restart. `trust list` on a damaged list does not print the keys that still count | no test | The log tells of the token. |
 | A program that poses as many phones can use up its address's rations, and fill a very small shelter so that it refuses SOS | `TestKnownBugOneAddressFillsASmallShelter` | [Notes](bugs/free-retries.md). |
 | A flood under many keys buries real calls, and pushes them off full phones. False notices push out orders where the desk is not trusted | no test | Keep first the calls that a trusted desk has acted on, and share room by the link of arrival. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
@@ -101,6 +111,8 @@ The testers were models, and so were the authors.
 | A neighbour can make a node say that it has caught up, or take most of a slow radio by false need. Beacons can be forged or flooded, and hide up to 7% of single messages. A new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries | no test | [Notes](design/strangers.md). |
 | Past 256 connections to the API, new readers are turned away. Sends get in | `TestKnownBugReadersBeyondTheCapAreClosed` | [Some cap is needed](bugs/crowd-starves-readers.md). Scale it with the limit on open files. |
 | With 200,000 calls, 300 crews' pages time each other out. Ending an exercise of 90,000 calls takes 283 MB. A read that hangs while calls are indexed holds up all lists | no test | Each list passes over all calls, and an ending's preview is not paged. [The read](bugs/hung-reader-holds-up-others.md). |
+| While the index of calls is rebuilt, a crew's `resolved` and a desk's close wait: 9 s with 250,000 calls | no test | [Notes](bugs/crew-holds-up-her-update.md). |
+| Two nodes that one `inbox --follow` has seen at the same address cannot then be read at once | `TestKnownBugTwoNodesThatAFollowerSawShareALedger` | [Notes](bugs/follower-changes-ledger.md). |
 
 ### The pages and the app
 
@@ -130,7 +142,7 @@ These miss an aim for speed, and break no promise.
 - `tidewater-mixed` [went from 14.7 to 19.3 s](design/heavy-valley.md#the-whole-valleys), in one run each. Its tail is probably [that of its unluckiest slow phone](design/plentiful-air.md#tidewater-mixed). `town` 11003 took 2.6 s, where other seeds take 1.
 - Real processes at 22 to a core, and new seeds of the three `tidewater` valleys. `long-absence` 903, and `town` 2701 at 1,300 a second, kept every promise at `589ba4c`, and `tidewater-heavy` 7310 did at `e3c66b8`.
 - A node of `04a729d` does not say why it cannot link. Off Linux, [a drill's backup](bugs/drill-backup-of-running-node.md) does not wait for its node to stop.
-- [Each start that saves a message](bugs/short-starts-use-up-files.md) leaves small files, which every later start syncs. Only the `own` ones are packed. Before that, the 1,000th start took about 0.7 s.
+- [Each start that saves a message](bugs/short-starts-use-up-files.md) leaves three small files, which every later start syncs. The 1,000th took about 0.7 s.
 - With IPv6 off, six laptops that each had Wi-Fi and a cable to one network sent 122 datagrams a second, where they used to send 16. Answers to deaf laptops grow as their number times that of the others.
 - A read that finds a new reply [folds its call whole](design/index-of-calls.md#a-flood-of-replies), so a live flood on one call makes each read dearer.
 - On a trial build, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed. `shelter` 206 misses its 5 s for SOS. Two builds near [the price of the dearest air](design/dearest-air.md) broke reach on `town-air` 202, and the cause is not proved.
