@@ -152,5 +152,9 @@ func forHelper(c *call.Call, language say.Language) Note {
 	if lapsed {
 		title = say.StillGoing
 	}
-	return Note{Title: title.In(language), Text: text(language, quote(hers, language), quote(latest, language)), version: digest(c.State, lapsed, ids), sequel: true}
+	quotes := []string{quote(hers, language), quote(latest, language)}
+	if len(quotes[0]) > len(quotes[1]) && len(quotes[0])+len(quotes[1]) >= mostLetters { // so that the cut falls in the longer
+		slices.Reverse(quotes)
+	}
+	return Note{Title: title.In(language), Text: text(language, quotes...), version: digest(c.State, lapsed, ids), sequel: true}
 }
