@@ -6,6 +6,6 @@
 
 Making notes pleas on the mesh was rejected: releases would disagree on which calls are open. So a plain note that arrives after a close alerts the desk, and reopens nothing.
 
-**Test.** `TestACloseDoesNotStandOverTheCallersNote`. **Cost.** Her "thank you" also undoes a crew's "resolved".
+**Test.** `TestACloseDoesNotStandOverTheCallersNote`. **Cost.** Her "thank you" also undoes a crew's "resolved", [unless she has seen that](thanks-send-crew-back.md).
 
 At first her note and her other news could overtake each other in the outbox. `TestPagesSaveEachWordOnceAndAlertAllOthers` found that.

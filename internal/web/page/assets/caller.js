@@ -137,6 +137,14 @@ export class Caller {
     this.#open.edit((all) => Object.assign(all.find((call) => call.id === id)?.told ?? {}, { danger: inDoubt }));
   }
 
+  /**
+   * Whether she has ended a call, or is shown that someone calls it resolved. She then has a button to ask for help again, and a note does not.
+   * @param {Call} call
+   */
+  takesForOver({ id, said_resolved, asked_again }) {
+    return said_resolved > 0 || ending(id, this.#outbox.pending) || (this.#ended.has(id) && !asked_again);
+  }
+
   startAfresh() {
     this.#cutShort.set(null);
   }

@@ -112,7 +112,7 @@ function sendReply(call, reply) {
   if (reply.intent.act === "update") return stillNeeded(call, reply.text);
   if (isHers(call) && (reply.text || reply.intent.act === "resolved")) details.mayHaveMoved();
   watch.add(call);
-  outbox.send(call.mine && reply.intent.act === "note" ? noteAsNews(call, reply) : reply);
+  outbox.send(call.mine && reply.intent.act === "note" && !caller.takesForOver(call) ? noteAsNews(call, reply) : reply);
   if (reply.intent.act === "on_my_way") crew.setsOut(call);
   draw();
 }
@@ -345,7 +345,7 @@ async function refresh() {
   const ended = polls.begin();
   const [watched, { saves }] = [watch.ids, caller];
   const { value: board, status } = await requestBoard(boardQuery(watched));
-  const poll = ended();
+  const poll = ended(Boolean(board));
   if (poll === "late") steadily(() => showCondition(["bad", say.away], [["bad", say.awayNotice]]));
   if (poll !== "latest") return;
   // A hidden page with no call or job to watch for asks for nothing, so it costs no battery and the node can drop its index.

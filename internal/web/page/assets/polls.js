@@ -9,12 +9,13 @@ export class Polls {
 
   /**
    * Only the latest request is for what the screen now asks. But a user who keeps asking must still learn that no answer comes.
-   * @returns {() => "latest" | "overtaken" | "late"} to call when the request has ended
+   * @returns {(answered: boolean) => "latest" | "overtaken" | "late"} to call when the request has ended
    */
   begin() {
     const poll = ++this.#latest;
     this.#waitingSince ??= performance.now();
-    return () => {
+    return (answered) => {
+      if (answered && this.#waitingSince !== undefined) this.#waitingSince = performance.now();
       if (poll !== this.#latest) return performance.now() - (this.#waitingSince ?? Infinity) >= patienceMs ? "late" : "overtaken";
       this.#waitingSince = undefined;
       return "latest";

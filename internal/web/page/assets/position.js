@@ -195,10 +195,13 @@ function findDegrees(written, spanish) {
   const [, before, bare = "", after] = /^(\p{L}+\s+)?([^\p{L}]*?)(\s+\p{L}+)?$/u.exec(run) ?? [];
   const [found, plain] = [readDegrees(run, spanish, false), readDegrees(bare, spanish, false)];
   const [among, signed] = [hasWords(written.split(run)), /[-−]\d/.test(bare)];
-  const agree = found.some(({ at }) => plain.some((other) => samePlace(at, other.at)));
-  const hers = (among && !(before && after)) || (signed && !agree);
+  const agreed = plain.filter(({ at }) => found.some((other) => samePlace(at, other.at)));
+  const hers = (among && !(before && after)) || (signed && agreed.length === 0);
   if (plain.length === 0 || !hers || /LAT|LON|LNG/i.test(run)) return { degrees: run, found };
-  return { degrees: bare, found: signed ? plain : [...plain, ...found] };
+  if (signed) return { degrees: bare, found: [...agreed, ...plain] };
+  // Numbers with no sign need a hemisphere, but hardly one that comes last and makes the second their latitude.
+  if (after && !found.some(({ at }) => plain.some((other) => Math.abs(at.lat) === Math.abs(other.at.lat)))) return { degrees: bare, found: [...plain, ...found] };
+  return { degrees: (before ?? after)?.trim().length === 1 ? run : bare, found: [...found, ...plain] };
 }
 
 /** @param {string} written gives its links, unless none of them gives a place */

@@ -17,7 +17,7 @@ import { say } from "./words.js";
  * @import { Part } from "./details.js"
  * @import { Exercise } from "./exercise.js"
  * @import { OwnForm } from "./form.js"
- * @import { Board } from "./node.js"
+ * @import { Board, Call } from "./node.js"
  * @import { Outbox } from "./outbox.js"
  * @import { Sheet } from "./sheet.js"
  */
@@ -31,8 +31,8 @@ export class SOS {
   #gaveUp = false;
   /** A position was found long after she asked for it, and waits for the node to say how her call stands. */
   #lateFix = false;
-  /** Someone has said that her call is resolved, and she has not said otherwise. */
-  #helped = false;
+  /** @type {Call[]} hers that someone has called resolved, where she has not said otherwise */
+  #helped = [];
   /** Her form has words that she began while the button was real. */
   #inEarnest = new Stored("in-earnest", false);
   /** It has words that she began as practice. */
@@ -101,7 +101,7 @@ export class SOS {
     const { caller, alerts } = this.#page;
     this.#lateFix = false;
     if (this.#owed.get() && this.calling) {
-      if (outcome === "taken" && !this.#helped) caller.sendFix(this.#practice);
+      if (outcome === "taken" && !this.#helped.some(({ exercise }) => exercise === this.#practice)) caller.sendFix(this.#practice);
       else alerts.tell({ taken: say.fixAfterHelp, offered: say.fixUnsent, failed: say.fixFailed }[outcome], false);
     }
     this.#owed.set(false);
@@ -111,7 +111,7 @@ export class SOS {
   /** @param {Board} board */
   update({ my_calls, reading }) {
     if (reading) return;
-    this.#helped = my_calls.some((call) => isHers(call) && (call.said_resolved > 0 || call.replies.some(({ act, lapsed }) => act === "resolved" && lapsed)));
+    this.#helped = my_calls.filter((call) => isHers(call) && (call.said_resolved > 0 || call.replies.some(({ act, lapsed }) => act === "resolved" && lapsed)));
     if (this.#lateFix) this.#endSearch("taken");
   }
 

@@ -170,7 +170,7 @@ async function refresh() {
   for (const part of [notices, news]) part.addTo(query);
   /** @type {[Answer<Desk>, Answer<Board>]} */
   const answers = await Promise.all([request(`/v1/desk?${list.query}`), requestBoard(query)]);
-  const poll = ended();
+  const poll = ended(answers.every(({ value }) => value));
   if (poll === "late") {
     fault ??= { text: explain({}) };
     redraw();

@@ -13,6 +13,8 @@ import * as words from "../words.js";
 const { say } = words;
 const mostKept = 1000;
 const mostNamed = 3;
+/** Only so many of these alerts come before the desk's alarms. */
+const mostAhead = 2;
 
 /** @param {Heard} word */
 const heading = ({ practice, life, code }) => [practice && say.practice, life && say.lifeTag, code].filter(Boolean).join(" ");
@@ -47,14 +49,15 @@ export class News {
 
   /**
    * @param {(id: string) => void} choose
-   * @returns {Alert[]} the oldest first, so that a new one moves none
+   * @returns {Alert[]} new calls with a life in danger, and then the oldest first
    */
   alerts(choose) {
     const { unseen, more } = this.#stored.get();
     /** @type {Map<string, [Heard, ...Heard[]]>} */
     const groups = new Map();
     for (const word of unseen) if (!groups.get(groupOf(word))?.push(word)) groups.set(groupOf(word), [word]);
-    const alerts = [...groups].map(([group, all]) => (group === all[0].call ? this.#ofCall(all, choose) : this.#ofNewCalls(all, choose)));
+    const alerts = [...groups].sort(([a], [b]) => Number(b === "life") - Number(a === "life"))
+      .map(([group, all], i) => ({ ...(group === all[0].call ? this.#ofCall(all, choose) : this.#ofNewCalls(all, choose)), last: i >= mostAhead }));
     const acknowledge = () => this.#stored.edit((all) => (all.more = false));
     return more ? [...alerts, { key: "more news", title: "More has come than these alerts can name. Look through the open calls.", acknowledge }] : alerts;
   }
