@@ -100,3 +100,10 @@ func TestOldNewsHidesNoNewLifeInDanger(t *testing.T) {
 	p.say(call.Body{Text: "Not breathing", Device: "hers", Danger: call.Life})
 	desk.See("#alerts li:first-child", "Not breathing")
 }
+
+func TestTheDeskIsAlertedToWhatCameDuringItsUpgrade(t *testing.T) {
+	_, p := newDesk(t)
+	p.say(call.Body{Text: "Not breathing", Device: "hers"})
+	desk := p.openDesk(laptop, `localStorage["floodlight.desk-plea"] = '{"newest":"0","unseen":""}'`)
+	desk.See("#alerts", "Not breathing")
+}

@@ -25,8 +25,14 @@ const groupOf = ({ post, call, life, practice }) => (post.id !== call ? call : l
 /** @param {Heard} word */
 const line = ({ post }) => (post.act === "update" ? { text: words.news(post) } : { by: post, text: [words.replied(post), post.text].filter(Boolean).join(". ") });
 
+/** Where the alerts of an earlier release left off. It kept the place just after the latest plea. */
+function earlierPlace() {
+  const { newest, unseen } = new Stored("desk-plea", { newest: "", unseen: "" }).get();
+  return unseen && newest !== "0" ? `${BigInt(newest) - 1n}` : newest;
+}
+
 export class News {
-  #stored = new Stored("desk-news", { since: "", unseen: /** @type {Heard[]} */ ([]), more: false });
+  #stored = new Stored("desk-news", { since: earlierPlace(), unseen: /** @type {Heard[]} */ ([]), more: false });
 
   /** @param {URLSearchParams} query */
   addTo(query) {
