@@ -49,11 +49,14 @@ func (s *Store) limitByQuota(free int64, known bool) retention.Limit {
 	if known && reach > s.reached+more || s.diskBytes() > s.quota+more || s.seconds-s.lastRefusal >= quotaRounds {
 		s.quota = 0
 	}
-	if s.quota == 0 || s.lastRefusal-s.firstRefusal < fullRounds {
+	if s.quota == 0 || s.lastRefusal-s.firstRefusal < fullRounds && s.canWait() {
 		return retention.Unlimited
 	}
 	return retention.Limit(s.quota)
 }
+
+// canWait reports whether the reserve has room for the owner's SOS meanwhile.
+func (s *Store) canWait() bool { return s.reserve >= s.wantedReserve()/2 }
 
 // softened is the limit for now, of a folder that the disk allows so much.
 func (s *Store) softened(allowed retention.Limit, free int64) retention.Limit {
@@ -66,7 +69,7 @@ func (s *Store) softened(allowed retention.Limit, free int64) retention.Limit {
 	switch runningOut := waited > 0 && s.quota == 0 && grown > max(free, 4*segment.SectorBytes); {
 	case !s.pinched:
 		return allowed
-	case waited < fullRounds && !runningOut:
+	case waited < fullRounds && !runningOut && s.canWait():
 		return s.limit
 	}
 	return min(s.limit, max(allowed, retention.Limit(s.diskBytes()+free)))
