@@ -67,8 +67,8 @@ func TestARetryFindsATryThatWasSignedAsAHelper(t *testing.T) {
 	}
 }
 
-func TestALostCallAndTheOneThatContinuesItAreOneRow(t *testing.T) {
-	for device, want := range map[string][2]int{"ann": {1, 0}, "stranger": {2, 1}} {
+func TestHerCancelEndsALostCallWithTheOneThatContinuesIt(t *testing.T) {
+	for device, want := range map[string][2]int{"ann": {2, 0}, "stranger": {2, 1}} {
 		n, restored := newNode(t, 9), newNode(t, 9)
 		old := n.sos("ann", call.Intent{Danger: call.Life})
 		n.say("ann", old, call.Update)

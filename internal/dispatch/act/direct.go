@@ -99,7 +99,7 @@ func checkJoin(v *index.View, id, into floodlight.ID) error {
 func leadsTo(g *index.Group, id floodlight.ID) bool {
 	into := map[floodlight.ID]floodlight.ID{}
 	for _, c := range append(g.Others(), g.Call) {
-		into[c.First.Message.ID] = cmp.Or(c.JoinedTo, c.ContinuedIn)
+		into[c.First.Message.ID] = c.JoinedTo
 	}
 	at, head := g.First.Message.ID, cmp.Or(g.Main, &g.Call).First.Message.ID
 	for left := len(into); left > 0 && at != id && at != head; left-- {

@@ -43,3 +43,13 @@ func TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry(t *testing.T) {
 	}
 	knownbug.Shows(t, twoIDs(tries))
 }
+
+func TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows(t *testing.T) {
+	n, restored := newNode(t, 9), newNode(t, 9)
+	restored.again("ann", n.sos("ann", call.Intent{}), "At the church", "")
+	var symptom error
+	if restored.hear(n).rows("").Total == 2 {
+		symptom = errors.New("she has two open rows")
+	}
+	knownbug.Shows(t, symptom)
+}

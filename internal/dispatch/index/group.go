@@ -30,11 +30,6 @@ func joinsOf(r *row) []link {
 	return []link{{joinTable, r.into.Tag(), []byte{}}}
 }
 
-// goesInto lets a caller join only calls of her own.
-func (r *row) goesInto(main *row) bool {
-	return r.into == main.id && (!r.is(continued) || r.sender == main.sender && r.phone == main.phone)
-}
-
 // covers reports whether a call may stand for one that is joined into it. No call is hidden behind
 // one that has ended without it, and no real one behind practice. One that was closed alone has a row by which to reopen it.
 func (r *row) covers(duplicate *row) bool {
@@ -44,7 +39,7 @@ func (r *row) covers(duplicate *row) bool {
 // target is the call that one is joined into, or nil if the node has none to show.
 func (v *View) target(r *row) *row {
 	if r.joined() {
-		if into := rowOf(v.tx, r.into); into != nil && into.is(shown) && r.goesInto(into) {
+		if into := rowOf(v.tx, r.into); into != nil && into.is(shown) {
 			return into
 		}
 	}
@@ -54,7 +49,7 @@ func (v *View) target(r *row) *row {
 // joinedInto returns the calls whose target one is. Anyone can make up an id with the same tag.
 func (v *View) joinedInto(main *row) (all []*row) {
 	for key := range v.tx.Under(joinTable, main.id.Tag()) {
-		if r := rowAt(v.tx, floodlight.Cursor(key.B)); r.goesInto(main) {
+		if r := rowAt(v.tx, floodlight.Cursor(key.B)); r.into == main.id {
 			all = append(all, r)
 		}
 	}

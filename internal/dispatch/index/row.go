@@ -42,16 +42,15 @@ func phoneOf(device string) uint64 {
 type marks uint16
 
 const (
-	shown     marks = 1 << iota // there is a call to show, and not only replies to one
-	placed                      // it has a position
-	reopened                    // see call.Call
-	practice                    // it is marked as part of an exercise
-	standIn                     // its first message is missing
-	late                        // that came by catch-up
-	official                    // it depends on the trusted keys
-	ownKey                      // it is under the node's key, whose messages are never given up
-	moved                       // she has left its position
-	continued                   // it is its caller who joined it, and no desk
+	shown    marks = 1 << iota // there is a call to show, and not only replies to one
+	placed                     // it has a position
+	reopened                   // see call.Call
+	practice                   // it is marked as part of an exercise
+	standIn                    // its first message is missing
+	late                       // that came by catch-up
+	official                   // it depends on the trusted keys
+	ownKey                     // it is under the node's key, whose messages are never given up
+	moved                      // she has left its position
 )
 
 var states = [...]call.State{call.StateOpen, call.StateCancelled, call.StateResolved, call.StateClosed}

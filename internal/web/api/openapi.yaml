@@ -1027,7 +1027,7 @@ components:
         danger_by: { type: string, description: "The office, if the danger is a desk's word." }
         said_danger: { type: string, enum: [life], description: "The caller's own word." }
         assignments: { type: array, items: { $ref: "#/components/schemas/Assignment" } }
-        joined_to: { $ref: "#/components/schemas/ID", description: "The call of which a desk says that this is a duplicate, or the one by which its caller continued it when her node had lost it." }
+        joined_to: { $ref: "#/components/schemas/ID", description: "The call of which a desk says that this is a duplicate." }
         state: { $ref: "#/components/schemas/State" }
         closed_by: { type: string, description: The name of the trusted key that closed it. }
         reopened: { type: boolean, description: "It is open, and a trusted key had closed it. Claims from before that do not count." }

@@ -67,7 +67,7 @@ type Call struct {
 	DangerBy     string         `json:"danger_by,omitzero"`   // the office, if Danger is a desk's word
 	SaidDanger   call.Danger    `json:"said_danger,omitzero"` // the caller's own
 	Assignments  []Assignment   `json:"assignments,omitzero"`
-	JoinedTo     ID             `json:"joined_to,omitzero"`      // the call of which a desk, or its caller, says that it is a duplicate
+	JoinedTo     ID             `json:"joined_to,omitzero"`      // the call of which a desk says that it is a duplicate
 	WasAt        *call.Position `json:"was_at,omitzero"`         // the last position of a caller who has moved
 	Stale        bool           `json:"position_stale,omitzero"` // she has written since she gave her position
 	ForOther     bool           `json:"for_other,omitzero"`      // it was made for someone other than its sender
@@ -128,7 +128,7 @@ func FromCall(c index.Call) Call {
 	if c.State == call.StateOpen && c.Coming+c.SaidResolved > 0 {
 		doc.TakenUntil = c.TakenUntil
 	}
-	doc.Code, doc.Grid, doc.JoinedTo = c.Code.String(), c.At.Grid(), ID(cmp.Or(c.JoinedTo, c.ContinuedIn))
+	doc.Code, doc.Grid, doc.JoinedTo = c.Code.String(), c.At.Grid(), ID(c.JoinedTo)
 	doc.Danger, doc.DangerBy, doc.SaidDanger = c.Danger, c.DangerBy, c.SaidDanger
 	for _, a := range c.Assignments {
 		doc.Assignments = append(doc.Assignments, Assignment{a.Crew, a.CrewName, a.Verified, a.Text, a.State, a.Due})
