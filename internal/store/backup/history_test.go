@@ -146,12 +146,13 @@ func TestASpareThatGetsEachDaysBackupKeepsTheLatestCalls(t *testing.T) {
 func TestAFolderWithRoomKeepsWhatItsBackupHasGivenUp(t *testing.T) {
 	t.Parallel()
 	desk := newNode(t).start().hear(900)
+	desk.handOver() // which can push a file out
 	monday := desk.history()
-	desk.handOver()
 	spare := newNode(t).limited(roomy).restore(desk.backUp())
-	tuesday := desk.hear(500).history()
-	desk.handOver()
-	spare.restore(desk.stop().backUp())
+	desk.hear(500).handOver()
+	tuesday := desk.history()
+	spare.restore(desk.backUp())
+	desk.stop()
 	for range 2 {
 		spare.start().Maintain()
 		spare.hasOnce(monday).hasOnce(tuesday)
