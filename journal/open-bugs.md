@@ -12,11 +12,12 @@ The testers were models, and so were the authors.
 | --- | --- | --- |
 | SOS that a node saves before its disk is mounted are hidden after its next start, and signed with another key | no test | [Notes](bugs/late-mount.md). |
 | The index of calls can take the room of a nearly full node's own SOS, which are then refused | no test | The store cannot ask for that room back. |
-| Many tiny files can fill a small disk, or use up its inodes, so that SOS are refused | no test | Packing them failed 5 of 1,881 lives of the store's model, and was left out. |
+| Many tiny files can fill a small disk, or use up its inodes, so that SOS are refused | no test | Packing them failed 5 of 1,881 lives of the store's model, and was left out. The cause is not traced, and may be in today's store too. |
 | A node that is nearly full of its own messages shows no new order | no test | |
 | On a full disk that also fails or hangs, an SOS can be refused though room could be made | no test | Seeds 31002764 and 31001499 of [the store's model](design/store-model.md), at `8177236a`. |
 | A node whose file `identity` is lost starts with a new key, though it has a sound spare | `TestKnownBugLosingTheFileIdentityPassesForAWishForANewKey` | [Notes](bugs/missing-key-file.md). |
 | A node that is restored on a slow clock can take a new key, and then cannot end its calls | `TestKnownBugRestoredNodeWithASlowClockTakesItselfForACopy` | [Notes](bugs/slow-clock-restore-takes-new-key.md). |
+| A restore onto a spare can take the spare's old settings for later removals, and leave out a good key | no test | |
 | A restore can trust a removed key again, if the clock was set back before the removal | no test | [Notes](bugs/restore-revives-stolen-token.md). |
 | A folder of `7fbccfa` that gets its own backup hides later messages until it is upgraded. A restore also leaves out files that a later backup has forgotten | no test | [The first](bugs/restore-hides-old-releases-calls.md), [the second](bugs/refreshed-spare-loses-calls.md). |
 | A backup of folder version 1 or 2 is replaced without a check that the new one has all its messages | no test | [Notes](bugs/backup-replaces-other-key.md). |
@@ -41,6 +42,8 @@ The testers were models, and so were the authors.
 | An open SOS under only a first or last name hides every check-in of that name from the same phone or screen | `TestKnownBugAnSOSUnderAFirstNameHidesOtherPeoplesCheckIns` | [Notes](bugs/first-name-hides-check-ins.md). |
 | `exercise end` at a node that knows of no exercise offers to close every open call | `TestKnownBugEndingClosesARealCallWhereNoExerciseIsKnown` | Always require `--unmarked`. |
 | A caller's plain `note`, from the API or an earlier release's page, alerts the desk but does not reopen a call that was closed meanwhile | no test | [Notes](bugs/close-over-callers-note.md). |
+| A call that its node has lost, and the one that continues it, are two rows, of which the first has her old place | `TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows` | [Notes](bugs/lost-call-continued-makes-two.md). |
+| A caller who objects to "resolved" with only a note alerts the crew and the desk, but the job stays done | no test | |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
 | [A desk that lacks one of a caller's updates](bugs/closes-left-open.md) cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | `notice cap` on a full disk, or a disk that fails between two parts, can leave part of a notice | no test | [Notes](bugs/refused-notice-replaces-order.md). |
@@ -72,6 +75,8 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
+| On very slow shared air, a catch-up can make live SOS late | no test | The mesh's own queue passes for jitter. At 400 kbit/s they took 42 s, and 21 s at `8177236a`. |
+| A full phone of `b099ad5` that names messages which nobody has can hold up SOS behind a full relay | no test | The fetch waits for those keys. `8177236a` did not. |
 | Status that is saved where the air is quiet can choke a crowd further on, and come minutes late | `TestKnownBugStatusFromQuietAirChokesAFarCrowd` | [Two attempts failed](bugs/far-crowd.md). |
 | [Hubs in series](bugs/hubs-in-series.md) are late on 9 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | A link between hubs that is worth less cured that, and made `rooftops` and `aachen` worse. |
 | [`aachen`](bugs/hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |
@@ -120,6 +125,7 @@ The testers were models, and so were the authors.
 | --- | --- | --- |
 | A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | Chromium allows no service worker there. |
 | After a reboot, [the app](design/android-courier.md) sends an unsaved SOS, but gets no position until it is opened | no test | |
+| Degrees east of Greenwich that are followed by "west side" offer the right place last | no test | [Notes](bugs/compass-word-as-hemisphere.md). |
 | Holding SOS in two tabs at one instant makes two calls | no test | [Notes](bugs/pages-left-as-they-are.md). |
 | A desk's row can move just as it is clicked, and K can acknowledge an alert of that same instant. A crew's alert quotes only the later of two updates that come together | no test | [Notes](bugs/rows-move-under-pointer.md). |
 | A latitude that has lost its minus is not asked about, if the browser knows no earlier place and its node has no position | no test | [Notes](bugs/lost-minus-at-a-station.md). |
@@ -156,6 +162,8 @@ These miss an aim for speed, and break no promise.
 - Leads on disks: on an aborted ext4, `status` never names the disk; `station set` fails on a full folder, yet takes effect; on Windows, [`Close` may wait for a hung read](bugs/close-waits-for-hung-read.md).
 - Leads in calls, mostly from reading: a retry by code may meet a newer call of that code; a stale close of a joined row may close only its duplicates; `close --undo` may reopen a duplicate that was closed singly; a removed desk's receipts are not repeated before a restart; `export --from end --follow` may miss a change of trust across a restart; a restored desk's alarm once named an old call.
 - [A firewalled hub](bugs/firewalled-hub.md) has not been tried in series. Nothing checks a CAP alert's signature, or the APK that one phone gives another.
+- Leads in the pages, from reading: "Say that a life is in danger" on a practice call for someone else may go as practice; stopping news after a restore may tick that box.
+- Of 574 plain random worlds from seed 900, reach broke in 973, 1052, 1098, 1269 and 1313, as at `8177236a`, and at `5ce451bd` also in 1011. None is traced.
 
 ## No fix
 
