@@ -53,6 +53,10 @@ type Store struct {
 	judge  Orders
 	folder *vfs.Pool
 
+	hiding               *hiding // nil unless the folder is a real one
+	lookingAtPath        *task[bool]
+	foundHidden, copyDue bool
+
 	head    format.Head
 	line    atomic.Pointer[[]format.Start] // the head's, for Starts
 	headDue bool                           // the start could not write it, and nothing else may be written before it
@@ -101,6 +105,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
 	s.makePrivate(dir)
+	s.watchPath(dir)
 	return s, nil
 }
 
@@ -171,6 +176,7 @@ func (s *Store) Maintain() {
 	s.restless = s.restless || s.failures > 0
 	s.reviewReads()
 	s.reviewRuns()
+	s.reviewPath()
 	s.scrub()
 	s.reviewLimit()
 	s.dropOutsizeList()

@@ -90,6 +90,14 @@ func (s *Store) Pressed() bool { return s.refused && s.failures == 0 && s.next >
 // BeginSync closes the open group. The function that it returns writes and syncs the group, and may run
 // beside other calls. Pass its result to EndSync before the next BeginSync.
 func (s *Store) BeginSync() func() error {
+	sync := s.beginSync()
+	if s.hiding != nil && (s.copyDue || s.ownBytes > s.synced.ownBytes) {
+		sync, s.copyDue = s.hiding.after(sync), false
+	}
+	return sync
+}
+
+func (s *Store) beginSync() func() error {
 	if s.undone && s.next > s.synced.next {
 		s.startAgain()
 	}
