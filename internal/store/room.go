@@ -17,8 +17,6 @@ const (
 	mostUnsyncedBytes = 8 << 20
 	// mostUnsealed segments may have their part of the ledger in memory, before others' messages wait.
 	mostUnsealed = 6
-	// claimFifths of the limit is the most that ClaimRoom takes.
-	claimFifths = 3
 )
 
 var (
@@ -49,13 +47,12 @@ type room struct {
 
 	shape
 	pinch
+	claiming
 	sharing
 	lingering
 	reserve    int64 // bytes in its file
 	loan       int64 // of those, that a seal needs before any file can go
 	drafting   int64 // for a merge, beyond the room that is always kept for one
-	claim      int64 // by ClaimRoom
-	claimed    int64 // as much of that as counts
 	litter     []litter
 	awaited    int64 // the size that the folder must shrink to for all the writes that wait, or zero
 	shedWaits  bool  // for a check of the copies of the log that is next to go
@@ -263,6 +260,10 @@ func (s *Store) admit(bytes int64, class retention.Class) error {
 			return nil
 		case class == retention.OwnSOS && s.couldFit(bytes, class) && s.failing != [lanes]bool{}: // only that is in the way
 			return nil
+		case class == retention.OwnSOS && s.takenBytes()-s.claimed <= shortage.fitsAt: // whose holder is slow to give it back
+			return nil
+		case class == retention.OwnSOS && s.claimed > 0 && s.couldFit(bytes-s.claimed, class) && s.await(shortage.fitsAt+s.claimed):
+			return Shortage{shortage.fitsAt + s.claimed}
 		}
 		err = fmt.Errorf("%w: the limit is %d bytes", inbox.ErrDiskFull, s.limit)
 	}
@@ -311,24 +312,4 @@ func (s *Store) regainRoom() {
 		s.refused, s.refusing = false, false
 		s.losses++
 	}
-}
-
-// ClaimRoom counts so many bytes of others' files in the folder against its limit, in the place of the last
-// claim. It reports false, and changes nothing, if a message would have to make way for them.
-func (s *Store) ClaimRoom(bytes int64) bool {
-	more := bytes - s.claimed
-	spare := s.working().Target() + s.pinnedBytes - s.usedBytes()
-	if s.justStarted() {
-		spare += restartBytes
-	}
-	if bytes > s.claim && (more > spare || bytes > int64(s.limit)/5*claimFifths || s.syncsFull ||
-		!s.couldFit(more+int64(s.limit)/8, retention.OthersStatus)) {
-		return false
-	}
-	if bytes > s.claim || more < 0 {
-		s.claimed = bytes
-	}
-	s.claim = bytes
-	s.Tidy()
-	return true
 }

@@ -104,13 +104,15 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 // maySpare reports whether the store has a file to give for the owner's SOS, or will once that is sealed. A deletion
 // that failed is worth waiting for while it is being tried again.
 func (s *Store) maySpare() bool {
-	return (s.spareBytes+s.retiredBytes > 0 || s.busy[sealing] > 0 || s.spareStray() != nil) && (!s.failing[sweeping] || s.busy[sweeping] > 0)
+	return (s.spareBytes+s.retiredBytes > 0 || s.busy[sealing] > 0 || s.spareStray() != nil || s.mayReclaim()) &&
+		(!s.failing[sweeping] || s.busy[sweeping] > 0)
 }
 
 // shed deletes files until the folder is under its target.
 func (s *Store) shed() {
 	defer func() { s.ownSound, s.sheds = nil, s.sheds+1 }()
 	s.dropRetired()
+	s.reviewClaim()
 	if s.ordersChanged && (s.lastOrder < s.open().From || len(s.orders) > 2*retention.MostOrders) {
 		s.reviewOrders()
 	}
@@ -128,7 +130,7 @@ func (s *Store) shed() {
 				waiting[0].mendBy = 0
 				continue
 			}
-			if s.shedWaits = s.starved && s.shedStray(); s.shedWaits {
+			if s.shedWaits = s.starved && (s.shedStray() || s.reclaiming()); s.shedWaits {
 				return
 			}
 			// The open segment is all that is left. It is not closed for each mark of a folder that stays full.
