@@ -148,7 +148,7 @@ func (s *Store) seal(r *run) {
 	reader, write := s.readerOf(g, r.failures >= deadRounds), s.writeRun(s.drafts(), []*run{r})
 	reader.Folder = s.drafts()
 	// Copies that have no room even once all else has gone would only keep the log from going.
-	job.Bare = s.usedBytes()-s.spareBytes > int64(s.limit)-s.limit.RewriteBytes()
+	job.Bare = g != nil && g.bare || s.usedBytes()-s.spareBytes > int64(s.limit)-s.limit.RewriteBytes()
 	var files []segment.File
 	var made *run
 	r.busy = true

@@ -104,8 +104,20 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 // maySpare reports whether the store has a file to give for the owner's SOS, or will once that is sealed. A deletion
 // that failed is worth waiting for while it is being tried again.
 func (s *Store) maySpare() bool {
-	return (s.spareBytes+s.retiredBytes > 0 || s.busy[sealing] > 0 || s.spareStray() != nil || s.mayReclaim()) &&
+	return (s.spareBytes+s.retiredBytes > 0 || s.busy[sealing] > 0 || s.spareStray() != nil || s.mayReclaim() || s.earlyCopy() != nil) &&
 		(!s.failing[sweeping] || s.busy[sweeping] > 0)
+}
+
+// earlyCopy returns one that a seal made before it ran out of room, or nil. Its log still has all of it.
+func (s *Store) earlyCopy() *part {
+	for _, g := range s.segments {
+		for _, p := range g.parts {
+			if !g.sealed && g.shelves.Has(format.Log) && g.From >= s.head.Base && p.hasCalls() && s.busy[sealing]+s.lostRuns == 0 {
+				return p
+			}
+		}
+	}
+	return nil
 }
 
 // shed deletes files until the folder is under its target.
@@ -128,6 +140,12 @@ func (s *Store) shed() {
 		if victim < 0 {
 			if waiting := s.unmended(); len(waiting) > 0 { // nothing else can make that room
 				waiting[0].mendBy = 0
+				continue
+			}
+			if p := s.earlyCopy(); p != nil && s.starved {
+				g := s.stockOf(p)
+				g.bare, s.starved = true, false
+				s.discard(g, p)
 				continue
 			}
 			if s.shedWaits = s.starved && (s.shedStray() || s.reclaiming()); s.shedWaits {

@@ -17,6 +17,7 @@ type stock struct {
 	sealed  bool                     // a file of keys covers it
 	owed    int64                    // bytes that sealing it will take
 	lost    [format.Copies + 2]int32 // of Counts, and then those that it does not count
+	bare    bool                     // its seal is to make no copies, for want of room
 	trouble
 }
 
