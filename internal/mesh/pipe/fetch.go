@@ -30,9 +30,6 @@ type fetch struct {
 	asked   map[message.Key]time.Duration // when
 	surplus int                           // that the source has, until the search says more
 	listed  bool                          // something that the node lacks
-	// A source of an earlier release also names what it has no body for, and can be sent for that. Nobody says if it is not to be had.
-	named   []message.Key // and not yet sent for
-	sentFor map[message.Key]bool
 
 	window         int
 	trip           time.Duration // of the first ask
@@ -40,21 +37,18 @@ type fetch struct {
 }
 
 // fetchOf is the fetch that awaits a message, or nil.
-func (p *Pipes) fetchOf(key message.Key) (awaiting *fetch) {
+func (p *Pipes) fetchOf(key message.Key) *fetch {
 	for _, f := range p.fetches {
 		if f.asked[key] != 0 {
 			return f
-		} else if f.sentFor[key] {
-			awaiting = f
 		}
 	}
-	return awaiting
+	return nil
 }
 
 // needs reports whether a message is to be asked for: the node lacks it, has room, and has asked no source that holds it.
 func (p *Pipes) needs(key message.Key) bool {
-	f := p.fetchOf(key)
-	return (f == nil || f.asked[key] == 0) && !p.holdings.Had(key) && p.catchUp.MayFetch(key.Kind())
+	return p.fetchOf(key) == nil && !p.holdings.Had(key) && p.catchUp.MayFetch(key.Kind())
 }
 
 // ToCome is about how many messages the node has yet to get from the sources that it is searching.
@@ -74,7 +68,7 @@ func (p *Pipes) beginFetch(source wire.Source) {
 		return
 	}
 	f := &fetch{
-		Source: source, number: p.next(), asked: map[message.Key]time.Duration{}, sentFor: map[message.Key]bool{},
+		Source: source, number: p.next(), asked: map[message.Key]time.Duration{},
 		window: leastWindow, delay: time.Duration(len(source.Way)) * p.Tree.RoundTrip(), heardAt: p.Now,
 	}
 	// Two phones with room compare everything, which is quicker than to wait for the keys to spread.
@@ -91,19 +85,12 @@ func (p *Pipes) beginFetch(source wire.Source) {
 	p.workOnFetch(f)
 }
 
-// nextWants moves keys into the windows, and returns them.
+// nextWants moves keys into the window, and returns them.
 func (p *Pipes) nextWants(f *fetch) (keys []message.Key) {
 	if len(f.asked) <= f.window*3/4 {
 		for ; len(f.found) > 0 && len(f.asked) < f.window; f.found = f.found[1:] {
 			if key := f.found[0]; p.needs(key) {
 				keys, f.asked[key] = append(keys, key), p.Now
-			}
-		}
-	}
-	if len(f.sentFor) <= mostWindow*3/4 {
-		for ; len(f.named) > 0 && len(f.sentFor) < mostWindow; f.named = f.named[1:] {
-			if key := f.named[0]; p.needs(key) {
-				keys, f.sentFor[key] = append(keys, key), true
 			}
 		}
 	}
@@ -115,14 +102,10 @@ func (p *Pipes) workOnFetch(f *fetch) {
 	put := func(t wire.Type, body []byte) {
 		open = open && p.route(wire.Piped{Type: t, Number: f.number, Source: f.ID, Ahead: f.Way, Body: body})
 	}
-	if len(f.sentFor) > 0 && p.Now-f.heardAt > patience {
-		clear(f.sentFor)
-		f.heardAt = p.Now
-	}
 	for some := range slices.Chunk(p.nextWants(f), wire.MaxKeys) {
 		put(wire.TypeWant, wire.AppendKeys(nil, some))
 	}
-	if len(f.found)+len(f.named) < 2*mostWindow && (likely(f.Source) || p.Now >= p.paidAt-vainAhead) {
+	if len(f.found) < 2*mostWindow && (likely(f.Source) || p.Now >= p.paidAt-vainAhead) {
 		mostKeys := wire.MaxKeys + int(f.trip/max(recordShare*p.Queue.Airtime(part.KeyBytes), time.Microsecond))
 		f.session.Ask(p.holdings.Stored(), p.catchUp.MayFetch, min(mostKeys, 16*mostWindow), func(ask wire.Part) {
 			put(wire.TypeAsk, wire.AppendAsk(nil, ask))
@@ -131,7 +114,7 @@ func (p *Pipes) workOnFetch(f *fetch) {
 	if silent := p.Now - f.heardAt; !open || silent > patience {
 		p.waited = min(silent, echoTimeout)
 		p.endFetch(f, false)
-	} else if !f.session.Waiting() && len(f.found)+len(f.asked)+len(f.named)+len(f.sentFor) == 0 {
+	} else if !f.session.Waiting() && len(f.found)+len(f.asked) == 0 {
 		p.endFetch(f, true)
 	}
 }
@@ -169,12 +152,16 @@ func (p *Pipes) onReply(r wire.Piped) {
 	}
 	if r.Type == wire.TypeGone {
 		keys, _ := wire.ParseKeys(r.Body, nil)
+		var named []message.Key
 		for _, key := range keys {
 			if f.asked[key] != 0 {
 				delete(f.asked, key)
-			} else if f.session.Waiting() && len(f.named) < mostWanted && !needless(key) {
-				f.named, f.listed = append(f.named, key), true
+			} else if f.session.Waiting() && !needless(key) {
+				named, f.listed = append(named, key), true
 			}
+		}
+		if len(named) > 0 {
+			p.noteNamed(f.Source, named)
 		}
 	} else if a, err := wire.ParseAnswer(r.Body); err != nil || f.session.Answered(p.holdings.Stored(), a) != nil {
 		p.endFetch(f, false)
@@ -185,22 +172,30 @@ func (p *Pipes) onReply(r wire.Piped) {
 	p.Work()
 }
 
-// Arrived takes a new message of some age, and reports whether the node had asked a source for it.
-// Work must then follow.
-func (p *Pipes) Arrived(key message.Key, age time.Duration) bool {
-	f := p.fetchOf(key)
-	if f == nil {
-		return false
-	}
-	if f.heardAt, f.surplus, p.waited = p.Now, 0, 0; f.asked[key] == 0 {
-		delete(f.sentFor, key)
-	} else if f.delay = p.Now - f.asked[key]; f.delay < f.trip+queueFor {
+// pace fits a fetch's window to the delay of a message that has come.
+func (p *Pipes) pace(f *fetch, key message.Key) {
+	f.delay, f.heardAt, f.surplus, p.waited = p.Now-f.asked[key], p.Now, 0, 0
+	if delete(f.asked, key); f.delay < f.trip+queueFor {
 		f.window = min(f.window+1, mostWindow/len(p.fetches))
 	} else {
 		f.window = max(f.window-1, leastWindow)
 	}
-	if delete(f.asked, key); age >= part.HeldUpAfter { // or it was on its way in any case
-		if p.fruitful, p.unsure = true, true; p.sweeps(f.Source) { // so the searches have not been in vain
+}
+
+// Arrived takes a new message of some age, and reports whether the node had asked a source for it.
+// Work must then follow.
+func (p *Pipes) Arrived(key message.Key, age time.Duration) bool {
+	f := p.fetchOf(key)
+	if f == nil && !p.sentFor[key] {
+		return false
+	}
+	if delete(p.sentFor, key); f == nil {
+		p.stirredAt = p.Now
+	} else {
+		p.pace(f, key)
+	}
+	if age >= part.HeldUpAfter { // or it was on its way in any case
+		if p.fruitful, p.unsure = true, true; p.catchUp.HasRoom() && (f == nil || !f.Room) { // so the searches have not been in vain
 			p.paidAt = min(p.paidAt, p.Now)
 		}
 		p.renew()

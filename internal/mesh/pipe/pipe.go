@@ -57,6 +57,7 @@ type Pipes struct {
 	catchUp  CatchUp
 	calls
 	round
+	errands
 }
 
 type slot struct {
@@ -121,6 +122,7 @@ func (p *Pipes) Review() {
 // Work sends what it can.
 func (p *Pipes) Work() {
 	p.workOnRound()
+	p.workOnErrands()
 	for s := range p.waiting.All() {
 		p.flush(s)
 	}
@@ -158,6 +160,11 @@ func (p *Pipes) flush(s link.Slot) {
 	p.waiting.Put(s, l.records.Len() > 0)
 	p.Use(s, part.ShortestTick)
 	p.TickSoon()
+}
+
+// keysCost is how long a link's share takes to pay for a full record of keys.
+func (p *Pipes) keysCost(s link.Slot) time.Duration {
+	return recordShare * p.Queue.LinkAirtime(s, wire.MaxKeys*part.KeyBytes)
 }
 
 // pipesFor reports whether the node has told a neighbour that it is a pipe.
@@ -257,7 +264,9 @@ func (p *Pipes) wanters(key message.Key) (links link.Set) {
 }
 
 // Awaits reports whether a message has been asked for through the node, or by it.
-func (p *Pipes) Awaits(key message.Key) bool { return p.wanters(key) != 0 || p.fetchOf(key) != nil }
+func (p *Pipes) Awaits(key message.Key) bool {
+	return p.wanters(key) != 0 || p.fetchOf(key) != nil || p.sentFor[key]
+}
 
 // Pass sends a message on to those that want it, and reports whether there were any.
 func (p *Pipes) Pass(from link.Slot, m *message.Message, age time.Duration) bool {

@@ -139,7 +139,7 @@ func (p *Pipes) sweeps(source wire.Source) bool { return !source.Room && p.catch
 // mayBegin reports whether a source may be searched beside the present ones. That gains time only where they wait for
 // round trips, and not for the radio.
 func (p *Pipes) mayBegin(source wire.Source) bool {
-	each := max(fetchTrip, recordShare*p.Queue.LinkAirtime(first(source.Way), wire.MaxKeys*part.KeyBytes))
+	each := max(fetchTrip, p.keysCost(first(source.Way)))
 	return len(p.fetches) == 0 ||
 		p.sweeps(source) && p.sweeps(p.fetches[0].Source) && len(p.fetches) < min(1+int(p.trip/each), mostFetches)
 }

@@ -1,0 +1,12 @@
+# Keys that nobody holds held up a boat's SOS
+
+**Found by** a tester, which was a model, on real nodes (`old_relays_lost_keys_hold_up_sos`). No release has it: it came with [the fix for half-upgraded relays](half-upgraded-relays-strand-sos.md).
+Behind a full relay, a full phone of `b099ad5` knew about 40,000 keys whose messages were gone everywhere. A boat's 2,500 SOS then took 94 s to reach the desk. `8177236a` took 3.
+
+**Cause.** Each window of such keys cost the desk a wait of 2 s, inside the search of that phone. So they held up what the phone did hold, every other source, and the next call.
+
+**Fix.** Errands run beside the rounds (`pipe/errand.go`). Their sources take turns at one window, which goes only when no other record of the pipe waits.
+
+**Test.** `TestKeysThatNobodyHoldsDoNotHoldUpAnotherSource` got none of the boat's messages without the fix.
+
+**Cost.** A caller remembers up to 16,384 such keys for each of six sources. If more than that are gone for good, they can still hide a message behind a relay of `b099ad5`.
