@@ -14,6 +14,8 @@ const (
 	// An idle mesh's own frames come in waves, with each heartbeat. Those delay most frames by less than
 	// wavePerPhone for each of its phones, or else leastWave.
 	leastWave, wavePerPhone = 30 * time.Millisecond, time.Millisecond
+	// A few messages can fill very slow air. So more than mostBesideTraffic is excused only if it shows without any.
+	mostBesideTraffic = 400 * time.Millisecond
 )
 
 // jitter is the delay that is not of the mesh's making.
@@ -24,7 +26,13 @@ type jitter struct {
 	wave   time.Duration
 	delays [jitterFrames]time.Duration
 	most   time.Duration
+
+	traffic bool          // messages are on their way
+	calm    time.Duration // most, when last none were
 }
+
+// SetTraffic says whether any message may be on its way round the mesh.
+func (m *Medium) SetTraffic(traffic bool) { m.jitter.traffic = traffic }
 
 // SetPhones gives the size of the node's cluster. Any of those may share its air.
 func (m *Medium) SetPhones(phones int) { m.jitter.phones = phones }
@@ -58,5 +66,10 @@ func (j *jitter) judge() {
 	slices.Sort(delays)
 	if j.most = 0; delays[len(delays)/2] >= j.wave {
 		j.most = 2 * delays[len(delays)*3/4]
+	}
+	if !j.traffic {
+		j.calm = j.most
+	} else if j.most > mostBesideTraffic {
+		j.most = min(j.most, j.calm)
 	}
 }

@@ -57,3 +57,12 @@ func TestUnevenWaitOfABusyMeshHasAPrice(t *testing.T) {
 		t.Error("it has none")
 	}
 }
+
+func TestQueueOfAFewMessagesOnVerySlowAirHasAPrice(t *testing.T) {
+	l := laptop{Medium: medium.New(links, wifi), random: rand.New(rand.NewPCG(1, 2))}
+	l.spend(t, 500, 0, ms)
+	l.SetTraffic(true)
+	if l.spend(t, 3000, 0, time.Second); l.Spacing() == 0 {
+		t.Error("it has none")
+	}
+}

@@ -60,6 +60,7 @@ func (n *Node) tick() {
 
 // takeStock measures, each step from the figures of those before it, and then acts.
 func (n *Node) takeStock(elapsed time.Duration) {
+	n.base.Medium.SetTraffic(n.underTraffic())
 	n.flow.MeasureRadio(elapsed)
 	n.broadcast.ReviewFloods(elapsed.Seconds())
 	n.presence.Review(n.catchUp.Abreast())

@@ -1,0 +1,16 @@
+# A queue on very slow air was taken for jitter
+
+**Found by** a tester, which was a model, on real nodes (`slow_air`). No release has it: it came with [the fix for jitter](jitter-stalls-catch-up.md).
+Fourteen laptops shared one channel of 400 kbit/s, and a boat brought 300 SOS. Live SOS then took up to 42 s, where `8177236a` took 21 to 28.
+
+**Cause.** A mesh that sends under 47 KB a second counted as too idle to fill any air. Here that filled it, so nodes excused up to 2 s of their own queue, and the air had no price.
+
+**Fix.** While messages are on their way, a node excuses more than 400 ms only if it saw as much without them. The script's slowest SOS then took 22 to 29 s in five runs, and 33 in a sixth.
+
+**Test.** `TestQueueOfAFewMessagesOnVerySlowAirHasAPrice` had no price without the fix.
+
+**Not taken.** With a bound of 750 ms it took 31 and 34 s. To learn no jitter at all beside messages was no better than 400 ms.
+
+**Cost.** Jitter of over about 270 ms has a price until the mesh has been without messages for a while.
+
+**What is left.** A shorter queue on such air can still be excused, which may be why that sixth run was late. No test shows that.
