@@ -10,11 +10,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| SOS that a node saves before its disk is mounted are hidden after its next start, and signed with another key | no test | [Notes](bugs/late-mount.md). |
-| The index of calls can take the room of a nearly full node's own SOS, which are then refused | no test | The store cannot ask for that room back. |
-| Many tiny files can fill a small disk, or use up its inodes, so that SOS are refused | no test | Packing them failed 5 of 1,881 lives of the store's model, and was left out. The cause is not traced, and may be in today's store too. |
-| A node that is nearly full of its own messages shows no new order | no test | |
-| On a full disk that also fails or hangs, an SOS can be refused though room could be made | no test | Seeds 31002764 and 31001499 of [the store's model](design/store-model.md), at `8177236a`. |
+| Many tiny files can fill a small disk, or use up its inodes, so that SOS are refused | `TestKnownBugSmallFilesOfOwnMessagesTakeMoreBlocksThanTheLimit`, `TestKnownBugDiskWithNoInodesKeepsAnSOSOut` | [Blocks](bugs/own-files-fill-the-disk.md), [inodes](bugs/no-inodes-refuse-sos.md). Packing them failed 5 of 1,881 lives of the store's model, and was left out. The cause is not traced, and may be in today's store too. |
 | A node whose file `identity` is lost starts with a new key, though it has a sound spare | `TestKnownBugLosingTheFileIdentityPassesForAWishForANewKey` | [Notes](bugs/missing-key-file.md). |
 | A node that is restored on a slow clock can take a new key, and then cannot end its calls | `TestKnownBugRestoredNodeWithASlowClockTakesItselfForACopy` | [Notes](bugs/slow-clock-restore-takes-new-key.md). |
 | A restore onto a spare can take the spare's old settings for later removals, and leave out a good key | no test | |
@@ -75,8 +71,6 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| On very slow shared air, a catch-up can make live SOS late | no test | The mesh's own queue passes for jitter. At 400 kbit/s they took 42 s, and 21 s at `8177236a`. |
-| A full phone of `b099ad5` that names messages which nobody has can hold up SOS behind a full relay | no test | The fetch waits for those keys. `8177236a` did not. |
 | Status that is saved where the air is quiet can choke a crowd further on, and come minutes late | `TestKnownBugStatusFromQuietAirChokesAFarCrowd` | [Two attempts failed](bugs/far-crowd.md). |
 | [Hubs in series](bugs/hubs-in-series.md) are late on 9 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | A link between hubs that is worth less cured that, and made `rooftops` and `aachen` worse. |
 | [`aachen`](bugs/hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |
@@ -164,6 +158,7 @@ These miss an aim for speed, and break no promise.
 - [A firewalled hub](bugs/firewalled-hub.md) has not been tried in series. Nothing checks a CAP alert's signature, or the APK that one phone gives another.
 - Leads in the pages, from reading: "Say that a life is in danger" on a practice call for someone else may go as practice; stopping news after a restore may tick that box.
 - Of 574 plain random worlds from seed 900, reach broke in 973, 1052, 1098, 1269 and 1313, as at `8177236a`, and at `5ce451bd` also in 1011. None is traced.
+- Seed 31001499 of the store's model had an SOS refused on a full disk that hung. The model's send does not wait as a node's does, which may be the cause.
 
 ## No fix
 
