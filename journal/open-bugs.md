@@ -23,6 +23,7 @@ The testers were models, and so were the authors.
 | A retry from a restored disk is handed over again at a node that has forgotten its id | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` | [Notes](bugs/forgotten-twin.md). Let a retry carry its first time. |
 | After a copy is put back by hand, a follower can get repeats with no `restarted`. On Android and 32-bit ARM the node may not notice the copy at all | `TestKnownBugFollowerGetsRepeatsAfterACopyCutsALogShort`; no test of the second | [Notes](bugs/follower-repeats-after-copy.md). |
 | Reads that fail during a start, or for over a minute, count as damage, and a follower later gets those messages again. Files that a start misses stay hidden until the next | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes`; no test of missing files | [Notes](bugs/long-read-error.md). Put messages back in their old place, and give a start's log its minute. |
+| A node that starts before its disk is mounted signs with another key. If that disk has no folder yet, what it saves stays hidden | no test | [Notes](bugs/late-mount.md). |
 | An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | no test | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
 | A failed write and then a power cut can shut the inbox | no test | The abandoned log passes for another history. |
 | `given_up` can be wrong, with no sign of doubt, after a resume at a node that has forgotten ids, or after damage to both a log and its keys | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`; no test of the resume | [The exact count cannot be known](design/store-mending.md#guesses-were-taken-for-facts) after a resume, but bounds can. Keep each segment's counts in `head`. |
@@ -61,6 +62,7 @@ The testers were models, and so were the authors.
 | In a mesh of over 250 nodes, or if the spam has few keys, [an honest SOS may not arrive until it ends](bugs/sos-under-spam.md) | no test | |
 | [A forgetful relay](design/pipe.md#a-mesh-of-two-releases) hides the time that it has forgotten from a phone of another release. Only its neighbour says `catching_up`, and does so even if it lacks nothing | no test; `TestNodeIsNotCurrentBehindAForgetfulRelayOfAnEarlierRelease` checks only that it says so | Bring back tours. |
 | A relay of `8177236a` [passes on only 32 full nodes as sources](bugs/desk-asks-only-32-full-phones.md), and [strands SOS behind one of `b099ad5`](bugs/half-upgraded-relays-strand-sos.md) | no test | |
+| [Over 16,384 keys that nobody holds, or over six full phones of `b099ad5`](bugs/vain-errands-hold-up-sos.md), can hide a message behind a full relay of that release | no test | Found by reading. |
 | [A full hub with one link](bugs/full-hub-with-one-link.md) passes on only what its disk holds | `TestKnownBugFullHubWithOneLinkPassesOnOnlyWhatItHolds` | A pipe that outlasts its link. Not attempted. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and a second may: in 3 worlds of 40, against 1. |
 | A node that has forgotten a span of time misses messages from a clock that was set back into it, and may not fetch again those that it loses there | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn`; no test of the second | [The sender](bugs/clock-set-back-unheard.md) could stamp no earlier than its latest message. [The loss](bugs/recalled-then-lost.md). |
