@@ -85,7 +85,7 @@ func restore(cmd *cobra.Command, archive *backup.Archive, folder dataFolder, oth
 		cmd.PrintErrln(what)
 	}
 	if done.KeptKey {
-		cmd.PrintErrln("The node keeps its present key, since it has left the backup's to a copy of its folder.")
+		cmd.PrintErrln("The node keeps its present key, since it has left the backup's to a copy of its folder. To take that back, add --other-node.")
 	}
 	if done.LeftOut > 0 {
 		cmd.PrintErrf("The disk had no room for %d files of others' messages, which are older than all of the folder's.\n", done.LeftOut)

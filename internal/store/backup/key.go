@@ -43,7 +43,7 @@ func (r *restore) planKey() error {
 	}
 	r.sameNode = identity.Public(ours).Equal(r.Key())
 	itsOwn := related && r.ledToBy(withStartsOf(*head, theirHead.Line))
-	if !r.sameNode && itsOwn && ours != nil && r.hasLeft(r.Key()) {
+	if !r.sameNode && !r.OtherNode && itsOwn && ours != nil && r.hasLeft(r.Key()) {
 		r.sameNode, r.done.KeptKey = true, true
 		return nil
 	}

@@ -105,3 +105,12 @@ func TestAFileWhoseNameNoBackupCanHaveIsRefusedAtOnce(t *testing.T) {
 		t.Errorf("the refusal does not name the file: %v", err)
 	}
 }
+
+func TestOtherNodeGivesBackAKeyThatWasLeftToACopy(t *testing.T) {
+	desk := newNode(t).start().stop()
+	spare := desk.clone().stop()
+	must(spare.tryRestore(desk.backUp(), true))
+	if !spare.start().stop().Identity().Equal(desk.Identity()) || len(spare.FormerIdentities()) > 0 {
+		t.Error("a spare from the desk's image has not become the desk")
+	}
+}

@@ -46,7 +46,7 @@ func (r *restore) planSettings(ctx context.Context) {
 		files, _ := list(r.dir, dir) // there may be none
 		for _, f := range files {
 			if !backedUp[f.name] && path.Base(f.name) != "lock" && !strings.Contains(f.name, ReplacedSuffix) {
-				r.add(setting, step{name: f.name, asideAs: r.asideName(f.name)})
+				r.add(setting, step{name: f.name, asideAs: r.asideName(f.name), modified: r.asideDate(f.name)})
 			}
 		}
 	}
@@ -71,15 +71,21 @@ func (r *restore) planSetting(ctx context.Context, f *zip.File) {
 	}
 	if had != nil { // by a copy, so that the node is never without it
 		aside := writing(r.asideName(f.Name), had)
-		aside.modified = f.Modified // another node's says nothing of what this one has revoked
-		if info, err := os.Stat(r.path(f.Name)); err == nil && r.sameNode {
-			aside.modified = info.ModTime()
-		}
+		aside.modified = r.asideDate(f.Name)
 		r.add(saving, aside)
 	} else if exists(r.path(f.Name)) {
 		s.asideAs = r.asideName(f.Name)
 	}
 	r.take(setting, s)
+}
+
+// asideDate is the date of a setting once it is set aside. Another node's says nothing of what this one has
+// revoked, so it is older than any backup.
+func (r *restore) asideDate(name string) time.Time {
+	if info, err := os.Stat(r.path(name)); err == nil && r.sameNode {
+		return info.ModTime()
+	}
+	return time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 }
 
 // latest returns a setting as it was last changed, which a restore may since have set aside. A restored one has the

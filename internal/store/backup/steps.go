@@ -132,6 +132,9 @@ func (r *restore) stage(s step, path string) error {
 func (r *restore) place(steps []step, staged map[string]string) (err error) {
 	dirs := map[string]bool{}
 	for _, s := range steps {
+		if err == nil && s.write == nil {
+			_ = os.Chtimes(r.path(s.name), time.Time{}, s.modified) // not every file system keeps one
+		}
 		if dirs[filepath.Dir(r.path(s.name))] = true; err == nil && s.asideAs != "" {
 			err = os.Rename(r.path(s.name), r.path(s.asideAs))
 		}
