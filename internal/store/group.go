@@ -73,7 +73,8 @@ func (g *group) sync() error {
 
 // failure says that the disk is full, and so that nothing was saved, only if no start can find the node's own messages.
 func (g *group) failure(err error) error {
-	if g.own.stale || slices.ContainsFunc(g.spoilt, func(a *appender) bool { return a.stale && a.name.Shelf == format.Own }) {
+	logged := g.log.stale && slices.ContainsFunc(g.records, func(r format.Record) bool { return r.Flags&format.Mine != 0 })
+	if logged || g.own.stale || slices.ContainsFunc(g.spoilt, func(a *appender) bool { return a.stale && a.name.Shelf == format.Own }) {
 		return fmt.Errorf("the write has failed, and cannot be undone: %w", err)
 	}
 	return diskError(err)

@@ -183,3 +183,19 @@ func TestOneBadFileHoldsAStartUpOnlyForSeconds(t *testing.T) {
 		})
 	}
 }
+
+func TestSendThatOnlyTheLogKeepsIsNotSaidToBeRefused(t *testing.T) {
+	folder, sos := flooded(), ownSOS(1, 1)[0]
+	p := newPhone(t, mustOpen(t, folder))
+	p.savesAll(ownSOS(0, 1))
+	log := filesOn(folder, format.Log)[0]
+	folder.Fault = func(op memfs.Op, name string, _, _ int64) error {
+		if name == log && (op == memfs.Sync || op == memfs.Truncate) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	if p.save(sos); errors.Is(p.failed, inbox.ErrDiskFull) && mustOpen(t, folder.Killed()).Has(sos.Key) {
+		t.Errorf("a start has found an SOS that was refused: %v", p.failed)
+	}
+}
