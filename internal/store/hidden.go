@@ -21,7 +21,7 @@ type hiding struct {
 	opened fs.FileInfo
 	folder vfs.Folder
 	logger *slog.Logger
-	copied map[string]int64 // nil until the folder is hidden
+	warned bool
 }
 
 // hidden reports whether the path leads to the folder no longer.
@@ -36,8 +36,8 @@ func (h *hiding) after(sync func() error) func() error {
 		if err := sync(); err != nil || !h.hidden() {
 			return err
 		}
-		if h.copied == nil {
-			h.copied = map[string]int64{}
+		if !h.warned {
+			h.warned = true
 			h.logger.Error("the data folder has been moved, or hidden by a disk that was mounted over it; restart the node", "folder", h.dir)
 		}
 		if err := h.copyOwn(); err != nil {
@@ -56,9 +56,13 @@ func (h *hiding) copyOwn() error {
 		return err
 	}
 	defer to.Close()
+	theirs, err := to.List() // which may be longer, if the hidden folder is an earlier copy of the disk's
+	if err != nil {
+		return err
+	}
 	sizes, err := h.folder.List()
 	for text, size := range sizes {
-		if name, ok := format.ParseName(text); !ok || name.Shelf != format.Own || size == h.copied[text] {
+		if name, ok := format.ParseName(text); !ok || name.Shelf != format.Own || size <= theirs[text] {
 			continue
 		}
 		failed := vfs.Replace(to, text, func(w io.Writer) error {
@@ -70,9 +74,7 @@ func (h *hiding) copyOwn() error {
 			_, err = io.Copy(w, io.NewSectionReader(from, 0, size))
 			return err
 		})
-		if err = errors.Join(err, failed); failed == nil {
-			h.copied[text] = size
-		}
+		err = errors.Join(err, failed)
 	}
 	return err
 }

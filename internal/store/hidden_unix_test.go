@@ -5,7 +5,10 @@ package store
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
+
+	"floodlight.example/floodlight/internal/store/format"
 )
 
 func TestSOSThatAreSavedUnderALateMountAreFoundByTheNextStart(t *testing.T) {
@@ -24,5 +27,23 @@ func TestSOSThatAreSavedUnderALateMountAreFoundByTheNextStart(t *testing.T) {
 		next := openReal(t, dir, 0).store // as after a kill
 		checkHolds(t, next, own)
 		must(t, errors.Join(next.Close(), p.store.Close()))
+	}
+}
+
+func TestEarlierCopyUnderALateMountCutsNoFileShort(t *testing.T) {
+	folder, own := flooded(), ownSOS(0, 6)
+	p := newPhone(t, mustOpen(t, folder))
+	p.savesAll(own[:2])
+	dir := realFolder(t, folder.Killed())
+	p.savesAll(own[2:])
+	disk, name := realFolder(t, folder.Killed()), filesOn(folder, format.Own)[0]
+
+	s := openReal(t, dir, 0).store
+	must(t, errors.Join(os.Rename(dir, dir+".hidden"), os.Rename(disk, dir)))
+	upkeep(s, 1)
+	info, err := os.Stat(filepath.Join(dir, name))
+	must(t, errors.Join(err, s.Close()))
+	if had := folder.Sizes()[name]; info.Size() != had {
+		t.Errorf("the disk had %d bytes of own messages, and has %d", had, info.Size())
 	}
 }
