@@ -199,3 +199,27 @@ func TestSendThatOnlyTheLogKeepsIsNotSaidToBeRefused(t *testing.T) {
 		t.Errorf("a start has found an SOS that was refused: %v", p.failed)
 	}
 }
+
+func TestOwnMessagesOfFilesThatAStartCouldNotSizeComeBack(t *testing.T) {
+	all := ownSOS(0, 50)
+	killed := flooded()
+	newPhone(t, mustOpen(t, killed)).savesAll(all)
+	for _, sound := range []*memfs.Folder{killed.Killed(), goOn(t, flooded(), 0, all)} {
+		for _, ops := range [][]memfs.Op{{memfs.Stat}, {memfs.Stat, memfs.Open}} {
+			synctest.Test(t, func(t *testing.T) {
+				folder := sound.Copy()
+				bad := slices.Concat(filesOn(folder, format.Own), filesOn(folder, format.Spare), filesOn(folder, format.Log))
+				folder.Fault = func(op memfs.Op, name string, _, _ int64) error {
+					if slices.Contains(bad, name) && slices.Contains(ops, op) {
+						return syscall.EIO
+					}
+					return nil
+				}
+				s := mustOpen(t, folder)
+				folder.Fault = nil
+				upkeep(s, 2*calmRounds)
+				checkHolds(t, s, all)
+			})
+		}
+	}
+}

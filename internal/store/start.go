@@ -389,7 +389,7 @@ func (s *Store) recallFile(g *stock, p *part, retries *patience) {
 	} else if len(found) == 0 { // an audit notes the order once any of its files can be read
 		g.suspected = true
 	}
-	if strays || !whole && p.Shelf == format.Own { // as when a copy reached it after its log
+	if strays || !whole && p.Shelf == format.Own || mayBeLonger(p.File) { // as when a copy reached it after its log
 		s.strays = append(s.strays, &stray{File: p.File})
 	}
 }

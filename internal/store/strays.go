@@ -58,6 +58,18 @@ func (s *Store) revisit(g *stock) {
 	}
 }
 
+// mayBeLonger reports whether the size of a file of own messages may be only the start's guess.
+func mayBeLonger(f segment.File) bool { return f.Shelf == format.Own && f.Bytes == vfs.GuessedBytes }
+
+// sizeOf is zero for a file that cannot be opened.
+func sizeOf(folder vfs.Folder, name format.Name) (bytes int64) {
+	if file, err := folder.Read(name.String()); err == nil {
+		defer file.Close()
+		bytes, _ = file.Size()
+	}
+	return bytes
+}
+
 func (s *Store) beginAdoption() {
 	at := slices.IndexFunc(s.strays, func(f *stray) bool { return !f.finished() })
 	if at < 0 || !s.idle(adopting) || s.backedUp() || s.failures > 0 || !s.ledgerSound() || s.next == 0 {
@@ -72,6 +84,10 @@ func (s *Store) beginAdoption() {
 	step := min(adoptBytes, s.steady.SegmentBytes())
 	handed, first, unscanned := f.handed, f.from, f.tail && f.handed == nil
 	s.aside(adopting, func() error {
+		if mayBeLonger(file) {
+			to = max(to, sizeOf(reader.Folder, file.Name))
+			file.Bytes = to
+		}
 		if unscanned {
 			if handed = handedIn(reader, file, first); reader.Err != nil {
 				handed = nil
@@ -89,7 +105,7 @@ func (s *Store) beginAdoption() {
 		}
 		return reader.Err
 	}, func(err error) {
-		switch f.handed = handed; {
+		switch f.handed, f.Bytes = handed, file.Bytes; {
 		case !slices.Contains(s.strays, f): // it has made way for an SOS
 		case !s.adopt(found, f):
 			s.resting[adopting] = true
