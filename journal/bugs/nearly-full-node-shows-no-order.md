@@ -9,3 +9,5 @@
 **Test.** `TestNodeThatIsFullOfItsOwnKeepsATrustedOrder`.
 
 **Cost.** Orders can take that 1/128 from own messages.
+
+**What is left.** A model tester (`full_node_orders`) filled a node of 10 MB until it refused its own SOS. It took twelve notices of 5 KB, part of the next, and none of the fourteenth. That is open, and has no test.
