@@ -13,7 +13,8 @@ The testers were models, and so were the authors.
 | Many tiny files can fill a small disk, or use up its inodes, so that SOS are refused | `TestKnownBugSmallFilesOfOwnMessagesTakeMoreBlocksThanTheLimit`, `TestKnownBugDiskWithNoInodesKeepsAnSOSOut` | [Blocks](bugs/own-files-fill-the-disk.md), [inodes](bugs/no-inodes-refuse-sos.md). Packing them failed 5 of 1,881 lives of the store's model, and was left out. The cause is not traced, and may be in today's store too. |
 | A node whose file `identity` is lost starts with a new key, though it has a sound spare | `TestKnownBugLosingTheFileIdentityPassesForAWishForANewKey` | [Notes](bugs/missing-key-file.md). |
 | A node that is restored on a slow clock can take a new key, and then cannot end its calls | `TestKnownBugRestoredNodeWithASlowClockTakesItselfForACopy` | [Notes](bugs/slow-clock-restore-takes-new-key.md). |
-| A restore onto a spare can take the spare's old settings for later removals, and leave out a good key | no test | |
+| [A node that is wholly full of its own messages](bugs/nearly-full-node-shows-no-order.md) stops taking orders after about 60 KB of them in 10 MB | no test | |
+| Others' messages in [a file that a start could not examine](bugs/unsized-files-hide-saved-sos.md) come back only from neighbours, or at the next start | no test | |
 | A restore can trust a removed key again, if the clock was set back before the removal | no test | [Notes](bugs/restore-revives-stolen-token.md). |
 | A folder of `7fbccfa` that gets its own backup hides later messages until it is upgraded. A restore also leaves out files that a later backup has forgotten | no test | [The first](bugs/restore-hides-old-releases-calls.md), [the second](bugs/refreshed-spare-loses-calls.md). |
 | A backup of folder version 1 or 2 is replaced without a check that the new one has all its messages | no test | [Notes](bugs/backup-replaces-other-key.md). |
