@@ -21,7 +21,13 @@ func (n *Node) Stretches() []Stretch {
 
 // ClaimRoom counts so many bytes of the caller's own files in the data folder against its limit, in the place
 // of the last claim. It reports false, and changes nothing, if that is over three fifths of the limit,
-// or a message would have to make way for it. What has been granted stays.
+// or a message would have to make way for it. What has been granted stays, but keeps no SOS out.
 func (n *Node) ClaimRoom(bytes int64) (granted bool) {
 	return n.call(func() error { granted = n.store.ClaimRoom(bytes); return nil }) == nil && granted
+}
+
+// OnRoomWanted sets what is called, on a goroutine of its own, when the node's own messages need the room that
+// is claimed. It should delete its files, and then claim 0. Until then, SOS may take the folder past its limit.
+func (n *Node) OnRoomWanted(giveBack func()) {
+	_ = n.call(func() error { n.store.OnRoomWanted(giveBack); return nil }) // a closed node wants none
 }

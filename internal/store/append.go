@@ -31,12 +31,26 @@ func (s *Store) append(m *message.Message, late bool) error {
 	if own {
 		bytes *= 3 // in the log, and in two copies
 	}
-	err := s.admit(bytes, retention.ClassOf(m.Kind(), own))
+	var err error
+	if class := retention.ClassOf(m.Kind(), own); own || s.couldFit(bytes, class) || !s.insistsOn(m) {
+		err = s.admit(bytes, class)
+	}
 	if err == nil {
 		err = s.write(m, flags)
 	}
 	s.refused = s.refused || err != nil && flags&format.Waits == 0
 	return err
+}
+
+// insistsOn reports whether a message is a trusted order, and has the room of a mark. A folder that is full of its own
+// messages still takes those.
+func (s *Store) insistsOn(m *message.Message) bool {
+	_, is := s.judge.Order(m.Body())
+	return is && s.isTrusted(m) && !s.syncsFull && s.fit(3*retention.MessageBytes(m), retention.Marks) == nil
+}
+
+func (s *Store) isTrusted(m *message.Message) bool {
+	return s.judge.Trusted()[[ed25519.PublicKeySize]byte(m.Origin())] != ""
 }
 
 // write adds a message whatever the room. It fails if the ledger cannot tell whether it is new, but no
@@ -101,7 +115,7 @@ func (s *Store) keepsReply(m *message.Message, about uint64) bool {
 		return false
 	}
 	room := int64(s.steady) / 16
-	if s.judge.Trusted()[[ed25519.PublicKeySize]byte(m.Origin())] == "" {
+	if !s.isTrusted(m) {
 		room /= 2
 	}
 	id, _ := s.ledger.Find(ledger.IDs, ledger.Word(about))

@@ -25,6 +25,8 @@ type group struct {
 	log, own *appender
 	spoilt   []*appender
 
+	packed                     bool // as the head says
+	swept                      int  // of the deleted files, those whose inodes the blanks had when it began
 	marks, ownSOS, sheds       bool
 	mayUseReserve, usedReserve bool
 	reserve, keptReserve       int64
@@ -90,7 +92,16 @@ func isTooLarge(err error) bool { return errors.Is(err, syscall.EFBIG) }
 
 func (g *group) write() error {
 	for _, a := range g.spoilt {
-		_ = a.cutBack() // its sector may never take a write again, and the next segment says where it ends
+		// Its sector may never take a write again. The next segment says where it ends, if any of it counts.
+		if a.cutBack() != nil && a.name.Segment == g.log.name.Segment {
+			for _, shelf := range [...]format.Shelf{format.Own, format.Log} { // the first would pass for damage alone
+				name := format.Name{Shelf: shelf, Start: a.name.Start, Segment: a.name.Segment}
+				if err := errors.Join(g.folder.Remove(name.String()), g.folder.Sync()); err != nil {
+					return err
+				}
+			}
+			a.stale = false
+		}
 	}
 	for _, a := range [...]*appender{g.log, g.own} {
 		if err := a.cutBack(); err != nil {

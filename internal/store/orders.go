@@ -51,7 +51,7 @@ func (s *Store) bestOrders(bytes int64) []heldOrder {
 
 // keptOrders lists the orders that the folder has room for.
 func (s *Store) keptOrders() []heldOrder {
-	return s.bestOrders(max(s.steady.OrderBytes(s.ownBytes), 0))
+	return s.bestOrders(s.steady.OrderBytes(s.ownBytes))
 }
 
 // ordersToFile lists those of a segment that are to outlive its log.

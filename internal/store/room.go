@@ -17,8 +17,6 @@ const (
 	mostUnsyncedBytes = 8 << 20
 	// mostUnsealed segments may have their part of the ledger in memory, before others' messages wait.
 	mostUnsealed = 6
-	// claimFifths of the limit is the most that ClaimRoom takes.
-	claimFifths = 3
 )
 
 var (
@@ -49,14 +47,15 @@ type room struct {
 
 	shape
 	pinch
+	claiming
+	packing
 	sharing
 	lingering
 	reserve    int64 // bytes in its file
 	loan       int64 // of those, that a seal needs before any file can go
 	drafting   int64 // for a merge, beyond the room that is always kept for one
-	claim      int64 // by ClaimRoom
-	claimed    int64 // as much of that as counts
 	litter     []litter
+	swept      int   // files so far
 	awaited    int64 // the size that the folder must shrink to for all the writes that wait, or zero
 	shedWaits  bool  // for a check of the copies of the log that is next to go
 	spentNoted bool  // by its file
@@ -82,16 +81,16 @@ type shape struct {
 
 // reshaped follows any change to those.
 func (s *Store) reshaped() {
-	s.shape, s.mayBegin = shape{}, true
+	s.shape, s.packed, s.mayBegin = shape{}, s.packs.State(), true
 	for _, g := range s.segments[:len(s.segments)-1] {
 		for _, p := range g.parts {
-			if s.closedBytes += p.size(); p.shared {
-				s.sharedBytes += p.size()
+			if s.closedBytes += s.roomOf(p); p.shared {
+				s.sharedBytes += s.roomOf(p)
 			}
 			if s.spares(p) {
-				s.pinnedBytes += p.size()
+				s.pinnedBytes += s.roomOf(p)
 			} else if _, may := segment.Tiers[p.Shelf]; may && g.sealed {
-				s.spareBytes += p.size()
+				s.spareBytes += s.roomOf(p)
 			}
 		}
 		if s.closedHeld += g.held(); !g.sealed {
@@ -113,7 +112,8 @@ func diskError(err error) error {
 // fixedBytes is what the folder takes beside its messages.
 func (s *Store) fixedBytes() int64 {
 	const smallFiles, startBytes = 512, 2 * 20
-	return s.ledgerBytes + s.senders.Senders.Bytes() + min(s.reserve, 2*s.wantedReserve()) + s.claimed + smallFiles + startBytes*int64(len(s.head.Line))
+	return s.ledgerBytes + s.senders.Senders.Bytes() + min(s.reserve, 2*s.wantedReserve()) + s.claimed + s.packed.Bytes +
+		smallFiles + startBytes*int64(len(s.head.Line))
 }
 
 // fileBytes is the size of the files that count.
@@ -261,8 +261,12 @@ func (s *Store) admit(bytes int64, class retention.Class) error {
 			return err
 		case class == retention.Marks: // whose log goes as soon as it is closed
 			return nil
-		case class == retention.OwnSOS && s.couldFit(bytes, class) && s.failing != [lanes]bool{}: // only that is in the way
+		case class == retention.OwnSOS && s.couldFit(bytes, class) && (s.failing != [lanes]bool{} || s.headDue): // only that is in the way
 			return nil
+		case class == retention.OwnSOS && s.takenBytes()-s.claimed <= shortage.fitsAt: // whose holder is slow to give it back
+			return nil
+		case class == retention.OwnSOS && s.claimed > 0 && s.couldFit(bytes-s.claimed, class) && s.await(shortage.fitsAt+s.claimed):
+			return Shortage{shortage.fitsAt + s.claimed}
 		}
 		err = fmt.Errorf("%w: the limit is %d bytes", inbox.ErrDiskFull, s.limit)
 	}
@@ -291,7 +295,8 @@ func (s *Store) await(bytes int64) bool {
 
 // roomComing reports whether anything that is under way may yet free some of the room that is awaited.
 func (s *Store) roomComing() bool {
-	return s.busy[sweeping]+s.busy[sealing] > 0 || s.shedWaits || s.takenBytes() > s.awaited && (s.group != nil || len(s.pending) > 0)
+	return s.busy[sweeping]+s.busy[sealing] > 0 || s.shedWaits || s.freeingInodes() || s.blanks.short() && s.busy[blanking] > 0 ||
+		s.takenBytes() > s.awaited && (s.group != nil || len(s.pending) > 0)
 }
 
 // MakingRoom reports whether Tidy is still at work on any Shortage.
@@ -311,24 +316,4 @@ func (s *Store) regainRoom() {
 		s.refused, s.refusing = false, false
 		s.losses++
 	}
-}
-
-// ClaimRoom counts so many bytes of others' files in the folder against its limit, in the place of the last
-// claim. It reports false, and changes nothing, if a message would have to make way for them.
-func (s *Store) ClaimRoom(bytes int64) bool {
-	more := bytes - s.claimed
-	spare := s.working().Target() + s.pinnedBytes - s.usedBytes()
-	if s.justStarted() {
-		spare += restartBytes
-	}
-	if bytes > s.claim && (more > spare || bytes > int64(s.limit)/5*claimFifths || s.syncsFull ||
-		!s.couldFit(more+int64(s.limit)/8, retention.OthersStatus)) {
-		return false
-	}
-	if bytes > s.claim || more < 0 {
-		s.claimed = bytes
-	}
-	s.claim = bytes
-	s.Tidy()
-	return true
 }

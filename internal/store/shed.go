@@ -83,7 +83,7 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 			if !may || s.spares(p) {
 				continue
 			}
-			f := retention.File{Tier: tier, Bytes: p.size(), Date: g.dateOf(p), Since: s.state.Written - g.Written}
+			f := retention.File{Tier: tier, Bytes: s.roomOf(p), Date: g.dateOf(p), Since: s.state.Written - g.Written}
 			if p.piece.Calls {
 				f.Tier = retention.Calls
 			}
@@ -92,8 +92,8 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 				p.Shelf != format.Piece && f.Bytes <= int64(s.limit)/16 && !s.refused && s.couldFit(0, retention.OthersStatus)
 			f.Waits = p.turn() > first && tier != retention.Spares || !g.sealed || last || (p.Shelf == format.Spare || p.torn > 0 && s.hurried) && s.isStray(p) ||
 				g.guardedFrom <= s.round && s.round < g.guardedTo && g.backsOwn(p) || p.turn() == first && s.round < g.mendBy
-			if p.staying() && p.Bytes <= roomForWords {
-				f.Waits, roomForWords = true, roomForWords-p.Bytes
+			if p.staying() && f.Bytes <= roomForWords {
+				f.Waits, roomForWords = true, roomForWords-f.Bytes
 			}
 			files, parts = append(files, f), append(parts, p)
 		}
@@ -104,13 +104,27 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 // maySpare reports whether the store has a file to give for the owner's SOS, or will once that is sealed. A deletion
 // that failed is worth waiting for while it is being tried again.
 func (s *Store) maySpare() bool {
-	return (s.spareBytes+s.retiredBytes > 0 || s.busy[sealing] > 0 || s.spareStray() != nil) && (!s.failing[sweeping] || s.busy[sweeping] > 0)
+	return (s.spareBytes+s.retiredBytes > 0 || s.busy[sealing] > 0 || s.spareStray() != nil || s.mayReclaim() || s.earlyCopy() != nil) &&
+		(!s.failing[sweeping] || s.busy[sweeping] > 0)
+}
+
+// earlyCopy returns one that a seal made before it ran out of room, or nil. Its log still has all of it.
+func (s *Store) earlyCopy() *part {
+	for _, g := range s.segments {
+		for _, p := range g.parts {
+			if !g.sealed && g.shelves.Has(format.Log) && g.From >= s.head.Base && p.hasCalls() && s.busy[sealing]+s.lostRuns == 0 {
+				return p
+			}
+		}
+	}
+	return nil
 }
 
 // shed deletes files until the folder is under its target.
 func (s *Store) shed() {
 	defer func() { s.ownSound, s.sheds = nil, s.sheds+1 }()
 	s.dropRetired()
+	s.reviewClaim()
 	if s.ordersChanged && (s.lastOrder < s.open().From || len(s.orders) > 2*retention.MostOrders) {
 		s.reviewOrders()
 	}
@@ -128,7 +142,13 @@ func (s *Store) shed() {
 				waiting[0].mendBy = 0
 				continue
 			}
-			if s.shedWaits = s.starved && s.shedStray(); s.shedWaits {
+			if p := s.earlyCopy(); p != nil && s.starved {
+				g := s.stockOf(p)
+				g.bare, s.starved = true, false
+				s.discard(g, p)
+				continue
+			}
+			if s.shedWaits = s.starved && (s.shedStray() || s.reclaiming()); s.shedWaits {
 				return
 			}
 			// The open segment is all that is left. It is not closed for each mark of a folder that stays full.
@@ -264,6 +284,7 @@ func (s *Store) beginSweep() {
 		}
 		// One with a damaged inode can never go, and would hold up merges for good. The next start tries again.
 		left = slices.DeleteFunc(left, func(l litter) bool { return l.tries > deadRounds })
+		s.resting[blanking], s.swept = false, s.swept+len(all)-len(left)
 		s.litter, s.spentNoted = append(left, s.litter[len(all):]...), noted
 		for _, g := range s.unmended() {
 			g.suspected = true
@@ -302,10 +323,7 @@ func (s *Store) beginReserve() {
 		return errors.Join(err, file.Close())
 	}, func(error) {
 		if s.reserve = had; lends { // before another write takes that room
-			s.resting[sealing] = false
-			for _, r := range s.runs {
-				r.triedIn = 0
-			}
+			s.retrySeals()
 		}
 	})
 }

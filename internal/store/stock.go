@@ -17,6 +17,7 @@ type stock struct {
 	sealed  bool                     // a file of keys covers it
 	owed    int64                    // bytes that sealing it will take
 	lost    [format.Copies + 2]int32 // of Counts, and then those that it does not count
+	bare    bool                     // its seal is to make no copies, for want of room
 	trouble
 }
 
@@ -38,6 +39,8 @@ type part struct {
 	words []segment.Word // nil unless it is among the next to go, and has been read
 	stays func() bool    // for the sake of its words, or nil
 	gone  bool
+
+	offered bool // to a pack
 }
 
 // size is the room that the file takes.

@@ -89,7 +89,7 @@ func (s *Store) keepWords(g *stock, p *part) (going []*part, waits bool) {
 	for _, g := range s.segments {
 		for _, other := range g.parts {
 			if other != p && other.staying() {
-				room -= other.Bytes
+				room -= s.roomOf(other)
 			}
 		}
 	}
@@ -98,7 +98,7 @@ func (s *Store) keepWords(g *stock, p *part) (going []*part, waits bool) {
 	}
 	// Pieces can need each other, and then go together.
 	going, p.stays = alone, nil
-	for i := 0; i < len(going) && p.Bytes <= room; i++ {
+	for i := 0; i < len(going) && s.roomOf(p) <= room; i++ {
 		found := s.needsOf(going[i], near)
 		if p.stays = found.lasts; p.stays != nil {
 			return nil, false
@@ -121,7 +121,7 @@ func (s *Store) carry(g *stock, p *part, near []*part, room int64) (going []*par
 		return []*part{p}, false
 	case s.usedBytes()+bytes <= ceiling && s.takenBytes()+bytes > ceiling && len(s.litter) > 0 && !s.failing[sweeping]:
 		return nil, true
-	case s.takenBytes()+bytes > ceiling && p.Bytes <= room && !p.staying(): // others make way for the piece
+	case s.takenBytes()+bytes > ceiling && s.roomOf(p) <= room && !p.staying(): // others make way for the piece
 		p.stays = func() bool { return s.sheds == this }
 		return nil, false
 	case s.takenBytes()+bytes > ceiling:

@@ -4,7 +4,7 @@
 
 **Cause.** Each sync first cut back the file that had failed, which wrote that sector again.
 
-**Fix.** A closed file that cannot be cut back stops no sync, and is let go after three good ones. The head says where its segment ends.
+**Fix.** A closed file that cannot be cut back stops no sync, and is let go after three good ones. The head says where its segment ends. One of which nothing counts is deleted instead: the model showed that a start took it for another history's.
 
 **Test.** `TestFileThatTakesNoWritesKeepsOutOnlyOneSOS`.
 

@@ -248,6 +248,7 @@ func (f *follower) entry(at floodlight.Cursor) (e floodlight.Entry, found bool, 
 // turns lets one reader at a time advance some tables, which are opened when they are first needed.
 type turns[T interface {
 	comparable
+	clear()
 	close()
 }] struct {
 	sync.Mutex

@@ -82,6 +82,9 @@ func New(source Source, options Options) *Index {
 		debug.FreeOSMemory() // a quiet node would take minutes more to collect it
 	})
 	x.idle.Stop()
+	if node, ok := source.(interface{ OnRoomWanted(func()) }); ok && options.Dir != "" {
+		node.OnRoomWanted(x.giveRoomBack)
+	}
 	return x
 }
 

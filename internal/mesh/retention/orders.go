@@ -61,7 +61,7 @@ func (r ranked) over(unixSeconds int64) bool {
 func (r ranked) lastWords(latest map[scoped]int64) bool { return r.edition()/2 == latest[r.topic()]/2 }
 
 // OrderBytes is the room for orders in a folder whose own messages take this much.
-func (l Limit) OrderBytes(ownBytes int64) int64 { return (l.Target() - ownBytes) / 8 }
+func (l Limit) OrderBytes(ownBytes int64) int64 { return max((l.Target()-ownBytes)/8, int64(l)/128) }
 
 // BestOrders returns those that are most worth keeping, best first, as far as they fit.
 //

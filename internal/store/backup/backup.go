@@ -22,6 +22,7 @@ import (
 
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/identity"
+	"floodlight.example/floodlight/internal/store/pack"
 	"floodlight.example/floodlight/internal/store/released"
 	"floodlight.example/floodlight/internal/store/upgrade"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -214,7 +215,7 @@ func hold(dir string, files []*source) error {
 	}
 	defer root.Close()
 	for i, f := range files {
-		if isOwn(f.name) || path.Base(f.name) == "lock" {
+		if isOwn(f.name) && f.info.Size() > pack.MostMemberBytes || path.Base(f.name) == "lock" {
 			continue
 		}
 		// On Windows, only a file that is opened this way can still be deleted.
@@ -232,7 +233,7 @@ func hold(dir string, files []*source) error {
 	return nil
 }
 
-// isOwn reports whether a file has the node's own messages, and so is never deleted.
+// isOwn reports whether a file has the node's own messages, and so is deleted only if it is put into a pack.
 func isOwn(file string) bool {
 	name, ok := format.ParseName(file)
 	return ok && name.Shelf == format.Own

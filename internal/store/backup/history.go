@@ -14,6 +14,7 @@ import (
 
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
+	"floodlight.example/floodlight/internal/store/pack"
 	"floodlight.example/floodlight/internal/store/released"
 	"floodlight.example/floodlight/internal/store/segment"
 )
@@ -42,6 +43,11 @@ func (r *restore) planHistory(ctx context.Context) error {
 	for _, f := range r.files.File {
 		s := extracting(ctx, f)
 		switch name, isRecords := format.ParseName(f.Name); {
+		case pack.IsName(f.Name) && r.beginsWith(ctx, f, false):
+			continue
+		case pack.IsName(f.Name) && exists(r.path(f.Name)): // either may be the damaged one, and a start takes the best of both
+			s.name = pack.NewName()
+		case pack.IsName(f.Name):
 		case isRecords && r.has(ctx, f, name), !isRecords && (!released.IsData(f.Name) || r.beginsWith(ctx, f, false)):
 			continue
 		case isRecords && name.Shelf <= format.Piece && exists(r.path(f.Name)):

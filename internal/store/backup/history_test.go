@@ -172,7 +172,8 @@ func TestARestoreMendsAHalfFullFolder(t *testing.T) {
 
 func TestAFullBackupPushesOutNoNewerCallsOfTheFolders(t *testing.T) {
 	t.Parallel()
-	desk, spare := newNode(t).start().hear(100), newNode(t)
+	const limit = 650_000 // in which each call takes a block
+	desk, spare := newNode(t).limited(limit).start().hear(100), newNode(t).limited(limit)
 	spare.heard, desk.heard = 100, 150
 	calls := spare.start().hear(50).calls()
 	spare.stop().restore(desk.hear(200).stop().backUp()).start().hasOnce(calls).stop()
