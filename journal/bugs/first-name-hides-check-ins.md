@@ -1,9 +1,11 @@
-# An SOS under a first name hides other people's check-ins
+# An SOS under a first name hid other people's check-ins
 
-**Open. Found by** a model tester, with `first_name_hides_check_ins`. A shelter's clerk checks in Maria Lopez and Maria Chen, and then sends an SOS for "Maria", not marked as for someone else. Neither is found while that call is open.
+**Found by** a model tester, with `first_name_hides_check_ins`. A shelter's clerk checked in Maria Lopez and Maria Chen, and then sent an SOS for "Maria". Neither was found while that call was open. It came with [an earlier fix](safe-during-sos.md), and was never released.
 
-**Cause.** A check-in is left out while its phone has a later call under that name, and a part of the name counts. The last release found both.
+**Cause.** A check-in was left out while its phone had a later call under that name, and a part of the name counted. That was a guess.
 
-**No fix was tried.** To ask for whole names would show a caller as safe whenever she typed less in her hurry, which is worse. A mark on the check-in, in the API and on the page, would serve both.
+**Fix.** Only the whole name, with or without middle names, hides a check-in. A part marks it `called_since`, which the page and `safe find` put into words. To ignore a part would show a caller as safe whenever she typed less in her hurry.
 
-**Test.** `TestKnownBugAnSOSUnderAFirstNameHidesOtherPeoplesCheckIns`.
+**Test.** `TestAnSOSUnderAPartOfANameMarksCheckInsAndHidesNone`. Its first case was the known-bug test.
+
+**Cost.** One more key in the API. A relative learns that such a call exists, and nothing else of it.

@@ -95,6 +95,7 @@ func People(v *index.View, name string) schema.People {
 	for _, c := range found {
 		doc.People = append(doc.People, schema.Person{
 			ID: schema.ID(c.Message.ID), Name: c.Name, Text: c.Text, Via: c.Via, Sent: c.Message.Sent.UTC(), AgoS: int64(c.Age.Seconds()),
+			CalledSince: c.CalledSince,
 		})
 	}
 	return doc

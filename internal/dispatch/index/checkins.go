@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +15,34 @@ import (
 type CheckIn struct {
 	call.Post
 	Age time.Duration
+	// CalledSince says that its phone has since called for help under a part of its name, or a longer one. That may be somebody else.
+	CalledSince bool
+}
+
+// likeness is how far the name on a call is that on a check-in.
+type likeness int
+
+const (
+	unlike likeness = iota
+	partlyAlike
+	alike
+)
+
+func likenessOf(a, b string) likeness {
+	one, other := plainName(a), plainName(b)
+	switch within, around := wordsIn(one, other, true), wordsIn(other, one, true); {
+	case len(one) == 0 || len(other) == 0 || !within && !around:
+		return unlike
+	case within && around, bytes.Equal(withoutMiddle(one), withoutMiddle(other)):
+		return alike
+	}
+	return partlyAlike
+}
+
+// withoutMiddle is the first and the last word of a plain name.
+func withoutMiddle(name []byte) []byte {
+	words := bytes.Fields(name)
+	return slices.Concat(words[0], []byte{' '}, words[len(words)-1])
 }
 
 // CheckIns returns the latest of those whose name fits this one, and whether there are more.
@@ -34,25 +63,29 @@ func (v *View) CheckIns(name string, most int) (found []CheckIn, more bool) {
 		}
 	})
 	slices.SortFunc(all, v.progress.Clock.latestFirst)
+	called := map[floodlight.Cursor]likeness{}
 	if v.Cut() {
-		all, more = v.undoubted(slices.Compact(all))
+		all, more = v.undoubted(slices.Compact(all), called)
 	}
 	calling := sync.OnceValue(v.calling)
 	for _, d := range all {
 		p, held := v.post(d.At)
-		if !held || v.Struck(&p) || v.overtaken(&p, calling()) || slices.ContainsFunc(found, func(c CheckIn) bool { return c.Message.ID == p.Message.ID }) {
+		if !held || v.Struck(&p) || slices.ContainsFunc(found, func(c CheckIn) bool { return c.Message.ID == p.Message.ID }) {
 			continue
 		}
-		if len(found) == most {
+		caller := max(called[d.At], v.calledSince(&p, calling()))
+		if caller == alike {
+			continue
+		} else if len(found) == most {
 			return found, true
 		}
-		found = append(found, CheckIn{p, v.age(d.At, v.progress.Clock.date(d))})
+		found = append(found, CheckIn{p, v.age(d.At, v.progress.Clock.date(d)), caller == partlyAlike})
 	}
 	return found, more
 }
 
-// undoubted keeps those of the first check-ins against which the messages that were left out say nothing.
-func (v *View) undoubted(all []dated) (_ []dated, more bool) {
+// undoubted keeps those of the first check-ins that no message which was left out strikes, and notes what the calls there say of them.
+func (v *View) undoubted(all []dated, called map[floodlight.Cursor]likeness) (_ []dated, more bool) {
 	const mostTried = 1000
 	byID, byPhone, doubted := map[floodlight.ID]*call.Post{}, map[handset][]*call.Post{}, map[floodlight.Cursor]bool{}
 	for _, d := range head(all, mostTried) {
@@ -68,18 +101,13 @@ func (v *View) undoubted(all []dated) (_ []dated, more bool) {
 			doubted[p.Cursor] = true
 		} else if id, calls := call.About(other.Message, other.Body); calls && other.Act == "" && other.Exercise == "" && !other.ForOther {
 			for _, p := range byPhone[handsetOf(other)] {
-				if !other.Message.Sent.Before(p.Message.Sent) && sameName(other.Name, p.Name) && rowOf(v.tx, id) == nil {
-					doubted[p.Cursor] = true
+				if !other.Message.Sent.Before(p.Message.Sent) && rowOf(v.tx, id) == nil {
+					called[p.Cursor] = max(called[p.Cursor], likenessOf(other.Name, p.Name))
 				}
 			}
 		}
 	})
 	return slices.DeleteFunc(head(all, mostTried), func(d dated) bool { return doubted[d.At] }), len(all) > mostTried
-}
-
-func sameName(a, b string) bool {
-	one, other := plainName(a), plainName(b)
-	return len(one) > 0 && (wordsIn(one, other, true) || wordsIn(other, one, true))
 }
 
 // handset is one phone of one node.
@@ -103,15 +131,17 @@ func (v *View) calling() map[handset][]floodlight.ID {
 	return calls
 }
 
-// overtaken reports whether the phone of a check-in has since called for help under the same name.
-func (v *View) overtaken(p *call.Post, calling map[handset][]floodlight.ID) bool {
+// calledSince is the likest name under which the phone of a check-in has since called for help.
+func (v *View) calledSince(p *call.Post, calling map[handset][]floodlight.ID) (likest likeness) {
 	const mostTried = 50 // a program may have thousands
 	ids := calling[handsetOf(p)]
-	return slices.ContainsFunc(ids[max(len(ids)-mostTried, 0):], func(id floodlight.ID) bool {
+	for _, id := range ids[max(len(ids)-mostTried, 0):] {
 		c, held := v.Call(id, 0)
-		return held && !c.First.ForOther && sameName(c.Name, p.Name) &&
-			slices.ContainsFunc(c.Spoke, func(plea call.Post) bool { return !plea.Message.Sent.Before(p.Message.Sent) })
-	})
+		if held && !c.First.ForOther && slices.ContainsFunc(c.Spoke, func(plea call.Post) bool { return !plea.Message.Sent.Before(p.Message.Sent) }) {
+			likest = max(likest, likenessOf(c.Name, p.Name))
+		}
+	}
+	return likest
 }
 
 // CheckIn returns the one with an id, struck or not.

@@ -1363,6 +1363,7 @@ components:
         via: { type: string }
         sent: { type: string, format: date-time }
         ago_s: { type: integer }
+        called_since: { type: boolean, description: "The same phone has since called for help under a part of this name, or a longer one. That may be this person, or another." }
     People:
       type: object
       additionalProperties: false

@@ -15,7 +15,7 @@ import { say } from "./words.js";
  * @import { Letter, Outbox } from "./outbox.js"
  * @import { Sheet } from "./sheet.js"
  *
- * @typedef {{id: string, name_unverified: string, text?: string, via?: string, ago_s?: number}} Person
+ * @typedef {{id: string, name_unverified: string, text?: string, via?: string, ago_s?: number, called_since?: boolean}} Person
  * @typedef {{people: Person[], more?: boolean, reading?: boolean}} Found
  */
 
@@ -24,9 +24,10 @@ const pollMs = 5000;
 const mostFollowed = 50;
 
 /** @param {Person} person */
-const personCard = ({ id, name_unverified, text = "", via, ago_s = 0 }) => keyed(id, make("li", "card",
+const personCard = ({ id, name_unverified, text = "", via, ago_s = 0, called_since }) => keyed(id, make("li", "card",
   make("p", "bar", make("bdi", "name", name_unverified), make("time", "", say.ago(ago_s))),
-  make("p", "good", say.safe.said), text !== en.page.iAmSafe && quote("text", text),
+  make("p", called_since ? "" : "good", say.safe.said), text !== en.page.iAmSafe && quote("text", text),
+  called_since ? make("p", "warn", say.safe.calledSince) : undefined,
   make("p", "byline", make("span", "", say.unverified), via && make("span", "via", `${say.via} `, make("bdi", "", via)))));
 
 export class Safe {
