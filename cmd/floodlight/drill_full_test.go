@@ -277,7 +277,7 @@ func TestDemo(t *testing.T) {
 		t.Skip("the demo runs in real time")
 	}
 	u.env = append(u.env, "TMPDIR="+u.home)
-	demo := u.start("demo")
+	demo := u.launch(u.command("demo"))
 	skipTo := func(text string) []string {
 		for demo.lines.Scan() {
 			if strings.Contains(demo.lines.Text(), text) {

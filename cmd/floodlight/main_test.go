@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-// patience ends a command that hangs. It is far above what any of them needs.
+// patience ends a command that hangs, or a process that keeps its test waiting. It is far above what any of them needs.
 const patience = 2 * time.Minute
 
 var binaryDir string
@@ -67,7 +67,18 @@ func (u *user) command(args ...string) *exec.Cmd {
 	check(u.t, err)
 	ctx, cancel := context.WithTimeout(u.t.Context(), patience)
 	u.t.Cleanup(cancel)
-	cmd := exec.CommandContext(ctx, binary, args...)
+	return u.atHome(exec.CommandContext(ctx, binary, args...))
+}
+
+// service is a command that may run for as long as its test does, such as a node.
+func (u *user) service(args ...string) *exec.Cmd {
+	u.t.Helper()
+	binary, err := buildBinary()
+	check(u.t, err)
+	return u.atHome(exec.CommandContext(u.t.Context(), binary, args...))
+}
+
+func (u *user) atHome(cmd *exec.Cmd) *exec.Cmd {
 	cmd.Dir, cmd.Env = u.home, append(os.Environ(), u.env...)
 	return cmd
 }
@@ -106,7 +117,7 @@ type process struct {
 
 func (u *user) start(args ...string) *process {
 	u.t.Helper()
-	return u.launch(u.command(args...))
+	return u.launch(u.service(args...))
 }
 
 func (u *user) launch(cmd *exec.Cmd) *process {
@@ -126,9 +137,20 @@ func (u *user) startNode(args ...string) (node *process, address string) {
 	return node, strings.TrimPrefix(node.expect("listening on "), "listening on ")
 }
 
+// awaited kills the process, and fails the test, unless done is called within patience.
+func (p *process) awaited() (done func()) {
+	timer := time.AfterFunc(patience, func() { _ = p.cmd.Process.Kill() }) // it may have ended already
+	return func() {
+		if !timer.Stop() {
+			p.t.Errorf("%q kept the test waiting for %v, and was killed", p.cmd.Args[1:], patience)
+		}
+	}
+}
+
 // expect checks the very next line.
 func (p *process) expect(text string) string {
 	p.t.Helper()
+	defer p.awaited()()
 	if !p.lines.Scan() || !strings.Contains(p.lines.Text(), text) {
 		p.t.Fatalf("%q printed %q, want %q", p.cmd.Args[1:], p.lines.Text(), text)
 	}
@@ -137,6 +159,7 @@ func (p *process) expect(text string) string {
 
 func (p *process) stop(signal os.Signal) {
 	p.t.Helper()
+	defer p.awaited()()
 	check(p.t, p.cmd.Process.Signal(signal))
 	check(p.t, p.cmd.Wait())
 }

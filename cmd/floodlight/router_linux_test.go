@@ -132,7 +132,9 @@ func behindOneRouter(u *user) map[string]float64 {
 			_, updates[i] = r.say(ctx, "/v1/calls/"+call+"/acts", `"act": "update", "text": "honest news"`)
 		})
 	}
-	callers.Wait()
+	if callers.Wait(); ctx.Err() != nil {
+		u.t.Fatalf("the crowd was not served in time, and %d of its requests got no answer", dropped.Load())
+	}
 	stop()
 	if allowed := 6 + int64(time.Since(began)/(18*time.Second)); ranAway.Load() > allowed {
 		u.t.Errorf("the runaway browser has made %d calls, and may make %d", ranAway.Load(), allowed)

@@ -26,7 +26,7 @@ func TestTrustChangesOnlyTheFolderThatIsMeant(t *testing.T) {
 		u.fails(exitFailed, "does not use the default folder", add...)
 		u.fails(exitFailed, "does not use the default folder", "trust", "remove", "County")
 		u.fails(exitFailed, "does not use the default folder", "trust", "list")
-		u.start("node", "--radio", "none", "--api", "unix:second.sock").lines.Scan()
+		u.launch(u.command("node", "--radio", "none", "--api", "unix:second.sock")).lines.Scan()
 	}
 	u.fails(exitFailed, "there is no folder", append(add, "--data", "dsek")...)
 	u.fails(exitFailed, "not a node's data folder", append(add, "--data", ".")...)
