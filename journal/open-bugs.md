@@ -34,9 +34,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| An order from a desk with a slow clock can show as expired at a node that gets it in a catch-up | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp` | [Notes](bugs/slow-desk-order-arrives-expired.md). |
-| A notice stands too long if a desk with a fast clock updates it, or one with a slow clock gives its end as a time of day | `TestKnownBugAFastDesksUpdatePutsOffTheEnd`; no test of the second | [Notes](bugs/update-moves-end.md). |
-| A long CAP Cancel's words stand for up to 24 hours beside a new order that does not refer to it | no test | [Notes](bugs/cancel-words-outlast-new-order.md). |
+| An order from a desk with a slow clock can show as expired at a node that has only ever heard that desk in catch-ups | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp` | [That node has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). Only a relay's word on its age could tell them apart. |
 | `exercise end` at a node that knows of no exercise offers to close every open call | `TestKnownBugEndingClosesARealCallWhereNoExerciseIsKnown` | Always require `--unmarked`. |
 | A caller's plain `note`, from the API or an earlier release's page, alerts the desk but does not reopen a call that was closed meanwhile | no test | [Notes](bugs/close-over-callers-note.md). |
 | A call that its node has lost, and the one that continues it, are two rows, of which the first has her old place | `TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows` | [Notes](bugs/lost-call-continued-makes-two.md). |

@@ -78,10 +78,9 @@ func (f *noticeFlags) fill(order *client.Order, stdin io.Reader, args []string) 
 		order.Forever = true
 	case f.until != "":
 		end, err := time.Parse(time.RFC3339, f.until)
-		if span, notSpan := time.ParseDuration(f.until); notSpan == nil {
-			end, err = time.Now().Add(span), nil
-		}
-		if err != nil || end.Before(time.Now()) {
+		if span, _ := time.ParseDuration(f.until); span > 0 {
+			order.ForS = max(int64(span.Seconds()), 1)
+		} else if err != nil || end.Before(time.Now()) {
 			return usageErrorf("--until is a time to come, such as 6h or 2027-01-05T18:00:00-05:00, not %q", f.until)
 		}
 		order.Until = end

@@ -8,4 +8,6 @@
 
 **Test.** `TestAnOrderThatReplacesALongCancelEndsItsWords`.
 
-**Cost.** None. An order that does not refer to the Cancel leaves them standing.
+**An order that did not refer to the Cancel** still left them standing. They now expire with any later notice of the office that is not of low priority, unless VTEC zones put it elsewhere. To match names of places would have been a guess, and a typed order has none. They expire, and are not withdrawn, since "withdrawn" beside a cancellation reads as a new order. Test: `TestALongCancelsWordsGiveWayToAnyLaterOrder`, which failed before.
+
+**Cost.** An unrelated notice moves them among the ended ones, where a short Cancel's words always are. Earlier releases show them for the whole 24 hours.

@@ -8,6 +8,8 @@
 
 **Test.** `TestASlowDesksOrderLastsAsLongAsItWasGivenFor`.
 
-**Cost.** An end typed as a time of day at a slow desk is moved too, so that order stands too long.
+**In a catch-up** it still arrived as expired. The index of notices now keeps the times of each trusted key's latest live message, and an order that came late goes by that lag, whichever came first. The lag is not used if it would date the order after its arrival. A desk that is a station speaks every 3 minutes. Tests: `TestASlowDesksOrderLastsAfterACatchUpIfTheDeskIsEverHeardLive`, which failed before, and `TestAClockThatWentWrongAfterAnOrderDoesNotPutOffItsEnd`.
 
-**Still open.** A node that gets the notice in a catch-up cannot tell a slow clock from an old notice: `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp`. The lag of the desk's other live messages could be used; that was not tried.
+**Cost.** One entry for each trusted key. If a desk's clock goes slow long after an order, or is put right, a node that got that order late follows it, as the desk's own screen does.
+
+**Still open.** A node that has never heard the desk live: `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp`. An order for 4 hours from a clock that is 5 hours slow has the same bytes as one that a right clock gave 5 hours ago, and a catch-up carries no ages. So no rule at that node can show the first and not the second.

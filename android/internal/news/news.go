@@ -78,7 +78,7 @@ func (w *Watch) Review(ctx context.Context, language say.Language) error {
 func (w *Watch) notices(ctx context.Context, language say.Language) (notes []Note, _ error) {
 	all, err := w.station.Notices(ctx)
 	for _, n := range all {
-		if n.UntilS == 0 || n.EndS() > w.station.Index.Now().Unix() {
+		if !n.Over(w.station.Index.Now().Unix() + 1) {
 			notes = append(notes, ofNotice(n, language))
 		}
 	}

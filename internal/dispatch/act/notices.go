@@ -55,6 +55,9 @@ func (o Order) fill(b *call.Body, now time.Time) error {
 	if o.Forever {
 		b.UntilS, ends = 0, ends+1
 	}
+	if ends > 0 {
+		b.Fixed, b.LagS = !o.Until.IsZero(), 0
+	}
 	var wrong string
 	switch {
 	case ends > 1 || ends == 1 && !o.Forever && b.UntilS < now.Unix():
@@ -72,7 +75,7 @@ func (o Order) fill(b *call.Body, now time.Time) error {
 // repeats reports whether the request has already made a notice stand as a body would. Phones must not be told of an update
 // for that, though its "6 hours" end a little later. The same order given later is sent, as a cut-off desk may have withdrawn it.
 func (o Order) repeats(n notice.Notice, b call.Body, now time.Time) bool {
-	later, since := time.Duration(b.UntilS-n.EndS())*time.Second, now.Sub(time.UnixMilli(n.LastSeq))
+	later, since := time.Duration(b.UntilS+max(b.LagS, 0)-n.EndS())*time.Second, now.Sub(time.UnixMilli(n.LastSeq))
 	repeated := now.Sub(n.Heard) < repeatTime || o.Seq != 0 && o.Seq != n.LastSeq
 	return stands(n, now) && n.Text == b.Text && n.Priority == b.Priority && n.Outline == b.Outline &&
 		(later == 0 && repeated || later.Abs() < repeatTime && (later-since).Abs() < runTime)
@@ -104,7 +107,7 @@ func (w *Writer) UpdateNotice(ctx context.Context, o Order) (notice.Notice, erro
 		}
 		body := call.Body{Topic: o.Topic, At: old.At, NoticeKeys: call.NoticeKeys{Priority: old.Priority, Follows: true, Source: old.Source, Outline: old.Outline}}
 		if old.EndS() > now.Unix() {
-			body.UntilS = old.EndS()
+			old.KeepEnd(&body)
 		}
 		if err := o.fill(&body, now); err != nil || old.Updated && o.repeats(old, body, now) {
 			return nil, err

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
@@ -18,18 +17,6 @@ func TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp(t *testing.T) {
 	var symptom error
 	if len(inForce(t, newNode(t, 8).hear(relay).index, noon)) == 0 {
 		symptom = errors.New("an order that was given just now, for 4 hours, has expired")
-	}
-	knownbug.Shows(t, symptom)
-}
-
-func TestKnownBugAFastDesksUpdatePutsOffTheEnd(t *testing.T) {
-	desk, trueNow, end := newNode(t, 1), noon.Add(-5*time.Hour), noon.Add(time.Hour).Unix()
-	desk.hearOrder(2, call.Body{Act: call.Announce, Text: "Leave", UntilS: end}, trueNow, noon)
-	got, err := desk.UpdateNotice(t.Context(), act.Order{Topic: "mill", Text: "Leave now"})
-	check(t, err)
-	var symptom error
-	if got.UntilS != end {
-		symptom = errors.New("an update that gave no end has moved it")
 	}
 	knownbug.Shows(t, symptom)
 }

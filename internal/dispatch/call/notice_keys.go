@@ -28,6 +28,10 @@ type NoticeKeys struct {
 	Outline string
 	// Hearsay has the other keys on whose alerts a withdrawal rests: the first 32 hex digits of each, between spaces.
 	Hearsay string
+	// Fixed says that its end was given as a time of day, so that it does not depend on its sender's clock.
+	Fixed bool
+	// LagS is how far the clock that set its end is behind its sender's, in an update that keeps that end.
+	LagS int64
 }
 
 // noticeTrailer ignores a value of another type, as a trailer does for its later keys.
@@ -39,14 +43,19 @@ type noticeTrailer struct {
 	Sum        any `json:"sum,omitempty"`
 	Outline    any `json:"outline,omitempty"`
 	Hearsay    any `json:"hearsay,omitempty"`
+	Fixed      any `json:"fixed,omitempty"`
+	Lag        any `json:"lag,omitempty"`
 }
 
 func (k NoticeKeys) trailer() noticeTrailer {
-	return noticeTrailer{given(k.Priority), given(k.Follows), given(k.ReplacedBy), given(k.Source), given(k.Sum), given(k.Outline), given(k.Hearsay)}
+	return noticeTrailer{
+		given(k.Priority), given(k.Follows), given(k.ReplacedBy), given(k.Source), given(k.Sum), given(k.Outline), given(k.Hearsay),
+		given(k.Fixed), given(k.LagS),
+	}
 }
 
 func (t noticeTrailer) keys() NoticeKeys {
-	k := NoticeKeys{Follows: t.Follows == true}
+	k := NoticeKeys{Follows: t.Follows == true, Fixed: t.Fixed == true}
 	if t.Priority == float64(High) {
 		k.Priority = High
 	} else if t.Priority == float64(Low) {
@@ -58,6 +67,9 @@ func (t noticeTrailer) keys() NoticeKeys {
 	k.Hearsay, _ = t.Hearsay.(string)
 	if sum, _ := t.Sum.(float64); sum > 0 && sum <= math.MaxUint32 {
 		k.Sum = uint32(sum)
+	}
+	if lag, _ := t.Lag.(float64); math.Abs(lag) <= math.MaxUint32 {
+		k.LagS = int64(lag)
 	}
 	return k
 }

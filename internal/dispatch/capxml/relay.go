@@ -151,7 +151,7 @@ func (r *relay) publishWhole() error {
 		return err
 	}
 	body, _ := r.edition(r.whole, old)
-	body.Source, r.Topics, r.published = "", append(r.Topics, body.Topic), true
+	body.Source, body.Fixed, r.Topics, r.published = "", true, append(r.Topics, body.Topic), true
 	r.due, err = notice.Bodies(body)
 	return err
 }

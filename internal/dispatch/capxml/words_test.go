@@ -1,8 +1,11 @@
 package capxml
 
 import (
+	"slices"
 	"strings"
 	"testing"
+
+	"floodlight.example/floodlight/internal/web/api/schema"
 )
 
 func TestEveryWordOfALongCancelIsShown(t *testing.T) {
@@ -67,4 +70,16 @@ func TestACancelWithMoreWordsThanANoticeHoldsStillCancels(t *testing.T) {
 		t.Errorf("the desk is told %q", result.Notes)
 	}
 	d.expectAlone("CANCELLED. Evacuation")
+}
+
+func TestALongCancelsWordsGiveWayToAnyLaterOrder(t *testing.T) {
+	first, cancel, again := alert(10, "Alert", nowhere("Evacuation")), cancelWithAdvice(130), alert(25, "Alert", nowhere("Leave again"))
+	for _, docs := range [][]string{{first, cancel, again}, {again, cancel, first}} {
+		d := newDesk(t)
+		d.read(docs...)
+		d.expectAlone("Leave again")
+		if !slices.ContainsFunc(d.notices(), func(n schema.Notice) bool { return strings.Count(n.Text, "Boil all water.") == 130 }) {
+			t.Error("they can no longer be read")
+		}
+	}
 }

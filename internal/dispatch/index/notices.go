@@ -87,7 +87,19 @@ func (n *noticeTables) close() {
 	n.follower.close()
 }
 
+// fileClock keeps the times of a desk's latest live message, which show how slow its clock is.
+func fileClock(tx *tables.Tx, e floodlight.Entry) {
+	key := tables.Key{A: uint64(senderOf(e.Origin))}
+	if had := tx.Get(clockTable, key); had == nil || decodeDated(had).At < e.At {
+		tx.Put(clockTable, key, append(le.AppendUint32(newDated(e).encode(), uint32(secondOf(e.Sent))), e.Origin...))
+	}
+}
+
 func (n *noticeTables) fill(tx *tables.Tx, board *notice.Board) error {
+	for _, value := range tx.From(clockTable, tables.Key{}) {
+		d, m := decodeDated(value), floodlight.Message{Sent: second(le.Uint32(value[datedBytes:])).time(), Origin: value[datedBytes+4:]}
+		board.Add(floodlight.Entry{Message: m, At: d.At, Arrived: second(d.When).time()}, float64(n.progress.Clock.date(d)))
+	}
 	var official, others []floodlight.Cursor
 	for key, origin := range tx.From(noticeTable, tables.Key{}) {
 		if at := floodlight.Cursor(key.A); n.trust.Name(origin) != "" {
@@ -109,10 +121,15 @@ func (n *noticeTables) fill(tx *tables.Tx, board *notice.Board) error {
 func (n *noticeTables) file(tx *tables.Tx, p *progress, entries []floodlight.Entry) error {
 	for _, e := range entries {
 		// Where room is short, strangers' notices must not push out an order.
-		if e.Twin || !notice.MayBe(e.Body) || n.cramped && n.trust.Name(e.Origin) == "" {
-			continue
+		trusted := !e.Twin && n.trust.Name(e.Origin) != ""
+		topical, timed := !e.Twin && notice.MayBe(e.Body) && (trusted || !n.cramped), trusted && notice.Live(e)
+		if topical {
+			tx.Put(noticeTable, tables.Key{A: uint64(e.At)}, e.Origin)
 		}
-		if tx.Put(noticeTable, tables.Key{A: uint64(e.At)}, e.Origin); n.board != nil {
+		if timed {
+			fileClock(tx, e)
+		}
+		if (topical || timed) && n.board != nil {
 			n.board.Add(e, float64(p.Clock.date(newDated(e))))
 		}
 	}

@@ -34,6 +34,7 @@ type Board struct {
 	mu         sync.Mutex
 	official   topics
 	unverified topics  // with a key for an office
+	clocks     clocks  // of the trusted keys
 	forgotten  float64 // the latest word on a topic that was trimmed, whose earlier editions may still be read
 	judged     *alerts // nil after a change
 	list       *List   // the latest
@@ -46,7 +47,7 @@ func NewBoard(history History, trust call.Trust) *Board {
 	for k := range trust {
 		halves[hex.EncodeToString(k[:len(key{})])] = true
 	}
-	return &Board{history: history, trust: trust, halves: halves, official: topics{}, unverified: topics{}, forgotten: math.Inf(-1), list: new(List), stale: true}
+	return &Board{history: history, trust: trust, halves: halves, official: topics{}, unverified: topics{}, clocks: clocks{}, forgotten: math.Inf(-1), list: new(List), stale: true}
 }
 
 // Office is the name under which a key is trusted, or empty.
@@ -55,11 +56,17 @@ func (b *Board) Office(key ed25519.PublicKey) string { return b.trust.Name(key) 
 // Add takes in any message, in any order. Its date, in Unix seconds, orders the lists.
 func (b *Board) Add(e floodlight.Entry, when float64) {
 	body := call.Parse(e.Body)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if Live(e) && b.trust.Name(e.Origin) != "" && b.clocks.hear(e, when) {
+		for _, s := range b.official {
+			s.end.reckon(b.clocks)
+		}
+		b.stale = true
+	}
 	if body.Topic == "" || !b.trustsAll(body.Hearsay) {
 		return
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
 	office := b.trust.Of(e.Origin, body)
 	if office == "" {
 		body.Source = "" // which would only take memory
@@ -67,7 +74,7 @@ func (b *Board) Add(e floodlight.Entry, when float64) {
 		b.unverified.trim(mostUnverifiedTopics)
 		return
 	}
-	b.official.add(office, e, body, when)
+	b.official.add(office, e, body, when).end.reckon(b.clocks)
 	b.forgotten, b.judged, b.stale = max(b.forgotten, b.official.trim(mostOfficialTopics)), nil, true
 }
 

@@ -26,7 +26,6 @@ type edition struct {
 type part struct {
 	at         floodlight.Cursor
 	tag        uint64
-	untilS     int64 // by the node's clock
 	priority   call.Priority
 	follows    bool
 	replacedBy string
@@ -54,7 +53,7 @@ func (d *edition) add(e floodlight.Entry, body call.Body, earlier *edition) {
 		}
 		*d = edition{seq, from, sum, make([]part, parts)}
 	}
-	p := part{e.At, e.ID.Tag(), body.UntilS, body.Priority, body.Follows, body.ReplacedBy, body.Source}
+	p := part{e.At, e.ID.Tag(), body.Priority, body.Follows, body.ReplacedBy, body.Source}
 	if old := &d.parts[number]; cmp.Or(cmp.Compare(p.tag, old.tag), cmp.Compare(p.at, old.at)) > 0 {
 		*old = p
 	}
@@ -94,7 +93,7 @@ type said struct {
 	firstSeq         int64   // of its earliest edition
 	when             float64 // of its latest message
 	contested        bool    // its withdrawal is void: see breakCircles
-	untilS, behindS  int64   // the last end that was heard live, as it was sent, and by how much it was moved
+	end              ending
 }
 
 func (s *said) withdrawn() bool {
@@ -111,14 +110,14 @@ func (s *said) revived() bool {
 // heard is false for a notice that only a record tells of.
 func (s *said) heard() bool { return s.text.parts != nil || s.withdrawal.parts != nil }
 
-func (s *said) expired(nowS int64) bool {
-	until := s.text.first().untilS
-	return until != 0 && until < nowS
-}
+// untilS is its end by the node's clock, or zero.
+func (s *said) untilS() int64 { return s.end.last.untilS + max(s.end.lagS, 0) }
+
+func (s *said) expired(nowS int64) bool { return s.untilS() != 0 && s.untilS() < nowS }
 
 type topics map[topic]*said
 
-func (all topics) add(office string, e floodlight.Entry, body call.Body, when float64) {
+func (all topics) add(office string, e floodlight.Entry, body call.Body, when float64) *said {
 	t := topic{office, body.Topic}
 	s := all[t]
 	if s == nil {
@@ -128,25 +127,11 @@ func (all topics) add(office string, e floodlight.Entry, body call.Body, when fl
 	if s.when = max(s.when, when); body.Act == call.Withdraw {
 		s.withdrawal.add(e, body, nil)
 	} else {
-		if !e.Late && body.UntilS != s.untilS { // an update that keeps the end has not set it by its own clock
-			s.untilS, s.behindS = body.UntilS, behind(e, body, when)
-		}
-		if body.UntilS == s.untilS {
-			body.UntilS += s.behindS
-		}
 		s.text.add(e, body, &s.earlier)
+		s.end.add(termOf(e, body, when), s.text.first().tag == e.ID.Tag())
 		s.firstSeq = min(s.firstSeq, seqOf(e.Message, body))
 	}
-}
-
-// behind is by how many seconds a desk's clock was behind the node's, if it set a notice's end and that is plain to see.
-// A relayed alert's end is by its issuer's clock.
-func behind(e floodlight.Entry, body call.Body, when float64) int64 {
-	const slackS = 5 * 60
-	if lag := int64(when) - e.Sent.Unix(); lag > slackS && body.UntilS != 0 && body.Source == "" && !e.Arrived.IsZero() {
-		return lag
-	}
-	return 0
+	return s
 }
 
 func latestFirst(a, b *said) int {

@@ -91,7 +91,7 @@ func (r *reading) stage(s *said) stage {
 		return ended
 	case n != nil && n.endedBy != nil && !n.endedBy.takesBack():
 		return unlisted
-	case n != nil && n.endedBy != nil, s.expired(r.nowS), s.withdrawn() && (!replaced || r.givenUp(s.when)):
+	case n != nil && n.endedBy != nil, s.expired(r.nowS), r.outdatedS(s) != 0, s.withdrawn() && (!replaced || r.givenUp(s.when)):
 		return ended
 	}
 	return inForce
@@ -103,7 +103,7 @@ func (r *reading) list() *List {
 	for _, s := range r.official {
 		stage := r.stage(s)
 		staged[stage] = append(staged[stage], s)
-		if until := s.text.first().untilS; stage == inForce && until != 0 {
+		if until := s.untilS(); stage == inForce && until != 0 {
 			l.untilS = min(l.untilS, until)
 		}
 	}
@@ -158,7 +158,7 @@ func (r *reading) toldByAnEnd(cancel *alert) bool {
 // digest tells one state of a notice from any other.
 func (n Notice) digest() digest {
 	w := sha256.New()
-	fmt.Fprintln(w, n.Message.ID, len(n.Text), n.Missing, len(n.Earlier), n.Updated, n.Partial, n.LastSeq, n.Stray)
+	fmt.Fprintln(w, n.Message.ID, len(n.Text), n.Missing, len(n.Earlier), n.Updated, n.Partial, n.LastSeq, n.Stray, n.UntilS, n.BehindS)
 	if n.Withdrawal != nil {
 		fmt.Fprintln(w, n.Withdrawal.Message.ID)
 	}

@@ -44,6 +44,8 @@ type Notice struct {
 
 	Beside   []Word    // what else its issuer has said that may bear on it, the latest first
 	Question *Question // nil unless the desk has yet to say whether it has ended
+
+	end ending
 }
 
 // EndS is when it expires by the node's clock, in Unix seconds, or zero.

@@ -77,8 +77,10 @@ func (r *reading) notice(s *said) Notice {
 			n.Earlier = earlier.Text
 		}
 	}
-	if n.UntilS != 0 {
-		n.BehindS = s.text.first().untilS - n.UntilS
+	if atS := r.outdatedS(s); atS != 0 {
+		n.UntilS = atS
+	} else if n.UntilS != 0 {
+		n.BehindS, n.end = max(s.end.lagS, 0), s.end
 	}
 	n.Updated = n.Follows || s.firstSeq < s.text.seq
 	if s.withdrawn() {

@@ -76,15 +76,10 @@ func ordersOf(list *notice.List, now time.Time) (orders []Order) {
 		if n, topic := &all[i], digest(all[i].Topic)<<editionBits; n.Withdrawal != nil {
 			orders = append(orders, Order{Notice: n, mark: topic | digest(n.LastSeq) | 1})
 		} else {
-			orders = append(orders, Order{Notice: n, mark: topic | digest(n.Edition, n.Text)&^1, expired: expired(n, now)})
+			orders = append(orders, Order{Notice: n, mark: topic | digest(n.Edition, n.Text)&^1, expired: n.Over(now.Unix())})
 		}
 	}
 	return orders
-}
-
-// expired waits for the desk's clock too, as the pages do.
-func expired(n *notice.Notice, now time.Time) bool {
-	return n.UntilS != 0 && n.UntilS < now.Unix()-max(n.Heard.Unix()-n.Message.Sent.Unix(), 0)
 }
 
 func editionsOf(orders []Order) map[call.Mark]bool {
