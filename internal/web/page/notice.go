@@ -87,6 +87,9 @@ func (r reader) notice(n notice.Notice, office string) shownNotice {
 		Edition: fmt.Sprintf("%s %s %d", p.Fingerprint, n.Topic, n.Edition+1), // as browsers have stored it
 		Stray:   n.Stray, Beside: convert(n.Beside, r.word), Declares: strings.HasPrefix(n.Topic, act.ExerciseTopic),
 	}
+	if n.BehindS > 0 { // she may have put it away as expired, before the node knew the desk's clock
+		got.Edition += " moved"
+	}
 	if q := n.Question; q != nil && n.Verified == office {
 		got.Question = &shownQuestion{n.Topic, q.ID, convert(q.Words, r.word)}
 	}
