@@ -4,8 +4,8 @@
 
 **Cause.** The watcher passed over a file that it could not use.
 
-**Fix.** It logs an error, once. The old token works until the file is mended or deleted, or the node restarts.
+**Fix.** At first it only logged an error. Now a file that is malformed, or that the node may not read, at two looks in a row gets a new token, as at a start. Only a disk that fails a read leaves the old one working.
 
-**Test.** `TestANewTokenThatCannotBeUsedIsReportedOnce`.
+**Test.** `TestANewTokenThatCannotBeUsedIsReportedOnce`, `TestATokenThatIsOverwrittenWithAMalformedOneStopsWorking`.
 
-**Cost.** None.
+**Cost.** A slip in that file voids the printed sheets at once, and not at the next start.

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"mime"
@@ -114,6 +115,8 @@ func readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, int64(most)))
 	switch {
+	case errors.Is(context.Cause(r.Context()), floodlight.ErrClosed): // its token was replaced while the body came
+		return nil, floodlight.ErrClosed
 	case err == nil:
 		return body, nil
 	case len(body) == most:

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -76,7 +77,7 @@ func (s *Shelter) readCounty() {
 
 // warnOf only warns, because a certificate that a browser distrusts still carries an SOS.
 func (s *Shelter) warnOf(c *tls.Certificate) {
-	if end := c.Leaf.NotAfter; time.Until(end) < renewal {
+	if end := chainEnd(c); time.Until(end) < renewal {
 		s.Logger.Warn("the certificate has ended or soon will, and browsers then warn of it", "end", end)
 	}
 	if start := c.Leaf.NotBefore; time.Now().Before(start) {
@@ -100,7 +101,18 @@ func (s *Shelter) CountyEnd() time.Time {
 	if c == nil || s.spoilt.Load() || time.Now().Before(c.Leaf.NotBefore) || slices.ContainsFunc(s.Doors(), misnamed) {
 		return time.Time{}
 	}
-	return c.Leaf.NotAfter
+	return chainEnd(c)
+}
+
+// chainEnd is the first end of the certificate and of those that are served with it. Browsers use their own copy of a root.
+func chainEnd(c *tls.Certificate) time.Time {
+	end := c.Leaf.NotAfter
+	for _, raw := range c.Certificate[1:] {
+		if link, err := x509.ParseCertificate(raw); err == nil && !bytes.Equal(link.RawIssuer, link.RawSubject) && link.NotAfter.Before(end) {
+			end = link.NotAfter
+		}
+	}
+	return end
 }
 
 // countyName is the first host that its certificate is good for, or empty if that has only wildcards or addresses.

@@ -48,7 +48,7 @@ type Config struct {
 type Shelter struct {
 	Config
 
-	tokens atomic.Pointer[api.Tokens]
+	tokens atomic.Pointer[tokenSet]
 	misses map[api.Role]int // of its file, since that was last read
 	own    ownCertificates
 	county atomic.Pointer[tls.Certificate]
@@ -65,7 +65,8 @@ func Open(cfg Config) *Shelter {
 	for _, role := range []api.Role{api.Crew, api.Desk, api.Metrics} {
 		tokens[role] = keep(s, tokenFile(role), rand.Text, parseToken)
 	}
-	s.tokens.Store(&tokens)
+	s.tokens.Store(new(tokenSet))
+	s.setTokens(tokens)
 	s.readTokens()
 	if s.CertFile != "" {
 		s.readCounty()
