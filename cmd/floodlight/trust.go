@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -132,10 +133,11 @@ func newTrustListCommand() *cobra.Command {
 		Short: "Print the trusted keys, in the form that add --file reads",
 		Args:  cobra.NoArgs,
 	}, func(cmd *cobra.Command, dir string, _ []string) error {
-		keys, err := trust.Load(dir)
-		if err == nil {
-			_, err = fmt.Fprint(cmd.OutOrStdout(), trust.Format(keys))
+		keys, fault := trust.Load(dir)
+		if fault != nil && len(keys) > 0 {
+			fault = fmt.Errorf("%w\nThe keys that are printed still count, and no others", fault)
 		}
-		return err
+		_, err := fmt.Fprint(cmd.OutOrStdout(), trust.Format(keys))
+		return errors.Join(fault, err)
 	})
 }
