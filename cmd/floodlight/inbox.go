@@ -64,30 +64,34 @@ func (f *inboxFlags) run(cmd *cobra.Command, c *client.Client, _ []string) error
 	})
 }
 
-func (f *inboxFlags) statePath(ctx context.Context, c *client.Client, status client.Status) (string, error) {
-	if f.state != "" {
-		return f.state, nil
-	}
-	dir, err := userPath("inbox")
-	if err != nil {
-		return "", fmt.Errorf("%w; name a file with --state", err)
-	}
-	return usualLedger(dir, f.used, status, func(receipt floodlight.Receipt) (bool, error) {
-		// What this hands over is reported as skipped when the receipt is shown again, and is printed then.
+// knowsReceipt asks by a poll. What that hands over is reported as skipped when the receipt is shown again, and is printed then.
+func knowsReceipt(ctx context.Context, c *client.Client) func(floodlight.Receipt) (bool, error) {
+	return func(receipt floodlight.Receipt) (bool, error) {
 		_, err := c.Poll(ctx, receipt, 1, 0)
 		if errors.Is(err, floodlight.ErrUnknownReceipt) {
 			return false, nil
 		}
 		return err == nil, err
-	})
+	}
 }
 
 func (f *inboxFlags) read(ctx context.Context, cmd *cobra.Command, c *client.Client, status client.Status) error {
-	path, err := f.statePath(ctx, c, status)
-	if err != nil {
-		return err
+	path := f.state
+	if path == "" {
+		dir, err := userPath("inbox")
+		if err != nil {
+			return fmt.Errorf("%w; name a file with --state", err)
+		}
+		lock, err := lockNode(dir, status)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		if path, err = usualLedger(dir, f.used, cmd.Flag("api").Value.String(), status, knowsReceipt(ctx, c)); err != nil {
+			return err
+		}
+		f.used = filepath.Base(path)
 	}
-	f.used = filepath.Base(path)
 	l, err := openLedger(path)
 	if err != nil {
 		return err

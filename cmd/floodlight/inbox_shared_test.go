@@ -1,32 +1,29 @@
-//go:build full
-
 package main
 
 import (
-	"errors"
 	"strings"
 	"testing"
-
-	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-func TestKnownBugTwoNodesThatAFollowerSawShareALedger(t *testing.T) {
+func TestTwoNodesThatAFollowerSawCanBeReadAtOnce(t *testing.T) {
 	u := newUser(t)
-	var follower *process
-	for _, folder := range []string{"a", "b"} {
-		node, _ := u.startNode("--data", folder)
-		if follower == nil {
-			follower = u.start("inbox", "--follow")
-		}
-		u.run("send", "--sos", "from "+folder)
-		if follower.expect("from " + folder); folder == "a" {
-			node.kill()
-		}
-	}
+	node, _ := u.startNode("--data", "a")
+	follower := u.start("inbox", "--follow")
+	u.run("send", "--sos", "first at a")
+	follower.expect("first at a")
+	node.kill()
+	u.startNode("--data", "b")
+	u.run("send", "--sos", "first at b")
+	follower.expect("first at b")
+
 	u.startNode("--data", "a", "--api", "unix:a.sock")
-	var symptom error
-	if said, _ := u.command("inbox", "--api", "unix:a.sock").CombinedOutput(); strings.Contains(string(said), "is reading this inbox") {
-		symptom = errors.New("the follower of one node keeps the other's inbox from being read")
+	for _, text := range []string{"second", "third"} {
+		u.run("send", "--api", "unix:a.sock", "--sos", text+" at a")
+		if got := u.run("inbox", "--api", "unix:a.sock"); !strings.Contains(got, text+" at a") || strings.Contains(got, "\n") {
+			t.Errorf("it printed %q", got)
+		}
+		u.fails(exitFailed, "is reading this inbox", "inbox", "--api", "unix:./api.sock")
+		u.run("send", "--sos", text+" at b")
+		follower.expect(text + " at b")
 	}
-	knownbug.Shows(t, symptom)
 }

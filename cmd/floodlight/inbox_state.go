@@ -2,13 +2,18 @@ package main
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/gofrs/flock"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/client"
@@ -18,23 +23,26 @@ import (
 // usualLedger is the path of a node's ledger in dir. A folder can take a new key, and a key can outlive its log.
 // So the ledger is named after the first key seen, and an empty file NAME.uses.LEDGER leads to it from each folder and key.
 // An earlier release left no such file. Its ledger is the one with a receipt that the node knows, or else that of an earlier key.
-// A follower gives the one that it has used so far, which serves for a node that has none.
-func usualLedger(dir, soFar string, status client.Status, knows func(floodlight.Receipt) (bool, error)) (string, error) {
-	if _, err := hex.DecodeString(status.Identity + status.Folder); err != nil || status.Identity == "" {
-		return "", fmt.Errorf("the node's identity %.80q or folder %.80q is not hex", status.Identity, status.Folder)
-	}
-	if err := vfs.MakeDir(dir); err != nil {
-		return "", err
-	}
+// A follower gives the one that it has used so far, which serves for a node that has none: it may be the same one, wiped.
+// LEDGER.at then has their address. One of them that is read at any other is a node of its own, and takes a copy.
+func usualLedger(dir, soFar, address string, status client.Status, knows func(floodlight.Receipt) (bool, error)) (string, error) {
 	uses, unclaimed, err := listLedgers(dir)
 	if err != nil {
 		return "", err
 	}
-	ledger := cmp.Or(uses[status.Folder], uses[status.Identity], soFar)
-	if ledger == "" {
-		if ledger, err = earlierLedger(dir, unclaimed, status, knows); err != nil {
-			return "", err
+	ledger := cmp.Or(uses[status.Folder], uses[status.Identity])
+	switch {
+	case ledger != "":
+		if at, _ := os.ReadFile(filepath.Join(dir, ledger+".at")); len(at) > 0 && string(at) != address {
+			ledger, err = copyLedger(dir, ledger, status, uses)
 		}
+	case soFar != "":
+		ledger, err = soFar, os.WriteFile(filepath.Join(dir, soFar+".at"), []byte(address), 0o600)
+	default:
+		ledger, err = earlierLedger(dir, unclaimed, status, knows)
+	}
+	if err != nil {
+		return "", err
 	}
 	for _, name := range []string{status.Folder, status.Identity} {
 		if name != "" && uses[name] == "" { // opening the ledger syncs these names
@@ -44,6 +52,46 @@ func usualLedger(dir, soFar string, status client.Status, knows func(floodlight.
 		}
 	}
 	return filepath.Join(dir, ledger), nil
+}
+
+// lockNode keeps a node to one reader, whichever ledger it has or is about to get.
+func lockNode(dir string, status client.Status) (*flock.Flock, error) {
+	if _, err := hex.DecodeString(status.Identity + status.Folder); err != nil || status.Identity == "" {
+		return nil, fmt.Errorf("the node's identity %.80q or folder %.80q is not hex", status.Identity, status.Folder)
+	}
+	if err := vfs.MakeDir(dir); err != nil {
+		return nil, err
+	}
+	return lockInbox(filepath.Join(dir, status.Identity+".reader"))
+}
+
+// copyLedger gives a node its own copy of a ledger that it shares, and returns the name.
+func copyLedger(dir, shared string, status client.Status, uses map[string]string) (string, error) {
+	sum := sha256.Sum256([]byte(shared + status.Folder + status.Identity))
+	own := hex.EncodeToString(sum[:])
+	from, err := os.Open(filepath.Join(dir, shared))
+	if errors.Is(err, fs.ErrNotExist) {
+		return shared, nil
+	} else if err != nil {
+		return "", err
+	}
+	defer from.Close()
+	to, err := os.OpenFile(filepath.Join(dir, own), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return "", err
+	}
+	_, err = io.Copy(to, from)
+	if err := errors.Join(err, to.Sync(), to.Close(), vfs.SyncDir(dir)); err != nil {
+		return "", errors.Join(err, os.Remove(to.Name()))
+	}
+	for _, name := range []string{status.Identity, status.Folder} { // the folder's counts first, so a crash before it changes nothing
+		if uses[name] == shared {
+			if err := os.Rename(filepath.Join(dir, name+".uses."+shared), filepath.Join(dir, name+".uses."+own)); err != nil {
+				return "", err
+			}
+		}
+	}
+	return own, nil
 }
 
 // listLedgers returns the ledger of each folder and key, and those to which nothing leads.

@@ -103,7 +103,7 @@ func TestAFolderKeepsItsLedgerWhenAnOldKeyIsPutBack(t *testing.T) {
 	dir := t.TempDir()
 	var paths []string
 	for _, status := range []client.Status{{Folder: "0a", Identity: "01"}, {Folder: "0b", Identity: "02"}, {Folder: "0b", Identity: "01"}} {
-		path, err := usualLedger(dir, "", status, nil)
+		path, err := usualLedger(dir, "", "", status, nil)
 		check(t, err)
 		paths = append(paths, path)
 	}

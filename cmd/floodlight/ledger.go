@@ -43,17 +43,24 @@ type ledger struct {
 	strays map[floodlight.ID]bool
 }
 
+func lockInbox(path string) (*flock.Flock, error) {
+	lock := flock.New(path)
+	locked, err := lock.TryLock()
+	if err == nil && !locked {
+		err = errors.New("another 'floodlight inbox' is reading this inbox; any number can run 'floodlight history --follow'")
+	}
+	return lock, err
+}
+
 func openLedger(path string) (*ledger, error) {
 	if err := vfs.MakeDir(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	l := &ledger{lock: flock.New(path + ".lock"), strays: map[floodlight.ID]bool{}}
-	if locked, err := l.lock.TryLock(); err != nil {
+	lock, err := lockInbox(path + ".lock")
+	if err != nil {
 		return nil, err
-	} else if !locked {
-		return nil, errors.New("another 'floodlight inbox' is reading this inbox; any number can run 'floodlight history --follow'")
 	}
-	var err error
+	l := &ledger{lock: lock, strays: map[floodlight.ID]bool{}}
 	if l.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return nil, errors.Join(err, l.lock.Unlock())
 	}

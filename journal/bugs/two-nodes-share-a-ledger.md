@@ -4,8 +4,10 @@
 
 **Cause.** `inbox --follow` [keeps its ledger](follower-changes-ledger.md) for a new node at its address, and cannot tell a wiped node from another one.
 
-**Still open.** No fix was tried. To undo that change would print calls twice after a wipe, which is worse.
+**Fix.** The shared ledger remembers that address. A node that is read at any other is one of its own, and takes a copy. A lock for each node keeps it to one reader meanwhile.
 
-**Test.** `TestKnownBugTwoNodesThatAFollowerSawShareALedger`.
+**Not taken.** A copy at once: a backup that replaces the wiped node would lead to the older ledger, and print calls twice.
 
-**Cost.** One of the two needs `--state`.
+**Test.** `TestTwoNodesThatAFollowerSawCanBeReadAtOnce`.
+
+**Cost.** What was printed before the copy counts as printed for both.
