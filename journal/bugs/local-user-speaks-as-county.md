@@ -10,4 +10,12 @@
 
 **Test.** `TestAnotherUserCallsForHelpButDoesNotSpeakForTheOffice`.
 
-**Cost.** Clerks at a desk that runs as the service need `sudo`, the desk's sheet or a token. Other systems, and a Linux that hides that table, are as before: only Linux could be tested. Any user can still read, and empty the inbox (`TestKnownBugAnotherUserEmptiesTheInbox`).
+**Cost.** Clerks at a desk that runs as the service need `sudo`, the desk's sheet or a token. A Linux that hides that table is as before. Any user can read, as anyone in the mesh can.
+
+## Windows and macOS
+
+Windows names the process at the other end (`GetExtendedTcpTable`), and so its user. On macOS and the BSDs `lsof` does. A look-up is believed only once it has known a connection of the node's own for its own. So where it does not work, all is as before, and nobody is shut out of her desk.
+
+**Test.** `TestTheSystemTellsTheNodesOwnUserFromNobodyKnown`, which CI does not run. **Neither system itself was run.** The code for `lsof` passed that and every `TestAnotherUser...` when built for Linux. That for Windows passed it under Wine 8, with no second user. Wine names no owner for an IPv6 socket, so the belief is kept for each address.
+
+**Cost.** On macOS, one run of `lsof` for each connection that calls, acts or takes the inbox. It shows others' sockets only to root, so root counts as another user of a node that is not root's. There and on Windows, all other users may count as one.

@@ -2,29 +2,35 @@ package gate
 
 import (
 	"context"
-	"errors"
 	"net"
-	"os"
 )
 
-// FromOtherUser reports whether a request over loopback may be from someone who is neither root nor this process's user.
-// It is false where the system does not say, and on a Unix socket, which only they can open.
-func FromOtherUser(ctx context.Context) bool {
+// unknownUser stands for each user whom the system will not name.
+const unknownUser = "unknown"
+
+// OtherUser names whoever may have made a request over loopback, unless that is root or this process's user.
+// There is none where the system does not say, nor on a Unix socket, which only they can open.
+func OtherUser(ctx context.Context) (name string, other bool) {
 	v, attended := ctx.Value(visitorKey{}).(*visitor)
 	if !attended || v.ownUser.Load() {
-		return false
+		return "", false
 	}
 	theirs, tcp := v.RemoteAddr().(*net.TCPAddr)
 	if !tcp {
-		return false
+		return "", false
 	}
-	uid, err := userAt(theirs, v.LocalAddr().(*net.TCPAddr))
-	own := errors.Is(err, errors.ErrUnsupported) || err == nil && (uid == 0 || uid == os.Geteuid())
-	v.ownUser.Store(own)
-	return !own
+	name, other = otherUserAt(theirs, v.LocalAddr().(*net.TCPAddr))
+	v.ownUser.Store(!other)
+	return name, other
 }
 
-// KnownAsOwnUser reports whether FromOtherUser has already cleared the request's connection.
+// FromOtherUser is OtherUser without the name.
+func FromOtherUser(ctx context.Context) bool {
+	_, other := OtherUser(ctx)
+	return other
+}
+
+// KnownAsOwnUser reports whether OtherUser has already cleared the request's connection.
 func KnownAsOwnUser(ctx context.Context) bool {
 	v, attended := ctx.Value(visitorKey{}).(*visitor)
 	return attended && v.ownUser.Load()

@@ -13,6 +13,14 @@ import (
 	"strings"
 )
 
+func otherUserAt(theirs, ours *net.TCPAddr) (name string, other bool) {
+	uid, err := userAt(theirs, ours)
+	if err != nil {
+		return unknownUser, !errors.Is(err, errors.ErrUnsupported)
+	}
+	return strconv.Itoa(uid), uid != 0 && uid != os.Geteuid()
+}
+
 // userAt returns who has the other end of a connection within this machine.
 func userAt(theirs, ours *net.TCPAddr) (uid int, err error) {
 	if uid, found := askKernel(theirs, ours); found {
