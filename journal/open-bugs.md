@@ -100,9 +100,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| With no token, any user of the machine can read and empty the inbox, and end calls that were made there. Off Linux she can also speak for the office | `TestKnownBugAnotherUserEmptiesTheInbox`, `TestKnownBugAnotherUserCancelsACallUnderItsPlainDevice`; no test off Linux | [Notes](bugs/local-user-speaks-as-county.md). |
-| A token whose file is overwritten with a malformed one goes on working until a restart. `trust list` on a damaged list does not print the keys that still count | no test | The log tells of the token. |
-| A program that poses as many phones can use up its address's rations, and fill a very small shelter so that it refuses SOS | `TestKnownBugOneAddressFillsASmallShelter` | [Notes](bugs/free-retries.md). |
+| With no token, a user of the node's machine can update a call that another made there | `TestKnownBugAnotherUserUpdatesACallUnderItsPlainDevice` | [A check would refuse real pleas](bugs/other-user-ends-guests-call.md). Telling users apart [has not been run on macOS or Windows](bugs/local-user-speaks-as-county.md). |
 | A flood under many keys buries real calls, and pushes them off full phones. False notices push out orders where the desk is not trusted | no test | Keep first the calls that a trusted desk has acted on, and share room by the link of arrival. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
 | [Keys that a neighbour only names](bugs/named-keys.md) keep a node catching up, and push out older real ones | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp`, for the first | An honest full relay sends the same bytes. No expiry was tried. |
@@ -111,7 +109,6 @@ The testers were models, and so were the authors.
 | Past 256 connections to the API, new readers are turned away. Sends get in | `TestKnownBugReadersBeyondTheCapAreClosed` | [Some cap is needed](bugs/crowd-starves-readers.md). Scale it with the limit on open files. |
 | With 200,000 calls, 300 crews' pages time each other out. Ending an exercise of 90,000 calls takes 283 MB. A read that hangs while calls are indexed holds up all lists | no test | Each list passes over all calls, and an ending's preview is not paged. [The read](bugs/hung-reader-holds-up-others.md). |
 | While the index of calls is rebuilt, a crew's `resolved` and a desk's close wait: 9 s with 250,000 calls | no test | [Notes](bugs/crew-holds-up-her-update.md). |
-| Two nodes that one `inbox --follow` has seen at the same address cannot then be read at once | `TestKnownBugTwoNodesThatAFollowerSawShareALedger` | [Notes](bugs/follower-changes-ledger.md). |
 
 ### The pages and the app
 

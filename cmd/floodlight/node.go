@@ -154,7 +154,7 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	herald := roll.NewHerald(node, calls, f.dir)
 	herald.Trust = trusted.Keys
 	served := api.Config{Token: f.token, Version: version(), Calls: calls, Trust: trusted.Keys, Station: f.https.station, Herald: herald, Mounts: mounts}
-	served.TrustFault = trusted.Fault
+	served.TrustFault, served.Dir = trusted.Fault, f.dir
 	if place != nil {
 		served.DeskToken = func() string { return place.Tokens()[api.Desk] }
 	}
@@ -167,7 +167,7 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	go sendEnds(ctx, node, calls, trusted.Keys)
 	announce(out, f, listener, setup.lan, node.Status())
 	servers, ctx := errgroup.WithContext(ctx)
-	servers.Go(func() error { return gate.Serve(ctx, listener, handler) })
+	servers.Go(func() error { return gate.Serve(ctx, listener, f.guarded(handler, cfg.Logger)) })
 	if place != nil {
 		announceShelter(out, place, func(path string) string { return f.link(listener, path) })
 		servers.Go(func() error { return f.https.serve(ctx, public, handler, place) })
@@ -178,6 +178,15 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 		cfg.Logger.Warn("the node has stopped, but not cleanly", "cause", closeErr)
 	}
 	return err
+}
+
+// guarded keeps a short token to the node's machine. To refuse to start would stop the node from carrying SOS.
+func (f *nodeFlags) guarded(handler http.Handler, log *slog.Logger) http.Handler {
+	if !api.Guessable(f.token) {
+		return handler
+	}
+	log.Warn("the token is short enough to guess, so the API answers only at localhost")
+	return api.OnlyOwnMachine(handler)
 }
 
 func (f *nodeFlags) config() (cfg floodlight.Config, err error) {

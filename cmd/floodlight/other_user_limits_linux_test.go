@@ -4,6 +4,7 @@ package main
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -40,7 +41,10 @@ func TestAnotherUserDoesNotSpeakForAnOfficesGuest(t *testing.T) {
 	u.run("trust", "add", "--file", u.write("county.txt", u.run("trust", "key", "County EOC")))
 	const guest, hers = call.GuestMark + "ann", "screen"
 	for _, caller := range []string{guest, hers} {
-		id, err := floodlight.ParseID(u.run("send", "--sos", string(call.Body{Text: "Help", Device: caller}.Encode())))
+		sender := map[string]func(...string) *exec.Cmd{guest: u.command, hers: u.asNobody}[caller]
+		printed, err := sender("send", "--sos", string(call.Body{Text: "Help", Device: caller}.Encode())).Output()
+		check(t, err)
+		id, err := floodlight.ParseID(strings.TrimSpace(string(printed)))
 		check(t, err)
 		for _, act := range []call.Act{call.Update, call.Cancel, call.Resolved} {
 			for _, device := range []string{"", caller} {

@@ -12,4 +12,4 @@
 
 **Cost.** A request that is over its ration now reads its call before it is refused. A sign-on that sends nothing is free.
 
-**Left.** A program that claims many devices can fill a very small shelter within its address's rations, which are sized for a crowd behind a router (`TestKnownBugOneAddressFillsASmallShelter`). No fix was tried.
+A program that claimed many devices could [still fill a small shelter](one-address-fills-shelter.md).

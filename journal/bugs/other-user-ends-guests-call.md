@@ -8,4 +8,18 @@
 
 **Test.** `TestAnotherUserDoesNotSpeakForAnOfficesGuest`.
 
-**Cost.** One look-up for an update or cancel with no device. She can still copy the device of a call that was made on `--api` or with the desk's token: `TestKnownBugAnotherUserCancelsACallUnderItsPlainDevice`.
+**Cost.** One look-up for an update or cancel with no device.
+
+## She could still copy a plain device
+
+**Cause.** Every call on `--api` has the node's key, and its device is public. Nothing said which user had made it.
+
+**Fix.** The node notes other users' calls and check-ins in the file `callers`, and lets such a user end only her own.
+
+**Not taken.** To hash her device, as a guest's is: a raw body must stay as it was sent, and many calls have none.
+
+**Test.** `TestAnotherUserEndsOnlyHerOwnCalls`. In `TestAnotherUserDoesNotSpeakForAnOfficesGuest`, root made the call that stood for hers, which pinned the bug. She now makes it.
+
+**Cost.** One more sync, and about 40 bytes, for each call of another user. She cannot end one from before the upgrade, or whose line a restore or a full disk has cost.
+
+**Left.** She can still update another user's call (`TestKnownBugAnotherUserUpdatesACallUnderItsPlainDevice`). The same check would stop that, but would refuse the plea of each real caller whose line is missing. A false update ends nothing, and the earlier words stay.

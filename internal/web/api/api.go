@@ -31,6 +31,8 @@ var openAPI []byte
 type Config struct {
 	Token   string // empty for none, which Listen allows only on loopback
 	Version string
+	// Dir is the data folder, where it is noted which calls other users of the machine have made. With none, a stop forgets that.
+	Dir string
 	// DeskToken gives that of the role Desk, with which any user of the machine speaks for the office. It may be nil.
 	DeskToken func() string
 	// Calls is the index that the server shares with whatever it mounts. With none, it makes its own.
@@ -58,6 +60,7 @@ type server struct {
 	writer  *act.Writer
 	station string
 	herald  *roll.Herald
+	callers callers
 
 	certificateEnd func() time.Time
 	trustFault     func() error
@@ -85,7 +88,8 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 		lines: make(gate.Room, maxLines), capacity: most,
 	}
 	s.pages[Crew] = make(gate.Room, 1) // such a board scans every call, and a second would only take the CPU from the others
-	s.sender = rationed{node, newGuestRations(), s.checkUser}
+	s.sender = rationed{node, newGuestRations(), s.checkUser, s.noteCaller}
+	s.callers.dir = cfg.Dir
 	s.writer, s.station = act.NewWriter(s.sender, s.calls), cfg.Station
 	s.certificateEnd, s.trustFault, s.herald = cfg.CertificateEnd, cfg.TrustFault, cfg.Herald
 	mux := http.NewServeMux()
@@ -123,8 +127,8 @@ func (s *server) routes() map[string]route {
 	return map[string]route{
 		"/v1/latest":             {http.MethodGet: s.latest},
 		"/v1/messages":           {http.MethodPost: s.send, http.MethodGet: s.history},
-		"/v1/inbox":              {http.MethodPost: s.take},
-		"/v1/inbox/resume":       {http.MethodPost: s.resume},
+		"/v1/inbox":              {http.MethodPost: forOwnUser(s.take)},
+		"/v1/inbox/resume":       {http.MethodPost: forOwnUser(s.resume)},
 		"/v1/calls":              {http.MethodGet: s.changes, http.MethodPost: s.makeCall},
 		"/v1/calls/{id}/acts":    {http.MethodPost: s.withinOwn(acts, s.act)},
 		"/v1/calls/{id}":         {http.MethodGet: s.call},

@@ -40,7 +40,7 @@ func Guard(token string, next http.Handler) http.Handler {
 			right := same(given, token)
 			var err error
 			// A limit on the node's machine lets one program shut out all that a proxy serves, so only a short token has one.
-			if !overOwnAddress(r) || len(token) < unguessableBytes && gate.FromOtherUser(r.Context()) {
+			if !overOwnAddress(r) || Guessable(token) && gate.FromOtherUser(r.Context()) {
 				err = guesses.try(time.Now(), gate.AddressOf(r.RemoteAddr), given, right)
 			}
 			switch {
@@ -53,6 +53,21 @@ func Guard(token string, next http.Handler) http.Handler {
 			}
 		}
 	})
+}
+
+// Guessable reports whether a token is too short to be tried from other machines.
+func Guessable(token string) bool { return token != "" && len(token) < unguessableBytes }
+
+// OnlyOwnMachine is for a server whose token is Guessable. No limit on guesses makes that safe: a program can take
+// many addresses, or come through a proxy.
+func OnlyOwnMachine(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !overOwnAddress(r) || !loopbackHost(r) || r.Header.Get("Forwarded")+r.Header.Get("X-Forwarded-For") != "" {
+			refuse(w, forbidden("the node's token has under %d bytes, so it answers only at localhost; start it with a longer one", unguessableBytes))
+			return
+		}
+		next.ServeHTTP(w, r)
+	}
 }
 
 func refuseToken(w http.ResponseWriter) {

@@ -11,7 +11,7 @@ import (
 	"floodlight.example/floodlight/internal/web/gate"
 )
 
-// With no token, every user of the machine reaches the API. Only the node's own user and root speak for its office there.
+// With no token, every user of the machine reaches the API. Only the node's own user and root speak for its office there, and take its inbox.
 
 type unprovenKey struct{}
 
@@ -57,6 +57,8 @@ func (s *server) checkUser(ctx context.Context, kind floodlight.Kind, raw []byte
 	switch {
 	case kind == floodlight.KindSOS && body.Act == "" && !official, gate.KnownAsOwnUser(ctx):
 		return nil
+	case s.endsAnothersCall(ctx, body):
+		return forbidden("another user of this machine made that call, so only that user, root or a desk can end it")
 	case (body.Act == call.Update || body.Act == call.Cancel) && !asGuest && (body.Device != "" || s.callersDevice(body.Call) == ""):
 		return nil // with no device, it would speak for all of the node's callers
 	case !official && !s.isOffice(), !gate.FromOtherUser(ctx):
@@ -74,6 +76,16 @@ func (s *server) forOffice(handle handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if unproven(r.Context()) && s.isOffice() && gate.FromOtherUser(r.Context()) {
 			return notTheOffice()
+		}
+		return handle(w, r)
+	}
+}
+
+// forOwnUser keeps other users from the inbox, which whoever reads it empties.
+func forOwnUser(handle handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if unproven(r.Context()) && gate.FromOtherUser(r.Context()) {
+			return forbidden("only the node's own user or root takes its inbox, unless the node is started with a token; anyone can read its history")
 		}
 		return handle(w, r)
 	}

@@ -5,7 +5,8 @@ info:
   description: >
     Send and read the messages of a Floodlight mesh through one node. Every failure is a Problem.
     Any call can fail with 401 (the node has a token, and the request lacks it) or 403 (the request
-    comes from another web site, or names a Host that is not loopback on a node with no token).
+    comes from another web site, or names a Host that is not loopback on a node with no token or one of under 12 bytes).
+    With no token, the inbox and the office's acts are only for root and the node's own user.
     On the address of --https, a request has the role of its token: desk, crew, or with none resident.
     What that role may not do gets 403 too.
     Every answer has a Floodlight-Run header. A request that repeats it gets 503 once the node has restarted.

@@ -19,6 +19,7 @@ type rationed struct {
 	*floodlight.Node
 	rations *guestRations
 	check   func(context.Context, floodlight.Kind, []byte) error // may refuse anyone's message first
+	saved   func(context.Context, floodlight.ID, floodlight.Kind, []byte)
 }
 
 func (n rationed) Send(ctx context.Context, kind floodlight.Kind, body []byte, key string) (floodlight.ID, error) {
@@ -35,13 +36,26 @@ func (n rationed) SendLimited(ctx context.Context, kind floodlight.Kind, body []
 			return id, refusal
 		}
 		defer func() { settle(err == nil) }()
+		giveBack, refusal := n.rations.shares.take(from.address, body, n.RoomForSOS)
+		if refusal != nil && !n.Repeats(kind, body, key) {
+			return id, refusal
+		}
+		defer func() {
+			if err != nil && refusal == nil {
+				giveBack()
+			}
+		}()
 	}
-	return n.Node.SendLimited(ctx, kind, body, key, limits)
+	if id, err = n.Node.SendLimited(ctx, kind, body, key, limits); err == nil {
+		n.saved(ctx, id, kind, body)
+	}
+	return id, err
 }
 
 // guestRations are far above what a person does. Each kind has its own, so that neither chatter nor practice uses up a call for help.
 type guestRations struct {
 	calls, practice, replies, statuses, checkIns ration
+	shares                                       shares
 
 	mu      sync.Mutex
 	bills   map[[sha256.Size]byte]*bill // by all that makes two sends one message
@@ -73,6 +87,7 @@ func newGuestRations() *guestRations {
 		replies:  ration{phones: gate.NewBuckets(20, 4*second), addresses: gate.NewBuckets(4*gate.Crowd, 400*time.Millisecond)},
 		statuses: ration{phones: gate.NewBuckets(4, 20*second), addresses: gate.NewBuckets(400, 2*second)},
 		checkIns: ration{phones: gate.NewBuckets(12, 20*second), addresses: gate.NewBuckets(2*gate.Crowd, 2*second)}, // a phone speaks for a family
+		shares:   shares{taken: map[string]int64{}},
 		bills:    map[[sha256.Size]byte]*bill{},
 	}
 }
