@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -109,9 +110,11 @@ func feedPath(cursor string, filter Filter, wait time.Duration) string {
 		url.QueryEscape(cursor), floodlight.MaxPage, seconds(wait), schema.FormatFilter(filter).Encode())
 }
 
-// Call returns one call, by its code, its id, or at least the first 8 hex digits of that.
+// Call returns one call, by its code, its id, or at least the first 8 hex digits of that. An act with its Version
+// goes to that call alone: Group also has the calls that are joined to it.
 func (c *Client) Call(ctx context.Context, id string) (Call, error) {
 	g, err := c.Group(ctx, id)
+	g.Version, _, _ = strings.Cut(g.Version, call.AfterVersion)
 	return g.Call, err
 }
 

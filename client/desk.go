@@ -56,7 +56,7 @@ func (c *Client) Report(ctx context.Context, most int) (Report, error) {
 	return get[Report](ctx, c, "/v1/report?format=json&limit="+strconv.Itoa(most))
 }
 
-// Group is like Call.
+// Group is like Call, with the calls that are joined to it. Its Version covers them too.
 func (c *Client) Group(ctx context.Context, id string) (Group, error) {
 	return get[Group](ctx, c, "/v1/calls/"+url.PathEscape(id))
 }

@@ -19,8 +19,7 @@ type Preview = schema.Preview
 type Exercise struct {
 	Search string
 	Except []floodlight.ID
-	// Unmarked also picks the calls that are not marked as practice. A node that knows of no declared
-	// exercise always does.
+	// Unmarked also picks the calls that are not marked as practice.
 	Unmarked bool
 }
 

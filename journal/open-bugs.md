@@ -35,20 +35,16 @@ The testers were models, and so were the authors.
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
 | An order from a desk with a slow clock can show as expired at a node that has only ever heard that desk in catch-ups | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp` | [That node has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). Only a relay's word on its age could tell them apart. |
-| `exercise end` at a node that knows of no exercise offers to close every open call | `TestKnownBugEndingClosesARealCallWhereNoExerciseIsKnown` | Always require `--unmarked`. |
-| A caller's plain `note`, from the API or an earlier release's page, alerts the desk but does not reopen a call that was closed meanwhile | no test | [Notes](bugs/close-over-callers-note.md). |
-| A call that its node has lost, and the one that continues it, are two rows, of which the first has her old place | `TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows` | [Notes](bugs/lost-call-continued-makes-two.md). |
-| A caller who objects to "resolved" with only a note alerts the crew and the desk, but the job stays done | no test | |
+| A caller's note that is written by hand, or at a node of an earlier release, does not reopen a call that was closed meanwhile | `TestKnownBugACloseStandsOverANoteFromANodeOfAnEarlierRelease` | [Such a note does not say what she had seen](bugs/close-over-callers-note.md). |
+| A crew still counts as coming if it signs off before its restored node has caught up, or turns back after `restore --other-node` | `TestKnownBugACrewThatSignsOffBeforeItsRestoredPhoneCatchesUpIsStillComing`, `TestKnownBugACrewCannotTurnBackOnceItsNodeHasAnotherKey` | [The first](bugs/full-boat-cannot-turn-back.md), [the second](bugs/other-node-orphans-crew.md). |
+| A call that its node has lost, and the one that continues it, are two rows. The first has her old place, marked as stale | `TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows` | [Notes](bugs/lost-call-continued-makes-two.md). |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
-| [A desk that lacks one of a caller's updates](bugs/closes-left-open.md) cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
+| [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | `notice cap` on a full disk, or a disk that fails between two parts, can leave part of a notice | no test | [Notes](bugs/refused-notice-replaces-order.md). |
-| The Go client's `Call` leaves out a call's duplicates, though a close with its version covers them | no test | Found by reading. [`mobile` had the same fault](bugs/mobile-close-ends-unseen-duplicate.md). |
 | A node that has lost the first try gives a retried act another id. If its station's name has changed too, a retried call or check-in becomes a second one | `TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry`, `TestKnownBugARetryIsASecondCallAtANodeThatLostBothItAndItsName` | [Notes](bugs/retry-after-station-set.md). |
-| A helper with the desk's token can count twice, if it answers by both `/v1/calls` and `/v1/messages` | no test | Found by reading. The two routes can give it different devices. |
-| A desk of an earlier release does not show "for someone else", or the place that she left, on a call that continues another under a retry key | no test | |
 | A full desk can raise a false alarm about a station, and a full shelter may not show that a call has reached the desk | `TestKnownBugFullDeskGoesByAStationsOlderWord`, `TestKnownBugReceiptThatIsGivenUpUnreadIsNotShown` | [The desk](bugs/full-desk-misreads-stations.md), [the shelter](bugs/full-shelter-forgets-reached.md). |
 | A call that comes in a catch-up from a slow clock, other than a station's, overstates its wait. The desk marks it | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | |
-| After a shelter's node is wiped, its residents cannot end their calls | no test | A key pair in her browser could sign the end. |
+| After a shelter's node is wiped, its residents cannot end their calls | `TestKnownBugAResidentCannotEndHerCallAfterAWipe` | [Notes](bugs/cancel-after-wipe-untold.md). |
 | If a reader removes exported CAP files, a change of trusted keys can reuse an ended alert's identifier. A reader that drops exercises misses the end of an unmarked practice call | no test | [The first](bugs/cap-reopened-call-stays-cancelled.md), [the second](bugs/unmarked-exercise-exports-as-actual.md). |
 | A short cursor, into an earlier release's messages, passes unchecked on another history. `missing` can be too low during a catch-up | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked`; no test of `missing` | [Released programs compare those numbers](bugs/bookmarks-and-earlier-releases.md), but a folder with no such history could refuse them. [`missing`](bugs/missing-when-groups-meet.md). |
 
@@ -108,7 +104,6 @@ The testers were models, and so were the authors.
 | A neighbour can make a node say that it has caught up, or take most of a slow radio by false need. Beacons can be forged or flooded, and hide up to 7% of single messages. A new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries | no test | [Notes](design/strangers.md). |
 | Past 256 connections to the API, new readers are turned away. Sends get in | `TestKnownBugReadersBeyondTheCapAreClosed` | [Some cap is needed](bugs/crowd-starves-readers.md). Scale it with the limit on open files. |
 | With 200,000 calls, 300 crews' pages time each other out. Ending an exercise of 90,000 calls takes 283 MB. A read that hangs while calls are indexed holds up all lists | no test | Each list passes over all calls, and an ending's preview is not paged. [The read](bugs/hung-reader-holds-up-others.md). |
-| While the index of calls is rebuilt, a crew's `resolved` and a desk's close wait: 9 s with 250,000 calls | no test | [Notes](bugs/crew-holds-up-her-update.md). |
 
 ### The pages and the app
 
@@ -151,7 +146,6 @@ These miss an aim for speed, and break no promise.
 - Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since; `/v1/latest` ranking as newest an SOS that a paused relay had held.
 - Leads in backups: one unreadable sector or dangling link may stop any backup; a killed restore leaves its staged files; a token that is deleted just before a restore comes back; a stand-in keeps the desk's secret key as a former one; a backup from over 250 starts ago [counts as another history](bugs/own-backup-rolls-folder-back.md); "a file is damaged" after a full folder got its own backup, in 1 run of 2; a station that is listed twice after `--other-node`.
 - Leads on disks: on an aborted ext4, `status` never names the disk; `station set` fails on a full folder, yet takes effect; on Windows, [`Close` may wait for a hung read](bugs/close-waits-for-hung-read.md).
-- Leads in calls, mostly from reading: a retry by code may meet a newer call of that code; a stale close of a joined row may close only its duplicates; `close --undo` may reopen a duplicate that was closed singly; a removed desk's receipts are not repeated before a restart; `export --from end --follow` may miss a change of trust across a restart; a restored desk's alarm once named an old call.
 - [A firewalled hub](bugs/firewalled-hub.md) has not been tried in series. Nothing checks a CAP alert's signature, or the APK that one phone gives another.
 - Leads in the pages, from reading: "Say that a life is in danger" on a practice call for someone else may go as practice; stopping news after a restore may tick that box.
 - Of 574 plain random worlds from seed 900, reach broke in 973, 1052, 1098, 1269 and 1313, as at `8177236a`, and at `5ce451bd` also in 1011. None is traced.

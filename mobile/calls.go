@@ -31,7 +31,7 @@ const (
 	ActWithdraw = string(call.Withdraw)
 	// ActReopen takes back the ActClose of any key that is trusted under the same name as this one.
 	ActReopen = "reopen"
-	// ActNote is words for the other side, such as a question. It changes nothing.
+	// ActNote is words for the other side, such as a question. A caller's must be read before her call can end.
 	ActNote = string(call.Note)
 )
 

@@ -25,7 +25,7 @@ const (
 	Withdraw = call.Withdraw // takes back a helper's last word
 	Close    = call.Close    // ends a call on the nodes that trust this one's key
 	Reopen   = call.Reopen   // takes back the Close of any key that is trusted under the same name
-	Note     = call.Note     // words for the other side, which change nothing
+	Note     = call.Note     // words for the other side, which a desk must read before it closes a call if they are the caller's
 
 	// These are for a node that trusts its own key.
 	Triage   = call.Triage // overrides the caller's Danger, or with none takes that back

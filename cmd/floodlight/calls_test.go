@@ -70,19 +70,20 @@ func TestAnExerciseIsPreviewedEndedAndUndone(t *testing.T) {
 	u := newCounty(t)
 	u.run("send", "--sos", "drill \x1b[2J")
 	spared := u.run("send", "--sos", "real")
-	if preview, problem := u.exits(exitFailed, "exercise", "end"); !strings.Contains(preview, `drill \x1b[2J`) || !strings.Contains(problem, "nothing was sent") {
+	u.prints("(?s)add --unmarked.*to close: 0", "exercise", "end", "--yes")
+	if preview, problem := u.exits(exitFailed, "exercise", "end", "--unmarked"); !strings.Contains(preview, `drill \x1b[2J`) || !strings.Contains(problem, "nothing was sent") {
 		t.Errorf("with no answer it printed %q and %q", preview, problem)
 	}
 	u.fails(exitFailed, "no call is closed", "exercise", "undo")
 	u.fails(exitFailed, "has no", "exercise", "end", "--yes", "--except", "00000000")
-	_, seen, _ := strings.Cut(u.run("exercise", "end", "--dry-run"), "--seen ")
+	_, seen, _ := strings.Cut(u.run("exercise", "end", "--unmarked", "--dry-run"), "--seen ")
 	u.run("send", "--sos", "late")
 	if got := u.run("exercise", "end", "--except", spared[:8], "--seen", strings.Fields(seen)[0], "Over"); !strings.Contains(got, "closed: 1. Still open: 2.") {
 		t.Errorf("it printed %q", got)
 	}
 	u.wantCalls("drill \x1b[2J: closed", "late: open", "real: open")
 
-	asked := u.command("exercise", "end", "--search", "late")
+	asked := u.command("exercise", "end", "--unmarked", "--search", "late")
 	asked.Stdin = strings.NewReader("Y\n")
 	check(t, asked.Run())
 	u.wantCalls("drill \x1b[2J: closed", "late: closed", "real: open")

@@ -41,7 +41,7 @@ func directCommand(act call.Act, rest, short string) *cobra.Command {
 		cmd.Args = cobra.MinimumNArgs(2)
 	}
 	return officialCommand(cmd, func(o *official, args []string) error {
-		c, err := o.client.Call(cmd.Context(), args[0])
+		c, err := o.client.Group(cmd.Context(), args[0])
 		in := client.Intent{Act: act, Version: c.Version}
 		switch {
 		case err != nil:

@@ -58,13 +58,13 @@ func newEndCommand() *cobra.Command {
 		Use:   "end [NOTE...]",
 		Short: "End an exercise and close its calls, as a trusted key",
 		Long: `Show the open practice calls, ask, end the exercise and close them. Nothing is deleted.
-If no exercise was ever declared, no call is marked as practice, and it offers every open call.
+If the exercise was never declared, no call is marked as practice: add --unmarked to pick from all.
 
 A call that arrives after the preview stays open, and so does one whose caller has said
 anything that this node had not seen. It counts on the nodes that trust this node's key.`,
 		Example: `  floodlight exercise end "The exercise is over"
   floodlight exercise end --except K7M-2QX
-  floodlight exercise end --search drill --yes`,
+  floodlight exercise end --unmarked --search drill --yes`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.search, "search", "", "only calls that have all of these `words`")

@@ -11,16 +11,6 @@ import (
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-func TestKnownBugEndingClosesARealCallWhereNoExerciseIsKnown(t *testing.T) {
-	u := newCounty(t)
-	u.run("send", "--sos", "Two on the roof")
-	var symptom error
-	if strings.Contains(u.run("exercise", "end", "--yes"), "Calls closed: 1") {
-		symptom = errors.New("a call that is not marked as practice was closed without --unmarked")
-	}
-	knownbug.Shows(t, symptom)
-}
-
 func TestKnownBugAnotherUserUpdatesACallUnderItsPlainDevice(t *testing.T) {
 	u := newUser(t)
 	_, address := u.startNode("--api", "127.0.0.1:0")

@@ -29,8 +29,8 @@ func TestCloseAndExerciseEndNameCallsByTheirCodes(t *testing.T) {
 	id, err := floodlight.ParseID(u.run("send", "--sos", "roof"))
 	check(t, err)
 	code := call.CodeOf(id).String()
-	u.prints("^"+code+"  .*roof", "exercise", "end", "--dry-run")
-	u.prints("to close: 0", "exercise", "end", "--dry-run", "--except", code)
+	u.prints("^"+code+"  .*roof", "exercise", "end", "--unmarked", "--dry-run")
+	u.prints("to close: 0", "exercise", "end", "--unmarked", "--dry-run", "--except", code)
 	u.prints("^"+code+" is closed", "close", id.String())
 	u.prints("^"+code+" is open", "close", "--undo", code)
 }

@@ -13,7 +13,9 @@ drew its own lot, so an earlier one often stood in for the call while the latest
 
 **Cost.** Thinning reads the trailer of each reply that it weighs. A crash between a round's renames can leave a call without its end, marked `partial`, until it is thinned again.
 
-**Left.** An update that the desk never fetched, that came as status, or that a slow clock had thinned first. The desk's close is then the very message that it would send if her news had not reached it yet, which must not count.
+**Earlier updates.** Once a close covered only what its desk had read, any earlier update that the desk had given up kept the call open too. The latest update repeats her words, so a full node now shows those that it lacks, and its close says so (`=:1`). A reader that has the earlier update checks that all of its words were repeated. Earlier releases keep such a call open. `TestRandomDispatchAtAFullDesk` fails in 31 seeds of 60 without this, and in 2 if the words are counted but not shown. It passed 1,500.
+
+**Left.** Words that her latest update had no room to repeat. And a latest update that the desk never fetched, that came as status, or that a slow clock had thinned first. The desk's close is then the very message that it would send if her news had not reached it yet, which must not count.
 So no rule at the other nodes can help.
 
 **Tried for that.** A close that carries the desk's `sos_kept_since`, and covers each update that is older by both its date and its arrival. In a prototype it closed the call whose update the desk had thinned.

@@ -8,4 +8,6 @@
 
 **Tests.** `TestAnActThatWaitsForTheIndexHoldsUpNoPlea` and `TestACrewsAnswerToAFreshCallDoesNotWaitForAllOfHistory`, which failed before.
 
-**Cost.** `resolved` and a desk's acts still wait for a rebuild. During one, a crew's `resolved` that stands only on a duplicate outlasts its answer to the main call.
+**Cost.** During a rebuild, `on_my_way` goes only to its own call, unless it undoes a `resolved` there.
+
+**Later.** A `resolved`, a `withdraw` or a close now searches history for the joins of its call, and has the index read only as far back as those calls (`TestAnEndWaitsOnlyForTheHistoryOfItsGroup`). A group of over 8 calls, and a desk's triage, assignment, join or split, still wait for all.

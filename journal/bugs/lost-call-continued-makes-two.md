@@ -2,7 +2,7 @@
 
 **Partly open. Found by** a model tester, with `lost_call_continued_makes_two`.
 
-**Cause and fix.** Nothing tied the two. The node now sends the caller's own `join` of the old call into the new, so that her end goes to both (`TestHerCancelEndsALostCallWithTheOneThatContinuesIt`). Cancelling the old call at once would hide its words and its danger.
+**Cause and fix.** Nothing tied the two. The node now sends the caller's word `continued` to the old call, so that her end goes to both and its position is marked as stale (`TestHerCancelEndsALostCallWithTheOneThatContinuesIt`). Cancelling the old call at once would hide its words and its danger.
 
 **Left.** They are two rows until a desk joins them (`TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows`). Making them one worked, and was undone: `joined_to` and the counts were released as following desks' words alone, and a checker that relies on that failed.
 

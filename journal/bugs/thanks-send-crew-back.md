@@ -4,4 +4,4 @@
 
 **Cause.** Her note went as an update, which undoes a resolved. That had been accepted as a cost of [another fix](close-over-callers-note.md). **Fix.** While her page says that the call is resolved, and offers I still need help, a note stays a note.
 
-**Test.** `TestThanksAfterARescueSendNoCrewBack`. **Cost.** An objection that she sends only as a note alerts the crew and the desk, but the job stays done.
+**Test.** `TestThanksAfterARescueSendNoCrewBack`. **Cost.** At first [an objection could go as a note](objection-as-a-note.md).

@@ -28,7 +28,7 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 	done := sync.OnceFunc(w.turn(id))
 	defer done()
 	who.Once = call.OnceOf(key, id, in)
-	missing := false
+	mayBeOpen := false // the old call, which is then tied to the new one
 	// Her calls that continue it, directly or through others, come in the order in which she made them.
 	for chain, i := []floodlight.ID{id}, 0; i < len(chain); i++ {
 		r, err := w.read(ctx, chain[i], until)
@@ -38,15 +38,18 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 		chain = append(chain, slices.DeleteFunc(r.next, func(next floodlight.ID) bool { return slices.Contains(chain, next) })...)
 		// A resident may not read a stranger's call. After a wipe, only its device shows that it is hers.
 		c, held := call.Fold(chain[i], r.posts, r.reader)
-		missing = missing || i == 0 && !held
+		mayBeOpen = mayBeOpen || i == 0 && (!held || c.State == call.StateOpen && slices.Contains(who.All(), c.First.Device))
 		if !held || !slices.Contains(who.All(), c.First.Device) && (i > 0 || who.All()[0] != "") {
 			continue
 		}
 		if try, again := who.Tried(c.Spoke, r.reader); again {
-			if len(r.posts) == 1 && !r.partial && !c.StandIn { // the first try may have ended half way
-				w.restate(ctx, try, &old, who, in)
+			if try.Act != "" || r.partial || c.Over() {
+				return savedOf(try), nil
 			}
-			return savedOf(try), nil
+			if slices.ContainsFunc(c.Spoke, func(p call.Post) bool { return p.Restates }) {
+				return w.complete(ctx, try, nil, mayBeOpen, who, in)
+			}
+			return w.complete(ctx, try, &old, mayBeOpen, who, in) // the first try may have ended half way
 		}
 		if old.First.Message.ID == id || old.State != call.StateOpen || c.State == call.StateOpen {
 			old = c
@@ -56,44 +59,55 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 		done()
 		defer w.turn(next)()
 		in.Act = call.Update
-		return w.act(ctx, next, who, in, until)
+		return w.act(ctx, next, who, in, until, false)
 	}
-	first, err := w.takeOver(ctx, id, &old, who, in, key)
-	if err == nil && missing { // the old one may be open elsewhere; the call is saved even if this is not
-		_, _ = w.send(ctx, call.ComposeContinued(first), string(call.Join))
-	}
-	return savedOf(first), err
-}
-
-// takeOver makes the call. With a key its id must not depend on what the node has of the old one, so that follows it.
-func (w *Writer) takeOver(ctx context.Context, id floodlight.ID, old *call.Call, who call.Speaker, in call.Intent, key string) (call.Post, error) {
 	if key == "" {
-		return w.call(ctx, old, who, in, key)
+		first, err := w.call(ctx, &old, who, in, key)
+		if err == nil && mayBeOpen {
+			_ = w.tie(ctx, first) // the call is whole without it
+		}
+		return savedOf(first), err
 	}
+	// Its id must not depend on what the node has of the old call, so that follows it.
 	first, err := w.call(ctx, new(lost(id)), who, in, key)
-	if err == nil {
-		w.restate(ctx, first, old, who, in)
+	if err != nil {
+		return Saved{}, err
 	}
-	return first, err
+	return w.complete(ctx, first, &old, mayBeOpen, who, in)
 }
 
-// restate never fails a call that is saved: its caller would be told that it is not.
-func (w *Writer) restate(ctx context.Context, first call.Post, old *call.Call, who call.Speaker, in call.Intent) {
-	if body, adds := call.Restate(first, old, who, in); adds {
-		_, _ = w.send(ctx, body, body.Once)
+// complete sends what follows the first message of a call that continues another under a key. With no old call, that has been restated.
+func (w *Writer) complete(ctx context.Context, first call.Post, old *call.Call, mayBeOpen bool, who call.Speaker, in call.Intent) (Saved, error) {
+	var err error
+	if old != nil {
+		if body, adds := call.Restate(first, old, who, in); adds {
+			_, err = w.send(ctx, body, body.Once)
+		}
 	}
+	if err == nil && mayBeOpen {
+		err = w.tie(ctx, first)
+	}
+	if err != nil {
+		return Saved{}, partlySaved(err)
+	}
+	return savedOf(first), nil
 }
 
-// withHerEnd writes a caller's end of a call to the one that it took over from while the node had lost that.
+func (w *Writer) tie(ctx context.Context, first call.Post) error {
+	_, err := w.send(ctx, call.ComposeContinued(first), string(call.Continued))
+	return err
+}
+
+// withHerEnd writes a caller's end of a call to the one that it took over from while that was lost or open.
 func (w *Writer) withHerEnd(ctx context.Context, id floodlight.ID, r record, who call.Speaker, in call.Intent) (bodies []call.Body, err error) {
 	c, _ := call.Fold(id, r.posts, r.reader)
 	oldID := c.First.Continues
-	if oldID == (floodlight.ID{}) || !slices.Contains(who.All(), c.First.Device) {
+	if oldID == (floodlight.ID{}) || !slices.Contains(who.All(), c.First.Device) && who.All()[0] != "" {
 		return nil, nil
 	}
 	old, err := w.read(ctx, oldID, time.Time{})
 	if _, tried := who.Tried(old.posts, old.reader); err != nil || tried || !slices.ContainsFunc(old.posts, func(p call.Post) bool {
-		return p.Into == id && p.Stamp == call.Stamp{} && p.Message.Origin.Equal(c.First.Message.Origin)
+		return p.Act == call.Continued && p.Into == id && p.Message.Origin.Equal(c.First.Message.Origin)
 	}) {
 		return nil, err
 	}

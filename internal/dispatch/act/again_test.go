@@ -24,6 +24,9 @@ func TestARetryThatContinuesACallIsTheSameCallWhateverTheNodeHas(t *testing.T) {
 	old := n.sos("ann", call.Intent{Text: "On the roof", People: 2, At: &call.Position{Lat: 1, Lon: 2}})
 	n.say("ann", old, call.Cancel)
 	n.failsIn = 2
+	if _, err := n.CallAgain(t.Context(), old, phone("ann"), call.Intent{Text: "The water is back"}, "key"); !errors.Is(err, act.ErrPartlySaved) {
+		t.Fatal(err)
+	}
 	first := n.again("ann", old, "The water is back", "key")
 	restored := newNode(t, 1)
 	for _, at := range []*node{n, restored} {

@@ -65,11 +65,13 @@ func (d watchedDisk) Newest(before floodlight.Cursor, most int) (floodlight.Page
 	return page, err
 }
 
-// rebuilding has a fresh call, and an index that has yet to read the long history before that.
+// rebuilding has a fresh call, and an index that has yet to read the long history before that, which begins with its duplicate.
 func rebuilding(t *testing.T, atOldest func()) (*node, floodlight.ID) {
 	n := newNode(t, 1)
+	duplicate := n.sos("bob", call.Intent{})
 	n.flood(2000)
 	id := n.sos("ann", call.Intent{})
+	n.join(duplicate, id)
 	n.start(watchedDisk{slowDisk{disk: disk{new(*n.History), n}}, atOldest}) // a copy, since it reads on during a send
 	n.Writer = act.NewWriter(disk{n.History, n}, n.index)
 	return n, id

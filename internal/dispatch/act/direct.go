@@ -25,10 +25,27 @@ func (w *Writer) Find(ctx context.Context, name string) (id floodlight.ID, err e
 	return id, cmp.Or(readErr, err)
 }
 
-var errNeedsAll = errors.New("the index has not read all of history")
+// FindFor is Find for an act that may be a retry. That goes to the call of its first try, though the name may now mean another.
+func (w *Writer) FindFor(ctx context.Context, name string, who call.Speaker, in call.Intent, key string) (id floodlight.ID, err error) {
+	again := false
+	err = w.index.ReadAll(ctx, func(v *index.View) {
+		again = slices.ContainsFunc(v.Named(name), func(named floodlight.ID) bool {
+			id, who.Once = named, call.OnceOf(key, named, in)
+			_, tried := w.tried(who, record{reader: v.Reader(), posts: v.Posts(named)})
+			return tried
+		})
+	})
+	if err != nil || again {
+		return id, err
+	}
+	return w.Find(ctx, name)
+}
+
+var errNeedsGroup = errors.New("the index may not have read the calls that are joined to this one")
 
 // compose adds to call.Compose what depends on the crews and on other calls, and the bodies that go to those.
-func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who call.Speaker, in call.Intent) (body call.Body, others []call.Body, err error) {
+// grouped says that the index has read those calls, even if it is still reading.
+func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who call.Speaker, in call.Intent, grouped bool) (body call.Body, others []call.Body, err error) {
 	if in.Act == call.Join && in.Into != "" {
 		into, err := w.Find(ctx, in.Into)
 		if err != nil {
@@ -39,9 +56,7 @@ func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who ca
 	if body, err = call.Compose(id, r.posts, r.reader, who, in); err != nil {
 		return body, nil, err
 	}
-	// A desk that took a call by telephone still writes its notes as the desk.
-	desksNote := in.Act == call.Note && in.Side != call.AsCaller && r.reader.Trust.Of(r.reader.Identity, body) != ""
-	if !desksNote && (in.Act == call.Note || call.IsHers(id, r.posts, r.reader, body)) {
+	if !call.IsDesksNote(r.reader, body, in.Side) && (in.Act == call.Note || call.IsHers(id, r.posts, r.reader, body)) {
 		if in.Act == call.Cancel || in.Act == call.Resolved {
 			others, err = w.withHerEnd(ctx, id, r, who, in)
 		}
@@ -51,23 +66,34 @@ func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who ca
 	readErr := w.index.Read(func(v *index.View) {
 		switch others, err = nil, nil; {
 		case v.Reading() && standsAlone(id, r, in.Act):
-		case v.Reading():
-			err = errNeedsAll
+		case v.Reading() && !grouped:
+			err = errNeedsGroup
 		case in.Act == call.Join:
 			err = checkJoin(v, id, body.Into)
 		case in.Act == call.Assign:
 			err = nameCrew(v, &body)
+		case in.Act == call.Close && leavesOpen(id, r, body): // her news may be about all of the joined calls
 		default:
-			others, err = alongWith(v, id, who, in, body)
+			g, _ := v.Group(id, math.MaxInt)
+			body.Singly = in.Act == call.Close && g.Main != nil
+			others, err = alongWith(v, &g, who, in, body)
 		}
 	})
 	return body, others, cmp.Or(readErr, err)
 }
 
-// standsAlone reports whether a crew's answer undoes no Resolved, which would stand on the joined calls too.
+// standsAlone reports whether a crew sets out, and undoes no Resolved, which would stand on the joined calls too.
 func standsAlone(id floodlight.ID, r record, act call.Act) bool {
 	c, _ := call.Fold(id, r.posts, r.reader)
-	return (act == call.OnMyWay || act == call.Withdraw) && !slices.ContainsFunc(c.Said, func(said call.Reply) bool { return said.Act == call.Resolved })
+	return act == call.OnMyWay && !slices.ContainsFunc(c.Said, func(said call.Reply) bool { return said.Act == call.Resolved })
+}
+
+// leavesOpen reports whether the node has a plea that an office's close has not seen.
+func leavesOpen(id floodlight.ID, r record, end call.Body) bool {
+	m := floodlight.Message{Kind: floodlight.KindSOS, Origin: r.reader.Identity, Sent: r.reader.Now, Body: end.Encode()}
+	sent := r.reader.Post(floodlight.Entry{Message: m})
+	c, _ := call.Fold(id, append(slices.Clip(r.posts), sent), r.reader)
+	return sent.Verified != "" && c.State == call.StateOpen
 }
 
 func nameCrew(v *index.View, body *call.Body) error {
@@ -109,16 +135,15 @@ func leadsTo(g *index.Group, id floodlight.ID) bool {
 }
 
 // alongWith writes what an act says to the other calls of its group: those that the user has seen, and that no earlier try reached.
-func alongWith(v *index.View, id floodlight.ID, who call.Speaker, in call.Intent, body call.Body) (bodies []call.Body, err error) {
-	g, _ := v.Group(id, math.MaxInt)
+func alongWith(v *index.View, g *index.Group, who call.Speaker, in call.Intent, body call.Body) (bodies []call.Body, err error) {
 	for _, c := range g.Others() {
 		version, seen := v.Covered(in.Version, &c)
-		its, goes := along(v.Reader(), &g, &c, in, body)
+		its, goes := along(v.Reader(), g, &c, in, body)
 		if _, tried := who.Tried(c.Posts, v.Reader()); !goes || !seen || tried || c.State != g.State {
 			continue
 		}
 		its.Side = call.AsHelper
-		more, err := composeAll(v, []target{{c.First.Message.ID, version}}, call.Speaker{Devices: who.Devices, Once: who.Once, Along: true}, its)
+		more, err := composeAll(v, []target{{c.First.Message.ID, version}}, call.Speaker{Devices: who.Devices, Once: who.Once, Along: true, AfterEnd: who.AfterEnd}, its)
 		if err != nil {
 			return nil, err
 		}
@@ -130,14 +155,14 @@ func alongWith(v *index.View, id floodlight.ID, who call.Speaker, in call.Intent
 // along is what an act on one call of a group means for another.
 func along(r call.Reader, g *index.Group, other *index.Call, in call.Intent, body call.Body) (its call.Intent, goes bool) {
 	switch in.Act {
-	case call.Close, call.Reopen, call.Triage, call.Note: // the one in danger may be any of their callers
+	case call.Reopen:
+		return in, g.Main == nil && !slices.ContainsFunc(other.Replies, func(said call.Reply) bool { return said.Singly && !said.Outdated })
+	case call.Close, call.Triage, call.Note: // the one in danger may be any of their callers
 		return in, g.Main == nil
 	case call.Resolved: // so that any caller's next plea undoes it
 		return in, true
 	case call.OnMyWay, call.Withdraw:
-		return call.Intent{Act: call.Withdraw, Name: in.Name}, slices.ContainsFunc(other.Said, func(said call.Reply) bool {
-			return said.Act == call.Resolved && call.CrewOf(said.Message.Origin, said.Device) == call.CrewOf(r.Identity, body.Device)
-		})
+		return answerAlong(call.CrewOf(r.Identity, body.Device), g, other, in)
 	case call.Unassign:
 		return in, slices.ContainsFunc(other.Assignments, func(a call.Assignment) bool { return a.Crew == in.Crew }) ||
 			slices.ContainsFunc(other.Replies, func(said call.Reply) bool {
@@ -145,6 +170,28 @@ func along(r call.Reader, g *index.Group, other *index.Call, in call.Intent, bod
 			})
 	}
 	return in, false
+}
+
+// answerAlong takes a crew's answer to each other call that counts on the crew, and its taking back of a close to those that it closed.
+func answerAlong(crew call.Crew, g *index.Group, other *index.Call, in call.Intent) (its call.Intent, goes bool) {
+	lastWord := func(c *index.Call) (said call.Reply) {
+		if i := slices.IndexFunc(c.Said, func(r call.Reply) bool { return r.Speaker() == crew }); i >= 0 {
+			said = c.Said[i]
+		}
+		return said
+	}
+	said, assigned := lastWord(other), slices.ContainsFunc(other.Assignments, func(a call.Assignment) bool { return a.Crew == crew })
+	takeBack := call.Intent{Act: call.Withdraw, Name: in.Name}
+	switch {
+	case said.Act == call.Close && said.Verified != "":
+		return takeBack, g.Main == nil && !said.Singly && lastWord(&g.Call).Act == call.Close
+	case in.Act == call.Withdraw:
+		return takeBack, said.Act.Claims() ||
+			slices.ContainsFunc(other.Assignments, func(a call.Assignment) bool { return a.Crew == crew && a.Answer == call.JobWaiting })
+	case assigned, said.Act != call.Withdraw && slices.ContainsFunc(other.Posts, func(p call.Post) bool { return p.Act == call.OnMyWay && p.Speaker() == crew }):
+		return in, true
+	}
+	return takeBack, said.Act.Claims() // which it made only by way of the join
 }
 
 // reworded is one of the reasons for a refusal, in words for something other than a call or an exercise.

@@ -25,14 +25,14 @@ const (
 	// sendsAtOnce share a write to the disk.
 	sendsAtOnce = 256
 	readAtOnce  = 16 * sendsAtOnce
-	// beforeExercise comes before the id of each running exercise in a Preview's Seen, and spared too if it is another office's.
+	// beforeExercise comes before the id of each exercise that has not been ended in a Preview's Seen, and spared too if it is another office's.
 	beforeExercise, spared = "__", "not-"
 )
 
 // Ending picks the open calls that the end of an exercise closes.
 type Ending struct {
-	// Unmarked picks every call, and not only those marked as practice. If it is nil, that holds
-	// only at a node which knows of no exercise.
+	// Unmarked picks every call, and not only those marked as practice. If it is nil, an
+	// ending does as its preview did.
 	Unmarked *bool
 	Search   string
 	Except   []floodlight.ID
@@ -91,8 +91,7 @@ func (w *Writer) PreviewEnding(ctx context.Context, e Ending, most int, show fun
 	}
 	p.Exercise = o.exercise()
 	readErr := w.index.ReadAll(ctx, func(v *index.View) {
-		declared := o.any || v.List(index.Query{Filter: index.Filter{Exercise: true}}).Total > 0
-		p.Open, p.Unmarked = 0, *cmp.Or(e.Unmarked, new(!declared))
+		p.Open, p.Unmarked = 0, *cmp.Or(e.Unmarked, new(false))
 		p.Seen, p.Undoable = e.seen(v.Here(), p.Unmarked), len(latestEnding(v, o))
 		for _, id := range inState(v, call.StateOpen, index.Filter{Search: e.Search, Exercise: !p.Unmarked}) {
 			if p.Open >= most && len(o.others) == 0 { // its id says all that is needed, and spares reading its messages
@@ -109,7 +108,7 @@ func (w *Writer) PreviewEnding(ctx context.Context, e Ending, most int, show fun
 	for _, x := range o.others {
 		p.Seen += beforeExercise + spared + x.ID
 	}
-	for _, x := range o.running {
+	for _, x := range o.unended {
 		p.Seen += beforeExercise + x.ID
 	}
 	return p, readErr
@@ -162,7 +161,7 @@ func (w *Writer) EndExercise(ctx context.Context, e Ending, seen, note string) (
 		return 0, ErrNotSeen
 	}
 	if e.Search == "" {
-		o.running = slices.DeleteFunc(o.running, func(x Exercise) bool { return !slices.Contains(shown, x.ID) })
+		o.unended = slices.DeleteFunc(o.unended, func(x Exercise) bool { return !slices.Contains(shown, x.ID) })
 		if err := w.withdraw(ctx, o, cmp.Or(note, "The exercise has ended.")); err != nil {
 			return 0, err
 		}

@@ -67,8 +67,8 @@ func Running(notices []notice.Notice, now time.Time) (Exercise, bool) {
 type office struct {
 	name    string // under which it trusts its own key, if it does
 	now     time.Time
-	any     bool          // some exercise has been declared
 	running []Exercise    // by this office
+	unended []Exercise    // those, and its latest if that has only run out, as it may not have by other clocks
 	others  []Exercise    // running, by other offices
 	ended   notice.Notice // declared the latest that this office has ended
 }
@@ -81,17 +81,24 @@ func (w *Writer) office(ctx context.Context) (o office, err error) {
 	o.name, o.now = board.Office(w.node.Status().Identity), w.index.Now()
 	notices, err := board.On(w.node.Status(), o.now, func(topic string) bool { return strings.HasPrefix(topic, ExerciseTopic) })
 	for _, e := range exercises(notices, o.now) {
-		switch o.any = true; {
+		switch {
 		case e.running && e.By == o.name:
 			o.running = append(o.running, e)
 		case e.running:
 			o.others = append(o.others, e)
 		}
 	}
+	var latest notice.Notice
 	for _, n := range notices {
+		if n.Verified == o.name && n.Act == call.Announce && n.Edition > latest.Edition {
+			latest = n
+		}
 		if n.Verified == o.name && n.Withdrawal != nil && n.Act == call.Announce && n.Edition > o.ended.Edition {
 			o.ended = n
 		}
+	}
+	if o.unended = o.running; len(o.running) == 0 && latest.Withdrawal == nil {
+		o.unended = exercises([]notice.Notice{latest}, o.now)
 	}
 	return o, err
 }
@@ -144,7 +151,7 @@ func (w *Writer) StartExercise(ctx context.Context, text string, until time.Time
 }
 
 func (w *Writer) withdraw(ctx context.Context, o office, reason string) error {
-	for _, e := range o.running {
+	for _, e := range o.unended {
 		body := call.Body{Act: call.Withdraw, Text: reason, Topic: ExerciseTopic + e.ID, Seq: min(max(o.now.UnixMilli(), e.lastSeq+1), call.MaxSeq)}
 		if _, err := w.send(ctx, body, ""); err != nil {
 			return err

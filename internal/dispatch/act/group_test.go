@@ -57,7 +57,7 @@ func (n *node) tryTwice(id floodlight.ID, device string, in call.Intent, failsIn
 	before := len(n.Entries)
 	n.failsIn = failsIn
 	saved, err := try()
-	if n.failsIn = 0; errors.Is(err, floodlight.ErrDiskFull) {
+	if n.failsIn = 0; errors.Is(err, floodlight.ErrDiskFull) || errors.Is(err, act.ErrPartlySaved) {
 		saved, err = try()
 	}
 	if errors.Is(err, call.ErrEnded) || errors.Is(err, call.ErrNotClosed) || in.Act == call.Join && errors.Is(err, call.ErrMalformed) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"testing"
 
+	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/support/knownbug"
@@ -52,4 +53,38 @@ func TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows(t *testing.T) {
 		symptom = errors.New("she has two open rows")
 	}
 	knownbug.Shows(t, symptom)
+}
+
+func stillComing(desk *node, id floodlight.ID) error {
+	if desk.group(id).Coming > 0 {
+		return errors.New("the crew still counts as coming")
+	}
+	return nil
+}
+
+func TestKnownBugACrewThatSignsOffBeforeItsRestoredPhoneCatchesUpIsStillComing(t *testing.T) {
+	desk, boat, restored := newNode(t, 1), newNode(t, 9), newNode(t, 9)
+	id := desk.sos("ann", call.Intent{})
+	boat.hear(desk).say("boat", id, call.OnMyWay)
+	restored.signOn("boat", true)
+	knownbug.Shows(t, stillComing(desk.hear(restored.hear(boat)), id))
+}
+
+func TestKnownBugACrewCannotTurnBackOnceItsNodeHasAnotherKey(t *testing.T) {
+	desk, before, after := newNode(t, 1), newNode(t, 8), newNode(t, 9)
+	id := desk.sos("ann", call.Intent{})
+	before.hear(desk).say("boat", id, call.OnMyWay)
+	after.Node.Former = append(after.Node.Former, before.Node.Identity)
+	after.hear(before).say("boat", id, call.Withdraw)
+	knownbug.Shows(t, stillComing(desk.hear(after), id))
+}
+
+func TestKnownBugAResidentCannotEndHerCallAfterAWipe(t *testing.T) {
+	before, wiped := newNode(t, 8), newNode(t, 9)
+	id := before.sos("~ann", call.Intent{})
+	_, err := wiped.hear(before).Act(t.Context(), id, phone("~ann"), call.Intent{Act: call.Cancel}, "")
+	if err != nil && !errors.Is(err, call.ErrNotYours) {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, err)
 }

@@ -16,6 +16,8 @@ const (
 	// After indexPatience a call is also searched for in history, and after pleaPatience a plea goes with what was found.
 	indexPatience, pleaPatience = time.Second, 3 * time.Second
 	mostSearches                = 2
+	// mostSearched is the largest group whose calls are searched for one by one.
+	mostSearched = 8
 )
 
 // record is what a node has about a call.
@@ -23,6 +25,7 @@ type record struct {
 	reader  call.Reader
 	posts   []call.Post
 	next    []floodlight.ID // the node's own calls that continue it
+	joined  []floodlight.ID // the calls that some word joins to it, if it was searched for
 	partial bool            // it may have earlier messages too
 }
 
@@ -79,6 +82,29 @@ func (w *Writer) fromIndex(ctx context.Context, id floodlight.ID, end floodlight
 	return r, err
 }
 
+// readGroup has the index take in the calls that are joined to one. It reports false if it has waited for all of history instead.
+func (w *Writer) readGroup(ctx context.Context, id floodlight.ID, act call.Act) (grouped bool, err error) {
+	group, end := []floodlight.ID{id}, w.node.Status().End
+	for i := 0; i < len(group) && err == nil; i++ {
+		r := record{partial: true}
+		if !act.Directs() && len(group) <= mostSearched {
+			r = w.search(ctx, group[i])
+		}
+		if r.partial {
+			return false, w.index.ReadAll(ctx, func(*index.View) {})
+		}
+		for _, other := range r.joined {
+			if !slices.Contains(group, other) {
+				group = append(group, other)
+			}
+		}
+		if len(group) > 1 {
+			_, err = w.fromIndex(ctx, group[i], end)
+		}
+	}
+	return true, err
+}
+
 // search goes back through history until ctx ends. It files nothing, so it is many times faster than the index.
 func (w *Writer) search(ctx context.Context, id floodlight.ID) record {
 	r, name := record{reader: w.index.Reader(w.node.Status()), partial: true}, []byte(id.String())
@@ -97,6 +123,9 @@ func (w *Writer) search(ctx context.Context, id floodlight.ID) record {
 				continue
 			}
 			p := r.reader.Post(e)
+			if p.Act == call.Join && p.Verified != "" {
+				r.joined = append(r.joined, p.Call, p.Into)
+			}
 			if about, ok := call.About(p.Message, p.Body); ok && about == id {
 				r.posts = append(r.posts, p)
 			} else if ok && p.Act == "" && p.Continues == id && (p.Own || e.Origin.Equal(r.reader.Identity)) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,8 @@ type node struct {
 	index *index.Index
 	// failsIn counts down the sends until one fails.
 	failsIn int
+	// ahead is how far its clock is past noon. All messages are dated noon.
+	ahead atomic.Int64
 }
 
 func newNode(t *testing.T, key byte) *node {
@@ -39,7 +42,7 @@ func newNode(t *testing.T, key byte) *node {
 
 // start gives the node an index that has read nothing.
 func (n *node) start(source index.Source) {
-	n.index = index.New(source, index.Options{Trust: county, MaxBytes: 1 << 20, Now: func() time.Time { return noon }})
+	n.index = index.New(source, index.Options{Trust: county, MaxBytes: 1 << 20, Now: func() time.Time { return noon.Add(time.Duration(n.ahead.Load())) }})
 	n.t.Cleanup(n.index.Close)
 	n.Writer = act.NewWriter(patient{disk{n.History, n}}, n.index)
 }

@@ -63,6 +63,11 @@ func (w *Writer) turnBack(ctx context.Context, who call.Speaker, id call.Crew, n
 	var crew index.Crew
 	if err := w.index.ReadAll(ctx, func(v *index.View) {
 		crew, _ = v.Crew(id, mostGivenUp)
+		crew.Jobs = slices.DeleteFunc(crew.Jobs, func(job index.Job) bool {
+			c, _ := v.Call(job.Call, 0)
+			undone := job.State == call.JobOverdue && c.SaidResolved > 0 // by the plea of a joined call
+			return job.Answer == call.JobDeclined || job.Answer == call.JobDone && !undone
+		})
 		crew.Dormant = slices.DeleteFunc(crew.Dormant, func(job floodlight.ID) bool { // a withdrawal would take back its own close
 			c, _ := v.Call(job, 0)
 			return slices.ContainsFunc(c.Said, func(said call.Reply) bool { return said.Act == call.Close && slices.Contains(who.All(), said.Device) })
@@ -72,9 +77,7 @@ func (w *Writer) turnBack(ctx context.Context, who call.Speaker, id call.Crew, n
 	}
 	calls := crew.Dormant
 	for _, job := range crew.Jobs {
-		if job.Answer != call.JobDone && job.Answer != call.JobDeclined {
-			calls = append(calls, job.Call)
-		}
+		calls = append(calls, job.Call)
 	}
 	for i, job := range slices.Backward(calls) {
 		who.AfterEnd = i < len(crew.Dormant)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -101,18 +102,20 @@ func (w *Writer) Act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 		until = time.Now().Add(pleaPatience)
 	}
 	who.Once = call.OnceOf(key, id, in)
-	inTurn := func() (Saved, error) {
+	inTurn := func(grouped bool) (Saved, error) {
 		defer w.turn(id)()
-		return w.act(ctx, id, who, in, until)
+		return w.act(ctx, id, who, in, until, grouped)
 	}
 	// It waits for the index out of turn, or it would hold up the caller's plea.
-	for needsAll := in.Act.Directs(); ; needsAll = true {
-		if needsAll {
-			if err := w.index.ReadAll(ctx, func(*index.View) {}); err != nil {
+	for waits := in.Act.Directs(); ; waits = true {
+		var grouped bool
+		var err error
+		if waits {
+			if grouped, err = w.readGroup(ctx, id, in.Act); err != nil {
 				return Saved{}, err
 			}
 		}
-		if saved, err := inTurn(); !errors.Is(err, errNeedsAll) {
+		if saved, err := inTurn(grouped); !errors.Is(err, errNeedsGroup) {
 			return saved, err
 		}
 	}
@@ -126,28 +129,36 @@ func (w *Writer) turnOf(tag uint64) (done func()) {
 	return turn.Unlock
 }
 
-func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in call.Intent, until time.Time) (Saved, error) {
+func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in call.Intent, until time.Time, grouped bool) (Saved, error) {
 	r, err := w.read(ctx, id, until)
 	if try, again := w.tried(who, r); err != nil || again {
 		return savedOf(try), err
 	}
 	who.Run, who.Resumes, who.Partial = call.NewRun(), func(s call.Stamp) bool { return w.resume(id, s) }, r.partial
-	body, others, err := w.compose(ctx, id, r, who, in)
+	body, others, err := w.compose(ctx, id, r, who, in, grouped)
 	if err != nil {
 		return Saved{}, err
 	}
 	// The duplicates go first, so that a retry does whatever is left.
-	for _, other := range others {
-		if _, err := w.send(ctx, other, ""); err != nil {
+	var saved Saved
+	for i, next := range append(others, body) {
+		if saved, err = w.send(ctx, next, ""); err != nil && i > 0 {
+			return Saved{}, partlySaved(err)
+		} else if err != nil {
 			return Saved{}, err
 		}
 	}
-	saved, err := w.send(ctx, body, "")
-	if err == nil && body.Stamp.N > 0 {
+	if body.Stamp.N > 0 {
 		w.remember(id, body.Stamp)
 	}
-	return saved, err
+	return saved, nil
 }
+
+// ErrPartlySaved says that a request took several messages, and that only some are saved.
+var ErrPartlySaved = errors.New("only a part of it was saved, so repeat the request")
+
+// partlySaved does not wrap the cause, which would say that nothing was saved.
+func partlySaved(cause error) error { return fmt.Errorf("%w: %s", ErrPartlySaved, cause.Error()) }
 
 // tried also finds a try that a copied folder signed with its key as a helper.
 func (w *Writer) tried(who call.Speaker, r record) (call.Post, bool) {

@@ -59,7 +59,7 @@ const (
 	Close Act = "close"
 	// Withdraw takes back its sender's OnMyWay, Close or claim of Resolved, or with a Topic, its notice. See also Body.Reopen.
 	Withdraw Act = "withdraw"
-	// Note is words for the other side, such as a question. It changes nothing.
+	// Note is words for the other side, such as a question. See also Body.Noted.
 	Note Act = "note"
 	// Reopen is an Intent that goes as a Withdraw with Body.Reopen.
 	Reopen Act = "reopen"
@@ -117,6 +117,8 @@ type Body struct {
 	Earlier string `json:"-"`
 	// Restates says that an Update is its call's first message again, with what that takes over from the one that it Continues.
 	Restates bool `json:"-"`
+	// Noted says that an Update is shown as a Note. A caller's note goes so, that no end stands over it unread.
+	Noted bool `json:"-"`
 	// Hers says that the sender of a Resolved spoke as the caller, so that a copy of her folder does not sign it as a helper's.
 	Hers bool `json:"-"`
 	// AfterEnd says that a Withdraw is from a crew that signed off once the call had ended. It is news only if that opens again.
@@ -129,6 +131,8 @@ type Body struct {
 	Heard int `json:"-"`
 	// Reopen makes a Withdraw take back each earlier Close by its sender's office: any key that is trusted under the same name.
 	Reopen bool `json:"reopen,omitempty"`
+	// Singly says that a Close was for a duplicate by itself, so that to reopen its main call leaves it closed.
+	Singly bool `json:"-"`
 	// Batch is the same in the Closes that were sent in one step, so that one step can undo them.
 	Batch uint32 `json:"-"`
 
@@ -176,8 +180,10 @@ type actTrailer struct {
 	CallS     any    `json:"call_s,omitempty"`
 	Earlier   any    `json:"earlier,omitempty"`
 	Restates  any    `json:"restates,omitempty"`
+	Noted     any    `json:"noted,omitempty"`
 	Hers      any    `json:"hers,omitempty"`
 	AfterEnd  any    `json:"after_end,omitempty"`
+	Singly    any    `json:"singly,omitempty"`
 	Reopen    any    `json:"reopen,omitempty"`
 	Batch     any    `json:"batch,omitempty"`
 	Does      any    `json:"does,omitempty"`
@@ -234,7 +240,7 @@ func Parse(raw []byte) Body {
 	}
 	if mark := bytes.LastIndexByte(raw, trailerMark); mark >= 0 {
 		if body, ok := parseTrailer(raw[mark+1:]); ok {
-			body.Text = string(raw[:mark])
+			body.Text = strings.TrimSuffix(string(raw[:mark]), body.inWords())
 			return body
 		}
 	}
@@ -300,6 +306,7 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 		b.Act, b.Reopen = Act(does), false
 	}
 	b.Hers, b.AfterEnd = t.Hers == true && b.Act == Resolved, t.AfterEnd == true && b.Act == Withdraw
+	b.Singly = t.Singly == true && b.Act == Close
 	stamp, _ := t.Stamp.(string)
 	if b.Stamp = parseStamp(stamp); len(b.Stamp.Run) != runLetters {
 		b.Stamp = Stamp{}
@@ -310,7 +317,7 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 	}
 	if b.Act == Update {
 		b.Earlier, _ = t.Earlier.(string)
-		b.CallS, b.Restates = int64(count(t.CallS)), t.Restates == true && b.stamped()
+		b.CallS, b.Restates, b.Noted = int64(count(t.CallS)), t.Restates == true && b.stamped(), t.Noted == true
 	}
 	var callErr, seenErr error
 	if b.Call, callErr = message.ParseID(call); b.Act.hidden() {
@@ -363,8 +370,8 @@ func (b Body) Encode() []byte {
 		actTrailer{
 			Seq: b.Seq, Seen: idText(b.Seen), Topic: b.Topic, UntilS: b.UntilS, Part: b.Part, Parts: b.Parts, noticeTrailer: b.trailer(),
 			Moved: given(b.Moved), Uncounted: given(b.Uncounted), Reopen: given(b.Reopen), Batch: given(b.Batch), Heard: given(b.Heard),
-			CallS: given(b.CallS), Earlier: given(b.Earlier), Restates: given(b.Restates), Hers: given(b.Hers), AfterEnd: given(b.AfterEnd),
-			Stamp: given(b.Stamp.String()), Saw: given(b.Saw), Since: given(sinceText(b.Since, b.Stamp.Run)),
+			CallS: given(b.CallS), Earlier: given(b.Earlier), Restates: given(b.Restates), Noted: given(b.Noted), Hers: given(b.Hers), AfterEnd: given(b.AfterEnd),
+			Singly: given(b.Singly), Stamp: given(b.Stamp.String()), Saw: given(b.Saw), Since: given(sinceText(b.Since, b.Stamp.Run)),
 		},
 	}
 	if b.At != nil {
@@ -381,7 +388,7 @@ func (b Body) Encode() []byte {
 	if b.Act.hidden() {
 		t.Call, t.deskTrailer = NoCall.String(), b.trailerOn(b.Call)
 	}
-	encoded := bytes.NewBuffer(append([]byte(b.Text), trailerMark))
+	encoded := bytes.NewBuffer(append([]byte(b.Text+b.inWords()), trailerMark))
 	encoder := json.NewEncoder(encoded)
 	encoder.SetEscapeHTML(false) // or a body that fits as the page writes it could grow past the limit
 	_ = encoder.Encode(t)        // only a position that is not a number fails, and then the body is all text

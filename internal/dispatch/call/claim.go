@@ -85,7 +85,7 @@ func (t *thread) stances(v verdict) map[author]stance {
 		if s.Act.Claims() && !closing && by != t.caller {
 			// Stamps can be guessed and ids cannot, so nobody calls a plea resolved in advance.
 			s.counts = sure && informed(s.word) &&
-				(s.Act == OnMyWay || t.namesLatest(s.word) && t.sawAll([]*word{s.word}, latest(t.updates)))
+				(s.Act == OnMyWay || t.namesLatest(s.word) && t.sawAll([]*word{s.word}, latest(t.updates)) && !t.splitOff(s.word))
 			s.unconfirmed = !s.counts && s.Act == OnMyWay
 		}
 		all[by] = s
@@ -163,7 +163,7 @@ func (t *thread) shownReplies(stances map[author]stance) []*word {
 	shown := map[kind][]floodlight.ID{}
 	return where(t.words, func(w *word) bool {
 		if w.Act.later() || w.Act == Update || w.Act == Cancel && !t.byCaller(w) {
-			return w.Act == Note
+			return w.Act == Note || w.Noted && t.byCaller(w)
 		}
 		k := kind{by: w.by, act: w.Act}
 		if w.Reopen {
@@ -185,6 +185,8 @@ func (t *thread) reply(w *word, v verdict, s stance) Reply {
 	r := Reply{Post: *w.Post, ByCaller: t.byCaller(w), Recalled: t.recalled(w)}
 	lapses, open := LapseOf(w.Entry()), v.state == StateOpen
 	switch {
+	case w.Noted:
+		r.Body = Body{Act: Note, Text: w.Text, Name: w.Name, Device: w.Device, Call: w.Call, Seq: w.Seq}
 	case w.Act == Note, slices.Contains(v.standing, w):
 	case r.ByCaller && (w.Act == Cancel || w.Act == Resolved):
 		r.Outdated = !v.state.Over()

@@ -144,7 +144,7 @@ func TestANoteChangesNothing(t *testing.T) {
 	crew.say(call.Note, "Any pets?")
 	desk.say(call.Close, "")
 	desk.say(call.Note, "Safe?")
-	her.say(call.Note, "Thanks")
+	her.catchUp().say(call.Note, "Thanks")
 	notes := map[bool]int{}
 	for _, r := range her.everywhere("closed, 1 coming").Replies {
 		if r.Act == call.Note && !r.Outdated {

@@ -42,7 +42,7 @@ func Compose(id floodlight.ID, posts []Post, r Reader, who Speaker, in Intent) (
 	switch device, hers := d.callersDevice(in.Act); {
 	case side == AsCaller && (!held || t.standIn && !hers) && (in.Act == Cancel || in.Act == Resolved):
 		d.cancelLost()
-	case !held:
+	case !held && (in.Act != Withdraw || !d.hasAnswered()):
 		return Body{}, ErrNotFound
 	case side == AsCaller && !hers:
 		return Body{}, ErrNotYours
@@ -87,6 +87,11 @@ func (d *draft) callersDevice(act Act) (device string, ok bool) {
 	return "", d.who.devices()[0] == "" && (act == Update || act == Cancel)
 }
 
+// hasAnswered reports whether the speaker has said something as a helper. A full node keeps that longer than the call.
+func (d *draft) hasAnswered() bool {
+	return slices.ContainsFunc(d.who.devices(), func(device string) bool { return d.voices[author{string(d.Identity), device}] != nil })
+}
+
 // cancelLost ends a call that the node cannot show to be hers. Unlike Resolved, a Cancel does
 // nothing to anybody else's.
 func (d *draft) cancelLost() {
@@ -103,7 +108,10 @@ func (d *draft) asCaller(in Intent) error {
 	if slices.Contains(rules[in.Act].refused, state) || in.Act == Update && state != StateOpen && d.first.Exercise != "" {
 		return fmt.Errorf("%w: it is %s", ErrEnded, state)
 	}
-	switch in.Act {
+	if in.Act == Note && d.notePleads(in.Side) {
+		d.body.Act, d.body.Noted, d.body.Name = Update, true, ""
+	}
+	switch d.body.Act {
 	case Note:
 		d.note()
 	case Update:
@@ -120,6 +128,25 @@ func (d *draft) asCaller(in Intent) error {
 		}
 	}
 	return nil
+}
+
+// notePleads reports whether a caller's note must be read before her call can end. One that answers an end may be her thanks.
+func (d *draft) notePleads(side Side) bool {
+	v := d.verdict()
+	switch {
+	case d.body.Text == "", d.who.Ended, v.state.Over(), IsDesksNote(d.Reader, d.body, side):
+		return false
+	case v.state == StateClosed:
+		return d.first.Exercise == "" && !slices.ContainsFunc(v.standing, func(end *word) bool { return end.in(d.seen.closes) })
+	}
+	var c Call
+	d.tally(&c, v)
+	return c.SaidResolved == 0
+}
+
+// IsDesksNote reports whether a body is an office's note. A desk that took a call by telephone still writes its notes as the desk.
+func IsDesksNote(r Reader, body Body, side Side) bool {
+	return body.Act == Note && side != AsCaller && r.Trust.Of(r.Identity, body) != ""
 }
 
 func (d *draft) asHelper() error {
@@ -151,7 +178,7 @@ func (d *draft) asHelper() error {
 	if rule.answers && d.directions != nil {
 		saw = append(saw, d.seenOn(topicOf(Assign, CrewOf(d.Identity, d.body.Device))))
 	}
-	if d.who.Along && d.body.Act == Close {
+	if d.who.Along && (d.body.Act == Close || d.body.Act == Resolved) {
 		saw = append(saw, d.seenOn(topicOf(Join, 0)))
 	}
 	if rule.pleas {

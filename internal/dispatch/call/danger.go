@@ -52,7 +52,10 @@ func (t *thread) assess(c *Call, hers []*value) {
 }
 
 func (t *thread) hadRead(w *word, v *value) bool {
-	return v.since == Stamp{} && !w.saw.covers(unreadFirst) || slices.ContainsFunc(v.carriers, func(carrier *word) bool {
+	if v.since == (Stamp{}) && t.lateDanger && slices.ContainsFunc(t.restated.stamps, w.saw.read) {
+		return true
+	}
+	return v.since == Stamp{} && !t.lateDanger && !w.saw.covers(unreadFirst) || slices.ContainsFunc(v.carriers, func(carrier *word) bool {
 		return slices.ContainsFunc(carrier.stamps, w.saw.read) || !carrier.stamped() && t.namesLatest(w)
 	})
 }

@@ -25,6 +25,9 @@ const (
 	Split Act = "split"
 )
 
+// Continued is a caller's word to a call that may be open, that she has made the one in Into in its place.
+const Continued Act = "continued"
+
 // The words that are about NoCall.
 const (
 	// Here is a station's word that it is there.

@@ -209,8 +209,11 @@ func (t *thread) stale(v *value) bool {
 		return false
 	}
 	return slices.ContainsFunc(t.words, func(w *word) bool {
-		if w == t.restated || w.Act != Update && w.Act != Note || !t.byCaller(w) {
+		if w == t.restated || w.Act != Update && w.Act != Note && w.Act != Continued || !t.byCaller(w) {
 			return false
+		}
+		if w.Act == Continued { // her later words are in another call
+			return true
 		}
 		if w.Text == "" || v.since == (Stamp{}) {
 			return w.Text != ""

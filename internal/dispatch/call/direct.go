@@ -47,19 +47,19 @@ func (t *thread) joinedTo() (into floodlight.ID) {
 
 // continuedIn is the call that the caller says has taken over from this one. Any desk's word comes first.
 func (t *thread) continuedIn() floodlight.ID {
-	hers := slices.IndexFunc(t.words, func(w *word) bool { return w.Act == Join && w.by == t.caller })
+	hers := slices.IndexFunc(t.words, func(w *word) bool { return w.Act == Continued && w.by == t.caller })
 	if hers < 0 || t.register(topicOf(Join, 0)) != nil {
 		return floodlight.ID{}
 	}
 	return t.words[hers].Into
 }
 
-// ComposeContinued writes a caller's word to a call that her node has lost, that a first message takes over from it.
+// ComposeContinued writes a caller's word to a call that may be open, that a first message takes over from it.
 func ComposeContinued(first Post) Body {
-	return Body{Act: Join, Call: first.Continues, Device: first.Device, Seq: 1, DeskKeys: DeskKeys{Into: first.Message.ID}}
+	return Body{Act: Continued, Call: first.Continues, Device: first.Device, Seq: 1, DeskKeys: DeskKeys{Into: first.Message.ID}}
 }
 
-// splitOff reports whether a close came by way of a join that another desk undid, neither knowing of the other.
+// splitOff reports whether a close or a Resolved came by way of a join that a desk undid, neither knowing of the other.
 func (t *thread) splitOff(end *word) bool {
 	all := t.directions[topicOf(Join, 0)]
 	joins := where(all, func(w *word) bool { return w.Act == Join && w.in(end.saw) })

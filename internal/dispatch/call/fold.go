@@ -25,7 +25,7 @@ type Call struct {
 	DangerBy    string // the office, if it is a desk's word that counts
 	Assignments []Assignment
 	JoinedTo    floodlight.ID // the call of which a desk says that this is a duplicate
-	ContinuedIn floodlight.ID // the call that she made when her node had lost this one, if that is hers
+	ContinuedIn floodlight.ID // the call that she has made in its place, if that is hers
 
 	// Coming and SaidResolved count the people, other than the caller, whose last word that is.
 	// Lapsed and Unconfirmed count those whose word does not count: see Reply.
@@ -93,7 +93,7 @@ func (t *thread) fold(c *Call) {
 	seen := t.version()
 	c.Version, c.NextSeq, c.Seen, c.Heard = seen.String(), t.nextSeq(""), seen.latest, t.heardHere()
 
-	updates := slices.Concat(shownUpdates(t.news()), t.rivalCallers())
+	updates := slices.Concat(shownUpdates(t.listed), t.rivalCallers())
 	c.Updates = postsOf(updates)
 	shown := map[*word]*Post{}
 	for i, w := range updates {

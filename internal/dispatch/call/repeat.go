@@ -13,6 +13,9 @@ import (
 // BlankCall is the text of a call whose caller wrote nothing.
 const BlankCall = "SOS"
 
+// restatedSeq is far below any clock's.
+const restatedSeq = 1000
+
 // update marks what is news, and repeats the rest of the call as far as there is room, since a full
 // phone may keep only this message.
 func (d *draft) update(in Intent) {
@@ -57,12 +60,13 @@ func ComposeCall(old *Call, who Speaker, in Intent) (Body, error) {
 
 // Restate writes the update that adds an old call's words and details to a first message that was
 // written without them. It reports false if there are none. Each try at it has the same stamp.
+// Readers take the try with the lowest Seq, so that goes to the one that had most of the old call.
 func Restate(first Post, old *Call, who Speaker, in Intent) (Body, bool) {
 	who.Devices, who.Via = []string{first.Device}, first.Via
 	name := digest(first.Message.ID.String())
 	mark := func(b *Body) {
 		b.Act, b.Call, b.Restates, b.Continues = Update, first.Message.ID, true, floodlight.ID{}
-		b.Stamp, b.Once, b.Seq = Stamp{name[:runLetters], 1}, name[:onceLetters], 1
+		b.Stamp, b.Once, b.Seq = Stamp{name[:runLetters], 1}, name[:onceLetters], max(restatedSeq-int64(len(old.Spoke)), 1)
 	}
 	b, err := composeCall(old, who, in, mark)
 	mark(&first.Body)
@@ -97,9 +101,38 @@ func composeCall(old *Call, who Speaker, in Intent, mark func(*Body)) (Body, err
 // restate puts an update that Restates in place of the first message. It is still a plea, but no news.
 func (t *thread) restate(w *word) {
 	b := &t.first.Body
+	t.lateDanger = b.Danger != w.Danger
 	b.Text, b.Name, b.People, b.Danger, b.ForOther = w.Text, w.Name, w.People, w.Danger, w.ForOther
 	b.At, b.LastAt, b.AtS, b.WithinM, b.Place = w.At, w.LastAt, w.AtS, w.WithinM, w.Place
 	t.restated = w
+}
+
+// inWords ends the text of an update that Restates, with the details that earlier releases read only in a first message.
+func (b *Body) inWords() (text string) {
+	if b.Restates && b.ForOther {
+		text = "\n(This call is for someone else.)"
+	}
+	if b.Restates && b.At == nil && b.LastAt != nil {
+		text += fmt.Sprintf("\n(Was at %v, %v, and may have left.)", b.LastAt.Lat, b.LastAt.Lon)
+	}
+	return text
+}
+
+// retell adds to the first message's text the words that a full node has only as the latest update repeats them.
+func (t *thread) retell() {
+	if t.retold = t.GaveUp && t.missing() > 0; !t.retold {
+		return
+	}
+	lost := without(t.updates[0].Earlier, t.first.Text)
+	for _, w := range shownUpdates(t.updates) {
+		lost = without(lost, w.Text)
+	}
+	t.first.Text = lines(t.first.Text, lost)
+}
+
+// repeats reports whether an update has all the words of an earlier one.
+func (w *word) repeats(earlier *word) bool {
+	return earlier.in(w.saw) && without(earlier.Text, lines(w.Earlier, BlankCall)) == ""
 }
 
 // news is the caller's updates, but for one that is shown as her first message.

@@ -16,6 +16,8 @@ var (
 	unreadFirst = Stamp{"-", 1}
 	// onlyListed says that nothing may be taken for read but what is listed.
 	onlyListed = Stamp{"_", 1}
+	// readRepeats says that the writer was shown the earlier words in the update that it has Seen.
+	readRepeats = Stamp{"=", 1}
 )
 
 // pleasHeld lists the caller's updates so that readers find all that are here, and no other.
@@ -90,6 +92,7 @@ type sight struct {
 	first      bool
 	unstamped  bool // the updates that have no stamp
 	pleas      knowledge
+	retellers  []*word // the updates whose earlier words were read too
 }
 
 // sightOf answers for the call's first message and for some of its updates.
@@ -104,7 +107,9 @@ func (t *thread) sightOf(ends, updates []*word) sight {
 		case !end.stamped():
 			s.everything = s.everything || all
 		case hers || !t.misled(end):
-			s.pleas.add(pleasSeen(end, hers, updates))
+			if s.pleas.add(pleasSeen(end, hers, updates)); end.saw.covers(readRepeats) {
+				s.retellers = append(s.retellers, where(updates, func(w *word) bool { return slices.Contains(w.ids, end.Seen) })...)
+			}
 		}
 	}
 	return s
@@ -117,7 +122,7 @@ func (t *thread) misled(end *word) bool {
 		slices.ContainsFunc(t.words, func(w *word) bool { return w.Message.ID == end.Seen && !t.byCaller(w) })
 }
 
-// saw takes an update with no words for seen if a later one was, since that carries its details.
+// saw takes an update for seen if a later one was, which carries its details, and it has no words that went unread.
 func (s sight) saw(update *word) bool {
 	switch {
 	case s.everything:
@@ -125,7 +130,8 @@ func (s sight) saw(update *word) bool {
 	case !update.stamped():
 		return s.unstamped
 	}
-	return slices.ContainsFunc(update.stamps, s.pleas.read) || update.Text == "" && update.in(s.pleas)
+	return slices.ContainsFunc(update.stamps, s.pleas.read) || update.Text == "" && update.in(s.pleas) ||
+		slices.ContainsFunc(s.retellers, func(w *word) bool { return w.repeats(update) })
 }
 
 // endedBy reports whether some ends saw every plea between them.

@@ -41,6 +41,7 @@ func newWord(p *Post) *word {
 	if p.Act == Update { // the marks are an end's own, and must not reach it as hearsay
 		delete(w.saw, unreadFirst.Run)
 		delete(w.saw, onlyListed.Run)
+		delete(w.saw, readRepeats.Run)
 	}
 	w.saws = []knowledge{w.saw}
 	return w
@@ -110,12 +111,15 @@ type thread struct {
 	standIn bool
 	caller  author
 
-	words    []*word
-	voices   map[author][]*word // what each has said as a helper, but for notes
-	updates  []*word            // the caller's
-	closes   []*word            // by trusted keys
-	heard    int
-	restated *word // the one of the updates that is shown as the first message
+	words      []*word
+	voices     map[author][]*word // what each has said as a helper, but for notes
+	updates    []*word            // the caller's
+	listed     []*word            // those of them that are shown as updates
+	closes     []*word            // by trusted keys
+	heard      int
+	restated   *word // the one of the updates that is shown as the first message
+	lateDanger bool  // only that gives the first message's danger
+	retold     bool  // the first message is shown with what the latest update repeats
 
 	directions map[topic][]*word // by trusted keys
 }
@@ -137,9 +141,7 @@ func newThread(id floodlight.ID, posts []Post, r Reader) (*thread, bool) {
 		t.joinTries()
 		t.voices = map[author][]*word{}
 	}
-	if t.standIn && !t.findStandIn() {
-		return t, false
-	}
+	held := !t.standIn || t.findStandIn()
 	for _, w := range t.words {
 		if w.Act == Update && t.byCaller(w) {
 			t.updates = append(t.updates, w)
@@ -161,8 +163,10 @@ func newThread(id floodlight.ID, posts []Post, r Reader) (*thread, bool) {
 	if all := where(t.updates, func(w *word) bool { return w.Restates }); len(all) == 1 && !t.standIn && t.first.Continues != (floodlight.ID{}) {
 		t.restate(all[0])
 	}
+	t.listed = where(t.news(), func(w *word) bool { return !w.Noted })
+	t.retell()
 	t.heard = t.countHeard()
-	return t, true
+	return t, held
 }
 
 // joinTries sorts the words, and makes one of those that are the same message. A retry from a

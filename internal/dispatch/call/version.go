@@ -29,6 +29,9 @@ func (t *thread) version() (v version) {
 	if t.standIn && !t.firstGivenUp() && v.pleas != nil {
 		v.pleas.hearOf(unreadFirst)
 	}
+	if t.retold {
+		v.pleas.hold(readRepeats)
+	}
 	if len(t.closes) > 0 {
 		v.closes = listed(t.closes, false)
 	}

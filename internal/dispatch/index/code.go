@@ -59,6 +59,20 @@ func (v *View) Find(name string) (floodlight.ID, error) { return v.find(name, tr
 // FindAnswered is Find for the calls of which the node has only replies.
 func (v *View) FindAnswered(name string) (floodlight.ID, error) { return v.find(name, false) }
 
+// Named returns every call that a name may once have meant, with those of which the node has only replies.
+func (v *View) Named(name string) (ids []floodlight.ID) {
+	for _, isShown := range []bool{true, false} {
+		found, _ := v.beginning(strings.ToLower(name), isShown)
+		if code, isCode := call.ParseCode(name); isCode {
+			found = append(found, v.coded(code, isShown)...)
+		}
+		for _, r := range found {
+			ids = append(ids, r.id)
+		}
+	}
+	return ids
+}
+
 func (v *View) find(name string, isShown bool) (floodlight.ID, error) {
 	found, isDigits := v.beginning(strings.ToLower(name), isShown)
 	code, isCode := call.ParseCode(name)

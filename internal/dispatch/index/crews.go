@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -74,6 +75,24 @@ func dealingsOf(c *call.Call, clock *clock) (links []link) {
 	return links
 }
 
+// dealingsWithout is for a call that the node has given up. Others may still count on its own crews, so that is Dormant for them.
+func dealingsWithout(posts []call.Post) (links []link) {
+	last := map[call.Crew]*call.Post{}
+	for i := range posts {
+		p := &posts[i]
+		if crew := p.Speaker(); p.Own && (p.Act.Claims() || p.Act == call.Withdraw) && (last[crew] == nil || p.Order() > last[crew].Order()) {
+			last[crew] = p
+		}
+	}
+	for _, crew := range slices.Sorted(maps.Keys(last)) {
+		if p := last[crew]; p.Act == call.OnMyWay {
+			d := dealing{spoke: newDated(p.Entry()), job: call.JobEnded, due: secondOf(call.LapseOf(p.Entry()))}
+			links = append(links, link{crewTable, uint64(crew), d.encode()})
+		}
+	}
+	return links
+}
+
 // Job is an open call that a crew was given, or is going to.
 type Job struct {
 	Call   floodlight.ID
@@ -92,7 +111,7 @@ type Crew struct {
 	MoreJobs  int
 	Struck    bool
 	Overdue   bool // some job is
-	// Dormant are the ended calls that would count on it if they opened again.
+	// Dormant are the ended calls that would count on it if they opened again, and those that the node has given up.
 	Dormant []floodlight.ID
 }
 

@@ -78,6 +78,7 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	clock.endClaims(posts)
 	c, ok := call.Fold(id, posts, f.reader)
 	if err != nil || !ok {
+		d.links = dealingsWithout(posts)
 		return d, err
 	}
 	first := &c.First

@@ -56,7 +56,11 @@ func (v *View) Unreceipted(from, to floodlight.Cursor, most int) (marks []call.M
 		} else if len(marks)+2 > most {
 			return marks, r.changed
 		}
-		for _, mark := range [...]call.Mark{call.MarkOf(r.id), r.plea} {
+		first := call.MarkOf(r.id)
+		if r.is(standIn) && !v.before(v.status.SOSKeptSince, r, r.made) { // it is still to come
+			first = 0
+		}
+		for _, mark := range [...]call.Mark{first, r.plea} {
 			if r.open() && mark != 0 && v.firstOffice(v.receivers(mark), office) == "" {
 				marks = append(marks, mark)
 			}

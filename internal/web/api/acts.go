@@ -35,17 +35,18 @@ func (s *server) makeCall(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) act(w http.ResponseWriter, r *http.Request) error {
-	id, err := floodlight.ParseID(r.PathValue("id"))
-	if err != nil && RoleOf(r) == Resident { // who must not learn which codes there are
-		return malformed("an act needs the whole id of its call: %v", err)
-	} else if err != nil {
-		if id, err = s.writer.Find(r.Context(), r.PathValue("id")); err != nil {
-			return err
-		}
+	id, notWhole := floodlight.ParseID(r.PathValue("id"))
+	if notWhole != nil && RoleOf(r) == Resident { // who must not learn which codes there are
+		return malformed("an act needs the whole id of its call: %v", notWhole)
 	}
-	return s.write(w, r, actExample, func(doc schema.Act, who call.Speaker, key string) (act.Saved, error) {
+	return s.write(w, r, actExample, func(doc schema.Act, who call.Speaker, key string) (saved act.Saved, err error) {
 		if doc.Continues != nil || doc.Exercise != "" || doc.Earlier != "" || doc.ForOther {
 			return act.Saved{}, malformed("continues, earlier, exercise and for_other are only for a new call")
+		}
+		if notWhole != nil {
+			if id, err = s.writer.FindFor(r.Context(), r.PathValue("id"), who, doc.Intent, key); err != nil {
+				return saved, err
+			}
 		}
 		return s.writer.Act(r.Context(), id, who, doc.Intent, key)
 	})

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"slices"
 
@@ -18,14 +19,35 @@ func (s *server) callersDevice(id floodlight.ID) string {
 	return call.Parse(first.Body).Device
 }
 
-// asCalled hashes the device of a raw reply if its call has that hash.
-func (s *server) asCalled(raw []byte) []byte {
+// asBefore hashes the device of a raw reply if its sender is known by that hash. A retry goes as its first try did.
+func (s *server) asBefore(ctx context.Context, kind floodlight.Kind, raw []byte, key string) []byte {
 	body := call.Parse(raw)
-	if body.Act == "" || body.Device == "" || s.callersDevice(body.Call) != Desk.Device(body.Device) {
+	plain := body.Device
+	if body.Act == "" || plain == "" || s.node.Repeats(kind, raw, key) {
 		return raw
 	}
-	body.Device = Desk.Device(body.Device)
-	return body.Encode()
+	body.Device = Desk.Device(plain)
+	hashed, caller := body.Encode(), s.callersDevice(body.Call)
+	known := caller == body.Device || s.node.Repeats(kind, hashed, key)
+	if !known && caller != plain && body.Topic == "" && (body.Act.Claims() || body.Act == call.Withdraw) {
+		_ = s.inRoom(ctx, s.lookups, func() error { // or it goes as it was written
+			return s.calls.Read(func(v *index.View) { known = answersByHash(v, body.Call, plain) })
+		})
+	}
+	if known {
+		return hashed
+	}
+	return raw
+}
+
+// answersByHash goes by what a device has said on a call, or else by how it has signed on.
+func answersByHash(v *index.View, id floodlight.ID, plain string) bool {
+	c, _ := v.Call(id, 0)
+	if said, spoke := c.SaidBy(plain, Desk.Device(plain)); spoke {
+		return said.Device != plain
+	}
+	_, signedOn := v.Crew(call.CrewOf(v.Reader().Identity, Desk.Device(plain)), 0)
+	return signedOn && Desk.CrewDevice(v, plain) != plain
 }
 
 // CrewDevice is Device, except for a crew that is known by its plain one.

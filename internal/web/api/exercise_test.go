@@ -30,7 +30,7 @@ func TestThousandsOfCallsAreEndedAndBroughtBack(t *testing.T) {
 	spared := r.say(call.Body{Text: "not a drill"})
 	r.say(call.Body{Text: "roof"})
 	preview := func(query string) schema.Preview {
-		return decoded[schema.Preview](r.do("GET /v1/exercise"+query, "").want(http.StatusOK))
+		return decoded[schema.Preview](r.do("GET /v1/exercise?unmarked=true"+query, "").want(http.StatusOK))
 	}
 	post := func(path, body string) reply { return r.do("POST /v1/exercise/"+path, body, "Content-Type: "+jsonType) }
 	end := func(seen string) reply {
@@ -46,7 +46,7 @@ func TestThousandsOfCallsAreEndedAndBroughtBack(t *testing.T) {
 	post("undo", `{"note":"`+strings.Repeat("x", 201)+`"}`).refused(http.StatusBadRequest, "malformed", "at most 200")
 	r.do("GET /v1/exercise?except=12", "").refused(http.StatusBadRequest, "malformed", "32 hex digits")
 
-	saved, seen := r.node.Status().Messages, preview("?search=drill&except="+spared.String())
+	saved, seen := r.node.Status().Messages, preview("&search=drill&except="+spared.String())
 	if seen.Open != senders*each || len(seen.Latest) != previewCalls || saved != senders*each+2 {
 		t.Fatalf("the preview has %d calls, of %d messages", seen.Open, saved)
 	}
@@ -118,7 +118,7 @@ func TestAPreviewHasEveryCallByItsCallersLatestWord(t *testing.T) {
 		r.callAs(Desk, `{}`)
 	}
 	r.actAs(Desk, oldest, `{"act":"update","text":"This is real"}`).acted()
-	if p := r.preview("?all=true"); !p.Unmarked || len(p.Latest) != previewCalls+1 || p.Latest[0].ID != oldest.Call {
+	if p := r.preview("?all=true&unmarked=true"); !p.Unmarked || len(p.Latest) != previewCalls+1 || p.Latest[0].ID != oldest.Call {
 		t.Errorf("it has %d calls, and begins with %+v", len(p.Latest), p.Latest[0])
 	}
 }
@@ -133,9 +133,9 @@ func TestAnEndingClosesOnlyWhatTheDeskSaw(t *testing.T) {
 	r.actAs(Desk, spoke, `{"act":"update","device":"ann"}`).acted()
 	r.actAs(Desk, reopened, `{"act":"close"}`).acted()
 	for _, narrower := range []string{"?search=drill", "?except=" + floodlight.ID(spared.Call).String()} {
-		r.exercise("end", `{"seen":%q}`, r.preview(narrower).Seen).refused(http.StatusConflict, "not_seen", "look again")
+		r.exercise("end", `{"seen":%q}`, r.preview(narrower+"&unmarked=true").Seen).refused(http.StatusConflict, "not_seen", "look again")
 	}
-	seen := r.preview("").Seen
+	seen := r.preview("?unmarked=true").Seen
 	late := r.callAs(Desk, `{}`)
 	r.actAs(Crew, taken, `{"act":"on_my_way","device":"boat"}`).acted()
 	// Its clock has gone back, so this is not her latest news; but the desk has not read it.
@@ -146,7 +146,7 @@ func TestAnEndingClosesOnlyWhatTheDeskSaw(t *testing.T) {
 	r.wantStates("closed closed open open open open closed open", append(made[:], late)...)
 
 	r.actAs(Desk, rescued, `{"act":"close"}`).acted()
-	r.exercise("end", `{"seen":%q}`, r.preview("").Seen).want(http.StatusOK)
+	r.exercise("end", `{"seen":%q}`, r.preview("?unmarked=true").Seen).want(http.StatusOK)
 	r.exercise("undo", `{}`).want(http.StatusOK)
 	r.wantStates("closed closed open open open open closed open", append(made[:], late)...)
 	r.exercise("undo", `{}`).want(http.StatusOK)

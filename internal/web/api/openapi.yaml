@@ -699,8 +699,8 @@ paths:
           schema: { type: string }
         - name: unmarked
           in: query
-          description: Also the calls that are not marked as practice. The default is true only if the node knows of no exercise.
-          schema: { type: boolean }
+          description: Also the calls that are not marked as practice.
+          schema: { type: boolean, default: false }
         - name: all
           in: query
           description: List every call, and not only 20.

@@ -44,7 +44,7 @@ func (s *server) send(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	} else if RoleOf(r) == Desk {
-		body = s.asCalled(body)
+		body = s.asBefore(r.Context(), kind, body, key)
 	}
 	return s.save(w, r, kind, body, key)
 }

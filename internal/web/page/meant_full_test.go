@@ -61,7 +61,7 @@ func TestThanksAfterARescueSendNoCrewBack(t *testing.T) {
 	pressSOS(her)
 	answer(crew, row(ownID(her)), call.Resolved)
 	her.Click("#alerts .see")
-	sendNote(her, "Thank you")
+	sendNoteBy(her, "No more help is needed", "Thank you")
 	crew.See("#alerts", "Thank you")
 	if got := p.awaitSaid("Thank you"); got.Act != call.Note {
 		t.Errorf("she has said %+v", got)

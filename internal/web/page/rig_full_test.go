@@ -250,7 +250,7 @@ func (p *phone) said() (bodies []call.Body) {
 	}
 	for _, entry := range history.Entries {
 		switch body := call.Parse(entry.Body); {
-		case !entry.Origin.Equal(p.Status().Identity), body.Act == call.Join && body.Stamp.N == 0: // which only ties a lost call to the next
+		case !entry.Origin.Equal(p.Status().Identity), body.Act == call.Continued: // which only ties a lost call to the next
 		case body.Restates: // readers take it for the call before it
 			first := &bodies[len(bodies)-1]
 			body.Act, body.Continues = "", first.Continues

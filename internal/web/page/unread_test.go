@@ -68,8 +68,10 @@ func TestCrewThatUndoesResolvedIsStillOnItsWay(t *testing.T) {
 	crew.See("#going", "1 on the way")
 }
 
-func sendNote(tab *browsertest.Tab, text string) {
-	tab.See("#choices [name=note]:disabled", "Send only the note")
+func sendNote(tab *browsertest.Tab, text string) { sendNoteBy(tab, "Send only the note", text) }
+
+func sendNoteBy(tab *browsertest.Tab, button, text string) {
+	tab.See("#choices [name=note]:disabled", button)
 	tab.Fill("#note", text)
 	tab.Click("#choices [name=note]")
 }

@@ -15,6 +15,7 @@ type event struct {
 	who   int
 	act   call.Act
 	text  string
+	asks  bool              // it is her note, and answers no end
 	typed map[string]string // by detail
 	read  events            // on its writer's screen
 	had   events            // on her node
@@ -27,7 +28,7 @@ type event struct {
 
 type events map[*event]bool
 
-func (e *event) plea() bool { return e.act == "" || e.act == call.Update }
+func (e *event) plea() bool { return e.act == "" || e.act == call.Update || e.asks }
 func (e *event) hers() bool {
 	return e.who == Caller && (e.act == call.Cancel || e.act == call.Resolved)
 }

@@ -157,6 +157,9 @@ func (g *game) do(node int, act call.Act, had events) error {
 	if act == "" || act == call.Update && g.IntN(5) < 2 {
 		in.People, e.typed["people"] = g.count, fmt.Sprint(g.count)
 	}
+	if act == call.Note && node == Caller && in.Text != "" {
+		in.Text, e.asks = g.herNote(e, in.Text)
+	}
 	if g.county.Crews != nil {
 		g.direct(e, &in)
 	}
@@ -167,4 +170,17 @@ func (g *game) do(node int, act call.Act, had events) error {
 	g.tell("%d sends %.4s: %s %q %v, having seen %s", node, id, act, in.Text, []any{e.typed, e.danger, e.crew, e.into}, in.Version)
 	e.text, g.byID[id], g.all[e] = in.Text, e, true
 	return err
+}
+
+// herNote makes a plea of a note that answers no end. It takes the words out where the model cannot tell whether it does.
+func (g *game) herNote(e *event, words string) (text string, asks bool) {
+	state := g.looks[len(g.looks)-1].State
+	switch {
+	case state == call.StateOpen && !e.had.any(func(x *event) bool { return x.who != Caller && x.act == call.Resolved }),
+		state == call.StateClosed && !e.read.any(isClose):
+		return words, true
+	case state.Over(), state == call.StateClosed && maps.Equal(e.read, e.had):
+		return words, false
+	}
+	return "", false
 }

@@ -352,6 +352,7 @@ export const en = {
   note: "Add a note (optional)",
   noteOrQuestion: "A note or a question (optional)",
   doNote: "Send only the note",
+  doAgree: "No more help is needed: send the note",
   doHelped: "Help has come",
   doNews: "Add news…",
   doGo: "On my way",

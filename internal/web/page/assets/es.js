@@ -298,6 +298,7 @@ export const es = {
   note: "Añada una nota (opcional)",
   noteOrQuestion: "Nota o pregunta (opcional)",
   doNote: "Enviar solo la nota",
+  doAgree: "Ya no hace falta ayuda: enviar la nota",
   doHelped: "Ya llegó ayuda",
   doNews: "Añadir novedad…",
   doGo: "Voy en camino",
