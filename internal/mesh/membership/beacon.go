@@ -45,6 +45,9 @@ func (v *Views) setBeacon(now time.Duration) {
 	if now < v.news.born+freshFor {
 		b.Flags |= wire.Fresh
 	}
+	if v.news.wasFresh {
+		b.Flags |= wire.WasFresh
+	}
 	if v.Hub(now) {
 		b.Flags |= wire.IsHub
 	}

@@ -13,7 +13,11 @@ import (
 func (s *stage) surround(way string) (victim int, crowd []int) { return s.surroundAmong(80, way) }
 
 func (s *stage) surroundAmong(honest int, way string) (victim int, crowd []int) {
-	const slots, crowdFromS = 4, 20
+	return s.surroundUntil(20, honest, way)
+}
+
+func (s *stage) surroundUntil(crowdFromS float64, honest int, way string) (victim int, crowd []int) {
+	const slots = 4
 	crowd, victim = s.clique(honest, 5), s.scatter(1, slots, 0, 0)[0]
 	for _, stranger := range s.scatter(slots, 7, 0, 0) {
 		s.Phones[stranger].Behaviour = way

@@ -17,10 +17,13 @@ type news struct {
 	count    uint32        // of new messages
 	fedAt    time.Duration // when a link last brought one
 	born     time.Duration // of the newest
+	wasFresh bool          // that was, when it came
+	own      bool          // and is the node's own
 	savedAt  time.Duration // of the node's own newest
 	signs    int           // the lead of beacons whose message the node lacks, less two for each of the others
 	starveAt time.Duration // from when that counts, or zero
 	stored   []wire.Mark   // see lacksForSure
+	hunts
 
 	marks [512]wire.Mark // of the latest, as a ring
 }
@@ -41,7 +44,7 @@ func (v *Views) hasNews(now time.Duration, p *peer) bool {
 // Summon has the phones that wait for a turn call again, though they are level with the node.
 func (v *Views) Summon() {
 	if n := &v.news; v.foreign > 0 && !v.inCrowd() {
-		n.count++
+		n.count, n.wasFresh, n.own = n.count+1, false, false
 		*n.newest() = wire.Mark(v.cfg.Rand.Uint32())
 	}
 }
@@ -53,26 +56,26 @@ func (n *news) lacks(b *wire.Beacon) bool {
 	return b.Flags&wire.Fresh != 0 && !slices.Contains(n.marks[:], b.Mark)
 }
 
-// lacksForSure also looks on the disk, once in each stall. The ring misses messages after a restart or a catch-up,
+// lacksForSure also looks on the disk. The ring misses messages after a restart or a catch-up,
 // and under heavy traffic it is shorter than a beacon's lag.
-func (v *Views) lacksForSure(b *wire.Beacon) bool {
+func (v *Views) lacksForSure(b *wire.Beacon) bool { return v.news.lacks(b) && !v.stores(b.Mark) }
+
+// stores reports whether a mark is that of one of the latest messages on the disk, which it reads once in each stall.
+func (v *Views) stores(mark wire.Mark) bool {
 	n := &v.news
-	if !n.lacks(b) {
-		return false
-	}
 	if n.stored == nil {
 		n.stored = []wire.Mark{}
 		for _, key := range slices.Concat(v.cfg.Node.Latest(message.Status, latestKeys), v.cfg.Node.Latest(message.SOS, latestKeys)) {
 			n.stored = append(n.stored, wire.MarkOf(key))
 		}
 	}
-	return !slices.Contains(n.stored, b.Mark)
+	return slices.Contains(n.stored, mark)
 }
 
 // Got notes a message that is new to the node, from a neighbour or from None.
 func (v *Views) Got(now time.Duration, from link.Slot, key message.Key, born time.Duration) {
 	n := &v.news
-	n.count, n.born = n.count+1, born
+	n.count, n.born, n.wasFresh, n.own = n.count+1, born, now < born+freshFor, from == link.None
 	*n.newest() = wire.MarkOf(key)
 	if from == link.None {
 		n.savedAt = now
@@ -80,7 +83,7 @@ func (v *Views) Got(now time.Duration, from link.Slot, key message.Key, born tim
 		v.slots[from].brought++
 		v.slots[from].level.count++
 		if v.slots[from].brought > 0 { // a neighbour that withholds more than it brings does not feed the node
-			n.fedAt, n.signs, n.starveAt, n.stored = now, 0, 0, nil
+			n.fedAt, n.signs, n.starveAt, n.stored, n.hunts = now, 0, 0, nil, hunts{}
 		}
 	}
 }

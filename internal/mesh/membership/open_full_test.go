@@ -58,21 +58,6 @@ func TestHubOnALongPathKeepsEveryPromise(t *testing.T) {
 	knownbug.Shows(t, s.lateness(t))
 }
 
-// A beacon calls its message fresh for 30 s, of which only 5 are left when the two meet.
-func TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage(t *testing.T) {
-	eachRig(t, 4, func(r *rig) {
-		r.neighbours(asParent, asSpare, asSpare, asSpare)
-		ahead := naming(7, r.kin(wire.NoRoom))
-		r.scans(5, ahead...)
-		ahead[0].Flags &^= wire.Fresh
-		var symptom error
-		if r.scans(120, ahead...); r.Dials() == 0 {
-			symptom = errors.New("in two minutes it has not called the only phone that names the message")
-		}
-		knownbug.Shows(r.t, symptom)
-	})
-}
-
 // A message may wait for its sender's turn, and then for its reader's.
 func lateInTurns(wait time.Duration) error {
 	if 2*wait <= 30*time.Second {

@@ -175,6 +175,7 @@ func (v *Views) take(now time.Duration, id radio.Link, p *peer, value float64) *
 	v.slots[s] = slot{link: id, addr: p.addr, since: now, value: value, spans: p.belied, identity: identity{id: p.ID, radio: p.Radio}}
 	v.slots[s].trip = cmp.Or(p.trip, v.cfg.Tree.RoundTrip())
 	v.taken.Put(s, true)
+	v.noteHunt(now, p)
 	return &v.slots[s]
 }
 
@@ -187,6 +188,7 @@ func (v *Views) Asked(now time.Duration, dial *radio.Event) {
 	if p.calls = justNow; beacon != nil {
 		p.Radio = b.Radio
 	}
+	v.believeCaller(now, p)
 	if v.banned(now, addr) || beacon != nil && v.haunts(p) || !v.soleLink(now, p, dial.Unreached) || v.free() == 0 && !v.makeRoom(now, p) {
 		v.cfg.Port.Close(id)
 		return

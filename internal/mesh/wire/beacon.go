@@ -24,6 +24,7 @@ const (
 	Settled                          // its label has had time to cross its piece
 	Unrooted                         // it has no path to its root just now
 	Fresh                            // its Mark is of a message that is still within its deadline
+	WasFresh                         // its Mark is of a message that was so when it came, however long ago
 )
 
 // Room is what a phone has for a caller.
