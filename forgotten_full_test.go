@@ -32,7 +32,7 @@ func TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten(t *testing.T) {
 	})
 }
 
-// A repeat that catch-up brings would be the very same record, to the very same folder.
+// The sender has heard nobody else, so it cannot tell that its clock was right before.
 func TestKnownBugClockThatIsSetBackIsNotCaughtUpOn(t *testing.T) {
 	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
 		var symptom error

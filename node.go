@@ -72,6 +72,7 @@ type Node struct {
 	dozing       bool
 	lastTicket   uint64
 	turns        turn.Keeper
+	dates        dates
 	senders      map[uint64]chan<- saved
 	taker        chan<- handed
 	counters     Counters // those that the core does not keep

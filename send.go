@@ -73,7 +73,7 @@ func (n *Node) trySend(ctx context.Context, kind Kind, body []byte, idempotencyK
 	answer, word := make(chan saved, 1), turn.Of(body)
 	begin := func() error {
 		n.lastTicket++
-		request.Ticket, request.UnixSeconds = n.lastTicket, n.turns.Date(word, n.clock())
+		request.Ticket, request.UnixSeconds = n.lastTicket, n.dateOf(word)
 		signer, err := n.signerFor(request)
 		if err != nil {
 			return err

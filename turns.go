@@ -9,7 +9,8 @@ import (
 func (n *Node) recallTurns() {
 	now := n.clock()
 	n.store.LatestOwn(func(m *message.Message) {
-		if date := int64(m.Key.UnixSeconds()); date >= now.Add(-turn.MostLead).Unix() {
+		date := int64(m.Key.UnixSeconds())
+		if n.dates.latest = max(n.dates.latest, date); date >= now.Add(-turn.MostLead).Unix() {
 			n.turns.Note(turn.Of(m.Body()), date, now)
 		}
 	})

@@ -46,6 +46,9 @@ func Of(body []byte) Word {
 	return Word{subject{strings.ToLower(t.Call), t.Topic}, t.Seq}
 }
 
+// IsNotice reports whether the word is about a notice.
+func (w Word) IsNotice() bool { return w.topic != "" }
+
 // Lead is how far ahead of its node's clock the word may have been dated.
 func (w Word) Lead() time.Duration {
 	if w.subject == (subject{}) || w.seq != 0 {

@@ -1,0 +1,59 @@
+package floodlight
+
+import (
+	"floodlight.example/floodlight/internal/dispatch/turn"
+)
+
+// A node that has forgotten its keys takes a message for a repeat, unless that is dated after all that it has had from
+// the sender. So a clock that has been set back must not take a node's dates back with it. But a fast clock that has
+// been put right should, and only other nodes' dates tell the two apart.
+
+const (
+	// A clock that is further back than mostSetBack, in seconds, dates its messages before any time that is forgotten.
+	leastSetBack, mostSetBack = 60, 30 * 24 * 3600
+	// The last witnessArrivals are asked about it, at most once in witnessSpacing seconds.
+	witnessArrivals, witnessSpacing = 256, 10
+)
+
+// dates is what a node keeps for that, in Unix seconds.
+type dates struct {
+	latest             int64 // of its own messages
+	setBack            bool  // others bear that out, and the clock has yet to pass it
+	askedAt, steppedAt int64 // by the clock
+}
+
+// dateOf gives the date of a message that is sent now. A notice keeps the clock's, since its end goes by that too.
+func (n *Node) dateOf(word turn.Word) int64 {
+	now, d := n.clock(), &n.dates
+	date := n.turns.Date(word, now)
+	since := func(then int64) int64 { return max(now.Unix()-then, then-now.Unix()) }
+	switch back := d.latest - date; {
+	case back < 0 || back > mostSetBack:
+		d.setBack = false
+	case !d.setBack && back >= leastSetBack && since(d.askedAt) >= witnessSpacing:
+		d.setBack, d.askedAt = n.othersHavePassed(date+back/2), now.Unix()
+	}
+	if d.setBack && !word.IsNotice() {
+		// Dates creep on, slowly enough for the clock to catch up. A word whose date gives its order needs one of its own.
+		if word.Lead() > 0 || since(d.steppedAt) > 1 {
+			d.latest, d.steppedAt = d.latest+1, now.Unix()
+		}
+		return d.latest
+	}
+	d.latest = max(d.latest, date)
+	return date
+}
+
+// othersHavePassed reports whether most of the senders that were last heard have dated a message after some time.
+func (n *Node) othersHavePassed(unixSeconds int64) bool {
+	entries, _ := n.store.HistoryBefore(End, witnessArrivals)
+	heard, passed := map[string]bool{}, map[string]bool{}
+	for _, e := range entries {
+		if origin := e.Message.Origin(); !n.store.SignsAs(origin) {
+			if heard[string(origin)] = true; int64(e.Message.Key.UnixSeconds()) > unixSeconds {
+				passed[string(origin)] = true
+			}
+		}
+	}
+	return 2*len(passed) > len(heard)
+}
