@@ -1,6 +1,7 @@
 package pipe
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,17 @@ type errands struct {
 	turns     []*errand // one for each source, the next first
 	sentFor   map[message.Key]bool
 	stirredAt time.Duration // when the last of those went, or one came
+	namers    map[uint32]namer
 }
+
+// namer is a source that has named keys. Such sources take turns to be searched first, and each may name more than the node can note.
+type namer struct {
+	notedAt time.Duration
+	skip    int // the keys of its last search before the first that there was no room for
+}
+
+// naming is one search's part in that.
+type naming struct{ named, noRoomFrom int }
 
 type errand struct {
 	wire.Source
@@ -25,21 +36,41 @@ type errand struct {
 }
 
 // noteNamed takes keys that a source has named, and that the node has a use for.
-func (p *Pipes) noteNamed(source wire.Source, keys []message.Key) {
-	at := slices.IndexFunc(p.turns, func(e *errand) bool { return e.ID == source.ID })
+func (p *Pipes) noteNamed(f *fetch, keys []message.Key) {
+	at := slices.IndexFunc(p.turns, func(e *errand) bool { return e.ID == f.ID })
 	if at < 0 {
 		if at = len(p.turns); at == mostFetches {
 			return
 		}
 		p.turns = append(p.turns, &errand{queued: map[message.Key]bool{}})
 	}
-	e := p.turns[at]
-	e.Source = source
+	e, skip := p.turns[at], p.namers[f.ID].skip
+	e.Source = f.Source
 	for _, key := range keys {
-		if len(e.named) < mostWanted && !e.queued[key] {
+		switch f.named++; {
+		case f.named <= skip || e.queued[key]:
+		case len(e.named) < mostWanted:
 			e.named, e.queued[key] = append(e.named, key), true
+		default:
+			f.noRoomFrom = cmp.Or(f.noRoomFrom, f.named)
 		}
 	}
+}
+
+// endNaming notes where the next search of a source is to go on from.
+func (p *Pipes) endNaming(f *fetch) {
+	if f.named == 0 {
+		return
+	}
+	if p.namers == nil || len(p.namers) == mostSearched {
+		p.namers = map[uint32]namer{}
+	}
+	p.namers[f.ID] = namer{p.Now, max(f.noRoomFrom-1, 0)}
+}
+
+// byTurn orders sources by when they last named keys.
+func (p *Pipes) byTurn(a, b wire.Source) int {
+	return cmp.Compare(p.namers[a.ID].notedAt, p.namers[b.ID].notedAt)
 }
 
 // workOnErrands sends the next source for a window of keys, once the last window has come or has been waited for.

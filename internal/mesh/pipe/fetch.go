@@ -30,6 +30,7 @@ type fetch struct {
 	asked   map[message.Key]time.Duration // when
 	surplus int                           // that the source has, until the search says more
 	listed  bool                          // something that the node lacks
+	naming
 
 	window         int
 	trip           time.Duration // of the first ask
@@ -122,6 +123,7 @@ func (p *Pipes) workOnFetch(f *fetch) {
 // endFetch notes what a search has shown. The keys of what has not come are missed ones from then on.
 func (p *Pipes) endFetch(f *fetch, done bool) {
 	p.fetches = slices.DeleteFunc(p.fetches, func(other *fetch) bool { return other == f })
+	p.endNaming(f)
 	if done && !f.listed && f.session.Idle() {
 		if p.searched == nil || len(p.searched) == mostSearched {
 			p.searched = map[uint32]uint32{}
@@ -161,7 +163,7 @@ func (p *Pipes) onReply(r wire.Piped) {
 			}
 		}
 		if len(named) > 0 {
-			p.noteNamed(f.Source, named)
+			p.noteNamed(f, named)
 		}
 	} else if a, err := wire.ParseAnswer(r.Body); err != nil || f.session.Answered(p.holdings.Stored(), a) != nil {
 		p.endFetch(f, false)

@@ -1,0 +1,149 @@
+//go:build full
+
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/reconcile"
+	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/store/storetest"
+	"floodlight.example/floodlight/internal/support/knownbug"
+)
+
+// By the time that the neighbour is back, the node has given up a later message of the same sender.
+func TestKnownBugForgetfulNodeDoesNotFetchAgainWhatItLostBeforeALaterMessage(t *testing.T) {
+	t.Parallel()
+	r, from, _ := smallForgetfulRig(t)
+	lost := slowClocks("slow", 1)[0]
+	r.holdSync = true
+	boat := r.link(0, lost)
+	if r.run(5 * time.Second); !r.disk.Has(lost.Key) {
+		t.Fatal("it has not fetched it at all")
+	}
+	boat.leave()
+	r.endSync(errSync)
+	r.holdSync = false
+	later := storetest.From([]byte("slow"), storetest.Unsigned(2e6, message.Status, puppetSeconds+2, 50))
+	r.pour(from, append([]*message.Message{later}, r.history(1000)...))
+	r.link(0, lost)
+	r.run(5 * time.Minute)
+	knownbug.Shows(t, symptomIf(!r.disk.Has(lost.Key), "it takes the lost one for one that it has given up"))
+}
+
+// Such a relay lets a node look beyond it only by a tour.
+func TestKnownBugNodeDoesNotLookBeyondAForgetfulRelayOfAnEarlierRelease(t *testing.T) {
+	r := newRig(t, wifi)
+	relay, tours := r.link(wire.Child).stand(wire.Short, allHidden), 0
+	relay.overhear = func(kind wire.Type, payload []byte) {
+		if kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowTour {
+			tours++
+		}
+	}
+	r.run(5 * time.Minute)
+	knownbug.Shows(t, symptomIf(tours == 0, "it has not asked for what the relay hides"))
+}
+
+func TestKnownBugKeysThatANeighbourOnlyNamesPushOutRealOnes(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, wifi)
+	r.limit(100e3)
+	all := r.history(500)
+	if r.pour(r.link(wire.Child), all); r.disk.Outlook().Forgotten.Has(all[0].Key) {
+		t.Fatal("it has forgotten without the liar")
+	}
+	named := r.history(6000)
+	r.diskOf(named...)
+	r.link(0).disk.Miss(keysOf(named))
+	r.run(time.Minute)
+	r.pour(r.link(wire.Child), r.history(100))
+	knownbug.Shows(t, symptomIf(r.disk.Outlook().Forgotten.Has(all[0].Key), "it has forgotten the keys of real messages"))
+}
+
+// beyond is the phones beyond a full relay. The relay names many messages, and only one of those is to be had.
+type beyond struct {
+	phones  int  // the last of them has it
+	pages   bool // the relay answers a repeated call with the next sources, as one of 8177236a does not
+	errands bool // they only name their keys, as a full relay of b099ad5 does
+}
+
+// wait is how long a node with room takes to get that message, or most.
+func (b beyond) wait(t *testing.T, most time.Duration) time.Duration {
+	r := newRig(t, wifi)
+	relay, named := r.link(wire.Child).stand(wire.Short|wire.TakesCalls, [2]uint64{}), r.messages(40_000)
+	only, holder := named[2], uint32(b.phones)
+	names, held, none := r.diskOf(named...), r.diskOf(only), r.diskOf()
+	relay.disk.Miss(keysOf(named))
+	var left wire.Echo
+	onFlow(relay, wire.FlowCall, wire.ParseCall, func(q wire.Call) {
+		if q.Number != left.Number {
+			left = wire.Echo{Number: q.Number}
+			if slices.Contains(q.Sample, only.Key) && !b.errands {
+				left.Sources = []wire.Source{{ID: holder, Edition: 1, Hits: 1, Way: []byte{0}}}
+			}
+			for id := range holder {
+				left.Sources = append(left.Sources, wire.Source{ID: id + 1, Edition: 1, Way: []byte{0}})
+			}
+		}
+		page, rest := left.Page()
+		if left.Sources = nil; b.pages {
+			left.Sources = rest
+		}
+		relay.say(wire.TypeFlow, page)
+	})
+	onFlow(relay, wire.FlowPiped, wire.ParsePiped, func(q wire.Piped) {
+		reply := func(kind wire.Type, body []byte) {
+			relay.say(wire.TypeFlow, wire.AppendPiped(nil, wire.Piped{Type: kind, Number: q.Number, Body: body}))
+		}
+		switch ask, _ := wire.ParseAsk(q.Body); {
+		case q.Type == wire.TypeWant:
+			if keys, _ := wire.ParseKeys(q.Body, nil); q.Source == holder && slices.Contains(keys, only.Key) {
+				relay.out = wire.AppendMessage(relay.out, wire.MaxAge, only.Raw)
+			}
+		case b.errands:
+			answer := reconcile.Answer(names, ask)
+			reply(wire.TypeGone, wire.AppendKeys(nil, answer.Keys))
+			reply(wire.TypeAnswer, wire.AppendAnswer(nil, wire.Answer{Parts: answer.Parts}))
+		case q.Source == holder:
+			reply(wire.TypeAnswer, wire.AppendAnswer(nil, reconcile.Answer(held, ask)))
+		default:
+			reply(wire.TypeAnswer, wire.AppendAnswer(nil, reconcile.Answer(none, ask)))
+		}
+	})
+	for r.now < most && !r.disk.Holds(only.Key) {
+		r.run(time.Second)
+	}
+	return r.now
+}
+
+func TestKnownBugRelayOfTheLastReleaseHidesTheThirtyThirdFullPhone(t *testing.T) {
+	t.Parallel()
+	const most = 5 * time.Minute
+	if (beyond{phones: wire.MaxSources + 1, pages: true}).wait(t, most) > wire.BacklogFor {
+		t.Fatal("it is late behind a relay of this release too")
+	}
+	knownbug.Shows(t, symptomIf(beyond{phones: wire.MaxSources + 1}.wait(t, most) >= most, "it has not come"))
+}
+
+func TestKeysThatNobodyHoldsHideNoMessageBehindAnEarlierRelay(t *testing.T) {
+	t.Parallel()
+	const most = 20 * time.Minute
+	for _, phones := range []int{1, 7} {
+		if took := (beyond{phones: phones, errands: true}).wait(t, most); took >= most {
+			t.Errorf("behind %d of them, it has not come after %v", phones, took)
+		}
+	}
+}
+
+func TestKnownBugLoneHolderAmongHundredsOfFullPhonesIsFoundLate(t *testing.T) {
+	t.Parallel()
+	const most = 30 * time.Minute
+	took := beyond{phones: 900, pages: true}.wait(t, most)
+	if took >= most {
+		t.Fatal("it is never found")
+	}
+	knownbug.Shows(t, symptomIf(took > wire.BacklogFor, "it took %v", took))
+}
