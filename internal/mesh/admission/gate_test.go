@@ -30,6 +30,11 @@ func (o outcome) perSecond(period time.Duration) (sum float64) {
 
 // offer gives each origin so many messages a second, at gates that are sure of some capacity. None waits.
 func offer(offered []float64, sure float64, period time.Duration) outcome {
+	return offerAt(capacity, offered, sure, period)
+}
+
+// offerAt is offer in a mesh of another capacity.
+func offerAt(capacity float64, offered []float64, sure float64, period time.Duration) outcome {
 	type sent struct {
 		origin  int
 		heardAt time.Duration
@@ -98,11 +103,16 @@ func TestLoadThatFitsIsSeldomHeldThoughTheMeshWasThoughtSmaller(t *testing.T) {
 }
 
 func TestRunawaysShareWhatOthersLeave(t *testing.T) {
-	const period, modest = 4 * time.Minute, 0.15
-	o := offer(append([]float64{300, 100}, slices.Repeat([]float64{modest}, 100)...), capacity, period)
-	others := outcome{saved: o.saved[2:]}.perSecond(period)
-	if others < 0.95*100*modest || o.saved[0] > o.saved[1]*5/4 {
-		t.Errorf("the runaways saved %v, and the others %.1f a second", o.saved[:2], others)
+	for _, test := range []struct {
+		capacity, first, second, modest float64
+		period                          time.Duration
+	}{{capacity, 300, 100, 0.15, 4 * time.Minute}, {100_000, 1000, 300, 0.5, 2 * time.Minute}} {
+		offered := append([]float64{test.first, test.second}, slices.Repeat([]float64{test.modest}, 100)...)
+		o := offerAt(test.capacity, offered, test.capacity, test.period)
+		others := outcome{saved: o.saved[2:]}.perSecond(test.period)
+		if others < 0.95*100*test.modest || o.saved[0] > o.saved[1]*5/4 {
+			t.Errorf("the runaways saved %v, and the others %.1f a second", o.saved[:2], others)
+		}
 	}
 }
 

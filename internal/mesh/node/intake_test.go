@@ -138,12 +138,14 @@ func TestBurstThatHasEndedIsSavedAsFarAsItCanStillBeInTime(t *testing.T) {
 }
 
 func TestWhatIsLeftOfAnOverloadIsNotSavedAllAtOnce(t *testing.T) {
-	r, refused := inBurst(t, 5*burst)
-	r.puppets[0].pressure = 4 * 5
-	r.run(25 * time.Second)
-	before := len(r.saved)
-	if r.run(2 * time.Second); refused == 0 || r.failed == 0 || len(r.saved)-before > burst/8 {
-		t.Errorf("%d were refused at once and %d later, and %d were saved when their time was up", refused, r.failed, len(r.saved)-before)
+	for _, delayS := range []uint8{5, 15} {
+		r, refused := inBurst(t, 5*burst)
+		r.puppets[0].pressure = 4 * delayS
+		r.run(25 * time.Second)
+		before := len(r.saved)
+		if r.run(2 * time.Second); refused == 0 || r.failed == 0 || len(r.saved)-before > burst/8 {
+			t.Errorf("at %d s, %d were refused at once and %d later, and %d were saved when their time was up", delayS, refused, r.failed, len(r.saved)-before)
+		}
 	}
 }
 
