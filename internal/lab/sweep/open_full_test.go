@@ -47,6 +47,18 @@ func wantOnlyLate(t *testing.T, report *record.Report) {
 	wantNoneLost(t, report)
 }
 
+// runToTheEnd runs a world, which may be late. If that ends with a message still owed, it goes on for long enough to tell whether it is lost.
+func runToTheEnd(t *testing.T, world *scenario.Scenario) *record.Report {
+	report := run(t, world)
+	wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // which has a deadline too
+	if slices.ContainsFunc(report.Promises, func(p judge.Promise) bool { return p.NeverCame > 0 }) {
+		longer := *world
+		longer.Contacts = slices.Clone(world.Contacts)
+		wantNoneLost(t, run(t, lengthened(&longer)))
+	}
+	return report
+}
+
 // firstLate runs a world on one draw of the radio after another until it is late, since any change of timing moves that.
 func firstLate(t *testing.T, draws int, world *scenario.Scenario, check func(*testing.T, *record.Report)) error {
 	for range draws {
@@ -57,6 +69,14 @@ func firstLate(t *testing.T, draws int, world *scenario.Scenario, check func(*te
 		}
 	}
 	return nil
+}
+
+func firstLateToTheEnd(t *testing.T, draws int, world *scenario.Scenario) (late error) {
+	for ; draws > 0 && late == nil; draws-- {
+		late = runToTheEnd(t, world).Err()
+		world.Seed++
+	}
+	return late
 }
 
 // A few worlds in a thousand deliver some messages a few seconds late.
@@ -84,9 +104,7 @@ func TestKnownBugFullPhoneBluetoothBreaksReach(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("it takes half a million hand-overs")
 	}
-	knownbug.Shows(t, firstLate(t, 60, preset(t, "phone-surge", 2, 0), func(t *testing.T, report *record.Report) {
-		wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // which has a deadline too
-	}))
+	knownbug.Shows(t, firstLateToTheEnd(t, 60, preset(t, "phone-surge", 2, 0)))
 }
 
 func TestKnownBugOverloadedHubsHoldStatusUp(t *testing.T) {
@@ -110,8 +128,7 @@ func TestKnownBugTownOnPhoneBluetoothIsLate(t *testing.T) {
 	}
 	var late error
 	for seed := int64(2); seed < 42 && late == nil; seed++ {
-		report := run(t, preset(t, "phone-town", seed, 0))
-		wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // which has a deadline too
+		report := runToTheEnd(t, preset(t, "phone-town", seed, 0))
 		if late = report.Err(); late == nil && report.SpreadP99S > 20 {
 			late = fmt.Errorf("seed %d has a p99 of %.1f s", seed, report.SpreadP99S)
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"testing"
 
-	"floodlight.example/floodlight/internal/lab/judge"
 	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
@@ -18,9 +17,7 @@ func TestKnownBugReturnOnPhoneBluetoothIsLate(t *testing.T) {
 	}
 	var late error
 	for seed := int64(2); late == nil && seed < 60; seed++ {
-		report := run(t, preset(t, "phone-return", seed, 0))
-		wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // both fall due then
-		late = report.Err()
+		late = runToTheEnd(t, preset(t, "phone-return", seed, 0)).Err()
 	}
 	knownbug.Shows(t, late)
 }
@@ -31,9 +28,7 @@ func firstMiss(t *testing.T, name string, limit float64, figure func(*record.Rep
 		t.Skip("each valley takes over a hundred thousand hand-overs")
 	}
 	for seed := int64(2); seed < 60; seed++ {
-		report := run(t, preset(t, name, seed, 0))
-		wantOnlyBroken(t, report, judge.Reach, judge.NeverLost)
-		if figure(report) > limit {
+		if report := runToTheEnd(t, preset(t, name, seed, 0)); figure(report) > limit {
 			return fmt.Errorf("seed %d took %.1f s", seed, figure(report))
 		}
 	}

@@ -37,3 +37,24 @@ func TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownBugSomeHardWorldsAreLateOnMostDraws(t *testing.T) {
+	for seed, family := range map[int64]worlds.Family{7280: worlds.Overload, 7245: worlds.Unequal, 20001: worlds.Unequal} {
+		world := worlds.Random(family, seed)
+		t.Run(world.Name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Shows(t, firstLateToTheEnd(t, 40, world))
+		})
+	}
+}
+
+func TestKnownBugPhonesWithUnderFourLinksAreLate(t *testing.T) {
+	t.Parallel()
+	var late error
+	for seed := int64(1); seed < 400 && late == nil; seed++ {
+		if world := worlds.Random(worlds.Plain, seed); hasFewLinks(world) {
+			late = runToTheEnd(t, world).Err()
+		}
+	}
+	knownbug.Shows(t, late)
+}

@@ -10,8 +10,27 @@ import (
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
-// lateness runs the world, which may break no promise but reach.
+// lateness runs the world, which may break no promise but reach. If a message is still owed at its end, it goes on until that has come.
 func (s *stage) lateness(t *testing.T) error {
+	t.Helper()
+	const moreS = 300
+	owed, late := s.breaches(t)
+	if !owed {
+		return late
+	}
+	for i, c := range s.Contacts {
+		if c.To >= s.Duration() {
+			s.Contacts[i].To += moreS * time.Second
+		}
+	}
+	s.DurationS += moreS
+	if owed, _ = s.breaches(t); owed {
+		t.Fatalf("a message is lost: %v", late)
+	}
+	return late
+}
+
+func (s *stage) breaches(t *testing.T) (neverCame bool, first error) {
 	t.Helper()
 	if err := s.Prepare(); err != nil {
 		t.Fatal(err)
@@ -20,11 +39,11 @@ func (s *stage) lateness(t *testing.T) error {
 	if err != nil {
 		t.Fatal(err)
 	}
-	late := report.Err()
+	first = report.Err()
 	if delete(report.Broken, judge.Reach); len(report.Broken) > 0 {
-		t.Fatalf("more than reach was broken: %v", late)
+		t.Fatalf("more than reach was broken: %v", first)
 	}
-	return late
+	return slices.ContainsFunc(report.Promises, func(p judge.Promise) bool { return p.NeverCame > 0 }), first
 }
 
 // longestWaitForATurn has the node alone call twice as many laptops as it has slots, which name so many ways in.

@@ -1,0 +1,26 @@
+//go:build full
+
+package medium_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"floodlight.example/floodlight/internal/mesh/medium"
+	"floodlight.example/floodlight/internal/support/knownbug"
+)
+
+// The mesh sends a fifth as much as before the jitter began, and that has not shortened the wait.
+func TestKnownBugJitterThatBeginsInABusyMeshHasAPrice(t *testing.T) {
+	l := laptop{Medium: medium.New(links, wifi), random: rand.New(rand.NewPCG(1, 2))}
+	l.spend(t, 50_000, 0, ms)
+	for range 10 {
+		l.spend(t, 10_000, 0, 200*ms)
+	}
+	var symptom error
+	if l.Spacing() > 0 {
+		symptom = fmt.Errorf("after minutes it has a price of %v", l.Spacing())
+	}
+	knownbug.Shows(t, symptom)
+}
