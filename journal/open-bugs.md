@@ -54,12 +54,11 @@ The testers were models, and so were the authors.
 | --- | --- | --- |
 | [An honest SOS is late under spam](bugs/sos-under-spam.md) on a slow radio: in 1 draw of 280. An earlier build was late in 5 of 9 with spam of one byte | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | |
 | In a mesh of over 250 nodes, or if the spam has few keys, [an honest SOS may not arrive until it ends](bugs/sos-under-spam.md) | no test | |
-| [A forgetful relay](design/pipe.md#a-mesh-of-two-releases) hides the time that it has forgotten from a phone of another release. Only its neighbour says `catching_up`, and does so even if it lacks nothing | no test; `TestNodeIsNotCurrentBehindAForgetfulRelayOfAnEarlierRelease` checks only that it says so | Bring back tours. |
-| A relay of `8177236a` [passes on only 32 full nodes as sources](bugs/desk-asks-only-32-full-phones.md), and [strands SOS behind one of `b099ad5`](bugs/half-upgraded-relays-strand-sos.md) | no test | |
-| [Over 16,384 keys that nobody holds, or over six full phones of `b099ad5`](bugs/vain-errands-hold-up-sos.md), can hide a message behind a full relay of that release | no test | Found by reading. |
+| [A forgetful relay](design/pipe.md#a-mesh-of-two-releases) hides the time that it has forgotten from a phone of another release. Only its neighbour says `catching_up`, and does so even if it lacks nothing | `TestKnownBugNodeDoesNotLookBeyondAForgetfulRelayOfAnEarlierRelease` | Bring back tours. Not attempted. |
+| A relay of `8177236a` [passes on only 32 full nodes as sources](bugs/desk-asks-only-32-full-phones.md), and [strands SOS behind one of `b099ad5`](bugs/half-upgraded-relays-strand-sos.md) | `TestKnownBugRelayOfTheLastReleaseHidesTheThirtyThirdFullPhone`, for the first | The old relay chooses the sources, and no field of a call leaves one out. |
 | [A full hub with one link](bugs/full-hub-with-one-link.md) passes on only what its disk holds | `TestKnownBugFullHubWithOneLinkPassesOnOnlyWhatItHolds` | A pipe that outlasts its link. Not attempted. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and a second may: in 3 worlds of 40, against 1. |
-| A node that has forgotten a span of time misses messages from a clock that was set back into it, and may not fetch again those that it loses there | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn`; no test of the second | [The sender](bugs/clock-set-back-unheard.md) could stamp no earlier than its latest message. [The loss](bugs/recalled-then-lost.md). |
+| A node that has forgotten a span of time misses notices from a clock that was set back into it, and any message if that sender has lately heard nobody else. It may not fetch again those that it loses there | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn`, `TestKnownBugForgetfulNodeDoesNotFetchAgainWhatItLostBeforeALaterMessage` | [Such a sender](bugs/clock-set-back-unheard.md) cannot tell that its clock was right before. [The loss](bugs/recalled-then-lost.md). |
 | [No link](bugs/no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 | With IPv6 off and strict `rp_filter`, or off Linux, no link [on a second segment with the same subnet](bugs/no-link-same-subnet-twice.md) | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 
@@ -80,14 +79,14 @@ The testers were models, and so were the authors.
 | [A few overloaded random worlds](design/plentiful-air.md#late-random-worlds) are late: 3 of 585, against 1 at `1340687`. Run to its end, `unequal` 7140 breaks reach 23,095 times. All arrive | `TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate` | Pieces admit their fill and then merge. One slow phone's case is not traced. |
 | In overloaded world 9300013, of hubs, messages are late, SOS among them. A status took 87 s. All arrive | `TestKnownBugOverloadedHubsHoldStatusUp` | Not traced. |
 | [Plain worlds 122753 and 700044](bugs/late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
-| [Worlds `overload` 7280, and `unequal` 7245 and 20001](design/plentiful-air.md), are late on half of their draws or more. A phone with under four links can miss the 30 s | no test | |
+| [Worlds `overload` 7280, and `unequal` 7245 and 20001](design/plentiful-air.md), are late on half of their draws or more. A phone with under four links can miss the 30 s | `TestKnownBugSomeHardWorldsAreLateOnMostDraws`, `TestKnownBugPhonesWithUnderFourLinksAreLate` | |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
 | [A link behind somebody's upload](bugs/grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
 | [After a path has grown to 2 s](bugs/burst-throttles-long-path.md#a-path-that-grows-long-after-its-link-was-made), a burst of status is late. A jump to 2.5 s drops the link, and new ones under the backlog, so SOS can be late too | no test | TCP's part is fixed. Why the new links drop is not traced. |
-| [Jitter](bugs/jitter-stalls-catch-up.md) that is slight, or begins while the mesh is busy, is taken for full air | no test | |
+| [Jitter](bugs/jitter-stalls-catch-up.md) that is slight, or begins while the mesh is busy, is taken for full air | `TestKnownBugJitterThatBeginsInABusyMeshHasAPrice` | |
 | [On a starved machine](bugs/starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | no test | It takes 10 to 19 CPU-seconds, so about a quarter of a core. Why slow syncs make the relays late is not known. |
-| [Slow syncs](bugs/starved-catch-up-is-late.md) broke reach with CPU to spare, at `b099ad5` | no test | The cause is not known. |
-| [A lone holder](bugs/desk-asks-only-32-full-phones.md) among many hundreds of full phones is found only after minutes | no test | Calculated, and not run. |
+| [Slow syncs](bugs/starved-catch-up-is-late.md) broke reach with CPU to spare, at `b099ad5` | no test | The cause is not known. A simulated chain of two forgetful relays, with syncs of 100 and 400 ms, was level in 6 s. |
+| [A lone holder](bugs/desk-asks-only-32-full-phones.md) among many hundreds of full phones is found only after minutes. So is one behind [many keys that nobody holds](bugs/vain-errands-hold-up-sos.md) | `TestKnownBugLoneHolderAmongHundredsOfFullPhonesIsFoundLate` | It took 124 s among 900. |
 | [Laptops that no UDP reaches](bugs/deaf-laptops-wait-for-turns.md) wait minutes for turns at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | Fixed where only port 4746 is shut. |
 | Where laptops are firewalled and [one opens its firewall](bugs/opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | `TestKnownBugLaptopThatOpensItsFirewallWaitsForItsTurn` | The first call is by chance. |
 | [Two nodes that share a weak network and a good one](bugs/stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | One attempt missed a cable that was put back, and trusted forged beacons. |
@@ -99,8 +98,8 @@ The testers were models, and so were the authors.
 | With no token, a user of the node's machine can update a call that another made there | `TestKnownBugAnotherUserUpdatesACallUnderItsPlainDevice` | [A check would refuse real pleas](bugs/other-user-ends-guests-call.md). Telling users apart [has not been run on macOS or Windows](bugs/local-user-speaks-as-county.md). |
 | A flood under many keys buries real calls, and pushes them off full phones. False notices push out orders where the desk is not trusted | no test | Keep first the calls that a trusted desk has acted on, and share room by the link of arrival. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
-| [Keys that a neighbour only names](bugs/named-keys.md) keep a node catching up, and push out older real ones | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp`, for the first | An honest full relay sends the same bytes. No expiry was tried. |
-| [A surrounded phone](bugs/surrounded-among-few.md) that meets honest ones over 20 s after a message waits for the next message | `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage` | One attempt only moved the limit to 30 s, and one made quiet meshes dial. |
+| [Keys that a neighbour only names](bugs/named-keys.md) keep a node catching up, and push out older real ones | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp`, `TestKnownBugKeysThatANeighbourOnlyNamesPushOutRealOnes` | An honest full relay sends the same bytes. No expiry was tried. |
+| [A surrounded phone](bugs/surrounded-among-few.md) waits for the next message, if the honest ones that it meets late run an earlier release, have restarted, or got the last message late themselves | `TestKnownBugSurroundedPhoneDoesNotCallOneThatGotAMessageLate` | Their marks are often of messages that the node has and cannot find by a mark. |
 | A neighbour can make a node say that it has caught up, or take most of a slow radio by false need. Beacons can be forged or flooded, and hide up to 7% of single messages. A new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries | no test | [Notes](design/strangers.md). |
 | Past 256 connections to the API, new readers are turned away. Sends get in | `TestKnownBugReadersBeyondTheCapAreClosed` | [Some cap is needed](bugs/crowd-starves-readers.md). Scale it with the limit on open files. |
 | With 200,000 calls, 300 crews' pages time each other out. Ending an exercise of 90,000 calls takes 283 MB. A read that hangs while calls are indexed holds up all lists | no test | Each list passes over all calls, and an ending's preview is not paged. [The read](bugs/hung-reader-holds-up-others.md). |
@@ -148,7 +147,7 @@ These miss an aim for speed, and break no promise.
 - Leads on disks: on an aborted ext4, `status` never names the disk; `station set` fails on a full folder, yet takes effect; on Windows, [`Close` may wait for a hung read](bugs/close-waits-for-hung-read.md).
 - [A firewalled hub](bugs/firewalled-hub.md) has not been tried in series. Nothing checks a CAP alert's signature, or the APK that one phone gives another.
 - Leads in the pages, from reading: "Say that a life is in danger" on a practice call for someone else may go as practice; stopping news after a restore may tick that box.
-- Of 574 plain random worlds from seed 900, reach broke in 973, 1052, 1098, 1269 and 1313, as at `8177236a`, and at `5ce451bd` also in 1011. None is traced.
+- Of 574 plain random worlds from seed 900, reach broke in 973, 1052, 1098, 1269 and 1313, as at `8177236a`. None is traced. World 1011 is late on its own draw since `5ce451bd`, but on none of 60 others, where `8177236a` is late on 4.
 - Seed 31001499 of the store's model had an SOS refused on a full disk that hung. The model's send does not wait as a node's does, which may be the cause.
 
 ## No fix

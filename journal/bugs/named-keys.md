@@ -13,3 +13,6 @@
 **No fix for `catching_up`.** A liar that names a key and leaves sends the very bytes of an honest full relay whose source is away, so a node must say the same after both. After the honest one it does lack a saved message,
 and to stop saying so would be a wrong answer. Proof would not help: a signature can be checked only with the body, which is what the relay gave up, and anyone can sign a message and withhold it.
 `unavailable` tells the application that only such keys are left. `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` is expected to fail.
+
+An expiry is such a wrong answer, only later. And a full relay must take an honest boat's keys on its word, or it could neither name nor admit to hiding them,
+so named keys share the memory with real ones (`TestKnownBugKeysThatANeighbourOnlyNamesPushOutRealOnes`).

@@ -12,4 +12,5 @@
 
 **Cost.** One first recall on each link of a forgetful node, after damage or a spell of failed syncs.
 
-**Left.** A message that a recall no longer reaches, or that is no later than one which the node has given up of its sender, stays lost to this node.
+**Left.** A message that a recall no longer reaches, or that is no later than one which the node has given up of its sender, stays lost to this node (`TestKnownBugForgetfulNodeDoesNotFetchAgainWhatItLostBeforeALaterMessage`).
+With its key lost, the folder is the same as if it had been handed over and given up, so to fetch it could hand it over twice. After a failed sync, but not after damage, the node could keep the keys in memory. That was not tried.

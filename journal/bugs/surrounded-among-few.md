@@ -17,7 +17,9 @@ A node that is being fed at first looked for gaps too, and the test village's sl
 
 **Cost.** An honest phone that a message takes over 10 s to reach may be dialled. Nothing on the wire changes.
 
-**Left.** A mark is fresh for 30 s, so a phone that meets honest ones only after 20 s waits for the next message (open: `TestSurroundedPhoneCallsOneThatItMeetsLongAfterAMessage`).
+## A meeting long after the message
+
+A mark was fresh for 30 s, so a phone that met honest ones only after 20 s waited for the next message.
 Two attempts were not kept. The table counts simulated runs that kept every promise, of 32: six honest phones, four hostile ways, both directions and four seeds.
 
 | they meet this long after the SOS | 10 s | 22 s | 26 s | 40 s |
@@ -29,3 +31,11 @@ Two attempts were not kept. The table counts simulated runs that kept every prom
 The first only moves the limit from 20 s to 30 s. The second mends the case, but a node that has just started names a random mark, which then looks like a message.
 So quiet meshes dial for nothing, and `TestBrokenBridgeIsDialledAgainAtOnce` and `TestReturnToASilentCrowdIsNotTakenForStarving` fail. It needs a beacon that says whether its mark is a message's.
 The first column shows that an earlier meeting can fail too, mostly for the surrounded phone's own SOS.
+
+**Fix.** A beacon now also says that its message was fresh when it came, however long ago. Earlier releases ignore the flag. A node that lacks such a message dials as for a fresh one.
+Those dials grow rarer until a link brings something, since the node may have the message and not find it by its mark: without that, a crowd drew over 100 dials in each twenty minutes.
+A node whose last message is its own believes a caller that has long named another.
+
+**Tests.** `TestSurroundedPhoneExchangesAnOldMessageWithPhonesThatItMeets` meets 65 s after the SOS. It never came in 18 runs of 24, and now comes in 96 of 96. Also `TestDialsForAnOldMessageThatNeverComesGrowRare`.
+
+**Left.** A phone that has restarted, or whose last message came late, sets no flag (`TestKnownBugSurroundedPhoneDoesNotCallOneThatGotAMessageLate`). A catch-up ends with its oldest message, so those marks would set whole quiet meshes dialling.

@@ -9,4 +9,14 @@ Behind a full relay, a full phone of `b099ad5` knew about 40,000 keys whose mess
 
 **Test.** `TestKeysThatNobodyHoldsDoNotHoldUpAnotherSource` got none of the boat's messages without the fix.
 
-**Cost.** A caller remembers up to 16,384 such keys for each of six sources. If more than that are gone for good, they can still hide a message behind a relay of `b099ad5`.
+**Cost.** A caller remembers up to 16,384 such keys for each of six sources.
+
+## More keys than that
+
+Each round noted the same first keys of the same first sources, so more than that hid a message for good. Found by a model, by reading.
+
+**Fix.** A search of a source goes on from the first key that the last had no room for, and the source that has waited longest is searched first.
+
+**Test.** `TestKeysThatNobodyHoldsHideNoMessageBehindAnEarlierRelay` hides one message among 40,000 keys. It never came without the fix. It now takes 2 minutes behind one source, and 15 behind seven, so it is still late.
+
+**What failed.** One such place for a whole round, and not for each source: the seventh source was still never reached.
