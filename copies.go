@@ -12,6 +12,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/turn"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/node"
+	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/store/identity"
 	"floodlight.example/floodlight/internal/store/whereabouts"
 )
@@ -158,26 +159,23 @@ func (n *Node) official() bool {
 	return n.meanings.Trusted()[[ed25519.PublicKeySize]byte(n.identity)] != ""
 }
 
-// watchedChecker is the core's message.Checker, which sees each message from a link that the node lacks.
-type watchedChecker struct {
-	message.Checker
-	node *Node
-}
-
-func (c watchedChecker) Verify(m *message.Message) bool {
-	good := c.Checker.Verify(m)
-	if good && !c.node.copies.shared && bytes.Equal(m.Origin(), c.node.identity) && c.node.fromCopy(m) {
-		c.node.partFromCopy()
+// noteHeard sees each sound message from a link that the node lacks.
+func (n *Node) noteHeard(m *message.Message, age time.Duration) {
+	if !n.copies.shared && bytes.Equal(m.Origin(), n.identity) && n.fromCopy(m, age) {
+		n.partFromCopy()
 	}
-	return good
 }
 
-// fromCopy reports whether this folder cannot have signed a message that is under its key.
-func (n *Node) fromCopy(m *message.Message) bool {
-	w, sent := &n.copies, int64(m.Key.UnixSeconds())
-	signed := sent - int64(turn.Of(m.Body()).Lead().Seconds()) // at the earliest
+// fromCopy reports whether this folder cannot have signed a message that is under its key. Both its date and its age
+// must say so, since the clock of a folder that was restored on another machine may be slow.
+func (n *Node) fromCopy(m *message.Message, age time.Duration) bool {
+	w, sent, slack := &n.copies, int64(m.Key.UnixSeconds()), copyClockSlack
+	signed := min(sent-int64(turn.Of(m.Body()).Lead().Seconds()), n.clock().Add(-age).Unix()) // at the earliest
+	if age >= wire.MaxAge {
+		slack = 0 // its age is not known
+	}
 	// A message that the disk could not give may come back for a neighbour.
-	if n.store.Holds(m.Key) || signed <= w.lostUntil || sent > n.clock().Add(copyClockSlack).Unix() {
+	if n.store.Holds(m.Key) || signed <= w.lostUntil || sent > n.clock().Add(slack).Unix() {
 		return false
 	}
 	if damaged := n.store.Stats().Damaged; damaged != w.damaged {

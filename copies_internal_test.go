@@ -20,10 +20,10 @@ func TestOwnMessageThatComesBackOnAnErrandIsNoCopy(t *testing.T) {
 			t.Fatal(err)
 		}
 		n.mu.Lock()
-		good := watchedChecker{&n.checker, n}.Verify(n.store.Find(id))
+		n.noteHeard(n.store.Find(id), 0)
 		n.mu.Unlock()
-		if status := n.Status(); n.Close() != nil || !good || status.SharedKey {
-			t.Errorf("the message is good: %t, and the status is %+v", good, status)
+		if status := n.Status(); n.Close() != nil || status.SharedKey {
+			t.Errorf("the status is %+v", status)
 		}
 	})
 }

@@ -140,7 +140,7 @@ func (n *Node) start(dir string) error {
 	n.core, err = node.New(n.now(), node.Config{
 		Signer: signer, Port: n.radio, Limits: n.radio.Limits(),
 		LinkKey: ed25519.NewKeyFromSeed(whereabouts.Bind(signer.Seed(), dir)),
-		Store:   n.store, Host: host{n}, Checker: watchedChecker{&n.checker, n}, Expect: n.checker.Expect, Entropy: rand.Reader,
+		Store:   n.store, Host: host{n}, Checker: &n.checker, Expect: n.checker.Expect, Heard: n.noteHeard, Entropy: rand.Reader,
 	})
 	if err != nil {
 		n.closed = true

@@ -12,17 +12,15 @@ The testers were models, and so were the authors.
 | --- | --- | --- |
 | Many tiny files can fill a small disk, or use up its inodes, so that SOS are refused | `TestKnownBugSmallFilesOfOwnMessagesTakeMoreBlocksThanTheLimit`, `TestKnownBugDiskWithNoInodesKeepsAnSOSOut` | [Blocks](bugs/own-files-fill-the-disk.md), [inodes](bugs/no-inodes-refuse-sos.md). Packing them failed 5 of 1,881 lives of the store's model, and was left out. The cause is not traced, and may be in today's store too. |
 | A node whose file `identity` is lost starts with a new key, though it has a sound spare | `TestKnownBugLosingTheFileIdentityPassesForAWishForANewKey` | [Notes](bugs/missing-key-file.md). |
-| A node that is restored on a slow clock can take a new key, and then cannot end its calls | `TestKnownBugRestoredNodeWithASlowClockTakesItselfForACopy` | [Notes](bugs/slow-clock-restore-takes-new-key.md). |
 | [A node that is wholly full of its own messages](bugs/nearly-full-node-shows-no-order.md) stops taking orders after about 60 KB of them in 10 MB | no test | |
 | Others' messages in [a file that a start could not examine](bugs/unsized-files-hide-saved-sos.md) come back only from neighbours, or at the next start | no test | |
-| A restore can trust a removed key again, if the clock was set back before the removal | no test | [Notes](bugs/restore-revives-stolen-token.md). |
-| A folder of `7fbccfa` that gets its own backup hides later messages until it is upgraded. A restore also leaves out files that a later backup has forgotten | no test | [The first](bugs/restore-hides-old-releases-calls.md), [the second](bugs/refreshed-spare-loses-calls.md). |
-| A backup of folder version 1 or 2 is replaced without a check that the new one has all its messages | no test | [Notes](bugs/backup-replaces-other-key.md). |
+| A restore can trust a removed key again, if the list was edited by hand while the clock was set back | no test | [Notes](bugs/restore-revives-stolen-token.md). |
+| A restore of a later backup leaves out the folder's files whose ids that backup has forgotten, though there is room | no test | [Notes](bugs/refreshed-spare-loses-calls.md). |
 | A disk that stays full for over 4 s costs other nodes' oldest messages, which are not fetched again once there is room. A lifted quota can keep the limit low for a minute | no test | [Notes](bugs/brief-full-disk-drops-calls.md). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
 | A retry from a restored disk is handed over again at a node that has forgotten its id | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` | [Notes](bugs/forgotten-twin.md). Let a retry carry its first time. |
-| After a copy is put back by hand, a follower can get repeats with no `restarted`. On Android and 32-bit ARM the node may not notice the copy at all | `TestKnownBugFollowerGetsRepeatsAfterACopyCutsALogShort`; no test of the second | [Notes](bugs/follower-repeats-after-copy.md). |
+| After a copy is put back by hand, a follower can get repeats with no `restarted`. Android may keep the app from noticing the copy at all | `TestKnownBugFollowerGetsRepeatsAfterACopyCutsALogShort`; no test of the second | [Notes](bugs/follower-repeats-after-copy.md). |
 | Reads that fail during a start, or for over a minute, count as damage, and a follower later gets those messages again. Files that a start misses stay hidden until the next | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes`; no test of missing files | [Notes](bugs/long-read-error.md). Put messages back in their old place, and give a start's log its minute. |
 | A node that starts before its disk is mounted signs with another key. If that disk has no folder yet, what it saves stays hidden | no test | [Notes](bugs/late-mount.md). |
 | An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | no test | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
@@ -138,12 +136,12 @@ These miss an aim for speed, and break no promise.
 - A read that finds a new reply [folds its call whole](design/index-of-calls.md#a-flood-of-replies), so a live flood on one call makes each read dearer.
 - On a trial build, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed. `shelter` 206 misses its 5 s for SOS. Two builds near [the price of the dearest air](design/dearest-air.md) broke reach on `town-air` 202, and the cause is not proved.
 - Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; 15,000 messages of backlog that took 60 to 90 s at a round trip of 1.5 s; a few live SOS that waited 30 to 100 s behind a catch-up on a slow link; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
-- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md) still finds something in about one fresh life of 5,000. The last two finds were messages handed over twice after a backup was unpacked by hand, and are mended. How a restore is told on Windows has not been run, and on FAT a new mount may pass for one. On Android and 32-bit ARM, a restore is not noticed if its files get the numbers of the old ones.
+- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md) still finds something in about one fresh life of 5,000. The last two finds were messages handed over twice after a backup was unpacked by hand, and are mended. How a restore is told on Windows has not been run, and on FAT a new mount may pass for one.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
 - Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since; `/v1/latest` ranking as newest an SOS that a paused relay had held.
-- Leads in backups: one unreadable sector or dangling link may stop any backup; a killed restore leaves its staged files; a token that is deleted just before a restore comes back; a stand-in keeps the desk's secret key as a former one; a backup from over 250 starts ago [counts as another history](bugs/own-backup-rolls-folder-back.md); "a file is damaged" after a full folder got its own backup, in 1 run of 2; a station that is listed twice after `--other-node`.
+- Leads in backups: a killed restore leaves its staged files; a stand-in keeps the desk's secret key as a former one; a backup from over 250 starts ago [counts as another history](bugs/own-backup-rolls-folder-back.md); "a file is damaged" after a full folder got its own backup, in 1 run of 2; a station that is listed twice after `--other-node`.
 - Leads on disks: on an aborted ext4, `status` never names the disk; `station set` fails on a full folder, yet takes effect; on Windows, [`Close` may wait for a hung read](bugs/close-waits-for-hung-read.md).
 - [A firewalled hub](bugs/firewalled-hub.md) has not been tried in series. Nothing checks a CAP alert's signature, or the APK that one phone gives another.
 - Leads in the pages, from reading: "Say that a life is in danger" on a practice call for someone else may go as practice; stopping news after a restore may tick that box.

@@ -46,7 +46,9 @@ own messages that the folder lacks. "-" is standard output.`,
 			return fmt.Errorf("no backup was made: %w", err)
 		}
 		cmd.PrintErrf("Backed up %s: %d files, %s.\n", dir, made.Files, humanize.Bytes(uint64(made.Bytes)))
-		if identity.In(dir) == nil {
+		if len(made.Unread) > 0 {
+			return fmt.Errorf("the backup lacks parts of %s, which the disk could not read\nKeep your earlier backups, and replace the disk", strings.Join(made.Unread, ", "))
+		} else if identity.In(dir) == nil {
 			return fmt.Errorf("the backup has only messages and settings: %w\nStop the node, and restore an earlier backup", backup.ErrNoKey)
 		}
 		return nil
@@ -75,6 +77,9 @@ func backUpTo(ctx context.Context, path, dir string) (made backup.Summary, err e
 		return made, fmt.Errorf("there is no room for it in %s", filepath.Dir(path))
 	} else if err != nil {
 		return made, err
+	}
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 && len(made.Unread) > 0 {
+		return made, fmt.Errorf("%s stays, since the disk could not read all of %s\nChoose another name to save the rest", path, strings.Join(made.Unread, ", "))
 	}
 	if err := checkReplacement(path, draft.Name()); err != nil {
 		return made, fmt.Errorf("%s stays, since %w\nRestore it first, or choose another name", path, err)

@@ -96,6 +96,8 @@ func restore(cmd *cobra.Command, archive *backup.Archive, folder dataFolder, oth
 // revoke keeps a restore from bringing back a key that has been removed, or a token that has been changed.
 func revoke(name string, backedUp, later []byte) (kept []byte, revoked []string) {
 	switch {
+	case path.Ext(name) == ".token" && later == nil:
+		return nil, []string{"The token in " + name + " has been deleted since the backup, so the node will make a new one."}
 	case path.Ext(name) == ".token" && shelter.IsToken(later):
 		return later, []string{"The token in " + name + " has been changed since the backup, and stays changed."}
 	case name != filepath.ToSlash(trust.Path("")):

@@ -10,4 +10,4 @@ A tester, which was a model, found it at `8177236a` with the script `backup_repl
 
 **Cost.** The own messages of both files are read. A daily job fails until somebody restores the file or names another.
 
-**What is left.** Of a backup in the format of version 1 or 2, only the key is compared.
+At first only the key was compared for a backup of folder version 1 or 2. Its messages are now read in place, by the upgrade's reader. `TestAnEarlierReleasesBackupIsReplacedOnlyByOneWithItsMessages` failed without that.

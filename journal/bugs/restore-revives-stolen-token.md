@@ -8,4 +8,6 @@ A tester, which was a model, found it at `8177236a` with the script `restore_rev
 
 **Test.** `TestSettingsBecomeTheBackupsButForWhatWasRevoked`, which failed without the fix. The script now passes.
 
-**What is left.** A clock that was set back between the backup and the change hides the change. A list that damage has emptied passes for one whose keys were all removed; they are named, and can be added again.
+A clock that was set back between the backup and the removal used to hide that. Now each edit dates the list after the one before, and a restore compares the two lists' own dates (`TestAClockThatIsSetBackHidesNoRemovalFromARestore`, which failed without that).
+
+**What is left.** A change by hand, while the clock is behind the file's last date, is still hidden. A list that damage has emptied passes for one whose keys were all removed; they are named, and can be added again.

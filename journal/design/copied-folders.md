@@ -77,6 +77,6 @@ A copy of a data folder has the original's key, and cannot tell at first that it
 A folder is the original if it is on the machine where its key last signed, and is the same folder under any name, or has the same path and host name.
 On Linux a machine is known by its id and by any one of its network cards. Phones may show neither, so keep an app's folder out of the system's backups.
 
-A message counts as another copy's only if it is dated after the node's start, after any send that damage may have cost it, and at most 10 minutes ahead of its clock.
+A message counts as another copy's only if it is dated after the node's start, after any send that damage may have cost it, and at most 10 minutes ahead of its clock. Its [age must agree](../bugs/slow-clock-restore-takes-new-key.md).
 A reply with no `seq` must be dated 10 minutes later than that, since the node itself dates a burst of those ahead.
 So an application should know its own messages by the ids that `Send` returned, and not by `Origin`.

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -210,8 +211,14 @@ func rewrite(dir string, revise func(list, error) (string, error)) error {
 	} else if len(text) > maxBytes {
 		return fmt.Errorf("the list of keys would be longer than %d bytes", maxBytes)
 	}
-	return vfs.Replace(folder, fileName, func(w io.Writer) error {
+	before, _ := os.Stat(Path(dir))
+	err = vfs.Replace(folder, fileName, func(w io.Writer) error {
 		_, err := io.WriteString(w, text)
 		return err
 	})
+	// A restore goes by which list is dated later, and the clock may have been set back. FAT keeps only even seconds.
+	if err == nil && before != nil && before.ModTime().After(time.Now()) {
+		_ = os.Chtimes(Path(dir), time.Time{}, before.ModTime().Add(2*time.Second)) // not every file system keeps one
+	}
+	return err
 }

@@ -23,6 +23,7 @@ import (
 type Config struct {
 	Checker message.Checker
 	Expect  func(each func(visit func(raw []byte)), held func(message.Key) bool)
+	Heard   func(m *message.Message, age time.Duration)
 	Eager   func(radio.Link) bool
 }
 

@@ -60,7 +60,9 @@ func (b *Broadcast) OnMessage(s link.Slot, payload []byte) error {
 		b.Counters.Invalid++
 		return errForged
 	}
-	b.Counters.Received++
+	if b.Counters.Received++; b.cfg.Heard != nil {
+		b.cfg.Heard(m, age%wire.FloodAge)
+	}
 	b.Queue.Came(m, payload)
 	if !b.catchUp.Keep(s, m, age%wire.FloodAge) {
 		return nil

@@ -30,6 +30,8 @@ type Config struct {
 	Checker message.Checker
 	// Expect, if set, is shown the messages that Checker will be given next, to check their signatures together.
 	Expect func(each func(visit func(raw []byte)), held func(message.Key) bool)
+	// Heard, if set, is shown each sound message that the node lacks, with its age, before that is stored.
+	Heard func(m *message.Message, age time.Duration)
 	// Entropy gives nonces, receipts and the seed of all jitter. It must differ at every start.
 	Entropy io.Reader
 

@@ -28,7 +28,7 @@ func (n *Node) assemble(cfg Config, run uint32) {
 	n.presence = presence.New(base)
 	n.holdings = holdings.New(base, run, cfg.Store, n.keeper, &n.custody, &n.catchUp)
 	n.broadcast = broadcast.New(base, slots,
-		broadcast.Config{Checker: cfg.Checker, Expect: cfg.Expect, Eager: cfg.Eager}, cfg.Store,
+		broadcast.Config{Checker: cfg.Checker, Expect: cfg.Expect, Heard: cfg.Heard, Eager: cfg.Eager}, cfg.Store,
 		&n.links, &n.presence, &n.holdings, &n.flow, &n.admission, &n.custody, &n.catchUp)
 	n.flow = flow.New(base, slots, &n.links, &n.presence, &n.broadcast, &n.admission, &n.catchUp)
 	n.admission = admission.New(base, cfg.Host, &n.links, &n.presence, &n.flow, &n.custody)

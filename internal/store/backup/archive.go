@@ -24,6 +24,7 @@ var (
 // Archive is a backup that has been opened.
 type Archive struct {
 	Summary
+	file  io.ReaderAt
 	files *zip.Reader
 }
 
@@ -39,7 +40,7 @@ func Open(file io.ReaderAt, size int64) (*Archive, error) {
 		}
 		return nil, ErrForeign
 	}
-	a := &Archive{files: files}
+	a := &Archive{file: file, files: files}
 	made, marked := strings.CutPrefix(files.Comment, comment)
 	made, sum, _ := strings.Cut(made, ", ")
 	if a.Made, err = time.Parse(time.RFC3339, made); err != nil || !marked {

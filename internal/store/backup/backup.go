@@ -6,6 +6,7 @@ package backup
 
 import (
 	"archive/zip"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type Summary struct {
 	Made  time.Time
 	Files int
 	Bytes int64
+	// Unread names the files in which zeros stand for what the disk could not give. Only Write sets it.
+	Unread []string
 }
 
 // Write makes a backup of a folder as it is at one moment. A node may be running there, and is not held up.
@@ -61,7 +64,9 @@ func Write(ctx context.Context, w io.Writer, dir string) (Summary, error) {
 		if err != nil {
 			return Summary{}, err
 		}
-		made.Files, made.Bytes = made.Files+1, made.Bytes+bytes
+		if made.Files, made.Bytes = made.Files+1, made.Bytes+bytes; f.unread {
+			made.Unread = append(made.Unread, f.name)
+		}
 	}
 	if upgradeProgress(dir) != progress {
 		return Summary{}, errors.New("the folder is being upgraded; try again in a minute")
@@ -104,6 +109,8 @@ type source struct {
 	name string
 	info fs.FileInfo
 	file *os.File // which keeps its bytes if the node deletes it; nil if it is opened only in its turn
+
+	unread bool // some of it could not be read
 }
 
 func (f *source) close() {
@@ -130,7 +137,7 @@ func (f *source) addTo(ctx context.Context, archive *zip.Writer, dir string) (by
 	header.SetMode(0o600)
 	w, err := archive.CreateHeader(header)
 	if err == nil {
-		bytes, err = copyAll(ctx, w, io.LimitReader(f.file, f.info.Size()))
+		bytes, err = copyAll(ctx, w, io.NewSectionReader(salvaged{f.file, &f.unread}, 0, f.info.Size()))
 	}
 	return bytes, err
 }
@@ -186,15 +193,18 @@ func snapshot(dir string) (files []*source, err error) {
 	return files, err
 }
 
-// list follows links, since a file may have been moved to another disk.
+// list follows links, since a file may have been moved to another disk. Beside an error it gives all the other files.
 func list(dir, under string) (files []*source, _ error) {
-	entries, err := os.ReadDir(filepath.Join(dir, under))
+	entries, failed := os.ReadDir(filepath.Join(dir, under))
 	for _, entry := range entries {
 		f := &source{name: path.Join(under, entry.Name())}
-		if err != nil || !belongs(f.name) {
+		if !belongs(f.name) || strings.HasPrefix(entry.Name(), ".") { // such as an editor's lock
 			continue
 		}
+		var err error
 		switch f.info, err = os.Stat(filepath.Join(dir, f.name)); {
+		case errors.Is(err, fs.ErrNotExist) && entry.Type() == fs.ModeSymlink:
+			err = fmt.Errorf("%s is a link to nothing; mount the disk that it leads to, or delete it", f.name)
 		case err != nil:
 		case f.info.Mode().IsRegular():
 			files = append(files, f)
@@ -203,8 +213,9 @@ func list(dir, under string) (files []*source, _ error) {
 			inner, err = list(dir, f.name)
 			files = append(files, inner...)
 		}
+		failed = cmp.Or(failed, err)
 	}
-	return files, err
+	return files, failed
 }
 
 func hold(dir string, files []*source) error {

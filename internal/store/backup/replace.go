@@ -27,6 +27,9 @@ func (a *Archive) MayReplace(earlier *Archive) error {
 }
 
 func (a *Archive) visitOwn(visit func(message.ID)) {
+	if headOf(a.small) == nil {
+		a.visitEarlierOwn(visit)
+	}
 	for _, f := range a.files.File {
 		name, ok := format.ParseName(f.Name)
 		if !ok || name.Shelf != format.Own && name.Shelf != format.Spare {

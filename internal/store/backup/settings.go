@@ -23,6 +23,7 @@ var settingFolders = []string{"trust", "station", secretsFolder}
 const secretsFolder = "https"
 
 // Revoker takes out of a backup's setting the powers that the folder's later one has withdrawn, and names them.
+// That is nil for a secret that has been deleted.
 type Revoker func(name string, backedUp, later []byte) (kept []byte, revoked []string)
 
 func isSetting(name string) bool {
@@ -60,7 +61,9 @@ func (r *restore) planSettings(ctx context.Context) {
 
 func (r *restore) planSetting(ctx context.Context, f *zip.File) {
 	s, had := extracting(ctx, f), r.ours(f.Name)
-	if later, changed := r.latest(f.Name); r.sameNode && r.Revoke != nil && later != nil && changed.After(r.Made) && extract(ctx, io.Discard, f) == nil {
+	later, changed := r.latest(f.Name)
+	isLater := changed.After(r.Made) || later != nil && changed.Sub(f.Modified) >= time.Second // a backup's dates are whole seconds
+	if r.sameNode && r.Revoke != nil && isLater && extract(ctx, io.Discard, f) == nil {
 		if kept, revoked := r.Revoke(f.Name, r.small(f.Name), later); len(revoked) > 0 {
 			if r.done.Revoked = append(r.done.Revoked, revoked...); bytes.Equal(kept, had) {
 				return
@@ -72,6 +75,9 @@ func (r *restore) planSetting(ctx context.Context, f *zip.File) {
 	if had != nil { // by a copy, so that the node is never without it
 		aside := writing(r.asideName(f.Name), had)
 		aside.modified = r.asideDate(f.Name)
+		if info, err := os.Stat(r.path(aside.name)); err == nil && info.ModTime().After(aside.modified) { // it has the same bytes
+			aside.modified = info.ModTime()
+		}
 		r.add(saving, aside)
 	} else if exists(r.path(f.Name)) {
 		s.asideAs = r.asideName(f.Name)
@@ -91,9 +97,15 @@ func (r *restore) asideDate(name string) time.Time {
 // latest returns a setting as it was last changed, which a restore may since have set aside. A restored one has the
 // time that it had in its backup.
 func (r *restore) latest(name string) (data []byte, changed time.Time) {
-	files, _ := list(r.dir, path.Dir(name)) // there may be none
+	dir := path.Dir(name)
+	if dir == secretsFolder && !exists(r.path(name)) && !exists(r.path(path.Join(dir, stageName))) { // which a restore leaves if it is cut short
+		if info, err := os.Stat(r.path(dir)); err == nil {
+			return nil, info.ModTime()
+		}
+	}
+	files, _ := list(r.dir, dir) // there may be none
 	for _, f := range files {
-		if (f.name == name || strings.HasPrefix(f.name, name+ReplacedSuffix)) && f.info.ModTime().After(changed) {
+		if (f.name == name || strings.HasPrefix(f.name, name+ReplacedSuffix)) && f.info.ModTime().After(changed) && r.ours(f.name) != nil {
 			data, changed = r.ours(f.name), f.info.ModTime()
 		}
 	}
