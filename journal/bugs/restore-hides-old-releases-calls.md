@@ -4,7 +4,7 @@ The tester of the fixes to restores, which was a model, found it with the script
 
 **Cause.** The later log was renamed `stray.*`, which that release does not read.
 
-**Fix.** A file that begins with all of the backup's stays, as in today's format.
+**Fix.** A file that begins with all of the backup's stays, as in today's format. My first try compared whole files, and passed its test but not the script: that release writes zeros ahead of its records.
 
 **Test.** `TestAnEarlierReleasesLogStaysIfItGoesOnFromTheBackups`, which failed without the fix. The script now passes.
 

@@ -43,7 +43,7 @@ func (r *restore) planHistory(ctx context.Context) error {
 	for _, f := range r.files.File {
 		s := extracting(ctx, f)
 		switch name, isRecords := format.ParseName(f.Name); {
-		case isRecords && r.has(ctx, f, name), !isRecords && (!released.IsData(f.Name) || r.beginsWith(ctx, f, true)):
+		case isRecords && r.has(ctx, f, name), !isRecords && (!released.IsData(f.Name) || r.goesOnFrom(ctx, f)):
 			continue
 		case isRecords && name.Shelf <= format.Piece && exists(r.path(f.Name)):
 			s.bytes = max(s.bytes, r.sizes[f.Name])

@@ -2,8 +2,12 @@ package backup
 
 import (
 	"archive/zip"
+	"bufio"
+	"context"
+	"errors"
 	"io"
 	"io/fs"
+	"os"
 	"slices"
 
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -20,6 +24,32 @@ func (a *Archive) visitEarlierOwn(visit func(message.ID)) {
 			}
 		})
 	}
+}
+
+// goesOnFrom reports whether a file of an earlier release's has all of the backup's, up to the zeros that it wrote ahead.
+func (r *restore) goesOnFrom(ctx context.Context, f *zip.File) bool {
+	file, err := os.Open(r.path(f.Name))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return extract(ctx, &comparer{ours: bufio.NewReader(file)}, f) == nil
+}
+
+// comparer fails if it is given anything but zeros from the first difference on.
+type comparer struct {
+	ours   io.ByteReader
+	parted bool
+}
+
+func (c *comparer) Write(theirs []byte) (int, error) {
+	for i, b := range theirs {
+		ours, err := c.ours.ReadByte()
+		if c.parted = c.parted || err != nil || ours != b; c.parted && b != 0 {
+			return i, errors.New("the files differ")
+		}
+	}
+	return len(theirs), nil
 }
 
 // packed is as much of a folder as package released uses.

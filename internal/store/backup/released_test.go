@@ -36,7 +36,7 @@ func TestAnEarlierReleasesBackupIsReplacedOnlyByOneWithItsMessages(t *testing.T)
 func TestAnEarlierReleasesLogStaysIfItGoesOnFromTheBackups(t *testing.T) {
 	n := unpacked(t, "7fbccfa/killed")
 	log := n.files()["log"]
-	n.put("log", log[:len(log)/2])
+	n.put("log", log[:2000]+strings.Repeat("\x00", len(log)-2000)) // that release writes zeros ahead
 	data := n.backUp()
 	n.put("log", log)
 	if n.restore(data).files()["log"] != log {
