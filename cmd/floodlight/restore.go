@@ -74,6 +74,8 @@ func restore(cmd *cobra.Command, archive *backup.Archive, folder dataFolder, oth
 		return fmt.Errorf("%w\nTo make this node that one, and keep the messages of both, add --other-node", err)
 	case errors.Is(err, backup.ErrNoKey):
 		return fmt.Errorf("%w\nUse an earlier backup. To take only this one's messages and settings, add --other-node", err)
+	case errors.Is(err, backup.ErrUnread):
+		return fmt.Errorf("%w\nTry again, with sudo if it is another user's. If the disk is failing, back the folder up under a new name, and restore both backups into a new folder", err)
 	case err != nil:
 		return err
 	}
@@ -83,6 +85,9 @@ func restore(cmd *cobra.Command, archive *backup.Archive, folder dataFolder, oth
 	}
 	for _, what := range done.Revoked {
 		cmd.PrintErrln(what)
+	}
+	for _, name := range done.Unread {
+		cmd.PrintErrf("The folder's %s could not be read. If a key or token there was removed since the backup, remove it again.\n", name)
 	}
 	if done.KeptKey {
 		cmd.PrintErrln("The node keeps its present key, since it has left the backup's to a copy of its folder. To take that back, add --other-node.")

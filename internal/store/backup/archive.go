@@ -24,12 +24,27 @@ var (
 // Archive is a backup that has been opened.
 type Archive struct {
 	Summary
-	file  io.ReaderAt
+	file  *watched
 	files *zip.Reader
 }
 
+// watched notes a failure of the backup's disk, after which a file that seemed absent or damaged may be neither.
+type watched struct {
+	io.ReaderAt
+	failure error
+}
+
+func (w *watched) ReadAt(b []byte, at int64) (int, error) {
+	n, err := w.ReaderAt.ReadAt(b, at)
+	if _, ofDisk := errors.AsType[*fs.PathError](err); ofDisk {
+		w.failure = err
+	}
+	return n, err
+}
+
 // Open reads a backup's list of files.
-func Open(file io.ReaderAt, size int64) (*Archive, error) {
+func Open(from io.ReaderAt, size int64) (*Archive, error) {
+	file := &watched{ReaderAt: from}
 	files, err := zip.NewReader(file, size)
 	if _, unread := errors.AsType[*fs.PathError](err); unread {
 		return nil, err

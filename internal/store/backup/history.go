@@ -2,10 +2,12 @@ package backup
 
 import (
 	"archive/zip"
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -227,7 +229,7 @@ func (r *restore) has(ctx context.Context, f *zip.File, name format.Name) bool {
 }
 
 // keepRecords writes the sound records of the folder's file over the backup's. The node may have added
-// some since, and the backup's may have been damaged already.
+// some since, and the backup's may have been damaged already. It fails if it cannot read where a later one may be.
 func (r *restore) keepRecords(to io.WriterAt, from segment.File) error {
 	const tries = 3
 	var b []byte
@@ -236,6 +238,12 @@ func (r *restore) keepRecords(to io.WriterAt, from segment.File) error {
 		b = from.Append(b[:0], record.Offset, record)
 		if _, err := to.WriteAt(b, record.Offset); err != nil {
 			return err
+		}
+	}
+	if dead := reader.Dead[from.Name]; len(dead) > 0 {
+		backedUp := int64(len(bytes.TrimRight(r.small(from.String()), "\x00")))
+		if min((slices.Max(slices.Collect(maps.Keys(dead)))+1)*segment.SectorBytes, from.Bytes) > backedUp+format.HeadBytes {
+			return fmt.Errorf("%w: %s", ErrUnread, from.String())
 		}
 	}
 	return reader.Err

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -47,6 +48,9 @@ func (r *restore) planKey() error {
 		r.sameNode, r.done.KeptKey = true, true
 		return nil
 	}
+	if ours == nil && !related && !r.OtherNode && (r.unread(identity.Name) || r.unread(identity.SpareName)) {
+		return fmt.Errorf("%w: %s", ErrUnread, identity.Name)
+	}
 	lostKey := ours == nil && !unrelated || related && r.ours(identity.DamagedName) != nil && r.ours(identity.SharedName) == nil
 	sent := !r.sameNode && r.hasSent()
 	if sent && !lostKey && !r.OtherNode {
@@ -64,12 +68,16 @@ func (r *restore) planKey() error {
 		if strings.HasPrefix(f.Name, identity.SharedName) && identity.Public(had) != nil {
 			r.retire(had, true)
 		}
-		r.take(keying, writing(f.Name, data))
+		s := writing(f.Name, data)
+		if r.unread(f.Name) {
+			s.asideAs = r.asideName(f.Name)
+		}
+		r.take(keying, s)
 	}
 	for _, name := range []string{identity.SpareName, identity.Name} {
 		if had := r.ours(name); !identity.Public(had).Equal(r.Key()) {
 			s := writing(name, theirs)
-			if ours == nil && had == nil && exists(r.path(name)) { // it may be sound, once it can be read
+			if ours == nil && r.unread(name) {
 				s.asideAs = r.asideName(name)
 			}
 			r.take(keying, s)

@@ -22,6 +22,8 @@ func (a *Archive) MayReplace(earlier *Archive) error {
 	earlier.visitOwn(func(id message.ID) { lacking[id] = true })
 	if a.visitOwn(func(id message.ID) { delete(lacking, id) }); len(lacking) > 0 {
 		return fmt.Errorf("it has messages that the node has sent, and the folder lacks %d of them", len(lacking))
+	} else if err := earlier.file.failure; err != nil {
+		return fmt.Errorf("it cannot be read: %w", err)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -10,6 +11,9 @@ import (
 	"floodlight.example/floodlight/internal/store/upgrade"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
+
+// ErrUnread says that a restore would have written over messages or a key that it cannot read.
+var ErrUnread = errors.New("the folder has a file that cannot be read")
 
 // Options may be left zero.
 type Options struct {
@@ -24,6 +28,7 @@ type Result struct {
 	Files    int               // of the backup's, that the folder lacked or had otherwise
 	SetAside map[string]string // the new names of the settings and the key that no longer count, by their old ones
 	Revoked  []string          // what Options.Revoke has kept out
+	Unread   []string          // settings that could not be asked what they had revoked
 	KeptKey  bool              // the node has since left the backup's key to a copy, and goes on with its own
 	LeftOut  int               // files older than all the folder's, for which the disk had no room
 }
@@ -55,7 +60,7 @@ func (a *Archive) Restore(ctx context.Context, dir string, opts Options) (Result
 	if err := r.owner.takeAll(dir); err != nil {
 		return Result{}, err
 	}
-	if err := r.plan(ctx); err != nil {
+	if err := cmp.Or(r.plan(ctx), a.file.failure); err != nil {
 		return Result{}, err
 	}
 	return r.done, r.carryOut()
@@ -82,9 +87,15 @@ func (r *restore) path(name string) string { return filepath.Join(r.dir, name) }
 
 // ours is nil for a file of the folder's that is absent, or cannot be read.
 func (r *restore) ours(name string) []byte {
-	data, _ := os.ReadFile(r.path(name))
+	data, err := os.ReadFile(r.path(name))
+	if err != nil {
+		return nil
+	}
 	return data
 }
+
+// unread reports whether the folder has a file that cannot be read. It may be sound, so nothing is written over it.
+func (r *restore) unread(name string) bool { return exists(r.path(name)) && r.ours(name) == nil }
 
 func exists(path string) bool {
 	_, err := os.Lstat(path)

@@ -22,6 +22,9 @@ var settingFolders = []string{"trust", "station", secretsFolder}
 // secretsFolder has what a node makes for itself, and what printed sheets rest on.
 const secretsFolder = "https"
 
+// namesFile has the names under which a retried call may have been saved. Like those calls, it is not taken back.
+const namesFile = "station/names.json"
+
 // Revoker takes out of a backup's setting the powers that the folder's later one has withdrawn, and names them.
 // That is nil for a secret that has been deleted.
 type Revoker func(name string, backedUp, later []byte) (kept []byte, revoked []string)
@@ -46,7 +49,7 @@ func (r *restore) planSettings(ctx context.Context) {
 		}
 		files, _ := list(r.dir, dir) // there may be none
 		for _, f := range files {
-			if !backedUp[f.name] && path.Base(f.name) != "lock" && !strings.Contains(f.name, ReplacedSuffix) {
+			if !backedUp[f.name] && path.Base(f.name) != "lock" && f.name != namesFile && !strings.Contains(f.name, ReplacedSuffix) {
 				r.add(setting, step{name: f.name, asideAs: r.asideName(f.name), modified: r.asideDate(f.name)})
 			}
 		}
@@ -63,7 +66,9 @@ func (r *restore) planSetting(ctx context.Context, f *zip.File) {
 	s, had := extracting(ctx, f), r.ours(f.Name)
 	later, changed := r.latest(f.Name)
 	isLater := changed.After(r.Made) || later != nil && changed.Sub(f.Modified) >= time.Second // a backup's dates are whole seconds
-	if r.sameNode && r.Revoke != nil && isLater && extract(ctx, io.Discard, f) == nil {
+	if r.sameNode && isLater && f.Name == namesFile && had != nil {
+		return
+	} else if r.sameNode && r.Revoke != nil && isLater && extract(ctx, io.Discard, f) == nil {
 		if kept, revoked := r.Revoke(f.Name, r.small(f.Name), later); len(revoked) > 0 {
 			if r.done.Revoked = append(r.done.Revoked, revoked...); bytes.Equal(kept, had) {
 				return
@@ -80,7 +85,7 @@ func (r *restore) planSetting(ctx context.Context, f *zip.File) {
 		}
 		r.add(saving, aside)
 	} else if exists(r.path(f.Name)) {
-		s.asideAs = r.asideName(f.Name)
+		s.asideAs, r.done.Unread = r.asideName(f.Name), append(r.done.Unread, f.Name)
 	}
 	r.take(setting, s)
 }

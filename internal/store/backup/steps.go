@@ -63,7 +63,7 @@ func (r *restore) take(in phase, s step) {
 // asideName finds the name under which a file stays, and spares what an earlier restore has set aside.
 func (r *restore) asideName(name string) string {
 	aside := name + ReplacedSuffix
-	for n := 2; exists(r.path(aside)) && !bytes.Equal(r.ours(aside), r.ours(name)); n++ {
+	for n := 2; exists(r.path(aside)) && (r.unread(aside) || r.unread(name) || !bytes.Equal(r.ours(aside), r.ours(name))); n++ {
 		aside = fmt.Sprintf("%s%s.%d", name, ReplacedSuffix, n)
 	}
 	r.done.SetAside[name] = aside
