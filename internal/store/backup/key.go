@@ -59,6 +59,13 @@ func (r *restore) planKey() error {
 	if !r.sameNode {
 		r.retire(ours, sent)
 	}
+	r.takeKeys(ours, theirs)
+	r.sameNode = r.sameNode || itsOwn || lostKey && related
+	return nil
+}
+
+// takeKeys is given the bytes of the folder's key, if it has one, and of the backup's.
+func (r *restore) takeKeys(ours, theirs []byte) {
 	for _, f := range r.files.File {
 		isCopy := f.Name == identity.Name || f.Name == identity.SpareName
 		had, data := r.ours(f.Name), r.small(f.Name)
@@ -83,8 +90,6 @@ func (r *restore) planKey() error {
 			r.take(keying, s)
 		}
 	}
-	r.sameNode = r.sameNode || itsOwn || lostKey && related
-	return nil
 }
 
 // hasLeft reports whether a key is one of the folder's former ones.
