@@ -10,7 +10,6 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| Many tiny files can fill a small disk, or use up its inodes, so that SOS are refused | `TestKnownBugSmallFilesOfOwnMessagesTakeMoreBlocksThanTheLimit`, `TestKnownBugDiskWithNoInodesKeepsAnSOSOut` | [Blocks](bugs/own-files-fill-the-disk.md), [inodes](bugs/no-inodes-refuse-sos.md). Packing them failed 5 of 1,881 lives of the store's model, and was left out. The cause is not traced, and may be in today's store too. |
 | A node whose file `identity` is lost starts with a new key, though it has a sound spare | `TestKnownBugLosingTheFileIdentityPassesForAWishForANewKey` | [Notes](bugs/missing-key-file.md). |
 | [A node that is wholly full of its own messages](bugs/nearly-full-node-shows-no-order.md) stops taking orders after about 60 KB of them in 10 MB | no test | |
 | Others' messages in [a file that a start could not examine](bugs/unsized-files-hide-saved-sos.md) come back only from neighbours, or at the next start | no test | |
@@ -24,7 +23,6 @@ The testers were models, and so were the authors.
 | Reads that fail during a start, or for over a minute, count as damage, and a follower later gets those messages again. Files that a start misses stay hidden until the next | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes`; no test of missing files | [Notes](bugs/long-read-error.md). Put messages back in their old place, and give a start's log its minute. |
 | A node that starts before its disk is mounted signs with another key. If that disk has no folder yet, what it saves stays hidden | no test | [Notes](bugs/late-mount.md). |
 | An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | no test | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
-| A failed write and then a power cut can shut the inbox | no test | The abandoned log passes for another history. |
 | `given_up` can be wrong, with no sign of doubt, after a resume at a node that has forgotten ids, or after damage to both a log and its keys | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`; no test of the resume | [The exact count cannot be known](design/store-mending.md#guesses-were-taken-for-facts) after a resume, but bounds can. Keep each segment's counts in `head`. |
 | A folder that is moved with `cp` keeps the old disk's limit | no test | [Notes](bugs/restored-folder-takes-whole-disk.md). |
 

@@ -23,6 +23,8 @@ const (
 	trimming
 	wordKeeping
 	rekeying
+	gathering
+	blanking
 	lanes
 )
 
@@ -94,10 +96,12 @@ func (s *Store) begin() {
 	if !s.headDue {
 		s.beginSeals()
 		s.beginFold()
+		s.beginPacking()
 	}
 	if s.closing {
 		return
 	}
+	s.beginBlanks()
 	s.beginAudits()
 	s.beginSurvey()
 	if !s.headDue {

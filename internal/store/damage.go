@@ -11,6 +11,7 @@ import (
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/segment"
+	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 // These count rounds of upkeep.
@@ -58,9 +59,10 @@ type trouble struct {
 	unreadRounds int
 
 	suspected, auditing bool
-	auditedIn           int // the round
-	checkedBy           int // the round from which its next file may go, though its copies have not been read
-	mendBy              int // until this round other files go before its log, to make room for a copy that it must mend
+	auditedIn           int          // the round
+	checkedBy           int          // the round from which its next file may go, though its copies have not been read
+	mendBy              int          // until this round other files go before its log, to make room for a copy that it must mend
+	unrenewed           segment.File // such a copy, if it cannot be read
 	// In these rounds its own messages keep a second copy, since the first is in doubt.
 	guardedFrom, guardedTo int
 }
@@ -232,7 +234,10 @@ func (s *Store) renew(g *stock, old segment.File) bool {
 		return f.Shelf > format.Log || f.Shelf != format.Log && g.shelves.Has(format.Log) && old.Shelf != format.Order
 	})
 	fits := s.takenBytes()+old.Bytes <= s.working().Ceiling(retention.Marks)+s.pinnedBytes
-	if old.Shelf == format.Own || old.Shelf == format.Spare || len(from) == 0 || !fits || s.starved || s.headDue || g.auditing || !s.free(auditing) {
+	if old.Shelf == format.Own || old.Shelf == format.Spare || len(from) == 0 || s.headDue || g.auditing || !s.free(auditing) {
+		return false
+	} else if !fits || s.starved {
+		s.awaitRoomToRenew(g, old)
 		return false
 	}
 	reader, job := s.readerOf(g, false), segment.Sealing{Start: s.named, Summary: g.Summary, Files: from}
@@ -250,9 +255,29 @@ func (s *Store) renew(g *stock, old segment.File) bool {
 			s.litter = append(s.litter, litter{name: made.String(), bytes: made.Bytes})
 		} else if failed == nil {
 			s.replaceCopy(g, made)
+			g.mendBy = 0
+		} else if vfs.IsFull(failed) {
+			s.awaitRoomToRenew(g, old)
 		}
 	})
 	return true
+}
+
+// awaitRoomToRenew has other files go first for a while, but only once.
+func (s *Store) awaitRoomToRenew(g *stock, old segment.File) {
+	if g.unrenewed != old {
+		g.unrenewed, g.mendBy = old, s.round+briefRounds
+	}
+}
+
+// retryMending follows the deletion of some files.
+func (s *Store) retryMending() {
+	for _, g := range s.unmended() {
+		g.suspected = g.suspected || g.unrenewed.Bytes == 0
+		if g.unrenewed.Bytes > 0 {
+			s.renew(g, g.unrenewed)
+		}
+	}
 }
 
 // replaceCopy takes a file that has been made again.

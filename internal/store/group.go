@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/segment"
@@ -25,6 +26,7 @@ type group struct {
 	log, own *appender
 	spoilt   []*appender
 
+	packed                     bool // as the head says
 	marks, ownSOS, sheds       bool
 	mayUseReserve, usedReserve bool
 	reserve, keptReserve       int64
@@ -43,8 +45,9 @@ type appender struct {
 	written int64 // after those, by the sync under way
 	// loose is the last seal, if that is not synced. The next sync writes it again, since a failed one may lose it.
 	loose, nextLoose []byte
-	stale            bool // a failed sync may have left more
-	tries            int  // to remove that, since the file was closed
+	stale            bool      // a failed sync may have left more
+	tries            int       // to remove that, since the file was closed
+	spoiltAt         time.Time // when it was
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -91,7 +94,14 @@ func isTooLarge(err error) bool { return errors.Is(err, syscall.EFBIG) }
 
 func (g *group) write() error {
 	for _, a := range g.spoilt {
-		_ = a.cutBack() // its sector may never take a write again, and the next segment says where it ends
+		// Its sector may never take a write again. The next segment says where it ends, if any of it counts.
+		if a.cutBack() == nil || a.name.Segment != g.log.name.Segment {
+			continue
+		}
+		// One that can never be deleted holds up no SOS, and nothing else for long.
+		if err := a.abandon(g.folder); err != nil && !g.ownSOS && time.Since(a.spoiltAt) < startPatience {
+			return err
+		}
 	}
 	for _, a := range [...]*appender{g.log, g.own} {
 		if err := a.cutBack(); err != nil {
@@ -197,6 +207,18 @@ func (a *appender) cutBack() (err error) {
 		a.stale = err != nil
 	}
 	return err
+}
+
+// abandon durably deletes the files of a segment that has begun again. A start would take them for another history's.
+func (a *appender) abandon(folder vfs.Folder) error {
+	for _, shelf := range [...]format.Shelf{format.Own, format.Log} { // the first would pass for damage alone
+		name := format.Name{Shelf: shelf, Start: a.name.Start, Segment: a.name.Segment}
+		if err := errors.Join(folder.Remove(name.String()), folder.Sync()); err != nil {
+			return err
+		}
+	}
+	a.stale = false
+	return nil
 }
 
 // commit follows a good sync, and reports whether that added anything.

@@ -19,6 +19,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/identity"
+	"floodlight.example/floodlight/internal/store/pack"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
@@ -180,7 +181,7 @@ func isStoreName(name string) bool {
 	name = strings.TrimSuffix(name, vfs.DraftSuffix)
 	_, once := format.ParseName(strings.TrimPrefix(name, asidePrefix))
 	small := []string{format.HeadName, format.SpareHeadName, format.SendersName, homeName, reserveName, mixedName, format.SpentName}
-	return once || slices.Contains(small, name) || identity.IsName(name)
+	return once || pack.IsName(name) || slices.Contains(small, name) || identity.IsName(name)
 }
 
 // makePrivate mends the modes that a copy of a folder may have lost, once that is known to be a node's.

@@ -48,6 +48,7 @@ type room struct {
 	shape
 	pinch
 	claiming
+	packing
 	sharing
 	lingering
 	reserve    int64 // bytes in its file
@@ -72,6 +73,7 @@ type room struct {
 type shape struct {
 	closedBytes, sharedBytes, pinnedBytes, ledgerBytes, owedBytes, spareBytes int64
 
+	slack                int64 // in the last blocks of those that no pack will take
 	closedHeld, unsealed int
 	recent               uint32    // see retention.Recent; zero until it is needed
 	stretches            []Stretch // likewise
@@ -79,7 +81,7 @@ type shape struct {
 
 // reshaped follows any change to those.
 func (s *Store) reshaped() {
-	s.shape, s.mayBegin = shape{}, true
+	s.shape, s.packed, s.mayBegin = shape{}, s.packs.State(), true
 	for _, g := range s.segments[:len(s.segments)-1] {
 		for _, p := range g.parts {
 			if s.closedBytes += p.size(); p.shared {
@@ -90,14 +92,18 @@ func (s *Store) reshaped() {
 			} else if _, may := segment.Tiers[p.Shelf]; may && g.sealed {
 				s.spareBytes += p.size()
 			}
+			if !s.packable(p) {
+				s.slack += s.inBlocks(p.size()) - p.size()
+			}
 		}
 		if s.closedHeld += g.held(); !g.sealed {
 			s.owedBytes, s.unsealed = s.owedBytes+g.owed, s.unsealed+1
 		}
 	}
 	for _, r := range s.runs {
-		s.ledgerBytes += r.Bytes
+		s.ledgerBytes, s.slack = s.ledgerBytes+r.Bytes, s.slack+s.inBlocks(r.Bytes)-r.Bytes
 	}
+	s.slack += int64(s.packed.Packs) * (s.block / 2)
 }
 
 func diskError(err error) error {
@@ -110,7 +116,8 @@ func diskError(err error) error {
 // fixedBytes is what the folder takes beside its messages.
 func (s *Store) fixedBytes() int64 {
 	const smallFiles, startBytes = 512, 2 * 20
-	return s.ledgerBytes + s.senders.Senders.Bytes() + min(s.reserve, 2*s.wantedReserve()) + s.claimed + smallFiles + startBytes*int64(len(s.head.Line))
+	return s.ledgerBytes + s.senders.Senders.Bytes() + min(s.reserve, 2*s.wantedReserve()) + s.claimed + s.packed.Bytes +
+		smallFiles + startBytes*int64(len(s.head.Line))
 }
 
 // fileBytes is the size of the files that count.
@@ -258,7 +265,7 @@ func (s *Store) admit(bytes int64, class retention.Class) error {
 			return err
 		case class == retention.Marks: // whose log goes as soon as it is closed
 			return nil
-		case class == retention.OwnSOS && s.couldFit(bytes, class) && s.failing != [lanes]bool{}: // only that is in the way
+		case class == retention.OwnSOS && s.couldFit(bytes, class) && (s.failing != [lanes]bool{} || s.headDue): // only that is in the way
 			return nil
 		case class == retention.OwnSOS && s.takenBytes()-s.claimed <= shortage.fitsAt: // whose holder is slow to give it back
 			return nil
@@ -292,7 +299,8 @@ func (s *Store) await(bytes int64) bool {
 
 // roomComing reports whether anything that is under way may yet free some of the room that is awaited.
 func (s *Store) roomComing() bool {
-	return s.busy[sweeping]+s.busy[sealing] > 0 || s.shedWaits || s.takenBytes() > s.awaited && (s.group != nil || len(s.pending) > 0)
+	return s.busy[sweeping]+s.busy[sealing] > 0 || s.shedWaits || s.freeingInodes() || s.blanks.short() && s.busy[blanking] > 0 ||
+		s.takenBytes() > s.awaited && (s.group != nil || len(s.pending) > 0)
 }
 
 // MakingRoom reports whether Tidy is still at work on any Shortage.

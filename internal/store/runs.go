@@ -115,6 +115,14 @@ func (s *Store) beginSeals() {
 	}
 }
 
+// retrySeals follows the finding of room for those that have failed.
+func (s *Store) retrySeals() {
+	s.resting[sealing] = false
+	for _, r := range s.runs {
+		r.triedIn = 0
+	}
+}
+
 // cramped reports whether the files have taken the room that is kept for seals and merges, as SOS may while those fail.
 func (s *Store) cramped() bool {
 	return s.maxBytes > 0 && !s.lowered && s.diskBytes() > retention.Limit(s.maxBytes).Ceiling(retention.OwnSOS)
@@ -122,7 +130,7 @@ func (s *Store) cramped() bool {
 
 // maySeal has a cramped folder give up each log before it seals the next. A start cannot until it knows its state.
 func (s *Store) maySeal() bool {
-	if s.cramped() {
+	if s.cramped() || s.blanks.short() {
 		return s.next != 0 && s.busy[sealing]+s.busy[sweeping] == 0 && !s.shedWaits
 	}
 	return s.busy[sealing] < mostAtOnce
@@ -171,6 +179,10 @@ func (s *Store) seal(r *run) {
 			if vfs.IsFull(err) && job.Bare && s.spareBytes == 0 {
 				s.loan = 2*segment.SectorBytes + sealedKeyBytes*int64(job.Summary.To-job.Summary.From)
 			}
+			if g != nil && !job.Bare && vfs.IsFull(err) && s.spareBytes == 0 && s.blanks.short() {
+				g.bare = true
+				return
+			}
 			if r.triedIn = s.round + 1; reader.Err != nil && s.diskAnswers() {
 				r.failures++
 			}
@@ -215,7 +227,7 @@ func (s *Store) mergeable() []*run {
 		if s.hurried && (len(s.runs)-first < many || total > mergedAtStart) {
 			continue
 		}
-		if end-first > 1 && (end-first >= many || total >= min(most/16, 1<<20)) && (total >= 3*r.Bytes-r.Bytes/8 || total > most/2 && total > r.Bytes+r.Bytes/8) {
+		if end-first > 1 && (end-first >= many || s.blanks.short() || total >= min(most/16, 1<<20)) && (total >= 3*r.Bytes-r.Bytes/8 || total > most/2 && total > r.Bytes+r.Bytes/8) {
 			return s.runs[first:end]
 		}
 	}

@@ -95,6 +95,9 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 			if p.staying() && p.Bytes <= roomForWords {
 				f.Waits, roomForWords = true, roomForWords-p.Bytes
 			}
+			if s.slack > freeSlackBytes {
+				f.Bytes = s.inBlocks(f.Bytes)
+			}
 			files, parts = append(files, f), append(parts, p)
 		}
 	}
@@ -134,7 +137,7 @@ func (s *Store) shed() {
 	} else if !s.refused && (s.closing || s.justStarted()) {
 		target += restartBytes
 	}
-	for s.shedWaits = false; s.starved || s.usedBytes()-s.passingBytes() > min(target, cmp.Or(s.awaited, math.MaxInt64)); {
+	for s.shedWaits = false; s.starved || s.usedBytes()-s.passingBytes() > min(target-s.slackBytes(), cmp.Or(s.awaited, math.MaxInt64)); {
 		files, parts := s.describe()
 		victim := s.victim(files, parts)
 		if victim < 0 {
@@ -203,7 +206,7 @@ func (s *Store) passingBytes() (bytes int64) {
 // foreseeShedding notes well ahead of need that logs may be gone, so that neither a crash nor a copy has one
 // gone without word of that.
 func (s *Store) foreseeShedding() {
-	if s.usedBytes() > s.target()/2 {
+	if s.usedBytes()+s.slack > s.target()/2 {
 		s.spendAll()
 	}
 }
@@ -284,10 +287,11 @@ func (s *Store) beginSweep() {
 		}
 		// One with a damaged inode can never go, and would hold up merges for good. The next start tries again.
 		left = slices.DeleteFunc(left, func(l litter) bool { return l.tries > deadRounds })
-		s.litter, s.spentNoted = append(left, s.litter[len(all):]...), noted
-		for _, g := range s.unmended() {
-			g.suspected = true
+		if len(left) < len(all) {
+			s.freedInodes()
 		}
+		s.litter, s.spentNoted = append(left, s.litter[len(all):]...), noted
+		s.retryMending()
 	})
 }
 
@@ -322,10 +326,7 @@ func (s *Store) beginReserve() {
 		return errors.Join(err, file.Close())
 	}, func(error) {
 		if s.reserve = had; lends { // before another write takes that room
-			s.resting[sealing] = false
-			for _, r := range s.runs {
-				r.triedIn = 0
-			}
+			s.retrySeals()
 		}
 	})
 }

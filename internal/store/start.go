@@ -40,7 +40,7 @@ func (p *patience) allows(began time.Time) bool {
 }
 
 func (s *Store) load() error {
-	sizes, err := s.folder.List()
+	sizes, packed, err := s.list()
 	if err != nil {
 		return err
 	}
@@ -56,6 +56,8 @@ func (s *Store) load() error {
 	if s.head, err = s.readHead(sizes, files); err != nil {
 		return err
 	}
+	s.head.Packed = packed
+	s.blanks.find(sizes)
 	var newKey bool
 	if s.Keys, newKey, err = identity.Load(s.folder, s.logger); err != nil {
 		return err
@@ -306,7 +308,7 @@ func (s *Store) resume(foreign []segment.File) {
 		s.logger.Warn("the disk takes no writes, so the node stores nothing until it does", "cause", err)
 		s.headDue, s.failures, s.syncsFull = true, 1, vfs.IsFull(err)
 	} else {
-		s.headDue = false
+		s.headDue, s.packsSaid = false, s.head.Packed
 	}
 	if s.foreseeShedding(); s.restless {
 		_ = s.syncNow() // which is logged, and tried again

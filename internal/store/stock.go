@@ -39,6 +39,8 @@ type part struct {
 	words []segment.Word // nil unless it is among the next to go, and has been read
 	stays func() bool    // for the sake of its words, or nil
 	gone  bool
+
+	offered bool // to a pack
 }
 
 // size is the room that the file takes.

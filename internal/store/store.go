@@ -18,6 +18,7 @@ import (
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/identity"
 	"floodlight.example/floodlight/internal/store/ledger"
+	"floodlight.example/floodlight/internal/store/pack"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/upgrade"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -52,6 +53,7 @@ type Store struct {
 	logger *slog.Logger
 	judge  Orders
 	folder *vfs.Pool
+	blanks *blanks
 
 	hiding               *hiding // nil unless the folder is a real one
 	lookingAtPath        *task[bool]
@@ -111,11 +113,14 @@ func Open(dir string, opts Options) (*Store, error) {
 
 // OpenFolder is Open for any kind of folder, which it closes in the end.
 func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
+	block := folder.BlockBytes()
 	folder, err := upgrade.Run(vfs.Lenient(folder), upgrade.Options{MaxBytes: opts.MaxBytes, Logger: opts.Logger, Judge: opts.Orders})
 	if err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
-	s := &Store{folder: vfs.NewPool(folder, mostOpenFiles), clock: opts.Clock, judge: opts.Orders}
+	s := &Store{blanks: &blanks{Folder: folder}, clock: opts.Clock, judge: opts.Orders}
+	s.block, s.packs = block, pack.Over(s.blanks)
+	s.folder = vfs.NewPool(s.packs, mostOpenFiles)
 	s.found.folder, s.roundAt = s.folder, time.Now()
 	s.logger, s.maxBytes = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)), opts.MaxBytes
 	if s.clock == nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -105,13 +106,13 @@ func (s *Store) beginSync() func() error {
 	s.group, s.pending, s.emptied, s.restless = g, s.emptied, nil, false
 	s.ledger.Begin()
 	s.passedInSync, s.passedSince = s.passedSince, nil
-	if len(g.records) == 0 && s.state == s.synced.state && s.failures == 0 {
+	if len(g.records) == 0 && s.state == s.synced.state && s.failures == 0 && s.packsSaid == s.head.Packed {
 		g.moment = s.synced
 		return func() error { return nil }
 	}
 	s.state.Written += sealBytes
 	g.moment = moment{s.state, s.next, s.ownBytes, s.replyBytes}
-	if s.headDue || s.named != s.start() {
+	if g.packed = s.head.Packed; s.headDue || s.named != s.start() || g.packed && !s.packsSaid {
 		g.head = new(s.head)
 	}
 	for i, shelf := range [...]format.Shelf{format.Log, format.Own} {
@@ -156,15 +157,13 @@ func (s *Store) endSync(err error) {
 		s.ranOut(nil)
 	}
 	if full, is := errors.AsType[*fullDisk](err); is {
-		g.sheds = g.sheds || s.unpin(g.shared) && s.maySpare()
-		// The owner's writes are worth another try once others' have been refused, or some file has gone.
-		// So is an SOS that came during the sync, which has had none yet.
-		if ownSOS, marks, _ := s.unsynced(); g.sheds || ownSOS && !g.ownSOS || (ownSOS || marks) && !g.mayUseReserve {
-			full.error = errors.Join(Shortage{}, full.error)
-		}
+		s.offerAnotherTry(g, full)
 	}
 	if g.head == nil { // so it is on the disk
 		s.closeSpoilt(err == nil)
+		if err != nil && s.headDue && s.blanks.short() { // the chores that have waited for it free inodes
+			s.headDue, s.mayBegin = false, true
+		}
 	}
 	if err != nil {
 		s.undone = s.undone || g.head == nil && g.next > s.synced.next
@@ -175,7 +174,8 @@ func (s *Store) endSync(err error) {
 		return
 	}
 	s.ledger.Commit()
-	s.named = s.start()
+	s.mayBegin = s.mayBegin || g.packed != s.packsSaid
+	s.named, s.packsSaid, s.blanks.tries = s.start(), g.packed, 0
 	s.mayBegin = s.mayBegin || s.headDue // for which chores have waited
 	open := s.open()
 	s.synced, s.failures, s.passedInSync, s.headDue = g.moment, 0, nil, false
@@ -203,6 +203,17 @@ func (s *Store) endSync(err error) {
 		s.forgetTail(s.tail[0].After())
 	}
 	s.releaseStrays()
+}
+
+// offerAnotherTry makes a Shortage of a full disk, if room may yet be found.
+func (s *Store) offerAnotherTry(g *group, full *fullDisk) {
+	g.sheds = g.sheds || s.unpin(g.shared) && s.maySpare()
+	g.sheds = g.sheds || g.ownSOS && errors.Is(full, errNoInode) && s.retryFreeing()
+	// The owner's writes are worth another try once others' have been refused, or some file has gone.
+	// So is an SOS that came during the sync, which has had none yet.
+	if ownSOS, marks, _ := s.unsynced(); g.sheds || ownSOS && !g.ownSOS || (ownSOS || marks) && !g.mayUseReserve {
+		full.error = errors.Join(Shortage{}, full.error)
+	}
 }
 
 func (s *Store) rollBack(cause error) {
@@ -244,6 +255,9 @@ func (s *Store) closeIfDue() {
 	// The first segments are small, so that a quiet node's calls get their second copies soon. They grow
 	// fast, since sealing one costs as much as relaying fifty messages.
 	most := min(s.steady.SegmentBytes(), max(4*s.closedBytes, 32<<10))
+	if s.blanks.short() { // each segment needs new files
+		most = int64(s.steady) / 8
+	}
 	if s.closeDue || max(s.open().LogBytes, s.open().owed/2) >= most || s.ledger.Committed() >= mostOpenEntries {
 		s.closeSegment()
 	}
@@ -274,7 +288,7 @@ func (s *Store) closeSegment() {
 func (s *Store) closeAppending() {
 	for i, a := range s.appending {
 		if s.appending[i] = nil; a != nil && a.stale {
-			s.spoilt = append(s.spoilt, a)
+			s.spoilt, a.spoiltAt = append(s.spoilt, a), time.Now()
 		} else if a != nil {
 			letGo(s, &a.file)
 		}

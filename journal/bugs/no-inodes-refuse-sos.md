@@ -1,13 +1,15 @@
-# A disk with no inodes has every SOS refused
-
-**Still open.**
+# A disk with no inodes had every SOS refused
 
 **Found by** a model tester (`no_inodes_refuse_sos`). That began after 50 to 188 of them.
 
-**Cause.** Each segment needs new files, and leaves one for good. The reserve has only bytes.
+**Cause.** Each segment needs new files, and left one for good. The reserve had only bytes.
 
-**Test.** `TestKnownBugDiskWithNoInodesKeepsAnSOSOut`.
+**Fix.** The store keeps 16 empty files, and renames one when a file cannot be made. It then makes its segments long, and gets inodes back by [packing](own-files-fill-the-disk.md).
 
-**What failed.** Commit 522d6cc4, which was not merged, kept 16 empty files, and renamed one when a file could not be made. With no order among the files, seals took the last inode, and a start could not write its head. So the last were kept for the files that free others.
+**Tests.** `TestDiskWithNoInodesKeepsNoSOSOut`, `TestSOSIsRefusedAndDoesNotWaitForEverWhereNoFileCanBeMade`.
 
-It got its inodes back from packs, and [the model failed with those](own-files-fill-the-disk.md). By our reading, without packs each segment would use up an empty file for good, which only puts the refusal off. We did not try that.
+**What failed.** With no order among the files, seals took the last inode, and a start could not write its head. So the last are kept for the files that free others.
+
+An SOS was at first tried again whenever some file had been deleted since. Its own failed try left such a file, so it could wait for ever, also on a disk that only lacked bytes. It now gets eight tries, and only when a file could not be made.
+
+**Cost.** 16 empty files. A program that also takes each inode that the node frees can still have its SOS refused, after a few segments of an eighth of the limit each.

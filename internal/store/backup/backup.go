@@ -23,6 +23,7 @@ import (
 
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/identity"
+	"floodlight.example/floodlight/internal/store/pack"
 	"floodlight.example/floodlight/internal/store/released"
 	"floodlight.example/floodlight/internal/store/upgrade"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -225,7 +226,7 @@ func hold(dir string, files []*source) error {
 	}
 	defer root.Close()
 	for i, f := range files {
-		if isOwn(f.name) || path.Base(f.name) == "lock" {
+		if isOwn(f.name) && f.info.Size() > pack.MostMemberBytes || path.Base(f.name) == "lock" {
 			continue
 		}
 		// On Windows, only a file that is opened this way can still be deleted.
@@ -243,7 +244,7 @@ func hold(dir string, files []*source) error {
 	return nil
 }
 
-// isOwn reports whether a file has the node's own messages, and so is never deleted.
+// isOwn reports whether a file has the node's own messages, and so is deleted only if it is put into a pack.
 func isOwn(file string) bool {
 	name, ok := format.ParseName(file)
 	return ok && name.Shelf == format.Own
@@ -254,7 +255,7 @@ func HasData(dir string) bool {
 	entries, _ := os.ReadDir(dir)
 	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
 		_, isRecords := format.ParseName(entry.Name())
-		return isRecords || entry.Name() == format.SpareHeadName || entry.Name() == identity.Name
+		return isRecords || pack.IsName(entry.Name()) || entry.Name() == format.SpareHeadName || entry.Name() == identity.Name
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/identity"
+	"floodlight.example/floodlight/internal/store/pack"
 	"floodlight.example/floodlight/internal/store/released"
 	"floodlight.example/floodlight/internal/store/segment"
 )
@@ -115,7 +116,7 @@ func (r *restore) retire(key []byte, sent bool) {
 func (r *restore) hasSent() bool {
 	reader := segment.Reader{Folder: r.folder}
 	for file, size := range r.sizes {
-		if size > 0 && released.IsData(file) {
+		if size > 0 && released.IsData(file) || pack.IsName(file) {
 			return true
 		}
 		if name, ok := format.ParseName(file); ok && slices.Contains([]format.Shelf{format.Own, format.Spare}, name.Shelf) {

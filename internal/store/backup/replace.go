@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/pack"
 	"floodlight.example/floodlight/internal/store/segment"
 )
 
@@ -32,15 +34,22 @@ func (a *Archive) visitOwn(visit func(message.ID)) {
 	if headOf(a.small) == nil {
 		a.visitEarlierOwn(visit)
 	}
-	for _, f := range a.files.File {
-		name, ok := format.ParseName(f.Name)
-		if !ok || name.Shelf != format.Own && name.Shelf != format.Spare {
-			continue
-		}
-		data := a.small(f.Name)
+	scan := func(name format.Name, data []byte) {
 		for r := range name.Scan(func(b []byte, at int64) int { return copy(b, data[at:]) }, 0, int64(len(data))) {
 			if m, ok := segment.Parse(r); ok && m.Flags&format.Mine != 0 {
 				visit(m.Message.ID)
+			}
+		}
+	}
+	for _, f := range a.files.File {
+		if name, ok := format.ParseName(f.Name); ok && (name.Shelf == format.Own || name.Shelf == format.Spare) {
+			scan(name, a.small(f.Name))
+		} else if pack.IsName(f.Name) {
+			data := a.small(f.Name)
+			size := int64(len(data))
+			members, _ := pack.Members(bytes.NewReader(data), size) // a damaged one has none
+			for _, m := range members {
+				scan(m.Name, data[min(m.Offset, size):min(m.Offset+m.Bytes, size)])
 			}
 		}
 	}

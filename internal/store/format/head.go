@@ -17,6 +17,9 @@ import (
 // Version is the version of the folder's format.
 const Version = 3
 
+// PackedVersion is that of a head whose folder has packs. Earlier releases would not see the messages in those.
+const PackedVersion = 4
+
 // Reasons why a folder cannot be opened.
 var (
 	ErrNewer   = errors.New("the data folder was written by a newer Floodlight")
@@ -58,9 +61,9 @@ func ParseSmall(b []byte, magic string) (value []byte, version uint32, err error
 		return nil, 0, ErrDamaged
 	}
 	switch version = le.Uint32(b[len(magic):]); {
-	case version > Version:
+	case version > PackedVersion:
 		const text = "%w: it has version %d, and this program reads up to %d"
-		return nil, version, fmt.Errorf(text, ErrNewer, version, Version)
+		return nil, version, fmt.Errorf(text, ErrNewer, version, PackedVersion)
 	case len(b) < valueAt+4 || !checked(b):
 		return nil, version, ErrDamaged
 	}
@@ -105,6 +108,8 @@ type Head struct {
 	Line []Start
 	// Whole is the segments that an upgrade made of files from which nothing had been given up.
 	Whole []Bounds
+	// Packed is written as the version.
+	Packed bool
 }
 
 // Bounds is the numbers of a segment's messages.
@@ -158,12 +163,21 @@ func (h Head) Rank(n Name) int {
 	return -1
 }
 
+// Bytes is the contents of either copy.
+func (h Head) Bytes() []byte {
+	if h.Packed {
+		return Small(HeadMagic, PackedVersion, Encode(h))
+	}
+	return Small(HeadMagic, Version, Encode(h))
+}
+
 // Write durably replaces both copies. The one that makes earlier releases refuse the folder is first.
 func (h Head) Write(folder vfs.Folder) error {
-	if err := WriteSmall(folder, SpareHeadName, HeadMagic, Encode(h)); err != nil {
+	write := vfs.Bytes(h.Bytes())
+	if err := vfs.Replace(folder, SpareHeadName, write); err != nil {
 		return err
 	}
-	return WriteSmall(folder, HeadName, HeadMagic, Encode(h))
+	return vfs.Replace(folder, HeadName, write)
 }
 
 // Senders is the value of the file of senders, and of a segment's Sent:

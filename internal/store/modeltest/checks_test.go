@@ -68,6 +68,9 @@ func (l *life) arrive(e entry) {
 			}
 		}
 	}
+	if l.limit == 0 && !l.roomyFrom.IsZero() && time.Now().After(l.roomyFrom) {
+		e.roomy = l.shortages
+	}
 	l.trace(e.m, "arrives at %d", e.at)
 	l.history, l.arrived[e.m.ID] = append(l.history, e), true
 }
@@ -248,6 +251,8 @@ func (l *life) checkAbsent(e entry) {
 		l.fail("%s at %d is said to be held, and is not in history", name(e.m), e.at)
 	case !l.everShort && (!e.exposed || e.spared):
 		l.fail("%s at %d is gone from a folder that has always had room", name(e.m), e.at)
+	case e.roomy > 0 && e.roomy == l.shortages && !e.exposed:
+		l.fail("%s at %d is gone, though the disk has had room since before it came", name(e.m), e.at)
 	case e.spared && !l.keysHarmed && !l.store.Has(e.m.Key) && !l.store.Outlook().Forgotten.Has(e.m.Key):
 		l.fail("%s at %d is lost, though the damage had missed it", name(e.m), e.at)
 	case l.mayBeLost(e):
@@ -377,14 +382,16 @@ func (l *life) checkLimit() {
 // checkRefusal takes an own SOS that a disk which works has not saved.
 func (l *life) checkRefusal(err error) {
 	const slack = 24 << 10 // for the small files, an open segment and its copies
-	kept := max(l.ownBytes(), l.disk.bytesOf("own.")) + l.disk.bytesOf("keys.") + l.disk.bytesOf("reserve")
+	kept := max(l.ownBytes(), l.disk.bytesOf("own.")+l.disk.bytesOf("pack.")) + l.disk.bytesOf("keys.") + l.disk.bytesOf("reserve")
 	stays := kept + l.disk.bytesOf("aside.") + l.disk.unrememberedBytes()
 	if l.pinned {
 		stays = l.disk.Used()
 	}
 	const marksReserve = 256 << 10
 	full := (l.disk.Greedy || stays+slack > l.disk.Capacity) && l.disk.bytesOf("reserve") <= marksReserve
-	forced := full || l.limit > 0 && kept+slack > l.limit/8*7
+	// A folder that a restore has left with no blank file, or that has turned them all into files which must stay, can make none.
+	noInodes := l.disk.Inodes != 0 && (l.pinned || l.disk.Inodes < l.disk.stayingFiles()+4)
+	forced := full || noInodes || l.limit > 0 && kept+slack > l.limit/8*7
 	if l.counts["SOS refused"]++; !forced || !errors.Is(err, inbox.ErrDiskFull) {
 		l.fail("an SOS is refused, though only %d of %d bytes must stay, on a disk of %d: %v", stays, l.disk.Used(), l.disk.Capacity, err)
 	}
@@ -392,7 +399,7 @@ func (l *life) checkRefusal(err error) {
 
 // checkRecovered gives the node a sound disk, time, and a neighbour with every message. It then owes everything.
 func (l *life) checkRecovered() {
-	l.disk.set(func() { l.disk.spell, l.disk.endsIn = spell{}, 0 })
+	l.disk.set(func() { l.disk.spell, l.disk.endsIn, l.disk.unwritable = spell{}, 0, "" })
 	if l.makeRoom(); l.disk.off() {
 		return
 	}
@@ -414,6 +421,7 @@ func (l *life) checkRecovered() {
 			l.fail("a node that has recovered refuses an SOS: %v", err)
 		}
 		l.checkCatchUp()
+		l.checkBlocks()
 	}
 	l.quiet = false
 }

@@ -37,10 +37,13 @@ type disk struct {
 
 	spell            spell
 	dead             map[string]int64 // an offset in the sector of a file that cannot be read
+	unwritable       string           // a file whose syncs all fail
+	excuses          int              // of those, that may still cost a send
 	endsIn           int              // changes until the process ends, if not 0
 	ended            bool
 	watched          bool // the test itself is reading, which takes no time and never fails
 	failures         int
+	hungUntil        time.Time
 	failedAt         time.Time
 	folderSyncFailed bool
 	// hasLostWrites says that a sync has failed as on Linux, and the store has not had a good one since.
@@ -75,8 +78,11 @@ func (d *disk) off() bool {
 
 // fault first sleeps for a time that hardly any other call has. So calls go on one at a time, in a fixed order.
 func (d *disk) fault(op memfs.Op, name string, from, to int64) error {
-	if _, watched, _ := d.state(); watched && op <= memfs.Read || op == memfs.Stat {
+	if _, watched, _ := d.state(); watched && op <= memfs.Read {
 		return nil
+	} else if op == memfs.Stat {
+		_, err := d.decide(op, name, from, to)
+		return err
 	}
 	most := 100 * time.Microsecond
 	if op == memfs.Sync {
@@ -106,6 +112,13 @@ func (d *disk) decide(op memfs.Op, name string, from, to int64) (hangs time.Dura
 		d.counts["read of a dead sector"]++
 		return 0, syscall.EIO
 	}
+	if op == memfs.Sync && name == d.unwritable && name != "" {
+		d.counts["sync of an unwritable file"]++
+		if d.excuses--; d.excuses >= 0 {
+			d.failures, d.failedAt = d.failures+1, time.Now()
+		}
+		return 0, syscall.EIO
+	}
 	s := d.spell
 	if !time.Now().Before(s.until) || !slices.Contains(s.ops, op) || !strings.HasPrefix(name, s.prefix) || d.random.Float64() >= s.chance {
 		if op == memfs.Rename || op == memfs.Write && d.hitsDead(name, from, to) { // the disk finds another sector
@@ -117,7 +130,9 @@ func (d *disk) decide(op memfs.Op, name string, from, to int64) (hangs time.Dura
 	d.counts[s.name]++
 	switch {
 	case s.err == nil:
-		return time.Duration(d.random.Int64N(int64(2 * time.Second))), nil
+		hangs = time.Duration(d.random.Int64N(int64(2 * time.Second)))
+		d.hungUntil = time.Now().Add(max(hangs, time.Until(d.hungUntil)))
+		return hangs, nil
 	case op == memfs.Sync && name != "" && d.random.IntN(2) == 0:
 		d.Used() // which orders this after the folder's last use of the field
 		d.FailSyncs, d.hasLostWrites, d.everLostWrites = 1, true, true
@@ -146,6 +161,21 @@ func (d *disk) bytesOf(prefix string) (total int64) {
 // unrememberedBytes sums the files of the segments that no file of keys covers. To give those up, a store must
 // first find room for their keys.
 func (d *disk) unrememberedBytes() (total int64) {
+	for _, size := range d.unremembered() {
+		total += size
+	}
+	return total
+}
+
+// stayingFiles counts those that a store cannot simply delete.
+func (d *disk) stayingFiles() int {
+	return len(d.unremembered()) + len(slices.DeleteFunc(d.Names(), func(text string) bool {
+		name, ok := format.ParseName(text)
+		return ok && name.Shelf != format.Own && name.Shelf != format.Keys && name.Shelf != format.Order || strings.HasSuffix(text, vfs.DraftSuffix)
+	}))
+}
+
+func (d *disk) unremembered() (all []int64) {
 	sizes := d.Sizes()
 	covered := map[uint64]bool{}
 	for text := range sizes {
@@ -157,10 +187,10 @@ func (d *disk) unrememberedBytes() (total int64) {
 	}
 	for text, size := range sizes {
 		if name, ok := format.ParseName(text); ok && !covered[name.Segment] && name.Shelf != format.Own {
-			total += size
+			all = append(all, size)
 		}
 	}
-	return total
+	return all
 }
 
 // readable is all that some files can still give.

@@ -14,6 +14,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/pack"
 	"floodlight.example/floodlight/internal/store/vfs"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
@@ -23,12 +24,12 @@ const roomyDisk = 16 << 20
 // mount gives the next process a folder, on a disk that is as full and as faulty as it was.
 func (l *life) mount(folder *memfs.Folder) {
 	d := &disk{Folder: folder, random: rand.New(rand.NewPCG(l.random.Uint64(), 0)), counts: counts{}, dead: map[string]int64{}}
-	if folder.Fault, folder.Capacity = d.fault, roomyDisk; l.disk != nil {
+	if folder.Fault, folder.Capacity, folder.Block = d.fault, roomyDisk, l.block; l.disk != nil {
 		old := l.disk
 		old.set(func() { old.ended = true })
 		l.counts.add(old.counts)
 		d.spell, d.dead = old.spell, maps.Clone(old.dead)
-		folder.Capacity, folder.Quota, folder.Greedy = old.Capacity, old.Quota, old.Greedy
+		folder.Capacity, folder.Quota, folder.Greedy, folder.Inodes = old.Capacity, old.Quota, old.Greedy, old.Inodes
 	}
 	if l.disk = d; l.pinned {
 		folder.Snapshot(l.linked)
@@ -143,10 +144,18 @@ func (l *life) fill() {
 	quota, greedy := l.oneIn(4), l.oneIn(8)
 	l.disk.set(func() { l.disk.Capacity, l.disk.Quota, l.disk.Greedy = l.disk.Used()+room, quota, greedy })
 	l.note("%d bytes are free of %d; by quota: %v; and what is freed is taken: %v", room, l.disk.Capacity, quota, greedy)
-	l.filled, l.everShort = true, true
+	l.filled, l.hidden = true, l.hidden || quota
+	l.runShort()
 }
 
 func (l *life) makeRoom() {
+	if notice := 2 * time.Second; l.roomyFrom.IsZero() {
+		if l.hidden {
+			notice += time.Minute
+		}
+		l.roomyFrom = time.Now().Add(notice)
+	}
+	l.disk.set(func() { l.disk.Inodes = 0 })
 	l.disk.set(func() { l.disk.Capacity, l.disk.Quota, l.disk.Greedy, l.pinned = roomyDisk, false, false, false })
 	l.disk.DropSnapshots()
 	l.disk.set(func() { l.disk.Peak = 0 }) // which counted them
@@ -162,7 +171,8 @@ func (l *life) damage(dead bool) {
 		return
 	}
 	file := pick(l, l.disk.Names()...)
-	if strings.HasPrefix(file, "own.") { // no store can take back the deletion of a copy that is under way
+	hasOwn := func(name string) bool { return strings.HasPrefix(name, "own.") || pack.IsName(name) }
+	if hasOwn(file) { // no store can take back the deletion of a copy that is under way
 		l.run(max(time.Until(l.disk.spell.until), 0) + 4*time.Second)
 	}
 	l.finishCopy()
@@ -185,9 +195,9 @@ func (l *life) damage(dead bool) {
 	l.harm()
 	l.spare(file, sound, at)
 	// What a torn write has left in another file of own messages is no second copy.
-	left := l.disk.readable(func(other string) bool { return other == file || !strings.HasPrefix(other, "own.") })
+	left := l.disk.readable(func(other string) bool { return other == file || !hasOwn(other) })
 	l.saved = slices.DeleteFunc(l.saved, func(m *message.Message) bool {
-		return strings.HasPrefix(file, "own.") && bytes.Contains(sound, m.Raw) && !bytes.Contains(left, m.Raw)
+		return hasOwn(file) && bytes.Contains(sound, m.Raw) && !bytes.Contains(left, m.Raw)
 	})
 }
 
@@ -205,8 +215,14 @@ func (l *life) spare(file string, sound []byte, at int) {
 		left = left[:max(at, sealed)]
 	}
 	var records [][]byte // since a message goes with its record's head, which is longer in an upgraded file
-	for r := range name.Scan(func(b []byte, from int64) int { return copy(b, left[from:]) }, 0, int64(len(left))) {
-		records = append(records, slices.Clone(r.Payload))
+	members := []pack.Member{{Name: name, Bytes: int64(len(left))}}
+	if pack.IsName(file) {
+		members, _ = pack.Members(bytes.NewReader(left), int64(len(left)))
+	}
+	for _, m := range members {
+		for r := range m.Scan(func(b []byte, from int64) int { return copy(b, left[m.Offset+from:]) }, 0, m.Bytes) {
+			records = append(records, slices.Clone(r.Payload))
+		}
 	}
 	left = bytes.Join(records, nil)
 	l.keysHarmed = name.Shelf == format.Keys
@@ -318,6 +334,7 @@ func (l *life) unpack(b *backup, over bool) {
 	}
 	l.mount(folder.Unpack(b.files))
 	clear(l.disk.dead)
+	l.disk.Inodes = 0 // or the restore would have failed
 	if l.disk.Capacity = max(l.disk.Capacity, l.disk.Used()); !over {
 		l.count("restore in place of the folder")
 		return

@@ -48,6 +48,12 @@ type life struct {
 	backups []*backup
 	copying *backup
 
+	local     bool // it has the localSteps too
+	block     int64
+	hidden    bool      // some shortage has not shown in the disk's free room
+	shortages int       // so far
+	roomyFrom time.Time // when the store must have noticed that the latest is over, or zero
+
 	own        ed25519.PublicKey
 	limit      int64
 	insistedAt time.Time // when it last took an own SOS or a mark
@@ -108,7 +114,11 @@ var steps = []step{
 
 func (l *life) live(earlier *samples.Sample) {
 	var deck []step
-	for _, s := range steps {
+	all := steps
+	if l.local {
+		all, l.block = slices.Concat(steps, localSteps), sectorBytes
+	}
+	for _, s := range all {
 		if s.usual || l.oneIn(2) {
 			deck = append(deck, slices.Repeat([]step{s}, s.weight)...)
 		}
@@ -134,11 +144,13 @@ func (l *life) live(earlier *samples.Sample) {
 	l.checkRecovered()
 }
 
-func runLife(t *testing.T, seed uint64) *life { return runLifeFrom(t, seed, nil) }
+func runLife(t *testing.T, seed uint64) *life { return runLifeFrom(t, seed, nil, false) }
+
+func runLocalLife(t *testing.T, seed uint64) *life { return runLifeFrom(t, seed, nil, true) }
 
 // runLifeFrom begins with an earlier release's folder, or with an empty one if that is nil.
-func runLifeFrom(t *testing.T, seed uint64, earlier *samples.Sample) *life {
-	l := &life{seed: seed, random: rand.New(rand.NewPCG(seed, 0)), counts: counts{}, arrived: map[message.ID]bool{}}
+func runLifeFrom(t *testing.T, seed uint64, earlier *samples.Sample, local bool) *life {
+	l := &life{seed: seed, local: local, random: rand.New(rand.NewPCG(seed, 0)), counts: counts{}, arrived: map[message.ID]bool{}}
 	l.known, l.strays = map[message.Key]bool{}, map[message.Key]bool{}
 	l.byKey, l.missed, l.passed = map[message.Key]*message.Message{}, map[message.Key]bool{}, map[message.Key]bool{}
 	l.app.has, l.app.told = map[message.ID]got{}, map[message.ID]bool{}
@@ -194,6 +206,18 @@ func TestLivesKeepEveryPromise(t *testing.T) {
 		wanted = append(wanted, s.name)
 	}
 	for _, what := range wanted {
+		if all[what] == 0 && seedCount() >= enoughSeeds {
+			t.Errorf("no life had any %q", what)
+		}
+	}
+}
+
+func TestLivesOnADiskOfBlocksKeepEveryPromise(t *testing.T) {
+	all := counts{}
+	for seed := range seedCount() {
+		all.add(runLocalLife(t, *firstSeed+seed).counts)
+	}
+	for _, what := range []string{"missing file", "failed stat", "sync of an unwritable file", "no inodes", "claim granted", "pack"} {
 		if all[what] == 0 && seedCount() >= enoughSeeds {
 			t.Errorf("no life had any %q", what)
 		}

@@ -18,6 +18,7 @@ type entry struct {
 	exposed bool
 	// spared says that this was one fault, which missed it or left it another copy. So it may only be given up.
 	spared   bool
+	roomy    int  // the shortages that were over when it came, or zero
 	gone     bool // an earlier release had given it up, so it has no message
 	again    bool // its id had come before, and was forgotten
 	replaced bool // its id has come again since

@@ -42,7 +42,9 @@ func (l *life) open() bool {
 	if l.background {
 		options.Wake = func() { p.untidy.Store(true); p.stir() }
 	}
-	l.everShort = l.everShort || l.limit != 0
+	if l.limit != 0 {
+		l.runShort()
+	}
 	_, _, before := l.disk.state()
 	if *traceFiles {
 		sizes := l.disk.Sizes()

@@ -2,10 +2,12 @@ package modeltest
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/storetest"
@@ -224,10 +226,15 @@ func (l *life) send(m *message.Message) error {
 		return nil
 	}
 	l.note("the send of %s fails: %v", name(m), err)
-	l.unsaved = append(l.unsaved, m)
 	sound := false
 	l.disk.set(func() { sound = !l.disk.ended && l.disk.failedAt.Before(since) })
-	if sound && m.Kind() == message.SOS {
+	if hangs := time.Until(l.disk.hungUntil); sound && hangs > 0 && errors.Is(err, inbox.ErrUnreadable) && l.store.JustUnreadable() {
+		if l.run(hangs); !l.disk.off() { // as a node waits, and tries again
+			return l.send(m)
+		}
+		sound = false
+	}
+	if l.unsaved = append(l.unsaved, m); sound && m.Kind() == message.SOS {
 		l.checkRefusal(err)
 	}
 	return err

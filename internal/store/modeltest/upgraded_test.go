@@ -27,7 +27,7 @@ func runUpgradedLives(t *testing.T, full bool, oneIn uint64) {
 func runUpgradedLife(t *testing.T, seed uint64, full bool) {
 	all := samples.All()
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(name string) bool { return all[name].GivenUp > 0 != full })
-	runLifeFrom(t, seed, all[names[seed%uint64(len(names))]])
+	runLifeFrom(t, seed, all[names[seed%uint64(len(names))]], false)
 }
 
 // inherit puts an earlier release's files in the folder, for the first start to upgrade. That then owes what the

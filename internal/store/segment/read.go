@@ -34,10 +34,10 @@ func Read(file io.ReaderAt, b []byte, offset int64, dead Sectors) (n int, err er
 	if file != nil && len(dead) == 0 && read(b, offset) == nil {
 		return len(b), nil
 	}
-	for n < len(b) {
+	for shift := vfs.Shift(file); n < len(b); {
 		at := offset + int64(n)
-		sector := b[n:min(len(b), n+int(SectorBytes-at%SectorBytes))]
-		if file == nil || dead[at/SectorBytes] {
+		sector := b[n:min(len(b), n+int(SectorBytes-(shift+at)%SectorBytes))]
+		if file == nil || dead[(shift+at)/SectorBytes] {
 			clear(sector)
 		} else if err := read(sector, at); err != nil {
 			return n, err
@@ -122,7 +122,7 @@ func (r *Reader) read(file io.ReaderAt, name format.Name, b []byte, offset int64
 		if n += got; err == nil || r.Tries == 0 {
 			return n, err
 		}
-		sector := (offset + int64(n)) / SectorBytes
+		sector := (vfs.Shift(file) + offset + int64(n)) / SectorBytes
 		if got > 0 {
 			tries = 0
 		} else if tries >= r.Tries || time.Since(began) > time.Second {
@@ -143,7 +143,8 @@ func (r *Reader) Revive() {
 	for name, dead := range r.Dead {
 		if file, _ := Open(r.Folder, name); file != nil {
 			maps.DeleteFunc(dead, func(sector int64, _ bool) bool {
-				_, err := file.ReadAt(make([]byte, SectorBytes), sector*SectorBytes)
+				at := sector*SectorBytes - vfs.Shift(file)
+				_, err := file.ReadAt(make([]byte, max(SectorBytes+min(at, 0), 0)), max(at, 0))
 				return err == nil || errors.Is(err, io.EOF)
 			})
 			_ = file.Close()

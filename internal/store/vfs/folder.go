@@ -166,6 +166,9 @@ func (d osFolder) Remove(name string) error {
 	return nil
 }
 
+// BlockBytes is that of nearly every disk. What ZFS and network disks report is far more than a small file takes.
+func (osFolder) BlockBytes() int64 { return 4 << 10 }
+
 func (d osFolder) Sync() error { return syncNames(d.dir) }
 
 type osFile struct {

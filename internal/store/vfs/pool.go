@@ -148,6 +148,14 @@ func (f *Pooled) ReadAt(b []byte, offset int64) (int, error) {
 	return file.ReadAt(b, offset)
 }
 
+// Shift makes no call on the disk.
+func (f *Pooled) Shift() int64 {
+	if packs, is := f.pool.Folder.(interface{ ShiftOf(string) int64 }); is {
+		return packs.ShiftOf(f.name)
+	}
+	return 0
+}
+
 // ReadCached fills b, if it can do that without waiting for the disk.
 func (f *Pooled) ReadCached(b []byte, offset int64) (whole bool) {
 	file, _ := f.use(0) // one that is closed meanwhile gives nothing

@@ -41,6 +41,8 @@ type Folder struct {
 	// disk, and the rest are never tried again.
 	FailSyncs   int
 	Capacity    int64 // in bytes, if not 0
+	Block       int64 // for BlockBytes. The Capacity does not count by it
+	Inodes      int   // the most files, if not 0
 	Quota       bool  // Free does not tell of the Capacity
 	Greedy      bool  // another program takes whatever is freed, at the next call of Free
 	TellsClones bool  // to vfs.Cloned
@@ -263,6 +265,8 @@ func (d *Folder) open(name string, create bool) (opened vfs.File, _ error) {
 			return fs.ErrNotExist
 		case d.cut():
 			return ErrPowerCut
+		case d.Inodes != 0 && len(d.names) >= d.Inodes:
+			return syscall.ENOSPC
 		default:
 			d.names[name] = new(file)
 		}
@@ -320,6 +324,9 @@ func (d *Folder) Free() (int64, bool) {
 	}
 	return max(d.Capacity-d.used(), 0), d.Capacity != 0 && !d.Quota
 }
+
+// BlockBytes implements vfs.Folder.
+func (d *Folder) BlockBytes() int64 { return max(d.Block, 1) }
 
 // Rename implements vfs.Folder.
 func (d *Folder) Rename(from, to string) error {

@@ -1,0 +1,145 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"floodlight.example/floodlight/internal/mesh/retention"
+	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/vfs"
+)
+
+// Each file takes whole blocks, and an inode. Those that can be deleted make way by their blocks. Those of the node's own
+// messages stay for good, so the small ones are put into packs.
+
+// freeSlackBytes of part-filled blocks do not count, or a tiny folder would hold next to nothing.
+const freeSlackBytes = 128 << 10
+
+// packing is the store's care for those.
+type packing struct {
+	block     int64 // in bytes
+	packs     *pack.Folder
+	packed    pack.State
+	packsSaid bool // by the head on the disk
+	purgeFrom int  // the round
+}
+
+func (s *Store) inBlocks(bytes int64) int64 { return (bytes + s.block - 1) / s.block * s.block }
+
+// slackBytes is the room that the files take beyond their sizes. A limit that the disk sets allows for it already,
+// and a start pushes no message out.
+func (s *Store) slackBytes() int64 {
+	if s.short || s.next == 0 || s.justStarted() {
+		return 0
+	}
+	return max(s.slack-freeSlackBytes, 0)
+}
+
+// list returns the files of the folder, with those in its packs.
+func (s *Store) list() (sizes map[string]int64, packed bool, err error) {
+	if sizes, err = s.folder.List(); err != nil {
+		return nil, false, err
+	}
+	retries := patience(startPatience)
+	for _, name := range slices.Sorted(maps.Keys(sizes)) {
+		if whole, draft := strings.CutSuffix(name, vfs.DraftSuffix); draft && pack.IsName(whole) {
+			s.litter = append(s.litter, litter{name: name, bytes: sizes[name]})
+		}
+		for again := pack.IsName(name); again; packed = true {
+			began := time.Now()
+			err := s.packs.Load(name, sizes)
+			if again = err != nil && !errors.Is(err, ErrDamaged) && retries.allows(began); err != nil && !again {
+				s.logger.Error("a file of the node's own messages cannot be read, and will be tried at the next start", "file", name, "cause", err)
+			}
+		}
+	}
+	if packed {
+		sizes, err = s.folder.List()
+	}
+	return sizes, packed, err
+}
+
+func (s *Store) packable(p *part) bool {
+	return p.Shelf == format.Own && p.Bytes < min(2*s.block, pack.MostMemberBytes, s.packBytes()/4)
+}
+
+// packBytes is the most that one pack is given. On a disk with no inodes, the fewest files matter most.
+func (s *Store) packBytes() int64 {
+	if s.blanks.short() {
+		return max(s.steady.RewriteBytes(), 8*pack.MostMemberBytes)
+	}
+	return s.steady.RewriteBytes()
+}
+
+// unpacked lists the files that are worth packing.
+func (s *Store) unpacked() (small []*part) {
+	for _, g := range s.segments {
+		p := g.part(format.Own)
+		if p == nil || p.offered || !g.sealed || p.Bytes == 0 || !s.packable(p) {
+			continue
+		}
+		if p.offered = s.packs.Has(p.Name); !p.offered {
+			small = append(small, p)
+		}
+	}
+	return small
+}
+
+// beginPacking lets a leftover go only when many more files have come, which takes far longer than a copy.
+func (s *Store) beginPacking() {
+	if !s.idle(gathering) {
+		return
+	}
+	small, batch := s.unpacked(), int(min(max(int64(s.steady)/24/s.block, 16), 1024))
+	kept := max(batch+batch/2-len(small), 0)
+	if s.blanks.short() {
+		batch, kept = 2, 0
+	} else if s.packed.Bytes > int64(s.steady)/16 || !s.couldFit(format.MaxRecordBytes, retention.OthersStatus) {
+		kept = 0
+	}
+	switch packs := s.packs; {
+	case s.packed.Stale && s.round >= s.purgeFrom:
+		var failed error // which a dead sector may do for good, and which holds nothing else up
+		s.aside(gathering, func() error { failed = packs.Purge(); return nil }, func(error) {
+			if failed != nil {
+				s.purgeFrom = s.round + briefRounds
+			}
+		})
+	case s.closing || s.failures > 0:
+	case s.packed.Leftovers > kept && s.packsSaid:
+		s.aside(gathering, func() error { return packs.Release(kept) }, func(error) { s.freedInodes() })
+	case len(small) >= batch && s.packed.Leftovers <= kept:
+		s.pack(small[:min(len(small), 2*batch)])
+	}
+}
+
+func (s *Store) pack(small []*part) {
+	const tableBytes = 64 // for each member, at most
+	var names []format.Name
+	var bytes int64
+	most := min(s.packBytes(), s.ceiling(retention.OwnSOS)-s.takenBytes())
+	for _, p := range small {
+		if more := bytes + p.Bytes + tableBytes; more <= most {
+			names, bytes = append(names, p.Name), more
+		}
+	}
+	var more int64 // of other packs
+	if len(names) < 2 || s.justStarted() && !s.blanks.short() && s.usedBytes()+bytes > s.target() { // a start pushes no message out
+		return
+	} else if s.blanks.short() {
+		more = most - bytes
+	}
+	packs := s.packs
+	bytes += min(more, s.ownBytes)
+	s.head.Packed, s.carrying = true, s.carrying+bytes
+	s.aside(gathering, func() error { return packs.Pack(names, more) }, func(err error) {
+		s.carrying, s.restless = s.carrying-bytes, s.restless || !s.packsSaid
+		for _, p := range small {
+			p.offered = err == nil && slices.Contains(names, p.Name)
+		}
+	})
+}
