@@ -11,19 +11,17 @@ The testers were models, and so were the authors.
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
 | A node whose file `identity` is lost starts with a new key, though it has a sound spare | `TestKnownBugLosingTheFileIdentityPassesForAWishForANewKey` | [Notes](bugs/missing-key-file.md). |
-| [A node that is wholly full of its own messages](bugs/nearly-full-node-shows-no-order.md) stops taking orders after about 60 KB of them in 10 MB | no test | |
-| Others' messages in [a file that a start could not examine](bugs/unsized-files-hide-saved-sos.md) come back only from neighbours, or at the next start | no test | |
 | A restore can trust a removed key again, if the list was edited by hand while the clock was set back | no test | [Notes](bugs/restore-revives-stolen-token.md). |
 | A restore of a later backup leaves out the folder's files whose ids that backup has forgotten, though there is room | no test | [Notes](bugs/refreshed-spare-loses-calls.md). |
-| A disk that stays full for over 4 s costs other nodes' oldest messages, which are not fetched again once there is room. A lifted quota can keep the limit low for a minute | no test | [Notes](bugs/brief-full-disk-drops-calls.md). |
+| A disk that stays full for over 4 s costs other nodes' oldest messages, which are not fetched again once there is room. Off Linux, or with no `fallocate`, [a lifted quota](bugs/lifted-quota.md) can keep the limit low for a minute | `TestKnownBugWhatAFullDiskCostIsNotFetchedAgain`; no test off Linux | [Notes](bugs/brief-full-disk-drops-calls.md#what-is-left). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
 | A retry from a restored disk is handed over again at a node that has forgotten its id | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` | [Notes](bugs/forgotten-twin.md). Let a retry carry its first time. |
 | After a copy is put back by hand, a follower can get repeats with no `restarted`. Android may keep the app from noticing the copy at all | `TestKnownBugFollowerGetsRepeatsAfterACopyCutsALogShort`; no test of the second | [Notes](bugs/follower-repeats-after-copy.md). |
-| Reads that fail during a start, or for over a minute, count as damage, and a follower later gets those messages again. Files that a start misses stay hidden until the next | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes`; no test of missing files | [Notes](bugs/long-read-error.md). Put messages back in their old place, and give a start's log its minute. |
-| A node that starts before its disk is mounted signs with another key. If that disk has no folder yet, what it saves stays hidden | no test | [Notes](bugs/late-mount.md). |
-| An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | no test | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
-| `given_up` can be wrong, with no sign of doubt, after a resume at a node that has forgotten ids, or after damage to both a log and its keys | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`; no test of the resume | [The exact count cannot be known](design/store-mending.md#guesses-were-taken-for-facts) after a resume, but bounds can. Keep each segment's counts in `head`. |
+| Reads that fail during a start, or for over a minute, count as damage, and a follower later gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` | [Notes](bugs/long-read-error.md). Put messages back in their old place, and give a start's log its minute. |
+| A node that starts before its disk is mounted signs with another key, so it cannot later end the calls of that run | `TestKnownBugCallsFromUnderALateMountHaveAKeyThatIsGone` | [Notes](bugs/late-mount.md#what-is-left). |
+| An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | `TestKnownBugSaveWaitsForTwoSlowSyncs`, `TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart`; no test of the connections | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
+| `given_up` can be wrong, with no sign of doubt, after a resume at a node that has forgotten ids, or after damage to both a log and its keys | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`, `TestKnownBugListedIDsThatTheNodeNeverHadLowerGivenUp` | [The exact count cannot be known](design/store-mending.md#guesses-were-taken-for-facts) after a resume, but bounds can. Keep each segment's counts in `head`. |
 | A folder that is moved with `cp` keeps the old disk's limit | no test | [Notes](bugs/restored-folder-takes-whole-disk.md). |
 
 ### Wrong answers about calls and orders
@@ -152,7 +150,7 @@ These miss an aim for speed, and break no promise.
 | --- | --- | --- |
 | A message's only copy is on a disk that is wiped or rolled back. | There is no other place to get it from. | |
 | A crash in a hand-over skips a batch, which is reported and stays in history. | At most once forces that choice. | |
-| Snapshots of hard links that fill a node's disk have its own SOS refused, once its reserve of up to 1 MiB is spent. | Deleting a shared file frees nothing. | `TestSnapshotsThatFillTheDiskKeepNoSOSOut` |
+| Snapshots of hard links that fill a node's disk have its own SOS refused, once its reserve is spent. | Deleting a shared file frees nothing, and any reserve ends. Its size, up to 1 MiB or about 1,000 short SOS, is a choice: each node writes it at its first start. | `TestSnapshotsThatFillTheDiskKeepNoSOSOut` |
 | A full phone gives up others' oldest messages, and one whose own fill it refuses more. Beside a snapshot of hard links it may have room for few. | The disk is finite. | |
 | "Passed" stays true if the phone that confirmed a message later gives it up. | It was true, and the origin cannot know when that ends. | |
 | After a wipe, only a desk can end the calls that a phone had made. | Their key is gone. | |
@@ -160,7 +158,7 @@ These miss an aim for speed, and break no promise.
 | A second person on a shared phone who gives no other name adds to the first one's call. | Nothing tells them apart. | |
 | `sos_kept_since` counts a message from a clock that is far ahead by its arrival. | [One phone could make all say that they keep nothing](bugs/kept-since-too-early.md). | `TestAMessageFromAClockFarAheadCountsByItsArrival` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |
-| While a disk fails writes, SOS can take a folder past a very small `--max-bytes`. | No log can go until it is sealed, so the only other answer is to refuse the SOS. | `TestSOSPassesTheLimitWhileOneOfTwoSealsFails` |
+| While a disk fails writes, SOS can take a folder past a very small `--max-bytes`. | No log can go until it is sealed, so a failure that lasts must end in this or in a refused SOS. More room under the limit would put that off, and cost history at all other times. | `TestSOSPassesTheLimitWhileOneOfTwoSealsFails` |
 | In a browser, an SOS's position waits while the page is hidden. | [Chromium gives a hidden page none](design/android-courier.md). | `TestKnownBugPositionWaitsWhileThePageIsHidden` |
 | A weak, full path can drop its link, which costs a dial. | [Five silent seconds cannot be told from death](bugs/links-with-no-fix.md). | |
 | A pair can hold two links for a round trip, if its driver changes addresses and gives no caller's beacon. | [That breaks the driver's contract](bugs/links-with-no-fix.md). | |

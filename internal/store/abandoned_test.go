@@ -47,3 +47,15 @@ func TestLogThatCanNeitherBeCutNorDeletedKeepsOutOnlyOneSOS(t *testing.T) {
 	p.savesAll(ownSOS(1, 5))
 	checkHolds(t, mustOpen(t, folder.Killed()), p.saved)
 }
+
+func TestNewLogThatTakesNoWritesStopsNoHandOver(t *testing.T) {
+	all := someMessages(10)
+	p, folder := stored(t, all)
+	spoilNextLog(folder, map[memfs.Op]error{memfs.Sync: syscall.EIO})
+	for range 2 * deadSyncs {
+		p.drain()
+	}
+	if len(p.handed) != len(all) {
+		t.Errorf("%d messages were handed over", len(p.handed))
+	}
+}

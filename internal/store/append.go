@@ -34,6 +34,8 @@ func (s *Store) append(m *message.Message, late bool) error {
 	var err error
 	if class := retention.ClassOf(m.Kind(), own); own || s.couldFit(bytes, class) || !s.insistsOn(m) {
 		err = s.admit(bytes, class)
+	} else { // its log must go soon, since the next needs that room
+		s.closeFrom = s.next + 1
 	}
 	if err == nil {
 		err = s.write(m, flags)

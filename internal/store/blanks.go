@@ -22,7 +22,7 @@ var errNoInode = errors.New("no file can be made")
 // come those that save an SOS.
 func blanksLeftBy(name string) int {
 	switch kind, _, _ := strings.Cut(name, "."); kind {
-	case format.HeadName, format.SpareHeadName, format.SendersName, "pack":
+	case format.HeadName, format.SpareHeadName, format.SendersName, format.SpentName, mixedName, "pack":
 		return 0
 	case format.Keys.String():
 		return 1
@@ -78,15 +78,19 @@ func (b *blanks) Open(name string) (vfs.File, error) {
 }
 
 func (b *blanks) refill() error {
+	var lacking []int
 	for i := range b.has {
-		if b.has[i].Load() {
-			continue
+		if !b.has[i].Load() {
+			lacking = append(lacking, i)
 		}
-		err := b.Remove(blankName(i)) // a snapshot's may have got the bytes of the file that it became
-		if err == nil {
-			err = vfs.Touch(b.Folder, blankName(i))
+	}
+	for _, i := range lacking { // a snapshot's may have got the bytes of the file that it became
+		if err := b.Remove(blankName(i)); err != nil {
+			return err
 		}
-		if err != nil {
+	}
+	for _, i := range lacking {
+		if err := vfs.Touch(b.Folder, blankName(i)); err != nil {
 			return err
 		}
 		b.has[i].Store(true)

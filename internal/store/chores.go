@@ -25,6 +25,7 @@ const (
 	rekeying
 	gathering
 	blanking
+	relisting
 	lanes
 )
 
@@ -104,6 +105,7 @@ func (s *Store) begin() {
 	s.beginBlanks()
 	s.beginAudits()
 	s.beginSurvey()
+	s.beginRelisting()
 	if !s.headDue {
 		s.beginMerge()
 		s.beginAdoption()

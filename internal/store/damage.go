@@ -11,7 +11,6 @@ import (
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/segment"
-	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 // These count rounds of upkeep.
@@ -234,9 +233,11 @@ func (s *Store) renew(g *stock, old segment.File) bool {
 		return f.Shelf > format.Log || f.Shelf != format.Log && g.shelves.Has(format.Log) && old.Shelf != format.Order
 	})
 	fits := s.takenBytes()+old.Bytes <= s.working().Ceiling(retention.Marks)+s.pinnedBytes
-	if old.Shelf == format.Own || old.Shelf == format.Spare || len(from) == 0 || s.headDue || g.auditing || !s.free(auditing) {
+	if old.Shelf == format.Own || old.Shelf == format.Spare || len(from) == 0 {
 		return false
-	} else if !fits || s.starved {
+	}
+	name := format.Name{Shelf: old.Shelf, Start: s.named, Segment: old.Segment, Extra: old.Extra}
+	if !fits && !s.lowered || s.starved || s.headDue || g.auditing || s.busy[auditing] >= mostAtOnce || s.isLitter(name) {
 		s.awaitRoomToRenew(g, old)
 		return false
 	}
@@ -251,12 +252,13 @@ func (s *Store) renew(g *stock, old segment.File) bool {
 		return nil // the log goes all the same
 	}, func(error) {
 		g.auditing, g.checkedBy, s.carrying = false, -1, s.carrying-old.Bytes
-		if unsynced != nil && made.Name != old.Name {
+		switch {
+		case unsynced != nil && made.Name != old.Name:
 			s.litter = append(s.litter, litter{name: made.String(), bytes: made.Bytes})
-		} else if failed == nil {
+		case failed == nil:
 			s.replaceCopy(g, made)
 			g.mendBy = 0
-		} else if vfs.IsFull(failed) {
+		case !errors.Is(failed, ErrDamaged):
 			s.awaitRoomToRenew(g, old)
 		}
 	})
@@ -274,6 +276,12 @@ func (s *Store) awaitRoomToRenew(g *stock, old segment.File) {
 func (s *Store) retryMending() {
 	for _, g := range s.unmended() {
 		g.suspected = g.suspected || g.unrenewed.Bytes == 0
+	}
+	s.retryRenewing()
+}
+
+func (s *Store) retryRenewing() {
+	for _, g := range s.unmended() {
 		if g.unrenewed.Bytes > 0 {
 			s.renew(g, g.unrenewed)
 		}

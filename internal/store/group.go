@@ -30,6 +30,8 @@ type group struct {
 	marks, ownSOS, sheds       bool
 	mayUseReserve, usedReserve bool
 	reserve, keptReserve       int64
+	asks                       int64 // see roomToAskFor
+	granted                    bool
 
 	// Before the owner's writes are refused for a snapshot's sake, the sync looks whether that still has these files.
 	pinned []format.Name
@@ -59,6 +61,7 @@ func (g *group) sync() error {
 	for {
 		err := g.write()
 		if err == nil {
+			g.granted = g.asks > 0 && g.folder.Grants(g.asks)
 			return nil
 		}
 		// At once, if it can be done: a restart should not bring back what was refused.

@@ -57,8 +57,12 @@ func (s *Store) readHead(sizes map[string]int64, files []segment.File) (format.H
 	case len(files) > 0:
 		s.logger.Warn("both copies of the folder's head were damaged, and are made again from the names of its files")
 	}
-	return format.Head{Secret: format.NewID(), First: 1, Last: 1, Base: 1, Line: lineOf(files)}, s.checkUnused(sizes, files)
+	head := newHead()
+	head.Line = lineOf(files)
+	return head, s.checkUnused(sizes, files)
 }
+
+func newHead() format.Head { return format.Head{Secret: format.NewID(), First: 1, Last: 1, Base: 1} }
 
 // lineOf finds a line of starts that leads to all of some files. There is none if two logs have one place.
 func lineOf(files []segment.File) (line []format.Start) {
@@ -97,6 +101,7 @@ func (s *Store) startAgain() {
 		line = line[:len(line)-1]
 	}
 	s.head.Line = append(slices.Clip(line), format.Start{ID: format.NewID(), Segment: s.open().Segment, From: s.End()})
+	s.starts[s.start()] = true
 	var files []segment.File
 	for _, g := range s.segments {
 		files = append(files, g.files()...)

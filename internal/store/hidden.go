@@ -5,10 +5,13 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/identity"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
 
@@ -22,6 +25,9 @@ type hiding struct {
 	folder vfs.Folder
 	logger *slog.Logger
 	warned bool
+
+	mountedOver func() bool
+	founding    bool // the path had no node's folder, and has yet to get a whole one
 }
 
 // hidden reports whether the path leads to the folder no longer.
@@ -48,7 +54,8 @@ func (h *hiding) after(sync func() error) func() error {
 }
 
 func (h *hiding) copyOwn() error {
-	if _, err := os.Stat(filepath.Join(h.dir, format.HeadName)); err != nil {
+	h.founding = h.founding || isVacant(h.dir) && h.mountedOver()
+	if _, err := os.Stat(filepath.Join(h.dir, format.HeadName)); err != nil && !h.founding {
 		return err
 	}
 	to, err := vfs.Lock(h.dir)
@@ -61,22 +68,63 @@ func (h *hiding) copyOwn() error {
 		return err
 	}
 	sizes, err := h.folder.List()
+	if err == nil && h.founding {
+		err = h.found(to, sizes)
+	}
+	if err != nil {
+		return err
+	}
 	for text, size := range sizes {
-		if name, ok := format.ParseName(text); !ok || name.Shelf != format.Own || size <= theirs[text] {
-			continue
+		if name, ok := format.ParseName(text); ok && name.Shelf == format.Own && size > theirs[text] {
+			err = errors.Join(err, h.copy(to, text, size))
 		}
-		failed := vfs.Replace(to, text, func(w io.Writer) error {
-			from, err := h.folder.Read(text)
-			if err != nil {
-				return err
-			}
-			defer from.Close()
-			_, err = io.Copy(w, io.NewSectionReader(from, 0, size))
-			return err
-		})
-		err = errors.Join(err, failed)
 	}
 	return err
+}
+
+// found makes a folder with the node's keys, and no history.
+func (h *hiding) found(to vfs.Folder, sizes map[string]int64) error {
+	for _, name := range slices.Sorted(maps.Keys(sizes)) {
+		if identity.IsName(name) {
+			if err := h.copy(to, name, sizes[name]); err != nil {
+				return err
+			}
+		}
+	}
+	err := newHead().Write(to)
+	h.founding = err != nil
+	return err
+}
+
+func (h *hiding) copy(to vfs.Folder, name string, size int64) error {
+	return vfs.Replace(to, name, func(w io.Writer) error {
+		from, err := h.folder.Read(name)
+		if err != nil {
+			return err
+		}
+		defer from.Close()
+		_, err = io.Copy(w, io.NewSectionReader(from, 0, size))
+		return err
+	})
+}
+
+// isVacant reports whether a path leads to nothing, or to what a new disk has.
+func isVacant(dir string) bool {
+	entries, err := os.ReadDir(dir)
+	return errors.Is(err, fs.ErrNotExist) || err == nil && !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" })
+}
+
+// passesOntoAnotherDisk tells a mount from a folder that was moved or wiped, and from a disk that was unmounted.
+// In those cases nobody wants the key at the path.
+func (h *hiding) passesOntoAnotherDisk() bool {
+	passed := false
+	for dir := h.dir; ; dir = filepath.Dir(dir) {
+		if info, err := os.Stat(dir); err == nil && vfs.Device(info) == vfs.Device(h.opened) {
+			return passed
+		} else if passed = passed || err == nil; filepath.Dir(dir) == dir {
+			return false
+		}
+	}
 }
 
 // watchPath follows the opening of a real folder.
@@ -84,6 +132,7 @@ func (s *Store) watchPath(dir string) {
 	dir, _ = filepath.Abs(dir) // or else Stat fails
 	if opened, err := os.Stat(dir); err == nil {
 		s.hiding = &hiding{dir: dir, opened: opened, folder: s.folder, logger: s.logger}
+		s.hiding.mountedOver = s.hiding.passesOntoAnotherDisk
 	}
 }
 

@@ -47,3 +47,27 @@ func TestEarlierCopyUnderALateMountCutsNoFileShort(t *testing.T) {
 		t.Errorf("the disk had %d bytes of own messages, and has %d", had, info.Size())
 	}
 }
+
+func TestSOSOutliveTheLateMountOfADiskWithNoFolder(t *testing.T) {
+	for _, mounted := range []bool{true, false} {
+		dir, own := filepath.Join(t.TempDir(), "data"), ownSOS(0, 4)
+		must(t, os.Rename(realFolder(t, flooded()), dir))
+		p := openReal(t, dir, 0)
+		p.savesAll(own[:2])
+		if must(t, os.Rename(dir, dir+".hidden")); mounted {
+			p.store.hiding.mountedOver = always
+		}
+		p.savesAll(own[2:])
+		if must(t, p.store.Close()); !mounted {
+			if !isVacant(dir) {
+				t.Error("a folder that was moved has left its key at the old path")
+			}
+			continue
+		}
+		next := openReal(t, dir, 0).store
+		if checkHolds(t, next, own); !next.IsIdentity(ownOrigin) {
+			t.Error("the node has another key")
+		}
+		must(t, next.Close())
+	}
+}

@@ -68,6 +68,12 @@ func TestFullFolderKeepsTheNewestTheSOSItsOwnAndALot(t *testing.T) {
 	if status, sos := heldShare(s, oldest, message.Status), heldShare(s, oldest, message.SOS); sos < 0.03 || sos < 4*status || sos > 0.3 {
 		t.Errorf("of the oldest, it holds %.3f of status and %.3f of SOS", status, sos)
 	}
+	for _, m := range slices.Concat(older, oldest) { // which says exactly what those shares only bound
+		sos := m.Kind() == message.SOS
+		if right := m.Key.UnixSeconds()-floodStart < 200; right && retention.Lot(s.head.Secret).Draws(s.steady, m.Key.Tag, sos) && !s.Holds(m.Key) {
+			t.Fatal("a message that it drew by lot is gone")
+		}
+	}
 
 	stats := s.Stats()
 	if perMessage := float64(s.ledgerBytes) / float64(len(all)); perMessage > 21 || !stats.Full || stats.Refusing || stats.GivenUp+stats.Messages != len(all) {

@@ -4,12 +4,16 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/inbox"
+	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/vfs/memfs"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
@@ -66,4 +70,70 @@ func TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone(t *testing.T) 
 		return s.GivenUp(0, s.End())
 	}
 	shows(t, lacking(true)-lacking(false), "damaged messages count as given up")
+}
+
+func TestKnownBugWhatAFullDiskCostIsNotFetchedAgain(t *testing.T) {
+	all, folder := flood(4000, 200, 300), flooded()
+	p := newPhone(t, mustOpen(t, folder))
+	p.endure(all[:3000], 7)
+	folder.Capacity = folder.Used()
+	for some := range slices.Chunk(all[3000:], 50) {
+		p.endure(some, 7)
+		upkeep(p.store, 1)
+	}
+	folder.Capacity = 0
+	upkeep(p.store, 2*quotaRounds)
+	p.insist(all)
+	shows(t, len(all)-len(heldBy(p.store, all)), "messages are not held, though there is room and a neighbour has them")
+}
+
+func TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart(t *testing.T) {
+	folder := goOn(t, flooded(), 1<<20, flood(3000, 200, 300))
+	failReads(folder, filesOn(folder, format.Keys)[0], 0, math.MaxInt64, always)
+	var late time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		openLimited(t, folder, 1<<20)
+		late = time.Since(began) - 30*time.Second
+	})
+	shows(t, int(late/time.Second), "seconds more than 30")
+}
+
+// One sync would be in time.
+func TestKnownBugSaveWaitsForTwoSlowSyncs(t *testing.T) {
+	var late time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		folder := flooded()
+		p := newPhone(t, mustOpen(t, folder))
+		p.savesAll(ownSOS(0, 1))
+		folder.Fault = func(op memfs.Op, _ string, _, _ int64) error {
+			if op == memfs.Sync {
+				time.Sleep(3 * time.Second)
+			}
+			return nil
+		}
+		began := time.Now()
+		p.save(ownSOS(1, 1)[0])
+		late = time.Since(began) - 5*time.Second
+	})
+	shows(t, int(late/time.Second), "seconds more than 5")
+}
+
+func TestKnownBugListedIDsThatTheNodeNeverHadLowerGivenUp(t *testing.T) {
+	const limit, listed = 300 << 10, 100
+	all := slices.DeleteFunc(flood(20_000, 200, 20), isOwn)
+	sound := goOn(t, flooded(), limit, all)
+	givenUp := func(has []*message.Message) int {
+		p := newPhone(t, openLimited(t, sound.Copy(), limit))
+		var list []message.ID
+		for _, m := range has {
+			list = append(list, m.ID)
+		}
+		must(t, p.keeper.Resume(inbox.Receipt{1}, list))
+		p.flush()
+		p.drain()
+		return p.givenUp
+	}
+	latest := heldBy(openLimited(t, sound.Copy(), limit), all)
+	shows(t, givenUp(latest)-givenUp(slices.Concat(latest, course(9, listed))), "messages that the application has missed are not counted")
 }

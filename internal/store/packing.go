@@ -109,7 +109,7 @@ func (s *Store) beginPacking() {
 				s.purgeFrom = s.round + briefRounds
 			}
 		})
-	case s.closing || s.failures > 0:
+	case s.closing || s.failures > 0 && !s.blanks.short():
 	case s.packed.Leftovers > kept && s.packsSaid:
 		s.aside(gathering, func() error { return packs.Release(kept) }, func(error) { s.freedInodes() })
 	case len(small) >= batch && s.packed.Leftovers <= kept:
@@ -127,7 +127,7 @@ func (s *Store) pack(small []*part) {
 			names, bytes = append(names, p.Name), more
 		}
 	}
-	var more int64 // of other packs
+	var more int64                                                                                  // of other packs
 	if len(names) < 2 || s.justStarted() && !s.blanks.short() && s.usedBytes()+bytes > s.target() { // a start pushes no message out
 		return
 	} else if s.blanks.short() {

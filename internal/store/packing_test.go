@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -199,5 +200,45 @@ func TestEarlierReleasesSmallFilesArePackedAndItsStartPushesNothingOut(t *testin
 	upkeep(s, 3)
 	if checkHolds(t, s, own); len(filesOn(folder, format.Own)) > 25 {
 		t.Errorf("%d files are left", len(filesOn(folder, format.Own)))
+	}
+}
+
+func TestSoundFileThatIsRestoredReplacesADamagedOneInAPack(t *testing.T) {
+	t.Parallel()
+	own := ownSOS(0, 60)
+	earlier := packed(t, flooded(), own[:10])
+	name, folder := filesOn(earlier, format.Own)[0], earlier.Copy()
+	flip(folder, name, 100, 101)
+	for _, name := range slices.Concat(filesOn(folder, format.Log), filesOn(folder, format.Spare)) {
+		folder.Delete(name)
+	}
+	folder = packed(t, folder, own[10:])
+	folder.Put(name, earlier.Bytes(name))
+	s := openLimited(t, folder, packedLimit)
+	upkeep(s, 10)
+	checkHolds(t, s, own)
+}
+
+func TestLogsThatGoOnADiskWithNoInodesAreNoDamageAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	folder := inBlocks(goOn(t, flooded(), 0, flood(2500, 200, 300)))
+	for i := range 4 { // the others have been used
+		folder.Put(blankName(i), nil)
+	}
+	var cut *memfs.Folder
+	logs := len(filesOn(folder, format.Log))
+	folder.Fault = func(op memfs.Op, name string, _, _ int64) error {
+		if cut == nil && len(filesOn(folder, format.Log)) < logs {
+			cut = folder.Copy()
+		}
+		if op == memfs.Open && !slices.Contains(folder.Names(), name) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	upkeep(openLimited(t, folder, packedLimit), 3)
+	s := mustOpen(t, cut)
+	if upkeep(s, 30); s.Stats().Damaged > 0 {
+		t.Errorf("it says %+v", s.Stats())
 	}
 }

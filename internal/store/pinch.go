@@ -24,7 +24,7 @@ type pinch struct {
 	quotaAt moment
 	reached int64 // the least that the folder and the free room have come to since
 
-	firstRefusal, lastRefusal int // in seconds
+	firstRefusal, lastRefusal, askedIn int // in seconds
 
 	pinched      bool // the limit is waiting to fall
 	pinchedIn    int  // the second
@@ -33,6 +33,9 @@ type pinch struct {
 
 // noteQuota follows a write that the disk had no room for.
 func (s *Store) noteQuota() {
+	if s.group != nil && s.group.asks > 0 { // which may have taken the room itself
+		return
+	}
 	if s.lastRefusal = s.seconds; s.quota == 0 {
 		s.firstRefusal = s.seconds
 	}
@@ -53,6 +56,16 @@ func (s *Store) limitByQuota(free int64, known bool) retention.Limit {
 		return retention.Unlimited
 	}
 	return retention.Limit(s.quota)
+}
+
+// roomToAskFor is how much the next sync is to ask the disk for, to learn that a quota has been lifted. It is zero for most.
+func (s *Store) roomToAskFor() int64 {
+	bytes := max(s.quota-s.diskBytes(), 0) + s.quota/4
+	if s.quota == 0 || s.askedIn == s.seconds || s.said.known && s.said.bytes < bytes {
+		return 0
+	}
+	s.askedIn = s.seconds
+	return bytes
 }
 
 // canWait reports whether the reserve has room for the owner's SOS meanwhile.

@@ -173,7 +173,7 @@ func (s *Store) dropUnmissed(replayed *ledger.Table) {
 }
 
 func (s *Store) endReplay(g *stock, got segment.Replayed, reader *segment.Reader) {
-	g.Summary = got.Summary
+	g.Summary, g.replayed = got.Summary, true
 	for _, p := range g.parts {
 		if p.dead = reader.Dead[p.Name]; p.Shelf == format.Log {
 			p.endAt(g.LogBytes)

@@ -22,7 +22,7 @@ func (s *Store) noteTails() {
 		for _, p := range g.parts {
 			if p.Shelf == format.Log && p.torn > int64(format.HeadBytes+message.OverheadBytes) { // and so more than its last seal
 				s.strays = append(s.strays, &stray{File: segment.File{Name: p.Name, Bytes: p.size()}, tail: true, from: p.Bytes, read: p.Bytes})
-			} else if p.hasCalls() && p.Shelf < format.Spare && g.MeantFor(p.Shelf) == 0 && p.Bytes > 0 {
+			} else if p.hasCalls() && p.Shelf < format.Spare && (g.replayed || g.MeantFor(p.Shelf) == 0) && p.Bytes > 0 {
 				s.strays = append(s.strays, &stray{File: p.File, tail: true})
 			}
 		}
@@ -93,7 +93,10 @@ func (s *Store) takeBack(files []segment.File) []segment.File {
 			continue
 		}
 		before := len(s.between(0, number))
-		if before > 0 {
+		// A start that missed the files may have used their numbers again, and for the same messages.
+		if g.To > s.segments[before].From {
+			continue
+		} else if before > 0 {
 			g.Written = s.segments[before-1].Written
 		}
 		s.segments, s.runs[at].lacksSummary = slices.Insert(s.segments, before, g), true

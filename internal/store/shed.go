@@ -45,6 +45,11 @@ func (s *Store) litterBytes() (bytes int64) {
 	return bytes
 }
 
+// isLitter reports whether a file is about to be deleted, so that its name must not be used.
+func (s *Store) isLitter(name format.Name) bool {
+	return slices.ContainsFunc(s.litter, func(l litter) bool { return l.name == name.String() })
+}
+
 // turn orders a segment's files, so that a copy outlives what it is a copy of, and SOS outlive status.
 func (p *part) turn() int {
 	switch {
@@ -141,8 +146,7 @@ func (s *Store) shed() {
 		files, parts := s.describe()
 		victim := s.victim(files, parts)
 		if victim < 0 {
-			if waiting := s.unmended(); len(waiting) > 0 { // nothing else can make that room
-				waiting[0].mendBy = 0
+			if s.stopMending() {
 				continue
 			}
 			if p := s.earlyCopy(); p != nil && s.starved {
@@ -173,6 +177,16 @@ func (s *Store) shed() {
 		}
 		s.giveUp(going...)
 	}
+}
+
+// stopMending lets a log go that has waited for room, since nothing else can make that. It reports whether there was one.
+func (s *Store) stopMending() bool {
+	waiting := s.unmended()
+	if len(waiting) == 0 || s.headDue && !s.starved {
+		return false
+	}
+	waiting[0].mendBy = 0
+	return true
 }
 
 func (s *Store) giveUp(files ...*part) {
@@ -226,6 +240,7 @@ func (s *Store) discard(g *stock, p *part) {
 	g.suspected = g.suspected || slices.ContainsFunc(g.parts, func(p *part) bool { return len(p.holes) > 0 })
 	if len(g.parts) == 0 {
 		s.segments = slices.DeleteFunc(s.segments, func(o *stock) bool { return o == g })
+		s.noteFileless(g)
 	}
 	s.forgetTail(g.To)
 	s.reshaped()

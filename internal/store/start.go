@@ -67,9 +67,10 @@ func (s *Store) load() error {
 	s.half, s.reserve = s.head.Limit, sizes[reserveName]
 	_, s.spentNoted = sizes[format.SpentName]
 	_, s.mixed = sizes[mixedName]
+	s.noteMeasured(files)
 	foreign := s.placeFiles(files)
 	s.head.Line, s.headDue = append(s.head.Line, format.Start{ID: format.NewID(), Segment: s.open().Segment, From: unknownCursor}), true
-	s.named = s.start()
+	s.named, s.starts[s.start()], s.firstOwn = s.start(), true, s.open().Segment
 	s.reshaped()
 	s.strays = straysOf(foreign) // which the limit must not take for another program's files
 	s.reviewLimit()
@@ -140,6 +141,9 @@ func (s *Store) placeFiles(files []segment.File) (foreign []segment.File) {
 				unplaced(f)
 			}
 			delete(stocks, number)
+		} else if log := g.part(format.Log); log != nil && g.sealed && g.LogBytes == 0 && g.From < g.To { // its keys were made without it
+			unplaced(log.File)
+			s.remove(g, log)
 		}
 	}
 	stockOf(end)
@@ -346,7 +350,12 @@ func (s *Store) expectFiles() {
 		}
 		s.noteGivenUp(g)
 	}
-	s.segments = slices.DeleteFunc(s.segments, func(g *stock) bool { return len(g.parts) == 0 && g.sealed })
+	s.segments = slices.DeleteFunc(s.segments, func(g *stock) bool {
+		if len(g.parts) == 0 && g.sealed {
+			s.noteFileless(g)
+		}
+		return len(g.parts) == 0 && g.sealed
+	})
 }
 
 // recall reads the own messages and the orders.
@@ -391,7 +400,7 @@ func (s *Store) recallFile(g *stock, p *part, retries *patience) {
 	} else if len(found) == 0 { // an audit notes the order once any of its files can be read
 		g.suspected = true
 	}
-	if strays || !whole && p.Shelf == format.Own || mayBeLonger(p.File) { // as when a copy reached it after its log
+	if strays || !whole && p.Shelf == format.Own || p.Shelf == format.Own && mayBeLonger(p.File) { // as when a copy reached it after its log
 		s.strays = append(s.strays, &stray{File: p.File})
 	}
 }

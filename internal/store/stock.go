@@ -12,12 +12,13 @@ import (
 // stock is what the folder has of one segment.
 type stock struct {
 	format.Summary
-	parts   []*part // the log first, and the orders in order
-	shelves format.Shelves
-	sealed  bool                     // a file of keys covers it
-	owed    int64                    // bytes that sealing it will take
-	lost    [format.Copies + 2]int32 // of Counts, and then those that it does not count
-	bare    bool                     // its seal is to make no copies, for want of room
+	parts    []*part // the log first, and the orders in order
+	shelves  format.Shelves
+	sealed   bool                     // a file of keys covers it
+	owed     int64                    // bytes that sealing it will take
+	lost     [format.Copies + 2]int32 // of Counts, and then those that it does not count
+	replayed bool                     // so its log alone has said where it ends
+	bare     bool                     // its seal is to make no copies, for want of room
 	trouble
 }
 

@@ -80,6 +80,7 @@ type Store struct {
 	passing
 	mending
 	wording
+	overlooking
 	orders []heldOrder
 	offer  offer
 	gap    inbox.Gap // that the latest batch reported, and its application may be reading
@@ -180,6 +181,7 @@ func (s *Store) Maintain() {
 	s.resting, s.mayBegin = [lanes]bool{}, true
 	s.restless = s.restless || s.failures > 0
 	s.reviewReads()
+	s.retryRenewing()
 	s.reviewRuns()
 	s.reviewPath()
 	s.scrub()

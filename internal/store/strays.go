@@ -58,17 +58,8 @@ func (s *Store) revisit(g *stock) {
 	}
 }
 
-// mayBeLonger reports whether the size of a file of own messages may be only the start's guess.
-func mayBeLonger(f segment.File) bool { return f.Shelf == format.Own && f.Bytes == vfs.GuessedBytes }
-
-// sizeOf is zero for a file that cannot be opened.
-func sizeOf(folder vfs.Folder, name format.Name) (bytes int64) {
-	if file, err := folder.Read(name.String()); err == nil {
-		defer file.Close()
-		bytes, _ = file.Size()
-	}
-	return bytes
-}
+// mayBeLonger reports whether the size of a file may be only the start's guess.
+func mayBeLonger(f segment.File) bool { return f.Bytes == vfs.GuessedBytes }
 
 func (s *Store) beginAdoption() {
 	at := slices.IndexFunc(s.strays, func(f *stray) bool { return !f.finished() })
@@ -85,7 +76,8 @@ func (s *Store) beginAdoption() {
 	handed, first, unscanned := f.handed, f.from, f.tail && f.handed == nil
 	s.aside(adopting, func() error {
 		if mayBeLonger(file) {
-			to = max(to, sizeOf(reader.Folder, file.Name))
+			bytes, _ := vfs.SizeOf(reader.Folder, file.String())
+			to = max(to, bytes)
 			file.Bytes = to
 		}
 		if unscanned {

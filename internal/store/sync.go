@@ -18,6 +18,8 @@ const (
 	keptTailBytes = 192 << 10
 	// mostOpenEntries bounds the memory that the open segment's part of the ledger takes.
 	mostOpenEntries = 32 << 10
+	// After deadSyncs have failed in a row, the next goes to new files.
+	deadSyncs = 3
 	// sealedKeyBytes is what a message takes in the ledger, with its sender's time.
 	sealedKeyBytes = 26
 )
@@ -39,6 +41,7 @@ type writer struct {
 	undone    bool         // such a sync may have written the next numbers; see startAgain
 	failures  int          // of syncs, in a row
 	restless  bool         // the store has written something of its own accord since the last began
+	closeFrom uint64       // it is due once the segment ends at this number or later, unless that is zero
 	closeDue  bool         // for the open segment, whatever its size
 }
 
@@ -99,7 +102,7 @@ func (s *Store) BeginSync() func() error {
 }
 
 func (s *Store) beginSync() func() error {
-	if s.undone && s.next > s.synced.next {
+	if s.undone && s.next > s.synced.next || s.logIsDead() {
 		s.startAgain()
 	}
 	g := &group{foundFiles: &s.found, records: s.pending, spoilt: s.spoilt, reserve: s.reserve, after: s.homeWritten}
@@ -124,12 +127,20 @@ func (s *Store) beginSync() func() error {
 	g.log, g.own, g.marks, g.ownSOS = s.appending[0], s.appending[1], marks, ownSOS
 	if g.mayUseReserve = (ownSOS || g.marks) && !others; ownSOS { // so that what is saved can be handed over
 		g.keptReserve = s.wantedReserve() / 4
+	} else {
+		g.asks = s.roomToAskFor()
 	}
 	insists := g.mayUseReserve && (ownSOS || !s.headDue)
 	if g.sheds = insists && s.maySpare(); insists && !g.sheds {
 		g.pinned = s.pinnedFiles()
 	}
 	return g.sync
+}
+
+// logIsDead reports whether the open segment's log has failed from its first write on, so that closing it is no way out.
+func (s *Store) logIsDead() bool {
+	log := s.appending[0]
+	return s.failures >= deadSyncs && !s.syncsFull && s.open().LogBytes == 0 && log != nil && log.stale
 }
 
 // unsynced says what has been written since the last good sync.
@@ -143,7 +154,11 @@ func (s *Store) unsynced() (ownSOS, marks, others bool) {
 
 // EndSync takes the result of the sync. After an error, every write since the last good sync is forgotten.
 func (s *Store) EndSync(err error) {
-	if s.endSync(err); s.pinched {
+	granted := s.group.granted
+	if s.endSync(err); granted {
+		s.quota = 0
+	}
+	if s.pinched || granted {
 		s.reviewLimit()
 	}
 	s.Tidy()
@@ -177,6 +192,9 @@ func (s *Store) endSync(err error) {
 	s.mayBegin = s.mayBegin || g.packed != s.packsSaid
 	s.named, s.packsSaid, s.blanks.tries = s.start(), g.packed, 0
 	s.mayBegin = s.mayBegin || s.headDue // for which chores have waited
+	if s.headDue {
+		defer s.retryRenewing()
+	}
 	open := s.open()
 	s.synced, s.failures, s.passedInSync, s.headDue = g.moment, 0, nil, false
 	open.To, open.Written = g.next, g.state.Written
@@ -237,7 +255,7 @@ func (s *Store) rollBack(cause error) {
 	s.ledgerChanged()
 	s.restless = false // until the next round of upkeep
 	// A sector at the end of the log may be dead.
-	s.closeDue = s.closeDue || s.failures >= 3 && !vfs.IsFull(cause)
+	s.closeDue = s.closeDue || s.failures >= deadSyncs && !vfs.IsFull(cause)
 }
 
 func (s *Store) syncNow() error {
@@ -258,7 +276,7 @@ func (s *Store) closeIfDue() {
 	if s.blanks.short() { // each segment needs new files
 		most = int64(s.steady) / 8
 	}
-	if s.closeDue || max(s.open().LogBytes, s.open().owed/2) >= most || s.ledger.Committed() >= mostOpenEntries {
+	if s.closeDue || s.open().From < s.closeFrom && s.closeFrom <= s.open().To || max(s.open().LogBytes, s.open().owed/2) >= most || s.ledger.Committed() >= mostOpenEntries {
 		s.closeSegment()
 	}
 }

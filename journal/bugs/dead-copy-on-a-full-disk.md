@@ -4,7 +4,7 @@
 
 **Cause.** A copy that cannot be read is written again before its log goes. If the disk had no room for that, the log went at once. Only a copy that was readable and damaged had other files go first.
 
-**Fix.** Others go first for this one too, once, for up to five seconds. It is tried again after each deletion.
+**Fix.** Others go first for this one too, once, for up to five seconds. It is tried again after each deletion and each second, also if it had failed for another reason, or the head could not be written.
 
 **Test.** `TestCopyWithADeadSectorIsWrittenAgainThoughTheDiskIsFull`.
 

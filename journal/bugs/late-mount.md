@@ -18,4 +18,18 @@
 
 **Test.** `TestSOSThatAreSavedUnderALateMountAreFoundByTheNextStart`.
 
-**Cost.** One `stat` for each such sync. That run still signs with the hidden folder's key. If the disk has no node's folder yet, nothing is copied.
+**Cost.** One `stat` for each such sync.
+
+## A disk with no folder yet got no copies
+
+**Found by** the model that made that fix.
+
+**Fix.** If the path now passes onto another disk, and leads to nothing or to an empty folder, the node makes a folder there with its keys. It does not for a folder that was moved or wiped, or a disk that was unmounted, since nobody wants the key there.
+
+**Test.** `TestSOSOutliveTheLateMountOfADiskWithNoFolder`.
+
+**Cost.** Settings and others' messages stay in the hidden folder. Windows does not say which disk a folder is on.
+
+## What is left
+
+If the disk has a folder, that run signs with the hidden folder's key, which the next start lacks (`TestKnownBugCallsFromUnderALateMountHaveAKeyThatIsGone`). To leave it there as a former key was read through, and not built: a first former key also becomes the folder's first key.

@@ -10,4 +10,14 @@
 
 **Cost.** Orders can take that 1/128 from own messages.
 
-**What is left.** A model tester (`full_node_orders`) filled a node of 10 MB until it refused its own SOS. It took twelve notices of 5 KB, part of the next, and none of the fourteenth. That is open, and has no test.
+## A wholly full node stopped taking them
+
+**Found by** a model tester (`full_node_orders`). A node of 10 MB took twelve notices of 5 KB, part of the next, and none of the fourteenth.
+
+**Cause.** The orders stayed in the open log, which was never closed, and used up the room of marks.
+
+**Fix.** Such an order closes its segment, so that its log goes.
+
+**Test.** `TestNodeThatIsFullOfItsOwnGoesOnTakingOrders`.
+
+**Cost.** A seal for each sync of them. The node keeps the best 1/128 of its limit, so the script, which leaves more than 78 KB in force, still finds the oldest missing or in part.

@@ -10,4 +10,4 @@
 
 **Wrong guess.** They also seemed to be handed over twice. The script had left out its receipt.
 
-**What is left.** Others' messages in such files come from neighbours, or at the next start. The application may have to resume its inbox.
+Others' messages in such files [come back too](overlooked-files.md). The application may have to resume its inbox.

@@ -343,6 +343,17 @@ func (l *life) checkSaved() {
 	}
 }
 
+// checkUnpacked goes by ids, since either history may have had a twin first.
+func (l *life) checkUnpacked() {
+	for _, m := range l.unpacked {
+		if l.everShort {
+			return
+		} else if l.counts["message kept by an unpacking"]++; l.store.Find(m.ID) == nil {
+			l.fail("%s was in a sound file after an unpacking, and is lost", name(m))
+		}
+	}
+}
+
 // ownBytes is about what the node may never give up.
 func (l *life) ownBytes() (total int64) {
 	own := map[message.ID]bool{}
@@ -410,6 +421,7 @@ func (l *life) checkRecovered() {
 	l.quiet, l.filled = true, false
 	l.await("the reading of history", l.checkAll)
 	l.disk.watch(l.checkSaved)
+	l.disk.watch(l.checkUnpacked)
 	if l.limit > 0 && l.ownBytes() < l.limit/2 {
 		if l.size() > l.limit {
 			l.fail("the folder stays at %d, over its limit of %d", l.size(), l.limit)

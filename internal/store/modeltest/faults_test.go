@@ -165,13 +165,14 @@ func (l *life) setClock() {
 	l.skew, l.wrongClocks = pick[time.Duration](l, -2e5, -1, 0, 1, 2e5)*time.Hour, true
 }
 
+func hasOwn(name string) bool { return strings.HasPrefix(name, "own.") || pack.IsName(name) }
+
 // damage spoils part of one file, or makes a sector of it unreadable for good.
 func (l *life) damage(dead bool) {
 	if l.harmed || !l.runUntil(time.Second, func() bool { return !l.syncing }) {
 		return
 	}
 	file := pick(l, l.disk.Names()...)
-	hasOwn := func(name string) bool { return strings.HasPrefix(name, "own.") || pack.IsName(name) }
 	if hasOwn(file) { // no store can take back the deletion of a copy that is under way
 		l.run(max(time.Until(l.disk.spell.until), 0) + 4*time.Second)
 	}
@@ -250,6 +251,8 @@ type backup struct {
 	left           []string            // to be copied
 	links          map[string]vfs.File // of a snapshot, which go on changing with the node's
 	harmed, shaken bool
+	// lacksOwn says that it has missed a file which was packed to get an inode back. That cannot wait for a copy.
+	lacksOwn bool
 }
 
 func (l *life) beginCopy() {
@@ -279,12 +282,23 @@ func (l *life) copySome(count int) {
 			l.counts["file missed by a copy"]++
 			b.expose()
 			b.harmed, b.shaken = true, true
+			b.lacksOwn = b.lacksOwn || l.everNoInodes && hasOwn(file)
 		}
 	}
 	if len(b.left) == 0 {
-		b.admit(l.model)
+		if b.admit(l.model); b.lacksOwn {
+			b.dropUncopied()
+		}
 		l.backups, l.copying = append(l.backups, b), nil
 	}
+}
+
+func (b *backup) dropUncopied() {
+	var all []byte
+	for _, name := range b.files.Names() {
+		all = append(all, b.files.Bytes(name)...)
+	}
+	b.saved = slices.DeleteFunc(b.saved, func(m *message.Message) bool { return !bytes.Contains(all, m.Raw) })
 }
 
 func (l *life) finishCopy() {
@@ -346,6 +360,20 @@ func (l *life) unpack(b *backup, over bool) {
 	for _, m := range b.saved {
 		if !slices.Contains(l.saved, m) {
 			l.saved = append(l.saved, m)
+		}
+	}
+	found := map[string]bool{}
+	for _, text := range l.disk.Names() {
+		if name, ok := format.ParseName(text); ok && name.Shelf <= format.Piece {
+			data := l.disk.Bytes(text)
+			for r := range name.Scan(func(b []byte, from int64) int { return copy(b, data[from:]) }, 0, int64(len(data))) {
+				found[string(r.Payload)] = true
+			}
+		}
+	}
+	for _, e := range slices.Concat(under.history, b.history) {
+		if e.m != nil && !e.exposed && found[string(e.m.Raw)] {
+			l.unpacked = append(l.unpacked, e.m)
 		}
 	}
 }

@@ -48,11 +48,12 @@ type life struct {
 	backups []*backup
 	copying *backup
 
-	local     bool // it has the localSteps too
-	block     int64
-	hidden    bool      // some shortage has not shown in the disk's free room
-	shortages int       // so far
-	roomyFrom time.Time // when the store must have noticed that the latest is over, or zero
+	local        bool // it has the localSteps too
+	block        int64
+	everNoInodes bool
+	hidden       bool      // some shortage has not shown in the disk's free room
+	shortages    int       // so far
+	roomyFrom    time.Time // when the store must have noticed that the latest is over, or zero
 
 	own        ed25519.PublicKey
 	limit      int64

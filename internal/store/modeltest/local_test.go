@@ -2,12 +2,14 @@ package modeltest
 
 import (
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/pack"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
@@ -21,10 +23,41 @@ var localSteps = []step{
 		l.cast(spell{name: "failed stat", ops: []memfs.Op{memfs.Stat, memfs.Open}, err: syscall.EIO})
 		l.restart()
 	}},
+	{"files overlooked by a start", 1, false, (*life).overlookFiles},
 	{"unwritable file", 1, false, (*life).spoilLog},
 	{"no inodes", 1, false, (*life).useUpInodes},
 	{"claim", 2, false, (*life).claimRoom},
 	{"scattered sends", 2, false, (*life).sendScattered},
+}
+
+// overlookFiles has some files of messages away during a start. What was saved is owed again once they are back.
+func (l *life) overlookFiles() {
+	if l.harmed || l.crashes || l.pinned {
+		return
+	}
+	l.stop()
+	saved, away := slices.Clone(l.saved), map[string][]byte{}
+	for _, text := range l.disk.Names() {
+		if name, ok := format.ParseName(text); (ok && name.Shelf <= format.Piece || pack.IsName(text)) && l.oneIn(3) {
+			away[text] = l.disk.Bytes(text)
+			l.disk.Delete(text)
+		}
+	}
+	l.note("away are %v", slices.Sorted(maps.Keys(away)))
+	l.harm()
+	l.start()
+	l.run(l.upTo(pick(l, time.Second, time.Minute)))
+	l.disk.set(func() { l.disk.Capacity, l.disk.Inodes = max(l.disk.Capacity, roomyDisk), 0 })
+	for text, data := range away {
+		l.disk.Put(text, data)
+	}
+	l.harm()
+	l.saved, l.withinLimit = saved, false
+	l.makeRoom()
+	l.run(140 * time.Second)
+	l.await("the reading of history", l.checkAll)
+	l.disk.watch(l.checkSaved)
+	l.restart() // since only a start counts and deletes a file that has no place
 }
 
 // spoilLog has the latest log fail every sync from now on. That may cost a send, but not the next few.
@@ -41,7 +74,7 @@ func (l *life) spoilLog() {
 func (l *life) useUpInodes() {
 	free := l.random.IntN(4)
 	l.disk.set(func() { l.disk.Inodes = len(l.disk.Names()) + free })
-	l.filled, l.hidden = true, true
+	l.filled, l.hidden, l.everNoInodes = true, true, true
 	l.runShort()
 }
 

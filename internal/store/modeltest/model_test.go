@@ -40,6 +40,8 @@ type model struct {
 	// strays were written once, and are no part of history. They may return, since a file may have them.
 	strays map[message.Key]bool
 	saved  []*message.Message
+	// unpacked are others' messages that some file had after an unpacking. Unless room runs short, they must come back.
+	unpacked []*message.Message
 }
 
 func (m model) clone() model {
@@ -125,7 +127,7 @@ func (m *model) mostUnseen() (count int) {
 }
 
 func (m *model) expose() {
-	m.exposedTo = max(m.durable, m.end())
+	m.exposedTo, m.unpacked = max(m.durable, m.end()), nil
 	for i := range m.history {
 		m.history[i].exposed, m.history[i].spared = true, false
 	}

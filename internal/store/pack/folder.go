@@ -3,7 +3,6 @@ package pack
 import (
 	"bytes"
 	"errors"
-	"hash/crc32"
 	"io"
 	"maps"
 	"slices"
@@ -22,11 +21,13 @@ type Folder struct {
 	vfs.Folder
 	changing chan struct{} // held, across calls on the disk, by whatever changes a file of own messages
 
-	mu        sync.Mutex
-	members   map[string]Member
-	counts    map[string]int // of the entries of each pack, whether or not they are still members
-	leftovers []leftover     // the oldest first
-	stale     bool           // some entries may not be members
+	mu          sync.Mutex
+	members     map[string]Member
+	counts      map[string]int   // of the entries of each pack, whether or not they are still members
+	bytes       map[string]int64 // of each pack
+	leftovers   []leftover       // the oldest first
+	memberBytes int64
+	stale       bool // some entries may not be members
 }
 
 type leftover struct {
@@ -36,7 +37,7 @@ type leftover struct {
 
 // Over takes over a folder. It shows no member until Load.
 func Over(folder vfs.Folder) *Folder {
-	return &Folder{Folder: folder, changing: make(chan struct{}, 1), members: map[string]Member{}, counts: map[string]int{}}
+	return &Folder{Folder: folder, changing: make(chan struct{}, 1), members: map[string]Member{}, counts: map[string]int{}, bytes: map[string]int64{}}
 }
 
 func (d *Folder) lock() (unlock func()) {
@@ -49,9 +50,19 @@ func (d *Folder) change() (done func()) {
 	return func() { <-d.changing }
 }
 
-// Load takes in one pack, before the folder is used. sizes are those of the files beside it. Where a restore has left
-// several files of one name, the longest that is sound counts.
+// Knows reports whether a pack has been loaded, or made.
+func (d *Folder) Knows(name string) bool {
+	defer d.lock()()
+	return d.counts[name] > 0
+}
+
+// Load takes in one pack, unless it Knows that. sizes are those of the files beside it. Where a restore has left
+// several files of one name, the one with most to give counts.
 func (d *Folder) Load(name string, sizes map[string]int64) error {
+	defer d.change()()
+	if d.Knows(name) {
+		return nil
+	}
 	file, err := d.Folder.Read(name)
 	if err != nil {
 		return err
@@ -63,18 +74,47 @@ func (d *Folder) Load(name string, sizes map[string]int64) error {
 	}
 	members, err := Members(file, packBytes)
 	for _, m := range members {
-		m.in, d.counts[name] = name, len(members)
+		m.in = name
 		other, twice := d.members[m.String()]
 		size, loose := sizes[m.String()]
-		loses := twice && (other.Bytes >= m.Bytes && d.sound(other) || !d.sound(m)) || loose && (size > m.Bytes || !d.sound(m))
-		if d.stale = d.stale || twice || loses; loses {
-			continue
+		loses := twice && d.worth(other) >= d.worth(m)
+		if loose && !loses {
+			loses, _ = d.outdone(m) // or else Release asks again
 		}
-		if d.members[m.String()] = m; loose && !twice {
-			d.leftovers = append(d.leftovers, leftover{m.String(), size})
+		unlock := d.lock()
+		if d.counts[name], d.bytes[name], d.stale = len(members), packBytes, d.stale || twice || loses; !loses {
+			if d.put(m); loose && !twice {
+				d.leftovers = append(d.leftovers, leftover{m.String(), size})
+			}
 		}
+		unlock()
 	}
 	return err
+}
+
+// worth is how much of a file is sound records, as far as it can be read.
+func worth(name format.Name, data []byte) (bytes int64) {
+	for r := range name.Scan(func(b []byte, at int64) int { return copy(b, data[at:]) }, 0, int64(len(data))) {
+		bytes += r.End - r.Offset
+	}
+	return bytes
+}
+
+func (d *Folder) worth(m Member) int64 {
+	data, _ := readAll(d.open(m))
+	return worth(m.Name, data)
+}
+
+// outdone reports whether the file of a member's name has more to give than the member.
+func (d *Folder) outdone(m Member) (bool, error) {
+	data, err := readAll(d.Folder.Read(m.String()))
+	return err == nil && (len(data) > MostMemberBytes || worth(m.Name, data) > d.worth(m)), err
+}
+
+// put needs the lock.
+func (d *Folder) put(m Member) {
+	d.memberBytes += m.Bytes - d.members[m.String()].Bytes
+	d.members[m.String()] = m
 }
 
 func (d *Folder) member(name string) (m Member, is bool) {
@@ -117,11 +157,6 @@ func readAll(file vfs.File, err error) ([]byte, error) {
 	}
 	defer file.Close()
 	return io.ReadAll(io.NewSectionReader(file, 0, MostMemberBytes+1))
-}
-
-func (d *Folder) sound(m Member) bool {
-	data, err := readAll(d.open(m))
-	return err == nil && crc32.ChecksumIEEE(data) == m.check
 }
 
 // Read implements vfs.Folder.
@@ -176,7 +211,8 @@ func (d *Folder) supersede(name string, do func() error) error {
 
 func (d *Folder) drop(name string) {
 	defer d.lock()()
-	if _, is := d.members[name]; is {
+	if m, is := d.members[name]; is {
+		d.memberBytes -= m.Bytes
 		delete(d.members, name)
 		d.leftovers, d.stale = slices.DeleteFunc(d.leftovers, func(l leftover) bool { return l.name == name }), true
 	}
@@ -228,23 +264,26 @@ func (d *Folder) write(files []content) error {
 	members, err := Members(bytes.NewReader(data), int64(len(data)))
 	defer d.lock()()
 	for _, m := range members {
-		m.in, d.counts[name] = name, len(members)
-		d.members[m.String()] = m
+		m.in, d.counts[name], d.bytes[name] = name, len(members), int64(len(data))
+		d.put(m)
 	}
 	return err
 }
 
-// Release deletes the oldest leftovers, until so many are left. One whose copy in the pack is not sound takes its place.
+// Release deletes the oldest leftovers, until so many are left. One that has more than its copy takes the place of that,
+// and one that cannot be read stays until the next start.
 func (d *Folder) Release(left int) error {
 	defer d.change()()
 	for len(d.leftovers) > left {
 		name := d.leftovers[0].name
-		if !d.sound(d.members[name]) {
+		better, unread := d.outdone(d.members[name])
+		if better {
 			d.drop(name)
 			continue
-		}
-		if err := d.Folder.Remove(name); err != nil {
-			return err
+		} else if unread == nil {
+			if err := d.Folder.Remove(name); err != nil {
+				return err
+			}
 		}
 		unlock := d.lock()
 		d.leftovers = d.leftovers[1:]
@@ -304,6 +343,7 @@ func (d *Folder) rewrite(name string, members []Member) error {
 	if err == nil {
 		defer d.lock()()
 		delete(d.counts, name)
+		delete(d.bytes, name)
 	}
 	return err
 }
@@ -317,14 +357,17 @@ func (d *Folder) Has(name format.Name) bool {
 // State is what a Folder has beside the files that it shows.
 type State struct {
 	Packs, Leftovers int
-	Bytes            int64 // of those, and of the tables
+	Bytes            int64 // of those, and of all in the packs that is no member
 	Stale            bool  // Purge has work to do
 }
 
 // State makes no call on the disk.
 func (d *Folder) State() State {
 	defer d.lock()()
-	state := State{len(d.counts), len(d.leftovers), int64(entryBytes * (2*len(d.members) + len(d.counts))), d.stale}
+	state := State{len(d.counts), len(d.leftovers), -d.memberBytes, d.stale}
+	for _, bytes := range d.bytes {
+		state.Bytes += bytes
+	}
 	for _, l := range d.leftovers {
 		state.Bytes += l.bytes
 	}

@@ -6,7 +6,7 @@
 //
 // and a table is
 //
-//	count 4 | for each member: start 8, segment 6, length 2, check 4 | check 4
+//	count 4 | for each member: start 8, segment 6, length 2 | check 4
 package pack
 
 import (
@@ -24,7 +24,7 @@ import (
 const (
 	// MostMemberBytes bounds a file that can be packed.
 	MostMemberBytes = 8 << 10
-	entryBytes      = 20
+	entryBytes      = 16
 )
 
 var (
@@ -43,8 +43,7 @@ type Member struct {
 	format.Name
 	Offset, Bytes int64
 
-	check uint32
-	in    string
+	in string
 }
 
 type content struct {
@@ -56,7 +55,7 @@ func encode(files []content) []byte {
 	table, body := le.AppendUint32(nil, uint32(len(files))), []byte(nil)
 	for _, f := range files {
 		table = le.AppendUint64(le.AppendUint64(table, f.name.Start), f.name.Segment|uint64(len(f.data))<<48)
-		table, body = le.AppendUint32(table, crc32.ChecksumIEEE(f.data)), append(body, f.data...)
+		body = append(body, f.data...)
 	}
 	table = le.AppendUint32(table, ^crc32.ChecksumIEEE(table))
 	return le.AppendUint32(slices.Concat(table, body, table), uint32(len(table)))
@@ -98,7 +97,7 @@ func decode(table []byte) (members []Member) {
 	}
 	for e := range slices.Chunk(table[4:end], entryBytes) {
 		name := format.Name{Shelf: format.Own, Start: le.Uint64(e), Segment: le.Uint64(e[8:]) << 16 >> 16}
-		m := Member{Name: name, Offset: offset, Bytes: int64(le.Uint16(e[14:])), check: le.Uint32(e[16:])}
+		m := Member{Name: name, Offset: offset, Bytes: int64(le.Uint16(e[14:]))}
 		members, offset = append(members, m), offset+m.Bytes
 	}
 	return members

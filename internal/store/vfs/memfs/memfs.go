@@ -325,6 +325,12 @@ func (d *Folder) Free() (int64, bool) {
 	return max(d.Capacity-d.used(), 0), d.Capacity != 0 && !d.Quota
 }
 
+// Grants implements vfs.Folder.
+func (d *Folder) Grants(bytes int64) bool {
+	defer d.lock()()
+	return (d.Inodes == 0 || len(d.names) < d.Inodes) && (d.Capacity == 0 || d.used()+bytes <= d.Capacity)
+}
+
 // BlockBytes implements vfs.Folder.
 func (d *Folder) BlockBytes() int64 { return max(d.Block, 1) }
 

@@ -1,0 +1,155 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/segment"
+	"floodlight.example/floodlight/internal/store/vfs"
+)
+
+// A file may be away during a start, or fail to give its size. Nothing need show that, so the store lists its folder
+// again: soon at first, and then after every so many rounds of upkeep.
+const mostRelistRounds = 64
+
+// overlooking is the store's search for such files.
+type overlooking struct {
+	measured map[format.Name]bool // files of earlier starts
+	starts   map[uint64]bool      // of this run
+	fileless map[uint64]*stock    // segments of earlier starts
+	firstOwn uint64               // the first segment of this run
+	relistIn int                  // the round
+}
+
+type overlookedFile struct {
+	segment.File
+	order segment.Stored // if it is an order's
+}
+
+func (s *Store) noteMeasured(files []segment.File) {
+	s.overlooking = overlooking{measured: map[format.Name]bool{}, starts: map[uint64]bool{}, fileless: map[uint64]*stock{}, relistIn: 2}
+	for _, f := range files {
+		if f.Shelf <= format.Piece && f.Bytes != vfs.GuessedBytes {
+			s.measured[f.Name] = true
+		}
+	}
+}
+
+func (s *Store) noteFileless(g *stock) {
+	if g.Segment < s.firstOwn {
+		s.fileless[g.Segment] = g
+	}
+}
+
+func (s *Store) beginRelisting() {
+	if s.round < s.relistIn || !s.idle(relisting) {
+		return
+	}
+	s.relistIn = s.round + min(s.round, mostRelistRounds)
+	measured, starts, folder, packs := maps.Clone(s.measured), maps.Clone(s.starts), s.folder, s.packs
+	var found []overlookedFile
+	s.aside(relisting, func() error {
+		sizes, _ := folder.List() // what fails now is tried the next time
+		for _, text := range slices.Sorted(maps.Keys(sizes)) {
+			if pack.IsName(text) && !packs.Knows(text) && packs.Load(text, sizes) == nil {
+				sizes, _ = folder.List()
+			}
+		}
+		for _, text := range slices.Sorted(maps.Keys(sizes)) {
+			if name, ok := format.ParseName(text); ok && name.Shelf <= format.Piece && !measured[name] && !starts[name.Start] {
+				if f, err := examine(folder, name); err == nil {
+					found = append(found, f)
+				}
+			}
+		}
+		return nil
+	}, func(error) {
+		s.head.Packed = s.head.Packed || packs.State().Packs > 0
+		for _, f := range found {
+			if !s.starts[f.Start] {
+				s.takeIn(f)
+			}
+		}
+	})
+}
+
+func examine(folder vfs.Folder, name format.Name) (f overlookedFile, err error) {
+	f.Name = name
+	if f.Bytes, err = vfs.SizeOf(folder, name.String()); err != nil || name.Shelf != format.Order {
+		return f, err
+	}
+	reader := segment.Reader{Folder: folder}
+	for m := range reader.Messages([]segment.File{f.File}, unknownCursor) {
+		f.order = m
+	}
+	return f, reader.Err
+}
+
+// takeIn gives such a file its place, if it has one, and has the messages that history lacks added again.
+func (s *Store) takeIn(f overlookedFile) {
+	if s.busy[sealing]+s.busy[merging]+s.busy[auditing]+s.lostRuns > 0 || s.apart(func() { s.place(f) }) != nil {
+		s.relistIn = s.round + 1 // those chores go by the files that they were given
+		return
+	}
+	s.measured[f.Name] = true
+	s.folder.Expect(f.String())
+	for _, foreign := range s.strays {
+		if foreign.Name == f.Name && foreign.foreign {
+			foreign.Bytes = max(foreign.Bytes, f.Bytes)
+			return
+		}
+	}
+	if !s.isLitter(f.Name) {
+		s.strays = append(s.strays, &stray{File: f.File, tail: f.Shelf == format.Log})
+	}
+}
+
+func (s *Store) place(f overlookedFile) {
+	g := s.fileless[f.Segment]
+	for _, held := range s.between(f.Segment, f.Segment+1) {
+		g = held
+	}
+	if g == nil || g == s.open() {
+		return
+	}
+	at := slices.IndexFunc(g.parts, func(p *part) bool { return p.Name == f.Name })
+	var p *part
+	switch {
+	case at >= 0 && g.parts[at].size() == f.Bytes && g.parts[at].holes == nil:
+		return
+	case at >= 0:
+		p = g.parts[at]
+	case !g.sealed || s.head.Rank(f.Name) < 0:
+		return
+	case f.order.Message != nil && g.order(f.Extra) == nil && s.Has(f.order.Message.Key):
+		p = s.addPart(g, f.File)
+		p.copies = f.order.Flags.Copies()
+		s.noteOrder(f.order)
+	case f.Shelf < format.Spare && !g.shelves.Has(f.Shelf) && g.MeantFor(f.Shelf) > 0:
+		p = s.addPart(g, f.File)
+	default:
+		return
+	}
+	if p.Shelf == format.Log {
+		p.torn = max(f.Bytes-p.Bytes, 0)
+	} else {
+		p.Bytes = f.Bytes
+	}
+	letGo(s, &p.file)
+	p.hint, p.tally, p.holes, g.suspected = hint{}, tally{}, nil, true
+	s.offer, s.losses = offer{}, s.losses+1
+}
+
+// addPart also takes back a segment that had no file left.
+func (s *Store) addPart(g *stock, f segment.File) *part {
+	if len(s.between(g.Segment, g.Segment+1)) == 0 {
+		s.segments = slices.Insert(s.segments, len(s.between(0, g.Segment)), g)
+		for _, r := range s.runs {
+			r.lacksSummary = r.lacksSummary || r.Segment <= g.Segment && g.Segment < r.Extra
+		}
+		defer s.countLost()
+	}
+	return g.add(f)
+}

@@ -1,0 +1,24 @@
+package store
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestLiftedQuotaCostsNoMoreMessages(t *testing.T) {
+	all, folder := flood(8000, 200, 300), flooded()
+	p := newPhone(t, mustOpen(t, folder))
+	p.endure(all[:3000], 7)
+	folder.Capacity, folder.Quota = folder.Used(), true
+	for some := range slices.Chunk(all[3000:4000], 50) {
+		p.endure(some, 7)
+		upkeep(p.store, 1)
+	}
+	folder.Capacity = 0
+	upkeep(p.store, 1)
+	before := p.store.Stats().GivenUp
+	p.endure(all[4000:], 7)
+	if more := p.store.Stats().GivenUp - before; before == 0 || more > 0 {
+		t.Errorf("it had given up %d messages, and gives up %d more", before, more)
+	}
+}
