@@ -4,8 +4,12 @@
 
 **Cause.** Parts were saved one by one, until the folder's limit refused one.
 
-**Fix.** The writer first asks `Node.RoomForSOS` about all of them. If the disk itself fails between two parts, the error says how many went out, and is no longer one that means nothing was saved. `notice cap` still sends part by part, and is repeated after a failure, as documented.
+**Fix.** The writer first asks `Node.RoomForSOS` about all of them. If the disk itself fails between two parts, the error says how many went out, and is no longer one that means nothing was saved.
 
 **Test.** `TestANoticeWithNoRoomLeavesTheLastEditionWhole`.
 
 **Cost.** The estimate is generous, so a long notice is refused up to a quarter of its size sooner.
+
+**Later.** `notice cap` sends part by part, and was not checked. The API now refuses any first part unless all fit: `TestAFirstPartIsRefusedUnlessAllFit`. After a disk's failure between two parts, the writer tries the rest every 2 s, until the topic has a later word: `TestTheRestOfANoticeGoesOutOnceTheDiskWorks`, which failed before, and `TestTheRestOfAWithdrawnNoticeIsNotSent`.
+
+**Still open.** The rest is only in memory, since the disk has just refused it: `TestKnownBugADeskThatStopsBetweenTwoPartsLeavesPartOfANotice`. `notice cap` does not try again by itself. Either way the sender gets an error, and readers are shown the gap beside the last whole edition.

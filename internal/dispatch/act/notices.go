@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/notice"
 )
@@ -172,23 +171,6 @@ func (w *Writer) amend(ctx context.Context, topic string, next func(old notice.N
 		return notice.Notice{}, err
 	}
 	return w.notice(ctx, topic)
-}
-
-// sendWhole begins only if all the bodies fit, since the first part of an edition replaces the one before.
-func (w *Writer) sendWhole(ctx context.Context, bodies [][]byte) error {
-	if len(bodies) > 1 {
-		if err := w.node.RoomForSOS(len(bodies)); err != nil {
-			return err
-		}
-	}
-	for i, body := range bodies {
-		if _, err := w.node.Send(ctx, floodlight.KindSOS, body, OfficialKey); err != nil && i == 0 {
-			return err
-		} else if err != nil { // which is not wrapped, as it would say that nothing was saved
-			return fmt.Errorf("only %d of the notice's %d messages went out, so send it again: %s", i, len(bodies), err.Error())
-		}
-	}
-	return nil
 }
 
 func (w *Writer) notice(ctx context.Context, topic string) (notice.Notice, error) {
