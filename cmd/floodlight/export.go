@@ -2,9 +2,12 @@ package main
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"io"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -104,6 +107,8 @@ func (f *exportFlags) formatter() (func(io.Writer) *export.Writer, error) {
 	switch {
 	case (f.format == "cap") != (f.dir != ""):
 		return nil, usageErrorf("--format cap and --dir go together, since a CAP document has only one call")
+	case f.format == "cap" && (f.follow || f.from != ""):
+		return func(out io.Writer) *export.Writer { return export.CAPChanges(out, f.dir, capNotes(f.dir)) }, os.MkdirAll(f.dir, 0o777)
 	case f.format == "cap":
 		return func(out io.Writer) *export.Writer { return export.CAP(out, f.dir) }, os.MkdirAll(f.dir, 0o777)
 	case f.format == "csv":
@@ -116,4 +121,14 @@ func (f *exportFlags) formatter() (func(io.Writer) *export.Writer, error) {
 		return export.GeoJSONLines, nil
 	}
 	return export.GeoJSON, nil
+}
+
+// capNotes is outside the folder of alerts, whose reader may take all that is there. It is empty if the user has no folder.
+func capNotes(dir string) string {
+	whole, _ := filepath.Abs(dir) // or all such folders share their notes
+	notes, err := userPath(fmt.Sprintf("cap-%.8x", sha256.Sum256([]byte(whole))))
+	if err != nil {
+		return ""
+	}
+	return notes
 }

@@ -8,4 +8,6 @@
 
 **Test.** `TestEachChangeOfTrustGivesAnAlertThatNoneHasEnded`.
 
-**Cost.** Up to four more file look-ups for each alert. A reader that removes the files still gets the old identifier, though now with a reference to the Cancel.
+**Cost.** Up to four more file look-ups for each alert.
+
+**A reader that removed the files** still got the old identifier. With `--follow` or `--from`, the export now keeps the headers of such alerts for 30 days, in the user's own folder: a hidden file among the alerts would break a reader that takes all that is there. Test: `TestAReaderThatTakesTheFilesGetsNoIdentifierThatHasEnded`. It costs a small file for each version of a call that a desk has closed. A single export is a snapshot, and goes by the folder alone.

@@ -8,4 +8,6 @@
 
 **Test.** `TestACallThatEndsWithAnExerciseIsExportedAsOne`.
 
-**Cost.** A reader that drops `Exercise` alerts misses that Cancel.
+**A reader that drops exercises** then missed that Cancel, and kept the call open. It now has a twin whose status is `Actual`, written first. Test: `TestAReaderThatDropsExercisesHearsTheEndOfAnUnmarkedCall`.
+
+**Cost.** One more file for such a call. A single export still lists one path for each call, so only the folder has the twin.

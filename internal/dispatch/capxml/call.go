@@ -50,6 +50,13 @@ func FromCall(c schema.Call) Alert {
 	return a
 }
 
+// ActualEnd is the twin of a call's Cancel, if only its end has shown it to be practice. Its earlier alerts were
+// Actual, and a reader that drops exercises must hear of their end.
+func ActualEnd(c schema.Call, end Alert) (twin Alert, due bool) {
+	end.Identifier, end.Status = end.Identifier+"-actual", "Actual"
+	return end, c.Exercise == "" && endedAsPractice(c)
+}
+
 // endedAsPractice reports whether the close that stands is part of the end of an exercise.
 func endedAsPractice(c schema.Call) bool {
 	return c.State == call.StateClosed && len(c.Replies) > 0 &&

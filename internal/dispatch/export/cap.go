@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"floodlight.example/floodlight/internal/dispatch/capxml"
 	"floodlight.example/floodlight/internal/web/api/schema"
@@ -15,24 +16,66 @@ import (
 
 // CAP writes each call as a file in a folder, since a CAP document has one alert, and lists the paths on out.
 // A file gets its name only when it is whole, for the programs that watch the folder.
-func CAP(out io.Writer, dir string) *Writer {
-	return newWriter(out, "", func(c *schema.Call) ([]byte, error) {
-		alert := folder(dir).next(c)
-		path, draft := folder(dir).path(alert.Identifier), filepath.Join(dir, "."+alert.Identifier+".part")
-		if err := os.WriteFile(draft, alert.Encode(), 0o666); err != nil {
-			return nil, err
+func CAP(out io.Writer, dir string) *Writer { return folder{dir: dir}.writer(out) }
+
+// CAPChanges is CAP for a reader that is given each change, and may take the files away. In the folder notes it keeps
+// what it needs of the alerts that a change of trusted keys could bring back.
+func CAPChanges(out io.Writer, dir, notes string) *Writer {
+	entries, _ := os.ReadDir(notes) // there may be none yet
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil && time.Since(info.ModTime()) > noteTime {
+			_ = os.Remove(filepath.Join(notes, e.Name())) // or the next export does
 		}
-		return []byte(path + "\n"), os.Rename(draft, path)
+	}
+	return folder{dir, notes, true}.writer(out)
+}
+
+// noteTime is how long notes are kept.
+const noteTime = 30 * 24 * time.Hour
+
+// folder has the alerts that a reader has been given.
+type folder struct {
+	dir, notes string
+	changes    bool // every path is listed, and not only one for each call
+}
+
+func (f folder) writer(out io.Writer) *Writer {
+	return newWriter(out, "", func(c *schema.Call) (paths []byte, err error) {
+		alert := f.next(c)
+		f.note(c, alert)
+		if actual, due := capxml.ActualEnd(*c, alert); due {
+			if paths, err = f.write(actual); err != nil {
+				return nil, err
+			} else if alert.References += " " + actual.Reference(); !f.changes {
+				paths = nil
+			}
+		}
+		path, err := f.write(alert)
+		return append(paths, path...), err
 	})
 }
 
-// folder has the alerts that a reader has been given, unless it has taken them away.
-type folder string
+func (f folder) write(alert capxml.Alert) (line []byte, _ error) {
+	path, draft := filepath.Join(f.dir, alert.Identifier+".xml"), filepath.Join(f.dir, "."+alert.Identifier+".part")
+	if err := os.WriteFile(draft, alert.Encode(), 0o666); err != nil {
+		return nil, err
+	}
+	return []byte(path + "\n"), os.Rename(draft, path)
+}
 
-func (f folder) path(identifier string) string { return filepath.Join(string(f), identifier+".xml") }
+// note keeps no caller's words. If it fails, there are still the files that the reader has left.
+func (f folder) note(c *schema.Call, alert capxml.Alert) {
+	if f.notes != "" && capxml.UnderOtherTrust(*c) != nil && os.MkdirAll(f.notes, 0o700) == nil {
+		alert.Infos, alert.Note = nil, ""
+		_ = os.WriteFile(filepath.Join(f.notes, alert.Identifier+".xml"), alert.Encode(), 0o600)
+	}
+}
 
 func (f folder) read(identifier string) (alert capxml.Alert, held bool) {
-	doc, err := os.ReadFile(f.path(identifier))
+	doc, err := os.ReadFile(filepath.Join(f.dir, identifier+".xml"))
+	if err != nil && f.notes != "" {
+		doc, err = os.ReadFile(filepath.Join(f.notes, identifier+".xml"))
+	}
 	held = err == nil && xml.Unmarshal(doc, &alert) == nil
 	return alert, held
 }
