@@ -34,12 +34,11 @@ The testers were models, and so were the authors.
 | A call that its node has lost, and the one that continues it, are two rows. The first has her old place, marked as stale | `TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows` | [Notes](bugs/lost-call-continued-makes-two.md). |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
-| `notice cap` on a full disk, or a disk that fails between two parts, can leave part of a notice | no test | [Notes](bugs/refused-notice-replaces-order.md). |
+| A desk that stops between two parts of a long notice leaves the rest unsent, and so does `notice cap` if the disk fails there | `TestKnownBugADeskThatStopsBetweenTwoPartsLeavesPartOfANotice` | [Notes](bugs/refused-notice-replaces-order.md). The store would have to save several messages as one. |
 | A node that has lost the first try gives a retried act another id. If its station's name has changed too, a retried call or check-in becomes a second one | `TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry`, `TestKnownBugARetryIsASecondCallAtANodeThatLostBothItAndItsName` | [Notes](bugs/retry-after-station-set.md). |
-| A full desk can raise a false alarm about a station, and a full shelter may not show that a call has reached the desk | `TestKnownBugFullDeskGoesByAStationsOlderWord`, `TestKnownBugReceiptThatIsGivenUpUnreadIsNotShown` | [The desk](bugs/full-desk-misreads-stations.md), [the shelter](bugs/full-shelter-forgets-reached.md). |
-| A call that comes in a catch-up from a slow clock, other than a station's, overstates its wait. The desk marks it | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | |
+| A full node that is no station, and whose calls nobody was reading, may not show that a call has reached the desk | `TestKnownBugReceiptThatIsGivenUpUnreadIsNotShown` | [Notes](bugs/full-shelter-forgets-reached.md). |
+| A call that comes in a catch-up from a slow clock overstates its wait until its node is heard live. The desk marks it. A desk's clock that goes far back for a moment ends crews' claims | `TestKnownBugLateCallFromASlowClockOverstatesItsWait`, `TestKnownBugAClockThatGoesBackForAMomentEndsClaims` | [It has the very bytes of an old call](bugs/slow-clock-overstates-wait.md). [The claims](bugs/stale-clock-spoils-waits.md). |
 | After a shelter's node is wiped, its residents cannot end their calls | `TestKnownBugAResidentCannotEndHerCallAfterAWipe` | [Notes](bugs/cancel-after-wipe-untold.md). |
-| If a reader removes exported CAP files, a change of trusted keys can reuse an ended alert's identifier. A reader that drops exercises misses the end of an unmarked practice call | no test | [The first](bugs/cap-reopened-call-stays-cancelled.md), [the second](bugs/unmarked-exercise-exports-as-actual.md). |
 | A short cursor, into an earlier release's messages, passes unchecked on another history. `missing` can be too low during a catch-up | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked`; no test of `missing` | [Released programs compare those numbers](bugs/bookmarks-and-earlier-releases.md), but a folder with no such history could refuse them. [`missing`](bugs/missing-when-groups-meet.md). |
 
 ### Messages that may never arrive
@@ -96,7 +95,7 @@ The testers were models, and so were the authors.
 | [A surrounded phone](bugs/surrounded-among-few.md) waits for the next message, if the honest ones that it meets late run an earlier release, have restarted, or got the last message late themselves | `TestKnownBugSurroundedPhoneDoesNotCallOneThatGotAMessageLate` | Their marks are often of messages that the node has and cannot find by a mark. |
 | A neighbour can make a node say that it has caught up, or take most of a slow radio by false need. Beacons can be forged or flooded, and hide up to 7% of single messages. A new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries | no test | [Notes](design/strangers.md). |
 | Past 256 connections to the API, new readers are turned away. Sends get in | `TestKnownBugReadersBeyondTheCapAreClosed` | [Some cap is needed](bugs/crowd-starves-readers.md). Scale it with the limit on open files. |
-| With 200,000 calls, 300 crews' pages time each other out. Ending an exercise of 90,000 calls takes 283 MB. A read that hangs while calls are indexed holds up all lists | no test | Each list passes over all calls, and an ending's preview is not paged. [The read](bugs/hung-reader-holds-up-others.md). |
+| With 200,000 calls, 300 crews' pages time each other out. Ending an exercise of 90,000 calls takes 283 MB. A read that hangs while messages are indexed holds up the API's full lists, and can hold up the desk's screen | no test; `TestAReadThatHangsDuringIntakeHoldsUpOnlyThoseWhoNeedIt` has such a wait | Each list passes over all calls, and an ending's preview is not paged. [The read](bugs/hung-reader-holds-up-others.md). |
 
 ### The pages and the app
 
@@ -138,7 +137,7 @@ These miss an aim for speed, and break no promise.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
 - Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since; `/v1/latest` ranking as newest an SOS that a paused relay had held.
 - Leads in backups: a killed restore leaves its staged files; a stand-in keeps the desk's secret key as a former one; a backup from over 250 starts ago [counts as another history](bugs/own-backup-rolls-folder-back.md); "a file is damaged" after a full folder got its own backup, in 1 run of 2; a station that is listed twice after `--other-node`.
-- Leads on disks: on an aborted ext4, `status` never names the disk; `station set` fails on a full folder, yet takes effect; on Windows, [`Close` may wait for a hung read](bugs/close-waits-for-hung-read.md).
+- Leads on disks: on an aborted ext4, `status` never names the disk; on Windows, [`Close` may wait for a hung read](bugs/close-waits-for-hung-read.md).
 - [A firewalled hub](bugs/firewalled-hub.md) has not been tried in series. Nothing checks a CAP alert's signature, or the APK that one phone gives another.
 - Leads in the pages, from reading: "Say that a life is in danger" on a practice call for someone else may go as practice; stopping news after a restore may tick that box.
 - Of 574 plain random worlds from seed 900, reach broke in 973, 1052, 1098, 1269 and 1313, as at `8177236a`. None is traced. World 1011 is late on its own draw since `5ce451bd`, but on none of 60 others, where `8177236a` is late on 4.

@@ -8,4 +8,8 @@
 
 **Test.** `TestAFullDeskNeedsOnlyAStationsLatestWord` and `TestWhoIsForgottenStaysSoWhenItsLastWordIsGivenUp`, which failed before.
 
-**What is left.** A desk that gives up a station's latest word goes by an older one until the next. With over 100 orders in force, it can take 20 words to be right again. Both are false alarms.
+**A desk that gave up a station's latest word** still went by an older one, and raised a false alarm. The index now keeps the time and the marks of the live words that still count, when history loses them. Where it cannot have read them, as after a start with no file, it names no lack until the next word, and counts the silence from the time since which it has everything. Tests: `TestAFullDeskAlarmsOnlyOfWhatIsSo`, which failed before, and `TestAFullDeskStillKnowsWhatAStationLacks`.
+
+**Not chosen.** Going only by `kept_since`. A desk that keeps under 7 minutes of status would never find a station silent.
+
+**Cost.** The index is built again once. After a start, a full desk's true alarm can come up to 7 minutes later. A running index now knows more of stations than a fresh one. A first try also kept words from catch-ups, and `TestTheDeskRestsOnlyOnTheMessagesHeldAndTheKeysTrusted` refused that. Those now only raise the doubt.

@@ -10,4 +10,6 @@
 
 **On the way.** The list of `mobile` would have repeated calls when it was begun again. That was found by reading, and its fix has no test.
 
-**What is left.** A read that hangs while the index takes in new messages still holds up all lists, though no SOS or plea.
+**A read that hung during intake** held the index's one turn. Once a step has lasted 10 s, others now get the tables or the notices as they were before it, marked as still being read. That serves residents' and crews' pages, the map and the search of names. Test: `TestAReadThatHangsDuringIntakeHoldsUpOnlyThoseWhoNeedIt`, in which they waited the whole minute before.
+
+**What is left.** An answer that promises all of history cannot be given without the message that hangs, so the feed and the API's lists wait, though they can now be cancelled. The desk's screen waits if the notices' intake hangs. A hang while a change of trust is worked in still holds up all.

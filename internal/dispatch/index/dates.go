@@ -33,6 +33,8 @@ const undated date = -1 << 32
 
 func dateOf(t time.Time) date { return date(t.Unix()) }
 
+func (d date) time() time.Time { return time.Unix(int64(d), 0).UTC() }
+
 // dated is a message's place in history, and its date by the node's clock of that time.
 type dated struct {
 	At   floodlight.Cursor

@@ -18,6 +18,7 @@ const longCall = 64
 type callTables struct {
 	follower
 	folder   folder
+	shown    *shownReceipts
 	spare    []call.Post // for the next step of a long reading
 	departed []departure // never edited
 	viewed   second      // no follower has heard of lapses after this
@@ -57,7 +58,8 @@ func (c *callTables) file(tx *tables.Tx, p *progress, entries []floodlight.Entry
 		post := &posts[i]
 		if id, ok := call.About(post.Message, post.Body); !ok {
 			fileRoll(tx, post)
-		} else if r := byID[id]; r != nil {
+		} else if fileSlow(tx, post); byID[id] != nil {
+			r := byID[id]
 			r.places, r.fresh = append(r.places, post.Cursor), append(r.fresh, *post)
 		} else {
 			byID[id] = &revision{id: id, places: []floodlight.Cursor{post.Cursor}, fresh: posts[i : i+1 : i+1]}
@@ -111,6 +113,7 @@ func (c *callTables) forget(tx *tables.Tx, p *progress, lost func(floodlight.Cur
 		return err
 	}
 	forgetStatuses(tx, p, lost)
+	c.keepReceipts(tx, lost)
 	forgetRoll(tx, lost)
 	var revisions []*revision
 	for r := range rowsFrom(tx, 0) {

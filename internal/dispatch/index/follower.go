@@ -14,7 +14,7 @@ import (
 
 const (
 	// layout must change with the tables' form, and with any rule of package call that a row depends on.
-	layout = 8
+	layout = 9
 	// pagesPerRead bounds the history that one read takes in, so that the first answer comes quickly.
 	pagesPerRead = 20
 	// filedAtOnce bounds the messages that are held parsed.
@@ -42,6 +42,7 @@ const (
 	strikeTable                       // tag of the message that it strikes, place
 	clockTable                        // station, place of a word that was heard live: the station's time
 	jobTable                          // a crew that has an assignment, place: its name there
+	slowTable                         // like clockTable, for a message about a call from a slow clock
 )
 
 // progress is how much of which history some tables stand for. Its slices are never edited.
@@ -93,6 +94,9 @@ type follower struct {
 	cramped  bool // the tables have had to begin again for want of room
 	now      func() time.Time
 
+	// guard runs a part of a step that reads history, and neither saves nor clears the tables.
+	guard func(run func() error) error
+
 	mu     sync.Mutex
 	doubts []span // where a reader has found a message missing
 }
@@ -129,19 +133,23 @@ func (f *follower) begin(status floodlight.Status, basis string) {
 func (f *follower) advance(to filer) error {
 	next := f.progress
 	next.Stretches = f.source.Stretches()
-	entries, err := f.readMore(&next)
-	if err != nil {
-		return err
-	}
 	var filed int
-	if changed := f.changedSpans(next.Stretches); len(changed)+len(entries) > 0 {
-		err = f.set.Update(func(tx *tables.Tx) (err error) {
+	err := f.guard(func() error {
+		entries, err := f.readMore(&next)
+		if err != nil {
+			return err
+		}
+		changed := f.changedSpans(next.Stretches)
+		if len(changed)+len(entries) == 0 {
+			return nil
+		}
+		return f.set.Update(func(tx *tables.Tx) (err error) {
 			if err = f.readAgain(tx, &next, changed, to); err == nil {
 				filed, err = f.fileOn(tx, &next, entries, to)
 			}
 			return err
 		})
-	}
+	})
 	if err != nil {
 		return err
 	}
@@ -243,24 +251,4 @@ func (f *follower) entry(at floodlight.Cursor) (e floodlight.Entry, found bool, 
 		f.doubts = append(f.doubts, span{at, at + 1})
 	}
 	return e, found, err
-}
-
-// turns lets one reader at a time advance some tables, which are opened when they are first needed.
-type turns[T interface {
-	comparable
-	clear()
-	close()
-}] struct {
-	sync.Mutex
-	tables T
-}
-
-func (t *turns[T]) release() {
-	t.Lock()
-	defer t.Unlock()
-	var none T
-	if t.tables != none {
-		t.tables.close()
-		t.tables = none
-	}
 }

@@ -11,7 +11,7 @@ func (x *Index) giveRoomBack() {
 	x.calls.discard(&x.room, callsFile)
 }
 
-func (t *turns[T]) discard(r *room, name string) {
+func (t *turns[T, A]) discard(r *room, name string) {
 	t.Lock()
 	defer t.Unlock()
 	var none T

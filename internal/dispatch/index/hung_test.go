@@ -62,3 +62,38 @@ func TestAReaderThatHangsOnHistoryHoldsUpNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadThatHangsDuringIntakeHoldsUpOnlyThoseWhoNeedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		disk := &hanging{Source: r.History}
+		x := New(disk, Options{Dir: t.TempDir(), MaxBytes: 80_000})
+		defer x.Close()
+		r.grow(2000)
+		check(t, x.ReadAll(t.Context(), func(*View) {}))
+		_, err := x.Notices(t.Context())
+		check(t, err)
+		r.grow(5)
+
+		var hung sync.WaitGroup
+		var calls int
+		for _, read := range []func(){func() { _ = x.Read(func(*View) {}) }, func() { _, _, _ = x.NoticesSoFar() }} {
+			disk.next.Store(true)
+			hung.Go(read)
+			synctest.Wait()
+		}
+		hung.Go(func() { _ = x.ReadAll(t.Context(), func(v *View) { calls = v.List(Query{}).Total }) })
+		began := time.Now()
+		check(t, x.Read(func(v *View) {
+			if total := v.List(Query{}).Total; total != 400 || !v.Reading() {
+				t.Errorf("another reader counts %d calls, and is told of more: %v", total, v.Reading())
+			}
+		}))
+		if board, reading, err := x.NoticesSoFar(); board == nil || !reading || time.Since(began) > hangTime/4 {
+			t.Errorf("after %v, the notices are still being read: %v, %v", time.Since(began), reading, err)
+		}
+		if hung.Wait(); calls != 401 {
+			t.Errorf("one that needs them all counts %d", calls)
+		}
+	})
+}

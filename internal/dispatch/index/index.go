@@ -18,6 +18,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index/tables"
+	"floodlight.example/floodlight/internal/dispatch/notice"
 )
 
 const (
@@ -61,8 +62,8 @@ type Index struct {
 	shown   shownReceipts
 
 	// Each of the two has its own lock and its own place in history, so a notice never waits for calls.
-	calls   turns[*callTables]
-	notices turns[*noticeTables]
+	calls   turns[*callTables, *View]
+	notices turns[*noticeTables, *notice.Board]
 }
 
 // New makes the index of a node. One serves all of its readers.
@@ -74,6 +75,7 @@ func New(source Source, options Options) *Index {
 		source = floodlight.WithTwins{Node: node}
 	}
 	x := &Index{source: source, options: options, began: source.Status().End}
+	x.calls.turn, x.notices.turn = make(chan struct{}, 1), make(chan struct{}, 1)
 	x.SetTrust(options.Trust)
 	x.room.count(source, options.Dir)
 	x.shown.dir = x.room.dir
@@ -118,20 +120,25 @@ func (x *Index) release() {
 
 // Read takes in a bounded stretch of history, the latest first, and calls f with the result, which is
 // good until f returns. Readers run side by side. f must not call Read, and is called again
-// if the file fails or moves on under it.
-func (x *Index) Read(f func(*View)) error {
-	err := x.read(f)
+// if the file fails or moves on under it. While another reader hangs, it gets what had been read before.
+func (x *Index) Read(f func(*View)) error { return x.readSome(context.Background(), true, f) }
+
+func (x *Index) readSome(ctx context.Context, earlierWillDo bool, f func(*View)) error {
+	err := x.read(ctx, earlierWillDo, f)
 	if errors.Is(err, tables.ErrDamaged) {
-		err = x.read(f)
+		err = x.read(ctx, earlierWillDo, f)
 	}
 	for errors.Is(err, tables.ErrOvertaken) {
-		err = x.read(f)
+		err = x.read(ctx, earlierWillDo, f)
 	}
 	return err
 }
 
-func (x *Index) read(f func(*View)) error {
-	v, err := x.view()
+func (x *Index) read(ctx context.Context, earlierWillDo bool, f func(*View)) error {
+	v, instead, err := x.calls.await(ctx, earlierWillDo)
+	if err == nil && !instead {
+		v, err = x.view()
+	}
 	if err != nil {
 		return err
 	}
@@ -147,7 +154,7 @@ func (x *Index) ReadAll(ctx context.Context, f func(*View)) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := x.Read(func(v *View) {
+		if err := x.readSome(ctx, false, func(v *View) {
 			if done = !v.Reading(); done {
 				f(v)
 			}

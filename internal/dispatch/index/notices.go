@@ -26,7 +26,7 @@ type noticeTables struct {
 // Notices returns the notices of all of history. It never waits for the calls.
 func (x *Index) Notices(ctx context.Context) (*notice.Board, error) {
 	for ctx.Err() == nil {
-		if board, reading, err := x.NoticesSoFar(); err != nil || !reading {
+		if board, reading, err := x.someNotices(ctx, false); err != nil || !reading {
 			return board, err
 		}
 	}
@@ -44,15 +44,26 @@ func (x *Index) NoticeList(ctx context.Context) (*notice.List, error) {
 
 // NoticesSoFar is like Notices, but takes in only a bounded stretch of history, and says if there is more.
 func (x *Index) NoticesSoFar() (board *notice.Board, reading bool, err error) {
-	x.notices.Lock()
+	return x.someNotices(context.Background(), true)
+}
+
+func (x *Index) someNotices(ctx context.Context, earlierWillDo bool) (*notice.Board, bool, error) {
+	if board, instead, err := x.notices.await(ctx, earlierWillDo); err != nil || instead {
+		return board, true, err
+	}
 	defer x.notices.Unlock()
 	status, err := x.begin()
 	if err != nil {
 		return nil, false, err
 	}
 	if x.notices.tables == nil {
-		x.notices.tables = new(noticeTables)
-		x.notices.tables.open(x, noticesFile)
+		n := new(noticeTables)
+		n.open(x, noticesFile)
+		n.guard = func(run func() error) error {
+			board, trust := n.board, n.trust
+			return x.notices.step(func() (*notice.Board, bool) { return board, board != nil && maps.Equal(trust, (*x.trust.Load())()) }, run)
+		}
+		x.notices.tables = n
 	}
 	n, trust := x.notices.tables, (*x.trust.Load())()
 	if err = n.update(status, trust); errors.Is(err, tables.ErrDamaged) {

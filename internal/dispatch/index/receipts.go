@@ -5,6 +5,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index/tables"
 )
 
 func (v *View) offices() map[sender]string {
@@ -46,6 +47,29 @@ func (v *View) reached(first *call.Post, plea call.Mark, only string) string {
 	return v.firstOffice(keys, only)
 }
 
+// keepReceipts notes those for the node's own calls that history has lost, whether or not anybody has looked at them.
+func (c *callTables) keepReceipts(tx *tables.Tx, lost func(floodlight.Cursor) bool) {
+	offices, going := map[sender]bool{}, map[call.Mark][]sender{}
+	for key := range c.folder.reader.Trust {
+		offices[senderOf(key[:])] = true
+	}
+	for key, value := range tx.From(receiptTable, tables.Key{}) {
+		if by := sender(le.Uint64(value[datedBytes:])); offices[by] && lost(decodeDated(value).At) {
+			going[call.Mark(key.A)] = append(going[call.Mark(key.A)], by)
+		}
+	}
+	if len(going) == 0 {
+		return
+	}
+	for r := range rowsFrom(tx, 0) {
+		for _, plea := range [...]call.Mark{call.MarkOf(r.id), r.plea} {
+			if keys := going[plea]; keys != nil && r.is(ownKey) {
+				c.shown.with(plea, keys)
+			}
+		}
+	}
+}
+
 // Unreceipted returns up to most marks, for the open calls and their latest updates of which the node's office has
 // not said that it has them. It looks at the calls that last changed between two places, and says how far it came.
 func (v *View) Unreceipted(from, to floodlight.Cursor, most int) (marks []call.Mark, next floodlight.Cursor) {
@@ -81,9 +105,9 @@ func (v *View) Stirred(from floodlight.Cursor) bool {
 func (v *View) StirredAfter(word Station) time.Time {
 	const mostRows = 200 // the first plea is among the calls that have rested longest
 	first, left := floodlight.End, mostRows
-	for r := range rowsFrom(v.tx, word.Cursor) {
+	for r := range rowsFrom(v.tx, word.Last) {
 		for _, plea := range [...]dated{r.made, r.spoke} {
-			if plea.At > word.Cursor && !v.heard(plea).Before(word.Heard) {
+			if plea.At > word.Last && !v.heard(plea).Before(word.Since) {
 				first = min(first, plea.At)
 			}
 		}

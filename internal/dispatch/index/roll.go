@@ -1,9 +1,9 @@
 package index
 
 import (
+	"cmp"
 	"iter"
 	"math"
-	"slices"
 	"time"
 
 	"floodlight.example/floodlight"
@@ -14,8 +14,8 @@ import (
 // MostOnRoll bounds a list of stations, and one of crews.
 const MostOnRoll = 2000
 
-// rollTables hold what is about no call. Each value begins with its message's dated.
-var rollTables = [...]tables.Table{stationTable, receiptTable, signOnTable, checkInTable, strikeTable, clockTable}
+// rollTables hold what is about no call, beside the stations' words. Each value begins with its message's dated.
+var rollTables = [...]tables.Table{receiptTable, signOnTable, checkInTable, strikeTable, clockTable, slowTable}
 
 const datedBytes = 16
 
@@ -34,11 +34,7 @@ func fileRoll(tx *tables.Tx, p *call.Post) {
 	}
 	switch {
 	case p.Act == call.Here && p.Device == "":
-		afresh := byte(0)
-		if p.Afresh {
-			afresh = 1
-		}
-		inTurn(stationTable, slices.Concat(d, []byte{afresh}, []byte(p.Holds)))
+		inTurn(stationTable, stationWord{dated: decodeDated(d), afresh: p.Afresh, late: p.Late, everyS: p.EveryS, holds: p.Holds}.encode())
 		if !p.Late {
 			tx.Put(clockTable, tables.Key{A: from, B: at}, le.AppendUint32(d[:datedBytes:datedBytes], uint32(secondOf(p.Message.Sent))))
 		}
@@ -58,6 +54,7 @@ func fileRoll(tx *tables.Tx, p *call.Post) {
 }
 
 func forgetRoll(tx *tables.Tx, lost func(floodlight.Cursor) bool) {
+	forgetWords(tx, lost)
 	for _, table := range rollTables {
 		tx.DeleteFunc(table, func(_ tables.Key, value []byte) bool { return lost(decodeDated(value).At) })
 	}
@@ -103,9 +100,13 @@ const StationWords = 40
 
 // Station is what a node has said of itself.
 type Station struct {
-	call.Post              // its latest word
-	Heard     time.Time    // by this node's clock
-	Holding   []call.Marks // in its latest words, the latest first
+	call.Post                   // the latest word that history has
+	Last      floodlight.Cursor // where its latest word is or was
+	Heard     time.Time         // by this node's clock
+	Holding   []call.Marks      // in its latest words, the latest first
+	// Unsure says that the node may have given up later words, and does not know what they said.
+	Unsure bool
+	Since  time.Time // no word has come since this, which is Heard unless it is Unsure
 }
 
 // Stations returns those that have neither stood down nor been struck off. Past MostOnRoll it adds only trusted ones.
@@ -140,16 +141,38 @@ func (v *View) listed(from uint64) (Station, bool) {
 func (v *View) OwnStation() (Station, bool) { return v.station(uint64(senderOf(v.status.Identity))) }
 
 func (v *View) station(from uint64) (s Station, held bool) {
+	var latest, earliest stationWord // of those that say what it holds
+	whole, doubt := false, date(0)
 	for _, value := range v.tx.Under(stationTable, from) {
-		if d := decodeDated(value); !held {
-			s.Post, held = v.post(d.At)
-			s.Heard = v.heard(d)
+		w := decodeWord(value)
+		if w.gone && w.late { // whose date cannot be put right without its message
+			if !whole {
+				s.Unsure, doubt = true, max(doubt, v.progress.Clock.date(w.dated))
+			}
+			continue
 		}
-		if s.Holding = append(s.Holding, call.Marks(value[datedBytes+1:])); len(s.Holding) == StationWords || held && value[datedBytes] != 0 {
+		if !held && !w.gone {
+			s.Post, held = v.post(w.At)
+		}
+		if !whole {
+			if s.Holding = append(s.Holding, w.holds); len(s.Holding) == 1 {
+				latest = w
+			}
+			if len(s.Holding) <= StationWords/2 { // in which each order is named again
+				earliest = w
+			}
+			whole = w.afresh || len(s.Holding) == StationWords
+		}
+		if held && whole {
 			break
 		}
 	}
-	if held && s.Late {
+	if !held {
+		return s, false
+	}
+	s.Last = latest.At
+	s.Heard, s.EveryS = v.heard(latest.dated), latest.everyS
+	if s.Late && s.Cursor == latest.At {
 		if lag := v.lagOf(from); lag > leastLag*time.Second {
 			e := s.Entry()
 			if e.Sent = e.Sent.Add(lag); e.Sent.Sub(e.Arrived) <= leastLag*time.Second { // or its clock has been set since
@@ -157,7 +180,15 @@ func (v *View) station(from uint64) (s Station, held bool) {
 			}
 		}
 	}
-	return s, held
+	if s.Cursor == latest.At && !s.Late {
+		s.Heard = cmp.Or(v.bySender(latest.dated, secondOf(s.Message.Sent), s.Own), date(s.Heard.Unix())).time()
+	}
+	if lost := v.progress.Doubted; lost.Before != 0 && !s.Own {
+		unread := date(min(lost.Before, lost.When))
+		s.Unsure, doubt = s.Unsure || dateOf(s.Heard) < unread || earliest.At != latest.At && dateOf(v.heard(earliest.dated)) < unread, max(doubt, unread)
+	}
+	s.Since = max(dateOf(s.Heard), doubt).time()
+	return s, true
 }
 
 // lagOf is how slow a station's clock was at the latest word that was heard live.

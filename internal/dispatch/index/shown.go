@@ -17,7 +17,7 @@ type receipt struct {
 	By   sender
 }
 
-// shownReceipts are the latest that the node has shown for its own calls. A full node keeps those calls for good, but
+// shownReceipts are the latest that the node has shown, or given up, for its own calls. A full node keeps those calls for good, but
 // gives up a desk's words, each of which is about many. A damaged entry matches no plea and trusted key.
 type shownReceipts struct {
 	dir string // empty if there is to be no file

@@ -61,7 +61,7 @@ type Case struct {
 	Danger     call.Danger
 	Stage      Stage
 	Wait       time.Duration
-	WaitUnsure bool           // the call came in a catch-up, or lacks its first message, so its sender's clock dates it
+	WaitUnsure bool           // the call came in a catch-up, lacks its first message, or is from before the node's clock went back
 	At         *call.Position // good to a metre or two
 	Moved      bool           // she has left there
 	Practice   bool
@@ -195,7 +195,7 @@ func (v *View) Triage(q TriageQuery) (t Triage) {
 
 func (v *View) caseOf(r *row) Case {
 	c := Case{
-		ID: r.id, Code: v.codeOf(r), Danger: call.Dangers[r.danger], Stage: r.stage(v.now), Wait: v.wait(r), WaitUnsure: r.is(late | standIn),
+		ID: r.id, Code: v.codeOf(r), Danger: call.Dangers[r.danger], Stage: r.stage(v.now), Wait: v.wait(r), WaitUnsure: r.is(late|standIn) || v.clockWentBack(r.made),
 		Moved: r.is(moved), Practice: r.is(practice),
 	}
 	if r.is(placed) {

@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"maps"
 	"sort"
 	"sync/atomic"
 	"time"
@@ -35,8 +36,8 @@ func (x *Index) Reader(status floodlight.Status) call.Reader {
 	}
 }
 
+// view ends the turn that its caller has taken.
 func (x *Index) view() (*View, error) {
-	x.calls.Lock()
 	defer x.calls.Unlock()
 	status, err := x.begin()
 	if err != nil {
@@ -45,8 +46,9 @@ func (x *Index) view() (*View, error) {
 	c, reader := x.calls.tables, x.Reader(status)
 	now := reader.Now
 	if c == nil {
-		c = new(callTables)
+		c = &callTables{shown: &x.shown}
 		c.open(x, callsFile)
+		c.guard = func(run func() error) error { return x.guardCalls(c, run) }
 	}
 	if c.fit(status, fmt.Sprintf("%x %x", status.Identity, status.Former)) || c != x.calls.tables {
 		x.calls.tables, c.departed, c.folder.history, c.viewed = c, nil, &c.follower, secondOf(now)
@@ -66,6 +68,23 @@ func (x *Index) view() (*View, error) {
 	}
 	c.viewed = secondOf(now)
 	return &View{shown: &x.shown, tables: c, tx: c.set.Begin(), folder: c.folder, progress: c.progress, departed: c.departed, status: status, now: secondOf(now)}, nil
+}
+
+// guardCalls keeps the tables as they are for other readers, while a step may hang.
+func (x *Index) guardCalls(c *callTables, run func() error) error {
+	tx, folder, progress, departed := c.set.Begin(), c.folder, c.progress, c.departed
+	progress.Behind = true
+	return tx.Run(func() error {
+		return x.calls.step(func() (*View, bool) {
+			if !maps.Equal((*x.trust.Load())(), folder.reader.Trust) {
+				return nil, false
+			}
+			v := &View{shown: &x.shown, tables: c, tx: tx.Twin(), folder: folder, progress: progress, departed: departed, status: x.source.Status()}
+			v.folder.reader.Now = x.Now()
+			v.now = secondOf(v.folder.reader.Now)
+			return v, true
+		}, run)
+	})
 }
 
 func (v *View) fail(err error) {

@@ -5,22 +5,51 @@ import (
 	"time"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index/tables"
 )
 
 // leastLag is longer, in seconds, than a live message is on its way.
 const leastLag = 120
 
-// reading is how slow a station's clock was for the messages at some places in history.
+// reading is how slow a sender's clock was for the messages at some places in history.
 type reading struct {
 	from, to floodlight.Cursor
 	lag      date
 	heard    date // when that showed
+	table    tables.Table
 }
 
-// began dates a call for its wait. One that came in a catch-up has only its sender's clock. If that is a station's, the
-// next word that was heard live shows how slow it was.
-func (v *View) began(r *row) date { return v.beganAsOf(r, floodlight.End) }
+// fileSlow notes a live message about a call, if it shows that its sender's clock is slow.
+func fileSlow(tx *tables.Tx, p *call.Post) {
+	if !p.Late && !p.Arrived.IsZero() && p.Arrived.Sub(p.Message.Sent) > leastLag*time.Second {
+		key := tables.Key{A: uint64(senderOf(p.Message.Origin)), B: uint64(p.Cursor)}
+		tx.Put(slowTable, key, le.AppendUint32(newDated(p.Entry()).encode(), uint32(secondOf(p.Message.Sent))))
+	}
+}
+
+// began dates a call for its wait. One that came in a catch-up has only its sender's clock. Its next
+// message that was heard live shows how slow that was.
+func (v *View) began(r *row) date {
+	if when := v.bySender(r.made, r.sent, r.is(ownKey)); when != 0 && !r.is(late|standIn) {
+		return when
+	}
+	return v.beganAsOf(r, floodlight.End)
+}
+
+// clockWentBack reports whether the node's clock has since gone back past a message's arrival, which then does not date it.
+func (v *View) clockWentBack(d dated) bool { return v.progress.Clock.date(d) < d.When-leastLag }
+
+// bySender dates such a message by its sender's clock, if that agrees with the node's as it was before or after. Otherwise it is zero.
+func (v *View) bySender(d dated, sent second, own bool) date {
+	const daySeconds = 24 * 3600
+	when, limit := date(sent), v.progress.Clock.date(d)
+	before, after := max(when-d.When, d.When-when) <= leastLag, limit-daySeconds < when && when < limit
+	if v.clockWentBack(d) && !own && sent <= v.now && (before || after) {
+		return when
+	}
+	return 0
+}
 
 // beganAsOf goes only by the words before a place in history.
 func (v *View) beganAsOf(r *row, end floodlight.Cursor) date {
@@ -36,16 +65,21 @@ func (v *View) beganAsOf(r *row, end floodlight.Cursor) date {
 func (v *View) readClock(of sender, at floodlight.Cursor) reading {
 	if v.clocks == nil {
 		v.clocks = map[sender]reading{}
+		for other := range v.speakers(slowTable) {
+			if v.clocks[sender(other)] = (reading{table: slowTable}); len(v.clocks) == MostOnRoll {
+				break
+			}
+		}
 		for station := range v.speakers(clockTable) {
-			v.clocks[sender(station)] = reading{}
+			v.clocks[sender(station)] = reading{table: clockTable}
 		}
 	}
 	last, speaks := v.clocks[of]
 	if !speaks || last.from <= at && at < last.to {
 		return last
 	}
-	last = reading{from: at, to: floodlight.End}
-	for key, value := range v.tx.From(clockTable, tables.Key{A: uint64(of), B: uint64(at)}) {
+	last = reading{from: at, to: floodlight.End, table: last.table}
+	for key, value := range v.tx.From(last.table, tables.Key{A: uint64(of), B: uint64(at)}) {
 		if key.A == uint64(of) {
 			last.to, last.heard = floodlight.Cursor(key.B), v.progress.Clock.date(decodeDated(value))
 			last.lag = last.heard - date(le.Uint32(value[datedBytes:]))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -98,10 +99,21 @@ func (h *Herald) Set(ctx context.Context, s Setting) error {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	before := h.Setting()
+	if err := h.keep(s); err != nil {
+		return err
+	}
+	err := h.speak(ctx)
+	if errors.Is(err, floodlight.ErrDiskFull) && h.keep(before) != nil { // which is not wrapped, as it would say that nothing was saved
+		return fmt.Errorf("the setting is saved, but the mesh has not been told: %s", err.Error())
+	}
+	return err
+}
+
+func (h *Herald) keep(s Setting) error {
 	h.saving.Lock()
-	err := saveAs(h.dir, fileName, s)
-	h.saving.Unlock()
-	if err != nil {
+	defer h.saving.Unlock()
+	if err := saveAs(h.dir, fileName, s); err != nil {
 		return err
 	}
 	h.setting.Store(&s)
@@ -109,7 +121,7 @@ func (h *Herald) Set(ctx context.Context, s Setting) error {
 	case h.changed <- struct{}{}:
 	default:
 	}
-	return h.speak(ctx)
+	return nil
 }
 
 // Run speaks whenever a word is due, until ctx ends. It reads nothing while the node is no station.

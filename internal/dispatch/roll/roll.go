@@ -128,7 +128,7 @@ func Call(v *index.View, list *notice.List) (stations []Station, orders []Order)
 		if kind := Kind(said.Kind); slices.Contains(Kinds, kind) {
 			s.Kind = kind
 		}
-		s.check(orders, receiptsIn(said.Holding, said.Heard, editions), now)
+		s.check(orders, receiptsIn(said.Holding, said.Heard, editions), said.Unsure && !s.Silent, now)
 		stations = append(stations, s)
 	}
 	slices.SortFunc(stations, func(a, b Station) int {
@@ -155,7 +155,7 @@ func silent(v *index.View, said index.Station) bool {
 		}
 	}
 	// A word from far ahead was heard before this node's clock was set back.
-	return now.Sub(said.Heard).Abs() > 2*every+travelTime
+	return now.Sub(said.Since).Abs() > 2*every+travelTime
 }
 
 // DesksSilent reports whether the node knows of some trusted desk, and hears none.
@@ -164,12 +164,13 @@ func DesksSilent(v *index.View) bool {
 	return len(desks) > 0 && !v.Reading() && !slices.ContainsFunc(desks, func(s index.Station) bool { return !silent(v, s) })
 }
 
-func (s *Station) check(orders []Order, given receipts, now time.Time) {
+// check finds no lack while the node is unsure what the station has said.
+func (s *Station) check(orders []Order, given receipts, unsure bool, now time.Time) {
 	for i := range orders {
 		switch o := &orders[i]; {
 		case given.marks[o.mark]:
 			o.Held = append(o.Held, s.ID)
-		case given.lack(o):
+		case given.lack(o) && !unsure:
 			since := now.Sub(o.Heard)
 			if o.Lacking, s.Lagging = append(o.Lacking, s.ID), s.Lagging || since.Abs() > Period; len(s.Lacks) == mostLacks {
 				s.MoreLacks++

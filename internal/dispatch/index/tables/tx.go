@@ -42,6 +42,14 @@ func (tx *Tx) Run(f func() error) (err error) {
 	return f()
 }
 
+// Twin returns the tables at the same moment, for another goroutine. Call it before Run has returned, and call its own once.
+func (tx *Tx) Twin() *Tx {
+	if tx.db != nil {
+		tx.readers.Add(1)
+	}
+	return &Tx{set: tx.set, changes: tx.changes, db: tx.db, readers: tx.readers, idle: map[Table]*cursor{}}
+}
+
 // Bytes is about how much memory its changes take.
 func (tx *Tx) Bytes() int { return tx.bytes }
 

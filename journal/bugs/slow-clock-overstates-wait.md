@@ -1,0 +1,13 @@
+# A late call from a slow clock overstated its wait
+
+**Found by** a model's reading. Only a station's slow clock was allowed for.
+
+**Cause.** A call that comes in a catch-up has only its sender's date.
+
+**Fix.** Any later message about a call from that node, if it is heard live, shows how slow its clock is.
+
+**Test.** `TestALiveUpdateFromASlowClockPutsItsLateCallsWaitRight`, which failed before.
+
+**Cost.** One entry in the index for each such message from a slow clock. Up to 2,000 such nodes are allowed for.
+
+**Still open.** With no live message, a fresh call from a slow clock has the same bytes as an old call from a right one, so no rule can date both. The desk marks the wait: `TestKnownBugLateCallFromASlowClockOverstatesItsWait`.

@@ -1,0 +1,11 @@
+# Five seconds on a stale clock made every call wait for days
+
+**Found by** a model tester (`stale_boot_clock_spoils_waits`). A desk started 3 days behind, and was put right at once. Earlier calls had then waited 72 hours, and stations were as long silent. Putting a fast clock right restarted the waits instead.
+
+**Cause.** [No message is dated after one that follows it](clock-set-back-buries-calls.md). That is good for the order of a list, but was also taken for the time.
+
+**Fix.** If the node's clock has gone back past a call or a station's word by over 2 minutes, its sender's date is used, where that agrees with the node's clock before or after. The wait is marked as unsure.
+
+**Test.** `TestAWaitOutlastsAWrongClockAtTheDesk`, which failed before.
+
+**Still open.** The node's own calls have no second clock, and are only marked. Earlier claims lapse, so their calls look untaken until the crews answer again: `TestKnownBugAClockThatGoesBackForAMomentEndsClaims`. History alone does not tell a clock that jumps forward from a quiet time.
