@@ -77,7 +77,7 @@ func describe(c schema.Call) info {
 			{"state", string(c.State)}, {"on_the_way", strconv.Itoa(c.Coming)}, {"said_resolved", strconv.Itoa(c.SaidResolved)},
 			{"people", textIf(c.People > 0, strconv.Itoa(c.People))}, {"name_unverified", plain(c.Name)}, {"via", plain(c.Via)},
 			{"lapsed", textIf(c.Lapsed > 0, strconv.Itoa(c.Lapsed))}, {"reopened", textIf(c.Reopened, "true")},
-			{"partial", textIf(c.Partial, "true")}, {"first_sent_unknown", textIf(undated, "true")},
+			{"position_stale", textIf(c.Stale, "true")}, {"partial", textIf(c.Partial, "true")}, {"first_sent_unknown", textIf(undated, "true")},
 		}, func(p parameter) bool { return p.Value == "" }),
 	}
 	switch c.Danger {

@@ -62,7 +62,8 @@ func JSON(out io.Writer) *Writer {
 // garble every script but Latin.
 func CSV(out io.Writer) *Writer {
 	const header = "\uFEFFid,state,sent,sender,name_unverified,people,lat,lon,text,on_the_way,said_resolved,replies,updates,closed_by,next," +
-		"cursor,at_time,within_m,was_at,for_other,lapsed,partial,latest,place,moved,rivals,via,exercise,code,grid,danger,assignments,joined_to\n"
+		"cursor,at_time,within_m,was_at,for_other,lapsed,partial,latest,place,moved,rivals,via,exercise,code,grid,danger,assignments,joined_to," +
+		"position_stale\n"
 	buffers := sync.Pool{New: func() any { return bufio.NewWriter(nil) }} // or package csv would make one for each row
 	return newWriter(out, header, func(c *schema.Call) ([]byte, error) {
 		var line bytes.Buffer
@@ -102,7 +103,7 @@ func row(c *schema.Call) []string {
 		strconv.Itoa(c.Coming), strconv.Itoa(c.SaidResolved), cell(strings.Join(c.ReplyLines(), "\n")), cell(strings.Join(c.UpdateLines(), "\n")), cell(c.ClosedBy), next,
 		c.Cursor, atTime, within, wasAt, strconv.FormatBool(c.ForOther), strconv.Itoa(c.Lapsed), strconv.FormatBool(c.Partial),
 		cell(c.Latest().Text), cell(c.Place), strconv.FormatBool(c.Moved), cell(strings.Join(c.RivalLines(), "\n")), cell(c.Via), cell(c.Exercise),
-		c.Code, c.Grid, string(c.Danger), cell(strings.Join(c.AssignmentLines(), "\n")), joinedTo,
+		c.Code, c.Grid, string(c.Danger), cell(strings.Join(c.AssignmentLines(), "\n")), joinedTo, strconv.FormatBool(c.Stale),
 	}
 }
 

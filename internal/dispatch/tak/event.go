@@ -129,6 +129,8 @@ func remarks(c *schema.Call) string {
 	add(c.People > 0, "People", c.People)
 	add(c.Name != "", "Name, unverified", c.Name)
 	add(c.Place != "", "Place", c.Place)
+	add(!c.AtTime.IsZero(), "Position as of, by the caller's clock", c.AtTime.Format(time.RFC3339))
+	add(c.Stale, "Doubt", "the caller has written since giving this position")
 	add(c.ForOther, "For", "someone other than the sender")
 	add(c.Partial, "Doubt", "some messages may be missing")
 	add(c.JoinedTo != schema.ID{}, "Duplicate of", call.CodeOf(floodlight.ID(c.JoinedTo)))
