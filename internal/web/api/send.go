@@ -46,6 +46,9 @@ func (s *server) send(w http.ResponseWriter, r *http.Request) error {
 	} else if RoleOf(r) == Desk {
 		body = s.asBefore(r.Context(), kind, body, key)
 	}
+	if err := s.writer.RoomForRest(kind, body, key); err != nil {
+		return err
+	}
 	return s.save(w, r, kind, body, key)
 }
 
