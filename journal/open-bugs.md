@@ -36,6 +36,7 @@ The testers were models, and so were the authors.
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | A desk that stops between two parts of a long notice leaves the rest unsent, and so does `notice cap` if the disk fails there | `TestKnownBugADeskThatStopsBetweenTwoPartsLeavesPartOfANotice` | [Notes](bugs/refused-notice-replaces-order.md). The store would have to save several messages as one. |
 | A node that has lost the first try gives a retried act another id. If its station's name has changed too, a retried call or check-in becomes a second one | `TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry`, `TestKnownBugARetryIsASecondCallAtANodeThatLostBothItAndItsName` | [Notes](bugs/retry-after-station-set.md). |
+| A station that gets another key, as by `restore --other-node`, is listed twice, and its old entry falls silent | `TestKnownBugAStationThatGetsAnotherKeyIsListedTwice` | [Notes](bugs/station-listed-twice.md). |
 | A full node that is no station, and whose calls nobody was reading, may not show that a call has reached the desk | `TestKnownBugReceiptThatIsGivenUpUnreadIsNotShown` | [Notes](bugs/full-shelter-forgets-reached.md). |
 | A call that comes in a catch-up from a slow clock overstates its wait until its node is heard live. The desk marks it. A desk's clock that goes far back for a moment ends crews' claims | `TestKnownBugLateCallFromASlowClockOverstatesItsWait`, `TestKnownBugAClockThatGoesBackForAMomentEndsClaims` | [It has the very bytes of an old call](bugs/slow-clock-overstates-wait.md). [The claims](bugs/stale-clock-spoils-waits.md). |
 | After a shelter's node is wiped, its residents cannot end their calls | `TestKnownBugAResidentCannotEndHerCallAfterAWipe` | [Notes](bugs/cancel-after-wipe-untold.md). |
@@ -136,7 +137,7 @@ These miss an aim for speed, and break no promise.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
 - Leads in the clients: an API that refused connections in 1 run of 85, and not in 950 starts since; `/v1/latest` ranking as newest an SOS that a paused relay had held.
-- Leads in backups: a killed restore leaves its staged files; a stand-in keeps the desk's secret key as a former one; a backup from over 250 starts ago [counts as another history](bugs/own-backup-rolls-folder-back.md); "a file is damaged" after a full folder got its own backup, in 1 run of 2; a station that is listed twice after `--other-node`.
+- Leads in backups: a killed restore leaves its staged files; a stand-in keeps the desk's secret key as a former one; a backup from over 250 starts ago [counts as another history](bugs/own-backup-rolls-folder-back.md); "a file is damaged" after a full folder got its own backup, in 1 run of 2.
 - Leads on disks: on an aborted ext4, `status` never names the disk; on Windows, [`Close` may wait for a hung read](bugs/close-waits-for-hung-read.md).
 - [A firewalled hub](bugs/firewalled-hub.md) has not been tried in series. Nothing checks a CAP alert's signature, or the APK that one phone gives another.
 - Leads in the pages, from reading: "Say that a life is in danger" on a practice call for someone else may go as practice; stopping news after a restore may tick that box.
