@@ -15,8 +15,8 @@ import (
 
 var longOrder = act.Order{Topic: "mill", Text: strings.Repeat("Leave now.", 700)}
 
-// cutShort returns a desk whose disk has just failed between two parts.
-func cutShort(t *testing.T) *node {
+// withPartOfANotice returns a desk whose disk has just failed between two parts.
+func withPartOfANotice(t *testing.T) *node {
 	desk := newNode(t, 1)
 	desk.failsIn = 2
 	if _, err := desk.SendNotice(t.Context(), longOrder); err == nil || errors.Is(err, floodlight.ErrDiskFull) {
@@ -27,7 +27,7 @@ func cutShort(t *testing.T) *node {
 
 func TestTheRestOfANoticeGoesOutOnceTheDiskWorks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		desk := cutShort(t)
+		desk := withPartOfANotice(t)
 		time.Sleep(time.Minute)
 		synctest.Wait()
 		if got := inForce(t, desk.index, noon)[0]; got.Text != longOrder.Text {
@@ -38,7 +38,7 @@ func TestTheRestOfANoticeGoesOutOnceTheDiskWorks(t *testing.T) {
 
 func TestTheRestOfAWithdrawnNoticeIsNotSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		desk := cutShort(t)
+		desk := withPartOfANotice(t)
 		_, err := desk.WithdrawNotice(t.Context(), act.Order{Topic: "mill"})
 		check(t, err)
 		time.Sleep(time.Minute)

@@ -24,7 +24,7 @@ func TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp(t *testing.T) {
 
 func TestKnownBugADeskThatStopsBetweenTwoPartsLeavesPartOfANotice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		desk := cutShort(t)
+		desk := withPartOfANotice(t)
 		desk.index.Close()
 		time.Sleep(time.Minute)
 		synctest.Wait()

@@ -114,7 +114,7 @@ func TestOnlyAMarkedCallIsExportedAsAnExercise(t *testing.T) {
 				t.Errorf("the alert is %+v", alert)
 			}
 		}
-		if table, features := written(t, CSV, help), written(t, GeoJSON, help); !strings.HasSuffix(table, ","+exercise+","+call.CodeOf(help.ID).String()+",,,,\n") ||
+		if table, features := written(t, CSV, help), written(t, GeoJSON, help); !strings.HasSuffix(table, ","+exercise+","+call.CodeOf(help.ID).String()+",,,,,false\n") ||
 			!strings.Contains(features, `"exercise":"`+exercise+`"`) {
 			t.Errorf("the files are %s and %s", table, features)
 		}

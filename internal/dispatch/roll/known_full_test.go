@@ -14,7 +14,7 @@ func TestKnownBugAStationThatGetsAnotherKeyIsListedTwice(t *testing.T) {
 	status := &w.shelter.Node
 	status.Former, status.Identity = append(status.Former, status.Identity), w.node(3).Node.Identity
 	w.herald = NewHerald(w.shelter, w.shelter.index, w.herald.dir)
-	w.desk.heard = len(w.shelter.Entries)
+	w.shelter.heard = len(w.desk.Entries)
 	w.talk(3 * Period)
 	var symptom error
 	if all := w.desk.stations(); len(all) == 2 && all[0].Alarm {
