@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"time"
@@ -170,25 +169,30 @@ func (v *View) station(from uint64) (s Station, held bool) {
 	if !held {
 		return s, false
 	}
-	s.Last = latest.At
-	s.Heard, s.EveryS = v.heard(latest.dated), latest.everyS
-	if s.Late && s.Cursor == latest.At {
-		if lag := v.lagOf(from); lag > leastLag*time.Second {
-			e := s.Entry()
-			if e.Sent = e.Sent.Add(lag); e.Sent.Sub(e.Arrived) <= leastLag*time.Second { // or its clock has been set since
-				s.Heard = v.heard(newDated(e))
-			}
-		}
-	}
-	if s.Cursor == latest.At && !s.Late {
-		s.Heard = cmp.Or(v.bySender(latest.dated, secondOf(s.Message.Sent), s.Own), date(s.Heard.Unix())).time()
-	}
+	s.Last, s.Heard, s.EveryS = latest.At, v.lastHeard(&s.Post, latest.dated), latest.everyS
 	if lost := v.progress.Doubted; lost.Before != 0 && !s.Own {
 		unread := date(min(lost.Before, lost.When))
 		s.Unsure, doubt = s.Unsure || dateOf(s.Heard) < unread || earliest.At != latest.At && dateOf(v.heard(earliest.dated)) < unread, max(doubt, unread)
 	}
 	s.Since = max(dateOf(s.Heard), doubt).time()
 	return s, true
+}
+
+// lastHeard dates a station's latest word. It allows for wrong clocks if that is the one that history has.
+func (v *View) lastHeard(held *call.Post, latest dated) time.Time {
+	switch {
+	case held.Cursor != latest.At:
+	case held.Late:
+		e, lag := held.Entry(), v.lagOf(uint64(held.Speaker()))
+		if e.Sent = e.Sent.Add(lag); lag > leastLag*time.Second && e.Sent.Sub(e.Arrived) <= leastLag*time.Second { // or its clock has been set since
+			return v.heard(newDated(e))
+		}
+	default:
+		if when := v.bySender(latest, secondOf(held.Message.Sent), held.Own); when != 0 {
+			return when.time()
+		}
+	}
+	return v.heard(latest)
 }
 
 // lagOf is how slow a station's clock was at the latest word that was heard live.
