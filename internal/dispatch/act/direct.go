@@ -143,13 +143,18 @@ func alongWith(v *index.View, g *index.Group, who call.Speaker, in call.Intent, 
 			continue
 		}
 		its.Side = call.AsHelper
-		more, err := composeAll(v, []target{{c.First.Message.ID, version}}, call.Speaker{Devices: who.Devices, Once: who.Once, Along: true, AfterEnd: who.AfterEnd}, its)
+		same := call.Speaker{Devices: who.Devices, Once: who.Once, Along: true, Upward: isMain(g, &c), AfterEnd: who.AfterEnd}
+		more, err := composeAll(v, []target{{c.First.Message.ID, version}}, same, its)
 		if err != nil {
 			return nil, err
 		}
 		bodies = append(bodies, more...)
 	}
 	return bodies, nil
+}
+
+func isMain(g *index.Group, c *index.Call) bool {
+	return g.Main != nil && g.Main.First.Message.ID == c.First.Message.ID
 }
 
 // along is what an act on one call of a group means for another.
@@ -159,6 +164,8 @@ func along(r call.Reader, g *index.Group, other *index.Call, in call.Intent, bod
 		return in, g.Main == nil && !slices.ContainsFunc(other.Replies, func(said call.Reply) bool { return said.Singly && !said.Outdated })
 	case call.Close, call.Triage, call.Note: // the one in danger may be any of their callers
 		return in, g.Main == nil
+	case call.Split:
+		return call.Intent{Act: call.Parted}, isMain(g, other)
 	case call.Resolved: // so that any caller's next plea undoes it
 		return in, true
 	case call.OnMyWay, call.Withdraw:

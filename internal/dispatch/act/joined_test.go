@@ -151,3 +151,17 @@ func TestAnUndoStopsAtAnExerciseThatRanOutBeforeItsEnding(t *testing.T) {
 		t.Error("the undos did not open just the latest exercise's call")
 	}
 }
+
+func TestAResolvedOnADuplicateDoesNotStandOnTheCallThatItIsSplitFrom(t *testing.T) {
+	n, main, duplicate := joinedPair(t)
+	boat := newNode(t, 9).hear(n)
+	n.say("clerk", duplicate, call.Split)
+	boat.say("boat", duplicate, call.Resolved)
+	if n.hear(boat); n.group(main).SaidResolved != 0 || n.group(duplicate).SaidResolved != 1 {
+		t.Error("it does not stand on just the call that the crew went to")
+	}
+	n.join(duplicate, main)
+	if boat.hear(n).say("boat", duplicate, call.Resolved); n.hear(boat).rows(index.Taken).Total != 1 {
+		t.Error("it does not count once they are joined again")
+	}
+}

@@ -85,7 +85,7 @@ func (t *thread) stances(v verdict) map[author]stance {
 		if s.Act.Claims() && !closing && by != t.caller {
 			// Stamps can be guessed and ids cannot, so nobody calls a plea resolved in advance.
 			s.counts = sure && informed(s.word) &&
-				(s.Act == OnMyWay || t.namesLatest(s.word) && t.sawAll([]*word{s.word}, latest(t.updates)) && !t.splitOff(s.word))
+				(s.Act == OnMyWay || t.namesLatest(s.word) && t.sawAll([]*word{s.word}, latest(t.updates)) && !t.splitOff(s.word) && !t.partedFrom(s.word))
 			s.unconfirmed = !s.counts && s.Act == OnMyWay
 		}
 		all[by] = s

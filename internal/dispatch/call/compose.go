@@ -13,7 +13,7 @@ import (
 func Compose(id floodlight.ID, posts []Post, r Reader, who Speaker, in Intent) (Body, error) {
 	rule, known := rules[in.Act]
 	switch {
-	case !known:
+	case !known, in.Act == Parted && !who.Along:
 		return Body{}, fmt.Errorf("%w: there is no act %.40q", ErrMalformed, in.Act)
 	case reserved(id):
 		return Body{}, ErrNotFound
@@ -180,6 +180,9 @@ func (d *draft) asHelper() error {
 	}
 	if d.who.Along && (d.body.Act == Close || d.body.Act == Resolved) {
 		saw = append(saw, d.seenOn(topicOf(Join, 0)))
+	}
+	if d.who.Upward && d.body.Act == Resolved {
+		saw = append(saw, d.seenOn(topicOf(Parted, 0)), knowledge{fromDuplicate.Run: wholeTo(1)})
 	}
 	if rule.pleas {
 		saw, d.body.Seen, d.body.Heard = append(saw, d.seen.pleas), d.seen.latest, d.seen.heard

@@ -23,6 +23,8 @@ const (
 	// Join says that a call is a duplicate of the one that it goes Into, and Split takes that back.
 	Join  Act = "join"
 	Split Act = "split"
+	// Parted tells a call that a duplicate has been split from it. It goes only along with that Split.
+	Parted Act = "parted"
 )
 
 // Continued is a caller's word to a call that may be open, that she has made the one in Into in its place.
@@ -46,7 +48,7 @@ func reserved(id message.ID) bool { return id == NoCall || id == message.ID{} }
 
 // Directs reports whether the act is one by which a trusted key runs a call.
 func (a Act) Directs() bool {
-	return a == Triage || a == Assign || a == Unassign || a == Join || a == Split
+	return a == Triage || a == Assign || a == Unassign || a == Join || a == Split || a == Parted
 }
 
 // Crew names a helper's phone. It prints as 16 hex digits.

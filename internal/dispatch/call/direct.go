@@ -68,6 +68,14 @@ func (t *thread) splitOff(end *word) bool {
 	})
 }
 
+// fromDuplicate is listed by a Resolved that was said of one of the call's duplicates.
+var fromDuplicate = Stamp{"+", 1}
+
+// partedFrom reports whether a claim came from a duplicate, and had not heard that one was split off.
+func (t *thread) partedFrom(claim *word) bool {
+	return claim.saw.covers(fromDuplicate) && slices.ContainsFunc(t.register(topicOf(Parted, 0)), func(w *word) bool { return !claim.follows(w) })
+}
+
 // Job is where a crew stands with a call.
 type Job string
 

@@ -86,6 +86,7 @@ var rules = map[Act]rule{
 	Unassign: {side: AsHelper},
 	Join:     {side: AsHelper, refused: ended},
 	Split:    {side: AsHelper},
+	Parted:   {side: AsHelper},
 }
 
 var ended = []State{StateCancelled, StateResolved, StateClosed}
@@ -105,7 +106,8 @@ type Speaker struct {
 	// Partial says that the node has not read all of its messages about the call.
 	Partial bool
 	// Along says that the act is on another call, and reaches this one because they are joined.
-	Along bool
+	// Upward says that this one is the other's main call.
+	Along, Upward bool
 	// AfterEnd is Body.AfterEnd.
 	AfterEnd bool
 

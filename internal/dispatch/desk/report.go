@@ -34,7 +34,7 @@ func Report(v *index.View, notices *notice.List, own roll.Setting, most int) sch
 func directions(v *index.View, g schema.Group) (all []schema.Direction) {
 	for _, c := range append([]schema.Call{g.Call}, g.Duplicates...) {
 		for _, p := range v.Posts(floodlight.ID(c.ID)) {
-			if !p.Act.Directs() || p.Verified == "" {
+			if !p.Act.Directs() || p.Act == call.Parted || p.Verified == "" {
 				continue
 			}
 			d := schema.Direction{Sent: p.Message.Sent.UTC(), By: p.Verified, Code: c.Code, Act: p.Act, To: string(p.Danger), Text: p.Text}
