@@ -61,7 +61,7 @@ func county(m *mesh) {
 	}
 	var preview struct{ Seen string }
 	desk.call(func(p *process) {
-		m.note(desk.ask(p, record.Preview, request{method: http.MethodGet, path: "/v1/exercise"}, &preview))
+		m.note(desk.ask(p, record.Preview, request{method: http.MethodGet, path: "/v1/exercise?unmarked=true"}, &preview))
 	})
 	desk.callForHelp(w)
 	spare.callForHelp(w)
