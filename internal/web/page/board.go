@@ -92,7 +92,7 @@ func newBoard(node Node, v *index.View, official *notice.Board, req request) *bo
 	var list index.List
 	var statuses index.Statuses
 	if r.seesAll() && !req.noLists {
-		list, statuses = v.List(req.calls), v.Statuses(req.statusAsOf, req.skipStatus, pageSize)
+		list, statuses = req.list(v), v.Statuses(req.statusAsOf, req.skipStatus, pageSize)
 	}
 	var office string
 	var reopened []floodlight.ID
@@ -143,6 +143,13 @@ func newBoard(node Node, v *index.View, official *notice.Board, req request) *bo
 		b.MyStatus = r.post(own)
 	}
 	return b
+}
+
+func (r request) list(v *index.View) index.List {
+	if r.shared == nil {
+		return v.List(r.calls)
+	}
+	return r.shared.list(v, r.calls)
 }
 
 func (r reader) involved() (ids []floodlight.ID) {

@@ -15,6 +15,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/index"
+	"floodlight.example/floodlight/internal/web/api"
 	"floodlight.example/floodlight/internal/web/basemap"
 )
 
@@ -44,6 +45,7 @@ type server struct {
 	node   Node
 	index  *index.Index
 	ground *basemap.Map
+	crews  sharedLists
 }
 
 // Option adds to what New serves.
@@ -55,7 +57,7 @@ func WithMap(m *basemap.Map) Option { return func(s *server) { s.ground = m } }
 // New serves the page at /, the desk's screen at /desk, their files under /assets/ and the board at /page/board.
 // It checks neither Host nor Origin, so it belongs behind the API's guards.
 func New(node Node, calls *index.Index, options ...Option) http.Handler {
-	s := &server{node: node, index: calls}
+	s := &server{node: node, index: calls, crews: sharedLists{held: map[string]*sharedList{}}}
 	for _, option := range options {
 		option(s)
 	}
@@ -104,6 +106,9 @@ func (s *server) serveBoard(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
+	}
+	if req.role == api.Crew {
+		req.shared = &s.crews
 	}
 	var b *board
 	official, reading, err := s.index.NoticesSoFar()
