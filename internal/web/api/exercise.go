@@ -1,10 +1,15 @@
 package api
 
 import (
+	"context"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/act"
@@ -48,14 +53,49 @@ func (s *server) previewEnding(w http.ResponseWriter, r *http.Request) error {
 	if q.err != nil {
 		return q.err
 	}
-	var shown []schema.Call
-	p, err := s.writer.PreviewEnding(r.Context(), ending, most, func(i int, c index.Call) { shown = append(shown[:i], schema.FromCall(c)) })
+	shown := callsByID{server: s, ctx: r.Context()}
+	p, err := s.writer.PreviewEnding(r.Context(), ending, most, func(i int, c index.Call) { shown.ids = append(shown.ids[:i], c.First.Message.ID) })
 	if err != nil {
 		return err
 	}
-	return answer(w, http.StatusOK, schema.Preview{
-		Exercise: p.Exercise, Unmarked: p.Unmarked, Open: p.Open, Latest: shown, Seen: p.Seen, Undoable: p.Undoable,
-	})
+	w.Header().Set("Content-Type", jsonType)
+	abortOn(json.MarshalWrite(w, struct {
+		schema.Preview
+		Latest callsByID `json:"latest"`
+	}{schema.Preview{Exercise: p.Exercise, Unmarked: p.Unmarked, Open: p.Open, Seen: p.Seen, Undoable: p.Undoable}, shown}))
+	return nil
+}
+
+// callsByID is a list of any length, whose calls are read a few at a time while it is written.
+type callsByID struct {
+	server *server
+	ctx    context.Context
+	ids    []floodlight.ID
+}
+
+// MarshalJSONTo implements json.MarshalerTo.
+func (l callsByID) MarshalJSONTo(out *jsontext.Encoder) error {
+	if err := out.WriteToken(jsontext.BeginArray); err != nil {
+		return err
+	}
+	for ids := range slices.Chunk(l.ids, usualPage) {
+		var calls []schema.Call
+		err := l.server.readCalls(l.ctx, func(v *index.View) {
+			calls = nil
+			for _, id := range ids {
+				if c, held := v.Call(id, 0); held {
+					calls = append(calls, schema.FromCall(c))
+				}
+			}
+		})
+		for i := 0; i < len(calls) && err == nil; i++ {
+			err = json.MarshalEncode(out, calls[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return out.WriteToken(jsontext.EndArray)
 }
 
 func (s *server) endExercise(w http.ResponseWriter, r *http.Request) error {
