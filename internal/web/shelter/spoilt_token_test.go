@@ -25,3 +25,19 @@ func TestATokenThatIsOverwrittenWithAMalformedOneStopsWorking(t *testing.T) {
 		}
 	}
 }
+
+func TestTokensGoWithTheirFolderButNotWithTheNodes(t *testing.T) {
+	for gone, replaced := range map[string]bool{"https": true, ".": false} {
+		dir := filepath.Join(t.TempDir(), "data")
+		s, _ := open(dir)
+		stolen := s.Tokens()[api.Desk]
+		must(0, os.WriteFile(filepath.Join(dir, "lock"), nil, 0o600))
+		must(0, os.RemoveAll(filepath.Join(dir, gone)))
+		for range 3 {
+			s.readTokens()
+		}
+		if (s.Tokens()[api.Desk] != stolen) != replaced {
+			t.Errorf("without %s, the token %s is %s", gone, stolen, s.Tokens()[api.Desk])
+		}
+	}
+}

@@ -78,11 +78,16 @@ func (s *Shelter) WithRoles(next http.Handler) http.HandlerFunc {
 	}
 }
 
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
 func tokenFile(role api.Role) string { return role.String() + ".token" }
 
 // readTokens takes up each that has been written, and replaces each whose file has been deleted or spoilt, as a start does.
 // Printed sheets depend on them, so one look does not show that: an editor may be saving the file. Nor does a failing disk,
-// or a folder that has gone as well.
+// or a data folder that has gone as well.
 func (s *Shelter) readTokens() {
 	tokens, folder := maps.Clone(s.Tokens()), filepath.Join(s.Dir, "https")
 	for role := range tokens {
@@ -90,7 +95,7 @@ func (s *Shelter) readTokens() {
 		misses, seen := s.misses[role]
 		if token, bad := parseToken(text); err == nil && bad == nil {
 			tokens[role], s.misses[role] = token, 0
-		} else if _, noFolder := os.Stat(folder); seen && noFolder == nil && (!unread(err) || errors.Is(err, fs.ErrPermission)) {
+		} else if seen && (exists(folder) || exists(filepath.Join(s.Dir, "lock"))) && (!unread(err) || errors.Is(err, fs.ErrPermission)) {
 			if s.misses[role]++; misses > 0 {
 				delete(s.misses, role)
 				tokens[role] = keep(s, tokenFile(role), rand.Text, parseToken)
