@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -59,11 +61,33 @@ func (o *official) close(id, note string, undo bool) error {
 
 // lastWordsOf is the clerk's only warning of a plea that she had not read.
 func lastWordsOf(c client.Group) string {
-	text := fmt.Sprintf("Its caller's last word was: %s\n", oneLine(c.Latest().Text))
+	text := fmt.Sprintf("Its caller's last word was: %s\n", lastWordOf(&c.Call))
 	for _, d := range c.Duplicates {
-		text += fmt.Sprintf("That of its duplicate %s was: %s\n", d.Code, oneLine(d.Latest().Text))
+		text += fmt.Sprintf("That of its duplicate %s was: %s\n", d.Code, lastWordOf(&d))
 	}
 	return text
+}
+
+// lastWordOf quotes the last that a caller wrote, and tells what she has said since without words.
+func lastWordOf(c *client.Call) string {
+	quoted := c.Latest()
+	var since []string
+	for _, p := range c.Updates {
+		if p.Text != "" || quoted.Act == call.Note && p.Sent.Before(quoted.Sent) {
+			break
+		}
+		since = append(since, "she still needs help")
+		if p.Danger == call.Life {
+			since = append(since, "a life is in danger")
+		}
+		if p.Moved {
+			since = append(since, "she has moved")
+		}
+	}
+	if slices.Sort(since); len(since) == 0 {
+		return oneLine(quoted.Text)
+	}
+	return fmt.Sprintf("%s (since then: %s)", oneLine(quoted.Text), strings.Join(slices.Compact(since), "; "))
 }
 
 // unsentOr says that a refusal sent nothing, and gives advice for any other failure.
