@@ -15,3 +15,5 @@ That was weighed, and not built. An SOS waits in the same queue, so it would pay
 
 **No fix is possible** but a higher cap. A process has finitely many files, and cannot tell an SOS from a reader until it has accepted the connection. So under a lasting crowd it must end some reader for each that it accepts.
 A 503 in the place of the close was weighed: the released `client` repeats a read that is closed, and fails at a 503, so its commands would do worse.
+
+**The cap was then scaled.** It is a quarter of the limit on open files, up to 1,024, where it stopped at 256. So 896 may wait for news, and not 128 (`TestConnectionsLeaveFilesForTheStore`). Stalled readers can hold four times the memory. The tests with crowds follow the cap, and so have four times the clients.

@@ -40,7 +40,6 @@ func (r *rig) sendBeforeAnyTimeout() {
 func TestReadersThatWaitForTheNodeCannotCrowdOutASend(t *testing.T) {
 	for _, path := range []string{"/page/board", "/v1/calls", "/v1/calls/0123456789", "/v1/notices", "/v1/exercise"} {
 		t.Run(path, func(t *testing.T) {
-			t.Parallel()
 			r := startRig(t, floodlight.Config{Dir: t.TempDir()}, Config{
 				Trust:  func() call.Trust { <-t.Context().Done(); return nil }, // as long as a large history takes to read
 				Mounts: map[string]http.Handler{"/": http.NotFoundHandler()},

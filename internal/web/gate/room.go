@@ -8,11 +8,13 @@ import (
 
 // These are the most connections, where the limit on open files allows.
 const (
-	MaxConnections = 256
+	MaxConnections = 1024
 	// MaxKeptConnections may rest between requests, beyond those.
 	MaxKeptConnections = 64
 	// maxRoleConnections has room for a large shelter, where each open page keeps a connection or two.
 	maxRoleConnections = 8192
+	// usualConnections come before any that rest, and maxWaitingSends is their share for statuses.
+	usualConnections, maxWaitingSends = 256, 96
 	// SpareConnections are left by viewers and waiting statuses, for an SOS and for the small rooms.
 	SpareConnections = 32
 )
@@ -25,11 +27,12 @@ func OwnCapacity() Capacity { return capacityFor(fileLimit()) }
 
 // capacityFor leaves a quarter of the files that the process may open to the store and the radio.
 func capacityFor(files int) Capacity {
-	c := Capacity{connections: min(max(files/4, SpareConnections+7), MaxConnections)}
-	c.kept = min(max(files/4-c.connections, 0), MaxKeptConnections)
+	c := Capacity{kept: min(max(files/4-usualConnections, 0), MaxKeptConnections)}
+	c.connections = min(max(files/4-c.kept, SpareConnections+7), MaxConnections)
 	c.roleConnections = min(max(files/2, c.connections), maxRoleConnections)
-	c.Waiters = (c.connections - SpareConnections) * 4 / 7
-	c.WaitingSends = c.connections - SpareConnections - c.Waiters
+	waits := c.connections - SpareConnections
+	c.Waiters = max(waits*4/7, waits-maxWaitingSends)
+	c.WaitingSends = waits - c.Waiters
 	return c
 }
 

@@ -77,8 +77,11 @@ func TestSilentClientsMakeRoomWhenFilesRunOut(t *testing.T) {
 }
 
 func TestConnectionsLeaveFilesForTheStore(t *testing.T) {
-	if got, want := capacityFor(1<<20), (Capacity{256, 64, 8192, 128, 96}); got != want {
+	if got, want := capacityFor(1<<20), (Capacity{1024, 64, 8192, 896, 96}); got != want {
 		t.Errorf("with no limit to speak of: %v", got)
+	}
+	if got, want := capacityFor(1280), (Capacity{256, 64, 640, 128, 96}); got != want {
+		t.Errorf("with few files: %v", got)
 	}
 	for files := 160; files < 20_000; files++ {
 		c := capacityFor(files)
