@@ -22,3 +22,7 @@ A check in a parameter of its own would reach no released program, and a new one
 Refusing a plain cursor that is not on a record's edge breaks "any number is accepted", and misses messages of equal size.
 
 So **no fix is possible** for them. Two folders give the same plain number, and a request holds nothing else, so the node must answer both alike.
+
+## A third attempt
+
+A folder with no such history could refuse every plain cursor that it would have given as a bookmark. That was tried, in `Locate`. It broke `TestABookmarkBelongsToOneHistory` and `TestEveryReaderIsToldOfAnotherHistory`: the library's own cursors are plain, and so is a call's `next`. Programs that follow the manual would be sent back to the start on a sound folder, so it was taken out.

@@ -18,4 +18,4 @@
 
 **Test.** `TestCrewsShareALongListForASecond`. In one run each of the script, on a busy machine, 1,437 of 1,500 boards failed before, and none of 10,831 after. None of 10,068 failed when pages kept their own moments, as real ones do, and SOS came meanwhile.
 
-**Cost.** There, a new call reaches a crew's list a second later, or more in a crowd. Its jobs, the calls shown and the notices are never old. A list that nobody has asked for yet still takes a whole pass, so hundreds of crews that sort by distance while they move can still time out.
+**Cost.** There, a new call reaches a crew's list a second later, or more in a crowd. Its jobs, the calls shown and the notices are never old. A list that nobody has asked for yet still takes a whole pass, so hundreds of crews that sort by distance while they move can still time out. That is from reading, and no fix was tried: a list from a point nearby would not be nearest first.
