@@ -26,9 +26,9 @@ func blanksLeftBy(name string) int {
 		return 0
 	case format.Keys.String():
 		return 1
-	case format.Sent.String(), format.Order.String():
+	case format.Sent.String(), format.Order.String(), format.Own.String():
 		return 2
-	case format.Log.String(), format.Own.String():
+	case format.Log.String():
 		return 3
 	}
 	return mostBlanks / 4 * 3

@@ -33,7 +33,7 @@ func (s *Store) inBlocks(bytes int64) int64 { return (bytes + s.block - 1) / s.b
 // slackBytes is the room that the files take beyond their sizes. A limit that the disk sets allows for it already,
 // and a start pushes no message out.
 func (s *Store) slackBytes() int64 {
-	if s.short || s.next == 0 || s.justStarted() {
+	if s.short || s.hurried || s.next == 0 || s.justStarted() {
 		return 0
 	}
 	return max(s.slack-freeSlackBytes, 0)

@@ -242,3 +242,31 @@ func TestLogsThatGoOnADiskWithNoInodesAreNoDamageAfterAPowerCut(t *testing.T) {
 		t.Errorf("it says %+v", s.Stats())
 	}
 }
+
+func TestPackThatFailsAReadIsNotReplacedByADamagedLeftover(t *testing.T) {
+	t.Parallel()
+	folder, own := inBlocks(flooded()), ownSOS(0, 2*17)
+	p := newPhone(t, openLimited(t, folder, packedLimit))
+	for two := range slices.Chunk(own, 2) {
+		p.scatter(two[:1])
+		p.savesAll(two[1:])
+		p.store.closeDue = true
+	}
+	must(t, p.store.Close())
+	for _, name := range slices.Concat(filesOn(folder, format.Log), filesOn(folder, format.Spare)) {
+		folder.Delete(name)
+	}
+	name := packsOf(folder)[0]
+	members, err := pack.Members(bytes.NewReader(folder.Bytes(name)), folder.Sizes()[name])
+	must(t, err)
+	at := slices.IndexFunc(members, func(m pack.Member) bool { return folder.Bytes(m.String()) != nil && m.Bytes > 400 })
+	flip(folder, members[at].String(), 100, 101)
+	failures := 1
+	failReads(folder, name, members[at].Offset+100, members[at].Offset+101, func() bool { failures--; return failures >= 0 })
+	for range 2 {
+		p.start(openLimited(t, folder, packedLimit))
+		upkeep(p.store, 3)
+		must(t, p.store.Close())
+	}
+	checkHolds(t, openLimited(t, folder, packedLimit), own)
+}

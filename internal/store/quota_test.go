@@ -22,3 +22,17 @@ func TestLiftedQuotaCostsNoMoreMessages(t *testing.T) {
 		t.Errorf("it had given up %d messages, and gives up %d more", before, more)
 	}
 }
+
+func TestStartOnADiskThatIsNearlyFullForAMomentCostsNoMessage(t *testing.T) {
+	t.Parallel()
+	folder, all := flooded(), slices.DeleteFunc(flood(4000, 200, 300), isOwn)
+	folder.Capacity = 500e6
+	newPhone(t, mustOpen(t, folder)).relay(all)
+	folder = folder.Killed()
+	folder.Capacity = folder.Used() + 20<<10
+	s := mustOpen(t, folder)
+	upkeep(s, 2)
+	folder.Resize(500e6)
+	upkeep(s, 1)
+	checkHolds(t, s, all)
+}

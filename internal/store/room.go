@@ -171,6 +171,7 @@ func (s *Store) reviewLimit() {
 		s.half = max(cmp.Or(s.half, files+free/2), (files+free)/2)
 		own = retention.Limit(cmp.Or(s.maxBytes, s.half))
 		disk = s.limitOnDisk(files, free, own)
+		s.limit = cmp.Or(s.limit, own) // so that a start too waits to see whether the disk stays short
 	}
 	s.limit = min(s.softened(min(own, disk), free), s.limitByQuota(free, known))
 	if s.steady = max(s.limit, min(own, 32e6)); s.steady < steady-steady/16 {

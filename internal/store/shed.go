@@ -100,7 +100,7 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 			if p.staying() && p.Bytes <= roomForWords {
 				f.Waits, roomForWords = true, roomForWords-p.Bytes
 			}
-			if s.slack > freeSlackBytes {
+			if s.slackBytes() > 0 {
 				f.Bytes = s.inBlocks(f.Bytes)
 			}
 			files, parts = append(files, f), append(parts, p)

@@ -18,6 +18,8 @@
 
 A pack also had a check of each file's bytes. A file that was damaged before it was packed passed that, and won over a sound one from a backup. The one with more sound records now wins (`TestSoundFileThatIsRestoredReplacesADamagedOneInAPack`, `TestLeftoverThatCannotBeLookedAtDoesNotReplaceItsCopyInAPack`).
 
+One failed read then let a damaged original win, and the sound copy was deleted. A pack that fails a read now stays as it is for that run (`TestPackThatFailsAReadIsNotReplacedByADamagedLeftover`).
+
 **Not built.** Counting blocks alone would refuse an SOS after 450 short ones in 2 MB. One file that goes on across segments needs marks between them, whose damage would cost more than it hit.
 
 **Cost.** A folder with a pack has version 4, which earlier releases refuse. One with a limit over 100 MB gets none until it has 1,024 small files. The script's folder now takes up to 2.2 MB, and ends with 89 of others' calls. A `cp` of a running folder can miss a file that was packed meanwhile, as it could any other, so originals stay for a further half batch.

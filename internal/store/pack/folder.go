@@ -19,7 +19,8 @@ import (
 // is under way, and has not heard of the pack, still finds it.
 type Folder struct {
 	vfs.Folder
-	changing chan struct{} // held, across calls on the disk, by whatever changes a file of own messages
+	changing chan struct{}   // held, across calls on the disk, by whatever changes a file of own messages
+	doubted  map[string]bool // packs
 
 	mu          sync.Mutex
 	members     map[string]Member
@@ -37,7 +38,10 @@ type leftover struct {
 
 // Over takes over a folder. It shows no member until Load.
 func Over(folder vfs.Folder) *Folder {
-	return &Folder{Folder: folder, changing: make(chan struct{}, 1), members: map[string]Member{}, counts: map[string]int{}, bytes: map[string]int64{}}
+	return &Folder{
+		Folder: folder, changing: make(chan struct{}, 1), doubted: map[string]bool{},
+		members: map[string]Member{}, counts: map[string]int{}, bytes: map[string]int64{},
+	}
 }
 
 func (d *Folder) lock() (unlock func()) {
@@ -100,8 +104,12 @@ func worth(name format.Name, data []byte) (bytes int64) {
 	return bytes
 }
 
+// worth needs the right to change. A pack that fails a read may have more than it shows, and so stays as it is.
 func (d *Folder) worth(m Member) int64 {
-	data, _ := readAll(d.open(m))
+	data, err := readAll(d.open(m))
+	if err != nil {
+		d.doubted[m.in] = true
+	}
 	return worth(m.Name, data)
 }
 
@@ -229,7 +237,7 @@ func (d *Folder) Pack(names []format.Name, more int64) error {
 		for _, m := range live[name] {
 			size += m.Bytes + 2*entryBytes
 		}
-		if size > more {
+		if size > more || d.doubted[name] {
 			continue
 		}
 		if some, err := d.contents(live[name]); err == nil {
@@ -300,7 +308,7 @@ func (d *Folder) Purge() (failure error) {
 	}
 	live := d.live()
 	for _, name := range slices.Sorted(maps.Keys(d.counts)) {
-		if len(live[name]) < d.counts[name] {
+		if len(live[name]) < d.counts[name] && !d.doubted[name] {
 			failure = errors.Join(failure, d.rewrite(name, live[name]))
 		}
 	}
