@@ -9,7 +9,7 @@ import (
 	"github.com/go-json-experiment/json"
 )
 
-const namesFile, mostNames = "names.json", 8
+const namesFile, mostNames = "names.json", 100
 
 // Names notes that the node's guests now call under a name, and returns the latest under which they have.
 // The first try of a retry may have any of them.
