@@ -50,7 +50,9 @@ func TestAnotherUserEndsOnlyHerOwnCalls(t *testing.T) {
 				}
 			}
 			node.kill()
-			_, address = u.startNode("--api", "127.0.0.1:0")
+			u.run("backup", "copy.zip")
+			u.run("restore", "--data", "restored", "copy.zip")
+			_, address = u.startNode("--api", "127.0.0.1:0", "--data", map[bool]string{true: "restored"}[office])
 			for _, c := range calls {
 				link := address + "/v1/calls/" + c.id
 				said := u.curlAsNobody(link+"/acts", "-d", fmt.Sprintf(`{"act": %q, "device": %q}`, c.act, c.device))
@@ -59,5 +61,15 @@ func TestAnotherUserEndsOnlyHerOwnCalls(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAnotherUserCanSayAsAHelperThatACallIsResolved(t *testing.T) {
+	u := newUser(t)
+	_, address := u.startNode("--api", "127.0.0.1:0")
+	id := u.run("send", "--api", address, "--sos", "Help\x1e"+`{"floodlight":1,"device":"ann"}`)
+	check(t, u.asNobody("send", "--api", address, "--sos", fmt.Sprintf("\x1e"+`{"floodlight":1,"act":"resolved","call":%q}`, id)).Run())
+	if got := u.curlAsNobody(address + "/v1/calls/" + id); !strings.Contains(got, `"state":"open"`) {
+		t.Errorf("the call is %s", got)
 	}
 }

@@ -16,6 +16,8 @@
 
 **Fix.** The node notes other users' calls and check-ins in the file `callers`, and lets such a user end only her own.
 
+**On the way.** The first version also refused her word as a helper that a call is resolved (`TestAnotherUserCanSayAsAHelperThatACallIsResolved`).
+
 **Not taken.** To hash her device, as a guest's is: a raw body must stay as it was sent, and many calls have none.
 
 **Test.** `TestAnotherUserEndsOnlyHerOwnCalls`. In `TestAnotherUserDoesNotSpeakForAnOfficesGuest`, root made the call that stood for hers, which pinned the bug. She now makes it.

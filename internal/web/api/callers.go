@@ -89,6 +89,8 @@ func (s *server) endsAnothersCall(ctx context.Context, body call.Body) bool {
 	switch {
 	case !held, found.Kind != floodlight.KindSOS && !first.Safe, body.Device != "" && body.Device != first.Device:
 		return false
+	case body.Act == call.Resolved && body.Device != first.Device: // which is only a helper's claim
+		return false
 	case !status.Identity.Equal(found.Origin) && !slices.ContainsFunc(status.Former, func(key ed25519.PublicKey) bool { return key.Equal(found.Origin) }):
 		return false
 	}
