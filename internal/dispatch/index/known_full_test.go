@@ -5,6 +5,7 @@ package index
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -36,4 +37,24 @@ func TestKnownBugAClockThatGoesBackForAMomentEndsClaims(t *testing.T) {
 		symptom = fmt.Errorf("%d claims have lapsed at once", c.Lapsed)
 	}
 	knownbug.Shows(t, symptom)
+}
+
+func TestKnownBugAReadThatHangsDuringIntakeHoldsUpFullLists(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		disk := &hanging{Source: r.History}
+		x := New(disk, Options{})
+		defer x.Close()
+		disk.next.Store(true)
+		r.grow(5)
+		go func() { _ = x.Read(func(*View) {}) }()
+		synctest.Wait()
+		began := time.Now()
+		check(t, x.ReadAll(t.Context(), func(*View) {}))
+		var symptom error
+		if waited := time.Since(began); waited >= hangTime {
+			symptom = fmt.Errorf("another reader waited %v", waited)
+		}
+		knownbug.Shows(t, symptom)
+	})
 }
