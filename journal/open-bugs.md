@@ -51,7 +51,7 @@ The testers were models, and so were the authors.
 | [A forgetful relay](design/pipe.md#a-mesh-of-two-releases) hides the time that it has forgotten from a phone of another release. Only its neighbour says `catching_up`, and does so even if it lacks nothing | `TestKnownBugNodeDoesNotLookBeyondAForgetfulRelayOfAnEarlierRelease` | Bring back tours. Not attempted. |
 | A relay of `8177236a` [passes on only 32 full nodes as sources](bugs/desk-asks-only-32-full-phones.md), and [strands SOS behind one of `b099ad5`](bugs/half-upgraded-relays-strand-sos.md) | `TestKnownBugRelayOfTheLastReleaseHidesTheThirtyThirdFullPhone`, for the first | The old relay chooses the sources, and no field of a call leaves one out. |
 | [A full hub with one link](bugs/full-hub-with-one-link.md) passes on only what its disk holds | `TestKnownBugFullHubWithOneLinkPassesOnOnlyWhatItHolds` | A pipe that outlasts its link. Not attempted. |
-| [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and a second may: in 3 worlds of 40, against 1. |
+| [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and so did a second: in 9 worlds of 71, against 4. |
 | A node that has forgotten a span of time misses notices from a clock that was set back into it, and any message if that sender has lately heard nobody else. It may not fetch again those that it loses there | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn`, `TestKnownBugForgetfulNodeDoesNotFetchAgainWhatItLostBeforeALaterMessage` | [Such a sender](bugs/clock-set-back-unheard.md) cannot tell that its clock was right before. [The loss](bugs/recalled-then-lost.md). |
 | [No link](bugs/no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 | With IPv6 off and strict `rp_filter`, or off Linux, no link [on a second segment with the same subnet](bugs/no-link-same-subnet-twice.md) | a case of `TestBrokenNetworks` | Raw sockets, which need root. |

@@ -66,4 +66,7 @@ The one relay that failed had restarted.
 | or lacked only status | 4 | 2 |
 
 One against three may be chance, but it points the way that the first fix did, and does not show that no SOS is lost. The cause was not traced, and `long-split` was not run.
-A few hundred visitors' worlds would settle it, at about ten core-seconds each. Begin with 102 and 134.
+
+**A later trial settled it against the fix.** On `050a0593` and its first later fixes, in 71 new worlds run both ways, the desk lacked SOS in 9 with it and 4 without. Those 4 are among the 9, and the other five lacked 11 to 396.
+
+**Left to try.** Seek by rank only once no key has been missed for half a minute, so that a visit goes as it does today.
