@@ -56,7 +56,7 @@ type Pipes struct {
 	holdings *holdings.Holdings
 	catchUp  CatchUp
 	calls
-	round
+	*round // apart, so that a node fits in what the simulator prefetches
 	errands
 }
 
@@ -78,7 +78,7 @@ type record struct {
 func New(base *part.Base, slots int, run uint32, holdings *holdings.Holdings, catchUp CatchUp) Pipes {
 	return Pipes{
 		Base: base, self: run, slots: make([]slot, slots), holdings: holdings, catchUp: catchUp,
-		round: round{number: run},
+		round: &round{number: run},
 	}
 }
 
