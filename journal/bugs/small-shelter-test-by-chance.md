@@ -6,6 +6,6 @@
 
 **Fix.** The hog goes on sending, and up to 20 residents call in turn. The symptom is the same.
 
-**Test.** `TestKnownBugOneAddressFillsASmallShelter`.
+**Test.** It became `TestOneAddressLeavesRoomInASmallShelter` when [the bug was fixed](one-address-fills-shelter.md).
 
 **Cost.** None.
