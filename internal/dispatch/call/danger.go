@@ -29,9 +29,11 @@ func (d Danger) suits(act Act) bool {
 }
 
 // assess gives a call the gravest danger that stands. A desk overrides only what it had read, so
-// it never silences a word that was on its way.
+// it never silences a word that was on its way. What it set for a row lowers no call that has been split off.
 func (t *thread) assess(c *Call, hers []*value) {
-	overrides := where(t.register(topicOf(Triage, 0)), func(w *word) bool { return w.Danger != "" })
+	overrides := where(t.register(topicOf(Triage, 0)), func(w *word) bool {
+		return w.Danger == Life || w.Danger != "" && len(t.splitsAfter(w)) == 0
+	})
 	unheard := len(overrides) < len(t.register(topicOf(Triage, 0))) || len(overrides) == 0
 	for _, v := range hers {
 		if v.SaidDanger == Life {

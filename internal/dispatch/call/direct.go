@@ -61,10 +61,15 @@ func ComposeContinued(first Post) Body {
 
 // splitOff reports whether a close or a Resolved came by way of a join that a desk undid, neither knowing of the other.
 func (t *thread) splitOff(end *word) bool {
+	return slices.ContainsFunc(t.splitsAfter(end), func(split *word) bool { return !split.follows(end) })
+}
+
+// splitsAfter are those that undo the join by way of which a word came, if it came by one.
+func (t *thread) splitsAfter(along *word) []*word {
 	all := t.directions[topicOf(Join, 0)]
-	joins := where(all, func(w *word) bool { return w.Act == Join && w.in(end.saw) })
-	return joins != nil && slices.ContainsFunc(all, func(split *word) bool {
-		return split.Act == Split && !split.follows(end) && !slices.ContainsFunc(joins, func(join *word) bool { return join.follows(split) })
+	joins := where(all, func(w *word) bool { return w.Act == Join && w.in(along.saw) })
+	return where(all, func(split *word) bool {
+		return joins != nil && split.Act == Split && !slices.ContainsFunc(joins, func(join *word) bool { return join.follows(split) })
 	})
 }
 
@@ -187,6 +192,9 @@ func (d *draft) direct() error {
 		if saw = append(saw, d.seen.pleas); d.seen.heard != 0 {
 			d.body.Seen = d.seen.latest
 		}
+	}
+	if d.body.Act == Triage && d.who.Along {
+		saw = append(saw, d.seenOn(topicOf(Join, 0)))
 	}
 	if d.body.Act == Split {
 		saw = append(saw, d.seen.closes)
