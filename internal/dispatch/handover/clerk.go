@@ -158,7 +158,8 @@ func (c clerk) call(row schema.Case) []string {
 		join(" ", row.Code, when(row.Exercise != "", "PRACTICE")), strings.ToUpper(string(row.Danger)), state,
 		join(" ", Span(row.WaitS), when(row.WaitUnsure, "by the caller's clock")),
 		join("\n", row.Name, people(most), when(row.ForOther, "for someone else"), when(row.Via != "", "via "+row.Via)),
-		join("\n", row.Place, position(row.At), margin(row.Call), when(row.WasAt != nil, "MOVED from "+position(row.WasAt))), words, answers,
+		join("\n", row.Place, position(row.At), margin(row.Call), when(row.Stale, "from before the latest news"),
+			when(row.WasAt != nil, "MOVED from "+position(row.WasAt))), words, answers,
 	}
 }
 
