@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"floodlight.example/floodlight/internal/lab/hostile"
+	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
@@ -47,4 +48,18 @@ func TestHonestSOSAreOnTimeUnderALongFloodOfSpam(t *testing.T) {
 		draws.Wait()
 	}
 	knownbug.Shows(t, errors.Join(late[:]...))
+}
+
+// The flood comes no faster, and under no more keys, than so many phones could honestly send it.
+func TestKnownBugSpamBuriesHonestSOSInALargeMeshOnASlowRadio(t *testing.T) {
+	t.Parallel()
+	var late error
+	for draw := int64(0); draw < 30 && late == nil; draw++ {
+		world := spammedRow(draw, "spam")
+		for i := range 260 {
+			world.Phones = append(world.Phones, scenario.Phone{X: float64(400 + i), Y: float64(i % 7 * 5), Cap: 5})
+		}
+		_, late = breachesIn(t, world)
+	}
+	knownbug.Shows(t, late)
 }

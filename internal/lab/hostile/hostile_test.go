@@ -162,16 +162,25 @@ func TestBehaviourIsPartOfAScenario(t *testing.T) {
 
 // underSpam gives each link of a stranger's different messages, under many keys, for as long as the run lasts.
 func underSpam(t *testing.T, draw int64) (breaches int, late error) {
+	return breachesIn(t, spammedRow(draw, "spam"))
+}
+
+// spammedRow is ten phones on a slow radio, and a stranger among them.
+func spammedRow(draw int64, way string) *scenario.Scenario {
 	world := scenario.New()
 	world.Seed += draw
 	world.DurationS, world.Radio.DeviceMbitS = 130, 0.25
 	for i := range 10 {
 		world.Phones = append(world.Phones, scenario.Phone{X: float64(40 * i), Cap: 4})
 	}
-	world.Phones = append(world.Phones, scenario.Phone{X: 200, Cap: 7, Behaviour: "spam"})
+	world.Phones = append(world.Phones, scenario.Phone{X: 200, Cap: 7, Behaviour: way})
 	for i := range 32 {
 		world.Sends = append(world.Sends, scenario.Send{At: time.Duration(30+2*i) * time.Second, Phone: i % 10, Kind: message.SOS, Bytes: 100})
 	}
+	return world
+}
+
+func breachesIn(t *testing.T, world *scenario.Scenario) (breaches int, late error) {
 	if err := world.Prepare(); err != nil {
 		t.Fatal(err)
 	}
@@ -189,6 +198,18 @@ func TestLongFloodOfSpamDoesNotBuryHonestSOS(t *testing.T) {
 	all := 0
 	for draw := range int64(10) {
 		breaches, _ := underSpam(t, draw)
+		all += breaches
+	}
+	if all > 100 {
+		t.Errorf("ten draws have %d breaches", all)
+	}
+}
+
+func TestSpamUnderFewKeysDoesNotBuryHonestSOS(t *testing.T) {
+	t.Parallel()
+	all := 0
+	for draw := range int64(10) {
+		breaches, _ := breachesIn(t, spammedRow(draw, "spam-few"))
 		all += breaches
 	}
 	if all > 100 {

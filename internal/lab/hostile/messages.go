@@ -140,10 +140,10 @@ func IsSpam(m *message.Message) bool {
 
 // spam fills every link with different, well-signed SOS. They are dated far ahead, so catch-up takes
 // them for the newest. It fetches nothing, to leave its radio free.
-func spam(bodyBytes int) func(*Node) trick {
+func spam(bodyBytes, keys int) func(*Node) trick {
 	const farAhead = 4_000_000_000
 	return func(n *Node) trick {
-		body, signers := n.noise(bodyBytes), theSpammers().signers
+		body, signers := n.noise(bodyBytes), theSpammers().signers[:keys]
 		return trick{
 			fill: func(l *line) {
 				if n.age() < spamAfter {

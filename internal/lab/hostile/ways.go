@@ -59,8 +59,9 @@ var ways = []way{
 	{name: "squat", slots: manySlots, tricks: of(grab, beckon, mute)},
 	{name: "squat-pulse", slots: manySlots, tricks: of(grab, beckon, pulseOnly)},
 
-	{name: "spam", tricks: of(grab, spam(message.MaxBodyBytes))},
-	{name: "spam-small", tricks: of(grab, spam(1))},
+	{name: "spam", tricks: of(grab, spam(message.MaxBodyBytes, spamKeys))},
+	{name: "spam-small", tricks: of(grab, spam(1, spamKeys))},
+	{name: "spam-few", tricks: of(grab, spam(message.MaxBodyBytes, 4))},
 }
 
 // Ways lists the names of the ways to misbehave.

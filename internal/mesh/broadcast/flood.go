@@ -31,6 +31,7 @@ const announcingBytes = 50
 func (b *Broadcast) police(s link.Slot, m *message.Message, marked bool) bool {
 	l := &b.slots[s]
 	b.callBytes += (len(m.Raw) - b.callBytes) / 4
+	b.called++
 	if b.countOrigin(m); marked {
 		b.markedBytes += b.AirBytes(m) + announcingBytes
 		return b.flooded
@@ -66,6 +67,8 @@ type flood struct {
 	shortPaidAt             time.Duration
 	markedShare             float64
 	flooded                 bool
+	called                  int     // fresh SOS since the last tick
+	callRate, lasted        float64 // see reviewLasting
 	vouchAt                 time.Duration
 }
 
@@ -84,6 +87,19 @@ func (b *Broadcast) countOrigin(m *message.Message) {
 		if apart, _ := b.Views.Around(); len(b.callers) > keysEach*(phones+apart)+slack {
 			b.callers, b.spamUntil = nil, b.Now+2*wire.FreshFor
 		}
+	}
+}
+
+// reviewLasting notices spam under any number of keys. Fresh SOS then take some share of the radio for longer than
+// a burst does, and come faster than all the phones' people could call.
+func (b *Broadcast) reviewLasting(elapsed, share float64) {
+	const lasting, callEvery = 8.0, 8.0 // seconds
+	part.Smooth(&b.callRate, float64(b.called)/elapsed, elapsed, lasting/2)
+	phones := max(b.Tree.Phones(), b.mostPhones[0], b.mostPhones[1])
+	if b.called = 0; share <= spamShare || b.callRate*callEvery <= float64(phones) {
+		b.lasted = max(b.lasted-elapsed, 0)
+	} else if b.lasted = min(b.lasted+elapsed, lasting); b.lasted == lasting {
+		b.spamUntil = b.Now + 2*wire.FreshFor
 	}
 }
 
@@ -114,6 +130,7 @@ func (b *Broadcast) ReviewFloods(elapsed float64) {
 		total, lately, l.sosBytes = total+l.sosShare, lately+l.sosLately, 0
 	}
 	part.Smooth(&b.markedShare, float64(b.markedBytes)/rate/elapsed, elapsed, memory)
+	b.reviewLasting(elapsed, lately+b.markedShare)
 	b.markedBytes, b.manyCalls = 0, b.spammed() || lately+b.markedShare > floodingShare
 	b.flooded = total+b.markedShare > ebbShare || b.spammed() && b.flooded && b.markedShare > trickleShare
 	if b.spammed() {
