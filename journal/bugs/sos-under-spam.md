@@ -54,5 +54,19 @@ With `spam-small` in that world, which this cannot help, 5 of 9 draws are late, 
 
 **A false alarm.** A piece that had just broken off compared its mesh's honest callers with its own size, took them for spam, and distrusted its parents for a minute. It now goes by the most phones of the last minute or two.
 
-**Left over.** The first test now tries seeds until one is late. Nothing has changed for a mesh of over 250 phones, for a flooder with few keys, or for one that overstates the mesh's size.
+**Few keys.** Under four keys the first world was late on 7 draws of 40, and in 4 of them SOS never came. So there is a second sign of spam: for 8 s, fresh SOS take over a quarter of the radio, and come faster than one from every phone in 8 s.
+Those draws are now late once, and all arrive (`TestSpamUnderFewKeysDoesNotBuryHonestSOS`). It needs no count of keys, so it also serves a large mesh on a fast radio. An honest flood that fast and long is marked too.
+
+**What failed.** The share alone, for 5 to 20 s, which would also cover a large mesh on a slow radio. Each world ran once.
+
+| sign | spam among 270 phones, or under few keys | honest SOS that fill `phone-sos` |
+| --- | --- | --- |
+| 25% for 10 s | all 7 on time | 38 breaches |
+| the same, and the link stays a way to the root | 2 of 4 never came | on time, with a p99 of 14 s for 10.5 |
+| 30% for 5 s | all 4 on time | 548 breaches |
+| 35% for 10 s | 3 of 13 late, or never came | as before |
+
+A load that only just fits looks like one that only just does not.
+
+**Left over.** The first test now tries seeds until one is late. Nothing has changed for a mesh of over 250 phones on a slow radio (`TestKnownBugSpamBuriesHonestSOSInALargeMeshOnASlowRadio`), or for a flooder that overstates the mesh's size.
 Phones of earlier releases neither announce again nor take a mark off on such word.

@@ -269,7 +269,7 @@ first 10 to 12 s are judged and measured, and a longer flood is not.
 - **False names and false calls.** A signature proves only that two messages share a key, and keys are free.
 - **Secrecy.** Every message is public to the mesh, and kept. A beacon's id does not change with the
   radio's address, so anyone can follow a phone.
-- **A long flood of spam.** On a slow radio, honest SOS near a flooder with many links can be late. In a mesh of over 250 phones, or if it uses few keys, they may not arrive while it lasts (`journal/bugs/sos-under-spam.md`).
+- **A long flood of spam.** On a slow radio, honest SOS near a flooder with many links can be late. In a mesh of over 250 phones, they may not arrive while it lasts (`journal/bugs/sos-under-spam.md`).
 - **Spam's other costs.** Every phone stores and is handed all of it, and a full one gives up older messages for it. Status is refused
   while it lasts. A flooder that stays under a third of the radio is not marked. Spam about the flooder's own call [is kept with it](../../docs/engineer/storage.md#a-full-disk),
   so a full phone rewrites it up to 16 times, and loses its lot of old history first.
@@ -301,3 +301,4 @@ first 10 to 12 s are judged and measured, and a longer flood is not.
 | `evict`, `barge`, `barge-stay` | Dials phones that have no free slot, so that they close a link. |
 | `squat`, `squat-pulse` | Takes 16 links and is silent, or only keeps them alive. |
 | `spam`, `spam-small` | Fills its radio with SOS of 2 KB, or of 1 byte, under 1,000 keys. |
+| `spam-few` | The same with SOS of 2 KB, under four keys. |
