@@ -293,6 +293,8 @@ var mechanisms = []mechanism{
 		edit{"tree/shape.go", "«told != side.Price»", "false"}),
 	row("priced-crowding", "Origins at a crowd's edge would feel no delay until it is swamped", "node TestWordOfDearAirCountsForACrowdOnlyWhereTheNodeHasSomeSignOfOne",
 		edit{"admission/signal.go", "min(«a.priced», own/someCrowding)", "0"}),
+	row("far-crowd", "Origins on free air would save minutes of a far crowd's air before word of its queue came", "node TestStatusGrowsSlowlyOnWordOfAFarCrowd",
+		edit{"admission/share.go", "; «mesh.Afar» {", "false"}),
 	row("wave-price", "Backlog fills any air, and yields it to status", "node TestPriceHoldsNoStatusWhileBacklogIsItsCause",
 		edit{"admission/signal.go", "«a.flow.Freshness()»", "1.0"}),
 	row("sos-part", "After a pause, status on crowded air would grow from nothing", "admission TestStatusOnCrowdedAirOutlastsAHiccup",

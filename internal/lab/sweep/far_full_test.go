@@ -8,7 +8,6 @@ import (
 
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/mesh/message"
-	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
 // farCrowd is a road on three channels. Farms at its quiet end offer far more status than a crowd along it can pass on.
@@ -36,9 +35,11 @@ func farCrowd(seed int64) *scenario.Scenario {
 	return world
 }
 
-func TestKnownBugStatusFromQuietAirChokesAFarCrowd(t *testing.T) {
+func TestStatusFromQuietAirDoesNotChokeAFarCrowd(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("each draw takes two million hand-overs")
 	}
-	knownbug.Shows(t, firstLate(t, 20, farCrowd(1), wantOnlyLate))
+	if err := firstLate(t, 2, farCrowd(1), wantOnlyLate); err != nil {
+		t.Error(err)
+	}
 }

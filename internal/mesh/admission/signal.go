@@ -21,7 +21,9 @@ const (
 	// Crowded air is shared by an unknown number of phones. There a radio counts as one of crowdRadio.
 	// Word of a crowd elsewhere could be a lie, so it counts only for feltMemory after the node has felt a delay itself.
 	// If its own air has had someCrowding, it also counts for pricedMemory after any air has had a price.
+	// So does word of farCrowding, in a mesh that may hide a crowd from the node. That leaves the floor as it is.
 	someCrowding = 0.25
+	farCrowding  = 0.5
 	pricedMemory = 10 * time.Second
 	crowdRadio   = 36000.0
 	largestCrowd = 4000.0
@@ -49,6 +51,7 @@ type signal struct {
 	care                float64 // from 0 to 1: how much room status has lately taken from backlog
 	felt                float64 // the worst of its own delays of late, in seconds
 	priced              float64 // from 0 to 1: how lately some air has had a price
+	afar                float64 // the word of a far crowd, which outlasts a break
 	turnsUntil          time.Duration
 }
 
@@ -144,11 +147,21 @@ func (a *Admission) updateGate() {
 
 	crowding := max(own, told*max(min(a.felt, a.gate.wary, 1), min(a.priced, own/someCrowding)))
 	typical := a.flow.TypicalRate()
-	radio, narrowest := typical*math.Pow(min(crowdRadio/typical, 1), crowding), typical/a.copies
+	if a.afar *= math.Exp(-elapsed.Seconds() / feltMemory.Seconds()); told > farCrowding && phones.HidesCrowd() {
+		a.afar = max(a.afar, told)
+	}
+	mesh.Least, mesh.Afar = leastShare*inCrowd(typical, crowding), a.afar > farCrowding && !a.Medium.Crowded()
+	crowding = max(crowding, a.afar*a.priced)
+	radio, narrowest := inCrowd(typical, crowding), typical/a.copies
 	left := typical / (typical + slowRadio)
-	mesh.Sure, mesh.Most, mesh.Least = left*sureShare*min(radio, 2*narrowest), left*narrowest, leastShare*radio
+	mesh.Sure, mesh.Most = left*sureShare*min(radio, 2*narrowest), left*narrowest
 	mesh.ByPrice, mesh.Crowd = telling*crowding, crowding*min(mesh.Heard, largestCrowd)
 	a.gate.Update(a.Now, mesh)
+}
+
+// inCrowd is the rate that a radio counts for, on air with some crowding.
+func inCrowd(rate, crowding float64) float64 {
+	return rate * math.Pow(min(crowdRadio/rate, 1), crowding)
 }
 
 // survey reads the tree, and keeps some part of what it has said before.

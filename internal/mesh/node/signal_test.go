@@ -183,3 +183,22 @@ func TestLateTurnHoldsStatusUntilTheNext(t *testing.T) {
 		t.Errorf("%d were saved after a late turn, and %d after a timely one", late, timely)
 	}
 }
+
+func TestStatusGrowsSlowlyOnWordOfAFarCrowd(t *testing.T) {
+	saved := func(crowding uint8, breaks bool) (first, later int) {
+		r := newRig(t, wifi)
+		r.link(wire.Child)
+		crowd := r.link(wire.Child)
+		crowd.amend = func(a *wire.Advert) { a.Size, a.Crowding = 500, crowding }
+		if r.run(settled); breaks {
+			crowd.leave()
+		}
+		return r.swamp(5 * time.Second), r.swamp(20 * time.Second)
+	}
+	free, _ := saved(0, false)
+	for _, breaks := range []bool{false, true} {
+		if first, later := saved(math.MaxUint8, breaks); 3*first > 2*free || later < 5*first {
+			t.Errorf("%d were saved in 5 s and %d in the next 20, against %d in 5 s with no crowd. It has broken off: %t", first, later, free, breaks)
+		}
+	}
+}
