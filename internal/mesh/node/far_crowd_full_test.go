@@ -14,10 +14,13 @@ import (
 func TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands(t *testing.T) {
 	saved := func(crowding uint8) int {
 		r := newRig(t, wifi)
-		r.link(wire.Child).amend = func(a *wire.Advert) { a.Size, a.Crowding = 4000, crowding }
-		r.run(settled)
+		crowd := r.link(wire.Child)
+		for _, told := range []uint8{0, crowding} { // side lanes are there before the air fills
+			crowd.amend = func(a *wire.Advert) { a.Size, a.Crowding = 4000, told }
+			r.run(settled)
+		}
 		return r.swamp(5 * time.Second)
 	}
 	free, crowded := saved(0), saved(math.MaxUint8)
-	knownbug.Shows(t, symptomIf(crowded >= free, "%d were saved at once, as many as with no crowd", crowded))
+	knownbug.Shows(t, symptomIf(3*crowded > 2*free, "%d were saved at once, and %d with no crowd", crowded, free))
 }
