@@ -60,7 +60,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| Status that is saved where the air is quiet can choke a crowd further on, and come minutes late | `TestKnownBugStatusFromQuietAirChokesAFarCrowd` | [Two attempts failed](bugs/far-crowd.md). |
+| In a mesh of 1,500 nodes or more, or of up to 250, status that is saved where the air is quiet can choke a crowd further on, and come minutes late | `TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands` | [Fixed between those sizes](bugs/far-crowd.md). Try that fix on the valleys. |
 | [Hubs in series](bugs/hubs-in-series.md) are late on 9 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | A link between hubs that is worth less cured that, and made `rooftops` and `aachen` worse. |
 | [`aachen`](bugs/hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |
 | [A hub with more dependants than slots](bugs/hub-on-long-path.md) is late at round trips of 2 s and more | `TestHubOnALongPathKeepsEveryPromise` | Other lengths of turn did not help. A shorter dial needs a new handshake. |

@@ -1,13 +1,11 @@
-# Status from quiet air chokes a crowd further on (open)
+# Status from quiet air chokes a crowd further on
 
 **Found by** a tester, which was a model, in the simulator (`far-crowd`). Farms at the quiet end of a road offer 250 status a second, and a crowd of 300 on three channels must pass it on. Reach broke on three seeds of six. SOS stayed on time.
 
 **Cause.** The farms are told of the crowd, but believe that only once they feel a delay themselves, since it could be a lie. In a trace they allowed themselves 600 KB/s, and saved 100 to 250 for about 10 s
 before word of the queue shut the gate. The crowd's slowest phones then took in 10 to 40 KB/s.
 
-**Test.** `TestKnownBugStatusFromQuietAirChokesAFarCrowd` is expected to fail. It checks that nothing is lost.
-
-**Attempts.** Both are in `updateGate`, for a node whose own crowding is under a quarter and that is told of over a half. Each seed ran once.
+**First attempts.** Both are in `updateGate`, for a node whose own crowding is under a quarter and that is told of over a half. Each seed ran once.
 
 | | seeds that broke reach | worst |
 | --- | --- | --- |
@@ -20,4 +18,23 @@ The first fails because the origins still double what they hear within seconds, 
 **Why the second was not taken.** One phone's word then cuts every quiet origin's rate, and `TestWordOfDearAirCountsForACrowdOnlyWhereTheNodeHasSomeSignOfOne` fails.
 Its ceiling is also under what twelve channels carry, so by that sum a mesh with room would refuse status.
 
-**Left to try.** Bound the bytes that are on their way, and not the rate: the tree would report how much its slowest large part has had, and origins would run only some seconds of that ahead.
+**Fix.** In a mesh of 251 to 1,499 nodes, an origin on free air believes word of a crowd in three ways. None goes under the floor that it had, so a liar can take no more than before.
+
+1. It starts at that floor, and may send twice the load of the last 12 s, and less as the dearest air's price rises. So the load grows about as fast as word can follow, with no ceiling.
+2. While any air has a price, it counts its radio as one in a crowd.
+3. It remembers the word for about 40 s. In a trace the farms left the tree for under 2 s, took the mesh for free, and saved 3 MB.
+
+| | seeds that broke reach |
+| --- | --- |
+| 1 alone | 4 of 4 |
+| 2 alone, with a lower floor | 2 of 3 |
+| 1 and 2 | 1 of 12 |
+| all three | none of 15 |
+| as landed, on new seeds | RESULT |
+
+**Tests.** `TestStatusFromQuietAirDoesNotChokeAFarCrowd` and `TestStatusGrowsSlowlyOnWordOfAFarCrowd`.
+
+**Cost.** A sudden load of status waits some seconds longer to be saved, in any such mesh whose air has been full in the last minutes. With 25, 83 and 250 status a second on 3, 12 and 40 channels, none was refused, as before.
+The spread's p99 went from 3.1, 5.9 and 8.3 s to 3.2, 6.9 and 8.3, in one run each.
+
+**Left.** Among 1,500 or more, the dearest air may be one phone's passing trouble, and the rule was not tried on a valley (`TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands`). A mesh of up to 250 still needs a sign of its own.
