@@ -30,7 +30,7 @@ Its ceiling is also under what twelve channels carry, so by that sum a mesh with
 | 2 alone, with a lower floor | 2 of 3 |
 | 1 and 2 | 1 of 12 |
 | all three | none of 15 |
-| as landed, on new seeds | RESULT |
+| as landed, on new seeds | none of 20 |
 
 **Tests.** `TestStatusFromQuietAirDoesNotChokeAFarCrowd` and `TestStatusGrowsSlowlyOnWordOfAFarCrowd`.
 
