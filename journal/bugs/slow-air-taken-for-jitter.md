@@ -13,4 +13,14 @@ Fourteen laptops shared one channel of 400 kbit/s, and a boat brought 300 SOS. L
 
 **Cost.** Jitter of over about 270 ms has a price until the mesh has been without messages for a while.
 
-**What is left.** A shorter queue on such air can still be excused, which may be why that sixth run was late. No test shows that.
+**What is left.** On such air an idle mesh's own heartbeats come in waves, and most nodes excuse 150 to 260 ms for them, by a log of one run (`TestKnownBugWavesOfAnIdleMeshOnVerySlowAirPassForJitter`).
+The script is near the 30 s with every build. These runs were on a machine with a load of 80 to 250, and the last row's were not beside the others.
+
+| build | runs with an SOS over 30 s |
+| --- | --- |
+| `8177236a` | 5 of 22 |
+| `050a0593` | 7 of 22 |
+| that, with no jitter excused | none of 10 |
+| that, with none excused for five minutes after a queue twice as long as the jitter (not kept) | 7 of 12 |
+
+So the excuse may cost about 2 s there, but these runs do not prove it.

@@ -3,6 +3,7 @@
 package medium_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -21,6 +22,18 @@ func TestKnownBugJitterThatBeginsInABusyMeshHasAPrice(t *testing.T) {
 	var symptom error
 	if l.Spacing() > 0 {
 		symptom = fmt.Errorf("after minutes it has a price of %v", l.Spacing())
+	}
+	knownbug.Shows(t, symptom)
+}
+
+func TestKnownBugWavesOfAnIdleMeshOnVerySlowAirPassForJitter(t *testing.T) {
+	l := laptop{Medium: medium.New(links, wifi), random: rand.New(rand.NewPCG(1, 2))}
+	l.spend(t, 500, 0, 150*ms)
+	l.SetTraffic(true)
+	l.spend(t, 3000, 0, 3000*ms) // a burst shows that the air is slow
+	var symptom error
+	if l.spend(t, 3000, 0, 200*ms); l.Spacing() == 0 {
+		symptom = errors.New("the queue that is left has no price")
 	}
 	knownbug.Shows(t, symptom)
 }
