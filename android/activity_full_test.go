@@ -3,9 +3,12 @@
 package android_test
 
 import (
+	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
 // owner runs testdata/fake/example/floodlight/Owner.java.
@@ -68,6 +71,15 @@ func TestTheServiceMayLocateWhereAndroidAllowsAndStartsWhereNot(t *testing.T) {
 API 31: 0x10 at boot, 0x18 once opened, 0x18 with location refused
 API 34: 0x10 at boot, 0x18 once opened, 0x10 with location refused
 `)
+}
+
+func TestKnownBugTheServiceMayNotLocateAfterAReboot(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	if strings.Contains(owner(), "\nAPI 34: 0x10 at boot") {
+		symptom = errors.New("the service lacks the type location until the app is opened")
+	}
+	knownbug.Shows(t, symptom)
 }
 
 // ownerSees lets the app's log come between the lines.

@@ -106,11 +106,8 @@ The testers were models, and so were the authors.
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
 | A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | Chromium allows no service worker there. |
-| After a reboot, [the app](design/android-courier.md) sends an unsaved SOS, but gets no position until it is opened | no test | |
-| Degrees east of Greenwich that are followed by "west side" offer the right place last | no test | [Notes](bugs/compass-word-as-hemisphere.md). |
-| Holding SOS in two tabs at one instant makes two calls | no test | [Notes](bugs/pages-left-as-they-are.md). |
-| A desk's row can move just as it is clicked, and K can acknowledge an alert of that same instant. A crew's alert quotes only the later of two updates that come together | no test | [Notes](bugs/rows-move-under-pointer.md). |
-| A latitude that has lost its minus is not asked about, if the browser knows no earlier place and its node has no position | no test | [Notes](bugs/lost-minus-at-a-station.md). |
+| After a reboot, [the app](design/android-courier.md) sends an unsaved SOS, but gets no position until it is opened | `TestKnownBugTheServiceMayNotLocateAfterAReboot` | Android allows that only to an app that may locate its owner at all times. |
+| The API, the report and the exports say that a caller has moved, if she wrote news and then called again. Her new call has no pin | `TestKnownBugTheAPISaysThatACallerWhoCalledAgainHasMoved` | [Notes](bugs/calling-again-says-moved.md). Let a first message mark its position as doubtful. |
 
 ## Missed targets
 
@@ -143,7 +140,6 @@ These miss an aim for speed, and break no promise.
 - Leads in backups: a killed restore leaves its staged files; a stand-in keeps the desk's secret key as a former one; a backup from over 250 starts ago [counts as another history](bugs/own-backup-rolls-folder-back.md); "a file is damaged" after a full folder got its own backup, in 1 run of 2.
 - Leads on disks: on an aborted ext4, `status` never names the disk; on Windows, [`Close` may wait for a hung read](bugs/close-waits-for-hung-read.md).
 - [A firewalled hub](bugs/firewalled-hub.md) has not been tried in series.
-- Leads in the pages, from reading: "Say that a life is in danger" on a practice call for someone else may go as practice; stopping news after a restore may tick that box.
 - Of 574 plain random worlds from seed 900, reach broke in 973, 1052, 1098, 1269 and 1313, as at `8177236a`. None is traced. World 1011 is late on its own draw since `5ce451bd`, but on none of 60 others, where `8177236a` is late on 4.
 - Seed 31001499 of the store's model had an SOS refused on a full disk that hung. The model's send does not wait as a node's does, which may be the cause.
 

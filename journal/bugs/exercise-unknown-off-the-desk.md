@@ -7,3 +7,5 @@
 **Fix.** It names any that is running, and the office's own first.
 
 **Test.** `TestEveryNodeIsToldOfAnExercise`, which failed before.
+
+The page does not offer to end another office's exercise: `TestADeskIsNotOfferedTheEndOfAnotherOfficesExercise`.

@@ -5,3 +5,5 @@
 **Cause.** Only the other callers' words were compared. **Fix.** Joins, splits and ends alert too, and the job's row has the graver danger.
 
 **Test.** `TestACrewHearsHowTheCallsJoinedToItsJobStand`. **Cost.** None.
+
+A duplicate's row also read "Nobody is on the way" once the main call was marked resolved. That no longer repeats: `TestADuplicateOfAResolvedCallDoesNotReadAsUntaken`.

@@ -4,6 +4,6 @@
 
 **Cause.** The first call under the finger was taken, and looked for in an answer that had not been asked for it. **Fix.** The tap lists them, and only an answer that was asked for a call can say that it is gone.
 
-Two changes rest on reading alone, with no test. The map measures itself before it asks for the pins in view, since a reopened one was empty for seconds. A chosen pin is kept clear of the edge.
+The map measures itself before it asks for the pins in view, since a reopened one was empty for seconds. A chosen pin is kept clear of the edge.
 
-**Test.** `TestAPinOpensEachOfItsCallsAndCallsNoneGone`. **Cost.** None.
+**Test.** `TestAPinOpensEachOfItsCallsAndCallsNoneGone`, `TestAMapThatIsShownAgainAsksForAllThatIsInView`, `TestAChosenPinIsKeptClearOfTheMapsEdge`. **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** Show picks the phone at the gap, and zooms to a gap that would be too small to see. A replay lasts until its last hand-over. The summary counts the phones in no row. The rest is wording and order.
 
-**Test.** `TestAReplayLastsUntilItsLastHandOver`, `TestTheSummaryAccountsForPhonesInNoRow`, and the browser tests of the report. The zoom has no test of its own.
+**Test.** `TestAReplayLastsUntilItsLastHandOver`, `TestTheSummaryAccountsForPhonesInNoRow`, `TestShowZoomsToAGapThatIsSmallBesideItsStretch`, and the other browser tests of the report.
 
 **Cost.** None.

@@ -7,3 +7,5 @@
 The second test also covers two small faults. A crew that was just taken off a call was the first choice for it. Nothing warned of signing on under a name that was on duty, as at a second shelter.
 
 **Test.** `TestACrewHearsTheDeskBeforeAndAfterItsJob`, `TestACrewHearsOfTheRecallOfAJobThatItOnlyRead`. **Cost.** More alerts.
+
+The close of a job that was never answered no longer says "that you answered": `TestAJobThatWasNeverAnsweredIsNotCalledAnswered`.

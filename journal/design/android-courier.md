@@ -33,6 +33,6 @@ With no node, the self-check's screen has a button of Android's own. It is not o
 ## What is left
 
 - The Java ran on the fake, and the two tabs in desktop Chromium. They have not run together. `NodeService` is only compiled. A refused type leaves the service in the foreground, by `ActiveServices.java` in GrapheneOS's copy of Android 15.
-- After a restart, Android gives no position until the app has been opened. The SOS goes, and the position waits until then.
+- After a restart, Android gives no position until the app has been opened. The SOS goes, and the position waits until then: `TestKnownBugTheServiceMayNotLocateAfterAReboot`. Android's guide to starting a foreground service from the background refuses one the use of a permission that is given only "while in use". The way round is to ask every owner for location at all times, which was not built.
 - The second tab has no time limit. While the node refuses a message, it polls each second that the phone is awake. It holds no wake lock for that.
 - In a browser, a position still waits while the page is hidden: `TestKnownBugPositionWaitsWhileThePageIsHidden`. No page can change that.

@@ -46,3 +46,15 @@ func TestMapKeepsTheMainClusterWhenAnotherOutgrowsIt(t *testing.T) {
 	tab.See("#census", "3 of the 7 phones on the air are in the largest of 2 clusters")
 	tab.See("#pointed", "Phone 5 is in a cluster apart from the main one")
 }
+
+func TestShowZoomsToAGapThatIsSmallBesideItsStretch(t *testing.T) {
+	t.Parallel()
+	s := newScript(120, 0, 100, 200, 300, 430, 10_000, 20_000)
+	s.chain(1, 120, 0, 1, 2, 3)
+	s.chain(1, 120, 4, 5, 6)
+	page, _ := s.finish(t)
+	tab := browsertest.Open(t, page, browsertest.Desktop, `{ const fill = CanvasRenderingContext2D.prototype.fillText;
+		CanvasRenderingContext2D.prototype.fillText = function (text, ...at) { window.labelled ||= text === "130 m"; fill.call(this, text, ...at) } }`)
+	tab.Click("#stretches li:first-child button")
+	tab.Until("labelled") // a gap has its label only where that fits
+}

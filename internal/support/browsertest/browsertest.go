@@ -181,7 +181,7 @@ const judgeClick = `{
 	addEventListener("mouseup", ({target}) => { if (excused(target)) clicked = "ignored" }, {capture: true, signal});
 	addEventListener("click", (event) => {
 		clickWatch.abort();
-		clicked = event.target.closest(selector) ? "" : excused(event.target) ? "ignored" : event.target.outerHTML;
+		clicked = event.target.closest("tr[data-settling]") ? "ignored" : event.target.closest(selector) ? "" : excused(event.target) ? "ignored" : event.target.outerHTML;
 		if (clicked) event.stopImmediatePropagation(), event.preventDefault();
 	}, {capture: true, signal});
 } true`

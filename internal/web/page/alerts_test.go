@@ -286,6 +286,6 @@ func TestEarlierNewsThatComesLateIsToldAndUndoesAClose(t *testing.T) {
 	tab.See(row(closed), "Closed by County EOC")
 	absent(t, tab, "#alerts li")
 	news(call.Body{Seq: 1, At: &call.Position{Lat: 38.4, Lon: -76.5}})
-	tab.See("#alerts", "has only now arrived.\n\nAt the mill")
+	tab.See("#alerts", "has only now arrived.\nNew position\n\nAt the mill")
 	tab.See(row(closed), "Open again")
 }

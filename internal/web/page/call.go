@@ -78,6 +78,7 @@ type shownCall struct {
 	Way        *way           `json:"way,omitzero"`
 	WasAt      *call.Position `json:"was_at,omitzero"`
 	Moved      bool           `json:"moved,omitzero"`
+	MaybeMoved bool           `json:"maybe_moved,omitzero"` // Moved only because the call that it continues had news after its position
 	FirstPlace string         `json:"first_place,omitzero"`
 	Stale      staleness      `json:"stale,omitzero"`
 	Rivals     []rival        `json:"rivals,omitempty"`
@@ -164,6 +165,7 @@ func (r reader) call(c index.Call) *shownCall {
 	got.People, got.Name, got.Partial = c.People, c.Name, c.Partial
 	got.AllUpdates = len(c.Updates) < call.MostUpdates
 	got.JobDone = slices.ContainsFunc(c.Assignments, func(a call.Assignment) bool { return a.Crew == r.crew && a.Answer == call.JobDone })
+	got.MaybeMoved = c.First.LastAt != nil && !slices.ContainsFunc(c.Updates, func(p call.Post) bool { return p.Left || p.Placed })
 	got.markReplaced()
 	got.markGraded()
 	got.Code, got.Grid, got.Danger, got.SaidDanger = c.Code.String(), c.At.Grid(), c.Danger, c.SaidDanger == call.Life

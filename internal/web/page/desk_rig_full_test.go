@@ -120,3 +120,14 @@ func tapMap(tab *browsertest.Tab, selector string, x, y float64) {
 	at := browsertest.Eval[[2]float64](tab, fmt.Sprintf(`((box) => [box.x + box.width * %v, box.y + box.height * %v])(document.querySelector(%q).getBoundingClientRect())`, x, y, selector))
 	tab.Do(chromedp.MouseClickXY(at[0], at[1]))
 }
+
+// acknowledgeNewCalls waits for the alert of new calls, and presses OK until none is left.
+func acknowledgeNewCalls(desk *browsertest.Tab) {
+	desk.See("#alerts", "New SOS")
+	desk.Until(`((ok) => !ok || ok.click())([...document.querySelectorAll("#alerts li")].find((li) => li.innerText.includes("New SOS"))?.querySelector(".ok"))`)
+}
+
+// keyOnAlert presses a key once the alerts have stood still for long enough to be read.
+func keyOnAlert(desk *browsertest.Tab, key string) {
+	desk.Until(fmt.Sprintf(`!document.querySelector("#alerts [data-settling]") && (dispatchEvent(new KeyboardEvent("keydown", {key: %q})), true)`, key))
+}

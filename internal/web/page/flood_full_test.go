@@ -58,7 +58,7 @@ func TestCountyRunsAFloodFromTwoDesks(t *testing.T) {
 	// Ann calls after others, and her one tap puts her first.
 	school.surge(1, 12)
 	desk.See("#totals", "12 open calls")
-	acknowledgeAbout(desk, "New SOS")
+	acknowledgeNewCalls(desk)
 	v.pass(3 * time.Minute)
 	browsertest.Eval[int](desk, "tones = 0")
 	ann.Fill("#sos-text", "On the roof with my mother")
@@ -127,7 +127,7 @@ func TestCountyRunsAFloodFromTwoDesks(t *testing.T) {
 	desk.See("#range", "1–25 of 37")
 	desk.Click("#map .showAll")
 	painted(desk, "#map", water)
-	acknowledgeAbout(desk, "New SOS")
+	acknowledgeNewCalls(desk)
 	desk.Look("desk")
 
 	// The link is back. Bob's call turns out to be about Ann.

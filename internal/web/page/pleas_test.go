@@ -100,7 +100,7 @@ func TestNewsBeforeAnEndStaysEnded(t *testing.T) {
 	sendSOS(tab, "Rising")
 	tab.See("#own .story", "Rising")
 	p.say(call.Body{Act: call.Cancel, Call: ownID(tab)})
-	tab.See("#own", "Cancelled by the caller")
+	tab.See("#own", "Ended in your name")
 	allSaved(tab)
 	p.wantSaid("14 Mill Lane", "update:Rising", "cancel:")
 }

@@ -25,7 +25,7 @@ func TestNoAlertOfTheDeskReplacesAnother(t *testing.T) {
 	desk.See("#alerts li:first-child", "Engine dead")
 	acknowledge(desk, "He has stopped breathing")
 	desk.See("#alerts li:first-child", "Cat in a tree")
-	desk.Keys("s")
+	keyOnAlert(desk, "s")
 	desk.See("#chosen", "Cat in a tree")
 	desk.See("#alerts", "New SOS: ")
 }

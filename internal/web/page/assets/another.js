@@ -63,6 +63,10 @@ export class Another {
 
   /** @type {(call: Call, life: boolean) => void} */
   sayDanger(call, life) {
+    if (life && call.exercise && call.exercise !== this.#exercise.declared?.id) { // it has outlasted its exercise, so this may be real
+      this.open(call);
+      return this.#form.danger.put("life");
+    }
     this.#send(letterOf(call, [dangerPart(life)], { exercise: call.exercise, from: [call.id, ""] }));
   }
 

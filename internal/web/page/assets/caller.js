@@ -1,7 +1,7 @@
 // Gives a caller one call: the first SOS makes it, and each later one is news of it.
 // When the node says that a call takes no more news, she calls again.
 
-import { asCall, asNews, partsOf, sameAs } from "./details.js";
+import { asCall, asNews, dangerPart, partsOf, sameAs } from "./details.js";
 import { lines } from "./dom.js";
 import { device } from "./node.js";
 import { asksForHelp, ends, makesCall } from "./outbox.js";
@@ -60,6 +60,8 @@ export class Caller {
   #open = new Stored("open", /** @type {Hers[]} */ ([]));
   /** Her last call, if it ended without her word. Her next SOS continues it. */
   #cutShort = new Stored("cut-short", /** @type {Hers | null} */ (null));
+  /** Calls whose words she has chosen to leave out of her next. */
+  #leftOut = new Recent("left-out");
   /** An earlier release's page had a call open, and no board has said which. */
   #called = new Stored("called", false);
   /** Calls that she has ended. A node that is restored from a copy takes them for open. */
@@ -129,7 +131,7 @@ export class Caller {
    * @param {string} [exercise]
    */
   continued(exercise) {
-    return [...this.#open.get(), this.#cutShort.get()].find((call) => call && call.exercise === exercise) ?? undefined;
+    return [...this.#open.get(), this.#cutShort.get()].find((call) => call && call.exercise === exercise && !this.#leftOut.has(call.id)) ?? undefined;
   }
 
   /** @param {string} id of a call whose danger a desk has lowered. Her next news gives hers anew. */
@@ -145,8 +147,9 @@ export class Caller {
     return said_resolved > 0 || ending(id, this.#outbox.pending) || (this.#ended.has(id) && !asked_again);
   }
 
-  startAfresh() {
-    this.#cutShort.set(null);
+  /** @param {string} [exercise] */
+  startAfresh(exercise) {
+    for (const call of [...this.#open.get(), this.#cutShort.get()]) if (call && call.exercise === exercise) this.#leftOut.add(call.id);
   }
 
   /** A board that was asked for before this changed may lack her call. */
@@ -157,8 +160,9 @@ export class Caller {
   /**
    * Sends what her form holds.
    * @param {string} [exercise] that her button showed
+   * @param {string} [key] for a new call
    */
-  send(exercise) {
+  send(exercise, key) {
     const calling = this.calling(exercise);
     const { typed, name } = this.#form.fields.text;
     const waiting = this.#waiting(exercise);
@@ -172,8 +176,8 @@ export class Caller {
     /** @type {Letter} */
     const anew = { type: "call", ...asCall(typed, parts), parts, exercise, from: [name, typed] };
     this.#outbox.send(calling
-      ? { type: "news", text: typed, intent: {}, parts: this.#form.parts(true).filter(meant), exercise, anew, from: anew.from }
-      : continuing(anew, this.continued(exercise)));
+      ? { type: "news", text: typed, intent: {}, parts: this.#form.parts(true).filter(meant), exercise, anew, from: anew.from, lowers: this.#form.lowered }
+      : continuing(anew, this.continued(exercise)), calling ? undefined : key);
     this.#form.sent(calling, Boolean(exercise));
   }
 
@@ -184,6 +188,14 @@ export class Caller {
   sendFix(exercise) {
     const parts = this.#form.parts(true).filter(({ name }) => name === "position");
     this.#outbox.send({ type: "news", text: "", intent: {}, parts, exercise, from: [this.#form.fields.text.name, ""] });
+  }
+
+  /**
+   * Says that the danger has passed, and nothing else.
+   * @param {string} [exercise]
+   */
+  sendAllClear(exercise) {
+    this.#outbox.send({ type: "news", text: "", intent: {}, parts: [dangerPart(false)], exercise, from: [this.#form.fields.text.name, ""], lowers: !exercise || !this.calling() });
   }
 
   /**
@@ -219,9 +231,15 @@ export class Caller {
     return anew && !ending(call?.id, this.#outbox.pending.filter((m) => m.turn > turn)) ? [continuing(anew, call)] : [];
   }
 
-  /** @param {Board} board gains the mark on each call that was made for someone else */
+  /** @param {Board} board gains a mark on each call that was made for someone else, or that another has ended as its caller */
   mark(board) {
     for (const call of [...board.my_calls, ...board.shown, ...board.calls]) call.for_other ||= call.mine && this.#separate.has(call.id);
+    for (const call of board.shown.filter(({ mine, state }) => mine && (state === "cancelled" || state === "resolved"))) {
+      call.ended_elsewhere = call.device === device && !this.#ended.has(call.id) && !ending(call.id, this.#outbox.pending);
+    }
+    // The node may have saved one whose answer was lost. Only the next try tells which call that is.
+    const unsure = !this.#called.get() && this.#outbox.pending.some(({ type, unanswered }) => type === "separate" && unanswered > 0);
+    for (const call of unsure ? board.my_calls : []) call.for_other ||= isHers(call) && !this.#open.get().some(({ id }) => id === call.id);
     return board;
   }
 
@@ -235,18 +253,19 @@ export class Caller {
     if (ends(message)) this.#ended.add(call);
     if (!asksForHelp(message) && !ends(message)) return;
     const known = this.#open.get().find((other) => other.id === call);
-    if (known && ends(message) && !this.#waiting(known.exercise)) this.#form.danger.put(""); // her next call is another matter
     const told = { ...known?.told, ...Object.fromEntries((message.parts ?? []).map(({ name, value }) => [name, { value, id }])) };
     const hers = { id: call, exercise: message.exercise, words: latestWords(known?.words ?? "", message.text), told: message.parts && told };
     this.#open.set([...(ends(message) ? [] : [hers]), ...this.#open.get().filter((other) => other.id !== call)]);
+    if (known && ends(message) && !this.calling() && !this.calling(known.exercise) && !this.#form.freshDanger) this.#form.forgetDanger();
     const cutShort = this.#cutShort.get();
-    if (cutShort && [call, message.intent.continues].includes(cutShort.id)) this.startAfresh();
+    const replaced = asksForHelp(message) && !message.exercise && this.#leftOut.has(cutShort?.id ?? "");
+    if (cutShort && (replaced || [call, message.intent.continues].includes(cutShort.id))) this.#cutShort.set(null);
   }
 
   /** @param {Pending} message that its sender has taken out of the outbox */
-  stopped({ type, call, parts = [], unanswered, exercise }) {
+  stopped({ type, call, parts = [], unanswered, exercise, lowers = true }) {
     const saidAgain = this.#outbox.pending.some((m) => m.type === "news" && m.parts?.some(isAllClear));
-    if (type === "news" && parts.some(isAllClear) && !saidAgain && this.calling(exercise)) this.#form.danger.put("life");
+    if (type === "news" && lowers && parts.some(isAllClear) && !saidAgain && this.calling(exercise)) this.#form.danger.put("life");
     if (unanswered > 0) this.#open.edit((all) => {
       const told = all.find(({ id }) => id === call)?.told ?? {};
       for (const { name } of parts) told[name] = inDoubt; // only the node knows what went
@@ -263,6 +282,7 @@ export class Caller {
     for (const call of board.shown) this.#rescue(call);
     // An earlier release's call for someone else passes for hers until the node has answered its send.
     if (this.#outbox.pending.some(({ type, raw, text }) => type === "separate" && raw && wanted.some((call) => isHers(call) && call.text === text))) return;
+    if (this.#open.get().some(({ id }) => this.#separate.has(id))) this.#open.set(this.#open.get().filter(({ id }) => !this.#separate.has(id)));
     const before = this.#open.get();
     const open = wanted.filter((call) => isHers(call) && (call.asked_again || !this.#ended.has(call.id)))
       .map((call) => this.#read(call, before.find(({ id }) => id === call.id)));

@@ -72,7 +72,7 @@ export function facts(post) {
     place ? make("span", "in-words", `${say.positionInWords("")}`, make("bdi", "", place)) : undefined,
     place && !at && post.stale === "news" ? make("span", "warn", say.beforeNews) : undefined,
     at && at_s && post.stale ? make("span", "warn", post.stale === "news" ? say.placedBeforeNews(words.time(at_s)) : say.placedAt(words.time(at_s))) : undefined,
-    was_at ? make("span", "warn", say.movedFrom(words.place(was_at))) : moved && !at && !place && make("span", "warn", say.movedAway),
+    was_at ? make("span", "warn", (post.maybe_moved ? say.earlierInWords : say.movedFrom)(words.place(was_at))) : moved && !at && !place && make("span", "warn", say.movedAway),
   ];
   return all.some(Boolean) && make("p", "facts", ...all);
 }

@@ -1,6 +1,7 @@
 // Says what has changed in a call since its reader last saw it: to a caller the answers, and to a helper
 // the caller's news and whatever else decides whether to go on.
 
+import { lines } from "./dom.js";
 import * as words from "./words.js";
 
 /**
@@ -10,6 +11,8 @@ import * as words from "./words.js";
  * @typedef {object} Seen
  * @property {string} state
  * @property {string} news the id of the latest update
+ * @property {string} [updates] the marks of all of them
+ * @property {string} [coming] the mark of a helper who is on the way to the reader
  * @property {number} [heard] how much the caller had said
  * @property {string} [joined] the marks of what the callers of its duplicates have said
  * @property {string[]} [partners]
@@ -38,6 +41,13 @@ const answerMark = (call, reply) => (!call.mine && reply.act === "on_my_way" ? `
 /** @type {(call: Call, reply: Post) => boolean} A crew that answers its own call does so under a second device. */
 const isOwn = (call, reply) => Boolean(call.mine ? reply.by_caller || (reply.fingerprint === call.fingerprint && reply.device === `${call.as}+`) : reply.mine);
 
+/** @param {Call} call gives the reader's last word as a helper, also on a call that it made */
+export const ownWord = (call) => call.my_word ?? call.replies.find((reply) => isOwn(call, reply) && !reply.by_caller && !isNote(reply));
+
+/** @param {Call} call gives its caller the mark of a helper who is on the way, to it or to a call that is joined to it */
+export const comingMark = ({ mine, state, coming, replies }) =>
+  replies.filter(({ act, outdated }) => mine && state === "open" && coming > 0 && act === "on_my_way" && !outdated).map(mark)[0];
+
 /** @param {Post} reply */
 const callsResolved = ({ act, outdated }) => (act === "resolved" || act === "close") && !outdated;
 
@@ -62,13 +72,19 @@ function telling(call) {
   };
 }
 
-/** @param {Call} call gives a helper how each call stands that is joined to it, and what its caller has said, oldest first */
-const joinedWords = ({ mine, state, duplicates = [] }) => duplicates.filter((other) => !mine && (state === "open" || other.state === "open")).flatMap((other) => {
+/** @param {Call} call gives a helper how each call stands that is joined to it, and what has been said on it, oldest first */
+const joinedWords = ({ mine, state, danger, danger_by, replies, duplicates = [] }) => duplicates.filter((other) => !mine && (state === "open" || other.state === "open")).flatMap((other) => {
   const gist = [other.danger === "life" && say.page.life, other.text].filter(Boolean).join(". ");
   if (state !== "open") return { mark: `${mark(other)} left;`, text: `${say.stillNeedsHelp(other.code)} ${gist}` };
+  // What a desk says on the main call goes to each of its duplicates too.
+  const answers = other.replies.filter((reply) => other.state === "open" && reply.text && !reply.mine && !reply.by_caller &&
+    !replies.some(({ fingerprint, text }) => fingerprint === reply.fingerprint && text === reply.text));
+  const grader = other.danger === "life" && !(danger_by && danger === "life") && other.danger_by;
   return [
     { mark: mark(other), text: `${say.joinedTo(other.code)} ${gist}` },
     ...[...[...other.updates].reverse(), ...(other.note ? [other.note] : [])].map((post) => ({ mark: mark(post), text: `${other.code}: ${words.news(post)}` })),
+    ...answers.reverse().map((reply) => ({ mark: mark(reply), by: reply, text: `${other.code}: ${reply.text}` })),
+    ...(grader ? [{ mark: `${mark(other)} life;`, text: `${other.code}: ${say.regraded(grader, true)}` }] : []),
     ...(other.state === "open" ? [] : [{ mark: `${mark(other)} ended;`, text: `${other.code}: ${words.callState(other)}. ${other.replies[0]?.text ?? ""}` }]),
   ];
 });
@@ -86,13 +102,13 @@ const gradeOf = ({ mine, state, job, my_word, danger_by, danger = "normal" }) =>
  */
 export function seenOf(call) {
   const { answers, lapsed } = telling(call);
-  const ownEnd = call.mine && call.state !== "closed";
+  const ownEnd = call.mine && call.state !== "closed" && !call.ended_elsewhere;
   const word = call.state === "open" && call.my_word;
   return {
     sentHome: word && word.act === "on_my_way" && word.outdated && !word.lapsed && !word.recalled ? mark(word) : undefined,
     state: ownEnd ? "open" : call.state, news: call.mine || (call.abridged && !call.all_updates) ? "" : (call.updates[0]?.id ?? ""), heard: call.mine ? undefined : call.heard,
     answers: answers.map((reply) => answerMark(call, reply)).join(""), lapsed: lapsed.map(mark).join(""), own: call.mine, disowned: call.disowned,
-    graded: gradeOf(call), partners: partners(call),
+    updates: call.mine ? undefined : call.updates.map(mark).join(""), coming: comingMark(call), graded: gradeOf(call), partners: partners(call),
     again: call.mine && call.asked_again, joined: joinedWords(call).map((said) => said.mark).join("") || undefined,
   };
 }
@@ -109,8 +125,10 @@ export function change(call, seen) {
   const joined = joinedWords(call).filter((said) => !seen.joined?.includes(said.mark));
   const parted = (seen.partners ?? []).filter((code) => call.state === "open" && !call.duplicates?.some((other) => other.code.startsWith(code) || code.startsWith(other.code)));
   const more = sentences(...joined, ...parted.map(say.parted), gradeOf(call) && gradeOf(call) !== seen.graded && say.regraded(call.danger_by ?? "", call.danger === "life"));
-  const [title = more.length > 0 && say.alertNews, lines = []] = ownChange(call, seen) ?? [];
-  return title ? [title, [...lines, ...more]] : undefined;
+  // One who was going to a joined call says nothing on hers when the two are parted.
+  const deserted = call.state === "open" && seen.coming !== undefined && call.coming === 0 && !call.replies.some((reply) => mark(reply) === seen.coming);
+  const [title = deserted ? words.own(call).title : more.length > 0 && say.alertNews, said = []] = ownChange(call, seen) ?? [];
+  return title ? [title, sentences(...said, ...more, deserted && say.noAnswer)] : undefined;
 }
 
 /** @type {typeof change} */
@@ -126,8 +144,11 @@ function ownChange(call, seen) {
   if (again && !seen.again) return [`${words.own(call).title}: ${words.callState(call)}`, sentences(say.openAfterEnd, ...answers.map(answer))];
   // A catch-up brings the latest messages first.
   const earlier = !call.mine && call.state === "open" && call.heard > (seen.heard ?? Infinity);
-  if (!newState && answers.length + lapsed.length + updates.length === 0) return earlier ? [say.alertNews, sentences(say.earlierNews)] : undefined;
-  return call.mine ? forCaller(call, newState, answers, lapsed) : forHelper(call, newState, answers, lapsed, updates);
+  const late = call.updates.filter((update) => earlier && !updates.includes(update) && seen.updates?.includes(mark(update)) === false).reverse().map(words.news);
+  if (!newState && answers.length + lapsed.length + updates.length === 0) return earlier ? [say.alertNews, sentences(lines(say.earlierNews, ...late))] : undefined;
+  if (call.mine) return forCaller(call, newState, answers, lapsed);
+  const [title, said] = forHelper(call, newState, answers, lapsed, updates);
+  return [title, sentences(late.length > 0 && lines(say.earlierNews, ...late), ...said)];
 }
 
 /** @type {(...parts: (Line | string | false | undefined)[]) => Line[]} */
@@ -150,7 +171,7 @@ const sinceClose = (answers, reopened) => answers.slice(reopened ? answers.map((
 function forCaller(call, newState, answers, lapsed) {
   const own = words.own(call);
   const title = `${own.title}: ${words.callState(call)}`;
-  if (call.state !== "open") return [title, sentences(newState && call.replies[0]?.text, ...answers.map(answer), call.state === "closed" && !call.exercise && own.closed)];
+  if (call.state !== "open") return [title, sentences(newState && call.replies[0]?.text, ...answers.map(answer), (call.state === "closed" || call.ended_elsewhere) && !call.exercise && own.closed)];
   const text = sentences(...sinceClose(answers, newState).map(answer), ...lapsed.map((by) => ({ by, text: by.recalled ? say.helperCalledBack : say.helperSilent })));
   return [answers.some(callsResolved) ? own.saidResolved : !newState && lapsed.length === 0 && answers.every(isNote) ? `${own.title}: ${say.newNote}` : title, text];
 }

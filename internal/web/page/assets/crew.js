@@ -1,6 +1,7 @@
 // A crew's duty and its jobs. The jobs are kept in the browser, since doing one takes the crew out of reach.
 
 import { anyLife, callCard } from "./cards.js";
+import { ownWord } from "./changes.js";
 import { find, lines, make, setText } from "./dom.js";
 import { device, request } from "./node.js";
 import { keepPage, saveFile } from "./offline.js";
@@ -36,7 +37,7 @@ export const jobHeading = (call) =>
   (awaitsAnswer(call) ? say.crew.answer : call.job ? say.crew.from(call.job.by) : call.my_word?.recalled && say.crew.takenBack(call.code));
 
 /** @param {Call} call */
-const gist = (call) => lines(anyLife(call) && say.page.life, call.job?.text, call.place, call.text);
+const gist = (call) => lines(call.exercise && say.practice, anyLife(call) && say.page.life, call.job?.text, call.place, call.text);
 
 /** @type {(call: Call) => Known} */
 const noted = (call) => ({ code: call.code, job: call.job?.id, going: awaitsAnswer(call) ? undefined : lines(gist(call), call.grid) });
@@ -203,7 +204,7 @@ export class Crew {
       if (answered && calls.includes(call)) known[call.id] = noted(call);
       else if (answered) delete known[call.id]; // the crew ended the job itself, or is told of the call's end
       else if (awaitsAnswer(call)) known[call.id] ??= { code: call.code }; // it may be read, and taken back, before its alert is acknowledged
-      else if (call.state !== "open" || call.my_word?.recalled) delete known[call.id]?.going;
+      else if (call.state !== "open" || ownWord(call)?.recalled) delete known[call.id]?.going;
     }
     if (JSON.stringify(known) !== JSON.stringify(this.#known.get())) this.#known.set(known);
     if (this.name || (board.role === "crew" && calls.length > 0)) this.#keeping ??= keepPage().then((could) => (this.#opensOffline = could));
@@ -216,7 +217,7 @@ export class Crew {
   alerts(see) {
     const [known, { calls }] = [this.#known.get(), this];
     const given = calls.filter((call) => awaitsAnswer(this.expected(call)) && known[call.id]?.job !== call.job?.id).map((call) => ({
-      key: `job ${call.id}`, title: say.crew.given(call.code), text: gist(call),
+      key: `job ${call.id} ${call.job?.id}`, title: say.crew.given(call.code), text: gist(call),
       see: () => see(call.id), acknowledge: () => this.#known.edit((all) => (all[call.id] = noted(call))),
     }));
     const takenBack = Object.entries(known).filter(([id]) => !calls.some((call) => call.id === id && call.job)).map(([id, { code, going }]) => ({

@@ -96,7 +96,7 @@ export function announce(text) {
   find("#announcer", HTMLElement).textContent = text;
 }
 
-const reactionMs = 700;
+export const reactionMs = 700;
 /** @type {WeakMap<Element, number>} */
 const settling = new WeakMap();
 

@@ -320,6 +320,8 @@ export const en = {
   news: "News",
   moved: "New position",
   leftPosition: "No longer at that position",
+  mayHaveMoved: "May have moved: read the call",
+  endedInYourName: "Ended in your name",
   movedAway: "Moved: read the news",
   /** @type {OfText} */
   movedFrom: (place) => `Moved: read the news. The last position was ${place}.`,

@@ -273,6 +273,8 @@ export const es = {
   news: "Novedad",
   moved: "Nueva ubicación",
   leftPosition: "Ya no está en esa ubicación",
+  mayHaveMoved: "Quizá cambió de lugar: lea la llamada",
+  endedInYourName: "Terminada en su nombre",
   movedAway: "Cambió de lugar: lea la novedad",
   movedFrom: (place) => `Cambió de lugar: lea la novedad. La última ubicación fue ${place}.`,
   fromWhereYouWere: (time) => `desde donde estaba (${time}):`,

@@ -101,10 +101,18 @@ export class OwnForm extends Form {
   #nameField = new Field("name");
   /** What it held when she last sent it, or said that it was about her. */
   #hers = new Stored("hers", this.#held);
+  /** The fields that she has set since then, if only to what they held. */
+  #setAnew = new Stored("set-anew", /** @type {string[]} */ ([]));
 
   constructor() {
     super(["sos-text", "people", "position", "life"]);
     this.#hers.set(this.#hers.get());
+    for (const [field, type] of /** @type {const} */ ([[this.fields.people, "input"], [this.danger, "click"]])) {
+      field.element.addEventListener(type, () => {
+        this.#setAnew.set([...new Set([...this.#setAnew.get(), field.name])]);
+        saveDraft(`practice ${field.name}`, "");
+      }, true);
+    }
     find("#moved", HTMLElement).addEventListener("click", () => {
       this.place.put("");
       this.fields.position.element.focus();
@@ -116,16 +124,30 @@ export class OwnForm extends Form {
     return { ...this.drafts, name: this.#nameField.typed, [this.fields.text.name]: this.fields.text.typed };
   }
 
+  /** @param {Field} field */
+  #isNew({ name, typed }) {
+    return typed !== this.#hers.get()[name]?.trim() || this.#setAnew.get().includes(name);
+  }
+
   /** The fields that she has filled since then, and which may be about someone else. */
   get fresh() {
-    const hers = this.#hers.get();
-    return Object.values(this.fields).filter((field) =>
-      field.typed !== "" && field.typed !== hers[field.name]?.trim() && !(field === this.fields.position && this.place.isFix));
+    return Object.values(this.fields).filter((field) => field.typed !== "" && this.#isNew(field) && !(field === this.fields.position && this.place.isFix));
   }
 
   /** Whether she has said since then that a life is in danger. */
   get freshDanger() {
-    return this.danger.typed !== "" && !this.#hers.get().life;
+    return this.danger.typed !== "" && this.#isNew(this.danger);
+  }
+
+  /** Whether she has taken that back since then. */
+  get lowered() {
+    return this.danger.typed === "" && Boolean(this.#hers.get().life);
+  }
+
+  /** Her next call is another matter than the one that she has ended, or said is out of danger. */
+  forgetDanger() {
+    this.#hers.edit((hers) => (hers.life = ""));
+    this.danger.put("", { [`practice ${this.danger.name}`]: "" });
   }
 
   /** The name that it held then, if the present one is not just a longer or shorter form of that. */
@@ -143,13 +165,18 @@ export class OwnForm extends Form {
 
   /** The parts for the call of a second person, who is at the same place but has only what was typed since. */
   get othersParts() {
-    const hers = this.#hers.get();
-    const same = { name: this.#nameField.typed === hers.name, people: this.fields.people.typed === hers.people, danger: this.danger.typed === hers.life, position: false };
-    return this.parts(false).filter(({ name }) => !same[name]);
+    const fields = { name: this.#nameField, people: this.fields.people, danger: this.danger };
+    return this.parts(false).filter(({ name }) => name === "position" || this.#isNew(fields[name]));
   }
 
   claim() {
     this.#hers.set({ ...this.#held, name: this.#hers.get().name ?? "" });
+    this.#setAnew.set([]);
+  }
+
+  /** A position that the phone has found is hers, whatever she types over it later. */
+  claimFix() {
+    if (this.place.isFix) this.#hers.edit((hers) => Object.assign(hers, this.place.drafts));
   }
 
   /** The doubt is also kept with the position that `disclaim` would bring back. */
@@ -161,6 +188,7 @@ export class OwnForm extends Form {
   /** Goes back to what is known to be about her. A position that the phone found is hers too. */
   disclaim(nameToo = false) {
     saveDrafts({ ...this.#hers.get(), ...(this.place.isFix && this.place.drafts), ...(!nameToo && { name: this.#nameField.typed }) });
+    this.#setAnew.set([]);
   }
 
   /**
@@ -174,6 +202,7 @@ export class OwnForm extends Form {
     for (const { name, typed } of this.#madeUp) saveDraft(`practice ${name}`, practice ? typed : "");
     this.fields.text.put("");
     this.#hers.set(this.#held);
+    this.#setAnew.set([]);
   }
 
   get #madeUp() {
@@ -183,7 +212,10 @@ export class OwnForm extends Form {
   /** What she made up for an exercise must not go with a real SOS. */
   endPractice() {
     for (const { name, typed } of this.#madeUp) {
-      if (draft(`practice ${name}`)) saveDrafts({ [`practice ${name}`]: "", [name]: typed === draft(`practice ${name}`) ? "" : typed });
+      const madeUp = draft(`practice ${name}`);
+      if (!madeUp) continue;
+      saveDrafts({ [`practice ${name}`]: "", [name]: typed === madeUp ? "" : typed });
+      this.#hers.edit((hers) => (hers[name] = ""));
     }
   }
 

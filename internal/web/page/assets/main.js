@@ -133,7 +133,7 @@ function stillNeeded(call, note) {
  * @param {Saved} answer
  */
 function saved(message, answer) {
-  for (const part of [caller, recall, another, safe, crew]) part.saved(message, answer);
+  for (const part of [caller, recall, another, safe, crew, sos]) part.saved(message, answer);
   const [{ call, as }, { text, exercise, intent: { act, for_other } }] = [answer, message];
   if (makesCall(message) || asksForHelp(message)) {
     watch.addOwn({ id: call, text, for_other, as, exercise });
@@ -186,8 +186,9 @@ function ownCard(call) {
   const grave = call.said_danger === true && call.danger === "life";
   const sayDanger = () => {
     if (!isHers(call)) return another.sayDanger(call, !grave);
-    if (!grave) caller.insist(call.id);
-    details.danger.put(grave ? "" : "life");
+    if (grave) return sos.dangerPassed(call.exercise);
+    caller.insist(call.id);
+    details.danger.put("life");
     stillNeed();
   };
   const open = call.state === "open" && !call.disowned;
@@ -231,7 +232,7 @@ function showOwn() {
   const own = [...watched, ...(lastBoard?.my_calls ?? []).filter(({ id }) => !watched.some((call) => call.id === id))].filter(({ mine }) => mine)
     .sort((a, b) => Number(speaksFor(b)) - Number(speaksFor(a)));
   const going = (lastBoard ? watched : crew.calls).map((call) => crew.expected(call))
-    .filter((call) => !lastBoard || (!call.mine && (pinned(call) || (call.waiting?.length && crew.calls.some(({ id }) => id === call.id)))));
+    .filter((call) => !lastBoard || (!call.mine && pinned(call)) || ((call.mine || call.waiting?.length) && crew.calls.some(({ id }) => id === call.id)));
   alerts.show([...notices.alerts(), ...crew.alerts(openCall), ...watch.alerts(openCall)]);
   notices.show();
   crew.show();

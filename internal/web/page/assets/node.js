@@ -73,6 +73,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {boolean} [withdrawn_since_close]
  * @property {boolean} [repeated]
  * @property {boolean} [moved]
+ * @property {boolean} [maybe_moved] she has not said so
  * @property {string} [first_place]
  * @property {(Details & {moved?: boolean})[]} [rivals] other values that she gave, which may be the later ones
  * @property {boolean} [asked_again]
@@ -94,6 +95,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {boolean} [abridged] as a row of the list, it lacks some updates or replies
  * @property {boolean} [job_done] the reader has called its job resolved, however long ago
  * @property {string[]} [waiting] set by the page: what the outbox holds for it
+ * @property {boolean} [ended_elsewhere] set by the page: it sent the call, and not its end
  * @property {boolean} [disowned] set by the page: it sent the call, under a key that the node no longer has
  *
  * @typedef {Post & Life} Call

@@ -3,7 +3,7 @@
 
 import { inWords } from "./details.js";
 import { announce, button, find, growLightly, keyed, make, patch, steadily } from "./dom.js";
-import { requestSave } from "./node.js";
+import { request, requestSave } from "./node.js";
 import { addToDraft, fillDrafts, randomName, Shelf } from "./storage.js";
 import { upgradeStorage } from "./upgrade.js";
 import { say } from "./words.js";
@@ -29,6 +29,8 @@ import { say } from "./words.js";
  * @property {Drafts} [also] goes back with it
  * @property {Part[]} [parts] the details that it gives her own call
  * @property {Letter} [anew] the call to make instead, if this is news that no call takes
+ * @property {boolean} [lowers] she unticked the danger for it, so to stop it ticks that again
+ * @property {boolean} [owed] the position that was being sought is to follow it
  * @property {string} [raw] the body that an earlier release wrote for it
  * @property {boolean} [plain] the node refused its details, which are now among its words
  * @property {boolean} [resumed] this call has the key of one that was stopped
@@ -37,6 +39,7 @@ import { say } from "./words.js";
  * @property {string} key
  * @property {number} turn its place in the outbox
  * @property {number} unanswered tries that the node may have saved
+ * @property {boolean} [found] the node has its call, so a 404 is about the crew or the other call that it names
  * @property {string} [trouble] why the last try failed
  *
  * @typedef {Letter & Progress} Pending
@@ -91,10 +94,13 @@ export class Outbox {
     this.#show();
   }
 
-  /** @param {Letter} letter */
-  send(letter) {
+  /**
+   * @param {Letter} letter
+   * @param {string} [agreed] a key that another tab may give the same letter
+   */
+  send(letter, agreed) {
     const earlier = this.#hooks.resume?.(letter);
-    const { key = randomName(), unanswered = 0 } = earlier ?? {};
+    const { key = agreed ?? randomName(), unanswered = 0 } = earlier ?? {};
     this.#stored.put(key, { ...letter, key, unanswered, resumed: Boolean(earlier), turn: (this.pending.pop()?.turn ?? 0) + 1 });
     this.resume();
   }
@@ -214,6 +220,8 @@ export class Outbox {
       this.#replace(message, [{ ...message, ...inWords(message), plain: true }]);
     } else if (error && this.#isFinal(message, status ?? 0)) {
       this.#replace(message, this.#hooks.refused(message, code, error));
+    } else if (status === 404 && error && (message.intent.crew || message.intent.into) && (await request(`/v1/calls/${message.call}`)).value) {
+      this.#edit(key, (m) => Object.assign(m, { found: true, unanswered: m.unanswered - 1 }));
     } else {
       this.#edit(key, (m) => Object.assign(m, { trouble: explain(status, m), unanswered: m.unanswered - Number(refusals.includes(status ?? 0)) }));
       this.#show();
@@ -227,7 +235,7 @@ export class Outbox {
    * @type {(message: Pending, status: number) => boolean}
    */
   #isFinal(message, status) {
-    if (status === 404 && message.intent.side === "helper") return this.pending.some(({ type, turn }) => type === "off" && turn > message.turn);
+    if (status === 404 && message.intent.side === "helper" && !message.found) return this.pending.some(({ type, turn }) => type === "off" && turn > message.turn);
     return Boolean(message.call) && (isPlea(message) ? status === 404 || status === 409 : verdicts.includes(status));
   }
 

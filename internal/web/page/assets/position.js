@@ -9,6 +9,7 @@ import { degreeMetres, linkPattern, readLink } from "./maplinks.js";
  * @property {Place} [at] the one place that the text can mean
  * @property {number} [metres] how far off it may be
  * @property {boolean} [unsigned] it is east only because nothing says that it is west
+ * @property {boolean} [unsignedNorth] it is north only because nothing says that it is south
  * @property {boolean} [far] it is asked about for being far from where the phone has been
  * @property {boolean} [deadLink] the text has a link that gives no place
  * @property {Place[]} choices the places to ask about, if there is no such one
@@ -19,7 +20,7 @@ import { degreeMetres, linkPattern, readLink } from "./maplinks.js";
  * @property {number} step in degrees, of its last digit
  * @property {boolean} doubtful
  *
- * @typedef {{at: Place, doubtful: boolean, metres: number, unsigned?: boolean}} Found
+ * @typedef {{at: Place, doubtful: boolean, metres: number, unsigned?: boolean, unsignedNorth?: boolean}} Found
  */
 
 /** A position that may be further off than this is shown with its margin. */
@@ -98,7 +99,7 @@ function readPairs(text, [first, second]) {
       lettered === 1 && !own.some((t) => /^[-+NSEWO]$/.test(t)) ? { ...angle, sides: usual } : angle;
     const metres = Math.min(a.step, b.step) * degreeMetres / 2;
     return places(either(a, tokens.slice(0, cut), first), either(b, tokens.slice(cut), second))
-      .map((at) => ({ at, metres, doubtful: a.doubtful || b.doubtful, unsigned: at.lon > 0 && !/[+E]/.test(text) }));
+      .map((at) => ({ at, metres, doubtful: a.doubtful || b.doubtful, unsigned: at.lon > 0 && !/[+E]/.test(text), unsignedNorth: at.lat > 0 && !/[+N]/.test(text) }));
   });
 }
 
@@ -194,11 +195,16 @@ function findDegrees(written, spanish) {
   const run = longestDegrees(written, spanish);
   const [, before, bare = "", after] = /^(\p{L}+\s+)?([^\p{L}]*?)(\s+\p{L}+)?$/u.exec(run) ?? [];
   const [found, plain] = [readDegrees(run, spanish, false), readDegrees(bare, spanish, false)];
+  // Whole numbers before two decimal ones are more likely a road's or a floor's than the degrees of the first.
+  const decimals = /^(?:\p{L}+\s+)?(?:\d+\s+){1,2}(\d+[.,]\d+[^\d'′]+\d+[.,]\d+\D*)$/u.exec(run)?.[1];
+  const shorter = decimals ? findDegrees(written.replace(run, `at ${decimals}`), spanish) : undefined;
+  if (shorter?.degrees) return { ...shorter, found: [...shorter.found, ...found] };
   const [among, signed] = [hasWords(written.split(run)), /[-−]\d/.test(bare)];
   const agreed = plain.filter(({ at }) => found.some((other) => samePlace(at, other.at)));
   const hers = (among && !(before && after)) || (signed && agreed.length === 0);
   if (plain.length === 0 || !hers || /LAT|LON|LNG/i.test(run)) return { degrees: run, found };
   if (signed) return { degrees: bare, found: [...agreed, ...plain] };
+  if (after && after.trim().length > 1 && /^\s+\p{L}/u.test(written.split(run)[1] ?? "")) return { degrees: bare, found: [...plain, ...found] };
   // Numbers with no sign need a hemisphere, but hardly one that comes last and makes the second their latitude.
   if (after && !found.some(({ at }) => plain.some((other) => Math.abs(at.lat) === Math.abs(other.at.lat)))) return { degrees: bare, found: [...plain, ...found] };
   return { degrees: (before ?? after)?.trim().length === 1 ? run : bare, found: [...found, ...plain] };
@@ -248,8 +254,9 @@ export function readPosition(written, spanish) {
   const choices = found.map(({ at }) => at).filter((at, i, all) => all.findIndex((other) => samePlace(at, other)) === i);
   const widest = Math.round(Math.max(...found.map(({ metres }) => metres)));
   const metres = widest > coarseMetres ? widest : undefined;
-  if (choices.length === 1 && sure) return { at: choices[0], metres, unsigned: found[0]?.unsigned, choices: [] };
-  return { metres, choices, unsigned: found[0]?.unsigned, deadLink: links !== null && choices.length === 0 };
+  const { unsigned, unsignedNorth } = found[0] ?? {};
+  if (choices.length === 1 && sure) return { at: choices[0], metres, unsigned, unsignedNorth, choices: [] };
+  return { metres, choices, unsigned, unsignedNorth, deadLink: links !== null && choices.length === 0 };
 }
 
 /**

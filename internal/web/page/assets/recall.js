@@ -1,5 +1,6 @@
 // Takes back a call that was stopped after a try which the node may have saved.
 
+import { lines } from "./dom.js";
 import { device } from "./node.js";
 import { makesCall } from "./outbox.js";
 import { Recent, Stored } from "./storage.js";
@@ -88,8 +89,8 @@ export class Recall {
    * @param {Letter} stopped
    */
   #madeBy(call, stopped) {
-    const fits = (/** @type {Letter} */ m) => makesCall(m) && call.text.includes(m.text) && !(call.for_other && m.type === "call");
+    const fits = (/** @type {Letter} */ m) => makesCall(m) && lines(call.text, call.place).includes(m.text) && !(call.for_other && m.type === "call");
     return call.mine === true && call.device === device && call.updates.length === 0 && !this.#made.has(call.id) &&
-      fits(stopped) && !this.#outbox.pending.some((m) => fits(m) || m.call === call.id);
+      fits(stopped) && !this.#outbox.pending.some((m) => fits(m) || (makesCall(m) && m.unanswered > 0) || m.call === call.id);
   }
 }

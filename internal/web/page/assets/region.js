@@ -1,7 +1,9 @@
 // Where this browser has been. A lost minus or a slip of one digit still reads as a place, so one
 // that is far from there is asked about.
 
+import { samePlace } from "./position.js";
 import { Stored } from "./storage.js";
+import { zoneIsSouthern, zoneLongitude } from "./zones.js";
 
 /**
  * @import { Place } from "./node.js"
@@ -38,16 +40,23 @@ export function trustPlace(at) {
  * @returns {Reading}
  */
 export function checked(reading) {
-  const { choices, at = choices.length === 1 ? choices[0] : undefined, unsigned, metres } = reading;
+  const { choices, at = choices.length === 1 ? choices[0] : undefined, unsigned, unsignedNorth, metres } = reading;
   const places = [...known.get(), ...station];
   const likely = (/** @type {Place} */ place) => places.some((other) => near(place, other));
-  if (!at || likely(at)) return reading;
+  // The phone's time zone tells the hemisphere, if nothing else does.
+  const westNearerBy = (/** @type {Place} */ { lon }) => eastOrWest(lon, zoneLongitude()) - eastOrWest(-lon, zoneLongitude());
+  if (!at) {
+    const [one] = choices;
+    const first = choices.find(likely) ?? (one && unsigned && zoneLongitude() !== 0 && westNearerBy(one) > 0 ? { ...one, lon: -one.lon } : undefined);
+    return first ? { ...reading, choices: [first, ...choices.filter((other) => !samePlace(first, other))] } : reading;
+  }
+  if (likely(at)) return reading;
   const slips = [at, { lat: at.lon, lon: at.lat }]
     .flatMap(({ lat, lon }) => [{ lat, lon }, { lat, lon: -lon }, { lat: -lat, lon }, { lat: -lat, lon: -lon }]);
   const meant = slips.find(likely);
   if (meant) return { metres, far: true, choices: [meant, at] };
-  // The phone's time zone tells east from west, if nothing else does.
-  const zone = -new Date().getTimezoneOffset() / 4;
-  if (unsigned && eastOrWest(-at.lon, zone) <= eastOrWest(at.lon, zone)) return { metres, choices: [{ ...at, lon: -at.lon }, at] };
+  const lats = unsignedNorth && zoneIsSouthern() ? [-at.lat, at.lat] : [at.lat];
+  const guesses = lats.flatMap((lat) => (unsigned && westNearerBy(at) >= 0 ? [-at.lon, at.lon] : [at.lon]).map((lon) => ({ lat, lon })));
+  if (guesses.length > 1) return { metres, choices: guesses };
   return places.length > 0 ? { metres, far: true, choices: [at] } : reading;
 }

@@ -3,11 +3,12 @@
 import { offScreen } from "./app.js";
 import { isHers } from "./caller.js";
 import { content } from "./cards.js";
-import { asCall } from "./details.js";
+import { asCall, asNews } from "./details.js";
 import { find, make, setText } from "./dom.js";
 import { onHold } from "./hold.js";
+import { ends } from "./outbox.js";
 import { locateMs } from "./place.js";
-import { Stored } from "./storage.js";
+import { randomName, Stored } from "./storage.js";
 import { showView } from "./views.js";
 import { say } from "./words.js";
 
@@ -17,21 +18,30 @@ import { say } from "./words.js";
  * @import { Part } from "./details.js"
  * @import { Exercise } from "./exercise.js"
  * @import { OwnForm } from "./form.js"
- * @import { Board, Call } from "./node.js"
- * @import { Outbox } from "./outbox.js"
+ * @import { Board, Call, Saved } from "./node.js"
+ * @import { Outbox, Pending } from "./outbox.js"
  * @import { Sheet } from "./sheet.js"
+ *
+ * @typedef {"taken" | "offered" | "failed"} Outcome of a search for the position
  */
 
 export class SOS {
   /** She has been told that the position will follow. */
   #owed = new Stored("owed", false);
+  /** The calls of others at this phone that it is to follow too. */
+  #owedOthers = new Stored("owed-others", /** @type {string[]} */ ([]));
+  /**
+   * The key of the call that is being pressed for. Tabs see each other's storage late, but have time to agree on this
+   * during a press. Each press writes it anew, so no later call can pass for a retry.
+   */
+  #nextKey = new Stored("next-key", /** @type {string | null} */ (null));
   /** What the position's field held when she pressed Locate me, for any tab that takes up the search. */
   #soughtOver = new Stored("sought-over", "");
   /** The app's second tab has found nothing to send, and leaves the position to her own page. */
   #gaveUp = false;
   /** A position was found long after she asked for it, and waits for the node to say how her call stands. */
   #lateFix = false;
-  /** @type {Call[]} hers that someone has called resolved, where she has not said otherwise */
+  /** @type {Call[]} this phone's that someone has called resolved, where its caller has not said otherwise */
   #helped = [];
   /** Her form has words that she began while the button was real. */
   #inEarnest = new Stored("in-earnest", false);
@@ -49,11 +59,15 @@ export class SOS {
       action();
       page.redraw();
     });
-    find("#sos", HTMLElement).addEventListener("pointerdown", () => (this.#pressedIn = this.#practice));
+    find("#sos", HTMLElement).addEventListener("pointerdown", () => {
+      this.#pressedIn = this.#practice;
+      this.#nextKey.set(randomName());
+    });
+    this.#nextKey.set(null);
     onHold(find("#sos", HTMLButtonElement), () => this.send(this.#pressedIn, true), () => this.#confirm(this.#practice));
     onClick("#real-sos", () => this.#confirm(undefined));
     onClick("#send-update", () => this.send(this.#practice));
-    onClick("#afresh", () => page.caller.startAfresh());
+    onClick("#afresh", () => page.caller.startAfresh(this.#practice));
     onClick("#locate", () => this.#locate(page.form.place.typed));
     if (this.#owed.get()) this.#locate(this.#soughtOver.get(), true);
   }
@@ -86,6 +100,7 @@ export class SOS {
     form.place.locate(before, (outcome) => {
       this.#gaveUp = offScreen && outcome !== "taken";
       if (this.#gaveUp) return redraw();
+      form.claimFix();
       this.#lateFix = outcome === "taken" && (resumed || Date.now() - beganMs > locateMs);
       if (this.#lateFix) this.#soughtOver.set(form.place.typed);
       else this.#endSearch(outcome);
@@ -95,23 +110,45 @@ export class SOS {
 
   /**
    * Any update asks for help anew, so after a rescue only she may send one.
-   * @param {"taken" | "offered" | "failed"} outcome
+   * @param {Outcome} outcome
    */
   #endSearch(outcome) {
-    const { caller, alerts } = this.#page;
+    const { caller } = this.#page;
     this.#lateFix = false;
     if (this.#owed.get() && this.calling) {
-      if (outcome === "taken" && !this.#helped.some(({ exercise }) => exercise === this.#practice)) caller.sendFix(this.#practice);
-      else alerts.tell({ taken: say.fixAfterHelp, offered: say.fixUnsent, failed: say.fixFailed }[outcome], false);
+      if (outcome === "taken" && !this.#helped.some((call) => isHers(call) && call.exercise === this.#practice)) caller.sendFix(this.#practice);
+      else this.#tellUnplaced(outcome);
     }
+    for (const id of this.#owedOthers.get()) this.#placeOther(id, outcome);
+    this.#owedOthers.set([]);
     this.#owed.set(false);
     this.#soughtOver.set("");
+  }
+
+  /** @param {Outcome} outcome */
+  #tellUnplaced(outcome) {
+    this.#page.alerts.tell({ taken: say.fixAfterHelp, offered: say.fixUnsent, failed: say.fixFailed }[outcome], false);
+  }
+
+  /** @type {(call: string, outcome: Outcome) => void} */
+  #placeOther(call, outcome) {
+    const { form, outbox } = this.#page;
+    if (outcome !== "taken" || this.#helped.some(({ id }) => id === call)) return this.#tellUnplaced(outcome);
+    const ended = outbox.pending.some((m) => ends(m) && m.call === call);
+    if (!ended) outbox.send({ type: "reply", call, ...asNews("", form.place.parts(true)), from: [call, ""] });
+  }
+
+  /** @type {(message: Pending, saved: Saved) => void} */
+  saved({ owed }, { call }) {
+    const { place } = this.#page.form;
+    if (owed && this.#owed.get()) this.#owedOthers.set([...new Set([...this.#owedOthers.get(), call])]);
+    else if (owed) queueMicrotask(() => this.#placeOther(call, place.isFix ? "taken" : "failed"));
   }
 
   /** @param {Board} board */
   update({ my_calls, reading }) {
     if (reading) return;
-    this.#helped = my_calls.filter((call) => isHers(call) && (call.said_resolved > 0 || call.replies.some(({ act, lapsed }) => act === "resolved" && lapsed)));
+    this.#helped = my_calls.filter((call) => call.mine && (call.said_resolved > 0 || call.replies.some(({ act, lapsed }) => act === "resolved" && lapsed)));
     if (this.#lateFix) this.#endSearch("taken");
   }
 
@@ -122,6 +159,22 @@ export class SOS {
   stillNeeded(exercise) {
     if (!exercise || exercise === this.#practice) this.send(exercise);
     else this.#confirm(undefined, say.askReal);
+  }
+
+  /**
+   * It is sent at once, and never left in her form for other news to carry. What she has typed goes along if that needs no question.
+   * @param {string | undefined} exercise of the call
+   */
+  dangerPassed(exercise) {
+    const { form, caller, redraw } = this.#page;
+    const current = !exercise || exercise === this.#practice;
+    if (current && form.fits && !form.formerName) {
+      form.danger.put("");
+      return this.#send(exercise);
+    }
+    caller.sendAllClear(exercise);
+    if (current) form.forgetDanger();
+    redraw();
   }
 
   /**
@@ -139,7 +192,9 @@ export class SOS {
   #send(exercise) {
     const { form, caller, alerts, redraw } = this.#page;
     alerts.untell(say.shorten);
-    caller.send(exercise);
+    const key = this.#nextKey.get();
+    caller.send(exercise, key ? key + (exercise ? "-practice" : "") : undefined);
+    this.#nextKey.set(null);
     this.#owed.set(form.place.locating);
     showView("help");
     redraw();
@@ -205,7 +260,8 @@ export class SOS {
     const { form, outbox, sheet, redraw } = this.#page;
     const send = () => {
       const { typed } = form.fields.text;
-      outbox.send({ type: "separate", ...asCall(typed, form.othersParts), exercise, from: ["another", typed] });
+      outbox.send({ type: "separate", ...asCall(typed, form.othersParts), exercise, from: ["another", typed], owed: form.place.locating });
+      if (form.place.locating) this.#owed.set(true);
       form.disclaim(true);
       showView("help");
       redraw();

@@ -1,7 +1,7 @@
 // The calls that this browser sent or answered. It stores what their reader has seen of each, so any
 // change is an alert until it is acknowledged, across reloads and however many calls there are.
 
-import { change, seenOf } from "./changes.js";
+import { change, comingMark, seenOf } from "./changes.js";
 import { awaitsAnswer } from "./crew.js";
 import { device } from "./node.js";
 import { Stored } from "./storage.js";
@@ -117,7 +117,10 @@ export class Watch {
     for (const [id, seen] of Object.entries(watched)) {
       const call = this.#calls.get(id);
       const open = call && canCancel(call) ? brief(call) : undefined;
-      if (call?.mine && (!seen.own || seen.toldGone || JSON.stringify(open) !== JSON.stringify(seen.open))) this.#put(id, { ...seen, own: true, open, toldGone: undefined });
+      const coming = (call && comingMark(call)) ?? seen.coming; // she may read of it, and not acknowledge it
+      if (call?.mine && (!seen.own || seen.toldGone || coming !== seen.coming || JSON.stringify(open) !== JSON.stringify(seen.open))) {
+        this.#put(id, { ...seen, own: true, open, coming, toldGone: undefined });
+      }
       // A node with a new key cannot speak for her call. She must still hear who is coming.
       if (call && !call.mine && seen.own) this.#calls.set(id, { ...call, mine: true, disowned: true });
     }

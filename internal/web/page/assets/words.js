@@ -74,11 +74,11 @@ export function way({ metres, degrees, from_s }, withinMetres) {
 
 /**
  * Where a call is, for its row. The doubt comes first, as a narrow row loses its end.
- * @param {Pick<Call, "rivals" | "moved" | "at" | "place" | "way" | "stale" | "at_s" | "within_m">} call
+ * @param {Pick<Call, "rivals" | "moved" | "maybe_moved" | "at" | "place" | "way" | "stale" | "at_s" | "within_m">} call
  */
 export function whereabouts(call) {
   if (call.rivals?.some(givesPosition)) return say.twoPositions;
-  if (call.moved && !call.at && !call.place) return say.movedAway;
+  if (call.moved && !call.at && !call.place) return call.maybe_moved ? say.mayHaveMoved : say.movedAway;
   return call.way && `${call.stale && call.at_s ? `${say.asOf(time(call.at_s, dateOnly))} ` : ""}${way(call.way, call.within_m)}`;
 }
 
@@ -127,6 +127,7 @@ export const heading = (call) => (call.exercise ? `${say.practice} · ${callStat
 
 /** @param {Call} call */
 function knownState(call) {
+  if (call.ended_elsewhere) return say.endedInYourName;
   if (call.state !== "open") return call.state === "closed" ? say.closedBy(call.closed_by ?? "") : say[call.state];
   if (call.said_resolved > 0) return `${call.coming > 0 ? say.coming(call.coming) : say.stillOpen} · ${say.saidResolved(call.said_resolved)}`;
   if (call.coming > 0) return say.coming(call.coming);

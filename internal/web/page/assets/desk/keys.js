@@ -20,6 +20,7 @@ export function listenToKeys(list, chosen) {
     const pressed = selector ? document.querySelector(selector) : null;
     const forTheCall = pressed ? pressed.matches("#acts *") : !inDialog && /^[a-z]$/i.test(key);
     if (forTheCall && chosen.reading) chosen.pressOnceRead(selector);
+    else if (pressed?.matches("#alerts [data-settling]")) return; // it was meant for the alert that was there before
     else if (pressed instanceof HTMLElement) pressed.click();
     else if (inDialog) return;
     else if (key === "/") find("#find", HTMLInputElement).select();

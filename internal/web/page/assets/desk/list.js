@@ -1,6 +1,6 @@
 // The table of calls. Its order is live, so it only chooses a call: nothing is sent from a row.
 
-import { find, isolated, keyed, make, patch, setText } from "../dom.js";
+import { find, isolated, keyed, make, patch, setText, settle } from "../dom.js";
 import * as words from "../words.js";
 import { brief, jobStates, tally } from "./phrases.js";
 import { Tabs } from "./tabs.js";
@@ -19,7 +19,7 @@ const members = (row) => [row, ...(row.duplicates ?? []).filter(({ state }) => s
 const placeOf = ({ place, grid, within_m, position_stale }) => (position_stale ? "Earlier: " : "") + (place || `${words.margin(grid ? within_m : 0)} ${grid ?? ""}`.trim());
 
 /** @param {Row} row */
-const where = (row) => members(row).map((call) => words.whereabouts(call) || placeOf(call)).find(Boolean)
+const where = (row) => members(row).map((call) => words.whereabouts({ ...call, maybe_moved: !call.updates?.some(({ moved }) => moved) }) || placeOf(call)).find(Boolean)
   ?? (row.via ? `via ${row.via}` : "");
 
 /** @param {Row} row */
@@ -115,8 +115,8 @@ export class List {
     for (const type of ["pointermove", "pointerdown"]) this.#element.addEventListener(type, () => (this.#aimingUntil = performance.now() + aimMs));
     this.#element.addEventListener("mouseleave", () => (this.#aimingUntil = 0));
     this.#element.addEventListener("click", ({ target }) => {
-      const id = target instanceof Element && target.closest("tr")?.dataset.key;
-      if (id) choose(id);
+      const row = target instanceof Element ? target.closest("tr") : null;
+      if (row?.dataset.key && !row.matches("[data-settling]")) choose(row.dataset.key);
     });
   }
 
@@ -161,11 +161,13 @@ export class List {
   /** @type {(desk: Desk, chosen: string, away: boolean) => void} */
   show({ calls: fresh, counts, total = 0, reading }, chosen, away) {
     const unknown = away && this.#answered !== `${this.query}`;
+    const before = this.#rows;
     const calls = (this.#rows = unknown ? [] : this.#placed(fresh));
     [this.#ids, this.#chosen] = [calls.map(({ id }) => id), chosen];
     if (this.#ids.includes(chosen)) this.#place = this.#ids.indexOf(chosen);
     const none = unknown ? "This list cannot be read until the node answers." : reading || total > 0 ? "Reading…" : this.#search.value.trim() ? "No call under this heading matches." : "No call here.";
     patch(this.#element, calls.length > 0 ? calls.map((row) => drawn(row, chosen, !fresh.includes(row))) : [make("tr", "none", make("td", "empty", none))]);
+    for (const [i, { id }] of before.entries()) if (calls[i] && calls[i].id !== id) settle(/** @type {Element} */ (this.#element.children[i]));
     this.#stages.show((name) => tally(counts[/** @type {Stage} */ (name)] ?? 0, name === "overdue"));
     setText(find("#range", HTMLElement), calls.length > 0 ? say.range(this.#skip + 1, this.#skip + calls.length, total) : "");
     find("#previous", HTMLButtonElement).disabled = this.#skip === 0;

@@ -1,7 +1,7 @@
 // What others have said on calls, until the desk acknowledges it. News has an alert for each call.
 // New calls wait in the list anyway, so they share one that counts them, and those with a life in danger another.
 
-import { isolated } from "../dom.js";
+import { isolated, reactionMs } from "../dom.js";
 import { Stored } from "../storage.js";
 import * as words from "../words.js";
 
@@ -33,6 +33,8 @@ function earlierPlace() {
 
 export class News {
   #stored = new Stored("desk-news", { since: earlierPlace(), unseen: /** @type {Heard[]} */ ([]), more: false });
+  /** @type {Map<string, number>} when this tab first showed each word */
+  #shownMs = new Map();
 
   /** @param {URLSearchParams} query */
   addTo(query) {
@@ -59,6 +61,7 @@ export class News {
    */
   alerts(choose) {
     const { unseen, more } = this.#stored.get();
+    this.#shownMs = new Map(unseen.map(({ post: { id } }) => [id, this.#shownMs.get(id) ?? performance.now()]));
     /** @type {Map<string, [Heard, ...Heard[]]>} */
     const groups = new Map();
     for (const word of unseen) if (!groups.get(groupOf(word))?.push(word)) groups.set(groupOf(word), [word]);
@@ -84,10 +87,12 @@ export class News {
       this.#forget(({ post }) => post.id === first.call);
       choose(first.call);
     };
+    // A call that came as the button was being pressed has not been read.
+    const read = (/** @type {Heard} */ { post: { id } }) => id === first.call || performance.now() - (this.#shownMs.get(id) ?? Infinity) >= reactionMs;
     return {
       key: first.call, latest: all[all.length - 1]?.call, title: all.length > 1 ? `New SOS: ${say.number(all.length)} calls` : "New SOS",
       about: all.slice(0, mostNamed).map((word) => `${heading(word)}: ${isolated(word.post.text)}`).join(" · "),
-      seeFirst, acknowledge: () => this.#forget((word) => groupOf(word) === groupOf(first)),
+      seeFirst, acknowledge: () => this.#forget((word) => groupOf(word) === groupOf(first) && read(word)),
     };
   }
 }

@@ -146,7 +146,8 @@ export class Orders {
       return {
         title: order ? "Update the order" : "A new order", form: this.#form,
         subject: [
-          overtaken && make("li", "condition warn", "Your update would replace what it now says: ", make("bdi", "", order?.text)),
+          order?.withdrawal ? make("li", "condition warn", "This order has been withdrawn, and your update would put it back in force. ", make("bdi", "", order.withdrawal.text))
+            : overtaken && make("li", "condition warn", "Your update would replace what it now says: ", make("bdi", "", order?.text)),
           order?.missing_parts ? make("li", "condition warn", say.partMissing) : undefined,
         ],
         effect: "It alerts every page in the county. Residents get only the words, so name the area in them.",

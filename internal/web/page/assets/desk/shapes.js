@@ -4,7 +4,7 @@
  * @import { Assignment, Call, Danger, JobState, Place } from "../node.js"
  *
  * @typedef {"waiting" | "assigned" | "taken" | "overdue" | "ended"} Stage
- * @typedef {{text: string, act?: string, name_unverified?: string, by_caller?: boolean, outdated?: boolean}} Said
+ * @typedef {{text: string, act?: string, name_unverified?: string, by_caller?: boolean, outdated?: boolean, moved?: boolean}} Said
  *
  * @typedef {object} Listed
  * @property {Stage} stage
@@ -53,6 +53,7 @@
  * @property {string} verified
  * @property {string} text
  * @property {number} seq
+ * @property {{text?: string}} [withdrawal]
  * @property {number} [priority]
  * @property {number} [missing_parts]
  * @property {Place[][]} [outlines]

@@ -51,7 +51,7 @@ export class CountyMap extends LazyMap {
     /** @type {Mark[]} */
     const calls = this.#pins.pins.map(({ id, code, at, danger, stage, moved, practice }) => ({
       kind: practice || moved ? "unsure" : stage === "taken" ? "taken" : danger === "life" ? "life" : "call", places: [at], call: id,
-      label: [practice && say.practice, code, moved && say.movedAway].filter(Boolean).join(" · "),
+      label: [practice && say.practice, code, moved && say.mayHaveMoved].filter(Boolean).join(" · "),
     }));
     (await this.chart())?.show([...calls, ...this.#others]);
   }
