@@ -13,6 +13,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/node"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/store"
 	"floodlight.example/floodlight/internal/store/identity"
 	"floodlight.example/floodlight/internal/store/whereabouts"
 )
@@ -41,11 +42,8 @@ func (n *Node) watchForCopies(dir string) {
 	if last, _ := n.store.HistoryBefore(End, 1); len(last) > 0 { // the clock may have been set back since
 		w.lostUntil = max(w.lostUntil, last[0].Arrived.Unix())
 	}
-	noted, size := n.store.Home(binary.Size(w.home)), binary.Size(w.home.Restore)
-	if short := n.store.Home(binary.Size(w.home) - size); short != nil { // as earlier releases noted it
-		noted = slices.Concat(short, make([]byte, size))
-	}
-	_, err := binary.Decode(noted, binary.LittleEndian, &w.home)
+	var err error
+	w.home, err = homeOf(n.store)
 	w.atHome = w.home.Place == w.place
 	if life := whereabouts.Life(filepath.Join(dir, identity.Name)); life != w.home.Restore.Life {
 		w.home.Restore, w.atHome = lastRestore{life, w.lostUntil}, false
@@ -64,6 +62,23 @@ type home struct {
 	Place     whereabouts.Place
 	Elsewhere bool // the key has been in use at another place too, where it may still be
 	Restore   lastRestore
+}
+
+func homeOf(s *store.Store) (h home, _ error) {
+	noted, size := s.Home(binary.Size(h)), binary.Size(h.Restore)
+	if short := s.Home(binary.Size(h) - size); short != nil { // as earlier releases noted it
+		noted = slices.Concat(short, make([]byte, size))
+	}
+	_, err := binary.Decode(noted, binary.LittleEndian, &h)
+	return h, err
+}
+
+// keepsKey takes a missing key for lost at a desk whose key has only ever been here, and so has no copy to part from.
+func (n *Node) keepsKey(dir string) func(*store.Store, ed25519.PublicKey) bool {
+	return func(s *store.Store, key ed25519.PublicKey) bool {
+		h, err := homeOf(s)
+		return err == nil && !h.Elsewhere && h.Place.Same(whereabouts.Of(dir)) && n.trusts(key)
+	}
 }
 
 // lastRestore is the latest start that found the key's file new. A call that the folder never saved is its own only if it is older.
@@ -155,8 +170,10 @@ func (n *Node) madeWhileOff(m *message.Message) bool {
 	return restore.Life != [8]byte{} && restore.UnixSeconds < sent && sent <= n.copies.lostUntil && n.store.Stats().Damaged == 0
 }
 
-func (n *Node) official() bool {
-	return n.meanings.Trusted()[[ed25519.PublicKeySize]byte(n.identity)] != ""
+func (n *Node) official() bool { return n.trusts(n.identity) }
+
+func (n *Node) trusts(key ed25519.PublicKey) bool {
+	return n.meanings.Trusted()[[ed25519.PublicKeySize]byte(key)] != ""
 }
 
 // noteHeard sees each sound message from a link that the node lacks.

@@ -111,7 +111,7 @@ func Open(cfg Config) (*Node, error) {
 	opened := make(chan struct{})
 	defer close(opened)
 	wake := func() { <-opened; n.tidy() }
-	options := store.Options{MaxBytes: cfg.MaxBytes, Logger: cfg.Logger, Clock: n.clock, Wake: wake, Orders: n.meanings}
+	options := store.Options{MaxBytes: cfg.MaxBytes, Logger: cfg.Logger, Clock: n.clock, Wake: wake, Orders: n.meanings, KeepsKey: n.keepsKey(cfg.Dir)}
 	if n.store, err = openStore(cfg.Dir, options); err != nil {
 		return nil, err
 	}

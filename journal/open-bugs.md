@@ -10,14 +10,12 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| A node whose file `identity` is lost starts with a new key, though it has a sound spare | `TestKnownBugLosingTheFileIdentityPassesForAWishForANewKey` | [Notes](bugs/missing-key-file.md). |
 | A restore can trust a removed key again, if the list was edited by hand while the clock was set back | no test | [Notes](bugs/restore-revives-stolen-token.md). |
 | A restore of a later backup leaves out the folder's files whose ids that backup has forgotten, though there is room | no test | [Notes](bugs/refreshed-spare-loses-calls.md). |
 | A disk that stays full for over 4 s costs other nodes' oldest messages, which are not fetched again once there is room. Off Linux, or with no `fallocate`, [a lifted quota](bugs/lifted-quota.md) can keep the limit low for a minute | `TestKnownBugWhatAFullDiskCostIsNotFetchedAgain`; no test off Linux | [Notes](bugs/brief-full-disk-drops-calls.md#what-is-left). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
 | A retry from a restored disk is handed over again at a node that has forgotten its id | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` | [Notes](bugs/forgotten-twin.md). Let a retry carry its first time. |
-| After a copy is put back by hand, a follower can get repeats with no `restarted`. Android may keep the app from noticing the copy at all | `TestKnownBugFollowerGetsRepeatsAfterACopyCutsALogShort`; no test of the second | [Notes](bugs/follower-repeats-after-copy.md). |
 | Reads that fail during a start, or for over a minute, count as damage, and a follower later gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` | [Notes](bugs/long-read-error.md). Put messages back in their old place, and give a start's log its minute. |
 | A node that starts before its disk is mounted signs with another key, so it cannot later end the calls of that run | `TestKnownBugCallsFromUnderALateMountHaveAKeyThatIsGone` | [Notes](bugs/late-mount.md#what-is-left). |
 | An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | `TestKnownBugSaveWaitsForTwoSlowSyncs`, `TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart`, `TestKnownBugAnSOSWaitsBehindTheHandshakesOfACrowdPastTheCap` | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
@@ -132,7 +130,7 @@ These miss an aim for speed, and break no promise.
 - A read that finds a new reply [folds its call whole](design/index-of-calls.md#a-flood-of-replies), so a live flood on one call makes each read dearer.
 - On a trial build, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed. `shelter` 206 misses its 5 s for SOS. Two builds near [the price of the dearest air](design/dearest-air.md) broke reach on `town-air` 202, and the cause is not proved.
 - Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; 15,000 messages of backlog that took 60 to 90 s at a round trip of 1.5 s; a few live SOS that waited 30 to 100 s behind a catch-up on a slow link; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
-- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md) still finds something in about one fresh life of 5,000. The last two finds were messages handed over twice after a backup was unpacked by hand, and are mended. How a restore is told on Windows has not been run, and on FAT a new mount may pass for one.
+- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md) still finds something in about one fresh life of 5,000. The last two finds were messages handed over twice after a backup was unpacked by hand, and are mended. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
@@ -152,6 +150,7 @@ These miss an aim for speed, and break no promise.
 | Snapshots of hard links that fill a node's disk have its own SOS refused, once its reserve is spent. | Deleting a shared file frees nothing, and any reserve ends. Its size, up to 1 MiB or about 1,000 short SOS, is a choice: each node writes it at its first start. | `TestSnapshotsThatFillTheDiskKeepNoSOSOut` |
 | A full phone gives up others' oldest messages, and one whose own fill it refuses more. Beside a snapshot of hard links it may have room for few. | The disk is finite. | |
 | "Passed" stays true if the phone that confirmed a message later gives it up. | It was true, and the origin cannot know when that ends. | |
+| Except at a desk that has never had a copy, a node whose file `identity` is lost takes a new key, and logs how to get the old one back. | [Deleting that file is the documented way to ask for one](bugs/missing-key-file.md). | `TestANewKeyIsNotWrittenOverTheLastCopyOfTheOldOne` |
 | After a wipe, only a desk can end the calls that a phone had made. | Their key is gone. | |
 | A call that has lost its first message has no date in CAP, if a program's updates give no `call_s`. The alert says so. | [No message that is left has the date](bugs/cap-export-times.md). | `TestAStandInWhoseUpdatesDoNotDateItsCallSaysSo` |
 | A second person on a shared phone who gives no other name adds to the first one's call. | Nothing tells them apart. | |

@@ -220,22 +220,33 @@ func (s *Store) Name() [16]byte {
 type Starts struct {
 	name uint64
 	line *atomic.Pointer[[]format.Start]
+	cuts []format.Cut
 }
 
 // Starts may be used beside any call. What it says of synced history never changes.
 func (s *Store) Starts() Starts {
 	name := s.Name()
-	return Starts{binary.LittleEndian.Uint64(name[:]), &s.line}
+	return Starts{binary.LittleEndian.Uint64(name[:]), &s.line, s.head.Cuts}
 }
 
 // Before stands for all of history before a place, unless that is from before the first start that was noted.
 func (s Starts) Before(at inbox.Cursor) (check uint64, noted bool) {
 	for _, start := range slices.Backward(*s.line.Load()) {
 		if start.From < at {
-			return s.name ^ start.ID, true
+			return s.name ^ start.ID ^ s.cutsBefore(at), true
 		}
 	}
 	return 0, false
+}
+
+// cutsBefore makes another history of all after a cut. What that took is fetched again, and a follower may have it.
+func (s Starts) cutsBefore(at inbox.Cursor) (check uint64) {
+	for _, cut := range s.cuts {
+		if cut.From < uint64(at) {
+			check ^= format.Mix(format.Mix(cut.From) + cut.Bytes)
+		}
+	}
+	return check
 }
 
 // Home returns what SetHome was last given, if that had this length, or else nil.

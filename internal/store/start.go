@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"maps"
 	"slices"
@@ -39,7 +40,7 @@ func (p *patience) allows(began time.Time) bool {
 	return true
 }
 
-func (s *Store) load() error {
+func (s *Store) load(keepsKey func(*Store, ed25519.PublicKey) bool) error {
 	sizes, packed, err := s.list()
 	if err != nil {
 		return err
@@ -58,6 +59,9 @@ func (s *Store) load() error {
 	}
 	s.head.Packed = packed
 	s.blanks.find(sizes)
+	if err := identity.Recover(s.folder, s.logger, func(key ed25519.PublicKey) bool { return keepsKey != nil && keepsKey(s, key) }); err != nil {
+		return err
+	}
 	var newKey bool
 	if s.Keys, newKey, err = identity.Load(s.folder, s.logger); err != nil {
 		return err
@@ -330,6 +334,11 @@ func (s *Store) expectFiles() {
 		for _, start := range s.head.Line {
 			if start.Segment <= g.Segment {
 				name.Start = start.ID
+			}
+		}
+		if log := g.part(format.Log); log != nil && log.Bytes < g.LogBytes && g.To > max(spent, g.From) {
+			if cut := (format.Cut{From: g.From, Bytes: uint64(log.Bytes)}); !slices.Contains(s.head.Cuts, cut) {
+				s.head.Cuts = append(s.head.Cuts, cut)
 			}
 		}
 		if name.Shelf = format.Log; !g.shelves.Has(format.Log) && g.LogBytes > 0 && g.To > max(spent, g.From) {

@@ -8,6 +8,7 @@ package store
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -44,6 +45,8 @@ type Options struct {
 	Wake func()
 	// Orders says which messages a full folder keeps for being standing orders.
 	Orders Orders
+	// KeepsKey says whether a key whose first file is missing was lost, and not deleted. It may use only Home.
+	KeepsKey func(*Store, ed25519.PublicKey) bool
 }
 
 // Store implements inbox.Store. Calls must come one at a time, except for the function that BeginSync returns.
@@ -131,7 +134,7 @@ func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
 		s.judge = noOrders{}
 	}
 	s.ledger, s.done = ledger.New(s.ledgerFailed), make(chan func(), mostChores)
-	if err := s.load(); err != nil {
+	if err := s.load(opts.KeepsKey); err != nil {
 		return nil, errors.Join(diskError(err), s.release())
 	}
 	s.wake = opts.Wake

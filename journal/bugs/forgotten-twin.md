@@ -10,6 +10,8 @@ forgotten any. That is every later call from that phone's page, which is far wor
 **No fix is possible.** A folder has finitely many states, and there are more sets of ids than that. So two histories, one with some id and one without, come to the same state.
 The retry is then the same bytes in both, since the restored sender knows nothing of its first try. The node must hand it over in the second, and so does in the first.
 
+The store's model met one more form, on seed 0 of the upgraded full folders, once the head had grown by a byte. The application got the retry, and never the first try. A restore brought back a folder that knew the id from the first try, so its resume noted nothing. It later forgot the id, and the retry came again. The model excused a forgotten first try only if the application had got that one, and now excuses this too.
+
 **Test.** `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten`, expected to fail.
 
 A clock that is set back into the forgotten span has the opposite fault: its message may be a repeat, so it is only relayed, and nothing counts it. Counting would also count each true repeat as a loss. `TestKnownBugClockThatIsSetBackIsLeftOutInSilence` shows it.

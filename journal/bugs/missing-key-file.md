@@ -1,11 +1,13 @@
-# Losing the file `identity` destroyed the spare key too (partly open)
+# Losing the file `identity` cost a desk the county's key
 
 A tester, which was a model, found it at `8177236a` with the script `missing_key_file_destroys_spare`. The next start made a new key, and wrote it over the sound copy. No file had the county's key.
 
-**Cause.** Deleting that file is the documented way to take a new key.
+**Cause.** Deleting that file is the documented way to take a new key, when a copy of the folder shares it.
 
-**Fix.** The old copy is renamed `identity.replaced.*`, and the log says how to get it back.
+**Fix.** A node that trusts its own key, and whose folder has never been elsewhere or heard a copy, makes the file again from the spare. Any other takes a new key, renames the spare `identity.replaced.*`, and logs how to get it back.
 
-**Test.** `TestANewKeyIsNotWrittenOverTheLastCopyOfTheOldOne`, which failed without the fix.
+**Tests.** `TestADeskKeepsItsKeyThoughTheFileIsLostUnlessItHasACopy` and `TestANewKeyIsNotWrittenOverTheLastCopyOfTheOldOne`, which each failed without its part. The script now passes.
 
-**What is left.** The node still starts with a new key, so the script still fails (`TestKnownBugLosingTheFileIdentityPassesForAWishForANewKey`). To mend it from the spare would silently keep a stolen or shared key for whoever follows the released manual. Left to try: mend it only where the folder is at its key's home, and has never heard a copy.
+**What is forced.** Elsewhere a lost file and a deleted one leave the same bytes, and programs that follow the released manual delete it to get a new key.
+
+**Cost.** To give such a desk a new key, delete `identity.spare` too.

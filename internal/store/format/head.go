@@ -108,12 +108,17 @@ type Head struct {
 	Line []Start
 	// Whole is the segments that an upgrade made of files from which nothing had been given up.
 	Whole []Bounds
+	// Cuts is the logs that a start has found cut short, as by an earlier copy that was put back.
+	Cuts []Cut
 	// Packed is written as the version.
 	Packed bool
 }
 
 // Bounds is the numbers of a segment's messages.
 type Bounds struct{ Segment, From, To uint64 }
+
+// Cut is a segment's first number, and the bytes that its log had left.
+type Cut struct{ From, Bytes uint64 }
 
 // Place is a cursor of an earlier format, and the number of the first message after it.
 type Place struct {
@@ -147,6 +152,7 @@ func (h *Head) code(c *codec) {
 		code(c, &s.From)
 	})
 	codeList(c, &h.Whole, func(b *Bounds, c *codec) { code(c, &b.Segment, &b.From, &b.To) })
+	codeList(c, &h.Cuts, func(cut *Cut, c *codec) { code(c, &cut.From, &cut.Bytes) })
 }
 
 // Rank is the place in the line of the start that wrote a file, or -1 if the file is foreign.

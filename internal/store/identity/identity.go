@@ -64,6 +64,21 @@ func Load(folder vfs.Folder, logger *slog.Logger) (keys *Keys, made bool, err er
 	return keys, made, err
 }
 
+// Recover makes a missing first copy again from the spare, if the key is one to keep. Otherwise Load makes a new key,
+// since deleting that file is the way to ask for one.
+func Recover(folder vfs.Folder, logger *slog.Logger, keep func(ed25519.PublicKey) bool) error {
+	k := &Keys{folder: folder}
+	if exists, err := folder.Exists(Name); exists || err != nil {
+		return nil //nolint:nilerr // Load tells of it
+	}
+	spare, _ := k.readKey(SpareName)
+	if spare == nil || !keep(public(spare)) {
+		return nil
+	}
+	logger.Warn("the file identity was missing, and is made again from its copy, since this node is a desk; to take a new key, delete identity.spare too")
+	return k.writeKey(Name, spare)
+}
+
 // Identity is the node's signing key.
 func (k *Keys) Identity() ed25519.PrivateKey { return k.identity }
 

@@ -40,6 +40,14 @@ func (a *application) keep(m *message.Message) {
 	}
 }
 
+// listedUnderAForgottenKey reports whether the application got a twin in another history. This one has had only its
+// id from a resume, took that for the twin's first try, and has since forgotten that.
+func (l *life) listedUnderAForgottenKey(twin entry, first got) bool {
+	return twin.again && first.place < l.app.listed && !slices.ContainsFunc(l.history, func(e entry) bool {
+		return e.at < twin.at && e.m != nil && e.m.Key == twin.m.Key
+	})
+}
+
 // take asks for a batch, and does not wait for it.
 func (l *life) take(most int) {
 	if l.app.waiting {
@@ -175,7 +183,7 @@ func (l *life) checkBatch(batch inbox.Batch, to inbox.Cursor) {
 		switch {
 		case len(left) > 0 && left[0].Key == e.m.Key && (!e.replaced || l.latest(e.m.ID).at >= to):
 			// Nothing can tell a twin whose first key is forgotten from a new message.
-			if has && (first.key == e.m.Key || !forgotten.Has(first.key)) {
+			if has && (first.key == e.m.Key || !forgotten.Has(first.key)) && !l.listedUnderAForgottenKey(e, first) {
 				l.fail("%s is handed over twice, now at %d", name(e.m), e.at)
 			} else if !bytes.Equal(left[0].Raw, e.m.Raw) {
 				l.fail("%s is handed over altered", name(e.m))
