@@ -31,7 +31,7 @@ type group struct {
 	mayUseReserve, usedReserve bool
 	reserve, keptReserve       int64
 	asks                       int64 // see roomToAskFor
-	granted                    bool
+	granted, grabbed           bool
 
 	// Before the owner's writes are refused for a snapshot's sake, the sync looks whether that still has these files.
 	pinned []format.Name
@@ -48,6 +48,7 @@ type appender struct {
 	// loose is the last seal, if that is not synced. The next sync writes it again, since a failed one may lose it.
 	loose, nextLoose []byte
 	stale            bool      // a failed sync may have left more
+	ahead            bool      // it has room set aside after its end
 	tries            int       // to remove that, since the file was closed
 	spoiltAt         time.Time // when it was
 }
@@ -58,7 +59,7 @@ func (g *group) sync() error {
 	if g.after != nil {
 		<-g.after
 	}
-	for {
+	for cuts := 0; ; cuts++ {
 		err := g.write()
 		if err == nil {
 			g.granted = g.asks > 0 && g.folder.Grants(g.asks)
@@ -67,7 +68,7 @@ func (g *group) sync() error {
 		// At once, if it can be done: a restart should not bring back what was refused.
 		_, _ = g.log.cutBack(), g.own.cutBack()
 		switch full := vfs.IsFull(err) && !isTooLarge(err); {
-		case full && g.mayUseReserve && g.cutReserve():
+		case full && g.mayUseReserve && (g.hasRival(cuts) && g.grab() || g.cutReserve()):
 		case full:
 			g.shared = survey(g.folder, g.pinned)
 			return &fullDisk{g.failure(err)}

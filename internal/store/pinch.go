@@ -26,6 +26,8 @@ type pinch struct {
 
 	firstRefusal, lastRefusal, askedIn int // in seconds
 
+	corneredTo int // the second
+
 	pinched      bool // the limit is waiting to fall
 	pinchedIn    int  // the second
 	pinchedBytes int64

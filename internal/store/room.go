@@ -173,6 +173,9 @@ func (s *Store) reviewLimit() {
 		disk = s.limitOnDisk(files, free, own)
 		s.limit = cmp.Or(s.limit, own) // so that a start too waits to see whether the disk stays short
 	}
+	if s.cornered() {
+		return
+	}
 	s.limit = min(s.softened(min(own, disk), free), s.limitByQuota(free, known))
 	if s.steady = max(s.limit, min(own, 32e6)); s.steady < steady-steady/16 {
 		s.ordersChanged = true
@@ -195,6 +198,11 @@ func (s *Store) justUpgraded() bool { return s.next == s.head.Base && s.head.Las
 
 // ranOut follows a write that the disk had no room for, whatever it says is free.
 func (s *Store) ranOut(err error) {
+	if s.corneredTo != 0 && !s.starved {
+		if s.reviewLimit(); s.cornered() {
+			return
+		}
+	}
 	if !isTooLarge(err) && !s.headDue {
 		s.noteQuota()
 	}
@@ -243,7 +251,7 @@ func (s *Store) fit(bytes int64, class retention.Class) error {
 		return fmt.Errorf(text, inbox.ErrDiskFull, s.limit)
 	case others && !s.couldFit(bytes, class):
 		return fmt.Errorf("%w: the limit is %d bytes", inbox.ErrDiskFull, s.limit)
-	case class < retention.OwnSOS && s.syncsFull:
+	case class < retention.OwnSOS && (s.syncsFull || s.cornered()):
 		return errNoRoom
 	case others && (s.unsyncedBytes > s.mostWaiting(class) || s.unsealed > mostUnsealed),
 		class < retention.Marks && s.tailBytes > mostUnsyncedBytes-int64(retention.OwnSOS-class)<<20:

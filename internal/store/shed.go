@@ -159,8 +159,7 @@ func (s *Store) shed() {
 				return
 			}
 			// The open segment is all that is left. It is not closed for each mark of a folder that stays full.
-			needed := s.awaited != 0 || s.pinched || s.refused && s.couldFit(format.MaxRecordBytes, retention.OthersStatus)
-			s.closeDue, s.starved, s.spareBytes = s.closeDue || needed && s.open().From < s.open().To && !s.starved, false, 0
+			s.closeDue, s.starved, s.spareBytes = s.closeDue || s.needsOpenRoom() && s.open().From < s.open().To && !s.starved, false, 0
 			s.closeIfDue()
 			return
 		}
@@ -177,6 +176,10 @@ func (s *Store) shed() {
 		}
 		s.giveUp(going...)
 	}
+}
+
+func (s *Store) needsOpenRoom() bool {
+	return s.awaited != 0 || !s.cornered() && (s.pinched || s.refused && s.couldFit(format.MaxRecordBytes, retention.OthersStatus))
 }
 
 // stopMending lets a log go that has waited for room, since nothing else can make that. It reports whether there was one.

@@ -158,6 +158,9 @@ func (s *Store) Close() error {
 func (s *Store) release() error {
 	s.closeAppending()
 	for _, a := range s.spoilt {
+		if a.ahead {
+			_ = a.cutBack() // or else that room stays taken
+		}
 		letGo(s, &a.file)
 	}
 	for _, g := range s.segments {

@@ -168,7 +168,9 @@ func (s *Store) EndSync(err error) {
 func (s *Store) endSync(err error) {
 	g := s.group
 	if s.group, s.syncsFull = nil, errors.Is(diskError(err), inbox.ErrDiskFull); g.usedReserve {
-		s.reserve = g.reserve
+		if s.reserve = g.reserve; g.grabbed {
+			s.corneredTo = s.seconds + crowdedRounds
+		}
 		s.ranOut(nil)
 	}
 	if full, is := errors.AsType[*fullDisk](err); is {
@@ -276,6 +278,9 @@ func (s *Store) closeIfDue() {
 	if s.blanks.short() { // each segment needs new files
 		most = int64(s.steady) / 8
 	}
+	if s.cornered() && !s.closeDue {
+		return
+	}
 	if s.closeDue || s.open().From < s.closeFrom && s.closeFrom <= s.open().To || max(s.open().LogBytes, s.open().owed/2) >= most || s.ledger.Committed() >= mostOpenEntries {
 		s.closeSegment()
 	}
@@ -304,8 +309,10 @@ func (s *Store) closeSegment() {
 }
 
 func (s *Store) closeAppending() {
+	s.corneredTo = 0
 	for i, a := range s.appending {
-		if s.appending[i] = nil; a != nil && a.stale {
+		if s.appending[i] = nil; a != nil && (a.stale || a.ahead) {
+			a.stale = true // so that it is cut back
 			s.spoilt, a.spoiltAt = append(s.spoilt, a), time.Now()
 		} else if a != nil {
 			letGo(s, &a.file)

@@ -11,3 +11,7 @@
 **What failed.** At first only the messages that the ledger lacked came back. A full folder takes a missing order or file of SOS for given up, and still has their keys.
 
 **Cost.** One listing a minute. Files of keys are made again and not waited for, and an order whose key is forgotten meanwhile stays away. The application may have to resume its inbox twice.
+
+## What is left
+
+A start that has only sealed an earlier one's log leaves the head once none of its files is found. If they then come back they are foreign, and what the ledger knows of them counts as given up (`TestKnownBugOverlookedOrderOfAnIdleStartIsLost`). The model met that in 1 life of about 10,000. Such a file could be written again under the present start's name. That was not built.

@@ -89,4 +89,22 @@ To write the sector off at once would have been less code, but would count a pas
 One of the next 1,750 failed. In 9700129 a copy of SOS was damaged, and the disk then filled. Its new copy had no room, the log went all the same, and one SOS had to be fetched again.
 Other files now go first, for up to five seconds (`TestDamagedCopyIsMendedBeforeItsLogGoesThoughTheDiskIsFull`). If nothing else can go, the log still does, since the owner's SOS may be waiting for that room.
 
-It does not cover `floodlight backup`, the index's claim on the folder, or limits over 1 MB.
+## Blocks, inodes and faults of one file
+
+`TestLivesOnADiskOfBlocksKeepEveryPromise` adds files that are missing for a moment or during a start, a `stat` that fails, a log that takes no writes, a disk with no inodes, a program that takes all that is freed, and the index's claim. The folder must keep to its limit in blocks, but for 80 of them. The disk's own capacity still counts bytes.
+
+Two excuses are narrower in all lives. A shortage no longer excuses the loss of what came after it had ended. And in a folder that has always had room, an unpacking must keep every message of either history that some file still has.
+
+In 31001499 an SOS was refused with "the disk is not answering" while a read hung. A real node waits and tries again, and the model now does too.
+
+One excuse is new: [a running copy can miss a file that is packed to get an inode back](../bugs/no-inodes-refuse-sos.md).
+
+It found [a dead copy on a full disk](../bugs/dead-copy-on-a-full-disk.md), [an abandoned log](../bugs/abandoned-log-shuts-inbox.md), [a dead new log](../bugs/dead-new-log-stops-inbox.md), [a log that came back](../bugs/taken-back-numbers.md) and [one that was cut short](../bugs/cut-log-hides-its-calls.md), and several faults of [packs](../bugs/own-files-fill-the-disk.md).
+
+It does not cover `floodlight backup` and `restore`, which need a real folder and have seeded lives of their own, or limits over 1 MB.
+
+## The checks that were eased
+
+- The test of a full folder once wanted 3% of older status, and some of the very oldest. Those were the earlier store's rates, and no promise: today's lot draws one status in 128 at that size. The test now also checks exactly that each message which the lot drew is held. It already checked that all is held from the time that `status` gives, which is the promise behind "the latest 1,000".
+- Of the five things that the model no longer asks, two are forced by what the disk tells: a write that a failed sync lost, and an SOS or the limit while writes fail. The other three were not restored. The count of twins in `given_up` is part of [an open bug](../open-bugs.md).
+- The excuse for an upgraded record's longer head only made the model agree with the format: a message whose head is damaged cannot be read.

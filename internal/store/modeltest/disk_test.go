@@ -41,6 +41,7 @@ type disk struct {
 	excuses          int              // of those, that may still cost a send
 	endsIn           int              // changes until the process ends, if not 0
 	ended            bool
+	rival            bool // while it is Greedy, that needs no call of Free
 	watched          bool // the test itself is reading, which takes no time and never fails
 	failures         int
 	hungUntil        time.Time
@@ -106,6 +107,9 @@ func (d *disk) decide(op memfs.Op, name string, from, to int64) (hangs time.Dura
 	}
 	if d.ended {
 		return 0, nil
+	}
+	if d.rival && d.Greedy && op == memfs.Write {
+		d.Free()
 	}
 	if op == memfs.Read && d.hitsDead(name, from, to) {
 		d.failures, d.failedAt = d.failures+1, time.Now()

@@ -26,6 +26,7 @@ var localSteps = []step{
 	{"files overlooked by a start", 1, false, (*life).overlookFiles},
 	{"unwritable file", 1, false, (*life).spoilLog},
 	{"no inodes", 1, false, (*life).useUpInodes},
+	{"rival", 1, false, (*life).fillForGood},
 	{"claim", 2, false, (*life).claimRoom},
 	{"scattered sends", 2, false, (*life).sendScattered},
 }
@@ -69,6 +70,13 @@ func (l *life) spoilLog() {
 	number := func(name string) string { return name[strings.LastIndex(name, "."):] }
 	last := slices.MaxFunc(logs, func(a, b string) int { return strings.Compare(number(a), number(b)) })
 	l.disk.set(func() { l.disk.unwritable, l.disk.excuses = last, 8 })
+}
+
+// fillForGood is a program that takes whatever is freed, before the store's next write.
+func (l *life) fillForGood() {
+	l.disk.set(func() { l.disk.Capacity, l.disk.Quota, l.disk.Greedy, l.disk.rival = l.disk.Used(), false, true, true })
+	l.filled = true
+	l.runShort()
 }
 
 func (l *life) useUpInodes() {

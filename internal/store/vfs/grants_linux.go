@@ -11,3 +11,7 @@ func (d osFolder) Grants(bytes int64) bool {
 	defer unix.Close(file)
 	return unix.Fallocate(file, 0, 0, bytes) == nil
 }
+
+func (f osFile) Allocate(offset, bytes int64) error {
+	return unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, bytes)
+}

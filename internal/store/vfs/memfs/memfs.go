@@ -61,8 +61,11 @@ type Folder struct {
 type file struct {
 	data, synced []byte
 	pending      []change
-	kept, linked bool // it is among those elsewhere, and by a hard link
+	ahead        int64 // up to which it has room
+	kept, linked bool  // it is among those elsewhere, and by a hard link
 }
+
+func (f *file) room() int64 { return max(int64(len(f.data)), f.ahead) }
 
 type change struct {
 	at   int
@@ -223,11 +226,11 @@ func (d *Folder) OpenFiles() int {
 func (d *Folder) used() (bytes int64) {
 	for _, f := range d.names {
 		if !f.kept {
-			bytes += int64(len(f.data))
+			bytes += f.room()
 		}
 	}
 	for _, f := range d.elsewhere {
-		bytes += int64(len(f.data))
+		bytes += f.room()
 	}
 	return bytes
 }
@@ -411,7 +414,7 @@ func (h handle) change(c change) { h.data, h.pending = c.apply(h.data), append(h
 func (h handle) WriteAt(b []byte, at int64) (n int, _ error) {
 	d := h.folder
 	err := d.call(Write, h.name, at, at+int64(len(b)), func() (err error) {
-		used, size := d.used(), int64(len(h.data))
+		used, size := d.used(), h.room()
 		if room := size - at + max(d.Capacity-used, 0); d.Capacity != 0 && room < int64(len(b)) {
 			b, err = b[:max(room, 0)], syscall.ENOSPC
 		}
@@ -419,14 +422,25 @@ func (h handle) WriteAt(b []byte, at int64) (n int, _ error) {
 			h.change(change{int(at) + n, piece})
 			n += len(piece)
 		}
-		d.Peak = max(d.Peak, used+int64(len(h.data))-size)
+		d.Peak = max(d.Peak, used+h.room()-size)
 		return err
 	})
 	return n, err
 }
 
 func (h handle) Truncate(size int64) error {
-	return h.folder.call(Truncate, h.name, size, size, func() error { h.change(change{at: int(size)}); return nil })
+	return h.folder.call(Truncate, h.name, size, size, func() error { h.ahead = 0; h.change(change{at: int(size)}); return nil })
+}
+
+// Allocate is for vfs.Allocate.
+func (h handle) Allocate(offset, bytes int64) error {
+	d := h.folder
+	defer d.lock()()
+	if d.Capacity != 0 && d.used()+offset+bytes-h.room() > d.Capacity {
+		return syscall.ENOSPC
+	}
+	h.ahead = max(h.ahead, offset+bytes)
+	return nil
 }
 
 func (h handle) Sync() error {
