@@ -18,7 +18,6 @@ The testers were models, and so were the authors.
 | A retry from a restored disk is handed over again at a node that has forgotten its id | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` | [Notes](bugs/forgotten-twin.md). Let a retry carry its first time. |
 | Reads that fail during a start, or for over a minute, count as damage, and a follower later gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` | [Notes](bugs/long-read-error.md). Put messages back in their old place, and give a start's log its minute. |
 | Off Linux, or with no `fallocate`, a program that keeps filling the disk can take the reserve for SOS, and cost others' messages at once | no test | [Notes](bugs/busy-filler-eats-reserve.md). macOS and Windows have calls that set room aside. |
-| An order whose file is away during a start can stay lost at that node, once its log is gone | `TestKnownBugOverlookedOrderOfAnIdleStartIsLost` | [Notes](bugs/overlooked-files.md#what-is-left). |
 | A node that starts before its disk is mounted signs with another key, so it cannot later end the calls of that run | `TestKnownBugCallsFromUnderALateMountHaveAKeyThatIsGone` | [Notes](bugs/late-mount.md#what-is-left). |
 | An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | `TestKnownBugSaveWaitsForTwoSlowSyncs`, `TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart`, `TestKnownBugAnSOSWaitsBehindTheHandshakesOfACrowdPastTheCap` | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
 | `given_up` can be wrong, with no sign of doubt, after a resume at a node that has forgotten ids, or after damage to both a log and its keys | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`, `TestKnownBugListedIDsThatTheNodeNeverHadLowerGivenUp` | [The exact count cannot be known](design/store-mending.md#guesses-were-taken-for-facts) after a resume, but bounds can. Keep each segment's counts in `head`. |

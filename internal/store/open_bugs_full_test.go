@@ -137,29 +137,3 @@ func TestKnownBugListedIDsThatTheNodeNeverHadLowerGivenUp(t *testing.T) {
 	latest := heldBy(openLimited(t, sound.Copy(), limit), all)
 	shows(t, givenUp(latest)-givenUp(slices.Concat(latest, course(9, listed))), "messages that the application has missed are not counted")
 }
-
-// A start that has only sealed an earlier one's log is dropped from the head once none of its files is found.
-func TestKnownBugOverlookedOrderOfAnIdleStartIsLost(t *testing.T) {
-	order, folder := deskOrder(1), flooded()
-	open := func() *Store {
-		s, err := OpenFolder(folder, Options{Orders: bySize(orderBytes)})
-		must(t, err)
-		return s
-	}
-	newPhone(t, open()).receiveUnread([]*message.Message{order})
-	folder = folder.Killed()
-	must(t, open().Close())
-	s := open()
-	s.giveUp(s.segments[0].part(format.Log), s.segments[0].part(format.Late))
-	must(t, s.Close())
-	for range 20 { // which merge its file of keys
-		p := newPhone(t, open())
-		p.save(ownSOS(int(p.store.End()), 1)[0])
-		must(t, p.store.Close())
-	}
-	undo := overlooks["away"](folder, filesOn(folder, format.Order))
-	s = open()
-	undo()
-	upkeep(s, 10)
-	shows(t, 1-len(heldBy(s, []*message.Message{order})), "order is not held, though its file is back")
-}

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/pack"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -68,7 +70,11 @@ func (s *Store) beginRelisting() {
 	}, func(error) {
 		s.head.Packed = s.head.Packed || packs.State().Packs > 0
 		for _, f := range found {
-			if !s.starts[f.Start] {
+			switch {
+			case s.starts[f.Start]:
+			case s.isOrphan(f):
+				s.refile(f)
+			default:
 				s.takeIn(f)
 			}
 		}
@@ -85,6 +91,48 @@ func examine(folder vfs.Folder, name format.Name) (f overlookedFile, err error) 
 		f.order = m
 	}
 	return f, reader.Err
+}
+
+// isOrphan reports whether an order of this history is in a file that the head no longer leads to. A start that had
+// only sealed an earlier one's log leaves the head once none of its files is found.
+func (s *Store) isOrphan(f overlookedFile) bool {
+	g := s.closedStock(f.Segment)
+	if f.order.Message == nil || g == nil || !g.sealed || g.order(f.Extra) != nil || s.head.Rank(f.Name) >= 0 {
+		return false
+	}
+	var id uint64
+	unsure := s.apart(func() { id, _ = s.ledger.Find(ledger.IDs, ledger.Word(f.order.Message.Key.Tag)) })
+	return unsure == nil && segment.IDValue(id).Number() == f.Extra && g.Has(f.Extra)
+}
+
+// refile writes such an order again under this start's name. After any failure, the next listing finds it again.
+func (s *Store) refile(old overlookedFile) {
+	made, folder := old, s.folder
+	if made.Start = s.named; s.headDue || s.isLitter(made.Name) || s.busy[relisting] >= mostAtOnce {
+		s.relistIn = s.round + 1
+		return
+	}
+	s.aside(relisting, func() (err error) {
+		w := segment.NewWriter(folder, made.Name)
+		w.Add(made.order.Record)
+		made.File, err = w.Finish(nil)
+		return errors.Join(err, folder.Sync())
+	}, func(err error) {
+		if err == nil {
+			s.takeIn(made)
+			s.measured[old.Name] = s.measured[made.Name]
+		}
+	})
+}
+
+// closedStock is nil for the open segment, and one that the store knows no more of.
+func (s *Store) closedStock(number uint64) *stock {
+	for _, g := range s.between(number, number+1) {
+		if g != s.open() {
+			return g
+		}
+	}
+	return s.fileless[number]
 }
 
 // takeIn gives such a file its place, if it has one, and has the messages that history lacks added again.
@@ -107,11 +155,8 @@ func (s *Store) takeIn(f overlookedFile) {
 }
 
 func (s *Store) place(f overlookedFile) {
-	g := s.fileless[f.Segment]
-	for _, held := range s.between(f.Segment, f.Segment+1) {
-		g = held
-	}
-	if g == nil || g == s.open() {
+	g := s.closedStock(f.Segment)
+	if g == nil {
 		return
 	}
 	at := slices.IndexFunc(g.parts, func(p *part) bool { return p.Name == f.Name })

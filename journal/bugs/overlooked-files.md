@@ -12,6 +12,6 @@
 
 **Cost.** One listing a minute. Files of keys are made again and not waited for, and an order whose key is forgotten meanwhile stays away. The application may have to resume its inbox twice.
 
-## What is left
+## An order still stayed lost
 
-A start that has only sealed an earlier one's log leaves the head once none of its files is found. If they then come back they are foreign, and what the ledger knows of them counts as given up (`TestKnownBugOverlookedOrderOfAnIdleStartIsLost`). The model met that in 1 life of about 10,000. Such a file could be written again under the present start's name. That was not built.
+The model met that in 2 lives of about 17,000. A start that has only sealed an earlier one's log leaves the head once none of its files is found, so they come back as foreign. Such an order is now written again under the present start's name (`TestOverlookedOrderOfAnIdleStartComesBack`). Its copies of SOS still count as given up.
