@@ -191,7 +191,9 @@ func (k *Keys) load() (made bool, err error) {
 		k.firstKey, _, _ = format.ReadSmall(k.folder, firstKeyName, firstKeyMagic)
 	}
 	k.loadFormer()
-	if !key.Equal(spare) {
+	if unread := spareErr != nil && !errors.Is(spareErr, format.ErrDamaged); unread && !made { // it may be sound, so a failure leaves it
+		_ = k.writeKey(SpareName, k.identity)
+	} else if !key.Equal(spare) {
 		if k.noteReplaced(spare); k.setAside(spare) {
 			k.writeSpare()
 		}
