@@ -76,7 +76,10 @@ func TestCallsReachATAKServer(t *testing.T) {
 			listener = tls.NewListener(listener, config)
 		}
 		sender := u.start(append([]string{"tak", scheme + "://" + listener.Addr().String()}, flags...)...)
+		came := sender.awaited()
+		unheard := time.AfterFunc(patience, func() { listener.Close() })
 		conn, err := listener.Accept()
+		unheard.Stop()
 		check(t, err)
 		defer conn.Close()
 		for in := bufio.NewScanner(conn); !strings.Contains(in.Text(), "Two on the roof"); {
@@ -84,6 +87,7 @@ func TestCallsReachATAKServer(t *testing.T) {
 				t.Fatalf("over %s the call never comes: %v", scheme, in.Err())
 			}
 		}
+		came()
 		sender.kill()
 	}
 }

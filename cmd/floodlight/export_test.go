@@ -95,8 +95,13 @@ func TestAFollowedExportRestsAfterTheInboxIsRead(t *testing.T) {
 	followed := u.start("export", "--follow", "--api", between.Listener.Addr().String())
 	defer followed.kill()
 	followed.expect("roof")
-	if at := <-waits; !strings.HasPrefix(at, fmt.Sprint(status.End.Place(), ".")) {
-		t.Errorf("it waits at %s, and history already ends at %d", at, status.End)
+	select {
+	case at := <-waits:
+		if !strings.HasPrefix(at, fmt.Sprint(status.End.Place(), ".")) {
+			t.Errorf("it waits at %s, and history already ends at %d", at, status.End)
+		}
+	case <-time.After(patience):
+		t.Error("it never waits for more")
 	}
 }
 

@@ -30,7 +30,7 @@ func TestEveryReaderIsToldOfAnEndOfHistoryThatIsGivenUp(t *testing.T) {
 	check(t, s.Close())
 
 	u, note := newUser(t), fmt.Sprintf("given up %d older", others)
-	_, address := u.startNode("--data", dir, "--max-bytes", "290KB", "--api", "127.0.0.1:0")
+	node, address := u.startNode("--data", dir, "--max-bytes", "290KB", "--api", "127.0.0.1:0")
 	if _, notes := u.exits(0, "history", "--api", address); strings.Count(notes, "given up") != 1 || !strings.Contains(notes, note) {
 		t.Errorf("history says %q", notes)
 	}
@@ -49,6 +49,7 @@ func TestEveryReaderIsToldOfAnEndOfHistoryThatIsGivenUp(t *testing.T) {
 	defer response.Body.Close()
 	lines := bufio.NewScanner(response.Body)
 	after := func(prefix string) string {
+		defer node.awaited()()
 		for lines.Scan() && !strings.HasPrefix(lines.Text(), prefix) {
 			continue
 		}

@@ -70,12 +70,21 @@ func (u *user) command(args ...string) *exec.Cmd {
 	return u.atHome(exec.CommandContext(ctx, binary, args...))
 }
 
-// service is a command that may run for as long as its test does, such as a node.
+// service is a command that may run for as long as its test does, such as a node. It ends shortly before
+// go test would give up, so that a request which it never answers fails one test, and leaves no process behind.
 func (u *user) service(args ...string) *exec.Cmd {
 	u.t.Helper()
 	binary, err := buildBinary()
 	check(u.t, err)
-	return u.atHome(exec.CommandContext(u.t.Context(), binary, args...))
+	ctx := u.t.Context()
+	if t, is := u.t.(*testing.T); is {
+		if end, limited := t.Deadline(); limited {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadline(ctx, end.Add(-10*time.Second))
+			t.Cleanup(cancel)
+		}
+	}
+	return u.atHome(exec.CommandContext(ctx, binary, args...))
 }
 
 func (u *user) atHome(cmd *exec.Cmd) *exec.Cmd {

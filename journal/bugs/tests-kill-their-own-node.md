@@ -11,3 +11,7 @@
 **Test.** `TestNoResidentBehindOneRouterIsRefused`, under that load.
 
 **Cost.** The check `full` takes about two minutes longer. The node is unchanged.
+
+**Review,** by a model that had not written the change. No test asks less: the guard was never a check of speed, and the crowd's test now also fails when its time runs out. But the guard had bounded more than the two waits that it kept.
+The stream in `givenup_test.go`, the read of the TAK server and every plain request to a node could hang until `go test` gave up, which names no cause and leaves the nodes running.
+The first two now have the two minutes again, as do two waits that never had a bound. Any process ends 10 s before `go test` would give up, which covers the plain requests.
