@@ -87,7 +87,7 @@ func TestHungReadOfTheIndexHoldsNoSOSUp(t *testing.T) {
 	case <-time.After(patience):
 		t.Fatal("the index is not read from its file")
 	}
-	stalled := time.AfterFunc(15*time.Second, free)
+	stalled := time.AfterFunc(patience/2, free) // no time limit ends the read, so only this can
 	if u.run("send", "--sos", "help meanwhile"); !stalled.Stop() {
 		t.Error("an SOS was saved only once the read had ended")
 	}

@@ -20,18 +20,20 @@ import (
 
 func TestDiskThatIsFullForAMomentCostsNoMessage(t *testing.T) {
 	t.Parallel()
-	for _, quota := range []bool{false, true} {
-		folder, all := flooded(), slices.DeleteFunc(flood(6000, 200, 300), isOwn)
-		folder.Capacity, folder.Quota = 500e6, quota
-		p := newPhone(t, mustOpen(t, folder))
-		p.relay(all[:2000])
-		folder.Resize(folder.Used())
-		p.relay(all[2000:2400])
-		folder.Resize(500e6)
-		upkeep(p.store, 1)
-		p.relay(all[2000:])
-		checkHolds(t, p.store, all)
-	}
+	synctest.Test(t, func(t *testing.T) { // a slow machine would make the moment last
+		for _, quota := range []bool{false, true} {
+			folder, all := flooded(), slices.DeleteFunc(flood(6000, 200, 300), isOwn)
+			folder.Capacity, folder.Quota = 500e6, quota
+			p := newPhone(t, mustOpen(t, folder))
+			p.relay(all[:2000])
+			folder.Resize(folder.Used())
+			p.relay(all[2000:2400])
+			folder.Resize(500e6)
+			upkeep(p.store, 1)
+			p.relay(all[2000:])
+			checkHolds(t, p.store, all)
+		}
+	})
 }
 
 func TestLimitIsBackAsSoonAsTheDiskHasRoom(t *testing.T) {

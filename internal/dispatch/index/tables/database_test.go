@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 )
 
 // model is what three tables should hold.
@@ -70,35 +71,37 @@ func (m model) compare(tx *Tx) error {
 }
 
 func TestReadersKeepTheirMomentWhileSavesSucceedFailAndMove(t *testing.T) {
-	for seed := range uint64(4) {
-		dice, m := rand.New(rand.NewPCG(seed, 0)), model{}
-		var room atomic.Int64
-		s := Open(filepath.Join(t.TempDir(), "file"), func(bytes int64) bool { return bytes <= room.Load() })
-		if seed%2 == 0 {
-			s.Scratch = Scratch{Dir: t.TempDir(), Claim: anyRoom}
-		}
-		var readers sync.WaitGroup
-		for turn := range int64(30) {
-			room.Store(2 << 20 << (turn / 20 * 8))
-			m.churn(t, s, dice)
-			if dice.IntN(2) == 0 {
-				s.Save()
+	synctest.Test(t, func(t *testing.T) { // in real time, a reader that is held up is overtaken
+		for seed := range uint64(4) {
+			dice, m := rand.New(rand.NewPCG(seed, 0)), model{}
+			var room atomic.Int64
+			s := Open(filepath.Join(t.TempDir(), "file"), func(bytes int64) bool { return bytes <= room.Load() })
+			if seed%2 == 0 {
+				s.Scratch = Scratch{Dir: t.TempDir(), Claim: anyRoom}
 			}
-			tx, then := s.Begin(), maps.Clone(m)
-			readers.Go(func() {
-				if err := then.compare(tx); err != nil {
-					t.Errorf("seed %d, turn %d: %v", seed, turn, err)
+			var readers sync.WaitGroup
+			for turn := range int64(30) {
+				room.Store(2 << 20 << (turn / 20 * 8))
+				m.churn(t, s, dice)
+				if dice.IntN(2) == 0 {
+					s.Save()
 				}
-			})
+				tx, then := s.Begin(), maps.Clone(m)
+				readers.Go(func() {
+					if err := then.compare(tx); err != nil {
+						t.Errorf("seed %d, turn %d: %v", seed, turn, err)
+					}
+				})
+			}
+			readers.Wait()
+			s.Save()
+			if s.Wait(); s.Held() > 0 || s.file.nameless != (seed%2 == 0) {
+				t.Errorf("seed %d: %d bytes are still in memory; moved: %v", seed, s.Held(), s.file.nameless)
+			}
+			check(t, m.compare(s.Begin()))
+			s.Close()
 		}
-		readers.Wait()
-		s.Save()
-		if s.Wait(); s.Held() > 0 || s.file.nameless != (seed%2 == 0) {
-			t.Errorf("seed %d: %d bytes are still in memory; moved: %v", seed, s.Held(), s.file.nameless)
-		}
-		check(t, m.compare(s.Begin()))
-		s.Close()
-	}
+	})
 }
 
 func TestWritesThatTheDiskRefusesChangeNoAnswer(t *testing.T) {
