@@ -21,6 +21,9 @@ The testers were models, and so were the authors.
 | A node that starts before its disk is mounted signs with another key, so it cannot later end the calls of that run | `TestKnownBugCallsFromUnderALateMountHaveAKeyThatIsGone` | [Notes](bugs/late-mount.md#what-is-left). |
 | An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | `TestKnownBugSaveWaitsForTwoSlowSyncs`, `TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart`, `TestKnownBugAnSOSWaitsBehindTheHandshakesOfACrowdPastTheCap` | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
 | `given_up` can be wrong, with no sign of doubt, after a resume at a node that has forgotten ids, or after damage to both a log and its keys | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`, `TestKnownBugListedIDsThatTheNodeNeverHadLowerGivenUp` | [The exact count cannot be known](design/store-mending.md#guesses-were-taken-for-facts) after a resume, but bounds can. Keep each segment's counts in `head`. |
+| On a disk with no room left, a node that has spent its reserve can refuse an SOS though it holds others' messages | `TestKnownBugLogWhoseKeysHaveNoRoomKeepsAnSOSOut` | [Notes](bugs/unsealed-log-keeps-sos-out.md). |
+| An upgraded folder that loses its files `keys.*` shuts its inbox | `TestKnownBugAnUpgradedFolderThatLosesItsKeysShutsItsInbox` | [Notes](design/eased-tests.md#left-to-try). |
+| A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
 | A folder that is moved with `cp` keeps the old disk's limit | no test | [Notes](bugs/restored-folder-takes-whole-disk.md). |
 
 ### Wrong answers about calls and orders
@@ -34,6 +37,7 @@ The testers were models, and so were the authors.
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | A desk that stops between two parts of a long notice leaves the rest unsent, and so does `notice cap` if the disk fails there | `TestKnownBugADeskThatStopsBetweenTwoPartsLeavesPartOfANotice` | [Notes](bugs/refused-notice-replaces-order.md). The store would have to save several messages as one. |
+| With `notice cap --language`, a block in another language that names no area keeps a cancelled order standing, in doubt | `TestKnownBugABlockInALanguageThatIsLeftOutKeepsAnOrderInDoubt` | [Notes](bugs/cap-general-in-other-language.md). |
 | A node that has lost the first try gives a retried act another id. If its station's name has changed too, a retried call or check-in becomes a second one | `TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry`, `TestKnownBugARetryIsASecondCallAtANodeThatLostBothItAndItsName` | [Notes](bugs/retry-after-station-set.md). |
 | A station that gets another key, as by `restore --other-node`, is listed twice, and its old entry falls silent | `TestKnownBugAStationThatGetsAnotherKeyIsListedTwice` | [Notes](bugs/station-listed-twice.md). |
 | A full node that is no station, and whose calls nobody was reading, may not show that a call has reached the desk | `TestKnownBugReceiptThatIsGivenUpUnreadIsNotShown` | [Notes](bugs/full-shelter-forgets-reached.md). |
@@ -84,6 +88,7 @@ The testers were models, and so were the authors.
 | [Laptops that no UDP reaches](bugs/deaf-laptops-wait-for-turns.md) wait minutes for turns at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | Fixed where only port 4746 is shut. |
 | Where laptops are firewalled and [one opens its firewall](bugs/opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | `TestKnownBugLaptopThatOpensItsFirewallWaitsForItsTurn` | The first call is by chance. |
 | [Two nodes that share a weak network and a good one](bugs/stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | One attempt missed a cable that was put back, and trusted forged beacons. |
+| While a small mesh tells of a delay of 10 s or more, a burst of status that has ended is refused, where `b099ad5` saved a fifth | `TestKnownBugBurstThatHasEndedIsRefusedWhileANeighbourTellsOfALongDelay` | [Notes](design/eased-tests.md#left-to-try). |
 
 ### Abuse, crowds and commands
 

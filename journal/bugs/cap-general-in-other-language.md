@@ -8,4 +8,4 @@
 
 **Test.** `TestABlockWithNoAreaThatIsLeftOutKeepsNoOrderStanding`. **Cost.** None. A notice that `a28b1ab` marked so keeps its mark.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** `TestKnownBugABlockInALanguageThatIsLeftOutKeepsAnOrderInDoubt`: **the bug is back**, in a milder form. The order stands with the Cancel's words beside it, and the desk is asked. Places are taken before languages are left out, so that desks with different languages agree. To undo that would let one desk withdraw the block that another has sent. No fix was tried. The tests that are named above are gone.

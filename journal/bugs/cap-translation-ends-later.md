@@ -10,4 +10,4 @@
 
 **Cost.** Notices that were relayed before the fix are not paired. A model tester showed that another place with the same geocode, which only the other language names, [now ends too](cap-translated-area.md), as it does within one notice.
 
-**Test today.** `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt`, only in part: its blocks that end apart are in one language. The tests that are named above are gone.
+**Test today.** `TestAnEndSparesWhatItDoesNotNameOrSaysSo`, which was not seen to fail. The tests that are named above are gone.

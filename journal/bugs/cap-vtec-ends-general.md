@@ -10,4 +10,4 @@
 
 **Test.** `TestAVTECUpdateForOneAreaLeavesABlockWithNone`. **Cost.** That block must be withdrawn by hand.
 
-**Test today.** `TestAnOrderInDoubtStandsWithTheOtherWordsBesideIt`, only in part: VTEC and a block with no area are in separate stories. The tests that are named above are gone.
+**Test today.** `TestAnEndSparesWhatItDoesNotNameOrSaysSo`, which was not seen to fail. The tests that are named above are gone.

@@ -8,4 +8,4 @@
 
 **Test.** `TestDeadSectorUnderTheFormatKeepsNoSOSOut`. **Cost.** None.
 
-**Test today.** `TestDeadSectorUnderOneHeadStopsNoStart`, only in part: it starts and reads, but sends nothing. The tests that are named above are gone.
+**Test today.** `TestSOSIsSavedBesideADeadHead`. The tests that are named above are gone.

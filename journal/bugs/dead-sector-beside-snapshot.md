@@ -28,4 +28,4 @@ That ended the wait, and the test above showed no bug. But the room that it free
 
 While the oldest segment cannot be thinned, a full node must put new messages off or give up newer ones in its place. Only the first can be made good.
 
-**Test today.** `TestUnreadableFilesStopNeitherDeletionNorAnSOS`, only in part: it takes no snapshot. The tests that are named above are gone.
+**Test today.** `TestFullNodeGoesOnBesideASnapshotWithADeadSectorOrAQuota`. The tests that are named above are gone.

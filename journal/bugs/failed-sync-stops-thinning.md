@@ -8,4 +8,4 @@
 
 **Test.** `TestFailedSyncDoesNotStopThinning`.
 
-**Test today.** `TestFailingSyncsCostNoLinkAndNoRestart`, only in part: its failing node has no space to give up. The tests that are named above are gone.
+**Test today.** `TestFullFolderGivesUpSpaceAfterFailedSyncs`. The tests that are named above are gone.

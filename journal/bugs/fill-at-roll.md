@@ -10,4 +10,4 @@
 
 **Cost.** For each segment, one more look at the disk, and zeros for its first group.
 
-**Test today.** `TestDiskThatAnotherProgramFillsKeepsNoSOSOut`, only in part: it does not fill the disk just as a segment closes. The tests that are named above are gone.
+**Test today.** `TestDiskThatFillsAsASegmentClosesKeepsNoSOSOut`. The tests that are named above are gone.

@@ -10,5 +10,3 @@ The write then failed as stalled, or the read counted as late. Most of the store
 **Test.** `TestWorkThatHasEndedIsNeverTakenForAStall`.
 
 **Cost.** None.
-
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.

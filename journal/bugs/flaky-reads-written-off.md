@@ -14,4 +14,4 @@
 
 **Left.** Reads that all fail in those 10 s, or that are slow to fail, are still written off, [as are those of a start](long-read-error.md).
 
-**Test today.** `TestFlakyReadsAreNoDamageAndRepeatNothing`, only in part: it has no dead sector beside them. The tests that are named above are gone.
+**Test today.** `TestFlakyReadsBesideADeadSectorCostOnlyItsMessages`. The tests that are named above are gone.

@@ -14,4 +14,4 @@
 
 **Cost.** One bit in each arrival. After a rollback with no restore, a reader whose cursor is past the last noted message begins again for nothing.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** None, since its cause has gone with its design: earlier releases refuse a folder of version 3. The tests that are named above are gone.

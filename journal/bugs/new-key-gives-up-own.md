@@ -11,4 +11,4 @@ Keeping the private half would leave a desk's key on every tablet from which it 
 
 **Cost.** One small file, in folders whose key has changed.
 
-**Test today.** `TestAFloodAfterAnUpgradeSparesOwnMessagesAndOrdersAndIsCounted`, only in part: its node takes no new key. The tests that are named above are gone.
+**Test today.** `TestOwnMessagesOutlastAFloodUnderANewKeyOrAnotherBackup`, only in part: its folder was never of version 1. The tests that are named above are gone.

@@ -10,4 +10,4 @@
 
 **Cost.** The index stays in memory until its file can be made.
 
-**Test today.** `TestNodeStartsOnADiskThatTakesNoWritesAndSavesOnceItDoes`, only in part: it deletes no file first. The tests that are named above are gone.
+**Test today.** `TestNodeStartsWithoutWhatItCanMakeAgainOnADiskThatMakesNoFile`. The tests that are named above are gone.

@@ -10,4 +10,4 @@
 
 **Cost.** Two bytes at the start of a link. A boat that itself runs the earlier release is still not searched through a forgetful relay.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** None, since its cause has gone with its design: tours are gone, and a call is put only to links that take calls. The tests that are named above are gone.

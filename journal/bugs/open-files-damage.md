@@ -10,4 +10,4 @@
 
 **Cost.** Old messages of a folder over 500 MB may cost an open.
 
-**Test today.** `TestFolderWithMoreFilesThanMayBeOpen`, only in part: it bounds the open files, and fails no open. The tests that are named above are gone.
+**Test today.** `TestOpensThatFailForWantOfFilesAreNoDamage` and `TestFolderWithMoreFilesThanMayBeOpen`. The tests that are named above are gone.

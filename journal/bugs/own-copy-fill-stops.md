@@ -12,4 +12,4 @@
 
 **Cost.** Where not all fit, each start reads the log back to the oldest that has a second copy.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** `TestSavedSOSHasTwoCopiesThroughFailedSyncsAndPowerCuts`. A send now writes both copies, and no file takes turns. The tests that are named above are gone.

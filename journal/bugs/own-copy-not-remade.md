@@ -10,4 +10,4 @@ Another tester found that an SOS saved while the disk was full had no copy eithe
 
 **Test.** `TestSecondCopiesAreMadeAgainOnceThereIsRoom`, `TestSOSThatIsSavedOnAFullDiskGetsItsSecondCopyLater`. **Cost.** That one reading of the log.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** `TestSOSThatIsSavedOnAFullDiskHasTwoCopies`. A `spare` that a full folder has given up is not made again: that is its share of the room. The tests that are named above are gone.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** `TestDamagedSOSIsTakenFromItsCopyThoughAReadOrASyncFails`. The tests that are named above are gone.

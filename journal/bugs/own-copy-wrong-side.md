@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** `TestSavedSOSHasTwoCopiesThroughFailedSyncsAndPowerCuts`. A send now writes both copies, and no file takes turns. The tests that are named above are gone.

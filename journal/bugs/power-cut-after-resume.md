@@ -8,4 +8,4 @@
 
 **Test.** `TestPowerCutJustAfterAResumeOnAThinningFolder`.
 
-**Test today.** `TestResumeThatIsCutOffRepeatsNothing`, only in part: its folder is not full. The tests that are named above are gone.
+**Test today.** `TestListedMessagesWhoseDeletionAPowerCutUndoesAreNotHandedOver`. The tests that are named above are gone.

@@ -10,4 +10,4 @@
 
 **Cost.** After a passing failure such a segment keeps its room until then, or until the snapshot goes or the node restarts.
 
-**Test today.** `TestDiskThatAnotherProgramFillsKeepsNoSOSOut`, only in part: it has a quota, but no snapshot. The tests that are named above are gone.
+**Test today.** `TestFullNodeGoesOnBesideASnapshotWithADeadSectorOrAQuota`. The tests that are named above are gone.

@@ -35,4 +35,4 @@ The store now notes, as it shuts the inbox, how many lost ids are from before th
 
 **Left.** The count is still too high past the first message that the application does not list, as when it has not read a skipped batch (`TestKnownBugApplicationThatLacksAnEarlyMessageIsToldOfTooManyOnceTheMemoryIsLost`). Without the ids nothing tells whose those were.
 
-**Test today.** `TestFullNodeThatLosesItsKeysRepeatsNothingAndCountsWhatIsMissed`, only in part: its node loses that memory by deletion, and not by a restore. The tests that are named above are gone.
+**Test today.** `TestFullFolderThatGetsItsOwnBackupKnowsWhatItHadGivenUp`. The tests that are named above are gone.

@@ -10,4 +10,4 @@
 
 **Cost.** What passed out of order still counts as damage there, so going back is not clean in every case.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** None, since its cause has gone with its design: earlier releases refuse a folder of version 3. The tests that are named above are gone.

@@ -10,4 +10,4 @@
 
 **Cost.** A killed node still needs `rsync -c`.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** None, since its cause has gone with its design: a log now grows with each write. The tests that are named above are gone.

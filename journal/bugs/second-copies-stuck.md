@@ -14,4 +14,4 @@
 
 **Left.** With a dead last block in both files, copying still stands until the operator removes one.
 
-**Test today.** `TestFileThatTakesNoWritesKeepsOutOnlyOneSOS`, only in part: its bad file is the log, and not a second copy. The tests that are named above are gone.
+**Test today.** `TestFileOfOwnMessagesThatTakesNoWritesEndsNoSecondCopies`. The tests that are named above are gone.

@@ -8,4 +8,4 @@
 
 **Test.** `TestAClaimThatOneCloseNamesStaysVoidAfterAnotherDesksClose`. **Cost.** None.
 
-**Test today.** `TestNoFastScriptsClaimCountsAfterAClose`, only in part: only one desk closes the call. The tests that are named above are gone.
+**Test today.** `TestASecondDesksCloseRevivesNoClaimThatTheFirstEnded`. It was not seen to fail: there are no `voids` to lose, since a close is ordered after each claim that it saw. The tests that are named above are gone.

@@ -8,4 +8,4 @@
 
 **Test.** `TestSecondUpgradeKeepsWhatEitherVersionSaved`.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** `TestAnOldFolderAndANewOneMayBeUnpackedOverEachOther`. The tests that are named above are gone.

@@ -11,4 +11,4 @@ It was what [an earlier fix](split-beside-snapshot-fills-disk.md) had left, and 
 
 **Cost.** One piece is written in vain. A cut that fails for another reason, such as a failed truncation, still leaves its piece.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** None, since its cause has gone with its design: the store no longer cuts a segment's file in two. The tests that are named above are gone.

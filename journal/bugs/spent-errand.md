@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** None, since its cause has gone with its design: a relay now passes each errand on as it comes, and keeps none running. The tests that are named above are gone.

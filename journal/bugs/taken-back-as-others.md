@@ -10,4 +10,4 @@
 
 **Cost.** What the replaced folder had saved is never given up.
 
-**Test today.** `TestBackupUnpackedOverAnyFolderIsWholeAndKeepsWhatThatSaved`, only in part: it checks that they come back, and not that they count as own. The tests that are named above are gone.
+**Test today.** `TestOwnMessagesOutlastAFloodUnderANewKeyOrAnotherBackup`. The tests that are named above are gone.

@@ -18,4 +18,4 @@
 The split of a long segment, after a lower limit or an upgrade from format 1, does the same to a few sectors that fail for over a minute (`TestKnownBugSplitLosesOwnMessagesInASectorThatFailsForMinutes`).
 A file can be cut only from its end, and [to leave it whole](bad-sector-stops-thinning.md) was tried, and left the rest no room.
 
-**Test today.** `TestNoUnreadableFileStopsAStartOrCostsASavedMessage`, only in part: its files are unreadable during a start, and not while space is given up. The tests that are named above are gone.
+**Test today.** `TestOwnMessagesThatCannotBeReadForMinutesOutlastAFlood`. The tests that are named above are gone.

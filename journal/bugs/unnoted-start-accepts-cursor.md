@@ -10,4 +10,4 @@
 
 **Cost.** One failed write for each sync while the disk stays full. If the node is killed meanwhile, readers who have got into that run begin again, and are told.
 
-**Test today.** `TestNotesOfAnotherHistorysRunsAreNotBelieved`, only in part: its disk is not full. The tests that are named above are gone.
+**Test today.** `TestCursorsAreCheckedRightlyAfterAStartThatTookNoWrites`. The tests that are named above are gone.

@@ -11,4 +11,4 @@ Followers then began again with no restore. If the first run was the folder's fi
 
 **Cost.** A new flag of an arrival, 16, which earlier releases ignore. That next start reads the row backwards.
 
-**Test today.** None was found that sets this bug off. The tests that are named above are gone.
+**Test today.** `TestCursorsAreCheckedRightlyAfterAStartThatTookNoWrites`. The tests that are named above are gone.

@@ -30,7 +30,7 @@ Only the first of these is in the repository.
 2. **A second recorder and judge,** in Python, with a network namespace for each node. It excuses nothing. Its faults were given the new files' names, and it can now upgrade nodes under load.
    Its model of calls was given two documented rules about closes, which another model checked. Its desk could draw so low a rate that no notice was checked, which showed as a spoilt record that it missed.
 3. **The desk's load.** Callers, crews and two desks use the API for calls on five nodes, which are killed, paused, backed up and restored in place.
-4. **150 scripts** from earlier testers, one for each reported bug. Fourteen have adapted set-ups, and no check was eased.
+4. **150 scripts** from earlier testers, one for each reported bug. Fourteen have adapted set-ups, and [three of those then showed less](eased-tests.md).
 
 | scripts | change |
 | --- | --- |

@@ -44,12 +44,16 @@ func TestFindsOfADigComeThoughACatchUpHasNoRoomJustThen(t *testing.T) {
 			}
 		}
 	}
+	remembered := func() bool { return r.disk.Has(slow.Key) || r.disk.Outlook().MayRepeat(slow) }
+	if remembered() {
+		t.Fatal("it would take the message for a repeat")
+	}
 	came := false // so small a disk soon gives it up again for the offered ones, and forgets its key
 	for end := r.now + time.Minute; r.now < end; r.run(step) {
 		came = came || r.disk.Holds(slow.Key)
 	}
-	if !came || r.status().CatchingUp {
-		t.Errorf("after %d offers the message has come: %t, and its status is %+v", offers, came, r.status())
+	if !came || !remembered() || r.status().CatchingUp {
+		t.Errorf("after %d offers the message has come: %t, is remembered: %t, and its status is %+v", offers, came, remembered(), r.status())
 	}
 }
 

@@ -113,10 +113,10 @@ func TestRecordsOfPipesGetATenthOfALinkAndPassOnlyFullPhones(t *testing.T) {
 func TestNodeWithRoomIsNotCurrentUntilItHasLookedBeyondAForgetfulNeighbour(t *testing.T) {
 	r := newRig(t, wifi)
 	r.link(wire.Child).stand(wire.Short|wire.TakesCalls, [2]uint64{1000, 0}) // and it passes nothing on
-	if r.run(30 * time.Second); !r.status().CatchingUp {
-		t.Error("it has not waited for an echo")
+	if r.run(wire.BacklogFor - time.Second); !r.status().CatchingUp {
+		t.Error("it has not waited for an echo for as long as old messages may take")
 	}
-	if r.run(50 * time.Second); r.status().CatchingUp {
+	if r.run(11 * time.Second); r.status().CatchingUp { // the last call waits for 10 s
 		t.Error("it waits for ever")
 	}
 }

@@ -1,0 +1,33 @@
+# Tests that were eased
+
+A model's audit of `8177236a` found twelve places where a test asked less than it had. A model that had written none of those changes judged each. Four old checks fail, three because the node is worse, and are back as tests of known bugs.
+
+| # | what was eased | verdict | today |
+| --- | --- | --- | --- |
+| 1 | The outside check excuses `unknown_receipt` once an upgraded folder has lost its keys. | **The node is worse.** Deleting derived files once cost nothing. | `TestKnownBugAnUpgradedFolderThatLosesItsKeysShutsItsInbox`. The excuse stays, and allows no loss and no repeat of what the application kept. |
+| 2 | It deletes a full node's keys only where their logs exist. | As strict. The old fault deleted the index, checkpoint and filters, and spared the memory of what was given up. Keys with no logs are that memory. | Their loss has `TestFullNodeThatLosesItsKeysRepeatsNothingAndCountsWhatIsMissed`. |
+| 3 | A full folder keeps the latest 800, for 1,000, and 0.4% of older status, for 3%. | **The node is worse** for status: it holds 86% of that among the latest 1,000. The bounds on files were not judged. | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease`. The ordinary test also wants each message that the lot drew. |
+| 4 | Runaways and modest senders got lower rates. | Restored. | `TestRunawaysShareWhatOthersLeave` runs both sets of rates, the old one in a mesh of a larger capacity. |
+| 5 | Admission got shorter delays, and a looser share under turns. | The share and one delay are restored. With the other **the node is worse**: of 11,000 it saves 25 when their time is up, where 2,200 are wanted. | `TestKnownBugBurstThatHasEndedIsRefusedWhileANeighbourTellsOfALongDelay`. |
+| 6 | [The store's model](store-model.md) no longer asks five things. | **Not restored.** Two are forced by a failing disk, a draft was never a promised copy, and the count of twins is an open bug. But one excuse hides [a refused SOS](../bugs/unsealed-log-keeps-sos-out.md): without it, 1 life of 200 fails. The excuse for a rewrite of keys was not judged. | `TestKnownBugLogWhoseKeysHaveNoRoomKeepsAnSOSOut`. |
+| 7 | A dig's find need not be known at the end. | The old check was wrong for a disk of 100 KB, which must forget keys. But what it guarded, that the find is not taken for new again, had been dropped. | Restored: the node must have the key, or know by its sender's time that it may be a repeat. It must not know that beforehand. |
+| 8 | A node behind a silent relay may be catching up for 80 s, for 15. | The old check was wrong: old messages have 60 s to come, so "current" after 15 s with no proof can be false. 80 s was loose, as it takes 62.5 s. | It must be catching up at 59 s, where the old test looked at 5 s, and current by 70 s. That is the 60 s and one call's 10 s. |
+| 9 | Two tests of the simulator's disk got lower limits. | As strict. Both need a disk that has given up SOS, which today's policy does only at a lower limit. Their checks are unchanged. | As it was. |
+| 10 | Three testers' scripts no longer reached their hazards. | They showed less, and [the last check](last-check.md) now says so. | `TestListedMessagesWhoseDeletionAPowerCutUndoesAreNotHandedOver` puts the deleted files back. `TestFolderWithMoreFilesThanMayBeOpen` fails on a build that closes no file. The unmarked call is fixed: `TestACallThatEndsWithAnExerciseIsExportedAsOne`. |
+| 11 | `-short` quarters a flood of replies, and skips a search under spam. | As strict. The check `full` runs both whole. Only the race detector sees less, and it still runs that code. | As it was. |
+| 12 | 371 test names of `b099ad5` are gone. | **Matched only in part.** 254 are named in a bug's file, which says what tests that bug today. The other 117 were judged by name alone: most are of the earlier store, admission, tours and CAP matching. | Four are back in today's terms, below. The symbolic link has `TestLogsThatAreSymbolicLinksLoseNoMessage`. |
+
+Those four are `TestRestoreThatCannotBeNotedStillAsksTheApplication`, `TestNodeWithADamagedRecordStartsThoughItCannotNoteThat`, `TestDamagedSOSIsTakenFromItsCopyThoughAReadOrASyncFails` and `TestASecondDesksCloseRevivesNoClaimThatTheFirstEnded`.
+
+## Left to try
+
+No fix was tried for these.
+
+- **Row 1.** A converted folder has the inbox's mark, and the ids that the application listed, only in `keys.*`. The head could carry the mark, and say that there was no list. A mistake there would repeat messages, where today's fault only asks for a resume.
+- **Row 3.** Logs have 36% of the room, and SOS 52%. More for status is less for SOS, unless a log need not hold what its copies do.
+- **Row 5.** A delay counts twice among few phones, so from 10 s on almost nothing seems to be in time. Counting it once would save more, and risks late messages. It needs the random worlds as its judge.
+
+## Bugs whose tests had gone
+
+New tests in `internal/store` cover 20 bugs' files that named no test or a partial one. The old fixes went with the earlier store, so each test was seen to fail by breaking the part of today's store that does that job.
+They found no fault. Of three for CAP, one showed that [an old bug is back](../bugs/cap-general-in-other-language.md).
