@@ -19,6 +19,9 @@ A model's audit of `8177236a` found twelve places where a test asked less than i
 
 Those four are `TestRestoreThatCannotBeNotedStillAsksTheApplication`, `TestNodeWithADamagedRecordStartsThoughItCannotNoteThat`, `TestDamagedSOSIsTakenFromItsCopyThoughAReadOrASyncFails` and `TestASecondDesksCloseRevivesNoClaimThatTheFirstEnded`.
 
+**A later excuse.** `listedUnderAForgottenKey` lets the store's model pass one more form of [the forgotten retry](../bugs/forgotten-twin.md). By reading, it is no wider than that bug.
+It needs the id to have come before in this history, under a key that was forgotten when the retry came, and the retry's own key never to have come. A repeat of the same bytes, or of an id that the node still knows, fails as before.
+
 ## Left to try
 
 No fix was tried for these.
