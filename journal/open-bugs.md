@@ -10,8 +10,8 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| A restore can trust a removed key again, if the list was edited by hand while the clock was set back | no test | [Notes](bugs/restore-revives-stolen-token.md). |
-| A restore of a later backup leaves out the folder's files whose ids that backup has forgotten, though there is room | no test | [Notes](bugs/refreshed-spare-loses-calls.md). |
+| A restore can trust a removed key again, if the list was edited by hand while the clock was set back | `TestKnownBugAnEditByHandUnderASlowClockRevokesNothing` | [Notes](bugs/restore-revives-stolen-token.md). |
+| A restore of a later backup leaves out the folder's files whose ids that backup has forgotten, though there is room | `TestKnownBugASpareLosesWhatALaterBackupHasForgotten` | [Notes](bugs/refreshed-spare-loses-calls.md). |
 | A disk that stays full for over 4 s costs other nodes' oldest messages, which are not fetched again once there is room. Off Linux, or with no `fallocate`, [a lifted quota](bugs/lifted-quota.md) can keep the limit low for a minute | `TestKnownBugWhatAFullDiskCostIsNotFetchedAgain`; no test off Linux | [Notes](bugs/brief-full-disk-drops-calls.md#what-is-left). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
@@ -24,7 +24,7 @@ The testers were models, and so were the authors.
 | On a disk with no room left, a node that has spent its reserve can refuse an SOS though it holds others' messages | `TestKnownBugLogWhoseKeysHaveNoRoomKeepsAnSOSOut` | [Notes](bugs/unsealed-log-keeps-sos-out.md). |
 | An upgraded folder that loses its files `keys.*` shuts its inbox | `TestKnownBugAnUpgradedFolderThatLosesItsKeysShutsItsInbox` | [Notes](design/eased-tests.md#left-to-try). |
 | A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
-| A folder that is moved with `cp` keeps the old disk's limit | no test | [Notes](bugs/restored-folder-takes-whole-disk.md). |
+| A folder that is moved with `cp` keeps the old disk's limit | `TestKnownBugACopiedFolderKeepsTheLimitOfAnotherDisk` | [Notes](bugs/restored-folder-takes-whole-disk.md). |
 
 ### Wrong answers about calls and orders
 

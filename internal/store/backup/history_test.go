@@ -202,20 +202,21 @@ func TestMessagesUnderTheRestoredKeyAreNeverGivenUp(t *testing.T) {
 	spare.sync().stop().restore(data).start().hear(1200).hasOnce(lost.own).stop()
 }
 
+func (n *node) head() format.Head {
+	value, _, err := format.ParseSmall([]byte(n.files()[format.HeadName]), format.HeadMagic)
+	return format.Decode[format.Head](must(value, err))
+}
+
 func TestARestoredFolderDoesNotKeepTheLimitOfAnotherDisk(t *testing.T) {
 	t.Parallel()
 	const ofLargeDisk = 1 << 55
 	n := newNode(t).limited(0).start().stop()
-	limit := func(n *node) format.Head {
-		value, _, err := format.ParseSmall([]byte(n.files()[format.HeadName]), format.HeadMagic)
-		return format.Decode[format.Head](must(value, err))
-	}
-	head := limit(n)
+	head := n.head()
 	head.Limit = ofLargeDisk
 	for _, name := range []string{format.HeadName, format.SpareHeadName} {
 		n.put(name, string(format.Small(format.HeadMagic, format.Version, format.Encode(head))))
 	}
-	if got := limit(newNode(t).limited(0).restore(n.backUp()).start().stop()).Limit; got >= ofLargeDisk {
+	if got := newNode(t).limited(0).restore(n.backUp()).start().stop().head().Limit; got >= ofLargeDisk {
 		t.Errorf("its limit is %d", got)
 	}
 }
