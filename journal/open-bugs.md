@@ -109,7 +109,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | Chromium allows no service worker there. |
+| A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | [Chromium allows no service worker there, and caches nothing](bugs/crew-reload-under-own-certificate.md). |
 | After a reboot, [the app](design/android-courier.md) sends an unsaved SOS, but gets no position until it is opened | `TestKnownBugTheServiceMayNotLocateAfterAReboot` | Android allows that only to an app that may locate its owner at all times. |
 | The API, the report and the exports say that a caller has moved, if she wrote news and then called again. Her new call has no pin | `TestKnownBugTheAPISaysThatACallerWhoCalledAgainHasMoved` | [Notes](bugs/calling-again-says-moved.md). Let a first message mark its position as doubtful. |
 

@@ -5,3 +5,5 @@
 **Cause.** Only the text was a draft, the form kept its old edition, and only the sheet heard keys. **Fix.** All of it is a draft. After a conflict the form shows the new edition beside her words. The window hears the key.
 
 **Test.** `TestAnOrdersFormKeepsItsWork`. **Cost.** None.
+
+`TestAnOrdersFormKeepsItsAreaAndPriority` holds the rest of the draft, across a reload.

@@ -5,3 +5,5 @@
 **Cause.** Both follow the rules for desks that were cut off, but nothing told the desk. **Fix.** Each raises an alert. The rules stay, since releases must agree on them.
 
 **Test.** `TestADeskHearsThatAnotherHasClosedItsCall`, `TestAnOrdersFormKeepsItsWork`. **Cost.** None.
+
+`TestADeskHearsThatAnotherHasClosedTheCallThatItAssigned` holds it for a call with a crew, which is alerted too.

@@ -7,3 +7,5 @@
 The map measures itself before it asks for the pins in view, since a reopened one was empty for seconds. A chosen pin is kept clear of the edge.
 
 **Test.** `TestAPinOpensEachOfItsCallsAndCallsNoneGone`, `TestAMapThatIsShownAgainAsksForAllThatIsInView`, `TestAChosenPinIsKeptClearOfTheMapsEdge`. **Cost.** None.
+
+`TestACallIsNotCalledGoneWhileItsAnswerIsOnItsWay` holds the case of a slow link.

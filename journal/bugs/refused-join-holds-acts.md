@@ -5,3 +5,5 @@
 **Cause.** The outbox tried a 400 again for ever. **Fix.** The node's 400 is final for all but pleas, and its reason is shown.
 
 **Test.** `TestARefusedJoinHoldsNoLaterAct`. **Cost.** None.
+
+`TestAJoinOfARealCallToPracticeIsRefusedWithItsReason` holds the other refusal that was reported.

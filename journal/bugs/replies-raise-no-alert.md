@@ -9,3 +9,5 @@ The second test also covers two small faults. A crew that was just taken off a c
 **Test.** `TestACrewHearsTheDeskBeforeAndAfterItsJob`, `TestACrewHearsOfTheRecallOfAJobThatItOnlyRead`. **Cost.** More alerts.
 
 The close of a job that was never answered no longer says "that you answered": `TestAJobThatWasNeverAnsweredIsNotCalledAnswered`.
+
+`TestADeclineTakesBackNoWord` holds the wording of a decline, and the code in a job's alert.

@@ -5,3 +5,5 @@
 **Cause and fix.** The node took any `withdraw` after `resolved` for an undo, and sent a claim instead. That guess is deleted. The page's "Undo resolved" now sends `on_my_way` itself, beside a "Turn back".
 
 **Test.** `TestAWithdrawIsNeverSentAsAClaim`, `TestRandomActsOnJoinedCalls`. **Cost.** A program that undid `resolved` with `withdraw` must send `on_my_way`.
+
+`TestACrewCanTurnBackOutOfReachAfterItHasResolvedByMistake` holds it on the page.

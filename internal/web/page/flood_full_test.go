@@ -178,5 +178,5 @@ func TestCountyRunsAFloodFromTwoDesks(t *testing.T) {
 	// The report has the night in it, and no token in the address that is printed with it.
 	browsertest.Eval[int](desk, `{ const open = window.open; window.open = (address) => (window.report = open(address)) } 0`)
 	desk.Click("#report")
-	desk.Until(fmt.Sprintf(`report.location?.href.endsWith("/v1/report") && ["Fairview", "Boat 7", "Evacuate Millton", %q].every((text) => report.document.body.textContent.includes(text))`, code))
+	desk.Until(fmt.Sprintf(`report.location?.href.endsWith("/report.html") && ["Fairview", "Boat 7", "Evacuate Millton", %q].every((text) => report.document.body?.textContent.includes(text))`, code))
 }

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"cmp"
 	"slices"
 
 	"floodlight.example/floodlight"
@@ -19,6 +20,7 @@ type dispatched struct {
 	Assignments []assignment `json:"assignments,omitempty"`
 	Job         *assignment  `json:"job,omitzero"`         // the reader's own
 	Duplicates  []*shownCall `json:"duplicates,omitempty"` // with the one that it is Under
+	FormerMain  bool         `json:"former_main,omitzero"` // it is among the Duplicates of a call that it has ended without
 }
 
 type named struct {
@@ -62,8 +64,23 @@ func (r reader) group(g index.Group, replies int) *shownCall {
 		for _, c := range g.StillOpen {
 			got.Duplicates = append(got.Duplicates, r.group(index.Group{Call: c}, replies))
 		}
+		got.Duplicates = append(got.Duplicates, r.formerMain(cmp.Or(g.Main, &g.Call), replies)...)
 	}
 	return got
+}
+
+// formerMain gives the call that an open one is joined into, if that has ended. Its caller's words may still matter.
+func (r reader) formerMain(c *index.Call, replies int) []*shownCall {
+	if c.State != call.StateOpen || c.JoinedTo == (floodlight.ID{}) {
+		return nil
+	}
+	main, held := r.view.Call(c.JoinedTo, mostReplies)
+	if !held || main.State == call.StateOpen {
+		return nil
+	}
+	got := r.trimmed(main, replies)
+	got.FormerMain = true
+	return []*shownCall{got}
 }
 
 // jobs are the open calls that the reader's crew has yet to answer for.

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net/http"
 	"path"
+	"strings"
 
 	json "github.com/go-json-experiment/json/v1"
 
@@ -81,8 +82,11 @@ func serveAsset(w http.ResponseWriter, r *http.Request, name string) {
 		return
 	}
 	setHeaders(w, contentType)
-	if name == "worker.js" {
+	switch name {
+	case "worker.js":
 		w.Header().Set("Service-Worker-Allowed", "/")
+	case "desk/report.html": // a report brings its own style
+		w.Header().Set("Content-Security-Policy", strings.Replace(policy, "style-src 'self'", "style-src 'unsafe-inline'", 1))
 	}
 	if agreeOnGzip(w, r) {
 		_, _ = w.Write(zippedAsset(name, content)) // the browser has gone

@@ -57,6 +57,9 @@ const isNote = ({ act }) => act === "note";
 /** @param {Post} reply is another helper's, and changes who is on the way */
 const comesOrGoes = ({ act, replaces, outdated }) => (act === "on_my_way" ? !outdated : act === "withdraw" && replaces === "on_my_way");
 
+/** @type {(a: Post, b: Post) => boolean} */
+const sameWord = (a, b) => a.fingerprint === b.fingerprint && a.device === b.device && a.act === b.act && a.text === b.text;
+
 /**
  * The replies that the reader must be told of.
  * @param {Call} call
@@ -73,17 +76,17 @@ function telling(call) {
 }
 
 /** @param {Call} call gives a helper how each call stands that is joined to it, and what has been said on it, oldest first */
-const joinedWords = ({ mine, state, danger, danger_by, replies, duplicates = [] }) => duplicates.filter((other) => !mine && (state === "open" || other.state === "open")).flatMap((other) => {
+const joinedWords = ({ mine, state, danger, danger_by, my_word, replies, duplicates = [] }) => duplicates.filter((other) => !mine && (state === "open" || other.state === "open")).flatMap((other) => {
   const gist = [other.danger === "life" && say.page.life, other.text].filter(Boolean).join(". ");
   if (state !== "open") return { mark: `${mark(other)} left;`, text: `${say.stillNeedsHelp(other.code)} ${gist}` };
   // What a desk says on the main call goes to each of its duplicates too.
-  const answers = other.replies.filter((reply) => other.state === "open" && reply.text && !reply.mine && !reply.by_caller &&
-    !replies.some(({ fingerprint, text }) => fingerprint === reply.fingerprint && text === reply.text));
+  const answers = other.replies.filter((reply) => other.state === "open" && !reply.mine && !reply.by_caller &&
+    (reply.text || (my_word?.act === "on_my_way" && comesOrGoes(reply))) && !replies.some((here) => sameWord(here, reply)));
   const grader = other.danger === "life" && !(danger_by && danger === "life") && other.danger_by;
   return [
     { mark: mark(other), text: `${say.joinedTo(other.code)} ${gist}` },
     ...[...[...other.updates].reverse(), ...(other.note ? [other.note] : [])].map((post) => ({ mark: mark(post), text: `${other.code}: ${words.news(post)}` })),
-    ...answers.reverse().map((reply) => ({ mark: mark(reply), by: reply, text: `${other.code}: ${reply.text}` })),
+    ...answers.reverse().map((reply) => ({ mark: answerMark(other, reply), by: reply, text: `${other.code}: ${answer(reply).text}` })),
     ...(grader ? [{ mark: `${mark(other)} life;`, text: `${other.code}: ${say.regraded(grader, true)}` }] : []),
     ...(other.state === "open" ? [] : [{ mark: `${mark(other)} ended;`, text: `${other.code}: ${words.callState(other)}. ${other.replies[0]?.text ?? ""}` }]),
   ];

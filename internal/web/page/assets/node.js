@@ -60,6 +60,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {Assignment[]} [assignments]
  * @property {Assignment} [job] the reader's own
  * @property {Call[]} [duplicates] all that are one emergency with it
+ * @property {boolean} [former_main] it is among the duplicates of a call that was joined into it, and that it has ended without
  * @property {{id: string, code: string}} [under] the call that it is a duplicate of
  * @property {Way} [way]
  * @property {Place} [was_at]

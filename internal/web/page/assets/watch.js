@@ -155,7 +155,7 @@ export class Watch {
       if (!call || !title) return [];
       const finished = call.state !== "open" && (seen.dismissed || !pinned(call));
       const acknowledge = () => (finished ? this.dismiss(id) : this.add(call));
-      return [{ key: `${id} ${JSON.stringify(seenOf(call))}`, title, lines, about: call.mine && !call.for_other ? undefined : `${call.text} · ${call.code}`, see: () => see(id), acknowledge }];
+      return [{ key: `${id} ${JSON.stringify(seenOf(call))}`, title, lines, about: call.mine && !call.for_other ? undefined : `${call.exercise ? `${say.practice} · ` : ""}${call.text} · ${call.code}`, see: () => see(id), acknowledge }];
     });
   }
 }

@@ -33,6 +33,12 @@ const notesOf = (call) => [call, ...(call.duplicates ?? [])].flatMap(({ note }) 
 /** @param {Call} call is a duplicate, whose own card may be out of sight */
 const joinedLine = (call) => [`${call.code} is joined to this call`, anyLife(call) && say.page.life, call.state === "open" && headcount(call)].filter(Boolean).join(" · ");
 
+/** @param {Call} call gives those that are joined into it, to which its acts go too */
+const followers = ({ under, duplicates = [] }) => duplicates.filter(({ former_main }) => !under && !former_main);
+
+/** @param {Call} call */
+const leads = (call) => followers(call).length > 0;
+
 export class Chosen {
   id = "";
   /** The call that it is about to be joined to. */
@@ -112,7 +118,7 @@ export class Chosen {
       danger_by ? tie("untriage", "", `${danger_by} set the danger to “${danger}”${said_danger && danger !== "life" ? ". The caller says that a life is in danger." : ""}`,
         "Undo", () => this.#undo(call.id, "The danger of", { act: "triage" })) : undefined,
       ...[call, ...duplicates].flatMap((on) => (on.assignments ?? []).map((job) => assigned(on, job))),
-      ...(under ? [] : duplicates).map((other) => tie(`split ${other.id}`, anyLife(other) ? "bad" : "", joinedLine(other), "Undo", () => this.#undo(other.id, "Undoing the join of", { act: "split" }))),
+      ...followers(call).map((other) => tie(`split ${other.id}`, anyLife(other) ? "bad" : "", joinedLine(other), "Undo", () => this.#undo(other.id, "Undoing the join of", { act: "split" }))),
     ];
   }
 
@@ -176,7 +182,7 @@ export class Chosen {
     this.#oneOf(() => ({
       options: [["life", say.page.life], ["normal", "Normal"], ["low", "Low: it can wait"]],
       title: `The danger of ${call.code}`, subject: [callCard(call)],
-      effect: `This overrides the caller, until she says anew that a life is in danger.${call.duplicates && !call.under ? " It goes to the joined calls too, and stays if they are split off." : ""}`,
+      effect: `This overrides the caller, until she says anew that a life is in danger.${leads(call) ? " It goes to the joined calls too." : ""}`,
     }), "Set the danger", (danger) => this.#send(call, "The danger of", { act: "triage", danger: /** @type {Danger} */ (danger) }));
   }
 
@@ -198,12 +204,13 @@ export class Chosen {
 
   /** @param {Call} call */
   #note(call) {
-    this.#withNote(call, "note", "Send a note", "The note on", `${call.duplicates && !call.under ? "The joined calls' callers and their" : "The caller and her"} crews are alerted. It promises nothing.`);
+    this.#withNote(call, "note", "Send a note", "The note on", `${leads(call) ? "The joined calls' callers and their" : "The caller and her"} crews are alerted. It promises nothing.`);
   }
 
   /** @param {Call} call */
   #close(call) {
-    this.#withNote(call, "close", say.doClose, "The close of", `It ${call.duplicates && !call.under ? "closes the joined calls too, and " : ""}stays open if the caller has said more than you see here.`);
+    const alone = call.under ? `The row of ${call.under.code} will lose its words, danger and people. A duplicate needs no close of its own. ` : "";
+    this.#withNote(call, "close", say.doClose, "The close of", `${alone}It ${leads(call) ? "closes the joined calls too, and " : ""}stays open if the caller has said more than you see here.`);
   }
 
   /** @param {Call} call */

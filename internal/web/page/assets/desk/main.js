@@ -3,7 +3,7 @@
 import { Alerts } from "../alerts.js";
 import { button, find, make, patch, setText, steadily } from "../dom.js";
 import { CountyMap } from "../map/county.js";
-import { request, requestBoard, token } from "../node.js";
+import { request, requestBoard } from "../node.js";
 import { Notices } from "../notices.js";
 import { giveBack, Outbox } from "../outbox.js";
 import { Polls } from "../polls.js";
@@ -90,10 +90,7 @@ function showOverdue() {
   list.showAll("overdue");
 }
 
-function openReport() {
-  const tab = open(`/v1/report${token() && `?${new URLSearchParams({ token: token() })}`}`);
-  tab?.addEventListener("load", () => tab.history.replaceState(null, "", "/v1/report")); // a browser prints the address
-}
+const openReport = () => open(`/assets/desk/report.html${location.search}`); // which has the token only if the browser cannot store it
 
 /** @type {(desk: Desk, board: Board) => [tone: string, text: string | false, remedy?: HTMLElement][]} */
 const conditions = ({ office, station }, board) => [

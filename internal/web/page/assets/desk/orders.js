@@ -38,7 +38,7 @@ export class Orders {
   #withdrawn = new Stored("orders-withdrawn", {});
   /** How many are on their way to the node. */
   #sending = 0;
-  /** @type {Map<string, string>} what the desk was told of each request that failed */
+  /** @type {Map<string, [title: string, words: string]>} what the desk was told of each request that failed */
   #failures = new Map();
   #page;
 
@@ -114,7 +114,7 @@ export class Orders {
     if (!order) return;
     const { topic, seq, text: whole } = order;
     const pick = async (/** @type {string} */ text) => {
-      if ((await this.#send("/v1/notices/withdraw", { topic, seq, text })).value) this.#withdrawn.edit((all) => (all[topic] = seq));
+      if ((await this.#send("/v1/notices/withdraw", { topic, seq, text }, whole)).value) this.#withdrawn.edit((all) => (all[topic] = seq));
     };
     this.#page.dialogs.open("#note", () => ({
       title: "Withdraw this order?", subject: [make("li", "card notice", make("p", "text", whole))], effect: "Every page is alerted that it no longer holds.",
@@ -162,7 +162,7 @@ export class Orders {
     const { value: sent, status } = await this.#send(order ? "/v1/notices/update" : "/v1/notices", {
       topic: order?.topic, seq: order?.seq, text: typed, priority: Number(this.#priority.value), outlines: corners && (corners.length > 0 ? [corners] : []),
       for_s: hours * 3600 || undefined, forever: (order && hours === 0) || undefined,
-    });
+    }, typed);
     if (sent && draft(name).trim() === typed) this.#discard(name);
     const latest = order && status === 409 ? await this.#read(order) : undefined;
     if (sent || this.#page.dialogs.sheet.isOpen || this.#text.name !== name) return;
@@ -179,17 +179,18 @@ export class Orders {
     this.#settings.edit((all) => delete all[name]);
   }
 
-  /** @type {(path: string, body: object) => Promise<Answer<unknown>>} */
-  async #send(path, body) {
+  /** @type {(path: string, body: {topic?: string} & Record<string, unknown>, words: string) => Promise<Answer<unknown>>} words name the order if it fails */
+  async #send(path, body, words) {
     this.#sending++;
     this.#page.redraw();
     const answer = await request(path, body);
     this.#sending--;
-    const [{ alerts }, key, failure] = [this.#page, JSON.stringify([path, body]), `Your order or its change: ${whyUnsaved(answer)}`];
-    alerts.untell(this.#failures.get(key) ?? "");
+    const [{ alerts }, key, failure] = [this.#page, JSON.stringify([path, body.topic ?? body]), `Your order or its change: ${whyUnsaved(answer)}`];
+    const earlier = this.#failures.get(key);
+    if (earlier) alerts.untell(...earlier);
     if (!answer.value) {
-      this.#failures.set(key, failure);
-      alerts.tell(failure, false);
+      this.#failures.set(key, [failure, words]);
+      alerts.tell(failure, false, words);
     }
     this.#page.refresh();
     return answer;
