@@ -21,22 +21,29 @@ type turns[T interface {
 	mu     sync.Mutex
 	before func() (A, bool) // during a step, answers as they were before it
 	began  time.Time
+	alarm  *time.Timer
+	look   chan struct{} // closed when the readers that wait are to look for an earlier answer
 }
 
 func (t *turns[T, A]) Lock()   { t.turn <- struct{}{} }
 func (t *turns[T, A]) Unlock() { <-t.turn }
 
-// await takes the turn, unless it fails or gives an earlier answer instead.
+// await takes the turn, unless it fails or gives an earlier answer instead. To look for one costs a reader its place in
+// the queue, so it does that only once a step hangs.
 func (t *turns[T, A]) await(ctx context.Context, earlierWillDo bool) (earlier A, instead bool, err error) {
 	for !instead {
+		var look <-chan struct{}
+		if earlierWillDo {
+			look = t.nextLook()
+		}
 		select {
 		case t.turn <- struct{}{}:
 			return earlier, false, nil
 		case <-ctx.Done():
 			return earlier, false, ctx.Err()
-		case <-time.After(lookTime):
+		case <-look:
 		}
-		if t.mu.Lock(); earlierWillDo && t.before != nil && time.Since(t.began) >= stuckTime {
+		if t.mu.Lock(); t.before != nil && time.Since(t.began) >= stuckTime {
 			earlier, instead = t.before()
 		}
 		t.mu.Unlock()
@@ -44,16 +51,45 @@ func (t *turns[T, A]) await(ctx context.Context, earlierWillDo bool) (earlier A,
 	return earlier, true, nil
 }
 
+func (t *turns[T, A]) nextLook() <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.look == nil {
+		t.look = make(chan struct{})
+	}
+	return t.look
+}
+
 // step runs one that reads history, and so may hang.
 func (t *turns[T, A]) step(before func() (A, bool), run func() error) error {
-	offer := func(before func() (A, bool)) {
+	t.mu.Lock()
+	t.before, t.began = before, time.Now()
+	if t.alarm == nil {
+		t.alarm = time.AfterFunc(stuckTime, t.ring)
+	}
+	t.alarm.Reset(stuckTime)
+	t.mu.Unlock()
+	defer func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.before, t.began = before, time.Now()
-	}
-	offer(before)
-	defer offer(nil)
+		t.before = nil
+		t.alarm.Stop()
+	}()
 	return run()
+}
+
+// ring has the readers look, again and again until the step ends.
+func (t *turns[T, A]) ring() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.before == nil || time.Since(t.began) < stuckTime {
+		return
+	}
+	if t.look != nil {
+		close(t.look)
+	}
+	t.look = nil
+	t.alarm.Reset(lookTime)
 }
 
 func (t *turns[T, A]) release() {
