@@ -59,6 +59,7 @@ type progress struct {
 	// Began is where history ended when the tables were begun, and Doubted what it had lost by then.
 	Began   floodlight.Cursor
 	Doubted doubted
+	Unread  dated // history may have lost messages, up to this place and date, that were never filed
 
 	cut   bool // there is no room for all that is before From
 	sieve sieve
@@ -124,7 +125,7 @@ func (f *follower) begin(status floodlight.Status, basis string) {
 	f.set.Clear()
 	f.progress = progress{
 		Basis: basis, From: status.End, To: status.End, Bookmark: f.source.Bookmark(status.End),
-		Began: status.End, Doubted: doubtedBy(status, f.now()),
+		Began: status.End, Doubted: doubtedBy(status, f.now()), Unread: unreadBefore(status.End, status, f.now()),
 	}
 	f.unsaved = 0
 }
@@ -208,6 +209,9 @@ func (f *follower) readPage(p *progress, length int) ([]floodlight.Entry, error)
 		p.Clock.readOn(page.Entries)
 		p.To, p.Bookmark, p.Behind = page.Next, f.source.Bookmark(page.Next), len(page.Entries) == length
 		p.grown += bytesToFile(page.Entries)
+		if page.GivenUp > 0 || slices.ContainsFunc(page.Entries, func(e floodlight.Entry) bool { return e.GivenUp > 0 }) {
+			p.Unread = unreadBefore(page.Next, f.source.Status(), f.now())
+		}
 		return page.Entries, err
 	case f.cramped:
 		return f.sift(p, length)

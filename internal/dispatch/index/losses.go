@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/index/tables"
@@ -15,6 +16,12 @@ func stretchAt(all []floodlight.Stretch, at floodlight.Cursor) floodlight.Stretc
 		return floodlight.Stretch{}
 	}
 	return all[i-1]
+}
+
+// unreadBefore dates the latest message that history may have lost before a place. It is zero if none was.
+func unreadBefore(end floodlight.Cursor, status floodlight.Status, now time.Time) dated {
+	lost := doubtedBy(status, now)
+	return dated{max(end, 1) - 1, date(min(lost.Before, lost.When))}
 }
 
 // span is the history from one place until before another.

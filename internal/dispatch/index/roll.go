@@ -170,8 +170,7 @@ func (v *View) station(from uint64) (s Station, held bool) {
 		return s, false
 	}
 	s.Last, s.Heard, s.EveryS = latest.At, v.lastHeard(&s.Post, latest.dated), latest.everyS
-	if lost := v.progress.Doubted; lost.Before != 0 && !s.Own {
-		unread := date(min(lost.Before, lost.When))
+	if unread := v.progress.Clock.date(v.progress.Unread); unread > 0 && !s.Own {
 		s.Unsure, doubt = s.Unsure || dateOf(s.Heard) < unread || earliest.At != latest.At && dateOf(v.heard(earliest.dated)) < unread, max(doubt, unread)
 	}
 	s.Since = max(dateOf(s.Heard), doubt).time()
