@@ -6,7 +6,7 @@
 
 **Fix.** Any later message about a call from that node, if it is heard live, shows how slow its clock is.
 
-**Test.** `TestALiveUpdateFromASlowClockPutsItsLateCallsWaitRight`, which failed before.
+**Test.** `TestALiveUpdateFromASlowClockPutsItsLateCallsWaitRight`. Its author did not see it fail. A second model later took the fix out, and it did.
 
 **Cost.** One entry in the index for each such message from a slow clock. Up to 2,000 such nodes are allowed for.
 

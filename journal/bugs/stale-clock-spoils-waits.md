@@ -6,6 +6,6 @@
 
 **Fix.** If the node's clock has gone back past a call or a station's word by over 2 minutes, its sender's date is used, where that agrees with the node's clock before or after. The wait is marked as unsure.
 
-**Test.** `TestAWaitOutlastsAWrongClockAtTheDesk`, which failed before.
+**Test.** `TestAWaitOutlastsAWrongClockAtTheDesk`. Its author did not see it fail. A second model later took out each of five parts of the fix, and it failed each time.
 
 **Still open.** The node's own calls have no second clock, and are only marked. Earlier claims lapse, so their calls look untaken until the crews answer again: `TestKnownBugAClockThatGoesBackForAMomentEndsClaims`. History alone does not tell a clock that jumps forward from a quiet time.
