@@ -30,7 +30,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| An order from a desk with a slow clock can show as expired at a node that has only ever heard that desk in catch-ups | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp` | [That node has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). Only a relay's word on its age could tell them apart. |
+| An order from a desk with a slow clock can show as expired at a node that has not heard that desk live since trusting it | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp`, `TestKnownBugASlowDesksOrderIsExpiredIfItIsTrustedAfterItWasHeardLive` | [That node has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). Only a relay's word on its age could tell them apart. [If it was heard live before](bugs/late-trust-leaves-order-expired.md), history has the answer. |
 | A caller's note that is written by hand, or at a node of an earlier release, does not reopen a call that was closed meanwhile | `TestKnownBugACloseStandsOverANoteFromANodeOfAnEarlierRelease` | [Such a note does not say what she had seen](bugs/close-over-callers-note.md). |
 | A crew still counts as coming if it signs off before its restored node has caught up, or turns back after `restore --other-node` | `TestKnownBugACrewThatSignsOffBeforeItsRestoredPhoneCatchesUpIsStillComing`, `TestKnownBugACrewCannotTurnBackOnceItsNodeHasAnotherKey` | [The first](bugs/full-boat-cannot-turn-back.md), [the second](bugs/other-node-orphans-crew.md). |
 | A call that its node has lost, and the one that continues it, are two rows. The first has her old place, marked as stale | `TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows` | [Notes](bugs/lost-call-continued-makes-two.md). |
