@@ -35,6 +35,6 @@ Its ceiling is also under what twelve channels carry, so by that sum a mesh with
 **Tests.** `TestStatusFromQuietAirDoesNotChokeAFarCrowd` and `TestStatusGrowsSlowlyOnWordOfAFarCrowd`.
 
 **Cost.** A sudden load of status waits some seconds longer to be saved, in any such mesh whose air has been full in the last minutes. With 25, 83 and 250 status a second on 3, 12 and 40 channels, none was refused, as before.
-The spread's p99 went from 3.1, 5.9 and 8.3 s to 3.2, 6.9 and 8.3, in one run each.
+The spread's p99 went from 3.1, 5.9 and 8.3 s to 3.2, 6.9 and 8.3, in one run each. On one new seed each, `town`, `town-air` and `phone-town` saved, refused and spread the same as before.
 
 **Left.** Among 1,500 or more, the dearest air may be one phone's passing trouble, and the rule was not tried on a valley (`TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands`). A mesh of up to 250 still needs a sign of its own.
