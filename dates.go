@@ -22,7 +22,7 @@ type dates struct {
 	askedAt, steppedAt int64 // by the clock
 }
 
-// dateOf gives the date of a message that is sent now. A notice keeps the clock's, since its end goes by that too.
+// dateOf gives the date of a message that is sent now.
 func (n *Node) dateOf(word turn.Word) int64 {
 	now, d := n.clock(), &n.dates
 	date := n.turns.Date(word, now)
@@ -33,7 +33,7 @@ func (n *Node) dateOf(word turn.Word) int64 {
 	case !d.setBack && back >= leastSetBack && since(d.askedAt) >= witnessSpacing:
 		d.setBack, d.askedAt = n.othersHavePassed(date+back/2), now.Unix()
 	}
-	if d.setBack && !word.IsNotice() {
+	if d.setBack && !word.ShowsClock() {
 		// Dates creep on, slowly enough for the clock to catch up. A word whose date gives its order needs one of its own.
 		if word.Lead() > 0 || since(d.steppedAt) > 1 {
 			d.latest, d.steppedAt = d.latest+1, now.Unix()

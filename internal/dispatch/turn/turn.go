@@ -29,7 +29,8 @@ type subject struct{ call, topic string }
 // Word is what a body says of its turn. It is zero for one that is no reply or notice.
 type Word struct {
 	subject
-	seq int64
+	seq     int64
+	station bool // it says that one is there
 }
 
 // Of reads a body.
@@ -38,16 +39,18 @@ func Of(body []byte) Word {
 		Floodlight       int
 		Act, Call, Topic string
 		Seq              int64
+		Does             any
 	}
 	mark := bytes.LastIndexByte(body, Mark)
 	if mark < 0 || json.Unmarshal(body[mark+1:], &t) != nil || t.Floodlight == 0 || t.Act == "" {
 		return Word{}
 	}
-	return Word{subject{strings.ToLower(t.Call), t.Topic}, t.Seq}
+	return Word{subject{strings.ToLower(t.Call), t.Topic}, t.Seq, t.Does == "here"}
 }
 
-// IsNotice reports whether the word is about a notice.
-func (w Word) IsNotice() bool { return w.topic != "" }
+// ShowsClock reports whether readers take the word's date for its sender's clock. A notice's end goes by that clock,
+// and a desk corrects the waits of a station's calls by it.
+func (w Word) ShowsClock() bool { return w.topic != "" || w.station }
 
 // Lead is how far ahead of its node's clock the word may have been dated.
 func (w Word) Lead() time.Duration {
