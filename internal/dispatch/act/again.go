@@ -29,6 +29,7 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 	defer done()
 	who.Once = call.OnceOf(key, id, in)
 	mayBeOpen := false // the old call, which is then tied to the new one
+	var onOld []call.Post
 	// Her calls that continue it, directly or through others, come in the order in which she made them.
 	for chain, i := []floodlight.ID{id}, 0; i < len(chain); i++ {
 		r, err := w.read(ctx, chain[i], until)
@@ -38,12 +39,15 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 		chain = append(chain, slices.DeleteFunc(r.next, func(next floodlight.ID) bool { return slices.Contains(chain, next) })...)
 		// A resident may not read a stranger's call. After a wipe, only its device shows that it is hers.
 		c, held := call.Fold(chain[i], r.posts, r.reader)
-		mayBeOpen = mayBeOpen || i == 0 && (!held || c.State == call.StateOpen && slices.Contains(who.All(), c.First.Device))
+		if i == 0 {
+			onOld, mayBeOpen = r.posts, !held || c.State == call.StateOpen && slices.Contains(who.All(), c.First.Device)
+		}
 		if !held || !slices.Contains(who.All(), c.First.Device) && (i > 0 || who.All()[0] != "") {
 			continue
 		}
 		if try, again := who.Tried(c.Spoke, r.reader); again {
-			if try.Act != "" || r.partial || c.Over() {
+			// The tie goes last, so that try was whole. To restate the call now would undo the answers to it.
+			if try.Act != "" || r.partial || c.Over() || len(r.posts) > 1 && tied(onOld, try) {
 				return savedOf(try), nil
 			}
 			if slices.ContainsFunc(c.Spoke, func(p call.Post) bool { return p.Restates }) {
@@ -98,6 +102,13 @@ func (w *Writer) tie(ctx context.Context, first call.Post) error {
 	return err
 }
 
+// tied reports whether an old call's messages say that a first message takes over from it.
+func tied(old []call.Post, first call.Post) bool {
+	return slices.ContainsFunc(old, func(p call.Post) bool {
+		return p.Act == call.Continued && p.Into == first.Message.ID && p.Message.Origin.Equal(first.Message.Origin)
+	})
+}
+
 // withHerEnd writes a caller's end of a call to the one that it took over from while that was lost or open.
 func (w *Writer) withHerEnd(ctx context.Context, id floodlight.ID, r record, who call.Speaker, in call.Intent) (bodies []call.Body, err error) {
 	c, _ := call.Fold(id, r.posts, r.reader)
@@ -106,9 +117,7 @@ func (w *Writer) withHerEnd(ctx context.Context, id floodlight.ID, r record, who
 		return nil, nil
 	}
 	old, err := w.read(ctx, oldID, time.Time{})
-	if _, tried := who.Tried(old.posts, old.reader); err != nil || tried || !slices.ContainsFunc(old.posts, func(p call.Post) bool {
-		return p.Act == call.Continued && p.Into == id && p.Message.Origin.Equal(c.First.Message.Origin)
-	}) {
+	if _, tried := who.Tried(old.posts, old.reader); err != nil || tried || !tied(old.posts, c.First) {
 		return nil, err
 	}
 	// Practice ends no real call, and one that a desk has split off is another emergency.
