@@ -8,4 +8,4 @@
 
 **Test.** `TestTheDesksRawReplyIsHeardOnItsOwnCall`.
 
-**Cost.** Such a reply loses fields that the node does not know. A helper that mixes the two routes still counts as two, unless it signed on under its plain device.
+**Cost.** Such a reply loses fields that the node does not know.
