@@ -716,7 +716,7 @@ paths:
                 required: [unmarked, open, latest, seen, undoable]
                 properties:
                   open: { type: integer, description: How many calls. }
-                  latest: { type: array, description: "Those whose callers spoke last, without replies.", items: { $ref: "#/components/schemas/Call" } }
+                  latest: { type: array, description: "Those whose callers spoke last, without replies. A note that is her last word comes first in updates.", items: { $ref: "#/components/schemas/Call" } }
                   seen: { type: string, description: For /v1/exercise/end. }
                   undoable: { type: integer, description: How many calls /v1/exercise/undo would open again. }
                   unmarked: { type: boolean, description: They are not only the calls marked as practice. }
