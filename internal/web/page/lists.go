@@ -16,10 +16,12 @@ const (
 	manyCalls = 10_000
 	// A list is made again no sooner than a page polls, and is forgotten once its page would have given up.
 	shortestShare, longestUnasked = time.Second, 10 * time.Second
+	// longestShare holds however long a list seemed to take, for the node may have been paused just then.
+	longestShare = 25 * time.Second
 )
 
 // sharedLists lets crews' pages share the lists of a node with many calls. Each list passes over all of those, so a crowd
-// would wait past its patience for every board. The lists are made again in turns that take half of the time at most.
+// would wait past its patience for every board. The lists are made again in turns that take half of the time, or more in a crowd.
 // Only which calls are listed can be old: the calls themselves, jobs and notices are read afresh.
 type sharedLists struct {
 	mu   sync.Mutex
@@ -44,7 +46,7 @@ func (s *sharedLists) list(v *index.View, q index.Query) index.List {
 	defer s.mu.Unlock()
 	began := time.Now()
 	maps.DeleteFunc(s.held, func(_ string, l *sharedList) bool { return began.Sub(l.asked) > longestUnasked })
-	if l := s.held[listKey(q)]; l != nil && began.Sub(l.made) < max(shortestShare, 2*l.took*time.Duration(len(s.held))) {
+	if l := s.held[listKey(q)]; l != nil && began.Sub(l.made) < min(max(shortestShare, 2*l.took*time.Duration(len(s.held))), longestShare) {
 		l.asked = began
 		return withOwnIDs(l.list)
 	}
