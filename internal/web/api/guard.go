@@ -62,12 +62,19 @@ func Guessable(token string) bool { return token != "" && len(token) < unguessab
 // many addresses, or come through a proxy.
 func OnlyOwnMachine(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if !overOwnAddress(r) || !loopbackHost(r) || r.Header.Get("Forwarded")+r.Header.Get("X-Forwarded-For") != "" {
+		if !overOwnAddress(r) || !loopbackHost(r) && !hostIsListener(r) || r.Header.Get("Forwarded")+r.Header.Get("X-Forwarded-For") != "" {
 			refuse(w, forbidden("the node's token has under %d bytes, so it answers only at localhost; start it with a longer one", unguessableBytes))
 			return
 		}
 		next.ServeHTTP(w, r)
 	}
+}
+
+// hostIsListener reports whether a request names the very address that it came to, or the wildcard that stands for that.
+func hostIsListener(r *http.Request) bool {
+	host, err := netip.ParseAddrPort(r.Host)
+	local, tcp := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	return err == nil && tcp && int(host.Port()) == local.Port && (host.Addr().IsUnspecified() || host.Addr() == local.AddrPort().Addr().Unmap())
 }
 
 func refuseToken(w http.ResponseWriter) {
