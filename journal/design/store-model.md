@@ -103,6 +103,18 @@ It found [a dead copy on a full disk](../bugs/dead-copy-on-a-full-disk.md), [an 
 
 It does not cover `floodlight backup` and `restore`, which need a real folder and have seeded lives of their own, or limits over 1 MB.
 
+## The last run
+
+Of 11,586 fresh lives, 5 failed. That build was a little before 3451b2f8, at which the same seeds lead other lives, and pass. That proves nothing.
+
+| seed | what went wrong | what is known |
+| --- | --- | --- |
+| 50010774 | An SOS was refused, with a limit of 96,183 bytes, just after the disk got room. | Not traced. |
+| 50027182 | History showed a message at its old place, after it had come again. | Its file was away when its keys were made. By reading, the old place is hidden only until the key is forgotten. |
+| 50028969 | An order was lost, though its log had it. | Its own file had a dead sector, and the disk then filled. It is probably what is left of [that bug](../bugs/dead-copy-on-a-full-disk.md). |
+| 50028984 | `given_up` was 733, where at most 730 was right. | A damaged log, and no inodes. Not traced. |
+| 50101199 | The set summed to 699 keys, and listed 700. | In a life with none of the new faults. Not traced. |
+
 ## The checks that were eased
 
 - The test of a full folder once wanted 3% of older status, and some of the very oldest. Those were the earlier store's rates, and no promise: today's lot draws one status in 128 at that size. The test now also checks exactly that each message which the lot drew is held. It already checked that all is held from the time that `status` gives, which is the promise behind "the latest 1,000".
