@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,7 +34,7 @@ func usualLedger(dir, soFar, address string, status client.Status, knows func(fl
 	ledger := cmp.Or(uses[status.Folder], uses[status.Identity])
 	switch {
 	case ledger != "":
-		if at, _ := os.ReadFile(filepath.Join(dir, ledger+".at")); len(at) > 0 && string(at) != address {
+		if at, _ := os.ReadFile(filepath.Join(dir, ledger+".at")); len(at) > 0 && plainAddress(string(at)) != plainAddress(address) {
 			ledger, err = copyLedger(dir, ledger, status, uses)
 		}
 	case soFar != "":
@@ -52,6 +53,15 @@ func usualLedger(dir, soFar, address string, status client.Status, knows func(fl
 		}
 	}
 	return filepath.Join(dir, ledger), nil
+}
+
+// plainAddress is the same for the usual ways to write an address on this machine.
+func plainAddress(address string) string {
+	address = strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/")
+	if host, port, err := net.SplitHostPort(address); err == nil && slices.Contains([]string{"localhost", "127.0.0.1", "::1", "0.0.0.0", "::"}, host) {
+		return ":" + port
+	}
+	return address
 }
 
 // lockNode keeps a node to one reader, whichever ledger it has or is about to get.
