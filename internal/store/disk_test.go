@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -80,20 +81,22 @@ func TestDiskThatAnotherProgramFillsKeepsNoSOSOut(t *testing.T) {
 		"for a while":    func(folder *memfs.Folder) { folder.Greedy = true },
 	} {
 		t.Run(name, func(t *testing.T) {
-			folder := whole.Copy()
-			folder.Capacity = 4 << 20
-			p := first.twin(mustOpen(t, folder))
-			p.t, folder.Capacity = t, folder.Used()
-			fill(folder)
-			p.savesAll(ownSOS(0, 20))
-			upkeep(p.store, 3)
-			folder.Greedy = false
-			p.savesAll(ownSOS(20, 600))
-			upkeep(p.store, 3)
-			if p.relay(later[:3000]); p.relay(later[3000:4000]) > 0 || p.store.Stats().Refusing {
-				t.Errorf("it has not made room for others' messages: %+v", p.store.Stats())
-			}
-			checkHolds(t, mustOpen(t, folder.Copy()), p.saved)
+			synctest.Test(t, func(t *testing.T) { // a quota is forgotten after a minute
+				folder := whole.Copy()
+				folder.Capacity = 4 << 20
+				p := first.twin(mustOpen(t, folder))
+				p.t, folder.Capacity = t, folder.Used()
+				fill(folder)
+				p.savesAll(ownSOS(0, 20))
+				upkeep(p.store, 3)
+				folder.Greedy = false
+				p.savesAll(ownSOS(20, 600))
+				upkeep(p.store, 3)
+				if p.relay(later[:3000]); p.relay(later[3000:4000]) > 0 || p.store.Stats().Refusing {
+					t.Errorf("it has not made room for others' messages: %+v", p.store.Stats())
+				}
+				checkHolds(t, mustOpen(t, folder.Copy()), p.saved)
+			})
 		})
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 )
 
 func TestLiftedQuotaCostsNoMoreMessages(t *testing.T) {
@@ -25,14 +26,16 @@ func TestLiftedQuotaCostsNoMoreMessages(t *testing.T) {
 
 func TestStartOnADiskThatIsNearlyFullForAMomentCostsNoMessage(t *testing.T) {
 	t.Parallel()
-	folder, all := flooded(), slices.DeleteFunc(flood(4000, 200, 300), isOwn)
-	folder.Capacity = 500e6
-	newPhone(t, mustOpen(t, folder)).relay(all)
-	folder = folder.Killed()
-	folder.Capacity = folder.Used() + 20<<10
-	s := mustOpen(t, folder)
-	upkeep(s, 2)
-	folder.Resize(500e6)
-	upkeep(s, 1)
-	checkHolds(t, s, all)
+	synctest.Test(t, func(t *testing.T) { // a slow machine would make the moment last
+		folder, all := flooded(), slices.DeleteFunc(flood(4000, 200, 300), isOwn)
+		folder.Capacity = 500e6
+		newPhone(t, mustOpen(t, folder)).relay(all)
+		folder = folder.Killed()
+		folder.Capacity = folder.Used() + 20<<10
+		s := mustOpen(t, folder)
+		upkeep(s, 2)
+		folder.Resize(500e6)
+		upkeep(s, 1)
+		checkHolds(t, s, all)
+	})
 }
