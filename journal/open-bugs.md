@@ -141,6 +141,7 @@ These miss an aim for speed, and break no promise.
 - The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md) failed [5 of its last 11,586 fresh lives](design/store-model.md#the-last-run), which are not mended and have no test: an SOS refused on a disk that had just got room, an order lost to a dead sector and a full disk, a message shown at its old place after it had come again, a `given_up` that was 3 too high, and a wrong sum of keys. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
+- On a starved machine, the outside check can [blame a node whose viewer it has switched off](bugs/long-flood-judges-a-blind-node.md).
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
 - An API refused connections in 1 run of 85, and not in 950 starts since. [A taken port would do that](bugs/accept-stops-node.md).
 - Leads in backups: a killed restore leaves its staged files; a stand-in keeps the desk's secret key as a former one; a backup from over 250 starts ago [counts as another history](bugs/own-backup-rolls-folder-back.md); "a file is damaged" after a full folder got its own backup, in 1 run of 2.
