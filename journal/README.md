@@ -26,7 +26,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 ### The whole
 
 - [The first choices](design/first-version.md). Holds, but for the store and admission.
-- [What the fixes after `8177236a` cost](design/cost-of-correctness.md). As of `af6d8bbc`.
+- [What the fixes after `8177236a` cost](design/cost-of-correctness.md). As of `ffaca6a9`.
 - [Splitting the node into parts](design/node-parts.md). Holds.
 - [The protocol's rules, with their numbers](design/protocol-rules.md). As of `7c5e9c0`.
 - [What each mechanism gains](design/mechanisms.md). The method holds. The figures predate [medium](design/medium.md).
