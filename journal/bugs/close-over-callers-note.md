@@ -4,7 +4,7 @@
 
 **Cause.** A note is no plea, so no close waits for one. **Fix.** The page sends her note as an update. A note from a program or an earlier release alerts the desk, and brings an open Close dialog back with its words.
 
-That left a program's note, which reopened nothing. To make every note a plea for readers would have had releases disagree on which calls are open. So her node writes it as an update that is marked `noted`: every release takes it for a plea, and this one shows it as a note. One that answers an end stays a plain note (`TestNoEndStandsOverANoteThatCrossedIt`, `TestHerNoteReopensACallThatWasClosedSinceSheLooked`, and the plain model). A hand-written close need not name it, since `updates` does not list it.
+That left a program's note, which reopened nothing. To make every note a plea for readers would have had releases disagree on which calls are open. So her node writes it as an update that is marked `noted`: every release takes it for a plea, and this one shows it as a note. One that answers an end stays a plain note (`TestNoEndStandsOverANoteThatCrossedIt`, `TestHerNoteReopensACallThatWasClosedSinceSheLooked`, and the plain model). A hand-written close need not name it, since `updates` does not list it. Such a close therefore stands over the note here, unless it repeats `heard`, while `8177236a` keeps the call open. A model tester saw that beside a real one; it has no test.
 
 **Left.** A note from a node of an earlier release, or a hand-written one, has the same bytes whether she wrote it before a close or in thanks for it. Only clocks could tell, so no reader can (`TestKnownBugACloseStandsOverANoteFromANodeOfAnEarlierRelease`).
 
