@@ -38,7 +38,6 @@ The testers were models, and so were the authors.
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | A desk that stops between two parts of a long notice leaves the rest unsent, and so does `notice cap` if the disk fails there | `TestKnownBugADeskThatStopsBetweenTwoPartsLeavesPartOfANotice` | [Notes](bugs/refused-notice-replaces-order.md). The store would have to save several messages as one. |
-| With `notice cap --language`, a block in another language that names no area keeps a cancelled order standing, in doubt | `TestKnownBugABlockInALanguageThatIsLeftOutKeepsAnOrderInDoubt` | [Notes](bugs/cap-general-in-other-language.md). |
 | A node that has lost the first try gives a retried act another id. If its station's name has changed too, a retried call or check-in becomes a second one | `TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry`, `TestKnownBugARetryIsASecondCallAtANodeThatLostBothItAndItsName` | [Notes](bugs/retry-after-station-set.md). |
 | A station that gets another key, as by `restore --other-node`, is listed twice, and its old entry falls silent | `TestKnownBugAStationThatGetsAnotherKeyIsListedTwice` | [Notes](bugs/station-listed-twice.md). |
 | A full node that is no station, and whose calls nobody was reading, may not show that a call has reached the desk | `TestKnownBugReceiptThatIsGivenUpUnreadIsNotShown` | [Notes](bugs/full-shelter-forgets-reached.md). |

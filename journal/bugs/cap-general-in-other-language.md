@@ -8,4 +8,10 @@
 
 **Test.** `TestABlockWithNoAreaThatIsLeftOutKeepsNoOrderStanding`. **Cost.** None. A notice that `a28b1ab` marked so keeps its mark.
 
-**Test today.** `TestKnownBugABlockInALanguageThatIsLeftOutKeepsAnOrderInDoubt`: **the bug is back**, in a milder form. The order stands with the Cancel's words beside it, and the desk is asked. Places are taken before languages are left out, so that desks with different languages agree. To undo that would let one desk withdraw the block that another has sent. No fix was tried. The tests that are named above are gone.
+**It came back** with the new design of notices, in a milder form: the order stood beside the Cancel's words, and the desk was asked. Places were taken before languages were left out, so that desks with different languages would agree. The test above had gone.
+
+**Second fix.** An order's record leaves out a block that has no area and whose words its notice lacks. Reading it again in another language corrects both the words and the record.
+
+**Test.** `TestABlockWithNoAreaKeepsAnOrderStandingOnlyIfItsLanguageIsKept`.
+
+**Cost.** If two desks that are cut off use different languages, against the manual, the Cancel at one also ends the other's notice with such a block. They share a topic, so either's words could already replace the other's. To give such blocks a notice of their own would avoid that, but would renumber the notices of earlier releases. An order that was relayed before this fix stays in doubt, unless it is read again.

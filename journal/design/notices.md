@@ -76,7 +76,7 @@ Floodlight never edits an alert's text, and never guesses that it has ended. Bef
 An alert refers to others by sender, identifier and time, in `references` or `expiredReferences`. Its own sender is tried too, as real ones misname themselves.
 
 A place is one name in `areaDesc`, between semicolons, ignoring only case and spacing. Where both alerts give geocodes or outlines, those must be equal too.
-With a VTEC code, a place is a UGC zone. A block with no area is a place of its own, known by its words. Past 4,000 places in an alert, rule 3 does not apply.
+With a VTEC code, a place is a UGC zone. A block with no area is a place of its own, known by its words, unless `--language` leaves it out of an order that is sent. Past 4,000 places in an alert, rule 3 does not apply.
 
 An `unordered` alert is marked `older` if its issuer dated it before the order. VTEC alerts for different zones do not stand beside each other, nor does an older alert that has expired.
 

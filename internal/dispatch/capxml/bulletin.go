@@ -190,7 +190,7 @@ func (b *Bulletin) wordParts(all blocks, language string) error {
 	}
 	var parts []part
 	for i, g := range groups {
-		section := notice.Section{Number: i + 1, Clear: g.allClear, Places: g.places(b.record.Coded)}
+		section := notice.Section{Number: i + 1, Clear: g.allClear, Places: g.toEnd(language).places(b.record.Coded)}
 		p := part{topic: section.Topic(b.topic), until: g.until, priority: call.Low, section: section}
 		for _, in := range g.in(language) {
 			words, err := in.words()
@@ -219,6 +219,14 @@ type group struct {
 	blocks
 	until    time.Time
 	allClear bool
+}
+
+// toEnd leaves out the blocks with no area whose words an order's notice lacks. No Cancel by areas would end them.
+func (g group) toEnd(language string) blocks {
+	if g.allClear || len(g.in(language)) == 0 {
+		return g.blocks
+	}
+	return g.without(func(in info) bool { return len(in.places(false)) == 0 && len(blocks{in}.in(language)) == 0 })
 }
 
 // byEnd puts the all-clears last.

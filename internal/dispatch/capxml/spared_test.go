@@ -1,12 +1,8 @@
 package capxml
 
 import (
-	"errors"
-	"slices"
 	"strings"
 	"testing"
-
-	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
 func TestAnEndSparesWhatItDoesNotNameOrSaysSo(t *testing.T) {
@@ -23,15 +19,17 @@ func TestAnEndSparesWhatItDoesNotNameOrSaysSo(t *testing.T) {
 	}.run(t)
 }
 
-func TestKnownBugABlockInALanguageThatIsLeftOutKeepsAnOrderInDoubt(t *testing.T) {
-	d := newDesk(t)
-	d.language = "en"
-	d.read(alert(0, "Alert", block("Flood", "Ash", "")+strings.Replace(nowhere("Hervir"), "<info>", "<info>"+inSpanish, 1)), cancel(10, "Ash", 0))
-	var symptom error
-	if got := d.standing(); slices.Equal(got, lines{"Flood Ash [part: Over Ash] ?"}) {
-		symptom = errors.New("the order stands beside its Cancel, and the desk is asked")
-	} else if len(got) > 0 {
-		t.Fatalf("in force are %q", got)
+func TestABlockWithNoAreaKeepsAnOrderStandingOnlyIfItsLanguageIsKept(t *testing.T) {
+	order := alert(0, "Alert", block("Flood", "Ash", "")+strings.Replace(nowhere("Hervir"), "<info>", "<info>"+inSpanish, 1))
+	// The order is read with each language in turn, and the last reading corrects the others.
+	for _, languages := range [][]string{{"en"}, {"es"}, {""}, {"", "en"}, {"en", ""}, {"en", "es"}} {
+		d := newDesk(t)
+		for _, d.language = range languages {
+			d.read(order)
+		}
+		d.read(cancel(10, "Ash", 0))
+		if got := d.standing(); (len(got) == 0) != (d.language == "en") {
+			t.Errorf("with the languages %q, in force are %q", languages, got)
+		}
 	}
-	knownbug.Shows(t, symptom)
 }
