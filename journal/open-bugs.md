@@ -30,7 +30,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| An order from a desk with a slow clock can show as expired at a node that has not heard that desk live since trusting it | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp`, `TestKnownBugASlowDesksOrderIsExpiredIfItIsTrustedAfterItWasHeardLive` | [That node has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). Only a relay's word on its age could tell them apart. [If it was heard live before](bugs/late-trust-leaves-order-expired.md), history has the answer. |
+| An order from a desk with a slow clock can show as expired at a node that has not heard that desk live | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp` | [That node has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). Only a relay's word on its age could tell them apart. What was heard before the desk was trusted [counts only within the last 20,000 messages](bugs/late-trust-leaves-order-expired.md), which has no test. |
 | A caller's note that is written by hand, or at a node of an earlier release, does not reopen a call that was closed meanwhile | `TestKnownBugACloseStandsOverANoteFromANodeOfAnEarlierRelease` | [Such a note does not say what she had seen](bugs/close-over-callers-note.md). |
 | A hand-written close stands over a caller's note, though `8177236a` keeps that call open. An exercise's preview leaves out a note from an earlier release's node | no test | [The close](bugs/close-over-callers-note.md), [the preview](bugs/ending-hides-her-note.md). From reading, [a rare retry](bugs/retry-reopens-continued-call.md) can still reopen a continued call. |
 | A crew still counts as coming if it signs off before its restored node has caught up, or turns back after `restore --other-node` | `TestKnownBugACrewThatSignsOffBeforeItsRestoredPhoneCatchesUpIsStillComing`, `TestKnownBugACrewCannotTurnBackOnceItsNodeHasAnotherKey` | [The first](bugs/full-boat-cannot-turn-back.md), [the second](bugs/other-node-orphans-crew.md). |

@@ -4,4 +4,8 @@
 
 **Cause.** [The desk's clock is noted](slow-desk-order-arrives-expired.md) only if its key is trusted when a message is filed.
 
-**Still open.** `TestKnownBugASlowDesksOrderIsExpiredIfItIsTrustedAfterItWasHeardLive`. The desk's next live message mends it. No fix was built. To note every key's clock would let strangers grow the tables without bound, and to read all history again would hold up every notice at each `trust add`. A bounded search back from the end is left to try.
+**Fix.** When the trusted keys change, the index looks for their live messages among the last 20,000. To note every key's clock would let strangers grow the tables without bound, and to read all history again would hold up every notice at each `trust add`.
+
+**Test.** `TestASlowDesksOrderIsInForceIfItIsTrustedAfterItWasHeardLive`.
+
+**Cost.** Notices wait for that reading once after each change. A live message that is further back, or behind a read that fails, is not found: the desk's next one mends that.

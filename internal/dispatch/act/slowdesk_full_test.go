@@ -38,18 +38,14 @@ func TestKnownBugADeskThatStopsBetweenTwoPartsLeavesPartOfANotice(t *testing.T) 
 	})
 }
 
-func TestKnownBugASlowDesksOrderIsExpiredIfItIsTrustedAfterItWasHeardLive(t *testing.T) {
+func TestASlowDesksOrderIsInForceIfItIsTrustedAfterItWasHeardLive(t *testing.T) {
 	desk, shelter := newClocked(t, 1, -5*time.Hour), newClocked(t, 9, 0)
 	shelter.index.SetTrust(call.Trust{})
 	shelter.Arrive(desk.send(act.Order{Topic: "mill", Text: "Leave", ForS: 4 * 3600}), noon, true)
 	shelter.Arrive(desk.word(), noon, false)
 	inForce(t, shelter.index, noon)
 	shelter.index.SetTrust(county)
-	var symptom error
-	if len(inForce(t, shelter.index, noon)) == 0 {
-		symptom = errors.New("it has expired, though a fresh index has it in force")
-	}
+	shelter.wantLeft(4 * time.Hour)
 	shelter.restart()
 	shelter.wantLeft(4 * time.Hour)
-	knownbug.Shows(t, symptom)
 }

@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -14,6 +15,9 @@ import (
 
 // mostUnverified bounds the messages of keys that are not trusted which a new board is given.
 const mostUnverified = MostStatuses
+
+// mostForClocks bounds the messages that are read again when the trusted keys change.
+const mostForClocks = pagesPerRead * floodlight.MaxPage
 
 // noticeTables keeps where history has notices, whoever sent them, and feeds a board from there.
 type noticeTables struct {
@@ -79,6 +83,11 @@ func (n *noticeTables) update(status floodlight.Status, trust call.Trust) error 
 	if n.fit(status, "") || !maps.Equal(trust, n.trust) {
 		n.board, n.trust = nil, trust
 	}
+	if n.board == nil {
+		if err := n.findClocks(); err != nil {
+			return err
+		}
+	}
 	if err := n.advance(n); err != nil || n.board != nil && slices.Equal(n.setbacks, n.progress.Clock.Setbacks) {
 		return err
 	}
@@ -104,6 +113,33 @@ func fileClock(tx *tables.Tx, e floodlight.Entry) {
 	if had := tx.Get(clockTable, key); had == nil || decodeDated(had).At < e.At {
 		tx.Put(clockTable, key, append(le.AppendUint32(newDated(e).encode(), uint32(secondOf(e.Sent))), e.Origin...))
 	}
+}
+
+// findClocks looks a bounded way back for the live messages that were filed before their keys were trusted.
+func (n *noticeTables) findClocks() (err error) {
+	p, keys := &n.progress, fmt.Sprintf("%x", n.trust)
+	if keys != p.Trust && len(n.trust) > 0 && !n.cramped { // cramped tables have begun again
+		err = n.guard(func() error {
+			return n.set.Update(func(tx *tables.Tx) error {
+				for from, left := p.To, mostForClocks; from > p.From && left > 0; left -= n.pageLength() {
+					page, unread := n.source.Newest(from, n.pageLength())
+					for _, e := range page.Entries {
+						if !e.Twin && notice.Live(e) && n.trust.Name(e.Origin) != "" {
+							fileClock(tx, e)
+						}
+					}
+					if from = page.Next; unread != nil || len(page.Entries) < n.pageLength() {
+						break // a bad sector must not keep every notice back
+					}
+				}
+				return nil
+			})
+		})
+	}
+	if err == nil {
+		p.Trust = keys
+	}
+	return err
 }
 
 func (n *noticeTables) fill(tx *tables.Tx, board *notice.Board) error {
