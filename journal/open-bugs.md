@@ -103,7 +103,6 @@ The testers were models, and so were the authors.
 | [A surrounded phone](bugs/surrounded-among-few.md) waits for the next message, if the honest ones that it meets late run an earlier release, have restarted, or got the last message late themselves | `TestKnownBugSurroundedPhoneDoesNotCallOneThatGotAMessageLate` | Their marks are often of messages that the node has and cannot find by a mark. |
 | A neighbour can make a node say that it has caught up, or take most of a slow radio by false need. Beacons can be forged or flooded, and hide up to 7% of single messages. A new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries | no test | [Notes](design/strangers.md). |
 | A shelter that has nearly reached its `--max-bytes` refuses a crowd behind one router up to 160 KB early | `TestKnownBugACrowdBehindOneRouterIsRefusedWhileThereIsRoom` | [Notes](bugs/router-refused-early.md). |
-| A token that is typed slowly into its file is lost | `TestKnownBugATokenThatIsTypedSlowlyIntoItsFileIsLost` | [Notes](bugs/slow-token-is-lost.md). |
 | Past 1,024 connections to the API, new readers are turned away. Sends get in | `TestKnownBugReadersBeyondTheCapAreClosed` | [Some cap is needed](bugs/crowd-starves-readers.md). |
 | With 200,000 calls, hundreds of moving crews that sort by distance can time each other out. A read that hangs while messages are indexed holds up the API's full lists, and can hold up the desk's screen | `TestKnownBugEachStepOfACrewThatSortsByDistanceTakesAPassOverAllCalls`, `TestKnownBugAReadThatHangsDuringIntakeHoldsUpFullLists` | [Each new list passes over all calls](bugs/crews-blank-the-desk.md). [The read](bugs/hung-reader-holds-up-others.md). |
 

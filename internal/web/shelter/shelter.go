@@ -48,19 +48,20 @@ type Config struct {
 type Shelter struct {
 	Config
 
-	tokens atomic.Pointer[tokenSet]
-	misses map[api.Role]int // of its file, since that was last read
-	own    ownCertificates
-	county atomic.Pointer[tls.Certificate]
-	spoilt atomic.Bool // the county's files no longer hold one
-	found  string      // in the county's files, when the log was last told of them
-	told   time.Time
+	tokens  atomic.Pointer[tokenSet]
+	misses  map[api.Role]int      // of its file, since that was last read
+	emptied map[api.Role]*os.File // see holdEmptied
+	own     ownCertificates
+	county  atomic.Pointer[tls.Certificate]
+	spoilt  atomic.Bool // the county's files no longer hold one
+	found   string      // in the county's files, when the log was last told of them
+	told    time.Time
 }
 
 // Open reads the tokens, and makes those that are missing or damaged. It cannot fail, since no trouble with
 // a file may keep residents from calling: a secret that cannot be saved lasts until the node stops.
 func Open(cfg Config) *Shelter {
-	s := &Shelter{Config: cfg, misses: map[api.Role]int{}, own: ownCertificates{byHost: map[string]*tls.Certificate{}}}
+	s := &Shelter{Config: cfg, misses: map[api.Role]int{}, emptied: map[api.Role]*os.File{}, own: ownCertificates{byHost: map[string]*tls.Certificate{}}}
 	tokens := api.Tokens{}
 	for _, role := range []api.Role{api.Crew, api.Desk, api.Metrics} {
 		tokens[role] = keep(s, tokenFile(role), rand.Text, parseToken)

@@ -1,6 +1,7 @@
 package shelter
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -94,10 +96,16 @@ func (s *Shelter) readTokens() {
 		text, err := readText(filepath.Join(folder, tokenFile(role)))
 		misses, seen := s.misses[role]
 		if token, bad := parseToken(text); err == nil && bad == nil {
-			tokens[role], s.misses[role] = token, 0
+			if token != tokens[role] {
+				s.dropEmptied(role)
+			}
+			tokens[role], s.misses[role] = cmp.Or(s.takeTyped(role), token), 0
 		} else if seen && (exists(folder) || exists(filepath.Join(s.Dir, "lock"))) && (!unread(err) || errors.Is(err, fs.ErrPermission)) {
 			if s.misses[role]++; misses > 0 {
 				delete(s.misses, role)
+				if s.dropEmptied(role); err == nil && strings.TrimSpace(text) == "" {
+					s.holdEmptied(role)
+				}
 				tokens[role] = keep(s, tokenFile(role), rand.Text, parseToken)
 			}
 		} else if seen && !errors.Is(err, fs.ErrNotExist) {
