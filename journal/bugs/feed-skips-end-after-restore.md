@@ -4,4 +4,4 @@
 
 **Cause and fix.** A cursor from between pages skips by where history ended at its start, but was marked only up to its own place. The greater is now marked.
 
-**Test.** `TestACursorFromBetweenPagesNoticesARestoreToAfterIt`. **Cost.** Such a cursor from an earlier release restarts once.
+**Test.** `TestACursorFromBetweenPagesNoticesARestoreToAfterIt`. **Cost.** None, since [a later fix](upgrade-restarts-first-reading.md).

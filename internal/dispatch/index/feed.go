@@ -83,6 +83,9 @@ func (v *View) Feed(follower Follower) Feed {
 // begin fills in what the cursor leaves unsaid.
 func (f *feeding) begin() {
 	at := &f.At
+	if at.From < at.began && at.From <= f.End() && at.mark == f.markAt(at.From) {
+		at.began = 0 // which an earlier release did not mark, so nothing is skipped for it
+	}
 	if f.Restarted = !f.Fits(*at); f.Restarted {
 		*at = Cursor{}
 	}

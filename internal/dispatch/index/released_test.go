@@ -16,3 +16,14 @@ func TestAReleasedCursorOutlastsANewIndex(t *testing.T) {
 		t.Errorf("it gives %v, and %+v", got.ids, got.Feed)
 	}
 }
+
+func TestAReleasedCursorFromBetweenPagesGoesOnAndSkipsNoEnd(t *testing.T) {
+	first, second, open := sos(1, 1, "Roof"), sos(2, 2, "Barn"), Filter{States: []call.State{call.StateOpen}}
+	released := newRig(t, first).feed("start", open, 9).Next // marked as far as its own place
+	released.began = 4
+	tree := sos(5, 6, "Tree")
+	got := newRig(t, first, second, say(1, 5, call.Cancel, first), tree).feed(released.String(), open, 9)
+	if got.Restarted || !slices.Contains(got.Left, first.ID) || !slices.Contains(got.ids, second.ID) || !slices.Contains(got.ids, tree.ID) {
+		t.Errorf("it gives %v, and %+v", got.ids, got.Feed)
+	}
+}

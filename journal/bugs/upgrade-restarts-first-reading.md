@@ -1,0 +1,11 @@
+# An upgrade restarted a feed that was in the middle of its first reading
+
+**Found by** the outside check's act `upgrade`, in its first run in `.ci/run`, on a busy machine. A follower had one page from `8177236a` when the node was upgraded, and was told `restarted` and `missed`.
+
+**Cause.** [A fix](feed-skips-end-after-restore.md) had changed what such a cursor's mark covers. That was known, and had been put down as an upgrade step.
+
+**Fix.** A cursor that is marked only as far as its own place goes on from there, and skips nothing. The upgrade step is gone.
+
+**Test.** `TestAReleasedCursorFromBetweenPagesGoesOnAndSkipsNoEnd`, which failed without the fix.
+
+**Cost.** That one reading also names, in `left`, ended calls that its follower never had.
