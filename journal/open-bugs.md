@@ -56,6 +56,7 @@ The testers were models, and so were the authors.
 | [A full hub with one link](bugs/full-hub-with-one-link.md) passes on only what its disk holds | `TestKnownBugFullHubWithOneLinkPassesOnOnlyWhatItHolds` | A pipe that outlasts its link. Not attempted. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and so did a second: in 9 worlds of 71, against 4. |
 | A node that has forgotten a span of time misses notices from a clock that was set back into it, and any message if that sender has lately heard nobody else. It may not fetch again those that it loses there | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn`, `TestKnownBugForgetfulNodeDoesNotFetchAgainWhatItLostBeforeALaterMessage` | [Such a sender](bugs/clock-set-back-unheard.md) cannot tell that its clock was right before. [The loss](bugs/recalled-then-lost.md). |
+| If a node and most that it has heard had fast clocks, its messages are still dated ahead after its clock is put right, and a late call understates its wait. `8177236a` dated them rightly | `TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes` | [It has the very folder of a clock that was set back](bugs/fast-clocks-stay-fast.md). |
 | [No link](bugs/no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 | With IPv6 off and strict `rp_filter`, or off Linux, no link [on a second segment with the same subnet](bugs/no-link-same-subnet-twice.md) | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 

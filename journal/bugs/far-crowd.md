@@ -31,6 +31,7 @@ Its ceiling is also under what twelve channels carry, so by that sum a mesh with
 | 1 and 2 | 1 of 12 |
 | all three | none of 15 |
 | as landed, on new seeds | none of 20 |
+| as landed, on seeds 7131 to 7133, by the outside referee | none of 3 |
 
 **Tests.** `TestStatusFromQuietAirDoesNotChokeAFarCrowd` and `TestStatusGrowsSlowlyOnWordOfAFarCrowd`.
 
