@@ -26,6 +26,18 @@ type packing struct {
 	packed    pack.State
 	packsSaid bool // by the head on the disk
 	purgeFrom int  // the round
+
+	unloaded map[string]error // the packs that the start could not read, and why
+}
+
+// lostPacks counts those that still show no member. As with any file, a read must fail for a while to be damage.
+func (s *Store) lostPacks() (lost int) {
+	for name, cause := range s.unloaded {
+		if !s.packs.Knows(name) && (errors.Is(cause, ErrDamaged) || s.round >= deadRounds) {
+			lost++
+		}
+	}
+	return lost
 }
 
 func (s *Store) inBlocks(bytes int64) int64 { return (bytes + s.block - 1) / s.block * s.block }
@@ -45,6 +57,7 @@ func (s *Store) list() (sizes map[string]int64, packed bool, err error) {
 		return nil, false, err
 	}
 	retries := patience(startPatience)
+	s.unloaded = map[string]error{}
 	for _, name := range slices.Sorted(maps.Keys(sizes)) {
 		if whole, draft := strings.CutSuffix(name, vfs.DraftSuffix); draft && pack.IsName(whole) {
 			s.litter = append(s.litter, litter{name: name, bytes: sizes[name]})
@@ -53,6 +66,7 @@ func (s *Store) list() (sizes map[string]int64, packed bool, err error) {
 			began := time.Now()
 			err := s.packs.Load(name, sizes)
 			if again = err != nil && !errors.Is(err, ErrDamaged) && retries.allows(began); err != nil && !again {
+				s.unloaded[name] = err
 				s.logger.Error("a file of the node's own messages cannot be read, and will be tried at the next start", "file", name, "cause", err)
 			}
 		}

@@ -60,7 +60,7 @@ type Stats struct {
 
 // Stats describes the store.
 func (s *Store) Stats() Stats {
-	stats := Stats{Messages: s.held(), GivenUp: s.givenUp(), Bytes: s.fileBytes(), Damaged: s.ledger.Count(ledger.Holes)}
+	stats := Stats{Messages: s.held(), GivenUp: s.givenUp(), Bytes: s.fileBytes(), Damaged: s.ledger.Count(ledger.Holes) + s.lostPacks()}
 	for kind := range stats.Since {
 		stats.Since[kind] = s.since(message.Kind(kind))
 	}
