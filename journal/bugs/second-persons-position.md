@@ -5,3 +5,5 @@
 **Cause.** Only the phone's own calls were owed it. **Fix.** So is a call of "Someone else here", and an alert says if it cannot be sent.
 
 **Test.** `TestAPositionFollowsASecondPersonsCall`. **Cost.** None.
+
+That fix caused `late-position-for-second-person.md`.

@@ -129,5 +129,11 @@ func acknowledgeNewCalls(desk *browsertest.Tab) {
 
 // keyOnAlert presses a key once the alerts have stood still for long enough to be read.
 func keyOnAlert(desk *browsertest.Tab, key string) {
-	desk.Until(fmt.Sprintf(`!document.querySelector("#alerts [data-settling]") && (dispatchEvent(new KeyboardEvent("keydown", {key: %q})), true)`, key))
+	for early := true; early; early = browsertest.Eval[bool](desk, "early") {
+		gone(desk, "#alerts [data-settling]")
+		browsertest.Eval[any](desk, `addEventListener("keydown", (event) => {
+			window.early = Boolean(document.querySelector("#alerts [data-settling]"));
+			if (early) event.stopImmediatePropagation() }, {capture: true, once: true})`)
+		desk.Keys(key)
+	}
 }

@@ -153,6 +153,7 @@ export const en = {
   locatingInCall: "Looking for your position… It will be sent when it is found.",
   fixFailed: "Your position could not be found, so it was not sent. Write where you are, and tap Send update.",
   fixUnsent: "A position was found, but not sent: the one that you gave may be better. To use it, tap it in My SOS, and then Send update.",
+  fixNotTheirs: "A position was found, but not sent for the other person: you may have moved since. If you know where they are, tap Add news on their call.",
   fixAfterHelp: "A position was found, but not sent: someone says that your call is resolved. If you still need help, tap Send update.",
   stillThere: "It is still right",
   /** @type {OfText} */

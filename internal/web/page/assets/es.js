@@ -131,6 +131,7 @@ export const es = {
   locatingInCall: "Buscando su ubicación… Se enviará cuando se encuentre.",
   fixFailed: "No se encontró su ubicación, así que no se envió. Escriba dónde está, y toque Enviar novedad.",
   fixUnsent: "Se encontró una ubicación, pero no se envió: la que usted dio puede ser mejor. Para usarla, tóquela en Mi SOS, y luego Enviar novedad.",
+  fixNotTheirs: "Se encontró una ubicación, pero no se envió para la otra persona: puede que usted haya cambiado de lugar. Si sabe dónde está, toque Añadir novedad en su llamada.",
   fixAfterHelp: "Se encontró una posición, pero no se envió: alguien dice que su llamada está resuelta. Si aún necesita ayuda, toque Enviar novedad.",
   stillThere: "Sigue siendo correcta",
   distancesFrom: (time) => `Las distancias son desde su ubicación anterior (${time}).`,

@@ -113,13 +113,18 @@ export class SOS {
    * @param {Outcome} outcome
    */
   #endSearch(outcome) {
-    const { caller } = this.#page;
+    const { caller, alerts } = this.#page;
+    const waits = this.calling && !this.#helped.some((call) => isHers(call) && call.exercise === this.#practice);
+    const mayHaveLeft = this.#lateFix && !waits; // with the phone, and without the others
     this.#lateFix = false;
     if (this.#owed.get() && this.calling) {
-      if (outcome === "taken" && !this.#helped.some((call) => isHers(call) && call.exercise === this.#practice)) caller.sendFix(this.#practice);
+      if (outcome === "taken" && waits) caller.sendFix(this.#practice);
       else this.#tellUnplaced(outcome);
     }
-    for (const id of this.#owedOthers.get()) this.#placeOther(id, outcome);
+    for (const id of this.#owedOthers.get()) {
+      if (mayHaveLeft) alerts.tell(say.fixNotTheirs, false);
+      else this.#placeOther(id, outcome);
+    }
     this.#owedOthers.set([]);
     this.#owed.set(false);
     this.#soughtOver.set("");
@@ -146,8 +151,10 @@ export class SOS {
   }
 
   /** @param {Board} board */
-  update({ my_calls, reading }) {
+  update({ my_calls, shown, reading }) {
     if (reading) return;
+    const ended = (/** @type {string} */ owed) => shown.some(({ id, state }) => id === owed && state !== "open");
+    if (this.#owedOthers.get().some(ended)) this.#owedOthers.set(this.#owedOthers.get().filter((id) => !ended(id)));
     this.#helped = my_calls.filter((call) => call.mine && (call.said_resolved > 0 || call.replies.some(({ act, lapsed }) => act === "resolved" && lapsed)));
     if (this.#lateFix) this.#endSearch("taken");
   }

@@ -10,8 +10,8 @@ import { find } from "../dom.js";
 /** @type {Record<string, string>} the buttons that are not this screen's own */
 const others = { K: "#alerts .ok", S: "#alerts li:first-child .see", ESCAPE: "#back" };
 
-/** @type {(list: List, chosen: Chosen) => void} */
-export function listenToKeys(list, chosen) {
+/** @type {(list: List, chosen: Chosen, missed: () => void) => void} */
+export function listenToKeys(list, chosen, missed) {
   addEventListener("keydown", (event) => {
     const { key, target, ctrlKey, metaKey, altKey } = event;
     const inDialog = document.body.matches(".sheet-open");
@@ -20,8 +20,9 @@ export function listenToKeys(list, chosen) {
     const pressed = selector ? document.querySelector(selector) : null;
     const forTheCall = pressed ? pressed.matches("#acts *") : !inDialog && /^[a-z]$/i.test(key);
     if (forTheCall && chosen.reading) chosen.pressOnceRead(selector);
-    else if (pressed?.matches("#alerts [data-settling]")) return; // it was meant for the alert that was there before
-    else if (pressed instanceof HTMLElement) pressed.click();
+    else if (pressed?.matches("#alerts [data-settling]")) { // it was meant for the alert that was there before
+      if (pressed.matches(".see") && !event.repeat) missed();
+    } else if (pressed instanceof HTMLElement) pressed.click();
     else if (inDialog) return;
     else if (key === "/") find("#find", HTMLInputElement).select();
     else if (key === "ArrowUp" || key === "ArrowDown") list.step(key === "ArrowUp" ? -1 : 1);

@@ -90,8 +90,9 @@ export class List {
   /**
    * @param {(id: string) => void} choose
    * @param {() => void} refresh
+   * @param {() => void} missed follows a click on a row that has only just moved
    */
-  constructor(choose, refresh) {
+  constructor(choose, refresh, missed) {
     this.#choose = choose;
     /** @param {number} skip */
     const turnTo = (skip) => {
@@ -116,7 +117,8 @@ export class List {
     this.#element.addEventListener("mouseleave", () => (this.#aimingUntil = 0));
     this.#element.addEventListener("click", ({ target }) => {
       const row = target instanceof Element ? target.closest("tr") : null;
-      if (row?.dataset.key && !row.matches("[data-settling]")) choose(row.dataset.key);
+      if (row?.matches("[data-settling]")) missed();
+      else if (row?.dataset.key) choose(row.dataset.key);
     });
   }
 

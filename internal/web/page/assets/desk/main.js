@@ -50,7 +50,7 @@ const outbox = new Outbox("desk-outbox", {
   },
 });
 const parts = { alerts, dialogs, notices, outbox, choose, redraw, refresh };
-const [list, chosen, rosters, orders] = [new List(choose, refresh), new Chosen(parts), new Rosters(parts), new Orders(parts)];
+const [list, chosen, rosters, orders] = [new List(choose, refresh, missed), new Chosen(parts), new Rosters(parts), new Orders(parts)];
 const map = new CountyMap(find("#map", HTMLElement), tapped);
 const panels = new Tabs(find("#panels", HTMLElement),
   [["list", "Calls"], ["call", "This call", "7"], ["map", "Map"], ["crews", "Crews", "8"], ["stations", "Stations", "9"], ["orders", "Orders", "0"]], (name) => {
@@ -75,6 +75,13 @@ function choose(id) {
   panels.pick("call");
   find("#chosen", HTMLElement).scrollTop = 0;
   void refresh();
+}
+
+/** A try to choose a call was ignored. The next key must not be about the call before. */
+function missed() {
+  if (dialogs.sheet.isOpen) return;
+  saveDraft("chosen", (chosen.id = ""));
+  redraw();
 }
 
 /** @param {Tap} tap on calls that share a place goes to each in turn */
@@ -198,7 +205,7 @@ find("#new-order", HTMLElement).addEventListener("click", () => {
 find("#report", HTMLElement).addEventListener("click", openReport);
 find("#enlarge", HTMLElement).addEventListener("click", () => setText(find("#enlarge", HTMLElement), document.body.classList.toggle("large-map") ? "Back to the list" : "Large map"));
 setText(find("#map-key", HTMLElement), say.map.key);
-listenToKeys(list, chosen);
+listenToKeys(list, chosen, missed);
 wide.addEventListener("change", () => wide.matches && ["list", "map"].includes(panels.current) && panels.pick("call"));
 chosen.id = draft("chosen");
 panels.pick(wide.matches ? "call" : "list");
