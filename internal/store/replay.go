@@ -267,13 +267,21 @@ func (s *Store) settleDoubts() {
 			s.guardGaps(0, doubt.LostTo)
 			unhanded, known := s.firstUnhanded()
 			lostTrack = lostTrack || !known || max(doubt.Unknown, s.head.First) < unhanded ||
-				doubt.Unknown == 0 && s.state.Mark.Receipt != [16]byte{}
+				doubt.Unknown == 0 && s.state.Mark.Receipt != [16]byte{} || s.lostListed()
 		}
 	}
 	if lostTrack {
 		s.logger.Warn("the store has lost track of what was handed over, so the application will be asked what it has")
 		s.shutInbox()
 	}
+}
+
+// lostListed reports whether a replay has lost a message that the application's list has only by its number.
+// Nothing would know it when it came again.
+func (s *Store) lostListed() (some bool) {
+	return s.apart(func() {
+		some = slices.ContainsFunc(s.writtenOff, func(number uint64) bool { return s.ledger.Has(ledger.ListedNumbers, s.onList(number)) })
+	}) != nil || some
 }
 
 // beginCorrections mends the ledger's sums after a replay, and reports whether merges must wait for that.
@@ -283,6 +291,9 @@ func (s *Store) beginCorrections() bool {
 	}
 	if s.closeDue = s.closeDue || s.open().LogBytes > 0; s.closeDue && s.group == nil && s.failures == 0 {
 		s.closeSegment()
+	}
+	if s.closeDue { // the open segment may undo what a lost run had, and only closed ones are gone through
+		return true
 	}
 	runs, layers := slices.Clone(s.runs), layersOf(s.runs)
 	for _, r := range runs {

@@ -269,6 +269,9 @@ func (s *Store) admit(bytes int64, class retention.Class) error {
 		return nil
 	}
 	if shortage, short := errors.AsType[Shortage](err); short {
+		if class == retention.OwnSOS && s.couldFit(bytes, class) {
+			s.stopSparing()
+		}
 		switch waits := class >= retention.OwnStatus && s.couldFit(bytes, class) && s.await(shortage.fitsAt); {
 		case waits:
 			return err

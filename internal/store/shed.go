@@ -146,7 +146,9 @@ func (s *Store) shed() {
 		files, parts := s.describe()
 		victim := s.victim(files, parts)
 		if victim < 0 {
-			if s.stopMending() {
+			if s.shedWaits = s.aboutToMend(); s.shedWaits {
+				return
+			} else if s.stopMending() {
 				continue
 			}
 			if p := s.earlyCopy(); p != nil && s.starved {
@@ -180,6 +182,12 @@ func (s *Store) shed() {
 
 func (s *Store) needsOpenRoom() bool {
 	return s.awaited != 0 || !s.cornered() && (s.pinched || s.refused && s.couldFit(format.MaxRecordBytes, retention.OthersStatus))
+}
+
+// aboutToMend reports whether a log that waits for room is getting it, or its copy is being written.
+func (s *Store) aboutToMend() bool {
+	freeing := s.litterBytes() > 0 && !s.failing[sweeping]
+	return slices.ContainsFunc(s.unmended(), func(g *stock) bool { return freeing || g.auditing && g.unrenewed.Bytes > 0 })
 }
 
 // stopMending lets a log go that has waited for room, since nothing else can make that. It reports whether there was one.

@@ -49,6 +49,14 @@ func (s *Store) limitOnDisk(files, free int64, own retention.Limit) retention.Li
 // spares reports whether a file stays because deleting it would free nothing.
 func (s *Store) spares(p *part) bool { return s.sparing && p.shared }
 
+// stopSparing is for an SOS that the given limit keeps out. Any deletion helps with that, whatever it frees on the disk.
+func (s *Store) stopSparing() {
+	if s.sparing {
+		s.sparing = false
+		s.reshaped()
+	}
+}
+
 func (s *Store) sealedFiles() (names []format.Name) {
 	for _, g := range s.segments {
 		for _, p := range g.parts {

@@ -105,15 +105,29 @@ It does not cover `floodlight backup` and `restore`, which need a real folder an
 
 ## The last run
 
-Of 11,586 fresh lives, 5 failed. That build was a little before 3451b2f8, at which the same seeds lead other lives, and pass. That proves nothing.
+Of 11,586 fresh lives, 5 failed. Later changes give those seeds other lives, so they were traced in the code of just before 4a331e1f, where all five fail. Four are mended. Each of the five has a test that needs no seed.
 
-| seed | what went wrong | what is known |
+| seed | what went wrong | cause |
 | --- | --- | --- |
-| 50010774 | An SOS was refused, with a limit of 96,183 bytes, just after the disk got room. | Not traced. |
-| 50027182 | History showed a message at its old place, after it had come again. | Its file was away when its keys were made. By reading, the old place is hidden only until the key is forgotten. |
-| 50028969 | An order was lost, though its log had it. | Its own file had a dead sector, and the disk then filled. It is probably what is left of [that bug](../bugs/dead-copy-on-a-full-disk.md). |
-| 50028984 | `given_up` was 733, where at most 730 was right. | A damaged log, and no inodes. Not traced. |
-| 50101199 | The set summed to 699 keys, and listed 700. | In a life with none of the new faults. Not traced. |
+| 50028969 | An order was lost, though its log had it. | [The log went before the room to mend it came](../bugs/log-goes-before-its-room-comes.md). |
+| 50028984 | `given_up` was 733, where at most 730 was right. | [Three messages came again as new](../bugs/listed-then-lost-repeats.md). With room they would have been **handed over twice**. |
+| 50010774 | An SOS was refused just after the disk got room. | [Files were spared for a snapshot](../bugs/snapshot-keeps-sos-out-at-limit.md). |
+| 50101199 | The set summed to 699 keys, and listed 700. | [The corrections missed the open segment](../bugs/sums-wrong-after-replay-in-sync.md). |
+| 50027182 | History showed a message at its old place, after it had come again. | **Open.** [A reply's file outlives its id](../bugs/reply-back-at-old-place.md). |
+
+No run of that size has been made since these fixes.
+
+## A review of the latest excuses
+
+Another model than their author read them against the documents. The verdicts are from reading.
+
+| excuse | verdict |
+| --- | --- |
+| A running copy may lack own messages, in a life that has had no inodes | **More than the documents allowed.** The guide to backups said that such a copy has all of them. It is now listed as [an open bug](../open-bugs.md), and the guide says so. The excuse is also wider than its cause: it lasts for the rest of the life, and not only while inodes are short. |
+| A send is tried again after a hung read | **Fair.** It has the conditions of `Node.patiently`, and the next try is judged in full. It lacks the node's bound of 25 s, and the model does not time a send. |
+| The folder may take 80 blocks over its limit | **More than the documents allow.** They give 32 blocks of part-filled ones, and 16 small own files before a pack. The code keeps up to 24 of those. About ten fixed and open files bring that to 66, and nothing explains the rest. Its limits are at most 1 MB, or about 250 blocks, so the check finds only gross growth. It is a new check, and eased none. |
+| An SOS may be refused with no inodes, under a snapshot or with fewer than four beyond the files that must stay | This one was not declared. With no inode to free a refusal is forced, but the four are a guess, and no user's document names it. |
+| A twin may be handed over again, if a resume listed it and its first key is forgotten | Declared only in its commit. It is the listed bug of [a forgotten twin](../bugs/forgotten-twin.md). |
 
 ## The checks that were eased
 
