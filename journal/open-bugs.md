@@ -25,6 +25,7 @@ The testers were models, and so were the authors.
 | An upgraded folder that loses its files `keys.*` shuts its inbox | `TestKnownBugAnUpgradedFolderThatLosesItsKeysShutsItsInbox` | [Notes](design/eased-tests.md#left-to-try). |
 | A reply whose file was away during a start, and that came again, shows at its old place once a full node has forgotten its id | `TestKnownBugAReplyIsBackAtItsOldPlaceOnceItsIDIsForgotten` | [Notes](bugs/reply-back-at-old-place.md). |
 | While a disk has no inodes, `cp` of a running node can miss its own messages | no test; the store's model excuses it | [Packed files go at once](bugs/no-inodes-refuse-sos.md), since an SOS needs their inodes. |
+| After a mix of disk faults, the sums that a node compares with its neighbours can have one key too many | no test; seed 62000370 of `TestLivesOnADiskOfBlocksKeepEveryPromise` at `92e5a21d` | [Not traced](design/store-model.md#the-last-run), and nor is its effect on a catch-up. |
 | A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
 | A folder that is moved with `cp` keeps the old disk's limit | `TestKnownBugACopiedFolderKeepsTheLimitOfAnotherDisk` | [Notes](bugs/restored-folder-takes-whole-disk.md). |
 

@@ -115,7 +115,7 @@ Of 11,586 fresh lives, 5 failed. Later changes give those seeds other lives, so 
 | 50101199 | The set summed to 699 keys, and listed 700. | [The corrections missed the open segment](../bugs/sums-wrong-after-replay-in-sync.md). |
 | 50027182 | History showed a message at its old place, after it had come again. | **Open.** [A reply's file outlives its id](../bugs/reply-back-at-old-place.md). |
 
-No run of that size has been made since these fixes.
+About 1,760 fresh lives have been run since, at 92e5a21d, and one failed. In 62000370, on a disk of blocks, the set summed to 953 keys and listed 952. It fails alike without these fixes, has no damaged file, and is **not traced**.
 
 ## A review of the latest excuses
 
