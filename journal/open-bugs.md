@@ -22,6 +22,7 @@ The testers were models, and so were the authors.
 | An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | `TestKnownBugSaveWaitsForTwoSlowSyncs`, `TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart`, `TestKnownBugAnSOSWaitsBehindTheHandshakesOfACrowdPastTheCap` | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
 | `given_up` can be wrong, with no sign of doubt, after a resume at a node that has forgotten ids, or after damage to both a log and its keys | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`, `TestKnownBugListedIDsThatTheNodeNeverHadLowerGivenUp` | [The exact count cannot be known](design/store-mending.md#guesses-were-taken-for-facts) after a resume, but bounds can. Keep each segment's counts in `head`. |
 | On a disk with no room left, a node that has spent its reserve can refuse an SOS though it holds others' messages | `TestKnownBugLogWhoseKeysHaveNoRoomKeepsAnSOSOut` | [Notes](bugs/unsealed-log-keeps-sos-out.md). |
+| A deleted pack is not counted as damaged or given up. With no inodes left, a copy of a running node can miss own messages that are being packed | no test | [The first](bugs/lost-pack-is-not-counted.md). The store's model excuses the second. |
 | An upgraded folder that loses its files `keys.*` shuts its inbox | `TestKnownBugAnUpgradedFolderThatLosesItsKeysShutsItsInbox` | [Notes](design/eased-tests.md#left-to-try). |
 | A reply whose file was away during a start, and that came again, shows at its old place once a full node has forgotten its id | `TestKnownBugAReplyIsBackAtItsOldPlaceOnceItsIDIsForgotten` | [Notes](bugs/reply-back-at-old-place.md). |
 | While a disk has no inodes, `cp` of a running node can miss its own messages | no test; the store's model excuses it | [Packed files go at once](bugs/no-inodes-refuse-sos.md), since an SOS needs their inodes. |
@@ -115,6 +116,7 @@ The testers were models, and so were the authors.
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
 | A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | [Chromium allows no service worker there, and caches nothing](bugs/crew-reload-under-own-certificate.md). |
+| A latitude in minutes beside a decimal longitude is asked about, with a wrong place first. If a caller walks off with her own call open, a late position also goes to a second person's call | no test | [The first](bugs/mixed-degrees-are-asked-about.md), [the second](bugs/second-persons-position.md). Both are from reading. |
 | After a reboot, [the app](design/android-courier.md) sends an unsaved SOS, but gets no position until it is opened | `TestKnownBugTheServiceMayNotLocateAfterAReboot` | Android allows that only to an app that may locate its owner at all times. |
 | The API, the report and the exports say that a caller has moved, if she wrote news and then called again. Her new call has no pin | `TestKnownBugTheAPISaysThatACallerWhoCalledAgainHasMoved` | [Notes](bugs/calling-again-says-moved.md). Let a first message mark its position as doubtful. |
 

@@ -7,3 +7,5 @@
 **Test.** `TestAnIgnoredClickOrKeyLeavesNoOtherCallChosen`. **Cost.** After an S that is pressed twice by accident, the call must be chosen from the list.
 
 The guard had also loosened two tests. `keyOnAlert` presses a real key again, and `TestOneKAcknowledgesAllNewCallsThatHaveBeenOnShow` checks what the flood test's repeated OK does not.
+
+At first such a row still took the pointer, unlike every other control that has just moved, and `closed_duplicate_cannot_reopen` could not tell that its click was ignored. The table now takes that click.

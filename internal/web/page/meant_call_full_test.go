@@ -12,7 +12,7 @@ import (
 
 func TestAnIgnoredClickOrKeyLeavesNoOtherCallChosen(t *testing.T) {
 	for within, action := range map[string]string{
-		"#rows tr": `document.querySelector("#rows td").click()`,
+		"#rows tr": `(({x, y}) => document.elementFromPoint(x + 4, y + 4).click())(document.querySelector("#rows td").getBoundingClientRect())`,
 		"#alerts":  `dispatchEvent(new KeyboardEvent("keydown", {key: "s"}))`,
 	} {
 		t.Run(within, func(t *testing.T) {

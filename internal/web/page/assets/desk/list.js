@@ -113,12 +113,14 @@ export class List {
     });
     find("#previous", HTMLElement).addEventListener("click", () => turnTo(this.#skip - pageSize));
     find("#next", HTMLElement).addEventListener("click", () => turnTo(this.#skip + pageSize));
-    for (const type of ["pointermove", "pointerdown"]) this.#element.addEventListener(type, () => (this.#aimingUntil = performance.now() + aimMs));
-    this.#element.addEventListener("mouseleave", () => (this.#aimingUntil = 0));
-    this.#element.addEventListener("click", ({ target }) => {
+    // A row that has just moved takes no pointer, which then meets the table.
+    const table = find("table:has(#rows)", HTMLElement);
+    for (const type of ["pointermove", "pointerdown"]) table.addEventListener(type, () => (this.#aimingUntil = performance.now() + aimMs), { capture: true });
+    table.addEventListener("mouseleave", () => (this.#aimingUntil = 0));
+    table.addEventListener("click", ({ target }) => {
       const row = target instanceof Element ? target.closest("tr") : null;
-      if (row?.matches("[data-settling]")) missed();
-      else if (row?.dataset.key) choose(row.dataset.key);
+      if (!row || row.matches("[data-settling]")) missed();
+      else if (row.dataset.key) choose(row.dataset.key);
     });
   }
 
