@@ -114,7 +114,7 @@ export class List {
     find("#previous", HTMLElement).addEventListener("click", () => turnTo(this.#skip - pageSize));
     find("#next", HTMLElement).addEventListener("click", () => turnTo(this.#skip + pageSize));
     // A row that has just moved takes no pointer, which then meets the table.
-    const table = find("table:has(#rows)", HTMLElement);
+    const table = find("#rows-table", HTMLElement);
     for (const type of ["pointermove", "pointerdown"]) table.addEventListener(type, () => (this.#aimingUntil = performance.now() + aimMs), { capture: true });
     table.addEventListener("mouseleave", () => (this.#aimingUntil = 0));
     table.addEventListener("click", ({ target }) => {
