@@ -6,6 +6,6 @@
 
 **Wrong guess.** That the new rule for lasting floods had reordered them.
 
-**The test** is of the page's list, and took it that what is sent last arrives last. It now lets the burst arrive before its last call. Its checks are as they were.
+**The test** is of the page's list, and took it that what is sent last arrives last. It now lets the burst arrive before its last call. Its checks are as they were, but a model reviewer calls it weaker, since it no longer meets this bug by chance.
 
 **Fix.** None tried. To give up by senders' dates would let a false date keep a message for ever, and no known-bug test shows it yet.

@@ -4,8 +4,8 @@
 
 **Cause.** [A fix](feed-skips-end-after-restore.md) had changed what such a cursor's mark covers. That was known, and had been put down as an upgrade step.
 
-**Fix.** A cursor that is marked only as far as its own place goes on from there, and skips nothing. The upgrade step is gone.
+**Fix.** A cursor that is marked only as far as its own place goes on from there, and skips no end. The upgrade step is gone.
 
 **Test.** `TestAReleasedCursorFromBetweenPagesGoesOnAndSkipsNoEnd`, which failed without the fix.
 
-**Cost.** That one reading also names, in `left`, ended calls that its follower never had.
+**Cost.** That one reading also names, in `left`, ended calls that its follower never had. As at `8177236a`, such a cursor does not notice a restore to just after its place, and can then miss a call whose later update the restore took away. A model reviewer found that by reading, and it has no test.

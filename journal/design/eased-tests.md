@@ -34,3 +34,5 @@ No fix was tried for these.
 
 New tests in `internal/store` cover 20 bugs' files that named no test or a partial one. The old fixes went with the earlier store, so each test was seen to fail by breaking the part of today's store that does that job.
 They found no fault. Of three for CAP, one showed that [an old bug is back](../bugs/cap-general-in-other-language.md).
+
+A second model read three later changes, and found each weaker. `TestHungReadOfTheIndexHoldsNoSOSUp` now misses a stall of 15 to 60 s. `TestStatusTellsOfADamagedTrustList` lets `status` be stale for a while. `TestOwnMessageThatComesBackOnAnErrandIsNoCopy` no longer verifies its message. None is restored yet.

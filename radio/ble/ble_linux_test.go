@@ -35,7 +35,16 @@ func conform(t *testing.T, kind string) {
 			return func() radio.Radio { return must(New(Config{Dir: dir, Adapter: adapter})) }
 		}
 		return radiotest.Pair{
-			A: phone(room.name(0)), B: phone(room.name(1)), Rotate: func() { time.Sleep(addressSeconds * time.Second) },
+			A: phone(room.name(0)), B: phone(room.name(1)),
+			// Each adapter changes in its own time, and a kernel ignores a call from an address that it is connected to.
+			Rotate: func() {
+				address := func(i int) string {
+					return string(must(os.ReadFile("/sys/kernel/debug/bluetooth/" + room.name(i) + "/random_address")))
+				}
+				a, b := address(0), address(1)
+				time.Sleep(addressSeconds * time.Second)
+				eventually(t, "new addresses", func() bool { return address(0) != a && address(1) != b })
+			},
 			Silence: func() {
 				must(0, room.air.Signal(syscall.SIGSTOP))
 				t.Cleanup(func() { must(0, room.air.Signal(syscall.SIGCONT)) })
