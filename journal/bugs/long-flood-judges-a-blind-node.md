@@ -1,4 +1,4 @@
-# On a starved machine, `long-flood` is judged by a viewer that it has switched off (open)
+# On a starved machine, `long-flood` was judged by a viewer that it has switched off
 
 **Found by** a run of `.ci/run` at a load of about 400 on 32 cores. `TestShortForm` said that the leaf lacked 42 messages at their deadline.
 
@@ -7,6 +7,8 @@ The leaf's own counts, of messages held and given up, were never more than 10 be
 
 **Wrong guess.** That the new rule for lasting floods, or the packs, had slowed the leaf.
 
-**Fix.** None yet, since the short way is an excuse in the judge. Left to try: judge a node with no viewer by its counts.
+**Fix.** The record says when the viewer is kept away. By each deadline in that stretch, the node's status must count as many messages, held or given up, as were due.
 
-**Test.** None. It is a fault of `TestShortForm`.
+**Not taken.** To excuse the stretch, which would hide a leaf that is really late.
+
+**Test.** `TestANodeWithNoViewerIsJudgedByItsCounts`. Its record of a leaf that is on time breaks reach if it does not say that the viewer was away.

@@ -122,6 +122,7 @@ type node struct {
 	quota        int
 	cutOffAt     time.Duration // since when all its wires are cut, or zero
 	crowdedUntil time.Duration
+	unwatched
 	passing
 	follower
 	disk
@@ -190,6 +191,8 @@ func (j *judge) step(e record.Event, n *node) {
 		n.crowdedUntil = math.MaxInt64
 	case record.Clear:
 		n.crowdedUntil = e.At
+	case record.Blind:
+		n.blind = true
 	case record.Level:
 		j.levelAt = e.At
 	case record.Forget:
@@ -241,6 +244,7 @@ func (j *judge) exchange(e record.Event, n *node) {
 	case e.Op == record.Board:
 		j.checkPassed(e, n)
 	case e.Op == record.Status:
+		n.noteCount(e)
 		j.checkCurrent(*e.State, n)
 		j.checkStatus(*e.State, n)
 		j.checkFolder(*e.State, n)
