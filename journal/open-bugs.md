@@ -117,7 +117,6 @@ The testers were models, and so were the authors.
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
 | A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | [Chromium allows no service worker there, and caches nothing](bugs/crew-reload-under-own-certificate.md). |
-| A latitude in minutes beside a decimal longitude is asked about, with a wrong place first. If a caller walks off with her own call open, a late position also goes to a second person's call | no test | [The first](bugs/mixed-degrees-are-asked-about.md), [the second](bugs/second-persons-position.md). Both are from reading. |
 | After a reboot, [the app](design/android-courier.md) sends an unsaved SOS, but gets no position until it is opened | `TestKnownBugTheServiceMayNotLocateAfterAReboot` | Android allows that only to an app that may locate its owner at all times. |
 | The API, the report and the exports say that a caller has moved, if she wrote news and then called again. Her new call has no pin | `TestKnownBugTheAPISaysThatACallerWhoCalledAgainHasMoved` | [Notes](bugs/calling-again-says-moved.md). Let a first message mark its position as doubtful. |
 
@@ -147,7 +146,6 @@ These miss an aim for speed, and break no promise.
 - The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md) failed [5 of its last 11,586 fresh lives](design/store-model.md#the-last-run). Four are mended and one is listed above, but no run of that size has followed. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
-- On a starved machine, the outside check can [blame a node whose viewer it has switched off](bugs/long-flood-judges-a-blind-node.md).
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
 - An API refused connections in 1 run of 85, and not in 950 starts since. [A taken port would do that](bugs/accept-stops-node.md).
 - Leads in backups: a killed restore leaves its staged files; a stand-in keeps the desk's secret key as a former one; a backup from over 250 starts ago [counts as another history](bugs/own-backup-rolls-folder-back.md); "a file is damaged" after a full folder got its own backup, in 1 run of 2.

@@ -1,5 +1,11 @@
-# A latitude in minutes beside a decimal longitude is asked about
+# A latitude in minutes beside a decimal longitude offered a wrong place first
 
-**Found by** a model tester, by comparing two versions of `readPosition`. Not shown in a browser.
+**Found by** a model tester, by comparing two versions of `readPosition`. `38 18 50.4 N 76.421 W` offered 50.4° N first, unless the phone had been near the right place.
 
-`38 18 50.4 N 76.421 W` was pinned. Since `Route 5 38.314 N 76.421 W` reads the 5 as a road's number, it is asked about, with 50.4° N first unless the phone has been near the right place. The right place is still offered. **Left as it is:** the two texts have the same form, and this one seems the rarer (model-labelled).
+**Cause.** The fix for `Route 5 38.314 N 76.421 W` took any whole numbers before two decimal ones for a road's.
+
+**Wrong guess.** That the two texts have the same form. A road's number comes after a word.
+
+**Fix.** Where no word comes before them, they are first read as degrees and minutes. Both places are still offered.
+
+**Test.** `TestThePlaceThatSheMeansIsOfferedFirst`, whose two new cases failed. **Cost.** `5 38.314, -76.421` offers the wrong place first.

@@ -43,8 +43,8 @@ func TestOneKAcknowledgesAllNewCallsThatHaveBeenOnShow(t *testing.T) {
 	}
 }
 
-func TestALatePositionGoesToASecondPersonOnlyWhileBothStillWait(t *testing.T) {
-	for _, closed := range []string{"Broken leg", "Chest pain"} {
+func TestALatePositionNeverGoesToASecondPerson(t *testing.T) {
+	for _, closed := range []string{"Broken leg", "Chest pain", "neither"} {
 		t.Run(closed, func(t *testing.T) {
 			shelter, desk := newShelterAndDesk(t)
 			her := shelter.openAs("", browsertest.Desktop, slowFix)
@@ -57,10 +57,14 @@ func TestALatePositionGoesToASecondPersonOnlyWhileBothStillWait(t *testing.T) {
 			allSaved(her)
 			cards := browsertest.Eval[map[string]string](her, `Object.fromEntries([...document.querySelectorAll("#own > li")]
 				.map((li) => [li.innerText.includes("Chest pain") ? "Chest pain" : "Broken leg", "[data-key='" + li.dataset.key + "'] "]))`)
-			answer(desk, "#calls "+cards[closed], call.Close)
-			her.See("#alerts", "Closed")
-			reload(her)
-			her.See("#own", "Closed")
+			if card, found := cards[closed]; found {
+				answer(desk, "#calls "+card, call.Close)
+				her.See("#alerts", "Closed")
+				reload(her)
+				her.See("#own", "Closed")
+			} else {
+				reload(her)
+			}
 			browsertest.Eval[any](her, "fix(), 0")
 			her.Until(`localStorage["floodlight.owed"] === "false"`)
 			allSaved(her)
@@ -70,9 +74,10 @@ func TestALatePositionGoesToASecondPersonOnlyWhileBothStillWait(t *testing.T) {
 					placed++
 				}
 			}
-			if closed == "Broken leg" {
+			if closed != "Chest pain" {
 				her.See("#alerts", "not sent for the other person")
-			} else {
+			}
+			if closed != "Broken leg" {
 				placed-- // her own
 			}
 			if placed != 0 {

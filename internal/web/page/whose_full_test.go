@@ -153,6 +153,7 @@ func TestThePlaceThatSheMeansIsOfferedFirst(t *testing.T) {
 		inNamedZone("America/New_York", -300): {
 			{"Route 5 38.314, -76.421", "38.31400° N, 76.42100° W"}, {"piso 2 38,314 -76,421", "38.31400° N, 76.42100° W"},
 			{"Route 5 38.314 N, 76.421 W by the barn", "38.31400° N, 76.42100° W"}, {"barn at N 38 18.84 W 76 25.26", "38.31400° N, 76.42100° W"},
+			{"38 18 50.4 N 76.421 W by the barn", "38.31400° N, 76.42100° W"}, {"38 18.84 N 76.421 W", "38.31400° N, 76.42100° W"},
 			{"38.314, 76.421 west side", "38.31400° N, 76.42100° W"}, {"38.314, 76.421 east side", "38.31400° N, 76.42100° W"},
 		},
 		inNamedZone("Europe/Berlin", 60):       {{"52.52, 13.405 west side", "52.52000° N, 13.40500° E"}, {"52.52, 13.405 south side", "52.52000° N, 13.40500° E"}},

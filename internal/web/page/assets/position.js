@@ -195,9 +195,10 @@ function findDegrees(written, spanish) {
   const run = longestDegrees(written, spanish);
   const [, before, bare = "", after] = /^(\p{L}+\s+)?([^\p{L}]*?)(\s+\p{L}+)?$/u.exec(run) ?? [];
   const [found, plain] = [readDegrees(run, spanish, false), readDegrees(bare, spanish, false)];
-  // Whole numbers before two decimal ones are more likely a road's or a floor's than the degrees of the first.
+  // After a word, whole numbers before two decimal ones are more likely a road's or a floor's than the degrees of the first.
   const decimals = /^(?:\p{L}+\s+)?(?:\d+\s+){1,2}(\d+[.,]\d+[^\d'′]+\d+[.,]\d+\D*)$/u.exec(run)?.[1];
   const shorter = decimals ? findDegrees(written.replace(run, `at ${decimals}`), spanish) : undefined;
+  if (shorter?.degrees && /^\s*\d/.test(written) && written.trim().startsWith(run)) return { degrees: run, found: [...found, ...shorter.found] };
   if (shorter?.degrees) return { ...shorter, found: [...shorter.found, ...found] };
   const [among, signed] = [hasWords(written.split(run)), /[-−]\d/.test(bare)];
   const agreed = plain.filter(({ at }) => found.some((other) => samePlace(at, other.at)));

@@ -115,7 +115,7 @@ export class SOS {
   #endSearch(outcome) {
     const { caller, alerts } = this.#page;
     const waits = this.calling && !this.#helped.some((call) => isHers(call) && call.exercise === this.#practice);
-    const mayHaveLeft = this.#lateFix && !waits; // with the phone, and without the others
+    const mayHaveLeft = this.#lateFix; // with the phone, and without the others
     this.#lateFix = false;
     if (this.#owed.get() && this.calling) {
       if (outcome === "taken" && waits) caller.sendFix(this.#practice);
