@@ -23,5 +23,3 @@
 **Test.** `TestAnotherUserEndsOnlyHerOwnCalls`. In `TestAnotherUserDoesNotSpeakForAnOfficesGuest`, root made the call that stood for hers, which pinned the bug. She now makes it.
 
 **Cost.** One more sync, and about 40 bytes, for each call of another user. She cannot end one from before the upgrade, or whose line a restore or a full disk has cost.
-
-**Left.** She can still update another user's call (`TestKnownBugAnotherUserUpdatesACallUnderItsPlainDevice`). The same check would stop that, but would refuse the plea of each real caller whose line is missing. A false update ends nothing, and the earlier words stay.

@@ -72,12 +72,12 @@ func (s *server) noteCaller(ctx context.Context, id floodlight.ID, kind floodlig
 	}
 }
 
-// endsAnothersCall reports whether another user's message would pass for the caller's end of a call that she did not make.
-func (s *server) endsAnothersCall(ctx context.Context, body call.Body) bool {
+// speaksForAnotherUser reports whether another user's message would pass for the caller's update or end of a call that she did not make.
+func (s *server) speaksForAnotherUser(ctx context.Context, body call.Body) bool {
 	target := body.Call
 	if body.Act == call.Strike {
 		target = body.Seen
-	} else if body.Act != call.Cancel && body.Act != call.Resolved {
+	} else if body.Act != call.Update && body.Act != call.Cancel && body.Act != call.Resolved {
 		return false
 	}
 	user, other := gate.OtherUser(ctx)

@@ -57,7 +57,10 @@ func (s *server) checkUser(ctx context.Context, kind floodlight.Kind, raw []byte
 	switch {
 	case kind == floodlight.KindSOS && body.Act == "" && !official, gate.KnownAsOwnUser(ctx):
 		return nil
-	case s.endsAnothersCall(ctx, body):
+	case s.speaksForAnotherUser(ctx, body):
+		if body.Act == call.Update {
+			return call.ErrNotYours // at which clients call anew, so a caller whose line is lost is still heard
+		}
 		return forbidden("another user of this machine made that call, so only that user, root or a desk can end it")
 	case (body.Act == call.Update || body.Act == call.Cancel) && !asGuest && (body.Device != "" || s.callersDevice(body.Call) == ""):
 		return nil // with no device, it would speak for all of the node's callers
