@@ -23,7 +23,6 @@ The testers were models, and so were the authors.
 | `given_up` can be wrong, with no sign of doubt, after a resume at a node that has forgotten ids, or after damage to both a log and its keys | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`, `TestKnownBugListedIDsThatTheNodeNeverHadLowerGivenUp` | [The exact count cannot be known](design/store-mending.md#guesses-were-taken-for-facts) after a resume, but bounds can. Keep each segment's counts in `head`. |
 | On a disk with no room left, a node that has spent its reserve can refuse an SOS though it holds others' messages | `TestKnownBugLogWhoseKeysHaveNoRoomKeepsAnSOSOut` | [Notes](bugs/unsealed-log-keeps-sos-out.md). |
 | A deleted pack is not counted as damaged or given up | no test | [Notes](bugs/lost-pack-is-not-counted.md). |
-| In a burst that is larger than its folder, a full phone can give up the newest call, if that has overtaken the rest | no test | [Notes](bugs/newest-call-overtakes-and-goes.md). |
 | An upgraded folder that loses its files `keys.*` shuts its inbox | `TestKnownBugAnUpgradedFolderThatLosesItsKeysShutsItsInbox` | [Notes](design/eased-tests.md#left-to-try). |
 | A reply whose file was away during a start, and that came again, shows at its old place once a full node has forgotten its id | `TestKnownBugAReplyIsBackAtItsOldPlaceOnceItsIDIsForgotten` | [Notes](bugs/reply-back-at-old-place.md). |
 | While a disk has no inodes, `cp` of a running node can miss its own messages | no test; the store's model excuses it | [Packed files go at once](bugs/no-inodes-refuse-sos.md), since an SOS needs their inodes. |

@@ -1,11 +1,13 @@
-# A full phone can give up the newest call of a burst (open)
+# A full phone could give up the newest call of a burst
 
-**Found by** a run of `.ci/run`, in which `TestFullPhoneListsWhatItKeepsAndSaysHowFarBack` never saw its last call.
+**Found by** a run of `.ci/run`, in which `TestFullPhoneListsWhatItKeepsAndSaysHowFarBack` never saw its last call. 6 MB of calls went at once to a phone of 2 MB, and the short one that was sent last overtook them.
 
-**Cause.** 6 MB of calls go at once to a phone of 2 MB. The short call that is sent last overtakes the backlog, and a full phone gives up in order of arrival. All of them arrived, and were counted. With 16 copies of the test at once, that call was gone in one, and at `8177236a` in one too.
+**Cause.** Files go by the median of their senders' times. That call shared a file with eight that were 25 minutes old, and went with them.
 
-**Wrong guess.** That the new rule for lasting floods had reordered them.
+**Fix.** A file of calls takes the time of its latest call that was at most an hour old when it came. No time counts as later than that arrival, so a false one keeps nothing for longer than a true one would.
 
-**The test** is of the page's list, and took it that what is sent last arrives last. It now lets the burst arrive before its last call. Its checks are as they were, but a model reviewer calls it weaker, since it no longer meets this bug by chance.
+**Tests.** `TestCallThatOvertakesABacklogOutlastsIt`. The page's test has its first workload again. Without its browser, that lost the call in 5 runs of 30 before the fix.
 
-**Fix.** None tried. To give up by senders' dates would let a false date keep a message for ever, and no known-bug test shows it yet.
+**Wrong guesses.** That the rule for lasting floods had reordered them, and that a full phone gives up in order of arrival.
+
+**Cost.** The old calls in such a file stay as long as the new one. Where the phone's clock is over an hour out, the median counts as before.

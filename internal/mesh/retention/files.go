@@ -48,6 +48,16 @@ func (l Lot) Draws(limit Limit, tag uint64, call bool) bool {
 	return draw>>(64-halvings) == 0
 }
 
+// freshSeconds is how far a live message's time may be from the present.
+const freshSeconds = 60
+
+// IsRecent reports whether a call was sent so shortly before it arrived that its time may stand for its file's.
+// Where the phone's own clock is ahead, that is the most that another wrong one can gain.
+func IsRecent(key message.Key, arrived uint32) bool {
+	age := int64(arrived) - int64(key.UnixSeconds())
+	return -freshSeconds <= age && age <= 3600
+}
+
 // Ages tells the SOS that were old when they came from the others, so that each sort has its own
 // files and goes in its own time. The zero Ages is ready for use.
 type Ages struct {
@@ -57,7 +67,7 @@ type Ages struct {
 // Old takes each SOS, or word on a call. A live one counts as old only if most do, since one alone is
 // likelier from a wrong clock.
 func (a *Ages) Old(key message.Key, late bool, unixSeconds int64) bool {
-	const freshSeconds, most = 60, 8
+	const most = 8
 	age := unixSeconds - int64(key.UnixSeconds())
 	stale := max(age, -age) > freshSeconds
 	switch {

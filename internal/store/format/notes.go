@@ -66,7 +66,7 @@ func (s *Summary) MeantFor(shelf Shelf) (messages int32) {
 
 // Dates is what the senders' clocks said of some messages. It is zero if there are none.
 type Dates struct {
-	Date   uint32    // the median, or the latest that came by catch-up if that is later
+	Date   uint32    // the median, or if later the latest that came by catch-up or was a recent call
 	Newest [2]uint32 // of each kind, but for clocks that are ahead
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -96,7 +97,7 @@ func WriteKeys(
 // Sample gathers the times of a segment's messages.
 type Sample struct {
 	times   [format.Log + 1][2][]uint32
-	fetched [format.Log + 1]uint32 // the latest that came by catch-up, and not from the future
+	latest  [format.Log + 1]uint32 // that came by catch-up or was a recent call, and is not from the future
 	arrived uint32
 }
 
@@ -110,7 +111,9 @@ func (s *Sample) Add(r format.Record, key message.Key) {
 		if times := &s.times[shelf][key.Kind()]; shelves.Has(format.Shelf(shelf)) {
 			*times = append(*times, max(key.UnixSeconds(), 1))
 			if r.Flags&format.CameLate != 0 && key.UnixSeconds() <= r.Arrived {
-				s.fetched[shelf] = max(s.fetched[shelf], key.UnixSeconds())
+				s.latest[shelf] = max(s.latest[shelf], key.UnixSeconds())
+			} else if Tiers[format.Shelf(shelf)] == retention.Calls && retention.IsRecent(key, r.Arrived) {
+				s.latest[shelf] = max(s.latest[shelf], min(key.UnixSeconds(), r.Arrived))
 			}
 		}
 	}
@@ -127,8 +130,9 @@ func (s *Sample) Dates() (dates [format.Log + 1]format.Dates) {
 			continue
 		}
 		d := &dates[shelf]
-		// A catch-up that begins again puts its newest beside its oldest, and they must not go with those.
-		d.Date = max(all[len(all)/2], s.fetched[shelf])
+		// A catch-up that begins again puts its newest beside its oldest, and a call can overtake a backlog.
+		// They must not go with those.
+		d.Date = max(all[len(all)/2], s.latest[shelf])
 		lower, middle := int64(all[(len(all)-1)/4]), int64(all[(len(all)-1)/2])
 		present := max(int64(s.arrived), middle+4*(middle-lower))
 		for kind, times := range kinds {

@@ -246,12 +246,6 @@ func TestFullPhoneListsWhatItKeepsAndSaysHowFarBack(t *testing.T) {
 		}
 		sends.Wait()
 	}
-	// A full phone keeps what came last, and a short call can overtake a backlog. It need not fetch what it has missed.
-	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
-		if s := small.Status(); s.Messages+s.GivenUp > batches*each {
-			break
-		}
-	}
 	ago.Store(0)
 	source.say(call.Body{Text: "the latest"})
 	tab.See("#own", "Your SOS")
