@@ -193,7 +193,9 @@ func (s *Store) seal(r *run) {
 		}
 		at := slices.Index(s.runs, r)
 		s.replaceRuns(at, at+1, made)
-		s.retireDrafts(reader.Folder, made.File)
+		if s.retireDrafts(reader.Folder, made.File); g != nil {
+			s.dropLifted(g)
+		}
 	})
 }
 

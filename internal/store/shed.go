@@ -18,7 +18,7 @@ import (
 const (
 	// reserveName is a file of nothing, which is cut shorter when the owner's SOS or a mark finds the disk full.
 	reserveName = "reserve"
-	// mixedName is an empty file, which stands for foreign files that had to go before a seal could shut the inbox.
+	// mixedName is an empty file, which stands for files that had to go before a seal could allow for their hand-overs.
 	mixedName = "mixed"
 	// asidePrefix begins the names of files that could not be read to their ends, and may have something to give.
 	asidePrefix = "aside."
@@ -157,7 +157,7 @@ func (s *Store) shed() {
 				s.discard(g, p)
 				continue
 			}
-			if s.shedWaits = s.starved && (s.shedStray() || s.reclaiming()); s.shedWaits {
+			if s.shedWaits = s.starved && (s.shedStray() || s.reclaiming() || s.liftLog()); s.shedWaits {
 				return
 			}
 			// The open segment is all that is left. It is not closed for each mark of a folder that stays full.
@@ -271,6 +271,9 @@ func (s *Store) noteGivenUp(g *stock) {
 }
 
 func (s *Store) beginSweep() {
+	if s.lifts && s.busy[sweeping] == 0 { // its end has the sign removed
+		s.litter = slices.DeleteFunc(s.litter, func(l litter) bool { return l.name == mixedName })
+	}
 	if len(s.litter) == 0 || !s.idle(sweeping) {
 		return
 	}

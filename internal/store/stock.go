@@ -19,6 +19,7 @@ type stock struct {
 	lost     [format.Copies + 2]int32 // of Counts, and then those that it does not count
 	replayed bool                     // so its log alone has said where it ends
 	bare     bool                     // its seal is to make no copies, for want of room
+	liftFrom int                      // the round from which its log may be moved into memory
 	trouble
 }
 
@@ -42,10 +43,16 @@ type part struct {
 	gone  bool
 
 	offered bool // to a pack
+	lifted  bool // it is only in memory
 }
 
 // size is the room that the file takes.
-func (p *part) size() int64 { return p.Bytes + p.torn }
+func (p *part) size() int64 {
+	if p.lifted {
+		return 0
+	}
+	return p.Bytes + p.torn
+}
 
 // endAt says how much of a log counts.
 func (p *part) endAt(bytes int64) { p.Bytes, p.torn = bytes, max(p.size()-bytes, 0) }

@@ -84,6 +84,7 @@ type Store struct {
 	mending
 	wording
 	overlooking
+	lifting
 	orders []heldOrder
 	offer  offer
 	gap    inbox.Gap // that the latest batch reported, and its application may be reading
@@ -123,7 +124,8 @@ func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
 		return nil, errors.Join(err, folder.Close())
 	}
 	s := &Store{blanks: &blanks{Folder: folder}, clock: opts.Clock, judge: opts.Orders}
-	s.block, s.packs = block, pack.Over(s.blanks)
+	s.lifter = &vfs.Lifter{Folder: s.blanks}
+	s.block, s.packs = block, pack.Over(s.lifter)
 	s.folder = vfs.NewPool(s.packs, mostOpenFiles)
 	s.found.folder, s.roundAt = s.folder, time.Now()
 	s.logger, s.maxBytes = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)), opts.MaxBytes

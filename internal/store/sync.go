@@ -229,6 +229,10 @@ func (s *Store) endSync(err error) {
 func (s *Store) offerAnotherTry(g *group, full *fullDisk) {
 	g.sheds = g.sheds || s.unpin(g.shared) && s.maySpare()
 	g.sheds = g.sheds || g.ownSOS && errors.Is(full, errNoInode) && s.retryFreeing()
+	if s.liftFor = 0; g.ownSOS && g.mayUseReserve && !errors.Is(full, errNoInode) {
+		s.liftFor = s.unsyncedBytes
+	}
+	g.sheds = g.sheds || s.liftable() != nil
 	// The owner's writes are worth another try once others' have been refused, or some file has gone.
 	// So is an SOS that came during the sync, which has had none yet.
 	if ownSOS, marks, _ := s.unsynced(); g.sheds || ownSOS && !g.ownSOS || (ownSOS || marks) && !g.mayUseReserve {

@@ -9,7 +9,7 @@ A model's audit of `8177236a` found twelve places where a test asked less than i
 | 3 | A full folder keeps the latest 800, for 1,000, and 0.4% of older status, for 3%. | **The node is worse** for status: it holds 86% of that among the latest 1,000. The bounds on files were not judged. | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease`. The ordinary test also wants each message that the lot drew. |
 | 4 | Runaways and modest senders got lower rates. | Restored. | `TestRunawaysShareWhatOthersLeave` runs both sets of rates, the old one in a mesh of a larger capacity. |
 | 5 | Admission got shorter delays, and a looser share under turns. | The share and one delay are restored. With the other **the node is worse**: of 11,000 it saves 25 when their time is up, where 2,200 are wanted. | `TestKnownBugBurstThatHasEndedIsRefusedWhileANeighbourTellsOfALongDelay`. |
-| 6 | [The store's model](store-model.md) no longer asks five things. | **Not restored.** Two are forced by a failing disk, a draft was never a promised copy, and the count of twins is an open bug. But one excuse hides [a refused SOS](../bugs/unsealed-log-keeps-sos-out.md): without it, 1 life of 200 fails. The excuse for a rewrite of keys was not judged. | `TestKnownBugLogWhoseKeysHaveNoRoomKeepsAnSOSOut`. |
+| 6 | [The store's model](store-model.md) no longer asks five things. | **Not restored.** Two are forced by a failing disk, a draft was never a promised copy, and the count of twins is an open bug. But one excuse hides [a refused SOS](../bugs/unsealed-log-keeps-sos-out.md): without it, 1 life of 200 fails. The excuse for a rewrite of keys was not judged. | That bug is fixed, and its excuse has gone. |
 | 7 | A dig's find need not be known at the end. | The old check was wrong for a disk of 100 KB, which must forget keys. But what it guarded, that the find is not taken for new again, had been dropped. | Restored: the node must have the key, or know by its sender's time that it may be a repeat. It must not know that beforehand. |
 | 8 | A node behind a silent relay may be catching up for 80 s, for 15. | The old check was wrong: old messages have 60 s to come, so "current" after 15 s with no proof can be false. 80 s was loose, as it takes 62.5 s. | It must be catching up at 59 s, where the old test looked at 5 s, and current by 70 s. That is the 60 s and one call's 10 s. |
 | 9 | Two tests of the simulator's disk got lower limits. | As strict. Both need a disk that has given up SOS, which today's policy does only at a lower limit. Their checks are unchanged. | As it was. |

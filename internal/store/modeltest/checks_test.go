@@ -394,7 +394,7 @@ func (l *life) checkLimit() {
 func (l *life) checkRefusal(err error) {
 	const slack = 24 << 10 // for the small files, an open segment and its copies
 	kept := max(l.ownBytes(), l.disk.bytesOf("own.")+l.disk.bytesOf("pack.")) + l.disk.bytesOf("keys.") + l.disk.bytesOf("reserve")
-	stays := kept + l.disk.bytesOf("aside.") + l.disk.unrememberedBytes()
+	stays := kept + l.disk.bytesOf("aside.")
 	if l.pinned {
 		stays = l.disk.Used()
 	}

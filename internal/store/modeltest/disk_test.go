@@ -34,6 +34,7 @@ type disk struct {
 	mu     sync.Mutex
 	random *rand.Rand
 	counts counts
+	lifts
 
 	spell            spell
 	dead             map[string]int64 // an offset in the sector of a file that cannot be read
@@ -108,7 +109,7 @@ func (d *disk) decide(op memfs.Op, name string, from, to int64) (hangs time.Dura
 	if d.ended {
 		return 0, nil
 	}
-	if d.rival && d.Greedy && op == memfs.Write {
+	if d.noteLift(op, name); d.rival && d.Greedy && op == memfs.Write {
 		d.Free()
 	}
 	if op == memfs.Read && d.hitsDead(name, from, to) {
@@ -162,15 +163,6 @@ func (d *disk) bytesOf(prefix string) (total int64) {
 	return total
 }
 
-// unrememberedBytes sums the files of the segments that no file of keys covers. To give those up, a store must
-// first find room for their keys.
-func (d *disk) unrememberedBytes() (total int64) {
-	for _, size := range d.unremembered() {
-		total += size
-	}
-	return total
-}
-
 // stayingFiles counts those that a store cannot simply delete.
 func (d *disk) stayingFiles() int {
 	return len(d.unremembered()) + len(slices.DeleteFunc(d.Names(), func(text string) bool {
@@ -179,7 +171,9 @@ func (d *disk) stayingFiles() int {
 	}))
 }
 
-func (d *disk) unremembered() (all []int64) {
+// unremembered is the files of the segments that no file of keys covers.
+func (d *disk) unremembered() map[string]bool {
+	all := map[string]bool{}
 	sizes := d.Sizes()
 	covered := map[uint64]bool{}
 	for text := range sizes {
@@ -189,9 +183,9 @@ func (d *disk) unremembered() (all []int64) {
 			}
 		}
 	}
-	for text, size := range sizes {
+	for text := range sizes {
 		if name, ok := format.ParseName(text); ok && !covered[name.Segment] && name.Shelf != format.Own {
-			all = append(all, size)
+			all[text] = true
 		}
 	}
 	return all

@@ -46,6 +46,7 @@ func (l *life) endSoon() {
 func (l *life) crash() {
 	l.disk.set(func() { l.disk.ended = true })
 	l.finishCopy()
+	l.allowForLifts()
 	l.cutBack(l.durable)
 	if l.oneIn(3) {
 		l.count("kill")
@@ -257,6 +258,7 @@ type backup struct {
 
 func (l *life) beginCopy() {
 	l.finishCopy()
+	l.allowForLifts()
 	b := &backup{model: l.clone(), number: len(l.backups), files: memfs.New(), left: l.disk.Names(), harmed: l.harmed, shaken: l.shaken}
 	l.note("copy %d begins", b.number)
 	l.random.Shuffle(len(b.left), func(i, j int) { b.left[i], b.left[j] = b.left[j], b.left[i] })
