@@ -69,7 +69,11 @@ func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who ca
 		case v.Reading() && !grouped:
 			err = errNeedsGroup
 		case in.Act == call.Join:
-			err = checkJoin(v, id, body.Into)
+			if err = checkJoin(v, id, body.Into); err == nil {
+				others, err = parting(v, who, in, body)
+			}
+		case in.Act == call.Split:
+			others, err = parting(v, who, in, body)
 		case in.Act == call.Assign:
 			err = nameCrew(v, &body)
 		case in.Act == call.Close && leavesOpen(id, r, body): // her news may be about all of the joined calls
@@ -113,7 +117,7 @@ func checkJoin(v *index.View, id, into floodlight.ID) error {
 		return call.ErrNotFound
 	case main.State != call.StateOpen:
 		return fmt.Errorf("%w: %v is %s", call.ErrEnded, main.Code, main.State)
-	case leadsTo(&main, id):
+	case slices.Contains(waysUp(&main)(into), id):
 		return fmt.Errorf("%w: %v is this call, or one of its duplicates", call.ErrMalformed, main.Code)
 	case (main.Exercise == "") != (duplicate.Exercise == ""):
 		return fmt.Errorf("%w: one of the calls is real, and one is practice", call.ErrMalformed)
@@ -121,22 +125,34 @@ func checkJoin(v *index.View, id, into floodlight.ID) error {
 	return nil
 }
 
-// leadsTo reports whether a call is another, or is under it in its group.
-func leadsTo(g *index.Group, id floodlight.ID) bool {
+// waysUp gives, for any call of a group, the calls from that one to the group's head.
+func waysUp(g *index.Group) func(floodlight.ID) []floodlight.ID {
 	into := map[floodlight.ID]floodlight.ID{}
 	for _, c := range append(g.Others(), g.Call) {
 		into[c.First.Message.ID] = c.JoinedTo
 	}
-	at, head := g.First.Message.ID, cmp.Or(g.Main, &g.Call).First.Message.ID
-	for left := len(into); left > 0 && at != id && at != head; left-- {
-		at = into[at]
+	head := cmp.Or(g.Main, &g.Call).First.Message.ID
+	return func(at floodlight.ID) []floodlight.ID {
+		way := []floodlight.ID{at}
+		for len(way) <= len(into) && at != head {
+			at = into[at]
+			way = append(way, at)
+		}
+		return way
 	}
-	return at == id
+}
+
+// farthestFirst sorts the other calls of a group so that each comes before the one that it is joined into.
+// A call that is closed or reopened leaves the group, and would hide from a retry those that are under it.
+func farthestFirst(g *index.Group) []index.Call {
+	others, wayUp := slices.Clone(g.Others()), waysUp(g)
+	slices.SortStableFunc(others, func(a, b index.Call) int { return len(wayUp(b.First.Message.ID)) - len(wayUp(a.First.Message.ID)) })
+	return others
 }
 
 // alongWith writes what an act says to the other calls of its group: those that the user has seen, and that no earlier try reached.
 func alongWith(v *index.View, g *index.Group, who call.Speaker, in call.Intent, body call.Body) (bodies []call.Body, err error) {
-	for _, c := range g.Others() {
+	for _, c := range farthestFirst(g) {
 		version, seen := v.Covered(in.Version, &c)
 		its, goes := along(v.Reader(), g, &c, in, body)
 		if _, tried := who.Tried(c.Posts, v.Reader()); !goes || !seen || tried || c.State != g.State {
@@ -164,8 +180,6 @@ func along(r call.Reader, g *index.Group, other *index.Call, in call.Intent, bod
 		return in, g.Main == nil && !slices.ContainsFunc(other.Replies, func(said call.Reply) bool { return said.Singly && !said.Outdated })
 	case call.Close, call.Triage, call.Note: // the one in danger may be any of their callers
 		return in, g.Main == nil
-	case call.Split:
-		return call.Intent{Act: call.Parted}, isMain(g, other)
 	case call.Resolved: // so that any caller's next plea undoes it
 		return in, true
 	case call.OnMyWay, call.Withdraw:

@@ -18,14 +18,15 @@ import (
 func TestRandomActsOnJoinedCalls(t *testing.T) {
 	acts := []call.Act{
 		call.Update, call.Update, call.Cancel, call.OnMyWay, call.Resolved, call.Resolved, call.Withdraw, call.SignOn, call.Assign, call.Assign,
-		call.Unassign, call.Join, call.Join, call.Join, call.Split, call.Close, call.Reopen, call.Note,
+		call.Unassign, call.Join, call.Join, call.Join, call.Split, call.Close, call.Reopen, call.Note, call.Triage,
 	}
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			n, random := newNode(t, 1), rand.New(rand.NewPCG(seed, 0))
 			var calls []floodlight.ID
+			lowered := loweredBy{}
 			for i := range 4 {
-				calls = append(calls, n.sos(fmt.Sprint("caller ", i), call.Intent{}))
+				calls = append(calls, n.sos(fmt.Sprint("caller ", i), call.Intent{Danger: call.Life}))
 			}
 			for step := range 40 {
 				i, boat := random.IntN(len(calls)), fmt.Sprint("boat ", random.IntN(2))
@@ -40,14 +41,42 @@ func TestRandomActsOnJoinedCalls(t *testing.T) {
 					device = boat
 				case call.Assign, call.Unassign:
 					in.Crew = n.signOn(boat, false)
+				case call.Triage:
+					in.Danger = call.Minor
 				case call.Join:
 					in.Into = calls[random.IntN(len(calls))].String()
 				}
+				row := n.group(calls[i])
 				if n.tryTwice(calls[i], device, in, 1+random.IntN(4)) {
 					n.checkRows(calls, calls[i], in)
+					lowered.check(n, &row, in)
 				}
 			}
 		})
+	}
+}
+
+// loweredBy has, for each call, those on which a desk has lowered the danger of its row.
+type loweredBy map[floodlight.ID][]floodlight.ID
+
+// check wants an act on a row to reach all of it, and no call to stay lowered by a row from which it has been parted.
+func (l loweredBy) check(n *node, before *index.Group, in call.Intent) {
+	id := before.First.Message.ID
+	for _, c := range append(before.Others(), before.Call) {
+		member := c.First.Message.ID
+		now := n.group(member)
+		if in.Act == call.Triage && (before.Main == nil || member == id) {
+			l[member] = append(l[member], id)
+		}
+		if in.Act == call.Close && before.Main == nil && now.State == call.StateOpen {
+			n.t.Fatal("a close of a row has left one of its calls open")
+		}
+		var b index.Branch
+		n.read(func(v *index.View) { b = v.Branch(member) })
+		joined := slices.Concat(b.Above, b.Below, []floodlight.ID{member})
+		if now.Danger == call.Minor && !now.Over() && !slices.ContainsFunc(l[member], func(by floodlight.ID) bool { return slices.Contains(joined, by) }) {
+			n.t.Fatalf("after a %s, a call is lowered by a row that it is not in", in.Act)
+		}
 	}
 }
 

@@ -179,10 +179,10 @@ func (d *draft) asHelper() error {
 		saw = append(saw, d.seenOn(topicOf(Assign, CrewOf(d.Identity, d.body.Device))))
 	}
 	if d.who.Along && (d.body.Act == Close || d.body.Act == Resolved) {
-		saw = append(saw, d.seenOn(topicOf(Join, 0)))
+		saw = append(saw, d.seenOn(topicOf(Join, 0)), d.seenOn(topicOf(Parted, 0)))
 	}
 	if d.who.Upward && d.body.Act == Resolved {
-		saw = append(saw, d.seenOn(topicOf(Parted, 0)), knowledge{fromDuplicate.Run: wholeTo(1)})
+		saw = append(saw, knowledge{fromDuplicate.Run: wholeTo(1)})
 	}
 	if rule.pleas {
 		saw, d.body.Seen, d.body.Heard = append(saw, d.seen.pleas), d.seen.latest, d.seen.heard

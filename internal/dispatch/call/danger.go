@@ -35,6 +35,9 @@ func (t *thread) assess(c *Call, hers []*value) {
 		return w.Danger == Life || w.Danger != "" && len(t.splitsAfter(w)) == 0
 	})
 	unheard := len(overrides) < len(t.register(topicOf(Triage, 0))) || len(overrides) == 0
+	// A life that a desk had set stands again, once what replaced it is undone.
+	kept := where(t.directions[topicOf(Triage, 0)], func(w *word) bool { return w.Danger == Life || len(t.splitsAfter(w)) == 0 })
+	overrides = append(overrides, where(heads(kept), func(w *word) bool { return w.Danger == Life })...)
 	for _, v := range hers {
 		if v.SaidDanger == Life {
 			c.SaidDanger = Life

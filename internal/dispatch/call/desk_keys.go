@@ -23,7 +23,7 @@ const (
 	// Join says that a call is a duplicate of the one that it goes Into, and Split takes that back.
 	Join  Act = "join"
 	Split Act = "split"
-	// Parted tells a call that a duplicate has been split from it. It goes only along with that Split.
+	// Parted tells a call that one above or below it has been taken from their row. It goes only along with that Split or Join.
 	Parted Act = "parted"
 )
 

@@ -64,13 +64,20 @@ func (t *thread) splitOff(end *word) bool {
 	return slices.ContainsFunc(t.splitsAfter(end), func(split *word) bool { return !split.follows(end) })
 }
 
-// splitsAfter are those that undo the join by way of which a word came, if it came by one.
+// splitsAfter are the words that undo the join by way of which one came, if it came by one: a split, a join into
+// another call, or word that a call between this one and the row's head has been parted from it.
 func (t *thread) splitsAfter(along *word) []*word {
-	all := t.directions[topicOf(Join, 0)]
-	joins := where(all, func(w *word) bool { return w.Act == Join && w.in(along.saw) })
-	return where(all, func(split *word) bool {
-		return joins != nil && split.Act == Split && !slices.ContainsFunc(joins, func(join *word) bool { return join.follows(split) })
-	})
+	all, parted := t.directions[topicOf(Join, 0)], t.directions[topicOf(Parted, 0)]
+	joins := heads(where(all, func(w *word) bool { return w.Act == Join && w.in(along.saw) }))
+	if joins == nil {
+		return nil
+	}
+	undoes := func(w *word) bool {
+		return !slices.ContainsFunc(joins, func(join *word) bool { return join.follows(w) || join.Into == w.Into })
+	}
+	seen := behind(where(parted, along.follows), parted)
+	fromAbove := func(w *word) bool { return !w.in(seen) && slices.ContainsFunc(joins, w.follows) }
+	return append(where(all, undoes), where(parted, fromAbove)...)
 }
 
 // fromDuplicate is listed by a Resolved that was said of one of the call's duplicates.
@@ -194,9 +201,12 @@ func (d *draft) direct() error {
 		}
 	}
 	if d.body.Act == Triage && d.who.Along {
-		saw = append(saw, d.seenOn(topicOf(Join, 0)))
+		saw = append(saw, d.seenOn(topicOf(Join, 0)), d.seenOn(topicOf(Parted, 0)))
 	}
-	if d.body.Act == Split {
+	if d.body.Act == Parted && !d.who.Upward {
+		saw = append(saw, listed(d.directions[topicOf(Join, 0)], false))
+	}
+	if d.body.Act == Split || d.body.Act == Parted || d.body.Act == Join {
 		saw = append(saw, d.seen.closes)
 	}
 	d.stamp(nil, saw...)

@@ -1,0 +1,41 @@
+package act
+
+import (
+	"slices"
+
+	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index"
+)
+
+// parting writes what the other calls of a row are told when a split, or a join into another row, takes one from it.
+// Those that it leaves may have been called resolved with it. Those that go with it got the row's words by way of its join.
+func parting(v *index.View, who call.Speaker, in call.Intent, body call.Body) (bodies []call.Body, err error) {
+	b := v.Branch(body.Call)
+	if len(b.Above) == 0 {
+		return nil, nil
+	}
+	head := b.Above[len(b.Above)-1]
+	if body.Act == call.Join && (body.Into == head || slices.Contains(v.Branch(body.Into).Above, head)) {
+		return nil, nil
+	}
+	for _, id := range slices.Concat(b.Below, b.Above) {
+		c, held := v.Call(id, 0)
+		if _, tried := who.Tried(v.Posts(id), v.Reader()); !held || tried {
+			continue
+		}
+		its := call.Intent{Act: call.Parted}
+		if b.Ring && id == head { // or it would only become the duplicate
+			its.Act = call.Split
+		} else if c.Over() {
+			continue
+		}
+		version, _ := v.Covered(in.Version, &c)
+		same := call.Speaker{Devices: who.Devices, Once: who.Once, Along: true, Upward: slices.Contains(b.Above, id)}
+		more, err := composeAll(v, []target{{id, version}}, same, its)
+		if err != nil {
+			return nil, err
+		}
+		bodies = append(bodies, more...)
+	}
+	return bodies, nil
+}
