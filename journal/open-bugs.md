@@ -34,8 +34,7 @@ The testers were models, and so were the authors.
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
 | An order from a desk with a slow clock can show as expired at a node that has not heard that desk live | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp` | [That node has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). Only a relay's word on its age could tell them apart. What was heard before the desk was trusted [counts only within the last 20,000 messages](bugs/late-trust-leaves-order-expired.md), which has no test. |
-| A caller's note that is written by hand, or at a node of an earlier release, does not reopen a call that was closed meanwhile | `TestKnownBugACloseStandsOverANoteFromANodeOfAnEarlierRelease` | [Such a note does not say what she had seen](bugs/close-over-callers-note.md). |
-| A hand-written close stands over a caller's note, though `8177236a` keeps that call open. An exercise's preview leaves out a note from an earlier release's node | no test | [The close](bugs/close-over-callers-note.md), [the preview](bugs/ending-hides-her-note.md). From reading, [a rare retry](bugs/retry-reopens-continued-call.md) can still reopen a continued call. |
+| From reading, a rare retry can still reopen a continued call | no test | [Notes](bugs/retry-reopens-continued-call.md). |
 | A crew still counts as coming if it signs off before its restored node has caught up, or turns back after `restore --other-node` | `TestKnownBugACrewThatSignsOffBeforeItsRestoredPhoneCatchesUpIsStillComing`, `TestKnownBugACrewCannotTurnBackOnceItsNodeHasAnotherKey` | [The first](bugs/full-boat-cannot-turn-back.md), [the second](bugs/other-node-orphans-crew.md). |
 | A call that its node has lost, and the one that continues it, are two rows. The first has her old place, marked as stale | `TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows` | [Notes](bugs/lost-call-continued-makes-two.md). |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
@@ -166,6 +165,7 @@ These miss an aim for speed, and break no promise.
 | A call that has lost its first message has no date in CAP, if a program's updates give no `call_s`. The alert says so. | [No message that is left has the date](bugs/cap-export-times.md). | `TestAStandInWhoseUpdatesDoNotDateItsCallSaysSo` |
 | A second person on a shared phone who gives no other name adds to the first one's call. | Nothing tells them apart. | |
 | `sos_kept_since` counts a message from a clock that is far ahead by its arrival. | [One phone could make all say that they keep nothing](bugs/kept-since-too-early.md). | `TestAMessageFromAClockFarAheadCountsByItsArrival` |
+| If a caller's note and the close are both written by hand, or at nodes of an earlier release, the close stands. | [Neither says what its writer had read](bugs/close-over-callers-note.md). | `TestAPlainNoteUndoesNeitherHerOwnEndNorACloseOfAnEarlierRelease` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |
 | While a disk fails writes, SOS can take a folder past a very small `--max-bytes`. | No log can go until it is sealed, so a failure that lasts must end in this or in a refused SOS. More room under the limit would put that off, and cost history at all other times. | `TestSOSPassesTheLimitWhileOneOfTwoSealsFails` |
 | In a browser, an SOS's position waits while the page is hidden. | [Chromium gives a hidden page none](design/android-courier.md). | `TestKnownBugPositionWaitsWhileThePageIsHidden` |

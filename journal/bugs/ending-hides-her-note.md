@@ -2,8 +2,6 @@
 
 **Found by** a model tester, with `ending_hides_her_note`. A program sent "THIS IS REAL" as a note. `8177236a` does it too.
 
-**Cause and fix.** A preview has no replies, and a note is one. A note that is a plea, and her last word, now comes first in the preview's `updates`, which the command and the page show.
+**Cause and fix.** A preview has no replies, and a note is one. A note that is her last word now comes first in the preview's `updates`, which the command and the page show.
 
-**Test.** `TestAPreviewShowsANoteThatIsHerLastWord`.
-
-**Left.** [A note that is no plea](close-over-callers-note.md), as from an earlier release's node, is still left out.
+**Test.** `TestAPreviewShowsANoteThatIsHerLastWord`, and `TestAPreviewShowsAHandWrittenNote` for one from a script or an earlier release, which the first fix left out.

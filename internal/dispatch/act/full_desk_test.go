@@ -21,7 +21,7 @@ type storm struct {
 	shelter, boat *node
 	desks         [2]*node
 	calls         []floodlight.ID
-	pleas         map[floodlight.ID][]string // the words of each
+	pleas, notes  map[floodlight.ID][]string // the words of each
 	read          map[string]bool            // by a clerk, as she closed a call
 }
 
@@ -31,7 +31,7 @@ func TestRandomDispatchAtAFullDesk(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := storm{
 				Rand: rand.New(rand.NewPCG(seed, 0)), shelter: newNode(t, 9), boat: newNode(t, 8), desks: [2]*node{newNode(t, 1), newNode(t, 2)},
-				pleas: map[floodlight.ID][]string{}, read: map[string]bool{},
+				pleas: map[floodlight.ID][]string{}, notes: map[floodlight.ID][]string{}, read: map[string]bool{},
 			}
 			for i := range 3 {
 				text := fmt.Sprintf("<call %d>", i)
@@ -67,7 +67,12 @@ func (s *storm) step(text string) {
 	i, desk := s.IntN(len(s.calls)), s.desks[s.IntN(3)/2]
 	id, nodes := s.calls[i], []*node{s.shelter, s.boat, s.desks[0], s.desks[1]}
 	pick := func(acts ...call.Act) call.Intent { return call.Intent{Act: acts[s.IntN(len(acts))], Text: text} }
-	switch roll := s.IntN(10); {
+	switch roll := s.IntN(11); {
+	case roll == 10: // as a node of an earlier release writes it
+		_, err := disk{s.shelter.History, s.shelter}.Send(s.shelter.t.Context(), floodlight.KindSOS,
+			call.Body{Act: call.Note, Call: id, Device: fmt.Sprint(i), Text: text, Seq: 1}.Encode(), "")
+		check(s.shelter.t, err)
+		s.notes[id] = append(s.notes[id], text)
 	case roll < 3:
 		if saved, ok := s.say(s.shelter, fmt.Sprint(i), id, pick(call.Update, call.Note)); ok && saved.Act == call.Update {
 			s.pleas[id] = append(s.pleas[id], text)
@@ -126,7 +131,7 @@ func (s *storm) say(n *node, device string, id floodlight.ID, in call.Intent) (s
 		for _, reply := range c.Replies {
 			shown += reply.Text
 		}
-		for _, words := range s.pleas[c.First.Message.ID] {
+		for _, words := range slices.Concat(s.pleas[c.First.Message.ID], s.notes[c.First.Message.ID]) {
 			s.read[words] = s.read[words] || in.Act == call.Close && strings.Contains(shown, words)
 		}
 	}
@@ -136,7 +141,7 @@ func (s *storm) say(n *node, device string, id floodlight.ID, in call.Intent) (s
 
 func (s *storm) judge(all *node) {
 	for _, id := range s.calls {
-		for _, words := range s.pleas[id] {
+		for _, words := range slices.Concat(s.pleas[id], s.notes[id]) {
 			if all.group(id).State == call.StateClosed && !s.read[words] {
 				all.t.Errorf("a call is closed, and no clerk had read %s", words)
 			}

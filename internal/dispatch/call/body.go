@@ -119,6 +119,8 @@ type Body struct {
 	Restates bool `json:"-"`
 	// Noted says that an Update is shown as a Note. A caller's note goes so, that no end stands over it unread.
 	Noted bool `json:"-"`
+	// Aside says that a Note from the caller's phone asks for no help.
+	Aside bool `json:"-"`
 	// Hers says that the sender of a Resolved spoke as the caller, so that a copy of her folder does not sign it as a helper's.
 	Hers bool `json:"-"`
 	// AfterEnd says that a Withdraw is from a crew that signed off once the call had ended. It is news only if that opens again.
@@ -181,6 +183,7 @@ type actTrailer struct {
 	Earlier   any    `json:"earlier,omitempty"`
 	Restates  any    `json:"restates,omitempty"`
 	Noted     any    `json:"noted,omitempty"`
+	Aside     any    `json:"aside,omitempty"`
 	Hers      any    `json:"hers,omitempty"`
 	AfterEnd  any    `json:"after_end,omitempty"`
 	Singly    any    `json:"singly,omitempty"`
@@ -306,7 +309,7 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 		b.Act, b.Reopen = Act(does), false
 	}
 	b.Hers, b.AfterEnd = t.Hers == true && b.Act == Resolved, t.AfterEnd == true && b.Act == Withdraw
-	b.Singly = t.Singly == true && b.Act == Close
+	b.Singly, b.Aside = t.Singly == true && b.Act == Close, t.Aside == true && b.Act == Note
 	stamp, _ := t.Stamp.(string)
 	if b.Stamp = parseStamp(stamp); len(b.Stamp.Run) != runLetters {
 		b.Stamp = Stamp{}
@@ -371,7 +374,7 @@ func (b Body) Encode() []byte {
 			Seq: b.Seq, Seen: idText(b.Seen), Topic: b.Topic, UntilS: b.UntilS, Part: b.Part, Parts: b.Parts, noticeTrailer: b.trailer(),
 			Moved: given(b.Moved), Uncounted: given(b.Uncounted), Reopen: given(b.Reopen), Batch: given(b.Batch), Heard: given(b.Heard),
 			CallS: given(b.CallS), Earlier: given(b.Earlier), Restates: given(b.Restates), Noted: given(b.Noted), Hers: given(b.Hers), AfterEnd: given(b.AfterEnd),
-			Singly: given(b.Singly), Stamp: given(b.Stamp.String()), Saw: given(b.Saw), Since: given(sinceText(b.Since, b.Stamp.Run)),
+			Aside: given(b.Aside), Singly: given(b.Singly), Stamp: given(b.Stamp.String()), Saw: given(b.Saw), Since: given(sinceText(b.Since, b.Stamp.Run)),
 		},
 	}
 	if b.At != nil {

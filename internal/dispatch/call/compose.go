@@ -113,6 +113,7 @@ func (d *draft) asCaller(in Intent) error {
 	}
 	switch d.body.Act {
 	case Note:
+		d.body.Aside = true
 		d.note()
 	case Update:
 		// It saw only the updates whose values it carries, or it would replace one that it never had.
@@ -183,6 +184,9 @@ func (d *draft) asHelper() error {
 	}
 	if d.who.Upward && d.body.Act == Resolved {
 		saw = append(saw, knowledge{fromDuplicate.Run: wholeTo(1)})
+	}
+	if d.body.Act == Close {
+		saw = append(saw, knowledge{listsNotes.Run: wholeTo(1)})
 	}
 	if rule.pleas {
 		saw, d.body.Seen, d.body.Heard = append(saw, d.seen.pleas), d.seen.latest, d.seen.heard

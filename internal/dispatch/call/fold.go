@@ -55,8 +55,10 @@ type Call struct {
 	MoreReplies int     // those that Trim left out
 	Said        []Reply // the last word as a helper of each of this node's phones
 
-	Spoke []Post   // every update of hers, latest first, and then the first message
-	Words []string // each different text and name in those, to search
+	Spoke []Post // every update of hers, latest first, and then the first message
+	// LastNote is her note, if she has written nothing since. Trim leaves it.
+	LastNote *Post
+	Words    []string // each different text and name in those, to search
 
 	// Version stands for what a reader of the call has seen. See Intent.Version.
 	Version string
@@ -93,7 +95,7 @@ func (t *thread) fold(c *Call) {
 	seen := t.version()
 	c.Version, c.NextSeq, c.Seen, c.Heard = seen.String(), t.nextSeq(""), seen.latest, t.heardHere()
 
-	updates := slices.Concat(shownUpdates(t.listed), t.rivalCallers())
+	updates := slices.Concat(shownUpdates(where(t.news(), func(w *word) bool { return !w.Noted })), t.rivalCallers())
 	c.Updates = postsOf(updates)
 	shown := map[*word]*Post{}
 	for i, w := range updates {
@@ -104,7 +106,7 @@ func (t *thread) fold(c *Call) {
 	if c.Spoke = postsOf(t.updates); !t.standIn {
 		c.Spoke = append(c.Spoke, t.first)
 	}
-	c.Words = t.searchWords()
+	c.Words, c.LastNote = t.searchWords(), t.lastNote()
 }
 
 func (t *thread) missing() int {

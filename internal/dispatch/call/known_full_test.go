@@ -23,14 +23,3 @@ func TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere(t *testing.T)
 	}
 	knownbug.Shows(t, symptom)
 }
-
-func TestKnownBugACloseStandsOverANoteFromANodeOfAnEarlierRelease(t *testing.T) {
-	her, crew, desk := called(t, call.Intent{})
-	desk.say(call.Close, "")
-	her.byHand(call.Body{Act: call.Note, Text: "We are still on the roof", Seq: 1})
-	var symptom error
-	if crew.catchUp().call().State == call.StateClosed {
-		symptom = errors.New("the call is closed")
-	}
-	knownbug.Shows(t, symptom)
-}

@@ -38,15 +38,57 @@ func TestANoteThatAnswersAnEndUndoesNothing(t *testing.T) {
 	}
 }
 
-func TestAHandWrittenCloseNeedsOnlyTheUpdatesThatAreListed(t *testing.T) {
+func TestAHandWrittenCloseMustNameHerNote(t *testing.T) {
 	her, _, desk := called(t, call.Intent{})
 	update := her.say(call.Update, "Rising")
 	heard := her.call().Heard
-	her.say(call.Note, "The door is red")
+	note := her.say(call.Note, "The door is red")
 	desk.byHand(call.Body{Act: call.Close, Seen: update.ID, Heard: heard})
 	her.everywhere("open")
 	desk.byHand(call.Body{Act: call.Close, Seen: update.ID})
+	her.everywhere("open")
+	desk.byHand(call.Body{Act: call.Close, Seen: note.ID})
 	her.everywhere("closed")
+}
+
+func plainNote(her *node) {
+	her.byHand(call.Body{Act: call.Note, Text: "We are still on the roof", Seq: 1})
+}
+
+func TestNoCloseStandsOverANoteFromANodeOfAnEarlierRelease(t *testing.T) {
+	her, crew, desk := called(t, call.Intent{})
+	version := desk.call().Version
+	desk.say(call.Close, "")
+	plainNote(her)
+	if c := crew.catchUp().call(); c.State != call.StateOpen || !c.Unseen {
+		t.Errorf("the call is %+v", c)
+	}
+	desk.catchUp().do(call.Intent{Act: call.Close, Version: version})
+	her.everywhere("open")
+	desk.do(call.Intent{Act: call.Close, Version: desk.call().Version})
+	plainNote(crew)
+	her.everywhere("closed")
+}
+
+func TestEnoughClosesCoverAnyNumberOfPlainNotes(t *testing.T) {
+	her, _, desk := called(t, call.Intent{})
+	for range 15 {
+		plainNote(her)
+	}
+	for _, want := range []string{"open", "closed"} {
+		desk.catchUp().say(call.Close, "")
+		her.everywhere(want)
+	}
+}
+
+func TestAPlainNoteUndoesNeitherHerOwnEndNorACloseOfAnEarlierRelease(t *testing.T) {
+	her, _, desk := called(t, call.Intent{})
+	desk.byHand(call.Body{Act: call.Close, Stamp: call.Stamp{Run: "older", N: 1}})
+	plainNote(her)
+	her.everywhere("closed")
+	desk.say(call.Close, "")
+	her.say(call.Cancel, "")
+	her.everywhere("cancelled")
 }
 
 func TestAFullDeskClosesACallWhoseEarlierUpdatesItHasGivenUp(t *testing.T) {

@@ -42,7 +42,7 @@ func (t *thread) verdict() verdict {
 	v := verdict{state: StateOpen, undone: t.closes}
 	v.hers, v.kept = t.herEnds(), t.keptCloses()
 	ends := slices.Concat(v.hers, v.kept)
-	if !t.endedBy(ends) {
+	if !t.endedBy(ends) || t.missesNote(v.kept) && !t.endedBy(v.hers) {
 		return v
 	}
 	alone := func(end *word) bool { return t.endedBy([]*word{end}) }

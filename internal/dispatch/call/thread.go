@@ -114,7 +114,6 @@ type thread struct {
 	words      []*word
 	voices     map[author][]*word // what each has said as a helper, but for notes
 	updates    []*word            // the caller's
-	listed     []*word            // those of them that are shown as updates
 	closes     []*word            // by trusted keys
 	heard      int
 	restated   *word // the one of the updates that is shown as the first message
@@ -163,7 +162,6 @@ func newThread(id floodlight.ID, posts []Post, r Reader) (*thread, bool) {
 	if all := where(t.updates, func(w *word) bool { return w.Restates }); len(all) == 1 && !t.standIn && t.first.Continues != (floodlight.ID{}) {
 		t.restate(all[0])
 	}
-	t.listed = where(t.news(), func(w *word) bool { return !w.Noted })
 	t.retell()
 	t.heard = t.countHeard()
 	return t, held

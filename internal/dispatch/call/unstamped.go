@@ -60,10 +60,9 @@ func (t *thread) heardHere() int {
 
 func (t *thread) heardAll(end *word) bool { return end.Heard == 0 || end.Heard >= t.heard }
 
-// namesLatest reports whether an end names the caller's latest update, if there is one. A script knows only those that a Call lists.
+// namesLatest reports whether an end names the caller's latest update, if there is one.
 func (t *thread) namesLatest(end *word) bool {
-	names := func(updates []*word) bool { return len(updates) == 0 || slices.Contains(updates[0].ids, end.Seen) }
-	return names(t.updates) || !end.stamped() && names(t.listed)
+	return len(t.updates) == 0 || slices.Contains(t.updates[0].ids, end.Seen)
 }
 
 // nextSeq is the least Seq that puts a word of one of the node's phones after its own, as a helper

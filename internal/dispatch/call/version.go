@@ -32,6 +32,11 @@ func (t *thread) version() (v version) {
 	if t.retold {
 		v.pleas.hold(readRepeats)
 	}
+	if notes := t.notesHeld(); notes != nil {
+		all := known(notes, false)
+		all.add(v.pleas)
+		v.pleas = all
+	}
 	if len(t.closes) > 0 {
 		v.closes = listed(t.closes, false)
 	}
@@ -46,7 +51,7 @@ func (t *thread) version() (v version) {
 }
 
 func (v version) String() string {
-	if v.latest == (floodlight.ID{}) && v.closes == nil && v.directions == nil {
+	if v.latest == (floodlight.ID{}) && v.pleas == nil && v.closes == nil && v.directions == nil {
 		return versionMark
 	}
 	parts := []string{versionMark, idText(v.latest), strconv.Itoa(v.heard), v.pleas.String(), v.closes.String()}

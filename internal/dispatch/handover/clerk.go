@@ -170,7 +170,7 @@ func (c clerk) said(p schema.Post, label string) string {
 func (c clerk) words(help schema.Call) string {
 	lines := []string{c.said(help.Post, "")}
 	for _, update := range slices.Backward(help.Updates) {
-		lines = append(lines, when(update.Text != "", c.said(update, "")))
+		lines = append(lines, when(update.Text != "" && update.Act != call.Note, c.said(update, "")))
 	}
 	return join("\n", append(append(lines, help.RivalLines()...), when(help.Partial, "Some messages may be missing."))...)
 }

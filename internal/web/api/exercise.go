@@ -13,7 +13,6 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/act"
-	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/web/api/schema"
 )
@@ -85,7 +84,7 @@ func (l callsByID) MarshalJSONTo(out *jsontext.Encoder) error {
 			calls = nil
 			for _, id := range ids {
 				if c, held := v.Call(id, 0); held {
-					calls = append(calls, schema.FromCall(withHerNote(c)))
+					calls = append(calls, withHerNote(c))
 				}
 			}
 		})
@@ -100,11 +99,12 @@ func (l callsByID) MarshalJSONTo(out *jsontext.Encoder) error {
 }
 
 // withHerNote lists a caller's last words as an update if they are a note, since a preview has no replies.
-func withHerNote(c index.Call) index.Call {
-	if i := slices.IndexFunc(c.Spoke, func(p call.Post) bool { return p.Text != "" }); i >= 0 && c.Spoke[i].Noted {
-		c.Updates = slices.Concat(c.Spoke[i:i+1], c.Updates)
+func withHerNote(c index.Call) schema.Call {
+	doc := schema.FromCall(c)
+	if c.LastNote != nil {
+		doc.ListNote(*c.LastNote)
 	}
-	return c
+	return doc
 }
 
 func (s *server) endExercise(w http.ResponseWriter, r *http.Request) error {

@@ -1039,7 +1039,7 @@ components:
         on_the_way: { type: integer }
         said_resolved: { type: integer, description: "How many others claim that it is resolved, which closes nothing." }
         updates:
-          description: The caller's latest news, latest first.
+          description: The caller's latest news, latest first. Her `note` is here as well as in `replies` while it is her latest plea.
           type: array
           items: { $ref: "#/components/schemas/Post" }
         replies:

@@ -136,6 +136,10 @@ func FromCall(c index.Call) Call {
 	for _, d := range c.Rivals {
 		doc.Rivals = append(doc.Rivals, Rival{d.At, d.Place, d.Moved, d.People, d.Name})
 	}
+	// A hand-written close must name her latest plea, and takes that from here.
+	if len(c.Spoke) > 0 && c.Spoke[0].Noted {
+		doc.ListNote(c.Spoke[0])
+	}
 	for _, update := range c.Updates {
 		doc.Updates = append(doc.Updates, fromPost(update))
 	}
@@ -143,6 +147,14 @@ func FromCall(c index.Call) Call {
 		doc.Replies = append(doc.Replies, Reply{fromPost(reply.Post), seq(reply.Post), reply.ByCaller, reply.Outdated, reply.Lapsed, reply.Reopen, reply.Unconfirmed})
 	}
 	return doc
+}
+
+// ListNote puts a caller's note first among the updates, unless it is there.
+func (c *Call) ListNote(note call.Post) {
+	if len(c.Updates) == 0 || c.Updates[0].ID != ID(note.Message.ID) {
+		note.Body = call.Body{Act: call.Note, Text: note.Text}
+		c.Updates = append([]Post{fromPost(note)}, c.Updates...)
+	}
 }
 
 // WholeCall also carries what CAP needs to name the versions of a call.

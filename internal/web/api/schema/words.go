@@ -28,7 +28,9 @@ func (c *Call) Latest() Post {
 // UpdateLines has the caller's news for people to read, earliest first.
 func (c *Call) UpdateLines() (lines []string) {
 	for _, update := range slices.Backward(c.Updates) {
-		lines = append(lines, update.Line(string(update.Act)))
+		if update.Act != call.Note { // which is among the replies too
+			lines = append(lines, update.Line(string(update.Act)))
+		}
 	}
 	return lines
 }
