@@ -2,6 +2,7 @@ package floodlight
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -143,7 +144,11 @@ func (n *Node) findRetried(signer ed25519.PrivateKey, request node.SendRequest) 
 }
 
 func (n *Node) amends(signer ed25519.PrivateKey, body []byte) bool {
-	first, sentHere := n.store.FindSent(n.meanings.About(body))
+	about := n.meanings.About(body)
+	if sequel, tells := n.meanings.(interface{ After(body []byte) ID }); tells {
+		about = cmp.Or(sequel.After(body), about)
+	}
+	first, sentHere := n.store.FindSent(about)
 	return first != nil && first.Origin().Equal(signer.Public()) && n.meanings.Amends(body, first.Body(), sentHere)
 }
 

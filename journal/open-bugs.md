@@ -35,7 +35,7 @@ The testers were models, and so were the authors.
 | --- | --- | --- |
 | An order from a desk with a slow clock can show as expired at a node that has not heard that desk live | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp` | [That node has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). Only a relay's word on its age could tell them apart. What was heard before the desk was trusted [counts only within the last 20,000 messages](bugs/late-trust-leaves-order-expired.md), which has no test. |
 | From reading, a rare retry can still reopen a continued call | no test | [Notes](bugs/retry-reopens-continued-call.md). |
-| A crew still counts as coming if it signs off before its restored node has caught up, or turns back after `restore --other-node` | `TestKnownBugACrewThatSignsOffBeforeItsRestoredPhoneCatchesUpIsStillComing`, `TestKnownBugACrewCannotTurnBackOnceItsNodeHasAnotherKey` | [The first](bugs/full-boat-cannot-turn-back.md), [the second](bugs/other-node-orphans-crew.md). |
+| After `restore --other-node`, a crew that is not a guest no longer sees its jobs | `TestKnownBugAProgramsCrewLosesItsJobsOnceItsNodeHasAnotherKey` | [A copy of the folder may run the same program](bugs/other-node-orphans-crew.md). Note why the key was replaced. |
 | A call that its node has lost, and the one that continues it, are two rows. The first has her old place, marked as stale | `TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows` | [Notes](bugs/lost-call-continued-makes-two.md). |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |

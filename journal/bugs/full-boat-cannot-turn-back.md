@@ -6,4 +6,4 @@
 
 **Test.** `TestACrewTurnsBackFromACallThatItsPhoneHasGivenUp`.
 
-**Left.** A restored node that has lost that word too has nothing to withdraw, as `restored_boat_signs_off_but_is_coming` shows. Readers would have to weigh a sign-off against the claims on every call, or the node withdraw each as it comes back. Neither was built.
+A restored node that has lost that word too [withdraws it when it comes back](restored-boat-signs-off.md).

@@ -1,7 +1,13 @@
 # After `restore --other-node`, a crew lost its jobs
 
-**Open.** **Found by** a model tester, with `other_node_orphans_crew`. Its turning back is saved, and it still counts as coming. A resident's check-in also stands during his later SOS.
+**Found by** a model tester, with `other_node_orphans_crew`. Its turning back was saved, and it still counted as coming. A resident's check-in also stood during his later SOS.
 
-**Cause.** A crew and a phone are named by the node's key and a device, and only a caller's words are signed with a former key. A fix must sign with that for each device that has signed on, claimed or checked in under it, and list its jobs by it. Not attempted.
+**Cause.** A crew and a phone are named by the node's key and a device, and only a caller's words were signed with a former key.
 
-**Test.** `TestKnownBugACrewCannotTurnBackOnceItsNodeHasAnotherKey`.
+**Fix.** A crew's word names an earlier one of its own in `after`, and the node signs both alike, so readers of every release see one crew. A guest stays the crew that she signed on as. A guest who calls for help has her check-ins under a former key withdrawn.
+
+**Tests.** `TestACrewTurnsBackOnceItsNodeHasAnotherKey`, `TestAGuestStaysOneCrewOnceItsNodeHasAnotherKey`, `TestAGuestWhoCallsIsNotSafeUnderHerNodesFormerKey`.
+
+**Cost.** 43 bytes in each such word. That check-in does not come back when her call ends.
+
+**Left.** A program's crew goes on under the former key only on calls that its own folder has answered, and does not see its other jobs (`TestKnownBugAProgramsCrewLosesItsJobsOnceItsNodeHasAnotherKey`). A node also gets a former key by parting from a copy of its folder, which may run the same program, and the two must not be one crew (`TestACopysProgramDoesNotTurnTheOriginalsBack`).

@@ -183,7 +183,7 @@ func along(r call.Reader, g *index.Group, other *index.Call, in call.Intent, bod
 	case call.Resolved: // so that any caller's next plea undoes it
 		return in, true
 	case call.OnMyWay, call.Withdraw:
-		return answerAlong(call.CrewOf(r.Identity, body.Device), g, other, in)
+		return answerAlong(crewOn(r, other, body.Device), g, other, in)
 	case call.Unassign:
 		return in, slices.ContainsFunc(other.Assignments, func(a call.Assignment) bool { return a.Crew == in.Crew }) ||
 			slices.ContainsFunc(other.Replies, func(said call.Reply) bool {

@@ -221,6 +221,7 @@ func (w *Writer) sayAll(ctx context.Context, targets []target, in call.Intent, b
 
 // composeAll begins a run for each call, so it need not wait for its turn.
 func composeAll(v *index.View, targets []target, who call.Speaker, in call.Intent) (bodies []call.Body, err error) {
+	who.SignOns = v.SignOns(who.All()[0])
 	for _, t := range targets {
 		in.Version, who.Run = t.version, call.NewRun()
 		body, err := call.Compose(t.id, v.Posts(t.id), v.Reader(), who, in)

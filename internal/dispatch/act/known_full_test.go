@@ -6,9 +6,9 @@ import (
 	"errors"
 	"testing"
 
-	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
@@ -55,30 +55,6 @@ func TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
-func stillComing(desk *node, id floodlight.ID) error {
-	if desk.group(id).Coming > 0 {
-		return errors.New("the crew still counts as coming")
-	}
-	return nil
-}
-
-func TestKnownBugACrewThatSignsOffBeforeItsRestoredPhoneCatchesUpIsStillComing(t *testing.T) {
-	desk, boat, restored := newNode(t, 1), newNode(t, 9), newNode(t, 9)
-	id := desk.sos("ann", call.Intent{})
-	boat.hear(desk).say("boat", id, call.OnMyWay)
-	restored.signOn("boat", true)
-	knownbug.Shows(t, stillComing(desk.hear(restored.hear(boat)), id))
-}
-
-func TestKnownBugACrewCannotTurnBackOnceItsNodeHasAnotherKey(t *testing.T) {
-	desk, before, after := newNode(t, 1), newNode(t, 8), newNode(t, 9)
-	id := desk.sos("ann", call.Intent{})
-	before.hear(desk).say("boat", id, call.OnMyWay)
-	after.Node.Former = append(after.Node.Former, before.Node.Identity)
-	after.hear(before).say("boat", id, call.Withdraw)
-	knownbug.Shows(t, stillComing(desk.hear(after), id))
-}
-
 func TestKnownBugAResidentCannotEndHerCallAfterAWipe(t *testing.T) {
 	before, wiped := newNode(t, 8), newNode(t, 9)
 	id := before.sos("~ann", call.Intent{})
@@ -87,4 +63,17 @@ func TestKnownBugAResidentCannotEndHerCallAfterAWipe(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Shows(t, err)
+}
+
+func TestKnownBugAProgramsCrewLosesItsJobsOnceItsNodeHasAnotherKey(t *testing.T) {
+	desk, before := newNode(t, 1), newNode(t, 8)
+	id, crew := desk.sos("ann", call.Intent{}), before.signOn("boat", false)
+	desk.hear(before).do("clerk", id, call.Intent{Act: call.Assign, Crew: crew})
+	var symptom error
+	rekeyed(before).hear(desk).read(func(v *index.View) {
+		if c, _ := v.Crew(v.OwnCrew("boat"), 9); len(c.Jobs) == 0 {
+			symptom = errors.New("it has no job")
+		}
+	})
+	knownbug.Shows(t, symptom)
 }

@@ -1,7 +1,9 @@
 package act_test
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -14,6 +16,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/index/indextest"
+	"floodlight.example/floodlight/internal/dispatch/meanings"
 )
 
 var (
@@ -80,6 +83,9 @@ func (d disk) Repeats(_ floodlight.Kind, body []byte, key string) bool {
 	return held
 }
 
+// Wait leaves it to a test to call TurnBackLeavers.
+func (disk) Wait(context.Context, floodlight.Cursor) error { return floodlight.ErrClosed }
+
 func (disk) RoomForSOS(int) error { return nil }
 
 func (d disk) Send(_ context.Context, kind floodlight.Kind, body []byte, key string) (floodlight.ID, error) {
@@ -88,7 +94,13 @@ func (d disk) Send(_ context.Context, kind floodlight.Kind, body []byte, key str
 	}
 	id := d.idOf(body, key)
 	if _, _, held := d.Find(id); !held {
-		d.Arrive(floodlight.Message{ID: id, Kind: kind, Origin: d.Node.Identity, Sent: noon, Body: body}, noon, false)
+		signer := d.Node.Identity
+		means := meanings.Calls(nil)
+		if earlier, sentHere, held := d.Find(cmp.Or(means.After(body), means.About(body))); held && means.Amends(body, earlier.Body, sentHere) &&
+			slices.ContainsFunc(d.Node.Former, func(key ed25519.PublicKey) bool { return key.Equal(earlier.Origin) }) {
+			signer = earlier.Origin
+		}
+		d.Arrive(floodlight.Message{ID: id, Kind: kind, Origin: signer, Sent: noon, Body: body}, noon, false)
 	}
 	return id, nil
 }

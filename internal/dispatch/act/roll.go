@@ -27,22 +27,30 @@ func (w *Writer) SignOn(ctx context.Context, who call.Speaker, name string, at *
 	if err != nil {
 		return 0, err
 	}
-	id := call.CrewOf(w.node.Status().Identity, body.Device)
+	wasBusy := false
 	if off {
-		if err := w.turnBack(ctx, who, id, body.Name); err != nil {
+		if wasBusy, err = w.turnBack(ctx, who, body.Name); err != nil {
 			return 0, err
 		}
 	}
-	defer w.turnOf(uint64(id))()
+	defer w.turnOf(uint64(call.CrewOf(nil, body.Device)))()
 	var last index.Crew
-	if err := w.index.ReadAll(ctx, func(v *index.View) { last, _ = v.Crew(id, 0) }); err != nil {
+	if err := w.index.ReadAll(ctx, func(v *index.View) {
+		last, _ = v.Crew(v.OwnCrew(body.Device), 0)
+		if body.After = (floodlight.ID{}); last.ID != call.CrewOf(v.Reader().Identity, body.Device) {
+			body.After = last.Message.ID
+		}
+	}); err != nil {
 		return 0, err
 	}
+	id := last.ID
 	now, rest := w.index.Now(), signOnTime
 	switch {
-	case last.Cursor < w.index.Began(): // the folder may be a backup, which lacks a later word
+	case last.Cursor < w.index.Began(), last.Late: // the folder may be a backup, which lacks a later word
 		rest = 0
 	case !off && last.Struck, at != nil && last.At == nil || last.Name != body.Name || last.Off != off:
+		rest = 0
+	case off && (wasBusy || last.Heard.After(last.SignedOn)): // it has answered calls since it last signed off
 		rest = 0
 	case off:
 		return id, nil
@@ -53,40 +61,78 @@ func (w *Writer) SignOn(ctx context.Context, who call.Speaker, name string, at *
 	}
 	if now.Sub(last.SignedOn).Abs() >= rest {
 		body.Seq = min(max(now.UnixMilli(), last.Seq+1), call.MaxSeq)
-		_, err = w.send(ctx, body, "")
+		if _, err = w.send(ctx, body, ""); err == nil && off {
+			w.noteLeavers(body.Device)
+		}
 	}
 	return id, err
 }
 
+// duty is a call that counts on a crew, or would if it opened again.
+type duty struct {
+	crew  call.Crew
+	call  floodlight.ID
+	ended bool
+}
+
 // turnBack gives up the jobs that a crew has not finished, so that nobody waits for one that has gone home.
-func (w *Writer) turnBack(ctx context.Context, who call.Speaker, id call.Crew, name string) error {
-	var crew index.Crew
-	if err := w.index.ReadAll(ctx, func(v *index.View) {
-		crew, _ = v.Crew(id, mostGivenUp)
-		crew.Jobs = slices.DeleteFunc(crew.Jobs, func(job index.Job) bool {
+func (w *Writer) turnBack(ctx context.Context, who call.Speaker, name string) (hadSome bool, err error) {
+	var all []duty
+	err = w.index.ReadAll(ctx, func(v *index.View) { all = duties(v, who) })
+	for i := 0; i < len(all) && err == nil; i++ {
+		err = w.giveUp(ctx, who, name, all[i])
+	}
+	return len(all) > 0, err
+}
+
+func (w *Writer) giveUp(ctx context.Context, who call.Speaker, name string, d duty) error {
+	who.AfterEnd, who.Crew = d.ended, d.crew
+	_, err := w.Act(ctx, d.call, who, call.Intent{Act: call.Withdraw, Side: call.AsHelper, Name: name}, "")
+	if errors.Is(err, call.ErrEnded) {
+		return nil
+	}
+	return err
+}
+
+// duties are those of a phone under each of the node's keys, the most pressing last.
+func duties(v *index.View, who call.Speaker) (all []duty) {
+	device := who.All()[0]
+	for i, key := range v.Reader().Keys() {
+		crew, signedOn := v.Crew(call.CrewOf(key, device), mostGivenUp)
+		hers := func(c *index.Call) bool { // a former key may be in use at a copy of the folder
+			return i == 0 || signedOn && call.IsGuest(device) || slices.ContainsFunc(c.Said, func(said call.Reply) bool { return said.Speaker() == crew.ID })
+		}
+		for _, id := range crew.Dormant { // a withdrawal would take back its own close
+			c, _ := v.Call(id, 0)
+			if hers(&c) && !slices.ContainsFunc(c.Said, func(said call.Reply) bool { return said.Act == call.Close && slices.Contains(who.All(), said.Device) }) {
+				all = append(all, duty{crew.ID, id, true})
+			}
+		}
+		for _, job := range crew.Jobs {
+			if job.Answer == call.JobDeclined {
+				continue
+			}
 			c, _ := v.Call(job.Call, 0)
 			undone := job.State == call.JobOverdue && c.SaidResolved > 0 // by the plea of a joined call
-			return job.Answer == call.JobDeclined || job.Answer == call.JobDone && !undone
-		})
-		crew.Dormant = slices.DeleteFunc(crew.Dormant, func(job floodlight.ID) bool { // a withdrawal would take back its own close
-			c, _ := v.Call(job, 0)
-			return slices.ContainsFunc(c.Said, func(said call.Reply) bool { return said.Act == call.Close && slices.Contains(who.All(), said.Device) })
-		})
-	}); err != nil {
-		return err
-	}
-	calls := crew.Dormant
-	for _, job := range crew.Jobs {
-		calls = append(calls, job.Call)
-	}
-	for i, job := range slices.Backward(calls) {
-		who.AfterEnd = i < len(crew.Dormant)
-		_, err := w.Act(ctx, job, who, call.Intent{Act: call.Withdraw, Side: call.AsHelper, Name: name}, "")
-		if err != nil && !errors.Is(err, call.ErrEnded) {
-			return err
+			if hers(&c) && (job.Answer != call.JobDone || undone) {
+				all = append(all, duty{crew.ID, job.Call, false})
+			}
 		}
 	}
-	return nil
+	slices.Reverse(all)
+	return all
+}
+
+// crewOn is the crew that one of the node's phones is on a call, where it may have had a former key.
+func crewOn(r call.Reader, c *index.Call, device string) call.Crew {
+	for _, key := range r.Keys() {
+		crew := call.CrewOf(key, device)
+		if slices.ContainsFunc(c.Said, func(said call.Reply) bool { return said.Speaker() == crew }) ||
+			call.IsGuest(device) && slices.ContainsFunc(c.Assignments, func(a call.Assignment) bool { return a.Crew == crew }) {
+			return crew
+		}
+	}
+	return call.CrewOf(r.Identity, device)
 }
 
 // ForgetStation takes the one with a fingerprint off every node's list, until it speaks again.
@@ -119,6 +165,19 @@ func (w *Writer) WithdrawCheckIn(ctx context.Context, who call.Speaker, id flood
 		}
 		return call.Post{}, unknown("the node has no check-in %v", id)
 	})
+}
+
+// strikeFormerCheckIns takes back those that a guest who calls for help has made under a former key, since no reader can tell that both are hers.
+func (w *Writer) strikeFormerCheckIns(ctx context.Context, who call.Speaker, first call.Body) {
+	const mostTried = 1000
+	status := w.node.Status()
+	var found []index.CheckIn
+	_ = w.index.ReadAll(ctx, func(v *index.View) { found, _ = v.CheckIns(first.Name, mostTried) })
+	for _, c := range found {
+		if c.Own && c.Device == first.Device && !c.Message.Origin.Equal(status.Identity) {
+			_ = w.WithdrawCheckIn(ctx, who, c.Message.ID) // her call stands whatever becomes of this
+		}
+	}
 }
 
 // strike fails with the refusal unless readers would count it.

@@ -26,6 +26,7 @@ type Node interface {
 	Find(id floodlight.ID) (m floodlight.Message, sentHere, held bool)
 	Repeats(kind floodlight.Kind, body []byte, idempotencyKey string) bool
 	RoomForSOS(count int) error
+	Wait(ctx context.Context, after floodlight.Cursor) error
 	Send(ctx context.Context, kind floodlight.Kind, body []byte, idempotencyKey string) (floodlight.ID, error)
 }
 
@@ -39,6 +40,7 @@ type Writer struct {
 	ending     sync.Mutex // for whatever starts or ends an exercise
 	announcing sync.Mutex
 	searches   chan struct{}
+	leavers    leavers
 
 	mu   sync.Mutex
 	last map[run]uint32
@@ -51,7 +53,11 @@ type run struct {
 
 // NewWriter makes the writer of a node.
 func NewWriter(node Node, index *index.Index) *Writer {
-	return &Writer{node: node, index: index, searches: make(chan struct{}, mostSearches), last: map[run]uint32{}}
+	w := &Writer{node: node, index: index, searches: make(chan struct{}, mostSearches), last: map[run]uint32{}}
+	if index.Dir() != "" {
+		go w.resumeLeavers()
+	}
+	return w
 }
 
 // Saved is a message that is on the node's disk.
@@ -78,6 +84,9 @@ func (w *Writer) call(ctx context.Context, old *call.Call, who call.Speaker, in 
 		return call.Post{}, err
 	}
 	saved, err := w.send(ctx, body, key)
+	if err == nil && call.IsGuest(body.Device) && body.Name != "" && body.Exercise == "" && !body.ForOther && len(w.node.Status().Former) > 0 {
+		go w.strikeFormerCheckIns(context.Background(), who, body)
+	}
 	return call.Post{Body: body, Message: floodlight.Message{ID: saved.ID}}, err
 }
 
@@ -135,6 +144,11 @@ func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 		return savedOf(try), err
 	}
 	who.Run, who.Resumes, who.Partial = call.NewRun(), func(s call.Stamp) bool { return w.resume(id, s) }, r.partial
+	if len(r.reader.Former) > 0 && (in.Act.Claims() || in.Act == call.Withdraw) && in.Side != call.AsCaller {
+		if err := w.index.Read(func(v *index.View) { who.SignOns = v.SignOns(who.All()[0]) }); err != nil {
+			return Saved{}, err
+		}
+	}
 	body, others, err := w.compose(ctx, id, r, who, in, grouped)
 	if err != nil {
 		return Saved{}, err

@@ -121,6 +121,8 @@ type Body struct {
 	Noted bool `json:"-"`
 	// Aside says that a Note from the caller's phone asks for no help.
 	Aside bool `json:"-"`
+	// After is an earlier word of the same crew, under a former key of its node, which is to sign this one too.
+	After message.ID `json:"-"`
 	// Hers says that the sender of a Resolved spoke as the caller, so that a copy of her folder does not sign it as a helper's.
 	Hers bool `json:"-"`
 	// AfterEnd says that a Withdraw is from a crew that signed off once the call had ended. It is news only if that opens again.
@@ -184,6 +186,7 @@ type actTrailer struct {
 	Restates  any    `json:"restates,omitempty"`
 	Noted     any    `json:"noted,omitempty"`
 	Aside     any    `json:"aside,omitempty"`
+	After     any    `json:"after,omitempty"`
 	Hers      any    `json:"hers,omitempty"`
 	AfterEnd  any    `json:"after_end,omitempty"`
 	Singly    any    `json:"singly,omitempty"`
@@ -310,6 +313,7 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 	}
 	b.Hers, b.AfterEnd = t.Hers == true && b.Act == Resolved, t.AfterEnd == true && b.Act == Withdraw
 	b.Singly, b.Aside = t.Singly == true && b.Act == Close, t.Aside == true && b.Act == Note
+	b.After = idOf(t.After)
 	stamp, _ := t.Stamp.(string)
 	if b.Stamp = parseStamp(stamp); len(b.Stamp.Run) != runLetters {
 		b.Stamp = Stamp{}
@@ -374,7 +378,7 @@ func (b Body) Encode() []byte {
 			Seq: b.Seq, Seen: idText(b.Seen), Topic: b.Topic, UntilS: b.UntilS, Part: b.Part, Parts: b.Parts, noticeTrailer: b.trailer(),
 			Moved: given(b.Moved), Uncounted: given(b.Uncounted), Reopen: given(b.Reopen), Batch: given(b.Batch), Heard: given(b.Heard),
 			CallS: given(b.CallS), Earlier: given(b.Earlier), Restates: given(b.Restates), Noted: given(b.Noted), Hers: given(b.Hers), AfterEnd: given(b.AfterEnd),
-			Aside: given(b.Aside), Singly: given(b.Singly), Stamp: given(b.Stamp.String()), Saw: given(b.Saw), Since: given(sinceText(b.Since, b.Stamp.Run)),
+			After: given(idText(b.After)), Aside: given(b.Aside), Singly: given(b.Singly), Stamp: given(b.Stamp.String()), Saw: given(b.Saw), Since: given(sinceText(b.Since, b.Stamp.Run)),
 		},
 	}
 	if b.At != nil {

@@ -135,7 +135,7 @@ func (t *thread) tally(c *Call, v verdict) {
 		if w != v.closer && (!w.AfterEnd || v.state == StateOpen) {
 			c.Replies = append(c.Replies, r)
 		}
-		if w == stances[w.by].word && w.by.key == string(t.Identity) {
+		if w == stances[w.by].word && (w.by.key == string(t.Identity) || w.Own && (IsGuest(w.Device) || !w.Late)) {
 			c.Said = append(c.Said, r)
 		}
 	}

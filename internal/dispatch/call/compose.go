@@ -36,7 +36,7 @@ func Compose(id floodlight.ID, posts []Post, r Reader, who Speaker, in Intent) (
 		}
 	}
 	side := cmp.Or(rule.side, in.Side)
-	if side == "" && d.voices[author{string(r.Identity), helperDevice(who.devices()[0])}] != nil {
+	if side == "" && d.voices[author{string(d.helpersKey()), helperDevice(who.devices()[0])}] != nil {
 		side = AsHelper // as it has been on this call
 	}
 	switch device, hers := d.callersDevice(in.Act); {
@@ -89,7 +89,7 @@ func (d *draft) callersDevice(act Act) (device string, ok bool) {
 
 // hasAnswered reports whether the speaker has said something as a helper. A full node keeps that longer than the call.
 func (d *draft) hasAnswered() bool {
-	return slices.ContainsFunc(d.who.devices(), func(device string) bool { return d.voices[author{string(d.Identity), device}] != nil })
+	return slices.ContainsFunc(d.who.devices(), func(device string) bool { return d.voices[author{string(d.helpersKey()), device}] != nil })
 }
 
 // cancelLost ends a call that the node cannot show to be hers. Unlike Resolved, a Cancel does
@@ -157,6 +157,9 @@ func (d *draft) asHelper() error {
 	}
 	if d.body.Act.Directs() {
 		return d.direct()
+	}
+	if past := d.helpersPast(); past != nil {
+		d.Identity, d.body.After = past.Message.Origin, past.Message.ID
 	}
 	stances := d.stances(v)
 	d.body.Device = d.helpersDevice(stances)

@@ -98,6 +98,10 @@ type Speaker struct {
 	Devices, Callers []string
 	// As is the one of those under which it made a call, if the node no longer has that.
 	As *string
+	// SignOns are its latest under each key, the latest first, if the node has had several.
+	SignOns []Post
+	// Crew, if it is not zero, says under which of those keys it answers.
+	Crew Crew
 	// Via is the name of the node, for a guest's call, and Vias has those that it may have had at an earlier try.
 	Via  string
 	Vias []string

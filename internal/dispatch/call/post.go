@@ -14,6 +14,9 @@ import (
 // the trust of the node's key.
 const GuestMark = "~"
 
+// IsGuest reports whether a Body.Device is that of a guest.
+func IsGuest(device string) bool { return strings.HasPrefix(device, GuestMark) }
+
 // Trust gives a name to each key whose notices are official, and which may close calls.
 type Trust map[[ed25519.PublicKeySize]byte]string
 
@@ -27,7 +30,7 @@ func (t Trust) Name(key ed25519.PublicKey) string {
 
 // Of is the office that a message speaks for: the name under which its key is trusted, or empty.
 func (t Trust) Of(origin ed25519.PublicKey, body Body) string {
-	if strings.HasPrefix(body.Device, GuestMark) {
+	if IsGuest(body.Device) {
 		return ""
 	}
 	return t.Name(origin)

@@ -1,9 +1,6 @@
 package call
 
-import (
-	"slices"
-	"strings"
-)
+import "slices"
 
 // Earlier releases, and scripts that write bodies by hand, send no stamps and read none. They go by
 // Seq, Seen and Heard. This file has what it takes to read them, and to be read by them.
@@ -70,7 +67,7 @@ func (t *thread) namesLatest(end *word) bool {
 // stranger's fast clock would put a caller's news beyond a word that has no Seq.
 func (t *thread) nextSeq(device string) int64 {
 	phone, last := author{string(t.Identity), device}, int64(0)
-	desk := t.Trust.Name(t.Identity) != "" && !strings.HasPrefix(device, GuestMark)
+	desk := t.Trust.Name(t.Identity) != "" && !IsGuest(device)
 	callersNode := t.signsAs(t.first.Message.Origin)
 	for _, w := range t.words {
 		closing := (w.Act == Close || w.Reopen) && (desk || phone != t.caller)

@@ -40,6 +40,8 @@ func (c Calls) Trusted() map[[ed25519.PublicKeySize]byte]string { return c() }
 func (Calls) Amends(raw, first []byte, sentHere bool) bool {
 	body, caller := call.Parse(raw), call.Parse(first).Device
 	switch {
+	case body.After != floodlight.ID{}:
+		return body.GoesOn(call.Parse(first), sentHere)
 	case body.Act != call.Update && body.Act != call.Cancel && body.Act != call.Resolved && body.Act != call.Note && body.Act != call.Strike:
 		return false
 	case body.Device != "":
@@ -62,6 +64,9 @@ func (Calls) About(raw []byte) floodlight.ID {
 	}
 	return body.Call
 }
+
+// After is the message that Amends is asked about, where that is not the one that the body is About.
+func (Calls) After(raw []byte) floodlight.ID { return call.ParseIfAct(raw).After }
 
 // Pleads takes an update, which stands in for a call whose first message has gone.
 func (Calls) Pleads(raw []byte) bool { return call.ParseIfAct(raw).Act == call.Update }

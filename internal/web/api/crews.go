@@ -43,7 +43,7 @@ func (s *server) jobs(w http.ResponseWriter, r *http.Request) error {
 	}
 	var doc schema.Jobs
 	return answerIf(w, &doc, s.readCalls(r.Context(), func(v *index.View) {
-		doc = desk.Jobs(v, call.CrewOf(v.Reader().Identity, RoleOf(r).CrewDevice(v, q.values.Get("device"))))
+		doc = desk.Jobs(v, v.OwnCrew(RoleOf(r).CrewDevice(v, q.values.Get("device"))))
 	}))
 }
 

@@ -88,7 +88,7 @@ type reader struct {
 
 func newBoard(node Node, v *index.View, official *notice.Board, req request) *board {
 	status := node.Status()
-	r := reader{req, node, v, official, call.CrewOf(status.Identity, req.role.CrewDevice(v, req.device))}
+	r := reader{req, node, v, official, v.OwnCrew(req.role.CrewDevice(v, req.device))}
 	var list index.List
 	var statuses index.Statuses
 	if r.seesAll() && !req.noLists {
