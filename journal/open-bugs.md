@@ -12,7 +12,7 @@ The testers were models, and so were the authors.
 | --- | --- | --- |
 | A restore can trust a removed key again, if the list was edited by hand while the clock was set back | `TestKnownBugAnEditByHandUnderASlowClockRevokesNothing` | [Notes](bugs/restore-revives-stolen-token.md). |
 | A restore of a later backup leaves out the folder's files whose ids that backup has forgotten, though there is room | `TestKnownBugASpareLosesWhatALaterBackupHasForgotten` | [Notes](bugs/refreshed-spare-loses-calls.md). |
-| A disk that stays full for over 4 s costs other nodes' oldest messages, which are not fetched again once there is room. Off Linux, or with no `fallocate`, [a lifted quota](bugs/lifted-quota.md) can keep the limit low for a minute | `TestKnownBugWhatAFullDiskCostIsNotFetchedAgain`; no test off Linux | [Notes](bugs/brief-full-disk-drops-calls.md#what-is-left). |
+| Off Linux, or with no `fallocate`, a lifted quota can keep the limit low for a minute | no test off Linux | [Notes](bugs/lifted-quota.md). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
 | A retry from a restored disk is handed over again at a node that has forgotten its id | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` | [Notes](bugs/forgotten-twin.md). Let a retry carry its first time. |

@@ -58,6 +58,9 @@ func (s *Store) isTrusted(m *message.Message) bool {
 // write adds a message whatever the room. It fails if the ledger cannot tell whether it is new, but no
 // send is held up for that.
 func (s *Store) write(m *message.Message, flags format.Flags) error {
+	if s.wanted.Has(m.Key) {
+		return s.regain(m)
+	}
 	var listed, again bool
 	unsure := s.apart(func() {
 		if s.needWholeLedger(); s.ledger.Has(ledger.IDs, ledger.Word(m.Key.Tag)) {

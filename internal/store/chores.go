@@ -26,6 +26,7 @@ const (
 	gathering
 	blanking
 	relisting
+	puttingBack
 	lanes
 )
 
@@ -98,6 +99,7 @@ func (s *Store) begin() {
 		s.beginSeals()
 		s.beginFold()
 		s.beginPacking()
+		s.beginRegaining()
 	}
 	if s.closing {
 		return

@@ -36,7 +36,7 @@ func (s *Store) Miss(keys []message.Key) {
 	unsure := s.apart(func() {
 		s.needWholeLedger()
 		for _, key := range slices.Compact(slices.SortedFunc(slices.Values(keys), message.Key.Compare)) {
-			if mayMiss(key) && !s.forgotten.Has(key) && !s.Has(key) && !s.ledger.Has(ledger.Missed, key) {
+			if mayMiss(key) && !s.forgotten.Has(key) && !s.ledger.Has(ledger.Keys, key) && !s.ledger.Has(ledger.Missed, key) {
 				entries = append(entries, ledger.Add(ledger.Missed, key, 0))
 			}
 		}
@@ -67,13 +67,15 @@ func (s *Store) missesNothing() bool {
 // MissedBelow implements inbox.Store.
 func (s *Store) MissedBelow(key message.Key, most int, to []message.Key) []message.Key {
 	if s.missesNothing() {
-		return to
+		return s.wanted.KeysBelow(key, most, to)
 	}
-	return s.remembered(s.ledger.Set(ledger.Missed)).KeysBelow(key, most, to)
+	return keyset.Union{s.remembered(s.ledger.Set(ledger.Missed)), &s.wanted}.KeysBelow(key, most, to)
 }
 
 // Lacking implements inbox.Store.
-func (s *Store) Lacking(in keyset.Span) int {
+func (s *Store) Lacking(in keyset.Span) int { return s.neverHad(in) + in.Count(&s.wanted) }
+
+func (s *Store) neverHad(in keyset.Span) int {
 	if s.missesNothing() {
 		return 0
 	}
@@ -208,6 +210,9 @@ func (s *Store) forgetMore() bool {
 		s.forgotAt = s.absent()
 	} else if was == (retention.Forgotten{}) {
 		s.logger.Warn("the folder has no room to remember all that it gave up, so it forgets the oldest")
+	}
+	if s.forgotten != was {
+		s.forgetWanted()
 	}
 	return s.forgotten != was
 }

@@ -72,21 +72,6 @@ func TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone(t *testing.T) 
 	shows(t, lacking(true)-lacking(false), "damaged messages count as given up")
 }
 
-func TestKnownBugWhatAFullDiskCostIsNotFetchedAgain(t *testing.T) {
-	all, folder := flood(4000, 200, 300), flooded()
-	p := newPhone(t, mustOpen(t, folder))
-	p.endure(all[:3000], 7)
-	folder.Capacity = folder.Used()
-	for some := range slices.Chunk(all[3000:], 50) {
-		p.endure(some, 7)
-		upkeep(p.store, 1)
-	}
-	folder.Capacity = 0
-	upkeep(p.store, 2*quotaRounds)
-	p.insist(all)
-	shows(t, len(all)-len(heldBy(p.store, all)), "messages are not held, though there is room and a neighbour has them")
-}
-
 func TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart(t *testing.T) {
 	folder := goOn(t, flooded(), 1<<20, flood(3000, 200, 300))
 	failReads(folder, filesOn(folder, format.Keys)[0], 0, math.MaxInt64, always)

@@ -20,7 +20,7 @@ const mostRelistRounds = 64
 type overlooking struct {
 	measured map[format.Name]bool // files of earlier starts
 	starts   map[uint64]bool      // of this run
-	fileless map[uint64]*stock    // segments of earlier starts
+	fileless map[uint64]*stock    // segments of earlier starts, and those that a full disk has cost
 	firstOwn uint64               // the first segment of this run
 	relistIn int                  // the round
 }
@@ -40,8 +40,11 @@ func (s *Store) noteMeasured(files []segment.File) {
 }
 
 func (s *Store) noteFileless(g *stock) {
-	if g.Segment < s.firstOwn {
+	if g.Segment < s.firstOwn || s.state.Pinched != 0 {
 		s.fileless[g.Segment] = g
+	}
+	if g.Segment >= s.firstOwn {
+		maps.DeleteFunc(s.fileless, func(number uint64, _ *stock) bool { return number >= s.firstOwn && number+regainedSegments < g.Segment })
 	}
 }
 
@@ -137,7 +140,7 @@ func (s *Store) closedStock(number uint64) *stock {
 
 // takeIn gives such a file its place, if it has one, and has the messages that history lacks added again.
 func (s *Store) takeIn(f overlookedFile) {
-	if s.busy[sealing]+s.busy[merging]+s.busy[auditing]+s.lostRuns > 0 || s.apart(func() { s.place(f) }) != nil {
+	if s.forgetWanted(); s.busy[sealing]+s.busy[merging]+s.busy[auditing]+s.lostRuns > 0 || s.apart(func() { s.place(f) }) != nil {
 		s.relistIn = s.round + 1 // those chores go by the files that they were given
 		return
 	}

@@ -199,7 +199,7 @@ func (s *Store) endReplay(g *stock, got segment.Replayed, reader *segment.Reader
 // ledgerChanged follows a change to the ledger by which it may have dropped messages.
 func (s *Store) ledgerChanged() {
 	s.losses, s.drops, s.offer, s.waitingKnown = s.losses+1, s.drops+1, offer{}, false
-	if s.group == nil && len(s.pending) == 0 {
+	if s.forgetWanted(); s.group == nil && len(s.pending) == 0 {
 		s.passedInSync, s.passedSince = nil, nil
 	}
 	end := s.next // a replay that has no log cannot tell what a crash has left after the segment's end

@@ -275,10 +275,7 @@ func (s *Store) beginMerge() {
 	stocks := s.between(from[0].Segment, from[len(from)-1].Extra)
 	folder := s.drafts()
 	f, write := s.newForgetting(stocks), s.writeRun(folder, from)
-	var summaries []format.Summary
-	for _, g := range stocks {
-		summaries = append(summaries, g.Summary)
-	}
+	summaries := s.summariesOf(from[0].Segment, from[len(from)-1].Extra)
 	for _, r := range from {
 		r.busy = true
 	}

@@ -9,7 +9,9 @@ import (
 )
 
 // Has implements message.Set.
-func (s *Store) Has(key message.Key) bool { return s.ledger.Has(ledger.Keys, key) }
+func (s *Store) Has(key message.Key) bool {
+	return s.ledger.Has(ledger.Keys, key) && !s.wanted.Has(key)
+}
 
 // locate returns the number of a message whose body is held, or zero.
 func (s *Store) locate(key message.Key) (number uint64, value segment.KeyValue) {

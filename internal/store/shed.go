@@ -203,6 +203,7 @@ func (s *Store) stopMending() bool {
 func (s *Store) giveUp(files ...*part) {
 	for _, p := range files {
 		s.spendAll()
+		s.noteCost()
 		g := s.stockOf(p)
 		if s.discard(g, p); g.shelves.Has(format.Order) {
 			g.checkedBy = 0

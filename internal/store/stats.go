@@ -74,8 +74,11 @@ func (s *Store) Stats() Stats {
 
 func (s *Store) since(kind message.Kind) time.Time {
 	all, seconds := keyset.OfKind(kind, 0), s.state.Since[kind]
+	if seconds != 0 && s.state.Pinched != 0 && s.count(0, s.next) <= s.held() { // all has come back
+		seconds = 0
+	}
 	// Past the newest of what it never had, but for a few from wrong clocks.
-	if lacking := s.Lacking(all); lacking > 0 {
+	if lacking := s.neverHad(all); lacking > 0 {
 		missed := s.remembered(s.ledger.Counts(ledger.Missed))
 		seconds = max(seconds, keyset.KeyAt(missed, missed.Below(all.Lo()).Count+lacking-1-lacking/1024).UnixSeconds(), 1)
 	}

@@ -85,6 +85,7 @@ type Store struct {
 	wording
 	overlooking
 	lifting
+	regaining
 	orders []heldOrder
 	offer  offer
 	gap    inbox.Gap // that the latest batch reported, and its application may be reading

@@ -250,7 +250,7 @@ func (s *Store) rollBack(cause error) {
 	}
 	deleted := s.state // whose files stay deleted
 	s.state, s.next, s.ownBytes, s.replyBytes = s.synced.state, s.synced.next, s.synced.ownBytes, s.synced.replyBytes
-	s.state.Spent, s.state.Since = deleted.Spent, deleted.Since
+	s.state.Spent, s.state.Since, s.state.Pinched = deleted.Spent, deleted.Since, deleted.Pinched
 	s.pending, s.unsyncedBytes = nil, 0
 	s.orders = slices.DeleteFunc(s.orders, func(h heldOrder) bool { return uint64(h.At) >= s.next })
 	s.ledger.RollBack()

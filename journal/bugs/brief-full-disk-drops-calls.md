@@ -12,6 +12,4 @@
 
 **Cost.** On a disk that stays full, others' messages are stored four seconds later.
 
-## What is left
-
-What a disk that stays full has cost is not fetched again (`TestKnownBugWhatAFullDiskCostIsNotFetchedAgain`). The ledger keeps those keys, so no search asks for them. They could be written off as damage is, and come again at the end of history, but each follower would then get them twice. That was not built.
+What a disk that stays full has cost [is fetched again](full-disk-cost-not-fetched.md).

@@ -31,6 +31,8 @@ type State struct {
 	Listed, Unlisted int64
 	// Vanished is a digest of the numbers that replays have found no message for, and that the mark allows for.
 	Vanished uint64
+	// Pinched is 1 if the latest file to be given up went for a full disk, and not for the folder's own limit.
+	Pinched uint64
 }
 
 // AllSpent is the Spent of a folder that has ever been near its limit.
@@ -156,7 +158,9 @@ func (s *State) code(c *codec) {
 // codeLast has the fields that some folders lack, and so comes at the end of any value.
 func (s *State) codeLast(c *codec) {
 	code(c, &s.Listed, &s.Unlisted)
-	code(c, &s.Vanished)
+	if code(c, &s.Vanished); c.reading || s.Pinched != 0 {
+		code(c, &s.Pinched)
+	}
 }
 
 func (s *State) codeFirst(c *codec) {

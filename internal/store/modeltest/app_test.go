@@ -15,13 +15,14 @@ import (
 
 // application is careful, and has a disk of its own that never fails.
 type application struct {
-	receipt inbox.Receipt
-	at      inbox.Cursor // that the receipt stands for
-	ids     []message.ID // that it has, in order
-	has     map[message.ID]got
-	told    map[message.ID]bool // that it has missed these
-	unsure  []entry             // that it may have been told of
-	listed  int                 // of ids, in its last resume
+	receipt   inbox.Receipt
+	at        inbox.Cursor // that the receipt stands for
+	ids       []message.ID // that it has, in order
+	has       map[message.ID]got
+	told      map[message.ID]bool // that it has missed these
+	unsure    []entry             // that it may have been told of
+	returning []message.Key       // to their old places, after a full disk
+	listed    int                 // of ids, in its last resume
 	// vague is how many of those the store had no key for. It cannot tell them from others that it has forgotten.
 	vague int
 
@@ -53,6 +54,7 @@ func (l *life) take(most int) {
 	if l.app.waiting {
 		return
 	}
+	l.settleReturns()
 	if _, l.app.err = l.keeper.Take(l.app.receipt, most); errors.Is(l.app.err, inbox.ErrUnknownReceipt) {
 		if l.counts["receipt refused"]++; !l.disturbed {
 			l.fail("the receipt is refused, with no damage and no restore")
@@ -140,7 +142,7 @@ func (l *life) countVague() {
 	forgets := l.store.Outlook().Forgotten != retention.Forgotten{}
 	if forgets || slices.ContainsFunc(l.history, func(e entry) bool { return e.exposed }) {
 		for _, id := range l.app.ids {
-			if !l.store.Has(l.app.has[id].key) {
+			if !l.had(l.app.has[id].key) {
 				l.app.vague++
 			}
 		}
@@ -164,7 +166,7 @@ func (l *life) checkSkipped(gap inbox.Gap) {
 // tell takes an arrival that a batch has passed over. Unless the store remembers it, it is owed when it comes again.
 func (l *life) tell(e entry) {
 	id, key := e.m.ID, e.m.Key
-	l.app.told[id] = l.app.told[id] || l.store.Outlook().Forgotten.Has(key) || l.store.Has(key) && !e.replaced
+	l.app.told[id] = l.app.told[id] || l.store.Outlook().Forgotten.Has(key) || l.had(key) && !e.replaced
 }
 
 // checkBatch accounts for each arrival that the mark has passed.
@@ -197,7 +199,7 @@ func (l *life) checkBatch(batch inbox.Batch, to inbox.Cursor) {
 			if l.store.Try(func() { l.tell(e) }) != nil { // the store does not try a page again while a read of it hangs
 				a.unsure = append(a.unsure, e)
 			}
-		case !e.replaced && l.store.Holds(e.m.Key) && (!e.exposed || l.store.Get(e.m.Key) != nil) && !forgotten.Has(e.m.Key):
+		case !e.replaced && !slices.Contains(a.returning, e.m.Key) && l.store.Holds(e.m.Key) && (!e.exposed || l.store.Get(e.m.Key) != nil) && !forgotten.Has(e.m.Key):
 			l.fail("%s at %d is held, and is not handed over", name(e.m), e.at)
 		default:
 			givenUp.add(true)

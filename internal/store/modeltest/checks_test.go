@@ -20,7 +20,7 @@ func (l *life) look(reads func()) (whole bool) {
 }
 
 func (l *life) mayBeLost(e entry) bool {
-	return e.exposed && (e.m == nil || e.replaced || !l.store.Has(e.m.Key) || l.strays[e.m.Key] && l.unseenTo > e.next)
+	return e.exposed && (e.m == nil || e.replaced || !l.had(e.m.Key) || l.strays[e.m.Key] && l.unseenTo > e.next)
 }
 
 // follow takes in the latest arrivals: the one that was just appended, if any, and those that the store has taken back.
@@ -253,7 +253,7 @@ func (l *life) checkAbsent(e entry) {
 		l.fail("%s at %d is gone from a folder that has always had room", name(e.m), e.at)
 	case e.roomy > 0 && e.roomy == l.shortages && !e.exposed:
 		l.fail("%s at %d is gone, though the disk has had room since before it came", name(e.m), e.at)
-	case e.spared && !l.keysHarmed && !l.store.Has(e.m.Key) && !l.store.Outlook().Forgotten.Has(e.m.Key):
+	case e.spared && !l.keysHarmed && !l.had(e.m.Key) && !l.store.Outlook().Forgotten.Has(e.m.Key):
 		l.fail("%s at %d is lost, though the damage had missed it", name(e.m), e.at)
 	case l.mayBeLost(e):
 	case l.isOwn(e.m):
@@ -325,7 +325,7 @@ func (l *life) checkSums(keys []message.Key, set keyset.Ordered) {
 		rank := l.random.IntN(len(keys))
 		key := keys[rank]
 		if set.Below(key) != keyset.Summarise(keys[:rank]) || l.store.KeyAt(l.store.Below(key).Count) != key ||
-			!l.missed[key] && !l.store.Has(key) {
+			!l.missed[key] && !l.had(key) {
 			l.fail("the key of rank %d is summed, ranked or looked up wrongly", rank)
 		}
 	}

@@ -127,7 +127,7 @@ func (l *life) offer(m *message.Message, late bool) (refused bool) {
 	if l.store.Has(m.Key) || outlook.MayRepeat(m) && (late || !outlook.Senders.Doubts(retention.SentOf(m))) {
 		return false
 	}
-	if l.isOwn(m) {
+	if l.noteReturn(m.Key); l.isOwn(m) {
 		l.passed[m.Key] = true
 	}
 	if late {

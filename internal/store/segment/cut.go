@@ -65,14 +65,15 @@ func (r *Reader) Cut(c Cutting) (made map[File]Contents, err error) {
 			break
 		}
 		var file File
-		if file, err = r.writePiece(c.Start, c.Summary.Segment, p.messages); err == nil {
+		if file, err = r.WritePiece(c.Start, c.Summary.Segment, p.messages); err == nil {
 			made[file] = p.contents
 		}
 	}
 	return made, errors.Join(err, r.Folder.Sync())
 }
 
-func (r *Reader) writePiece(start, segment uint64, messages []Stored) (File, error) {
+// WritePiece makes a piece of some messages, which are in order. The caller must sync the folder.
+func (r *Reader) WritePiece(start, segment uint64, messages []Stored) (File, error) {
 	w := NewWriter(r.Folder, format.Name{Shelf: format.Piece, Start: start, Segment: segment, Extra: messages[0].Number})
 	for _, m := range messages {
 		w.Add(m.Record)

@@ -87,7 +87,7 @@ func (r *Reader) Carry(from File, start uint64, words []Word) (File, Contents) {
 	if len(kept) == 0 {
 		return File{}, Contents{}
 	}
-	file, err := r.writePiece(start, from.Segment, kept)
+	file, err := r.WritePiece(start, from.Segment, kept)
 	if err != nil {
 		return File{}, Contents{}
 	}
