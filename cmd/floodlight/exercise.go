@@ -92,7 +92,13 @@ func (f *endFlags) run(o *official, args []string) error {
 		if err != nil {
 			return err
 		}
-		if err := o.showPreview(preview); err != nil || preview.Open == 0 && (preview.Exercise == nil || preview.Exercise.By != o.name) {
+		if err := o.showPreview(preview); err != nil {
+			return err
+		}
+		if preview.Open == 0 && (preview.Exercise == nil || preview.Exercise.By != o.name) {
+			if !f.dryRun { // an exercise that has run out here may still run by other nodes' clocks
+				_, err = o.client.EndExercise(ctx, which, preview.Seen, noteOf(args))
+			}
 			return err
 		}
 		if f.seen = preview.Seen; f.dryRun {

@@ -38,3 +38,20 @@ func TestAnSOSUnderAPartOfANameMarksCheckInsAndHidesNone(t *testing.T) {
 		}
 	}
 }
+
+func TestACallHidesHerCheckInHoweverManyHerPhoneMakesAfterIt(t *testing.T) {
+	n := newNode(t, 9)
+	body, err := call.ComposeCheckIn(phone(""), "Ann Lee", "")
+	check(t, err)
+	_, err = disk{n.History, n}.Send(t.Context(), floodlight.KindStatus, body.Encode(), "")
+	check(t, err)
+	n.sos("", call.Intent{Text: "Help", Name: "Ann Lee"})
+	for range 200 {
+		n.sos("", call.Intent{Text: "Help", Name: "Bob Ray"})
+	}
+	n.read(func(v *index.View) {
+		if found := desk.People(v, "Ann Lee").People; len(found) > 0 {
+			t.Errorf("she is listed as safe: %+v", found)
+		}
+	})
+}

@@ -35,7 +35,12 @@ func parting(v *index.View, who call.Speaker, in call.Intent, body call.Body) (b
 		if err != nil {
 			return nil, err
 		}
-		bodies = append(bodies, more...)
+		for _, told := range more {
+			if told.Act == call.Parted {
+				told.Into = body.Call
+			}
+			bodies = append(bodies, told)
+		}
 	}
 	return bodies, nil
 }

@@ -145,3 +145,20 @@ func TestACallCanBeJoinedIntoOneThatAnEndedDuplicateHasLeft(t *testing.T) {
 		t.Errorf("after the split there are %d rows, of which %d are taken", n.rows("").Total, n.rows(index.Taken).Total)
 	}
 }
+
+func TestHerEndLeavesTheOldCallThatADeskHasSplitHerNewOneFrom(t *testing.T) {
+	for _, newIntoOld := range []bool{false, true} {
+		n := newNode(t, 1)
+		old := n.sos("ann", call.Intent{})
+		id := n.again("ann", old, "At the bridge", "key").Call
+		duplicate, main := old, id
+		if newIntoOld {
+			duplicate, main = id, old
+		}
+		n.join(duplicate, main)
+		n.say("clerk", duplicate, call.Split)
+		if n.say("ann", id, call.Cancel); n.group(old).State != call.StateOpen {
+			t.Errorf("when it is %v that the new call was the duplicate, the old one is %s", newIntoOld, n.group(old).State)
+		}
+	}
+}

@@ -51,7 +51,11 @@ func (t *thread) continuedIn() floodlight.ID {
 	if hers < 0 || t.register(topicOf(Join, 0)) != nil {
 		return floodlight.ID{}
 	}
-	return t.words[hers].Into
+	next := t.words[hers].Into
+	if slices.ContainsFunc(t.directions[topicOf(Parted, 0)], func(w *word) bool { return w.Into == next }) {
+		return floodlight.ID{}
+	}
+	return next
 }
 
 // ComposeContinued writes a caller's word to a call that may be open, that a first message takes over from it.

@@ -67,19 +67,23 @@ func (v *View) CheckIns(name string, most int) (found []CheckIn, more bool) {
 	if v.Cut() {
 		all, more = v.undoubted(slices.Compact(all), called)
 	}
-	calling := sync.OnceValue(v.calling)
+	calling, callers := sync.OnceValue(v.calling), map[handset][]caller{}
 	for _, d := range all {
 		p, held := v.post(d.At)
 		if !held || v.Struck(&p) || slices.ContainsFunc(found, func(c CheckIn) bool { return c.Message.ID == p.Message.ID }) {
 			continue
 		}
-		caller := max(called[d.At], v.calledSince(&p, calling()))
-		if caller == alike {
+		phone := handsetOf(&p)
+		if callers[phone] == nil {
+			callers[phone] = v.callersOf(calling()[phone])
+		}
+		likest := max(called[d.At], calledSince(&p, callers[phone]))
+		if likest == alike {
 			continue
 		} else if len(found) == most {
 			return found, true
 		}
-		found = append(found, CheckIn{p, v.age(d.At, v.progress.Clock.date(d)), caller == partlyAlike})
+		found = append(found, CheckIn{p, v.age(d.At, v.progress.Clock.date(d)), likest == partlyAlike})
 	}
 	return found, more
 }
@@ -120,6 +124,12 @@ func handsetOf(p *call.Post) handset {
 	return handset{senderOf(p.Message.Origin), uint32(phoneOf(p.Device))}
 }
 
+// caller is the name on an open call, and the latest time on its pleas.
+type caller struct {
+	name  string
+	spoke time.Time
+}
+
 // calling returns the real calls that are open, by the phone that made them.
 func (v *View) calling() map[handset][]floodlight.ID {
 	calls := map[handset][]floodlight.ID{}
@@ -131,14 +141,23 @@ func (v *View) calling() map[handset][]floodlight.ID {
 	return calls
 }
 
+// callersOf is never nil, and leaves out the calls that were made for others.
+func (v *View) callersOf(calls []floodlight.ID) []caller {
+	callers := []caller{}
+	for _, id := range calls {
+		if c, held := v.Call(id, 0); held && !c.First.ForOther && c.Name != "" && len(c.Spoke) > 0 {
+			latest := slices.MaxFunc(c.Spoke, func(a, b call.Post) int { return a.Message.Sent.Compare(b.Message.Sent) })
+			callers = append(callers, caller{c.Name, latest.Message.Sent})
+		}
+	}
+	return callers
+}
+
 // calledSince is the likest name under which the phone of a check-in has since called for help.
-func (v *View) calledSince(p *call.Post, calling map[handset][]floodlight.ID) (likest likeness) {
-	const mostTried = 50 // a program may have thousands
-	ids := calling[handsetOf(p)]
-	for _, id := range ids[max(len(ids)-mostTried, 0):] {
-		c, held := v.Call(id, 0)
-		if held && !c.First.ForOther && slices.ContainsFunc(c.Spoke, func(plea call.Post) bool { return !plea.Message.Sent.Before(p.Message.Sent) }) {
-			likest = max(likest, likenessOf(c.Name, p.Name))
+func calledSince(p *call.Post, callers []caller) (likest likeness) {
+	for _, c := range callers {
+		if !c.spoke.Before(p.Message.Sent) {
+			likest = max(likest, likenessOf(c.name, p.Name))
 		}
 	}
 	return likest

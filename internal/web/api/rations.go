@@ -30,7 +30,7 @@ func (n rationed) SendLimited(ctx context.Context, kind floodlight.Kind, body []
 	if err := n.check(ctx, kind, body); err != nil {
 		return id, err
 	}
-	if from := visitOf(ctx); from.role.Guest() {
+	if from := visitOf(ctx); from.role.Guest() && (key == "" || !n.Repeats(kind, body, key)) {
 		settle, refusal := n.rations.charge(time.Now(), from, kind, body, key)
 		if refusal != nil {
 			return id, refusal

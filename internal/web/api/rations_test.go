@@ -65,3 +65,20 @@ func TestAStopDoesNotTurnASendInDoubtIntoARefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestRetriesAfterARestartCostNoRation(t *testing.T) {
+	r, before := rolesRig(t)
+	after := WithRoles(testTokens, New(r.node, Config{Token: "owner"}))
+	send := func(handler http.Handler, key int) int {
+		return postTo(handler, Resident, "/v1/calls", `{"text": "Help", "device": "one"}`, fmt.Sprint(key)).Code
+	}
+	saved := 0
+	for send(before, saved) == http.StatusCreated {
+		saved++
+	}
+	for key := range saved + 1 {
+		if code := send(after, key); code != http.StatusCreated || saved == 0 {
+			t.Errorf("after %d retries, her call got %d", key, code)
+		}
+	}
+}
