@@ -51,6 +51,12 @@ func (c *Client) announce(ctx context.Context, verb string, o Order) (n Notice, 
 	return n, err
 }
 
+// SendParts saves every message of one long notice, in order. Once the first is saved, the node sends the rest, also
+// after a restart. The same bodies again add nothing.
+func (c *Client) SendParts(ctx context.Context, bodies [][]byte) error {
+	return c.post(ctx, "/v1/notices/parts", "", schema.Parts{Bodies: bodies}, new(struct{}))
+}
+
 // ImpliedEnds returns the notices that a later alert has ended, and whose withdrawal no desk has sent yet.
 func (c *Client) ImpliedEnds(ctx context.Context) ([]Notice, error) {
 	return c.notices(ctx, "?only=implied")

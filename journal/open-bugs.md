@@ -33,17 +33,13 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| An order from a desk with a slow clock can show as expired at a node that has not heard that desk live | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp` | [That node has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). Only a relay's word on its age could tell them apart. What was heard before the desk was trusted [counts only within the last 20,000 messages](bugs/late-trust-leaves-order-expired.md), which has no test. |
+| An order from a desk with a slow clock can show as expired at a node that has not heard that desk live | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp` | [That node has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). Only a relay's word on its age could tell them apart. |
 | From reading, a rare retry can still reopen a continued call | no test | [Notes](bugs/retry-reopens-continued-call.md). |
 | After `restore --other-node`, a crew that is not a guest no longer sees its jobs | `TestKnownBugAProgramsCrewLosesItsJobsOnceItsNodeHasAnotherKey` | [A copy of the folder may run the same program](bugs/other-node-orphans-crew.md). Note why the key was replaced. |
 | A call that its node has lost, and the one that continues it, are two rows. The first has her old place, marked as stale | `TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows` | [Notes](bugs/lost-call-continued-makes-two.md). |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
-| A desk that stops between two parts of a long notice leaves the rest unsent, and so does `notice cap` if the disk fails there | `TestKnownBugADeskThatStopsBetweenTwoPartsLeavesPartOfANotice` | [Notes](bugs/refused-notice-replaces-order.md). The store would have to save several messages as one. |
 | A node that has lost the first try gives a retried act another id. If its station's name has changed too, a retried call or check-in becomes a second one | `TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry`, `TestKnownBugARetryIsASecondCallAtANodeThatLostBothItAndItsName` | [Notes](bugs/retry-after-station-set.md). |
-| A station that gets another key, as by `restore --other-node`, is listed twice, and its old entry falls silent | `TestKnownBugAStationThatGetsAnotherKeyIsListedTwice` | [Notes](bugs/station-listed-twice.md). |
-| A full node that is no station, and whose calls nobody was reading, may not show that a call has reached the desk | `TestKnownBugReceiptThatIsGivenUpUnreadIsNotShown` | [Notes](bugs/full-shelter-forgets-reached.md). |
-| A call that comes in a catch-up from a slow clock overstates its wait until its node is heard live. The desk marks it. A desk's clock that goes far back for a moment ends crews' claims | `TestKnownBugLateCallFromASlowClockOverstatesItsWait`, `TestKnownBugAClockThatGoesBackForAMomentEndsClaims` | [It has the very bytes of an old call](bugs/slow-clock-overstates-wait.md). [The claims](bugs/stale-clock-spoils-waits.md). |
 | After a shelter's node is wiped, its residents cannot end their calls | `TestKnownBugAResidentCannotEndHerCallAfterAWipe` | [Notes](bugs/cancel-after-wipe-untold.md). |
 | A short cursor, into an earlier release's messages, passes unchecked on another history. `missing` can be too low during a catch-up | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked`; no test of `missing` | [Released programs compare those numbers, and to refuse them breaks others](bugs/bookmarks-and-earlier-releases.md). [`missing`](bugs/missing-when-groups-meet.md). |
 
@@ -107,7 +103,7 @@ The testers were models, and so were the authors.
 | A neighbour can make a node say that it has caught up, or take most of a slow radio by false need. Beacons can be forged or flooded, and hide up to 7% of single messages. A new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries | no test | [Notes](design/strangers.md). |
 | A shelter that has nearly reached its `--max-bytes` refuses a crowd behind one router up to 160 KB early | `TestKnownBugACrowdBehindOneRouterIsRefusedWhileThereIsRoom` | [Notes](bugs/router-refused-early.md). |
 | Past 1,024 connections to the API, new readers are turned away. Sends get in | `TestKnownBugReadersBeyondTheCapAreClosed` | [Some cap is needed](bugs/crowd-starves-readers.md). |
-| With 200,000 calls, hundreds of moving crews that sort by distance can time each other out. A read that hangs while messages are indexed holds up the API's full lists, and can hold up the desk's screen | `TestKnownBugEachStepOfACrewThatSortsByDistanceTakesAPassOverAllCalls`, `TestKnownBugAReadThatHangsDuringIntakeHoldsUpFullLists` | [Each new list passes over all calls](bugs/crews-blank-the-desk.md). [The read](bugs/hung-reader-holds-up-others.md). |
+| With 200,000 calls, hundreds of moving crews that sort by distance can time each other out | `TestKnownBugEachStepOfACrewThatSortsByDistanceTakesAPassOverAllCalls` | [Each new list passes over all calls](bugs/crews-blank-the-desk.md). |
 
 ### The pages and the app
 
@@ -165,6 +161,10 @@ These miss an aim for speed, and break no promise.
 | A call that has lost its first message has no date in CAP, if a program's updates give no `call_s`. The alert says so. | [No message that is left has the date](bugs/cap-export-times.md). | `TestAStandInWhoseUpdatesDoNotDateItsCallSaysSo` |
 | A second person on a shared phone who gives no other name adds to the first one's call. | Nothing tells them apart. | |
 | `sos_kept_since` counts a message from a clock that is far ahead by its arrival. | [One phone could make all say that they keep nothing](bugs/kept-since-too-early.md). | `TestAMessageFromAClockFarAheadCountsByItsArrival` |
+| A call that comes in a catch-up from a slow clock overstates its wait, which is marked, until its node is heard live. | [It has the very bytes of an old call](bugs/slow-clock-overstates-wait.md). | `TestALateCallFromASlowClockHasTheLongerWaitAndIsMarked` |
+| A desk's clock that goes far back for a moment ends crews' claims. | [That has the very history of a fast clock that was put right](bugs/stale-clock-spoils-waits.md), where the claim is old. | `TestAClaimLapsesWhereTheClockHasGoneFarBackAndReturned` |
+| A wiped station that is named again is listed twice. | [Its old key is gone, and two shelters can have one name](bugs/station-listed-twice.md). | |
+| While every read of a message hangs, the feed and the API's full lists wait. | [That message may change any call](bugs/hung-reader-holds-up-others.md). | `TestAReadThatHangsDuringIntakeHoldsUpOnlyThoseWhoNeedIt` |
 | If a caller's note and the close are both written by hand, or at nodes of an earlier release, the close stands. | [Neither says what its writer had read](bugs/close-over-callers-note.md). | `TestAPlainNoteUndoesNeitherHerOwnEndNorACloseOfAnEarlierRelease` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |
 | While a disk fails writes, SOS can take a folder past a very small `--max-bytes`. | No log can go until it is sealed, so a failure that lasts must end in this or in a refused SOS. More room under the limit would put that off, and cost history at all other times. | `TestSOSPassesTheLimitWhileOneOfTwoSealsFails` |

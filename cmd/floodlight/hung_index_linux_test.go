@@ -58,6 +58,20 @@ func mountHanging(t *testing.T, at string) *hangingDisk {
 	return disk
 }
 
+// withinSeconds counts a second only once a sound node has saved an SOS too, so a busy machine stops the count.
+func (u *user) withinSeconds(seconds int, done <-chan bool) bool {
+	for range seconds {
+		second := time.After(time.Second)
+		u.run("send", "--api", "unix:control.sock", "--sos", "tick")
+		select {
+		case ok := <-done:
+			return ok
+		case <-second:
+		}
+	}
+	return len(done) > 0 && <-done
+}
+
 // If the index's file were mapped, this would be a page fault, in which Go cannot hand the node's thread on.
 func TestHungReadOfTheIndexHoldsNoSOSUp(t *testing.T) {
 	u := newUser(t)
@@ -76,6 +90,8 @@ func TestHungReadOfTheIndexHoldsNoSOSUp(t *testing.T) {
 	radio := strings.TrimPrefix(node.expect("its radio is on "), "its radio is on ")
 	u.run("export", "--search", "nothing")
 
+	u.startNode("--data", "control", "--api", "unix:control.sock")
+
 	index, err := os.Open(filepath.Join(data, "cache", "calls")) // which empties the kernel's cache of it
 	check(t, errors.Join(err, index.Close()))
 	disk.hangs.Store(true)
@@ -87,9 +103,10 @@ func TestHungReadOfTheIndexHoldsNoSOSUp(t *testing.T) {
 	case <-time.After(patience):
 		t.Fatal("the index is not read from its file")
 	}
-	stalled := time.AfterFunc(patience/2, free) // no time limit ends the read, so only this can
-	if u.run("send", "--sos", "help meanwhile"); !stalled.Stop() {
-		t.Error("an SOS was saved only once the read had ended")
+	sender, saved := u.start("send", "--sos", "help meanwhile"), make(chan bool, 1)
+	go func() { saved <- sender.lines.Scan() }()
+	if !u.withinSeconds(15, saved) {
+		t.Fatal("an SOS waits for the read")
 	}
 	for _, name := range []string{"a", "b"} {
 		u.startNode(append(loopback, "--peer", radio, "--data", name, "--api", "unix:"+name+".sock")...)

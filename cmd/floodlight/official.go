@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,14 +65,28 @@ func keepCallsReady(ctx context.Context, node *floodlight.Node, x *index.Index, 
 
 // say sends each body as an SOS, which is never refused for a full mesh. Saying the same again adds nothing.
 func (o *official) say(bodies ...[]byte) error {
-	for i, body := range bodies {
-		ctx, cancel := context.WithTimeout(o.cmd.Context(), answerTimeout)
-		_, err := o.client.Send(ctx, floodlight.KindSOS, body, act.OfficialKey)
-		cancel()
+	for saved := 0; saved < len(bodies); {
+		count, err := o.sayFirst(bodies[saved:])
 		if err != nil {
-			return fmt.Errorf("%d of %d messages are known to be saved; repeat the command: %w", i, len(bodies), err)
+			return fmt.Errorf("%d of %d messages are known to be saved; repeat the command: %w", saved, len(bodies), err)
 		}
+		saved += count
 	}
 	o.noteIfAlone(len(bodies))
 	return nil
+}
+
+// sayFirst sends the first body, or the whole long notice that it begins, and returns how many that was.
+func (o *official) sayFirst(bodies [][]byte) (int, error) {
+	ctx, cancel := context.WithTimeout(o.cmd.Context(), answerTimeout)
+	defer cancel()
+	if count := act.PartsAt(bodies); count > 0 {
+		err := o.client.SendParts(ctx, bodies[:count])
+		// A node that has not been restarted since its upgrade must still take an order.
+		if refusal, is := errors.AsType[*client.Error](err); !is || refusal.Status != http.StatusNotFound {
+			return count, err
+		}
+	}
+	_, err := o.client.Send(ctx, floodlight.KindSOS, bodies[0], act.OfficialKey)
+	return 1, err
 }

@@ -4,4 +4,4 @@
 
 **Cause and fix.** A cursor from between pages skips by where history ended at its start, but was marked only up to its own place. The greater is now marked.
 
-**Test.** `TestACursorFromBetweenPagesNoticesARestoreToAfterIt`. **Left.** [An earlier release's cursor](upgrade-restarts-first-reading.md) is still marked only up to its place.
+**Test.** `TestACursorFromBetweenPagesNoticesARestoreToAfterIt`. [An earlier release's cursor](upgrade-restarts-first-reading.md) reads again from the start.

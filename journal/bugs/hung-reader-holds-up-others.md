@@ -12,4 +12,8 @@
 
 **A read that hung during intake** held the index's one turn. Once a step has lasted 10 s, others now get the tables or the notices as they were before it, marked as still being read. That serves residents' and crews' pages, the map and the search of names. Test: `TestAReadThatHangsDuringIntakeHoldsUpOnlyThoseWhoNeedIt`, in which they waited the whole minute before.
 
-**What is left.** An answer that promises all of history cannot be given without the message that hangs, so the feed and the API's lists wait, though they can now be cancelled. The desk's screen waits if the notices' intake hangs. A hang while a change of trust is worked in still holds up all.
+**Full lists and the desk's screen** still waited. A read of a step that has lasted 10 s is now made again beside the first, up to three times, and the first answer counts: `TestOneReadThatHangsDuringIntakeHoldsUpNoFullList`. That helps where one request hangs, as on a network's disk. The desk's screen goes on without the notices while their intake hangs, and says that it is reading. The earlier test checks that too, and now has every read hang, since a second try would get round one. Both failed with the fixes taken out.
+
+**Cost.** A goroutine and a timer for each read during a step. It was not timed.
+
+**No fix** is possible where every read of a message hangs. It may be a new call, or the end of any, so an answer that promises all of history must wait or be wrong. The feed and the API's full lists wait, and can be cancelled. So do all readers while a change of trust is worked in, since the earlier answer would go by a key that has been removed.

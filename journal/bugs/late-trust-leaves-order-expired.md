@@ -4,8 +4,8 @@
 
 **Cause.** [The desk's clock is noted](slow-desk-order-arrives-expired.md) only if its key is trusted when a message is filed.
 
-**Fix.** When the trusted keys change, the index looks for their live messages among the last 20,000. To note every key's clock would let strangers grow the tables without bound, and to read all history again would hold up every notice at each `trust add`.
+**Fix.** When the trusted keys change, the index looks for their live messages going back until it has one for each key. To note every key's clock would let strangers grow the tables without bound. The first fix stopped after 20,000 messages. It now takes that many at each step, so pages get the notices meanwhile.
 
-**Test.** `TestASlowDesksOrderIsInForceIfItIsTrustedAfterItWasHeardLive`.
+**Test.** `TestASlowDesksOrderIsInForceIfItIsTrustedAfterItWasHeardLive`, and `TestASlowDesksOrderIsInForceIfItIsTrustedLongAfterItWasHeardLive`, which failed with that bound.
 
-**Cost.** Notices wait for that reading once after each change. A live message that is further back, or behind a read that fails, is not found: the desk's next one mends that.
+**Cost.** The API's notices wait for up to one pass over history after each change. A live message that is behind a read that fails, is not found: the desk's next one mends that.

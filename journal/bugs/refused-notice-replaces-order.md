@@ -12,4 +12,4 @@
 
 **Later.** `notice cap` sends part by part, and was not checked. The API now refuses any first part unless all fit: `TestAFullDeskTakesNoPartOfANoticeThatIsSentInParts`, which failed before, and `TestAFirstPartIsRefusedUnlessAllFit`. After a disk's failure between two parts, the writer tries the rest every 2 s, until the topic has a later word: `TestTheRestOfANoticeGoesOutOnceTheDiskWorks`, which failed before, and `TestTheRestOfAWithdrawnNoticeIsNotSent`.
 
-**Still open.** The rest is only in memory, since the disk has just refused it: `TestKnownBugADeskThatStopsBetweenTwoPartsLeavesPartOfANotice`. `notice cap` does not try again by itself. Either way the sender gets an error, and readers are shown the gap beside the last whole edition.
+[A stop between two parts](stop-between-parts.md) was mended after that.

@@ -10,4 +10,4 @@
 
 **Cost.** One entry in the index for each such message from a slow clock. Up to 2,000 such nodes are allowed for.
 
-**Still open.** With no live message, a fresh call from a slow clock has the same bytes as an old call from a right one, so no rule can date both. The desk marks the wait: `TestKnownBugLateCallFromASlowClockOverstatesItsWait`.
+**No fix** for the rest. With no live message, a fresh call from a slow clock has the same bytes as an old call from a right one, so no rule can date both. The desk gives the longer wait, which ranks the call higher, and marks it as unsure: `TestALateCallFromASlowClockHasTheLongerWaitAndIsMarked`.

@@ -8,4 +8,6 @@
 
 **Test.** `TestAReleasedCursorFromBetweenPagesGoesOnAndSkipsNoEnd`, which failed without the fix.
 
-**Cost.** That one reading also names, in `left`, ended calls that its follower never had. As at `8177236a`, such a cursor does not notice a restore to just after its place, and can then miss a call whose later update the restore took away. A model reviewer found that by reading, and it has no test.
+**Cost.** That one reading also names, in `left`, ended calls that its follower never had.
+
+**A call that it could miss.** A model reviewer found by reading that such a cursor does not notice a restore to just after its place. A call whose later update the restore took away then moved back behind the cursor. The reading now begins again, with no `restarted`, so that follower gets its first pages twice. Test: `TestAReleasedCursorFromBetweenPagesMissesNoCallWhoseUpdateARestoreTookAway`, which failed with the fix taken out.

@@ -125,3 +125,16 @@ func TestAnUpdateKeepsTheEndWhicheverClocksAreWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowDesksOrderIsInForceIfItIsTrustedLongAfterItWasHeardLive(t *testing.T) {
+	desk, shelter := newClocked(t, 1, -5*time.Hour), newClocked(t, 9, 0)
+	shelter.index.SetTrust(call.Trust{})
+	shelter.Arrive(desk.send(act.Order{Topic: "mill", Text: "Leave", ForS: 4 * 3600}), noon, true)
+	shelter.Arrive(desk.word(), noon, false)
+	for range 50_000 {
+		shelter.Arrive(floodlight.Message{Origin: shelter.Node.Identity, Sent: noon, Body: []byte("dry")}, noon, false)
+	}
+	inForce(t, shelter.index, noon)
+	shelter.index.SetTrust(county)
+	shelter.wantLeft(4 * time.Hour)
+}

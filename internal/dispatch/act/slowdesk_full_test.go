@@ -5,7 +5,6 @@ package act_test
 import (
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"floodlight.example/floodlight/internal/dispatch/act"
@@ -21,21 +20,6 @@ func TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp(t *testing.T) {
 		symptom = errors.New("an order that was given just now, for 4 hours, has expired")
 	}
 	knownbug.Shows(t, symptom)
-}
-
-func TestKnownBugADeskThatStopsBetweenTwoPartsLeavesPartOfANotice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		desk := withPartOfANotice(t)
-		desk.index.Close()
-		time.Sleep(time.Minute)
-		synctest.Wait()
-		desk.start(desk.History)
-		var symptom error
-		if inForce(t, desk.index, noon)[0].Missing > 0 {
-			symptom = errors.New("nothing sends the rest")
-		}
-		knownbug.Shows(t, symptom)
-	})
 }
 
 func TestASlowDesksOrderIsInForceIfItIsTrustedAfterItWasHeardLive(t *testing.T) {

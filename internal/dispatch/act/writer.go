@@ -41,6 +41,7 @@ type Writer struct {
 	announcing sync.Mutex
 	searches   chan struct{}
 	leavers    leavers
+	unsent     unsent
 
 	mu   sync.Mutex
 	last map[run]uint32
@@ -51,12 +52,14 @@ type run struct {
 	name string
 }
 
-// NewWriter makes the writer of a node.
+// NewWriter makes the writer of a node, which finishes any long notice that its last run had begun.
 func NewWriter(node Node, index *index.Index) *Writer {
 	w := &Writer{node: node, index: index, searches: make(chan struct{}, mostSearches), last: map[run]uint32{}}
 	if index.Dir() != "" {
 		go w.resumeLeavers()
 	}
+	w.unsent = unsentIn(index.CacheDir())
+	go w.finishEarlier(w.unsent.names())
 	return w
 }
 

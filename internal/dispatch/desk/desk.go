@@ -22,7 +22,7 @@ const (
 	mostPeople     = 50
 )
 
-// Screen takes one pass over the calls. Its size does not depend on their number.
+// Screen takes one pass over the calls. Its size does not depend on their number. Without notices, it says that it is still reading.
 func Screen(v *index.View, notices *notice.List, own roll.Setting, q index.TriageQuery) schema.Desk {
 	doc, orders := screen(v, notices, own, q)
 	for _, o := range orders {
@@ -39,7 +39,7 @@ func Screen(v *index.View, notices *notice.List, own roll.Setting, q index.Triag
 func screen(v *index.View, notices *notice.List, own roll.Setting, q index.TriageQuery) (doc schema.Desk, orders []roll.Order) {
 	t, status := v.Triage(q), v.Status()
 	doc = schema.Desk{
-		Now: v.Now(), Office: v.Trusted(), Links: len(status.Links), CatchingUp: status.CatchingUp, Reading: v.Reading(), Cut: v.Cut(),
+		Now: v.Now(), Office: v.Trusted(), Links: len(status.Links), CatchingUp: status.CatchingUp, Reading: v.Reading() || notices == nil, Cut: v.Cut(),
 		Counts: t.Counts, Total: t.Total, Calls: cases(v, t), Newest: t.Newest, NewestCall: schema.ID(t.NewestCall),
 	}
 	if own != (roll.Setting{}) {

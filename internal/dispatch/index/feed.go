@@ -84,7 +84,8 @@ func (v *View) Feed(follower Follower) Feed {
 func (f *feeding) begin() {
 	at := &f.At
 	if at.From < at.began && at.From <= f.End() && at.mark == f.markAt(at.From) {
-		at.began = 0 // which an earlier release did not mark, so nothing is skipped for it
+		// An earlier release did not mark the rest of its reading, where a restore may have taken away a call's last message.
+		*at = Cursor{known: at.began, lapse: at.lapse}
 	}
 	if f.Restarted = !f.Fits(*at); f.Restarted {
 		*at = Cursor{}

@@ -54,8 +54,9 @@ type progress struct {
 	Behind    bool              // there is more after To
 	Stretches []floodlight.Stretch
 	Clock     clock
-	Trust     string  // the keys by which the calls were folded
-	Statuses  []dated // the latest status messages, latest first
+	Trust     string            // the keys by which the calls were folded
+	Sought    floodlight.Cursor // the notices' tables have yet to look before this for those keys' clocks
+	Statuses  []dated           // the latest status messages, latest first
 	// Began is where history ended when the tables were begun, and Doubted what it had lost by then.
 	Began   floodlight.Cursor
 	Doubted doubted
@@ -86,7 +87,7 @@ type filer interface {
 // follower keeps tables in step with history. They grow from its end in both directions, so the
 // latest messages are there at once.
 type follower struct {
-	source   Source
+	source   *hedged
 	set      *tables.Set
 	maxBytes int
 	progress progress
@@ -103,7 +104,7 @@ type follower struct {
 }
 
 func (f *follower) open(x *Index, name string) {
-	f.source, f.set, f.maxBytes, f.now = x.source, x.room.open(name, x.options.MaxBytes), x.options.MaxBytes, x.options.Now
+	f.source, f.set, f.maxBytes, f.now = &hedged{Source: x.source}, x.room.open(name, x.options.MaxBytes), x.options.MaxBytes, x.options.Now
 	tx := f.set.Begin()
 	if tx.Run(func() error { return json.Unmarshal(tx.Get(progressTable, tables.Key{}), &f.progress) }) != nil {
 		f.progress = progress{}
@@ -130,12 +131,18 @@ func (f *follower) begin(status floodlight.Status, basis string) {
 	f.unsaved = 0
 }
 
+func (f *follower) step(run func() error) error {
+	f.source.stepping.Store(true)
+	defer f.source.stepping.Store(false)
+	return f.guard(run)
+}
+
 // advance takes out what history has lost, reads what is new, and then goes further back.
 func (f *follower) advance(to filer) error {
 	next := f.progress
 	next.Stretches = f.source.Stretches()
 	var filed int
-	err := f.guard(func() error {
+	err := f.step(func() error {
 		entries, err := f.readMore(&next)
 		if err != nil {
 			return err

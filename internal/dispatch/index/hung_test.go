@@ -14,13 +14,14 @@ import (
 type hanging struct {
 	Source
 	next atomic.Bool
+	all  atomic.Bool // every read does, as on a bad sector
 }
 
 const hangTime = time.Minute
 
 func (h *hanging) History(from floodlight.Cursor, most int) (floodlight.Page, error) {
 	page, err := h.Source.History(from, most)
-	if h.next.Swap(false) {
+	if h.next.Swap(false) || h.all.Load() {
 		time.Sleep(hangTime)
 	}
 	return page, err
@@ -78,7 +79,7 @@ func TestAReadThatHangsDuringIntakeHoldsUpOnlyThoseWhoNeedIt(t *testing.T) {
 		var hung sync.WaitGroup
 		var calls int
 		for _, read := range []func(){func() { _ = x.Read(func(*View) {}) }, func() { _, _, _ = x.NoticesSoFar() }} {
-			disk.next.Store(true)
+			disk.all.Store(true)
 			hung.Go(read)
 			synctest.Wait()
 		}
@@ -92,8 +93,33 @@ func TestAReadThatHangsDuringIntakeHoldsUpOnlyThoseWhoNeedIt(t *testing.T) {
 		if board, reading, err := x.NoticesSoFar(); board == nil || !reading || time.Since(began) > hangTime/4 {
 			t.Errorf("after %v, the notices are still being read: %v, %v", time.Since(began), reading, err)
 		}
+		if list, err := x.NoticesUnlessHung(t.Context()); list != nil || err != nil || time.Since(began) > hangTime/4 {
+			t.Errorf("after %v, a desk's screen is given %v, %v", time.Since(began), list, err)
+		}
+		disk.all.Store(false)
 		if hung.Wait(); calls != 401 {
 			t.Errorf("one that needs them all counts %d", calls)
 		}
+		time.Sleep(hangTime) // for the tries that came second
+	})
+}
+
+func TestOneReadThatHangsDuringIntakeHoldsUpNoFullList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		disk := &hanging{Source: r.History}
+		x := New(disk, Options{})
+		defer x.Close()
+		disk.next.Store(true)
+		r.grow(5)
+		go func() { _ = x.Read(func(*View) {}) }()
+		synctest.Wait()
+		began := time.Now()
+		check(t, x.ReadAll(t.Context(), func(v *View) {
+			if total := v.List(Query{}).Total; total != 1 || time.Since(began) > hangTime/4 {
+				t.Errorf("another reader counts %d calls after %v", total, time.Since(began))
+			}
+		}))
+		time.Sleep(hangTime)
 	})
 }

@@ -105,6 +105,9 @@ func (x *Index) Now() time.Time { return x.options.Now() }
 // Began is where history ended when the index was made.
 func (x *Index) Began() floodlight.Cursor { return x.began }
 
+// CacheDir is the folder for the node's files that need no backup, or empty if there is none. It may not exist yet.
+func (x *Index) CacheDir() string { return x.room.dir }
+
 // Close saves the index and frees its files. Later reads fail with floodlight.ErrClosed.
 func (x *Index) Close() {
 	x.closed.Store(true)
@@ -121,21 +124,21 @@ func (x *Index) release() {
 // Read takes in a bounded stretch of history, the latest first, and calls f with the result, which is
 // good until f returns. Readers run side by side. f must not call Read, and is called again
 // if the file fails or moves on under it. While another reader hangs, it gets what had been read before.
-func (x *Index) Read(f func(*View)) error { return x.readSome(context.Background(), true, f) }
+func (x *Index) Read(f func(*View)) error { return x.readSome(context.Background(), earlierAnswer, f) }
 
-func (x *Index) readSome(ctx context.Context, earlierWillDo bool, f func(*View)) error {
-	err := x.read(ctx, earlierWillDo, f)
+func (x *Index) readSome(ctx context.Context, takes fallback, f func(*View)) error {
+	err := x.read(ctx, takes, f)
 	if errors.Is(err, tables.ErrDamaged) {
-		err = x.read(ctx, earlierWillDo, f)
+		err = x.read(ctx, takes, f)
 	}
 	for errors.Is(err, tables.ErrOvertaken) {
-		err = x.read(ctx, earlierWillDo, f)
+		err = x.read(ctx, takes, f)
 	}
 	return err
 }
 
-func (x *Index) read(ctx context.Context, earlierWillDo bool, f func(*View)) error {
-	v, instead, err := x.calls.await(ctx, earlierWillDo)
+func (x *Index) read(ctx context.Context, takes fallback, f func(*View)) error {
+	v, instead, err := x.calls.await(ctx, takes)
 	if err == nil && !instead {
 		v, err = x.view()
 	}
@@ -154,7 +157,7 @@ func (x *Index) ReadAll(ctx context.Context, f func(*View)) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := x.readSome(ctx, false, func(v *View) {
+		if err := x.readSome(ctx, noAnswer, func(v *View) {
 			if done = !v.Reading(); done {
 				f(v)
 			}

@@ -16,7 +16,7 @@ import (
 // mostUnverified bounds the messages of keys that are not trusted which a new board is given.
 const mostUnverified = MostStatuses
 
-// mostForClocks bounds the messages that are read again when the trusted keys change.
+// mostForClocks bounds the messages that one step reads again after the trusted keys have changed.
 const mostForClocks = pagesPerRead * floodlight.MaxPage
 
 // noticeTables keeps where history has notices, whoever sent them, and feeds a board from there.
@@ -30,7 +30,7 @@ type noticeTables struct {
 // Notices returns the notices of all of history. It never waits for the calls.
 func (x *Index) Notices(ctx context.Context) (*notice.Board, error) {
 	for ctx.Err() == nil {
-		if board, reading, err := x.someNotices(ctx, false); err != nil || !reading {
+		if board, reading, err := x.someNotices(ctx, noAnswer); err != nil || !reading {
 			return board, err
 		}
 	}
@@ -48,13 +48,32 @@ func (x *Index) NoticeList(ctx context.Context) (*notice.List, error) {
 
 // NoticesSoFar is like Notices, but takes in only a bounded stretch of history, and says if there is more.
 func (x *Index) NoticesSoFar() (board *notice.Board, reading bool, err error) {
-	return x.someNotices(context.Background(), true)
+	return x.someNotices(context.Background(), earlierAnswer)
 }
 
-func (x *Index) someNotices(ctx context.Context, earlierWillDo bool) (*notice.Board, bool, error) {
-	if board, instead, err := x.notices.await(ctx, earlierWillDo); err != nil || instead {
+// NoticesUnlessHung is like NoticeList, but returns nil while another reader hangs on them.
+func (x *Index) NoticesUnlessHung(ctx context.Context) (*notice.List, error) {
+	for {
+		if _, hung, err := x.notices.await(ctx, anyAnswer); err != nil || hung {
+			return nil, err
+		}
+		if board, reading, err := x.moreNotices(); err != nil {
+			return nil, err
+		} else if !reading {
+			return board.List(x.source.Status(), x.Now())
+		}
+	}
+}
+
+func (x *Index) someNotices(ctx context.Context, instead fallback) (*notice.Board, bool, error) {
+	if board, earlier, err := x.notices.await(ctx, instead); err != nil || earlier {
 		return board, true, err
 	}
+	return x.moreNotices()
+}
+
+// moreNotices ends the turn that its caller has taken.
+func (x *Index) moreNotices() (*notice.Board, bool, error) {
 	defer x.notices.Unlock()
 	status, err := x.begin()
 	if err != nil {
@@ -73,7 +92,7 @@ func (x *Index) someNotices(ctx context.Context, earlierWillDo bool) (*notice.Bo
 	if err = n.update(status, trust); errors.Is(err, tables.ErrDamaged) {
 		err = n.update(status, trust)
 	}
-	return n.board, n.progress.reading(), err
+	return n.board, n.progress.reading() || n.progress.seeking(), err
 }
 
 func (n *noticeTables) update(status floodlight.Status, trust call.Trust) error {
@@ -83,15 +102,13 @@ func (n *noticeTables) update(status floodlight.Status, trust call.Trust) error 
 	if n.fit(status, "") || !maps.Equal(trust, n.trust) {
 		n.board, n.trust = nil, trust
 	}
-	if n.board == nil {
-		if err := n.findClocks(); err != nil {
-			return err
-		}
+	if err := n.findClocks(); err != nil {
+		return err
 	}
 	if err := n.advance(n); err != nil || n.board != nil && slices.Equal(n.setbacks, n.progress.Clock.Setbacks) {
 		return err
 	}
-	board, tx := notice.NewBoard(n.source, trust), n.set.Begin()
+	board, tx := notice.NewBoard(n.source.Source, trust), n.set.Begin()
 	err := tx.Run(func() error { return n.fill(tx, board) })
 	if err == nil {
 		n.board, n.setbacks = board, n.progress.Clock.Setbacks
@@ -107,39 +124,66 @@ func (n *noticeTables) close() {
 	n.follower.close()
 }
 
-// fileClock keeps the times of a desk's latest live message, which show how slow its clock is.
-func fileClock(tx *tables.Tx, e floodlight.Entry) {
+// fileClock keeps the times of a desk's latest live message, which show how slow its clock is. It reports whether this is that.
+func fileClock(tx *tables.Tx, e floodlight.Entry) (latest bool) {
 	key := tables.Key{A: uint64(senderOf(e.Origin))}
-	if had := tx.Get(clockTable, key); had == nil || decodeDated(had).At < e.At {
+	had := tx.Get(clockTable, key)
+	if latest = had == nil || decodeDated(had).At < e.At; latest {
 		tx.Put(clockTable, key, append(le.AppendUint32(newDated(e).encode(), uint32(secondOf(e.Sent))), e.Origin...))
 	}
+	return latest
 }
 
-// findClocks looks a bounded way back for the live messages that were filed before their keys were trusted.
-func (n *noticeTables) findClocks() (err error) {
-	p, keys := &n.progress, fmt.Sprintf("%x", n.trust)
-	if keys != p.Trust && len(n.trust) > 0 && !n.cramped { // cramped tables have begun again
-		err = n.guard(func() error {
-			return n.set.Update(func(tx *tables.Tx) error {
-				for from, left := p.To, mostForClocks; from > p.From && left > 0; left -= n.pageLength() {
-					page, unread := n.source.Newest(from, n.pageLength())
-					for _, e := range page.Entries {
-						if !e.Twin && notice.Live(e) && n.trust.Name(e.Origin) != "" {
-							fileClock(tx, e)
-						}
-					}
-					if from = page.Next; unread != nil || len(page.Entries) < n.pageLength() {
-						break // a bad sector must not keep every notice back
+// findClocks goes a bounded way further back, for the live messages that were filed before their keys were trusted.
+func (n *noticeTables) findClocks() error {
+	p := &n.progress
+	if keys := fmt.Sprintf("%x", n.trust); keys != p.Trust {
+		if p.Trust, p.Sought = keys, p.To; len(n.trust) == 0 || n.cramped { // cramped tables have begun again
+			p.Sought = floodlight.Start
+		}
+	}
+	if !p.seeking() {
+		return nil
+	}
+	from, found := p.Sought, false
+	err := n.step(func() error {
+		return n.set.Update(func(tx *tables.Tx) error {
+			for left := mostForClocks; from > p.From && left > 0; left -= n.pageLength() {
+				page, unread := n.source.Newest(from, n.pageLength())
+				for _, e := range page.Entries {
+					if !e.Twin && notice.Live(e) && n.trust.Name(e.Origin) != "" {
+						found = fileClock(tx, e) || found
 					}
 				}
-				return nil
-			})
+				// A bad sector must not keep every notice back.
+				if from = page.Next; unread != nil || len(page.Entries) < n.pageLength() || n.hasClocksSince(tx, from) {
+					from = floodlight.Start
+				}
+			}
+			return nil
 		})
-	}
+	})
 	if err == nil {
-		p.Trust = keys
+		if p.Sought = from; from <= p.From {
+			p.Sought = floodlight.Start
+		}
+		if found {
+			n.board = nil
+		}
 	}
 	return err
+}
+
+func (p *progress) seeking() bool { return p.Sought > p.From }
+
+// hasClocksSince reports whether every trusted key has been heard live from a place in history on.
+func (n *noticeTables) hasClocksSince(tx *tables.Tx, at floodlight.Cursor) bool {
+	for key := range n.trust {
+		if had := tx.Get(clockTable, tables.Key{A: uint64(senderOf(key[:]))}); had == nil || decodeDated(had).At < at {
+			return false
+		}
+	}
+	return true
 }
 
 func (n *noticeTables) fill(tx *tables.Tx, board *notice.Board) error {

@@ -27,3 +27,17 @@ func TestAReleasedCursorFromBetweenPagesGoesOnAndSkipsNoEnd(t *testing.T) {
 		t.Errorf("it gives %v, and %+v", got.ids, got.Feed)
 	}
 }
+
+func TestAReleasedCursorFromBetweenPagesMissesNoCallWhoseUpdateARestoreTookAway(t *testing.T) {
+	roof, barn, open := sos(1, 1, "Roof"), sos(2, 2, "Barn"), Filter{States: []call.State{call.StateOpen}}
+	before := newRig(t, roof, barn, sos(3, 3, "Car"), say(1, 4, call.Update, roof))
+	page := before.feed("start", open, 1)
+	if slices.Contains(page.ids, roof.ID) {
+		t.Fatal("the first page has the call")
+	}
+	released := before.view().moveTo(Cursor{}, page.Next.From)
+	released.began = page.Next.began
+	if got := newRig(t, roof, barn).feed(released.String(), open, 9); !slices.Contains(got.ids, roof.ID) {
+		t.Errorf("it gives %v, and %+v", got.ids, got.Feed)
+	}
+}

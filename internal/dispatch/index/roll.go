@@ -131,6 +131,25 @@ func (v *View) TrustedStations() (all []Station) {
 	return all
 }
 
+// FormerStations returns the latest word of each of the Stations that was this very node, under a key that it no longer
+// uses. One that has also spoken elsewhere is left out, since that is a copy of the folder, which may be running.
+func (v *View) FormerStations() (words []call.Post) {
+	for _, key := range v.status.Former {
+		from := uint64(senderOf(key))
+		s, listed := v.listed(from)
+		listed = listed && !key.Equal(v.status.Identity)
+		for _, value := range v.tx.Under(stationTable, from) {
+			if listed = listed && !decodeWord(value).late; !listed {
+				break
+			}
+		}
+		if listed {
+			words = append(words, s.Post)
+		}
+	}
+	return words
+}
+
 func (v *View) listed(from uint64) (Station, bool) {
 	s, held := v.station(from)
 	return s, held && !s.Off && !v.Struck(&s.Post)

@@ -25,15 +25,24 @@ type turns[T interface {
 	look   chan struct{} // closed when the readers that wait are to look for an earlier answer
 }
 
+// fallback is what a reader takes in place of its turn, while a step hangs.
+type fallback int
+
+const (
+	noAnswer      fallback = iota // it waits
+	earlierAnswer                 // the one from before the step, if that still holds
+	anyAnswer                     // it wants only not to wait
+)
+
 func (t *turns[T, A]) Lock()   { t.turn <- struct{}{} }
 func (t *turns[T, A]) Unlock() { <-t.turn }
 
 // await takes the turn, unless it fails or gives an earlier answer instead. To look for one costs a reader its place in
 // the queue, so it does that only once a step hangs.
-func (t *turns[T, A]) await(ctx context.Context, earlierWillDo bool) (earlier A, instead bool, err error) {
+func (t *turns[T, A]) await(ctx context.Context, takes fallback) (earlier A, instead bool, err error) {
 	for !instead {
 		var look <-chan struct{}
-		if earlierWillDo {
+		if takes != noAnswer {
 			look = t.nextLook()
 		}
 		select {
@@ -45,6 +54,7 @@ func (t *turns[T, A]) await(ctx context.Context, earlierWillDo bool) (earlier A,
 		}
 		if t.mu.Lock(); t.before != nil && time.Since(t.began) >= stuckTime {
 			earlier, instead = t.before()
+			instead = instead || takes == anyAnswer
 		}
 		t.mu.Unlock()
 	}

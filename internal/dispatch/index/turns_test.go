@@ -15,7 +15,7 @@ func TestReadersKeepTheirPlacesInALongQueue(t *testing.T) {
 		var served []int
 		for i := range 300 {
 			readers.Go(func() {
-				if _, instead, err := queue.await(t.Context(), i%10 > 0); instead || err != nil {
+				if _, instead, err := queue.await(t.Context(), fallback(min(i%10, 1))); instead || err != nil {
 					t.Errorf("reader %d got no turn: %v", i, err)
 					return
 				}

@@ -30,12 +30,15 @@ const (
 	mostMarks = 150
 	// A herald looks at what has come after batchTime, and at the clock after idleTime.
 	batchTime, idleTime = time.Second, 5 * time.Second
+	// watchTime is short, since a burst can turn a small folder over within a second.
+	watchTime = time.Second / 4
 )
 
 // Node is the part of a *floodlight.Node that a Herald uses.
 type Node interface {
 	Status() floodlight.Status
 	Wait(ctx context.Context, after floodlight.Cursor) error
+	Find(id floodlight.ID) (m floodlight.Message, sentHere, held bool)
 	Send(ctx context.Context, kind floodlight.Kind, body []byte, key string) (floodlight.ID, error)
 }
 
@@ -124,8 +127,9 @@ func (h *Herald) keep(s Setting) error {
 	return nil
 }
 
-// Run speaks whenever a word is due, until ctx ends. It reads nothing while the node is no station.
+// Run speaks whenever a word is due, until ctx ends. While the node is no station, it only watches for receipts.
 func (h *Herald) Run(ctx context.Context) {
+	go h.watch(ctx) // which no stop waits for, since its read may hang
 	for ctx.Err() == nil {
 		var batched <-chan time.Time
 		if h.Setting() != (Setting{}) {
@@ -146,12 +150,36 @@ func (h *Herald) Run(ctx context.Context) {
 	}
 }
 
+// watch sleeps while no message comes.
+func (h *Herald) watch(ctx context.Context) {
+	for receipts := h.index.WatchReceipts(); ; {
+		end := h.node.Status().End
+		for more := h.Setting() == (Setting{}); more && ctx.Err() == nil; { // a station's index reads every message
+			h.followTrust()
+			more = receipts.Look()
+		}
+		_ = h.node.Wait(ctx, end) // if that fails, the pause below is all that there is
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(watchTime):
+		}
+	}
+}
+
+func (h *Herald) followTrust() {
+	if h.Trust != nil {
+		h.index.SetTrust(h.Trust())
+	}
+}
+
 // word is what a station would say now.
 type word struct {
 	call.Body
-	ledger ledger // after it
-	news   bool   // readers would learn something from it, beside its receipts for calls
-	ends   bool   // such as that an order has ended
+	ledger ledger      // after it
+	former []call.Post // see index.View.FormerStations
+	news   bool        // readers would learn something from it, beside its receipts for calls
+	ends   bool        // such as that an order has ended
 	full   bool
 }
 
@@ -167,6 +195,7 @@ func (h *Herald) speak(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	h.strike(ctx, w.former)
 	every, kind := time.Duration(w.EveryS)*time.Second, floodlight.KindStatus
 	w.First = first
 	w.news = w.news || first || every < h.every || !slices.Equal(h.told.body().Encode(), s.body().Encode())
@@ -191,10 +220,17 @@ func (h *Herald) speak(ctx context.Context) error {
 	return err
 }
 
-func (h *Herald) compose(ctx context.Context, s Setting, now time.Time) (w word, err error) {
-	if h.Trust != nil {
-		h.index.SetTrust(h.Trust())
+// strike takes the node's entries under former keys off every list. The node signs each strike with that key.
+func (h *Herald) strike(ctx context.Context, former []call.Post) {
+	for i := range former {
+		if _, sentHere, _ := h.node.Find(former[i].Message.ID); sentHere {
+			_, _ = h.node.Send(ctx, floodlight.KindSOS, call.ComposeStrike(&former[i]).Encode(), string(call.Strike)) // or it stays due
+		}
 	}
+}
+
+func (h *Herald) compose(ctx context.Context, s Setting, now time.Time) (w word, err error) {
+	h.followTrust()
 	list, err := h.index.NoticeList(ctx)
 	if err != nil {
 		return w, err
@@ -206,6 +242,7 @@ func (h *Herald) compose(ctx context.Context, s Setting, now time.Time) (w word,
 		if w.Seq = min(max(now.UnixMilli(), said.Seq+1), call.MaxSeq); w.Off {
 			return
 		}
+		w.former = v.FormerStations()
 		if v.Stirred(h.looked) || len(list.First(0)) > 0 {
 			h.stirred = now
 		}

@@ -61,14 +61,25 @@ func (n *node) now() time.Time { return n.town.now.Add(n.ahead) }
 
 func (*node) Wait(context.Context, floodlight.Cursor) error { return nil }
 
+func (n *node) Find(id floodlight.ID) (m floodlight.Message, sentHere, held bool) {
+	if i := slices.IndexFunc(n.Entries, func(e floodlight.Entry) bool { return e.ID == id }); i >= 0 {
+		return n.Entries[i].Message, !n.Entries[i].Late, true
+	}
+	return m, false, false
+}
+
 func (n *node) Send(_ context.Context, kind floodlight.Kind, body []byte, _ string) (floodlight.ID, error) {
 	if n.full && kind == floodlight.KindStatus {
 		return floodlight.ID{}, floodlight.ErrDiskFull
 	} else if len(body) > floodlight.MaxBodyBytes {
 		return floodlight.ID{}, floodlight.ErrTooLong
 	}
+	signer := n.Node.Identity
+	if first, sentHere, _ := n.Find(call.Parse(body).Seen); sentHere { // as a node amends what it sent under a former key
+		signer = first.Origin
+	}
 	sum := sha256.Sum256(fmt.Append(nil, n.Node.Identity, len(n.Entries)))
-	n.Arrive(floodlight.Message{ID: floodlight.ID(sum[:]), Kind: kind, Origin: n.Node.Identity, Sent: n.now(), Body: body}, n.now(), false)
+	n.Arrive(floodlight.Message{ID: floodlight.ID(sum[:]), Kind: kind, Origin: signer, Sent: n.now(), Body: body}, n.now(), false)
 	return floodlight.ID(sum[:]), nil
 }
 

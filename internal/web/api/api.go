@@ -139,6 +139,7 @@ func (s *server) routes() map[string]route {
 		"/v1/notices":            {http.MethodGet: s.notices, http.MethodPost: s.within(orders, order(s.writer.SendNotice))},
 		"/v1/notices/update":     {http.MethodPost: s.within(orders, order(s.writer.UpdateNotice))},
 		"/v1/notices/withdraw":   {http.MethodPost: s.within(orders, order(s.writer.WithdrawNotice))},
+		"/v1/notices/parts":      {http.MethodPost: s.within(orders, s.sendParts)},
 		"/v1/notices/answers":    {http.MethodPost: s.answerQuestion},
 		"/v1/desk":               {http.MethodGet: s.desk},
 		"/v1/pins":               {http.MethodGet: s.pins},

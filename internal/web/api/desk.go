@@ -60,8 +60,13 @@ func (s *server) desk(w http.ResponseWriter, r *http.Request) error {
 	if q.err != nil {
 		return q.err
 	}
+	s.updateTrust()
+	notices, err := s.calls.NoticesUnlessHung(r.Context()) // in no room, which a hung reader might fill
+	if err != nil {
+		return err
+	}
 	var doc schema.Desk
-	return answerIf(w, &doc, s.withNotices(r.Context(), s.readSoFar, func(v *index.View, notices *notice.List) {
+	return answerIf(w, &doc, s.readSoFar(r.Context(), func(v *index.View) {
 		doc = desk.Screen(v, notices, s.herald.Setting(), query)
 	}))
 }

@@ -116,3 +116,13 @@ func among(list string) func(topic string) bool {
 		return listed[topic] || listed[stem]
 	}
 }
+
+func (s *server) sendParts(w http.ResponseWriter, r *http.Request) error {
+	var doc schema.Parts
+	if err := readJSON(w, r, &doc, `{"bodies": ["BASE64", "BASE64"]}`); err != nil {
+		return err
+	}
+	defer gate.HoldStop(r.Context())()
+	s.updateTrust()
+	return answerIf(w, &struct{}{}, s.writer.SendParts(r.Context(), doc.Bodies))
+}

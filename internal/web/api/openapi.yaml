@@ -633,6 +633,25 @@ paths:
         "200":
           description: It keeps the priority and the outlines that are left out, and the end unless that has passed.
           content: { application/json: { schema: { $ref: "#/components/schemas/Notice" } } }
+  /v1/notices/parts:
+    post:
+      operationId: sendParts
+      summary: Save all the messages of a long notice that a program has cut up itself
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [bodies]
+              properties:
+                bodies: { type: array, minItems: 2, maxItems: 32, items: { type: string }, description: "Every part in order, in base64." }
+      responses:
+        <<: *writeFailures
+        "200":
+          description: All are saved. If the node stops or its disk fails after the first, it sends the rest later. A repeat adds nothing.
+          content: { application/json: { schema: { type: object } } }
   /v1/notices/withdraw:
     post:
       operationId: withdrawNotice

@@ -97,3 +97,8 @@ func (n Notice) InForce(now time.Time) bool {
 type Notices struct {
 	Notices []Notice `json:"notices"`
 }
+
+// Parts are the messages of one long notice.
+type Parts struct {
+	Bodies [][]byte `json:"bodies"`
+}
