@@ -33,7 +33,6 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| An order from a desk with a slow clock can show as expired at a node that has not heard that desk live | `TestKnownBugASlowDesksOrderIsExpiredAfterACatchUp` | [That node has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). Only a relay's word on its age could tell them apart. |
 | From reading, a rare retry can still reopen a continued call | no test | [Notes](bugs/retry-reopens-continued-call.md). |
 | After `restore --other-node`, a crew that is not a guest no longer sees its jobs | `TestKnownBugAProgramsCrewLosesItsJobsOnceItsNodeHasAnotherKey` | [A copy of the folder may run the same program](bugs/other-node-orphans-crew.md). Note why the key was replaced. |
 | A call that its node has lost, and the one that continues it, are two rows. The first has her old place, marked as stale | `TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows` | [Notes](bugs/lost-call-continued-makes-two.md). |
@@ -166,6 +165,7 @@ These miss an aim for speed, and break no promise.
 | A wiped station that is named again is listed twice. | [Its old key is gone, and two shelters can have one name](bugs/station-listed-twice.md). | |
 | While every read of a message hangs, the feed and the API's full lists wait. | [That message may change any call](bugs/hung-reader-holds-up-others.md). | `TestAReadThatHangsDuringIntakeHoldsUpOnlyThoseWhoNeedIt` |
 | If a caller's note and the close are both written by hand, or at nodes of an earlier release, the close stands. | [Neither says what its writer had read](bugs/close-over-callers-note.md). | `TestAPlainNoteUndoesNeitherHerOwnEndNorACloseOfAnEarlierRelease` |
+| A node that gets an order late, and has never heard its desk live, cannot tell whether it has expired. It says that it may still stand, and sounds no alert. | [From a slow clock, it has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). | `TestALateOrderMayStandWhileNothingShowsItsDesksClock` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |
 | While a disk fails writes, SOS can take a folder past a very small `--max-bytes`. | No log can go until it is sealed, so a failure that lasts must end in this or in a refused SOS. More room under the limit would put that off, and cost history at all other times. | `TestSOSPassesTheLimitWhileOneOfTwoSealsFails` |
 | In a browser, an SOS's position waits while the page is hidden. | [Chromium gives a hidden page none](design/android-courier.md). | `TestKnownBugPositionWaitsWhileThePageIsHidden` |

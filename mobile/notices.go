@@ -22,6 +22,8 @@ type Notice struct {
 	Updated bool
 	// Partial is as in a Call: it may have been replaced or withdrawn.
 	Partial bool
+	// EndUnsure says that Until has passed, but that it stands if its desk's clock is slow, which the node has yet to hear.
+	EndUnsure bool
 	// Withdrawal is missing while the notice stands.
 	Withdrawal *Post
 	// Stray says that it cancels alerts of which the node has none.
@@ -56,7 +58,7 @@ func (w *Words) Get(i int) *Word { return at(w.words, i) }
 func newNotice(from notice.Notice) *Notice {
 	n := &Notice{
 		Topic: from.Topic, Post: newPost(from.Post), MissingParts: from.Missing, Until: from.EndS(),
-		Priority: int(from.Priority), Updated: from.Updated, Partial: from.Partial, Stray: from.Stray, Beside: new(Words),
+		Priority: int(from.Priority), Updated: from.Updated, Partial: from.Partial, EndUnsure: from.EndUnsure, Stray: from.Stray, Beside: new(Words),
 	}
 	for _, w := range from.Beside {
 		n.Beside.words = append(n.Beside.words, &Word{w.Topic, newPost(w.Post), string(w.Why), w.Cancels, w.Reason, w.Older})

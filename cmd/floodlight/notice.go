@@ -180,6 +180,9 @@ func printNotice(out io.Writer, n client.Notice) error {
 	default:
 		state += " until " + n.Until.Local().Format(zonedTime)
 	}
+	if n.EndUnsure {
+		state = "may still stand: " + state + " by its desk's clock, which the node cannot check yet"
+	}
 	if n.Partial && n.Withdrawal == nil {
 		state += ", unless there is later word of it that the node lacks"
 	}

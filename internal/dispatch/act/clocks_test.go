@@ -138,3 +138,30 @@ func TestASlowDesksOrderIsInForceIfItIsTrustedLongAfterItWasHeardLive(t *testing
 	shelter.index.SetTrust(county)
 	shelter.wantLeft(4 * time.Hour)
 }
+
+// Such an order has the bytes of an old one from a right clock.
+func TestALateOrderMayStandWhileNothingShowsItsDesksClock(t *testing.T) {
+	for _, slow := range []bool{true, false} {
+		desk, shelter := newClocked(t, 1, -5*time.Hour), newClocked(t, 9, 0)
+		shelter.Arrive(desk.send(act.Order{Topic: "mill", Text: "Leave", ForS: 4 * 3600}), noon, true)
+		want := func(unsure bool, when string) {
+			list, err := shelter.index.NoticeList(t.Context())
+			if check(t, err); list.First(1)[0].EndUnsure != unsure {
+				t.Errorf("%s, its end is unsure: %v", when, !unsure)
+			}
+		}
+		want(true, "at first")
+		if slow {
+			shelter.ahead = 4*time.Hour + time.Second
+			want(false, "when it has ended by any clock")
+			shelter.ahead = 0
+		} else {
+			desk.ahead = 0
+		}
+		shelter.Arrive(desk.word(), noon, false)
+		want(false, "once the desk has been heard")
+		if stands := len(inForce(t, shelter.index, noon)) > 0; stands != slow {
+			t.Errorf("with a slow clock: %v, it stands: %v", slow, stands)
+		}
+	}
+}

@@ -98,6 +98,14 @@ func (x *ending) reckon(desks clocks) {
 	}
 }
 
+// latestS is the end if the order was given just as it arrived, or zero if the node need not guess.
+func (x *ending) latestS() int64 {
+	if x.known || x.set.fixed || x.set.ageS <= slackS {
+		return 0
+	}
+	return x.last.untilS + x.set.ageS + x.set.lagS
+}
+
 // KeepEnd gives an update the notice's end, and says whose clock that is by. One that the node cannot tell is left as it is.
 func (n Notice) KeepEnd(update *call.Body) {
 	update.UntilS, update.LagS, update.Fixed = n.UntilS, n.end.lagS, !n.end.known && n.end.lagS <= 0

@@ -105,6 +105,8 @@ func (r *reading) list() *List {
 		staged[stage] = append(staged[stage], s)
 		if until := s.untilS(); stage == inForce && until != 0 {
 			l.untilS = min(l.untilS, until)
+		} else if latest := s.end.latestS(); latest >= r.nowS {
+			l.untilS = min(l.untilS, latest)
 		}
 	}
 	slices.SortFunc(staged[inForce], func(a, b *said) int {
@@ -158,7 +160,7 @@ func (r *reading) toldByAnEnd(cancel *alert) bool {
 // digest tells one state of a notice from any other.
 func (n Notice) digest() digest {
 	w := sha256.New()
-	fmt.Fprintln(w, n.Message.ID, len(n.Text), n.Missing, len(n.Earlier), n.Updated, n.Partial, n.LastSeq, n.Stray, n.UntilS, n.BehindS)
+	fmt.Fprintln(w, n.Message.ID, len(n.Text), n.Missing, len(n.Earlier), n.Updated, n.Partial, n.LastSeq, n.Stray, n.UntilS, n.BehindS, n.EndUnsure)
 	if n.Withdrawal != nil {
 		fmt.Fprintln(w, n.Withdrawal.Message.ID)
 	}

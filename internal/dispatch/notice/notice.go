@@ -35,6 +35,8 @@ type Notice struct {
 	Heard      time.Time  // when the latest message on its topic was sent, by the node's clock
 	BehindS    int64      // how far the clock that set UntilS was behind the node's
 
+	// EndUnsure says that it has expired by the node's clock, but may well stand if its desk's is slow, which the node has yet to hear.
+	EndUnsure bool
 	// Implied says that a later alert has ended it, and that no desk has sent its Withdrawal yet.
 	Implied bool
 	// Hearsay is what the node's own withdrawal must then carry, so that it does not outlast the removal of a stolen key.

@@ -95,6 +95,7 @@ func (r *reading) notice(s *said) Notice {
 	if from := r.alerts.notices[s]; from != nil {
 		r.addVerdict(&n, from)
 	}
+	n.EndUnsure = n.Withdrawal == nil && s.expired(r.nowS) && r.nowS <= n.end.latestS()
 	return n
 }
 

@@ -1130,6 +1130,7 @@ components:
         withdrawal: { $ref: "#/components/schemas/Post" }
         hearsay: { type: string, description: "For an implied end, the other keys on whose alerts it rests, as this node's withdrawal would name them." }
         implied: { type: boolean, description: "A later alert has ended it, and stands in for a withdrawal that no desk has sent yet." }
+        end_unsure: { type: boolean, description: "It has expired by the node's clock, but stands if its desk's clock is slow, which the node has yet to hear." }
         stray: { type: boolean, description: It cancels alerts of which the node has none. }
         beside:
           type: array

@@ -23,6 +23,7 @@ type shownNotice struct {
 	Updated   bool   `json:"updated,omitempty"`
 	UntilS    int64  `json:"until_s,omitempty"`
 	BehindS   int64  `json:"behind_s,omitzero"`
+	EndUnsure bool   `json:"end_unsure,omitzero"`
 	Missing   int    `json:"missing,omitempty"`
 	Withdrawn bool   `json:"withdrawn,omitempty"`
 	Reason    string `json:"reason,omitempty"`  // for withdrawing it
@@ -83,7 +84,7 @@ func (r reader) notice(n notice.Notice, office string) shownNotice {
 	p := r.post(n.Post)
 	p.Partial = n.Partial
 	got := shownNotice{
-		post: p, Topic: topicOf(n), Updated: n.Updated, UntilS: n.UntilS, BehindS: n.BehindS, Missing: n.Missing,
+		post: p, Topic: topicOf(n), Updated: n.Updated, UntilS: n.UntilS, BehindS: n.BehindS, EndUnsure: n.EndUnsure, Missing: n.Missing,
 		Edition: fmt.Sprintf("%s %s %d", p.Fingerprint, n.Topic, n.Edition+1), // as browsers have stored it
 		Stray:   n.Stray, Beside: convert(n.Beside, r.word), Declares: strings.HasPrefix(n.Topic, act.ExerciseTopic),
 	}

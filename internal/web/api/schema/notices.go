@@ -18,6 +18,7 @@ type Notice struct {
 	MissingParts int               `json:"missing_parts,omitzero"`
 	EarlierText  string            `json:"earlier_text,omitzero"` // while parts are missing, that of the edition before
 	Partial      bool              `json:"partial,omitzero"`      // as in a Call
+	EndUnsure    bool              `json:"end_unsure,omitzero"`   // it has expired, unless its desk's clock is slow
 	Withdrawal   *Post             `json:"withdrawal,omitzero"`
 	ReplacedBy   string            `json:"replaced_by,omitzero"` // the topic that has taken its place
 	Source       string            `json:"source,omitzero"`      // what a desk remembers of the CAP alert that it came from
@@ -73,7 +74,7 @@ func fromWords(words []notice.Word) (docs []Word) {
 func FromNotice(n notice.Notice) Notice {
 	doc := Notice{
 		Post: fromPost(n.Post), Topic: n.Topic, Seq: n.LastSeq, Priority: n.Priority, Updated: n.Updated,
-		MissingParts: n.Missing, Partial: n.Partial, Source: n.Source, EarlierText: n.Earlier,
+		MissingParts: n.Missing, Partial: n.Partial, EndUnsure: n.EndUnsure, Source: n.Source, EarlierText: n.Earlier,
 		Implied: n.Implied, Hearsay: n.Hearsay, Stray: n.Stray, Beside: fromWords(n.Beside), Outlines: n.Outlines(),
 	}
 	if q := n.Question; q != nil {

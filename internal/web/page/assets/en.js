@@ -403,6 +403,7 @@ export const en = {
   withdrawsNotice: "Its sender withdraws an earlier notice.",
   replacedSince: "Its sender has since changed or withdrawn it.",
   expired: "Expired, by this phone's clock",
+  mayStand: "This may still be in force. It has expired only if its sender's clock was right.",
   /** @type {OfText} */
   until: (time) => `Until ${time}`,
   mayBeReplaced: "This notice is old, and may have been changed or withdrawn since.",

@@ -346,6 +346,7 @@ export const es = {
   replacedSince: "Quien lo envió ya lo cambió o lo retiró.",
   expired: "Vencido, según el reloj de este teléfono",
   until: (time) => `Hasta: ${time}`,
+  mayStand: "Puede que siga vigente. Solo ha vencido si el reloj de quien lo envió estaba en hora.",
   mayBeReplaced: "Este aviso es antiguo, y puede que se haya cambiado o retirado.",
   alsoSaid: "También dijeron",
   saidBefore: "Con fecha anterior a este aviso",

@@ -48,7 +48,7 @@ import { randomName, Stored } from "./storage.js";
  * @typedef {Post & {topic: string, why: "part" | "elsewhere" | "unclear" | "unordered" | "untied", cancels?: boolean, reason?: string, older?: boolean}} Word
  * @typedef {{topic: string, id: string, words: Word[]}} Question
  * @typedef {{stray?: boolean, beside?: Word[], question?: Question}} Doubts
- * @typedef {Post & Doubts & {topic: string, edition: string, same?: boolean, updated?: boolean, until_s?: number, behind_s?: number, missing?: number, withdrawn?: boolean, reason?: string, declares?: boolean, outlines?: Place[][]}} Notice
+ * @typedef {Post & Doubts & {topic: string, edition: string, same?: boolean, updated?: boolean, until_s?: number, behind_s?: number, end_unsure?: boolean, missing?: number, withdrawn?: boolean, reason?: string, declares?: boolean, outlines?: Place[][]}} Notice
  *
  * @typedef {object} Life
  * @property {string} code

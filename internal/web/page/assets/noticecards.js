@@ -62,7 +62,7 @@ export function noticeRow(notice, open, asking) {
  * @param {HTMLElement} [asking]
  */
 export function noticeCard(notice, readAll, dismiss, asking) {
-  const ended = notice.withdrawn ? say.withdrawn : expired(notice) && say.expired;
+  const ended = notice.withdrawn ? say.withdrawn : expired(notice) && (notice.end_unsure ? say.mayStand : say.expired);
   return keyed(notice.topic, make("li", `card notice${ended ? " ended" : ""}${notice.withdrawn ? " withdrawn" : ""}`,
     make("p", "bar", badge(notice.verified ?? ""), time(notice)),
     ended ? make("strong", "warn", ended) : notice.updated && make("strong", "updated", say.updated),
