@@ -5,8 +5,8 @@ import (
 	"floodlight.example/floodlight/internal/store/segment"
 )
 
-// Another program may fill the disk for only a moment, and what the store gives up for that is gone for good.
-// So the limit follows a sudden fall only once that has lasted, and a rise at once.
+// Another program may fill the disk for only a moment, and what the store gives up for that may be gone for good.
+// So the limit follows a fall only once that has lasted, and a rise at once.
 
 // These count rounds of upkeep, or seconds where those are longer.
 const (
@@ -28,9 +28,11 @@ type pinch struct {
 
 	corneredTo int // the second
 
-	pinched      bool // the limit is waiting to fall
-	pinchedIn    int  // the second
-	pinchedBytes int64
+	pinched   bool // the limit is waiting to fall
+	pinchedIn int  // the second
+	// When another program last took room: the second, the folder's size, and that with the free room.
+	fellIn               int
+	fellBytes, fellReach int64
 }
 
 // noteQuota follows a write that the disk had no room for.
@@ -75,17 +77,21 @@ func (s *Store) canWait() bool { return s.reserve >= s.wantedReserve()/2 }
 
 // softened is the limit for now, of a folder that the disk allows so much.
 func (s *Store) softened(allowed retention.Limit, free int64) retention.Limit {
+	const fewBytes = 4 * segment.SectorBytes
+	bytes := s.diskBytes()
 	if !s.pinched {
-		s.pinchedIn, s.pinchedBytes = s.seconds, s.diskBytes()
+		s.pinchedIn = s.seconds
 	}
-	waited, grown := s.seconds-s.pinchedIn, s.diskBytes()-s.pinchedBytes
-	sudden := s.pinched || allowed < s.limit-s.limit/16
-	s.pinched = sudden && allowed < s.limit && allowed.Target() < s.usedBytes() && s.sharedBytes == 0 && waited < crowdedRounds
-	switch runningOut := waited > 0 && s.quota == 0 && grown > max(free, 4*segment.SectorBytes); {
+	if !s.pinched || s.fellReach-(bytes+free) > max(bytes-s.fellBytes, fewBytes) { // a download may yet fail, and be deleted
+		s.fellIn, s.fellBytes, s.fellReach = s.seconds, bytes, bytes+free
+	}
+	waited := s.seconds - s.fellIn
+	s.pinched = allowed < s.limit && allowed.Target() < s.usedBytes() && s.sharedBytes == 0 && s.seconds-s.pinchedIn < crowdedRounds
+	switch runningOut := waited > 0 && s.quota == 0 && bytes-s.fellBytes > max(free, fewBytes); {
 	case !s.pinched:
 		return allowed
 	case waited < fullRounds && !runningOut && s.canWait():
 		return s.limit
 	}
-	return min(s.limit, max(allowed, retention.Limit(s.diskBytes()+free)))
+	return min(s.limit, max(allowed, retention.Limit(bytes+free)))
 }
