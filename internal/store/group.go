@@ -71,7 +71,9 @@ func (g *group) sync() error {
 		case full && g.mayUseReserve && (g.hasRival(cuts) && g.grab() || g.cutReserve()):
 		case full:
 			g.shared = survey(g.folder, g.pinned)
-			return &fullDisk{g.failure(err)}
+			return &setback{g.failure(err)}
+		case errors.Is(err, vfs.ErrDeleted) && g.log.bytes > 0: // so the segment can be closed, and the next has new files
+			return &setback{g.failure(err)}
 		default:
 			return g.failure(err)
 		}
@@ -87,11 +89,11 @@ func (g *group) failure(err error) error {
 	return diskError(err)
 }
 
-// fullDisk ends a sync that found no room. EndSync makes a Shortage of it if the owner's writes are worth another
+// setback ends a sync that found no room, or that its file was deleted. EndSync makes a Shortage of it if the owner's writes are worth another
 // try, since those that were made during the sync fail with it.
-type fullDisk struct{ error }
+type setback struct{ error }
 
-func (f *fullDisk) Unwrap() error { return f.error }
+func (f *setback) Unwrap() error { return f.error }
 
 // isTooLarge reports whether one file has met a limit, which deleting others cannot lift.
 func isTooLarge(err error) bool { return errors.Is(err, syscall.EFBIG) }
@@ -176,7 +178,10 @@ func (a *appender) add(folder vfs.Folder, records []format.Record, durably bool)
 	if !durably || a.written == before {
 		return nil
 	}
-	return a.file.Sync()
+	if err = a.file.Sync(); err == nil && vfs.Deleted(a.file) {
+		err = fmt.Errorf("%w: %s", vfs.ErrDeleted, a.name)
+	}
+	return err
 }
 
 func (a *appender) open(folder vfs.Folder) (err error) {

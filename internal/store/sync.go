@@ -42,6 +42,7 @@ type writer struct {
 	failures  int          // of syncs, in a row
 	restless  bool         // the store has written something of its own accord since the last began
 	closeFrom uint64       // it is due once the segment ends at this number or later, unless that is zero
+	deleted   bool         // a file of the last sync
 	closeDue  bool         // for the open segment, whatever its size
 }
 
@@ -140,7 +141,7 @@ func (s *Store) beginSync() func() error {
 // logIsDead reports whether the open segment's log has failed from its first write on, so that closing it is no way out.
 func (s *Store) logIsDead() bool {
 	log := s.appending[0]
-	return s.failures >= deadSyncs && !s.syncsFull && s.open().LogBytes == 0 && log != nil && log.stale
+	return s.failures >= deadSyncs && !s.syncsFull && s.open().LogBytes == 0 && log != nil && (log.stale || s.deleted)
 }
 
 // unsynced says what has been written since the last good sync.
@@ -167,13 +168,14 @@ func (s *Store) EndSync(err error) {
 
 func (s *Store) endSync(err error) {
 	g := s.group
+	s.deleted = errors.Is(err, vfs.ErrDeleted)
 	if s.group, s.syncsFull = nil, errors.Is(diskError(err), inbox.ErrDiskFull); g.usedReserve {
 		if s.reserve = g.reserve; g.grabbed {
 			s.corneredTo = s.seconds + crowdedRounds
 		}
 		s.ranOut(nil)
 	}
-	if full, is := errors.AsType[*fullDisk](err); is {
+	if full, is := errors.AsType[*setback](err); is {
 		s.offerAnotherTry(g, full)
 	}
 	if g.head == nil { // so it is on the disk
@@ -225,8 +227,12 @@ func (s *Store) endSync(err error) {
 	s.releaseStrays()
 }
 
-// offerAnotherTry makes a Shortage of a full disk, if room may yet be found.
-func (s *Store) offerAnotherTry(g *group, full *fullDisk) {
+// offerAnotherTry makes a Shortage of a setback, if room may yet be found, or new files made.
+func (s *Store) offerAnotherTry(g *group, full *setback) {
+	if errors.Is(full, vfs.ErrDeleted) {
+		full.error, s.closeDue = errors.Join(Shortage{}, full.error), true
+		return
+	}
 	g.sheds = g.sheds || s.unpin(g.shared) && s.maySpare()
 	g.sheds = g.sheds || g.ownSOS && errors.Is(full, errNoInode) && s.retryFreeing()
 	if s.liftFor = 0; g.ownSOS && g.mayUseReserve && !errors.Is(full, errNoInode) {

@@ -100,9 +100,9 @@ func (d osFolder) stat(name string) (fs.FileInfo, error) {
 
 func (d osFolder) Open(name string) (File, error) {
 	if to := d.target(name); to != "" { // its disk may be away, and an empty file must not stand in for it
-		return opened(os.OpenFile(to, os.O_RDWR, 0))
+		return writable(opened(os.OpenFile(to, os.O_RDWR, 0)))
 	}
-	return opened(d.root.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600))
+	return writable(opened(d.root.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)))
 }
 
 func (d osFolder) Read(name string) (File, error) {
@@ -173,13 +173,14 @@ func (d osFolder) Sync() error { return syncNames(d.dir) }
 
 type osFile struct {
 	*os.File
-	reads *atomic.Int32 // how its file system reads, as far as ReadCached has found out
+	reads  *atomic.Int32 // how its file system reads, as far as ReadCached has found out
+	linked bool          // when it was opened for writing
 }
 
 // newFile has a file block, since Close waits for a read that hangs in one that Go can poll, as it can those of FUSE.
 func newFile(f *os.File) osFile {
 	f.Fd()
-	return osFile{f, new(atomic.Int32)}
+	return osFile{File: f, reads: new(atomic.Int32)}
 }
 
 func (f osFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }

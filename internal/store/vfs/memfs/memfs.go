@@ -387,6 +387,12 @@ func (h handle) Close() error {
 	return nil
 }
 
+// Deleted is for vfs.Deleted.
+func (h handle) Deleted() bool {
+	defer h.folder.lock()()
+	return h.folder.names[h.name] != h.file
+}
+
 // Cloned tells what Linux does on XFS and btrfs.
 func (h handle) Cloned() (cloned, known bool) {
 	defer h.folder.lock()()
