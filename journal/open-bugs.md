@@ -11,7 +11,6 @@ The testers were models, and so were the authors.
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
 | A restore can trust a removed key again, if the list was edited by hand while the clock was set back | `TestKnownBugAnEditByHandUnderASlowClockRevokesNothing` | [Notes](bugs/restore-revives-stolen-token.md). |
-| A restore of a later backup leaves out the folder's files whose ids that backup has forgotten, though there is room | `TestKnownBugASpareLosesWhatALaterBackupHasForgotten` | [Notes](bugs/refreshed-spare-loses-calls.md). |
 | Off Linux, or with no `fallocate`, a lifted quota can keep the limit low for a minute | no test off Linux | [Notes](bugs/lifted-quota.md). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
@@ -25,7 +24,6 @@ The testers were models, and so were the authors.
 | An upgraded folder that loses its files `keys.*` shuts its inbox | `TestKnownBugAnUpgradedFolderThatLosesItsKeysShutsItsInbox` | [Notes](design/eased-tests.md#left-to-try). |
 | A reply whose file was away during a start, and that came again, shows at its old place once a full node has forgotten its id | `TestKnownBugAReplyIsBackAtItsOldPlaceOnceItsIDIsForgotten` | [Notes](bugs/reply-back-at-old-place.md). |
 | While a disk has no inodes, `cp` of a running node can miss its own messages | no test; the store's model excuses it | [Packed files go at once](bugs/no-inodes-refuse-sos.md), since an SOS needs their inodes. |
-| After a mix of disk faults, the sums that a node compares with its neighbours can have one key too many | no test; seed 62000370 of `TestLivesOnADiskOfBlocksKeepEveryPromise` at `92e5a21d` | [Not traced](design/store-model.md#the-last-run), and nor is its effect on a catch-up. |
 | A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
 | A folder that is moved with `cp` keeps the old disk's limit | `TestKnownBugACopiedFolderKeepsTheLimitOfAnotherDisk` | [Notes](bugs/restored-folder-takes-whole-disk.md). |
 

@@ -64,8 +64,9 @@ func (s *Store) write(m *message.Message, flags format.Flags) error {
 	var listed, again bool
 	unsure := s.apart(func() {
 		if s.needWholeLedger(); s.ledger.Has(ledger.IDs, ledger.Word(m.Key.Tag)) {
-			flags, again = flags|format.Twin, s.Has(m.Key) // an origin can sign any message twice, keyed or not
+			flags |= format.Twin // an origin can sign any message twice, keyed or not
 		}
+		again = flags&(format.Twin|format.Waits) != format.Waits && s.ledger.Has(ledger.Keys, m.Key) // a twin's key can outlive its id
 		if s.ledger.Has(ledger.Missed, m.Key) {
 			flags |= format.Found
 		}

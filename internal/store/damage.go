@@ -368,6 +368,11 @@ func (s *Store) audit(g *stock, r *run) {
 // writeOff takes lost messages out of the set, so that they are fetched again, and excludes those that the
 // application has. It reports false if the ledger cannot be read.
 func (s *Store) writeOff(g *stock, lost []message.Key) bool {
+	return s.takeOut(lost, g.Summary, s.locate)
+}
+
+// takeOut is writeOff for those of some messages that find places among some numbers.
+func (s *Store) takeOut(lost []message.Key, among format.Summary, find func(message.Key) (uint64, segment.KeyValue)) bool {
 	var entries []ledger.Entry
 	var numbers []uint64
 	if s.apart(func() {
@@ -377,8 +382,8 @@ func (s *Store) writeOff(g *stock, lost []message.Key) bool {
 			s.shutInbox()
 		}
 		for _, key := range lost {
-			number, value := s.locate(key)
-			if !g.Has(number) {
+			number, value := find(key)
+			if !among.Has(number) {
 				continue
 			}
 			entries, numbers = append(entries, ledger.Remove(ledger.Keys, key)), append(numbers, number)
@@ -405,7 +410,7 @@ func (s *Store) writeOff(g *stock, lost []message.Key) bool {
 	if len(numbers) > 0 {
 		s.change(entries...)
 		s.orders = slices.DeleteFunc(s.orders, func(h heldOrder) bool { return slices.Contains(numbers, uint64(h.At)) })
-		s.forgetTail(g.To)
+		s.forgetTail(among.To)
 		s.ledgerChanged()
 		s.guardGaps(slices.Min(numbers), slices.Max(numbers)+1)
 		s.restless = true

@@ -240,6 +240,7 @@ type leaver struct {
 	held   bool
 }
 
+// newForgetting is given the earlier segments too, since the keys of one that was taken back are in a later run.
 func (s *Store) newForgetting(stocks []*stock) *forgetting {
 	f := &forgetting{forgotten: s.forgotten, list: s.synced.state.List, orders: map[uint64]bool{}, writtenOff: s.writtenOff}
 	for _, g := range stocks {

@@ -26,6 +26,7 @@ type group struct {
 	log, own *appender
 	spoilt   []*appender
 
+	cuts                       int  // of the head
 	packed                     bool // as the head says
 	marks, ownSOS, sheds       bool
 	mayUseReserve, usedReserve bool

@@ -164,7 +164,7 @@ func (s *Store) guardGaps(from, to uint64) {
 		return gap.From != gap.To && (!known || max(lo, from) < min(hi, to))
 	}
 	if mark := &s.state.Mark; hits(inbox.Gap{From: mark.ShownCursor, To: mark.Cursor}) {
-		mark.Shown, mark.ShownCursor = inbox.Receipt{}, 0
+		mark.ForgetShown()
 	}
 	if hits(s.gap) {
 		s.shutInbox()

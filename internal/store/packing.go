@@ -131,6 +131,16 @@ func (s *Store) beginPacking() {
 	}
 }
 
+// replayedBytes is about what the seals of replayed segments will take, which nothing else counts.
+func (s *Store) replayedBytes() (bytes int64) {
+	for _, g := range s.segments {
+		if g.replayed && !g.sealed {
+			bytes += 2 * g.LogBytes
+		}
+	}
+	return bytes
+}
+
 func (s *Store) pack(small []*part) {
 	const tableBytes = 64 // for each member, at most
 	var names []format.Name
@@ -145,7 +155,7 @@ func (s *Store) pack(small []*part) {
 	if len(names) < 2 || s.justStarted() && !s.blanks.short() && s.usedBytes()+bytes > s.target() { // a start pushes no message out
 		return
 	} else if s.blanks.short() {
-		more = most - bytes
+		more = max(most-bytes-s.replayedBytes(), 0)
 	}
 	packs := s.packs
 	bytes += min(more, s.ownBytes)

@@ -89,7 +89,11 @@ func (s *Store) takeBack(files []segment.File) []segment.File {
 	for _, number := range slices.Sorted(maps.Keys(stocks)) {
 		g := stocks[number]
 		at := slices.IndexFunc(s.runs, func(r *run) bool { return r.file != nil && r.Segment <= number && number < r.Extra })
-		if at < 0 || !s.summarize(g) {
+		if at < 0 {
+			continue
+		}
+		lacking, sound := s.summarize(g)
+		if !sound {
 			continue
 		}
 		before := len(s.between(0, number))
@@ -103,20 +107,57 @@ func (s *Store) takeBack(files []segment.File) []segment.File {
 		for _, p := range g.parts {
 			placed[p.Name] = true
 		}
+		s.change(lacking...)
+		s.restless = s.restless || len(lacking) > 0
+	}
+	if len(placed) > 0 {
+		s.countLost()
 	}
 	return slices.DeleteFunc(files, func(f segment.File) bool { return placed[f.Name] })
 }
 
-// summarize describes a segment by its files. It reports whether they are sound, and the ledger still has each of
-// their messages under the same number.
-func (s *Store) summarize(g *stock) bool {
+// recallForgotten has the ledger know again the messages of files that are back in a segment which still had others.
+func (s *Store) recallForgotten() {
+	if !s.restored {
+		return
+	}
+	excess, reader := s.usedBytes()-s.target(), s.readerOf(nil, false)
+	for _, g := range s.segments {
+		if g.sealed && g.LogBytes == 0 && g.From >= s.head.Base { // it was described by the files that it had then
+			s.revisit(g)
+		}
+		var back []segment.File
+		for _, p := range g.parts {
+			if g.sealed && s.forgotten != (retention.Forgotten{}) && s.wasGivenUp(g, p) {
+				if excess -= p.size(); excess < -p.size() { // or else it is about to go again
+					back = append(back, p.File)
+				}
+			}
+		}
+		var lacking []ledger.Entry
+		if s.apart(func() {
+			for m := range reader.Messages(back, unknownCursor) {
+				if g.Has(m.Number) {
+					lacking, _ = s.agreeWith(lacking, m)
+				}
+			}
+		}) == nil && len(lacking) > 0 {
+			s.change(lacking...)
+			s.restless = true
+			s.countLost()
+		}
+	}
+}
+
+// summarize describes a segment by its files. It reports whether they are sound, and the ledger agrees with each of
+// their messages once it has some entries.
+func (s *Store) summarize(g *stock) (lacking []ledger.Entry, sound bool) {
 	var sample segment.Sample
 	reader, known := s.readerOf(nil, false), true
 	unsure := s.apart(func() {
 		for m, in := range reader.Messages(g.files(), unknownCursor) {
-			id, _ := s.ledger.Find(ledger.IDs, ledger.Word(m.Message.Key.Tag))
-			inAll := (m.Flags.Copies()|1<<format.Log)&g.shelves == in
-			if known = inAll && s.Has(m.Message.Key) && (!m.InHistory() || segment.IDValue(id).Number() == m.Number); !known {
+			lacking, known = s.agreeWith(lacking, m)
+			if known = known && (m.Flags.Copies()|1<<format.Log)&g.shelves == in; !known {
 				return
 			}
 			if g.From, g.To = cmp.Or(g.From, m.Number), m.After(); m.InHistory() {
@@ -129,5 +170,73 @@ func (s *Store) summarize(g *stock) bool {
 		g.LogBytes = log.Bytes
 	}
 	g.Dates = sample.Dates()
-	return known && unsure == nil && reader.Err == nil && len(reader.Holes) == 0 && g.From < g.To
+	return lacking, known && unsure == nil && reader.Err == nil && len(reader.Holes) == 0 && g.From < g.To
+}
+
+// agreeWith appends what the ledger lacks for a message to be back at its place. It reports false if that cannot be.
+func (s *Store) agreeWith(to []ledger.Entry, m segment.Stored) (_ []ledger.Entry, may bool) {
+	key := m.Message.Key
+	id, in := s.ledger.Find(ledger.IDs, ledger.Word(key.Tag))
+	switch {
+	case !m.InHistory():
+		return to, s.Has(key) || s.forgotten.Has(key)
+	case segment.IDValue(id).Number() == m.Number:
+		return to, s.Has(key)
+	case s.ledger.Has(ledger.Lost, ledger.Word(m.Number)):
+		return to, s.holdsID(id)
+	case !s.forgotten.Has(key):
+		return to, false
+	case s.holdsID(id): // it has come again since
+		return append(to, ledger.Add(ledger.Lost, ledger.Word(m.Number), uint64(m.Flags.Copies()))), true
+	case in != nil || s.Has(key):
+		return to, false
+	}
+	m.Flags &^= format.Found | format.Waits
+	return segment.Entries(to, m.Record, key), true
+}
+
+func (s *Store) holdsID(id uint64) bool {
+	m, _ := s.fetch(segment.IDValue(id).Number())
+	return m.Message != nil
+}
+
+// roomForAllStrays reports whether all that a restore has left fits with room to spare. Only then may
+// a file bring back what this history has given up, which would otherwise push out later messages.
+func (s *Store) roomForAllStrays(from *stray) bool {
+	bytes := s.usedBytes() + max(from.Bytes-from.read, 0)
+	for _, f := range s.strays {
+		if f.foreign && f != from {
+			bytes += max(f.Bytes-f.read, 0)
+		}
+	}
+	return s.restored && bytes <= s.target()-s.target()/8
+}
+
+// forgetGivenUp frees the keys of those of some messages that history has given up, so that they can come again.
+// It reports false if the ledger cannot tell which those are.
+func (s *Store) forgetGivenUp(found []segment.Stored) bool {
+	var keys []message.Key
+	var among format.Summary
+	if s.apart(func() {
+		for _, m := range found {
+			if number, _ := s.numberOf(m.Message.Key); number != 0 && m.Flags&format.Waits == 0 && !s.Holds(m.Message.Key) {
+				keys, among.From, among.To = append(keys, m.Message.Key), 1, max(among.To, number+1)
+			}
+		}
+	}) != nil {
+		return false
+	}
+	if len(keys) == 0 {
+		return true
+	}
+	s.restartFollowers()
+	slices.SortFunc(keys, message.Key.Compare)
+	return s.takeOut(slices.Compact(keys), among, s.numberOf)
+}
+
+// restartFollowers makes all of history another one, since a follower may have had a message that is to come again.
+func (s *Store) restartFollowers() {
+	if cut := (format.Cut{Bytes: s.start()}); !slices.Contains(s.head.Cuts, cut) {
+		s.head.Cuts, s.cutsUnsaid, s.restless = append(s.head.Cuts, cut), true, true
+	}
 }

@@ -58,6 +58,7 @@ type room struct {
 	awaited    int64 // the size that the folder must shrink to for all the writes that wait, or zero
 	shedWaits  bool  // for a check of the copies of the log that is next to go
 	spentNoted bool  // by its file
+	restored   bool  // likewise
 	markOwed   bool  // to a list that has been written
 
 	refused   bool // something that nobody offers again unless room is announced

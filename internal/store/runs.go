@@ -214,9 +214,9 @@ func (s *Store) copiesOfOrder(f segment.File) format.Shelves {
 // for a second copy of its runs. So they grow threefold, and then fill up to that room.
 func (s *Store) mergeable() []*run {
 	most := s.steady.RewriteBytes()
-	if !s.hurried { // a start pushes no message out
+	if !s.hurried && s.next != 0 { // a start pushes no message out
 		most = max(most, min(int64(s.steady)/16, s.spareBytes/4)) // for which old messages make way a little early
-	} else if s.justUpgraded() { // so it has yet to make that room
+	} else if s.hurried && s.justUpgraded() { // so it has yet to make that room
 		return nil
 	}
 	for first, r := range s.runs {
@@ -244,7 +244,7 @@ func (s *Store) roomToRewrite(runs []*run) bool {
 	for _, r := range runs {
 		bytes += r.Bytes
 	}
-	if s.cramped() && s.unsealed > 0 {
+	if s.cramped() && s.unsealed > 0 || s.next == 0 && bytes > 0 { // a start has yet to see which files must stay
 		return false
 	}
 	if s.drafting = min(max(bytes, 0), int64(s.steady)/16); s.drafting > 0 {
@@ -272,9 +272,8 @@ func (s *Store) beginMerge() {
 	if from = slices.Clone(from); !s.roomToRewrite(from) {
 		return
 	}
-	stocks := s.between(from[0].Segment, from[len(from)-1].Extra)
 	folder := s.drafts()
-	f, write := s.newForgetting(stocks), s.writeRun(folder, from)
+	f, write := s.newForgetting(s.between(0, from[len(from)-1].Extra)), s.writeRun(folder, from)
 	summaries := s.summariesOf(from[0].Segment, from[len(from)-1].Extra)
 	for _, r := range from {
 		r.busy = true

@@ -13,8 +13,8 @@ func (s *Store) Has(key message.Key) bool {
 	return s.ledger.Has(ledger.Keys, key) && !s.wanted.Has(key)
 }
 
-// locate returns the number of a message whose body is held, or zero.
-func (s *Store) locate(key message.Key) (number uint64, value segment.KeyValue) {
+// numberOf returns the number of a message that the store has had, or zero.
+func (s *Store) numberOf(key message.Key) (number uint64, value segment.KeyValue) {
 	found, layer := s.ledger.Find(ledger.Keys, key)
 	if value = segment.KeyValue(found); layer == nil {
 		return 0, 0
@@ -24,7 +24,12 @@ func (s *Store) locate(key message.Key) (number uint64, value segment.KeyValue) 
 		id, _ := s.ledger.FindIn(layer, ledger.IDs, ledger.Word(key.Tag))
 		number = segment.IDValue(id).Number()
 	}
-	if number >= s.synced.next {
+	return number, value
+}
+
+// locate is numberOf for a message whose body is held.
+func (s *Store) locate(key message.Key) (number uint64, value segment.KeyValue) {
+	if number, value = s.numberOf(key); number == 0 || number >= s.synced.next {
 		return number, value
 	}
 	if g := s.segmentOf(number); g != nil && (g.shelves.Hold(value.Copies()) || g.order(number) != nil || g.inPiece(number)) {

@@ -71,6 +71,7 @@ func (s *Store) load(keepsKey func(*Store, ed25519.PublicKey) bool) error {
 	s.half, s.reserve = s.head.Limit, sizes[reserveName]
 	_, s.spentNoted = sizes[format.SpentName]
 	_, s.mixed = sizes[mixedName]
+	_, s.restored = sizes[format.RestoredName]
 	s.noteMeasured(files)
 	foreign := s.placeFiles(files)
 	s.head.Line, s.headDue = append(s.head.Line, format.Start{ID: format.NewID(), Segment: s.open().Segment, From: unknownCursor}), true
@@ -161,7 +162,10 @@ func (s *Store) placeRun(f segment.File, retries *patience) {
 	for !replaced {
 		began := time.Now()
 		r, err := openRun(s.folder, f)
-		if err == nil {
+		if err == nil && s.goesPastItsEnd(r) {
+			letGo(s, &r.file)
+			break
+		} else if err == nil {
 			r.cleanFor, s.runs = r.notes.Forgotten, append(s.runs, r)
 			return
 		}
@@ -171,6 +175,13 @@ func (s *Store) placeRun(f segment.File, retries *patience) {
 		}
 	}
 	s.litter = append(s.litter, litter{name: f.String(), bytes: f.Bytes})
+}
+
+// goesPastItsEnd reports whether a run is from a copy of the folder in which its last segment went on for longer.
+func (s *Store) goesPastItsEnd(r *run) bool {
+	return slices.ContainsFunc(s.head.Line, func(start format.Start) bool {
+		return start.Segment >= r.Extra && uint64(start.From) >= s.head.Base && uint64(start.From) < r.notes.Next
+	})
 }
 
 // coverGaps puts a lost run wherever the segments up to end have none.
@@ -301,7 +312,9 @@ func (s *Store) resume(foreign []segment.File) {
 			s.correct(wrong)
 		}
 	}
-	s.sinceAtStart, foreign = s.state.Since, s.takeBack(foreign)
+	s.sinceAtStart = s.state.Since
+	s.recallForgotten()
+	foreign = s.takeBack(foreign)
 	s.recall()
 	s.noteTails()
 	s.loadSenders()
@@ -458,11 +471,17 @@ func straysOf(files []segment.File) (strays []*stray) {
 // noteForeign makes strays of files from another history, as after a backup was unpacked over the folder.
 func (s *Store) noteForeign(files []segment.File) {
 	s.strays = append(s.strays, straysOf(files)...)
-	if s.mixed || slices.ContainsFunc(files, func(f segment.File) bool { return s.head.Rank(f.Name) < 0 }) {
+	if s.mixed || slices.ContainsFunc(files, func(f segment.File) bool { return s.head.Rank(f.Name) < 0 && !s.neverSynced(f) }) {
 		s.logger.Warn("the folder has files of another history; their messages come back, and the application will be asked what it has", "files", len(files))
 		s.shutFor = s.serial()
 		s.settleDoubts()
 	}
+}
+
+// neverSynced reports whether a file of own messages has an empty log, as a failed sync that was half undone leaves it.
+func (s *Store) neverSynced(f segment.File) bool {
+	log := format.Name{Shelf: format.Log, Start: f.Start, Segment: f.Segment}
+	return f.Shelf == format.Own && slices.Contains(s.litter, litter{name: log.String()})
 }
 
 // adoptAtStart does the chores that are due, and takes back the node's own messages.
@@ -478,6 +497,9 @@ func (s *Store) adoptAtStart() {
 		}
 		return bytes > adoptedAtStart
 	})
+	if len(later) > 0 && s.roomForAllStrays(later[0]) && s.count(0, s.next) > s.held() {
+		s.restartFollowers() // before any of them is served
+	}
 	s.hurried = true
 	for s.Tidy(); s.restless && s.syncNow() == nil; {
 		s.Tidy()

@@ -62,12 +62,13 @@ type Store struct {
 	lookingAtPath        *task[bool]
 	foundHidden, copyDue bool
 
-	head    format.Head
-	line    atomic.Pointer[[]format.Start] // the head's, for Starts
-	headDue bool                           // the start could not write it, and nothing else may be written before it
-	named   uint64                         // the latest start that the head on the disk is sure to have, which names the files of chores
-	found   foundFiles
-	serials uint64
+	head       format.Head
+	line       atomic.Pointer[[]format.Start] // the head's, for Starts
+	headDue    bool                           // the start could not write it, and nothing else may be written before it
+	cutsUnsaid bool                           // by the head on the disk
+	named      uint64                         // the latest start that the head on the disk is sure to have, which names the files of chores
+	found      foundFiles
+	serials    uint64
 
 	state    format.State
 	next     uint64   // the number of the next message

@@ -113,7 +113,10 @@ func (s *Store) beginAdoption() {
 
 // adopt reports false if the ledger cannot tell which of some messages are new.
 func (s *Store) adopt(found []segment.Stored, from *stray) bool {
-	before := s.next
+	before, ample := s.next, s.roomForAllStrays(from)
+	if ample && !s.forgetGivenUp(found) {
+		return false
+	}
 	unsure := s.apart(func() {
 		for _, m := range found {
 			key, flags := m.Message.Key, format.CameLate
@@ -126,10 +129,14 @@ func (s *Store) adopt(found []segment.Stored, from *stray) bool {
 			case s.IsIdentity(m.Message.Origin()): // it came while the folder had another key
 				flags |= format.Mine
 			}
-			fits := flags&format.Mine != 0 || s.worthRoom(m, from) && !s.forgotten.Has(key)
+			fits := flags&format.Mine != 0 || s.worthRoom(m, from) && (ample || !s.forgotten.Has(key))
 			if fits && !s.Has(key) && s.needWholeLedger() && s.cutShort == nil {
 				if from.handed[key.Tag] && !s.ledger.Has(ledger.ListedTags, s.onList(key.Tag)) {
 					s.change(ledger.Add(ledger.ListedTags, s.onList(key.Tag), 0))
+				}
+				if flags&format.Mine == 0 && s.forgotten.Has(key) && s.Outlook().MayRepeat(m.Message) {
+					flags |= format.Withheld
+					s.restartFollowers()
 				}
 				s.cutShort = s.write(m.Message, flags)
 			}
@@ -152,7 +159,7 @@ func (s *Store) worthRoom(m segment.Stored, from *stray) bool {
 	case copies.Has(format.SOS) || copies.Has(format.Late):
 		since = s.state.Since[message.SOS]
 	}
-	newer := (from.foreign || from.tail) && m.Message.Key.UnixSeconds() >= since
+	newer := (from.foreign || from.tail || s.restored) && m.Message.Key.UnixSeconds() >= since
 	return newer && s.couldFit(bytes, retention.OthersStatus) || s.usedBytes()+bytes <= s.target()
 }
 
@@ -173,6 +180,9 @@ func (s *Store) releaseStrays() {
 		}
 		return safe
 	})
+	if s.restored && s.round > briefRounds && len(s.strays) == 0 && !s.headDue && s.failures == 0 { // audits have had their time
+		s.litter, s.restored = append(s.litter, litter{name: format.RestoredName}), false
+	}
 }
 
 // spareStray is the next foreign file to give up for a write of the owner's, or nil. To take its messages in needs

@@ -114,9 +114,9 @@ func (s *Store) beginSync() func() error {
 		g.moment = s.synced
 		return func() error { return nil }
 	}
-	s.state.Written += sealBytes
+	s.state.Written, g.cuts = s.state.Written+sealBytes, len(s.head.Cuts)
 	g.moment = moment{s.state, s.next, s.ownBytes, s.replyBytes}
-	if g.packed = s.head.Packed; s.headDue || s.named != s.start() || g.packed && !s.packsSaid {
+	if g.packed = s.head.Packed; s.headDue || s.cutsUnsaid || s.named != s.start() || g.packed && !s.packsSaid {
 		g.head = new(s.head)
 	}
 	for i, shelf := range [...]format.Shelf{format.Log, format.Own} {
@@ -193,7 +193,7 @@ func (s *Store) endSync(err error) {
 		return
 	}
 	s.ledger.Commit()
-	s.mayBegin = s.mayBegin || g.packed != s.packsSaid
+	s.mayBegin, s.cutsUnsaid = s.mayBegin || g.packed != s.packsSaid, s.cutsUnsaid && g.cuts != len(s.head.Cuts)
 	s.named, s.packsSaid, s.blanks.tries = s.start(), g.packed, 0
 	s.mayBegin = s.mayBegin || s.headDue // for which chores have waited
 	if s.headDue {

@@ -10,6 +10,6 @@ A tester, which was a model, found it at `8177236a` with the script `refreshed_s
 
 `TestAFolderWithRoomKeepsWhatItsBackupHasGivenUp` covers the folder with room.
 
-**What is left.** A segment whose keys the later backup has forgotten is not taken back, even with room.
+Segments whose keys the later backup has forgotten [come back too](restore-drops-given-up.md).
 
 **Cost.** That one start reads the files which it takes back. Damage in a file from before `kept_since` no longer counts in `damaged`, since an earlier backup may hold only the file's beginning.

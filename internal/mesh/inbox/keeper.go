@@ -221,7 +221,7 @@ func (k *Keeper) ResumeBy(refused Receipt, exclude func(afresh bool) error) erro
 		return ErrInboxBusy
 	}
 	k.inbox = listing
-	afresh := refused != Receipt{}
+	afresh := refused != Receipt{} || k.store.Mark().ShownCursor == refusesNone
 	err := exclude(afresh)
 	if k.inbox = idle; err != nil {
 		return err

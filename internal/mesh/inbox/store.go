@@ -38,9 +38,23 @@ type Mark struct {
 // Forgotten reports whether damage has hidden what was handed over, so that the application must be asked.
 func (m Mark) Forgotten() bool { return m.Receipt == (Receipt{}) && m.Cursor > 0 }
 
+// refusesNone is the ShownCursor of a mark that takes no empty receipt.
+const refusesNone = ^Cursor(0)
+
+// ForgetShown has an application that has lost the latest batch asked what it has, even if that batch was its first.
+func (m *Mark) ForgetShown() {
+	if m.ShownCursor = 0; m.Shown == (Receipt{}) {
+		m.ShownCursor = refusesNone
+	}
+	m.Shown = Receipt{}
+}
+
 // knows reports whether an application that shows this receipt can be handed more without a repeat.
 func (m Mark) knows(shown Receipt) bool {
-	return !m.Forgotten() && (shown == Receipt{} || shown == m.Receipt || shown == m.Shown)
+	if shown == (Receipt{}) {
+		return !m.Forgotten() && m.ShownCursor != refusesNone
+	}
+	return shown == m.Receipt || shown == m.Shown
 }
 
 // Store is a node's disk: files on a real node, and a compact model in the simulator.

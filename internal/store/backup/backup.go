@@ -159,7 +159,7 @@ func copyAll(ctx context.Context, w io.Writer, r io.Reader) (bytes int64, _ erro
 // belongs reports whether a file or folder is worth a copy.
 func belongs(name string) bool {
 	top, _, _ := strings.Cut(name, "/")
-	return !slices.Contains([]string{"lock", "reserve", "cache", "lost+found"}, top) &&
+	return !slices.Contains([]string{"lock", "reserve", format.RestoredName, "cache", "lost+found"}, top) &&
 		!strings.HasSuffix(top, vfs.DraftSuffix) && !strings.HasSuffix(name, vfs.DraftSuffix) &&
 		!strings.HasPrefix(top, ".") && !released.IsDerived(name)
 }

@@ -37,6 +37,8 @@ type node struct {
 	own   []message.ID
 	heard uint64
 	limit int64
+
+	perSecond uint64
 }
 
 func newNode(t *testing.T) *node { return &node{t: t, dir: t.TempDir(), limit: 500_000} }

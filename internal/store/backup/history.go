@@ -69,7 +69,11 @@ func (r *restore) planHistory(ctx context.Context) error {
 	if len(oldest) > 0 && r.gaveUpLaterCalls(first) {
 		oldest = nil
 	}
-	return r.fit(oldest)
+	err := r.fit(oldest)
+	if len(r.steps[filling]) > 0 {
+		r.add(keying, writing(format.RestoredName, nil))
+	}
+	return err
 }
 
 // gaveUpLaterCalls reports whether the folder has given up calls and acts from after the backup. The backup's calls

@@ -29,11 +29,11 @@ func (n *node) sync() *node {
 	return n
 }
 
-// hear takes so many of others' messages, a second apart. One in five is an SOS.
+// hear takes so many of others' messages, by default a second apart. One in five is an SOS.
 func (n *node) hear(count int) *node {
 	for i := range count {
 		n.heard++
-		must(0, n.Append(storetest.Unsigned(n.heard, message.Kind(n.heard%5/4), uint32(1e9+n.heard), 2000)))
+		must(0, n.Append(storetest.Unsigned(n.heard, message.Kind(n.heard%5/4), uint32(1e9+n.heard/max(n.perSecond, 1)), 2000)))
 		if i%5 == 4 {
 			n.sync()
 		}

@@ -41,6 +41,9 @@ const AllSpent = 1<<48 - 1
 // SpentName is an empty file which says the same, where the disk has had no room for a seal or has lost it.
 const SpentName = "spent"
 
+// RestoredName is an empty file, which a restore leaves until the node has taken in all that it brought.
+const RestoredName = "restored"
+
 // Summary describes a closed segment.
 type Summary struct {
 	Segment  uint64

@@ -131,6 +131,7 @@ func (l *life) Handed(batch inbox.Batch, err error) {
 		return
 	default:
 		l.disk.watch(func() {
+			l.noteRegained()
 			l.checkSkipped(batch.Skipped)
 			l.checkBatch(batch, to)
 		})

@@ -55,6 +55,12 @@ func (l *life) checkReturn(m *message.Message) {
 		l.fail("%s is in history, and was never written", name(m))
 	}
 	l.counts["message taken back"]++
+	// Files that a restore has left may bring back what history had given up. No earlier cursor is good then.
+	if at := l.after(l.durable); l.everRestored && at > 0 && !l.history[at-1].exposed && l.history[at-1].check != 0 {
+		if check, _ := l.store.Starts().Before(l.history[at-1].next); check != l.history[at-1].check {
+			l.expose()
+		}
+	}
 }
 
 func (l *life) arrive(e entry) {
@@ -137,7 +143,7 @@ func (l *life) agreed(found []store.Entry, end inbox.Cursor) inbox.Cursor {
 		}
 		if rest[0].m == nil { // its file is back
 			l.checkReturn(e.Message)
-			rest[0].m, l.arrived[e.Message.ID] = e.Message, true
+			l.identify(&rest[0], e.Message)
 		}
 	}
 	return end
@@ -180,6 +186,7 @@ func (l *life) checkAll() bool {
 	for _, e := range entries {
 		held[e.Next] = e
 	}
+	l.disk.watch(l.noteRegained)
 	l.noteFirstCopies(held)
 	l.disk.watch(func() {
 		l.checkHistory(maps.Clone(held), givenUp)
@@ -258,7 +265,7 @@ func (l *life) checkAbsent(e entry) {
 	case l.mayBeLost(e):
 	case l.isOwn(e.m):
 		l.fail("the own message %s at %d is given up", name(e.m), e.at)
-	case sortOf(e.m.Body()) == order && !l.crowded:
+	case sortOf(e.m.Body()) == order && !l.crowded && !e.uncopied:
 		l.fail("the order %s at %d is given up", name(e.m), e.at)
 	}
 }
@@ -336,7 +343,7 @@ func (l *life) checkSaved() {
 	for _, m := range l.saved {
 		got, e := l.store.Find(m.ID), l.latest(m.ID)
 		if got == nil || !bytes.Equal(got.Raw, m.Raw) || l.store.Get(m.Key) == nil || e == nil {
-			l.fail("the saved message %s is lost", name(m))
+			l.fail("the saved message %s is lost (found: %v, in the set: %v, held: %v)", name(m), got != nil, l.store.Has(m.Key), l.store.Holds(m.Key))
 		} else if !l.passed[m.Key] && !l.store.AwaitsWord(m.Key) {
 			l.fail("the saved message %s is taken to have reached a neighbour", name(m))
 		}

@@ -282,6 +282,11 @@ func (l *life) copySome(count int) {
 		} else {
 			l.note("the copy misses %s", file)
 			l.counts["file missed by a copy"]++
+			if name, _ := format.ParseName(file); name.Shelf == format.Order { // which has been mended under another name
+				for i, e := range b.history {
+					b.history[i].uncopied = e.uncopied || uint64(e.at) == name.Extra
+				}
+			}
 			b.expose()
 			b.harmed, b.shaken = true, true
 			b.lacksOwn = b.lacksOwn || l.everNoInodes && hasOwn(file)
@@ -342,13 +347,20 @@ func (l *life) restore(over bool) {
 }
 
 func (l *life) unpack(b *backup, over bool) {
-	under, folder := l.model, memfs.New()
-	l.note("copy %d is restored", b.number)
-	l.model, l.harmed, l.shaken = b.clone(), b.harmed || over && l.harmed, b.shaken
-	if l.disturbed, l.withinLimit, l.pinned = true, false, false; over {
+	folder := memfs.New()
+	if over {
 		folder = l.disk.Copy()
 	}
-	l.mount(folder.Unpack(b.files))
+	l.become(b, folder.Unpack(b.files), over)
+}
+
+// become goes on with a folder that has a copy's files, and perhaps the present ones too.
+func (l *life) become(b *backup, folder *memfs.Folder, over bool) {
+	under := l.model
+	l.note("copy %d is restored", b.number)
+	l.model, l.harmed, l.shaken = b.clone(), b.harmed || over && l.harmed, b.shaken
+	l.disturbed, l.withinLimit, l.pinned = true, false, false
+	l.mount(folder)
 	clear(l.disk.dead)
 	l.disk.Inodes = 0 // or the restore would have failed
 	if l.disk.Capacity = max(l.disk.Capacity, l.disk.Used()); !over {

@@ -1,6 +1,7 @@
 package modeltest
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"flag"
 	"fmt"
@@ -41,16 +42,18 @@ type life struct {
 	model
 	mesh
 	*process
-	disk    *disk
-	app     application
-	cursors []entry // all that were ever given out
-	arrived map[message.ID]bool
-	backups []*backup
-	copying *backup
+	disk     *disk
+	app      application
+	cursors  []entry // all that were ever given out
+	arrived  map[message.ID]bool
+	regained map[message.Key]bool
+	backups  []*backup
+	copying  *backup
 
 	local        bool // it has the localSteps too
 	block        int64
 	everNoInodes bool
+	everRestored bool      // by the real restore
 	hidden       bool      // some shortage has not shown in the disk's free room
 	shortages    int       // so far
 	roomyFrom    time.Time // when the store must have noticed that the latest is over, or zero
@@ -113,11 +116,11 @@ var steps = []step{
 	{"unpacking", 1, false, func(l *life) { l.restore(true) }},
 }
 
-func (l *life) live(earlier *samples.Sample) {
+func (l *life) live(earlier *samples.Sample, more []step) {
 	var deck []step
-	all := steps
+	all := slices.Concat(steps, more)
 	if l.local {
-		all, l.block = slices.Concat(steps, localSteps), sectorBytes
+		all, l.block = append(all, localSteps...), sectorBytes
 	}
 	for _, s := range all {
 		if s.usual || l.oneIn(2) {
@@ -150,9 +153,9 @@ func runLife(t *testing.T, seed uint64) *life { return runLifeFrom(t, seed, nil,
 func runLocalLife(t *testing.T, seed uint64) *life { return runLifeFrom(t, seed, nil, true) }
 
 // runLifeFrom begins with an earlier release's folder, or with an empty one if that is nil.
-func runLifeFrom(t *testing.T, seed uint64, earlier *samples.Sample, local bool) *life {
+func runLifeFrom(t *testing.T, seed uint64, earlier *samples.Sample, local bool, more ...step) *life {
 	l := &life{seed: seed, local: local, random: rand.New(rand.NewPCG(seed, 0)), counts: counts{}, arrived: map[message.ID]bool{}}
-	l.known, l.strays = map[message.Key]bool{}, map[message.Key]bool{}
+	l.known, l.strays, l.regained = map[message.Key]bool{}, map[message.Key]bool{}, map[message.Key]bool{}
 	l.byKey, l.missed, l.passed = map[message.Key]*message.Message{}, map[message.Key]bool{}, map[message.Key]bool{}
 	l.app.has, l.app.told = map[message.ID]got{}, map[message.ID]bool{}
 	t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -168,7 +171,7 @@ func runLifeFrom(t *testing.T, seed uint64, earlier *samples.Sample, local bool)
 					l.fail("panic: %v\n%s", cause, debug.Stack())
 				}
 			}()
-			l.live(earlier)
+			l.live(earlier, more)
 		})
 	})
 	return l
@@ -264,6 +267,20 @@ func (l *life) note(text string, args ...any) { fmt.Fprintf(&l.story, text, args
 func (l *life) trace(m *message.Message, text string, args ...any) {
 	if *traced != "" && strings.HasPrefix(name(m)[1:], *traced) {
 		l.note("%s %s", name(m), fmt.Sprintf(text, args...))
+	}
+}
+
+// traceCopies notes where the files have the traced message.
+func (l *life) traceCopies() {
+	for _, m := range l.sent {
+		if *traced == "" || !strings.HasPrefix(name(m)[1:], *traced) {
+			continue
+		}
+		for _, file := range l.disk.Names() {
+			if at := bytes.Index(l.disk.Bytes(file), m.Raw); at >= 0 {
+				l.trace(m, "is in %s at %d", file, at)
+			}
+		}
 	}
 }
 

@@ -22,6 +22,7 @@ type entry struct {
 	gone     bool // an earlier release had given it up, so it has no message
 	again    bool // its id had come before, and was forgotten
 	replaced bool // its id has come again since
+	uncopied bool // a running copy has missed the file that was only for it
 }
 
 // model is what a folder owes. It knows nothing of files.

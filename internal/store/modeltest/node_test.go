@@ -49,6 +49,7 @@ func (l *life) open() bool {
 	if *traceFiles {
 		sizes := l.disk.Sizes()
 		l.note("files: %v", sizes)
+		l.traceCopies()
 	}
 	s, err := store.OpenFolder(l.disk.Folder, options)
 	ended, _, failures := l.disk.state()
