@@ -19,6 +19,9 @@ type version struct {
 
 const versionMark = "v"
 
+// FirstVersion is that of a call which nobody has updated, closed or directed.
+const FirstVersion = versionMark
+
 func (t *thread) version() (v version) {
 	if t.standIn || t.missing() > 0 || slices.ContainsFunc(t.updates, func(w *word) bool { return !w.stamped() }) {
 		v.heard = t.heardHere()

@@ -90,10 +90,13 @@ func describe(c schema.Call) info {
 		in.Event = "Call for help for someone else"
 	}
 	given := "The position that the caller gave" + textIf(!c.AtTime.IsZero(), ", as of "+formatTime(c.AtTime))
-	if c.At != nil {
+	switch {
+	case c.At != nil:
 		in.Areas = []*area{{Description: given, Circles: []string{fmt.Sprintf("%.6f,%.6f %s", c.At.Lat, c.At.Lon, strconv.FormatFloat(float64(cmp.Or(c.WithinM, usualRadiusM))/1000, 'f', -1, 64))}}}
-	} else if c.WasAt != nil { // with no circle, or a map would send crews there
+	case c.WasAt != nil: // with no circle, or a map would send crews there
 		in.Areas = []*area{{Description: fmt.Sprintf("The caller has moved from %.6f,%.6f", c.WasAt.Lat, c.WasAt.Lon)}}
+	case c.Moved:
+		in.Areas = []*area{{Description: "The caller has moved from the place that was given earlier"}}
 	}
 	if c.Place != "" {
 		in.Areas = append(in.Areas, &area{Description: plain(c.Place)})

@@ -37,6 +37,7 @@ func read(in io.Reader) (a Alert, err error) {
 		}
 		return &bounded{Reader: text}, err // decoding can treble it
 	}
+	decoder = xml.NewTokenDecoder(&unmarked{TokenReader: decoder})
 	if err := decoder.Decode(&a); errors.Is(err, io.EOF) {
 		return a, errors.New("it has no XML")
 	} else if err != nil {

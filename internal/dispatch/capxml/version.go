@@ -19,7 +19,7 @@ const mostVersions, mostOwnVersions = 1000, 4000
 
 // version names one CAP message about a call. Nothing records which of them a reader was given, so the name is one that
 // any desk can work out again, in whatever order the messages came: the latest of them by a clock that is not plainly
-// fast, how many there were, whether the first was missing, and the two things that change a call with no message.
+// fast, how many there were, whether the first was missing, and the things that change a call with no message.
 type version struct {
 	last  floodlight.ID // zero for the first, or if every clock was fast
 	count int
@@ -30,6 +30,7 @@ type version struct {
 type marks struct {
 	lapsed  int // how many claims had
 	trust   trust
+	danger  danger
 	standIn bool
 }
 
@@ -43,6 +44,21 @@ const (
 	partlyOpen   trust = "-partly-open"
 	partlyClosed trust = "-partly-closed"
 )
+
+// danger names a call's, if some triage of it is from a key that is not trusted. It follows the trust in the version's name.
+type danger string
+
+// dangers begins with the one for any other call, and goes on as call.Dangers.
+var dangers = []danger{"", "-danger-life", "-danger-normal", "-danger-low"}
+
+func triages(step index.Step) bool { return step.Act == call.Triage }
+
+func dangerOf(c schema.Call) danger {
+	if slices.ContainsFunc(c.Trail, func(step index.Step) bool { return triages(step) && !step.Verified }) {
+		return dangers[1+c.Danger.Rank()]
+	}
+	return ""
+}
 
 func official(step index.Step) bool { return step.Act == call.Close || step.Reopen }
 
@@ -73,22 +89,50 @@ func (v version) identifier(call schema.ID) string {
 	if v.standIn {
 		name += "-part"
 	}
-	return name + string(v.trust)
+	return name + string(v.trust) + string(v.danger)
 }
 
 // UnderOtherTrust has the identifiers that a call's present messages could have with other trusted keys.
 func UnderOtherTrust(c schema.Call) (identifiers []string) {
-	if !slices.ContainsFunc(c.Trail, official) {
+	trusts, others := []trust{noneTrusted}, dangers[:1]
+	if slices.ContainsFunc(c.Trail, official) {
+		trusts = append(trusts, trusted, partlyOpen, partlyClosed)
+	}
+	if slices.ContainsFunc(c.Trail, triages) {
+		others = dangers
+	}
+	if len(trusts)*len(others) == 1 {
 		return nil
 	}
 	now, _ := versions(c)
 	other := now
-	for _, other.trust = range []trust{noneTrusted, trusted, partlyOpen, partlyClosed} {
-		if other != now {
-			identifiers = append(identifiers, other.identifier(c.ID))
+	for _, other.trust = range trusts {
+		for _, other.danger = range others {
+			if other != now {
+				identifiers = append(identifiers, other.identifier(c.ID))
+			}
 		}
 	}
 	return identifiers
+}
+
+// Outline is the alert without its caller's words.
+func (a Alert) Outline() Alert {
+	a.Infos, a.Note = blocks{{Severity: a.severity()}}, ""
+	return a
+}
+
+// Agrees reports whether two alerts of one call say the same of all that the trusted keys decide.
+func (a *Alert) Agrees(other Alert) bool {
+	// An earlier release's note has no severity.
+	return a.MsgType == other.MsgType && a.Sent == other.Sent && (a.severity() == other.severity() || other.severity() == "")
+}
+
+func (a *Alert) severity() string {
+	if len(a.Infos) == 0 {
+		return ""
+	}
+	return a.Infos[0].Severity
 }
 
 // Reference is how later alerts refer to this one.
@@ -97,9 +141,9 @@ func (a *Alert) Reference() string { return a.Sender + "," + a.Identifier + "," 
 // stage is some of a call's messages, and what they allow its version to be.
 type stage struct {
 	version
-	mostLapsed, officials int
-	closed, updated       bool
-	rival                 bool // it is how a desk that took other clocks for fast names them
+	mostLapsed, officials    int
+	closed, updated, triaged bool
+	rival                    bool // it is how a desk that took other clocks for fast names them
 }
 
 // began is when a call was sent, as far as the node knows.
@@ -118,7 +162,7 @@ func stages(c schema.Call, steps []index.Step) (all []stage) {
 			latest = step
 		}
 		s.count, s.closed, s.updated = i+1, s.closed || step.Act == call.Close, s.updated || step.Act == call.Update
-		if official(step) {
+		if s.triaged = s.triaged || triages(step); official(step) {
 			s.officials++
 		}
 		if step.Lapsed {
@@ -173,6 +217,7 @@ func candidates(c schema.Call, own []stage) iter.Seq[stage] {
 		// Whether a clock was fast depends on when its message arrived, so any message may have been taken for the latest.
 		for _, s := range slices.Backward(own) {
 			s.closed, s.updated, s.mostLapsed, s.officials, s.rival = all.closed, all.updated, all.mostLapsed, all.officials, true
+			s.triaged = all.triaged
 			for _, last := range append(slices.Clone(steps), index.Step{}) {
 				if !yield(s.after(c, last)) {
 					return
@@ -193,7 +238,7 @@ func versions(c schema.Call) (now version, earlier []version) {
 		current = current.after(c, c.Trail[len(own)-1])
 	}
 	now = current.version
-	now.marks = marks{c.Lapsed, trustOf(c), c.StandIn}
+	now.marks = marks{c.Lapsed, trustOf(c), dangerOf(c), c.StandIn}
 
 	listed, due := map[version]bool{}, map[version]bool{}
 	for _, s := range given(c, own) {
@@ -228,11 +273,14 @@ func (s stage) before(now version) (all []version) {
 	if s.closed && s.officials > 1 {
 		trusts = append(trusts, partlyOpen, partlyClosed)
 	}
-	if i := slices.Index(trusts, now.trust); i >= 0 {
-		trusts = append(slices.Delete(trusts, i, i+1), now.trust)
+	others := dangers[:1]
+	if s.triaged {
+		others = dangers
 	}
+	trusts, others = endingIn(trusts, now.trust), endingIn(others, now.danger)
 	for _, s.standIn = range []bool{true, false} {
-		for _, s.trust = range trusts {
+		for i := range len(trusts) * len(others) {
+			s.trust, s.danger = trusts[i/len(others)], others[i%len(others)]
 			for s.lapsed = 0; s.lapsed <= s.mostLapsed && (s.updated || !s.standIn); s.lapsed++ {
 				if s.version == now || s.rival && s.count == now.count && s.marks == now.marks {
 					return all
@@ -241,6 +289,13 @@ func (s stage) before(now version) (all []version) {
 				}
 			}
 		}
+	}
+	return all
+}
+
+func endingIn[T comparable](all []T, last T) []T {
+	if i := slices.Index(all, last); i >= 0 {
+		return slices.Concat(all[:i], all[i+1:], []T{last})
 	}
 	return all
 }

@@ -83,3 +83,18 @@ func TestALongCancelsWordsGiveWayToAnyLaterOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestWordsWithinTagsAreKept(t *testing.T) {
+	words := "<instruction>Do <b><i>not</i></b> return<br/>to Mill Lane.</instruction>"
+	text := bulletin(t, alert(10, "Alert", "<info><event>Evacuation</event>"+words+"</info>"), "").Text()
+	if !strings.Contains(strings.Join(strings.Fields(text), " "), "Do not return to Mill Lane.") {
+		t.Errorf("the text is %q", text)
+	}
+}
+
+func TestAnAlertSaysThatItsCallerHasLeftAnAddress(t *testing.T) {
+	c := schema.Call{Post: schema.Post{Text: "At 12 Mill Road", Moved: true}}
+	if doc := string(FromCall(c).Encode()); !strings.Contains(doc, "has moved") {
+		t.Errorf("the alert is %s", doc)
+	}
+}

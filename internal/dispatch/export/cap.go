@@ -66,8 +66,7 @@ func (f folder) write(alert capxml.Alert) (line []byte, _ error) {
 // note keeps no caller's words. If it fails, there are still the files that the reader has left.
 func (f folder) note(c *schema.Call, alert capxml.Alert) {
 	if f.notes != "" && capxml.UnderOtherTrust(*c) != nil && os.MkdirAll(f.notes, 0o700) == nil {
-		alert.Infos, alert.Note = nil, ""
-		_ = os.WriteFile(filepath.Join(f.notes, alert.Identifier+".xml"), alert.Encode(), 0o600)
+		_ = os.WriteFile(filepath.Join(f.notes, alert.Identifier+".xml"), alert.Outline().Encode(), 0o600)
 	}
 }
 
@@ -93,7 +92,7 @@ func (f folder) next(c *schema.Call) capxml.Alert {
 	ends := func(old capxml.Alert) bool { return slices.Contains(strings.Fields(old.References), alert.Reference()) }
 	last := len(returns) - 1
 	ended := last >= 0 && ends(returns[last])
-	if ended && returns[last].MsgType == alert.MsgType && returns[last].Sent == alert.Sent { // it is this one
+	if ended && alert.Agrees(returns[last]) { // it is this one
 		returns = returns[:last]
 	}
 	if ended || slices.ContainsFunc(capxml.UnderOtherTrust(*c), func(identifier string) bool {

@@ -73,3 +73,22 @@ func TestTheCancelOfALongCallRefersToItsLastVersion(t *testing.T) {
 		t.Error("it leaves out the name that an earlier release gave that")
 	}
 }
+
+func TestEachChangeOfTrustInATriageGivesAnAlertOfItsOwn(t *testing.T) {
+	dir, help := t.TempDir(), sos(1, 50, "roof")
+	lowered := sos(county, 60, string(call.Body{Act: call.Triage, Call: help.ID, Stamp: call.Stamp{Run: call.NewRun(), N: 1}, Danger: call.Minor}.Encode()))
+	entries := entriesOf([]floodlight.Message{help, lowered, say(1, 70, call.Cancel, help)})
+	var given []capxml.Alert
+	for i, keys := range []call.Trust{trust, nil, trust, nil, nil} {
+		alert := exportCAP(t, dir, entries[:2+i/4], keys)
+		if (alert.Infos[0].Severity == "Moderate") != (keys != nil) {
+			t.Fatalf("alert %d is %s", i, alert.Infos[0].Severity)
+		}
+		for _, old := range given {
+			if alert.Identifier == old.Identifier || !refers(alert, old) || refers(old, alert) {
+				t.Errorf("%s does not follow %s", alert.Identifier, old.Identifier)
+			}
+		}
+		given = append(given, alert)
+	}
+}

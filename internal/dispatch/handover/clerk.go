@@ -144,7 +144,7 @@ func (c clerk) call(row schema.Case) []string {
 	}
 	most := row.People
 	for _, d := range row.Duplicates {
-		words = join("\n", words, fmt.Sprintf("Duplicate %s (%s):", d.Code, join(", ", string(d.State), d.Name, people(d.People), d.Grid, margin(d))), c.words(d))
+		words = join("\n", words, fmt.Sprintf("Duplicate %s (%s):", d.Code, join(", ", string(d.State), d.Name, people(d.People), d.Grid, margin(d), moved(d))), c.words(d))
 		answers = join("\n", answers, c.answers(d))
 		if d.State == row.State {
 			most = max(most, d.People)
@@ -159,8 +159,15 @@ func (c clerk) call(row schema.Case) []string {
 		join(" ", Span(row.WaitS), when(row.WaitUnsure, "by the caller's clock")),
 		join("\n", row.Name, people(most), when(row.ForOther, "for someone else"), when(row.Via != "", "via "+row.Via)),
 		join("\n", row.Place, position(row.At), margin(row.Call), when(row.Stale, "from before the latest news"),
-			when(row.WasAt != nil, "MOVED from "+position(row.WasAt))), words, answers,
+			moved(row.Call)), words, answers,
 	}
+}
+
+func moved(help schema.Call) string {
+	if help.WasAt != nil {
+		return "MOVED from " + position(help.WasAt)
+	}
+	return when(help.Moved, "MOVED from the place that was given earlier")
 }
 
 func (c clerk) said(p schema.Post, label string) string {

@@ -62,6 +62,7 @@ type digest struct {
 	row
 	words []byte
 	links []link
+	lag   date // see deskLag
 }
 
 // link leads to a call from a time, a phone or another call.
@@ -83,6 +84,9 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	}
 	first := &c.First
 	d.made, d.sent = newDated(first.Entry()), secondOf(first.Message.Sent)
+	if !c.StandIn {
+		d.lag = deskLag(d.made, posts)
+	}
 	d.sender, d.phone = senderOf(first.Message.Origin), uint32(phoneOf(first.Device))
 	d.state = byte(slices.Index(states[:], c.State))
 	d.taken, d.saidResolved = secondOf(c.TakenUntil), secondOf(c.SaidResolvedUntil)

@@ -148,6 +148,7 @@ func (c *callTables) reviseSome(tx *tables.Tx, p *progress, revisions []*revisio
 		return err
 	}
 	for i, r := range revisions {
+		p.DeskLag = max(p.DeskLag, digests[i].lag)
 		if r.was != nil && r.was.is(shown) && !digests[i].is(shown) {
 			c.depart(tx, p, r.was)
 		}

@@ -60,7 +60,9 @@ type progress struct {
 	// Began is where history ended when the tables were begun, and Doubted what it had lost by then.
 	Began   floodlight.Cursor
 	Doubted doubted
-	Unread  dated // history may have lost messages, up to this place and date, that were never filed
+	Unread  dated             // history may have lost messages, up to this place and date, that were never filed
+	Gap     floodlight.Cursor // the place after the last message that history has given up
+	DeskLag date              // the greatest deskLag
 
 	cut   bool // there is no room for all that is before From
 	sieve sieve
@@ -214,6 +216,7 @@ func (f *follower) readPage(p *progress, length int) ([]floodlight.Entry, error)
 	case p.Behind:
 		page, err := f.source.History(p.To, length)
 		p.Clock.readOn(page.Entries)
+		p.noteGaps(page)
 		p.To, p.Bookmark, p.Behind = page.Next, f.source.Bookmark(page.Next), len(page.Entries) == length
 		p.grown += bytesToFile(page.Entries)
 		if page.GivenUp > 0 || slices.ContainsFunc(page.Entries, func(e floodlight.Entry) bool { return e.GivenUp > 0 }) {
@@ -224,6 +227,9 @@ func (f *follower) readPage(p *progress, length int) ([]floodlight.Entry, error)
 		return f.sift(p, length)
 	}
 	page, err := f.source.Newest(p.From, length)
+	if err == nil {
+		err = f.findGap(p, p.From, page.Entries)
+	}
 	p.Clock.readBack(page.Entries)
 	p.From, p.Whole = page.Next, len(page.Entries) < length
 	return page.Entries, err

@@ -60,7 +60,7 @@ func TestCallsLeaveWithTheirBodiesAndOldOnesAreMarked(t *testing.T) {
 	own, byLot, recent, damaged := sos(0, 1, "own"), sos(1, 2, "by lot"), sos(2, 9000, "recent"), sos(3, 9001, "damaged")
 	gone, status := sos(5, 3, "old"), sos(0, 3, "hello")
 	status.Kind = floodlight.KindStatus
-	r := newRig(t, own, byLot, recent, damaged, say(3, 9002, call.Cancel, damaged), status, gone)
+	r := newRig(t, own, byLot, status, gone, recent, damaged, say(3, 9002, call.Cancel, damaged))
 	if _, has := r.view().OwnStatus(""); !has {
 		t.Error("the node has no status of its own")
 	}

@@ -72,6 +72,7 @@ func (f *follower) readAgain(tx *tables.Tx, p *progress, spans []span, to filer)
 			if err != nil {
 				return err
 			}
+			p.noteGaps(page)
 			inside := slices.DeleteFunc(slices.Clone(page.Entries), func(e floodlight.Entry) bool { return e.At >= s.to })
 			for _, e := range inside {
 				held = append(held, e.At)

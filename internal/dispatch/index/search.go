@@ -37,14 +37,19 @@ type term struct {
 // A fingerprint's first group counts only if it has a letter, or a house's number would find strangers.
 var fingerprintStart = regexp.MustCompile(`^[0-9a-f]{4}(-[0-9a-f]{4}){0,2}(-[0-9a-f]{0,4})?$`)
 
+// isPunctuation also takes the signs of a keyboard. An emoji is a word.
+func isPunctuation(r rune) bool {
+	return unicode.IsPunct(r) || r <= unicode.MaxASCII && unicode.IsSymbol(r)
+}
+
 func parseSearch(text string) (terms search) {
-	const punctuation = `.:!?¿¡"'“”„«»()。؟`
 	plain := plainWords(text)
 	for word := range strings.FieldsFuncSeq(plain, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(",;、،", r) }) {
-		if word = strings.Trim(word, punctuation); word == "" {
+		t := term{text: []byte(strings.TrimFunc(word, isPunctuation))}
+		if len(t.text) == 0 {
 			continue
 		}
-		t := term{text: []byte(word)}
+		word = strings.TrimFunc(word, func(r rune) bool { return r != '-' && isPunctuation(r) })
 		if fingerprintStart.MatchString(word) && strings.Trim(word, "0123456789") != "" {
 			digits := strings.ReplaceAll(word, "-", "")
 			given, _ := strconv.ParseUint(digits, 16, 64)

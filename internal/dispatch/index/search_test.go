@@ -30,3 +30,14 @@ func TestASearchOfCallsSpellsNamesAsOneOfPeopleDoes(t *testing.T) {
 		t.Error("an apostrophe finds every call")
 	}
 }
+
+func TestASearchLeavesOutAnyPunctuationAroundItsWords(t *testing.T) {
+	words := encodeWords(0x1992_3fa9_77be_d410, []string{"Mill Road, apt 4"})
+	for text, want := range map[string]bool{
+		"apt #4": true, "[apt]": true, "*apt*": true, "<mill> - road": true, "「apt」": true, "1992-": true, "apt #14": false, "#": false, "🔥": false,
+	} {
+		if got := parseSearch(text).finds(words); got != want {
+			t.Errorf("that %q finds it is %v", text, got)
+		}
+	}
+}

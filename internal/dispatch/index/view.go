@@ -164,7 +164,7 @@ func (v *View) fold(r *row, places []floodlight.Cursor, near []floodlight.Entry,
 	}
 	c.Trim(mostReplies)
 	c.Partial = c.Partial || v.Cut() || len(posts) < len(places) ||
-		v.before(v.status.KeptSince, r, r.made) || v.before(v.status.SOSKeptSince, r, r.made)
+		v.before(v.status.KeptSince, r, r.made) || v.before(v.status.SOSKeptSince, r, r.made) || v.mayLackWords(r)
 	c.Old, c.Changed, c.After, c.Posts, c.now = v.old(r), r.changed, after, posts, v.now
 	return c, true
 }

@@ -94,6 +94,8 @@ func eventOf(c *schema.Call, now time.Time) event {
 		e.Point.Lat, e.Point.Lon = strconv.FormatFloat(at.Lat, 'f', 6, 64), strconv.FormatFloat(at.Lon, 'f', 6, 64)
 	}
 	switch {
+	case c.WasAt == nil && c.At == nil && c.Moved:
+		words = append(words, "HAS MOVED", "NO POSITION")
 	case c.WasAt != nil:
 		words = append(words, "HAS MOVED")
 	case c.At == nil:
@@ -130,6 +132,7 @@ func remarks(c *schema.Call) string {
 	add(c.Name != "", "Name, unverified", c.Name)
 	add(c.Place != "", "Place", c.Place)
 	add(!c.AtTime.IsZero(), "Position as of, by the caller's clock", c.AtTime.Format(time.RFC3339))
+	add(c.Moved, "Moved", "the caller has left the place that was given earlier")
 	add(c.Stale, "Doubt", "the caller has written since giving this position")
 	add(c.ForOther, "For", "someone other than the sender")
 	add(c.Partial, "Doubt", "some messages may be missing")

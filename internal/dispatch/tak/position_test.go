@@ -15,3 +15,10 @@ func TestAnAlertSaysHowOldItsPositionIs(t *testing.T) {
 		t.Errorf("the remarks are %q", got)
 	}
 }
+
+func TestAnAlertSaysThatItsCallerHasLeftAnAddress(t *testing.T) {
+	c := &schema.Call{Post: schema.Post{Text: "At 12 Mill Road", Moved: true}}
+	if d := eventOf(c, time.Now()).Detail; !strings.Contains(d.Contact.Callsign, "HAS MOVED") || !strings.Contains(d.Remarks, "has left") {
+		t.Errorf("the alert is %+v", d)
+	}
+}

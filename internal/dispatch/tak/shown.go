@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/web/api/schema"
 )
 
@@ -48,7 +49,8 @@ func (s *shown) eventsFor(c *schema.Call, now time.Time) []event {
 
 // hasChanged reports whether an earlier connection may have left another version of the call on the server.
 func hasChanged(c *schema.Call) bool {
-	return len(c.Updates)+len(c.Replies)+len(c.Assignments) > 0 || c.DangerBy != "" || c.JoinedTo != schema.ID{}
+	directed := c.Version != "" && c.Version != call.FirstVersion // which shows even a direction that was undone
+	return directed || len(c.Updates)+len(c.Replies)+len(c.Assignments) > 0 || c.DangerBy != "" || c.JoinedTo != schema.ID{}
 }
 
 // repeats has the alerts whose cancels have had time to settle.

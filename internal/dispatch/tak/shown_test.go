@@ -12,6 +12,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/station"
 	"floodlight.example/floodlight/internal/web/api/schema"
 )
@@ -108,5 +109,23 @@ func TestLongRemarksKeepTheCallersLatestNote(t *testing.T) {
 	}
 	if !strings.Contains(remarks(&c), "We are sinking") {
 		t.Error("her note was cut off")
+	}
+}
+
+func TestANewConnectionReplacesAnAlertWhoseTriageWasUndone(t *testing.T) {
+	s := must(station.Open(floodlight.Config{Dir: t.TempDir()}, 0))
+	defer s.Close()
+	if err := s.EditTrust(func(keys call.Trust) { keys[[32]byte(s.Node.Status().Identity)] = "County" }); err != nil {
+		t.Fatal(err)
+	}
+	id := must(s.Writer.Call(t.Context(), call.Speaker{Devices: []string{"her"}}, call.Intent{}, "")).Call
+	for _, danger := range []call.Danger{call.Minor, ""} {
+		triage := call.Intent{Act: call.Triage}
+		triage.Danger = danger
+		must(s.Writer.Act(t.Context(), id, call.Speaker{}, triage, ""))
+	}
+	c := must(feedOf(s)(t.Context(), "start", index.Filter{}, 0)).Calls[0]
+	if events := newShown().eventsFor(&c, time.Now()); len(events) != 2 || events[0].Type != cancelType {
+		t.Errorf("it sends %+v", events)
 	}
 }
