@@ -1,4 +1,4 @@
-# A message that was recalled and then lost did not come again until a restart
+# A message that was recalled and then lost did not come again
 
 **Found by** a model tester, as a lead.
 
@@ -8,9 +8,13 @@
 
 **Fix.** After the store has dropped messages, every recall begins again. The count of losses would not do for that, since it also changes whenever a full store finds room.
 
-**Test.** `TestForgetfulNodeFetchesAgainWhatItHadRecalledAndHasLost`. It was not run on real processes.
+That was too late if the neighbour stayed away until the node had given up a later message of the same sender. So a message in a forgotten span also stays in memory until a sync has covered it, and is written again if that fails.
+It is let go at exactly that sync. One that was kept longer could be handed over, given up, and written again.
 
-**Cost.** One first recall on each link of a forgetful node, after damage or a spell of failed syncs.
+**Tests.** `TestForgetfulNodeFetchesAgainWhatItHadRecalledAndHasLost` and `TestForgetfulNodeKeepsWhatAFailedSyncDropsFromItsForgottenSpan`. Neither was run on real processes.
+The second first passed without its fix, since another neighbour had got the message.
 
-**Left.** A message that a recall no longer reaches, or that is no later than one which the node has given up of its sender, stays lost to this node (`TestKnownBugForgetfulNodeDoesNotFetchAgainWhatItLostBeforeALaterMessage`).
-With its key lost, the folder is the same as if it had been handed over and given up, so to fetch it could hand it over twice. After a failed sync, but not after damage, the node could keep the keys in memory. That was not tried.
+**Cost.** One first recall on each link of a forgetful node, after damage or a spell of failed syncs. Up to 4,096 messages in memory while syncs hang.
+
+**No fix** after damage or a power cut, if the node gives up a later message of that sender before any holder is back. Its folder is then the same as if the message had been handed over and given up, and to fetch it could hand it over twice.
+To tell those apart it would have to remember every id for ever, on a finite disk.

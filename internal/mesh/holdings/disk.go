@@ -25,9 +25,10 @@ type disk struct {
 	losses     uint64 // the store's count, when the node last acted on it
 	cameBy     int    // messages that it has stored or carried in this run, whether or not it remembers them
 	syncFailed bool
-	yielded    bool               // the spill may have backlog that the disk has not been offered
-	spill      *spill             // nil unless the store has refused or lost messages, and does not have them yet
-	onTrial    []*message.Message // written to a doubtful disk since the last sync ended
+	yielded    bool                  // the spill may have backlog that the disk has not been offered
+	spill      *spill                // nil unless the store has refused or lost messages, and does not have them yet
+	onTrial    []*message.Message    // written to a doubtful disk since the last sync ended
+	unfindable [2][]*message.Message // in a forgotten span, and awaiting the next sync to end, or the one after
 	retryAt    time.Duration
 	writtenAt  time.Duration // when it last took a relayed message, or first refused one
 }
@@ -83,7 +84,21 @@ func (h *Holdings) write(m *message.Message, late bool) bool {
 	if err == nil && (h.syncFailed || h.spill != nil) {
 		h.onTrial = append(h.onTrial, m)
 	}
+	if err == nil && h.store.Outlook().Forgotten.Has(m.Key) {
+		h.keepUntilSynced(m)
+	}
 	return err == nil
+}
+
+// keepUntilSynced keeps a message that no search would find again, and that could soon pass for one given up.
+func (h *Holdings) keepUntilSynced(m *message.Message) {
+	awaiting := &h.unfindable[0]
+	if h.keeper.Syncing() {
+		awaiting = &h.unfindable[1]
+	}
+	if len(*awaiting) < maxSpilled {
+		*awaiting = append(*awaiting, m)
+	}
 }
 
 // SpillHasRoom reports whether more backlog would be passed on before it had to make way.
@@ -110,12 +125,14 @@ func (h *Holdings) spillOver(m *message.Message) {
 // Synced takes the result of a sync.
 func (h *Holdings) Synced(err error) {
 	if h.syncFailed = err != nil; h.syncFailed {
-		for _, m := range h.onTrial {
+		for _, m := range slices.Concat(h.onTrial, h.unfindable[0], h.unfindable[1]) {
 			if !h.store.Has(m.Key) && h.spill.get(m.Key) == nil {
 				h.spillOver(m)
 			}
 		}
+		h.unfindable[1] = nil
 	}
+	h.unfindable = [2][]*message.Message{h.unfindable[1]}
 	if h.onTrial = nil; h.spill != nil {
 		maps.DeleteFunc(h.spill.numbers, func(key message.Key, _ uint64) bool { return h.spill.messages[key] == nil })
 	}

@@ -100,6 +100,9 @@ func New(store Store, host Host, entropy io.Reader, spacing time.Duration) *Keep
 	return &Keeper{store: store, host: host, entropy: entropy, spacing: spacing, unhanded: true}
 }
 
+// Syncing reports whether a sync is under way, which does not cover what is written now.
+func (k *Keeper) Syncing() bool { return k.busy }
+
 // SetSpacing changes the spacing, from the next sync on.
 func (k *Keeper) SetSpacing(spacing time.Duration) { k.spacing = spacing }
 

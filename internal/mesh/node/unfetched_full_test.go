@@ -10,29 +10,8 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/reconcile"
 	"floodlight.example/floodlight/internal/mesh/wire"
-	"floodlight.example/floodlight/internal/store/storetest"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
-
-// By the time that the neighbour is back, the node has given up a later message of the same sender.
-func TestKnownBugForgetfulNodeDoesNotFetchAgainWhatItLostBeforeALaterMessage(t *testing.T) {
-	t.Parallel()
-	r, from, _ := smallForgetfulRig(t)
-	lost := slowClocks("slow", 1)[0]
-	r.holdSync = true
-	boat := r.link(0, lost)
-	if r.run(5 * time.Second); !r.disk.Has(lost.Key) {
-		t.Fatal("it has not fetched it at all")
-	}
-	boat.leave()
-	r.endSync(errSync)
-	r.holdSync = false
-	later := storetest.From([]byte("slow"), storetest.Unsigned(2e6, message.Status, puppetSeconds+2, 50))
-	r.pour(from, append([]*message.Message{later}, r.history(1000)...))
-	r.link(0, lost)
-	r.run(5 * time.Minute)
-	knownbug.Shows(t, symptomIf(!r.disk.Has(lost.Key), "it takes the lost one for one that it has given up"))
-}
 
 // Such a relay lets a node look beyond it only by a tour.
 func TestKnownBugNodeDoesNotLookBeyondAForgetfulRelayOfAnEarlierRelease(t *testing.T) {
