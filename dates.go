@@ -2,17 +2,21 @@ package floodlight
 
 import (
 	"floodlight.example/floodlight/internal/dispatch/turn"
+	"floodlight.example/floodlight/internal/mesh/keyset"
+	"floodlight.example/floodlight/internal/mesh/message"
 )
 
 // A node that has forgotten its keys takes a message for a repeat, unless that is dated after all that it has had from
 // the sender. So a clock that has been set back must not take a node's dates back with it. But a fast clock that has
-// been put right should, and only other nodes' dates tell the two apart.
+// been put right should, and only other nodes' clocks and dates tell the two apart.
 
 const (
 	// A clock that is further back than mostSetBack, in seconds, dates its messages before any time that is forgotten.
 	leastSetBack, mostSetBack = 60, 30 * 24 * 3600
 	// The last witnessArrivals are asked about it, at most once in witnessSpacing seconds.
 	witnessArrivals, witnessSpacing = 256, 10
+	// No folder has to forget a time while fewer than leastForgotten messages are dated after it.
+	leastForgotten = 500
 )
 
 // dates is what a node keeps for that, in Unix seconds.
@@ -30,8 +34,15 @@ func (n *Node) dateOf(word turn.Word) int64 {
 	switch back := d.latest - date; {
 	case back < 0 || back > mostSetBack:
 		d.setBack = false
-	case !d.setBack && back >= leastSetBack && since(d.askedAt) >= witnessSpacing:
-		d.setBack, d.askedAt = n.othersHavePassed(date+back/2), now.Unix()
+	case back >= leastSetBack:
+		switch agree, passed := n.askNeighbours(now.Unix(), date+back/2); {
+		case agree && !n.mayBeForgotten(date):
+			d.setBack = false
+		case passed:
+			d.setBack = true
+		case !d.setBack && since(d.askedAt) >= witnessSpacing:
+			d.setBack, d.askedAt = n.othersHavePassed(date+back/2), now.Unix()
+		}
 	}
 	if d.setBack && !word.ShowsClock() {
 		// Dates creep on, slowly enough for the clock to catch up. A word whose date gives its order needs one of its own.
@@ -42,6 +53,42 @@ func (n *Node) dateOf(word turn.Word) int64 {
 	}
 	d.latest = max(d.latest, date)
 	return date
+}
+
+// wallClock is the node's, for the mesh.
+type wallClock struct{ n *Node }
+
+func (c wallClock) UnixSeconds() int64 { return c.n.clock().Unix() }
+
+func (c wallClock) InDoubt() bool {
+	back := c.n.dates.latest - c.UnixSeconds()
+	return back >= leastSetBack && back <= mostSetBack
+}
+
+// askNeighbours reports whether most of their clocks agree with the node's, or have passed a later time.
+func (n *Node) askNeighbours(own, later int64) (agree, passed bool) {
+	clocks, agreeing, passing := n.core.NeighboursClocks(n.now()), 0, 0
+	for _, clock := range clocks {
+		if clock > later {
+			passing++
+		} else if max(clock-own, own-clock) < leastSetBack/2 {
+			agreeing++
+		}
+	}
+	return 2*agreeing > len(clocks), 2*passing > len(clocks)
+}
+
+// mayBeForgotten reports whether a node that has had the same messages as this one could have forgotten a time.
+// Clocks that agree can all have been set back, as by a power cut, and a wrong date is better than an SOS that is hidden.
+func (n *Node) mayBeForgotten(unixSeconds int64) bool {
+	count, forgotten := 0, n.store.Outlook().Forgotten
+	for _, kind := range [...]message.Kind{message.Status, message.SOS} {
+		since := keyset.OfKind(kind, uint32(max(unixSeconds, 0)))
+		if count += since.Count(n.store); forgotten[kind].To > since.From {
+			return true
+		}
+	}
+	return count >= leastForgotten
 }
 
 // othersHavePassed reports whether most of the senders that were last heard have dated a message after some time.

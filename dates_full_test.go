@@ -12,7 +12,7 @@ import (
 	"floodlight.example/floodlight/meshtest"
 )
 
-// The folder is the same as if both clocks had been right, and this one had then been set back.
+// The folder is the same as if both clocks had been right, and this one had then been set back, and there is nobody to ask.
 func TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes(t *testing.T) {
 	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
 		other, fast := must(mesh.Add("other", behind(-time.Hour))), must(mesh.Add("fast", behind(-time.Hour)))

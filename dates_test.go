@@ -1,6 +1,7 @@
 package floodlight_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -44,4 +45,69 @@ func TestFastClockThatIsPutRightGivesTrueDatesAtOnce(t *testing.T) {
 			t.Errorf("it is dated %v ahead", time.Until(sent))
 		}
 	})
+}
+
+func inMeshAs(t *testing.T, name any, test func(*testing.T, *meshtest.Mesh)) {
+	t.Run(fmt.Sprint(name), func(t *testing.T) { inMesh(t, test) })
+}
+
+// restartAs stops a node, and starts its folder under another name.
+func restartAs(t *testing.T, mesh *meshtest.Mesh, name, next string, options ...meshtest.Option) *floodlight.Node {
+	wantError(t, mesh.Stop(name), nil)
+	replaceDir(t, mesh.Dir(next), mesh.Dir(name))
+	return must(mesh.Add(next, options...))
+}
+
+func TestFastClocksThatArePutRightTogetherGiveTrueDates(t *testing.T) {
+	for _, together := range []bool{true, false} {
+		inMeshAs(t, together, func(t *testing.T, mesh *meshtest.Mesh) {
+			other, fast := must(mesh.Add("other", behind(-time.Hour))), must(mesh.Add("fast", behind(-time.Hour)))
+			mesh.Connect("fast", "other")
+			send(t, other, "All is well", 1)
+			send(t, fast, "All is well here too", 1)
+			time.Sleep(time.Minute)
+			right := restartAs(t, mesh, "fast", "right")
+			if !together { // it takes its clock to have been set back at first
+				send(t, right, "The water is rising", 1)
+			}
+			restartAs(t, mesh, "other", "right too")
+			mesh.Connect("right", "right too")
+			time.Sleep(10 * time.Second)
+			send(t, right, "Two on the roof", 1)
+			if sent := must(right.Newest(floodlight.End, 1)).Entries[0].Sent; time.Since(sent).Abs() > 2*time.Second {
+				t.Errorf("it is dated %v ahead", time.Until(sent))
+			}
+		})
+	}
+}
+
+// The caller's one neighbour has either sent nothing, or has had its clock set back too.
+func TestSOSFromAClockThatWasSetBackReachesAForgetfulPhoneThroughANeighbour(t *testing.T) {
+	for _, both := range []bool{false, true} {
+		inMeshAs(t, both, func(t *testing.T, mesh *meshtest.Mesh) {
+			var receipt floodlight.Receipt
+			phone, caller := must(mesh.Add("phone", small)), must(mesh.Add("caller"))
+			mesh.Connect("caller", "phone")
+			send(t, caller, "All is well", 50)
+			var lag time.Duration
+			if time.Sleep(time.Minute); both {
+				lag = time.Hour
+			} else {
+				mesh.Cut("caller", "phone")
+			}
+			outlive(t, mesh)
+			drain(t, phone, &receipt)
+			caller = restartAs(t, mesh, "caller", "set back", behind(time.Hour))
+			must(mesh.Add("neighbour", behind(lag)))
+			mesh.Connect("set back", "neighbour")
+			time.Sleep(time.Minute)
+			call := send(t, caller, "Two on the roof", 1)
+			time.Sleep(time.Minute)
+			mesh.Connect("neighbour", "phone")
+			time.Sleep(time.Minute)
+			if handed, _ := drain(t, phone, &receipt); !slices.Equal(handed, call) {
+				t.Errorf("%d were handed over, where only the SOS is new (both set back: %v)", len(handed), both)
+			}
+		})
+	}
 }

@@ -99,7 +99,8 @@ func TestClockThatIsSetBackIsShownAndCounted(t *testing.T) {
 		outlive(t, mesh)
 		replaceDir(t, mesh.Dir("set back"), mesh.Dir("busy"))
 		caller := must(mesh.Add("set back", behind(time.Hour)))
-		mesh.Connect("set back", "phone")
+		must(mesh.Add("slow", behind(time.Hour))) // or the phone's clock alone would show the caller that its own is wrong
+		mesh.Connect("slow", "set back", "phone")
 		time.Sleep(time.Minute)
 		drain(t, phone, &receipt)
 		call := send(t, caller, "Two on the roof", 1)

@@ -141,6 +141,7 @@ func (n *Node) start(dir string) error {
 		Signer: signer, Port: n.radio, Limits: n.radio.Limits(),
 		LinkKey: ed25519.NewKeyFromSeed(whereabouts.Bind(signer.Seed(), dir)),
 		Store:   n.store, Host: host{n}, Checker: &n.checker, Expect: n.checker.Expect, Heard: n.noteHeard, Entropy: rand.Reader,
+		Clock: wallClock{n},
 	})
 	if err != nil {
 		n.closed = true

@@ -16,5 +16,5 @@ It does so only if most of the senders among its last 256 arrivals have dated a 
 
 **Cost.** A hostile neighbour can put a long forgotten message into history again. It is not handed over. Until the clock has caught up, a message's `sent` lies between the clock's time and the true one.
 
-**Left** (`TestKnownBugClockThatIsSetBackIsNotCaughtUpOn`). A sender that has heard nobody else has the same folder whether its clock was right before or is right now. To date ahead regardless would keep every corrected clock wrong.
+**Left** (`TestKnownBugClockThatIsSetBackIsNotCaughtUpOn`). A sender now [asks its neighbours for the time](fast-clocks-stay-fast.md) too. One that has heard nobody else, and has nobody to ask, has the same folder whether its clock was right before or is right now. To date ahead regardless would keep every corrected clock wrong.
 A notice keeps the clock's date, since its end is given by the same clock. So does [a station's word](station-hides-its-slow-clock.md).

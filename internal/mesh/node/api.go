@@ -32,6 +32,8 @@ type Config struct {
 	Expect func(each func(visit func(raw []byte)), held func(message.Key) bool)
 	// Heard, if set, is shown each sound message that the node lacks, with its age, before that is stored.
 	Heard func(m *message.Message, age time.Duration)
+	// Clock, if set, is read for neighbours that ask.
+	Clock Clock
 	// Entropy gives nonces, receipts and the seed of all jitter. It must differ at every start.
 	Entropy io.Reader
 

@@ -51,6 +51,7 @@ type Node struct {
 
 	signer  ed25519.PrivateKey
 	entropy io.Reader
+	clock   Clock
 }
 
 // slot is the router's own state for one link.
@@ -62,6 +63,7 @@ type slot struct {
 	toldCaughtUp bool
 
 	greeted bool
+	clock   theirClock
 }
 
 // New starts a node.

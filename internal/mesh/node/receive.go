@@ -61,6 +61,10 @@ func (n *Node) onFlow(s link.Slot, payload []byte) error {
 		n.broadcast.Reshape()
 	case wire.FlowTies:
 		return n.onTies(s, payload)
+	case wire.FlowAskTime:
+		n.tellTime(s)
+	case wire.FlowTime:
+		return n.onTime(s, payload)
 	case wire.FlowCall:
 		return n.pipes.OnCall(s, payload)
 	case wire.FlowEcho:

@@ -52,6 +52,7 @@ func (n *Node) tick() {
 	n.catchUp.Review()
 	n.custody.Review()
 	n.catchUp.ReviewLooseEnds()
+	n.askTime()
 	// A link that got any of those records needs no pulse.
 	n.base.TickAt, n.tickedAt = n.base.Now+n.pulse(), n.base.Now
 	// A read that fails again brings the next tick forward, so this comes after it is set.

@@ -24,6 +24,7 @@ import (
 // own, so it sees only the methods that it lists. The parts lie inside the node, to share its cache lines.
 func (n *Node) assemble(cfg Config, run uint32) {
 	base, slots := &n.base, len(n.slots)
+	n.clock = cfg.Clock
 	n.links = liveness.New(base, slots, cfg.Port, &n.broadcast, &n.flow)
 	n.presence = presence.New(base)
 	n.holdings = holdings.New(base, run, cfg.Store, n.keeper, &n.custody, &n.catchUp)

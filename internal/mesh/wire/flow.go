@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"math"
 	"time"
 )
@@ -43,6 +44,25 @@ const (
 	FlowSucceed Flow = 48 + iota // the sender is the root, and the receiver is to take its place
 	FlowTies                     // the rest is the sender's Ties
 )
+
+// The kinds by which a node checks its wall clock.
+const (
+	FlowAskTime Flow = 56 + iota // to be answered with a FlowTime
+	FlowTime                     // four more bytes: the sender's clock, in Unix seconds
+)
+
+// AppendTime appends the payload of a FlowTime.
+func AppendTime(to []byte, unixSeconds int64) []byte {
+	return binary.BigEndian.AppendUint32(append(to, byte(FlowTime)), uint32(min(max(unixSeconds, 0), math.MaxUint32)))
+}
+
+// ParseTime reads what AppendTime wrote.
+func ParseTime(payload []byte) (unixSeconds int64, err error) {
+	r := reader{rest: payload}
+	r.fixed(1)
+	unixSeconds = int64(r.fixed(4))
+	return unixSeconds, r.err
+}
 
 // AgeStep is the unit of FlowAges and FlowBack.
 const AgeStep = 250 * time.Millisecond
