@@ -33,7 +33,6 @@ type linkStanding struct {
 	standing, toldStanding wire.Standing
 	ordersTo               inbox.Cursor
 	missedMore             bool // it has said so, and no search of it has begun since
-	tours                  bool // see OnTour
 }
 
 // OnStanding takes a neighbour's standing.
@@ -49,13 +48,6 @@ func (c *CatchUp) OnStanding(s link.Slot, payload []byte) (err error) {
 		c.working.Put(s, true)
 	}
 	return err
-}
-
-// OnTour shows that a phone of an earlier release has a use for a time that the node hides, and no way past it.
-// So it is told from now on that a message is yet to come, which keeps it from saying that it is current.
-func (c *CatchUp) OnTour(s link.Slot) {
-	c.slots[s].tours = true
-	c.tellStanding(s)
 }
 
 // reviewDoubt works out whether the node has only doubtful sources.
@@ -84,7 +76,7 @@ func (c *CatchUp) tellStanding(s link.Slot) {
 	} else if queued >= max(ManyMessages, 2*now.Queued) || queued <= now.Queued/2 {
 		now.Queued = queued
 	}
-	if l.tours {
+	if c.pipes.Misleads(s) { // a phone of an earlier release would say that it is current
 		now.Queued = max(now.Queued, 1)
 	}
 	switch now.Flags = 0; {

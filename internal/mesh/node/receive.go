@@ -72,7 +72,7 @@ func (n *Node) onFlow(s link.Slot, payload []byte) error {
 	case wire.FlowPiped:
 		return n.pipes.OnPiped(s, payload)
 	case wire.FlowTour:
-		n.catchUp.OnTour(s)
+		return n.pipes.OnTour(s, payload)
 	case wire.FlowRecall:
 		return n.catchUp.OnRecall(s, payload)
 	case wire.FlowArrivals:

@@ -25,9 +25,11 @@ const (
 
 // calls is the node's part in everybody's.
 type calls struct {
-	open   []*call  // those of the last wire.BacklogFor, the oldest first
-	takers link.Set // links that take calls
-	named  link.Set // others, that have been given to the open calls as sources
+	open    []*call  // those of the last wire.BacklogFor, the oldest first
+	takers  link.Set // links that take calls
+	named   link.Set // others, that have been given to the open calls as sources
+	walls   link.Set // those of them that hide a time; see scout.go
+	scouted link.Set // walls beyond which the last tour reached every phone
 	// A hub can join two phones only while both are linked. So it keeps the link of one caller, which
 	// comes to have all that the others have, and is the source for each of them in its turn.
 	anchor     link.Set
@@ -45,15 +47,18 @@ type call struct {
 	room   bool          // the caller has, so it may ask for more
 	untold []wire.Source // that the last echo had no room for
 	more   link.Set      // links whose last echo was full
+	toured bool          // it is made in the place of a tour; see guide.go
 }
 
 // OnStanding follows a change of a neighbour's standing. A new link is put the last call of each
 // other one, since it may be what that caller was waiting for.
 func (p *Pipes) OnStanding(s link.Slot, was, now wire.Standing) {
-	if now.Flags&wire.TakesCalls == 0 {
+	switch {
+	case now.Flags&wire.TakesCalls == 0 && now.Hidden == [2]uint64{}:
 		return
-	}
-	if !p.takers.Has(s) {
+	case now.Flags&wire.TakesCalls == 0:
+		p.walls.Put(s, true)
+	case !p.takers.Has(s):
 		p.takers.Put(s, true)
 		for _, c := range p.lastCalls(s) {
 			if !c.pending.Has(s) {
@@ -92,20 +97,24 @@ func (p *Pipes) OnCall(s link.Slot, payload []byte) error {
 	case known != nil || !p.admits(s):
 		p.send(s, wire.AppendEcho(nil, wire.Echo{Number: q.Number, Partial: known == nil}))
 	default:
-		c := &call{Echo: p.echo(q), payload: slices.Clone(payload), from: s, room: q.Room}
-		var onward link.Set
-		if p.pipesFor(s) { // a link that is not yet searched may not have said that it takes calls
-			onward = (p.takers | p.Up()&^p.catchUp.Compared()) &^ link.Only(s)
-			c.Partial = p.moor(s, q) || c.Partial
-			for other := range (p.earlier() &^ link.Only(s)).All() {
-				c.Sources = append(c.Sources, p.sourceOn(other))
-			}
-		}
-		p.open = append(p.open, c)
-		p.spread(c, onward)
-		p.Work()
+		p.passCall(&call{Echo: p.echo(q), payload: slices.Clone(payload), from: s, room: q.Room}, q)
 	}
 	return err
+}
+
+// passCall opens a link's call, and spreads it if the node is a pipe.
+func (p *Pipes) passCall(c *call, q wire.Call) {
+	var onward link.Set
+	if s := c.from; p.pipesFor(s) { // a link that is not yet searched may not have said that it takes calls
+		onward = (p.takers | p.walls | p.Up()&^p.catchUp.Compared()) &^ link.Only(s)
+		c.Partial = p.moor(s, q) || c.Partial
+		for other := range (p.earlier() &^ link.Only(s)).All() {
+			c.Sources = append(c.Sources, p.sourceOn(other))
+		}
+	}
+	p.open = append(p.open, c)
+	p.spread(c, onward)
+	p.Work()
 }
 
 func (p *Pipes) find(number uint32) *call {
@@ -169,7 +178,10 @@ func summarise(set keyset.Ordered, spans [2]keyset.Span) (sum message.Summary) {
 
 func (p *Pipes) spread(c *call, links link.Set) {
 	for s := range links.All() {
-		c.pending.Put(s, p.send(s, c.payload))
+		if p.walls.Has(s) {
+			p.scoutBeyond(s)
+		}
+		c.pending.Put(s, p.walls.Has(s) || p.send(s, c.payload))
 	}
 	c.at, c.Partial = p.Now, c.Partial || c.pending != links
 	p.echoed(c, 0)
@@ -233,9 +245,12 @@ func (p *Pipes) echoed(c *call, links link.Set) {
 	if c.pending &^= links; c.pending != 0 {
 		return
 	}
-	if c.from == link.None {
+	switch {
+	case c.from == link.None:
 		p.hear(c.Echo, len(c.payload))
-	} else {
+	case c.toured:
+		p.guideBy(c)
+	default:
 		page, rest := c.Page()
 		if p.send(c.from, page); c.room {
 			c.untold = p.best(append(c.untold, rest...))
@@ -248,7 +263,7 @@ func (p *Pipes) echoed(c *call, links link.Set) {
 func (p *Pipes) reviewCalls() {
 	p.nameEarlier()
 	for _, c := range p.open {
-		silent := c.pending & (^p.Up() | p.earlier())
+		silent := c.pending & (^p.Up() | p.earlier()&^p.walls)
 		if p.Now > c.at+echoTimeout && c.pending != 0 {
 			silent, c.Partial = c.pending, true
 		}

@@ -28,12 +28,6 @@ type relayedAsk struct {
 // earlier is those links. One that takes calls says so before it answers any ask.
 func (p *Pipes) earlier() link.Set { return p.catchUp.Compared() &^ p.takers }
 
-// Walled reports whether such a neighbour hides a time that the node has a use for. No call can look beyond it.
-func (p *Pipes) Walled() bool {
-	walls := p.Up() &^ p.takers
-	return p.hidden(walls, message.Status).To+p.hidden(walls, message.SOS).To != 0
-}
-
 // sourceOn describes one of them. The node cannot know what that holds.
 func (p *Pipes) sourceOn(s link.Slot) wire.Source {
 	peer, linkedAt := p.Views.Peer(s)

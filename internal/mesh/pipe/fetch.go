@@ -164,6 +164,7 @@ func (p *Pipes) onReply(r wire.Piped) {
 		}
 		if len(named) > 0 {
 			p.noteNamed(f, named)
+			p.catchUp.Owe(link.None, named) // no search of a neighbour shows those from a forgotten time
 		}
 	} else if a, err := wire.ParseAnswer(r.Body); err != nil || f.session.Answered(p.holdings.Stored(), a) != nil {
 		p.endFetch(f, false)

@@ -67,6 +67,8 @@ type slot struct {
 	busyUntil time.Duration
 	shut      wire.Piped // tells the last caller that was passed on to the link, if that ends
 	standIn
+	scout *scout // while it is under way
+	guide *guide
 }
 
 type record struct {
@@ -101,7 +103,7 @@ func (p *Pipes) Unlinked(s link.Slot) {
 }
 
 func (p *Pipes) sets() link.Sets {
-	return link.Sets{&p.waiting, &p.wanting, &p.anchor, &p.takers, &p.named, &p.pipes, &p.cleared, &p.calledOn}
+	return link.Sets{&p.waiting, &p.wanting, &p.anchor, &p.takers, &p.walls, &p.scouted, &p.named, &p.pipes, &p.cleared, &p.calledOn}
 }
 
 // Named is the links that it keeps any state for.
@@ -115,6 +117,7 @@ func (p *Pipes) Review() {
 			p.wanting.Put(s, false)
 		}
 	}
+	p.reviewScouts()
 	p.reviewCalls()
 	p.Work()
 }
@@ -174,10 +177,18 @@ func (p *Pipes) pipesFor(s link.Slot) bool {
 
 func first(way []byte) link.Slot { return link.Slot(way[len(way)-1]) }
 
+func isQuestion(r wire.Piped) bool { return r.Type == wire.TypeAsk || r.Type == wire.TypeWant }
+
 // route sends a record by the next link of its way.
 func (p *Pipes) route(r wire.Piped) bool {
 	s := first(r.Ahead)
-	r.Ahead = r.Ahead[:len(r.Ahead)-1]
+	switch r.Ahead = r.Ahead[:len(r.Ahead)-1]; {
+	case !p.Up().Has(s):
+	case isQuestion(r) && p.walls.Has(s):
+		return p.askBeyond(s, r)
+	case !isQuestion(r) && p.slots[s].guide != nil:
+		return p.replyToTour(s, r)
+	}
 	return p.send(s, wire.AppendPiped(nil, r))
 }
 
@@ -186,15 +197,22 @@ func (p *Pipes) OnPiped(s link.Slot, payload []byte) error {
 	r, err := wire.ParsePiped(payload)
 	switch {
 	case err != nil:
-	case r.Type == wire.TypeAsk || r.Type == wire.TypeWant:
+	case isQuestion(r):
 		return p.onQuestion(s, r)
-	case len(r.Ahead) == 0:
+	default:
+		p.passBack(s, r)
+	}
+	return err
+}
+
+// passBack takes a reply that has come by a link.
+func (p *Pipes) passBack(s link.Slot, r wire.Piped) {
+	if len(r.Ahead) == 0 {
 		p.onReply(r)
-	case p.pipesFor(first(r.Ahead)):
+	} else if p.pipesFor(first(r.Ahead)) {
 		p.Use(s, part.ShortestTick)
 		p.route(r)
 	}
-	return err
 }
 
 // onQuestion answers or passes on an ask or a want. A bad body may be from far away, so it is no
@@ -219,13 +237,19 @@ func (p *Pipes) onQuestion(s link.Slot, q wire.Piped) error {
 	case q.Type == wire.TypeWant:
 		reply.Type, reply.Body = wire.TypeGone, q.Body
 	default:
-		if ask, err := wire.ParseAsk(q.Body); err == nil {
-			if answer, ok := p.catchUp.AnswerHeld(ask); ok {
-				reply.Body = wire.AppendAnswer(nil, answer)
-			}
-		}
+		reply.Body = p.answer(q.Body)
 	}
 	p.route(reply)
+	return nil
+}
+
+// answer is the body of the node's reply to an ask, or nil if it has none.
+func (p *Pipes) answer(body []byte) []byte {
+	if ask, err := wire.ParseAsk(body); err == nil {
+		if answer, ok := p.catchUp.AnswerHeld(ask); ok {
+			return wire.AppendAnswer(nil, answer)
+		}
+	}
 	return nil
 }
 

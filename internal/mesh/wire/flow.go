@@ -18,7 +18,7 @@ const (
 	FlowAges                 // one more byte for each key of the next TypeHaveFresh or TypeAnswer: its age, in AgeSteps
 	_                        // ignored
 	FlowBack                 // one more byte: how long ago the sender came back from an absence, in AgeSteps
-	FlowTour                 // an earlier release's search beyond the receiver, which gets no answer
+	FlowTour                 // the rest is a Tour
 	FlowKeep                 // the rest is keys of the sender's own messages, to be answered with a FlowKept
 	FlowKept                 // the rest is those of them that the sender, or a phone beyond it, has synced to its disk and still holds
 	FlowNarrow               // one more byte: 1 if the path is to be taken for a narrow one, and 0 once it has proved wider
