@@ -60,6 +60,7 @@ type (
 		Keep(from link.Slot, m *message.Message, age time.Duration) (news bool)
 		Lacking() link.Set
 		LeaveUntold(s link.Slot)
+		NoteWant()
 		Repeats(m *message.Message, age time.Duration) bool
 		SettleDeclined(s link.Slot)
 		Standing(s link.Slot) wire.Standing

@@ -18,6 +18,7 @@ func (b *Broadcast) Serve(s link.Slot, keys []message.Key) error {
 		b.catchUp.Standing(s).Flags&wire.Short == 0 && served > 3*b.holdings.EverHeld()+greedSlack {
 		return errGreedy
 	}
+	b.catchUp.NoteWant()
 	for _, key := range keys {
 		if !b.holdings.Holds(key) {
 			b.catchUp.Deny(link.Only(s), key)

@@ -25,6 +25,7 @@ type (
 		BacklogAt() time.Duration
 		HasOldNews() bool
 		Offered(s link.Slot, keys []message.Key, word gossip.Word) (wanted int)
+		PullWait(now time.Duration, s link.Slot, lane gossip.Lane) time.Duration
 		Serve(s link.Slot, keys []message.Key) error
 		TellAges(s link.Slot, keys []message.Key, worthTelling time.Duration)
 	}
@@ -79,6 +80,7 @@ type CatchUp struct {
 	recalls
 	standings
 	looseEnds
+	ferry *ferry
 }
 
 // New returns that of a node which has just started, and so is not current.
@@ -87,8 +89,13 @@ func New(
 	links *liveness.Table, presence *presence.Presence, holdings *holdings.Holdings,
 	broadcast Broadcast, flow Flow, admission Admission, custody Custody, pipes *pipe.Pipes,
 ) CatchUp {
+	var f *ferry
+	if slots == 1 {
+		f = new(ferry)
+	}
 	return CatchUp{
-		Base: base, slots: make([]slot, slots), store: store,
+		ferry: f,
+		Base:  base, slots: make([]slot, slots), store: store,
 		links: links, presence: presence, holdings: holdings,
 		broadcast: broadcast, flow: flow, admission: admission, custody: custody, pipes: pipes,
 	}
@@ -98,7 +105,9 @@ func New(
 func (c *CatchUp) Unlinked(s link.Slot) {
 	c.current = c.current && !c.fetchesFrom(s) && !c.awaitsRecall(s) && !c.pipes.Finding(link.Only(s))
 	c.pipes.Unlinked(s)
-	c.slots[s] = slot{}
+	if c.slots[s] = (slot{}); c.ferry != nil {
+		c.ferry.crossing = crossing{}
+	}
 	c.sets().Remove(s)
 }
 

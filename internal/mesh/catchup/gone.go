@@ -67,6 +67,7 @@ func (c *CatchUp) OnGone(s link.Slot, payload []byte) error {
 		return err
 	}
 	c.pipes.OnGone(s, gone)
+	c.ferry.denied(gone.Keys)
 	l := &c.slots[s]
 	nowhere := slices.DeleteFunc(gone.Keys,
 		func(key message.Key) bool { return c.Puller.Gone(c.Now, s, key) || c.holdings.Had(key) })

@@ -14,6 +14,9 @@ import (
 // One that the node may have handed over before, or that only passes through it, is carried instead.
 func (c *CatchUp) Keep(from link.Slot, m *message.Message, age time.Duration) (news bool) {
 	c.holdings.NoteCameBy()
+	if c.board(m) && (c.holdings.Had(m.Key) || age >= wire.FreshFor && c.Puller.Asked(m.Key) == 0) {
+		return false
+	}
 	called := c.pipes.Arrived(m.Key, age)
 	searched := called || c.Puller.Searched(m.Key)
 	if c.working.Put(from, c.working.Has(from) || called); !searched {
@@ -45,7 +48,7 @@ func (c *CatchUp) Keep(from link.Slot, m *message.Message, age time.Duration) (n
 // Repeats reports whether the node has no need of a message of this age. Where it has forgotten its keys,
 // that is any that it may have had, unless it is live or the node has asked for it.
 func (c *CatchUp) Repeats(m *message.Message, age time.Duration) bool {
-	if c.pipes.Awaits(m.Key) {
+	if c.pipes.Awaits(m.Key) || c.ferry.awaits(m.Key) {
 		return false
 	}
 	return c.holdings.Had(m.Key) || age%wire.FloodAge >= wire.FreshFor && c.Puller.Asked(m.Key) == 0 &&

@@ -185,6 +185,12 @@ func (c *CatchUp) OnArrivals(s link.Slot, payload []byte) error {
 	if err != nil || l.recallOut == nil {
 		return wire.ErrMalformed
 	}
+	if c.ferry != nil && c.ferry.listing {
+		l.recallOut = nil
+		c.working.Put(s, true)
+		c.takePage(s, a)
+		return nil
+	}
 	q, p := l.recallOut, c.placesOf(s)
 	place, stuck := &p.latest, a.More && a.Next == q.From // as when its disk cannot read
 	if l.recallOut = nil; q.Deep {

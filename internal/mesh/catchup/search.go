@@ -63,7 +63,9 @@ func (c *CatchUp) Away() bool { return c.Now >= c.presentUntil }
 
 // Linked starts on a new link.
 func (c *CatchUp) Linked(s link.Slot) {
-	c.slots[s].returned, c.slots[s].untoldGivenUp = !c.current || c.Away(), c.store.Outlook().Senders.Latest
+	if c.slots[s].returned = !c.current || c.Away(); c.ferry == nil { // a ferry needs its lists whole
+		c.slots[s].untoldGivenUp = c.store.Outlook().Senders.Latest
+	}
 	c.oweDeep(s, c.store.Outlook().Forgotten != retention.Forgotten{})
 	c.tellStanding(s)
 	c.startSearch(s)
@@ -114,6 +116,7 @@ func (c *CatchUp) Review() {
 		c.startSearch(stalest)
 	}
 	c.recallDeep()
+	c.workOnFerry()
 	c.working |= c.unfinished | c.seeking
 }
 
@@ -215,6 +218,7 @@ func (c *CatchUp) Work() {
 		}
 	}
 	c.recallDeep()
+	c.workOnFerry()
 	if c.pipes.Work(); finished && c.Views.Hub(c.Now) {
 		c.Views.Plan(c.Now) // the next turn can begin
 		c.Changed = true

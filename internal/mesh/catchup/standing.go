@@ -76,7 +76,7 @@ func (c *CatchUp) tellStanding(s link.Slot) {
 	} else if queued >= max(ManyMessages, 2*now.Queued) || queued <= now.Queued/2 {
 		now.Queued = queued
 	}
-	if c.pipes.Misleads(s) { // a phone of an earlier release would say that it is current
+	if c.pipes.Misleads(s) || c.ferriesFor(s) { // or it would say that it is current
 		now.Queued = max(now.Queued, 1)
 	}
 	switch now.Flags = 0; {

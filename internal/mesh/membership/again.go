@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/radio"
 )
 
 // A turn can end before the node has caught up on it. The phone is then *due* another. Between the two it counts as a neighbour
@@ -39,6 +40,16 @@ func (v *Views) Unmet(since time.Duration) bool {
 	return !v.inCrowd() && slices.ContainsFunc(v.passive, func(p peer) bool {
 		return p.missed < memoryScans && p.apartSince != link.Never && p.levelAt <= since && !v.up.Has(v.slotOf(p.addr, p.ID))
 	})
+}
+
+// Apart reports whether a phone is heard in another piece.
+func (v *Views) Apart(addr radio.Addr) bool {
+	for i := range v.passive {
+		if p := &v.passive[i]; p.addr == addr {
+			return p.missed < memoryScans && v.apart(p)
+		}
+	}
+	return false
 }
 
 // Unfinished reports whether any phone is due another turn.

@@ -94,7 +94,7 @@ func TestErrandOfAnEarlierReleaseCrossesAFullRelay(t *testing.T) {
 	}
 }
 
-// That relay passes on tours, and the node makes only calls.
+// That relay answers no tour.
 func TestNodeIsNotCurrentBehindAForgetfulRelayOfAnEarlierRelease(t *testing.T) {
 	r := newRig(t, wifi)
 	relay := r.link(wire.Child)
@@ -105,19 +105,5 @@ func TestNodeIsNotCurrentBehindAForgetfulRelayOfAnEarlierRelease(t *testing.T) {
 	relay.stand(wire.Short, [2]uint64{})
 	if r.run(time.Second); r.status().CatchingUp {
 		t.Error("it is not current once nothing is hidden")
-	}
-}
-
-func TestForgetfulRelayTellsAPhoneOfAnEarlierReleaseThatMoreIsToCome(t *testing.T) {
-	r, town, _ := smallForgetfulRig(t)
-	var told wire.Standing
-	town.overhear = func(kind wire.Type, payload []byte) {
-		if kind == wire.TypeStanding {
-			told, _ = wire.ParseStanding(payload)
-		}
-	}
-	town.say(wire.TypeFlow, []byte{byte(wire.FlowTour), 0})
-	if r.run(time.Minute); told.Queued == 0 {
-		t.Errorf("it was last told %+v", told)
 	}
 }

@@ -7,24 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/reconcile"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
-
-// Such a relay lets a node look beyond it only by a tour.
-func TestKnownBugNodeDoesNotLookBeyondAForgetfulRelayOfAnEarlierRelease(t *testing.T) {
-	r := newRig(t, wifi)
-	relay, tours := r.link(wire.Child).stand(wire.Short, allHidden), 0
-	relay.overhear = func(kind wire.Type, payload []byte) {
-		if kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowTour {
-			tours++
-		}
-	}
-	r.run(5 * time.Minute)
-	knownbug.Shows(t, symptomIf(tours == 0, "it has not asked for what the relay hides"))
-}
 
 func TestKnownBugKeysThatANeighbourOnlyNamesPushOutRealOnes(t *testing.T) {
 	t.Parallel()

@@ -89,7 +89,7 @@ func (w *wiring) Awaited(s link.Slot) bool             { return w.catchUp.Awaits
 func (w *wiring) Fellow(s link.Slot) bool              { return w.presence.Fellows().Has(s) }
 func (w *wiring) Slow() bool                           { return w.base.Medium.Slow() }
 func (w *wiring) Piping(s link.Slot) bool              { return w.pipes.Busy(s) }
-func (w *wiring) Anchor(s link.Slot) bool              { return w.pipes.Anchor(s) }
+func (w *wiring) Anchor(s link.Slot) bool              { return w.pipes.Anchor(s) || w.catchUp.Unloading(s) }
 
 func (w *wiring) Latest(kind message.Kind, most int) []message.Key {
 	return w.holdings.Latest(kind, most)
