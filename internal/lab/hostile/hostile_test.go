@@ -1,6 +1,7 @@
 package hostile_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -189,7 +190,33 @@ func breachesIn(t *testing.T, world *scenario.Scenario) (breaches int, late erro
 	if delete(report.Broken, judge.Reach); len(report.Broken) > 0 {
 		t.Fatalf("more than reach was broken: %v", late)
 	}
+	if neverCame(report) > 0 {
+		wantAllOnceSpamEnds(t, *world)
+	}
 	return breaches, late
+}
+
+func neverCame(report *record.Report) (count int) {
+	for _, promise := range report.Promises {
+		count += promise.NeverCame
+	}
+	return count
+}
+
+// wantAllOnceSpamEnds runs a world on with its strangers' radios off, to tell a message that is late from one that is lost.
+func wantAllOnceSpamEnds(t *testing.T, world scenario.Scenario) {
+	for i, phone := range world.Phones {
+		if !phone.Honest() {
+			world.Faults = append(slices.Clip(world.Faults), scenario.Fault{At: world.Duration(), Phone: i, Kind: scenario.RadioOff})
+		}
+	}
+	world.DurationS += 300
+	if err := world.Prepare(); err != nil {
+		t.Fatal(err)
+	}
+	if count := neverCame(run(t, &world, sim.Options{})); count > 0 {
+		t.Fatalf("on seed %d, a message has still not come in %d breaches, five minutes after the spam", world.Seed, count)
+	}
 }
 
 // Each of the 32 SOS has nine phones to reach. Where the flood buries them, every draw has over 40 breaches.
