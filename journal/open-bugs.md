@@ -46,12 +46,10 @@ The testers were models, and so were the authors.
 | --- | --- | --- |
 | [An honest SOS is late under spam](bugs/sos-under-spam.md) on a slow radio: in 1 draw of 280. An earlier build was late in 5 of 9 with spam of one byte | `TestHonestSOSAreOnTimeUnderALongFloodOfSpam` | |
 | In a mesh of over 250 nodes on a slow radio, [an honest SOS may not arrive until spam ends](bugs/sos-under-spam.md) | `TestKnownBugSpamBuriesHonestSOSInALargeMeshOnASlowRadio` | To take any lasting flood for spam cured it, and made honest SOS late. |
-| [A forgetful relay](design/pipe.md#a-mesh-of-two-releases) hides the time that it has forgotten from a phone of another release. Only its neighbour says `catching_up`, and does so even if it lacks nothing | `TestKnownBugNodeDoesNotLookBeyondAForgetfulRelayOfAnEarlierRelease` | Bring back tours. Not attempted. |
 | A relay of `8177236a` [passes on only 32 full nodes as sources](bugs/desk-asks-only-32-full-phones.md), and [strands SOS behind one of `b099ad5`](bugs/half-upgraded-relays-strand-sos.md) | `TestKnownBugRelayOfTheLastReleaseHidesTheThirtyThirdFullPhone`, for the first | The old relay chooses the sources, and no field of a call leaves one out. |
-| [A full hub with one link](bugs/full-hub-with-one-link.md) passes on only what its disk holds | `TestKnownBugFullHubWithOneLinkPassesOnOnlyWhatItHolds` | A pipe that outlasts its link. Not attempted. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and so did a second: in 9 worlds of 71, against 4. |
-| A node that has forgotten a span of time misses notices from a clock that was set back into it, and any message if that sender has lately heard nobody else. It may not fetch again those that it loses there | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn`, `TestKnownBugForgetfulNodeDoesNotFetchAgainWhatItLostBeforeALaterMessage` | [Such a sender](bugs/clock-set-back-unheard.md) cannot tell that its clock was right before. [The loss](bugs/recalled-then-lost.md). |
-| If a node and most that it has heard had fast clocks, its messages are still dated ahead after its clock is put right, and a late call understates its wait. `8177236a` dated them rightly | `TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes` | [It has the very folder of a clock that was set back](bugs/fast-clocks-stay-fast.md). |
+| A node that has forgotten a span of time misses notices from a clock that was set back into it, and any message if that sender has no link and has lately heard nobody else | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn` | [Such a sender](bugs/clock-set-back-unheard.md) cannot tell that its clock was right before. |
+| If a node and most that it has heard had fast clocks, its messages are still dated ahead after its clock is put right, while no neighbour confirms that clock or after 500 messages. A late call then understates its wait. `8177236a` dated them rightly | `TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes` | [A true date could hide an SOS there](bugs/fast-clocks-stay-fast.md). |
 | [No link](bugs/no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 | With IPv6 off and strict `rp_filter`, or off Linux, no link [on a second segment with the same subnet](bugs/no-link-same-subnet-twice.md) | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 
@@ -72,7 +70,7 @@ The testers were models, and so were the authors.
 | [A few overloaded random worlds](design/plentiful-air.md#late-random-worlds) are late: 3 of 585, against 1 at `1340687`. Run to its end, `unequal` 7140 breaks reach 23,095 times. All arrive | `TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate` | Pieces admit their fill and then merge. One slow phone's case is not traced. |
 | In overloaded world 9300013, of hubs, messages are late, SOS among them. A status took 87 s. All arrive | `TestKnownBugOverloadedHubsHoldStatusUp` | Not traced. |
 | [Plain worlds 122753 and 700044](bugs/late-worlds.md) are late, by bursts that nearly fill the deadline. So are 8100238 and some hard worlds, by up to 100 s | `TestWorldsThatHaveBeenLateKeepEveryPromise` | No one mechanism is the cause. |
-| [Worlds `overload` 7280, and `unequal` 7245 and 20001](design/plentiful-air.md), are late on half of their draws or more. A phone with under four links can miss the 30 s | `TestKnownBugSomeHardWorldsAreLateOnMostDraws`, `TestKnownBugPhonesWithUnderFourLinksAreLate` | |
+| [Worlds `overload` 7280, and `unequal` 7245 and 20001](design/plentiful-air.md), are late on half of their draws or more. A phone with under four links can miss the 30 s, as in [five plain worlds](bugs/late-worlds.md#five-worlds-of-two-links) | `TestKnownBugSomeHardWorldsAreLateOnMostDraws`, `TestKnownBugPhonesWithUnderFourLinksAreLate` | |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
 | [A link behind somebody's upload](bugs/grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
 | [After a path has grown to 2 s](bugs/burst-throttles-long-path.md#a-path-that-grows-long-after-its-link-was-made), a burst of status is late. A jump to 2.5 s drops the link, and new ones under the backlog, so SOS can be late too | no test | TCP's part is fixed. Why the new links drop is not traced. |
@@ -141,7 +139,7 @@ These miss an aim for speed, and break no promise.
 - Leads in backups: a killed restore leaves its staged files; a stand-in keeps the desk's secret key as a former one; a backup from over 250 starts ago [counts as another history](bugs/own-backup-rolls-folder-back.md); "a file is damaged" after a full folder got its own backup, in 1 run of 2.
 - Leads on disks: on an aborted ext4, `status` never names the disk; on Windows, [`Close` may wait for a hung read](bugs/close-waits-for-hung-read.md).
 - [A firewalled hub](bugs/firewalled-hub.md) has not been tried in series.
-- Of 574 plain random worlds from seed 900, reach broke in 973, 1052, 1098, 1269 and 1313, as at `8177236a`. None is traced. World 1011 is late on its own draw since `5ce451bd`, but on none of 60 others, where `8177236a` is late on 4.
+- World 1011 is late on its own draw since `5ce451bd`, but on none of 60 others, where `8177236a` is late on 4.
 - Seed 31001499 of the store's model had an SOS refused on a full disk that hung. The model's send does not wait as a node's does, which may be the cause.
 
 ## No fix
@@ -162,6 +160,8 @@ These miss an aim for speed, and break no promise.
 | A desk's clock that goes far back for a moment ends crews' claims. | [That has the very history of a fast clock that was put right](bugs/stale-clock-spoils-waits.md), where the claim is old. | `TestAClaimLapsesWhereTheClockHasGoneFarBackAndReturned` |
 | A wiped station that is named again is listed twice. | [Its old key is gone, and two shelters can have one name](bugs/station-listed-twice.md). | |
 | While every read of a message hangs, the feed and the API's full lists wait. | [That message may change any call](bugs/hung-reader-holds-up-others.md). | `TestAReadThatHangsDuringIntakeHoldsUpOnlyThoseWhoNeedIt` |
+| A forgetful node may not fetch again what damage or a power cut took from a span that it has forgotten. | [Once it has given up a later message of that sender, its folder is the same as if it had handed the lost one over](bugs/recalled-then-lost.md). | |
+| A forgetful relay of `b099ad5` hides old messages from a node of `8177236a` next to it, and the other way round. | [Neither has the other's records](bugs/forgetful-relay-between-releases.md). To upgrade either is the fix. | |
 | If a caller's note and the close are both written by hand, or at nodes of an earlier release, the close stands. | [Neither says what its writer had read](bugs/close-over-callers-note.md). | `TestAPlainNoteUndoesNeitherHerOwnEndNorACloseOfAnEarlierRelease` |
 | A node that gets an order late, and has never heard its desk live, cannot tell whether it has expired. It says that it may still stand, and sounds no alert. | [From a slow clock, it has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). | `TestALateOrderMayStandWhileNothingShowsItsDesksClock` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |

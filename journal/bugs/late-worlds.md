@@ -36,3 +36,8 @@ So these are late, and not lost. Each also misses at `5668655`. The last column 
 
 On the seeds of [the table](../../docs/engineer/performance.md#random-worlds), `5668655` missed in 2 plain worlds and 29 hard ones, and `bedde3d` in 1 and 28. Nearly all are the same worlds, so those changes neither mend nor harm them.
 At `5668655`, `hub`, `surge`, `bluetooth-boats`, `mixed-town` and `long-absence` kept every promise on seeds 8,301 to 8,303.
+
+## Five worlds of two links
+
+Of 574 plain worlds from seed 900, reach broke in 973, 1052, 1098, 1269 and 1313. In each of them every phone has two slots, so links take turns.
+With four slots all five keep every promise, and with two nothing is lost (`TestLateWorldsOfTwoLinksLoseNothingAndAreOnTimeWithFour`). So they are cases of `TestKnownBugPhonesWithUnderFourLinksAreLate`.

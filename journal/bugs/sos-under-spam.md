@@ -68,5 +68,7 @@ Those draws are now late once, and all arrive (`TestSpamUnderFewKeysDoesNotBuryH
 
 A load that only just fits looks like one that only just does not.
 
+**Late, and not lost.** A draw that ends with an SOS still owed is run on for five minutes with the flooder off, and its test fails unless all have come.
+
 **Left over.** The first test now tries seeds until one is late. Nothing has changed for a mesh of over 250 phones on a slow radio (`TestKnownBugSpamBuriesHonestSOSInALargeMeshOnASlowRadio`), or for a flooder that overstates the mesh's size.
 Phones of earlier releases neither announce again nor take a mark off on such word.

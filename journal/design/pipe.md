@@ -54,6 +54,6 @@ The first pipe served only phones that make or take calls, and stand-ins and err
 | the town | 708 | none |
 
 Tours did not come back, since they are a second search from end to end. So a relay that has forgotten keys hides that time from a phone of the other release.
-Behind one of 200 KB, such a phone lacked about 4,000 of 8,000 messages, and said that it was current.
+Behind one of 200 KB, such a phone lacked about 4,000 of 8,000 messages, and said that it was current. [Tours and calls are now translated](../bugs/forgetful-relay-between-releases.md).
 
 The order of arrival of messages in memory had gone too, so a recall listed only the latest 224. It is back.
