@@ -28,7 +28,8 @@ func TestFullPhoneKeepsNewSOSThatArriveAmongOlderOnes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	mesh.Connect("source", "small")
+	must(mesh.Add("relay", behind(time.Hour))) // a neighbour with a true clock would have the source keep its dates from going back
+	mesh.Connect("source", "relay", "small")
 	lost := map[floodlight.ID]bool{}
 	await := func(what string, holds func(floodlight.Status) bool) {
 		for since := time.Now(); !holds(small.Status()); time.Sleep(5 * time.Millisecond) {

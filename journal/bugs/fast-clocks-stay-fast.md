@@ -13,6 +13,7 @@ even if it has heard no message of theirs. With no majority, the stored dates de
 
 **Tests.** `TestFastClocksThatArePutRightTogetherGiveTrueDates` and `TestSOSFromAClockThatWasSetBackReachesAForgetfulPhoneThroughANeighbour`.
 `TestClockThatIsSetBackIsShownAndCounted` got a second neighbour with a slow clock, since its SOS was now handed over, and it is there to test the reader.
+`TestFullPhoneKeepsNewSOSThatArriveAmongOlderOnes` makes its old SOS by setting a clock back, and got a relay with a slow clock for the same reason.
 
 **Cost.** Two new kinds of flow record, which a node with a sound clock never sends. A neighbour can learn a node's clock, as it could from any message.
 
