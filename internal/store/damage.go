@@ -446,6 +446,12 @@ func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Finding
 			}
 		}
 	}
+	if own := g.part(format.Own); own != nil && own.Bytes == 0 && len(found.Lost) > 0 { // a missing file has no hole to show
+		if hole := (segment.Hole{In: own.Name}).Key(); !s.ledger.Has(ledger.Holes, hole) {
+			s.logger.Error("a file of the node's own messages is missing, and they will be fetched again", "file", own.String())
+			s.change(ledger.Add(ledger.Holes, hole, 0))
+		}
+	}
 	for _, p := range g.parts {
 		if p.Shelf == format.Piece && len(p.holes) > 0 { // it was among the next to go
 			s.discard(g, p)

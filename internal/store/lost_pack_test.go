@@ -1,32 +1,22 @@
 package store
 
-import (
-	"math"
-	"testing"
-	"testing/synctest"
-)
+import "testing"
 
-func TestPackThatShowsNoMemberCountsAsDamaged(t *testing.T) {
+func TestDeletedPackCountsAsDamaged(t *testing.T) {
 	t.Parallel()
 	own := ownSOS(0, 100)
-	sound := packed(t, flooded(), own)
-	name := packsOf(sound)[0]
-	synctest.Test(t, func(t *testing.T) {
-		folder := inBlocks(sound.Copy())
-		folder.Put(name, make([]byte, len(sound.Bytes(name))))
-		if stats := openLimited(t, folder, packedLimit).Stats(); stats.Damaged == 0 {
-			t.Errorf("with a pack of zeros: %+v", stats)
-		}
-	})
-	synctest.Test(t, func(t *testing.T) {
-		folder := inBlocks(sound.Copy())
-		failReads(folder, name, 0, math.MaxInt64, always)
-		s := openLimited(t, folder, packedLimit)
-		if s.Stats().Damaged != 0 {
-			t.Error("a read that has only just failed counts as damage")
-		}
-		if upkeep(s, deadRounds); s.Stats().Damaged == 0 {
-			t.Errorf("with a pack that cannot be read: %+v", s.Stats())
-		}
-	})
+	folder := packed(t, flooded(), own)
+	for _, name := range packsOf(folder) {
+		folder.Delete(name)
+	}
+	p := newPhone(t, openLimited(t, folder, packedLimit))
+	p.scrubAll()
+	first := p.store.Stats()
+	if len(heldBy(p.store, own)) == len(own) || first.Damaged == 0 {
+		t.Fatalf("%d are held, with %+v", len(heldBy(p.store, own)), first)
+	}
+	must(t, p.store.Close())
+	if again := openLimited(t, folder, packedLimit).Stats(); again.Damaged != first.Damaged {
+		t.Errorf("%d places are damaged, and %d after a restart", first.Damaged, again.Damaged)
+	}
 }
