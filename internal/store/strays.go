@@ -119,6 +119,7 @@ func (s *Store) adopt(found []segment.Stored, from *stray) bool {
 	}
 	unsure := s.apart(func() {
 		for _, m := range found {
+			s.noteVoid(from.Name, m)
 			key, flags := m.Message.Key, format.CameLate
 			switch {
 			case from.tail && m.Flags&format.Waits != 0:

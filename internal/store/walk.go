@@ -84,6 +84,20 @@ func (s *Store) isVoid(g *stock, m segment.Stored) bool {
 	return m.Flags&format.Mine == 0 && !s.forgotten.Has(key) && !s.Has(key) && s.lostRuns == 0 && s.ledgerFailures == failures
 }
 
+// noteVoid says so for good of a message in a file that is never given up, since its id may yet be forgotten.
+func (s *Store) noteVoid(file format.Name, m segment.Stored) {
+	g := s.segmentOf(m.Number)
+	if g == nil || !m.InHistory() || m.Flags&format.Mine != 0 || !g.shelves.Has(format.Own) || g.part(format.Own).Name != file {
+		return
+	}
+	id, _ := s.ledger.Find(ledger.IDs, ledger.Word(m.Message.Key.Tag))
+	if segment.IDValue(id).Number() > m.Number && !s.ledger.Has(ledger.Lost, ledger.Word(m.Number)) && s.cutShort == nil {
+		s.change(ledger.Add(ledger.Lost, ledger.Word(m.Number), segment.Uncounted))
+		s.countLost()
+		s.restless = true
+	}
+}
+
 // walkParts reads the first of some files, and turns to the others for each stretch that it lacks.
 func (s *Store) walkParts(g *stock, parts []*part, from, to uint64, visit func(format.Record) bool) bool {
 	for len(parts) > 0 && parts[0].Extra != 0 && (parts[0].end() <= from || parts[0].Extra >= to) {

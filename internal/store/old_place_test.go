@@ -1,5 +1,3 @@
-//go:build full
-
 package store
 
 import (
@@ -27,8 +25,7 @@ func (r repliesTo) About(body []byte) (id message.ID) {
 	return id
 }
 
-func TestKnownBugAReplyIsBackAtItsOldPlaceOnceItsIDIsForgotten(t *testing.T) {
-	back := 0
+func TestAReplyThatCameAgainStaysAwayFromItsOldPlaceOnceItsIDIsForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		folder, call, reply := flooded(), ownSOS(0, 1)[0], storetest.Unsigned(1e6, message.Status, floodStart, orderBytes)
 		others := slices.DeleteFunc(flood(8000, 200, 100), isOwn)
@@ -67,8 +64,7 @@ func TestKnownBugAReplyIsBackAtItsOldPlaceOnceItsIDIsForgotten(t *testing.T) {
 			t.Fatalf("the reply was at %d, and has come again at %d", first, place(p.store))
 		}
 		if p.relay(others[60:]); place(p.store) == first {
-			back++
+			t.Error("the reply is back at its old place")
 		}
 	})
-	shows(t, back, "reply is back at its old place")
 }
