@@ -119,7 +119,7 @@ func (s *Store) replay(lost *run) {
 			lost.failures++
 			return
 		}
-		if made.Extra-made.Segment > 1 { // some have no file left
+		if accounted := s.recallUpgrade(made, &got); made.Extra-made.Segment > 1+accounted { // some have no file left
 			got.Doubt = format.Doubt{Serial: 1}
 		}
 		if got.Doubt.Serial != 0 {
@@ -153,6 +153,25 @@ func (s *Store) knownOf(g *stock) (known format.Summary, whole bool) {
 		}
 	}
 	return known, whole
+}
+
+// recallUpgrade adds what the head knows to a replay. It counts the segments with no file that this accounts for,
+// which is the upgrade's first, since that had only the list.
+func (s *Store) recallUpgrade(made *run, got *segment.Replayed) (accounted uint64) {
+	upgraded, found := s.head.Upgraded, got.Summary
+	if !upgraded.Known() {
+		return 0
+	}
+	if made.Extra == 1 || uint64(found.MeantFor(format.Log)) == found.To-found.From &&
+		slices.Contains(s.head.Whole, format.Bounds{Segment: found.Segment, From: found.From, To: found.To}) {
+		got.Doubt = format.Doubt{}
+	}
+	if made.Segment > 0 {
+		return 0
+	}
+	made.notes = made.notes.Join(format.Notes{State: upgraded.State})
+	got.Table.Absorb(ledger.NewTable(segment.FirstList(upgraded.ListedTags, upgraded.ListedNumbers)))
+	return 1
 }
 
 // dropUnmissed keeps a replayed layer from taking away missed keys that a crash has dropped.

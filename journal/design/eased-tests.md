@@ -4,7 +4,7 @@ A model's audit of `8177236a` found twelve places where a test asked less than i
 
 | # | what was eased | verdict | today |
 | --- | --- | --- | --- |
-| 1 | The outside check excuses `unknown_receipt` once an upgraded folder has lost its keys. | **The node is worse.** Deleting derived files once cost nothing. | `TestKnownBugAnUpgradedFolderThatLosesItsKeysShutsItsInbox`. The excuse stays, and allows no loss and no repeat of what the application kept. |
+| 1 | The outside check excuses `unknown_receipt` once an upgraded folder has lost its keys. | **The node is worse.** Deleting derived files once cost nothing. | [Fixed for later upgrades](../bugs/upgraded-folder-loses-keys.md). The excuse stays, and allows no loss and no repeat of what the application kept. |
 | 2 | It deletes a full node's keys only where their logs exist. | As strict. The old fault deleted the index, checkpoint and filters, and spared the memory of what was given up. Keys with no logs are that memory. | Their loss has `TestFullNodeThatLosesItsKeysRepeatsNothingAndCountsWhatIsMissed`. |
 | 3 | A full folder keeps the latest 800, for 1,000, and 0.4% of older status, for 3%. | **The node is worse** for status: it holds 86% of that among the latest 1,000. The bounds on files were not judged. | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease`. The ordinary test also wants each message that the lot drew. |
 | 4 | Runaways and modest senders got lower rates. | Restored. | `TestRunawaysShareWhatOthersLeave` runs both sets of rates, the old one in a mesh of a larger capacity. |
@@ -26,7 +26,6 @@ It needs the id to have come before in this history, under a key that was forgot
 
 No fix was tried for these.
 
-- **Row 1.** A converted folder has the inbox's mark, and the ids that the application listed, only in `keys.*`. The head could carry the mark, and say that there was no list. A mistake there would repeat messages, where today's fault only asks for a resume.
 - **Row 3.** Logs have 36% of the room, and SOS 52%. More for status is less for SOS, unless a log need not hold what its copies do.
 - **Row 5.** A delay counts twice among few phones, so from 10 s on almost nothing seems to be in time. Counting it once would save more, and risks late messages. It needs the random worlds as its judge.
 

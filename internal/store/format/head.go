@@ -109,10 +109,20 @@ type Head struct {
 	// Whole is the segments that an upgrade made of files from which nothing had been given up.
 	Whole []Bounds
 	// Cuts is the logs that a start has found cut short, as by an earlier copy that was put back.
-	Cuts []Cut
+	Cuts     []Cut
+	Upgraded Upgraded
 	// Packed is written as the version.
 	Packed bool
 }
+
+// Upgraded is all that an upgrade's files of keys had beside what the messages give. It is zero if they had more.
+type Upgraded struct {
+	State                     State
+	ListedTags, ListedNumbers Words
+}
+
+// Known reports whether it is not zero.
+func (u Upgraded) Known() bool { return u.State != State{} }
 
 // Bounds is the numbers of a segment's messages.
 type Bounds struct{ Segment, From, To uint64 }
@@ -153,6 +163,11 @@ func (h *Head) code(c *codec) {
 	})
 	codeList(c, &h.Whole, func(b *Bounds, c *codec) { code(c, &b.Segment, &b.From, &b.To) })
 	codeList(c, &h.Cuts, func(cut *Cut, c *codec) { code(c, &cut.From, &cut.Bytes) })
+	if c.reading || h.Upgraded.Known() {
+		h.Upgraded.ListedTags.code(c)
+		h.Upgraded.ListedNumbers.code(c)
+		h.Upgraded.State.code(c)
+	}
 }
 
 // Rank is the place in the line of the start that wrote a file, or -1 if the file is foreign.

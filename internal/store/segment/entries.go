@@ -82,3 +82,14 @@ func Entries(to []ledger.Entry, r format.Record, key message.Key) []ledger.Entry
 	}
 	return append(to, ledger.Add(ledger.Keys, key, uint64(value)))
 }
+
+// FirstList is the entries for what an application had listed before an upgrade.
+func FirstList(tags, numbers []uint64) (entries []ledger.Entry) {
+	for _, tag := range tags {
+		entries = append(entries, ledger.Add(ledger.ListedTags, ledger.Word(tag), 0))
+	}
+	for _, number := range numbers {
+		entries = append(entries, ledger.Add(ledger.ListedNumbers, ledger.Word(number), 0))
+	}
+	return entries
+}

@@ -178,13 +178,7 @@ func (p *plan) convertPart(folder vfs.Folder, part *released.Part, number uint64
 }
 
 func (p *plan) convertLists(number uint64, made emit) error {
-	var entries []ledger.Entry
-	for _, tag := range p.ListedTags {
-		entries = append(entries, ledger.Add(ledger.ListedTags, ledger.Word(tag), 0))
-	}
-	for _, listed := range p.ListedNumbers {
-		entries = append(entries, ledger.Add(ledger.ListedNumbers, ledger.Word(listed), 0))
-	}
+	entries := segment.FirstList(p.ListedTags, p.ListedNumbers)
 	for hole := range uint64(p.Damaged) {
 		entries = append(entries, ledger.Add(ledger.Holes, ledger.Word(hole), 0))
 	}

@@ -268,7 +268,17 @@ func (p *planner) takeState() {
 			p.Head.Whole = append(p.Head.Whole, bounds)
 		}
 	}
+	if p.needsNoKeys() {
+		p.Head.Upgraded = format.Upgraded{State: p.Notes.State, ListedTags: p.ListedTags, ListedNumbers: p.ListedNumbers}
+	}
 	if old.Doubt != "" {
 		p.Logger.Warn("the folder cannot tell what was handed over, so the application will be asked what it has", "cause", old.Doubt)
 	}
+}
+
+// needsNoKeys reports whether the files of keys have nothing that the messages lack, but for what the head has room for.
+func (p *planner) needsNoKeys() bool {
+	const mostListed = 256
+	return len(p.Memories)+len(p.twins)+p.Damaged == 0 && len(p.Head.Whole) == len(p.Parts) &&
+		p.Notes.Forgotten == (retention.Forgotten{}) && len(p.ListedTags)+len(p.ListedNumbers) <= mostListed
 }
