@@ -20,7 +20,7 @@ The testers were models, and so were the authors.
 | A node that starts before its disk is mounted signs with another key, so it cannot later end the calls of that run | `TestKnownBugCallsFromUnderALateMountHaveAKeyThatIsGone` | [Notes](bugs/late-mount.md#what-is-left). |
 | An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | `TestKnownBugSaveWaitsForTwoSlowSyncs`, `TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart`, `TestKnownBugAnSOSWaitsBehindTheHandshakesOfACrowdPastTheCap` | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
 | `given_up` can be wrong, with no sign of doubt, after a resume at a node that has forgotten ids, or after damage to both a log and its keys | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`, `TestKnownBugListedIDsThatTheNodeNeverHadLowerGivenUp` | [The exact count cannot be known](design/store-mending.md#guesses-were-taken-for-facts) after a resume, but bounds can. Keep each segment's counts in `head`. |
-| While a disk has no inodes, `cp` of a running node can miss its own messages | no test; the store's model excuses it | [Packed files go at once](bugs/no-inodes-refuse-sos.md), since an SOS needs their inodes. |
+| While a disk has no inodes, `cp` of a running node can miss its own messages, if it takes over a minute or the node needs new files meanwhile | `TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded`; the store's model excuses it | [Notes](bugs/copy-misses-packed-files.md). One file of own messages for many segments would need no new inode. |
 | A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
 | A folder that is moved with `cp` keeps the old disk's limit | `TestKnownBugACopiedFolderKeepsTheLimitOfAnotherDisk` | [Notes](bugs/restored-folder-takes-whole-disk.md). |
 

@@ -37,10 +37,11 @@ func blanksLeftBy(name string) int {
 // blanks is a folder that keeps a few empty files. When the disk has no inode for a new file, it renames one of them.
 type blanks struct {
 	vfs.Folder
-	has    [mostBlanks]atomic.Bool
-	tries  int         // of the SOS that is waiting
-	freed  bool        // some inodes, since the last refill began
-	ranOut atomic.Bool // since it last had them all
+	has     [mostBlanks]atomic.Bool
+	tries   int         // of the SOS that is waiting
+	freed   bool        // some inodes, since the last refill began
+	ranOut  atomic.Bool // since it last had them all
+	refused atomic.Bool // a file, in that time
 }
 
 // blankName is like a draft's, so that no backup has it.
@@ -72,6 +73,7 @@ func (b *blanks) Open(name string) (vfs.File, error) {
 		}
 	}
 	if vfs.IsFull(err) {
+		b.refused.Store(true)
 		err = fmt.Errorf("%w: %w", errNoInode, err)
 	}
 	return file, err
@@ -96,6 +98,7 @@ func (b *blanks) refill() error {
 		b.has[i].Store(true)
 	}
 	b.ranOut.Store(false)
+	b.refused.Store(false)
 	return nil
 }
 

@@ -122,3 +122,8 @@ func TestKnownBugListedIDsThatTheNodeNeverHadLowerGivenUp(t *testing.T) {
 	latest := heldBy(openLimited(t, sound.Copy(), limit), all)
 	shows(t, givenUp(latest)-givenUp(slices.Concat(latest, course(9, listed))), "messages that the application has missed are not counted")
 }
+
+func TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded(t *testing.T) {
+	missed, _ := missedByACopy(t, func(p *phone) { p.scatter(ownSOS(12, 40)) })
+	shows(t, missed, "own messages are not in the copy")
+}

@@ -19,6 +19,9 @@ import (
 // freeSlackBytes of part-filled blocks do not count, or a tiny folder would hold next to nothing.
 const freeSlackBytes = 128 << 10
 
+// copyRounds is how long packed files stay for a copy that is under way, on a disk that is short of their inodes.
+const copyRounds = 60
+
 // packing is the store's care for those.
 type packing struct {
 	block     int64 // in bytes
@@ -26,6 +29,7 @@ type packing struct {
 	packed    pack.State
 	packsSaid bool // by the head on the disk
 	purgeFrom int  // the round
+	lingerTo  int  // likewise, for the files of the latest pack
 
 	unloaded map[string]error // the packs that the start could not read, and why
 }
@@ -116,6 +120,7 @@ func (s *Store) beginPacking() {
 		kept = 0
 	}
 	switch packs := s.packs; {
+	case s.blanks.short() && !s.blanks.refused.Load() && s.round < s.lingerTo:
 	case s.packed.Stale && s.round >= s.purgeFrom:
 		var failed error // which a dead sector may do for good, and which holds nothing else up
 		s.aside(gathering, func() error { failed = packs.Purge(); return nil }, func(error) {
@@ -162,6 +167,7 @@ func (s *Store) pack(small []*part) {
 	s.head.Packed, s.carrying = true, s.carrying+bytes
 	s.aside(gathering, func() error { return packs.Pack(names, more) }, func(err error) {
 		s.carrying, s.restless = s.carrying-bytes, s.restless || !s.packsSaid
+		s.lingerTo = s.round + copyRounds
 		for _, p := range small {
 			p.offered = err == nil && slices.Contains(names, p.Name)
 		}

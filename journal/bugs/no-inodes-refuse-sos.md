@@ -14,4 +14,4 @@ An SOS was at first tried again whenever some file had been deleted since. Its o
 
 The model then found that `spent` got none of them, so logs that were given up read as damage after a power cut (`TestLogsThatGoOnADiskWithNoInodesAreNoDamageAfterAPowerCut`). And nothing was packed while syncs failed, which is when it is needed.
 
-**Cost.** 16 empty files. While there are no inodes, packed files go at once, so a `cp` that is under way can miss own messages. It then reports a file that has vanished, and the model excuses that. `floodlight backup` holds the files open. A program that also takes each inode that the node frees can still have its SOS refused, after a few segments of an eighth of the limit each.
+**Cost.** 16 empty files. While there are no inodes, packed files go soon, so a `cp` that is under way [can miss own messages](copy-misses-packed-files.md). It then reports a file that has vanished, and the model excuses that. `floodlight backup` holds the files open. A program that also takes each inode that the node frees can still have its SOS refused, after a few segments of an eighth of the limit each.
