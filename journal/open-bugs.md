@@ -14,7 +14,6 @@ The testers were models, and so were the authors.
 | Off Linux, or with no `fallocate`, a lifted quota can keep the limit low for a minute | no test off Linux | [Notes](bugs/lifted-quota.md). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
-| A retry from a restored disk is handed over again at a node that has forgotten its id | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` | [Notes](bugs/forgotten-twin.md). Let a retry carry its first time. |
 | Reads that fail during a start, or for over a minute, count as damage, and a follower later gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` | [Notes](bugs/long-read-error.md). Put messages back in their old place, and give a start's log its minute. |
 | Off Linux, or with no `fallocate`, a program that keeps filling the disk can take the reserve for SOS, and cost others' messages at once | no test | [Notes](bugs/busy-filler-eats-reserve.md). macOS and Windows have calls that set room aside. |
 | A node that starts before its disk is mounted signs with another key, so it cannot later end the calls of that run | `TestKnownBugCallsFromUnderALateMountHaveAKeyThatIsGone` | [Notes](bugs/late-mount.md#what-is-left). |
@@ -144,6 +143,7 @@ These miss an aim for speed, and break no promise.
 | limit | reason | test |
 | --- | --- | --- |
 | A message's only copy is on a disk that is wiped or rolled back. | There is no other place to get it from. | |
+| A retry from a restored disk is handed over again at a node that has forgotten its id. | [A finite folder cannot know every id](bugs/forgotten-twin.md), and the restored sender knows nothing of its first try. | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` |
 | A crash in a hand-over skips a batch, which is reported and stays in history. | At most once forces that choice. | |
 | Snapshots of hard links that fill a node's disk have its own SOS refused, once its reserve is spent. | Deleting a shared file frees nothing, and any reserve ends. Its size, up to 1 MiB or about 1,000 short SOS, is a choice: each node writes it at its first start. | `TestSnapshotsThatFillTheDiskKeepNoSOSOut` |
 | A full phone gives up others' oldest messages, and one whose own fill it refuses more. Beside a snapshot of hard links it may have room for few. | The disk is finite. | |

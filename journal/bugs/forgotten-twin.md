@@ -1,4 +1,4 @@
-# A retry is handed over again once its id is forgotten (open)
+# A retry is handed over again once its id is forgotten (no fix)
 
 **Found by** a model, reading the documents.
 
@@ -11,6 +11,8 @@ forgotten any. That is every later call from that phone's page, which is far wor
 The retry is then the same bytes in both, since the restored sender knows nothing of its first try. The node must hand it over in the second, and so does in the first.
 
 The store's model met one more form, on seed 0 of the upgraded full folders, once the head had grown by a byte. The application got the retry, and never the first try. A restore brought back a folder that knew the id from the first try, so its resume noted nothing. It later forgot the id, and the retry came again. The model excused a forgotten first try only if the application had got that one, and now excuses this too.
+
+To let a retry carry its first time does not help. Only the program knows that, and a program that follows the documents sends just its key.
 
 **Test.** `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten`, expected to fail.
 
