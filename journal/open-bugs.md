@@ -30,11 +30,11 @@ The testers were models, and so were the authors.
 | From reading, a rare retry can still reopen a continued call | no test | [Notes](bugs/retry-reopens-continued-call.md). |
 | After `restore --other-node`, a crew that is not a guest no longer sees its jobs | `TestKnownBugAProgramsCrewLosesItsJobsOnceItsNodeHasAnotherKey` | [A copy of the folder may run the same program](bugs/other-node-orphans-crew.md). Note why the key was replaced. |
 | A call that its node has lost, and the one that continues it, are two rows. The first has her old place, marked as stale | `TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows` | [Notes](bugs/lost-call-continued-makes-two.md). |
-| [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. |
+| [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. More room for words cost SOS. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | A node that has lost the first try gives a retried act another id. If its station's name has changed too, a retried call or check-in becomes a second one | `TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry`, `TestKnownBugARetryIsASecondCallAtANodeThatLostBothItAndItsName` | [Notes](bugs/retry-after-station-set.md). |
 | After a shelter's node is wiped, its residents cannot end their calls | `TestKnownBugAResidentCannotEndHerCallAfterAWipe` | [Notes](bugs/cancel-after-wipe-untold.md). |
-| A short cursor, into an earlier release's messages, passes unchecked on another history. `missing` can be too low during a catch-up | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked`; no test of `missing` | [Released programs compare those numbers, and to refuse them breaks others](bugs/bookmarks-and-earlier-releases.md). [`missing`](bugs/missing-when-groups-meet.md). |
+| `missing` can be too low during a catch-up | `TestKnownBugASearchUnderratesADifferenceBelowASharedStretch` | [Notes](bugs/missing-when-groups-meet.md). Sample each large range. |
 
 ### Messages that may never arrive
 
@@ -161,6 +161,7 @@ These miss an aim for speed, and break no promise.
 | A forgetful relay of `b099ad5` hides old messages from a node of `8177236a` next to it, and the other way round. | [Neither has the other's records](bugs/forgetful-relay-between-releases.md). To upgrade either is the fix. | |
 | If a caller's note and the close are both written by hand, or at nodes of an earlier release, the close stands. | [Neither says what its writer had read](bugs/close-over-callers-note.md). | `TestAPlainNoteUndoesNeitherHerOwnEndNorACloseOfAnEarlierRelease` |
 | A node that gets an order late, and has never heard its desk live, cannot tell whether it has expired. It says that it may still stand, and sounds no alert. | [From a slow clock, it has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). | `TestALateOrderMayStandWhileNothingShowsItsDesksClock` |
+| A short cursor, into an earlier release's messages, passes unchecked on another history. | [Two folders give the same number, and released programs compare those](bugs/bookmarks-and-earlier-releases.md). | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |
 | While a disk fails writes, SOS can take a folder past a very small `--max-bytes`. | No log can go until it is sealed, so a failure that lasts must end in this or in a refused SOS. More room under the limit would put that off, and cost history at all other times. | `TestSOSPassesTheLimitWhileOneOfTwoSealsFails` |
 | In a browser, an SOS's position waits while the page is hidden. | [Chromium gives a hidden page none](design/android-courier.md). | `TestKnownBugPositionWaitsWhileThePageIsHidden` |

@@ -17,4 +17,6 @@ when only a part had been fetched.
 **Left over.** Below a long stretch that both hold, or that only the neighbour has, a second difference is underrated until the search reaches it.
 Stray differences just below a real one are overrated until then.
 
-**Tests.** `TestMissingIsAQuarterOfTheTruthWhenTwoGroupsMeet`, `TestSearchKnowsAboutHowManyKeysItHasYetToFind`.
+No estimate can be sure there: a range that differs by one pair of keys has the same counts as one that differs wholly. Samples would narrow it, and were not built. `catching_up` stays true meanwhile.
+
+**Tests.** `TestKnownBugASearchUnderratesADifferenceBelowASharedStretch` expects 567 keys of 10,240. For the fix: `TestMissingIsAQuarterOfTheTruthWhenTwoGroupsMeet`, `TestSearchKnowsAboutHowManyKeysItHasYetToFind`.

@@ -49,3 +49,6 @@ A call can still outlast its end, and is then marked `partial`, [also if that en
 - if the call arrives after its end has gone, or in a file more than 16 MB away by date;
 - if it is the node's own, and the room for replies to those is full;
 - if the disk has no room for the piece, hangs for 5 s, or has damage in that segment.
+
+To let callers' and desks' words take nine tenths of the room was tried. It cured that test. But a flood of words on one call then left 13 other calls on the disk, where `TestFloodOfWordsOnACallThatStaysLeavesRoomForCalls` wants 100, so it traded a marked answer for lost SOS.
+On paper, a limit for each call only makes the flooder use more calls. Left to try: write the files of those calls again without their pleas, which needs the store to know that a word ends a call.

@@ -19,7 +19,10 @@ type Cursor struct {
 	began floodlight.Cursor
 	// known is past From for a follower that is being given every call again.
 	known floodlight.Cursor
-	// mark stands for the history before From and began, and the trusted keys. A plain place in history has none.
+	// passed is where history ended when the follower was given a page that stopped short of that. It has passed over
+	// calls for their later messages, which a restore may take away.
+	passed floodlight.Cursor
+	// mark stands for the history before each of those places, and the trusted keys. A plain place in history has none.
 	mark uint32
 	// lapse is the first that the follower has not heard of, or zero if the cursor does not say.
 	lapse lapse
@@ -33,7 +36,7 @@ func At(bookmark floodlight.Cursor, now time.Time) Cursor {
 	return Cursor{From: bookmark, mark: 1, lapse: lapse{when: secondOf(now) + 1}}
 }
 
-// String gives FROM[-BEGAN|-0KNOWN][.MARK[.SECOND[.PLACE]]], which followers need not understand.
+// String gives FROM[-BEGAN|-0KNOWN][.MARK[.SECOND[.PLACE|.0PASSED]]], which followers need not understand.
 func (at Cursor) String() string {
 	text := strconv.AppendUint(make([]byte, 0, 64), uint64(at.From), 10)
 	if at.From < at.known {
@@ -47,11 +50,14 @@ func (at Cursor) String() string {
 		}
 		text = strconv.AppendUint(append(text, '.'), part, 36)
 	}
+	if at.passed != 0 {
+		text = strconv.AppendUint(append(text, ".0"...), uint64(at.passed), 36)
+	}
 	return string(text)
 }
 
 var cursorText = regexp.MustCompile(
-	`^(\d{1,19})(?:-0(\d{1,18})|-(\d{1,19}))?(?:\.([0-9a-z]{1,7})(?:\.([0-9a-z]{1,7})(?:\.([0-9a-z]{1,12}))?)?)?$`)
+	`^(\d{1,19})(?:-0(\d{1,18})|-(\d{1,19}))?(?:\.([0-9a-z]{1,7})(?:\.([0-9a-z]{1,7})(?:\.0([0-9a-z]{1,11})|\.([0-9a-z]{1,12}))?)?)?$`)
 
 // ParseCursor reads "start", "end", a place in history, or what String wrote.
 func ParseCursor(text string) (Cursor, error) {
@@ -70,7 +76,7 @@ func ParseCursor(text string) (Cursor, error) {
 	}
 	return Cursor{
 		From: number(1, 10), known: number(2, 10), began: number(3, 10),
-		mark: uint32(number(4, 36)), lapse: lapse{second(number(5, 36)), number(6, 36)},
+		mark: uint32(number(4, 36)), lapse: lapse{second(number(5, 36)), number(7, 36)}, passed: number(6, 36),
 	}, nil
 }
 
@@ -90,8 +96,17 @@ func (v *View) markAt(at floodlight.Cursor) uint32 {
 }
 
 func (v *View) moveTo(at Cursor, place floodlight.Cursor) Cursor {
-	at.From, at.mark = place, v.markAt(max(place, at.began))
+	// The text has room for it only after a lapse's time, and in place of a lapse's place.
+	if at.From, at.passed = place, 0; place != 0 && max(place, at.began) < v.End() && at.lapse.when != 0 && at.lapse.changed == 0 {
+		at.passed = v.End()
+	}
+	at.mark = v.markAt(at.reach())
 	return at
+}
+
+// reach is the end of the history that it rests on.
+func (at Cursor) reach() floodlight.Cursor {
+	return max(at.From.Place(), at.began, at.known, at.passed)
 }
 
 // Here is the end of what has been read, as a cursor that fits only this history and these trusted keys.
@@ -103,11 +118,11 @@ func (v *View) Fits(at Cursor) bool {
 	switch place := at.From.Place(); {
 	case place == floodlight.Start || place == floodlight.End:
 		return true
-	case max(place, at.began) > v.End():
+	case at.reach() > v.End():
 		return false
 	case place != at.From:
 		return v.tables.source.Bookmark(place) == at.From
-	case at.mark == v.markAt(max(place, at.began)):
+	case at.mark == v.markAt(at.reach()), at.known > place && at.mark == v.markAt(place): // as an earlier release marked it
 		return true
 	}
 	e := v.entryBefore(at.From)

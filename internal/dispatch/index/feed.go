@@ -58,6 +58,7 @@ type feeding struct {
 	Follower
 	Feed
 	terms  search
+	passed floodlight.Cursor // by the cursor that was given
 	batch  []change
 	near   []floodlight.Entry // room for readTogether
 	full   bool
@@ -90,6 +91,7 @@ func (f *feeding) begin() {
 	if f.Restarted = !f.Fits(*at); f.Restarted {
 		*at = Cursor{}
 	}
+	f.passed = at.passed
 	switch at.From = at.From.Place(); {
 	case at.lapse.when != 0:
 	case at.From == floodlight.Start || at.From == floodlight.End:
@@ -178,11 +180,22 @@ func (f *feeding) addAgain(r *row) bool {
 
 // add reports whether the page has room for more.
 func (f *feeding) add(r *row, give, left bool) bool {
-	f.batch = append(f.batch, change{row: r.clone(), left: left, after: f.At})
+	f.batch = append(f.batch, change{row: r.clone(), left: left, after: f.after()})
 	if give {
 		f.batch[len(f.batch)-1].places = r.places()
 	}
 	return len(f.batch) < min(foldBatch, f.Most) || f.flush()
+}
+
+// after is the follower's cursor for now. Among lapses it has no room for what it had passed, so that counts as known.
+func (f *feeding) after() Cursor {
+	at := f.At
+	if at.lapse.changed == 0 {
+		return at
+	} else if f.passed > at.From {
+		at.known, at.began = max(at.known, f.passed), 0
+	}
+	return f.moveTo(at, at.From)
 }
 
 // flush hands over the batch, and reports whether all of it had room.
