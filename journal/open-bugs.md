@@ -69,13 +69,13 @@ The testers were models, and so were the authors.
 | [Worlds `overload` 7280, and `unequal` 7245 and 20001](design/plentiful-air.md), are late on half of their draws or more. A phone with under four links can miss the 30 s, as in [five plain worlds](bugs/late-worlds.md#five-worlds-of-two-links) | `TestKnownBugSomeHardWorldsAreLateOnMostDraws`, `TestKnownBugPhonesWithUnderFourLinksAreLate` | |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
 | [A link behind somebody's upload](bugs/grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
-| [After a path has grown to 2 s](bugs/burst-throttles-long-path.md#a-path-that-grows-long-after-its-link-was-made), a burst of status is late. A jump to 2.5 s drops the link, and new ones under the backlog, so SOS can be late too | no test | TCP's part is fixed. Why the new links drop is not traced. |
+| [After a path has grown to 2 s](bugs/burst-throttles-long-path.md#a-path-that-grows-long-after-its-link-was-made), a burst of status is late. A jump to 2.5 s drops the link, and new ones under the backlog, so SOS can be late too | `TestKnownBugPathThatSuddenlyGrowsLongLosesItsLink`, for the first drop | TCP's part is fixed. Why the new links drop is not traced. |
 | On a shared channel of 400 kbit/s, [an SOS beside a catch-up](bugs/slow-air-taken-for-jitter.md) takes just over 30 s in a third of runs, and in a quarter at `8177236a` | `TestKnownBugWavesOfAnIdleMeshOnVerySlowAirPassForJitter`, for a likely cause | One attempt gained nothing. |
 | [Jitter](bugs/jitter-stalls-catch-up.md) that is slight, or begins while the mesh is busy, is taken for full air | `TestKnownBugJitterThatBeginsInABusyMeshHasAPrice` | |
 | [On a starved machine](bugs/starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | no test | It takes 10 to 19 CPU-seconds, so about a quarter of a core. Why slow syncs make the relays late is not known. |
 | [Slow syncs](bugs/starved-catch-up-is-late.md) broke reach with CPU to spare, at `b099ad5` | no test | The cause is not known. A simulated chain of two forgetful relays, with syncs of 100 and 400 ms, was level in 6 s. |
 | [A lone holder](bugs/desk-asks-only-32-full-phones.md) among many hundreds of full phones is found only after minutes. So is one behind [many keys that nobody holds](bugs/vain-errands-hold-up-sos.md) | `TestKnownBugLoneHolderAmongHundredsOfFullPhonesIsFoundLate` | It took 124 s among 900. |
-| [Laptops that no UDP reaches](bugs/deaf-laptops-wait-for-turns.md) wait minutes for turns at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | Fixed where only port 4746 is shut. |
+| [Laptops that no UDP reaches](bugs/deaf-laptops-wait-for-turns.md) can wait over a minute for their first turn at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | Fixed for later turns, and where only port 4746 is shut. Before its first link, such a laptop is like one that is alone. |
 | Where laptops are firewalled and [one opens its firewall](bugs/opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | `TestKnownBugLaptopThatOpensItsFirewallWaitsForItsTurn` | The first call is by chance. |
 | [Two nodes that share a weak network and a good one](bugs/stays-on-weak-path.md) stay on the weak one | `TestDialTakesTheBetterOfTwoPaths` | One attempt missed a cable that was put back, and trusted forged beacons. |
 | While a small mesh tells of a delay of 10 s or more, a burst of status that has ended is refused, where `b099ad5` saved a fifth | `TestKnownBugBurstThatHasEndedIsRefusedWhileANeighbourTellsOfALongDelay` | [Notes](design/eased-tests.md#left-to-try). |

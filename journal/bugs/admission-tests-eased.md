@@ -14,4 +14,4 @@ Two such hops are already past the 30 s, and a late message is a broken promise 
 
 **A second model's review.** That holds for 20 s, but does not account for the 7 s that the test has now. Counted twice, 10 s stands for the old 20, and the check fails there too.
 At 7, 9, 10, 12 and 14 s the node saves 4,016, 2,432, 1,640, 56 and 25. The rig has no second hop, so it does not show that those would have been late.
-No promise is broken, since status may be refused. But the test is weaker than it was, and the old check is kept as `TestKnownBugBurstThatHasEndedIsRefusedWhileANeighbourTellsOfALongDelay`.
+The test now asks it at 9 s too, the longest at which it holds. No promise is broken, since status may be refused. But the test is weaker than it was, and the old check is kept as `TestKnownBugBurstThatHasEndedIsRefusedWhileANeighbourTellsOfALongDelay`.

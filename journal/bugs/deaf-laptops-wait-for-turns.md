@@ -20,4 +20,7 @@ Fourteen real laptops whose firewalls dropped UDP 4746, each wired to one desk, 
 
 **Cost.** A deaf radio asks less often the more answer. That holds them to 8 a second until 96 come at once, and beyond that it asks every 12 s. A radio that is alone gets none.
 
-**Still open** for a laptop that no UDP reaches at all, one of an earlier release, and one that hears a group elsewhere, as from a second node on its machine. `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` shows the node's part: a turn comes after 73 s, and after 17 s for laptops that name one way in.
+**A second fix,** in the mesh, for a laptop that no UDP reaches at all. One that has had a link, and ten seconds later has still never heard a beacon, names one way in.
+Its later turns then come in time (`TestLaptopsThatHearNoBeaconsGetTurnsInTimeOnceTheyHaveBeenCalled`). It was not run on real laptops.
+
+**Still open** for such a laptop's first turn, for one of an earlier release, and one that hears a group elsewhere, as from a second node on its machine. `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` shows the node's part: a turn comes after 73 s, and after 17 s for laptops that name one way in.

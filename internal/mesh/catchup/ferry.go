@@ -143,8 +143,18 @@ func (c *CatchUp) unload(s link.Slot, d *dock) {
 
 // Unloading reports whether a link's turn has to last.
 func (c *CatchUp) Unloading(s link.Slot) bool {
-	peer, linkedAt := c.Views.Peer(s)
-	return c.ferry != nil && c.ferry.offered && c.ferry.docks[peer].owed && c.Now < linkedAt+unloadFor
+	_, linkedAt := c.Views.Peer(s)
+	d := c.knownDock(s)
+	return d != nil && d.owed && c.ferry.offered && c.Now < linkedAt+unloadFor
+}
+
+// knownDock is that of a link, or nil.
+func (c *CatchUp) knownDock(s link.Slot) *dock {
+	if c.ferry == nil {
+		return nil
+	}
+	peer, _ := c.Views.Peer(s)
+	return c.ferry.docks[peer]
 }
 
 // NoteWant takes word that a neighbour has asked for messages.
@@ -228,10 +238,6 @@ func (c *CatchUp) board(m *message.Message) bool {
 
 // ferriesFor reports whether a neighbour may lack messages that the node has yet to bring it.
 func (c *CatchUp) ferriesFor(s link.Slot) bool {
-	if c.ferry == nil {
-		return false
-	}
-	peer, _ := c.Views.Peer(s)
-	d := c.ferry.docks[peer]
+	d := c.knownDock(s)
 	return d != nil && d.room && (d.owed || c.waiting(d, (*dock).hasMore))
 }

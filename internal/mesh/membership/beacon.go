@@ -39,7 +39,9 @@ func (v *Views) setBeacon(now time.Duration) {
 	}
 	b.Radio = uint8(v.cfg.Addr * 0x9e3779b97f4a7c15 >> 56)
 	b.ID, b.Mark, b.Rivals = v.self, *v.news.newest(), v.rivals()
-	if v.Deserted() || b.Room == wire.NoRoom && now < v.left[0].until {
+	if v.deaf(now) {
+		b.Rivals = 1 // it calls nobody, so it must not be left to others
+	} else if v.Deserted() || b.Room == wire.NoRoom && now < v.left[0].until {
 		b.Rivals = maxPassive // it cannot tell yet who is there, or who has come along to its new label
 	}
 	if now < v.news.born+freshFor {

@@ -41,16 +41,17 @@ func (p *peer) hub() bool { return p.Flags&wire.IsHub != 0 }
 // survey sums up the scans.
 type survey struct {
 	scannedAt      time.Duration
-	mostSeen       int       // in one scan
-	lastSeen       int       // in the last
-	whole          bool      // that showed all who were in range; see takeRoll
-	away           int       // phones that have left, and are not counted below
-	kin, foreign   int       // phones in range, of the node's piece and of others
-	walled         int       // of the others, and not counted with them
-	mostWalled     bool      // of the phones that it has dialled
-	walledFull     bool      // one of those has no free slot
-	hubs           wire.Hubs // among the others
-	rush           bool      // most of them are looking for their first links
+	mostSeen       int           // in one scan
+	lastSeen       int           // in the last
+	whole          bool          // that showed all who were in range; see takeRoll
+	away           int           // phones that have left, and are not counted below
+	kin, foreign   int           // phones in range, of the node's piece and of others
+	walled         int           // of the others, and not counted with them
+	mostWalled     bool          // of the phones that it has dialled
+	walledFull     bool          // one of those has no free slot
+	hubs           wire.Hubs     // among the others
+	rush           bool          // most of them are looking for their first links
+	deafAt         time.Duration // by then it should have heard its first neighbour; zero until it has had one
 	otherVersion   int
 	otherVersionAt time.Duration
 }
@@ -85,6 +86,11 @@ func (v *Views) Scanned(now time.Duration, sightings []radio.Sighting) {
 
 // Deserted reports whether no phone is in range.
 func (v *Views) Deserted() bool { return v.kin+v.foreign+v.walled+v.away == 0 }
+
+// deaf reports whether the node has been reached by a phone, and has still never heard one.
+func (v *Views) deaf(now time.Duration) bool {
+	return v.mostSeen == 0 && v.deafAt != 0 && now >= v.deafAt
+}
 
 // OtherVersion is a version of the protocol, not the node's own, that it has heard in the last minute, or zero.
 func (v *Views) OtherVersion(now time.Duration) int {

@@ -93,6 +93,8 @@ const (
 	densePhones = 44
 	// crowdPhones is how many phones of its own piece make a node one way in among many (journal/design/strangers.md).
 	crowdPhones = 12
+	// deafAfter is far longer than a scan takes to show a phone that is in range.
+	deafAfter = 10 * time.Second
 	// soleRivals is the most phones of other pieces that a hub's dependant hears.
 	soleRivals = 2
 	// smallPiece is the Beacon.Piece of a few phones that have only just found each other.

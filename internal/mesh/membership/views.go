@@ -229,6 +229,9 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 	}
 	sl.since = now
 	v.up.Put(s, true)
+	if v.deafAt == 0 {
+		v.deafAt = now + deafAfter
+	}
 	if p := v.peerOf(s); p != nil {
 		if sl.outgoing {
 			p.noteDial(now, false)

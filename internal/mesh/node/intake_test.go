@@ -123,17 +123,19 @@ func TestSteadyTrafficThatLeavesNoBacklogHoldsNoStatusBack(t *testing.T) {
 }
 
 func TestBurstThatHasEndedIsSavedAsFarAsItCanStillBeInTime(t *testing.T) {
-	r := newRig(t, wifi)
-	r.link(wire.Child).pressure = 4 * 7 // which counts twice among so few
-	r.run(3 * time.Second)
-	const count = 11_000
-	for range count {
-		must(t, r.sendLarge(message.Status, ""))
-	}
-	r.run(25 * time.Second)
-	before := len(r.saved)
-	if r.run(2 * time.Second); r.failed == 0 || len(r.saved)-before < count/5 {
-		t.Errorf("when their time was up, %d were refused, and %d saved", r.failed, len(r.saved)-before)
+	for _, delayS := range []uint8{7, 9} {
+		r := newRig(t, wifi)
+		r.link(wire.Child).pressure = 4 * delayS // which counts twice among so few
+		r.run(3 * time.Second)
+		const count = 11_000
+		for range count {
+			must(t, r.sendLarge(message.Status, ""))
+		}
+		r.run(25 * time.Second)
+		before := len(r.saved)
+		if r.run(2 * time.Second); r.failed == 0 || len(r.saved)-before < count/5 {
+			t.Errorf("at %d s, when their time was up, %d were refused, and %d saved", delayS, r.failed, len(r.saved)-before)
+		}
 	}
 }
 
