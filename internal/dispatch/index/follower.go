@@ -64,10 +64,11 @@ type progress struct {
 	Gap     floodlight.Cursor // the place after the last message that history has given up
 	DeskLag date              // the greatest deskLag
 
-	cut   bool // there is no room for all that is before From
-	sieve sieve
-	torn  bool // a call may lack some messages from there
-	grown int  // about the bytes of what has come since Began
+	cut       bool // there is no room for all that is before From
+	sieve     sieve
+	torn      bool // a call may lack some messages from there
+	refilling bool // during one step, what is filed has come back at its old place
+	grown     int  // about the bytes of what has come since Began
 	// unfolded has, during one step, the calls that are too long to fold again for each few messages.
 	unfolded map[floodlight.ID]*revision
 }

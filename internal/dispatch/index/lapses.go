@@ -9,7 +9,7 @@ import (
 )
 
 // lapse orders the lapses of claims and assignments, which change a call with no message. So does the loss of a claim,
-// which is filed as a lapse too. That changes no call: it only has followers given the call again.
+// or a message that is back at its old place, which is filed as a lapse too. That changes no call: it only has followers given the call again.
 type lapse struct {
 	when    second
 	changed floodlight.Cursor
@@ -43,8 +43,11 @@ func doubtedBy(status floodlight.Status, now time.Time) doubted {
 	return doubted{kept, min(secondOf(now)+1, kept+second((call.ClaimTime+clockSlack)/time.Second))}
 }
 
-// lostLapse is when followers are to hear that a call may have lost a claim, or zero.
+// lostLapse is when followers are to hear that a call may have lost a claim, or has got a message back, or zero.
 func (c *callTables) lostLapse(tx *tables.Tx, p *progress, r *revision, d *digest) second {
+	if p.refilling && !r.shrunk && d.is(shown) && !p.sifting() {
+		return min(c.viewed, secondOf(c.folder.reader.Now)) + 1
+	}
 	if !d.open() {
 		return 0
 	}

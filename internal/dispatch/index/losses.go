@@ -65,6 +65,8 @@ func (f *follower) readAgain(tx *tables.Tx, p *progress, spans []span, to filer)
 	if len(spans) == 0 {
 		return nil
 	}
+	p.refilling = true
+	defer func() { p.refilling = false }()
 	var held []floodlight.Cursor
 	for _, s := range spans {
 		for more := true; more; {

@@ -109,3 +109,8 @@ func (h *History) Folder() string { return "" }
 
 // Passed is for the page, and says that no neighbour has the message.
 func (h *History) Passed(floodlight.Message) bool { return false }
+
+// GetBack has all that was given up come back at its old place, as once a full disk has room again.
+func (h *History) GetBack() {
+	h.gone, h.Node.KeptSince, h.Node.SOSKeptSince = nil, time.Time{}, time.Time{}
+}
