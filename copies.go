@@ -33,13 +33,15 @@ type copyWatch struct {
 	home   home
 	shared bool // a copy has been heard, and this node keeps the key
 	// A restored or damaged folder gets back messages that it signed and has lost. None is dated after lostUntil.
-	lostUntil, signedUntil int64 // in Unix seconds
-	damaged                int   // the store's count, as of lostUntil
+	lostUntil, signedUntil int64     // in Unix seconds
+	damaged                int       // the store's count, as of lostUntil
+	started                time.Time // by which a clock that has been set since dates the start anew
 }
 
 func (n *Node) watchForCopies(dir string) {
 	w := &n.copies
 	w.place, w.lostUntil, w.damaged = whereabouts.Of(dir), n.clock().Unix(), n.store.Stats().Damaged
+	w.started = time.Now()
 	if last, _ := n.store.HistoryBefore(End, 1); len(last) > 0 { // the clock may have been set back since
 		w.lostUntil = max(w.lostUntil, last[0].Arrived.Unix())
 	}
@@ -197,7 +199,7 @@ func (n *Node) fromCopy(m *message.Message, age time.Duration) bool {
 		slack = 0 // its age is not known
 	}
 	// A message that the disk could not give may come back for a neighbour.
-	if n.store.Holds(m.Key) || signed <= w.lostUntil || sent > n.clock().Add(slack).Unix() {
+	if n.store.Holds(m.Key) || signed <= max(w.lostUntil, n.clock().Add(-time.Since(w.started)).Unix()) || sent > n.clock().Add(slack).Unix() {
 		return false
 	}
 	if damaged := n.store.Stats().Damaged; damaged != w.damaged {

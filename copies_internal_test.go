@@ -20,10 +20,12 @@ func TestOwnMessageThatComesBackOnAnErrandIsNoCopy(t *testing.T) {
 			t.Fatal(err)
 		}
 		n.mu.Lock()
-		n.noteHeard(n.store.Find(id), 0)
+		m := n.store.Find(id)
+		good := n.checker.Verify(m)
+		n.noteHeard(m, 0)
 		n.mu.Unlock()
-		if status := n.Status(); n.Close() != nil || status.SharedKey {
-			t.Errorf("the status is %+v", status)
+		if status := n.Status(); n.Close() != nil || !good || status.SharedKey {
+			t.Errorf("the message is good: %t, and the status is %+v", good, status)
 		}
 	})
 }

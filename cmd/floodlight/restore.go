@@ -66,7 +66,11 @@ func restore(cmd *cobra.Command, archive *backup.Archive, folder dataFolder, oth
 	if err != nil {
 		return err
 	}
-	done, err := archive.Restore(cmd.Context(), folder.dir, backup.Options{OtherNode: otherNode, Revoke: revoke})
+	had := revoker(func(trust.Key) bool { return true })
+	if archive.MadeElsewhere(folder.dir) {
+		had = trust.MayHaveRemoved(folder.dir)
+	}
+	done, err := archive.Restore(cmd.Context(), folder.dir, backup.Options{OtherNode: otherNode, Revoke: had.revoke})
 	switch {
 	case errors.Is(err, vfs.ErrLocked):
 		return fmt.Errorf("a node is running on %s\nStop it first", folder.dir)
@@ -95,11 +99,17 @@ func restore(cmd *cobra.Command, archive *backup.Archive, folder dataFolder, oth
 	if done.LeftOut > 0 {
 		cmd.PrintErrf("The disk had no room for %d files of others' messages, which are older than all of the folder's.\n", done.LeftOut)
 	}
+	if done.Unended > 0 {
+		cmd.PrintErrf("%d files of others' old messages were left out, since the node has given up the ends of their calls. To read them, restore the backup into a new folder.\n", done.Unended)
+	}
 	return nil
 }
 
+// revoker reports whether the folder may have removed a key, and not merely never had it.
+type revoker func(trust.Key) bool
+
 // revoke keeps a restore from bringing back a key that has been removed, or a token that has been changed.
-func revoke(name string, backedUp, later []byte) (kept []byte, revoked []string) {
+func (had revoker) revoke(name string, backedUp, later []byte) (kept []byte, revoked []string) {
 	switch {
 	case path.Ext(name) == ".token" && later == nil:
 		return nil, []string{"The token in " + name + " has been deleted since the backup, so the node will make a new one."}
@@ -114,7 +124,7 @@ func revoke(name string, backedUp, later []byte) (kept []byte, revoked []string)
 		return backedUp, nil
 	}
 	for key, office := range keys {
-		if still[key] == "" {
+		if still[key] == "" && had(key) {
 			delete(keys, key)
 			revoked = append(revoked, fmt.Sprintf("The key %x of %q has been removed since the backup, and stays out.", key, office))
 		}

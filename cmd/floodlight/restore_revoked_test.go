@@ -102,3 +102,24 @@ func dateBackup(t *testing.T, path string, made time.Time) {
 	copy(data[bytes.LastIndex(data, []byte(mark))+len(mark):], made.UTC().Format(time.RFC3339))
 	check(t, os.WriteFile(path, data, 0o600))
 }
+
+func TestASpareTakesAKeyThatItHasNeverHad(t *testing.T) {
+	u := newUser(t)
+	county, thief, later := strings.Repeat("aa", 32), strings.Repeat("bb", 32), strings.Repeat("cc", 32)
+	node, _ := u.startNode()
+	node.stop(syscall.SIGTERM)
+	u.run("trust", "add", county, "County")
+	u.run("trust", "add", thief, "Thief")
+	u.run("backup", "monday.zip")
+	u.run("restore", "--data", "spare", "monday.zip")
+	u.run("trust", "add", later, "Later")
+	u.run("backup", "tuesday.zip")
+	u.run("trust", "remove", "--data", "spare", thief)
+	check(t, os.Chtimes(filepath.Join(u.home, "spare/trust/keys.txt"), time.Time{}, time.Now().Add(time.Minute)))
+	for range 2 {
+		u.run("restore", "--data", "spare", "tuesday.zip")
+		if list := u.run("trust", "list", "--data", "spare"); !strings.Contains(list, "Later") || strings.Contains(list, "Thief") {
+			t.Errorf("it trusts %q", list)
+		}
+	}
+}

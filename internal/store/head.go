@@ -28,8 +28,6 @@ const (
 	homeName  = "home" // where the key was made, or has last signed
 	homeMagic = "floodlight home\n"
 
-	// mostStarts stay in the head though they have no files left, so that their cursors stay good.
-	mostStarts    = 250
 	unknownCursor = math.MaxUint64
 )
 
@@ -109,7 +107,7 @@ func (s *Store) startAgain() {
 	for _, r := range s.runs {
 		files = append(files, r.File)
 	}
-	s.pruneLine(files, mostStarts)
+	s.pruneLine(files, format.MostStarts)
 	s.line.Store(new(s.head.Line))
 	s.undone = false
 }
@@ -150,7 +148,7 @@ func (s *Store) pruneLine(files []segment.File, spared int) {
 		last := i >= len(s.head.Line)-spared
 		idle := !last && start.Segment == s.head.Line[i+1].Segment && uint64(start.From) >= s.head.Base
 		bounds := i > 0 && writers[s.head.Line[i-1].ID] // it says where that one's files end
-		if last || writers[start.ID] || !idle && (bounds || len(s.head.Line)-i <= mostStarts || i == 0) {
+		if last || writers[start.ID] || !idle && (bounds || len(s.head.Line)-i <= format.MostStarts || i == 0) {
 			line = append(line, start)
 		}
 	}
@@ -192,6 +190,7 @@ func isStoreName(name string) bool {
 // makePrivate mends the modes that a copy of a folder may have lost, once that is known to be a node's.
 // Some file systems have none, which is no reason to stop.
 func (s *Store) makePrivate(dir string) {
+	_ = os.RemoveAll(filepath.Join(dir, format.StageName)) // a restore that was killed has left a backup's files, and its key
 	sizes, _ := s.folder.List()
 	for name := range sizes {
 		path := filepath.Join(dir, name)

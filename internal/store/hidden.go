@@ -74,12 +74,31 @@ func (h *hiding) copyOwn() error {
 	if err != nil {
 		return err
 	}
+	err = h.lendKey(to, theirs)
 	for text, size := range sizes {
 		if name, ok := format.ParseName(text); ok && name.Shelf == format.Own && size > theirs[text] {
 			err = errors.Join(err, h.copy(to, text, size))
 		}
 	}
 	return err
+}
+
+// lendKey lets the folder at the path end this run's calls.
+func (h *hiding) lendKey(to vfs.Folder, theirs map[string]int64) error {
+	data := identity.Present(func(name string) []byte {
+		file, err := h.folder.Read(name)
+		if err != nil {
+			return nil
+		}
+		defer file.Close()
+		data, _ := io.ReadAll(io.NewSectionReader(file, 0, format.MaxRecordBytes)) // or else it is no key
+		return data
+	})
+	key := identity.Public(data)
+	if key == nil || key.Equal(identity.In(h.dir)) || theirs[identity.GuestName(key)] > 0 {
+		return nil
+	}
+	return vfs.Replace(to, identity.GuestName(key), vfs.Bytes(data))
 }
 
 // found makes a folder with the node's keys, and no history.

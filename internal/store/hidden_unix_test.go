@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/identity"
+	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
 func TestSOSThatAreSavedUnderALateMountAreFoundByTheNextStart(t *testing.T) {
@@ -70,4 +72,17 @@ func TestSOSOutliveTheLateMountOfADiskWithNoFolder(t *testing.T) {
 		}
 		must(t, next.Close())
 	}
+}
+
+func TestCallsFromUnderALateMountCanBeEndedByTheNextStart(t *testing.T) {
+	dir, disk := filepath.Join(t.TempDir(), "data"), realFolder(t, goOn(t, memfs.New(), 0, nil))
+	must(t, os.Rename(realFolder(t, flooded()), dir))
+	p, key := openReal(t, dir, 0), identity.In(disk)
+	must(t, errors.Join(os.Rename(dir, dir+".hidden"), os.Rename(disk, dir)))
+	p.savesAll(ownSOS(0, 1))
+	next := openReal(t, dir, 0).store
+	if checkHolds(t, next, p.saved); !next.SignsAs(ownOrigin) || !next.IsIdentity(key) || next.FirstIdentity() != nil {
+		t.Error("the next start cannot sign the call's end, or is another node")
+	}
+	must(t, errors.Join(next.Close(), p.store.Close()))
 }

@@ -17,7 +17,7 @@ type Entry struct {
 	Message  *message.Message
 	At, Next inbox.Cursor // History starts with this message from At, and after it from Next
 	Arrived  time.Time    // by this node's clock; zero if it came in format version 1
-	Late     bool         // it came by catch-up
+	Late     bool         // it came by catch-up, or from another history
 	GivenUp  int          // messages that History passed over on its way here, since their bodies are gone
 	Twin     bool         // history has its id already, with another time
 }
@@ -30,7 +30,7 @@ type Page struct {
 }
 
 func (s *Store) entry(m segment.Stored) Entry {
-	e := Entry{Message: m.Message, Late: m.Flags&format.CameLate != 0, Twin: m.Flags&format.Twin != 0}
+	e := Entry{Message: m.Message, Late: m.Flags&(format.CameLate|format.Returned) != 0, Twin: m.Flags&format.Twin != 0}
 	if m.Number >= s.head.Base { // as all are once the head has been lost
 		m.Flags &^= format.Placed
 	}

@@ -38,6 +38,7 @@ func (Shortage) Unwrap() error { return inbox.ErrDiskFull }
 // room is what the store knows of its limit.
 type room struct {
 	maxBytes int64
+	diskSize int64           // or zero
 	half     int64           // of the disk, which is the limit of a folder that is given none
 	limit    retention.Limit // the lower of that and what the disk allows just now
 	steady   retention.Limit // the same for shares, which a moment on a full disk must not take to nothing
@@ -170,6 +171,9 @@ func (s *Store) reviewLimit() {
 	own, disk := cmp.Or(retention.Limit(s.maxBytes), retention.Unlimited), retention.Unlimited
 	if known {
 		s.half = max(cmp.Or(s.half, files+free/2), (files+free)/2)
+		if s.next == 0 && s.diskSize > 0 && s.half > s.diskSize/2 { // the folder may have been copied from a larger disk
+			s.half = max(min(s.half, files+free/2), s.diskSize/2)
+		}
 		own = retention.Limit(cmp.Or(s.maxBytes, s.half))
 		disk = s.limitOnDisk(files, free, own)
 		s.limit = cmp.Or(s.limit, own) // so that a start too waits to see whether the disk stays short

@@ -120,12 +120,13 @@ func Open(dir string, opts Options) (*Store, error) {
 
 // OpenFolder is Open for any kind of folder, which it closes in the end.
 func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
-	block := folder.BlockBytes()
+	block, diskBytes := folder.BlockBytes(), vfs.DiskBytes(folder)
 	folder, err := upgrade.Run(vfs.Lenient(folder), upgrade.Options{MaxBytes: opts.MaxBytes, Logger: opts.Logger, Judge: opts.Orders})
 	if err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
 	s := &Store{blanks: &blanks{Folder: folder}, clock: opts.Clock, judge: opts.Orders}
+	s.diskSize = diskBytes
 	s.lifter = &vfs.Lifter{Folder: s.blanks}
 	s.block, s.packs = block, pack.Over(s.lifter)
 	s.folder = vfs.NewPool(s.packs, mostOpenFiles)

@@ -125,7 +125,7 @@ func (s *Store) adopt(found []segment.Stored, from *stray) bool {
 			case from.tail && m.Flags&format.Waits != 0:
 				continue
 			case m.Flags&format.Mine != 0:
-				flags = m.Flags & (format.Mine | format.Waits | format.CameLate)
+				flags = m.Flags&(format.Mine|format.Waits|format.CameLate) | format.Returned
 				s.get(key) // if history's copy is damaged, this one must stay until the ledger knows
 			case s.IsIdentity(m.Message.Origin()): // it came while the folder had another key
 				flags |= format.Mine

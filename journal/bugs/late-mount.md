@@ -30,6 +30,12 @@
 
 **Cost.** Settings and others' messages stay in the hidden folder. Windows does not say which disk a folder is on.
 
-## What is left
+## That run's calls could not be ended
 
-If the disk has a folder, that run signs with the hidden folder's key, which the next start lacks (`TestKnownBugCallsFromUnderALateMountHaveAKeyThatIsGone`). To leave it there as a former key was read through, and not built: a first former key also becomes the folder's first key.
+If the disk had a folder, the run signed with the hidden folder's key, which the next start lacked.
+
+**Fix.** It leaves that key there as `identity.shared.guest.*`. That is a former key which never counts as the folder's first.
+
+**Test.** `TestCallsFromUnderALateMountCanBeEndedByTheNextStart`, which has the trigger of the known-bug test that it replaces.
+
+**Cost.** An earlier release takes it for the folder's first key, if that has had no other.

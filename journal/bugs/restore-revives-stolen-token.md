@@ -10,4 +10,6 @@ A tester, which was a model, found it at `8177236a` with the script `restore_rev
 
 A clock that was set back between the backup and the removal used to hide that. Now each edit dates the list after the one before, and a restore compares the two lists' own dates (`TestAClockThatIsSetBackHidesNoRemovalFromARestore`, which failed without that).
 
-**What is left.** A change by hand, while the clock is behind the file's last date, is still hidden. A list that damage has emptied passes for one whose keys were all removed; they are named, and can be added again.
+A change by hand under such a clock was hidden too. A backup now notes which folder it is of, by the inodes and birth times of the folder and its key. In that very folder, a setting that differs and that no restore has placed is later, whatever its date (`TestAnEditByHandUnderASlowClockRevokes`, which has the trigger of the known-bug test that it replaces, and `TestASparesEarlierEditRevokesNothing`).
+
+**What is left.** A spare, a backup by an earlier release, and FAT still go by the dates. A disk that is rolled back whole, and whose node has logged nothing between then and the backup, takes keys that it lacks for removed, and names them. A list that damage has emptied passes for one whose keys were all removed; they are named, and can be added again.

@@ -8,4 +8,4 @@ A tester, which was a model, found it at `8177236a` with the script `moved_folde
 
 **Test.** `TestARestoredFolderDoesNotKeepTheLimitOfAnotherDisk`, which failed without the fix. The script now passes.
 
-**What is left.** A folder that is moved with `cp` keeps its limit, and leaves other programs only their margin.
+A folder that was moved with `cp` still kept its limit. A start now lowers a limit that is over half of the whole disk, to that half or to what a new limit would be (`TestACopiedFolderDoesNotKeepTheLimitOfAnotherDisk`, which has the trigger of the known-bug test that it replaces).

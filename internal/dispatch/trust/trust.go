@@ -185,6 +185,7 @@ func Edit(dir string, change func(call.Trust) error) error {
 		if err := change(l.keys); err != nil {
 			return "", errors.Join(err, fault)
 		}
+		noteKnown(dir, removed, l.keys)
 		before := len(removed)
 		maps.DeleteFunc(removed, func(key Key, name string) bool { return l.keys[key] == name })
 		if onlyRemoves := len(removed) > 0 && len(l.keys)+len(removed) == before; fault != nil && !onlyRemoves {

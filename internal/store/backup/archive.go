@@ -88,6 +88,21 @@ func Open(from io.ReaderAt, size int64) (*Archive, error) {
 	return a, nil
 }
 
+// origin is originOf the folder that was backed up, or empty if an earlier release did that.
+func (a *Archive) origin() string {
+	for _, f := range a.files.File {
+		if f.Name == format.HeadName {
+			return f.Comment
+		}
+	}
+	return ""
+}
+
+// MadeElsewhere reports whether the backup is known to be of another folder than this very one.
+func (a *Archive) MadeElsewhere(dir string) bool {
+	return a.origin() != "" && a.origin() != originOf(dir)
+}
+
 // small is nil for a file that is absent.
 func (a *Archive) small(name string) []byte {
 	data, _ := fs.ReadFile(a.files, name)

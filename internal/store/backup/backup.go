@@ -27,10 +27,21 @@ import (
 	"floodlight.example/floodlight/internal/store/released"
 	"floodlight.example/floodlight/internal/store/upgrade"
 	"floodlight.example/floodlight/internal/store/vfs"
+	"floodlight.example/floodlight/internal/store/whereabouts"
 )
 
 // comment marks an archive as a backup, and is followed by its time and by sumOf its names.
 const comment = "Floodlight backup, "
+
+// originOf tells a folder from every other, even from those that have been restored from it. It is empty if the system cannot.
+func originOf(dir string) string {
+	life := whereabouts.Life(filepath.Join(dir, identity.Name))
+	if life == [8]byte{} {
+		return ""
+	}
+	place := whereabouts.Of(dir)
+	return fmt.Sprintf("%x%x%x", life, place.Machine, place.Cards[0])
+}
 
 // sumOf guards the list of files, which ZIP's own checksums leave out.
 func sumOf(names []string) string {
@@ -42,7 +53,7 @@ type Summary struct {
 	Made  time.Time
 	Files int
 	Bytes int64
-	// Unread names the files in which zeros stand for what the disk could not give. Only Write sets it.
+	// Unread names the files that it lacks, or in which zeros stand for what the disk could not give. Only Write sets it.
 	Unread []string
 }
 
@@ -57,7 +68,10 @@ func Write(ctx context.Context, w io.Writer, dir string) (Summary, error) {
 	archive, made := zip.NewWriter(w), Summary{Made: time.Now().Truncate(time.Second)}
 	var names []string
 	for _, f := range files {
-		if _, err := filepath.Localize(f.name); err != nil {
+		if f.lost {
+			made.Unread = append(made.Unread, f.name)
+			continue
+		} else if _, err := filepath.Localize(f.name); err != nil {
 			return Summary{}, fmt.Errorf("the name %q is not UTF-8; rename that file, or move it out of the folder", f.name)
 		}
 		names = append(names, f.name)
@@ -97,7 +111,7 @@ func upgradeProgress(dir string) (progress int) {
 // moves those that it keeps, and cuts files short though they are open.
 func wasThinned(dir string, files []*source) bool {
 	return slices.ContainsFunc(files, func(f *source) bool {
-		if !released.IsData(f.name) || f.name == "runs" {
+		if !released.IsData(f.name) || f.name == "runs" || f.lost {
 			return false
 		}
 		now, err := os.Stat(filepath.Join(dir, f.name))
@@ -112,6 +126,15 @@ type source struct {
 	file *os.File // which keeps its bytes if the node deletes it; nil if it is opened only in its turn
 
 	unread bool // some of it could not be read
+	lost   bool // it cannot even be opened, so it has no info
+}
+
+// excuses reports whether a backup must do without a file, as when its inode is damaged. It cannot without a setting,
+// which a restore would then take away.
+func (f *source) excuses(err error) bool {
+	passing := []error{fs.ErrNotExist, fs.ErrPermission, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}
+	f.lost = err != nil && !isSetting(f.name) && !slices.ContainsFunc(passing, func(e error) bool { return errors.Is(err, e) })
+	return f.lost
 }
 
 func (f *source) close() {
@@ -135,7 +158,9 @@ func (f *source) addTo(ctx context.Context, archive *zip.Writer, dir string) (by
 	}
 	defer f.close()
 	header := &zip.FileHeader{Name: f.name, Modified: f.info.ModTime()}
-	header.SetMode(0o600)
+	if header.SetMode(0o600); f.name == format.HeadName {
+		header.Comment = originOf(dir)
+	}
 	w, err := archive.CreateHeader(header)
 	if err == nil {
 		bytes, err = copyAll(ctx, w, io.NewSectionReader(salvaged{f.file, &f.unread}, 0, f.info.Size()))
@@ -179,7 +204,7 @@ func snapshot(dir string) (files []*source, err error) {
 		}
 		if err == nil && slices.EqualFunc(files, later, func(a, b *source) bool { return a.name == b.name }) {
 			for i, f := range files {
-				if f.info = later[i].info; f.file != nil && err == nil {
+				if f.info, f.lost = later[i].info, f.lost || later[i].lost; f.file != nil && err == nil {
 					f.info, err = f.file.Stat()
 				}
 			}
@@ -206,6 +231,8 @@ func list(dir, under string) (files []*source, _ error) {
 		switch f.info, err = os.Stat(filepath.Join(dir, f.name)); {
 		case errors.Is(err, fs.ErrNotExist) && entry.Type() == fs.ModeSymlink:
 			err = fmt.Errorf("%s is a link to nothing; mount the disk that it leads to, or delete it", f.name)
+		case f.excuses(err):
+			files, err = append(files, f), nil
 		case err != nil:
 		case f.info.Mode().IsRegular():
 			files = append(files, f)
@@ -226,7 +253,7 @@ func hold(dir string, files []*source) error {
 	}
 	defer root.Close()
 	for i, f := range files {
-		if isOwn(f.name) && f.info.Size() > pack.MostMemberBytes || path.Base(f.name) == "lock" {
+		if f.lost || isOwn(f.name) && f.info.Size() > pack.MostMemberBytes || path.Base(f.name) == "lock" {
 			continue
 		}
 		// On Windows, only a file that is opened this way can still be deleted.
@@ -236,6 +263,8 @@ func hold(dir string, files []*source) error {
 		if errors.Is(err, syscall.EMFILE) { // a folder of that size is rarely full, and so deletes little
 			closeAll(files[max(i-16, 0):i])
 			return nil
+		} else if f.excuses(err) {
+			continue
 		} else if err != nil {
 			return fmt.Errorf("read the folder: %w", err)
 		}

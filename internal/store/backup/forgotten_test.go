@@ -2,9 +2,11 @@ package backup_test
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/store"
 )
 
 // forget has a small node hear so much that it forgets a message.
@@ -76,5 +78,17 @@ func TestAStandInKeepsWhatTheDesksBackupHasGivenUpOrForgotten(t *testing.T) {
 			t.Error("a follower of the desk is not told that messages have come again")
 		}
 		standIn.stop()
+	}
+}
+
+func TestOwnMessageThatARestoreMovesToTheEndIsLateAndStillItsOwn(t *testing.T) {
+	t.Parallel()
+	desk := newNode(t).start()
+	spare := newNode(t).restore(desk.backUp()).start().work(1).stop()
+	defer spare.restore(desk.hear(3).stop().start().hear(3).stop().backUp()).start().stop()
+	entries, _ := spare.History(0, 1<<20)
+	at := slices.IndexFunc(entries, func(e store.Entry) bool { return e.Message.ID == spare.own[0] })
+	if _, sentHere := spare.FindSent(spare.own[0]); !sentHere || !entries[at].Late {
+		t.Errorf("it was sent here: %v, and is late: %v", sentHere, entries[at].Late)
 	}
 }

@@ -39,9 +39,8 @@ func isHead(name string) bool {
 }
 
 // planHistory adds each file of messages that the folder lacks. The next start knows the limit, and gives up what does not fit.
-func (r *restore) planHistory(ctx context.Context) error {
+func (r *restore) planHistory(ctx context.Context) {
 	goesOn := r.planHead(ctx)
-	var oldest []step
 	first := r.firstSegments()
 	for _, f := range r.files.File {
 		s := extracting(ctx, f)
@@ -59,21 +58,29 @@ func (r *restore) planHistory(ctx context.Context) error {
 				return cmp.Or(extract(ctx, to, f), r.keepRecords(to, segment.File{Name: name, Bytes: r.sizes[f.Name]}))
 			}
 		case isRecords && goesOn && name.Segment < first[name.Shelf]:
-			oldest = append(oldest, s)
+			r.oldest = append(r.oldest, s)
 			continue
 		case !isRecords && f.Name != "runs" && exists(r.path(f.Name)):
 			s.asideAs = fmt.Sprintf("stray.%d.%s", format.NewID(), f.Name)
 		}
 		r.take(filling, s)
 	}
-	if len(oldest) > 0 && r.gaveUpLaterCalls(first) {
-		oldest = nil
+	if len(r.oldest) > 0 && r.gaveUpLaterCalls(first) {
+		r.oldest, r.done.Unended = nil, len(r.oldest)
 	}
-	err := r.fit(oldest)
-	if len(r.steps[filling]) > 0 {
+	if len(r.steps[filling])+len(r.oldest) > 0 {
 		r.add(keying, writing(format.RestoredName, nil))
 	}
-	return err
+	r.itsPast = r.sameNode && goesOn && r.origin() != "" && !r.MadeElsewhere(r.dir) && !r.hasLater()
+}
+
+// hasLater reports whether the backup's logs go on after the folder's.
+func (r *restore) hasLater() bool {
+	return r.endsLater() || slices.ContainsFunc(r.files.File, func(f *zip.File) bool {
+		name, _ := format.ParseName(f.Name)
+		size, has := r.sizes[f.Name]
+		return has && name.Shelf == format.Log && uint64(size) < f.UncompressedSize64
+	})
 }
 
 // gaveUpLaterCalls reports whether the folder has given up calls and acts from after the backup. The backup's calls
@@ -118,7 +125,7 @@ func (r *restore) firstSegments() map[format.Shelf]uint64 {
 }
 
 // fit refuses unless the disk has room for the steps. It then adds as many of some old files as fit, the newest first.
-func (r *restore) fit(oldest []step) error {
+func (r *restore) fit() error {
 	free, known := r.folder.Free()
 	needed := neededBytes(slices.Concat(r.steps[:]...)...)
 	if !known {
@@ -127,9 +134,9 @@ func (r *restore) fit(oldest []step) error {
 		return fmt.Errorf("there is no room: it needs %s, and the disk has %s", humanize.Bytes(uint64(needed)), humanize.Bytes(uint64(free)))
 	}
 	segmentOf := func(s step) uint64 { name, _ := format.ParseName(s.name); return name.Segment }
-	slices.SortStableFunc(oldest, func(a, b step) int { return cmp.Compare(segmentOf(b), segmentOf(a)) })
+	slices.SortStableFunc(r.oldest, func(a, b step) int { return cmp.Compare(segmentOf(b), segmentOf(a)) })
 	const startBytes = 1 << 20 // for the node to start in
-	for _, s := range oldest {
+	for _, s := range r.oldest {
 		if needed += neededBytes(s); needed <= free-startBytes {
 			r.take(filling, s)
 		} else {
@@ -215,8 +222,10 @@ func withStartsOf(head format.Head, earlier []format.Start) *format.Head {
 		}
 		head.Line, next, dropped = slices.Insert(head.Line, at, dropped...), at+len(dropped)+1, nil
 	}
+	old := next > 0 && next <= len(head.Line)-format.MostStarts // so they may have written, and been dropped all the same
 	for _, start := range dropped {
-		if next < len(head.Line) && head.Line[next].Segment == start.Segment && head.Line[next].From == start.From {
+		if next < len(head.Line) && (head.Line[next].Segment == start.Segment && head.Line[next].From == start.From ||
+			old && head.Line[next-1].Segment <= start.Segment && start.Segment <= head.Line[next].Segment && start.From <= head.Line[next].From) {
 			head.Line, next = slices.Insert(head.Line, next, start), next+1
 		}
 	}

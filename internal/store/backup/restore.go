@@ -31,6 +31,7 @@ type Result struct {
 	Unread   []string          // settings that could not be asked what they had revoked
 	KeptKey  bool              // the node has since left the backup's key to a copy, and goes on with its own
 	LeftOut  int               // files older than all the folder's, for which the disk had no room
+	Unended  int               // and those that it has left out, since the folder has given up what came after them
 }
 
 // restore is one call of Restore.
@@ -43,7 +44,9 @@ type restore struct {
 	owner  *owner
 
 	sameNode bool // the backup is the folder's own, or has its key
+	itsPast  bool // it is of this very folder, which has not been rolled back since
 	steps    [phases][]step
+	oldest   []step // which it can do without
 	done     Result
 }
 
@@ -79,8 +82,9 @@ func (r *restore) plan(ctx context.Context) (err error) {
 	if err := os.RemoveAll(r.path(stageName)); err != nil {
 		return err
 	}
+	r.planHistory(ctx)
 	r.planSettings(ctx)
-	return r.planHistory(ctx)
+	return r.fit()
 }
 
 func (r *restore) path(name string) string { return filepath.Join(r.dir, name) }

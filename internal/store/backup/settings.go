@@ -26,6 +26,9 @@ const secretsFolder = "https"
 // namesFile has the names under which a retried call may have been saved. Like those calls, it is not taken back.
 const namesFile = "station/names.json"
 
+// records only ever get more lines, so a restore keeps those of both sides.
+var records = []string{"callers", "trust/known.txt"}
+
 // Revoker takes out of a backup's setting the powers that the folder's later one has withdrawn, and names them.
 // That is nil for a secret that has been deleted.
 type Revoker func(name string, backedUp, later []byte) (kept []byte, revoked []string)
@@ -40,17 +43,18 @@ func (r *restore) planSettings(ctx context.Context) {
 	backedUp := map[string]bool{}
 	for _, f := range r.files.File {
 		wasSetAside := strings.Contains(f.Name, ReplacedSuffix)
-		if backedUp[f.Name] = true; isSetting(f.Name) && !wasSetAside && !r.beginsWith(ctx, f, false) {
+		if backedUp[f.Name] = true; slices.Contains(records, f.Name) && r.ours(f.Name) != nil {
+			r.planRecord(ctx, f)
+		} else if isSetting(f.Name) && !wasSetAside && !r.beginsWith(ctx, f, false) {
 			r.planSetting(ctx, f)
 		}
 	}
 	for _, dir := range settingFolders {
-		if dir == secretsFolder && r.sameNode {
-			continue
-		}
 		files, _ := list(r.dir, dir) // there may be none
 		for _, f := range files {
-			if !backedUp[f.name] && path.Base(f.name) != "lock" && f.name != namesFile && !strings.Contains(f.name, ReplacedSuffix) {
+			stays := path.Base(f.name) == "lock" || f.name == namesFile || slices.Contains(records, f.name) ||
+				strings.Contains(f.name, ReplacedSuffix) || dir == secretsFolder && r.sameNode && !r.wasDeletedThere(f)
+			if !backedUp[f.name] && !stays {
 				r.add(setting, step{name: f.name, asideAs: r.asideName(f.name), modified: r.asideDate(f.name)})
 			}
 		}
@@ -63,9 +67,45 @@ func (r *restore) planSettings(ctx context.Context) {
 	}
 }
 
+// wasDeletedThere reports whether a secret that the backup lacks is a token which its folder had before.
+func (r *restore) wasDeletedThere(f *source) bool {
+	served := slices.ContainsFunc(r.files.File, func(f *zip.File) bool { return path.Dir(f.Name) == secretsFolder })
+	return served && !r.itsPast && path.Ext(f.name) == ".token" && f.info.ModTime().Before(r.Made)
+}
+
+func (r *restore) planRecord(ctx context.Context, f *zip.File) {
+	s, had := extracting(ctx, f), r.ours(f.Name)
+	lines := map[string]bool{"": true}
+	for line := range strings.SplitSeq(string(had), "\n") {
+		lines[line] = true
+	}
+	all := had
+	for line := range strings.SplitSeq(string(r.small(f.Name)), "\n") {
+		if !lines[line] {
+			all = append(all, "\n"+line...)
+		}
+	}
+	if extract(ctx, io.Discard, f) != nil { // so that the restore fails
+		r.take(setting, s)
+	} else if len(all) > len(had) {
+		r.take(setting, writing(f.Name, all))
+	}
+}
+
+// editedSince reports whether this very folder has changed a setting since the backup, though a clock that was set
+// back has dated that earlier. A date of whole seconds is a restore's.
+func (r *restore) editedSince(f *zip.File) bool {
+	info, err := os.Stat(r.path(f.Name))
+	return r.itsPast && err == nil && info.ModTime().Nanosecond() != 0 && !info.ModTime().After(r.Made) && r.ours(f.Name) != nil
+}
+
 func (r *restore) planSetting(ctx context.Context, f *zip.File) {
 	s, had := extracting(ctx, f), r.ours(f.Name)
 	later, changed := r.latest(f.Name)
+	edited := r.editedSince(f)
+	if edited {
+		later, changed = had, r.Made.Add(2*time.Second) // FAT keeps only even seconds
+	}
 	isLater := changed.After(r.Made) || later != nil && changed.Sub(f.Modified) >= time.Second // a backup's dates are whole seconds
 	if r.sameNode && isLater && f.Name == namesFile && had != nil {
 		return
@@ -80,7 +120,9 @@ func (r *restore) planSetting(ctx context.Context, f *zip.File) {
 	}
 	if had != nil { // by a copy, so that the node is never without it
 		aside := writing(r.asideName(f.Name), had)
-		aside.modified = r.asideDate(f.Name)
+		if aside.modified = r.asideDate(f.Name); edited {
+			aside.modified = changed
+		}
 		if info, err := os.Stat(r.path(aside.name)); err == nil && info.ModTime().After(aside.modified) { // it has the same bytes
 			aside.modified = info.ModTime()
 		}
@@ -88,7 +130,11 @@ func (r *restore) planSetting(ctx context.Context, f *zip.File) {
 	} else if exists(r.path(f.Name)) {
 		s.asideAs, r.done.Unread = r.asideName(f.Name), append(r.done.Unread, f.Name)
 	}
-	r.take(setting, s)
+	if path.Dir(f.Name) == "station" && f.Name != namesFile { // or a node that starts after a power cut would be that station, under another key
+		r.take(filling, s)
+	} else {
+		r.take(setting, s)
+	}
 }
 
 // asideDate is the date of a setting once it is set aside. Another node's says nothing of what this one has

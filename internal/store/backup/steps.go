@@ -13,14 +13,14 @@ import (
 	"slices"
 	"time"
 
+	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 const (
 	// ReplacedSuffix is added to the name of a setting or a key that a restore has replaced.
 	ReplacedSuffix = ".before-restore"
-	// stageName is the folder in which files wait until all have passed their checks.
-	stageName = "restore" + vfs.DraftSuffix
+	stageName      = format.StageName
 )
 
 // phase orders the steps. Each is durable before the next begins.

@@ -87,3 +87,17 @@ func TestARestoreKeepsTheNamesThatARetryMayHave(t *testing.T) {
 		t.Error("they are gone")
 	}
 }
+
+func TestAFileWithABadInodeCostsABackupOnlyItself(t *testing.T) {
+	n := newNode(t).start().work(2).stop()
+	n.each("log.*", func(path string) error {
+		must(0, os.Remove(path))
+		return os.Symlink(path, path) // which fails at stat
+	})
+	var data bytes.Buffer
+	made, err := backup.Write(t.Context(), &data, n.dir)
+	if err != nil || len(made.Unread) == 0 {
+		t.Fatalf("it gives %+v and %v", made, err)
+	}
+	newNode(t).restore(data.Bytes()).start().hasOnce(n.own).stop()
+}

@@ -124,6 +124,9 @@ type Upgraded struct {
 // Known reports whether it is not zero.
 func (u Upgraded) Known() bool { return u.State != State{} }
 
+// MostStarts stay in a head though they have no files left, so that their cursors stay good.
+const MostStarts = 250
+
 // Bounds is the numbers of a segment's messages.
 type Bounds struct{ Segment, From, To uint64 }
 

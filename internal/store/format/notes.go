@@ -44,6 +44,9 @@ const SpentName = "spent"
 // RestoredName is an empty file, which a restore leaves until the node has taken in all that it brought.
 const RestoredName = "restored"
 
+// StageName is the folder in which a restore's files wait until all have passed their checks.
+const StageName = "restore.new"
+
 // Summary describes a closed segment.
 type Summary struct {
 	Segment  uint64

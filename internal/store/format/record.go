@@ -56,6 +56,7 @@ const (
 	Found                            // its key had been noted as missed
 	Placed                           // it has cursors from an earlier format
 	Standing                         // it is about a standing order
+	Returned                         // it was taken back from a stray file, so its arrival is no news of when it was sent
 )
 
 // Copies is the shelves that the message is meant for.

@@ -25,6 +25,12 @@ const Name = "identity"
 // FormerPrefix begins the name of each key that the node has had before the last.
 const FormerPrefix = SharedName + "."
 
+// guestPrefix begins the name of a former key that was never the folder's own, but that some of its messages have.
+const guestPrefix = FormerPrefix + "guest."
+
+// GuestName is the file in which a folder keeps such a key.
+func GuestName(key ed25519.PublicKey) string { return fmt.Sprintf("%s%x", guestPrefix, key[:8]) }
+
 // The other files of keys.
 const (
 	SpareName   = "identity.spare"   // a copy, which mends the first
@@ -221,7 +227,11 @@ func (k *Keys) loadFormer() {
 		return !strings.HasPrefix(name, SharedName+".") || strings.HasSuffix(name, vfs.DraftSuffix)
 	})
 	for _, name := range append(earlier, SharedName) {
-		if key, _ := k.readKey(name); key != nil && !key.Equal(k.identity) { // a restore can bring one back
+		switch key, _ := k.readKey(name); {
+		case key == nil || key.Equal(k.identity): // a restore can bring one back
+		case strings.HasPrefix(name, guestPrefix):
+			k.former = append(k.former, key)
+		default:
 			k.addFormer(key)
 		}
 	}

@@ -6,7 +6,5 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// freeBytes counts in fragments. Bsize is only the best size for a transfer, which on virtiofs is 1 MiB.
-func freeBytes(stat *unix.Statfs_t) int64 {
-	return int64(float64(stat.Bavail) * float64(cmp.Or(stat.Frsize, stat.Bsize)))
-}
+// fragmentBytes is the unit of the counts. Bsize is only the best size for a transfer, which on virtiofs is 1 MiB.
+func fragmentBytes(stat *unix.Statfs_t) float64 { return float64(cmp.Or(stat.Frsize, stat.Bsize)) }

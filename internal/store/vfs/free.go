@@ -16,3 +16,11 @@ func Free(dir string) (bytes int64, known bool) {
 	defer folder.Close()
 	return osFolder{root: root, dir: folder}.Free()
 }
+
+// DiskBytes is the size of a folder's disk, or zero if that is not known.
+func DiskBytes(folder Folder) int64 {
+	if disk, tells := folder.(interface{ DiskBytes() int64 }); tells {
+		return disk.DiskBytes()
+	}
+	return 0
+}

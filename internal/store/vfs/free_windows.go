@@ -10,3 +10,12 @@ func (d osFolder) Free() (bytes int64, known bool) {
 	}
 	return int64(free), err == nil
 }
+
+func (d osFolder) DiskBytes() int64 {
+	var total uint64
+	dir, err := windows.UTF16PtrFromString(d.root.Name())
+	if err != nil || windows.GetDiskFreeSpaceEx(dir, nil, &total, nil) != nil {
+		return 0
+	}
+	return int64(total)
+}
