@@ -95,6 +95,8 @@ func (s *Store) extend(o *offer, most, left int) {
 		case listed:
 		case m.Flags&format.Withheld != 0 && s.forgotten.Has(m.Message.Key): // a crash may have come before the forgetting
 			o.withheld++
+		case s.forgotten.Has(m.Message.Key) && !s.ledger.Has(ledger.IDs, ledger.Word(m.Message.Key.Tag)): // its file has come back
+			o.withheld++
 		default:
 			o.messages = append(o.messages, offered{m.Message, m.Number})
 		}

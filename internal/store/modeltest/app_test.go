@@ -180,6 +180,13 @@ func (l *life) checkBatch(batch inbox.Batch, to inbox.Cursor) {
 		}
 		if givenUp.most, at = givenUp.most+l.vacant(at, e.at), e.next; e.m == nil {
 			givenUp.add(false)
+			if len(left) == 0 || !l.regained[left[0].Key] || l.latest(left[0].ID) != nil {
+				continue
+			} else if _, has := a.has[left[0].ID]; has {
+				l.fail("%s is handed over twice", name(left[0]))
+			}
+			a.keep(left[0]) // it was fetched again to an unseen place, and has been given up again since
+			left = left[1:]
 			continue
 		}
 		first, has := a.has[e.m.ID]

@@ -118,20 +118,25 @@ func (l *life) sendScattered() {
 	}
 }
 
-// checkBlocks is for a node that has recovered. Its small files may take a fixed number of blocks beyond the limit.
+// checkBlocks is for a node that has recovered. Only its small files may take blocks beyond the limit.
 func (l *life) checkBlocks() {
-	const smallFiles = 80 // of which it allows itself 32 for others' messages, and 24 for own ones that await a pack
+	const partFilled, mostUnpacked = 32, 24 // that the documents allow, and small own files that await a pack
 	if l.block == 0 || l.limit == 0 || l.crowded {
 		return
 	}
 	l.run(2 * time.Second)
-	var blocks int64
+	var blocks, unpacked, fixed int64
 	for name, size := range l.disk.Sizes() {
 		if !strings.HasPrefix(name, "aside.") {
 			blocks += (size + sectorBytes - 1) / sectorBytes
 		}
+		if _, isRecords := format.ParseName(name); !isRecords && !pack.IsName(name) && size > 0 {
+			fixed++
+		} else if strings.HasPrefix(name, "own.") && size < 2*sectorBytes {
+			unpacked++
+		}
 	}
-	if (blocks-smallFiles)*sectorBytes > l.limit {
-		l.fail("the folder takes %d blocks, with a limit of %d bytes", blocks, l.limit)
+	if allowed := partFilled + min(unpacked, mostUnpacked) + fixed + 1; (blocks-allowed)*sectorBytes > l.limit { // and the open log
+		l.fail("the folder takes %d blocks, with a limit of %d and %d allowed beyond", blocks, l.limit/sectorBytes, allowed)
 	}
 }
