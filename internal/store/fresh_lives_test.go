@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
@@ -91,5 +92,22 @@ func TestOwnFileThatAFailedSyncHasLeftShutsNoInbox(t *testing.T) {
 	folder.Put(name.String(), nil)
 	if got := mustOpen(t, folder).Mark(); got != mark {
 		t.Errorf("the mark was %v, and is %v", mark, got)
+	}
+}
+
+func TestKeptSinceOutlivesAMergeAndAPowerCut(t *testing.T) {
+	folder := goOn(t, flooded(), 400<<10, slices.DeleteFunc(flood(400, 20, 200), isOwn))
+	s := openLimited(t, folder, 400<<10)
+	for _, g := range slices.Clone(s.segments[:len(s.segments)/2]) {
+		s.giveUp(g.parts...)
+	}
+	for _, l := range s.litter {
+		folder.Delete(l.name)
+	}
+	last := s.runs[len(s.runs)-1]
+	_, err := s.writeRun(folder, s.runs)(nil, s.summariesOf(0, last.Extra))
+	must(t, err)
+	if got, want := openLimited(t, folder.Copy(), 400<<10).Stats().Since, s.Stats().Since; got != want || want[0].IsZero() {
+		t.Errorf("it has all since %v, and says %v", want, got)
 	}
 }

@@ -43,6 +43,7 @@ func (s *Store) writeRun(folder vfs.Folder, from []*run) func(keep func(ledger.E
 	name := format.Name{Shelf: format.Keys, Start: s.named, Edition: s.editions}
 	name.Segment, name.Extra = from[0].Segment, from[len(from)-1].Extra
 	notes, layers := format.Notes{Forgotten: s.forgotten, From: from[0].notes.From}, layersOf(from)
+	notes.State.Since = s.state.Since // which the summaries that it drops would have told
 	for _, r := range from {
 		notes = notes.Join(r.notes)
 	}

@@ -290,9 +290,7 @@ func (s *Store) resume(foreign []segment.File) {
 		s.next = max(s.next, g.To)
 	}
 	for _, r := range s.runs {
-		if r.notes.State.Written >= s.state.Written {
-			s.state = r.notes.State
-		}
+		s.state = s.state.Join(r.notes.State)
 		s.next = max(s.next, r.notes.Next)
 		s.serials = max(s.serials, r.notes.Doubt.Serial, s.state.List, s.state.Settled)
 	}

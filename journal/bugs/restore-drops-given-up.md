@@ -13,3 +13,7 @@ The forgotten ones were left open by [an earlier fix](refreshed-spare-loses-call
 **What failed.** The first version guessed from the files that there had been a restore, and so moved messages and refused cursors after plain crashes. A restore now leaves the empty file `restored`, and copies by other tools get only the first fix. That version also handed a forgotten message over again (`TestAForgottenMessageThatComesBackAtTheEndIsNotHandedOverAgain`). The model found both.
 
 **Cost.** In the third case every cursor of the backup's is answered with `restarted`, since a follower would otherwise get messages twice. In the second, the start after a restore reads the files from before `kept_since`.
+
+## A file that came back after a resume was handed over again
+
+Seed 74002128 found it. The application's list had had nothing to match, since the message was gone and its id forgotten. Such a message is now withheld, as one that a neighbour brings is. Only that seed showed it, and it has no test of its own.

@@ -195,13 +195,18 @@ func (h Head) Bytes() []byte {
 	return Small(HeadMagic, Version, Encode(h))
 }
 
-// Write durably replaces both copies. The one that makes earlier releases refuse the folder is first.
+// Write durably replaces both copies, or one if the other has a bad inode. The one that makes earlier releases refuse the folder is first.
 func (h Head) Write(folder vfs.Folder) error {
 	write := vfs.Bytes(h.Bytes())
-	if err := vfs.Replace(folder, SpareHeadName, write); err != nil {
-		return err
+	spareErr := vfs.Replace(folder, SpareHeadName, write)
+	if spareErr != nil && !vfs.IsBadInode(spareErr) {
+		return spareErr
 	}
-	return vfs.Replace(folder, HeadName, write)
+	err := vfs.Replace(folder, HeadName, write)
+	if spareErr == nil && vfs.IsBadInode(err) {
+		return nil
+	}
+	return err
 }
 
 // Senders is the value of the file of senders, and of a segment's Sent:

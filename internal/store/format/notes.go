@@ -110,9 +110,7 @@ type Notes struct {
 
 // Join is the notes for two runs, of which o is the later.
 func (n Notes) Join(o Notes) Notes {
-	if o.State.Written >= n.State.Written {
-		n.State = o.State
-	}
+	n.State = n.State.Join(o.State)
 	if n.Doubt = n.Doubt.Join(o.Doubt); n.Doubt.Serial <= n.State.Settled {
 		n.Doubt = Doubt{}
 	}
@@ -222,4 +220,14 @@ func Encode[T any, P coded[T]](value T) []byte {
 func Decode[T any, P coded[T]](b []byte) (value T) {
 	P(&value).code(&codec{b, true})
 	return value
+}
+
+// Join is the later of two states. A file of keys may know of deletions that no seal does.
+func (s State) Join(o State) State {
+	since := [2]uint32{max(s.Since[0], o.Since[0]), max(s.Since[1], o.Since[1])}
+	if o.Written >= s.Written {
+		s = o
+	}
+	s.Since = since
+	return s
 }

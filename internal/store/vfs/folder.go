@@ -62,7 +62,9 @@ func (d *osFolder) lock() error {
 			return nil
 		}
 	}
-	if err != nil || held {
+	if folderHeld && IsBadInode(err) {
+		return nil
+	} else if err != nil || held {
 		return err
 	}
 	return ErrLocked
