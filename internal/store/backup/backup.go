@@ -260,15 +260,15 @@ func hold(dir string, files []*source) error {
 		if f.file, err = root.Open(f.name); err != nil {
 			f.file, err = os.Open(filepath.Join(dir, f.name))
 		}
-		if errors.Is(err, syscall.EMFILE) { // a folder of that size is rarely full, and so deletes little
+		switch {
+		case errors.Is(err, syscall.EMFILE): // a folder of that size is rarely full, and so deletes little
 			closeAll(files[max(i-16, 0):i])
 			return nil
-		} else if f.excuses(err) {
-			continue
-		} else if err != nil {
+		case err == nil:
+			vfs.Hold(f.file)
+		case !f.excuses(err):
 			return fmt.Errorf("read the folder: %w", err)
 		}
-		vfs.Hold(f.file)
 	}
 	return nil
 }
