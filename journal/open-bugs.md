@@ -50,14 +50,14 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| In a mesh of 1,500 nodes or more, or of up to 250, status that is saved where the air is quiet can choke a crowd further on, and come minutes late | `TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands` | [Fixed between those sizes](bugs/far-crowd.md). Try that fix on the valleys. |
+| In a mesh of 1,500 nodes or more, or of up to 250, status that is saved where the air is quiet can choke a crowd further on, and come minutes late | `TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands` | [Fixed between those sizes](bugs/far-crowd.md). Among 1,576 that fix left 1 seed of 10 late, against 3 of 6, and slowed `mixed-town`. Try it on the valleys. Among 245 the bug did not show. |
 | [Hubs in series](bugs/hubs-in-series.md) are late on 9 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | A link between hubs that is worth less cured that, and made `rooftops` and `aachen` worse. |
 | [`aachen`](bugs/hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |
 | [A hub with more dependants than slots](bugs/hub-on-long-path.md) is late at round trips of 2 s and more | `TestHubOnALongPathKeepsEveryPromise` | Other lengths of turn did not help. A shorter dial needs a new handshake. |
 | [Twelve desks at a forgetful hub](bugs/desk-behind-forgetful-hub.md) can take over a minute to get several boats' older SOS. They say `catching_up` meanwhile | `TestManyDesksBehindAForgetfulHubAreOnTime` | |
 | [`tidewater-air`](design/long-valley.md#what-is-left) refuses 10.2 to 18% of status, where the aim is 10%, and broke `reach` 34 times in one run of three | `TestKnownBugHeavySendersLeaveALongValleyIdle`, for the refusals, in a model of the gates | [A fair rate that follows sooner](design/unused-room.md) gained little there, slowed SOS, and saved more than fits. [Four causes of late status](design/stragglers.md) are mended, and the valley has not been run since. One run takes 90 core-minutes. |
-| [`town-air-full`](design/stragglers.md) misses a bound in 2 runs of 3. A link's patience has no bound, ages run 4 to 6 s short, and about 20 phones of 4,000 measure their radio far too low | no test | |
-| [After ten minutes away on phones' Bluetooth](design/return.md#pockets), phones whose only way in is a boat get history late. One valley in seven has such phones, and four of five of those break reach | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Pacing the boat gained them 5 s and cost it 8 s. Link them in a chain, and give the boat fewer links. |
+| [`town-air-full`](design/stragglers.md) misses a bound in 2 runs of 3. A link's patience has no bound, ages run 4 to 6 s short, and about 20 phones of 4,000 measure their radio far too low | no test | New seeds 401 and 402 broke no promise. |
+| [After ten minutes away on phones' Bluetooth](design/return.md#pockets), phones whose only way in is a boat get history late. One valley in seven has such phones, and four of five of those break reach | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Pacing the boat gained them 5 s and cost it 8 s. Link them in a chain, and give the boat fewer links. New seeds 501 to 503 broke no promise. |
 | [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach` | SOS alone nearly fill it. They were late in 1 draw of 40, and are now in none, which does not prove a fix. |
 | With a sixth more messages, `bluetooth-boats` [heals late](bugs/late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
 | [A few overloaded random worlds](design/plentiful-air.md#late-random-worlds) are late: 3 of 585, against 1 at `1340687`. Run to its end, `unequal` 7140 breaks reach 23,095 times. All arrive | `TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate` | Pieces admit their fill and then merge. One slow phone's case is not traced. |
@@ -68,7 +68,7 @@ The testers were models, and so were the authors.
 | [A link behind somebody's upload](bugs/grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
 | [After a path has grown to 2 s](bugs/burst-throttles-long-path.md#a-path-that-grows-long-after-its-link-was-made), a burst of status is late. A jump to 2.5 s drops the link, and new ones under the backlog, so SOS can be late too | `TestKnownBugPathThatSuddenlyGrowsLongLosesItsLink`, for the first drop | TCP's part is fixed. Why the new links drop is not traced. |
 | On a shared channel of 400 kbit/s, [an SOS beside a catch-up](bugs/slow-air-taken-for-jitter.md) takes just over 30 s in a third of runs, and in a quarter at `8177236a` | `TestKnownBugWavesOfAnIdleMeshOnVerySlowAirPassForJitter`, for a likely cause | One attempt gained nothing. |
-| [Jitter](bugs/jitter-stalls-catch-up.md) that is slight, or begins while the mesh is busy, is taken for full air | `TestKnownBugJitterThatBeginsInABusyMeshHasAPrice` | |
+| [Jitter](bugs/jitter-stalls-catch-up.md) that is slight, or begins while the mesh is busy, is taken for full air | `TestKnownBugJitterThatBeginsInABusyMeshHasAPrice` | One attempt passed that test, and gained little on real nodes. |
 | [On a starved machine](bugs/starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | no test | It takes 10 to 19 CPU-seconds, so about a quarter of a core. Why slow syncs make the relays late is not known. |
 | [Slow syncs](bugs/starved-catch-up-is-late.md) broke reach with CPU to spare, at `b099ad5` | no test | The cause is not known. A simulated chain of two forgetful relays, with syncs of 100 and 400 ms, was level in 6 s. |
 | [A lone holder](bugs/desk-asks-only-32-full-phones.md) among many hundreds of full phones is found only after minutes. So is one behind [many keys that nobody holds](bugs/vain-errands-hold-up-sos.md) | `TestKnownBugLoneHolderAmongHundredsOfFullPhonesIsFoundLate` | It took 124 s among 900. |
@@ -86,7 +86,7 @@ The testers were models, and so were the authors.
 | Nothing checks a CAP alert's signature, or the APK that one phone gives another | `TestKnownBugAnAlertWithAFalseSignatureIsRead`; no test of the APK | [Neither has anything to be checked against](bugs/unchecked-signatures.md). |
 | `/v1/latest` ranks as newest an SOS that a paused relay had held | `TestKnownBugLatestRanksAnSOSThatARelayHeldByItsArrival` | [It looks like one from a slow clock](bugs/latest-ranks-held-sos.md). |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestNeighbourCannotMakeAMessageSeemPassed`, `TestNeighbourCannotSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
-| [Keys that a neighbour only names](bugs/named-keys.md) keep a node catching up, and push out older real ones | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp`, `TestKnownBugKeysThatANeighbourOnlyNamesPushOutRealOnes` | An honest full relay sends the same bytes. No expiry was tried. |
+| [Keys that a neighbour only names](bugs/named-keys.md) push older real ones out of a full node's memory | `TestKnownBugKeysThatANeighbourOnlyNamesPushOutRealOnes` | A bound on them had a full node fetch more than it can keep. Forget missed keys in a span of their own. |
 | [A surrounded phone](bugs/surrounded-among-few.md) waits for the next message, if the honest ones that it meets late run an earlier release, have restarted, or got the last message late themselves | `TestKnownBugSurroundedPhoneDoesNotCallOneThatGotAMessageLate` | Their marks are often of messages that the node has and cannot find by a mark. |
 | A neighbour can make a node say that it has caught up, or take most of a slow radio by false need. Beacons can be forged or flooded, and hide up to 7% of single messages. A new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries | no test | [Notes](design/strangers.md). |
 | A shelter that has nearly reached its `--max-bytes` refuses a crowd behind one router up to 160 KB early | `TestKnownBugACrowdBehindOneRouterIsRefusedWhileThereIsRoom` | [Notes](bugs/router-refused-early.md). |
@@ -159,6 +159,7 @@ These miss an aim for speed, and break no promise.
 | If a caller's note and the close are both written by hand, or at nodes of an earlier release, the close stands. | [Neither says what its writer had read](bugs/close-over-callers-note.md). | `TestAPlainNoteUndoesNeitherHerOwnEndNorACloseOfAnEarlierRelease` |
 | A node that gets an order late, and has never heard its desk live, cannot tell whether it has expired. It says that it may still stand, and sounds no alert. | [From a slow clock, it has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). | `TestALateOrderMayStandWhileNothingShowsItsDesksClock` |
 | A short cursor, into an earlier release's messages, passes unchecked on another history. | [Two folders give the same number, and released programs compare those](bugs/bookmarks-and-earlier-releases.md). | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
+| A key that a neighbour only names keeps a node catching up. | [An honest full relay whose source is away sends the same bytes](bugs/named-keys.md). With an expiry, a node that lacked an SOS said that it was current. | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |
 | While a disk fails writes, SOS can take a folder past a very small `--max-bytes`. | No log can go until it is sealed, so a failure that lasts must end in this or in a refused SOS. More room under the limit would put that off, and cost history at all other times. | `TestSOSPassesTheLimitWhileOneOfTwoSealsFails` |
 | In a browser, an SOS's position waits while the page is hidden. | [Chromium gives a hidden page none](design/android-courier.md). | `TestKnownBugPositionWaitsWhileThePageIsHidden` |

@@ -38,4 +38,17 @@ Its ceiling is also under what twelve channels carry, so by that sum a mesh with
 **Cost.** A sudden load of status waits some seconds longer to be saved, in any such mesh whose air has been full in the last minutes. With 25, 83 and 250 status a second on 3, 12 and 40 channels, none was refused, as before.
 The spread's p99 went from 3.1, 5.9 and 8.3 s to 3.2, 6.9 and 8.3, in one run each. On one new seed each, `town`, `town-air` and `phone-town` saved, refused and spread the same as before.
 
-**Left.** Among 1,500 or more, the dearest air may be one phone's passing trouble, and the rule was not tried on a valley (`TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands`). A mesh of up to 250 still needs a sign of its own.
+**At all sizes.** The rule was then tried with no bounds on size. The small world is this one with a crowd of 160 and a shorter road. The large one has 1,100 more phones in open country. Each seed ran once.
+
+| world | as it is | with the rule |
+| --- | --- | --- |
+| 245 phones, seeds that broke reach | none of 6 | none of 6 |
+| 1,576 phones, seeds 1 to 6 | 3, up to 46,913 times | 1, 23,286 times |
+| the same, seeds 7 to 10 | not run | none |
+| `town-air`, `phone-town` and `bluetooth` 301 | | the same figures |
+| `town-air-full` 401, messages saved | 4,337 | 4,281 |
+| `mixed-town` 301, the spread's p99 | 6.5 s | 11.1 s |
+
+So the bug did not show among 245, and among thousands the rule helps and is no cure. It also fires in `mixed-town`, which has no shared air, and so it would in `tidewater-mixed`.
+
+**Left.** It waits for a run of the valleys (`TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands`). A mesh of up to 250 still needs a sign of its own.

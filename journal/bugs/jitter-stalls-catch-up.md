@@ -14,3 +14,6 @@ A node can be starved, a crowd makes its links in a burst, and an idle mesh's he
 **Cost.** On such a network, a real queue has no price until it is longer than the jitter.
 
 **What is left.** Jitter that begins while the mesh is busy has a price until 15 quiet seconds have passed. So has jitter whose median is under 30 ms, or under a millisecond for each node of the cluster.
+
+**What failed** for the first of those. In a mesh that is all in one place, a load counted as quiet if twice as much had met no wait for 15 s. The known-bug test then passed.
+But 16 real laptops that went on sending 8 status a second took 65 s for the 3,000 SOS, against 70 without it (`jitter_begins_while_busy.py`, one run each, on a very busy machine). Their load had no reason to halve. It was not kept.

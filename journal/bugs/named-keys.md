@@ -14,5 +14,8 @@
 and to stop saying so would be a wrong answer. Proof would not help: a signature can be checked only with the body, which is what the relay gave up, and anyone can sign a message and withhold it.
 `unavailable` tells the application that only such keys are left. `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` is expected to fail.
 
-An expiry is such a wrong answer, only later. And a full relay must take an honest boat's keys on its word, or it could neither name nor admit to hiding them,
-so named keys share the memory with real ones (`TestKnownBugKeysThatANeighbourOnlyNamesPushOutRealOnes`).
+**An expiry was tried,** of two minutes. It is such a wrong answer, only later: the node said that it was current while it lacked a saved SOS whose holder was away (`TestNodeIsNotCurrentWhileTheOnlyHolderOfANamedSOSIsAway`).
+
+**Still open:** named keys share the memory with real ones (`TestKnownBugKeysThatANeighbourOnlyNamesPushOutRealOnes`). A bound on them, of a sixteenth of the folder, was tried on the simulator's disk, and cured that.
+But each search then offers the rest as news. A newcomer that can keep about 5,000 of an honest 24,000 fetched 9,723 in 30 s (`TestBoundedNewcomerStopsAtWhatItCanKeep`). By the code, it would not name those keys to a desk behind it either.
+Left to try: a second span, in which only the missed keys are forgotten. It needs a new field on the disk.
