@@ -24,7 +24,6 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| From reading, a rare retry can still reopen a continued call | no test | [Notes](bugs/retry-reopens-continued-call.md). |
 | After `restore --other-node`, a crew that is not a guest no longer sees its jobs | `TestKnownBugAProgramsCrewLosesItsJobsOnceItsNodeHasAnotherKey` | [A copy of the folder may run the same program](bugs/other-node-orphans-crew.md). Note why the key was replaced. |
 | A call that its node has lost, and the one that continues it, are two rows. The first has her old place, marked as stale | `TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows` | [Notes](bugs/lost-call-continued-makes-two.md). |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. More room for words cost SOS. |
@@ -99,7 +98,6 @@ The testers were models, and so were the authors.
 | --- | --- | --- |
 | A crew's page does not survive a reload out of reach, under the node's own certificate | `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` | [Chromium allows no service worker there, and caches nothing](bugs/crew-reload-under-own-certificate.md). |
 | After a reboot, [the app](design/android-courier.md) sends an unsaved SOS, but gets no position until it is opened | `TestKnownBugTheServiceMayNotLocateAfterAReboot` | Android allows that only to an app that may locate its owner at all times. |
-| The API, the report and the exports say that a caller has moved, if she wrote news and then called again. Her new call has no pin | `TestKnownBugTheAPISaysThatACallerWhoCalledAgainHasMoved` | [Notes](bugs/calling-again-says-moved.md). Let a first message mark its position as doubtful. |
 
 ## Missed targets
 

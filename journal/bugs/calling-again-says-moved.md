@@ -2,8 +2,8 @@
 
 **Found by** a model tester, with `calling_again_says_moved`. She had only written "Baby is cold" before a mistaken close.
 
-**Cause.** A new call gives a position from before her news as `was_at`, which every reader takes for a move. **Fix.** The pages say "May have moved", with the earlier position.
+**Cause.** A new call gives a position from before her news as `was_at`, which every reader takes for a move. At first only the pages were mended, to say "May have moved".
 
-**Still open.** The API, the report and the exports say `moved`: `TestKnownBugTheAPISaysThatACallerWhoCalledAgainHasMoved`. The script passes on the wording alone, and the call still has no pin. A first message cannot mark a position as doubtful, and earlier releases would show a pin there as certain. A field for that was not attempted. The desk's row says "Moved" again after a later update.
+**Fix.** Such a `was_at` now has `unsure` beside it. Readers show it as her position, with `position_stale`, just as they did on her old call. Her updates repeat it in the same form. Earlier releases still say that she has moved, since they would show an `at` as certain.
 
-**Test.** `TestCallingAgainDoesNotSayThatSheHasMoved`. **Cost.** None.
+**Tests.** `TestACallerWhoCallsAgainHasMovedOnlyIfSheSaysSo`, and `TestCallingAgainDoesNotSayThatSheHasMoved`. **Cost.** 14 bytes.

@@ -8,4 +8,6 @@
 
 **Test.** `TestARetryOfAWholeContinuedCallUndoesNoEnd`.
 
-**Cost.** Such a call does not get the old one's words later. A first try that needed neither a tie nor a restatement still looks half saved if the old call gains words, so its retry can reopen it. That is from reading, and was not run.
+**Cost.** Such a call does not get the old one's words later.
+
+**A second way,** found by a model from reading. A first try that needed neither a tie nor a restatement looked half saved once the old call had gained words. The retry of a call that has been answered now goes by the old one as it was at the first try (`TestARetryReopensNoCallBecauseTheOldOneHasGainedWords`).

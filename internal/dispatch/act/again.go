@@ -28,8 +28,9 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 	done := sync.OnceFunc(w.turn(id))
 	defer done()
 	who.Once = call.OnceOf(key, id, in)
-	mayBeOpen := false // the old call, which is then tied to the new one
-	var onOld []call.Post
+	mayBeOpen := false           // the old call, which is then tied to the new one
+	var onOld, ofOld []call.Post // about the call that she names, and about the one that is taken over
+	given := old
 	// Her calls that continue it, directly or through others, come in the order in which she made them.
 	for chain, i := []floodlight.ID{id}, 0; i < len(chain); i++ {
 		r, err := w.read(ctx, chain[i], until)
@@ -53,10 +54,16 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 			if slices.ContainsFunc(c.Spoke, func(p call.Post) bool { return p.Restates }) {
 				return w.complete(ctx, try, nil, mayBeOpen, who, in)
 			}
+			if len(r.posts) > 1 && ofOld != nil { // words that came after the first try do not show that it ended half way
+				then := slices.DeleteFunc(ofOld, func(p call.Post) bool { return p.Cursor > try.Cursor })
+				if old, held = call.Fold(old.First.Message.ID, then, r.reader); !held {
+					old = given
+				}
+			}
 			return w.complete(ctx, try, &old, mayBeOpen, who, in) // the first try may have ended half way
 		}
 		if old.First.Message.ID == id || old.State != call.StateOpen || c.State == call.StateOpen {
-			old = c
+			old, ofOld = c, slices.Clone(r.posts)
 		}
 	}
 	if next := old.First.Message.ID; next != id && old.State == call.StateOpen && old.Exercise == in.Exercise && in.Act == "" {

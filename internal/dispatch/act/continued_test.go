@@ -89,3 +89,17 @@ func TestNoOfficesKeySaysJoinForItsOwnCaller(t *testing.T) {
 		}
 	}
 }
+
+func TestARetryReopensNoCallBecauseTheOldOneHasGainedWords(t *testing.T) {
+	n, in := newNode(t, 1), "Help"
+	old := n.sos("ann", call.Intent{Text: in})
+	copied := newNode(t, 1).hear(n)
+	n.say("clerk", old, call.Close)
+	id := n.again("ann", old, in, "key").Call
+	n.say("clerk", id, call.Close)
+	copied.say("ann", old, call.Update)
+	n.hear(copied).say("clerk", old, call.Close)
+	if n.again("ann", old, in, "key"); n.group(id).State != call.StateClosed {
+		t.Error("it is open")
+	}
+}

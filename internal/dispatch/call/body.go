@@ -97,6 +97,8 @@ type Body struct {
 	// have left there; AtS and WithinM are then about it.
 	Continues message.ID `json:"-"`
 	LastAt    *Position  `json:"-"`
+	// Unsure says that she has only written since LastAt, and has not said that she has left it.
+	Unsure bool `json:"-"`
 	// Once is the same in each try at one message, so that readers count them once.
 	Once string `json:"-"`
 
@@ -160,6 +162,7 @@ type trailer struct {
 	ForOther  any        `json:"for_other,omitempty"`
 	Place     any        `json:"place,omitempty"`
 	LastAt    any        `json:"was_at,omitempty"`
+	Unsure    any        `json:"unsure,omitempty"`
 	Exercise  any        `json:"exercise,omitempty"`
 	Via       any        `json:"via,omitempty"`
 	Continues any        `json:"continues,omitempty"`
@@ -282,8 +285,9 @@ func parseTrailer(raw []byte) (body Body, ok bool) {
 		}
 	} else {
 		body.LastAt = pair(t.LastAt)
+		body.Unsure = t.Unsure == true && body.LastAt != nil
 	}
-	if ok = t.Act == "" || body.parseAct(raw, t.Call); t.Act != "" && !body.Restates {
+	if ok = t.Act == "" || body.parseAct(raw, t.Call); t.Act != "" && !body.Restates && !body.Unsure {
 		body.LastAt = nil
 	}
 	if body.At != nil || body.LastAt != nil {
@@ -384,7 +388,7 @@ func (b Body) Encode() []byte {
 	if b.At != nil {
 		t.At = []*float64{&b.At.Lat, &b.At.Lon}
 	} else if b.LastAt != nil {
-		t.LastAt = []float64{b.LastAt.Lat, b.LastAt.Lon}
+		t.LastAt, t.Unsure = []float64{b.LastAt.Lat, b.LastAt.Lon}, given(b.Unsure)
 	}
 	if b.At != nil || b.LastAt != nil {
 		t.AtS, t.WithinM = given(b.AtS), given(b.WithinM)

@@ -15,6 +15,7 @@ type Details struct {
 	WithinM int
 	Place   string // her position in words
 	Moved   bool   // she has left where she called from, and has given no coordinates since
+	unsure  bool   // At is from an earlier call, to which she had written since
 	People  int
 	Name    string
 	// SaidDanger is her own word. In a Call it is Life or empty.
@@ -41,6 +42,9 @@ func (p *Post) given(detail int) (d Details, ok bool) {
 		return Details{SaidDanger: p.Danger}, p.Danger != ""
 	}
 	d = Details{At: p.At, WasAt: p.LastAt, Place: p.Place, Moved: p.Moved || p.LastAt != nil}
+	if p.Unsure {
+		d = Details{At: p.LastAt, unsure: true}
+	}
 	if d.At != nil || d.WasAt != nil {
 		d.AtS, d.WithinM = cmp.Or(p.AtS, p.Message.Sent.Unix()), p.WithinM
 	}
@@ -59,6 +63,9 @@ func (b *Body) give(detail int, d Details) {
 	case position:
 		if b.At, b.Place, b.Moved = d.At, d.Place, d.Moved; d.At != nil {
 			b.AtS, b.WithinM = d.AtS, d.WithinM
+		}
+		if d.unsure { // which an earlier release must not show as certain
+			b.At, b.LastAt, b.Unsure = nil, d.At, true
 		}
 	}
 }
@@ -173,7 +180,7 @@ func (t *thread) describe(c *Call, shown map[*word]*Post) {
 		markChanges(detail, all, shown)
 		switch v := left[0]; detail {
 		case position:
-			c.Details, c.Stale = withLastKnown(v, all), t.stale(v)
+			c.Details, c.Stale = withLastKnown(v, all), v.unsure || t.stale(v)
 		case people:
 			c.People = v.People
 		case name:

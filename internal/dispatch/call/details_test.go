@@ -69,7 +69,7 @@ func TestANewCallTakesOverOnlyWhatIsStillTrue(t *testing.T) {
 		want           string
 	}{
 		{"", "", `"12 Elm St\nAgain" 2 at &{1 7}, was <nil>`},
-		{"", "We left the house", `"12 Elm St\nWe left the house\nAgain" 2 at <nil>, was &{1 7}`},
+		{"", "We left the house", `"12 Elm St\nWe left the house\nAgain" 2 at &{1 7}, was <nil>`},
 		{call.NewExerciseID(), "", `"Again" 0 at <nil>, was <nil>`},
 	} {
 		her, _, _ := called(t, call.Intent{Text: "12 Elm St", At: at(7), People: 2, Exercise: story.exercise})
@@ -81,7 +81,7 @@ func TestANewCallTakesOverOnlyWhatIsStillTrue(t *testing.T) {
 		her.say(call.Update, "")
 		c := her.call()
 		got := fmt.Sprintf("%q %d at %v, was %v", c.First.Text, c.People, c.At, c.WasAt)
-		if got != story.want || err != nil || c.Exercise != "" || c.First.Continues != old.First.Message.ID {
+		if got != story.want || err != nil || c.Moved || c.Stale != (story.news != "") || c.Exercise != "" || c.First.Continues != old.First.Message.ID {
 			t.Errorf("%v: the new call is %s, want %s", err, got, story.want)
 		}
 	}

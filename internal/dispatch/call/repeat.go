@@ -104,6 +104,7 @@ func (t *thread) restate(w *word) {
 	t.lateDanger = b.Danger != w.Danger
 	b.Text, b.Name, b.People, b.Danger, b.ForOther = w.Text, w.Name, w.People, w.Danger, w.ForOther
 	b.At, b.LastAt, b.AtS, b.WithinM, b.Place = w.At, w.LastAt, w.AtS, w.WithinM, w.Place
+	b.Unsure = w.Unsure
 	t.restated = w
 }
 
@@ -153,7 +154,7 @@ func (b *Body) takeOver(old *Call, in Intent) {
 	}
 	inDoubt := slices.ContainsFunc(old.Rivals, func(d Details) bool { return d.At != nil || d.Place != "" || d.Moved })
 	if b.AtS, b.WithinM = old.AtS, old.WithinM; in.Moved || old.Stale || inDoubt {
-		b.LastAt = cmp.Or(old.At, old.WasAt)
+		b.LastAt, b.Unsure = cmp.Or(old.At, old.WasAt), old.At != nil && !in.Moved && !inDoubt
 	} else {
 		b.At, b.LastAt, b.Place = old.At, old.WasAt, old.Place
 	}

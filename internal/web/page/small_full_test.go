@@ -3,13 +3,11 @@
 package page_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/support/browsertest"
-	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
 // newChart gives a page a map of its own, 300 px square, that its user has moved.
@@ -100,13 +98,4 @@ func TestAPracticeJobSaysSoInItsAlert(t *testing.T) {
 	signOn(boat, "Boat 7")
 	assign(desk, id)
 	boat.See("#alerts", "Practice\nA drill")
-}
-
-func TestKnownBugTheAPISaysThatACallerWhoCalledAgainHasMoved(t *testing.T) {
-	_, desk := calledAgain(t)
-	var symptom error
-	if browsertest.Eval[bool](desk, `import("/assets/node.js").then(({request}) => request("/v1/desk")).then(({value}) => value.calls[0].moved === true)`) {
-		symptom = errors.New("she has never moved, and her call has moved: true")
-	}
-	knownbug.Shows(t, symptom)
 }

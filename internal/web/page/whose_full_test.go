@@ -134,11 +134,15 @@ func calledAgain(t *testing.T) (p *phone, desk *browsertest.Tab) {
 
 func TestCallingAgainDoesNotSayThatSheHasMoved(t *testing.T) {
 	p, desk := calledAgain(t)
-	desk.See("#rows", "May have moved")
+	desk.See("#rows", "Earlier: ")
+	if browsertest.Eval[bool](desk, `import("/assets/node.js").then(({request}) => request("/v1/desk")).then(({value: {calls: [c]}}) => c.moved === true || !c.at)`) {
+		t.Error("she has never moved, and her call has no pin")
+	}
 	crew := p.openAs("crew", browsertest.Desktop)
-	crew.See(firstRow, "May have moved")
+	crew.See(firstRow, "Still here")
 	crew.Click(firstRow + ".row")
-	crew.See("#sheet .facts", "may have left it: 38.32400° N")
+	crew.See("#sheet .facts", "38.32400° N")
+	crew.See("#sheet .facts", "before the latest news")
 }
 
 func inNamedZone(name string, offsetMinutes int) string {
