@@ -134,7 +134,7 @@ func calledAgain(t *testing.T) (p *phone, desk *browsertest.Tab) {
 
 func TestCallingAgainDoesNotSayThatSheHasMoved(t *testing.T) {
 	p, desk := calledAgain(t)
-	desk.See("#rows", "Earlier: ")
+	desk.See("#rows", "Earlier:")
 	if browsertest.Eval[bool](desk, `import("/assets/node.js").then(({request}) => request("/v1/desk")).then(({value: {calls: [c]}}) => c.moved === true || !c.at)`) {
 		t.Error("she has never moved, and her call has no pin")
 	}
