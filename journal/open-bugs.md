@@ -29,7 +29,6 @@ The testers were models, and so were the authors.
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. More room for words cost SOS. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | A node that has lost the first try gives a retried act another id. If its station's name has changed too, a retried call or check-in becomes a second one | `TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry`, `TestKnownBugARetryIsASecondCallAtANodeThatLostBothItAndItsName` | [Notes](bugs/retry-after-station-set.md). |
-| After a shelter's node is wiped, its residents cannot end their calls | `TestKnownBugAResidentCannotEndHerCallAfterAWipe` | [Notes](bugs/cancel-after-wipe-untold.md). |
 | `missing` can be too low during a catch-up | `TestKnownBugASearchUnderratesADifferenceBelowASharedStretch` | [Notes](bugs/missing-when-groups-meet.md). Sample each large range. |
 
 ### Messages that may never arrive
@@ -144,7 +143,7 @@ These miss an aim for speed, and break no promise.
 | A full phone gives up others' oldest messages, and one whose own fill it refuses more. Beside a snapshot of hard links it may have room for few. | The disk is finite. | |
 | "Passed" stays true if the phone that confirmed a message later gives it up. | It was true, and the origin cannot know when that ends. | |
 | Except at a desk that has never had a copy, a node whose file `identity` is lost takes a new key, and logs how to get the old one back. | [Deleting that file is the documented way to ask for one](bugs/missing-key-file.md). | `TestANewKeyIsNotWrittenOverTheLastCopyOfTheOldOne` |
-| After a wipe, only a desk can end the calls that a phone had made. | Their key is gone. | |
+| After a wipe, only a desk can end the calls that a phone had made, or that a guest had made at an earlier release. | Their key is gone, and [they have no lock](bugs/cancel-after-wipe-untold.md). | |
 | A call that has lost its first message has no date in CAP, if a program's updates give no `call_s`. The alert says so. | [No message that is left has the date](bugs/cap-export-times.md). | `TestAStandInWhoseUpdatesDoNotDateItsCallSaysSo` |
 | A second person on a shared phone who gives no other name adds to the first one's call. | Nothing tells them apart. | |
 | `sos_kept_since` counts a message from a clock that is far ahead by its arrival. | [One phone could make all say that they keep nothing](bugs/kept-since-too-early.md). | `TestAMessageFromAClockFarAheadCountsByItsArrival` |

@@ -8,4 +8,8 @@
 
 **Test.** `TestResidentIsToldThatHerCancelCannotReachACallAfterAWipe`. **Cost.** The node still saves that cancel, which no reader counts.
 
-**Left.** She still cannot end it (`TestKnownBugAResidentCannotEndHerCallAfterAWipe`). The key is gone, and all else that the call shows is public. Her browser's secret would prove her, but to publish it gives anyone her other calls. So no call that has been sent can be mended. A new call could carry the hash of a secret of its own, which her end reveals. That is a new part of the format, and was not built.
+**She still could not end it.** The key is gone, and all else that the call shows is public. Her browser's secret would prove her, but to publish it gives anyone her other calls. So a guest's call now has a `lock`, the digest of a proof that her secret gives for that call alone. Once the wiped node has the call back, her end carries the proof, and readers count it as hers.
+
+**Tests.** `TestAResidentEndsHerCallAfterAWipe`, `TestTheProofOfOneCallEndsNoOther`, `TestHerEndOfTheCallThatSheMadeAfterAWipeEndsBoth`, `TestResidentHearsHerAnswersAfterHerShelterIsWiped`.
+
+**Cost.** 34 bytes in a guest's call, which is left out if her words fill the message. Earlier releases keep the call open, and so does a node that lacks its first message. Once she has used the proof, anyone can end that one call again. A call that was first tried at an earlier release keeps its id only at a node that has that try (`TestARetryOfACallFromBeforeLocksKeepsItsID`). No call that was sent without a lock can be mended.

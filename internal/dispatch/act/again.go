@@ -129,7 +129,7 @@ func (w *Writer) withHerEnd(ctx context.Context, id floodlight.ID, r record, who
 	}
 	// Practice ends no real call, and one that a desk has split off is another emergency.
 	if was, held := call.Fold(oldID, old.posts, old.reader); c.Exercise != "" && was.Exercise == "" ||
-		held && cmp.Or(was.ContinuedIn, was.JoinedTo) == (floodlight.ID{}) {
+		held && cmp.Or(was.ContinuedIn, was.JoinedTo) == (floodlight.ID{}) && !lostWithItsKey(&was, old.posts, who) {
 		return nil, nil
 	}
 	in.Version, in.Side, who.Run, who.Resumes = "", call.AsCaller, call.NewRun(), nil
@@ -137,4 +137,9 @@ func (w *Writer) withHerEnd(ctx context.Context, id floodlight.ID, r record, who
 		bodies = append(bodies, body)
 	}
 	return bodies, nil
+}
+
+// lostWithItsKey reports whether a call is the speaker's, though readers cannot count her word that she has continued it, and no desk has split it off.
+func lostWithItsKey(c *call.Call, posts []call.Post, who call.Speaker) bool {
+	return !c.First.Own && c.First.ProofBy(who.Secret) != "" && !slices.ContainsFunc(posts, func(p call.Post) bool { return p.Act == call.Split && p.Verified != "" })
 }

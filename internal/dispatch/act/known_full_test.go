@@ -55,16 +55,6 @@ func TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
-func TestKnownBugAResidentCannotEndHerCallAfterAWipe(t *testing.T) {
-	before, wiped := newNode(t, 8), newNode(t, 9)
-	id := before.sos("~ann", call.Intent{})
-	_, err := wiped.hear(before).Act(t.Context(), id, phone("~ann"), call.Intent{Act: call.Cancel}, "")
-	if err != nil && !errors.Is(err, call.ErrNotYours) {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, err)
-}
-
 func TestKnownBugAProgramsCrewLosesItsJobsOnceItsNodeHasAnotherKey(t *testing.T) {
 	desk, before := newNode(t, 1), newNode(t, 8)
 	id, crew := desk.sos("ann", call.Intent{}), before.signOn("boat", false)

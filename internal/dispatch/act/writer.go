@@ -82,7 +82,7 @@ func (w *Writer) Call(ctx context.Context, who call.Speaker, in call.Intent, key
 }
 
 func (w *Writer) call(ctx context.Context, old *call.Call, who call.Speaker, in call.Intent, key string) (call.Post, error) {
-	body, err := w.AsFirstTried(floodlight.KindSOS, who, key, func(who call.Speaker) (call.Body, error) { return call.ComposeCall(old, who, in) })
+	body, err := w.AsFirstTried(floodlight.KindSOS, who.Salted(key, in), key, func(who call.Speaker) (call.Body, error) { return call.ComposeCall(old, who, in) })
 	if err != nil {
 		return call.Post{}, err
 	}

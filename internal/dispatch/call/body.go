@@ -99,6 +99,8 @@ type Body struct {
 	LastAt    *Position  `json:"-"`
 	// Unsure says that she has only written since LastAt, and has not said that she has left it.
 	Unsure bool `json:"-"`
+	// Lock, in a first message, lets an end with its Proof count as the caller's under any key.
+	Lock, Proof string `json:"-"`
 	// Once is the same in each try at one message, so that readers count them once.
 	Once string `json:"-"`
 
@@ -166,6 +168,7 @@ type trailer struct {
 	Exercise  any        `json:"exercise,omitempty"`
 	Via       any        `json:"via,omitempty"`
 	Continues any        `json:"continues,omitempty"`
+	Lock      any        `json:"lock,omitempty"`
 	Once      any        `json:"once,omitempty"`
 	Danger    any        `json:"danger,omitempty"`
 	Safe      any        `json:"safe,omitempty"`
@@ -190,6 +193,7 @@ type actTrailer struct {
 	Noted     any    `json:"noted,omitempty"`
 	Aside     any    `json:"aside,omitempty"`
 	After     any    `json:"after,omitempty"`
+	Proof     any    `json:"proof,omitempty"`
 	Hers      any    `json:"hers,omitempty"`
 	AfterEnd  any    `json:"after_end,omitempty"`
 	Singly    any    `json:"singly,omitempty"`
@@ -271,6 +275,9 @@ func parseTrailer(raw []byte) (body Body, ok bool) {
 	if once, _ := t.Once.(string); len(once) == onceLetters {
 		body.Once = once
 	}
+	if lock, _ := t.Lock.(string); len(lock) == lockLetters && t.Act == "" {
+		body.Lock = lock
+	}
 	if danger, _ := t.Danger.(string); Danger(danger).suits(t.Act) || t.Act == Withdraw && Danger(danger).suits(Triage) {
 		body.Danger = Danger(danger)
 	}
@@ -322,7 +329,9 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 	if b.Stamp = parseStamp(stamp); len(b.Stamp.Run) != runLetters {
 		b.Stamp = Stamp{}
 	} else {
-		b.Saw, _ = t.Saw.(string)
+		if b.Saw, _ = t.Saw.(string); b.Act == Cancel || b.Act == Resolved {
+			b.Proof = short(t.Proof, proofLetters)
+		}
 		since, _ := t.Since.(string)
 		b.Since = parseSince(since, b.Stamp.Run)
 	}
@@ -375,14 +384,14 @@ func (b Body) Encode() []byte {
 	}{
 		trailer{
 			Version: trailerVersion, Name: b.Name, People: b.People, Device: given(b.Device), ForOther: given(b.ForOther),
-			Place: given(b.Place), Exercise: given(b.Exercise), Via: given(b.Via), Once: given(b.Once),
+			Place: given(b.Place), Exercise: given(b.Exercise), Via: given(b.Via), Lock: given(b.Lock), Once: given(b.Once),
 			Continues: given(idText(b.Continues)), Danger: given(b.Danger), Safe: given(b.Safe), Act: b.Act, Call: idText(b.Call),
 		},
 		actTrailer{
 			Seq: b.Seq, Seen: idText(b.Seen), Topic: b.Topic, UntilS: b.UntilS, Part: b.Part, Parts: b.Parts, noticeTrailer: b.trailer(),
 			Moved: given(b.Moved), Uncounted: given(b.Uncounted), Reopen: given(b.Reopen), Batch: given(b.Batch), Heard: given(b.Heard),
 			CallS: given(b.CallS), Earlier: given(b.Earlier), Restates: given(b.Restates), Noted: given(b.Noted), Hers: given(b.Hers), AfterEnd: given(b.AfterEnd),
-			After: given(idText(b.After)), Aside: given(b.Aside), Singly: given(b.Singly), Stamp: given(b.Stamp.String()), Saw: given(b.Saw), Since: given(sinceText(b.Since, b.Stamp.Run)),
+			After: given(idText(b.After)), Aside: given(b.Aside), Proof: given(b.Proof), Singly: given(b.Singly), Stamp: given(b.Stamp.String()), Saw: given(b.Saw), Since: given(sinceText(b.Since, b.Stamp.Run)),
 		},
 	}
 	if b.At != nil {

@@ -44,6 +44,9 @@ func Compose(id floodlight.ID, posts []Post, r Reader, who Speaker, in Intent) (
 		d.cancelLost()
 	case !held && (in.Act != Withdraw || !d.hasAnswered()):
 		return Body{}, ErrNotFound
+	case side != AsHelper && !hers && (in.Act == Cancel || in.Act == Resolved) && d.first.ProofBy(who.Secret) != "":
+		d.body.Device, d.body.Proof = d.caller.device, d.first.ProofBy(who.Secret)
+		err = d.asCaller(in)
 	case side == AsCaller && !hers:
 		return Body{}, ErrNotYours
 	case side != AsHelper && hers:
@@ -64,7 +67,7 @@ func IsHers(id floodlight.ID, posts []Post, r Reader, body Body) bool {
 		return rules[body.Act].side == AsCaller
 	}
 	t, _ := newThread(id, posts, r)
-	return r.signsAs(t.first.Message.Origin) && body.Device == t.caller.device
+	return body.Proof != "" || r.signsAs(t.first.Message.Origin) && body.Device == t.caller.device
 }
 
 // draft is a body on its way to being written.

@@ -52,10 +52,11 @@ type Intent struct {
 	Into string `json:"into,omitzero"` // for Join: the other call's id, or for a node its code
 
 	// These are for a new call. Earlier has the words of one that it continues, in case the node has
-	// lost that.
+	// lost that. Unsure says that she may have left that one's position, though she has not said so.
 	ForOther bool   `json:"for_other,omitzero"`
 	Exercise string `json:"exercise,omitzero"`
 	Earlier  string `json:"earlier,omitzero"`
+	Unsure   bool   `json:"unsure,omitzero"`
 
 	// Version is that of the Call as the user saw it, so that the act answers nothing which came
 	// later. With none, she has seen all that the node has.
@@ -98,6 +99,8 @@ type Speaker struct {
 	Devices, Callers []string
 	// As is the one of those under which it made a call, if the node no longer has that.
 	As *string
+	// Secret is the device as the phone itself names it, which gives a guest's call its Lock.
+	Secret, salt string
 	// SignOns are its latest under each key, the latest first, if the node has had several.
 	SignOns []Post
 	// Crew, if it is not zero, says under which of those keys it answers.
@@ -139,8 +142,14 @@ func (s Speaker) Formerly() (all []Speaker) {
 	slices.Sort(vias)
 	for _, via := range slices.Compact(vias) {
 		for i, device := range s.All() {
-			if i > 0 || via != s.Via {
-				all = append(all, Speaker{Devices: []string{device}, Via: via, Once: s.Once})
+			then := Speaker{Devices: []string{device}, Via: via, Once: s.Once}
+			locked, another := then, i > 0 || via != s.Via
+			locked.Secret, locked.salt = s.Secret, s.salt
+			if another || locked.lock() != "" { // as in an earlier release
+				all = append(all, then)
+			}
+			if another && locked.lock() != "" {
+				all = append(all, locked)
 			}
 		}
 	}

@@ -66,6 +66,7 @@ func Restate(first Post, old *Call, who Speaker, in Intent) (Body, bool) {
 	name := digest(first.Message.ID.String())
 	mark := func(b *Body) {
 		b.Act, b.Call, b.Restates, b.Continues = Update, first.Message.ID, true, floodlight.ID{}
+		b.Lock = ""
 		b.Stamp, b.Once, b.Seq = Stamp{name[:runLetters], 1}, name[:onceLetters], max(restatedSeq-int64(len(old.Spoke)), 1)
 	}
 	b, err := composeCall(old, who, in, mark)
@@ -86,6 +87,7 @@ func composeCall(old *Call, who Speaker, in Intent, mark func(*Body)) (Body, err
 	}
 	mark(&b)
 	b.grow(func(b *Body) { b.Via = short(who.Via, MaxPlaceBytes) })
+	b.grow(func(b *Body) { b.Lock = who.lock() })
 	if old != nil && (old.Exercise == "" || in.Exercise != "") { // a real call has nothing of a practice one
 		b.grow(func(b *Body) { b.takeOver(old, in) })
 		words := wordsOf(old.First, old.Updates)
@@ -153,8 +155,9 @@ func (b *Body) takeOver(old *Call, in Intent) {
 		return
 	}
 	inDoubt := slices.ContainsFunc(old.Rivals, func(d Details) bool { return d.At != nil || d.Place != "" || d.Moved })
-	if b.AtS, b.WithinM = old.AtS, old.WithinM; in.Moved || old.Stale || inDoubt {
-		b.LastAt, b.Unsure = cmp.Or(old.At, old.WasAt), old.At != nil && !in.Moved && !inDoubt
+	left := in.Moved || in.Unsure && old.Over() // as she has been helped, or has got out
+	if b.AtS, b.WithinM = old.AtS, old.WithinM; left || in.Unsure || old.Stale || inDoubt {
+		b.LastAt, b.Unsure = cmp.Or(old.At, old.WasAt), old.At != nil && !left && !inDoubt
 	} else {
 		b.At, b.LastAt, b.Place = old.At, old.WasAt, old.Place
 	}

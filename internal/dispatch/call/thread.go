@@ -142,6 +142,9 @@ func newThread(id floodlight.ID, posts []Post, r Reader) (*thread, bool) {
 	}
 	held := !t.standIn || t.findStandIn()
 	for _, w := range t.words {
+		if t.first.opensTo(w.Proof) {
+			w.by = t.caller
+		}
 		if w.Act == Update && t.byCaller(w) {
 			t.updates = append(t.updates, w)
 		}

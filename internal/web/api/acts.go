@@ -40,8 +40,8 @@ func (s *server) act(w http.ResponseWriter, r *http.Request) error {
 		return malformed("an act needs the whole id of its call: %v", notWhole)
 	}
 	return s.write(w, r, actExample, func(doc schema.Act, who call.Speaker, key string) (saved act.Saved, err error) {
-		if doc.Continues != nil || doc.Exercise != "" || doc.Earlier != "" || doc.ForOther {
-			return act.Saved{}, malformed("continues, earlier, exercise and for_other are only for a new call")
+		if doc.Continues != nil || doc.Exercise != "" || doc.Earlier != "" || doc.ForOther || doc.Unsure {
+			return act.Saved{}, malformed("continues, earlier, unsure, exercise and for_other are only for a new call")
 		}
 		if notWhole != nil {
 			if id, err = s.writer.FindFor(r.Context(), r.PathValue("id"), who, doc.Intent, key); err != nil {

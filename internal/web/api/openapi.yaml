@@ -355,6 +355,7 @@ paths:
                     The id of an earlier call, which gives its words and the details that are left out. If this device
                     has an open call that continues that one, the request updates it.
                 earlier: { type: string, description: "That call's words, in case the node has lost it." }
+                unsure: { type: boolean, description: "She may have left that call's position. It is marked as stale, or as left if she ended that call herself." }
       responses: &acted
         "201":
           description: Saved.

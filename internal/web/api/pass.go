@@ -45,7 +45,7 @@ func HasPass(r *http.Request, device string) bool {
 // SpeakerOf gives the phone that names a device each identity that its request can prove.
 func SpeakerOf(r *http.Request, device string) call.Speaker {
 	role := RoleOf(r)
-	who := call.Speaker{Devices: []string{role.Device(device)}}
+	who := call.Speaker{Devices: []string{role.Device(device)}, Secret: device}
 	switch {
 	case device == "":
 	case !role.Guest(): // she may have been a guest before

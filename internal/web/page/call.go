@@ -83,6 +83,8 @@ type shownCall struct {
 	Stale      staleness      `json:"stale,omitzero"`
 	Rivals     []rival        `json:"rivals,omitempty"`
 
+	CanEnd bool `json:"can_end,omitzero"` // the reader made it, under a key that the node no longer has
+
 	State        call.State `json:"state"`
 	ClosedBy     string     `json:"closed_by,omitzero"`
 	Reopened     bool       `json:"reopened,omitzero"`
@@ -166,6 +168,7 @@ func (r reader) call(c index.Call) *shownCall {
 	got.AllUpdates = len(c.Updates) < call.MostUpdates
 	got.JobDone = slices.ContainsFunc(c.Assignments, func(a call.Assignment) bool { return a.Crew == r.crew && a.Answer == call.JobDone })
 	got.MaybeMoved = c.First.LastAt != nil && !slices.ContainsFunc(c.Updates, func(p call.Post) bool { return p.Left || p.Placed })
+	got.CanEnd = !got.Mine && c.First.ProofBy(r.device) != ""
 	got.markReplaced()
 	got.markGraded()
 	got.Code, got.Grid, got.Danger, got.SaidDanger = c.Code.String(), c.At.Grid(), c.Danger, c.SaidDanger == call.Life

@@ -284,7 +284,9 @@ func TestResidentHearsHerAnswersAfterHerShelterIsWiped(t *testing.T) {
 	far.say(call.Body{Act: call.OnMyWay, Call: id, Text: "Boat 4, ten minutes"})
 	her = her.Another(home.url, browsertest.Desktop, asIOS15)
 	her.See("#own", "Boat 4, ten minutes")
-	absent(t, her, "#own .end")
+	her.See("#own", "You can still end it")
+	endCall(her, "#own ", call.Cancel)
+	far.await(func(v *index.View) bool { c, _ := v.Call(id, 0); return c.State == call.StateCancelled })
 }
 
 func TestAnotherTabsLateBoardMakesNoSecondCall(t *testing.T) {

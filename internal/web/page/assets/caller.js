@@ -345,7 +345,9 @@ export function continuing(letter, call) {
   if (!call) return letter;
   const changed = untold(letter.parts ?? [], call);
   const { moved, uncounted, danger } = asNews("", changed).intent;
+  const left = changed.some(({ name, value }) => name === "position" && !value);
+  const doubt = moved && (left ? { moved } : { unsure: true });
   // The words that are repeated may name the place.
-  const text = lines(letter.text, changed.some(({ name, value }) => name === "position" && !value) && say.leftPosition);
-  return { ...letter, text, intent: { continues: call.id, side: "caller", earlier: call.words, moved, uncounted, ...letter.intent, danger: letter.intent.danger ?? danger } };
+  const text = lines(letter.text, left && say.leftPosition);
+  return { ...letter, text, intent: { continues: call.id, side: "caller", earlier: call.words, ...doubt, uncounted, ...letter.intent, danger: letter.intent.danger ?? danger } };
 }

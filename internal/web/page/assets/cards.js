@@ -154,7 +154,7 @@ export function callCard(call, buttons) {
     call.for_other && !own && make("p", "hint", call.mine ? words.own(call).title : say.forOther),
     own && call.said_resolved > 0 && make("p", "condition bad", words.own(call).saidResolved),
     own && call.said_resolved > 0 && buttons && make("div", "actions", buttons.stillNeed),
-    own && call.disowned && make("p", "condition warn", words.own(call).disowned),
+    own && call.disowned && make("p", "condition warn", words.disowned(call)),
     own && steps(call),
     own && call.reached && !call.reached_latest && make("p", "hint", say.reachedEarlier(call.reached)),
     make("p", "hint", `${own ? say.yourCode : say.code} `, make("strong", "code", call.code)),

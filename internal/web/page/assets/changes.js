@@ -143,7 +143,7 @@ function ownChange(call, seen) {
   const updates = call.mine ? [] : call.updates.slice(0, known < 0 ? undefined : known).reverse();
   const { state, again, sentHome = seen.sentHome } = seenOf(call);
   const newState = state !== seen.state || sentHome !== seen.sentHome; // it may have closed and opened between two polls
-  if (call.disowned && !seen.disowned && call.state === "open") return [`${words.own(call).title}: ${words.callState(call)}`, sentences(words.own(call).disowned, ...answers.map(answer))];
+  if (call.disowned && !seen.disowned && call.state === "open") return [`${words.own(call).title}: ${words.callState(call)}`, sentences(words.disowned(call), ...answers.map(answer))];
   if (again && !seen.again) return [`${words.own(call).title}: ${words.callState(call)}`, sentences(say.openAfterEnd, ...answers.map(answer))];
   // A catch-up brings the latest messages first.
   const earlier = !call.mine && call.state === "open" && call.heard > (seen.heard ?? Infinity);

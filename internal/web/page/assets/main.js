@@ -196,7 +196,7 @@ function ownCard(call) {
     stillNeed: button(own.stillNeed, "primary", stillNeed),
     life: open ? button(grave ? say.untellLife : say.tellLife, grave ? "link" : "wide life", sayDanger) : undefined,
     news: open && !isHers(call) ? button(say.doNews, "add-news", stillNeed) : undefined,
-    end: open ? button(own.end, "end", () => openCall(call.id)) : dismissButton(call.id),
+    end: open || (call.can_end && call.state === "open") ? button(own.end, "end", () => openCall(call.id)) : dismissButton(call.id),
   });
 }
 

@@ -97,6 +97,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {boolean} [job_done] the reader has called its job resolved, however long ago
  * @property {string[]} [waiting] set by the page: what the outbox holds for it
  * @property {boolean} [ended_elsewhere] set by the page: it sent the call, and not its end
+ * @property {boolean} [can_end] the reader can show that it is hers, though the node has lost its key
  * @property {boolean} [disowned] set by the page: it sent the call, under a key that the node no longer has
  *
  * @typedef {Post & Life} Call
@@ -157,6 +158,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {boolean} [for_other]
  * @property {string} [continues]
  * @property {string} [earlier]
+ * @property {boolean} [unsure]
  * @property {string} [as]
  * @property {"caller" | "helper"} [side]
  * @property {string} [version] of the call, as it was on the screen

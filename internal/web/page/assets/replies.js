@@ -15,6 +15,7 @@ export function offers(call, office) {
   if (call.state !== "open") return call.state === "closed" && call.closed_by === office ? [["reopen", say.doReopen]] : [];
   /** @type {[Act, string][]} A crew may be sent to people whom it has reported itself. */
   const job = awaitsAnswer(call) ? [["withdraw", say.crew.decline], ["on_my_way", say.crew.accept]] : call.job?.state === "accepted" ? [["withdraw", say.doTurnBack]] : [];
+  if (call.disowned && call.can_end) return [["cancel", own(call).cancel], ["resolved", say.doHelped]];
   if (call.mine) return [["cancel", own(call).cancel], ["resolved", say.doHelped], ["note", call.said_resolved > 0 ? say.doAgree : say.doNote], ...job, ["update", own(call).stillNeed]];
   /** @type {[Act, string][]} */
   const always = [["close", say.doClose], ["note", say.doNote]];

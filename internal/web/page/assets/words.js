@@ -197,3 +197,6 @@ export function links(board) {
   if (board.links === 0) return ["warn", linked];
   return board.catching_up ? ["warn", `${linked} · ${say.catchingUp}`] : [board.desk_silent ? "warn" : "good", linked];
 }
+
+/** @param {Call} call that its caller can no longer add to */
+export const disowned = (call) => (call.can_end ? say.onlyEnd : own(call).disowned);
