@@ -178,7 +178,13 @@ func along(r call.Reader, g *index.Group, other *index.Call, in call.Intent, bod
 	switch in.Act {
 	case call.Reopen:
 		return in, g.Main == nil && !slices.ContainsFunc(other.Replies, func(said call.Reply) bool { return said.Singly && !said.Outdated })
-	case call.Close, call.Triage, call.Note: // the one in danger may be any of their callers
+	case call.Triage:
+		if in.Danger == "" && other.OwnLife { // to undo the row's word gives a duplicate back its own
+			in.Danger = call.Life
+			return in, g.Main == nil && other.Danger != call.Life
+		}
+		return in, g.Main == nil
+	case call.Close, call.Note: // the one in danger may be any of their callers
 		return in, g.Main == nil
 	case call.Resolved: // so that any caller's next plea undoes it
 		return in, true

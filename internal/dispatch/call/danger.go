@@ -53,7 +53,12 @@ func (t *thread) assess(c *Call, hers []*value) {
 			rank, c.DangerBy = w.Danger.Rank(), w.Verified
 		}
 	}
-	c.Danger = Dangers[rank]
+	c.Danger, c.OwnLife = Dangers[rank], t.ownLife()
+}
+
+func (t *thread) ownLife() bool {
+	own := where(t.directions[topicOf(Triage, 0)], func(w *word) bool { return !slices.ContainsFunc(t.directions[topicOf(Join, 0)], w.follows) })
+	return slices.ContainsFunc(heads(own), func(w *word) bool { return w.Danger == Life })
 }
 
 func (t *thread) hadRead(w *word, v *value) bool {

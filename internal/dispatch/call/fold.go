@@ -23,6 +23,7 @@ type Call struct {
 
 	Danger      Danger
 	DangerBy    string // the office, if it is a desk's word that counts
+	OwnLife     bool   // a desk's last word on this call by itself, and not on its row, is Life
 	Assignments []Assignment
 	JoinedTo    floodlight.ID // the call of which a desk says that this is a duplicate
 	ContinuedIn floodlight.ID // the call that she has made in its place, if that is hers
