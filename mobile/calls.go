@@ -109,6 +109,8 @@ type Call struct {
 	Name      string
 	People    int
 	At, WasAt *Position
+	// PositionStale says that she has written since she gave her position, and may have told of a move.
+	PositionStale bool
 	// AtTime is when that position was taken, in Unix seconds by her clock, and WithinMetres how coarse it is, if she said.
 	AtTime       int64
 	WithinMetres int
@@ -151,7 +153,7 @@ func newCall(g index.Group) *Call {
 		OnTheWay: c.Coming, SaidResolved: c.SaidResolved, Lapsed: c.Lapsed, Partial: c.Partial, Old: c.Old,
 		Reopened: c.Reopened, ForOther: c.First.ForOther, WasAt: (*Position)(c.WasAt), AtTime: c.AtS, WithinMetres: c.WithinM,
 		Updates: new(Posts), Replies: new(Posts), id: c.First.Message.ID,
-		Place: c.Place, Moved: c.Moved, Rivals: new(Posts), Unconfirmed: c.Unconfirmed, Missing: c.Missing,
+		PositionStale: c.Stale, Place: c.Place, Moved: c.Moved, Rivals: new(Posts), Unconfirmed: c.Unconfirmed, Missing: c.Missing,
 		AskedAgain: c.AskedAgain, Exercise: c.Exercise, Via: c.First.Via,
 		Code: c.Code.String(), Danger: string(c.Danger), Reached: g.Reached,
 	}

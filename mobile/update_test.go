@@ -1,7 +1,6 @@
 package mobile
 
 import (
-	"cmp"
 	"os"
 	"slices"
 	"strings"
@@ -27,8 +26,8 @@ func wantNewCall(t *testing.T, n *Node, old *Call, words string) {
 	if err != nil {
 		t.Fatalf("her news is no call: %v", err)
 	}
-	if c.State != "open" || c.First.Text != words+"\nSunk" || c.Name != "Ana" || c.People != 4 || cmp.Or(c.At, c.WasAt).Lon != 2 ||
-		(c.At == nil) != strings.Contains(words, "\n") { // her later words may tell of a move
+	if c.State != "open" || c.First.Text != words+"\nSunk" || c.Name != "Ana" || c.People != 4 || c.At == nil || c.At.Lon != 2 ||
+		c.PositionStale != strings.Contains(words, "\n") { // her later words may tell of a move
 		t.Errorf("her news is %+v, begun by %+v", c, c.First)
 	}
 }

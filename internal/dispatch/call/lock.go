@@ -5,7 +5,7 @@ import "cmp"
 // A node that is wiped loses the key of its guests' calls. So such a call has a Lock: a salt, and the digest of a Proof
 // that only her phone's secret gives. An end with that Proof is hers under any key. It tells nothing of her other calls.
 
-const saltLetters, proofLetters, lockLetters = onceLetters, 16, saltLetters + 16
+const saltLetters, proofLetters, lockLetters = 5, 16, saltLetters + 12
 
 func proofOf(secret, salt string) string { return digest("proof " + salt + secret)[:proofLetters] }
 
@@ -13,7 +13,8 @@ func lockOf(salt, proof string) string { return (salt + digest("lock "+salt+proo
 
 // Salted is the speaker of a new call, whose Lock is the same in each try under one key.
 func (s Speaker) Salted(key string, in Intent) Speaker {
-	s.salt = OnceOf(cmp.Or(key, NewRun()), NoCall, in)
+	in.Side = "" // which depends on her role
+	s.salt = OnceOf(cmp.Or(key, NewRun()), NoCall, in)[:saltLetters]
 	return s
 }
 

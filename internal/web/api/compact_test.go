@@ -13,7 +13,9 @@ func TestCallsAndActsAreShortOnALink(t *testing.T) {
 	const (
 		where = `"at":{"lat":38.314159,"lon":-76.421356},"at_s":1799416000,"within_m":12`
 		hers  = `"device":"0f1e2d3c4b5a6978"`
-		boats = `"name":"Boat 4","device":"8796a5b4c3d2e1f0"`
+		// lockBytes is what a guest's call takes beyond that, so that she can end it after a wipe.
+		lockBytes = 17
+		boats     = `"name":"Boat 4","device":"8796a5b4c3d2e1f0"`
 	)
 	for _, roles := range [][2]Role{{Desk, Desk}, {Resident, Crew}} {
 		r := shelterOn(t, t.TempDir())
@@ -28,7 +30,7 @@ func TestCallsAndActsAreShortOnALink(t *testing.T) {
 		}
 		made := r.callAs(roles[0], fmt.Sprintf(`{"text":"Four of us upstairs, my father cannot walk, Elm St",`+
 			`"name":"Luis Ortega","people":4,%s,%s}`, where, hers), "Idempotency-Key: 1")
-		atMost("a call", 174/2)
+		atMost("a call", 174/2+map[Role]int{Resident: lockBytes}[roles[0]])
 		r.actAs(roles[0], made, `{"act":"update","text":"It has reached our beds",`+hers+`}`, "Idempotency-Key: 2").acted()
 		atMost("an update", 307/2)
 		r.actAs(roles[1], made, `{"act":"on_my_way",`+boats+`}`, "Idempotency-Key: 3").acted()
