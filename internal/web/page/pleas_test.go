@@ -346,7 +346,7 @@ func TestResidentIsToldThatHerCancelCannotReachACallAfterAWipe(t *testing.T) {
 	her.See("#alerts", "can no longer add to this call or end it")
 }
 
-func TestResidentsWaitingCancelIsGivenUpOnceHerCallIsBackUnderALostKey(t *testing.T) {
+func TestResidentsWaitingCancelEndsHerCallOnceItIsBackUnderALostKey(t *testing.T) {
 	mesh, home, far := newPair(t)
 	her := home.openAs("", browsertest.Desktop)
 	sendSOS(her, "14 Mill Lane")
@@ -361,7 +361,7 @@ func TestResidentsWaitingCancelIsGivenUpOnceHerCallIsBackUnderALostKey(t *testin
 	home.await(holds)
 	home.serveRoles()
 	her = her.Another(home.url, browsertest.Desktop, asIOS15)
-	her.See("#alerts", "can no longer add to this call or end it")
+	far.await(func(v *index.View) bool { c, _ := v.Call(id, 0); return c.State == call.StateCancelled })
 	allSaved(her)
 	her.See("#own", "14 Mill Lane")
 }

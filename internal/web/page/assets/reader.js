@@ -78,7 +78,7 @@ export class Reader {
     const board = this.#board;
     const known = (board ? [...board.my_calls, ...board.shown, ...board.calls] : this.#crew.calls).find((c) => c.id === id);
     if (!known) return { title: !board || board.reading || this.#asked !== id ? say.page.connecting : say.gone, subject: [] };
-    const call = this.#crew.expected(known);
+    const call = this.#crew.expected(known.can_end ? { ...known, mine: true, disowned: true } : known);
     if (!this.#versions.includes(version(call)) && this.#versions.push(version(call)) > 1) settle(find("#choices", HTMLElement));
     const choices = offers(call, call.abridged ? undefined : board?.office).map(([act, label], i, all) => ({
       name: act, label, primary: i === all.length - 1, needsNote: act === "note", pick: (/** @type {string} */ note) => this.reply(call, act, note, act === "note" ? say.acts.note : label),
