@@ -54,16 +54,11 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 			if slices.ContainsFunc(c.Spoke, func(p call.Post) bool { return p.Restates }) {
 				return w.complete(ctx, try, nil, mayBeOpen, who, in)
 			}
-			if len(r.posts) > 1 && ofOld != nil { // words that came after the first try do not show that it ended half way
-				then := slices.DeleteFunc(ofOld, func(p call.Post) bool { return p.Cursor > try.Cursor })
-				if old, held = call.Fold(old.First.Message.ID, then, r.reader); !held {
-					old = given
-				}
-			}
+			old = asAt(try, r, old, ofOld, given)
 			return w.complete(ctx, try, &old, mayBeOpen, who, in) // the first try may have ended half way
 		}
 		if old.First.Message.ID == id || old.State != call.StateOpen || c.State == call.StateOpen {
-			old, ofOld = c, slices.Clone(r.posts)
+			old, ofOld = c, r.posts
 		}
 	}
 	if next := old.First.Message.ID; next != id && old.State == call.StateOpen && old.Exercise == in.Exercise && in.Act == "" {
@@ -85,6 +80,18 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 		return Saved{}, err
 	}
 	return w.complete(ctx, first, &old, mayBeOpen, who, in)
+}
+
+// asAt is the old call by which to complete a first try. Once that has been answered, words that came after it do not show that it ended half way.
+func asAt(try call.Post, r record, old call.Call, ofOld []call.Post, given call.Call) call.Call {
+	if len(r.posts) == 1 || ofOld == nil {
+		return old
+	}
+	before := slices.DeleteFunc(slices.Clone(ofOld), func(p call.Post) bool { return p.Cursor > try.Cursor })
+	if then, held := call.Fold(old.First.Message.ID, before, r.reader); held {
+		return then
+	}
+	return given
 }
 
 // complete sends what follows the first message of a call that continues another under a key. With no old call, that has been restated.
