@@ -221,13 +221,14 @@ export class Notices {
     const texts = new Map(this.#texts.get().filter(([, text]) => text.length < mostLetters)); // earlier releases cut the others short
     const fresh = this.#all.filter((notice) => !seen.has(edition(notice)) && !seen.has(ended(notice) ? inPart(notice) : asFarAsItCame(notice)));
     // However many had expired before they came, they are one alert, which waits behind all others.
-    const stale = fresh.filter((notice) => !notice.withdrawn && expired(notice));
+    const stale = fresh.filter((notice) => !notice.withdrawn && expired(notice)).sort((a, b) => Number(!a.end_unsure) - Number(!b.end_unsure));
     return [...fresh.filter((notice) => !stale.includes(notice)), ...stale.slice(0, 1)].map((notice) => {
       const [before, last] = [texts.get(notice.topic), stale.includes(notice)];
-      const kind = notice.withdrawn ? say.alertWithdrawn : last ? say.alertExpired(stale.length) : notice.updated ? say.alertUpdated : say.alertNotice;
+      const unsure = last && notice.end_unsure;
+      const kind = notice.withdrawn ? say.alertWithdrawn : last && !unsure ? say.alertExpired(stale.length) : notice.updated ? say.alertUpdated : say.alertNotice;
       return {
         key: asFarAsItCame(notice), title: `${kind}: ${notice.verified}`, official: true, quiet: last, last,
-        text: notice.reason || (before && !ended(notice) ? news(notice, before) : notice.text),
+        text: unsure ? `${say.mayStand}\n${notice.text}` : notice.reason || (before && !ended(notice) ? news(notice, before) : notice.text),
         about: notice.reason || (before && !ended(notice)) ? notice.text : undefined,
         see: () => this.read(notice),
         acknowledge: () => this.#acknowledge(last ? this.#all.filter((other) => !other.withdrawn && expired(other)) : [this.#current(notice)]),
