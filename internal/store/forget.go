@@ -214,6 +214,9 @@ func (s *Store) forgetMore() bool {
 	if s.forgotten != was {
 		s.forgetWanted()
 	}
+	if s.forgotten != was {
+		s.forgetWanted()
+	}
 	return s.forgotten != was
 }
 

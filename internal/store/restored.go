@@ -123,28 +123,33 @@ func (s *Store) recallForgotten() {
 	}
 	excess, reader := s.usedBytes()-s.target(), s.readerOf(nil, false)
 	for _, g := range s.segments {
-		if g.sealed && g.LogBytes == 0 && g.From >= s.head.Base { // it was described by the files that it had then
-			s.revisit(g)
-		}
+		moves := g.sealed && g.LogBytes == 0 && g.From >= s.head.Base // it was described by the files that it had then
 		var back []segment.File
 		for _, p := range g.parts {
-			if g.sealed && s.forgotten != (retention.Forgotten{}) && s.wasGivenUp(g, p) {
+			if g.sealed && s.wasGivenUp(g, p) {
 				if excess -= p.size(); excess < -p.size() { // or else it is about to go again
 					back = append(back, p.File)
 				}
+			} else if g.sealed && (p.Shelf == format.Lot || p.Shelf == format.Piece) && !g.shelves.Has(format.Log) { // which no date tells of
+				back = append(back, p.File)
 			}
 		}
 		var lacking []ledger.Entry
 		if s.apart(func() {
 			for m := range reader.Messages(back, unknownCursor) {
-				if g.Has(m.Number) {
-					lacking, _ = s.agreeWith(lacking, m)
+				may := g.Has(m.Number)
+				if may {
+					lacking, may = s.agreeWith(lacking, m)
 				}
+				moves = moves || !may
 			}
 		}) == nil && len(lacking) > 0 {
 			s.change(lacking...)
 			s.restless = true
 			s.countLost()
+		}
+		if moves {
+			s.revisit(g)
 		}
 	}
 }
@@ -173,7 +178,8 @@ func (s *Store) summarize(g *stock) (lacking []ledger.Entry, sound bool) {
 	return lacking, known && unsure == nil && reader.Err == nil && len(reader.Holes) == 0 && g.From < g.To
 }
 
-// agreeWith appends what the ledger lacks for a message to be back at its place. It reports false if that cannot be.
+// agreeWith appends what the ledger lacks for a message to be back at its place. It reports false if history
+// will not show it, there or elsewhere.
 func (s *Store) agreeWith(to []ledger.Entry, m segment.Stored) (_ []ledger.Entry, may bool) {
 	key := m.Message.Key
 	id, in := s.ledger.Find(ledger.IDs, ledger.Word(key.Tag))
@@ -186,9 +192,9 @@ func (s *Store) agreeWith(to []ledger.Entry, m segment.Stored) (_ []ledger.Entry
 		return to, s.holdsID(id)
 	case !s.forgotten.Has(key):
 		return to, false
-	case s.holdsID(id): // it has come again since
-		return append(to, ledger.Add(ledger.Lost, ledger.Word(m.Number), uint64(m.Flags.Copies()))), true
-	case in != nil || s.Has(key):
+	case in != nil: // it has come again since
+		return append(to, ledger.Add(ledger.Lost, ledger.Word(m.Number), uint64(m.Flags.Copies()))), s.holdsID(id)
+	case s.Has(key):
 		return to, false
 	}
 	m.Flags &^= format.Found | format.Waits

@@ -55,12 +55,7 @@ func (l *life) checkReturn(m *message.Message) {
 		l.fail("%s is in history, and was never written", name(m))
 	}
 	l.counts["message taken back"]++
-	// Files that a restore has left may bring back what history had given up. No earlier cursor is good then.
-	if at := l.after(l.durable); l.everRestored && at > 0 && !l.history[at-1].exposed && l.history[at-1].check != 0 {
-		if check, _ := l.store.Starts().Before(l.history[at-1].next); check != l.history[at-1].check {
-			l.expose()
-		}
-	}
+	l.noteRestart()
 }
 
 func (l *life) arrive(e entry) {
@@ -83,6 +78,7 @@ func (l *life) arrive(e entry) {
 
 // checkStart compares the end of history with what was synced, and learns what else has survived.
 func (l *life) checkStart() {
+	l.noteRestart()
 	from, end := l.durable, l.store.End()
 	if at := l.after(from - min(from, 1)); l.shaken || l.unseenTo > 0 || at < len(l.history) && l.history[at].exposed {
 		from = 0

@@ -12,6 +12,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store"
+	"floodlight.example/floodlight/internal/store/format"
 )
 
 // process is one run of the node. It drives the store as the real one does.
@@ -51,6 +52,7 @@ func (l *life) open() bool {
 		l.note("files: %v", sizes)
 		l.traceCopies()
 	}
+	l.foundRestore, _ = l.disk.Exists(format.RestoredName)
 	s, err := store.OpenFolder(l.disk.Folder, options)
 	ended, _, failures := l.disk.state()
 	l.note("start with a limit of %d, on %d of %d: %v", l.limit, l.disk.Used(), l.disk.Capacity, err)
@@ -114,6 +116,7 @@ func (l *life) react() bool {
 		l.keeper.Written()
 	}
 	l.keeper.Flush(time.Since(l.began))
+	l.noteRestart()
 	l.checkLimit()
 	return !l.disk.off()
 }

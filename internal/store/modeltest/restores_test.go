@@ -78,7 +78,7 @@ func (l *life) restoreReally(spare bool) {
 		later.saved, b = b.saved, &later
 	}
 	l.become(b, l.restored(l.disk.Folder, b.files), true)
-	l.unpacked, l.everRestored = nil, true
+	l.unpacked = nil
 	l.start()
 	l.disk.set(func() { l.disk.endsIn = 0 })
 	if l.run(10 * time.Second); l.await("the reading of history", l.checkAll) {
@@ -173,3 +173,12 @@ func (l *life) checkRestored(ours, theirs side) {
 }
 
 func timeOf(m *message.Message) time.Time { return time.Unix(int64(m.Key.UnixSeconds()), 0) }
+
+// noteRestart allows a run that has found a restore's sign to bring back what history had given up. No earlier cursor is good then.
+func (l *life) noteRestart() {
+	if at := l.after(l.durable); l.foundRestore && at > 0 && !l.history[at-1].exposed && l.history[at-1].check != 0 {
+		if check, _ := l.store.Starts().Before(l.history[at-1].next); check != l.history[at-1].check {
+			l.expose()
+		}
+	}
+}
