@@ -77,12 +77,16 @@ func (l *life) restoreReally(spare bool) {
 		later.admit(b.model)
 		later.saved, b = b.saved, &later
 	}
+	sound := !l.harmed && !b.harmed
 	l.become(b, l.restored(l.disk.Folder, b.files), true)
 	l.unpacked = nil
 	l.start()
 	l.disk.set(func() { l.disk.endsIn = 0 })
 	if l.run(10 * time.Second); l.await("the reading of history", l.checkAll) {
 		l.disk.watch(func() { l.checkRestored(ours, theirs) })
+		if stats := l.store.Stats(); sound && !l.disk.everLostWrites && stats.Damaged > 0 {
+			l.fail("a restore of a sound backup into a sound folder counts damage: %+v", stats)
+		}
 	}
 }
 
