@@ -130,7 +130,7 @@ func (s *Store) recallForgotten() {
 				if excess -= p.size(); excess < -p.size() { // or else it is about to go again
 					back = append(back, p.File)
 				}
-			} else if g.sealed && (p.Shelf == format.Lot || p.Shelf == format.Piece) && !g.shelves.Has(format.Log) { // which no date tells of
+			} else if g.sealed && (p.Shelf == format.Lot || p.Shelf == format.Order || p.Shelf == format.Piece) && !g.shelves.Has(format.Log) { // which no date tells of
 				back = append(back, p.File)
 			}
 		}

@@ -17,3 +17,7 @@ The forgotten ones were left open by [an earlier fix](refreshed-spare-loses-call
 ## A file that came back after a resume was handed over again
 
 Seed 74002128 found it. The application's list had had nothing to match, since the message was gone and its id forgotten. Such a message is now withheld, as one that a neighbour brings is. Only that seed showed it, and it has no test of its own.
+
+## Lots, orders and pieces that came back
+
+They have no date to show that they had been given up, so their ids stayed unknown and a message could show twice (seeds 74006905 and 76000024). The start after a restore now reads them all. If history can show a message neither at its old place nor at a later one, it comes again at the end (74006140, 74006289).

@@ -91,7 +91,7 @@ Other files now go first, for up to five seconds (`TestDamagedCopyIsMendedBefore
 
 ## Blocks, inodes and faults of one file
 
-`TestLivesOnADiskOfBlocksKeepEveryPromise` adds files that are missing for a moment or during a start, a `stat` that fails, a log that takes no writes, a disk with no inodes, a program that takes all that is freed, and the index's claim. The folder must keep to its limit in blocks, but for 80 of them. The disk's own capacity still counts bytes.
+`TestLivesOnADiskOfBlocksKeepEveryPromise` adds files that are missing for a moment or during a start, a `stat` that fails, a log that takes no writes, a disk with no inodes, a program that takes all that is freed, and the index's claim. The folder must keep to its limit in blocks, but for 32 part-filled ones, its fixed files, its open log, and up to 24 small own files that it really has. That was a flat 80. The disk's own capacity still counts bytes.
 
 Two excuses are narrower in all lives. A shortage no longer excuses the loss of what came after it had ended. And in a folder that has always had room, an unpacking must keep every message of either history that some file still has.
 
@@ -101,9 +101,9 @@ One excuse is new: [a running copy can miss a file that is packed to get an inod
 
 It found [a dead copy on a full disk](../bugs/dead-copy-on-a-full-disk.md), [an abandoned log](../bugs/abandoned-log-shuts-inbox.md), [a dead new log](../bugs/dead-new-log-stops-inbox.md), [a log that came back](../bugs/taken-back-numbers.md) and [one that was cut short](../bugs/cut-log-hides-its-calls.md), and several faults of [packs](../bugs/own-files-fill-the-disk.md).
 
-It does not cover `floodlight backup` and `restore`, which need a real folder and have seeded lives of their own, or limits over 1 MB.
+It does not cover limits over 1 MB.
 
-## The last run
+## A run of 11,586 lives
 
 Of 11,586 fresh lives, 5 failed. Later changes give those seeds other lives, so they were traced in the code of just before 4a331e1f, where all five fail. Four are mended. Each of the five has a test that needs no seed.
 
@@ -115,7 +115,30 @@ Of 11,586 fresh lives, 5 failed. Later changes give those seeds other lives, so 
 | 50101199 | The set summed to 699 keys, and listed 700. | [The corrections missed the open segment](../bugs/sums-wrong-after-replay-in-sync.md). |
 | 50027182 | History showed a message at its old place, after it had come again. | **Open.** [A reply's file outlives its id](../bugs/reply-back-at-old-place.md). |
 
-About 1,760 fresh lives have been run since, at 92e5a21d, and one failed. In 62000370, on a disk of blocks, the set summed to 953 keys and listed 952. It fails alike without these fixes, has no damaged file, and is **not traced**.
+About 1,760 fresh lives have been run since, at 92e5a21d, and one failed. In 62000370, on a disk of blocks, the set summed to 953 keys and listed 952. [A twin had been written twice](../bugs/twin-written-again.md).
+
+## The real restore
+
+`TestLivesWithRealRestoresKeepEveryPromise` writes the folder and a copy out to real folders, and runs the real backup and restore. It does so onto the folder itself, or onto an earlier copy as a spare, often with another limit.
+Each side is first opened by itself, to see what it holds. With room, history must then have all of that. Without, it must have every own message, and all from the time that `status` gives. Two sound sides must give no damage.
+It excuses only what the guide does: the backup's older messages, in a folder that has given up later calls. A run that has found a restore's sign may refuse earlier cursors.
+
+About 35,000 fresh lives of all kinds, on five versions of the code, found these.
+
+| seed | what went wrong |
+| --- | --- |
+| many | [A restore lost what the backup had given up or forgotten](../bugs/restore-drops-given-up.md). |
+| 70101416 | [A start deleted the only copy of a saved message](../bugs/start-deletes-only-copy.md). |
+| 71000648, 73000287 | [Another copy's keys hid a saved message](../bugs/keys-of-a-longer-future.md). |
+| 70401400 | [A message of a lost first batch was never handed over](../bugs/lost-first-batch-and-damage.md). |
+| 74003442 | [`kept_since` was lost](../bugs/kept-since-lost-in-a-merge.md). |
+| 74003868, 74007224 | [A message came back whose key was being forgotten](../bugs/regained-while-forgotten.md). |
+| 70401561 | [A start passed its limit](../bugs/pack-at-start-passes-limit.md). |
+| 7, upgraded | [A failed sync and a kill shut the inbox](../bugs/half-undone-sync-shuts-inbox.md). |
+
+In six more the model was wrong. It had not learnt which message an arrival had, that it had only known as given up, once that was back or a copy's model knew it.
+
+One excuse is new. In 71004502 an order's damaged file was mended under another name while a copy ran, so the copy had neither, and the order counted as given up there. The guide says that such a copy can lack others' messages. The excuse is for that one arrival.
 
 ## A review of the latest excuses
 
