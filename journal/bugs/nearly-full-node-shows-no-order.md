@@ -20,4 +20,4 @@
 
 **Test.** `TestNodeThatIsFullOfItsOwnGoesOnTakingOrders`.
 
-**Cost.** A seal for each sync of them. The node keeps the best 1/128 of its limit, so the script, which leaves more than 78 KB in force, still finds the oldest missing or in part.
+**Cost.** A seal for each sync of them. The node keeps the best 1/128 of its limit, so the script still fails: it also compares the withdrawn notices, which pass 78 KB. A copy of it that compares only those in force passed all 25 rounds, with none late.

@@ -34,4 +34,4 @@ No fix was tried for these.
 New tests in `internal/store` cover 20 bugs' files that named no test or a partial one. The old fixes went with the earlier store, so each test was seen to fail by breaking the part of today's store that does that job.
 They found no fault. Of three for CAP, one showed that [an old bug is back](../bugs/cap-general-in-other-language.md).
 
-A second model read three later changes, and found each weaker. `TestHungReadOfTheIndexHoldsNoSOSUp` now misses a stall of 15 to 60 s. `TestStatusTellsOfADamagedTrustList` lets `status` be stale for a while. `TestOwnMessageThatComesBackOnAnErrandIsNoCopy` no longer verifies its message. The first now allows 15 s again, and counts a second only once a sound node has saved an SOS too. For the second, `TestTheFirstStatusAfterAnEditTellsOfTheTrustListAsItIs` wants the very first answer right, in virtual time. It failed when `status` was made one look stale.
+A second model read three later changes, and found each weaker. `TestHungReadOfTheIndexHoldsNoSOSUp` now misses a stall of 15 to 60 s. `TestStatusTellsOfADamagedTrustList` lets `status` be stale for a while. `TestOwnMessageThatComesBackOnAnErrandIsNoCopy` no longer verifies its message, and now does again. The first now allows 15 s again, and counts a second only once a sound node has saved an SOS too. For the second, `TestTheFirstStatusAfterAnEditTellsOfTheTrustListAsItIs` wants the very first answer right, in virtual time. It failed when `status` was made one look stale.

@@ -177,7 +177,7 @@ func (d *disk) unremembered() map[string]bool {
 	sizes := d.Sizes()
 	covered := map[uint64]bool{}
 	for text := range sizes {
-		if name, _ := format.ParseName(text); name.Shelf == format.Keys {
+		if name, _ := format.ParseName(text); name.Shelf == format.Keys && text == name.String() {
 			for segment := name.Segment; segment < name.Extra; segment++ {
 				covered[segment] = true
 			}
