@@ -214,9 +214,6 @@ func (s *Store) forgetMore() bool {
 	if s.forgotten != was {
 		s.forgetWanted()
 	}
-	if s.forgotten != was {
-		s.forgetWanted()
-	}
 	return s.forgotten != was
 }
 

@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
@@ -109,5 +111,23 @@ func TestKeptSinceOutlivesAMergeAndAPowerCut(t *testing.T) {
 	must(t, err)
 	if got, want := openLimited(t, folder.Copy(), 400<<10).Stats().Since, s.Stats().Since; got != want || want[0].IsZero() {
 		t.Errorf("it has all since %v, and says %v", want, got)
+	}
+}
+
+func TestSealsThatFailLeaveNoDraftsBehind(t *testing.T) {
+	folder := flooded()
+	p := newPhone(t, mustOpen(t, folder))
+	p.receiveUnread(someMessages(20))
+	folder.Fault = func(op memfs.Op, name string, _, _ int64) error {
+		if op == memfs.Read && strings.HasPrefix(name, "keys.") {
+			return syscall.EIO
+		}
+		return nil
+	}
+	p.store.closeDue = true
+	upkeep(p.store, 20)
+	drafts := slices.DeleteFunc(folder.Names(), func(name string) bool { return !strings.HasPrefix(name, "keys.") })
+	if p.store.unsealed == 0 || len(drafts) > 0 {
+		t.Errorf("%d segments are unsealed, and the folder has %v", p.store.unsealed, drafts)
 	}
 }

@@ -186,7 +186,7 @@ func (s *Store) putBack() {
 		for at < len(stocks) && stocks[at].To <= m.Number {
 			at++
 		}
-		if at < len(stocks) && s.lacks(stocks[at], m.Number, m.Flags.Copies()) && !s.headDue && !s.forgotten.Has(m.Message.Key) {
+		if at < len(stocks) && s.lacks(stocks[at], m.Number, m.Flags.Copies()) && !s.headDue {
 			byStock[stocks[at]] = append(byStock[stocks[at]], m)
 		} else {
 			dropped = true

@@ -59,7 +59,7 @@ func (s *Store) writeRun(folder vfs.Folder, from []*run) func(keep func(ledger.E
 			made, err = openRun(s.folder, file)
 		}
 		if err != nil {
-			return nil, errors.Join(err, folder.Remove(name.String()))
+			return nil, errors.Join(err, folder.Remove(name.String()), folder.Remove(name.String()+vfs.DraftSuffix))
 		}
 		made.layer.(*ledger.Run).Filter()
 		made.notes.Segments = nil

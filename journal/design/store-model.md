@@ -132,11 +132,12 @@ About 35,000 fresh lives of all kinds, on five versions of the code, found these
 | 71000648, 73000287 | [Another copy's keys hid a saved message](../bugs/keys-of-a-longer-future.md). |
 | 70401400 | [A message of a lost first batch was never handed over](../bugs/lost-first-batch-and-damage.md). |
 | 74003442 | [`kept_since` was lost](../bugs/kept-since-lost-in-a-merge.md). |
-| 74003868, 74007224 | [A message came back whose key was being forgotten](../bugs/regained-while-forgotten.md). |
+| 74003868, 74007224 | [A start forgot the keys of a piece](../bugs/full-disk-cost-not-fetched.md). |
 | 70401561 | [A start passed its limit](../bugs/pack-at-start-passes-limit.md). |
+| 75002557 | [Failed seals used up the inodes](../bugs/failed-seals-leak-inodes.md). |
 | 7, upgraded | [A failed sync and a kill shut the inbox](../bugs/half-undone-sync-shuts-inbox.md). |
 
-In six more the model was wrong. It had not learnt which message an arrival had, that it had only known as given up, once that was back or a copy's model knew it.
+In seven more the model was wrong. Once it took a draft for a file of keys. Otherwise it had not learnt which message an arrival had, that it had only known as given up, once that was back or a copy's model knew it.
 
 One excuse is new. In 71004502 an order's damaged file was mended under another name while a copy ran, so the copy had neither, and the order counted as given up there. The guide says that such a copy can lack others' messages. The excuse is for that one arrival.
 
