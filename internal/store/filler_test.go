@@ -37,3 +37,26 @@ func TestDownloadThatFillsTheDiskForASecondCostsNoMessage(t *testing.T) {
 		}
 	})
 }
+
+func TestSOSOnADiskThatIsFullForAMomentCostsNoMessage(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		folder := flooded()
+		folder.Capacity = 500e6
+		p := newPhone(t, mustOpen(t, folder))
+		p.relay(othersOf(flood(2000, 200, 300)))
+		folder.Resize(folder.Used())
+		for _, m := range ownSOS(0, 10) {
+			if err := p.append(m); err != nil { // the next comes while it is being saved
+				t.Fatal(err)
+			}
+			p.keeper.Await(0, m)
+			p.flush(func() { _ = p.append(ownMessage(m.Key.Tag, message.SOS, floodStart, 200)) })
+		}
+		upkeep(p.store, 1)
+		folder.Resize(500e6)
+		if upkeep(p.store, 1); len(p.saved) < 10 || p.store.Stats().GivenUp > 0 {
+			t.Errorf("%d are saved, with %+v", len(p.saved), p.store.Stats())
+		}
+	})
+}

@@ -56,10 +56,15 @@ func (s *Store) limitByQuota(free int64, known bool) retention.Limit {
 	if known && reach > s.reached+more || s.diskBytes() > s.quota+more || s.seconds-s.lastRefusal >= quotaRounds {
 		s.quota = 0
 	}
-	if s.quota == 0 || s.lastRefusal-s.firstRefusal < fullRounds && s.canWait() {
+	if s.quota == 0 || s.justRefused() {
 		return retention.Unlimited
 	}
 	return retention.Limit(s.quota)
+}
+
+// justRefused reports whether the disk has had no room for so short a time that nothing need go yet.
+func (s *Store) justRefused() bool {
+	return s.quota != 0 && s.lastRefusal-s.firstRefusal < fullRounds && s.canWait()
 }
 
 // roomToAskFor is how much the next sync is to ask the disk for, to learn that a quota has been lifted. It is zero for most.

@@ -211,7 +211,9 @@ func (s *Store) ranOut(err error) {
 	if !isTooLarge(err) && !s.headDue {
 		s.noteQuota()
 	}
-	s.awaited = cmp.Or(s.awaited, s.usedBytes())
+	if s.starved || !s.justRefused() {
+		s.awaited = cmp.Or(s.awaited, s.usedBytes())
+	}
 	s.reviewLimit()
 }
 
