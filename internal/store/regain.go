@@ -20,17 +20,21 @@ const (
 	mostRegained = 64 << 10
 	// They are looked for among so many numbers, and so many of the latest segments.
 	regainedNumbers, regainedSegments = 1 << 20, 1024
+	// The node asks until none has come for so long, since it says meanwhile that it is catching up. It asks again
+	// after a pause, which doubles.
+	askSeconds, pauseSeconds = 70, 600
 )
 
 // regaining is the store's care for those.
 type regaining struct {
-	wanted        keyset.List
-	sought        bool // since the last change that may have made more
-	wantedIn      int  // edition of that list
-	regainFrom    int  // the round
-	returned      []segment.Stored
-	returnedBytes int64 // with those that are being written
-	returnedIn    int   // the round in which the first of them came
+	wanted                  keyset.List
+	sought                  bool // since the last change that may have made more
+	wantedIn                int  // edition of that list
+	regainFrom              int  // the round
+	askedTo, askFrom, pause int  // in seconds
+	returned                []segment.Stored
+	returnedBytes           int64 // with those that are being written
+	returnedIn              int   // the round in which the first of them came
 }
 
 // noteCost comes before a file is given up.
@@ -38,6 +42,7 @@ func (s *Store) noteCost() {
 	if s.state.Pinched = 0; s.short || s.quota != 0 || s.starved || s.lifts {
 		s.state.Pinched = 1
 	}
+	s.askFrom, s.pause = 0, 0
 	s.forgetWanted()
 }
 
@@ -80,7 +85,11 @@ func (s *Store) beginRegaining() {
 		s.putBack()
 	case len(s.wanted.Keys()) > 0 && taken > int64(s.limit)/8*5: // from where a node fetches nothing old
 		s.forgetWanted()
-	case s.state.Pinched != 0 && !s.sought && s.round >= s.regainFrom && taken < int64(s.limit)/2 && len(s.returned) == 0 && !s.closing &&
+	case len(s.wanted.Keys()) > 0 && s.seconds >= s.askedTo:
+		s.pause = max(2*s.pause, pauseSeconds)
+		s.askFrom = s.seconds + s.pause
+		s.forgetWanted()
+	case s.state.Pinched != 0 && !s.sought && s.seconds >= s.askFrom && s.round >= s.regainFrom && taken < int64(s.limit)/2 && len(s.returned) == 0 && !s.closing &&
 		s.hasAmpleRoom() && s.failures == 0 && s.ledgerSound() && !s.uncounted && !s.uncorrected && s.busy[folding]+s.busy[merging] == 0:
 		s.seekWanted()
 	}
@@ -117,7 +126,7 @@ func (s *Store) seekWanted() {
 		}
 		if s.sought = err == nil && edition == s.wantedIn; s.sought && min(len(keys), most) > 0 {
 			s.wanted.Add(keys[max(len(keys)-most, 0):]...)
-			s.losses++
+			s.losses, s.askedTo = s.losses+1, s.seconds+askSeconds
 		}
 	})
 }
@@ -162,6 +171,7 @@ func (s *Store) regain(m *message.Message) error {
 	if s.wanted.Remove(m.Key); len(s.returned) == 0 {
 		s.returnedIn = s.round
 	}
+	s.askedTo = s.seconds + askSeconds
 	stored := segment.Stored{Message: m}
 	stored.Record = format.Record{
 		Kind: format.Message, Number: segment.IDValue(id).Number(), Payload: m.Raw,
@@ -169,6 +179,14 @@ func (s *Store) regain(m *message.Message) error {
 	}
 	s.returned, s.returnedBytes, s.mayBegin = append(s.returned, stored), s.returnedBytes+stored.Bytes(), true
 	return nil
+}
+
+// isLeftOver reports whether a piece's messages came back as the ledger forgot some. A crash has undone its deletion.
+func (s *Store) isLeftOver(piece []segment.Stored) (some bool) {
+	unsure := s.apart(func() {
+		some = slices.ContainsFunc(piece, func(m segment.Stored) bool { return s.forgotten.Has(m.Message.Key) && !s.Has(m.Message.Key) })
+	})
+	return some && unsure == nil && !slices.ContainsFunc(piece, func(m segment.Stored) bool { return m.Flags&format.CameLate == 0 })
 }
 
 // lacks reports whether a segment can take a message back.

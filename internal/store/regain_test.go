@@ -36,7 +36,7 @@ func TestWhatAFullDiskCostIsFetchedAgainToItsOldPlace(t *testing.T) {
 		}
 		known, end := slices.DeleteFunc(slices.Clone(all), func(m *message.Message) bool { return !p.store.Has(m.Key) }), p.store.End()
 		sum, losses := p.store.Below(message.EndKey), p.store.Losses()
-		upkeep(p.store, 2*quotaRounds)
+		upkeep(p.store, askSeconds)
 
 		gone := p.store.MissedBelow(message.EndKey, len(all), nil)
 		had := p.store.Had().KeysBelow(message.EndKey, len(all), nil)
@@ -63,5 +63,25 @@ func TestWhatAFoldersOwnLimitCostIsNotAskedForAgain(t *testing.T) {
 	s := openLimited(t, goOn(t, flooded(), 1<<20, flood(4000, 200, 300)), 8<<20)
 	if upkeep(s, quotaRounds); len(s.MissedBelow(message.EndKey, 1, nil)) > 0 || s.Stats().GivenUp == 0 {
 		t.Fatalf("%+v", s.Stats())
+	}
+}
+
+// A node says that it is catching up for as long as it asks.
+func TestWhatNoNeighbourHasIsAskedForOnlyNowAndThen(t *testing.T) {
+	p, folder, _ := pinchedPhone(t)
+	folder.Capacity = 0
+	var spells, asking int
+	for was := false; spells < 2 && p.store.round < 2000; {
+		upkeep(p.store, 1)
+		asks := len(p.store.MissedBelow(message.EndKey, 1, nil)) > 0
+		if asks && !was {
+			spells++
+		}
+		if was = asks; asks {
+			asking++
+		}
+	}
+	if spells < 2 || asking > 2*askSeconds {
+		t.Errorf("it has asked in %d rounds, and %d spells", asking, spells)
 	}
 }
