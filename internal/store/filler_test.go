@@ -60,3 +60,17 @@ func TestSOSOnADiskThatIsFullForAMomentCostsNoMessage(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallReserveSavesSOSBesideAProgramThatGoesOnFillingTheDisk(t *testing.T) {
+	t.Parallel()
+	const reserve = 64e3 // of a folder of 4 MB
+	p, folder := withRival(t)
+	folder.Put(reserveName, make([]byte, reserve))
+	p.store.reserve, p.store.maxBytes = reserve, 64*reserve
+	p.receiveUnread(othersOf(course(1, 2)))
+	for i, m := range ownSOS(0, 10) {
+		if !p.save(m) {
+			t.Fatalf("SOS %d: %v", i, p.failed)
+		}
+	}
+}

@@ -15,13 +15,16 @@ import (
 // rivalCuts of the reserve are enough for any file of a sync. If the disk still has no room, another program has it.
 const rivalCuts = 2
 
+// leastPiece has a block for each copy of the head, and two for each file of the segment.
+const leastPiece = 7 * segment.SectorBytes
+
 // hasRival follows a write that some cuts of the reserve have not helped.
 func (g *group) hasRival(cuts int) bool {
 	if cuts < rivalCuts {
 		return false
 	}
 	free, known := g.folder.Free()
-	return known && free < segment.SectorBytes && g.reserve-g.keptReserve >= 16*segment.SectorBytes
+	return known && free < segment.SectorBytes && g.reserve-g.keptReserve >= leastPiece
 }
 
 // grab moves half of the reserve, and reports whether it has cut that.
@@ -31,7 +34,7 @@ func (g *group) grab() bool {
 		return false
 	}
 	defer reserve.Close()
-	growing, piece := []*appender{g.log}, (g.reserve-g.keptReserve)/2
+	growing, piece := []*appender{g.log}, max((g.reserve-g.keptReserve)/2, leastPiece)
 	if g.ownSOS {
 		growing = append(growing, g.own)
 	}
@@ -55,7 +58,7 @@ func (g *group) grab() bool {
 	for _, draft := range drafts {
 		_ = vfs.Allocate(draft, 0, int64(len(g.head.Bytes()))) // or else its write fails
 	}
-	share := piece / 8 * 7 / int64(len(growing)) // the other program gets some, however quick this is
+	share := min(piece/8*7, piece-int64(len(drafts)+1)*segment.SectorBytes) / int64(len(growing)) // the other program gets some, however quick this is
 	for _, a := range growing {
 		if err := vfs.Allocate(a.file, a.bytes, share); !errors.Is(err, errors.ErrUnsupported) {
 			a.ahead, g.grabbed = true, g.grabbed || err == nil
