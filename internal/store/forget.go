@@ -246,6 +246,9 @@ func (s *Store) newForgetting(stocks []*stock) *forgetting {
 	for _, g := range stocks {
 		f.stocks = append(f.stocks, stock{Summary: g.Summary, shelves: g.shelves})
 		for _, p := range g.parts {
+			if p.Shelf == format.Piece && p.piece.Copies == nil { // a start has yet to read it, so it may have any
+				f.stocks[len(f.stocks)-1].shelves |= 1 << format.Log
+			}
 			f.orders[p.Extra] = p.Shelf == format.Order
 			for number := range p.piece.Copies {
 				f.orders[number] = true

@@ -52,7 +52,7 @@ func (g *stock) inPiece(number uint64) bool {
 // recallPiece reads one at a start. Nothing else says what it should have, so one that is not whole is given up.
 func (s *Store) recallPiece(g *stock, p *part, retries *patience) {
 	found, whole := s.readPatiently(p.File, retries)
-	if p.piece = segment.ContentsOf(found); !whole || !g.Has(p.Extra) || !g.Has(p.piece.To-1) || s.isLeftOver(found) {
+	if p.piece = segment.ContentsOf(found); !whole || !g.Has(p.Extra) || !g.Has(p.piece.To-1) {
 		s.discard(g, p)
 	}
 }

@@ -181,14 +181,6 @@ func (s *Store) regain(m *message.Message) error {
 	return nil
 }
 
-// isLeftOver reports whether a piece's messages came back as the ledger forgot some. A crash has undone its deletion.
-func (s *Store) isLeftOver(piece []segment.Stored) (some bool) {
-	unsure := s.apart(func() {
-		some = slices.ContainsFunc(piece, func(m segment.Stored) bool { return s.forgotten.Has(m.Message.Key) && !s.Has(m.Message.Key) })
-	})
-	return some && unsure == nil && !slices.ContainsFunc(piece, func(m segment.Stored) bool { return m.Flags&format.CameLate == 0 })
-}
-
 // lacks reports whether a segment can take a message back.
 func (s *Store) lacks(g *stock, number uint64, copies format.Shelves) bool {
 	_, lost := slices.BinarySearch(s.writtenOff, number)

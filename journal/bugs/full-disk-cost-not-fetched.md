@@ -12,7 +12,6 @@ The ledger does not change, so a crash only has some fetched again. No follower 
 **Not taken.** To write the keys off as damage is would repeat messages to followers, and would hide the loss where no neighbour has them. As twins they would be in no list of calls.
 
 **What went wrong on the way.** Where no neighbour had them, the node said for ever that it was catching up. It now asks until none has come for 70 s, and again after ten minutes, then twenty, and so on, and at each start (`TestWhatNoNeighbourHasIsAskedForOnlyNowAndThen`).
-In seed 74003868 of the model's disk of blocks, a power cut brought back a piece that had been dropped, and whose keys were forgotten by then. A start now deletes such a piece.
 
 **Limits.** At most 65,536 messages are in pieces, since a start reads them all. SOS come first. It stops at five eighths of the limit, from where a node fetches nothing old, and leaves out forgotten keys and those of an earlier format. A reader that has passed the place was told `given_up`, and is not told again.
 
