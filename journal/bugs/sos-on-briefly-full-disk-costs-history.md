@@ -8,4 +8,6 @@
 
 **Test.** `TestSOSOnADiskThatIsFullForAMomentCostsNoMessage`.
 
+**What that showed.** `TestDiskThatAnotherProgramFillsKeepsNoSOSOut` then had others' messages refused behind a quota. Segments kept the size for 32 MB under a limit of 1.6 MB, so the open one took all the room. They now close at a sixteenth of the present limit.
+
 **Cost.** SOS take more of the reserve in those seconds.
