@@ -286,7 +286,7 @@ func (s *Store) closeIfDue() {
 	// fast, since sealing one costs as much as relaying fifty messages.
 	most := min(s.steady.SegmentBytes(), max(4*s.closedBytes, 32<<10))
 	most = min(most, max(int64(s.limit)/16, 32<<10)) // on a disk that has shrunk, one segment and its seal must not take all the room
-	if s.blanks.short() { // each segment needs new files
+	if s.blanks.short() {                            // each segment needs new files
 		most = int64(s.steady) / 8
 	}
 	if s.cornered() && !s.closeDue {
