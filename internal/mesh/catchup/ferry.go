@@ -38,6 +38,7 @@ type ferry struct {
 // dock is what it keeps for one phone.
 type dock struct {
 	place   wire.Place // up to which its history has been loaded
+	run     uint32     // differs at each of its starts
 	drained bool       // that was the end
 	again   bool       // a phone has come since the start was loaded
 	room    bool
@@ -46,11 +47,11 @@ type dock struct {
 
 // crossing is the present link's part.
 type crossing struct {
-	met, loading, listing, ended bool
-	awaited                      map[message.Key]bool
-	page                         *wire.Arrivals // that listed those
-	offered, wanted              bool
-	stirredAt                    time.Duration
+	met, greeted, loading, listing, ended bool
+	awaited                               map[message.Key]bool
+	page                                  *wire.Arrivals // that listed those
+	offered, wanted                       bool
+	stirredAt                             time.Duration
 }
 
 // waiting reports whether any phone that takes turns, other than one, is as described.
@@ -98,6 +99,11 @@ func (c *CatchUp) workOnFerry() {
 	}
 	d, busy := c.dockOf(s), true
 	switch {
+	case !f.greeted && !c.mute(s):
+		if c.slots[s].recallOut == nil { // for nothing but its run
+			f.listing = true
+			c.askRecall(s, wire.Recall{})
+		}
 	case d.owed:
 		c.unload(s, d)
 	case f.loading || !f.ended && !c.waiting(d, (*dock).isOwed) && c.waiting(d, (*dock).hasRoom):
@@ -195,6 +201,10 @@ func (c *CatchUp) loadFrom(s link.Slot, d *dock) {
 // takePage takes the reply.
 func (c *CatchUp) takePage(s link.Slot, a wire.Arrivals) {
 	f := c.ferry
+	if d := c.dockOf(s); !f.greeted { // one that has restarted may have lost some, and so is a newcomer
+		f.greeted, f.listing, d.run, d.room = true, false, a.Next.Run, d.room && d.run == a.Next.Run
+		return
+	}
 	f.listing, f.page, f.awaited, f.stirredAt = false, &a, map[message.Key]bool{}, c.Now
 	for _, key := range a.Keys {
 		f.awaited[key] = true

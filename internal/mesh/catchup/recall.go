@@ -130,8 +130,13 @@ func (c *CatchUp) askRecall(s link.Slot, q wire.Recall) (bytes int) {
 // awaitsRecall reports whether a link may have messages for the node that only a recall would show.
 func (c *CatchUp) awaitsRecall(s link.Slot) bool {
 	l := &c.slots[s]
-	mute := !l.recalls && l.recallOut != nil && c.Now > l.recalledAt+time.Second+c.links.Trip(s)
-	return l.recalling || l.deepOwed && !mute
+	return l.recalling || l.deepOwed && !c.mute(s)
+}
+
+// mute reports whether a neighbour seems to ignore recalls, as the earliest releases do.
+func (c *CatchUp) mute(s link.Slot) bool {
+	l := &c.slots[s]
+	return !l.recalls && l.recallOut != nil && c.Now > l.recalledAt+time.Second+c.links.Trip(s)
 }
 
 // recallDeep asks the next deep question, of the link that has waited longest.
@@ -185,7 +190,7 @@ func (c *CatchUp) OnArrivals(s link.Slot, payload []byte) error {
 	if err != nil || l.recallOut == nil {
 		return wire.ErrMalformed
 	}
-	if c.ferry != nil && c.ferry.listing {
+	if l.recalls = true; c.ferry != nil && c.ferry.listing {
 		l.recallOut = nil
 		c.working.Put(s, true)
 		c.takePage(s, a)

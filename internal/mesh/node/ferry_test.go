@@ -1,6 +1,11 @@
 package node_test
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/lab/scenario"
+)
 
 // The hub is never linked to both, and its disk holds a tenth of what the boat has.
 func TestFullHubWithOneLinkFerriesWhatItCannotHold(t *testing.T) {
@@ -11,4 +16,27 @@ func TestFullHubWithOneLinkFerriesWhatItCannotHold(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestFerryGoesRoundAgainForADeskThatIsWiped(t *testing.T) {
+	t.Parallel()
+	s := ferried(2, 180)
+	s.Faults = []scenario.Fault{
+		{At: 330_200 * time.Millisecond, Phone: deskAtHub, Kind: scenario.Crash},
+		{At: 330_400 * time.Millisecond, Phone: deskAtHub, Kind: scenario.Wipe},
+		{At: 330_600 * time.Millisecond, Phone: deskAtHub, Kind: scenario.Start},
+	}
+	if lacks, _ := deskLacks(t, s); lacks > 0 {
+		t.Errorf("it lacks %d", lacks)
+	}
+}
+
+// ferried is a hub with one slot, whose desk comes last, for some more seconds.
+func ferried(dependants int, moreS float64) *scenario.Scenario {
+	s := forgetfulHub(1, 1, dependants, deskAtHub)
+	s.DurationS += moreS
+	for i := range s.Contacts {
+		s.Contacts[i].To = scenario.Seconds(s.DurationS)
+	}
+	return s
 }

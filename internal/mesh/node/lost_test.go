@@ -46,3 +46,14 @@ func TestForgetfulNodeKeepsWhatAFailedSyncDropsFromItsForgottenSpan(t *testing.T
 		}
 	}
 }
+
+func TestForgetfulNodeIsNotCurrentWhileANeighbourIsSlowToRecall(t *testing.T) {
+	t.Parallel()
+	r, _, all := smallForgetfulRig(t)
+	r.crash()
+	relay := r.link(0, all[:500]...)
+	onFlow(relay, wire.FlowRecall, wire.ParseRecall, func(q wire.Recall) { relay.mute = q.Deep })
+	if r.run(10 * time.Second); !relay.mute || !r.status().CatchingUp {
+		t.Errorf("it has asked for the start of history: %v. Before any reply it says %+v", relay.mute, r.status())
+	}
+}
