@@ -6,5 +6,7 @@
 
 **Fixed on ext4.** A small reserve is moved too, 28 KiB at least. The script's node of 4 MB then saved 27 of 30, by which it had spent that reserve. `TestSmallReserveSavesSOSBesideAProgramThatGoesOnFillingTheDisk`.
 
-**Left.** Nothing was built for XFS or btrfs: `TestKnownBugRivalKeepsSOSOutWhereANewFileNeedsRoom`. To go on in the old files would let a running copy catch two contents at one place, [which was a bug](../design/store-mending.md#a-failed-sync-used-its-names-and-numbers-again).
+**Left.** XFS and btrfs: `TestKnownBugRivalKeepsSOSOutWhereANewFileNeedsRoom`.
+
+**What failed.** A trial build went on in the old files after a sync that found no room. In two runs on each, XFS saved 6 of 30 before it needed a new file, and btrfs none, since it refused even the open log. That would also let a running copy catch two contents at one place, [which was a bug](../design/store-mending.md#a-failed-sync-used-its-names-and-numbers-again).
 Left to try: keep the next start's head and files ready, with room set aside.
