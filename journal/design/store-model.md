@@ -142,7 +142,7 @@ In about ten more the model was wrong. Once it took a draft for a file of keys. 
 Three lives are not mended. In 72000386 an SOS was refused after a start on a full disk, whose unsealed logs were each under a block. In 73000350 a send on a full disk was told for ever to wait for room, which is not traced.
 Both were on versions that were never kept, and those seeds have other lives now. In 70000276, at `49593f41`, a folder of 150 KB was still taking in a megabyte of another history after 157 s, and so was over its limit: it reads one segment's worth at each sync.
 
-One excuse is new. In 71004502 an order's damaged file was mended under another name while a copy ran, so the copy had neither, and the order counted as given up there. The guide says that such a copy can lack others' messages. The excuse is for that one arrival.
+Two excuses are new. In 77000994 an upgraded full folder dropped a message from its forgotten span, which a copy that was unpacked by hand had left in another history's file. The guide allows that of such copies, and the real restore is not excused. In 71004502 an order's damaged file was mended under another name while a copy ran, so the copy had neither, and the order counted as given up there. The guide says that such a copy can lack others' messages. The excuse is for that one arrival.
 
 ## A review of the latest excuses
 

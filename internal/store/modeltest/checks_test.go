@@ -351,6 +351,8 @@ func (l *life) checkUnpacked() {
 	for _, m := range l.unpacked {
 		if l.everShort {
 			return
+		} else if l.store.Outlook().Forgotten.Has(m.Key) { // only the real restore brings those back, since followers must be told
+			continue
 		} else if l.counts["message kept by an unpacking"]++; l.store.Find(m.ID) == nil {
 			l.fail("%s was in a sound file after an unpacking, and is lost", name(m))
 		}
