@@ -124,7 +124,8 @@ func (had revoker) revoke(name string, backedUp, later []byte) (kept []byte, rev
 		return backedUp, nil
 	}
 	for key, office := range keys {
-		if still[key] == "" && had(key) {
+		mistyped := bytes.Contains(append([]byte("\n"), bytes.ToLower(later)...), fmt.Appendf(nil, "\n%x", key))
+		if still[key] == "" && had(key) && !mistyped {
 			delete(keys, key)
 			revoked = append(revoked, fmt.Sprintf("The key %x of %q has been removed since the backup, and stays out.", key, office))
 		}

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"floodlight.example/floodlight/internal/dispatch/trust"
 )
 
 // stoppedDesk returns the folder of a node that trusts two keys, and the second of them.
@@ -121,5 +123,15 @@ func TestASpareTakesAKeyThatItHasNeverHad(t *testing.T) {
 		if list := u.run("trust", "list", "--data", "spare"); !strings.Contains(list, "Later") || strings.Contains(list, "Thief") {
 			t.Errorf("it trusts %q", list)
 		}
+	}
+}
+
+func TestALineThatStillBeginsWithItsKeyIsNoRemoval(t *testing.T) {
+	county, slip, thief := strings.Repeat("aa", 32), strings.Repeat("bb", 32), strings.Repeat("cc", 32)
+	had := revoker(func(trust.Key) bool { return true })
+	backedUp := county + " County\n" + slip + " Slip\n" + thief + " Thief\n"
+	kept, revoked := had.revoke("trust/keys.txt", []byte(backedUp), []byte(county+" County\n"+slip+"i Slip\n# "+thief+" Thief\n"))
+	if len(revoked) != 1 || string(kept) != county+" County\n"+slip+" Slip\n" {
+		t.Errorf("it keeps %q", kept)
 	}
 }
