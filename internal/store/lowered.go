@@ -53,7 +53,10 @@ func (g *stock) inPiece(number uint64) bool {
 func (s *Store) recallPiece(g *stock, p *part, retries *patience) {
 	found, whole := s.readPatiently(p.File, retries)
 	if p.piece = segment.ContentsOf(found); !whole || !g.Has(p.Extra) || !g.Has(p.piece.To-1) {
-		s.discard(g, p)
+		if s.discard(g, p); whole && s.restored { // its segment was described without it
+			s.litter = slices.DeleteFunc(s.litter, func(l litter) bool { return l.name == p.String() })
+			s.strays = append(s.strays, &stray{File: p.File, foreign: true})
+		}
 	}
 }
 

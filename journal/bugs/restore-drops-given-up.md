@@ -20,4 +20,4 @@ Seed 74002128 found it. The application's list had had nothing to match, since t
 
 ## Lots, orders and pieces that came back
 
-They have no date to show that they had been given up, so their ids stayed unknown and a message could show twice (seeds 74006905 and 76000024). The start after a restore now reads them all. If history can show a message neither at its old place nor at a later one, it comes again at the end (74006140, 74006289).
+They have no date to show that they had been given up, so their ids stayed unknown and a message could show twice (seeds 74006905 and 76000024). The start after a restore now reads them all. If history can show a message neither at its old place nor at a later one, it comes again at the end (74006140, 74006289, 77002773).
