@@ -131,3 +131,16 @@ func TestSealsThatFailLeaveNoDraftsBehind(t *testing.T) {
 		t.Errorf("%d segments are unsealed, and the folder has %v", p.store.unsealed, drafts)
 	}
 }
+
+// A sync with no records writes its seal over the last, which is not yet durable.
+func TestShorterSealSpoilsNoMessageBeforeIt(t *testing.T) {
+	folder, all := flooded(), someMessages(6)
+	p := newPhone(t, mustOpen(t, folder))
+	s := p.store
+	s.state.Vanished = 1 << 60
+	p.receiveUnread(all[:3])
+	s.state.Vanished = 0
+	s.EndSync(s.BeginSync()())
+	p.receiveUnread(all[3:])
+	checkHolds(t, mustOpen(t, folder.Killed()), all)
+}

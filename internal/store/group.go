@@ -233,7 +233,7 @@ func (a *appender) abandon(folder vfs.Folder) error {
 
 // commit follows a good sync, and reports whether that added anything.
 func (a *appender) commit() (grew bool) {
-	if grew = a.written > 0; grew {
+	if grew = a.written > 0; a.written != 0 { // a shorter seal may have replaced the loose one
 		a.loose, a.nextLoose = a.nextLoose, a.loose
 	}
 	a.bytes, a.written, a.stale = a.bytes+a.written, 0, false
