@@ -123,13 +123,14 @@ About 1,760 fresh lives have been run since, at 92e5a21d, and one failed. In 620
 Each side is first opened by itself, to see what it holds. With room, history must then have all of that. Without, it must have every own message, and all from the time that `status` gives. Two sound sides must give no damage.
 It excuses only what the guide does: the backup's older messages, in a folder that has given up later calls. A run that has found a restore's sign may refuse earlier cursors.
 
-About 45,000 fresh lives of all kinds, on seven versions of the code, found these.
+About 50,000 fresh lives of all kinds, on eight versions of the code, found these.
 
 | seed | what went wrong |
 | --- | --- |
 | many | [A restore lost what the backup had given up or forgotten](../bugs/restore-drops-given-up.md). |
 | 70101416 | [A start deleted the only copy of a saved message](../bugs/start-deletes-only-copy.md). |
 | 77002052, 77006367 | [A shorter seal spoilt a synced message](../bugs/shorter-seal-spoils-a-message.md). |
+| 78003929 | [A restore spoilt a log with a stale seal](../bugs/restore-writes-stale-seal.md). |
 | 77004279 | [A restore counted damage](../bugs/restored-short-log-counts-as-damage.md). |
 | 71000648, 73000287 | [Another copy's keys hid a saved message](../bugs/keys-of-a-longer-future.md). |
 | 70401400 | [A message of a lost first batch was never handed over](../bugs/lost-first-batch-and-damage.md). |
@@ -141,7 +142,10 @@ About 45,000 fresh lives of all kinds, on seven versions of the code, found thes
 
 In about ten more the model was wrong. Once it took a draft for a file of keys. Otherwise it had not learnt which message an arrival had, that it had only known as given up, once that was back or a copy's model knew it.
 
-Four lives are not mended. In 77002553 a folder whose limit was lowered to 100 KB had nearly half of that in own messages and a third in keys, and never again had room for a catch-up. In 72000386 an SOS was refused after a start on a full disk, whose unsealed logs were each under a block. In 73000350 a send on a full disk was told for ever to wait for room, which is not traced.
+Six lives are not mended. Three still fail at `c8c94a2e`, on a disk of blocks.
+In 78000213 an order's missing file was written again by a start whose head had no room. After a kill it passed for another history's and went, and so did its log.
+In 78003895 three copies were unpacked over each other, and files of keys from two futures had three messages twice, so the sums were wrong.
+In 77002553 a folder whose limit was lowered to 100 KB had nearly half of that in own messages and a third in keys, and never again had room for a catch-up. In 72000386 an SOS was refused after a start on a full disk, whose unsealed logs were each under a block. In 73000350 a send on a full disk was told for ever to wait for room, which is not traced.
 Those two were on versions that were never kept, and those seeds have other lives now. In 70000276, at `49593f41`, a folder of 150 KB was still taking in a megabyte of another history after 157 s, and so was over its limit: it reads one segment's worth at each sync.
 
 Two excuses are new. In 77000994 an upgraded full folder dropped a message from its forgotten span, which a copy that was unpacked by hand had left in another history's file. The guide allows that of such copies, and the real restore is not excused. In 71004502 an order's damaged file was mended under another name while a copy ran, so the copy had neither, and the order counted as given up there. The guide says that such a copy can lack others' messages. The excuse is for that one arrival.

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"testing"
 
+	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
 )
 
@@ -32,4 +33,18 @@ func TestAFollowerIsToldOnceThatACopyHasCutALogShort(t *testing.T) {
 	if now, _ := n.Starts().Before(end); now != check {
 		t.Error("the next start refuses the new cursor too")
 	}
+}
+
+// A node writes its next seal over the last, if no record has come between.
+func TestASparesLastSealSpoilsNoLaterBackup(t *testing.T) {
+	desk := newNode(t).limited(roomy).start().hear(3)
+	spare := newNode(t).limited(roomy).restore(desk.backUp())
+	must(0, desk.SetMark(inbox.Mark{Receipt: inbox.Receipt{1}, Cursor: desk.End(), ShownCursor: 1 << 40}))
+	history := desk.sync().hear(3).history()
+	spare.restore(desk.backUp()).start().hasOnce(history)
+	if damaged := spare.Stats().Damaged; damaged > 0 {
+		t.Errorf("it counts %d damaged stretches", damaged)
+	}
+	desk.stop()
+	spare.stop()
 }

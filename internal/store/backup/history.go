@@ -255,14 +255,17 @@ func (r *restore) keepRecords(to io.WriterAt, from segment.File) error {
 	const tries = 3
 	var b []byte
 	reader := segment.Reader{Folder: r.folder, Tries: tries}
+	backedUp := int64(len(bytes.TrimRight(r.small(from.String()), "\x00")))
 	for record := range reader.Records(from, 0) {
+		if record.Kind == format.Seal && record.End == from.Bytes && backedUp > from.Bytes { // the node has since written another there
+			break
+		}
 		b = from.Append(b[:0], record.Offset, record)
 		if _, err := to.WriteAt(b, record.Offset); err != nil {
 			return err
 		}
 	}
 	if dead := reader.Dead[from.Name]; len(dead) > 0 {
-		backedUp := int64(len(bytes.TrimRight(r.small(from.String()), "\x00")))
 		if min((slices.Max(slices.Collect(maps.Keys(dead)))+1)*segment.SectorBytes, from.Bytes) > backedUp+format.HeadBytes {
 			return fmt.Errorf("%w: %s", ErrUnread, from.String())
 		}
