@@ -60,7 +60,7 @@ func directCommand(act call.Act, rest, short string) *cobra.Command {
 			return unsentOr(err, "it may have been saved; repeat the command")
 		}
 		o.noteIfAlone(1)
-		return o.tell("Sent for %s. Its caller's last word was: %s\n", c.Code, lastWordOf(&c.Call))
+		return o.tell("Sent for %s. %s", c.Code, lastWordsOf(c))
 	})
 }
 

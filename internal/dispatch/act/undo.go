@@ -44,7 +44,8 @@ func byArrival(a, b call.Post) int {
 	return cmp.Or(call.LapseOf(a.Entry()).Compare(call.LapseOf(b.Entry())), cmp.Compare(a.Cursor, b.Cursor))
 }
 
-// latestEnding passes over an ending only once it has been undone, and never goes back to an earlier exercise.
+// latestEnding never goes back to an earlier exercise. Unmarked calls do not say which was theirs, so it passes over
+// their ending only once that has been undone.
 func latestEnding(v *index.View, o office) []target {
 	if o.name == "" {
 		return nil
@@ -57,7 +58,7 @@ func latestEnding(v *index.View, o office) []target {
 	}
 	latest := new(batch)
 	for _, b := range batches {
-		if (len(b.closed) > 0 || !b.undone) && byArrival(b.last, latest.last) > 0 {
+		if (len(b.closed) > 0 || !b.undone && len(b.topics) == 0) && byArrival(b.last, latest.last) > 0 {
 			latest = b
 		}
 	}

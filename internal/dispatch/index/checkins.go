@@ -15,7 +15,7 @@ import (
 type CheckIn struct {
 	call.Post
 	Age time.Duration
-	// CalledSince says that its phone has since called for help under a part of its name, or a longer one. That may be somebody else.
+	// CalledSince says that its phone has since called for help under a part of its name, a longer one, or none. That may be somebody else.
 	CalledSince bool
 }
 
@@ -37,6 +37,14 @@ func likenessOf(a, b string) likeness {
 		return alike
 	}
 	return partlyAlike
+}
+
+// likenessTo takes a call with no name for one that may be hers, if it is from her browser. A node's own program speaks for many.
+func likenessTo(checkIn *call.Post, caller string) likeness {
+	if caller == "" && checkIn.Device != "" {
+		return partlyAlike
+	}
+	return likenessOf(caller, checkIn.Name)
 }
 
 // withoutMiddle is the first and the last word of a plain name.
@@ -106,7 +114,7 @@ func (v *View) undoubted(all []dated, called map[floodlight.Cursor]likeness) (_ 
 		} else if id, calls := call.About(other.Message, other.Body); calls && other.Act == "" && other.Exercise == "" && !other.ForOther {
 			for _, p := range byPhone[handsetOf(other)] {
 				if !other.Message.Sent.Before(p.Message.Sent) && rowOf(v.tx, id) == nil {
-					called[p.Cursor] = max(called[p.Cursor], likenessOf(other.Name, p.Name))
+					called[p.Cursor] = max(called[p.Cursor], likenessTo(p, other.Name))
 				}
 			}
 		}
@@ -145,7 +153,7 @@ func (v *View) calling() map[handset][]floodlight.ID {
 func (v *View) callersOf(calls []floodlight.ID) []caller {
 	callers := []caller{}
 	for _, id := range calls {
-		if c, held := v.Call(id, 0); held && !c.First.ForOther && c.Name != "" && len(c.Spoke) > 0 {
+		if c, held := v.Call(id, 0); held && !c.First.ForOther && len(c.Spoke) > 0 {
 			latest := slices.MaxFunc(c.Spoke, func(a, b call.Post) int { return a.Message.Sent.Compare(b.Message.Sent) })
 			callers = append(callers, caller{c.Name, latest.Message.Sent})
 		}
@@ -157,7 +165,7 @@ func (v *View) callersOf(calls []floodlight.ID) []caller {
 func calledSince(p *call.Post, callers []caller) (likest likeness) {
 	for _, c := range callers {
 		if !c.spoke.Before(p.Message.Sent) {
-			likest = max(likest, likenessOf(c.name, p.Name))
+			likest = max(likest, likenessTo(p, c.name))
 		}
 	}
 	return likest

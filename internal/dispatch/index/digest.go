@@ -102,6 +102,7 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	d.mark(ownKey, first.Message.Origin.Equal(f.reader.Identity))
 	d.setPosition(cmp.Or(c.At, c.WasAt))
 	d.mark(moved, c.Moved)
+	d.mark(coarse, c.WithinM > coarseMetres)
 	if d.danger, d.people, d.into = byte(c.Danger.Rank()), uint16(c.People), c.JoinedTo; c.Spoke[0].Act == call.Update {
 		d.plea = call.MarkOf(c.Spoke[0].Message.ID)
 	}

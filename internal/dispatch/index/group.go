@@ -174,7 +174,7 @@ func (g *Group) Others() []Call {
 	return append([]Call{*g.Main}, g.Duplicates...)
 }
 
-// Help counts who is on the way to it or to any of the Others, and gives what helpers have said there of going.
+// Help counts who is on the way to it or to any of the Others, and gives what helpers have said there of going, with their notes.
 func (g *Group) Help() (coming int, elsewhere []call.Reply) {
 	coming = g.Coming
 	for _, other := range g.Others() {
@@ -187,6 +187,8 @@ func (g *Group) Help() (coming int, elsewhere []call.Reply) {
 				return o.Act == call.OnMyWay && !o.Outdated && o.Device == r.Device && o.Message.Origin.Equal(r.Message.Origin)
 			}
 			switch {
+			case r.Act == call.Note && r.Verified == "" && !r.ByCaller && other.countsOn(r.Speaker()): // a desk's has gone to each call
+				elsewhere = append(elsewhere, r)
 			case r.ByCaller || r.Reopen || r.Act != call.OnMyWay && r.Act != call.Withdraw:
 			case !slices.ContainsFunc(g.Replies, counted) && !slices.ContainsFunc(elsewhere, counted):
 				elsewhere = append(elsewhere, r)
@@ -196,6 +198,12 @@ func (g *Group) Help() (coming int, elsewhere []call.Reply) {
 		}
 	}
 	return coming, elsewhere
+}
+
+// countsOn reports whether a crew has been given the call, or has said that it is going there.
+func (c *Call) countsOn(crew call.Crew) bool {
+	return slices.ContainsFunc(c.Assignments, func(a call.Assignment) bool { return a.Crew == crew }) ||
+		slices.ContainsFunc(c.Replies, func(r call.Reply) bool { return r.Act == call.OnMyWay && r.Speaker() == crew })
 }
 
 // takenTogether returns the calls of each group that was taken, by a place in history and at a time.

@@ -51,7 +51,10 @@ const (
 	official                   // it depends on the trusted keys
 	ownKey                     // it is under the node's key, whose messages are never given up
 	moved                      // she has left its position
+	coarse                     // that may be further off than coarseMetres
 )
+
+const coarseMetres = 100
 
 var states = [...]call.State{call.StateOpen, call.StateCancelled, call.StateResolved, call.StateClosed}
 

@@ -92,9 +92,15 @@ func (r *row) stage(now second) Stage {
 	return Waiting
 }
 
+// doubt is the less, the more a call's position can be relied on.
+func (r *row) doubt() int {
+	return slices.Index([]bool{r.is(placed) && !r.is(moved|coarse), r.is(placed) && !r.is(moved), r.is(placed), true}, true)
+}
+
 // merged is a row that stands for a call and its open duplicates.
 func (v *View) merged(main row, duplicates []*row) *row {
 	members := append([]*row{new(main)}, duplicates...)
+	surest := members[0]
 	for _, r := range duplicates {
 		if !r.open() {
 			continue
@@ -106,10 +112,11 @@ func (v *View) merged(main row, duplicates []*row) *row {
 		if main.due == 0 || r.stage(v.now) == Overdue {
 			main.due, main.lastDue = r.due, r.lastDue
 		}
-		if !main.is(placed) {
-			main.lat, main.lon, main.marks = r.lat, r.lon, main.marks|r.marks&(placed|moved)
+		if cmp.Or(r.doubt()-surest.doubt(), int(r.danger)-int(surest.danger)) < 0 {
+			surest = r
 		}
 	}
+	main.lat, main.lon, main.marks = surest.lat, surest.lon, main.marks&^(placed|moved)|surest.marks&(placed|moved)
 	main.taken = takenUntil(members, v.now)
 	undone := main.taken == 0 && slices.ContainsFunc(members, func(r *row) bool { return r.open() && r.due != 0 && pending(r.saidResolved, v.now) })
 	if undone || main.stage(v.now) == Waiting && v.leftBehind(&main) {

@@ -1385,7 +1385,7 @@ components:
         via: { type: string }
         sent: { type: string, format: date-time }
         ago_s: { type: integer }
-        called_since: { type: boolean, description: "The same phone has since called for help under a part of this name, or a longer one. That may be this person, or another." }
+        called_since: { type: boolean, description: "The same phone has since called for help under a part of this name, a longer one, or none. That may be this person, or another." }
     People:
       type: object
       additionalProperties: false

@@ -198,7 +198,7 @@ type Person struct {
 	Via  string    `json:"via,omitzero"`
 	Sent time.Time `json:"sent"`
 	AgoS int64     `json:"ago_s"`
-	// CalledSince says that the same phone has since called for help under a part of this name, or a longer one.
+	// CalledSince says that the same phone has since called for help under a part of this name, a longer one, or none.
 	CalledSince bool `json:"called_since,omitzero"`
 }
 

@@ -5,6 +5,7 @@ import { ownWord } from "./changes.js";
 import { find, lines, make, setText } from "./dom.js";
 import { device, request } from "./node.js";
 import { keepPage, saveFile } from "./offline.js";
+import { coarseMetres } from "./position.js";
 import { Field, fillDrafts, Stored } from "./storage.js";
 import { withWaiting } from "./waiting.js";
 import * as words from "./words.js";
@@ -49,7 +50,7 @@ export class Crew {
   #known = new Stored("known-jobs", /** @type {Record<string, Known>} */ ({}));
   #name = new Field("crew-name");
   #tracked = find("#crew-tracked", HTMLInputElement);
-  /** @type {{at: Place, takenS: number} | undefined} */
+  /** @type {{at: Place, metres: number, takenS: number} | undefined} */
   #fix;
   #timer = 0;
   /** A report is on its way, which a signing off must not overtake. */
@@ -109,12 +110,12 @@ export class Crew {
     void this.#report();
   }
 
-  /** Where distances are from, and when the reader was there, if they may have left since. */
+  /** Where distances are from, how far off that may be, and when the reader was there, if they may have left since. */
   get here() {
     const { place } = this.#form;
-    const { at, takenS } = this.#fix && this.#fix.takenS >= (place.takenS ?? 0) ? this.#fix : place;
+    const { at, metres = 0, takenS } = this.#fix && this.#fix.takenS >= (place.takenS ?? 0) ? this.#fix : place;
     const moves = this.name || this.#fix || place.isFix;
-    return { at, oldS: !moves ? place.oldS : takenS && Date.now() / 1000 - takenS > stillThereS ? takenS : undefined };
+    return { at, metres, oldS: !moves ? place.oldS : takenS && Date.now() / 1000 - takenS > stillThereS ? takenS : undefined };
   }
 
   /** The calls of the jobs that it has been told of. Only the node can say why one is no longer listed. */
@@ -173,7 +174,7 @@ export class Crew {
     if (!duty || duty.off) return;
     const [{ place }, { here }] = [this.#form, this];
     if ((duty.tracked || place.isFix) && locate) this.#locate();
-    const at = !duty.tracked ? undefined : !here.oldS ? here.at : place.oldS || this.#fix ? undefined : place.at;
+    const at = !duty.tracked || here.metres > coarseMetres ? undefined : !here.oldS ? here.at : place.oldS || this.#fix ? undefined : place.at;
     this.reporting = !this.#leaving;
     const { value } = this.reporting ? await request("/v1/crews", { device, name: duty.name, at }) : {};
     this.reporting = false;
@@ -184,7 +185,9 @@ export class Crew {
 
   #locate() {
     navigator.geolocation.getCurrentPosition(({ coords }) => {
-      this.#fix = { at: { lat: coords.latitude, lon: coords.longitude }, takenS: Math.floor(Date.now() / 1000) };
+      this.#fix = { at: { lat: coords.latitude, lon: coords.longitude }, metres: Math.ceil(coords.accuracy), takenS: Math.floor(Date.now() / 1000) };
+      this.#form.place.renew(this.#fix);
+      this.#form.claimFix();
       void this.#report(false);
     }, null, { enableHighAccuracy: true, timeout: repeatMs, maximumAge: repeatMs / 2 });
   }

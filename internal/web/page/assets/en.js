@@ -158,6 +158,8 @@ export const en = {
   stillThere: "It is still right",
   /** @type {OfText} */
   distancesFrom: (time) => `Distances are from your position of ${time}.`,
+  /** @type {OfText} */
+  distancesRough: (margin) => `Your own position is rough (${margin}), and so are distances and directions.`,
   theirPositionUse: "Degrees, or a link from a map. An address goes as words.",
   onlyIfChanged: "Leave empty whatever has not changed.",
   locateDenied: "The browser does not allow it. Type your position, or say where you are in words.",
@@ -171,6 +173,8 @@ export const en = {
     title: "Not sent yet: who needs help?",
     /** @type {OfText} */
     effect: (name) => `This phone already has an open call, from ${name}.`,
+    /** @type {OfText} */
+    closed: (name) => `This phone’s last call was from ${name}. For the same person, its words are sent again.`,
     unnamed: "This phone already has an open call, with no name.",
     same: "The same person: change the name",
     other: "Someone else here: send a new SOS",
@@ -461,7 +465,7 @@ export const en = {
     real: "This is not part of the exercise: it stays listed until you take it back.",
     cannot: "It could not be taken back from here, so others may still see that name as safe.",
     said: "Said: I am safe",
-    calledSince: "An SOS under a similar name has since come from the same phone or screen. It may be somebody else’s.",
+    calledSince: "An SOS under a similar name, or none, has since come from the same phone or screen. It may be somebody else’s.",
     nobody: "No such name has reached this place yet. That does not mean that they are in danger.",
     more: "There are more. Write more of the name.",
     reading: "Still looking…",

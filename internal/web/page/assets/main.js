@@ -281,7 +281,7 @@ function showLists(board) {
   setText(find("#calls .empty", HTMLElement), search.value.trim() || filter.value === "untaken" ? say.noMatch : say.noCalls);
   setText(find("#fingerprint", HTMLElement), board.fingerprint);
   document.title = board.open > 0 ? `(${say.number(board.open)}) Floodlight` : "Floodlight";
-  setText(find("#reach", HTMLElement), words.reach(board, crew.here.oldS));
+  setText(find("#reach", HTMLElement), words.reach(board, crew.here));
   crowds.show(board);
   document.body.classList.toggle("has-map", board.map === true);
   find("#to-desk", HTMLElement).hidden = !board.office;

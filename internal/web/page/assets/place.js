@@ -4,6 +4,7 @@ import { part } from "./details.js";
 import { button, find, patch, setText } from "./dom.js";
 import { gridIn, learnGrid, readGrid } from "./grid.js";
 import { LazyMap } from "./map/lazy.js";
+import { degreeMetres } from "./maplinks.js";
 import { bytes } from "./node.js";
 import { besidePlace, coarseMetres, readPosition, samePlace, writePosition } from "./position.js";
 import { checked, trustPlace } from "./region.js";
@@ -66,7 +67,7 @@ export class PlaceField {
   /** @param {{at: Place, metres: number}} tap on a map */
   pick({ at, metres }) {
     trustPlace(at);
-    this.put(words.place(at), metres);
+    this.put(this.#withUnsent(at), metres);
   }
 
   async #showOnMap() {
@@ -130,6 +131,32 @@ export class PlaceField {
     const { typed } = this;
     const grid = readGrid(typed) && gridIn(typed);
     return !grid ? besidePlace(typed, place, this.#spanish) : grid === typed ? "" : typed.replace(grid, place);
+  }
+
+  /** @param {Place} at is written out with the words that she has typed and not yet sent. Those that went before may be of a place that she has left. */
+  #withUnsent(at) {
+    const [{ typed }, reading, place] = [this, this.#reading, words.place(at)];
+    const sent = draft(`${this.#field.name} doubt`) !== "" || (reading.at && draft(`${this.#field.name} sent`) === JSON.stringify(reading.at));
+    if (sent || reading.deadLink) return place;
+    if (reading.at || reading.choices.length > 0) return this.#beside(place) || place;
+    return /\p{L}/u.test(typed) ? `${place} · ${typed}` : place;
+  }
+
+  /**
+   * Keeps the phone's own fix current while its owner is on the move. Words beside it may be of the place that she has left.
+   * @param {{at: Place, metres: number}} fix
+   */
+  renew({ at, metres }) {
+    if (!this.isFix || !this.at) return;
+    if (this.#asWords === "" && metres <= coarseMetres) {
+      lastFix.set(words.place(at));
+      this.put(lastFix.get(), metres);
+    } else if (Math.hypot(at.lat - this.at.lat, at.lon - this.at.lon) * degreeMetres > Math.max(metres, coarseMetres)) this.mayBeLeft();
+  }
+
+  /** How far off the phone's own fix may be, if the field holds that. */
+  get metres() {
+    return this.isFix ? this.#details.within_m : undefined;
   }
 
   get takenS() {
@@ -255,7 +282,7 @@ export class PlaceField {
     this.#note.classList.toggle("warn", Boolean(doubt || choices.length > 0 || deadLink || offered || oldTime || this.#failure));
     patch(this.#choices, [
       ...choices.map((at) => button(words.place(at) + words.margin(metres), "", () => this.#choose(at))),
-      offered && button(words.place(offered.at), "fix", () => this.put(words.place(offered.at), this.#offered?.metres)),
+      offered && button(words.place(offered.at), "fix", () => this.put(this.#withUnsent(offered.at), this.#offered?.metres)),
       (doubt || oldTime !== undefined) && button(say.stillThere, "still", () => this.put(this.typed, this.#details.within_m)),
     ]);
   }
@@ -283,7 +310,7 @@ export class PlaceField {
       trustPlace(fix.at);
       const taken = this.typed === "" || (this.typed === before && fix.metres <= coarseMetres);
       const beside = taken && this.typed === sent && !this.inDoubt(false) && this.#reading.choices.length === 0 && sent;
-      lastFix.set([words.place(fix.at), beside].filter(Boolean).join(" · "));
+      lastFix.set(beside ? `${words.place(fix.at)} · ${beside}` : this.#withUnsent(fix.at));
       if (taken) this.put(lastFix.get(), fix.metres);
       else [this.#failure, this.#offered] = ["", fix];
       done(taken ? "taken" : "offered");

@@ -191,8 +191,13 @@ export class SOS {
   send(exercise, held = false) {
     const { form, caller } = this.#page;
     if (!form.fits) this.#askToShorten();
-    else if (caller.calling(exercise) && (form.formerName || (held && form.newlyNamed))) this.#askWho(exercise);
+    else if (caller.calling(exercise) ? form.formerName || (held && form.newlyNamed) : this.#continuesAnother(exercise)) this.#askWho(exercise);
     else this.#send(exercise);
+  }
+
+  /** @param {string | undefined} exercise of a new call, which would repeat one that was made under another name */
+  #continuesAnother(exercise) {
+    return Boolean(this.#page.form.formerName && this.#page.caller.continued(exercise));
   }
 
   /** @param {string | undefined} exercise */
@@ -244,7 +249,7 @@ export class SOS {
     sheet.open(() => ({
       ...asked, subject: [this.#preview(this.#shownParts(exercise))],
       choices: [
-        ...(exercise ? [real] : []), ...(calling ? [this.#someoneElse(exercise)] : []),
+        ...(exercise ? [real] : []), ...(calling || this.#continuesAnother(exercise) ? [this.#someoneElse(exercise)] : []),
         { name: "sos", label: asked.send, primary: true, pick: () => this.send(exercise) },
       ],
     }));
@@ -255,9 +260,10 @@ export class SOS {
    * @param {string | undefined} exercise
    */
   #askWho(exercise) {
-    const { form: { formerName }, sheet } = this.#page;
+    const { form: { formerName }, caller, sheet } = this.#page;
+    const effect = !formerName ? say.who.unnamed : caller.calling(exercise) ? say.who.effect(formerName) : say.who.closed(formerName);
     sheet.open(() => ({
-      title: say.who.title, effect: formerName ? say.who.effect(formerName) : say.who.unnamed, subject: [this.#preview(this.#shownParts(exercise))],
+      title: say.who.title, effect, subject: [this.#preview(this.#shownParts(exercise))],
       choices: [{ name: "same", label: say.who.same, pick: () => this.#send(exercise) }, { ...this.#someoneElse(exercise), primary: true }],
     }));
   }

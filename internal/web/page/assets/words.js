@@ -179,11 +179,12 @@ export function conditions(board) {
 /**
  * How much of the past the lists hold, and what their distances are from.
  * @param {Board} board
- * @param {number} [placedS] when the reader's own position was taken, if that was long ago
+ * @param {{metres: number, oldS?: number}} here how far off the reader's own position may be, and when it was taken, if that was long ago
  */
-export function reach(board, placedS) {
+export function reach(board, { metres, oldS }) {
   const since = board.cut ? say.cut : board.kept_since_s && say.keptSince(time(board.kept_since_s));
-  return [since, board.missing > 0 && board.catching_up && say.toCome(board.missing), placedS && say.distancesFrom(time(placedS))].filter(Boolean).join(" ");
+  return [since, board.missing > 0 && board.catching_up && say.toCome(board.missing), oldS && say.distancesFrom(time(oldS)), margin(metres) && say.distancesRough(margin(metres).trim())]
+    .filter(Boolean).join(" ");
 }
 
 /**
