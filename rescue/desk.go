@@ -68,7 +68,11 @@ func (n *Node) Jobs(ctx context.Context) (jobs Jobs, err error) {
 
 // CheckIn says that somebody is safe. The text may be empty. It is a status, and may be refused as one.
 func (n *Node) CheckIn(ctx context.Context, name, text, idempotencyKey string) (floodlight.ID, error) {
-	body, err := call.ComposeCheckIn(call.Speaker{Via: n.station.Herald.Setting().Name}, name, text)
+	via := n.station.Herald.Setting().Name
+	who := call.Speaker{Via: via, Vias: n.station.Herald.Names(via)}
+	body, err := n.station.Writer.AsFirstTried(floodlight.KindStatus, who, idempotencyKey, func(who call.Speaker) (call.Body, error) {
+		return call.ComposeCheckIn(who, name, text)
+	})
 	if err != nil {
 		return floodlight.ID{}, err
 	}

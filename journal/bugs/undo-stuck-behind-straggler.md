@@ -4,6 +4,8 @@
 
 **Cause.** An ending was passed over only once it had been undone, and one with nothing left to open never can be.
 
-**Fix.** That rule now holds only for endings of unmarked calls. For the others, the calls' marks already keep an undo from an earlier exercise.
+**Fix.** From such an ending, an undo goes on to an earlier one of the same exercise.
+
+**Wrong guess.** That it could go on to any. `TestAnUndoLeavesAnEarlierExerciseClosed` showed that it then opens an exercise that was never declared.
 
 **Test.** `TestAnUndoPassesAnEndingWhoseCallersHaveSinceCancelled`, which failed without it. **Cost.** None.

@@ -82,3 +82,17 @@ func TestAnUndoPassesAnEndingWhoseCallersHaveSinceCancelled(t *testing.T) {
 		t.Errorf("it opened %d: %v", opened, err)
 	}
 }
+
+func TestACallThatIsHeardAfterHerCheckInHidesItWhateverHerClockSays(t *testing.T) {
+	n, origin := newNode(t, 1), make([]byte, 32)
+	body, err := call.ComposeCheckIn(phone("hers"), "Ann Lee", "")
+	check(t, err)
+	n.Arrive(floodlight.Message{ID: floodlight.ID{1}, Kind: floodlight.KindStatus, Origin: origin, Sent: noon.Add(time.Hour), Body: body.Encode()}, noon, false)
+	plea := call.Body{Text: "Trapped", Name: "Ann Lee", Device: "hers"}
+	n.Arrive(floodlight.Message{ID: floodlight.ID{2}, Kind: floodlight.KindSOS, Origin: origin, Sent: noon, Body: plea.Encode()}, noon, false)
+	n.read(func(v *index.View) {
+		if found := desk.People(v, "Ann Lee").People; len(found) > 0 {
+			t.Errorf("she is listed as safe: %+v", found)
+		}
+	})
+}

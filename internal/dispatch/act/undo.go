@@ -3,6 +3,7 @@ package act
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -44,8 +45,8 @@ func byArrival(a, b call.Post) int {
 	return cmp.Or(call.LapseOf(a.Entry()).Compare(call.LapseOf(b.Entry())), cmp.Compare(a.Cursor, b.Cursor))
 }
 
-// latestEnding never goes back to an earlier exercise. Unmarked calls do not say which was theirs, so it passes over
-// their ending only once that has been undone.
+// latestEnding never goes back to an earlier exercise. It passes over an ending that has been undone, and from one
+// that has nothing left to open, it goes on only to another of the same exercise.
 func latestEnding(v *index.View, o office) []target {
 	if o.name == "" {
 		return nil
@@ -56,16 +57,26 @@ func latestEnding(v *index.View, o office) []target {
 			noteCloses(batches, &c, o)
 		}
 	}
-	latest := new(batch)
-	for _, b := range batches {
-		if (len(b.closed) > 0 || !b.undone && len(b.topics) == 0) && byArrival(b.last, latest.last) > 0 {
-			latest = b
-		}
+	latest := latestOf(batches, func(b *batch) bool { return len(b.closed) > 0 || !b.undone })
+	if topics := slices.Collect(maps.Keys(latest.topics)); len(latest.closed) == 0 {
+		latest = latestOf(batches, func(b *batch) bool {
+			return len(b.closed) > 0 && slices.ContainsFunc(topics, func(topic string) bool { return b.topics[topic] })
+		})
 	}
 	if !latest.since(o.ended) {
 		return nil
 	}
 	return slices.Compact(latest.closed)
+}
+
+func latestOf(batches map[uint32]*batch, picks func(*batch) bool) *batch {
+	latest := new(batch)
+	for _, b := range batches {
+		if picks(b) && byArrival(b.last, latest.last) > 0 {
+			latest = b
+		}
+	}
+	return latest
 }
 
 func noteCloses(batches map[uint32]*batch, c *index.Call, o office) {

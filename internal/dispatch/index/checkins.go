@@ -113,7 +113,7 @@ func (v *View) undoubted(all []dated, called map[floodlight.Cursor]likeness) (_ 
 			doubted[p.Cursor] = true
 		} else if id, calls := call.About(other.Message, other.Body); calls && other.Act == "" && other.Exercise == "" && !other.ForOther {
 			for _, p := range byPhone[handsetOf(other)] {
-				if !other.Message.Sent.Before(p.Message.Sent) && rowOf(v.tx, id) == nil {
+				if momentOf(other).mayFollow(momentOf(p)) && rowOf(v.tx, id) == nil {
 					called[p.Cursor] = max(called[p.Cursor], likenessTo(p, other.Name))
 				}
 			}
@@ -132,10 +132,28 @@ func handsetOf(p *call.Post) handset {
 	return handset{senderOf(p.Message.Origin), uint32(phoneOf(p.Device))}
 }
 
-// caller is the name on an open call, and the latest time on its pleas.
+// caller is the name on an open call, and its pleas.
 type caller struct {
 	name  string
-	spoke time.Time
+	pleas []moment
+}
+
+// moment is when a message was sent by its sender's clock, and if it was heard live, where it is in history.
+type moment struct {
+	sent  time.Time
+	heard floodlight.Cursor
+}
+
+func momentOf(p *call.Post) moment {
+	if p.Late {
+		return moment{sent: p.Message.Sent}
+	}
+	return moment{p.Message.Sent, p.Cursor + 1}
+}
+
+// mayFollow holds if either says so, since a clock may have been set back between the two.
+func (m moment) mayFollow(other moment) bool {
+	return !m.sent.Before(other.sent) || other.heard != 0 && m.heard > other.heard
 }
 
 // calling returns the real calls that are open, by the phone that made them.
@@ -153,9 +171,12 @@ func (v *View) calling() map[handset][]floodlight.ID {
 func (v *View) callersOf(calls []floodlight.ID) []caller {
 	callers := []caller{}
 	for _, id := range calls {
-		if c, held := v.Call(id, 0); held && !c.First.ForOther && len(c.Spoke) > 0 {
-			latest := slices.MaxFunc(c.Spoke, func(a, b call.Post) int { return a.Message.Sent.Compare(b.Message.Sent) })
-			callers = append(callers, caller{c.Name, latest.Message.Sent})
+		if c, held := v.Call(id, 0); held && !c.First.ForOther {
+			her := caller{name: c.Name}
+			for i := range c.Spoke {
+				her.pleas = append(her.pleas, momentOf(&c.Spoke[i]))
+			}
+			callers = append(callers, her)
 		}
 	}
 	return callers
@@ -164,7 +185,7 @@ func (v *View) callersOf(calls []floodlight.ID) []caller {
 // calledSince is the likest name under which the phone of a check-in has since called for help.
 func calledSince(p *call.Post, callers []caller) (likest likeness) {
 	for _, c := range callers {
-		if !c.spoke.Before(p.Message.Sent) {
+		if slices.ContainsFunc(c.pleas, func(plea moment) bool { return plea.mayFollow(momentOf(p)) }) {
 			likest = max(likest, likenessTo(p, c.name))
 		}
 	}

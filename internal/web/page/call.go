@@ -109,7 +109,7 @@ type shownCall struct {
 	MoreReplies int     `json:"more_replies"`
 	Note        *post   `json:"note,omitzero"`     // the caller's latest, which a row shows though it has no replies
 	MyWord      *post   `json:"my_word,omitzero"`  // the reader's last word as a helper
-	Abridged    bool    `json:"abridged,omitzero"` // a row lacks some of its updates or replies
+	Abridged    bool    `json:"abridged,omitzero"` // a row lacks some of its updates, replies or duplicates
 	JobDone     bool    `json:"job_done,omitzero"` // the reader has called its job resolved, however long ago
 	// Withdrawn says that the reader has reopened the call, or turned back from it, since its latest close.
 	Withdrawn bool `json:"withdrawn_since_close,omitzero"`

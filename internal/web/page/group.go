@@ -56,7 +56,7 @@ func (r reader) group(g index.Group, replies int) *shownCall {
 			got.Job = &given
 		}
 	}
-	if replies > 0 {
+	if got.Abridged = got.Abridged || replies == 0 && len(g.Others()) > 0; replies > 0 {
 		got.Duplicates = convert(g.Others(), func(c index.Call) *shownCall {
 			c.Coming = max(c.Coming, coming)
 			return r.group(index.Group{Call: c}, replies)

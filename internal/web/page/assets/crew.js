@@ -50,8 +50,7 @@ export class Crew {
   #known = new Stored("known-jobs", /** @type {Record<string, Known>} */ ({}));
   #name = new Field("crew-name");
   #tracked = find("#crew-tracked", HTMLInputElement);
-  /** @type {{at: Place, metres: number, takenS: number} | undefined} */
-  #fix;
+  #lastFix = new Stored("crew-fix", /** @type {{at: Place, metres: number, takenS: number} | null} */ (null));
   #timer = 0;
   /** A report is on its way, which a signing off must not overtake. */
   reporting = false;
@@ -99,7 +98,9 @@ export class Crew {
   /** @param {Pending} letter */
   saved(letter) {
     this.#saved.push(letter);
-    if (letter.type === "off" && this.#duty.get()?.off) this.#duty.set(null);
+    if (letter.type !== "off" || !this.#duty.get()?.off) return;
+    this.#duty.set(null);
+    this.#lastFix.set(null);
   }
 
   /** @param {Letter} letter */
@@ -110,10 +111,16 @@ export class Crew {
     void this.#report();
   }
 
+  /** The phone's own, unless the form has a later position. */
+  get #fix() {
+    const fix = this.#lastFix.get();
+    return fix && fix.takenS >= (this.#form.place.takenS ?? 0) ? fix : undefined;
+  }
+
   /** Where distances are from, how far off that may be, and when the reader was there, if they may have left since. */
   get here() {
     const { place } = this.#form;
-    const { at, metres = 0, takenS } = this.#fix && this.#fix.takenS >= (place.takenS ?? 0) ? this.#fix : place;
+    const { at, metres = 0, takenS } = this.#fix ?? place;
     const moves = this.name || this.#fix || place.isFix;
     return { at, metres, oldS: !moves ? place.oldS : takenS && Date.now() / 1000 - takenS > stillThereS ? takenS : undefined };
   }
@@ -174,7 +181,7 @@ export class Crew {
     if (!duty || duty.off) return;
     const [{ place }, { here }] = [this.#form, this];
     if ((duty.tracked || place.isFix) && locate) this.#locate();
-    const at = !duty.tracked || here.metres > coarseMetres ? undefined : !here.oldS ? here.at : place.oldS || this.#fix ? undefined : place.at;
+    const at = !duty.tracked || here.metres > coarseMetres ? undefined : !here.oldS ? here.at : place.oldS || this.#fix || place.isFix ? undefined : place.at;
     this.reporting = !this.#leaving;
     const { value } = this.reporting ? await request("/v1/crews", { device, name: duty.name, at }) : {};
     this.reporting = false;
@@ -185,8 +192,9 @@ export class Crew {
 
   #locate() {
     navigator.geolocation.getCurrentPosition(({ coords }) => {
-      this.#fix = { at: { lat: coords.latitude, lon: coords.longitude }, metres: Math.ceil(coords.accuracy), takenS: Math.floor(Date.now() / 1000) };
-      this.#form.place.renew(this.#fix);
+      const fix = { at: { lat: coords.latitude, lon: coords.longitude }, metres: Math.ceil(coords.accuracy), takenS: Math.floor(Date.now() / 1000) };
+      this.#lastFix.set(fix);
+      this.#form.place.renew(fix);
       this.#form.claimFix();
       void this.#report(false);
     }, null, { enableHighAccuracy: true, timeout: repeatMs, maximumAge: repeatMs / 2 });

@@ -93,7 +93,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {number} more_replies
  * @property {Post} [my_word]
  * @property {Post} [note] the caller's latest
- * @property {boolean} [abridged] as a row of the list, it lacks some updates or replies
+ * @property {boolean} [abridged] as a row of the list, it lacks some updates, replies or duplicates
  * @property {boolean} [job_done] the reader has called its job resolved, however long ago
  * @property {string[]} [waiting] set by the page: what the outbox holds for it
  * @property {boolean} [ended_elsewhere] set by the page: it sent the call, and not its end

@@ -16,15 +16,22 @@ import { own, say } from "./words.js";
  */
 
 /** @param {Call} call */
-const version = (call) => `${call.state} ${call.updates[0]?.id}`;
+const ownVersion = (call) => `${call.id} ${call.state} ${call.updates[0]?.id}`;
+
+/** @type {(before: Call, now: Call) => boolean} a row of the list has no duplicates to compare */
+function changed(before, now) {
+  const version = (/** @type {Call} */ call) => [call, ...(before.abridged || now.abridged ? [] : call.duplicates ?? [])].map(ownVersion).join();
+  return version(before) !== version(now);
+}
 
 export class Reader {
   /** The call that is open, or none. It is open again after a reload. */
   id = "";
   /** @type {Board | undefined} */
   #board;
-  /** @type {string[]} each version of the call that has been on show */
-  #versions = [];
+  /** @type {Call | undefined} as it was last on show */
+  #shown;
+  #changed = false;
   /** The call that the board was asked for. */
   #asked = "";
   #sheet;
@@ -56,7 +63,7 @@ export class Reader {
   /** @param {string} id */
   open(id) {
     this.#sheet.close();
-    this.#versions = [];
+    [this.#shown, this.#changed] = [undefined, false];
     saveDraft("call", (this.id = id));
     this.#sheet.open(() => this.#page(id));
   }
@@ -79,14 +86,16 @@ export class Reader {
     const known = (board ? [...board.my_calls, ...board.shown, ...board.calls] : this.#crew.calls).find((c) => c.id === id);
     if (!known) return { title: !board || board.reading || this.#asked !== id ? say.page.connecting : say.gone, subject: [] };
     const call = this.#crew.expected(known.can_end ? { ...known, mine: true, disowned: true } : known);
-    if (!this.#versions.includes(version(call)) && this.#versions.push(version(call)) > 1) settle(find("#choices", HTMLElement));
+    const differs = this.#shown !== undefined && changed(this.#shown, call);
+    if (differs || (this.#shown?.abridged && call.duplicates)) settle(find("#choices", HTMLElement));
+    [this.#shown, this.#changed] = [call, this.#changed || differs];
     const choices = offers(call, call.abridged ? undefined : board?.office).map(([act, label], i, all) => ({
       name: act, label, primary: i === all.length - 1, needsNote: act === "note", pick: (/** @type {string} */ note) => this.reply(call, act, note, act === "note" ? say.acts.note : label),
     }));
     const asks = choices.length > 0;
     return {
       title: call.mine ? own(call).title : say.callTitle,
-      subject: [this.#versions.length > 1 && make("li", "condition warn", say.changedWhileOpen), !asks && draft(id) !== "" && make("li", "condition warn", say.notSent(draft(id))), callCard(call)],
+      subject: [this.#changed && make("li", "condition warn", say.changedWhileOpen), !asks && draft(id) !== "" && make("li", "condition warn", say.notSent(draft(id))), callCard(call)],
       effect: asks ? (call.mine ? own(call).endEffect : say.replyEffect) : "",
       note: asks ? { label: call.mine ? say.note : say.noteOrQuestion, draft: id, room: (note) => room(note, { name: this.#name }) } : undefined,
       choices,
@@ -102,6 +111,8 @@ export class Reader {
   reply(call, act, note, shown) {
     /** @type {Intent} */
     const speaker = call.mine && !["reopen", "on_my_way", "withdraw"].includes(act) ? { side: "caller", as: call.as } : { side: "helper", name: this.#name };
-    this.#send(call, { type: "reply", call: call.id, code: call.code, shown, text: note, intent: { act, version: call.version, ...speaker }, from: [call.id, note] });
+    // A row's version goes on to its duplicates, whose words it does not show. Only a turning back should reach those.
+    const version = call.abridged && act === "resolved" ? call.version.split(", ")[0] : call.version;
+    this.#send(call, { type: "reply", call: call.id, code: call.code, shown, text: note, intent: { act, version, ...speaker }, from: [call.id, note] });
   }
 }

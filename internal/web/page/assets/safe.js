@@ -5,14 +5,15 @@ import { button, find, keyed, make, patch, setText } from "./dom.js";
 import { en } from "./en.js";
 import { mostNameLetters, showRoom } from "./form.js";
 import { request } from "./node.js";
-import { draft, Field, fillDrafts, Stored } from "./storage.js";
+import { asksForHelp } from "./outbox.js";
+import { draft, Field, fillDrafts, Recent, Stored } from "./storage.js";
 import { showView } from "./views.js";
 import { say } from "./words.js";
 
 /**
  * @import { Alerts } from "./alerts.js"
  * @import { Answer, Board, Saved } from "./node.js"
- * @import { Letter, Outbox } from "./outbox.js"
+ * @import { Outbox, Pending } from "./outbox.js"
  * @import { Sheet } from "./sheet.js"
  *
  * @typedef {{id: string, name_unverified: string, text?: string, via?: string, ago_s?: number, called_since?: boolean}} Person
@@ -36,6 +37,8 @@ export class Safe {
   #sought = find("#sought", HTMLInputElement);
   /** Whom this browser has checked in. */
   #listed = new Stored("safe", /** @type {{id: string, name: string}[]} */ ([]));
+  /** The keys of check-ins that were still waiting when a later plea was saved. */
+  #overtaken = new Recent("overtaken");
   #timer = 0;
   /** @type {Pick<Board, "exercise" | "check_ins_passed">} */
   #board = {};
@@ -94,14 +97,26 @@ export class Safe {
     showView("help");
   }
 
-  /** @type {(letter: Letter, saved: Pick<Saved, "id">) => void} */
-  saved({ type, call, exercise, intent: { name = "" } }, { id }) {
+  /** @type {(letter: Pending, saved: Pick<Saved, "id">) => void} */
+  saved(letter, { id }) {
+    const { type, call, exercise, intent: { name = "" } } = letter;
+    this.#keepOrder(letter);
     if (type === "call" && !exercise) for (const listed of this.#listed.get()) this.#alerts.tell(say.safe.stillListed(listed.name), false);
     for (const listed of this.#listed.get()) if (listed.id === call) this.#alerts.untell(say.safe.stillListed(listed.name));
     if (type === "safe") this.#listed.set([...this.#listed.get().filter((other) => other.id !== (call ?? id)), ...(call ? [] : [{ id, name }])]);
   }
 
-  /** @param {Letter} letter would take back a check-in, which the node has lost or can no longer speak for */
+  /**
+   * An SOS never waits for a check-in, which would then pass for her later word. So her call gets a plea after it.
+   * @param {Pending} saved
+   */
+  #keepOrder(saved) {
+    if (this.#overtaken.has(saved.key)) this.#outbox.add(saved, "still", { type: "news", text: "", intent: {}, parts: [], from: [this.#text.name, ""] });
+    if (!asksForHelp(saved) || saved.exercise) return;
+    for (const { type, call, turn, key } of this.#outbox.pending) if (type === "safe" && !call && turn < saved.turn) this.#overtaken.add(key);
+  }
+
+  /** @param {Pending} letter would take back a check-in, which the node has lost or can no longer speak for */
   refused(letter) {
     this.saved(letter, { id: "" });
     this.#alerts.tell(say.safe.cannot, false);
