@@ -122,12 +122,7 @@ func (s *Store) recallForgotten() {
 		return
 	}
 	excess, reader := s.usedBytes()-s.target(), s.readerOf(nil, false)
-	for _, g := range slices.Clone(s.segments) {
-		// The beginning of a log that may have been given up would count as damaged, and has no room anyway.
-		if log := g.part(format.Log); log != nil && g.sealed && g.suspected && excess > 0 && s.state.Spent == format.AllSpent && g.From >= s.head.Base {
-			excess -= log.size()
-			s.discard(g, log)
-		}
+	for _, g := range s.segments {
 		moves := g.sealed && g.LogBytes == 0 && g.From >= s.head.Base // it was described by the files that it had then
 		var back []segment.File
 		for _, p := range g.parts {

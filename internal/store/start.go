@@ -357,7 +357,9 @@ func (s *Store) expectFiles() {
 		}
 		if log := g.part(format.Log); log != nil {
 			g.suspected = log.Bytes < g.LogBytes
-			log.endAt(g.LogBytes)
+			if log.endAt(g.LogBytes); g.suspected && s.restored && g.To <= spent { // the other side may have given it up just before a power cut
+				s.state.Since = segment.KeptSince(s.state.Since, &g.Dates, g.shelves&^(1<<format.Log))
+			}
 		}
 		if name.Shelf = format.Own; !g.shelves.Has(format.Own) && g.Counts[1<<format.Own] > 0 {
 			g.add(segment.File{Name: name})

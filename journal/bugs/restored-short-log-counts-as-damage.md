@@ -4,6 +4,6 @@ A model tester gave it as a lead. The store's model showed it in seed 77004279, 
 
 **Cause.** One side had the beginning of a log that the other had given up, and a power cut had taken the `kept_since` that would have said so.
 
-**Fix.** The start after a restore deletes such a log at once, if the folder is over its limit. With room it can still count as damaged.
+**Fix.** The start after a restore moves `kept_since` past such a log, which then counts as given up. To delete the log instead mended one seed, and not 78007137 or 78007420.
 
-**Test.** None of its own. `TestLivesWithRealRestoresKeepEveryPromise` has the check, and that seed failed without the fix.
+**Test.** None of its own. `TestLivesWithRealRestoresKeepEveryPromise` has the check, and those seeds failed without the fix.
