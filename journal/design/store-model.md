@@ -142,7 +142,7 @@ About 55,000 fresh lives of all kinds, on eight versions of the code, found thes
 
 In about ten more the model was wrong. Once it took a draft for a file of keys. Otherwise it had not learnt which message an arrival had, that it had only known as given up, once that was back or a copy's model knew it.
 
-Seven lives are not mended. In 78005674, a plain life at `c8c94a2e` with two damaged files and three restored copies, a message that the damage had missed was lost. That is not traced. Three more fail there on a disk of blocks.
+Nine lives are not mended. In 78009930 a restore of a sound backup counted damage, and in 78011952 an upgraded full folder showed a message twice. Neither is traced. In 78005674, a plain life at `c8c94a2e` with two damaged files and three restored copies, a message that the damage had missed was lost. That is not traced. Three more fail there on a disk of blocks.
 In 78000213 an order's missing file was written again by a start whose head had no room. After a kill it passed for another history's and went, and so did its log.
 In 78003895 three copies were unpacked over each other, and files of keys from two futures had three messages twice, so the sums were wrong.
 In 77002553 a folder whose limit was lowered to 100 KB had nearly half of that in own messages and a third in keys, and never again had room for a catch-up. In 72000386 an SOS was refused after a start on a full disk, whose unsealed logs were each under a block. In 73000350 a send on a full disk was told for ever to wait for room, which is not traced.
