@@ -152,6 +152,7 @@ func farthestFirst(g *index.Group) []index.Call {
 
 // alongWith writes what an act says to the other calls of its group: those that the user has seen, and that no earlier try reached.
 func alongWith(v *index.View, g *index.Group, who call.Speaker, in call.Intent, body call.Body) (bodies []call.Body, err error) {
+	wayUp := waysUp(g)
 	for _, c := range farthestFirst(g) {
 		version, seen := v.Covered(in.Version, &c)
 		its, goes := along(v.Reader(), g, &c, in, body)
@@ -159,7 +160,7 @@ func alongWith(v *index.View, g *index.Group, who call.Speaker, in call.Intent, 
 			continue
 		}
 		its.Side = call.AsHelper
-		same := call.Speaker{Devices: who.Devices, Once: who.Once, Along: true, Upward: isMain(g, &c), AfterEnd: who.AfterEnd}
+		same := call.Speaker{Devices: who.Devices, Once: who.Once, Along: true, Upward: !slices.Contains(wayUp(c.First.Message.ID), g.First.Message.ID), AfterEnd: who.AfterEnd}
 		more, err := composeAll(v, []target{{c.First.Message.ID, version}}, same, its)
 		if err != nil {
 			return nil, err
@@ -167,10 +168,6 @@ func alongWith(v *index.View, g *index.Group, who call.Speaker, in call.Intent, 
 		bodies = append(bodies, more...)
 	}
 	return bodies, nil
-}
-
-func isMain(g *index.Group, c *index.Call) bool {
-	return g.Main != nil && g.Main.First.Message.ID == c.First.Message.ID
 }
 
 // along is what an act on one call of a group means for another.

@@ -67,3 +67,15 @@ func TestKnownBugAProgramsCrewLosesItsJobsOnceItsNodeHasAnotherKey(t *testing.T)
 	})
 	knownbug.Shows(t, symptom)
 }
+
+func TestKnownBugACloseThatCrossesTheMainCallersNewsClosesHerDuplicates(t *testing.T) {
+	n, main, duplicate := joinedPair(t)
+	spare := newNode(t, 2).hear(n)
+	spare.say("clerk", main, call.Close)
+	n.say("ann", main, call.Update)
+	var symptom error
+	if n.hear(spare); n.group(main).State == call.StateOpen && n.group(duplicate).State == call.StateClosed {
+		symptom = errors.New("the main call is open again, and its duplicate is not")
+	}
+	knownbug.Shows(t, symptom)
+}

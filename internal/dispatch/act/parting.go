@@ -3,6 +3,7 @@ package act
 import (
 	"slices"
 
+	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
 )
@@ -18,7 +19,11 @@ func parting(v *index.View, who call.Speaker, in call.Intent, body call.Body) (b
 	if body.Act == call.Join && (body.Into == head || slices.Contains(v.Branch(body.Into).Above, head)) {
 		return nil, nil
 	}
-	for _, id := range slices.Concat(b.Below, b.Above) {
+	beside := slices.DeleteFunc(v.Branch(head).Below, func(id floodlight.ID) bool {
+		c, _ := v.Call(id, 0)
+		return c.SaidResolved == 0 || id == body.Call || slices.Contains(b.Below, id) || slices.Contains(b.Above, id)
+	})
+	for _, id := range slices.Concat(b.Below, beside, b.Above) {
 		c, held := v.Call(id, 0)
 		if _, tried := who.Tried(v.Posts(id), v.Reader()); !held || tried {
 			continue
@@ -30,7 +35,7 @@ func parting(v *index.View, who call.Speaker, in call.Intent, body call.Body) (b
 			continue
 		}
 		version, _ := v.Covered(in.Version, &c)
-		same := call.Speaker{Devices: who.Devices, Once: who.Once, Along: true, Upward: slices.Contains(b.Above, id)}
+		same := call.Speaker{Devices: who.Devices, Once: who.Once, Along: true, Upward: !slices.Contains(b.Below, id)}
 		more, err := composeAll(v, []target{{id, version}}, same, its)
 		if err != nil {
 			return nil, err

@@ -162,3 +162,15 @@ func TestHerEndLeavesTheOldCallThatADeskHasSplitHerNewOneFrom(t *testing.T) {
 		}
 	}
 }
+
+func TestPartingLeavesNoOtherDuplicateResolvedThatNobodyWentTo(t *testing.T) {
+	for name, part := range partings {
+		n, main, duplicate := joinedPair(t)
+		other := n.sos("cat", call.Intent{})
+		n.join(other, main)
+		n.say("boat", duplicate, call.Resolved)
+		if part(n, duplicate); n.group(other).SaidResolved != 0 || n.group(duplicate).SaidResolved != 1 {
+			t.Errorf("after %s, it does not stand on just the call that the crew went to", name)
+		}
+	}
+}

@@ -113,7 +113,7 @@ type Speaker struct {
 	// Partial says that the node has not read all of its messages about the call.
 	Partial bool
 	// Along says that the act is on another call, and reaches this one because they are joined.
-	// Upward says that this one is the other's main call, or on the way to it.
+	// Upward says that this one is not under the other.
 	Along, Upward bool
 	// AfterEnd is Body.AfterEnd.
 	AfterEnd bool
