@@ -19,6 +19,7 @@ The testers were models, and so were the authors.
 | An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | `TestKnownBugSaveWaitsForTwoSlowSyncs`, `TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart`, `TestKnownBugAnSOSWaitsBehindTheHandshakesOfACrowdPastTheCap` | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
 | `given_up` can be wrong, with no sign of doubt, after a resume at a node that has forgotten ids, or after damage to both a log and its keys | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`, `TestKnownBugListedIDsThatTheNodeNeverHadLowerGivenUp` | [The exact count cannot be known](design/store-mending.md#guesses-were-taken-for-facts) after a resume, but bounds can. Keep each segment's counts in `head`. |
 | While a disk has no inodes, `cp` of a running node can miss its own messages, if it takes over a minute or the node needs new files meanwhile | `TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded`; the store's model excuses it | [Notes](bugs/copy-misses-packed-files.md). One file of own messages for many segments would need no new inode. |
+| After several disk faults at once, a node can lose a message that it had saved | no test; seed 78018380 of `TestLivesOnADiskOfBlocksKeepEveryPromise` at `c8c94a2e` | [Not traced](design/store-model.md#the-real-restore). It was 1 life in 19,150. |
 | After several disk faults at once, or copies unpacked over each other, a node can give up an order or count some keys twice. A folder of 100 KB that is half its own can stop catching up | no test; seeds 78000213, 78003895 and 77002553 of `TestLivesOnADiskOfBlocksKeepEveryPromise` at `c8c94a2e` | [Traced in part, and no fix tried](design/store-model.md#the-real-restore). Keep a foreign order whose log has gone, and correct the sums after any unpacking. |
 | A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
 
@@ -124,7 +125,7 @@ These miss an aim for speed, and break no promise.
 - A read that finds a new reply [folds its call whole](design/index-of-calls.md#a-flood-of-replies), so a live flood on one call makes each read dearer.
 - On a trial build, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed. `shelter` 206 misses its 5 s for SOS. Two builds near [the price of the dearest air](design/dearest-air.md) broke reach on `town-air` 202, and the cause is not proved.
 - Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; 15,000 messages of backlog that took 60 to 90 s at a round trip of 1.5 s; a few live SOS that waited 30 to 100 s behind a catch-up on a slow link; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
-- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md#the-real-restore) still fails about one fresh life in two thousand, and nine such lives are not mended. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
+- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md#the-real-restore) still fails about one fresh life in two thousand, and fourteen such lives are not mended. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.

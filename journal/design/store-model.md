@@ -123,7 +123,7 @@ About 1,760 fresh lives have been run since, at 92e5a21d, and one failed. In 620
 Each side is first opened by itself, to see what it holds. With room, history must then have all of that. Without, it must have every own message, and all from the time that `status` gives. Two sound sides must give no damage.
 It excuses only what the guide does: the backup's older messages, in a folder that has given up later calls. A run that has found a restore's sign may refuse earlier cursors.
 
-About 55,000 fresh lives of all kinds, on eight versions of the code, found these.
+About 60,000 fresh lives of all kinds, on eight versions of the code, found these.
 
 | seed | what went wrong |
 | --- | --- |
@@ -142,7 +142,10 @@ About 55,000 fresh lives of all kinds, on eight versions of the code, found thes
 
 In about ten more the model was wrong. Once it took a draft for a file of keys. Otherwise it had not learnt which message an arrival had, that it had only known as given up, once that was back or a copy's model knew it.
 
-Nine lives are not mended. In 78009930 a restore of a sound backup counted damage, and in 78011952 an upgraded full folder showed a message twice. Neither is traced. In 78005674, a plain life at `c8c94a2e` with two damaged files and three restored copies, a message that the damage had missed was lost. That is not traced. Three more fail there on a disk of blocks.
+**The last run,** at `c8c94a2e`, had 13 failures in 19,150 lives, of which three have been mended since. **In 78018380, on a disk of blocks, a saved message was lost.** That is not traced.
+Nor are 78016064, where a message was in history twice, 78012590, where `given_up` was one too high, and 78014780 and 78016793, where a sound restore counted damage.
+
+Nine earlier lives are not mended either. In 78009930 a restore of a sound backup counted damage, and in 78011952 an upgraded full folder showed a message twice. Neither is traced. In 78005674, a plain life at `c8c94a2e` with two damaged files and three restored copies, a message that the damage had missed was lost. That is not traced. Three more fail there on a disk of blocks.
 In 78000213 an order's missing file was written again by a start whose head had no room. After a kill it passed for another history's and went, and so did its log.
 In 78003895 three copies were unpacked over each other, and files of keys from two futures had three messages twice, so the sums were wrong.
 In 77002553 a folder whose limit was lowered to 100 KB had nearly half of that in own messages and a third in keys, and never again had room for a catch-up. In 72000386 an SOS was refused after a start on a full disk, whose unsealed logs were each under a block. In 73000350 a send on a full disk was told for ever to wait for room, which is not traced.
