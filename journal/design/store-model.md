@@ -142,8 +142,8 @@ About 60,000 fresh lives of all kinds, on eight versions of the code, found thes
 
 In about ten more the model was wrong. Once it took a draft for a file of keys. Otherwise it had not learnt which message an arrival had, that it had only known as given up, once that was back or a copy's model knew it.
 
-**The last run,** at `c8c94a2e`, had 13 failures in 19,150 lives, of which three have been mended since. **In 78018380, on a disk of blocks, a saved message was lost.** That is not traced.
-Nor are 78016064, where a message was in history twice, 78012590, where `given_up` was one too high, and 78014780 and 78016793, where a sound restore counted damage.
+**The last run,** at `c8c94a2e`, had 13 failures in 19,150 lives, of which three have been mended since. **In 78018380, on a disk of blocks, a saved message was lost.** A running copy of a 100 KB folder had missed twelve files of own messages, probably as they were packed, and was then put in its place. The node itself had not been seen to lose it.
+These are not traced: 78016064, where a message was in history twice, 78012590, where `given_up` was one too high, and 78014780 and 78016793, where a sound restore counted damage.
 
 Nine earlier lives are not mended either. In 78009930 a restore of a sound backup counted damage, and in 78011952 an upgraded full folder showed a message twice. Neither is traced. In 78005674, a plain life at `c8c94a2e` with two damaged files and three restored copies, a message that the damage had missed was lost. That is not traced. Three more fail there on a disk of blocks.
 In 78000213 an order's missing file was written again by a start whose head had no room. After a kill it passed for another history's and went, and so did its log.
