@@ -12,88 +12,137 @@ import (
 // A log may go only once its segment is sealed, and that takes room. When the owner's SOS has no other, the log is
 // moved into memory and sealed from there. Meanwhile mixedName tells a start that hand-overs may have been lost with it.
 
-var errStillNeeded = errors.New("the log would free no room, or has the only sound copy of an own message")
-
 // lifting is the store's care for such logs.
 type lifting struct {
 	lifter  *vfs.Lifter
-	lifts   bool  // one is being moved, or has yet to be sealed
+	lifts   bool  // some are being moved, or have yet to be sealed
 	liftFor int64 // the bytes of the SOS that the last sync had no room for, or zero
 }
 
-// liftable returns the oldest unsealed segment whose log has others' messages and would make room, or nil.
-func (s *Store) liftable() *stock {
+// liftable returns the oldest unsealed segments whose logs have others' messages and would make room, or nil.
+// They adjoin, so that one file of keys can stand for logs which are each too small to pay for their own.
+func (s *Store) liftable() (stocks []*stock) {
 	if s.lifts || s.liftFor == 0 || s.lostRuns > 0 || slices.ContainsFunc(s.litter, func(l litter) bool { return l.name == mixedName }) {
 		return nil
 	}
 	for _, g := range s.segments {
-		log := g.part(format.Log)
-		if !g.sealed && log != nil && g.liftFrom <= s.round && g.From >= s.head.Base && g.MeantFor(format.Log) > g.MeantFor(format.Own) &&
-			s.inBlocks(log.size()) >= s.roomToLift(g) {
-			return g
+		if len(stocks) > 0 && stocks[len(stocks)-1].Segment+1 != g.Segment {
+			stocks = nil
+		}
+		if g.sealed || g.part(format.Log) == nil || g.liftFrom > s.round || g.From < s.head.Base || g.MeantFor(format.Log) <= g.MeantFor(format.Own) {
+			continue
+		}
+		stocks = append(stocks, g)
+		for first := range slices.Backward(stocks) {
+			if s.worthLifting(stocks[first:]) {
+				return stocks[first:]
+			}
 		}
 	}
 	return nil
 }
 
-// roomToLift is about what a log must free, for the SOS and for its own seal.
-func (s *Store) roomToLift(g *stock) int64 {
-	const notesBytes = 512
-	bytes := 2*s.inBlocks(s.liftFor/2) + s.inBlocks(notesBytes+sealedKeyBytes*int64(g.To-g.From)) + s.block
-	for _, h := range s.orders {
-		if g.Has(uint64(h.At)) {
-			bytes += s.inBlocks(h.Bytes)
+// worthLifting reports whether some logs would free about enough for the SOS and for their own seal.
+func (s *Store) worthLifting(stocks []*stock) bool {
+	const notesBytes, summaryBytes = 384, 128
+	left, keys := -2*s.inBlocks(s.liftFor/2)-s.block, int64(notesBytes)
+	for _, g := range stocks {
+		left, keys = left+s.inBlocks(g.part(format.Log).size()), keys+summaryBytes+sealedKeyBytes*int64(g.To-g.From)
+		for _, h := range s.orders {
+			if g.Has(uint64(h.At)) {
+				left -= s.inBlocks(h.Bytes)
+			}
 		}
 	}
-	return bytes
+	return left >= s.inBlocks(keys)
 }
 
-// liftLog reports whether it has begun, or must wait for a seal or a sync.
-func (s *Store) liftLog() bool {
-	g := s.liftable()
-	if g == nil {
+// liftLogs reports whether it has begun, or must wait for a seal or a sync.
+func (s *Store) liftLogs() bool {
+	stocks := s.liftable()
+	if stocks == nil {
 		return false
 	}
-	if g == s.open() {
+	if slices.Contains(stocks, s.open()) {
 		s.closeSegment()
 	}
-	if g == s.open() || s.busy[sealing] > 0 {
+	if slices.Contains(stocks, s.open()) || s.busy[sealing] > 0 {
 		return true
 	}
-	log, reader, lifter := g.part(format.Log), s.readerOf(g, false), s.lifter
-	name, own := log.Name, segment.Sealing{Summary: g.Summary}
-	if p := g.part(format.Own); p != nil {
-		own.Files = append(own.Files, p.File)
+	var checks []func() bool
+	var logs []*part
+	var runs []*run
+	for _, g := range stocks {
+		r := s.runs[slices.IndexFunc(s.runs, func(r *run) bool { return g.Segment < r.Extra })]
+		checks, logs, runs, r.busy = append(checks, s.needsLog(g)), append(logs, g.part(format.Log)), append(runs, r), true
 	}
-	r := s.runs[slices.IndexFunc(s.runs, func(r *run) bool { return g.Segment < r.Extra })]
-	var failed error
-	r.busy, s.lifts = true, true
+	folder, lifter, moved, failed := s.folder, s.lifter, 0, -1
+	sign := func() error { return errors.Join(vfs.Touch(folder, mixedName), folder.Sync()) }
+	s.lifts = true
 	s.aside(sealing, func() error {
-		_, whole := reader.CheckCopies(own)
-		if !whole || own.Files == nil && own.Summary.MeantFor(format.Own) > 0 || survey(reader.Folder, []format.Name{name})[name] {
-			failed = errStillNeeded
-		} else if failed = s.found.secure(); failed == nil {
-			failed = lifter.Lift(name.String(), func() error { return errors.Join(vfs.Touch(reader.Folder, mixedName), reader.Folder.Sync()) })
+		failed = slices.IndexFunc(checks, func(needed func() bool) bool { return needed() })
+		for failed < 0 && moved < len(logs) {
+			if s.found.secure() != nil || lifter.Lift(logs[moved].String(), sign) != nil {
+				failed = moved
+			} else {
+				moved++
+			}
 		}
 		return nil
 	}, func(error) {
-		if r.busy = false; failed != nil {
-			g.liftFrom = s.round + briefRounds
+		for _, r := range runs {
+			r.busy = false
+		}
+		if failed >= 0 {
+			stocks[failed].liftFrom = s.round + briefRounds
+		}
+		if moved == 0 {
 			s.endLift()
 			return
 		}
-		letGo(s, &log.file) // which would keep its room
-		log.lifted, g.bare, s.starved = true, true, false
+		for i, log := range logs[:moved] {
+			letGo(s, &log.file) // which would keep its room
+			log.lifted, stocks[i].bare = true, true
+		}
+		s.starved = false
 		s.spendAll()
 		s.retrySeals()
 	})
 	return true
 }
 
-// dropLifted follows a seal.
-func (s *Store) dropLifted(g *stock) {
-	if log := g.part(format.Log); log != nil && log.lifted {
-		s.giveUp(log)
+// needsLog returns the work that tells whether a segment's log would free no room, or has the only sound copy of an own message.
+func (s *Store) needsLog(g *stock) func() bool {
+	name, reader, own := g.part(format.Log).Name, s.readerOf(g, false), segment.Sealing{Summary: g.Summary}
+	if p := g.part(format.Own); p != nil {
+		own.Files = append(own.Files, p.File)
+	}
+	return func() bool {
+		_, whole := reader.CheckCopies(own)
+		return !whole || own.Files == nil && own.Summary.MeantFor(format.Own) > 0 || survey(reader.Folder, []format.Name{name})[name]
+	}
+}
+
+// sealedWith returns the runs that get one file with the run at some index: itself, and those that were lifted with it.
+func (s *Store) sealedWith(at int) []*run {
+	end := at
+	for end < len(s.runs) && slices.ContainsFunc(s.between(s.runs[end].Segment, s.runs[end].Extra), (*stock).isLifted) {
+		end++
+	}
+	return s.runs[at:max(end, at+1)]
+}
+
+func (g *stock) isLifted() bool {
+	log := g.part(format.Log)
+	return log != nil && log.lifted
+}
+
+// dropLifted follows the seal of some segments.
+func (s *Store) dropLifted(stocks []*stock) {
+	if slices.ContainsFunc(stocks, (*stock).isLifted) {
+		for _, g := range stocks {
+			s.giveUp(g.part(format.Log))
+		}
 		s.endLift()
 	}
 }

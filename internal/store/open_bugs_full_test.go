@@ -3,6 +3,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -142,4 +143,23 @@ func TestKnownBugRivalKeepsSOSOutWhereANewFileNeedsRoom(t *testing.T) {
 	p.receiveUnread(othersOf(course(1, 2)))
 	p.save(ownSOS(1, 1)[0])
 	knownbug.Shows(t, p.failed)
+}
+
+// Another program takes the room that the log has freed, so its keys get none.
+func TestKnownBugStopWhileALogIsInMemoryShutsTheInbox(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		p, folder := withUnsealedLog(t, othersOf(course(1, 80)))
+		folder.Fault = noRoomForKeys
+		p.start(mustOpen(t, folder))
+		if !p.save(ownSOS(0, 1)[0]) {
+			t.Fatal(p.failed)
+		}
+		must(t, p.store.Close())
+		folder.Fault = nil
+		if folder.Resize(0); mustOpen(t, folder).Mark().Forgotten() {
+			symptom = errors.New("the inbox is shut")
+		}
+	})
+	knownbug.Shows(t, symptom)
 }

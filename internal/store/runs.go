@@ -107,12 +107,16 @@ func (s *Store) replaceRuns(first, end int, made ...*run) {
 // beginSeals writes what must outlive the logs of the closed segments.
 func (s *Store) beginSeals() {
 	first := true // of those that have no file
-	for _, r := range s.runs {
-		due := r.layer != nil && r.file == nil && !r.busy && r.triedIn <= s.round && s.maySeal()
-		if due && (first || !r.findsMissed()) {
-			s.seal(r)
+	for at := 0; at < len(s.runs); {
+		r, runs := s.runs[at], s.runs[at:at+1]
+		if s.lifts {
+			runs = s.sealedWith(at)
 		}
-		first = first && r.file != nil
+		due := r.layer != nil && r.file == nil && !r.busy && r.triedIn <= s.round && s.maySeal()
+		if due && (first || !slices.ContainsFunc(runs, (*run).findsMissed)) {
+			s.seal(slices.Clone(runs))
+		}
+		at, first = at+len(runs), first && r.file != nil
 	}
 }
 
@@ -147,56 +151,67 @@ func (r *run) findsMissed() (finds bool) {
 	return finds
 }
 
-func (s *Store) seal(r *run) {
-	var g *stock
-	var job segment.Sealing
-	if stocks := s.between(r.Segment, r.Extra); len(stocks) > 0 {
-		g = stocks[0]
-		job = segment.Sealing{Start: s.named, Summary: g.Summary, Files: g.files(), Orders: s.ordersToFile(g)}
-	}
-	reader, write := s.readerOf(g, r.failures >= deadRounds), s.writeRun(s.drafts(), []*run{r})
-	reader.Folder = s.drafts()
+// seal makes one file for some adjoining runs, each of which has at most one segment with files.
+func (s *Store) seal(runs []*run) {
+	r := runs[0]
 	// Copies that have no room even once all else has gone would only keep the log from going.
-	job.Bare = g != nil && g.bare || s.usedBytes()-s.spareBytes > int64(s.limit)-s.limit.RewriteBytes()
-	var files []segment.File
+	bare := s.usedBytes()-s.spareBytes > int64(s.limit)-s.limit.RewriteBytes()
+	var stocks []*stock
+	var jobs []segment.Sealing
+	readers, numbers := []*segment.Reader{}, int64(0)
+	folder := s.drafts()
+	write := s.writeRun(folder, runs)
+	for _, each := range runs {
+		each.busy = true
+		if in := s.between(each.Segment, each.Extra); len(in) > 0 {
+			g, reader := in[0], s.readerOf(in[0], r.failures >= deadRounds)
+			reader.Folder, bare, numbers = folder, bare || g.bare, numbers+int64(g.To-g.From)
+			stocks, readers = append(stocks, g), append(readers, reader)
+			jobs = append(jobs, segment.Sealing{Start: s.named, Summary: g.Summary, Files: g.files(), Orders: s.ordersToFile(g), Bare: bare})
+		}
+	}
+	files := make([][]segment.File, len(jobs))
 	var made *run
-	r.busy = true
 	s.aside(sealing, func() (err error) {
 		var summaries []format.Summary
-		if g != nil {
-			files, job.Summary.Dates, err = reader.Seal(job)
-			summaries = append(summaries, job.Summary)
+		for i := range jobs {
+			if files[i], jobs[i].Summary.Dates, err = readers[i].Seal(jobs[i]); err != nil {
+				return err
+			}
+			summaries = append(summaries, jobs[i].Summary)
 		}
-		if err == nil {
-			made, err = write(nil, summaries)
-		}
+		made, err = write(nil, summaries)
 		return err
 	}, func(err error) {
-		for _, f := range files {
-			g.add(f).copies, g.owed, s.ordersChanged = s.copiesOfOrder(f), max(g.owed-f.Bytes, 0), s.ordersChanged || f.Shelf == format.Order
-		}
-		s.retireDrafts(reader.Folder, files...)
-		if r.busy = false; err != nil {
-			if vfs.IsFull(err) && job.Bare && s.spareBytes == 0 {
-				s.loan = 2*segment.SectorBytes + sealedKeyBytes*int64(job.Summary.To-job.Summary.From)
+		for i, g := range stocks {
+			for _, f := range files[i] {
+				g.add(f).copies, g.owed, s.ordersChanged = s.copiesOfOrder(f), max(g.owed-f.Bytes, 0), s.ordersChanged || f.Shelf == format.Order
 			}
-			if g != nil && !job.Bare && vfs.IsFull(err) && s.spareBytes == 0 && s.blanks.short() {
-				g.bare = true
+			s.retireDrafts(folder, files[i]...)
+		}
+		for _, each := range runs {
+			each.busy = false
+		}
+		if err != nil {
+			if vfs.IsFull(err) && bare && s.spareBytes == 0 {
+				s.loan = 2*segment.SectorBytes + sealedKeyBytes*numbers
+			}
+			if len(stocks) > 0 && !bare && vfs.IsFull(err) && s.spareBytes == 0 && s.blanks.short() {
+				stocks[0].bare = true
 				return
 			}
-			if r.triedIn = s.round + 1; reader.Err != nil && s.diskAnswers() {
+			if r.triedIn = s.round + 1; slices.ContainsFunc(readers, func(reader *segment.Reader) bool { return reader.Err != nil }) && s.diskAnswers() {
 				r.failures++
 			}
 			return
 		}
-		if g != nil {
-			g.Dates, g.sealed = job.Summary.Dates, true
+		for i, g := range stocks {
+			g.Dates, g.sealed = jobs[i].Summary.Dates, true
 		}
 		at := slices.Index(s.runs, r)
-		s.replaceRuns(at, at+1, made)
-		if s.retireDrafts(reader.Folder, made.File); g != nil {
-			s.dropLifted(g)
-		}
+		s.replaceRuns(at, at+len(runs), made)
+		s.retireDrafts(folder, made.File)
+		s.dropLifted(stocks)
 	})
 }
 

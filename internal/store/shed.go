@@ -157,7 +157,7 @@ func (s *Store) shed() {
 				s.discard(g, p)
 				continue
 			}
-			if s.shedWaits = s.starved && (s.shedStray() || s.reclaiming() || s.liftLog()); s.shedWaits {
+			if s.shedWaits = s.starved && (s.shedStray() || s.reclaiming() || s.liftLogs()); s.shedWaits {
 				return
 			}
 			// The open segment is all that is left. It is not closed for each mark of a folder that stays full.

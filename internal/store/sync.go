@@ -180,7 +180,7 @@ func (s *Store) endSync(err error) {
 	}
 	if g.head == nil { // so it is on the disk
 		s.closeSpoilt(err == nil)
-		if err != nil && s.headDue && s.blanks.short() { // the chores that have waited for it free inodes
+		if err != nil && s.headDue && (s.blanks.short() || s.lifts) { // the chores that have waited for it free inodes, or let more logs go
 			s.headDue, s.mayBegin = false, true
 		}
 	}

@@ -73,24 +73,30 @@ func TestPowerCutWhileALogIsInMemoryRepeatsNothingAndLosesNoSOS(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		all := course(1, 60)
 		before, full := withUnsealedLog(t, all)
-		for step, cut := 1, true; cut; step++ {
-			folder := full.Copy()
-			folder.Resize(folder.Used())
-			p := before.twin(mustOpen(t, folder))
-			folder.CutAt = folder.Steps + step
-			p.save(ownSOS(0, 1)[0])
-			cut = folder.Steps >= folder.CutAt
-			if !cut && p.failed != nil {
-				t.Fatal(p.failed)
-			}
-			p.start(mustOpen(t, folder.AfterCut(rand.New(rand.NewPCG(uint64(step), 0)), 0.5)))
-			if len(heldBy(p.store, p.saved)) < len(p.saved) {
-				t.Fatalf("step %d has lost an own message", step)
-			}
-			if !p.store.Mark().Forgotten() {
-				p.receive(all...)
-				p.drain()
-			}
-		}
+		cutAtEachStepOfAnSOS(t, before, full, all)
 	})
+}
+
+func cutAtEachStepOfAnSOS(t *testing.T, before *phone, full *memfs.Folder, all []*message.Message) {
+	t.Helper()
+	for step, cut := 1, true; cut; step++ {
+		folder := full.Copy()
+		folder.Block = full.Block
+		folder.Resize(folder.Used())
+		p := before.twin(mustOpen(t, folder))
+		folder.CutAt = folder.Steps + step
+		p.save(ownSOS(0, 1)[0])
+		cut = folder.Steps >= folder.CutAt
+		if !cut && p.failed != nil {
+			t.Fatal(p.failed)
+		}
+		p.start(mustOpen(t, folder.AfterCut(rand.New(rand.NewPCG(uint64(step), 0)), 0.5)))
+		if len(heldBy(p.store, p.saved)) < len(p.saved) {
+			t.Fatalf("step %d has lost an own message", step)
+		}
+		if !p.store.Mark().Forgotten() {
+			p.receive(all...)
+			p.drain()
+		}
+	}
 }
