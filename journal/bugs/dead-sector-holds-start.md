@@ -9,3 +9,11 @@
 **Test.** `TestOneBadFileHoldsAStartUpOnlyForSeconds`.
 
 **Cost.** None.
+
+## A folder that has given something up still waits a minute
+
+`TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart` shows it.
+
+**An attempt.** The wait was cut to 25 s, and that test's start was in time. But a failure of 40 s then cost the folder all 1,503 ids of messages that it had given up, and shut its inbox. With the minute it lost none. It was not kept.
+
+**Left to try.** A start needs only the file's last sectors, which have its contents. A second copy of those in another sector would let it go on, at the cost of a block for each file and a new format.

@@ -48,3 +48,7 @@ Any bound only chooses which failures count as damage. A start's is short becaus
 A reader that has passed the hole then needs those messages at the end of history, and has the same cursor as one that had read them. So one of the two gets a repeat, or the other a loss.
 The node chooses the repeat, which has its first id. The inbox never repeats, since the node knows what it has handed over.
 Only where no reader has passed could a message go back to its old place. That needs a record that stands in for another segment's, and was not built.
+
+**An attempt at the old place.** A record that read well again was put back in the ledger under its own number, unless a reader had crossed it since the write-off. On the bare store the known bug's follower then got no repeat, where it had got 18. After one read of history between the two, it got all 18 again.
+It was not kept, since it cures the test and hardly a real node. By its code, the index of calls reads a stretch again as soon as that loses a message, and so crosses it, and a neighbour's copy comes back at the end before the sector does. A start cannot use it either, since it does not know who crossed the hole in an earlier run.
+The pieces in which a full disk's losses come back do not help: they are for messages that the ledger still has, whose readers were told that they were given up.

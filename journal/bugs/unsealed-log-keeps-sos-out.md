@@ -8,6 +8,6 @@
 
 **Tests.** `TestLogWhoseKeysHaveNoRoomMakesWayForAnSOS`, which has the known bug's trigger, and the rest of `unsealed_test.go`.
 
-**What failed.** The first version moved any number of logs, however small. Their keys then often had no room either, and 19 of 400 lives stopped with a log in memory. Now one goes at a time, and only if it pays for the SOS and its own seal.
+**What failed.** The first version moved any number of logs, however small. Their keys then often had no room either, and 19 of 400 lives stopped with a log in memory. Now a log goes only if it pays for the SOS and its own seal, alone or [with those next to it](tiny-logs-keep-sos-out.md).
 
 **Cost.** A stop between the deletion and the seal is like the loss of that log: others' messages are fetched again, and the application must resume. The model allows for that only when it stops or copies the folder in that state, and never for an own message.
