@@ -180,7 +180,7 @@ func (s *Store) endSync(err error) {
 	}
 	if g.head == nil { // so it is on the disk
 		s.closeSpoilt(err == nil)
-		if err != nil && s.headDue && (s.blanks.short() || s.lifts) { // the chores that have waited for it free inodes, or let more logs go
+		if err != nil && s.headDue && s.choresMakeRoom() {
 			s.headDue, s.mayBegin = false, true
 		}
 	}
@@ -226,6 +226,9 @@ func (s *Store) endSync(err error) {
 	}
 	s.releaseStrays()
 }
+
+// choresMakeRoom reports whether those that wait for the head would free inodes, or let more logs go.
+func (s *Store) choresMakeRoom() bool { return s.blanks.short() || s.lifts }
 
 // offerAnotherTry makes a Shortage of a setback, if room may yet be found, or new files made.
 func (s *Store) offerAnotherTry(g *group, full *setback) {
