@@ -44,6 +44,16 @@ func (s *Store) lostPacks() (lost int) {
 	return lost
 }
 
+// lacksAPack reports whether one is there, and has yet to be loaded.
+func (s *Store) lacksAPack() bool {
+	for name := range s.unloaded {
+		if !s.packs.Knows(name) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Store) inBlocks(bytes int64) int64 { return (bytes + s.block - 1) / s.block * s.block }
 
 // slackBytes is the room that the files take beyond their sizes. A limit that the disk sets allows for it already,
