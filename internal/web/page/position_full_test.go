@@ -37,6 +37,21 @@ func TestLocateMeKeepsAnAddressThatHasNotBeenSent(t *testing.T) {
 	her.Until(`document.querySelector("#position").value === "38.35900° N, 76.42100° W"`)
 }
 
+func TestAnAddressWithNoWordDoesNotCostHerTheFix(t *testing.T) {
+	mesh := newMesh(t)
+	for i, address := range []string{"1200 N 400 W", "A-4", "3º B"} {
+		p := newPhone(t, mesh, fmt.Sprint(i), "")
+		her := p.open(browsertest.Desktop, movable)
+		her.Fill("#position", address)
+		her.Click("#locate")
+		her.Until(`document.querySelector("#position").value.startsWith("38.314")`)
+		sendSOS(her, "Water is rising")
+		if got := p.awaitSaid("Water is rising"); got.At == nil || got.At.Lat != 38.314 || !strings.Contains(got.Text, address) {
+			t.Errorf("beside %q, the call is %+v", address, got)
+		}
+	}
+}
+
 func TestACrewsCallIsNotPinnedWhereItLaunched(t *testing.T) {
 	mesh := newMesh(t)
 	for i, beside := range []string{"", "the ramp"} {

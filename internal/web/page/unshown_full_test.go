@@ -51,10 +51,10 @@ func TestADuplicatesPleaIsMarkedOnAnOpenCard(t *testing.T) {
 	crew.See("#sheet", "This call changed while you were reading it")
 }
 
-func TestACheckInThatHerLaterSOSOvertakesDoesNotListHerAsSafe(t *testing.T) {
-	p := newPhone(t, newMesh(t), "a", "")
-	her := p.open(browsertest.Desktop)
-	var full atomic.Bool
+// overtakenCheckIn gives a page whose SOS is saved, while her earlier check-in waits for as long as the mesh is full.
+func overtakenCheckIn(t *testing.T) (p *phone, her *browsertest.Tab, full *atomic.Bool) {
+	p = newPhone(t, newMesh(t), "a", "")
+	her, full = p.open(browsertest.Desktop), new(atomic.Bool)
 	full.Store(true)
 	p.meddlePosts(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if r.URL.Path == "/v1/safe" && full.Load() {
@@ -69,9 +69,29 @@ func TestACheckInThatHerLaterSOSOvertakesDoesNotListHerAsSafe(t *testing.T) {
 	her.Fill("#name", "Maria Nunez")
 	sendSOS(her, "Now I am trapped")
 	ownID(her)
-	full.Store(false)
+	return p, her, full
+}
+
+func checkInSaved(her *browsertest.Tab) {
 	her.See("#checked-in", "Maria Nunez")
+	her.Until(`!localStorage["floodlight.owed-plea"]`)
 	allSaved(her)
+}
+
+func TestACheckInThatWaitedUntilAfterHerRescueCallsNobodyBack(t *testing.T) {
+	p, her, full := overtakenCheckIn(t)
+	p.say(call.Body{Act: call.Resolved, Call: ownID(her), Device: "boat"})
+	full.Store(false)
+	checkInSaved(her)
+	if said := p.said(); len(said) != 3 || !said[2].Safe {
+		t.Errorf("her check-in is not the last word: %+v", said)
+	}
+}
+
+func TestACheckInThatHerLaterSOSOvertakesDoesNotListHerAsSafe(t *testing.T) {
+	p, her, full := overtakenCheckIn(t)
+	full.Store(false)
+	checkInSaved(her)
 	if said := p.said(); len(said) != 3 || !said[1].Safe || said[2].Act != call.Update {
 		t.Errorf("no plea follows the check-in: %+v", said)
 	}

@@ -35,6 +35,9 @@ const needMs = 12 * 3600e3;
  */
 export const isHers = (call) => call.mine === true && call.device === device && !call.for_other;
 
+/** @param {Call} call of this phone's may have been called resolved, and its caller has not said otherwise */
+export const isHelped = (call) => call.mine === true && (call.said_resolved > 0 || call.replies.some(({ act, lapsed }) => act === "resolved" && lapsed));
+
 /** @param {Call} call gives what its caller has written, for a node that has lost it */
 export const wordsOf = ({ text, updates }) => latestWords(text, ...updates.map((update) => update.text).reverse());
 

@@ -168,7 +168,7 @@ function stopped(message) {
 
 /** It waits for the step under way, in which one message may give way to another. */
 function tellApp() {
-  queueMicrotask(() => tellUnsent(outbox.pending.length > 0 || sos.owesPosition));
+  queueMicrotask(() => tellUnsent(outbox.pending.length > 0 || sos.owesPosition || safe.owesPlea));
 }
 
 /** @param {string} id */

@@ -172,7 +172,7 @@ const mostWords = 40;
 function longestDegrees(written, spanish) {
   const whole = written.trim().replace(/[\s.,;!?]+$/, "");
   if (readDegrees(whole, spanish, false).length > 0) return whole;
-  if (!/\p{L}{2}/u.test(whole)) return "";
+  if (!/\p{L}{2}| · /u.test(whole)) return ""; // the page puts that dot between a fix and her address
   const pieces = whole.split(/(\s+)/, 2 * mostWords);
   const runs = pieces.flatMap((_, from) => (from % 2 ? [] : pieces.slice(from, from + 15).map((_, more) => pieces.slice(from, from + more + 1).join(""))));
   return runs.map((run) => run.replace(/[\s.,;!?]+$/, "")).filter((run) => /\d(?:[.,]\d|\s*[°º]).*\d(?:[.,]\d|\s*[°º])/.test(run))

@@ -1,5 +1,6 @@
 // "I am safe", and the search for someone who has said so.
 
+import { isHelped, isHers } from "./caller.js";
 import { quote } from "./cards.js";
 import { button, find, keyed, make, patch, setText } from "./dom.js";
 import { en } from "./en.js";
@@ -39,6 +40,8 @@ export class Safe {
   #listed = new Stored("safe", /** @type {{id: string, name: string}[]} */ ([]));
   /** The keys of check-ins that were still waiting when a later plea was saved. */
   #overtaken = new Recent("overtaken");
+  /** Such a check-in that has been saved, until the node has said how her call stands. */
+  #owedPlea = new Stored("owed-plea", /** @type {Pick<Pending, "key" | "turn"> | null} */ (null));
   #timer = 0;
   /** @type {Pick<Board, "exercise" | "check_ins_passed">} */
   #board = {};
@@ -88,6 +91,16 @@ export class Safe {
   /** @param {Board} board */
   update(board) {
     this.#board = board;
+    const owed = this.#owedPlea.get();
+    if (!owed || board.reading) return;
+    // A plea asks for help anew, so after a rescue only she may send one.
+    const hers = board.my_calls.filter((call) => isHers(call) && !call.exercise && call.state === "open");
+    if (hers.length > 0 && !hers.some(isHelped)) this.#outbox.add(owed, "still", { type: "news", text: "", intent: {}, parts: [], from: [this.#text.name, ""] });
+    this.#owedPlea.set(null);
+  }
+
+  get owesPlea() {
+    return this.#owedPlea.get() !== null;
   }
 
   #checkIn() {
@@ -111,7 +124,7 @@ export class Safe {
    * @param {Pending} saved
    */
   #keepOrder(saved) {
-    if (this.#overtaken.has(saved.key)) this.#outbox.add(saved, "still", { type: "news", text: "", intent: {}, parts: [], from: [this.#text.name, ""] });
+    if (this.#overtaken.has(saved.key)) this.#owedPlea.set({ key: saved.key, turn: saved.turn });
     if (!asksForHelp(saved) || saved.exercise) return;
     for (const { type, call, turn, key } of this.#outbox.pending) if (type === "safe" && !call && turn < saved.turn) this.#overtaken.add(key);
   }

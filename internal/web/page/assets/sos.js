@@ -1,7 +1,7 @@
 // The SOS button, and what it asks before it sends.
 
 import { offScreen } from "./app.js";
-import { isHers } from "./caller.js";
+import { isHelped, isHers } from "./caller.js";
 import { content } from "./cards.js";
 import { asCall, asNews } from "./details.js";
 import { find, make, setText } from "./dom.js";
@@ -155,7 +155,7 @@ export class SOS {
     if (reading) return;
     const ended = (/** @type {string} */ owed) => shown.some(({ id, state }) => id === owed && state !== "open");
     if (this.#owedOthers.get().some(ended)) this.#owedOthers.set(this.#owedOthers.get().filter((id) => !ended(id)));
-    this.#helped = my_calls.filter((call) => call.mine && (call.said_resolved > 0 || call.replies.some(({ act, lapsed }) => act === "resolved" && lapsed)));
+    this.#helped = my_calls.filter(isHelped);
     if (this.#lateFix) this.#endSearch("taken");
   }
 
