@@ -34,6 +34,9 @@ The testers were models, and so were the authors.
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. More room for words cost SOS. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | A node that has lost the first try gives a retried act another id. If its station's name has changed too, a retried call or check-in becomes a second one. So does a guest's call that was first tried at an earlier release, [for its lock](bugs/cancel-after-wipe-untold.md) | `TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry`, `TestKnownBugARetryIsASecondCallAtANodeThatLostBothItAndItsName` | [Notes](bugs/retry-after-station-set.md). |
+| An order from a desk with a slow clock is not in force at a node that gets it late and has not heard that desk live. The node says that it may still stand, and sounds no alert | `TestKnownBugASlowDesksOrderIsNotInForceAfterACatchUp` | [Notes](bugs/slow-desk-order-arrives-expired.md). Have a catch-up carry ages, or a desk speak while its order stands. Not tried. |
+| A call that comes in a catch-up from a slow clock overstates its wait, which is marked, until its node is heard live | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | [Notes](bugs/slow-clock-overstates-wait.md). Have a catch-up carry ages. Not tried. |
+| A desk's clock that goes far back for a moment ends crews' claims | `TestKnownBugAClockThatGoesBackForAMomentEndsClaims` | [Notes](bugs/stale-clock-spoils-waits.md). Record a jump that the running node sees. Not tried. |
 | `missing` can be too low during a catch-up | `TestKnownBugASearchUnderratesADifferenceBelowASharedStretch` | [Notes](bugs/missing-when-groups-meet.md). Sample each large range. |
 
 ### Messages that may never arrive
@@ -151,14 +154,11 @@ These miss an aim for speed, and break no promise.
 | A call that has lost its first message has no date in CAP, if a program's updates give no `call_s`. The alert says so. | [No message that is left has the date](bugs/cap-export-times.md). | `TestAStandInWhoseUpdatesDoNotDateItsCallSaysSo` |
 | A second person on a shared phone who gives no other name adds to the first one's call. | Nothing tells them apart. | |
 | `sos_kept_since` counts a message from a clock that is far ahead by its arrival. | [One phone could make all say that they keep nothing](bugs/kept-since-too-early.md). | `TestAMessageFromAClockFarAheadCountsByItsArrival` |
-| A call that comes in a catch-up from a slow clock overstates its wait, which is marked, until its node is heard live. | [It has the very bytes of an old call](bugs/slow-clock-overstates-wait.md). | `TestALateCallFromASlowClockHasTheLongerWaitAndIsMarked` |
-| A desk's clock that goes far back for a moment ends crews' claims. | [That has the very history of a fast clock that was put right](bugs/stale-clock-spoils-waits.md), where the claim is old. | `TestAClaimLapsesWhereTheClockHasGoneFarBackAndReturned` |
 | A wiped station that is named again is listed twice. | [Its old key is gone, and two shelters can have one name](bugs/station-listed-twice.md). | |
 | While every read of a message hangs, the feed and the API's full lists wait. | [That message may change any call](bugs/hung-reader-holds-up-others.md). | `TestAReadThatHangsDuringIntakeHoldsUpOnlyThoseWhoNeedIt` |
 | A forgetful node may not fetch again what damage or a power cut took from a span that it has forgotten. | [Once it has given up a later message of that sender, its folder is the same as if it had handed the lost one over](bugs/recalled-then-lost.md). | |
 | A forgetful relay of `b099ad5` hides old messages from a node of `8177236a` next to it, and the other way round. | [Neither has the other's records](bugs/forgetful-relay-between-releases.md). To upgrade either is the fix. | |
 | If a caller's note and the close are both written by hand, or at nodes of an earlier release, the close stands. | [Neither says what its writer had read](bugs/close-over-callers-note.md). | `TestAPlainNoteUndoesNeitherHerOwnEndNorACloseOfAnEarlierRelease` |
-| A node that gets an order late, and has never heard its desk live, cannot tell whether it has expired. It says that it may still stand, and sounds no alert. | [From a slow clock, it has the very bytes of an old order](bugs/slow-desk-order-arrives-expired.md). | `TestALateOrderMayStandWhileNothingShowsItsDesksClock` |
 | A short cursor, into an earlier release's messages, passes unchecked on another history. | [Two folders give the same number, and released programs compare those](bugs/bookmarks-and-earlier-releases.md). | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
 | A key that a neighbour only names keeps a node catching up. | [An honest full relay whose source is away sends the same bytes](bugs/named-keys.md). With an expiry, a node that lacked an SOS said that it was current. | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |

@@ -12,3 +12,6 @@ The leaf's own counts, of messages held and given up, were never more than 10 be
 **Not taken.** To excuse the stretch, which would hide a leaf that is really late.
 
 **Test.** `TestANodeWithNoViewerIsJudgedByItsCounts`. Its record of a leaf that is on time breaks reach if it does not say that the viewer was away.
+
+**Cost.** In that stretch the judge is less strict, as a model reviewer found by reading. A count also has the messages that are not due yet, so up to 30 s of those can hide as many that are late.
+A leaf that lags as a whole is caught. Other nodes, and other stretches, are still judged message by message.

@@ -10,4 +10,6 @@
 
 **Cost.** One entry in the index for each such message from a slow clock. Up to 2,000 such nodes are allowed for.
 
-**No fix** for the rest. With no live message, a fresh call from a slow clock has the same bytes as an old call from a right one, so no rule can date both. The desk gives the longer wait, which ranks the call higher, and marks it as unsure: `TestALateCallFromASlowClockHasTheLongerWaitAndIsMarked`.
+**Still open.** With no live message, a fresh call from a slow clock has the same bytes as an old call from a right one, so no rule can date both. The desk gives the longer wait, which ranks the call higher, and marks it as unsure: `TestALateCallFromASlowClockHasTheLongerWaitAndIsMarked`.
+
+That was listed as a proof that no fix exists. A model reviewer moved it back: it holds only for what a catch-up carries today. The caller's node knows how old its call is, and could say so. `TestKnownBugLateCallFromASlowClockOverstatesItsWait` shows the bug.

@@ -14,3 +14,5 @@
 
 **A node that has never heard the desk live** cannot tell. An order for 4 hours from a clock that is 5 hours slow has the same bytes as one that a right clock gave 5 hours ago, and a catch-up carries no ages. So no rule at that node can show the first and not the second.
 It now says so, in place of "expired": the page, `notice list`, the API and `mobile` say that the order may still stand. That lasts until the desk is heard, or the order's span has passed since it arrived. To put it in force would sound every old order again at each new phone. A relay could pass on what it has seen of the desk's clock, but one of an earlier release does not, and nor can one that got the order late itself. Test: `TestALateOrderMayStandWhileNothingShowsItsDesksClock`, and `TestAnOrderThatMayStillStandIsNotCalledExpired` for the page.
+
+**Still open.** That was listed as a proof that no fix exists. A model reviewer moved it back: it holds only for what a catch-up carries today. A desk knows how old its order is, and so does a relay that heard it live. `TestKnownBugASlowDesksOrderIsNotInForceAfterACatchUp` shows the bug.

@@ -8,4 +8,6 @@
 
 **Test.** `TestAWaitOutlastsAWrongClockAtTheDesk`. Its author did not see it fail. A second model later took out each of five parts of the fix, and it failed each time.
 
-**No fix** for the rest. The node's own calls have no second clock, and are only marked. Earlier claims lapse, so their calls look untaken until the crews answer again. A history in which the clock goes back three days and returns has the very bytes of one in which the desk's and the crew's clocks were three days fast, were put right, and the desk was then off for that long. In the second the claim is three days old. No steady clock outlasts the start that shows this. A claim that wrongly counts keeps boats from a call, and one that wrongly lapses sends a second, so it lapses: `TestAClaimLapsesWhereTheClockHasGoneFarBackAndReturned`.
+**Still open.** The node's own calls have no second clock, and are only marked. Earlier claims lapse, so their calls look untaken until the crews answer again. A history in which the clock goes back three days and returns has the very bytes of one in which the desk's and the crew's clocks were three days fast, were put right, and the desk was then off for that long. In the second the claim is three days old. No steady clock outlasts the start that shows this. A claim that wrongly counts keeps boats from a call, and one that wrongly lapses sends a second, so it lapses: `TestAClaimLapsesWhereTheClockHasGoneFarBackAndReturned`.
+
+That was listed as a proof that no fix exists. A model reviewer moved it back: it holds only if the node was stopped while its clock returned. One that is running can see the jump by its steady clock, but records nothing of it. `TestKnownBugAClockThatGoesBackForAMomentEndsClaims` shows the bug.
