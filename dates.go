@@ -2,8 +2,6 @@ package floodlight
 
 import (
 	"floodlight.example/floodlight/internal/dispatch/turn"
-	"floodlight.example/floodlight/internal/mesh/keyset"
-	"floodlight.example/floodlight/internal/mesh/message"
 )
 
 // A node that has forgotten its keys takes a message for a repeat, unless that is dated after all that it has had from
@@ -15,14 +13,13 @@ const (
 	leastSetBack, mostSetBack = 60, 30 * 24 * 3600
 	// The last witnessArrivals are asked about it, at most once in witnessSpacing seconds.
 	witnessArrivals, witnessSpacing = 256, 10
-	// No folder has to forget a time while fewer than leastForgotten messages are dated after it.
-	leastForgotten = 500
 )
 
 // dates is what a node keeps for that, in Unix seconds.
 type dates struct {
 	latest             int64 // of its own messages
 	setBack            bool  // others bear that out, and the clock has yet to pass it
+	outrun             bool  // so did the clocks of the neighbours that it last had
 	askedAt, steppedAt int64 // by the clock
 }
 
@@ -33,18 +30,14 @@ func (n *Node) dateOf(word turn.Word) int64 {
 	since := func(then int64) int64 { return max(now.Unix()-then, then-now.Unix()) }
 	switch back := d.latest - date; {
 	case back < 0 || back > mostSetBack:
-		d.setBack = false
+		d.setBack, d.outrun = false, false
 	case back >= leastSetBack:
-		switch agree, passed := n.askNeighbours(now.Unix(), date+back/2); {
-		case agree && !n.mayBeForgotten(date):
-			d.setBack = false
-		case passed:
-			d.setBack = true
-		case !d.setBack && since(d.askedAt) >= witnessSpacing:
+		if !d.setBack && since(d.askedAt) >= witnessSpacing {
 			d.setBack, d.askedAt = n.othersHavePassed(date+back/2), now.Unix()
 		}
+		n.askNeighbours(date + back/2)
 	}
-	if d.setBack && !word.ShowsClock() {
+	if (d.setBack || d.outrun) && !word.ShowsClock() {
 		// Dates creep on, slowly enough for the clock to catch up. A word whose date gives its order needs one of its own.
 		if word.Lead() > 0 || since(d.steppedAt) > 1 {
 			d.latest, d.steppedAt = d.latest+1, now.Unix()
@@ -65,30 +58,21 @@ func (c wallClock) InDoubt() bool {
 	return back >= leastSetBack && back <= mostSetBack
 }
 
-// askNeighbours reports whether most of their clocks agree with the node's, or have passed a later time.
-func (n *Node) askNeighbours(own, later int64) (agree, passed bool) {
-	clocks, agreeing, passing := n.core.NeighboursClocks(n.now()), 0, 0
-	for _, clock := range clocks {
-		if clock > later {
-			passing++
-		} else if max(clock-own, own-clock) < leastSetBack/2 {
-			agreeing++
+// askNeighbours notes whether most of their clocks have passed some time, leaving out any that is far ahead.
+// Clocks that agree with the node's show nothing, since a power cut can set them all back alike.
+func (n *Node) askNeighbours(unixSeconds int64) {
+	asked, passed := 0, 0
+	for _, clock := range n.core.NeighboursClocks(n.now()) {
+		if clock > n.dates.latest+mostSetBack {
+			continue
+		}
+		if asked++; clock > unixSeconds {
+			passed++
 		}
 	}
-	return 2*agreeing > len(clocks), 2*passing > len(clocks)
-}
-
-// mayBeForgotten reports whether a node that has had the same messages as this one could have forgotten a time.
-// Clocks that agree can all have been set back, as by a power cut, and a wrong date is better than an SOS that is hidden.
-func (n *Node) mayBeForgotten(unixSeconds int64) bool {
-	count, forgotten := 0, n.store.Outlook().Forgotten
-	for _, kind := range [...]message.Kind{message.Status, message.SOS} {
-		since := keyset.OfKind(kind, uint32(max(unixSeconds, 0)))
-		if count += since.Count(n.store); forgotten[kind].To > since.From {
-			return true
-		}
+	if asked > 0 {
+		n.dates.outrun = 2*passed > asked
 	}
-	return count >= leastForgotten
 }
 
 // othersHavePassed reports whether most of the senders that were last heard have dated a message after some time.

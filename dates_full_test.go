@@ -12,7 +12,7 @@ import (
 	"floodlight.example/floodlight/meshtest"
 )
 
-// The folder is the same as if both clocks had been right, and this one had then been set back, and there is nobody to ask.
+// The folders are the same as if both clocks had been right, and had then been set back.
 func TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes(t *testing.T) {
 	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
 		other, fast := must(mesh.Add("other", behind(-time.Hour))), must(mesh.Add("fast", behind(-time.Hour)))
@@ -20,9 +20,10 @@ func TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes(t *testi
 		send(t, other, "All is well", 1)
 		send(t, fast, "All is well here too", 1)
 		time.Sleep(time.Minute)
-		wantError(t, mesh.Stop("fast"), nil)
-		replaceDir(t, mesh.Dir("right"), mesh.Dir("fast"))
-		right := must(mesh.Add("right"))
+		right := restartAs(t, mesh, "fast", "right")
+		restartAs(t, mesh, "other", "right too")
+		mesh.Connect("right", "right too")
+		time.Sleep(10 * time.Second)
 		send(t, right, "Two on the roof", 1)
 		var symptom error
 		if ahead := time.Until(must(right.Newest(floodlight.End, 1)).Entries[0].Sent); ahead > 2*time.Second {

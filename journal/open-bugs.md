@@ -47,8 +47,8 @@ The testers were models, and so were the authors.
 | In a mesh of over 250 nodes on a slow radio, [an honest SOS may not arrive until spam ends](bugs/sos-under-spam.md) | `TestKnownBugSpamBuriesHonestSOSInALargeMeshOnASlowRadio` | To take any lasting flood for spam cured it, and made honest SOS late. |
 | A relay of `8177236a` [passes on only 32 full nodes as sources](bugs/desk-asks-only-32-full-phones.md), and [strands SOS behind one of `b099ad5`](bugs/half-upgraded-relays-strand-sos.md) | `TestKnownBugRelayOfTheLastReleaseHidesTheThirtyThirdFullPhone`, for the first | The old relay chooses the sources, and no field of a call leaves one out. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and so did a second: in 9 worlds of 71, against 4. |
-| A node that has forgotten a span of time misses notices from a clock that was set back into it, and any message if that sender has no link and has lately heard nobody else | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn` | [Such a sender](bugs/clock-set-back-unheard.md) cannot tell that its clock was right before. |
-| If a node and most that it has heard had fast clocks, its messages are still dated ahead after its clock is put right, while no neighbour confirms that clock or after 500 messages. A late call then understates its wait. `8177236a` dated them rightly | `TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes` | [A true date could hide an SOS there](bugs/fast-clocks-stay-fast.md). |
+| A node that has forgotten a span of time misses notices from a clock that was set back into it, and any message if that sender has lately heard nobody else and has no link to a right clock | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn` | [Such a sender](bugs/clock-set-back-unheard.md) cannot tell that its clock was right before. |
+| If a node and most that it has heard had fast clocks, its messages are still dated ahead after its clock is put right. So they are while most of its neighbours' clocks are fast. A late call then understates its wait. `8177236a` dated them rightly | `TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes` | [A fix was undone](bugs/fast-clocks-stay-fast.md), since it hid an SOS from clocks that had been set back together. |
 | [No link](bugs/no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 | With IPv6 off and strict `rp_filter`, or off Linux, no link [on a second segment with the same subnet](bugs/no-link-same-subnet-twice.md) | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 
