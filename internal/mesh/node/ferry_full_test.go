@@ -1,0 +1,45 @@
+//go:build full
+
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/lab/sim"
+	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/knownbug"
+)
+
+// Each load is offered to every phone with room, which makes every turn longer. With no ferry, the slowest here takes 35 s.
+func TestKnownBugLiveSOSAreLateAtAFerryWithSevenDependants(t *testing.T) {
+	t.Parallel()
+	s := ferried(7, 60)
+	for i := 1; i < len(s.Phones); i++ {
+		s.Phones[i].DiskMB = s.Phones[deskAtHub].DiskMB
+	}
+	desks := all(s)[deskAtHub:]
+	pour(s, message.SOS, 100, 0.5, lastComesAt+40, s.DurationS, desks...)
+	var longest time.Duration
+	seenAt := map[message.Key]time.Duration{}
+	simulate(t, s, sim.Options{ObserveEvery: time.Second, Observe: func(view sim.View) {
+		if view.Now < (lastComesAt+40)*time.Second {
+			return
+		}
+		for _, phone := range desks {
+			for _, key := range view.Store(phone).KeysBelow(message.EndKey, len(s.Sends), nil) {
+				if seenAt[key] == 0 && !view.Store(boatAtHub).Holds(key) { // so it is none of the backlog
+					seenAt[key] = view.Now
+				}
+			}
+		}
+		for key, at := range seenAt {
+			if slices.ContainsFunc(all(s)[1:], func(phone int) bool { return !view.Store(phone).Holds(key) }) {
+				longest = max(longest, view.Now-at)
+			}
+		}
+	}})
+	knownbug.Shows(t, symptomIf(longest > 3*wire.FreshFor/2, "an SOS took %v", longest))
+}
