@@ -39,8 +39,9 @@ type regaining struct {
 
 // noteCost comes before a file is given up.
 func (s *Store) noteCost() {
+	was := s.state.Pinched
 	if s.state.Pinched = 0; s.short || s.quota != 0 || s.starved || s.lifts {
-		s.state.Pinched = 1
+		s.state.Pinched, s.restless = 1, s.restless || was == 0 // a quiet node has no other cause to sync
 	}
 	s.askFrom, s.pause = 0, 0
 	s.forgetWanted()
