@@ -19,6 +19,7 @@ The testers were models, and so were the authors.
 | An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | `TestKnownBugSaveWaitsForTwoSlowSyncs`, `TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart`, `TestKnownBugAnSOSWaitsBehindTheHandshakesOfACrowdPastTheCap` | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
 | `given_up` can be wrong, with no sign of doubt, after a resume at a node that has forgotten ids, or after damage to both a log and its keys | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone`, `TestKnownBugListedIDsThatTheNodeNeverHadLowerGivenUp` | [Notes, and one failed attempt](bugs/given-up-without-doubt.md). Give bounds after a resume, and keep each segment's counts in `head`. |
 | If a node stops just after an SOS has taken the last room on a full disk, its inbox can be shut until a resume | `TestKnownBugStopWhileALogIsInMemoryShutsTheInbox` | [Notes](bugs/stop-while-log-in-memory.md). Write the keys over the log's own blocks. |
+| If a node crashes just as it gives up messages for a full disk, it does not fetch them again | `TestKnownBugCrashJustAfterALogWentForAFullDiskLeavesItUnfetched` | [Notes](bugs/crash-forgets-what-a-full-disk-cost.md). Say it in an empty file before the deletion. |
 | While a disk has no inodes, `cp` of a running node can miss its own messages, if it takes over a minute or the node needs new files meanwhile | `TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded`; the store's model excuses it | [Notes](bugs/copy-misses-packed-files.md). One file of own messages for many segments would need no new inode. |
 | `cp` of a busy, very small node can miss its own messages | no test; seed 78018380 of `TestLivesOnADiskOfBlocksKeepEveryPromise` at `c8c94a2e` | [Traced only as far as the missed files](design/store-model.md#the-real-restore). It was 1 life in 19,150. |
 | After several disk faults at once, or copies unpacked over each other, a node can give up an order or count some keys twice. A folder of 100 KB that is half its own can stop catching up | no test; seeds 78000213, 78003895 and 77002553 of `TestLivesOnADiskOfBlocksKeepEveryPromise` at `c8c94a2e` | [Traced in part, and no fix tried](design/store-model.md#the-real-restore). Keep a foreign order whose log has gone, and correct the sums after any unpacking. |
