@@ -35,7 +35,8 @@ type Entry struct {
 	Message
 	// At is the cursor just before the message, and Next is the one just after it.
 	At, Next Cursor
-	// Arrived is what this node's clock said when it stored the message. It is zero before format version 2.
+	// Arrived is what this node's clock said when it stored the message. It is zero before format version 2,
+	// and for an own message that a restore or a crash has moved to the end of history.
 	Arrived time.Time
 	// Late says that the message came by catch-up, which goes from the newest to the oldest, and not as it was sent.
 	// A message under the node's own key, or a former one, is Late unless it was sent from this very folder, and not from a copy of it.

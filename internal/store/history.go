@@ -16,7 +16,7 @@ import (
 type Entry struct {
 	Message  *message.Message
 	At, Next inbox.Cursor // History starts with this message from At, and after it from Next
-	Arrived  time.Time    // by this node's clock; zero if it came in format version 1
+	Arrived  time.Time    // by this node's clock; zero if it came in format version 1, or is Returned
 	Late     bool         // it came by catch-up, or from another history
 	GivenUp  int          // messages that History passed over on its way here, since their bodies are gone
 	Twin     bool         // history has its id already, with another time
@@ -30,11 +30,11 @@ type Page struct {
 }
 
 func (s *Store) entry(m segment.Stored) Entry {
-	e := Entry{Message: m.Message, Late: m.Flags&(format.CameLate|format.Returned) != 0, Twin: m.Flags&format.Twin != 0}
+	e := Entry{Message: m.Message, Late: m.Flags&format.CameLate != 0, Twin: m.Flags&format.Twin != 0}
 	if m.Number >= s.head.Base { // as all are once the head has been lost
 		m.Flags &^= format.Placed
 	}
-	if e.At, e.Next = m.Cursors(); m.Arrived != 0 {
+	if e.At, e.Next = m.Cursors(); m.Arrived != 0 && m.Flags&format.Returned == 0 {
 		e.Arrived = time.Unix(int64(m.Arrived), 0)
 	}
 	return e

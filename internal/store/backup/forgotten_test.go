@@ -81,14 +81,14 @@ func TestAStandInKeepsWhatTheDesksBackupHasGivenUpOrForgotten(t *testing.T) {
 	}
 }
 
-func TestOwnMessageThatARestoreMovesToTheEndIsLateAndStillItsOwn(t *testing.T) {
+func TestOwnMessageThatARestoreMovesToTheEndHasNoNewArrivalAndIsNotLate(t *testing.T) {
 	t.Parallel()
 	desk := newNode(t).start()
 	spare := newNode(t).restore(desk.backUp()).start().work(1).stop()
 	defer spare.restore(desk.hear(3).stop().start().hear(3).stop().backUp()).start().stop()
 	entries, _ := spare.History(0, 1<<20)
 	at := slices.IndexFunc(entries, func(e store.Entry) bool { return e.Message.ID == spare.own[0] })
-	if _, sentHere := spare.FindSent(spare.own[0]); !sentHere || !entries[at].Late {
-		t.Errorf("it was sent here: %v, and is late: %v", sentHere, entries[at].Late)
+	if _, sentHere := spare.FindSent(spare.own[0]); !sentHere || entries[at].Late || !entries[at].Arrived.IsZero() {
+		t.Errorf("it was sent here: %v, and is %+v", sentHere, entries[at])
 	}
 }

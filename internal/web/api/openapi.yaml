@@ -1004,7 +1004,7 @@ components:
         <<: *message
         at: { $ref: "#/components/schemas/Cursor" }
         next: { $ref: "#/components/schemas/Cursor" }
-        arrived: { type: string, format: date-time, description: "By this node's clock. A message that version 1 stored has none." }
+        arrived: { type: string, format: date-time, description: "By this node's clock. A message that version 1 stored has none, and nor has an own one that a restore or a crash has moved." }
         late: { type: boolean, description: "It came by catch-up, and not as it was sent." }
         given_up: { type: integer, description: "Messages just before it that the node has given up. Absent when reading backwards." }
     State:

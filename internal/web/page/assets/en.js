@@ -325,7 +325,7 @@ export const en = {
   news: "News",
   moved: "New position",
   leftPosition: "No longer at that position",
-  onlyEnd: "This help point was reset, so you can no longer add to this call. You can still end it. If you have news, call again.",
+  onlyEnd: "You called from another help point, or before a reset, so you can no longer add to this call. You can still end it. If you have news, call again.",
   mayHaveMoved: "May have moved: read the call",
   endedInYourName: "Ended in your name",
   movedAway: "Moved: read the news",

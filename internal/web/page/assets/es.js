@@ -276,7 +276,7 @@ export const es = {
   news: "Novedad",
   moved: "Nueva ubicación",
   leftPosition: "Ya no está en esa ubicación",
-  onlyEnd: "Este punto de ayuda se restableció, así que ya no puede añadir nada a esta llamada. Aún puede terminarla. Si tiene novedades, llame otra vez.",
+  onlyEnd: "Usted llamó desde otro punto de ayuda, o antes de un restablecimiento, así que ya no puede añadir nada a esta llamada. Aún puede terminarla. Si tiene novedades, llame otra vez.",
   mayHaveMoved: "Quizá cambió de lugar: lea la llamada",
   endedInYourName: "Terminada en su nombre",
   movedAway: "Cambió de lugar: lea la novedad",
