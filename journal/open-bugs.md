@@ -21,8 +21,10 @@ The testers were models, and so were the authors.
 | If a node stops just after an SOS has taken the last room on a full disk, its inbox can be shut until a resume | `TestKnownBugStopWhileALogIsInMemoryShutsTheInbox` | [Notes](bugs/stop-while-log-in-memory.md). Write the keys over the log's own blocks. |
 | If a node crashes just as it gives up messages for a full disk, it does not fetch them again | `TestKnownBugCrashJustAfterALogWentForAFullDiskLeavesItUnfetched` | [Notes](bugs/crash-forgets-what-a-full-disk-cost.md). Say it in an empty file before the deletion. |
 | While a disk has no inodes, `cp` of a running node can miss its own messages, if it takes over a minute or the node needs new files meanwhile | `TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded`; the store's model excuses it | [Notes](bugs/copy-misses-packed-files.md). One file of own messages for many segments would need no new inode. |
-| `cp` of a busy, very small node can miss its own messages | no test; seed 78018380 of `TestLivesOnADiskOfBlocksKeepEveryPromise` at `c8c94a2e` | [Traced only as far as the missed files](design/store-model.md#the-real-restore). It was 1 life in 19,150. |
-| After several disk faults at once, or copies unpacked over each other, a node can give up an order or count some keys twice. A folder of 100 KB that is half its own can stop catching up | no test; seeds 78000213, 78003895 and 77002553 of `TestLivesOnADiskOfBlocksKeepEveryPromise` at `c8c94a2e` | [Traced in part, and no fix tried](design/store-model.md#the-real-restore). Keep a foreign order whose log has gone, and correct the sums after any unpacking. |
+| `cp` of a running node whose own messages crowd its limit can miss some of them, if it takes over a minute or the node needs room meanwhile | `TestKnownBugCopyMissesOwnMessagesWhosePackedFilesAreInTheWay` | [Notes](bugs/copy-of-a-crowded-folder.md). The same file of own messages for many segments would mend it. |
+| After a copy is unpacked by hand over a full node's folder, history can show a message twice | `TestKnownBugUnpackedLogShowsAForgottenMessageBesideItsTwin` | [Traced, and no fix tried](bugs/unpacked-log-and-twin.md). |
+| Copies that are unpacked over each other can make a node count some keys twice | `TestKnownBugSumsAreWrongOnceAnotherHistoryHasBeenUnpackedOverTheFolder` | [One failed attempt](bugs/sums-after-unpacking.md), which also gave a lead: a restore into a tiny folder may drop an SOS from after `kept_since`. |
+| After several disk faults at once, `given_up` can be one too high. A folder of 100 KB that is half its own can stop catching up, and a tiny or full one can rarely refuse a send or pass its limit for minutes | no test; seeds 78012590 and 77002553 of `TestLivesOnADiskOfBlocksKeepEveryPromise` at `c8c94a2e`, and three older lives | [Traced in part, and no fix tried](design/store-model.md#the-real-restore). |
 | A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
 
 ### Wrong answers about calls and orders
@@ -131,7 +133,7 @@ These miss an aim for speed, and break no promise.
 - A read that finds a new reply [folds its call whole](design/index-of-calls.md#a-flood-of-replies), so a live flood on one call makes each read dearer.
 - On a trial build, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed. `shelter` 206 misses its 5 s for SOS. Two builds near [the price of the dearest air](design/dearest-air.md) broke reach on `town-air` 202, and the cause is not proved.
 - Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; 15,000 messages of backlog that took 60 to 90 s at a round trip of 1.5 s; a few live SOS that waited 30 to 100 s behind a catch-up on a slow link; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
-- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md#the-real-restore) still fails about one fresh life in two thousand, and fourteen such lives are not mended. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
+- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md#the-real-restore) failed about one fresh life in 1,500 at its last long run, and seven such lives are not mended. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.

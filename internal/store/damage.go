@@ -348,6 +348,9 @@ func (s *Store) beginAudits() {
 func (s *Store) audit(g *stock, r *run) {
 	reader := s.readerOf(g, g.unreadRounds >= deadRounds)
 	job, layer := segment.Sealing{Start: s.named, Summary: g.Summary, Files: g.files()}, r.layer
+	if line := s.head.Line; s.headDue && len(line) > 1 { // or after a kill, what it mends would pass for another history's
+		job.Start = line[len(line)-2].ID
+	}
 	var found segment.Findings
 	g.auditing, r.users = true, r.users+1
 	s.aside(auditing, func() (err error) {
@@ -439,6 +442,9 @@ func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Finding
 			// A file of own messages may end in a write that a crash has torn.
 			damage := p.Shelf != format.Own || found.Lacking.Has(format.Own)
 			damage = damage && !s.wasGivenUp(g, p) // an earlier backup may have had only its beginning
+			damage = damage && (p.Shelf != format.Log || g.To > s.state.Spent || !s.wasCut(g, hole.Offset))
+			// Another copy of the folder may have written on, with a longer seal in place of the last.
+			damage = damage && (p.torn == 0 || len(found.Lost) > 0 || hole.Offset < p.Bytes-sealBytes)
 			if p.holes[hole.Offset] = true; damage && !s.ledger.Has(ledger.Holes, hole.Key()) {
 				s.logger.Error("a file is damaged, and any messages that only it had will be fetched again", "file", p.String(), "offset", hole.Offset)
 				s.change(ledger.Add(ledger.Holes, hole.Key(), 0))

@@ -117,6 +117,14 @@ func (s *Store) unpacked() (small []*part) {
 	return small
 }
 
+// leftoversInTheWay reports whether a crowded folder needs their room. For a while, only a write that lacks it counts.
+func (s *Store) leftoversInTheWay() bool {
+	fits := s.couldFit(format.MaxRecordBytes, retention.OthersStatus)
+	keepOut := s.refused && !fits && s.couldFit(format.MaxRecordBytes-s.packed.Bytes, retention.OthersStatus)
+	crowded := s.packed.Bytes > int64(s.steady)/16 || !fits
+	return crowded && (s.round >= s.lingerTo || s.awaited != 0 || s.syncsFull || keepOut)
+}
+
 // beginPacking lets a leftover go only when many more files have come, which takes far longer than a copy.
 func (s *Store) beginPacking() {
 	if !s.idle(gathering) {
@@ -126,7 +134,7 @@ func (s *Store) beginPacking() {
 	kept := max(batch+batch/2-len(small), 0)
 	if s.blanks.short() {
 		batch, kept = 2, 0
-	} else if s.packed.Bytes > int64(s.steady)/16 || !s.couldFit(format.MaxRecordBytes, retention.OthersStatus) {
+	} else if s.leftoversInTheWay() {
 		kept = 0
 	}
 	switch packs := s.packs; {

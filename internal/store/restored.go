@@ -64,7 +64,11 @@ func (s *Store) wasGivenUp(g *stock, p *part) bool {
 	if p.Shelf != format.Log && p.Shelf != format.SOS && p.Shelf != format.Late {
 		return false
 	}
-	newest, since := g.Dates[p.Shelf].Newest, s.sinceAtStart
+	return isBefore(g.Dates[p.Shelf], s.sinceAtStart)
+}
+
+func isBefore(dates format.Dates, since [2]uint32) bool {
+	newest := dates.Newest
 	return since != [2]uint32{} && (newest[0] == 0 || newest[0] < since[0]) && (newest[1] == 0 || newest[1] < since[1])
 }
 

@@ -319,6 +319,7 @@ func (s *Store) await(bytes int64) bool {
 // roomComing reports whether anything that is under way may yet free some of the room that is awaited.
 func (s *Store) roomComing() bool {
 	return s.busy[sweeping]+s.busy[sealing] > 0 || s.shedWaits || s.freeingInodes() || s.blanks.short() && s.busy[blanking] > 0 ||
+		s.busy[gathering] > 0 && s.packed.Leftovers > 0 ||
 		s.takenBytes() > s.awaited && (s.group != nil || len(s.pending) > 0)
 }
 

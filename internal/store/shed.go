@@ -288,7 +288,7 @@ func (s *Store) beginSweep() {
 			return err
 		}
 		if notes {
-			err := errors.Join(vfs.Touch(folder, format.SpentName), folder.Sync())
+			err := noteSpent(folder, all)
 			if noted = err == nil; !noted && !vfs.IsFull(err) {
 				left = all
 				return err
@@ -323,6 +323,28 @@ func (s *Store) beginSweep() {
 		s.litter, s.spentNoted = append(left, s.litter[len(all):]...), noted
 		s.retryMending()
 	})
+}
+
+// noteSpent durably makes the empty file which says that logs may be gone. If the disk has no inode for it, a log that
+// is to go becomes that file, so that no moment has the one gone without the other.
+func noteSpent(folder vfs.Folder, going []litter) error {
+	err := vfs.Touch(folder, format.SpentName)
+	for _, l := range going {
+		name, is := format.ParseName(l.name)
+		if vfs.IsFull(err) && is && name.Shelf == format.Log && !l.aside && folder.Rename(l.name, format.SpentName) == nil {
+			err = nil
+		}
+	}
+	if err = errors.Join(err, folder.Sync()); err != nil {
+		return err
+	}
+	switch bytes, err := vfs.SizeOf(folder, format.SpentName); {
+	case err != nil || bytes == 0:
+		return nil
+	case folder.Shared(format.SpentName):
+		return vfs.Replace(folder, format.SpentName, vfs.Bytes(nil))
+	}
+	return vfs.Cut(folder, format.SpentName, 0)
 }
 
 func (s *Store) wantedReserve() int64 {

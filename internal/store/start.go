@@ -84,6 +84,7 @@ func (s *Store) load(keepsKey func(*Store, ed25519.PublicKey) bool) error {
 	s.lowered = s.maxBytes > 0 && s.fileBytes() > s.maxBytes
 	s.replayAll()
 	s.resume(foreign)
+	s.spentNoted = s.spentNoted && sizes[format.SpentName] == 0 // or the next sweep empties it
 	return nil
 }
 
@@ -348,17 +349,19 @@ func (s *Store) expectFiles() {
 			}
 		}
 		if log := g.part(format.Log); log != nil && log.Bytes < g.LogBytes && g.To > max(spent, g.From) {
-			if cut := (format.Cut{From: g.From, Bytes: uint64(log.Bytes)}); !slices.Contains(s.head.Cuts, cut) {
-				s.head.Cuts = append(s.head.Cuts, cut)
-			}
+			s.noteCut(g, log.Bytes)
 		}
 		if name.Shelf = format.Log; !g.shelves.Has(format.Log) && g.LogBytes > 0 && g.To > max(spent, g.From) {
 			g.add(segment.File{Name: name})
 		}
 		if log := g.part(format.Log); log != nil {
-			g.suspected = log.Bytes < g.LogBytes
+			had := log.Bytes
+			g.suspected = had < g.LogBytes
 			if log.endAt(g.LogBytes); g.suspected && s.restored && g.To <= spent { // the other side may have given it up just before a power cut
 				s.state.Since = segment.KeptSince(s.state.Since, &g.Dates, g.shelves&^(1<<format.Log))
+				if !isBefore(g.Dates[format.Log], s.state.Since) { // so no date can say that
+					s.noteCut(g, had)
+				}
 			}
 		}
 		if name.Shelf = format.Own; !g.shelves.Has(format.Own) && g.Counts[1<<format.Own] > 0 {
@@ -378,6 +381,17 @@ func (s *Store) expectFiles() {
 		}
 		return len(g.parts) == 0 && g.sealed
 	})
+}
+
+func (s *Store) noteCut(g *stock, bytes int64) {
+	if !s.wasCut(g, bytes) {
+		s.head.Cuts = append(s.head.Cuts, format.Cut{From: g.From, Bytes: uint64(bytes)})
+	}
+}
+
+// wasCut reports whether a start has found a segment's log to end at some size.
+func (s *Store) wasCut(g *stock, bytes int64) bool {
+	return slices.Contains(s.head.Cuts, format.Cut{From: g.From, Bytes: uint64(bytes)})
 }
 
 // recall reads the own messages and the orders.

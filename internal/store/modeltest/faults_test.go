@@ -369,6 +369,7 @@ func (l *life) become(b *backup, folder *memfs.Folder, over bool) {
 	}
 	l.count("restore over the folder")
 	l.admit(under)
+	l.keysHarmed = l.keysHarmed || under.keysHarmed
 	for _, e := range l.history { // a batch has counted those as given up, which only the copy's model knows
 		if at := under.after(e.at); e.m != nil && e.next <= l.app.at && at < len(under.history) && under.history[at].m == nil {
 			l.app.told[e.m.ID] = true

@@ -74,7 +74,6 @@ type life struct {
 	withinLimit          bool // the folder has met its limit, and must keep to it
 	wasLarger            bool // its limit
 	everShort            bool // it has had a limit, or a full disk
-	keysHarmed           bool // so nothing may be left of a message that is given up
 	quiet                bool // the node has recovered, and nothing is going wrong
 }
 

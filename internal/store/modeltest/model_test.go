@@ -43,6 +43,8 @@ type model struct {
 	saved  []*message.Message
 	// unpacked are others' messages that some file had after an unpacking. Unless room runs short, they must come back.
 	unpacked []*message.Message
+
+	keysHarmed bool // so nothing may be left of a message that is given up
 }
 
 func (m model) clone() model {
