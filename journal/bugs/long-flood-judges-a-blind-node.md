@@ -7,11 +7,8 @@ The leaf's own counts, of messages held and given up, were never more than 10 be
 
 **Wrong guess.** That the new rule for lasting floods, or the packs, had slowed the leaf.
 
-**Fix.** The record says when the viewer is kept away. By each deadline in that stretch, the node's status must count as many messages, held or given up, as were due.
+**Fix.** While the viewer is away, another client reads the leaf's history, and the verdict takes from it only when each message was there. The rule for reach is unchanged.
 
-**Not taken.** To excuse the stretch, which would hide a leaf that is really late.
+**What failed.** To judge that stretch by the leaf's counts. A model reviewer found that less strict: messages that are not due yet can hide as many that are late.
 
-**Test.** `TestANodeWithNoViewerIsJudgedByItsCounts`. Its record of a leaf that is on time breaks reach if it does not say that the viewer was away.
-
-**Cost.** In that stretch the judge is less strict, as a model reviewer found by reading. A count also has the messages that are not due yet, so up to 30 s of those can hide as many that are late.
-A leaf that lags as a whole is caught. Other nodes, and other stretches, are still judged message by message.
+**Test.** `TestANodeWithNoViewerIsJudgedByItsWitness`, in which one late message of 90 breaks reach. The act has not been run again at that load.

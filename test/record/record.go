@@ -37,7 +37,6 @@ const (
 	Unkey   Op = "unkey"   // a converted folder loses files of keys, which alone say what the earlier release handed over
 	Crowd   Op = "crowd"   // stalled clients begin to hold more connections than the node allows
 	Clear   Op = "clear"   // they have gone
-	Blind   Op = "blind"   // the node's viewer is kept away, until after the next change to the mesh
 	Level   Op = "level"   // the mesh has had its time to link and agree
 	Forget  Op = "forget"  // a new application, which has nothing, takes over the inbox
 	Trust   Op = "trust"   // the folder is made to trust Origin's key, as one office with the others
@@ -53,6 +52,7 @@ const (
 	Reopen  Op = "reopen"  // POST /v1/inbox/resume
 	Stream  Op = "stream"  // an event of the history stream
 	History Op = "history" // all of history, read page by page
+	Witness Op = "witness" // what is new in history, while the node's viewer is kept away
 	Feed    Op = "feed"    // GET /v1/calls, from the last cursor
 	Board   Op = "board"   // GET /page/board, for the latest calls sent here
 	Status  Op = "status"  // GET /v1/status

@@ -74,7 +74,6 @@ func longFlood(m *mesh) {
 	leaf.blind.Store(true)
 	leaf.stop(syscall.SIGTERM)
 	leaf.start()
-	m.note(record.Event{Op: record.Blind, Node: leaf.index})
 	pour(2)
 	m.await(func() bool { // the verdict knows only of those that the relay's viewer was in time for
 		enough := relay.shown()-behind.shown() >= 1800

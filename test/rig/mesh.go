@@ -187,7 +187,7 @@ func (m *mesh) open() { each(m.nodes, (*node).open) }
 
 func (n *node) open() {
 	n.start()
-	for _, client := range []func(){n.view, n.consume, n.watch, n.dispatch} {
+	for _, client := range []func(){n.view, n.witness, n.consume, n.watch, n.dispatch} {
 		n.mesh.tasks.Go(client)
 	}
 }

@@ -121,6 +121,21 @@ func (n *node) view() {
 	}
 }
 
+// witness reads history while the viewer is kept away, so that reach can be judged for what the node then gives up.
+func (n *node) witness() {
+	for from := "start"; sleep(n.mesh.ctx, 20*time.Millisecond); {
+		if !n.blind.Load() {
+			continue
+		}
+		n.call(func(p *process) {
+			if e := n.readPages(p, from, "", false); len(e.Messages) > 0 {
+				e.Op, from = record.Witness, e.Messages[len(e.Messages)-1].Next
+				n.mesh.note(e)
+			}
+		})
+	}
+}
+
 func (n *node) follow(p *process, last string) string {
 	began := n.mesh.now()
 	header := http.Header{"Accept": {"text/event-stream"}}

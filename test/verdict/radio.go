@@ -18,9 +18,6 @@ const (
 
 func (j *judge) changeRadio(e record.Event, n *node) {
 	j.stableAt = e.At
-	for _, other := range j.nodes {
-		other.unwatched = unwatched{}
-	}
 	pair := [2]int{e.Node, e.Peer}
 	switch e.Op {
 	case record.Wire:
@@ -98,7 +95,7 @@ func (j *judge) checkReach() {
 
 // checkDeadlines is given the messages that are due in a component, and since when it has had each.
 func (j *judge) checkDeadlines(component []*node, first times, live func(string) bool) {
-	fetchesFrom, unseen := map[*node]time.Duration{}, map[*node][]time.Duration{}
+	fetchesFrom := map[*node]time.Duration{}
 	for _, n := range component {
 		fetchesFrom[n] = j.fetchesFrom(n)
 	}
@@ -113,18 +110,11 @@ func (j *judge) checkDeadlines(component []*node, first times, live func(string)
 				continue
 			}
 			got, held := n.held[id]
-			if n.blind && (!held || got > due) {
-				unseen[n] = append(unseen[n], due)
-				continue
-			}
 			j.hold(Reach, held && got <= due, "node %d did not have %s by %.3f s", n.index, id, due.Seconds())
 			if n.quota > 0 && since < n.startedAt && got > n.startedAt {
 				j.Counts["messages fetched under a limit"]++
 			}
 		}
-	}
-	for n, deadlines := range unseen {
-		j.checkCounts(n, deadlines)
 	}
 }
 

@@ -122,7 +122,6 @@ type node struct {
 	quota        int
 	cutOffAt     time.Duration // since when all its wires are cut, or zero
 	crowdedUntil time.Duration
-	unwatched
 	passing
 	follower
 	disk
@@ -191,8 +190,6 @@ func (j *judge) step(e record.Event, n *node) {
 		n.crowdedUntil = math.MaxInt64
 	case record.Clear:
 		n.crowdedUntil = e.At
-	case record.Blind:
-		n.blind = true
 	case record.Level:
 		j.levelAt = e.At
 	case record.Forget:
@@ -239,12 +236,15 @@ func (j *judge) exchange(e record.Event, n *node) {
 		j.checkStream(e, n)
 	case e.Op == record.History:
 		j.checkHistory(e, n)
+	case e.Op == record.Witness:
+		for _, m := range e.Messages {
+			n.keep(m.ID, e.At)
+		}
 	case e.Op == record.Feed:
 		j.checkFeed(e, n)
 	case e.Op == record.Board:
 		j.checkPassed(e, n)
 	case e.Op == record.Status:
-		n.noteCount(e)
 		j.checkCurrent(*e.State, n)
 		j.checkStatus(*e.State, n)
 		j.checkFolder(*e.State, n)
