@@ -35,7 +35,10 @@ type fetch struct {
 	window         int
 	trip           time.Duration // of the first ask
 	delay, heardAt time.Duration
+	servedTo       time.Duration // the latest ask whose message has come
 }
+
+func (f *fetch) patience() time.Duration { return leastPatience + 4*f.delay }
 
 // fetchOf is the fetch that awaits a message, or nil.
 func (p *Pipes) fetchOf(key message.Key) *fetch {
@@ -99,7 +102,7 @@ func (p *Pipes) nextWants(f *fetch) (keys []message.Key) {
 }
 
 func (p *Pipes) workOnFetch(f *fetch) {
-	open, patience := true, leastPatience+p.waited+4*f.delay
+	open, patience := true, p.waited+f.patience()
 	put := func(t wire.Type, body []byte) {
 		open = open && p.route(wire.Piped{Type: t, Number: f.number, Source: f.ID, Ahead: f.Way, Body: body})
 	}
@@ -177,8 +180,12 @@ func (p *Pipes) onReply(r wire.Piped) {
 
 // pace fits a fetch's window to the delay of a message that has come.
 func (p *Pipes) pace(f *fetch, key message.Key) {
-	f.delay, f.heardAt, f.surplus, p.waited = p.Now-f.asked[key], p.Now, 0, 0
-	if delete(f.asked, key); f.delay < f.trip+queueFor {
+	delay := p.Now - f.asked[key]
+	if f.asked[key] >= f.servedTo { // one that others have overtaken may have been lost, and come by another way
+		f.delay, f.servedTo = delay, f.asked[key]
+	}
+	f.heardAt, f.surplus, p.waited = p.Now, 0, 0
+	if delete(f.asked, key); delay < f.trip+queueFor {
 		f.window = min(f.window+1, mostWindow/len(p.fetches))
 	} else {
 		f.window = max(f.window-1, leastWindow)
