@@ -17,4 +17,15 @@ A model timed each commit in turn with `8177236a`, three times each, on a 32-cor
 A relay's memory rose by about 2 MB. No change of speed shows beyond the noise, though each time the slowest run with 64 clients was the new build's.
 A relay's CPU has two levels in both builds, by whether it gets batches.
 
-Calls, acts and lists were not timed here, nor were the fixes after `ffaca6a9`. [The index](index-of-calls.md#sqlite-in-blocks) has the cost of SQLite.
+A later pair of runs, on a quiet host:
+
+| figure, in each run | `8177236a` | `3c308946` |
+| --- | --- | --- |
+| CPU a relayed message, µs | 254, 303, 259 | 295, 306, 302 |
+| sends a second from one client | 956, 887, 1,058 | 866, 923, 993 |
+| from 64 clients | 5,727, 5,721, 6,807 | 5,270, 5,965, 5,161 |
+| a relay's peak memory, MB | 26.5, 26.4, 26.8 | 28.8, 28.8, 28.8 |
+
+The ranges overlap, but each median is worse: by 17% for a relay's CPU, 3% from one client and 8% from 64.
+
+Calls, acts and lists were not timed here. [The index](index-of-calls.md#sqlite-in-blocks) has the cost of SQLite.

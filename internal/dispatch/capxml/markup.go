@@ -10,12 +10,14 @@ import (
 // there, and a decoder would skip the "not" of "Do <b>not</b> return".
 type unmarked struct {
 	xml.TokenReader
-	depth int // within such an element
+	depth  int // within such an element
+	unseen int // the depth of a tag whose words no reader is meant to take, or zero
 }
 
 var (
 	containers = []string{"alert", "info", "area", "resource", "parameter", "geocode", "eventCode"}
-	inlineTags = []string{"a", "b", "big", "em", "font", "i", "mark", "small", "span", "strong", "u"} // any other ends a line
+	inlineTags = []string{"a", "b", "big", "em", "font", "i", "mark", "small", "span", "strong", "sub", "sup", "u"} // any other ends a line
+	unseenTags = []string{"del", "s", "script", "strike", "style"}
 )
 
 // Token implements xml.TokenReader.
@@ -36,6 +38,14 @@ func (u *unmarked) Token() (xml.Token, error) {
 		}
 	}
 	switch {
+	case u.unseen > 0 && err == nil:
+		if u.depth < u.unseen {
+			u.unseen = 0
+		}
+		return xml.CharData{}, nil
+	case slices.Contains(unseenTags, strings.ToLower(within)):
+		u.unseen = u.depth
+		return xml.CharData{}, nil
 	case within == "":
 		return token, err
 	case slices.Contains(inlineTags, strings.ToLower(within)):

@@ -98,3 +98,11 @@ func TestAnAlertSaysThatItsCallerHasLeftAnAddress(t *testing.T) {
 		t.Errorf("the alert is %s", doc)
 	}
 }
+
+func TestTagsNeitherSplitAWordNorShowWhatIsStruckOut(t *testing.T) {
+	words := "<instruction><style>p {}</style>Go to 5<sup>th</sup> Street<del> or <b>Mill</b> Lane</del>.</instruction>"
+	text := bulletin(t, alert(10, "Alert", "<info><event>Evacuation</event>"+words+"</info>"), "").Text()
+	if !strings.Contains(text, "Go to 5th Street.") || strings.Contains(text, "{}") {
+		t.Errorf("the text is %q", text)
+	}
+}

@@ -22,6 +22,8 @@ func Read(in io.Reader, maxBytes int) (string, error) {
 		return "", err
 	case len(text) > maxBytes:
 		return "", fmt.Errorf("it is longer than the limit of %d bytes", maxBytes)
+	case bytes.HasPrefix(text, []byte(`{\rtf`)):
+		return "", errors.New("it is rich text (RTF); save it as plain text")
 	case !utf8.Valid(text) || bytes.IndexByte(text, 0) >= 0:
 		err = errors.New("it is not text in UTF-8; save it as that")
 	}
