@@ -44,7 +44,7 @@ func Compose(id floodlight.ID, posts []Post, r Reader, who Speaker, in Intent) (
 		d.cancelLost()
 	case !held && (in.Act != Withdraw || !d.hasAnswered()):
 		return Body{}, ErrNotFound
-	case side != AsHelper && !hers && (in.Act == Cancel || in.Act == Resolved) && d.first.ProofBy(who.Secret) != "":
+	case side == AsCaller && !hers && (in.Act == Cancel || in.Act == Resolved) && d.first.ProofBy(who.Secret) != "":
 		d.body.Device, d.body.Proof = d.caller.device, d.first.ProofBy(who.Secret)
 		err = d.asCaller(in)
 	case side == AsCaller && !hers:

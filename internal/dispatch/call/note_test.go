@@ -117,3 +117,13 @@ func TestARestatementSaysInWordsWhatEarlierReleasesReadOnlyInACall(t *testing.T)
 		t.Errorf("this one reads %+v", got)
 	}
 }
+
+func TestAnOutdatedCloseDoesNotKeepOneOfAnEarlierReleaseFromCounting(t *testing.T) {
+	her, _, desk := called(t, call.Intent{})
+	desk.say(call.Close, "")
+	plainNote(her)
+	update := her.say(call.Update, "Still here")
+	her.everywhere("open")
+	desk.byHand(call.Body{Act: call.Close, Seen: update.ID})
+	her.everywhere("closed")
+}

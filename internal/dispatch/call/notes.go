@@ -31,10 +31,15 @@ func (t *thread) notesHeld() []*word {
 	return slices.Concat(where(notes, func(w *word) bool { return !read(w) }), where(notes, read))[:mostNotes]
 }
 
-// missesNote reports whether some closes show that they have not read a plain note.
+// missesNote reports whether some closes show that they have not read a plain note. Those that an update has
+// outdated say nothing against one that cannot list notes.
 func (t *thread) missesNote(closes []*word) bool {
-	closes = where(closes, func(end *word) bool { return end.saw.covers(listsNotes) })
-	return closes != nil && slices.ContainsFunc(t.plainNotes(), func(w *word) bool { return !w.readBy(closes) })
+	lists := func(end *word) bool { return end.saw.covers(listsNotes) }
+	listing := where(closes, lists)
+	if listing == nil || !slices.ContainsFunc(t.plainNotes(), func(w *word) bool { return !w.readBy(listing) }) {
+		return false
+	}
+	return t.endedBy(listing) || !t.endedBy(where(closes, func(end *word) bool { return !lists(end) }))
 }
 
 // lastNote is the caller's latest note of either kind, unless she has written more in an update. A plain one has only its second.
