@@ -22,6 +22,9 @@ Those four are `TestRestoreThatCannotBeNotedStillAsksTheApplication`, `TestNodeW
 **A later excuse.** `listedUnderAForgottenKey` lets the store's model pass one more form of [the forgotten retry](../bugs/forgotten-twin.md). By reading, it is no wider than that bug.
 It needs the id to have come before in this history, under a key that was forgotten when the retry came, and the retry's own key never to have come. A repeat of the same bytes, or of an id that the node still knows, fails as before.
 
+**A later limit.** `TestCallsAndActsAreShortOnALink` allows a guest's call 104 bytes, for 87. A model that had not written it judged that **the node is worse** by that much, as the price of [the lock](../bugs/cancel-after-wipe-untold.md).
+The call took exactly 104 in 300 runs, so the limit has no slack. Package `compact` has no phrase for `lock`, which would save a few bytes.
+
 ## Left to try
 
 No fix was tried for these.
