@@ -20,3 +20,13 @@ func TestKnownBugASlowDesksOrderIsNotInForceAfterACatchUp(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
+
+func TestKnownBugSettingASlowDesksClockEndsItsOrder(t *testing.T) {
+	desk, sent := newNode(t, 1), noon.Add(-24*time.Hour)
+	desk.hearOrder(1, call.Body{Act: call.Announce, Text: "Leave", UntilS: sent.Add(6 * time.Hour).Unix()}, sent, sent)
+	var symptom error
+	if len(inForce(t, desk.index, noon)) == 0 {
+		symptom = errors.New("an order that it gave just before its clock was set, for 6 hours, is not in force")
+	}
+	knownbug.Shows(t, symptom)
+}

@@ -37,3 +37,14 @@ func TestKnownBugAClockThatGoesBackForAMomentEndsClaims(t *testing.T) {
 	}
 	knownbug.Shows(t, symptom)
 }
+
+func TestKnownBugACallHeardOnAStaleClockHasWaitedADayOnceThatIsSet(t *testing.T) {
+	r := newRig(t)
+	r.now = time.Unix(1e9, 0)
+	r.Arrive(sos(1, 1e9, "made just now"), r.now.Add(-24*time.Hour), false)
+	var symptom error
+	if c := r.view().Triage(TriageQuery{Most: 1}).Cases[0]; c.Wait > time.Hour && !c.WaitUnsure {
+		symptom = fmt.Errorf("it has waited %v, with no sign of doubt", c.Wait)
+	}
+	knownbug.Shows(t, symptom)
+}
