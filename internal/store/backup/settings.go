@@ -93,10 +93,11 @@ func (r *restore) planRecord(ctx context.Context, f *zip.File) {
 }
 
 // editedSince reports whether this very folder has changed a setting since the backup, though a clock that was set
-// back has dated that earlier. A date of whole seconds is a restore's.
+// back has dated that earlier. A date of whole seconds is a restore's, and damage leaves the date as it was.
 func (r *restore) editedSince(f *zip.File) bool {
 	info, err := os.Stat(r.path(f.Name))
-	return r.itsPast && err == nil && info.ModTime().Nanosecond() != 0 && !info.ModTime().After(r.Made) && r.ours(f.Name) != nil
+	return r.itsPast && err == nil && info.ModTime().Nanosecond() != 0 && !info.ModTime().After(r.Made) &&
+		info.ModTime().Unix() != f.Modified.Unix() && r.ours(f.Name) != nil
 }
 
 func (r *restore) planSetting(ctx context.Context, f *zip.File) {

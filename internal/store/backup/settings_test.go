@@ -31,6 +31,20 @@ func TestAnEditByHandUnderASlowClockRevokes(t *testing.T) {
 	}
 }
 
+func TestDamageToASettingRevokesNothing(t *testing.T) {
+	const name = "trust/keys.txt"
+	n := newNode(t).start().stop()
+	n.put(name, "county\nsheriff\n")
+	n.date(name, time.Hour)
+	archive, date := opened(n.backUp()), must(os.Stat(filepath.Join(n.dir, name))).ModTime()
+	n.put(name, "county\nshe\x00iff\n")
+	must(0, os.Chtimes(filepath.Join(n.dir, name), time.Time{}, date))
+	must(archive.Restore(t.Context(), n.dir, backup.Options{Revoke: keepLater}))
+	if got := n.files()[name]; got != "county\nsheriff\n" {
+		t.Errorf("it has %q", got)
+	}
+}
+
 func TestASparesEarlierEditRevokesNothing(t *testing.T) {
 	desk := newNode(t).start().stop()
 	spare := newNode(t).restore(desk.backUp())
