@@ -10,6 +10,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
+| A restore at a spare trusts again a key that was added and removed by hand. One after `cp -p` of an older list leaves the later keys out | `TestKnownBugASpareTrustsAgainAKeyThatWasAddedAndRemovedByHand`, `TestKnownBugAnOlderListThatIsPutBackWithItsDateRevokes` | [The first](bugs/spare-trusts-key-removed-by-hand.md), [the second](bugs/restore-keeps-older-trust-list.md). Each came with the fix of another guess about dates. |
 | Off Linux, or with no `fallocate`, a lifted quota can keep the limit low for a minute | no test off Linux | [Notes](bugs/lifted-quota.md). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |

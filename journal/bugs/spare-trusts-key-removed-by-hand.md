@@ -5,4 +5,4 @@ Open. A tester (a model) showed it with `hand_removed_key_returns_at_spare.py`. 
 At another folder than the backup's, a key counts as removed only if `trust/known.txt` has it, and only `floodlight trust` writes there.
 So a key that was added by hand after the last such command, and then removed by hand at the spare, comes back unnamed. `trust remove` is safe.
 
-No fix was tried, and there is no known-bug test. To try: note the keys in force after a restore, and whenever a node loads the list.
+The test is `TestKnownBugASpareTrustsAgainAKeyThatWasAddedAndRemovedByHand`. No fix was tried. To try: note the keys in force after a restore, and whenever a node loads the list.
