@@ -157,3 +157,18 @@ func TestAClickOrKeyActsOnNothingThatHasOnlyJustAppeared(t *testing.T) {
 	absent(t, desk, "#rows .chosen")
 	desk.See("#chosen", "Choose a call")
 }
+
+// Both keys come before the next frame, as they do on a slow machine or in a tab that is not being drawn.
+func TestAKeyJustAfterADialogIsNotLostInIt(t *testing.T) {
+	_, p := newDesk(t)
+	id := p.say(call.Body{Text: "On the roof", Device: "hers"})
+	desk := p.openDesk(laptop)
+	desk.Click(deskRow(id))
+	desk.See("#chosen", call.CodeOf(id).String())
+	if !browsertest.Eval[bool](desk, `{
+		const press = (key) => document.activeElement.dispatchEvent(new KeyboardEvent("keydown", {key, bubbles: true}));
+		["d", "Escape", "n"].forEach(press);
+		!document.querySelector("#sheet").hidden }`) {
+		t.Error("the key went to the dialog that had closed")
+	}
+}

@@ -68,6 +68,8 @@ export class Sheet {
   close() {
     if (!this.#build) return;
     this.#build = this.#page = undefined;
+    // A hidden field keeps the keyboard until the next frame, and the body cannot take it.
+    if (document.activeElement instanceof HTMLElement && this.#element.contains(document.activeElement)) document.activeElement.blur();
     this.#element.hidden = true;
     document.body.classList.remove("sheet-open");
     if (this.#opener instanceof HTMLElement) this.#opener.focus({ preventScroll: true });
