@@ -27,6 +27,7 @@ type (
 	// Calls is a stretch of the calls, in the order in which they last changed.
 	Calls = schema.Calls
 	// Filter picks calls, by States, Untaken, Search, and WithinM metres of From. The zero Filter picks all.
+	// One with Exercise is refused.
 	Filter = index.Filter
 	// State is "open", "cancelled" or "resolved" by the caller, or "closed" by a trusted key.
 	State = call.State
@@ -41,9 +42,11 @@ type (
 // filter does not pick. One that it could have picked before comes as well, to show that it is taken or closed.
 // A call comes again, too, when a claim on it lapses. If the answer is Restarted, forget the earlier calls.
 func (c *Client) Calls(ctx context.Context, cursor string, filter Filter, wait time.Duration) (Calls, error) {
-	var doc Calls
-	err := c.call(ctx, http.MethodGet, feedPath(cursor, filter, wait), nil, nil, &doc)
-	return doc, err
+	path, err := feedPath(cursor, filter, wait)
+	if err != nil {
+		return Calls{}, err
+	}
+	return get[Calls](ctx, c, path)
 }
 
 // WholeCalls is like Calls, but each call has all of its replies, and its Trail.
@@ -80,7 +83,10 @@ type wholePage struct {
 }
 
 func (c *Client) fetchWhole(ctx context.Context, cursor string, filter Filter, wait time.Duration) (doc wholePage) {
-	err := c.call(ctx, http.MethodGet, feedPath(cursor, filter, wait)+"&whole=true", nil, nil, &doc)
+	path, err := feedPath(cursor, filter, wait)
+	if err == nil {
+		err = c.call(ctx, http.MethodGet, path+"&whole=true", nil, nil, &doc)
+	}
 	doc.err = err
 	return doc
 }
@@ -105,9 +111,9 @@ func (c *Client) decodeWhole(doc wholePage) (Calls, error) {
 	return page, cmp.Or(doc.err, decoding.Wait())
 }
 
-func feedPath(cursor string, filter Filter, wait time.Duration) string {
-	return fmt.Sprintf("/v1/calls?cursor=%s&limit=%d&wait=%s&%s",
-		url.QueryEscape(cursor), floodlight.MaxPage, seconds(wait), schema.FormatFilter(filter).Encode())
+func feedPath(cursor string, filter Filter, wait time.Duration) (string, error) {
+	query, err := schema.FormatFilter(filter)
+	return fmt.Sprintf("/v1/calls?cursor=%s&limit=%d&wait=%s&%s", url.QueryEscape(cursor), floodlight.MaxPage, seconds(wait), query.Encode()), err
 }
 
 // Call returns one call, by its code, its id, or at least the first 8 hex digits of that. An act with its Version

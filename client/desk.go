@@ -45,7 +45,10 @@ func get[T any](ctx context.Context, c *Client, path string) (doc T, err error) 
 // Desk returns the screen, with 25 calls after skip others. With no stage it has all open calls.
 // Of the filter it takes Search, From and WithinM.
 func (c *Client) Desk(ctx context.Context, stage Stage, filter Filter, skip int) (Desk, error) {
-	query := schema.FormatFilter(filter)
+	query, err := schema.FormatFilter(filter)
+	if err != nil {
+		return Desk{}, err
+	}
 	query.Set("show", string(stage))
 	query.Set("skip", strconv.Itoa(skip))
 	return get[Desk](ctx, c, "/v1/desk?"+query.Encode())

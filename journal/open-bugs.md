@@ -140,7 +140,7 @@ These miss an aim for speed, and break no promise.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
 - Leads on calls, from reading: whoever guesses a guest's short `device` can make [her proof](bugs/cancel-after-wipe-untold.md) at any node, though the page's devices are random; removing the key of a desk that had reopened a call closes it again; a forgotten crew can be assigned; two offices with one topic share a station's marks. A full node once listed one check-in too many after restores.
-- Leads on clients: the Go client drops `Filter.Exercise`; the report does not mark a duplicate's stale position; `history` prints a coarse position to the metre; a UTF-8 alert that declares UTF-16 is refused as "no XML"; a practice call's made-up name goes with the next real SOS.
+- Leads on clients: a UTF-8 alert that declares UTF-16 is refused as "no XML"; a practice call's made-up name goes with the next real SOS.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
 - An API refused connections in 1 run of 85, and not in 950 starts since. [A taken port would do that](bugs/accept-stops-node.md).
 - Leads on disks: on an aborted ext4, `status` never names the disk; on Windows, [`Close` may wait for a hung read](bugs/close-waits-for-hung-read.md).

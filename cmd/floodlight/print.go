@@ -91,6 +91,12 @@ func describeBody(body call.Body) string {
 	}
 	if body.At != nil {
 		facts = append(facts, fmt.Sprintf("at: %.5f, %.5f", body.At.Lat, body.At.Lon))
+		if body.WithinM > 0 {
+			facts[len(facts)-1] += fmt.Sprintf(", within %d m", body.WithinM)
+		}
+	}
+	if body.Moved {
+		facts = append(facts, "moved")
 	}
 	if body.Name != "" {
 		facts = append(facts, "unverified name: "+body.Name)

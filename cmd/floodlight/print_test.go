@@ -18,6 +18,8 @@ func TestMessagesPrintAsText(t *testing.T) {
 		"a\u202eb\u2066c\u2028":      `a\u202eb\u2066c\u2028`,
 		"\xff\x00":                   "(2 bytes) /wA=",
 		"roof\x1e" + `{"floodlight":1,"people":2,"at":[38.3,-76.4],"name":"A\u001b"}`: `roof [people: 2; at: 38.30000, -76.40000; unverified name: A\x1b]`,
+		"roof\x1e" + `{"floodlight":1,"at":[38.3,-76.4],"within_m":3000}`:             `roof [at: 38.30000, -76.40000, within 3000 m]`,
+		"\x1e" + `{"floodlight":1,"act":"update","moved":true,"call":"` + call + `"}`: "[update: ab000000; moved]",
 		"\x1e" + `{"floodlight":1,"act":"on_my_way","call":"` + call + `"}`:           "[on my way: ab000000]",
 	} {
 		var out strings.Builder

@@ -85,8 +85,9 @@ func position(at *call.Position) string {
 	return join("\n", at.Grid(), fmt.Sprintf("%.5f, %.5f", at.Lat, at.Lon))
 }
 
-func margin(c schema.Call) string {
-	return when(c.At != nil && c.WithinM > 0, fmt.Sprintf("within %d m", c.WithinM))
+// doubts is why a caller may not be at the place that she gave.
+func doubts(c schema.Call, between string) string {
+	return join(between, when(c.At != nil && c.WithinM > 0, fmt.Sprintf("within %d m", c.WithinM)), when(c.Stale, "from before the latest news"), moved(c))
 }
 
 // Lacks names what a station has given no receipt for.
@@ -144,7 +145,7 @@ func (c clerk) call(row schema.Case) []string {
 	}
 	most := row.People
 	for _, d := range row.Duplicates {
-		words = join("\n", words, fmt.Sprintf("Duplicate %s (%s):", d.Code, join(", ", string(d.State), d.Name, people(d.People), d.Grid, margin(d), moved(d))), c.words(d))
+		words = join("\n", words, fmt.Sprintf("Duplicate %s (%s):", d.Code, join(", ", string(d.State), d.Name, people(d.People), d.Place, d.Grid, doubts(d, ", "))), c.words(d))
 		answers = join("\n", answers, c.answers(d))
 		if d.State == row.State {
 			most = max(most, d.People)
@@ -158,8 +159,7 @@ func (c clerk) call(row schema.Case) []string {
 		join(" ", row.Code, when(row.Exercise != "", "PRACTICE")), strings.ToUpper(string(row.Danger)), state,
 		join(" ", Span(row.WaitS), when(row.WaitUnsure, "by the caller's clock")),
 		join("\n", row.Name, people(most), when(row.ForOther, "for someone else"), when(row.Via != "", "via "+row.Via)),
-		join("\n", row.Place, position(row.At), margin(row.Call), when(row.Stale, "from before the latest news"),
-			moved(row.Call)), words, answers,
+		join("\n", row.Place, position(row.At), doubts(row.Call, "\n")), words, answers,
 	}
 }
 

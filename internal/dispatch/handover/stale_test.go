@@ -18,3 +18,12 @@ func TestTheReportDoubtsAPlaceFromBeforeHerLatestWords(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReportGivesADuplicatesAddressAndItsDoubt(t *testing.T) {
+	var text strings.Builder
+	row := schema.Case{Group: schema.Group{Duplicates: []schema.Call{{Post: schema.Post{Place: "12 Mill Road"}, Stale: true}}}}
+	err := Text(&text, schema.Report{Desk: schema.Desk{Calls: []schema.Case{row}}}, time.UTC)
+	if err != nil || !strings.Contains(text.String(), "12 Mill Road, from before the latest news") {
+		t.Errorf("the report is (%v):\n%s", err, &text)
+	}
+}

@@ -89,6 +89,21 @@ func TestACrewsCoarseFixIsSaidToBeSoAndPlacesItAtNoDesk(t *testing.T) {
 	}
 }
 
+func TestATrackedCrewsOwnSOSHasItsPosition(t *testing.T) {
+	p := newPhone(t, newMesh(t), "a", "")
+	boat := p.open(browsertest.Desktop, movable)
+	boat.Click("#duty")
+	boat.Fill("#crew-name", "Boat 7")
+	boat.Click("#crew-tracked")
+	boat.Click("#choices [name=on]")
+	boat.See("#on-duty", "On duty: Boat 7")
+	boat.See("#sos-summary", "position")
+	sendSOS(boat, "We have capsized")
+	if got := p.awaitSaid("capsized"); got.At == nil || got.At.Lat != 38.314 {
+		t.Errorf("the call is %+v", got)
+	}
+}
+
 func TestASecondPersonDoesNotContinueACallThatWasClosed(t *testing.T) {
 	shelter, desk := newShelterAndDesk(t)
 	tab := shelter.openAs("", browsertest.Desktop)

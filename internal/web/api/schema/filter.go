@@ -51,7 +51,10 @@ func ParseFilter(values url.Values) (f index.Filter, err error) {
 var allStates = []call.State{call.StateOpen, call.StateCancelled, call.StateResolved, call.StateClosed}
 
 // FormatFilter is the reverse of ParseFilter.
-func FormatFilter(f index.Filter) url.Values {
+func FormatFilter(f index.Filter) (url.Values, error) {
+	if f.Exercise {
+		return nil, errors.New("the API has no filter for practice: go by each call's Exercise")
+	}
 	values := url.Values{}
 	var states []string
 	for _, state := range f.States {
@@ -70,5 +73,5 @@ func FormatFilter(f index.Filter) url.Values {
 		values.Set("near", fmt.Sprintf("%f,%f", f.From.Lat, f.From.Lon))
 		values.Set("within_m", strconv.FormatFloat(f.WithinM, 'f', -1, 64))
 	}
-	return values
+	return values, nil
 }

@@ -17,7 +17,11 @@ func FuzzFilter(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again, err := schema.ParseFilter(schema.FormatFilter(filter))
+		formatted, err := schema.FormatFilter(filter)
+		if err != nil {
+			t.Fatal(err)
+		}
+		again, err := schema.ParseFilter(formatted)
 		if metres, _ := again.From.Toward(filter.From); err != nil || !(metres < 1) {
 			t.Fatalf("%+v became %+v, %v", filter, again, err)
 		}

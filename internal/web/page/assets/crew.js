@@ -194,7 +194,7 @@ export class Crew {
     navigator.geolocation.getCurrentPosition(({ coords }) => {
       const fix = { at: { lat: coords.latitude, lon: coords.longitude }, metres: Math.ceil(coords.accuracy), takenS: Math.floor(Date.now() / 1000) };
       this.#lastFix.set(fix);
-      this.#form.place.renew(fix);
+      this.#form.place.renew(fix, Boolean(this.name && this.#duty.get()?.tracked));
       this.#form.claimFix();
       void this.#report(false);
     }, null, { enableHighAccuracy: true, timeout: repeatMs, maximumAge: repeatMs / 2 });

@@ -145,13 +145,15 @@ export class PlaceField {
   /**
    * Keeps the phone's own fix current while its owner is on the move. Words beside it may be of the place that she has left.
    * @param {{at: Place, metres: number}} fix
+   * @param {boolean} shared she has chosen to share it, so it fills a field that is empty and not in use
    */
-  renew({ at, metres }) {
-    if (!this.isFix || !this.at) return;
+  renew({ at, metres }, shared) {
+    const fills = shared && this.typed === "" && document.activeElement !== this.#field.element;
+    if (!fills && (!this.isFix || !this.at)) return;
     if (this.#asWords === "" && metres <= coarseMetres) {
       lastFix.set(words.place(at));
       this.put(lastFix.get(), metres);
-    } else if (Math.hypot(at.lat - this.at.lat, at.lon - this.at.lon) * degreeMetres > Math.max(metres, coarseMetres)) this.mayBeLeft();
+    } else if (this.at && Math.hypot(at.lat - this.at.lat, at.lon - this.at.lon) * degreeMetres > Math.max(metres, coarseMetres)) this.mayBeLeft();
   }
 
   /** How far off the phone's own fix may be, if the field holds that. */
