@@ -77,6 +77,7 @@ func (n *Node) tick() {
 func (n *Node) maintain(now time.Duration) {
 	if now >= n.upkeepAt {
 		n.upkeepAt = now + upkeepPeriod
+		n.lookAtClock()
 		n.store.Maintain()
 		n.core.SetBattery(n.radio.Limits().Battery)
 		n.logOtherVersion(now)

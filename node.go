@@ -73,6 +73,7 @@ type Node struct {
 	lastTicket   uint64
 	turns        turn.Keeper
 	dates        dates
+	steps        stepWatch
 	senders      map[uint64]chan<- saved
 	taker        chan<- handed
 	counters     Counters // those that the core does not keep
@@ -102,7 +103,7 @@ func Open(cfg Config) (*Node, error) {
 		n.radio = noRadio{}
 	}
 	if n.clock == nil {
-		n.clock = time.Now
+		n.clock = n.machineClock
 	}
 	if n.meanings = cfg.Meanings; n.meanings == nil {
 		n.meanings = noMeanings{}
@@ -120,15 +121,19 @@ func Open(cfg Config) (*Node, error) {
 	n.watchForCopies(cfg.Dir)
 	n.recallTurns()
 	makePrivate(cfg.Dir)
-	if err := n.start(cfg.Dir); err != nil {
+	if err := n.start(cfg.Dir, cfg.Clock == nil); err != nil {
 		return nil, errors.Join(err, n.store.Close())
 	}
 	return n, nil
 }
 
 // start holds the lock throughout, so that the radio's first events wait for the core.
-func (n *Node) start(dir string) error {
+func (n *Node) start(dir string, watchClock bool) error {
 	n.mu.Lock()
+	if watchClock {
+		n.steps.wall = time.Now
+		n.lookAtClock()
+	}
 	if err := n.radio.Start(n.deliver); err != nil {
 		n.closed = true
 		n.mu.Unlock()

@@ -108,6 +108,9 @@ func (s *Store) passedOver(from, to uint64) int {
 // End is the cursor after all synced history.
 func (s *Store) End() inbox.Cursor { return inbox.Cursor(s.synced.next) }
 
+// Next is where End will be once all that has been written is synced.
+func (s *Store) Next() inbox.Cursor { return inbox.Cursor(s.next) }
+
 // History returns up to most synced messages from a cursor on, in order of arrival, and the cursor
 // after them. Any number is a valid cursor: one past the end stands for the end. Like the other readers
 // here, it stops short of what cannot be read, which Try reports.

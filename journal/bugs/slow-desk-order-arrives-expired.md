@@ -16,3 +16,6 @@
 It now says so, in place of "expired": the page, `notice list`, the API and `mobile` say that the order may still stand. That lasts until the desk is heard, or the order's span has passed since it arrived. To put it in force would sound every old order again at each new phone. A relay could pass on what it has seen of the desk's clock, but one of an earlier release does not, and nor can one that got the order late itself. Test: `TestALateOrderMayStandWhileNothingShowsItsDesksClock`, and `TestAnOrderThatMayStillStandIsNotCalledExpired` for the page.
 
 **Still open.** That was listed as a proof that no fix exists. A model reviewer moved it back: it holds only for what a catch-up carries today. A desk knows how old its order is, and so does a relay that heard it live. `TestKnownBugASlowDesksOrderIsNotInForceAfterACatchUp` shows the bug.
+
+**A desk in reach** that was no station could stay unheard for good. It now says that it is no station every 3 minutes, while it has a link and an order whose end goes by its clock: `TestADeskThatIsNoStationShowsItsClockWhileItsOrderStands`. No release lists that word. It costs as much air as a station does.
+What is left is a node that is cut off from the desk. An age from a relay would be unsigned, so any phone could sound an old order again at each newcomer. That was judged worse than "may still stand", and was not built.

@@ -10,4 +10,4 @@
 
 **Still open.** The node's own calls have no second clock, and are only marked. Earlier claims lapse, so their calls look untaken until the crews answer again. A history in which the clock goes back three days and returns has the very bytes of one in which the desk's and the crew's clocks were three days fast, were put right, and the desk was then off for that long. In the second the claim is three days old. No steady clock outlasts the start that shows this. A claim that wrongly counts keeps boats from a call, and one that wrongly lapses sends a second, so it lapses: `TestAClaimLapsesWhereTheClockHasGoneFarBackAndReturned`.
 
-That was listed as a proof that no fix exists. A model reviewer moved it back: it holds only if the node was stopped while its clock returned. One that is running can see the jump by its steady clock, but records nothing of it. `TestKnownBugAClockThatGoesBackForAMomentEndsClaims` shows the bug.
+That was listed as a proof that no fix exists. A model reviewer moved it back: it holds only if the node was stopped while its clock returned. One that is running can see the jump by its steady clock, and [now records it](setting-desks-clock-ends-order.md). Tests: `TestClaimsOutlastAClockThatGoesBackForAMoment`, and `TestAFollowerHearsThatAClaimCountsAgainOnceTheClockHasReturned`. Claims from before a start on a stale clock look lapsed until that is set.

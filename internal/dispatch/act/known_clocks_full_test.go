@@ -21,7 +21,7 @@ func TestKnownBugASlowDesksOrderIsNotInForceAfterACatchUp(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
-func TestKnownBugSettingASlowDesksClockEndsItsOrder(t *testing.T) {
+func TestKnownBugSettingAStoppedDesksClockEndsItsOrder(t *testing.T) {
 	desk, sent := newNode(t, 1), noon.Add(-24*time.Hour)
 	desk.hearOrder(1, call.Body{Act: call.Announce, Text: "Leave", UntilS: sent.Add(6 * time.Hour).Unix()}, sent, sent)
 	var symptom error

@@ -91,6 +91,7 @@ type filer interface {
 // latest messages are there at once.
 type follower struct {
 	source   *hedged
+	clock    *shifted
 	set      *tables.Set
 	maxBytes int
 	progress progress
@@ -108,6 +109,7 @@ type follower struct {
 
 func (f *follower) open(x *Index, name string) {
 	f.source, f.set, f.maxBytes, f.now = &hedged{Source: x.source}, x.room.open(name, x.options.MaxBytes), x.options.MaxBytes, x.options.Now
+	f.clock = x.clock
 	tx := f.set.Begin()
 	if tx.Run(func() error { return json.Unmarshal(tx.Get(progressTable, tables.Key{}), &f.progress) }) != nil {
 		f.progress = progress{}
@@ -117,6 +119,9 @@ func (f *follower) open(x *Index, name string) {
 // fit starts afresh, and reports that, unless the tables are sound and from this history and basis.
 func (f *follower) fit(status floodlight.Status, basis string) (afresh bool) {
 	p := &f.progress
+	if shifts := f.clock.all(); len(shifts) > 0 {
+		basis = fmt.Sprint(basis, shifts)
+	}
 	if basis = fmt.Sprint(layout, " ", f.source.Folder(), " ", basis); p.Basis == basis &&
 		p.To <= status.End && f.source.Bookmark(p.To) == p.Bookmark && f.set.Intact() {
 		return false
@@ -129,7 +134,7 @@ func (f *follower) begin(status floodlight.Status, basis string) {
 	f.set.Clear()
 	f.progress = progress{
 		Basis: basis, From: status.End, To: status.End, Bookmark: f.source.Bookmark(status.End),
-		Began: status.End, Doubted: doubtedBy(status, f.now()), Unread: unreadBefore(status.End, status, f.now()),
+		Began: status.End, Doubted: f.clock.doubt(doubtedBy(status, f.now()), f.now()), Unread: unreadBefore(status.End, status, f.now()),
 	}
 	f.unsaved = 0
 }

@@ -53,6 +53,7 @@ type Options struct {
 // is new, so one that nobody reads costs nothing. Its methods may be called from any goroutine.
 type Index struct {
 	source  Source
+	clock   *shifted // the same
 	options Options
 	trust   atomic.Pointer[func() call.Trust]
 	idle    *time.Timer
@@ -74,7 +75,9 @@ func New(source Source, options Options) *Index {
 	if node, ok := source.(*floodlight.Node); ok {
 		source = floodlight.WithTwins{Node: node}
 	}
-	x := &Index{source: source, options: options, began: source.Status().End}
+	x := &Index{options: options, began: source.Status().End}
+	x.clock = newShifted(source, options.Dir, x.began)
+	x.source = x.clock
 	x.calls.turn, x.notices.turn = make(chan struct{}, 1), make(chan struct{}, 1)
 	x.SetTrust(options.Trust)
 	x.room.count(source, options.Dir)
@@ -86,6 +89,9 @@ func New(source Source, options Options) *Index {
 	x.idle.Stop()
 	if node, ok := source.(interface{ OnRoomWanted(func()) }); ok && options.Dir != "" {
 		node.OnRoomWanted(x.giveRoomBack)
+	}
+	if node, ok := source.(interface{ OnClockStep(func()) }); ok && options.Dir != "" {
+		node.OnClockStep(x.followSteps)
 	}
 	return x
 }
@@ -114,6 +120,9 @@ func (x *Index) Close() {
 	x.idle.Stop()
 	x.release()
 	x.shown.close()
+	if x.clock.follow(x.options.Now) == nil {
+		_ = x.clock.save() // or the next run takes the arrivals as they were stamped
+	}
 }
 
 func (x *Index) release() {
@@ -174,6 +183,9 @@ func (x *Index) begin() (floodlight.Status, error) {
 		return floodlight.Status{}, floodlight.ErrClosed
 	}
 	x.idle.Reset(IdleTime)
+	if err := x.clock.follow(x.options.Now); err != nil {
+		return floodlight.Status{}, err
+	}
 	status := x.source.Status()
 	x.room.folderBytes.Store(status.DiskBytes)
 	if status.End == floodlight.Start { // as a closed node says too, which must not pass for a wiped one

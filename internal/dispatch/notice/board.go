@@ -33,8 +33,9 @@ type Board struct {
 
 	mu         sync.Mutex
 	official   topics
-	unverified topics  // with a key for an office
-	clocks     clocks  // of the trusted keys
+	unverified topics // with a key for an office
+	clocks     clocks // of the trusted keys
+	lags       lags
 	forgotten  float64 // the latest word on a topic that was trimmed, whose earlier editions may still be read
 	judged     *alerts // nil after a change
 	list       *List   // the latest
@@ -47,7 +48,7 @@ func NewBoard(history History, trust call.Trust) *Board {
 	for k := range trust {
 		halves[hex.EncodeToString(k[:len(key{})])] = true
 	}
-	return &Board{history: history, trust: trust, halves: halves, official: topics{}, unverified: topics{}, clocks: clocks{}, forgotten: math.Inf(-1), list: new(List), stale: true}
+	return &Board{history: history, trust: trust, halves: halves, official: topics{}, unverified: topics{}, clocks: clocks{}, lags: lags{}, forgotten: math.Inf(-1), list: new(List), stale: true}
 }
 
 // Office is the name under which a key is trusted, or empty.
@@ -60,7 +61,7 @@ func (b *Board) Add(e floodlight.Entry, when float64) {
 	defer b.mu.Unlock()
 	if Live(e) && b.trust.Name(e.Origin) != "" && b.clocks.hear(e, when) {
 		for _, s := range b.official {
-			s.end.reckon(b.clocks)
+			b.reckon(s)
 		}
 		b.stale = true
 	}
@@ -74,7 +75,11 @@ func (b *Board) Add(e floodlight.Entry, when float64) {
 		b.unverified.trim(mostUnverifiedTopics)
 		return
 	}
-	b.official.add(office, e, body, when).end.reckon(b.clocks)
+	if !b.lags.add(office, e, body, when) {
+		b.reckon(b.official.add(office, e, body, when))
+	} else if s := b.official[topic{office, body.Source}]; s != nil {
+		b.reckon(s)
+	}
 	b.forgotten, b.judged, b.stale = max(b.forgotten, b.official.trim(mostOfficialTopics)), nil, true
 }
 

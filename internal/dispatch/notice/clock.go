@@ -89,8 +89,11 @@ func (x *ending) add(t term, latest bool) {
 }
 
 // reckon goes by the edition that set the end, since an update of an earlier release does not say that it only keeps it.
-func (x *ending) reckon(desks clocks) {
-	if x.lagS, x.known = x.set.lag(desks); !x.known && !x.set.fixed {
+// If that came late, a note is better evidence, as the desk's clock is no longer the one that set it.
+func (x *ending) reckon(desks clocks, note term) {
+	if note.seq != 0 && !x.set.live && !x.set.fixed {
+		x.lagS, x.known = note.lag(desks)
+	} else if x.lagS, x.known = x.set.lag(desks); !x.known && !x.set.fixed {
 		x.lagS, x.known = x.last.lag(desks)
 	}
 	if max(x.lagS, -x.lagS) <= slackS {

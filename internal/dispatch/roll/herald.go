@@ -130,6 +130,7 @@ func (h *Herald) keep(s Setting) error {
 // Run speaks whenever a word is due, until ctx ends. While the node is no station, it only watches for receipts.
 func (h *Herald) Run(ctx context.Context) {
 	go h.watch(ctx) // which no stop waits for, since its read may hang
+	go h.tellClock(ctx)
 	for ctx.Err() == nil {
 		var batched <-chan time.Time
 		if h.Setting() != (Setting{}) {

@@ -13,7 +13,9 @@ type History struct {
 	Entries []floodlight.Entry
 	// Node is what Status starts from. By default the node's key is all zeros.
 	Node floodlight.Status
-	gone map[floodlight.Cursor]bool
+	// Steps are the jumps of its clock.
+	Steps []floodlight.ClockStep
+	gone  map[floodlight.Cursor]bool
 }
 
 // Of makes a history of messages that have no times of arrival.
@@ -102,6 +104,14 @@ func (h *History) Stretches() []floodlight.Stretch {
 		all[at/length].Version++
 	}
 	return all
+}
+
+// ClockSteps is as for a node.
+func (h *History) ClockSteps() []floodlight.ClockStep { return h.Steps }
+
+// StepClock notes a jump of the node's clock, now.
+func (h *History) StepClock(by time.Duration) {
+	h.Steps = append(h.Steps, floodlight.ClockStep{At: h.end(), By: by})
 }
 
 // Folder implements index.Source.
