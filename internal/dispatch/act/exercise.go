@@ -68,7 +68,7 @@ type office struct {
 	name    string // under which it trusts its own key, if it does
 	now     time.Time
 	running []Exercise    // by this office
-	unended []Exercise    // those, and its latest if that has only run out, as it may not have by other clocks
+	unended []Exercise    // those, and any since ended that have only run out, as they may not have by other clocks
 	others  []Exercise    // running, by other offices
 	ended   notice.Notice // declared the latest that this office has ended
 }
@@ -88,17 +88,19 @@ func (w *Writer) office(ctx context.Context) (o office, err error) {
 			o.others = append(o.others, e)
 		}
 	}
-	var latest notice.Notice
 	for _, n := range notices {
-		if n.Verified == o.name && n.Act == call.Announce && n.Edition > latest.Edition {
-			latest = n
-		}
 		if n.Verified == o.name && n.Withdrawal != nil && n.Act == call.Announce && n.Edition > o.ended.Edition {
 			o.ended = n
 		}
 	}
-	if o.unended = o.running; len(o.running) == 0 && latest.Withdrawal == nil {
-		o.unended = exercises([]notice.Notice{latest}, o.now)
+	// The earliest is withdrawn first, so that a retry finds the rest.
+	slices.SortStableFunc(notices, func(a, b notice.Notice) int { return cmp.Compare(a.Edition, b.Edition) })
+	for _, n := range notices {
+		for _, e := range exercises([]notice.Notice{n}, o.now) {
+			if e.By == o.name && (e.running || n.Withdrawal == nil && n.Edition > o.ended.Edition) {
+				o.unended = append(o.unended, e)
+			}
+		}
 	}
 	return o, err
 }
