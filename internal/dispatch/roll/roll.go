@@ -60,6 +60,8 @@ type Order struct {
 	// Half of a mark stands for the topic, and the rest for the edition. It is odd for a withdrawal.
 	mark    call.Mark
 	expired bool
+	// sole is the mark of its text, if it has had no other. Another office may use the same topic.
+	sole call.Mark
 }
 
 func (o *Order) inForce() bool { return o.Withdrawal == nil && !o.expired }
@@ -73,11 +75,17 @@ func ordersOf(list *notice.List, now time.Time) (orders []Order) {
 	}
 	all := list.First(notice.Most)
 	for i := range all {
-		if n, topic := &all[i], digest(all[i].Topic)<<editionBits; n.Withdrawal != nil {
-			orders = append(orders, Order{Notice: n, mark: topic | digest(n.LastSeq) | 1})
-		} else {
-			orders = append(orders, Order{Notice: n, mark: topic | digest(n.Edition, n.Text)&^1, expired: n.Over(now.Unix())})
+		n, topic := &all[i], digest(all[i].Topic)<<editionBits
+		o := Order{Notice: n, mark: topic | digest(n.Edition, n.Text)&^1}
+		if !n.Updated && !n.Partial && n.Missing == 0 {
+			o.sole = o.mark
 		}
+		if n.Withdrawal != nil {
+			o.mark = topic | digest(n.LastSeq) | 1
+		} else {
+			o.expired = n.Over(now.Unix())
+		}
+		orders = append(orders, o)
 	}
 	return orders
 }
@@ -111,7 +119,8 @@ func receiptsIn(words []call.Marks, at time.Time, latest map[call.Mark]bool) rec
 
 // lack allows that the station may have had an order since it last spoke.
 func (r receipts) lack(o *Order) bool {
-	return !r.marks[o.mark] && (o.inForce() || r.outdated[o.mark>>editionBits] || o.Withdrawal != nil && !r.at.After(o.Heard))
+	shown := r.outdated[o.mark>>editionBits] && (o.sole == 0 || r.marks[o.sole])
+	return !r.marks[o.mark] && (o.inForce() || shown || o.Withdrawal != nil && !r.at.After(o.Heard))
 }
 
 // Call returns the stations, with alarms first and then by name, and the orders with their receipts.
