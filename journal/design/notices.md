@@ -68,7 +68,7 @@ The text for phones is `CMAMlongtext` or `CMAMtext`. `Evacuate`, `Shelter`, `All
 
 Floodlight never edits an alert's text, and never guesses that it has ended. Before it expires, its notice ends only if:
 
-1. an `Update` refers to it that has no VTEC code, and is not just an all-clear;
+1. an `Update` refers to it that has no VTEC code, and is not just an all-clear in any of its languages;
 2. a `Cancel` or an all-clear that names no area refers to it;
 3. the Cancels, all-clears and VTEC alerts that refer to it together repeat each of its places. A Cancel that refers to one of those Cancels counts too; or
 4. the desk says so.

@@ -116,13 +116,19 @@ func (a *Alert) series() string {
 
 func (a *Alert) reach() notice.Reach {
 	placed := slices.ContainsFunc(a.Infos, func(in info) bool { return len(in.places(false)) > 0 })
-	switch lifts := a.MsgType == "Cancel" || !slices.ContainsFunc(a.Infos, func(in info) bool { return !in.allClear() }); {
-	case lifts && placed, !lifts && a.coded():
+	// Senders may mark an all-clear in only one of its languages.
+	translated := a.MsgType == "Update" && slices.ContainsFunc(a.Infos.languages(), func(tag string) bool { return a.Infos.in(tag).allClear() })
+	switch lifts := a.MsgType == "Cancel" || a.Infos.allClear(); {
+	case (lifts || translated) && placed, !lifts && a.coded():
 		return notice.InItsPlaces
 	case !lifts && len(a.clears()) > 0:
 		return notice.WhereClear
 	}
 	return notice.Wholly
+}
+
+func (all blocks) allClear() bool {
+	return !slices.ContainsFunc(all, func(in info) bool { return !in.allClear() })
 }
 
 // wordCancel takes its words from every language, if it lacks the one asked for.

@@ -32,7 +32,8 @@ func read(in io.Reader) (a Alert, err error) {
 	marked := len(first) > 0 && first[0] >= utf8.RuneSelf // by a byte order mark, which overrules the declaration
 	decoder := xml.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	decoder.CharsetReader = func(label string, text io.Reader) (_ io.Reader, err error) {
-		if !marked {
+		// A declaration that could be read byte by byte is not in UTF-16, whatever it says.
+		if _, name := charset.Lookup(label); !marked && !strings.HasPrefix(name, "utf-16") {
 			text, err = charset.NewReaderLabel(label, text)
 		}
 		return &bounded{Reader: text}, err // decoding can treble it
