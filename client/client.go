@@ -34,8 +34,8 @@ const DefaultAddr = schema.DefaultAddr
 // maxAnswerBytes is above the largest page of history, with every byte of every body escaped.
 const maxAnswerBytes = 16 << 20
 
-// maxNoticesBytes is the same for a list of notices, which is not paged.
-const maxNoticesBytes = 1 << 30
+// maxDocumentBytes is the same for the other answers, such as a report or the notices, which are not paged.
+const maxDocumentBytes = 1 << 30
 
 // Ways to get no answer.
 var (
@@ -187,11 +187,8 @@ func decode(response *http.Response, answer any) error {
 	}
 	defer response.Body.Close()
 	body := io.LimitReader(response.Body, maxAnswerBytes)
-	switch answer := answer.(type) {
-	case *schema.Notices, *Preview:
-		body = io.LimitReader(response.Body, maxNoticesBytes)
-	case *Status:
-		answer.Now, _ = http.ParseTime(response.Header.Get("Date"))
+	if status, ok := answer.(*Status); ok {
+		status.Now, _ = http.ParseTime(response.Header.Get("Date"))
 	}
 	if response.StatusCode < http.StatusMultipleChoices {
 		if unpack, ok := answer.(func([]byte) error); ok {
@@ -201,7 +198,7 @@ func decode(response *http.Response, answer any) error {
 			}
 			return unpack(packed.Bytes())
 		}
-		return json.UnmarshalRead(body, answer)
+		return json.UnmarshalRead(io.LimitReader(response.Body, maxDocumentBytes), answer)
 	}
 	refusal := &Error{Status: response.StatusCode}
 	if err := json.UnmarshalRead(body, refusal); err != nil || refusal.Code == "" {

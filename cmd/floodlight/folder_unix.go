@@ -4,8 +4,13 @@ package main
 
 import (
 	"fmt"
+	"io/fs"
+	"os"
 	osuser "os/user"
+	"slices"
+	"syscall"
 
+	"floodlight.example/floodlight/internal/store"
 	"floodlight.example/floodlight/internal/store/backup"
 )
 
@@ -20,4 +25,20 @@ func checkOwner(dir string) error {
 		name = owner.Username
 	}
 	return fmt.Errorf("the node on %s could not read what root writes there\nRun this as its user, with sudo -u %s", dir, name)
+}
+
+// checkRunner is checkOwner for a node. Root may run one in another's folder if it is new, or root has files there.
+func checkRunner(dir string) error {
+	entries, _ := os.ReadDir(dir) // the store tells of a folder that cannot be read
+	roots := func(entry fs.DirEntry) bool {
+		info, err := entry.Info()
+		return err == nil && info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Uid == 0
+	}
+	if !store.IsIn(dir) || slices.ContainsFunc(entries, roots) {
+		return nil
+	}
+	if err := checkOwner(dir); err != nil {
+		return fmt.Errorf("%w, or give the folder to root for good, with chown -R", err)
+	}
+	return nil
 }

@@ -21,3 +21,17 @@ func TestAWipedNodeKeepsItsLedgerHoweverItsAddressIsWritten(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatTakesAnotherNodesBackupKeepsWhatItsLedgerHad(t *testing.T) {
+	dir := t.TempDir()
+	first, err := usualLedger(dir, "", "", client.Status{Folder: "0a", Identity: "01"}, nil)
+	check(t, err)
+	check(t, os.WriteFile(first, []byte("printed"), 0o600))
+	for range 2 {
+		now, err := usualLedger(dir, "", "", client.Status{Folder: "0b", Identity: "02", Earlier: []string{"01"}}, nil)
+		check(t, err)
+		if has, err := os.ReadFile(now); string(has) != "printed" || now == first {
+			t.Errorf("after %s it has %s, with %q (%v)", first, now, has, err)
+		}
+	}
+}

@@ -40,7 +40,7 @@ func usualLedger(dir, soFar, address string, status client.Status, knows func(fl
 	case soFar != "":
 		ledger, err = soFar, os.WriteFile(filepath.Join(dir, soFar+".at"), []byte(address), 0o600)
 	default:
-		ledger, err = earlierLedger(dir, unclaimed, status, knows)
+		ledger, err = earlierLedger(dir, uses, unclaimed, status, knows)
 	}
 	if err != nil {
 		return "", err
@@ -118,8 +118,8 @@ func listLedgers(dir string) (uses map[string]string, unclaimed []string, err er
 	return uses, slices.DeleteFunc(unclaimed, func(name string) bool { return claimed[name] }), err
 }
 
-// earlierLedger chooses among the unclaimed ones, or names a new one.
-func earlierLedger(dir string, unclaimed []string, status client.Status, knows func(floodlight.Receipt) (bool, error)) (string, error) {
+// earlierLedger chooses among the unclaimed ones, copies that of an earlier key, or names a new one.
+func earlierLedger(dir string, uses map[string]string, unclaimed []string, status client.Status, knows func(floodlight.Receipt) (bool, error)) (string, error) {
 	if slices.Contains(unclaimed, status.Identity) {
 		return status.Identity, nil
 	}
@@ -133,6 +133,8 @@ func earlierLedger(dir string, unclaimed []string, status client.Status, knows f
 	for _, key := range slices.Backward(status.Earlier) {
 		if slices.Contains(unclaimed, key) {
 			return key, nil
+		} else if uses[key] != "" {
+			return copyLedger(dir, uses[key], status, uses)
 		}
 	}
 	return status.Identity, nil

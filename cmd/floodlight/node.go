@@ -25,6 +25,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/meanings"
 	"floodlight.example/floodlight/internal/dispatch/roll"
 	"floodlight.example/floodlight/internal/dispatch/trust"
+	"floodlight.example/floodlight/internal/store"
 	"floodlight.example/floodlight/internal/support/lean"
 	"floodlight.example/floodlight/internal/support/logqueue"
 	"floodlight.example/floodlight/internal/web/api"
@@ -83,6 +84,9 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	if err != nil {
 		return err
 	}
+	if err := checkRunner(f.dir); err != nil {
+		return err
+	}
 	// Whoever reads the node's output may stop, or go away.
 	signal.Ignore(syscall.SIGPIPE)
 	out, log := logqueue.New(cmd.OutOrStdout()), logqueue.New(cmd.ErrOrStderr())
@@ -104,8 +108,11 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	var pageOptions []page.Option
 	if f.mapFile != "" {
 		ground, err := basemap.Open(f.mapFile)
-		if err != nil {
+		if err != nil && !store.IsIn(f.dir) { // a later start may have nobody by it, and must carry SOS
 			return fmt.Errorf("--map: %w", err)
+		} else if err != nil {
+			cfg.Logger.Warn("the pages have no map until the file of --map is mended", "cause", err)
+			ground = basemap.Await(f.mapFile)
 		}
 		defer ground.Close()
 		pageOptions = append(pageOptions, page.WithMap(ground))

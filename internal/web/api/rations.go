@@ -27,6 +27,9 @@ func (n rationed) Send(ctx context.Context, kind floodlight.Kind, body []byte, k
 }
 
 func (n rationed) SendLimited(ctx context.Context, kind floodlight.Kind, body []byte, key string, limits floodlight.WaitLimits) (id floodlight.ID, err error) {
+	if visitOf(ctx).role.Guest() && call.Parse(body).Device == "" {
+		return id, malformed("readers would take that for the node's own words; a reply needs the id of a call")
+	}
 	if err := n.check(ctx, kind, body); err != nil {
 		return id, err
 	}

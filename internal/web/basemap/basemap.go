@@ -50,6 +50,9 @@ func Open(path string) (*Map, error) {
 	return &Map{path: path, open: first}, nil
 }
 
+// Await returns a map that has no file yet, and takes one up once it is sound.
+func Await(path string) *Map { return &Map{path: path} }
+
 func openEdition(path string) (*edition, error) {
 	info, err := os.Stat(path) // first, since opening a pipe would wait
 	if err != nil {
@@ -73,10 +76,14 @@ func openEdition(path string) (*edition, error) {
 	return m, nil
 }
 
-func (e *edition) close() { _ = e.file.Close() } // it was only read
+func (e *edition) close() {
+	if e != nil {
+		_ = e.file.Close() // it was only read
+	}
+}
 
 func (e *edition) is(info os.FileInfo, err error) bool {
-	return err == nil && info.Size() == e.info.Size() && info.ModTime().Equal(e.info.ModTime())
+	return e != nil && err == nil && info.Size() == e.info.Size() && info.ModTime().Equal(e.info.ModTime())
 }
 
 // Close frees the file.
@@ -101,9 +108,9 @@ func (m *Map) current(w http.ResponseWriter) *edition {
 	}
 	if m.problem != err.Error() {
 		m.problem = err.Error()
-		slog.Warn("the map's file has changed, and cannot be used", "error", err)
+		slog.Warn("the map's file cannot be used", "error", err)
 	}
-	if m.open.is(m.open.file.Stat()) {
+	if m.open != nil && m.open.is(m.open.file.Stat()) {
 		return m.open
 	}
 	w.WriteHeader(http.StatusServiceUnavailable)

@@ -22,6 +22,20 @@ func write(t *testing.T, path string, content []byte) string {
 	return path
 }
 
+func TestServesAFileThatWasMissingAtTheStart(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "county.pmtiles")
+	basemap.Await(path).Close()
+	m := basemap.Await(path)
+	defer m.Close()
+	for _, want := range []int{http.StatusServiceUnavailable, http.StatusOK} {
+		w := httptest.NewRecorder()
+		if m.ServeAbout(w, httptest.NewRequest(http.MethodGet, "/", nil)); w.Code != want {
+			t.Errorf("it gives %d, want %d", w.Code, want)
+		}
+		write(t, path, readSample(t))
+	}
+}
+
 func TestServesAFileThatWasCopiedOverTheOld(t *testing.T) {
 	old := readSample(t)
 	path := write(t, filepath.Join(t.TempDir(), "county.pmtiles"), old)
