@@ -39,9 +39,9 @@ The testers were models, and so were the authors.
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. More room for words cost SOS. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | A node that has lost the first try gives a retried act another id. If its station's name has changed too, a retried call or check-in becomes a second one. So does a guest's call that was first tried at an earlier release, [for its lock](bugs/cancel-after-wipe-untold.md) | `TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry`, `TestKnownBugARetryIsASecondCallAtANodeThatLostBothItAndItsName` | [Notes](bugs/retry-after-station-set.md). |
-| Setting a slow desk's clock while its node is stopped ends its orders, and makes the calls that it heard before look too old | `TestKnownBugSettingAStoppedDesksClockEndsItsOrder` | [Fixed for a node that is running](bugs/setting-desks-clock-ends-order.md). |
+| Setting a slow desk's clock while its node is stopped ends its orders, unless it hears the same other nodes before and after | `TestKnownBugSettingAStoppedDesksClockEndsItsOrder` | [Fixed otherwise](bugs/setting-desks-clock-ends-order.md). After a reboot nothing tells this from a day's stop. Within one boot, Linux's uptime could. |
 | An order from a desk with a slow clock is not in force at a node that gets it late and is cut off from that desk. The node says that it may still stand, and sounds no alert | `TestKnownBugASlowDesksOrderIsNotInForceAfterACatchUp` | [Fixed where the desk is in reach](bugs/slow-desk-order-arrives-expired.md), within 3 minutes. Only a relay could say more, and no node trusts its word. |
-| A call that comes in a catch-up from a slow clock overstates its wait, which is marked, until its node is heard live | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | [Notes](bugs/slow-clock-overstates-wait.md). Have a catch-up carry ages. Not tried. |
+| A call that comes in a catch-up from a slow clock overstates its wait, which is marked, while its node is cut off from the desk, or is no station and trusts none | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | [Fixed where the two hear each other](bugs/slow-clock-overstates-wait.md). Only a relay's unsigned word could say more. |
 | `missing` can be too low during a catch-up | `TestKnownBugASearchUnderratesADifferenceBelowASharedStretch` | [Notes](bugs/missing-when-groups-meet.md). Sample each large range. |
 
 ### Messages that may never arrive

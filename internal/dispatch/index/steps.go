@@ -106,11 +106,11 @@ func (s *shifted) follow(now func() time.Time) error {
 	defer s.mu.Unlock()
 	for ; s.judged < len(steps); s.judged++ {
 		step, shifts := steps[s.judged], slices.DeleteFunc(slices.Clone(s.all()), func(sh shift) bool { return sh.brief })
-		next := shift{From: s.floor, To: s.Bookmark(step.At), ByS: int64(step.By.Round(time.Second) / time.Second), When: secondOf(now())}
+		next := s.shiftFor(step, s.floor, now())
 		undoes := s.judged > 0 && (step.By+steps[s.judged-1].By).Abs() <= leastLag*time.Second
 		if !undoes {
 			var err error
-			if next.From, err = s.wrongSince(step, shifts); err != nil {
+			if next.From, err = s.wrongSince(step, s.floor, s.judged == 0, shifts); err != nil {
 				return err
 			}
 		}
@@ -125,12 +125,32 @@ func (s *shifted) follow(now func() time.Time) error {
 	return nil
 }
 
+func (s *shifted) shiftFor(step floodlight.ClockStep, from floodlight.Cursor, now time.Time) shift {
+	return shift{From: from, To: s.Bookmark(step.At), ByS: int64(step.By.Round(time.Second) / time.Second), When: secondOf(now)}
+}
+
+// shiftEarlier takes in a step between two runs.
+func (s *shifted) shiftEarlier(step floodlight.ClockStep, now time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	from, err := s.wrongSince(step, step.At, true, s.all())
+	if err == nil && from < step.At {
+		s.shifts.Store(new(append(slices.Clip(s.all()), s.shiftFor(step, from, now))))
+	}
+	return err
+}
+
+// sameRun reports whether one start of the node led up to both a bookmark and a message.
+func (s *shifted) sameRun(bookmark floodlight.Cursor, e floodlight.Entry) bool {
+	return s.Bookmark(e.Next) == e.Next.Checked(uint64(bookmark))
+}
+
 // wrongSince is the place from which the clock was wrong by as much as a step has moved it. Others' messages tell that
-// from a pause, in which time did pass, and from a right clock that is set wrong.
-func (s *shifted) wrongSince(step floodlight.ClockStep, shifts []shift) (floodlight.Cursor, error) {
+// from a pause, in which time did pass, and from a right clock that is set wrong. It asks back to a place, and with
+// earlier also in the runs before that.
+func (s *shifted) wrongSince(step floodlight.ClockStep, from floodlight.Cursor, earlier bool, shifts []shift) (floodlight.Cursor, error) {
 	status := s.Status()
-	// w is for the stretch that begins at from. Only the first step of a run may go on into earlier runs.
-	w, from, since := newWitnesses(step.By, step.At), s.floor, step.At
+	w, since := newWitnesses(step.By, step.At), step.At // w is for the stretch that begins at from
 	sure := step.By > 0 && sleepIsNoStep
 	var run floodlight.Cursor // a bookmark in that stretch, if it is an earlier run
 	for before, left := step.At, mostWitnesses; left > 0; left -= floodlight.MaxPage {
@@ -140,8 +160,8 @@ func (s *shifted) wrongSince(step floodlight.ClockStep, shifts []shift) (floodli
 		}
 		move(page.Entries, shifts)
 		for _, e := range page.Entries {
-			if e.At < from && (run == 0 || s.Bookmark(e.Next) != e.Next.Checked(uint64(run))) {
-				if since = w.verdict(from, since, sure); since != from || s.judged > 0 {
+			if e.At < from && (run == 0 || !s.sameRun(run, e)) {
+				if since = w.verdict(from, since, sure); since != from || !earlier {
 					return since, nil
 				}
 				w, run, sure = newWitnesses(step.By, since), s.Bookmark(e.Next), false

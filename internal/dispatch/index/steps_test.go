@@ -182,3 +182,41 @@ func TestAShiftMovesNoOtherHistory(t *testing.T) {
 	d.call(2, 0)
 	d.wantWaits(2, 1)
 }
+
+func TestWaitsOutlastASlowClockThatIsSetWhileTheNodeIsStopped(t *testing.T) {
+	d := newDesk(t, 0)
+	d.call(1, 0)
+	d.start(-day)
+	d.call(2, 0)
+	d.call(3, -day) // which is as slow
+	d.call(4, 0)
+	d.start(0)
+	d.start(0)
+	watch := d.index.WatchLastRun()
+	if watch.Look() {
+		t.Fatal("it has made up its mind before it has heard anybody")
+	}
+	d.call(2, 0)
+	if !watch.Look() {
+		t.Fatal("it has not")
+	}
+	d.wantWaits(5, 4, 3, 2, 1)
+}
+
+func TestAFastClockThatIsSetWhileTheDeskIsStoppedMovesNothing(t *testing.T) {
+	for name, play := range map[string]func(d *desk){
+		"one of several, during a long stop": func(d *desk) { d.call(1, 0); d.call(2, time.Hour); d.pass(2 * time.Hour) },
+		"the only one, during a short stop":  func(d *desk) { d.call(2, day); d.call(2, day); d.pass(2 * time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t, 0)
+			play(d)
+			d.start(0)
+			d.call(2, 0)
+			if !d.index.WatchLastRun().Look() {
+				t.Error("it has not made up its mind")
+			}
+			d.wantWaits(123, 122, 1)
+		})
+	}
+}

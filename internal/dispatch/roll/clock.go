@@ -2,24 +2,48 @@ package roll
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/index"
 )
 
-// tellClock lets other nodes work out when a desk's orders end, whatever its clock does. It reads nothing at other nodes.
+// Only a message that is heard live shows its sender's clock. A station's words do that. Any other node says that it is
+// no station, while an order's end or a call's wait depends on its clock.
+
+// shownClock is what a node that is no station knows of who has seen its clock.
+type shownClock struct {
+	looked floodlight.Cursor
+	to     map[string]bool // trusted keys
+	saved  uint64          // how many messages the node had sent by then
+}
+
+// tellClock lets other nodes allow for whatever the node's clock does.
 func (h *Herald) tellClock(ctx context.Context) {
+	ticker := time.NewTicker(Period)
+	defer ticker.Stop()
 	for {
-		wait := Period
+		var again <-chan time.Time
 		if h.sendLags(ctx) != nil {
-			wait = idleTime
+			again = time.After(idleTime)
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-h.index.ClockSet():
-		case <-time.After(wait):
-			_ = h.showClock(ctx) // the next turn tries again
+		case <-again:
+		case <-ticker.C:
+			_ = h.showClock(ctx) // the next tick tries again
+		}
+	}
+}
+
+// watchLastRun ends at once, unless the node's clock was behind others' when it last ran.
+func (h *Herald) watchLastRun(ctx context.Context) {
+	for run := h.index.WatchLastRun(); ; {
+		if end := h.node.Status().End; run.Look() || !h.awaitNews(ctx, end) {
+			return
 		}
 	}
 }
@@ -47,16 +71,45 @@ func (h *Herald) sendLags(ctx context.Context) error {
 	return nil
 }
 
-// showClock has a desk that is no station say just that while its order stands, since only a word that is heard live shows its clock.
+// showClock speaks each time for a desk's order. For a call, it speaks once to each desk whose clock is ahead.
 func (h *Herald) showClock(ctx context.Context) error {
-	status := h.node.Status()
-	if h.Setting() != (Setting{}) || len(status.Links) == 0 || !h.isDesk() {
+	status, c := h.node.Status(), &h.clock
+	if h.Setting() != (Setting{}) || len(status.Links) == 0 {
 		return nil
 	}
-	board, err := h.index.Notices(ctx)
-	if err != nil || !board.GoesByClockOf(status.Identity, h.index.Now()) {
+	if h.isDesk() {
+		board, err := h.index.Notices(ctx)
+		if err != nil {
+			return err
+		} else if board.GoesByClockOf(status.Identity, h.index.Now()) {
+			return h.sayNoStation(ctx)
+		}
+	}
+	if status.End == c.looked {
+		return nil
+	} else if c.to == nil || status.Saved != c.saved {
+		c.to, c.saved = map[string]bool{}, status.Saved
+	}
+	ahead, err := h.index.TrustedAhead(c.looked)
+	waits := false
+	if ahead = slices.DeleteFunc(ahead, func(key string) bool { return c.to[key] }); len(ahead) > 0 {
+		err = h.index.ReadAll(ctx, func(v *index.View) { waits = v.HasOwnOpen() })
+	}
+	if err == nil && waits {
+		err = h.sayNoStation(ctx)
+		c.saved++
+	}
+	if err != nil {
 		return err
 	}
+	for _, key := range ahead {
+		c.to[key] = true
+	}
+	c.looked = status.End
+	return nil
+}
+
+func (h *Herald) sayNoStation(ctx context.Context) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.Setting() != (Setting{}) {

@@ -6,6 +6,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index"
 )
 
 const day = 24 * time.Hour
@@ -77,4 +78,34 @@ func TestADeskThatIsNoStationShowsItsClockWhileItsOrderStands(t *testing.T) {
 	if w.check(herald.showClock(t.Context())); len(w.desk.Entries) != before {
 		t.Error("the desk speaks though its order has expired")
 	}
+}
+
+func TestASlowPhoneWithAnOpenCallShowsItsClockOnceItHearsADesk(t *testing.T) {
+	w := newTown(t)
+	w.desk = w.node(1)
+	phone := w.node(3)
+	phone.ahead = -5 * time.Hour
+	herald := NewHerald(phone, phone.index, t.TempDir())
+	turn := func(want int) {
+		t.Helper()
+		w.say(call.Announce, "mill", 0)
+		phone.hear(w.desk, false)
+		before := len(phone.Entries)
+		if w.check(herald.showClock(t.Context())); len(phone.Entries)-before != want {
+			t.Errorf("it sent %d words, want %d", len(phone.Entries)-before, want)
+		}
+		w.desk.hear(phone, false)
+	}
+	turn(0)
+	_, err := phone.Send(t.Context(), floodlight.KindSOS, []byte("On the roof"), "")
+	w.check(err)
+	w.now = w.now.Add(10 * time.Minute)
+	w.desk.hear(phone, true)
+	turn(1)
+	turn(0)
+	w.check(w.desk.index.ReadAll(t.Context(), func(v *index.View) {
+		if wait := v.Triage(index.TriageQuery{Most: 1}).Cases[0].Wait; wait.Round(time.Minute) != 10*time.Minute {
+			t.Errorf("the call has waited %v", wait)
+		}
+	}))
 }

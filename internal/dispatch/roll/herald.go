@@ -52,6 +52,7 @@ type Herald struct {
 	dir     string
 	setting atomic.Pointer[Setting]
 	changed chan struct{}
+	clock   shownClock // for tellClock alone
 
 	saving sync.Mutex // for its files, and names
 	names  []string
@@ -131,6 +132,7 @@ func (h *Herald) keep(s Setting) error {
 func (h *Herald) Run(ctx context.Context) {
 	go h.watch(ctx) // which no stop waits for, since its read may hang
 	go h.tellClock(ctx)
+	go h.watchLastRun(ctx)
 	for ctx.Err() == nil {
 		var batched <-chan time.Time
 		if h.Setting() != (Setting{}) {
@@ -159,12 +161,20 @@ func (h *Herald) watch(ctx context.Context) {
 			h.followTrust()
 			more = receipts.Look()
 		}
-		_ = h.node.Wait(ctx, end) // if that fails, the pause below is all that there is
-		select {
-		case <-ctx.Done():
+		if !h.awaitNews(ctx, end) {
 			return
-		case <-time.After(watchTime):
 		}
+	}
+}
+
+// awaitNews reports false once ctx has ended.
+func (h *Herald) awaitNews(ctx context.Context, end floodlight.Cursor) bool {
+	_ = h.node.Wait(ctx, end) // if that fails, the pause below is all that there is
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(watchTime):
+		return true
 	}
 }
 

@@ -78,6 +78,7 @@ func (n *node) Send(_ context.Context, kind floodlight.Kind, body []byte, _ stri
 	if first, sentHere, _ := n.Find(call.Parse(body).Seen); sentHere { // as a node amends what it sent under a former key
 		signer = first.Origin
 	}
+	n.Node.Saved++
 	sum := sha256.Sum256(fmt.Append(nil, n.Node.Identity, len(n.Entries)))
 	n.Arrive(floodlight.Message{ID: floodlight.ID(sum[:]), Kind: kind, Origin: signer, Sent: n.now(), Body: body}, n.now(), false)
 	return floodlight.ID(sum[:]), nil
