@@ -123,7 +123,11 @@ func (w *Writer) WithdrawNotice(ctx context.Context, o Order) (notice.Notice, er
 		if old.Act == call.Announce && old.Withdrawal != nil && !old.Implied && old.Withdrawal.ReplacedBy == "" && old.Withdrawal.Text == o.Text {
 			return nil, nil
 		}
-		return [][]byte{notice.Withdrawal(call.Body{Topic: o.Topic, Seq: max(now.UnixMilli(), old.LastSeq+1), Text: o.Text})}, o.changes(old)
+		body := call.Body{Act: call.Withdraw, Topic: o.Topic, Seq: max(now.UnixMilli(), old.LastSeq+1), Text: o.Text}
+		if err := body.Fit(); err != nil {
+			return nil, fmt.Errorf("a reason must fit in one message, so send longer words as a notice: %w", err)
+		}
+		return [][]byte{notice.Withdrawal(body)}, o.changes(old)
 	})
 }
 
