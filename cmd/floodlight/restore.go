@@ -70,7 +70,8 @@ func restore(cmd *cobra.Command, archive *backup.Archive, folder dataFolder, oth
 	if archive.MadeElsewhere(folder.dir) {
 		had = trust.MayHaveRemoved(folder.dir)
 	}
-	done, err := archive.Restore(cmd.Context(), folder.dir, backup.Options{OtherNode: otherNode, Revoke: had.revoke})
+	options := backup.Options{OtherNode: otherNode, Revoke: had.revoke, RevokeAtOther: revoker(trust.HasRemoved(folder.dir)).revokeKeys}
+	done, err := archive.Restore(cmd.Context(), folder.dir, options)
 	switch {
 	case errors.Is(err, vfs.ErrLocked):
 		return fmt.Errorf("a node is running on %s\nStop it first", folder.dir)
@@ -83,6 +84,7 @@ func restore(cmd *cobra.Command, archive *backup.Archive, folder dataFolder, oth
 	case err != nil:
 		return err
 	}
+	trust.NoteInForce(folder.dir)
 	cmd.PrintErrf("Restored the backup of %s to %s, which needed %d of its %d files.\n", dateOf(archive), folder.dir, done.Files, archive.Files)
 	for _, name := range slices.Sorted(maps.Keys(done.SetAside)) {
 		cmd.PrintErrf("The folder had another %s, which is now %s.\n", name, done.SetAside[name])
@@ -115,7 +117,13 @@ func (had revoker) revoke(name string, backedUp, later []byte) (kept []byte, rev
 		return nil, []string{"The token in " + name + " has been deleted since the backup, so the node will make a new one."}
 	case path.Ext(name) == ".token" && shelter.IsToken(later):
 		return later, []string{"The token in " + name + " has been changed since the backup, and stays changed."}
-	case name != filepath.ToSlash(trust.Path("")):
+	}
+	return had.revokeKeys(name, backedUp, later)
+}
+
+// revokeKeys is all of that which holds for another node's backup, whose tokens this folder never had.
+func (had revoker) revokeKeys(name string, backedUp, later []byte) (kept []byte, revoked []string) {
+	if name != filepath.ToSlash(trust.Path("")) {
 		return backedUp, nil
 	}
 	keys, _ := trust.Parse(bytes.NewReader(backedUp))

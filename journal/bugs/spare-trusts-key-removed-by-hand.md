@@ -1,8 +1,9 @@
-# A restore at a spare trusts a key that was added and removed by hand
+# A restore at a spare trusted a key that was added and removed by hand
 
-Open. A tester (a model) showed it with `hand_removed_key_returns_at_spare.py`. `e3fcdc62` keeps the key out; `8177236a` does not.
+**Found by** a tester (a model), with `hand_removed_key_returns_at_spare.py`. `e3fcdc62` kept the key out; `8177236a` did not.
 
-At another folder than the backup's, a key counts as removed only if `trust/known.txt` has it, and only `floodlight trust` writes there.
-So a key that was added by hand after the last such command, and then removed by hand at the spare, comes back unnamed. `trust remove` is safe.
+**Cause.** At another folder than the backup's, a key counts as removed only if `trust/known.txt` has it, and only `floodlight trust` wrote there.
 
-The test is `TestKnownBugASpareTrustsAgainAKeyThatWasAddedAndRemovedByHand`. No fix was tried. To try: note the keys in force after a restore, and whenever a node loads the list.
+**Fix.** A restore notes the keys in force, and so does a node whenever it loads the list. Neither begins that record, since without one every missing key counts as removed.
+
+**Test.** `TestASpareKeepsOutAKeyThatWasAddedAndRemovedByHand`.

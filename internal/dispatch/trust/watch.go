@@ -87,6 +87,9 @@ func (w *Watch) look(again bool) call.Trust {
 		} else if w.keys == nil {
 			w.keys = call.Trust{}
 		}
+		if atPath, _ := os.Stat(Path(w.dir)); changed && same(now, atPath) {
+			noteInForce(w.dir, l.keys)
+		}
 		if w.fault.Store(&err); changed && err != nil {
 			w.logger.Error("the list of trusted keys needs mending", "cause", err, "trusted", len(w.keys))
 		}

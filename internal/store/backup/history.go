@@ -50,6 +50,10 @@ func (r *restore) planHistory(ctx context.Context) {
 		case pack.IsName(f.Name) && exists(r.path(f.Name)): // either may be the damaged one, and a start takes the best of both
 			s.name = pack.NewName()
 		case pack.IsName(f.Name):
+		case isRecords && r.bad[f.Name] != nil && name.Shelf <= format.Piece:
+			s = renaming(ctx, f, name)
+		case isRecords && r.bad[f.Name] != nil: // a start makes it again
+			continue
 		case isRecords && r.has(ctx, f, name), !isRecords && (!released.IsData(f.Name) || r.goesOnFrom(ctx, f)):
 			continue
 		case isRecords && name.Shelf <= format.Piece && exists(r.path(f.Name)):

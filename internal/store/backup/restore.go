@@ -21,6 +21,8 @@ type Options struct {
 	OtherNode bool
 	// Revoke is asked about each setting that the same node has changed since the backup.
 	Revoke Revoker
+	// RevokeAtOther is asked instead about each that the folder has changed under another key.
+	RevokeAtOther Revoker
 }
 
 // Result says what a restore has done.
@@ -41,6 +43,7 @@ type restore struct {
 	dir    string
 	folder vfs.Folder
 	sizes  map[string]int64
+	bad    vfs.Unlisted // files with bad inodes, whose names can be neither used nor freed
 	owner  *owner
 
 	sameNode bool // the backup is the folder's own, or has its key
@@ -59,6 +62,10 @@ func (a *Archive) Restore(ctx context.Context, dir string, opts Options) (Result
 		return Result{}, err
 	}
 	defer folder.Close()
+	return a.restoreIn(ctx, folder, dir, opts)
+}
+
+func (a *Archive) restoreIn(ctx context.Context, folder vfs.Folder, dir string, opts Options) (Result, error) {
 	r := &restore{Archive: a, Options: opts, dir: dir, folder: folder, owner: ownerOf(dir), done: Result{SetAside: map[string]string{}}}
 	if err := r.owner.takeAll(dir); err != nil {
 		return Result{}, err
@@ -69,8 +76,8 @@ func (a *Archive) Restore(ctx context.Context, dir string, opts Options) (Result
 	return r.done, r.carryOut()
 }
 
-func (r *restore) plan(ctx context.Context) (err error) {
-	if r.sizes, err = r.folder.List(); err != nil {
+func (r *restore) plan(ctx context.Context) error {
+	if err := r.list(); err != nil {
 		return err
 	}
 	if _, unfinished := r.sizes[upgrade.PlanName]; unfinished && r.small(upgrade.PlanName) == nil {
@@ -84,6 +91,9 @@ func (r *restore) plan(ctx context.Context) (err error) {
 	}
 	r.planHistory(ctx)
 	r.planSettings(ctx)
+	if err := r.avoidBadInodes(); err != nil {
+		return err
+	}
 	return r.fit()
 }
 

@@ -27,7 +27,10 @@ const secretsFolder = "https"
 const namesFile = "station/names.json"
 
 // records only ever get more lines, so a restore keeps those of both sides.
-var records = []string{"callers", "trust/known.txt"}
+var records = []string{"callers", knownFile}
+
+// knownFile has, among other lines, the exact date of each list of keys that the folder has had.
+const knownFile = "trust/known.txt"
 
 // Revoker takes out of a backup's setting the powers that the folder's later one has withdrawn, and names them.
 // That is nil for a secret that has been deleted.
@@ -94,10 +97,12 @@ func (r *restore) planRecord(ctx context.Context, f *zip.File) {
 
 // editedSince reports whether this very folder has changed a setting since the backup, though a clock that was set
 // back has dated that earlier. A date of whole seconds is a restore's, and damage leaves the date as it was.
+// A date that the backup knows is of an older file, which has been put back.
 func (r *restore) editedSince(f *zip.File) bool {
 	info, err := os.Stat(r.path(f.Name))
 	return r.itsPast && err == nil && info.ModTime().Nanosecond() != 0 && !info.ModTime().After(r.Made) &&
-		info.ModTime().Unix() != f.Modified.Unix() && r.ours(f.Name) != nil
+		info.ModTime().Unix() != f.Modified.Unix() && r.ours(f.Name) != nil &&
+		!bytes.Contains(r.small(knownFile), []byte(info.ModTime().UTC().Format(time.RFC3339Nano)))
 }
 
 func (r *restore) planSetting(ctx context.Context, f *zip.File) {
@@ -110,13 +115,15 @@ func (r *restore) planSetting(ctx context.Context, f *zip.File) {
 	isLater := changed.After(r.Made) || later != nil && changed.Sub(f.Modified) >= time.Second // a backup's dates are whole seconds
 	if r.sameNode && isLater && f.Name == namesFile && had != nil {
 		return
-	} else if r.sameNode && r.Revoke != nil && isLater && extract(ctx, io.Discard, f) == nil {
-		if kept, revoked := r.Revoke(f.Name, r.small(f.Name), later); len(revoked) > 0 {
+	} else if revoke := r.revoker(); revoke != nil && isLater && extract(ctx, io.Discard, f) == nil {
+		if kept, revoked := revoke(f.Name, r.small(f.Name), later); len(revoked) > 0 {
 			if r.done.Revoked = append(r.done.Revoked, revoked...); bytes.Equal(kept, had) {
 				return
 			}
 			s = writing(f.Name, kept)
-			s.modified = f.Modified
+			if s.modified = f.Modified; !r.sameNode { // what is set aside will say nothing to the next restore
+				s.modified = changed
+			}
 		}
 	}
 	if had != nil { // by a copy, so that the node is never without it
@@ -136,6 +143,13 @@ func (r *restore) planSetting(ctx context.Context, f *zip.File) {
 	} else {
 		r.take(setting, s)
 	}
+}
+
+func (r *restore) revoker() Revoker {
+	if r.sameNode {
+		return r.Revoke
+	}
+	return r.RevokeAtOther
 }
 
 // asideDate is the date of a setting once it is set aside. Another node's says nothing of what this one has
