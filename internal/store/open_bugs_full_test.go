@@ -15,7 +15,6 @@ import (
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
-	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
@@ -168,43 +167,4 @@ func TestKnownBugStopWhileALogIsInMemoryShutsTheInbox(t *testing.T) {
 func TestKnownBugCopyMissesOwnMessagesWhosePackedFilesAreInTheWay(t *testing.T) {
 	missed, _, _ := missedInATinyFolder(t, func(p *phone) { upkeep(p.store, copyRounds+2) })
 	shows(t, missed, "own messages are not in the copy")
-}
-
-func TestKnownBugUnpackedLogShowsAForgottenMessageBesideItsTwin(t *testing.T) {
-	const limit = 200 << 10
-	first := slices.DeleteFunc(course(1, 10), isOwn)
-	earlier := goOn(t, flooded(), limit, append(ownSOS(0, 1), first...)) // whose file keeps the segment in its place
-	folder := goOn(t, earlier, limit, slices.DeleteFunc(flood(20000, 20, 200), isOwn))
-	for _, log := range filesOn(earlier, format.Log) {
-		folder.Put(log, earlier.Bytes(log))
-	}
-	p := newPhone(t, mustOpen(t, folder))
-	for _, twin := range twinsOf(1, course(1, 10)) {
-		if !p.store.Has(twin.Key) {
-			p.receive(twin)
-		}
-	}
-	p.flush()
-	entries, _ := p.store.History(0, 1<<20)
-	ids := map[message.ID]bool{}
-	for _, e := range entries {
-		ids[e.Message.ID] = true
-	}
-	shows(t, len(entries)-len(ids), "messages are in history twice")
-}
-
-// Each of two futures has noted the same keys as new, in a file of its own.
-func TestKnownBugSumsAreWrongOnceAnotherHistoryHasBeenUnpackedOverTheFolder(t *testing.T) {
-	all := someMessages(30)
-	earlier := goOn(t, flooded(), 0, all[:20])
-	folder, other := earlier.Copy(), goOn(t, earlier, 0, all[20:])
-	s := mustOpen(t, folder)
-	value, _ := s.ledger.Find(ledger.Keys, all[0].Key)
-	s.change(ledger.Add(ledger.Keys, all[0].Key, value))
-	s.restless = true
-	upkeep(s, 1)
-	must(t, s.Close())
-	s = mustOpen(t, other.Unpack(folder))
-	upkeep(s, briefRounds)
-	shows(t, s.Below(message.EndKey).Count-len(all), "keys are counted twice")
 }

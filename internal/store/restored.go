@@ -122,7 +122,7 @@ func (s *Store) takeBack(files []segment.File) []segment.File {
 
 // recallForgotten has the ledger know again the messages of files that are back in a segment which still had others.
 func (s *Store) recallForgotten() {
-	if !s.restored {
+	if !s.restored && s.forgotten == (retention.Forgotten{}) {
 		return
 	}
 	excess, reader := s.usedBytes()-s.target(), s.readerOf(nil, false)
@@ -131,10 +131,10 @@ func (s *Store) recallForgotten() {
 		var back []segment.File
 		for _, p := range g.parts {
 			if g.sealed && s.wasGivenUp(g, p) {
-				if excess -= p.size(); excess < -p.size() { // or else it is about to go again
+				if excess -= p.size(); excess < -p.size() && (s.restored || s.beginsForgotten(p)) { // or else it is about to go again
 					back = append(back, p.File)
 				}
-			} else if g.sealed && (p.Shelf == format.Lot || p.Shelf == format.Order || p.Shelf == format.Piece) && !g.shelves.Has(format.Log) { // which no date tells of
+			} else if s.restored && g.sealed && (p.Shelf == format.Lot || p.Shelf == format.Order || p.Shelf == format.Piece) && !g.shelves.Has(format.Log) { // which no date tells of
 				back = append(back, p.File)
 			}
 		}
@@ -152,10 +152,22 @@ func (s *Store) recallForgotten() {
 			s.restless = true
 			s.countLost()
 		}
-		if moves {
+		if moves && s.restored {
 			s.revisit(g)
 		}
 	}
+}
+
+// beginsForgotten spares an ordinary start the reading of a whole file. One that has always been there has its keys.
+func (s *Store) beginsForgotten(p *part) (forgotten bool) {
+	return s.apart(func() {
+		for m := range s.readerOf(nil, false).Messages([]segment.File{p.File}, unknownCursor) {
+			if m.Flags.Copies()&^(1<<p.Shelf) == 0 { // no other file has kept its key
+				forgotten = s.forgotten.Has(m.Message.Key) && !s.Has(m.Message.Key)
+				break
+			}
+		}
+	}) == nil && forgotten
 }
 
 // summarize describes a segment by its files. It reports whether they are sound, and the ledger agrees with each of
@@ -210,7 +222,7 @@ func (s *Store) holdsID(id uint64) bool {
 	return m.Message != nil
 }
 
-// roomForAllStrays reports whether all that a restore has left fits with room to spare. Only then may
+// roomForAllStrays reports whether all that a restore or another history has left fits with room to spare. Only then may
 // a file bring back what this history has given up, which would otherwise push out later messages.
 func (s *Store) roomForAllStrays(from *stray) bool {
 	bytes := s.usedBytes() + max(from.Bytes-from.read, 0)
@@ -219,17 +231,22 @@ func (s *Store) roomForAllStrays(from *stray) bool {
 			bytes += max(f.Bytes-f.read, 0)
 		}
 	}
-	return s.restored && bytes <= s.target()-s.target()/8
+	return (s.restored || from.foreign && s.shutFor != 0) && bytes <= s.target()-s.target()/8
 }
 
-// forgetGivenUp frees the keys of those of some messages that history has given up, so that they can come again.
-// It reports false if the ledger cannot tell which those are.
-func (s *Store) forgetGivenUp(found []segment.Stored) bool {
+// makeWay frees the keys of those of some messages that are to come again: the folder's own, if another node's history
+// has them as others', and with ample room all that it has given up. It reports false if the ledger cannot tell which.
+func (s *Store) makeWay(found []segment.Stored, from *stray, ample bool) bool {
 	var keys []message.Key
 	var among format.Summary
 	if s.apart(func() {
 		for _, m := range found {
-			if number, _ := s.numberOf(m.Message.Key); number != 0 && m.Flags&format.Waits == 0 && !s.Holds(m.Message.Key) {
+			own := from.foreign && m.Flags&format.Mine != 0
+			if !own && !ample {
+				continue
+			}
+			number, value := s.numberOf(m.Message.Key)
+			if number != 0 && (own && !value.Mine() || ample && m.Flags&format.Waits == 0 && !s.Holds(m.Message.Key)) {
 				keys, among.From, among.To = append(keys, m.Message.Key), 1, max(among.To, number+1)
 			}
 		}

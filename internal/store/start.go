@@ -487,7 +487,7 @@ func (s *Store) noteForeign(files []segment.File) {
 	s.strays = append(s.strays, straysOf(files)...)
 	if s.mixed || slices.ContainsFunc(files, func(f segment.File) bool { return s.head.Rank(f.Name) < 0 && !s.neverSynced(f) }) {
 		s.logger.Warn("the folder has files of another history; their messages come back, and the application will be asked what it has", "files", len(files))
-		s.shutFor = s.serial()
+		s.shutFor, s.uncorrected = s.serial(), true // files of keys from two futures may each have added a key
 		s.settleDoubts()
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -30,7 +31,7 @@ type stray struct {
 	handed   map[uint64]bool // the tags that a tail says were handed over; nil until it has been read
 
 	checking bool // whether it has the only copy of an own message
-	keptTo   int  // the round until which it is taken to
+	keptTo   int  // the round until which it is taken to, or stays for a copy
 }
 
 func (f *stray) finished() bool { return f.read >= f.Bytes }
@@ -62,6 +63,9 @@ func (s *Store) revisit(g *stock) {
 func mayBeLonger(f segment.File) bool { return f.Bytes == vfs.GuessedBytes }
 
 func (s *Store) beginAdoption() {
+	if slices.ContainsFunc(s.strays, func(f *stray) bool { return f.Shelf == format.Own && f.keptTo != 0 }) {
+		s.releaseStrays()
+	}
 	at := slices.IndexFunc(s.strays, func(f *stray) bool { return !f.finished() })
 	if at < 0 || !s.idle(adopting) || s.backedUp() || s.failures > 0 || !s.ledgerSound() || s.next == 0 {
 		return
@@ -114,9 +118,11 @@ func (s *Store) beginAdoption() {
 // adopt reports false if the ledger cannot tell which of some messages are new.
 func (s *Store) adopt(found []segment.Stored, from *stray) bool {
 	before, ample := s.next, s.roomForAllStrays(from)
-	if ample && !s.forgetGivenUp(found) {
+	if !s.makeWay(found, from, ample) {
 		return false
 	}
+	var leftOut []segment.Stored
+	guessed := slices.ContainsFunc(s.segments, func(g *stock) bool { return slices.ContainsFunc(g.files(), mayBeLonger) })
 	unsure := s.apart(func() {
 		for _, m := range found {
 			s.noteVoid(from.Name, m)
@@ -130,7 +136,13 @@ func (s *Store) adopt(found []segment.Stored, from *stray) bool {
 			case s.IsIdentity(m.Message.Origin()): // it came while the folder had another key
 				flags |= format.Mine
 			}
+			if guessed && from.foreign {
+				s.get(key) // likewise
+			}
 			fits := flags&format.Mine != 0 || s.worthRoom(m, from) && (ample || !s.forgotten.Has(key))
+			if !fits && (from.foreign || s.restored) && !s.Has(key) {
+				leftOut = append(leftOut, m)
+			}
 			if fits && !s.Has(key) && s.needWholeLedger() && s.cutShort == nil {
 				if from.handed[key.Tag] && !s.ledger.Has(ledger.ListedTags, s.onList(key.Tag)) {
 					s.change(ledger.Add(ledger.ListedTags, s.onList(key.Tag), 0))
@@ -143,11 +155,36 @@ func (s *Store) adopt(found []segment.Stored, from *stray) bool {
 			}
 		}
 	})
+	if unsure == nil && s.keepSince(timeAfter(leftOut, found)) {
+		s.log(format.Record{Kind: format.Changes, Number: s.next}) // so that the file stays until a seal says so
+		s.restless = true
+	}
 	if s.next > before {
 		s.logger.Info("messages that history had lost are back in it", "messages", s.next-before)
 		s.losses, s.restless = s.losses+1, true
 	}
 	return unsure == nil
+}
+
+// timeAfter is, for each kind, a time after that of some messages. Those beside them show whose clocks were ahead.
+func timeAfter(some, among []segment.Stored) (after [2]uint32) {
+	var sample segment.Sample
+	for _, m := range among {
+		sample.Add(format.Record{Arrived: m.Arrived}, m.Message.Key)
+	}
+	newest := sample.Dates()[format.Log].Newest
+	for _, m := range some {
+		kind := m.Message.Kind()
+		after[kind] = max(after[kind], min(m.Message.Key.UnixSeconds(), newest[kind], math.MaxUint32-1)+1)
+	}
+	return after
+}
+
+// keepSince moves the times since which all is kept, and reports whether they were earlier.
+func (s *Store) keepSince(times [2]uint32) bool {
+	was := s.state.Since
+	s.state.Since = [2]uint32{max(was[0], times[0]), max(was[1], times[1])}
+	return s.state.Since != was
 }
 
 // worthRoom reports whether another's message fits, or may push out older ones. Each sort is judged by how far back
@@ -174,6 +211,10 @@ func (s *Store) releaseStrays() {
 	}
 	s.strays = slices.DeleteFunc(s.strays, func(f *stray) bool {
 		safe := f.finished() && f.syncedAt <= s.synced.state.Written && !s.headDue
+		if safe && f.foreign && f.Shelf == format.Own && !s.hurried { // a copy that is under way has not listed its successor
+			f.keptTo = cmp.Or(f.keptTo, s.round+copyRounds)
+			safe = f.keptTo <= s.round || s.syncsFull
+		}
 		if safe && f.foreign {
 			if s.litter = append(s.litter, litter{name: f.String(), aside: f.flawed}); f.flawed {
 				s.logger.Warn("a file that is no part of history is damaged, and is set aside", "file", asidePrefix+f.String())
@@ -211,11 +252,14 @@ func (s *Store) shedStray() bool {
 	}
 	reader, file, only := s.readerOf(nil, false), f.File, map[message.Key]bool{}
 	notes := s.synced.state.Settled < s.shutFor
+	var others []segment.Stored
 	f.checking = true
 	s.aside(checking, func() error {
 		for m := range reader.Messages([]segment.File{file}, unknownCursor) {
 			if m.Flags&format.Mine != 0 {
 				only[m.Message.Key] = true
+			} else {
+				others = append(others, m)
 			}
 		}
 		for m := range reader.Messages(owns, unknownCursor) {
@@ -238,6 +282,7 @@ func (s *Store) shedStray() bool {
 		case needed:
 			f.keptTo = math.MaxInt
 		case slices.Contains(s.strays, f):
+			s.keepSince(timeAfter(others, others)) // to ask the ledger which of them it has would hold the SOS up
 			s.strays = slices.DeleteFunc(s.strays, func(o *stray) bool { return o == f })
 			s.litter, s.starved = append(s.litter, litter{name: f.String(), bytes: f.Bytes}), false
 		}

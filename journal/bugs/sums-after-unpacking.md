@@ -1,11 +1,12 @@
-# Sums are wrong after copies are unpacked over each other (open)
+# Sums were wrong after copies were unpacked over each other
 
 **Found by** the store's model, in seed 78003895 at `c8c94a2e`.
 
-**Cause.** Files of keys from two futures have each added the same three messages.
+**Cause.** Files of keys from two futures had each added the same three messages.
 
-**Test.** `TestKnownBugSumsAreWrongOnceAnotherHistoryHasBeenUnpackedOverTheFolder`, which writes the second entry by hand.
+**Fix.** A start that finds another history's files has the sums corrected. That was tried before, and taken out because a life with a real restore then failed.
+It had only led that life to [another bug](kept-since-after-a-tiny-restore.md).
 
-**What failed.** A start that found another history's files had the sums corrected, by setting `uncorrected` in `noteForeign`. That mended the seed and the test. But seed 45 of `TestLivesWithRealRestoresKeepEveryPromise` then failed: a restore into 100 KB dropped another's SOS from after the time that `kept_since` gave. So it was taken out.
+**Test.** `TestSumsAreRightOnceAnotherHistoryHasBeenUnpackedOverTheFolder`, which writes the second entry by hand.
 
-That loss was not traced. Corrections hold merges up, which may have left no room. From reading, `adopt` drops what has no room without moving `kept_since`, so **the loss may be possible without that change**. Look at that first, and then correct the sums once the other history's files have gone.
+**Cost.** One pass over the ledger after such a start. If the node stops before that ends, and those files have gone, no later start repeats it.

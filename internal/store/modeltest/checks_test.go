@@ -147,6 +147,7 @@ func (l *life) agreed(found []store.Entry, end inbox.Cursor) inbox.Cursor {
 
 // giveCursors notes the cursors that readers may have from now on.
 func (l *life) giveCursors() {
+	l.noteRestart()
 	for i := l.after(l.durable) - 1; i >= 0 && l.history[i].check == 0; i-- {
 		e := &l.history[i]
 		if e.check, _ = l.store.Starts().Before(e.next); e.m != nil {
@@ -279,7 +280,7 @@ func (l *life) checkCursors(held map[inbox.Cursor]store.Entry) {
 		return check == e.check
 	}
 	for _, e := range l.history[:l.after(l.durable)] {
-		if !e.exposed && !accepts(e) {
+		if !e.exposed && !e.restarted && !accepts(e) {
 			l.fail("the good cursor %d is refused", e.next)
 		}
 	}
@@ -351,8 +352,6 @@ func (l *life) checkUnpacked() {
 	for _, m := range l.unpacked {
 		if l.everShort {
 			return
-		} else if l.store.Outlook().Forgotten.Has(m.Key) { // only the real restore brings those back, since followers must be told
-			continue
 		} else if l.counts["message kept by an unpacking"]++; l.store.Find(m.ID) == nil {
 			l.fail("%s was in a sound file after an unpacking, and is lost", name(m))
 		}

@@ -46,7 +46,9 @@ func (l *life) endSoon() {
 func (l *life) crash() {
 	l.disk.set(func() { l.disk.ended = true })
 	l.finishCopy()
-	l.allowForLifts()
+	if l.allowForLifts(&l.model) {
+		l.harmed, l.shaken = true, true
+	}
 	l.cutBack(l.durable)
 	if l.oneIn(3) {
 		l.count("kill")
@@ -258,9 +260,10 @@ type backup struct {
 
 func (l *life) beginCopy() {
 	l.finishCopy()
-	l.allowForLifts()
 	b := &backup{model: l.clone(), number: len(l.backups), files: memfs.New(), left: l.disk.Names(), harmed: l.harmed, shaken: l.shaken}
-	l.note("copy %d begins", b.number)
+	if l.note("copy %d begins", b.number); l.allowForLifts(&b.model) {
+		b.harmed, b.shaken = true, true
+	}
 	l.random.Shuffle(len(b.left), func(i, j int) { b.left[i], b.left[j] = b.left[j], b.left[i] })
 	b.cutBack(b.durable)
 	b.cachedFrom = 0

@@ -53,7 +53,7 @@ type life struct {
 	local        bool // it has the localSteps too
 	block        int64
 	everNoInodes bool
-	foundRestore bool      // the sign of the real one, at this start
+	mixture      []string  // see noteMixture
 	hidden       bool      // some shortage has not shown in the disk's free room
 	shortages    int       // so far
 	roomyFrom    time.Time // when the store must have noticed that the latest is over, or zero

@@ -12,7 +12,6 @@ import (
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store"
-	"floodlight.example/floodlight/internal/store/format"
 )
 
 // process is one run of the node. It drives the store as the real one does.
@@ -52,7 +51,10 @@ func (l *life) open() bool {
 		l.note("files: %v", sizes)
 		l.traceCopies()
 	}
-	l.foundRestore, _ = l.disk.Exists(format.RestoredName)
+	l.noteMixture()
+	if signed, _ := l.disk.Exists(liftSign); signed {
+		l.disturbed = true
+	}
 	s, err := store.OpenFolder(l.disk.Folder, options)
 	ended, _, failures := l.disk.state()
 	l.note("start with a limit of %d, on %d of %d: %v", l.limit, l.disk.Used(), l.disk.Capacity, err)

@@ -12,6 +12,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store"
 	archive "floodlight.example/floodlight/internal/store/backup"
+	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
@@ -178,11 +179,39 @@ func (l *life) checkRestored(ours, theirs side) {
 
 func timeOf(m *message.Message) time.Time { return time.Unix(int64(m.Key.UnixSeconds()), 0) }
 
-// noteRestart allows a run that has found a restore's sign to bring back what history had given up. No earlier cursor is good then.
-func (l *life) noteRestart() {
-	if at := l.after(l.durable); l.foundRestore && at > 0 && !l.history[at-1].exposed && l.history[at-1].check != 0 {
-		if check, _ := l.store.Starts().Before(l.history[at-1].next); check != l.history[at-1].check {
-			l.expose()
+// noteMixture lists the sign of a restore, and the files of another history, before a start.
+func (l *life) noteMixture() {
+	var heads []format.Head
+	for _, file := range []string{format.HeadName, format.SpareHeadName} {
+		if value, version, err := format.ParseSmall(l.disk.Bytes(file), format.HeadMagic); err == nil && version >= format.Version {
+			heads = append(heads, format.Decode[format.Head](value))
 		}
 	}
+	for _, file := range l.disk.Names() {
+		name, is := format.ParseName(file)
+		if file == format.RestoredName || is && len(heads) > 0 && heads[0].Rank(name) < 0 {
+			l.mixture = append(l.mixture, file)
+		}
+	}
+}
+
+// noteRestart allows the store to refuse all earlier cursors until those files have gone, since it may bring back what
+// history had given up. That excuses no loss.
+func (l *life) noteRestart() {
+	if len(l.mixture) == 0 {
+		return
+	}
+	given := l.history[:l.after(l.durable)]
+	for _, e := range slices.Backward(given) {
+		if !e.exposed && !e.restarted && e.check != 0 {
+			if check, _ := l.store.Starts().Before(e.next); check != e.check {
+				for i := range given {
+					given[i].restarted = true
+				}
+			}
+			break
+		}
+	}
+	names := l.disk.Names()
+	l.mixture = slices.DeleteFunc(l.mixture, func(file string) bool { return !slices.Contains(names, file) })
 }

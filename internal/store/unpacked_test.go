@@ -1,0 +1,159 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/ledger"
+	"floodlight.example/floodlight/internal/store/storetest"
+	"floodlight.example/floodlight/internal/store/vfs/memfs"
+)
+
+// checkKeptSince wants each message that is later than the time which the store gives, and that some are not.
+func checkKeptSince(t *testing.T, s *Store, all []*message.Message) {
+	t.Helper()
+	lacking, since := slices.DeleteFunc(slices.Clone(all), func(m *message.Message) bool { return s.Holds(m.Key) }), s.Stats().Since
+	if len(lacking) == 0 {
+		t.Fatal("there was room for all")
+	}
+	for _, m := range lacking {
+		if at := int64(m.Key.UnixSeconds()); at >= since[m.Kind()].Unix() {
+			t.Fatalf("the %v of %d is gone, and all are said to be kept since %d", m.Kind(), at, since[m.Kind()].Unix())
+		}
+	}
+}
+
+func TestKeptSinceAllowsForWhatARestoreHadNoRoomFor(t *testing.T) {
+	const limit = 100 << 10
+	var own []*message.Message
+	for i := range 160 {
+		own = append(own, ownMessage(uint64(i), message.SOS, floodStart, 380))
+	}
+	backup, later := goOn(t, flooded(), 0, own), slices.DeleteFunc(course(1, 200), isOwn)
+	ahead := storetest.Unsigned(1<<30, message.SOS, 2*floodStart, 100)
+	folder := goOn(t, backup, 0, slices.Insert(slices.Clone(later), 100, ahead)).Unpack(backup)
+	folder.Put(format.RestoredName, nil)
+	checkKeptSince(t, openLimited(t, folder, limit), later)
+	s := openLimited(t, folder.Killed(), limit)
+	if checkKeptSince(t, s, later); s.Stats().Since[message.SOS].Unix() >= 2*floodStart {
+		t.Error("one wrong clock has set the time")
+	}
+}
+
+func TestKeptSinceAllowsForAForeignFileThatHasGoneForAnSOS(t *testing.T) {
+	backup, later := goOn(t, flooded(), 0, nil), course(1, 8)[1:]
+	backup.Put(reserveName, nil)
+	folder := goOn(t, backup, 0, later).Unpack(backup)
+	folder.Fault = noRoomToWrite
+	s := mustOpen(t, folder)
+	newPhone(t, s).save(ownSOS(0, 1)[0])
+	checkKeptSince(t, s, later)
+}
+
+func TestUnpackingWithRoomKeepsAnotherHistorysMessagesFromTheForgottenSpan(t *testing.T) {
+	backup := goOn(t, flooded(), 200<<10, slices.DeleteFunc(flood(20000, 20, 200), isOwn))
+	late := slices.DeleteFunc(course(1, 10), isOwn)
+	s := mustOpen(t, goOn(t, backup, 0, late).Unpack(backup))
+	for _, m := range late {
+		if !s.forgotten.Has(m.Key) || !s.Holds(m.Key) {
+			t.Fatalf("forgotten: %v; held: %v", s.forgotten.Has(m.Key), s.Holds(m.Key))
+		}
+	}
+}
+
+// Each of two futures has noted the same keys as new, in a file of its own.
+func TestSumsAreRightOnceAnotherHistoryHasBeenUnpackedOverTheFolder(t *testing.T) {
+	all := someMessages(30)
+	earlier := goOn(t, flooded(), 0, all[:20])
+	folder, other := earlier.Copy(), goOn(t, earlier, 0, all[20:])
+	s := mustOpen(t, folder)
+	value, _ := s.ledger.Find(ledger.Keys, all[0].Key)
+	s.change(ledger.Add(ledger.Keys, all[0].Key, value))
+	s.restless = true
+	upkeep(s, 1)
+	must(t, s.Close())
+	s = mustOpen(t, other.Unpack(folder))
+	upkeep(s, briefRounds)
+	if count := s.Below(message.EndKey).Count; count != len(all) {
+		t.Errorf("%d keys count as %d", len(all), count)
+	}
+}
+
+func TestUnpackedLogShowsNoForgottenMessageBesideItsTwin(t *testing.T) {
+	const limit = 200 << 10
+	first := slices.DeleteFunc(course(1, 10), isOwn)
+	earlier := goOn(t, flooded(), limit, append(ownSOS(0, 1), first...)) // whose file keeps the segment in its place
+	folder := goOn(t, earlier, limit, slices.DeleteFunc(flood(20000, 20, 200), isOwn))
+	for _, log := range filesOn(earlier, format.Log) {
+		folder.Put(log, earlier.Bytes(log))
+	}
+	p := newPhone(t, mustOpen(t, folder))
+	for _, twin := range twinsOf(1, course(1, 10)) {
+		if !p.store.Has(twin.Key) {
+			p.receive(twin)
+		}
+	}
+	p.flush()
+	entries, _ := p.store.History(0, 1<<20)
+	ids := map[message.ID]bool{}
+	for _, e := range entries {
+		ids[e.Message.ID] = true
+	}
+	if len(entries) != len(ids) {
+		t.Errorf("%d messages are in history twice", len(entries)-len(ids))
+	}
+}
+
+func TestOwnMessagesStayOwnInAHistoryThatHadOnlyHeardThem(t *testing.T) {
+	own := ownSOS(0, 20)
+	for name, limit := range map[string]int64{"and has them": 0, "and has given them up": 400 << 10} {
+		t.Run(name, func(t *testing.T) {
+			other := memfs.New()
+			p := newPhone(t, openLimited(t, other, limit))
+			for _, m := range own {
+				p.receive(m)
+			}
+			p.endure(slices.DeleteFunc(flood(int(limit/50), 20, 200), isOwn), 7)
+			if p.flush(); p.store.Holds(own[0].Key) != (limit == 0) || !p.store.Has(own[0].Key) {
+				t.Fatal("the other node does not")
+			}
+			must(t, p.store.Close())
+			folder := goOn(t, flooded(), 0, own).Unpack(other)
+			for range 2 {
+				s := openLimited(t, folder, limit)
+				entries, _ := s.History(0, 1<<20)
+				for _, m := range own {
+					shown := len(slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return e.Message.ID != m.ID }))
+					if _, sentHere := s.FindSent(m.ID); !sentHere || shown != 1 {
+						t.Fatalf("sent here: %v; in history %d times", sentHere, shown)
+					}
+				}
+				folder = folder.Killed()
+			}
+		})
+	}
+}
+
+func TestRunningCopyHasOwnMessagesThatAreTakenBackMeanwhile(t *testing.T) {
+	own, backup := ownSOS(0, 5), goOn(t, flooded(), 0, nil)
+	folder := goOn(t, backup, 0, own).Unpack(backup)
+	folder.Fault = noRoomToWrite
+	s := mustOpen(t, folder)
+	listed, foreign := folder.Names(), filesOn(folder, format.Own)
+	folder.Fault = nil
+	upkeep(s, copyRounds/2)
+	copied := memfs.New()
+	for _, name := range listed {
+		if there, _ := folder.Exists(name); there {
+			copied.Put(name, folder.Bytes(name))
+		}
+	}
+	if !s.Holds(own[0].Key) || !mustOpen(t, copied).Holds(own[0].Key) {
+		t.Error("the folder or its copy lacks them")
+	}
+	if upkeep(s, copyRounds); slices.Contains(folder.Names(), foreign[0]) {
+		t.Error("the other history's file stays")
+	}
+}
