@@ -10,7 +10,6 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| A restore at a spare trusts again a key that was added and removed by hand. One after `cp -p` of an older list leaves the later keys out | `TestKnownBugASpareTrustsAgainAKeyThatWasAddedAndRemovedByHand`, `TestKnownBugAnOlderListThatIsPutBackWithItsDateRevokes` | [The first](bugs/spare-trusts-key-removed-by-hand.md), [the second](bugs/restore-keeps-older-trust-list.md). Each came with the fix of another guess about dates. |
 | Off Linux, or with no `fallocate`, a lifted quota can keep the limit low for a minute | no test off Linux | [Notes](bugs/lifted-quota.md). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
@@ -23,8 +22,6 @@ The testers were models, and so were the authors.
 | If a node crashes just as it gives up messages for a full disk, it does not fetch them again | `TestKnownBugCrashJustAfterALogWentForAFullDiskLeavesItUnfetched` | [Notes](bugs/crash-forgets-what-a-full-disk-cost.md). Say it in an empty file before the deletion. |
 | While a disk has no inodes, `cp` of a running node can miss its own messages, if it takes over a minute or the node needs new files meanwhile | `TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded`; the store's model excuses it | [Notes](bugs/copy-misses-packed-files.md). One file of own messages for many segments would need no new inode. |
 | `cp` of a running node whose own messages crowd its limit can miss some of them, if it takes over a minute or the node needs room meanwhile | `TestKnownBugCopyMissesOwnMessagesWhosePackedFilesAreInTheWay` | [Notes](bugs/copy-of-a-crowded-folder.md). The same file of own messages for many segments would mend it. |
-| After a copy is unpacked by hand over a full node's folder, history can show a message twice | `TestKnownBugUnpackedLogShowsAForgottenMessageBesideItsTwin` | [Traced, and no fix tried](bugs/unpacked-log-and-twin.md). |
-| Copies that are unpacked over each other can make a node count some keys twice | `TestKnownBugSumsAreWrongOnceAnotherHistoryHasBeenUnpackedOverTheFolder` | [One failed attempt](bugs/sums-after-unpacking.md), which also gave a lead: a restore into a tiny folder may drop an SOS from after `kept_since`. |
 | After several disk faults at once, `given_up` can be one too high. A folder of 100 KB that is half its own can stop catching up, and a tiny or full one can rarely refuse a send or pass its limit for minutes | no test; seeds 78012590 and 77002553 of `TestLivesOnADiskOfBlocksKeepEveryPromise` at `c8c94a2e`, and three older lives | [Traced in part, and no fix tried](design/store-model.md#the-real-restore). |
 | A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
 
