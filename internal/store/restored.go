@@ -246,7 +246,9 @@ func (s *Store) makeWay(found []segment.Stored, from *stray, ample bool) bool {
 				continue
 			}
 			number, value := s.numberOf(m.Message.Key)
-			if number != 0 && (own && !value.Mine() || ample && m.Flags&format.Waits == 0 && !s.Holds(m.Message.Key)) {
+			// Followers start over only once, so nothing comes again that they may have had since.
+			earlier := number < uint64(s.head.Line[len(s.head.Line)-1].From)
+			if number != 0 && (own && !value.Mine() || ample && earlier && m.Flags&format.Waits == 0 && !s.Holds(m.Message.Key)) {
 				keys, among.From, among.To = append(keys, m.Message.Key), 1, max(among.To, number+1)
 			}
 		}

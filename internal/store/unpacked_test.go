@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
+	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/storetest"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
@@ -155,5 +156,18 @@ func TestRunningCopyHasOwnMessagesThatAreTakenBackMeanwhile(t *testing.T) {
 	}
 	if upkeep(s, copyRounds); slices.Contains(folder.Names(), foreign[0]) {
 		t.Error("the other history's file stays")
+	}
+}
+
+func TestRestoreBringsNothingBackThatFollowersMayHaveHadSinceItsStart(t *testing.T) {
+	all := slices.DeleteFunc(course(1, 400), isOwn)
+	p := newPhone(t, mustOpen(t, flooded()))
+	p.endure(all, 7)
+	s := p.store
+	first := s.get(all[0].Key)
+	g := s.segmentOf(first.Number)
+	s.giveUp(g.part(format.Log))
+	if s.Holds(all[0].Key) || !s.makeWay([]segment.Stored{first}, &stray{foreign: true}, true) || !s.Has(all[0].Key) {
+		t.Error("it can come a second time")
 	}
 }

@@ -72,7 +72,13 @@ func (l *life) arrive(e entry) {
 	if l.limit == 0 && !l.roomyFrom.IsZero() && time.Now().After(l.roomyFrom) {
 		e.roomy = l.shortages
 	}
+	for _, at := range l.places[e.m.ID] { // a batch has counted it as given up there, which only another history's model knows
+		if i := l.after(at); at < l.app.at && i < len(l.history) && l.history[i].m == nil && l.history[i].at == at {
+			l.app.told[e.m.ID] = true
+		}
+	}
 	l.trace(e.m, "arrives at %d", e.at)
+	l.places[e.m.ID] = append(l.places[e.m.ID], e.at)
 	l.history, l.arrived[e.m.ID] = append(l.history, e), true
 }
 

@@ -46,6 +46,7 @@ type life struct {
 	app      application
 	cursors  []entry // all that were ever given out
 	arrived  map[message.ID]bool
+	places   map[message.ID][]inbox.Cursor // in any history
 	regained map[message.Key]bool
 	backups  []*backup
 	copying  *backup
@@ -156,7 +157,7 @@ func runLifeFrom(t *testing.T, seed uint64, earlier *samples.Sample, local bool,
 	l := &life{seed: seed, local: local, random: rand.New(rand.NewPCG(seed, 0)), counts: counts{}, arrived: map[message.ID]bool{}}
 	l.known, l.strays, l.regained = map[message.Key]bool{}, map[message.Key]bool{}, map[message.Key]bool{}
 	l.byKey, l.missed, l.passed = map[message.Key]*message.Message{}, map[message.Key]bool{}, map[message.Key]bool{}
-	l.app.has, l.app.told = map[message.ID]got{}, map[message.ID]bool{}
+	l.app.has, l.app.told, l.places = map[message.ID]got{}, map[message.ID]bool{}, map[message.ID][]inbox.Cursor{}
 	t.Run(fmt.Sprint(seed), func(t *testing.T) {
 		cryptotest.SetGlobalRandom(t, seed) // for the key, the receipts and the names of files
 		synctest.Test(t, func(t *testing.T) {
