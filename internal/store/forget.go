@@ -200,11 +200,17 @@ func (s *Store) forgetMore() bool {
 		return true
 	}
 	was, recent := s.forgotten, s.reach().Recent
-	if s.forgotten, _ = retention.Forget(s.keys(), was, recent, over); s.forgotten == was {
-		s.forgotten, _ = retention.Forget(keyset.Without{Set: s.keys(), Span: was[message.Status]}, was, recent, over)
-	}
-	if s.forgotten == was {
-		s.forgotten, _ = retention.Forget(keyset.Without{Set: s.keys(), Span: was[message.SOS]}, was, recent, over)
+	// The keys that must stay, such as the node's own, may be all that a span would gain.
+	for _, without := range []retention.Forgotten{{}, {message.Status: was[message.Status]}, {message.SOS: was[message.SOS]}, was} {
+		keys := s.keys()
+		for _, span := range without {
+			if span.From < span.To {
+				keys = keyset.Without{Set: keys, Span: span}
+			}
+		}
+		if s.forgotten, _ = retention.Forget(keys, was, recent, over); s.forgotten != was {
+			break
+		}
 	}
 	if s.forgotAt = 0; s.forgotten == was {
 		s.forgotAt = s.absent()

@@ -146,6 +146,8 @@ func (s *Store) adopt(found []segment.Stored, from *stray) bool {
 			if fits && !s.Has(key) && s.needWholeLedger() && s.cutShort == nil {
 				if from.handed[key.Tag] && !s.ledger.Has(ledger.ListedTags, s.onList(key.Tag)) {
 					s.change(ledger.Add(ledger.ListedTags, s.onList(key.Tag), 0))
+					s.shutInbox() // that batch may have been lost on its way, and this mark has no gap for it
+					s.state.Mark.ForgetShown()
 				}
 				if flags&format.Mine == 0 && s.forgotten.Has(key) && s.Outlook().MayRepeat(m.Message) {
 					flags |= format.Withheld

@@ -201,7 +201,7 @@ func (l *life) checkBatch(batch inbox.Batch, to inbox.Cursor) {
 			a.keep(e.m)
 			left = left[1:]
 			l.counts["message handed over"]++
-		case has && first.place < a.listed && !e.exposed && !e.replaced && !e.again && !forgotten.Has(e.m.Key):
+		case has && first.place < a.listed && !e.exposed && !e.replaced && !e.again && !forgotten.Has(e.m.Key) && !forgotten.Has(first.key):
 		case has, l.mayBeLost(e), a.told[e.m.ID]:
 			givenUp.add(false)
 			if l.store.Try(func() { l.tell(e) }) != nil { // the store does not try a page again while a read of it hangs

@@ -1,0 +1,38 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"floodlight.example/floodlight/internal/mesh/inbox"
+	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/storetest"
+)
+
+func TestLostFirstBatchIsHandedOverThoughItsLogWasAway(t *testing.T) {
+	all, folder := course(1, 20), flooded()
+	p := newPhone(t, mustOpen(t, folder))
+	p.receiveUnread(all)
+	p.twin(p.store).take(inbox.MaxBatch) // which the application never gets
+	folder = folder.Killed()
+	undo := overlooks["away"](folder, filesOn(folder, format.Log))
+	p.start(mustOpen(t, folder))
+	undo()
+	upkeep(p.store, 2*mostRelistRounds)
+	p.catchUp(all)
+}
+
+func TestOldOwnMessagesOfBothKindsDoNotStopForgetting(t *testing.T) {
+	var own, others []*message.Message
+	for i := range 220 {
+		own = append(own, ownMessage(uint64(i), message.Kind(min(i/100, 1)), floodStart, 130))
+	}
+	for i := range 800 {
+		others = append(others, storetest.Unsigned(uint64(1000+i), message.Kind(min(i%5, 1)), uint32(floodStart+100+i/10), 300))
+	}
+	s := openLimited(t, goOn(t, flooded(), 0, slices.Concat(own, others)), 100<<10)
+	if upkeep(s, deadRounds); s.steady.MemoryUse(s.use()) > 1.25 {
+		t.Errorf("the keys take %.1f times their share", s.steady.MemoryUse(s.use()))
+	}
+}
