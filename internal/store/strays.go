@@ -144,16 +144,7 @@ func (s *Store) adopt(found []segment.Stored, from *stray) bool {
 				leftOut = append(leftOut, m)
 			}
 			if fits && !s.Has(key) && s.needWholeLedger() && s.cutShort == nil {
-				if from.handed[key.Tag] && !s.ledger.Has(ledger.ListedTags, s.onList(key.Tag)) {
-					s.change(ledger.Add(ledger.ListedTags, s.onList(key.Tag), 0))
-					s.shutInbox() // that batch may have been lost on its way, and this mark has no gap for it
-					s.state.Mark.ForgetShown()
-				}
-				if flags&format.Mine == 0 && s.forgotten.Has(key) && s.Outlook().MayRepeat(m.Message) {
-					flags |= format.Withheld
-					s.restartFollowers()
-				}
-				s.cutShort = s.write(m.Message, flags)
+				s.cutShort = s.writeAgain(m.Message, flags, from.handed[key.Tag])
 			}
 		}
 	})
@@ -166,6 +157,20 @@ func (s *Store) adopt(found []segment.Stored, from *stray) bool {
 		s.losses, s.restless = s.losses+1, true
 	}
 	return unsure == nil
+}
+
+// writeAgain takes a message that a stray has, and whether that says it was handed over.
+func (s *Store) writeAgain(m *message.Message, flags format.Flags, handed bool) error {
+	if handed && !s.ledger.Has(ledger.ListedTags, s.onList(m.Key.Tag)) {
+		s.change(ledger.Add(ledger.ListedTags, s.onList(m.Key.Tag), 0))
+		s.shutInbox() // that batch may have been lost on its way, and this mark has no gap for it
+		s.state.Mark.ForgetShown()
+	}
+	if flags&format.Mine == 0 && s.forgotten.Has(m.Key) && s.Outlook().MayRepeat(m) {
+		flags |= format.Withheld
+		s.restartFollowers()
+	}
+	return s.write(m, flags)
 }
 
 // timeAfter is, for each kind, a time after that of some messages. Those beside them show whose clocks were ahead.

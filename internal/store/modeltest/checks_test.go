@@ -64,6 +64,7 @@ func (l *life) arrive(e entry) {
 	}
 	if l.arrived[e.m.ID] {
 		if first := l.latest(e.m.ID); first != nil {
+			first.exposed = first.exposed || first.restarted // checkHistory sees that it had been given up
 			if first.replaced, e.again = true, l.store.Outlook().Forgotten.Has(first.m.Key); !first.exposed && !e.again {
 				l.fail("%s is in history at %d and at %d", name(e.m), first.at, e.at)
 			}
