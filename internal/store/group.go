@@ -33,6 +33,7 @@ type group struct {
 	reserve, keptReserve       int64
 	asks                       int64 // see roomToAskFor
 	granted, grabbed           bool
+	parking
 
 	// Before the owner's writes are refused for a snapshot's sake, the sync looks whether that still has these files.
 	pinned []format.Name
@@ -64,11 +65,16 @@ func (g *group) sync() error {
 		err := g.write()
 		if err == nil {
 			g.granted = g.asks > 0 && g.folder.Grants(g.asks)
+			g.clearRefuge()
 			return nil
 		}
 		// At once, if it can be done: a restart should not bring back what was refused.
 		_, _ = g.log.cutBack(), g.own.cutBack()
 		switch full := vfs.IsFull(err) && !isTooLarge(err); {
+		case full && g.mayUseReserve && g.mustPark() && g.park():
+			return nil
+		case g.parkedInDoubt:
+			return g.failure(err)
 		case full && g.mayUseReserve && (g.hasRival(cuts) && g.grab() || g.cutReserve()):
 		case full:
 			g.shared = survey(g.folder, g.pinned)
@@ -84,7 +90,7 @@ func (g *group) sync() error {
 // failure says that the disk is full, and so that nothing was saved, only if no start can find the node's own messages.
 func (g *group) failure(err error) error {
 	logged := g.log.stale && slices.ContainsFunc(g.records, func(r format.Record) bool { return r.Flags&format.Mine != 0 })
-	if logged || g.own.stale || slices.ContainsFunc(g.spoilt, func(a *appender) bool { return a.stale && a.name.Shelf == format.Own }) {
+	if logged || g.parkedInDoubt || g.own.stale || slices.ContainsFunc(g.spoilt, func(a *appender) bool { return a.stale && a.name.Shelf == format.Own }) {
 		return fmt.Errorf("the write has failed, and cannot be undone: %w", err)
 	}
 	return diskError(err)
@@ -115,6 +121,10 @@ func (g *group) write() error {
 			return err
 		}
 	}
+	err := g.refuge.Drain(g.log.name.String(), g.own.name.String())
+	if g.undrained = err != nil; g.undrained {
+		return err
+	}
 	if g.head != nil {
 		if err := g.writeHead(*g.head); err != nil {
 			return err
@@ -130,18 +140,23 @@ func (g *group) write() error {
 			return err
 		}
 	}
-	// Only the seal has the state, so a mark is never on the disk without all that came before it. One that
-	// is to be answered is there twice, since damage to the last record looks like a torn write.
+	return g.log.add(g.folder, g.seals(), g.marks)
+}
+
+// seals end the group. Only they have the state, so a mark is never on the disk without all that came before it. One that
+// is to be answered is there twice, since damage to the last record looks like a torn write.
+func (g *group) seals() []format.Record {
 	seal := format.Record{Kind: format.Seal, Number: g.next, Payload: format.Encode(g.state)}
 	if g.marks {
-		return g.log.add(g.folder, []format.Record{seal, seal}, true)
+		return []format.Record{seal, seal}
 	}
-	return g.log.add(g.folder, []format.Record{seal}, false)
+	return []format.Record{seal}
 }
 
 // cutReserve frees a little of the reserve, and reports whether there was any.
 func (g *group) cutReserve() bool {
-	if g.reserve <= g.keptReserve {
+	parked, _ := g.refuge.State()
+	if g.keptReserve = max(g.keptReserve, parked); g.reserve <= g.keptReserve {
 		return false
 	}
 	file, err := g.folder.Open(reserveName)
@@ -151,6 +166,10 @@ func (g *group) cutReserve() bool {
 	defer file.Close()
 	g.reserve, g.usedReserve = max(g.reserve-segment.SectorBytes*int64(1+len(g.records)/4), g.keptReserve), true
 	return file.Truncate(g.reserve) == nil && file.Sync() == nil
+}
+
+func (a *appender) takes(r format.Record) bool {
+	return a.name.Shelf == format.Log || r.Flags.Copies().Has(a.name.Shelf)
 }
 
 // add writes those of some records that belong in the file.
@@ -163,7 +182,7 @@ func (a *appender) add(folder vfs.Folder, records []format.Record, durably bool)
 		b, a.written = append(b, a.loose...), -int64(len(a.loose))
 	}
 	for i, r := range records {
-		if a.name.Shelf == format.Log || r.Flags.Copies().Has(a.name.Shelf) {
+		if a.takes(r) {
 			b = a.name.Append(b, a.bytes+a.written+int64(len(b)), r)
 		}
 		if len(b) > mostBytes || len(b) > 0 && i == len(records)-1 {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -128,21 +127,6 @@ func TestKnownBugListedIDsThatTheNodeNeverHadLowerGivenUp(t *testing.T) {
 func TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded(t *testing.T) {
 	missed, _ := missedByACopy(t, func(p *phone) { p.scatter(ownSOS(12, 40)) })
 	shows(t, missed, "own messages are not in the copy")
-}
-
-// XFS needs room to make or rename a file, and after a failed sync the store needs new ones.
-func TestKnownBugRivalKeepsSOSOutWhereANewFileNeedsRoom(t *testing.T) {
-	p, folder := withRival(t)
-	rival, names := folder.Fault, folder.Names()
-	folder.Fault = func(op memfs.Op, name string, from, to int64) error {
-		if op == memfs.Rename || op == memfs.Open && !slices.Contains(names, name) {
-			return syscall.ENOSPC
-		}
-		return rival(op, name, from, to)
-	}
-	p.receiveUnread(othersOf(course(1, 2)))
-	p.save(ownSOS(1, 1)[0])
-	knownbug.Shows(t, p.failed)
 }
 
 // Another program takes the room that the log has freed, so its keys get none.

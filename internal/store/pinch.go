@@ -27,6 +27,7 @@ type pinch struct {
 	firstRefusal, lastRefusal, askedIn int // in seconds
 
 	corneredTo int // the second
+	drainedIn  int // the last round in which a file lacked what the reserve has for it
 
 	pinched   bool // the limit is waiting to fall
 	pinchedIn int  // the second

@@ -20,7 +20,7 @@ const leastPiece = 7 * segment.SectorBytes
 
 // hasRival follows a write that some cuts of the reserve have not helped.
 func (g *group) hasRival(cuts int) bool {
-	if cuts < rivalCuts {
+	if parked, _ := g.refuge.State(); cuts < rivalCuts || parked > 0 {
 		return false
 	}
 	free, known := g.folder.Free()

@@ -17,7 +17,7 @@ import (
 
 const (
 	// reserveName is a file of nothing, which is cut shorter when the owner's SOS or a mark finds the disk full.
-	reserveName = "reserve"
+	reserveName = format.ReserveName
 	// mixedName is an empty file, which stands for files that had to go before a seal could allow for their hand-overs.
 	mixedName = "mixed"
 	// asidePrefix begins the names of files that could not be read to their ends, and may have something to give.
@@ -356,6 +356,9 @@ func (s *Store) wantedReserve() int64 {
 
 // beginReserve fills the reserve, once the disk has room to spare, or lends some of it.
 func (s *Store) beginReserve() {
+	if _, waiting := s.refuge.State(); waiting { // all of it may be needed
+		return
+	}
 	had, wanted := s.reserve, s.wantedReserve()
 	lends := s.failing[sealing] && s.loan > 0 && had-s.loan >= wanted/2
 	if lends {

@@ -20,6 +20,7 @@ import (
 	"floodlight.example/floodlight/internal/store/identity"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/pack"
+	"floodlight.example/floodlight/internal/store/refuge"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/upgrade"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -57,6 +58,7 @@ type Store struct {
 	judge  Orders
 	folder *vfs.Pool
 	blanks *blanks
+	refuge *refuge.Folder
 
 	hiding               *hiding // nil unless the folder is a real one
 	lookingAtPath        *task[bool]
@@ -127,7 +129,8 @@ func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
 	}
 	s := &Store{blanks: &blanks{Folder: folder}, clock: opts.Clock, judge: opts.Orders}
 	s.diskSize = diskBytes
-	s.lifter = &vfs.Lifter{Folder: s.blanks}
+	s.refuge = refuge.Over(s.blanks)
+	s.lifter = &vfs.Lifter{Folder: s.refuge}
 	s.block, s.packs = block, pack.Over(s.lifter)
 	s.folder = vfs.NewPool(s.packs, mostOpenFiles)
 	s.found.folder, s.roundAt = s.folder, time.Now()
@@ -139,6 +142,7 @@ func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
 		s.judge = noOrders{}
 	}
 	s.ledger, s.done = ledger.New(s.ledgerFailed), make(chan func(), mostChores)
+	s.loadRefuge()
 	if err := s.load(opts.KeepsKey); err != nil {
 		return nil, errors.Join(diskError(err), s.release())
 	}
@@ -154,6 +158,7 @@ func (s *Store) Close() error {
 	if len(s.pending) > 0 || s.state != s.synced.state {
 		err = s.syncNow()
 	}
+	_ = s.refuge.Drain() // or else the next start does
 	s.closeSegment()
 	s.resting, s.mayBegin = [lanes]bool{}, true
 	s.settle() // what it cannot seal, the next start replays
@@ -191,6 +196,7 @@ func (s *Store) Maintain() {
 	s.round, s.seconds, s.roundAt = s.round+1, s.seconds+max(int(time.Since(s.roundAt)/time.Second), 1), time.Now()
 	s.resting, s.mayBegin = [lanes]bool{}, true
 	s.restless = s.restless || s.failures > 0
+	s.reviewRefuge()
 	s.reviewReads()
 	s.retryRenewing()
 	s.reviewRuns()

@@ -107,12 +107,13 @@ func (s *Store) beginSync() func() error {
 		s.startAgain()
 	}
 	g := &group{foundFiles: &s.found, records: s.pending, spoilt: s.spoilt, reserve: s.reserve, after: s.homeWritten}
+	g.refuge, g.clears = s.refuge, s.mayClearRefuge()
 	s.group, s.pending, s.emptied, s.restless = g, s.emptied, nil, false
 	s.ledger.Begin()
 	s.passedInSync, s.passedSince = s.passedSince, nil
 	if len(g.records) == 0 && s.state == s.synced.state && s.failures == 0 && s.packsSaid == s.head.Packed {
 		g.moment = s.synced
-		return func() error { return nil }
+		return func() error { _ = g.refuge.Drain(); g.clearRefuge(); return nil } // the next round tries again
 	}
 	s.state.Written, g.cuts = s.state.Written+sealBytes, len(s.head.Cuts)
 	g.moment = moment{s.state, s.next, s.ownBytes, s.replyBytes}
@@ -170,7 +171,7 @@ func (s *Store) endSync(err error) {
 	g := s.group
 	s.deleted = errors.Is(err, vfs.ErrDeleted)
 	if s.group, s.syncsFull = nil, errors.Is(diskError(err), inbox.ErrDiskFull); g.usedReserve {
-		if s.reserve = g.reserve; g.grabbed {
+		if s.reserve = g.reserve; g.grabbed || g.parked {
 			s.corneredTo = s.seconds + crowdedRounds
 		}
 		s.ranOut(nil)
@@ -185,7 +186,7 @@ func (s *Store) endSync(err error) {
 		}
 	}
 	if err != nil {
-		s.undone = s.undone || g.head == nil && g.next > s.synced.next
+		s.undone = s.undone || g.head == nil && !g.undrained && g.next > s.synced.next
 		if s.rollBack(err); vfs.IsFull(err) {
 			s.starved = s.starved || g.sheds && !isTooLarge(err)
 			s.ranOut(err)
@@ -215,6 +216,9 @@ func (s *Store) endSync(err error) {
 			p := open.part(a.name.Shelf)
 			if p == nil {
 				p = open.add(segment.File{Name: a.name})
+			}
+			if g.parked { // the file that is open for reading lacks that
+				letGo(s, &p.file)
 			}
 			if p.Bytes = a.bytes - int64(len(a.loose)); p.Shelf == format.Log {
 				open.LogBytes = p.Bytes

@@ -6,6 +6,8 @@
 
 **Fix.** `rival.go`. If two cuts have not helped and the disk has no free room, the sync cuts half of the reserve, and at once sets that aside for its log, its file of own messages and any head that is due, by `fallocate`. While the disk stays full, for up to a minute, the segment stays open, only the owner's SOS and marks are taken, and the limit does not fall.
 
+Since [SOS are saved inside the reserve](busy-filler-on-xfs.md), this is only for a reserve that a snapshot shares (`TestRivalKeepsNoSOSOutBesideASnapshot`).
+
 **Tests.** `TestProgramThatGoesOnFillingTheDiskCostsNoSOSAndNoHistory`, and the model's step "rival". On ext4, the script saved 100 of 100 in seven runs, with the other program trying every 0, 1 or 10 ms.
 
 **What failed.** At first the store went on making room, which closed the segment and so gave that room back. It saved 17 to 100.

@@ -1,12 +1,22 @@
-# On XFS and btrfs, a program that keeps filling the disk keeps SOS out (open)
+# On XFS and btrfs, a program that kept filling the disk kept SOS out
 
 **Found by** a model tester (`busy_filler_keeps_sos_out_on_xfs_btrfs`). 30 of 30 SOS got 507 on each, and on ext4 under a limit of 4 MB.
 
-**Cause.** After a failed sync of others' messages, an SOS needs a new head and a new segment. XFS needs room to make those files, and btrfs to write them, and the other program takes whatever is cut from the reserve. On ext4, a reserve of under 64 KiB was never moved to the open files.
+**Cause.** After a failed sync of others' messages, an SOS needs a new head and a new segment. XFS needs room to make those files, and btrfs to write them, and the other program takes whatever is cut from the reserve.
 
-**Fixed on ext4.** A small reserve is moved too, 28 KiB at least. The script's node of 4 MB then saved 27 of 30, by which it had spent that reserve. `TestSmallReserveSavesSOSBesideAProgramThatGoesOnFillingTheDisk`.
+**Fix.** Package `refuge`, and `parking.go`. Once room that was cut from the reserve is gone, a sync writes what its head, log and own file were to get as one entry inside the reserve, over blocks that the file has. The folder shows those files with their patches, to a start and to a backup too. Each round of upkeep tries to give the files their bytes. The entries stay for a minute after that, for a copy that is under way. On btrfs the reserve is marked to be written in place, and one from an earlier release is made again at a start with room.
 
-**Left.** XFS and btrfs: `TestKnownBugRivalKeepsSOSOutWhereANewFileNeedsRoom`.
+The script saves 30 of 30 on XFS, btrfs and ext4, also under a limit of 4 MB.
 
-**What failed.** A trial build went on in the old files after a sync that found no room. In two runs on each, XFS saved 6 of 30 before it needed a new file, and btrfs none, since it refused even the open log. That would also let a running copy catch two contents at one place, [which was a bug](../design/store-mending.md#a-failed-sync-used-its-names-and-numbers-again).
-Left to try: keep the next start's head and files ready, with room set aside.
+**Tests.** `TestRivalKeepsNoSOSOutWhereANewFileNeedsRoom`, which was a known bug's, the rest of `parking_test.go`, `TestBackupHasTheSOSThatAreOnlyInTheReserve`, and the model's step "rival".
+
+**What failed.** A trial build went on in the old files after a sync that found no room. XFS saved 6 of 30 before it needed a new file, and btrfs none. That would also let a running copy catch two contents at one place, [which was a bug](../design/store-mending.md#a-failed-sync-used-its-names-and-numbers-again).
+At first the reserve was used only after 28 KiB had been cut in vain. A node of 4 MB never got that far, and refused 3 of 30.
+
+**Not built.** Spare files with room set aside need a rename, which XFS may refuse, and are spent at the first failure.
+
+**Cost.** Until the files have room, both copies of such an SOS are in one file, which earlier releases do not read. A start reads the reserve's first sector, and waits up to 5 s if that fails. A folder on btrfs has no checksums of the file system's for its reserve.
+
+## What is left
+
+APFS and ZFS write nothing in place, nor do XFS and btrfs where a snapshot shares the blocks: `TestKnownBugRivalKeepsSOSOutWhereEveryWriteNeedsRoom`. The fix has not been run on Windows.

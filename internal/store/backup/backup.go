@@ -65,6 +65,9 @@ func Write(ctx context.Context, w io.Writer, dir string) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
+	if files, err = withPatches(dir, files); err != nil {
+		return Summary{}, err
+	}
 	archive, made := zip.NewWriter(w), Summary{Made: time.Now().Truncate(time.Second)}
 	var names []string
 	for _, f := range files {
@@ -125,6 +128,9 @@ type source struct {
 	info fs.FileInfo
 	file *os.File // which keeps its bytes if the node deletes it; nil if it is opened only in its turn
 
+	patches format.Patches    // that the reserve has for it
+	parked  *io.SectionReader // all of it, if only the reserve has any
+
 	unread bool // some of it could not be read
 	lost   bool // it cannot even be opened, so it has no info
 }
@@ -151,7 +157,7 @@ func closeAll(files []*source) {
 }
 
 func (f *source) addTo(ctx context.Context, archive *zip.Writer, dir string) (bytes int64, err error) {
-	if f.file == nil {
+	if f.file == nil && f.parked == nil {
 		if f.file, err = os.Open(filepath.Join(dir, f.name)); err != nil {
 			return 0, err
 		}
@@ -163,7 +169,7 @@ func (f *source) addTo(ctx context.Context, archive *zip.Writer, dir string) (by
 	}
 	w, err := archive.CreateHeader(header)
 	if err == nil {
-		bytes, err = copyAll(ctx, w, io.NewSectionReader(salvaged{f.file, &f.unread}, 0, f.info.Size()))
+		bytes, err = copyAll(ctx, w, f.contents())
 	}
 	return bytes, err
 }
@@ -184,7 +190,7 @@ func copyAll(ctx context.Context, w io.Writer, r io.Reader) (bytes int64, _ erro
 // belongs reports whether a file or folder is worth a copy.
 func belongs(name string) bool {
 	top, _, _ := strings.Cut(name, "/")
-	return !slices.Contains([]string{"lock", "reserve", format.RestoredName, "cache", "lost+found"}, top) &&
+	return !slices.Contains([]string{"lock", format.ReserveName, format.RestoredName, "cache", "lost+found"}, top) &&
 		!strings.HasSuffix(top, vfs.DraftSuffix) && !strings.HasSuffix(name, vfs.DraftSuffix) &&
 		!strings.HasPrefix(top, ".") && !released.IsDerived(name)
 }

@@ -1,0 +1,63 @@
+package backup_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/store"
+	"floodlight.example/floodlight/internal/store/backup"
+	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/vfs"
+)
+
+// crowded is a folder in which, once it is full, only the reserve can be opened for writing.
+type crowded struct {
+	vfs.Folder
+	full *atomic.Bool
+}
+
+func (c crowded) Open(name string) (vfs.File, error) {
+	if c.full.Load() && name != format.ReserveName {
+		return nil, syscall.ENOSPC
+	}
+	return c.Folder.Open(name)
+}
+
+func (c crowded) Free() (int64, bool) {
+	if c.full.Load() {
+		return 0, true
+	}
+	return 1e9, true
+}
+
+func TestBackupHasTheSOSThatAreOnlyInTheReserve(t *testing.T) {
+	n, full := newNode(t), new(atomic.Bool)
+	n.limit = 50e6
+	n.start().work(2).stop()
+	full.Store(true)
+	n.Store = must(store.OpenFolder(crowded{must(vfs.Lock(n.dir)), full}, store.Options{MaxBytes: n.limit}))
+	defer n.stop()
+	m := must(message.Sign(n.Identity(), message.Draft{Kind: message.SOS, Body: []byte("help")}))
+	must(0, n.Append(m))
+	err := n.BeginSync()()
+	n.EndSync(must(err, err))
+
+	var archive bytes.Buffer
+	must(backup.Write(t.Context(), &archive, n.dir))
+	copied := newNode(t)
+	for _, f := range must(zip.NewReader(bytes.NewReader(archive.Bytes()), int64(archive.Len()))).File {
+		must(0, os.WriteFile(filepath.Join(copied.dir, f.Name), must(io.ReadAll(must(f.Open()))), 0o600))
+	}
+	copied.start()
+	defer copied.stop()
+	if !copied.Holds(m.Key) || copied.Mark().Forgotten() || copied.End() != n.End() {
+		t.Errorf("the backup has %+v, with %+v", copied.Stats(), copied.Mark())
+	}
+}

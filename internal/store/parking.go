@@ -1,0 +1,135 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/refuge"
+	"floodlight.example/floodlight/internal/store/segment"
+	"floodlight.example/floodlight/internal/store/vfs"
+)
+
+// Some file systems need more room for a new file, or for a longer one, than can be won from a program that goes on
+// filling the disk. The owner's writes are then parked inside the reserve, and reach their files once those have room.
+
+// parking is a group's part in that.
+type parking struct {
+	refuge *refuge.Folder
+	clears bool // the reserve, whose patches have been in their files for long enough
+
+	undrained             bool  // the last try wrote nothing, since its files lack their patches
+	looked                bool  // at the disk, before the first cut of the reserve
+	reach                 int64 // the reserve and the free room, then
+	parked, parkedInDoubt bool
+	parkFailed            bool
+}
+
+func (s *Store) loadRefuge() {
+	for retries := patience(startPatience); ; {
+		began := time.Now()
+		if err := s.refuge.Load(); err == nil {
+			s.renewReserve()
+			return
+		} else if !retries.allows(began) {
+			s.logger.Warn("the reserve cannot be read, so anything that was saved in it waits for the next start", "cause", err)
+			return
+		}
+	}
+}
+
+// renewReserve deletes one that an earlier release has made on btrfs, and that no write could reuse.
+func (s *Store) renewReserve() {
+	file, err := s.blanks.Read(reserveName)
+	if err != nil {
+		return
+	}
+	copied := vfs.IsCopiedOnWrite(file)
+	if _ = file.Close(); !copied { // it was only read
+		return
+	}
+	parked, _ := s.refuge.State()
+	if free, _ := s.blanks.Free(); parked == 0 && free > 16*mostReserve {
+		_ = s.blanks.Remove(reserveName) // or else the next start does
+	}
+}
+
+func (s *Store) reviewRefuge() {
+	_, waiting := s.refuge.State()
+	if waiting {
+		s.drainedIn = s.round
+	}
+	s.restless = s.restless || waiting || s.mayClearRefuge()
+}
+
+func (s *Store) mayClearRefuge() bool {
+	bytes, _ := s.refuge.State()
+	return bytes > 0 && s.round > s.drainedIn+copyRounds && s.found.synced.Load()
+}
+
+func (g *group) clearRefuge() {
+	if g.clears {
+		_ = g.refuge.Clear() // the next round tries again
+	}
+}
+
+// mustPark follows a write that had no room. It reports whether what has been cut from the reserve is gone, or
+// earlier writes are waiting there.
+func (g *group) mustPark() bool {
+	free, known := g.folder.Free()
+	if !g.looked {
+		g.looked, g.reach = true, g.reserve+free
+	}
+	needs := int64(leastPiece)
+	for _, r := range g.records {
+		needs += roomFor(r)
+	}
+	_, waiting := g.refuge.State()
+	gone := g.reach - g.reserve - free
+	return !g.parkFailed && (waiting || known && (gone > needs || gone >= rivalCuts*segment.SectorBytes && free < segment.SectorBytes))
+}
+
+// park is write by way of the reserve, and reports whether that has worked.
+func (g *group) park() bool {
+	if g.log.stale || g.own.stale || g.secure() != nil { // what a failed write has left could pass for what follows
+		return false
+	}
+	var patches format.Patches
+	for _, name := range []string{format.SpareHeadName, format.HeadName} {
+		if g.head != nil {
+			patches = append(patches, format.Patch{Kind: format.Replaces, Name: name, Data: g.head.Bytes()})
+		}
+	}
+	log, own := g.log.patch(slices.Concat(g.records, g.seals())), g.own.patch(g.records)
+	if patches = append(patches, log); len(own.Data) > 0 {
+		patches = append(patches, own)
+	}
+	leave := g.reserve / 64 // for word of files that go
+	if g.ownSOS {
+		leave = g.reserve / 8 // and for hand-overs
+	}
+	if err := g.refuge.Save(patches, leave); err != nil {
+		g.parkFailed, g.parkedInDoubt = true, errors.Is(err, refuge.ErrNotUndone)
+		return false
+	}
+	g.log.parked(log)
+	g.own.parked(own)
+	g.head, g.parked = nil, true
+	return true
+}
+
+// patch has those of some records that belong in the file.
+func (a *appender) patch(records []format.Record) format.Patch {
+	p := format.Patch{Name: a.name.String(), At: a.bytes - int64(len(a.loose)), Data: slices.Clone(a.loose)}
+	for _, r := range records {
+		if a.takes(r) {
+			p.Data = a.name.Append(p.Data, p.At+int64(len(p.Data)), r)
+		}
+	}
+	return p
+}
+
+func (a *appender) parked(p format.Patch) {
+	a.written, a.nextLoose = p.At+int64(len(p.Data))-a.bytes, a.nextLoose[:0]
+}

@@ -1,0 +1,290 @@
+// Package refuge saves writes inside the reserve, while a disk has no room to make or lengthen a file. To write
+// over blocks that a file has needs none, and no other program can take those.
+package refuge
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+
+	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/vfs"
+)
+
+// ErrNotUndone says that a Save has failed, and a start may find its patches all the same.
+var ErrNotUndone = errors.New("a write to the reserve cannot be undone")
+
+// Folder shows its files with the patches that the reserve has for them. Those stay there until Clear, so that a copy
+// of the folder which is under way finds them in one place or the other.
+type Folder struct {
+	vfs.Folder
+	changing chan struct{} // held, across calls on the disk, by whatever changes the reserve or a patched file
+
+	mu      sync.Mutex
+	end     format.RowEnd
+	waiting map[string]format.Patches // that their files lack
+	named   map[string]bool           // files that any patch adds to
+}
+
+// Over takes over a folder. It shows no patch of an earlier start until Load.
+func Over(folder vfs.Folder) *Folder {
+	return &Folder{Folder: folder, changing: make(chan struct{}, 1), waiting: map[string]format.Patches{}, named: map[string]bool{}}
+}
+
+func (d *Folder) lock() (unlock func()) {
+	d.mu.Lock()
+	return d.mu.Unlock
+}
+
+func (d *Folder) change() (done func()) {
+	d.changing <- struct{}{}
+	return func() { <-d.changing }
+}
+
+// Load comes before any other call. It may be tried again after an error.
+func (d *Folder) Load() error {
+	var all format.Patches
+	err := d.onDisk(format.ReserveName, func(file io.ReaderAt, size int64) (err error) {
+		if size > 0 {
+			all, d.end, err = format.ReadRow(file, size)
+		}
+		return err
+	})
+	files := ByFile(all)
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		patches := files[name]
+		d.named[name] = patches[0].Kind == format.Adds
+		err = cmp.Or(d.onDisk(name, func(file io.ReaderAt, size int64) error { patches = fitting(file, size, patches); return nil }), err)
+		if d.waiting[name] = patches; len(patches) == 0 {
+			delete(d.waiting, name)
+		}
+	}
+	return err
+}
+
+// State is how many bytes of the reserve are taken, and whether some file lacks its patches. It makes no call on the disk.
+func (d *Folder) State() (bytes int64, waiting bool) {
+	defer d.lock()()
+	return d.end.Offset, len(d.waiting) > 0
+}
+
+func (d *Folder) waitingFor(name string) format.Patches {
+	defer d.lock()()
+	return d.waiting[name]
+}
+
+// Save makes some patches durable, and leaves so many bytes of the reserve for later ones.
+func (d *Folder) Save(patches format.Patches, leave int64) error {
+	defer d.change()()
+	if d.end.Offset == 0 && d.Shared(format.ReserveName) { // a node that runs on the snapshot could write over them
+		return syscall.ENOSPC
+	}
+	for i, p := range patches {
+		if p.Kind != format.Replaces {
+			continue
+		}
+		if err := d.view(p.Name, func(old *io.SectionReader) error { patches[i].At = digestOf(old); return nil }); err != nil {
+			return err
+		}
+	}
+	if err := d.add(patches, leave); err != nil {
+		return err
+	}
+	defer d.lock()()
+	for _, p := range patches {
+		d.waiting[p.Name], d.named[p.Name] = append(d.waiting[p.Name], p), p.Kind == format.Adds
+	}
+	return nil
+}
+
+// add needs the right to change.
+func (d *Folder) add(patches format.Patches, leave int64) error {
+	file, err := d.Folder.Open(format.ReserveName)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	entry, end := d.end.Entry(patches)
+	if size, err := file.Size(); err != nil || end.Offset+leave > size {
+		return cmp.Or[error](err, syscall.ENOSPC)
+	}
+	if _, err := file.WriteAt(entry, d.end.Offset); err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), d.Sync()); err != nil || vfs.Deleted(file) {
+		if endRow(file, d.end.Offset) != nil {
+			return fmt.Errorf("%w: %w", ErrNotUndone, cmp.Or(err, vfs.ErrDeleted))
+		}
+		return cmp.Or(err, vfs.ErrDeleted)
+	}
+	defer d.lock()()
+	d.end = end
+	return nil
+}
+
+func endRow(reserve vfs.File, offset int64) error {
+	if _, err := reserve.WriteAt(make([]byte, format.EntryHeadBytes), offset); err != nil {
+		return err
+	}
+	return reserve.Sync()
+}
+
+// Drain durably gives each file its patches, as far as it can. It fails only if one of those that are named still lacks any.
+// Nothing may replace a small file meanwhile.
+func (d *Folder) Drain(needed ...string) (failure error) {
+	unlock := d.lock()
+	names := slices.Sorted(maps.Keys(d.waiting))
+	unlock()
+	for _, name := range names {
+		if err := d.drain(name); slices.Contains(needed, name) {
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return failure
+}
+
+func (d *Folder) drain(name string) (err error) {
+	if len(d.waitingFor(name)) == 0 {
+		return nil
+	}
+	defer d.change()()
+	switch patches := d.waitingFor(name); {
+	case len(patches) == 0:
+	case patches[0].Kind == format.Replaces:
+		err = vfs.Replace(d.Folder, name, vfs.Bytes(patches[len(patches)-1].Data))
+	default:
+		err = d.write(name, patches)
+	}
+	defer d.lock()()
+	if err == nil {
+		delete(d.waiting, name)
+	}
+	return err
+}
+
+func (d *Folder) write(name string, patches format.Patches) error {
+	file, err := d.Folder.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for _, p := range patches {
+		if _, err := file.WriteAt(p.Data, p.At); err != nil {
+			return err
+		}
+	}
+	return errors.Join(file.Sync(), d.Sync())
+}
+
+// Clear empties the reserve of patches, unless some file lacks them.
+func (d *Folder) Clear() error {
+	defer d.change()()
+	if bytes, waiting := d.State(); bytes == 0 || waiting {
+		return nil
+	}
+	err := d.Sync()                                 // for the files that have replaced patched ones
+	if err == nil && d.Shared(format.ReserveName) { // the snapshot may need them
+		err = errors.Join(d.Folder.Remove(format.ReserveName), d.Sync())
+	} else if err == nil {
+		var file vfs.File
+		if file, err = d.Folder.Open(format.ReserveName); err == nil {
+			err = errors.Join(endRow(file, 0), file.Close())
+		}
+	}
+	defer d.lock()()
+	if err == nil {
+		d.end = format.RowEnd{}
+		clear(d.named)
+	}
+	return err
+}
+
+// Read implements vfs.Folder.
+func (d *Folder) Read(name string) (vfs.File, error) {
+	if len(d.waitingFor(name)) > 0 {
+		return shown{d, name}, nil
+	}
+	return d.Folder.Read(name)
+}
+
+// Open implements vfs.Folder. The reserve cannot be cut so short that it loses a patch.
+func (d *Folder) Open(name string) (vfs.File, error) {
+	if err := d.drain(name); err != nil {
+		return nil, err
+	}
+	file, err := d.Folder.Open(name)
+	if err != nil || name != format.ReserveName {
+		return file, err
+	}
+	vfs.WriteInPlace(file)
+	return reserve{file, d}, nil
+}
+
+type reserve struct {
+	vfs.File
+	folder *Folder
+}
+
+func (r reserve) Truncate(size int64) error {
+	defer r.folder.change()()
+	if size < r.folder.end.Offset {
+		return syscall.ENOSPC
+	}
+	return r.File.Truncate(size)
+}
+
+// List implements vfs.Folder.
+func (d *Folder) List() (map[string]int64, error) {
+	unlock := d.lock()
+	waiting := maps.Clone(d.waiting)
+	unlock()
+	sizes, err := d.Folder.List()
+	if err != nil {
+		return nil, err
+	}
+	for name, patches := range waiting {
+		sizes[name] = apply(nil, sizes[name], patches).Size()
+	}
+	return sizes, nil
+}
+
+// Rename implements vfs.Folder.
+func (d *Folder) Rename(from, to string) error {
+	if err := d.drain(from); err != nil {
+		return err
+	}
+	return d.supersede(func() error { return d.Folder.Rename(from, to) }, from, to)
+}
+
+// Remove implements vfs.Folder.
+func (d *Folder) Remove(name string) error {
+	return d.supersede(func() error { return d.Folder.Remove(name) }, name)
+}
+
+// supersede makes a change after which some files' patches no longer count.
+func (d *Folder) supersede(do func() error, names ...string) error {
+	unlock := d.lock()
+	names = slices.DeleteFunc(names, func(name string) bool { return !d.named[name] && d.waiting[name] == nil })
+	if unlock(); len(names) == 0 {
+		return do()
+	}
+	defer d.change()()
+	if err := do(); err != nil {
+		return err
+	}
+	for _, name := range names {
+		unlock := d.lock()
+		added := d.named[name]
+		delete(d.named, name)
+		delete(d.waiting, name)
+		if unlock(); added && d.Sync() == nil {
+			_ = d.add(format.Patches{{Kind: format.Voids, Name: name}}, 0) // or else a start finds it, as if it had been put back
+		}
+	}
+	return nil
+}

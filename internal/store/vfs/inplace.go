@@ -1,0 +1,14 @@
+package vfs
+
+// WriteInPlace asks that an empty file's blocks be written over, where a file system would take new ones.
+func WriteInPlace(file File) {
+	if able, is := file.(interface{ WriteInPlace() }); is {
+		able.WriteInPlace()
+	}
+}
+
+// IsCopiedOnWrite reports whether a file takes new blocks for each write, and would not after WriteInPlace.
+func IsCopiedOnWrite(file File) bool {
+	able, is := file.(interface{ IsCopiedOnWrite() bool })
+	return is && able.IsCopiedOnWrite()
+}

@@ -1,0 +1,27 @@
+package vfs
+
+import "golang.org/x/sys/unix"
+
+// noCOW is FS_NOCOW_FL, which btrfs lets only an empty file take.
+const noCOW = 0x00800000
+
+// flagsOnBtrfs reports false on any other file system.
+func (f osFile) flagsOnBtrfs() (uint32, bool) {
+	var disk unix.Statfs_t
+	if unix.Fstatfs(int(f.Fd()), &disk) != nil || uint32(disk.Type) != unix.BTRFS_SUPER_MAGIC {
+		return 0, false
+	}
+	flags, err := unix.IoctlGetUint32(int(f.Fd()), unix.FS_IOC_GETFLAGS)
+	return flags, err == nil
+}
+
+func (f osFile) WriteInPlace() {
+	if flags, is := f.flagsOnBtrfs(); is && flags&noCOW == 0 {
+		_ = unix.IoctlSetPointerInt(int(f.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCOW)) // or else it stays as it is
+	}
+}
+
+func (f osFile) IsCopiedOnWrite() bool {
+	flags, is := f.flagsOnBtrfs()
+	return is && flags&noCOW == 0
+}
