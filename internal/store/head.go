@@ -183,7 +183,7 @@ func (s *Store) hasMagic(name string) bool {
 func isStoreName(name string) bool {
 	name = strings.TrimSuffix(name, vfs.DraftSuffix)
 	_, once := format.ParseName(strings.TrimPrefix(name, asidePrefix))
-	small := []string{format.HeadName, format.SpareHeadName, format.SendersName, homeName, reserveName, mixedName, format.SpentName, format.RestoredName}
+	small := []string{format.HeadName, format.SpareHeadName, format.SendersName, homeName, reserveName, mixedName, pinchedName, format.SpentName, format.RestoredName}
 	return once || pack.IsName(name) || slices.Contains(small, name) || identity.IsName(name)
 }
 

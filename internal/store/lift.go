@@ -77,8 +77,13 @@ func (s *Store) liftLogs() bool {
 		checks, logs, runs, r.busy = append(checks, s.needsLog(g)), append(logs, g.part(format.Log)), append(runs, r), true
 	}
 	folder, lifter, moved, failed := s.folder, s.lifter, 0, -1
-	sign := func() error { return errors.Join(vfs.Touch(folder, mixedName), folder.Sync()) }
 	s.lifts = true
+	s.noteCost()
+	notePinch := s.pinchNoter()
+	sign := func() error {
+		defer notePinch()
+		return errors.Join(vfs.Touch(folder, mixedName), folder.Sync())
+	}
 	s.aside(sealing, func() error {
 		failed = slices.IndexFunc(checks, func(needed func() bool) bool { return needed() })
 		for failed < 0 && moved < len(logs) {

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/segment"
+	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 // Once a disk that was full has room, the store shows the keys of what that cost as missed, so that the node fetches
@@ -35,6 +37,7 @@ type regaining struct {
 	returned                []segment.Stored
 	returnedBytes           int64 // with those that are being written
 	returnedIn              int   // the round in which the first of them came
+	pinchNoted              atomic.Bool
 }
 
 // noteCost comes before a file is given up.
@@ -45,6 +48,28 @@ func (s *Store) noteCost() {
 	}
 	s.askFrom, s.pause = 0, 0
 	s.forgetWanted()
+}
+
+// pinchNoter returns the work that comes before a deletion, so that a crash cannot hide why that was made. No
+// deletion waits for it to succeed.
+func (s *Store) pinchNoter() func() {
+	folder, pinched, unsynced := s.folder, s.state.Pinched != 0, s.synced.state.Pinched == 0
+	return func() {
+		if noted := s.pinchNoted.Load(); pinched && unsynced && !noted {
+			s.pinchNoted.Store(vfs.Touch(folder, pinchedName) == nil)
+			_ = folder.Sync()
+		} else if noted && !pinched {
+			s.pinchNoted.Store(folder.Remove(pinchedName) != nil)
+		}
+	}
+}
+
+// recallPinch follows a start's finding of its state.
+func (s *Store) recallPinch() {
+	if noted, _ := s.folder.Exists(pinchedName); noted {
+		s.pinchNoted.Store(true)
+		s.state.Pinched = 1
+	}
 }
 
 // forgetWanted follows any change to the ledger or the files that the list may not allow for.

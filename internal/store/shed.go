@@ -20,6 +20,8 @@ const (
 	reserveName = format.ReserveName
 	// mixedName is an empty file, which stands for files that had to go before a seal could allow for their hand-overs.
 	mixedName = "mixed"
+	// pinchedName is an empty file, which says what the State's Pinched does before a sync can.
+	pinchedName = "pinched"
 	// asidePrefix begins the names of files that could not be read to their ends, and may have something to give.
 	asidePrefix = "aside."
 	// restartBytes is more than the notes of a stop and a start take. They push no message out until another comes.
@@ -282,6 +284,7 @@ func (s *Store) beginSweep() {
 	var left []litter
 	noted := s.spentNoted
 	notes := !noted && s.state.Spent == format.AllSpent
+	notePinch := s.pinchNoter()
 	s.aside(sweeping, func() (failure error) {
 		if err := s.found.secure(); err != nil && !vfs.IsFull(err) {
 			left = all
@@ -294,6 +297,7 @@ func (s *Store) beginSweep() {
 				return err
 			}
 		}
+		notePinch()
 		for _, l := range all {
 			var err error
 			if l.last {

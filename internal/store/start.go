@@ -295,7 +295,7 @@ func (s *Store) resume(foreign []segment.File) {
 		s.next = max(s.next, r.notes.Next)
 		s.serials = max(s.serials, r.notes.Doubt.Serial, s.state.List, s.state.Settled)
 	}
-	if s.spentNoted {
+	if s.recallPinch(); s.spentNoted {
 		s.state.Spent = format.AllSpent
 	}
 	s.uncorrected = s.uncorrected || slices.ContainsFunc(s.runs, func(r *run) bool { return r.notes.Doubt.Serial != 0 })

@@ -4,8 +4,8 @@
 
 **Cause.** Only a later sync says that a file went for a full disk. A node that had already foreseen deletions had no cause to sync until a message came, so the gap could be long. That was seen in a test of the store alone: a script for it on real nodes passed without the fix.
 
-**Partly fixed.** The first such deletion now asks for a sync. `TestQuietNodeThatIsKilledStillAsksForWhatAFullDiskCost`.
+**Fix.** The first such deletion now asks for a sync. `TestQuietNodeThatIsKilledStillAsksForWhatAFullDiskCost`.
 
-**Still open.** A crash between the deletion and that sync. `TestKnownBugCrashJustAfterALogWentForAFullDiskLeavesItUnfetched`. The messages are counted in `given_up`. No fix was tried. An empty file could say it first, as `spent` does.
+A crash could still come between the deletion and that sync. So the empty file `pinched` now says it first, until a file next goes for the folder's own limit. `TestCrashJustAfterALogWentForAFullDiskLeavesNothingUnfetched`, which was a known bug's, and `TestCrashJustAfterASealedLogWentForAFullDiskLeavesNothingUnfetched`. A disk that cannot make even that file has only the sync, since an SOS must not wait for it.
 
-**Cost.** One more sync when a full disk first costs a file.
+**Cost.** Two more syncs and an inode when a full disk first costs a file.
