@@ -17,6 +17,7 @@ import (
 // parking is a group's part in that.
 type parking struct {
 	refuge *refuge.Folder
+	begins bool // it may be the first to wait there: an SOS, or a mark that would waste a large reserve
 	clears bool // the reserve, whose patches have been in their files for long enough
 
 	undrained             bool  // the last try wrote nothing, since its files lack their patches
@@ -87,7 +88,7 @@ func (g *group) mustPark() bool {
 	}
 	_, waiting := g.refuge.State()
 	gone := g.reach - g.reserve - free
-	return !g.parkFailed && (waiting || known && (gone > needs || gone >= rivalCuts*segment.SectorBytes && free < segment.SectorBytes))
+	return !g.parkFailed && (waiting || g.begins && known && (gone > needs || gone >= rivalCuts*segment.SectorBytes && free < segment.SectorBytes))
 }
 
 // park is write by way of the reserve, and reports whether that has worked.

@@ -75,6 +75,21 @@ func TestRivalKeepsNoSOSOutWhereANewFileNeedsRoom(t *testing.T) {
 	})
 }
 
+func TestHandOversBesideARivalLeaveTheReserveForSOS(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, folder := withRival(t)
+		folder.Fault, folder.Capacity = nil, 500e6
+		p.receiveUnread(othersOf(course(1, 40)))
+		crowdOut(folder)
+		for range 20 {
+			if !p.take(1) {
+				t.Fatal("a hand-over has failed")
+			}
+		}
+		p.savesAll(ownSOS(0, 100))
+	})
+}
+
 func TestNodeThatStartsBesideARivalSavesSOS(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, folder := crowdedOut(t)

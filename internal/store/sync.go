@@ -127,6 +127,7 @@ func (s *Store) beginSync() func() error {
 	}
 	ownSOS, marks, others := s.unsynced()
 	g.log, g.own, g.marks, g.ownSOS = s.appending[0], s.appending[1], marks, ownSOS
+	g.begins = ownSOS || s.canWait()
 	if g.mayUseReserve = (ownSOS || g.marks) && !others; ownSOS { // so that what is saved can be handed over
 		g.keptReserve = s.wantedReserve() / 4
 	} else {
