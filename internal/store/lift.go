@@ -19,7 +19,7 @@ type lifting struct {
 	liftFor int64 // the bytes of the SOS that the last sync had no room for, or zero
 }
 
-// liftable returns the oldest unsealed segments whose logs have others' messages and would make room, or nil.
+// liftable returns the oldest unsealed segments whose logs, between them, have others' messages and would make room, or nil.
 // They adjoin, so that one file of keys can stand for logs which are each too small to pay for their own.
 func (s *Store) liftable() (stocks []*stock) {
 	if s.lifts || s.liftFor == 0 || s.lostRuns > 0 || slices.ContainsFunc(s.litter, func(l litter) bool { return l.name == mixedName }) {
@@ -29,18 +29,20 @@ func (s *Store) liftable() (stocks []*stock) {
 		if len(stocks) > 0 && stocks[len(stocks)-1].Segment+1 != g.Segment {
 			stocks = nil
 		}
-		if g.sealed || g.part(format.Log) == nil || g.liftFrom > s.round || g.From < s.head.Base || g.MeantFor(format.Log) <= g.MeantFor(format.Own) {
+		if g.sealed || g.part(format.Log) == nil || g.liftFrom > s.round || g.From < s.head.Base {
 			continue
 		}
 		stocks = append(stocks, g)
 		for first := range slices.Backward(stocks) {
-			if s.worthLifting(stocks[first:]) {
+			if slices.ContainsFunc(stocks[first:], (*stock).hasOthers) && s.worthLifting(stocks[first:]) {
 				return stocks[first:]
 			}
 		}
 	}
 	return nil
 }
+
+func (g *stock) hasOthers() bool { return g.MeantFor(format.Log) > g.MeantFor(format.Own) }
 
 // worthLifting reports whether some logs would free about enough for the SOS and for their own seal.
 func (s *Store) worthLifting(stocks []*stock) bool {
@@ -49,7 +51,7 @@ func (s *Store) worthLifting(stocks []*stock) bool {
 	for _, g := range stocks {
 		left, keys = left+s.inBlocks(g.part(format.Log).size()), keys+summaryBytes+sealedKeyBytes*int64(g.To-g.From)
 		for _, h := range s.orders {
-			if g.Has(uint64(h.At)) {
+			if g.Has(uint64(h.At)) && g.order(uint64(h.At)) == nil {
 				left -= s.inBlocks(h.Bytes)
 			}
 		}
@@ -67,6 +69,9 @@ func (s *Store) liftLogs() bool {
 		s.closeSegment()
 	}
 	if slices.Contains(stocks, s.open()) || s.busy[sealing] > 0 {
+		return true
+	}
+	if s.borrowFor(stocks) {
 		return true
 	}
 	var checks []func() bool
@@ -112,6 +117,32 @@ func (s *Store) liftLogs() bool {
 		s.starved = false
 		s.spendAll()
 		s.retrySeals()
+	})
+	return true
+}
+
+// borrowFor seals a log with room that the reserve keeps for marks, so that it can go without being lifted. It tries
+// that once, and reports whether there is anything to wait for.
+func (s *Store) borrowFor(stocks []*stock) bool {
+	const smallFiles = 5 // the head twice, the senders, the notes, and part of a block
+	g := stocks[0]
+	bytes := s.inBlocks(sealedKeyBytes*int64(g.To-g.From)) + 2*s.inBlocks(s.liftFor/2) + smallFiles*segment.SectorBytes
+	parked, _ := s.refuge.State()
+	left, folder := s.reserve-bytes, s.folder
+	switch {
+	case g.borrowed && s.busy[reserving] > 0:
+		return true
+	case g.borrowed || len(stocks) > 1 || left < s.wantedReserve()/8 || parked > 0 || s.sharedBytes > 0:
+		return false
+	case s.group != nil || s.busy[reserving] > 0: // either may cut it too
+		return true
+	}
+	g.borrowed = true
+	s.aside(reserving, func() error { return vfs.Cut(folder, reserveName, left) }, func(err error) {
+		if err == nil {
+			s.reserve, s.starved, g.bare = left, false, true
+			s.retrySeals()
+		}
 	})
 	return true
 }

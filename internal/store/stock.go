@@ -19,6 +19,7 @@ type stock struct {
 	lost     [format.Copies + 2]int32 // of Counts, and then those that it does not count
 	replayed bool                     // so its log alone has said where it ends
 	bare     bool                     // its seal is to make no copies, for want of room
+	borrowed bool                     // the reserve has given room for that
 	liftFrom int                      // the round from which its log may be moved into memory
 	trouble
 }

@@ -21,18 +21,25 @@ func noRoomForKeys(op memfs.Op, name string, _, _ int64) error {
 }
 
 // withTinyLogs returns a full disk with no reserve, where others' messages are in unsealed logs of one block each.
-func withTinyLogs(t *testing.T) (*phone, *memfs.Folder, []*message.Message) {
+// With apart, each is handed over in a life of its own.
+func withTinyLogs(t *testing.T, apart bool) (*phone, *memfs.Folder, []*message.Message) {
 	t.Helper()
 	const logs, each = 7, 8
 	folder, others := flooded(), othersOf(course(1, 3*logs*each))[:logs*each]
 	folder.Block, folder.Fault = 4096, noRoomForKeys
 	p := newPhone(t, mustOpen(t, folder))
-	for some := range slices.Chunk(others, each) {
-		p.receive(some...)
-		p.drain()
+	restart := func() {
 		folder = folder.Killed()
 		folder.Block, folder.Fault = 4096, noRoomForKeys
 		p.start(mustOpen(t, folder))
+	}
+	for some := range slices.Chunk(others, each) {
+		if p.receive(some...); apart {
+			p.flush()
+			restart()
+		}
+		p.drain()
+		restart()
 	}
 	if len(filesOn(folder, format.Log)) < logs || len(filesOn(folder, format.Keys)) > 0 {
 		t.Fatal(folder.Names())
@@ -48,7 +55,7 @@ func withTinyLogs(t *testing.T) (*phone, *memfs.Folder, []*message.Message) {
 
 func TestTinyLogsMakeWayTogetherForAnSOS(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, folder, others := withTinyLogs(t)
+		p, folder, others := withTinyLogs(t, false)
 		p.start(mustOpen(t, folder))
 		p.savesAll(ownSOS(0, 3))
 		upkeep(p.store, 2)
@@ -63,9 +70,20 @@ func TestTinyLogsMakeWayTogetherForAnSOS(t *testing.T) {
 	})
 }
 
+func TestLogsWithOnlyMarksDoNotPartTinyOnesThatMakeWayForAnSOS(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, folder, _ := withTinyLogs(t, true)
+		p.start(mustOpen(t, folder))
+		p.savesAll(ownSOS(0, 1))
+		if s := mustOpen(t, folder.Killed()); s.Mark().Forgotten() || s.Stats().Damaged > 0 {
+			t.Fatalf("%+v, with %+v", s.Mark(), s.Stats())
+		}
+	})
+}
+
 func TestPowerCutWhileTinyLogsAreInMemoryRepeatsNothingAndLosesNoSOS(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		before, full, others := withTinyLogs(t)
+		before, full, others := withTinyLogs(t, false)
 		cutAtEachStepOfAnSOS(t, before, full, others)
 	})
 }
