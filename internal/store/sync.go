@@ -212,6 +212,15 @@ func (s *Store) endSync(err error) {
 	if clear(g.records); cap(g.records) <= inbox.MaxBatch {
 		s.emptied = g.records[:0]
 	}
+	s.commitAppenders(g)
+	for len(s.tail) > 0 && s.tail[0].Number < g.next && s.tailBytes > keptTailBytes {
+		s.forgetTail(s.tail[0].After())
+	}
+	s.releaseStrays()
+}
+
+func (s *Store) commitAppenders(g *group) {
+	open := s.open()
 	for _, a := range s.appending {
 		if a != nil && a.commit() {
 			p := open.part(a.name.Shelf)
@@ -226,10 +235,6 @@ func (s *Store) endSync(err error) {
 			}
 		}
 	}
-	for len(s.tail) > 0 && s.tail[0].Number < g.next && s.tailBytes > keptTailBytes {
-		s.forgetTail(s.tail[0].After())
-	}
-	s.releaseStrays()
 }
 
 // choresMakeRoom reports whether those that wait for the head would free inodes, or let more logs go.
