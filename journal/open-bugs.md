@@ -57,7 +57,7 @@ The testers were models, and so were the authors.
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
 | In a mesh of 1,500 nodes or more, or of up to 250, status that is saved where the air is quiet can choke a crowd further on, and come minutes late | `TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands` | [Fixed between those sizes](bugs/far-crowd.md). Among 1,576 that fix left 1 seed of 10 late, against 3 of 6, and slowed `mixed-town`. Try it on the valleys. Among 245 the bug did not show. |
-| [A full hub with one link](bugs/ferry-makes-live-sos-late.md) passes a long history on slowly, and with seven dependants live SOS took up to 40 s. At `e3fcdc62` they took 18, and the history never came | `TestKnownBugLiveSOSAreLateAtAFerryWithSevenDependants` | Not attempted. Leave out of a load what the others have had live. |
+| [A full hub with one link](bugs/full-hub-with-one-link.md) passes a long history on slowly: 6,000 messages took 80 s to reach six desks | `TestKnownBugFerryPassesALongHistoryOnLate` | Each load of 1,536 waits for a round of turns. Larger loads would make [live SOS late again](bugs/ferry-makes-live-sos-late.md). |
 | [Hubs in series](bugs/hubs-in-series.md) are late on 9 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | A link between hubs that is worth less cured that, and made `rooftops` and `aachen` worse. |
 | [`aachen`](bugs/hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |
 | [A hub with more dependants than slots](bugs/hub-on-long-path.md) is late at round trips of 2 s and more | `TestHubOnALongPathKeepsEveryPromise` | Other lengths of turn did not help. A shorter dial needs a new handshake. |

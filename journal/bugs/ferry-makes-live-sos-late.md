@@ -5,6 +5,17 @@ The slowest took 32 to 40 s in four runs, also after the backlog had crossed. At
 
 **Cause,** by reading. It came with [the ferry](full-hub-with-one-link.md). Each message of any phone is loaded, even one that has crossed live, and each offer holds a turn for over a second.
 
-**Open.** No fix was tried. The ferry stays, since without it most of a backlog never arrives.
+A trace showed turns of 4 to 6 s, most of it spent waiting to see that an offer drew no want.
 
-**Test.** `TestKnownBugLiveSOSAreLateAtAFerryWithSevenDependants`. The simulated hub takes 66 s, and 35 s with the ferry taken out.
+**Fix.** After an offer the hub asks whether any of it is still to come (flow kinds 58 and 59), so a phone that lacks none is done in one round trip.
+A phone of an earlier release does not answer. But a load that the hub's own disk has, as one of live messages is, counts as taken once the phone has caught up with the hub.
+
+| one run each on real nodes, with seven dependants | slowest live SOS |
+| --- | --- |
+| a backlog of 1,200 | 8 s |
+| a backlog of 6,000, which took 80 s to cross | 11 s |
+| a backlog of 1,200, and dependants of `8177236a` | 23 s |
+
+**Test.** `TestFerryWithSevenDependantsAddsLittleToTheWaitOfLiveSOS` took 66 s without the fix, and takes 37. The simulator's dials are slow: with the ferry taken out it takes 35, as [a phone with under four links may](../design/plentiful-air.md).
+
+**Cost.** Two new kinds of flow record, which only such a hub asks for. Dependants of earlier releases still hold their turns for over a second while old messages go round.

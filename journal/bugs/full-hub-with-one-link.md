@@ -20,4 +20,4 @@ A desk that was wiped then got nothing again, so each turn begins by asking for 
 **Cost.** Each history crosses to the hub whole, though the others may have it. Live messages wait for the longer turns. A node with more slots, or with one neighbour, does none of this.
 
 **Left.** It takes about 15 s for each load in the simulator, so a long history is late, as [it may be with under four links](../design/plentiful-air.md).
-No record says that an offer has been taken. A phone that is alive, and asks for none of it in time, misses that load.
+A phone [says when it has taken an offer](ferry-makes-live-sos-late.md). One of an earlier release does not, and misses a load if it is alive and asks for none of it in time.

@@ -54,6 +54,7 @@ type (
 		MissedBelow(key message.Key, most int, to []message.Key) []message.Key
 		Orders(from inbox.Cursor) ([]message.Key, inbox.Cursor)
 		Outlook() retention.Outlook
+		Serves(key message.Key) bool
 		SignsAs(origin []byte) bool
 		Try(reads func()) error
 	}

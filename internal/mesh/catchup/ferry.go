@@ -52,6 +52,8 @@ type crossing struct {
 	page                                  *wire.Arrivals // that listed those
 	offered, wanted                       bool
 	stirredAt                             time.Duration
+	asking                                bool // whether it is behind
+	behind                                bool // it has said so since the last offer
 }
 
 // waiting reports whether any phone that takes turns, other than one, is as described.
@@ -112,7 +114,7 @@ func (c *CatchUp) workOnFerry() {
 		busy = false
 	}
 	if busy {
-		c.pipes.Use(s, offerFor/2)
+		c.pipes.Use(s, 2*part.ShortestTick)
 		c.TickSoon()
 		f.summonAt = 0
 	} else if c.Now >= f.summonAt && (c.waiting(d, (*dock).isOwed) || d.room && c.waiting(d, (*dock).hasMore)) {
@@ -121,9 +123,20 @@ func (c *CatchUp) workOnFerry() {
 	}
 }
 
-// unload offers the load again and again, until an offer draws no want.
+// unload offers the load again and again, until the phone says that it lacks none of it.
+// An earlier release says nothing, so there an offer has to draw no want.
 func (c *CatchUp) unload(s link.Slot, d *dock) {
 	f := c.ferry
+	if c.theyCaughtUp.Has(s) && c.showsLoad() {
+		d.owed = false
+		return
+	}
+	if f.behind {
+		if c.Now >= f.stirredAt+part.ShortestTick {
+			c.askBehind(s)
+		}
+		return
+	}
 	if c.Queue.Queued(s) > 0 && f.wanted {
 		f.stirredAt = c.Now
 	}
@@ -145,6 +158,33 @@ func (c *CatchUp) unload(s link.Slot, d *dock) {
 		c.Queue.Control(s, wire.TypeHaveOld, wire.AppendKeys(nil, some))
 	}
 	f.offered, f.wanted, f.stirredAt = true, false, c.Now
+	c.askBehind(s)
+}
+
+// showsLoad reports whether a search of the node finds all of the load, as it does one of live messages.
+func (c *CatchUp) showsLoad() bool {
+	forgotten := c.holdings.Outlook().Forgotten
+	return !slices.ContainsFunc(c.ferry.load, func(m *message.Message) bool { return forgotten.Has(m.Key) || !c.store.Serves(m.Key) })
+}
+
+func (c *CatchUp) askBehind(s link.Slot) {
+	if !c.ferry.asking {
+		c.ferry.asking = true
+		c.Queue.Control(s, wire.TypeFlow, []byte{byte(wire.FlowAskBehind)})
+	}
+}
+
+// OnBehind takes the reply. A phone that has stopped fetching may have given up, so it gets another offer.
+func (c *CatchUp) OnBehind(s link.Slot, behind bool) {
+	f, d := c.ferry, c.knownDock(s)
+	if d == nil || !f.asking {
+		return
+	}
+	if !behind {
+		d.owed, f.offered = d.owed && f.behind, false
+	}
+	f.asking, f.behind, f.stirredAt = false, behind, c.Now
+	c.workOnFerry()
 }
 
 // Unloading reports whether a link's turn has to last.

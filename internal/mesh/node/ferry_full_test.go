@@ -13,8 +13,8 @@ import (
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-// Each load is offered to every phone with room, which makes every turn longer. With no ferry, the slowest here takes 35 s.
-func TestKnownBugLiveSOSAreLateAtAFerryWithSevenDependants(t *testing.T) {
+// Each load is offered to every phone with room. The simulated dials are slow, so with no ferry the slowest takes 35 s.
+func TestFerryWithSevenDependantsAddsLittleToTheWaitOfLiveSOS(t *testing.T) {
 	t.Parallel()
 	s := ferried(7, 60)
 	for i := 1; i < len(s.Phones); i++ {
@@ -41,5 +41,18 @@ func TestKnownBugLiveSOSAreLateAtAFerryWithSevenDependants(t *testing.T) {
 			}
 		}
 	}})
-	knownbug.Shows(t, symptomIf(longest > 3*wire.FreshFor/2, "an SOS took %v", longest))
+	if longest > 3*wire.FreshFor/2 {
+		t.Errorf("an SOS took %v", longest)
+	}
+}
+
+// The run ends 65 s after the desk has come, and old messages are due in 60.
+func TestKnownBugFerryPassesALongHistoryOnLate(t *testing.T) {
+	t.Parallel()
+	s := ferried(7, -55)
+	for i := 1; i < len(s.Phones); i++ {
+		s.Phones[i].DiskMB = s.Phones[deskAtHub].DiskMB
+	}
+	lacks, _ := deskLacks(t, s)
+	knownbug.Shows(t, symptomIf(lacks > 0, "the desk still lacks %d", lacks))
 }

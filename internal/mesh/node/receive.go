@@ -65,6 +65,10 @@ func (n *Node) onFlow(s link.Slot, payload []byte) error {
 		n.tellTime(s)
 	case wire.FlowTime:
 		return n.onTime(s, payload)
+	case wire.FlowAskBehind:
+		n.base.Queue.Control(s, wire.TypeFlow, wire.AppendBehind(nil, n.base.Puller.Behind(s)))
+	case wire.FlowBehind:
+		n.catchUp.OnBehind(s, value != 0)
 	case wire.FlowCall:
 		return n.pipes.OnCall(s, payload)
 	case wire.FlowEcho:

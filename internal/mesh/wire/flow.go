@@ -51,6 +51,15 @@ const (
 	FlowTime                     // four more bytes: the sender's clock, in Unix seconds
 )
 
+// The kinds by which a ferry learns that its offers have been taken.
+const (
+	FlowAskBehind Flow = 58 + iota // to be answered with a FlowBehind
+	FlowBehind                     // one more byte: 1 if old messages that the asker has offered are still to come, or 0
+)
+
+// AppendBehind appends the payload of a FlowBehind.
+func AppendBehind(to []byte, behind bool) []byte { return append(to, byte(FlowBehind), bit(behind)) }
+
 // AppendTime appends the payload of a FlowTime.
 func AppendTime(to []byte, unixSeconds int64) []byte {
 	return binary.BigEndian.AppendUint32(append(to, byte(FlowTime)), uint32(min(max(unixSeconds, 0), math.MaxUint32)))
@@ -81,7 +90,7 @@ func DecodeRate(rate byte) float64 { return math.Exp2(float64(rate) / rateSteps)
 // ParseFlow reads a flow record. Only the kinds with one more byte have a value.
 func ParseFlow(payload []byte) (kind Flow, value byte, err error) {
 	r := reader{rest: payload}
-	if kind = Flow(r.fixed(1)); kind == FlowRate || kind == FlowBack || kind == FlowNarrow || kind == FlowCompact {
+	if kind = Flow(r.fixed(1)); kind == FlowRate || kind == FlowBack || kind == FlowNarrow || kind == FlowCompact || kind == FlowBehind {
 		value = byte(r.fixed(1))
 	}
 	return kind, value, r.err
