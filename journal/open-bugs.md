@@ -47,7 +47,6 @@ The testers were models, and so were the authors.
 | A relay of `8177236a` [passes on only 32 full nodes as sources](bugs/desk-asks-only-32-full-phones.md), and [strands SOS behind one of `b099ad5`](bugs/half-upgraded-relays-strand-sos.md) | `TestKnownBugRelayOfTheLastReleaseHidesTheThirtyThirdFullPhone`, for the first | The old relay chooses the sources, and no field of a call leaves one out. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and so did a second: in 9 worlds of 71, against 4. |
 | A node that has forgotten a span of time misses notices from a clock that was set back into it, and any message if that sender has lately heard nobody else and has no link to a right clock | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn` | [Such a sender](bugs/clock-set-back-unheard.md) cannot tell that its clock was right before. |
-| If a node and most that it has heard had fast clocks, its messages are still dated ahead after its clock is put right. So they are while most of its neighbours' clocks are fast. A late call then understates its wait. `8177236a` dated them rightly | `TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes` | [A fix was undone](bugs/fast-clocks-stay-fast.md), since it hid an SOS from clocks that had been set back together. |
 | [No link](bugs/no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 | With IPv6 off and strict `rp_filter`, or off Linux, no link [on a second segment with the same subnet](bugs/no-link-same-subnet-twice.md) | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 
@@ -162,6 +161,7 @@ These miss an aim for speed, and break no promise.
 | A forgetful relay of `b099ad5` hides old messages from a node of `8177236a` next to it, and the other way round. | [Neither has the other's records](bugs/forgetful-relay-between-releases.md). To upgrade either is the fix. | |
 | If a caller's note and the close are both written by hand, or at nodes of an earlier release, the close stands. | [Neither says what its writer had read](bugs/close-over-callers-note.md). | `TestAPlainNoteUndoesNeitherHerOwnEndNorACloseOfAnEarlierRelease` |
 | A short cursor, into an earlier release's messages, passes unchecked on another history. | [Two folders give the same number, and released programs compare those](bugs/bookmarks-and-earlier-releases.md). | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
+| If a node and most that it has heard had fast clocks, its messages are still dated ahead after its clock is put right. So they are while most of its neighbours' clocks are fast. `8177236a` dated them rightly. | [A true date hides the SOS from a node that has forgotten that time](bugs/fast-clocks-stay-fast.md#no-fix), as it did at `8177236a`, and a message has room for one date. | `TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes` |
 | A key that a neighbour only names keeps a node catching up. | [An honest full relay whose source is away sends the same bytes](bugs/named-keys.md). With an expiry, a node that lacked an SOS said that it was current. | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` |
 | A cut-off group says that it is current. | It cannot know what it has missed. | |
 | While a disk fails writes, SOS can take a folder past a very small `--max-bytes`. | No log can go until it is sealed, so a failure that lasts must end in this or in a refused SOS. More room under the limit would put that off, and cost history at all other times. | `TestSOSPassesTheLimitWhileOneOfTwoSealsFails` |

@@ -15,5 +15,20 @@ A power cut can set two clocks back alike, so agreement counted only while under
 **Cost.** Two new kinds of flow record, which a node with a sound clock never sends. A neighbour can learn a node's clock, as it could from any message.
 A fast clock that is put right also keeps its dates while most of its neighbours' clocks are still fast, [by up to 30 days](far-clock-keeps-dates-ahead.md).
 
-**Open** (`TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes`). The folders and clocks are the same as if all had been right, and had then been set back.
-A true date could then hide an SOS from a node that has forgotten that time, which is worse than a wait that is too short. To give both, a message would need two dates, and released nodes refuse any other format.
+## No fix
+
+`TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes` shows it. Any rule that gives true dates here also hides an SOS.
+
+1. Take the run of `TestSOSFromTwoClocksThatWereSetBackWhileCutOffReachesAForgetfulPhone`, and add an hour to every clock. Two fast clocks are now put right, and no node can tell the two runs apart.
+2. In both, the phone has given up a later message of the caller's, and forgotten that time. So it must take an SOS with the clock's date for a repeat, [or hand some message over twice](clock-set-back-unheard.md).
+3. The caller is cut off from that phone, and may never meet it. So it cannot learn whether there is one.
+
+Knowing that the new time is the true one, as from NTP, does not help: by 2, the SOS is hidden all the same. A wait that is too short, and is marked, is the lesser harm.
+
+A second date would give both. These ways to carry one were considered, by reading, and none was built.
+
+| where | why not |
+| --- | --- |
+| A new field | Released nodes ban a neighbour that sends any other format. |
+| The nonce or the body | The id covers both, and a retry must keep its id. |
+| A twin with the other date | Only the first to arrive is shown. A catch-up brings the later date first, and a forgetful phone that gets the earlier one first hands over neither. |
