@@ -9,7 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/call"
 )
 
-var resident = call.Speaker{Devices: []string{"~ann"}, Secret: "her secret"}
+var resident = call.Speaker{Devices: []string{"~ann"}, Secret: "her phone's long secret"}
 
 func TestAResidentEndsHerCallAfterAWipe(t *testing.T) {
 	for end, want := range map[call.Act]call.State{call.Cancel: call.StateCancelled, call.Resolved: call.StateResolved} {

@@ -101,6 +101,7 @@ type Speaker struct {
 	As *string
 	// Secret is the device as the phone itself names it, which gives a guest's call its Lock.
 	Secret, salt string
+	tried        bool // at a release that made a Lock of any Secret
 	// SignOns are its latest under each key, the latest first, if the node has had several.
 	SignOns []Post
 	// Crew, if it is not zero, says under which of those keys it answers.
@@ -144,11 +145,11 @@ func (s Speaker) Formerly() (all []Speaker) {
 		for i, device := range s.All() {
 			then := Speaker{Devices: []string{device}, Via: via, Once: s.Once}
 			locked, another := then, i > 0 || via != s.Via
-			locked.Secret, locked.salt = s.Secret, s.salt
+			locked.Secret, locked.salt, locked.tried = s.Secret, s.salt, true
 			if another || locked.lock() != "" { // as in an earlier release
 				all = append(all, then)
 			}
-			if another && locked.lock() != "" {
+			if (another || s.lock() == "") && locked.lock() != "" {
 				all = append(all, locked)
 			}
 		}

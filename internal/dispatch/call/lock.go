@@ -7,6 +7,9 @@ import "cmp"
 
 const saltLetters, proofLetters, lockLetters = 5, 16, saltLetters + 12
 
+// leastSecretBytes is the length of the page's. Anyone could guess a shorter one, or a namesake have it by chance.
+const leastSecretBytes = 16
+
 func proofOf(secret, salt string) string { return digest("proof " + salt + secret)[:proofLetters] }
 
 func lockOf(salt, proof string) string { return (salt + digest("lock "+salt+proof))[:lockLetters] }
@@ -19,7 +22,7 @@ func (s Speaker) Salted(key string, in Intent) Speaker {
 }
 
 func (s Speaker) lock() string {
-	if s.Secret == "" || s.salt == "" || !IsGuest(s.devices()[0]) {
+	if len(s.Secret) < leastSecretBytes && !s.tried || s.Secret == "" || s.salt == "" || !IsGuest(s.devices()[0]) {
 		return ""
 	}
 	return lockOf(s.salt, proofOf(s.Secret, s.salt))
@@ -31,7 +34,7 @@ func (b *Body) opensTo(proof string) bool {
 
 // ProofBy is what shows that whoever has a secret made the call, or empty if she did not.
 func (b *Body) ProofBy(secret string) string {
-	if b.Lock == "" {
+	if b.Lock == "" || len(secret) < leastSecretBytes {
 		return ""
 	} else if proof := proofOf(secret, b.Lock[:saltLetters]); b.opensTo(proof) {
 		return proof

@@ -32,11 +32,11 @@ func (t *thread) notesHeld() []*word {
 }
 
 // missesNote reports whether some closes show that they have not read a plain note. Those that an update has
-// outdated say nothing against one that cannot list notes.
+// outdated say nothing against one that cannot list notes. A desk that took the call writes its notes as the desk.
 func (t *thread) missesNote(closes []*word) bool {
 	lists := func(end *word) bool { return end.saw.covers(listsNotes) }
 	listing := where(closes, lists)
-	if listing == nil || !slices.ContainsFunc(t.plainNotes(), func(w *word) bool { return !w.readBy(listing) }) {
+	if listing == nil || !slices.ContainsFunc(t.plainNotes(), func(w *word) bool { return w.Verified == "" && !w.readBy(listing) }) {
 		return false
 	}
 	return t.endedBy(listing) || !t.endedBy(where(closes, func(end *word) bool { return !lists(end) }))
