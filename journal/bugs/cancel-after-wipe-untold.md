@@ -14,4 +14,4 @@ The proof works at another shelter too, where the page first said that this one 
 
 **Tests.** `TestAResidentEndsHerCallAfterAWipe`, `TestTheProofOfOneCallEndsNoOther`, `TestHerEndOfTheCallThatSheMadeAfterAWipeEndsBoth`, `TestResidentHearsHerAnswersAfterHerShelterIsWiped`.
 
-**Cost.** 27 bytes in a guest's call, which are left out if her words fill the message. On a link, a typical call now takes 104 bytes, so `TestCallsAndActsAreShortOnALink` allows that for a guest, where it allowed 87. Earlier releases keep the call open, and so does a node that lacks its first message. Once she has used the proof, anyone can end that one call again. A call that was first tried at an earlier release keeps its id only at a node that has that try (`TestARetryOfACallFromBeforeLocksKeepsItsID`). No call that was sent without a lock can be mended.
+**Cost.** 27 bytes in a guest's call, which are left out if her words fill the message. On a link, a typical call now takes 104 bytes, so `TestCallsAndActsAreShortOnALink` allows that for a guest, where it allowed 87. Earlier releases keep the call open [until a desk closes it](proof-end-open-at-earlier-releases.md), and so does a node that lacks its first message. Once she has used the proof, anyone can end that one call again. A call that was first tried at an earlier release keeps its id only at a node that has that try (`TestARetryOfACallFromBeforeLocksKeepsItsID`). No call that was sent without a lock can be mended.

@@ -4,6 +4,10 @@
 
 **Cause and fix.** Nothing tied the two. The node now sends the caller's word `continued` to the old call, so that her end goes to both and its position is marked as stale (`TestHerCancelEndsALostCallWithTheOneThatContinuesIt`). Cancelling the old call at once would hide its words and its danger.
 
-**Left.** They are two rows until a desk joins them (`TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows`). Making them one worked, and was undone: `joined_to` and the counts were released as following desks' words alone, and a checker that relies on that failed. A second attempt gave the tie as a new key, `continued_in`. It passed the script, but still changed the released counts, and refused a desk's join of the new call into the old as a ring. It was not kept.
+**One row.** [A desk now joins](../design/follow-ups.md) the old call into the new by itself (`TestALostCallAndTheOneThatContinuesItAreOneRow`, `TestADeskWhoseCallsNobodyReadsJoinsAContinuedOne`). A program may still join them the other way, and a split stands (`TestAClerkOutweighsADesksOwnJoin`).
+
+**What failed.** Twice, readers made them one row with no desk's word. `joined_to` and the counts were released as following desks' words alone, and a checker that relies on that failed.
+
+**Left.** After a wipe they are still two rows (`TestKnownBugACallFromBeforeAWipeAndTheOneThatContinuesItAreTwoRows`). The new call has another key, and its device and `continues` are public, so a stranger could send the same bytes to put her call under a false place. The lock's proof would tell them apart, but the wiped node lacks the lock when she calls again, and a published proof lets anyone end her call.
 
 **Cost.** One more message. If she ends the call before the old one's updates have come back, the old one stays open.

@@ -1,11 +1,11 @@
-# A call that she ended after a wipe stays open at earlier releases
+# A call that she ended after a wipe stayed open at earlier releases
 
-**Open.** Found by a model tester, with `proof_end_stays_open_at_old_nodes.py`. It came with [the lock](cancel-after-wipe-untold.md).
+**Found by** a model tester, with `proof_end_stays_open_at_old_nodes.py`. It came with [the lock](cancel-after-wipe-untold.md).
 
-**How it showed.** A resident cancelled after her shelter was wiped. A node of `8177236a` kept the call open, and an upgraded desk's close was refused with `call_ended`. Before the lock, the call stayed open everywhere, and a desk could close it.
+**How it showed.** A resident cancelled after her shelter was wiped. A node of `8177236a` kept the call open, and an upgraded desk's close was refused with `call_ended`.
 
-**Cause.** Earlier releases read no proof. To an upgraded desk the call has ended, so it is off the list.
+**Cause.** Earlier releases read no proof. To an upgraded desk the call had ended, so it was off the list.
 
-**Left to try.** Have a desk close such a call by itself. No fix was tried.
+**Fix.** A desk may close a call that only a proof has ended, and [does so by itself](../design/follow-ups.md). Upgraded nodes still show her own end.
 
-**Test.** `TestKnownBugADeskCannotCloseACallThatOnlyAProofHasEnded`.
+**Test.** `TestADeskClosesACallThatOnlyAProofHasEnded`. **Cost.** One message from each desk that has not heard another's close.

@@ -117,7 +117,7 @@ func checkJoin(v *index.View, id, into floodlight.ID) error {
 		return call.ErrNotFound
 	case main.State != call.StateOpen:
 		return fmt.Errorf("%w: %v is %s", call.ErrEnded, main.Code, main.State)
-	case slices.Contains(waysUp(&main)(into), id):
+	case slices.Contains(waysUp(&main)(into), id) && (duplicate.First.Continues != into || main.JoinedTo != id): // a desk joins those by itself
 		return fmt.Errorf("%w: %v is this call, or one of its duplicates", call.ErrMalformed, main.Code)
 	case (main.Exercise == "") != (duplicate.Exercise == ""):
 		return fmt.Errorf("%w: one of the calls is real, and one is practice", call.ErrMalformed)

@@ -45,11 +45,11 @@ func TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry(t *testing.T) {
 	knownbug.Shows(t, twoIDs(tries))
 }
 
-func TestKnownBugALostCallAndTheOneThatContinuesItAreTwoRows(t *testing.T) {
-	n, restored := newNode(t, 9), newNode(t, 9)
-	restored.again("ann", n.sos("ann", call.Intent{}), "At the church", "")
+func TestKnownBugACallFromBeforeAWipeAndTheOneThatContinuesItAreTwoRows(t *testing.T) {
+	n, wiped := newNode(t, 8), newNode(t, 9)
+	wiped.again("ann", n.sos("ann", call.Intent{}), "At the church", "")
 	var symptom error
-	if restored.hear(n).rows("").Total == 2 {
+	if newNode(t, 1).hear(wiped.hear(n)).followUp().rows("").Total == 2 {
 		symptom = errors.New("she has two open rows")
 	}
 	knownbug.Shows(t, symptom)
@@ -65,17 +65,5 @@ func TestKnownBugAProgramsCrewLosesItsJobsOnceItsNodeHasAnotherKey(t *testing.T)
 			symptom = errors.New("it has no job")
 		}
 	})
-	knownbug.Shows(t, symptom)
-}
-
-func TestKnownBugACloseThatCrossesTheMainCallersNewsClosesHerDuplicates(t *testing.T) {
-	n, main, duplicate := joinedPair(t)
-	spare := newNode(t, 2).hear(n)
-	spare.say("clerk", main, call.Close)
-	n.say("ann", main, call.Update)
-	var symptom error
-	if n.hear(spare); n.group(main).State == call.StateOpen && n.group(duplicate).State == call.StateClosed {
-		symptom = errors.New("the main call is open again, and its duplicate is not")
-	}
 	knownbug.Shows(t, symptom)
 }

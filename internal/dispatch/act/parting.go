@@ -12,6 +12,10 @@ import (
 // Those that it leaves may have been called resolved with it. Those that go with it got the row's words by way of its join.
 func parting(v *index.View, who call.Speaker, in call.Intent, body call.Body) (bodies []call.Body, err error) {
 	b := v.Branch(body.Call)
+	if c, _ := v.Call(body.Call, 0); len(b.Above) == 0 && body.Act == call.Split && c.JoinedTo == c.First.Continues && slices.Contains(b.Below, c.JoinedTo) {
+		// A desk had joined them the other way by itself, so the call heads their ring by chance.
+		b = index.Branch{Above: []floodlight.ID{c.JoinedTo}, Ring: true}
+	}
 	if len(b.Above) == 0 {
 		return nil, nil
 	}

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
@@ -42,6 +44,7 @@ type Writer struct {
 	searches   chan struct{}
 	leavers    leavers
 	unsent     unsent
+	prompted   *rate.Limiter
 
 	mu   sync.Mutex
 	last map[run]uint32
@@ -58,6 +61,8 @@ func NewWriter(node Node, index *index.Index) *Writer {
 	if index.Dir() != "" {
 		go w.resumeLeavers()
 	}
+	w.prompted = rate.NewLimiter(rate.Every(promptedTime), mostPrompted)
+	go w.watchFollowUps()
 	w.unsent = unsentIn(index.CacheDir())
 	go w.finishEarlier(w.unsent.names())
 	return w

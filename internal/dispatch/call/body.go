@@ -130,6 +130,7 @@ type Body struct {
 	// Hers says that the sender of a Resolved spoke as the caller, so that a copy of her folder does not sign it as a helper's.
 	Hers bool `json:"-"`
 	// AfterEnd says that a Withdraw is from a crew that signed off once the call had ended. It is news only if that opens again.
+	// In an Update it says that a close had reached the caller's node, and so did not cross it.
 	AfterEnd bool `json:"-"`
 	// Seen is the caller's latest update that the sender of a Resolved or a Close knew of. Any other
 	// update outdates the claim. An id cannot be guessed, so nobody can answer an update in advance.
@@ -322,7 +323,7 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 	if does, _ := t.Does.(string); b.Act == Withdraw && Act(does).later() {
 		b.Act, b.Reopen = Act(does), false
 	}
-	b.Hers, b.AfterEnd = t.Hers == true && b.Act == Resolved, t.AfterEnd == true && b.Act == Withdraw
+	b.Hers, b.AfterEnd = t.Hers == true && b.Act == Resolved, t.AfterEnd == true && (b.Act == Withdraw || b.Act == Update)
 	b.Singly, b.Aside = t.Singly == true && b.Act == Close, t.Aside == true && b.Act == Note
 	b.After = idOf(t.After)
 	stamp, _ := t.Stamp.(string)

@@ -132,7 +132,7 @@ func (t *thread) tally(c *Call, v verdict) {
 	}
 	for _, w := range t.shownReplies(stances) {
 		r := t.reply(w, v, stances[w.by])
-		if w != v.closer && (!w.AfterEnd || v.state == StateOpen) {
+		if w != v.closer && (!w.AfterEnd || w.Noted || v.state == StateOpen) {
 			c.Replies = append(c.Replies, r)
 		}
 		if w == stances[w.by].word && (w.by.key == string(t.Identity) || w.Own && (IsGuest(w.Device) || !w.Late)) {

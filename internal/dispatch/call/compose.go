@@ -121,7 +121,7 @@ func (d *draft) asCaller(in Intent) error {
 	case Update:
 		// It saw only the updates whose values it carries, or it would replace one that it never had.
 		d.stamp(d.updates, listed(stamped(d.updates), true))
-		d.update(in)
+		d.update(in, state == StateClosed)
 	default:
 		saw := []knowledge{d.seen.pleas}
 		if d.body.Device == d.caller.device { // she wrote them all, but the node knows only what its user read
@@ -155,7 +155,7 @@ func IsDesksNote(r Reader, body Body, side Side) bool {
 
 func (d *draft) asHelper() error {
 	v := d.verdict()
-	if slices.Contains(rules[d.body.Act].refused, v.state) {
+	if slices.Contains(rules[d.body.Act].refused, v.state) && (d.body.Act != Close || !d.endedOnlyByProof(v)) {
 		return fmt.Errorf("%w: it is %s", ErrEnded, v.state)
 	}
 	if d.body.Act.Directs() {

@@ -27,6 +27,7 @@ type Call struct {
 	Assignments []Assignment
 	JoinedTo    floodlight.ID // the call of which a desk says that this is a duplicate
 	ContinuedIn floodlight.ID // the call that she has made in its place, if that is hers
+	FollowUps
 
 	// Coming and SaidResolved count the people, other than the caller, whose last word that is.
 	// Lapsed and Unconfirmed count those whose word does not count: see Reply.
@@ -92,6 +93,7 @@ func (t *thread) fold(c *Call) {
 		c.ClosedBy = v.closer.Verified
 	}
 	c.Missing, c.JoinedTo, c.ContinuedIn = t.missing(), t.joinedTo(), t.continuedIn()
+	c.FollowUps = t.followUps(v)
 	c.Partial = t.standIn || c.Missing > 0
 	seen := t.version()
 	c.Version, c.NextSeq, c.Seen, c.Heard = seen.String(), t.nextSeq(""), seen.latest, t.heardHere()

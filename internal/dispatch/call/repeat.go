@@ -18,7 +18,7 @@ const restatedSeq = 1000
 
 // update marks what is news, and repeats the rest of the call as far as there is room, since a full
 // phone may keep only this message.
-func (d *draft) update(in Intent) {
+func (d *draft) update(in Intent, afterClose bool) {
 	b := &d.body
 	b.Moved = b.At == nil && (in.Moved || b.Place != "")
 	b.Uncounted, b.Exercise = in.Uncounted && b.People == 0, d.first.Exercise
@@ -30,6 +30,7 @@ func (d *draft) update(in Intent) {
 			repeats = append(repeats, func(b *Body) { b.give(detail, v.Details); b.Since[detail] = v.since })
 		}
 	}
+	b.grow(func(b *Body) { b.AfterEnd = afterClose })
 	b.grow(func(b *Body) { b.CallS = max(d.began().Unix(), 0) })
 	for _, repeat := range repeats {
 		b.grow(repeat)

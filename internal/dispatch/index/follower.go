@@ -43,6 +43,7 @@ const (
 	clockTable                        // station, place of a word that was heard live: the station's time
 	jobTable                          // a crew that has an assignment, place: its name there
 	slowTable                         // like clockTable, for a message about a call from a slow clock
+	followUpTable                     // a Reason, place
 )
 
 // progress is how much of which history some tables stand for. Its slices are never edited.

@@ -58,6 +58,7 @@ type Index struct {
 	trust   atomic.Pointer[func() call.Trust]
 	idle    *time.Timer
 	closed  atomic.Bool
+	used    atomic.Bool // the calls have been read
 	room    room
 	began   floodlight.Cursor
 	shown   shownReceipts

@@ -46,6 +46,7 @@ func (x *Index) view() (*View, error) {
 	c, reader := x.calls.tables, x.Reader(status)
 	now := reader.Now
 	if c == nil {
+		x.used.Store(true)
 		c = &callTables{shown: &x.shown}
 		c.open(x, callsFile)
 		c.guard = func(run func() error) error { return x.guardCalls(c, run) }
