@@ -20,21 +20,28 @@ const (
 	lookedAtOnce               = 64
 )
 
-// watchFollowUps ends with the node.
-func (w *Writer) watchFollowUps() {
+// WatchFollowUps calls FollowUp as a desk's history grows, and ends with the node. followTrust brings the index's keys up to date.
+func (w *Writer) WatchFollowUps(followTrust func()) {
 	ctx := context.Background()
 	for seen := floodlight.Start; w.node.Wait(ctx, seen) == nil; {
+		followTrust()
 		status, pause := w.node.Status(), idlePause
-		if w.index.Reader(status).Trust.Name(status.Identity) == "" {
+		switch {
+		case w.index.Reader(status).Trust.Name(status.Identity) == "":
 			seen = status.End
-		} else if !w.index.InUse() && !w.promptedSince(max(seen, w.index.Began())) {
+		case !w.index.InUse() && !w.promptedSince(max(seen, w.index.Began())), w.FollowUp(ctx) == nil:
 			seen, pause = status.End, followUpPause
-		} else if err := w.FollowUp(ctx); err == nil {
-			seen, pause = status.End, followUpPause
-		} else if errors.Is(err, floodlight.ErrClosed) {
-			return
 		}
-		time.Sleep(pause)
+		w.rest(pause)
+	}
+}
+
+// rest is a sleep that ends with the node.
+func (w *Writer) rest(pause time.Duration) {
+	ctx, stop := context.WithTimeout(context.Background(), pause)
+	defer stop()
+	for ctx.Err() == nil && !errors.Is(w.node.Wait(ctx, floodlight.End), floodlight.ErrClosed) {
+		continue
 	}
 }
 
@@ -56,7 +63,7 @@ func (w *Writer) promptedSince(seen floodlight.Cursor) bool {
 	return false
 }
 
-// FollowUp sends what a desk owes its calls without being asked. The Writer calls it as history grows.
+// FollowUp sends what a desk owes its calls without being asked.
 func (w *Writer) FollowUp(ctx context.Context) error {
 	for _, why := range []index.Reason{index.Crossed, index.Proved, index.Continued} {
 		var bodies []call.Body

@@ -62,7 +62,6 @@ func NewWriter(node Node, index *index.Index) *Writer {
 		go w.resumeLeavers()
 	}
 	w.prompted = rate.NewLimiter(rate.Every(promptedTime), mostPrompted)
-	go w.watchFollowUps()
 	w.unsent = unsentIn(index.CacheDir())
 	go w.finishEarlier(w.unsent.names())
 	return w

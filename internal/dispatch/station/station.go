@@ -48,6 +48,7 @@ func Open(cfg floodlight.Config, indexBytes int) (*Station, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Station{Node: node, Index: calls, Writer: act.NewWriter(node, calls), Herald: roll.NewHerald(node, calls, cfg.Dir), dir: cfg.Dir, stop: stop}
 	s.trusted, s.release = trusted, trusted.Hold()
+	go s.Writer.WatchFollowUps(func() {})
 	s.running.Go(func() { s.Herald.Run(ctx) })
 	return s, nil
 }

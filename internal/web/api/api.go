@@ -92,6 +92,7 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 	s.callers.dir = cfg.Dir
 	s.writer, s.station = act.NewWriter(s.sender, s.calls), cfg.Station
 	s.certificateEnd, s.trustFault, s.herald = cfg.CertificateEnd, cfg.TrustFault, cfg.Herald
+	go s.writer.WatchFollowUps(s.followTrust)
 	mux := http.NewServeMux()
 	run := rand.Text()
 	for path, route := range s.routes() {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -36,6 +37,13 @@ func (s *server) updateTrust() call.Trust {
 	keys := s.keys()
 	s.calls.SetTrust(keys)
 	return keys
+}
+
+// followTrust is updateTrust for work that no request waits for, and which must not undo a request's.
+func (s *server) followTrust() {
+	if s.keys != nil && !maps.Equal(s.keys(), s.calls.Reader(floodlight.Status{}).Trust) {
+		s.updateTrust()
+	}
 }
 
 func (s *server) readCalls(ctx context.Context, read func(*index.View)) error {
