@@ -123,25 +123,31 @@ func tied(old []call.Post, first call.Post) bool {
 	})
 }
 
-// withHerEnd writes a caller's end of a call to the one that it took over from while that was lost or open.
+// withHerEnd writes a caller's end of a call to each earlier one that was taken over while it was lost or open, the oldest first.
 func (w *Writer) withHerEnd(ctx context.Context, id floodlight.ID, r record, who call.Speaker, in call.Intent) (bodies []call.Body, err error) {
 	c, _ := call.Fold(id, r.posts, r.reader)
-	oldID := c.First.Continues
-	if oldID == (floodlight.ID{}) || !slices.Contains(who.All(), c.First.Device) && who.All()[0] != "" {
-		return nil, nil
-	}
-	old, err := w.read(ctx, oldID, time.Time{})
-	if _, tried := who.Tried(old.posts, old.reader); err != nil || tried || !tied(old.posts, c.First) {
-		return nil, err
-	}
-	// Practice ends no real call, and one that a desk has split off is another emergency.
-	if was, held := call.Fold(oldID, old.posts, old.reader); c.Exercise != "" && was.Exercise == "" ||
-		held && cmp.Or(was.ContinuedIn, was.JoinedTo) == (floodlight.ID{}) && !lostWithItsKey(&was, old.posts, who) {
-		return nil, nil
-	}
-	in.Version, in.Side, who.Run, who.Resumes = "", call.AsCaller, call.NewRun(), nil
-	if body, refusal := call.Compose(oldID, old.posts, old.reader, who, in); refusal == nil { // or it never was hers
-		bodies = append(bodies, body)
+	in.Version, in.Side, who.Resumes = "", call.AsCaller, nil
+	for c.First.Continues != (floodlight.ID{}) && (slices.Contains(who.All(), c.First.Device) || who.All()[0] == "") {
+		oldID := c.First.Continues
+		old, err := w.read(ctx, oldID, time.Time{})
+		if err != nil {
+			return nil, err
+		} else if _, tried := who.Tried(old.posts, old.reader); tried || !tied(old.posts, c.First) {
+			break
+		}
+		// Practice ends no real call, and one that a desk has split off is another emergency.
+		was, held := call.Fold(oldID, old.posts, old.reader)
+		if c.Exercise != "" && was.Exercise == "" || held && cmp.Or(was.ContinuedIn, was.JoinedTo) == (floodlight.ID{}) && !lostWithItsKey(&was, old.posts, who) {
+			break
+		}
+		who.Run = call.NewRun()
+		body, refusal := call.Compose(oldID, old.posts, old.reader, who, in)
+		if refusal != nil { // it never was hers
+			break
+		}
+		if bodies, c = slices.Insert(bodies, 0, body), was; c.StandIn || !held {
+			break
+		}
 	}
 	return bodies, nil
 }

@@ -106,6 +106,8 @@ func nameCrew(v *index.View, body *call.Body) error {
 		return unknown("the node knows of no crew %v; it must sign on first", body.Crew)
 	} else if crew.Off {
 		return unknown("the crew %q has signed off", crew.Name)
+	} else if crew.Struck && crew.MoreJobs == 0 {
+		return unknown("the crew %q has been taken off the list; it must sign on again", crew.Name)
 	}
 	return body.Fit()
 }
@@ -187,11 +189,8 @@ func along(r call.Reader, g *index.Group, other *index.Call, in call.Intent, bod
 		return in, true
 	case call.OnMyWay, call.Withdraw:
 		return answerAlong(crewOn(r, other, body.Device), g, other, in)
-	case call.Unassign:
-		return in, slices.ContainsFunc(other.Assignments, func(a call.Assignment) bool { return a.Crew == in.Crew }) ||
-			slices.ContainsFunc(other.Replies, func(said call.Reply) bool {
-				return said.Act == call.OnMyWay && !said.Outdated && call.CrewOf(said.Message.Origin, said.Device) == in.Crew
-			})
+	case call.Unassign: // the crew's claim on any of them may be on its way
+		return in, true
 	}
 	return in, false
 }

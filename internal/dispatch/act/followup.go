@@ -20,12 +20,16 @@ const (
 	lookedAtOnce               = 64
 )
 
-// WatchFollowUps calls FollowUp as a desk's history grows, and ends with the node. followTrust brings the index's keys up to date.
+// WatchFollowUps calls ProveEnds as history grows, and at a desk FollowUp. It ends with the node.
+// followTrust brings the index's keys up to date.
 func (w *Writer) WatchFollowUps(followTrust func()) {
 	ctx := context.Background()
 	for seen := floodlight.Start; w.node.Wait(ctx, seen) == nil; {
 		followTrust()
 		status, pause := w.node.Status(), idlePause
+		if w.ProveEnds(ctx) {
+			pause = followUpPause
+		}
 		switch {
 		case w.index.Reader(status).Trust.Name(status.Identity) == "":
 			seen = status.End

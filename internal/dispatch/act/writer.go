@@ -44,6 +44,7 @@ type Writer struct {
 	searches   chan struct{}
 	leavers    leavers
 	unsent     unsent
+	unproved   unproved
 	prompted   *rate.Limiter
 
 	mu   sync.Mutex
@@ -117,6 +118,9 @@ func (w *Writer) Act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 	if in.Act == call.Update {
 		until = time.Now().Add(pleaPatience)
 	}
+	if in.Act == call.Cancel || in.Act == call.Resolved {
+		w.ProveEnds(context.Background()) // as this may be the retry of one
+	}
 	who.Once = call.OnceOf(key, id, in)
 	inTurn := func(grouped bool) (Saved, error) {
 		defer w.turn(id)()
@@ -171,6 +175,10 @@ func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 	}
 	if body.Stamp.N > 0 {
 		w.remember(id, body.Stamp)
+	}
+	if body.Act == call.Cancel && who.MayProve() && !slices.ContainsFunc(r.posts, func(p call.Post) bool { return p.Message.ID == id }) {
+		w.noteUnproved(saved, who.Secret)
+		w.ProveEnds(context.Background()) // the call may have come meanwhile
 	}
 	return saved, nil
 }

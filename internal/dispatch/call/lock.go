@@ -28,6 +28,9 @@ func (s Speaker) lock() string {
 	return lockOf(s.salt, proofOf(s.Secret, s.salt))
 }
 
+// MayProve reports whether the speaker's calls have a Lock.
+func (s Speaker) MayProve() bool { return len(s.Secret) >= leastSecretBytes && IsGuest(s.devices()[0]) }
+
 func (b *Body) opensTo(proof string) bool {
 	return b.Lock != "" && proof != "" && lockOf(b.Lock[:saltLetters], proof) == b.Lock
 }
