@@ -15,9 +15,10 @@ type Status struct {
 	Fingerprint string
 	// Former are the identities that the node has left to copies of its folder, oldest first. It can still amend what it sent under those.
 	Former    []ed25519.PublicKey
-	First     ed25519.PublicKey // the folder's first identity, if it is known to have had another
-	SharedKey bool              // a copy of the data folder has been heard sending with the same identity
-	Addr      radio.Addr        // zero with no radio
+	Succeeded []ed25519.PublicKey // those of Former that a restore has replaced with Identity, and that no copy goes on with
+	First     ed25519.PublicKey   // the folder's first identity, if it is known to have had another
+	SharedKey bool                // a copy of the data folder has been heard sending with the same identity
+	Addr      radio.Addr          // zero with no radio
 	Uptime    time.Duration
 
 	Links    []Link
@@ -97,6 +98,9 @@ func (n *Node) Status() Status {
 	}
 	for _, key := range n.store.FormerIdentities() {
 		s.Former = append(s.Former, publicKey(key))
+	}
+	for _, key := range n.store.SucceededIdentities() {
+		s.Succeeded = append(s.Succeeded, bytes.Clone(key))
 	}
 	s.First = bytes.Clone(n.store.FirstIdentity())
 	if _, none := n.radio.(noRadio); !none {

@@ -27,7 +27,6 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| After `restore --other-node`, a crew that is not a guest no longer sees its jobs | `TestKnownBugAProgramsCrewLosesItsJobsOnceItsNodeHasAnotherKey` | [A copy of the folder may run the same program](bugs/other-node-orphans-crew.md). Note why the key was replaced. |
 | A call from before its node was wiped, and the one that continues it, are two rows | `TestKnownBugACallFromBeforeAWipeAndTheOneThatContinuesItAreTwoRows` | [A stranger could send the same bytes](bugs/lost-call-continued-makes-two.md). |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, for the first cause | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. More room for words cost SOS. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |

@@ -62,7 +62,7 @@ func (n *Node) SignOn(ctx context.Context, name string, at *Position, off bool) 
 
 // Jobs returns the node's own. It accepts one with OnMyWay, and declines it with Withdraw.
 func (n *Node) Jobs(ctx context.Context) (jobs Jobs, err error) {
-	err = n.station.Index.ReadAll(ctx, func(v *index.View) { jobs = desk.Jobs(v, call.CrewOf(v.Reader().Identity, "")) })
+	err = n.station.Index.ReadAll(ctx, func(v *index.View) { jobs = desk.Jobs(v, v.OwnCrew("")) })
 	return jobs, err
 }
 

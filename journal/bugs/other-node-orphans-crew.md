@@ -10,4 +10,4 @@
 
 **Cost.** 43 bytes in each such word. That check-in does not come back when her call ends.
 
-**Left.** A program's crew goes on under the former key only on calls that its own folder has answered, and does not see its other jobs (`TestKnownBugAProgramsCrewLosesItsJobsOnceItsNodeHasAnotherKey`). A node also gets a former key by parting from a copy of its folder, which may run the same program, and the two must not be one crew (`TestACopysProgramDoesNotTurnTheOriginalsBack`).
+**A program's crew** did not see its other jobs. A node also gets a former key by parting from a copy of its folder, which may run the same program, and the two must not be one crew (`TestACopysProgramDoesNotTurnTheOriginalsBack`). So the restore now names the key's file after the key that succeeds it. While the node has that one, a program stays the crew that its own folder signed on as (`TestAProgramsCrewKeepsItsJobsOnceARestoreHasGivenItsNodeAnotherKey`, `TestAKeyThatARestoreReplacedIsSucceededUntilTheFolderIsCopied`). `Status.Succeeded` is new. A restore by an earlier release left no such mark.

@@ -23,7 +23,7 @@ Those four are `TestRestoreThatCannotBeNotedStillAsksTheApplication`, `TestNodeW
 It needs the id to have come before in this history, under a key that was forgotten when the retry came, and the retry's own key never to have come. A repeat of the same bytes, or of an id that the node still knows, fails as before.
 
 **A later limit.** `TestCallsAndActsAreShortOnALink` allows a guest's call 104 bytes, for 87. A model that had not written it judged that **the node is worse** by that much, as the price of [the lock](../bugs/cancel-after-wipe-untold.md).
-The call took exactly 104 in 300 runs, so the limit has no slack. Package `compact` has no phrase for `lock`, which would save a few bytes.
+The call took exactly 104 in 300 runs, so the limit has no slack. A call without the lock leaves no room for one within 87: 12 letters of digest alone are 9 bytes. Package `compact` has no phrase for `lock`, which would save a few bytes, but both ends of a link must have the same phrases. The `device` could itself stand for a public key at no cost, but every guest would then get another name at the upgrade.
 
 ## Left to try
 

@@ -157,7 +157,7 @@ func alongWith(v *index.View, g *index.Group, who call.Speaker, in call.Intent, 
 	wayUp := waysUp(g)
 	for _, c := range farthestFirst(g) {
 		version, seen := v.Covered(in.Version, &c)
-		its, goes := along(v.Reader(), g, &c, in, body)
+		its, goes := along(v, g, &c, in, body)
 		if _, tried := who.Tried(c.Posts, v.Reader()); !goes || !seen || tried || c.State != g.State {
 			continue
 		}
@@ -173,7 +173,7 @@ func alongWith(v *index.View, g *index.Group, who call.Speaker, in call.Intent, 
 }
 
 // along is what an act on one call of a group means for another.
-func along(r call.Reader, g *index.Group, other *index.Call, in call.Intent, body call.Body) (its call.Intent, goes bool) {
+func along(v *index.View, g *index.Group, other *index.Call, in call.Intent, body call.Body) (its call.Intent, goes bool) {
 	switch in.Act {
 	case call.Reopen:
 		return in, g.Main == nil && !slices.ContainsFunc(other.Replies, func(said call.Reply) bool { return said.Singly && !said.Outdated })
@@ -188,7 +188,7 @@ func along(r call.Reader, g *index.Group, other *index.Call, in call.Intent, bod
 	case call.Resolved: // so that any caller's next plea undoes it
 		return in, true
 	case call.OnMyWay, call.Withdraw:
-		return answerAlong(crewOn(r, other, body.Device), g, other, in)
+		return answerAlong(crewOn(v, other, body.Device), g, other, in)
 	case call.Unassign: // the crew's claim on any of them may be on its way
 		return in, true
 	}

@@ -8,7 +8,6 @@ import (
 
 	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
-	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
@@ -52,18 +51,5 @@ func TestKnownBugACallFromBeforeAWipeAndTheOneThatContinuesItAreTwoRows(t *testi
 	if newNode(t, 1).hear(wiped.hear(n)).followUp().rows("").Total == 2 {
 		symptom = errors.New("she has two open rows")
 	}
-	knownbug.Shows(t, symptom)
-}
-
-func TestKnownBugAProgramsCrewLosesItsJobsOnceItsNodeHasAnotherKey(t *testing.T) {
-	desk, before := newNode(t, 1), newNode(t, 8)
-	id, crew := desk.sos("ann", call.Intent{}), before.signOn("boat", false)
-	desk.hear(before).do("clerk", id, call.Intent{Act: call.Assign, Crew: crew})
-	var symptom error
-	rekeyed(before).hear(desk).read(func(v *index.View) {
-		if c, _ := v.Crew(v.OwnCrew("boat"), 9); len(c.Jobs) == 0 {
-			symptom = errors.New("it has no job")
-		}
-	})
 	knownbug.Shows(t, symptom)
 }

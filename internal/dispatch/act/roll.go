@@ -98,9 +98,10 @@ func (w *Writer) giveUp(ctx context.Context, who call.Speaker, name string, d du
 func duties(v *index.View, who call.Speaker) (all []duty) {
 	device := who.All()[0]
 	for i, key := range v.Reader().Keys() {
-		crew, signedOn := v.Crew(call.CrewOf(key, device), mostGivenUp)
+		crew, _ := v.Crew(call.CrewOf(key, device), mostGivenUp)
+		signedOn := signedOnAs(v, device, crew.ID)
 		hers := func(c *index.Call) bool { // a former key may be in use at a copy of the folder
-			return i == 0 || signedOn && call.IsGuest(device) || slices.ContainsFunc(c.Said, func(said call.Reply) bool { return said.Speaker() == crew.ID })
+			return i == 0 || signedOn || slices.ContainsFunc(c.Said, func(said call.Reply) bool { return said.Speaker() == crew.ID })
 		}
 		for _, id := range crew.Dormant { // a withdrawal would take back its own close
 			c, _ := v.Call(id, 0)
@@ -123,12 +124,17 @@ func duties(v *index.View, who call.Speaker) (all []duty) {
 	return all
 }
 
+func signedOnAs(v *index.View, device string, crew call.Crew) bool {
+	return slices.ContainsFunc(v.SignOns(device), func(p call.Post) bool { return p.Speaker() == crew })
+}
+
 // crewOn is the crew that one of the node's phones is on a call, where it may have had a former key.
-func crewOn(r call.Reader, c *index.Call, device string) call.Crew {
+func crewOn(v *index.View, c *index.Call, device string) call.Crew {
+	r := v.Reader()
 	for _, key := range r.Keys() {
 		crew := call.CrewOf(key, device)
 		if slices.ContainsFunc(c.Said, func(said call.Reply) bool { return said.Speaker() == crew }) ||
-			call.IsGuest(device) && slices.ContainsFunc(c.Assignments, func(a call.Assignment) bool { return a.Crew == crew }) {
+			slices.ContainsFunc(c.Assignments, func(a call.Assignment) bool { return a.Crew == crew }) && (call.IsGuest(device) || signedOnAs(v, device, crew)) {
 			return crew
 		}
 	}

@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"slices"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -10,13 +11,16 @@ import (
 // Dir is for small files that no backup needs. It is empty if the index stays in memory, and may not have been made yet.
 func (x *Index) Dir() string { return x.room.dir }
 
-// SignOns returns a guest's latest sign-on under each of the node's keys, the latest first. It is empty if the node has had only one.
+// SignOns returns a phone's latest sign-on under each of the node's keys, the latest first. It is empty if the node has had only one.
+// A copy of the folder may run the same program, so that has only what its own folder saved, under a key that no copy has.
 func (v *View) SignOns(device string) (all []call.Post) {
-	if len(v.Reader().Former) == 0 || !call.IsGuest(device) {
+	if len(v.Reader().Former) == 0 || !call.IsGuest(device) && v.status.Succeeded == nil {
 		return nil
 	}
-	for _, key := range v.Reader().Keys() {
-		if crew, held := v.Crew(call.CrewOf(key, device), 0); held {
+	for i, key := range v.Reader().Keys() {
+		crew, held := v.Crew(call.CrewOf(key, device), 0)
+		succeeded := !crew.Late && slices.ContainsFunc(v.status.Succeeded, func(own ed25519.PublicKey) bool { return own.Equal(key) })
+		if held && (i == 0 || succeeded || call.IsGuest(device)) {
 			all = append(all, crew.Post)
 		}
 	}

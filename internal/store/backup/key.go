@@ -58,7 +58,7 @@ func (r *restore) planKey() error {
 		return ErrOtherNode
 	}
 	if !r.sameNode {
-		r.retire(ours, sent)
+		r.retire(ours, identity.SucceededPrefix(r.Key()), sent)
 	}
 	r.takeKeys(ours, theirs)
 	r.sameNode = r.sameNode || itsOwn || lostKey && related
@@ -74,7 +74,7 @@ func (r *restore) takeKeys(ours, theirs []byte) {
 			continue
 		}
 		if strings.HasPrefix(f.Name, identity.SharedName) && identity.Public(had) != nil {
-			r.retire(had, true)
+			r.retire(had, identity.FormerPrefix, true)
 		}
 		s := writing(f.Name, data)
 		if r.unread(f.Name) {
@@ -104,9 +104,9 @@ func (r *restore) hasLeft(key ed25519.PublicKey) bool {
 }
 
 // retire keeps a key that is being replaced. As a former key, it can still end the calls that it has made.
-func (r *restore) retire(key []byte, sent bool) {
+func (r *restore) retire(key []byte, prefix string, sent bool) {
 	if key != nil && sent {
-		r.add(saving, writing(identity.FormerPrefix+rand.Text(), key))
+		r.add(saving, writing(prefix+rand.Text(), key))
 	} else if key != nil {
 		r.add(saving, writing(r.asideName(identity.Name), key))
 	}

@@ -31,6 +31,11 @@ const guestPrefix = FormerPrefix + "guest."
 // GuestName is the file in which a folder keeps such a key.
 func GuestName(key ed25519.PublicKey) string { return fmt.Sprintf("%s%x", guestPrefix, key[:8]) }
 
+// SucceededPrefix begins the name of a former key that a restore has replaced with another node's.
+func SucceededPrefix(by ed25519.PublicKey) string {
+	return fmt.Sprintf("%sto-%x.", FormerPrefix, by[:8])
+}
+
 // The other files of keys.
 const (
 	SpareName   = "identity.spare"   // a copy, which mends the first
@@ -60,6 +65,7 @@ type Keys struct {
 
 	identity, helper ed25519.PrivateKey
 	former           []ed25519.PrivateKey // that the folder has left to copies of it
+	succeeded        []ed25519.PublicKey  // those of them that a restore has replaced with the present one
 	firstKey         []byte
 }
 
@@ -90,6 +96,9 @@ func (k *Keys) Identity() ed25519.PrivateKey { return k.identity }
 
 // FormerIdentities are the keys that Renewed has replaced, oldest first.
 func (k *Keys) FormerIdentities() []ed25519.PrivateKey { return k.former }
+
+// SucceededIdentities are the former keys that a restore has replaced with the present one. No copy of the folder goes on with them.
+func (k *Keys) SucceededIdentities() []ed25519.PublicKey { return k.succeeded }
 
 // FirstIdentity is the public half of the folder's first key, if it is known to have had another. That one may have been removed.
 func (k *Keys) FirstIdentity() ed25519.PublicKey { return k.firstKey }
@@ -231,6 +240,9 @@ func (k *Keys) loadFormer() {
 		case key == nil || key.Equal(k.identity): // a restore can bring one back
 		case strings.HasPrefix(name, guestPrefix):
 			k.former = append(k.former, key)
+		case strings.HasPrefix(name, SucceededPrefix(public(k.identity))):
+			k.succeeded = append(k.succeeded, public(key))
+			fallthrough
 		default:
 			k.addFormer(key)
 		}
@@ -291,6 +303,7 @@ func (k *Keys) Renewed() (*Keys, error) {
 		return k, err
 	}
 	next := *k
+	next.succeeded = nil
 	next.addFormer(k.identity)
 	next.setIdentity(key)
 	next.writeSpare()

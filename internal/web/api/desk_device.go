@@ -53,7 +53,7 @@ func answersByHash(v *index.View, id floodlight.ID, plain string) bool {
 // CrewDevice is Device, except for a crew that is known by its plain one.
 func (role Role) CrewDevice(v *index.View, device string) string {
 	if role == Desk {
-		if crew, held := v.Crew(call.CrewOf(v.Reader().Identity, device), 0); held || crew.MoreJobs > 0 {
+		if crew, held := v.Crew(v.OwnCrew(device), 0); held || crew.MoreJobs > 0 {
 			return device
 		}
 	}
