@@ -234,21 +234,23 @@ func (s *Store) roomForAllStrays(from *stray) bool {
 	return (s.restored || from.foreign && s.shutFor != 0) && bytes <= s.target()-s.target()/8
 }
 
-// makeWay frees the keys of those of some messages that are to come again: the folder's own, if another node's history
-// has them as others', and with ample room all that it has given up. It reports false if the ledger cannot tell which.
+// makeWay frees the keys of those of some messages that are to come again: the folder's own and their replies, if
+// another node's history has them as others', and with ample room all that it has given up. It reports false if the
+// ledger cannot tell which.
 func (s *Store) makeWay(found []segment.Stored, from *stray, ample bool) bool {
 	var keys []message.Key
 	var among format.Summary
 	if s.apart(func() {
 		for _, m := range found {
-			own := from.foreign && m.Flags&format.Mine != 0
+			own := from.foreign && m.Flags.Copies().Has(format.Own)
 			if !own && !ample {
 				continue
 			}
 			number, value := s.numberOf(m.Message.Key)
 			// Followers start over only once, so nothing comes again that they may have had since.
 			earlier := number < uint64(s.head.Line[len(s.head.Line)-1].From)
-			if number != 0 && (own && !value.Mine() || ample && earlier && m.Flags&format.Waits == 0 && !s.Holds(m.Message.Key)) {
+			disowned := own && (m.Flags&format.Mine != 0 && !value.Mine() || earlier && !value.Copies().Has(format.Own))
+			if number != 0 && (disowned || ample && earlier && m.Flags&format.Waits == 0 && !s.Holds(m.Message.Key)) {
 				keys, among.From, among.To = append(keys, m.Message.Key), 1, max(among.To, number+1)
 			}
 		}

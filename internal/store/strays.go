@@ -139,7 +139,7 @@ func (s *Store) adopt(found []segment.Stored, from *stray) bool {
 			if guessed && from.foreign {
 				s.get(key) // likewise
 			}
-			fits := flags&format.Mine != 0 || s.worthRoom(m, from) && (ample || !s.forgotten.Has(key))
+			fits := flags&format.Mine != 0 || from.foreign && m.Flags.Copies().Has(format.Own) || s.worthRoom(m, from) && (ample || !s.forgotten.Has(key))
 			if !fits && (from.foreign || s.restored) && !s.Has(key) {
 				leftOut = append(leftOut, m)
 			}

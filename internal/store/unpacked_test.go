@@ -171,3 +171,26 @@ func TestRestoreBringsNothingBackThatFollowersMayHaveHadSinceItsStart(t *testing
 		t.Error("it can come a second time")
 	}
 }
+
+// Or the call, which is never given up, would be open again.
+func TestRepliesToOwnCallsOutliveAHistoryThatHadGivenThemUp(t *testing.T) {
+	const limit = 400 << 10
+	call, reply := ownSOS(0, 1)[0], storetest.Unsigned(1e6, message.Status, floodStart, orderBytes)
+	for _, heard := range []int{8000, 30000} { // which it remembers, and which it does not
+		through := func(folder *memfs.Folder, all ...*message.Message) *Store {
+			s, err := OpenFolder(folder, Options{MaxBytes: limit, Orders: repliesTo{call: call.ID}})
+			must(t, err)
+			newPhone(t, s).receiveUnread(all)
+			return s
+		}
+		other, folder := memfs.New(), flooded()
+		s := through(other, append([]*message.Message{call, reply}, slices.DeleteFunc(flood(heard, 20, 50), isOwn)...)...)
+		if must(t, s.Close()); s.forgotten.Has(reply.Key) != (heard > 8000) {
+			t.Fatalf("after %d, it has forgotten %v", heard, s.forgotten)
+		}
+		must(t, through(folder, call, reply).Close())
+		if s = through(folder.Unpack(other)); s.get(reply.Key).Flags.Copies() != 1<<format.Own {
+			t.Errorf("after %d, the reply is held: %v", heard, s.Holds(reply.Key))
+		}
+	}
+}

@@ -6,8 +6,8 @@
 
 **Cause.** `adopt` skipped any message whose key history had, though history had it as another's, and the file of own messages was then deleted.
 
-**Fix.** That key is taken out, and the message is written again as the node's own.
+**Fix.** That key is taken out, and the message is written again as the node's own. So are the replies that were kept with it, or a call would have outlived its end.
 
-**Test.** `TestOwnMessagesStayOwnInAHistoryThatHadOnlyHeardThem`.
+**Tests.** `TestOwnMessagesStayOwnInAHistoryThatHadOnlyHeardThem` and `TestRepliesToOwnCallsOutliveAHistoryThatHadGivenThemUp`.
 
-**Cost.** Those messages move to the end of history, so followers start over. Replies to them that the backup had heard stay among others' messages.
+**Cost.** Those messages move to the end of history, so followers start over.
