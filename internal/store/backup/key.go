@@ -59,6 +59,10 @@ func (r *restore) planKey() error {
 	}
 	if !r.sameNode {
 		r.retire(ours, identity.SucceededPrefix(r.Key()), sent)
+		// A reader of the inbox finds by it what it has printed.
+		if name, data := identity.FirstKeyFile(identity.Public(ours)); ours != nil && !sent && !exists(r.path(name)) && r.small(name) == nil {
+			r.add(saving, writing(name, data))
+		}
 	}
 	r.takeKeys(ours, theirs)
 	r.sameNode = r.sameNode || itsOwn || lostKey && related

@@ -114,3 +114,12 @@ func TestOtherNodeGivesBackAKeyThatWasLeftToACopy(t *testing.T) {
 		t.Error("a spare from the desk's image has not become the desk")
 	}
 }
+
+// A reader of its inbox finds by that key what it has printed.
+func TestAFolderThatHasSentNothingStillNamesTheKeyThatARestoreReplaced(t *testing.T) {
+	spare := newNode(t).start().stop()
+	key := spare.Identity().Public()
+	if !spare.restore(newNode(t).start().stop().backUp()).start().stop().FirstIdentity().Equal(key) {
+		t.Error("it does not")
+	}
+}

@@ -52,6 +52,11 @@ const (
 	firstKeyMagic = "floodlight was\n\x00"
 )
 
+// FirstKeyFile is the name and the contents of the file that says which key a folder had first.
+func FirstKeyFile(key ed25519.PublicKey) (name string, data []byte) {
+	return firstKeyName, format.Small(firstKeyMagic, format.Version, key)
+}
+
 // IsName reports whether a file is one of the keys'.
 func IsName(name string) bool {
 	return slices.Contains([]string{Name, SpareName, DamagedName, firstKeyName}, name) ||
