@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -35,4 +36,26 @@ func TestOldOwnMessagesOfBothKindsDoNotStopForgetting(t *testing.T) {
 	if upkeep(s, deadRounds); s.steady.MemoryUse(s.use()) > 1.25 {
 		t.Errorf("the keys take %.1f times their share", s.steady.MemoryUse(s.use()))
 	}
+}
+
+func TestSecondLogMakesWayForAnSOSWhileTheFirstHasNoRoomForItsKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, folder := withUnsealedLog(t, othersOf(course(1, 60)))
+		folder.Resize(0)
+		folder.Fault = noRoomForKeys
+		p.start(mustOpen(t, folder))
+		p.endure(othersOf(course(2, 60)), 7)
+		logs := filesOn(folder, format.Log)
+		folder.Put(reserveName, nil)
+		p.store.reserve = 0
+		for i := 0; slices.ContainsFunc(logs, func(log string) bool { return slices.Contains(folder.Names(), log) }); i++ {
+			folder.Resize(folder.Used()) // another program has taken what was left
+			p.savesAll(ownSOS(i, 1))
+		}
+		folder.Fault = nil
+		folder.Resize(0)
+		if upkeep(p.store, 2); slices.Contains(folder.Names(), mixedName) || mustOpen(t, folder.Killed()).Mark().Forgotten() {
+			t.Errorf("the folder has %v", folder.Names())
+		}
+	})
 }

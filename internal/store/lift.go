@@ -22,14 +22,14 @@ type lifting struct {
 // liftable returns the oldest unsealed segments whose logs, between them, have others' messages and would make room, or nil.
 // They adjoin, so that one file of keys can stand for logs which are each too small to pay for their own.
 func (s *Store) liftable() (stocks []*stock) {
-	if s.lifts || s.liftFor == 0 || s.lostRuns > 0 || slices.ContainsFunc(s.litter, func(l litter) bool { return l.name == mixedName }) {
+	if s.liftFor == 0 || s.lostRuns > 0 || slices.ContainsFunc(s.litter, func(l litter) bool { return l.name == mixedName }) {
 		return nil
 	}
 	for _, g := range s.segments {
 		if len(stocks) > 0 && stocks[len(stocks)-1].Segment+1 != g.Segment {
 			stocks = nil
 		}
-		if g.sealed || g.part(format.Log) == nil || g.liftFrom > s.round || g.From < s.head.Base {
+		if g.sealed || g.part(format.Log) == nil || g.isLifted() || g.liftFrom > s.round || g.From < s.head.Base {
 			continue
 		}
 		stocks = append(stocks, g)
@@ -183,8 +183,11 @@ func (s *Store) dropLifted(stocks []*stock) {
 	}
 }
 
-// endLift has the sign removed, unless foreign files need it too.
+// endLift has the sign removed, unless other logs or foreign files need it too.
 func (s *Store) endLift() {
+	if slices.ContainsFunc(s.segments, (*stock).isLifted) {
+		return
+	}
 	s.lifts, s.mixed = false, true
 	s.releaseStrays()
 }
