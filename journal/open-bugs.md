@@ -68,7 +68,7 @@ The testers were models, and so were the authors.
 | [Worlds `overload` 7280, and `unequal` 7245 and 20001](design/plentiful-air.md), are late on half of their draws or more. A phone with under four links can miss the 30 s, as in [five plain worlds](bugs/late-worlds.md#five-worlds-of-two-links) | `TestKnownBugSomeHardWorldsAreLateOnMostDraws`, `TestKnownBugPhonesWithUnderFourLinksAreLate` | |
 | A very slow phone lags while status is saved | `TestHopelesslySlowPhoneGetsAllThatIsSaved` | To hold status for it would let one phone stop a county. |
 | [A link behind somebody's upload](bugs/grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
-| [After a path has grown to 2 s](bugs/burst-throttles-long-path.md#a-path-that-grows-long-after-its-link-was-made), a burst of status is late. A jump to 2.5 s drops the link, and new ones under the backlog, so SOS can be late too | `TestKnownBugPathThatSuddenlyGrowsLongLosesItsLink`, for the first drop | TCP's part is fixed. Why the new links drop is not traced. |
+| [A round trip that jumps to 2.5 s](bugs/new-link-on-long-path-drops.md) drops the link, and a burst of status behind the new dial was a second late in 2 runs of 8 | `TestKnownBugPathThatSuddenlyGrowsLongLosesItsLink` | The new link now stays, and SOS are on time. To wait out such a jump would slow the mending of every real break. |
 | On a shared channel of 400 kbit/s, [an SOS beside a catch-up](bugs/slow-air-taken-for-jitter.md) takes just over 30 s in a third of runs, and in a quarter at `8177236a` | `TestKnownBugWavesOfAnIdleMeshOnVerySlowAirPassForJitter`, for a likely cause | One attempt gained nothing. |
 | [Jitter](bugs/jitter-stalls-catch-up.md) that is slight, or begins while the mesh is busy, is taken for full air | `TestKnownBugJitterThatBeginsInABusyMeshHasAPrice` | One attempt passed that test, and gained little on real nodes. |
 | [On a starved machine](bugs/starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | no test | It takes 10 to 19 CPU-seconds, so about a quarter of a core. Why slow syncs make the relays late is not known. |

@@ -26,7 +26,4 @@ The mean takes in an eighth of each sample, so it lags. The deviation is about t
 
 **Cost.** Two system calls a second for each link that hears anything. Five idle nodes had a fifth more context switches, in one run with wires and one with batteries. With 5% loss at 1.5 and 2.7 s, 24 runs had 62 drops and 6 late runs before, and 64 and 5 after. Behind [a weak port](../design/lan-radio.md#a-weak-port), the worst SOS of six runs took 9.3 s before and 10.0 s after.
 
-**Left.** Only the first drop has a test, `TestKnownBugPathThatSuddenlyGrowsLongLosesItsLink`.
-
-- The burst's status is as late as before, by up to 66 s. In the worst run the node had [taken its radio for slow](grown-round-trip-starves-link.md#still-open).
-- A jump from 20 ms to 2.5 s drops the link before anything can be measured, so the first trials, which jumped, showed little. In the one run that was traced, two new links then dropped under the backlog, with no packet lost, and SOS took up to 44 s. That run had the second row's limit. At `1bdd30c8` they took up to 57 s.
+**Left.** The burst's status was as late as before, and new links dropped after a jump. Those are [two more](idle-path-grows-long.md) [bugs](new-link-on-long-path-drops.md).

@@ -15,5 +15,5 @@
 With 150 messages a second beside an upload that fills 500 ms of buffer at 10 Mbit/s, status was late in 4 of 4 runs before, and in 1 of 5 after. In that one most status was refused too, and no SOS was late.
 The likely cause, which was not confirmed, is that the node had timed its radio behind that queue. It then takes the delay for one that its own slow radio explains. `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` shows that much.
 
-[A path that grew to 2 s](burst-throttles-long-path.md#a-path-that-grows-long-after-its-link-was-made), with no limit on its rate, supports that cause. In 6 of 36 runs the sender put its radio under 1 Mbit/s, and once at 127 kbit/s. The three runs that refused status were among them.
+A trace of [a path that grew to 2 s](idle-path-grows-long.md) showed that cause, and that case is fixed.
 A train is timed against the link's base round trip, so whatever the path has gained counts as airtime. A probe already goes just before each train, and its round trip could be the base instead. That was not tried, and would change every simulated radio's gauge.

@@ -113,6 +113,7 @@ func (f *Flow) MeasureRadio(elapsed time.Duration) {
 	f.Medium.Expect(f.Tree.CommonCrowding())
 	for s := range f.Up().All() {
 		f.Tree.SetJam(s, f.Medium.Jam(s))
+		f.Queue.NoteRoundTrip(s, f.links.RoundTrip(s))
 	}
 	f.measureTraffic(elapsed.Seconds())
 }

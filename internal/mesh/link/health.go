@@ -3,10 +3,10 @@ package link
 import "time"
 
 // Before anything is measured, a link is assumed to be slow, so that a slow radio is not mistaken for a dead one.
-const (
-	firstRoundTrip = 400 * time.Millisecond
-	maxRoundTrip   = 3 * time.Second
-)
+const firstRoundTrip = 400 * time.Millisecond
+
+// MaxRoundTrip is the longest that is believed.
+const MaxRoundTrip = 3 * time.Second
 
 // MaxGap is the longest silence that a peer may promise.
 const MaxGap = 2500 * time.Millisecond
@@ -70,7 +70,7 @@ func (h *Health) Observe(now time.Duration, c Clock) (receivedUntil time.Duratio
 		return -1
 	}
 	since := time.Duration(stamp(now)-c.Echo) * time.Millisecond
-	sample := min(max(since-time.Duration(c.HeldMs-1)*time.Millisecond, time.Millisecond), maxRoundTrip)
+	sample := min(max(since-time.Duration(c.HeldMs-1)*time.Millisecond, time.Millisecond), MaxRoundTrip)
 	switch {
 	case !h.measured:
 		h.RoundTrip, h.LeastTrip, h.measured = sample, sample, true

@@ -137,6 +137,9 @@ func (v *Views) Peer(s link.Slot) (radio.Addr, time.Duration) {
 	return v.slots[s].addr, v.slots[s].since
 }
 
+// DialTook is how long the node's own dial of a link took, or zero if the neighbour called.
+func (v *Views) DialTook(s link.Slot) time.Duration { return v.slots[s].took }
+
 // Dials counts the node's own dials.
 func (v *Views) Dials() uint64 { return v.dials }
 

@@ -182,7 +182,7 @@ func (q *Queue) sendTrain(now time.Duration, slot link.Slot) {
 	o := &q.outlets[slot]
 	rate := cmp.Or(q.trainRate, q.rate)
 	rate = min(rate, headroom*cmp.Or(o.peerRate, rate), headroom*cmp.Or(o.pathRate, rate))
-	q.trainLeft, q.trainAt = now, now+o.window.leastTrip+trainTimeout
+	q.trainLeft, q.trainAt = now, now+max(o.window.leastTrip, o.window.grownTrip)+trainTimeout
 	q.trainBytes = int(min(max(rate*trainTime.Seconds(), leastTrainBytes), mostTrainBytes))
 	if q.probe(now, slot, false); o.unsent() > 0 { // there is none for a neighbour that has stopped answering
 		q.emit(now, slot)

@@ -27,6 +27,8 @@ const (
 	// To excuse it would leave the window where it is.
 	foreignAfter = 3 * time.Second
 	smallWindow  = 2 * leastWindow
+	// A round trip of longTrip or more, on an idle link of a radio that is used for under idleUse, is the path's own.
+	longTrip, idleUse = time.Second, 0.02
 	// On a slow radio it may be the least windows of all the links at both ends.
 	ownQueueBytes = 16 * leastWindow
 	// Control goes past the window. A link is choked once that has put chokedBytes more on it than an SOS waits for.
@@ -52,12 +54,28 @@ type window struct {
 	choked                  bool
 
 	foreignTrip time.Duration // the least round trip since another program's queue was found, or zero
+	grownTrip   time.Duration // see NoteRoundTrip, or zero
 	// When a small window began to be too much, or zero, and the least round trip since.
 	stuckAt, stuckTrip time.Duration
 }
 
 // baseTrip is the round trip that the link would have with nothing of this node's on it.
-func (w *window) baseTrip() time.Duration { return max(w.leastTrip, w.foreignTrip) }
+func (w *window) baseTrip() time.Duration { return max(w.leastTrip, w.foreignTrip, w.grownTrip) }
+
+// NoteRoundTrip takes a link's, as its heartbeats give it. An idle link has no probes to show that its path has grown long.
+// Its next burst would take that for a queue of its own, and the gauge for a slow radio.
+func (q *Queue) NoteRoundTrip(slot link.Slot, trip time.Duration) {
+	w := &q.outlets[slot].window
+	if w.probes.Len() == 0 && q.medium.Use() < idleUse && q.medium.Spacing() == 0 && q.LinkAirtime(slot, ownQueueBytes) < longTrip {
+		w.noteGrown(trip)
+	}
+}
+
+func (w *window) noteGrown(trip time.Duration) {
+	if w.grownTrip = 0; trip >= max(longTrip, 2*w.leastTrip) {
+		w.grownTrip = trip
+	}
+}
 
 // watchForeign takes a round trip, and whether it is too long in a way that the node can do no more about.
 func (w *window) watchForeign(now, trip time.Duration, stuck bool) {
@@ -130,6 +148,7 @@ func (q *Queue) Acked(now time.Duration, slot link.Slot, leastTrip time.Duration
 		w.size = max(w.size, q.guessWindow(slot))
 	}
 	w.leastTrip, w.unacked = min(w.leastTrip, trip, leastTrip), w.unacked-int(p.bytes)
+	w.noteGrown(min(w.grownTrip, trip))
 	if q.ready.Put(slot, true); p.train && p.at == q.trainLeft {
 		q.timeTrain(now, trip-w.baseTrip())
 	}

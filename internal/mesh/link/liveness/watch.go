@@ -10,8 +10,19 @@ import (
 
 // slack is how late a frame may be on a sound link.
 func (t *Table) slack(s link.Slot) time.Duration {
-	return 30*time.Millisecond + 2*t.slots[s].RoundTrip + t.stall +
+	return 30*time.Millisecond + 2*t.expectedTrip(s) + t.stall +
 		t.Queue.LinkAirtime(s, radio.QueueBytes/2) + 4*t.Medium.Spacing()
+}
+
+// expectedTrip is a link's round trip. The end that dialled hears the other's first burst, and the pause after it,
+// before it can have timed one. A dial that took longer than usual then shows that the path may be long.
+func (t *Table) expectedTrip(s link.Slot) time.Duration {
+	const usualDial, dialTrips = 6500 * time.Millisecond, 4 // Bluetooth takes up to 6 s
+	l := &t.slots[s]
+	if took := t.Views.DialTook(s); l.Quickest() == link.Never && took > usualDial {
+		return min(took/dialTrips, link.MaxRoundTrip)
+	}
+	return l.RoundTrip
 }
 
 // lenient reports whether only the radio may close a link. A slow one can hold a frame for seconds, and a new link costs it dear.

@@ -1,0 +1,29 @@
+package sendqueue_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestPathThatHasGrownLongWhileIdleKeepsItsWindow(t *testing.T) {
+	r := newRig(t, wifi)
+	r.delayed(20*time.Millisecond, 10*time.Second)
+	r.NoteRoundTrip(0, 2*time.Second)
+	if waiting := r.delayed(2*time.Second, 10*time.Second); waiting > 50 {
+		t.Errorf("%d messages wait for a path that has room for them all", waiting)
+	}
+}
+
+// A neighbour that was paused gives its heartbeats a long round trip too.
+func TestOneQuickAnswerEndsTheBeliefInAGrownPath(t *testing.T) {
+	waiting := func(believed time.Duration) int {
+		r := newRig(t, wifi)
+		r.delayed(20*time.Millisecond, 10*time.Second)
+		r.NoteRoundTrip(0, believed)
+		r.delayed(20*time.Millisecond, 2*time.Second)
+		return r.delayed(2*time.Second, 10*time.Second)
+	}
+	if got, want := waiting(2*time.Second), waiting(0); got != want {
+		t.Errorf("%d messages wait behind a later queue, and %d if the path was never taken for long", got, want)
+	}
+}
