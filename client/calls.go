@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -61,9 +62,11 @@ func (c *Client) ReadWholeCalls(filter Filter) func(ctx context.Context, cursor 
 	var aheadFrom string
 	return func(ctx context.Context, cursor string, wait time.Duration) (Calls, error) {
 		var doc wholePage
-		if ahead != nil && cursor == aheadFrom {
+		fetched := ahead != nil && cursor == aheadFrom
+		if fetched {
 			doc = <-ahead
-		} else {
+		}
+		if !fetched || errors.Is(doc.err, context.Canceled) || errors.Is(doc.err, context.DeadlineExceeded) { // that was the last call's context
 			doc = c.fetchWhole(ctx, cursor, filter, wait)
 		}
 		if ahead = nil; doc.err == nil && doc.More {

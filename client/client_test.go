@@ -268,7 +268,9 @@ func TestReadingAheadGivesThePagesThatAreAskedFor(t *testing.T) {
 	senders.Wait()
 	read, cursors := c.ReadWholeCalls(client.Filter{}), []string{"start"}
 	for _, page := range []int{0, 1, 0, 2, 1, 2} {
-		got, err := read(t.Context(), cursors[page], 0)
+		ctx, cancel := context.WithCancel(t.Context()) // as with a time limit for each page
+		got, err := read(ctx, cursors[page], 0)
+		cancel()
 		check(t, err)
 		want, err := c.WholeCalls(t.Context(), cursors[page], client.Filter{}, 0)
 		check(t, err)

@@ -141,6 +141,8 @@ type Call struct {
 	Code, Danger, Reached string
 	// Main is the call that a desk has joined this one to, if any. Its helpers are this caller's too.
 	Main *Call
+	// Duplicates are the other calls that are joined to the same one, or to this. A main call's OnTheWay counts their helpers too.
+	Duplicates *Calls
 
 	id    floodlight.ID
 	shown index.Call // without its replies
@@ -159,6 +161,12 @@ func newCall(g index.Group) *Call {
 	}
 	if g.Main != nil {
 		call.Main = newCall(index.Group{Call: *g.Main})
+	} else {
+		call.OnTheWay, _ = g.Help()
+	}
+	call.Duplicates = &Calls{Total: len(g.Duplicates)}
+	for _, d := range g.Duplicates {
+		call.Duplicates.calls = append(call.Duplicates.calls, newCall(index.Group{Call: d}))
 	}
 	if c.First.Continues != (floodlight.ID{}) {
 		call.Continues = c.First.Continues.String()

@@ -40,6 +40,24 @@ func TestASpareDeskReopensACallAndItsCrewSetsOutAgain(t *testing.T) {
 	await(t, desk, id, func(c *Call) bool { return c.Reopened && c.OnTheWay == 1 })
 }
 
+func TestTheMainCallOfAJoinedRowHasItsDuplicatesAndTheirHelpers(t *testing.T) {
+	var air inproc.Air
+	air.SetRange(1, 2, true)
+	crew, desk := open(t, t.TempDir(), &air, 1), open(t, t.TempDir(), &air, 2)
+	check(t, desk.Trust(desk.Status().Identity, "County EOC"))
+	main, other := must(desk.CallForHelp(&Draft{Text: "14 Mill Lane"}, "")), must(desk.CallForHelp(&Draft{Text: "Sinking"}, ""))
+	must(crew.Answer(await(t, crew, other, func(*Call) bool { return true }), ActOnMyWay, nil))
+	taken := await(t, desk, other, func(c *Call) bool { return c.OnTheWay == 1 })
+	must(desk.station.Writer.Act(t.Context(), taken.id, call.Speaker{}, call.Intent{Act: call.Join, Into: main}, ""))
+	c := must(desk.Call(main))
+	if c.OnTheWay != 1 {
+		t.Fatalf("%d are on the way", c.OnTheWay)
+	}
+	if c.Duplicates.Size() != 1 || c.Duplicates.Get(0).First.Text != "Sinking" {
+		t.Errorf("its duplicates are %+v", c.Duplicates)
+	}
+}
+
 func TestNearestAndOldestShowACrowdAndCanHideIt(t *testing.T) {
 	n := must(Open(NewConfig(t.TempDir())))
 	defer n.Close()

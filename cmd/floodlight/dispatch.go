@@ -13,6 +13,7 @@ import (
 	"floodlight.example/floodlight/client"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/handover"
+	"floodlight.example/floodlight/internal/web/api/schema"
 )
 
 func newDispatchCommand() *cobra.Command {
@@ -47,11 +48,15 @@ func directCommand(act call.Act, rest, short string) *cobra.Command {
 		case err != nil:
 		case act == call.Triage && args[1] != "caller":
 			in.Danger = call.Danger(args[1])
+		case act == call.Split && c.Main == nil && c.JoinedTo == (schema.ID{}) && len(c.Duplicates) > 0:
+			err = fmt.Errorf("%s is the main call of its row; split one of its duplicates, such as %s", c.Code, c.Duplicates[0].Code)
 		case act == call.Join:
 			in.Into = args[1]
 		case act == call.Assign || act == call.Unassign:
 			in.Crew, err = o.crew(args[1])
-			in.Text = strings.Join(args[2:], " ")
+			if in.Text = strings.Join(args[2:], " "); err == nil && act == call.Unassign {
+				err = checkHasCall(in.Crew, c)
+			}
 		}
 		if err != nil {
 			return err
@@ -62,6 +67,30 @@ func directCommand(act call.Act, rest, short string) *cobra.Command {
 		o.noteIfAlone(1)
 		return o.tell("Sent for %s. %s", c.Code, lastWordsOf(c))
 	})
+}
+
+// checkHasCall fails if only other crews have a row. The API does not say which crew a volunteer is.
+func checkHasCall(crew call.Crew, row client.Group) error {
+	members := append([]client.Call{row.Call}, row.Duplicates...)
+	var others []string
+	for _, c := range members {
+		volunteers := c.Coming + c.Unconfirmed + c.Lapsed
+		for _, a := range c.Assignments {
+			if a.Crew == crew {
+				return nil
+			} else if a.State == call.JobAccepted {
+				volunteers--
+			}
+		}
+		if volunteers > 0 || row.Main != nil {
+			return nil
+		}
+		others = append(others, c.AssignmentLines()...)
+	}
+	if len(others) == 0 {
+		return nil
+	}
+	return fmt.Errorf("that crew does not have %s. %s", row.Code, oneLine(strings.Join(others, ". ")))
 }
 
 func (o *official) crew(name string) (id call.Crew, err error) {

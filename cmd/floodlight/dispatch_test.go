@@ -40,6 +40,8 @@ func TestAShiftAtTheCommandLine(t *testing.T) {
 	u.fails(exitFailed, "0 crews", "dispatch", "assign", code, "Boat 8")
 	u.run("dispatch", "assign", code, "boat 7", "North road")
 	u.run("dispatch", "join", duplicate, code)
+	u.fails(exitFailed, "is the main call", "dispatch", "split", code)
+	u.fails(exitFailed, "Assigned to Boat 7", "dispatch", "unassign", code, call.Crew(7).String())
 	u.run("dispatch", "triage", code, "life")
 	u.prints("assigned +Boat 7.*"+code+" waiting", "dispatch", "crews")
 	u.prints("Open calls: 1.*LIFE.*18S UH 7577 4161.*Two on the roof.*My mother.*Assigned to Boat 7", "report")

@@ -96,6 +96,11 @@ func (w *Watch) calls(ctx context.Context, language say.Language) (notes []Note,
 				if note, ok := ofCall(&c, language); ok {
 					notes = append(notes, note)
 				}
+				for _, other := range c.Others() {
+					if !c.First.Own && other.State == call.StateOpen && !slices.Contains(w.Calls, other.First.Message.ID) {
+						notes = append(notes, ofJoined(&other.Call, language))
+					}
+				}
 			}
 		}
 	})

@@ -99,6 +99,8 @@ func TestEachChangeOfAnOfficialNoticeSoundsOnce(t *testing.T) {
 		w.expect(1)
 		must(w.desk.Node.Send(w.t.Context(), floodlight.KindSOS, notice.Withdrawal(call.Body{Topic: "go", Seq: 4}), ""))
 		w.expect(1, "Aviso retirado · County|Ya no está vigente: Leave now")
+		must(w.desk.Node.Send(w.t.Context(), floodlight.KindSOS, notice.Withdrawal(call.Body{Topic: "go", Seq: 5, Text: "Not Mill Lane"}), ""))
+		w.expect(1, "Aviso retirado · County|Not Mill Lane\nYa no está vigente: Leave now")
 		w.announce(w.desk, call.Body{Topic: "boil", Seq: 1, Text: "Boil water", UntilS: time.Now().Unix() + 15})
 		w.expect(2, "Aviso oficial · County|Boil water")
 		w.expect(1)
@@ -156,6 +158,19 @@ func TestAHelperHearsTheCallersNews(t *testing.T) {
 		w.expect(1, "A call that you answered has news|Someone writes: The water is rising")
 		w.act(w.stranger, id, call.Cancel, "")
 		w.expect(1, "A call that you answered has closed|")
+	})
+}
+
+func TestAHelperHearsTheCallerOfAJoinedCall(t *testing.T) {
+	inTown(t, func(w *town) {
+		id, duplicate := w.call(w.stranger), w.call(w.stranger)
+		w.expect(0)
+		w.act(w.phone, id, call.OnMyWay, "")
+		must(w.desk.Writer.Act(w.t.Context(), duplicate, call.Speaker{}, call.Intent{Act: call.Join, Into: id.String()}, ""))
+		w.expect(0)
+		w.act(w.stranger, duplicate, call.Update, "We are on the barn")
+		w.expect(1, "A call that you answered has news|Someone writes: We are on the barn")
+		w.expect(1)
 	})
 }
 

@@ -42,7 +42,7 @@ func text(language say.Language, paragraphs ...string) string {
 func ofNotice(n notice.Notice, language say.Language) Note {
 	note := Note{Tag: digest(n.Verified, n.Topic)}
 	if n.Withdrawal != nil {
-		note.Title, note.version, note.sequel = say.NoticeWithdrawn.In(language, n.Verified), "withdrawn", true
+		note.Title, note.version, note.sequel = say.NoticeWithdrawn.In(language, n.Verified), digest("withdrawn", n.Withdrawal.Text), true
 		note.Text = text(language, n.Withdrawal.Text, say.NoLongerStands.In(language, n.Text))
 		return note
 	}
@@ -103,6 +103,21 @@ func ofCall(c *index.Group, language say.Language) (note Note, ok bool) {
 		note.Title = say.Practice.In(language, note.Title)
 	}
 	return note, ok
+}
+
+// ofJoined tells a helper what the caller of another call of the same emergency has said.
+func ofJoined(c *call.Call, language say.Language) Note {
+	ids, hers := []any{c.First.Message.ID}, c.First
+	for _, update := range slices.Backward(c.Updates) {
+		if ids = append(ids, update.Message.ID); update.Text != "" {
+			hers = update
+		}
+	}
+	note := Note{Tag: digest("joined", ids[0]), Title: say.CallNews.In(language), Text: text(language, quote(hers, language)), version: digest(ids), sequel: len(ids) == 1}
+	if c.Exercise != "" {
+		note.Title = say.Practice.In(language, note.Title)
+	}
+	return note
 }
 
 func forCaller(c *index.Group, language say.Language) (note Note, ok bool) {

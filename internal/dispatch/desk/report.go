@@ -16,6 +16,7 @@ import (
 func Report(v *index.View, notices *notice.List, own roll.Setting, most int) schema.Report {
 	screen, orders := screen(v, notices, own, index.TriageQuery{Most: most})
 	doc := schema.Report{Desk: screen, Node: v.Status().Fingerprint, Ended: cases(v, v.Triage(index.TriageQuery{Stage: index.Ended, Most: most}))}
+	doc.SOSKeptSince = v.Status().SOSKeptSince
 	for _, rows := range [][]schema.Case{doc.Calls, doc.Ended} {
 		for i := range rows {
 			rows[i].Directions = directions(v, rows[i].Group)

@@ -174,8 +174,10 @@ func parseOpened(file *os.File, err error) (list, error) {
 
 // Edit changes a data folder's list, durably and in one step. A node may have the folder open.
 // From a list with bad lines, keys can only be removed. Those lines stay to be mended, unless they have such a key.
+// Keys can also be removed on a full disk.
 func Edit(dir string, change func(call.Trust) error) error {
-	return rewrite(dir, func(l list, fault error) (string, error) {
+	var struck []Key // if that is all that changes
+	err := rewrite(dir, func(l list, fault error) (string, error) {
 		if fault != nil {
 			if fault = fmt.Errorf("%w\nMend that file, or remove it and add the keys again", fault); len(l.keys) == 0 {
 				return "", fault
@@ -188,7 +190,9 @@ func Edit(dir string, change func(call.Trust) error) error {
 		noteKnown(dir, removed, l.keys)
 		before := len(removed)
 		maps.DeleteFunc(removed, func(key Key, name string) bool { return l.keys[key] == name })
-		if onlyRemoves := len(removed) > 0 && len(l.keys)+len(removed) == before; fault != nil && !onlyRemoves {
+		if onlyRemoves := len(removed) > 0 && len(l.keys)+len(removed) == before; onlyRemoves {
+			struck = slices.Collect(maps.Keys(removed))
+		} else if fault != nil {
 			return "", fault
 		}
 		for key := range removed {
@@ -196,6 +200,10 @@ func Edit(dir string, change func(call.Trust) error) error {
 		}
 		return Format(l.keys) + strings.Join(append(l.bad, ""), "\n"), nil
 	})
+	if vfs.IsFull(err) && len(struck) > 0 && strikeOut(dir, struck) == nil {
+		return nil
+	}
+	return err
 }
 
 func rewrite(dir string, revise func(list, error) (string, error)) error {

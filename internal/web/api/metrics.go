@@ -35,16 +35,13 @@ func (s *server) callMetrics(ctx context.Context) []metric {
 		if all = all[:1]; unread == nil {
 			all = append(all, deskMetrics(v, notices)...)
 		}
-		tally, cut := v.Tally(), 0
-		if v.Cut() {
-			cut = 1
-		}
+		tally, cut := v.Tally(), count(v.Cut() || !v.Status().SOSKeptSince.IsZero())
 		all = append(all,
 			metric{"open_calls", "Calls for help that are open.", tally.Open},
 			metric{"untaken_calls", "Open calls that nobody is going to or calls resolved.", tally.Untaken},
 			metric{"oldest_open_call_wait_seconds", "How long the oldest open call has waited, or 0.", tally.OldestOpen.Seconds()},
 			metric{"oldest_untaken_call_wait_seconds", "How long the oldest untaken call has waited, or 0.", tally.OldestUntaken.Seconds()},
-			metric{"calls_cut", "1 while older calls are left out, since no disk has room for their index.", cut})
+			metric{"calls_cut", "1 while older calls are left out, since no disk has room for them or their index.", cut})
 	})
 	return all
 }

@@ -1247,6 +1247,7 @@ components:
         orders: { type: array, items: { $ref: "#/components/schemas/Receipts" } }
         node: { type: string, description: "In a report, the node's fingerprint." }
         ended: { type: array, items: { $ref: "#/components/schemas/Case" }, description: "Only in a report." }
+        sos_kept_since: { type: string, format: date-time, description: "In a report, about how far back the node has every call, if not to the start." }
     Receipts:
       type: object
       additionalProperties: false

@@ -58,7 +58,13 @@ type board struct {
 	MyStatus   *post   `json:"my_status,omitempty"`
 
 	CheckInsPassed []string       `json:"check_ins_passed,omitempty"`
+	OwnCheckIns    []checkIn      `json:"own_check_ins,omitempty"`
 	StationAt      *call.Position `json:"station_at,omitzero"`
+}
+
+type checkIn struct {
+	ID   string `json:"id"`
+	Name string `json:"name"`
 }
 
 // paging says where a page is in its list.
@@ -122,11 +128,11 @@ func newBoard(node Node, v *index.View, official *notice.Board, req request) *bo
 		MyCalls:     r.readCalls(mine, mostReplies),
 		Shown:       r.readCalls(slices.DeleteFunc(req.shown, func(id floodlight.ID) bool { return slices.Contains(mine, id) }), mostReplies),
 		Reopened:    r.readCalls(reopened, mostReplies),
-		Statuses:    convert(statuses.Posts, r.status),
+		Statuses:    convert(slices.DeleteFunc(statuses.Posts, r.takenBack), r.status),
 		StatusPage:  paging{statuses.AsOf, 0, pageSize, statuses.Total, statuses.Newer},
 	}
 	b.Notices, b.NoticesDigest = r.notices(official, status)
-	b.Heard = r.heard()
+	b.Heard, b.OwnCheckIns = r.heard(), r.ownCheckIns()
 	for _, id := range req.checkIns {
 		if p, held := v.CheckIn(id); held && r.post(p).Passed {
 			b.CheckInsPassed = append(b.CheckInsPassed, id.String())
@@ -139,7 +145,7 @@ func newBoard(node Node, v *index.View, official *notice.Board, req request) *bo
 	if !status.SOSKeptSince.IsZero() {
 		b.KeptSinceS = status.SOSKeptSince.Unix()
 	}
-	if own, ok := v.OwnStatus(req.devices...); ok {
+	if own, ok := v.OwnStatus(req.devices...); ok && !r.takenBack(own) {
 		b.MyStatus = r.post(own)
 	}
 	return b
@@ -150,6 +156,18 @@ func (r request) list(v *index.View) index.List {
 		return v.List(r.calls)
 	}
 	return r.shared.list(v, r.calls)
+}
+
+func (r reader) ownCheckIns() (own []checkIn) {
+	for _, name := range r.stopped {
+		found, _ := r.view.CheckIns(name, mostPinned)
+		for _, c := range found {
+			if c.Own && slices.Contains(r.devices, c.Device) {
+				own = append(own, checkIn{c.Message.ID.String(), c.Name})
+			}
+		}
+	}
+	return own
 }
 
 func (r reader) involved() (ids []floodlight.ID) {
@@ -174,6 +192,8 @@ func convert[From, To any](items []From, f func(From) To) []To {
 	}
 	return all
 }
+
+func (r reader) takenBack(status call.Post) bool { return status.ChecksIn() && r.view.Struck(&status) }
 
 func (r reader) status(status call.Post) *post {
 	p := r.post(status)

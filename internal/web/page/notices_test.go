@@ -35,6 +35,39 @@ func TestWithdrawalIsToldAmongManyNoticesInForce(t *testing.T) {
 	tab.See("#alerts", "The bridge is down")
 }
 
+func TestAnOrderThatStandsAgainOnceAKeyIsRemovedIsAnAlert(t *testing.T) {
+	for _, act := range []call.Act{call.Withdraw, call.Announce} {
+		t.Run(string(act), func(t *testing.T) {
+			phones := newChain(t)
+			desk, stolen := phones[0], phones[1]
+			trustAll(phones, desk, stolen)
+			tab := desk.open(browsertest.Desktop)
+			tab.Until(`localStorage["floodlight.visited"] === "true"`)
+			desk.say(call.Body{Act: call.Announce, Topic: "go", Seq: 1, Text: "Leave now"})
+			acknowledge(tab, "Leave now")
+			stolen.say(call.Body{Act: act, Topic: "go", Seq: 2, Text: "Stay home"})
+			acknowledge(tab, "Stay home")
+			gone(tab, "#alerts li")
+			trustAll(phones, desk)
+			acknowledge(tab, "Leave now")
+			gone(tab, "#alerts li")
+		})
+	}
+}
+
+func TestACorrectedWithdrawalIsAnAlertThoughTheFirstWasPutAway(t *testing.T) {
+	desk, tab := newCounty(t, browsertest.Desktop)
+	desk.say(call.Body{Act: call.Announce, Topic: "go", Seq: 1, Text: "Leave now"})
+	acknowledge(tab, "Leave now")
+	desk.say(call.Body{Act: call.Withdraw, Topic: "go", Seq: 2, Text: "Go home"})
+	acknowledge(tab, "Go home")
+	tab.Click("#notices .dismiss")
+	desk.say(call.Body{Act: call.Withdraw, Topic: "go", Seq: 3, Text: "But not to Mill Lane"})
+	acknowledge(tab, "not to Mill Lane")
+	tab.See("#notices", "not to Mill Lane")
+	gone(tab, "#alerts li")
+}
+
 func TestStandingOrderIsNeverPushedOffThePage(t *testing.T) {
 	desk, tab := newCounty(t, browsertest.Narrow)
 	desk.say(call.Body{Act: call.Announce, Topic: "mill-lane", Text: "Leave Mill Lane now"})

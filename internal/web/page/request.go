@@ -21,6 +21,7 @@ const (
 	// mostShown is how many calls a page can watch, with the one that is open.
 	mostShown      = 201
 	mostHidden     = 50
+	mostStopped    = 10
 	maxSearchBytes = 400
 )
 
@@ -40,6 +41,7 @@ type request struct {
 	calls    index.Query
 	shown    []floodlight.ID // calls that are wanted in full, wherever they are in the list
 	checkIns []floodlight.ID // the reader's own
+	stopped  []string        // the names of check-ins that the reader may have made
 
 	noLists       bool   // the desk's screen has its own
 	noticesDigest string // of those that the page has
@@ -77,6 +79,9 @@ func parseRequest(r *http.Request) (req request, err error) {
 	}
 	if req.shown, err = parseIDs(query, "shown"); err != nil {
 		return req, err
+	}
+	if req.stopped = query["own_check_in"]; len(req.stopped) > mostStopped {
+		return req, fmt.Errorf("own_check_in names at most %d", mostStopped)
 	}
 	req.checkIns, err = parseIDs(query, "check_in")
 	return req, err

@@ -100,6 +100,8 @@ type Report struct {
 	Desk
 	Node  string `json:"node"`  // its fingerprint
 	Ended []Case `json:"ended"` // the latest first
+	// SOSKeptSince is about how far back the node has every call, if not to the start.
+	SOSKeptSince time.Time `json:"sos_kept_since,omitzero"`
 }
 
 // Stations lists first those with an alarm.

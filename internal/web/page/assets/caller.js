@@ -250,8 +250,10 @@ export class Caller {
    * @param {Pending} message
    * @param {Saved} saved
    */
-  saved(message, { id, call }) {
+  saved(message, { id, call, as }) {
     this.#saves.set(this.saves + 1);
+    const end = message.type === "call" && this.#outbox.pending.find((m) => m.hers && m.exercise === message.exercise && m.turn > message.turn);
+    if (end) this.#outbox.add(end, call.slice(0, 8), { ...end, call, code: undefined, hers: false, intent: { act: end.intent.act, side: "caller", as } });
     if (message.type === "separate") this.#separate.add(call);
     if (ends(message)) this.#ended.add(call);
     if (!asksForHelp(message) && !ends(message)) return;

@@ -75,8 +75,15 @@ function telling(call) {
   };
 }
 
+/** @param {Call} call is another's, or one that the reader has reported and is now to go to */
+const helps = (call) => !call.mine || call.job !== undefined || ownWord(call)?.act === "on_my_way";
+
+/** @param {Call} call gives a helper the calls that are joined to it */
+const joinedTo = (call) => (helps(call) ? call.duplicates ?? [] : []).filter((other) => !(call.mine && other.mine));
+
 /** @param {Call} call gives a helper how each call stands that is joined to it, and what has been said on it, oldest first */
-const joinedWords = ({ mine, state, danger, danger_by, my_word, replies, duplicates = [] }) => duplicates.filter((other) => !mine && (state === "open" || other.state === "open")).flatMap((other) => {
+const joinedWords = (call) => joinedTo(call).filter((other) => call.state === "open" || other.state === "open").flatMap((other) => {
+  const { state, danger, danger_by, my_word, replies } = call;
   const gist = [other.danger === "life" && say.page.life, other.text].filter(Boolean).join(". ");
   if (state !== "open") return { mark: `${mark(other)} left;`, text: `${say.stillNeedsHelp(other.code)} ${gist}` };
   // What a desk says on the main call goes to each of its duplicates too.
@@ -93,11 +100,20 @@ const joinedWords = ({ mine, state, danger, danger_by, my_word, replies, duplica
 });
 
 /** @param {Call} call gives a helper the codes of the open calls that are joined to it */
-const partners = ({ mine, state, duplicates = [] }) => duplicates.filter((other) => !mine && state === "open" && other.state === "open").map(({ code }) => code);
+const partners = (call) => joinedTo(call).filter((other) => call.state === "open" && other.state === "open").map(({ code }) => code);
 
-/** @param {Call} call gives a helper who is going, or was asked to, the danger that a desk has set */
-const gradeOf = ({ mine, state, job, my_word, danger_by, danger = "normal" }) =>
-  (!mine && state === "open" && danger_by && (job || my_word?.act === "on_my_way") ? danger : undefined);
+/** @param {Call} call is one that the reader is going to, or was asked to */
+const isSent = (call) => call.state === "open" && (call.job !== undefined || ownWord(call)?.act === "on_my_way");
+
+/** @param {Call} call gives such a helper the danger that a desk has set */
+const gradeOf = (call) => (isSent(call) && call.danger_by ? call.danger ?? "normal" : undefined);
+
+/** @type {(call: Call, seen: Seen) => string | false} */
+function regrading(call, { graded }) {
+  const { danger_by, danger = "normal" } = call;
+  if (!isSent(call) || danger === graded) return false;
+  return danger_by ? say.regraded(danger_by, danger === "life") : graded !== undefined && lines(say.ungraded, danger === "life" && say.page.life);
+}
 
 /**
  * @param {Call} call
@@ -127,7 +143,7 @@ const answer = (reply) => ({ by: reply, text: [words.replied(reply) + words.stan
 export function change(call, seen) {
   const joined = joinedWords(call).filter((said) => !seen.joined?.includes(said.mark));
   const parted = (seen.partners ?? []).filter((code) => call.state === "open" && !call.duplicates?.some((other) => other.code.startsWith(code) || code.startsWith(other.code)));
-  const more = sentences(...joined, ...parted.map(say.parted), gradeOf(call) && gradeOf(call) !== seen.graded && say.regraded(call.danger_by ?? "", call.danger === "life"));
+  const more = sentences(...joined, ...parted.map(say.parted), regrading(call, seen));
   // One who was going to a joined call says nothing on hers when the two are parted.
   const deserted = call.state === "open" && seen.coming !== undefined && call.coming === 0 && !call.replies.some((reply) => mark(reply) === seen.coming);
   const [title = deserted ? words.own(call).title : more.length > 0 && say.alertNews, said = []] = ownChange(call, seen) ?? [];

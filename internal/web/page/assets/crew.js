@@ -3,10 +3,10 @@
 import { anyLife, callCard } from "./cards.js";
 import { ownWord } from "./changes.js";
 import { find, lines, make, setText } from "./dom.js";
-import { device, request } from "./node.js";
+import { device, request, shutOut } from "./node.js";
 import { keepPage, saveFile } from "./offline.js";
 import { coarseMetres } from "./position.js";
-import { Field, fillDrafts, Stored } from "./storage.js";
+import { Field, fillDrafts, Recent, Stored } from "./storage.js";
 import { withWaiting } from "./waiting.js";
 import * as words from "./words.js";
 
@@ -48,6 +48,8 @@ export class Crew {
   #kept = new Stored("jobs", { calls: /** @type {Call[]} */ ([]), asOfS: 0 });
   /** Each job that the crew has been told of, by its call. */
   #known = new Stored("known-jobs", /** @type {Record<string, Known>} */ ({}));
+  /** Each "on my way" of its own that a desk has called back. */
+  #recalled = new Recent("recalled");
   #name = new Field("crew-name");
   #tracked = find("#crew-tracked", HTMLInputElement);
   #lastFix = new Stored("crew-fix", /** @type {{at: Place, metres: number, takenS: number} | null} */ (null));
@@ -202,8 +204,8 @@ export class Crew {
 
   /** @param {Board | undefined} board is none if the node did not answer */
   update(board) {
-    this.#away = !board;
-    if (!board || board.reading) return;
+    this.#away = !board || shutOut(board);
+    if (!board || this.#away || board.reading) return;
     const calls = board.my_calls.filter((call) => call.state === "open" && (isOffered(call) || call.job?.state === "accepted" || call.my_word?.act === "on_my_way"));
     this.#saved = [];
     this.#heardS = 60 * Math.floor(Date.now() / 60000);
@@ -216,6 +218,10 @@ export class Crew {
       else if (answered) delete known[call.id]; // the crew ended the job itself, or is told of the call's end
       else if (awaitsAnswer(call)) known[call.id] ??= { code: call.code }; // it may be read, and taken back, before its alert is acknowledged
       else if (call.state !== "open" || ownWord(call)?.recalled) delete known[call.id]?.going;
+      const word = ownWord(call);
+      if (call.state !== "open" || call.job || word?.act !== "on_my_way" || !word.recalled || this.#recalled.has(word.id)) continue;
+      this.#recalled.add(word.id);
+      known[call.id] ??= { code: call.code }; // it may have set out with no job
     }
     if (JSON.stringify(known) !== JSON.stringify(this.#known.get())) this.#known.set(known);
     if (this.name || (board.role === "crew" && calls.length > 0)) this.#keeping ??= keepPage().then((could) => (this.#opensOffline = could));

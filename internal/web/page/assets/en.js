@@ -378,6 +378,7 @@ export const en = {
   see: "See",
 
   alertNews: "A call that you answered has news",
+  ungraded: "The desk's ranking of the danger no longer applies.",
   /** @type {(office: string, life: boolean) => string} */
   regraded: (office, life) => `${office}: ${life ? "a life is in danger" : "the danger is ranked lower"}`,
   earlierNews: "An earlier message from the caller has only now arrived.",

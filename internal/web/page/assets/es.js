@@ -322,6 +322,7 @@ export const es = {
   see: "Ver",
 
   alertNews: "Una llamada que usted respondió tiene novedades",
+  ungraded: "La valoración del peligro que hizo la central ya no aplica.",
   regraded: (office, life) => `${office}: ${life ? "hay una vida en peligro" : "el peligro se considera menor"}`,
   earlierNews: "Acaba de llegar un mensaje anterior de quien llamó.",
   alertClosed: "Una llamada que usted respondió se cerró",

@@ -12,7 +12,7 @@ import { Exercise, translateExercise } from "./exercise.js";
 import { Feed } from "./feed.js";
 import { OwnForm, showRoom } from "./form.js";
 import { CrewMap } from "./map/crew.js";
-import { requestBoard, room } from "./node.js";
+import { requestBoard, room, shutOut } from "./node.js";
 import { Notices } from "./notices.js";
 import { asksForHelp, ends, gistOf, giveBack, isUpdate, makesCall, Outbox } from "./outbox.js";
 import { Polls } from "./polls.js";
@@ -111,6 +111,7 @@ function sendForAnother(letter) {
 function sendReply(call, reply) {
   if (reply.intent.act === "update") return stillNeeded(call, reply.text);
   if (isHers(call) && (reply.text || reply.intent.act === "resolved")) details.mayHaveMoved();
+  if (isHers(call) && ends(reply)) Object.assign(reply, { hers: true, exercise: call.exercise });
   watch.add(call);
   outbox.send(call.mine && reply.intent.act === "note" && !caller.takesForOver(call) ? noteAsNews(call, reply) : reply);
   if (reply.intent.act === "on_my_way") crew.setsOut(call);
@@ -163,7 +164,7 @@ function refused(message, code) {
 /** @param {Pending} message */
 function stopped(message) {
   giveBack(message);
-  for (const part of [caller, recall, crew]) part.stopped(message);
+  for (const part of [caller, recall, crew, safe]) part.stopped(message);
 }
 
 /** It waits for the step under way, in which one message may give way to another. */
@@ -321,11 +322,14 @@ function boardQuery(watched) {
  */
 function showBoard(board, watched, saves) {
   if (lastBoard && board.role !== "resident") announceCalls(lastBoard, board);
+  if (shutOut(board)) board.shown.push(...crew.calls.filter(({ mine }) => !mine));
   lastBoard = caller.mark(board);
   translateExercise(board);
   const { oldS } = crew.here;
   for (const { way } of [...board.calls, ...board.my_calls, ...board.shown]) if (way) way.from_s = oldS;
-  if (board.role !== document.body.dataset.role) showRole(board.role);
+  const role = shutOut(board) && crew.calls.length > 0 ? "crew" : board.role; // so that its jobs stay in view
+  if (role !== document.body.dataset.role) showRole(role);
+  document.body.classList.toggle("shut-out", shutOut(board));
   showCondition(words.links(board), words.conditions(board));
   watch.update(board, watched);
   if (saves === caller.saves) caller.update(board, recall.update(board), watch.gone, watched);

@@ -136,6 +136,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {Paging} status_page
  * @property {Post} [my_status]
  * @property {string[]} [check_ins_passed] of those that were asked about
+ * @property {{id: string, name: string}[]} [own_check_ins] the reader's that stand, under the names that were asked about
  * @property {Place} [station_at]
  * @property {{words: Heard[], next: string, more?: boolean}} [heard]
  *
@@ -204,6 +205,9 @@ function takeToken() {
   return () => stored.get();
 }
 export const token = takeToken();
+
+/** @param {Board} board is a resident's though the page has a token, so it lacks others' calls */
+export const shutOut = ({ role }) => role === "resident" && token() !== "";
 
 /** A header is bytes. */
 export const credentials = () => ({ Authorization: `Bearer ${String.fromCharCode(...new TextEncoder().encode(token()))}`, "Floodlight-Pass": pass.get() });

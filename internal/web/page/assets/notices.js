@@ -25,6 +25,9 @@ const ended = (notice) => notice.withdrawn === true || expired(notice);
 /** @param {Notice} notice */
 const edition = (notice) => `${notice.edition}${notice.withdrawn ? " withdrawn" : ""}`;
 
+/** @param {Notice} notice gives its edition with a checksum of the words of its withdrawal, which a desk can correct */
+const wordedEdition = (notice) => `${edition(notice)} ${[...notice.reason ?? ""].reduce((sum, letter) => (31 * sum + (letter.codePointAt(0) ?? 0)) % 2 ** 32, 0)}`;
+
 /**
  * An edition that was acknowledged while it lacked a part. The rest is news when it comes, unless the notice has ended.
  * @param {Notice} notice
@@ -69,6 +72,8 @@ export class Notices {
   #seen = new Stored("notices", /** @type {string[]} */ ([]));
   #dismissed = new Stored("dismissed", /** @type {string[]} */ ([]));
   #texts = new Stored("notice-texts", /** @type {[topic: string, text: string][]} */ ([]));
+  /** The edition of each topic that was acknowledged last. An earlier one comes back when a key loses its trust. */
+  #latest = new Stored("notice-editions", /** @type {[topic: string, edition: string][]} */ ([]));
   /** What a browser finds on its first visit is plain to see, and no news. */
   #visited = new Stored("visited", false);
   #digest = "";
@@ -96,11 +101,28 @@ export class Notices {
     const all = board.notices?.map((notice) => (notice.same ? had.get(notice.topic) : notice)) ?? this.#all;
     this.#digest = all.every(Boolean) ? board.notices_digest : "";
     this.#all = all.filter((notice) => notice !== undefined).sort((a, b) => Number(ended(a)) - Number(ended(b)));
+    if (!board.reading && !board.catching_up) this.#forgetReturned();
     if (!this.#visited.get()) {
       this.#acknowledge(this.#all);
       remember(this.#seen, this.#all.flatMap(cancellations).map(wordKey));
       this.#visited.set(!board.reading);
     }
+  }
+
+  /** An edition that is back after another was acknowledged, or is withdrawn in other words, is news again. */
+  #forgetReturned() {
+    const latest = new Map(this.#latest.get());
+    const differs = (/** @type {Notice} */ notice) => latest.has(notice.topic) && latest.get(notice.topic) !== wordedEdition(notice);
+    const returned = new Set(this.#all.filter((notice) => (notice.withdrawn || !expired(notice)) && differs(notice)).map(edition));
+    for (const list of returned.size > 0 ? [this.#seen, this.#dismissed] : []) {
+      if (list.get().some((known) => returned.has(known))) list.set(list.get().filter((known) => !returned.has(known)));
+    }
+  }
+
+  /** @param {Notice[]} notices */
+  #noteLatest(notices) {
+    const others = this.#latest.get().filter(([topic]) => !notices.some((notice) => notice.topic === topic));
+    this.#latest.set([...notices.map((notice) => /** @type {[string, string]} */ ([notice.topic, wordedEdition(notice)])), ...others].slice(0, mostRemembered));
   }
 
   get inForce() {
@@ -114,6 +136,7 @@ export class Notices {
 
   /** @param {Notice[]} notices */
   #acknowledge(notices) {
+    this.#noteLatest(notices);
     remember(this.#seen, notices.flatMap((notice) => (notice.missing ? [inPart(notice), asFarAsItCame(notice)] : edition(notice))));
     const others = this.#texts.get().filter(([topic]) => !notices.some((notice) => notice.topic === topic));
     /** @type {[string, string][]} */
@@ -147,6 +170,7 @@ export class Notices {
 
   /** @param {Notice} notice */
   #dismiss(notice) {
+    this.#noteLatest([this.#current(notice)]);
     for (const list of [this.#seen, this.#dismissed]) remember(list, [edition(this.#current(notice))]);
     this.#redraw();
   }

@@ -29,6 +29,7 @@ import { say } from "./words.js";
  * @property {Drafts} [also] goes back with it
  * @property {Part[]} [parts] the details that it gives her own call
  * @property {Letter} [anew] the call to make instead, if this is news that no call takes
+ * @property {boolean} [hers] it ends her own call, and so any that waits before it too
  * @property {boolean} [lowers] she unticked the danger for it, so to stop it ticks that again
  * @property {boolean} [owed] the position that was being sought is to follow it
  * @property {string} [raw] the body that an earlier release wrote for it
@@ -315,7 +316,7 @@ function follows(letter, earlier) {
   if (letter.type === "off" || earlier.type === "off") return isCrews(letter) && isCrews(earlier);
   if (isUpdate(letter) && forHerself(letter) && forHerself(earlier) && earlier.exercise === letter.exercise) return true;
   if (letter.type !== "reply" || (isUpdate(letter) && ends(earlier))) return false;
-  return earlier.call === letter.call || (ends(letter) && earlier.type === "news");
+  return earlier.call === letter.call || (ends(letter) && earlier.type === "news") || (letter.hers === true && earlier.type === "call");
 }
 
 /**

@@ -3,7 +3,7 @@
 import { lines } from "./dom.js";
 import { device } from "./node.js";
 import { makesCall } from "./outbox.js";
-import { Recent, Stored } from "./storage.js";
+import { Recent, Shelf, Stored } from "./storage.js";
 import { say } from "./words.js";
 
 /**
@@ -13,12 +13,19 @@ import { say } from "./words.js";
  */
 
 const mostStopped = 10;
+/** By when the node has saved a try that it gave no answer to, if it ever will. */
+const lateMs = 300000;
+
+/** The desk's screen speaks as the same device. These are the calls that it has made, and the name of its outbox. */
+export const [takenAtDesk, deskOutbox] = [new Recent("taken"), "desk-outbox"];
+/** @type {Shelf<Pending>} */
+const waitingAtDesk = new Shelf(deskOutbox);
 
 /** @type {(a: Letter, b: Letter) => boolean} */
 const same = (a, b) => JSON.stringify([a.text, a.intent, a.exercise]) === JSON.stringify([b.text, b.intent, b.exercise]);
 
 export class Recall {
-  #stopped = new Stored("stopped", /** @type {Pending[]} */ ([]));
+  #stopped = new Stored("stopped", /** @type {(Pending & {stoppedMs?: number})[]} */ ([]));
   /** Calls that were not stopped. */
   #made;
   #outbox;
@@ -38,7 +45,7 @@ export class Recall {
   /** @param {Pending} message */
   stopped(message) {
     const recall = message.unanswered > 0 && makesCall(message);
-    if (recall) this.#stopped.set([message, ...this.#stopped.get()].slice(0, mostStopped));
+    if (recall) this.#stopped.set([{ ...message, stoppedMs: Date.now() }, ...this.#stopped.get()].slice(0, mostStopped));
     this.#alerts.tell(recall ? say.stoppedCall : message.unanswered > 0 ? say.stoppedUnsure : say.stopped, true);
   }
 
@@ -73,7 +80,7 @@ export class Recall {
    * @returns {Call[]} the reader's other open calls
    */
   update(board) {
-    return board.my_calls.filter((call) => {
+    const others = board.my_calls.filter((call) => {
       const message = this.#stopped.get().find((m) => this.#madeBy(call, m));
       if (!message) return true;
       this.#forget(message);
@@ -81,6 +88,13 @@ export class Recall {
       this.#alerts.tell(say.recalled, false);
       return false;
     });
+    const unsaved = this.#stopped.get().filter(({ stoppedMs = 0 }) => Date.now() - stoppedMs > lateMs);
+    if (!board.reading && !board.catching_up && this.#waiting.length === 0) for (const message of unsaved) this.#forget(message);
+    return others;
+  }
+
+  get #waiting() {
+    return [...this.#outbox.pending, ...waitingAtDesk.all];
   }
 
   /**
@@ -90,7 +104,7 @@ export class Recall {
    */
   #madeBy(call, stopped) {
     const fits = (/** @type {Letter} */ m) => makesCall(m) && lines(call.text, call.place).includes(m.text) && !(call.for_other && m.type === "call");
-    return call.mine === true && call.device === device && call.updates.length === 0 && !this.#made.has(call.id) &&
-      fits(stopped) && !this.#outbox.pending.some((m) => fits(m) || (makesCall(m) && m.unanswered > 0) || m.call === call.id);
+    return call.mine === true && call.device === device && call.updates.length === 0 && !this.#made.has(call.id) && !takenAtDesk.has(call.id) &&
+      fits(stopped) && !this.#waiting.some((m) => fits(m) || (makesCall(m) && m.unanswered > 0) || m.call === call.id);
   }
 }

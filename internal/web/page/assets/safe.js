@@ -24,6 +24,9 @@ import { say } from "./words.js";
 const typingMs = 300;
 const pollMs = 5000;
 const mostFollowed = 50;
+const mostStopped = 10; // as in request.go
+/** By when the node has saved a check-in that it gave no answer to, if it ever will. */
+const lateMs = 120000;
 
 /** @param {Person} person */
 const personCard = ({ id, name_unverified, text = "", via, ago_s = 0, called_since }) => keyed(id, make("li", "card",
@@ -42,6 +45,8 @@ export class Safe {
   #overtaken = new Recent("overtaken");
   /** Such a check-in that has been saved, until the node has said how her call stands. */
   #owedPlea = new Stored("owed-plea", /** @type {Pick<Pending, "key" | "turn"> | null} */ (null));
+  /** Check-ins that were stopped after a try which the node may have saved. */
+  #stopped = new Stored("safe-stopped", /** @type {{name: string, ms: number}[]} */ ([]));
   #timer = 0;
   /** @type {Pick<Board, "exercise" | "check_ins_passed">} */
   #board = {};
@@ -86,17 +91,34 @@ export class Safe {
   /** @param {URLSearchParams} query */
   addTo(query) {
     for (const { id } of this.#listed.get().slice(-mostFollowed)) query.append("check_in", id);
+    for (const { name } of this.#stopped.get()) query.append("own_check_in", name);
   }
 
   /** @param {Board} board */
   update(board) {
     this.#board = board;
+    this.#listStopped(board);
     const owed = this.#owedPlea.get();
     if (!owed || board.reading) return;
     // A plea asks for help anew, so after a rescue only she may send one.
     const hers = board.my_calls.filter((call) => isHers(call) && !call.exercise && call.state === "open");
     if (hers.length > 0 && !hers.some(isHelped)) this.#outbox.add(owed, "still", { type: "news", text: "", intent: {}, parts: [], from: [this.#text.name, ""] });
     this.#owedPlea.set(null);
+  }
+
+  /** @param {Pending} letter */
+  stopped({ type, call, unanswered, intent: { name = "" } }) {
+    if (type === "safe" && !call && unanswered > 0) this.#stopped.set([{ name, ms: Date.now() }, ...this.#stopped.get()].slice(0, mostStopped));
+  }
+
+  /** @param {Board} board gives each stopped check-in that was saved its card, by which she can take it back */
+  #listStopped({ own_check_ins = [], reading }) {
+    const stopped = this.#stopped.get();
+    if (reading || stopped.length === 0) return;
+    const found = own_check_ins.filter(({ id, name }) => stopped.some((s) => s.name === name) && !this.#listed.get().some((listed) => listed.id === id));
+    if (found.length > 0) this.#listed.set([...this.#listed.get(), ...found]);
+    const left = stopped.filter(({ name, ms }) => Date.now() - ms < lateMs && !found.some((listed) => listed.name === name));
+    if (left.length < stopped.length) this.#stopped.set(left);
   }
 
   get owesPlea() {

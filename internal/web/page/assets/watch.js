@@ -3,7 +3,7 @@
 
 import { change, comingMark, seenOf } from "./changes.js";
 import { awaitsAnswer } from "./crew.js";
-import { device } from "./node.js";
+import { device, shutOut } from "./node.js";
 import { Stored } from "./storage.js";
 import { own, say } from "./words.js";
 
@@ -131,7 +131,7 @@ export class Watch {
       this.#put(call.id, { ...seenOf(call), again: undefined, ...(unheard && { state: "closed", news: "" }) });
     }
     const settled = !board.reading && !(board.catching_up && board.links > 0);
-    this.gone = settled ? asked.filter((id) => !this.#calls.has(id)) : [];
+    this.gone = settled ? asked.filter((id) => !this.#calls.has(id) && (watched[id]?.own || !shutOut(board))) : [];
     for (const { id } of this.lost) if (watched[id]?.ended) this.remove(id);
     for (const [id, { state, dismissed }] of Object.entries(watched)) {
       const call = this.#calls.get(id);

@@ -2,7 +2,7 @@
 
 import { en } from "./en.js";
 import { es } from "./es.js";
-import { token } from "./node.js";
+import { shutOut } from "./node.js";
 import { coarseMetres, writePosition } from "./position.js";
 import { Stored } from "./storage.js";
 
@@ -167,7 +167,7 @@ export const latestNews = ({ updates, note }) =>
 export function conditions(board) {
   /** @type {[boolean, string, string][]} */
   const all = [
-    [board.role === "resident" && token() !== "", "warn", say.wrongLink],
+    [shutOut(board), "warn", say.wrongLink],
     [board.disk_full, "bad", say.diskNotice],
     [board.links === 0, "warn", say.aloneNotice],
     [board.links > 0 && board.desk_silent === true, "warn", say.deskSilent],

@@ -7,6 +7,7 @@ import { request, requestBoard } from "../node.js";
 import { Notices } from "../notices.js";
 import { giveBack, Outbox } from "../outbox.js";
 import { Polls } from "../polls.js";
+import { deskOutbox, takenAtDesk } from "../recall.js";
 import { draft, saveDraft } from "../storage.js";
 import * as words from "../words.js";
 import { Alarms } from "./alarms.js";
@@ -37,8 +38,12 @@ const alarms = new Alarms();
 const news = new News();
 const dialogs = new Dialogs();
 const notices = new Notices(dialogs.sheet, redraw);
-const outbox = new Outbox("desk-outbox", {
-  saved: ({ type }, { call }) => (type === "separate" && !dialogs.sheet.isOpen ? choose(call) : refresh()),
+const outbox = new Outbox(deskOutbox, {
+  saved({ type }, { call }) {
+    if (type === "separate") takenAtDesk.add(call);
+    if (type === "separate" && !dialogs.sheet.isOpen) choose(call);
+    else void refresh();
+  },
   refused(letter, _, cause) {
     giveBack(letter);
     alerts.tell(`${letter.label} was refused: ${cause}`, false, letter.text);
@@ -103,9 +108,10 @@ const openReport = () => open(`/assets/desk/report.html${location.search}`); // 
 const conditions = ({ office, station }, board) => [
   ["bad", board.disk_full && "This node's disk is full, so what you send may not be saved."],
   ...alarms.standing.map((text) => /** @type {[string, string]} */ (["bad", text])),
+  ["warn", (board.cut || board.kept_since_s !== undefined) && `This node needs more disk. It has given up calls${board.kept_since_s ? ` from before about ${words.time(board.kept_since_s)}` : ""}, so some that are open may be missing here.`],
   ["warn", orders.unsent],
   ["warn", !office && "This node does not trust its own key, so it can only watch."],
-  ["warn", Boolean(office) && station?.kind !== "desk" && "Callers are not told that they have reached you. ", button("Name this station", "link name-station", () => rosters.nameOwn())],
+  ["warn", Boolean(office) && station?.kind !== "desk" && "Callers are not told that they have reached you. ", button("Name this station", "link name-station", () => rosters.nameOwn("desk"))],
   ["", Boolean(board.exercise) && `An exercise by ${board.exercise?.by} is running. Its calls say “${say.practice}”, and the others are real.`],
 ];
 

@@ -80,14 +80,15 @@ export class Rosters {
     this.#page.refresh();
   }
 
-  nameOwn() {
+  /** @param {"desk"} [kind] in place of the one that it has */
+  nameOwn(kind) {
     const [{ station, office = "" }, place] = [this.#desk, this.#place];
     this.#name.value = station?.name ?? office;
     place.put(station?.place ?? (station?.at ? words.place(station.at) : ""));
     const before = place.typed;
     const pick = () => {
       const { at, place: inWords } = place.typed === before ? station ?? {} : place.parts(false)[0]?.details ?? {};
-      void this.#save("/v1/station", { name: this.#name.value.trim(), kind: station?.kind ?? (office ? "desk" : "shelter"), at, place: inWords }, "PUT");
+      void this.#save("/v1/station", { name: this.#name.value.trim(), kind: kind ?? station?.kind ?? (office ? "desk" : "shelter"), at, place: inWords }, "PUT");
     };
     this.#page.dialogs.open("#station-name", () => {
       this.#position.show();

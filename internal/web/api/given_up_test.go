@@ -1,0 +1,30 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/index"
+)
+
+// forgetful is a node that says that it has given up some SOS.
+type forgetful struct{ *floodlight.Node }
+
+func (n forgetful) Status() floodlight.Status {
+	status := n.Node.Status()
+	status.GivenUp, status.SOSKeptSince = 1, time.Unix(1_700_000_000, 0)
+	return status
+}
+
+func TestADeskThatHasGivenUpCallsWarnsInItsReportAndItsMetrics(t *testing.T) {
+	node := newRig(t).node
+	r := serve(t, New(node, Config{Calls: index.New(forgetful{node}, index.Options{})}))
+	for request, want := range map[string]string{"GET /v1/report?format=text": "has given up calls", "GET /metrics": "\nfloodlight_calls_cut 1\n"} {
+		if body := string(r.do(request, "").want(http.StatusOK).body); !strings.Contains(body, want) {
+			t.Errorf("there is no %q in\n%s", want, body)
+		}
+	}
+}
