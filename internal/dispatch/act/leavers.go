@@ -3,13 +3,9 @@ package act
 import (
 	"context"
 	"errors"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/go-json-experiment/json"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -35,27 +31,29 @@ type leavers struct {
 
 // resumeLeavers goes on after a restart.
 func (w *Writer) resumeLeavers() {
-	var devices []string
-	if raw, err := os.ReadFile(filepath.Join(w.index.Dir(), leaversFile)); err == nil && json.Unmarshal(raw, &devices) == nil {
-		w.noteLeavers(devices...)
+	if devices := kept[string](w, leaversFile); len(devices) > 0 {
+		w.leavers.Lock()
+		defer w.leavers.Unlock()
+		w.addLeavers(devices...)
 	}
 }
 
-func (w *Writer) noteLeavers(devices ...string) {
+func (w *Writer) noteLeaver(device string) {
+	w.leavers.Lock()
+	defer w.leavers.Unlock()
+	w.addLeavers(device)
+	keep(w, leaversFile, w.leavers.devices)
+}
+
+// addLeavers needs their lock.
+func (w *Writer) addLeavers(devices ...string) {
 	l := &w.leavers
-	l.Lock()
-	defer l.Unlock()
 	if l.until.IsZero() {
 		go w.watchLeavers()
 	}
 	l.until = time.Now().Add(call.ClaimTime)
 	all := slices.Concat(slices.DeleteFunc(slices.Clone(l.devices), func(device string) bool { return slices.Contains(devices, device) }), devices)
 	l.devices = all[max(len(all)-mostLeavers, 0):]
-	if dir := w.index.Dir(); dir != "" { // a disk that fails costs only the watch after a restart
-		raw, _ := json.Marshal(l.devices)
-		_ = os.Mkdir(dir, 0o700)
-		_ = os.WriteFile(filepath.Join(dir, leaversFile), raw, 0o600)
-	}
 }
 
 // watchLeavers ends with the node, or once their claims have lapsed.
@@ -80,9 +78,8 @@ func (w *Writer) watchesLeavers() bool {
 		return true
 	}
 	l.answered.Clear()
-	if l.devices, l.until = nil, (time.Time{}); w.index.Dir() != "" {
-		_ = os.Remove(filepath.Join(w.index.Dir(), leaversFile))
-	}
+	l.devices, l.until = nil, time.Time{}
+	keep(w, leaversFile, l.devices)
 	return false
 }
 

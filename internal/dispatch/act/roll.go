@@ -62,7 +62,7 @@ func (w *Writer) SignOn(ctx context.Context, who call.Speaker, name string, at *
 	if now.Sub(last.SignedOn).Abs() >= rest {
 		body.Seq = min(max(now.UnixMilli(), last.Seq+1), call.MaxSeq)
 		if _, err = w.send(ctx, body, ""); err == nil && off {
-			w.noteLeavers(body.Device)
+			w.noteLeaver(body.Device)
 		}
 	}
 	return id, err

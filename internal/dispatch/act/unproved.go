@@ -2,12 +2,8 @@ package act
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
-
-	"github.com/go-json-experiment/json"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -34,25 +30,15 @@ type unprovedEnd struct {
 
 // withUnproved lets edit change the list, which a restart then finds unless the disk fails.
 func (w *Writer) withUnproved(edit func([]unprovedEnd) (_ []unprovedEnd, changed bool)) {
-	u, dir := &w.unproved, w.index.Dir()
-	path := filepath.Join(dir, unprovedFile)
+	u := &w.unproved
 	u.Lock()
 	defer u.Unlock()
-	if !u.loaded && dir != "" {
-		if raw, err := os.ReadFile(path); err == nil {
-			_ = json.Unmarshal(raw, &u.ends)
-		}
+	if !u.loaded {
+		u.ends, u.loaded = kept[unprovedEnd](w, unprovedFile), true
 	}
 	var changed bool
-	u.ends, changed = edit(u.ends)
-	if u.loaded = true; !changed || dir == "" {
-		return
-	}
-	if raw, _ := json.Marshal(u.ends); len(u.ends) > 0 {
-		_ = os.Mkdir(dir, 0o700)
-		_ = os.WriteFile(path, raw, 0o600)
-	} else {
-		_ = os.Remove(path)
+	if u.ends, changed = edit(u.ends); changed {
+		keep(w, unprovedFile, u.ends)
 	}
 }
 

@@ -41,6 +41,7 @@ type Writer struct {
 	turns      [1024]sync.Mutex
 	ending     sync.Mutex // for whatever starts or ends an exercise
 	announcing sync.Mutex
+	keeping    sync.Mutex // for the small files beside the index
 	searches   chan struct{}
 	leavers    leavers
 	unsent     unsent

@@ -121,7 +121,7 @@ func (d *draft) asCaller(in Intent) error {
 	case Update:
 		// It saw only the updates whose values it carries, or it would replace one that it never had.
 		d.stamp(d.updates, listed(stamped(d.updates), true))
-		d.update(in, state == StateClosed)
+		d.update(in, state == StateClosed || d.closedElsewhere())
 	default:
 		saw := []knowledge{d.seen.pleas}
 		if d.body.Device == d.caller.device { // she wrote them all, but the node knows only what its user read

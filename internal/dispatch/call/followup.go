@@ -44,6 +44,12 @@ func (t *thread) crosses(end *word) bool {
 	})
 }
 
+// closedElsewhere reports whether the call is closed where the sender of its latest close is trusted, as it is not here.
+func (t *thread) closedElsewhere() bool {
+	i := slices.IndexFunc(t.words, func(w *word) bool { return w.Act == Close || w.Reopen })
+	return i >= 0 && t.words[i].Act == Close && t.words[i].Verified == "" && t.endedBy(t.words[i:i+1])
+}
+
 // endedOnlyByProof reports whether a call that she has ended is still open where no Proof is read.
 func (t *thread) endedOnlyByProof(v verdict) bool {
 	plain := where(v.hers, func(w *word) bool { return w.Proof == "" })
