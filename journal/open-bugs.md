@@ -157,6 +157,7 @@ These miss an aim for speed, and break no promise.
 | A forgetful node may not fetch again what damage or a power cut took from a span that it has forgotten. | [Once it has given up a later message of that sender, its folder is the same as if it had handed the lost one over](bugs/recalled-then-lost.md). | |
 | A forgetful relay of `b099ad5` hides old messages from a node of `8177236a` next to it, and the other way round. | [Neither has the other's records](bugs/forgetful-relay-between-releases.md). To upgrade either is the fix. | |
 | If a caller's note and the close are both written by hand, or at nodes of an earlier release, the close stands. | [Neither says what its writer had read](bugs/close-over-callers-note.md). | `TestAPlainNoteUndoesNeitherHerOwnEndNorACloseOfAnEarlierRelease` |
+| Removing a desk's key closes again the calls that it had reopened. | [A thief's reopening has the same bytes as the clerk's](bugs/removed-key-takes-its-reopenings.md). | `TestARemovedKeysReopeningGoesWithItUnlessTheCallerHasWrittenSince` |
 | A short cursor, into an earlier release's messages, passes unchecked on another history. | [Two folders give the same number, and released programs compare those](bugs/bookmarks-and-earlier-releases.md). | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
 | If a node and most that it has heard had fast clocks, its messages are still dated ahead after its clock is put right. So they are while most of its neighbours' clocks are fast. `8177236a` dated them rightly. | [A true date hides the SOS from a node that has forgotten that time](bugs/fast-clocks-stay-fast.md#no-fix), as it did at `8177236a`, and a message has room for one date. | `TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes` |
 | A key that a neighbour only names keeps a node catching up. | [An honest full relay whose source is away sends the same bytes](bugs/named-keys.md). With an expiry, a node that lacked an SOS said that it was current. | `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` |

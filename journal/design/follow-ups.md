@@ -11,4 +11,6 @@ A new rule for readers would have made releases disagree, and one row of the ind
 | Strangers fill its folder, which keeps all that it has sent | 200 closes and joins, and then one a minute (`TestStrangersCannotMakeADeskSayMuch`). One that had to wait goes with the next message that arrives. |
 | A trusted node that reads no calls builds their index | It only looks through new messages, until one has a proof or continues a call. |
 
+`TestRandomFollowUpsOfTwoDesks` checks that two desks which are cut off fall silent, agree, and hide no open call.
+
 **Cost.** A desk whose calls have been read keeps its index up to date, and in memory, while messages arrive.
