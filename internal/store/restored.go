@@ -115,6 +115,7 @@ func (s *Store) takeBack(files []segment.File) []segment.File {
 		s.restless = s.restless || len(lacking) > 0
 	}
 	if len(placed) > 0 {
+		s.noteReturned()
 		s.countLost()
 	}
 	return slices.DeleteFunc(files, func(f segment.File) bool { return placed[f.Name] })
@@ -133,6 +134,7 @@ func (s *Store) recallForgotten() {
 			if g.sealed && s.wasGivenUp(g, p) {
 				if excess -= p.size(); excess < -p.size() && (s.restored || s.beginsForgotten(p)) { // or else it is about to go again
 					back = append(back, p.File)
+					s.noteReturned()
 				}
 			} else if s.restored && g.sealed && (p.Shelf == format.Lot || p.Shelf == format.Order || p.Shelf == format.Piece) && !g.shelves.Has(format.Log) { // which no date tells of
 				back = append(back, p.File)
@@ -235,7 +237,7 @@ func (s *Store) roomForAllStrays(from *stray) bool {
 }
 
 // makeWay frees the keys of those of some messages that are to come again: the folder's own and their replies, if
-// another node's history has them as others', and with ample room all that it has given up. It reports false if the
+// another history has only heard them, and with ample room all that it has given up. It reports false if the
 // ledger cannot tell which.
 func (s *Store) makeWay(found []segment.Stored, from *stray, ample bool) bool {
 	var keys []message.Key
@@ -249,7 +251,8 @@ func (s *Store) makeWay(found []segment.Stored, from *stray, ample bool) bool {
 			number, value := s.numberOf(m.Message.Key)
 			// Followers start over only once, so nothing comes again that they may have had since.
 			earlier := number < uint64(s.head.Line[len(s.head.Line)-1].From)
-			disowned := own && (m.Flags&format.Mine != 0 && !value.Mine() || earlier && !value.Copies().Has(format.Own))
+			disowned := own && (m.Flags&format.Mine != 0 && !value.Mine() || earlier && !value.Copies().Has(format.Own) ||
+				m.Flags&(format.Mine|format.CameLate) == format.Mine && s.get(m.Message.Key).Flags&format.CameLate != 0)
 			if number != 0 && (disowned || ample && earlier && m.Flags&format.Waits == 0 && !s.Holds(m.Message.Key)) {
 				keys, among.From, among.To = append(keys, m.Message.Key), 1, max(among.To, number+1)
 			}
@@ -263,6 +266,14 @@ func (s *Store) makeWay(found []segment.Stored, from *stray, ample bool) bool {
 	s.restartFollowers()
 	slices.SortFunc(keys, message.Key.Compare)
 	return s.takeOut(slices.Compact(keys), among, s.numberOf)
+}
+
+// noteReturned follows a file's return to a place that followers have passed. Without a restore it may only be
+// one whose deletion a power cut has undone, and which they have had.
+func (s *Store) noteReturned() {
+	if s.restored {
+		s.restartFollowers()
+	}
 }
 
 // restartFollowers makes all of history another one, since a follower may have had a message that is to come again.

@@ -194,3 +194,37 @@ func TestRepliesToOwnCallsOutliveAHistoryThatHadGivenThemUp(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnMessageStaysSentHereInAHistoryThatHadFetchedIt(t *testing.T) {
+	earlier, call := goOn(t, flooded(), 0, nil), ownSOS(0, 1)[0]
+	spare := earlier.Copy()
+	p := newPhone(t, mustOpen(t, spare))
+	must(t, p.keeper.AppendLate(call))
+	p.flush()
+	must(t, p.store.Close())
+	if _, sentHere := mustOpen(t, goOn(t, earlier, 0, []*message.Message{call}).Unpack(spare)).FindSent(call.ID); !sentHere {
+		t.Error("it passes for a copy's")
+	}
+}
+
+func TestFollowersStartOverOnceARestoreHasPutMessagesBackInTheirPlaces(t *testing.T) {
+	all := slices.DeleteFunc(flood(4000, 200, 200), isOwn)
+	for _, heard := range []int{1500, len(all)} { // so that the first segments keep some files, or none
+		backup := goOn(t, flooded(), 500<<10, all[:400])
+		folder := goOn(t, backup, 500<<10, all[400:heard])
+		s := openLimited(t, folder, 500<<10)
+		end, held := s.End(), s.Stats().Messages
+		before, _ := s.Starts().Before(end)
+		must(t, s.Close())
+		for _, shelf := range []format.Shelf{format.Log, format.SOS} {
+			for _, name := range filesOn(backup, shelf) {
+				folder.Put(name, backup.Bytes(name))
+			}
+		}
+		folder.Put(format.RestoredName, nil)
+		s = mustOpen(t, folder)
+		if after, _ := s.Starts().Before(end); s.Stats().Messages <= held || s.End() != end || after == before {
+			t.Errorf("after %d it has %d messages and had %d, and the cursor is good: %v", heard, s.Stats().Messages, held, after == before)
+		}
+	}
+}
