@@ -453,7 +453,7 @@ func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Finding
 		}
 	}
 	// A missing file has no hole to show. But it may be in a pack that shows no member, and that counts for itself.
-	if own := g.part(format.Own); own != nil && own.Bytes == 0 && len(found.Lost) > 0 && !s.lacksAPack() {
+	if own := g.part(format.Own); own != nil && own.Bytes == 0 && g.MeantFor(format.Own) > 0 && len(found.Lost) > 0 && !s.lacksAPack() {
 		if hole := (segment.Hole{In: own.Name}).Key(); !s.ledger.Has(ledger.Holes, hole) {
 			s.logger.Error("a file of the node's own messages is missing, and they will be fetched again", "file", own.String())
 			s.change(ledger.Add(ledger.Holes, hole, 0))

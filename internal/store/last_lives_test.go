@@ -59,3 +59,31 @@ func TestSecondLogMakesWayForAnSOSWhileTheFirstHasNoRoomForItsKeys(t *testing.T)
 		}
 	})
 }
+
+func TestLongerLogKeepsTheMessageThatFollowedAShorterSeal(t *testing.T) {
+	folder, all := flooded(), othersOf(course(1, 8))
+	p := newPhone(t, mustOpen(t, folder))
+	s := p.store
+	s.state.Vanished = 1 << 60
+	p.receiveUnread(all[:3])
+	spare := goOn(t, folder.Killed(), 0, nil)
+	s.state.Vanished = 0
+	s.EndSync(s.BeginSync()())
+	p.receiveUnread(all[3:])
+	log := filesOn(folder, format.Log)[0]
+	spare.Put(log, folder.Bytes(log))
+	checkHolds(t, mustOpen(t, spare), all)
+}
+
+func TestEmptyFileOfOwnMessagesIsNotTakenForMissing(t *testing.T) {
+	folder := goOn(t, flooded(), 0, slices.DeleteFunc(course(1, 20), func(m *message.Message) bool { return isOwn(m) || m.Kind() == message.SOS }))
+	log := filesOn(folder, format.Log)[0]
+	own, _ := format.ParseName(log)
+	own.Shelf = format.Own
+	folder.Put(own.String(), nil)
+	flip(folder, log, 100, 101)
+	s := mustOpen(t, folder)
+	if upkeep(s, calmRounds); s.Stats().Damaged != 1 {
+		t.Errorf("one bad byte counts as %d", s.Stats().Damaged)
+	}
+}

@@ -21,7 +21,8 @@ func (s *Store) noteTails() {
 	for _, g := range s.segments {
 		for _, p := range g.parts {
 			if p.Shelf == format.Log && p.torn > int64(format.HeadBytes+message.OverheadBytes) { // and so more than its last seal
-				s.strays = append(s.strays, &stray{File: segment.File{Name: p.Name, Bytes: p.size()}, tail: true, from: p.Bytes, read: p.Bytes})
+				from := max(p.Bytes-sealBytes, 0) // which the other copy may have replaced with a shorter one
+				s.strays = append(s.strays, &stray{File: segment.File{Name: p.Name, Bytes: p.size()}, tail: true, from: from, read: from})
 			} else if p.hasCalls() && p.Shelf < format.Spare && (g.replayed || g.MeantFor(p.Shelf) == 0) && p.Bytes > 0 {
 				s.strays = append(s.strays, &stray{File: p.File, tail: true})
 			}
@@ -251,7 +252,7 @@ func (s *Store) makeWay(found []segment.Stored, from *stray, ample bool) bool {
 			number, value := s.numberOf(m.Message.Key)
 			// Followers start over only once, so nothing comes again that they may have had since.
 			earlier := number < uint64(s.head.Line[len(s.head.Line)-1].From)
-			disowned := own && (m.Flags&format.Mine != 0 && !value.Mine() || earlier && !value.Copies().Has(format.Own) ||
+			disowned := own && (m.Flags&format.Mine != 0 && !value.Mine() || earlier && s.shutFor != 0 && !value.Copies().Has(format.Own) ||
 				m.Flags&(format.Mine|format.CameLate) == format.Mine && s.get(m.Message.Key).Flags&format.CameLate != 0)
 			if number != 0 && (disowned || ample && earlier && m.Flags&format.Waits == 0 && !s.Holds(m.Message.Key)) {
 				keys, among.From, among.To = append(keys, m.Message.Key), 1, max(among.To, number+1)
