@@ -239,10 +239,11 @@ func (s *Store) roomForAllStrays(from *stray) bool {
 
 // makeWay frees the keys of those of some messages that are to come again: the folder's own and their replies, if
 // another history has only heard them, and with ample room all that it has given up. It reports false if the
-// ledger cannot tell which.
+// ledger cannot tell which, or a sync must come first.
 func (s *Store) makeWay(found []segment.Stored, from *stray, ample bool) bool {
 	var keys []message.Key
 	var among format.Summary
+	unsynced := false
 	if s.apart(func() {
 		for _, m := range found {
 			own := from.foreign && m.Flags.Copies().Has(format.Own)
@@ -250,15 +251,15 @@ func (s *Store) makeWay(found []segment.Stored, from *stray, ample bool) bool {
 				continue
 			}
 			number, value := s.numberOf(m.Message.Key)
-			// Followers start over only once, so nothing comes again that they may have had since.
+			// Followers start over only once, so what they may have had since comes again only to save an own message.
 			earlier := number < uint64(s.head.Line[len(s.head.Line)-1].From)
-			disowned := own && (m.Flags&format.Mine != 0 && !value.Mine() || earlier && s.shutFor != 0 && !value.Copies().Has(format.Own) ||
-				m.Flags&(format.Mine|format.CameLate) == format.Mine && s.get(m.Message.Key).Flags&format.CameLate != 0)
-			if number != 0 && (disowned || ample && earlier && m.Flags&format.Waits == 0 && !s.Holds(m.Message.Key)) {
+			disowned := own && m.Flags&format.Mine != 0 && !value.Mine()
+			unsynced = unsynced || disowned && number >= s.synced.next
+			if number != 0 && (disowned || earlier && (own && s.hasOnlyHeard(m, value) || ample && m.Flags&format.Waits == 0 && !s.Holds(m.Message.Key))) {
 				keys, among.From, among.To = append(keys, m.Message.Key), 1, max(among.To, number+1)
 			}
 		}
-	}) != nil {
+	}) != nil || unsynced {
 		return false
 	}
 	if len(keys) == 0 {
@@ -267,6 +268,14 @@ func (s *Store) makeWay(found []segment.Stored, from *stray, ample bool) bool {
 	s.restartFollowers()
 	slices.SortFunc(keys, message.Key.Compare)
 	return s.takeOut(slices.Compact(keys), among, s.numberOf)
+}
+
+// hasOnlyHeard reports whether history has as fetched a message that was saved here, or a reply to one as any other.
+func (s *Store) hasOnlyHeard(m segment.Stored, value segment.KeyValue) bool {
+	if m.Flags&format.Mine == 0 {
+		return s.shutFor != 0 && !value.Copies().Has(format.Own)
+	}
+	return m.Flags&format.CameLate == 0 && s.get(m.Message.Key).Flags&format.CameLate != 0
 }
 
 // noteReturned follows a file's return to a place that followers have passed. Without a restore it may only be

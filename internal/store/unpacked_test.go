@@ -228,3 +228,17 @@ func TestFollowersStartOverOnceARestoreHasPutMessagesBackInTheirPlaces(t *testin
 		}
 	}
 }
+
+func TestOwnMessageThatTwoOtherHistoriesHaveComesBackOnce(t *testing.T) {
+	earlier, call := goOn(t, flooded(), 0, nil), ownSOS(0, 1)[0]
+	fetcher := earlier.Copy()
+	p := newPhone(t, mustOpen(t, fetcher))
+	must(t, p.keeper.AppendLate(call))
+	p.flush()
+	must(t, p.store.Close())
+	sender := goOn(t, goOn(t, earlier, 0, othersOf(course(1, 4))), 0, []*message.Message{call}) // whose file is read second
+	s := mustOpen(t, fetcher.Unpack(sender).Unpack(earlier))
+	if checkHolds(t, s, append(othersOf(course(1, 4)), call)); s.End() != 5 {
+		t.Errorf("history ends at %d", s.End())
+	}
+}
