@@ -40,10 +40,11 @@ type regaining struct {
 	pinchNoted              atomic.Bool
 }
 
-// noteCost comes before a file is given up.
+// noteCost comes before a file is given up. A folder that has missed messages fetches those once it has room, and must then
+// get this file's too, or calls would come without their ends.
 func (s *Store) noteCost() {
 	was := s.state.Pinched
-	if s.state.Pinched = 0; s.short || s.quota != 0 || s.starved || s.lifts {
+	if s.state.Pinched = 0; s.short || s.quota != 0 || s.starved || s.lifts || s.ledger.Count(ledger.Missed) > 0 {
 		s.state.Pinched, s.restless = 1, s.restless || was == 0 // a quiet node has no other cause to sync
 	}
 	s.askFrom, s.pause = 0, 0

@@ -146,7 +146,7 @@ func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
 	if err := s.load(opts.KeepsKey); err != nil {
 		return nil, errors.Join(diskError(err), s.release())
 	}
-	s.wake = opts.Wake
+	s.wake, s.regainFrom = opts.Wake, 0 // or older messages take the room first
 	return s, nil
 }
 

@@ -31,7 +31,7 @@ type State struct {
 	Listed, Unlisted int64
 	// Vanished is a digest of the numbers that replays have found no message for, and that the mark allows for.
 	Vanished uint64
-	// Pinched is 1 if the latest file to be given up went for a full disk, and not for the folder's own limit.
+	// Pinched is 1 if the latest file to be given up went for a full disk, or while the folder had missed others.
 	Pinched uint64
 }
 
