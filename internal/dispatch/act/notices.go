@@ -87,7 +87,15 @@ func stands(n notice.Notice, now time.Time) bool {
 // SendNotice makes a notice, and returns it.
 func (w *Writer) SendNotice(ctx context.Context, o Order) (notice.Notice, error) {
 	sum := sha256.Sum256([]byte(strings.TrimSpace(o.Text) + call.EncodeOutlines(o.Outlines)))
-	body := call.Body{Topic: cmp.Or(o.Topic, fmt.Sprintf("%x", sum[:4]))}
+	n, err := w.sendOn(ctx, cmp.Or(o.Topic, fmt.Sprintf("%x", sum[:4])), o)
+	for try := 2; o.Topic == "" && errors.Is(err, ErrStands); try++ { // an earlier one began with these words
+		n, err = w.sendOn(ctx, fmt.Sprintf("%x-%d", sum[:4], try), o)
+	}
+	return n, err
+}
+
+func (w *Writer) sendOn(ctx context.Context, topic string, o Order) (notice.Notice, error) {
+	body := call.Body{Topic: topic}
 	return w.amend(ctx, body.Topic, func(old notice.Notice, now time.Time) ([][]byte, error) {
 		if err := o.fill(&body, now); err != nil || o.repeats(old, body, now) {
 			return nil, err
