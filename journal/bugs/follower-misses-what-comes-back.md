@@ -8,4 +8,4 @@
 
 **Test.** `TestAFollowerHearsOfMessagesThatAreBackAtTheirOldPlaces`, which failed before.
 
-**What is left.** An index that did not see the gap cannot tell that anything came back, as after a restart with under 20,000 messages. A follower that passed the gap was told `missed`, and should read again from the start.
+An index that did not see the gap [now tells that from arrivals](feed-misses-returns-after-restart.md).

@@ -60,9 +60,10 @@ func (f *folder) posts(places []floodlight.Cursor, fresh []call.Post) ([]call.Po
 // digest is all that the tables keep of a call. None of it depends on the time.
 type digest struct {
 	row
-	words []byte
-	links []link
-	lag   date // see deskLag
+	words    []byte
+	links    []link
+	lag      date   // see deskLag
+	returned second // see clock.returned
 }
 
 // link leads to a call from a time, a phone or another call.
@@ -76,6 +77,7 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	d.id = id
 	d.setPlaces(places)
 	posts, err := f.posts(places, fresh)
+	d.returned = clock.returned(posts)
 	clock.endClaims(posts)
 	c, ok := call.Fold(id, posts, f.reader)
 	if err != nil || !ok {

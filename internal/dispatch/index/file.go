@@ -152,7 +152,7 @@ func (c *callTables) reviseSome(tx *tables.Tx, p *progress, revisions []*revisio
 		if r.was != nil && r.was.is(shown) && !digests[i].is(shown) {
 			c.depart(tx, p, r.was)
 		}
-		if when := c.lostLapse(tx, p, r, &digests[i]); when != 0 {
+		if when := max(c.lostLapse(tx, p, r, &digests[i]), c.returnLapse(p, &digests[i])); when != 0 {
 			digests[i].links = slices.Insert(digests[i].links, 0, link{lapseTable, uint64(when), ofLostClaim}) // a real one may replace it
 		}
 		if r.was != nil {

@@ -67,3 +67,24 @@ func (c *callTables) lostLapse(tx *tables.Tx, p *progress, r *revision, d *diges
 	}
 	return 0
 }
+
+// returned is when the last of some messages came back to its old place, or zero. Such a one arrived after some that follow it.
+func (c *clock) returned(posts []call.Post) (when second) {
+	for i := range posts {
+		if p := &posts[i]; p.Late {
+			if limit, ok := c.limitAfter(p.Cursor); ok && dateOf(p.Arrived) > limit+clockStep {
+				when = max(when, secondOf(p.Arrived))
+			}
+		}
+	}
+	return when
+}
+
+// returnLapse is like lostLapse, for a message that was back before the tables were begun.
+func (c *callTables) returnLapse(p *progress, d *digest) second {
+	const saveSeconds = 60 // it shows in history a little after its arrival
+	if d.returned == 0 || d.changed >= p.Began || !d.is(shown) {
+		return 0
+	}
+	return min(d.returned+saveSeconds, min(c.viewed, secondOf(c.folder.reader.Now))+1)
+}
