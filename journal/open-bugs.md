@@ -128,7 +128,7 @@ These miss an aim for speed, and break no promise.
 - The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md#the-real-restore) failed about one fresh life in 1,500 at its last long run, and seven such lives are not mended. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
-- Leads on calls, from reading: whoever guesses a guest's short `device` can make [her proof](bugs/cancel-after-wipe-untold.md) at any node, though the page's devices are random; removing the key of a desk that had reopened a call closes it again; a forgotten crew can be assigned; [two offices with one topic](bugs/two-offices-one-topic.md) share a station's marks once an order has been updated. A full node once listed one check-in too many after restores.
+- Leads on calls, from reading: whoever guesses a guest's short `device` can make [her proof](bugs/cancel-after-wipe-untold.md) at any node, though the page's devices are random; removing the key of a desk that had reopened a call closes it again; a forgotten crew can be assigned; [two offices with one topic](bugs/two-offices-one-topic.md) share a station's marks once an order has been updated.
 - Leads on clients: a practice call's made-up name goes with the next real SOS.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
 - An API refused connections in 1 run of 85, and not in 950 starts since. [A taken port would do that](bugs/accept-stops-node.md).

@@ -78,7 +78,7 @@ func (v *View) CheckIns(name string, most int) (found []CheckIn, more bool) {
 	calling, callers := sync.OnceValue(v.calling), map[handset][]caller{}
 	for _, d := range all {
 		p, held := v.post(d.At)
-		if !held || v.Struck(&p) || slices.ContainsFunc(found, func(c CheckIn) bool { return c.Message.ID == p.Message.ID }) {
+		if !held || v.Struck(&p) || v.mayBeUndone(&p) || slices.ContainsFunc(found, func(c CheckIn) bool { return c.Message.ID == p.Message.ID }) {
 			continue
 		}
 		phone := handsetOf(&p)
@@ -94,6 +94,11 @@ func (v *View) CheckIns(name string, most int) (found []CheckIn, more bool) {
 		found = append(found, CheckIn{p, v.age(d.At, v.progress.Clock.date(d)), likest == partlyAlike})
 	}
 	return found, more
+}
+
+// mayBeUndone reports whether a check-in may have come after the node gave up its withdrawal, or her call for help.
+func (v *View) mayBeUndone(p *call.Post) bool {
+	return p.Late && !p.Own && v.folder.reader.GaveUp && p.Message.Sent.Before(v.status.SOSKeptSince)
 }
 
 // undoubted keeps those of the first check-ins that no message which was left out strikes, and notes what the calls there say of them.
