@@ -4,7 +4,7 @@
 
 **Cause.** [Their return](follower-misses-what-comes-back.md) was noted only in an index that was in memory.
 
-**Fix.** A fresh index tells such a message by its arrival, which is later than that of messages after it. Followers that last asked before then are given its call again.
+**Fix.** A fresh index tells such a message by its arrival, which is later than that of messages after it. Followers that last asked before then are given its call again. A first try went by the index's list of clock setbacks alone, and missed the script's gap of 2 s.
 
 **Test.** `TestAFollowerHearsOfWhatCameBackJustBeforeARestart`.
 

@@ -71,10 +71,11 @@ func (c *callTables) lostLapse(tx *tables.Tx, p *progress, r *revision, d *diges
 // returned is when the last of some messages came back to its old place, or zero. Such a one arrived after some that follow it.
 func (c *clock) returned(posts []call.Post) (when second) {
 	for i := range posts {
-		if p := &posts[i]; p.Late {
-			if limit, ok := c.limitAfter(p.Cursor); ok && dateOf(p.Arrived) > limit+clockStep {
-				when = max(when, secondOf(p.Arrived))
-			}
+		p := &posts[i]
+		limit, ok := c.limitAfter(p.Cursor)
+		before := i+1 < len(posts) && !posts[i+1].Arrived.IsZero() && p.Arrived.After(posts[i+1].Arrived) // by too little for a setback
+		if p.Late && (before || ok && dateOf(p.Arrived) > limit+clockStep) {
+			when = max(when, secondOf(p.Arrived))
 		}
 	}
 	return when

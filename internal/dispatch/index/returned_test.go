@@ -10,13 +10,18 @@ import (
 )
 
 func TestAFollowerHearsOfWhatCameBackJustBeforeARestart(t *testing.T) {
+	followReturn(t, time.Second)
+	followReturn(t, time.Minute)
+}
+
+func followReturn(t *testing.T, after time.Duration) {
 	r, roof := newRig(t), sos(1, 2000, "Roof")
 	r.Arrive(roof, r.now, false)
 	r.Arrive(sos(2, 2000, "Barn"), r.now, false)
 	r.giveUp(roof)
 	r.Arrive(say(1, 2001, call.Cancel, roof), r.now, false)
 	cursor := r.feed("start", Filter{}, 9).Next.String()
-	r.now = r.now.Add(time.Minute)
+	r.now = r.now.Add(after)
 	r.GetBack()
 	r.Entries[0].Arrived, r.Entries[0].Late = r.now, true
 	r.now = r.now.Add(time.Hour)
