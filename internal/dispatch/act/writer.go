@@ -38,15 +38,16 @@ type Writer struct {
 	index *index.Index
 
 	// An act says what the node had, so no other on its call may come between the reading and the saving.
-	turns      [1024]sync.Mutex
-	ending     sync.Mutex // for whatever starts or ends an exercise
-	announcing sync.Mutex
-	keeping    sync.Mutex // for the small files beside the index
-	searches   chan struct{}
-	leavers    leavers
-	unsent     unsent
-	unproved   unproved
-	prompted   *rate.Limiter
+	// Only an update may, while the calls that are joined to it are told. All else also holds one of acting.
+	turns, acting [1024]sync.Mutex
+	ending        sync.Mutex // for whatever starts or ends an exercise
+	announcing    sync.Mutex
+	keeping       sync.Mutex // for the small files beside the index
+	searches      chan struct{}
+	leavers       leavers
+	unsent        unsent
+	unproved      unproved
+	prompted      *rate.Limiter
 
 	mu   sync.Mutex
 	last map[run]uint32
@@ -124,6 +125,11 @@ func (w *Writer) Act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 	}
 	who.Once = call.OnceOf(key, id, in)
 	inTurn := func(grouped bool) (Saved, error) {
+		if in.Act != call.Update {
+			acting := &w.acting[id.Tag()%uint64(len(w.acting))]
+			acting.Lock()
+			defer acting.Unlock()
+		}
 		defer w.turn(id)()
 		return w.act(ctx, id, who, in, until, grouped)
 	}
@@ -166,13 +172,14 @@ func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 		return Saved{}, err
 	}
 	// The duplicates go first, so that a retry does whatever is left.
-	var saved Saved
-	for i, next := range append(others, body) {
-		if saved, err = w.send(ctx, next, ""); err != nil && i > 0 {
-			return Saved{}, partlySaved(err)
-		} else if err != nil {
-			return Saved{}, err
-		}
+	if err := w.sendOutOfTurn(ctx, id, others); err != nil {
+		return Saved{}, err
+	}
+	saved, err := w.send(ctx, body, "")
+	if err != nil && len(others) > 0 {
+		return Saved{}, partlySaved(err)
+	} else if err != nil {
+		return Saved{}, err
 	}
 	if body.Stamp.N > 0 {
 		w.remember(id, body.Stamp)
@@ -182,6 +189,24 @@ func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 		w.ProveEnds(context.Background()) // the call may have come meanwhile
 	}
 	return saved, nil
+}
+
+// sendOutOfTurn lends a call's turn to its caller's updates, since a large row takes a sync for each of its calls.
+func (w *Writer) sendOutOfTurn(ctx context.Context, id floodlight.ID, bodies []call.Body) error {
+	if len(bodies) == 0 {
+		return nil
+	}
+	turn := &w.turns[id.Tag()%uint64(len(w.turns))]
+	turn.Unlock()
+	defer turn.Lock()
+	for i, body := range bodies {
+		if _, err := w.send(ctx, body, ""); err != nil && i > 0 {
+			return partlySaved(err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ErrPartlySaved says that a request took several messages, and that only some are saved.
