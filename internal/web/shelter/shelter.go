@@ -59,7 +59,7 @@ type Shelter struct {
 }
 
 // Open reads the tokens, and makes those that are missing or damaged. It cannot fail, since no trouble with
-// a file may keep residents from calling: a secret that cannot be saved lasts until the node stops.
+// a file may keep residents from calling: a secret that cannot be saved serves all the same.
 func Open(cfg Config) *Shelter {
 	s := &Shelter{Config: cfg, misses: map[api.Role]int{}, emptied: map[api.Role]*os.File{}, own: ownCertificates{byHost: map[string]*tls.Certificate{}}}
 	tokens := api.Tokens{}

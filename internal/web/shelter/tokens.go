@@ -95,6 +95,9 @@ func (s *Shelter) readTokens() {
 	for role := range tokens {
 		text, err := readText(filepath.Join(folder, tokenFile(role)))
 		misses, seen := s.misses[role]
+		if !seen && errors.Is(err, fs.ErrNotExist) && exists(folder) {
+			_ = writeText(filepath.Join(folder, tokenFile(role)), tokens[role]) // or else at the next look
+		}
 		if token, bad := parseToken(text); err == nil && bad == nil {
 			if token != tokens[role] {
 				s.dropEmptied(role)
