@@ -4,8 +4,6 @@
 
 **Cause.** A station's mark names a topic and an edition, and no office, since nodes name offices as they like. Any unknown edition was taken for an old one.
 
-**Fix.** For an order that has had only one text, only that text's mark counts.
+**Fix.** For an order that has had only one text, only that text's mark counts. That left an updated order, of which the desk may lack an edition. So a station also goes on naming an order that has ended, while another on its topic stands.
 
 **Test.** `TestAnotherOfficesOrderOnTheSameTopicIsNoLack`.
-
-**What is left.** An order that was updated may have editions that the desk lacks, so there an unknown mark still raises the alarm. To trust the other office ends it.

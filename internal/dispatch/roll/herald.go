@@ -277,6 +277,12 @@ func (w *word) addHolds(orders []Order, said index.Station, now time.Time) {
 	known := receiptsIn(said.Holding, spoke, editions)
 	lately := receiptsIn(said.Holding[:min(len(said.Holding), index.StationWords/2)], spoke, editions)
 	lost := maps.Clone(known.outdated)
+	standing := map[call.Mark]bool{} // topics
+	for i := range orders {
+		if o := &orders[i]; o.inForce() {
+			standing[o.mark>>editionBits] = true
+		}
+	}
 	var news, repeats, rest, ends []call.Mark
 	for i := range orders {
 		o := &orders[i]
@@ -286,7 +292,7 @@ func (w *word) addHolds(orders []Order, said index.Station, now time.Time) {
 			news = append(news, o.mark)
 		case o.inForce() && lately.lack(o):
 			repeats = append(repeats, o.mark)
-		case o.inForce():
+		case o.inForce(), standing[o.mark>>editionBits]: // or a reader may take another office's order for an old edition of this
 			rest = append(rest, o.mark)
 		case o.Withdrawal != nil && now.Sub(o.Heard) < travelTime: // a reader may hear it after this word
 			ends = append(ends, o.mark)

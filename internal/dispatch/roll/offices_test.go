@@ -10,8 +10,10 @@ import (
 
 func TestAnotherOfficesOrderOnTheSameTopicIsNoLack(t *testing.T) {
 	for name, end := range map[string]func(*town){
-		"expired":   func(w *town) { w.talk(time.Hour) },
-		"withdrawn": func(w *town) { w.say(call.Withdraw, "evac", 0) },
+		"expired":                func(w *town) { w.talk(time.Hour) },
+		"withdrawn":              func(w *town) { w.say(call.Withdraw, "evac", 0) },
+		"updated, and expired":   func(w *town) { w.say(call.Announce, "evac", time.Hour); w.talk(time.Hour) },
+		"updated, and withdrawn": func(w *town) { w.say(call.Announce, "evac", 0); w.say(call.Withdraw, "evac", 0) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t)
