@@ -43,6 +43,7 @@ The testers were models, and so were the authors.
 | In a mesh of over 250 nodes on a slow radio, [an honest SOS may not arrive until spam ends](bugs/sos-under-spam.md) | `TestKnownBugSpamBuriesHonestSOSInALargeMeshOnASlowRadio` | To take any lasting flood for spam cured it, and made honest SOS late. |
 | A relay of `8177236a` [passes on only 32 full nodes as sources](bugs/desk-asks-only-32-full-phones.md), and [strands SOS behind one of `b099ad5`](bugs/half-upgraded-relays-strand-sos.md) | `TestKnownBugRelayOfTheLastReleaseHidesTheThirtyThirdFullPhone`, for the first | The old relay chooses the sources, and no field of a call leaves one out. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and so did a second: in 9 worlds of 71, against 4. |
+| [A small node behind a relay that is catching up](bugs/pushed-history-keeps-oldest.md) stores the whole history, the oldest last, and so can keep older messages in the place of newer, SOS too | `TestKnownBugFullNodeKeepsTheOldestOfAHistoryThatIsPushedToIt` | Only to carry the older status left a desk behind two full relays short in 17 worlds of 100, against 10. |
 | A node that has forgotten a span of time misses notices from a clock that was set back into it, and any message if that sender has lately heard nobody else and has no link to a right clock | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn` | [Such a sender](bugs/clock-set-back-unheard.md) cannot tell that its clock was right before. |
 | [No link](bugs/no-link-across-subnets.md) with IPv6 off across subnets, where one is not Linux, or has `rp_filter` on and no route to the other | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
 | With IPv6 off and strict `rp_filter`, or off Linux, no link [on a second segment with the same subnet](bugs/no-link-same-subnet-twice.md) | a case of `TestBrokenNetworks` | Raw sockets, which need root. |
@@ -51,7 +52,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| In a mesh of 1,500 nodes or more, or of up to 250, status that is saved where the air is quiet can choke a crowd further on, and come minutes late | `TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands` | [Fixed between those sizes](bugs/far-crowd.md). Among 1,576 that fix left 1 seed of 10 late, against 3 of 6, and slowed `mixed-town`. Try it on the valleys. Among 245 the bug did not show. |
+| In a mesh of 1,500 nodes or more, or of up to 250, status that is saved where the air is quiet can choke a crowd further on, and come minutes late | `TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands` | [Fixed between those sizes](bugs/far-crowd.md). Among 1,576 that fix left 1 seed of 10 late, against 3 of 6, and took `tidewater-mixed`'s p99 from 19 to 25 s. Among 245 the bug did not show. |
 | [A full hub with one link](bugs/full-hub-with-one-link.md) passes a long history on slowly: 6,000 messages took 80 s to reach six desks | `TestKnownBugFerryPassesALongHistoryOnLate` | Each load of 1,536 waits for a round of turns. Larger loads would make [live SOS late again](bugs/ferry-makes-live-sos-late.md). |
 | [Hubs in series](bugs/hubs-in-series.md) are late on 9 seeds of 100 | `TestHubsInSeriesKeepEveryPromise` | A link between hubs that is worth less cured that, and made `rooftops` and `aachen` worse. |
 | [`aachen`](bugs/hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |

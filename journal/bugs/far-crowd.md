@@ -51,4 +51,7 @@ The spread's p99 went from 3.1, 5.9 and 8.3 s to 3.2, 6.9 and 8.3, in one run ea
 
 So the bug did not show among 245, and among thousands the rule helps and is no cure. It also fires in `mixed-town`, which has no shared air, and so it would in `tidewater-mixed`.
 
-**Left.** It waits for a run of the valleys (`TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands`). A mesh of up to 250 still needs a sign of its own.
+**On a valley.** `tidewater-mixed` was then run once with the rule, on `3aad1d37`. It kept every promise, and refused nothing. But its spread's p99 was 25.2 s, where the last run without the rule had 19, and saves took 13.6 s at the p99.
+That leaves a sixth of the deadline as slack, for a rule that is no cure, and `tidewater-heavy` was not run. So it was not taken.
+
+**Left** (`TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands`). Among thousands, the word has to tell shared air from a slow phone's. A mesh of up to 250 still needs a sign of its own.
