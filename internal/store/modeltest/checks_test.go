@@ -137,9 +137,12 @@ func (l *life) checkStart() {
 // agreed is the cursor, no later than end, up to which some entries are the model's.
 func (l *life) agreed(found []store.Entry, end inbox.Cursor) inbox.Cursor {
 	rest := l.history
-	for _, e := range found {
+	for i, e := range found {
 		for len(rest) > 0 && rest[0].next <= e.At {
 			rest = rest[1:]
+		}
+		if len(rest) > 0 && rest[0].m != nil && rest[0].m.Key != e.Message.Key && len(l.mixture) > 0 && i == 0 {
+			return 0 // it is another history, whose given-up beginning may have differed too
 		}
 		if len(rest) == 0 || rest[0].m != nil && rest[0].m.Key != e.Message.Key || rest[0].at > e.At {
 			return min(e.At, end)

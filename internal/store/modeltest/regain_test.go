@@ -38,6 +38,9 @@ func (l *life) noteRegained() {
 
 // identify gives an unseen arrival its message. If that was fetched again, a batch may have counted it as given up.
 func (l *life) identify(e *entry, m *message.Message) {
+	if first := l.latest(m.ID); first != nil && first.exposed && first.at < e.at { // as it was in another history
+		first.replaced = true
+	}
 	e.m, l.arrived[m.ID] = m, true
 	e.replaced = l.latest(m.ID) != e
 	l.app.told[m.ID] = l.app.told[m.ID] || l.regained[m.Key] && e.next <= l.app.at
