@@ -20,7 +20,7 @@ The desk then tells other nodes, in a note that names the order and the lag. An 
 
 **Tests.** `TestSettingASlowDesksClockKeepsItsOrderForAsLongAsItWasGiven`, `TestANodeSeesItsClockStepAtTheExactPlaceInHistory`, and index/steps_test.go. `TestTimeInWhichAMachineWasPausedStillCounts` and `TestAShiftMovesNoOtherHistory` guard the other side.
 
-**Cost.** The index is built again at each step, and followers are given every open call again. One SOS for each order. History still shows arrivals as they were stamped.
+**Cost.** The index is built again at each step, and followers are given every open call again. One SOS for each order. History still shows arrivals as they were stamped. A restore or damage that starts followers over also voids the bookmarks in `clock/`, and the node then reads arrivals as stamped.
 
 **A node that is stopped** sees no step. So at a start it looks at the last run in which it heard others live. If most were ahead by the same span, and one of them is now heard to agree, its own clock has been set by that span, provided that it has moved on by as much between the runs. That is a guess in one case: the others were all fast, and were set during a still longer stop. Tests: `TestWaitsOutlastASlowClockThatIsSetWhileTheNodeIsStopped`, and `TestAFastClockThatIsSetWhileTheDeskIsStoppedMovesNothing` for the other side. It costs each start a read of 1,000 messages.
 
