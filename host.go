@@ -267,7 +267,8 @@ func (h host) Saved(ticket uint64, m *message.Message, err error) {
 }
 
 func (h host) Handed(from inbox.Batch, err error) {
-	batch := Batch{Receipt: Receipt(from.Receipt), Skipped: Gap(from.Skipped), GivenUp: from.GivenUp, Messages: make([]Message, len(from.Messages))}
+	batch := Batch{Receipt: Receipt(from.Receipt), Skipped: Gap(from.Skipped), Messages: make([]Message, len(from.Messages))}
+	batch.GivenUp, batch.MaybeGivenUp = from.GivenUp, from.MaybeGivenUp
 	for i, m := range from.Messages {
 		batch.Messages[i] = export(m)
 	}

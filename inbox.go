@@ -74,6 +74,9 @@ type Batch struct {
 	// application came for them. They are in neither the inbox nor history. It also counts those that are only in
 	// history, since the node has forgotten whether it handed them over.
 	GivenUp int
+	// MaybeGivenUp counts more messages that the node gave up, which the application may or may not have. It is zero
+	// except after a Resume at a node that has forgotten their ids.
+	MaybeGivenUp int
 }
 
 // Inbox is a node's at-most-once inbox. A *Node is one.

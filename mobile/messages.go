@@ -116,8 +116,10 @@ type Batch struct {
 	// over again, but History has it between these cursors.
 	SkippedFrom, SkippedTo int64
 	// GivenUp counts the messages that the node gave up for want of room before the app came for them.
-	GivenUp  int
-	messages []*Message
+	GivenUp int
+	// MaybeGivenUp counts more of those, which the app may or may not have, after a Resume at a node that has forgotten their ids.
+	MaybeGivenUp int
+	messages     []*Message
 }
 
 // Size is how many messages the batch has.
@@ -143,7 +145,8 @@ func (n *Node) Take(receipt string, waitMillis int64) (*Batch, error) {
 	if err != nil {
 		return nil, coded(err)
 	}
-	b := &Batch{Receipt: batch.Receipt.String(), SkippedFrom: int64(batch.Skipped.From), SkippedTo: int64(batch.Skipped.To), GivenUp: batch.GivenUp}
+	b := &Batch{Receipt: batch.Receipt.String(), SkippedFrom: int64(batch.Skipped.From), SkippedTo: int64(batch.Skipped.To)}
+	b.GivenUp, b.MaybeGivenUp = batch.GivenUp, batch.MaybeGivenUp
 	for _, m := range batch.Messages {
 		b.messages = append(b.messages, newMessage(m))
 	}

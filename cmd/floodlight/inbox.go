@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"floodlight.example/floodlight"
@@ -169,7 +170,9 @@ func (r *inboxReader) resume(ctx context.Context) error {
 }
 
 func (r *inboxReader) deliver(ctx context.Context, batch floodlight.Batch) error {
-	noteGivenUp(r.cmd, batch.GivenUp)
+	if noteGivenUp(r.cmd, batch.GivenUp); batch.MaybeGivenUp > 0 {
+		r.cmd.PrintErrf("The node has forgotten %s older messages, and cannot tell whether they were printed.\n", humanize.Comma(int64(batch.MaybeGivenUp)))
+	}
 	if !batch.Skipped.Empty() {
 		if err := r.recoverGap(ctx, batch.Skipped); err != nil {
 			return err

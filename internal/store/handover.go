@@ -118,6 +118,14 @@ func (s *Store) Missed(to inbox.Cursor) int {
 	return s.GivenUp(s.state.Mark.Cursor, to)
 }
 
+// Excused implements inbox.Store.
+func (s *Store) Excused(to inbox.Cursor) int {
+	if o := s.offer; o.next != 0 && o.to == to {
+		return o.excused(s.state.Credit)
+	}
+	return 0
+}
+
 // SetMark implements inbox.Store.
 func (s *Store) SetMark(mark inbox.Mark) error {
 	const pairBytes = 20

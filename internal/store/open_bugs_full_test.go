@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
@@ -103,25 +102,6 @@ func TestKnownBugSaveWaitsForTwoSlowSyncs(t *testing.T) {
 		late = time.Since(began) - 5*time.Second
 	})
 	shows(t, int(late/time.Second), "seconds more than 5")
-}
-
-func TestKnownBugListedIDsThatTheNodeNeverHadLowerGivenUp(t *testing.T) {
-	const limit, listed = 300 << 10, 100
-	all := slices.DeleteFunc(flood(20_000, 200, 20), isOwn)
-	sound := goOn(t, flooded(), limit, all)
-	givenUp := func(has []*message.Message) int {
-		p := newPhone(t, openLimited(t, sound.Copy(), limit))
-		var list []message.ID
-		for _, m := range has {
-			list = append(list, m.ID)
-		}
-		must(t, p.keeper.Resume(inbox.Receipt{1}, list))
-		p.flush()
-		p.drain()
-		return p.givenUp
-	}
-	latest := heldBy(openLimited(t, sound.Copy(), limit), all)
-	shows(t, givenUp(latest)-givenUp(slices.Concat(latest, course(9, listed))), "messages that the application has missed are not counted")
 }
 
 func TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded(t *testing.T) {

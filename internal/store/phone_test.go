@@ -27,6 +27,7 @@ type phone struct {
 	failed  error // of the latest send
 	resumes int
 	givenUp int // before they could be handed over
+	maybe   int
 }
 
 func newPhone(t testing.TB, s *Store) *phone {
@@ -59,7 +60,7 @@ func (p *phone) Handed(batch inbox.Batch, err error) {
 	if err != nil {
 		return
 	}
-	p.receipt, p.givenUp = batch.Receipt, p.givenUp+batch.GivenUp
+	p.receipt, p.givenUp, p.maybe = batch.Receipt, p.givenUp+batch.GivenUp, p.maybe+batch.MaybeGivenUp
 	for _, m := range batch.Messages {
 		if p.handed[m.ID] {
 			p.t.Fatalf("%v was handed over twice", m.ID)

@@ -291,3 +291,6 @@ func (d *Disk) Missed(to inbox.Cursor) int {
 	}
 	return count
 }
+
+// Excused implements inbox.Store. A simulated disk knows every id.
+func (*Disk) Excused(inbox.Cursor) int { return 0 }

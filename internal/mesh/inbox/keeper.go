@@ -39,6 +39,8 @@ type Batch struct {
 	Receipt  Receipt
 	Skipped  Gap
 	GivenUp  int // messages that the store gave up, since the last hand-over, before the application came for them
+	// MaybeGivenUp counts more of those, which the application may have had. See Store.Excused.
+	MaybeGivenUp int
 }
 
 // Host does the keeper's I/O. None of its methods may call back into the node.
@@ -257,7 +259,7 @@ func (k *Keeper) claim(now time.Duration) {
 	var end Cursor
 	err := k.store.Try(func() { k.batch.Messages, end = k.store.Unhanded(k.most, k.batch.Messages[:0]) })
 	if err == nil {
-		err = k.store.Try(func() { k.batch.GivenUp = k.store.Missed(end) })
+		err = k.store.Try(func() { k.batch.GivenUp, k.batch.MaybeGivenUp = k.store.Missed(end), k.store.Excused(end) })
 	}
 	if errors.Is(err, ErrUnfinished) {
 		k.readAt, k.behind = now+time.Millisecond, true

@@ -137,6 +137,9 @@ type Store interface {
 	GivenUp(from, to Cursor) int
 	// Missed is GivenUp from the mark on, less those that the application has said that it has.
 	Missed(to Cursor) int
+	// Excused counts those that Missed leaves out on a guess, for the stretch of the last Unhanded: the store has
+	// forgotten their ids, and the application has listed as many that it does not know.
+	Excused(to Cursor) int
 	// Exclude records ids that must never be handed over, whether or not they are held yet. With afresh it undoes
 	// every exclusion so far, and the next mark may have an earlier Cursor. If it fails, nothing has changed.
 	Exclude(ids []message.ID, afresh bool) error

@@ -184,6 +184,7 @@ paths:
                     items: { $ref: "#/components/schemas/Message" }
                   receipt: { $ref: "#/components/schemas/Receipt" }
                   given_up: { type: integer, description: "Messages that the node gave up for want of room, since the last batch, before they were taken." }
+                  maybe_given_up: { type: integer, description: "More of those, which you may or may not have. Only after a resume at a node that has forgotten their ids." }
                   skipped:
                     description: >
                       History that was handed over after the receipt shown, and so never arrived.

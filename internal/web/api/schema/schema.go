@@ -128,11 +128,13 @@ type Batch struct {
 	Receipt  floodlight.Receipt `json:"receipt"`
 	Skipped  Gap                `json:"skipped,omitzero"`
 	GivenUp  int                `json:"given_up,omitzero"`
+
+	MaybeGivenUp int `json:"maybe_given_up,omitzero"`
 }
 
 // FromBatch makes a batch's document.
 func FromBatch(b floodlight.Batch) Batch {
-	doc := Batch{Messages: make([]Message, len(b.Messages)), Receipt: b.Receipt, GivenUp: b.GivenUp}
+	doc := Batch{Messages: make([]Message, len(b.Messages)), Receipt: b.Receipt, GivenUp: b.GivenUp, MaybeGivenUp: b.MaybeGivenUp}
 	for i, m := range b.Messages {
 		doc.Messages[i] = FromMessage(m)
 	}
@@ -144,7 +146,8 @@ func FromBatch(b floodlight.Batch) Batch {
 
 // Decode is the inverse of FromBatch.
 func (doc Batch) Decode() (floodlight.Batch, error) {
-	b := floodlight.Batch{Messages: make([]floodlight.Message, len(doc.Messages)), Receipt: doc.Receipt, Skipped: floodlight.Gap(doc.Skipped), GivenUp: doc.GivenUp}
+	b := floodlight.Batch{Messages: make([]floodlight.Message, len(doc.Messages)), Receipt: doc.Receipt, Skipped: floodlight.Gap(doc.Skipped)}
+	b.GivenUp, b.MaybeGivenUp = doc.GivenUp, doc.MaybeGivenUp
 	for i, m := range doc.Messages {
 		var err error
 		if b.Messages[i], err = m.Decode(); err != nil {
