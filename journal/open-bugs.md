@@ -14,7 +14,7 @@ The testers were models, and so were the authors.
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
 | Reads that fail during a start, or for over a minute, count as damage, and a follower later gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage`, `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` | [Notes](bugs/long-read-error.md). To put messages back in their old place failed, since the index passes the hole first. A minute for a start's log kept an SOS out. |
-| On APFS or ZFS, or where a snapshot shares the node's files, a program that keeps filling the disk can keep an SOS out | `TestKnownBugRivalKeepsSOSOutWhereEveryWriteNeedsRoom` | [Notes](bugs/busy-filler-on-xfs.md#what-is-left). No write goes in place there. macOS has a call that sets room aside. |
+| On APFS or ZFS, or just after a snapshot on XFS or btrfs, a program that keeps filling the disk can keep an SOS out | `TestKnownBugRivalKeepsSOSOutWhereEveryWriteNeedsRoom` | [Notes](bugs/busy-filler-on-xfs.md#what-is-left). No write goes in place there. macOS has a call that sets room aside. |
 | An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in `keys.*` can hold a start for a minute | `TestKnownBugSaveWaitsForTwoSlowSyncs`, `TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart`, `TestKnownBugAnSOSWaitsBehindTheHandshakesOfACrowdPastTheCap` | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
 | `given_up` can count damaged SOS too, if a full node has also lost its `keys.*` | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone` | [Notes, and one failed attempt](bugs/given-up-without-doubt.md). Keep each segment's counts in a second file. |
 | If a node with no reserve left stops just after an SOS has taken the last room on a full disk, its inbox can be shut until a resume | `TestKnownBugStopWhileALogIsInMemoryShutsTheInbox` | [Notes](bugs/stop-while-log-in-memory.md). With any reserve to speak of, the keys are now written first. |

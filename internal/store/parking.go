@@ -25,13 +25,13 @@ type parking struct {
 	reach                 int64 // the reserve and the free room, then
 	parked, parkedInDoubt bool
 	parkFailed            bool
+	reserveGone           bool
 }
 
 func (s *Store) loadRefuge() {
 	for retries := patience(startPatience); ; {
 		began := time.Now()
 		if err := s.refuge.Load(); err == nil {
-			s.renewReserve()
 			return
 		} else if !retries.allows(began) {
 			s.logger.Warn("the reserve cannot be read, so anything that was saved in it waits for the next start", "cause", err)
@@ -40,28 +40,13 @@ func (s *Store) loadRefuge() {
 	}
 }
 
-// renewReserve deletes one that an earlier release has made on btrfs, and that no write could reuse.
-func (s *Store) renewReserve() {
-	file, err := s.blanks.Read(reserveName)
-	if err != nil {
-		return
-	}
-	copied := vfs.IsCopiedOnWrite(file)
-	if _ = file.Close(); !copied { // it was only read
-		return
-	}
-	parked, _ := s.refuge.State()
-	if free, _ := s.blanks.Free(); parked == 0 && free > 16*mostReserve {
-		_ = s.blanks.Remove(reserveName) // or else the next start does
-	}
-}
-
 func (s *Store) reviewRefuge() {
 	_, waiting := s.refuge.State()
-	if waiting {
+	if s.crowdedOut = s.crowdedOut && waiting; waiting {
 		s.drainedIn = s.round
 	}
 	s.restless = s.restless || waiting || s.mayClearRefuge()
+	s.beginRenewal()
 }
 
 func (s *Store) mayClearRefuge() bool {
@@ -71,8 +56,36 @@ func (s *Store) mayClearRefuge() bool {
 
 func (g *group) clearRefuge() {
 	if g.clears {
-		_ = g.refuge.Clear() // the next round tries again
+		g.reserveGone, _ = g.refuge.Clear() // the next round tries again
 	}
+}
+
+func (s *Store) endParking(g *group) {
+	if g.reserveGone {
+		s.reserve, s.mayBegin = 0, true
+	}
+	if g.parked {
+		s.drainedIn = s.round
+	}
+	if g.parked && !s.crowdedOut {
+		s.logger.Warn("another program takes all room on the disk, so this node's own SOS are saved in its reserve")
+		s.crowdedOut = true
+	}
+}
+
+// beginRenewal makes the reserve again, while there is room, if no write could reuse its blocks: a snapshot has
+// them too, or an earlier release has made it on btrfs.
+func (s *Store) beginRenewal() {
+	const ampleBytes = 16 << 20
+	if s.seconds < s.renewFrom || s.said.bytes < ampleBytes || s.reserve == 0 || s.failures > 0 || !s.idle(reserving) {
+		return
+	}
+	s.renewFrom = s.seconds + crowdedRounds
+	folder, bytes := s.refuge, s.reserve
+	s.aside(reserving, func() error {
+		_ = folder.Renew(func(file vfs.File) error { return fill(file, bytes) }) // or else it is tried again later
+		return nil
+	}, func(error) {})
 }
 
 // mustPark follows a write that had no room. It reports whether what has been cut from the reserve is gone, or

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/vfs"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
@@ -186,4 +187,35 @@ func TestRivalKeepsNoSOSOutBesideASnapshot(t *testing.T) {
 	if bytes, _ := p.store.refuge.State(); bytes > 0 {
 		t.Errorf("the snapshot has got %d bytes", bytes)
 	}
+}
+
+func TestReserveThatASnapshotSharesIsMadeAgainWhileThereIsRoom(t *testing.T) {
+	t.Parallel()
+	for _, hardLinks := range []bool{false, true} {
+		folder := flooded()
+		folder.Capacity, folder.TellsClones = 500e6, true
+		s := mustOpen(t, folder)
+		upkeep(s, 1)
+		folder.Snapshot(hardLinks)
+		upkeep(s, crowdedRounds+1)
+		if cloned, _ := vfs.Cloned(folder, reserveName); cloned || folder.Shared(reserveName) || folder.Sizes()[reserveName] != mostReserve {
+			t.Errorf("it is still shared, or has gone: %v", folder.Sizes())
+		}
+	}
+}
+
+func TestSnapshotKeepsTheSOSThatWereInItsReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, folder := crowdedOut(t)
+		if p.savesAll(ownSOS(0, 1)); !p.store.Stats().Refusing {
+			t.Error("the status does not say that the disk is full")
+		}
+		folder.Snapshot(true)
+		folder.Fault, folder.Inodes = nil, 0
+		folder.Resize(500e6)
+		upkeep(p.store, 2*copyRounds)
+		if folder.Shared(reserveName) || folder.Sizes()[reserveName] == 0 {
+			t.Errorf("it has written to the snapshot's, or has none: %v", folder.Sizes())
+		}
+	})
 }

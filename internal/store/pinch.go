@@ -26,8 +26,10 @@ type pinch struct {
 
 	firstRefusal, lastRefusal, askedIn int // in seconds
 
-	corneredTo int // the second
-	drainedIn  int // the last round in which a file lacked what the reserve has for it
+	corneredTo int  // the second
+	drainedIn  int  // the last round in which a file lacked what the reserve has for it
+	crowdedOut bool // a sync has had to leave it there
+	renewFrom  int  // the second
 
 	pinched   bool // the limit is waiting to fall
 	pinchedIn int  // the second

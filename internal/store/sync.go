@@ -170,6 +170,7 @@ func (s *Store) EndSync(err error) {
 
 func (s *Store) endSync(err error) {
 	g := s.group
+	s.endParking(g)
 	s.deleted = errors.Is(err, vfs.ErrDeleted)
 	if s.group, s.syncsFull = nil, errors.Is(diskError(err), inbox.ErrDiskFull); g.usedReserve {
 		if s.reserve = g.reserve; g.grabbed || g.parked {

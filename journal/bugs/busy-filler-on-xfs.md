@@ -4,7 +4,7 @@
 
 **Cause.** After a failed sync of others' messages, an SOS needs a new head and a new segment. XFS needs room to make those files, and btrfs to write them, and the other program takes whatever is cut from the reserve.
 
-**Fix.** Package `refuge`, and `parking.go`. Once room that was cut from the reserve is gone, a sync writes what its head, log and own file were to get as one entry inside the reserve, over blocks that the file has. The folder shows those files with their patches, to a start and to a backup too. Each round of upkeep tries to give the files their bytes. The entries stay for a minute after that, for a copy that is under way. On btrfs the reserve is marked to be written in place, and one from an earlier release is made again at a start with room.
+**Fix.** Package `refuge`, and `parking.go`. Once room that was cut from the reserve is gone, a sync writes what its head, log and own file were to get as one entry inside the reserve, over blocks that the file has. The folder shows those files with their patches, to a start and to a backup too. Each round of upkeep tries to give the files their bytes. The entries stay for a minute after that, for a copy that is under way. On btrfs the reserve is marked to be written in place. Once a minute, on a disk with room, a reserve that a snapshot shares, or that an earlier release made on btrfs, is made again. So `cp` on XFS no longer leaves a reserve that frees nothing.
 
 The script saves 30 of 30 on XFS, btrfs and ext4, also under a limit of 4 MB.
 
@@ -15,8 +15,8 @@ At first the reserve was used only after 28 KiB had been cut in vain. A node of 
 
 **Not built.** Spare files with room set aside need a rename, which XFS may refuse, and are spent at the first failure.
 
-**Cost.** Until the files have room, both copies of such an SOS are in one file, which earlier releases do not read. A start reads the reserve's first sector, and waits up to 5 s if that fails. A folder on btrfs has no checksums of the file system's for its reserve.
+**Cost.** Until the files have room, both copies of such an SOS are in one file, which earlier releases do not read. A start reads the reserve's first sector, and waits up to 5 s if that fails. Each snapshot takes up to 1 MiB more. A folder on btrfs has no checksums of the file system's for its reserve.
 
 ## What is left
 
-APFS and ZFS write nothing in place, nor do XFS and btrfs where a snapshot shares the blocks: `TestKnownBugRivalKeepsSOSOutWhereEveryWriteNeedsRoom`. The fix has not been run on Windows.
+APFS and ZFS write nothing in place, nor do XFS and btrfs if the disk fills within a minute of a snapshot: `TestKnownBugRivalKeepsSOSOutWhereEveryWriteNeedsRoom`. The fix has not been run on Windows.

@@ -25,6 +25,8 @@ type Folder struct {
 	vfs.Folder
 	changing chan struct{} // held, across calls on the disk, by whatever changes the reserve or a patched file
 
+	unread bool // the reserve may have patches that Load could not get
+
 	mu      sync.Mutex
 	end     format.RowEnd
 	waiting map[string]format.Patches // that their files lack
@@ -56,6 +58,7 @@ func (d *Folder) Load() error {
 		return err
 	})
 	files := ByFile(all)
+	d.unread = err != nil
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		patches := files[name]
 		d.named[name] = patches[0].Kind == format.Adds
@@ -81,7 +84,7 @@ func (d *Folder) waitingFor(name string) format.Patches {
 // Save makes some patches durable, and leaves so many bytes of the reserve for later ones.
 func (d *Folder) Save(patches format.Patches, leave int64) error {
 	defer d.change()()
-	if d.end.Offset == 0 && d.Shared(format.ReserveName) { // a node that runs on the snapshot could write over them
+	if d.unread || d.end.Offset == 0 && d.Shared(format.ReserveName) { // a node that runs on a snapshot could write over them
 		return syscall.ENOSPC
 	}
 	for i, p := range patches {
@@ -181,27 +184,53 @@ func (d *Folder) write(name string, patches format.Patches) error {
 	return errors.Join(file.Sync(), d.Sync())
 }
 
-// Clear empties the reserve of patches, unless some file lacks them.
-func (d *Folder) Clear() error {
+// Clear empties the reserve of patches, unless some file lacks them. It deletes one that a snapshot may need as it is.
+func (d *Folder) Clear() (deleted bool, err error) {
 	defer d.change()()
 	if bytes, waiting := d.State(); bytes == 0 || waiting {
-		return nil
+		return false, nil
 	}
-	err := d.Sync()                                 // for the files that have replaced patched ones
-	if err == nil && d.Shared(format.ReserveName) { // the snapshot may need them
-		err = errors.Join(d.Folder.Remove(format.ReserveName), d.Sync())
-	} else if err == nil {
-		var file vfs.File
-		if file, err = d.Folder.Open(format.ReserveName); err == nil {
-			err = errors.Join(endRow(file, 0), file.Close())
-		}
+	if err := d.Sync(); err != nil { // for the files that have replaced patched ones
+		return false, err
+	}
+	var file vfs.File
+	if d.Shared(format.ReserveName) {
+		err = d.Folder.Remove(format.ReserveName)
+		deleted = err == nil
+	} else if file, err = d.Folder.Open(format.ReserveName); err == nil {
+		err = errors.Join(endRow(file, 0), file.Close())
 	}
 	defer d.lock()()
 	if err == nil {
 		d.end = format.RowEnd{}
 		clear(d.named)
 	}
-	return err
+	return deleted, err
+}
+
+// Renew replaces a reserve that has no patches, if its blocks cannot be written over.
+func (d *Folder) Renew(fill func(vfs.File) error) error {
+	const draft = format.ReserveName + vfs.DraftSuffix
+	cloned, _ := vfs.Cloned(d.Folder, format.ReserveName)
+	if !cloned && !d.Shared(format.ReserveName) && !vfs.IsCopiedOnWrite(d.Folder, format.ReserveName) {
+		return nil
+	}
+	defer d.change()()
+	if d.end.Offset > 0 || d.unread {
+		return nil
+	}
+	if err := d.Folder.Remove(draft); err != nil {
+		return err
+	}
+	file, err := d.Folder.Open(draft)
+	if err != nil {
+		return err
+	}
+	vfs.WriteInPlace(file)
+	if err = errors.Join(fill(file), file.Sync(), file.Close()); err == nil {
+		err = d.Folder.Rename(draft, format.ReserveName)
+	}
+	return errors.Join(err, d.Folder.Remove(draft))
 }
 
 // Read implements vfs.Folder.

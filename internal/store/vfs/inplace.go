@@ -8,7 +8,12 @@ func WriteInPlace(file File) {
 }
 
 // IsCopiedOnWrite reports whether a file takes new blocks for each write, and would not after WriteInPlace.
-func IsCopiedOnWrite(file File) bool {
+func IsCopiedOnWrite(folder Folder, name string) bool {
+	file, err := folder.Read(name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
 	able, is := file.(interface{ IsCopiedOnWrite() bool })
 	return is && able.IsCopiedOnWrite()
 }
