@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 	"floodlight.example/floodlight/internal/support/knownbug"

@@ -116,16 +116,16 @@ func (s *Store) placeFiles(files []segment.File) (foreign []segment.File) {
 			s.litter = append(s.litter, litter{name: f.String(), bytes: f.Bytes})
 		}
 	}
-	retries := patience(startPatience)
-	if s.spentNoted || s.head.Last > s.head.First { // what only a run has is lost with it
-		retries = patience(deadRounds * time.Second)
-	}
+	brief, long := patience(startPatience), patience(deadRounds*time.Second)
 	for _, f := range files {
 		place := f.Name
 		switch place.Start = 0; {
 		case ranks[f.Name] >= 0 && f.Shelf == format.Keys:
-			end = max(end, f.Extra)
-			s.placeRun(f, &retries)
+			if end = max(end, f.Extra); s.head.Last > s.head.First || s.spentNoted && !hasAllLogs(f, ranks) {
+				s.placeRun(f, &long) // what only it has is lost with it
+			} else {
+				s.placeRun(f, &brief)
+			}
 		case ranks[f.Name] >= 0 && !taken[place]:
 			end, taken[place] = max(end, f.Segment+1), true
 			stockOf(f.Segment).add(f)
@@ -156,6 +156,17 @@ func (s *Store) placeFiles(files []segment.File) (foreign []segment.File) {
 	s.segments = slices.SortedFunc(maps.Values(stocks), func(a, b *stock) int { return cmp.Compare(a.Segment, b.Segment) })
 	s.coverGaps(end)
 	return foreign
+}
+
+// hasAllLogs reports whether history has the log of each segment of a file of keys.
+func hasAllLogs(keys segment.File, ranks map[format.Name]int) bool {
+	logs := map[uint64]bool{}
+	for name, rank := range ranks {
+		if name.Shelf == format.Log && rank >= 0 && keys.Segment <= name.Segment && name.Segment < keys.Extra {
+			logs[name.Segment] = true
+		}
+	}
+	return uint64(len(logs)) == keys.Extra-keys.Segment
 }
 
 func (s *Store) placeRun(f segment.File, retries *patience) {

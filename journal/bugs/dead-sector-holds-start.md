@@ -10,7 +10,9 @@
 
 **Cost.** None.
 
-## A folder that has given something up still waits a minute
+A full folder's file also gets only five seconds if each of its segments still has its log: `TestDeadKeysWhoseLogsAreThereHoldAFullFoldersStartOnlyForSeconds`.
+
+## A file with the only keys of some messages still gets a minute
 
 `TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart` shows it.
 
