@@ -1,10 +1,12 @@
 package store
 
 import (
+	"io/fs"
 	"math/rand/v2"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -216,6 +218,23 @@ func TestSnapshotKeepsTheSOSThatWereInItsReserve(t *testing.T) {
 		upkeep(p.store, 2*copyRounds)
 		if folder.Shared(reserveName) || folder.Sizes()[reserveName] == 0 {
 			t.Errorf("it has written to the snapshot's, or has none: %v", folder.Sizes())
+		}
+	})
+}
+
+func TestStartWaitsForAReserveThatCannotBeOpenedForAMoment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, folder := crowdedOut(t)
+		p.savesAll(ownSOS(0, 3))
+		for _, away := range []string{reserveName, format.HeadName} {
+			killed, began := folder.Killed(), time.Now()
+			killed.Fault = func(op memfs.Op, name string, _, _ int64) error {
+				if op == memfs.Open && name == away && time.Since(began) < 3*time.Second {
+					return fs.ErrNotExist
+				}
+				return nil
+			}
+			checkOpensWhole(t, p, killed)
 		}
 	})
 }

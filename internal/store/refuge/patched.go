@@ -2,6 +2,7 @@ package refuge
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -85,6 +86,9 @@ func (f patched) ReadAt(b []byte, at int64) (int, error) {
 func (d *Folder) onDisk(name string, use func(file io.ReaderAt, size int64) error) error {
 	file, err := d.Folder.Read(name)
 	if errors.Is(err, fs.ErrNotExist) {
+		if listed, _ := d.Folder.Exists(name); listed {
+			return fmt.Errorf("%w: %s", vfs.ErrAway, name)
+		}
 		return use(nil, 0)
 	} else if err != nil {
 		return err
