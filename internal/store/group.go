@@ -61,6 +61,9 @@ func (g *group) sync() error {
 	if g.after != nil {
 		<-g.after
 	}
+	if _, waiting := g.refuge.State(); waiting && g.mayUseReserve && len(g.spoilt) == 0 && g.refuge.IsFull() && g.park() {
+		return nil
+	}
 	for cuts := 0; ; cuts++ {
 		err := g.write()
 		if err == nil {

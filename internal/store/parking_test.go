@@ -58,6 +58,9 @@ func TestRivalKeepsNoSOSOutWhereANewFileNeedsRoom(t *testing.T) {
 		}
 		checkHolds(t, p.store, p.saved)
 		checkOpensWhole(t, p, folder.Copy())
+		if p.store.unsealed > 2 {
+			t.Errorf("%d segments wait for their seals", p.store.unsealed)
+		}
 
 		early := folder.Copy() // but for its reserve, which the copy reads last
 		folder.Fault, folder.Inodes = nil, 0
@@ -235,6 +238,24 @@ func TestStartWaitsForAReserveThatCannotBeOpenedForAMoment(t *testing.T) {
 				return nil
 			}
 			checkOpensWhole(t, p, killed)
+		}
+	})
+}
+
+// On btrfs, each waits for a commit.
+func TestSOSWaitsForNoWriteThatMustFailOnceOthersAreInTheReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, folder := crowdedOut(t)
+		p.savesAll(ownSOS(0, 1))
+		rival := folder.Fault
+		folder.Fault = func(op memfs.Op, name string, from, to int64) error {
+			if (op == memfs.Open || op == memfs.Write) && name != reserveName {
+				t.Errorf("it has tried %s", name)
+			}
+			return rival(op, name, from, to)
+		}
+		if !p.save(ownSOS(1, 1)[0]) {
+			t.Fatal(p.failed)
 		}
 	})
 }

@@ -183,6 +183,9 @@ func (s *Store) shed() {
 }
 
 func (s *Store) needsOpenRoom() bool {
+	if s.crowdedOut && !s.open().hasOthers() { // its log is in the reserve
+		return false
+	}
 	return s.awaited != 0 || !s.cornered() && (s.pinched || s.refused && s.couldFit(format.MaxRecordBytes, retention.OthersStatus))
 }
 

@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
 
@@ -143,12 +144,29 @@ func (d *Folder) Drain(needed ...string) (failure error) {
 	unlock := d.lock()
 	names := slices.Sorted(maps.Keys(d.waiting))
 	unlock()
+	var full error // a write that finds no room can be slow, and an SOS may be waiting
+	if len(names) > 0 && d.IsFull() {
+		full = syscall.ENOSPC
+	}
 	for _, name := range names {
-		if err := d.drain(name); slices.Contains(needed, name) {
+		err := full
+		if err == nil {
+			err = d.drain(name)
+		}
+		if vfs.IsFull(err) {
+			full = err
+		}
+		if slices.Contains(needed, name) {
 			failure = cmp.Or(failure, err)
 		}
 	}
 	return failure
+}
+
+// IsFull reports whether the disk says that it has not a block left.
+func (d *Folder) IsFull() bool {
+	free, known := d.Free()
+	return known && free < segment.SectorBytes
 }
 
 func (d *Folder) drain(name string) (err error) {
