@@ -225,19 +225,21 @@ func TestSnapshotKeepsTheSOSThatWereInItsReserve(t *testing.T) {
 	})
 }
 
-func TestStartWaitsForAReserveThatCannotBeOpenedForAMoment(t *testing.T) {
+func TestStartWaitsForAReserveThatCannotBeReadForAMoment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, folder := crowdedOut(t)
 		p.savesAll(ownSOS(0, 3))
 		for _, away := range []string{reserveName, format.HeadName} {
-			killed, began := folder.Killed(), time.Now()
-			killed.Fault = func(op memfs.Op, name string, _, _ int64) error {
-				if op == memfs.Open && name == away && time.Since(began) < 3*time.Second {
-					return fs.ErrNotExist
+			for fails, err := range map[memfs.Op]error{memfs.Open: fs.ErrNotExist, memfs.Read: syscall.EIO} {
+				killed, began := folder.Killed(), time.Now()
+				killed.Fault = func(op memfs.Op, name string, _, _ int64) error {
+					if op == fails && name == away && time.Since(began) < 3*time.Second {
+						return err
+					}
+					return nil
 				}
-				return nil
+				checkOpensWhole(t, p, killed)
 			}
-			checkOpensWhole(t, p, killed)
 		}
 	})
 }

@@ -11,7 +11,7 @@ The script saves 30 of 30 on XFS, btrfs and ext4, also under a limit of 4 MB.
 **Tests.** `TestRivalKeepsNoSOSOutWhereANewFileNeedsRoom`, which was a known bug's, the rest of `parking_test.go`, `TestBackupHasTheSOSThatAreOnlyInTheReserve`, and the model's step "rival".
 
 **What failed.** A trial build went on in the old files after a sync that found no room. XFS saved 6 of 30 before it needed a new file, and btrfs none. That would also let a running copy catch two contents at one place, [which was a bug](../design/store-mending.md#a-failed-sync-used-its-names-and-numbers-again).
-At first the reserve was used only after 28 KiB had been cut in vain. A node of 4 MB never got that far, and refused 3 of 30. And a start took a reserve that failed to open for a moment for none, which the model showed with ten times as many rivals. Each SOS at first tried every waiting file again, which took seconds on a busy btrfs, and closed a segment.
+At first the reserve was used only after 28 KiB had been cut in vain. A node of 4 MB never got that far, and refused 3 of 30. And a start took a reserve that failed to open for a moment for none, and a head that failed a read for another, which the model showed with ten times as many rivals. Each SOS at first tried every waiting file again, which took seconds on a busy btrfs, and closed a segment.
 
 **Not built.** Spare files with room set aside need a rename, which XFS may refuse, and are spent at the first failure.
 

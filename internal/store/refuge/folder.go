@@ -63,7 +63,10 @@ func (d *Folder) Load() error {
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		patches := files[name]
 		d.named[name] = patches[0].Kind == format.Adds
-		err = cmp.Or(d.onDisk(name, func(file io.ReaderAt, size int64) error { patches = fitting(file, size, patches); return nil }), err)
+		err = cmp.Or(d.onDisk(name, func(file io.ReaderAt, size int64) (err error) {
+			patches, err = fitting(file, size, patches)
+			return err
+		}), err)
 		if d.waiting[name] = patches; len(patches) == 0 {
 			delete(d.waiting, name)
 		}
@@ -92,7 +95,8 @@ func (d *Folder) Save(patches format.Patches, leave int64) error {
 		if p.Kind != format.Replaces {
 			continue
 		}
-		if err := d.view(p.Name, func(old *io.SectionReader) error { patches[i].At = digestOf(old); return nil }); err != nil {
+		// A dead sector must keep no SOS out.
+		if err := d.view(p.Name, func(old *io.SectionReader) error { patches[i].At, _ = digestOf(old); return nil }); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -24,28 +25,30 @@ func ByFile(all format.Patches) map[string]format.Patches {
 
 // Apply returns a file with those of its patches that fit it, or nil if none does. A file that is absent has no bytes.
 func Apply(file io.ReaderAt, size int64, patches format.Patches) *io.SectionReader {
-	return apply(file, size, fitting(file, size, patches))
+	patches, _ = fitting(file, size, patches)
+	return apply(file, size, patches)
 }
 
-func fitting(file io.ReaderAt, size int64, patches format.Patches) (fit format.Patches) {
+// fitting takes a small file that cannot be read to have other contents, and also returns that error.
+func fitting(file io.ReaderAt, size int64, patches format.Patches) (fit format.Patches, _ error) {
 	if len(patches) > 0 && patches[0].Kind == format.Replaces {
-		digest := digestOf(io.NewSectionReader(file, 0, size))
+		digest, err := digestOf(io.NewSectionReader(file, 0, size))
 		if slices.ContainsFunc(patches, func(p format.Patch) bool { return p.At == digest }) {
-			return slices.Clip(patches[len(patches)-1:])
+			return slices.Clip(patches[len(patches)-1:]), err
 		}
-		return nil
+		return nil, err
 	}
 	for _, p := range patches {
 		if p.At <= size {
 			fit, size = append(fit, p), max(size, p.At+int64(len(p.Data)))
 		}
 	}
-	return fit
+	return fit, nil
 }
 
-func digestOf(file io.Reader) int64 {
-	contents, _ := io.ReadAll(file) // what cannot be read is other contents
-	return format.Digest(contents)
+func digestOf(file io.Reader) (int64, error) {
+	contents, err := io.ReadAll(file)
+	return format.Digest(contents), err
 }
 
 func apply(file io.ReaderAt, size int64, patches format.Patches) *io.SectionReader {
@@ -98,7 +101,19 @@ func (d *Folder) onDisk(name string, use func(file io.ReaderAt, size int64) erro
 	if err != nil {
 		return err
 	}
-	return use(file, size)
+	return use(insistent{file}, size)
+}
+
+// insistent tries a read again that has failed quickly. One failure would hide a patch, or all after it.
+type insistent struct{ file io.ReaderAt }
+
+func (f insistent) ReadAt(b []byte, at int64) (n int, err error) {
+	const mostTries = 8
+	for tries, began := 1, time.Now(); ; tries++ {
+		if n, err = f.file.ReadAt(b, at); err == nil || errors.Is(err, io.EOF) || tries == mostTries || time.Since(began) > time.Second {
+			return n, err
+		}
+	}
 }
 
 // view calls use with a file as it is shown.
