@@ -43,6 +43,7 @@ func (s *Store) readHead(sizes map[string]int64, files []segment.File) (format.H
 			return format.Head{}, fmt.Errorf("%w: it has not been brought up from version %d", ErrDamaged, version)
 		case err == nil:
 			sound = value
+			s.found.headDigest.Store(format.Digest(format.Small(format.HeadMagic, version, value)))
 		case !errors.Is(err, format.ErrDamaged) && !errors.Is(err, fs.ErrNotExist):
 			unread = err
 		}
@@ -116,6 +117,8 @@ func (s *Store) startAgain() {
 type foundFiles struct {
 	folder vfs.Folder
 	synced atomic.Bool
+
+	headDigest atomic.Int64 // of the last that was read, written or parked
 }
 
 // secure must work once before anything is built on those files, or deleted because of them.
@@ -134,7 +137,11 @@ func (f *foundFiles) writeHead(head format.Head) error {
 	if err := f.secure(); err != nil {
 		return err
 	}
-	return head.Write(f.folder)
+	err := head.Write(f.folder)
+	if err == nil {
+		f.headDigest.Store(format.Digest(head.Bytes()))
+	}
+	return err
 }
 
 // pruneLine drops the starts that wrote nothing, and old ones that have no files left. It spares the latest few.

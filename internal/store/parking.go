@@ -112,7 +112,7 @@ func (g *group) park() bool {
 	var patches format.Patches
 	for _, name := range []string{format.SpareHeadName, format.HeadName} {
 		if g.head != nil {
-			patches = append(patches, format.Patch{Kind: format.Replaces, Name: name, Data: g.head.Bytes()})
+			patches = append(patches, format.Patch{Kind: format.Replaces, Name: name, At: g.headDigest.Load(), Data: g.head.Bytes()})
 		}
 	}
 	log, own := g.log.patch(slices.Concat(g.records, g.seals())), g.own.patch(g.records)
@@ -126,6 +126,9 @@ func (g *group) park() bool {
 	if err := g.refuge.Save(patches, leave); err != nil {
 		g.parkFailed, g.parkedInDoubt = true, errors.Is(err, refuge.ErrNotUndone)
 		return false
+	}
+	if g.head != nil {
+		g.headDigest.Store(format.Digest(g.head.Bytes()))
 	}
 	g.log.parked(log)
 	g.own.parked(own)

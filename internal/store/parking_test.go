@@ -261,3 +261,18 @@ func TestSOSWaitsForNoWriteThatMustFailOnceOthersAreInTheReserve(t *testing.T) {
 		}
 	})
 }
+
+func TestHeadThatGoesToTheReserveWhileTheOldOneCannotBeReadStillCounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, folder := crowdedOut(t)
+		rival := folder.Fault
+		folder.Fault = func(op memfs.Op, name string, from, to int64) error {
+			if op == memfs.Read && name == format.HeadName {
+				return syscall.EIO
+			}
+			return rival(op, name, from, to)
+		}
+		p.savesAll(ownSOS(0, 3))
+		checkOpensWhole(t, p, folder.Copy())
+	})
+}

@@ -95,10 +95,12 @@ func (d *Folder) Save(patches format.Patches, leave int64) error {
 		if p.Kind != format.Replaces {
 			continue
 		}
-		// A dead sector must keep no SOS out.
-		if err := d.view(p.Name, func(old *io.SectionReader) error { patches[i].At, _ = digestOf(old); return nil }); err != nil {
-			return err
-		}
+		_ = d.view(p.Name, func(old *io.SectionReader) error { // or else the caller's word stands
+			if digest, err := digestOf(old); err == nil {
+				patches[i].At = digest
+			}
+			return nil
+		})
 	}
 	if err := d.add(patches, leave); err != nil {
 		return err
