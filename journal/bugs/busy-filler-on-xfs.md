@@ -20,3 +20,7 @@ At first the reserve was used only after 28 KiB had been cut in vain. A node of 
 ## What is left
 
 APFS and ZFS write nothing in place, nor do XFS and btrfs if the disk fills within a minute of a snapshot: `TestKnownBugRivalKeepsSOSOutWhereEveryWriteNeedsRoom`. The fix has not been run on Windows.
+
+## Leads from the model
+
+With ten times as many rivals, 3 of 2,900 fresh lives failed for causes outside the reserve, and are not mended. In one, a restore over a full folder left `senders` too old for a forgotten message, which was handed over twice. In one, a good cursor was refused after a failed sync, a kill and a power cut. In one, an SOS waited for ever for the check of a log with a dead sector, in a folder over its limit on a full disk. To let it past the limit while the head is due passed that life, but no smaller test showed the fault, so that was not kept.

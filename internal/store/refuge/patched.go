@@ -89,7 +89,7 @@ func (f patched) ReadAt(b []byte, at int64) (int, error) {
 func (d *Folder) onDisk(name string, use func(file io.ReaderAt, size int64) error) error {
 	file, err := d.Folder.Read(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		if listed, _ := d.Folder.Exists(name); listed {
+		if listed, _ := d.Exists(name); listed {
 			return fmt.Errorf("%w: %s", vfs.ErrAway, name)
 		}
 		return use(nil, 0)
