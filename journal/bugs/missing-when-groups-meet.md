@@ -27,7 +27,7 @@ These are ordinary asks, which any release answers. `missing` goes by the larger
 
 **Tests.** `TestSearchSeesADifferenceBelowASharedStretch` and `TestMissingCountsADifferenceBelowASharedStretch` both fail without the samples.
 
-**Cost.** A round trip and about 3 KB for each round. A mesh of over 250 nodes samples only a history of 16,384 messages or more, which leaves the simulated valleys as they were.
+**Cost.** A round trip and about 3 KB for each round. A mesh of over 250 nodes samples only a history of 16,384 messages or more, to spare the air when thousands catch up together.
 
 **Left over.** It is an estimate. A difference that lies between two samples, or in a shorter history in a large mesh, counts only once the search reaches it. A search through a full relay takes no samples.
 Stray differences just below a real one are overrated. `catching_up` stays true meanwhile.
