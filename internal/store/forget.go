@@ -124,7 +124,7 @@ func (s *Store) beginFold() {
 		if s.foldFailures++; err != nil {
 			return
 		}
-		s.foldFailures = 0
+		s.foldFailures, s.restless = 0, s.restless || s.hurried // a quiet node may have no other sync to note it
 		senders.Unlisted, senders.Covered = max(senders.Unlisted, s.senders.Unlisted), s.senders.Covered+1
 		if s.senders, s.state.Folded = senders, senders.Covered; lost {
 			s.distrustSenders()

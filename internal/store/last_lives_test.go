@@ -87,3 +87,14 @@ func TestEmptyFileOfOwnMessagesIsNotTakenForMissing(t *testing.T) {
 		t.Errorf("one bad byte counts as %d", s.Stats().Damaged)
 	}
 }
+
+func TestSendersThatAreOlderThanAStartsFoldAreDistrusted(t *testing.T) {
+	folder := goOn(t, flooded(), 0, othersOf(flood(3000, 200, 200)))
+	older := folder.Bytes(format.SendersName)
+	openLimited(t, folder, 200<<10)
+	folder = folder.Killed()
+	folder.Put(format.SendersName, older)
+	if mustOpen(t, folder).senders.Unlisted == 0 {
+		t.Error("they are trusted, and the files that had the rest are gone")
+	}
+}
