@@ -3,6 +3,7 @@ package act
 import (
 	"cmp"
 	"context"
+	"hash/crc32"
 	"slices"
 	"sync"
 	"time"
@@ -25,9 +26,13 @@ func lost(id floodlight.ID) call.Call {
 // CallAgainFrom is CallAgain for one who has the old call as she last saw it, which the node may have lost.
 func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Speaker, in call.Intent, key string) (Saved, error) {
 	id, until := old.First.Message.ID, time.Now().Add(pleaPatience)
+	if who.Once = call.OnceOf(key, id, in); who.Once != "" { // the first try may have left this call's turn for another's
+		trying := &w.trying[crc32.ChecksumIEEE([]byte(who.Once))%uint32(len(w.trying))]
+		trying.Lock()
+		defer trying.Unlock()
+	}
 	done := sync.OnceFunc(w.turn(id))
 	defer done()
-	who.Once = call.OnceOf(key, id, in)
 	mayBeOpen := false           // the old call, which is then tied to the new one
 	var onOld, ofOld []call.Post // about the call that she names, and about the one that is taken over
 	given := old

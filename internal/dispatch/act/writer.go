@@ -40,7 +40,8 @@ type Writer struct {
 	// An act says what the node had, so no other on its call may come between the reading and the saving.
 	// Only an update may, while the calls that are joined to it are told. All else also holds one of acting.
 	turns, acting [1024]sync.Mutex
-	ending        sync.Mutex // for whatever starts or ends an exercise
+	trying        [1024]sync.Mutex // for the tries at calling again under one key
+	ending        sync.Mutex       // for whatever starts or ends an exercise
 	announcing    sync.Mutex
 	keeping       sync.Mutex // for the small files beside the index
 	searches      chan struct{}
