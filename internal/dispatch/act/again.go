@@ -142,7 +142,7 @@ func (w *Writer) withHerEnd(ctx context.Context, id floodlight.ID, r record, who
 		}
 		// Practice ends no real call, and one that a desk has split off is another emergency.
 		was, held := call.Fold(oldID, old.posts, old.reader)
-		if c.Exercise != "" && was.Exercise == "" || held && cmp.Or(was.ContinuedIn, was.JoinedTo) == (floodlight.ID{}) && !lostWithItsKey(&was, old.posts, who) {
+		if c.Exercise != "" && was.Exercise == "" || held && cmp.Or(was.ContinuedIn, was.JoinedTo) == (floodlight.ID{}) && c.JoinedTo != oldID && !lostWithItsKey(&was, old.posts, who) {
 			break
 		}
 		who.Run = call.NewRun()

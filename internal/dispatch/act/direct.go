@@ -70,6 +70,9 @@ func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who ca
 			err = errNeedsGroup
 		case in.Act == call.Join:
 			if err = checkJoin(v, id, body.Into); err == nil {
+				others, err = turnedRound(v, who, body)
+			}
+			if err == nil && others == nil {
 				others, err = parting(v, who, in, body)
 			}
 		case in.Act == call.Split:
@@ -119,7 +122,7 @@ func checkJoin(v *index.View, id, into floodlight.ID) error {
 		return call.ErrNotFound
 	case main.State != call.StateOpen:
 		return fmt.Errorf("%w: %v is %s", call.ErrEnded, main.Code, main.State)
-	case slices.Contains(waysUp(&main)(into), id) && (duplicate.First.Continues != into || main.JoinedTo != id): // a desk joins those by itself
+	case slices.Contains(waysUp(&main)(into), id) && (duplicate.First.Continues != into || main.JoinedTo != id): // see turnedRound
 		return fmt.Errorf("%w: %v is this call, or one of its duplicates", call.ErrMalformed, main.Code)
 	case (main.Exercise == "") != (duplicate.Exercise == ""):
 		return fmt.Errorf("%w: one of the calls is real, and one is practice", call.ErrMalformed)

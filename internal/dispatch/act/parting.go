@@ -12,10 +12,6 @@ import (
 // Those that it leaves may have been called resolved with it. Those that go with it got the row's words by way of its join.
 func parting(v *index.View, who call.Speaker, in call.Intent, body call.Body) (bodies []call.Body, err error) {
 	b := v.Branch(body.Call)
-	if c, _ := v.Call(body.Call, 0); len(b.Above) == 0 && body.Act == call.Split && c.JoinedTo == c.First.Continues && slices.Contains(b.Below, c.JoinedTo) {
-		// A desk had joined them the other way by itself, so the call heads their ring by chance.
-		b = index.Branch{Above: []floodlight.ID{c.JoinedTo}, Ring: true}
-	}
 	if len(b.Above) == 0 {
 		return nil, nil
 	}
@@ -52,4 +48,13 @@ func parting(v *index.View, who call.Speaker, in call.Intent, body call.Body) (b
 		}
 	}
 	return bodies, nil
+}
+
+// turnedRound splits a call from the one that continues it, if a clerk now joins that into it. A desk joins them the other way by itself.
+func turnedRound(v *index.View, who call.Speaker, join call.Body) ([]call.Body, error) {
+	next, _ := v.Call(join.Call, 0)
+	if old, _ := v.Call(join.Into, 0); next.First.Continues != join.Into || old.JoinedTo != join.Call {
+		return nil, nil
+	}
+	return composeAll(v, []target{{join.Into, ""}}, call.Speaker{Devices: who.Devices}, call.Intent{Act: call.Split})
 }

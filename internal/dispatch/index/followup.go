@@ -76,11 +76,21 @@ func (v *View) reopenings(main *row) (due []FollowUp) {
 	head, _ := v.Call(main.id, 0)
 	for _, id := range closed {
 		c, _ := v.Call(id, 0)
-		if at, ok := call.ClosedWithRow(id, c.Posts, v.Reader()); ok && head.CrossedSince(at, head.Posts, v.Reader()) {
+		if at, ok := call.ClosedWithRow(id, c.Posts, v.Reader()); ok && head.CrossedSince(at, head.Posts, v.Reader()) && v.wasUnder(&c, main.id, at) {
 			due = append(due, FollowUp{id, call.Intent{Act: call.Reopen, Text: "Another caller there still needs help.", Version: c.Version}})
 		}
 	}
 	return due
+}
+
+// wasUnder reports whether each join between a call and one that it is Below had come before a place in history.
+func (v *View) wasUnder(c *Call, main floodlight.ID, at floodlight.Cursor) bool {
+	for step := *c; step.First.Message.ID != main; step, _ = v.Call(step.JoinedTo, 0) {
+		if !slices.ContainsFunc(step.Posts, func(p call.Post) bool { return p.Act == call.Join && p.Into == step.JoinedTo && p.Cursor < at }) {
+			return false
+		}
+	}
+	return true
 }
 
 // joining puts a call under the one that its caller has made in its place, unless a desk has already placed that.
