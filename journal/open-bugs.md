@@ -27,6 +27,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
+| A duplicate that was closed with its row can open again, for an earlier release's update or a cut-off desk's own join | `TestKnownBugAnEarlierReleasesUpdateAfterACloseReopensTheWholeRow`, `TestKnownBugACutOffDesksOwnJoinReopensACallThatWasClosedInAnotherRow` | [Both came with the desk's own acts](design/follow-ups.md), and err towards an open call. No fix was tried. |
 | A call from before its node was wiped, and the one that continues it, are two rows | `TestKnownBugACallFromBeforeAWipeAndTheOneThatContinuesItAreTwoRows` | [A stranger could send the same bytes](bugs/lost-call-continued-makes-two.md). |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone, [as after a small rise of the limit](bugs/raised-limit-opens-ended-calls.md), or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, `TestKnownBugACallThatComesAfterItsEndHasGoneIsOpen` | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. More room for words cost SOS. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
