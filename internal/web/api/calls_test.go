@@ -173,6 +173,8 @@ func TestFeedSaysWhenAFullDiskHasGivenUpCalls(t *testing.T) {
 			other.say(call.Body{Text: strings.Repeat("x", 2000)})
 		}
 	}
+	// The node dates what it has given up to the second, and a fast disk takes the whole flood within one.
+	time.Sleep(2 * time.Second)
 	own := small.say(call.Body{Text: "new"})
 	if decoded[schema.Call](small.do("GET /v1/calls/"+own.String(), "").want(http.StatusOK)).Partial {
 		t.Error("a new call is marked")
