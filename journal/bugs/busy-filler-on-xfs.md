@@ -23,4 +23,4 @@ APFS and ZFS write nothing in place, nor do XFS and btrfs if the disk fills with
 
 ## Leads from the model
 
-With ten times as many rivals, 3 of 2,900 fresh lives failed for causes outside the reserve, and are not mended. In one, a restore over a full folder left `senders` too old for a forgotten message, which was handed over twice. In one, a good cursor was refused after a failed sync, a kill and a power cut. In one, an SOS waited for ever for the check of a log with a dead sector, in a folder over its limit on a full disk. To let it past the limit while the head is due passed that life, but no smaller test showed the fault, so that was not kept.
+With ten times as many rivals, 3 of 2,900 fresh lives failed for causes outside the reserve, and two are not mended. In one, a restore over a full folder left `senders` [too old for a forgotten message](stale-senders-after-a-quiet-start.md), which was handed over twice. In one, a good cursor was refused after a failed sync, a kill and a power cut. In one, an SOS waited for ever for the check of a log with a dead sector, in a folder over its limit on a full disk. To let it past the limit while the head is due passed that life, but no smaller test showed the fault, so that was not kept.

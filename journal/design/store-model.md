@@ -142,23 +142,65 @@ About 60,000 fresh lives of all kinds, on eight versions of the code, found thes
 
 In about ten more the model was wrong. Once it took a draft for a file of keys. Otherwise it had not learnt which message an arrival had, that it had only known as given up, once that was back or a copy's model knew it.
 
-**The last long run,** at `c8c94a2e`, had 13 failures in 19,150 lives. Three were mended at once, and the rest were traced at that commit.
+**A long run,** at `c8c94a2e`, had 13 failures in 19,150 lives. Three were mended at once, and the rest were traced at that commit.
 
 | seed | what went wrong |
 | --- | --- |
 | 78018380 | [A running copy missed own messages](../bugs/copy-of-a-crowded-folder.md). Partly mended. |
 | 78016064 | [A given-up log read as damage](../bugs/no-inode-for-spent.md), and a message was in history twice. |
 | 78000213 | [A mended order was given up](../bugs/order-mended-before-the-head.md). |
-| 78003895 | **Open.** [The sums were wrong after unpacking](../bugs/sums-after-unpacking.md). |
+| 78003895 | [The sums were wrong after unpacking](../bugs/sums-after-unpacking.md). |
 | 78009930, 78014780, 78016793 | [A restore counted damage](../bugs/restored-short-log-counts-as-damage.md). |
-| 78011952 | **Open.** [An unpacked log showed a message beside its twin](../bugs/unpacked-log-and-twin.md). |
-| 78012590 | **Open,** and not traced. `given_up` was one too high. |
+| 78011952 | [An unpacked log showed a message beside its twin](../bugs/unpacked-log-and-twin.md). |
+| 78012590 | `given_up` was one too high. It counted a retry of a listed message whose first key was forgotten, which [nothing can tell from a new one](../bugs/forgotten-twin.md). The model allowed such a twin to be handed over, and now allows it to be counted. |
 | 78005674 | The model was wrong. It excuses a lost key once a file of keys is damaged, but kept that for the life's latest damage, and not with each copy. A copy from after such damage was restored after another. |
 
-Four earlier lives are not mended. In 77002553 a folder whose limit was lowered to 100 KB had nearly half of that in own messages and a third in keys, and never again had room for a catch-up. In 72000386 an SOS was refused after a start on a full disk, whose unsealed logs were each under a block. In 73000350 a send on a full disk was told for ever to wait for room, which is not traced.
-Those two were on versions that were never kept, and those seeds have other lives now. In 70000276, at `49593f41`, a folder of 150 KB was still taking in a megabyte of another history after 157 s, and so was over its limit: it reads one segment's worth at each sync.
+Four earlier lives were traced later, or could not be. In 77002553 [old own messages had stopped all forgetting](../bugs/own-messages-stop-forgetting.md).
+In 70000276, at `49593f41`, a folder of 150 KB was still taking in another history after 157 s. That is the model's own pace: it ignores the time for which the keeper asks to be woken, so each sync waited for the next second. Driven without those waits, the store does it in one go.
+In 72000386 an SOS was refused after a start on a full disk, whose unsealed logs were each under a block. Such logs can now go together. In 73000350 a send on a full disk was told for ever to wait for room.
+Those two were on versions that were never kept, so **neither can be run again**, and no life since has shown the second.
 
-Two excuses are new. In 77000994 an upgraded full folder dropped a message from its forgotten span, which a copy that was unpacked by hand had left in another history's file. The guide allows that of such copies, and the real restore is not excused. In 71004502 an order's damaged file was mended under another name while a copy ran, so the copy had neither, and the order counted as given up there. The guide says that such a copy can lack others' messages. The excuse is for that one arrival.
+One excuse is new. In 71004502 an order's damaged file was mended under another name while a copy ran, so the copy had neither, and the order counted as given up there. The guide says that such a copy can lack others' messages. The excuse is for that one arrival.
+
+## Narrower excuses
+
+Reviewers (models) found three excuses too wide.
+
+| excuse | it was | it is |
+| --- | --- | --- |
+| A log in memory | All of history could be lost, in the folder as well as its copy, and any later receipt refused. | Only that log's messages, in the copy or after a crash. A receipt may be refused only by a start that finds the sign. |
+| Followers start over | All of history could be lost, for the rest of a run. | Earlier cursors may be refused, and a given-up message may come again, while the restore's sign or another history's files are there. No loss is excused. |
+| A copy unpacked by hand | It could lose the forgotten span. | Gone: [that was a bug](../bugs/unpacking-drops-forgotten-span.md). |
+
+Fresh lives were run on each version while these were mended. Each run was stopped when the next version was ready.
+
+| version | lives | failed |
+| --- | --- | --- |
+| `3aad1d37`, with the wide excuses | 17,050 | 3 |
+| two that were not kept, with the narrow ones | 11,850 | 5 |
+| `a6a5de3c` | 5,450 | 1 |
+| two more that were not kept | 8,500 | 8 |
+| `713f4386` | 11,050 | 7 |
+| `05bf66f2`, the last | LAST |
+
+**No version has passed 20,000 fresh lives.**
+
+| seed | what went wrong |
+| --- | --- |
+| 5006015 | [A running copy missed own messages](../bugs/copy-misses-own-taken-back.md). |
+| 5008500 | The sums were wrong after an unpacking. It was not traced, and is taken for [the bug that was then open](../bugs/sums-after-unpacking.md). |
+| 6001385 | An SOS was refused. A log was not thought worth lifting, for orders whose files had been written already. |
+| 6001740 | [A follower could get a restored message twice](../bugs/restore-repeats-within-a-start.md). |
+| 7000585 | [A lost batch was never handed over](../bugs/lost-batch-in-a-log-that-was-away.md). |
+| 8004344 | [An SOS was refused](../bugs/one-lifted-log-blocks-the-next.md). |
+| 9003104 | [A restore lost the message after a shorter seal](../bugs/tail-after-a-shorter-seal.md). |
+| 9002949 | [A restore counted damage](../bugs/empty-own-file-counts-as-missing.md). |
+| 9002245, 10000091, 10000439, 10002616 | [Fixes for disowned messages](../bugs/going-back-disowns-a-call.md) moved too many, and history could show one twice. They were mended before they were kept, but for the first. |
+| 11000394, 11006249 | A start did not find what had been saved in the reserve, while files were briefly missing. The first is mended. The second looks the same, and was not run again. |
+| 11007098, 11008087, 11008756, 11009578 | **[Open](../bugs/last-lives.md).** |
+| 11001075 | A cursor was refused. Its message was written to a log that had just been damaged, and a start took it back from its other file. Nothing was lost. **The model is not mended:** it excuses only what came before the damage. |
+| 5011405, 10001939, 10002439 | The model was wrong: it had not learnt which message an unseen arrival had, or that two histories had parted among given-up ones. |
+| 6001039, 7006164 | The model was wrong: its narrower rule missed a restart of followers, and a message that one start had given up and the next brought back. |
 
 ## A review of the latest excuses
 
