@@ -20,6 +20,7 @@ The testers were models, and so were the authors.
 | If a node with no reserve left stops just after an SOS has taken the last room on a full disk, its inbox can be shut until a resume | `TestKnownBugStopWhileALogIsInMemoryShutsTheInbox` | [Notes](bugs/stop-while-log-in-memory.md). With any reserve to speak of, the keys are now written first. |
 | While a disk has no inodes, `cp` of a running node can miss its own messages, if it takes over a minute or the node needs new files meanwhile | `TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded`; the store's model excuses it | [Notes](bugs/copy-misses-packed-files.md). One file of own messages for many segments would need no new inode. |
 | `cp` of a running node whose own messages crowd its limit can miss some of them, if it takes over a minute or the node needs room meanwhile | `TestKnownBugCopyMissesOwnMessagesWhosePackedFilesAreInTheWay` | [Notes](bugs/copy-of-a-crowded-folder.md). The same file of own messages for many segments would mend it. |
+| A snapshot by hard links can lack SOS that were only in the reserve | no test; seed 12005571 of `TestLivesOnADiskOfBlocksKeepEveryPromise` at `05bf66f2` | [Traced in part, and no fix tried](bugs/last-lives.md). |
 | A restore onto a running copy that was never started can leave out an own message that was sent during that copy | `TestKnownBugOwnMessageThatOnlyARunningCopysLongerLogHasIsLeftOut` | [Traced, and no fix tried](bugs/last-lives.md). |
 | A disk with no inodes refuses an SOS while only logs with no keys could go. Several faults at once on a full disk can refuse one too, or hold it up | `TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes`; no test for the rest | [Traced in part, and no fix tried](bugs/last-lives.md). |
 | One dead `sent` file takes a tiny folder past its limit in blocks, for five seconds | `TestKnownBugOneDeadFileOfSendersLetsTheOthersPileUp` | [Traced, and no fix tried](bugs/last-lives.md). |

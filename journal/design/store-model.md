@@ -181,7 +181,7 @@ Fresh lives were run on each version while these were mended. Each run was stopp
 | `a6a5de3c` | 5,450 | 1 |
 | two more that were not kept | 8,500 | 8 |
 | `713f4386` | 11,050 | 7 |
-| `05bf66f2`, the last | LAST |
+| `05bf66f2`, the last | 8,450 | 1 |
 
 **No version has passed 20,000 fresh lives.**
 
@@ -197,7 +197,7 @@ Fresh lives were run on each version while these were mended. Each run was stopp
 | 9002949 | [A restore counted damage](../bugs/empty-own-file-counts-as-missing.md). |
 | 9002245, 10000091, 10000439, 10002616 | [Fixes for disowned messages](../bugs/going-back-disowns-a-call.md) moved too many, and history could show one twice. They were mended before they were kept, but for the first. |
 | 11000394, 11006249 | A start did not find what had been saved in the reserve, while files were briefly missing. The first is mended. The second looks the same, and was not run again. |
-| 11007098, 11008087, 11008756, 11009578 | **[Open](../bugs/last-lives.md).** |
+| 11007098, 11008087, 11008756, 11009578, 12005571 | **[Open](../bugs/last-lives.md).** |
 | 11001075 | A cursor was refused. Its message was written to a log that had just been damaged, and a start took it back from its other file. Nothing was lost. **The model is not mended:** it excuses only what came before the damage. |
 | 5011405, 10001939, 10002439 | The model was wrong: it had not learnt which message an unseen arrival had, or that two histories had parted among given-up ones. |
 | 6001039, 7006164 | The model was wrong: its narrower rule missed a restart of followers, and a message that one start had given up and the next brought back. |
