@@ -15,9 +15,9 @@ A power cut can set two clocks back alike, so agreement counted only while under
 **Cost.** Two new kinds of flow record, which a node with a sound clock never sends. A neighbour can learn a node's clock, as it could from any message.
 A fast clock that is put right also keeps its dates while most of its neighbours' clocks are still fast, [by up to 30 days](far-clock-keeps-dates-ahead.md).
 
-## No fix
+## Why one date is not enough
 
-`TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes` shows it. Any rule that gives true dates here also hides an SOS.
+`TestKnownBugFastClockThatIsPutRightKeepsItsDatesAmongOtherFastOnes` shows it. While a call has only one date, any rule that makes it true here also hides an SOS.
 
 1. Take the run of `TestSOSFromTwoClocksThatWereSetBackWhileCutOffReachesAForgetfulPhone`, and add an hour to every clock. Two fast clocks are now put right, and no node can tell the two runs apart.
 2. In both, the phone has given up a later message of the caller's, and forgotten that time. So it must take an SOS with the clock's date for a repeat, [or hand some message over twice](clock-set-back-unheard.md).
@@ -32,3 +32,9 @@ A second date would give both. These ways to carry one were considered, by readi
 | A new field | Released nodes ban a neighbour that sends any other format. |
 | The nonce or the body | The id covers both, and a retry must keep its id. |
 | A twin with the other date | Only the first to arrive is shown. A catch-up brings the later date first, and a forgetful phone that gets the earlier one first hands over neither. |
+
+## Still open
+
+This was listed as a proof that no fix exists. A model reviewer moved it back: it rules out only designs in which the message's date is all that a desk goes by.
+The sender knows both dates. It could keep the later one, and send a second, signed message with the call's id and its clock's reading, which released nodes would store and relay.
+A desk would then date the call as `8177236a` did, and the forgetful phone would still get it. [A desk whose clock is set](setting-desks-clock-ends-order.md) already corrects its orders by a later message. That was not built.
