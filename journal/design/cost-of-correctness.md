@@ -28,4 +28,16 @@ A later pair of runs, on a quiet host:
 
 The ranges overlap, but each median is worse: by 17% for a relay's CPU, 3% from one client and 8% from 64.
 
+A last pair, after the reserve could hold SOS and nodes watched their clocks:
+
+| figure, in each run | `8177236a` | `0320589e` |
+| --- | --- | --- |
+| CPU a relayed message, µs | 225, 130, 230 | 246, 118, 128 |
+| sends a second from one client | 1,102, 992, 1,074 | 1,125, 1,002, 1,184 |
+| from 64 clients | 6,294, 5,902, 7,647 | 6,865, 5,625, 6,679 |
+| a relay's peak memory, MB | 26.6, 27.3, 26.6 | 29.0, 29.7, 29.7 |
+| peak memory under 64 clients, MB | 33.7, 32.4, 33.7 | 36.2, 36.2, 36.1 |
+
+Only the memory differs beyond the noise, by about 3 MB. The worst run for a relay's CPU, and for 64 clients, was again the new build's.
+
 Calls, acts and lists were not timed here. [The index](index-of-calls.md#sqlite-in-blocks) has the cost of SQLite.
