@@ -74,6 +74,9 @@ func (v *View) reopenings(main *row) (due []FollowUp) {
 		return nil
 	}
 	head, _ := v.Call(main.id, 0)
+	if head.Missing > 0 && v.Status().CatchingUp { // one of those may say that the close had reached her
+		return nil
+	}
 	for _, id := range closed {
 		c, _ := v.Call(id, 0)
 		if at, ok := call.ClosedWithRow(id, c.Posts, v.Reader()); ok && head.CrossedSince(at, head.Posts, v.Reader()) && v.wasUnder(&c, main.id, at) {
