@@ -131,5 +131,5 @@ func (r *restore) hasSent() bool {
 			}
 		}
 	}
-	return reader.Err != nil || len(reader.Holes) > 0
+	return reader.Err != nil || len(reader.Holes) > 0 || r.hasParkedOwn()
 }

@@ -50,3 +50,13 @@ func (f *source) contents() io.Reader {
 	}
 	return io.NewSectionReader(file, 0, f.info.Size())
 }
+
+// hasParkedOwn reports whether the folder's reserve has any of its node's own messages.
+func (r *restore) hasParkedOwn() bool {
+	reserve := r.ours(format.ReserveName)
+	patches, _, _ := format.ReadRow(bytes.NewReader(reserve), int64(len(reserve))) // which is in memory
+	return slices.ContainsFunc(patches, func(p format.Patch) bool {
+		name, ok := format.ParseName(p.Name)
+		return ok && name.Shelf == format.Own && len(p.Data) > 0
+	})
+}

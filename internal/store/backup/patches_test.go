@@ -3,6 +3,7 @@ package backup_test
 import (
 	"archive/zip"
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -37,17 +38,33 @@ func (c crowded) Free() (int64, bool) {
 	return 1e9, true
 }
 
-func TestBackupHasTheSOSThatAreOnlyInTheReserve(t *testing.T) {
-	n, full := newNode(t), new(atomic.Bool)
-	n.limit = 50e6
-	n.start().work(2).stop()
+// park starts the node on a full disk, where it saves an SOS.
+func (n *node) park() *message.Message {
+	full := new(atomic.Bool)
 	full.Store(true)
 	n.Store = must(store.OpenFolder(crowded{must(vfs.Lock(n.dir)), full}, store.Options{MaxBytes: n.limit}))
-	defer n.stop()
 	m := must(message.Sign(n.Identity(), message.Draft{Kind: message.SOS, Body: []byte("help")}))
 	must(0, n.Append(m))
 	err := n.BeginSync()()
 	n.EndSync(must(err, err))
+	return m
+}
+
+func TestRestoreSeesThatAFolderHasSentAnSOSThatIsOnlyInTheReserve(t *testing.T) {
+	n := newNode(t)
+	n.limit = 50e6
+	n.start().Maintain()
+	n.stop().park()
+	if _, err := n.stop().tryRestore(newNode(t).start().stop().backUp(), false); !errors.Is(err, backup.ErrOtherNode) {
+		t.Errorf("another node's backup gave %v", err)
+	}
+}
+
+func TestBackupHasTheSOSThatAreOnlyInTheReserve(t *testing.T) {
+	n := newNode(t)
+	n.limit = 50e6
+	m := n.start().work(2).stop().park()
+	defer n.stop()
 
 	var archive bytes.Buffer
 	must(backup.Write(t.Context(), &archive, n.dir))
