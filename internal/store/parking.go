@@ -45,6 +45,9 @@ func (s *Store) reviewRefuge() {
 	if s.crowdedOut = s.crowdedOut && waiting; waiting {
 		s.drainedIn = s.round
 	}
+	if waiting && s.round%fullRounds == 0 {
+		s.refuge.Doubt()
+	}
 	s.restless = s.restless || waiting || s.mayClearRefuge()
 	s.beginRenewal()
 }

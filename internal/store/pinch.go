@@ -31,6 +31,8 @@ type pinch struct {
 	crowdedOut bool // a sync has had to leave it there
 	renewFrom  int  // the second
 
+	keepsCutRoom bool // so a cut of the reserve that frees nothing shows no rival
+
 	pinched   bool // the limit is waiting to fall
 	pinchedIn int  // the second
 	// When another program last took room: the second, the folder's size, and that with the free room.

@@ -122,13 +122,13 @@ func Open(dir string, opts Options) (*Store, error) {
 
 // OpenFolder is Open for any kind of folder, which it closes in the end.
 func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
-	block, diskBytes := folder.BlockBytes(), vfs.DiskBytes(folder)
+	block, diskBytes, keepsCutRoom := folder.BlockBytes(), vfs.DiskBytes(folder), vfs.KeepsCutRoom(folder)
 	folder, err := upgrade.Run(vfs.Lenient(folder), upgrade.Options{MaxBytes: opts.MaxBytes, Logger: opts.Logger, Judge: opts.Orders})
 	if err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
 	s := &Store{blanks: &blanks{Folder: folder}, clock: opts.Clock, judge: opts.Orders}
-	s.diskSize = diskBytes
+	s.diskSize, s.keepsCutRoom = diskBytes, keepsCutRoom
 	s.refuge = refuge.Over(s.blanks)
 	s.lifter = &vfs.Lifter{Folder: s.refuge}
 	s.block, s.packs = block, pack.Over(s.lifter)

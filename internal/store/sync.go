@@ -173,7 +173,7 @@ func (s *Store) endSync(err error) {
 	s.endParking(g)
 	s.deleted = errors.Is(err, vfs.ErrDeleted)
 	if s.group, s.syncsFull = nil, errors.Is(diskError(err), inbox.ErrDiskFull); g.usedReserve {
-		if s.reserve = g.reserve; g.grabbed || g.parked {
+		if s.reserve = g.reserve; g.grabbed || g.parked && !s.keepsCutRoom {
 			s.corneredTo = s.seconds + crowdedRounds
 		}
 		s.ranOut(nil)

@@ -197,7 +197,8 @@ Fresh lives were run on each version while these were mended. Each run was stopp
 | 9002949 | [A restore counted damage](../bugs/empty-own-file-counts-as-missing.md). |
 | 9002245, 10000091, 10000439, 10002616 | [Fixes for disowned messages](../bugs/going-back-disowns-a-call.md) moved too many, and history could show one twice. They were mended before they were kept, but for the first. |
 | 11000394, 11006249 | A start did not find what had been saved in the reserve, while files were briefly missing. The first is mended. The second looks the same, and was not run again. |
-| 11007098, 11008087, 11008756, 11009578, 12005571 | **[Open](../bugs/last-lives.md).** |
+| 11007098, 11008087, 11008756, 11009578 | **[Open](../bugs/last-lives.md).** |
+| 12005571 | [The model was wrong](../bugs/snapshot-loses-parked-file.md): it read a snapshot that it had dropped. |
 | 11001075 | A cursor was refused. Its message was written to a log that had just been damaged, and a start took it back from its other file. Nothing was lost. **The model is not mended:** it excuses only what came before the damage. |
 | 5011405, 10001939, 10002439 | The model was wrong: it had not learnt which message an unseen arrival had, or that two histories had parted among given-up ones. |
 | 6001039, 7006164 | The model was wrong: its narrower rule missed a restart of followers, and a message that one start had given up and the next brought back. |

@@ -160,6 +160,7 @@ func (l *life) makeRoom() {
 	}
 	l.disk.set(func() { l.disk.Inodes = 0 })
 	l.disk.set(func() { l.disk.Capacity, l.disk.Quota, l.disk.Greedy, l.pinned = roomyDisk, false, false, false })
+	l.partFromReserve()
 	l.disk.DropSnapshots()
 	l.disk.set(func() { l.disk.Peak = 0 }) // which counted them
 }
@@ -339,6 +340,19 @@ func (l *life) snapshot() {
 			l.copying.links[file], _ = l.disk.Read(file)
 		}
 	})
+}
+
+// partFromReserve keeps a snapshot's reserve as it is, before the disk stops saying that the two share it.
+func (l *life) partFromReserve() {
+	if l.copying == nil || l.copying.links[format.ReserveName] == nil {
+		return
+	}
+	kept := memfs.New()
+	l.disk.watch(func() {
+		data, _ := io.ReadAll(io.NewSectionReader(l.copying.links[format.ReserveName], 0, roomyDisk))
+		kept.Put(format.ReserveName, data)
+	})
+	l.copying.links[format.ReserveName], _ = kept.Read(format.ReserveName)
 }
 
 func (l *life) restore(over bool) {

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"floodlight.example/floodlight/internal/store/format"
@@ -25,6 +26,7 @@ var ErrNotUndone = errors.New("a write to the reserve cannot be undone")
 type Folder struct {
 	vfs.Folder
 	changing chan struct{} // held, across calls on the disk, by whatever changes the reserve or a patched file
+	doubted  atomic.Bool
 
 	unread bool // the reserve may have patches that Load could not get
 
@@ -151,7 +153,7 @@ func (d *Folder) Drain(needed ...string) (failure error) {
 	names := slices.Sorted(maps.Keys(d.waiting))
 	unlock()
 	var full error // a write that finds no room can be slow, and an SOS may be waiting
-	if len(names) > 0 && d.IsFull() {
+	if len(names) > 0 && !d.doubted.Swap(false) && d.IsFull() {
 		full = syscall.ENOSPC
 	}
 	for _, name := range names {
@@ -174,6 +176,9 @@ func (d *Folder) IsFull() bool {
 	free, known := d.Free()
 	return known && free < segment.SectorBytes
 }
+
+// Doubt has the next Drain try, whatever the disk says. The room that ext4 keeps for root is not in that.
+func (d *Folder) Doubt() { d.doubted.Store(true) }
 
 func (d *Folder) drain(name string) (err error) {
 	if len(d.waitingFor(name)) == 0 {
@@ -335,7 +340,7 @@ func (d *Folder) supersede(do func() error, names ...string) error {
 		added := d.named[name]
 		delete(d.named, name)
 		delete(d.waiting, name)
-		if unlock(); added && d.Sync() == nil {
+		if unlock(); added && !d.Shared(format.ReserveName) && d.Sync() == nil { // a snapshot may have the file only there
 			_ = d.add(format.Patches{{Kind: format.Voids, Name: name}}, 0) // or else a start finds it, as if it had been put back
 		}
 	}

@@ -17,3 +17,9 @@ func IsCopiedOnWrite(folder Folder, name string) bool {
 	able, is := file.(interface{ IsCopiedOnWrite() bool })
 	return is && able.IsCopiedOnWrite()
 }
+
+// KeepsCutRoom reports whether a file that is cut shorter may free none of its room.
+func KeepsCutRoom(folder Folder) bool {
+	able, is := folder.(interface{ KeepsCutRoom() bool })
+	return is && able.KeepsCutRoom()
+}

@@ -5,10 +5,17 @@ import "golang.org/x/sys/unix"
 // noCOW is FS_NOCOW_FL, which btrfs lets only an empty file take.
 const noCOW = 0x00800000
 
+func isOnBtrfs(fd uintptr) bool {
+	var disk unix.Statfs_t
+	return unix.Fstatfs(int(fd), &disk) == nil && uint32(disk.Type) == unix.BTRFS_SUPER_MAGIC
+}
+
+// KeepsCutRoom is true of btrfs, which frees an extent only once no part of it is in use.
+func (d osFolder) KeepsCutRoom() bool { return isOnBtrfs(d.dir.Fd()) }
+
 // flagsOnBtrfs reports false on any other file system.
 func (f osFile) flagsOnBtrfs() (uint32, bool) {
-	var disk unix.Statfs_t
-	if unix.Fstatfs(int(f.Fd()), &disk) != nil || uint32(disk.Type) != unix.BTRFS_SUPER_MAGIC {
+	if !isOnBtrfs(f.Fd()) {
 		return 0, false
 	}
 	flags, err := unix.IoctlGetUint32(int(f.Fd()), unix.FS_IOC_GETFLAGS)
