@@ -20,7 +20,7 @@ The testers were models, and so were the authors.
 | If a node with no reserve left stops just after an SOS has taken the last room on a full disk, its inbox can be shut until a resume | `TestKnownBugStopWhileALogIsInMemoryShutsTheInbox` | [Notes](bugs/stop-while-log-in-memory.md). With any reserve to speak of, the keys are now written first. |
 | While a disk has no inodes, `cp` of a running node can miss its own messages, if it takes over a minute or the node needs new files meanwhile | `TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded`; the store's model excuses it | [Notes](bugs/copy-misses-packed-files.md). One file of own messages for many segments would need no new inode. |
 | `cp` of a running node whose own messages crowd its limit can miss some of them, if it takes over a minute or the node needs room meanwhile | `TestKnownBugCopyMissesOwnMessagesWhosePackedFilesAreInTheWay` | [Notes](bugs/copy-of-a-crowded-folder.md). The same file of own messages for many segments would mend it. |
-| A snapshot by hard links can lack SOS that were only in the reserve | no test; seed 12005571 of `TestLivesOnADiskOfBlocksKeepEveryPromise` at `05bf66f2` | [Traced in part, and no fix tried](bugs/last-lives.md). |
+| An earlier release does not see the SOS that are only in the reserve, and can delete them | `TestKnownBugEarlierReleaseLosesTheSOSThatAreOnlyInTheReserve` | [No fix tried](bugs/earlier-release-loses-parked-sos.md). Raise the head's version in place. |
 | A restore onto a running copy that was never started can leave out an own message that was sent during that copy | `TestKnownBugOwnMessageThatOnlyARunningCopysLongerLogHasIsLeftOut` | [Traced, and no fix tried](bugs/last-lives.md). |
 | A disk with no inodes refuses an SOS while only logs with no keys could go. Several faults at once on a full disk can refuse one too, or hold it up | `TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes`; no test for the rest | [Traced in part, and no fix tried](bugs/last-lives.md). |
 | One dead `sent` file takes a tiny folder past its limit in blocks, for five seconds | `TestKnownBugOneDeadFileOfSendersLetsTheOthersPileUp` | [Traced, and no fix tried](bugs/last-lives.md). |
@@ -150,6 +150,7 @@ These miss an aim for speed, and break no promise.
 | A message's only copy is on a disk that is wiped or rolled back. | There is no other place to get it from. | |
 | A retry from a restored disk is handed over again at a node that has forgotten its id. | [A finite folder cannot know every id](bugs/forgotten-twin.md), and the restored sender knows nothing of its first try. | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` |
 | A follower gets messages again that could not be read for over a minute. | [Until it recovers, that disk answers as a dead one does, and a reader that has passed the hole has the same cursor as one that had read them](bugs/long-read-error.md#no-fix-is-possible). | `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` |
+| On btrfs, `cp --reflink=always` fails for the file `reserve`. | [A file that can be written on a full disk cannot be cloned so](bugs/reflink-copy-of-the-reserve.md). | |
 | A crash in a hand-over skips a batch, which is reported and stays in history. | At most once forces that choice. | |
 | Snapshots of hard links that fill a node's disk have its own SOS refused, once its reserve is spent. | Deleting a shared file frees nothing, and any reserve ends. Its size, up to 1 MiB or about 1,000 short SOS, is a choice: each node writes it at its first start. | `TestSnapshotsThatFillTheDiskKeepNoSOSOut` |
 | A full phone gives up others' oldest messages, and one whose own fill it refuses more. Beside a snapshot of hard links it may have room for few. | The disk is finite. | |

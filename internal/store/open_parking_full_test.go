@@ -23,3 +23,13 @@ func TestKnownBugRivalKeepsSOSOutWhereEveryWriteNeedsRoom(t *testing.T) {
 	p.save(ownSOS(1, 1)[0])
 	knownbug.Shows(t, p.failed)
 }
+
+// An earlier release takes the reserve for a file of nothing, and cuts it when the disk is full.
+func TestKnownBugEarlierReleaseLosesTheSOSThatAreOnlyInTheReserve(t *testing.T) {
+	p, folder := crowdedOut(t)
+	sos := ownSOS(1, 1)
+	p.savesAll(sos)
+	folder = folder.Copy()
+	folder.Put(reserveName, nil)
+	shows(t, len(sos)-len(heldBy(mustOpen(t, folder), sos)), "saved SOS are gone")
+}
