@@ -37,8 +37,19 @@ func checkRunner(dir string) error {
 	if !store.IsIn(dir) || slices.ContainsFunc(entries, roots) {
 		return nil
 	}
-	if err := checkOwner(dir); err != nil {
+	if err := checkOwner(dir); err != nil && !givesFilesAway(dir) {
 		return fmt.Errorf("%w, or give the folder to root for good, with chown -R", err)
 	}
 	return nil
+}
+
+// givesFilesAway reports whether a new file in a folder is not its maker's, as on exFAT and on many shares.
+func givesFilesAway(dir string) bool {
+	probe, err := os.CreateTemp(dir, ".owner")
+	if err != nil {
+		return false
+	}
+	info, err := probe.Stat()
+	_, _ = probe.Close(), os.Remove(probe.Name()) // an empty file does no harm
+	return err == nil && int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid()
 }
