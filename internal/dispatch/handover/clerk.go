@@ -39,7 +39,7 @@ func (c clerk) sheet() sheet {
 		s.Warnings = append(s.Warnings, "This node has no link or is catching up, so the mesh may have calls and answers that are not here.")
 	}
 	if !c.SOSKeptSince.IsZero() {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("This node needs more disk. It has given up calls from before about %s, so some that are open may be missing here.", c.time(c.SOSKeptSince)))
+		s.Warnings = append(s.Warnings, fmt.Sprintf("A node with too little disk, this one or another, has given up calls from before about %s, so some that are open may be missing here.", c.time(c.SOSKeptSince)))
 	}
 	if c.Cut {
 		s.Warnings = append(s.Warnings, "Older calls are left out, since no disk has room for their index.")

@@ -35,7 +35,8 @@ func (s *server) callMetrics(ctx context.Context) []metric {
 		if all = all[:1]; unread == nil {
 			all = append(all, deskMetrics(v, notices)...)
 		}
-		tally, cut := v.Tally(), count(v.Cut() || !v.Status().SOSKeptSince.IsZero())
+		status := v.Status() // a node with room also lacks what its neighbours have given up
+		tally, cut := v.Tally(), count(v.Cut() || !status.SOSKeptSince.IsZero() && (status.GivenUp > 0 || status.DiskFull))
 		all = append(all,
 			metric{"open_calls", "Calls for help that are open.", tally.Open},
 			metric{"untaken_calls", "Open calls that nobody is going to or calls resolved.", tally.Untaken},
