@@ -3,12 +3,14 @@
 package page_test
 
 import (
+	"net/http"
 	"testing"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/support/browsertest"
+	"floodlight.example/floodlight/internal/web/api"
 )
 
 // direct has the node say something as the desk.
@@ -59,4 +61,21 @@ func TestACrewThatIsSentToItsOwnReportHearsTheCallerWhoIsJoinedToIt(t *testing.T
 	acknowledgeAbout(boat, "A job for you")
 	p.say(call.Body{Act: call.Update, Call: theirs, Seq: 1, Text: "We are on the barn", Device: "hers"})
 	acknowledgeAbout(boat, "on the barn")
+}
+
+func TestACrewWhoseTokenIsChangedHearsOfNoSplitOnItsOwnReport(t *testing.T) {
+	_, p := newDesk(t)
+	desk, boat := p.openDesk(laptop), p.openAs("crew", browsertest.Desktop)
+	signOn(boat, "Boat 7")
+	callFor(boat, "People on a roof")
+	id := ownID(boat)
+	assign(desk, id)
+	acknowledgeAbout(boat, "A job for you")
+	p.direct(p.say(call.Body{Text: "14 Mill Lane", Device: "hers"}), call.Intent{Act: call.Join, Into: id.String()})
+	acknowledgeAbout(boat, "14 Mill Lane")
+	p.meddle.Store(new(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		api.WithRoles(api.Tokens{api.Crew: "new", api.Desk: "desk"}, node).ServeHTTP(w, r)
+	}))
+	boat.See("#conditions", "no longer valid")
+	boat.Until(`!document.querySelector("#alerts").textContent.includes("no longer joined")`)
 }

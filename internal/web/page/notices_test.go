@@ -31,6 +31,7 @@ func TestWithdrawalIsToldAmongManyNoticesInForce(t *testing.T) {
 	}
 	tab := desk.open(browsertest.Desktop)
 	tab.See("#notices h2", "60 official notices in force")
+	tab.Until(`localStorage["floodlight.visited"] === "true"`) // until then, nothing is news
 	desk.say(call.Body{Act: call.Withdraw, Topic: "7", Text: "The bridge is down", Seq: 2})
 	tab.See("#alerts", "The bridge is down")
 }
@@ -270,4 +271,18 @@ func TestPollsAmongHundredsOfNoticesAreSmallAndHoldUpNoUpdate(t *testing.T) {
 	sendSOS(her, "Two more have come")
 	her.See("#own", "Two more have come")
 	her.Until(`performance.getEntriesByType("resource").filter((r) => r.name.includes("/page/board")).pop().decodedBodySize < 5000`)
+}
+
+func TestACorrectedWithdrawalIsAnAlertAtANodeThatHasHadNoLink(t *testing.T) {
+	desk := newPhone(t, newMesh(t), "a", "")
+	trustAll([]*phone{desk}, desk)
+	tab := desk.open(browsertest.Desktop)
+	tab.Until(`localStorage["floodlight.visited"] === "true"`)
+	desk.say(call.Body{Act: call.Announce, Topic: "go", Seq: 1, Text: "Leave now"})
+	acknowledge(tab, "Leave now")
+	for i, words := range []string{"Go home", "But not to Mill Lane"} {
+		desk.say(call.Body{Act: call.Withdraw, Topic: "go", Seq: int64(2 + i), Text: words})
+		acknowledge(tab, words)
+	}
+	gone(tab, "#alerts li")
 }

@@ -122,3 +122,20 @@ func TestASecondPersonDoesNotContinueACallThatWasClosed(t *testing.T) {
 		t.Errorf("his call is %+v", got)
 	}
 }
+
+func TestAnSOSAfterSigningOffIsNotPlacedWhereTheShiftEnded(t *testing.T) {
+	p := newPhone(t, newMesh(t), "a", "")
+	boat := p.open(browsertest.Desktop, movable)
+	boat.Click("#duty")
+	boat.Fill("#crew-name", "Boat 7")
+	click(boat, "#crew-tracked", "#choices [name=on]")
+	boat.See("#on-duty", "On duty: Boat 7")
+	boat.See("#sos-summary", "position")
+	boat.Until(`(navigator.geolocation.getCurrentPosition = () => {}, true)`)
+	click(boat, "#duty", "#choices [name=off]")
+	allSaved(boat)
+	sendSOS(boat, "The car is in the water")
+	if got := p.awaitSaid("car is in"); got.At != nil {
+		t.Errorf("the call is %+v", got)
+	}
+}

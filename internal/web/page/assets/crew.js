@@ -93,6 +93,7 @@ export class Crew {
 
   /** @param {string} name */
   #signOff(name) {
+    if (this.#duty.get()?.tracked && this.#form.place.isFix) this.#form.mayHaveMoved(); // it may never have asked for that fix
     this.#duty.set({ name, tracked: this.#duty.get()?.tracked, off: true });
     this.#outbox.send({ type: "off", text: "", intent: { name, off: true }, from: [this.#name.name, ""] });
   }

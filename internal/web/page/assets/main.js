@@ -322,7 +322,10 @@ function boardQuery(watched) {
  */
 function showBoard(board, watched, saves) {
   if (lastBoard && board.role !== "resident") announceCalls(lastBoard, board);
-  if (shutOut(board)) board.shown.push(...crew.calls.filter(({ mine }) => !mine));
+  for (const job of shutOut(board) ? crew.calls : []) {
+    if (job.mine) Object.assign(board.my_calls.find(({ id }) => id === job.id) ?? {}, { job: job.job, duplicates: job.duplicates });
+    else board.shown.push(job);
+  }
   lastBoard = caller.mark(board);
   translateExercise(board);
   const { oldS } = crew.here;

@@ -101,7 +101,7 @@ export class Notices {
     const all = board.notices?.map((notice) => (notice.same ? had.get(notice.topic) : notice)) ?? this.#all;
     this.#digest = all.every(Boolean) ? board.notices_digest : "";
     this.#all = all.filter((notice) => notice !== undefined).sort((a, b) => Number(ended(a)) - Number(ended(b)));
-    if (!board.reading && !board.catching_up) this.#forgetReturned();
+    if (!board.reading) this.#forgetReturned(board.catching_up);
     if (!this.#visited.get()) {
       this.#acknowledge(this.#all);
       remember(this.#seen, this.#all.flatMap(cancellations).map(wordKey));
@@ -109,11 +109,15 @@ export class Notices {
     }
   }
 
-  /** An edition that is back after another was acknowledged, or is withdrawn in other words, is news again. */
-  #forgetReturned() {
-    const latest = new Map(this.#latest.get());
+  /**
+   * An edition that is back after another was acknowledged, or is withdrawn in other words, is news again.
+   * @param {boolean} behind the node may lack later editions, so only words that she has not read count
+   */
+  #forgetReturned(behind) {
+    const [latest, seen] = [new Map(this.#latest.get()), behind ? this.#seen.get() : []];
+    const counts = (/** @type {Notice} */ notice) => (notice.withdrawn ? !seen.includes(wordedEdition(notice)) : !behind && !expired(notice));
     const differs = (/** @type {Notice} */ notice) => latest.has(notice.topic) && latest.get(notice.topic) !== wordedEdition(notice);
-    const returned = new Set(this.#all.filter((notice) => (notice.withdrawn || !expired(notice)) && differs(notice)).map(edition));
+    const returned = new Set(this.#all.filter((notice) => counts(notice) && differs(notice)).map(edition));
     for (const list of returned.size > 0 ? [this.#seen, this.#dismissed] : []) {
       if (list.get().some((known) => returned.has(known))) list.set(list.get().filter((known) => !returned.has(known)));
     }
@@ -121,6 +125,7 @@ export class Notices {
 
   /** @param {Notice[]} notices */
   #noteLatest(notices) {
+    remember(this.#seen, notices.filter(({ withdrawn }) => withdrawn).map(wordedEdition));
     const others = this.#latest.get().filter(([topic]) => !notices.some((notice) => notice.topic === topic));
     this.#latest.set([...notices.map((notice) => /** @type {[string, string]} */ ([notice.topic, wordedEdition(notice)])), ...others].slice(0, mostRemembered));
   }
