@@ -40,6 +40,7 @@ The testers were models, and so were the authors.
 | Setting a slow desk's clock while its node is stopped ends its orders, unless it hears the same other nodes before and after | `TestKnownBugSettingAStoppedDesksClockEndsItsOrder` | [Fixed otherwise](bugs/setting-desks-clock-ends-order.md). After a reboot nothing tells this from a day's stop. Within one boot, Linux's uptime could. |
 | An order from a desk with a slow clock is not in force at a node that gets it late and is cut off from that desk. The node says that it may still stand, and sounds no alert | `TestKnownBugASlowDesksOrderIsNotInForceAfterACatchUp` | [Fixed where the desk is in reach](bugs/slow-desk-order-arrives-expired.md), within 3 minutes. Only a relay could say more, and no node trusts its word. |
 | A call that comes in a catch-up from a slow clock overstates its wait, which is marked, while its node is cut off from the desk, or is no station and trusts none | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | [Fixed where the two hear each other](bugs/slow-clock-overstates-wait.md). Only a relay's unsigned word could say more. |
+| `missing` can be too low during a catch-up | `TestKnownBugASearchUnderratesADifferenceBelowASharedStretch` | [Notes](bugs/missing-when-groups-meet.md). [Samples were undone](bugs/samples-fetch-oldest-first.md). Sample without fetching. |
 
 ### Messages that may never arrive
 

@@ -201,9 +201,6 @@ func (c *CatchUp) Work() {
 		for _, span := range forgotten {
 			l.session.Skip(wire.RangeOf(span))
 		}
-		if c.maySample(known) {
-			l.session.Sample(known, func(ask wire.Part) { c.ask(s, ask) })
-		}
 		mostKeys := 1 + int(answersTime/max(c.Queue.LinkAirtime(s, part.KeyBytes), time.Microsecond))
 		if l.session.Ask(known, room, mostKeys, func(ask wire.Part) { c.ask(s, ask) }); !l.session.Idle() {
 			continue
@@ -226,13 +223,6 @@ func (c *CatchUp) Work() {
 		c.Views.Plan(c.Now) // the next turn can begin
 		c.Changed = true
 	}
-}
-
-// maySample reports whether a better count of what is missing is worth some asks. In a large mesh thousands
-// of phones may be catching up together, so there it takes a long history.
-func (c *CatchUp) maySample(known reconcile.Set) bool {
-	const longHistory = 1 << 14
-	return c.flow.MaySearchStatus() && (c.Tree.Phones().Small() || known.Below(message.EndKey).Count >= longHistory)
 }
 
 func (c *CatchUp) owesAnswer(s link.Slot) bool {

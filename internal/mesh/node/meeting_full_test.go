@@ -41,24 +41,3 @@ func TestMissingIsAQuarterOfTheTruthWhenTwoGroupsMeet(t *testing.T) {
 		t.Errorf("it counts %.3f of what it lacks", share)
 	}
 }
-
-// The two were apart, then together, and then apart again.
-func TestMissingCountsADifferenceBelowASharedStretch(t *testing.T) {
-	t.Parallel()
-	const before, together, after = 5000, 4000, 4000
-	r, theirs := newRig(t, wifi), []*message.Message(nil)
-	for i := range before + together + after {
-		m := r.message(message.Status, 8)
-		if theirs = append(theirs, m); i < before || i >= before+together {
-			m = r.message(message.Status, 8)
-		}
-		must(t, r.disk.Append(m))
-	}
-	r.link(wire.Child, theirs...).deaf = true
-	for lacks := before + after; lacks > 0; r.run(step) {
-		s := r.status()
-		if lacks = before + after - int(s.Received); s.Received > 1000 && lacks >= 500 && s.Missing < lacks/2 || r.now > 5*time.Minute {
-			t.Fatalf("it counts %d of the %d that it lacks", s.Missing, lacks)
-		}
-	}
-}

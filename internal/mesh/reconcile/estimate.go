@@ -45,20 +45,17 @@ func (h *hiddenShare) compare(set Set, r wire.Range, theirs []message.Key, all b
 
 // Likely is about how many keys the search has yet to find. It is never under Expected.
 func (s *Session) Likely() int {
-	keys, bySamples, shares := 0.0, 0.0, s.hidden
+	keys, shares := 0.0, s.hidden
 	count := func(d difference) {
 		h := &shares[d.Lo.Kind()]
 		keys += max(float64(d.more), float64(h.share)*float64(d.alike))
-		bySamples += float64(max(d.more, s.sampledIn(d.Range)))
 		h.note(d.sameBelow, 0)
 	}
 	for _, d := range s.asked {
-		if d.standsFor == 0 {
-			count(d)
-		}
+		count(d)
 	}
 	for _, d := range slices.Backward(s.pending) {
 		count(d)
 	}
-	return int(min(max(keys, bySamples), math.MaxInt32))
+	return int(min(keys, math.MaxInt32))
 }

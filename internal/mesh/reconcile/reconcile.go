@@ -123,7 +123,6 @@ type Session struct {
 	asked   []difference
 	hidden  [2]hiddenShare              // by kind
 	focus   func(wire.Range) wire.Range // see Seek
-	sampling
 }
 
 // difference is a range in which the neighbour's keys may differ.
@@ -132,12 +131,10 @@ type difference struct {
 	more      int // keys that it has there than this node
 	alike     int // its other keys there
 	sameBelow int // keys that both have, from there down to the next difference
-	standsFor int // so many keys, if it is only a sample
 }
 
 // Start begins a search of everything. The session must be idle.
 func (s *Session) Start() {
-	s.sampling = sampling{}
 	s.pending = []difference{{Range: wire.Range{Hi: sosFrom}}, {Range: wire.Range{Lo: sosFrom, Hi: message.EndKey}}}
 }
 
@@ -221,12 +218,8 @@ func (s *Session) Answered(set Set, a wire.Answer) error {
 	}
 	asked := s.asked[0]
 	s.asked = s.asked[1:]
-	if asked.standsFor > 0 {
-		s.takeSample(set, asked, a)
-		return nil
-	}
 	hidden := &s.hidden[asked.Lo.Kind()]
-	if s.listed = min(s.listed+len(a.Keys), wire.MaxKeys); len(a.Keys) > 0 {
+	if len(a.Keys) > 0 {
 		hidden.compare(set, asked.Range, a.Keys, len(a.Parts) == 0)
 	}
 	noteSame := func(keys int) { hidden.note(keys, 0) }
