@@ -13,3 +13,6 @@
 **Cost.** A neighbour that dies just after so slow a dial is given up about 5 s later.
 
 **Left** (`TestKnownBugPathThatSuddenlyGrowsLongLosesItsLink`). The jump itself looks like a dead link, and the new dial takes 10 to 15 s. Status came about a second late in 2 of those 8 runs.
+
+**A second tester,** also a model, saw status 8 s late in 1 run of 4 on a busy machine. A neighbour of an earlier release still drops new links from its end:
+beside `8177236a`, SOS took 52 to 59 s in 4 runs of 8, and as long in 4 of 8 before the fix. To upgrade it is the cure.
