@@ -18,9 +18,7 @@ import (
 func newCounty(t *testing.T, screen browsertest.Screen) (desk *phone, tab *browsertest.Tab) {
 	phones := newChain(t)
 	trustAll(phones, phones[0])
-	tab = phones[3].open(screen)
-	tab.Until(`!document.querySelector("#links").innerText.includes("loading")`)
-	return phones[0], tab
+	return phones[0], phones[3].open(screen)
 }
 
 func TestWithdrawalIsToldAmongManyNoticesInForce(t *testing.T) {

@@ -146,7 +146,13 @@ func trustAll(phones []*phone, desks ...*phone) {
 func (p *phone) open(screen browsertest.Screen, scripts ...string) *browsertest.Tab {
 	tab := browsertest.Open(p.t, p.url, screen, append(scripts, asIOS15)...)
 	tab.Until(`document.querySelector("#fingerprint").textContent !== "…"`)
+	loaded(tab)
 	return tab
+}
+
+// loaded waits until the node has read its history. A notice that comes before that, on a first visit, is no alert.
+func loaded(tab *browsertest.Tab) {
+	tab.Until(`!document.querySelector("#links").textContent.includes("loading")`)
 }
 
 func (p *phone) send(kind floodlight.Kind, body string) floodlight.ID {

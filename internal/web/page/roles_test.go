@@ -28,6 +28,7 @@ func (p *phone) openAs(token string, screen browsertest.Screen, scripts ...strin
 	p.serveRoles()
 	tab := browsertest.Open(p.t, p.url+"/?token="+token, screen, append(scripts, asIOS15)...)
 	tab.Until(`document.body.dataset.role`)
+	loaded(tab)
 	return tab
 }
 
