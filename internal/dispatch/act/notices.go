@@ -114,7 +114,7 @@ func (w *Writer) UpdateNotice(ctx context.Context, o Order) (notice.Notice, erro
 		}
 		body := call.Body{Topic: o.Topic, At: old.At, NoticeKeys: call.NoticeKeys{Priority: old.Priority, Follows: true, Source: old.Source, Outline: old.Outline}}
 		if old.EndS() > now.Unix() {
-			old.KeepEnd(&body)
+			old.KeepEnd(&body, w.node.Status().Identity)
 		}
 		if err := o.fill(&body, now); err != nil || old.Updated && o.repeats(old, body, now) {
 			return nil, err

@@ -1,6 +1,8 @@
 package notice
 
 import (
+	"crypto/ed25519"
+
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 )
@@ -110,8 +112,12 @@ func (x *ending) latestS() int64 {
 }
 
 // KeepEnd gives an update the notice's end, and says whose clock that is by. One that the node cannot tell is left as it is.
-func (n Notice) KeepEnd(update *call.Body) {
+// A desk whose own clock has been set since gives the end by the new one, as earlier releases know no lag.
+func (n Notice) KeepEnd(update *call.Body, desk ed25519.PublicKey) {
 	update.UntilS, update.LagS, update.Fixed = n.UntilS, n.end.lagS, !n.end.known && n.end.lagS <= 0
+	if set := n.end.set; set.live && set.by == key(desk) && set.ageS > slackS && n.BehindS > 0 {
+		update.UntilS, update.LagS = n.EndS(), 0
+	}
 }
 
 // Over reports whether it has expired by both the node's clock and its desk's.
