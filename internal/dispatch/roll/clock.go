@@ -109,6 +109,7 @@ func (h *Herald) showClock(ctx context.Context) error {
 	return nil
 }
 
+// sayNoStation keeps quiet if that would take a copy of the folder off the lists.
 func (h *Herald) sayNoStation(ctx context.Context) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -116,7 +117,7 @@ func (h *Herald) sayNoStation(ctx context.Context) error {
 		return nil
 	}
 	w, err := h.compose(ctx, Setting{}, h.index.Now())
-	if err == nil {
+	if err == nil && !w.listed {
 		_, err = h.node.Send(ctx, floodlight.KindStatus, w.Encode(), "")
 	}
 	return err

@@ -192,6 +192,7 @@ type word struct {
 	news   bool        // readers would learn something from it, beside its receipts for calls
 	ends   bool        // such as that an order has ended
 	full   bool
+	listed bool // the latest word under the node's key is a station's
 }
 
 func (h *Herald) speak(ctx context.Context) error {
@@ -248,8 +249,8 @@ func (h *Herald) compose(ctx context.Context, s Setting, now time.Time) (w word,
 	}
 	orders := ordersOf(list, now)
 	err = h.index.ReadAll(ctx, func(v *index.View) {
-		said, _ := v.OwnStation()
-		w = word{Body: s.body()}
+		said, held := v.OwnStation()
+		w = word{Body: s.body(), listed: held && !said.Off}
 		if w.Seq = min(max(now.UnixMilli(), said.Seq+1), call.MaxSeq); w.Off {
 			return
 		}
