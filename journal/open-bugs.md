@@ -25,6 +25,7 @@ The testers were models, and so were the authors.
 | A disk that is filled once can cost a small folder its only open call | `TestKnownBugDiskThatIsFilledOnceCostsASmallFolderItsOnlyCall` | [Not traced, and no fix tried](bugs/filled-disk-costs-only-call.md). |
 | A restore onto a running copy that was never started can leave out an own message that was sent during that copy | `TestKnownBugOwnMessageThatOnlyARunningCopysLongerLogHasIsLeftOut` | [Traced, and no fix tried](bugs/last-lives.md). |
 | A disk with no inodes refuses an SOS while only logs with no keys could go. Several faults at once on a full disk can refuse one too, or hold it up | `TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes`; no test for the rest | [Traced in part, and no fix tried](bugs/last-lives.md). |
+| What a full disk has cost is fetched again, but a follower of history or the inbox that was told `given_up` does not get it | `TestKnownBugFollowerOfHistoryMissesWhatIsFetchedAgain` | [Notes](bugs/history-follower-misses-what-comes-back.md). |
 | One dead `sent` file takes a tiny folder past its limit in blocks, for five seconds | `TestKnownBugOneDeadFileOfSendersLetsTheOthersPileUp` | [Traced, and no fix tried](bugs/last-lives.md). |
 | A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
 
@@ -93,6 +94,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
+| Root cannot run a node that it has just restored in another user's folder | no test | [It came with the guard for the service's folder](bugs/root-refused-after-its-restore.md). |
 | [Telling the users of a node's machine apart](bugs/local-user-speaks-as-county.md) has not been run on macOS or Windows | `TestTheSystemTellsTheNodesOwnUserFromNobodyKnown`, which only those systems run | |
 | A flood under many keys buries real calls, and pushes them off full phones. False notices push out orders where the desk is not trusted | `TestKnownBugAFloodUnderManyKeysBuriesACall`, and two more in the notes | [A proof, and an attempt that cost every full phone](bugs/flood-under-many-keys.md). |
 | Nothing checks a CAP alert's signature, or the APK that one phone gives another | `TestKnownBugAnAlertWithAFalseSignatureIsRead`; no test of the APK | [Neither has anything to be checked against](bugs/unchecked-signatures.md). |
@@ -138,8 +140,8 @@ These miss an aim for speed, and break no promise.
 - The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md#the-real-restore) failed about one fresh life in 1,500 at its last long run, and seven such lives are not mended. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
-- Leads on calls, from reading: whoever guesses a guest's short `device` can make [her proof](bugs/cancel-after-wipe-untold.md) at any node, though the page's devices are random; removing the key of a desk that had reopened a call closes it again; a forgotten crew can be assigned.
-- Leads on clients: a practice call's made-up name goes with the next real SOS.
+- Leads on calls, each seen once: after 14 joins and splits of one call, a `low` triage of its row did not lower it; a helper who undoes `resolved` on a row tells the duplicate's caller "Is not coming"; `safe find "John Johnson"` also lists Mary Johnson; a telephone number with dashes does not find one without; a CAP Update's `note` is dropped.
+- Leads on the pages and clients, each seen once or only read: a practice call's made-up name goes with the next real SOS; a desk gets no alert when another reopens a call; an `unassign`'s words are not in the crew's alert; a crew that stops sharing its position keeps it at the desk for 10 minutes; a stolen key's own order vanishes with no alert, and at a node that has had no link a returning one raises none; `/desk` and `/` each send only their own outbox; the app notifies of no triage; `--https` with an address that the machine lacks stops a start.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
 - An API refused connections in 1 run of 85, and not in 950 starts since. [A taken port would do that](bugs/accept-stops-node.md).
 - Leads on disks: on an aborted ext4, `status` never names the disk; on Windows, [`Close` may wait for a hung read](bugs/close-waits-for-hung-read.md).

@@ -64,3 +64,14 @@ func TestKnownBugDiskThatIsFilledOnceCostsASmallFolderItsOnlyCall(t *testing.T) 
 	}
 	shows(t, p.store.Stats().GivenUp, "calls are given up, with most of the reserve left")
 }
+
+func TestKnownBugFollowerOfHistoryMissesWhatIsFetchedAgain(t *testing.T) {
+	p, folder, all := pinchedPhone(t)
+	folder.Capacity = 0
+	end, gone := p.store.End(), p.store.Stats().GivenUp
+	upkeep(p.store, askSeconds)
+	p.insist(all)
+	upkeep(p.store, 2)
+	given, _ := p.store.History(end, len(all))
+	shows(t, gone-p.store.Stats().GivenUp-len(given), "messages are back behind a follower")
+}
