@@ -18,4 +18,6 @@ A phone of an earlier release does not answer. But a load that the hub's own dis
 
 **Test.** `TestFerryWithSevenDependantsAddsLittleToTheWaitOfLiveSOS` took 66 s without the fix, and takes 37. The simulator's dials are slow: with the ferry taken out it takes 35, as [a phone with under four links may](../design/plentiful-air.md).
 
+**Left.** With phones of `7fbccfa` the backlog had not crossed in 200 s, and with `04a729d` nothing crossed. A model tester saw that before this fix too. It has no test.
+
 **Cost.** Two new kinds of flow record, which only such a hub asks for. Dependants of earlier releases still hold their turns for over a second while old messages go round.
