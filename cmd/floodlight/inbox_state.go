@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -134,10 +135,21 @@ func earlierLedger(dir string, uses map[string]string, unclaimed []string, statu
 		if slices.Contains(unclaimed, key) {
 			return key, nil
 		} else if uses[key] != "" {
-			return copyLedger(dir, uses[key], status, uses)
+			return copyLedger(dir, lastWritten(dir, uses[key], status.Earlier, uses), status, uses)
 		}
 	}
 	return status.Identity, nil
+}
+
+// lastWritten chooses between a ledger and those of some keys, since keys that restores have replaced are in no order.
+func lastWritten(dir, ledger string, keys []string, uses map[string]string) string {
+	var last time.Time
+	for _, key := range keys {
+		if info, err := os.Stat(filepath.Join(dir, uses[key])); uses[key] != "" && err == nil && !info.ModTime().Before(last) {
+			ledger, last = uses[key], info.ModTime()
+		}
+	}
+	return ledger
 }
 
 // lineWriter notes whether the last write to out stopped in the middle of its line.
