@@ -59,8 +59,9 @@ func (r *restore) planKey() error {
 	}
 	if !r.sameNode {
 		r.retire(ours, identity.SucceededPrefix(r.Key()), sent)
-		// A reader of the inbox finds by it what it has printed.
-		if name, data := identity.FirstKeyFile(identity.Public(ours)); ours != nil && !sent && !exists(r.path(name)) && r.small(name) == nil {
+		// A reader of the inbox finds by it what it has printed. But an upgrade needs the backup's own first key.
+		name, data := identity.FirstKeyFile(identity.Public(ours))
+		if ours != nil && !sent && !exists(r.path(name)) && r.small(name) == nil && r.small(identity.SharedName) == nil {
 			r.add(saving, writing(name, data))
 		}
 	}
