@@ -112,6 +112,9 @@ func (r *restore) planSetting(ctx context.Context, f *zip.File) {
 	if edited {
 		later, changed = had, r.Made.Add(2*time.Second) // FAT keeps only even seconds
 	}
+	if !r.sameNode && later != nil && changed.Nanosecond() == 0 { // a restore put it here, and what that dropped was not revoked
+		later = slices.Concat(later, r.displaced(f.Name))
+	}
 	isLater := changed.After(r.Made) || later != nil && changed.Sub(f.Modified) >= time.Second // a backup's dates are whole seconds
 	if r.sameNode && isLater && f.Name == namesFile && had != nil {
 		return
@@ -158,7 +161,20 @@ func (r *restore) asideDate(name string) time.Time {
 	if info, err := os.Stat(r.path(name)); err == nil && r.sameNode {
 		return info.ModTime()
 	}
-	return time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+	return displacedDate
+}
+
+var displacedDate = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// displaced returns the lines that a setting had when other nodes' backups replaced it.
+func (r *restore) displaced(name string) (lines []byte) {
+	files, _ := list(r.dir, path.Dir(name)) // there may be none
+	for _, f := range files {
+		if strings.HasPrefix(f.name, name+ReplacedSuffix) && f.info.ModTime().Equal(displacedDate) {
+			lines = slices.Concat(lines, []byte("\n"), r.ours(f.name))
+		}
+	}
+	return lines
 }
 
 // latest returns a setting as it was last changed, which a restore may since have set aside. A restored one has the
