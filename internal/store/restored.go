@@ -116,7 +116,7 @@ func (s *Store) takeBack(files []segment.File) []segment.File {
 		s.restless = s.restless || len(lacking) > 0
 	}
 	if len(placed) > 0 {
-		s.noteReturned()
+		s.noteReturned(true)
 		s.countLost()
 	}
 	return slices.DeleteFunc(files, func(f segment.File) bool { return placed[f.Name] })
@@ -135,7 +135,7 @@ func (s *Store) recallForgotten() {
 			if g.sealed && s.wasGivenUp(g, p) {
 				if excess -= p.size(); excess < -p.size() && (s.restored || s.beginsForgotten(p)) { // or else it is about to go again
 					back = append(back, p.File)
-					s.noteReturned()
+					s.noteReturned(s.brought) // by its dates alone, it may always have been here
 				}
 			} else if s.restored && g.sealed && (p.Shelf == format.Lot || p.Shelf == format.Order || p.Shelf == format.Piece) && !g.shelves.Has(format.Log) { // which no date tells of
 				back = append(back, p.File)
@@ -280,8 +280,8 @@ func (s *Store) hasOnlyHeard(m segment.Stored, value segment.KeyValue) bool {
 
 // noteReturned follows a file's return to a place that followers have passed. Without a restore it may only be
 // one whose deletion a power cut has undone, and which they have had.
-func (s *Store) noteReturned() {
-	if s.restored {
+func (s *Store) noteReturned(likely bool) {
+	if s.restored && likely {
 		s.restartFollowers()
 	}
 }

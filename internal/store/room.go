@@ -60,6 +60,7 @@ type room struct {
 	shedWaits  bool  // for a check of the copies of the log that is next to go
 	spentNoted bool  // by its file
 	restored   bool  // likewise
+	brought    bool  // and its sign says that messages of others may have come back
 	markOwed   bool  // to a list that has been written
 
 	refused   bool // something that nobody offers again unless room is announced

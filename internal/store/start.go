@@ -72,6 +72,7 @@ func (s *Store) load(keepsKey func(*Store, ed25519.PublicKey) bool) error {
 	_, s.spentNoted = sizes[format.SpentName]
 	_, s.mixed = sizes[mixedName]
 	_, s.restored = sizes[format.RestoredName]
+	s.brought = sizes[format.RestoredName] > 0
 	s.noteMeasured(files)
 	foreign := s.placeFiles(files)
 	s.head.Line, s.headDue = append(s.head.Line, format.Start{ID: format.NewID(), Segment: s.open().Segment, From: unknownCursor}), true

@@ -221,7 +221,7 @@ func TestFollowersStartOverOnceARestoreHasPutMessagesBackInTheirPlaces(t *testin
 				folder.Put(name, backup.Bytes(name))
 			}
 		}
-		folder.Put(format.RestoredName, nil)
+		folder.Put(format.RestoredName, []byte("messages\n"))
 		s = mustOpen(t, folder)
 		if after, _ := s.Starts().Before(end); s.Stats().Messages <= held || s.End() != end || after == before {
 			t.Errorf("after %d it has %d messages and had %d, and the cursor is good: %v", heard, s.Stats().Messages, held, after == before)

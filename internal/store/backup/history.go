@@ -73,9 +73,19 @@ func (r *restore) planHistory(ctx context.Context) {
 		r.oldest, r.done.Unended = nil, len(r.oldest)
 	}
 	if len(r.steps[filling])+len(r.oldest) > 0 {
-		r.add(keying, writing(format.RestoredName, nil))
+		r.add(keying, writing(format.RestoredName, r.restoredSign()))
 	}
 	r.itsPast = r.sameNode && goesOn && r.origin() != "" && !r.MadeElsewhere(r.dir) && !r.hasLater()
+}
+
+// restoredSign keeps what an earlier try has said.
+func (r *restore) restoredSign() []byte {
+	for _, s := range slices.Concat(r.steps[filling], r.oldest) {
+		if name, ok := format.ParseName(s.name); !ok || name.Shelf == format.Log || name.Shelf == format.SOS || name.Shelf == format.Late {
+			return []byte("messages\n")
+		}
+	}
+	return r.ours(format.RestoredName)
 }
 
 // hasLater reports whether the backup's logs go on after the folder's.

@@ -41,7 +41,8 @@ const AllSpent = 1<<48 - 1
 // SpentName is an empty file which says the same, where the disk has had no room for a seal or has lost it.
 const SpentName = "spent"
 
-// RestoredName is an empty file, which a restore leaves until the node has taken in all that it brought.
+// RestoredName is a file that a restore leaves until the node has taken in all that it brought. It is empty unless
+// that may be others' messages.
 const RestoredName = "restored"
 
 // StageName is the folder in which a restore's files wait until all have passed their checks.
