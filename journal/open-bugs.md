@@ -24,6 +24,7 @@ The testers were models, and so were the authors.
 | Damage to the reserve loses the SOS that are only there, from that place on, and is not counted | `TestKnownBugBadByteInTheReserveLosesTheSOSAfterIt` | [No fix tried](bugs/bad-byte-in-the-reserve.md). Keep the row twice. |
 | A disk that is filled once can cost a small folder its only open call | `TestKnownBugDiskThatIsFilledOnceCostsASmallFolderItsOnlyCall` | [Not traced, and no fix tried](bugs/filled-disk-costs-only-call.md). |
 | A restore onto a running copy that was never started can leave out an own message that was sent during that copy | `TestKnownBugOwnMessageThatOnlyARunningCopysLongerLogHasIsLeftOut` | [Traced, and no fix tried](bugs/last-lives.md). |
+| If a stand-in takes its own backup again, `inbox` prints again what it printed as the desk | `TestKnownBugAStandInThatTakesItsKeyBackGoesBackToItsOldLedger` | [Traced, and no fix tried](bugs/inbox-repeats-after-standing-in.md). |
 | A disk with no inodes refuses an SOS while only logs with no keys could go. Several faults at once on a full disk can refuse one too, or hold it up | `TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes`; no test for the rest | [Traced in part, and no fix tried](bugs/last-lives.md). |
 | What a full disk has cost is fetched again, but a follower of history or the inbox that was told `given_up` does not get it | `TestKnownBugFollowerOfHistoryMissesWhatIsFetchedAgain` | [Notes](bugs/history-follower-misses-what-comes-back.md). |
 | One dead `sent` file takes a tiny folder past its limit in blocks, for five seconds | `TestKnownBugOneDeadFileOfSendersLetsTheOthersPileUp` | [Traced, and no fix tried](bugs/last-lives.md). |

@@ -10,4 +10,4 @@
 
 **Tests.** `TestOwnMessagesStayOwnInAHistoryThatHadOnlyHeardThem` and `TestRepliesToOwnCallsOutliveAHistoryThatHadGivenThemUp`.
 
-**Cost.** Those messages move to the end of history, so followers start over.
+**Cost.** Those messages move to the end of history, so followers start over. In a folder near its limit, others' oldest go to make room for them: with own messages at about a third of 4 MB, 116 of 302 SOS went in one run, and none before the fix.
