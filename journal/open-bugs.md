@@ -22,7 +22,6 @@ The testers were models, and so were the authors.
 | `cp` of a running node whose own messages crowd its limit can miss some of them, if it takes over a minute or the node needs room meanwhile | `TestKnownBugCopyMissesOwnMessagesWhosePackedFilesAreInTheWay` | [Notes](bugs/copy-of-a-crowded-folder.md). The same file of own messages for many segments would mend it. |
 | An earlier release does not see the SOS that are only in the reserve, and can delete them | `TestKnownBugEarlierReleaseLosesTheSOSThatAreOnlyInTheReserve` | [No fix tried](bugs/earlier-release-loses-parked-sos.md). Raise the head's version in place. |
 | Damage to the reserve loses the SOS that are only there, from that place on, and is not counted | `TestKnownBugBadByteInTheReserveLosesTheSOSAfterIt` | [No fix tried](bugs/bad-byte-in-the-reserve.md). Keep the row twice. |
-| A disk that is filled once can cost a small folder its only open call | `TestKnownBugDiskThatIsFilledOnceCostsASmallFolderItsOnlyCall` | [Not traced, and no fix tried](bugs/filled-disk-costs-only-call.md). |
 | A restore onto a running copy that was never started can leave out an own message that was sent during that copy | `TestKnownBugOwnMessageThatOnlyARunningCopysLongerLogHasIsLeftOut` | [Traced, and no fix tried](bugs/last-lives.md). |
 | If a stand-in takes its own backup again, `inbox` prints again what it printed as the desk | `TestKnownBugAStandInThatTakesItsKeyBackGoesBackToItsOldLedger` | [Traced, and no fix tried](bugs/inbox-repeats-after-standing-in.md). |
 | A disk with no inodes refuses an SOS while only logs with no keys could go. Several faults at once on a full disk can refuse one too, or hold it up | `TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes`; no test for the rest | [Traced in part, and no fix tried](bugs/last-lives.md). |

@@ -7,8 +7,6 @@ import (
 	"syscall"
 	"testing"
 
-	"floodlight.example/floodlight/internal/mesh/message"
-	"floodlight.example/floodlight/internal/store/storetest"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
@@ -46,23 +44,6 @@ func TestKnownBugBadByteInTheReserveLosesTheSOSAfterIt(t *testing.T) {
 	reserve[bytes.Index(reserve, sos[0].Raw)]++
 	folder.Put(reserveName, reserve)
 	shows(t, len(sos)-len(heldBy(mustOpen(t, folder), sos)), "saved SOS are gone")
-}
-
-func TestKnownBugDiskThatIsFilledOnceCostsASmallFolderItsOnlyCall(t *testing.T) {
-	folder, call := flooded(), storetest.Unsigned(1, message.SOS, floodStart, 200)
-	folder.Block, folder.Capacity = 4096, 500e6
-	p := newPhone(t, mustOpen(t, folder))
-	p.relay([]*message.Message{call})
-	upkeep(p.store, 2)
-	folder.Resize(folder.Used())
-	for _, m := range ownSOS(0, 4) {
-		p.savesAll([]*message.Message{m})
-		upkeep(p.store, 3)
-	}
-	if p.store.reserve < mostReserve/2 {
-		t.Fatalf("only %d bytes of the reserve are left", p.store.reserve)
-	}
-	shows(t, p.store.Stats().GivenUp, "calls are given up, with most of the reserve left")
 }
 
 func TestKnownBugFollowerOfHistoryMissesWhatIsFetchedAgain(t *testing.T) {

@@ -144,7 +144,10 @@ func (s *Store) shed() {
 	} else if !s.refused && (s.closing || s.justStarted()) {
 		target += restartBytes
 	}
-	for s.shedWaits = false; s.starved || s.usedBytes()-s.passingBytes() > min(target-s.slackBytes(), cmp.Or(s.awaited, math.MaxInt64)); {
+	if s.shedWaits = false; s.marginOutOfReach(target) {
+		return
+	}
+	for s.starved || s.usedBytes()-s.passingBytes() > min(target-s.slackBytes(), cmp.Or(s.awaited, math.MaxInt64)) {
 		files, parts := s.describe()
 		victim := s.victim(files, parts)
 		if victim < 0 {
@@ -180,6 +183,13 @@ func (s *Store) shed() {
 		}
 		s.giveUp(going...)
 	}
+}
+
+// marginOutOfReach reports whether a full disk asks for a margin that the reserve alone rules out. To give up the
+// few messages beside it would then help nothing, until a write needs their room.
+func (s *Store) marginOutOfReach(target int64) bool {
+	needed := s.starved || s.refused || s.awaited != 0
+	return !needed && s.limit < s.steady && s.canWait() && s.fixedBytes() > target && s.usedBytes()-s.fixedBytes() < s.reserve/4
 }
 
 func (s *Store) needsOpenRoom() bool {
