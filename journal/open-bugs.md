@@ -10,6 +10,8 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
+| An earlier release does not see the SOS that are only in the reserve, and can delete them | `TestKnownBugEarlierReleaseLosesTheSOSThatAreOnlyInTheReserve` | [No fix tried](bugs/earlier-release-loses-parked-sos.md). Raise the head's version in place. |
+| Damage to the reserve loses the SOS that are only there, from that place on, and is not counted | `TestKnownBugBadByteInTheReserveLosesTheSOSAfterIt` | [No fix tried](bugs/bad-byte-in-the-reserve.md). Keep the row twice. |
 | Off Linux, or with no `fallocate`, a lifted quota can keep the limit low for a minute | no test off Linux | [Notes](bugs/lifted-quota.md). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
@@ -20,8 +22,6 @@ The testers were models, and so were the authors.
 | If a node with no reserve left stops just after an SOS has taken the last room on a full disk, its inbox can be shut until a resume | `TestKnownBugStopWhileALogIsInMemoryShutsTheInbox` | [Notes](bugs/stop-while-log-in-memory.md). With any reserve to speak of, the keys are now written first. |
 | While a disk has no inodes, `cp` of a running node can miss its own messages, if it takes over a minute or the node needs new files meanwhile | `TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded`; the store's model excuses it | [Notes](bugs/copy-misses-packed-files.md). One file of own messages for many segments would need no new inode. |
 | `cp` of a running node whose own messages crowd its limit can miss some of them, if it takes over a minute or the node needs room meanwhile | `TestKnownBugCopyMissesOwnMessagesWhosePackedFilesAreInTheWay` | [Notes](bugs/copy-of-a-crowded-folder.md). The same file of own messages for many segments would mend it. |
-| An earlier release does not see the SOS that are only in the reserve, and can delete them | `TestKnownBugEarlierReleaseLosesTheSOSThatAreOnlyInTheReserve` | [No fix tried](bugs/earlier-release-loses-parked-sos.md). Raise the head's version in place. |
-| Damage to the reserve loses the SOS that are only there, from that place on, and is not counted | `TestKnownBugBadByteInTheReserveLosesTheSOSAfterIt` | [No fix tried](bugs/bad-byte-in-the-reserve.md). Keep the row twice. |
 | A restore onto a running copy that was never started can leave out an own message that was sent during that copy | `TestKnownBugOwnMessageThatOnlyARunningCopysLongerLogHasIsLeftOut` | [Traced, and no fix tried](bugs/last-lives.md). |
 | If a stand-in takes its own backup again, `inbox` prints again what it printed as the desk | `TestKnownBugAStandInThatTakesItsKeyBackGoesBackToItsOldLedger` | [Traced, and no fix tried](bugs/inbox-repeats-after-standing-in.md). |
 | A disk with no inodes refuses an SOS while only logs with no keys could go. Several faults at once on a full disk can refuse one too, or hold it up | `TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes`; no test for the rest | [Traced in part, and no fix tried](bugs/last-lives.md). |
