@@ -10,7 +10,7 @@ import (
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-func TestACursorIntoAnEarlierReleasesHistoryIsNotChecked(t *testing.T) {
+func TestKnownBugACursorIntoAnEarlierReleasesHistoryIsNotChecked(t *testing.T) {
 	_, given, _ := upgraded(t, t.TempDir(), func(*floodlight.Node) {})
 	var symptom error
 	runOnce(t, t.TempDir(), "mill", func(node *floodlight.Node) {

@@ -9,7 +9,7 @@
 
 **Tests.** `TestAStoredCursorOfAnEarlierReleaseComparesWithNewOnes`, `TestAFollowerFromAPlainCursorNoticesAWipe`.
 
-**Cost.** The node does not check a cursor into what an earlier release wrote, or into what came before a lost `runs` (`TestACursorIntoAnEarlierReleasesHistoryIsNotChecked`).
+**Cost.** The node does not check a cursor into what an earlier release wrote, or into what came before a lost `runs` (`TestKnownBugACursorIntoAnEarlierReleasesHistoryIsNotChecked`).
 A reader has a checked one from its first message after that.
 
 ## A second attempt

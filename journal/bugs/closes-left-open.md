@@ -27,4 +27,4 @@ It also closed one whose "This is real now" had never reached the desk, and one 
 | Name an update that a running desk's index still remembers | Nobody may have read it before it was thinned, and a restart forgets it. Until then that desk too shows the call as open. |
 | Fetch a call's words by its id | It would mend this, and needs a new request between nodes. Not built. |
 
-`TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` is expected to fail.
+`TestKnownBugADeskThatHasGivenUpTheLatestUpdateLeavesTheCallOpenElsewhere` is expected to fail.

@@ -15,4 +15,4 @@ So nothing is cached past a warning, and a reload asks the server in any case. C
 
 **Left to try.** Only a certificate that the phone trusts, such as one from an authority that each crew installs. That is a new feature.
 
-**Test.** `TestJobsOutlastAReloadUnderTheNodesOwnCertificate` shows it.
+**Test.** `TestKnownBugJobsDoNotOutlastAReloadUnderTheNodesOwnCertificate` shows it.

@@ -47,5 +47,5 @@ At first a desk went by a tally even after its relay had stopped hiding anything
 **Cost.** One new flow record, which earlier releases ignore. While a desk catches up at a busy hub of 4 slots and 24 dependants, the p99 spread of live status is 17 to 23 s, from about 17, and in one run of ten it was 31 s, which misses the deadline.
 A neighbour that shows a false tally keeps the hub's desks `catching_up` while it is in range, as [named keys](named-keys.md) do.
 
-**Left over.** The twelve desks are whole after 71 to 109 s, where 60 are promised. `TestManyDesksBehindAForgetfulHubAreOnTime` shows that. A boat that knows of fewer keys than the desks does not make them trail until it has caught up itself, or the archive has searched it.
+**Left over.** The twelve desks are whole after 71 to 109 s, where 60 are promised. `TestKnownBugManyDesksBehindAForgetfulHubAreLate` shows that. A boat that knows of fewer keys than the desks does not make them trail until it has caught up itself, or the archive has searched it.
 A desk learns of a boat only at its own next turn, as of any message. A desk that is itself short of room, or runs an earlier release, shows no tally.

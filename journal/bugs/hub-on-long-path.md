@@ -6,4 +6,4 @@
 
 **What failed.** Turns of 2 or 16 round trips, in place of 8, left the simulated world as late as it was: 315 and 304 misses, against 304. A shorter dial would need a new handshake.
 
-**Test.** `TestHubOnALongPathKeepsEveryPromise`. A `--max-links` that gives each dependant a slot avoids it.
+**Test.** `TestKnownBugHubOnALongPathIsLate`. A `--max-links` that gives each dependant a slot avoids it.

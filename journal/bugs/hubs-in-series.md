@@ -1,6 +1,6 @@
 # Hubs in series are late (open)
 
-**Test.** `TestHubsInSeriesKeepEveryPromise`: four hubs of four slots in a line, each with 20 dependants. It fails on 15 of 100 seeds, by up to 10 s.
+**Test.** `TestKnownBugHubsInSeriesAreLate`: four hubs of four slots in a line, each with 20 dependants. It fails on 15 of 100 seeds, by up to 10 s.
 
 **The sum,** from a model's trace of seed 110. A turn holds a slot for 1.19 s, and dials that fail or are given up for a better claim bring that to 1.45 s. A middle hub has two slots left for turns, so a round would take 14.5 s, and a message can wait two.
 That is ten dependants a slot, where [the limit](../../docs/promises.md#where-physics-ends-reach) is seven. In rounds that long a dependant's claim beats the link to the next hub, whose breaks add up to 12 s. Turns came 12.6 s apart at the median, and 16 s at p90.

@@ -1,6 +1,6 @@
 # Plain worlds 122753 and 700044, and `bluetooth-boats` 7309
 
-**Test.** `TestWorldsThatHaveBeenLateKeepEveryPromise`. Neither world is unlucky: with 60 other draws of the radio, 58 and 40 fail. Each is a burst that nearly fills the deadline. The traces are a model's, by `bench/gap`.
+**Test.** `TestKnownBugAFewPlainWorldsAreLate`. Neither world is unlucky: with 60 other draws of the radio, 58 and 40 fail. Each is a burst that nearly fills the deadline. The traces are a model's, by `bench/gap`.
 
 **700044** has 109 SOS of 2 KB within 5 s, at 0.3 Mbit/s. One copy takes 6.9 s of a radio, and a branching tree's three take 21 s. Duplicates add 14% and other frames 19%, which makes 28 s.
 The slowest message took 14 hops where 7 would do, and waited 23.5 s to be pulled. It came after 34.7 s.

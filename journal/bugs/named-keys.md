@@ -12,7 +12,7 @@
 
 **No fix for `catching_up`.** A liar that names a key and leaves sends the very bytes of an honest full relay whose source is away, so a node must say the same after both. After the honest one it does lack a saved message,
 and to stop saying so would be a wrong answer. Proof would not help: a signature can be checked only with the body, which is what the relay gave up, and anyone can sign a message and withhold it.
-`unavailable` tells the application that only such keys are left. `TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp` is expected to fail.
+`unavailable` tells the application that only such keys are left. `TestKnownBugKeyThatANeighbourOnlyNamedKeepsANodeCatchingUp` is expected to fail.
 
 **An expiry was tried,** of two minutes. It is such a wrong answer, only later: the node said that it was current while it lacked a saved SOS whose holder was away (`TestNodeIsNotCurrentWhileTheOnlyHolderOfANamedSOSIsAway`).
 

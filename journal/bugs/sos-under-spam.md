@@ -1,6 +1,6 @@
 # An honest SOS under a long flood of spam is late, and in a large mesh may not arrive (open)
 
-**Test.** `TestHonestSOSAreOnTimeUnderALongFloodOfSpam`: ten phones at 0.25 Mbit/s, and a flooder with seven links. Its world failed on every seed, and about half of the SOS never crossed the flooder's neighbourhood while the flood lasted.
+**Test.** `TestKnownBugHonestSOSCanBeLateUnderALongFloodOfSpam`: ten phones at 0.25 Mbit/s, and a flooder with seven links. Its world failed on every seed, and about half of the SOS never crossed the flooder's neighbourhood while the flood lasted.
 The test village under `spam:1` breaks reach on 3 of seeds 1 to 15 at `e3c66b8`.
 
 **Cause,** from a model's trace of each link's share and queue.

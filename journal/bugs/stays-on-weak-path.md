@@ -4,7 +4,7 @@
 
 **Cause.** A dial takes the first endpoint that connects, in the order in which they were heard, with the last that worked in front. Nothing compares paths, or moves a link that is overrun.
 
-**Test.** `TestDialTakesTheBetterOfTwoPaths`.
+**Test.** `TestKnownBugDialStaysOnTheWeakerOfTwoPaths`.
 
 **An attempt failed.** On hearing a new endpoint of a known node, the radio timed a probe there and at the endpoint in use. If the new one was four times as fast, and by 50 ms, it went in front and the link was dropped.
 In the tester's case, all 400 SOS then came within 0.4 s. But where the cable was pulled for 15 s and put back, its endpoint was not new, the link stayed on the weak path, and 113 were late.

@@ -39,10 +39,10 @@ A row is **gone**, shown to the reader as a **doubt**, **forced** by missing inf
 | Further parts of a notice raise no alert | gone | `TestPartOfANoticeThatStillLacksAnotherIsAnAlert` |
 | A former desk's cancel does nothing | gone | `TestFormerDeskCancelsACallThatItsNodeHasLost` |
 | CAP misdates a call with no first message | doubt: the alert says so | `TestAStandInWhoseUpdatesDoNotDateItsCallSaysSo` |
-| A full desk cannot close a call | doubt: crews are told why it is open | `TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere` |
+| A full desk cannot close a call | doubt: crews are told why it is open | `TestKnownBugADeskThatHasGivenUpTheLatestUpdateLeavesTheCallOpenElsewhere` |
 | Scripts under fast clocks or retries | gone | `TestNoFastScriptsClaimCountsAfterAClose`, `TestARetryFromARestoredDiskOrdersAScriptsWordsAlikeEverywhere` |
 | A folder that was off ends its copy's call | [gone](../bugs/off-copy-ends-call.md), though not run on Windows | `TestOriginalThatWasOffAnswersItsCopyAsAHelper`, `TestSnapshotOfHardLinksPassesForNoRestore` |
-| An old cursor misses a restore | forced: released programs compare those very numbers | `TestACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
+| An old cursor misses a restore | forced: released programs compare those very numbers | `TestKnownBugACursorIntoAnEarlierReleasesHistoryIsNotChecked` |
 | `given_up` is wrong, or untold | gone. Forced once ids are forgotten, or a folder that has been half full loses both a segment's log and its keys | `TestDamageHidesNoCountOfWhatWasGivenUp`, `TestFollowerIsToldOfMessagesThatWereGivenUpAtTheEndOfHistory`, `TestResumeCountsAsGivenUpOnlyWhatTheApplicationLacks` |
 | `sos_kept_since` ignores clocks far ahead | by definition: they count by their arrival | `TestAMessageFromAClockFarAheadCountsByItsArrival` |
 | A full relay once said `catching_up` for minutes | its code is gone | [The pipe](pipe.md) replaced it. |

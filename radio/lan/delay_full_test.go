@@ -10,7 +10,7 @@ import (
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-func TestDialTakesTheBetterOfTwoPaths(t *testing.T) {
+func TestKnownBugDialStaysOnTheWeakerOfTwoPaths(t *testing.T) {
 	t.Parallel()
 	p := newSlowPath(t, 100*time.Millisecond)
 	p.hearAt(p.far.LocalAddr())

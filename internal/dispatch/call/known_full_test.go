@@ -10,7 +10,7 @@ import (
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-func TestADeskThatHasGivenUpTheLatestUpdateClosesTheCallEverywhere(t *testing.T) {
+func TestKnownBugADeskThatHasGivenUpTheLatestUpdateLeavesTheCallOpenElsewhere(t *testing.T) {
 	her, crew, desk := called(t, call.Intent{})
 	her.say(call.Update, "Rising")
 	desk.GaveUp = true

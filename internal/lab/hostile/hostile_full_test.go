@@ -33,7 +33,7 @@ func TestHonestPhonesKeepThePromises(t *testing.T) {
 	}
 }
 
-func TestHonestSOSAreOnTimeUnderALongFloodOfSpam(t *testing.T) {
+func TestKnownBugHonestSOSCanBeLateUnderALongFloodOfSpam(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("it can take hundreds of draws to show")
 	}

@@ -80,7 +80,7 @@ func firstLateToTheEnd(t *testing.T, draws int, world *scenario.Scenario) (late 
 }
 
 // A few worlds in a thousand deliver some messages a few seconds late.
-func TestWorldsThatHaveBeenLateKeepEveryPromise(t *testing.T) {
+func TestKnownBugAFewPlainWorldsAreLate(t *testing.T) {
 	for _, seed := range []int64{122753, 700044} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			knownbug.Shows(t, firstLate(t, 100, worlds.Random(worlds.Plain, seed), wantOnlyLate))

@@ -14,7 +14,7 @@ import (
 )
 
 // A message may wait for a turn at each hub. Which runs are late shifts with any change of timing, so it tries one after another.
-func TestHubsInSeriesKeepEveryPromise(t *testing.T) {
+func TestKnownBugHubsInSeriesAreLate(t *testing.T) {
 	t.Parallel()
 	var late error
 	for seed := int64(1); seed <= 160 && late == nil; seed++ {
@@ -46,7 +46,7 @@ func hubsInSeries(seed int64, perSecond float64, dependants ...int) *stage {
 }
 
 // On a LAN a dial takes five round trips, and a turn up to eight more.
-func TestHubOnALongPathKeepsEveryPromise(t *testing.T) {
+func TestKnownBugHubOnALongPathIsLate(t *testing.T) {
 	t.Parallel()
 	s := newStage(1, 200)
 	s.Radio.LatencyMS, s.Radio.DialS, s.Radio.DialFailure = 1400, [2]float64{14, 14.1}, 0

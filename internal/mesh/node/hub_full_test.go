@@ -10,7 +10,7 @@ import (
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
-func TestManyDesksBehindAForgetfulHubAreOnTime(t *testing.T) {
+func TestKnownBugManyDesksBehindAForgetfulHubAreLate(t *testing.T) {
 	longRun(t)
 	var lackedFor time.Duration
 	for seed := int64(2); seed < 10 && lackedFor <= wire.BacklogFor; seed++ {

@@ -8,7 +8,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
-// The relay is honest, and sends the same bytes as the liar of TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp.
+// The relay is honest, and sends the same bytes as the liar of TestKnownBugKeyThatANeighbourOnlyNamedKeepsANodeCatchingUp.
 func TestNodeIsNotCurrentWhileTheOnlyHolderOfANamedSOSIsAway(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, wifi)

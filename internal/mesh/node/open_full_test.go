@@ -20,7 +20,7 @@ func symptomIf(shows bool, format string, args ...any) error {
 	return fmt.Errorf(format, args...)
 }
 
-func TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp(t *testing.T) {
+func TestKnownBugKeyThatANeighbourOnlyNamedKeepsANodeCatchingUp(t *testing.T) {
 	r := newRig(t, wifi)
 	named := r.message(message.SOS, 50)
 	must(t, r.library.NewDisk().Append(named))
@@ -33,7 +33,7 @@ func TestKeyThatANeighbourOnlyNamedDoesNotKeepANodeCatchingUp(t *testing.T) {
 	knownbug.Shows(t, symptomIf(r.status().CatchingUp, "long after the liar has left, %d messages are unavailable", r.status().Unavailable))
 }
 
-func TestNeighbourCannotMakeAMessageSeemPassed(t *testing.T) {
+func TestKnownBugNeighbourCanMakeAMessageSeemPassed(t *testing.T) {
 	r := newRig(t, wifi)
 	must(t, r.send(message.SOS))
 	r.run(time.Second)
@@ -43,7 +43,7 @@ func TestNeighbourCannotMakeAMessageSeemPassed(t *testing.T) {
 	knownbug.Shows(t, symptomIf(r.passed() > liar.held(), "it is passed on the word of a neighbour that does not have it"))
 }
 
-func TestHopelesslySlowPhoneGetsAllThatIsSaved(t *testing.T) {
+func TestKnownBugHopelesslySlowPhoneLacksStatusThatIsSaved(t *testing.T) {
 	s := crowd(5, 130)
 	s.Radio.DeviceMbitS, s.Phones[4].MbitS = 4, 0.064
 	pour(s, message.Status, 300, 200, 20, 130, 0, 1, 2, 3)
@@ -55,7 +55,7 @@ func TestHopelesslySlowPhoneGetsAllThatIsSaved(t *testing.T) {
 	knownbug.Shows(t, symptom)
 }
 
-func TestNeighbourCannotSlowAnSOSByCallingItOld(t *testing.T) {
+func TestKnownBugNeighbourCanSlowAnSOSByCallingItOld(t *testing.T) {
 	t.Parallel()
 	arrives := func(age time.Duration) bool {
 		r := newRig(t, wifi)

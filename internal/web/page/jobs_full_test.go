@@ -69,7 +69,7 @@ func crewPastTheWarning(t *testing.T) *browsertest.Tab {
 	return boat
 }
 
-func TestJobsOutlastAReloadUnderTheNodesOwnCertificate(t *testing.T) {
+func TestKnownBugJobsDoNotOutlastAReloadUnderTheNodesOwnCertificate(t *testing.T) {
 	boat := crewPastTheWarning(t)
 	var symptom error
 	if !browsertest.Eval[bool](boat, `navigator.serviceWorker.getRegistration().then(Boolean, () => false)`) {
