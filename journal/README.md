@@ -25,6 +25,8 @@ Each file records one decision or one bug, as it stood when it was written: the 
 
 ### The whole
 
+- [Where the time goes](design/where-the-time-goes.md). As of `d15e774e`.
+- [A path for each link, and one admission](design/path-and-room.md). Agreed, and being built.
 - [The first choices](design/first-version.md). Holds, but for the store and admission.
 - [What the fixes after `8177236a` cost](design/cost-of-correctness.md). As of `ffaca6a9`.
 - [Splitting the node into parts](design/node-parts.md). Holds.
