@@ -130,6 +130,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [An offline map](design/map.md). Holds.
 - [Residents on a shelter's laptop](design/roles.md). Holds. Its limits were revised by [shared-address](design/shared-address.md).
 - [A shelter behind one router](design/shared-address.md). Holds.
+- [Strangers relay, and are not believed](design/trust.md). A design, not yet built.
 
 ### Interfaces and radios
 
