@@ -31,6 +31,29 @@ type Limits struct {
 	// Battery says that the device runs on one. The node then lets it sleep, and leaves it to the
 	// radio to find dead links. It is the one limit that may change.
 	Battery bool
+	// Others are the radio's media beside its first, which the limits above describe. See Medium.
+	Others [MaxMedia - 1]Medium
+}
+
+// MaxMedia is the most media that one radio can have.
+const MaxMedia = 4
+
+// MediumID numbers a radio's media. Zero is the first, and the only one of a radio that lists no others.
+type MediumID uint8
+
+// Medium is one of the ways in which a radio reaches others, such as a cable beside its Bluetooth.
+// No medium takes any of another's rate. Limits.FrameBytes holds for them all.
+type Medium struct {
+	BitsPerSecond int  // nominal, or zero if the driver cannot tell
+	Apart         bool // each link has a rate of its own, in each direction; otherwise all share one
+}
+
+// Medium describes one of the radio's media. An id that is out of range stands for the first.
+func (l Limits) Medium(id MediumID) Medium {
+	if id == 0 || id >= MaxMedia {
+		return Medium{BitsPerSecond: l.BitsPerSecond}
+	}
+	return l.Others[id-1]
 }
 
 // WindowBytes is two milliseconds of airtime, within bounds. A node never waits for a link that
@@ -63,6 +86,7 @@ func (f Filter) Passes(beacon []byte) bool {
 type Sighting struct {
 	Peer      Addr
 	SignalDBm float32
+	Medium    MediumID // that a dial to Peer would take
 	Beacon    []byte
 }
 
@@ -73,12 +97,12 @@ type EventKind uint8
 const (
 	// Scanned (Sightings) ends each scan period, even an empty one.
 	Scanned EventKind = iota + 1
-	// Asked (Link, Peer, Beacon) is a dial from Peer. The node answers at once, with Accept or Close.
+	// Asked (Link, Peer, Beacon, Medium) is a dial from Peer. The node answers at once, with Accept or Close.
 	// Unless each phone has one address for good, Beacon must be one that the caller has set since it started.
 	// Without it a pair can hold a second link for a round trip, until the proofs show it up.
 	// Unreached is set by a radio that may work one way only, as through a firewall.
 	Asked
-	// Up (Link) says that a dial, made or accepted, has become a link.
+	// Up (Link, Medium) says that a dial, made or accepted, has become a link.
 	Up
 	// Down (Link) says that a dial has failed or a link has ended, and that its slot is free.
 	// Unreached may be set for a dial that got no connection at all, and so was not refused by the peer.
@@ -93,6 +117,7 @@ const (
 // Event is something that a radio tells its node. Its slices are valid only during the call that delivers it.
 type Event struct {
 	Kind      EventKind
+	Medium    MediumID
 	Unreached bool    // the peer has seen nothing of the node's own dial to it
 	SignalDBm float32 // zero if there is no reading
 	Link      Link

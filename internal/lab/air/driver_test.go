@@ -19,7 +19,7 @@ func (p *probe) drainedBytes() (sum int) {
 
 func TestHiddenBufferReportsFramesLongBeforeTheyGo(t *testing.T) {
 	const hidden = 64 << 10
-	s := line(0, 50)
+	s := row(0, 50)
 	s.Radio.DeviceMbitS, s.Radio.HiddenBufferBytes = 0.2, hidden // a frame takes 100 ms
 	b := newBench(t, s)
 	link, sender, receiver := b.link(0, 1), b.phones[0], b.phones[1]
@@ -49,7 +49,7 @@ func TestHiddenBufferReportsFramesLongBeforeTheyGo(t *testing.T) {
 }
 
 func TestBeaconChangesOnlyEveryFewSeconds(t *testing.T) {
-	s := line(0, 50)
+	s := row(0, 50)
 	s.Radio.BeaconUpdateS = 4
 	b := newBench(t, s)
 	for second := range byte(10) {
@@ -81,7 +81,7 @@ func TestSoftwareFilterComesAfterTheDraw(t *testing.T) {
 }
 
 func TestAddressesRotateAndLinksOutliveThem(t *testing.T) {
-	s := line(0, 50)
+	s := row(0, 50)
 	s.Radio.AddressRotationS = 10
 	b := newBench(t, s)
 	caller, called := b.phones[0], b.phones[1]

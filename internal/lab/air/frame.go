@@ -28,14 +28,20 @@ func (p *Phone) Send(link radio.Link, frame []byte) {
 // transmit puts a frame in the radio's own queue, whether or not the link is alive.
 func (p *Phone) transmit(e *end, frame []byte) {
 	m := p.model
-	out := outgoing{link: e.link, frame: frame, since: p.now, tries: p.tries(e)}
+	out := outgoing{link: e.link, frame: frame, since: p.now, tries: 1}
+	if e.line == 0 {
+		out.tries = p.tries(e)
+	}
 	out.report = e.queue(int32(len(frame)), out.tries > 1, m.windowBytes)
 	if e.drained > 0 && e.unreported >= m.windowBytes {
 		p.remind(kindNudge, p.now, e.link)
 	}
-	if p.station != nil {
+	switch {
+	case e.line != 0:
+		p.carryOnLine(e, &out)
+	case p.station != nil:
 		p.await(out)
-	} else {
+	default:
 		p.carry(e, &out, p.now, Share{})
 	}
 }
@@ -148,7 +154,7 @@ func (p *Phone) arrive(e *end, frame []byte) {
 			p.model.Tap.Arrived(int(p.number), e.link, p.now)
 		}
 		event := radio.Event{Kind: radio.Received, Link: e.link, Frame: frame}
-		if m := p.model; m.linkSignal {
+		if m := p.model; m.linkSignal && e.line == 0 {
 			event.SignalDBm = m.signalDBm(m.world.Distance(int(p.number), int(e.peer), p.now), p.linkNoise)
 		}
 		p.deliver(event)

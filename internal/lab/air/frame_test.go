@@ -29,7 +29,7 @@ func (p *probe) saturate(link radio.Link) {
 }
 
 func TestHopIsBothAirtimesAndTheLatency(t *testing.T) {
-	b := newBench(t, line(0, 50))
+	b := newBench(t, row(0, 50))
 	link := b.link(0, 1)
 	b.phones[0].Send(link, make([]byte, 210))
 	b.run(time.Second)
@@ -47,7 +47,7 @@ func TestHopIsBothAirtimesAndTheLatency(t *testing.T) {
 }
 
 func TestSlowPhoneHasItsOwnBudgetAndIsToldTheUsualOne(t *testing.T) {
-	s := line(0, 50)
+	s := row(0, 50)
 	s.Phones[1].MbitS = 2
 	b := newBench(t, s)
 	link := b.link(0, 1)
@@ -66,7 +66,7 @@ func TestSlowPhoneHasItsOwnBudgetAndIsToldTheUsualOne(t *testing.T) {
 
 func TestAirtimeThatIsBookedPastTheEndOfTheRunIsNotCounted(t *testing.T) {
 	for slow := range 2 {
-		s := line(0, 50)
+		s := row(0, 50)
 		s.DurationS, s.Phones[slow].MbitS = 5.5, 0.02 // a frame a second
 		b := newBench(t, s)
 		link := b.link(0, 1)
@@ -80,7 +80,7 @@ func TestAirtimeThatIsBookedPastTheEndOfTheRunIsNotCounted(t *testing.T) {
 }
 
 func TestLossRetriesAndJitter(t *testing.T) {
-	s := line(0, 90)
+	s := row(0, 90)
 	s.Radio.LossNear, s.Radio.LossEdge, s.Radio.JitterMS = 0.01, 0.2, 4
 	s.DurationS = 2010
 	b := newBench(t, s)
@@ -101,7 +101,7 @@ func TestLossRetriesAndJitter(t *testing.T) {
 }
 
 func TestRetryDelaysTheFramesBehindButKeepsTheOrder(t *testing.T) {
-	s := line(0, 50)
+	s := row(0, 50)
 	s.Radio.LossNear, s.Radio.LossEdge, s.Radio.JitterMS = 0.3, 0.3, 4
 	b := newBench(t, s)
 	link := b.link(0, 1)
@@ -122,7 +122,7 @@ func TestRetryDelaysTheFramesBehindButKeepsTheOrder(t *testing.T) {
 }
 
 func TestOneBudgetForAllLinksAndBothDirections(t *testing.T) {
-	b := newBench(t, line(0, 10, 20, 30))
+	b := newBench(t, row(0, 10, 20, 30))
 	in1, in2, out := b.link(1, 0), b.link(2, 0), b.link(0, 3)
 	b.phones[1].saturate(in1)
 	b.phones[2].saturate(in2)
@@ -136,7 +136,7 @@ func TestOneBudgetForAllLinksAndBothDirections(t *testing.T) {
 }
 
 func TestOneWindowFillsALink(t *testing.T) {
-	b := newBench(t, line(0, 10))
+	b := newBench(t, row(0, 10))
 	b.phones[0].saturate(b.link(0, 1))
 	b.run(time.Second)
 	near(t, "the frames in a second", float64(len(b.phones[1].of(radio.Received))), 990, 5)
@@ -144,7 +144,7 @@ func TestOneWindowFillsALink(t *testing.T) {
 
 func TestDeadLinkGivesNoHint(t *testing.T) {
 	use := func(kill func(b *bench)) ([]time.Duration, int64) {
-		b := newBench(t, line(0, 50))
+		b := newBench(t, row(0, 50))
 		b.phones[0].saturate(b.link(0, 1))
 		b.run(time.Second)
 		kill(b)
@@ -166,7 +166,7 @@ func TestDeadLinkGivesNoHint(t *testing.T) {
 }
 
 func TestDrainedIsHeldBackOnlyUnderTheWindow(t *testing.T) {
-	b := newBench(t, line(0, 50))
+	b := newBench(t, row(0, 50))
 	a, link := b.phones[0], b.link(0, 1)
 	a.Send(link, make([]byte, 3000))
 	b.run(5 * ms)
@@ -178,7 +178,7 @@ func TestDrainedIsHeldBackOnlyUnderTheWindow(t *testing.T) {
 
 func TestDrainedIsUnderTwoMillisecondsLate(t *testing.T) {
 	for size := 100; size <= 4000; size += 300 {
-		b := newBench(t, line(0, 50))
+		b := newBench(t, row(0, 50))
 		a, link := b.phones[0], b.link(0, 1)
 		frames := a.Limits().WindowBytes()/size + 1
 		for range frames {
@@ -194,7 +194,7 @@ func TestDrainedIsUnderTwoMillisecondsLate(t *testing.T) {
 }
 
 func TestLimitsAreEnforced(t *testing.T) {
-	b := newBench(t, line(0, 50))
+	b := newBench(t, row(0, 50))
 	a, link := b.phones[0], b.link(0, 1)
 	a.Send(link, make([]byte, 4097))
 	for range 4 {

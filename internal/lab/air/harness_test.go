@@ -37,8 +37,8 @@ type probe struct {
 	onEvent func(*radio.Event)
 }
 
-// line returns phones at these places on a line, with a radio that leaves nothing to chance.
-func line(places ...float64) *scenario.Scenario {
+// row returns phones at these places on a line, with a radio that leaves nothing to chance.
+func row(places ...float64) *scenario.Scenario {
 	s := scenario.New()
 	for _, x := range places {
 		s.Phones = append(s.Phones, scenario.Phone{X: x, Cap: 4, Role: scenario.Resident})

@@ -35,9 +35,9 @@ type end struct {
 
 	state    endState
 	accepted bool
-	closed   bool // by the peer, whose word is on its way
-	lost     bool // the peer's acknowledgements no longer count
-	_        [4]byte
+	closed   bool   // by the peer, whose word is on its way
+	lost     bool   // the peer's acknowledgements no longer count
+	line     uint32 // see lineTo
 }
 
 func (p *Phone) find(link radio.Link) *end {
@@ -73,13 +73,22 @@ func (p *Phone) Dial(addr radio.Addr) radio.Link {
 	if p.power != running {
 		return link
 	}
-	takes := max(m.dialLeast+time.Duration(p.draw()*float64(m.dialMost-m.dialLeast)), 4*m.lookahead)
-	e := end{link: link, peer: p.number, due: p.now + takes, silentAt: p.now}
-	if peer, ok := m.phoneAt(addr, p.now); ok && peer != int(p.number) {
-		e.peer = int32(peer)
-		if p.audible() {
-			e.silentAt = min(m.steadyUntil(int(p.number), peer, p.now), e.due+p.life())
-		}
+	takes := m.dialLeast + time.Duration(p.draw()*float64(m.dialMost-m.dialLeast))
+	e := end{link: link, peer: p.number, silentAt: p.now}
+	if peer, ok := m.phoneAt(addr, p.now); ok {
+		e.peer, e.line = int32(peer), p.lineTo(int32(peer))
+	}
+	if e.line != 0 {
+		takes = dialTrips * 2 * p.lineOf(&e).latency
+	}
+	takes = max(takes, 4*m.lookahead)
+	switch e.due = p.now + takes; {
+	case e.peer == p.number || !p.audible():
+	case e.line != 0:
+		e.silentAt = m.steadyUntil(p.number, e.peer, p.now, p.lineOf(&e).To)
+	default:
+		inRangeUntil := m.world.LeavesRadioRange(int(p.number), int(e.peer), p.now)
+		e.silentAt = min(m.steadyUntil(p.number, e.peer, p.now, inRangeUntil), e.due+p.life())
 	}
 	p.ends = append(p.ends, e)
 	p.record(&e, Slot)
@@ -103,7 +112,7 @@ func (p *Phone) life() time.Duration {
 func (p *Phone) ask(e *end) {
 	if p.now+p.model.lookahead < e.silentAt {
 		e.state = ringing
-		ask := Signal{Kind: kindAsk, Due: e.due}
+		ask := Signal{Kind: kindAsk, Due: e.due, Bytes: uint16(e.medium())}
 		if p.model.rotation > 0 && len(p.nextBeacon) > 0 { // an address no longer says who calls
 			ask.Frame = p.host.Keep(p.nextBeacon)
 		}
@@ -119,9 +128,15 @@ func (p *Phone) asked(s *Signal) {
 	if !p.audible() || p.now >= s.Due || p.find(s.Link) != nil {
 		return
 	}
-	p.ends = append(p.ends, end{link: s.Link, peer: s.From, due: s.Due, silentAt: never, state: offered})
+	e := end{link: s.Link, peer: s.From, due: s.Due, silentAt: never, state: offered}
+	if radio.MediumID(s.Bytes) == lineMedium {
+		if e.line = p.lineTo(s.From); e.line == 0 {
+			return
+		}
+	}
+	p.ends = append(p.ends, e)
 	p.remind(kindDialled, s.Due, s.Link)
-	p.deliver(radio.Event{Kind: radio.Asked, Link: s.Link, Peer: p.model.addrAt(s.From, p.now), Beacon: s.Frame})
+	p.deliver(radio.Event{Kind: radio.Asked, Medium: e.medium(), Link: s.Link, Peer: p.model.addrAt(s.From, p.now), Beacon: s.Frame})
 }
 
 // Accept takes a slot for a dial that was asked.
@@ -148,7 +163,7 @@ func (p *Phone) dialled(e *end) {
 	if e.silentAt < never {
 		p.remind(kindDown, e.silentAt+p.model.timeout, e.link)
 	}
-	p.deliver(radio.Event{Kind: radio.Up, Link: e.link, Peer: p.model.addrAt(e.peer, p.now)})
+	p.deliver(radio.Event{Kind: radio.Up, Medium: e.medium(), Link: e.link, Peer: p.model.addrAt(e.peer, p.now)})
 }
 
 // Close refuses a dial, fails one that is under way, or ends a link.
@@ -165,7 +180,11 @@ func (p *Phone) Close(link radio.Link) {
 
 func (p *Phone) peerClosed(e *end, at time.Duration) {
 	e.closed = true
-	if heard := max(at+p.model.latency, p.now); heard < e.silentAt {
+	latency := p.model.latency
+	if e.line != 0 {
+		latency = p.lineOf(e).latency
+	}
+	if heard := max(at+latency, p.now); heard < e.silentAt {
 		p.remind(kindDown, heard, e.link)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestDialIsAskedHalfway(t *testing.T) {
-	b := newBench(t, line(0, 50))
+	b := newBench(t, row(0, 50))
 	a, z := b.phones[0], b.phones[1]
 	a.Dial(AddrOf(1))
 	b.run(999 * ms)
@@ -24,7 +24,7 @@ func TestDialIsAskedHalfway(t *testing.T) {
 }
 
 func TestRadioProtectsNobody(t *testing.T) {
-	b := newBench(t, line(0, 50))
+	b := newBench(t, row(0, 50))
 	for range 3 {
 		b.phones[0].Dial(AddrOf(1))
 		b.phones[1].Dial(AddrOf(0))
@@ -70,7 +70,7 @@ func TestDialsThatFail(t *testing.T) {
 		}, nil, []time.Duration{2000 * ms}, []LinkEvent{Slot, Free}, []LinkEvent{Slot, Free}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t, line(0, 120, 120.1))
+			b := newBench(t, row(0, 120, 120.1))
 			test.act(b)
 			b.run(time.Minute)
 			b.phones[0].expect(radio.Down, test.diallerDown...)
@@ -82,7 +82,7 @@ func TestDialsThatFail(t *testing.T) {
 }
 
 func TestChanceOfDialsAndLinks(t *testing.T) {
-	s := line(0, 50)
+	s := row(0, 50)
 	s.Radio.DialS, s.Radio.DialFailure, s.Radio.LinkMeanLifeS = [2]float64{1, 3}, 0.1, 20
 	b := newBench(t, s)
 	const dials = 3000
@@ -108,7 +108,7 @@ func TestChanceOfDialsAndLinks(t *testing.T) {
 }
 
 func TestCloseIsHeardAfterOneLatency(t *testing.T) {
-	b := newBench(t, line(0, 50))
+	b := newBench(t, row(0, 50))
 	b.phones[0].Close(b.link(0, 1))
 	b.phones[0].expectRecord(Free)
 	b.run(time.Minute)
@@ -139,7 +139,7 @@ func TestBreaksAreSilentUntilTheTimeout(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := line(0, 100)
+			s := row(0, 100)
 			if test.plan != nil {
 				test.plan(s)
 			}
@@ -169,7 +169,7 @@ func TestBreaksAreSilentUntilTheTimeout(t *testing.T) {
 }
 
 func TestScheduledFaultLosesAFrameInItsLastMoment(t *testing.T) {
-	s := line(0, 50)
+	s := row(0, 50)
 	s.Faults = []scenario.Fault{{At: 3010 * ms, Phone: 0, Kind: scenario.Crash}}
 	b := newBench(t, s)
 	b.phones[0].Send(b.link(0, 1), []byte("due 35 µs after the crash"))
@@ -180,7 +180,7 @@ func TestScheduledFaultLosesAFrameInItsLastMoment(t *testing.T) {
 }
 
 func TestAddresses(t *testing.T) {
-	b := newBench(t, line(make([]float64, 1000)...))
+	b := newBench(t, row(make([]float64, 1000)...))
 	rises := 0
 	for phone := range b.phones {
 		if got, ok := b.model.phoneAt(AddrOf(phone), 0); !ok || got != phone {

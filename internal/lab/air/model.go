@@ -99,6 +99,9 @@ func (m *Model) beaconPlace(phone int) []byte {
 func (m *Model) Limits(phone int) radio.Limits {
 	limits := m.radioLimits()
 	limits.Addr, limits.MaxLinks = AddrOf(phone), m.world.Phones[phone].Cap
+	if m.world.LinesOf(phone) != nil {
+		limits.Others[lineMedium-1] = radio.Medium{Apart: true}
+	}
 	return limits
 }
 
@@ -131,9 +134,9 @@ func (m *Model) signalDBm(distanceM float64, noise *rand.Rand) float32 {
 	return float32(-40 - fadeDB*math.Log10(max(distanceM, 1)) + noise.NormFloat64()*m.radio.SignalNoiseDB)
 }
 
-// steadyUntil is when range or a scheduled fault will next come between two phones.
-func (m *Model) steadyUntil(a, b int, now time.Duration) time.Duration {
-	until := min(m.world.LeavesRange(a, b, now), never)
+// steadyUntil is when a scheduled fault will next come between two phones, if that is before they part.
+func (m *Model) steadyUntil(a, b int32, now, partAt time.Duration) time.Duration {
+	until := min(partAt, never)
 	for _, outages := range [...][]time.Duration{m.outages[a], m.outages[b]} {
 		if i, _ := slices.BinarySearch(outages, now+1); i < len(outages) {
 			until = min(until, outages[i])

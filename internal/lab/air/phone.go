@@ -93,6 +93,8 @@ type Phone struct {
 	linkNoise *rand.Rand
 
 	idleFrameBytes, idleBeaconBytes int64
+
+	lines []line
 }
 
 var _ radio.Port = (*Phone)(nil)
@@ -106,7 +108,7 @@ func (m *Model) NewPhone(number int, host Host) *Phone {
 
 // Init is NewPhone for a Phone that is part of a larger struct. The Phone must not move afterwards.
 func (p *Phone) Init(m *Model, number int, host Host) {
-	*p = Phone{model: m, host: host, number: int32(number), pace: m.pace(number)}
+	*p = Phone{model: m, host: host, number: int32(number), pace: m.pace(number), lines: m.linesOf(number)}
 	p.ends = p.usualEnds[:0]
 	if m.radio.HiddenBufferBytes > 0 {
 		p.buffers = map[radio.Link]*buffer{}
@@ -124,7 +126,7 @@ func (p *Phone) Init(m *Model, number int, host Host) {
 // Limits is what the radio tells its node about itself.
 func (p *Phone) Limits() radio.Limits { return p.model.Limits(int(p.number)) }
 
-// Airtime returns the bytes that the phone has sent and received within the run, with overhead and retries.
+// Airtime returns the bytes that the phone has sent and received within the run, with overhead and retries. It leaves out lines.
 func (p *Phone) Airtime() (sentBytes, receivedBytes int64) { return p.sentBytes, p.receivedBytes }
 
 // SentIdle returns the bytes that the phone has sent in the scenario's Idle time, with overhead and retries.
@@ -222,7 +224,11 @@ func (p *Phone) Handle(s *Signal) {
 	e := p.find(s.Link)
 	switch s.Kind {
 	case kindCarry:
-		p.receive(e, s)
+		if s.Tries == 0 {
+			p.receiveOnLine(e, s)
+		} else {
+			p.receive(e, s)
+		}
 	case kindArrive:
 		p.arrive(e, s.Frame)
 	case kindBurst:

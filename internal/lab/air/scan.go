@@ -2,6 +2,7 @@ package air
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/lab/prefetch"
@@ -73,6 +74,7 @@ func (p *Phone) scan(due time.Duration) {
 	room.sightings = room.sightings[:0]
 	if !p.radioOff {
 		p.listen(room)
+		p.hearLines(room)
 	}
 	p.deliver(radio.Event{Kind: radio.Scanned, Sightings: room.sightings})
 	m.scans.Put(room)
@@ -90,6 +92,11 @@ type scanRoom struct {
 func (p *Phone) listen(room *scanRoom) {
 	m := p.model
 	room.near = m.world.AppendNeighbours(room.near[:0], int(p.number), p.now)
+	if p.lines != nil {
+		room.near = slices.DeleteFunc(room.near, func(peer int32) bool {
+			return p.lineTo(peer) != 0 || m.world.Distance(int(p.number), int(peer), p.now) > m.radio.RangeM
+		})
+	}
 	for _, peer := range room.near {
 		prefetch.Value(&m.beaconPlace(int(peer))[0])
 	}

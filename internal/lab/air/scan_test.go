@@ -11,7 +11,7 @@ import (
 
 // crowd is a listener, and a hundred beacons 100 m away that hold their phones' numbers.
 func crowd(t *testing.T, loss, noiseDB float64) *bench {
-	s := line(append([]float64{0}, slices.Repeat([]float64{100}, 100)...)...)
+	s := row(append([]float64{0}, slices.Repeat([]float64{100}, 100)...)...)
 	s.Radio.LossNear, s.Radio.LossEdge, s.Radio.SignalNoiseDB = loss, loss, noiseDB
 	s.DurationS = 201
 	b := newBench(t, s)

@@ -15,11 +15,11 @@ type Kind uint8
 
 // Signals that pass between two phones, with the fields that each one uses.
 const (
-	kindAsk    Kind = iota + 1 // a dial that ends at Due; Frame is the caller's beacon, if addresses rotate
+	kindAsk    Kind = iota + 1 // a dial that ends at Due, on the medium in Bytes; Frame is the caller's beacon, if addresses rotate
 	kindAccept                 // the dial was accepted
 	kindClose                  // the sender closed its end at Due
 	kindBreak                  // the link goes silent at Due
-	kindCarry                  // Frame left the sender at Due, after Tries; acknowledge Bytes for it
+	kindCarry                  // Frame left the sender at Due, after Tries, or none on a line; acknowledge Bytes for it
 	kindDrain                  // Bytes have had their airtime at both ends
 )
 

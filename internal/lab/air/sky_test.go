@@ -16,7 +16,7 @@ const us = time.Microsecond
 
 // sharing is line on one channel. A byte takes 1 µs of air beyond 91 m, and 1 ns of a phone's own budget.
 func sharing(places ...float64) *scenario.Scenario {
-	s := line(places...)
+	s := row(places...)
 	s.Air.Channels, s.Air.BasicMbitS, s.Radio.DeviceMbitS = 1, 8, 8000
 	return s
 }

@@ -213,6 +213,7 @@ func (h *history) takeAtPhone(e *journal.Entry) bool {
 		}
 	case e.Kind == journal.Airtime:
 		r.Airtime(e.Phone, int64(e.Numbers[0]), int64(e.Numbers[1]))
+		r.OtherBytes(e.Phone, int64(e.Numbers[2]), int64(e.Numbers[3]))
 	case e.Kind == journal.Link && e.Numbers[1] < uint64(len(h.world.Phones)):
 		h.link(e.Phone, time.Duration(e.Numbers[0]), int(e.Numbers[1]), e.Numbers[2], air.LinkEvent(e.Numbers[3]))
 	case e.Kind == journal.Fault:

@@ -242,11 +242,13 @@ func (m *machine) carry(ctx context.Context, machine int, conn *net.TCPConn) {
 
 func (m *machine) noteAirtime() {
 	for _, p := range m.phones {
-		sent, received := m.rig.Air.Airtime(p.number)
-		if sent != p.sentBytes || received != p.receivedBytes {
-			numbers := []uint64{uint64(sent - p.sentBytes), uint64(received - p.receivedBytes)}
+		if carried := m.rig.Air.Airtime(p.number); carried != p.carried {
+			var numbers []uint64
+			for i := range carried {
+				numbers = append(numbers, uint64(carried[i]-p.carried[i]))
+			}
 			m.journal.Add(journal.Entry{Kind: journal.Airtime, Phone: p.number, Numbers: numbers})
-			p.sentBytes, p.receivedBytes = sent, received
+			p.carried = carried
 		}
 	}
 }

@@ -34,7 +34,7 @@ type phone struct {
 	crashes    int
 	app        application
 
-	sentBytes, receivedBytes int64 // as far as the journal has them
+	carried [4]int64 // its airtime, as far as the journal has them
 }
 
 // recall takes an entry from before the machine restarted.

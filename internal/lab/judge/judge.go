@@ -159,7 +159,7 @@ func (c *court) figures(result *Result, every int, arrival func(Spread) Arrival)
 			continue
 		}
 		honest++
-		if sent += p.log.SentBytes; i%every == 0 {
+		if sent += p.log.SentBytes + p.log.OtherSentBytes; i%every == 0 {
 			looked, pairs, delivered, useful = looked+1, pairs+p.coverable, delivered+p.covered, useful+p.usefulBytes
 			f.HeldNotHanded += p.heldSaved
 		}

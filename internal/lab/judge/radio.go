@@ -49,20 +49,21 @@ func (c *court) judgeAirtime(p *phone) {
 			return c.violation(c.end, p.number, nil, "had used %d bytes of airtime, and its radio has only %.0f", used, budget)
 		})
 	}
-	if p.log.ReceivedBytes < p.usefulBytes {
+	if received := p.log.ReceivedBytes + p.log.OtherReceivedBytes; received < p.usefulBytes {
 		p.charges.add(Plausible, func() Violation {
-			return c.violation(c.end, p.number, nil, "had been handed %d bytes, and received only %d", p.usefulBytes, p.log.ReceivedBytes)
+			return c.violation(c.end, p.number, nil, "had been handed %d bytes, and received only %d", p.usefulBytes, received)
 		})
 	}
 }
 
 func (c *court) judgeTotalAirtime() {
 	const slack = 0.99 // the machines of a drill do not all stop counting in one instant
-	var sent, received, useful int64
+	var sent, received, otherReceived, useful int64
 	for i, log := range c.Phones {
 		sent, received, useful = sent+log.SentBytes, received+log.ReceivedBytes, useful+c.phones[i].usefulBytes
+		otherReceived += log.OtherReceivedBytes
 	}
-	if float64(sent) < slack*float64(received) || sent < useful {
+	if float64(sent) < slack*float64(received) || sent+otherReceived < useful {
 		c.charges.add(Plausible, func() Violation {
 			return Violation{TimeS: seconds(c.end), Phone: -1, Text: "the phones received or were handed more bytes than were sent"}
 		})

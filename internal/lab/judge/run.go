@@ -141,6 +141,8 @@ type PhoneLog struct {
 	Held                     []message.ID
 	Links                    []LinkEvent // in the order they happened
 	SentBytes, ReceivedBytes int64
+	// OtherSentBytes and OtherReceivedBytes went by second radios, and take none of the phone's budget.
+	OtherSentBytes, OtherReceivedBytes int64
 }
 
 // HandOvers yields all of the phone's hand-overs, in no fixed order.

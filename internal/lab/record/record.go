@@ -194,6 +194,14 @@ func (r *Recorder) Airtime(phone int, sentBytes, receivedBytes int64) {
 	p.ReceivedBytes += receivedBytes
 }
 
+// OtherBytes does the same for what went by second radios, such as lines.
+func (r *Recorder) OtherBytes(phone int, sentBytes, receivedBytes int64) {
+	p := r.lock(phone)
+	defer p.mu.Unlock()
+	p.OtherSentBytes += sentBytes
+	p.OtherReceivedBytes += receivedBytes
+}
+
 // AirUsed reports all the shared air that a phone took, in order of period. The recorder takes over the slice.
 func (r *Recorder) AirUsed(phone int, used []scenario.AirUse) {
 	defer r.lock(phone).mu.Unlock()

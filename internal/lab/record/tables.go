@@ -64,9 +64,19 @@ func writeLinks(dir string, run *judge.Run) error {
 }
 
 func writeAirtime(dir string, run *judge.Run) error {
-	return writeTable(run.World, dir, "airtime.csv", "phone,sent_bytes,received_bytes", len(run.Phones), func(t *table) {
+	header, others := "phone,sent_bytes,received_bytes", false
+	for _, log := range run.Phones {
+		others = others || log.OtherSentBytes > 0
+	}
+	if others {
+		header += ",other_sent_bytes,other_received_bytes"
+	}
+	return writeTable(run.World, dir, "airtime.csv", header, len(run.Phones), func(t *table) {
 		for phone, log := range run.Phones {
-			t.phone(phone).count(log.SentBytes).count(log.ReceivedBytes).end()
+			if t.phone(phone).count(log.SentBytes).count(log.ReceivedBytes); others {
+				t.count(log.OtherSentBytes).count(log.OtherReceivedBytes)
+			}
+			t.end()
 		}
 	})
 }

@@ -110,7 +110,7 @@ func TestOneLatePhoneDoesNotSetEveryTimeAtTheTop(t *testing.T) {
 
 func TestLongLinkThatTookTurnsIsNotCalledUnused(t *testing.T) {
 	s := twoHamlets()
-	s.LongLinks = []scenario.Contact{{Span: span(0, 120), A: 4, B: 5}, {Span: span(0, 120), A: 4, B: 7}}
+	s.LongLinks = []scenario.LongLink{{Contact: scenario.Contact{Span: span(0, 120), A: 4, B: 5}}, {Contact: scenario.Contact{Span: span(0, 120), A: 4, B: 7}}}
 	s.chain(30, 32, 5, 4)
 	s.chain(60, 61, 4, 5)
 	s.expect(t, "The long link from phone 5 to phone 4 was used at other times: 2 turns in the run, for 3.0 s in all.",

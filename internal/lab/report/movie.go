@@ -274,7 +274,7 @@ func (m *movie) place(c *chart, times []time.Duration) [][]point {
 	return places
 }
 
-func drawnLongLinks(world *scenario.Scenario) []scenario.Contact {
+func drawnLongLinks(world *scenario.Scenario) []scenario.LongLink {
 	return world.LongLinks[:min(len(world.LongLinks), mostLongLinks)]
 }
 

@@ -18,7 +18,7 @@ func TestShowDrawsTheCutInALongRun(t *testing.T) {
 	s.chain(1, durationS, 3, 4)
 	s.chain(1, 10_003, 2, 3)
 	s.chain(10_016, durationS, 2, 3)
-	s.LongLinks = []scenario.Contact{{Span: span(0, 600), A: 0, B: 4}}
+	s.LongLinks = []scenario.LongLink{{Contact: scenario.Contact{Span: span(0, 600), A: 0, B: 4}}}
 	page, _ := s.finish(t)
 	tab := browsertest.Open(t, page, browsertest.Desktop)
 	tab.See("#stretches", "10003 to 10015 s: 2 phones (3-4)")

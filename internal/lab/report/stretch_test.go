@@ -118,7 +118,7 @@ func TestRowsFollowClusters(t *testing.T) {
 				s.chain(1, 120, 1, 2)
 				s.chain(1, 120, 5, 6)
 				s.Faults = []scenario.Fault{{Kind: scenario.Crash}}
-				s.LongLinks = []scenario.Contact{{Span: span(0, 120), A: 0, B: 6}, {Span: span(0, 15), A: 5, B: 1}}
+				s.LongLinks = []scenario.LongLink{{Contact: scenario.Contact{Span: span(0, 120), A: 0, B: 6}}, {Contact: scenario.Contact{Span: span(0, 15), A: 5, B: 1}}}
 			},
 			[]string{hamlet + "70 s: the gap to the main cluster is 200 m, from phone 4 to phone 3, at x 300 m, y 0 m. The long link from phone 6 to phone 0 had its far end " +
 				"off the air. The long link from phone 5 to phone 1 was out of service." + quiet + "Still cut off at the end."},

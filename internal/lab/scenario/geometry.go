@@ -95,14 +95,14 @@ func (s *Scenario) Still(phone int) bool {
 }
 
 // Distance is the metres between two phones. With Contacts it is always half the range, and
-// over a long link at most that.
+// over a long link that is no line, at most that.
 func (s *Scenario) Distance(a, b int, t time.Duration) float64 {
 	if s.touches != nil {
 		return s.Radio.RangeM / 2
 	}
 	ax, ay := s.Position(a, t)
 	bx, by := s.Position(b, t)
-	if s.hasLongLink(a) && s.long.holds(a, b, t) {
+	if s.hasLongLink(a) && s.aerial.holds(a, b, t) {
 		return min(math.Hypot(ax-bx, ay-by), s.Radio.RangeM/2)
 	}
 	return math.Hypot(ax-bx, ay-by)
@@ -122,7 +122,7 @@ func (s *Scenario) InRange(a, b int, t time.Duration) bool {
 	if s.touches != nil {
 		return s.touches.holds(a, b, t)
 	}
-	return s.Distance(a, b, t) <= s.Radio.RangeM
+	return s.Distance(a, b, t) <= s.Radio.RangeM || s.hasLongLink(a) && s.long.holds(a, b, t)
 }
 
 // LeavesRange returns the time until which two phones stay in range from t on: t itself if they are
@@ -141,7 +141,7 @@ func (s *Scenario) NextInRange(a, b int, t time.Duration) (Span, bool) {
 	case s.touches != nil:
 		return s.touches.next(a, b, t)
 	case s.hasLongLink(a):
-		return s.nextInRangeOrLinked(a, b, t)
+		return s.nextInRangeOrLinked(s.long, a, b, t)
 	}
 	return s.nextNear(a, b, t)
 }
@@ -173,6 +173,9 @@ func (ts touches) holds(a, b int, t time.Duration) bool {
 }
 
 func (ts touches) next(a, b int, t time.Duration) (Span, bool) {
+	if ts == nil {
+		return Span{}, false
+	}
 	all, peer := ts[a], int32(b)
 	i := sort.Search(len(all), func(i int) bool { return all[i].peer > peer || all[i].peer == peer && all[i].To >= t })
 	if i == len(all) || all[i].peer != peer {

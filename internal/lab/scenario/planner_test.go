@@ -87,10 +87,22 @@ func TestLongLinkAddsToPositions(t *testing.T) {
 	}
 }
 
+func TestLineIsALongLinkWithARate(t *testing.T) {
+	s := bare(twoApart, "long_links.csv", "a,b,from_s,to_s,mbit_s,latency_ms\n0,1,0,20,2,\n1,0,20,30,0.05,0\n0,1,40,50,,\n").mustRead(t)
+	want := []LongLink{{Contact{Span{0, Seconds(20)}, 0, 1}, 2, s.Radio.LatencyMS}, {Contact{Span{Seconds(20), Seconds(30)}, 1, 0}, 0.05, 0}}
+	if !slices.Equal(s.LinesOf(0), want) || !slices.Equal(s.LinesOf(1), want) {
+		t.Errorf("the lines are %v and %v", s.LinesOf(0), s.LinesOf(1))
+	}
+	if s.LeavesRange(0, 1, 0) != Seconds(30) || s.LeavesRadioRange(0, 1, 0) != 0 || s.LeavesRadioRange(0, 1, Seconds(41)) != Seconds(50) {
+		t.Error("a line must be a steady edge, and add nothing to the radio's range")
+	}
+}
+
 func TestSlipsAreRefused(t *testing.T) {
 	const fromOne, degrees = "phone,x_m,y_m,cap\n1,0,0,4\n2,9,0,4\n", "phone,lat,lon,cap\n0,38.3,-76.4,4\n"
 	for want, scenario := range map[string]files{
 		"phones.csv: x_m and y_m look like degrees":        bare("phone,x_m,y_m,cap\n0,-76.421,38.314,4\n1,-76.39,38.33,4\n"),
+		"long_links.csv, line 3: this pair has another":    bare(twoApart, "long_links.csv", "a,b,from_s,mbit_s\n0,1,0,2\n1,0,9,2\n"),
 		"move.csv: save this as CSV, under exactly":        bare(twoApart, "move.csv", "t_s,phone,x_m,y_m\n"),
 		"Long-Link.CSV: save this as CSV":                  bare(twoApart, "Long-Link.CSV", "a,b\n"),
 		"phones.csv, line 3: -76.40000, 38.30000 is over":  bare(degrees + "1,-76.4,38.3,4\n"),

@@ -26,6 +26,8 @@ const (
 	minMbitS, maxMbitS   = 0.001, 1e6
 	minDiskMB, maxDiskMB = 0.001, 1e9
 
+	maxLineLatencyMS = 60_000
+
 	maxTimeS  = 1e9
 	maxClockS = 9e9 // what fits a time.Duration: 285 years
 )
@@ -56,7 +58,7 @@ func (s *Scenario) Prepare() error {
 		checkRows("faults", s.Faults, s.checkFault),
 	)
 	if err == nil {
-		err = s.checkDiskFaults()
+		err = cmp.Or(s.checkLines(), s.checkDiskFaults())
 	}
 	if err != nil {
 		return err
@@ -64,7 +66,8 @@ func (s *Scenario) Prepare() error {
 	slices.SortStableFunc(s.Moves, func(a, b Move) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(s.Sends, func(a, b Send) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
-	s.paths, s.touches, s.long, s.places = s.buildPaths(), s.buildTouches(s.Contacts), s.buildTouches(s.LongLinks), nil
+	s.paths, s.touches, s.places = s.buildPaths(), s.buildTouches(s.Contacts), nil
+	s.indexLongLinks()
 	if s.Contacts == nil {
 		s.places = s.buildPlaces()
 	}
@@ -112,11 +115,12 @@ func (s *Scenario) checkContact(c Contact) error {
 	return cmp.Or(checkTime("from_s", c.From), checkTime("to_s", c.To), s.checkNumber("a", c.A), s.checkNumber("b", c.B))
 }
 
-func (s *Scenario) checkLongLink(c Contact) error {
+func (s *Scenario) checkLongLink(l LongLink) error {
 	if s.Contacts != nil {
 		return errors.New("contacts.csv alone says who is in range, so this row belongs there")
 	}
-	return s.checkContact(c)
+	return cmp.Or(s.checkContact(l.Contact),
+		Between("mbit_s", cmp.Or(l.MbitS, maxMbitS), minMbitS, maxMbitS), Between("latency_ms", l.LatencyMS, 0, maxLineLatencyMS))
 }
 
 func (s *Scenario) checkSend(send Send) error {

@@ -73,7 +73,7 @@ func readFolder(f *folder) (*Scenario, error) {
 	if s.Contacts != nil && f.hasAir {
 		return nil, f.blame(settingsFile, 0, errAirNeedsPlaces)
 	}
-	if s.LongLinks, err = readTable(f, longLinksTable, parseLongLink); err != nil {
+	if s.LongLinks, err = readTable(f, longLinksTable, s.parseLongLink); err != nil {
 		return nil, err
 	}
 	if s.Sends, err = readTable(f, sendsTable, parseSend); err != nil {
@@ -175,8 +175,11 @@ func parseMove(r *row) Move {
 func parseContact(r *row) Contact { return Contact{Span{r.time(0), r.time(1)}, r.phone(2), r.phone(3)} }
 
 // parseLongLink takes a link with no times to be there from the start, and for good.
-func parseLongLink(r *row) Contact {
-	c := Contact{Span{To: Seconds(maxTimeS)}, r.phone(0), r.phone(1)}
+func (s *Scenario) parseLongLink(r *row) LongLink {
+	c := LongLink{Contact{Span{To: Seconds(maxTimeS)}, r.phone(0), r.phone(1)}, r.optional(4), s.Radio.LatencyMS}
+	if r.text(5) != "" {
+		c.LatencyMS = r.number(5)
+	}
 	if r.text(2) != "" {
 		c.From = r.time(2)
 	}

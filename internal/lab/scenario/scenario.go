@@ -62,6 +62,13 @@ type Contact struct {
 	A, B int
 }
 
+// LongLink puts two phones in range wherever they are. With a rate it is a line, which the pair has to itself.
+type LongLink struct {
+	Contact
+	MbitS     float64 // in each direction, or 0 if the pair uses its radios
+	LatencyMS float64 // of a line
+}
+
 // Send is one message from a phone's application.
 type Send struct {
 	At    time.Duration
@@ -109,7 +116,7 @@ type Scenario struct {
 	Moves    []Move
 	Contacts []Contact // nil when positions say who is in range
 	// LongLinks put pairs in range whatever their positions, as a satellite hop or a pair of dishes does.
-	LongLinks []Contact
+	LongLinks []LongLink
 	Sends     []Send
 	Faults    []Fault
 	Notes     []string // from Read: what may be a slip of the pen
@@ -120,9 +127,11 @@ type Scenario struct {
 	// that every other phone's place is still its number.
 	FromOne bool
 
-	paths         [][]waypoint // by phone; the first is its start position
-	touches, long touches      // of Contacts and of LongLinks; nil without
-	places        *places      // nil with Contacts
+	paths         [][]waypoint       // by phone; the first is its start position
+	touches, long touches            // of Contacts and of LongLinks; nil without
+	places        *places            // nil with Contacts
+	aerial        touches            // of the LongLinks that are no lines
+	lines         map[int][]LongLink // by phone
 }
 
 // New returns a scenario with default settings and no phones.

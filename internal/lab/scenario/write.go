@@ -24,7 +24,7 @@ var (
 	phonesTable    = layout{"phones", []string{"phone", "x_m", "y_m", "cap", "role", "behaviour", "mbit_s", "disk_mb"}, 4}
 	movesTable     = layout{"moves", []string{"t_s", "phone", "x_m", "y_m"}, 4}
 	contactsTable  = layout{"contacts", []string{"from_s", "to_s", "a", "b"}, 4}
-	longLinksTable = layout{"long_links", []string{"a", "b", "from_s", "to_s"}, 2}
+	longLinksTable = layout{"long_links", []string{"a", "b", "from_s", "to_s", "mbit_s", "latency_ms"}, 2}
 	sendsTable     = layout{"sends", []string{"t_s", "phone", "kind", "bytes"}, 4}
 	faultsTable    = layout{"faults", []string{"t_s", "phone", "fault", "value"}, 3}
 )
@@ -56,8 +56,8 @@ func (s *Scenario) Write(dir string) error {
 		writeTable(dir, contactsTable, s.Contacts, func(_ int, c Contact) []string {
 			return []string{FormatSeconds(c.From), FormatSeconds(c.To), number(c.A), number(c.B)}
 		}),
-		writeTable(dir, longLinksTable, s.LongLinks, func(_ int, c Contact) []string {
-			return []string{number(c.A), number(c.B), FormatSeconds(c.From), FormatSeconds(c.To)}
+		writeTable(dir, longLinksTable, s.LongLinks, func(_ int, c LongLink) []string {
+			return []string{number(c.A), number(c.B), FormatSeconds(c.From), FormatSeconds(c.To), optional(c.MbitS), decimal(c.LatencyMS)}
 		}),
 		writeTable(dir, sendsTable, s.Sends, func(_ int, send Send) []string {
 			return []string{FormatSeconds(send.At), number(send.Phone), send.Kind.String(), itoa(send.Bytes)}

@@ -134,6 +134,8 @@ func (w *world) finish() *record.Recorder {
 		p := &w.phones[i]
 		sent, received := p.radio.Airtime()
 		w.recorder.Airtime(int(p.number), sent, received)
+		sent, received = p.radio.LineBytes()
+		w.recorder.OtherBytes(int(p.number), sent, received)
 		w.recorder.AirUsed(int(p.number), p.radio.AirUsed())
 		frames, beacons := p.radio.SentIdle()
 		wakeUps, frameBytes, beaconBytes = wakeUps+p.idleWakeUps, frameBytes+frames, beaconBytes+beacons

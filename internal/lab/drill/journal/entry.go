@@ -29,7 +29,7 @@ const (
 	Saved                   // the send's row; the id
 	Refused                 // the send's row
 	Link                    // its time, peer, link and event
-	Airtime                 // bytes sent and received since the last Airtime
+	Airtime                 // bytes sent and received since the last Airtime, and the same on lines
 	Held                    // nothing; the id
 	Joined                  // a machine that can now be heard, and the connection
 	Cut                     // the same once it cannot, and when it last was
@@ -69,7 +69,7 @@ func (e *Entry) append(to []byte) []byte {
 }
 
 // numbersOf is how many Numbers a reader may count on.
-var numbersOf = [Summary + 1]int{Boot: 2, Fault: 2, Saved: 1, Refused: 1, Link: 4, Airtime: 2, Joined: 2, Cut: 3}
+var numbersOf = [Summary + 1]int{Boot: 2, Fault: 2, Saved: 1, Refused: 1, Link: 4, Airtime: 4, Joined: 2, Cut: 3}
 
 // cut decodes the first entry of a block.
 func (e *Entry) cut(block []byte) (rest []byte, err error) {

@@ -198,11 +198,13 @@ func (a *Air) change(number int, change func(p *phone)) {
 	change(a.phones[number])
 }
 
-// Airtime returns the bytes that a phone has sent and received.
-func (a *Air) Airtime(number int) (sentBytes, receivedBytes int64) {
+// Airtime returns the bytes that a phone has sent and received by radio, and then on lines.
+func (a *Air) Airtime(number int) (bytes [4]int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.phones[number].radio.Airtime()
+	bytes[0], bytes[1] = a.phones[number].radio.Airtime()
+	bytes[2], bytes[3] = a.phones[number].radio.LineBytes()
+	return bytes
 }
 
 // Lateness says how far the radio has been behind real time.

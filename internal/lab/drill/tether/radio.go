@@ -147,7 +147,7 @@ func (r *Radio) deliverAll(deliver func([]radio.Event)) {
 }
 
 func (r *Radio) take(record Record) {
-	event := radio.Event{Kind: radio.EventKind(record.Kind), Link: record.Link}
+	event := radio.Event{Kind: radio.EventKind(record.Kind), Medium: record.Medium, Link: record.Link}
 	switch record.Kind {
 	case Clock:
 		r.clockError.Store(int64(record.Number))
@@ -156,6 +156,7 @@ func (r *Radio) take(record Record) {
 		r.sightings = append(r.sightings, radio.Sighting{
 			Peer:      radio.Addr(record.Link),
 			SignalDBm: math.Float32frombits(uint32(record.Number)),
+			Medium:    record.Medium,
 			Beacon:    slices.Clone(record.Data), // the scan may end in a later read
 		})
 		return

@@ -2,7 +2,7 @@
 //
 // Each direction is a stream of records. The two ends are always the same binary, so there is no version.
 //
-//	kind 1 | link 8 | number 8 | length 2 | data
+//	kind 1 | medium 1 | link 8 | number 8 | length 2 | data
 package tether
 
 import (
@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	headBytes = 19
+	headBytes = 20
 	// MaxDataBytes is the longest frame that a record carries.
 	MaxDataBytes = math.MaxUint16
 	// BufferBytes is room for any one record.
@@ -46,11 +46,12 @@ type Record struct {
 	Link   radio.Link
 	Number uint64
 	Data   []byte
+	Medium radio.MediumID
 }
 
 // Append encodes the record, whose Data must be within MaxDataBytes.
 func (r Record) Append(to []byte) []byte {
-	to = append(to, byte(r.Kind))
+	to = append(to, byte(r.Kind), byte(r.Medium))
 	to = binary.LittleEndian.AppendUint64(to, uint64(r.Link))
 	to = binary.LittleEndian.AppendUint64(to, r.Number)
 	to = binary.LittleEndian.AppendUint16(to, uint16(len(r.Data)))
@@ -62,14 +63,15 @@ func Cut(stream []byte) (r Record, rest []byte, ok bool) {
 	if len(stream) < headBytes {
 		return r, stream, false
 	}
-	end := headBytes + int(binary.LittleEndian.Uint16(stream[17:]))
+	end := headBytes + int(binary.LittleEndian.Uint16(stream[18:]))
 	if len(stream) < end {
 		return r, stream, false
 	}
 	return Record{
 		Kind:   Kind(stream[0]),
-		Link:   radio.Link(binary.LittleEndian.Uint64(stream[1:])),
-		Number: binary.LittleEndian.Uint64(stream[9:]),
+		Medium: radio.MediumID(stream[1]),
+		Link:   radio.Link(binary.LittleEndian.Uint64(stream[2:])),
+		Number: binary.LittleEndian.Uint64(stream[10:]),
 		Data:   stream[headBytes:end:end],
 	}, stream[end:], true
 }
@@ -77,9 +79,9 @@ func Cut(stream []byte) (r Record, rest []byte, ok bool) {
 // AppendEvent encodes an event for the node.
 func AppendEvent(to []byte, e *radio.Event) []byte {
 	for _, s := range e.Sightings {
-		to = Record{Sighting, radio.Link(s.Peer), uint64(math.Float32bits(s.SignalDBm)), s.Beacon}.Append(to)
+		to = Record{Sighting, radio.Link(s.Peer), uint64(math.Float32bits(s.SignalDBm)), s.Beacon, s.Medium}.Append(to)
 	}
-	r := Record{Kind(e.Kind), e.Link, uint64(e.Peer), e.Frame}
+	r := Record{Kind(e.Kind), e.Link, uint64(e.Peer), e.Frame, e.Medium}
 	if e.Kind == radio.Drained {
 		r.Number = uint64(e.Bytes)
 	}

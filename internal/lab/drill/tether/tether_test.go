@@ -17,7 +17,7 @@ import (
 )
 
 func FuzzCut(f *testing.F) {
-	f.Add(Record{Send, 3, 4, []byte("frame")}.Append(nil))
+	f.Add(Record{Send, 3, 4, []byte("frame"), 1}.Append(nil))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		record, rest, ok := Cut(stream)
 		if record.Filter(); ok && !bytes.Equal(append(record.Append(nil), rest...), stream) || !ok && len(rest) != len(stream) {
