@@ -17,7 +17,7 @@ const module = "floodlight.example/floodlight"
 // groups lists what each folder here may import of the module, beside itself. "." is the library.
 var groups = map[string][]string{
 	"support":  {},
-	"mesh":     {"support/fifo", "/radio"},
+	"mesh":     {"support/fifo", "support/mark", "/radio"},
 	"store":    {"support", "mesh"},
 	"dispatch": {"support", "mesh", "store", ".", "web/api/schema"},
 	"web":      {"support", "mesh", "store", ".", "dispatch"},

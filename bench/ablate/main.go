@@ -1,7 +1,7 @@
 // Command ablate checks that each of the protocol's mechanisms has a test that fails without it.
 //
-// The product has no switches. This builds a copy that has, with the go command's -overlay. Each mechanism's test
-// must pass on that copy with everything on, and fail with that mechanism off. Run it from the module's root:
+// Each has a mark in the code (see package mark), which only a build with the tag "marks" can switch off. Its test
+// must pass in that build with everything on, and fail with that mechanism off. Run this from the module's root:
 //
 //	go run ./bench/ablate [NAME...]
 //
@@ -28,6 +28,12 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// These are folders, from the module's root. The table's marks and tests are under protocol.
+const (
+	protocol    = "internal/mesh"
+	markPackage = "internal/support/mark"
+)
+
 func main() {
 	build := flag.String("build", "", "write a floodlight with the switches to this `file`, and check nothing")
 	list := flag.Bool("list", false, "print each mechanism's name, reason and test, and check nothing")
@@ -47,23 +53,22 @@ func run(ctx context.Context, table []mechanism, build string, names []string) e
 	if len(chosen) < len(names) {
 		return fmt.Errorf("not all of %q are mechanisms; -list shows them", names)
 	}
+	if err := match(protocol, table); err != nil {
+		return err
+	}
+	known := "-ldflags=-X floodlight.example/floodlight/" + markPackage + ".known="
+	for _, m := range table {
+		known += m.name + ","
+	}
+	if build != "" {
+		return goTool(ctx, "build", "-tags=marks", known, "-o", build, "./cmd/floodlight")
+	}
 	scratch, err := os.MkdirTemp("", "ablate")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	files, err := mutate(protocol, table)
-	if err != nil {
-		return err
-	}
-	overlay, err := writeOverlay(scratch, files)
-	if err != nil {
-		return err
-	}
-	if build != "" {
-		return goTool(ctx, "build", "-overlay", overlay, "-o", build, "./cmd/floodlight")
-	}
-	args := []string{"test", "-c", "-tags=full", "-vet=off", "-overlay", overlay, "-o", scratch}
+	args := []string{"test", "-c", "-tags=full,marks", "-vet=off", known, "-o", scratch}
 	for _, m := range chosen {
 		args = append(args, "./"+m.testFolder())
 	}
@@ -109,7 +114,7 @@ func (m mechanism) testFolder() string {
 func (m mechanism) runTest(ctx context.Context, programs, off, verdict string) (output []byte, ok bool) {
 	folder, test, _ := strings.Cut(m.test, " ")
 	command := exec.CommandContext(ctx, filepath.Join(programs, filepath.Base(folder)+".test"), "-test.v", "-test.timeout=10m", "-test.run=^"+test+"$")
-	command.Dir, command.Env = m.testFolder(), append(os.Environ(), switchedOff+"="+off)
+	command.Dir, command.Env = m.testFolder(), append(os.Environ(), "ABLATE="+off)
 	output, _ = command.CombinedOutput() // the verdict says more than the exit code
 	return output, bytes.Contains(output, []byte("--- "+verdict+": "+test+" ")) && !bytes.Contains(output, []byte("\npanic: "))
 }

@@ -7,16 +7,17 @@ Nobody could tell which were safe to delete, or would notice if one stopped work
 
 ## The check
 
-`go run ./bench/ablate` has one table: a name, a reason, a piece of source with its replacement, and a test. The test must pass with the mechanism and fail without.
-A piece that no longer matches, a missing test and a panic all fail the check. `-list` prints the reasons, which are not repeated here.
+`go run ./bench/ablate` has one table: a name, a reason and a test. The name stands in the code as a mark (`internal/support/mark`). The test must pass with the mechanism and fail without.
+A row without a mark, a mark without a row, a missing test and a panic all fail the check. `-list` prints the reasons, which are not repeated here.
 
 | option | why not, or why |
 | --- | --- |
 | Switches in the product | They stay for ever, and double the states to think about. |
 | One overlay and one build for each mechanism | Not built. It needs over a hundred builds, a program for each measurement, and replacements that leave no variable unused. |
-| **One overlay with a switch around every piece** | One build, and about 40 s on eight cores. `-build FILE` gives a `floodlight` that reads `ABLATE=name,name`, so groups can be measured too. |
+| One overlay with a switch around every piece | Used until `d15e774e`. Its 192 rows matched source text, so every refactoring broke some, and nothing in the code showed that a row leant on a line. |
+| **Marks in the code, which only a build tag can switch** | One build. In a normal build a mark is a constant, so the product still has no switches. A mark moves with its code, and `go test` notices one that has lost its row. `-build FILE` gives a `floodlight` that reads `ABLATE=name,name`, so groups can be measured too. |
 
-A switched expression is still evaluated, so a piece with a side effect has to be a statement.
+`mark.Or` evaluates both of its values, so a piece with a side effect needs `if mark.On`.
 **A test shows that a mechanism does what it says, and not that this is worth doing.** That is what the rest of this page is for.
 The check's rows for membership and the tree are not all of theirs; [link-planner.md](link-planner.md), [spine.md](spine.md) and [bytes.md](bytes.md) have those figures.
 

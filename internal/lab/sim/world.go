@@ -13,6 +13,7 @@ import (
 	"floodlight.example/floodlight/internal/lab/simdisk"
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/node"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // regionsPerWorker trades even shares of each window against signals that cross between regions.
@@ -49,8 +50,8 @@ func newWorld(s *scenario.Scenario, options *Options) *world {
 		regions = options.Cores * min(regionsPerWorker, len(s.Phones)/options.Cores)
 	}
 	w := &world{
-		scenario: s, seed: s.Seed, factory: options.Factory,
-		air: air.NewModel(s, s.Seed), library: simdisk.NewLibrary(len(s.Sends)),
+		scenario: s, seed: s.Seed + mark.Shift, factory: options.Factory,
+		air: air.NewModel(s, s.Seed+mark.Shift), library: simdisk.NewLibrary(len(s.Sends)),
 		recorder: record.New(s, record.Options{Harness: "sim", Protocol: options.Protocol, Watch: options.Watch}),
 		end:      s.Duration(), syncTakes: scenario.Seconds(s.Disk.SyncMS / 1000), idle: s.Idle(),
 		phones: make([]phone, len(s.Phones)), homes: make([]home, len(s.Phones)),

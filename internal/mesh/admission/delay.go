@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"floodlight.example/floodlight/internal/support/mark"
+)
 
 const (
 	// The typical lateness rises over lateRise messages and falls over lateFall, so that it follows the slower ones.
@@ -28,7 +32,7 @@ func times(d time.Duration, by float64) time.Duration { return time.Duration(by 
 
 // Arrived takes how much later a fresh message came than the length of its way explains.
 func (m *Meter) Arrived(late time.Duration) {
-	m.late, m.lastTurn, m.arrived = follow(m.late, late), follow(m.lastTurn, late), true
+	m.late, m.lastTurn, m.arrived = mark.Or("age-sign", follow(m.late, late), 0), follow(m.lastTurn, late), true
 }
 
 func follow(typical, late time.Duration) time.Duration {
@@ -47,7 +51,7 @@ func (m *Meter) InTurns() time.Duration { return max(m.queue, m.lastTurn) }
 // that is from 0 to 1: crowded air has a price, which tells of it sooner.
 func (m *Meter) Foreseen(need float64) time.Duration {
 	late := min(m.late, m.delay)
-	return m.delay + times(max(late+times(max(late-m.usual, 0), foresight)-m.delay, 0), need)
+	return m.delay + times(max(late+times(mark.Or("foresight", max(late-m.usual, 0), 0), foresight)-m.delay, 0), need)
 }
 
 // Read returns the delay, given how long the node's own queues will take.
@@ -57,6 +61,6 @@ func (m *Meter) Read(elapsed, queue time.Duration) time.Duration {
 		m.lastTurn = max(m.lastTurn-times(elapsed, turnsFadeSpeed), 0)
 	}
 	m.usual += times(max(m.late, 0)-m.usual, min(elapsed.Seconds()/usualOver.Seconds(), 1))
-	m.delay, m.queue, m.arrived = min(max(queue, m.late), m.delay+times(elapsed, riseSpeed)), queue, false
+	m.delay, m.queue, m.arrived = min(max(mark.Or("queue-sign", queue, 0), m.late), m.delay+times(elapsed, riseSpeed)), queue, false
 	return m.delay
 }

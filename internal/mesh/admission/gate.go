@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 const (
@@ -35,7 +36,7 @@ func (g *Gate) Update(now time.Duration, mesh Mesh) {
 	}
 	// One of thousands has a very low rate, and saves up for a single message.
 	idle := longestWait - max(g.restedAt-now, 0)
-	most := max(min(savedUp*g.rate, burst*g.allowed), min(idle.Seconds()*g.rate, float64(message.MaxBytes)))
+	most := max(min(savedUp*g.rate, burst*g.allowed), min(mark.Or("seldom", idle.Seconds()*g.rate, 0), float64(message.MaxBytes)))
 	if g.inHand = min(g.inHand+g.rate*elapsed, most); first {
 		g.inHand = most
 	}
@@ -45,7 +46,7 @@ func (g *Gate) Update(now time.Duration, mesh Mesh) {
 // would all go together or not at all. So a message needs only a part of its bytes in hand, drawn by
 // luck from 0 to 1, and pays for the rest afterwards.
 func (g *Gate) Wait(bytes, luck float64) time.Duration {
-	return g.takes(max(min(luck*bytes, float64(message.MaxBytes))-g.inHand, 0))
+	return g.takes(max(min(mark.Or("luck", luck, 1)*bytes, float64(message.MaxBytes))-g.inHand, 0))
 }
 
 func (g *Gate) takes(bytes float64) time.Duration { return seconds(bytes / g.rate) }

@@ -3,6 +3,8 @@ package admission
 import (
 	"math"
 	"time"
+
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // Times are in seconds, and rates in bytes a second. journal/design/admission.md has the trials.
@@ -81,31 +83,31 @@ func (s *share) hearOwn(origin byte, bytes float64) {
 
 func (s *share) update(elapsed float64, mesh Mesh) {
 	delay := mesh.Delay.Seconds()
-	s.mesh, s.wary = mesh, max(s.wary*math.Exp(-elapsed/waryMemory), min(delay, shutAt)-calmDelay)
+	s.mesh, s.wary = mesh, max(s.wary*math.Exp(-elapsed/waryMemory), mark.Or("wary", min(delay, shutAt)-calmDelay, 0))
 	quick, slow := math.Exp(-elapsed/loadMemory), math.Exp(-elapsed/s.memory())
 	s.status, s.sos, s.shown, s.own, s.last = quick*s.status, quick*s.sos, slow*s.shown, slow*s.own, slow*s.last
 	s.origins.fade(math.Exp(-elapsed / originMemory))
 
-	open := max(1-delay/shutAt*min(1+(1-mesh.ByPrice)*s.sos/(s.shown+1), mostSqueeze), 0)
-	growth := (1 + 2/(2+s.wary)) / (1 + mesh.Price.Seconds()/steadyPrice)
+	open := max(1-delay/shutAt*min(1+(1-mesh.ByPrice)*mark.Or("squeeze", s.sos/(s.shown+1), 0), mostSqueeze), 0)
+	growth := (1 + 2/(2+s.wary)) / (1 + mark.Or("price", mesh.Price.Seconds(), 0)/steadyPrice)
 	s.allowed = max(
-		open*min(growth*max(s.shown, mesh.ByPrice*sosPart*s.sos), mesh.Most-s.sos),
+		open*min(growth*max(mark.Or("shown", s.shown, 0), mark.Or("sos-part", mesh.ByPrice*sosPart*s.sos, 0)), mesh.Most-s.sos),
 		math.Exp2(-max(delay-calmDelay, 0)/halvedBy)*mesh.Sure-s.sos,
 		open*open*mesh.Sure/4, // something to grow from, where SOS take all that is sure
-		mesh.Least-s.sos, 1)
-	if s.tried += (s.status + s.sos - s.tried) * (1 - math.Exp(-elapsed/triedMemory)); mesh.Afar {
+		mark.Or("least-share", mesh.Least-s.sos, 0), 1)
+	if s.tried += (s.status + s.sos - s.tried) * (1 - math.Exp(-elapsed/triedMemory)); mesh.Afar && mark.On("far-crowd") {
 		ceiling := max(2*s.tried/(1+mesh.Price.Seconds()/afarPrice), crowdRadio, mesh.Least)
 		s.allowed = min(s.allowed, max(ceiling-s.sos, 1))
 	}
 
-	over := max(s.status/s.allowed, 1) // the count is low while origins are starting
+	over := max(mark.Or("excess", s.status/s.allowed, 1), 1) // the count is low while origins are starting
 	count := s.count(elapsed, min(max(over-1, delay-calmDelay), 1), slow)
 	// A runaway may keep what modest origins leave. But where several send, the unheard may not be modest.
 	pieces := 1 + mesh.Unheard
 	if mesh.Heard > 0 {
 		pieces = min(1+mesh.Unheard/mesh.Heard, count)
 	}
-	part := max(1/max(count, mesh.Unheard), s.own/(s.shown+1)/math.Sqrt(pieces))
+	part := max(1/max(mark.Or("fair-rate", count, 1), mesh.Unheard), mark.Or("leftovers", s.own/(s.shown+1), 0)/math.Sqrt(pieces))
 	s.rate = s.allowed*part/(over*over) + max(s.allowed-s.status, 0)/max(fewWaiting, s.waiting, mesh.Unheard)
 }
 
@@ -114,7 +116,7 @@ func (s *share) count(elapsed, held, kept float64) float64 {
 	// A load that has just doubled may be far more than has been heard of it, and crowded air would take minutes over that.
 	rising := 1 - float64(s.origins.bytes)/originMemory/(s.status+1)
 	if s.starting *= kept; rising > 0.5 && s.status > s.sos && s.status+s.sos > s.mesh.Sure/2 && s.wary < 1 {
-		s.starting = max(s.starting, rising*s.mesh.Crowd)
+		s.starting = max(s.starting, mark.Or("crowd-start", rising*s.mesh.Crowd, 0))
 	}
 	if s.starting > 0 && s.shown > 3*s.mesh.Sure { // the air is not so scarce after all
 		s.starting, s.waiting = 0, min(s.waiting, s.origins.count())

@@ -8,6 +8,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // TellAges tells a neighbour how long the messages that are about to be named to it have waited, if any is fresh and has
@@ -38,7 +39,7 @@ func (b *Broadcast) dateOffer(s link.Slot, i int, key message.Key, word gossip.W
 	switch born := b.Now - time.Duration(ages[i])*wire.AgeStep; {
 	case word == gossip.Found && b.fresh(born):
 		return born, gossip.FoundFresh
-	case word == gossip.AnnouncedFresh && key.Kind() == message.Status: // an SOS's age could be a flooder's lie
+	case word == gossip.AnnouncedFresh && key.Kind() == message.Status && mark.On("told-ages"): // an SOS's age could be a flooder's lie
 		return born, word
 	}
 	return b.Now, word
@@ -48,9 +49,9 @@ func (b *Broadcast) dateOffer(s link.Slot, i int, key message.Key, word gossip.W
 func (b *Broadcast) stamp(s link.Slot, m *message.Message, age time.Duration) sendqueue.Stamp {
 	marked := age >= wire.FloodAge
 	switch age %= wire.FloodAge; {
-	case b.seemsLive(m.Key, age):
+	case b.seemsLive(m.Key, age) && mark.On("seems-live"):
 		age = 0
-	case age >= wire.MaxAge:
+	case age >= wire.MaxAge && mark.On("unknown-age"):
 		age = min(wire.FreshFor+b.Now-b.lackedSince(s), wire.MaxAge-time.Second)
 	}
 	stamp := sendqueue.Stamp{Born: b.Now - age, Aside: b.slots[s].aside && b.Tree.Wide()}
@@ -75,8 +76,9 @@ func (b *Broadcast) lackedSince(s link.Slot) time.Duration {
 // seemsLive doubts that an SOS is old if its signed clock is that of the live traffic. No signature covers an age,
 // and a lie would send it the slow way of backlog.
 func (b *Broadcast) seemsLive(key message.Key, age time.Duration) bool {
-	const liveWithin = 2                                   // seconds
-	if age < time.Second && key.Kind() == message.Status { // or each SOS that seemed live would vouch for an older one
+	const liveWithin = 2 // seconds
+	// Only a status vouches, or each SOS that seemed live would vouch for an older one.
+	if age < time.Second && (key.Kind() == message.Status || mark.Off("only-status-vouches")) {
 		b.liveSeconds = key.UnixSeconds()
 	}
 	return key.Kind() == message.SOS && age >= wire.FreshFor &&

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // A wake-up costs as much as a signature, and signatures are cheaper in batches. Only the nodes on the longest paths
@@ -34,7 +35,7 @@ func (b *Broadcast) reviewBatching() {
 	sparse, was := link.Set(0), b.batchedFor
 	b.batched, b.batchedFor = false, 0
 	// Eager links that the host has chosen have nothing to do with the tree's slack, and nor have the side lanes.
-	if b.flow.MessageRate() >= batchRate && b.Queue.MayBatch() && b.cfg.Eager == nil && !b.aside {
+	if b.flow.MessageRate() >= batchRate && mark.On("batches") && b.Queue.MayBatch() && b.cfg.Eager == nil && !b.aside {
 		sparse, b.batchedFor = b.Tree.WithSlack()
 		sparse &^= b.eager
 		if b.batched = b.Tree.HasSlack(); b.batched {

@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // A node remembers each message's age until its deadline, so that one that is asked for goes on with the time
@@ -66,7 +67,7 @@ func (b *births) find(now time.Duration, key message.Key) sendqueue.Stamp {
 				if tag^uint32(key.Tag) > 1 {
 					continue
 				}
-				if born := p.opened - wire.MaxAge + time.Duration(p.born[i])*birthUnit; now-born < ledger.limit {
+				if born := p.opened - wire.MaxAge + time.Duration(p.born[i])*birthUnit; mark.Or("backlog-clock", now-born < ledger.limit, now-born < wire.FreshFor) {
 					return sendqueue.Stamp{Born: born, Flood: tag&1 != 0}
 				}
 			}
@@ -94,7 +95,7 @@ func (b *births) forget(now time.Duration) {
 
 // ForgetBirths lets go of the ages that no longer matter.
 func (b *Broadcast) ForgetBirths() {
-	if b.births.forget(b.Now); b.presence.OutOfRange() { // what waits on it is its history, not traffic that was held up
+	if b.births.forget(b.Now); b.presence.OutOfRange() && mark.On("history-out-of-range") { // what waits on it is its history, not traffic that was held up
 		for i := range b.births {
 			b.births[i] = slices.DeleteFunc(b.births[i], func(p *page) bool { return b.Now >= p.opened+2*time.Second })
 		}

@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/scale"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // Shares of the radio that one copy of the fresh SOS takes.
@@ -34,16 +35,16 @@ func (b *Broadcast) police(s link.Slot, m *message.Message, marked bool) bool {
 	b.called++
 	if b.countOrigin(m); marked {
 		b.markedBytes += b.AirBytes(m) + announcingBytes
-		return b.flooded
+		return b.flooded || mark.Off("flood-unmark")
 	}
 	l.sosBytes += b.AirBytes(m) + announcingBytes
-	return l.flooding && !b.standsOut(m)
+	return l.flooding && mark.On("flood-mark") && !b.standsOut(m)
 }
 
 // standsOut reports whether an SOS is far shorter than those that are filling the radio. Long spam takes seconds to
 // give itself away, and has honest links blamed meanwhile. So a short call goes unmarked, and on every link.
 func (b *Broadcast) standsOut(m *message.Message) bool {
-	return b.manyCalls && 2*len(m.Raw) < b.callBytes && b.shortPaidAt < b.Now+wire.FreshFor
+	return b.manyCalls && mark.On("short-calls") && 2*len(m.Raw) < b.callBytes && b.shortPaidAt < b.Now+wire.FreshFor
 }
 
 // hasten is standsOut for an SOS that is going on. Such calls get a thirtieth of the radio, since spam can be short too.
@@ -119,7 +120,9 @@ func (b *Broadcast) ReviewFloods(elapsed float64) {
 	}
 	rate := b.Queue.Rate()
 	if rate < b.flow.TypicalRate()/2 { // what swamps a slow phone is no flood
-		rate = b.flow.TypicalRate()
+		if mark.On("flood-by-typical-radio") {
+			rate = b.flow.TypicalRate()
+		}
 	}
 	for s := range b.Up().All() {
 		l := &b.slots[s]

@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // Serve answers a pull.
@@ -24,7 +25,9 @@ func (b *Broadcast) Serve(s link.Slot, keys []message.Key) error {
 			b.catchUp.Deny(link.Only(s), key)
 		} else if !b.custody.PutOff(s, key) {
 			if b.slots[s].served++; key.Kind() == message.SOS {
-				b.askedForSOS(s)
+				if mark.On("shortlist") {
+					b.askedForSOS(s)
+				}
 			}
 			b.Send(s, key)
 		}

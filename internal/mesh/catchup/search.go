@@ -11,6 +11,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/support/fifo"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 const (
@@ -138,7 +139,7 @@ func (c *CatchUp) recheckSpacing() time.Duration {
 func (c *CatchUp) searchDue(s link.Slot) bool {
 	l := &c.slots[s]
 	rested := c.Now - l.searchedAt - searchSpacing
-	urgent := l.missedMore || c.Puller.Behind(s) && l.standing.Flags&wire.Short != 0 &&
+	urgent := l.missedMore && mark.On("search-during-fetch") || c.Puller.Behind(s) && l.standing.Flags&wire.Short != 0 &&
 		c.links.BytesFrom(s)-l.heardFrom >= l.listed*relistShare*part.KeyBytes // the path may be far slower than the radios
 	return rested >= 0 && c.suspect.Has(s) && !c.Puller.Behind(s) ||
 		urgent && rested >= time.Duration(l.listed)*c.Queue.LinkAirtime(s, relistShare*part.KeyBytes)
@@ -189,7 +190,9 @@ func (c *CatchUp) Work() {
 	worked := c.working
 	for s := range worked.All() {
 		l := &c.slots[s]
-		c.workOnRecall(s)
+		if mark.On("recall") {
+			c.workOnRecall(s)
+		}
 		c.answerAsks(s)
 		c.working.Put(s, l.asks.Len() > 0 || l.theirRecall != nil)
 		if l.seek.Waiting() || c.pipes.Relaying(s) { // answers carry no number, so the searches take turns

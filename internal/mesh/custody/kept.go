@@ -8,6 +8,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/support/fifo"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // A node says that it keeps a message only while it has the body on its disk. A full one may have given that up within
@@ -112,7 +113,9 @@ func (c *Custody) inquire(s link.Slot, key message.Key, ways uint8) (due bool) {
 
 // passOnKept takes a link's word that some messages are kept.
 func (c *Custody) passOnKept(from link.Slot, keys []message.Key) {
-	c.refundInquiries(from, keys)
+	if mark.On("inquiry-refund") {
+		c.refundInquiries(from, keys)
+	}
 	c.endInquiries(keys, func(s link.Slot, keys []message.Key) {
 		if s != from {
 			c.tellKeys(s, wire.FlowKept, keys)

@@ -8,6 +8,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/scale"
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // Priority ends at a radio's own queue, and a sender cannot see the one at the far end. So under traffic each node
@@ -50,7 +51,7 @@ type credits struct {
 type credit struct{ granted, toldCredit, theirCredit byte }
 
 // deep reports whether the mesh reaches so far from its root that queues add up.
-func (f *Flow) deep() bool { return scale.Hops(f.Tree.Depth()).Long() }
+func (f *Flow) deep() bool { return scale.Hops(f.Tree.Depth()).Long() && mark.On("deep") }
 
 // backlogPart is how many copies of the backlog a link counts for.
 func (f *Flow) backlogPart(s link.Slot) float64 {
@@ -65,7 +66,7 @@ func (f *Flow) reviewCredits(elapsed time.Duration) {
 	share := max(0.8*f.freshShare, f.steadyShare) // the first is quicker to rise, and noisier
 	f.reviewAllowance(share, elapsed.Seconds())
 	f.Queue.SetSpaced(f.broadcast.Aside() && f.deep())
-	limited, hurried := f.limitsBacklog(share), f.hasty
+	limited, hurried := f.limitsBacklog(share) && mark.On("credits"), mark.Or("haste-credit", f.hasty, 0)
 	for s := range f.Up().All() {
 		l := &f.slots[s]
 		if l.granted = 0; limited && (share >= heavyShare || !hurried.Has(s)) {
@@ -88,11 +89,11 @@ func (f *Flow) limitsBacklog(share float64) bool {
 	switch {
 	case share < lightShare:
 		return false
-	case f.deep() || f.Tree.Wide() && (share >= heavyShare || f.Now > f.waveFrom+shortWave):
+	case f.deep() || f.Tree.Wide() && (share >= heavyShare || f.Now > f.waveFrom+shortWave && mark.On("late-credit")):
 		return true
 	}
 	// Where status is being held back, backlog must have its share, or the status that is let in would take its place.
-	return share >= heavyShare && !f.pulling && !f.broadcast.Thrifty() && f.admission.Calm()
+	return share >= heavyShare && mark.On("shallow-credit") && !f.pulling && !f.broadcast.Thrifty() && f.admission.Calm()
 }
 
 func (f *Flow) reviewAllowance(share, elapsed float64) {
@@ -111,7 +112,7 @@ func (f *Flow) reviewAllowance(share, elapsed float64) {
 	}
 	copies = max(copies, 1)
 	room := fullUse - f.broadcast.Copies()*share
-	if f.waveFrom == f.Now {
+	if f.waveFrom == f.Now || mark.Off("lent-credit") {
 		f.allowance = room / copies
 	} else { // not every link has backlog, so the others may have more until the radio is full
 		f.allowance = min(f.allowance+(fullUse-f.use)/copies*min(gain*elapsed, 1), mostLent*room)
@@ -123,7 +124,7 @@ func (f *Flow) reviewAllowance(share, elapsed float64) {
 		}
 		f.allowance = min(f.allowance, min(quickUse/typicalCopies-share/typical, mostCredit)*typical)
 	}
-	f.allowance = min(max(f.allowance, leastCredit), f.affordable()) // fresh messages wait for the CPU behind old ones
+	f.allowance = min(max(f.allowance, leastCredit), mark.Or("starved-credit", f.affordable(), 1e9)) // fresh messages wait for the CPU behind old ones
 	if room = max(hurriedUse-max(f.broadcast.Copies(), 1)*share, leastHaste); f.hasty == 0 {
 		f.haste = room
 	} else {

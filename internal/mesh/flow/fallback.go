@@ -6,6 +6,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/gossip"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 const (
@@ -39,8 +40,8 @@ func (f *Flow) reviewOverrun() {
 		overrun = 0
 	}
 	for s := range (f.Up() &^ f.links.Silent()).All() {
-		overrun.Put(s, overrun.Has(s) || f.Queue.Delays(s).Fresh > overrunAt ||
-			f.Queue.Delays(s).Backlog > oldOverrunAt && !f.deep())
+		overrun.Put(s, overrun.Has(s) || f.Queue.Delays(s).Fresh > overrunAt && mark.On("overrun") ||
+			f.Queue.Delays(s).Backlog > oldOverrunAt && mark.On("overrun-by-backlog") && !f.deep())
 	}
 	if overrun &^= f.Tree.Bridges(); f.broadcast.Thrifty() { // no other link has more room, and pulls take some
 		overrun = 0

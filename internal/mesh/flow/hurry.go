@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 const (
@@ -42,10 +43,12 @@ func (f *Flow) owedOld() (count int, left time.Duration, late bool) {
 }
 
 func (f *Flow) reviewHurry(queued sendqueue.Delays) {
-	hurried := f.Queue.LatePushes()
+	hurried := mark.Or("hurry-by-sender", f.Queue.LatePushes(), 0)
 	_, left, late := f.owedOld()
 	if late {
-		hurried |= f.catchUp.Behind()
+		if mark.On("hurry-by-receiver") {
+			hurried |= f.catchUp.Behind()
+		}
 	}
 	if hurried&^f.hurried != 0 || f.Now >= f.hurriedAt+hurryFor {
 		f.Tree.Owe(hurried &^ f.hurried)
@@ -54,7 +57,9 @@ func (f *Flow) reviewHurry(queued sendqueue.Delays) {
 	f.hasty = f.hurried | f.hurriedPeers
 	if fresh := max(queued.Fresh, f.fetching); fresh > freshQueue &&
 		min(left, queued.BacklogDue-f.Now) > wire.FreshFor-fresh+dueTogether {
-		f.hasty = 0 // the fresh messages that wait here are due sooner still
+		if mark.On("fresh-over-hurry") {
+			f.hasty = 0 // the fresh messages that wait here are due sooner still
+		}
 	}
 	f.Queue.Hurry(f.hasty)
 }

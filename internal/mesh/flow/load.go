@@ -5,6 +5,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // strainedAt is the share of fresh traffic at which a third child costs more. On a slow radio it always does,
@@ -16,18 +17,18 @@ const heavyAt = 0.05
 
 // Load adds how good a relay the node makes.
 func (f *Flow) Load(load *tree.Load) {
-	load.Strained = f.peakShare > strainedAt || f.Medium.Slow()
+	load.Strained = f.peakShare > strainedAt && mark.On("strained") || f.Medium.Slow() && mark.On("slow-strained")
 	load.Heavy = f.Tree.Wide() && f.peakShare*f.Queue.Rate() > heavyAt*f.typicalRate
-	load.Narrow = f.narrow()
+	load.Narrow = mark.Or("narrowest", f.narrow(), 0)
 	load.Price = time.Duration(f.priceWeight() * float64(f.Medium.Spacing()))
-	load.Toll += f.slowToll()
+	load.Toll += mark.Or("slow-toll", f.slowToll(), 0)
 }
 
 // priceWeight is what the air's price counts for with the origins. Where backlog has no time to yield, that is all of it,
 // until backlog is most of the traffic. To hold status would then gain it little; journal/design/long-valley.md.
 func (f *Flow) priceWeight() float64 {
 	if f.LongAndCrowded() {
-		return min(2*(1-f.oldPart()), 1)
+		return min(mark.Or("wave-alone", 2*(1-f.oldPart()), 2.0), 1)
 	}
 	return f.FreshPart()
 }
@@ -51,8 +52,8 @@ func (f *Flow) timeToFetch(messages int, perSecond float64) time.Duration {
 // narrow is the traffic that the node can carry, with only the copies that no other phone could take from it.
 // A link that is new, or whose other end has a new label, is a bridge only for a moment.
 func (f *Flow) narrow() wire.Narrow {
-	copies := max((f.Tree.Bridges() & f.Tree.Branches()).Len(), min(f.broadcast.Eager().Len(), 2))
-	if f.Views.Hub(f.Now) {
+	copies := max(mark.Or("narrow-by-branches", f.Tree.Bridges()&f.Tree.Branches(), f.Tree.Bridges()).Len(), min(f.broadcast.Eager().Len(), 2))
+	if f.Views.Hub(f.Now) && mark.On("hub-copies") {
 		waiting, _ := f.Views.Around()
 		copies = f.Up().Len() + waiting
 	}

@@ -3,6 +3,8 @@ package flow
 import (
 	"math"
 	"time"
+
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 const (
@@ -83,7 +85,7 @@ func (f *Flow) SyncSpacing() time.Duration {
 	if f.broadcast.Batched() {
 		spacing = min(time.Duration(f.Tree.Slack())*hopSpacing, batchedSpacing)
 	}
-	if f.Tree.Wide() { // few of its phones are last, and the whole mesh waits for their syncs
+	if f.Tree.Wide() && mark.On("last-sync-sooner") { // few of its phones are last, and the whole mesh waits for their syncs
 		spacing = min(spacing, max(time.Duration(f.Tree.Slack())*hopSpacing, leastSpacing))
 	}
 	return min(time.Duration(float64(spacing)*f.shortage()), longestSyncSpacing)

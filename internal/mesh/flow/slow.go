@@ -6,6 +6,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 const (
@@ -27,7 +28,9 @@ type slowness struct {
 func (f *Flow) slowToll() uint32 {
 	times := max(f.typicalRate/f.Queue.Rate()-1, 0)
 	if f.presence.Returning() && f.Medium.Slow() {
-		times += returningSlowness
+		if mark.On("returning-toll") {
+			times += returningSlowness
+		}
 	}
 	return uint32(min(tollPerSlowness*times, mostToll)) / tree.Hop * tree.Hop
 }
@@ -45,8 +48,10 @@ func (f *Flow) SOSOnly() bool { return f.sosOnlyUntil != 0 }
 func (f *Flow) reviewSOSOnly() {
 	const behindAt, holdFor = 3 * time.Second, 30 * time.Second
 	was := f.SOSOnly()
-	if f.TooSlow() && !f.Medium.Crowded() && f.timeToFetch(f.Puller.Missing(), 0) > behindAt {
-		f.sosOnlyUntil = f.Now + holdFor
+	if f.TooSlow() && (!f.Medium.Crowded() || mark.Off("status-on-crowded-air")) && f.timeToFetch(f.Puller.Missing(), 0) > behindAt {
+		if mark.On("sos-only") {
+			f.sosOnlyUntil = f.Now + holdFor
+		}
 	} else if f.Now >= f.sosOnlyUntil || f.Queue.Rate() >= soundShare*f.typicalRate { // it was measured too low
 		f.sosOnlyUntil = 0
 	}

@@ -6,6 +6,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // When a link is asked for what it has offered, and when it is given up on.
@@ -23,7 +24,7 @@ func (p *Puller) wait(now time.Duration, s link.Slot, lane Lane) time.Duration {
 	if from := &p.sources[s]; now >= from.trustAt[lane] {
 		return p.node.PullWait(now, s, lane)
 	}
-	return p.node.PullWait(now, s, lane) + p.sources[s].distrust
+	return p.node.PullWait(now, s, lane) + mark.Or("distrust", p.sources[s].distrust, 0)
 }
 
 // release gives up on what was asked of a link, and offers it again from the other holders.
@@ -35,7 +36,7 @@ func (p *Puller) release(s link.Slot, lane Lane, again bool) {
 		key := q.asked.Pop().key
 		if a, ok := p.absent[key]; ok && a.askedOn == s && a.lane == lane {
 			a.askedOn = link.None
-			if again && a.holders == link.Only(s) {
+			if again && mark.On("ask-again") && a.holders == link.Only(s) {
 				p.absent[key] = a
 				q.offered.PushFront(offer{key: key})
 				continue
@@ -104,9 +105,11 @@ func (p *Puller) giveUpAt(s link.Slot, lane Lane) time.Duration {
 // window is the most messages that may be outstanding in one of a link's lanes.
 func (p *Puller) window(s link.Slot, lane Lane) int {
 	from, trip := &p.sources[s], p.node.LeastTrip(s)
-	window := p.windows.size(from, from.lanes[lane].filling || !lane.Fresh() && p.node.Hurried(s), p.active.Len(), trip)
+	window := p.windows.size(from, from.lanes[lane].filling || !lane.Fresh() && p.node.Hurried(s) && mark.On("hurried-window"), p.active.Len(), trip)
 	if credit := p.node.Credit(s); credit > 0 && !lane.Fresh() {
-		window = min(window, p.windows.within(credit, trip))
+		if mark.On("credit-window") {
+			window = min(window, p.windows.within(credit, trip))
+		}
 	}
 	return window
 }
@@ -124,7 +127,9 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 	q.refillAt = window * 3 / 4
 	for q.offered.Len() > 0 && q.outstanding < window {
 		if lane.tier() == announcedTier && q.shuffled == 0 && q.offered.Len() > window {
-			p.windows.shuffle(q, now-wait)
+			if mark.On("shuffle") {
+				p.windows.shuffle(q, now-wait)
+			}
 		}
 		head := *q.offered.At(0)
 		if a, ok := p.absent[head.key]; ok && a.mayAsk(now, lane) && a.holders.Has(s) {

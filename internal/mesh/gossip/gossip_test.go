@@ -10,6 +10,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 const (
@@ -39,7 +40,7 @@ func newRig(t *testing.T) *rig { return newRigOn(t, bitsPerSecond, 0) }
 
 func newRigOn(t *testing.T, bitsPerSecond int, seed uint64) *rig {
 	r := &rig{t: t, now: time.Minute, wait: 100 * time.Millisecond, rate: float64(bitsPerSecond) / 8}
-	r.Puller = gossip.NewPuller(r, slots, rand.New(rand.NewPCG(seed, 0)))
+	r.Puller = gossip.NewPuller(r, slots, rand.New(rand.NewPCG(seed, uint64(mark.Shift))))
 	return r
 }
 
@@ -347,7 +348,7 @@ func (longTrip) LeastTrip(link.Slot) time.Duration { return 3 * time.Second }
 
 func TestSlowRadioAsksForLittleHoweverLongTheRoundTripSeems(t *testing.T) {
 	r := newRigOn(t, 100_000, 0)
-	r.Puller = gossip.NewPuller(longTrip{r}, slots, rand.New(rand.NewPCG(0, 0)))
+	r.Puller = gossip.NewPuller(longTrip{r}, slots, rand.New(rand.NewPCG(0, uint64(mark.Shift))))
 	for n := range 1000 {
 		r.Offer(r.now, 0, key(n), gossip.Found)
 	}

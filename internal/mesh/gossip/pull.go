@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/support/fifo"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 const (
@@ -36,7 +37,7 @@ func laneOf(kind message.Kind, word Word) Lane {
 	case AnnouncedFresh:
 		return announcedTier + Lane(kind)
 	case FoundFresh:
-		return foundTier + Lane(kind)
+		return mark.Or("fresh-finds-at-once", foundTier, oldTier) + Lane(kind)
 	default:
 		return oldTier + Lane(kind)
 	}
@@ -101,7 +102,7 @@ type absent struct {
 // mayAsk allows a second pull for a message that turns out to be more urgent than those that it is in line with.
 func (a *absent) mayAsk(now time.Duration, lane Lane) bool {
 	const stuckAfter = 100 * time.Millisecond
-	return a.askedOn == link.None || lane > a.lane && now >= a.askedAt+stuckAfter
+	return a.askedOn == link.None || lane > a.lane && now >= a.askedAt+stuckAfter && mark.On("second-pull")
 }
 
 type offer struct {
@@ -228,7 +229,7 @@ func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, word Wor
 	a.holders.Put(s, true)
 	q.filling = word.Searched()
 	p.absent[key] = a
-	if word == FoundFresh {
+	if word == FoundFresh && mark.On("fresh-finds-oldest-first") {
 		q.offered.PushFront(offer{key, now})
 		p.due = min(p.due, now+p.wait(now, s, lane))
 		return

@@ -8,6 +8,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/gossip"
 	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // waveRig is a node that leaves old messages to the tree for long, on a link that may be in a hurry.
@@ -19,7 +20,7 @@ type waveRig struct {
 
 func newWaveRig(t *testing.T, oldWait time.Duration, hurried bool) waveRig {
 	r := waveRig{newRig(t), oldWait, hurried}
-	r.Puller = gossip.NewPuller(r, slots, rand.New(rand.NewPCG(0, 0)))
+	r.Puller = gossip.NewPuller(r, slots, rand.New(rand.NewPCG(0, uint64(mark.Shift))))
 	return r
 }
 

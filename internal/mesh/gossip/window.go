@@ -7,6 +7,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/medium"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // A phone with a burst to pass on has all of its neighbours asking at once. If each asked for everything, and in
@@ -43,14 +44,16 @@ func (w *windows) weigh(bytes int) { w.meanBytes += (bytes - w.meanBytes) / 8 }
 // size is the most messages that may be outstanding in one of a link's lanes.
 func (w *windows) size(from *source, filling bool, links int, trip time.Duration) int {
 	if w.bytesPerSecond() < medium.SlowRate {
-		trip = min(trip, slowTrip)
+		if mark.On("small-requests") {
+			trip = min(trip, slowTrip)
+		}
 	}
 	share := leastShare
-	if filling {
-		share = max(fillingShare/float64(links), leastFillingShare)
+	if filling && mark.On("filling-window") {
+		share = max(fillingShare/mark.Or("shared-window", float64(links), 1), leastFillingShare)
 	}
 	bytes := int(share*w.bytesPerSecond()*(trip+answerTime).Seconds()) + message.MaxBytes
-	return min(max(bytes/w.meanBytes, leastMessages)+from.earned, maxAsked)
+	return min(max(bytes/w.meanBytes, leastMessages)+mark.Or("earned-window", from.earned, 0), maxAsked)
 }
 
 // within is the most to ask of a link that is held to some bytes a second. More would wait until it seemed unserved.

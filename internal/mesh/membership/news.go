@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // Labels say who is joined to whom, and not whether messages get across. So a beacon also names its sender's
@@ -118,7 +119,7 @@ func (v *Views) weighSigns(now time.Duration) {
 	}
 	if n.signs = min(max(n.signs, 0), 2*leastSigns); n.signs < leastSigns {
 		n.starveAt = 0
-	} else if n.starveAt == 0 {
+	} else if n.starveAt == 0 && mark.On("starvation") {
 		n.starveAt = now + signsWait + starveIntervals*v.cfg.Tree.Load().Interval
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/reason"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // This file decides which phones are in other pieces of the mesh, and whose job it is to call them.
@@ -39,7 +40,7 @@ func (v *Views) locate(now time.Duration) {
 
 func (v *Views) foreignLabel(now time.Duration, p *peer) bool {
 	return p.Root != v.place.Beacon.Root &&
-		!slices.ContainsFunc(v.left[:], func(l leftLabel) bool { return l.root == p.Root && now < l.until })
+		!slices.ContainsFunc(v.left[:], func(l leftLabel) bool { return l.root == p.Root && now < l.until && mark.On("left-labels") })
 }
 
 // apart reports whether a phone waits in another piece.
@@ -143,12 +144,12 @@ func (v *Views) myLot(now time.Duration, p *peer) bool {
 		rivals = v.ways(p) // it cannot call the node instead
 	}
 	odds := float64(rivals * min(rivals, v.mostSeen))
-	if v.whole { // the node need not guess how many of the other piece can be called
+	if v.whole && mark.On("lots-by-roll") { // the node need not guess how many of the other piece can be called
 		odds = float64(rivals * min(rivals, v.foreign))
 	}
 	if p.Room == wire.NoRoom {
 		odds *= float64(max(rivals/soleRivals, 1))
 	}
 	haste := max(float64(now-max(p.apartSince, v.place.LabelledAt))/float64(2*v.dialTime), 1)
-	return p.lot*odds < callsEach*haste*haste
+	return mark.Or("lots", p.lot*odds, 0) < callsEach*haste*haste
 }

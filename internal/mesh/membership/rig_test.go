@@ -14,6 +14,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/reason"
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -69,7 +70,7 @@ func keyOf(n uint64) ed25519.PrivateKey {
 func eachRig(t *testing.T, slots int, test func(r *rig)) {
 	t.Helper()
 	eachSeed(t, func(t *testing.T, seed int64) {
-		r := &rig{t: t, label: wire.Label{Rank: 9, Root: home}, random: rand.New(rand.NewPCG(uint64(seed), 2))}
+		r := &rig{t: t, label: wire.Label{Rank: 9, Root: home}, random: rand.New(rand.NewPCG(uint64(seed), 2+uint64(mark.Shift)))}
 		key := keyOf(r.random.Uint64())
 		r.tree = tree.New(0, membership.IDOf(key), slots, r.random)
 		r.Views = membership.New(0, membership.Config{Port: port{r}, Addr: 1, Slots: slots, BeaconBytes: 32, Key: key, Tree: r.tree, Node: r, Rand: r.random, Reasons: &r.reasons})

@@ -5,6 +5,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/reason"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // On the Bluetooth between phones, scans are seconds apart, and a dial takes as long to fail as to succeed. A phone that
@@ -13,7 +14,7 @@ import (
 
 // gone reports whether the last scan had room for a phone, and did not show it.
 func (v *Views) gone(p *peer) bool {
-	return p.missed > 0 && v.lastSeen < v.mostSeen && v.cfg.Node.Slow()
+	return p.missed > 0 && v.lastSeen < v.mostSeen && mark.On("vain-dials") && v.cfg.Node.Slow()
 }
 
 // takeRoll follows a scan, of whose phones some were in the one before too. A scan that had room, or showed much the same
@@ -40,7 +41,7 @@ func (v *Views) doubt(p *peer) float64 {
 	case v.moving():
 		return missedCost * float64(p.missed)
 	}
-	return missedCost*float64(p.missed) + lotCost*v.cfg.Rand.Float64()
+	return missedCost*float64(p.missed) + mark.Or("dials-by-lot", lotCost*v.cfg.Rand.Float64(), 0)
 }
 
 // deadEnd reports whether a link leads only to phones that hang on the node, and so is no way round a break.

@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // On a battery each frame costs a wake-up, however fast the radio is. So heartbeats are at least
@@ -37,7 +38,7 @@ func (r *rest) watchful() bool { return r.period == 1 && !r.battery }
 // thriftyGap is what a node that cannot promises instead. Under traffic a slow radio has a frame on most links
 // at each tick anyway, and a break that lasts leaves it a backlog. Shared air has no room for the other frames.
 func (n *Node) thriftyGap() time.Duration {
-	if base := &n.base; base.Medium.Slow() && !base.Medium.Crowded() && base.Now < n.busyUntil {
+	if base := &n.base; base.Medium.Slow() && !base.Medium.Crowded() && base.Now < n.busyUntil && mark.On("slow-pulses") {
 		return part.IdleTick * 3 / 2
 	}
 	return link.Unwatched

@@ -20,6 +20,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/store/storetest"
+	"floodlight.example/floodlight/internal/support/mark"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -125,7 +126,7 @@ func (r *rig) start(bitsPerSecond int) {
 	r.node, err = node.New(r.now, node.Config{
 		Signer: signer, Port: cmp.Or[radio.Port](r.port, r), Store: &r.disk, Host: r,
 		Limits:  radio.Limits{Addr: 100, MaxLinks: 7, FrameBytes: 4096, BeaconBytes: 32, BitsPerSecond: bitsPerSecond},
-		Checker: trusting{}, Expect: r.expect, Entropy: rand.NewChaCha8([32]byte{byte(len(r.puppets))}),
+		Checker: trusting{}, Expect: r.expect, Entropy: rand.NewChaCha8([32]byte{byte(len(r.puppets)), byte(mark.Shift >> 32)}),
 	})
 	must(r.t, err)
 }

@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // Presence is one node's.
@@ -52,7 +53,9 @@ func (p *Presence) Unread() time.Duration {
 
 // OnBack takes how long ago a neighbour's absence ended.
 func (p *Presence) OnBack(s link.Slot, steps byte) {
-	p.Queue.SetBack(s, p.Now-time.Duration(steps)*wire.AgeStep)
+	if mark.On("neighbours-absence") {
+		p.Queue.SetBack(s, p.Now-time.Duration(steps)*wire.AgeStep)
+	}
 }
 
 // Absence is the last time that the node was away.

@@ -6,6 +6,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // maxQueued bounds the entries on one link.
@@ -93,7 +94,9 @@ func (q *Queue) drain(now time.Duration, slot link.Slot) {
 			return
 		}
 		if c == freshStatus && q.medium.Slow() {
-			b.queues[c].favourAsked()
+			if mark.On("missed-first") {
+				b.queues[c].favourAsked()
+			}
 		}
 		e := b.queues[c].pop()
 		if !b.leave(e) {
@@ -101,7 +104,7 @@ func (q *Queue) drain(now time.Duration, slot link.Slot) {
 		}
 		if m := q.node.Get(e.key); m != nil {
 			b.clock = max(b.clock, b.starts[c])
-			b.starts[c] = b.clock + int64(q.sizeOn(o, m))*weights[freshSOS]/o.weight(c)
+			b.starts[c] = b.clock + int64(q.sizeOn(o, m))*weights[freshSOS]/mark.Or("class-weights", o.weight(c), weights[freshSOS])
 			q.write(now, slot, c, m, e.Stamp)
 			if e.from == link.None || e.from == slot {
 				q.node.Sent(now, slot, e.key)

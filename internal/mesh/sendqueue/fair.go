@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // entry refers to a message in the store.
@@ -46,7 +47,7 @@ type fairQueue struct {
 func (q *fairQueue) empty() bool { return len(q.lanes) == 0 }
 
 func (q *fairQueue) push(e entry) {
-	i := slices.IndexFunc(q.lanes, func(l lane) bool { return l.from == e.from })
+	i := slices.IndexFunc(q.lanes, func(l lane) bool { return l.from == e.from || mark.Off("links-take-turns") })
 	if i < 0 {
 		i, q.lanes = len(q.lanes), append(q.lanes, lane{from: e.from})
 	}
@@ -89,7 +90,7 @@ func (l *lane) nextTurn(origin uint32, bytes uint16) uint64 {
 	more := uint32(bytes / roundBytes)
 	const fewEntries = 8 // not worth sorting out
 	round := l.round + 1 // never the one being served, which a stream of new keys could keep from ending
-	if l.next == nil && len(l.heap) >= fewEntries {
+	if l.next == nil && len(l.heap) >= fewEntries && mark.On("origins-take-turns") {
 		l.next = map[uint32]uint32{}
 	}
 	if l.next != nil {

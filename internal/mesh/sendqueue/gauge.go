@@ -6,6 +6,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -126,7 +127,7 @@ func (q *Queue) Gauge(now time.Duration, sound, idle link.Set) {
 		}
 		before := q.carried
 		q.carried, q.readAt, q.readBytes = (float64(total-q.readBytes)-float64(buffered))/elapsed.Seconds(), now, total
-		lasting := q.carried
+		lasting := mark.Or("carried-rate", q.carried, 0)
 		if q.rate < q.nominal() { // on a path that is slower than it says, a stream that was held up arrives all at once
 			lasting = min(lasting, before)
 		}
@@ -143,7 +144,7 @@ func (q *Queue) Gauge(now time.Duration, sound, idle link.Set) {
 	if stuck && now >= q.measuredAt+busyFor || q.rate < q.nominal() && now >= q.measuredAt+slowFor {
 		q.best, q.quickest, q.trains, q.confirmed, q.measuredAt, q.putOffAt = 0, 0, 0, false, now, 0
 	}
-	if now < q.trainAt || !q.wantsTrain() {
+	if now < q.trainAt || !q.wantsTrain() || mark.Off("trains") {
 		return
 	}
 	links := sound & idle
@@ -153,7 +154,7 @@ func (q *Queue) Gauge(now time.Duration, sound, idle link.Set) {
 	if links == 0 {
 		return
 	}
-	if q.starved {
+	if q.starved && mark.On("starved-gauge") {
 		if q.putOffAt = cmp.Or(q.putOffAt, now); now < q.putOffAt+cpuWait {
 			return
 		}
@@ -167,13 +168,13 @@ func (q *Queue) Gauge(now time.Duration, sound, idle link.Set) {
 func (q *Queue) wantsTrain() bool {
 	busy := q.carried > busyShare*q.rate
 	switch {
-	case q.trains >= mostTrains, q.medium.Wait() > 0, q.medium.Crowded() && q.rate >= q.nominal():
+	case q.trains >= mark.Or("later-trains", mostTrains, firstTrains), q.medium.Wait() > 0, q.medium.Crowded() && q.rate >= q.nominal():
 		return false
 	case !q.confirmed: // a rate that one lost train has brought down makes any traffic seem busy
 		return !busy || q.trains >= leastTrains || q.trains > 0 && q.rate < q.nominal()
 	}
 	// It may be faster still, if its word has already proved too low. That matters most once it seems half full.
-	return q.Airtime(mostTrainBytes) > 2*surestTime && (q.trains < leastTrains || q.rate > q.nominal())
+	return q.Airtime(mostTrainBytes) > 2*surestTime && mark.On("faster-trains") && (q.trains < leastTrains || q.rate > q.nominal() && mark.On("timed-again"))
 }
 
 var padding = [wire.MaxRecordBytes]byte{byte(wire.FlowPadding)}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // Links take turns at a slow radio. With equal turns, a phone that has five neighbours to fetch from would be done
@@ -29,7 +30,7 @@ type need struct {
 func (q *Queue) SetMissing(slot link.Slot, messages int) { q.outlets[slot].missing = messages }
 
 func (q *Queue) takeTurn(o *outlet, bytes int) {
-	root := 1 + float64(o.missing)/needStep
+	root := 1 + mark.Or("turns-by-need", float64(o.missing)/needStep, 0)
 	o.turn = max(o.turn, q.turn)
 	q.turn = max(q.turn, o.turn-savedTurn)
 	o.turn += float64(bytes) / (root * root)

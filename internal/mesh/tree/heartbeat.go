@@ -5,6 +5,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // A heartbeat's number counts seconds, and a link carries only those that begin a period of its
@@ -69,7 +70,7 @@ func (t *Tree) awaiting(beat, earlier uint32) link.Set {
 
 // asks reports whether the node wants a neighbour's next heartbeat, whatever its number.
 func (t *Tree) asks(s link.Slot) bool {
-	return t.adrift > 0 || t.barred || s == t.parent && t.askers != 0
+	return t.adrift > 0 && mark.On("ask-for-heartbeat") || t.barred || s == t.parent && t.askers != 0
 }
 
 // hearAsk takes an advert before it replaces the neighbour's last.

@@ -7,6 +7,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/scale"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // demoteAfter is how long a root keeps a rank that its cluster has become far too small for.
@@ -22,7 +23,9 @@ func rank(size uint32) uint8 { return uint8(bits.Len32(size) / 2) }
 func (t *Tree) QueueLag() time.Duration { return min(4*t.roundTrip, 6*Heartbeat) }
 
 // mendLag is what rare heartbeats add to the time in which a root's lost subtree hangs itself on again, and is counted.
-func (t *Tree) mendLag() time.Duration { return 4 * (min(t.Period(), 4*Heartbeat) - Heartbeat) }
+func (t *Tree) mendLag() time.Duration {
+	return 4 * (mark.Or("patient-root", min(t.Period(), 4*Heartbeat), Heartbeat) - Heartbeat)
+}
 
 // staleAt is when a node that is due a heartbeat at some time will take any live label.
 func (t *Tree) staleAt(due time.Duration, period uint8) time.Duration {
@@ -73,7 +76,7 @@ func (t *Tree) mayJoin(now time.Duration, s link.Slot) bool {
 	n := &t.neighbours[s]
 	period := max(n.Period, 1)
 	due := n.ways[Main].advancedAt + time.Duration(period)*Heartbeat
-	if n.Root == t.label.Root || n.Flags&(wire.Stale|wire.Child) != 0 || n.Adrift > 0 || n.followAt != 0 || now >= t.staleAt(due, period) {
+	if n.Root == t.label.Root || n.Flags&(wire.Stale|wire.Child) != 0 || n.Adrift > 0 || n.followAt != 0 && mark.On("label-by-the-tree") || now >= t.staleAt(due, period) {
 		return false
 	}
 	joins := n.Beats(t.label) || s == t.parent || t.stale && n.Rank >= rank(t.size)
@@ -120,7 +123,7 @@ func (t *Tree) found(now time.Duration) {
 func (t *Tree) beatAsRoot(now time.Duration) {
 	if rank(t.size)+1 >= t.label.Rank || now > t.advancedAt+demoteAfter {
 		t.shrunkAt = now
-	} else if now >= t.shrunkAt+demoteAfter+t.mendLag() {
+	} else if now >= t.shrunkAt+demoteAfter+t.mendLag() && mark.On("root-steps-down") {
 		// A root that was carried off with a few phones must not re-root the valley when it returns.
 		t.found(now)
 		return

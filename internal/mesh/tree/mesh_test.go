@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 const (
@@ -48,7 +49,7 @@ type mesh struct {
 }
 
 func newMesh(t *testing.T, phones int, seed uint64) *mesh {
-	m := &mesh{t: t, random: rand.New(rand.NewPCG(seed, 0)), check: func() {}}
+	m := &mesh{t: t, random: rand.New(rand.NewPCG(seed, uint64(mark.Shift))), check: func() {}}
 	for i := range phones {
 		m.phones = append(m.phones, &phone{number: i})
 		m.boot(i)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // A root that moves keeps losing the links on which the whole tree hangs, and at last carries the label off. Slow radios
@@ -18,7 +19,7 @@ type succession struct {
 
 // loseLink takes the end of a root's link, once that is forgotten.
 func (t *Tree) loseLink(now time.Duration, s link.Slot, child bool) {
-	t.restless = t.restless || child
+	t.restless = t.restless || child && mark.On("succession")
 	if t.successor.Has(s) { // it may have taken over, and two pieces with one label would not dial each other
 		t.secede(now)
 	}
