@@ -87,8 +87,10 @@ const (
 	callsEach = 3    // scan, from all the phones that hear another piece; flotillas
 	restShare = 0.33 // of its last wait, that a phone rests after a turn; hub
 
-	// The passive view holds a hub's dependants, and remembers a phone that a scan shows one time in eight.
-	maxPassive, memoryScans = 64, 16
+	// The passive view remembers a phone that a scan shows one time in eight.
+	leastPassive, memoryScans = 64, 16
+	// passiveEach slot is room for the seven dependants that a hub's slot is promised to serve, and some to spare.
+	passiveEach = 9
 	// A node that knows of densePhones is in a town, where paths are short anyway, and retries cost room (journal/design/bytes.md).
 	densePhones = 44
 	// crowdPhones is how many phones of its own piece make a node one way in among many (journal/design/strangers.md).
