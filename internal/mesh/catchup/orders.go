@@ -3,7 +3,6 @@ package catchup
 import (
 	"slices"
 
-	"floodlight.example/floodlight/internal/mesh/gossip"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
@@ -15,6 +14,7 @@ func (c *CatchUp) tellOrders(s link.Slot) {
 	if l := &c.slots[s]; !c.theyCaughtUp.Has(s) || l.toldStanding.Queued > 0 || l.standing.Flags&wire.Short != 0 {
 		var keys []message.Key
 		keys, l.ordersTo = c.store.Orders(l.ordersTo)
+		slices.Reverse(keys) // the neighbour asks first for the one that was named last
 		for some := range slices.Chunk(keys, wire.MaxKeys) {
 			c.Queue.Control(s, wire.TypeErrand, wire.AppendErrand(nil, wire.Errand{Keys: some}))
 		}
@@ -35,7 +35,7 @@ func (c *CatchUp) OnErrand(s link.Slot, payload []byte) error {
 			c.holdings.MarkOrder(key)
 		} else if !c.holdings.Had(key) {
 			c.FetchOrder(key)
-			c.Puller.Offer(c.Now, s, key, gossip.FoundFresh)
+			c.Puller.Prefer(c.Now, s, key)
 		}
 	}
 	return nil

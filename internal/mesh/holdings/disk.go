@@ -142,12 +142,11 @@ func (h *Holdings) Synced(err error) {
 // endSpill lets the spill go once it is empty, and the disk has synced what it took from it.
 func (h *Holdings) endSpill() {
 	if h.spill != nil && len(h.spill.messages) == 0 && len(h.onTrial) == 0 && !h.syncFailed {
-		for _, key := range slices.SortedFunc(maps.Keys(h.spill.orders), message.Key.Compare) {
-			if !h.store.Has(key) { // it has made way, and no neighbour names it twice
-				h.catchUp.FetchOrder(key)
-			}
+		orders := h.spill.orders
+		h.spill = nil // first, or an order that has made way there would still count as had
+		for _, key := range slices.SortedFunc(maps.Keys(orders), message.Key.Compare) {
+			h.catchUp.FetchOrder(key) // no neighbour names it twice
 		}
-		h.spill = nil
 		h.reportLosses()
 	}
 }

@@ -101,8 +101,8 @@ type Store interface {
 	// Lacking counts the keys that were missed, and have not been appended since.
 	Lacking(in keyset.Span) int
 
-	// Orders lists the standing orders that the store keeps, of those that have arrived from a cursor on, and
-	// returns the cursor for the next call.
+	// Orders lists the standing orders that the store keeps, of those that have arrived from a cursor on, the best
+	// first, and returns the cursor for the next call. The list is the caller's.
 	Orders(from Cursor) ([]message.Key, Cursor)
 	// Back is a cursor about so many bytes before the end of history.
 	Back(bytes int64) Cursor

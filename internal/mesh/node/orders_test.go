@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -44,6 +45,63 @@ func TestOrderThatWaitsForABusyDiskIsKept(t *testing.T) {
 			r.disk.full, r.disk.losses = false, r.disk.losses+1
 			if r.run(20 * time.Second); !r.disk.Has(order.Key) {
 				t.Errorf("it has let the order go, and its status is %+v", r.status())
+			}
+		})
+	}
+}
+
+// A newcomer fetches faster than its disk writes, so an order that its search has found may be pushed out of memory
+// before the disk has even heard of it. By then the newcomer has no room left for a search to bring it again.
+func TestOrderThatANewcomersDiskNeverSawIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, wifi)
+	r.limit(1e6)
+	order := r.message(message.SOS, 50)
+	from := r.link(wire.Child, order)
+	r.disk.full = true
+	for range 6000 {
+		m := r.message(message.SOS, 200)
+		must(t, from.disk.Append(m))
+	}
+	from.say(wire.TypeErrand, wire.AppendErrand(nil, wire.Errand{Keys: []message.Key{order.Key}}))
+	r.run(3 * time.Second)
+	r.disk.full, r.disk.losses = false, r.disk.losses+1
+	for range 200 {
+		if r.run(100 * time.Millisecond); !r.disk.Has(order.Key) && !r.status().CatchingUp {
+			t.Fatalf("at %v it lacks the order, and says that it is up to date", r.now)
+		}
+	}
+	if !r.disk.Has(order.Key) {
+		t.Errorf("it lacks the order, and its status is %+v", r.status())
+	}
+}
+
+// One real node holds 2,000 notices, and its words are played to another, whose link brings 20 messages a second.
+func TestTheBestOrderIsFetchedFirst(t *testing.T) {
+	for name, listedFirst := range map[string]time.Duration{"named at once": step, "listed by a search first": time.Second / 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			holder, r := newRig(t, wifi), newRig(t, bluetooth)
+			from, run := r.dripping()
+			for range 2000 {
+				m := r.message(message.SOS, 100)
+				must(t, errors.Join(holder.disk.Append(m), from.disk.Append(m)))
+				holder.disk.orders = append(holder.disk.orders, m.Key)
+			}
+			best := holder.disk.orders[0]
+			r.run(listedFirst)
+			asker := holder.link(wire.Child)
+			asker.overhear = func(kind wire.Type, payload []byte) {
+				if kind == wire.TypeErrand {
+					from.say(kind, payload)
+				}
+			}
+			holder.run(time.Second)
+			for !r.disk.Has(best) && r.now < 2*time.Minute {
+				run(time.Second)
+			}
+			if came := r.status().Received; came > 500 {
+				t.Errorf("it comes after about %d others", came)
 			}
 		})
 	}
