@@ -35,6 +35,13 @@ func (n *Node) Send(now time.Duration, req SendRequest) error {
 	}
 }
 
+// Adopt takes a message that came by another way than a link, such as a gateway, and was sent about age ago.
+// The caller has checked its signature. It is stored, handed over and passed on as if a neighbour had brought it.
+func (n *Node) Adopt(now time.Duration, m *message.Message, age time.Duration) {
+	n.at(now)
+	n.broadcast.Adopt(m, age)
+}
+
 // SetSigner changes the key that later sends are signed with.
 func (n *Node) SetSigner(signer ed25519.PrivateKey) { n.signer = signer }
 
