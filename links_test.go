@@ -30,7 +30,7 @@ func TestANodeOfAnotherVersionIsReported(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		later := node.Status()
 		wantError(t, node.Close(), nil)
-		if heard.OtherVersion != 1 || heard.Dials != 0 || later.OtherVersion != 0 || strings.Count(log.String(), "theirs=1 ours=2") != 1 {
+		if heard.OtherVersion != 1 || heard.Dials != 0 || later.OtherVersion != 0 || strings.Count(log.String(), "theirs=1 ours=3") != 1 {
 			t.Errorf("it reports version %d after %d dials, and later %d, and has logged:\n%s", heard.OtherVersion, heard.Dials, later.OtherVersion, &log)
 		}
 	})

@@ -50,7 +50,6 @@ The testers were models, and so were the authors.
 | --- | --- | --- |
 | [An honest SOS is late under spam](bugs/sos-under-spam.md) on a slow radio: in 1 draw of 280. An earlier build was late in 5 of 9 with spam of one byte | `TestKnownBugHonestSOSCanBeLateUnderALongFloodOfSpam` | |
 | In a mesh of over 250 nodes on a slow radio, [an honest SOS may not arrive until spam ends](bugs/sos-under-spam.md) | `TestKnownBugSpamBuriesHonestSOSInALargeMeshOnASlowRadio` | To take any lasting flood for spam cured it, and made honest SOS late. |
-| A relay of `8177236a` [passes on only 32 full nodes as sources](bugs/desk-asks-only-32-full-phones.md), and [strands SOS behind one of `b099ad5`](bugs/half-upgraded-relays-strand-sos.md) | `TestKnownBugRelayOfTheLastReleaseHidesTheThirtyThirdFullPhone`, for the first | The old relay chooses the sources, and no field of a call leaves one out. |
 | [A full relay that has missed more than it can keep](design/last-check.md#a-full-relay-can-keep-older-status-than-it-declines) can keep one neighbour's older status, and never fetch another's newer. It passes both on. `b099ad5` does it too | `TestKnownBugFullRelayKeepsOlderStatusThanItDeclines` | It broke `reach` in the long outside check on seed 2101. [One fix](bugs/older-status-before-newer.md) lost SOS from brief visitors, and so did a second: in 9 worlds of 71, against 4. |
 | [A small node behind a relay that is catching up](bugs/pushed-history-keeps-oldest.md) stores the whole history, the oldest last, and so can keep older messages in the place of newer, SOS too | `TestKnownBugFullNodeKeepsTheOldestOfAHistoryThatIsPushedToIt` | Only to carry the older status left a desk behind two full relays short in 17 worlds of 100, against 10. |
 | A node that has forgotten a span of time misses notices from a clock that was set back into it, and any message if that sender has lately heard nobody else and has no link to a right clock | `TestKnownBugClockThatIsSetBackIsNotCaughtUpOn` | [Such a sender](bugs/clock-set-back-unheard.md) cannot tell that its clock was right before. |
@@ -84,7 +83,7 @@ The testers were models, and so were the authors.
 | [Jitter](bugs/jitter-stalls-catch-up.md) that is slight, or begins while the mesh is busy, is taken for full air | `TestKnownBugJitterThatBeginsInABusyMeshHasAPrice` | One attempt passed that test, and gained little on real nodes. |
 | [On a starved machine](bugs/starved-catch-up-is-late.md), a backlog crosses two forgetful relays late, and the outside check then fails | no test | It takes 10 to 19 CPU-seconds, so about a quarter of a core. Why slow syncs make the relays late is not known. |
 | [Slow syncs](bugs/starved-catch-up-is-late.md) broke reach with CPU to spare, at `b099ad5` | no test | The cause is not known. A simulated chain of two forgetful relays, with syncs of 100 and 400 ms, was level in 6 s. |
-| [A lone holder](bugs/desk-asks-only-32-full-phones.md) among many hundreds of full phones is found only after minutes. So is one behind [many keys that nobody holds](bugs/vain-errands-hold-up-sos.md) | `TestKnownBugLoneHolderAmongHundredsOfFullPhonesIsFoundLate` | It took 124 s among 900. |
+| [A lone holder](bugs/desk-asks-only-32-full-phones.md) among many hundreds of full phones is found only after minutes | `TestKnownBugLoneHolderAmongHundredsOfFullPhonesIsFoundLate` | It took 124 s among 900. |
 | [Laptops that no UDP reaches](bugs/deaf-laptops-wait-for-turns.md) can wait over a minute for their first turn at a full node | `TestKnownBugLaptopsThatHearNoBeaconsWaitLongForTurns` | Fixed for later turns, and where only port 4746 is shut. Before its first link, such a laptop is like one that is alone. |
 | Where laptops are firewalled and [one opens its firewall](bugs/opened-firewall-waits.md), an SOS waits until one of them tries it: 5 and 36 s in two runs of thirty. Since that fix, a lone one beside a desk took 93 s in one run of 14 | `TestKnownBugLaptopThatOpensItsFirewallWaitsForItsTurn` | The first call is by chance. |
 | [Two nodes that share a weak network and a good one](bugs/stays-on-weak-path.md) stay on the weak one | `TestKnownBugDialStaysOnTheWeakerOfTwoPaths` | One attempt missed a cable that was put back, and trusted forged beacons. |
@@ -101,7 +100,7 @@ The testers were models, and so were the authors.
 | `/v1/latest` ranks as newest an SOS that a paused relay had held | `TestKnownBugLatestRanksAnSOSThatARelayHeldByItsArrival` | [It looks like one from a slow clock](bugs/latest-ranks-held-sos.md). |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestKnownBugNeighbourCanMakeAMessageSeemPassed`, `TestKnownBugNeighbourCanSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
 | [Keys that a neighbour only names](bugs/named-keys.md) push older real ones out of a full node's memory | `TestKnownBugKeysThatANeighbourOnlyNamesPushOutRealOnes` | A bound on them had a full node fetch more than it can keep. Forget missed keys in a span of their own. |
-| [A surrounded phone](bugs/surrounded-among-few.md) waits for the next message, if the honest ones that it meets late run an earlier release, have restarted, or got the last message late themselves | `TestKnownBugSurroundedPhoneDoesNotCallOneThatGotAMessageLate` | Their marks are often of messages that the node has and cannot find by a mark. |
+| [A surrounded phone](bugs/surrounded-among-few.md) waits for the next message, if the honest ones that it meets late have restarted, or got the last message late themselves | `TestKnownBugSurroundedPhoneDoesNotCallOneThatGotAMessageLate` | Their marks are often of messages that the node has and cannot find by a mark. |
 | A neighbour can make a node say that it has caught up, or take most of a slow radio by false need. Beacons can be forged or flooded, and hide up to 7% of single messages. A new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries | no test | [Notes](design/strangers.md). |
 | A shelter that has nearly reached its `--max-bytes` refuses a crowd behind one router up to 160 KB early | `TestKnownBugACrowdBehindOneRouterIsRefusedWhileThereIsRoom` | [Notes](bugs/router-refused-early.md). |
 | Past 1,024 connections to the API, new readers are turned away. Sends get in | `TestKnownBugReadersBeyondTheCapAreClosed` | [Some cap is needed](bugs/crowd-starves-readers.md). |

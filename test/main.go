@@ -27,6 +27,7 @@ func main() {
 	var c rig.Config
 	flag.StringVar(&c.Binary, "binary", "", "the floodlight `file` to check (default: build this checkout's)")
 	flag.StringVar(&c.Earlier, "from", "", "the floodlight `file` of an earlier release, which adds the act upgrade")
+	flag.BoolVar(&c.Mixed, "mixed", false, "that release speaks the same link protocol, so the two must share a mesh")
 	flag.StringVar(&c.Dir, "out", "", "a `folder` for the records, and the nodes' data and logs (default: a temporary one)")
 	flag.Uint64Var(&c.Seed, "seed", 1, "chooses the faults and the messages")
 	flag.BoolVar(&c.Long, "long", false, "run the long form")

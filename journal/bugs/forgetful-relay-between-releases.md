@@ -24,3 +24,5 @@ Real nodes, with relays of 100 KB and 8,000 SOS on a boat, and a desk that came 
 **Cost.** About 300 lines that serve only a mesh with `b099ad5` in it. A search beyond such a relay is repeated every 20 s, since nothing says whether its far end has changed.
 
 **No fix** where a relay of `b099ad5` is next to a node of `8177236a` or `e3fcdc62`, or the other way round. Neither of the two has the other's records, and no upgraded node is between them.
+
+**Retired** with [version 3 of the link](../design/link-version-3.md), to which no such release can link. The code and those tests are gone.

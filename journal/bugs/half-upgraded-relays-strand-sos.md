@@ -12,3 +12,5 @@ Nobody says when an errand is in vain. So those keys have a window of their own,
 **Not taken.** The relay could send the errand as soon as it sees the list. But it cannot tell what the caller lacks, and a second upgraded relay would not know to pass the messages on.
 
 **Cost.** No record has changed. A caller of `8177236a` ignores the list, so both the desk and the relay beside the old one must be upgraded.
+
+**Retired** with [version 3 of the link](../design/link-version-3.md), to which no such release can link. The code and those tests are gone.

@@ -17,3 +17,5 @@ On real processes, a town got 300 old SOS of a boat of `7fbccfa` through a relay
 **Cost.** No change of format. A tour takes in such neighbours too, within its hundredth of the radio.
 
 **Left over.** That release does not itself search beyond a forgetful relay, so the boat gets only what the relay still knows of.
+
+**Retired** with [version 3 of the link](../design/link-version-3.md), to which no such release can link. The code and those tests are gone.

@@ -20,3 +20,5 @@ Each round noted the same first keys of the same first sources, so more than tha
 **Test.** `TestKeysThatNobodyHoldsHideNoMessageBehindAnEarlierRelay` hides one message among 40,000 keys. It never came without the fix. It now takes 2 minutes behind one source, and 15 behind seven, so it is still late.
 
 **What failed.** One such place for a whole round, and not for each source: the seventh source was still never reached.
+
+**Retired** with [version 3 of the link](../design/link-version-3.md), to which no such release can link. The code and those tests are gone.

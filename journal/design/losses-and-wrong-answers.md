@@ -59,7 +59,7 @@ A row is **gone**, shown to the reader as a **doubt**, **forced** by missing inf
 | Any segment that was missing whole, with its keys, counted as given up | A folder that has always had room now counts nothing so. | `TestSegmentThatIsMissingWholeIsNotGivenUp` |
 | An SOS failed with a sync that had begun without it | It got no try of its own. | `TestSOSIsTriedAgainIfItFailsWithASyncThatBeganWithoutIt` |
 | A slow clock overstated a wait | A station's next live word shows its error. Other callers give none, so each late call's wait is also marked as a doubt. | `TestACallFromASlowClockDoesNotJumpTheQueue` |
-| "Current" behind a forgetful relay of the other release | Now a doubt, in both directions. | `TestNodeIsNotCurrentBehindAForgetfulRelayOfAnEarlierRelease` |
+| "Current" behind a forgetful relay of the other release | Now a doubt, in both directions. | Retired with [version 3](link-version-3.md) |
 
 The model found the fourth in 3 of 8,000 lives that begin from an earlier release's folder, and the seventh in 1 of 8,000 others.
 

@@ -18,7 +18,9 @@ var errMalformed = errors.New("not the lan radio's protocol, or another version 
 
 // A datagram has one size, so that an answer is never larger than what asked for it:
 //
-//	magic 4 | wants an answer 1 | address 8 | padded beacon 33
+//	magic 4 | flags 1 | address 8 | padded beacon 33
+//
+// The lowest flag wants an answer. The others are for later releases, and are ignored.
 const (
 	datagramHeadBytes = len(datagramMagic) + 1 + 8
 	datagramBytes     = datagramHeadBytes + streams.PaddedBeaconBytes
@@ -48,10 +50,10 @@ func parseDatagram(raw []byte) (datagram, error) {
 	}
 	flag, from := raw[len(datagramMagic)], binary.BigEndian.Uint64(raw[len(datagramMagic)+1:])
 	beacon, ok := streams.ParseBeacon(raw[datagramHeadBytes:])
-	if flag > 1 || from == 0 || !ok {
+	if from == 0 || !ok {
 		return datagram{}, errMalformed
 	}
-	return datagram{radio.Addr(from), flag == 1, beacon}, nil
+	return datagram{radio.Addr(from), flag&1 != 0, beacon}, nil
 }
 
 // A hello begins each connection:

@@ -16,6 +16,14 @@ func TestDatagramOfVersion1(t *testing.T) {
 	}
 }
 
+func TestDatagramMayHaveFlagsOfALaterRelease(t *testing.T) {
+	raw := datagram{from: 1}.encode()
+	raw[len(datagramMagic)] = 0xfe
+	if got, err := parseDatagram(raw); err != nil || got.wantsAnswer {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
 func FuzzDatagram(f *testing.F) {
 	f.Add(datagram{from: 1, beacon: []byte("beacon")}.encode())
 	f.Fuzz(func(t *testing.T, raw []byte) {

@@ -122,6 +122,7 @@ type State struct {
 	GivenUp      int    `json:"given_up"`
 	DiskBytes    int    `json:"disk_bytes"`
 	DiskRefusing bool   `json:"disk_refusing"`
+	OtherVersion int    `json:"other_version,omitempty"`
 }
 
 // Event is one line of a record. Times count from the start of the act.

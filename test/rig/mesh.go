@@ -27,6 +27,7 @@ const patience = 90 * time.Second
 type Config struct {
 	Binary  string // floodlight
 	Earlier string // a floodlight of an earlier release, for Upgrade
+	Mixed   bool   // that release speaks the same version of the link protocol
 	Dir     string // for the nodes' folders and logs
 	Seed    uint64
 	Long    bool
@@ -42,7 +43,7 @@ type Act struct {
 // Run plays the act. An error means that it could not go on; the events up to then are returned too.
 func (a Act) Run(ctx context.Context, c Config) ([]record.Event, error) {
 	m := &mesh{
-		binary: c.Binary, earlier: c.Earlier, dir: filepath.Join(c.Dir, a.Name), seed: c.Seed, long: c.Long, began: time.Now(),
+		binary: c.Binary, earlier: c.Earlier, mixed: c.Mixed, dir: filepath.Join(c.Dir, a.Name), seed: c.Seed, long: c.Long, began: time.Now(),
 		web: &http.Client{Transport: &http.Transport{
 			MaxIdleConnsPerHost: 32, ResponseHeaderTimeout: patience,
 			TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, // as a resident does, at a shelter with its own certificate
@@ -66,7 +67,7 @@ type mesh struct {
 	binary, dir string
 	earlier     string
 	seed        uint64
-	long        bool
+	long, mixed bool
 	web         *http.Client
 	nodes       []*node
 	wires       []*wire

@@ -18,6 +18,9 @@ var Upgrade = Act{"upgrade", upgrade}
 
 // upgrade takes a busy county from an earlier release to this one, a node at a time. Two full relays are the only way
 // from the town to the boats. Every client keeps its receipt, cursors, tokens and retry keys.
+//
+// Releases of different link protocols cannot link. The record then has a wire between them as cut, though it goes on passing
+// all that they send. So every promise is owed among nodes of one release, and among all once the last is upgraded.
 func upgrade(m *mesh) {
 	m.line(8, 1, 0)
 	desk, shelter, town, relays, boat, phone := m.nodes[0], m.nodes[1], m.nodes[2], m.nodes[3:5], m.nodes[5], m.nodes[7]
@@ -32,6 +35,9 @@ func upgrade(m *mesh) {
 	m.found(desk, shelter)
 	if !desk.converted() {
 		m.expect(string(record.Halfway))
+	}
+	if !m.mixed {
+		m.expect("other versions named by the earlier release", "other versions named by this release")
 	}
 	m.open()
 	m.level()
@@ -62,7 +68,9 @@ func upgrade(m *mesh) {
 	ways := []func(striker, *node){striker.upgrade, striker.upgradeAlone, striker.upgradeTwice, striker.upgradeAndGoBack}
 	for i, n := range order {
 		if i == len(order)/2 {
-			m.tally()
+			if m.mixed {
+				m.tally()
+			}
 			sleep(m.ctx, calm)
 		}
 		bystander := order[(i+1+s.dice.IntN(len(order)-1))%len(order)]
@@ -93,7 +101,8 @@ func (s striker) upgrade(n *node) {
 	s.wait(n)
 	s.stopBusy(n, []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[s.dice.IntN(2)])
 	answered := n.latestKeyed()
-	n.earlier, n.oldData = false, !n.converted()
+	n.oldData = !n.converted()
+	n.changeRelease()
 	n.note(record.Upgrade)
 	for life := range 5 {
 		n.killConverting(life > 0, 1+s.dice.IntN(1<<life))
@@ -102,6 +111,20 @@ func (s striker) upgrade(n *node) {
 	n.dozing.Store(false)
 	for _, d := range answered {
 		n.send(d)
+	}
+}
+
+// changeRelease gives a stopped node the other program.
+func (n *node) changeRelease() {
+	n.earlier = !n.earlier
+	for _, w := range n.mesh.wires {
+		switch a, b := w.ends[0].node, w.ends[1].node; {
+		case n.mesh.mixed || a != n && b != n:
+		case a.earlier == b.earlier:
+			n.mesh.noteWire(record.Heal, w)
+		default:
+			n.mesh.noteWire(record.Cut, w)
+		}
 	}
 }
 
@@ -126,7 +149,7 @@ func (s striker) upgradeAndGoBack(n *node) {
 	n.start()
 	s.upgrade(n)
 	s.stopBusy(n, syscall.SIGTERM)
-	n.earlier = true
+	n.changeRelease()
 	n.tamper(record.Restore, errors.Join(err, n.loseFolder(), m.command(m.binary, "restore", "--data", n.dir, file)))
 	s.upgrade(n)
 }

@@ -29,6 +29,7 @@ func (j *judge) changeRadio(e record.Event, n *node) {
 	case record.Slow:
 	case record.Start:
 		n.up, n.running, n.maxLinks, n.quota = true, true, e.MaxLinks, e.Quota
+		n.earlier = e.Earlier
 		n.limit(n.quota > 0)
 		j.noteLack(n, len(n.held))
 		n.claims = claims{startedAt: e.At, floor: math.MaxInt}
@@ -153,6 +154,11 @@ func (j *judge) components() (all [][]*node) {
 
 func (j *judge) checkStatus(s record.State, n *node) {
 	j.addrs[s.Addr] = n.index
+	if s.OtherVersion != 0 && n.earlier {
+		j.Counts["other versions named by the earlier release"]++
+	} else if s.OtherVersion != 0 {
+		j.Counts["other versions named by this release"]++
+	}
 	j.hold(Links, len(s.Links) <= n.maxLinks, "%d links, with a cap of %d", len(s.Links), n.maxLinks)
 	j.hold(Links, s.Alone == (len(s.Links) == 0), "alone is %v with %d links", s.Alone, len(s.Links))
 	for i, link := range s.Links {

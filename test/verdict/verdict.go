@@ -118,6 +118,7 @@ type node struct {
 	downAt       time.Duration // when it was last signalled to end
 	gently       bool          // whether that was by SIGTERM
 	resumedAt    time.Duration
+	earlier      bool // its program is of an earlier release
 	maxLinks     int
 	quota        int
 	cutOffAt     time.Duration // since when all its wires are cut, or zero

@@ -249,7 +249,7 @@ func FuzzNode(f *testing.F) {
 			recordStep(1, wire.TypeGone, wire.AppendGone(nil, wire.Gone{Listed: true, Keys: []message.Key{m.Key}}))),
 		recordStep(0, wire.TypeStanding, wire.AppendStanding(nil, wire.Standing{Flags: wire.Doubtful | wire.Declining, Queued: 1 << 20})),
 		slices.Concat(
-			recordStep(0, wire.TypeStanding, wire.AppendStanding(nil, wire.Standing{Flags: wire.Short | wire.TakesCalls, Hidden: [2]uint64{1, 1 << 33}})), step(stepWait, 10),
+			recordStep(0, wire.TypeStanding, wire.AppendStanding(nil, wire.Standing{Flags: wire.Short, Hidden: [2]uint64{1, 1 << 33}})), step(stepWait, 10),
 			recordStep(1, wire.TypeFlow, wire.AppendCall(nil, wire.Call{Number: 1, Room: true, News: true, Sample: []message.Key{m.Key}})),
 			recordStep(0, wire.TypeFlow, wire.AppendEcho(nil, wire.Echo{Number: 1, Sources: []wire.Source{{Room: true, Way: []byte{200}}}})),
 			recordStep(1, wire.TypeFlow, wire.AppendPiped(nil, wire.Piped{Type: wire.TypeWant, Ahead: []byte{200}, Behind: []byte{0}, Body: keys}))),

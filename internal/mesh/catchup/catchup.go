@@ -125,9 +125,6 @@ func (c *CatchUp) Named() link.Set { return c.sets().Union() }
 // Pulled follows a run of the puller, which may have room for more, or have finished.
 func (c *CatchUp) Pulled() { c.working |= c.unfinished }
 
-// Wake has Work look at a link.
-func (c *CatchUp) Wake(s link.Slot) { c.working.Put(s, true) }
-
 // HasWork reports whether Work is to be called.
 func (c *CatchUp) HasWork() bool { return c.working != 0 }
 

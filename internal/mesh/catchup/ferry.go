@@ -124,7 +124,7 @@ func (c *CatchUp) workOnFerry() {
 }
 
 // unload offers the load again and again, until the phone says that it lacks none of it.
-// An earlier release says nothing, so there an offer has to draw no want.
+// An offer that draws no want says the same.
 func (c *CatchUp) unload(s link.Slot, d *dock) {
 	f := c.ferry
 	if c.theyCaughtUp.Has(s) && c.showsLoad() {

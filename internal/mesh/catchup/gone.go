@@ -66,7 +66,6 @@ func (c *CatchUp) OnGone(s link.Slot, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	c.pipes.OnGone(s, gone)
 	c.ferry.denied(gone.Keys)
 	l := &c.slots[s]
 	nowhere := slices.DeleteFunc(gone.Keys,
@@ -74,10 +73,6 @@ func (c *CatchUp) OnGone(s link.Slot, payload []byte) error {
 	switch set := c.holdings.Known(); {
 	case gone.Listed && l.session.Waiting():
 		c.Owe(s, nowhere)
-	case gone.Listed && l.seek.Waiting(): // a relay that takes no calls fetches them itself, if it is sent for them
-		c.chargeSeek(s, len(payload))
-		errand := wire.Errand{Ways: wire.MaxWays, Keys: slices.DeleteFunc(nowhere, func(key message.Key) bool { return !c.HasUseFor(key) })}
-		c.Queue.Control(s, wire.TypeErrand, wire.AppendErrand(nil, errand))
 	case slices.ContainsFunc(nowhere, func(key message.Key) bool { return !keyset.Has(set, key) }):
 		c.suspect.Put(s, true) // a search shows whether they exist at all: a failed sync takes a send back
 	}

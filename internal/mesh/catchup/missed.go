@@ -76,7 +76,6 @@ func (c *CatchUp) Wants(s link.Slot, key message.Key, word gossip.Word) bool {
 	case outlook.Forgotten.Has(key):
 		if word == gossip.AnnouncedOld { // only its sender would tell whether it is new
 			c.slots[s].recallDue = true
-			c.pipes.NoteOldNews(s)
 		}
 		return false
 	case outlook.TooOld(key) && !c.owed.Has(key) && keyset.Has(c.store, key):

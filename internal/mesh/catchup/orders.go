@@ -16,21 +16,18 @@ func (c *CatchUp) tellOrders(s link.Slot) {
 		keys, l.ordersTo = c.store.Orders(l.ordersTo)
 		slices.Reverse(keys) // the neighbour asks first for the one that was named last
 		for some := range slices.Chunk(keys, wire.MaxKeys) {
-			c.Queue.Control(s, wire.TypeErrand, wire.AppendErrand(nil, wire.Errand{Keys: some}))
+			c.Queue.Control(s, wire.TypeFlow, wire.AppendKeys([]byte{byte(wire.FlowOrders)}, some))
 		}
 	}
 }
 
-// OnErrand takes keys that a neighbour names as standing orders, or sends for.
-func (c *CatchUp) OnErrand(s link.Slot, payload []byte) error {
-	named, err := wire.ParseErrand(payload)
+// OnOrders takes keys that a neighbour names as standing orders.
+func (c *CatchUp) OnOrders(s link.Slot, payload []byte) error {
+	keys, err := wire.ParseKeys(payload, nil)
 	if err != nil {
 		return err
 	}
-	if named.Ways > 0 {
-		return c.pipes.OnErrand(s, named)
-	}
-	for _, key := range named.Keys {
+	for _, key := range keys {
 		if c.holdings.Spilled(key) {
 			c.holdings.MarkOrder(key)
 		} else if !c.holdings.Had(key) {

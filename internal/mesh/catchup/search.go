@@ -70,6 +70,7 @@ func (c *CatchUp) Linked(s link.Slot) {
 	c.oweDeep(s, c.store.Outlook().Forgotten != retention.Forgotten{})
 	c.tellStanding(s)
 	c.startSearch(s)
+	c.pipes.Linked(s)
 }
 
 func (c *CatchUp) startSearch(s link.Slot) {
@@ -159,12 +160,8 @@ func (c *CatchUp) OnAsk(s link.Slot, payload []byte) error {
 // OnAnswer takes the answer to an ask.
 func (c *CatchUp) OnAnswer(s link.Slot, payload []byte) error {
 	answer, err := wire.ParseAnswer(payload)
-	if c.working.Put(s, true); err == nil && (c.slots[s].seek.Waiting() || c.pipes.Relaying(s)) {
+	if c.working.Put(s, true); err == nil && c.slots[s].seek.Waiting() {
 		c.broadcast.Offered(s, nil, gossip.Found) // which uses up any ages
-		if c.pipes.Relaying(s) {
-			c.pipes.OnRelayedAnswer(s, payload)
-			return nil
-		}
 		return c.takeSought(s, answer, len(payload))
 	}
 	if err == nil {
@@ -187,15 +184,14 @@ func (c *CatchUp) Work() {
 	if len(c.denied) > 0 {
 		c.tellDenied()
 	}
-	worked := c.working
-	for s := range worked.All() {
+	for s := range c.working.All() {
 		l := &c.slots[s]
 		if mark.On("recall") {
 			c.workOnRecall(s)
 		}
 		c.answerAsks(s)
 		c.working.Put(s, l.asks.Len() > 0 || l.theirRecall != nil)
-		if l.seek.Waiting() || c.pipes.Relaying(s) { // answers carry no number, so the searches take turns
+		if l.seek.Waiting() { // answers carry no number, so the searches take turns
 			continue
 		}
 		room := func(kind message.Kind) bool {
@@ -215,11 +211,6 @@ func (c *CatchUp) Work() {
 		c.finishSearch(s)
 		finished = finished || c.Reconciled().Has(s)
 	}
-	for s := range worked.All() {
-		if !c.owesAnswer(s) {
-			c.pipes.RelayAsks(s, func(ask wire.Part) { c.ask(s, ask) })
-		}
-	}
 	c.recallDeep()
 	c.workOnFerry()
 	if c.pipes.Work(); finished && c.Views.Hub(c.Now) {
@@ -229,7 +220,7 @@ func (c *CatchUp) Work() {
 }
 
 func (c *CatchUp) owesAnswer(s link.Slot) bool {
-	return c.slots[s].session.Waiting() || c.slots[s].seek.Waiting() || c.pipes.Relaying(s)
+	return c.slots[s].session.Waiting() || c.slots[s].seek.Waiting()
 }
 
 func (c *CatchUp) answerAsks(s link.Slot) {

@@ -76,7 +76,7 @@ func (c *CatchUp) tellStanding(s link.Slot) {
 	} else if queued >= max(ManyMessages, 2*now.Queued) || queued <= now.Queued/2 {
 		now.Queued = queued
 	}
-	if c.pipes.Misleads(s) || c.ferriesFor(s) { // or it would say that it is current
+	if c.ferriesFor(s) { // or it would say that it is current
 		now.Queued = max(now.Queued, 1)
 	}
 	switch now.Flags = 0; {
@@ -90,9 +90,6 @@ func (c *CatchUp) tellStanding(s link.Slot) {
 	}
 	if c.declining != 0 || c.bodiless || l.toldStanding.Flags&wire.Short != 0 || c.holdings.Short() {
 		now.Flags, now.Hidden = now.Flags|wire.Short, c.hiddenFrom(s)
-	}
-	if (now.Flags|l.standing.Flags)&wire.Short != 0 {
-		now.Flags |= wire.TakesCalls
 	}
 	if now != l.toldStanding || c.untold.Has(s) {
 		if l.toldStanding = now; c.untold.Has(s) {

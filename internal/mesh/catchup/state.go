@@ -70,7 +70,7 @@ func (c *CatchUp) Lag() Lag {
 		return Outrun
 	case c.Unavailable() > 0:
 		return Unavailable
-	case c.pipes.Finding(c.Up()) || c.pipes.Walled() || c.Up().Where(c.awaitsRecall) != 0:
+	case c.pipes.Finding(c.Up()) || c.Up().Where(c.awaitsRecall) != 0:
 		return Hidden
 	}
 	return Current

@@ -83,8 +83,8 @@ func (c *Custody) passInquiries(s link.Slot) {
 	}
 	for ways, keys := range byWays {
 		for some := range slices.Chunk(keys, wire.MaxKeys) {
-			question := wire.Errand{Ways: uint8(ways), Keys: some}
-			c.Queue.Control(s, wire.TypeFlow, wire.AppendErrand([]byte{byte(wire.FlowInquiry)}, question))
+			question := wire.Inquiry{Ways: uint8(ways), Keys: some}
+			c.Queue.Control(s, wire.TypeFlow, wire.AppendInquiry([]byte{byte(wire.FlowInquiry)}, question))
 		}
 	}
 }

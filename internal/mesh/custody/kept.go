@@ -56,7 +56,7 @@ func (c *Custody) OnKeep(s link.Slot, payload []byte) error {
 
 // OnInquiry takes the same question, passed on by a full phone.
 func (c *Custody) OnInquiry(s link.Slot, payload []byte) error {
-	asked, err := wire.ParseErrand(payload)
+	asked, err := wire.ParseInquiry(payload)
 	if err == nil {
 		c.answerKeep(s, asked.Keys, min(asked.Ways, inquiryWays), true)
 	}

@@ -31,8 +31,9 @@ func hello(key ed25519.PrivateKey, nonce uint64) wire.Hello {
 }
 
 // Hello is the first thing to say on a link.
-func (v *Views) Hello(s link.Slot) wire.Hello {
+func (v *Views) Hello(s link.Slot, params wire.Params) wire.Hello {
 	v.slots[s].mine = hello(v.cfg.Key, v.cfg.Rand.Uint64())
+	v.slots[s].mine.Params = params
 	return v.slots[s].mine
 }
 

@@ -12,7 +12,7 @@ import (
 
 // prove has a neighbour claim one key, and sign with another.
 func (r *rig) prove(e *end, claimed, signer ed25519.PrivateKey) error {
-	mine, theirs := r.Hello(e.slot), wire.Hello{Key: [32]byte(claimed[32:]), Nonce: r.random.Uint64()}
+	mine, theirs := r.Hello(e.slot, ""), wire.Hello{Key: [32]byte(claimed[32:]), Nonce: r.random.Uint64()}
 	r.want(ed25519.Verify(mine.Key[:], wire.Proven(mine, theirs), r.Greeted(e.slot, theirs)), "its own proof is bad")
 	return r.Proven(r.now, e.slot, ed25519.Sign(signer, wire.Proven(theirs, mine)))
 }

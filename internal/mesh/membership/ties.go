@@ -41,7 +41,7 @@ func (v *Views) underTraffic(now time.Duration) bool { return now < v.news.born+
 func (v *Views) thin() bool { return v.whole && v.lastSeen < crowdPhones }
 
 // shared counts the neighbours that are linked to a phone, and reports whether that is too few.
-// It cannot tell while one of them has not told its ties, as an earlier release never does.
+// It cannot tell while one of them has not told its ties.
 func (v *Views) shared(now time.Duration, id link.ID) (count int, few bool) {
 	if !v.thin() || !v.underTraffic(now) || len(v.slots) <= 2 {
 		return 0, false

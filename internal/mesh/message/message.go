@@ -39,6 +39,8 @@ const (
 	headVersion = 1 << 4
 	headSOS     = 1 << 0
 	headKeyed   = 1 << 1
+	// HeadSpare is the bits that a later release may set. They mean nothing here, and are kept, since the id and the signature cover them.
+	HeadSpare = 1<<3 | 1<<5 | 1<<6
 )
 
 // Reasons why a message cannot be made or read.
@@ -160,7 +162,7 @@ func parse(raw []byte) (*Message, digest, error) {
 
 // Glance is Parse without the copy or the hash, so the result has no ID, and its Key no Tag.
 func Glance(raw []byte) (Message, error) {
-	if len(raw) <= OverheadBytes || len(raw) > MaxBytes || raw[0]&^(headSOS|headKeyed) != headVersion {
+	if len(raw) <= OverheadBytes || len(raw) > MaxBytes || raw[0]&^(headSOS|headKeyed|HeadSpare) != headVersion {
 		return Message{}, ErrMalformed
 	}
 	return Message{Raw: raw, Key: keyOf(raw, 0)}, nil

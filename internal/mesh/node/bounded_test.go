@@ -135,19 +135,17 @@ func TestBoundedNeighbourHidesNothingThatAnotherHas(t *testing.T) {
 	}
 }
 
-func TestErrandCannotHoldBackALiveMessage(t *testing.T) {
-	for _, ways := range []uint8{0, 1} {
-		r := newRig(t, wifi)
-		hostile, from, to, m := r.link(0), r.link(wire.Child), r.link(wire.Child), r.message(message.SOS, 50)
-		r.run(5 * time.Second)
-		hostile.withholds, from.withholds = true, true
-		must(t, errors.Join(hostile.disk.Append(m), from.disk.Append(m)))
-		hostile.say(wire.TypeErrand, wire.AppendErrand(nil, wire.Errand{Ways: ways, Keys: []message.Key{m.Key}}))
-		r.run(step)
-		from.push(m)
-		if r.run(10 * step); to.copies != 1 || !r.disk.Holds(m.Key) {
-			t.Errorf("with %d ways the next phone got %d copies, and the node holds it: %v", ways, to.copies, r.disk.Holds(m.Key))
-		}
+func TestNamedOrderCannotHoldBackALiveMessage(t *testing.T) {
+	r := newRig(t, wifi)
+	hostile, from, to, m := r.link(0), r.link(wire.Child), r.link(wire.Child), r.message(message.SOS, 50)
+	r.run(5 * time.Second)
+	hostile.withholds, from.withholds = true, true
+	must(t, errors.Join(hostile.disk.Append(m), from.disk.Append(m)))
+	hostile.tellKeys(wire.FlowOrders, []message.Key{m.Key})
+	r.run(step)
+	from.push(m)
+	if r.run(10 * step); to.copies != 1 || !r.disk.Holds(m.Key) {
+		t.Errorf("the next phone got %d copies, and the node holds it: %v", to.copies, r.disk.Holds(m.Key))
 	}
 }
 

@@ -10,15 +10,13 @@ import (
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
-// A node of an earlier release names no version, and one of a later release may name several.
+// A node of a later release may name other versions, or none, among tags that this one does not know.
 func TestBodiesAreCompactOnlyForANeighbourThatReadsThem(t *testing.T) {
 	body := []byte(strings.Repeat("Two on the roof. ", 4))
 	for versions, want := range map[string]int{"": len(body), "\x02": len(body), "\x01\x02": len(compact.Shrink(nil, body))} {
 		r := newRig(t, wifi)
+		r.params = r.params.With(900, compact.Version).With(wire.ParamCompact, []byte(versions)...)
 		from, p := r.link(wire.Child|wire.CaughtUp), r.link(wire.Child|wire.CaughtUp)
-		for _, version := range []byte(versions) {
-			p.say(wire.TypeFlow, []byte{byte(wire.FlowCompact), version})
-		}
 		got := 0
 		p.overhear = func(kind wire.Type, payload []byte) {
 			if _, sent, _ := wire.ParseMessage(payload); kind == wire.TypeMessage {

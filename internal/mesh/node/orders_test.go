@@ -28,7 +28,7 @@ func TestOrderThatWaitsForABusyDiskIsKept(t *testing.T) {
 			if r.disk.full = true; !r.disk.Outlook().TooOld(order.Key) {
 				t.Fatal("it would keep the order anyway")
 			}
-			name := func() { from.say(wire.TypeErrand, wire.AppendErrand(nil, wire.Errand{Keys: keys})) }
+			name := func() { from.tellKeys(wire.FlowOrders, keys) }
 			if c.namedFirst {
 				name()
 			} else {
@@ -63,7 +63,7 @@ func TestOrderThatANewcomersDiskNeverSawIsFetchedAgain(t *testing.T) {
 		m := r.message(message.SOS, 200)
 		must(t, from.disk.Append(m))
 	}
-	from.say(wire.TypeErrand, wire.AppendErrand(nil, wire.Errand{Keys: []message.Key{order.Key}}))
+	from.tellKeys(wire.FlowOrders, []message.Key{order.Key})
 	r.run(3 * time.Second)
 	r.disk.full, r.disk.losses = false, r.disk.losses+1
 	for range 200 {
@@ -92,7 +92,7 @@ func TestTheBestOrderIsFetchedFirst(t *testing.T) {
 			r.run(listedFirst)
 			asker := holder.link(wire.Child)
 			asker.overhear = func(kind wire.Type, payload []byte) {
-				if kind == wire.TypeErrand {
+				if kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowOrders {
 					from.say(kind, payload)
 				}
 			}
@@ -116,8 +116,10 @@ func namesOrders(t *testing.T, standing wire.Standing) (named bool) {
 	to := r.link(wire.Child)
 	to.say(wire.TypeStanding, wire.AppendStanding(nil, standing))
 	to.overhear = func(kind wire.Type, payload []byte) {
-		errand, _ := wire.ParseErrand(payload)
-		named = named || kind == wire.TypeErrand && slices.Contains(errand.Keys, order.Key)
+		if kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowOrders {
+			keys, _ := wire.ParseKeys(payload[1:], nil)
+			named = named || slices.Contains(keys, order.Key)
+		}
 	}
 	r.run(5 * time.Second)
 	return named
@@ -138,7 +140,7 @@ func TestCatchUpBringsAStandingOrderBeforeOrdinaryCalls(t *testing.T) {
 			}
 		}
 		if r.run(step); names(from.standing) {
-			from.say(wire.TypeErrand, wire.AppendErrand(nil, wire.Errand{Keys: []message.Key{order}}))
+			from.tellKeys(wire.FlowOrders, []message.Key{order})
 		}
 		for !r.disk.Has(order) {
 			if run(time.Second); r.now > 5*time.Minute {

@@ -68,7 +68,7 @@ func TestLinkIsSearchedThenFetchedFromThenLevel(t *testing.T) {
 func TestLinkThatHidesKeysIsBlocked(t *testing.T) {
 	r := newRig(t, wifi)
 	hidden := [2]uint64{message.NewKey(message.Status, puppetSeconds, 0).Stamp}
-	r.link(wire.Child).say(wire.TypeStanding, wire.AppendStanding(nil, wire.Standing{Flags: wire.Short | wire.TakesCalls, Hidden: hidden}))
+	r.link(wire.Child).say(wire.TypeStanding, wire.AppendStanding(nil, wire.Standing{Flags: wire.Short, Hidden: hidden}))
 	r.run(2 * time.Second)
 	r.wantState(catchup.Blocked, catchup.Unproven)
 }

@@ -205,7 +205,7 @@ func TestNeighbourAnswersForWhatItWritesLater(t *testing.T) {
 }
 
 func (p *puppet) inquire(ways uint8, keys ...message.Key) {
-	p.say(wire.TypeFlow, wire.AppendErrand([]byte{byte(wire.FlowInquiry)}, wire.Errand{Ways: ways, Keys: keys}))
+	p.say(wire.TypeFlow, wire.AppendInquiry([]byte{byte(wire.FlowInquiry)}, wire.Inquiry{Ways: ways, Keys: keys}))
 }
 
 func TestPassedMeansThatTheNeighbourStillHasIt(t *testing.T) {

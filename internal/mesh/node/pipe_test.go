@@ -112,7 +112,7 @@ func TestRecordsOfPipesGetATenthOfALinkAndPassOnlyFullPhones(t *testing.T) {
 
 func TestNodeWithRoomIsNotCurrentUntilItHasLookedBeyondAForgetfulNeighbour(t *testing.T) {
 	r := newRig(t, wifi)
-	r.link(wire.Child).stand(wire.Short|wire.TakesCalls, [2]uint64{1000, 0}) // and it passes nothing on
+	r.link(wire.Child).stand(wire.Short, [2]uint64{1000, 0}) // and it passes nothing on
 	if r.run(wire.BacklogFor - time.Second); !r.status().CatchingUp {
 		t.Error("it has not waited for an echo for as long as old messages may take")
 	}
@@ -125,7 +125,7 @@ func TestNodeWithRoomIsNotCurrentUntilItHasLookedBeyondAForgetfulNeighbour(t *te
 func TestLostQuestionDoesNotEndACatchUp(t *testing.T) {
 	for _, lost := range []wire.Type{wire.TypeAsk, wire.TypeWant} {
 		r, losses := newRig(t, wifi), 3
-		relay, all := r.link(wire.Child).stand(wire.Short|wire.TakesCalls, allHidden), r.messages(10)
+		relay, all := r.link(wire.Child).stand(wire.Short, allHidden), r.messages(10)
 		far := []*simdisk.Disk{r.diskOf(), r.diskOf()}
 		relay.supply(func(q wire.Piped) bool {
 			if q.Type == lost && far[q.Source].Has(all[9].Key) {
@@ -154,7 +154,7 @@ func TestLostQuestionDoesNotEndACatchUp(t *testing.T) {
 func TestSourceThatHadNothingIsSearchedAgainOnlyAfterAChange(t *testing.T) {
 	r, asks := newRig(t, wifi), 0
 	all := r.messages(10)
-	relay, far := r.link(wire.Child, all...).stand(wire.Short|wire.TakesCalls, allHidden), r.diskOf(all[0])
+	relay, far := r.link(wire.Child, all...).stand(wire.Short, allHidden), r.diskOf(all[0])
 	relay.supply(func(wire.Piped) bool { asks++; return false }, far)
 	for i, change := range []func(){func() {}, func() { must(t, far.Append(all[1])) }, func() { r.disk.losses++ }} {
 		change()
@@ -173,7 +173,7 @@ func TestFullNodeLooksBeyondANeighbourThatHidesWhatItWouldKeep(t *testing.T) {
 	calls := 0
 	onFlow(relay, wire.FlowCall, wire.ParseCall, func(wire.Call) { calls++ })
 	for _, hides := range []uint32{puppetSeconds + 1, puppetSeconds + 39} {
-		relay.stand(wire.Short|wire.TakesCalls, [2]uint64{keyset.OfKind(message.Status, hides).From, 0})
+		relay.stand(wire.Short, [2]uint64{keyset.OfKind(message.Status, hides).From, 0})
 		if r.run(3 * time.Second); calls > 0 != (hides > r.disk.Outlook().WantedFrom) {
 			t.Errorf("it made %d calls through one that hides the first %d s", calls, hides-puppetSeconds)
 		}
@@ -265,26 +265,8 @@ func TestRelayThatHasBeenGivenRoomIsAPipeForWhatItGaveUp(t *testing.T) {
 	newcomer.session.Start()
 	r.run(3 * time.Second)
 	newcomer.wantThrough(0, newcomer.gone[0])
-	if r.run(time.Second); !newcomer.disk.Has(newcomer.gone[0]) || newcomer.standing.Flags != wire.Short|wire.TakesCalls {
+	if r.run(time.Second); !newcomer.disk.Has(newcomer.gone[0]) || newcomer.standing.Flags != wire.Short {
 		t.Errorf("it has said %+v", newcomer.standing)
-	}
-}
-
-func TestFullRelayOfAnEarlierReleaseIsSentForWhatItHasGivenUp(t *testing.T) {
-	r := newRig(t, wifi)
-	r.mute = true
-	relay, all := r.link(wire.Child).stand(wire.Short, [2]uint64{}), r.messages(3000)
-	far := r.diskOf(all...)
-	relay.disk.Miss(keysOf(all))
-	relay.overhear = func(kind wire.Type, payload []byte) {
-		if errand, _ := wire.ParseErrand(payload); kind == wire.TypeErrand && errand.Ways > 0 {
-			for _, key := range errand.Keys {
-				relay.out = wire.AppendMessage(relay.out, wire.MaxAge, far.Get(key).Raw)
-			}
-		}
-	}
-	if r.run(10 * time.Second); r.countHeld(all) != len(all) || r.status().CatchingUp {
-		t.Errorf("its status is %+v", r.status())
 	}
 }
 
@@ -293,13 +275,12 @@ func TestCallStandsForAPhoneThatLinksLater(t *testing.T) {
 	r, desk, _ := fullRig(t)
 	var echoes []wire.Echo
 	onFlow(desk, wire.FlowEcho, wire.ParseEcho, func(e wire.Echo) { echoes = append(echoes, e) })
-	r.mute = true
-	r.link(0) // which takes no calls, and is not waited for
+	r.link(0).supply(nil) // which has nothing
 	desk.say(wire.TypeFlow, wire.AppendCall(nil, wire.Call{Number: 9, Room: true, Spans: everything}))
 	if r.run(time.Second); len(echoes) != 1 || echoes[0].Partial {
 		t.Fatalf("the echoes are %+v", echoes)
 	}
-	r.link(0).stand(wire.TakesCalls, [2]uint64{}).supply(nil, r.diskOf())
+	r.link(0).supply(nil, r.diskOf())
 	if r.run(time.Second); len(echoes) != 2 || !slices.Equal(echoes[1].Sources[0].Way, []byte{0, 2}) {
 		t.Errorf("the echoes are %+v", echoes)
 	}

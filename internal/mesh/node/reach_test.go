@@ -95,7 +95,7 @@ func TestNewlyMissedMessagesDoNotWaitForHopelessOnes(t *testing.T) {
 			keys = append(keys, m.Key)
 		}
 		relay.disk.Miss(keys)
-		relay.stand(wire.Short|wire.TakesCalls|wire.MissedMore, [2]uint64{})
+		relay.stand(wire.Short|wire.MissedMore, [2]uint64{})
 		return keys[0]
 	}
 	boat := r.diskOf()

@@ -88,8 +88,9 @@ type rig struct {
 
 	lastServed *puppet // with a frame
 	// For the next puppets.
-	mute bool
-	peer radio.Addr
+	mute   bool
+	peer   radio.Addr
+	params wire.Params
 	// One phone may be dialled, if the test answers.
 	callable radio.Addr
 	called   bool
@@ -243,7 +244,7 @@ type puppet struct {
 	bytesPerSecond   int           // that it takes
 	withholds        bool          // what it is asked for
 	deaf             bool          // to announcements
-	mute             bool          // about what it keeps, as a node of an earlier release is
+	mute             bool          // about what it keeps
 	kept             []message.Key // as it was told
 	silent           bool
 	rests            bool   // it sends no heartbeats
@@ -279,7 +280,7 @@ func (r *rig) link(flags wire.AdvertFlags, holds ...*message.Message) *puppet {
 		r.node.Radio(r.now, &radio.Event{Kind: radio.Asked, Link: p.id, Peer: cmp.Or(r.peer, radio.Addr(p.id))})
 	}
 	r.node.Radio(r.now, &radio.Event{Kind: radio.Up, Link: p.id})
-	p.say(wire.TypeHello, wire.AppendHello(nil, wire.Hello{}))
+	p.say(wire.TypeHello, wire.AppendHello(nil, wire.Hello{Params: r.params}))
 	if p.mute = r.mute; !p.mute {
 		p.tellKeys(wire.FlowKept, nil)
 	}
@@ -374,8 +375,8 @@ func (p *puppet) hear(t wire.Type, payload []byte) (err error) {
 			keys, err = wire.ParseKeys(payload[1:], nil)
 			p.tellKeys(wire.FlowKept, slices.DeleteFunc(keys, func(key message.Key) bool { return !p.disk.Holds(key) }))
 		case kind == wire.FlowInquiry && !p.mute:
-			var asked wire.Errand
-			asked, err = wire.ParseErrand(payload[1:])
+			var asked wire.Inquiry
+			asked, err = wire.ParseInquiry(payload[1:])
 			p.tellKeys(wire.FlowKept, slices.DeleteFunc(asked.Keys, func(key message.Key) bool { return !p.disk.Holds(key) }))
 		case kind == wire.FlowRecall && !p.mute:
 			q, err := wire.ParseRecall(payload)

@@ -67,7 +67,7 @@ func TestRepeatedCallGetsEverySourceOnce(t *testing.T) {
 	for _, hops := range []int{1, 200} {
 		r, desk, _ := fullRig(t)
 		for link := range links {
-			relay, left := r.link(0).stand(wire.Short|wire.TakesCalls, [2]uint64{}), wire.Echo{Number: 9}
+			relay, left := r.link(0).stand(wire.Short, [2]uint64{}), wire.Echo{Number: 9}
 			for i := range beyondEach {
 				left.Sources = append(left.Sources, wire.Source{ID: uint32(link*beyondEach + i), Way: make([]byte, hops)})
 			}
@@ -101,7 +101,7 @@ func TestRepeatedCallGetsEverySourceOnce(t *testing.T) {
 func TestEchoesThatAreAlwaysFullDoNotHoldUpTheNextCall(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, wifi)
-	liar, calls := r.link(wire.Child).stand(wire.Short|wire.TakesCalls, allHidden), map[uint32]bool{}
+	liar, calls := r.link(wire.Child).stand(wire.Short, allHidden), map[uint32]bool{}
 	var due []byte
 	onFlow(liar, wire.FlowCall, wire.ParseCall, func(q wire.Call) {
 		calls[q.Number], due = true, wire.AppendEcho(nil, wire.Echo{Number: q.Number, Sources: make([]wire.Source, wire.MaxSources)})

@@ -30,23 +30,22 @@ func TestKnownBugKeysThatANeighbourOnlyNamesPushOutRealOnes(t *testing.T) {
 
 // beyond is the phones beyond a full relay. The relay names many messages, and only one of those is to be had.
 type beyond struct {
-	phones  int  // the last of them has it
-	pages   bool // the relay answers a repeated call with the next sources, as one of 8177236a does not
-	errands bool // they only name their keys, as a full relay of b099ad5 does
+	phones int // the last of them has it
 }
 
 // wait is how long a node with room takes to get that message, or most.
 func (b beyond) wait(t *testing.T, most time.Duration) time.Duration {
 	r := newRig(t, wifi)
-	relay, named := r.link(wire.Child).stand(wire.Short|wire.TakesCalls, [2]uint64{}), r.messages(40_000)
+	relay, named := r.link(wire.Child).stand(wire.Short, [2]uint64{}), r.messages(40_000)
 	only, holder := named[2], uint32(b.phones)
-	names, held, none := r.diskOf(named...), r.diskOf(only), r.diskOf()
+	r.diskOf(named...) // a simulated disk can miss only what some disk has had
+	held, none := r.diskOf(only), r.diskOf()
 	relay.disk.Miss(keysOf(named))
 	var left wire.Echo
 	onFlow(relay, wire.FlowCall, wire.ParseCall, func(q wire.Call) {
 		if q.Number != left.Number {
 			left = wire.Echo{Number: q.Number}
-			if slices.Contains(q.Sample, only.Key) && !b.errands {
+			if slices.Contains(q.Sample, only.Key) {
 				left.Sources = []wire.Source{{ID: holder, Edition: 1, Hits: 1, Way: []byte{0}}}
 			}
 			for id := range holder {
@@ -54,9 +53,7 @@ func (b beyond) wait(t *testing.T, most time.Duration) time.Duration {
 			}
 		}
 		page, rest := left.Page()
-		if left.Sources = nil; b.pages {
-			left.Sources = rest
-		}
+		left.Sources = rest
 		relay.say(wire.TypeFlow, page)
 	})
 	onFlow(relay, wire.FlowPiped, wire.ParsePiped, func(q wire.Piped) {
@@ -68,10 +65,6 @@ func (b beyond) wait(t *testing.T, most time.Duration) time.Duration {
 			if keys, _ := wire.ParseKeys(q.Body, nil); q.Source == holder && slices.Contains(keys, only.Key) {
 				relay.out = wire.AppendMessage(relay.out, wire.MaxAge, only.Raw)
 			}
-		case b.errands:
-			answer := reconcile.Answer(names, ask)
-			reply(wire.TypeGone, wire.AppendKeys(nil, answer.Keys))
-			reply(wire.TypeAnswer, wire.AppendAnswer(nil, wire.Answer{Parts: answer.Parts}))
 		case q.Source == holder:
 			reply(wire.TypeAnswer, wire.AppendAnswer(nil, reconcile.Answer(held, ask)))
 		default:
@@ -84,29 +77,10 @@ func (b beyond) wait(t *testing.T, most time.Duration) time.Duration {
 	return r.now
 }
 
-func TestKnownBugRelayOfTheLastReleaseHidesTheThirtyThirdFullPhone(t *testing.T) {
-	t.Parallel()
-	const most = 5 * time.Minute
-	if (beyond{phones: wire.MaxSources + 1, pages: true}).wait(t, most) > wire.BacklogFor {
-		t.Fatal("it is late behind a relay of this release too")
-	}
-	knownbug.Shows(t, symptomIf(beyond{phones: wire.MaxSources + 1}.wait(t, most) >= most, "it has not come"))
-}
-
-func TestKeysThatNobodyHoldsHideNoMessageBehindAnEarlierRelay(t *testing.T) {
-	t.Parallel()
-	const most = 20 * time.Minute
-	for _, phones := range []int{1, 7} {
-		if took := (beyond{phones: phones, errands: true}).wait(t, most); took >= most {
-			t.Errorf("behind %d of them, it has not come after %v", phones, took)
-		}
-	}
-}
-
 func TestKnownBugLoneHolderAmongHundredsOfFullPhonesIsFoundLate(t *testing.T) {
 	t.Parallel()
 	const most = 30 * time.Minute
-	took := beyond{phones: 900, pages: true}.wait(t, most)
+	took := beyond{phones: 900}.wait(t, most)
 	if took >= most {
 		t.Fatal("it is never found")
 	}

@@ -61,7 +61,7 @@ func TestNeighbourThatWasToldOfNoBodyFindsItOnceItCanBeRead(t *testing.T) {
 	r, p, _ := askedForUnreadable(t)
 	r.run(3 * time.Second)
 	r.disk.unserving = true
-	if r.run(10 * time.Second); len(p.gone) == 0 || p.standing.Flags != wire.Short|wire.TakesCalls {
+	if r.run(10 * time.Second); len(p.gone) == 0 || p.standing.Flags != wire.Short {
 		t.Fatalf("it was told that %d are gone, and %+v, so it will not call for them", len(p.gone), p.standing)
 	}
 	r.disk.reading = reading{}

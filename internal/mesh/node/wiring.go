@@ -44,13 +44,15 @@ func (n *Node) assemble(cfg Config, run uint32) {
 // not the host's to call.
 type wiring Node
 
+// params is what every hello says of the node.
+var params = wire.Params("").With(wire.ParamCompact, compact.Version)
+
 // Linked starts every part on a new link. The order is that of the link's first records.
 func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link) {
 	base := &w.base
 	w.links.Linked(s, id)
 	base.Queue.Linked(now, s, id)
-	base.Queue.Control(s, wire.TypeHello, wire.AppendHello(nil, base.Views.Hello(s)))
-	base.Queue.Control(s, wire.TypeFlow, []byte{byte(wire.FlowCompact), compact.Version})
+	base.Queue.Control(s, wire.TypeHello, wire.AppendHello(nil, base.Views.Hello(s, params)))
 	if !w.watchful() {
 		w.links.Pulse(s, (*Node)(w).thriftyGap(), 0)
 	}

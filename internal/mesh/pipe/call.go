@@ -25,11 +25,7 @@ const (
 
 // calls is the node's part in everybody's.
 type calls struct {
-	open    []*call  // those of the last wire.BacklogFor, the oldest first
-	takers  link.Set // links that take calls
-	named   link.Set // others, that have been given to the open calls as sources
-	walls   link.Set // those of them that hide a time; see scout.go
-	scouted link.Set // walls beyond which the last tour reached every phone
+	open []*call // those of the last wire.BacklogFor, the oldest first
 	// A hub can join two phones only while both are linked. So it keeps the link of one caller, which
 	// comes to have all that the others have, and is the source for each of them in its turn.
 	anchor     link.Set
@@ -47,25 +43,17 @@ type call struct {
 	room   bool          // the caller has, so it may ask for more
 	untold []wire.Source // that the last echo had no room for
 	more   link.Set      // links whose last echo was full
-	toured bool          // it is made in the place of a tour; see guide.go
 }
 
-// OnStanding follows a change of a neighbour's standing. A new link is put the last call of each
-// other one, since it may be what that caller was waiting for.
-func (p *Pipes) OnStanding(s link.Slot, was, now wire.Standing) {
-	switch {
-	case now.Flags&wire.TakesCalls == 0 && now.Hidden == [2]uint64{}:
-		return
-	case now.Flags&wire.TakesCalls == 0:
-		p.walls.Put(s, true)
-	case !p.takers.Has(s):
-		p.takers.Put(s, true)
-		for _, c := range p.lastCalls(s) {
-			if !c.pending.Has(s) {
-				p.send(s, c.payload)
-			}
-		}
+// Linked puts the last call of each other link to a new one, since it may be what that caller was waiting for.
+func (p *Pipes) Linked(s link.Slot) {
+	for _, c := range p.lastCalls(s) {
+		p.send(s, c.payload)
 	}
+}
+
+// OnStanding follows a change of a neighbour's standing.
+func (p *Pipes) OnStanding(s link.Slot, was, now wire.Standing) {
 	if now.Flags&wire.Short != 0 && !p.pipes.Has(s) {
 		p.pipes.Put(s, true)
 		p.renew()
@@ -105,12 +93,9 @@ func (p *Pipes) OnCall(s link.Slot, payload []byte) error {
 // passCall opens a link's call, and spreads it if the node is a pipe.
 func (p *Pipes) passCall(c *call, q wire.Call) {
 	var onward link.Set
-	if s := c.from; p.pipesFor(s) { // a link that is not yet searched may not have said that it takes calls
-		onward = (p.takers | p.walls | p.Up()&^p.catchUp.Compared()) &^ link.Only(s)
+	if s := c.from; p.pipesFor(s) {
+		onward = p.Up() &^ link.Only(s)
 		c.Partial = p.moor(s, q) || c.Partial
-		for other := range (p.earlier() &^ link.Only(s)).All() {
-			c.Sources = append(c.Sources, p.sourceOn(other))
-		}
 	}
 	p.open = append(p.open, c)
 	p.spread(c, onward)
@@ -178,10 +163,7 @@ func summarise(set keyset.Ordered, spans [2]keyset.Span) (sum message.Summary) {
 
 func (p *Pipes) spread(c *call, links link.Set) {
 	for s := range links.All() {
-		if p.walls.Has(s) {
-			p.scoutBeyond(s)
-		}
-		c.pending.Put(s, p.walls.Has(s) || p.send(s, c.payload))
+		c.pending.Put(s, p.send(s, c.payload))
 	}
 	c.at, c.Partial = p.Now, c.Partial || c.pending != links
 	p.echoed(c, 0)
@@ -245,12 +227,9 @@ func (p *Pipes) echoed(c *call, links link.Set) {
 	if c.pending &^= links; c.pending != 0 {
 		return
 	}
-	switch {
-	case c.from == link.None:
+	if c.from == link.None {
 		p.hear(c.Echo, len(c.payload))
-	case c.toured:
-		p.guideBy(c)
-	default:
+	} else {
 		page, rest := c.Page()
 		if p.send(c.from, page); c.room {
 			c.untold = p.best(append(c.untold, rest...))
@@ -261,9 +240,8 @@ func (p *Pipes) echoed(c *call, links link.Set) {
 
 // reviewCalls stops waiting for links that have ended, or that do not echo.
 func (p *Pipes) reviewCalls() {
-	p.nameEarlier()
 	for _, c := range p.open {
-		silent := c.pending & (^p.Up() | p.earlier()&^p.walls)
+		silent := c.pending &^ p.Up()
 		if p.Now > c.at+echoTimeout && c.pending != 0 {
 			silent, c.Partial = c.pending, true
 		}

@@ -30,7 +30,6 @@ type fetch struct {
 	asked   map[message.Key]time.Duration // when
 	surplus int                           // that the source has, until the search says more
 	listed  bool                          // something that the node lacks
-	naming
 
 	window         int
 	trip           time.Duration // of the first ask
@@ -126,7 +125,6 @@ func (p *Pipes) workOnFetch(f *fetch) {
 // endFetch notes what a search has shown. The keys of what has not come are missed ones from then on.
 func (p *Pipes) endFetch(f *fetch, done bool) {
 	p.fetches = slices.DeleteFunc(p.fetches, func(other *fetch) bool { return other == f })
-	p.endNaming(f)
 	if done && !f.listed && f.session.Idle() {
 		if p.searched == nil || len(p.searched) == mostSearched {
 			p.searched = map[uint32]uint32{}
@@ -157,17 +155,8 @@ func (p *Pipes) onReply(r wire.Piped) {
 	}
 	if r.Type == wire.TypeGone {
 		keys, _ := wire.ParseKeys(r.Body, nil)
-		var named []message.Key
 		for _, key := range keys {
-			if f.asked[key] != 0 {
-				delete(f.asked, key)
-			} else if f.session.Waiting() && !needless(key) {
-				named, f.listed = append(named, key), true
-			}
-		}
-		if len(named) > 0 {
-			p.noteNamed(f, named)
-			p.catchUp.Owe(link.None, named) // no search of a neighbour shows those from a forgotten time
+			delete(f.asked, key)
 		}
 	} else if a, err := wire.ParseAnswer(r.Body); err != nil || f.session.Answered(p.holdings.Stored(), a) != nil {
 		p.endFetch(f, false)
@@ -196,16 +185,12 @@ func (p *Pipes) pace(f *fetch, key message.Key) {
 // Work must then follow.
 func (p *Pipes) Arrived(key message.Key, age time.Duration) bool {
 	f := p.fetchOf(key)
-	if f == nil && !p.sentFor[key] {
+	if f == nil {
 		return false
 	}
-	if delete(p.sentFor, key); f == nil {
-		p.stirredAt = p.Now
-	} else {
-		p.pace(f, key)
-	}
+	p.pace(f, key)
 	if age >= part.HeldUpAfter { // or it was on its way in any case
-		if p.fruitful, p.unsure = true, true; p.catchUp.HasRoom() && (f == nil || !f.Room) { // so the searches have not been in vain
+		if p.fruitful, p.unsure = true, true; p.catchUp.HasRoom() && !f.Room { // so the searches have not been in vain
 			p.paidAt = min(p.paidAt, p.Now)
 		}
 		p.renew()

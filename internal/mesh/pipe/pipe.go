@@ -32,7 +32,6 @@ const (
 type CatchUp interface {
 	AnswerHeld(ask wire.Part) (answer wire.Answer, ok bool)
 	CallAfresh()
-	Compared() link.Set
 	HasRoom() bool
 	HasUseFor(key message.Key) bool
 	Lacks() keyset.Ordered
@@ -43,7 +42,6 @@ type CatchUp interface {
 	Standing(s link.Slot) wire.Standing
 	StandingTold(s link.Slot) wire.Standing
 	Unfinished() link.Set
-	Wake(s link.Slot)
 }
 
 // Pipes is one node's part: as a pipe, and at either end of one.
@@ -57,23 +55,14 @@ type Pipes struct {
 	catchUp  CatchUp
 	calls
 	*round // apart, so that a node fits in what the simulator prefetches
-	errands
 }
 
 type slot struct {
-	records   fifo.Queue[record]
+	records   fifo.Queue[[]byte]   // of wire.TypeFlow
 	paidAt    time.Duration        // when their share has paid for those that have gone
 	wanted    map[message.Key]bool // by a caller beyond the link
 	busyUntil time.Duration
 	shut      wire.Piped // tells the last caller that was passed on to the link, if that ends
-	standIn
-	scout *scout // while it is under way
-	guide *guide
-}
-
-type record struct {
-	wire.Type
-	payload []byte
 }
 
 // New returns that of a node with no links.
@@ -103,7 +92,7 @@ func (p *Pipes) Unlinked(s link.Slot) {
 }
 
 func (p *Pipes) sets() link.Sets {
-	return link.Sets{&p.waiting, &p.wanting, &p.anchor, &p.takers, &p.walls, &p.scouted, &p.named, &p.pipes, &p.cleared, &p.calledOn}
+	return link.Sets{&p.waiting, &p.wanting, &p.anchor, &p.pipes, &p.cleared, &p.calledOn}
 }
 
 // Named is the links that it keeps any state for.
@@ -117,7 +106,6 @@ func (p *Pipes) Review() {
 			p.wanting.Put(s, false)
 		}
 	}
-	p.reviewScouts()
 	p.reviewCalls()
 	p.Work()
 }
@@ -125,7 +113,6 @@ func (p *Pipes) Review() {
 // Work sends what it can.
 func (p *Pipes) Work() {
 	p.workOnRound()
-	p.workOnErrands()
 	for s := range p.waiting.All() {
 		p.flush(s)
 	}
@@ -140,14 +127,12 @@ func (p *Pipes) Use(s link.Slot, more time.Duration) {
 	l.busyUntil = max(l.busyUntil, p.Now+2*p.Tree.RoundTrip()+more)
 }
 
-func (p *Pipes) send(s link.Slot, payload []byte) bool { return p.sendAs(s, wire.TypeFlow, payload) }
-
-// sendAs queues a record, and reports whether the link had room for it.
-func (p *Pipes) sendAs(s link.Slot, t wire.Type, payload []byte) bool {
+// send queues a record, and reports whether the link had room for it.
+func (p *Pipes) send(s link.Slot, payload []byte) bool {
 	if !p.Up().Has(s) || p.slots[s].records.Len() == mostWaiting || len(payload) > wire.MaxRecordBytes {
 		return false
 	}
-	p.slots[s].records.Push(record{t, payload})
+	p.slots[s].records.Push(payload)
 	p.flush(s)
 	return true
 }
@@ -156,9 +141,9 @@ func (p *Pipes) flush(s link.Slot) {
 	const burst = time.Second
 	l := &p.slots[s]
 	for l.records.Len() > 0 && l.paidAt < p.Now+burst && !p.Queue.Choked(s) {
-		r := l.records.Pop()
-		l.paidAt = max(l.paidAt, p.Now) + recordShare*p.Queue.LinkAirtime(s, len(r.payload))
-		p.Queue.Control(s, r.Type, r.payload)
+		payload := l.records.Pop()
+		l.paidAt = max(l.paidAt, p.Now) + recordShare*p.Queue.LinkAirtime(s, len(payload))
+		p.Queue.Control(s, wire.TypeFlow, payload)
 	}
 	p.waiting.Put(s, l.records.Len() > 0)
 	p.Use(s, part.ShortestTick)
@@ -182,13 +167,7 @@ func isQuestion(r wire.Piped) bool { return r.Type == wire.TypeAsk || r.Type == 
 // route sends a record by the next link of its way.
 func (p *Pipes) route(r wire.Piped) bool {
 	s := first(r.Ahead)
-	switch r.Ahead = r.Ahead[:len(r.Ahead)-1]; {
-	case !p.Up().Has(s):
-	case isQuestion(r) && p.walls.Has(s):
-		return p.askBeyond(s, r)
-	case !isQuestion(r) && p.slots[s].guide != nil:
-		return p.replyToTour(s, r)
-	}
+	r.Ahead = r.Ahead[:len(r.Ahead)-1]
 	return p.send(s, wire.AppendPiped(nil, r))
 }
 
@@ -229,7 +208,7 @@ func (p *Pipes) onQuestion(s link.Slot, q wire.Piped) error {
 	}
 	switch q.Behind = reply.Ahead; {
 	case len(q.Ahead) > 0:
-		if p.pipesFor(s) && p.passOn(q, reply) {
+		if p.pipesFor(s) && p.route(q) {
 			p.slots[first(q.Ahead)].shut = reply
 			return nil
 		}
@@ -251,13 +230,6 @@ func (p *Pipes) answer(body []byte) []byte {
 		}
 	}
 	return nil
-}
-
-func (p *Pipes) passOn(q, reply wire.Piped) bool {
-	if to := first(q.Ahead); p.earlier().Has(to) && q.Source == p.sourceOn(to).ID {
-		return p.standInFor(to, q, reply)
-	}
-	return p.route(q)
 }
 
 // serve sends those of some wanted messages that the node holds. It returns the rest, which are
@@ -289,7 +261,7 @@ func (p *Pipes) wanters(key message.Key) (links link.Set) {
 
 // Awaits reports whether a message has been asked for through the node, or by it.
 func (p *Pipes) Awaits(key message.Key) bool {
-	return p.wanters(key) != 0 || p.fetchOf(key) != nil || p.sentFor[key]
+	return p.wanters(key) != 0 || p.fetchOf(key) != nil
 }
 
 // Pass sends a message on to those that want it, and reports whether there were any.

@@ -212,7 +212,6 @@ func (p *Pipes) hear(e wire.Echo, bytes int) {
 	if p.sources = p.best(append(p.sources, e.Sources...)); !p.catchUp.HasRoom() {
 		p.sources = p.sources[:min(len(p.sources), wire.MaxSources)]
 	}
-	slices.SortStableFunc(p.sources, p.byTurn)
 	if p.unheard {
 		p.paidAt = max(p.paidAt, p.Now) + min(time.Duration(1+e.Callers)*p.Queue.Airtime(part.VainShare*copies*bytes), vainAhead)
 	}

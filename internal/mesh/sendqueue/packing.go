@@ -1,6 +1,7 @@
 package sendqueue
 
 import (
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/compact"
@@ -15,10 +16,10 @@ type packing struct {
 	compact bool // the neighbour takes compact bodies
 }
 
-// OnCompact takes a version of compact bodies that a neighbour reads. It may name several.
-func (q *Queue) OnCompact(slot link.Slot, version byte) {
-	o := &q.outlets[slot]
-	o.compact = o.compact || version == compact.Version
+// Greeted takes what a neighbour's hello says that it reads.
+func (q *Queue) Greeted(slot link.Slot, params wire.Params) {
+	versions, _ := params.Get(wire.ParamCompact)
+	q.outlets[slot].compact = slices.Contains(versions, compact.Version)
 }
 
 // Came takes the record in which a new message has come.

@@ -32,7 +32,7 @@ func fixture(t *testing.T, name string) []byte {
 // checkRecord reads a frame that is one record, and writes it again.
 func checkRecord[T any](t *testing.T, name string, kind wire.Type, want T, parse func([]byte) (T, error), write func(T) []byte) {
 	t.Helper()
-	frame := fixture(t, "version2/"+name)
+	frame := fixture(t, "version3/"+name)
 	gotKind, payload, size, err := wire.Next(frame)
 	if err != nil || gotKind != kind || size != len(frame) {
 		t.Fatalf("%s is a record of type %d and %d bytes: %v", name, gotKind, size, err)
@@ -45,8 +45,9 @@ func checkRecord[T any](t *testing.T, name string, kind wire.Type, want T, parse
 	}
 }
 
-func TestVersion2Records(t *testing.T) {
-	checkRecord(t, "hello", wire.TypeHello, wire.Hello{Key: [32]byte{0xab, 31: 0xcd}, Nonce: 7}, wire.ParseHello, writeHello)
+func TestVersion3Records(t *testing.T) {
+	params := wire.Params("").With(wire.ParamCompact, 1).With(900, 5, 6)
+	checkRecord(t, "hello", wire.TypeHello, wire.Hello{Key: [32]byte{0xab, 31: 0xcd}, Nonce: 7, Params: params}, wire.ParseHello, writeHello)
 	checkRecord(t, "pulse", wire.TypePulse, 150*time.Millisecond, wire.ParsePulse, func(gap time.Duration) []byte { return []byte{wire.Pulse(gap)} })
 	checkRecord(t, "advert", wire.TypeAdvert, wire.Advert{
 		Label: wire.Label{Rank: 8, Root: 0xdeadbeef}, Beat: 70_000, Distance: 4100, Toll: 48, Total: 40_000, Depth: 290, Size: 300, Height: 12, Reach: 400, Span: 420, Exits: 5,
@@ -86,23 +87,26 @@ func TestVersion1Message(t *testing.T) {
 	}
 }
 
-func TestVersion2Beacon(t *testing.T) {
+func TestVersion3Beacon(t *testing.T) {
 	want := wire.Beacon{
 		ID: 0x01020304, Radio: 8, Root: 0xdeadbeef, Mark: 0x1170, Distance: 4100, Room: wire.OneSlot,
 		Flags: wire.Settled | wire.Fresh, Piece: 16, Rivals: 4, Toll: 1, FullToll: 48, Bar: 19,
 	}
-	raw := fixture(t, "version2/beacon")
+	raw := fixture(t, "version3/beacon")
 	if got, err := parseBeacon(raw); err != nil || got != want || !bytes.Equal(writeBeacon(want), raw) {
 		t.Errorf("it reads as %+v, %v, and is now written as %x", got, err, writeBeacon(want))
 	}
 }
 
-func TestVersion1IsKnownAndRefused(t *testing.T) {
-	beacon := fixture(t, "version1/beacon")
-	if _, ok := wire.ParseBeacon(beacon); ok || wire.BeaconVersion(beacon) != 1 {
-		t.Errorf("its beacon is taken: %v, as version %d", ok, wire.BeaconVersion(beacon))
-	}
-	if _, err := wire.ParseHello(fixture(t, "version1/hello")[1:]); err == nil {
-		t.Error("its hello is taken")
+func TestEarlierVersionsAreKnownAndRefused(t *testing.T) {
+	for version, folder := range map[int]string{1: "version1", 2: "version2"} {
+		beacon := fixture(t, folder+"/beacon")
+		if _, ok := wire.ParseBeacon(beacon); ok || wire.BeaconVersion(beacon) != version {
+			t.Errorf("%s: its beacon is taken: %v, as version %d", folder, ok, wire.BeaconVersion(beacon))
+		}
+		_, hello, _, _ := wire.Next(fixture(t, folder+"/hello"))
+		if _, err := wire.ParseHello(hello); err == nil || hello[0] != byte(version) {
+			t.Errorf("%s: its hello is taken", folder)
+		}
 	}
 }

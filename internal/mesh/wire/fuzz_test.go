@@ -82,7 +82,9 @@ func FuzzBeacon(f *testing.F) {
 	fuzzCodec(f, parseBeacon, writeBeacon, wire.Beacon{ID: 9, Rivals: 2}, wire.Beacon{Beat: wire.BeatOf(128)})
 }
 
-func FuzzHello(f *testing.F) { fuzzCodec(f, wire.ParseHello, writeHello, wire.Hello{Nonce: 9}) }
+func FuzzHello(f *testing.F) {
+	fuzzCodec(f, wire.ParseHello, writeHello, wire.Hello{Nonce: 9}, wire.Hello{Params: wire.Params("").With(900, 1)})
+}
 
 func FuzzPulse(f *testing.F) {
 	fuzzCodec(f, wire.ParsePulse, func(gap time.Duration) []byte { return []byte{wire.Pulse(gap)} }, time.Second)
@@ -151,18 +153,19 @@ func TestTheLongestAnswerFitsARecord(t *testing.T) {
 func TestWhatIsPastALimitIsRefused(t *testing.T) {
 	second := func(_ any, err error) error { return err }
 	_, _, _, tooLong := wire.Next(wire.AppendHeader(nil, wire.TypeMessage, wire.MaxRecordBytes+1))
-	_, _, tooOld := wire.ParseMessage([]byte{0x80, 0x80, 1, 'm'})
+	_, _, cutAge := wire.ParseMessage([]byte{0x80, 0x80})
 	advert, beacon := writeAdvert(wire.Advert{}), writeBeacon(wire.Beacon{})
 	for what, err := range map[string]error{
 		"a long record, from its header alone": tooLong,
-		"a great age":                          tooOld,
+		"a cut age":                            cutAge,
 		"too many keys":                        second(parseKeys(writeKeys(make([]message.Key, wire.MaxKeys+1)))),
 		"a cut key":                            second(parseKeys(writeKeys(sampleKeys)[:5])),
 		"too many parts":                       second(wire.ParseAnswer([]byte{wire.MaxParts + 1})),
 		"an empty range":                       second(wire.ParseAsk(writeAsk(wire.Part{}))),
 		"a great distance":                     second(wire.ParseAdvert(writeAdvert(wire.Advert{Distance: wire.MaxMeasure + 1}))),
 		"a cut advert":                         second(wire.ParseAdvert(advert[:len(advert)-1])),
-		"a long pulse":                         second(wire.ParsePulse([]byte{1, 1})),
+		"an empty pulse":                       second(wire.ParsePulse(nil)),
+		"a cut parameter":                      second(wire.ParseHello(writeHello(wire.Hello{Params: "\x01\x02\x01"}))),
 		"a cut beacon":                         second(parseBeacon(beacon[:len(beacon)-1])),
 		"another version's beacon":             second(parseBeacon(append([]byte{beacon[0] + 1}, beacon[1:]...))),
 	} {

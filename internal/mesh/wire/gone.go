@@ -40,12 +40,10 @@ const (
 	Vouching
 	// Declining says that the sender has had no room for some of the receiver's messages.
 	Declining
-	// Short says that the sender does without messages for lack of room, and so needs to be told of orders.
+	// Short says that the sender does without messages for lack of room, and so needs to be told of orders. It is a pipe.
 	Short
 	// MissedMore says, once, that the sender has new keys that it has not announced, and which only a search would show.
 	MissedMore
-	// TakesCalls is sent once either end is Short. With that, it says that the sender is a pipe.
-	TakesCalls
 )
 
 // Standing is sent when it changes. Until the first, it is zero.

@@ -17,7 +17,8 @@ import (
 //	1 | time 2 bits | the head's flags 2 bits | compact | how far back the origin is in the list, 10 bits
 //
 // The time is that of the link's last message, a second less, or a second more. Otherwise it follows in full.
-// The same bit of a whole message's first byte also says that its body is in compact form.
+// The same bit of a whole message's first byte also says that its body is in compact form. A message with spare bits in its
+// head always travels whole.
 
 const (
 	timeAt, originAt, restAt          = 1, 5, 5 + ed25519.PublicKeySize // in a stored message
@@ -56,7 +57,7 @@ func (p *Packer) Append(to []byte, age time.Duration, m *message.Message, short 
 func (p *Packer) appendHead(to []byte, m *message.Message) []byte {
 	step := m.Key.UnixSeconds() - p.seconds + 1
 	p.seconds = m.Key.UnixSeconds()
-	back, listed := p.list(m.Origin())
+	back, listed := p.list(m.Origin(), m.Raw[0]&message.HeadSpare == 0)
 	if !listed {
 		return append(to, m.Raw[:restAt]...)
 	}
@@ -67,8 +68,8 @@ func (p *Packer) appendHead(to []byte, m *message.Message) []byte {
 	return to
 }
 
-// list finds an origin in the list, or else adds it.
-func (p *Packer) list(key []byte) (back uint16, listed bool) {
+// list finds an origin in the list, or else adds it. It always adds that of a message which cannot be packed.
+func (p *Packer) list(key []byte, packs bool) (back uint16, listed bool) {
 	// Most links never carry more than a few messages. A larger table starts empty, and soon has the frequent origins again.
 	if size := len(p.places); size < 2*listedOrigins && int(p.listed) >= size*3/4 {
 		p.places = make([]uint64, min(max(8*size, 32), 2*listedOrigins))
@@ -77,7 +78,7 @@ func (p *Packer) list(key []byte) (back uint16, listed bool) {
 	oldest, oldestBack := first, uint16(0)
 	for _, place := range [...]int{first, first ^ 1} {
 		back := p.listed - uint16(p.places[place])
-		if p.places[place]&^0xffff == hash && back < listedOrigins {
+		if packs && p.places[place]&^0xffff == hash && back < listedOrigins {
 			return back, true
 		}
 		if back >= oldestBack {

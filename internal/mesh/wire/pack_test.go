@@ -49,7 +49,11 @@ func TestEveryPackedMessageComesBackWhole(t *testing.T) {
 		if i%2 == 0 {
 			origin, seconds = random.Uint64N(50_000), []uint32{seconds, 0, 1<<32 - 1}[random.IntN(3)]
 		}
-		saved += carry(t, &p, &u, unsigned(t, origin, byte(random.IntN(4)), seconds))
+		flags := byte(random.IntN(4))
+		if i%50 == 1 {
+			flags |= byte(random.Uint32()) & message.HeadSpare
+		}
+		saved += carry(t, &p, &u, unsigned(t, origin, flags, seconds))
 	}
 	if saved < count/2*25 {
 		t.Errorf("100 origins sent half of the messages, and packing saved %d bytes on each", saved/(count/2))

@@ -13,7 +13,7 @@ import (
 )
 
 // Version is the version of the link protocol and of the beacon.
-const Version = 2
+const Version = 3
 
 // MaxRecordBytes is the longest payload of a record.
 const MaxRecordBytes = 4096
@@ -26,7 +26,7 @@ type Type uint8
 
 // The types of record.
 const (
-	TypeHello     Type = iota // the version and the sender's key, first on every link
+	TypeHello     Type = iota // the version, the sender's key and its Params, first on every link
 	TypePulse                 // the longest gap that the sender will leave between frames
 	TypeAdvert                // the sender's place in the tree
 	TypeMessage               // a message, and how long it has waited
@@ -36,14 +36,13 @@ const (
 	TypeAsk                   // a range of keys, and the sender's summary of it
 	TypeAnswer                // how the sender's keys differ in the oldest range not yet answered
 	TypeProof                 // the sender's signature of both hellos
-	TypeFlow      Type = 10   // a probe, its acknowledgement, padding or a rate
+	TypeFlow      Type = 10   // a Flow, which is the kind of every rarer record, and what that has
 	TypeGone      Type = 11   // keys of messages that the sender has no body for
 	TypeStanding  Type = 12   // how far a search of the sender can be relied on
-	TypeErrand    Type = 13   // keys of messages to fetch, whatever room the receiver has
 	TypeAside     Type = 14   // whether the fresh status that follows takes the side lanes
 )
 
-// LastType is the greatest that a record's header can hold. No record has it yet.
+// LastType is the greatest that a record's header can hold. No record has it yet, nor 13.
 const LastType Type = 15
 
 // AppendHeader starts a record whose payload will have this length.
@@ -86,9 +85,9 @@ const pulseUnit = 10 * time.Millisecond
 // Pulse is the payload that promises gap, rounded up. Its greatest value stands for link.Unwatched.
 func Pulse(gap time.Duration) byte { return byte(min((gap+pulseUnit-1)/pulseUnit, 255)) }
 
-// ParsePulse reads a pulse's promise.
+// ParsePulse reads a pulse's promise. Later releases may add fields at the end.
 func ParsePulse(payload []byte) (time.Duration, error) {
-	if len(payload) != 1 {
+	if len(payload) == 0 {
 		return 0, ErrMalformed
 	}
 	if payload[0] == Pulse(link.Unwatched) {
@@ -116,10 +115,10 @@ func appendMessage(to []byte, age time.Duration, parts ...[]byte) []byte {
 	return to
 }
 
-// ParseMessage splits a message record.
+// ParseMessage splits a message record. Later releases may set bits above its age, which hold for one hop.
 func ParseMessage(payload []byte) (age time.Duration, raw []byte, err error) {
 	r := reader{rest: payload}
-	age = ageOf(r.uvarint(mostSteps))
+	age = ageOf(r.uvarint(1<<64-1) & mostSteps)
 	return age, r.rest, r.err
 }
 
