@@ -44,6 +44,12 @@ func (v *Views) Greeted(s link.Slot, theirs wire.Hello) (proof []byte) {
 	return ed25519.Sign(v.cfg.Key, wire.Proven(sl.mine, theirs))
 }
 
+// Unlike closes the link of a neighbour whose hello is of another version. That is no ban, since it may be upgraded at any moment.
+func (v *Views) Unlike(now time.Duration, s link.Slot, version int) {
+	v.otherVersion, v.otherVersionAt = version, now
+	v.Close(now, s, reason.CloseViolation)
+}
+
 // Proven takes a neighbour's proof. If the pair turns out to have two links, both ends close the same one.
 func (v *Views) Proven(now time.Duration, s link.Slot, proof []byte) error {
 	sl := &v.slots[s]

@@ -55,3 +55,18 @@ func TestProofCoversTagsThatTheNodeDoesNotKnow(t *testing.T) {
 		}
 	}
 }
+
+// A node that remembers a neighbour's last beacon may dial it after its upgrade, and be upgraded itself within the minute.
+func TestNeighbourOfAnotherVersionIsNotRefusedOnceItIsUpgraded(t *testing.T) {
+	r := newRig(t, wifi)
+	r.peer = 7
+	earlier, hello := r.link(0), wire.AppendHello(nil, wire.Hello{})
+	hello[0]--
+	earlier.out = wire.AppendRecord(nil, wire.TypeHello, hello)
+	if r.run(time.Second); !earlier.closed || r.node.OtherVersion(r.now) != wire.Version-1 {
+		t.Errorf("its link is closed: %v, and the node names version %d", earlier.closed, r.node.OtherVersion(r.now))
+	}
+	if upgraded := r.link(0); upgraded.closed {
+		t.Error("it is refused after its upgrade")
+	}
+}
