@@ -4,6 +4,7 @@ run:
   tests: true
   build-tags:
     - full
+    - valleys
   allow-parallel-runners: true
 
 linters:

@@ -22,9 +22,6 @@ import (
 // simProgressEvery is the least real time between two lines of progress.
 const simProgressEvery = 2 * time.Second
 
-// A large run's heap is mostly tables with no pointers, so collecting more often is cheap, and saves gigabytes.
-const simLargePhones, simLargeGCPercent = 10_000, 40
-
 type simFlags struct {
 	options    sim.Options
 	watch      string
@@ -99,8 +96,8 @@ func (f *simFlags) run(cmd *cobra.Command, dir string) (err error) {
 			return usageErrorf("--strangers: %w", err)
 		}
 	}
-	if len(world.Phones) >= simLargePhones && os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(simLargeGCPercent)
+	if len(world.Phones) >= sim.LargePhones && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(sim.LargeGCPercent)
 	}
 	if f.cpuProfile != "" {
 		stop, startErr := startCPUProfile(f.cpuProfile)
