@@ -34,7 +34,7 @@ type Config struct {
 	Heard func(m *message.Message, age time.Duration)
 	// Clock, if set, is read for neighbours that ask.
 	Clock Clock
-	// Entropy gives nonces, receipts and the seed of all jitter. It must differ at every start.
+	// Entropy gives nonces, and the seed of receipts and of all jitter. It must differ at every start.
 	Entropy io.Reader
 
 	// Eager, if set, chooses the links that carry messages whole, in the tree's place. It is asked afresh
