@@ -6,31 +6,37 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/draws"
 )
 
+// The half minute of calm is less than the longest period, so a few meshes need another heartbeat.
 func TestNoLoopAndOneTreeWhateverThePeriods(t *testing.T) {
-	seeds := uint64(100)
+	most, count := 10, 1000
 	if testing.Short() {
-		seeds = 10
+		most, count = 2, 10
 	}
-	for seed := range seeds {
-		t.Run("", func(t *testing.T) {
-			m := newMesh(t, 3+int(seed%14), seed)
-			m.check = m.checkNoLoop
-			for range 300 {
-				m.phones[m.random.IntN(len(m.phones))].SetPeriod(m.now, wire.MaxPeriod>>m.random.Uint64N(1+seed%6))
-				m.stir()
-				m.run(step << m.random.IntN(6))
-			}
-			m.calm()
+	draws.AtMost(t, most, count, func(t *testing.T, draw int64) error {
+		seed := uint64(draw)
+		m := newMesh(t, 3+int(seed%14), seed)
+		m.check = m.checkNoLoop
+		for range 300 {
+			m.phones[m.random.IntN(len(m.phones))].SetPeriod(m.now, wire.MaxPeriod>>m.random.Uint64N(1+seed%6))
+			m.stir()
+			m.run(step << m.random.IntN(6))
+		}
+		m.calm()
+		late := m.unsettled()
+		if late != nil {
+			m.run(tree.RestPeriod)
 			m.checkSpanning()
-		})
-	}
+		}
+		return late
+	})
 }
 
 // restingRing has just had a heartbeat, and returns its root.
-func restingRing(t *testing.T, phones int) (m *mesh, root int) {
-	m = newMesh(t, phones, 1)
+func restingRing(t *testing.T, phones int, seed uint64) (m *mesh, root int) {
+	m = newMesh(t, phones, seed)
 	for i := range phones {
 		m.link(i, (i+1)%phones, step)
 	}
@@ -44,23 +50,27 @@ func restingRing(t *testing.T, phones int) (m *mesh, root int) {
 	return m, root
 }
 
+// The draws put the root at every place in the ring, and so the spare link at every depth below the orphan.
 func TestOrphanNeedNotWaitForThePeriod(t *testing.T) {
-	m, root := restingRing(t, 9)
-	label := m.label(m.phones[root])
-	e := m.end(root, (root+1)%9)
-	m.lose(e)
-	m.lose(e.far)
-	m.check = func() {
-		if m.label(e.far.at) != label {
-			t.Fatal("the orphan has founded a cluster, though it has a way round")
+	draws.AtMost(t, 0, 100, func(t *testing.T, draw int64) error {
+		m, root := restingRing(t, 9, uint64(draw+1))
+		label := m.label(m.phones[root])
+		e := m.end(root, (root+1)%9)
+		m.lose(e)
+		m.lose(e.far)
+		m.check = func() {
+			if m.label(e.far.at) != label {
+				t.Fatal("the orphan has founded a cluster, though it has a way round")
+			}
 		}
-	}
-	m.run(time.Second)
-	m.checkSpanning()
+		m.run(time.Second)
+		m.checkSpanning()
+		return nil
+	})
 }
 
 func TestDeadRootIsReplacedLongBeforeThePeriodEnds(t *testing.T) {
-	m, root := restingRing(t, 9)
+	m, root := restingRing(t, 9, 1)
 	label := m.label(m.phones[root])
 	for _, e := range m.phones[root].ends[:2] {
 		m.lose(e.far)
@@ -73,7 +83,7 @@ func TestDeadRootIsReplacedLongBeforeThePeriodEnds(t *testing.T) {
 }
 
 func TestRestingLeafSlowsNobodyElse(t *testing.T) {
-	m, root := restingRing(t, 9)
+	m, root := restingRing(t, 9, 1)
 	leaf := m.phones[(root+4)%9]
 	for _, p := range m.phones {
 		if p != leaf {

@@ -1,6 +1,7 @@
 package tree_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -66,8 +67,15 @@ func (m *mesh) calm() {
 	m.run(30 * time.Second)
 }
 
-// With no loops, neighbours that all share a label and agree on their links make one spanning tree a piece.
 func (m *mesh) checkSpanning() {
+	m.t.Helper()
+	if err := m.unsettled(); err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+// With no loops, neighbours that all share a label and agree on their links make one spanning tree a piece.
+func (m *mesh) unsettled() error {
 	roots := map[uint32]int{}
 	for _, p := range m.phones {
 		if m.parent(p) == nil {
@@ -80,13 +88,14 @@ func (m *mesh) checkSpanning() {
 			far := e.far.at
 			branch := m.parent(p) == far || m.parent(far) == p
 			if p.Eager(tree.Main).Has(e.slot) != branch || m.label(p) != m.label(far) {
-				m.t.Fatalf("%v and %v have not settled:\n%v", p, far, m)
+				return fmt.Errorf("%v and %v have not settled:\n%v", p, far, m)
 			}
 		}
 		if p.Orphan() || roots[m.label(p)] > 1 {
-			m.t.Fatalf("%v is an orphan, or its label has two roots:\n%v", p, m)
+			return fmt.Errorf("%v is an orphan, or its label has two roots:\n%v", p, m)
 		}
 	}
+	return nil
 }
 
 func TestNoLoopEverAndOneTreeInTheEnd(t *testing.T) {
