@@ -6,21 +6,25 @@ import (
 	"testing"
 
 	"floodlight.example/floodlight/internal/lab/judge"
+	"floodlight.example/floodlight/internal/support/draws"
 )
 
 // mean runs a protocol on several draws of the radio's chances, since one draw's p99 moves by a tenth with any change.
 // Every draw must keep the promises.
-func mean(t *testing.T, protocol string, draws float64) (sum judge.Figures) {
+func mean(t *testing.T, protocol string, count int) (sum judge.Figures) {
 	t.Helper()
-	for draw := range int64(draws) {
+	n := float64(count)
+	for _, r := range draws.Each(t, count, func(t *testing.T, draw int64) judge.Figures {
 		world := valley(t, 200, 2500, 100)
 		world.Seed += draw
 		r := run(t, world, protocol)
 		if err := r.Err(); err != nil || r.Refused > 0 || r.SpreadMessages < 500 {
 			t.Errorf("%s: %v, with %d refused and %d measured", protocol, err, r.Refused, r.SpreadMessages)
 		}
-		sum.SpreadP50S, sum.SpreadP99S = sum.SpreadP50S+r.SpreadP50S/draws, sum.SpreadP99S+r.SpreadP99S/draws
-		sum.FloorP99S, sum.AirtimeRatio = sum.FloorP99S+r.FloorP99S/draws, sum.AirtimeRatio+r.AirtimeRatio/draws
+		return r.Figures
+	}) {
+		sum.SpreadP50S, sum.SpreadP99S = sum.SpreadP50S+r.SpreadP50S/n, sum.SpreadP99S+r.SpreadP99S/n
+		sum.FloorP99S, sum.AirtimeRatio = sum.FloorP99S+r.FloorP99S/n, sum.AirtimeRatio+r.AirtimeRatio/n
 	}
 	return sum
 }
@@ -50,6 +54,7 @@ func TestFloodlightBesideItsRivals(t *testing.T) {
 		{"plumtree's spread over the floor", plumtree.SpreadP99S / plumtree.FloorP99S, 3.5},
 		{"plumtree's airtime over flood's", plumtree.AirtimeRatio / flood.AirtimeRatio, 0.6},
 	} {
+		t.Logf("%s is %.3f", limit.what, limit.value)
 		if !(limit.value <= limit.most) {
 			t.Errorf("%s is %.3f, and may be at most %.2f", limit.what, limit.value, limit.most)
 		}

@@ -13,6 +13,7 @@ import (
 	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/lab/worlds"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/support/draws"
 )
 
 const sosDeadlineS = 10
@@ -161,12 +162,7 @@ func TestBehaviourIsPartOfAScenario(t *testing.T) {
 	}
 }
 
-// underSpam gives each link of a stranger's different messages, under many keys, for as long as the run lasts.
-func underSpam(t *testing.T, draw int64) (breaches int, late error) {
-	return breachesIn(t, spammedRow(draw, "spam"))
-}
-
-// spammedRow is ten phones on a slow radio, and a stranger among them.
+// spammedRow is ten phones on a slow radio, and a stranger among them. Each of its links gets different messages, for as long as the run lasts.
 func spammedRow(draw int64, way string) *scenario.Scenario {
 	world := scenario.New()
 	world.Seed += draw
@@ -219,27 +215,21 @@ func wantAllOnceSpamEnds(t *testing.T, world scenario.Scenario) {
 	}
 }
 
-// Each of the 32 SOS has nine phones to reach. Where the flood buries them, every draw has over 40 breaches.
-func TestLongFloodOfSpamDoesNotBuryHonestSOS(t *testing.T) {
+// wantFewBreaches has 32 SOS, each with nine phones to reach. Where the flood buries them, every draw has over 40 breaches.
+func wantFewBreaches(t *testing.T, way string) {
 	t.Parallel()
 	all := 0
-	for draw := range int64(10) {
-		breaches, _ := underSpam(t, draw)
+	for _, breaches := range draws.Each(t, 10, func(t *testing.T, draw int64) int {
+		breaches, _ := breachesIn(t, spammedRow(draw, way))
+		return breaches
+	}) {
 		all += breaches
 	}
-	if all > 100 {
-		t.Errorf("ten draws have %d breaches", all)
+	if t.Logf("ten draws have %d breaches", all); all > 100 {
+		t.Error("that is too many")
 	}
 }
 
-func TestSpamUnderFewKeysDoesNotBuryHonestSOS(t *testing.T) {
-	t.Parallel()
-	all := 0
-	for draw := range int64(10) {
-		breaches, _ := breachesIn(t, spammedRow(draw, "spam-few"))
-		all += breaches
-	}
-	if all > 100 {
-		t.Errorf("ten draws have %d breaches", all)
-	}
-}
+func TestLongFloodOfSpamDoesNotBuryHonestSOS(t *testing.T) { wantFewBreaches(t, "spam") }
+
+func TestSpamUnderFewKeysDoesNotBuryHonestSOS(t *testing.T) { wantFewBreaches(t, "spam-few") }

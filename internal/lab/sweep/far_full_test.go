@@ -8,6 +8,7 @@ import (
 
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/support/draws"
 )
 
 // farCrowd is a road on three channels. Farms at its quiet end offer far more status than a crowd along it can pass on.
@@ -39,7 +40,5 @@ func TestStatusFromQuietAirDoesNotChokeAFarCrowd(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("each draw takes two million hand-overs")
 	}
-	if err := firstLate(t, 2, farCrowd(1), wantOnlyLate); err != nil {
-		t.Error(err)
-	}
+	draws.AtMost(t, 0, 2, checked(farCrowd(1), wantOnlyLate))
 }

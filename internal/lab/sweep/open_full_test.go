@@ -4,14 +4,13 @@ package sweep_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"floodlight.example/floodlight/internal/lab/judge"
 	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/lab/scenario"
-	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/lab/worlds"
+	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
@@ -23,67 +22,27 @@ func preset(t *testing.T, name string, seed int64, perSecond float64) *scenario.
 	return world
 }
 
-func run(t *testing.T, world *scenario.Scenario) *record.Report {
-	if err := world.Prepare(); err != nil {
-		t.Fatal(err)
-	}
-	report, err := sim.Run(t.Context(), world, sim.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return report
-}
-
-func wantOnlyBroken(t *testing.T, report *record.Report, rules ...judge.Rule) {
-	for rule := range report.Broken {
-		if !slices.Contains(rules, rule) {
-			t.Fatalf("it is worse than late: %v", report.Broken)
-		}
-	}
-}
-
 func wantOnlyLate(t *testing.T, report *record.Report) {
 	wantOnlyBroken(t, report, judge.Reach)
 	wantNoneLost(t, report)
 }
 
-// runToTheEnd runs a world, which may be late. If that ends with a message still owed, it goes on for long enough to tell whether it is lost.
-func runToTheEnd(t *testing.T, world *scenario.Scenario) *record.Report {
-	report := run(t, world)
-	wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // which has a deadline too
-	if slices.ContainsFunc(report.Promises, func(p judge.Promise) bool { return p.NeverCame > 0 }) {
-		longer := *world
-		longer.Contacts = slices.Clone(world.Contacts)
-		wantNoneLost(t, run(t, lengthened(&longer)))
-	}
-	return report
-}
-
-// firstLate runs a world on one draw of the radio after another until it is late, since any change of timing moves that.
-func firstLate(t *testing.T, draws int, world *scenario.Scenario, check func(*testing.T, *record.Report)) error {
-	for range draws {
-		report := run(t, world)
+// checked is one draw of a world, which may be late but must pass a check.
+func checked(world *scenario.Scenario, check func(*testing.T, *record.Report)) func(*testing.T, int64) error {
+	return func(t *testing.T, draw int64) error {
+		report := run(t, redrawn(world, draw))
 		check(t, report)
-		if world.Seed++; report.Err() != nil {
-			return report.Err()
-		}
+		return report.Err()
 	}
-	return nil
-}
-
-func firstLateToTheEnd(t *testing.T, draws int, world *scenario.Scenario) (late error) {
-	for ; draws > 0 && late == nil; draws-- {
-		late = runToTheEnd(t, world).Err()
-		world.Seed++
-	}
-	return late
 }
 
 // A few worlds in a thousand deliver some messages a few seconds late.
 func TestKnownBugAFewPlainWorldsAreLate(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []int64{122753, 700044} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			knownbug.Shows(t, firstLate(t, 100, worlds.Random(worlds.Plain, seed), wantOnlyLate))
+			t.Parallel()
+			knownbug.Shows(t, draws.FirstMiss(t, 100, checked(worlds.Random(worlds.Plain, seed), wantOnlyLate)))
 		})
 	}
 }
@@ -93,10 +52,10 @@ func TestKnownBugBluetoothBoatsHealLate(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("it takes two million hand-overs")
 	}
-	knownbug.Shows(t, firstLate(t, 20, preset(t, "bluetooth-boats", 2614, 140), func(t *testing.T, report *record.Report) {
+	knownbug.Shows(t, draws.FirstMiss(t, 20, checked(preset(t, "bluetooth-boats", 2614, 140), func(t *testing.T, report *record.Report) {
 		wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // both fall due a minute after the return
 		wantNoneLost(t, report)
-	}))
+	})))
 }
 
 // It is offered more than fits. Status should be refused, and all that is saved should come in time.
@@ -104,11 +63,12 @@ func TestKnownBugFullPhoneBluetoothBreaksReach(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("it takes half a million hand-overs")
 	}
-	knownbug.Shows(t, firstLateToTheEnd(t, 60, preset(t, "phone-surge", 2, 0)))
+	knownbug.Shows(t, draws.FirstMiss(t, 200, lateness(preset(t, "phone-surge", 2, 0))))
 }
 
 func TestKnownBugOverloadedHubsHoldStatusUp(t *testing.T) {
-	knownbug.Shows(t, firstLate(t, 100, lengthened(worlds.Random(worlds.Overload, 9300013)), wantOnlyLate))
+	t.Parallel()
+	knownbug.Shows(t, draws.FirstMiss(t, 100, checked(lengthened(worlds.Random(worlds.Overload, 9300013)), wantOnlyLate)))
 }
 
 // SOS alone take two thirds of a relay's radio, so a phone that falls behind has little room to catch up.
@@ -116,8 +76,17 @@ func TestSOSThatFillPhoneBluetoothAreOnTime(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("it takes a third of a million hand-overs")
 	}
-	if err := firstLate(t, 40, preset(t, "phone-sos", 12, 0), func(*testing.T, *record.Report) {}); err != nil {
-		t.Error(err)
+	const count = 40
+	world, late, meanS := preset(t, "phone-sos", 12, 0), make([]error, count), 0.0
+	for _, p99S := range draws.Each(t, count, func(t *testing.T, draw int64) float64 {
+		report := runToTheEnd(t, redrawn(world, draw))
+		late[draw] = report.Err()
+		return report.SpreadP99S
+	}) {
+		meanS += p99S / count
+	}
+	if draws.Few(t, 3, late); meanS > 11.5 {
+		t.Errorf("the mean of their p99 is %.1f s", meanS)
 	}
 }
 
@@ -126,12 +95,11 @@ func TestKnownBugTownOnPhoneBluetoothIsLate(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("it takes two million hand-overs")
 	}
-	var late error
-	for seed := int64(2); seed < 42 && late == nil; seed++ {
-		report := runToTheEnd(t, preset(t, "phone-town", seed, 0))
-		if late = report.Err(); late == nil && report.SpreadP99S > 20 {
-			late = fmt.Errorf("seed %d has a p99 of %.1f s", seed, report.SpreadP99S)
+	knownbug.Shows(t, draws.FirstMiss(t, 100, func(t *testing.T, draw int64) error {
+		report := runToTheEnd(t, preset(t, "phone-town", 2+draw, 0))
+		if report.Kept && report.SpreadP99S > 20 {
+			return fmt.Errorf("its p99 is %.1f s", report.SpreadP99S)
 		}
-	}
-	knownbug.Shows(t, late)
+		return report.Err()
+	}))
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"floodlight.example/floodlight/internal/lab/record"
+	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
@@ -15,11 +16,9 @@ func TestKnownBugReturnOnPhoneBluetoothIsLate(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("each valley takes a quarter of a million hand-overs")
 	}
-	var late error
-	for seed := int64(2); late == nil && seed < 60; seed++ {
-		late = runToTheEnd(t, preset(t, "phone-return", seed, 0)).Err()
-	}
-	knownbug.Shows(t, late)
+	knownbug.Shows(t, draws.FirstMiss(t, 200, func(t *testing.T, draw int64) error {
+		return runToTheEnd(t, preset(t, "phone-return", 2+draw, 0)).Err()
+	}))
 }
 
 // firstMiss runs one draw of a preset after another, until a figure is over its limit.
@@ -27,12 +26,12 @@ func firstMiss(t *testing.T, name string, limit float64, figure func(*record.Rep
 	if t.Parallel(); testing.Short() {
 		t.Skip("each valley takes over a hundred thousand hand-overs")
 	}
-	for seed := int64(2); seed < 60; seed++ {
-		if report := runToTheEnd(t, preset(t, name, seed, 0)); figure(report) > limit {
-			return fmt.Errorf("seed %d took %.1f s", seed, figure(report))
+	return draws.FirstMiss(t, 200, func(t *testing.T, draw int64) error {
+		if report := runToTheEnd(t, preset(t, name, 2+draw, 0)); figure(report) > limit {
+			return fmt.Errorf("it took %.1f s", figure(report))
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // What the boats bring crosses the tree at the pace of its relays with three copies.

@@ -5,17 +5,15 @@ package sweep_test
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"floodlight.example/floodlight/internal/lab/judge"
-	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/lab/scenario"
-	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/lab/sweep"
 	"floodlight.example/floodlight/internal/lab/worlds"
 )
 
 func TestRandomWorldsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	options, ran, want := sweep.Options{From: 1, To: 36, LeastCap: 4}, 0, 0
 	if testing.Short() {
 		options.To = 9
@@ -36,6 +34,7 @@ func TestRandomWorldsKeepEveryPromise(t *testing.T) {
 }
 
 func TestHardFamiliesKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	options, ran := sweep.Options{From: 1, To: 6, Families: worlds.Families()[1:], LeastCap: 4}, 0
 	if testing.Short() {
 		options.To = 1
@@ -54,36 +53,17 @@ func hasFewLinks(world *scenario.Scenario) bool {
 	return slices.ContainsFunc(world.Phones, func(p scenario.Phone) bool { return p.Cap < 4 })
 }
 
-const moreS = 300
-
-// lengthened keeps a world as it ends for moreS, so that a late message can be told from a lost one.
-func lengthened(world *scenario.Scenario) *scenario.Scenario {
-	for i := range world.Contacts {
-		if world.Contacts[i].To >= world.Duration() {
-			world.Contacts[i].To += moreS * time.Second
-		}
-	}
-	world.DurationS += moreS
-	return world
-}
-
 // Phones with fewer than four links may miss the deadline.
 func TestWithFewLinksEverythingArrivesInTheEnd(t *testing.T) {
+	t.Parallel()
 	for seed := range int64(24) {
 		world := worlds.Random(worlds.Plain, seed+1)
 		if !hasFewLinks(world) || testing.Short() && seed >= 6 {
 			continue
 		}
-		lengthened(world)
 		t.Run(world.Name, func(t *testing.T) {
 			t.Parallel()
-			if err := world.Prepare(); err != nil {
-				t.Fatal(err)
-			}
-			report, err := sim.Run(t.Context(), world, sim.Options{})
-			if err != nil {
-				t.Fatal(err)
-			}
+			report := run(t, lengthened(world))
 			delete(report.Broken, judge.Reach)
 			delete(report.Broken, judge.NeverLost) // which has a deadline too
 			if report.SpreadMaxS >= moreS || len(report.Broken) > 0 {
@@ -92,15 +72,6 @@ func TestWithFewLinksEverythingArrivesInTheEnd(t *testing.T) {
 			// The spread leaves out small components, and messages whose origin has gone.
 			wantNoneLost(t, report)
 		})
-	}
-}
-
-func wantNoneLost(t *testing.T, report *record.Report) {
-	t.Helper()
-	for _, promise := range report.Promises {
-		if promise.NeverCame > 0 {
-			t.Errorf("on seed %d, the message never came in %d breaches of %s", report.Seed, promise.NeverCame, promise.Rule)
-		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 // Every phone of these worlds has two links, so they take turns, and are late on some draws.
 func TestLateWorldsOfTwoLinksLoseNothingAndAreOnTimeWithFour(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []int64{973, 1052, 1098, 1269, 1313} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -10,17 +10,16 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
 // A message may wait for a turn at each hub. Which runs are late shifts with any change of timing, so it tries one after another.
 func TestKnownBugHubsInSeriesAreLate(t *testing.T) {
 	t.Parallel()
-	var late error
-	for seed := int64(1); seed <= 160 && late == nil; seed++ {
-		late = hubsInSeries(seed, 1, 20, 20, 20, 20).lateness(t)
-	}
-	knownbug.Shows(t, late)
+	knownbug.Shows(t, draws.FirstMiss(t, 160, func(t *testing.T, draw int64) error {
+		return hubsInSeries(draw+1, 1, 20, 20, 20, 20).lateness(t)
+	}))
 }
 
 // These are three hubs of Aachen's graph, whose rounds are too long even with no waste.

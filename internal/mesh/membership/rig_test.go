@@ -3,6 +3,7 @@ package membership_test
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/reason"
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/internal/support/mark"
 	"floodlight.example/floodlight/radio"
 )
@@ -66,15 +68,29 @@ func keyOf(n uint64) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(make([]byte, ed25519.SeedSize-8), n))
 }
 
+func newRig(t *testing.T, slots int, seed int64) *rig {
+	r := &rig{t: t, label: wire.Label{Rank: 9, Root: home}, random: rand.New(rand.NewPCG(uint64(seed), 2+uint64(mark.Shift)))}
+	key := keyOf(r.random.Uint64())
+	r.tree = tree.New(0, membership.IDOf(key), slots, r.random)
+	r.Views = membership.New(0, membership.Config{Port: port{r}, Addr: 1, Slots: slots, BeaconBytes: 32, Key: key, Tree: r.tree, Node: r, Rand: r.random, Reasons: &r.reasons})
+	return r
+}
+
 // eachRig runs a test on nodes with this many slots.
 func eachRig(t *testing.T, slots int, test func(r *rig)) {
 	t.Helper()
-	eachSeed(t, func(t *testing.T, seed int64) {
-		r := &rig{t: t, label: wire.Label{Rank: 9, Root: home}, random: rand.New(rand.NewPCG(uint64(seed), 2+uint64(mark.Shift)))}
-		key := keyOf(r.random.Uint64())
-		r.tree = tree.New(0, membership.IDOf(key), slots, r.random)
-		r.Views = membership.New(0, membership.Config{Port: port{r}, Addr: 1, Slots: slots, BeaconBytes: 32, Key: key, Tree: r.tree, Node: r, Rand: r.random, Reasons: &r.reasons})
-		test(r)
+	eachSeed(t, func(t *testing.T, seed int64) { test(newRig(t, slots, seed)) })
+}
+
+// fewRigs is for what goes by lot: of a thousand nodes, at most so many may do it.
+func fewRigs(t *testing.T, most, slots int, what string, does func(r *rig) bool) {
+	t.Helper()
+	t.Parallel()
+	draws.AtMost(t, most, 1000, func(t *testing.T, draw int64) error {
+		if does(newRig(t, slots, draw+1)) {
+			return errors.New(what)
+		}
+		return nil
 	})
 }
 

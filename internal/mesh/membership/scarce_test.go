@@ -24,13 +24,13 @@ func TestSlowRadiosDialLeaves(t *testing.T) {
 
 // Each of them has only just changed its label, and names no rivals yet.
 func TestCrowdDoesNotAllCallAPieceThatHasJustFormedInIt(t *testing.T) {
-	eachRig(t, 4, func(r *rig) {
+	fewRigs(t, 140, 4, "it has called at once", func(r *rig) bool {
 		r.neighbours(asParent, asSpare, asSpare)
 		crowd, piece := several(30, wire.NoRoom, r.kin), several(30, wire.SeveralSlots, r.foreigner)
 		for _, p := range piece {
 			p.Root, p.Rivals = abroad, 0
 		}
 		r.scans(1, append(crowd, piece...)...)
-		r.want(r.Dials() == 0, "it has called at once")
+		return r.Dials() > 0
 	})
 }

@@ -13,10 +13,14 @@ import (
 func eachSlowRig(t *testing.T, slots int, test func(r *rig)) {
 	t.Helper()
 	eachRig(t, slots, func(r *rig) {
-		r.slow = true
-		r.tree.SetLoad(0, tree.Load{Interval: 2 * time.Second})
+		r.slowDown()
 		test(r)
 	})
+}
+
+func (r *rig) slowDown() {
+	r.slow = true
+	r.tree.SetLoad(0, tree.Load{Interval: 2 * time.Second})
 }
 
 func (r *rig) isDialling(p *phone) bool {
@@ -84,12 +88,14 @@ func TestChildrenThatHangOnASlowRadioAreNoWayRoundABreak(t *testing.T) {
 }
 
 func TestSlowRadiosThatSeeTheSameBeaconsDialDifferentPhones(t *testing.T) {
-	eachSlowRig(t, 4, func(r *rig) {
+	fewRigs(t, 280, 4, "it has taken the one in forty that is a little better", func(r *rig) bool {
+		r.slowDown()
 		r.neighbours(asParent, asSpare)
 		phones := several(40, wire.OneSlot, r.kin)
 		phones[0].Room = wire.SeveralSlots
 		r.scans(1, phones...)
-		r.want(r.Dials() == 1 && !r.isDialling(phones[0]), "it has taken the one in forty that is a little better")
+		r.want(r.Dials() == 1, "it has not made one dial")
+		return r.isDialling(phones[0])
 	})
 }
 

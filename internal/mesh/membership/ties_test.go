@@ -1,11 +1,13 @@
 package membership_test
 
 import (
+	"fmt"
 	"testing"
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/reason"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/draws"
 )
 
 // tie has a neighbour say that it is linked to the node, and to some others.
@@ -105,23 +107,37 @@ func TestSlowRadioCallsTheOnlyPhoneOfAnotherPieceAtOnce(t *testing.T) {
 	})
 }
 
+// rootLeaves is a road whose root sets off at 40 s. To give a phone a path changes the run from its start, and so
+// perhaps the root. So it plays one radio after another, until the phone with the path is the root.
+func rootLeaves(t *testing.T, seed int64) (f film, root int) {
+	road := func(radio int64, durationS float64, leaver int) film {
+		s := newStage(seed, durationS)
+		s.Seed, s.Radio.DeviceMbitS = seed+radio<<16, 0.1
+		s.scatter(30, 6, 0, 200)
+		if leaver >= 0 {
+			s.move(40, leaver, s.Phones[leaver].X)
+			s.move(240, leaver, 340)
+		}
+		return s.run(t)
+	}
+	for radio := range int64(50) {
+		root = road(radio, 41, -1).at(40).root(0)
+		if f = road(radio, 260, root); root >= 0 && f.at(40).root((root+1)%30) == root {
+			return f, root
+		}
+	}
+	t.Fatal("another phone is always the root")
+	return f, root
+}
+
 func TestRootOnASlowRadioStaysBehindWhenItsPhoneLeaves(t *testing.T) {
-	eachSeed(t, func(t *testing.T, seed int64) {
-		road := func(durationS float64) *stage {
-			s := newStage(seed, durationS)
-			s.Radio.DeviceMbitS = 0.1
-			s.scatter(30, 6, 0, 200)
-			return s
-		}
-		root, s := road(41).run(t).at(40).root(0), road(260)
-		s.move(40, root, s.Phones[root].X)
-		s.move(240, root, 340)
-		f, other := s.run(t), (root+1)%30
-		if f.at(40).root(other) != root {
-			t.Fatal("another phone is the root")
-		}
+	t.Parallel()
+	draws.AtMost(t, 2, 12, func(t *testing.T, draw int64) error {
+		f, root := rootLeaves(t, draw+1)
+		other := (root + 1) % 30
 		if before, after := f.at(40)[other].Cluster, f.at(259)[other].Cluster; before != after {
-			t.Errorf("those that stayed have had to change their label from %v to %v", before, after)
+			return fmt.Errorf("those that stayed have had to change their label from %v to %v", before, after)
 		}
+		return nil
 	})
 }

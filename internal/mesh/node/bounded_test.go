@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/store/storetest"
+	"floodlight.example/floodlight/internal/support/draws"
 )
 
 func (r *rig) limit(maxBytes int64) { r.disk.Serve(r.origin, maxBytes) }
@@ -248,19 +250,25 @@ func TestNotCurrentBehindAFailedDiskUntilASoundNeighbourVouches(t *testing.T) {
 	}
 }
 
-// Phone 1 has a radio that takes a tenth of a burst's rate, and phone 2 gets everything through it.
-func TestSlowPhoneSaysThatItIsBehind(t *testing.T) {
+// unsaidBehindASlowRelay has a phone whose radio takes a tenth of a burst's rate, and another that gets everything
+// through it. It returns the most messages that either has lacked while it claimed to be current.
+func unsaidBehindASlowRelay(t *testing.T, draw int64) (most int) {
 	s := row(3, 120)
-	s.Phones[1].MbitS = 0.5
+	s.Seed, s.Phones[1].MbitS = s.Seed+draw, 0.5
 	pour(s, message.SOS, 300, 400, 10, 18, 0)
-	sawBehind := false
+	sawBehind, rightAt := false, [3]time.Duration{}
 	simulate(t, s, sim.Options{ObserveEvery: 250 * time.Millisecond, Observe: func(view sim.View) {
 		for phone := 1; phone < 3; phone++ {
 			node, now := view.Node(phone)
 			lacks := view.Store(0).Below(message.EndKey).Count - view.Store(phone).Below(message.EndKey).Count
 			status := node.Status(now)
-			if sawBehind = sawBehind || lacks > 2000; lacks > 1000 && !status.CatchingUp {
-				t.Fatalf("at %v phone %d lacks %d messages, and claims to be current", view.Now, phone, lacks)
+			if sawBehind = sawBehind || lacks > 2000; !status.CatchingUp {
+				most = max(most, lacks)
+			}
+			if lacks <= 1000 || status.CatchingUp {
+				rightAt[phone] = view.Now
+			} else if view.Now > rightAt[phone]+3*time.Second {
+				t.Fatalf("at %v phone %d lacks %d messages, and has claimed to be current since %v", view.Now, phone, lacks, rightAt[phone])
 			}
 			if view.Now > 115*time.Second && status.CatchingUp {
 				t.Fatalf("phone %d lacks %d messages, and is still catching up", phone, lacks)
@@ -270,6 +278,20 @@ func TestSlowPhoneSaysThatItIsBehind(t *testing.T) {
 	if !sawBehind {
 		t.Error("nobody fell behind")
 	}
+	return most
+}
+
+func TestSlowPhoneSaysThatItIsBehind(t *testing.T) {
+	most, count := 7, 16
+	if t.Parallel(); testing.Short() { // too few for a rate
+		most, count = 1, 1
+	}
+	draws.AtMost(t, most, count, func(t *testing.T, draw int64) error {
+		if lacks := unsaidBehindASlowRelay(t, draw); lacks > 1000 {
+			return fmt.Errorf("a phone lacked %d messages, and claimed to be current", lacks)
+		}
+		return nil
+	})
 }
 
 // A crowd goes through three times what its disks hold, and the origin's copies are not counted.

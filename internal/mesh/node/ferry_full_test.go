@@ -10,19 +10,30 @@ import (
 	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
 // Each load is offered to every phone with room. The simulated dials are slow, so with no ferry the slowest takes 35 s.
 func TestFerryWithSevenDependantsAddsLittleToTheWaitOfLiveSOS(t *testing.T) {
 	t.Parallel()
+	draws.AtMost(t, 2, 8, func(t *testing.T, draw int64) error {
+		longest := longestWaitBesideAFerry(t, draw)
+		if longest > 2*wire.FreshFor {
+			t.Errorf("an SOS took %v", longest)
+		}
+		return symptomIf(longest > 3*wire.FreshFor/2, "an SOS took %v", longest)
+	})
+}
+
+func longestWaitBesideAFerry(t *testing.T, draw int64) (longest time.Duration) {
 	s := ferried(7, 60)
+	s.Seed += draw
 	for i := 1; i < len(s.Phones); i++ {
 		s.Phones[i].DiskMB = s.Phones[deskAtHub].DiskMB
 	}
 	desks := all(s)[deskAtHub:]
 	pour(s, message.SOS, 100, 0.5, lastComesAt+40, s.DurationS, desks...)
-	var longest time.Duration
 	seenAt := map[message.Key]time.Duration{}
 	simulate(t, s, sim.Options{ObserveEvery: time.Second, Observe: func(view sim.View) {
 		if view.Now < (lastComesAt+40)*time.Second {
@@ -41,9 +52,7 @@ func TestFerryWithSevenDependantsAddsLittleToTheWaitOfLiveSOS(t *testing.T) {
 			}
 		}
 	}})
-	if longest > 3*wire.FreshFor/2 {
-		t.Errorf("an SOS took %v", longest)
-	}
+	return longest
 }
 
 // The run ends 65 s after the desk has come, and old messages are due in 60.

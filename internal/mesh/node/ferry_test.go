@@ -33,7 +33,11 @@ func TestFerryGoesRoundAgainForADeskThatIsWiped(t *testing.T) {
 
 // ferried is a hub with one slot, whose desk comes last, for some more seconds.
 func ferried(dependants int, moreS float64) *scenario.Scenario {
-	s := forgetfulHub(1, 1, dependants, deskAtHub)
+	return lengthened(forgetfulHub(1, 1, dependants, deskAtHub), moreS)
+}
+
+// lengthened draws a world out, and all of its contacts.
+func lengthened(s *scenario.Scenario, moreS float64) *scenario.Scenario {
 	s.DurationS += moreS
 	for i := range s.Contacts {
 		s.Contacts[i].To = scenario.Seconds(s.DurationS)

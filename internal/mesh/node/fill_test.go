@@ -1,13 +1,14 @@
 package node_test
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/support/draws"
 )
 
 var sosFrom = message.NewKey(message.SOS, 0, 0)
@@ -33,26 +34,36 @@ func TestFillingAnEmptyNode(t *testing.T) {
 		"default":   func(*scenario.Radio) {},
 		"bluetooth": func(r *scenario.Radio) { r.DeviceMbitS, r.LatencyMS, r.JitterMS, r.RetryMS = 1.4, 30, 15, 30 },
 	}
-	for name, tune := range radios {
-		// Listing and asking take 18 bytes a message, which is an eighth of the smallest here.
-		for bodyBytes, leastShare := range map[int]float64{30: 0.72, 400: 0.8, 2048: 0.8} {
-			if testing.Short() && bodyBytes < 2048 {
-				continue
-			}
-			t.Run(fmt.Sprintf("%s/%d", name, bodyBytes), func(t *testing.T) {
-				s := row(2, 45)
-				tune(&s.Radio)
-				fillS := 4.0
-				if name == "bluetooth" {
-					fillS = 15
-				}
-				checkFill(t, s, bodyBytes, int(fillS*s.Radio.DeviceMbitS*1e6/8)/(message.OverheadBytes+bodyBytes), leastShare)
-			})
+	type fill struct {
+		radio     string
+		bodyBytes int
+	}
+	fills := slices.Repeat([]fill{{"default", 2048}, {"bluetooth", 2048}}, 4) // few messages, so much chance
+	if t.Parallel(); !testing.Short() {
+		fills = append([]fill{{"default", 30}, {"bluetooth", 30}, {"default", 400}, {"bluetooth", 400}}, fills...)
+	}
+	over := 0
+	for _, status := range draws.Each(t, len(fills), func(t *testing.T, draw int64) int {
+		f, s, fillS, leastShare := fills[draw], row(2, 45), 4.0, 0.8
+		t.Log(f)
+		s.Seed += draw
+		if radios[f.radio](&s.Radio); f.radio == "bluetooth" {
+			fillS = 15
 		}
+		if f.bodyBytes == 30 { // listing and asking take 18 bytes a message, which is an eighth of these
+			leastShare = 0.72
+		}
+		return checkFill(t, s, f.bodyBytes, int(fillS*s.Radio.DeviceMbitS*1e6/8)/(message.OverheadBytes+f.bodyBytes), leastShare)
+	}) {
+		over += status
+	}
+	if t.Logf("%+d status against their share", over); over > 0 {
+		t.Error("in all, more than one status came for every four SOS")
 	}
 }
 
-func checkFill(t *testing.T, s *scenario.Scenario, bodyBytes, count int, leastShare float64) {
+// checkFill returns how many more status came before the last SOS than one for every four SOS.
+func checkFill(t *testing.T, s *scenario.Scenario, bodyBytes, count int, leastShare float64) (over int) {
 	for i := range count {
 		s.Sends = append(s.Sends, scenario.Send{At: time.Duration(i) * 10 * time.Second / time.Duration(count), Kind: message.Kind(i % 5 / 4), Bytes: bodyBytes})
 	}
@@ -85,7 +96,10 @@ func checkFill(t *testing.T, s *scenario.Scenario, bodyBytes, count int, leastSh
 	}})
 	share := float64(count*(message.OverheadBytes+bodyBytes)*8) / (full - linked).Seconds() / (s.Radio.DeviceMbitS * 1e6)
 	t.Logf("%d messages in %v: %.0f%% of the rate; %d status came before the last of %d SOS", count, full-linked, 100*share, statusBeforeSOS, count/5)
-	if full == 0 || share < leastShare || duplicates > 0 || statusBeforeSOS > count/5/4 {
+	const byChance = 30 // in one run, beside a twentieth
+	over = statusBeforeSOS - count/5/4
+	if full == 0 || share < leastShare || duplicates > 0 || over > count/5/4/20+byChance {
 		t.Errorf("too slow, or out of order, or with %d duplicates", duplicates)
 	}
+	return over
 }

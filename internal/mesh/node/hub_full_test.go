@@ -4,17 +4,16 @@ package node_test
 
 import (
 	"testing"
-	"time"
 
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
 func TestKnownBugManyDesksBehindAForgetfulHubAreLate(t *testing.T) {
 	longRun(t)
-	var lackedFor time.Duration
-	for seed := int64(2); seed < 10 && lackedFor <= wire.BacklogFor; seed++ {
-		_, lackedFor = manyDesks(t, seed)
-	}
-	knownbug.Shows(t, symptomIf(lackedFor > wire.BacklogFor, "a desk still lacks some after %v", lackedFor))
+	knownbug.Shows(t, draws.FirstMiss(t, 60, func(t *testing.T, draw int64) error {
+		_, lackedFor := manyDesks(t, draw+2)
+		return symptomIf(lackedFor > wire.BacklogFor, "a desk still lacks some after %v", lackedFor)
+	}))
 }

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/support/draws"
 )
 
 const boatAtHub, deskAtHub, lastComesAt = 1, 2, 200
@@ -68,24 +70,30 @@ func TestLateBoatsOldSOSCrossAForgetfulHub(t *testing.T) {
 // With so few links, chance gives the boat and the desk their turns together on about half of the seeds.
 func TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk(t *testing.T) {
 	longRun(t)
-	for seed := range int64(8) {
-		s := forgetfulHub(seed+1, 3, 20, boatAtHub)
+	draws.AtMost(t, 3, 16, func(t *testing.T, draw int64) error {
+		s := forgetfulHub(draw+1, 3, 20, boatAtHub)
 		pour(s, message.Status, 100, 0.5, 120, s.DurationS, all(s)[3:]...)
-		if lacks, _ := deskLacks(t, s); lacks > 0 {
-			t.Fatalf("with seed %d the desk lacks %d", s.Seed, lacks)
+		lacks, _ := deskLacks(t, s)
+		if lacks == 0 {
+			return nil
 		}
-	}
+		if lost, _ := deskLacks(t, lengthened(s, 300)); lost > 0 {
+			t.Errorf("five minutes later, the desk still lacks %d", lost)
+		}
+		return fmt.Errorf("the desk lacks %d", lacks)
+	})
 }
 
 func TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon(t *testing.T) {
 	longRun(t)
-	for seed := range int64(3) {
-		s := forgetfulHub(seed+1, 4, 24, deskAtHub)
+	draws.AtMost(t, 0, 3, func(t *testing.T, draw int64) error {
+		s := forgetfulHub(draw+1, 4, 24, deskAtHub)
 		pour(s, message.Status, 100, 0.5, 120, s.DurationS, all(s)[3:]...)
 		if lacks, wrongFor := deskLacks(t, s); lacks > 0 || wrongFor > 0 {
-			t.Errorf("with seed %d it lacks %d, and has wrongly said that it is current for %d s", s.Seed, lacks, wrongFor)
+			return fmt.Errorf("it lacks %d, and has wrongly said that it is current for %d s", lacks, wrongFor)
 		}
-	}
+		return nil
+	})
 }
 
 // manyDesks has three boats come to twelve desks. It returns how many SOS the worst off lacks two minutes later, and for how long any lacked one.

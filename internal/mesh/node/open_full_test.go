@@ -3,13 +3,13 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
@@ -44,15 +44,22 @@ func TestKnownBugNeighbourCanMakeAMessageSeemPassed(t *testing.T) {
 }
 
 func TestKnownBugHopelesslySlowPhoneLacksStatusThatIsSaved(t *testing.T) {
-	s := crowd(5, 130)
-	s.Radio.DeviceMbitS, s.Phones[4].MbitS = 4, 0.064
-	pour(s, message.Status, 300, 200, 20, 130, 0, 1, 2, 3)
-	report, statuses := finally(t, s, 120)
-	var symptom error
-	if report.Refused == 0 && statuses[4].Received < statuses[3].Received/2 {
-		symptom = errors.New("status is still saved while a phone has under half of it")
-	}
-	knownbug.Shows(t, symptom)
+	t.Parallel()
+	knownbug.Shows(t, draws.FirstMiss(t, 40, func(t *testing.T, draw int64) error {
+		s := crowd(5, 130)
+		s.Seed, s.Radio.DeviceMbitS, s.Phones[4].MbitS = s.Seed+draw, 4, 0.064
+		pour(s, message.Status, 300, 200, 20, 130, 0, 1, 2, 3)
+		report, statuses := finally(t, s, 120)
+		return symptomIf(report.Refused == 0 && statuses[4].Received < statuses[3].Received/2, "status is still saved while a phone has under half of it")
+	}))
+}
+
+func TestKnownBugPhoneBehindASlowRelayIsCurrentForAMoment(t *testing.T) {
+	longRun(t)
+	knownbug.Shows(t, draws.FirstMiss(t, 400, func(t *testing.T, draw int64) error {
+		lacks := unsaidBehindASlowRelay(t, draw)
+		return symptomIf(lacks > 2000, "it lacked %d SOS, and claimed to be current", lacks)
+	}))
 }
 
 func TestKnownBugNeighbourCanSlowAnSOSByCallingItOld(t *testing.T) {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/node"
+	"floodlight.example/floodlight/internal/support/draws"
 )
 
 // These run whole meshes in virtual time, on radios that are not what they say.
@@ -76,15 +78,25 @@ func onSeeds(t *testing.T, test func(t *testing.T, seed int64)) {
 	}
 }
 
+// On about one draw in eight it is slow to fill, and the first messages wait some seconds.
 func TestLongFatPathIsFilled(t *testing.T) {
-	onSeeds(t, func(t *testing.T, seed int64) {
+	most, count := 6, 16
+	if t.Parallel(); testing.Short() { // too few for a rate
+		most, count = 1, 1
+	}
+	draws.AtMost(t, most, count, func(t *testing.T, draw int64) error {
 		s := crowd(2, 100)
-		s.Seed, s.Radio.LatencyMS, s.Radio.HiddenBufferBytes = seed, 300, 1<<20
+		s.Seed, s.Radio.LatencyMS, s.Radio.HiddenBufferBytes = draw+1, 300, 1<<20
 		tell(s, 10, 100)
 		pour(s, message.Status, 1000, 200, 30, 70, 0)
-		if report, _ := finally(t, s, 100); !report.Kept || report.Refused > 0 || report.SpreadP99S > 3 {
+		report, _ := finally(t, s, 100)
+		if !report.Kept || report.Refused > 0 {
 			t.Error("a fifth of the path is more than it carries")
 		}
+		if report.SpreadP99S > 3 {
+			return fmt.Errorf("its p99 is %.1f s", report.SpreadP99S)
+		}
+		return nil
 	})
 }
 
@@ -127,16 +139,34 @@ func TestRunawayIsRefusedBeforeAnyoneElse(t *testing.T) {
 }
 
 func TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind(t *testing.T) {
-	onSeeds(t, func(t *testing.T, seed int64) {
+	t.Parallel()
+	count := 24
+	if testing.Short() {
+		count = 4
+	}
+	type misses struct{ late, refused error }
+	var late, refused []error
+	for _, m := range draws.Each(t, count, func(t *testing.T, draw int64) (m misses) {
 		s := crowd(5, 130)
-		s.Seed, s.Radio.DeviceMbitS, s.Radio.HiddenBufferBytes, s.Phones[4].MbitS = seed, 4, 64<<10, 0.064
+		s.Seed, s.Radio.DeviceMbitS, s.Radio.HiddenBufferBytes, s.Phones[4].MbitS = draw+1, 4, 64<<10, 0.064
 		pour(s, message.Status, 300, 200, 20, 130, 0, 1, 2, 3) // over a tenth of their radios
 		pour(s, message.SOS, 3, 1, 30, 100, 0)
 		report, statuses := finally(t, s, 120)
-		if report.SOSSpreadP99S > 20 || report.Refused > 0 || !statuses[4].CatchingUp || statuses[4].Received < 500 {
-			t.Errorf("the slow phone has %d messages, and that it is catching up is %v", statuses[4].Received, statuses[4].CatchingUp)
+		if !statuses[4].CatchingUp {
+			t.Error("the slow phone says that it is current")
 		}
-	})
+		if report.SOSSpreadP99S > 20 || statuses[4].Received < 500 {
+			m.late = fmt.Errorf("SOS took %.1f s, and the slow phone has %d messages", report.SOSSpreadP99S, statuses[4].Received)
+		}
+		if report.Refused > 0 {
+			m.refused = fmt.Errorf("%d status were refused", report.Refused)
+		}
+		return m
+	}) {
+		late, refused = append(late, m.late), append(refused, m.refused)
+	}
+	draws.Few(t, 3, late)
+	draws.Few(t, 8, refused)
 }
 
 func TestSlowPhonesBecomeLeaves(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/mesh/scale"
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
@@ -69,7 +70,9 @@ func TestLeavesTakeShortLinksAndTheTrunkLongOnes(t *testing.T) {
 		m.perform([]string{"link", "a-b-c-a"})
 		for i := 3; i < 3+below; i++ { // one at a time, so that none takes over as the root
 			m.phones = append(m.phones, &phone{number: i})
-			m.boot(i)
+			for m.boot(i); m.label(m.phones[i]) > m.label(m.phones[0]); { // nor by lot
+				m.boot(i)
+			}
 			m.link((i+1)/2, i, step)
 			m.run(2 * time.Second / time.Duration(i-2))
 		}
@@ -90,7 +93,10 @@ func TestBeaconsNameTheirHeartbeatInADeepTreeWithoutLanes(t *testing.T) {
 	for i := range len(m.phones) - 1 {
 		m.link(i, i+1, step)
 	}
-	m.run(20 * time.Second)
+	// Word of the depth gains a hop a heartbeat, so it takes longer where the root is near an end.
+	for m.run(20 * time.Second); !scale.Hops(m.phones[0].Depth()).Long() && m.now < 2*time.Minute; {
+		m.run(time.Second)
+	}
 	if end := m.phones[0]; end.Wide() || end.Place(m.now).Beacon.Beat == 0 {
 		t.Errorf("%d hops deep, the beacon is %+v", end.Depth(), end.Place(m.now).Beacon)
 	}

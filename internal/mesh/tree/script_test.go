@@ -2,6 +2,7 @@ package tree_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/tree"
 )
 
@@ -23,7 +25,7 @@ import (
 //	toll a N            a charges its children N hops more
 //	run 2s
 //
-// The output gives each phone's parent, and then its other eager links. Phone a starts as the root.
+// The output gives each phone's parent, and then its other eager links. Every lot falls to the earlier letter.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var m *mesh
@@ -31,7 +33,10 @@ func TestScripts(t *testing.T) {
 			if block.Cmd == "start" {
 				var phones int
 				block.ScanArgs(t, "phones", &phones)
-				m = meshLedByFirst(t, phones)
+				m = newMesh(t, phones, 0)
+				for i, p := range m.phones {
+					p.Tree = tree.New(0, link.ID(i+1), slots, rand.New(byAlphabet{m, i}))
+				}
 			}
 			for line := range strings.Lines(block.Input) {
 				m.perform(strings.Fields(line))
@@ -39,6 +44,16 @@ func TestScripts(t *testing.T) {
 			return m.String()
 		})
 	})
+}
+
+// byAlphabet is a phone's chance, set by hand. It moves with the time, so that a new label is not an old one.
+type byAlphabet struct {
+	*mesh
+	phone int
+}
+
+func (a byAlphabet) Uint64() uint64 {
+	return uint64(255-a.phone)<<56 | uint64(a.now/step)<<32 | 0x9e3779b9
 }
 
 // meshLedByFirst draws labels until the first phone has the greatest.

@@ -1,0 +1,108 @@
+package sweep_test
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/lab/judge"
+	"floodlight.example/floodlight/internal/lab/record"
+	"floodlight.example/floodlight/internal/lab/scenario"
+	"floodlight.example/floodlight/internal/lab/sim"
+	"floodlight.example/floodlight/internal/mesh/message"
+)
+
+func run(t *testing.T, world *scenario.Scenario) *record.Report {
+	t.Helper()
+	if err := world.Prepare(); err != nil {
+		t.Fatal(err)
+	}
+	report, err := sim.Run(t.Context(), world, sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("seed %d: saved %d, refused %d; spread p99 %.1f s, SOS %.1f s, most %.1f s; heal %.1f s; broken %v", report.Seed,
+		report.Saved, report.Refused, report.SpreadP99S, report.SOSSpreadP99S, report.SpreadMaxS, report.HealP99S, report.Broken)
+	return report
+}
+
+// redrawn is a copy of a world, with other chances for its radio and its nodes. It can run beside the original.
+func redrawn(world *scenario.Scenario, draw int64) *scenario.Scenario {
+	w := *world
+	w.Seed += draw
+	w.Moves, w.Contacts, w.Sends, w.Faults = slices.Clone(w.Moves), slices.Clone(w.Contacts), slices.Clone(w.Sends), slices.Clone(w.Faults)
+	return &w
+}
+
+const moreS = 300
+
+// lengthened is a copy of a world that goes on for moreS, so that a late message can be told from a lost one.
+// A phone that went down after messages began to fall due comes back, since it may be the only way for one that is owed.
+func lengthened(world *scenario.Scenario) *scenario.Scenario {
+	w, end := redrawn(world, 0), world.Duration()
+	for i := range w.Contacts {
+		if w.Contacts[i].To >= end {
+			w.Contacts[i].To += moreS * time.Second
+		}
+	}
+	slices.SortStableFunc(w.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	w.Faults = slices.DeleteFunc(w.Faults, func(f scenario.Fault) bool { return f.At > end })
+	cures := map[scenario.FaultKind]scenario.FaultKind{scenario.Crash: scenario.Start, scenario.Pause: scenario.Resume, scenario.RadioOff: scenario.RadioOn}
+	struck := w.Faults
+	for i, f := range struck {
+		cure, down := cures[f.Kind]
+		if down && f.At >= judge.Steady && !slices.ContainsFunc(struck[i:], func(g scenario.Fault) bool { return g.Phone == f.Phone && g.Kind == cure }) {
+			w.Faults = append(w.Faults, scenario.Fault{At: end, Phone: f.Phone, Kind: cure})
+		}
+	}
+	w.DurationS += moreS
+	return w
+}
+
+func wantOnlyBroken(t *testing.T, report *record.Report, rules ...judge.Rule) {
+	t.Helper()
+	for rule := range report.Broken {
+		if !slices.Contains(rules, rule) {
+			t.Fatalf("it is worse than late: %v", report.Broken)
+		}
+	}
+}
+
+func wantNoneLost(t *testing.T, report *record.Report) {
+	t.Helper()
+	for _, promise := range report.Promises {
+		if promise.NeverCame > 0 {
+			t.Errorf("on seed %d, the message never came in %d breaches of %s", report.Seed, promise.NeverCame, promise.Rule)
+		}
+	}
+}
+
+// runToTheEnd runs a world, which may be late. If that ends with a message still owed, it goes on for long enough to tell whether it is lost.
+func runToTheEnd(t *testing.T, world *scenario.Scenario) *record.Report {
+	t.Helper()
+	report := run(t, world)
+	wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // which has a deadline too
+	if slices.ContainsFunc(report.Promises, func(p judge.Promise) bool { return p.NeverCame > 0 }) {
+		wantNoneLost(t, run(t, lengthened(world)))
+	}
+	return report
+}
+
+// lateness is one draw of a world, which may be late but must be safe.
+func lateness(world *scenario.Scenario) func(*testing.T, int64) error {
+	return func(t *testing.T, draw int64) error { return runToTheEnd(t, redrawn(world, draw)).Err() }
+}
+
+// The relay is too slow, and then crashes for good with messages still owed beyond it.
+func TestMessageBehindARelayThatCrashedLateIsNotTakenForLost(t *testing.T) {
+	world := scenario.New()
+	world.DurationS, world.Phones = 70, []scenario.Phone{{X: 0, Cap: 4}, {X: 100, Cap: 4, MbitS: 0.1}, {X: 200, Cap: 4}}
+	for range 200 {
+		world.Sends = append(world.Sends, scenario.Send{At: 30 * time.Second, Kind: message.SOS, Bytes: 2000})
+	}
+	world.Faults = []scenario.Fault{{At: 65 * time.Second, Phone: 1, Kind: scenario.Crash}}
+	if report := runToTheEnd(t, world); report.Promises[0].NeverCame == 0 {
+		t.Error("nothing was owed at the end, so this shows nothing")
+	}
+}
