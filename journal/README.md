@@ -32,6 +32,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [Splitting the node into parts](design/node-parts.md). Holds.
 - [The protocol's rules, with their numbers](design/protocol-rules.md). As of `7c5e9c0`.
 - [What each mechanism gains](design/mechanisms.md). The method holds. The figures predate [medium](design/medium.md).
+- [Tests that judge the design, and not one seed's luck](design/tests-of-luck.md). Holds.
 - [Trying to delete mechanisms](design/fewer-mechanisms.md). A record, from before [medium](design/medium.md).
 - [Bugs found by reading the protocol](design/review.md). A record.
 - [What fixes cost in speed](design/cost-of-the-fixes.md). A record of the former store.

@@ -220,7 +220,7 @@ var mechanisms = []mechanism{
 	{"search-during-fetch", "A node must count what a full neighbour has missed, however long its own fetch takes", "node TestNodeCountsWhatANeighbourHasMissedWhileItStillFetchesFromIt"},
 	{"inquiry-refund", "Only questions that bring no answer are held to a hundredth of a link", "node TestQuestionsThatAreAnsweredAreNotHeldToThatShare"},
 	{"call-again", "A turn at a hub can end before a node is current, or has heard that its message has passed", "node TestDependantCallsAgainUntilItHasHeardThatItsMessagePassed"},
-	{"anchor", "A call through a full hub reaches only the phones that it is linked to", "node TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk"},
+	{"anchor", "A call through a full hub reaches only the phones that it is linked to", "membership TestHubKeepsItsAnchorWhileASlotRotates"},
 	{"leisure", "A pull that makes the last phone no sooner only costs duplicates", "node TestOnlyStatusWaitsForAWorkingTreeWhereThereIsTimeToSpare"},
 	{"last-sync-sooner", "The whole mesh waits for the syncs of the last phones", "node TestTheLastPhonesOfALargeClusterSyncSooner"},
 }

@@ -72,10 +72,35 @@ func wantOnlyBroken(t *testing.T, report *record.Report, rules ...judge.Rule) {
 func wantNoneLost(t *testing.T, report *record.Report) {
 	t.Helper()
 	for _, promise := range report.Promises {
-		if promise.NeverCame > 0 {
+		if promise.NeverCame > 0 && !sailedOff(report, promise.Breaches) {
 			t.Errorf("on seed %d, the message never came in %d breaches of %s", report.Seed, promise.NeverCame, promise.Rule)
 		}
 	}
+}
+
+// sailedOff reports whether the late phones lack messages only because they have moved out of range of all who have them.
+func sailedOff(report *record.Report, late []judge.Breach) (some bool) {
+	world := report.Run.World
+	for _, breach := range late {
+		piece, inPiece := []int32{int32(breach.Phone)}, map[int32]bool{int32(breach.Phone): true}
+		for i := 0; i < len(piece); i++ {
+			for _, near := range world.AppendNeighbours(nil, int(piece[i]), world.Duration()-time.Second) {
+				if !inPiece[near] {
+					piece, inPiece[near] = append(piece, near), true
+				}
+			}
+		}
+		for send := range world.Sends {
+			if report.Run.Saves[send].Outcome != judge.Saved || report.HandedAt(breach.Phone, send) != scenario.Never {
+				continue
+			}
+			if inPiece[int32(world.Sends[send].Phone)] || slices.ContainsFunc(piece, func(p int32) bool { return report.HandedAt(int(p), send) != scenario.Never }) {
+				return false
+			}
+			some = true
+		}
+	}
+	return some && len(world.Moves) > 0
 }
 
 // runToTheEnd runs a world, which may be late. If that ends with a message still owed, it goes on for long enough to tell whether it is lost.
@@ -94,15 +119,27 @@ func lateness(world *scenario.Scenario) func(*testing.T, int64) error {
 	return func(t *testing.T, draw int64) error { return runToTheEnd(t, redrawn(world, draw)).Err() }
 }
 
-// The relay is too slow, and then crashes for good with messages still owed beyond it.
-func TestMessageBehindARelayThatCrashedLateIsNotTakenForLost(t *testing.T) {
+// slowRelay ends with messages still owed to the last two of its three phones.
+func slowRelay() *scenario.Scenario {
 	world := scenario.New()
 	world.DurationS, world.Phones = 70, []scenario.Phone{{X: 0, Cap: 4}, {X: 100, Cap: 4, MbitS: 0.1}, {X: 200, Cap: 4}}
 	for range 200 {
 		world.Sends = append(world.Sends, scenario.Send{At: 30 * time.Second, Kind: message.SOS, Bytes: 2000})
 	}
-	world.Faults = []scenario.Fault{{At: 65 * time.Second, Phone: 1, Kind: scenario.Crash}}
-	if report := runToTheEnd(t, world); report.Promises[0].NeverCame == 0 {
-		t.Error("nothing was owed at the end, so this shows nothing")
+	return world
+}
+
+func TestMessageThatIsCutOffWhileItIsLateIsNotTakenForLost(t *testing.T) {
+	crashed, sailed := slowRelay(), slowRelay()
+	crashed.Faults = []scenario.Fault{{At: 65 * time.Second, Phone: 1, Kind: scenario.Crash}}
+	sailed.Moves = []scenario.Move{{At: 64 * time.Second, Phone: 2, X: 200}, {At: 66 * time.Second, Phone: 2, X: 900}}
+	for _, world := range []*scenario.Scenario{crashed, sailed} {
+		if runToTheEnd(t, world).Promises[0].NeverCame == 0 {
+			t.Error("nothing was owed at the end, so this shows nothing")
+		}
+	}
+	// Until it is lengthened, the relay still lacks messages that are within its reach.
+	if report := run(t, sailed); sailedOff(report, report.Promises[0].Breaches) {
+		t.Error("one phone that has left excuses another that has stayed")
 	}
 }

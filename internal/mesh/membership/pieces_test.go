@@ -183,6 +183,18 @@ func TestHubKeepsItsLinkToAnotherWhileASlotRotates(t *testing.T) {
 	})
 }
 
+func TestHubKeepsItsAnchorWhileASlotRotates(t *testing.T) {
+	eachRig(t, 2, func(r *rig) {
+		links, waiter := r.hub(2), r.foreigner(wire.OneSlot)
+		links[0].anchor, links[1].busy = true, true
+		r.scans(1, waiter)
+		r.want(r.call(waiter).closed && !links[0].closed, "the anchor has been cut")
+		links[0].anchor = false
+		r.scans(1, waiter)
+		r.want(!r.call(waiter).closed, "no slot takes turns")
+	})
+}
+
 func TestHubCallsAnotherAtOnce(t *testing.T) {
 	eachRig(t, 4, func(r *rig) {
 		r.hub(4)

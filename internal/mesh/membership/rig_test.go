@@ -54,7 +54,7 @@ type end struct {
 	advert                     wire.Advert
 	heardAt, trip              time.Duration
 	outgoing, up, closed, busy bool // busy: it has not reconciled
-	mute, fellow               bool
+	mute, fellow, anchor       bool
 }
 
 // phone is a beacon in range.
@@ -124,7 +124,7 @@ func (r *rig) at(s link.Slot) *end {
 
 func (r *rig) Linked(now time.Duration, s link.Slot, _ radio.Link) { r.tree.Linked(now, s) }
 func (r *rig) Unlinked(now time.Duration, s link.Slot)             { r.tree.Lost(now, s) }
-func (r *rig) Anchor(link.Slot) bool                               { return false }
+func (r *rig) Anchor(s link.Slot) bool                             { return r.at(s).anchor }
 func (r *rig) Awaited(link.Slot) bool                              { return false }
 func (r *rig) Reconciled(s link.Slot) bool                         { return !r.at(s).busy }
 func (r *rig) Fellow(s link.Slot) bool                             { return r.at(s).fellow }

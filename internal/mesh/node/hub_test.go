@@ -67,7 +67,7 @@ func TestLateBoatsOldSOSCrossAForgetfulHub(t *testing.T) {
 	})
 }
 
-// With so few links, chance gives the boat and the desk their turns together on about half of the seeds.
+// With so few links, chance alone may not give the boat and the desk their turns together.
 func TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk(t *testing.T) {
 	longRun(t)
 	draws.AtMost(t, 3, 16, func(t *testing.T, draw int64) error {

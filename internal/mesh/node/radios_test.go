@@ -78,9 +78,9 @@ func onSeeds(t *testing.T, test func(t *testing.T, seed int64)) {
 	}
 }
 
-// On about one draw in eight it is slow to fill, and the first messages wait some seconds.
+// On about one draw in ten it is slow to fill, and the first messages wait some seconds.
 func TestLongFatPathIsFilled(t *testing.T) {
-	most, count := 6, 16
+	most, count := 6, 20
 	if t.Parallel(); testing.Short() { // too few for a rate
 		most, count = 1, 1
 	}

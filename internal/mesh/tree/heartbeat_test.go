@@ -9,7 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/support/draws"
 )
 
-// The half minute of calm is less than the longest period, so a few meshes need another heartbeat.
+// The half minute of calm is less than the longest period, so a few meshes need another heartbeat, or are in the middle of one.
 func TestNoLoopAndOneTreeWhateverThePeriods(t *testing.T) {
 	most, count := 10, 1000
 	if testing.Short() {
@@ -26,10 +26,10 @@ func TestNoLoopAndOneTreeWhateverThePeriods(t *testing.T) {
 		}
 		m.calm()
 		late := m.unsettled()
-		if late != nil {
-			m.run(tree.RestPeriod)
-			m.checkSpanning()
+		for until := m.now + tree.RestPeriod; m.unsettled() != nil && m.now < until; {
+			m.run(10 * step)
 		}
+		m.checkSpanning()
 		return late
 	})
 }

@@ -38,7 +38,7 @@ func TestTheLongestPathHasASecondStrand(t *testing.T) {
 		t.Skip("it takes a minute under the race detector")
 	}
 	t.Parallel()
-	draws.AtMost(t, 3, 6, secondStrand)
+	draws.AtMost(t, 3, 8, secondStrand)
 }
 
 func secondStrand(t *testing.T, draw int64) (miss error) {

@@ -1,0 +1,71 @@
+# Tests that judge the design, and not one seed's luck
+
+## The problem
+
+At `d15e774e`, one unused random draw in `node.New` changed no rule and broke two to four tests. Any change to the mesh deals every simulation a new draw, so nobody could tell a regression from chance. And a test that passed on its one draw hid how often it failed on others.
+
+## What was done
+
+| option | why not, or why |
+| --- | --- |
+| A stream of random numbers for each part | Done: the tree, membership, gossip and receipts, each seeded by its name. A draw in one no longer moves the others. It is not enough, since any change of timing still deals a new draw. |
+| Find new seeds that pass, after each change | That is to run a test until it passes. |
+| Wider limits on one draw | Most misses are far from the limit: no status refused, or 19,000. |
+| **Safety on every draw, and timing as a rate** | Done, with `internal/support/draws`. |
+
+`SHIFT=n go test -tags full,marks` gives every simulation, and the rigs of the node, the tree, membership and gossip, other draws. It moves the radio's chances and the phones' keys too, and leaves the worlds and their traffic as they are. It found most of the tests below. Unused draws had shown six.
+
+**To choose a limit,** measure the rate, and allow the fewest misses that this rate exceeds in under 1 run of 200. Then take enough draws that a mesh which misses on half of them fails at least as often as it did the old test.
+No test can pass reliably at a rate of 1 in 40 and also catch 1 in 15 with a few dozen draws. Where the old test could, it did so by failing good code nearly as often. The last column gives the trade.
+
+## Each replacement
+
+The misses are of `d15e774e`'s mesh, and in brackets of other draws, with a stream for each part. The last column is the chance that the old and the new test fail a mesh that misses on half of its draws, by the binomial law.
+
+| test | before | now, on every draw | now, as a rate | missed | old, new |
+| --- | --- | --- | --- | --- | --- |
+| `TestRootOnASlowRadioStaysBehindWhenItsPhoneLeaves` | On 3 draws: two runs pick the same root, promises are kept, and the label stays | Promises are kept. The radio is drawn again until the leaver is the root | The label changes: at most 2 of 12 | 0 of 12 (1 of 40) | 88%, 98% |
+| `TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind` | On 3 draws: SOS within 20 s, 500 messages, says that it is behind, none refused | It says that it is behind | SOS or the 500 miss on at most 3. Some are refused: at most 8 of 24 | 1 and 1 of 24 (1 and 5 of 40) | 88%, 92% |
+| `TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime` | One draw of four worlds: promises are kept, and some are refused | Some are refused, nothing is worse than late, and all arrive | 20068 is late on at most 16 of 24. Each other world: at most 2 of 8 | 7 of 24, and 1 of 24 (9 of 24, and 1 of 72) | 50%, 86% |
+| `TestFerryWithSevenDependantsAddsLittleToTheWaitOfLiveSOS` | One draw: 45 s | 60 s | Over 45 s: at most 2 of 8 | 0 of 8 (0 of 16, at 30 to 42 s) | 50%, 86% |
+| `TestSOSThatFillPhoneBluetoothAreOnTime` | 40 draws: none late | Nothing is worse than late, and all arrive | The mean p99 is at most 11.5 s, which is new. Late: at most 3 of 40 | 0 of 40 (1 of 40, with a mean of 9.4 s) | 100%, 100% |
+| `TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk` | 8 draws: all come in two minutes | All come in seven | Not in two: at most 3 of 16 | 0 of 16 (2 of 48) | 100%, 99% |
+| `TestSlowPhoneSaysThatItIsBehind` | One draw: never current while it lacks 1,000, and current in the end | That never lasts over 3 s, and it is current in the end | It happens at all: at most 7 of 16 | 4 of 16 (2 of 30) | 50%, 60% |
+| `TestLongFatPathIsFilled` | 3 draws: promises kept, none refused, p99 of 3 s | Promises kept, none refused | Over 3 s: at most 6 of 20 | 1 of 16 (7 of 72) | 88%, 94% |
+| `TestSlowRadiosThatSeeTheSameBeaconsDialDifferentPhones` | 3 draws: one dial, and not to the best phone | One dial | To the best phone: at most 280 of 1,000 | 219 of 1,000 (198 to 248) | 88%, 100% |
+| `TestCrowdDoesNotAllCallAPieceThatHasJustFormedInIt` | 3 draws: no call at once | The rig's invariants | It calls: at most 140 of 1,000 | 97 of 1,000 (68 to 101) | 88%, 100% |
+| `TestTheLongestPathHasASecondStrand` | One draw at 25 s: reach, copies, and at most 4 phones can stop a message | Reach, copies, and at most 8. It waits until the cluster is wide | Over 4: at most 3 of 8 | 1 of 6 (2 of 30) | 50%, 64% |
+| `TestNoLoopAndOneTreeWhateverThePeriods` | 100 draws: no loop, and one tree after 30 s | No loop, and one tree within a further 32 s | Not after 30 s: at most 10 of 1,000 | 2 of 1,000 (16 of 4,800) | 100%, 100% |
+| `TestFillingAnEmptyNode` | One draw of six fills: rate, order, no duplicates, never current too soon, and at most 1 status for 4 SOS | All but the last, which has 5% and 30 messages of slack | 1 for 4 over all twelve fills together. The limit was within 2% of the mean | 288 under (154 under) | |
+| `TestOrphanNeedNotWaitForThePeriod` | One draw | The same, on 100 | | 12 of 100, by a bug | 50%, 100% |
+
+These had no rate to measure, but a set-up that rested on a draw. Their assertions are as they were.
+
+| test | what it rested on | now |
+| --- | --- | --- |
+| `TestScripts` | Which of two equal clusters wins. It failed on 4 shifts of 60. | Every lot falls to the earlier letter. The expected output is the same. |
+| `TestLeavesTakeShortLinksAndTheTrunkLongOnes` | That no newcomer draws a greater label than the root. 15 of 60. | Such a newcomer draws again. |
+| `TestBeaconsNameTheirHeartbeatInADeepTreeWithoutLanes` | That the phone knows the depth within 20 s. 5 of 60. | It goes on until the phone knows it, for at most two minutes. |
+
+**`bench/ablate`'s row for `anchor`** rested on luck too. Without it the busy hub misses on 2 draws of 16, against about 1 of 25 with it, and not on half as its test said. The row now has a rig, `TestHubKeepsItsAnchorWhileASlotRotates`. The replaced test would not notice so small a change.
+
+Under `-short`, which the race detector and the 32-bit check use, some of these run too few draws for a rate, and assert only safety.
+
+## Tests of known bugs
+
+Each runs draws until one shows its bug, in batches that grow by half, side by side. Every draw must be safe. The most draws were raised where a miss was likelier than 1 in 10,000, which costs nothing while the bug shows.
+`TestKnownBugHopelesslySlowPhoneLacksStatusThatIsSaved` had one draw, and now has up to 40.
+
+**A false loss.** To tell late from lost, a world is run on for five minutes. World 7280's hub crashes for good 4 s before the end, so what was owed beyond it could never come. Now a phone that went down after the first minute comes back at the old end, and no later fault strikes. One that was down before then stays down, since nothing was owed through it. 
+`phone-town` 9 showed another: boats that are late, and then drift off the valley's end. That is no loss if every late phone has all that any phone in its piece has at the end. `TestMessageThatIsCutOffWhileItIsLateIsNotTakenForLost` fails without either rule.
+
+## What the draws found
+
+- [An orphan whose way round lay four hops down](../bugs/orphan-asks-in-vain.md) founded a cluster. Fixed.
+- Behind a slow relay in a burst, a phone says that it is current while it lacks over 2,000 SOS, on about 1 draw of 30. The longest that was seen to last, with over 1,000 lacking, is 1.5 s. Open.
+- World `overload` 20068, which its test held to be on time, is late on over a third of its draws, by up to 777 breaches. Open.
+- Beside a hopelessly slow phone, about one draw in eight refuses up to 19,000 status, and on one in forty that phone lacks SOS at the end. Open.
+- `phone-sos` is late on about one draw in forty. Open.
+- Word of a cluster's size and depth gains one hop a heartbeat, so a root may learn only after half a minute that it is to have a spine.
+
+**My wrong guess** was that the tests of luck were the long simulations. Half of them are rigs that run in milliseconds, and assert one outcome of a lottery.
