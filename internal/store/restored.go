@@ -10,6 +10,7 @@ import (
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/segment"
+	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 // A restore, or a copy that is put back, mixes the files of two moments. Only the start knows the limit, so it is the
@@ -281,8 +282,16 @@ func (s *Store) hasOnlyHeard(m segment.Stored, value segment.KeyValue) bool {
 // noteReturned follows a file's return to a place that followers have passed. Without a restore it may only be
 // one whose deletion a power cut has undone, and which they have had.
 func (s *Store) noteReturned(likely bool) {
-	if s.restored && likely {
+	if s.restored && !s.restoreSeen && likely {
 		s.restartFollowers()
+	}
+}
+
+// noteRestoreSeen ends a start. The sign of a restore outlasts a short run, and the next start must not take the
+// same files for news.
+func (s *Store) noteRestoreSeen() {
+	if s.restored && !s.restoreSeen && !s.headDue && !s.cutsUnsaid && s.foreignBytes() == 0 {
+		_ = vfs.Replace(s.folder, format.RestoredName, vfs.Bytes([]byte(format.RestoredSeen))) // or else followers start over once more
 	}
 }
 

@@ -52,16 +52,17 @@ type room struct {
 	packing
 	sharing
 	lingering
-	reserve    int64 // bytes in its file
-	loan       int64 // of those, that a seal needs before any file can go
-	drafting   int64 // for a merge, beyond the room that is always kept for one
-	litter     []litter
-	awaited    int64 // the size that the folder must shrink to for all the writes that wait, or zero
-	shedWaits  bool  // for a check of the copies of the log that is next to go
-	spentNoted bool  // by its file
-	restored   bool  // likewise
-	brought    bool  // and its sign says that messages of others may have come back
-	markOwed   bool  // to a list that has been written
+	reserve     int64 // bytes in its file
+	loan        int64 // of those, that a seal needs before any file can go
+	drafting    int64 // for a merge, beyond the room that is always kept for one
+	litter      []litter
+	awaited     int64 // the size that the folder must shrink to for all the writes that wait, or zero
+	shedWaits   bool  // for a check of the copies of the log that is next to go
+	spentNoted  bool  // by its file
+	restored    bool  // likewise
+	brought     bool  // and its sign says that messages of others may have come back
+	restoreSeen bool  // by an earlier start
+	markOwed    bool  // to a list that has been written
 
 	refused   bool // something that nobody offers again unless room is announced
 	refusing  bool // and that was no passing shortage

@@ -72,7 +72,7 @@ func (s *Store) load(keepsKey func(*Store, ed25519.PublicKey) bool) error {
 	_, s.spentNoted = sizes[format.SpentName]
 	_, s.mixed = sizes[mixedName]
 	_, s.restored = sizes[format.RestoredName]
-	s.brought = sizes[format.RestoredName] > 0
+	s.brought, s.restoreSeen = sizes[format.RestoredName] > 0, sizes[format.RestoredName] == int64(len(format.RestoredSeen))
 	s.noteMeasured(files)
 	foreign := s.placeFiles(files)
 	s.head.Line, s.headDue = append(s.head.Line, format.Start{ID: format.NewID(), Segment: s.open().Segment, From: unknownCursor}), true
@@ -85,6 +85,7 @@ func (s *Store) load(keepsKey func(*Store, ed25519.PublicKey) bool) error {
 	s.lowered = s.maxBytes > 0 && s.fileBytes() > s.maxBytes
 	s.replayAll()
 	s.resume(foreign)
+	s.noteRestoreSeen()
 	s.spentNoted = s.spentNoted && sizes[format.SpentName] == 0 // or the next sweep empties it
 	return nil
 }
@@ -340,7 +341,7 @@ func (s *Store) resume(foreign []segment.File) {
 		s.logger.Warn("the disk takes no writes, so the node stores nothing until it does", "cause", err)
 		s.headDue, s.failures, s.syncsFull = true, 1, vfs.IsFull(err)
 	} else {
-		s.headDue, s.packsSaid = false, s.head.Packed
+		s.headDue, s.cutsUnsaid, s.packsSaid = false, false, s.head.Packed
 	}
 	if s.foreseeShedding(); s.restless {
 		_ = s.syncNow() // which is logged, and tried again

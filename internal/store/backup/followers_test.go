@@ -24,3 +24,23 @@ func TestFollowersOfAFullFolderStartOverOnlyIfARestoreBringsMessages(t *testing.
 		n.stop()
 	}
 }
+
+func TestPlainRestartsAfterARestoreKeepFollowersCursors(t *testing.T) {
+	for _, limit := range []int64{0, roomy} {
+		n := newNode(t).start()
+		n.perSecond = 1000
+		data := n.work(1).hear(100).backUp()
+		if n.hear(200).stop(); limit != 0 {
+			n.limited(limit)
+		}
+		n.restore(data).start()
+		for restart := range 3 {
+			end := n.End()
+			before, _ := n.Starts().Before(end)
+			if after, _ := n.stop().start().Starts().Before(end); after != before {
+				t.Errorf("with a limit of %d, restart %d has refused a cursor", n.limit, restart)
+			}
+		}
+		n.stop()
+	}
+}

@@ -85,7 +85,7 @@ func (r *restore) restoredSign() []byte {
 			return []byte("messages\n")
 		}
 	}
-	return r.ours(format.RestoredName)
+	return bytes.TrimSuffix(r.ours(format.RestoredName), []byte(format.RestoredSeen))
 }
 
 // hasLater reports whether the backup's logs go on after the folder's.

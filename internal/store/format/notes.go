@@ -45,6 +45,9 @@ const SpentName = "spent"
 // that may be others' messages.
 const RestoredName = "restored"
 
+// RestoredSeen replaces its contents once a start has given all of those messages their places.
+const RestoredSeen = "seen\n"
+
 // StageName is the folder in which a restore's files wait until all have passed their checks.
 const StageName = "restore.new"
 
