@@ -10,8 +10,6 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| An earlier release does not see the SOS that are only in the reserve, and can delete them | `TestKnownBugEarlierReleaseLosesTheSOSThatAreOnlyInTheReserve` | [No fix tried](bugs/earlier-release-loses-parked-sos.md). Raise the head's version in place. |
-| Damage to the reserve loses the SOS that are only there, from that place on, and is not counted | `TestKnownBugBadByteInTheReserveLosesTheSOSAfterIt` | [No fix tried](bugs/bad-byte-in-the-reserve.md). Keep the row twice. |
 | Off Linux, or with no `fallocate`, a lifted quota can keep the limit low for a minute | no test off Linux | [Notes](bugs/lifted-quota.md). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |

@@ -3,7 +3,6 @@
 package store
 
 import (
-	"bytes"
 	"syscall"
 	"testing"
 
@@ -23,27 +22,6 @@ func TestKnownBugRivalKeepsSOSOutWhereEveryWriteNeedsRoom(t *testing.T) {
 	}
 	p.save(ownSOS(1, 1)[0])
 	knownbug.Shows(t, p.failed)
-}
-
-// An earlier release takes the reserve for a file of nothing, and cuts it when the disk is full.
-func TestKnownBugEarlierReleaseLosesTheSOSThatAreOnlyInTheReserve(t *testing.T) {
-	p, folder := crowdedOut(t)
-	sos := ownSOS(1, 1)
-	p.savesAll(sos)
-	folder = folder.Copy()
-	folder.Put(reserveName, nil)
-	shows(t, len(sos)-len(heldBy(mustOpen(t, folder), sos)), "saved SOS are gone")
-}
-
-func TestKnownBugBadByteInTheReserveLosesTheSOSAfterIt(t *testing.T) {
-	p, folder := crowdedOut(t)
-	sos := ownSOS(1, 5)
-	p.savesAll(sos)
-	folder = folder.Copy()
-	reserve := folder.Bytes(reserveName)
-	reserve[bytes.Index(reserve, sos[0].Raw)]++
-	folder.Put(reserveName, reserve)
-	shows(t, len(sos)-len(heldBy(mustOpen(t, folder), sos)), "saved SOS are gone")
 }
 
 func TestKnownBugFollowerOfHistoryMissesWhatIsFetchedAgain(t *testing.T) {

@@ -48,6 +48,9 @@ func (s *Store) reviewRefuge() {
 	if waiting && s.round%fullRounds == 0 {
 		s.refuge.Doubt()
 	}
+	if head := s.found.headDigest.Load(); waiting || head != s.renewedFor { // on btrfs no new spare can be written over
+		s.renewFrom, s.renewedFor = 0, head
+	}
 	s.restless = s.restless || waiting || s.mayClearRefuge()
 	s.beginRenewal()
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"io/fs"
 	"math/rand/v2"
 	"syscall"
@@ -205,6 +206,10 @@ func TestReserveThatASnapshotSharesIsMadeAgainWhileThereIsRoom(t *testing.T) {
 		upkeep(s, crowdedRounds+1)
 		if cloned, _ := vfs.Cloned(folder, reserveName); cloned || folder.Shared(reserveName) || folder.Sizes()[reserveName] != mostReserve {
 			t.Errorf("it is still shared, or has gone: %v", folder.Sizes())
+		}
+		spare := format.SpareHeadName // whose version is raised in place
+		if cloned, _ := vfs.Cloned(folder, spare); cloned || folder.Shared(spare) || !bytes.Equal(folder.Bytes(spare), folder.Bytes(format.HeadName)) {
+			t.Errorf("the head's spare is still shared, or has changed: %v", folder.Sizes())
 		}
 	}
 }

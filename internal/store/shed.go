@@ -373,10 +373,14 @@ func (s *Store) wantedReserve() int64 {
 
 // beginReserve fills the reserve, once the disk has room to spare, or lends some of it.
 func (s *Store) beginReserve() {
-	if _, waiting := s.refuge.State(); waiting { // all of it may be needed
+	parked, waiting := s.refuge.State()
+	if waiting { // all of it may be needed
 		return
 	}
 	had, wanted := s.reserve, s.wantedReserve()
+	if parked > 0 { // with room for word of files that go
+		wanted = max(wanted, min(had, parked+2*segment.SectorBytes))
+	}
 	lends := s.failing[sealing] && s.loan > 0 && had-s.loan >= wanted/2
 	if lends {
 		wanted, s.loan = had-s.loan, 0

@@ -142,7 +142,7 @@ func TestNewerFoldersAndOtherProgramsAreRefusedUntouched(t *testing.T) {
 	}
 	used := goOn(t, flooded(), 0, someMessages(20))
 	for _, name := range []string{format.HeadName, format.SpareHeadName, identity.Name} {
-		refused(used.Copy(), name, format.Small(string(used.Bytes(name)[:16]), format.PackedVersion+1, nil), ErrNewerFormat)
+		refused(used.Copy(), name, format.Small(string(used.Bytes(name)[:16]), format.NewestVersion+1, nil), ErrNewerFormat)
 	}
 }
 

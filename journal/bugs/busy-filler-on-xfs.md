@@ -15,7 +15,7 @@ At first the reserve was used only after 28 KiB had been cut in vain. A node of 
 
 **Not built.** Spare files with room set aside need a rename, which XFS may refuse, and are spent at the first failure.
 
-**Cost.** Until the files have room, both copies of such an SOS are in one file, which earlier releases do not read. A start reads the reserve's first sector, and waits up to 5 s if that fails. If it fails for longer, what is only there stays unseen until a later start. Each snapshot takes up to 1 MiB more. A folder on btrfs has no checksums of the file system's for its reserve.
+**Cost.** Until the files have room, [both copies](bad-byte-in-the-reserve.md) of such an SOS are in one file, and [earlier releases refuse the folder](earlier-release-loses-parked-sos.md). A start reads the reserve's first sector, and waits up to 5 s if that fails. If it fails for longer, what is only there stays unseen until a later start. Each snapshot takes up to 1 MiB more. A folder on btrfs has no checksums of the file system's for its reserve.
 
 ## What is left
 

@@ -41,6 +41,14 @@ func withPatches(dir string, files []*source) ([]*source, error) {
 
 // contents needs the file to be open, unless it is only in the reserve.
 func (f *source) contents() io.Reader {
+	if f.name == format.SpareHeadName { // a backup has no reserve, so earlier releases may read it
+		head, _ := io.ReadAll(f.patched()) // which gives zeros for an error
+		return bytes.NewReader(format.Fenced(head, false))
+	}
+	return f.patched()
+}
+
+func (f *source) patched() io.Reader {
 	if f.parked != nil {
 		return f.parked
 	}

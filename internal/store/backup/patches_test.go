@@ -72,6 +72,9 @@ func TestBackupHasTheSOSThatAreOnlyInTheReserve(t *testing.T) {
 	for _, f := range must(zip.NewReader(bytes.NewReader(archive.Bytes()), int64(archive.Len()))).File {
 		must(0, os.WriteFile(filepath.Join(copied.dir, f.Name), must(io.ReadAll(must(f.Open()))), 0o600))
 	}
+	if _, version, _ := format.ParseSmall(must(os.ReadFile(filepath.Join(copied.dir, format.SpareHeadName))), format.HeadMagic); version != format.Version {
+		t.Errorf("the backup has version %d", version)
+	}
 	copied.start()
 	defer copied.stop()
 	if !copied.Holds(m.Key) || copied.Mark().Forgotten() || copied.End() != n.End() {

@@ -20,6 +20,13 @@ const Version = 3
 // PackedVersion is that of a head whose folder has packs. Earlier releases would not see the messages in those.
 const PackedVersion = 4
 
+// fenceStep is added to the version of the head's spare while the reserve has the only copy of some writes. Earlier
+// releases would not see those, and could cut them off.
+const fenceStep = 2
+
+// NewestVersion is the highest that this program reads.
+const NewestVersion = PackedVersion + fenceStep
+
 // Reasons why a folder cannot be opened.
 var (
 	ErrNewer   = errors.New("the data folder was written by a newer Floodlight")
@@ -61,14 +68,30 @@ func ParseSmall(b []byte, magic string) (value []byte, version uint32, err error
 		return nil, 0, ErrDamaged
 	}
 	switch version = le.Uint32(b[len(magic):]); {
-	case version > PackedVersion:
+	case version > NewestVersion:
 		const text = "%w: it has version %d, and this program reads up to %d"
-		return nil, version, fmt.Errorf(text, ErrNewer, version, PackedVersion)
+		return nil, version, fmt.Errorf(text, ErrNewer, version, NewestVersion)
 	case len(b) < valueAt+4 || !checked(b):
 		return nil, version, ErrDamaged
 	}
 	return b[valueAt : len(b)-4], version, nil
 }
+
+// Fenced returns a copy of a head with the version that keeps earlier releases out, or with its usual one. Any other
+// bytes stay as they are. Only the first FenceBytes differ, since a check that follows a check does not depend on those.
+func Fenced(head []byte, fenced bool) []byte {
+	value, version, err := ParseSmall(head, HeadMagic)
+	switch {
+	case err != nil || version < Version || fenced == (version > PackedVersion):
+		return head
+	case fenced:
+		return Small(HeadMagic, version+fenceStep, value)
+	}
+	return Small(HeadMagic, version-fenceStep, value)
+}
+
+// FenceBytes begin a small file, and have its version.
+const FenceBytes = valueAt
 
 // ReadSmall is ParseSmall for a file.
 func ReadSmall(folder vfs.Folder, name, magic string) (value []byte, version uint32, err error) {

@@ -27,6 +27,7 @@ type Folder struct {
 	vfs.Folder
 	changing chan struct{} // held, across calls on the disk, by whatever changes the reserve or a patched file
 	doubted  atomic.Bool
+	fenced   atomic.Bool // the head's spare, as far as it could be
 
 	unread bool // the reserve may have patches that Load could not get
 
@@ -79,7 +80,7 @@ func (d *Folder) Load() error {
 // State is how many bytes of the reserve are taken, and whether some file lacks its patches. It makes no call on the disk.
 func (d *Folder) State() (bytes int64, waiting bool) {
 	defer d.lock()()
-	return d.end.Offset, len(d.waiting) > 0
+	return d.end.Taken(), len(d.waiting) > 0
 }
 
 func (d *Folder) waitingFor(name string) format.Patches {
@@ -90,7 +91,7 @@ func (d *Folder) waitingFor(name string) format.Patches {
 // Save makes some patches durable, and leaves so many bytes of the reserve for later ones.
 func (d *Folder) Save(patches format.Patches, leave int64) error {
 	defer d.change()()
-	if d.unread || d.end.Offset == 0 && d.Shared(format.ReserveName) { // a node that runs on a snapshot could write over them
+	if d.unread || d.end.Taken() == 0 && d.Shared(format.ReserveName) { // a node that runs on a snapshot could write over them
 		return syscall.ENOSPC
 	}
 	for i, p := range patches {
@@ -103,6 +104,9 @@ func (d *Folder) Save(patches format.Patches, leave int64) error {
 			}
 			return nil
 		})
+	}
+	if !d.fenced.Load() {
+		d.setFence(true)
 	}
 	if err := d.add(patches, leave); err != nil {
 		return err
@@ -121,15 +125,16 @@ func (d *Folder) add(patches format.Patches, leave int64) error {
 		return err
 	}
 	defer file.Close()
-	entry, end := d.end.Entry(patches)
-	if size, err := file.Size(); err != nil || end.Offset+leave > size {
+	copies, end := d.end.Entry(patches)
+	if size, err := file.Size(); err != nil || end.Taken()+leave > size {
 		return cmp.Or[error](err, syscall.ENOSPC)
 	}
-	if _, err := file.WriteAt(entry, d.end.Offset); err != nil {
+	if err := put(file, copies[0]); err != nil {
 		return err
 	}
+	_ = put(file, slices.Concat(copies[1:]...)) // one copy is better than a refusal
 	if err := errors.Join(file.Sync(), d.Sync()); err != nil || vfs.Deleted(file) {
-		if endRow(file, d.end.Offset) != nil {
+		if endRow(file, d.end) != nil {
 			return fmt.Errorf("%w: %w", ErrNotUndone, cmp.Or(err, vfs.ErrDeleted))
 		}
 		return cmp.Or(err, vfs.ErrDeleted)
@@ -139,8 +144,17 @@ func (d *Folder) add(patches format.Patches, leave int64) error {
 	return nil
 }
 
-func endRow(reserve vfs.File, offset int64) error {
-	if _, err := reserve.WriteAt(make([]byte, format.EntryHeadBytes), offset); err != nil {
+func put(reserve vfs.File, stretches []format.Stretch) error {
+	for _, s := range stretches {
+		if _, err := reserve.WriteAt(s.Data, s.At); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func endRow(reserve vfs.File, end format.RowEnd) error {
+	if err := put(reserve, slices.Concat(end.Stop()...)); err != nil {
 		return err
 	}
 	return reserve.Sync()
@@ -153,7 +167,9 @@ func (d *Folder) Drain(needed ...string) (failure error) {
 	names := slices.Sorted(maps.Keys(d.waiting))
 	unlock()
 	var full error // a write that finds no room can be slow, and an SOS may be waiting
-	if len(names) > 0 && !d.doubted.Swap(false) && d.IsFull() {
+	doubted := len(names) > 0 && d.doubted.Swap(false)
+	defer d.reviewFence(doubted)
+	if len(names) > 0 && !doubted && d.IsFull() {
 		full = syscall.ENOSPC
 	}
 	for _, name := range names {
@@ -188,7 +204,9 @@ func (d *Folder) drain(name string) (err error) {
 	switch patches := d.waitingFor(name); {
 	case len(patches) == 0:
 	case patches[0].Kind == format.Replaces:
-		err = vfs.Replace(d.Folder, name, vfs.Bytes(patches[len(patches)-1].Data))
+		fenced := name == format.SpareHeadName // until the other files have theirs
+		d.fenced.CompareAndSwap(false, fenced)
+		err = vfs.Replace(d.Folder, name, vfs.Bytes(format.Fenced(patches[len(patches)-1].Data, fenced)))
 	default:
 		err = d.write(name, patches)
 	}
@@ -227,7 +245,7 @@ func (d *Folder) Clear() (deleted bool, err error) {
 		err = d.Folder.Remove(format.ReserveName)
 		deleted = err == nil
 	} else if file, err = d.Folder.Open(format.ReserveName); err == nil {
-		err = errors.Join(endRow(file, 0), file.Close())
+		err = errors.Join(endRow(file, d.end.Start()), file.Close())
 	}
 	defer d.lock()()
 	if err == nil {
@@ -237,15 +255,19 @@ func (d *Folder) Clear() (deleted bool, err error) {
 	return deleted, err
 }
 
-// Renew replaces a reserve that has no patches, if its blocks cannot be written over.
+// Renew replaces a reserve that has no patches, and the head's spare, if their blocks cannot be written over.
 func (d *Folder) Renew(fill func(vfs.File) error) error {
+	return errors.Join(d.renew(format.ReserveName, fill), d.renew(format.SpareHeadName, d.copySpare))
+}
+
+func (d *Folder) renew(name string, fill func(vfs.File) error) error {
 	const draft = format.ReserveName + vfs.DraftSuffix
-	cloned, _ := vfs.Cloned(d.Folder, format.ReserveName)
-	if !cloned && !d.Shared(format.ReserveName) && !vfs.IsCopiedOnWrite(d.Folder, format.ReserveName) {
+	cloned, _ := vfs.Cloned(d.Folder, name)
+	if !cloned && !d.Shared(name) && !vfs.IsCopiedOnWrite(d.Folder, name) {
 		return nil
 	}
 	defer d.change()()
-	if d.end.Offset > 0 || d.unread {
+	if taken, waiting := d.State(); waiting || taken > 0 && name == format.ReserveName || d.unread {
 		return nil
 	}
 	if err := d.Folder.Remove(draft); err != nil {
@@ -257,7 +279,7 @@ func (d *Folder) Renew(fill func(vfs.File) error) error {
 	}
 	vfs.WriteInPlace(file)
 	if err = errors.Join(fill(file), file.Sync(), file.Close()); err == nil {
-		err = d.Folder.Rename(draft, format.ReserveName)
+		err = d.Folder.Rename(draft, name)
 	}
 	return errors.Join(err, d.Folder.Remove(draft))
 }
@@ -290,7 +312,7 @@ type reserve struct {
 
 func (r reserve) Truncate(size int64) error {
 	defer r.folder.change()()
-	if size < r.folder.end.Offset {
+	if size < r.folder.end.Taken() {
 		return syscall.ENOSPC
 	}
 	return r.File.Truncate(size)
@@ -316,7 +338,13 @@ func (d *Folder) Rename(from, to string) error {
 	if err := d.drain(from); err != nil {
 		return err
 	}
-	return d.supersede(func() error { return d.Folder.Rename(from, to) }, from, to)
+	return d.supersede(func() error {
+		if _, waiting := d.State(); waiting && to == format.SpareHeadName {
+			d.fenced.Store(true)
+			_ = d.fence(from, true) // as in setFence
+		}
+		return d.Folder.Rename(from, to)
+	}, from, to)
 }
 
 // Remove implements vfs.Folder.
@@ -327,7 +355,9 @@ func (d *Folder) Remove(name string) error {
 // supersede makes a change after which some files' patches no longer count.
 func (d *Folder) supersede(do func() error, names ...string) error {
 	unlock := d.lock()
-	names = slices.DeleteFunc(names, func(name string) bool { return !d.named[name] && d.waiting[name] == nil })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !d.named[name] && d.waiting[name] == nil && name != format.SpareHeadName // which a fence or Renew may be changing
+	})
 	if unlock(); len(names) == 0 {
 		return do()
 	}

@@ -30,5 +30,7 @@ func (f osFile) WriteInPlace() {
 
 func (f osFile) IsCopiedOnWrite() bool {
 	flags, is := f.flagsOnBtrfs()
-	return is && flags&noCOW == 0
+	const inline = 0x200 // FIEMAP_EXTENT_DATA_INLINE
+	extent, _ := f.firstExtentFlags()
+	return is && (flags&noCOW == 0 || extent&inline != 0)
 }
