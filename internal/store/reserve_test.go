@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/refuge"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
@@ -102,4 +103,28 @@ func TestReserveOfReleaseD15e774eOpensWholeAndTakesMore(t *testing.T) {
 		p.savesAll(ownSOS(13, 3))
 		checkHolds(t, mustOpen(t, folder.Copy()), ownSOS(1, 15))
 	})
+}
+
+func TestLogsThatFilledTheReserveStayGivenUp(t *testing.T) {
+	for size := 3000; size < 20000; size += 1700 {
+		disk := memfs.New()
+		disk.Put(reserveName, make([]byte, size))
+		folder, logs := refuge.Over(disk), []string{}
+		for {
+			log := format.Name{Shelf: format.Log, Start: 1, Segment: uint64(len(logs))}.String()
+			if folder.Save(format.Patches{{Name: log, Data: []byte("its beginning")}}, 0) != nil {
+				break
+			}
+			logs = append(logs, log)
+		}
+		must(t, folder.Drain())
+		for _, log := range logs {
+			must(t, folder.Remove(log))
+		}
+		next := refuge.Over(disk.Killed())
+		must(t, next.Load())
+		if sizes, _ := next.List(); len(sizes) > 1 || len(logs) == 0 {
+			t.Errorf("a reserve of %d bytes took %d logs, and %d are back", size, len(logs), len(sizes)-1)
+		}
+	}
 }

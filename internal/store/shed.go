@@ -377,10 +377,7 @@ func (s *Store) beginReserve() {
 	if waiting { // all of it may be needed
 		return
 	}
-	had, wanted := s.reserve, s.wantedReserve()
-	if parked > 0 { // with room for word of files that go
-		wanted = max(wanted, min(had, parked+2*segment.SectorBytes))
-	}
+	had, wanted := s.reserve, max(s.wantedReserve(), min(s.reserve, parked))
 	lends := s.failing[sealing] && s.loan > 0 && had-s.loan >= wanted/2
 	if lends {
 		wanted, s.loan = had-s.loan, 0

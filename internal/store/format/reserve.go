@@ -18,7 +18,8 @@ import (
 // the even sectors and in the odd ones, since the file is cut from its end. A patch that follows one of its kind
 // mostly repeats that, and is deflated with it as the dictionary.
 //
-// Version 4 wrote the row once, with no gaps and nothing deflated, and began its checks at zero.
+// A reserve of under two sectors has the row once, with no gaps and nothing deflated, and its checks begin at zero.
+// Versions 3 and 4 wrote every row so.
 const ReserveName = "reserve"
 
 const (
@@ -98,7 +99,7 @@ func (all Patches) inflate() {
 type RowEnd struct {
 	offset int64
 	check  uint32
-	single bool // the row is version 4's
+	single bool // the row is there once
 }
 
 // Stretch is some bytes of the reserve.
@@ -124,12 +125,22 @@ func (e RowEnd) place(offset int64, b []byte) (copies [][]Stretch) {
 	return copies
 }
 
-// Taken is how much of the reserve the row needs.
-func (e RowEnd) Taken() int64 {
-	if e.single || e.offset == 0 {
-		return e.offset
+// In is the end from which a row goes on in a reserve of some size.
+func (e RowEnd) In(size int64) RowEnd {
+	if e.offset == 0 {
+		e.single = size < 2*rowSectorBytes
 	}
-	return e.offset + (e.offset+rowSectorBytes-1)/rowSectorBytes*rowSectorBytes
+	return e
+}
+
+// Taken is how much of the reserve the row needs, once the patches of so many files have been voided.
+func (e RowEnd) Taken(voids int) int64 {
+	const voidBytes = 64
+	end := e.offset + voidBytes*int64(voids)
+	if e.single || end == 0 {
+		return end
+	}
+	return end + (end+rowSectorBytes-1)/rowSectorBytes*rowSectorBytes
 }
 
 func (e RowEnd) after(body []byte) RowEnd {

@@ -80,7 +80,22 @@ func (d *Folder) Load() error {
 // State is how many bytes of the reserve are taken, and whether some file lacks its patches. It makes no call on the disk.
 func (d *Folder) State() (bytes int64, waiting bool) {
 	defer d.lock()()
-	return d.end.Taken(), len(d.waiting) > 0
+	return d.end.Taken(d.voidsAfter(nil)), len(d.waiting) > 0
+}
+
+// voidsAfter counts the files that will have patches to void. The reserve keeps room for that, or a start would find
+// the beginning of a file that has been given up. It needs the lock.
+func (d *Folder) voidsAfter(patches format.Patches) (count int) {
+	named := maps.Clone(d.named)
+	for _, p := range patches {
+		named[p.Name] = p.Kind == format.Adds
+	}
+	for _, added := range named {
+		if added {
+			count++
+		}
+	}
+	return count
 }
 
 func (d *Folder) waitingFor(name string) format.Patches {
@@ -91,7 +106,7 @@ func (d *Folder) waitingFor(name string) format.Patches {
 // Save makes some patches durable, and leaves so many bytes of the reserve for later ones.
 func (d *Folder) Save(patches format.Patches, leave int64) error {
 	defer d.change()()
-	if d.unread || d.end.Taken() == 0 && d.Shared(format.ReserveName) { // a node that runs on a snapshot could write over them
+	if d.unread || d.end.Taken(0) == 0 && d.Shared(format.ReserveName) { // a node that runs on a snapshot could write over them
 		return syscall.ENOSPC
 	}
 	for i, p := range patches {
@@ -125,16 +140,23 @@ func (d *Folder) add(patches format.Patches, leave int64) error {
 		return err
 	}
 	defer file.Close()
-	copies, end := d.end.Entry(patches)
-	if size, err := file.Size(); err != nil || end.Taken()+leave > size {
-		return cmp.Or[error](err, syscall.ENOSPC)
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	from := d.end.In(size)
+	copies, end := from.Entry(patches)
+	unlock := d.lock()
+	needs := end.Taken(d.voidsAfter(patches)) + leave
+	if unlock(); needs > size {
+		return syscall.ENOSPC
 	}
 	if err := put(file, copies[0]); err != nil {
 		return err
 	}
 	_ = put(file, slices.Concat(copies[1:]...)) // one copy is better than a refusal
 	if err := errors.Join(file.Sync(), d.Sync()); err != nil || vfs.Deleted(file) {
-		if endRow(file, d.end) != nil {
+		if endRow(file, from) != nil {
 			return fmt.Errorf("%w: %w", ErrNotUndone, cmp.Or(err, vfs.ErrDeleted))
 		}
 		return cmp.Or(err, vfs.ErrDeleted)
@@ -312,7 +334,7 @@ type reserve struct {
 
 func (r reserve) Truncate(size int64) error {
 	defer r.folder.change()()
-	if size < r.folder.end.Taken() {
+	if taken, _ := r.folder.State(); size < taken {
 		return syscall.ENOSPC
 	}
 	return r.File.Truncate(size)
