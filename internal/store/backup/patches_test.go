@@ -18,14 +18,14 @@ import (
 	"floodlight.example/floodlight/internal/store/vfs"
 )
 
-// crowded is a folder in which, once it is full, only the reserve can be opened for writing.
+// crowded is a folder in which, once it is full, only the files that are written in place can be opened for writing.
 type crowded struct {
 	vfs.Folder
 	full *atomic.Bool
 }
 
 func (c crowded) Open(name string) (vfs.File, error) {
-	if c.full.Load() && name != format.ReserveName {
+	if c.full.Load() && name != format.ReserveName && name != format.SpareHeadName {
 		return nil, syscall.ENOSPC
 	}
 	return c.Folder.Open(name)
