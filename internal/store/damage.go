@@ -64,6 +64,8 @@ type trouble struct {
 	unrenewed           segment.File // such a copy, if it cannot be read
 	// In these rounds its own messages keep a second copy, since the first is in doubt.
 	guardedFrom, guardedTo int
+	// Its file of senders has failed so many reads, and rests until that round.
+	foldFailures, foldFrom int
 }
 
 func (t *trouble) noteUnread(p *part, number uint64) {

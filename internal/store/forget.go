@@ -17,11 +17,10 @@ import (
 
 // remembering is what the store knows of the messages that it does without.
 type remembering struct {
-	forgotten    retention.Forgotten
-	senders      format.Senders
-	forgotAt     int // the count of absent keys when forgetting last had nothing left to do
-	foldFailures int
-	editions     uint64
+	forgotten retention.Forgotten
+	senders   format.Senders
+	forgotAt  int // the count of absent keys when forgetting last had nothing left to do
+	editions  uint64
 }
 
 // Miss implements inbox.Store. The keys reach the disk when the segment is sealed. In the log they would take
@@ -92,44 +91,53 @@ func (s *Store) beginFold() {
 	if !s.idle(folding) {
 		return
 	}
-	var from []*stock
+	var from, read, unread []*stock
 	var names []string
+	var dead []bool
 	senders, folder, limit := s.senders, s.folder, s.steady
 	for _, g := range s.segments {
-		if g.sealed && g.shelves.Has(format.Sent) && !g.shelves.Has(format.Log) && g.lacksSome() {
+		if g.sealed && g.shelves.Has(format.Sent) && !g.shelves.Has(format.Log) && g.lacksSome() && g.foldFrom <= s.round {
 			from, names = append(from, g), append(names, g.part(format.Sent).String())
+			dead = append(dead, g.foldFailures >= briefRounds && s.diskAnswers())
 		}
 	}
 	if from == nil {
 		return
 	}
-	lost, dead := false, s.foldFailures >= briefRounds && s.diskAnswers()
+	lost := false
 	senders.Covered++
 	s.aside(folding, func() error {
 		var all []retention.Sent
-		for _, name := range names {
+		for i, name := range names {
 			sent, err := format.ReadSenders(folder, name)
-			if errors.Is(err, format.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || err != nil && dead {
+			if errors.Is(err, format.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || err != nil && dead[i] {
 				lost = true
-			} else if err != nil {
-				return err
+			} else if err != nil { // the others need not wait for it
+				unread = append(unread, from[i])
+				continue
 			}
-			all, senders.Unknown = append(all, sent.Latest...), max(senders.Unknown, sent.Unknown)
+			read, all, senders.Unknown = append(read, from[i]), append(all, sent.Latest...), max(senders.Unknown, sent.Unknown)
+		}
+		if read == nil {
+			return nil
 		}
 		if senders.Senders = senders.With(all, limit); lost {
 			senders.Covered = 0
 		}
 		return writeSenders(folder, senders)
 	}, func(err error) {
-		if s.foldFailures++; err != nil {
+		for _, g := range unread {
+			g.foldFailures, g.foldFrom = g.foldFailures+1, s.round+1
+		}
+		if err != nil || read == nil {
 			return
 		}
-		s.foldFailures, s.restless = 0, s.restless || s.hurried // a quiet node may have no other sync to note it
+		s.restless = s.restless || s.hurried // a quiet node may have no other sync to note it
 		senders.Unlisted, senders.Covered = max(senders.Unlisted, s.senders.Unlisted), s.senders.Covered+1
 		if s.senders, s.state.Folded = senders, senders.Covered; lost {
 			s.distrustSenders()
 		}
-		for _, g := range from {
+		for _, g := range read {
 			s.discard(g, g.part(format.Sent))
 		}
 	})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -23,5 +24,19 @@ func TestForgettingLeavesNoRemovalWithoutItsKey(t *testing.T) {
 	}
 	if !p.store.forgotten.Has(all[500].Key) || len(p.store.writtenOff) == 0 {
 		t.Errorf("it has forgotten only %v, and lost %d", p.store.forgotten, len(p.store.writtenOff))
+	}
+}
+
+func TestOneDeadFileOfSendersLetsNoOthersPileUp(t *testing.T) {
+	folder := goOn(t, flooded(), 100<<10, othersOf(flood(100, 200, 200)))
+	dead := filesOn(folder, format.Sent)[0]
+	failReads(folder, dead, 0, math.MaxInt64, always)
+	p := newPhone(t, openLimited(t, folder, 100<<10))
+	p.receiveUnread(othersOf(flood(2000, 200, 200))[100:])
+	if files := filesOn(folder, format.Sent); len(files) > 12 || !slices.Contains(files, dead) {
+		t.Errorf("it has %d of them", len(files))
+	}
+	if upkeep(p.store, briefRounds+1); slices.Contains(filesOn(folder, format.Sent), dead) {
+		t.Error("the dead one stays")
 	}
 }
