@@ -449,3 +449,28 @@ func TestHungCloseOrStatfsHoldsNoCallUp(t *testing.T) {
 		must(t, s.Close())
 	})
 }
+
+func TestDiskThatStopsAnsweringDuringAStartIsNoDamage(t *testing.T) {
+	all := append(ownSOS(0, 3), someMessages(400)...)
+	folder := goOn(t, flooded(), 0, all[:300])
+	newPhone(t, mustOpen(t, folder)).receiveUnread(all[300:])
+	for _, first := range []string{"keys.", "log.", "own."} {
+		synctest.Test(t, func(t *testing.T) {
+			var from time.Time
+			killed := folder.Killed()
+			killed.Fault = func(op memfs.Op, name string, _, _ int64) error {
+				if op == memfs.Read && from.IsZero() && strings.HasPrefix(name, first) {
+					from = time.Now()
+				}
+				if op == memfs.Read && time.Since(from) < 30*time.Second {
+					return syscall.EIO
+				}
+				return nil
+			}
+			s := mustOpen(t, killed)
+			if checkHolds(t, s, all); s.Stats().Damaged > 0 || s.Mark().Forgotten() || int(s.End()) != len(all)+1 {
+				t.Errorf("from the first read of %s*: history ends at %d, with %+v", first, s.End(), s.Stats())
+			}
+		})
+	}
+}

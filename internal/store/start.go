@@ -40,6 +40,27 @@ func (p *patience) allows(began time.Time) bool {
 	return true
 }
 
+// awaitDisk follows a failed read at a start, and reports whether it has waited. While the head cannot be read either,
+// the failure shows no dead sector. A start waits so for a minute in all.
+func (s *Store) awaitDisk() (waited bool) {
+	for ; ; waited = true {
+		began := time.Now()
+		for _, name := range []string{format.HeadName, format.SpareHeadName} {
+			if _, _, err := format.ReadSmall(s.folder, name, format.HeadMagic); err == nil || errors.Is(err, ErrDamaged) {
+				return waited
+			}
+		}
+		if !s.outage.allows(began) {
+			return waited
+		}
+	}
+}
+
+// mayRetry is allows, but for a disk that does not answer at all.
+func (s *Store) mayRetry(retries *patience, began time.Time) bool {
+	return s.awaitDisk() || retries.allows(began)
+}
+
 func (s *Store) load(keepsKey func(*Store, ed25519.PublicKey) bool) error {
 	sizes, packed, err := s.list()
 	if err != nil {
@@ -57,7 +78,9 @@ func (s *Store) load(keepsKey func(*Store, ed25519.PublicKey) bool) error {
 	if s.head, err = s.readHead(sizes, files); err != nil {
 		return err
 	}
-	s.head.Packed = packed
+	if s.head.Packed = packed; s.found.headDigest.Load() != 0 { // so it was read
+		s.outage = patience(deadRounds * time.Second)
+	}
 	s.blanks.find(sizes)
 	if err := identity.Recover(s.folder, s.logger, func(key ed25519.PublicKey) bool { return keepsKey != nil && keepsKey(s, key) }); err != nil {
 		return err
@@ -183,7 +206,7 @@ func (s *Store) placeRun(f segment.File, retries *patience) {
 			r.cleanFor, s.runs = r.notes.Forgotten, append(s.runs, r)
 			return
 		}
-		if errors.Is(err, ledger.ErrDamaged) || !retries.allows(began) {
+		if errors.Is(err, ledger.ErrDamaged) || !s.mayRetry(retries, began) {
 			s.logger.Error("a file of keys is being made again from the messages", "file", f.String(), "cause", err)
 			break
 		}
@@ -278,7 +301,9 @@ func (s *Store) replayAll() {
 	}
 	for began := time.Now(); s.lostRuns > 0; {
 		lost := s.runs[slices.IndexFunc(s.runs, func(r *run) bool { return r.layer == nil })]
-		if lost.failures > 0 && time.Since(began) > startPatience {
+		if lost.failures > 0 && s.awaitDisk() {
+			began = time.Now()
+		} else if lost.failures > 0 && time.Since(began) > startPatience {
 			lost.failures = deadRounds
 		} else if s.resting[replaying] {
 			time.Sleep(retryPause)
@@ -463,7 +488,7 @@ func (s *Store) readPatiently(f segment.File, retries *patience) (found []segmen
 		for m := range reader.Messages([]segment.File{f}, unknownCursor) {
 			found = append(found, m)
 		}
-		if whole = reader.Err == nil && len(reader.Dead) == 0; whole || !retries.allows(began) {
+		if whole = reader.Err == nil && len(reader.Dead) == 0; whole || !s.mayRetry(retries, began) {
 			return found, whole
 		}
 	}

@@ -71,6 +71,7 @@ type Store struct {
 	named      uint64                         // the latest start that the head on the disk is sure to have, which names the files of chores
 	found      foundFiles
 	serials    uint64
+	outage     patience // see awaitDisk
 
 	state    format.State
 	next     uint64   // the number of the next message
