@@ -5,3 +5,5 @@ package main
 func checkOwner(string) error { return nil }
 
 func checkRunner(string) error { return nil }
+
+func keepOpenToRoot(string) {}

@@ -71,6 +71,7 @@ func restore(cmd *cobra.Command, archive *backup.Archive, folder dataFolder, oth
 		had = trust.MayHaveRemoved(folder.dir)
 	}
 	options := backup.Options{OtherNode: otherNode, Revoke: had.revoke, RevokeAtOther: revoker(trust.HasRemoved(folder.dir)).revokeKeys}
+	keepOpenToRoot(folder.dir)
 	done, err := archive.Restore(cmd.Context(), folder.dir, options)
 	switch {
 	case errors.Is(err, vfs.ErrLocked):
