@@ -104,6 +104,11 @@ func (f *inboxFlags) read(ctx context.Context, cmd *cobra.Command, c *client.Cli
 			return err
 		}
 	}
+	if f.state == "" {
+		if err := l.followKeys(path, status); err != nil {
+			return err
+		}
+	}
 	r := &inboxReader{inboxFlags: f, cmd: cmd, client: c, ledger: l, out: lineWriter{out: cmd.OutOrStdout()}}
 	if err := r.drain(ctx); err != nil {
 		return err

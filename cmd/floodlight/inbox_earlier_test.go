@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,5 +24,32 @@ func TestAFolderWithSeveralEarlierKeysGoesOnFromTheLedgerThatWasLastWritten(t *t
 		if has, err := os.ReadFile(now); string(has) != "02" {
 			t.Errorf("after %v it has the ledger of %q (%v)", earlier, has, err)
 		}
+	}
+}
+
+func TestAStandInThatTakesItsKeyBackRepeatsNothing(t *testing.T) {
+	u := newUser(t)
+	run := func(folder string, do func()) {
+		node, _ := u.startNode("--data", folder)
+		do()
+		node.stop(os.Interrupt)
+	}
+	printsOnly := func(text string) func() {
+		return func() {
+			u.run("send", text)
+			if printed := u.run("inbox", "--json"); strings.Count(printed, `"id"`) != 1 || !strings.Contains(printed, text) {
+				t.Fatalf("after %q it has printed\n%s", text, printed)
+			}
+		}
+	}
+	run("desk", func() {})
+	run("spare", printsOnly("as itself"))
+	u.run("backup", "--data", "desk", "desk.zip")
+	u.run("backup", "--data", "spare", "spare.zip")
+	for round := range 2 {
+		u.run("restore", "--data", "spare", "--other-node", "desk.zip")
+		run("spare", printsOnly(fmt.Sprint("as the desk ", round)))
+		u.run("restore", "--data", "spare", "--other-node", "spare.zip")
+		run("spare", printsOnly(fmt.Sprint("as itself again ", round)))
 	}
 }

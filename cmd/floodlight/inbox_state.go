@@ -56,6 +56,33 @@ func usualLedger(dir, soFar, address string, status client.Status, knows func(fl
 	return filepath.Join(dir, ledger), nil
 }
 
+// followKeys keeps a usual ledger whole when its node takes another key, and later its first again, as a stand-in does.
+// An empty file LEDGER.lacks.OTHER says that the node has printed with the other ledger meanwhile.
+func (l *ledger) followKeys(path string, status client.Status) error {
+	dir, name := filepath.Split(path)
+	uses, _, err := listLedgers(dir)
+	if err != nil {
+		return err
+	}
+	for _, key := range status.Earlier {
+		other := uses[key]
+		if other == "" || other == name {
+			continue
+		}
+		sign := path + ".lacks." + other
+		if _, err := os.Stat(sign); err == nil {
+			if err := l.takeIn(filepath.Join(dir, other)); err != nil {
+				return err
+			}
+			_ = os.Remove(sign) // or else the next run takes them in again
+		}
+		if err := errors.Join(os.WriteFile(filepath.Join(dir, other+".lacks."+name), nil, 0o600), vfs.SyncDir(dir)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // plainAddress is the same for the usual ways to write an address on this machine.
 func plainAddress(address string) string {
 	address = strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/")

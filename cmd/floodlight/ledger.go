@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -152,6 +153,29 @@ func (l *ledger) ids() (have []floodlight.ID, err error) {
 		}
 	})
 	return have, err
+}
+
+// takeIn has all that another ledger has printed count as printed here. It takes no lock on that, and minds no damage.
+func (l *ledger) takeIn(path string) error {
+	ids, err := l.ids()
+	other, openErr := os.Open(path)
+	if err != nil || errors.Is(openErr, fs.ErrNotExist) {
+		return err
+	} else if openErr != nil {
+		return openErr
+	}
+	defer other.Close()
+	var records []byte
+	have := idset.Of(ids)
+	_, _ = scanLedger(other, func(tag byte, id [16]byte) {
+		if tag == tagID && !have.Has(id) {
+			records, l.strays[id] = append(append(records, tagID), id[:]...), true
+		}
+	})
+	if err := l.append(records); err != nil {
+		return err
+	}
+	return l.keep(l.receipt)
 }
 
 // sift has all that was printed so far left out from now on.
