@@ -13,7 +13,7 @@ The testers were models, and so were the authors.
 | Off Linux, or with no `fallocate`, a lifted quota can keep the limit low for a minute | no test off Linux | [Notes](bugs/lifted-quota.md). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
-| Reads that fail for over 5 s during a start count as damage, and a follower later gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage` | [Notes](bugs/long-read-error.md). A minute for a start's log kept an SOS out. A start that saves SOS before it has read its log would mend this, and the dead sector below. |
+| Reads of one file that fail for over 5 s during a start, or of any for over a minute, count as damage, and a follower later gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage` | [Notes](bugs/long-read-error.md). A minute for a start's log kept an SOS out. A start that saves SOS before it has read its log would mend this, and the dead sector below. |
 | On APFS or ZFS, or just after a snapshot on XFS or btrfs, a program that keeps filling the disk can keep an SOS out | `TestKnownBugRivalKeepsSOSOutWhereEveryWriteNeedsRoom` | [Notes](bugs/busy-filler-on-xfs.md#what-is-left). No write goes in place there. macOS has a call that sets room aside. |
 | An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in a full node's older `keys.*` can hold one start for a minute | `TestKnownBugSaveWaitsForTwoSlowSyncs`, `TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart`, `TestKnownBugAnSOSWaitsBehindTheHandshakesOfACrowdPastTheCap` | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
 | `given_up` can count damaged SOS too, if a full node has also lost its `keys.*` | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone` | [Notes, and one failed attempt](bugs/given-up-without-doubt.md). Keep each segment's counts in a second file. |
@@ -21,10 +21,8 @@ The testers were models, and so were the authors.
 | While a disk has no inodes, `cp` of a running node can miss its own messages, if it takes over a minute or the node needs new files meanwhile | `TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded`; the store's model excuses it | [Notes](bugs/copy-misses-packed-files.md). One file of own messages for many segments would need no new inode. |
 | `cp` of a running node whose own messages crowd its limit can miss some of them, if it takes over a minute or the node needs room meanwhile | `TestKnownBugCopyMissesOwnMessagesWhosePackedFilesAreInTheWay` | [Notes](bugs/copy-of-a-crowded-folder.md). The same file of own messages for many segments would mend it. |
 | A restore onto a running copy that was never started can leave out an own message that was sent during that copy | `TestKnownBugOwnMessageThatOnlyARunningCopysLongerLogHasIsLeftOut` | [Traced, and no fix tried](bugs/last-lives.md). |
-| If a stand-in takes its own backup again, `inbox` prints again what it printed as the desk | `TestKnownBugAStandInThatTakesItsKeyBackGoesBackToItsOldLedger` | [Traced, and no fix tried](bugs/inbox-repeats-after-standing-in.md). |
 | A disk with no inodes refuses an SOS while only logs with no keys could go. Several faults at once on a full disk can refuse one too, or hold it up | `TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes`; no test for the rest | [Traced in part, and no fix tried](bugs/last-lives.md). |
 | What a full disk has cost is fetched again, but a follower of history or the inbox that was told `given_up` does not get it | `TestKnownBugFollowerOfHistoryMissesWhatIsFetchedAgain` | [Notes](bugs/history-follower-misses-what-comes-back.md). |
-| One dead `sent` file takes a tiny folder past its limit in blocks, for five seconds | `TestKnownBugOneDeadFileOfSendersLetsTheOthersPileUp` | [Traced, and no fix tried](bugs/last-lives.md). |
 | A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
 
 ### Wrong answers about calls and orders
@@ -92,7 +90,6 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| Root cannot run a node that it has just restored in another user's folder | no test | [It came with the guard for the service's folder](bugs/root-refused-after-its-restore.md). |
 | [Telling the users of a node's machine apart](bugs/local-user-speaks-as-county.md) has not been run on macOS or Windows | `TestTheSystemTellsTheNodesOwnUserFromNobodyKnown`, which only those systems run | |
 | A flood under many keys buries real calls, and pushes them off full phones. False notices push out orders where the desk is not trusted | `TestKnownBugAFloodUnderManyKeysBuriesACall`, and two more in the notes | [A proof, and an attempt that cost every full phone](bugs/flood-under-many-keys.md). |
 | Nothing checks a CAP alert's signature, or the APK that one phone gives another | `TestKnownBugAnAlertWithAFalseSignatureIsRead`; no test of the APK | [Neither has anything to be checked against](bugs/unchecked-signatures.md). |

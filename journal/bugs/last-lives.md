@@ -7,6 +7,5 @@
 | 11008756 | A restore left out an own message. | A running copy read the file of own messages before a send, and the log after it. The restored history had closed that log earlier, and takes no own message from beyond a log's end, since a refused send lies there too. Take one that a seal follows. |
 | 11009578 | An SOS was refused on a disk with no inodes. | Only logs with no keys could go, and their keys and their sign each need an inode. Rename the log to that sign. |
 | 11008087 | An SOS was refused on a full disk of 3 KB, just as a damaged file of keys was being made again. | Not traced. It has no test. |
-| 11007098 | A folder of 25 blocks took 170. | A fold waits five rounds for a `sent` file that cannot be read, and a catch-up made 131 more meanwhile. Fold the others first. |
 
 A life with more rivals had [an SOS wait for the check of a dead log](busy-filler-on-xfs.md#leads-from-the-model). It has no test either.

@@ -39,7 +39,15 @@ A start cannot index what it cannot read, and to wait a minute for each dead sec
 
 **An attempt at the start.** The log was given the minute that the memory's files have. A failure of 10 s was then no damage. But a start with one dead sector took 63 s, in which no SOS can be sent, and a failure of over a minute was damage as before. It was not kept.
 
-## No fix is possible
+## A disk that answered no read during a start
+
+**Fix.** The running node's rule now holds for a start too: while neither copy of the head can be read, its 5 s do not run, for up to a minute in all. A dead sector costs a start no more than before.
+
+**Test.** `TestDiskThatStopsAnsweringDuringAStartIsNoDamage`. Before, 30 s of failure from the first read of any file of keys had left history empty.
+
+**Left.** If the cache answers for the head while the disk is gone, the start still gives up after 5 s.
+
+## No fix is possible for one sector
 
 Take two disks, of which one has a sector that is dead, and the other one that fails for a while. They answer alike until the second recovers.
 On the first the node must in the end let its inbox and its readers pass, and fetch the messages again while neighbours still have them. So it does the same on a second that recovers later than that.

@@ -1,9 +1,9 @@
-# Root's node is refused after root has restored it in another's folder
+# Root's node was refused after root had restored it in another's folder
 
 **Found by** a model tester (`root_after_restore`).
 
 **Cause.** `restore` gives what it writes to the folder's owner, and [root may not run a node whose files are all another's](root-locks-service-out.md). A container that runs as root on a user's volume meets both.
 
-**Fix.** None, and none was tried: a restore cannot tell who will run the node. The refusal names `chown -R`, as the changelog does.
+**Fix.** A restore cannot tell who will run the node, so it leaves the choice as it was. If root could have run one there before, as in a new folder, it leaves the empty file `.open-to-root`. The first node that another user starts there removes that.
 
-**Test.** None. This is a cost of that check.
+**Test.** `TestARestoreDoesNotChangeWhetherRootMayRunTheNode`, which failed before. It checks this only where it runs as root.

@@ -188,7 +188,7 @@ Fresh lives were run on each version while these were mended. Each run was stopp
 | seed | what went wrong |
 | --- | --- |
 | 5006015 | [A running copy missed own messages](../bugs/copy-misses-own-taken-back.md). |
-| 5008500 | The sums were wrong after an unpacking. It was not traced, and is taken for [the bug that was then open](../bugs/sums-after-unpacking.md). |
+| 5008500 | The sums were wrong after an unpacking. It was [the bug that was then open](../bugs/sums-after-unpacking.md). |
 | 6001385 | An SOS was refused. A log was not thought worth lifting, for orders whose files had been written already. |
 | 6001740 | [A follower could get a restored message twice](../bugs/restore-repeats-within-a-start.md). |
 | 7000585 | [A lost batch was never handed over](../bugs/lost-batch-in-a-log-that-was-away.md). |
@@ -196,8 +196,9 @@ Fresh lives were run on each version while these were mended. Each run was stopp
 | 9003104 | [A restore lost the message after a shorter seal](../bugs/tail-after-a-shorter-seal.md). |
 | 9002949 | [A restore counted damage](../bugs/empty-own-file-counts-as-missing.md). |
 | 9002245, 10000091, 10000439, 10002616 | [Fixes for disowned messages](../bugs/going-back-disowns-a-call.md) moved too many, and history could show one twice. They were mended before they were kept, but for the first. |
-| 11000394, 11006249 | A start did not find what had been saved in the reserve, while files were briefly missing. The first is mended. The second looks the same, and was not run again. |
-| 11007098, 11008087, 11008756, 11009578 | **[Open](../bugs/last-lives.md).** |
+| 11000394, 11006249 | A start did not find what had been saved in the reserve, while files were briefly missing. Both are mended: the second fails at `713f4386`, and passes there with `f2229f9f` alone. |
+| 11007098 | [Files of senders piled up](../bugs/dead-file-of-senders.md). |
+| 11008087, 11008756, 11009578 | **[Open](../bugs/last-lives.md).** |
 | 12005571 | [The model was wrong](../bugs/snapshot-loses-parked-file.md): it read a snapshot that it had dropped. |
 | 11001075 | A cursor was refused. Its message was written to a log that had just been damaged, and a start took it back from its other file. Nothing was lost. **The model is not mended:** it excuses only what came before the damage. |
 | 5011405, 10001939, 10002439 | The model was wrong: it had not learnt which message an unseen arrival had, or that two histories had parted among given-up ones. |
