@@ -301,11 +301,12 @@ func (s *Store) replayAll() {
 	}
 	for began := time.Now(); s.lostRuns > 0; {
 		lost := s.runs[slices.IndexFunc(s.runs, func(r *run) bool { return r.layer == nil })]
-		if lost.failures > 0 && s.awaitDisk() {
+		switch {
+		case lost.failures > 0 && s.awaitDisk():
 			began = time.Now()
-		} else if lost.failures > 0 && time.Since(began) > startPatience {
+		case lost.failures > 0 && time.Since(began) > startPatience:
 			lost.failures = deadRounds
-		} else if s.resting[replaying] {
+		case s.resting[replaying]:
 			time.Sleep(retryPause)
 		}
 		s.resting[replaying] = false
