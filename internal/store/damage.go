@@ -349,10 +349,7 @@ func (s *Store) beginAudits() {
 // audit compares a segment's files with the ledger.
 func (s *Store) audit(g *stock, r *run) {
 	reader := s.readerOf(g, g.unreadRounds >= deadRounds)
-	job, layer := segment.Sealing{Start: s.named, Summary: g.Summary, Files: g.files()}, r.layer
-	if line := s.head.Line; s.headDue && len(line) > 1 { // or after a kill, what it mends would pass for another history's
-		job.Start = line[len(line)-2].ID
-	}
+	job, layer := segment.Sealing{Start: s.namer(), Summary: g.Summary, Files: g.files()}, r.layer
 	var found segment.Findings
 	g.auditing, r.users = true, r.users+1
 	s.aside(auditing, func() (err error) {

@@ -113,6 +113,15 @@ func (s *Store) startAgain() {
 	s.undone = false
 }
 
+// namer is the start that names a file which cannot wait for the head. After a kill, one that the head on the disk
+// lacks would pass for another history's.
+func (s *Store) namer() uint64 {
+	if line := s.head.Line; s.headDue && len(line) > 1 {
+		return line[len(line)-2].ID
+	}
+	return s.named
+}
+
 // foundFiles is what a start has found. A killed node or a restore may have left it only in the kernel's cache.
 type foundFiles struct {
 	folder vfs.Folder

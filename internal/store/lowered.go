@@ -21,7 +21,7 @@ func (s *Store) cutting(g *stock, p *part, room int64) bool {
 	job := segment.Cutting{Shelf: p.Shelf, Room: room, PieceBytes: 2 * s.steady.SegmentBytes()}
 	large := p.Bytes > int64(s.steady)/4 && room > 2*job.PieceBytes && p.Shelf != format.Spare && p.Shelf != format.Lot
 	if large && s.fileBytes() > int64(s.limit) && p.cutBy == 0 && !g.shelves.Has(format.Piece) && !g.lostSome() && s.idle(trimming) {
-		job.Sealing, p.cutBy = segment.Sealing{Start: s.named, Summary: g.Summary, Files: g.files()}, s.round+cutRounds
+		job.Sealing, p.cutBy = segment.Sealing{Start: s.namer(), Summary: g.Summary, Files: g.files()}, s.round+cutRounds
 		reader := s.readerOf(g, false)
 		var made map[segment.File]segment.Contents
 		s.aside(trimming, func() error {

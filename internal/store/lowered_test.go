@@ -1,10 +1,13 @@
 package store
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
 func TestFarLowerLimitKeepsWhatFits(t *testing.T) {
@@ -57,5 +60,24 @@ func TestFolderThatMeetsALowerLimitNeverPassesIt(t *testing.T) {
 	folder.Peak = 0
 	if p.relay(all[500:]); folder.Peak > limit {
 		t.Errorf("it took %d bytes while its one large log went", folder.Peak)
+	}
+}
+
+func TestPiecesOfAStartThatCannotWriteItsHeadAreNoOtherHistory(t *testing.T) {
+	t.Parallel()
+	const limit = 400 << 10
+	folder := flooded()
+	p := newPhone(t, mustOpen(t, folder))
+	p.endure(flood(5000, 200, 300), 5000)
+	must(t, p.store.Close())
+	folder.Fault = func(op memfs.Op, name string, _, _ int64) error {
+		if op == memfs.Write && strings.HasPrefix(name, format.SpareHeadName) {
+			return syscall.EIO
+		}
+		return nil
+	}
+	upkeep(openLimited(t, folder, limit), 3)
+	if pieces := filesOn(folder, format.Piece); len(pieces) == 0 || openLimited(t, folder.Killed(), limit).Mark().Forgotten() {
+		t.Errorf("it has cut %d pieces, or the inbox is shut", len(pieces))
 	}
 }
