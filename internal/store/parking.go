@@ -88,10 +88,14 @@ func (s *Store) beginRenewal() {
 	}
 	s.renewFrom = s.seconds + crowdedRounds
 	folder, bytes := s.refuge, s.reserve
+	var cloned bool
 	s.aside(reserving, func() error {
+		cloned, _ = vfs.Cloned(folder.Folder, reserveName)
 		_ = folder.Renew(func(file vfs.File) error { return fill(file, bytes) }) // or else it is tried again later
 		return nil
-	}, func(error) {})
+	}, func(error) {
+		s.closeDue = s.closeDue || cloned // so are the open files, and on a full XFS a write to them could not be undone
+	})
 }
 
 // mustPark follows a write that had no room. It reports whether what has been cut from the reserve is gone, or

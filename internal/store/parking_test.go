@@ -200,10 +200,14 @@ func TestReserveThatASnapshotSharesIsMadeAgainWhileThereIsRoom(t *testing.T) {
 	for _, hardLinks := range []bool{false, true} {
 		folder := flooded()
 		folder.Capacity, folder.TellsClones = 500e6, true
-		s := mustOpen(t, folder)
+		p := newPhone(t, mustOpen(t, folder))
+		p.savesAll(ownSOS(0, 1))
+		s := p.store
 		upkeep(s, 1)
 		folder.Snapshot(hardLinks)
-		upkeep(s, crowdedRounds+1)
+		if upkeep(s, crowdedRounds+1); s.open().LogBytes > 0 && !hardLinks {
+			t.Error("the next SOS goes to a block that the snapshot has too")
+		}
 		if cloned, _ := vfs.Cloned(folder, reserveName); cloned || folder.Shared(reserveName) || folder.Sizes()[reserveName] != mostReserve {
 			t.Errorf("it is still shared, or has gone: %v", folder.Sizes())
 		}
