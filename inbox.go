@@ -71,7 +71,8 @@ type Batch struct {
 	// It is never handed over again, but History has it.
 	Skipped Gap
 	// GivenUp counts the messages, since the batch before, that the node gave up for want of room before the
-	// application came for them. They are in neither the inbox nor history. It also counts those that are only in
+	// application came for them. They are in neither the inbox nor history, though a later batch may have those that
+	// a full disk has cost, once they have been fetched again. It also counts those that are only in
 	// history, since the node has forgotten whether it handed them over.
 	GivenUp int
 	// MaybeGivenUp counts more messages that the node gave up, which the application may or may not have. It is zero

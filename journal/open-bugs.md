@@ -22,7 +22,7 @@ The testers were models, and so were the authors.
 | `cp` of a running node whose own messages crowd its limit can miss some of them, if it takes over a minute or the node needs room meanwhile | `TestKnownBugCopyMissesOwnMessagesWhosePackedFilesAreInTheWay` | [Notes](bugs/copy-of-a-crowded-folder.md). The same file of own messages for many segments would mend it. |
 | A restore onto a running copy that was never started can leave out an own message that was sent during that copy | `TestKnownBugOwnMessageThatOnlyARunningCopysLongerLogHasIsLeftOut` | [Traced, and no fix tried](bugs/last-lives.md). |
 | A disk with no inodes refuses an SOS while only logs with no keys could go. Several faults at once on a full disk can refuse one too, or hold it up | `TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes`; no test for the rest | [Traced in part, and no fix tried](bugs/last-lives.md). |
-| What a full disk has cost is fetched again, but a follower of history or the inbox that was told `given_up` does not get it | `TestKnownBugFollowerOfHistoryMissesWhatIsFetchedAgain` | [Notes](bugs/history-follower-misses-what-comes-back.md). |
+| What a full disk has cost is fetched again, but a follower of history that was told `given_up` does not get it. Nor does the inbox after a restart | `TestKnownBugFollowerOfHistoryMissesWhatIsFetchedAgain` | [Fixed for the inbox within one run](bugs/history-follower-misses-what-comes-back.md). A cursor would have to say what its reader was told. |
 | A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
 
 ### Wrong answers about calls and orders

@@ -23,6 +23,9 @@ type offer struct {
 	givenUp  int    // on the way there, but for those that the application has listed
 	passed   int    // of those, the ones just before a message that it has listed
 	withheld int
+
+	back    []offered // see owing. They come before the others
+	skipped []uint64
 }
 
 type offered struct {
@@ -50,22 +53,29 @@ func (s *Store) firstUnhanded() (number uint64, known bool) {
 
 // Unhanded implements inbox.Store.
 func (s *Store) Unhanded(most int, to []*message.Message) ([]*message.Message, inbox.Cursor) {
+	var back []offered
+	failures := s.ledgerFailures
+	if err := s.apart(func() { back = s.owedMessages(most) }); err != nil {
+		s.cutShort, back = err, nil
+	}
 	o := s.offer
-	if o.next == 0 || len(o.messages) > most {
+	if most -= len(back); o.next == 0 || len(o.messages) > most {
 		o = offer{to: s.state.Mark.Cursor}
 	}
 	left := -1
 	if s.trying {
 		left = passedStep
 	}
-	failures := s.ledgerFailures
+	o.back = nil
 	if err := s.apart(func() { s.extend(&o, most, left) }); err != nil {
 		s.cutShort = err
+	} else if o.next != 0 {
+		o.back = back
 	}
 	if s.offer = o; s.ledgerFailures != failures { // it may have passed over part of the list
 		s.offer, o = offer{}, offer{to: s.state.Mark.Cursor}
 	}
-	for _, m := range o.messages {
+	for _, m := range slices.Concat(o.back, o.messages) {
 		to = append(to, m.Message)
 	}
 	return to, o.to
@@ -85,6 +95,9 @@ func (s *Store) extend(o *offer, most, left int) {
 			lacking := max(s.passedOver(o.next, number)-listed, 0)
 			if o.givenUp += lacking; passed || listed > 0 || o.next < s.head.Last {
 				o.passed += lacking
+			}
+			if lacking > 0 && s.state.Pinched != 0 {
+				o.skip(o.next, number)
 			}
 		}
 	}
@@ -157,6 +170,7 @@ func (s *Store) SetMark(mark inbox.Mark) error {
 		s.state.Unhanded = o.next
 	}
 	s.state.Mark, s.offer = mark, offer{}
+	s.noteHanded(o, mark.Receipt)
 	return nil
 }
 

@@ -251,6 +251,7 @@ func (s *Store) putBack() {
 		for i, g := range stocks {
 			if err == nil && edition == s.wantedIn && s.takesBack(g) {
 				s.addPart(g, made[i]).piece, s.offer = segment.ContentsOf(byStock[g]), offer{}
+				s.noteBack(byStock[g])
 			} else if dropped = true; made[i].Bytes > 0 {
 				s.litter = append(s.litter, litter{name: made[i].String(), bytes: made[i].Bytes})
 			}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 
 	"floodlight.example/floodlight/internal/mesh/keyset"
@@ -83,5 +84,48 @@ func TestWhatNoNeighbourHasIsAskedForOnlyNowAndThen(t *testing.T) {
 	}
 	if spells < 2 || asking > 2*askSeconds {
 		t.Errorf("it has asked in %d rounds, and %d spells", asking, spells)
+	}
+}
+
+func TestInboxThatWasToldGivenUpGetsWhatIsFetchedAgain(t *testing.T) {
+	for _, syncFails := range []bool{false, true} {
+		all, folder := othersOf(flood(4000, 200, 300)), flooded()
+		p := newPhone(t, mustOpen(t, folder))
+		offer := func(some []*message.Message) {
+			for _, m := range some {
+				if !p.store.Has(m.Key) {
+					_ = p.append(m) // what is refused is offered again
+				}
+			}
+			p.flush()
+		}
+		p.endure(all[:500], 7) // some of which go too, and must not come twice
+		p.receiveUnread(all[500:3000])
+		folder.Capacity = folder.Used()
+		for some := range slices.Chunk(all[3000:], 50) {
+			offer(some)
+			upkeep(p.store, 1)
+		}
+		folder.Capacity = 0
+		if p.drain(); p.givenUp < 500 {
+			t.Fatalf("it was told of only %d", p.givenUp)
+		}
+		for p.store.Stats().GivenUp > 0 && p.store.round < 2*pauseSeconds {
+			upkeep(p.store, briefRounds)
+			offer(all)
+		}
+		if syncFails {
+			folder.Fault = func(op memfs.Op, _ string, _, _ int64) error {
+				if op != memfs.Sync {
+					return nil
+				}
+				folder.Fault = nil
+				return syscall.EIO
+			}
+			p.take(7)
+		}
+		if p.drain(); len(p.handed) != len(all) || p.resumes > 0 {
+			t.Errorf("it has got %d of %d, with %d resumes", len(p.handed), len(all), p.resumes)
+		}
 	}
 }

@@ -90,6 +90,7 @@ type Store struct {
 	overlooking
 	lifting
 	regaining
+	owing
 	orders []heldOrder
 	offer  offer
 	gap    inbox.Gap // that the latest batch reported, and its application may be reading

@@ -205,6 +205,7 @@ func (s *Store) endSync(err error) {
 	open := s.open()
 	s.synced, s.failures, s.passedInSync, s.headDue = g.moment, 0, nil, false
 	open.To, open.Written = g.next, g.state.Written
+	s.settleOwed(false)
 	for _, r := range g.records {
 		if open.owed, s.unsyncedBytes = open.owed+owedFor(r), s.unsyncedBytes-roomFor(r); r.InHistory() {
 			open.Counts[r.Flags.Copies()]++
@@ -274,6 +275,7 @@ func (s *Store) rollBack(cause error) {
 	s.pending, s.unsyncedBytes = nil, 0
 	s.orders = slices.DeleteFunc(s.orders, func(h heldOrder) bool { return uint64(h.At) >= s.next })
 	s.ledger.RollBack()
+	s.settleOwed(true)
 	s.uncorrected, s.correctedAt = s.uncorrected || s.state.Written < s.correctedAt, 0
 	s.forgetAudits()
 	s.rewindStrays()

@@ -170,9 +170,25 @@ func (l *life) tell(e entry) {
 	l.app.told[id] = l.app.told[id] || l.store.Outlook().Forgotten.Has(key) || l.had(key) && !e.replaced
 }
 
+// checkOwed takes those first messages of a batch which the application was told had gone, and which have been
+// fetched again to places before the mark. It returns the rest.
+func (l *life) checkOwed(batch inbox.Batch) []*message.Message {
+	for i, m := range batch.Messages {
+		e := l.latest(m.ID)
+		if e == nil || e.next > batch.Skipped.To || !l.app.told[m.ID] || !l.regained[m.Key] || !bytes.Equal(m.Raw, e.m.Raw) {
+			return batch.Messages[i:]
+		} else if _, has := l.app.has[m.ID]; has {
+			l.fail("%s is handed over twice, now that it is back", name(m))
+		}
+		l.app.keep(m)
+		l.counts["message handed over once back"]++
+	}
+	return nil
+}
+
 // checkBatch accounts for each arrival that the mark has passed.
 func (l *life) checkBatch(batch inbox.Batch, to inbox.Cursor) {
-	a, left, forgotten := &l.app, batch.Messages, l.store.Outlook().Forgotten
+	a, left, forgotten := &l.app, l.checkOwed(batch), l.store.Outlook().Forgotten
 	givenUp, at := bounds{}, batch.Skipped.To
 	for _, e := range l.history[l.after(batch.Skipped.To):] {
 		if e.at >= to {
