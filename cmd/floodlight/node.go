@@ -22,9 +22,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/index"
-	"floodlight.example/floodlight/internal/dispatch/meanings"
-	"floodlight.example/floodlight/internal/dispatch/roll"
-	"floodlight.example/floodlight/internal/dispatch/trust"
+	"floodlight.example/floodlight/internal/dispatch/station"
 	"floodlight.example/floodlight/internal/store"
 	"floodlight.example/floodlight/internal/support/lean"
 	"floodlight.example/floodlight/internal/support/logqueue"
@@ -98,8 +96,6 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	if err != nil {
 		return err
 	}
-	trusted := trust.NewWatch(f.dir, cfg.Logger)
-	cfg.Meanings = meanings.Calls(trusted.Promptly)
 	kind, argument, _ := strings.Cut(f.radio, ":")
 	fit, ok := radios[kind]
 	if !ok {
@@ -143,36 +139,31 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	if err := fit(&setup); err != nil {
 		return err
 	}
-	node, err := floodlight.Open(cfg)
+	s, err := station.OpenAttended(cfg, int(min(callsBytes, math.MaxInt)))
 	if errors.Is(err, floodlight.ErrFolderInUse) {
 		return fmt.Errorf("%w\nA second node needs its own --data", err)
 	} else if err != nil {
 		return fmt.Errorf("cannot start the node: %w", err)
 	}
-	defer trusted.Hold()()
-	calls := index.New(node, index.Options{Dir: f.dir, Trust: trusted.Keys(), MaxBytes: int(min(callsBytes, math.MaxInt))})
-	mounts := map[string]http.Handler{"/": page.New(node, calls, pageOptions...)}
+	mounts := map[string]http.Handler{"/": page.New(s.Node, s.Index, pageOptions...)}
 	var place *shelter.Shelter
 	if public != nil {
 		shelterConfig.Dir, shelterConfig.Logger = f.dir, cfg.Logger
 		place = shelter.Open(shelterConfig)
 		maps.Copy(mounts, place.Sheets())
 	}
-	herald := roll.NewHerald(node, calls, f.dir)
-	herald.Trust = trusted.Keys
-	served := api.Config{Token: f.token, Version: version(), Calls: calls, Trust: trusted.Keys, Station: f.https.station, Herald: herald, Mounts: mounts}
-	served.TrustFault, served.Dir = trusted.Fault, f.dir
+	served := api.Config{
+		Token: f.token, Version: version(), Dir: f.dir, Station: f.https.station, Mounts: mounts,
+		Calls: s.Index, Writer: s.Writer, Herald: s.Herald, Trust: s.Trusted.Keys, TrustFault: s.Trusted.Fault,
+	}
 	if place != nil {
 		served.DeskToken = func() string { return place.Tokens()[api.Desk] }
 	}
 	if f.https.cert != "" {
 		served.CertificateEnd = place.CountyEnd
 	}
-	handler := api.New(node, served)
-	go keepCallsReady(ctx, node, calls, trusted)
-	go herald.Run(ctx)
-	go sendEnds(ctx, node, calls, trusted.Keys)
-	announce(out, f, listener, setup.lan, node.Status())
+	handler := api.New(s.Node, served)
+	announce(out, f, listener, setup.lan, s.Node.Status())
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return gate.Serve(ctx, listener, f.guarded(handler, cfg.Logger)) })
 	if place != nil {
@@ -180,8 +171,7 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 		servers.Go(func() error { return f.https.serve(ctx, public, handler, place) })
 	}
 	err = servers.Wait()
-	calls.Close()
-	if closeErr := node.Close(); closeErr != nil { // no answer rests on what a stop writes
+	if closeErr := s.Close(); closeErr != nil { // no answer rests on what a stop writes
 		cfg.Logger.Warn("the node has stopped, but not cleanly", "cause", closeErr)
 	}
 	return err

@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/client"
 	"floodlight.example/floodlight/internal/dispatch/act"
-	"floodlight.example/floodlight/internal/dispatch/index"
-	"floodlight.example/floodlight/internal/dispatch/trust"
 )
 
 // official speaks through a node that trusts its own key.
@@ -44,23 +41,6 @@ func officialCommand(cmd *cobra.Command, run func(o *official, args []string) er
 		return fmt.Errorf("nothing was sent: the node's own key is not among those that it trusts\n"+
 			"On this node, and on each that should believe it, run: floodlight trust add %s NAME", o.status.Identity)
 	})
-}
-
-// keepCallsReady keeps the index up to date while the node trusts its own key, so that no request of a
-// desk waits for a long stretch of history.
-func keepCallsReady(ctx context.Context, node *floodlight.Node, x *index.Index, trusted *trust.Watch) {
-	for {
-		if keys := trusted.Keys(); keys.Name(node.Status().Identity) != "" {
-			x.SetTrust(keys)
-			_, _ = x.Notices(ctx) // the next turn tries again
-			_ = x.ReadAll(ctx, func(*index.View) {})
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(index.IdleTime / 3):
-		}
-	}
 }
 
 // say sends each body as an SOS, which is never refused for a full mesh. Saying the same again adds nothing.

@@ -67,7 +67,7 @@ func (a *app) openNode() (_ *node, err error) {
 	a.java.order("bluetooth", socket)
 	n.Index.SetTrust(n.trusted)
 	n.handler = api.New(n.Node, api.Config{
-		Token: a.web.token, Version: a.Version, Calls: n.Index, Herald: n.Herald,
+		Token: a.web.token, Version: a.Version, Calls: n.Index, Writer: n.Writer, Herald: n.Herald,
 		Mounts: map[string]http.Handler{"/": page.New(n.Node, n.Index)},
 	})
 	var ctx context.Context

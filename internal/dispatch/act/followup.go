@@ -21,11 +21,9 @@ const (
 )
 
 // WatchFollowUps calls ProveEnds as history grows, and at a desk FollowUp. It ends with the node.
-// followTrust brings the index's keys up to date.
-func (w *Writer) WatchFollowUps(followTrust func()) {
+func (w *Writer) WatchFollowUps() {
 	ctx := context.Background()
 	for seen := floodlight.Start; w.node.Wait(ctx, seen) == nil; {
-		followTrust()
 		status, pause := w.node.Status(), idlePause
 		if w.ProveEnds(ctx) {
 			pause = followUpPause

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -36,6 +37,7 @@ type Node interface {
 type Writer struct {
 	node  Node
 	index *index.Index
+	save  atomic.Pointer[Send]
 
 	// An act says what the node had, so no other on its call may come between the reading and the saving.
 	// Only an update may, while the calls that are joined to it are told. All else also holds one of acting.
@@ -62,6 +64,7 @@ type run struct {
 // NewWriter makes the writer of a node, which finishes any long notice that its last run had begun.
 func NewWriter(node Node, index *index.Index) *Writer {
 	w := &Writer{node: node, index: index, searches: make(chan struct{}, mostSearches), last: map[run]uint32{}}
+	w.SendThrough(node.Send)
 	if index.Dir() != "" {
 		go w.resumeLeavers()
 	}
@@ -70,6 +73,12 @@ func NewWriter(node Node, index *index.Index) *Writer {
 	go w.finishEarlier(w.unsent.names())
 	return w
 }
+
+// Send is the type of Node.Send.
+type Send = func(ctx context.Context, kind floodlight.Kind, body []byte, idempotencyKey string) (floodlight.ID, error)
+
+// SendThrough has each further message go by way of send, which may refuse it. It is given the context of the act.
+func (w *Writer) SendThrough(send Send) { w.save.Store(&send) }
 
 // Saved is a message that is on the node's disk.
 type Saved struct {
@@ -251,7 +260,7 @@ func (w *Writer) remember(id floodlight.ID, s call.Stamp) {
 
 // send waits for the outcome even if ctx ends, so that a retry finds the message.
 func (w *Writer) send(ctx context.Context, body call.Body, key string) (Saved, error) {
-	id, err := w.node.Send(context.WithoutCancel(ctx), floodlight.KindSOS, body.Encode(), key)
+	id, err := (*w.save.Load())(context.WithoutCancel(ctx), floodlight.KindSOS, body.Encode(), key)
 	if err != nil {
 		return Saved{}, err
 	}

@@ -49,7 +49,6 @@ func (h *Herald) watchLastRun(ctx context.Context) {
 }
 
 func (h *Herald) isDesk() bool {
-	h.followTrust()
 	status := h.node.Status()
 	return h.index.Reader(status).Trust.Name(status.Identity) != ""
 }

@@ -93,7 +93,7 @@ func TestADeskRepeatsTheReceiptsOfAKeyThatIsRemoved(t *testing.T) {
 	w.check(err)
 	w.desk.hear(w.shelter, false)
 	herald := NewHerald(w.desk, w.desk.index, t.TempDir())
-	herald.Trust = func() call.Trust { return keys }
+	w.desk.index.FollowTrust(func() call.Trust { return keys })
 	said := func() call.Marks { return call.Parse(w.desk.Entries[len(w.desk.Entries)-1].Body).Got }
 	if w.check(herald.Set(t.Context(), Setting{Name: "EOC", Kind: Desk})); said() != "" {
 		t.Fatal("it repeats a receipt that counts")

@@ -44,9 +44,6 @@ type Node interface {
 
 // Herald speaks for a node that is a station. Its methods may be called from any goroutine.
 type Herald struct {
-	// Trust, if it is set before Run, gives the trusted keys as they are now. Otherwise the index has them.
-	Trust func() call.Trust
-
 	node    Node
 	index   *index.Index
 	dir     string
@@ -158,7 +155,6 @@ func (h *Herald) watch(ctx context.Context) {
 	for receipts := h.index.WatchReceipts(); ; {
 		end := h.node.Status().End
 		for more := h.Setting() == (Setting{}); more && ctx.Err() == nil; { // a station's index reads every message
-			h.followTrust()
 			more = receipts.Look()
 		}
 		if !h.awaitNews(ctx, end) {
@@ -175,12 +171,6 @@ func (h *Herald) awaitNews(ctx context.Context, end floodlight.Cursor) bool {
 		return false
 	case <-time.After(watchTime):
 		return true
-	}
-}
-
-func (h *Herald) followTrust() {
-	if h.Trust != nil {
-		h.index.SetTrust(h.Trust())
 	}
 }
 
@@ -242,7 +232,6 @@ func (h *Herald) strike(ctx context.Context, former []call.Post) {
 }
 
 func (h *Herald) compose(ctx context.Context, s Setting, now time.Time) (w word, err error) {
-	h.followTrust()
 	list, err := h.index.NoticeList(ctx)
 	if err != nil {
 		return w, err

@@ -1,4 +1,4 @@
-// Package station puts together a node that understands calls, for the libraries that embed one.
+// Package station puts together a node that understands calls. The command, the libraries and the app all start here.
 package station
 
 import (
@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/act"
@@ -20,43 +21,86 @@ import (
 // MostEnded is how many of the notices that have ended are listed.
 const MostEnded = 100
 
+// stopPatience is how long Close waits for the station's own work, which a disk that hangs may hold.
+const stopPatience = 2 * time.Second
+
 // Station is a node, with what reads and writes its calls.
 type Station struct {
-	Node   *floodlight.Node
-	Index  *index.Index
-	Writer *act.Writer
-	Herald *roll.Herald
+	Node    *floodlight.Node
+	Index   *index.Index
+	Writer  *act.Writer
+	Herald  *roll.Herald
+	Trusted *trust.Watch
 
 	dir     string
-	trusted *trust.Watch
 	release func()
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
 
-// Open starts a node with the trusted keys of its folder. indexBytes is index.Options.MaxBytes.
+// Open is OpenAttended for a phone or a program, where nobody can mend a damaged list of trusted keys.
 func Open(cfg floodlight.Config, indexBytes int) (*Station, error) {
+	s, err := OpenAttended(cfg, indexBytes)
+	if err == nil {
+		_ = trust.SetAside(cfg.Dir) // if it fails, EditTrust says so
+	}
+	return s, err
+}
+
+// OpenAttended starts a node with the trusted keys of its folder, and all that it says unasked.
+// indexBytes is index.Options.MaxBytes.
+func OpenAttended(cfg floodlight.Config, indexBytes int) (*Station, error) {
 	trusted := trust.NewWatch(cfg.Dir, cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)))
 	cfg.Meanings = meanings.Calls(trusted.Promptly)
 	node, err := floodlight.Open(cfg)
 	if err != nil {
 		return nil, err
 	}
-	_ = trust.SetAside(cfg.Dir) // if it fails, EditTrust says so
 	calls := index.New(node, index.Options{Dir: cfg.Dir, MaxBytes: indexBytes, Now: cfg.Clock})
 	calls.FollowTrust(trusted.Keys)
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Station{Node: node, Index: calls, Writer: act.NewWriter(node, calls), Herald: roll.NewHerald(node, calls, cfg.Dir), dir: cfg.Dir, stop: stop}
-	s.trusted, s.release = trusted, trusted.Hold()
-	go s.Writer.WatchFollowUps(func() {})
-	s.running.Go(func() { s.Herald.Run(ctx) })
+	s.Trusted, s.release = trusted, trusted.Hold()
+	go s.Writer.WatchFollowUps()
+	for _, work := range []func(context.Context){s.Herald.Run, s.sendEnds, s.keepCallsReady} {
+		s.running.Go(func() { work(ctx) })
+	}
 	return s, nil
+}
+
+// office is the name under which the node trusts its own key, or empty.
+func (s *Station) office() string {
+	status := s.Node.Status()
+	return s.Index.Reader(status).Trust.Name(status.Identity)
+}
+
+// keepCallsReady keeps a desk's index up to date, so that no request waits for a long stretch of history.
+func (s *Station) keepCallsReady(ctx context.Context) {
+	for {
+		if s.office() != "" {
+			_, _ = s.Index.Notices(ctx) // the next turn tries again
+			_ = s.Index.ReadAll(ctx, func(*index.View) {})
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(index.IdleTime / 3):
+		}
+	}
 }
 
 // Close frees the folder.
 func (s *Station) Close() error {
 	s.stop()
-	s.running.Wait()
+	stopped := make(chan struct{})
+	go func() {
+		s.running.Wait()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(stopPatience):
+	}
 	s.Index.Close()
 	defer s.release()
 	return s.Node.Close()
@@ -64,7 +108,7 @@ func (s *Station) Close() error {
 
 // EditTrust changes the trusted keys, in the folder too.
 func (s *Station) EditTrust(change func(call.Trust)) error {
-	defer s.trusted.Reread()
+	defer s.Trusted.Reread()
 	return trust.Edit(s.dir, func(keys call.Trust) error {
 		change(keys)
 		return nil

@@ -37,6 +37,8 @@ type Config struct {
 	DeskToken func() string
 	// Calls is the index that the server shares with whatever it mounts. With none, it makes its own.
 	Calls *index.Index
+	// Writer is that of a station, whose Calls follow the trusted keys by themselves. With none, the server makes its own.
+	Writer *act.Writer
 	// Trust gives the trusted keys as they are now, and must be quick. With none, the index keeps those that it has.
 	Trust func() call.Trust
 	// TrustFault says what is wrong with the list of those keys. It may be nil.
@@ -61,6 +63,8 @@ type server struct {
 	station string
 	herald  *roll.Herald
 	callers callers
+	// alone says that no station keeps the index's trusted keys up to date.
+	alone bool
 
 	certificateEnd func() time.Time
 	trustFault     func() error
@@ -90,9 +94,14 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 	s.pages[Crew] = make(gate.Room, 1) // such a board scans every call, and a second would only take the CPU from the others
 	s.sender = rationed{node, newGuestRations(), s.checkUser, s.noteCaller}
 	s.callers.dir = cfg.Dir
-	s.writer, s.station = act.NewWriter(s.sender, s.calls), cfg.Station
+	s.writer, s.station, s.alone = cfg.Writer, cfg.Station, cfg.Writer == nil
 	s.certificateEnd, s.trustFault, s.herald = cfg.CertificateEnd, cfg.TrustFault, cfg.Herald
-	go s.writer.WatchFollowUps(s.followTrust)
+	if s.alone {
+		s.writer = act.NewWriter(node, s.calls)
+		s.updateTrust()
+		go s.writer.WatchFollowUps()
+	}
+	s.writer.SendThrough(s.sender.Send)
 	mux := http.NewServeMux()
 	run := rand.Text()
 	for path, route := range s.routes() {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -35,15 +34,10 @@ func (s *server) updateTrust() call.Trust {
 		return nil
 	}
 	keys := s.keys()
-	s.calls.SetTrust(keys)
-	return keys
-}
-
-// followTrust is updateTrust for work that no request waits for, and which must not undo a request's.
-func (s *server) followTrust() {
-	if s.keys != nil && !maps.Equal(s.keys(), s.calls.Reader(floodlight.Status{}).Trust) {
-		s.updateTrust()
+	if s.alone {
+		s.calls.SetTrust(keys)
 	}
+	return keys
 }
 
 func (s *server) readCalls(ctx context.Context, read func(*index.View)) error {

@@ -1,4 +1,4 @@
-package main
+package station
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/capxml"
-	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/notice"
 	"floodlight.example/floodlight/internal/web/api/schema"
 )
@@ -19,18 +18,18 @@ const endPatience = 2 * time.Second
 // sendEnds makes a desk withdraw each notice of its office that alerts have ended, as happens when two
 // desks meet that each read some. Earlier releases go by withdrawals alone, and a full phone keeps
 // one for as long as its notice, which it does not do for the alerts.
-func sendEnds(ctx context.Context, node *floodlight.Node, x *index.Index, keys func() call.Trust) {
+func (s *Station) sendEnds(ctx context.Context) {
 	var before map[string]bool
 	for {
-		end, due := node.Status().End, map[string]bool{}
-		bodies, err := unsentEnds(ctx, node, x, keys())
+		end, due := s.Node.Status().End, map[string]bool{}
+		bodies, err := s.unsentEnds(ctx)
 		for _, body := range bodies {
 			if due[string(body)] = true; before[string(body)] {
-				_, _ = node.Send(ctx, floodlight.KindSOS, body, act.OfficialKey) // or it stays due
+				_, _ = s.Node.Send(ctx, floodlight.KindSOS, body, act.OfficialKey) // or it stays due
 			}
 		}
 		if before = due; err == nil && len(due) == 0 {
-			_ = node.Wait(ctx, end) // if that fails, the pause below is all that there is
+			_ = s.Node.Wait(ctx, end) // if that fails, the pause below is all that there is
 		}
 		select {
 		case <-ctx.Done():
@@ -40,17 +39,16 @@ func sendEnds(ctx context.Context, node *floodlight.Node, x *index.Index, keys f
 	}
 }
 
-func unsentEnds(ctx context.Context, node *floodlight.Node, x *index.Index, keys call.Trust) (bodies [][]byte, err error) {
-	office := keys.Name(node.Status().Identity)
+func (s *Station) unsentEnds(ctx context.Context) (bodies [][]byte, err error) {
+	office := s.office()
 	if office == "" {
 		return nil, nil
 	}
-	x.SetTrust(keys)
-	board, err := x.Notices(ctx)
+	board, err := s.Index.Notices(ctx)
 	if err != nil {
 		return nil, err
 	}
-	ended, err := board.Implied(node.Status(), time.Now())
+	ended, err := board.Implied(s.Node.Status(), s.Index.Now())
 	if err != nil {
 		return nil, err
 	}
