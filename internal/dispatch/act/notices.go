@@ -125,13 +125,16 @@ func (w *Writer) UpdateNotice(ctx context.Context, o Order) (notice.Notice, erro
 	})
 }
 
-// WithdrawNotice ends a notice.
+// WithdrawNotice ends a notice. Its Seq has no date, so it ends no edition that a cut-off desk has made of the one seen here.
 func (w *Writer) WithdrawNotice(ctx context.Context, o Order) (notice.Notice, error) {
-	return w.amend(ctx, o.Topic, func(old notice.Notice, now time.Time) ([][]byte, error) {
+	return w.amend(ctx, o.Topic, func(old notice.Notice, _ time.Time) ([][]byte, error) {
 		if old.Act == call.Announce && old.Withdrawal != nil && !old.Implied && old.Withdrawal.ReplacedBy == "" && old.Withdrawal.Text == o.Text {
 			return nil, nil
 		}
-		body := call.Body{Act: call.Withdraw, Topic: o.Topic, Seq: max(now.UnixMilli(), old.LastSeq+1), Text: o.Text}
+		body := call.Body{Act: call.Withdraw, Topic: o.Topic, Seq: old.LastSeq + 1, Text: o.Text}
+		if old.Source != "" {
+			body.Seq = old.LastSeq + notice.Lead
+		}
 		if err := body.Fit(); err != nil {
 			return nil, fmt.Errorf("a reason must fit in one message, so send longer words as a notice: %w", err)
 		}
@@ -158,7 +161,7 @@ func nextEdition(body call.Body, old notice.Notice, now time.Time) (first [][]by
 		ending := notice.Ending(old.Topic, old.LastSeq, old.Withdrawal.Text, old.Withdrawal.ReplacedBy, now)
 		first, old.LastSeq = append(first, notice.Withdrawal(ending)), ending.Seq
 	}
-	body.Seq = max(now.UnixMilli(), old.LastSeq+1)
+	body.Seq = max(now.UnixMilli(), old.LastSeq+2) // past a withdrawal of the old one, however slow the clock
 	bodies, err := notice.Bodies(body)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", call.ErrMalformed, err)

@@ -115,3 +115,23 @@ func TestAnUpdateAtASlowDeskKeepsTheEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestAWithdrawalEndsNoEditionThatItHadNotSeen(t *testing.T) {
+	for _, sparesClock := range []time.Duration{-24 * time.Hour, time.Minute, 24 * time.Hour} {
+		desk := newNode(t, 1)
+		_, err := desk.SendNotice(t.Context(), act.Order{Topic: "mill", Text: "Leave Mill Lane"})
+		check(t, err)
+		spare := newNode(t, 2).hear(desk)
+		spare.ahead.Store(int64(sparesClock))
+		_, err = spare.UpdateNotice(t.Context(), act.Order{Topic: "mill", Text: "Leave Mill Lane and Ash Road"})
+		check(t, err)
+		desk.ahead.Store(int64(time.Hour))
+		for _, want := range []int{1, 0} {
+			_, err = desk.WithdrawNotice(t.Context(), act.Order{Topic: "mill"})
+			check(t, err)
+			if got := inForce(t, desk.hear(spare).index, noon); len(got) != want {
+				t.Errorf("with the other clock off by %v, %d orders stand, want %d", sparesClock, len(got), want)
+			}
+		}
+	}
+}

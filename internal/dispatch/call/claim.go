@@ -66,7 +66,7 @@ func (t *thread) stances(v verdict) map[author]stance {
 	for _, w := range slices.Backward(where(t.words, func(w *word) bool { return w.Reopen })) {
 		reopened[w.by.key] = w
 	}
-	all := make(map[author]stance, len(t.voices))
+	all, eased := make(map[author]stance, len(t.voices)), t.withoutAllClears()
 	for by, said := range t.voices {
 		last := heads(said)
 		s := stance{word: last[0]}
@@ -83,14 +83,18 @@ func (t *thread) stances(v verdict) map[author]stance {
 		closing := s.Act == Close && (s.Verified != "" || reopening != nil && reopening.follows(s.word)) ||
 			slices.ContainsFunc(v.standing, func(w *word) bool { return w.by == by })
 		if s.Act.Claims() && !closing && by != t.caller {
-			// Stamps can be guessed and ids cannot, so nobody calls a plea resolved in advance.
 			s.counts = sure && informed(s.word) &&
-				(s.Act == OnMyWay || t.namesLatest(s.word) && t.sawAll([]*word{s.word}, latest(t.updates)) && !t.splitOff(s.word) && !t.partedFrom(s.word))
+				(s.Act == OnMyWay || (t.resolvedBy(s.word) || eased.resolvedBy(s.word)) && !t.splitOff(s.word) && !t.partedFrom(s.word))
 			s.unconfirmed = !s.counts && s.Act == OnMyWay
 		}
 		all[by] = s
 	}
 	return all
+}
+
+// resolvedBy reports whether a claim saw every plea. Stamps can be guessed and ids cannot, so nobody calls one resolved in advance.
+func (t *thread) resolvedBy(claim *word) bool {
+	return t.namesLatest(claim) && t.sawAll([]*word{claim}, latest(t.updates))
 }
 
 // answers reports whether a claim was made in the knowledge of a close. A date alone does not show that.

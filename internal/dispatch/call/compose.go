@@ -192,7 +192,8 @@ func (d *draft) asHelper() error {
 		saw = append(saw, knowledge{fromDuplicate.Run: wholeTo(1)})
 	}
 	if d.body.Act == Close {
-		saw = append(saw, knowledge{listsNotes.Run: wholeTo(1)})
+		saw = append(saw, knowledge{listsReopenings.Run: wholeTo(listsReopenings.N)},
+			listed(where(d.unanswered(), func(w *word) bool { return w.in(d.seen.directions) }), false).allRead())
 	}
 	if rule.pleas {
 		saw, d.body.Seen, d.body.Heard = append(saw, d.seen.pleas), d.seen.latest, d.seen.heard

@@ -1,6 +1,9 @@
 package call
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Danger is how urgent a call is. In a message, the empty one says nothing. In a Call it is Usual.
 type Danger string
@@ -68,4 +71,26 @@ func (t *thread) hadRead(w *word, v *value) bool {
 	return v.since == Stamp{} && !t.lateDanger && !w.saw.covers(unreadFirst) || slices.ContainsFunc(v.carriers, func(carrier *word) bool {
 		return slices.ContainsFunc(carrier.stamps, w.saw.read) || !carrier.stamped() && t.namesLatest(w)
 	})
+}
+
+// withoutAllClears leaves out the updates that say only that the danger has passed, which is no word against a crew's "resolved".
+// It keeps them while a plea that they stand for may be missing.
+func (t *thread) withoutAllClears() *thread {
+	var pleas []*word
+	before := t.first.Danger
+	for _, w := range slices.Backward(t.updates) {
+		news := slices.Index(w.Since[:], w.Stamp)
+		if !w.stamped() || w.Text != "" || news != danger || w.Danger != Usual || before != Life {
+			pleas = append(pleas, w)
+		}
+		before = cmp.Or(w.Danger, before)
+	}
+	if len(pleas) == len(t.updates) || t.standIn || t.missing() > 0 {
+		return t
+	}
+	slices.Reverse(pleas)
+	eased := *t
+	eased.updates = pleas
+	eased.heard = eased.countHeard()
+	return &eased
 }

@@ -74,18 +74,20 @@ func (t *thread) herEnds() []*word {
 	return where(t.words, func(w *word) bool { return (w.Act == Cancel || w.Act == Resolved) && t.byCaller(w) })
 }
 
-// keptCloses leaves out those that were taken back, and with a close that had no room to list
+// keptCloses leaves out those that were taken back or that crossed a reopening, and with a close that had no room to list
 // them all, the office's earlier ones that it saw.
 func (t *thread) keptCloses() []*word {
 	if len(t.closes) == 0 {
 		return nil
 	}
 	reopenings := where(t.words, func(w *word) bool { return w.Reopen && w.Verified != "" })
+	unanswered := t.unanswered()
 	return where(t.closes, func(end *word) bool {
+		crossed := slices.ContainsFunc(unanswered, func(w *word) bool { return w.Verified == end.Verified })
 		back := t.takenBack(end, reopenings)
 		if back && len(end.saw) >= mostRuns {
 			reopenings = append(reopenings, end)
 		}
-		return !back && !t.splitOff(end)
+		return !back && !crossed && !t.splitOff(end)
 	})
 }

@@ -12,7 +12,7 @@ import (
 // version is what a reader of a call has seen, in the terms in which her next act will say so.
 type version struct {
 	pleas, closes knowledge
-	directions    knowledge     // those that stand
+	directions    knowledge     // those that stand, and the reopenings
 	latest        floodlight.ID // the caller's latest update
 	heard         int           // zero if every plea is here, and every update has a stamp
 }
@@ -43,7 +43,7 @@ func (t *thread) version() (v version) {
 	if len(t.closes) > 0 {
 		v.closes = listed(t.closes, false)
 	}
-	var standing []*word
+	standing := t.unanswered()
 	for on := range t.directions {
 		standing = append(standing, t.register(on)...)
 	}

@@ -25,6 +25,7 @@ type heardWord struct {
 	Life     bool   `json:"life,omitzero"`
 	Practice bool   `json:"practice,omitzero"`
 	Post     *post  `json:"post"`
+	Sent     string `json:"sent,omitzero"` // the crew, if it is an assignment
 
 	at floodlight.Cursor
 }
@@ -52,7 +53,7 @@ func (r reader) wordsOn(c index.Call, from floodlight.Cursor) (words []heardWord
 	shown := r.call(c)
 	add := func(p call.Post, as *post) {
 		if own := r.owns(p) && p.Device != ""; p.Cursor >= from && !own {
-			words = append(words, heardWord{shown.ID, shown.Code, c.Danger == call.Life, c.Exercise != "", as, p.Cursor})
+			words = append(words, heardWord{shown.ID, shown.Code, c.Danger == call.Life, c.Exercise != "", as, r.crewName(p), p.Cursor})
 		}
 	}
 	if c.State == call.StateOpen {
@@ -63,23 +64,73 @@ func (r reader) wordsOn(c index.Call, from floodlight.Cursor) (words []heardWord
 			add(update, shown.Updates[i])
 		}
 	}
+	done := ownWorkOn(&c)
 	for i, reply := range c.Replies {
-		if r.concernsDesk(&c, reply.Post) {
+		if r.concernsDesk(&c, reply, done) {
 			add(reply.Post, shown.Replies[i])
+		}
+	}
+	for _, p := range c.Posts {
+		if done.crossedBy(p) {
+			add(p, r.post(p))
 		}
 	}
 	return words
 }
 
-// concernsDesk reports whether a reply has words for the desk, or is another desk's close of a call that this one has worked on.
-func (r reader) concernsDesk(c *index.Call, p call.Post) bool {
+func (r reader) crewName(p call.Post) string {
+	if p.Act != call.Assign {
+		return ""
+	}
+	crew, _ := r.view.Crew(p.Crew, 0)
+	return cmp.Or(crew.Name, p.Crew.String())
+}
+
+// ownWork is what this node's desk has done to a call.
+type ownWork struct {
+	any      bool              // other than to close it
+	closed   floodlight.Cursor // the place of its close, if the call is closed, or else End
+	assigned floodlight.Cursor // likewise of its first assignment, if the call is open
+}
+
+func ownWorkOn(c *index.Call) ownWork {
+	w := ownWork{closed: floodlight.End, assigned: floodlight.End}
+	for _, p := range c.Posts {
+		switch {
+		case !p.Own || p.Verified == "":
+		case p.Act == call.Close && c.State == call.StateClosed:
+			w.closed = p.Cursor
+		case p.Act == call.Assign && c.State == call.StateOpen:
+			w.any, w.assigned = true, min(w.assigned, p.Cursor)
+		case p.Act != call.Close && p.Act != "":
+			w.any = true
+		}
+	}
+	if c.Exercise != "" {
+		w.any, w.closed = false, floodlight.End
+	}
+	return w
+}
+
+// crossedBy reports whether another desk has sent a crew to a call that this one had closed or assigned, or has said of one that it had closed that a life is in danger.
+func (w ownWork) crossedBy(p call.Post) bool {
+	return p.Verified != "" && !p.Own &&
+		(p.Act == call.Assign && p.Cursor > min(w.closed, w.assigned) || p.Act == call.Triage && p.Danger == call.Life && p.Cursor > w.closed)
+}
+
+// concernsDesk reports whether a reply has words for the desk, or changes where its crews should be.
+func (r reader) concernsDesk(c *index.Call, p call.Reply, done ownWork) bool {
+	// A catch-up brings all that was said on calls that ended long ago.
+	current := c.State == call.StateOpen || p.Cursor > done.closed || r.view.Now().Sub(p.Message.Sent) < call.ClaimTime
 	switch {
 	case p.Verified != "" && p.Own:
 		return false
+	case p.Verified != "" && p.Reopen:
+		return current && c.Exercise == ""
 	case p.Verified != "" && p.Act != call.Note:
-		return p.Act == call.Close && c.State == call.StateClosed && c.Exercise == "" &&
-			slices.ContainsFunc(c.Posts, func(own call.Post) bool { return own.Own && own.Act.Directs() })
+		return p.Act == call.Close && c.State == call.StateClosed && done.any
+	case p.ByCaller && p.Act != call.Note && c.Over() && c.SaidResolved == 0 && c.Coming+len(c.Assignments) > 0:
+		return current
 	}
-	// A catch-up brings all that was said on calls that ended long ago.
-	return p.Text != "" && (c.State == call.StateOpen || r.view.Now().Sub(p.Message.Sent) < call.ClaimTime)
+	return p.Text != "" && current
 }

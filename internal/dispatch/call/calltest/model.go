@@ -72,6 +72,11 @@ func (all events) any(is func(*event) bool) bool {
 
 func isClose(e *event) bool { return e.act == call.Close }
 
+// answered reports whether some close was written in the knowledge of a reopening.
+func (all events) answered(reopening *event) bool {
+	return all.any(func(end *event) bool { return isClose(end) && end.knows(reopening, nil, isClose) })
+}
+
 func (all events) open(via events) bool {
 	return all.any(func(p *event) bool {
 		return p.plea() && !all.any(func(end *event) bool {
@@ -79,7 +84,7 @@ func (all events) open(via events) bool {
 				return pleasBehind(end.had)[p]
 			}
 			return isClose(end) && (end.read[p] || p.text == "" && pleasBehind(end.read)[p]) &&
-				!all.any(func(e *event) bool { return e.act == call.Reopen && e.knows(end, via, isClose) })
+				!all.any(func(e *event) bool { return e.act == call.Reopen && (e.knows(end, via, isClose) || !all.answered(e)) })
 		})
 	})
 }

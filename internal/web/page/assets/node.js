@@ -103,7 +103,7 @@ import { randomName, Stored } from "./storage.js";
  * @typedef {Post & Life} Call
  * @typedef {{as_of: string, as_of_s?: number, size: number, total: number, newer: number}} Paging
  *
- * @typedef {{call: string, code: string, life?: boolean, practice?: boolean, post: Post}} Heard
+ * @typedef {{call: string, code: string, life?: boolean, practice?: boolean, post: Post, sent?: string}} Heard
  *
  * @typedef {object} Board
  * @property {string} fingerprint

@@ -9,7 +9,7 @@ import { headcount, say } from "../words.js";
 import { crewStates, jobStates } from "./phrases.js";
 
 /**
- * @import { Answer, Assignment, Board, Call, Danger, Intent, Post } from "../node.js"
+ * @import { Answer, Assignment, Board, Call, Danger, Intent } from "../node.js"
  * @import { Outbox } from "../outbox.js"
  * @import { Page } from "../sheet.js"
  * @import { Dialogs } from "./dialogs.js"
@@ -39,6 +39,12 @@ const followers = ({ under, duplicates = [] }) => duplicates.filter(({ former_ma
 /** @param {Call} call */
 const leads = (call) => followers(call).length > 0;
 
+/** @param {Call} call */
+const jobsOf = (call) => [call, ...(call.duplicates ?? [])].flatMap(({ assignments = [] }) => assignments);
+
+/** @type {(lead: string, text: string) => HTMLElement} */
+const warning = (lead, text) => make("li", "condition warn", lead, make("bdi", "", text));
+
 export class Chosen {
   id = "";
   /** The call that it is about to be joined to. */
@@ -50,6 +56,8 @@ export class Chosen {
   #office = "";
   /** @type {Set<string>} each call and crew that this screen has parted, so that the crew is offered last for it */
   #recalled = new Set();
+  /** @type {Set<string>} each call with a crew that this screen has asked, or with a danger that it has set */
+  #done = new Set();
   #gone = "";
   /** @type {{id: string, selector: string} | undefined} a key that came before the call did */
   #pressed;
@@ -131,6 +139,7 @@ export class Chosen {
 
   /** @type {(call: Call, label: string, intent: Intent, text?: string) => void} */
   #send({ id, code, version }, label, intent, text = "") {
+    this.#done.add(`${id} ${intent.crew ?? intent.danger}`);
     this.#page.outbox.send({ type: "reply", label: `${label} ${code}`, call: id, text, intent: { ...intent, version, side: "helper" }, from: [draftOf(id, intent.act), text] });
   }
 
@@ -169,12 +178,36 @@ export class Chosen {
       .map(({ id, name, state, via, quiet_s = 0 }) => [id, [isolated(name), crewStates[state][1], `heard ${say.ago(quiet_s)}`, via].filter(Boolean).join(" · "), state === "off"]);
   }
 
-  /** @param {Call} call */
-  #assign(call) {
+  /** @param {Call} call as a dialog shows it */
+  #now(call) {
+    return this.#calls.find(({ id }) => id === call.id) ?? call;
+  }
+
+  /** @param {Call} call as a dialog shows it. This gives what other desks have done to it since. */
+  #othersWork(call) {
+    const now = this.#now(call);
+    const known = new Set(jobsOf(call).map(({ id }) => id));
+    const jobs = jobsOf(now).filter(({ id, crew }) => !known.has(id) && !this.#done.has(`${call.id} ${crew}`));
+    const raised = now.danger_by && now.danger === "life" && call.danger !== "life" && !this.#done.has(`${call.id} life`);
+    return [...jobs.map(({ name, state }) => `${isolated(name)}: ${jobStates[state][1]}`), ...(raised ? [say.page.life] : [])];
+  }
+
+  /** @type {(call: Call, missed?: string[]) => void} */
+  #assign(call, missed = []) {
     const effect = () => (this.#crews.some(({ state }) => state !== "off") ? "The crew is alerted. If it does not accept, the job goes overdue."
       : `No crew is on duty. A crew opens its sheet's page, and taps “${say.crew.signOn}”.`);
-    this.#oneOf(() => ({ options: this.#crewOptions, title: `Assign ${call.code} to`, subject: [callCard(call)], effect: effect(), note: noteOn(call, "assign", "Words for the crew (optional)") }),
-      "Assign", (crew, note) => this.#send(call, "The assignment of", { act: "assign", crew }, note));
+    /** @type {(crew: string, note: string) => void} */
+    const pick = (crew, note) => {
+      const now = this.#now(call);
+      const since = [...this.#othersWork(call), ...(now.coming > call.coming && jobsOf(now).length === 0 ? [say.coming(now.coming)] : [])];
+      if (since.length === 0) return this.#send(call, "The assignment of", { act: "assign", crew }, note);
+      saveDraft(draftOf(call.id, "assign"), note);
+      this.#assign(now, since);
+      this.#options.value = crew;
+      this.#page.dialogs.sheet.redraw();
+    };
+    const subject = () => [...missed.map((text) => warning("Not sent. Since you opened this: ", text)), callCard(call)];
+    this.#oneOf(() => ({ options: this.#crewOptions, title: `Assign ${call.code} to`, subject: subject(), effect: effect(), note: noteOn(call, "assign", "Words for the crew (optional)") }), "Assign", pick);
   }
 
   /** @param {Call} call */
@@ -186,17 +219,20 @@ export class Chosen {
     }), "Set the danger", (danger) => this.#send(call, "The danger of", { act: "triage", danger: /** @type {Danger} */ (danger) }));
   }
 
-  /** @type {(call: Call, act: "note" | "close" | "reopen", verb: string, label: string, effect: string, unread?: Post[]) => void} */
+  /** @type {(call: Call, act: "note" | "close" | "reopen", verb: string, label: string, effect: string, unread?: [lead: string, text: string][]) => void} */
   #withNote(call, act, verb, label, effect, unread = []) {
     /** @param {string} text */
     const pick = (text) => {
-      const now = this.#calls.find(({ id }) => id === call.id) ?? call;
-      const since = act === "close" ? notesOf(now).filter(({ id }) => !notesOf(call).some((seen) => seen.id === id)) : [];
+      const now = this.#now(call);
+      const notes = notesOf(now).filter(({ id }) => !notesOf(call).some((seen) => seen.id === id));
+      /** @type {(lead: string) => (words: string) => [string, string]} */
+      const after = (lead) => (words) => [`Not closed. ${lead}`, words];
+      const since = act !== "close" ? [] : [...notes.map((note) => note.text).map(after("The caller has just written: ")), ...this.#othersWork(call).map(after("Since you opened this: "))];
       if (since.length === 0) return this.#send(call, label, { act }, text);
       saveDraft(draftOf(call.id, act), text);
       this.#withNote(now, act, verb, label, effect, since);
     };
-    const warnings = () => unread.map(({ text }) => make("li", "condition warn", "Not closed. The caller has just written: ", make("bdi", "", text)));
+    const warnings = () => unread.map(([lead, text]) => warning(lead, text));
     const choice = { name: "do", label: verb, primary: true, needsNote: act === "note", pick };
     const note = noteOn(call, act, act === "note" ? "A note or a question" : "Why (optional)");
     this.#page.dialogs.open("#note", () => ({ title: `${verb}: ${call.code}`, subject: [...warnings(), callCard(call)], effect, note, choices: [choice] }));

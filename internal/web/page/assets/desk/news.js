@@ -23,7 +23,10 @@ const heading = ({ practice, life, code }) => [practice && say.practice, life &&
 const groupOf = ({ post, call, life, practice }) => (post.id !== call ? call : life && !practice ? "life" : "new");
 
 /** @param {Heard} word */
-const line = ({ post }) => (post.act === "update" ? { text: words.news(post) } : { by: post, text: [words.replied(post), post.text].filter(Boolean).join(". ") });
+const deed = ({ post, sent }) => (sent ? `Sent ${isolated(sent)}` : post.danger === "life" ? "Said that a life is in danger" : words.replied(post));
+
+/** @param {Heard} word */
+const line = (word) => (word.post.act === "update" ? { text: words.news(word.post) } : { by: word.post, text: [deed(word), word.post.text].filter(Boolean).join(". ") });
 
 /** Where the alerts of an earlier release left off. It kept the place just after the latest plea. */
 function earlierPlace() {

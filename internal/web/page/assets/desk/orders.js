@@ -36,6 +36,8 @@ export class Orders {
   #settings = new Stored("order-settings", {});
   /** @type {Stored<Record<string, number>>} the edition of each topic that this desk has withdrawn */
   #withdrawn = new Stored("orders-withdrawn", {});
+  /** @type {Stored<Record<string, {seq: number, text: string}>>} the last edition of each topic that it has sent, and not withdrawn */
+  #sent = new Stored("orders-sent", {});
   /** How many are on their way to the node. */
   #sending = 0;
   /** @type {Map<string, [title: string, words: string]>} what the desk was told of each request that failed */
@@ -62,13 +64,29 @@ export class Orders {
     this.#settings.edit((all) => (all[this.#text.name] = { priority: this.#priority.value, lasts: this.#lasts.value, corners: this.#corners }));
   }
 
-  /** @param {Desk} desk may have an order that another desk has put back in force */
-  update({ orders, office }) {
+  /** @param {Desk} desk may have an order that another desk has changed, or put back in force */
+  update({ orders, office, reading }) {
+    for (const [topic, own] of this.#sending > 0 || reading ? [] : Object.entries(this.#sent.get())) {
+      const order = orders.find((other) => other.topic === topic && other.verified === office);
+      if (!order || order.seq > own.seq) void this.#checkOn(topic, office);
+    }
     const withdrawn = new Map(Object.entries(this.#withdrawn.get()));
     for (const { topic, text } of orders.filter((order) => order.verified === office && (withdrawn.get(order.topic) ?? order.seq) !== order.seq)) {
       this.#withdrawn.edit((all) => delete all[topic]);
       this.#page.alerts.tell("An order that you withdrew is in force again", false, text);
     }
+  }
+
+  /** @type {(topic: string, office?: string) => Promise<void>} tells what has become of an order that no longer stands as this screen sent it */
+  async #checkOn(topic, office) {
+    /** @type {Answer<{notices: Order[]}>} */
+    const { value } = await request(`/v1/notices?${new URLSearchParams({ topics: topic })}`);
+    const [own, order] = [this.#sent.get()[topic], value?.notices.find((other) => other.topic === topic && other.verified === office)];
+    const expired = order?.until !== undefined && Date.parse(order.until) <= Date.now();
+    if (!value || !own || this.#sending > 0 || (order?.seq === own.seq && !expired)) return;
+    this.#sent.edit((all) => delete all[topic]);
+    if (order?.withdrawal) this.#page.alerts.tell("An order that you sent has been withdrawn", false, own.text);
+    else if (order && order.text !== own.text) this.#page.alerts.tell("Another desk has changed an order that you sent", false, `It said: ${own.text}\nIt now says: ${order.text}`);
   }
 
   /** @param {Desk} desk */
@@ -183,7 +201,10 @@ export class Orders {
   async #send(path, body, words) {
     this.#sending++;
     this.#page.redraw();
+    /** @type {Answer<Order>} */
     const answer = await request(path, body);
+    const { value } = answer;
+    if (value) this.#sent.edit((all) => (value.withdrawal ? delete all[value.topic] : (all[value.topic] = { seq: value.seq, text: value.text })));
     this.#sending--;
     const [{ alerts }, key, failure] = [this.#page, JSON.stringify([path, body.topic ?? body]), `Your order or its change: ${whyUnsaved(answer)}`];
     const earlier = this.#failures.get(key);

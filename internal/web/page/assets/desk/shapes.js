@@ -53,6 +53,7 @@
  * @property {string} verified
  * @property {string} text
  * @property {number} seq
+ * @property {string} [until]
  * @property {{text?: string}} [withdrawal]
  * @property {number} [priority]
  * @property {number} [missing_parts]
