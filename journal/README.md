@@ -118,6 +118,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 ### Calls, notices and screens
 
 - [A message says what its writer had seen](design/calls.md). Holds.
+- [Words of two desks that cross](design/crossed-words.md). Holds.
 - [The index on disk](design/index-of-calls.md). Holds, with SQLite in place of bbolt.
 - [The first list of calls](design/first-calls.md). Largely replaced by [calls](design/calls.md) and [index-of-calls](design/index-of-calls.md).
 - [Sorting, claims and reopening](design/first-dispatch.md). Revised by [calls](design/calls.md) and [dispatch](design/dispatch.md).

@@ -29,7 +29,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| A duplicate that was closed with its row can open again, for an earlier release's update or a cut-off desk's own join | `TestKnownBugAnEarlierReleasesUpdateAfterACloseReopensTheWholeRow`, `TestKnownBugACutOffDesksOwnJoinReopensACallThatWasClosedInAnotherRow` | [Both came with the desk's own acts](design/follow-ups.md), and err towards an open call. No fix was tried. |
+| A duplicate that was closed with its row can open again, for an earlier release's update | `TestKnownBugAnEarlierReleasesUpdateAfterACloseReopensTheWholeRow` | [It came with the desk's own acts](design/follow-ups.md), and errs towards an open call. Such an update does not say whether it followed the close. |
 | A call from before its node was wiped, and the one that continues it, are two rows | `TestKnownBugACallFromBeforeAWipeAndTheOneThatContinuesItAreTwoRows` | [A stranger could send the same bytes](bugs/lost-call-continued-makes-two.md). |
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone, [as after a small rise of the limit](bugs/raised-limit-opens-ended-calls.md), or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, `TestKnownBugACallThatComesAfterItsEndHasGoneIsOpen` | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. More room for words cost SOS. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestKnownBugADeskThatHasGivenUpTheLatestUpdateLeavesTheCallOpenElsewhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
@@ -136,7 +136,7 @@ These miss an aim for speed, and break no promise.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
 - Leads on calls, each seen once: after 14 joins and splits of one call, a `low` triage of its row did not lower it; a helper who undoes `resolved` on a row tells the duplicate's caller "Is not coming"; `safe find "John Johnson"` also lists Mary Johnson; a telephone number with dashes does not find one without; a CAP Update's `note` is dropped.
-- Leads on the pages and clients, each seen once or only read: a practice call's made-up name goes with the next real SOS; a desk gets no alert when another reopens a call; an `unassign`'s words are not in the crew's alert; a crew that stops sharing its position keeps it at the desk for 10 minutes; a stolen key's own order vanishes with no alert, and at a node that has had no link a returning one raises none; `/desk` and `/` each send only their own outbox; the app notifies of no triage; `--https` with an address that the machine lacks stops a start.
+- Leads on the pages and clients, each seen once or only read: a practice call's made-up name goes with the next real SOS; an `unassign`'s words are not in the crew's alert; a crew that stops sharing its position keeps it at the desk for 10 minutes; a stolen key's own order vanishes with no alert, and at a node that has had no link a returning one raises none; `/desk` and `/` each send only their own outbox; the app notifies of no triage; `--https` with an address that the machine lacks stops a start.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
 - An API refused connections in 1 run of 85, and not in 950 starts since. [A taken port would do that](bugs/accept-stops-node.md).
 - Leads on disks: on an aborted ext4, `status` never names the disk; on Windows, [`Close` may wait for a hung read](bugs/close-waits-for-hung-read.md).

@@ -8,6 +8,6 @@
 
 **What failed.** Twice, readers made them one row with no desk's word. `joined_to` and the counts were released as following desks' words alone, and a checker that relies on that failed.
 
-**Left.** After a wipe they are still two rows (`TestKnownBugACallFromBeforeAWipeAndTheOneThatContinuesItAreTwoRows`). The new call has another key, and its device and `continues` are public, so a stranger could send the same bytes to put her call under a false place. The lock's proof would tell them apart, but the wiped node lacks the lock when she calls again, and a published proof lets anyone end her call.
+**Left.** After a wipe they are still two rows (`TestKnownBugACallFromBeforeAWipeAndTheOneThatContinuesItAreTwoRows`). The new call has another key, and its device and `continues` are public, so a stranger could send the same bytes to put her call under a false place. The lock's proof would tell them apart, but the wiped node lacks the lock when she calls again, and a published proof lets anyone end her call. A second lock that can sign would do, for about 43 bytes in each guest's SOS and 86 in the tie. That was weighed and not built. The desk's card now says what the new call claims, and leads to the old one (`TestADeskIsLedToTheCallThatAWipedNodesCallContinues`).
 
 **Cost.** One more message. If she ends the call before the old one's updates have come back, the old one stays open.

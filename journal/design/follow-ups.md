@@ -15,6 +15,8 @@ A new rule for readers would have made releases disagree, and one row of the ind
 
 **What a model tester then found.** A clerk's join of the new call into the old made a ring, which either could head. It now splits the old one off first (`TestAClerksJoinTheOtherWayReplacesADesksOwn`). A crossed close reopened a duplicate of an earlier row, and now only those that were under it by then (`TestACrossedCloseReopensNoDuplicateOfAnEarlierRow`).
 
-**Left, on the side that keeps a call open.** A desk that is cut off may join a continued call which another desk has joined elsewhere and closed. That call opens again, under her new one. An earlier release's update cannot say that it followed a close, so it reopens the row.
+A cut-off desk's join of a continued call reopened it, where another had closed it in a different row. A join into the call that she has made in its place now undoes no close, since that call asks for help by itself (`TestACutOffDesksOwnJoinReopensNoCallThatWasClosedInAnotherRow`).
+
+**Left, on the side that keeps a call open.** An earlier release's update cannot say that it followed a close, so it reopens the row.
 
 **Cost.** A desk whose calls have been read keeps its index up to date, and in memory, while messages arrive.

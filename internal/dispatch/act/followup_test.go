@@ -153,3 +153,15 @@ func TestStrangersCannotMakeADeskSayMuch(t *testing.T) {
 		t.Errorf("it has sent %d", len(desk.Entries)-len(stranger.Entries))
 	}
 }
+
+func TestACutOffDesksOwnJoinReopensNoCallThatWasClosedInAnotherRow(t *testing.T) {
+	desk, _, old, next := lostAndContinued(t, 9)
+	spare := newNode(t, 2).hear(desk)
+	row := spare.sos("bob", call.Intent{})
+	spare.join(old, row)
+	spare.say("clerk", row, call.Close)
+	desk.followUp().hear(spare).followUp()
+	if was, is := desk.group(old).State, desk.group(next).State; was != call.StateClosed || is != call.StateOpen || desk.rows("").Total != 1 {
+		t.Errorf("her old call is %s and her new one %s, in %d open rows", was, is, desk.rows("").Total)
+	}
+}

@@ -18,15 +18,6 @@ func (n *node) openAgain(id floodlight.ID) error {
 	return nil
 }
 
-func TestKnownBugACutOffDesksOwnJoinReopensACallThatWasClosedInAnotherRow(t *testing.T) {
-	desk, _, old, _ := lostAndContinued(t, 9)
-	spare := newNode(t, 2).hear(desk)
-	row := spare.sos("bob", call.Intent{})
-	spare.join(old, row)
-	spare.say("clerk", row, call.Close)
-	knownbug.Shows(t, desk.followUp().hear(spare).openAgain(old))
-}
-
 func TestKnownBugAnEarlierReleasesUpdateAfterACloseReopensTheWholeRow(t *testing.T) {
 	desk, main, duplicate := joinedPair(t)
 	desk.say("clerk", main, call.Close)

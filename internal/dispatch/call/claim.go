@@ -181,7 +181,7 @@ func (t *thread) shownReplies(stances map[author]stance) []*word {
 		if k.text = w.Text; k.text != "" && w.Act != Close && !w.Reopen && !t.byCaller(w) {
 			show, shown[k] = shown[k] == nil, w.ids
 		}
-		return show || w == stances[w.by].word
+		return show || t.logged > 0 || w == stances[w.by].word
 	})
 }
 

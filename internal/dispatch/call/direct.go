@@ -65,7 +65,12 @@ func ComposeContinued(first Post) Body {
 
 // splitOff reports whether a close or a Resolved came by way of a join that a desk undid, neither knowing of the other.
 func (t *thread) splitOff(end *word) bool {
-	return slices.ContainsFunc(t.splitsAfter(end), func(split *word) bool { return !split.follows(end) })
+	return slices.ContainsFunc(t.splitsAfter(end), func(split *word) bool { return !split.follows(end) && !t.joinsHerNext(split) })
+}
+
+// joinsHerNext reports whether a word joins the call into the one that she has made in its place, which asks for help by itself.
+func (t *thread) joinsHerNext(join *word) bool {
+	return join.Act == Join && slices.ContainsFunc(t.words, func(w *word) bool { return w.Act == Continued && w.by == t.caller && w.Into == join.Into })
 }
 
 // splitsAfter are the words that undo the join by way of which one came, if it came by one: a split, a join into

@@ -51,7 +51,8 @@ type Call struct {
 	// Exercise is the id of the exercise, if she made the call as practice.
 	Exercise string
 
-	Updates []Post // latest first; see MostUpdates
+	Updates     []Post // latest first; see MostUpdates
+	MoreUpdates int    // those that are left out
 	// Replies has first the one that ended the call, and then the others, latest first by their clocks.
 	Replies     []Reply
 	MoreReplies int     // those that Trim left out
@@ -61,6 +62,7 @@ type Call struct {
 	// LastNote is her note, if she has written nothing since. Trim leaves it.
 	LastNote *Post
 	Words    []string // each different text and name in those, to search
+	Answers  []string // the latest texts of desks and helpers, likewise
 
 	// Version stands for what a reader of the call has seen. See Intent.Version.
 	Version string
@@ -83,6 +85,17 @@ func Fold(id floodlight.ID, posts []Post, r Reader) (c Call, ok bool) {
 	return c, ok
 }
 
+// FoldLog is Fold for a record of the call. It lists her latest updates and the latest replies, up to most of each,
+// with those that later ones have replaced.
+func FoldLog(id floodlight.ID, posts []Post, r Reader, most int) (c Call) {
+	if t, ok := newThread(id, posts, r); ok {
+		t.logged = most
+		t.fold(&c)
+		c.Trim(most)
+	}
+	return c
+}
+
 func (t *thread) fold(c *Call) {
 	v := t.verdict()
 	c.First, c.State, c.StandIn, c.Began, c.Exercise = t.first, v.state, t.standIn, t.began(), t.first.Exercise
@@ -98,8 +111,13 @@ func (t *thread) fold(c *Call) {
 	seen := t.version()
 	c.Version, c.NextSeq, c.Seen, c.Heard = seen.String(), t.nextSeq(""), seen.latest, t.heardHere()
 
-	updates := slices.Concat(shownUpdates(where(t.news(), func(w *word) bool { return !w.Noted })), t.rivalCallers())
-	c.Updates = postsOf(updates)
+	news := where(t.news(), func(w *word) bool { return !w.Noted })
+	listed := shownUpdates(news)
+	if t.logged > 0 {
+		listed = news[:min(len(news), t.logged)]
+	}
+	updates := slices.Concat(listed, t.rivalCallers())
+	c.Updates, c.MoreUpdates = postsOf(updates), len(news)-len(listed)
 	shown := map[*word]*Post{}
 	for i, w := range updates {
 		shown[w] = &c.Updates[i]
@@ -110,6 +128,9 @@ func (t *thread) fold(c *Call) {
 		c.Spoke = append(c.Spoke, t.first)
 	}
 	c.Words, c.LastNote = t.searchWords(), t.lastNote()
+	for _, w := range latest(where(t.words, func(w *word) bool { return w.Text != "" && w.Act != Update && w.Act != Cancel && !t.byCaller(w) })) {
+		c.Answers = append(c.Answers, w.Text)
+	}
 }
 
 func (t *thread) missing() int {

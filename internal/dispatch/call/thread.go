@@ -116,6 +116,7 @@ type thread struct {
 	updates    []*word            // the caller's
 	closes     []*word            // by trusted keys
 	heard      int
+	logged     int   // the most of a FoldLog, or zero
 	restated   *word // the one of the updates that is shown as the first message
 	lateDanger bool  // only that gives the first message's danger
 	retold     bool  // the first message is shown with what the latest update repeats

@@ -12,6 +12,9 @@ import (
 	"floodlight.example/floodlight/internal/web/api/schema"
 )
 
+// mostLogged is how many of a call's updates a report has, and how many of its replies.
+const mostLogged = 1000
+
 // Report lists up to most open calls and as many ended ones, and counts them all.
 func Report(v *index.View, notices *notice.List, own roll.Setting, most int) schema.Report {
 	screen, orders := screen(v, notices, own, index.TriageQuery{Most: most})
@@ -20,6 +23,10 @@ func Report(v *index.View, notices *notice.List, own roll.Setting, most int) sch
 	for _, rows := range [][]schema.Case{doc.Calls, doc.Ended} {
 		for i := range rows {
 			rows[i].Directions = directions(v, rows[i].Group)
+			logAll(v, &rows[i].Call)
+			for j := range rows[i].Duplicates {
+				logAll(v, &rows[i].Duplicates[j])
+			}
 		}
 	}
 	for _, n := range notices.First(notice.Most) {
@@ -30,6 +37,13 @@ func Report(v *index.View, notices *notice.List, own roll.Setting, most int) sch
 		doc.Orders = append(doc.Orders, orderOf(order))
 	}
 	return doc
+}
+
+// logAll gives a call the updates and replies that a screen does without.
+func logAll(v *index.View, c *schema.Call) {
+	id := floodlight.ID(c.ID)
+	log := schema.FromCall(index.Call{Call: call.FoldLog(id, v.Posts(id), v.Reader(), mostLogged)})
+	c.Updates, c.MoreUpdates, c.Replies, c.MoreReplies = log.Updates, log.MoreUpdates, log.Replies, log.MoreReplies
 }
 
 func directions(v *index.View, g schema.Group) (all []schema.Direction) {

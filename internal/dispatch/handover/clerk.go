@@ -142,27 +142,22 @@ func people(n int) string { return when(n > 0, "people: "+strconv.Itoa(n)) }
 var callColumns = []string{"Code", "Danger", "State", "Waited", "Who", "Where", "Words", "Answers"}
 
 func (c clerk) call(row schema.Case) []string {
-	state, words, answers := string(row.Stage), c.words(row.Call), c.answers(row.Call)
+	state, words := string(row.Stage), c.words(row.Call)
 	if row.State != call.StateOpen {
 		state = join(" by ", string(row.State), row.ClosedBy)
 	}
 	most := row.People
 	for _, d := range row.Duplicates {
-		words = join("\n", words, fmt.Sprintf("Duplicate %s (%s):", d.Code, join(", ", string(d.State), d.Name, people(d.People), d.Place, d.Grid, doubts(d, ", "))), c.words(d))
-		answers = join("\n", answers, c.answers(d))
+		words = join("\n", words, fmt.Sprintf("Duplicate %s (%s):", d.Code, join(", ", string(d.State), overruled(d), d.Name, people(d.People), d.Place, d.Grid, doubts(d, ", "))), c.words(d))
 		if d.State == row.State {
 			most = max(most, d.People)
 		}
 	}
-	for _, d := range row.Directions {
-		what := join(" ", string(d.Act), when(d.Code != row.Code, d.Code), d.To, when(d.Act == call.Triage && d.To == "", "undone"), "by", d.By)
-		answers = join("\n", answers, c.said(schema.Post{Sent: d.Sent, Text: d.Text}, what))
-	}
 	return []string{
-		join(" ", row.Code, when(row.Exercise != "", "PRACTICE")), strings.ToUpper(string(row.Danger)), state,
+		join(" ", row.Code, when(row.Exercise != "", "PRACTICE")), join("\n", strings.ToUpper(string(row.Danger)), overruled(row.Call)), state,
 		join(" ", Span(row.WaitS), when(row.WaitUnsure, "by the caller's clock")),
 		join("\n", row.Name, people(most), when(row.ForOther, "for someone else"), when(row.Via != "", "via "+row.Via)),
-		join("\n", row.Place, position(row.At), doubts(row.Call, "\n")), words, answers,
+		join("\n", row.Place, position(row.At), doubts(row.Call, "\n")), words, c.answers(row),
 	}
 }
 
@@ -177,19 +172,59 @@ func (c clerk) said(p schema.Post, label string) string {
 	return join(": ", join(" ", c.time(p.Sent), label), strings.ReplaceAll(p.Text, "\n", "\n  "))
 }
 
+func overruled(help schema.Call) string {
+	return when(help.SaidDanger == call.Life && help.Danger != call.Life, "The caller says: LIFE IN DANGER")
+}
+
+func leftOut(count int, what string) string {
+	return when(count > 0, fmt.Sprintf("Earlier %s that are left out: %d.", what, count))
+}
+
 func (c clerk) words(help schema.Call) string {
-	lines := []string{c.said(help.Post, "")}
+	lines := []string{c.said(help.Post, ""), leftOut(help.MoreUpdates, "updates")}
+	var before schema.Post
 	for _, update := range slices.Backward(help.Updates) {
-		lines = append(lines, when(update.Text != "" && update.Act != call.Note, c.said(update, "")))
+		if update.Act != call.Note {
+			lines, before = append(lines, c.said(update, news(update, before))), update
+		}
 	}
 	return join("\n", append(append(lines, help.RivalLines()...), when(help.Partial, "Some messages may be missing."))...)
 }
 
-func (c clerk) answers(help schema.Call) string {
-	lines := help.AssignmentLines()
-	for _, reply := range slices.Backward(help.Replies) {
-		act := cmp.Or(when(reply.Reopen, string(call.Reopen)), strings.ReplaceAll(string(reply.Act), "_", " "))
-		lines = append(lines, c.said(reply.Post, act+" by "+cmp.Or(when(reply.ByCaller, "the caller"), reply.Speaker())))
+// news is what an update says beside its words. Each repeats the details of the one before.
+func news(update, before schema.Post) string {
+	danger := when(update.Danger != before.Danger, string(update.Danger))
+	at := position(update.At)
+	return join(", ",
+		when(update.Text == "" && danger != string(call.Usual), "still needs help"),
+		when(danger == string(call.Life), "LIFE IN DANGER"), when(danger == string(call.Usual), "no life in danger"),
+		when(update.People != before.People, people(update.People)),
+		when(at != "" && at != position(before.At), "at "+update.At.Grid()),
+		when(update.Moved && !before.Moved, "has left her earlier position"))
+}
+
+// answers has those of a row's calls and what desks did to them, in the order of their senders' clocks.
+func (c clerk) answers(row schema.Case) string {
+	type answer struct {
+		schema.Post
+		label string
+	}
+	var lines []string
+	var all []answer
+	for _, d := range row.Directions {
+		what := join(" ", string(d.Act), when(d.Code != row.Code, d.Code), d.To, when(d.Act == call.Triage && d.To == "", "undone"), "by", d.By)
+		all = append(all, answer{schema.Post{Sent: d.Sent, Text: d.Text}, what})
+	}
+	for _, help := range append([]schema.Call{row.Call}, row.Duplicates...) {
+		lines = append(append(lines, help.AssignmentLines()...), leftOut(help.MoreReplies, "answers"))
+		for _, reply := range slices.Backward(help.Replies) {
+			act := cmp.Or(when(reply.Reopen, string(call.Reopen)), strings.ReplaceAll(string(reply.Act), "_", " "))
+			all = append(all, answer{reply.Post, join(" ", act, when(help.Code != row.Code, help.Code), "by", cmp.Or(when(reply.ByCaller, "the caller"), reply.Speaker()))})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b answer) int { return a.Sent.Compare(b.Sent) })
+	for _, a := range all {
+		lines = append(lines, c.said(a.Post, a.label))
 	}
 	return join("\n", lines...)
 }

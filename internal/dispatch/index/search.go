@@ -15,11 +15,17 @@ import (
 // plainWords leaves out apostrophes, as people often do.
 func plainWords(text string) string { return strings.ReplaceAll(plainly(text), "'", "") }
 
+// answersMark is in no text. It parts a caller's words from others'.
+const answersMark = 0xff
+
 // encodeWords is what a call is found by.
-func encodeWords(from sender, texts []string) []byte {
+func encodeWords(from sender, texts []string, answers ...string) []byte {
 	words := le.AppendUint64(make([]byte, 0, 512), uint64(from))
 	for _, text := range texts {
 		words = append(append(words, ' '), plainWords(text)...)
+	}
+	for _, text := range answers {
+		words = append(append(words, answersMark), plainWords(text)...)
 	}
 	return bytes.Clone(words)
 }
@@ -31,6 +37,7 @@ type search []term
 type term struct {
 	text         []byte
 	sender, mask uint64     // the bits of a fingerprint that it gives, if it may be one
+	inAnswers    bool       // it may be in what desks and helpers wrote
 	code         *call.Code // in the first, if they make one together
 }
 
@@ -67,6 +74,14 @@ func parseSearch(text string) (terms search) {
 	return terms
 }
 
+// withAnswers is for the desk's list. Other searches pick calls to follow or to close, which no stranger's words may decide.
+func (s search) withAnswers() search {
+	for i := range s {
+		s[i].inAnswers = true
+	}
+	return s
+}
+
 func (s search) names(id floodlight.ID) bool {
 	if len(s) == 0 || s[0].code == nil {
 		return false
@@ -77,7 +92,11 @@ func (s search) names(id floodlight.ID) bool {
 
 func (s search) finds(words []byte) bool {
 	for _, t := range s {
-		if !t.in(words[8:]) && (t.mask == 0 || le.Uint64(words)&t.mask != t.sender) {
+		text := words[8:]
+		if !t.inAnswers {
+			text, _, _ = bytes.Cut(text, []byte{answersMark})
+		}
+		if !t.in(text) && (t.mask == 0 || le.Uint64(words)&t.mask != t.sender) {
 			return false
 		}
 	}

@@ -41,3 +41,10 @@ func TestASearchLeavesOutAnyPunctuationAroundItsWords(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheDesksListIsSearchedByOthersWords(t *testing.T) {
+	words := encodeWords(0xff, []string{"On the roof"}, "This is no drill")
+	if parseSearch("drill").finds(words) || !parseSearch("roof").finds(words) || !parseSearch("roof drill").withAnswers().finds(words) {
+		t.Errorf("%q is found wrongly", words)
+	}
+}

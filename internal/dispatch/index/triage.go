@@ -171,7 +171,7 @@ func (v *View) urgencyOf(r *row) urgency {
 // Triage takes one pass over the calls, and reads history only for those that it cannot date.
 func (v *View) Triage(q TriageQuery) (t Triage) {
 	duplicates, hidden := v.groups()
-	first, terms := newBest(q.Skip+min(q.Most, math.MaxInt-q.Skip), mostUrgent), parseSearch(q.Search)
+	first, terms := newBest(q.Skip+min(q.Most, math.MaxInt-q.Skip), mostUrgent), parseSearch(q.Search).withAnswers()
 	found := v.mentioning(terms)
 	picks := func(r *row) bool {
 		_, mentions := slices.BinarySearch(found, r.changed)

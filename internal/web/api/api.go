@@ -98,7 +98,6 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 	s.certificateEnd, s.trustFault, s.herald = cfg.CertificateEnd, cfg.TrustFault, cfg.Herald
 	if s.alone {
 		s.writer = act.NewWriter(node, s.calls)
-		s.updateTrust()
 		go s.writer.WatchFollowUps()
 	}
 	s.writer.SendThrough(s.sender.Send)

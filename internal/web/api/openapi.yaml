@@ -445,7 +445,7 @@ paths:
       summary: Read all that a desk's screen shows
       parameters:
         - { name: show, in: query, schema: { type: string, enum: [open, waiting, assigned, taken, overdue, ended], default: open } }
-        - { name: search, in: query, description: "As for /v1/calls, or a call's code.", schema: { type: string } }
+        - { name: search, in: query, description: "As for /v1/calls, or a call's code. It also finds the latest 40 texts of desks and helpers on a call.", schema: { type: string } }
         - { name: near, in: query, schema: { type: string } }
         - { name: within_m, in: query, schema: { type: number } }
         - { name: skip, in: query, schema: { type: integer, minimum: 0 } }
@@ -1082,6 +1082,7 @@ components:
         trail: { type: array, items: { type: object }, description: "Only with whole, and for the export alone." }
         first_missing: { type: boolean, description: "Only with whole. An update stands in for the message that made it." }
         first_sent: { type: string, format: date-time, description: "When that message was sent, if an update says." }
+        more_updates: { type: integer, description: How many earlier updates are left out. }
         more_replies: { type: integer, description: How many are left out. }
         next_seq: { type: integer, format: int64, description: The least seq for what this node says next about the call. }
         heard: { type: integer, description: "It grows with each different thing that its caller has said. A close that repeats it does not stand against more." }

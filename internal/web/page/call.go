@@ -105,6 +105,7 @@ type shownCall struct {
 	Heard       int     `json:"heard"` // grows with each different thing that the caller has said
 	Updates     []*post `json:"updates"`
 	AllUpdates  bool    `json:"all_updates,omitzero"` // none that the node has is left out
+	MoreUpdates int     `json:"more_updates,omitzero"`
 	Replies     []*post `json:"replies"`
 	MoreReplies int     `json:"more_replies"`
 	Note        *post   `json:"note,omitzero"`     // the caller's latest, which a row shows though it has no replies
@@ -161,7 +162,7 @@ func (r reader) call(c index.Call) *shownCall {
 		Old: c.Old, Missing: c.Missing, FirstMissing: c.StandIn, Repeated: c.StandIn && c.First.Earlier != "",
 		Coming: c.Coming, SaidResolved: c.SaidResolved, LapsedClaims: c.Lapsed, UnconfirmedClaims: c.Unconfirmed,
 		Version: c.Version, Heard: c.Heard,
-		Updates: convert(c.Updates, r.update), Replies: convert(c.Replies, r.reply), MoreReplies: c.MoreReplies,
+		Updates: convert(c.Updates, r.update), MoreUpdates: c.MoreUpdates, Replies: convert(c.Replies, r.reply), MoreReplies: c.MoreReplies,
 	}
 	got.At, got.AtS, got.WithinM, got.Place = c.At, c.AtS, c.WithinM, c.Place
 	got.People, got.Name, got.Partial = c.People, c.Name, c.Partial
@@ -188,11 +189,24 @@ func (r reader) call(c index.Call) *shownCall {
 	}
 	if word, said := c.SaidBy(r.helpers...); said && !got.Mine {
 		got.MyWord = cmp.Or(got.sinceClose(word), r.reply(word))
+		got.MyWord.Replaces = cmp.Or(got.MyWord.Replaces, wordBefore(c.Posts, word.Post))
 	}
 	if word, said := c.SaidBy(r.devices...); said && !got.Mine {
 		got.Withdrawn = word.Act == call.Withdraw && got.sinceClose(word) != nil
 	}
 	return got
+}
+
+// wordBefore is what a helper had last said of going, which a call with many replies no longer lists.
+func wordBefore(posts []call.Post, word call.Post) (act call.Act) {
+	latest := int64(0)
+	for _, p := range posts {
+		same := p.Device == word.Device && p.Message.Origin.Equal(word.Message.Origin)
+		if order := p.Order(); same && (p.Act.Claims() || p.Act == call.Withdraw) && p.Act != word.Act && latest < order && order < word.Order() {
+			act, latest = p.Act, order
+		}
+	}
+	return act
 }
 
 // sinceClose finds a reply among those that are later than every trusted close.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/roll"
 	"floodlight.example/floodlight/internal/support/browsertest"
 )
 
@@ -117,4 +118,17 @@ func TestACutOffDesksWithdrawalLeavesAWiderOrderInForce(t *testing.T) {
 	v.Connect("desk", "spare")
 	spare.See("#alerts", "Another desk has changed an order that you sent")
 	spare.See("#alerts", "Leave the whole valley")
+}
+
+func TestADeskIsLedToTheCallThatAWipedNodesCallContinues(t *testing.T) {
+	v, p := newDesk(t)
+	old := p.say(call.Body{Text: "On the roof", Device: guest("hers")})
+	wiped := v.laptop("wiped", roll.Setting{})
+	v.Connect("desk", "wiped")
+	next := call.CodeOf(wiped.say(call.Body{Text: "At the church", Device: guest("hers"), Continues: old})).String()
+	desk := p.openDesk(laptop)
+	desk.See("#rows", next)
+	choose(desk, next)
+	desk.Click("#chosen .continues")
+	desk.See("#chosen", "On the roof")
 }

@@ -20,6 +20,7 @@ type dispatched struct {
 	Assignments []assignment `json:"assignments,omitempty"`
 	Job         *assignment  `json:"job,omitzero"`         // the reader's own
 	Duplicates  []*shownCall `json:"duplicates,omitempty"` // with the one that it is Under
+	TakesOver   *named       `json:"takes_over,omitzero"`  // an open call in another row, from which it says that it takes over
 	FormerMain  bool         `json:"former_main,omitzero"` // it is among the Duplicates of a call that it has ended without
 }
 
@@ -64,9 +65,22 @@ func (r reader) group(g index.Group, replies int) *shownCall {
 		for _, c := range g.StillOpen {
 			got.Duplicates = append(got.Duplicates, r.group(index.Group{Call: c}, replies))
 		}
+		got.TakesOver = r.continued(g)
 		got.Duplicates = append(got.Duplicates, r.formerMain(cmp.Or(g.Main, &g.Call), replies)...)
 	}
 	return got
+}
+
+// continued is for a call from a node that was wiped. Nothing proves that both are hers, so a clerk must join them.
+func (r reader) continued(g index.Group) *named {
+	id := g.First.Continues
+	if id == (floodlight.ID{}) || g.State != call.StateOpen || slices.ContainsFunc(g.Others(), func(c index.Call) bool { return c.First.Message.ID == id }) {
+		return nil
+	}
+	if old, held := r.view.Call(id, 0); held && old.State == call.StateOpen {
+		return &named{id.String(), old.Code.String()}
+	}
+	return nil
 }
 
 // formerMain gives the call that an open one is joined into, if that has ended. Its caller's words may still matter.

@@ -14,7 +14,8 @@ const mostHeard, mostHeardOf = 1000, 500
 
 // heard is what others have said on calls since a place in history, for the desk's alerts.
 type heard struct {
-	Words []heardWord       `json:"words"` // in order of arrival
+	Words []heardWord       `json:"words"`          // in order of arrival
+	Ended []string          `json:"ended,omitzero"` // the calls among those that need no more help
 	Next  floodlight.Cursor `json:"next,string"`
 	More  bool              `json:"more,omitzero"` // earlier ones are left out
 }
@@ -40,6 +41,9 @@ func (r reader) heard() *heard {
 	for id := range since.Calls {
 		if c, held := r.view.Call(id, mostHeard); held {
 			h.Words = append(h.Words, r.wordsOn(c, since.From)...)
+			if c.State != call.StateOpen {
+				h.Ended = append(h.Ended, id.String())
+			}
 		}
 	}
 	slices.SortFunc(h.Words, func(a, b heardWord) int { return cmp.Compare(a.at, b.at) })

@@ -79,6 +79,7 @@ type Call struct {
 	Reopened     bool           `json:"reopened,omitzero"` // it is open, and a trusted key had closed it
 	Partial      bool           `json:"partial,omitzero"`  // some messages about it may be missing
 	Updates      []Post         `json:"updates,omitzero"`  // the caller's news, latest first
+	MoreUpdates  int            `json:"more_updates,omitzero"`
 	Replies      []Reply        `json:"replies,omitzero"`
 	MoreReplies  int            `json:"more_replies,omitzero"`
 	Unconfirmed  int            `json:"unconfirmed,omitzero"` // helpers who may no longer be on the way
@@ -118,7 +119,7 @@ type Rival struct {
 func FromCall(c index.Call) Call {
 	doc := Call{
 		Post: fromPost(c.First), State: c.State, ClosedBy: c.ClosedBy, Coming: c.Coming, SaidResolved: c.SaidResolved,
-		Partial: c.Partial, MoreReplies: c.MoreReplies, Next: c.After.From, Cursor: c.After.String(),
+		Partial: c.Partial, MoreUpdates: c.MoreUpdates, MoreReplies: c.MoreReplies, Next: c.After.From, Cursor: c.After.String(),
 		WasAt: c.WasAt, Stale: c.Stale, ForOther: c.First.ForOther, Reopened: c.Reopened, Lapsed: c.Lapsed, NextSeq: c.NextSeq, Heard: c.Heard, StandIn: c.StandIn,
 	}
 	doc.Name, doc.People, doc.At, doc.Began = c.Name, c.People, c.At, c.Began

@@ -37,6 +37,8 @@ export class Alerts {
   #audio;
   /** @type {Set<string>} */
   #sounded = new Set();
+  /** @type {string[]} */
+  #ahead = [];
   #repeatAt = 0;
   #told = new Stored("told", /** @type {Omit<Alert, "acknowledge">[]} */ ([]));
   #redraw;
@@ -104,7 +106,10 @@ export class Alerts {
     this.#showAbility();
     const loud = alerts.filter(({ quiet }) => !quiet).map(({ key, latest = "" }) => key + latest);
     const fresh = loud.some((key) => !this.#sounded.has(key));
-    if (fresh) find("#bars", HTMLElement).scrollTop = 0;
+    // The bar returns to its top only for a new alert there, and never from under a mouse.
+    const [bars, ahead] = [find("#bars", HTMLElement), alerts.filter(({ quiet, last }) => !quiet && !last).map(({ key }) => key)];
+    if (ahead.some((key) => !this.#ahead.includes(key)) && !(bars.matches(":hover") && matchMedia("(hover: hover)").matches)) bars.scrollTop = 0;
+    this.#ahead = ahead;
     if (fresh || (loud.length > 0 && performance.now() > this.#repeatAt)) {
       this.#repeatAt = performance.now() + repeatMs;
       this.#sound();

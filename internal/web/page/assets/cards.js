@@ -167,7 +167,7 @@ export function callCard(call, buttons) {
     call.partial && make("p", "condition warn", call.first_missing ? say.firstMissing : call.missing ? say.missing(call.missing) : say.someMissing),
     call.unseen && call.state === "open" && make("p", "condition warn", say.closeHadNotSeen),
     call.rivals && make("p", "condition warn rivals", `${call.mine ? say.yourRivals : say.rivals} `, make("bdi", "", call.rivals.map(words.rival).join("; "))),
-    make("ol", "story", ...story),
+    make("ol", "story", ...story, !call.abridged && call.more_updates ? make("li", "hint", say.earlierUpdates(call.more_updates)) : undefined),
     facts(call),
     byline(call),
     buttons && make("div", "actions", buttons.news, buttons.end),

@@ -356,6 +356,8 @@ export const en = {
   outdated: "no longer counts",
   /** @type {OfNumber} */
   earlier: (n) => `and ${count(n, "earlier answer", "earlier answers")}`,
+  /** @type {OfNumber} */
+  earlierUpdates: (n) => `${count(n, "earlier update is", "earlier updates are")} not shown.`,
 
   note: "Add a note (optional)",
   noteOrQuestion: "A note or a question (optional)",

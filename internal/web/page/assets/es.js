@@ -300,6 +300,7 @@ export const es = {
   helperSilent: "No ha vuelto a decir que va en camino.",
   outdated: "ya no cuenta",
   earlier: (n) => `y ${count(n, "respuesta anterior", "respuestas anteriores")}`,
+  earlierUpdates: (n) => `${count(n, "novedad anterior no se muestra", "novedades anteriores no se muestran")}.`,
 
   note: "Añada una nota (opcional)",
   noteOrQuestion: "Nota o pregunta (opcional)",

@@ -90,6 +90,8 @@ import { randomName, Stored } from "./storage.js";
  * @property {number} heard
  * @property {Post[]} updates
  * @property {Post[]} replies
+ * @property {{id: string, code: string}} [takes_over] an open call in another row
+ * @property {number} [more_updates]
  * @property {number} more_replies
  * @property {Post} [my_word]
  * @property {Post} [note] the caller's latest
@@ -138,7 +140,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {string[]} [check_ins_passed] of those that were asked about
  * @property {{id: string, name: string}[]} [own_check_ins] the reader's that stand, under the names that were asked about
  * @property {Place} [station_at]
- * @property {{words: Heard[], next: string, more?: boolean}} [heard]
+ * @property {{words: Heard[], ended?: string[], next: string, more?: boolean}} [heard]
  *
  * @typedef {object} Preview of the end of an exercise, as in the API
  * @property {number} open

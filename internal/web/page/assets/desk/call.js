@@ -77,6 +77,11 @@ export class Chosen {
     return this.id !== "" && !this.call && this.#gone !== this.id;
   }
 
+  /** Whether a key waits for the call to be read. */
+  get awaited() {
+    return this.#pressed?.id === this.id && this.reading;
+  }
+
   /** @param {string} selector finds the button of an act. Only the first counts: the rest may be meant for its dialog. */
   pressOnceRead(selector) {
     if (this.#pressed?.id !== this.id) this.#pressed = { id: this.id, selector };
@@ -114,7 +119,7 @@ export class Chosen {
 
   /** @param {Call} call gives what desks have done to it, each with its undoing */
   #ties(call) {
-    const { danger = "normal", danger_by, said_danger, duplicates = [], under } = call;
+    const { danger = "normal", danger_by, said_danger, duplicates = [], under, takes_over: continues } = call;
     /** @type {(key: string, tone: string, text: string, label: string, undo: () => void) => HTMLElement} */
     const tie = (key, tone, text, label, undo) =>
       keyed(`${call.id} ${key}`, make("li", "entry", make("div", tone, text), call.state === "open" && this.#office !== "" && button(label, key.split(" ")[0] ?? "", undo)));
@@ -123,6 +128,7 @@ export class Chosen {
       "Take back", () => this.#undo(on.id, `Taking back the job of ${isolated(name)} at`, { act: "unassign", crew }));
     return [
       under && tie("main", "warn", `A duplicate of ${under.code}`, "Go to that call", () => this.#page.choose(this.call?.under?.id ?? under.id)),
+      continues && tie(`continues ${continues.id}`, "warn", `It says that it continues ${continues.code}, which is still open. If so, join that to this one.`, "Go to that call", () => this.#page.choose(continues.id)),
       danger_by ? tie("untriage", "", `${danger_by} set the danger to “${danger}”${said_danger && danger !== "life" ? ". The caller says that a life is in danger." : ""}`,
         "Undo", () => this.#undo(call.id, "The danger of", { act: "triage" })) : undefined,
       ...[call, ...duplicates].flatMap((on) => (on.assignments ?? []).map((job) => assigned(on, job))),

@@ -12,6 +12,9 @@ const pageSize = 25;
 /** For how long after the pointer has moved over the rows they keep their places. */
 const aimMs = 2000;
 
+/** @param {string} code */
+const plainCode = (code) => code.toUpperCase().replace(/\W/g, "").replace(/O/g, "0").replace(/[IL]/g, "1");
+
 /** @param {Row} row gives the calls that it stands for */
 const members = (row) => [row, ...(row.duplicates ?? []).filter(({ state }) => state === row.state)];
 
@@ -135,7 +138,11 @@ export class List {
   }
 
   /** @param {Desk} desk is the answer to the present query */
-  answered({ calls: [first] }) {
+  answered({ calls }) {
+    // Other calls may quote a code.
+    const typed = this.#search.value.trim();
+    const named = calls.find((row) => [row, ...(row.duplicates ?? [])].some(({ code }) => plainCode(code) === plainCode(typed)));
+    const first = named ?? (/^\w{3}(-\w{3}){1,2}$/.test(typed) && /[a-z]/i.test(typed) ? calls.find(({ code }) => plainCode(code).startsWith(plainCode(typed))) : calls[0]);
     const wanted = this.#wantsFirst && !this.#chosen && !document.body.matches(".sheet-open");
     this.#wantsFirst = false;
     if (this.#answered !== `${this.query}`) [this.#answered, this.#rows] = [`${this.query}`, []];
@@ -169,7 +176,7 @@ export class List {
     const calls = (this.#rows = unknown ? [] : this.#placed(fresh));
     [this.#ids, this.#chosen] = [calls.map(({ id }) => id), chosen];
     if (this.#ids.includes(chosen)) this.#place = this.#ids.indexOf(chosen);
-    const none = unknown ? "This list cannot be read until the node answers." : reading || total > 0 ? "Reading…" : this.#search.value.trim() ? "No call under this heading matches." : "No call here.";
+    const none = unknown ? "This list cannot be read until the node answers." : reading || total > 0 ? "Reading…" : this.#search.value.trim() ? `No call under this heading matches.${this.#stages.current === "ended" ? "" : " A closed call is under Ended."}` : "No call here.";
     patch(this.#element, calls.length > 0 ? calls.map((row) => drawn(row, chosen, !fresh.includes(row))) : [make("tr", "none", make("td", "empty", none))]);
     for (const [i, { id }] of before.entries()) if (calls[i] && calls[i].id !== id) settle(/** @type {Element} */ (this.#element.children[i]));
     this.#stages.show((name) => tally(counts[/** @type {Stage} */ (name)] ?? 0, name === "overdue"));

@@ -144,7 +144,7 @@ function showFault() {
 
 /** @param {Desk} desk */
 function showMap(desk) {
-  const at = dialogs.takes.place ? dialogs.takes.picked?.() : chosen.call?.at;
+  const at = dialogs.takes.place ? dialogs.takes.picked?.() : [chosen.call, ...(chosen.call?.duplicates ?? [])].find((call) => call?.at)?.at;
   map.show(desk, orders.drawing ?? (at && [at]));
   const place = JSON.stringify([chosen.id, at]);
   if (at && place !== revealed) void map.chart().then((chart) => chart && (chart.reveal(at), (revealed = place)));
@@ -212,6 +212,15 @@ find("#report", HTMLElement).addEventListener("click", openReport);
 find("#enlarge", HTMLElement).addEventListener("click", () => setText(find("#enlarge", HTMLElement), document.body.classList.toggle("large-map") ? "Back to the list" : "Large map"));
 setText(find("#map-key", HTMLElement), say.map.key);
 listenToKeys(list, chosen, missed);
+// A button that has just moved takes no pointer, so a press in its column was meant for it or for the one that it replaced.
+for (const type of /** @type {const} */ (["pointerdown", "pointerup"])) {
+  for (const [area, choosers] of Object.entries({ "#bars": ".see", "#crews": ".link" })) {
+    find(area, HTMLElement).addEventListener(type, ({ target, clientX }) => {
+      const boxes = [...document.querySelectorAll(`${area} ${choosers}[data-settling]`)].map((chooser) => chooser.getBoundingClientRect());
+      if (target instanceof Element && !target.closest("button") && boxes.some(({ left, right }) => left <= clientX && clientX <= right)) missed();
+    });
+  }
+}
 wide.addEventListener("change", () => wide.matches && ["list", "map"].includes(panels.current) && panels.pick("call"));
 chosen.id = draft("chosen");
 panels.pick(wide.matches ? "call" : "list");

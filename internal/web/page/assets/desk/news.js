@@ -48,7 +48,9 @@ export class News {
   update({ heard }, query) {
     const { since, unseen, more } = this.#stored.get();
     if (!heard || heard.next === since || query.get("heard_since") !== since) return; // another tab has taken it in
-    const all = [...unseen, ...heard.words.filter(({ post }) => !unseen.some((word) => word.post.id === post.id))];
+    // Whoever ended a call had read its pleas.
+    const left = unseen.filter(({ call, post }) => !heard.ended?.includes(call) || (post.id !== call && post.act !== "update"));
+    const all = [...left, ...heard.words.filter(({ post }) => !unseen.some((word) => word.post.id === post.id))];
     const kept = new Set([...all].sort((a, b) => Number(groupOf(a) === "new") - Number(groupOf(b) === "new")).slice(0, mostKept));
     this.#stored.set({ since: heard.next, unseen: all.filter((word) => kept.has(word)), more: more || heard.more === true || all.length > mostKept });
   }
