@@ -21,9 +21,11 @@ const (
 )
 
 // WatchFollowUps calls ProveEnds as history grows, and at a desk FollowUp. It ends with the node.
-func (w *Writer) WatchFollowUps() {
+// followTrust brings the index's keys up to date.
+func (w *Writer) WatchFollowUps(followTrust func()) {
 	ctx := context.Background()
 	for seen := floodlight.Start; w.node.Wait(ctx, seen) == nil; {
+		followTrust()
 		status, pause := w.node.Status(), idlePause
 		if w.ProveEnds(ctx) {
 			pause = followUpPause

@@ -61,7 +61,7 @@ func OpenAttended(cfg floodlight.Config, indexBytes int) (*Station, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Station{Node: node, Index: calls, Writer: act.NewWriter(node, calls), Herald: roll.NewHerald(node, calls, cfg.Dir), dir: cfg.Dir, stop: stop}
 	s.Trusted, s.release = trusted, trusted.Hold()
-	go s.Writer.WatchFollowUps()
+	go s.Writer.WatchFollowUps(func() {})
 	for _, work := range []func(context.Context){s.Herald.Run, s.sendEnds, s.keepCallsReady} {
 		s.running.Go(func() { work(ctx) })
 	}

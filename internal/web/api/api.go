@@ -98,7 +98,7 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 	s.certificateEnd, s.trustFault, s.herald = cfg.CertificateEnd, cfg.TrustFault, cfg.Herald
 	if s.alone {
 		s.writer = act.NewWriter(node, s.calls)
-		go s.writer.WatchFollowUps()
+		go s.writer.WatchFollowUps(s.followTrust)
 	}
 	s.writer.SendThrough(s.sender.Send)
 	mux := http.NewServeMux()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -38,6 +39,13 @@ func (s *server) updateTrust() call.Trust {
 		s.calls.SetTrust(keys)
 	}
 	return keys
+}
+
+// followTrust is updateTrust for work that no request waits for, and which must not undo a request's.
+func (s *server) followTrust() {
+	if s.keys != nil && !maps.Equal(s.keys(), s.calls.Reader(floodlight.Status{}).Trust) {
+		s.updateTrust()
+	}
 }
 
 func (s *server) readCalls(ctx context.Context, read func(*index.View)) error {

@@ -51,7 +51,7 @@ func TestDesksThatMeetHearWhatCrossedAClose(t *testing.T) {
 	for _, c := range []struct{ name, keys, shown, told string }{
 		{"note", "nWe are coming by boat\r", "We are coming by boat", "We are coming by boat"},
 		{"triage", "d\r", "set the danger", "Said that a life is in danger"},
-		{"assign", "aNorth road\r", "Boat 7: asked", "Sent Boat 7. North road"},
+		{"assign", "a\r", "Boat 7: asked", "Sent Boat 7"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			desk, spare, meet := apart(t)

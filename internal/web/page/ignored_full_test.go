@@ -90,10 +90,9 @@ func TestWordsThatAreTypedIntoNoFieldDoNothing(t *testing.T) {
 
 func TestACodeChoosesItsOwnCallAndNoneThatQuotesIt(t *testing.T) {
 	_, p := newDesk(t)
-	id := p.say(call.Body{Text: "Wet cellar", Device: guest("hers")})
-	code := call.CodeOf(id).String()
-	p.say(call.Body{Text: "Next door to " + code, Device: guest("his"), Danger: call.Life})
 	desk := p.openDesk(laptop)
+	code := call.CodeOf(p.say(call.Body{Text: "Wet cellar", Device: guest("hers")})).String()
+	p.say(call.Body{Text: "Next door to " + code, Device: guest("his"), Danger: call.Life})
 	desk.See("#alerts", "Wet cellar")
 	desk.See("#rows", "Next door")
 	choose(desk, code)
