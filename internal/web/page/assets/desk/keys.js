@@ -50,7 +50,7 @@ export function listenToKeys(list, chosen, missed) {
     const selector = others[key.toUpperCase()] ?? (inDialog ? "" : `[aria-keyshortcuts="${CSS.escape(key)}" i]`);
     const pressed = selector ? document.querySelector(selector) : null;
     const forTheCall = pressed ? pressed.matches("#acts *") : !inDialog && acts.test(key);
-    if (chosen.awaited && key.length === 1 && key !== "/") return; // it is meant for the dialog that is to open
+    if (chosen.awaited && /^\p{L}$/u.test(key)) return; // it is meant for the dialog that is to open
     if (forTheCall && chosen.reading) chosen.pressOnceRead(selector);
     else if (pressed?.matches("#alerts [data-settling]")) { // it was meant for the alert that was there before
       if (pressed.matches(".see") && !event.repeat) missed();
