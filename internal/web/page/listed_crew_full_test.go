@@ -65,7 +65,9 @@ func TestACrewThatGoesToADuplicateHearsThatAnotherHasResolvedTheMainCall(t *test
 	acknowledge(boat, "A man on a roof")
 	truck := p.openAs("crew", browsertest.Desktop)
 	truck.See(row(main), "1 on the way")
-	answer(truck, row(main), call.Resolved)
+	truck.Click(row(main) + ".row")
+	truck.See("#sheet .duplicates", "On the roof") // until then, its word is about the main call alone
+	truck.Click("#choices [name=resolved]")
 	boat.See("#alerts", "Says it is resolved")
 }
 
