@@ -18,11 +18,11 @@ const mostRelistRounds = 64
 
 // overlooking is the store's search for such files.
 type overlooking struct {
-	measured map[format.Name]bool // files of earlier starts
-	starts   map[uint64]bool      // of this run
-	fileless map[uint64]*stock    // segments of earlier starts, and those that a full disk has cost
-	firstOwn uint64               // the first segment of this run
-	relistIn int                  // the round
+	measured map[format.Name]int64 // the sizes of earlier starts' files
+	starts   map[uint64]bool       // of this run
+	fileless map[uint64]*stock     // segments of earlier starts, and those that a full disk has cost
+	firstOwn uint64                // the first segment of this run
+	relistIn int                   // the round
 }
 
 type overlookedFile struct {
@@ -31,10 +31,10 @@ type overlookedFile struct {
 }
 
 func (s *Store) noteMeasured(files []segment.File) {
-	s.overlooking = overlooking{measured: map[format.Name]bool{}, starts: map[uint64]bool{}, fileless: map[uint64]*stock{}, relistIn: 2}
+	s.overlooking = overlooking{measured: map[format.Name]int64{}, starts: map[uint64]bool{}, fileless: map[uint64]*stock{}, relistIn: 2}
 	for _, f := range files {
 		if f.Shelf <= format.Piece && f.Bytes != vfs.GuessedBytes {
-			s.measured[f.Name] = true
+			s.measured[f.Name] = f.Bytes
 		}
 	}
 }
@@ -63,7 +63,10 @@ func (s *Store) beginRelisting() {
 			}
 		}
 		for _, text := range slices.Sorted(maps.Keys(sizes)) {
-			if name, ok := format.ParseName(text); ok && name.Shelf <= format.Piece && !measured[name] && !starts[name.Start] {
+			name, ok := format.ParseName(text)
+			had, known := measured[name]
+			grown := name.Shelf == format.Own && sizes[text] > had // a start may have seen only what the reserve has of it
+			if ok && name.Shelf <= format.Piece && (!known || grown) && !starts[name.Start] {
 				if f, err := examine(folder, name); err == nil {
 					found = append(found, f)
 				}
@@ -123,7 +126,9 @@ func (s *Store) refile(old overlookedFile) {
 	}, func(err error) {
 		if err == nil {
 			s.takeIn(made)
-			s.measured[old.Name] = s.measured[made.Name]
+			if bytes, taken := s.measured[made.Name]; taken {
+				s.measured[old.Name] = bytes
+			}
 		}
 	})
 }
@@ -144,7 +149,7 @@ func (s *Store) takeIn(f overlookedFile) {
 		s.relistIn = s.round + 1 // those chores go by the files that they were given
 		return
 	}
-	s.measured[f.Name] = true
+	s.measured[f.Name] = f.Bytes
 	s.folder.Expect(f.String())
 	for _, foreign := range s.strays {
 		if foreign.Name == f.Name && foreign.foreign {

@@ -128,3 +128,32 @@ func TestLogsThatFilledTheReserveStayGivenUp(t *testing.T) {
 		}
 	}
 }
+
+// The start sees the beginning of the file, which the reserve still has.
+func TestOwnFileThatWasAwayComesBackThoughTheReserveHadItsBeginning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, folder := crowdedOut(t)
+		p.savesAll(ownSOS(0, 1))
+		folder.Fault, folder.Inodes = nil, 0
+		folder.Resize(500e6)
+		p.savesAll(ownSOS(1, 1))
+		segment := p.store.open().Segment
+		must(t, p.store.Close())
+		away := map[string][]byte{}
+		for _, text := range folder.Names() {
+			if name, ok := format.ParseName(text); ok && name.Segment == segment && name.Shelf <= format.Log {
+				if name.Shelf == format.Own {
+					away[text] = folder.Bytes(text)
+				}
+				folder.Delete(text)
+			}
+		}
+		s := mustOpen(t, folder)
+		upkeep(s, briefRounds)
+		for text, data := range away {
+			folder.Put(text, data)
+		}
+		upkeep(s, mostRelistRounds)
+		checkHolds(t, s, p.saved)
+	})
+}
