@@ -204,6 +204,29 @@ Fresh lives were run on each version while these were mended. Each run was stopp
 | 5011405, 10001939, 10002439 | The model was wrong: it had not learnt which message an unseen arrival had, or that two histories had parted among given-up ones. |
 | 6001039, 7006164 | The model was wrong: its narrower rule missed a restart of followers, and a message that one start had given up and the next brought back. |
 
+## Lives after the release
+
+| version | first seeds, plain and on blocks | lives | failed |
+| --- | --- | --- | --- |
+| `d15e774e` | 61000000, 62000000 | 15,450 | 6 |
+| with the reserve's second row | 63000000, 64000000 | 5,500 | 1 |
+| with [what the inbox is owed](../bugs/history-follower-misses-what-comes-back.md) | 65000000, 66000000 | 5,650 | 3 |
+| the last | 67000000, 68000000 | 4,200 | 2 |
+
+Any new call on the disk gives a seed another life, so a seed shows its fault only on its own version.
+
+| seed | what went wrong |
+| --- | --- |
+| 62004527 | [A dead sector in the reserve lost an SOS](../bugs/bad-byte-in-the-reserve.md). |
+| 66002362 | [A saved SOS did not come back with its file](../bugs/reserve-hides-a-returning-file.md). |
+| 62004344 | [A given-up log came back in part](../bugs/no-room-to-void-a-patch.md). |
+| 62004800 | A folder stayed over a lower limit, since its reserve could not be cut below its entries and so was not cut at all. It is now cut as far as those. |
+| 62000909 | [Files of senders piled up](../bugs/dead-file-of-senders.md). |
+| 63001360 | [A receipt was refused](../bugs/pieces-before-the-head.md). |
+| 61001347, 65001534 | **The model is wrong, and not mended.** After an unpacking, a start added a given-up message again and gave it up unseen. The store counts it once, at its later place. The model wants it counted at the first too. |
+| 62006314 | **Open.** An SOS was refused on a full disk of 100 KB with no reserve left, among the files of another history. It was not traced, and has no test. |
+| 65001584, 67000487 | **Open.** A folder of 100 KB passed its limit, by 6.6 KB and by 9 bytes. In the first that was during a start, after seals had failed. Fifteen direct trials of that stayed under 76 KB, so it has no test. |
+
 ## A review of the latest excuses
 
 Another model than their author read them against the documents. The verdicts are from reading.
