@@ -149,7 +149,7 @@ func (s *Store) SetMark(mark inbox.Mark) error {
 	if err := s.admit(2*sealBytes+pairBytes*int64(len(o.messages)), retention.Marks); err != nil {
 		return err
 	}
-	if mark.Receipt != s.state.Mark.Receipt {
+	if s.noteShown(mark.Shown); mark.Receipt != s.state.Mark.Receipt {
 		if s.gap = (inbox.Gap{}); mark.Shown != (inbox.Receipt{}) {
 			s.gap = inbox.Gap{From: mark.ShownCursor, To: s.state.Mark.Cursor}
 		}

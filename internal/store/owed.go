@@ -17,6 +17,7 @@ type owing struct {
 	skipped, owed []uint64 // that are absent, and that are back
 	repaid        []uint64 // by the batch with this receipt, until that is synced
 	repaidBy      inbox.Receipt
+	heardTo       uint64 // the application has shown the receipt of the batch that ended at this number
 }
 
 // latestOf keeps as many numbers as can come back.
@@ -45,7 +46,7 @@ func (s *Store) noteBack(back []segment.Stored) {
 func (s *Store) owedMessages(most int) (found []offered) {
 	var gone, listed []uint64
 	for _, number := range s.owed {
-		if len(found) == most || !s.needWholeLedger() {
+		if len(found) == most || number >= s.heardTo || !s.needWholeLedger() {
 			break
 		}
 		switch m, _ := s.fetch(number); {
@@ -63,6 +64,18 @@ func (s *Store) owedMessages(most int) (found []offered) {
 	return found
 }
 
+// noteShown comes before a mark. An application that has lost a batch reads its stretch from history, and may
+// find there what has come back.
+func (s *Store) noteShown(shown inbox.Receipt) {
+	switch shown {
+	case inbox.Receipt{}:
+		s.heardTo = 0
+	case s.state.Mark.Receipt:
+		s.heardTo = s.state.Unhanded
+	}
+	s.dropFrom(s.heardTo)
+}
+
 // noteHanded follows the mark for an offer, which is zero if the mark is a resume's.
 func (s *Store) noteHanded(o offer, receipt inbox.Receipt) {
 	s.repaid, s.repaidBy = nil, receipt
@@ -70,7 +83,7 @@ func (s *Store) noteHanded(o offer, receipt inbox.Receipt) {
 		s.repaid = append(s.repaid, m.number)
 	}
 	s.owed, s.skipped = without(s.owed, s.repaid), latestOf(append(s.skipped, o.skipped...))
-	s.dropUnpassed()
+	s.dropFrom(s.state.Unhanded)
 }
 
 // settleOwed follows a sync, good or not.
@@ -79,17 +92,17 @@ func (s *Store) settleOwed(failed bool) {
 		s.repaid = nil
 	} else if failed {
 		s.owed, s.repaid = merged(s.owed, s.repaid), nil
-		s.dropUnpassed()
+		s.dropFrom(s.state.Unhanded)
 	}
 }
 
-// dropUnpassed follows a mark that may have gone back. The inbox finds what is after it in the usual way.
-func (s *Store) dropUnpassed() {
-	passed := func(numbers []uint64) []uint64 {
-		end, _ := slices.BinarySearch(numbers, s.state.Unhanded)
+// dropFrom forgets the numbers that the application will find in another way, as after a mark that has gone back.
+func (s *Store) dropFrom(number uint64) {
+	before := func(numbers []uint64) []uint64 {
+		end, _ := slices.BinarySearch(numbers, number)
 		return numbers[:end]
 	}
-	s.skipped, s.owed = passed(s.skipped), passed(s.owed)
+	s.skipped, s.owed, s.heardTo = before(s.skipped), before(s.owed), min(s.heardTo, number)
 }
 
 func merged(a, b []uint64) []uint64 {

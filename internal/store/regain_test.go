@@ -1,10 +1,12 @@
 package store
 
 import (
+	"maps"
 	"slices"
 	"syscall"
 	"testing"
 
+	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/storetest"
@@ -88,7 +90,7 @@ func TestWhatNoNeighbourHasIsAskedForOnlyNowAndThen(t *testing.T) {
 }
 
 func TestInboxThatWasToldGivenUpGetsWhatIsFetchedAgain(t *testing.T) {
-	for _, syncFails := range []bool{false, true} {
+	for _, fault := range []string{"none", "a sync fails", "the batch is lost"} {
 		all, folder := othersOf(flood(4000, 200, 300)), flooded()
 		p := newPhone(t, mustOpen(t, folder))
 		offer := func(some []*message.Message) {
@@ -107,14 +109,18 @@ func TestInboxThatWasToldGivenUpGetsWhatIsFetchedAgain(t *testing.T) {
 			upkeep(p.store, 1)
 		}
 		folder.Capacity = 0
-		if p.drain(); p.givenUp < 500 {
+		receipt, had := p.receipt, maps.Clone(p.handed)
+		if fault == "the batch is lost" {
+			p.take(inbox.MaxBatch)
+			p.receipt, p.handed = receipt, had
+		} else if p.drain(); p.givenUp < 500 {
 			t.Fatalf("it was told of only %d", p.givenUp)
 		}
 		for p.store.Stats().GivenUp > 0 && p.store.round < 2*pauseSeconds {
 			upkeep(p.store, briefRounds)
 			offer(all)
 		}
-		if syncFails {
+		if fault == "a sync fails" {
 			folder.Fault = func(op memfs.Op, _ string, _, _ int64) error {
 				if op != memfs.Sync {
 					return nil
@@ -124,8 +130,8 @@ func TestInboxThatWasToldGivenUpGetsWhatIsFetchedAgain(t *testing.T) {
 			}
 			p.take(7)
 		}
-		if p.drain(); len(p.handed) != len(all) || p.resumes > 0 {
-			t.Errorf("it has got %d of %d, with %d resumes", len(p.handed), len(all), p.resumes)
+		if p.drain(); len(p.handed)+len(p.skipped) != len(all) || p.resumes > 0 {
+			t.Errorf("with the fault %q it has got %d and found %d in its gap, of %d, with %d resumes", fault, len(p.handed), len(p.skipped), len(all), p.resumes)
 		}
 	}
 }

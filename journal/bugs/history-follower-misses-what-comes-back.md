@@ -6,8 +6,10 @@
 
 **Cause.** They [go back to their old places](follower-misses-what-comes-back.md), whose times of arrival went with their file.
 
-**Fix, for the inbox.** The store remembers the latest 65,536 numbers that a batch has counted as given up. Those that come back are handed over first in the next batch, and stay at their old places in history.
+**Fix, for the inbox.** The store remembers the latest 65,536 numbers that a batch has counted as given up. Those that come back are handed over first in a later batch, and stay at their old places in history.
 It remembers them only in memory. On the disk, a crash or an old copy could hand one over twice. A batch that is lost on its way does not show them in its gap.
+
+**What failed.** At first they were handed over even if the batch that counted them had been lost. In the model's seed 68001796 the application then found one in its gap, and got it again. Now they wait until the next batch's mark shows that receipt, so on a quiet mesh the last batch's wait for one more message.
 
 The store's model now accepts such a message at the front of a batch: only if the application was told that it had gone, it has been fetched again, and the application has never had it.
 

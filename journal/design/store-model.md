@@ -211,7 +211,7 @@ Fresh lives were run on each version while these were mended. Each run was stopp
 | `d15e774e` | 61000000, 62000000 | 15,450 | 6 |
 | with the reserve's second row | 63000000, 64000000 | 5,500 | 1 |
 | with [what the inbox is owed](../bugs/history-follower-misses-what-comes-back.md) | 65000000, 66000000 | 5,650 | 3 |
-| the last | 67000000, 68000000 | 4,200 | 2 |
+| with [the returning file](../bugs/reserve-hides-a-returning-file.md) | 67000000, 68000000 | 4,200 | 2 |
 
 Any new call on the disk gives a seed another life, so a seed shows its fault only on its own version.
 
@@ -219,6 +219,7 @@ Any new call on the disk gives a seed another life, so a seed shows its fault on
 | --- | --- |
 | 62004527 | [A dead sector in the reserve lost an SOS](../bugs/bad-byte-in-the-reserve.md). |
 | 66002362 | [A saved SOS did not come back with its file](../bugs/reserve-hides-a-returning-file.md). |
+| 68001796 | [A message that was back was handed over twice](../bugs/history-follower-misses-what-comes-back.md). No release had that. |
 | 62004344 | [A given-up log came back in part](../bugs/no-room-to-void-a-patch.md). |
 | 62004800 | A folder stayed over a lower limit, since its reserve could not be cut below its entries and so was not cut at all. It is now cut as far as those. |
 | 62000909 | [Files of senders piled up](../bugs/dead-file-of-senders.md). |
