@@ -18,10 +18,11 @@ const module = "floodlight.example/floodlight"
 var groups = map[string][]string{
 	"support":  {},
 	"mesh":     {"support/fifo", "support/mark", "/radio"},
+	"gateway":  {"mesh/message"},
 	"store":    {"support", "mesh"},
 	"dispatch": {"support", "mesh", "store", ".", "web/api/schema"},
 	"web":      {"support", "mesh", "store", ".", "dispatch"},
-	"lab":      {"support", "mesh", "store", ".", "dispatch", "web", "/radio", "/client"},
+	"lab":      {"support", "mesh", "gateway", "store", ".", "dispatch", "web", "/radio", "/client"},
 }
 
 // parts own the node's state. They know each other only through interfaces.
@@ -83,7 +84,7 @@ func TestEachGroupImportsOnlyThoseBelowIt(t *testing.T) {
 
 func TestMeshDoesNoInputOrOutput(t *testing.T) {
 	eachImport(t, func(file, imported string, _ bool) {
-		if under(file, "mesh") && (under(imported, outside...) || strings.HasPrefix(imported, "/radio/")) {
+		if under(file, "mesh", "gateway") && (under(imported, outside...) || strings.HasPrefix(imported, "/radio/")) {
 			t.Errorf("%s imports %s", file, imported)
 		}
 	})

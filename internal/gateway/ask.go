@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"math"
+	"time"
+)
+
+// manyPieces is a lack that takes more than a lost packet or two to explain.
+const manyPieces = 8
+
+// hopeful is how many askings in vain it takes before they only ever slow down.
+const hopeful = 3
+
+// asking is the state of a gateway whose neighbours have something that it lacks. It asks by sending a
+// digest alone, with the best of them as its heir. Any that hears it may answer.
+type asking struct {
+	behind    bool
+	waitFrom  time.Duration // the next asking is timed from here
+	surveyAt  time.Duration // but if it stays behind until then, it surveys, since what it lacks may be old
+	askedAt   time.Duration
+	vain      int           // askings that have brought nothing
+	historyAt time.Duration // when history last came. More of it is then probably missing
+	backAt    time.Duration // when it started, or last heard the channel after a long silence
+	lastHeard time.Duration
+}
+
+// progressed notes a new piece.
+func (g *Gateway) progressed(p *piece) {
+	if g.isHistory(p) {
+		g.historyAt, g.found = g.now, true
+	}
+	if p.born < g.askedAt {
+		g.vain = 0
+	}
+}
+
+func (g *Gateway) catchingUp() bool {
+	return g.now-g.historyAt < recentFor/2 || g.now-g.backAt < recentFor
+}
+
+// listened notes any packet.
+func (g *Gateway) listened() {
+	if g.now-g.lastHeard > 6*g.beatGap() {
+		g.backAt = g.now
+	}
+	g.lastHeard = g.now
+}
+
+// missedWhileAway reports whether the neighbours probably got a piece of this birth long before this gateway.
+func (g *Gateway) missedWhileAway(born time.Duration) bool {
+	return born < g.backAt && (g.now-g.backAt < 2*recentFor || g.outnumbered() && g.catchingUp())
+}
+
+// source is the best neighbour to ask, or none, and whether any that is ahead has more to send anyway.
+func (g *Gateway) source() (best int, atWork bool) {
+	best = none
+	var most float64
+	for _, e := range g.around(self) {
+		if p := &g.peers[e.to]; p.ahead() && p.patience > 0 {
+			// Each asking in vain goes to another, since not all have all.
+			chance := float64(mix(uint64(p.id)+uint64(g.askedAt))%100) / 100
+			score := float64(e.quality) * (1 + 0.15*chance*float64(g.vain))
+			if atWork = atWork || g.hasMore(e.to); score > most {
+				best, most = e.to, score
+			}
+		}
+	}
+	return best, atWork
+}
+
+func (g *Gateway) planSurvey() {
+	every := surveyEvery
+	if g.catchingUp() {
+		every *= catchUpShare
+	}
+	g.surveyAt = g.now + g.span(every*(0.7+0.6*g.luck))
+}
+
+// askDue waits longer after each asking in vain, so that a difference which cannot be mended costs little.
+func (g *Gateway) askDue() time.Duration {
+	const growth, mostGrowths = 1.75, 8
+	source, atWork := g.source()
+	if source != none && !g.behind {
+		g.waitFrom = g.now
+		g.planSurvey()
+	}
+	if g.behind = source != none; !g.behind {
+		return never
+	}
+	if g.hasTurn() {
+		return g.now
+	}
+	wait := askAfter * (0.5 + g.luck)
+	if atWork {
+		wait += askAfterWork
+	}
+	if g.vain > 0 {
+		wait += askAgainAfter * math.Pow(growth, float64(min(g.vain-1, mostGrowths)))
+	}
+	due := g.waitFrom + g.span(wait*math.Pow(g.rivalry(), askByRivalry))
+	if g.vain <= hopeful {
+		due = min(due, g.surveyAt)
+	}
+	return max(due, g.heldUntil+g.span(askGap+askWindow*g.rivalry()*g.draw*(1+askWindowBusy*g.busyness())))
+}
+
+// mustSurvey is true when a survey goes before this gateway's own offers.
+func (g *Gateway) mustSurvey() bool { return g.behind && g.now >= g.surveyAt && g.vain <= hopeful }
+
+func (g *Gateway) addAsking(p *packet) {
+	if g.vain >= 2 || g.outnumbered() || g.catchingUp() || g.now >= g.surveyAt {
+		g.addSurvey(p)
+		g.planSurvey()
+	} else {
+		g.addRecent(p, g.span(askingSpan), askingBitsEach, nil)
+	}
+	g.vain, g.askedAt, g.waitFrom = g.vain+1, g.now, g.now
+	for i := range g.peers {
+		g.peers[i].patience--
+	}
+}

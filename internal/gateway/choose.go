@@ -1,0 +1,178 @@
+package gateway
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// offer is one piece, and what the neighbours would gain if this gateway sent it.
+type offer struct {
+	*piece
+	tier   tier
+	weight float32
+	gains  []float32 // in the order of this gateway's links
+	gain   float32   // their sum: about how many would get it who need it
+	sole   float32   // the most that any one of them depends on this gateway for it
+}
+
+// load is what the gateway would send if it had the turn.
+type load struct {
+	offers  []offer // all that is worth a packet, best first
+	extras  []offer // what is worth only a place in a mixture
+	pending bool    // some piece is worth a packet, or may be if the better placed stay silent
+}
+
+// need counts a doubt for less than its odds, since a digest settles it more cheaply than a packet.
+func need(lack float32) float32 { return lack * (1 + lack) / 2 }
+
+// reach is how many gateways would gain a piece if a peer sent it on a clear channel.
+func (g *Gateway) reach(peer int, p *piece) (sum float32) {
+	for _, e := range g.around(peer) {
+		sum += e.quality * need(p.lack[e.to])
+	}
+	return sum
+}
+
+// unspoilt is the chance that none of a receiver's neighbours sends, apart from those that are known to be silent.
+func (g *Gateway) unspoilt(receiver int, silent peerSet, each float64) float32 {
+	exposed := bits.OnesCount64(uint64(g.neighbours(receiver) &^ silent &^ (1 << self)))
+	return float32(1 / (1 + each*g.busyness()*float64(exposed)))
+}
+
+func (g *Gateway) choose() (l load) {
+	const least, contested = 0.03, 0.25
+	silent := g.neighbours(self)
+	if g.hasTurn() {
+		silent |= g.neighbours(g.inviter)
+	}
+	var odds []float32
+	for _, e := range g.around(self) {
+		odds = append(odds, e.quality*g.unspoilt(e.to, silent, exposedRisk))
+	}
+	for _, p := range g.live {
+		if p.of == nil || p.lacking&g.neighbours(self) == 0 {
+			continue
+		}
+		reach := g.reach(self, p)
+		if reach < least {
+			continue
+		}
+		if l.pending = l.pending || reach >= contested; g.now < p.leftTill && reach < 1.5 {
+			continue
+		}
+		if o := g.offer(p, odds, g.deference(p, reach)); o.gain >= float32(leastGain) || o.sole >= float32(leastSole) {
+			l.offers, l.pending = append(l.offers, o), true
+		} else {
+			l.extras = append(l.extras, o)
+		}
+	}
+	slices.SortStableFunc(l.offers, func(a, b offer) int {
+		return cmp.Or(cmp.Compare(a.tier, b.tier), cmp.Compare(b.weight*b.gain, a.weight*a.gain))
+	})
+	return l
+}
+
+// deference is how far to leave a piece to each peer: to one that has it and would reach more, while that one seems to be at work.
+func (g *Gateway) deference(p *piece, own float32) (to [mostPeers]float32) {
+	for i := self + 1; i < len(g.peers) && own > 0.25 && !p.owed; i++ {
+		if p.lack[i] > 0.9 {
+			continue
+		}
+		if better := (g.reach(i, p)/own - 1 - float32(betterBy)) * 7; better > 0 {
+			since := p.movedAt
+			if g.peers[i].more {
+				since = max(since, g.peers[i].heardAt)
+			}
+			to[i] = (1 - p.lack[i]) * min(better, 1) * float32(trust*math.Exp(-float64(g.now-since)/float64(g.span(trustFor))))
+		}
+	}
+	return to
+}
+
+func (g *Gateway) offer(p *piece, odds []float32, deference [mostPeers]float32) offer {
+	o := offer{piece: p, tier: g.tier(p), weight: g.weight(p), gains: make([]float32, len(odds))}
+	for i, e := range g.around(self) {
+		if p.lack[e.to] == 0 {
+			continue
+		}
+		var left float32
+		for _, rival := range g.around(e.to) {
+			if d := deference[rival.to]; d > left {
+				left = max(left, d*min(1, rival.quality/e.quality))
+			}
+		}
+		share := need(p.lack[e.to]) * (1 - left)
+		o.gains[i], o.gain, o.sole = odds[i]*share, o.gain+odds[i]*share, max(o.sole, share)
+	}
+	return o
+}
+
+// mixed returns the best offer, with any others that add to what the packet is worth.
+func (g *Gateway) mixed(l load) []offer {
+	chosen := l.offers[:1:1]
+	// Others can look up only a live piece by its short name, and only news is sure to be live.
+	others := slices.DeleteFunc(slices.Concat(l.offers[1:], l.extras), func(o offer) bool { return g.isHistory(o.piece) })
+	for worth := g.worth(chosen); len(chosen) < mostMixed && !g.isHistory(chosen[0].piece); {
+		var best []offer
+		worth *= 1.01
+		for _, o := range others {
+			if slices.ContainsFunc(chosen, func(c offer) bool { return nameOf(c.hash) == nameOf(o.hash) }) {
+				continue
+			}
+			more := append(slices.Clip(chosen), o)
+			if w := g.worth(more); w > worth {
+				best, worth = more, w
+			}
+		}
+		if best == nil {
+			break
+		}
+		chosen = best
+	}
+	return chosen
+}
+
+// worth is what a packet of some offers gives for each second that it takes. A neighbour that lacks two of them can open neither yet.
+func (g *Gateway) worth(chosen []offer) (sum float32) {
+	longest := 0
+	for i, o := range chosen {
+		longest = max(longest, len(o.bytes))
+		weight := min(o.weight, chosen[0].weight) * float32(min(1, o.tier.worth()/chosen[0].tier.worth()))
+		for k, e := range g.around(self) {
+			gain := o.gains[k]
+			for j, other := range chosen {
+				if j != i {
+					gain *= 1 - other.lack[e.to]*float32(mixRisk)
+				}
+			}
+			sum += gain * weight
+		}
+	}
+	size := headBytes + labelBytes*len(chosen) + longest
+	if len(chosen) > 1 && size > g.channel.PacketBytes {
+		return 0
+	}
+	return sum / float32((g.channel.airtime(size) + meanTries*g.channel.Slot).Seconds())
+}
+
+func (g *Gateway) sendData(l load) {
+	p := g.newPacket()
+	var pieces []*piece
+	for _, o := range g.mixed(l) {
+		pieces, p.labels = append(pieces, o.piece), append(p.labels, label{ageOf(g.now - o.born), nameOf(o.hash)})
+	}
+	p.payload, p.tier = sumOf(pieces), min(l.offers[0].tier, lastSentTier)
+	g.addRecent(p, g.span(usualSpan), usualBitsEach, pieces)
+	if g.linksUntold > 0 || g.now-g.toldAt > 10*time.Minute {
+		g.addLinks(p, true)
+	}
+	g.aired(self, pieces, 0)
+	rest := g.choose().offers
+	if p.more = len(rest) > 0 && g.dutyAllows(2*g.channel.PacketBytes, rest[0].tier.dutyShare()) <= g.now; !p.more {
+		rest = nil
+	}
+	g.send(p, g.chooseHeir(rest))
+}

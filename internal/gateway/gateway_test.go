@@ -1,0 +1,215 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"reflect"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/mesh/message"
+)
+
+// lone is the host of one gateway, to which a test speaks in packets.
+type lone struct {
+	*Gateway
+	t     testing.TB
+	clock time.Duration
+	taken map[message.Key]*message.Message
+	sent  [][]byte
+}
+
+func newLone(t testing.TB, duty float64) *lone {
+	l := &lone{t: t, taken: map[message.Key]*message.Message{}}
+	l.Gateway = New(0, Config{Host: l, Channel: Channel{1200, 230, 300 * time.Millisecond, 100 * time.Millisecond, duty}})
+	return l
+}
+
+func (l *lone) Get(key message.Key) *message.Message { return l.taken[key] }
+func (l *lone) Urgency(*message.Message) Urgency     { return Usual }
+func (l *lone) Verify(m *message.Message) bool       { return m.Verify() }
+
+func (l *lone) Take(m *message.Message, _ time.Duration) {
+	if l.taken[m.Key] != nil || !m.Verify() {
+		l.t.Fatal("it took a message twice, or a forged one")
+	}
+	l.taken[m.Key] = m
+}
+
+func (l *lone) Transmit(raw []byte) {
+	if _, err := parse(raw); err != nil || len(raw) > l.channel.PacketBytes {
+		l.t.Fatalf("it sent %d bytes: %v", len(raw), err)
+	}
+	if len(l.sent) == 0 || !bytes.Equal(raw, l.sent[len(l.sent)-1]) {
+		l.sent = append(l.sent, raw)
+	}
+}
+
+func (l *lone) run(period time.Duration) {
+	for end := l.clock + period; l.clock < end; {
+		next := l.Flush(l.clock)
+		if next <= l.clock {
+			l.t.Fatalf("at %v it asked to be flushed at %v", l.clock, next)
+		}
+		l.clock = min(next, end)
+	}
+}
+
+// carrying is a neighbour's packet.
+func carrying(pieces ...[]byte) []byte {
+	p := packet{sender: 7}
+	var all []*piece
+	for _, bytes := range pieces {
+		p.labels, all = append(p.labels, label{name: nameOf(hashOf(bytes))}), append(all, &piece{belief: &belief{bytes: bytes}})
+	}
+	p.payload = sumOf(all)
+	return p.encode()
+}
+
+func (l *lone) hear(pieces ...[]byte) {
+	l.run(2 * time.Second)
+	l.Hear(l.clock, carrying(pieces...))
+}
+
+func signed(t testing.TB, number, bodyBytes int) *message.Message {
+	m, err := message.Sign(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(number)}, ed25519.SeedSize)), message.Draft{
+		Kind: message.SOS, Body: bytes.Repeat([]byte{byte(number)}, bodyBytes), UnixSeconds: int64(number),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func TestMixturesOpenInAnyOrder(t *testing.T) {
+	l := newLone(t, 1)
+	a, b, c := signed(t, 1, 30), signed(t, 2, 90), signed(t, 3, 10)
+	for i := 4; c.Raw[len(c.Raw)-1] != 0; i++ { // one that ends as padding does
+		c = signed(t, i, 10)
+	}
+	l.hear(b.Raw, c.Raw)
+	l.hear(a.Raw, b.Raw)
+	if len(l.taken) != 0 {
+		t.Fatal("it took something from sums alone")
+	}
+	if l.hear(a.Raw); len(l.taken) != 3 {
+		t.Errorf("it took %d of 3", len(l.taken))
+	}
+}
+
+func TestRelayServesBothSidesWithOnePacket(t *testing.T) {
+	l, calls := newLone(t, 1), []*message.Message{signed(t, 1, 60), signed(t, 2, 70)}
+	l.run(time.Minute)
+	for i, p := range []packet{{sender: 7}, {sender: 8}, {sender: 7, next: 9}, {sender: 8, next: l.peers[self].id}} {
+		if i >= 2 {
+			p.labels, p.payload = []label{{}}, calls[i-2].Raw
+		}
+		l.run(5 * time.Second)
+		l.Hear(l.clock, p.encode())
+	}
+	l.sent = nil
+	l.run(time.Second)
+	for i, m := range calls {
+		side := newLone(t, 1)
+		side.peers[self].id = 7
+		side.Offer(0, m, 0)
+		if side.Hear(0, l.sent[0]); side.taken[calls[1-i].Key] == nil {
+			t.Errorf("side %d did not get the other's call", i)
+		}
+	}
+}
+
+func TestForgedFragmentGivesWayToTheTrueOneAndIsNeverSent(t *testing.T) {
+	l, m := newLone(t, 1), signed(t, 1, 600)
+	pieces := l.cut(m)
+	forged := bytes.Clone(pieces[1])
+	forged[50]++
+	for _, p := range append([][]byte{pieces[0], forged}, pieces[2:]...) {
+		l.hear(p)
+	}
+	l.Hear(l.clock, (&packet{sender: 8, digest: &digest{span: oldest - 1}}).encode())
+	l.run(time.Minute)
+	for _, raw := range l.sent {
+		if p, _ := parse(raw); len(p.labels) > 0 || len(l.taken) > 0 {
+			t.Fatal("it passed on some of a message that it could not check")
+		}
+	}
+	if l.hear(pieces[1]); l.taken[m.Key] == nil {
+		t.Error("the true fragment did not make it whole")
+	}
+}
+
+func TestRubbishTakesBoundedMemory(t *testing.T) {
+	l := newLone(t, 1)
+	for i := range 3 * mostLoose {
+		l.hear([]byte{0x80, byte(i >> 8), byte(i), 0, 9, 1})
+		l.hear([]byte{1, byte(i)}, []byte{2, byte(i >> 8)})
+		l.Hear(l.clock, (&packet{sender: idOf(uint64(i)), next: 9, links: []heardLink{{idOf(uint64(i + 2000)), 9}}}).encode())
+	}
+	if len(l.pieces) > mostLoose || len(l.live) > mostLoose || len(l.mixes) > mostMixtures || len(l.peers) > mostPeers {
+		t.Errorf("it keeps %d pieces, %d mixtures and %d peers", len(l.pieces), len(l.mixes), len(l.peers))
+	}
+}
+
+func TestItKeepsToItsDutyWhenTheModemDoesNot(t *testing.T) {
+	l := newLone(t, 0.02)
+	for i := range 100 {
+		l.Offer(0, signed(t, i, 80), 0)
+	}
+	for l.clock < dutyPeriod-5*time.Second {
+		l.Hear(l.clock, (&packet{sender: 7, next: l.peers[self].id, digest: &digest{span: oldest - 1}}).encode())
+		l.run(5 * time.Second)
+	}
+	var used time.Duration
+	for _, raw := range l.sent {
+		used += l.channel.airtime(len(raw))
+	}
+	if used > 12*time.Second || used < 8*time.Second {
+		t.Errorf("it sent for %v of its 12 s", used)
+	}
+}
+
+func samples(t testing.TB) [][]byte {
+	l, a, b := newLone(t, 1), signed(t, 1, 5), signed(t, 2, 130)
+	return [][]byte{
+		carrying(a.Raw), carrying(l.cut(b)[0]), carrying(l.cut(b)[1]), carrying(a.Raw, l.cut(b)[0]),
+		(&packet{sender: 9, next: l.peers[self].id, more: true, digest: &digest{count: 300, span: 9, filter: filter{bits: []byte{1, 2}}}}).encode(),
+		(&packet{sender: 9, newcomer: true, digest: &digest{survey: true, to: lastPlace}, links: []heardLink{{7, 15}, {8, 1}}}).encode(),
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	for _, raw := range samples(f) {
+		f.Add(raw)
+	}
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		if p, err := parse(raw); err == nil {
+			if again, err := parse(p.encode()); err != nil || !reflect.DeepEqual(p, again) {
+				t.Errorf("%+v came back as %+v: %v", p, again, err)
+			}
+		}
+	})
+}
+
+// FuzzHear plays a script of packets, each with its length and the seconds until the next.
+func FuzzHear(f *testing.F) {
+	var script []byte
+	for _, raw := range samples(f) {
+		script = append(append(script, byte(len(raw)), 3), raw...)
+		f.Add(bytes.Clone(script))
+	}
+	own := []*message.Message{signed(f, 3, 40), signed(f, 4, 300)}
+	f.Fuzz(func(t *testing.T, script []byte) {
+		l := newLone(t, 1)
+		for i, m := range own {
+			l.taken[m.Key] = m
+			l.Offer(0, m, time.Duration(i)*History)
+		}
+		for r := (&reader{rest: script}); !r.short; {
+			length, wait := r.uint(1), r.uint(1)
+			l.Hear(l.clock, r.bytes(int(length)))
+			l.run(time.Duration(wait*wait) * 50 * time.Millisecond)
+		}
+		l.run(10 * time.Minute)
+	})
+}

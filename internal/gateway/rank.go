@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"math"
+	"time"
+
+	"floodlight.example/floodlight/internal/mesh/message"
+)
+
+// tier is the order of service. A gateway sends nothing of one tier while it has an offer of a lower one.
+type tier uint8
+
+const (
+	criticalTier tier = iota
+	usualTier
+	backlogTier // much history at once, for a gateway that has been away or wiped
+	talkerTier
+	spareTier
+
+	lastSentTier = talkerTier // packets do not tell the later ones apart
+)
+
+// worth compares tiers where they must be traded against numbers.
+func (t tier) worth() float64 { return 1 / float64(int(1)<<(2*t)) }
+
+// dutyShare keeps some of a limited duty for calls that are yet to come.
+func (t tier) dutyShare() float64 {
+	if t > usualTier {
+		return 0.7
+	}
+	return 0.95
+}
+
+func (g *Gateway) tier(p *piece) tier {
+	switch {
+	case p.of.urgency == Spare:
+		return spareTier
+	case p.of.talked:
+		return talkerTier
+	case p.backlog:
+		return backlogTier
+	}
+	return tier(p.of.urgency)
+}
+
+func (g *Gateway) isHistory(p *piece) bool { return g.now-p.born > recentFor }
+
+// weight favours, within a tier, news that has waited long, and history that is urgent.
+func (g *Gateway) weight(p *piece) float32 {
+	if p.backlog || p.of.talked {
+		return 1 / (1 + float32(p.of.urgency))
+	}
+	waited := g.now - p.born
+	if g.isHistory(p) {
+		waited = min(g.now-p.liveAt+g.span(historyWait), recentFor)
+	}
+	return float32(1 + math.Pow(float64(waited)/float64(g.span(agedAfter)), agePower))
+}
+
+// callers has, by origin, when its last few messages came to the channel.
+type callers map[string][]time.Duration
+
+// talked books a message to its origin, and reports whether that has sent so many lately that it must wait for others.
+func (c callers) talked(m *message.Message, born time.Duration) bool {
+	const most, within, tidyAt = 5, 300 * time.Second, 1024
+	if len(c)%tidyAt == tidyAt-1 {
+		for origin, times := range c {
+			if times[len(times)-1] < born-within {
+				delete(c, origin)
+			}
+		}
+	}
+	times := c[string(m.Origin())]
+	talked := len(times) == most && times[0] > born-within
+	c[string(m.Origin())] = append(times[max(0, len(times)+1-most):], born)
+	return talked
+}

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"math"
+	"time"
+)
+
+// A packet without pieces is a status. It is sent to ask, to show neighbours what they may have missed,
+// to greet, and as a sign of life. Each serves all four ends.
+
+// greetings is how many times a gateway that has started makes itself known.
+const greetings = 3
+
+type greeting struct {
+	greeted int
+	greetAt time.Duration
+	luck    float64 // from 0 to 1, for timers that outlast a contest
+}
+
+func (g *Gateway) isNewcomer() bool { return g.greeted < greetings-1 }
+
+func (g *Gateway) planGreeting() {
+	const round = 8.5 // turns
+	if g.greetAt = never; g.greeted < greetings {
+		g.greetAt = g.started + g.span(round*(float64(g.greeted)+g.random.Float64()))
+	}
+}
+
+// doubt is about how many neighbours lack something and have no way to know it, or 0 if that is too few to tell.
+// It is mostly for whoever sent a piece to follow it up.
+func (g *Gateway) doubt() (sum float64) {
+	var most [mostPeers]float32
+	for _, p := range g.live {
+		if p.of == nil || p.lacking&g.neighbours(self) == 0 {
+			continue
+		}
+		concern := float32(othersDoubt)
+		if p.sent {
+			concern = 1
+		}
+		for _, e := range g.around(self) {
+			most[e.to] = max(most[e.to], min(p.lack[e.to], float32(mostDoubt))*p.untold[e.to]*concern)
+		}
+	}
+	for _, e := range g.around(self) {
+		sum += float64(max(most[e.to], g.peers[e.to].untold/2) * e.quality)
+	}
+	if sum < leastDoubt*math.Sqrt(g.rivalry()) {
+		return 0
+	}
+	return sum
+}
+
+func (g *Gateway) tellDue() time.Duration {
+	doubt := g.doubt()
+	if doubt == 0 {
+		return never
+	}
+	return g.heldUntil + g.span(tellAfter*math.Pow(g.rivalry(), tellByRivalry)/math.Sqrt(doubt)*(0.3+g.draw))
+}
+
+// beatGap is the least silence between signs of life, which keeps each chain of them under 1% of the channel.
+func (g *Gateway) beatGap() time.Duration { return max(110*g.channel.airtime(16), 30*time.Second) }
+
+// beatDue is when to break a silence. Whoever has been silent longest tends to do it, so all take turns, and the
+// load is much the same however many they are. Those that cannot hear each other cannot take turns, and wait longer.
+func (g *Gateway) beatDue() time.Duration {
+	const lull = 10 // turns
+	if soonest := g.quietFrom + g.span(lull); g.now < soonest {
+		return soonest
+	}
+	most, groups := g.exposure()
+	gap := float64(g.beatGap()) * max(1, groups/2)
+	rested := float64(g.quietFrom-g.sentAt) / gap / float64(1+len(g.around(self)))
+	inTurn := g.quietFrom + time.Duration(gap*(1+0.3*g.draw+0.7*max(0, 1-rested)))
+	overdue := g.sentAt + time.Duration(float64(g.beatGap())*float64(max(8, 2*most))*(0.75+0.5*g.luck))
+	return min(inTurn, max(overdue, g.quietFrom+g.span(lull)+time.Duration(float64(g.beatGap())*g.draw)))
+}
+
+func (g *Gateway) statusDue() time.Duration {
+	const allOfTheDuty = 0.98
+	due := min(g.askDue(), max(g.greetAt, g.heldUntil), g.tellDue(), g.beatDue())
+	return max(due, g.dutyAllows(g.channel.PacketBytes/2, allOfTheDuty))
+}
+
+func (g *Gateway) sendStatus() {
+	p, greeting, beat := g.newPacket(), g.greetAt <= g.now, g.beatDue() <= g.now
+	source, _ := g.source()
+	switch {
+	case source != none:
+		g.addAsking(p)
+	case g.doubt() > 0:
+		g.addRecent(p, g.span(usualSpan), usualBitsEach, nil)
+	default:
+		g.addRecent(p, 0, usualBitsEach, nil)
+	}
+	if greeting || g.linksUntold > 0 && !beat || g.now-g.toldAt > time.Hour {
+		g.addLinks(p, false)
+	}
+	if greeting {
+		g.greeted, g.linksUntold = g.greeted+1, max(g.linksUntold, 1)
+		g.planGreeting()
+	}
+	g.luck = g.random.Float64()
+	g.send(p, source)
+}

@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// meanTries is how many slots a modem waits on a free channel, on average.
+const meanTries = 4
+
+// turns says when the gateway may send. A modem keeps clear of those that it hears, but two that cannot hear
+// each other spoil both packets for all between them. So each packet names an heir, who sends next, and its
+// other hearers hold back whether they can hear the heir or not. When nobody has the turn, they contend for it.
+type turns struct {
+	quietFrom time.Duration // the end of the last packet, heard or sent
+	heldUntil time.Duration
+	heardTier tier          // of that packet
+	draw      float64       // this gateway's luck in the present contest, from 0 to 1
+	readyAt   time.Duration // since when it has had something to send
+
+	invited bool
+	inviter int
+	heir    int  // whom it gave the turn to, until it hears anyone; self for none
+	retook  bool // it has taken the turn back, and has heard nobody since
+
+	busy   float64 // the share of recent packets that named an heir
+	busyAt time.Duration
+}
+
+func (g *Gateway) heard(from int, p *packet, airtime time.Duration) {
+	const memory = 0.8
+	g.busy, g.busyAt = g.busyness()*memory+(1-memory)*float64(flag(p.next != nobody, 1)), g.now
+	g.heir, g.retook = self, false
+	if hold := g.heldUntil - g.quietFrom; g.deferred(airtime) {
+		g.invited, g.quietFrom = false, g.endsAt()
+		g.heldUntil = g.quietFrom + hold
+		return
+	}
+	g.quietFrom, g.heldUntil, g.heardTier, g.draw = g.now, g.now, p.tier, g.random.Float64()
+	g.invited, g.inviter = p.next == g.peers[self].id, from
+	switch {
+	case g.invited || p.next == nobody:
+	case slices.ContainsFunc(g.around(self), func(e edge) bool { return g.peers[e.to].id == p.next }):
+		g.heldUntil += g.span(holdNear)
+	default:
+		g.heldUntil += g.span(holdFar)
+	}
+}
+
+// busyness is from 0 to 1, and fades in silence.
+func (g *Gateway) busyness() float64 {
+	return g.busy * math.Exp(-float64(g.now-g.busyAt)/float64(g.span(busyFor)))
+}
+
+// send gives the next turn to a peer, which may be this gateway, or to none.
+func (g *Gateway) send(p *packet, heir int) {
+	if heir != none {
+		p.next = g.peers[heir].id
+	}
+	g.hand(p)
+	g.invited, g.inviter, g.heir, g.heardTier = heir == self, self, max(heir, self), criticalTier
+	g.quietFrom, g.heldUntil, g.readyAt, g.draw = g.endsAt(), g.endsAt(), never, g.random.Float64()
+	if g.heir != self {
+		g.heldUntil += g.span(holdOwn)
+	}
+}
+
+// hasTurn is false once an invitation has gone stale.
+func (g *Gateway) hasTurn() bool { return g.invited && g.now <= g.quietFrom+g.turn/4 }
+
+// retake takes back, once, a turn that its heir has not been heard to use. It returns when to look again.
+func (g *Gateway) retake() time.Duration {
+	switch {
+	case g.heir == self || g.retook:
+	case g.now < g.heldUntil:
+		return g.heldUntil
+	default:
+		g.unanswered(g.heir)
+		g.invited, g.heir, g.retook, g.quietFrom = true, self, true, g.now
+	}
+	return never
+}
+
+// dataDue is when to send the best offer. Of those who contend, whoever has most to give tends to go first.
+func (g *Gateway) dataDue(offers []offer) time.Duration {
+	if len(offers) == 0 {
+		g.readyAt = never
+		return never
+	}
+	g.readyAt = min(g.readyAt, g.now)
+	best := &offers[0]
+	allowed := g.dutyAllows(headBytes+len(best.bytes), best.tier.dutyShare())
+	if g.hasTurn() {
+		return allowed
+	}
+	// Turns that pass among others must not shut it out. It hands over its packet while the heir is sending.
+	if g.heldUntil > g.now && g.draw < bargeChance && (best.tier < g.heardTier || g.now-g.readyAt > g.span(bargeAfter)) {
+		return max(allowed, g.quietFrom+g.turn/2)
+	}
+	mean := window * g.rivalry() * math.Pow(float64(len(g.around(self)))/usualNeighbours, windowByNeighbours)
+	mean /= math.Pow(float64(best.gain), windowByGain) * math.Pow(float64(best.weight), windowByWeight)
+	mean = min(mean, longestWindow) + busyWindow*g.busyness()
+	if best.airedAt == longAgo {
+		mean *= freshWindow
+	}
+	if best.tier > usualTier {
+		mean *= 2
+	}
+	return max(allowed, g.heldUntil-g.span(mean*math.Log(1-0.95*g.draw)))
+}
+
+// chooseHeir picks the neighbour that seems to have most to send, or this gateway if it has a best offer, or none.
+func (g *Gateway) chooseHeir(own []offer) int {
+	best, most := none, 0.0
+	if len(own) > 0 {
+		best, most = self, ownPromise*own[0].tier.worth()*float64(own[0].weight*own[0].gain)
+	}
+	for _, e := range g.around(self) {
+		p := &g.peers[e.to]
+		score := g.promise(e.to)
+		if p.patience > 0 { // it has pieces that are unknown here
+			score += unknownPromise * float64(min(max(p.surplus, 0), manyPieces)) * min(1, float64(g.now-p.heardAt)/float64(g.span(unknownAfter)))
+		}
+		if g.hasMore(e.to) {
+			score *= moreBonus
+		}
+		if p.unansweredAt > p.heardAt {
+			score *= unansweredShare
+		}
+		// Those at the edge have few to give them a turn.
+		score *= math.Pow(float64(e.quality), heirByQuality) * math.Pow(float64(len(g.around(self)))/float64(len(g.around(e.to))), heirByEdge)
+		if score > most {
+			best, most = e.to, score
+		}
+	}
+	return best
+}
+
+// promise is what a neighbour's best packet would be worth, of the pieces that are known here.
+func (g *Gateway) promise(neighbour int) (most float64) {
+	var odds [mostPeers]float32
+	for _, e := range g.around(neighbour) {
+		odds[e.to] = e.quality * g.unspoilt(e.to, g.neighbours(self)|g.neighbours(neighbour), heirExposedRisk)
+	}
+	for _, p := range g.live {
+		if p.of == nil || p.owed || g.now < p.leftTill || p.lacking&g.neighbours(neighbour) == 0 || p.lack[neighbour] > 0.7 {
+			continue
+		}
+		var reach float32
+		for _, e := range g.around(neighbour) {
+			reach += odds[e.to] * need(p.lack[e.to])
+		}
+		if reach > float32(leastPromise) {
+			most = max(most, g.tier(p).worth()*float64((1-p.lack[neighbour])*g.weight(p)*reach))
+		}
+	}
+	return most
+}
+
+func (g *Gateway) hasMore(peer int) bool {
+	return g.peers[peer].more && g.now-g.peers[peer].heardAt < g.span(moreFor)
+}
