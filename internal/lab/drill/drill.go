@@ -73,6 +73,9 @@ func Run(ctx context.Context, options Options) (*Outcome, error) {
 	if options.World.Processor.StallS > 0 {
 		return nil, errors.New("stall_s is set, and only 'floodlight sim' can stall a phone")
 	}
+	if len(options.World.PacketLinks) > 0 {
+		return nil, errors.New("packet_links.csv lists gateways, which only 'floodlight sim' can run")
+	}
 	if air := options.World.Air; air.Shared() || air.LinkSignal {
 		return nil, errors.New("[air] sets channels or link_signal, which only 'floodlight sim' can run; remove that table to drill without them")
 	}

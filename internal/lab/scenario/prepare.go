@@ -54,6 +54,8 @@ func (s *Scenario) Prepare() error {
 		checkRows("moves", s.Moves, s.checkMove),
 		checkRows("contacts", s.Contacts, s.checkContact),
 		checkRows("long_links", s.LongLinks, s.checkLongLink),
+		checkRows("packet_links", s.PacketLinks, s.checkPacketLink),
+		s.checkPacketPairs(),
 		checkRows("sends", s.Sends, s.checkSend),
 		checkRows("faults", s.Faults, s.checkFault),
 	)

@@ -76,6 +76,9 @@ func readFolder(f *folder) (*Scenario, error) {
 	if s.LongLinks, err = readTable(f, longLinksTable, s.parseLongLink); err != nil {
 		return nil, err
 	}
+	if s.PacketLinks, err = readTable(f, packetLinksTable, parsePacketLink); err != nil {
+		return nil, err
+	}
 	if s.Sends, err = readTable(f, sendsTable, parseSend); err != nil {
 		return nil, err
 	}
@@ -176,17 +179,23 @@ func parseContact(r *row) Contact { return Contact{Span{r.time(0), r.time(1)}, r
 
 // parseLongLink takes a link with no times to be there from the start, and for good.
 func (s *Scenario) parseLongLink(r *row) LongLink {
-	c := LongLink{Contact{Span{To: Seconds(maxTimeS)}, r.phone(0), r.phone(1)}, r.optional(4), s.Radio.LatencyMS}
+	c := LongLink{Contact{r.period(2), r.phone(0), r.phone(1)}, r.optional(4), s.Radio.LatencyMS}
 	if r.text(5) != "" {
 		c.LatencyMS = r.number(5)
 	}
-	if r.text(2) != "" {
-		c.From = r.time(2)
-	}
-	if r.text(3) != "" {
-		c.To = r.time(3)
-	}
 	return c
+}
+
+// period reads from_s and then to_s, either of which may be empty.
+func (r *row) period(column int) Span {
+	period := Span{To: Seconds(maxTimeS)}
+	if r.text(column) != "" {
+		period.From = r.time(column)
+	}
+	if r.text(column+1) != "" {
+		period.To = r.time(column + 1)
+	}
+	return period
 }
 
 func parseSend(r *row) Send {

@@ -117,9 +117,11 @@ type Scenario struct {
 	Contacts []Contact // nil when positions say who is in range
 	// LongLinks put pairs in range whatever their positions, as a satellite hop or a pair of dishes does.
 	LongLinks []LongLink
-	Sends     []Send
-	Faults    []Fault
-	Notes     []string // from Read: what may be a slip of the pen
+	// PacketLinks say which phones hear each other on the packet channel. Those are the gateways.
+	PacketLinks []PacketLink
+	Sends       []Send
+	Faults      []Fault
+	Notes       []string // from Read: what may be a slip of the pen
 
 	// Origin is the place on the earth of x = y = 0, if the files give degrees.
 	Origin *Degrees

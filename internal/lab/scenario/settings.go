@@ -17,6 +17,7 @@ type Settings struct {
 	DurationS float64   `toml:"duration_s"`
 	Radio     Radio     `toml:"radio"`
 	Air       Air       `toml:"air,omitempty"`
+	Packet    Packet    `toml:"packet,omitempty"`
 	Disk      Disk      `toml:"disk"`
 	Processor Processor `toml:"processor"`
 }
@@ -75,7 +76,7 @@ func DefaultSettings() Settings {
 			DialS: [2]float64{1, 3}, DialFailure: 0.10, LinkTimeoutS: 5, LinkMeanLifeS: 1800,
 			ScanS: 1, ScanBeacons: 24, BeaconBytes: 64, SignalNoiseDB: 6,
 		},
-		Air: defaultAir(), Disk: Disk{SyncMS: 8}, Processor: Processor{StallEveryS: 10},
+		Air: defaultAir(), Packet: DefaultPacket(), Disk: Disk{SyncMS: 8}, Processor: Processor{StallEveryS: 10},
 	}
 }
 
@@ -124,6 +125,7 @@ func (s *Settings) check() error {
 		Between("stall_s", s.Processor.StallS, 0, s.Processor.StallEveryS),
 		Between("sync_ms", s.Disk.SyncMS, 0, maxMS),
 		s.Air.check(),
+		s.Packet.check(),
 	)
 }
 

@@ -24,7 +24,7 @@ func (f *folder) checkNames() error {
 	if err != nil {
 		return err
 	}
-	tables := []layout{phonesTable, movesTable, contactsTable, longLinksTable, sendsTable, faultsTable}
+	tables := []layout{phonesTable, movesTable, contactsTable, longLinksTable, packetLinksTable, sendsTable, faultsTable}
 	stem := func(name string) string {
 		return strings.TrimSuffix(strings.NewReplacer("_", "", "-", "", " ", "").Replace(strings.ToLower(name)), "s")
 	}

@@ -21,12 +21,13 @@ type layout struct {
 }
 
 var (
-	phonesTable    = layout{"phones", []string{"phone", "x_m", "y_m", "cap", "role", "behaviour", "mbit_s", "disk_mb"}, 4}
-	movesTable     = layout{"moves", []string{"t_s", "phone", "x_m", "y_m"}, 4}
-	contactsTable  = layout{"contacts", []string{"from_s", "to_s", "a", "b"}, 4}
-	longLinksTable = layout{"long_links", []string{"a", "b", "from_s", "to_s", "mbit_s", "latency_ms"}, 2}
-	sendsTable     = layout{"sends", []string{"t_s", "phone", "kind", "bytes"}, 4}
-	faultsTable    = layout{"faults", []string{"t_s", "phone", "fault", "value"}, 3}
+	phonesTable      = layout{"phones", []string{"phone", "x_m", "y_m", "cap", "role", "behaviour", "mbit_s", "disk_mb"}, 4}
+	movesTable       = layout{"moves", []string{"t_s", "phone", "x_m", "y_m"}, 4}
+	contactsTable    = layout{"contacts", []string{"from_s", "to_s", "a", "b"}, 4}
+	longLinksTable   = layout{"long_links", []string{"a", "b", "from_s", "to_s", "mbit_s", "latency_ms"}, 2}
+	packetLinksTable = layout{"packet_links", []string{"a", "b", "loss", "from_s", "to_s"}, 3}
+	sendsTable       = layout{"sends", []string{"t_s", "phone", "kind", "bytes"}, 4}
+	faultsTable      = layout{"faults", []string{"t_s", "phone", "fault", "value"}, 3}
 )
 
 const settingsFile = "scenario.toml"
@@ -40,6 +41,9 @@ func (s *Scenario) Write(dir string) error {
 	written := s.Settings
 	if written.Air == defaultAir() {
 		written.Air = Air{} // which leaves the table out
+	}
+	if written.Packet == DefaultPacket() {
+		written.Packet = Packet{}
 	}
 	if err := errors.Join(encoder.Encode(written), os.MkdirAll(dir, 0o755)); err != nil {
 		return err
@@ -58,6 +62,9 @@ func (s *Scenario) Write(dir string) error {
 		}),
 		writeTable(dir, longLinksTable, s.LongLinks, func(_ int, c LongLink) []string {
 			return []string{number(c.A), number(c.B), FormatSeconds(c.From), FormatSeconds(c.To), optional(c.MbitS), decimal(c.LatencyMS)}
+		}),
+		writeTable(dir, packetLinksTable, s.PacketLinks, func(_ int, l PacketLink) []string {
+			return []string{number(l.A), number(l.B), decimal(l.Loss), FormatSeconds(l.From), FormatSeconds(l.To)}
 		}),
 		writeTable(dir, sendsTable, s.Sends, func(_ int, send Send) []string {
 			return []string{FormatSeconds(send.At), number(send.Phone), send.Kind.String(), itoa(send.Bytes)}

@@ -1,0 +1,222 @@
+package county_test
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/gateway"
+	"floodlight.example/floodlight/internal/lab/county"
+	"floodlight.example/floodlight/internal/lab/scenario"
+	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/support/mark"
+)
+
+const s = time.Second
+
+// onSeeds plays a ground a few times, and wants every call everywhere in time, and nothing else.
+func onSeeds(t *testing.T, build func(*county.Builder), check func(*testing.T, *county.Builder, *county.Result)) {
+	t.Helper()
+	for seed := range int64(3) {
+		b := county.NewBuilder(seed + mark.Shift)
+		build(b)
+		r := b.Play(seed + mark.Shift)
+		if r.Missed > 0 || r.Strays > 0 {
+			t.Errorf("seed %d: %d calls missed, and %d strays", seed, r.Missed, r.Strays)
+		}
+		if check != nil {
+			check(t, b, r)
+		}
+	}
+}
+
+func few(b *county.Builder) *county.Builder { return b.Scatter(8, 180*s, 1000*s) }
+
+func TestEveryCallCrossesAndThenTheChannelRests(t *testing.T) {
+	for name, build := range map[string]func(*county.Builder){
+		"valley":        func(b *county.Builder) { b.Valley().Scatter(30, 180*s, 1200*s) },
+		"pair":          func(b *county.Builder) { b.Chain(2, 0.2).Flood() },
+		"chain":         func(b *county.Builder) { few(b.Chain(7, 0.2)) },
+		"hidden":        func(b *county.Builder) { few(b.Star(10, 0.15)) },
+		"crowd":         func(b *county.Builder) { few(b.Crowd(20, 0.15)) },
+		"half lost":     func(b *county.Builder) { few(b.Chain(2, 0.5)) },
+		"moving":        func(b *county.Builder) { few(b.Drifting()) },
+		"small packets": func(b *county.Builder) { few(b.Chain(3, 0.1)).Packet.PacketBytes = gateway.MinPacketBytes },
+		"low duty":      func(b *county.Builder) { few(b.Valley()).Packet.Duty = 0.05 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, build, func(t *testing.T, _ *county.Builder, r *county.Result) {
+				if r.Idle > 0.02 {
+					t.Errorf("the idle load is %.1f%%", 100*r.Idle)
+				}
+			})
+		})
+	}
+}
+
+func TestMoreGatewaysThanAreFollowed(t *testing.T) {
+	b := county.NewBuilder(mark.Shift).Crowd(80, 0.1).Scatter(3, 300*s, 400*s)
+	b.Duration = 1000 * s
+	if r := b.Play(mark.Shift); r.Missed > 0 {
+		t.Errorf("%d calls missed", r.Missed)
+	}
+}
+
+func TestCallsOfEveryLengthCross(t *testing.T) {
+	onSeeds(t, func(b *county.Builder) {
+		b.Chain(3, 0.15)
+		whole := b.Packet.PacketBytes - message.OverheadBytes
+		for i, bytes := range []int{1, whole - 7, whole - 6, whole - 5, whole, 900, message.MaxBodyBytes} {
+			b.Call(time.Duration(i+1)*150*s, i%3, bytes)
+		}
+	}, nil)
+}
+
+func TestTrialDependsOnlyOnItsSeed(t *testing.T) {
+	play := func(seed int64) *county.Result { return few(county.NewBuilder(1).Valley()).Play(seed) }
+	if first := play(1); !reflect.DeepEqual(first, play(1)) || reflect.DeepEqual(first, play(2)) {
+		t.Error("the same seed gave another trial, or another seed the same")
+	}
+}
+
+func TestOneSendingServesAllWhoHearIt(t *testing.T) {
+	onSeeds(t, func(b *county.Builder) { few(b.Crowd(12, 0)) }, func(t *testing.T, b *county.Builder, r *county.Result) {
+		if long := carrying(r, 0); long > 2*len(b.Calls) {
+			t.Errorf("%d packets carried %d calls", long, len(b.Calls))
+		}
+	})
+}
+
+// carrying counts the packets from some time on that are long enough to hold a message.
+func carrying(r *county.Result, from time.Duration) (count int) {
+	for _, p := range r.Sent {
+		if p.At >= from && p.Bytes > message.OverheadBytes {
+			count++
+		}
+	}
+	return count
+}
+
+func last(r *county.Result, call int) time.Duration { return slices.Max(r.Got[call]) }
+
+// overtaken counts the calls, from first on, that were everywhere later than one other.
+func overtaken(r *county.Result, by, first int) (count int) {
+	for call := first; call < len(r.Got); call++ {
+		if last(r, call) > last(r, by) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestUrgencyGoesBeforeAge(t *testing.T) {
+	for _, urgency := range []gateway.Urgency{gateway.Critical, gateway.Usual} {
+		onSeeds(t, func(b *county.Builder) {
+			b.Chain(3, 0).Call(210*s, 0, 80).Urgency = urgency
+			for range 30 {
+				b.Call(200*s, 0, 80).Urgency = urgency + 1
+			}
+		}, func(t *testing.T, _ *county.Builder, r *county.Result) {
+			if n := overtaken(r, 0, 1); n < 15 {
+				t.Errorf("a call of urgency %d overtook only %d of 30", urgency, n)
+			}
+		})
+	}
+}
+
+func TestWhatStaysHomeIsNeverSent(t *testing.T) {
+	b := county.NewBuilder(1).Chain(2, 0)
+	b.Call(200*s, 0, 80).Urgency = gateway.StayHome
+	if r := b.Play(1); r.Got[0][1] != scenario.Never || carrying(r, 0) > 0 {
+		t.Error("it crossed")
+	}
+}
+
+func TestTalkerDoesNotStarveOthers(t *testing.T) {
+	const talk = 120
+	onSeeds(t, func(b *county.Builder) {
+		b.Chain(3, 0.05).Call(230*s, 0, 80)
+		b.Call(230*s, 2, 80)
+		for i := range talk {
+			b.CallAs(1000, 200*s+time.Duration(i)*s/10, 0, 80).Patient = i >= 5
+		}
+	}, func(t *testing.T, _ *county.Builder, r *county.Result) {
+		if n := min(overtaken(r, 0, 2), overtaken(r, 1, 2)); n < talk/2 {
+			t.Errorf("a caller overtook only %d of the talker's %d", n, talk)
+		}
+	})
+}
+
+func TestGatewayCatchesUpAfterACrashOrAWipe(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		onSeeds(t, func(b *county.Builder) {
+			b.Chain(3, 0.15).Scatter(40, 100*s, 600*s).Duration = 4000 * s
+			b.Outages = []county.Outage{{Span: scenario.Span{From: 1200 * s, To: 2500 * s}, Gateway: 2, Wiped: wiped}}
+			for i := range 10 {
+				b.Call(1300*s+time.Duration(i)*100*s, 0, 80)
+			}
+		}, nil)
+	}
+}
+
+func TestWipedGatewayGetsTheMostUrgentFirst(t *testing.T) {
+	onSeeds(t, func(b *county.Builder) {
+		b.Chain(2, 0).Call(100*s, 0, 80).Urgency = gateway.Critical
+		b.Scatter(50, 100*s, 600*s).Outages = []county.Outage{{Span: scenario.Span{From: 1200 * s, To: 1300 * s}, Gateway: 1, Wiped: true}}
+	}, func(t *testing.T, _ *county.Builder, r *county.Result) {
+		if n := overtaken(r, 0, 1); n < 45 {
+			t.Errorf("it overtook only %d of 50", n)
+		}
+	})
+}
+
+func TestRestartSendsNothingTwice(t *testing.T) {
+	onSeeds(t, func(b *county.Builder) {
+		b.Chain(2, 0).Scatter(20, 300*s, 400*s).Outages = []county.Outage{{Span: scenario.Span{From: 600 * s, To: 630 * s}, Gateway: 1}}
+		b.Call(610*s, 0, 80)
+	}, func(t *testing.T, _ *county.Builder, r *county.Result) {
+		if n := carrying(r, 630*s); n > 2 {
+			t.Errorf("%d packets brought it one call", n)
+		}
+	})
+}
+
+func TestOldGapInALongHistoryIsFound(t *testing.T) {
+	onSeeds(t, func(b *county.Builder) {
+		// Each has the same 600 calls from its island. One more, the oldest, came only to the first, while it was down.
+		b.Chain(2, 0.1).Outages = []county.Outage{{Span: scenario.Span{From: 1, To: 700 * s}}, {Span: scenario.Span{From: 1, To: 700 * s}, Gateway: 1}}
+		b.Call(s, 0, 80)
+		for i := range 600 {
+			c := b.Call(time.Duration(i+2)*s, 0, 80)
+			c.Reaches = append(c.Reaches, county.Arrival{At: c.At, Gateway: 1})
+		}
+	}, nil)
+}
+
+func TestCountiesThatMeetShareTheirHistory(t *testing.T) {
+	b := county.NewBuilder(mark.Shift)
+	b.Duration = 2700 * s
+	b.Join(0, 1, 0.1, county.Always())
+	b.Join(2, 3, 0.1, county.Always())
+	b.Join(1, 2, 0.1, scenario.Span{From: 2100 * s, To: b.Duration})
+	for call, got := range b.Scatter(20, 100*s, 1000*s).Play(mark.Shift).Got {
+		if slices.Contains(got, scenario.Never) {
+			t.Errorf("call %d got to the gateways at %v", call, got)
+		}
+	}
+}
+
+func TestDamagedPacketsBringNothingFalseAndStopNothing(t *testing.T) {
+	random := rand.New(rand.NewPCG(uint64(mark.Shift), 0))
+	onSeeds(t, func(b *county.Builder) {
+		few(b.Crowd(4, 0.05)).Call(300*s, 3, 900)
+		b.Noise = func(number int, packet []byte) []byte {
+			if packet = slices.Clone(packet); number == 3 && random.IntN(3) == 0 {
+				packet[random.IntN(len(packet))] ^= 1 << random.IntN(8)
+			}
+			return packet
+		}
+	}, nil)
+}
