@@ -217,9 +217,9 @@ func (c *court) impossible(p *phone, m *saved, at time.Duration) string {
 		return "while it was down"
 	case m.Phone == p.number:
 		return ""
-	case at+clockSlack < p.firstLinked:
+	case at+clockSlack < p.firstLinked && p.log.OtherReceivedBytes == 0:
 		return "before it ever had a link"
-	case c.World.Contacts != nil || c.World.LongLinks != nil || c.World.Radio.LatencyMS == 0:
+	case c.World.Contacts != nil || c.World.LongLinks != nil || c.World.PacketLinks != nil || c.World.Radio.LatencyMS == 0:
 		return ""
 	}
 	// Twice the radio's own speed leaves room for phones that carry a message.

@@ -77,7 +77,7 @@ func Judge(run *Run) *Result {
 		p := &c.phones[i]
 		all, slots, result.HandOvers = append(all, p.charges), slots+p.slots, result.HandOvers+p.handOvers
 	}
-	result.SOS = c.followCalls(g)
+	result.SOS, result.County = c.followCalls(g), c.measureCounty(g)
 	c.tested[AtMostOnce], c.tested[Links], c.tested[Refusals] = result.HandOvers > 0, slots > 0, result.SOS.Sent > result.SOS.NotSaved
 	result.sentence(append(all, c.charges), c.tested)
 	result.SlotsPerPhone = float64(slots) / float64(len(c.phones))

@@ -46,7 +46,8 @@ type Result struct {
 	Figures
 	Watched Figures `json:"watched"` // what the record's files alone can show
 	Air
-	Idle *Idle `json:"idle,omitempty"`
+	*County       // nil without packet radio
+	Idle    *Idle `json:"idle,omitempty"`
 
 	Spreads []Spread `json:"-"` // in the order of the sends
 	Heals   []Heal   `json:"-"`

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"floodlight.example/floodlight/internal/lab/packet"
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/mesh/message"
 )
@@ -21,6 +22,7 @@ type Run struct {
 	Columns []Copy // what each place in a PhoneLog's First stands for; no id has two
 	Phones  []*PhoneLog
 	AirUsed [][]scenario.AirUse // by phone, and then in order of period
+	Packets []packet.Sent       // in the order they began
 	Idle    *Idle               // nil unless the harness measured it
 }
 

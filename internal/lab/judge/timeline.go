@@ -63,6 +63,14 @@ func timelines(world *scenario.Scenario) []timeline {
 	return lines
 }
 
+// Absences gives, by phone, the periods for which it is crashed, paused or has its radio off. A stranger is always absent.
+func Absences(world *scenario.Scenario) (spans [][]scenario.Span) {
+	for _, line := range timelines(world) {
+		spans = append(spans, line.absent)
+	}
+	return spans
+}
+
 // leave begins an absence with no end yet, and returns where it stands in absent and in down.
 func (l *timeline) leave(f scenario.Fault) [2]int {
 	span := scenario.Span{From: f.At, To: scenario.Never}

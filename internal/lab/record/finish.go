@@ -72,7 +72,7 @@ func (r *Recorder) Finish(dir string) (*Report, error) {
 		return nil, err
 	}
 	var files errgroup.Group
-	for _, write := range []func(string, *judge.Run) error{writeSaves, writeHanded, writeHeld, writeLinks, writeAirtime, writeAir} {
+	for _, write := range []func(string, *judge.Run) error{writeSaves, writeHanded, writeHeld, writeLinks, writeAirtime, writeAir, writePackets} {
 		files.Go(func() error { return write(dir, run) })
 	}
 	if r.options.RealFaults {
@@ -104,7 +104,7 @@ func (r *Report) write(dir string) error {
 func (r *Recorder) run() *judge.Run {
 	run := &judge.Run{
 		World: r.world, Watch: r.options.Watch, Clock: r.clock, Saves: r.saves,
-		Columns: r.columns.copies, Phones: make([]*judge.PhoneLog, len(r.phones)), AirUsed: r.airUsed, Idle: r.idle,
+		Columns: r.columns.copies, Phones: make([]*judge.PhoneLog, len(r.phones)), AirUsed: r.airUsed, Idle: r.idle, Packets: r.packets,
 	}
 	if r.options.RealFaults {
 		asRun := *r.world

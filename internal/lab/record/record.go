@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/lab/judge"
+	"floodlight.example/floodlight/internal/lab/packet"
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/mesh/message"
 )
@@ -68,6 +69,7 @@ type Recorder struct {
 	faults      []scenario.Fault
 	notes       []string
 	idle        *judge.Idle
+	packets     []packet.Sent
 	diagnostics any
 }
 
@@ -224,6 +226,16 @@ func (r *Recorder) Idle(wakeUps, frameBytes, beaconBytes int64) {
 		FromS: span.From.Seconds(), ToS: float64(span.To) / 1e9, WakeUpsPerS: float64(wakeUps) / phoneSeconds,
 		SentBytesPerS: float64(frameBytes) / phoneSeconds, BeaconBytesPerS: float64(beaconBytes) / phoneSeconds,
 	}
+}
+
+// Packets reports all that began on the packet channel, in order, and adds their bytes to their senders' totals.
+func (r *Recorder) Packets(sent []packet.Sent) {
+	for _, p := range sent {
+		r.OtherBytes(p.Phone, int64(p.Bytes), 0)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.packets = sent
 }
 
 // Fault reports a fault that really struck, scheduled or not. It counts only with Options.RealFaults.

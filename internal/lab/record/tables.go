@@ -100,6 +100,18 @@ func writeAir(dir string, run *judge.Run) error {
 	})
 }
 
+func writePackets(dir string, run *judge.Run) error {
+	const name = "packets.csv"
+	if len(run.World.PacketLinks) == 0 {
+		return scenario.RemoveTable(filepath.Join(dir, name)) // of an earlier run
+	}
+	return writeTable(run.World, dir, name, "t_s,phone,bytes", len(run.Packets), func(t *table) {
+		for _, p := range run.Packets {
+			t.time(p.At).phone(p.Phone).number(p.Bytes).end()
+		}
+	})
+}
+
 func writeSpreads(dir string, result *judge.Result) error {
 	const header = "id,origin,kind,bytes,t_s,watched_spread_s,watched_last_phone,spread_s,last_phone,floor_hops"
 	return writeTable(result.Run.World, dir, "spread.csv", header, len(result.Spreads), func(t *table) {

@@ -187,7 +187,7 @@ func Figures(r *judge.Result, places int) []Figure {
 	}, costs(r)...)
 }
 
-// costs lists the measures that only some runs have: of shared air, and of an idle mesh.
+// costs lists the measures that only some runs have: of shared air, of packet radio, and of an idle mesh.
 func costs(r *judge.Result) (figures []Figure) {
 	if world := r.Run.World; world.Air.Shared() {
 		figures = append(figures, Figure{
@@ -196,6 +196,20 @@ func costs(r *judge.Result) (figures []Figure) {
 		}, Figure{
 			Name: "idle air load", Title: "Idle air load", Value: measured(world.FirstSend() >= scenario.AirPeriod, "%.0f%%", 100*r.IdleAirLoad),
 			Of: "the same, just before the first send",
+		})
+	}
+	if c := r.County; c != nil {
+		spread := func(s float64) string { return measured(c.CountyMessages > 0, "%.1f s", s) }
+		figures = append(figures, Figure{
+			Name: "county spread p99", Title: "County spread, p99", Value: spread(c.CountyP99S),
+			Of: fmt.Sprintf("to the last phone of the islands that gateways join, over %d SOS", c.CountyMessages),
+		}, Figure{
+			Name: "county spread p50", Title: "County spread, median", Value: spread(c.CountyP50S), Of: "of the same SOS",
+		}, Figure{
+			Name: "county missed", Title: "County missed", Value: fmt.Sprint(c.CountyMissed), Of: "SOS that had not crossed those islands after 10 minutes",
+		}, Figure{
+			Name: "idle packet load", Title: "Idle packet load", Value: fmt.Sprintf("%.1f%%", 100*c.IdlePacketLoad),
+			Of: "of the packet channel at the busiest gateway, with nothing to carry",
 		})
 	}
 	if idle := r.Idle; idle != nil {

@@ -66,6 +66,7 @@ func (p *phone) Saved(ticket uint64, m *message.Message, err error) {
 		p.world.recorder.Refused(int(ticket), p.now)
 	} else {
 		p.world.recorder.Saved(int(ticket), p.now, m.ID)
+		p.station.offer(m, 0)
 	}
 }
 

@@ -24,7 +24,8 @@ const (
 	kindSend   // Seq is the row of the scenario's sends
 	kindSynced // Seq is the boot that began the sync
 	kindWake
-	kindStall // one begins or ends
+	kindStall  // one begins or ends
+	kindPacket // Frame is what the modem has heard
 )
 
 // Senders of those signals, which put them in order at one instant: the scenario comes before the
@@ -34,6 +35,7 @@ const (
 	fromBoot   = -3
 	fromFaults = -2
 	fromSends  = -1
+	fromModem  = math.MaxInt32 - 2
 	fromDisk   = math.MaxInt32 - 1
 	fromTimer  = math.MaxInt32
 )
@@ -67,6 +69,8 @@ type phone struct {
 	app       application
 	footprint prefetch.Footprint // of the node
 
+	station *station // nil unless it is a gateway
+
 	world    *world
 	entropy  entropy
 	boots    uint32
@@ -88,6 +92,7 @@ const (
 	streamNode = iota + 1
 	streamKey
 	streamStall
+	streamGateway
 )
 
 func newEntropy(seed int64, stream, number, version int) entropy {
@@ -137,6 +142,8 @@ func (p *phone) handle(s *air.Signal) {
 		}
 	case kindStall:
 		p.turnStall()
+	case kindPacket:
+		p.hearPacket(s.Frame)
 	case kindSend:
 		p.send(int(s.Seq))
 	case kindFault:
@@ -160,13 +167,14 @@ func (p *phone) boot() {
 	p.radio.Start(p.now)
 	node, err := w.start(int(p.number), p.nodeTime(), node.Config{
 		Signer: signer, Port: &p.radio, Limits: p.radio.Limits(),
-		Store: &p.disk, Host: p, Checker: w.library, Entropy: &p.entropy,
+		Store: &p.disk, Host: p, Checker: w.library, Entropy: &p.entropy, Heard: p.station.heard(),
 	})
 	if err != nil {
 		p.radio.Crash(p.now)
 		p.worker.fail(err)
 		return
 	}
+	p.station.start(node, signer)
 	const coldFrom = 100 // phones. Fewer stay in the cache, and to prefetch them only costs time
 	if p.node, p.stirred = node, true; len(p.world.phones) >= coldFrom {
 		p.footprint = prefetch.FootprintOf(node)
@@ -190,6 +198,9 @@ func (p *phone) settle() {
 		if next := p.node.Flush(p.nodeTime()); next < inbox.Never/2 {
 			p.wakeAt = max(next-p.clockShift, p.now+leastSleep)
 		}
+	}
+	if p.station != nil {
+		p.wakeAt = min(p.wakeAt, p.station.flush())
 	}
 	p.arm()
 	if p.unchecked {

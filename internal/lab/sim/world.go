@@ -26,6 +26,7 @@ type world struct {
 	factory  Factory
 	air      *air.Model
 	library  *simdisk.Library
+	channel  *channel // nil without packet radio
 	recorder *record.Recorder
 
 	strangers bool // some phone is not honest
@@ -70,6 +71,7 @@ func newWorld(s *scenario.Scenario, options *Options) *world {
 		w.strangers = w.strangers || !s.Phones[number].Honest()
 	}
 	w.schedule()
+	w.channel = newChannel(w)
 	return w
 }
 
@@ -111,6 +113,7 @@ func (w *world) run(ctx context.Context, options *Options) error {
 				w.workers[i].publish()
 			}
 			now := min(time.Duration(window+1)*w.width, w.end)
+			w.channel.runAhead(window + 1)
 			if options.Observe != nil && (now >= observeAt || now == w.end) {
 				observeAt = now.Truncate(every) + every
 				options.Observe(View{now, w})
@@ -150,6 +153,7 @@ func (w *world) finish() *record.Recorder {
 			addCounters(&diagnostics.Counters, p.node.Status(w.end+p.clockShift).Counters)
 		}
 	}
+	w.channel.record()
 	w.recorder.Idle(wakeUps, frameBytes, beaconBytes)
 	w.recorder.Diagnostics(diagnostics)
 	w.phones, w.regions, w.workers = nil, nil, nil
