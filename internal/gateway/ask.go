@@ -18,7 +18,8 @@ type asking struct {
 	waitFrom  time.Duration // the next asking is timed from here
 	surveyAt  time.Duration // but if it stays behind until then, it surveys, since what it lacks may be old
 	askedAt   time.Duration
-	vain      int           // askings that have brought nothing
+	vain      float64       // askings that have brought nothing. On a poor link each counts for less
+	surveyed  bool          // the last was a survey
 	historyAt time.Duration // when history last came. More of it is then probably missing
 	backAt    time.Duration // when it started, or last heard the channel after a long silence
 	lastHeard time.Duration
@@ -56,10 +57,10 @@ func (g *Gateway) source() (best int, atWork bool) {
 	best = none
 	var most float64
 	for _, e := range g.around(self) {
-		if p := &g.peers[e.to]; p.ahead() && p.patience > 0 {
+		if p := &g.peers[e.to]; p.patience > 0 && (p.ahead() || g.isLoose(p.fragment)) {
 			// Each asking in vain goes to another, since not all have all.
 			chance := float64(mix(uint64(p.id)+uint64(g.askedAt))%100) / 100
-			score := float64(e.quality) * (1 + 0.15*chance*float64(g.vain))
+			score := float64(e.quality) * (1 + 0.15*chance*g.vain)
 			if atWork = atWork || g.hasMore(e.to); score > most {
 				best, most = e.to, score
 			}
@@ -81,7 +82,7 @@ func (g *Gateway) askDue() time.Duration {
 	const growth, mostGrowths = 1.75, 8
 	source, atWork := g.source()
 	if source != none && !g.behind {
-		g.waitFrom = g.now
+		g.waitFrom, g.surveyed = g.now, false
 		g.planSurvey()
 	}
 	if g.behind = source != none; !g.behind {
@@ -95,7 +96,7 @@ func (g *Gateway) askDue() time.Duration {
 		wait += askAfterWork
 	}
 	if g.vain > 0 {
-		wait += askAgainAfter * math.Pow(growth, float64(min(g.vain-1, mostGrowths)))
+		wait += askAgainAfter * math.Pow(growth, min(g.vain-1, mostGrowths))
 	}
 	due := g.waitFrom + g.span(wait*math.Pow(g.rivalry(), askByRivalry))
 	if g.vain <= hopeful {
@@ -107,15 +108,19 @@ func (g *Gateway) askDue() time.Duration {
 // mustSurvey is true when a survey goes before this gateway's own offers.
 func (g *Gateway) mustSurvey() bool { return g.behind && g.now >= g.surveyAt && g.vain <= hopeful }
 
-func (g *Gateway) addAsking(p *packet) {
-	if g.vain >= 2 || g.outnumbered() || g.catchingUp() || g.now >= g.surveyAt {
+func (g *Gateway) addAsking(p *packet, source int) {
+	old := g.vain >= 1.3 || g.outnumbered() || g.catchingUp() || g.now >= g.surveyAt
+	// A survey that cannot hold all history takes turns with the plain digest.
+	if g.surveyed = old && (!g.surveyed || g.surveysAll() || g.found); g.surveyed {
 		g.addSurvey(p)
 		g.planSurvey()
 	} else {
 		g.addRecent(p, g.span(askingSpan), askingBitsEach, nil)
 	}
-	g.vain, g.askedAt, g.waitFrom = g.vain+1, g.now, g.now
+	quality := float64(g.said[self][source])
+	there := max(quality*quality, 0.2) // and back
+	g.vain, g.askedAt, g.waitFrom = g.vain+there, g.now, g.now
 	for i := range g.peers {
-		g.peers[i].patience--
+		g.peers[i].patience -= there
 	}
 }

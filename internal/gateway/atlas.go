@@ -65,6 +65,8 @@ type peer struct {
 	got, sent    float64       // its packets, with a fading memory; both 0 if it is no neighbour
 	serial       byte
 	more         bool
+	fragment     *piece // the last that it sent of a message that was not whole here
+	slighted     int    // packets that this gateway has sent since it heard or named that one
 	standing
 }
 
@@ -113,7 +115,7 @@ func (g *Gateway) meet(p *packet) int {
 		g.linksUntold = retellLinks
 	}
 	sender.got, sender.sent = sender.got*memory+1, sender.sent*memory+1+missed
-	sender.serial, sender.heardAt, sender.more = p.serial, g.now, p.more
+	sender.serial, sender.heardAt, sender.more, sender.slighted = p.serial, g.now, p.more, 0
 	g.rate(from)
 	if p.links != nil {
 		g.said[from], g.charted = [mostPeers]float32{}, 0

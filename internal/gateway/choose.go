@@ -174,5 +174,9 @@ func (g *Gateway) sendData(l load) {
 	if p.more = len(rest) > 0 && g.dutyAllows(2*g.channel.PacketBytes, rest[0].tier.dutyShare()) <= g.now; !p.more {
 		rest = nil
 	}
-	g.send(p, g.chooseHeir(rest))
+	heir := g.poll(p.tier)
+	if heir == none {
+		heir = g.chooseHeir(rest)
+	}
+	g.send(p, heir)
 }

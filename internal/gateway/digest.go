@@ -59,6 +59,8 @@ type surveys struct {
 	found                bool   // history has come since
 }
 
+func (s *surveys) surveysAll() bool { return s.surveyFrom == 0 && s.surveyTo == lastPlace }
+
 // addSurvey adds a digest of as much history as fits.
 func (g *Gateway) addSurvey(p *packet) {
 	const bitsEach = 6
@@ -70,8 +72,8 @@ func (g *Gateway) addSurvey(p *packet) {
 	}
 	p.digest = &digest{count: len(g.whole), sum: g.sum, survey: true, to: g.surveyTo}
 	fit, end := 8*min(g.room(p), math.MaxUint8)/bitsEach, g.rank(g.surveyTo+1)
-	loose := g.loose[max(0, len(g.loose)-fit/2):]
-	start := max(0, end-fit+len(loose))
+	loose := g.loose[max(0, len(g.loose)-fit):]
+	start := max(0, end-max(fit-len(loose), fit/2))
 	if start > 0 {
 		p.digest.from = g.whole[start].place
 		start = g.rank(p.digest.from)

@@ -46,6 +46,9 @@ func (g *Gateway) unpack(from int, p *packet, began time.Duration) (carried []*p
 		}
 	}
 	for _, c := range carried {
+		if c.of == nil {
+			g.peers[from].fragment, g.peers[from].patience = c, patience
+		}
 		for _, l := range p.labels {
 			if len(p.labels) == 1 || l.name == nameOf(c.hash) {
 				g.redate(c, l.age.before(began))

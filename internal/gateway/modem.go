@@ -33,7 +33,9 @@ func (g *Gateway) freeAt() time.Duration {
 	if g.empty {
 		return 0
 	}
-	return g.endsAt() - time.Duration(earlySlots*float64(g.channel.Slot))
+	const typicalBytes, lateSlots = 180, 8 // the repeats must last until the modem is almost surely empty
+	early := time.Duration(earlySlots * float64(g.channel.Slot))
+	return g.endsAt() + max(-early, lateSlots*g.channel.Slot-g.channel.airtime(min(g.channel.PacketBytes, typicalBytes)))
 }
 
 func (g *Gateway) newPacket() *packet {

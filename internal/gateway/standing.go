@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// patience is how many times a neighbour is asked on the strength of one packet.
+const patience = 4
+
 // standing is how a neighbour's last digest compares with the stock, which may have grown since.
 type standing struct {
 	digest *digest
@@ -13,7 +16,7 @@ type standing struct {
 	// Take away all that is here and that the digest does not deny, and this is left of its count and sum.
 	surplus  int
 	residue  uint32
-	patience int     // how many more times that is worth asking for
+	patience float64 // for how many more askings that is good
 	untold   float32 // the chance that it lacks something that its filter did not reveal, and has not been shown so
 }
 
@@ -57,7 +60,6 @@ func (g *Gateway) compare(s *standing) (denied []*piece) {
 
 // read learns from a neighbour's digest, which came in the same packet as the carried pieces.
 func (g *Gateway) read(from int, by *packet, began time.Duration, carried []*piece) {
-	const patience = 4
 	d := by.digest
 	d.filter.bits = slices.Clone(d.filter.bits)
 	s := &g.peers[from].standing

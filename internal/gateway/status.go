@@ -72,7 +72,8 @@ func (g *Gateway) beatDue() time.Duration {
 	most, groups := g.exposure()
 	gap := float64(g.beatGap()) * max(1, groups/2)
 	rested := float64(g.quietFrom-g.sentAt) / gap / float64(1+len(g.around(self)))
-	inTurn := g.quietFrom + time.Duration(gap*(1+0.3*g.draw+0.7*max(0, 1-rested)))
+	spread := 0.3 + 0.1*float64(len(g.around(self))) // or several would speak before they heard the first
+	inTurn := g.quietFrom + time.Duration(gap*(1+spread*g.draw+0.7*max(0, 1-rested)))
 	overdue := g.sentAt + time.Duration(float64(g.beatGap())*float64(max(8, 2*most))*(0.75+0.5*g.luck))
 	return min(inTurn, max(overdue, g.quietFrom+g.span(lull)+time.Duration(float64(g.beatGap())*g.draw)))
 }
@@ -88,7 +89,7 @@ func (g *Gateway) sendStatus() {
 	source, _ := g.source()
 	switch {
 	case source != none:
-		g.addAsking(p)
+		g.addAsking(p, source)
 	case g.doubt() > 0:
 		g.addRecent(p, g.span(usualSpan), usualBitsEach, nil)
 	default:

@@ -98,7 +98,7 @@ func (g *Gateway) revive(p *piece) bool {
 func (g *Gateway) retire() {
 	excess := len(g.live) - mostLive
 	g.live = slices.DeleteFunc(g.live, func(p *piece) bool {
-		if g.now-p.movedAt < recentFor && excess <= 0 || p.of == nil && g.pieces[p.hash] == p {
+		if g.now-p.movedAt < recentFor && excess <= 0 || g.isLoose(p) {
 			return false
 		}
 		excess, p.belief = excess-1, nil
@@ -109,6 +109,8 @@ func (g *Gateway) retire() {
 	}
 	g.mixes = slices.DeleteFunc(g.mixes, func(m *mixture) bool { return g.now-m.began > recentFor })
 }
+
+func (s *stock) isLoose(p *piece) bool { return p != nil && p.of == nil && s.pieces[p.hash] == p }
 
 // drop forgets a loose piece.
 func (g *Gateway) drop(p *piece) {

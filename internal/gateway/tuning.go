@@ -5,14 +5,16 @@ package gateway
 
 // Holding back, in turns.
 const (
-	holdNear    = 3.8  // when the heir is a neighbour, whose packet will end the hold
-	holdFar     = 2.2  // when it is not
-	holdOwn     = 2.1  // before taking a turn back
-	bargeAfter  = 40.0 // of being shut out, after which a hold may be broken
-	bargeChance = 0.2  // that it is, at each packet
-	busyFor     = 15.0 // in which busyness fades
-	moreFor     = 11.0 // for which a neighbour's word that it has more stands
-	earlySlots  = 1.5  // by which a packet is handed over before the last has probably ended
+	holdNear     = 3.8  // when the heir is a neighbour, whose packet will end the hold
+	holdFar      = 2.2  // when it is not
+	holdOwn      = 2.1  // before taking a turn back
+	bargeAfter   = 40.0 // of being shut out, after which a hold may be broken
+	bargeChance  = 0.2  // that it is, at each packet
+	busyFor      = 15.0 // in which busyness fades
+	moreFor      = 11.0 // for which a neighbour's word that it has more stands
+	pollEvery    = 16.0 // of a run of packets
+	pollEveryLow = 4.0  // the same, for what can wait
+	earlySlots   = 1.5  // by which a packet is handed over before the last has probably ended
 )
 
 // Contending. The mean wait is window turns for a gain of one, in the usual surroundings.

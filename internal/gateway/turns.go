@@ -24,6 +24,9 @@ type turns struct {
 	heir    int  // whom it gave the turn to, until it hears anyone; self for none
 	retook  bool // it has taken the turn back, and has heard nobody since
 
+	runFrom  time.Duration // since when it has sent at least every third packet
+	polledAt time.Duration
+
 	busy   float64 // the share of recent packets that named an heir
 	busyAt time.Duration
 }
@@ -56,7 +59,10 @@ func (g *Gateway) busyness() float64 {
 // send gives the next turn to a peer, which may be this gateway, or to none.
 func (g *Gateway) send(p *packet, heir int) {
 	if heir != none {
-		p.next = g.peers[heir].id
+		p.next, g.peers[heir].slighted = g.peers[heir].id, 0
+	}
+	if g.now-g.sentAt > g.span(3.5) {
+		g.runFrom = g.now
 	}
 	g.hand(p)
 	g.invited, g.inviter, g.heir, g.heardTier = heir == self, self, max(heir, self), criticalTier
@@ -108,6 +114,29 @@ func (g *Gateway) dataDue(offers []offer) time.Duration {
 		mean *= 2
 	}
 	return max(allowed, g.heldUntil-g.span(mean*math.Log(1-0.95*g.draw)))
+}
+
+// poll breaks a long run of packets, by giving the turn to the neighbour that has gone longest without.
+// Such a run drowns out those who are hidden from its sender, and only one between them can let them speak.
+func (g *Gateway) poll(sending tier) int {
+	every := pollEvery
+	if sending > usualTier {
+		every = pollEveryLow
+	}
+	heir, most := none, int(every)-1
+	for _, e := range g.around(self) {
+		p := &g.peers[e.to]
+		if p.slighted++; p.slighted > most {
+			heir, most = e.to, p.slighted
+		}
+	}
+	if g.now-g.polledAt < g.span(every) || g.now-g.runFrom < g.span(every) || g.now-g.sentAt > g.span(3.5) {
+		return none
+	}
+	if heir != none {
+		g.polledAt = g.now
+	}
+	return heir
 }
 
 // chooseHeir picks the neighbour that seems to have most to send, or this gateway if it has a best offer, or none.
