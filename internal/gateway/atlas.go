@@ -111,7 +111,7 @@ func (g *Gateway) meet(p *packet) int {
 	if sender.sent == 0 || p.newcomer {
 		missed = 0
 	}
-	if sender.sent == 0 && g.said[from][self] == 0 || p.newcomer {
+	if sender.sent == 0 || p.newcomer {
 		g.linksUntold = retellLinks
 	}
 	sender.got, sender.sent = sender.got*memory+1, sender.sent*memory+1+missed

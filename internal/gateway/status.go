@@ -85,7 +85,7 @@ func (g *Gateway) statusDue() time.Duration {
 }
 
 func (g *Gateway) sendStatus() {
-	p, greeting, beat := g.newPacket(), g.greetAt <= g.now, g.beatDue() <= g.now
+	p, greeting := g.newPacket(), g.greetAt <= g.now
 	source, _ := g.source()
 	switch {
 	case source != none:
@@ -95,11 +95,11 @@ func (g *Gateway) sendStatus() {
 	default:
 		g.addRecent(p, 0, usualBitsEach, nil)
 	}
-	if greeting || g.linksUntold > 0 && !beat || g.now-g.toldAt > time.Hour {
+	if greeting || g.linksUntold > 0 || g.now-g.toldAt > time.Hour {
 		g.addLinks(p, false)
 	}
 	if greeting {
-		g.greeted, g.linksUntold = g.greeted+1, max(g.linksUntold, 1)
+		g.greeted++
 		g.planGreeting()
 	}
 	g.luck = g.random.Float64()
