@@ -132,7 +132,7 @@ These miss an aim for speed, and break no promise.
 - A read that finds a new reply [folds its call whole](design/index-of-calls.md#a-flood-of-replies), so a live flood on one call makes each read dearer.
 - On a trial build, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed. `shelter` 206 misses its 5 s for SOS. Two builds near [the price of the dearest air](design/dearest-air.md) broke reach on `town-air` 202, and the cause is not proved.
 - Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; 15,000 messages of backlog that took 60 to 90 s at a round trip of 1.5 s; a few live SOS that waited 30 to 100 s behind a catch-up on a slow link; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
-- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md#lives-after-the-release) still fails about one fresh life in 3,000. In those that are not mended, a tiny full folder refuses an SOS or passes its limit by a few KB, or the model is wrong. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
+- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md#lives-after-the-release) still fails about one fresh life in 3,000. In those that are not mended, a tiny full folder refuses an SOS or passes its limit by a few KB, a good cursor is refused, or the model is wrong. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
 - Leads on calls, each seen once: after 14 joins and splits of one call, a `low` triage of its row did not lower it; a helper who undoes `resolved` on a row tells the duplicate's caller "Is not coming"; `safe find "John Johnson"` also lists Mary Johnson; a telephone number with dashes does not find one without; a CAP Update's `note` is dropped.

@@ -212,6 +212,7 @@ Fresh lives were run on each version while these were mended. Each run was stopp
 | with the reserve's second row | 63000000, 64000000 | 5,500 | 1 |
 | with [what the inbox is owed](../bugs/history-follower-misses-what-comes-back.md) | 65000000, 66000000 | 5,650 | 3 |
 | with [the returning file](../bugs/reserve-hides-a-returning-file.md) | 67000000, 68000000 | 4,200 | 2 |
+| the last | 69000000, 70100000 | 5,600 | 1 |
 
 Any new call on the disk gives a seed another life, so a seed shows its fault only on its own version.
 
@@ -225,6 +226,7 @@ Any new call on the disk gives a seed another life, so a seed shows its fault on
 | 62000909 | [Files of senders piled up](../bugs/dead-file-of-senders.md). |
 | 63001360 | [A receipt was refused](../bugs/pieces-before-the-head.md). |
 | 61001347, 65001534 | **The model is wrong, and not mended.** After an unpacking, a start added a given-up message again and gave it up unseen. The store counts it once, at its later place. The model wants it counted at the first too. |
+| 70101248 | **Open.** A good cursor was refused, so a follower would start over. It was not traced, and has no test. |
 | 62006314 | **Open.** An SOS was refused on a full disk of 100 KB with no reserve left, among the files of another history. It was not traced, and has no test. |
 | 65001584, 67000487 | **Open.** A folder of 100 KB passed its limit, by 6.6 KB and by 9 bytes. In the first that was during a start, after seals had failed. Fifteen direct trials of that stayed under 76 KB, so it has no test. |
 
