@@ -45,7 +45,7 @@ func findPeople(cmd *cobra.Command, c *client.Client, args []string) (err error)
 		line := strings.TrimSuffix(fmt.Sprintf("%s, %s ago, via %s", p.Name, handover.Span(p.AgoS), p.Via), ", via ")
 		err = errors.Join(err, printLines(cmd.OutOrStdout(), "", oneLine(line)), printLines(cmd.OutOrStdout(), "    ", p.Text))
 		if p.CalledSince {
-			err = errors.Join(err, printLines(cmd.OutOrStdout(), "  ", "An SOS under a similar name, or none, has since come from the same phone or screen. It may be somebody else's."))
+			err = errors.Join(err, printLines(cmd.OutOrStdout(), "  ", "An SOS has come since then, under this name or from the same phone or screen. It may be somebody else's."))
 		}
 	}
 	if found.More {

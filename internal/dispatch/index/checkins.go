@@ -15,7 +15,7 @@ import (
 type CheckIn struct {
 	call.Post
 	Age time.Duration
-	// CalledSince says that its phone has since called for help under a part of its name, a longer one, or none. That may be somebody else.
+	// CalledSince says that a later call, which its caller has not ended, is from its browser or under its name. That may be somebody else.
 	CalledSince bool
 }
 
@@ -39,12 +39,25 @@ func likenessOf(a, b string) likeness {
 	return partlyAlike
 }
 
-// likenessTo takes a call with no name for one that may be hers, if it is from her browser. A node's own program speaks for many.
-func likenessTo(checkIn *call.Post, caller string) likeness {
-	if caller == "" && checkIn.Device != "" {
+// likenessTo is how surely a call is from the person of a check-in. Only her own phone's can hide it, since anyone can copy a name or a device.
+// Any call from her browser may be hers, whatever its name and its node's key. A node's own program speaks for many.
+func likenessTo(checkIn, first *call.Post, caller string) likeness {
+	byName, sameDevice := likenessOf(caller, checkIn.Name), checkIn.Device == first.Device
+	switch {
+	case sameDevice && checkIn.Message.Origin.Equal(first.Message.Origin) && byName != unlike:
+		return byName
+	case sameDevice && checkIn.Device != "", byName == alike && wholeName(checkIn.Name) != "":
 		return partlyAlike
 	}
-	return likenessOf(caller, checkIn.Name)
+	return unlike
+}
+
+// wholeName is the first and the last word of a name, or empty if it has only one, which too many share.
+func wholeName(name string) string {
+	if plain := plainName(name); bytes.Count(plain, []byte{' '}) > 1 {
+		return string(withoutMiddle(plain))
+	}
+	return ""
 }
 
 // withoutMiddle is the first and the last word of a plain name.
@@ -75,17 +88,13 @@ func (v *View) CheckIns(name string, most int) (found []CheckIn, more bool) {
 	if v.Cut() {
 		all, more = v.undoubted(slices.Compact(all), called)
 	}
-	calling, callers := sync.OnceValue(v.calling), map[handset][]caller{}
+	callers := sync.OnceValue(v.callers)
 	for _, d := range all {
 		p, held := v.post(d.At)
 		if !held || v.Struck(&p) || v.mayBeUndone(&p) || slices.ContainsFunc(found, func(c CheckIn) bool { return c.Message.ID == p.Message.ID }) {
 			continue
 		}
-		phone := handsetOf(&p)
-		if callers[phone] == nil {
-			callers[phone] = v.callersOf(calling()[phone])
-		}
-		likest := max(called[d.At], calledSince(&p, callers[phone]))
+		likest := max(called[d.At], callers().since(&p))
 		if likest == alike {
 			continue
 		} else if len(found) == most {
@@ -105,8 +114,12 @@ func (v *View) mayBeUndone(p *call.Post) bool {
 func (v *View) undoubted(all []dated, called map[floodlight.Cursor]likeness) (_ []dated, more bool) {
 	const mostTried = 1000
 	byID, byPhone, doubted := map[floodlight.ID]*call.Post{}, map[handset][]*call.Post{}, map[floodlight.Cursor]bool{}
+	byName := map[string][]*call.Post{}
 	for _, d := range head(all, mostTried) {
 		if p, held := v.post(d.At); held {
+			if name := wholeName(p.Name); name != "" {
+				byName[name] = append(byName[name], &p)
+			}
 			byID[p.Message.ID], byPhone[handsetOf(&p)] = &p, append(byPhone[handsetOf(&p)], &p)
 		}
 	}
@@ -117,9 +130,9 @@ func (v *View) undoubted(all []dated, called map[floodlight.Cursor]likeness) (_ 
 		if p := byID[other.Seen]; p != nil && other.Strikes(p) {
 			doubted[p.Cursor] = true
 		} else if id, calls := call.About(other.Message, other.Body); calls && other.Act == "" && other.Exercise == "" && !other.ForOther {
-			for _, p := range byPhone[handsetOf(other)] {
+			for _, p := range slices.Concat(byPhone[handsetOf(other)], byName[wholeName(other.Name)]) {
 				if momentOf(other).mayFollow(momentOf(p)) && rowOf(v.tx, id) == nil {
-					called[p.Cursor] = max(called[p.Cursor], likenessTo(p, other.Name))
+					called[p.Cursor] = max(called[p.Cursor], likenessTo(p, other, other.Name))
 				}
 			}
 		}
@@ -127,20 +140,29 @@ func (v *View) undoubted(all []dated, called map[floodlight.Cursor]likeness) (_ 
 	return slices.DeleteFunc(head(all, mostTried), func(d dated) bool { return doubted[d.At] }), len(all) > mostTried
 }
 
-// handset is one phone of one node.
+// handset is a browser, under whatever key, or one node's programs.
 type handset struct {
 	sender sender
 	phone  uint32
 }
 
-func handsetOf(p *call.Post) handset {
-	return handset{senderOf(p.Message.Origin), uint32(phoneOf(p.Device))}
+func newHandset(from sender, phone uint32) handset {
+	if phone != 0 {
+		return handset{phone: phone}
+	}
+	return handset{sender: from}
 }
 
-// caller is the name on an open call, and its pleas.
+func handsetOf(p *call.Post) handset {
+	return newHandset(senderOf(p.Message.Origin), uint32(phoneOf(p.Device)))
+}
+
+// caller is the name on a call, and its pleas.
 type caller struct {
-	name  string
-	pleas []moment
+	first  call.Post
+	name   string
+	pleas  []moment
+	closed bool
 }
 
 // moment is when a message was sent by its sender's clock, and if it was heard live, where it is in history.
@@ -161,38 +183,67 @@ func (m moment) mayFollow(other moment) bool {
 	return !m.sent.Before(other.sent) || other.heard != 0 && m.heard > other.heard
 }
 
-// calling returns the real calls that are open, by the phone that made them.
-func (v *View) calling() map[handset][]floodlight.ID {
-	calls := map[handset][]floodlight.ID{}
+// callers reads the real calls that their callers have not ended. A desk's close does not say that anyone is safe.
+type callers struct {
+	*View
+	byPhone map[handset][]floodlight.ID
+	byPlace map[floodlight.Cursor]floodlight.ID
+	byName  map[string][]floodlight.ID
+	read    map[floodlight.ID]*caller
+}
+
+func (v *View) callers() *callers {
+	c := &callers{v, map[handset][]floodlight.ID{}, map[floodlight.Cursor]floodlight.ID{}, map[string][]floodlight.ID{}, map[floodlight.ID]*caller{}}
 	for r := range rowsFrom(v.tx, 0) {
-		if by := (handset{r.sender, r.phone}); r.open() && !r.is(practice) {
-			calls[by] = append(calls[by], r.id)
+		if by := newHandset(r.sender, r.phone); r.is(shown) && !states[r.state].Over() && !r.is(practice) {
+			c.byPhone[by], c.byPlace[r.changed] = append(c.byPhone[by], r.id), r.id
 		}
 	}
-	return calls
+	return c
 }
 
-// callersOf is never nil, and leaves out the calls that were made for others.
-func (v *View) callersOf(calls []floodlight.ID) []caller {
-	callers := []caller{}
-	for _, id := range calls {
-		if c, held := v.Call(id, 0); held && !c.First.ForOther {
-			her := caller{name: c.Name}
-			for i := range c.Spoke {
-				her.pleas = append(her.pleas, momentOf(&c.Spoke[i]))
+// naming returns those that have the words of a whole name.
+func (c *callers) naming(name string) []floodlight.ID {
+	ids, known := c.byName[name]
+	if !known {
+		for _, at := range c.mentioning(parseSearch(name)) {
+			if id, listed := c.byPlace[at]; listed {
+				ids = append(ids, id)
 			}
-			callers = append(callers, her)
 		}
+		c.byName[name] = ids
 	}
-	return callers
+	return ids
 }
 
-// calledSince is the likest name under which the phone of a check-in has since called for help.
-func calledSince(p *call.Post, callers []caller) (likest likeness) {
-	for _, c := range callers {
-		if slices.ContainsFunc(c.pleas, func(plea moment) bool { return plea.mayFollow(momentOf(p)) }) {
-			likest = max(likest, likenessTo(p, c.name))
+// caller is nil for a call that was made for someone else.
+func (c *callers) caller(id floodlight.ID) *caller {
+	her, known := c.read[id]
+	if known {
+		return her
+	}
+	if help, held := c.Call(id, 0); held && !help.First.ForOther {
+		her = &caller{first: help.First, name: help.Name, closed: help.State == call.StateClosed}
+		for i := range help.Spoke {
+			her.pleas = append(her.pleas, momentOf(&help.Spoke[i]))
 		}
+	}
+	c.read[id] = her
+	return her
+}
+
+// since is the likest to a check-in of those who have called for help after it. A call that is closed hides none.
+func (c *callers) since(p *call.Post) (likest likeness) {
+	for _, id := range slices.Concat(c.byPhone[handsetOf(p)], c.naming(wholeName(p.Name))) {
+		her := c.caller(id)
+		if her == nil || !slices.ContainsFunc(her.pleas, func(plea moment) bool { return plea.mayFollow(momentOf(p)) }) {
+			continue
+		}
+		like := likenessTo(p, &her.first, her.name)
+		if her.closed {
+			like = min(like, partlyAlike)
+		}
+		likest = max(likest, like)
 	}
 	return likest
 }

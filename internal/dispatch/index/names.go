@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -30,35 +31,46 @@ func namesFit(sought, given []byte) bool {
 	return wordsIn(sought, given, false) || bytes.Count(given, []byte{' '}) > 1 && wordsIn(given, sought, true)
 }
 
-// wordsIn reports whether each word begins a word of a name, or is a whole one. Spaces
+// mostPairings bounds the ways in which wordsIn tries to pair two names' words. Only a name of many like words has more.
+const mostPairings = 500
+
+// wordsIn reports whether each word begins a word of a name, or is a whole one, and no two share one. Spaces
 // may differ, as in "De La Cruz" and "Delacruz".
 func wordsIn(words, name []byte, whole bool) bool {
-	for len(words) > 0 {
-		longest := 0
-		for rest := name; len(rest) > 0; rest = rest[bytes.IndexByte(rest, ' ')+1:] {
-			longest = max(longest, sharedWords(words, rest, whole))
-		}
-		if longest == 0 {
-			return false
-		}
-		words = words[longest:]
-	}
-	return true
+	p := pairing{name: name, whole: whole}
+	return p.pairs(words, make([]stretch, 0, 8))
 }
 
-// sharedWords is the length of the first words whose letters begin a name.
-func sharedWords(words, name []byte, whole bool) (length int) {
-	for i, b := range words {
-		if b == ' ' {
-			if !whole || name[0] == ' ' {
-				length = i + 1
-			}
-			continue
-		}
-		if name = bytes.TrimPrefix(name, []byte{' '}); len(name) == 0 || name[0] != b {
-			break
-		}
-		name = name[1:]
+// stretch is some words of a name, by their bytes.
+type stretch struct{ from, to int }
+
+type pairing struct {
+	name  []byte
+	whole bool
+	tried int
+}
+
+// pairs reports whether words can be given parts of the name that are not taken.
+func (p *pairing) pairs(words []byte, taken []stretch) bool {
+	if len(words) == 0 {
+		return true
 	}
-	return length
+	for from := 0; from < len(p.name); from += bytes.IndexByte(p.name[from:], ' ') + 1 {
+		for i, to := 0, from; i < len(words) && p.tried < mostPairings; i++ {
+			if words[i] != ' ' {
+				if p.name[to] == ' ' {
+					to++
+				}
+				if to == len(p.name) || p.name[to] != words[i] {
+					break
+				}
+				to++
+			} else if (!p.whole || p.name[to] == ' ') && !slices.ContainsFunc(taken, func(s stretch) bool { return s.from < to && from < s.to }) {
+				if p.tried++; p.pairs(words[i+1:], append(taken, stretch{from, to})) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }

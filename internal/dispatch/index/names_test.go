@@ -9,6 +9,10 @@ func TestARelativeFindsANameAsSheWouldTypeIt(t *testing.T) {
 	for given, sought := range map[string][2]string{ // what finds it, and what does not
 		"María Núñez":      {"nun|Nunez, Maria|Maria Nunez Garcia|Mrs Maria Nunez", "Maria Garcia|Mariana Nunez|aria"},
 		"María José Núñez": {"maria nunez|mariajose", "Maria Elena Nunez"},
+		"Mary Johnson":     {"johnson|m johnson|Johnson, Mary", "John Johnson|Johnson Johnson|Mary Mar"},
+		"John Johnson":     {"John Johnson|Johnson John|jo john|j j", "j j j"},
+		"Johnson Jones":    {"jo john", "john johns"},
+		"Lee Lee":          {"lee|Mrs Lee Lee", "Ann Lee"},
 		"Maria":            {"mar", "Maria Nunez"},
 		"Seán O’Brien":     {"obrien|o brien|O'Brien|brien", "obriens"},
 		"Ana De La Cruz":   {"Ana Delacruz|cruz", "Ana Cruzado"},
@@ -29,6 +33,29 @@ func TestARelativeFindsANameAsSheWouldTypeIt(t *testing.T) {
 				if fits := namesFit(plainName(name), plainName(given)); fits != (i == 0) {
 					t.Errorf("%q finds %q: %v", name, given, fits)
 				}
+			}
+		}
+	}
+}
+
+func TestManyLikeWordsDoNotHoldUpASearchForAName(t *testing.T) {
+	if namesFit(plainName(strings.Repeat("a ", 19)+"b"), plainName(strings.Repeat("ax ", 40))) {
+		t.Error("it fits")
+	}
+}
+
+func TestATelephoneNumberFindsACallInAnyOfItsForms(t *testing.T) {
+	forms := []string{"7575550142", "757-555-0142", "(757) 555-0142", "757.555.0142", "+1 757 555 0142", "1-757-555-0142"}
+	for _, written := range forms {
+		words := encodeWords(0, []string{"Ann, on the roof. Ring " + written + " 3 of us"})
+		for _, sought := range append(forms, "555-0142", "roof 757 555 0142") {
+			if !parseSearch(sought).finds(words) {
+				t.Errorf("%q misses %q", sought, written)
+			}
+		}
+		for _, sought := range []string{"757-555-0143", "757555014", "758 555 0142", "attic 7575550142"} {
+			if parseSearch(sought).finds(words) {
+				t.Errorf("%q finds %q", sought, written)
 			}
 		}
 	}

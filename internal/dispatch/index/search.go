@@ -39,10 +39,16 @@ type term struct {
 	sender, mask uint64     // the bits of a fingerprint that it gives, if it may be one
 	inAnswers    bool       // it may be in what desks and helpers wrote
 	code         *call.Code // in the first, if they make one together
+	number       []byte     // the digits of the telephone number that it is a part of
 }
 
 // A fingerprint's first group counts only if it has a letter, or a house's number would find strangers.
 var fingerprintStart = regexp.MustCompile(`^[0-9a-f]{4}(-[0-9a-f]{4}){0,2}(-[0-9a-f]{0,4})?$`)
+
+// numberSigns may stand among the digits of a telephone number, of which the last ten leave out its country.
+const numberSigns, mostDigits = " -.()", 10
+
+var telephoneNumber = regexp.MustCompile(`[0-9](?:[-. ()]{0,2}[0-9]){6,}`)
 
 // isPunctuation also takes the signs of a keyboard. An emoji is a word.
 func isPunctuation(r rune) bool {
@@ -51,10 +57,15 @@ func isPunctuation(r rune) bool {
 
 func parseSearch(text string) (terms search) {
 	plain := plainWords(text)
+	number := telephoneNumber.FindString(plain)
+	digits := bytes.Join(bytes.FieldsFunc([]byte(number), func(r rune) bool { return strings.ContainsRune(numberSigns, r) }), nil)
 	for word := range strings.FieldsFuncSeq(plain, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(",;、،", r) }) {
 		t := term{text: []byte(strings.TrimFunc(word, isPunctuation))}
 		if len(t.text) == 0 {
 			continue
+		}
+		if strings.Contains(number, string(t.text)) {
+			t.number = digits[max(len(digits)-mostDigits, 0):]
 		}
 		word = strings.TrimFunc(word, func(r rune) bool { return r != '-' && isPunctuation(r) })
 		if fingerprintStart.MatchString(word) && strings.Trim(word, "0123456789") != "" {
@@ -96,16 +107,43 @@ func (s search) finds(words []byte) bool {
 		if !t.inAnswers {
 			text, _, _ = bytes.Cut(text, []byte{answersMark})
 		}
-		if !t.in(text) && (t.mask == 0 || le.Uint64(words)&t.mask != t.sender) {
+		if !t.in(text) && !t.numberIn(text) && (t.mask == 0 || le.Uint64(words)&t.mask != t.sender) {
 			return false
 		}
 	}
 	return true
 }
 
+// numberIn finds the end of a telephone number, however either is punctuated.
+func (t term) numberIn(text []byte) bool {
+	for end := len(text); end > 0 && t.number != nil; {
+		last := bytes.LastIndexByte(text[:end], t.number[len(t.number)-1])
+		if last < 0 {
+			break
+		}
+		left := t.number
+		for i := last; i >= 0 && len(left) > 0; i-- {
+			if text[i] == left[len(left)-1] {
+				left = left[:len(left)-1]
+			} else if strings.IndexByte(numberSigns, text[i]) < 0 {
+				break
+			}
+		}
+		if len(left) == 0 && !digitAt(text, last+1) {
+			return true
+		}
+		end = last
+	}
+	return false
+}
+
+func digitAt(text []byte, i int) bool {
+	return i >= 0 && i < len(text) && '0' <= text[i] && text[i] <= '9'
+}
+
 // in does not find 92 in 192 or in 920.
 func (t term) in(text []byte) bool {
-	digit := func(i int) bool { return i >= 0 && i < len(text) && '0' <= text[i] && text[i] <= '9' }
+	digit := func(i int) bool { return digitAt(text, i) }
 	for from := 0; ; from++ {
 		next := bytes.Index(text[from:], t.text)
 		if next < 0 {

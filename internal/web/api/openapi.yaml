@@ -596,7 +596,7 @@ paths:
       operationId: people
       summary: Find who has checked in as safe
       parameters:
-        - { name: name, in: query, description: "Each word must begin a word of the name, ignoring case and accents.", schema: { type: string } }
+        - { name: name, in: query, description: "Each word must begin a different word of the name, ignoring case and accents.", schema: { type: string } }
       responses:
         <<: *readFailures
         "200":
@@ -1388,7 +1388,7 @@ components:
         via: { type: string }
         sent: { type: string, format: date-time }
         ago_s: { type: integer }
-        called_since: { type: boolean, description: "The same phone has since called for help under a part of this name, a longer one, or none. That may be this person, or another." }
+        called_since: { type: boolean, description: "A later call, which its caller has not ended, is under this name or from the same phone. That may be this person, or another." }
     People:
       type: object
       additionalProperties: false

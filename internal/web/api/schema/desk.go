@@ -200,7 +200,7 @@ type Person struct {
 	Via  string    `json:"via,omitzero"`
 	Sent time.Time `json:"sent"`
 	AgoS int64     `json:"ago_s"`
-	// CalledSince says that the same phone has since called for help under a part of this name, a longer one, or none.
+	// CalledSince says that a later call, which its caller has not ended, is under this name or from the same phone.
 	CalledSince bool `json:"called_since,omitzero"`
 }
 

@@ -468,7 +468,7 @@ export const en = {
     real: "This is not part of the exercise: it stays listed until you take it back.",
     cannot: "It could not be taken back from here, so others may still see that name as safe.",
     said: "Said: I am safe",
-    calledSince: "An SOS under a similar name, or none, has since come from the same phone or screen. It may be somebody else’s.",
+    calledSince: "An SOS has come since then, under this name or from the same phone or screen. It may be somebody else’s.",
     nobody: "No such name has reached this place yet. That does not mean that they are in danger.",
     more: "There are more. Write more of the name.",
     reading: "Still looking…",

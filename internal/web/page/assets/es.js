@@ -396,7 +396,7 @@ export const es = {
     real: "Esto no es parte del simulacro: seguirá en la lista hasta que lo retire.",
     cannot: "No se pudo retirar desde aquí, así que otros aún pueden ver que ese nombre figura a salvo.",
     said: "Dijo: estoy a salvo",
-    calledSince: "Después llegó un SOS con un nombre parecido, o sin nombre, desde el mismo teléfono o pantalla. Puede ser de otra persona.",
+    calledSince: "Después llegó un SOS con este nombre, o desde el mismo teléfono o pantalla. Puede ser de otra persona.",
     nobody: "Ese nombre aún no ha llegado aquí. Eso no significa que esté en peligro.",
     more: "Hay más. Escriba más del nombre.",
     reading: "Buscando…",

@@ -182,7 +182,7 @@ export class Safe {
 
   async #search() {
     const name = this.#sought.value.trim();
-    if (this.#sought.offsetHeight === 0 || !/\p{L}.*\p{L}/u.test(name)) return;
+    if (this.#sought.offsetHeight === 0 || !/[\p{L}\p{N}].*[\p{L}\p{N}]/u.test(name)) return;
     /** @type {Answer<Found>} */
     const { value } = await request(`/v1/safe?${new URLSearchParams({ name })}`);
     if (name !== this.#sought.value.trim()) return;
