@@ -73,6 +73,18 @@ API 34: 0x10 at boot, 0x18 once opened, 0x10 with location refused
 `)
 }
 
+func TestEachNoticeSoundsBesideOthersAndAfterABoot(t *testing.T) {
+	t.Parallel()
+	for _, when := range []string{"on an ordinary day", "after a boot"} {
+		t.Run(when, func(t *testing.T) {
+			ownerSees(t, strings.ReplaceAll(`left WHEN: [name, crew]
+with no news WHEN: 1
+heard WHEN: [order, crew, job 1, note 1, job 2, note 2]
+`, "WHEN", when))
+		})
+	}
+}
+
 func TestKnownBugTheServiceMayNotLocateAfterAReboot(t *testing.T) {
 	t.Parallel()
 	var symptom error

@@ -6,17 +6,21 @@ import android.app.NotificationManager;
 import android.app.PendingIntent;
 import android.content.Context;
 import android.content.Intent;
+import android.service.notification.StatusBarNotification;
 
 /** The app's notifications. */
 final class Tray {
     static final int STATE_ID = 1;
     static final String STOPPED = "stopped";
     private static final int NEWS_ID = 2;
+    private static final int SUMMARY_ID = 3;
     private static final String STATE = "state";
     private static final String NEWS = "news";
 
     private final Context context;
     private final NotificationManager manager;
+    /** Android may go on listing the summary for a moment after it is cancelled. */
+    private boolean summaryCancelled;
 
     Tray(Context context) {
         this.context = context;
@@ -55,15 +59,41 @@ final class Tray {
     }
 
     void show(String tag, String title, String text) {
-        manager.notify(tag, NEWS_ID, begin(NEWS, title, text).setShowWhen(true).build());
+        post(tag, news(title, text).setShowWhen(true));
     }
 
     void showStopped() {
-        manager.notify(STOPPED, NEWS_ID,
-                begin(NEWS, context.getString(R.string.name), context.getString(R.string.stopped)).setOnlyAlertOnce(true).build());
+        post(STOPPED, news(context.getString(R.string.name), context.getString(R.string.stopped)).setOnlyAlertOnce(true));
+    }
+
+    /** Android's cooldown spares alarms. It would mute the rest in a burst, and for two minutes after a boot or airplane mode. */
+    private Notification.Builder news(String title, String text) {
+        return begin(NEWS, title, text).setCategory(Notification.CATEGORY_ALARM).setGroup(NEWS).setGroupAlertBehavior(Notification.GROUP_ALERT_CHILDREN);
+    }
+
+    /** Android 16 groups and silences an app's notifications, unless they have a group with a summary. */
+    private void post(String tag, Notification.Builder news) {
+        if (summaryCancelled || !shows(SUMMARY_ID, "")) {
+            manager.notify(NEWS, SUMMARY_ID, news(context.getString(R.string.name), context.getString(R.string.news_channel)).setGroupSummary(true).build());
+            summaryCancelled = false;
+        }
+        manager.notify(tag, NEWS_ID, news.build());
+    }
+
+    private boolean shows(int id, String exceptTag) {
+        for (StatusBarNotification shown : manager.getActiveNotifications()) {
+            if (shown.getId() == id && !exceptTag.equals(shown.getTag())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void remove(String tag) {
         manager.cancel(tag, NEWS_ID);
+        if (!shows(NEWS_ID, tag)) {
+            manager.cancel(NEWS, SUMMARY_ID);
+            summaryCancelled = true;
+        }
     }
 }

@@ -28,6 +28,5 @@ public class Activity extends Context {
     public Activity getResources() { return this; }
     public Activity getDisplayMetrics() { return this; }
     public String getPackageName() { return "org.example.county"; }
-    public String getString(Enum<?> id) { return id.name(); }
     public int getColor(Enum<?> id) { return id.ordinal(); }
 }

@@ -1,6 +1,7 @@
 package example.floodlight;
 
 import android.app.Notification;
+import android.app.NotificationManager;
 import android.app.Service;
 import android.content.Context;
 import android.os.Build;
@@ -55,12 +56,34 @@ final class Owner {
         check.onDestroy();
 
         leaveAnSOSUnsaved(app);
+        listen("on an ordinary day", false);
+        listen("after a boot", true);
 
         for (int sdk : new int[] {29, 31, 34}) {
             Build.VERSION.SDK_INT = sdk;
             System.out.printf("API %d: %#x at boot, %#x once opened, %#x with location refused%n",
                     sdk, serviceTypes(false, true), serviceTypes(true, true), serviceTypes(true, false));
         }
+    }
+
+    private static void listen(String when, boolean justBooted) {
+        Context context = new Context();
+        NotificationManager manager = context.notifications;
+        manager.justBooted = justBooted;
+        Tray tray = new Tray(context);
+        tray.showState("on");
+        tray.show("a", "order", "");
+        tray.show("b", "crew", "");
+        tray.remove("a");
+        System.out.println("left " + when + ": " + manager.titles());
+        tray.remove("b");
+        System.out.println("with no news " + when + ": " + manager.getActiveNotifications().length);
+        for (String round : List.of("1", "2")) {
+            tray.show("c", "job " + round, "");
+            tray.show("d", "note " + round, "");
+            manager.cancelAll(); // she swipes them away
+        }
+        System.out.println("heard " + when + ": " + manager.sounded);
     }
 
     private static int serviceTypes(boolean opened, boolean permitted) {
