@@ -180,7 +180,7 @@ func (t *thread) describe(c *Call, shown map[*word]*Post) {
 		markChanges(detail, all, shown)
 		switch v := left[0]; detail {
 		case position:
-			c.Details, c.Stale = withLastKnown(v, all), v.unsure || t.stale(v)
+			c.Details, c.Stale = withLastKnown(v, all), v.unsure || t.stale(v) || v.rewords(all)
 		case people:
 			c.People = v.People
 		case name:
@@ -195,6 +195,13 @@ func (t *thread) describe(c *Call, shown map[*word]*Post) {
 		}
 	}
 	t.assess(c, standing(t.values(danger)))
+}
+
+// rewords reports whether a position gives new words beside coordinates that were taken for an earlier one. They may tell of a move.
+func (v *value) rewords(all []*value) bool {
+	return v.At != nil && v.Place != "" && slices.ContainsFunc(all[:slices.Index(all, v)], func(before *value) bool {
+		return before.At != nil && *before.At == *v.At && before.AtS == v.AtS && before.Place != v.Place
+	})
 }
 
 // withLastKnown adds where she was to a position that has no coordinates.

@@ -191,6 +191,8 @@ export class Caller {
   sendFix(exercise) {
     const parts = this.#form.parts(true).filter(({ name }) => name === "position");
     this.#outbox.send({ type: "news", text: "", intent: {}, parts, exercise, from: [this.#form.fields.text.name, ""] });
+    this.#form.place.sent(true);
+    this.#form.claimFix();
   }
 
   /**

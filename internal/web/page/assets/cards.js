@@ -61,12 +61,13 @@ export function prose(text, readAll) {
 
 /** @param {Post & Partial<Call>} post */
 export function facts(post) {
-  const { people, way, mine, at, at_s, within_m, was_at, place, moved, danger, grid } = post;
+  const { people, mine, at, at_s, within_m, was_at, place, moved, danger, grid } = post;
+  const way = mine ? undefined : words.way(post);
   const all = [
     (mine ? post.said_danger ?? (!post.code && danger === "life") : danger === "life") && make("span", "fact life", say.page.life),
     !mine && post.said_danger && danger !== "life" && make("span", "warn", say.saidLife),
     people ? make("span", "fact", say.people(people)) : undefined,
-    way && !mine ? make("span", "fact", words.way(way, within_m)) : undefined,
+    way ? make("span", "fact", way) : undefined,
     at && make("span", "place", words.place(at), words.margin(within_m)),
     grid ? make("span", "grid", `USNG ${grid}`) : undefined,
     place ? make("span", "in-words", `${say.positionInWords("")}`, make("bdi", "", place)) : undefined,

@@ -37,6 +37,9 @@ export const awaitsAnswer = (call) => call.state === "open" && isOffered(call) &
 export const jobHeading = (call) =>
   (awaitsAnswer(call) ? say.crew.answer : call.job ? say.crew.from(call.job.by) : call.my_word?.recalled && say.crew.takenBack(call.code));
 
+/** @param {Call} call is one that the crew has called resolved, so there is nothing to turn back from */
+const isDone = (call) => ownWord(call)?.act === "resolved" && !ownWord(call)?.outdated;
+
 /** @param {Call} call */
 const gist = (call) => lines(call.exercise && say.practice, anyLife(call) && say.page.life, call.job?.text, call.place, call.text);
 
@@ -50,6 +53,8 @@ export class Crew {
   #known = new Stored("known-jobs", /** @type {Record<string, Known>} */ ({}));
   /** Each "on my way" of its own that a desk has called back. */
   #recalled = new Recent("recalled");
+  /** The calls that it had when it went back on a signing off, which the node may have saved all the same. */
+  #resumed = new Stored("resumed-jobs", /** @type {Record<string, {code: string, givenUp?: boolean}>} */ ({}));
   #name = new Field("crew-name");
   #tracked = find("#crew-tracked", HTMLInputElement);
   #lastFix = new Stored("crew-fix", /** @type {{at: Place, metres: number, takenS: number} | null} */ (null));
@@ -57,7 +62,8 @@ export class Crew {
   /** A report is on its way, which a signing off must not overtake. */
   reporting = false;
   #reported = Promise.resolve();
-  #away = true;
+  /** The node gives it no jobs: it is out of reach, or does not let it in. */
+  away = true;
   #heardS = 0;
   /** @type {Pending[]} since the last board */
   #saved = [];
@@ -80,7 +86,7 @@ export class Crew {
     find("#crew", HTMLElement).addEventListener("change", () => sheet.redraw());
     find("#save-jobs", HTMLElement).addEventListener("click", () => this.#save("floodlight-jobs.txt", this.calls));
     addEventListener("beforeunload", (event) => {
-      if (this.#away && !this.#opensOffline && this.calls.length > 0) event.preventDefault();
+      if (this.away && !this.#opensOffline && this.calls.length > 0) event.preventDefault();
     });
     const duty = this.#duty.get();
     if (duty?.off && !this.#leaving) queueMicrotask(() => this.#signOff(duty.name)); // an earlier release kept it out of the outbox
@@ -95,12 +101,14 @@ export class Crew {
   #signOff(name) {
     if (this.#duty.get()?.tracked && this.#form.place.isFix) this.#form.mayHaveMoved(); // it may never have asked for that fix
     this.#duty.set({ name, tracked: this.#duty.get()?.tracked, off: true });
+    this.#resumed.set({});
     this.#outbox.send({ type: "off", text: "", intent: { name, off: true }, from: [this.#name.name, ""] });
   }
 
   /** @param {Pending} letter */
   saved(letter) {
     this.#saved.push(letter);
+    if (letter.call && letter.intent.act !== "note") this.#resumed.edit((all) => delete all[letter.call ?? ""]);
     if (letter.type !== "off" || !this.#duty.get()?.off) return;
     this.#duty.set(null);
     this.#lastFix.set(null);
@@ -109,8 +117,14 @@ export class Crew {
   /** @param {Letter} letter */
   stopped({ type }) {
     const duty = this.#duty.get();
-    if (type !== "off" || !duty?.off) return;
-    this.#duty.set({ ...duty, off: false });
+    if (type === "off" && duty?.off) this.#signOn({ ...duty, off: false });
+  }
+
+  /** @param {Duty} duty takes the place of the same crew's signing off that still waits, which would give up its jobs */
+  #signOn(duty) {
+    if (this.#duty.get()?.off) this.#resumed.set(Object.fromEntries(this.calls.map(({ id, code }) => [id, { code }])));
+    for (const { key, type, intent } of this.#outbox.pending) if (type === "off" && intent.name?.toLowerCase() === duty.name.toLowerCase()) this.#outbox.drop(key);
+    this.#duty.set(duty);
     void this.#report();
   }
 
@@ -130,7 +144,7 @@ export class Crew {
 
   /** The calls of the jobs that it has been told of. Only the node can say why one is no longer listed. */
   get ids() {
-    return Object.keys(this.#known.get());
+    return Object.keys({ ...this.#known.get(), ...this.#resumed.get() });
   }
 
   /** The crew's name, while it is signed on. */
@@ -156,17 +170,12 @@ export class Crew {
     void request("/v1/crews").then((/** @type {Answer<{crews: {name: string, state: string}[]}>} */ { value }) => {
       inUse = (value?.crews ?? []).filter(({ state, name }) => state !== "off" && name !== this.#duty.get()?.name).map(({ name }) => name.toLowerCase());
     });
-    fillDrafts({ [this.#name.name]: this.name ?? "" });
+    fillDrafts({ [this.#name.name]: this.#duty.get()?.name ?? "" });
     this.#tracked.checked = this.#duty.get()?.tracked ?? false;
-    /** @param {Duty} duty */
-    const set = (duty) => {
-      this.#duty.set(duty);
-      void this.#report();
-    };
     sheet.open(() => {
       const [{ name }, { typed }] = [this, this.#name];
       this.#name.show();
-      const on = { name: "on", label: say.crew.signOn, primary: true, disabled: typed === "", pick: () => set({ name: typed, tracked: this.#tracked.checked }) };
+      const on = { name: "on", label: say.crew.signOn, primary: true, disabled: typed === "", pick: () => this.#signOn({ name: typed, tracked: this.#tracked.checked }) };
       const warning = inUse.includes(typed.toLowerCase()) && make("li", "condition warn", say.crew.nameInUse);
       const off = name ? [{ name: "off", label: say.crew.signOff, pick: () => this.#signOff(name) }] : [];
       return { title: say.crew.title, form: find("#crew", HTMLElement), subject: [warning], effect: name && this.calls.length > 0 ? say.crew.leaving : say.crew.effect, choices: [...off, on] };
@@ -205,18 +214,20 @@ export class Crew {
 
   /** @param {Board | undefined} board is none if the node did not answer */
   update(board) {
-    this.#away = !board || shutOut(board);
-    if (!board || this.#away || board.reading) return;
+    this.away = !board || shutOut(board);
+    if (!board || this.away || board.reading) return;
     const calls = board.my_calls.filter((call) => call.state === "open" && (isOffered(call) || call.job?.state === "accepted" || call.my_word?.act === "on_my_way"));
     this.#saved = [];
     this.#heardS = 60 * Math.floor(Date.now() / 60000);
     const kept = { calls, asOfS: calls.length > 0 ? this.#heardS : 0 };
     if (JSON.stringify(kept) !== JSON.stringify(this.#kept.get())) this.#kept.set(kept);
-    const known = this.#known.get();
+    const [known, resumed] = [this.#known.get(), this.#resumed.get()];
     for (const call of [...board.my_calls, ...board.shown]) {
       const answered = call.job && !awaitsAnswer(call);
+      if (call.state !== "open") delete resumed[call.id];
+      else if (resumed[call.id] && ownWord(call)?.act === "withdraw") resumed[call.id] = { code: call.code, givenUp: true };
       if (answered && calls.includes(call)) known[call.id] = noted(call);
-      else if (answered) delete known[call.id]; // the crew ended the job itself, or is told of the call's end
+      else if (answered || (!call.job && isDone(call))) delete known[call.id]; // the crew ended the job itself, or is told of the call's end
       else if (awaitsAnswer(call)) known[call.id] ??= { code: call.code }; // it may be read, and taken back, before its alert is acknowledged
       else if (call.state !== "open" || ownWord(call)?.recalled) delete known[call.id]?.going;
       const word = ownWord(call);
@@ -225,6 +236,7 @@ export class Crew {
       known[call.id] ??= { code: call.code }; // it may have set out with no job
     }
     if (JSON.stringify(known) !== JSON.stringify(this.#known.get())) this.#known.set(known);
+    if (JSON.stringify(resumed) !== JSON.stringify(this.#resumed.get())) this.#resumed.set(resumed);
     if (this.name || (board.role === "crew" && calls.length > 0)) this.#keeping ??= keepPage().then((could) => (this.#opensOffline = could));
   }
 
@@ -238,11 +250,15 @@ export class Crew {
       key: `job ${call.id} ${call.job?.id}`, title: say.crew.given(call.code), text: gist(call),
       see: () => see(call.id), acknowledge: () => this.#known.edit((all) => (all[call.id] = noted(call))),
     }));
-    const takenBack = Object.entries(known).filter(([id]) => !calls.some((call) => call.id === id && call.job)).map(([id, { code, going }]) => ({
+    const resolving = (/** @type {string} */ id) => [...this.#saved, ...this.#outbox.pending].filter(({ call, intent }) => call === id && intent.act !== "note").pop()?.intent.act === "resolved";
+    const givenUp = Object.entries(this.#resumed.get()).filter(([, job]) => job.givenUp).map(([id, { code }]) => ({
+      key: `given up ${id}`, title: say.crew.givenUp(code), text: say.notCounted, see: () => see(id), acknowledge: () => this.#resumed.edit((all) => delete all[id]),
+    }));
+    const takenBack = Object.entries(known).filter(([id]) => !resolving(id) && !calls.some((call) => call.id === id && call.job)).map(([id, { code, going }]) => ({
       ...(going === undefined ? { title: say.crew.takenBack(code), text: say.crew.turnBack } : { title: say.crew.unknown(code), text: lines(say.crew.askDesk, going) }),
       key: `no job ${id}`, see: () => see(id), acknowledge: () => this.#known.edit((all) => delete all[id]),
     }));
-    return [...given, ...takenBack];
+    return [...given, ...givenUp, ...takenBack];
   }
 
   show() {
@@ -252,7 +268,7 @@ export class Crew {
     find("#on-duty", HTMLElement).hidden = !duty;
     if (duty) setText(find("#on-duty", HTMLElement), duty.told ? say.crew.onDuty(duty.name) : say.unsent(duty.off ? say.crew.signOff : say.crew.signOn));
     const fragile = calls.length > 0 && this.#opensOffline === false;
-    setText(find("#jobs-note", HTMLElement), lines(this.#away && calls.length > 0 && say.crew.asOf(words.time(asOfS)), fragile && say.crew.fragile));
+    setText(find("#jobs-note", HTMLElement), lines(this.away && calls.length > 0 && say.crew.asOf(words.time(asOfS)), fragile && say.crew.fragile));
     find("#save-jobs", HTMLElement).hidden = !fragile;
   }
 

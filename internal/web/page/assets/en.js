@@ -135,6 +135,11 @@ export const en = {
   positionUse: "It goes with your SOS, and gives you the distance to other calls.",
   /** @type {OfText} */
   readAs: (place) => `Read as ${place}.`,
+  /** @type {OfText} */
+  withWords: (text) => `These words go with it: ${text}`,
+  /** @type {OfText} */
+  givenEarlier: (text) => `given earlier: ${text}`,
+  pinLeft: "You have written another place, so only the words will be sent. Is the position beside them still right?",
   positionAsWords: "That will be sent as words. For distances, write degrees, or paste them from a map.",
   whichPlace: "That is not clear. Tap the place that you mean, or write it again. Until then it is sent as words.",
   farPlace: "That is far from where you were. Tap the place that you mean, or write it again. Until then it is sent as words.",
@@ -250,6 +255,7 @@ export const en = {
     saidResolved: "Someone says that your call is resolved. If you still need help, say so.",
     closed: "If you still need help, send SOS again.",
     disowned: "You called from another help point, or before a reset, so you can no longer add to this call or end it here. Others still have it. If you have news, send SOS again.",
+    wiped: "You called from another help point, or before a reset, so you can no longer add to this call or end it here. It may have reached nobody else. If you still need help, send SOS again.",
     stillNeed: "I still need help",
     cancel: "Cancel my call",
     end: "End my call…",
@@ -262,6 +268,7 @@ export const en = {
     saidResolved: "Someone says that your call for someone else is resolved. If they still need help, say so.",
     closed: "If they still need help, call for them again.",
     disowned: "You called from another help point, or before a reset, so you can no longer add to this call or end it here. Others still have it. If you have news, call for them again.",
+    wiped: "You called from another help point, or before a reset, so you can no longer add to this call or end it here. It may have reached nobody else. If they still need help, call for them again.",
     stillNeed: "They still need help",
     cancel: "Cancel this call",
     end: "End this call…",
@@ -271,7 +278,7 @@ export const en = {
   incomplete: "Incomplete",
   someMissing: "Some messages about this call may be missing from this phone.",
   abridged: "This is only part of the call. The rest will show when Floodlight answers.",
-  lost: "This call is no longer here, but crews may still have it. Cancel it if help is no longer needed.",
+  lost: "This call is no longer here, and crews may or may not have it. If help is still needed, call again. If not, cancel it.",
   repeated: "Earlier words, repeated in the news",
   firstMissing: "The first message of this call is missing from this phone. This is its later news.",
   mayHaveEnded: "Old: may have ended",
@@ -494,6 +501,8 @@ export const en = {
     /** @type {OfText} */
     unknown: (code) => `This help point no longer has your job ${code}`,
     askDesk: "No desk is known to have taken it back. Ask the desk before you turn back.",
+    /** @type {OfText} */
+    givenUp: (code) => `Your signing off has told the desk that you are not coming to call ${code}`,
     leaving: "If you sign off, the desk and the callers are told that you are not coming.",
     answer: "New job: open it to answer",
     accept: "Accept: on my way",

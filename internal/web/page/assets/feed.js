@@ -30,6 +30,8 @@ export class Feed {
   #stillUntil = 0;
   #ids = "";
   #drawn = "";
+  /** @type {T[]} */
+  #items = [];
 
   /**
    * @param {HTMLElement} section
@@ -111,9 +113,8 @@ export class Feed {
     this.#asked = false;
     this.#ids = ids;
 
-    const drawing = JSON.stringify([items, phrasing()]);
-    if (drawing !== this.#drawn) patch(this.#list, items.map((item) => this.#draw(item)));
-    this.#drawn = drawing;
+    this.#items = items;
+    this.#drawItems();
     this.#showControls(items.length);
     if ((paging.as_of !== end || paging.newer > 0) && (paging.total === 0 || this.#mayMove())) {
       [this.#asOf, this.#skip] = [now, 0];
@@ -121,11 +122,15 @@ export class Feed {
     }
   }
 
+  #drawItems() {
+    const drawing = JSON.stringify([this.#items, phrasing(), this.#asked]);
+    if (drawing !== this.#drawn) patch(this.#list, [this.#asked && make("li", "condition warn unasked", say.unasked), ...this.#items.map((item) => this.#draw(item))]);
+    this.#drawn = drawing;
+  }
+
   /** The node is away. Rows that were for another search, order or page must not pass for those that were asked for. */
   unanswered() {
-    if (!this.#asked || this.#drawn === "") return;
-    if (!this.#list.querySelector(".unasked")) this.#list.prepend(make("li", "condition warn unasked", say.unasked));
-    this.#drawn = "unasked";
+    if (this.#drawn !== "") this.#drawItems();
   }
 
   /** @param {number} shown */

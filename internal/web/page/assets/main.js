@@ -110,7 +110,7 @@ function sendForAnother(letter) {
  */
 function sendReply(call, reply) {
   if (reply.intent.act === "update") return stillNeeded(call, reply.text);
-  if (isHers(call) && (reply.text || reply.intent.act === "resolved")) details.mayHaveMoved();
+  if (isHers(call) && (reply.text || ends(reply))) details.mayHaveMoved();
   if (isHers(call) && ends(reply)) Object.assign(reply, { hers: true, exercise: call.exercise });
   watch.add(call);
   outbox.send(call.mine && reply.intent.act === "note" && !caller.takesForOver(call) ? noteAsNews(call, reply) : reply);
@@ -156,7 +156,7 @@ function refused(message, code) {
   giveBack(message);
   const call = [...watch.calls, ...watch.lost].find(({ id }) => id === message.call) ?? {};
   const hers = message.intent.side === "caller";
-  const why = code === "call_ended" ? say.tooLate : hers ? words.own(call).disowned : say.notTaken;
+  const why = code === "call_ended" ? say.tooLate : hers ? words.own(call)[watch.calls.some(({ id }) => id === message.call) ? "disowned" : "wiped"] : say.notTaken;
   if (message.text || !(hers && code === "call_ended")) alerts.tell(why, false, lines(message.code, gistOf(message)));
   return [];
 }
@@ -204,7 +204,10 @@ function ownCard(call) {
 /** @param {Lost} call */
 function ownLostCard(call) {
   const own = words.own(call);
-  const pick = () => outbox.send({ type: "reply", call: call.id, text: "", intent: { act: "cancel", side: "caller", as: call.as, version: call.version }, from: [call.id, ""] });
+  const pick = () => {
+    if (!call.for_other) details.mayHaveMoved();
+    outbox.send({ type: "reply", call: call.id, text: "", intent: { act: "cancel", side: "caller", as: call.as, version: call.version }, from: [call.id, ""] });
+  };
   const ask = () => sheet.open(() => ({ title: own.title, effect: own.endEffect, subject: [lostCard(call)], choices: [{ name: "cancel", label: own.cancel, pick }] }));
   return lostCard(call, button(own.cancel, "end", ask), dismissButton(call.id));
 }
@@ -328,8 +331,6 @@ function showBoard(board, watched, saves) {
   }
   lastBoard = caller.mark(board);
   translateExercise(board);
-  const { oldS } = crew.here;
-  for (const { way } of [...board.calls, ...board.my_calls, ...board.shown]) if (way) way.from_s = oldS;
   const role = shutOut(board) && crew.calls.length > 0 ? "crew" : board.role; // so that its jobs stay in view
   if (role !== document.body.dataset.role) showRole(role);
   document.body.classList.toggle("shut-out", shutOut(board));
@@ -360,6 +361,7 @@ async function refresh() {
   if (!document.hidden || watched.length > 0 || crew.name) pollTimer = setTimeout(refresh, board?.reading ? 0 : pollMs);
   steadily(() => {
     crew.update(board);
+    words.measureFrom(crew.here, crew.away);
     if (!board) for (const feed of [calls, statuses]) feed.unanswered();
     if (board) showBoard(board, watched, saves);
     else if (status === 401 || status === 403) showCondition(["bad", say.refused], [["bad", say.refusedNotice]]);
@@ -392,6 +394,7 @@ document.addEventListener("visibilitychange", refresh);
 startViews(sheet);
 showRole(draft("role"));
 watch.resume(crew.calls);
+words.measureFrom(crew.here, true);
 reader.resume();
 outbox.resume();
 draw();

@@ -9,7 +9,7 @@ import { randomName, Stored } from "./storage.js";
  * @typedef {"waiting" | "accepted" | "done" | "declined" | "overdue" | "recalled" | "ended"} JobState
  * @typedef {{id: string, crew: string, name: string, by: string, text?: string, state: JobState}} Assignment
  * @typedef {{lat: number, lon: number}} Place
- * @typedef {{metres: number, degrees: number, from_s?: number}} Way from_s is set by the page, if the reader's position is old
+ * @typedef {{metres: number, degrees: number}} Way
  *
  * @typedef {object} Post
  * @property {string} id

@@ -124,11 +124,11 @@ export class Outbox {
    */
   #replace(message, letters) {
     for (const letter of letters) this.add(message, letter.call?.slice(0, 8) ?? "new", letter);
-    this.#drop(message.key);
+    this.drop(message.key);
   }
 
-  /** @param {string} key */
-  #drop(key) {
+  /** @param {string} key of a message that is no longer to be sent */
+  drop(key) {
     this.#attempts.get(key)?.abort();
     this.#stored.put(key, null);
     this.#show();
@@ -215,7 +215,7 @@ export class Outbox {
     if (!this.#find(key)) return 0;
     if (value) {
       this.#hooks.saved(message, value); // first, as another tab goes on to the next message once this one is gone
-      this.#drop(key);
+      this.drop(key);
       announce(say.saved(labelOf(message)));
     } else if (status === 400 && error && isPlea(message) && !message.plain && !message.raw) {
       this.#replace(message, [{ ...message, ...inWords(message), plain: true }]);
@@ -243,7 +243,7 @@ export class Outbox {
   /** @param {string} key */
   #stop(key) {
     const message = this.#find(key);
-    this.#drop(key);
+    this.drop(key);
     if (message) this.#hooks.stopped(message);
   }
 

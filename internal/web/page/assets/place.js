@@ -4,7 +4,6 @@ import { part } from "./details.js";
 import { button, find, patch, setText } from "./dom.js";
 import { gridIn, learnGrid, readGrid } from "./grid.js";
 import { LazyMap } from "./map/lazy.js";
-import { degreeMetres } from "./maplinks.js";
 import { bytes } from "./node.js";
 import { besidePlace, coarseMetres, readPosition, samePlace, writePosition } from "./position.js";
 import { checked, trustPlace } from "./region.js";
@@ -38,8 +37,18 @@ const language = () => (words.spanish ? "es" : "en");
 /** @param {string} text */
 const placeIn = (text) => JSON.stringify(read(text).at) ?? "";
 
-/** A field's drafts are named by these. */
-const suffixes = ["", " taken", " within", " of", " doubt", " language", " sent"];
+/** @param {string} text gives its words, without the signs that joined them to a position */
+const trimmed = (text) => text.replace(/^[\s·,;]+|[\s·,;]+$/g, "");
+
+/** @type {(a: string, b: string) => boolean} whether two texts differ by more than words added to one of them */
+function rewritten(a, b) {
+  const wordsOf = (/** @type {string} */ text) => text.toLowerCase().split(/[^\p{L}\p{N}]+/u).filter(Boolean);
+  const lacks = (/** @type {string} */ one, /** @type {string} */ other) => wordsOf(other).some((word) => !wordsOf(one).includes(word));
+  return lacks(a, b) && lacks(b, a);
+}
+
+/** A field's drafts are named by these. The draft "words" has those that stood beside its pin when that was put there, or last sent. */
+const suffixes = ["", " taken", " within", " of", " doubt", " language", " sent", " words"];
 
 export class PlaceField {
   /** @type {string | undefined} the last fix when Locate me was pressed, until that has answered */
@@ -48,6 +57,8 @@ export class PlaceField {
   #failure = "";
   /** @type {{at: Place, metres: number} | undefined} a fix that was not allowed to replace what the field holds */
   #offered;
+  /** The position is for a call that is open. */
+  #calling = false;
   #field;
   #note;
   #choices;
@@ -67,7 +78,7 @@ export class PlaceField {
   /** @param {{at: Place, metres: number}} tap on a map */
   pick({ at, metres }) {
     trustPlace(at);
-    this.put(this.#withUnsent(at), metres);
+    this.put(this.#withWords(at, metres), metres);
   }
 
   async #showOnMap() {
@@ -99,7 +110,9 @@ export class PlaceField {
     [this.#failure, this.#offered] = ["", undefined];
     this.#field.put(text, {
       [`${name} taken`]: text && `${takenS}`, [`${name} within`]: `${metres ?? ""}`, [`${name} of`]: placeIn(text), [`${name} doubt`]: "", [`${name} language`]: text && language(),
+      [`${name} words`]: "",
     });
+    saveDraft(`${name} words`, this.#words);
   }
 
   /** @param {PlaceField} other gives its position with its age, its margin and any doubt */
@@ -133,12 +146,39 @@ export class PlaceField {
     return !grid ? besidePlace(typed, place, this.#spanish) : grid === typed ? "" : typed.replace(grid, place);
   }
 
-  /** @param {Place} at is written out with the words that she has typed and not yet sent. Those that went before may be of a place that she has left. */
-  #withUnsent(at) {
-    const [{ typed }, reading, place] = [this, this.#reading, words.place(at)];
-    const sent = draft(`${this.#field.name} doubt`) !== "" || (reading.at && draft(`${this.#field.name} sent`) === JSON.stringify(reading.at));
-    if (sent || reading.deadLink) return place;
-    if (reading.at || reading.choices.length > 0) return this.#beside(place) || place;
+  /** Those that stand beside its pin, if it has one. */
+  get #words() {
+    return this.#reading.at ? trimmed(this.#beside("")) : "";
+  }
+
+  get #pinSent() {
+    const { at } = this.#reading;
+    return at !== undefined && draft(`${this.#field.name} sent`) === JSON.stringify(at);
+  }
+
+  /** She has written another place beside a pin that she has sent, so the pin may be of the one that she has left. */
+  get #pinLeft() {
+    return this.#pinSent && rewritten(draft(`${this.#field.name} words`), this.#words);
+  }
+
+  /**
+   * Writes out a new pin with those of the field's words that may be of the same place.
+   * @param {Place} at
+   * @param {number} metres how far off it may be
+   * @param {boolean} found the phone is there now, so it is no correction of the phone's last
+   */
+  #withWords(at, metres, found = false) {
+    const [{ typed }, { name }, reading, place] = [this, this.#field, this.#reading, words.place(at)];
+    if (reading.deadLink) return place;
+    if (reading.at) {
+      const far = words.toward(reading.at, at).metres > metres + (this.#margin ?? 0) + coarseMetres;
+      const moved = far && (this.#pinSent || (found && this.isFix)) && this.#words === draft(`${name} words`);
+      return (!moved && this.#beside(place)) || place;
+    }
+    if (this.inDoubt(this.#calling)) return place;
+    // Nothing shows whether she is still at an address that she has sent.
+    if (draft(`${name} doubt`)) return reading.choices.length > 0 ? place : `${place} · ${say.givenEarlier(typed)}`;
+    if (reading.choices.length > 0) return this.#beside(place) || place;
     return /\p{L}/u.test(typed) ? `${place} · ${typed}` : place;
   }
 
@@ -153,7 +193,7 @@ export class PlaceField {
     if (this.#asWords === "" && metres <= coarseMetres) {
       lastFix.set(words.place(at));
       this.put(lastFix.get(), metres);
-    } else if (this.at && Math.hypot(at.lat - this.at.lat, at.lon - this.at.lon) * degreeMetres > Math.max(metres, coarseMetres)) this.mayBeLeft();
+    } else if (this.at && words.toward(this.at, at).metres > Math.max(metres, coarseMetres)) this.mayBeLeft();
   }
 
   /** How far off the phone's own fix may be, if the field holds that. */
@@ -166,20 +206,24 @@ export class PlaceField {
   }
 
   get at() {
-    return this.#reading.at;
+    return this.#pinLeft ? undefined : this.#reading.at;
   }
 
   /** What the field says that a position cannot. */
   get #asWords() {
     const { at, typed } = this;
-    return at ? this.#beside(writePosition(at, this.#spanish)) : typed;
+    return at ? this.#beside(writePosition(at, this.#spanish)) : this.#words || typed;
+  }
+
+  /** How far off its pin may be. */
+  get #margin() {
+    return Math.min(this.#reading.metres ?? Number(draft(`${this.#field.name} within`)), mostMetres) || undefined;
   }
 
   /** @returns {Details} */
   get #details() {
-    const { at, metres } = this.#reading;
-    const [taken, within] = ["taken", "within"].map((what) => Number(draft(`${this.#field.name} ${what}`)) || undefined);
-    return at ? { at, at_s: taken ?? (Math.floor(placed.get()) || undefined), within_m: Math.min(metres ?? within ?? 0, mostMetres) || undefined } : {};
+    const [{ at }, taken] = [this, Number(draft(`${this.#field.name} taken`)) || undefined];
+    return at ? { at, at_s: taken ?? (Math.floor(placed.get()) || undefined), within_m: this.#margin } : {};
   }
 
   /**
@@ -216,6 +260,8 @@ export class PlaceField {
 
   /** @param {boolean} calling it went with news */
   sent(calling) {
+    if (this.#pinLeft) this.put(this.#words);
+    saveDraft(`${this.#field.name} words`, this.#words);
     const [{ at }, name] = [this, `${this.#field.name} doubt`];
     saveDraft(`${this.#field.name} sent`, JSON.stringify(at) ?? "");
     if (this.locating && !at && !draft(name)) awaitingFix.set(this.typed);
@@ -265,9 +311,10 @@ export class PlaceField {
     const [{ at, choices, far, deadLink }, { within_m }, oldTime] = [this.#reading, this.#details, this.oldTime];
     if (choices.length > 0) return far ? say.farPlace : say.whichPlace;
     if (deadLink) return say.deadLink;
-    if (oldTime) return say.positionIsOld(oldTime);
-    if (at) return within_m && this.isFix ? say.located(within_m) : say.readAs(words.place(at) + words.margin(within_m));
-    return this.typed && say.positionAsWords;
+    if (this.#pinLeft) return say.pinLeft;
+    if (!at) return this.typed && say.positionAsWords;
+    const pin = oldTime ? say.positionIsOld(oldTime) : within_m && this.isFix ? say.located(within_m) : say.readAs(words.place(at) + words.margin(within_m));
+    return this.#words ? `${pin} ${say.withWords(this.#words)}` : pin; // a narrow field hides them
   }
 
   /**
@@ -275,17 +322,18 @@ export class PlaceField {
    * @param {boolean} calling
    */
   show(blank, calling) {
+    this.#calling = calling;
     void this.#learnGrid();
     void this.#showOnMap();
     const doubt = this.inDoubt(calling);
     const [{ metres, choices, deadLink }, offered, oldTime] = [this.#reading, this.#offered, this.oldTime];
     const note = [this.#failure, doubt ? say.positionInDoubt : this.#understood].filter(Boolean).join(" ") || blank;
     setText(this.#note, this.locating ? (calling ? say.locatingInCall : say.locating) : offered ? say.locatedElsewhere(offered.metres) : note);
-    this.#note.classList.toggle("warn", Boolean(doubt || choices.length > 0 || deadLink || offered || oldTime || this.#failure));
+    this.#note.classList.toggle("warn", Boolean(doubt || this.#pinLeft || choices.length > 0 || deadLink || offered || oldTime || this.#failure));
     patch(this.#choices, [
       ...choices.map((at) => button(words.place(at) + words.margin(metres), "", () => this.#choose(at))),
-      offered && button(words.place(offered.at), "fix", () => this.put(this.#withUnsent(offered.at), this.#offered?.metres)),
-      (doubt || oldTime !== undefined) && button(say.stillThere, "still", () => this.put(this.typed, this.#details.within_m)),
+      offered && button(words.place(offered.at), "fix", () => this.put(this.#withWords(offered.at, offered.metres, true), this.#offered?.metres)),
+      (doubt || this.#pinLeft || oldTime !== undefined) && button(say.stillThere, "still", () => this.put(this.typed, this.#margin)),
     ]);
   }
 
@@ -312,7 +360,7 @@ export class PlaceField {
       trustPlace(fix.at);
       const taken = this.typed === "" || (this.typed === before && fix.metres <= coarseMetres);
       const beside = taken && this.typed === sent && !this.inDoubt(false) && this.#reading.choices.length === 0 && sent;
-      lastFix.set(beside ? `${words.place(fix.at)} · ${beside}` : this.#withUnsent(fix.at));
+      lastFix.set(beside ? `${words.place(fix.at)} · ${beside}` : this.#withWords(fix.at, fix.metres, true));
       if (taken) this.put(lastFix.get(), fix.metres);
       else [this.#failure, this.#offered] = ["", fix];
       done(taken ? "taken" : "offered");

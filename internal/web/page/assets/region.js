@@ -13,6 +13,8 @@ import { zoneIsSouthern, zoneLongitude } from "./zones.js";
 /** About 50 km, which is less than a slip in the whole degrees. */
 const nearDegrees = 0.45;
 const mostKnown = 5;
+/** Hardly anyone lives nearer a pole. */
+const polarDegrees = 72;
 const known = new Stored("places", /** @type {Place[]} */ ([]));
 
 /** @type {(a: number, b: number) => number} */
@@ -58,5 +60,5 @@ export function checked(reading) {
   const lats = unsignedNorth && zoneIsSouthern() ? [-at.lat, at.lat] : [at.lat];
   const guesses = lats.flatMap((lat) => (unsigned && westNearerBy(at) >= 0 ? [-at.lon, at.lon] : [at.lon]).map((lon) => ({ lat, lon })));
   if (guesses.length > 1) return { metres, choices: guesses };
-  return places.length > 0 ? { metres, far: true, choices: [at] } : reading;
+  return places.length > 0 || Math.abs(at.lat) > polarDegrees ? { metres, far: places.length > 0, choices: [at] } : reading;
 }

@@ -25,6 +25,9 @@ import { say } from "./words.js";
  * @typedef {"taken" | "offered" | "failed"} Outcome of a search for the position
  */
 
+/** For how long she is taken to be filling in her form, since she last touched it. */
+const fillingMs = 3600e3;
+
 export class SOS {
   /** She has been told that the position will follow. */
   #owed = new Stored("owed", false);
@@ -45,6 +48,8 @@ export class SOS {
   #helped = [];
   /** Her form has words that she began while the button was real. */
   #inEarnest = new Stored("in-earnest", false);
+  /** When she last touched any of its details while the button was real, unless she has sent it since. */
+  #filledMs = new Stored("filled", 0);
   /** It has words that she began as practice. */
   #inPlay = new Stored("in-play", false);
   /** @type {string | undefined} the exercise that the button showed when she began to press it */
@@ -64,6 +69,9 @@ export class SOS {
       this.#nextKey.set(randomName());
     });
     this.#nextKey.set(null);
+    for (const type of ["input", "click"]) find("#details", HTMLElement).addEventListener(type, ({ target }) => {
+      if (!this.#practice && target instanceof Element && target.closest("input, #life, #locate, .place-choices, .picker")) this.#filledMs.set(Date.now());
+    }, true);
     onHold(find("#sos", HTMLButtonElement), () => this.send(this.#pressedIn, true), () => this.#confirm(this.#practice));
     onClick("#real-sos", () => this.#confirm(undefined));
     onClick("#send-update", () => this.send(this.#practice));
@@ -74,7 +82,12 @@ export class SOS {
 
   /** The exercise that the big button calls in. It is never practice for one who has begun to ask for real help. */
   get #practice() {
-    return this.#page.caller.inNeed || this.#inEarnest.get() ? undefined : this.#page.exercise.declared?.id;
+    return this.#page.caller.inNeed || this.#inEarnest.get() || this.#filling ? undefined : this.#page.exercise.declared?.id;
+  }
+
+  get #filling() {
+    const { form } = this.#page;
+    return Date.now() - this.#filledMs.get() < fillingMs && (form.place.locating || form.parts(false).some(({ value }) => value));
   }
 
   get practising() {
@@ -207,6 +220,7 @@ export class SOS {
     const key = this.#nextKey.get();
     caller.send(exercise, key ? key + (exercise ? "-practice" : "") : undefined);
     this.#nextKey.set(null);
+    this.#filledMs.set(0);
     this.#owed.set(form.place.locating);
     showView("help");
     redraw();
@@ -276,6 +290,7 @@ export class SOS {
       outbox.send({ type: "separate", ...asCall(typed, form.othersParts), exercise, from: ["another", typed], owed: form.place.locating });
       if (form.place.locating) this.#owed.set(true);
       form.disclaim(true);
+      this.#filledMs.set(0);
       showView("help");
       redraw();
     };

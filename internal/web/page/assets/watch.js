@@ -148,7 +148,7 @@ export class Watch {
     return Object.entries(this.#stored.get()).flatMap(/** @returns {Alert[]} */ ([id, seen]) => {
       // Her open call may come back from the mesh, with its answers.
       const forget = () => (seen.open && !seen.ended ? this.#put(id, { ...seen, toldGone: this.#fingerprint }) : this.remove(id));
-      const reset = seen.open && seen.open.fingerprint !== this.#fingerprint ? own(seen.open).disowned : undefined;
+      const reset = seen.open && seen.open.fingerprint !== this.#fingerprint ? own(seen.open).wiped : undefined;
       if (this.gone.includes(id)) return seen.toldGone === this.#fingerprint || (seen.toldGone === true && !reset) ? [] : [{ key: id, title: say.alertGone, text: reset, acknowledge: forget }];
       const call = this.#calls.get(id);
       const [title, lines] = (call && !call.abridged ? change(call, seen) : undefined) ?? [];

@@ -2,6 +2,7 @@
 
 import { en } from "./en.js";
 import { es } from "./es.js";
+import { degreeMetres } from "./maplinks.js";
 import { shutOut } from "./node.js";
 import { coarseMetres, writePosition } from "./position.js";
 import { Stored } from "./storage.js";
@@ -15,6 +16,14 @@ const localeOf = (language) => navigator.languages.find((tag) => new RegExp(`^${
 let locale = localeOf(document.documentElement.dataset.only ?? chosen.get());
 export let spanish = /^es/i.test(locale);
 export const say = { ...(spanish ? es : en) };
+
+/** @type {{at?: Place, oldS?: number}} when the reader's position was taken, if that was long ago, and where it is while the node cannot measure from it */
+let reader = {};
+
+/** @type {(here: typeof reader, away: boolean) => void} */
+export function measureFrom({ at, oldS }, away) {
+  reader = { at: away ? at : undefined, oldS };
+}
 
 /** Changes the words that take the reader's phone for the one that runs Floodlight. */
 export function speakToGuest() {
@@ -34,7 +43,7 @@ export function switchLanguage() {
 export const switchedElsewhere = () => chosen.get() === (spanish ? "en" : "es");
 
 /** Changes whenever the same facts would be put in other words. Times gain a date at midnight. */
-export const phrasing = () => `${locale} ${new Date().toDateString()}`;
+export const phrasing = () => `${locale} ${new Date().toDateString()} ${JSON.stringify(reader)}`;
 
 /** Fills in the fixed words of the page. */
 export function translatePage() {
@@ -62,12 +71,18 @@ export const distance = (metres) => (metres < 995 ? `${Math.round(metres / 10) *
 /** @param {number} [metres] by which a position may be off */
 export const margin = (metres = 0) => (metres > coarseMetres ? ` ±${distance(metres)}` : "");
 
-/**
- * @param {Way} way
- * @param {number} [withinMetres]
- */
-export function way({ metres, degrees, from_s }, withinMetres) {
-  const from = from_s ? `${say.fromWhereYouWere(time(from_s, dateOnly))} ` : "";
+/** @type {(from: Place, to: Place) => Way} as on a flat map, which is exact enough within a county */
+export function toward(from, to) {
+  const radian = Math.PI / 180;
+  const [north, east] = [to.lat - from.lat, ((to.lon - from.lon + 540) % 360 - 180) * Math.cos(radian * (from.lat + to.lat) / 2)];
+  return { metres: Math.hypot(north, east) * degreeMetres, degrees: (Math.atan2(east, north) / radian + 360) % 360 };
+}
+
+/** @param {Partial<Pick<Call, "code" | "at" | "way" | "within_m">>} call gives how far it is from the reader, and which way */
+export function way({ code, at, way: measured, within_m: withinMetres }) {
+  const { metres, degrees = 0 } = (code && at && reader.at ? toward(reader.at, at) : measured) ?? {};
+  if (metres === undefined) return undefined;
+  const from = reader.oldS ? `${say.fromWhereYouWere(time(reader.oldS, dateOnly))} ` : "";
   if (metres < 10) return from + say.near + margin(withinMetres);
   return `${from}${distance(metres)}${margin(withinMetres)} ${say.compass[Math.round(degrees / 45) % 8]} (${Math.round(degrees) % 360}°)`;
 }
@@ -79,7 +94,8 @@ export function way({ metres, degrees, from_s }, withinMetres) {
 export function whereabouts(call) {
   if (call.rivals?.some(givesPosition)) return say.twoPositions;
   if (call.moved && !call.at && !call.place) return call.maybe_moved ? say.mayHaveMoved : say.movedAway;
-  return call.way && `${call.stale && call.at_s ? `${say.asOf(time(call.at_s, dateOnly))} ` : ""}${way(call.way, call.within_m)}`;
+  const away = way(call);
+  return away && `${call.stale && call.at_s ? `${say.asOf(time(call.at_s, dateOnly))} ` : ""}${away}`;
 }
 
 /** @param {NonNullable<Call["rivals"]>[number]} rival */
