@@ -58,6 +58,8 @@ export class Crew {
   #name = new Field("crew-name");
   #tracked = find("#crew-tracked", HTMLInputElement);
   #lastFix = new Stored("crew-fix", /** @type {{at: Place, metres: number, takenS: number} | null} */ (null));
+  /** The browser does not let it find its position. */
+  #refused = false;
   #timer = 0;
   /** A report is on its way, which a signing off must not overtake. */
   reporting = false;
@@ -206,10 +208,11 @@ export class Crew {
     navigator.geolocation.getCurrentPosition(({ coords }) => {
       const fix = { at: { lat: coords.latitude, lon: coords.longitude }, metres: Math.ceil(coords.accuracy), takenS: Math.floor(Date.now() / 1000) };
       this.#lastFix.set(fix);
+      this.#refused = false;
       this.#form.place.renew(fix, Boolean(this.name && this.#duty.get()?.tracked));
       this.#form.claimFix();
       void this.#report(false);
-    }, null, { enableHighAccuracy: true, timeout: repeatMs, maximumAge: repeatMs / 2 });
+    }, ({ code, PERMISSION_DENIED }) => (this.#refused = code === PERMISSION_DENIED), { enableHighAccuracy: true, timeout: repeatMs, maximumAge: repeatMs / 2 });
   }
 
   /** @param {Board | undefined} board is none if the node did not answer */
@@ -266,7 +269,7 @@ export class Crew {
     setText(find("#duty", HTMLElement), this.name ? say.crew.title : say.crew.signOn);
     setText(find("#answered h2", HTMLElement), duty ? say.crew.jobs : say.page.going);
     find("#on-duty", HTMLElement).hidden = !duty;
-    if (duty) setText(find("#on-duty", HTMLElement), duty.told ? say.crew.onDuty(duty.name) : say.unsent(duty.off ? say.crew.signOff : say.crew.signOn));
+    if (duty) setText(find("#on-duty", HTMLElement), duty.told ? say.crew.onDuty(duty.name) + (this.#refused ? `. ${say.crew.unlocated}` : "") : say.unsent(duty.off ? say.crew.signOff : say.crew.signOn));
     const fragile = calls.length > 0 && this.#opensOffline === false;
     setText(find("#jobs-note", HTMLElement), lines(this.away && calls.length > 0 && say.crew.asOf(words.time(asOfS)), fragile && say.crew.fragile));
     find("#save-jobs", HTMLElement).hidden = !fragile;

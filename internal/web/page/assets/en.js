@@ -82,7 +82,8 @@ export const en = {
   away: "Not connected",
   refused: "Not allowed",
   awayNotice: "Floodlight is not answering. This page may be out of date, and will keep trying.",
-  unreachable: "This page cannot reach Floodlight, and will keep trying. If this lasts, tap Reconnect or scan the sheet again, and go past the browser's warning.",
+  unreachable: "This page cannot reach Floodlight, and will keep trying.",
+  ifItLasts: "If this lasts, tap Reconnect or scan the sheet again, and go past the browser's warning.",
   reconnect: "Reconnect",
   refusedNotice: "This page is not allowed in. Open the link that you were given again.",
   wrongLink: "The link that you opened is no longer valid, so this is the page for residents. You can still call for help.",
@@ -165,6 +166,7 @@ export const en = {
   distancesFrom: (time) => `Distances are from your position of ${time}.`,
   /** @type {OfText} */
   distancesRough: (margin) => `Your own position is rough (${margin}), and so are distances and directions.`,
+  noDistances: "For distances and Nearest, give your position in My SOS.",
   theirPositionUse: "Degrees, or a link from a map. An address goes as words.",
   onlyIfChanged: "Leave empty whatever has not changed.",
   locateDenied: "The browser does not allow it. Type your position, or say where you are in words.",
@@ -460,6 +462,8 @@ export const en = {
   stillNeedsHelp: (code) => `Call ${code}, which was joined to this one, is still open.`,
   /** @type {OfText} */
   parted: (code) => `Call ${code} is no longer joined to this one. It has ended, or the desk has split them.`,
+  /** @type {OfText} */
+  openJoined: (code) => `Open call ${code}`,
   duplicates: "Also called about this:",
   /** @type {OfNumber} */
   ago: (s) => (s < 120 ? "just now" : s < 7200 ? `${Math.floor(s / 60)} minutes ago` : s < 172800 ? `${Math.floor(s / 3600)} hours ago` : `${number(Math.floor(s / 86400))} days ago`),
@@ -503,6 +507,7 @@ export const en = {
     askDesk: "No desk is known to have taken it back. Ask the desk before you turn back.",
     /** @type {OfText} */
     givenUp: (code) => `Your signing off has told the desk that you are not coming to call ${code}`,
+    unlocated: "The browser does not allow your position to be found.",
     leaving: "If you sign off, the desk and the callers are told that you are not coming.",
     answer: "New job: open it to answer",
     accept: "Accept: on my way",

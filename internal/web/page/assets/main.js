@@ -267,7 +267,7 @@ function showRole(role) {
 
 /**
  * @param {[tone: string, text: string]} links
- * @param {[tone: string, text: string, remedy?: HTMLElement][]} conditions
+ * @param {[tone: string, text: string, ...remedy: HTMLElement[]][]} conditions
  */
 function showCondition([tone, text], conditions) {
   const pill = find("#links", HTMLElement);
@@ -366,7 +366,7 @@ async function refresh() {
     if (board) showBoard(board, watched, saves);
     else if (status === 401 || status === 403) showCondition(["bad", say.refused], [["bad", say.refusedNotice]]);
     else if (status || location.protocol !== "https:") showCondition(["bad", say.away], [["bad", say.awayNotice]]);
-    else showCondition(["bad", say.away], [["bad", say.unreachable, button(say.reconnect, "reconnect", reconnect)]]);
+    else showCondition(["bad", say.away], [["bad", say.unreachable, make("span", "why", ` ${say.ifItLasts}`), button(say.reconnect, "reconnect", reconnect)]]);
     draw();
   });
 }

@@ -93,12 +93,14 @@ export class Reader {
       name: act, label, primary: i === all.length - 1, needsNote: act === "note", pick: (/** @type {string} */ note) => this.reply(call, act, note, act === "note" ? say.acts.note : label),
     }));
     const asks = choices.length > 0;
+    const onward = (call.state === "open" || call.mine ? [] : call.duplicates ?? []).filter(({ state }) => state === "open").slice(0, 1)
+      .map((other) => ({ name: "joined", label: say.openJoined(other.code), primary: true, pick: () => this.open(other.id) }));
     return {
       title: call.mine ? own(call).title : say.callTitle,
       subject: [this.#changed && make("li", "condition warn", say.changedWhileOpen), !asks && draft(id) !== "" && make("li", "condition warn", say.notSent(draft(id))), callCard(call)],
       effect: asks ? (call.mine ? own(call).endEffect : say.replyEffect) : "",
       note: asks ? { label: call.mine ? say.note : say.noteOrQuestion, draft: id, room: (note) => room(note, { name: this.#name }) } : undefined,
-      choices,
+      choices: [...choices, ...onward],
     };
   }
 

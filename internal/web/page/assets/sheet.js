@@ -40,11 +40,22 @@ export class Sheet {
   constructor(closed) {
     this.#closed = closed;
     this.#back.addEventListener("click", () => this.close());
+    this.#element.addEventListener("click", ({ target, detail }) => {
+      if (target instanceof HTMLButtonElement && detail > 0) this.#guardUnder(target.getBoundingClientRect());
+    }, true);
     this.#element.addEventListener("keydown", (event) => event.key === "Escape" && this.close());
     this.#note.addEventListener("input", () => {
       if (this.#page?.note) saveDraft(this.#page.note.draft, this.#note.value);
       this.redraw();
     });
+  }
+
+  /** @param {DOMRect} tapped a button that may close the sheet. The second of two quick taps must not land on what lies under it. */
+  #guardUnder(tapped) {
+    for (const under of document.querySelectorAll("main button, footer button")) {
+      const { left, right, top, bottom } = under.getBoundingClientRect();
+      if (left < tapped.right && tapped.left < right && top < tapped.bottom && tapped.top < bottom) settle(under);
+    }
   }
 
   get isOpen() {

@@ -195,11 +195,11 @@ export function conditions(board) {
 /**
  * How much of the past the lists hold, and what their distances are from.
  * @param {Board} board
- * @param {{metres: number, oldS?: number}} here how far off the reader's own position may be, and when it was taken, if that was long ago
+ * @param {{at?: Place, metres: number, oldS?: number}} here the reader's own position, how far off it may be, and when it was taken, if that was long ago
  */
-export function reach(board, { metres, oldS }) {
+export function reach(board, { at, metres, oldS }) {
   const since = board.cut ? say.cut : board.kept_since_s && say.keptSince(time(board.kept_since_s));
-  return [since, board.missing > 0 && board.catching_up && say.toCome(board.missing), oldS && say.distancesFrom(time(oldS)), margin(metres) && say.distancesRough(margin(metres).trim())]
+  return [since, !at && board.calls.some((call) => call.at) && say.noDistances, board.missing > 0 && board.catching_up && say.toCome(board.missing), oldS && say.distancesFrom(time(oldS)), margin(metres) && say.distancesRough(margin(metres).trim())]
     .filter(Boolean).join(" ");
 }
 
