@@ -13,7 +13,8 @@ type Filter struct {
 	States  []call.State // any of these
 	Untaken bool         // open, with nobody on the way or saying that it is resolved
 	// Search has words that must each be part of what the caller has ever written, ignoring case, accents
-	// and the punctuation around them. A number must be whole. A word may also begin her fingerprint, and all of them may be its code.
+	// and the punctuation around them. A number must be whole, but a telephone number may be punctuated in any way.
+	// A word may also begin her fingerprint, and all of them may be its code.
 	Search   string
 	From     call.Position // for WithinM and ByDistance
 	WithinM  float64       // zero for any distance, and for calls with no position too

@@ -272,7 +272,7 @@ paths:
           schema: { type: boolean, default: false }
         - name: search
           in: query
-          description: "Words that are all in what the caller has written, ignoring case, accents and the punctuation around them. A number must be whole. A word may also begin her fingerprint."
+          description: "Words that are all in what the caller has written, ignoring case, accents and the punctuation around them. A number must be whole, but a telephone number may be punctuated in any way. A word may also begin her fingerprint."
           schema: { type: string, maxLength: 200 }
         - name: near
           in: query
