@@ -77,6 +77,7 @@ func TestACrewThatSignsOnAgainIsToldOfAJobThatItsSigningOffGaveUp(t *testing.T) 
 }
 
 func TestAnExerciseThatStartsWhileSheFillsInTheFormLeavesHerSOSReal(t *testing.T) {
+	t.Parallel()
 	for name, begin := range map[string]func(*browsertest.Tab){
 		"her address": func(her *browsertest.Tab) { her.Fill("#position", "12 Oak St") },
 		"the danger":  func(her *browsertest.Tab) { her.Click("#life") },

@@ -79,6 +79,7 @@ func TestAFixElsewhereDoesNotKeepTheOldAddress(t *testing.T) {
 }
 
 func TestAPinAddedToASentAddressDoesNotSayThatSheHasLeftIt(t *testing.T) {
+	t.Parallel()
 	for name, pin := range map[string]func(*browsertest.Tab){
 		"a fix": func(her *browsertest.Tab) { locateAt(her, "38.314") },
 		"a tap": func(her *browsertest.Tab) {
