@@ -104,6 +104,17 @@ func TestAPinAddedToASentAddressDoesNotSayThatSheHasLeftIt(t *testing.T) {
 	}
 }
 
+func TestAFixDuringACallWithNoPlaceGoesAlone(t *testing.T) {
+	_, her, _ := callerAndCrew(t)
+	her.Fill("#position", "")
+	pressSOS(her)
+	ownID(her)
+	locateAt(her, "38.314")
+	if got := value(her, "#position"); got != "38.31400° N, 76.42100° W" {
+		t.Errorf("her position is %q", got)
+	}
+}
+
 func TestACallAfterACancelDoesNotGiveTheOldPlaceAsCurrent(t *testing.T) {
 	p, her, _ := callerAndCrew(t)
 	locateAt(her, "38.314")

@@ -175,11 +175,10 @@ export class PlaceField {
       const moved = far && (this.#pinSent || (found && this.isFix)) && this.#words === draft(`${name} words`);
       return (!moved && this.#beside(place)) || place;
     }
-    if (this.inDoubt(this.#calling)) return place;
-    // Nothing shows whether she is still at an address that she has sent.
-    if (draft(`${name} doubt`)) return reading.choices.length > 0 ? place : `${place} · ${say.givenEarlier(typed)}`;
-    if (reading.choices.length > 0) return this.#beside(place) || place;
-    return /\p{L}/u.test(typed) ? `${place} · ${typed}` : place;
+    const sent = draft(`${name} doubt`) !== "";
+    if (reading.choices.length > 0) return (!sent && this.#beside(place)) || place;
+    if (this.inDoubt(this.#calling) || !/\p{L}/u.test(typed)) return place;
+    return `${place} · ${sent ? say.givenEarlier(typed) : typed}`; // nothing shows whether she is still at an address that she has sent
   }
 
   /**
