@@ -108,10 +108,10 @@ func (g *Gateway) meet(p *packet) int {
 	from := g.find(p.sender, self)
 	sender := &g.peers[from]
 	missed := float64((p.serial - sender.serial - 1) % serials)
-	if sender.sent == 0 || p.newcomer {
+	if sender.sent == 0 && g.said[from][self] == 0 || p.newcomer {
 		missed = 0
 	}
-	if sender.sent == 0 || p.newcomer {
+	if sender.sent == 0 && g.said[from][self] == 0 || p.newcomer {
 		g.linksUntold = retellLinks
 	}
 	sender.got, sender.sent = sender.got*memory+1, sender.sent*memory+1+missed

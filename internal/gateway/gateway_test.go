@@ -104,7 +104,7 @@ func TestRelayServesBothSidesWithOnePacket(t *testing.T) {
 		if i >= 2 {
 			p.labels, p.payload = []label{{}}, calls[i-2].Raw
 		}
-		l.run(5 * time.Second)
+		l.run(2 * time.Second)
 		l.Hear(l.clock, p.encode())
 	}
 	l.sent = nil

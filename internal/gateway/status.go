@@ -60,7 +60,7 @@ func (g *Gateway) tellDue() time.Duration {
 }
 
 // beatGap is the least silence between signs of life, which keeps each chain of them under 1% of the channel.
-func (g *Gateway) beatGap() time.Duration { return max(110*g.channel.airtime(16), 30*time.Second) }
+func (g *Gateway) beatGap() time.Duration { return max(135*g.channel.airtime(16), 30*time.Second) }
 
 // beatDue is when to break a silence. Whoever has been silent longest tends to do it, so all take turns, and the
 // load is much the same however many they are. Those that cannot hear each other cannot take turns, and wait longer.
@@ -85,7 +85,7 @@ func (g *Gateway) statusDue() time.Duration {
 }
 
 func (g *Gateway) sendStatus() {
-	p, greeting := g.newPacket(), g.greetAt <= g.now
+	p, greeting, beat := g.newPacket(), g.greetAt <= g.now, g.beatDue() <= g.now
 	source, _ := g.source()
 	switch {
 	case source != none:
@@ -95,11 +95,11 @@ func (g *Gateway) sendStatus() {
 	default:
 		g.addRecent(p, 0, usualBitsEach, nil)
 	}
-	if greeting || g.linksUntold > 0 || g.now-g.toldAt > time.Hour {
+	if greeting || g.linksUntold > 0 && !beat || g.linksUntold == retellLinks || g.now-g.toldAt > time.Hour {
 		g.addLinks(p, false)
 	}
 	if greeting {
-		g.greeted++
+		g.greeted, g.linksUntold = g.greeted+1, 1
 		g.planGreeting()
 	}
 	g.luck = g.random.Float64()
