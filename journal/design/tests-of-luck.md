@@ -62,6 +62,7 @@ Each runs draws until one shows its bug, in batches that grow by half, side by s
 ## What the draws found
 
 - [An orphan whose way round lay four hops down](../bugs/orphan-asks-in-vain.md) founded a cluster. Fixed.
+- [A loop of two parents](../bugs/loop-after-many-labels.md), in one stirred mesh of 25,000. Made rarer.
 - Behind a slow relay in a burst, a phone says that it is current while it lacks over 2,000 SOS, on about 1 draw of 30. The longest that was seen to last, with over 1,000 lacking, is 1.5 s. Open.
 - World `overload` 20068, which its test held to be on time, is late on over a third of its draws, by up to 777 breaches. Open.
 - Beside a hopelessly slow phone, about one draw in eight refuses up to 19,000 status, and on one in forty that phone lacks SOS at the end. Open.

@@ -28,3 +28,18 @@ func TestSilentLinksNewLabelLeavesNoTimerInThePast(t *testing.T) {
 		t.Errorf("after a tick at %v, the next is due at %v", now, node.Due())
 	}
 }
+
+// A phone that loses its parent can pass through several neighbours' labels in one instant.
+func TestPhoneDoesNotGoBackToAnOldHeartbeatAfterManyLabels(t *testing.T) {
+	node, first := tree.New(0, 1, 2, rand.New(rand.NewPCG(1, 1))), wire.Label{Rank: 9, Root: 7}
+	node.Linked(0, 0)
+	node.Linked(0, 1)
+	node.Heard(0, 0, &wire.Advert{Label: first, Beat: 14, Period: 1}, 0)
+	for root := range uint32(7) {
+		node.Heard(0, 0, &wire.Advert{Label: wire.Label{Rank: 5, Root: 100 + root}, Beat: 1, Period: 1}, 0)
+	}
+	// That neighbour may be about to take the node as its parent, on the word of heartbeat 14.
+	if node.Heard(0, 1, &wire.Advert{Label: first, Beat: 3, Period: 1}, 0); node.Parent() != 0 {
+		t.Error("it has gone back")
+	}
+}
