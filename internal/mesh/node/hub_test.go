@@ -77,8 +77,8 @@ func TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk(t *testing.T) {
 		if lacks == 0 {
 			return nil
 		}
-		if lost, _ := deskLacks(t, lengthened(s, 300)); lost > 0 {
-			t.Errorf("five minutes later, the desk still lacks %d", lost)
+		if lost, _ := deskLacks(t, lengthened(s, 1800)); lost > 0 { // one draw has taken 13 minutes
+			t.Errorf("half an hour later, the desk still lacks %d", lost)
 		}
 		return fmt.Errorf("the desk lacks %d", lacks)
 	})

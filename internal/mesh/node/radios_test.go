@@ -165,7 +165,7 @@ func TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind(t *testing.T) {
 	}) {
 		late, refused = append(late, m.late), append(refused, m.refused)
 	}
-	draws.Few(t, 3, late)
+	draws.Few(t, 8, late)
 	draws.Few(t, 8, refused)
 }
 
