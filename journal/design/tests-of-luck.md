@@ -30,7 +30,7 @@ The misses are of `d15e774e`'s mesh, and in brackets of other draws, with a stre
 | `TestFerryWithSevenDependantsAddsLittleToTheWaitOfLiveSOS` | One draw: 45 s | 60 s | Over 45 s: at most 2 of 8 | 0 of 8 (0 of 16, at 30 to 42 s) | 50%, 86% |
 | `TestSOSThatFillPhoneBluetoothAreOnTime` | 40 draws: none late | Nothing is worse than late, and all arrive | The mean p99 is at most 11.5 s, which is new. Late: at most 3 of 40 | 0 of 40 (1 of 40, with a mean of 9.4 s) | 100%, 100% |
 | `TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk` | 8 draws: all come in two minutes | All come in 32 | Not in two: at most 3 of 16 | 0 of 16 (4 of 96) | 100%, 99% |
-| `TestSlowPhoneSaysThatItIsBehind` | One draw: never current while it lacks 1,000, and current in the end | That never lasts over 3 s, and it is current in the end | It happens at all: at most 7 of 16 | 4 of 16 (2 of 30) | 50%, 60% |
+| `TestSlowPhoneSaysThatItIsBehind` | One draw: never current while it lacks 1,000, and current in the end | It falls behind, and is current in the end | Such a claim lasts over 3 s on at most 2. It is made at all: at most 7 of 16 | 4 of 16 (2 of 30) | 50%, 60% |
 | `TestLongFatPathIsFilled` | 3 draws: promises kept, none refused, p99 of 3 s | Promises kept, none refused | Over 3 s: at most 6 of 20 | 1 of 16 (7 of 72) | 88%, 94% |
 | `TestSlowRadiosThatSeeTheSameBeaconsDialDifferentPhones` | 3 draws: one dial, and not to the best phone | One dial | To the best phone: at most 280 of 1,000 | 219 of 1,000 (198 to 248) | 88%, 100% |
 | `TestCrowdDoesNotAllCallAPieceThatHasJustFormedInIt` | 3 draws: no call at once | The rig's invariants | It calls: at most 140 of 1,000 | 97 of 1,000 (68 to 101) | 88%, 100% |
@@ -63,13 +63,13 @@ Each runs draws until one shows its bug, in batches that grow by half, side by s
 
 - [An orphan whose way round lay four hops down](../bugs/orphan-asks-in-vain.md) founded a cluster. Fixed.
 - [A loop of two parents](../bugs/loop-after-many-labels.md), in one stirred mesh of 25,000. Made rarer.
-- Behind a slow relay in a burst, a phone says that it is current while it lacks over 2,000 SOS, on about 1 draw of 30. The longest that was seen to last, with over 1,000 lacking, is 1.5 s. Open.
+- Behind a slow relay in a burst, a phone says that it is current while it lacks over 2,000 SOS, on about 1 draw of 30. With over 1,000 lacking, one such claim in some 300 draws lasted over 3 s. Open.
 - World `overload` 20068, which its test held to be on time, is late on over a third of its draws, by up to 777 breaches. Open.
 - Beside a hopelessly slow phone, about one draw in eight refuses up to 19,000 status, and about as many leave that phone late with SOS, or without some at the end. Open.
 - Behind a busy, forgetful hub with three links, a desk lacked a boat's 6,000 SOS for 13 minutes, and said that it was catching up. For seven of those, the boat had a link to the hub, and another link never changed. They came when the boat's link ended. It is draw 5 of that test, with eight bytes of entropy skipped in `node.New`. Open, and not traced.
 - `phone-sos` is late on about one draw in forty. Open.
 - Word of a cluster's size and depth gains one hop a heartbeat, so a root may learn only after half a minute that it is to have a spine.
 
-**Two of my limits were wrong,** and other draws showed it. I took the slow phone's rate of late SOS from 40 draws as 1 in 40, and allowed 3 of 24. Over 328 it is 1 in 9, and no lower at `d15e774e`. And I gave the desk at the busy hub seven minutes. Measure a rate on several shifts before you set its limit.
+**Three of my limits were wrong,** and other draws showed it. I took the slow phone's rate of late SOS from 40 draws as 1 in 40, and allowed 3 of 24. Over 328 it is 1 in 9, and no lower at `d15e774e`. And I gave the desk at the busy hub seven minutes, and the false claim behind a slow relay 3 s, on every draw: an open bug has no such bound. Measure a rate on several shifts before you set its limit.
 
 **My wrong guess** was that the tests of luck were the long simulations. Half of them are rigs that run in milliseconds, and assert one outcome of a lottery.

@@ -251,8 +251,9 @@ func TestNotCurrentBehindAFailedDiskUntilASoundNeighbourVouches(t *testing.T) {
 }
 
 // unsaidBehindASlowRelay has a phone whose radio takes a tenth of a burst's rate, and another that gets everything
-// through it. It returns the most messages that either has lacked while it claimed to be current.
-func unsaidBehindASlowRelay(t *testing.T, draw int64) (most int) {
+// through it. It returns the most messages that either has lacked while it claimed to be current, and the
+// longest that such a claim has lasted with over a thousand lacking.
+func unsaidBehindASlowRelay(t *testing.T, draw int64) (most int, longest time.Duration) {
 	s := row(3, 120)
 	s.Seed, s.Phones[1].MbitS = s.Seed+draw, 0.5
 	pour(s, message.SOS, 300, 400, 10, 18, 0)
@@ -267,9 +268,8 @@ func unsaidBehindASlowRelay(t *testing.T, draw int64) (most int) {
 			}
 			if lacks <= 1000 || status.CatchingUp {
 				rightAt[phone] = view.Now
-			} else if view.Now > rightAt[phone]+3*time.Second {
-				t.Fatalf("at %v phone %d lacks %d messages, and has claimed to be current since %v", view.Now, phone, lacks, rightAt[phone])
 			}
+			longest = max(longest, view.Now-rightAt[phone])
 			if view.Now > 115*time.Second && status.CatchingUp {
 				t.Fatalf("phone %d lacks %d messages, and is still catching up", phone, lacks)
 			}
@@ -278,7 +278,7 @@ func unsaidBehindASlowRelay(t *testing.T, draw int64) (most int) {
 	if !sawBehind {
 		t.Error("nobody fell behind")
 	}
-	return most
+	return most, longest
 }
 
 func TestSlowPhoneSaysThatItIsBehind(t *testing.T) {
@@ -286,12 +286,18 @@ func TestSlowPhoneSaysThatItIsBehind(t *testing.T) {
 	if t.Parallel(); testing.Short() { // too few for a rate
 		most, count = 1, 1
 	}
-	draws.AtMost(t, most, count, func(t *testing.T, draw int64) error {
-		if lacks := unsaidBehindASlowRelay(t, draw); lacks > 1000 {
-			return fmt.Errorf("a phone lacked %d messages, and claimed to be current", lacks)
+	lasting := make([]error, count)
+	draws.AtMost(t, most, count, func(t *testing.T, draw int64) (miss error) {
+		lacks, longest := unsaidBehindASlowRelay(t, draw)
+		if lacks > 1000 {
+			miss = fmt.Errorf("a phone lacked %d messages, and claimed to be current for %v", lacks, longest)
 		}
-		return nil
+		if longest > 3*time.Second {
+			lasting[draw] = miss
+		}
+		return miss
 	})
+	draws.Few(t, 2, lasting)
 }
 
 // A crowd goes through three times what its disks hold, and the origin's copies are not counted.

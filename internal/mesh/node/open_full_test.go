@@ -57,7 +57,7 @@ func TestKnownBugHopelesslySlowPhoneLacksStatusThatIsSaved(t *testing.T) {
 func TestKnownBugPhoneBehindASlowRelayIsCurrentForAMoment(t *testing.T) {
 	longRun(t)
 	knownbug.Shows(t, draws.FirstMiss(t, 400, func(t *testing.T, draw int64) error {
-		lacks := unsaidBehindASlowRelay(t, draw)
+		lacks, _ := unsaidBehindASlowRelay(t, draw)
 		return symptomIf(lacks > 2000, "it lacked %d SOS, and claimed to be current", lacks)
 	}))
 }
