@@ -27,6 +27,7 @@ The misses are of `d15e774e`'s mesh, and in brackets of other draws, with a stre
 | `TestRootOnASlowRadioStaysBehindWhenItsPhoneLeaves` | On 3 draws: two runs pick the same root, promises are kept, and the label stays | Promises are kept. The radio is drawn again until the leaver is the root | The label changes: at most 2 of 12 | 0 of 12 (1 of 40) | 88%, 98% |
 | `TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind` | On 3 draws: SOS within 20 s, 500 messages, says that it is behind, none refused | It says that it is behind | SOS or the 500 miss on at most 8. Some are refused: at most 8 of 24 | 19 and 16 of 120 (16 and 25 of 208) | 88%, 92% |
 | `TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime` | One draw of four worlds: promises are kept, and some are refused | Some are refused, nothing is worse than late, and all arrive | 20068 is late on at most 16 of 24. Each other world: at most 2 of 8 | 7 of 24, and 1 of 24 (9 of 24, and 1 of 72) | 50%, 86% |
+| `TestSlowGatewaysKeepUp` | One draw of three worlds: promises are kept | Nothing is worse than late, and all arrive | Each world is late: at most 1 of 4 | 0 of 3 (1 of about 100) | 50%, 69% |
 | `TestFerryWithSevenDependantsAddsLittleToTheWaitOfLiveSOS` | One draw: 45 s | 60 s | Over 45 s: at most 2 of 8 | 0 of 8 (0 of 16, at 30 to 42 s) | 50%, 86% |
 | `TestSOSThatFillPhoneBluetoothAreOnTime` | 40 draws: none late | Nothing is worse than late, and all arrive | The mean p99 is at most 11.5 s, which is new. Late: at most 3 of 40 | 0 of 40 (1 of 40, with a mean of 9.4 s) | 100%, 100% |
 | `TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk` | 8 draws: all come in two minutes | All come in 32 | Not in two: at most 3 of 16 | 0 of 16 (4 of 96) | 100%, 99% |
@@ -36,7 +37,7 @@ The misses are of `d15e774e`'s mesh, and in brackets of other draws, with a stre
 | `TestCrowdDoesNotAllCallAPieceThatHasJustFormedInIt` | 3 draws: no call at once | The rig's invariants | It calls: at most 140 of 1,000 | 97 of 1,000 (68 to 101) | 88%, 100% |
 | `TestTheLongestPathHasASecondStrand` | One draw at 25 s: reach, copies, and at most 4 phones can stop a message | Reach, copies, and at most 8. It waits until the cluster is wide | Over 4: at most 3 of 8 | 1 of 6 (2 of 30) | 50%, 64% |
 | `TestNoLoopAndOneTreeWhateverThePeriods` | 100 draws: no loop, and one tree after 30 s | No loop, and one tree within a further 32 s | Not after 30 s: at most 10 of 1,000 | 2 of 1,000 (16 of 4,800) | 100%, 100% |
-| `TestFillingAnEmptyNode` | One draw of six fills: rate, order, no duplicates, never current too soon, and at most 1 status for 4 SOS | All but the last, which has 5% and 30 messages of slack | 1 for 4 over all twelve fills together. The limit was within 2% of the mean | 288 under (154 under) | |
+| `TestFillingAnEmptyNode` | One draw of six fills: rate, order, no duplicates, never current too soon, and at most 1 status for 4 SOS | The same, but for one duplicate, and 5% and 30 messages of slack in the last | At most 2 of 12 have that duplicate, as 2 fills in about 120 have had. 1 for 4 over all twelve fills together. The limit was within 2% of the mean | 288 under (154 under) | |
 | `TestOrphanNeedNotWaitForThePeriod` | One draw | The same, on 100 | | 12 of 100, by a bug | 50%, 100% |
 
 These had no rate to measure, but a set-up that rested on a draw. Their assertions are as they were.
@@ -57,18 +58,24 @@ Each runs draws until one shows its bug, in batches that grow by half, side by s
 `TestKnownBugHopelesslySlowPhoneLacksStatusThatIsSaved` had one draw, and now has up to 40.
 
 **A false loss.** To tell late from lost, a world is run on for five minutes. World 7280's hub crashes for good 4 s before the end, so what was owed beyond it could never come. Now a phone that went down after the first minute comes back at the old end, and no later fault strikes. One that was down before then stays down, since nothing was owed through it. 
-`phone-town` 9 showed another: boats that are late, and then drift off the valley's end. That is no loss if every late phone has all that any phone in its piece has at the end. `TestMessageThatIsCutOffWhileItIsLateIsNotTakenForLost` fails without either rule.
+`phone-town` 9 showed another: boats that are late, and then drift off the valley's end. That is no loss if every late phone has all that any phone in its piece has at the end. `TestMessageThatIsCutOffWhileItIsLateIsNotTakenForLost` fails without either rule. World 700044 showed a third, which it now covers too: a phone that is late and is then wiped, so that its old application never gets the message.
 
 ## What the draws found
 
 - [An orphan whose way round lay four hops down](../bugs/orphan-asks-in-vain.md) founded a cluster. Fixed.
 - [A loop of two parents](../bugs/loop-after-many-labels.md), in one stirred mesh of 25,000. Made rarer.
-- Behind a slow relay in a burst, a phone says that it is current while it lacks over 2,000 SOS, on about 1 draw of 30. With over 1,000 lacking, one such claim in some 300 draws lasted over 3 s. Open.
+- Behind a slow relay in a burst, a phone says that it is current while it lacks over 2,000 SOS, on about 1 draw of 30. With over 1,000 lacking, two such claims in some 300 draws lasted over 3 s. Open.
 - World `overload` 20068, which its test held to be on time, is late on over a third of its draws, by up to 777 breaches. Open.
 - Beside a hopelessly slow phone, about one draw in eight refuses up to 19,000 status, and about as many leave that phone late with SOS, or without some at the end. Open.
 - Behind a busy, forgetful hub with three links, a desk lacked a boat's 6,000 SOS for 13 minutes, and said that it was catching up. For seven of those, the boat had a link to the hub, and another link never changed. They came when the boat's link ended. It is draw 5 of that test, with eight bytes of entropy skipped in `node.New`. Open, and not traced.
 - `phone-sos` is late on about one draw in forty. Open.
 - Word of a cluster's size and depth gains one hop a heartbeat, so a root may learn only after half a minute that it is to have a spine.
+
+## What is left
+
+- Each shift so far has found another test that misses on a few draws in a hundred, so more remain. The long worlds have had the fewest: `town-air-full`, `bluetooth`, the far crowd and `shelter` ran on three deals, and still judge one or two draws each.
+- `TestKnownBugTownOnPhoneBluetoothIsLate` needs eight valleys on average, at about 30 s of a core each. A valley that is late on most draws would be cheaper. Valley 9 is a candidate.
+- The replacements cost CPU. It was not measured on a quiet machine, and is about five minutes of one core by the draws that were added.
 
 **Three of my limits were wrong,** and other draws showed it. I took the slow phone's rate of late SOS from 40 draws as 1 in 40, and allowed 3 of 24. Over 328 it is 1 in 9, and no lower at `d15e774e`. And I gave the desk at the busy hub seven minutes, and the false claim behind a slow relay 3 s, on every draw: an open bug has no such bound. Measure a rate on several shifts before you set its limit.
 

@@ -72,20 +72,30 @@ func wantOnlyBroken(t *testing.T, report *record.Report, rules ...judge.Rule) {
 func wantNoneLost(t *testing.T, report *record.Report) {
 	t.Helper()
 	for _, promise := range report.Promises {
-		if promise.NeverCame > 0 && !sailedOff(report, promise.Breaches) {
+		if promise.NeverCame > 0 && !outOfReach(report, promise) {
 			t.Errorf("on seed %d, the message never came in %d breaches of %s", report.Seed, promise.NeverCame, promise.Rule)
 		}
 	}
 }
 
-// sailedOff reports whether the late phones lack messages only because they have moved out of range of all who have them.
-func sailedOff(report *record.Report, late []judge.Breach) (some bool) {
-	world := report.Run.World
-	for _, breach := range late {
+// outOfReach reports whether late messages never came only because their phones have since moved out of range of all
+// who have them, or have been wiped and got them under a new application.
+func outOfReach(report *record.Report, promise judge.Promise) (some bool) {
+	world, crashed := report.Run.World, map[int]bool{}
+	for _, f := range world.Faults {
+		if f.Kind == scenario.Crash || f.Kind == scenario.Start {
+			crashed[f.Phone] = f.Kind == scenario.Crash
+		}
+	}
+	for _, breach := range promise.Breaches {
+		// Under the other rule, a message that was handed over before the wipe could be the one that is lost.
+		some = some || promise.Rule == judge.Reach && slices.ContainsFunc(world.Faults, func(f scenario.Fault) bool {
+			return f.Phone == breach.Phone && f.Kind == scenario.Wipe && f.At.Seconds() > breach.First.TimeS
+		})
 		piece, inPiece := []int32{int32(breach.Phone)}, map[int32]bool{int32(breach.Phone): true}
 		for i := 0; i < len(piece); i++ {
 			for _, near := range world.AppendNeighbours(nil, int(piece[i]), world.Duration()-time.Second) {
-				if !inPiece[near] {
+				if !inPiece[near] && !crashed[int(near)] {
 					piece, inPiece[near] = append(piece, near), true
 				}
 			}
@@ -97,10 +107,10 @@ func sailedOff(report *record.Report, late []judge.Breach) (some bool) {
 			if inPiece[int32(world.Sends[send].Phone)] || slices.ContainsFunc(piece, func(p int32) bool { return report.HandedAt(int(p), send) != scenario.Never }) {
 				return false
 			}
-			some = true
+			some = some || len(world.Moves) > 0
 		}
 	}
-	return some && len(world.Moves) > 0
+	return some
 }
 
 // runToTheEnd runs a world, which may be late. If that ends with a message still owed, it goes on for long enough to tell whether it is lost.
@@ -130,16 +140,19 @@ func slowRelay() *scenario.Scenario {
 }
 
 func TestMessageThatIsCutOffWhileItIsLateIsNotTakenForLost(t *testing.T) {
-	crashed, sailed := slowRelay(), slowRelay()
+	crashed, sailed, wiped := slowRelay(), slowRelay(), slowRelay()
+	for _, kind := range []scenario.FaultKind{scenario.Crash, scenario.Wipe, scenario.Start} {
+		wiped.Faults = append(wiped.Faults, scenario.Fault{At: 65 * time.Second, Phone: 2, Kind: kind})
+	}
 	crashed.Faults = []scenario.Fault{{At: 65 * time.Second, Phone: 1, Kind: scenario.Crash}}
 	sailed.Moves = []scenario.Move{{At: 64 * time.Second, Phone: 2, X: 200}, {At: 66 * time.Second, Phone: 2, X: 900}}
-	for _, world := range []*scenario.Scenario{crashed, sailed} {
+	for _, world := range []*scenario.Scenario{crashed, sailed, wiped} {
 		if runToTheEnd(t, world).Promises[0].NeverCame == 0 {
 			t.Error("nothing was owed at the end, so this shows nothing")
 		}
 	}
 	// Until it is lengthened, the relay still lacks messages that are within its reach.
-	if report := run(t, sailed); sailedOff(report, report.Promises[0].Breaches) {
+	if report := run(t, sailed); outOfReach(report, report.Promises[0]) {
 		t.Error("one phone that has left excuses another that has stayed")
 	}
 }

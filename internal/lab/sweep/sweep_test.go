@@ -3,27 +3,27 @@ package sweep_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/lab/sweep"
+	"floodlight.example/floodlight/internal/lab/worlds"
 	"floodlight.example/floodlight/internal/mesh/node"
+	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/radio"
 )
 
 // In each, a history crosses one phone between two crowds, on a radio that adverts could fill.
 func TestSlowGatewaysKeepUp(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []int64{1800, 318974, 320572} {
-		err := sweep.Run(t.Context(), sweep.Options{From: seed, To: seed}, func(o sweep.Outcome) {
-			if o.Failure != nil {
-				t.Errorf("%s: %v", o.Name, o.Failure)
-			}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			draws.AtMost(t, 1, 4, lateness(worlds.Random(worlds.Plain, seed)))
 		})
-		if err != nil {
-			t.Fatal(err)
-		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func TestFillingAnEmptyNode(t *testing.T) {
 	if t.Parallel(); !testing.Short() {
 		fills = append([]fill{{"default", 30}, {"bluetooth", 30}, {"default", 400}, {"bluetooth", 400}}, fills...)
 	}
-	over := 0
+	over, twice := 0, make([]error, len(fills))
 	for _, status := range draws.Each(t, len(fills), func(t *testing.T, draw int64) int {
 		f, s, fillS, leastShare := fills[draw], row(2, 45), 4.0, 0.8
 		t.Log(f)
@@ -53,24 +54,28 @@ func TestFillingAnEmptyNode(t *testing.T) {
 		if f.bodyBytes == 30 { // listing and asking take 18 bytes a message, which is an eighth of these
 			leastShare = 0.72
 		}
-		return checkFill(t, s, f.bodyBytes, int(fillS*s.Radio.DeviceMbitS*1e6/8)/(message.OverheadBytes+f.bodyBytes), leastShare)
+		over, duplicates := checkFill(t, s, f.bodyBytes, int(fillS*s.Radio.DeviceMbitS*1e6/8)/(message.OverheadBytes+f.bodyBytes), leastShare)
+		if duplicates > 0 {
+			twice[draw] = errors.New("a message came twice")
+		}
+		return over
 	}) {
 		over += status
 	}
+	draws.Few(t, 2, twice)
 	if t.Logf("%+d status against their share", over); over > 0 {
 		t.Error("in all, more than one status came for every four SOS")
 	}
 }
 
 // checkFill returns how many more status came before the last SOS than one for every four SOS.
-func checkFill(t *testing.T, s *scenario.Scenario, bodyBytes, count int, leastShare float64) (over int) {
+func checkFill(t *testing.T, s *scenario.Scenario, bodyBytes, count int, leastShare float64) (over int, duplicates uint64) {
 	for i := range count {
 		s.Sends = append(s.Sends, scenario.Send{At: time.Duration(i) * 10 * time.Second / time.Duration(count), Kind: message.Kind(i % 5 / 4), Bytes: bodyBytes})
 	}
 	strike(s, 0, 1, scenario.Crash)
 	strike(s, 15, 1, scenario.Start)
 	var linked, full time.Duration
-	var duplicates uint64
 	statusBeforeSOS := 0
 	simulate(t, s, sim.Options{ObserveEvery: 50 * time.Millisecond, Observe: func(view sim.View) {
 		node, now := view.Node(1)
@@ -98,8 +103,8 @@ func checkFill(t *testing.T, s *scenario.Scenario, bodyBytes, count int, leastSh
 	t.Logf("%d messages in %v: %.0f%% of the rate; %d status came before the last of %d SOS", count, full-linked, 100*share, statusBeforeSOS, count/5)
 	const byChance = 30 // in one run, beside a twentieth
 	over = statusBeforeSOS - count/5/4
-	if full == 0 || share < leastShare || duplicates > 0 || over > count/5/4/20+byChance {
+	if full == 0 || share < leastShare || duplicates > 1 || over > count/5/4/20+byChance {
 		t.Errorf("too slow, or out of order, or with %d duplicates", duplicates)
 	}
-	return over
+	return over, duplicates
 }
