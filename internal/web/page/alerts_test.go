@@ -213,6 +213,7 @@ func TestScriptsAnswerGivesNoPowerOverHerCall(t *testing.T) {
 }
 
 func TestBarMovesNoButtonOfTheSheet(t *testing.T) {
+	t.Parallel()
 	for name, screen := range map[string]browsertest.Screen{"narrow": browsertest.Narrow, "desktop": browsertest.Desktop} {
 		t.Run(name, func(t *testing.T) {
 			_, p, _ := newPair(t)

@@ -48,6 +48,7 @@ func TestACallThatOneDeskHasReopenedIsOpenWhenTheyMeet(t *testing.T) {
 }
 
 func TestDesksThatMeetHearWhatCrossedAClose(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ name, keys, shown, told string }{
 		{"note", "nWe are coming by boat\r", "We are coming by boat", "We are coming by boat"},
 		{"triage", "d\r", "set the danger", "Said that a life is in danger"},

@@ -210,6 +210,7 @@ func TestCrewEndsWithWhatHerFormHoldsWhateverFails(t *testing.T) {
 
 // The outbox grows upward when a send fails, and the button is at the foot of what can be seen.
 func TestTapReachesAButtonThatTheOutboxHasJustCovered(t *testing.T) {
+	t.Parallel()
 	for name, screen := range map[string]browsertest.Screen{"phone": browsertest.Phone, "desktop": browsertest.Desktop} {
 		t.Run(name, func(t *testing.T) {
 			p := newPhone(t, newMesh(t), "a", "")

@@ -56,6 +56,7 @@ func TestTheBarOfAlertsStaysWhereItWasScrolledTo(t *testing.T) {
 }
 
 func TestWordsThatAreTypedIntoNoFieldDoNothing(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		chosen bool
 		typed  string

@@ -19,6 +19,7 @@ func wantNowhere(t *testing.T, p *phone) {
 }
 
 func TestCallAfterACloseTakesOverNothingThatSheHasTakenBack(t *testing.T) {
+	t.Parallel()
 	for name, position := range map[string]string{"degrees": mill, "words": "12 Elm St"} {
 		t.Run(name, func(t *testing.T) {
 			shelter, desk := newShelterAndDesk(t)

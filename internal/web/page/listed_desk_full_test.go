@@ -12,6 +12,7 @@ import (
 )
 
 func TestADuplicateThatIsClosedAloneCanBeFoundAndReopened(t *testing.T) {
+	t.Parallel()
 	for name, mainEnds := range map[string]bool{"of an open call": false, "of a cancelled call": true} {
 		t.Run(name, func(t *testing.T) {
 			_, p := newDesk(t)

@@ -33,6 +33,7 @@ func callForNeighbour(tab *browsertest.Tab) floodlight.ID {
 }
 
 func TestWordsAfterARestoreDoNotMoveANeighboursCallBack(t *testing.T) {
+	t.Parallel()
 	for position, want := range map[string]call.Position{"38.400, -76.600": {Lat: 38.4, Lon: -76.6}, "the barn": {}} {
 		t.Run(position, func(t *testing.T) {
 			mesh := newMesh(t)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAnIgnoredClickOrKeyLeavesNoOtherCallChosen(t *testing.T) {
+	t.Parallel()
 	for within, action := range map[string]string{
 		"#rows tr": `(({x, y}) => document.elementFromPoint(x + 4, y + 4).click())(document.querySelector("#rows td").getBoundingClientRect())`,
 		"#alerts":  `dispatchEvent(new KeyboardEvent("keydown", {key: "s"}))`,
@@ -44,6 +45,7 @@ func TestOneKAcknowledgesAllNewCallsThatHaveBeenOnShow(t *testing.T) {
 }
 
 func TestALatePositionNeverGoesToASecondPerson(t *testing.T) {
+	t.Parallel()
 	for _, closed := range []string{"Broken leg", "Chest pain", "neither"} {
 		t.Run(closed, func(t *testing.T) {
 			shelter, desk := newShelterAndDesk(t)

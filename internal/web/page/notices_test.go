@@ -35,6 +35,7 @@ func TestWithdrawalIsToldAmongManyNoticesInForce(t *testing.T) {
 }
 
 func TestAnOrderThatStandsAgainOnceAKeyIsRemovedIsAnAlert(t *testing.T) {
+	t.Parallel()
 	for _, act := range []call.Act{call.Withdraw, call.Announce} {
 		t.Run(string(act), func(t *testing.T) {
 			phones := newChain(t)

@@ -21,6 +21,7 @@ func wantExercise(t *testing.T, p *phone, her *browsertest.Tab, text string, wan
 }
 
 func TestRealCallThatIsCutShortInAnExerciseGoesOnAsReal(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"closed", "wiped"} {
 		t.Run(how, func(t *testing.T) {
 			mesh, shelter, office := newPair(t)
@@ -63,6 +64,7 @@ func TestWordsFromBeforeAnExerciseGoAsReal(t *testing.T) {
 }
 
 func TestPleaOnAPracticeCallAfterItsExerciseIsReal(t *testing.T) {
+	t.Parallel()
 	for _, whose := range []string{"hers", "a neighbour's"} {
 		t.Run(whose, func(t *testing.T) {
 			shelter, desk := newShelterAndDesk(t)

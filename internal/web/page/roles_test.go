@@ -132,6 +132,7 @@ func TestResidentWhoJoinsTheDeskKeepsHerCall(t *testing.T) {
 }
 
 func TestDeskThatBecomesAGuestKeepsItsCall(t *testing.T) {
+	t.Parallel()
 	for role, token := range map[string]string{"crew": "crew", "resident": ""} {
 		t.Run(role, func(t *testing.T) {
 			_, home, far := newPair(t)

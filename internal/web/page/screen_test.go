@@ -29,6 +29,7 @@ func whollyOnScreen(tab *browsertest.Tab, selector string) {
 }
 
 func TestLargeTextOnASmallPhone(t *testing.T) {
+	t.Parallel()
 	for _, size := range []struct {
 		language string
 		percent  int

@@ -78,6 +78,7 @@ const unsentStorage = `if (!localStorage.length) for (const [name, value] of Obj
 })) localStorage["floodlight." + name] = JSON.stringify(value)`
 
 func TestUnsentSOSIsSavedOnceThroughAnUpgrade(t *testing.T) {
+	t.Parallel()
 	for name, saved := range map[string]bool{"saved": true, "unsaved": false} {
 		t.Run(name, func(t *testing.T) {
 			p := newPhone(t, newMesh(t), "a", "")

@@ -33,6 +33,7 @@ func TestRowGivesTheAddressThatSheMovedTo(t *testing.T) {
 }
 
 func TestNewCallDoesNotGiveAPositionThatSheMayHaveLeft(t *testing.T) {
+	t.Parallel()
 	for name, position := range map[string]string{"degrees": mill, "words": "12 Elm St"} {
 		t.Run(name, func(t *testing.T) {
 			p := newPhone(t, newMesh(t), "a", "")

@@ -129,6 +129,7 @@ func tooWide(tab *browsertest.Tab) []string {
 }
 
 func TestEveryScreenFitsASmallPhoneInEachLanguage(t *testing.T) {
+	t.Parallel()
 	for language, words := range map[string][3]string{
 		"en-GB": {"Ask for help", "1 helper says they are on the way", "2 open calls"},
 		"es-MX": {"Pedir ayuda", "1 persona dice que va en camino", "2 llamadas abiertas"},
