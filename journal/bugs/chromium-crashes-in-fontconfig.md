@@ -9,4 +9,4 @@ and not in the process that runs the page. A race between threads over a freed s
 
 **Not fixed.** To repeat a test whose browser has died would also hide a page that kills it. Left to try: a newer fontconfig, or a configuration with a single font.
 
-**A hang, not traced.** At about ten times more work than cores, 2 of some 130 runs of the desk's tests hung within seconds of each other, at a page's first keys. In the one that was looked at, the renderer was asleep, not looping, and the browser had just started its audio service. A page makes its `AudioContext` at the first key, so it may have waited for that service. This is a guess. Left to try: `--disable-features=AudioServiceOutOfProcess`, and a deadline in `Tab.Keys`, which has none.
+**A hang, not traced.** At about ten times more work than cores, 2 of some 130 runs of the desk's tests hung within seconds of each other, at a page's first keys. In the one that was looked at, the renderer was asleep, not looping, and the browser had just started its audio service. A page makes its `AudioContext` at the first key, so it may have waited for that service. This is a guess. `Tab.Keys` now has a deadline, so a hang fails its own test. Left to try: `--disable-features=AudioServiceOutOfProcess`.

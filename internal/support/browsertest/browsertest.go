@@ -221,13 +221,15 @@ func (tab *Tab) Type(selector, text string) {
 // Keys presses keys wherever the focus is. As on a real keyboard, a key that the page takes for itself types nothing.
 func (tab *Tab) Keys(text string) {
 	tab.t.Helper()
+	ctx, cancel := context.WithTimeout(tab.ctx, 2*patience)
+	defer cancel()
 	for _, r := range text {
 		events := kb.Encode(r)
 		down, up := *events[0], *events[len(events)-1]
 		down.Text = events[1].Text
 		for _, event := range []input.DispatchKeyEventParams{down, up} {
-			if _, err := chromedp.Call(tab.ctx, input.DispatchKeyEvent, event); err != nil {
-				tab.t.Fatal(err)
+			if _, err := chromedp.Call(ctx, input.DispatchKeyEvent, event); err != nil {
+				tab.t.Fatalf("pressing %q: %v", r, err)
 			}
 		}
 	}
