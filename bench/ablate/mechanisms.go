@@ -221,6 +221,7 @@ var mechanisms = []mechanism{
 	{"inquiry-refund", "Only questions that bring no answer are held to a hundredth of a link", "node TestQuestionsThatAreAnsweredAreNotHeldToThatShare"},
 	{"call-again", "A turn at a hub can end before a node is current, or has heard that its message has passed", "node TestDependantCallsAgainUntilItHasHeardThatItsMessagePassed"},
 	{"anchor", "A call through a full hub reaches only the phones that it is linked to", "membership TestHubKeepsItsAnchorWhileASlotRotates"},
+	{"filled-anchor", "A hub would keep a full phone, and its desk and boat would never meet", "node TestAnchorThatHasFilledUpMakesWayForACallerWithRoom"},
 	{"leisure", "A pull that makes the last phone no sooner only costs duplicates", "node TestOnlyStatusWaitsForAWorkingTreeWhereThereIsTimeToSpare"},
 	{"last-sync-sooner", "The whole mesh waits for the syncs of the last phones", "node TestTheLastPhonesOfALargeClusterSyncSooner"},
 }

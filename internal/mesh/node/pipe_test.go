@@ -305,3 +305,30 @@ func TestFullHubCallsARoundOfTurnsOnlyWhenItsAnchorHasNews(t *testing.T) {
 		}
 	}
 }
+
+// A new anchor has the others called in to meet it, which shows in the hub's beacon.
+func TestAnchorThatHasFilledUpMakesWayForACallerWithRoom(t *testing.T) {
+	t.Parallel()
+	waiting := (&wire.Beacon{ID: 200, Root: 200, Piece: 1, Rivals: 1, Mark: 1, Flags: wire.Settled}).Encode()
+	for _, fills := range []bool{false, true} {
+		r, small, _ := fullRig(t)
+		desk := r.link(wire.Child)
+		call := func(from *puppet, number uint32) (summons bool) {
+			was := r.beacon.Mark
+			for second := range 20 {
+				r.node.Radio(r.now, &radio.Event{Kind: radio.Scanned, Sightings: []radio.Sighting{{Peer: 200, Beacon: waiting[:]}}})
+				if r.run(time.Second); second == 10 {
+					was = r.beacon.Mark
+					from.say(wire.TypeFlow, wire.AppendCall(nil, wire.Call{Number: number, Room: true, Spans: everything}))
+				}
+			}
+			return r.beacon.Mark != was
+		}
+		if call(small, 1); fills {
+			small.stand(wire.Short, [2]uint64{})
+		}
+		if call(desk, 2) != fills {
+			t.Errorf("the first anchor is full: %v, and the desk has taken its place: %v", fills, !fills)
+		}
+	}
+}

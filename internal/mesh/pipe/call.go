@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // A call spreads through the phones that are pipes, and ends at those that are not. Each echoes it
@@ -255,7 +256,10 @@ func (p *Pipes) reviewCalls() {
 // moor chooses the anchor, and has the phones that wait for turns meet it whenever it has news.
 // It reports whether some have yet to.
 func (p *Pipes) moor(s link.Slot, q wire.Call) (unmet bool) {
-	if p.anchor == 0 || q.Room && !p.anchorRoom || p.anchor.Has(s) && q.News {
+	// A small phone has room when it first calls, and may then fill up.
+	short := func(s link.Slot) bool { return p.catchUp.Standing(s).Flags&wire.Short != 0 }
+	filled := p.anchor.Where(short) != 0 && !short(s) && mark.On("filled-anchor")
+	if p.anchor == 0 || q.Room && (!p.anchorRoom || filled) || p.anchor.Has(s) && q.News {
 		p.anchor, p.anchorRoom = link.Only(s), q.Room || p.anchor.Has(s) && p.anchorRoom
 		p.summon()
 	}
