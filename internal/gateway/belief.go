@@ -6,7 +6,6 @@ import "time"
 // follows from who was heard sending what, and digests correct it.
 type belief struct {
 	bytes    []byte
-	liveAt   time.Duration
 	movedAt  time.Duration // when it was last sent, or found to be lacking
 	airedAt  time.Duration // when it was last sent
 	sent     bool          // by this gateway
@@ -20,7 +19,7 @@ type belief struct {
 }
 
 func newBelief(bytes []byte, now time.Duration, lack float32) *belief {
-	b := &belief{bytes: bytes, liveAt: now, movedAt: now, airedAt: longAgo}
+	b := &belief{bytes: bytes, movedAt: now, airedAt: longAgo}
 	for i := self + 1; i < mostPeers; i++ {
 		b.untold[i] = 1
 		b.setLack(i, lack)
@@ -52,7 +51,7 @@ func (b *belief) admitted(peer int, falseRate float32) {
 func (g *Gateway) aired(from int, pieces []*piece, unknown int) {
 	var before [mostMixed]float32
 	for _, e := range g.around(from) {
-		arrives := e.quality * float32(arrivalBias)
+		arrives := e.quality
 		for range unknown {
 			arrives *= 0.85
 		}

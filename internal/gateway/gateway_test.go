@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"crypto/ed25519"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 	"time"
@@ -166,6 +167,44 @@ func TestItKeepsToItsDutyWhenTheModemDoesNot(t *testing.T) {
 	}
 	if used > 12*time.Second || used < 8*time.Second {
 		t.Errorf("it sent for %v of its 12 s", used)
+	}
+}
+
+// Fuzzing seldom gets past a signature, so this makes well-formed packets of true pieces, with every other field at random.
+func TestLiesInEveryFieldBringNothingFalse(t *testing.T) {
+	l, random := newLone(t, 0.5), rand.New(rand.NewPCG(1, 2))
+	var pieces [][]byte
+	for i := range 60 {
+		pieces = append(pieces, l.cut(signed(t, i, 1+random.IntN(250)))...)
+	}
+	anyone := func() id {
+		return []id{l.peers[self].id, idOf(random.Uint64N(5)), idOf(random.Uint64N(100))}[random.IntN(3)]
+	}
+	for range 5000 {
+		var chosen [][]byte
+		for range random.IntN(4) {
+			chosen = append(chosen, pieces[random.IntN(len(pieces))])
+		}
+		p, _ := parse(carrying(chosen...))
+		p.sender, p.next, p.serial, p.tier = anyone(), anyone(), byte(random.IntN(serials)), tier(random.IntN(4))
+		p.more, p.newcomer = random.IntN(2) == 0, random.IntN(9) == 0
+		for i := range p.labels {
+			p.labels[i].age = age(random.Uint32())
+		}
+		if random.IntN(2) == 0 {
+			p.digest = &digest{
+				count: random.IntN(120), survey: random.IntN(2) == 0, span: age(random.Uint32()), from: random.Uint64N(60 << 16), to: random.Uint64N(90 << 16),
+				filter: filter{bits: bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(9))},
+			}
+		}
+		for range random.IntN(4) {
+			p.links = append(p.links, heardLink{anyone(), byte(random.IntN(bestQuality + 1))})
+		}
+		l.Hear(l.clock, p.encode())
+		l.run(time.Duration(random.ExpFloat64() * float64(5*time.Second)))
+	}
+	if len(l.taken) < 50 || len(l.sent) < 100 {
+		t.Errorf("it took only %d of 60 messages, and sent %d packets", len(l.taken), len(l.sent))
 	}
 }
 

@@ -45,15 +45,12 @@ func (g *Gateway) tier(p *piece) tier {
 
 func (g *Gateway) isHistory(p *piece) bool { return g.now-p.born > recentFor }
 
-// weight favours, within a tier, news that has waited long, and history that is urgent.
+// weight favours, within a tier, what has waited long, and in a backlog what is urgent.
 func (g *Gateway) weight(p *piece) float32 {
 	if p.backlog || p.of.talked {
 		return 1 / (1 + float32(p.of.urgency))
 	}
-	waited := g.now - p.born
-	if g.isHistory(p) {
-		waited = min(g.now-p.liveAt+g.span(historyWait), recentFor)
-	}
+	waited := min(g.now-p.born, recentFor)
 	return float32(1 + math.Pow(float64(waited)/float64(g.span(agedAfter)), agePower))
 }
 

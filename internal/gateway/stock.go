@@ -94,20 +94,33 @@ func (g *Gateway) revive(p *piece) bool {
 	return true
 }
 
-// retire stops following pieces that nobody has sent or asked for lately.
+// retire stops following pieces that nobody has sent or asked for lately, and if there are still too many, the least urgent.
+// A survey brings them back.
 func (g *Gateway) retire() {
-	excess := len(g.live) - mostLive
-	g.live = slices.DeleteFunc(g.live, func(p *piece) bool {
-		if g.now-p.movedAt < recentFor && excess <= 0 || g.isLoose(p) {
-			return false
-		}
-		excess, p.belief = excess-1, nil
-		return true
-	})
+	g.bury(func(p *piece) bool { return g.now-p.movedAt >= recentFor })
+	for t := spareTier; len(g.live)-len(g.loose) > mostLive; t-- {
+		excess := len(g.live) - len(g.loose) - mostLive
+		g.bury(func(p *piece) bool {
+			if g.tier(p) == t {
+				excess--
+			}
+			return g.tier(p) == t && excess >= 0
+		})
+	}
 	for len(g.loose) > 0 && (len(g.loose) > mostLoose || g.now-g.loose[0].movedAt > 4*recentFor) {
 		g.drop(g.loose[0])
 	}
 	g.mixes = slices.DeleteFunc(g.mixes, func(m *mixture) bool { return g.now-m.began > recentFor })
+}
+
+// bury makes history of some of the whole pieces that are live.
+func (s *stock) bury(chosen func(*piece) bool) {
+	s.live = slices.DeleteFunc(s.live, func(p *piece) bool {
+		if p.of != nil && chosen(p) {
+			p.belief = nil
+		}
+		return p.belief == nil
+	})
 }
 
 func (s *stock) isLoose(p *piece) bool { return p != nil && p.of == nil && s.pieces[p.hash] == p }

@@ -39,7 +39,6 @@ const (
 	betterBy    = 0.15 // how much more that one must reach
 	agedAfter   = 98.0 // turns of waiting that double a piece's weight
 	agePower    = 1.9
-	historyWait = 53.0 // turns that history is taken to have waited when it is asked for
 )
 
 // Choosing an heir.
@@ -57,7 +56,6 @@ const (
 
 // Beliefs.
 const (
-	arrivalBias       = 1.0   // since qualities are measured among collisions
 	mixDelay          = 0.27  // the share of a mixture that a second lacking piece keeps shut
 	unansweredPackets = 0.42  // lost, that an unused turn counts as
 	manyDenied        = 2.5   // in a survey, from which they are left to its heir

@@ -149,6 +149,18 @@ func TestTalkerDoesNotStarveOthers(t *testing.T) {
 	})
 }
 
+func TestFloodFromOneCallerPushesNoOtherOutOfTheQueue(t *testing.T) {
+	b := county.NewBuilder(mark.Shift).Chain(2, 0)
+	b.Call(200*s, 0, 80)
+	for range 600 {
+		b.CallAs(1000, 200*s, 0, 80).Patient = true
+	}
+	b.Duration = 3000 * s
+	if r := b.Play(mark.Shift); r.Missed > 0 || overtaken(r, 0, 1) < 590 {
+		t.Errorf("%d were missed, and the caller overtook only %d of 600", r.Missed, overtaken(r, 0, 1))
+	}
+}
+
 func TestGatewayCatchesUpAfterACrashOrAWipe(t *testing.T) {
 	for _, wiped := range []bool{false, true} {
 		onSeeds(t, func(b *county.Builder) {
