@@ -1,0 +1,3 @@
+package capxml
+
+import _ "floodlight.example/floodlight/internal/support/seeded"

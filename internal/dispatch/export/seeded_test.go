@@ -1,0 +1,3 @@
+package export
+
+import _ "floodlight.example/floodlight/internal/support/seeded"

@@ -1,0 +1,3 @@
+package index
+
+import _ "floodlight.example/floodlight/internal/support/seeded"

@@ -1,0 +1,3 @@
+package notice
+
+import _ "floodlight.example/floodlight/internal/support/seeded"

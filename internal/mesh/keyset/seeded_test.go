@@ -1,0 +1,3 @@
+package keyset_test
+
+import _ "floodlight.example/floodlight/internal/support/seeded"

@@ -1,0 +1,3 @@
+package message_test
+
+import _ "floodlight.example/floodlight/internal/support/seeded"

@@ -1,0 +1,3 @@
+package wire_test
+
+import _ "floodlight.example/floodlight/internal/support/seeded"

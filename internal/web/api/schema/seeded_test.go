@@ -1,0 +1,3 @@
+package schema_test
+
+import _ "floodlight.example/floodlight/internal/support/seeded"
