@@ -3,6 +3,7 @@
 package store
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -40,4 +41,13 @@ func TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes(t *testing.T) {
 		p.save(ownSOS(0, 1)[0])
 		knownbug.Shows(t, p.failed)
 	})
+}
+
+// They wait for five rounds of upkeep, which is long in a catch-up.
+func TestKnownBugFilesOfSendersPileUpWhileNoneCanBeRead(t *testing.T) {
+	const limit, block = 100 << 10, 4 << 10
+	folder := flooded()
+	failReads(folder, "sent", 0, math.MaxInt64, always)
+	newPhone(t, openLimited(t, folder, limit)).receiveUnread(othersOf(flood(2000, 200, 200)))
+	shows(t, len(filesOn(folder, format.Sent))-limit/block, "blocks of them are over the limit")
 }

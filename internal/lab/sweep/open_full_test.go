@@ -90,6 +90,13 @@ func TestSOSThatFillPhoneBluetoothAreOnTime(t *testing.T) {
 	}
 }
 
+func TestKnownBugSOSThatFillPhoneBluetoothCanBeLate(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it takes a third of a million hand-overs")
+	}
+	knownbug.Shows(t, draws.FirstMiss(t, 800, lateness(preset(t, "phone-sos", 12, 0))))
+}
+
 // Boats that drift off the valley's end catch up slowly, and status waits for them.
 func TestKnownBugTownOnPhoneBluetoothIsLate(t *testing.T) {
 	if t.Parallel(); testing.Short() {

@@ -38,26 +38,35 @@ func redrawn(world *scenario.Scenario, draw int64) *scenario.Scenario {
 const moreS = 300
 
 // lengthened is a copy of a world that goes on for moreS, so that a late message can be told from a lost one.
-// A phone that went down after messages began to fall due comes back, since it may be the only way for one that is owed.
 func lengthened(world *scenario.Scenario) *scenario.Scenario {
-	w, end := redrawn(world, 0), world.Duration()
+	w := redrawn(world, 0)
 	for i := range w.Contacts {
-		if w.Contacts[i].To >= end {
+		if w.Contacts[i].To >= world.Duration() {
 			w.Contacts[i].To += moreS * time.Second
-		}
-	}
-	slices.SortStableFunc(w.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
-	w.Faults = slices.DeleteFunc(w.Faults, func(f scenario.Fault) bool { return f.At > end })
-	cures := map[scenario.FaultKind]scenario.FaultKind{scenario.Crash: scenario.Start, scenario.Pause: scenario.Resume, scenario.RadioOff: scenario.RadioOn}
-	struck := w.Faults
-	for i, f := range struck {
-		cure, down := cures[f.Kind]
-		if down && f.At >= judge.Steady && !slices.ContainsFunc(struck[i:], func(g scenario.Fault) bool { return g.Phone == f.Phone && g.Kind == cure }) {
-			w.Faults = append(w.Faults, scenario.Fault{At: end, Phone: f.Phone, Kind: cure})
 		}
 	}
 	w.DurationS += moreS
 	return w
+}
+
+// struck lists the faults within a world's run, in order.
+func struck(world *scenario.Scenario) []scenario.Fault {
+	faults := slices.DeleteFunc(slices.Clone(world.Faults), func(f scenario.Fault) bool { return f.At > world.Duration() })
+	slices.SortStableFunc(faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	return faults
+}
+
+// returns brings back, at a world's end, each phone that went down for good after messages began to fall due.
+func returns(world *scenario.Scenario) (back []scenario.Fault) {
+	cures := map[scenario.FaultKind]scenario.FaultKind{scenario.Crash: scenario.Start, scenario.Pause: scenario.Resume, scenario.RadioOff: scenario.RadioOn}
+	faults := struck(world)
+	for i, f := range faults {
+		cure, down := cures[f.Kind]
+		if down && f.At >= judge.Steady && !slices.ContainsFunc(faults[i:], func(g scenario.Fault) bool { return g.Phone == f.Phone && g.Kind == cure }) {
+			back = append(back, scenario.Fault{At: world.Duration(), Phone: f.Phone, Kind: cure})
+		}
+	}
+	return back
 }
 
 func wantOnlyBroken(t *testing.T, report *record.Report, rules ...judge.Rule) {
@@ -69,6 +78,12 @@ func wantOnlyBroken(t *testing.T, report *record.Report, rules ...judge.Rule) {
 	}
 }
 
+func stillOwes(report *record.Report) bool {
+	return slices.ContainsFunc(report.Promises, func(p judge.Promise) bool { return p.NeverCame > 0 })
+}
+
+// wantNoneLost wants every message to have come that could. Only then do phones that are down come back with the rest,
+// so that their return cannot hide a mesh that has failed to go round them.
 func wantNoneLost(t *testing.T, report *record.Report) {
 	t.Helper()
 	for _, promise := range report.Promises {
@@ -76,18 +91,27 @@ func wantNoneLost(t *testing.T, report *record.Report) {
 			t.Errorf("on seed %d, the message never came in %d breaches of %s", report.Seed, promise.NeverCame, promise.Rule)
 		}
 	}
+	world := report.Run.World
+	if back := returns(world); len(back) > 0 && stillOwes(report) && !t.Failed() {
+		revived := lengthened(world)
+		revived.Faults = append(struck(world), back...)
+		wantNoneLost(t, run(t, revived))
+	}
 }
 
-// outOfReach reports whether late messages never came only because their phones have since moved out of range of all
-// who have them, or have been wiped and got them under a new application.
+// outOfReach reports whether late messages never came only because their phones have since been cut off from all
+// who have them, by a move or a fault, or have been wiped and got them under a new application.
 func outOfReach(report *record.Report, promise judge.Promise) (some bool) {
-	world, crashed := report.Run.World, map[int]bool{}
-	for _, f := range world.Faults {
-		if f.Kind == scenario.Crash || f.Kind == scenario.Start {
-			crashed[f.Phone] = f.Kind == scenario.Crash
-		}
+	world := report.Run.World
+	absences, back := judge.Absences(world), returns(world)
+	absent := func(phone int) bool {
+		return slices.ContainsFunc(absences[phone], func(s scenario.Span) bool { return s.From <= world.Duration() && s.To > world.Duration() })
 	}
 	for _, breach := range promise.Breaches {
+		if slices.ContainsFunc(back, func(f scenario.Fault) bool { return f.Phone == breach.Phone }) {
+			some = true
+			continue
+		}
 		// Under the other rule, a message that was handed over before the wipe could be the one that is lost.
 		some = some || promise.Rule == judge.Reach && slices.ContainsFunc(world.Faults, func(f scenario.Fault) bool {
 			return f.Phone == breach.Phone && f.Kind == scenario.Wipe && f.At.Seconds() > breach.First.TimeS
@@ -95,7 +119,7 @@ func outOfReach(report *record.Report, promise judge.Promise) (some bool) {
 		piece, inPiece := []int32{int32(breach.Phone)}, map[int32]bool{int32(breach.Phone): true}
 		for i := 0; i < len(piece); i++ {
 			for _, near := range world.AppendNeighbours(nil, int(piece[i]), world.Duration()-time.Second) {
-				if !inPiece[near] && !crashed[int(near)] {
+				if !inPiece[near] && !absent(int(near)) {
 					piece, inPiece[near] = append(piece, near), true
 				}
 			}
@@ -107,7 +131,7 @@ func outOfReach(report *record.Report, promise judge.Promise) (some bool) {
 			if inPiece[int32(world.Sends[send].Phone)] || slices.ContainsFunc(piece, func(p int32) bool { return report.HandedAt(int(p), send) != scenario.Never }) {
 				return false
 			}
-			some = some || len(world.Moves) > 0
+			some = some || len(world.Moves) > 0 || len(back) > 0
 		}
 	}
 	return some
@@ -118,7 +142,7 @@ func runToTheEnd(t *testing.T, world *scenario.Scenario) *record.Report {
 	t.Helper()
 	report := run(t, world)
 	wantOnlyBroken(t, report, judge.Reach, judge.NeverLost) // which has a deadline too
-	if slices.ContainsFunc(report.Promises, func(p judge.Promise) bool { return p.NeverCame > 0 }) {
+	if stillOwes(report) {
 		wantNoneLost(t, run(t, lengthened(world)))
 	}
 	return report
@@ -154,5 +178,10 @@ func TestMessageThatIsCutOffWhileItIsLateIsNotTakenForLost(t *testing.T) {
 	// Until it is lengthened, the relay still lacks messages that are within its reach.
 	if report := run(t, sailed); outOfReach(report, report.Promises[0]) {
 		t.Error("one phone that has left excuses another that has stayed")
+	}
+	farEnd := slowRelay()
+	farEnd.Faults = []scenario.Fault{{At: 65 * time.Second, Phone: 2, Kind: scenario.Crash}}
+	if report := run(t, farEnd); outOfReach(report, report.Promises[0]) {
+		t.Error("one phone that is down excuses another that is up")
 	}
 }

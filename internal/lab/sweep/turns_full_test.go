@@ -25,10 +25,8 @@ func TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime(t *testing.T) {
 	} {
 		world := worlds.Random(c.family, c.seed)
 		t.Run(world.Name, func(t *testing.T) {
-			if t.Parallel(); testing.Short() { // too few for a rate
-				c.most, c.draws = 1, 1
-			}
-			draws.AtMost(t, c.most, c.draws, func(t *testing.T, draw int64) error {
+			t.Parallel()
+			draws.Usually(t, c.most, c.draws, func(t *testing.T, draw int64) error {
 				report := runToTheEnd(t, redrawn(world, draw))
 				if report.Refused == 0 {
 					t.Error("none was refused")

@@ -282,12 +282,10 @@ func unsaidBehindASlowRelay(t *testing.T, draw int64) (most int, longest time.Du
 }
 
 func TestSlowPhoneSaysThatItIsBehind(t *testing.T) {
-	most, count := 7, 16
-	if t.Parallel(); testing.Short() { // too few for a rate
-		most, count = 1, 1
-	}
+	t.Parallel()
+	const count = 16
 	lasting := make([]error, count)
-	draws.AtMost(t, most, count, func(t *testing.T, draw int64) (miss error) {
+	draws.Usually(t, 7, count, func(t *testing.T, draw int64) (miss error) {
 		lacks, longest := unsaidBehindASlowRelay(t, draw)
 		if lacks > 1000 {
 			miss = fmt.Errorf("a phone lacked %d messages, and claimed to be current for %v", lacks, longest)

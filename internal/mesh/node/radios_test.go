@@ -80,11 +80,8 @@ func onSeeds(t *testing.T, test func(t *testing.T, seed int64)) {
 
 // On about one draw in ten it is slow to fill, and the first messages wait some seconds.
 func TestLongFatPathIsFilled(t *testing.T) {
-	most, count := 6, 20
-	if t.Parallel(); testing.Short() { // too few for a rate
-		most, count = 1, 1
-	}
-	draws.AtMost(t, most, count, func(t *testing.T, draw int64) error {
+	t.Parallel()
+	draws.Usually(t, 6, 20, func(t *testing.T, draw int64) error {
 		s := crowd(2, 100)
 		s.Seed, s.Radio.LatencyMS, s.Radio.HiddenBufferBytes = draw+1, 300, 1<<20
 		tell(s, 10, 100)
@@ -138,35 +135,38 @@ func TestRunawayIsRefusedBeforeAnyoneElse(t *testing.T) {
 	})
 }
 
-func TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind(t *testing.T) {
-	t.Parallel()
-	count := 24
-	if testing.Short() {
-		count = 4
+// slowPhoneMisses is what may go wrong beside a hopelessly slow phone.
+type slowPhoneMisses struct{ late, refused error }
+
+func besideAHopelesslySlowPhone(t *testing.T, draw int64) (m slowPhoneMisses) {
+	s := crowd(5, 130)
+	s.Seed, s.Radio.DeviceMbitS, s.Radio.HiddenBufferBytes, s.Phones[4].MbitS = draw+1, 4, 64<<10, 0.064
+	pour(s, message.Status, 300, 200, 20, 130, 0, 1, 2, 3) // over a tenth of their radios
+	pour(s, message.SOS, 3, 1, 30, 100, 0)
+	report, statuses := finally(t, s, 120)
+	if !statuses[4].CatchingUp {
+		t.Error("the slow phone says that it is current")
 	}
-	type misses struct{ late, refused error }
+	if report.SOSSpreadP99S > 20 || statuses[4].Received < 500 {
+		m.late = fmt.Errorf("SOS took %.1f s, and the slow phone has %d messages", report.SOSSpreadP99S, statuses[4].Received)
+	}
+	if report.Refused > 0 {
+		m.refused = fmt.Errorf("%d status were refused", report.Refused)
+	}
+	return m
+}
+
+func TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind(t *testing.T) {
+	most, count := 8, 24
+	if t.Parallel(); testing.Short() {
+		most, count = 3, 4
+	}
 	var late, refused []error
-	for _, m := range draws.Each(t, count, func(t *testing.T, draw int64) (m misses) {
-		s := crowd(5, 130)
-		s.Seed, s.Radio.DeviceMbitS, s.Radio.HiddenBufferBytes, s.Phones[4].MbitS = draw+1, 4, 64<<10, 0.064
-		pour(s, message.Status, 300, 200, 20, 130, 0, 1, 2, 3) // over a tenth of their radios
-		pour(s, message.SOS, 3, 1, 30, 100, 0)
-		report, statuses := finally(t, s, 120)
-		if !statuses[4].CatchingUp {
-			t.Error("the slow phone says that it is current")
-		}
-		if report.SOSSpreadP99S > 20 || statuses[4].Received < 500 {
-			m.late = fmt.Errorf("SOS took %.1f s, and the slow phone has %d messages", report.SOSSpreadP99S, statuses[4].Received)
-		}
-		if report.Refused > 0 {
-			m.refused = fmt.Errorf("%d status were refused", report.Refused)
-		}
-		return m
-	}) {
+	for _, m := range draws.Each(t, count, besideAHopelesslySlowPhone) {
 		late, refused = append(late, m.late), append(refused, m.refused)
 	}
-	draws.Few(t, 8, late)
-	draws.Few(t, 8, refused)
+	draws.Few(t, most, late)
+	draws.Few(t, most, refused)
 }
 
 func TestSlowPhonesBecomeLeaves(t *testing.T) {

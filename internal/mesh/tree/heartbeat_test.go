@@ -13,7 +13,7 @@ import (
 func TestNoLoopAndOneTreeWhateverThePeriods(t *testing.T) {
 	most, count := 10, 1000
 	if testing.Short() {
-		most, count = 2, 10
+		most, count = 1, 10
 	}
 	draws.AtMost(t, most, count, func(t *testing.T, draw int64) error {
 		seed := uint64(draw)

@@ -205,3 +205,7 @@ func FuzzFlow(f *testing.F) {
 		return flow{kind, value}, err
 	}, func(v flow) []byte { return []byte{byte(v.kind), v.value} }, flow{wire.FlowRate, wire.EncodeRate(2.5e6)}, flow{wire.FlowBack, 4}, flow{kind: wire.FlowAck})
 }
+
+func FuzzTime(f *testing.F) {
+	fuzzCodec(f, wire.ParseTime, func(unixSeconds int64) []byte { return wire.AppendTime(nil, unixSeconds) }, 1_800_000_000)
+}

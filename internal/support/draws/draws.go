@@ -42,6 +42,26 @@ func AtMost(t *testing.T, most, count int, miss func(t *testing.T, draw int64) e
 	Few(t, most, Each(t, count, miss))
 }
 
+// Usually is AtMost, but under -short it stops at the first draw that does not miss. So it still fails a build that
+// always misses, and only where AtMost would.
+func Usually(t *testing.T, most, count int, miss func(t *testing.T, draw int64) error) {
+	t.Helper()
+	if testing.Short() {
+		Few(t, most, untilOneKeeps(t, most+1, miss))
+	} else {
+		AtMost(t, most, count, miss)
+	}
+}
+
+func untilOneKeeps(t *testing.T, most int, miss func(*testing.T, int64) error) (results []error) {
+	for draw := range most {
+		if results = append(results, batch(t, draw, 1, miss)...); results[draw] == nil {
+			break
+		}
+	}
+	return results
+}
+
 // Few is AtMost for draws that have been run.
 func Few(t *testing.T, most int, results []error) {
 	t.Helper()

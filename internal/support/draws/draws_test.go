@@ -39,3 +39,17 @@ func TestFirstMissStopsAfterTheBatchThatMisses(t *testing.T) {
 		}
 	}
 }
+
+func TestShortRunGoesOnWhileItMisses(t *testing.T) {
+	for misses, want := range [][]error{{nil}, {errLate, nil}, {errLate, errLate}, {errLate, errLate}} {
+		got := untilOneKeeps(t, 2, func(_ *testing.T, draw int64) error {
+			if draw < int64(misses) {
+				return errLate
+			}
+			return nil
+		})
+		if !slices.Equal(got, want) {
+			t.Errorf("where the first %d miss, it gave %v", misses, got)
+		}
+	}
+}
