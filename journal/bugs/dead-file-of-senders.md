@@ -7,3 +7,5 @@
 **Fix.** Each file waits by itself, and the others are folded.
 
 **Test.** `TestOneDeadFileOfSendersLetsNoOthersPileUp`, which had 203 such files before.
+
+**Still open.** If no `sent` file can be read, new ones too, they pile up for five rounds as before: `TestKnownBugFilesOfSendersPileUpWhileNoneCanBeRead`.

@@ -29,7 +29,7 @@ The misses are of `d15e774e`'s mesh, and in brackets of other draws, with a stre
 | `TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime` | One draw of four worlds: promises are kept, and some are refused | Some are refused, nothing is worse than late, and all arrive | 20068 is late on at most 16 of 24. Each other world: at most 2 of 8 | 7 of 24, and 1 of 24 (9 of 24, and 1 of 72) | 50%, 86% |
 | `TestSlowGatewaysKeepUp` | One draw of three worlds: promises are kept | Nothing is worse than late, and all arrive | Each world is late: at most 1 of 4 | 0 of 3 (1 of about 100) | 50%, 69% |
 | `TestFerryWithSevenDependantsAddsLittleToTheWaitOfLiveSOS` | One draw: 45 s | 60 s | Over 45 s: at most 2 of 8 | 0 of 8 (0 of 16, at 30 to 42 s) | 50%, 86% |
-| `TestSOSThatFillPhoneBluetoothAreOnTime` | 40 draws: none late | Nothing is worse than late, and all arrive | The mean p99 is at most 11.5 s, which is new. Late: at most 3 of 40 | 0 of 40 (1 of 40, with a mean of 9.4 s) | 100%, 100% |
+| `TestSOSThatFillPhoneBluetoothAreOnTime` | 40 draws: none late | Nothing is worse than late, and all arrive | The mean p99 is at most 11.5 s, which is new. Late: at most 2 of 40 | 0 of 40 (1 of 40, and later 1 of 188, with a mean of 9.4 s) | 100%, 100% |
 | `TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk` | 8 draws: all come in two minutes | All come in 32 | Not in two: at most 3 of 16 | 0 of 16 (4 of 96) | 100%, 99% |
 | `TestSlowPhoneSaysThatItIsBehind` | One draw: never current while it lacks 1,000, and current in the end | It falls behind, and is current in the end | Such a claim lasts over 3 s on at most 2. It is made at all: at most 7 of 16 | 4 of 16 (2 of 30) | 50%, 60% |
 | `TestLongFatPathIsFilled` | 3 draws: promises kept, none refused, p99 of 3 s | Promises kept, none refused | Over 3 s: at most 6 of 20 | 1 of 16 (7 of 72) | 88%, 94% |
@@ -50,14 +50,14 @@ These had no rate to measure, but a set-up that rested on a draw. Their assertio
 
 **`bench/ablate`'s row for `anchor`** rested on luck too. Without it the busy hub misses on 2 draws of 16, against about 1 of 25 with it, and not on half as its test said. The row now has a rig, `TestHubKeepsItsAnchorWhileASlotRotates`. The replaced test would not notice so small a change.
 
-Under `-short`, which the race detector and the 32-bit check use, some of these run too few draws for a rate, and assert only safety.
+Under `-short`, which the race detector and the 32-bit check use, some of these run too few draws for a rate. They assert safety, and fail if every draw misses.
 
 ## Tests of known bugs
 
 Each runs draws until one shows its bug, in batches that grow by half, side by side. Every draw must be safe. The most draws were raised where a miss was likelier than 1 in 10,000, which costs nothing while the bug shows.
 `TestKnownBugHopelesslySlowPhoneLacksStatusThatIsSaved` had one draw, and now has up to 40.
 
-**A false loss.** To tell late from lost, a world is run on for five minutes. World 7280's hub crashes for good 4 s before the end, so what was owed beyond it could never come. Now a phone that went down after the first minute comes back at the old end, and no later fault strikes. One that was down before then stays down, since nothing was owed through it. 
+**A false loss.** To tell late from lost, a world is run on for five minutes. World 7280's hub crashes for good 4 s before the end, so what was owed beyond it could never come. Now every late phone must first have all that its piece has. Then a phone that went down after the first minute comes back, no later fault strikes, and all must come. One that was down before then stays down, since nothing was owed through it. 
 `phone-town` 9 showed another: boats that are late, and then drift off the valley's end. That is no loss if every late phone has all that any phone in its piece has at the end. `TestMessageThatIsCutOffWhileItIsLateIsNotTakenForLost` fails without either rule. World 700044 showed a third, which it now covers too: a phone that is late and is then wiped, so that its old application never gets the message.
 
 ## What the draws found
@@ -68,7 +68,7 @@ Each runs draws until one shows its bug, in batches that grow by half, side by s
 - World `overload` 20068, which its test held to be on time, is late on over a third of its draws, by up to 777 breaches. Open.
 - Beside a hopelessly slow phone, about one draw in eight refuses up to 19,000 status, and about as many leave that phone late with SOS, or without some at the end. Open.
 - Behind a busy, forgetful hub with three links, a desk lacked a boat's 6,000 SOS for 13 minutes, and said that it was catching up. For seven of those, the boat had a link to the hub, and another link never changed. They came when the boat's link ended. It is draw 5 of that test, with eight bytes of entropy skipped in `node.New`. Open, and not traced.
-- `phone-sos` is late on about one draw in forty. Open.
+- `phone-sos` is late on about one draw in a hundred. Open.
 - Word of a cluster's size and depth gains one hop a heartbeat, so a root may learn only after half a minute that it is to have a spine.
 
 ## What is left
@@ -80,3 +80,34 @@ Each runs draws until one shows its bug, in batches that grow by half, side by s
 **Three of my limits were wrong,** and other draws showed it. I took the slow phone's rate of late SOS from 40 draws as 1 in 40, and allowed 3 of 24. Over 328 it is 1 in 9, and no lower at `d15e774e`. And I gave the desk at the busy hub seven minutes, and the false claim behind a slow relay 3 s, on every draw: an open bug has no such bound. Measure a rate on several shifts before you set its limit.
 
 **My wrong guess** was that the tests of luck were the long simulations. Half of them are rigs that run in milliseconds, and assert one outcome of a lottery.
+
+## A second look
+
+A model that wrote none of these changes read every change to a test or a judge from `d15e774e` to the commit before this section. The verdicts are model-labelled.
+
+**Still eased.** These rates allow misses that the old tests did not. The old tests passed by their draws, so their limits cannot come back until the bugs are fixed. The table's last column is for a mesh that misses on half of its draws, which flatters the new tests: one that misses on a third fails the slow phone's old test 70% of the time, and its new one 41%.
+
+| test | what it allows | its known bug |
+| --- | --- | --- |
+| `TestSOSThatFillPhoneBluetoothAreOnTime` | 2 late draws of 40. It was 3, from too few draws. | No test of its own: the first late draw was 156, after some ten minutes of a core. |
+| `TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk` | 3 of 16, by up to half an hour | `TestKnownBugDeskAtABusyHubWithFewLinksCanBeLate`, new |
+| `TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind` | 8 of 24 late, with no bound, and 8 with refusals | `TestKnownBugHopelesslySlowPhoneCanGetSOSLate` and `TestKnownBugHopelesslySlowPhoneCanHaveOthersStatusRefused`, new |
+| `TestSlowPhoneSaysThatItIsBehind` | A false "current" on 7 of 16. One has it now. | `TestKnownBugPhoneBehindASlowRelayIsCurrentForAMoment` |
+| `TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime` | 20068 late on 16 of 24. Five are now. | `TestKnownBugSomeHardWorldsAreLateOnMostDraws` |
+| `TestFillingAnEmptyNode` | A duplicate in 2 fills, and half as many status again in the smallest | None, since no promise is broken. Under `-short` its sum was 16 to 107 under on 12 shifts, so a new deal may fail it once in 60. |
+
+The row for `anchor` in `bench/ablate` is eased too: its rig fakes the node's answer, so it does not check `wiring.Anchor`. The other 191 rows have the same tests, and their marks replace the same expressions or guard statements.
+
+**Made strict again.**
+
+| what | how it was eased | now |
+| --- | --- | --- |
+| `lengthened` | Phones that were down came back before any loss was judged, which could hide a mesh that never went round them. It also dropped later faults. | It is as it was. They come back in a further run, only if all that is still owed was out of reach. |
+| Rates under `-short` | A 32-bit or race build could miss on every draw, and pass. | `draws.Usually` goes on while draws miss. |
+| The dead `sent` file | The new test kills one file. With all unreadable, as in the old test, 199 still pile up in a folder of 25 blocks. | The old test is back, as `TestKnownBugFilesOfSendersPileUpWhileNoneCanBeRead`. |
+| `FuzzTime`, `TestKeysThatNobodyHoldsDoNotHoldUpAnotherSource` | They went with the earlier link protocols, but today's has both subjects. | Back, the second in today's records. |
+| A cut-off desk's join | It looked only after a further follow-up. | It also looks where the old test did. |
+
+**Sound.** The other rates and set-ups. `outOfReach`. The store model's `checkOwed`, which takes only what was told as gone, was fetched again and was never handed over, though it does not demand it. The call model's rule for a reopening. The crew's test that waits for the whole card. The judge and the radio, whose new branches need a line or a packet link. The other deleted tests, which were renamed or needed a peer of an earlier link protocol.
+
+**The act `upgrade`** rightly owes nothing across releases that cannot link. But a folder of `d15e774e` needs no conversion, so only a run from `8177236a` kills a real node while it converts.

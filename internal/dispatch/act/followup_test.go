@@ -160,7 +160,10 @@ func TestACutOffDesksOwnJoinReopensNoCallThatWasClosedInAnotherRow(t *testing.T)
 	row := spare.sos("bob", call.Intent{})
 	spare.join(old, row)
 	spare.say("clerk", row, call.Close)
-	desk.followUp().hear(spare).followUp()
+	if desk.followUp().hear(spare).group(old).State == call.StateOpen {
+		t.Error("her old call is open until the desk has followed up")
+	}
+	desk.followUp()
 	if was, is := desk.group(old).State, desk.group(next).State; was != call.StateClosed || is != call.StateOpen || desk.rows("").Total != 1 {
 		t.Errorf("her old call is %s and her new one %s, in %d open rows", was, is, desk.rows("").Total)
 	}

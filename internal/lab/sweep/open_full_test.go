@@ -85,16 +85,9 @@ func TestSOSThatFillPhoneBluetoothAreOnTime(t *testing.T) {
 	}) {
 		meanS += p99S / count
 	}
-	if draws.Few(t, 3, late); meanS > 11.5 {
+	if draws.Few(t, 2, late); meanS > 11.5 {
 		t.Errorf("the mean of their p99 is %.1f s", meanS)
 	}
-}
-
-func TestKnownBugSOSThatFillPhoneBluetoothCanBeLate(t *testing.T) {
-	if t.Parallel(); testing.Short() {
-		t.Skip("it takes a third of a million hand-overs")
-	}
-	knownbug.Shows(t, draws.FirstMiss(t, 800, lateness(preset(t, "phone-sos", 12, 0))))
 }
 
 // Boats that drift off the valley's end catch up slowly, and status waits for them.
