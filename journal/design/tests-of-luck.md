@@ -30,7 +30,7 @@ The misses are of `d15e774e`'s mesh, and in brackets of other draws, with a stre
 | `TestSlowGatewaysKeepUp` | One draw of three worlds: promises are kept | Nothing is worse than late, and all arrive | Each world is late: at most 1 of 4 | 0 of 3 (1 of about 100) | 50%, 69% |
 | `TestFerryWithSevenDependantsAddsLittleToTheWaitOfLiveSOS` | One draw: 45 s | 60 s | Over 45 s: at most 2 of 8 | 0 of 8 (0 of 16, at 30 to 42 s) | 50%, 86% |
 | `TestSOSThatFillPhoneBluetoothAreOnTime` | 40 draws: none late | Nothing is worse than late, and all arrive | The mean p99 is at most 11.5 s, which is new. Late: at most 2 of 40 | 0 of 40 (1 of 40, and later 1 of 188, with a mean of 9.4 s) | 100%, 100% |
-| `TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk` | 8 draws: all come in two minutes | All come in 32 | Not in two: at most 3 of 16 | 0 of 16 (4 of 96) | 100%, 99% |
+| `TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk` | 8 draws: all come in two minutes | All come in 32 | Not in two: at most 2 of 16 | 0 of 16 (4 of 96, and none of about 70 since `42615806`) | 100%, 100% |
 | `TestSlowPhoneSaysThatItIsBehind` | One draw: never current while it lacks 1,000, and current in the end | It falls behind, and is current in the end | Such a claim lasts over 3 s on at most 2. It is made at all: at most 7 of 16 | 4 of 16 (2 of 30) | 50%, 60% |
 | `TestLongFatPathIsFilled` | 3 draws: promises kept, none refused, p99 of 3 s | Promises kept, none refused | Over 3 s: at most 6 of 20 | 1 of 16 (7 of 72) | 88%, 94% |
 | `TestSlowRadiosThatSeeTheSameBeaconsDialDifferentPhones` | 3 draws: one dial, and not to the best phone | One dial | To the best phone: at most 280 of 1,000 | 219 of 1,000 (198 to 248) | 88%, 100% |
@@ -90,7 +90,7 @@ A model that wrote none of these changes read every change to a test or a judge 
 | test | what it allows | its known bug |
 | --- | --- | --- |
 | `TestSOSThatFillPhoneBluetoothAreOnTime` | 2 late draws of 40. It was 3, from too few draws. | No test of its own: the first late draw was 156, after some ten minutes of a core. |
-| `TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk` | 3 of 16, by up to half an hour | `TestKnownBugDeskAtABusyHubWithFewLinksCanBeLate`, new |
+| `TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk` | 2 of 16, by up to half an hour. It was 3. | None. Draw 19 was late before `42615806`, and none of about 70 since, so it may be fixed. If a few hundred agree, allow none. |
 | `TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind` | 8 of 24 late, with no bound, and 8 with refusals | `TestKnownBugHopelesslySlowPhoneCanGetSOSLate` and `TestKnownBugHopelesslySlowPhoneCanHaveOthersStatusRefused`, new |
 | `TestSlowPhoneSaysThatItIsBehind` | A false "current" on 7 of 16. One has it now. | `TestKnownBugPhoneBehindASlowRelayIsCurrentForAMoment` |
 | `TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime` | 20068 late on 16 of 24. Five are now. | `TestKnownBugSomeHardWorldsAreLateOnMostDraws` |

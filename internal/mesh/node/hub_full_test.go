@@ -17,8 +17,3 @@ func TestKnownBugManyDesksBehindAForgetfulHubAreLate(t *testing.T) {
 		return symptomIf(lackedFor > wire.BacklogFor, "a desk still lacks some after %v", lackedFor)
 	}))
 }
-
-func TestKnownBugDeskAtABusyHubWithFewLinksCanBeLate(t *testing.T) {
-	longRun(t)
-	knownbug.Shows(t, draws.FirstMiss(t, 600, deskAtABusyHubIsLate))
-}

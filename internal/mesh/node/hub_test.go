@@ -70,20 +70,18 @@ func TestLateBoatsOldSOSCrossAForgetfulHub(t *testing.T) {
 // With so few links, chance alone may not give the boat and the desk their turns together.
 func TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk(t *testing.T) {
 	longRun(t)
-	draws.AtMost(t, 3, 16, deskAtABusyHubIsLate)
-}
-
-func deskAtABusyHubIsLate(t *testing.T, draw int64) error {
-	s := forgetfulHub(draw+1, 3, 20, boatAtHub)
-	pour(s, message.Status, 100, 0.5, 120, s.DurationS, all(s)[3:]...)
-	lacks, _ := deskLacks(t, s)
-	if lacks == 0 {
-		return nil
-	}
-	if lost, _ := deskLacks(t, lengthened(s, 1800)); lost > 0 { // one draw has taken 13 minutes
-		t.Errorf("half an hour later, the desk still lacks %d", lost)
-	}
-	return fmt.Errorf("the desk lacks %d", lacks)
+	draws.AtMost(t, 2, 16, func(t *testing.T, draw int64) error {
+		s := forgetfulHub(draw+1, 3, 20, boatAtHub)
+		pour(s, message.Status, 100, 0.5, 120, s.DurationS, all(s)[3:]...)
+		lacks, _ := deskLacks(t, s)
+		if lacks == 0 {
+			return nil
+		}
+		if lost, _ := deskLacks(t, lengthened(s, 1800)); lost > 0 { // one draw has taken 13 minutes
+			t.Errorf("half an hour later, the desk still lacks %d", lost)
+		}
+		return fmt.Errorf("the desk lacks %d", lacks)
+	})
 }
 
 func TestNewDeskBehindABusyForgetfulHubIsNotCurrentTooSoon(t *testing.T) {
