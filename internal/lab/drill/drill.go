@@ -76,6 +76,9 @@ func Run(ctx context.Context, options Options) (*Outcome, error) {
 	if len(options.World.PacketLinks) > 0 {
 		return nil, errors.New("packet_links.csv lists gateways, which only 'floodlight sim' can run")
 	}
+	if slices.ContainsFunc(options.World.Phones, func(p scenario.Phone) bool { return p.CPU > 0 }) {
+		return nil, errors.New("phones.csv sets cpu, and only 'floodlight sim' can slow a phone down")
+	}
 	if air := options.World.Air; air.Shared() || air.LinkSignal {
 		return nil, errors.New("[air] sets channels or link_signal, which only 'floodlight sim' can run; remove that table to drill without them")
 	}

@@ -25,6 +25,7 @@ const (
 
 	minMbitS, maxMbitS   = 0.001, 1e6
 	minDiskMB, maxDiskMB = 0.001, 1e9
+	minCPU, maxCPU       = 0.0001, 100
 
 	maxLineLatencyMS = 60_000
 
@@ -95,7 +96,7 @@ func checkPlace(x, y float64) error {
 func checkTime(name string, t time.Duration) error { return Between(name, t.Seconds(), 0, maxTimeS) }
 
 func checkPhone(p Phone) error {
-	return cmp.Or(checkPlace(p.X, p.Y), Between("cap", p.Cap, 1, MaxCap),
+	return cmp.Or(checkPlace(p.X, p.Y), Between("cap", p.Cap, 1, MaxCap), Between("cpu", cmp.Or(p.CPU, maxCPU), minCPU, maxCPU),
 		Between("mbit_s", cmp.Or(p.MbitS, maxMbitS), minMbitS, maxMbitS), Between("disk_mb", cmp.Or(p.DiskMB, maxDiskMB), minDiskMB, maxDiskMB))
 }
 

@@ -138,7 +138,7 @@ func (f *folder) readPhones() ([]Phone, error) {
 		x, y := r.place(1)
 		p := numbered{number, Phone{
 			X: x, Y: y, Cap: r.whole(3), Role: cmp.Or(r.word(4), Resident), Behaviour: r.word(5),
-			MbitS: r.optional(6), DiskMB: r.optional(7),
+			MbitS: r.optional(6), DiskMB: r.optional(7), CPU: r.optional(8),
 		}}
 		r.fail(Between("phone", p.number, 0, MaxPhones))
 		return p

@@ -35,6 +35,8 @@ type Phone struct {
 	MbitS float64
 	// DiskMB is the most that its data folder may hold, in millions of bytes, or 0 for no limit.
 	DiskMB float64
+	// CPU is the share of a server's core that its node gets, or 0 if its work takes no time.
+	CPU float64
 }
 
 // DiskBytes is the most that the phone's data folder may hold, or 0 for no limit.

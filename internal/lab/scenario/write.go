@@ -21,7 +21,7 @@ type layout struct {
 }
 
 var (
-	phonesTable      = layout{"phones", []string{"phone", "x_m", "y_m", "cap", "role", "behaviour", "mbit_s", "disk_mb"}, 4}
+	phonesTable      = layout{"phones", []string{"phone", "x_m", "y_m", "cap", "role", "behaviour", "mbit_s", "disk_mb", "cpu"}, 4}
 	movesTable       = layout{"moves", []string{"t_s", "phone", "x_m", "y_m"}, 4}
 	contactsTable    = layout{"contacts", []string{"from_s", "to_s", "a", "b"}, 4}
 	longLinksTable   = layout{"long_links", []string{"a", "b", "from_s", "to_s", "mbit_s", "latency_ms"}, 2}
@@ -52,7 +52,7 @@ func (s *Scenario) Write(dir string) error {
 	return errors.Join(
 		os.WriteFile(filepath.Join(dir, settingsFile), settings.Bytes(), 0o644),
 		writeTable(dir, phonesTable, s.Phones, func(i int, p Phone) []string {
-			return []string{number(i), decimal(p.X), decimal(p.Y), itoa(p.Cap), p.Role, p.Behaviour, optional(p.MbitS), optional(p.DiskMB)}
+			return []string{number(i), decimal(p.X), decimal(p.Y), itoa(p.Cap), p.Role, p.Behaviour, optional(p.MbitS), optional(p.DiskMB), optional(p.CPU)}
 		}),
 		writeTable(dir, movesTable, s.Moves, func(_ int, m Move) []string {
 			return []string{FormatSeconds(m.At), number(m.Phone), decimal(m.X), decimal(m.Y)}

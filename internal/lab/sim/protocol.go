@@ -28,10 +28,17 @@ const DefaultProtocol = "floodlight"
 
 // start is the Factory of a run: the scenario's strangers misbehave, and the rest run the chosen protocol.
 func (w *world) start(phone int, now time.Duration, cfg node.Config) (Node, error) {
-	if p := &w.scenario.Phones[phone]; !p.Honest() {
-		return hostile.New(p.Behaviour, now, cfg)
+	p := &w.scenario.Phones[phone]
+	start := func(cfg node.Config) (Node, error) {
+		if !p.Honest() {
+			return hostile.New(p.Behaviour, now, cfg)
+		}
+		return w.factory(phone, now, cfg)
 	}
-	return w.factory(phone, now, cfg)
+	if p.CPU > 0 {
+		return onProcessor(p.CPU, now, cfg, start)
+	}
+	return start(cfg)
 }
 
 // Floodlight is the Factory of the product's own node.

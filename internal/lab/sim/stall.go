@@ -44,11 +44,16 @@ func (p *phone) carryOn() {
 	p.reportSync()
 }
 
-// deliverLater keeps a copy of an event, whose slices are the radio's.
 func (p *phone) deliverLater(event radio.Event) {
+	event = keep(event)
+	p.waiting = append(p.waiting, func() { p.Deliver(&event) })
+}
+
+// keep copies an event, whose slices are the radio's.
+func keep(event radio.Event) radio.Event {
 	event.Frame, event.Beacon, event.Sightings = slices.Clone(event.Frame), slices.Clone(event.Beacon), slices.Clone(event.Sightings)
 	for i, s := range event.Sightings {
 		event.Sightings[i].Beacon = slices.Clone(s.Beacon)
 	}
-	p.waiting = append(p.waiting, func() { p.Deliver(&event) })
+	return event
 }
