@@ -24,3 +24,22 @@ A model tried `d15e774e` as a county would, with default settings.
 | May a station read its guests' calls afterwards? | No. The call's key comes from her secret | A shelter's laptop stands in a public hall. |
 | A volunteer over its ration | None of its own claims counts | "The first three" needs an order, which the sender would choose. This way a doubt leaves the call in Waiting. |
 | Floods | Folded in the list | Proof of work delays an SOS on a flat phone, and costs an attacker little. Refusing unknown keys refuses every resident. |
+
+## What an independent reading found
+
+A second model read the first draft against the requirements, and made 14 findings. The model was changed for each, and those changes have had no second reading.
+
+| my wrong guess | what it allowed |
+| --- | --- |
+| A stolen station only leaks secrets | It signs its guests' calls, so it could cancel them all, and the ends would outlive its revocation. |
+| A station's grants and revocations are harmless | It could grant to a real crew's key under its own sealing key, revoke that crew for good, and make a thousand volunteers with a ration each. |
+| The desk's sheet is as safe as the desk | A photograph of it could grant itself every county's key, for good. |
+| Taking a desk off the list is enough | It kept the county's key, and its honest revocations stopped counting. |
+| Triage need only win within one danger | The sender chooses the danger too. |
+| Revocations can be kept for ever | A stolen issuer could fill every node with them. |
+| Binding the sealed words is enough | A sealed call's key could be copied to the attacker's own call, and the desk would open it for him. |
+| One ration for a volunteer | An honest boat's fourth rescue undid its first three. |
+
+It also found that a retry could make a second call, that an update could publish sealed words, that a lagging desk could give a new key to a revoked reader, and that gateways were left out.
+
+Left for the building: the sizes of the rations, folds and shares, and whether calls from Meshtastic handhelds fold by handheld or by gateway.
