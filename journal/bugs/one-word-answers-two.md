@@ -6,4 +6,4 @@
 
 **Fix.** Each takes a word of its own. Taking the first that fits would miss "John Johnson" in "Johnson, John", so the search goes back and tries again, at most 500 times.
 
-**Tests.** `TestARelativeFindsANameAsSheWouldTypeIt`, which failed without it. **Cost.** A name of many like words may be missed.
+**Tests.** `TestARelativeFindsANameAsSheWouldTypeIt` and, at the API, `TestEachWordOfASoughtNameNeedsAWordOfItsOwn`, which failed without it. **Cost.** A name of many like words may be missed.

@@ -6,4 +6,4 @@
 
 **Fix.** A run of seven digits or more also finds a call by its last ten digits, whatever signs stand among them. Digits count as letters in **Find someone**.
 
-**Tests.** `TestATelephoneNumberFindsACallInAnyOfItsForms` and `TestATelephoneNumberIsFoundHoweverItIsWritten`, which failed without it. **Cost.** Only the first such number of a search is read so. A check-in is still found by its name alone, and not by its words.
+**Tests.** `TestATelephoneNumberFindsACallInAnyOfItsForms`, `TestASearchFindsATelephoneNumberHoweverItIsPunctuated` and `TestATelephoneNumberIsFoundHoweverItIsWritten`, which failed without it. **Cost.** Only the first such number of a search is read so. A check-in is still found by its name alone, and not by its words.

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -172,5 +173,36 @@ func TestARelativeFindsWhoIsSafe(t *testing.T) {
 	r.as(Crew, withdraw, `{"device": "bob"}`).refused(http.StatusConflict, "not_yours", "check-in")
 	if r.as(Resident, withdraw, `{"device": "ann"}`).want(http.StatusOK); found("jose") != 0 {
 		t.Error("a check-in that was taken back is found")
+	}
+}
+
+func TestEachWordOfASoughtNameNeedsAWordOfItsOwn(t *testing.T) {
+	r := newDeskRig(t)
+	for _, name := range []string{"Mary Johnson", "Johnson, John"} {
+		r.as(Resident, "POST /v1/safe", `{"device": %q, "name": %q}`, name, name).id()
+	}
+	found := decoded[schema.People](r.as(Resident, "GET /v1/safe?name=John+Johnson", "").want(http.StatusOK)).People
+	if len(found) != 1 || found[0].Name != "Johnson, John" {
+		t.Errorf("John Johnson finds %+v", found)
+	}
+}
+
+func TestASearchFindsATelephoneNumberHoweverItIsPunctuated(t *testing.T) {
+	r := newDeskRig(t)
+	for i, text := range []string{"Ring 7575550142", "Ring (757) 555-0142", "Ring 757-555-0143"} {
+		r.say(call.Body{Text: text, Device: fmt.Sprint(i)})
+	}
+	want := []string{"Ring 7575550142", "Ring (757) 555-0142"}
+	for _, sought := range []string{"7575550142", "757-555-0142", "%2B1+757+555+0142"} {
+		var got []string
+		for _, c := range decoded[schema.Calls](r.as(Desk, "GET /v1/calls?search="+sought, "").want(http.StatusOK)).Calls {
+			got = append(got, c.Text)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s finds %q", sought, got)
+		}
+		if got := r.screen("search=" + sought).Total; got != len(want) {
+			t.Errorf("at the desk, %s finds %d", sought, got)
+		}
 	}
 }
