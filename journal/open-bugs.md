@@ -135,7 +135,7 @@ These miss an aim for speed, and break no promise.
 - The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md#lives-after-the-release) still fails about one fresh life in 3,000. In those that are not mended, a tiny full folder refuses an SOS or passes its limit by a few KB, a good cursor is refused, or the model is wrong. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
-- Leads on calls, each seen once: after 14 joins and splits of one call, a `low` triage of its row did not lower it; a helper who undoes `resolved` on a row tells the duplicate's caller "Is not coming"; `safe find "John Johnson"` also lists Mary Johnson; a telephone number with dashes does not find one without; a CAP Update's `note` is dropped.
+- Leads on calls, each seen once: after 14 joins and splits of one call, a `low` triage of its row did not lower it; a helper who undoes `resolved` on a row tells the duplicate's caller "Is not coming"; a CAP Update's `note` is dropped.
 - Leads on the pages and clients, each seen once or only read: a practice call's made-up name goes with the next real SOS; an `unassign`'s words are not in the crew's alert; a crew that stops sharing its position keeps it at the desk for 10 minutes; a stolen key's own order vanishes with no alert, and at a node that has had no link a returning one raises none; `/desk` and `/` each send only their own outbox; the app notifies of no triage; `--https` with an address that the machine lacks stops a start.
 - [Chromium once crashed](bugs/chromium-crashes-in-fontconfig.md) under a test of the page.
 - An API refused connections in 1 run of 85, and not in 950 starts since. [A taken port would do that](bugs/accept-stops-node.md).
@@ -160,6 +160,7 @@ These miss an aim for speed, and break no promise.
 | After a wipe, only a desk can end the calls that a phone had made, or that a guest had made at an earlier release. | Their key is gone, and [they have no lock](bugs/cancel-after-wipe-untold.md). | |
 | A call that has lost its first message has no date in CAP, if a program's updates give no `call_s`. The alert says so. | [No message that is left has the date](bugs/cap-export-times.md). | `TestAStandInWhoseUpdatesDoNotDateItsCallSaysSo` |
 | A second person on a shared phone who gives no other name adds to the first one's call. | Nothing tells them apart. | |
+| A check-in has no warning after her SOS from another shelter, under another name or none. | [The call shares nothing with it](bugs/safe-beside-her-sos.md), and is the same as a stranger's. | `TestARelativeIsToldThatANamelessSOSFromElsewhereWouldNotShow` |
 | `sos_kept_since` counts a message from a clock that is far ahead by its arrival. | [One phone could make all say that they keep nothing](bugs/kept-since-too-early.md). | `TestAMessageFromAClockFarAheadCountsByItsArrival` |
 | A wiped station that is named again is listed twice. | [Its old key is gone, and two shelters can have one name](bugs/station-listed-twice.md). | |
 | While every read of a message hangs, the feed and the API's full lists wait. | [That message may change any call](bugs/hung-reader-holds-up-others.md). | `TestAReadThatHangsDuringIntakeHoldsUpOnlyThoseWhoNeedIt` |

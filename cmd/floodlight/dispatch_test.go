@@ -50,6 +50,9 @@ func TestAShiftAtTheCommandLine(t *testing.T) {
 	u.fails(exitFailed, "no check-in", "safe", "find", "ann")
 	u.run("safe", "add", "Ann Lee", "At the school")
 	u.prints("Ann Lee.*via County EOC.*At the school", "safe", "find", "lee")
+	if _, said := u.exits(0, "safe", "find", "lee"); !strings.Contains(said, "only as new as its time") {
+		t.Errorf("beside a check-in, it says %q", said)
+	}
 	u.run("station", "off")
 	u.prints("^$", "station", "list")
 }

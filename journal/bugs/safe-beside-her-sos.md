@@ -6,6 +6,7 @@
 
 **Fix.** Any later real call that its caller has not ended marks it `called_since`, if it has the same device under any key, or the same whole name from anywhere. Only the old case hides it, since anyone can copy a name or a device.
 
-**What is left.** A shelter at another address gives her browser another device. If she also gives another name there, or none, nothing ties the call to her check-in.
+**What is left.** A shelter at another address gives her browser another device. If she also gives another name there, or none, nothing ties the call to her check-in. A browser keeps each address's storage apart, and phones change their hardware address from one network to the next. A fingerprint of the browser would match every phone of one model. To warn of every later nameless call would mark all check-ins.
+So this is listed as a limit. **Find someone** and `safe find` now say that a check-in is only as new as its time, and what would not show: `TestARelativeIsToldThatANamelessSOSFromElsewhereWouldNotShow`.
 
 **Tests.** `TestHerSOSUnderAnotherFormOfHerNameWarnsARelative`, `TestHerSOSAtASecondShelterWarnsARelative`, `TestHerSOSAfterAWipeWarnsARelative` and `TestADesksCloseDoesNotMakeHerSafeAgain`, which failed without it. **Cost.** A namesake's call marks her too, and at a shared screen one call marks all earlier check-ins. A search takes a pass over the calls' words for each different name that it finds.

@@ -53,6 +53,16 @@ func TestHerSOSAtASecondShelterWarnsARelative(t *testing.T) {
 	wantWarned(t, relative, "ann")
 }
 
+// Nothing ties that call to her check-in.
+func TestARelativeIsToldThatANamelessSOSFromElsewhereWouldNotShow(t *testing.T) {
+	_, home, far := newPair(t)
+	relative := far.openAs("", browsertest.Desktop)
+	checkIn(home.openAs("", browsertest.Desktop), "Ann Lee")
+	pressSOS(far.openAs("", browsertest.Desktop))
+	seek(relative, "Ann Lee")
+	relative.See("#seek", "only as new as its time")
+}
+
 func TestHerSOSAfterAWipeWarnsARelative(t *testing.T) {
 	mesh, home, far := newPair(t)
 	her, relative := home.openAs("", browsertest.Desktop), far.openAs("", browsertest.Desktop)

@@ -480,6 +480,7 @@ export const en = {
     cannot: "It could not be taken back from here, so others may still see that name as safe.",
     said: "Said: I am safe",
     calledSince: "An SOS has come since then, under this name or from the same phone or screen. It may be somebody else’s.",
+    asOf: "Each is only as new as its time. A later SOS from another place, under another name or none, is not shown here.",
     nobody: "No such name has reached this place yet. That does not mean that they are in danger.",
     more: "There are more. Write more of the name.",
     reading: "Still looking…",

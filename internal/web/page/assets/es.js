@@ -405,6 +405,7 @@ export const es = {
     cannot: "No se pudo retirar desde aquí, así que otros aún pueden ver que ese nombre figura a salvo.",
     said: "Dijo: estoy a salvo",
     calledSince: "Después llegó un SOS con este nombre, o desde el mismo teléfono o pantalla. Puede ser de otra persona.",
+    asOf: "Cada aviso solo vale para su hora. Un SOS posterior desde otro lugar, con otro nombre o sin nombre, no aparece aquí.",
     nobody: "Ese nombre aún no ha llegado aquí. Eso no significa que esté en peligro.",
     more: "Hay más. Escriba más del nombre.",
     reading: "Buscando…",

@@ -195,5 +195,6 @@ export class Safe {
   #showFound(people, note) {
     patch(find("#found", HTMLElement), people.map(personCard));
     setText(find("#found-note", HTMLElement), note);
+    setText(find("#found-as-of", HTMLElement), people.length > 0 ? say.safe.asOf : "");
   }
 }
