@@ -120,12 +120,16 @@ func (s *Store) keepsReply(m *message.Message, about uint64) bool {
 	if !s.ownTags.mayHave(about) {
 		return false
 	}
+	id, _ := s.ledger.Find(ledger.IDs, ledger.Word(about))
+	return segment.IDValue(id).Mine() && s.hasRoomForReply(m)
+}
+
+func (s *Store) hasRoomForReply(m *message.Message) bool {
 	room := int64(s.steady) / 16
 	if !s.isTrusted(m) {
 		room /= 2
 	}
-	id, _ := s.ledger.Find(ledger.IDs, ledger.Word(about))
-	return segment.IDValue(id).Mine() && s.replyBytes < room
+	return s.replyBytes < room
 }
 
 // change logs and makes some changes to the ledger, whatever the room.

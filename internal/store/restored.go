@@ -272,9 +272,10 @@ func (s *Store) makeWay(found []segment.Stored, from *stray, ample bool) bool {
 }
 
 // hasOnlyHeard reports whether history has as fetched a message that was saved here, or a reply to one as any other.
+// A reply that is held, and would again be kept as any other, gains nothing by coming again.
 func (s *Store) hasOnlyHeard(m segment.Stored, value segment.KeyValue) bool {
 	if m.Flags&format.Mine == 0 {
-		return s.shutFor != 0 && !value.Copies().Has(format.Own)
+		return s.shutFor != 0 && !value.Copies().Has(format.Own) && (s.hasRoomForReply(m.Message) || !s.Holds(m.Message.Key))
 	}
 	return m.Flags&format.CameLate == 0 && s.get(m.Message.Key).Flags&format.CameLate != 0
 }

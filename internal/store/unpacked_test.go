@@ -242,3 +242,38 @@ func TestOwnMessageThatTwoOtherHistoriesHaveComesBackOnce(t *testing.T) {
 		t.Errorf("history ends at %d", s.End())
 	}
 }
+
+// A kill can leave another history's files for a second start, which must not take their replies for news.
+func TestRepliesWithNoRoomToStayDoNotComeAgainAtASecondStart(t *testing.T) {
+	call := ownSOS(0, 1)[0]
+	open := func(folder *memfs.Folder, limit int64) *Store {
+		s, err := OpenFolder(folder, Options{MaxBytes: limit, Orders: repliesTo{call: call.ID}})
+		must(t, err)
+		return s
+	}
+	all, backup := []*message.Message{call}, goOn(t, flooded(), 0, nil)
+	for i := range uint64(80) {
+		all = append(all, storetest.Unsigned(1e6+i, message.Status, floodStart, orderBytes))
+	}
+	folder := backup.Copy()
+	s := open(folder, 0)
+	newPhone(t, s).receiveUnread(all)
+	must(t, s.Close())
+	folder = folder.Unpack(backup)
+	left := folder.Copy()
+
+	s = open(folder, 200<<10)
+	last, end := s.get(all[len(all)-1].Key), s.End()
+	if last.Message == nil || last.Flags.Copies().Has(format.Own) {
+		t.Fatal("the last reply is not held as any other message")
+	}
+	given, _ := s.Starts().Before(end)
+	folder = folder.Killed()
+	for _, name := range filesOn(left, format.Own) {
+		folder.Put(name, left.Bytes(name))
+	}
+	s = open(folder, 200<<10)
+	if check, _ := s.Starts().Before(end); check != given || s.End() != end {
+		t.Errorf("the cursor %d is accepted: %v, and history ends at %d", end, check == given, s.End())
+	}
+}

@@ -225,10 +225,10 @@ Any new call on the disk gives a seed another life, so a seed shows its fault on
 | 62004800 | A folder stayed over a lower limit, since its reserve could not be cut below its entries and so was not cut at all. It is now cut as far as those. |
 | 62000909 | [Files of senders piled up](../bugs/dead-file-of-senders.md). |
 | 63001360 | [A receipt was refused](../bugs/pieces-before-the-head.md). |
-| 61001347, 65001534 | **The model is wrong, and not mended.** After an unpacking, a start added a given-up message again and gave it up unseen. The store counts it once, at its later place. The model wants it counted at the first too. |
-| 70101248 | **Open.** A good cursor was refused, so a follower would start over. It was not traced, and has no test. |
-| 62006314 | **Open.** An SOS was refused on a full disk of 100 KB with no reserve left, among the files of another history. It was not traced, and has no test. |
-| 65001584, 67000487 | **Open.** A folder of 100 KB passed its limit, by 6.6 KB and by 9 bytes. In the first that was during a start, after seals had failed. Fifteen direct trials of that stayed under 76 KB, so it has no test. |
+| 61001347, 65001534 | **The model is wrong, and not mended.** After an unpacking, a start added a given-up message again and gave it up unseen. The store counts it once, at its later place. The model wants it counted at the first too. The second seed is pinned. |
+| 70101248 | [A second start made followers start over](../bugs/replies-come-again-at-each-start.md). |
+| 62006314 | **Open.** An SOS was refused on a full disk of 100 KB with no reserve left, among the files of another history. It was not traced, and has no test, since that seed now has another life. |
+| 65001584, 67000487 | **Open.** A folder of 100 KB passed its limit, by 6.6 KB and by 9 bytes. In the first that was during a start, after seals had failed. Fifteen direct trials of that stayed under 76 KB. The second was in a burst of own sends. Both lives are pinned, in `known_full_test.go`. |
 
 ## A review of the latest excuses
 
