@@ -39,6 +39,9 @@ type life struct {
 	story  story
 	counts counts
 
+	knownFault string // part of a failure's words. That failure ends the life, and becomes its symptom
+	symptom    error
+
 	model
 	mesh
 	*process
@@ -154,12 +157,20 @@ func runLocalLife(t *testing.T, seed uint64) *life { return runLifeFrom(t, seed,
 
 // runLifeFrom begins with an earlier release's folder, or with an empty one if that is nil.
 func runLifeFrom(t *testing.T, seed uint64, earlier *samples.Sample, local bool, more ...step) *life {
+	return newLife(seed, local).play(t, earlier, more)
+}
+
+func newLife(seed uint64, local bool) *life {
 	l := &life{seed: seed, local: local, random: rand.New(rand.NewPCG(seed, 0)), counts: counts{}, arrived: map[message.ID]bool{}}
 	l.known, l.strays, l.regained = map[message.Key]bool{}, map[message.Key]bool{}, map[message.Key]bool{}
 	l.byKey, l.missed, l.passed = map[message.Key]*message.Message{}, map[message.Key]bool{}, map[message.Key]bool{}
 	l.app.has, l.app.told, l.places = map[message.ID]got{}, map[message.ID]bool{}, map[message.ID][]inbox.Cursor{}
-	t.Run(fmt.Sprint(seed), func(t *testing.T) {
-		cryptotest.SetGlobalRandom(t, seed) // for the key, the receipts and the names of files
+	return l
+}
+
+func (l *life) play(t *testing.T, earlier *samples.Sample, more []step) *life {
+	t.Run(fmt.Sprint(l.seed), func(t *testing.T) {
+		cryptotest.SetGlobalRandom(t, l.seed) // for the key, the receipts and the names of files
 		synctest.Test(t, func(t *testing.T) {
 			l.t, l.began = t, time.Now()
 			defer func() {
@@ -167,7 +178,7 @@ func runLifeFrom(t *testing.T, seed uint64, earlier *samples.Sample, local bool,
 				time.Sleep(patience) // for the goroutines of stores that were never closed
 			}()
 			defer func() {
-				if cause := recover(); cause != nil {
+				if cause := recover(); cause != nil && l.symptom == nil {
 					l.fail("panic: %v\n%s", cause, debug.Stack())
 				}
 			}()
@@ -291,6 +302,10 @@ func (l *life) count(what string) {
 
 func (l *life) fail(text string, args ...any) {
 	synctest.Wait()
+	if l.knownFault != "" && strings.Contains(text, l.knownFault) {
+		l.symptom = fmt.Errorf(text, args...)
+		panic(l.symptom)
+	}
 	sizes := l.disk.Sizes()
 	last := l.story.lines[max(len(l.story.lines)-*storyLines, 0):]
 	if testing.Verbose() {
