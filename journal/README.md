@@ -168,6 +168,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [The outside check](design/outside-check.md). Holds.
 - [The outside check of the new store, and of an upgrade](design/upgrade-check.md). Holds.
 - [The last outside check](design/last-check.md). A record.
+- [Testers' scripts after the link's version 3](design/scripts-across-link-versions.md). A record.
 - [The tests that had been eased](design/eased-tests.md). A record.
 - [Quicker tests](design/quick-tests.md). Holds.
 - [Building a release](design/release.md). Holds.

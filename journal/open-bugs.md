@@ -10,6 +10,7 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
+| An SOS that waits in the reserve of a full disk is lost if its log and its file of own messages are both missing at a start, though they come back | `TestKnownBugSOSInTheReserveIsLostIfItsFilesAreAwayAtAStart` | [Traced, and no fix tried](bugs/reserve-dropped-while-files-away.md). |
 | Off Linux, or with no `fallocate`, a lifted quota can keep the limit low for a minute | no test off Linux | [Notes](bugs/lifted-quota.md). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
@@ -23,7 +24,10 @@ The testers were models, and so were the authors.
 | A restore onto a running copy that was never started can leave out an own message that was sent during that copy | `TestKnownBugOwnMessageThatOnlyARunningCopysLongerLogHasIsLeftOut` | [Traced, and no fix tried](bugs/last-lives.md). |
 | A disk with no inodes refuses an SOS while only logs with no keys could go. Several faults at once on a full disk can refuse one too, or hold it up | `TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes`; no test for the rest | [Traced in part, and no fix tried](bugs/last-lives.md). |
 | A folder of 100 KB can pass its limit for a moment, by up to 7 KB: at a start after its seals have failed, or in a burst of own sends | `TestKnownBugTinyFolderPassesItsLimitAtAStartAfterFailedSeals`, `TestKnownBugTinyFolderPassesItsLimitInABurstOfOwnSends` | [Pinned lives of the model](design/store-model.md#lives-after-the-release), which direct trials did not match. Not traced. |
-| After a backup is unpacked over a full folder, a message that is given up twice counts in `given_up` only at its later place | `TestKnownBugModelAndStoreDisagreeOnAMessageGivenUpTwice` | [A pinned life](design/store-model.md#lives-after-the-release). The model wants it counted at both, and is thought to be wrong. |
+| A small folder can stay far over its limit for minutes while it takes in a large history that was unpacked over it | `TestKnownBugSmallFolderStaysOverItsLimitWhileItTakesInALargeHistory` | [A pinned life](design/store-model.md#lives-after-the-release). It may be only the model's pace. |
+| After restores onto a full folder, `given_up` can be off by one or two | `TestKnownBugBatchCountsOneTooManyAsGivenUpAfterRestoresAndDamage`, `TestKnownBugModelAndStoreDisagreeOnAMessageGivenUpTwice` | [Pinned lives](design/store-model.md#lives-after-the-release). In the second the model is thought to be wrong. |
+| After several starts on a disk whose syncs fail, the inbox can refuse a good receipt | `TestKnownBugReceiptIsRefusedAfterStartsWhoseSyncsFail` | [A pinned life](design/store-model.md#lives-after-the-release). |
+| A dead sector loses an own message once a full node has given up its other copies. The store's model wrongly takes a cleared reserve for one | `TestKnownBugModelTakesAClearedReserveForASecondCopy` | [A pinned life](design/store-model.md#lives-after-the-release). Have the model read the reserve as a start does. |
 | What a full disk has cost is fetched again, but a follower of history that was told `given_up` does not get it. Nor does the inbox after a restart | `TestKnownBugFollowerOfHistoryMissesWhatIsFetchedAgain` | [Fixed for the inbox within one run](bugs/history-follower-misses-what-comes-back.md). A cursor would have to say what its reader was told. |
 | A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
 
@@ -125,6 +129,7 @@ These miss an aim for speed, and break no promise.
 
 ## Reported, and not yet looked at again
 
+- [An emptied file of SOS in an upgraded folder](design/scripts-across-link-versions.md#a-wrong-guess-and-a-lead), which no neighbour can replace, is not counted in `damaged` or `given_up` within 45 s.
 - Since [the node measures its medium](design/medium.md), and not traced: `surge` heals later.
 - `tidewater-mixed` [went from 14.7 to 19.3 s](design/heavy-valley.md#the-whole-valleys), in one run each. Its tail is probably [that of its unluckiest slow phone](design/plentiful-air.md#tidewater-mixed). `town` 11003 took 2.6 s, where other seeds take 1.
 - Real processes at 22 to a core, and new seeds of the three `tidewater` valleys. `long-absence` 903, and `town` 2701 at 1,300 a second, kept every promise at `589ba4c`, and `tidewater-heavy` 7310 did at `e3c66b8`.
@@ -134,7 +139,7 @@ These miss an aim for speed, and break no promise.
 - A read that finds a new reply [folds its call whole](design/index-of-calls.md#a-flood-of-replies), so a live flood on one call makes each read dearer.
 - On a trial build, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed. `shelter` 206 misses its 5 s for SOS. Two builds near [the price of the dearest air](design/dearest-air.md) broke reach on `town-air` 202, and the cause is not proved.
 - Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; 15,000 messages of backlog that took 60 to 90 s at a round trip of 1.5 s; a few live SOS that waited 30 to 100 s behind a catch-up on a slow link; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
-- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md#lives-after-the-release) still fails about one fresh life in 3,000. In those that are not mended, a tiny full folder refuses an SOS or passes its limit by a few KB, or the model is wrong. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
+- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md#lives-after-the-release) still fails about one fresh life in 2,000, and more of those on a disk of blocks. Those that are not mended have rows above. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
 - Leads on calls, each seen once: after 14 joins and splits of one call, a `low` triage of its row did not lower it; a helper who undoes `resolved` on a row tells the duplicate's caller "Is not coming"; a CAP Update's `note` is dropped.

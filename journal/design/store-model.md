@@ -212,7 +212,8 @@ Fresh lives were run on each version while these were mended. Each run was stopp
 | with the reserve's second row | 63000000, 64000000 | 5,500 | 1 |
 | with [what the inbox is owed](../bugs/history-follower-misses-what-comes-back.md) | 65000000, 66000000 | 5,650 | 3 |
 | with [the returning file](../bugs/reserve-hides-a-returning-file.md) | 67000000, 68000000 | 4,200 | 2 |
-| the last | 69000000, 70100000 | 5,600 | 1 |
+| the next | 69000000, 70100000 | 5,600 | 1 |
+| with [held replies left in place](../bugs/replies-come-again-at-each-start.md) | 71000000 and 71100000, 72000000 and 72100000 | 6,650 | 5 |
 
 Any new call on the disk gives a seed another life, so a seed shows its fault only on its own version.
 
@@ -229,6 +230,13 @@ Any new call on the disk gives a seed another life, so a seed shows its fault on
 | 70101248 | [A second start made followers start over](../bugs/replies-come-again-at-each-start.md). |
 | 62006314 | **Open.** An SOS was refused on a full disk of 100 KB with no reserve left, among the files of another history. It was not traced, and has no test, since that seed now has another life. |
 | 65001584, 67000487 | **Open.** A folder of 100 KB passed its limit, by 6.6 KB and by 9 bytes. In the first that was during a start, after seals had failed. Fifteen direct trials of that stayed under 76 KB. The second was in a burst of own sends. Both lives are pinned, in `known_full_test.go`. |
+| 72000288 | **Open.** [An SOS in the reserve was lost](../bugs/reserve-dropped-while-files-away.md). It has a direct test. |
+| 72100659 | **Open,** and pinned. A receipt was refused. Starts whose syncs failed had left logs under names that the head lacks, which pass for another history's. |
+| 72000816 | **Open,** and pinned. A batch's `given_up` was 456 for 455, after damage and several restores. It was not traced. |
+| 72000345 | **Open,** and pinned. A folder of 250 KB was still at 1.5 MB while it took in another history. That looks like the model's own pace, as in 70000276. |
+| 72100831 | **The model is wrong, and not mended.** It is pinned. A dead sector took the last copy of an own message on a full disk. The model took the bytes that a cleared reserve had left behind for a second copy. |
+
+Those five are all on blocks, and fail in the same way without that version's fix.
 
 ## A review of the latest excuses
 

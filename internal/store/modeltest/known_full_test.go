@@ -11,22 +11,40 @@ import (
 // A change to the store's calls on the disk gives a seed another life. If one of these stops showing its fault after
 // such a change, the fault may still be there: run fresh lives, and pin one that shows it.
 
-func showsInLife(t *testing.T, seed uint64, fault string) {
+func showsInLife(t *testing.T, l *life, fault string) {
 	t.Helper()
-	l := newLife(seed, false)
 	l.knownFault = fault
 	knownbug.Shows(t, l.play(t, nil, nil).symptom)
 }
 
 func TestKnownBugTinyFolderPassesItsLimitAtAStartAfterFailedSeals(t *testing.T) {
-	showsInLife(t, 65001584, "over its limit")
+	showsInLife(t, newLife(65001584, false), "over its limit")
 }
 
 func TestKnownBugTinyFolderPassesItsLimitInABurstOfOwnSends(t *testing.T) {
-	showsInLife(t, 67000487, "over its limit")
+	showsInLife(t, newLife(67000487, false), "over its limit")
 }
 
 // After an unpacking, a start adds a given-up message again and gives it up unseen. The model wants it counted twice.
 func TestKnownBugModelAndStoreDisagreeOnAMessageGivenUpTwice(t *testing.T) {
-	showsInLife(t, 65001534, "has given_up")
+	showsInLife(t, newLife(65001534, false), "has given_up")
+}
+
+// Starts whose syncs fail leave files under names that the head lacks, which pass for another history's.
+func TestKnownBugReceiptIsRefusedAfterStartsWhoseSyncsFail(t *testing.T) {
+	showsInLife(t, newLife(72100659, true), "receipt is refused")
+}
+
+// The model wakes the store only once a second, which may be all that makes this slow.
+func TestKnownBugSmallFolderStaysOverItsLimitWhileItTakesInALargeHistory(t *testing.T) {
+	showsInLife(t, newLife(72000345, true), "stays at")
+}
+
+func TestKnownBugBatchCountsOneTooManyAsGivenUpAfterRestoresAndDamage(t *testing.T) {
+	showsInLife(t, newLife(72000816, true), "the batch has given_up")
+}
+
+// A dead sector takes the last copy. The model takes what a cleared reserve has left behind for a second one.
+func TestKnownBugModelTakesAClearedReserveForASecondCopy(t *testing.T) {
+	showsInLife(t, newLife(72100831, true), "is lost")
 }
