@@ -40,10 +40,10 @@ The testers were models, and so were the authors.
 | [A call can still outlast its end on a full node](design/words-with-their-calls.md#what-is-left), and is then `open` and `partial`: if callers' and desks' own words fill their share of the room, the call comes after its end has gone, [as after a small rise of the limit](bugs/raised-limit-opens-ended-calls.md), or far from it, the room for replies to the node's own calls is full, or the disk fails | `TestKnownBugEndsGoBeforeTheirCallsOnceWordsFillTheirShare`, `TestKnownBugACallThatComesAfterItsEndHasGoneIsOpen` | A caller's and a trusted desk's words go before others'. A stranger can still make calls, and flood them. More room for words cost SOS. |
 | [A desk that lacks a caller's latest update](bugs/closes-left-open.md), or words that it has no room to repeat, cannot close her call elsewhere. Crews are shown that doubt. It may never have fetched it, or have thinned it first as status or for a slow clock | `TestKnownBugADeskThatHasGivenUpTheLatestUpdateLeavesTheCallOpenElsewhere` | One attempt closed calls over unseen pleas. Fetch a call's words by its id. |
 | A node that has lost the first try gives a retried act another id. If its station's name has changed too, a retried call or check-in becomes a second one. So does a guest's call that was first tried at an earlier release, [for its lock](bugs/cancel-after-wipe-untold.md) | `TestKnownBugAnActGetsAnotherIDAtANodeThatLostItsFirstTry`, `TestKnownBugARetryIsASecondCallAtANodeThatLostBothItAndItsName` | [Notes](bugs/retry-after-station-set.md). |
-| Setting a slow desk's clock while its node is stopped ends its orders, unless it hears the same other nodes before and after | `TestKnownBugSettingAStoppedDesksClockEndsItsOrder` | [Fixed otherwise](bugs/setting-desks-clock-ends-order.md). After a reboot nothing tells this from a day's stop. Within one boot, Linux's uptime could. |
-| A node that has heard no right clock since its start can take a pause for a set clock, or the reverse, so that orders and waits are off by the jump | `TestKnownBugAPauseWithNoWitnessIsTakenForASetClock`, `TestKnownBugASetClockWhoseWitnessesWereAsSlowIsTakenForAPause` | [Notes](bugs/step-with-no-good-witness.md). The first is new, and is the price of keeping a lone slow desk's orders. |
+| Setting a slow desk's clock while its node is stopped ends its orders if the machine also boots again, or is not Linux, unless it hears the same other nodes before and after | `TestKnownBugSettingAStoppedDesksClockEndsItsOrder` | [Fixed otherwise](bugs/setting-desks-clock-ends-order.md). After a reboot nothing tells this from a day's stop. |
+| A node that has heard no right clock since its start can take a pause for a set clock, or the reverse, so that orders and waits are off by the jump | `TestKnownBugAPauseWithNoWitnessIsTakenForASetClock`, `TestKnownBugASetClockWhoseWitnessesWereAsSlowIsTakenForAPause` | [Notes](bugs/step-with-no-good-witness.md). The first is the price of keeping a lone slow desk's orders. The second lasts until a witness is heard that is still slow. |
 | An order from a desk with a slow clock is not in force at a node that gets it late and is cut off from that desk. The node says that it may still stand, and sounds no alert | `TestKnownBugASlowDesksOrderIsNotInForceAfterACatchUp` | [Fixed where the desk is in reach](bugs/slow-desk-order-arrives-expired.md), within 3 minutes. Only a relay could say more, and no node trusts its word. |
-| A call that comes in a catch-up from a slow clock overstates its wait, which is marked, while its node is cut off from the desk, or is no station and trusts none | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | [Fixed where the two hear each other](bugs/slow-clock-overstates-wait.md). Only a relay's unsigned word could say more. |
+| A call that comes in a catch-up from a slow clock overstates its wait, which is marked, while its node is cut off from the desk, or is no station, hears no desk that it trusts, and has restarted since or hears mostly slow clocks | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | [Fixed where the two hear each other](bugs/slow-clock-overstates-wait.md). Only a relay's unsigned word could say more. |
 | `missing` can be too low during a catch-up | `TestKnownBugASearchUnderratesADifferenceBelowASharedStretch` | [Notes](bugs/missing-when-groups-meet.md). [Samples were undone](bugs/samples-fetch-oldest-first.md). Sample without fetching. |
 | [Behind a slow relay in a burst](design/tests-of-luck.md#what-the-draws-found), a phone says for a moment that it is current while it lacks thousands of SOS: on about 1 draw of 30 | `TestKnownBugPhoneBehindASlowRelayIsCurrentForAMoment` | Not traced. |
 

@@ -24,4 +24,8 @@ The desk then tells other nodes, in a note that names the order and the lag. An 
 
 **A node that is stopped** sees no step. So at a start it looks at the last run in which it heard others live. If most were ahead by the same span, and one of them is now heard to agree, its own clock has been set by that span, provided that it has moved on by as much between the runs. That is a guess in one case: the others were all fast, and were set during a still longer stop. Tests: `TestWaitsOutlastASlowClockThatIsSetWhileTheNodeIsStopped`, and `TestAFastClockThatIsSetWhileTheDeskIsStoppedMovesNothing` for the other side. It costs each start a read of 1,000 messages.
 
-**Still open.** With no such sender, its history is that of a desk that was off for a day: `TestKnownBugSettingAStoppedDesksClockEndsItsOrder`.
+**Within one boot of Linux** it needs no sender. The clock less the uptime is when the machine seems to have booted, and only a step moves that. A desk keeps it in `clock/boot.json`, with the boot's id, and writes that once in each boot and after each step. A start that finds it moved judges that as any other step, for all runs since the note.
+The note names the latest shift, so a step that a run of an earlier release has allowed for does not count twice. Tests: `TestWaitsOutlastALoneDesksClockThatIsSetBetweenRunsOfOneBoot` and `TestADeskFindsAtItsStartThatItsMachineSeemsToHaveBootedLater`, which failed without it, and `TestAStopStillCountsAcrossABootOrAPause` for the other side. No real machine's clock was set.
+The cost is that [a pause with no witness](step-with-no-good-witness.md) is now misjudged during a stop too. And if a run sees a step, and can write neither file, the next start also moves what came after that step, unless others bear witness.
+
+**Still open.** After a boot or off Linux, and with no such sender, its history is that of a desk that was off for a day: `TestKnownBugSettingAStoppedDesksClockEndsItsOrder`.

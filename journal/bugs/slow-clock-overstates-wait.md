@@ -15,4 +15,8 @@
 That was listed as a proof that no fix exists. A model reviewer moved it back: it holds only for what a catch-up carries today. The caller's node knows how old its call is, and could say so. `TestKnownBugLateCallFromASlowClockOverstatesItsWait` shows the bug.
 
 **A phone in reach** could stay unheard for good. Every 3 minutes it now looks whether a trusted key that it hears live is ahead of it. If so, and it has an open call, it says once that it is no station, which shows its clock: `TestASlowPhoneWithAnOpenCallShowsItsClockOnceItHearsADesk`. Phones with right clocks send nothing, and no stranger can make them. It costs a node that trusts some key a read of up to 1,000 messages at each look.
-What is left is a phone that is cut off from the desk, or trusts none. An age from a relay would be unsigned, so any relay could send a call to the back of the queue. That was judged worse than a marked wait that is too long, and was not built.
+
+**A phone that hears no desk that it trusts** does the same if most senders that it hears live are ahead, and it has sent anything since its start: `TestASlowPhoneThatHearsNoDeskShowsItsClockOnceMostOthersAreAhead`, which failed without it.
+Strangers can now make such a phone read its calls, and say that once for each message of its own. A node that has sent nothing is left out, or they could make every relay build its index.
+
+What is left is a phone that is cut off from the desk, or has no trusted key to go by and has restarted or is among slow clocks. An age from a relay would be unsigned, so any relay could send a call to the back of the queue. That was judged worse than a marked wait that is too long, and was not built.

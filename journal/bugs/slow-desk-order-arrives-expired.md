@@ -19,3 +19,5 @@ It now says so, in place of "expired": the page, `notice list`, the API and `mob
 
 **A desk in reach** that was no station could stay unheard for good. It now says that it is no station every 3 minutes, while it has a link and an order whose end goes by its clock: `TestADeskThatIsNoStationShowsItsClockWhileItsOrderStands`. No release lists that word. It costs as much air as a station does.
 What is left is a node that is cut off from the desk. An age from a relay would be unsigned, so any phone could sound an old order again at each newcomer. That was judged worse than "may still stand", and was not built.
+
+**A signed note from the desk** was looked at next, and not built. It would travel in a catch-up, as the note after a set clock does. But a slow desk learns its lag only from others. If any sender counts, strangers can have an old order sound at each newcomer. If only trusted keys do, it needs a second desk with a right clock. And a node that heard the order live would add that note's lag to the one that it had measured, so it needs a new field.

@@ -6,19 +6,28 @@ import (
 	"floodlight.example/floodlight"
 )
 
-// TrustedAhead returns the trusted keys whose clocks are ahead of the node's, by the latest page of live messages from a place on.
-func (x *Index) TrustedAhead(from floodlight.Cursor) (keys []string, err error) {
-	trust, seen := (*x.trust.Load())(), map[string]bool{}
-	if len(trust) == 0 {
+// Ahead returns the trusted keys whose clocks are ahead of the node's, by the latest page of live messages from a place on.
+// With crowd, the empty key stands for most of all senders.
+func (x *Index) Ahead(from floodlight.Cursor, crowd bool) (keys []string, err error) {
+	trust, seen, ahead := (*x.trust.Load())(), map[string]bool{}, 0
+	if len(trust) == 0 && !crowd {
 		return nil, nil
 	}
+	own := x.source.Status().Identity
 	page, err := x.source.Newest(floodlight.End, floodlight.MaxPage)
 	for _, e := range page.Entries {
-		if key := string(e.Origin); e.At >= from && !e.Late && !e.Arrived.IsZero() && !seen[key] && trust.Name(e.Origin) != "" {
-			if seen[key] = true; e.Sent.Sub(e.Arrived) > leastLag*time.Second {
+		key := string(e.Origin)
+		if e.At < from || e.Late || e.Arrived.IsZero() || seen[key] || e.Origin.Equal(own) {
+			continue
+		}
+		if seen[key] = true; e.Sent.Sub(e.Arrived) > leastLag*time.Second {
+			if ahead++; trust.Name(e.Origin) != "" {
 				keys = append(keys, key)
 			}
 		}
+	}
+	if crowd && 2*ahead > len(seen) {
+		keys = append(keys, "")
 	}
 	return keys, err
 }

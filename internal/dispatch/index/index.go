@@ -47,6 +47,9 @@ type Options struct {
 	MaxBytes int
 	// Now is the clock by which claims lapse. The default is time.Now.
 	Now func() time.Time
+	// BootID names the machine's boot, if that is known, and Booted is when it was, by that clock.
+	BootID string
+	Booted time.Time
 }
 
 // Index is the calls, notices and status messages in a node's history. Each read first takes in what
@@ -78,7 +81,8 @@ func New(source Source, options Options) *Index {
 	}
 	x := &Index{options: options, began: source.Status().End}
 	x.clock = newShifted(source, options.Dir, x.began)
-	x.source = x.clock
+	x.clock.recallBoot(options.BootID, options.Booted)
+	x.source, x.clock.revised = x.clock, func() { go x.followSteps() }
 	x.calls.turn, x.notices.turn = make(chan struct{}, 1), make(chan struct{}, 1)
 	x.SetTrust(options.Trust)
 	x.room.count(source, options.Dir)
@@ -93,6 +97,9 @@ func New(source Source, options Options) *Index {
 	}
 	if node, ok := source.(interface{ OnClockStep(func()) }); ok && options.Dir != "" {
 		node.OnClockStep(x.followSteps)
+	}
+	if len(x.clock.stopped) > 0 {
+		go x.followSteps()
 	}
 	return x
 }
@@ -122,7 +129,7 @@ func (x *Index) Close() {
 	x.release()
 	x.shown.close()
 	if x.clock.follow(x.options.Now) == nil {
-		_ = x.clock.save() // or the next run takes the arrivals as they were stamped
+		_ = x.clock.save(false) // or the next run takes the arrivals as they were stamped
 	}
 }
 

@@ -46,12 +46,20 @@ type shifted struct {
 	shifts atomic.Pointer[[]shift]
 	set    chan struct{} // see Index.ClockSet
 
+	revised func() // is called once a pause has turned out to be none
+
+	stopped []floodlight.ClockStep // the one since the last run, if any
+
 	mu     sync.Mutex
 	judged int               // of the steps
+	lastBy time.Duration     // of those
 	floor  floodlight.Cursor // the clock's steps since this place are all known
+	pause  *pause
+	boot   bootNote // but for its Last
 
 	saving sync.Mutex
 	saved  *[]shift
+	noted  bootNote
 }
 
 func newShifted(source Source, dataDir string, began floodlight.Cursor) *shifted {
@@ -62,14 +70,27 @@ func newShifted(source Source, dataDir string, began floodlight.Cursor) *shifted
 	}
 	if dataDir != "" {
 		s.dir = filepath.Join(dataDir, shiftsFolder)
-		text, err := os.ReadFile(filepath.Join(s.dir, shiftsFile))
-		if err != nil || json.Unmarshal(text, s.saved) != nil {
-			*s.saved = nil
-		}
-		*s.saved = slices.DeleteFunc(*s.saved, func(sh shift) bool { return sh.To.Place() > began || source.Bookmark(sh.To) != sh.To })
+		*s.saved = slices.DeleteFunc(readNote[[]shift](s.dir, shiftsFile), func(sh shift) bool {
+			return sh.To.Place() > began || source.Bookmark(sh.To) != sh.To
+		})
 	}
 	s.shifts.Store(s.saved)
 	return s
+}
+
+// readNote gives the zero value for a file that is missing or damaged.
+func readNote[T any](dir, name string) (none T) {
+	var note T
+	if text, err := os.ReadFile(filepath.Join(dir, name)); err != nil || json.Unmarshal(text, &note) != nil {
+		return none
+	}
+	return note
+}
+
+func (s *shifted) keep(shifts []shift) { s.shifts.Store(new(shifts[max(len(shifts)-mostShifts, 0):])) }
+
+func (s *shifted) lasting() []shift {
+	return slices.DeleteFunc(slices.Clone(s.all()), func(sh shift) bool { return sh.brief })
 }
 
 func (s *shifted) all() []shift { return *s.shifts.Load() }
@@ -98,42 +119,58 @@ func move(entries []floodlight.Entry, shifts []shift) {
 
 // follow takes in the steps that the node has seen.
 func (s *shifted) follow(now func() time.Time) error {
-	steps := s.steps()
+	steps := slices.Concat(s.stopped, s.steps())
 	if len(steps) == 0 {
 		return nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for ; s.judged < len(steps); s.judged++ {
-		step, shifts := steps[s.judged], slices.DeleteFunc(slices.Clone(s.all()), func(sh shift) bool { return sh.brief })
-		next := s.shiftFor(step, s.floor, now())
-		undoes := s.judged > 0 && (step.By+steps[s.judged-1].By).Abs() <= leastLag*time.Second
-		if !undoes {
-			var err error
-			if next.From, err = s.wrongSince(step, s.floor, s.judged == 0, shifts); err != nil {
-				return err
-			}
+		if err := s.judge(steps[s.judged], now()); err != nil {
+			return err
 		}
-		if step.By < 0 && s.floor < next.From {
-			shifts = append(shifts, shift{s.floor, next.From, next.ByS, next.When, true})
-		}
-		if s.floor = next.From; undoes || next.From < step.At {
-			shifts = append(shifts, next)
-		}
-		s.shifts.Store(new(shifts[max(len(shifts)-mostShifts, 0):]))
+	}
+	if s.pause != nil && s.doubtPause(now()) {
+		s.boot.Floor = s.Bookmark(s.floor)
+		s.revised()
 	}
 	return nil
 }
 
+func (s *shifted) judge(step floodlight.ClockStep, now time.Time) error {
+	shifts, whole := s.lasting(), s.shiftFor(step, s.floor, now)
+	next, undoes := whole, s.lastBy != 0 && (step.By+s.lastBy).Abs() <= leastLag*time.Second
+	var agreed map[sender]bool
+	if !undoes {
+		var err error
+		if next.From, agreed, err = s.wrongSince(step, s.floor, s.judged == 0, shifts); err != nil {
+			return err
+		}
+	}
+	if step.By < 0 && s.floor < next.From {
+		shifts = append(shifts, shift{s.floor, next.From, next.ByS, next.When, true})
+	}
+	if s.floor, s.lastBy, s.pause = next.From, step.By, nil; undoes || next.From < step.At {
+		shifts = append(shifts, next)
+	} else if step.By > 2*leastLag*time.Second {
+		s.pause = &pause{otherwise: whole, witnesses: agreed, since: now, next: step.At, left: mostWitnesses}
+	}
+	s.boot.BeganS, s.boot.StepS, s.boot.Floor = s.boot.BeganS+next.ByS, next.ByS, s.Bookmark(s.floor)
+	s.keep(shifts)
+	return nil
+}
+
+func inSeconds(d time.Duration) int64 { return int64(d.Round(time.Second) / time.Second) }
+
 func (s *shifted) shiftFor(step floodlight.ClockStep, from floodlight.Cursor, now time.Time) shift {
-	return shift{From: from, To: s.Bookmark(step.At), ByS: int64(step.By.Round(time.Second) / time.Second), When: secondOf(now)}
+	return shift{From: from, To: s.Bookmark(step.At), ByS: inSeconds(step.By), When: secondOf(now)}
 }
 
 // shiftEarlier takes in a step between two runs.
 func (s *shifted) shiftEarlier(step floodlight.ClockStep, now time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	from, err := s.wrongSince(step, step.At, true, s.all())
+	from, _, err := s.wrongSince(step, step.At, true, s.all())
 	if err == nil && from < step.At {
 		s.shifts.Store(new(append(slices.Clip(s.all()), s.shiftFor(step, from, now))))
 	}
@@ -147,22 +184,22 @@ func (s *shifted) sameRun(bookmark floodlight.Cursor, e floodlight.Entry) bool {
 
 // wrongSince is the place from which the clock was wrong by as much as a step has moved it. Others' messages tell that
 // from a pause, in which time did pass, and from a right clock that is set wrong. It asks back to a place, and with
-// earlier also in the runs before that.
-func (s *shifted) wrongSince(step floodlight.ClockStep, from floodlight.Cursor, earlier bool, shifts []shift) (floodlight.Cursor, error) {
+// earlier also in the runs before that. It also gives those that had agreed with the old clock since that place.
+func (s *shifted) wrongSince(step floodlight.ClockStep, from floodlight.Cursor, earlier bool, shifts []shift) (floodlight.Cursor, map[sender]bool, error) {
 	status := s.Status()
 	w, since := newWitnesses(step.By, step.At), step.At // w is for the stretch that begins at from
-	sure := step.By > 0 && sleepIsNoStep
+	agreed, sure := w.agreed, step.By > 0 && sleepIsNoStep
 	var run floodlight.Cursor // a bookmark in that stretch, if it is an earlier run
 	for before, left := step.At, mostWitnesses; left > 0; left -= floodlight.MaxPage {
 		page, err := s.Source.Newest(before, floodlight.MaxPage)
 		if err != nil {
-			return 0, err
+			return 0, nil, err
 		}
 		move(page.Entries, shifts)
 		for _, e := range page.Entries {
 			if e.At < from && (run == 0 || !s.sameRun(run, e)) {
 				if since = w.verdict(from, since, sure); since != from || !earlier {
-					return since, nil
+					return since, agreed, nil
 				}
 				w, run, sure = newWitnesses(step.By, since), s.Bookmark(e.Next), false
 			}
@@ -174,7 +211,7 @@ func (s *shifted) wrongSince(step floodlight.ClockStep, from floodlight.Cursor, 
 			break
 		}
 	}
-	return w.verdict(from, since, sure), nil
+	return w.verdict(from, since, sure), agreed, nil
 }
 
 // witnesses is what others' messages in one run of the node say of its clock. They are heard from the last to the first.
@@ -219,24 +256,36 @@ func (w *witnesses) verdict(from, end floodlight.Cursor, sure bool) floodlight.C
 	return end
 }
 
-// save keeps the shifts for later runs, unless they are kept already.
-func (s *shifted) save() error {
+// save keeps the shifts for later runs, unless they are kept already. So it does the note on the boot, if that is
+// wanted or there is one.
+func (s *shifted) save(wantsBoot bool) error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	shifts := s.shifts.Load()
-	lasting := slices.DeleteFunc(slices.Clone(*shifts), func(sh shift) bool { return sh.brief })
-	if s.dir == "" || slices.Equal(lasting, *s.saved) {
-		return nil
+	s.mu.Lock()
+	lasting, boot := s.lasting(), s.boot
+	s.mu.Unlock()
+	if s.dir != "" && !slices.Equal(lasting, *s.saved) {
+		if err := s.writeNote(shiftsFile, lasting); err != nil {
+			return err
+		}
+		s.saved = &lasting
 	}
+	if boot.Last = lastOf(lasting); boot.ID != "" && boot != s.noted && (wantsBoot || s.noted.ID == boot.ID) {
+		if err := s.writeNote(bootFile, boot); err != nil {
+			return err
+		}
+		s.noted = boot
+	}
+	return nil
+}
+
+func (s *shifted) writeNote(name string, note any) error {
 	folder, err := vfs.Lock(s.dir)
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	if err = vfs.Replace(folder, shiftsFile, func(w io.Writer) error { return json.MarshalWrite(w, lasting) }); err == nil {
-		s.saved = &lasting
-	}
-	return err
+	return vfs.Replace(folder, name, func(w io.Writer) error { return json.MarshalWrite(w, note) })
 }
 
 // doubt has the followers that last asked before the latest shift hear of every open call again, as its claims may have moved.
@@ -264,7 +313,7 @@ func (x *Index) followSteps() {
 		case x.clock.set <- struct{}{}:
 		default:
 		}
-		if x.clock.save() == nil {
+		if x.clock.save(false) == nil {
 			return
 		}
 	}

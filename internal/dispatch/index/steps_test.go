@@ -18,6 +18,7 @@ type desk struct {
 	dir    string
 	truth  time.Time
 	starts []floodlight.Cursor
+	boot   string // empty if each start follows one
 }
 
 type history = indextest.History
@@ -43,8 +44,12 @@ func newDesk(t *testing.T, off time.Duration) *desk {
 func (d *desk) start(off time.Duration) {
 	d.index.Close()
 	d.now, d.Steps, d.starts = d.truth.Add(off), nil, append(d.starts, d.Status().End)
-	d.index = New(runs{d.History, d.starts}, Options{Dir: d.dir, Trust: trust, Now: func() time.Time { return d.now }})
+	options := Options{Dir: d.dir, Trust: trust, Now: d.clock, BootID: d.boot, Booted: time.Unix(9e8, 0).Add(off)}
+	d.index = New(runs{d.History, d.starts}, options)
+	check(d.t, d.index.NoteClock())
 }
+
+func (d *desk) clock() time.Time { return d.now }
 
 func (d *desk) pass(span time.Duration) { d.truth, d.now = d.truth.Add(span), d.now.Add(span) }
 
@@ -218,5 +223,76 @@ func TestAFastClockThatIsSetWhileTheDeskIsStoppedMovesNothing(t *testing.T) {
 			}
 			d.wantWaits(123, 122, 1)
 		})
+	}
+}
+
+// The calls are the desk's own, so nobody bears witness.
+func TestWaitsOutlastALoneDesksClockThatIsSetBetweenRunsOfOneBoot(t *testing.T) {
+	for name, play := range map[string]func(d *desk){
+		"after one run":        func(d *desk) { d.start(-day); d.call(0, -day); d.call(0, -day) },
+		"after several":        func(d *desk) { d.start(-day); d.call(0, -day); d.start(-day); d.call(0, -day); d.start(-day) },
+		"in part while it ran": func(d *desk) { d.start(-day); d.call(0, -day); d.step(day / 2); d.call(0, -day/2) },
+		"wholly while it ran":  func(d *desk) { d.start(-day); d.call(0, -day); d.step(day); d.call(0, 0) },
+		"to undo a wrong step": func(d *desk) { d.start(0); d.call(0, 0); d.step(day); d.call(0, day) },
+		"to undo a step back":  func(d *desk) { d.start(0); d.call(0, 0); d.step(-day); d.call(0, -day) },
+		"in a run that left no note": func(d *desk) {
+			d.start(-day)
+			d.boot = ""
+			d.start(-day)
+			d.call(0, -day)
+			d.step(day)
+			d.call(0, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t, 0)
+			d.boot = "one"
+			play(d)
+			d.boot = "one"
+			d.start(0)
+			d.wantWaits(2, 1)
+		})
+	}
+}
+
+func TestAStopStillCountsAcrossABootOrAPause(t *testing.T) {
+	for name, stop := range map[string]struct {
+		caller byte
+		boot   string
+	}{"a boot": {0, "two"}, "a pause with a witness": {1, "one"}} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t, 0)
+			d.boot = "one"
+			d.start(0)
+			d.call(stop.caller, 0)
+			d.boot = stop.boot
+			d.start(time.Hour)
+			d.wantWaits(61)
+		})
+	}
+}
+
+func TestAWitnessThatGoesOnByTheOldClockShowsThatThereWasNoPause(t *testing.T) {
+	d := newDesk(t, -day)
+	d.call(1, -day)
+	d.step(day)
+	d.view()
+	d.pass(3 * time.Minute)
+	d.call(1, -day)
+	d.wantWaits(5, 1)
+}
+
+func TestAPauseStandsAgainstWhatWasHeldUpByItOrIsNewlySlow(t *testing.T) {
+	d := newDesk(t, 0)
+	d.call(1, 0)
+	d.truth = d.truth.Add(time.Hour)
+	d.step(time.Hour)
+	d.call(1, -time.Hour) // from its socket
+	d.pass(3 * time.Minute)
+	d.call(2, -time.Hour)
+	d.call(1, 0)
+	d.call(1, -time.Hour)
+	if wait := d.view().Triage(TriageQuery{Most: 1}).Cases[0].Wait; wait != 68*time.Minute || d.index.ClockWasSet() {
+		t.Errorf("the first call has waited %v", wait)
 	}
 }

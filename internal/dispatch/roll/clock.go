@@ -15,7 +15,7 @@ import (
 // shownClock is what a node that is no station knows of who has seen its clock.
 type shownClock struct {
 	looked floodlight.Cursor
-	to     map[string]bool // trusted keys
+	to     map[string]bool // as index.Ahead gives them
 	saved  uint64          // how many messages the node had sent by then
 }
 
@@ -70,7 +70,8 @@ func (h *Herald) sendLags(ctx context.Context) error {
 	return nil
 }
 
-// showClock speaks each time for a desk's order. For a call, it speaks once to each desk whose clock is ahead.
+// showClock speaks each time for a desk's order. For a call, it speaks once to each desk whose clock is ahead, and
+// once if most others' are.
 func (h *Herald) showClock(ctx context.Context) error {
 	status, c := h.node.Status(), &h.clock
 	if h.Setting() != (Setting{}) || len(status.Links) == 0 {
@@ -89,7 +90,7 @@ func (h *Herald) showClock(ctx context.Context) error {
 	} else if c.to == nil || status.Saved != c.saved {
 		c.to, c.saved = map[string]bool{}, status.Saved
 	}
-	ahead, err := h.index.TrustedAhead(c.looked)
+	ahead, err := h.index.Ahead(c.looked, status.Saved > 0) // or strangers could have every node read all of its calls
 	waits := false
 	if ahead = slices.DeleteFunc(ahead, func(key string) bool { return c.to[key] }); len(ahead) > 0 {
 		err = h.index.ReadAll(ctx, func(v *index.View) { waits = v.HasOwnOpen() })

@@ -1,6 +1,7 @@
 package roll
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -103,6 +104,40 @@ func TestASlowPhoneWithAnOpenCallShowsItsClockOnceItHearsADesk(t *testing.T) {
 	w.desk.hear(phone, true)
 	turn(1)
 	turn(0)
+	w.check(w.desk.index.ReadAll(t.Context(), func(v *index.View) {
+		if wait := v.Triage(index.TriageQuery{Most: 1}).Cases[0].Wait; wait.Round(time.Minute) != 10*time.Minute {
+			t.Errorf("the call has waited %v", wait)
+		}
+	}))
+}
+
+func TestASlowPhoneThatHearsNoDeskShowsItsClockOnceMostOthersAreAhead(t *testing.T) {
+	w := newTown(t)
+	w.desk = w.node(1)
+	phone, right, slow, third := w.node(3), w.node(4), w.node(5), w.node(6)
+	phone.ahead, slow.ahead = -5*time.Hour, -5*time.Hour
+	herald := NewHerald(phone, phone.index, t.TempDir())
+	turn := func(want int, heard ...*node) {
+		t.Helper()
+		for _, n := range heard {
+			_, err := n.Send(t.Context(), floodlight.KindStatus, fmt.Append(nil, len(phone.Entries)), "")
+			w.check(err)
+			phone.Arrive(n.Entries[len(n.Entries)-1].Message, phone.now(), false)
+		}
+		before := len(phone.Entries)
+		if w.check(herald.showClock(t.Context())); len(phone.Entries)-before != want {
+			t.Errorf("it sent %d words, want %d", len(phone.Entries)-before, want)
+		}
+		w.desk.hear(phone, false)
+	}
+	turn(0, right)
+	_, err := phone.Send(t.Context(), floodlight.KindSOS, []byte("On the roof"), "")
+	w.check(err)
+	w.now = w.now.Add(10 * time.Minute)
+	w.desk.hear(phone, true)
+	turn(0, right, slow)
+	turn(1, right, slow, third)
+	turn(0, right, third)
 	w.check(w.desk.index.ReadAll(t.Context(), func(v *index.View) {
 		if wait := v.Triage(index.TriageQuery{Most: 1}).Cases[0].Wait; wait.Round(time.Minute) != 10*time.Minute {
 			t.Errorf("the call has waited %v", wait)

@@ -16,6 +16,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/notice"
 	"floodlight.example/floodlight/internal/dispatch/roll"
 	"floodlight.example/floodlight/internal/dispatch/trust"
+	"floodlight.example/floodlight/internal/support/alarm"
 )
 
 // MostEnded is how many of the notices that have ended are listed.
@@ -56,7 +57,11 @@ func OpenAttended(cfg floodlight.Config, indexBytes int) (*Station, error) {
 	if err != nil {
 		return nil, err
 	}
-	calls := index.New(node, index.Options{Dir: cfg.Dir, MaxBytes: indexBytes, Now: cfg.Clock})
+	options := index.Options{Dir: cfg.Dir, MaxBytes: indexBytes, Now: cfg.Clock}
+	if cfg.Clock == nil {
+		options.BootID, options.Booted = alarm.Boot()
+	}
+	calls := index.New(node, options)
 	calls.FollowTrust(trusted.Keys)
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Station{Node: node, Index: calls, Writer: act.NewWriter(node, calls), Herald: roll.NewHerald(node, calls, cfg.Dir), dir: cfg.Dir, stop: stop}
@@ -78,7 +83,8 @@ func (s *Station) office() string {
 func (s *Station) keepCallsReady(ctx context.Context) {
 	for {
 		if s.office() != "" {
-			_, _ = s.Index.Notices(ctx) // the next turn tries again
+			_ = s.Index.NoteClock() // the next turn tries again
+			_, _ = s.Index.Notices(ctx)
 			_ = s.Index.ReadAll(ctx, func(*index.View) {})
 		}
 		select {
@@ -94,7 +100,9 @@ func (s *Station) Close() error {
 	s.stop()
 	stopped := make(chan struct{})
 	go func() {
-		s.running.Wait()
+		if s.running.Wait(); s.office() != "" { // it may have become a desk since the last turn
+			_ = s.Index.NoteClock()
+		}
 		close(stopped)
 	}()
 	select {

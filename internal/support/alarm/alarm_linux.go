@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"os"
+	"strings"
 	"syscall"
 	"time"
 	"unsafe"
@@ -33,6 +34,18 @@ func Stopwatch() func() time.Duration {
 		now, _ := sinceBoot()
 		return now - began
 	}
+}
+
+// Boot names the machine's boot, and says when that was by its clock. So the time moves whenever the clock is set.
+// The name is empty if the system does not tell.
+func Boot() (name string, began time.Time) {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // a container may count from elsewhere
+	since, ok := sinceBoot()
+	if err != nil || !ok || faked() {
+		return "", time.Time{}
+	}
+	return strings.Join(strings.Fields(string(id)+string(offsets)), " "), time.Now().Round(0).Add(-since)
 }
 
 func sinceBoot() (_ time.Duration, ok bool) {
