@@ -146,6 +146,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [A page off the screen](design/android-courier.md). Holds.
 - [Wi-Fi and Ethernet](design/lan-radio.md). Holds.
 - [Bluetooth on Linux](design/bluetooth-radio.md). Holds.
+- [Gateways on one slow, shared channel](design/gateway.md). Holds. Only the simulator runs them.
 
 ### Measuring and testing
 
