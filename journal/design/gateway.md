@@ -6,7 +6,7 @@ The yardstick is *the sparse county*: 3,500 phones along 30 km, 20 gateways with
 
 **The result is at the line, and on the wrong side of it for the first three seeds.** At `61b983e9`, in the whole simulation, seeds 1 to 3 have medians of 90 s and 362 s, and three unseen seeds 88 s and 335 s. No call was missed. The target is out of this design's reach.
 
-Seed 23 broke the reach promise once, within an island: a status that a gateway's phone sent at 994 s took 32.7 s to one phone. I have not found out whether calls from the channel had a part in that. Seed 1's idle load of 6.9% is calls that boats brought to a gateway in the last six minutes.
+Seed 23 broke the reach promise once, within an island: a status took 32.7 s to one phone. That phone's link ended at 999 s, four dials in a row failed, and the status came half a second after the fifth succeeded. So it looks like the mesh's luck with dials. I did not run that seed without gateways. Seed 1's idle load of 6.9% is calls that boats brought to a gateway in the last six minutes.
 
 ## The roofline
 
