@@ -69,6 +69,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 
 ### Overload
 
+- [Credit for status, pooled along the tree](design/credit.md). A prototype, to replace the gate.
 - [Admitting status by what is delivered](design/admission.md). Holds. [dearest-air](design/dearest-air.md) revises it for crowded air.
 - [The price of the dearest air](design/dearest-air.md). Holds.
 - [What got worse where air is plentiful](design/plentiful-air.md). Holds. It revises [admission](design/admission.md) where links take turns.
