@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -46,18 +47,20 @@ func likenessTo(checkIn, first *call.Post, caller string) likeness {
 	switch {
 	case sameDevice && checkIn.Message.Origin.Equal(first.Message.Origin) && byName != unlike:
 		return byName
-	case sameDevice && checkIn.Device != "", byName == alike && wholeName(checkIn.Name) != "":
+	case sameDevice && checkIn.Device != "", byName != unlike && wholeNames(checkIn.Name) != nil && wholeNames(caller) != nil:
 		return partlyAlike
 	}
 	return unlike
 }
 
-// wholeName is the first and the last word of a name, or empty if it has only one, which too many share.
-func wholeName(name string) string {
-	if plain := plainName(name); bytes.Count(plain, []byte{' '}) > 1 {
-		return string(withoutMiddle(plain))
+// wholeNames are the first word of a name with each of its last two, since she may give either of two surnames.
+// A name of one word has none, as too many share it.
+func wholeNames(name string) (all []string) {
+	words := strings.Fields(string(plainName(name)))
+	for i := max(len(words)-2, 1); i < len(words); i++ {
+		all = append(all, words[0]+" "+words[i])
 	}
-	return ""
+	return all
 }
 
 // withoutMiddle is the first and the last word of a plain name.
@@ -117,7 +120,7 @@ func (v *View) undoubted(all []dated, called map[floodlight.Cursor]likeness) (_ 
 	byName := map[string][]*call.Post{}
 	for _, d := range head(all, mostTried) {
 		if p, held := v.post(d.At); held {
-			if name := wholeName(p.Name); name != "" {
+			for _, name := range wholeNames(p.Name) {
 				byName[name] = append(byName[name], &p)
 			}
 			byID[p.Message.ID], byPhone[handsetOf(&p)] = &p, append(byPhone[handsetOf(&p)], &p)
@@ -130,7 +133,11 @@ func (v *View) undoubted(all []dated, called map[floodlight.Cursor]likeness) (_ 
 		if p := byID[other.Seen]; p != nil && other.Strikes(p) {
 			doubted[p.Cursor] = true
 		} else if id, calls := call.About(other.Message, other.Body); calls && other.Act == "" && other.Exercise == "" && !other.ForOther {
-			for _, p := range slices.Concat(byPhone[handsetOf(other)], byName[wholeName(other.Name)]) {
+			hers := slices.Clone(byPhone[handsetOf(other)])
+			for _, name := range wholeNames(other.Name) {
+				hers = append(hers, byName[name]...)
+			}
+			for _, p := range hers {
 				if momentOf(other).mayFollow(momentOf(p)) && rowOf(v.tx, id) == nil {
 					called[p.Cursor] = max(called[p.Cursor], likenessTo(p, other, other.Name))
 				}
@@ -202,11 +209,11 @@ func (v *View) callers() *callers {
 	return c
 }
 
-// naming returns those that have the words of a whole name.
+// naming returns those that have the words of a whole name, the last changed first.
 func (c *callers) naming(name string) []floodlight.ID {
 	ids, known := c.byName[name]
 	if !known {
-		for _, at := range c.mentioning(parseSearch(name)) {
+		for _, at := range slices.Backward(c.mentioning(parseSearch(name))) {
 			if id, listed := c.byPlace[at]; listed {
 				ids = append(ids, id)
 			}
@@ -234,18 +241,29 @@ func (c *callers) caller(id floodlight.ID) *caller {
 
 // since is the likest to a check-in of those who have called for help after it. A call that is closed hides none.
 func (c *callers) since(p *call.Post) (likest likeness) {
-	for _, id := range slices.Concat(c.byPhone[handsetOf(p)], c.naming(wholeName(p.Name))) {
-		her := c.caller(id)
-		if her == nil || !slices.ContainsFunc(her.pleas, func(plea moment) bool { return plea.mayFollow(momentOf(p)) }) {
-			continue
+	for _, id := range c.byPhone[handsetOf(p)] {
+		likest = max(likest, c.likeness(p, id))
+	}
+	// Another phone's call can only warn, so the first is enough. A common name may be on thousands.
+	for _, name := range wholeNames(p.Name) {
+		if likest == unlike && slices.ContainsFunc(c.naming(name), func(id floodlight.ID) bool { return c.likeness(p, id) != unlike }) {
+			return partlyAlike
 		}
-		like := likenessTo(p, &her.first, her.name)
-		if her.closed {
-			like = min(like, partlyAlike)
-		}
-		likest = max(likest, like)
 	}
 	return likest
+}
+
+// likeness is that of one call's caller to a check-in, if she has called for help after it.
+func (c *callers) likeness(p *call.Post, id floodlight.ID) likeness {
+	her := c.caller(id)
+	if her == nil || !slices.ContainsFunc(her.pleas, func(plea moment) bool { return plea.mayFollow(momentOf(p)) }) {
+		return unlike
+	}
+	like := likenessTo(p, &her.first, her.name)
+	if her.closed {
+		return min(like, partlyAlike)
+	}
+	return like
 }
 
 // CheckIn returns the one with an id, struck or not.

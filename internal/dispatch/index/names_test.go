@@ -3,6 +3,9 @@ package index
 import (
 	"strings"
 	"testing"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/call"
 )
 
 func TestARelativeFindsANameAsSheWouldTypeIt(t *testing.T) {
@@ -56,6 +59,34 @@ func TestATelephoneNumberFindsACallInAnyOfItsForms(t *testing.T) {
 		for _, sought := range []string{"757-555-0143", "757555014", "758 555 0142", "attic 7575550142"} {
 			if parseSearch(sought).finds(words) {
 				t.Errorf("%q finds %q", sought, written)
+			}
+		}
+	}
+}
+
+func TestACallWithOneOfHerTwoSurnamesWarnsARelative(t *testing.T) {
+	for _, c := range []struct {
+		safe, calls string
+		warns       bool
+	}{
+		{"Francisco Pérez Ruiz", "Francisco Perez", true},
+		{"Francisco Pérez", "Francisco Pérez Ruiz", true},
+		{"Robert Smith Jr.", "Robert Smith", true},
+		{"Francisco Pérez Ruiz", "Francisco Pérez Soto", false},
+		{"Francisco Pérez Ruiz", "Francisco", false},
+		{"Francisco", "Francisco Pérez", false},
+	} {
+		for _, cut := range []bool{false, true} {
+			r, checkIn := newRig(t), send(2, 1, call.Body{Safe: true, Name: c.safe, Text: call.SafeText})
+			if checkIn.Kind = floodlight.KindStatus; cut {
+				r = crampedRig(t)
+			}
+			r.Add(checkIn, send(3, 2, call.Body{Name: c.calls, Text: "On the roof"}))
+			for i := 0; cut && i < 1000; i++ {
+				r.Add(stranger(10+i, "help"))
+			}
+			if found, _ := r.view().CheckIns(c.safe, 9); len(found) != 1 || found[0].CalledSince != c.warns {
+				t.Errorf("%+v, cut %v: it finds %d, and the warning is wrong", c, cut, len(found))
 			}
 		}
 	}
