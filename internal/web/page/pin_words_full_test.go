@@ -151,3 +151,22 @@ func TestAPlaceOnThePolarIceIsAskedAbout(t *testing.T) {
 	her.Click("#position-choices button")
 	her.See("#position-note", "Read as 83.31400° N")
 }
+
+func TestWordsAddedAfterACancelDoNotPassTheOldPinOffAsCurrent(t *testing.T) {
+	p, her, _ := callerAndCrew(t)
+	her.Fill("#position", "")
+	locateAt(her, "38.314")
+	pressSOS(her)
+	endCall(her, "#own ", call.Cancel)
+	her.Click("#own .dismiss")
+	pin := value(her, "#position")
+	her.Fill("#position", pin+" ")
+	her.See("#position-note.warn", "from your last call")
+	her.Fill("#position", pin+" Fairview Church")
+	her.See("#position-note.warn", "only the words")
+	sendSOS(her, "The car is stuck")
+	her.See("#own .open", "The car is stuck")
+	if got := p.awaitSaid("The car is stuck"); got.At != nil || got.Place != "Fairview Church" {
+		t.Errorf("her new call is at %v, %q", got.At, got.Place)
+	}
+}

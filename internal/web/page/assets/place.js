@@ -47,8 +47,11 @@ function rewritten(a, b) {
   return lacks(a, b) && lacks(b, a);
 }
 
-/** A field's drafts are named by these. The draft "words" has those that stood beside its pin when that was put there, or last sent. */
-const suffixes = ["", " taken", " within", " of", " doubt", " language", " sent", " words"];
+/**
+ * A field's drafts are named by these. The draft "words" has those that stood beside its pin when that was put there, or last sent.
+ * "amended" says that she has typed beside a pin since it was put in doubt.
+ */
+const suffixes = ["", " taken", " within", " of", " doubt", " language", " sent", " words", " amended"];
 
 export class PlaceField {
   /** @type {string | undefined} the last fix when Locate me was pressed, until that has answered */
@@ -91,14 +94,15 @@ export class PlaceField {
   }
 
   /**
-   * The time and the margin stay for as long as her typing gives no other place.
+   * The time and the margin stay for as long as her typing gives no other place. So does a doubt of a pin that she has sent.
    * @param {string} text
    */
   #edit(text) {
-    const place = placeIn(text);
+    const [place, { name }] = [placeIn(text), this.#field];
+    const doubted = place !== "" && place === draft(`${name} sent`) && this.#doubted(this.#calling);
     [this.#failure, this.#offered] = ["", undefined];
-    if (text.trim() === "" || (place && place !== draft(`${this.#field.name} of`))) this.put(text);
-    else this.#field.put(text, { [`${this.#field.name} doubt`]: "", [`${this.#field.name} language`]: language() });
+    if (text.trim() === "" || (place && place !== draft(`${name} of`))) this.put(text);
+    else this.#field.put(text, { [`${name} doubt`]: doubted ? draft(`${name} doubt`) : "", [`${name} amended`]: doubted ? "1" : "", [`${name} language`]: language() });
   }
 
   /**
@@ -110,7 +114,7 @@ export class PlaceField {
     [this.#failure, this.#offered] = ["", undefined];
     this.#field.put(text, {
       [`${name} taken`]: text && `${takenS}`, [`${name} within`]: `${metres ?? ""}`, [`${name} of`]: placeIn(text), [`${name} doubt`]: "", [`${name} language`]: text && language(),
-      [`${name} words`]: "",
+      [`${name} words`]: "", [`${name} amended`]: "",
     });
     saveDraft(`${name} words`, this.#words);
   }
@@ -158,7 +162,13 @@ export class PlaceField {
 
   /** She has written another place beside a pin that she has sent, so the pin may be of the one that she has left. */
   get #pinLeft() {
-    return this.#pinSent && rewritten(draft(`${this.#field.name} words`), this.#words);
+    return this.#amended || (this.#pinSent && rewritten(draft(`${this.#field.name} words`), this.#words));
+  }
+
+  /** She has written new words beside a pin that is in doubt. They are current, and it need not be. */
+  get #amended() {
+    const { name } = this.#field;
+    return draft(`${name} amended`) !== "" && this.#pinSent && ![draft(`${name} words`), ""].includes(this.#words);
   }
 
   /**
@@ -245,16 +255,21 @@ export class PlaceField {
   /** @type {(drafts: Drafts) => Drafts} the change that puts their position in doubt */
   doubted(drafts) {
     const name = `${this.#field.name} doubt`;
-    return { [name]: drafts[name] === "now" ? "now" : "1" };
+    return { [name]: drafts[name] === "now" ? "now" : "1", [`${this.#field.name} amended`]: "" };
   }
 
   /**
    * The draft "doubt" has the time from which a position that was sent is unfit for a new call, or "now" if it is for news too.
    * @param {boolean} calling
    */
-  inDoubt(calling) {
+  #doubted(calling) {
     const doubt = this.typed && draft(`${this.#field.name} doubt`);
     return doubt === "now" || (!calling && doubt !== "" && Number(doubt) <= nowS());
+  }
+
+  /** @param {boolean} calling */
+  inDoubt(calling) {
+    return this.#doubted(calling) && !this.#amended;
   }
 
   /** @param {boolean} calling it went with news */
