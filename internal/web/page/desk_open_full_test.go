@@ -1,0 +1,80 @@
+//go:build full
+
+package page_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/support/browsertest"
+	"floodlight.example/floodlight/internal/support/knownbug"
+)
+
+// symptomIf is the symptom of a known bug, if that shows.
+func symptomIf(shows bool, what string) error {
+	if shows {
+		return errors.New(what)
+	}
+	return nil
+}
+
+func TestKnownBugASentenceThatBeginsWithCClosesTheChosenCall(t *testing.T) {
+	_, p := newDesk(t)
+	code := call.CodeOf(p.say(call.Body{Text: "On the roof", Device: guest("hers")})).String()
+	desk := p.openDesk(laptop)
+	desk.See("#rows", code)
+	choose(desk, code)
+	desk.Keys("Can you hear me?\r")
+	desk.Until(`document.querySelector("#chosen").innerText.includes("you hear me?") || !document.querySelector("#typing").hidden`)
+	knownbug.Shows(t, symptomIf(strings.Contains(textOf(desk, "#chosen"), "Closed by"), "her question closed the call"))
+}
+
+func TestKnownBugANewAlertShiftsTheDesksMap(t *testing.T) {
+	_, p := newDesk(t)
+	desk := p.openDesk(laptop)
+	top := func() float64 {
+		return browsertest.Eval[float64](desk, `document.querySelector("#map").getBoundingClientRect().top`)
+	}
+	desk.Click("#totals") // which lets it sound, and so takes a line away
+	desk.Until(`document.querySelector("#bars .ability").offsetHeight === 0`)
+	before := top()
+	p.say(call.Body{Text: "On the roof", Device: guest("hers")})
+	desk.See("#alerts", "On the roof")
+	after := top()
+	knownbug.Shows(t, symptomIf(after > before, fmt.Sprintf("the map has moved from %v to %v px", before, after)))
+}
+
+func TestKnownBugOnlyTheScreenThatSentAnOrderIsToldOfItsWithdrawal(t *testing.T) {
+	v, p, other := twoDesks(t)
+	p.say(call.Body{Act: call.Announce, Topic: "mill", Text: "Leave Mill Lane", Seq: 1})
+	desk, spare := p.openDesk(laptop), other.openDesk(laptop)
+	for _, tab := range []*browsertest.Tab{desk, spare} {
+		tab.Keys("0")
+		tab.See("#orders", "Leave Mill Lane")
+	}
+	v.Cut("desk", "spare")
+	spare.Click("#orders .withdraw")
+	spare.Click("#choices [name=do]")
+	spare.See("#orders", "No order is in force")
+	v.Connect("desk", "spare")
+	desk.See("#orders", "No order is in force")
+	p.say(call.Body{Text: "A later call", Device: guest("hers")})
+	desk.See("#alerts", "A later call")
+	knownbug.Shows(t, symptomIf(!strings.Contains(textOf(desk, "#alerts"), "Mill Lane"), "the desk's order has ended with no alert"))
+}
+
+func TestKnownBugAnAddressThatSheHasLeftStaysAmongHerWords(t *testing.T) {
+	p, her, _ := callerAndCrew(t)
+	locateAt(her, "38.314")
+	pressSOS(her)
+	ownID(her)
+	locateAt(her, "38.359")
+	her.See("#own", "Was at")
+	desk := p.openDesk(laptop)
+	desk.See("#rows", "18S UH")
+	row := textOf(desk, "#rows")
+	knownbug.Shows(t, symptomIf(strings.Contains(row, "12 Oak St") && !strings.Contains(row, "Was at"), "her row reads "+row))
+}
