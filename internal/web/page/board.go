@@ -35,6 +35,8 @@ type board struct {
 	MeshFull    bool     `json:"mesh_full"`
 	DiskFull    bool     `json:"disk_full"`
 
+	OtherRelease bool `json:"other_release,omitzero"` // a node in range cannot link, for its version of the protocol
+
 	Reading bool              `json:"reading"`    // the lists are still growing from history
 	Cut     bool              `json:"cut"`        // they leave out older calls
 	End     floodlight.Cursor `json:"end,string"` // the as_of of a new list
@@ -130,6 +132,8 @@ func newBoard(node Node, v *index.View, official *notice.Board, req request) *bo
 		Reopened:    r.readCalls(reopened, mostReplies),
 		Statuses:    convert(slices.DeleteFunc(statuses.Posts, r.takenBack), r.status),
 		StatusPage:  paging{statuses.AsOf, 0, pageSize, statuses.Total, statuses.Newer},
+
+		OtherRelease: status.OtherVersion != 0,
 	}
 	b.Notices, b.NoticesDigest = r.notices(official, status)
 	b.Heard, b.OwnCheckIns = r.heard(), r.ownCheckIns()

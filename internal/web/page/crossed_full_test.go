@@ -3,11 +3,14 @@
 package page_test
 
 import (
+	"net/http"
 	"testing"
 
+	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/roll"
 	"floodlight.example/floodlight/internal/support/browsertest"
+	"floodlight.example/floodlight/internal/web/page"
 )
 
 // apart is two desks that have each chosen one call, and are then cut off.
@@ -132,4 +135,38 @@ func TestADeskIsLedToTheCallThatAWipedNodesCallContinues(t *testing.T) {
 	choose(desk, next)
 	desk.Click("#chosen .continues")
 	desk.See("#chosen", "On the roof")
+}
+
+func TestADeskThatIsToldOfAReopeningIsToldOfTheCloseAfterIt(t *testing.T) {
+	desk, spare, meet := apart(t)
+	closeChosen(desk, "No answer")
+	closeChosen(spare, "")
+	spare.Keys("rWrong house\r")
+	spare.See("#chosen .replies", "Wrong house")
+	closeChosen(spare, "Found next door")
+	meet()
+	desk.See("#alerts", "Reopened the call. Wrong house")
+	desk.See("#alerts", "Closed the call. Found next door")
+}
+
+// besideAnotherRelease is a node that has heard one with which it cannot link.
+type besideAnotherRelease struct{ *floodlight.Node }
+
+func (n besideAnotherRelease) Status() floodlight.Status {
+	status := n.Node.Status()
+	status.OtherVersion = 2
+	return status
+}
+
+func TestADeskSaysThatANodeInRangeRunsAnotherRelease(t *testing.T) {
+	_, p := newDesk(t)
+	desk := p.openDesk(laptop)
+	boards := page.New(besideAnotherRelease{p.Node}, p.index)
+	p.meddle.Store(new(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if r.URL.Path == "/page/board" {
+			node = boards
+		}
+		node.ServeHTTP(w, r)
+	}))
+	desk.See("#conditions", "runs another release")
 }

@@ -132,9 +132,12 @@ func (r reader) concernsDesk(c *index.Call, p call.Reply, done ownWork) bool {
 	case p.Verified != "" && p.Reopen:
 		return current && c.Exercise == ""
 	case p.Verified != "" && p.Act != call.Note:
-		return p.Act == call.Close && c.State == call.StateClosed && done.any
+		return p.Act == call.Close && c.State == call.StateClosed && (done.any || current && c.Exercise == "" && slices.ContainsFunc(c.Posts, othersReopening))
 	case p.ByCaller && p.Act != call.Note && c.Over() && c.SaidResolved == 0 && c.Coming+len(c.Assignments) > 0:
 		return current
 	}
 	return p.Text != "" && current
 }
+
+// othersReopening is one that the desk is alerted to, so it must also hear of a close that ends the matter.
+func othersReopening(p call.Post) bool { return p.Reopen && p.Verified != "" && !p.Own }

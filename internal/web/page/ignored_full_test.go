@@ -5,6 +5,7 @@ package page_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -104,4 +105,17 @@ func TestACodeChoosesItsOwnCallAndNoneThatQuotesIt(t *testing.T) {
 	desk.See("#rows", "A closed call is under Ended")
 	desk.Keys("6")
 	desk.See("#rows", "Wet cellar")
+}
+
+func TestAListTakesAnotherInitialAfterAPause(t *testing.T) {
+	_, p := newDesk(t)
+	code := call.CodeOf(p.say(call.Body{Text: "Wet cellar", Device: guest("hers")})).String()
+	desk := p.openDesk(laptop)
+	desk.See("#rows", code)
+	choose(desk, code)
+	desk.Keys("dn")
+	desk.Until(`document.querySelector("#options").value === "normal"`)
+	time.Sleep(1200 * time.Millisecond) // after which the browser starts a new word
+	desk.Keys("l\r")
+	desk.See("#chosen", "set the danger to “low”")
 }

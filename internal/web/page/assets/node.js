@@ -121,6 +121,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {number} [kept_since_s]
  * @property {boolean} mesh_full
  * @property {boolean} disk_full
+ * @property {boolean} [other_release]
  * @property {boolean} reading
  * @property {boolean} cut
  * @property {string} end

@@ -13,6 +13,9 @@ const others = { K: "#alerts .ok", S: "#alerts li:first-child .see", ESCAPE: "#b
 /** The keys of the chosen call's buttons. */
 const acts = /^[adnjcr]$/i;
 
+/** After such a pause, a list takes the next letter as the first of another option. */
+const wordPauseMs = 1000;
+
 /**
  * Words that are typed into no field would be so many shortcuts. So from the first key that means nothing,
  * none counts until she shows that she has looked up.
@@ -21,7 +24,7 @@ const acts = /^[adnjcr]$/i;
 function guardAgainstTyping() {
   const warning = find("#typing", HTMLElement);
   const options = find("#options", HTMLSelectElement);
-  let sought = "";
+  let [sought, soughtMs] = ["", 0];
   const stray = () => void (warning.hidden = false);
   addEventListener("pointerdown", () => (warning.hidden = true), true);
   options.addEventListener("focus", () => (sought = ""));
@@ -30,6 +33,7 @@ function guardAgainstTyping() {
     if (ctrlKey || metaKey || altKey || (target instanceof Element && target.matches("input, textarea"))) return;
     if (/^(Escape|Tab|Arrow.*|\/)$/.test(key)) [warning.hidden, sought] = [true, ""];
     if (target === options && key.length === 1) { // a list goes to the option that begins with what is typed
+      [sought, soughtMs] = [event.timeStamp - soughtMs > wordPauseMs ? "" : sought, event.timeStamp];
       const begins = (/** @type {string} */ start) => [...options.options].some(({ text }) => text.toLowerCase().startsWith(start.toLowerCase()));
       if (!begins((sought += key)) && !(sought === key.repeat(sought.length) && begins(key))) stray();
     }

@@ -109,6 +109,7 @@ const conditions = ({ office, station }, board) => [
   ["bad", board.disk_full && "This node's disk is full, so what you send may not be saved."],
   ...alarms.standing.map((text) => /** @type {[string, string]} */ (["bad", text])),
   ["warn", (board.cut || board.kept_since_s !== undefined) && `${board.cut ? "This node needs more disk. It" : "A node with too little disk, this one or another,"} has given up calls${board.kept_since_s ? ` from before about ${words.time(board.kept_since_s)}` : ""}, so some that are open may be missing here.`],
+  ["warn", board.other_release === true && "A node in range runs another release of Floodlight, so its calls cannot reach you. Put both on the same release."],
   ["warn", orders.unsent],
   ["warn", !office && "This node does not trust its own key, so it can only watch."],
   ["warn", Boolean(office) && station?.kind !== "desk" && "Callers are not told that they have reached you. ", button("Name this station", "link name-station", () => rosters.nameOwn("desk"))],
