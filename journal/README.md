@@ -50,6 +50,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [The tree on scarce air](design/shape.md). Holds.
 - [Jams on shared air](design/jams.md). Holds.
 - [Backlog on a long way through crowds](design/long-valley.md). Holds.
+- [A backbone with waves, for shared air](design/backbone.md). Measured, and not yet on main.
 - [The slowest hand-overs on shared air](design/stragglers.md). Holds.
 - [Room that nobody takes](design/unused-room.md). A record.
 - [An idle mesh on batteries](design/upkeep.md). Holds.
