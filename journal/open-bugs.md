@@ -23,6 +23,7 @@ The testers were models, and so were the authors.
 | `cp` of a running node whose own messages crowd its limit can miss some of them, if it takes over a minute or the node needs room meanwhile | `TestKnownBugCopyMissesOwnMessagesWhosePackedFilesAreInTheWay` | [Notes](bugs/copy-of-a-crowded-folder.md). The same file of own messages for many segments would mend it. |
 | A restore onto a running copy that was never started can leave out an own message that was sent during that copy | `TestKnownBugOwnMessageThatOnlyARunningCopysLongerLogHasIsLeftOut` | [Traced, and no fix tried](bugs/last-lives.md). |
 | A disk with no inodes refuses an SOS while only logs with no keys could go. Several faults at once on a full disk can refuse one too, or hold it up | `TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes`; no test for the rest | [Traced in part, and no fix tried](bugs/last-lives.md). |
+| While no `sent` file can be read, they take a tiny folder past its limit in blocks, for five seconds | `TestKnownBugFilesOfSendersPileUpWhileNoneCanBeRead` | [Fixed for one dead file](bugs/dead-file-of-senders.md). |
 | A folder of 100 KB can pass its limit for a moment, by up to 7 KB: at a start after its seals have failed, or in a burst of own sends | `TestKnownBugTinyFolderPassesItsLimitAtAStartAfterFailedSeals`, `TestKnownBugTinyFolderPassesItsLimitInABurstOfOwnSends` | [Pinned lives of the model](design/store-model.md#lives-after-the-release), which direct trials did not match. Not traced. |
 | A small folder can stay far over its limit for minutes while it takes in a large history that was unpacked over it | `TestKnownBugSmallFolderStaysOverItsLimitWhileItTakesInALargeHistory` | [A pinned life](design/store-model.md#lives-after-the-release). It may be only the model's pace. |
 | After restores onto a full folder, `given_up` can be off by one or two | `TestKnownBugBatchCountsOneTooManyAsGivenUpAfterRestoresAndDamage`, `TestKnownBugModelAndStoreDisagreeOnAMessageGivenUpTwice` | [Pinned lives](design/store-model.md#lives-after-the-release). In the second the model is thought to be wrong. |
@@ -73,7 +74,7 @@ The testers were models, and so were the authors.
 | [`tidewater-air`](design/long-valley.md#what-is-left) refuses 10.2 to 18% of status, where the aim is 10%, and broke `reach` 34 times in one run of three | `TestKnownBugHeavySendersLeaveALongValleyIdle`, for the refusals, in a model of the gates | [A fair rate that follows sooner](design/unused-room.md) gained little there, slowed SOS, and saved more than fits. [Four causes of late status](design/stragglers.md) are mended, and the valley has not been run since. One run takes 90 core-minutes. |
 | [`town-air-full`](design/stragglers.md) misses a bound in 2 runs of 3. A link's patience has no bound, ages run 4 to 6 s short, and about 20 phones of 4,000 measure their radio far too low | no test | New seeds 401 and 402 broke no promise. |
 | [After ten minutes away on phones' Bluetooth](design/return.md#pockets), phones whose only way in is a boat get history late. One valley in seven has such phones, and four of five of those break reach | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Pacing the boat gained them 5 s and cost it 8 s. Link them in a chain, and give the boat fewer links. New seeds 501 to 503 broke no promise. |
-| [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach` | SOS alone nearly fill it, and are late in about 1 draw of 40. |
+| [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach` | SOS alone nearly fill it, and are late in about 1 draw of 100. |
 | With a sixth more messages, `bluetooth-boats` [heals late](bugs/late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
 | [A few overloaded random worlds](design/plentiful-air.md#late-random-worlds) are late: 3 of 585, against 1 at `1340687`. Run to its end, `unequal` 7140 breaks reach 23,095 times. All arrive | `TestKnownBugOverloadedWorldsOfUnequalRadiosAreLate` | Pieces admit their fill and then merge. One slow phone's case is not traced. |
 | In overloaded world 9300013, of hubs, messages are late, SOS among them. A status took 87 s. All arrive | `TestKnownBugOverloadedHubsHoldStatusUp` | Not traced. |
@@ -82,7 +83,8 @@ The testers were models, and so were the authors.
 | Status that a narrow line cannot carry is saved, and shuts SOS out | `TestKnownBugStatusShutsSOSOutOfANarrowLine` | [The SOS are mended](design/paths.md) at `5b55482b`, which has not landed. The status needs admission. |
 | A line between two switches holds many links, and a fast line beside a slow one may go unused | `TestKnownBugManyLinksCrossBetweenTwoNetworks`, for the first | [Both are mended](design/paths.md) at the same commit. |
 | An idle line keeps carrying padding | `TestKnownBugIdleLineKeepsCarryingPadding` | [Cut to an eighth](design/paths.md) at the same commit. |
-| A very slow phone lags while status is saved. [On one draw in eight](design/tests-of-luck.md#what-the-draws-found) everybody's status is refused instead, and about as often it gets SOS late, or not while the load lasts | `TestKnownBugHopelesslySlowPhoneLacksStatusThatIsSaved` | To hold status for it would let one phone stop a county. |
+| [Simulated gateways](design/gateway.md) can take over ten minutes with a call: often with small packets or a low duty, and sometimes on a chain or a plain | `TestKnownBugSmallPacketsLeaveCallsOfAFloodBehind` | Hidden senders collide. The other tests of `lab/county` fail on about 1 shift of 15. |
+| A very slow phone lags while status is saved. [On one draw in eight](design/tests-of-luck.md#what-the-draws-found) everybody's status is refused instead, and about as often it gets SOS late, or not while the load lasts | `TestKnownBugHopelesslySlowPhoneLacksStatusThatIsSaved`, `TestKnownBugHopelesslySlowPhoneCanGetSOSLate`, `TestKnownBugHopelesslySlowPhoneCanHaveOthersStatusRefused` | To hold status for it would let one phone stop a county. |
 | [A link behind somebody's upload](bugs/grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
 | [A round trip that jumps to 2.5 s](bugs/new-link-on-long-path-drops.md) drops the link, and a burst of status behind the new dial was a second late in 2 runs of 8 | `TestKnownBugPathThatSuddenlyGrowsLongLosesItsLink` | The new link now stays, and SOS are on time. To wait out such a jump would slow the mending of every real break. |
 | On a shared channel of 400 kbit/s, [an SOS beside a catch-up](bugs/slow-air-taken-for-jitter.md) takes just over 30 s in a third of runs, and in a quarter at `8177236a` | `TestKnownBugWavesOfAnIdleMeshOnVerySlowAirPassForJitter`, for a likely cause | One attempt gained nothing. |
