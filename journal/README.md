@@ -19,6 +19,17 @@ Each file records one decision or one bug, as it stood when it was written: the 
 9. [A message says what its writer had seen](design/calls.md), so calls need no clocks.
 10. [What each mechanism gains by itself](design/mechanisms.md) shows how to tell whether a rule is needed.
 
+## Built, and not in the product
+
+These commits are in main's history, but none of their changes is in its files. So a merge brings nothing: go on from one with `git cherry-pick BASE..COMMIT`. They are in the order in which they should land.
+
+| Work | Base | Commit | What it waits for |
+| --- | --- | --- | --- |
+| [A path for each link](design/paths.md) | `24badf6c` | `5b55482b` | The sweeps and the valleys, and a cause for slower runs of `sparse-lines`. Its fixes to `radio/lan` are in the product |
+| [Throttled nodes](design/slow-phones.md) | `e29e7d24` | `79832b60` | The sweeps, the tests of real nodes, and a reading of its change to the promises |
+| [A backbone with waves](design/backbone.md) | `fc470adf` | `fa466935` | Credit, its deletions, and two broken runs on Bluetooth |
+| [Pooled credit](design/credit.md) | `5a3bf6d3` | `83c7be1a` | Real reports of room, and no refusals where there is room. Its first commit is an earlier backbone |
+
 ## Every design note
 
 "Holds" is said of the decision. A note's figures and names are those of its day.
@@ -175,5 +186,6 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [The last outside check](design/last-check.md). A record.
 - [Testers' scripts after the link's version 3](design/scripts-across-link-versions.md). A record.
 - [The tests that had been eased](design/eased-tests.md). A record.
-- [Quicker tests](design/quick-tests.md). Holds.
+- [Quicker tests](design/quick-tests.md). Holds. [ci-lanes](design/ci-lanes.md) replaces its order of checks.
+- [CI in lanes](design/ci-lanes.md). Holds.
 - [Building a release](design/release.md). Holds.

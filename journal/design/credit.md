@@ -1,6 +1,6 @@
 # Credit for status, pooled along the tree
 
-A prototype, which is not in the product. Commit `051e7c76` has it, on top of the unfinished backbone at `b1dbef34`. `FL=credit` turns it on in place of today's gate.
+A prototype, which is not in the product. Commit `83c7be1a` has it, on top of the unfinished backbone at `561392cf`. `FL=credit` turns it on in place of today's gate.
 A model ran all the trials. Times are seconds. It is the sharing half of [one admission](path-and-room.md): no place reports its own room yet.
 
 **In short:** of four designs, only credit that is pooled along the tree neither overshoots nor refuses an even load that fits. In the mesh it answers within a second, and takes `quarter-air`'s p99 from 10–13 s to 3–4.
@@ -127,10 +127,10 @@ Figures are the model's valley on seed 1, as the worst queue at a load of 4, and
 
 | step | 4 | all at once | commit |
 | --- | --- | --- | --- |
-| A purse at every node for its whole subtree, which borrows from its parent's | 51 | 231 | `d416c427` |
-| The claim also says what the purses below have granted, and use earns at most twice itself | 30 | 179 | `3414782f` |
-| Pools that do not overlap | 34 | 4.4 | `96e2fd6c` |
-| Use counts only once it is old enough to have been heard | 12 | 3.9 | `4493baf8` |
+| A purse at every node for its whole subtree, which borrows from its parent's | 51 | 231 | `893c9859` |
+| The claim also says what the purses below have granted, and use earns at most twice itself | 30 | 179 | `1409a460` |
+| Pools that do not overlap | 34 | 4.4 | `fc17a495` |
+| Use counts only once it is old enough to have been heard | 12 | 3.9 | `41c0170b` |
 
 - **Nested purses,** as in a router's hierarchy of token buckets. On a trunk a hundred nodes each have half the mesh below them, and all lend that half at the same moment.
 - **A purse's prompt use, over the mesh's late total.** Each takes itself for the only busy one.

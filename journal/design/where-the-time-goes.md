@@ -51,7 +51,7 @@ One drill cannot tell a worse commit from a worse draw of machines. [Two earlier
 | --- | --- | --- |
 | Machines were busy. A hand-over cost 153 µs on the median one, which is three times a saturated relay's | Give each less to do, above all when it is behind | the node's loop |
 | The tail is a few slow machines' own phones. Three starved phones of 40 show the same on one machine, where their SOS take 14 to 95 s | SOS first inside a node, and a tree that goes round slow phones | `flow`, `tree` |
-| Boats healed five times slower than simulated, while the median machine was a quarter idle | Fetch at the rate that the machine has. The fixed least credit is the suspect, and is not proven | `flow` |
+| Boats healed five times slower than simulated, while the median machine was a quarter idle | Fetch at the rate that the machine has. The fixed least credit was the suspect, but [on one machine](slow-phones.md) dropping it gained little | `flow` |
 | Status mostly waits unsaved, even while the air has room | Change how phones coordinate: [credit beforehand](path-and-room.md), in place of a gate that feels its way | `admission` |
 | An SOS waits for air that only a queue makes dear, and the last phones wait to pull | A backbone, with waves below it that double as its pulse | `tree`, `broadcast` |
 

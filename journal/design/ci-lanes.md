@@ -1,0 +1,31 @@
+# CI in lanes
+
+## The problem
+
+At `d15e774e`, CI took 2,077 s on 32 cores. It had four stages, and each waited for the slowest check of the one before. The two valleys take 7 core-hours, or 13 minutes of all cores, and started last.
+They ran for every commit, though only 50 of 389 had touched what the simulator imports. All tests with the tag `full` took 6,200 CPU-seconds together, of which the sweeps and the pages had about 1,300 each.
+
+## What was done
+
+| change | why it weakens nothing |
+| --- | --- |
+| Eight lanes start at once, with no barriers | Checks that start many real nodes share a lane. |
+| Work with no deadline runs under Linux's idle policy | It gives up its core at once to anything else, so real nodes are not starved. |
+| The valleys are a test in a package that imports only the simulator | The go command keys a cached pass on the test program, which with `-trimpath` is the same in any clone. It reads the same files that `floodlight scenario new` writes. |
+| `full` runs only the packages that its tag changes | `go test ./...` has run the rest. |
+| The upgrade starts from two releases | The last needs no conversion of its folder, so only the one before has nodes killed in the middle of one. |
+| The page's tests with subtests run beside the others | Each had held up its whole package. |
+
+The changes were not timed one by one.
+
+## Rejected
+
+| option | why |
+| --- | --- |
+| Reusing the verdicts of all simulations | It was built. But the store's model has real goroutines and random keys, and the race detector depends on timing, so a reused pass is one lucky run. |
+| A key of our own over the sources | It would be a second list of inputs to keep true. A hash of the whole program changes with every commit. |
+| Fixed cores for real nodes | They would stand idle for half of the run. |
+| `nice` 19 for the simulations | A drill's nodes run at `nice` 10, and would share their cores with some hundreds of threads. |
+| Running only the tagged tests within a package | It would save under 700 CPU-seconds, and a tag also changes how many seeds some tests take. |
+
+**A wrong guess:** that priorities would protect a run from other work on its machine. Linux shares cores among login sessions first. Beside ten times more work than cores, the first run of these lanes broke deadlines in the outside check and the upgrade, and its simulations timed out.
