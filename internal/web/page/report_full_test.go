@@ -61,7 +61,7 @@ func TestACrewCanUndoResolvedHoweverMuchHasBeenSaid(t *testing.T) {
 	pick(boat, call.OnMyWay, "")
 	allSaved(boat)
 	for i := range 31 {
-		p.say(call.Body{Act: call.Note, Call: id, Text: fmt.Sprint("Note ", i), Device: guest("other"), Seq: 999})
+		p.say(call.Body{Act: call.Note, Call: id, Text: fmt.Sprint("Note ", i), Device: guest("other"), Seq: int64(999 + i)})
 	}
 	boat.See("#alerts", "Note 30")
 	pick(boat, call.Resolved, "")
