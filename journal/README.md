@@ -39,6 +39,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 
 ### Links
 
+- [A path for each link](design/paths.md). Holds, and is partly built.
 - [Version 3 of the link](design/link-version-3.md). Holds.
 - [Which phones to link to](design/link-choice.md). Revised by [link-planner](design/link-planner.md) and [shape](design/shape.md).
 - [Merging clusters, and taking turns](design/merging.md). Exact bridges and turns hold. The rest was replaced by [link-planner](design/link-planner.md).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/support/socket"
@@ -61,7 +62,8 @@ func (r *Radio) sendBeacon(conn *net.UDPConn, to netip.AddrPort, wantsAnswer boo
 func (r *Radio) heard(d datagram, from endpoint) {
 	if d.from != r.Limits().Addr {
 		r.lonelyTicks.Store(0)
-		r.core.Heard(radio.Sighting{Peer: d.from, SignalDBm: signalDBm, Beacon: d.beacon}, from)
+		named := slices.ContainsFunc(r.named, func(p *namedPeer) bool { return p.isAt(from.AddrPort) })
+		r.core.Heard(radio.Sighting{Peer: d.from, SignalDBm: signalDBm, Named: named, Beacon: d.beacon}, from)
 	}
 }
 

@@ -72,12 +72,16 @@ func (p *namedPeer) addresses() []netip.AddrPort {
 	return p.endpoints
 }
 
-func (p *namedPeer) heardByUDP(from netip.AddrPort) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if slices.ContainsFunc(p.endpoints, func(at netip.AddrPort) bool {
+func (p *namedPeer) isAt(from netip.AddrPort) bool {
+	return slices.ContainsFunc(p.addresses(), func(at netip.AddrPort) bool {
 		return at.Addr().WithZone("") == from.Addr().WithZone("") && byIndex(at) == byIndex(from)
-	}) {
+	})
+}
+
+func (p *namedPeer) heardByUDP(from netip.AddrPort) {
+	if p.isAt(from) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
 		p.answeredAt = time.Now()
 	}
 }
