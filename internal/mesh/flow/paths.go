@@ -6,6 +6,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -48,6 +49,9 @@ type path struct {
 func (f *Flow) reviewPaths() {
 	const advertBytes = 50
 	settled := f.links.Settled()
+	far := mark.Or("far-links", f.links.Far(), 0)
+	f.Tree.SetFar(far)
+	f.Views.SetFar(far)
 	f.Queue.SetQuickestTrip(f.links.QuickestTrip())
 	for s := range f.Up().All() {
 		var leastTrip time.Duration

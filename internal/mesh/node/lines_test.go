@@ -47,13 +47,23 @@ func addLine(s *scenario.Scenario, from int, kbit float64, since time.Duration) 
 }
 
 // untold is a node whose radio names no medium, as the LAN's cannot.
-type untold struct{ sim.Node }
+type untold struct {
+	sim.Node
+	named bool // the far ends of its lines are
+}
+
+func untoldNodes(named bool) sim.Factory {
+	return func(phone int, now time.Duration, cfg node.Config) (sim.Node, error) {
+		n, err := sim.Floodlight(phone, now, cfg)
+		return untold{n, named}, err
+	}
+}
 
 func (u untold) Radio(now time.Duration, event *radio.Event) {
 	event.Medium = 0
 	for i := range event.Sightings {
 		seen := &event.Sightings[i]
-		seen.Medium, seen.Named = 0, seen.Medium != 0
+		seen.Medium, seen.Named = 0, u.named && seen.Medium != 0
 	}
 	u.Node.Radio(now, event)
 }
@@ -61,11 +71,7 @@ func (u untold) Radio(now time.Duration, event *radio.Event) {
 // overLines runs a world on such radios. It returns the link over the first line as it last was, or zero if that was down.
 func overLines(t *testing.T, s *scenario.Scenario) (report *record.Report, line node.LinkStatus) {
 	t.Helper()
-	factory := func(phone int, now time.Duration, cfg node.Config) (sim.Node, error) {
-		n, err := sim.Floodlight(phone, now, cfg)
-		return untold{n}, err
-	}
-	report = simulate(t, s, sim.Options{Factory: factory, Observe: func(view sim.View) {
+	report = simulate(t, s, sim.Options{Factory: untoldNodes(true), Observe: func(view sim.View) {
 		n, now := view.Node(0)
 		line = node.LinkStatus{}
 		for _, l := range n.Status(now).Links {
@@ -107,6 +113,37 @@ func TestFastLineThatComesLateTakesOverFromANarrowOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Every node hears every other, as where a line joins two switches.
+func TestFewLinksJoinTwoNetworksThatHearEachOther(t *testing.T) {
+	onSeeds(t, func(t *testing.T, seed int64) {
+		s := twoLANs(seed, 500, 20, 30)
+		line := s.LongLinks[0]
+		s.LongLinks, line.LatencyMS = nil, 10
+		for line.A = range lanNodes {
+			for line.B = lanNodes; line.B < 2*lanNodes; line.B++ {
+				s.LongLinks = append(s.LongLinks, line)
+			}
+		}
+		var across, eager int
+		report := simulate(t, s, sim.Options{Factory: untoldNodes(false), Observe: func(view sim.View) {
+			across, eager = 0, 0
+			for phone := range lanNodes {
+				n, now := view.Node(phone)
+				for _, l := range n.Status(now).Links {
+					if l.RoundTrip >= 20*time.Millisecond {
+						if across++; l.Eager {
+							eager++
+						}
+					}
+				}
+			}
+		}})
+		if !report.Kept || across > 4 || eager == 0 || eager > 2 {
+			t.Errorf("%d links cross, of which %d carry every message; broken %v", across, eager, report.Broken)
+		}
+	})
 }
 
 func TestLineTakesNothingFromASlowRadio(t *testing.T) {
