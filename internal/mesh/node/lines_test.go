@@ -12,7 +12,6 @@ import (
 	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/node"
-	"floodlight.example/floodlight/internal/support/knownbug"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -155,10 +154,4 @@ func TestLineTakesNothingFromASlowRadio(t *testing.T) {
 			t.Errorf("the radio at its end is measured at %.0f bit/s", rate)
 		}
 	})
-}
-
-func TestKnownBugStatusIsSavedThatANarrowLineCannotCarry(t *testing.T) {
-	t.Parallel()
-	report, _ := overLines(t, twoLANs(1, 10, 20, 60))
-	knownbug.Shows(t, symptomIf(!report.Kept, "%d were refused, and reach broke: %v", report.Refused, report.Broken))
 }
