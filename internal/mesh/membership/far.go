@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
@@ -32,10 +33,17 @@ func (v *Views) shuns(p *peer) bool {
 	return p.far && !p.named && (v.up&^v.far&^v.place.Silent).Len() >= leastNear
 }
 
-// shedFar closes the spare far links that the node has dialled. One that has called it may have no other.
+// shedFar closes the spare far links that the node has dialled. A caller may have no other kind, and then cannot tell.
+// So where there is a network of far phones, each is turned away once, and may then find a near one.
 func (v *Views) shedFar(now time.Duration) {
 	for s := range v.far.All() {
-		if p := v.peerOf(s); p != nil && v.shuns(p) && v.slots[s].outgoing && v.worth(now, s) < silentWorth {
+		p := v.peerOf(s)
+		if p == nil || !v.shuns(p) || v.worth(now, s) >= silentWorth {
+			continue
+		}
+		others := func(other peer) bool { return other.far && other.addr != p.addr }
+		if called := !v.slots[s].outgoing; !called || !p.turnedAway && slices.ContainsFunc(v.passive, others) {
+			p.turnedAway = p.turnedAway || called
 			v.Close(now, s, reason.CloseSwapped)
 		}
 	}

@@ -139,6 +139,7 @@ func TestFewLinksJoinTwoNetworksThatHearEachOther(t *testing.T) {
 				}
 			}
 		}})
+		t.Logf("%d links cross, and %d carry every message", across, eager)
 		if !report.Kept || across > 4 || eager == 0 || eager > 2 {
 			t.Errorf("%d links cross, of which %d carry every message; broken %v", across, eager, report.Broken)
 		}
