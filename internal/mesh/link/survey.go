@@ -18,6 +18,7 @@ const (
 	bareBytes, leastBare, mostBare = 300, 2, 4
 	// The rest after a survey doubles between these.
 	leastRest, mostRest = time.Minute, 16 * time.Minute
+	idleRest            = time.Hour
 	// A survey that has taken longestSurvey is given up, or a neighbour that never answers would hold it open.
 	longestSurvey = time.Minute
 )
@@ -44,6 +45,14 @@ func (p *Path) Surveying() bool { return p.surveying }
 
 // Surveyed reports whether any has begun.
 func (p *Path) Surveyed() bool { return p.rest != 0 }
+
+// Stale reports whether the last survey was so long ago that even an idle path is worth another.
+func (p *Path) Stale(now time.Duration) bool { return now >= p.until-p.rest+idleRest }
+
+// Agrees reports whether the last survey found about some rate, narrow or not.
+func (p *Path) Agrees(rate float64) bool {
+	return !p.surveying && p.quickest > rate/2 && p.quickest < 2*rate
+}
 
 // Doubt begins a survey, and reports whether it has. The caller then sends a timed probe.
 func (p *Path) Doubt(now time.Duration) bool {

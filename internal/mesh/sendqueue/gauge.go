@@ -210,6 +210,9 @@ func (q *Queue) timeTrain(now, took time.Duration) {
 		q.trainAt += time.Duration(float64(q.Airtime(q.trainBytes)) / laterShare)
 	}
 	q.best, q.quickest = max(q.best, min(rate, q.quickest)), max(rate, q.quickest)
+	if q.trains >= leastTrains && q.Path(q.trainSlot).Agrees(q.best) { // so no busy neighbour has spoiled them
+		q.trains = mostTrains
+	}
 	q.trainRate = min(headroom*q.quickest, q.nominal())
 	switch q.confirmed = q.best >= confirmingShare*q.nominal(); {
 	case q.confirmed:

@@ -21,6 +21,8 @@ const (
 	jammedFor = 500 * time.Millisecond
 	// In a crowd a path is doubted only for outlierTimes the quickest round trip, and under someCrowding.
 	outlierTimes, someCrowding = 16, 0.1
+	// A narrow path is surveyed again when waitingForSurvey messages could gain by that, and seldom otherwise.
+	waitingForSurvey = 4
 	// untoldRate stands in for that of a medium whose driver does not know it.
 	untoldRate = 2 << 20
 	// On a narrow path a search's answers go behind SOS, but for one round in each answerEvery, lest the neighbour give the link up.
@@ -108,7 +110,8 @@ func (q *Queue) ReviewPath(now time.Duration, slot link.Slot, leastTrip time.Dur
 		o.answerAt, o.answered = now+answerEvery, false
 	}
 	o.answerDue = now >= o.answerAt
-	if o.path.Narrow() || !o.path.Surveyed() && (q.elsewhere.Has(slot) || q.unexplained(slot, leastTrip, longPath)) {
+	stale := o.path.Narrow() && (!o.path.Surveyed() || q.Queued(slot) >= waitingForSurvey || o.path.Stale(now))
+	if stale || !o.path.Surveyed() && (q.elsewhere.Has(slot) || q.unexplained(slot, leastTrip, longPath)) {
 		q.Doubt(now, slot)
 	}
 }
