@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"net/netip"
-	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/support/socket"
@@ -25,6 +24,7 @@ func (r *Radio) ownDatagram(wantsAnswer bool) datagram {
 
 func (r *Radio) announce() {
 	r.followAdapter(r.ports[0])
+	r.ticks++
 	if r.slowTicksLeft.Load() > 0 {
 		r.slowTicksLeft.Add(-1)
 	}
@@ -32,6 +32,11 @@ func (r *Radio) announce() {
 		ask := r.deafness.tick()
 		r.discovery.announce(func(conn *net.UDPConn, to netip.AddrPort) { r.sendBeacon(conn, to, ask) })
 		r.announceToStrays()
+		if ask && r.ticks%formerTicks == 0 {
+			for _, to := range r.former.silent() {
+				r.ask(to)
+			}
+		}
 		if r.lonelyTicks.Add(1) == warnTicks {
 			r.cfg.Logger.Warn("no other node is heard on this network; if there is one, a firewall or the access point "+
 				"is blocking discovery, so name it with --peer", "interfaces", r.discovery.searched())
@@ -39,11 +44,18 @@ func (r *Radio) announce() {
 	}
 	for _, peer := range r.named {
 		for _, to := range peer.addresses() {
-			for _, p := range r.ports {
-				if p.local.Addr().Is4() == to.Addr().Is4() {
-					r.sendBeacon(p.Load().udp, to, true)
-				}
+			if r.ticks%thinTicks == 0 || r.paths.to(to.Addr()) != thin {
+				r.ask(to)
 			}
+		}
+	}
+}
+
+// ask sends a beacon to one place, and wants an answer.
+func (r *Radio) ask(to netip.AddrPort) {
+	for _, p := range r.ports {
+		if p.local.Addr().Is4() == to.Addr().Is4() {
+			r.sendBeacon(p.Load().udp, to, true)
 		}
 	}
 }
@@ -59,10 +71,15 @@ func (r *Radio) sendBeacon(conn *net.UDPConn, to netip.AddrPort, wantsAnswer boo
 	}
 }
 
-func (r *Radio) heard(d datagram, from endpoint) {
+func (r *Radio) heard(d datagram, from endpoint) { r.heardBy(d, from, true) }
+
+func (r *Radio) heardBy(d datagram, from endpoint, udp bool) {
+	named := false
+	for _, peer := range r.named {
+		named = peer.heard(from.AddrPort, udp) || named
+	}
 	if d.from != r.Limits().Addr {
 		r.lonelyTicks.Store(0)
-		named := slices.ContainsFunc(r.named, func(p *namedPeer) bool { return p.isAt(from.AddrPort) })
 		r.core.Heard(radio.Sighting{Peer: d.from, SignalDBm: signalDBm, Named: named, Beacon: d.beacon}, from)
 	}
 }
@@ -107,13 +124,12 @@ func (r *Radio) hear(e *ear, raw []byte, from netip.AddrPort) {
 		return
 	}
 	r.heard(d, endpoint{AddrPort: from})
-	for _, peer := range r.named {
-		peer.heardByUDP(from)
-	}
 	if d.from == r.Limits().Addr {
 		return
 	}
-	r.deafness.heard(e.group)
+	if r.deafness.heard(e.group); e.group || d.wantsAnswer {
+		r.former.heard(from)
+	}
 	if d.wantsAnswer {
 		r.sendBeacon(e.reply.Load().udp, from, false)
 	}

@@ -11,7 +11,9 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"floodlight.example/floodlight/radio"
@@ -27,11 +29,11 @@ const (
 
 // Config says how to make a radio. Only Dir is required.
 type Config struct {
-	// Dir keeps the key behind the radio's address, in the file radio.key. Use the node's data folder.
+	// Dir keeps the key behind the radio's address, in the file radio.key, and its Peers' last addresses. Use the node's data folder.
 	Dir string
 	// Listen is the "host:port" for links (TCP) and beacons (UDP). Port 0 picks a free one. A host also
 	// confines discovery to that host's interface and version of IP. With no host the radio listens on
-	// every interface, but not to public IPv6 addresses. The default is no host, and DefaultPort if that
+	// every interface, but not to public IPv6 addresses other than its Peers'. The host :: adds those. The default is no host, and DefaultPort if that
 	// is free or any port if not.
 	Listen string
 	// Peers are radios to send beacons to directly, as "host" or "host:port", for networks that block
@@ -77,6 +79,12 @@ type Radio struct {
 	ears      []*ear
 	deafness  deafness
 	strays
+	public bool // it takes calls from public IPv6 addresses
+
+	paths   paths
+	former  former
+	storing sync.Mutex
+	ticks   int
 
 	lonelyTicks   atomic.Int32 // since another radio was last heard
 	slowTicksLeft atomic.Int32 // see call
@@ -111,6 +119,7 @@ func New(cfg Config) (*Radio, error) {
 		return nil, err
 	}
 	r.calls = r.core
+	r.loadAddresses()
 	return r, nil
 }
 
@@ -177,7 +186,7 @@ func (r *Radio) listen(address string) error {
 	if err != nil {
 		return err
 	}
-	if want.IP != nil {
+	if r.public = want.IP != nil; r.public && want.AddrPort().Addr() != netip.IPv6Unspecified() {
 		r.host = byName(want.AddrPort().Addr().Unmap())
 	}
 	if err := r.openPort(cmp.Or(r.host, netip.IPv4Unspecified()), uint16(want.Port)); err != nil || r.host.IsValid() {
@@ -191,5 +200,12 @@ func (r *Radio) listen(address string) error {
 
 // admits keeps the internet out unless it was asked for, since IPv6 has no address translation to do so.
 func (r *Radio) admits(source netip.Addr) bool {
-	return r.host.IsValid() || source.Is4() || source.IsPrivate() || !source.IsGlobalUnicast()
+	return r.public || source.Is4() || source.IsPrivate() || !source.IsGlobalUnicast() || r.names(source)
+}
+
+// names reports whether a host is a named peer's.
+func (r *Radio) names(host netip.Addr) bool {
+	return slices.ContainsFunc(r.named, func(p *namedPeer) bool {
+		return slices.ContainsFunc(p.addresses(), func(at netip.AddrPort) bool { return at.Addr() == host })
+	})
 }

@@ -23,6 +23,19 @@ type carrier struct {
 	stream   socket.Stream
 	paced    atomic.Pointer[net.Conn] // takes its place, if set
 	fittedAt time.Time                // the reader's
+	sparse   bool                     // its path is thin
+}
+
+// Sparse implements streams.Sparse.
+func (c *carrier) Sparse() bool { return c.sparse }
+
+// fitRetries leaves a thin path the time that a full segment may add to its round trip.
+func (c *carrier) fitRetries() {
+	var least time.Duration
+	if c.sparse {
+		least = 2 * thinTicks * time.Second
+	}
+	fitRetries(c.stream.Conn, least)
 }
 
 func (c *carrier) conn() net.Conn {
@@ -37,7 +50,7 @@ func (c *carrier) Read(buffer []byte) (int, error) {
 	size, err := c.conn().Read(buffer)
 	if time.Since(c.fittedAt) >= refitPeriod {
 		c.fittedAt = time.Now()
-		fitRetries(c.stream.Conn)
+		c.fitRetries()
 	}
 	return size, err
 }

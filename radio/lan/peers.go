@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	resolvePeriod  = 10 * time.Second
-	resolveTimeout = 5 * time.Second
+	resolvePeriod = 10 * time.Second
+	// resolveTimeout lets the system try three name servers twice.
+	resolveTimeout = 35 * time.Second
 	maxAddresses   = 4
 	// udpPatience is how long a named peer may leave datagrams unanswered before TCP is tried.
 	udpPatience = 3 * time.Second
@@ -31,6 +32,9 @@ type namedPeer struct {
 	mu         sync.Mutex
 	endpoints  []netip.AddrPort // replaced, never changed
 	answeredAt time.Time        // by UDP
+	answered   netip.Addr       // where it last did, in any way
+
+	stored netip.Addr // see storeAddresses
 }
 
 func parsePeers(texts []string) (peers []*namedPeer, _ error) {
@@ -57,12 +61,16 @@ func parsePeers(texts []string) (peers []*namedPeer, _ error) {
 	return peers, nil
 }
 
+// setAddresses keeps the one that last answered beside the new ones. A router that has lost its uplink gives its own for every name.
 func (p *namedPeer) setAddresses(ips []netip.Addr) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.endpoints = nil
 	for _, ip := range ips[:min(len(ips), maxAddresses)] {
 		p.endpoints = append(p.endpoints, netip.AddrPortFrom(byName(ip.Unmap()), p.port))
+	}
+	if last := netip.AddrPortFrom(p.answered, p.port); p.answered.IsValid() && !slices.Contains(p.endpoints, last) {
+		p.endpoints = append(p.endpoints, last)
 	}
 }
 
@@ -72,24 +80,43 @@ func (p *namedPeer) addresses() []netip.AddrPort {
 	return p.endpoints
 }
 
-func (p *namedPeer) isAt(from netip.AddrPort) bool {
-	return slices.ContainsFunc(p.addresses(), func(at netip.AddrPort) bool {
-		return at.Addr().WithZone("") == from.Addr().WithZone("") && byIndex(at) == byIndex(from)
-	})
+// find returns the endpoint that a packet has come from, if it is one of the peer's.
+func (p *namedPeer) find(from netip.AddrPort) (at netip.AddrPort, found bool) {
+	for _, at := range p.addresses() {
+		if at.Addr().WithZone("") == from.Addr().WithZone("") && byIndex(at) == byIndex(from) {
+			return at, true
+		}
+	}
+	return at, false
 }
 
-func (p *namedPeer) heardByUDP(from netip.AddrPort) {
-	if p.isAt(from) {
+// heard takes any beacon, and reports whether it is the peer's.
+func (p *namedPeer) heard(from netip.AddrPort, byUDP bool) bool {
+	at, found := p.find(from)
+	if found {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.answeredAt = time.Now()
+		if p.answered = at.Addr(); byUDP {
+			p.answeredAt = time.Now()
+		}
 	}
+	return found
 }
 
-func (p *namedPeer) answersUDP() bool {
+func (p *namedPeer) lastAnswered() netip.Addr {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return time.Since(p.answeredAt) < udpPatience+streams.DozePeriod // a peer that dozes answers at its next scan
+	return p.answered
+}
+
+func (r *Radio) answersUDP(p *namedPeer) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	patience := udpPatience + streams.DozePeriod // a peer that dozes answers at its next scan
+	if r.paths.to(p.answered) == thin {
+		patience *= thinTicks
+	}
+	return time.Since(p.answeredAt) < patience
 }
 
 // resolveLoop keeps the last good answer, since a name server is among the first things that a flood takes.
@@ -112,6 +139,7 @@ func (r *Radio) callLoop(ctx context.Context, peer *namedPeer) {
 	const warnRounds = 2 // so that nodes which start together cause no warning
 	for silentRounds := 0; ctx.Err() == nil; silentRounds++ {
 		r.core.Nap(ctx, udpPatience)
+		r.storeAddresses()
 		var err error
 		for _, at := range peer.addresses() {
 			var answered bool
@@ -128,7 +156,7 @@ func (r *Radio) callLoop(ctx context.Context, peer *namedPeer) {
 
 // callForBeacons trades a beacon each tick on one connection, until that fails or UDP works.
 func (r *Radio) callForBeacons(ctx context.Context, peer *namedPeer, at netip.AddrPort) (answered bool, _ error) {
-	if peer.answersUDP() {
+	if r.answersUDP(peer) {
 		return false, nil
 	}
 	ctx, hangUp := context.WithCancel(ctx)
@@ -138,10 +166,11 @@ func (r *Radio) callForBeacons(ctx context.Context, peer *namedPeer, at netip.Ad
 		return false, err
 	}
 	request := hello{purpose: forBeacons, port: r.LocalAddr().Port()}.encode()
-	for ; !peer.answersUDP(); request, answered = nil, true {
+	for ; !r.answersUDP(peer); request, answered = nil, true {
 		if err := r.tradeBeacons(conn, append(request, r.ownDatagram(true).encode()...), at); err != nil {
 			return answered, err
 		}
+		r.storeAddresses()
 		r.core.Nap(ctx, streams.TickPeriod)
 	}
 	return answered, nil
@@ -163,7 +192,7 @@ func (r *Radio) tradeBeacons(conn streams.Conn, own []byte, other netip.AddrPort
 	}
 	d, err := parseDatagram(raw)
 	if err == nil {
-		r.heard(d, endpoint{AddrPort: other})
+		r.heardBy(d, endpoint{AddrPort: other}, false)
 	}
 	return err
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // mirror makes 10.9.0.2 this machine again, as seen over a long path. To swap a packet's addresses keeps its checksums.
-func mirror(t *testing.T, oneWay func() time.Duration) {
+func mirror(t *testing.T, oneWay func(bytes int) time.Duration) {
 	fd, request := must(unix.Open("/dev/net/tun", unix.O_RDWR, 0)), must(unix.NewIfreq("mirror"))
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
 	must(0, unix.IoctlIfreq(fd, unix.TUNSETIFF, request))
@@ -29,7 +29,7 @@ func mirror(t *testing.T, oneWay func() time.Duration) {
 			p := make([]byte, 1500)
 			if size, err := unix.Read(fd, p); err == nil && p[0]>>4 == 4 {
 				p[15], p[19] = p[19], p[15]
-				time.AfterFunc(oneWay(), func() { _, _ = unix.Write(fd, p[:size]) })
+				time.AfterFunc(oneWay(size), func() { _, _ = unix.Write(fd, p[:size]) })
 			}
 		}
 	}()
@@ -44,13 +44,13 @@ func TestNeitherEndOfAPathOfOverASecondRepeatsAPacketWithinItsRoundTrip(t *testi
 }
 
 // overMirror runs a test in a namespace of its own, with the two ends of a connection that has crossed the mirror.
-func overMirror(t *testing.T, oneWay func() time.Duration, test func(dialler, listener streams.Conn)) {
+func overMirror(t *testing.T, oneWay func(bytes int) time.Duration, test func(dialler, listener streams.Conn)) {
 	t.Parallel()
 	if os.Getenv(insideVariable) == "" {
 		if unix.Access("/dev/net/tun", unix.W_OK) != nil {
 			t.Skip("this machine has no tunnel devices")
 		}
-		out, err := inside(t, newNamespace(t, oneWay().String()), "^"+t.Name()+"$").CombinedOutput()
+		out, err := inside(t, newNamespace(t, oneWay(100).String()), "^"+t.Name()+"$").CombinedOutput()
 		if err == nil && strings.Contains(string(out), "--- SKIP") {
 			t.Skip(string(out))
 		} else if err != nil {
@@ -67,7 +67,9 @@ func overMirror(t *testing.T, oneWay func() time.Duration, test func(dialler, li
 	answered := make(chan streams.Conn)
 	go func() {
 		conn := must(accept(s.tcp))
-		must(0, r.readHello(conn))
+		for r.readHello(conn) != nil { // the dial has given that attempt up
+			conn = must(accept(s.tcp))
+		}
 		answered <- conn
 	}()
 	dialler := must(r.connect(t.Context(), endpoint{AddrPort: netip.MustParseAddrPort("10.9.0.2:4747")}, func() {}))
@@ -91,7 +93,7 @@ func longestWait(t *testing.T, conn streams.Conn) time.Duration {
 }
 
 func waitsOut(t *testing.T, roundTrip time.Duration) {
-	overMirror(t, func() time.Duration { return roundTrip / 2 }, func(dialler, listener streams.Conn) {
+	overMirror(t, func(int) time.Duration { return roundTrip / 2 }, func(dialler, listener streams.Conn) {
 		for end, conn := range map[string]streams.Conn{"dialler": dialler, "listener": listener} {
 			if wait := longestWait(t, conn); wait < roundTrip {
 				t.Errorf("the %s waits at most %v", end, wait)
@@ -104,7 +106,7 @@ func waitsOut(t *testing.T, roundTrip time.Duration) {
 func TestPathThatGrowsLongRepeatsNoPacketWithinItsRoundTrip(t *testing.T) {
 	const roundTrip = 1500 * time.Millisecond
 	var oneWay atomic.Int64
-	overMirror(t, func() time.Duration { return time.Duration(oneWay.Load()) }, func(dialler, listener streams.Conn) {
+	overMirror(t, func(int) time.Duration { return time.Duration(oneWay.Load()) }, func(dialler, listener streams.Conn) {
 		oneWay.Store(int64(roundTrip / 2))
 		must(0, listener.SetDeadline(time.Time{}))
 		go func() { _, _ = io.Copy(listener, listener) }()

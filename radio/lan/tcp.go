@@ -43,6 +43,9 @@ type attempt struct {
 // attemptsAtOneSize is for a system that cannot make its segments smaller. A paced link is slow, so one stall must not lead to it.
 var attemptsAtOneSize = []attempt{{fullSegment, forLink}, {fullSegment, forLink}, {fullSegment, forPacedLink}}
 
+// thinAttempt has no probe. Its segments fit the least that IPv4 promises to carry.
+var thinAttempt = attempt{536, forThinLink}
+
 var errNotAdmitted = errors.New("a public IPv6 address")
 
 func accept(listener *net.TCPListener) (streams.Conn, error) {
@@ -60,7 +63,7 @@ func accept(listener *net.TCPListener) (streams.Conn, error) {
 // given up leaves the system trying, and a late answer makes the next ones patient.
 func (r *Radio) call(ctx context.Context, at endpoint, segment int) (_ socket.Stream, keep func() bool, _ error) {
 	patience := connectTimeout
-	if r.slowTicksLeft.Load() > 0 {
+	if r.slowTicksLeft.Load() > 0 || r.paths.to(at.Addr()) == thin {
 		patience = slowConnectTimeout
 	}
 	waiting, stop := context.WithTimeoutCause(ctx, patience, os.ErrDeadlineExceeded)
@@ -104,10 +107,17 @@ const restTimeout, restProbes = 12 * time.Second, 6
 func (c *carrier) Supervise(on bool) {
 	conn := c.stream.Conn.(*net.TCPConn)
 	// If a system refuses, the node still drops a link that leaves a search unanswered.
+	timeout := restTimeout
+	if c.sparse {
+		timeout *= 2
+	}
 	_ = conn.SetKeepAliveConfig(net.KeepAliveConfig{
-		Enable: on, Idle: restTimeout / 2, Interval: restTimeout / 2 / restProbes, Count: restProbes,
+		Enable: on, Idle: timeout / 2, Interval: timeout / 2 / restProbes, Count: restProbes,
 	})
-	limitRetries(conn, on)
+	if !on {
+		timeout = 0
+	}
+	limitRetries(conn, timeout)
 }
 
 // exchange writes a request, and then reads as many bytes as answer holds.
@@ -124,6 +134,10 @@ func exchange(conn streams.Conn, request, answer []byte, timeout time.Duration) 
 
 func (r *Radio) connect(ctx context.Context, at endpoint, renew func()) (streams.Conn, error) {
 	for _, try := range attempts {
+		known := r.paths.to(at.Addr())
+		if known == thin {
+			try = thinAttempt
+		}
 		if r.slowTicksLeft.Load() > 0 { // or a dead endpoint would leave the next too little time
 			renew()
 		}
@@ -133,24 +147,38 @@ func (r *Radio) connect(ctx context.Context, at endpoint, renew func()) (streams
 			return nil, err
 		}
 		renew()
-		conn := &carrier{stream: stream}
+		took := time.Since(began)
+		conn, timeout := &carrier{stream: stream, sparse: known == thin}, min(probeTimeout+2*took, longestProbe)
+		if known == hidden {
+			timeout = longestProbe
+		}
 		midway := time.AfterFunc(longestProbe/2, renew) // or on a busy machine the dial could end before the probe
-		err = sendProbe(conn, hello{try.purpose, r.LocalAddr().Port()}, min(probeTimeout+2*time.Since(began), longestProbe))
+		err = sendProbe(conn, hello{try.purpose, r.LocalAddr().Port()}, timeout)
 		midway.Stop()
 		if keep(); err == nil {
-			fitRetries(stream.Conn)
+			conn.fitRetries()
+			r.former.linked(at.AddrPort)
 			return conn, nil
 		}
+		_ = stream.Conn.(*net.TCPConn).SetLinger(0) // or the system would go on repeating the probe into a full path
 		conn.Close()
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
+		if !errors.Is(err, os.ErrDeadlineExceeded) && time.Since(began) < answerTimeout { // or it has waited in vain too
 			return nil, fmt.Errorf("it hung up, as another version would: %w", err)
 		}
-		renew()
+		if renew(); took >= thinConnect && canShrinkSegments {
+			r.paths.note(at.Addr(), thin)
+		}
+	}
+	if r.paths.to(at.Addr()) != thin {
+		r.paths.note(at.Addr(), hidden)
 	}
 	return nil, errors.New("it connects and then is silent: the network may be dropping even small packets")
 }
 
 func sendProbe(conn *carrier, h hello, timeout time.Duration) error {
+	if h.purpose == forThinLink {
+		return exchange(conn, h.encode(), nil, timeout)
+	}
 	probe := make([]byte, fullSegment)
 	if copy(probe, h.encode()); h.purpose == forLink {
 		return exchange(conn, probe, probe, timeout)
@@ -182,10 +210,16 @@ func (r *Radio) readHello(conn streams.Conn) error {
 	if h.purpose == forBeacons {
 		return r.answerBeacons(conn, netip.AddrPortFrom(caller, h.port))
 	}
-	if h.purpose == forPacedLink {
+	r.former.linked(netip.AddrPortFrom(caller, h.port))
+	defer conn.(*carrier).fitRetries()
+	switch h.purpose {
+	case forThinLink:
+		conn.(*carrier).sparse = true
+		r.paths.note(caller, thin)
+		return nil
+	case forPacedLink:
 		conn.(*carrier).pace()
 	}
 	probe := make([]byte, fullSegment)
-	defer fitRetries(conn.(*carrier).stream.Conn)
 	return exchange(conn, probe, probe[helloBytes:], answerTimeout)
 }

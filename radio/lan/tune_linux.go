@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,8 +17,8 @@ const mostRetryMillis = 1000
 // attempts are what a dial tries, in order. The second fits the least that IPv4 promises to carry.
 var attempts = []attempt{{fullSegment, forLink}, {536, forLink}}
 
-// canBypassRoutes says whether tune takes an interface.
-const canBypassRoutes = true
+// canBypassRoutes says whether tune takes an interface, and canShrinkSegments whether it takes a size.
+const canBypassRoutes, canShrinkSegments = true, true
 
 // tune returns a Control function for a socket that listens on ip or dials it. TCP tells the other end the
 // size of a segment, so that limit holds in both directions. Loopback loses no packets, and is cheaper without.
@@ -39,7 +40,7 @@ func tune(ip netip.Addr, segment, via int) func(_, _ string, raw syscall.RawConn
 
 // fitRetries has a connection on a long path wait out its round trip before it repeats a packet.
 // The kernel's mean lags far behind a round trip that has just grown, and its deviation makes up for that.
-func fitRetries(conn net.Conn) {
+func fitRetries(conn net.Conn, least time.Duration) {
 	raw, err := conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return
@@ -47,23 +48,19 @@ func fitRetries(conn net.Conn) {
 	_ = raw.Control(func(fd uintptr) { // as in tune, it is only a help
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			micros := (info.Rtt + info.Rttvar) * 5 / 4
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, max(int(micros/1000), mostRetryMillis))
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, max(int(micros/1000), int(least.Milliseconds()), mostRetryMillis))
 		}
 	})
 }
 
-// limitRetries applies restTimeout to bytes that are sent too, since TCP makes no probes behind those.
-func limitRetries(conn *net.TCPConn, on bool) {
+// limitRetries applies a timeout, or none, to bytes that are sent too, since TCP makes no probes behind those.
+func limitRetries(conn *net.TCPConn, timeout time.Duration) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return
 	}
-	millis := 0
-	if on {
-		millis = int(restTimeout.Milliseconds())
-	}
 	_ = raw.Control(func(fd uintptr) { // as in Supervise
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, millis)
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
 }
 

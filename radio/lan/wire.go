@@ -66,6 +66,7 @@ const (
 	forLink = iota
 	forBeacons
 	forPacedLink
+	forThinLink
 )
 
 type hello struct {
@@ -79,7 +80,7 @@ func (h hello) encode() []byte {
 
 func parseHello(raw [helloBytes]byte) (hello, error) {
 	purpose := raw[len(helloMagic)]
-	if string(raw[:len(helloMagic)]) != helloMagic || purpose > forPacedLink {
+	if string(raw[:len(helloMagic)]) != helloMagic || purpose > forThinLink {
 		return hello{}, errMalformed
 	}
 	return hello{purpose, binary.BigEndian.Uint16(raw[len(helloMagic)+1:])}, nil

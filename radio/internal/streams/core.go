@@ -32,6 +32,8 @@ const (
 	TickPeriod = time.Second
 	// deadTicks of silence end a link. A live peer is never silent for more than two.
 	deadTicks = 5
+	// sparseTicks count as one for the keepalives of a Sparse connection.
+	sparseTicks = 4
 )
 
 // Conn is a reliable, ordered stream of bytes.
@@ -40,6 +42,11 @@ type Conn interface {
 	SetDeadline(t time.Time) error
 	// TryWrite writes as much as the system takes at once. It leaves errors for Write to report.
 	TryWrite(data []byte) (written int)
+}
+
+// Sparse is a Conn whose path may be too thin for a keepalive at each tick. Both ends must agree on that.
+type Sparse interface {
+	Sparse() bool
 }
 
 // Config describes a medium, in which an E says where to connect.

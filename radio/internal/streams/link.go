@@ -41,6 +41,7 @@ type link struct {
 
 	resting    bool // see radio.Rester
 	owesRecord bool
+	skipTicks  int          // before the next that counts
 	spoke      bool         // it has sealed a record since the last tick
 	ticksLeft  atomic.Int32 // until it ends, if nothing more is heard
 	reportAll  bool
@@ -116,11 +117,18 @@ func (l *link) appendNews(events []radio.Event) []radio.Event {
 }
 
 func (l *link) tick() {
+	if l.reportAll = true; l.skipTicks > 0 {
+		l.skipTicks--
+		return
+	}
+	if conn, ok := l.conn.(Sparse); ok && conn.Sparse() {
+		l.skipTicks = sparseTicks - 1
+	}
 	if !l.resting && l.ticksLeft.Add(-1) < 0 {
 		l.fail()
 	}
 	l.owesRecord = l.owesRecord || !l.spoke && !l.resting
-	l.spoke, l.reportAll = false, true
+	l.spoke = false
 }
 
 // Accept implements radio.Port.
