@@ -67,8 +67,8 @@ var mechanisms = []mechanism{
 	// Narrow paths.
 	{"surveys", "A path may be far slower than the radios at its ends", "node TestSOSCrossANarrowLineThatStatusFillsAndItsLinkStaysUp"},
 	{"narrow-turns", "A frame costs a narrow path as much as a message does", "node TestSOSCrossANarrowLineThatStatusFillsAndItsLinkStaysUp"},
-	{"narrow-rests", "Pulses would fill a narrow path, and its queue would pass for silence", "node TestSOSCrossANarrowLineThatStatusFillsAndItsLinkStaysUp"},
-	{"path-cost", "A narrow line may be the way of fewest hops", "node TestFastLineThatComesLateTakesOverFromANarrowOne"},
+	{"narrow-rests", "A few losses on a narrow path would pass for silence", "node TestLinkOnANarrowLineOutlastsAStall"},
+	{"path-cost", "A narrow line may be the way of fewest hops", "tree TestTreeGoesRoundANarrowPathAndTellsItsPeriod"},
 	{"far-links", "A line between two switches would carry each message many times", "node TestFewLinksJoinTwoNetworksThatHearEachOther"},
 	{"named-peers", "No count of hops shows that a named peer is another way out", "membership TestNamedPeerGetsASlotAndKeepsIt"},
 

@@ -1,1 +1,73 @@
 # A path for each link
+
+## The problem
+
+A node knew one rate for all its links. A gateway between two LANs believed 50 Mbit/s of its line too. At 10 kbit/s its windows, pulses and searches overflowed the line, the link kept closing, and nine SOS in ten never crossed. [The interface](path-and-room.md) was agreed first. This is the part of it that is built.
+
+## How a path is measured
+
+| option | why, or why not |
+| --- | --- |
+| The driver times its dial's probe | Only the LAN has one, an accelerator hides it, and it is never measured again. Not built. |
+| The rate at which acknowledgements come | With both directions full, a round trip has two queues in it, and one end starves the other without knowing. Not built, but for raising a rate that was measured too low. |
+| Refresh the base round trip by draining, as BBR does | Two ends that drain at different times each take the other's queue for path, and both grow. Rejected on paper. |
+| **Probes behind padding, timed by the neighbour's clock** | One-way differences leave out the way back. Growth with the bytes tells a thin line from a long one, and from another program's queue. |
+
+A survey costs about 1 KB at 10 kbit/s, and 10.5 KB on a fast path. It runs only on doubt, so most worlds keep their records byte for byte.
+
+## What failed on the way
+
+- **Upkeep spoiled the first survey.** Ten pulses a second, at 150 bytes each in TCP, made 1,250 bytes a second measure as 429. A link now sends in turns of half its last round trip while it is surveyed.
+- **The first probe is no base.** It waits behind the link's hello, and the rate then came out 1.5 to 2 times too high. There are now at least two bare probes.
+- **An SOS had only half a window more than status.** With the way back full, that was less than the SOS themselves. It now has at least 2 KB more.
+- **Shared air passed for a narrow path:** 67 times in 1,035 surveys in `quarter-air`, at nodes whose own air had no price yet. In a crowd, a link must now be 16 times slower than the node's quickest. That left 1 in 85.
+- **A window of 16 KB for a long first round trip** made a satellite's first burst take 5 to 7 s, not 1 to 2. The guess is restored when the survey ends.
+- **Waiting longer for any link under survey** kept dead new links for 3 s more. It now needs one answer first.
+- **Surveys alone made a line between two switches worse.** It held up to 30 links, and a third of status was refused. No one link is the cause there. So a link whose least round trip is over four times the nearest's, and 5 ms more, is *far*: a parent only of need, and closed while spare. A node whose links were all far could not tell, until callers were turned away once.
+
+## Figures
+
+Two LANs of 8, with a tenth of messages SOS. In the simulator, seed 1, the line's medium is named and a frame costs 150 bytes. The figure is the SOS p99 in seconds.
+
+| line, messages a second | before | after |
+| --- | --- | --- |
+| 2 kbit/s, 0.2 | never | 1.6 |
+| 5 kbit/s, 5 | never | 6.6 |
+| 10 kbit/s, 20 | never | 5.4 |
+| 20 kbit/s, 20 | 26 | 2.2 |
+| 100 kbit/s, 200 | 8.2 | 1.0 |
+| 100 kbit/s, and 20 Mbit/s beside it from 20 s | 4.8, and status never | 0.3, and status too |
+| 40 kbit/s, 20, which fits | 0.6, and status 0.6 | 0.6, and **status 2.4** |
+
+Real nodes ran in network namespaces, on a machine that was overloaded several times over. Builds differ a little between runs.
+
+| line, messages a second | slowest SOS before | after | status after |
+| --- | --- | --- | --- |
+| 10 kbit/s, 20 | 87 to 92% missing | 6, 5 and 18 s. In the last run the link was down for 5 s. | 29 to 71% missing, and none refused |
+| 20 kbit/s, 20 | 65 s | 3 and 5 s | Up to 10 s in one run, and 40 s in the other |
+| 100 kbit/s, 200 for 240 s | 11 s | 3 s | 30% missing and 42% late, and none refused |
+| 100 kbit/s and a late fast line | up to 12 s | 1 s, in 5 runs of 5 | 1 s. It had taken 57 to 102 s in 3 of 5. |
+| 500 kbit/s between two switches, 200 | | 1 s, in 5 runs of 5 | 1 s, on 1 to 4 links. It had taken 61 s, on 21. |
+| 2 kbit/s, 0.2 | never linked | **37 s.** The link took over 90 s to come up. | |
+
+Elsewhere, on seed 1: `village`, `leipzig`, `hub`, `phone-village` and `phone-sos` gave the same record, and `shelter` and `bluetooth-boats` the same figures. `quarter-air` had a spread p99 of 24.9 s against 25.1, and an SOS p99 of 6.1 against 5.5. No town or valley was compared.
+
+`sparse-lines` met its targets before any of this, and this does not improve it. Its time goes in the hamlets' Bluetooth.
+
+SPARSE
+
+**Each part by itself.** Without surveys, the link at 2 and at 10 kbit/s keeps closing. Without turns, 2 kbit/s fails on every seed. With pulses, a stall of 5 s closes a link at 100 kbit/s. Without a path's cost, the fast line still takes over, at a p99 of 0.6 s against 0.3.
+
+## What a liar can do
+
+By delaying its answers, a neighbour can make its link seem narrow. Only the radio then closes it, it is not blamed for pulls that it leaves unserved, and it can hold a pull of status for 8 s more. Its subtree gets a heartbeat every 8 s. A fresh SOS waits no longer for it, and nothing is refused for its sake. This is by reading: no hostile node of the simulator does it yet.
+
+## What is next
+
+1. **Room.** Status is still saved that a narrow bridge cannot carry. It delivers about 0.45 of its rate as messages at 10 kbit/s, and 0.75 at 100.
+2. **Thin paths,** which carry only what a gateway does, with the operator's mark, and the path in the status. `node.LinkStatus` has the rate, and nothing shows it yet.
+3. **One estimator.** `link.Health` and the window still keep round trips of their own, and `flow/paths.go` its rule for links that fail at their start. Rates over about 600 kbit/s are not measured.
+4. **`radio/multi` names no medium yet.** A node with only Bluetooth links would stop measuring its rate on them, and admit a LAN's worth of status. That needs room first.
+5. **Dials at 2 kbit/s.** The first probe and its repeats fill the line for over 12 s, and both ends' repeated SYNs seem to keep it full. Start with a small probe where connecting was slow.
+6. **An idle line** carries 24 to 30 MB a day at 400 kbit/s, in its second and third minutes. Beacons to a linked peer, and heartbeats, are most of that.
+7. **A gateway on crowded Wi-Fi** surveys no line, unless its radio names the medium.

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"floodlight.example/floodlight/internal/lab/sim"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/node"
+	"floodlight.example/floodlight/internal/mesh/reason"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -106,11 +108,58 @@ func TestFastLineThatComesLateTakesOverFromANarrowOne(t *testing.T) {
 			onSeeds(t, func(t *testing.T, seed int64) {
 				s := twoLANs(seed, kbit, 150, 30)
 				addLine(s, 1, 20_000, 20*time.Second)
+				s.LongLinks[1].LatencyMS = 30 // so that it is no nearer
 				if report, line := overLines(t, s); !report.Kept || report.Refused > 0 || report.SpreadP99S > 15 || line.Eager {
 					t.Error("the traffic has stayed on the narrow line")
 				}
 			})
 		})
+	}
+}
+
+// stalling is a node whose line brings nothing for a while, and then all at once, as TCP does after a few losses.
+type stalling struct {
+	sim.Node
+	line        radio.Link
+	from, until time.Duration
+	held        []radio.Event
+}
+
+func (s *stalling) Radio(now time.Duration, event *radio.Event) {
+	if event.Kind == radio.Up && event.Medium != 0 {
+		s.line = event.Link
+	}
+	if event.Kind == radio.Received && event.Link == s.line && now >= s.from {
+		if s.held = append(s.held, radio.Event{Kind: radio.Received, Link: s.line, Frame: slices.Clone(event.Frame)}); now < s.until {
+			return
+		}
+		for i := range s.held {
+			s.Node.Radio(now, &s.held[i])
+		}
+		s.held = nil
+		return
+	}
+	s.Node.Radio(now, event)
+}
+
+func TestLinkOnANarrowLineOutlastsAStall(t *testing.T) {
+	t.Parallel()
+	var silent uint64
+	report := simulate(t, twoLANs(1, 100, 10, 20), sim.Options{
+		Factory: func(phone int, now time.Duration, cfg node.Config) (sim.Node, error) {
+			n, err := sim.Floodlight(phone, now, cfg)
+			return &stalling{Node: n, from: now + 40*time.Second, until: now + 45*time.Second}, err
+		},
+		Observe: func(view sim.View) {
+			silent = 0
+			for _, end := range []int{0, lanNodes} {
+				n, now := view.Node(end)
+				silent += n.Status(now).Reasons[reason.CloseSilent]
+			}
+		},
+	})
+	if !report.Kept || silent > 0 {
+		t.Errorf("%d links were closed as silent; broken %v", silent, report.Broken)
 	}
 }
 
