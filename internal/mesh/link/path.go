@@ -133,8 +133,8 @@ func (p *Path) Delivered(now time.Duration, bytes int) {
 	if !p.Narrow() {
 		return
 	}
-	p.delivery.bytes += bytes
-	rate := float64(p.delivery.bytes) / max(now-p.since, period).Seconds()
+	p.bytes += bytes
+	rate := float64(p.bytes) / max(now-p.since, period).Seconds()
 	if rate > bunching*p.measured {
 		p.setMeasured(rate)
 	}

@@ -168,12 +168,13 @@ func (q *Queue) watchPath(now time.Duration, slot link.Slot, p probe, ack wire.A
 		o.path.EndSurvey(now)
 	default:
 		padding := o.path.Timed(now, link.Timing{Trip: trip, Ahead: int(p.ahead), Delay: ack.Clock - uint16(p.at.Milliseconds())})
-		if o.path.Surveying() {
+		switch {
+		case o.path.Surveying():
 			q.sendTimed(now, slot, padding)
-		} else if o.path.Narrow() {
+		case o.path.Narrow():
 			o.window.size = min(o.window.size, q.guessWindow(slot))
 			o.window.foreignTrip, o.window.grownTrip = 0, 0
-		} else if !o.holding {
+		case !o.holding:
 			o.window.size = max(o.window.size, q.guessWindow(slot))
 		}
 	}
