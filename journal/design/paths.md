@@ -52,9 +52,15 @@ Real nodes ran in network namespaces, on a machine that was overloaded several t
 
 Elsewhere, on seed 1: `village`, `leipzig`, `hub`, `phone-village` and `phone-sos` gave the same record, and `shelter` and `bluetooth-boats` the same figures. `quarter-air` had a spread p99 of 24.9 s against 25.1, and an SOS p99 of 6.1 against 5.5. No town or valley was compared.
 
-`sparse-lines` met its targets before any of this, and this does not improve it. Its time goes in the hamlets' Bluetooth.
+`sparse-lines` met its targets before any of this, and this does not improve it. It may be worse: too few runs were made to tell, and the cause was not looked for. The first suspects are the satellite, which now always has a link, and a station's radio no longer taking its line's rate for its own.
 
-SPARSE
+| seed | spread p50 before, after | SOS p99 before, after |
+| --- | --- | --- |
+| 1 | 5.9, 5.8 | 16.4, 16.3 |
+| 2 | 5.4, 5.7 | 18.6, 18.3 |
+| 3 | 6.2, **6.8** | 16.6, **20.9**, and one phone had one SOS after 34.5 s, which **broke reach** |
+| 1, the final build, with other random streams | 5.7, **7.5** | 19.9, 17.4 |
+| 2, the same | not run, 5.5 | not run, 17.5 |
 
 **Each part by itself.** Without surveys, the link at 2 and at 10 kbit/s keeps closing. Without turns, 2 kbit/s fails on every seed. With pulses, a stall of 5 s closes a link at 100 kbit/s. Without a path's cost, the fast line still takes over, at a p99 of 0.6 s against 0.3.
 
