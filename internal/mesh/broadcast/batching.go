@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/mesh/trial"
 	"floodlight.example/floodlight/internal/support/mark"
 )
 
@@ -35,7 +36,7 @@ func (b *Broadcast) reviewBatching() {
 	sparse, was := link.Set(0), b.batchedFor
 	b.batched, b.batchedFor = false, 0
 	// Eager links that the host has chosen have nothing to do with the tree's slack, and nor have the side lanes.
-	if b.flow.MessageRate() >= batchRate && mark.On("batches") && b.Queue.MayBatch() && b.cfg.Eager == nil && !b.aside {
+	if b.flow.MessageRate() >= batchRate && mark.On("batches") && b.Queue.MayBatch() && b.cfg.Eager == nil && (trial.B == 0 || !b.Medium.Crowded()) && !b.aside {
 		sparse, b.batchedFor = b.Tree.WithSlack()
 		sparse &^= b.eager
 		if b.batched = b.Tree.HasSlack(); b.batched {
