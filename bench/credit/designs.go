@@ -53,8 +53,8 @@ func wary(w *world) float64 { return min(15*capacity/size/float64(w.phones), 1) 
 
 func (l *lot) tick() {
 	l.past = append(l.past, l.chance)
-	l.then += (l.past[max(len(l.past)-1-int(1.5*l.lag/step), 0)] - l.then) * (1 - fade(step, credit.UseMemory))
-	offered := (l.word.Heard + l.queued*capacity/credit.UseMemory) / l.then
+	l.then += (l.past[max(len(l.past)-1-int(1.5*l.lag/step), 0)] - l.then) * (1 - fade(step, l.word.Memory()))
+	offered := (l.word.Heard + l.queued*capacity/l.word.Memory()) / l.then
 	if l.chance = min(l.word.Room/(offered+1), 1); l.word.Heard < 1 {
 		l.chance = l.rest
 	}
@@ -87,25 +87,25 @@ func (p *purses) filled(node int) *credit.Purse {
 }
 
 func (p *purses) offer(origin int, save func()) {
-	p.ask([]int{origin}, p.sender[origin].Weight(p.now), func() {
+	p.ask([]int{origin}, credit.Ask{Bytes: size, Weight: p.sender[origin].Weight(p.now)}, func() {
 		save()
 		p.sender[origin].Saved(p.now, size)
 		p.pass(origin)
 	})
 }
 
-func (p *purses) ask(way []int, weight float64, granted func()) {
+func (p *purses) ask(way []int, ask credit.Ask, granted func()) {
 	node, back := way[len(way)-1], float64(len(way)-1)*p.hop
 	switch d := p.dry[node]; {
-	case p.filled(node).Grant(size, weight):
+	case p.filled(node).Grant(&ask):
 		p.after(back, granted)
-	case p.parent[node] < 0 || 2*(back+p.hop) > 1 || p.now < d.until && weight >= d.weight:
+	case p.parent[node] < 0 || 2*(back+p.hop) > 1 || p.now < d.until && ask.Weight >= d.weight:
 		for i, on := range way[:len(way)-1] {
-			p.after(back-float64(i)*p.hop, func() { p.dry[on] = dry{p.now + 0.5, weight} })
+			p.after(back-float64(i)*p.hop, func() { p.dry[on] = dry{p.now + 0.5, ask.Weight} })
 		}
 	default:
 		p.hops += 2
-		p.after(p.hop, func() { p.ask(append(way, p.parent[node]), weight, granted) })
+		p.after(p.hop, func() { p.ask(append(way, p.parent[node]), ask, granted) })
 	}
 }
 

@@ -88,7 +88,7 @@ func run(g ground, l load, build func(*world) design, seed uint64) result {
 	w := &world{ground: g, Rand: rand.New(rand.NewPCG(seed, 1))}
 	w.grow()
 	reading := credit.Reading{Guess: l.guess * capacity, Least: capacity / 40}
-	w.word.Room = reading.Guess
+	w.word = credit.Word{Room: reading.Guess, Lag: g.lag}
 	d := build(w)
 	var gauge credit.Gauge
 	var heard float64
@@ -97,10 +97,10 @@ func run(g ground, l load, build func(*world) design, seed uint64) result {
 			rate := capacity * (1 - min(w.queue/capacity/30, 1.0/3))
 			carried, queued := min(w.queue, rate*step), w.queue/rate
 			w.queue, w.worstQueue = w.queue-carried, max(w.worstQueue, queued)
-			heard += (carried/step - heard) * step / credit.UseMemory
+			heard += (carried/step - heard) * step / w.word.Memory()
 			reading.Carried += (carried/step - reading.Carried) * step / 1.5
 			reading.Strain = queued / 2
-			word := credit.Word{Room: gauge.Room(step, reading), Heard: heard}
+			word := credit.Word{Room: gauge.Room(step, reading), Heard: heard, Lag: g.lag}
 			w.after(g.lag, func() { w.word, w.queued = word, queued; d.tick() })
 		})
 	}

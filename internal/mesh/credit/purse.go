@@ -12,11 +12,9 @@ import "math"
 const (
 	// Burst is the seconds of its share that a purse holds.
 	Burst = 3.0
-	// UseMemory is the seconds that a subtree's use and Word.Heard are means over.
-	UseMemory = 4.0
 	// byUse of the room goes where status has lately come from, so that a busy corner need not ask far. The rest goes
-	// by phones, which wears down a heavy sender's share. Under faintUse of the room, use counts for little.
-	byUse, faintUse = 0.75, 0.05
+	// by phones, which wears down a heavy sender's share. Word of the others' use is late, so none earns over mostGain times itself.
+	byUse, mostGain = 0.75, 2.0
 	// The heaviest sender must leave reserve of a purse to lighter ones.
 	reserve = 0.5
 	// A sender counts as half heavy with halfHeavy bytes in the last weightMemory seconds.
@@ -28,15 +26,26 @@ const (
 // Word is what a purse is told of the mesh.
 type Word struct {
 	Room  float64 // for fresh status, at the narrowest place
-	Heard float64 // fresh status from everywhere, over UseMemory
+	Heard float64 // fresh status from everywhere, over Memory
 	Part  float64 // of all phones, that are in the subtree
+	Lag   float64 // until a node hears what the others have saved
+}
+
+// Memory is the seconds that use is a mean over. Shares must move more slowly than word of them.
+func (w Word) Memory() float64 { return 4 + 2*w.Lag }
+
+// Ask is a status on its way up the tree.
+type Ask struct {
+	Bytes  float64
+	Weight float64 // of its origin, from Sender.Weight
+	Unseen float64 // bytes that the purses below have granted, and those above know nothing of yet
 }
 
 // Purse is the credit of one subtree. The zero Purse is full at its first Fill.
 type Purse struct {
 	level, most float64 // bytes; the level is below zero after the subtree has borrowed
 	promised    float64 // bytes that were granted, and have yet to pass
-	use         float64
+	use         float64 // bytes, fading
 	at          float64
 	begun       bool
 }
@@ -44,34 +53,35 @@ type Purse struct {
 // Fill moves the purse on to the present.
 func (p *Purse) Fill(now float64, w Word) {
 	elapsed := now - p.at
-	p.at, p.use, p.promised = now, p.use*math.Exp(-elapsed/UseMemory), p.promised*math.Exp(-elapsed/promiseMemory)
-	rate := w.Room * p.share(w)
+	p.at, p.use, p.promised = now, p.use*math.Exp(-elapsed/w.Memory()), p.promised*math.Exp(-elapsed/promiseMemory)
+	rate := p.rate(w)
 	p.most = Burst * rate
 	if p.level = min(max(p.level, -p.most)+rate*elapsed, p.most); !p.begun {
 		p.level, p.begun = p.most, true
 	}
 }
 
-// share is linear in the subtree's use and size, so those of disjoint subtrees add up to one at most.
-func (p *Purse) share(w Word) float64 {
-	all := max(w.Heard, p.use) + faintUse*w.Room + 1
-	return min(byUse*p.use/all+(1-byUse*w.Heard/all)*w.Part, 1)
+// rate is linear in the subtree's use and size, so those of disjoint subtrees add up to the room at most.
+func (p *Purse) rate(w Word) float64 {
+	gain := min(byUse*w.Room/(w.Heard+1), mostGain)
+	return min(gain*p.use/w.Memory()+(w.Room-gain*w.Heard)*w.Part, w.Room)
 }
 
-// Grant pays for a status of the subtree, if the purse covers it. Its origin's weight is from Sender.Weight.
+// Grant pays for a status of the subtree, if the purse covers it. Otherwise the ask is ready for the next purse up.
 // A long status may overdraw a purse that could hold it, or short ones would always take the credit first.
-func (p *Purse) Grant(bytes, weight float64) bool {
-	if bytes > p.most || p.level < min(bytes, p.most/4)+reserve*weight*p.most {
+func (p *Purse) Grant(a *Ask) bool {
+	if a.Bytes > p.most || p.level-a.Unseen < min(a.Bytes, p.most/4)+reserve*a.Weight*p.most {
+		a.Unseen += p.promised
 		return false
 	}
-	p.level, p.promised = p.level-bytes, p.promised+bytes
+	p.level, p.promised = p.level-a.Bytes, p.promised+a.Bytes
 	return true
 }
 
 // Passed charges a status that has come from the subtree, whoever granted it.
 func (p *Purse) Passed(bytes float64) {
 	paid := min(bytes, p.promised)
-	p.level, p.promised, p.use = p.level-(bytes-paid), p.promised-paid, p.use+bytes/UseMemory
+	p.level, p.promised, p.use = p.level-(bytes-paid), p.promised-paid, p.use+bytes
 }
 
 // Sender is what one origin has lately saved.
