@@ -80,37 +80,28 @@ type dry struct{ until, weight float64 }
 func (p *purses) tick() {}
 
 func (p *purses) filled(node int) *credit.Purse {
-	word := p.word
-	word.Part = float64(p.below[node]) / float64(p.phones)
-	p.purse[node].Fill(p.now, word)
+	p.purse[node].Fill(p.now, p.word, p.word.Part(p.below[node], p.children[node], node == 0))
 	return &p.purse[node]
 }
 
 func (p *purses) offer(origin int, save func()) {
-	p.ask([]int{origin}, credit.Ask{Bytes: size, Weight: p.sender[origin].Weight(p.now)}, func() {
+	p.ask([]int{origin}, p.sender[origin].Weight(p.now), func() {
 		save()
 		p.sender[origin].Saved(p.now, size)
-		p.pass(origin)
 	})
 }
 
-func (p *purses) ask(way []int, ask credit.Ask, granted func()) {
+func (p *purses) ask(way []int, weight float64, granted func()) {
 	node, back := way[len(way)-1], float64(len(way)-1)*p.hop
 	switch d := p.dry[node]; {
-	case p.filled(node).Grant(&ask):
+	case p.filled(node).Grant(size, weight):
 		p.after(back, granted)
-	case p.parent[node] < 0 || 2*(back+p.hop) > 1 || p.now < d.until && ask.Weight >= d.weight:
+	case p.parent[node] < 0 || 2*(back+p.hop) > 1 || p.now < d.until && weight >= d.weight:
 		for i, on := range way[:len(way)-1] {
-			p.after(back-float64(i)*p.hop, func() { p.dry[on] = dry{p.now + 0.5, ask.Weight} })
+			p.after(back-float64(i)*p.hop, func() { p.dry[on] = dry{p.now + 0.5, weight} })
 		}
 	default:
 		p.hops += 2
-		p.after(p.hop, func() { p.ask(append(way, p.parent[node]), ask, granted) })
-	}
-}
-
-func (p *purses) pass(node int) {
-	if p.filled(node).Passed(size); p.parent[node] >= 0 {
-		p.after(p.hop, func() { p.pass(p.parent[node]) })
+		p.after(p.hop, func() { p.ask(append(way, p.parent[node]), weight, granted) })
 	}
 }

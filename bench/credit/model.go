@@ -44,12 +44,14 @@ type ground struct {
 type world struct {
 	ground
 	*rand.Rand
-	parent, below []int
-	now           float64
-	due           events
-	word          credit.Word // as the origins have it
-	queued        float64     // seconds, as the origins have it
-	queue         float64     // bytes
+	parent   []int
+	below    []uint32
+	children [][]uint32 // their sizes
+	now      float64
+	due      events
+	word     credit.Word // as the origins have it
+	queued   float64     // seconds, as the origins have it
+	queue    float64     // bytes
 	result
 }
 
@@ -64,7 +66,7 @@ func (w *world) after(delay float64, do func()) { heap.Push(&w.due, event{w.now 
 
 // grow hangs a random tree on each phone of a trunk. Phones near in number are near in place.
 func (w *world) grow() {
-	w.parent, w.below = make([]int, w.phones), make([]int, w.phones)
+	w.parent, w.below, w.children = make([]int, w.phones), make([]uint32, w.phones), make([][]uint32, w.phones)
 	each := w.phones / (2 * w.trunk)
 	for i := range w.phones {
 		switch head := i - i%each; {
@@ -79,6 +81,7 @@ func (w *world) grow() {
 	for i := w.phones - 1; i > 0; i-- {
 		w.below[i]++
 		w.below[w.parent[i]] += w.below[i]
+		w.children[w.parent[i]] = append(w.children[w.parent[i]], w.below[i])
 	}
 	w.below[0]++
 }
@@ -87,8 +90,8 @@ func (w *world) grow() {
 func run(g ground, l load, build func(*world) design, seed uint64) result {
 	w := &world{ground: g, Rand: rand.New(rand.NewPCG(seed, 1))}
 	w.grow()
-	reading := credit.Reading{Guess: l.guess * capacity, Least: capacity / 40}
-	w.word = credit.Word{Room: reading.Guess, Lag: g.lag}
+	reading := credit.Reading{Guess: l.guess * capacity, Least: capacity / 40, Lag: g.lag}
+	w.word = credit.Word{Room: reading.Guess, Lag: g.lag, Phones: uint32(g.phones)}
 	d := build(w)
 	var gauge credit.Gauge
 	var heard float64
@@ -100,7 +103,7 @@ func run(g ground, l load, build func(*world) design, seed uint64) result {
 			heard += (carried/step - heard) * step / w.word.Memory()
 			reading.Carried += (carried/step - reading.Carried) * step / 1.5
 			reading.Strain = queued / 2
-			word := credit.Word{Room: gauge.Room(step, reading), Heard: heard, Lag: g.lag}
+			word := credit.Word{Room: gauge.Room(step, reading), Heard: heard, Lag: g.lag, Phones: uint32(g.phones)}
 			w.after(g.lag, func() { w.word, w.queued = word, queued; d.tick() })
 		})
 	}

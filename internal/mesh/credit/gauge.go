@@ -5,8 +5,8 @@ import "math"
 const (
 	// A place that is over full is believed to carry what it does carry, within learnIn seconds.
 	learnIn = 4.0
-	// One that is not, and is used to over testedAt of what is known, is tried with growth more each second.
-	testedAt, growth = 0.6, 0.12
+	// One that is not, and is used to over testedAt of what is known, is tried with growth more in each Word.Memory.
+	testedAt, growth = 0.6, 0.6
 	// What was learnt gives way to the guess over forgetIn seconds.
 	forgetIn = 120.0
 	// At a strain of shutAt no status is let in.
@@ -19,6 +19,7 @@ type Reading struct {
 	Least   float64 // what no strain takes from it
 	Carried float64 // fresh messages of late
 	SOS     float64 // of those
+	Lag     float64 // see Word
 	Strain  float64 // its queue, as a multiple of that of a place which is just full
 }
 
@@ -32,7 +33,7 @@ func (g *Gauge) Room(elapsed float64, r Reading) float64 {
 	case r.Strain > 1 && used < 1:
 		g.factor += math.Log(max(used, 0.5)) * min(r.Strain-1, 1) * step / learnIn
 	case r.Strain < 1 && used > testedAt:
-		g.factor += growth * (1 - r.Strain) * step
+		g.factor += growth * (1 - r.Strain) * step / Word{Lag: r.Lag}.Memory()
 	}
 	g.factor = max(g.factor*math.Exp(-elapsed/forgetIn), math.Log(r.Least/r.Guess))
 	open := min(max((shutAt-r.Strain)/(shutAt-1), 0), 1)

@@ -1,8 +1,9 @@
 // Package credit shares the room of the mesh's narrowest place among origins, before they send.
 //
-// One origin's part of that room may be far less than a message, so credit is pooled along the tree. Each node keeps a
-// purse for its whole subtree, and a status asks upwards until some purse covers it. The shares of disjoint subtrees
-// never add up to more than the room, however many origins begin together. journal/design/credit.md has the trials.
+// One origin's part of that room may be far less than a message, so credit is pooled. The tree's sizes cut it into
+// pools that do not overlap, the node at the head of each keeps its purse, and a status asks upwards until one pays.
+// The purses together fill no faster than the room, however many origins begin at once.
+// journal/design/credit.md has the trials.
 //
 // Times are in seconds, and rates in bytes a second. Nothing here reads a clock or does any I/O.
 package credit
@@ -10,78 +11,75 @@ package credit
 import "math"
 
 const (
-	// Burst is the seconds of its share that a purse holds.
-	Burst = 3.0
-	// byUse of the room goes where status has lately come from, so that a busy corner need not ask far. The rest goes
-	// by phones, which wears down a heavy sender's share. Word of the others' use is late, so none earns over mostGain times itself.
+	// Burst is the seconds of its rate that a purse holds.
+	Burst = 4.0
+	// A pool is large enough to hold poolBytes, or as large as it can be among fewestPools.
+	poolBytes, fewestPools = 3000.0, 16
+	// The root has rootPart of the room beside its pool, since its neighbours have no other purse to ask.
+	rootPart = 0.15
+	// byUse of the room goes to the purses that have lately paid, so that a busy corner gets what idle ones leave.
+	// Word of the others' use is late, so none earns over mostGain times its own. The rest goes by phones.
 	byUse, mostGain = 0.75, 2.0
 	// The heaviest sender must leave reserve of a purse to lighter ones.
-	reserve = 0.5
+	reserve = 0.6
 	// A sender counts as half heavy with halfHeavy bytes in the last weightMemory seconds.
-	halfHeavy, weightMemory = 4000.0, 20.0
-	// promiseMemory is how long a granted status is expected.
-	promiseMemory = 3.0
+	halfHeavy, weightMemory = 8000.0, 20.0
 )
 
-// Word is what a purse is told of the mesh.
+// Word is what a node knows of the mesh.
 type Word struct {
-	Room  float64 // for fresh status, at the narrowest place
-	Heard float64 // fresh status from everywhere, over Memory
-	Part  float64 // of all phones, that are in the subtree
-	Lag   float64 // until a node hears what the others have saved
+	Room   float64 // for fresh status, at the narrowest place
+	Heard  float64 // fresh status from everywhere, over Memory
+	Lag    float64 // until a node hears what the others have saved
+	Phones uint32
 }
 
 // Memory is the seconds that use is a mean over. Shares must move more slowly than word of them.
 func (w Word) Memory() float64 { return 4 + 2*w.Lag }
 
-// Ask is a status on its way up the tree.
-type Ask struct {
-	Bytes  float64
-	Weight float64 // of its origin, from Sender.Weight
-	Unseen float64 // bytes that the purses below have granted, and those above know nothing of yet
-}
-
-// Purse is the credit of one subtree. The zero Purse is full at its first Fill.
-type Purse struct {
-	level, most float64 // bytes; the level is below zero after the subtree has borrowed
-	promised    float64 // bytes that were granted, and have yet to pass
-	use         float64 // bytes, fading
-	at          float64
-	begun       bool
-}
-
-// Fill moves the purse on to the present.
-func (p *Purse) Fill(now float64, w Word) {
-	elapsed := now - p.at
-	p.at, p.use, p.promised = now, p.use*math.Exp(-elapsed/w.Memory()), p.promised*math.Exp(-elapsed/promiseMemory)
-	rate := p.rate(w)
-	p.most = Burst * rate
-	if p.level = min(max(p.level, -p.most)+rate*elapsed, p.most); !p.begun {
-		p.level, p.begun = p.most, true
+// Part is the share of the mesh whose purse a node keeps, from the sizes of its subtree and of its children's.
+// Each whole pool belongs to the lowest node that has all of it below, so the parts of a tree add up to one.
+func (w Word) Part(size uint32, children []uint32, root bool) float64 {
+	phones := float64(max(w.Phones, size))
+	// A power of two, so that nodes whose word differs a little agree on it.
+	pool := uint32(math.Exp2(math.Floor(math.Log2(max(phones*min(poolBytes/(Burst*w.Room+1), 1.0/fewestPools), 1)))))
+	kept, extra := size-size%pool, 0.0
+	if root {
+		kept, extra = size, rootPart*float64(size)
 	}
+	for _, child := range children {
+		kept -= min(child-child%pool, kept)
+	}
+	return ((1-rootPart)*float64(kept) + extra) / phones
 }
 
-// rate is linear in the subtree's use and size, so those of disjoint subtrees add up to the room at most.
-func (p *Purse) rate(w Word) float64 {
+// Purse is the credit of one pool. The zero Purse is ready.
+type Purse struct {
+	level, most float64 // bytes; a long status may leave the level below zero
+	use         float64 // bytes, fading
+	part, at    float64
+}
+
+// Fill moves the purse on to the present. A pool that has just moved here comes as full as the mesh is empty.
+func (p *Purse) Fill(now float64, w Word, part float64) {
+	elapsed := now - p.at
+	p.at, p.use = now, p.use*math.Exp(-elapsed/w.Memory())
 	gain := min(byUse*w.Room/(w.Heard+1), mostGain)
-	return min(gain*p.use/w.Memory()+(w.Room-gain*w.Heard)*w.Part, w.Room)
+	byPhones := w.Room - gain*w.Heard
+	rate := min(gain*p.use/w.Memory()+byPhones*part, w.Room)
+	p.level += max(part-p.part, 0) * Burst * max(w.Room-w.Heard, 0)
+	p.part, p.most = part, Burst*rate
+	p.level = min(p.level+rate*elapsed, p.most)
 }
 
-// Grant pays for a status of the subtree, if the purse covers it. Otherwise the ask is ready for the next purse up.
-// A long status may overdraw a purse that could hold it, or short ones would always take the credit first.
-func (p *Purse) Grant(a *Ask) bool {
-	if a.Bytes > p.most || p.level-a.Unseen < min(a.Bytes, p.most/4)+reserve*a.Weight*p.most {
-		a.Unseen += p.promised
+// Grant pays for a status, if the purse can. weight is its origin's. A long status may overdraw the purse,
+// or short ones would always take the credit first.
+func (p *Purse) Grant(bytes, weight float64) bool {
+	if p.most == 0 || p.part == 0 && bytes > p.most || p.level < min(bytes, p.most/3)+reserve*weight*p.most {
 		return false
 	}
-	p.level, p.promised = p.level-a.Bytes, p.promised+a.Bytes
+	p.level, p.use = p.level-bytes, p.use+bytes
 	return true
-}
-
-// Passed charges a status that has come from the subtree, whoever granted it.
-func (p *Purse) Passed(bytes float64) {
-	paid := min(bytes, p.promised)
-	p.level, p.promised, p.use = p.level-(bytes-paid), p.promised-paid, p.use+bytes
 }
 
 // Sender is what one origin has lately saved.
