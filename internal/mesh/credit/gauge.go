@@ -6,7 +6,7 @@ const (
 	// A place that is over full is believed to carry what it does carry, within learnIn seconds.
 	learnIn = 4.0
 	// One that is not, and is used to over testedAt of what is known, is tried with growth more in each Word.Memory.
-	testedAt, growth = 0.6, 0.6
+	testedAt, growth = 0.6, 0.3
 	// What was learnt gives way to the guess over forgetIn seconds.
 	forgetIn = 120.0
 	// At a strain of shutAt no status is let in.

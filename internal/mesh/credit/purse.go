@@ -20,6 +20,8 @@ const (
 	// byUse of the room goes to the purses that have lately paid, so that a busy corner gets what idle ones leave.
 	// Word of the others' use is late, so none earns over mostGain times its own. The rest goes by phones.
 	byUse, mostGain = 0.75, 2.0
+	// Use counts only once it is about unheardLags old, or every purse would take itself for the only busy one.
+	unheardLags = 2.0
 	// The heaviest sender must leave reserve of a purse to lighter ones.
 	reserve = 0.6
 	// A sender counts as half heavy with halfHeavy bytes in the last weightMemory seconds.
@@ -56,14 +58,15 @@ func (w Word) Part(size uint32, children []uint32, root bool) float64 {
 // Purse is the credit of one pool. The zero Purse is ready.
 type Purse struct {
 	level, most float64 // bytes; a long status may leave the level below zero
-	use         float64 // bytes, fading
+	fresh, use  float64 // bytes that it has paid: those that the others may not have heard yet, and the rest, fading
 	part, at    float64
 }
 
 // Fill moves the purse on to the present. A pool that has just moved here comes as full as the mesh is empty.
 func (p *Purse) Fill(now float64, w Word, part float64) {
 	elapsed := now - p.at
-	p.at, p.use = now, p.use*math.Exp(-elapsed/w.Memory())
+	heard := p.fresh * (1 - math.Exp(-elapsed/(1+unheardLags*w.Lag)))
+	p.at, p.fresh, p.use = now, p.fresh-heard, p.use*math.Exp(-elapsed/w.Memory())+heard
 	gain := min(byUse*w.Room/(w.Heard+1), mostGain)
 	byPhones := w.Room - gain*w.Heard
 	rate := min(gain*p.use/w.Memory()+byPhones*part, w.Room)
@@ -78,7 +81,7 @@ func (p *Purse) Grant(bytes, weight float64) bool {
 	if p.most == 0 || p.part == 0 && bytes > p.most || p.level < min(bytes, p.most/3)+reserve*weight*p.most {
 		return false
 	}
-	p.level, p.use = p.level-bytes, p.use+bytes
+	p.level, p.fresh = p.level-bytes, p.fresh+bytes
 	return true
 }
 
