@@ -38,6 +38,7 @@ type pooling struct {
 	sender    credit.Sender
 	heard     float64 // bytes of fresh status, fading
 	strain    float64
+ usualPhones float64 // a piece that has just broken off does not have the whole room
 	dryUntil  time.Duration
 	dryWeight uint8
 }
@@ -52,7 +53,9 @@ func (a *Admission) measureRoom(elapsed time.Duration) {
 	}
 	a.strain = max(mesh.Price.Seconds()/fullPrice.Seconds(), mesh.Delay.Seconds()/fullDelay.Seconds())
 	reading.Strain = a.strain
-	a.word = credit.Word{Room: a.gauge.Room(elapsed.Seconds(), reading), Lag: reading.Lag, Phones: uint32(a.phones)}
+	phones := float64(a.Tree.Phones())
+	a.usualPhones += (phones - a.usualPhones) * (1 - math.Exp(-elapsed.Seconds()/partedMemory.Seconds()))
+	a.word = credit.Word{Room: a.gauge.Room(elapsed.Seconds(), reading), Lag: reading.Lag, Phones: uint32(max(phones, a.usualPhones))}
 	a.heard *= math.Exp(-elapsed.Seconds() / a.word.Memory())
 	a.word.Heard = a.heard / a.word.Memory()
 	a.fillPurse()

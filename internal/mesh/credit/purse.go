@@ -8,18 +8,18 @@
 // Times are in seconds, and rates in bytes a second. Nothing here reads a clock or does any I/O.
 package credit
 
-import "math"
+import ("math"
+"floodlight.example/floodlight/internal/mesh/trial")
+var (Burst=trial.Num("burst",4,0);mostGain=trial.Num("gain",2,0);rootPart=trial.Num("rootpart",0.15,0);over=trial.Num("over",0,0);poolBytes=trial.Num("pool",3000,0))
 
 const (
 	// Burst is the seconds of its rate that a purse holds.
-	Burst = 4.0
 	// A pool is large enough to hold poolBytes, or as large as it can be among fewestPools.
-	poolBytes, fewestPools = 3000.0, 16
+	fewestPools = 16
 	// The root has rootPart of the room beside its pool, since its neighbours have no other purse to ask.
-	rootPart = 0.15
 	// byUse of the room goes to the purses that have lately paid, so that a busy corner gets what idle ones leave.
 	// Word of the others' use is late, so none earns over mostGain times its own. The rest goes by phones.
-	byUse, mostGain = 0.75, 2.0
+	byUse = 0.75
 	// Use counts only once it is about unheardLags old, or every purse would take itself for the only busy one.
 	unheardLags = 2.0
 	// The heaviest sender must leave reserve of a purse to lighter ones.
@@ -68,7 +68,7 @@ func (p *Purse) Fill(now float64, w Word, part float64) {
 	heard := p.fresh * (1 - math.Exp(-elapsed/(1+unheardLags*w.Lag)))
 	p.at, p.fresh, p.use = now, p.fresh-heard, p.use*math.Exp(-elapsed/w.Memory())+heard
 	gain := min(byUse*w.Room/(w.Heard+1), mostGain)
-	byPhones := w.Room - gain*w.Heard
+	byPhones := w.Room - gain*w.Heard + over*max(w.Room-w.Heard, 0)
 	rate := min(gain*p.use/w.Memory()+byPhones*part, w.Room)
 	p.level += max(part-p.part, 0) * Burst * max(w.Room-w.Heard, 0)
 	p.part, p.most = part, Burst*rate
