@@ -4,7 +4,7 @@ import "floodlight.example/floodlight/internal/mesh/credit"
 
 // design is one way to turn word of the room into saves.
 type design interface {
-	offer(origin int, save func())
+	offer(origin int, lies bool, save func())
 	tick() // new word has come
 }
 
@@ -28,10 +28,10 @@ type balance struct {
 
 func (b *balance) tick() {}
 
-func (b *balance) offer(origin int, save func()) {
+func (b *balance) offer(origin int, _ bool, save func()) {
 	period := size * float64(b.phones) / b.word.Room
 	if _, known := b.fullAt[origin]; !known {
-		b.fullAt[origin] = b.Float64()*period - credit.Burst
+		b.fullAt[origin] = b.Float64()*period - burst
 	}
 	if b.now >= b.fullAt[origin] {
 		b.fullAt[origin] = b.now + period
@@ -60,7 +60,7 @@ func (l *lot) tick() {
 	}
 }
 
-func (l *lot) offer(_ int, save func()) {
+func (l *lot) offer(_ int, _ bool, save func()) {
 	if l.Float64() < l.chance {
 		save()
 	}
@@ -84,10 +84,12 @@ func (p *purses) filled(node int) *credit.Purse {
 	return &p.purse[node]
 }
 
-func (p *purses) offer(origin int, save func()) {
+func (p *purses) offer(origin int, lies bool, save func()) {
 	p.ask([]int{origin}, p.sender[origin].Weight(p.now), func() {
 		save()
-		p.sender[origin].Saved(p.now, size)
+		if !lies {
+			p.sender[origin].Saved(p.now, size)
+		}
 	})
 }
 

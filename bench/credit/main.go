@@ -27,7 +27,7 @@ func main() {
 				}
 				fmt.Print(" |")
 			}
-			fmt.Printf(" %.2f; %.1f |\n", r.waits[len(r.waits)*99/100], float64(r.hops)/float64(r.offered[0]+r.offered[1]))
+			fmt.Printf(" %.2f; %.1f |\n", r.waits[len(r.waits)*99/100], float64(r.hops)/float64(r.offered[0]+r.offered[1]+r.offered[liar]))
 		}
 	}
 }

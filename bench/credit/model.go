@@ -13,6 +13,8 @@ const (
 	size     = 500.0     // bytes of a status
 	capacity = 75 * size // of the narrowest place
 	length   = 90.0      // seconds of traffic
+	burst    = 3.0       // seconds of the room
+	liar     = 2         // a class of sender, which claims credit as a rare one and never uses it
 	step     = 0.1
 )
 
@@ -56,7 +58,7 @@ type world struct {
 }
 
 type result struct {
-	offered, saved [2]int // by light and by heavy senders
+	offered, saved [3]int // by light senders, heavy ones and liars
 	worstQueue     float64
 	waits          []float64
 	hops           int
@@ -91,7 +93,7 @@ func run(g ground, l load, build func(*world) design, seed uint64) result {
 	w := &world{ground: g, Rand: rand.New(rand.NewPCG(seed, 1))}
 	w.grow()
 	reading := credit.Reading{Guess: l.guess * capacity, Least: capacity / 40, Lag: g.lag}
-	w.word = credit.Word{Room: reading.Guess, Lag: g.lag, Phones: uint32(g.phones)}
+	w.word = credit.Word{Room: reading.Guess, Lag: g.lag, Burst: burst, Phones: uint32(g.phones)}
 	d := build(w)
 	var gauge credit.Gauge
 	var heard float64
@@ -103,14 +105,17 @@ func run(g ground, l load, build func(*world) design, seed uint64) result {
 			heard += (carried/step - heard) * step / w.word.Memory()
 			reading.Carried += (carried/step - reading.Carried) * step / 1.5
 			reading.Strain = queued / 2
-			word := credit.Word{Room: gauge.Room(step, reading), Heard: heard, Lag: g.lag, Phones: uint32(g.phones)}
+			word := credit.Word{Room: gauge.Room(step, reading), Heard: heard, Lag: g.lag, Burst: burst, Phones: uint32(g.phones)}
 			w.after(g.lag, func() { w.word, w.queued = word, queued; d.tick() })
 		})
 	}
 	l.play(w, func(at float64, origin, class int) {
 		w.after(at, func() {
 			w.offered[class]++
-			d.offer(origin, func() {
+			d.offer(origin, class == liar, func() {
+				if class == liar {
+					return
+				}
 				w.saved[class]++
 				w.waits = append(w.waits, w.now-at)
 				w.after(g.lag/2, func() { w.queue += size })
@@ -160,6 +165,15 @@ var loads = []load{
 		steady(w, 0.5, w.phones, 0, send)
 		steady(w, 4, 5, 1, func(at float64, i, class int) { send(at, (w.phones-1-i)*(w.phones/5)+w.phones/7, class) })
 	}},
+	{"0.7, and a liar at the far end", 1, lying(func(w *world) int { return w.phones - 1 })},
+	{"0.7, and a liar beside the root", 1, lying(func(*world) int { return 1 })},
+}
+
+func lying(where func(*world) int) func(*world, func(float64, int, int)) {
+	return func(w *world, send func(float64, int, int)) {
+		even(0.7)(w, send)
+		steady(w, 10, 1, liar, func(at float64, _, class int) { send(at, where(w), class) })
+	}
 }
 
 func fade(elapsed, memory float64) float64 { return math.Exp(-elapsed / memory) }

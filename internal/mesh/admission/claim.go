@@ -14,16 +14,15 @@ import (
 
 // With the switch "credit", a status is saved against the purse of its pool, and waits only for the answer. That takes
 // away the wait of up to 26 s. It is off until it passes the gate's tests; journal/design/credit.md has what is left.
-var (
-	byCredit    = trial.On("credit")
-	crowdGuess  = trial.Num("guess", 40000, 0) // what crowded air is taken to carry, until it has been full
-	fullPrice   = trial.Time("fullprice", 1.25, 0)
-	fullDelay   = trial.Time("fulldelay", 2, 0)
-	trustUnder  = trial.Num("trust", 0.9, 0) // of the room: see unanswered
-	showCredits = trial.On("show")
-)
+var byCredit = trial.On("credit")
 
 const (
+	// Crowded air is guessed to carry crowdRadio, which may be twice too much, so less of its room is held as credit.
+	crowdBurst, sureBurst = 3.0, 10.0
+	// A place is just full at fullPrice or fullDelay.
+	fullPrice, fullDelay = 1250 * time.Millisecond, 2 * time.Second
+	// A claim that gets no answer counts as granted while status takes under trustUnder of the room.
+	trustUnder = 0.9
 	// A status waits answerWithin for credit, and its claim goes no farther than a round trip of longestTrip.
 	answerWithin, longestTrip = time.Second, 800 * time.Millisecond
 	// A relay that has passed a denial down denies claims that are no lighter for dryFor, which spares full air.
@@ -32,15 +31,15 @@ const (
 
 // pooling is the node's part in package credit.
 type pooling struct {
-	word      credit.Word
-	gauge     credit.Gauge
-	purse     credit.Purse
-	sender    credit.Sender
-	heard     float64 // bytes of fresh status, fading
-	strain    float64
- usualPhones float64 // a piece that has just broken off does not have the whole room
-	dryUntil  time.Duration
-	dryWeight uint8
+	word        credit.Word
+	gauge       credit.Gauge
+	purse       credit.Purse
+	sender      credit.Sender
+	heard       float64 // bytes of fresh status, fading
+	strain      float64
+	usualPhones float64 // a piece that has just broken off does not have the whole room
+	dryUntil    time.Duration
+	dryWeight   uint8
 }
 
 // measureRoom stands in for the places' own reports. All nodes carry the same messages, so each runs the gauge of
@@ -48,20 +47,19 @@ type pooling struct {
 func (a *Admission) measureRoom(elapsed time.Duration) {
 	mesh, crowding := &a.gate.mesh, max(a.Medium.Crowding(), a.Tree.MeshCrowding(), a.afar)
 	reading := credit.Reading{Guess: mesh.Sure, Least: mesh.Least, Carried: a.gate.status + a.gate.sos, SOS: a.gate.sos, Lag: mesh.Lag.Seconds() + crowding}
+	burst := sureBurst
 	if crowding > farCrowding {
-		reading.Guess, reading.Least = min(crowdGuess, mesh.Most), min(mesh.Least, leastShare*crowdRadio)
+		burst = crowdBurst
+		reading.Guess, reading.Least = min(crowdRadio, mesh.Most), min(mesh.Least, leastShare*crowdRadio)
 	}
 	a.strain = max(mesh.Price.Seconds()/fullPrice.Seconds(), mesh.Delay.Seconds()/fullDelay.Seconds())
 	reading.Strain = a.strain
 	phones := float64(a.Tree.Phones())
 	a.usualPhones += (phones - a.usualPhones) * (1 - math.Exp(-elapsed.Seconds()/partedMemory.Seconds()))
-	a.word = credit.Word{Room: a.gauge.Room(elapsed.Seconds(), reading), Lag: reading.Lag, Phones: uint32(max(phones, a.usualPhones))}
+	a.word = credit.Word{Room: a.gauge.Room(elapsed.Seconds(), reading), Lag: reading.Lag, Burst: burst, Phones: uint32(max(phones, a.usualPhones))}
 	a.heard *= math.Exp(-elapsed.Seconds() / a.word.Memory())
 	a.word.Heard = a.heard / a.word.Memory()
 	a.fillPurse()
-	if showCredits && a.Tree.Parent() == link.None && a.Tree.Phones() > 50 && a.Now/(2*time.Second) != (a.Now-elapsed)/(2*time.Second) {
-		println(a.Now/time.Second, "room", int(a.word.Room), "status", int(a.gate.status), "sos", int(a.gate.sos), "guess", int(reading.Guess), "price", mesh.Price.Milliseconds(), "delay", mesh.Delay.Milliseconds(), "lag", mesh.Lag.Milliseconds(), "phones", a.word.Phones, "depth", a.Tree.Depth())
-	}
 }
 
 func (a *Admission) fillPurse() {
@@ -101,7 +99,7 @@ func (a *Admission) claim(c wire.Claim) wire.Flow {
 	case up == link.None:
 		return wire.FlowClaim
 	}
-	if c.Trip += a.links.Trip(up); len(c.Way) > 0 && c.Trip > longestTrip || len(c.Way) >= wire.LongestWay {
+	if c.Trip += a.links.LeastTrip(up) + 2*a.Medium.Wait(); len(c.Way) > 0 && c.Trip > longestTrip || len(c.Way) >= wire.LongestWay {
 		return wire.FlowDeny
 	}
 	a.Queue.Prompt(up, wire.TypeFlow, wire.AppendClaim(nil, wire.FlowClaim, c))

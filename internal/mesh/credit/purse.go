@@ -8,18 +8,16 @@
 // Times are in seconds, and rates in bytes a second. Nothing here reads a clock or does any I/O.
 package credit
 
-import ("math"
-"floodlight.example/floodlight/internal/mesh/trial")
-var (Burst=trial.Num("burst",4,0);mostGain=trial.Num("gain",2,0);rootPart=trial.Num("rootpart",0.15,0);over=trial.Num("over",0,0);poolBytes=trial.Num("pool",3000,0))
+import "math"
 
 const (
-	// Burst is the seconds of its rate that a purse holds.
 	// A pool is large enough to hold poolBytes, or as large as it can be among fewestPools.
-	fewestPools = 16
+	poolBytes, fewestPools = 3000.0, 16
 	// The root has rootPart of the room beside its pool, since its neighbours have no other purse to ask.
+	rootPart = 0.15
 	// byUse of the room goes to the purses that have lately paid, so that a busy corner gets what idle ones leave.
 	// Word of the others' use is late, so none earns over mostGain times its own. The rest goes by phones.
-	byUse = 0.75
+	byUse, mostGain = 0.75, 3.0
 	// Use counts only once it is about unheardLags old, or every purse would take itself for the only busy one.
 	unheardLags = 2.0
 	// The heaviest sender must leave reserve of a purse to lighter ones.
@@ -33,6 +31,7 @@ type Word struct {
 	Room   float64 // for fresh status, at the narrowest place
 	Heard  float64 // fresh status from everywhere, over Memory
 	Lag    float64 // until a node hears what the others have saved
+	Burst  float64 // the seconds of the room that may be held as credit: fewer, the less sure the room is
 	Phones uint32
 }
 
@@ -44,7 +43,7 @@ func (w Word) Memory() float64 { return 4 + 2*w.Lag }
 func (w Word) Part(size uint32, children []uint32, root bool) float64 {
 	phones := float64(max(w.Phones, size))
 	// A power of two, so that nodes whose word differs a little agree on it.
-	pool := uint32(math.Exp2(math.Floor(math.Log2(max(phones*min(poolBytes/(Burst*w.Room+1), 1.0/fewestPools), 1)))))
+	pool := uint32(math.Exp2(math.Floor(math.Log2(max(phones*min(poolBytes/(w.Burst*w.Room+1), 1.0/fewestPools), 1)))))
 	kept, extra := size-size%pool, 0.0
 	if root {
 		kept, extra = size, rootPart*float64(size)
@@ -68,10 +67,10 @@ func (p *Purse) Fill(now float64, w Word, part float64) {
 	heard := p.fresh * (1 - math.Exp(-elapsed/(1+unheardLags*w.Lag)))
 	p.at, p.fresh, p.use = now, p.fresh-heard, p.use*math.Exp(-elapsed/w.Memory())+heard
 	gain := min(byUse*w.Room/(w.Heard+1), mostGain)
-	byPhones := w.Room - gain*w.Heard + over*max(w.Room-w.Heard, 0)
+	byPhones := w.Room - gain*w.Heard
 	rate := min(gain*p.use/w.Memory()+byPhones*part, w.Room)
-	p.level += max(part-p.part, 0) * Burst * max(w.Room-w.Heard, 0)
-	p.part, p.most = part, Burst*rate
+	p.level += max(part-p.part, 0) * w.Burst * max(w.Room-w.Heard, 0)
+	p.part, p.most = part, w.Burst*rate
 	p.level = min(p.level+rate*elapsed, p.most)
 }
 
