@@ -71,10 +71,10 @@ func (w *world) grow() {
 	w.parent, w.below, w.children = make([]int, w.phones), make([]uint32, w.phones), make([][]uint32, w.phones)
 	each := w.phones / (2 * w.trunk)
 	for i := range w.phones {
-		switch head := i - i%each; {
-		case i == w.trunk*each:
+		switch head := i - i%each; i {
+		case w.trunk * each:
 			w.parent[i] = 0
-		case i == head:
+		case head:
 			w.parent[i] = max(i-each, -1)
 		default:
 			w.parent[i] = head + w.IntN(i-head)

@@ -58,16 +58,20 @@ func (w Word) Part(size uint32, children []uint32, root bool) float64 {
 type Purse struct {
 	level, most float64 // bytes; a long status may leave the level below zero
 	fresh, use  float64 // bytes that it has paid: those that the others may not have heard yet, and the rest, fading
+	all         float64 // see Word.Heard
 	part, at    float64
 }
 
 // Fill moves the purse on to the present. A pool that has just moved here comes as full as the mesh is empty.
 func (p *Purse) Fill(now float64, w Word, part float64) {
 	elapsed := now - p.at
-	heard := p.fresh * (1 - math.Exp(-elapsed/(1+unheardLags*w.Lag)))
+	aged := 1 - math.Exp(-elapsed/(1+unheardLags*w.Lag))
+	heard := p.fresh * aged
+	// The total falls as late as the use does, or each lull would be shared out on top of the use before it.
+	p.all = max(p.all+(w.Heard-p.all)*aged, w.Heard)
 	p.at, p.fresh, p.use = now, p.fresh-heard, p.use*math.Exp(-elapsed/w.Memory())+heard
-	gain := min(byUse*w.Room/(w.Heard+1), mostGain)
-	byPhones := w.Room - gain*w.Heard
+	gain := min(byUse*w.Room/(p.all+1), mostGain)
+	byPhones := w.Room - gain*p.all
 	rate := min(gain*p.use/w.Memory()+byPhones*part, w.Room)
 	p.level += max(part-p.part, 0) * w.Burst * max(w.Room-w.Heard, 0)
 	p.part, p.most = part, w.Burst*rate
