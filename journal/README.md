@@ -152,6 +152,7 @@ Each file records one decision or one bug, as it stood when it was written: the 
 - [Measuring a node](design/node-cost.md). The method holds. [cpu](design/cpu.md) has newer figures.
 - [The cost of waking](design/node-wakeups.md). Holds. [cpu](design/cpu.md) has newer figures.
 - [CPU for each delivery](design/cpu.md). Holds.
+- [Slow phones](design/slow-phones.md). Holds.
 - [The earlier protocol's figures](design/figures-before-the-medium.md). A record.
 - [Figures for single parts](design/figures-of-parts.md). A record.
 - [The simulator](design/simulator.md). Holds.

@@ -78,6 +78,7 @@ type Status struct {
 	Missing     int         // about how many messages it has yet to get
 	Unavailable int         // those of them whose keys alone it has been given
 	MeshFull    bool
+	Throttled   bool    // it keeps standing still under traffic, for want of CPU
 	Rate        float64 // the radio's, as measured, in bytes a second
 	Cluster     uint64  // the label of the tree's root
 	Root        bool
