@@ -124,6 +124,8 @@ The testers were models, and so were the authors.
 | Only the browser that sent or withdrew an order is alerted when another desk's withdrawal or update crosses it | `TestKnownBugOnlyTheScreenThatSentAnOrderIsToldOfItsWithdrawal` | What it sent is in the browser's storage. The node could tell, as it does of calls. |
 | A new alert shifts the desk's map, so a click on a pin can choose another call or none | `TestKnownBugANewAlertShiftsTheDesksMap` | Give the alerts a fixed height, or ignore a click on a map that has just moved. |
 | After a restore into an empty folder, an open desk's screen alerts to old calls as new | no test | The browser's place in history is not one of the new folder's. |
+| A search of check-ins misses a telephone number in a name, if it adds a country's code or leaves out the area's | `TestKnownBugACountryCodeHidesANumberInACheckIn` | The search of calls allows for a country's code. |
+| After a wipe, a caller's alert that she has an SOS open stays beside the one that it is gone | no test | Seen once in a browser. |
 | A search of check-ins takes a pass over all calls' words for each different name that it finds | no test | [Notes](bugs/safe-beside-her-sos.md). Not timed past 20,000 calls. An index of callers' names would mend it. |
 | After a reboot, [the app](design/android-courier.md) sends an unsaved SOS, but gets no position until it is opened | `TestKnownBugTheServiceMayNotLocateAfterAReboot` | Android allows that only to an app that may locate its owner at all times. |
 
@@ -169,7 +171,7 @@ These miss an aim for speed, and break no promise.
 | --- | --- | --- |
 | A message's only copy is on a disk that is wiped or rolled back. | There is no other place to get it from. | |
 | A retry from a restored disk is handed over again at a node that has forgotten its id. | [A finite folder cannot know every id](bugs/forgotten-twin.md), and the restored sender knows nothing of its first try. | `TestKnownBugRetryIsHandedOverAgainOnceItsIDIsForgotten` |
-| A follower gets messages again that could not be read for over a minute. | [Until it recovers, that disk answers as a dead one does, and a reader that has passed the hole has the same cursor as one that had read them](bugs/long-read-error.md#no-fix-is-possible). | `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` |
+| A follower gets messages again that could not be read for over a minute. | [Until it recovers, that disk answers as a dead one does, and a reader that has passed the hole has the same cursor as one that had read them](bugs/long-read-error.md#no-fix-is-possible-for-one-sector). | `TestKnownBugFollowerGetsAStretchAgainThatWasUnreadableForMinutes` |
 | On btrfs, `cp --reflink=always` fails for the file `reserve`. | [A file that can be written on a full disk cannot be cloned so](bugs/reflink-copy-of-the-reserve.md). | |
 | A crash in a hand-over skips a batch, which is reported and stays in history. | At most once forces that choice. | |
 | Snapshots of hard links that fill a node's disk have its own SOS refused, once its reserve is spent. | Deleting a shared file frees nothing, and any reserve ends. Its size, up to 1 MiB or about 1,000 short SOS, is a choice: each node writes it at its first start. | `TestSnapshotsThatFillTheDiskKeepNoSOSOut` |
