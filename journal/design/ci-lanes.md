@@ -29,3 +29,8 @@ The changes were not timed one by one.
 | Running only the tagged tests within a package | It would save under 700 CPU-seconds, and a tag also changes how many seeds some tests take. |
 
 **A wrong guess:** that priorities would protect a run from other work on its machine. Linux shares cores among login sessions first. Beside ten times more work than cores, the first run of these lanes broke deadlines in the outside check and the upgrade, and its simulations timed out.
+
+## The valleys' new draw
+
+Side by side, on 16 cores each and beside other work, they took 869 and 1,195 s, and 50 GB. [A stream for each part](tests-of-luck.md) dealt them new draws.
+Spread p99 went from 6.8 to 10.1 s in `tidewater-heavy`, and from 19 to 13.7 s in `tidewater-mixed`, against `461b095`. Other seeds of the first have given [10.6 and 12.7 s](backlog.md), so one run cannot tell a draw from a slower mesh.
