@@ -34,8 +34,8 @@ func (x *Index) Ahead(from floodlight.Cursor, crowd bool) (keys []string, err er
 
 // HasOwnOpen reports whether a call that the node has made is open.
 func (v *View) HasOwnOpen() bool {
-	for r := range rowsFrom(v.tx, 0) {
-		if r.is(ownKey) && r.open() {
+	for r := range openRows(v.tx) {
+		if r.is(ownKey) {
 			return true
 		}
 	}

@@ -213,7 +213,10 @@ func (v *View) callers() *callers {
 func (c *callers) naming(name string) []floodlight.ID {
 	ids, known := c.byName[name]
 	if !known {
-		for _, at := range slices.Backward(c.mentioning(parseSearch(name))) {
+		terms := parseSearch(name)
+		found := slices.Concat(c.mentioning(openShelf, terms), c.mentioning(restShelf, terms))
+		slices.Sort(found)
+		for _, at := range slices.Backward(found) {
 			if id, listed := c.byPlace[at]; listed {
 				ids = append(ids, id)
 			}

@@ -121,7 +121,7 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	if c.StandIn && !c.Began.IsZero() { // both times are by her clock
 		d.made.When -= max(dateOf(first.Message.Sent)-dateOf(c.Began), 0)
 	}
-	d.words, d.links = encodeWords(d.sender, c.Words, c.Answers...), slices.Concat(lapsesOf(&c), involvementsOf(&c, d.is(ownKey)), joinsOf(&d.row), dealingsOf(&c, clock), followUpsOf(&c))
+	d.words, d.links = encodeWords(d.sender, c.Words, c.Answers...), slices.Concat(lapsesOf(&c), involvementsOf(&c, d.is(ownKey)), joinsOf(&d.row), dealingsOf(&c, clock), followUpsOf(&c), signersOf(posts))
 	return d, nil
 }
 

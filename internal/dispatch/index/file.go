@@ -156,25 +156,28 @@ func (c *callTables) reviseSome(tx *tables.Tx, p *progress, revisions []*revisio
 			digests[i].links = slices.Insert(digests[i].links, 0, link{lapseTable, uint64(when), ofLostClaim}) // a real one may replace it
 		}
 		if r.was != nil {
-			remove(tx, r.was)
+			remove(tx, p, r.was)
 		}
 		if len(r.places) > 0 {
-			insert(tx, &digests[i])
+			insert(tx, p, &digests[i])
 		}
 	}
 	return nil
 }
 
 // insert lists a call's links under its id, so that remove can find them when its messages are gone.
-func insert(tx *tables.Tx, d *digest) {
+func insert(tx *tables.Tx, p *progress, d *digest) {
 	links := []byte{}
 	for _, l := range d.links {
 		tx.Put(l.table, tables.Key{A: l.from, B: uint64(d.changed)}, l.value)
 		links = le.AppendUint64(append(links, byte(l.table)), l.from)
 	}
 	tx.Put(idTable, d.idKey(), links)
-	if tx.Put(rowTable, keyAt(d.changed), d.encode()); d.is(shown) {
-		tx.Put(wordTable, keyAt(d.changed), d.words)
+	if tx.Put(d.shelf().rows, keyAt(d.changed), d.encode()); d.is(shown) {
+		tx.Put(d.shelf().words, keyAt(d.changed), d.words)
+	}
+	if d.hasEnded() {
+		p.Ended++
 	}
 }
 
@@ -190,11 +193,14 @@ func linksOf(tx *tables.Tx, r *row) iter.Seq2[tables.Table, tables.Key] {
 	}
 }
 
-func remove(tx *tables.Tx, r *row) {
+func remove(tx *tables.Tx, p *progress, r *row) {
 	for table, key := range linksOf(tx, r) {
 		tx.Delete(table, key)
 	}
 	tx.Delete(idTable, r.idKey())
-	tx.Delete(rowTable, keyAt(r.changed))
-	tx.Delete(wordTable, keyAt(r.changed))
+	tx.Delete(r.shelf().rows, keyAt(r.changed))
+	tx.Delete(r.shelf().words, keyAt(r.changed))
+	if r.hasEnded() {
+		p.Ended--
+	}
 }

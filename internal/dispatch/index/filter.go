@@ -30,19 +30,25 @@ func (f *Filter) admits(r *row, now second) bool {
 // mayAdmit tests what never changes about a call.
 func (f *Filter) mayAdmit(r *row) bool { return r.is(shown) && (!f.Exercise || r.is(practice)) }
 
+// admitsEnded reports whether it may admit any call that has ended, and whether it admits all.
+func (f *Filter) admitsEnded() (some, all bool) {
+	some = !f.Untaken && (len(f.States) == 0 || slices.ContainsFunc(f.States, func(s call.State) bool { return s != call.StateOpen }))
+	return some, some && len(f.States) == 0 && f.WithinM == 0 && !f.Exercise
+}
+
 func (f *Filter) covers(r *row) bool { return f.WithinM == 0 || r.metresFrom(f.From) <= f.WithinM }
 
 // mentions is for a row that is shown.
 func (v *View) mentions(r *row, terms search) bool {
-	return len(terms) == 0 || terms.names(r.id) || terms.finds(v.tx.Need(wordTable, keyAt(r.changed)))
+	return len(terms) == 0 || terms.names(r.id) || terms.finds(r.wordsIn(v.tx))
 }
 
 // mentioning returns the rows whose words have some terms, in order.
-func (v *View) mentioning(terms search) (found []floodlight.Cursor) {
+func (v *View) mentioning(s shelf, terms search) (found []floodlight.Cursor) {
 	if len(terms) == 0 {
 		return nil
 	}
-	for key, words := range v.tx.From(wordTable, tables.Key{}) {
+	for key, words := range v.tx.From(s.words, tables.Key{}) {
 		if terms.finds(words) {
 			found = append(found, floodlight.Cursor(key.A))
 		}

@@ -14,7 +14,7 @@ import (
 
 const (
 	// layout must change with the tables' form, and with any rule of package call that a row depends on.
-	layout = 13
+	layout = 14
 	// pagesPerRead bounds the history that one read takes in, so that the first answer comes quickly.
 	pagesPerRead = 20
 	// filedAtOnce bounds the messages that are held parsed.
@@ -44,6 +44,9 @@ const (
 	jobTable                          // a crew that has an assignment, place: its name there
 	slowTable                         // like clockTable, for a message about a call from a slow clock
 	followUpTable                     // a Reason, place
+	openRowTable                      // like rowTable; see shelf
+	openWordTable                     // like wordTable
+	signerTable                       // the key of an act, place
 )
 
 // progress is how much of which history some tables stand for. Its slices are never edited.
@@ -55,7 +58,10 @@ type progress struct {
 	Behind    bool              // there is more after To
 	Stretches []floodlight.Stretch
 	Clock     clock
-	Trust     string            // the keys by which the calls were folded
+	Trust     string            // the keys by which the messages were filed
+	Offices   map[sender]string // their names
+	Stale     []tables.Key      // in signerTable, from which a key's calls are yet to be folded again
+	Ended     int               // the calls that are shown, and not open
 	Sought    floodlight.Cursor // the notices' tables have yet to look before this for those keys' clocks
 	Statuses  []dated           // the latest status messages, latest first
 	// Began is where history ended when the tables were begun, and Doubted what it had lost by then.

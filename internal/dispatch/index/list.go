@@ -83,14 +83,16 @@ func compareRanks(a, b ranked) int {
 // listing works out one List.
 type listing struct {
 	*View
-	query  Query
-	list   List
-	end    floodlight.Cursor // of history, for the list
-	at     second            // of the list
-	terms  search
-	found  []floodlight.Cursor // the rows that have the terms, in order
-	hidden []sender
-	first  *best[ranked]
+	query   Query
+	list    List
+	end     floodlight.Cursor // of history, for the list
+	at      second            // of the list
+	terms   search
+	need    int                           // the calls up to the end of the page
+	offered int                           // of the open ones
+	found   map[shelf][]floodlight.Cursor // the rows that have the terms, in order
+	hidden  []sender
+	first   *best[ranked]
 	// The calls that Query.Untaken leaves out for a joined call's sake, in the list and now.
 	helped, helpedNow map[floodlight.ID]bool
 }
@@ -105,12 +107,12 @@ func (v *View) List(q Query) List {
 			l.hidden = append(l.hidden, sender(n))
 		}
 	}
-	if l.found = v.mentioning(l.terms); q.Untaken {
+	if l.found = map[shelf][]floodlight.Cursor{}; q.Untaken {
 		groups, _ := v.groups()
 		l.helped, l.helpedNow = v.takenTogether(groups, l.end, l.at), v.takenTogether(groups, v.End(), v.now)
 	}
 	end, rank := q.Skip+min(q.Most, math.MaxInt-q.Skip), l.pass
-	if q.Order == ByLatest {
+	if l.need = end; q.Order == ByLatest {
 		rank = l.sharedOut
 	}
 	page := slices.DeleteFunc(tail(head(rank(end), end), q.Skip), func(r ranked) bool { return r.gone })
@@ -123,27 +125,48 @@ func (v *View) List(q Query) List {
 
 // pass counts the calls, and returns the first few.
 func (l *listing) pass(most int) []ranked {
-	l.list = List{AsOf: l.query.AsOf, AsOfS: int64(l.at)}
-	l.first = newBest(most, compareRanks)
-	// Rows come oldest first, so each would be the latest so far. Beginning near the end spares that.
-	nearEnd := l.End() - l.End()/64
-	l.visitRows(nearEnd, math.MaxUint64)
-	l.visitRows(0, nearEnd)
+	l.list = List{AsOf: l.query.AsOf, AsOfS: int64(l.at), Closed: l.progress.Ended}
+	l.first, l.offered = newBest(most, compareRanks), 0
+	l.visitAll(openShelf, floodlight.End)
 	for i := range l.departed {
 		if d := &l.departed[i]; d.wasListed(l.query.AsOf) && l.picks(&d.digest) {
 			l.offer(&d.row, true)
 		}
 	}
+	unvisited := l.progress.Ended
+	for r := range restShelf.from(l.tx, l.end) { // which may have been open at the list's moment
+		if r.is(shown) {
+			l.visit(r, l.mentions(r, l.terms))
+			unvisited--
+		}
+	}
+	switch some, all := l.query.admitsEnded(); {
+	case all && len(l.terms)+len(l.hidden) == 0 && l.offered >= l.need:
+		l.list.Total += unvisited
+	case some:
+		l.visitAll(restShelf, l.end)
+	}
 	return l.first.sorted()
 }
 
-func (l *listing) visitRows(from, to floodlight.Cursor) {
-	next, _ := slices.BinarySearch(l.found, from)
-	for r := range rowsFrom(l.tx, from) {
+// visitAll takes the rows before a place. They come oldest first, so each would be the latest so far. Beginning near the end spares that.
+func (l *listing) visitAll(s shelf, to floodlight.Cursor) {
+	if _, known := l.found[s]; !known {
+		l.found[s] = l.mentioning(s, l.terms)
+	}
+	nearEnd := min(l.End()-l.End()/64, to)
+	l.visitRows(s, nearEnd, to)
+	l.visitRows(s, 0, nearEnd)
+}
+
+func (l *listing) visitRows(s shelf, from, to floodlight.Cursor) {
+	found := l.found[s]
+	next, _ := slices.BinarySearch(found, from)
+	for r := range s.from(l.tx, from) {
 		if r.changed >= to {
 			return
 		}
-		mentions := next < len(l.found) && l.found[next] == r.changed
+		mentions := next < len(found) && found[next] == r.changed
 		if mentions {
 			next++
 		}
@@ -156,8 +179,6 @@ func (l *listing) visitRows(from, to floodlight.Cursor) {
 func (l *listing) visit(r *row, mentions bool) {
 	if r.open() {
 		l.list.Open++
-	} else {
-		l.list.Closed++
 	}
 	then, picked := r, mentions && l.query.admits(r, l.at)
 	if r.changed >= l.end {
@@ -182,7 +203,9 @@ func (l *listing) offer(r *row, gone bool) {
 		l.list.Hidden++
 		return
 	}
-	l.list.Total++
+	if l.list.Total++; r.open() {
+		l.offered++
+	}
 	got := ranked{id: r.id, tie: ^r.spoke.At, sender: r.sender, phone: r.phone, tier: l.tierOf(r), gone: gone}
 	switch l.query.Order {
 	case ByWait:

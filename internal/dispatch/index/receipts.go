@@ -8,15 +8,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/index/tables"
 )
 
-func (v *View) offices() map[sender]string {
-	if v.trusted == nil {
-		v.trusted = map[sender]string{}
-		for key, name := range v.folder.reader.Trust {
-			v.trusted[senderOf(key[:])] = name
-		}
-	}
-	return v.trusted
-}
+func (v *View) offices() map[sender]string { return v.progress.Offices }
 
 // receivers are the trusted keys that have said that they have a plea.
 func (v *View) receivers(plea call.Mark) (all []sender) {
@@ -49,12 +41,9 @@ func (v *View) reached(first *call.Post, plea call.Mark, only string) string {
 
 // keepReceipts notes those for the node's own calls that history has lost, whether or not anybody has looked at them.
 func (c *callTables) keepReceipts(tx *tables.Tx, lost func(floodlight.Cursor) bool) {
-	offices, going := map[sender]bool{}, map[call.Mark][]sender{}
-	for key := range c.folder.reader.Trust {
-		offices[senderOf(key[:])] = true
-	}
+	offices, going := c.progress.Offices, map[call.Mark][]sender{}
 	for key, value := range tx.From(receiptTable, tables.Key{}) {
-		if by := sender(le.Uint64(value[datedBytes:])); offices[by] && lost(decodeDated(value).At) {
+		if by := sender(le.Uint64(value[datedBytes:])); offices[by] != "" && lost(decodeDated(value).At) {
 			going[call.Mark(key.A)] = append(going[call.Mark(key.A)], by)
 		}
 	}
@@ -74,7 +63,7 @@ func (c *callTables) keepReceipts(tx *tables.Tx, lost func(floodlight.Cursor) bo
 // not said that it has them. It looks at the calls that last changed between two places, and says how far it came.
 func (v *View) Unreceipted(from, to floodlight.Cursor, most int) (marks []call.Mark, next floodlight.Cursor) {
 	office := v.Trusted()
-	for r := range rowsFrom(v.tx, from) {
+	for r := range openShelf.from(v.tx, from) {
 		if r.changed >= to {
 			break
 		} else if len(marks)+2 > most {
@@ -85,7 +74,7 @@ func (v *View) Unreceipted(from, to floodlight.Cursor, most int) (marks []call.M
 			first = 0
 		}
 		for _, mark := range [...]call.Mark{first, r.plea} {
-			if r.open() && mark != 0 && v.firstOffice(v.receivers(mark), office) == "" {
+			if mark != 0 && v.firstOffice(v.receivers(mark), office) == "" {
 				marks = append(marks, mark)
 			}
 		}

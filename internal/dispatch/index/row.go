@@ -48,7 +48,7 @@ const (
 	practice                   // it is marked as part of an exercise
 	standIn                    // its first message is missing
 	late                       // that came by catch-up
-	official                   // it depends on the trusted keys
+	official                   // a desk, or someone who passes for one, has acted on it
 	ownKey                     // it is under the node's key, whose messages are never given up
 	moved                      // she has left its position
 	coarse                     // that may be further off than coarseMetres
@@ -83,6 +83,7 @@ type row struct {
 
 func (r *row) is(m marks) bool { return r.marks&m != 0 }
 func (r *row) open() bool      { return r.state == 0 && r.is(shown) }
+func (r *row) hasEnded() bool  { return r.state != 0 && r.is(shown) }
 func (r *row) joined() bool    { return r.into != floodlight.ID{} }
 
 func (r *row) mark(m marks, yes bool) {
@@ -181,33 +182,4 @@ func (r *row) clone() row {
 	c := *r
 	c.earlier = slices.Clone(r.earlier)
 	return c
-}
-
-// rowsFrom yields the rows in the order of their last change. Each is good only until the next, unless it is cloned.
-func rowsFrom(tx *tables.Tx, from floodlight.Cursor) iter.Seq[*row] {
-	return func(yield func(*row) bool) {
-		var r row
-		for key, encoded := range tx.From(rowTable, keyAt(from)) {
-			if r.decode(key, encoded); !yield(&r) {
-				return
-			}
-		}
-	}
-}
-
-// rowAt is for a place that another table names.
-func rowAt(tx *tables.Tx, s floodlight.Cursor) *row {
-	r := new(row)
-	r.decode(keyAt(s), tx.Need(rowTable, keyAt(s)))
-	return r
-}
-
-// rowOf returns nil if no message is filed under the id.
-func rowOf(tx *tables.Tx, id floodlight.ID) *row {
-	for key := range tx.Under(idTable, id.Tag()) {
-		if r := rowAt(tx, floodlight.Cursor(key.B)); r.id == id {
-			return r
-		}
-	}
-	return nil
 }

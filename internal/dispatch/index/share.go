@@ -113,8 +113,8 @@ func (v *View) crowds(page []ranked, sharedOut bool) (crowds []Crowd) {
 	for _, c := range page {
 		shares[c.sender], mayBeOnPage[c.sender>>52] = new(share), true
 	}
-	for r := range rowsFrom(v.tx, 0) {
-		if mayBeOnPage[r.sender>>52] && r.open() && shares[r.sender] != nil {
+	for r := range openRows(v.tx) {
+		if mayBeOnPage[r.sender>>52] && shares[r.sender] != nil {
 			shares[r.sender].next(r.phone)
 		}
 	}

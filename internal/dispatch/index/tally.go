@@ -13,14 +13,11 @@ type Tally struct {
 	OldestOpen, OldestUntaken time.Duration
 }
 
-// Tally takes one pass over the calls, and reads no history.
+// Tally takes one pass over the open calls, and reads no history.
 func (v *View) Tally() (t Tally) {
 	groups, _ := v.groups()
 	helped := v.takenTogether(groups, v.End(), v.now)
-	for r := range rowsFrom(v.tx, 0) {
-		if !r.open() {
-			continue
-		}
+	for r := range openRows(v.tx) {
 		wait := v.wait(r)
 		t.Open, t.OldestOpen = t.Open+1, max(t.OldestOpen, wait)
 		if r.untaken(v.now) && !helped[r.id] {
@@ -33,7 +30,7 @@ func (v *View) Tally() (t Tally) {
 // Reopened returns up to most calls that a trusted key had closed, and that are open and untaken again, latest first.
 func (v *View) Reopened(most int) []floodlight.ID {
 	latest := newLatest(most)
-	for r := range rowsFrom(v.tx, 0) {
+	for r := range openRows(v.tx) {
 		if r.is(reopened) && r.untaken(v.now) {
 			latest.offer(made{r.made.At, r.changed})
 		}

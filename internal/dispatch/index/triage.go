@@ -125,10 +125,10 @@ func (v *View) merged(main row, duplicates []*row) *row {
 	return &main
 }
 
+// add counts an open call.
 func (c *Counts) add(r *row, stage Stage) {
 	switch stage {
 	case Ended:
-		c.Ended++
 		return
 	case Waiting:
 		c.Waiting++
@@ -168,30 +168,45 @@ func (v *View) urgencyOf(r *row) urgency {
 	return u
 }
 
-// Triage takes one pass over the calls, and reads history only for those that it cannot date.
+// Triage takes one pass over the open calls, and one over the others if it is to list those. It reads history only for calls that it cannot date.
 func (v *View) Triage(q TriageQuery) (t Triage) {
 	duplicates, hidden := v.groups()
 	first, terms := newBest(q.Skip+min(q.Most, math.MaxInt-q.Skip), mostUrgent), parseSearch(q.Search).withAnswers()
-	found := v.mentioning(terms)
+	listed, shelves := openShelf, []shelf{openShelf}
+	if q.Stage == Ended {
+		listed, shelves = restShelf, append(shelves, restShelf)
+	}
+	found := v.mentioning(listed, terms)
 	picks := func(r *row) bool {
 		_, mentions := slices.BinarySearch(found, r.changed)
-		return (len(terms) == 0 || mentions || terms.names(r.id)) && q.admits(r, v.now) && (q.Box == nil || q.Box.holds(r))
+		return (len(terms) == 0 || mentions || terms.names(r.id) || r.shelf() != listed && v.mentions(r, terms)) &&
+			q.admits(r, v.now) && (q.Box == nil || q.Box.holds(r))
 	}
-	for r := range rowsFrom(v.tx, 0) {
-		if plea := max(r.spoke.At, r.made.At) + 1; r.open() && plea > t.Newest {
-			t.Newest, t.NewestCall = plea, r.id
+	t.Counts.Ended = v.progress.Ended
+	for _, others := range duplicates {
+		for _, r := range others {
+			if r.hasEnded() {
+				t.Counts.Ended--
+			}
 		}
-		if !r.is(shown) || r.joined() && hidden[r.changed] {
-			continue
-		}
-		whole, others := r, duplicates[r.changed]
-		if others != nil || r.joined() {
-			whole = v.merged(*r, others)
-		}
-		stage := whole.stage(v.now)
-		if t.Counts.add(whole, stage); (stage == q.Stage || q.Stage == "" && r.open()) && (picks(r) || slices.ContainsFunc(others, picks)) {
-			t.Total++
-			first.offer(v.urgencyOf(whole))
+	}
+	for _, s := range shelves {
+		for r := range s.from(v.tx, floodlight.Start) {
+			if plea := max(r.spoke.At, r.made.At) + 1; r.open() && plea > t.Newest {
+				t.Newest, t.NewestCall = plea, r.id
+			}
+			if !r.is(shown) || r.joined() && hidden[r.changed] {
+				continue
+			}
+			whole, others := r, duplicates[r.changed]
+			if others != nil || r.joined() {
+				whole = v.merged(*r, others)
+			}
+			stage := whole.stage(v.now)
+			if t.Counts.add(whole, stage); (stage == q.Stage || q.Stage == "" && r.open()) && (picks(r) || slices.ContainsFunc(others, picks)) {
+				t.Total++
+				first.offer(v.urgencyOf(whole))
+			}
 		}
 	}
 	for _, u := range tail(first.sorted(), q.Skip) {

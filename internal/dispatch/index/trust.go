@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,22 +13,55 @@ import (
 // restsOnTrust reports whether a message can change a row by being from a trusted key.
 func restsOnTrust(p call.Post) bool { return p.Act == call.Close || p.Reopen || p.Act.Directs() }
 
-// followTrust works out again the little that depends on the trusted keys, if they have changed.
+// refoldedAtOnce bounds the calls that one step folds again for their signers' sake.
+const refoldedAtOnce = 2000
+
+func signersOf(posts []call.Post) (links []link) {
+	for i := range posts {
+		if p := &posts[i]; p.Act != "" {
+			links = append(links, link{signerTable, uint64(senderOf(p.Message.Origin)), []byte{}})
+		}
+	}
+	slices.SortFunc(links, func(a, b link) int { return cmp.Compare(a.from, b.from) })
+	return slices.CompactFunc(links, func(a, b link) bool { return a.from == b.from })
+}
+
+func officesOf(trust call.Trust) map[sender]string {
+	offices := map[sender]string{}
+	for key, name := range trust {
+		offices[senderOf(key[:])] = name
+	}
+	return offices
+}
+
+// refold notes that a key's standing has changed, so that the calls on which it has acted are to be folded again.
+func (p *progress) refold(by sender) {
+	p.Stale = slices.DeleteFunc(slices.Clone(p.Stale), func(from tables.Key) bool { return from.A == uint64(by) })
+	p.Stale = append(p.Stale, tables.Key{A: uint64(by)})
+}
+
+// followTrust works out again a bounded part of what depends on the trusted keys, if they have changed.
 func (c *callTables) followTrust() error {
 	next := c.progress
-	if next.Trust = fmt.Sprintf("%x", c.folder.reader.Trust); next.Trust == c.progress.Trust {
+	next.Trust = fmt.Sprintf("%x", c.folder.reader.Trust)
+	changed := next.Trust != c.progress.Trust
+	if !changed && len(next.Stale) == 0 {
 		return nil
 	}
-	c.folder.forget()
-	next.torn = true // other strikes may count now
-	err := c.set.Update(func(tx *tables.Tx) error {
-		var revisions []*revision
-		for r := range rowsFrom(tx, floodlight.Start) {
-			if r.is(official) {
-				revisions = append(revisions, &revision{id: r.id, was: new(r.clone()), places: r.places()})
+	if changed {
+		c.folder.forget()
+		next.torn = true // other strikes may count now
+		next.Offices = officesOf(c.folder.reader.Trust)
+		for _, offices := range []map[sender]string{c.progress.Offices, next.Offices} {
+			for by := range offices {
+				if next.Offices[by] != c.progress.Offices[by] {
+					next.refold(by)
+				}
 			}
 		}
-		if err := c.revise(tx, &next, revisions); err != nil {
+	}
+	err := c.set.Update(func(tx *tables.Tx) error {
+		if err := c.foldStale(tx, &next); err != nil || !changed {
 			return err
 		}
 		return c.refileNotices(tx, &next)
@@ -36,6 +70,28 @@ func (c *callTables) followTrust() error {
 		c.progress = next
 	}
 	return err
+}
+
+func (c *callTables) foldStale(tx *tables.Tx, p *progress) error {
+	for left := refoldedAtOnce; left > 0 && len(p.Stale) > 0; {
+		var revisions []*revision
+		from := p.Stale[0]
+		p.Stale = p.Stale[1:]
+		for key := range tx.From(signerTable, from) {
+			if key.A != from.A {
+				break
+			} else if left == 0 {
+				p.Stale = append(slices.Clip(p.Stale), key)
+				break
+			}
+			r := rowAt(tx, floodlight.Cursor(key.B))
+			revisions, left = append(revisions, &revision{id: r.id, was: r, places: r.places()}), left-1
+		}
+		if err := c.revise(tx, p, revisions); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // refileNotices lists among the statuses just those notices that are not official.

@@ -23,8 +23,7 @@ type View struct {
 	status   floodlight.Status
 	now      second
 	basis    uint32                // stands for the folder and the trusted keys, once a cursor has needed it
-	trusted  map[sender]string     // once it is needed
-	clocks   map[sender]reading    // likewise, the last of each station
+	clocks   map[sender]reading    // the last of each station, once it is needed
 	unread   atomic.Pointer[error] // a read of history failed, so an answer may lack a message
 }
 
@@ -101,8 +100,8 @@ func (v *View) err() error {
 	return nil
 }
 
-// Reading reports whether there is history that the index has not read yet.
-func (v *View) Reading() bool { return v.progress.reading() }
+// Reading reports whether there is history that the index has not read yet, or not by the keys that are now trusted.
+func (v *View) Reading() bool { return v.progress.reading() || len(v.progress.Stale) > 0 }
 
 // Cut reports whether older history is left out, because neither a disk nor memory has room for its calls.
 func (v *View) Cut() bool { return v.progress.cut }
