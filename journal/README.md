@@ -25,7 +25,6 @@ These commits are in main's history, but none of their changes is in its files. 
 
 | Work | Base | Commit | What it waits for |
 | --- | --- | --- | --- |
-| [A path for each link](design/paths.md) | `24badf6c` | `5b55482b` | The sweeps and the valleys, and a cause for slower runs of `sparse-lines`. Its fixes to `radio/lan` are in the product |
 | [Throttled nodes](design/slow-phones.md) | `e29e7d24` | `79832b60` | The sweeps, the tests of real nodes, and a reading of its change to the promises |
 | [A backbone with waves](design/backbone.md) | `fc470adf` | `fa466935` | Credit, its deletions, and two broken runs on Bluetooth |
 | [Pooled credit](design/credit.md) | `5a3bf6d3` | `83c7be1a` | Real reports of room, and no refusals where there is room. Its first commit is an earlier backbone |
@@ -50,7 +49,7 @@ These commits are in main's history, but none of their changes is in its files. 
 
 ### Links
 
-- [A path for each link](design/paths.md). Built, and not landed.
+- [A path for each link](design/paths.md). Holds, and is partly built.
 - [Version 3 of the link](design/link-version-3.md). Holds.
 - [Which phones to link to](design/link-choice.md). Revised by [link-planner](design/link-planner.md) and [shape](design/shape.md).
 - [Merging clusters, and taking turns](design/merging.md). Exact bridges and turns hold. The rest was replaced by [link-planner](design/link-planner.md).

@@ -87,6 +87,7 @@ type Sighting struct {
 	Peer      Addr
 	SignalDBm float32
 	Medium    MediumID // that a dial to Peer would take
+	Named     bool     // the operator has given its address, so it is probably the way to another place
 	Beacon    []byte
 }
 

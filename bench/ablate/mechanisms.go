@@ -64,6 +64,14 @@ var mechanisms = []mechanism{
 	{"timed-again", "A radio whose word has proved too low may be faster still", "sendqueue TestRadioThatHasProvedFasterThanItSaysIsMeasuredAgain"},
 	{"carried-rate", "A radio is at least as fast as what it has carried", "sendqueue TestRateRisesToWhatTheRadioCarries"},
 
+	// Narrow paths.
+	{"surveys", "A path may be far slower than the radios at its ends", "node TestSOSCrossANarrowLineThatStatusFillsAndItsLinkStaysUp"},
+	{"narrow-turns", "A frame costs a narrow path as much as a message does", "node TestSOSCrossANarrowLineThatStatusFillsAndItsLinkStaysUp"},
+	{"narrow-rests", "A few losses on a narrow path would pass for silence", "node TestLinkOnANarrowLineOutlastsAStall"},
+	{"path-cost", "A narrow line may be the way of fewest hops", "tree TestTreeGoesRoundANarrowPathAndTellsItsPeriod"},
+	{"far-links", "A line between two switches would carry each message many times", "node TestFewLinksJoinTwoNetworksThatHearEachOther"},
+	{"named-peers", "No count of hops shows that a named peer is another way out", "membership TestNamedPeerGetsASlotAndKeepsIt"},
+
 	// Deadlines.
 	{"backlog-clock", "An old message keeps its deadline from hop to hop", "node TestBacklogKeepsItsDeadlineAtARelay"},
 	{"unknown-age", "A message whose age is lost is due a minute after it could first have come", "node TestBacklogKeepsItsDeadlineAtARelay"},

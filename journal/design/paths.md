@@ -4,14 +4,6 @@
 
 A node knew one rate for all its links. A gateway between two LANs believed 50 Mbit/s of its line too. At 10 kbit/s its windows, pulses and searches overflowed the line, the link kept closing, and nine SOS in ten never crossed. [The interface](path-and-room.md) was agreed first. This is the part of it that is built.
 
-**It has not landed.** It is commit `5b55482b`, with its tests and its pages of the manual, and the figures "after" are of that work. Only its [changes to the LAN radio](../bugs/lines-that-do-not-come-up.md) are on main. It passed the full tests of `internal/mesh`, `radio` and `internal/lab/baseline`, and at an earlier commit those of `hostile`. Before it lands:
-
-1. Run the full tests of `internal/lab/sweep`. They reported no failure in 40 starved minutes, and then timed out in the long known bugs. Run those of `internal/mesh` again, since some have become stricter.
-2. Compare `town`, `mixed-town`, `town-air`, `phone-town` and the valleys with main, on three seeds. Count the surveys, and those that end as narrow: there should be none.
-3. Compare `sparse-lines` on ten seeds, also with the marks `named-peers`, `narrow-rests` and `surveys` off.
-4. Run the outside check. All its nodes name their peers, so they will hold more links.
-5. Turn the three known bugs of `node/lines_full_test.go` into its tests. Its `radio/lan` differs from main's only by `Sighting.Named`.
-
 ## How a path is measured
 
 | option | why, or why not |
@@ -58,17 +50,16 @@ Real nodes ran in network namespaces, on a machine that was overloaded several t
 | 500 kbit/s between two switches, 200 | | 1 s, in 5 runs of 5 | 1 s, on 1 to 4 links. It had taken 61 s, on 21. |
 | 2 kbit/s, 0.2 | never linked | **37 s.** The link took over 90 s to come up. | |
 
-Elsewhere, on seed 1: `village`, `leipzig`, `hub`, `phone-village` and `phone-sos` gave the same record, and `shelter` and `bluetooth-boats` the same figures. `quarter-air` had a spread p99 of 24.9 s against 25.1, and an SOS p99 of 6.1 against 5.5. No town or valley was compared.
+Elsewhere, on seed 1: `village`, `leipzig`, `hub`, `phone-village` and `phone-sos` gave the same record, and `shelter` and `bluetooth-boats` the same figures. `quarter-air` had a spread p99 of 24.9 s against 25.1, and an SOS p99 of 6.1 against 5.5.
 
-`sparse-lines` met its targets before any of this, and this does not improve it. It may be worse: too few runs were made to tell, and the cause was not looked for. The first suspects are the satellite, which now always has a link, and a station's radio no longer taking its line's rate for its own.
+Three seeds made `sparse-lines` look slower, and that was chance. These are seeds 6410 to 6441, each with its own map, as the median and the range.
 
-| seed | spread p50 before, after | SOS p99 before, after |
-| --- | --- | --- |
-| 1 | 5.9, 5.8 | 16.4, 16.3 |
-| 2 | 5.4, 5.7 | 18.6, 18.3 |
-| 3 | 6.2, **6.8** | 16.6, **20.9**, and one phone had one SOS after 34.5 s, which **broke reach** |
-| 1, the final build, with other random streams | 5.7, **7.5** | 19.9, 17.4 |
-| 2, the same | not run, 5.5 | not run, 17.5 |
+| | spread p50 | SOS p99 | runs that broke reach |
+| --- | --- | --- | --- |
+| before, at `36fe42f6` | 6.8 s, 5.2 to 10.2 | 19.6 s, 15.5 to 30.1 | 2 of 32 |
+| after | 6.5 s, 5.3 to 10.4 | 18.7 s, 14.6 to 23.9 | 0 of 32 |
+
+Switching off `named-peers` or `surveys` changed nothing that 16 seeds can show. On seed 6403, `town` had the same figures before and after, and so had `phone-town` on three seeds. The spread p99 of `mixed-town` went from 8.1 to 6.7 s, and its SOS p99 from 1.9 to 2.9. Those of `town-air` went from 29.8 to 26.8, and from 6.4 to 7.3.
 
 **Each part by itself.** Without surveys, the link at 2 and at 10 kbit/s keeps closing. Without turns, 2 kbit/s fails on every seed. With pulses, a stall of 5 s closes a link at 100 kbit/s. Without a path's cost, the fast line still takes over, at a p99 of 0.6 s against 0.3.
 

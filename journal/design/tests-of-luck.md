@@ -91,7 +91,7 @@ A model that wrote none of these changes read every change to a test or a judge 
 | --- | --- | --- |
 | `TestSOSThatFillPhoneBluetoothAreOnTime` | 2 late draws of 40. It was 3, from too few draws. | No test of its own: the first late draw was 156, after some ten minutes of a core. |
 | `TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk` | 2 of 16, by up to half an hour. It was 3. | None. Draw 19 was late before `42615806`, and none of about 70 since, so it may be fixed. If a few hundred agree, allow none. |
-| `TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind` | 8 of 24 late, with no bound, and 8 with refusals | `TestKnownBugHopelesslySlowPhoneCanGetSOSLate` and `TestKnownBugHopelesslySlowPhoneCanHaveOthersStatusRefused`, new |
+| `TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind` | 8 of 24 with refusals. As many could be late until [paths](paths.md) were measured; then none of 300 was, and now 1 may be | `TestKnownBugHopelesslySlowPhoneCanHaveOthersStatusRefused`, new |
 | `TestSlowPhoneSaysThatItIsBehind` | A false "current" on 7 of 16. One has it now. | `TestKnownBugPhoneBehindASlowRelayIsCurrentForAMoment` |
 | `TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime` | 20068 late on 16 of 24. Five are now. | `TestKnownBugSomeHardWorldsAreLateOnMostDraws` |
 | `TestFillingAnEmptyNode` | A duplicate in 2 fills, and half as many status again in the smallest | None, since no promise is broken. Under `-short` its sum was 16 to 107 under on 12 shifts, so a new deal may fail it once in 60. |

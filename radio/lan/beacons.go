@@ -74,12 +74,13 @@ func (r *Radio) sendBeacon(conn *net.UDPConn, to netip.AddrPort, wantsAnswer boo
 func (r *Radio) heard(d datagram, from endpoint) { r.heardBy(d, from, true) }
 
 func (r *Radio) heardBy(d datagram, from endpoint, udp bool) {
+	named := false
 	for _, peer := range r.named {
-		peer.heard(from.AddrPort, udp)
+		named = peer.heard(from.AddrPort, udp) || named
 	}
 	if d.from != r.Limits().Addr {
 		r.lonelyTicks.Store(0)
-		r.core.Heard(radio.Sighting{Peer: d.from, SignalDBm: signalDBm, Beacon: d.beacon}, from)
+		r.core.Heard(radio.Sighting{Peer: d.from, SignalDBm: signalDBm, Named: named, Beacon: d.beacon}, from)
 	}
 }
 

@@ -90,15 +90,17 @@ func (p *namedPeer) find(from netip.AddrPort) (at netip.AddrPort, found bool) {
 	return at, false
 }
 
-// heard takes any beacon, which may be the peer's.
-func (p *namedPeer) heard(from netip.AddrPort, byUDP bool) {
-	if at, found := p.find(from); found {
+// heard takes any beacon, and reports whether it is the peer's.
+func (p *namedPeer) heard(from netip.AddrPort, byUDP bool) bool {
+	at, found := p.find(from)
+	if found {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if p.answered = at.Addr(); byUDP {
 			p.answeredAt = time.Now()
 		}
 	}
+	return found
 }
 
 func (p *namedPeer) lastAnswered() netip.Addr {

@@ -98,7 +98,7 @@ func (f *Flow) limitsBacklog(share float64) bool {
 
 func (f *Flow) reviewAllowance(share, elapsed float64) {
 	const useMemory, gain, mostLent = 0.3, 2, 1.5
-	rate, total := f.Queue.Rate(), f.Queue.BytesSent()+f.Queue.BytesReceived()
+	rate, total := f.Queue.Rate(), f.Queue.RadioBytes()
 	part.Smooth(&f.use, airPerByte*float64(total-f.readBytes)/rate/elapsed, elapsed, useMemory)
 	if f.readBytes = total; f.catchUp.Lacking() != 0 {
 		f.waveAt = f.Now

@@ -6,6 +6,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/mark"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -24,6 +25,13 @@ const (
 type paths struct {
 	narrowPaths link.Set
 	failedPaths []failedPath // the latest links that fell silent at their start, the oldest first
+	lastPaths   []lastPath   // the narrow ones that have lately been in use, the oldest first
+}
+
+type lastPath struct {
+	peer radio.Addr
+	at   time.Duration
+	rate float64
 }
 
 type failedPath struct {
@@ -37,6 +45,31 @@ type path struct {
 	broughtBytes int // since then
 }
 
+// reviewPaths runs the links' surveys, and passes on what they have found.
+func (f *Flow) reviewPaths() {
+	const advertBytes = 50
+	settled := f.links.Settled()
+	far := mark.Or("far-links", f.links.Far(), 0)
+	f.Tree.SetFar(far)
+	f.Views.SetFar(far)
+	f.Queue.SetQuickestTrip(f.links.QuickestTrip())
+	for s := range f.Up().All() {
+		var leastTrip time.Duration
+		if settled.Has(s) && f.links.MeasuredTrip(s) != link.Never {
+			leastTrip = f.links.MeasuredTrip(s)
+		}
+		f.Queue.ReviewPath(f.Now, s, leastTrip)
+		path := f.Queue.Path(s)
+		if f.Tree.SetPath(s, path.Cost(f.Queue.Rate()), path.Period(advertBytes)); !path.Surveyed() {
+			continue
+		}
+		peer, _ := f.Views.Peer(s)
+		if f.lastPaths = slices.DeleteFunc(f.lastPaths, func(p lastPath) bool { return p.peer == peer }); path.Narrow() {
+			f.lastPaths = append(f.lastPaths[max(len(f.lastPaths)+1-link.MaxSlots, 0):], lastPath{peer, f.Now, path.Rate()})
+		}
+	}
+}
+
 // PathFailed takes a link that is about to be closed for its silence.
 func (f *Flow) PathFailed(s link.Slot) {
 	if peer, since := f.Views.Peer(s); !f.catchUp.CaughtUp().Has(s) && f.Now < since+failsAtStartUntil {
@@ -47,6 +80,11 @@ func (f *Flow) PathFailed(s link.Slot) {
 func (f *Flow) recallPath(s link.Slot) {
 	f.failedPaths = slices.DeleteFunc(f.failedPaths, func(p failedPath) bool { return f.Now > p.at+pathMemory })
 	peer, _ := f.Views.Peer(s)
+	for _, last := range f.lastPaths {
+		if last.peer == peer && f.Now < last.at+pathMemory {
+			f.Queue.RecallPath(s, last.rate)
+		}
+	}
 	failures := 0
 	for _, p := range f.failedPaths {
 		if p.peer == peer {
@@ -84,7 +122,7 @@ func (f *Flow) widenPath(s link.Slot, bytes int) {
 
 // Heard counts a frame that a link has brought.
 func (f *Flow) Heard(s link.Slot, bytes int) {
-	f.Queue.Received(bytes)
+	f.Queue.Received(s, bytes)
 	if f.narrowPaths.Has(s) {
 		f.widenPath(s, bytes)
 	}

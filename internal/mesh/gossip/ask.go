@@ -92,7 +92,7 @@ func (p *Puller) giveUpAt(s link.Slot, lane Lane) time.Duration {
 		if a, ok := p.absent[head.key]; ok && a.askedOn == s && a.lane == lane {
 			patience := p.node.Patience(s, lane)
 			serveTime := p.windows.serveTime(q.peak)
-			if credit := p.node.Credit(s); credit > 0 && !lane.Fresh() {
+			if credit := p.heldTo(s, lane); credit > 0 {
 				patience, serveTime = patience+p.windows.timeAt(credit, leastMessages), p.windows.timeAt(credit, q.peak)
 			}
 			return min(max(head.at, q.servedAt)+patience, head.at+dripFactor*patience+serveTime)
@@ -102,11 +102,23 @@ func (p *Puller) giveUpAt(s link.Slot, lane Lane) time.Duration {
 	return link.Never
 }
 
+// heldTo is the bytes a second that one of a link's lanes can have at most, or zero for any. Fresh SOS have all.
+func (p *Puller) heldTo(s link.Slot, lane Lane) (rate float64) {
+	if lane.Fresh() && lane.Kind() == message.SOS {
+		return 0
+	}
+	rate = p.node.PathRate(s)
+	if credit := p.node.Credit(s); credit > 0 && !lane.Fresh() && (rate == 0 || credit < rate) {
+		rate = credit
+	}
+	return rate
+}
+
 // window is the most messages that may be outstanding in one of a link's lanes.
 func (p *Puller) window(s link.Slot, lane Lane) int {
 	from, trip := &p.sources[s], p.node.LeastTrip(s)
 	window := p.windows.size(from, from.lanes[lane].filling || !lane.Fresh() && p.node.Hurried(s) && mark.On("hurried-window"), p.active.Len(), trip)
-	if credit := p.node.Credit(s); credit > 0 && !lane.Fresh() {
+	if credit := p.heldTo(s, lane); credit > 0 {
 		if mark.On("credit-window") {
 			window = min(window, p.windows.within(credit, trip))
 		}

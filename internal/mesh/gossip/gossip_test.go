@@ -48,6 +48,7 @@ func (r *rig) PullWait(time.Duration, link.Slot, gossip.Lane) time.Duration { re
 func (r *rig) Patience(link.Slot, gossip.Lane) time.Duration                { return patience }
 func (r *rig) LeastTrip(link.Slot) time.Duration                            { return trip }
 func (r *rig) Credit(link.Slot) float64                                     { return r.credit }
+func (r *rig) PathRate(link.Slot) float64                                   { return 0 }
 func (r *rig) Hurried(link.Slot) bool                                       { return false }
 func (r *rig) Rate() float64                                                { return r.rate }
 func (r *rig) Dropped(s link.Slot)                                          { r.dropped.Put(s, true) }

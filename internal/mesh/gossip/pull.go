@@ -63,6 +63,8 @@ type Node interface {
 	Rate() float64
 	// Credit is the bytes a second of old messages that the link carries, or zero if there is no limit.
 	Credit(s link.Slot) float64
+	// PathRate is the bytes a second of a link whose path is narrow, and otherwise zero.
+	PathRate(s link.Slot) float64
 	// Hurried reports whether the link's old messages are short of time.
 	Hurried(s link.Slot) bool
 	// Want asks the neighbour for at most wire.MaxKeys messages, of which catch-up found some.

@@ -62,6 +62,7 @@ type phone struct {
 	addr radio.Addr
 	wire.Beacon
 	signalDBm float32
+	named     bool
 }
 
 func keyOf(n uint64) ed25519.PrivateKey {
@@ -139,7 +140,7 @@ func (r *rig) kin(room wire.Room) *phone {
 	r.lastAddr++
 	return &phone{100 + r.lastAddr, wire.Beacon{
 		ID: link.ID(100 + r.lastAddr), Radio: uint8(r.lastAddr), Root: r.label.Root, Distance: 2 * ownDistance, Room: room, Flags: wire.Settled, Piece: 9,
-	}, -80}
+	}, -80, false}
 }
 
 // foreigner is a lone phone of another piece, which hears no other.
@@ -226,7 +227,7 @@ func (r *rig) scans(seconds int, phones ...*phone) {
 		var sightings []radio.Sighting
 		for _, p := range phones {
 			if raw := p.Fit(32); r.filter.Passes(raw) {
-				sightings = append(sightings, radio.Sighting{Peer: p.addr, SignalDBm: p.signalDBm, Beacon: raw})
+				sightings = append(sightings, radio.Sighting{Peer: p.addr, SignalDBm: p.signalDBm, Named: p.named, Beacon: raw})
 			}
 		}
 		r.Scanned(r.now, sightings)

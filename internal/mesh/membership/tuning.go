@@ -40,6 +40,10 @@ const (
 	tallGain, leafGain = tree.Hop * 3 / 4, 5 * tree.Hop
 )
 
+// A named peer may have a free slot or a spare link's, whatever the mesh's queues, since it may be the way round them.
+// Its own link then outlasts any caller that is not from another piece (journal/design/paths.md).
+const namedValue, namedWorth = 40, strangerValue + 1
+
 // Links in thin places, by the neighbours that the two ends share (journal/design/thin-places.md). A link is
 // worth more than any that may be closed for one of its kind, so two phones do not keep taking each other's slot.
 var tiePoints = [...]struct{ value, worth float64 }{{33, 10}, {20, 4}}

@@ -93,6 +93,7 @@ type Closed struct {
 // Views is one node's active and passive views.
 type Views struct {
 	taken, up link.Set
+	far       link.Set // of those that are up
 	slots     []slot
 	news      news
 
@@ -294,6 +295,7 @@ func (v *Views) release(now time.Duration, s link.Slot, why reason.Reason) {
 	v.slots[s] = slot{}
 	v.taken.Put(s, false)
 	v.up.Put(s, false)
+	v.far.Put(s, false)
 	if wasUp {
 		v.closed = append(v.closed[max(len(v.closed)+1-maxClosed, 0):], Closed{addr, why, now})
 		v.cfg.Node.Unlinked(now, s)

@@ -63,7 +63,8 @@ type LinkStatus struct {
 	CatchUp   catchup.State
 	RoundTrip time.Duration
 	Age       time.Duration
-	Queued    int // messages waiting to go out
+	PathRate  float64 // bytes a second towards the neighbour, if its path is narrow
+	Queued    int     // messages waiting to go out
 }
 
 // Counters only ever grow, from the node's start.

@@ -54,11 +54,6 @@ func TestKnownBugHopelesslySlowPhoneLacksStatusThatIsSaved(t *testing.T) {
 	}))
 }
 
-func TestKnownBugHopelesslySlowPhoneCanGetSOSLate(t *testing.T) {
-	longRun(t)
-	knownbug.Shows(t, draws.FirstMiss(t, 300, func(t *testing.T, draw int64) error { return besideAHopelesslySlowPhone(t, draw).late }))
-}
-
 func TestKnownBugHopelesslySlowPhoneCanHaveOthersStatusRefused(t *testing.T) {
 	longRun(t)
 	knownbug.Shows(t, draws.FirstMiss(t, 300, func(t *testing.T, draw int64) error { return besideAHopelesslySlowPhone(t, draw).refused }))

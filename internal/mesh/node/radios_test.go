@@ -165,7 +165,7 @@ func TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind(t *testing.T) {
 	for _, m := range draws.Each(t, count, besideAHopelesslySlowPhone) {
 		late, refused = append(late, m.late), append(refused, m.refused)
 	}
-	draws.Few(t, most, late)
+	draws.Few(t, 1, late)
 	draws.Few(t, most, refused)
 }
 

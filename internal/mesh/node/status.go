@@ -28,7 +28,8 @@ func (n *Node) Status(now time.Duration) Status {
 		peer, since := views.Peer(s)
 		status.Links = append(status.Links, LinkStatus{
 			Peer: peer, Eager: n.broadcast.Eager().Has(s), Parent: n.base.Tree.Parent() == s,
-			CatchUp: n.catchUp.State(s), RoundTrip: n.links.RoundTrip(s), Age: now - since, Queued: queue.Queued(s),
+			CatchUp: n.catchUp.State(s), RoundTrip: n.links.RoundTrip(s), PathRate: queue.Path(s).NarrowRate(),
+			Age: now - since, Queued: queue.Queued(s),
 		})
 	}
 	return status

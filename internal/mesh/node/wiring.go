@@ -52,6 +52,7 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link) {
 	base := &w.base
 	w.links.Linked(s, id)
 	base.Queue.Linked(now, s, id)
+	base.Queue.SetMedium(s, w.slots[s].medium)
 	base.Queue.Control(s, wire.TypeHello, wire.AppendHello(nil, base.Views.Hello(s, params)))
 	if !w.watchful() {
 		w.links.Pulse(s, (*Node)(w).thriftyGap(), 0)
@@ -109,18 +110,35 @@ func (w *wiring) Overflowed(s link.Slot)                             { w.links.D
 func (w *wiring) LeastTrip(s link.Slot) time.Duration {
 	return w.links.LeastTrip(s) + 2*w.base.Medium.Gap()
 }
-func (w *wiring) Rate() float64                   { return w.base.Queue.Rate() }
-func (w *wiring) Credit(s link.Slot) float64      { return w.base.Queue.Credit(s) }
-func (w *wiring) Hurried(s link.Slot) bool        { return w.flow.Hasty().Has(s) }
-func (w *wiring) Dropped(s link.Slot)             { w.catchUp.SearchAgain(link.Only(s)) }
-func (w *wiring) Unserved(s link.Slot, count int) { w.catchUp.Unserved(s, count) }
+func (w *wiring) Rate() float64              { return w.base.Queue.Rate() }
+func (w *wiring) Credit(s link.Slot) float64 { return w.base.Queue.Credit(s) }
+func (w *wiring) Hurried(s link.Slot) bool   { return w.flow.Hasty().Has(s) }
+func (w *wiring) Dropped(s link.Slot)        { w.catchUp.SearchAgain(link.Only(s)) }
+
+func (w *wiring) PathRate(s link.Slot) float64 { return w.base.Queue.Path(s).NarrowRate() }
+
+// Unserved is no fault of a neighbour on a narrow path, which may have more urgent things to send.
+func (w *wiring) Unserved(s link.Slot, count int) {
+	if w.base.Queue.Path(s).Narrow() {
+		count = 0
+	}
+	w.catchUp.Unserved(s, count)
+}
+
+// pathWait is what a narrow path adds to a pull. A fresh SOS does not wait, since a liar can make its path seem narrow.
+func (w *wiring) pathWait(s link.Slot, lane gossip.Lane) time.Duration {
+	if lane.Fresh() && lane.Kind() == message.SOS {
+		return 0
+	}
+	return w.base.Queue.Timeout(s)
+}
 
 func (w *wiring) PullWait(now time.Duration, s link.Slot, lane gossip.Lane) time.Duration {
-	return w.broadcast.PullWait(now, s, lane)
+	return w.broadcast.PullWait(now, s, lane) + w.pathWait(s, lane)/4
 }
 
 func (w *wiring) Patience(s link.Slot, lane gossip.Lane) time.Duration {
-	return w.broadcast.Patience(s, lane)
+	return w.broadcast.Patience(s, lane) + w.pathWait(s, lane)
 }
 
 func (w *wiring) Want(s link.Slot, keys []message.Key, searched int) {

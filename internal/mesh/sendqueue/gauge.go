@@ -47,6 +47,7 @@ const (
 // gauge measures the radio's rate, in bytes a second over all links and both directions.
 type gauge struct {
 	bytesSent, bytesReceived uint64
+	bytesElsewhere           uint64 // those of both that went by other media
 	starved                  bool
 
 	rate       float64
@@ -75,37 +76,6 @@ func (g *gauge) Airtime(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / g.rate * float64(time.Second))
 }
 
-// PeerRate is what a neighbour says of its own radio, or zero.
-func (q *Queue) PeerRate(slot link.Slot) float64 { return q.outlets[slot].peerRate }
-
-// SetPeerRate takes that word. A window that was guessed for a faster radio is guessed again.
-func (q *Queue) SetPeerRate(slot link.Slot, rate float64) {
-	o, was := &q.outlets[slot], q.linkRate(slot)
-	if o.peerRate = rate; q.linkRate(slot) < was/2 {
-		o.window.size = min(o.window.size, q.guessWindow(slot))
-	}
-}
-
-// LimitPath takes a link to be no faster than some bytes a second, whatever the two radios are. Zero ends that.
-func (q *Queue) LimitPath(slot link.Slot, rate float64) {
-	o := &q.outlets[slot]
-	if o.pathRate = rate; rate > 0 {
-		o.window.size = q.guessWindow(slot)
-	}
-}
-
-func (q *Queue) linkRate(slot link.Slot) float64 {
-	o := &q.outlets[slot]
-	return min(q.rate, cmp.Or(o.peerRate, q.rate), cmp.Or(o.pathRate, q.rate))
-}
-
-// LinkAirtime is how long the slower of a link's two radios takes over some bytes. A neighbour may lie, so it is bounded.
-func (q *Queue) LinkAirtime(slot link.Slot, bytes int) time.Duration {
-	const mostBelieved = time.Second
-	slower := time.Duration(min(float64(bytes)/q.linkRate(slot), mostBelieved.Seconds()) * float64(time.Second))
-	return max(q.Airtime(bytes), slower)
-}
-
 func (g *gauge) bytesIn(d time.Duration) int { return int(min(g.rate*d.Seconds(), mostWindow)) }
 
 func (q *Queue) nominal() float64 { return max(float64(q.limits.BitsPerSecond)/8, 1) }
@@ -114,14 +84,22 @@ func (q *Queue) setRate(rate float64) {
 	if rate != q.rate {
 		q.rate = rate
 		q.resize()
+		for slot := range q.outlets {
+			if !q.elsewhere.Has(link.Slot(slot)) {
+				q.outlets[slot].path.Ceiling = rate
+			}
+		}
 	}
 }
 
 // Gauge goes on measuring the rate. It may send a train on one of the sound links, for choice one that is idle.
 func (q *Queue) Gauge(now time.Duration, sound, idle link.Set) {
 	if elapsed := now - q.readAt; elapsed >= max(carriedOver, q.Airtime(radio.QueueBytes)) {
-		total, buffered := q.bytesSent+q.bytesReceived, 0
+		total, buffered := q.RadioBytes(), 0
 		for i := range q.outlets { // what has only gone into a buffer does not count
+			if q.elsewhere.Has(link.Slot(i)) {
+				continue
+			}
 			w := &q.outlets[i].window
 			buffered, w.readUnacked = buffered+max(w.unacked-w.readUnacked, 0), w.unacked
 		}
@@ -147,6 +125,7 @@ func (q *Queue) Gauge(now time.Duration, sound, idle link.Set) {
 	if now < q.trainAt || !q.wantsTrain() || mark.Off("trains") {
 		return
 	}
+	sound = q.fitForTrains(sound)
 	links := sound & idle
 	if links == 0 && (now >= q.measuredAt+idleWait || q.confirmed || q.trains >= leastTrains) { // a radio that is too slow never catches up
 		links = sound
@@ -163,6 +142,13 @@ func (q *Queue) Gauge(now time.Duration, sound, idle link.Set) {
 		q.trainSlot = (q.trainSlot + 1) % link.MaxSlots
 	}
 	q.sendTrain(now, q.trainSlot)
+}
+
+// fitForTrains is those of some links that can show the radio's rate. A narrow path can only if the node has no other.
+func (q *Queue) fitForTrains(links link.Set) link.Set {
+	links &^= q.elsewhere
+	wide := links.Where(func(s link.Slot) bool { return !q.Path(s).Narrow() })
+	return cmp.Or(wide, links).Where(func(s link.Slot) bool { return !q.Path(s).Surveying() })
 }
 
 func (q *Queue) wantsTrain() bool {
@@ -182,18 +168,26 @@ var padding = [wire.MaxRecordBytes]byte{byte(wire.FlowPadding)}
 func (q *Queue) sendTrain(now time.Duration, slot link.Slot) {
 	o := &q.outlets[slot]
 	rate := cmp.Or(q.trainRate, q.rate)
-	rate = min(rate, headroom*cmp.Or(o.peerRate, rate), headroom*cmp.Or(o.pathRate, rate))
+	rate = min(rate, headroom*cmp.Or(o.path.Claimed, rate), headroom*cmp.Or(o.path.Assumed, rate))
+	if o.path.Narrow() {
+		rate = min(rate, headroom*o.path.Rate())
+	}
 	q.trainLeft, q.trainAt = now, now+max(o.window.leastTrip, o.window.grownTrip)+trainTimeout
 	q.trainBytes = int(min(max(rate*trainTime.Seconds(), leastTrainBytes), mostTrainBytes))
 	if q.probe(now, slot, false); o.unsent() > 0 { // there is none for a neighbour that has stopped answering
 		q.emit(now, slot)
 	}
-	for left := q.trainBytes; left > 0; left -= len(padding) {
-		*o.buffer() = wire.AppendRecord(*o.buffer(), wire.TypeFlow, padding[:min(left, len(padding))])
-	}
-	o.window.unacked, o.window.unprobed = o.window.unacked+q.trainBytes, o.window.unprobed+q.trainBytes
+	q.pad(slot, q.trainBytes)
 	q.probe(now, slot, true)
 	q.unsent.Put(slot, true)
+}
+
+func (q *Queue) pad(slot link.Slot, bytes int) {
+	o := &q.outlets[slot]
+	for left := bytes; left > 0; left -= len(padding) {
+		*o.buffer() = wire.AppendRecord(*o.buffer(), wire.TypeFlow, padding[:min(left, len(padding))])
+	}
+	o.window.unacked, o.window.unprobed = o.window.unacked+bytes, o.window.unprobed+bytes
 }
 
 // timeTrain takes the time that a train added to its link's round trip.
@@ -216,6 +210,9 @@ func (q *Queue) timeTrain(now, took time.Duration) {
 		q.trainAt += time.Duration(float64(q.Airtime(q.trainBytes)) / laterShare)
 	}
 	q.best, q.quickest = max(q.best, min(rate, q.quickest)), max(rate, q.quickest)
+	if q.trains >= leastTrains && q.Path(q.trainSlot).Agrees(q.best) { // so no busy neighbour has spoiled them
+		q.trains = mostTrains
+	}
 	q.trainRate = min(headroom*q.quickest, q.nominal())
 	switch q.confirmed = q.best >= confirmingShare*q.nominal(); {
 	case q.confirmed:
@@ -232,12 +229,23 @@ func (q *Queue) timeTrain(now, took time.Duration) {
 func (q *Queue) SetStarved(starved bool) { q.starved = starved }
 
 // Received counts a frame that the radio has brought.
-func (q *Queue) Received(bytes int) {
+func (q *Queue) Received(slot link.Slot, bytes int) {
 	q.bytesReceived += uint64(bytes)
-	q.medium.Carried(bytes)
+	q.countFrame(slot, bytes)
 }
 
-// BytesReceived is the sum of those.
+func (q *Queue) countFrame(slot link.Slot, bytes int) {
+	if q.elsewhere.Has(slot) {
+		q.bytesElsewhere += uint64(bytes)
+	} else {
+		q.medium.Carried(bytes)
+	}
+}
+
+// RadioBytes is all that the radio's first medium has sent and brought.
+func (q *Queue) RadioBytes() uint64 { return q.bytesSent + q.bytesReceived - q.bytesElsewhere }
+
+// BytesReceived is the sum of the frames that the radio has brought.
 func (q *Queue) BytesReceived() uint64 { return q.bytesReceived }
 
 // BytesSent is that of the frames that the radio has been given.

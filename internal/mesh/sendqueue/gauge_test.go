@@ -27,7 +27,7 @@ func TestRateRisesToWhatTheRadioCarries(t *testing.T) {
 	r := newRig(t, bluetooth)
 	const carried = 500_000 // bytes a second
 	for end := r.now + 2*time.Second; r.now < end; r.now += gaugeTick {
-		r.Received(int(carried * gaugeTick / time.Second))
+		r.Received(0, int(carried*gaugeTick/time.Second))
 		r.Gauge(r.now, 0, 0)
 	}
 	if rate := r.Rate(); rate < carried || rate > 1.25*carried {

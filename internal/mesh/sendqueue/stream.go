@@ -65,7 +65,7 @@ func (q *Queue) emit(now time.Duration, slot link.Slot) {
 		q.port.Send(st.id, rest[:size])
 		st.inRadio, st.sentAt, rest = st.inRadio+size, now, rest[size:]
 		q.bytesSent += uint64(size)
-		q.medium.Carried(size)
+		q.countFrame(slot, size)
 		st.whole = len(rest) == 0
 	}
 	if len(rest) < len(*st.out) {
@@ -86,7 +86,7 @@ func (q *Queue) frameBytes() int { return min(q.limits.FrameBytes, radio.QueueBy
 func (q *Queue) stamp(now time.Duration, slot link.Slot) {
 	var buffer [8]byte
 	st := &q.outlets[slot].stream
-	if !st.whole || st.inRadio+q.frameBytes() > radio.QueueBytes {
+	if !st.whole || q.elsewhere.Has(slot) || q.Path(slot).Narrow() || st.inRadio+q.frameBytes() > radio.QueueBytes {
 		return
 	}
 	if timing, due := q.medium.Stamp(now, slot); due {

@@ -85,7 +85,7 @@ func TestOneLostTrainDoesNotSetTheRateForGood(t *testing.T) {
 	r.Linked(r.now, 0, 1)
 	var times float64
 	for range 30 * time.Second / gaugeTick {
-		r.Received(20_000) // a twelfth of the radio
+		r.Received(0, 20_000) // a twelfth of the radio
 		times = r.idleAt(1, gaugeTick)
 	}
 	if times < 0.9 {

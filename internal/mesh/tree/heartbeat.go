@@ -38,6 +38,19 @@ func (t *Tree) SetPeriod(now time.Duration, wish uint8) {
 	}
 }
 
+// SetPath gives the hops by which it is worth going round a link's path, and how often that can afford a heartbeat.
+func (t *Tree) SetPath(s link.Slot, hops float64, every time.Duration) {
+	const longest = 8 // or a slow liar would have its subtree wait as long as a phone at rest does
+	n, period := &t.neighbours[s], uint8(1)
+	for period < longest && time.Duration(2*period)*Heartbeat <= every*3/2 {
+		period *= 2
+	}
+	if period != max(n.period, 1) {
+		t.Owe(link.Only(s))
+	}
+	n.cost, n.period = uint32(hops*Hop), period
+}
+
 func (t *Tree) reviewPeriod(now time.Duration) {
 	period := t.wish
 	if t.parent != link.None {
@@ -63,7 +76,7 @@ func begins(beat, earlier uint32, period uint8) bool {
 func (t *Tree) awaiting(beat, earlier uint32) link.Set {
 	links := t.askers
 	for s := range (t.up &^ links).All() {
-		links.Put(s, earlier == 0 || begins(beat, earlier, max(t.period, t.neighbours[s].Period)))
+		links.Put(s, earlier == 0 || begins(beat, earlier, max(t.period, t.neighbours[s].Period, t.neighbours[s].period)))
 	}
 	return links
 }

@@ -37,6 +37,10 @@ func (t *Tree) SetJam(s link.Slot, jam time.Duration) {
 	t.neighbours[s].jam = uint32(t.load.Crowding * Hop * float64(jam) / float64(hopTime))
 }
 
+// SetFar names the links that leave the node's own network. They may all share one line, so a node takes a near parent
+// if it can. That is no part of its distance, or the one that crosses would be no better a parent than its own far one.
+func (t *Tree) SetFar(links link.Set) { t.far = links }
+
 // inertia is what the duplicates of a change of parent cost, where the medium is scarce and in use.
 // As with a fare, the phones below share it.
 func (t *Tree) inertia() uint32 {

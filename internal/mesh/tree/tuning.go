@@ -28,6 +28,9 @@ const (
 	strongDBm, unheardDBm, aversionPerDB = -82, -88, 5
 )
 
+// farAversion outweighs the hops and tolls across one network; paths.md.
+const farAversion = 16 * Hop
+
 // Scarce air; shape.md.
 const (
 	// fullFare is what the air of the longest link is worth to one phone.

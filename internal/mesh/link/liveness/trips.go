@@ -41,3 +41,22 @@ func (t *Table) Settled() (settled link.Set) {
 	}
 	return settled
 }
+
+// Far is the links that leave the node's own network, as over a line between two switches: their least round trip is
+// several times the nearest link's. A busy machine needs a few heartbeats to show that.
+func (t *Table) Far() (far link.Set) {
+	const timedAfter, farTimes, farBy = 3 * time.Second, 4, 5 * time.Millisecond
+	nearest := link.Never
+	for s := range t.Up().All() {
+		nearest = min(nearest, t.MeasuredTrip(s))
+	}
+	if nearest > farBy { // on a radio, such a difference is only a queue
+		return 0
+	}
+	for s := range t.Up().All() {
+		_, since := t.Views.Peer(s)
+		least := t.MeasuredTrip(s)
+		far.Put(s, t.Now >= since+timedAfter && least != link.Never && least >= farTimes*nearest+farBy)
+	}
+	return far
+}

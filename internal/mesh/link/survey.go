@@ -1,0 +1,106 @@
+package link
+
+import "time"
+
+// A long round trip may be a long path, another program's queue, or a thin line. Only on the last does it grow with the
+// bytes that are sent. So a survey times a bare probe, and then probes behind more and more padding. The neighbour says
+// by its own clock when each came, which leaves out the way back and its queue.
+
+const (
+	// Each train has trainGrowth times the bytes of the last, within these. The greatest fits TCP's first window.
+	leastTrain, mostTrain, trainGrowth = 500, 8000, 4
+	// A train has shown the rate if it has added sureDelay, or leastDelay at the greatest size. Jitter adds less.
+	sureDelay, leastDelay = 250 * time.Millisecond, 100 * time.Millisecond
+	// Noise only adds time, so the quickest of sureTrains counts.
+	sureTrains = 2
+	// The first probe waits behind whatever has raised the doubt. A later one is bare enough behind bareBytes.
+	// Where SOS leave it no such chance, the best of mostBare will do.
+	bareBytes, leastBare, mostBare = 300, 2, 4
+	// The rest after a survey doubles between these.
+	leastRest, mostRest = time.Minute, 16 * time.Minute
+	idleRest            = time.Hour
+	// A survey that has taken longestSurvey is given up, or a neighbour that never answers would hold it open.
+	longestSurvey = time.Minute
+)
+
+type survey struct {
+	surveying   bool
+	bare, sure  uint8
+	train       int // the padding ahead of the next probe
+	base        Timing
+	quickest    float64
+	waited      time.Duration // for the last answer, or so far for the next
+	until, rest time.Duration // of the survey, or of the rest after it
+}
+
+// Timing is what a probe has met.
+type Timing struct {
+	Trip  time.Duration
+	Ahead int    // bytes that had not been acknowledged when it went
+	Delay uint16 // the neighbour's milliseconds when it came, less the node's when it went
+}
+
+// Surveying reports whether a survey is under way.
+func (p *Path) Surveying() bool { return p.surveying }
+
+// Surveyed reports whether any has begun.
+func (p *Path) Surveyed() bool { return p.rest != 0 }
+
+// Stale reports whether the last survey was so long ago that even an idle path is worth another.
+func (p *Path) Stale(now time.Duration) bool { return now >= p.until-p.rest+idleRest }
+
+// Agrees reports whether the last survey found about some rate, narrow or not.
+func (p *Path) Agrees(rate float64) bool {
+	return !p.surveying && p.quickest > rate/2 && p.quickest < 2*rate
+}
+
+// Doubt begins a survey, and reports whether it has. The caller then sends a timed probe.
+func (p *Path) Doubt(now time.Duration) bool {
+	if p.surveying || now < p.until {
+		return false
+	}
+	p.survey = survey{surveying: true, until: now + longestSurvey, rest: min(max(2*p.rest, leastRest), mostRest)}
+	return true
+}
+
+// Review takes how long the link's oldest probe has gone unanswered, and gives up a survey that has got nowhere.
+func (p *Path) Review(now, waited time.Duration) {
+	if p.waited = max(p.waited, waited); p.surveying && now >= p.until {
+		p.EndSurvey(now)
+	}
+}
+
+// EndSurvey leaves the path as it was last known.
+func (p *Path) EndSurvey(now time.Duration) { p.surveying, p.until = false, now+p.rest }
+
+// Timed takes the timing of a survey's last probe. While the survey goes on, it returns the padding to put ahead of the next.
+func (p *Path) Timed(now time.Duration, t Timing) (padding int) {
+	added := time.Duration(int16(t.Delay-p.base.Delay)) * time.Millisecond
+	if p.waited = t.Trip; p.bare == 0 || added < 0 {
+		p.base, added = t, 0
+	}
+	if p.train == 0 {
+		if p.bare++; p.bare >= leastBare && t.Ahead <= bareBytes || p.bare == mostBare {
+			p.train = leastTrain
+		}
+		return p.train
+	}
+	switch {
+	case added >= sureDelay || added >= leastDelay && p.train == mostTrain:
+		p.quickest = max(p.quickest, float64(max(t.Ahead-p.base.Ahead, p.train))/added.Seconds())
+		if p.sure++; p.sure == sureTrains {
+			p.conclude(now, p.quickest)
+		}
+	case p.train == mostTrain:
+		p.conclude(now, p.Ceiling)
+	default:
+		p.train, p.sure, p.quickest = min(p.train*trainGrowth, mostTrain), 0, 0
+	}
+	return p.train
+}
+
+func (p *Path) conclude(now time.Duration, rate float64) {
+	p.setMeasured(rate)
+	p.delivery = delivery{since: now}
+	p.EndSurvey(now)
+}

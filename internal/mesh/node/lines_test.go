@@ -1,0 +1,225 @@
+package node_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/lab/air"
+	"floodlight.example/floodlight/internal/lab/record"
+	"floodlight.example/floodlight/internal/lab/scenario"
+	"floodlight.example/floodlight/internal/lab/sim"
+	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/node"
+	"floodlight.example/floodlight/internal/mesh/reason"
+	"floodlight.example/floodlight/radio"
+)
+
+const lanNodes = 8
+
+// twoLANs has a line between their first nodes, and from 30 s on some messages a second, of which a tenth are SOS.
+// Its frames cost what they do in TCP, behind a socket's buffer.
+func twoLANs(seed int64, kbit, perSecond, loadS float64) *scenario.Scenario {
+	s := scenario.New()
+	s.Seed, s.DurationS = seed, 30+loadS+35
+	r := &s.Radio
+	r.DeviceMbitS, r.LatencyMS, r.JitterMS, r.LossNear, r.LossEdge, r.LinkMeanLifeS = 50, 1, 0, 0, 0, 0
+	r.DialS, r.DialFailure, r.FrameOverheadBytes, r.HiddenBufferBytes = [2]float64{0.01, 0.02}, 0, 150, 200_000
+	for i := range 2 * lanNodes {
+		s.Phones = append(s.Phones, scenario.Phone{X: float64(i/lanNodes*9000 + i%lanNodes), Cap: 7})
+	}
+	addLine(s, 0, kbit, 0)
+	random := rand.New(rand.NewPCG(uint64(seed), 0))
+	for i := range int(perSecond * loadS) {
+		send := scenario.Send{At: scenario.Seconds(30 + float64(i)/perSecond), Phone: random.IntN(len(s.Phones)), Bytes: 110}
+		if i%10 == 0 {
+			send.Kind = message.SOS
+		}
+		s.Sends = append(s.Sends, send)
+	}
+	return s
+}
+
+func addLine(s *scenario.Scenario, from int, kbit float64, since time.Duration) {
+	contact := scenario.Contact{Span: scenario.Span{From: since, To: time.Hour}, A: from, B: from + lanNodes}
+	s.LongLinks = append(s.LongLinks, scenario.LongLink{Contact: contact, MbitS: kbit / 1000, LatencyMS: 5})
+}
+
+// untold is a node whose radio names no medium, as the LAN's cannot.
+type untold struct {
+	sim.Node
+	named bool // the far ends of its lines are
+}
+
+func untoldNodes(named bool) sim.Factory {
+	return func(phone int, now time.Duration, cfg node.Config) (sim.Node, error) {
+		n, err := sim.Floodlight(phone, now, cfg)
+		return untold{n, named}, err
+	}
+}
+
+func (u untold) Radio(now time.Duration, event *radio.Event) {
+	event.Medium = 0
+	for i := range event.Sightings {
+		seen := &event.Sightings[i]
+		seen.Medium, seen.Named = 0, u.named && seen.Medium != 0
+	}
+	u.Node.Radio(now, event)
+}
+
+// overLines runs a world on such radios. It returns the link over the first line as it last was, or zero if that was down.
+func overLines(t *testing.T, s *scenario.Scenario) (report *record.Report, line node.LinkStatus) {
+	t.Helper()
+	report = simulate(t, s, sim.Options{Factory: untoldNodes(true), Observe: func(view sim.View) {
+		n, now := view.Node(0)
+		line = node.LinkStatus{}
+		for _, l := range n.Status(now).Links {
+			if l.Peer == air.AddrOf(lanNodes) {
+				line = l
+			}
+		}
+	}})
+	t.Logf("spread p99 %.1f s, SOS %.1f s, %d refused, broken %v; the line is %+v", report.SpreadP99S, report.SOSSpreadP99S, report.Refused, report.Broken, line)
+	return report, line
+}
+
+func TestSOSCrossANarrowLineThatStatusFillsAndItsLinkStaysUp(t *testing.T) {
+	for _, c := range []struct{ kbit, perSecond float64 }{{2, 1}, {10, 20}, {100, 150}} {
+		t.Run(fmt.Sprint(c.kbit, " kbit"), func(t *testing.T) {
+			onSeeds(t, func(t *testing.T, seed int64) {
+				const loadS = 60
+				report, line := overLines(t, twoLANs(seed, c.kbit, c.perSecond, loadS))
+				if report.SOSMessages == 0 || report.SOSSpreadP99S > 20 || line.Age < (loadS+35)*time.Second {
+					t.Error("an SOS is late, or the link has been down")
+				}
+				if rate := line.PathRate * 8 / 1000; rate < c.kbit/2 || rate > 2*c.kbit {
+					t.Errorf("it is measured at %.1f kbit/s", rate)
+				}
+			})
+		})
+	}
+}
+
+func TestFastLineThatComesLateTakesOverFromANarrowOne(t *testing.T) {
+	for _, kbit := range []float64{10, 100} {
+		t.Run(fmt.Sprint(kbit, " kbit"), func(t *testing.T) {
+			onSeeds(t, func(t *testing.T, seed int64) {
+				s := twoLANs(seed, kbit, 150, 30)
+				addLine(s, 1, 20_000, 20*time.Second)
+				s.LongLinks[1].LatencyMS = 30 // so that it is no nearer
+				if report, line := overLines(t, s); !report.Kept || report.Refused > 0 || report.SpreadP99S > 15 || line.Eager {
+					t.Error("the traffic has stayed on the narrow line")
+				}
+			})
+		})
+	}
+}
+
+// stalling is a node whose line brings nothing for a while, and then all at once, as TCP does after a few losses.
+type stalling struct {
+	sim.Node
+	line        radio.Link
+	from, until time.Duration
+	held        []radio.Event
+}
+
+func (s *stalling) Radio(now time.Duration, event *radio.Event) {
+	if event.Kind == radio.Up && event.Medium != 0 {
+		s.line = event.Link
+	}
+	if event.Kind == radio.Received && event.Link == s.line && now >= s.from {
+		if s.held = append(s.held, radio.Event{Kind: radio.Received, Link: s.line, Frame: slices.Clone(event.Frame)}); now < s.until {
+			return
+		}
+		for i := range s.held {
+			s.Node.Radio(now, &s.held[i])
+		}
+		s.held = nil
+		return
+	}
+	s.Node.Radio(now, event)
+}
+
+func TestLinkOnANarrowLineOutlastsAStall(t *testing.T) {
+	t.Parallel()
+	var silent uint64
+	report := simulate(t, twoLANs(1, 100, 10, 20), sim.Options{
+		Factory: func(phone int, now time.Duration, cfg node.Config) (sim.Node, error) {
+			n, err := sim.Floodlight(phone, now, cfg)
+			return &stalling{Node: n, from: now + 40*time.Second, until: now + 45*time.Second}, err
+		},
+		Observe: func(view sim.View) {
+			silent = 0
+			for _, end := range []int{0, lanNodes} {
+				n, now := view.Node(end)
+				silent += n.Status(now).Reasons[reason.CloseSilent]
+			}
+		},
+	})
+	if !report.Kept || silent > 0 {
+		t.Errorf("%d links were closed as silent; broken %v", silent, report.Broken)
+	}
+}
+
+// Every node hears every other, as where a line joins two switches.
+func TestFewLinksJoinTwoNetworksThatHearEachOther(t *testing.T) {
+	onSeeds(t, func(t *testing.T, seed int64) {
+		s := twoLANs(seed, 500, 20, 30)
+		line := s.LongLinks[0]
+		s.LongLinks, line.LatencyMS = nil, 10
+		for line.A = range lanNodes {
+			for line.B = lanNodes; line.B < 2*lanNodes; line.B++ {
+				s.LongLinks = append(s.LongLinks, line)
+			}
+		}
+		var across, eager int
+		report := simulate(t, s, sim.Options{Factory: untoldNodes(false), Observe: func(view sim.View) {
+			across, eager = 0, 0
+			for phone := range lanNodes {
+				n, now := view.Node(phone)
+				for _, l := range n.Status(now).Links {
+					if l.RoundTrip >= 20*time.Millisecond {
+						if across++; l.Eager {
+							eager++
+						}
+					}
+				}
+			}
+		}})
+		t.Logf("%d links cross, and %d carry every message", across, eager)
+		if !report.Kept || across > 4 || eager == 0 || eager > 2 {
+			t.Errorf("%d links cross, of which %d carry every message; broken %v", across, eager, report.Broken)
+		}
+	})
+}
+
+func TestLineTakesNothingFromASlowRadio(t *testing.T) {
+	onSeeds(t, func(t *testing.T, seed int64) {
+		s := twoLANs(seed, 20_000, 4, 40)
+		s.Radio.DeviceMbitS, s.Radio.FrameOverheadBytes = 0.1, 40
+		report, statuses := finally(t, s, 100)
+		if rate := statuses[0].Rate * 8; !report.Kept || rate > 150_000 {
+			t.Errorf("the radio at its end is measured at %.0f bit/s", rate)
+		}
+	})
+}
+
+func TestIdleLineCarriesLittle(t *testing.T) {
+	t.Parallel()
+	s := twoLANs(1, 400, 0, 115)
+	s.Phones = []scenario.Phone{s.Phones[0], s.Phones[lanNodes]}
+	s.LongLinks[0].B, s.LongLinks[0].LatencyMS = 1, 500
+	var before, after uint64
+	simulate(t, s, sim.Options{Observe: func(view sim.View) {
+		n, now := view.Node(0)
+		status := n.Status(now)
+		if after = status.BytesSent + status.BytesReceived; view.Now <= time.Minute {
+			before = after
+		}
+	}})
+	if rate := float64(after-before) / (s.DurationS - 60); rate > 500 {
+		t.Errorf("it carries %.0f bytes a second", rate)
+	}
+}
