@@ -31,7 +31,7 @@ var parts = []string{"broadcast", "flow", "admission", "custody", "catchup"}
 // meshLayers has the lowest first. A package may import only those of the layers before its own.
 var meshLayers = [][]string{
 	{"message", "link", "reason", "scale"},
-	{"keyset", "idset", "compact"},
+	{"keyset", "idset", "compact", "credit"},
 	{"retention"},
 	{"wire", "inbox"},
 	{"medium"},

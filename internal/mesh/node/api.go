@@ -12,6 +12,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/admission"
 	"floodlight.example/floodlight/internal/mesh/catchup"
+	"floodlight.example/floodlight/internal/mesh/credit"
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/membership"
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -79,8 +80,10 @@ type Status struct {
 	Missing     int         // about how many messages it has yet to get
 	Unavailable int         // those of them whose keys alone it has been given
 	MeshFull    bool
-	Rate        float64 // the radio's, as measured, in bytes a second
-	Cluster     uint64  // the label of the tree's root
+	Room        float64      // for status, in bytes a second, at the narrowest place that reports any; or zero
+	Narrowest   credit.Cause // the kind of that place
+	Rate        float64      // the radio's, as measured, in bytes a second
+	Cluster     uint64       // the label of the tree's root
 	Root        bool
 	Hops        int // roughly, from the root
 	Counters

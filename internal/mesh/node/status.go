@@ -22,6 +22,7 @@ func (n *Node) Status(now time.Duration) Status {
 		MeshFull: n.admission.Full(), Closed: views.Closed(), Rate: queue.Rate(), Counters: n.base.Counters,
 		Cluster: uint64(place.Beacon.Root), Root: place.Root, Hops: int(place.Beacon.Distance / tree.Hop),
 	}
+	status.Room, status.Narrowest = n.admission.Narrowest()
 	status.CatchingUp = status.Lag != catchup.Current
 	status.Dials, status.BytesSent, status.BytesReceived = views.Dials(), queue.BytesSent(), queue.BytesReceived()
 	for s := range views.Up().All() {

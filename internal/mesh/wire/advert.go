@@ -62,11 +62,12 @@ func (n Narrow) Rate() float64 { return DecodeRate(^byte(n)) }
 
 // Side sums up the phones on the sender's side of a link.
 type Side struct {
-	Pressure uint8  // their worst backlog, in quarter seconds
-	Crowding uint8  // how surely one of them is short of air, in 255ths
-	Price    uint8  // of their dearest air, in PriceStep
-	Narrow   Narrow // the least traffic that one of them can carry
-	Hubs     Hubs   // those of them whose slots take turns, and any such phone that they wait for
+	Pressure uint8     // their worst backlog, in quarter seconds
+	Crowding uint8     // how surely one of them is short of air, in 255ths
+	Price    uint8     // of their dearest air, in PriceStep
+	Narrow   Narrow    // the least traffic that one of them can carry
+	Room     Allowance // the least that one of them has measured
+	Hubs     Hubs      // those of them whose slots take turns, and any such phone that they wait for
 }
 
 // PriceStep is the unit of Side.Price.
@@ -147,13 +148,14 @@ func AppendAdvert(to []byte, a *Advert) []byte {
 	if a.Flags&Child != 0 {
 		to = binary.AppendUvarint(to, uint64(a.Exits))
 	}
-	last := [11]byte{byte(a.Narrow), a.Missing, a.Period << 1}
+	last := [13]byte{byte(a.Narrow), a.Missing, a.Period << 1}
 	if a.Asks {
 		last[2]++
 	}
 	last[3], last[4] = byte(min(max(-a.Signal.DBm, 0), 255)), byte(min(4*a.Signal.Readings, 255))
 	last[5], last[10] = a.Crowding, a.Price
 	binary.LittleEndian.PutUint32(last[6:], a.Thrifty)
+	binary.BigEndian.PutUint16(last[11:], uint16(a.Room))
 	return append(to, bytes.TrimRight(last[:], "\x00")...)
 }
 
@@ -184,11 +186,12 @@ func ParseAdvert(payload []byte) (a Advert, err error) {
 	if a.Flags&Child != 0 {
 		a.Exits = uint32(r.uvarint(MaxExits))
 	}
-	var last [11]byte
+	var last [13]byte
 	copy(last[:], r.rest)
 	a.Narrow, a.Missing = Narrow(last[0]), last[1]
 	a.Period, a.Asks = min(last[2]>>1, MaxPeriod), last[2]&1 != 0
 	a.Signal = link.Signal{DBm: -float32(last[3]), Readings: float32(last[4]) / 4}
 	a.Crowding, a.Thrifty, a.Price = last[5], min(binary.LittleEndian.Uint32(last[6:]), a.Size), last[10]
+	a.Room = Allowance(binary.BigEndian.Uint16(last[11:]))
 	return a, r.err
 }

@@ -1,0 +1,65 @@
+package credit
+
+import "math"
+
+const (
+	// byUse of the room goes to the purses that have lately paid, so that a busy corner gets what idle ones leave.
+	// Word of the others' use is late, so none earns over mostGain times its own. The rest goes by phones.
+	byUse, mostGain = 0.75, 3.0
+	// Use counts only once it is about unheardLags old, or every purse would take itself for the only busy one.
+	unheardLags = 2.0
+	// The heaviest sender must leave reserve of a purse to lighter ones.
+	reserve = 0.6
+	// A sender counts as half heavy with halfHeavy bytes in the last weightMemory seconds.
+	halfHeavy, weightMemory = 8000.0, 20.0
+)
+
+// Purse is the credit of one pool. The zero Purse is ready.
+type Purse struct {
+	level, most float64 // a long status may leave the level below zero
+	fresh, use  float64 // bytes that it has paid: those that the others may not have heard yet, and the rest, fading
+	all         float64 // see Word.Heard
+	part, at    float64
+	overdraws   bool
+}
+
+// Fill moves the purse on to the present. A pool that has just moved here comes as full as the mesh is empty.
+func (p *Purse) Fill(now float64, w *Word, part float64) {
+	elapsed := now - p.at
+	aged := 1 - math.Exp(-elapsed/(1+unheardLags*w.Lag))
+	heard := p.fresh * aged
+	// The total falls as late as the use does, or each lull would be shared out on top of the use before it.
+	p.all = max(p.all+(w.Heard-p.all)*aged, w.Heard)
+	p.at, p.fresh, p.use = now, p.fresh-heard, (p.use+heard)*math.Exp(-elapsed/w.Memory())
+	gain := min(byUse*w.Room/(p.all+1), mostGain)
+	byPhones := w.Room - gain*p.all
+	rate := min(gain*p.use/w.Memory()+byPhones*part, w.Room)
+	p.level += max(part-p.part, 0) * burst * max(w.Room-w.Heard, 0)
+	p.part, p.most, p.overdraws = part, burst*rate, part > 0 && w.Owed < burst*w.Room
+	p.level = min(p.level+rate*elapsed, p.most)
+}
+
+// Grant pays for a status, if the purse can. weight is its origin's. A long status may overdraw the purse,
+// or short ones would always take the credit first.
+func (p *Purse) Grant(bytes, weight float64) bool {
+	least := bytes
+	if p.overdraws {
+		least = min(bytes, p.most/3)
+	}
+	if p.most == 0 || p.level < least+reserve*weight*p.most {
+		return false
+	}
+	p.level, p.fresh = p.level-bytes, p.fresh+bytes
+	return true
+}
+
+// Sender is what one origin has lately saved.
+type Sender struct{ bytes, at float64 }
+
+// Saved counts a status.
+func (s *Sender) Saved(now, bytes float64) { s.bytes, s.at = s.recent(now)+bytes, now }
+
+// Weight is from 0 for a rare sender to 1 for a runaway.
+func (s *Sender) Weight(now float64) float64 { return s.recent(now) / (s.recent(now) + halfHeavy) }
+
+func (s *Sender) recent(now float64) float64 { return s.bytes * math.Exp((s.at-now)/weightMemory) }
