@@ -183,6 +183,16 @@ var mechanisms = []mechanism{
 	{"lasting", "Waiting cannot cure a lasting overload", "node TestLastingOverloadIsRefusedWithoutAWait"},
 	{"no-spare-after-overload", "What is left of an overload would swamp the mesh again", "node TestWhatIsLeftOfAnOverloadIsNotSavedAllAtOnce"},
 
+	// Credit.
+	{"pooled-credit", "A place that has measured its room need not wait for a queue", "node TestMeshSharesTheRoomOfItsNarrowestPlace"},
+	{"prompt-room", "Heartbeats take word up the tree at a hop a second", "node TestChangeOfRoomIsPassedOnAtOnce"},
+	{"room-kept", "What is saved during a break must still pass the narrow place", "node TestRoomOutlastsABreakOfTheWayToIt"},
+	{"claims", "One of thousands has too small a share for even one message", "node TestStatusIsSavedAsSoonAsItsClaimIsGranted"},
+	{"credit-floor", "A relay could deny every claim of its subtree", "node TestRelayThatDeniesAllStopsNoStatusInAMeshWithRoom"},
+	{"spare-room-waits", "A mesh with room refuses nothing", "node TestRelayThatDeniesAllStopsNoStatusInAMeshWithRoom"},
+	{"moving-line", "A burst that is getting credit will end well", "node TestBurstWaitsInAFullMeshWhileItsLineMoves"},
+	{"growing-line", "Waiting cannot cure a lasting overload", "node TestLineThatKeepsGrowingIsRefusedWithoutAWait"},
+
 	// The forecast.
 	{"narrowest", "Origins go by what the narrowest phone can carry", "node TestNodeTellsWhatItCanCarryWithACopyForEachBridge"},
 	{"hub-copies", "A hub carries a copy for each phone that takes turns at it", "node TestHubCountsACopyForEachPhoneThatWaitsForATurn"},

@@ -61,7 +61,7 @@ func (a *Admission) offerForCredit(send part.Send) (waits bool, err error) {
 	case takes <= a.patience():
 		return true, nil
 	case a.overloaded():
-		return false, a.refuse(reason.RefuseOverRate, a.creditTakes(len(send.Raw)))
+		return false, a.refuse(reason.RefuseOverRate, a.gateWait(send))
 	default:
 		return false, a.refuse(reason.RefuseLineFull, takes)
 	}

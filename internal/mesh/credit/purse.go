@@ -30,7 +30,7 @@ func (p *Purse) Fill(now float64, w *Word, part float64) {
 	heard := p.fresh * aged
 	// The total falls as late as the use does, or each lull would be shared out on top of the use before it.
 	p.all = max(p.all+(w.Heard-p.all)*aged, w.Heard)
-	p.at, p.fresh, p.use = now, p.fresh-heard, (p.use+heard)*math.Exp(-elapsed/w.Memory())
+	p.at, p.fresh, p.use = now, p.fresh-heard, p.use*math.Exp(-elapsed/w.Memory())+heard
 	gain := min(byUse*w.Room/(p.all+1), mostGain)
 	byPhones := w.Room - gain*p.all
 	rate := min(gain*p.use/w.Memory()+byPhones*part, w.Room)

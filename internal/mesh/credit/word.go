@@ -53,7 +53,7 @@ func (w *Word) Idle() bool { return w.Spare() == 1 && w.Owed < w.Room }
 
 // Pace is about the rate that the node can expect.
 func (w *Word) Pace() float64 {
-	return max(w.Room-w.Heard+w.Own, w.Room*w.Own/(w.Heard+1), w.Room/float64(w.Phones))
+	return max(w.Room-w.Heard+w.Own, w.Room*w.Own/(w.Heard+1), w.Room/min(float64(w.Phones), fewestPools))
 }
 
 // Lends reports whether one more status of a burst would still be in time, without credit.

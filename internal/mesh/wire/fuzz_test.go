@@ -76,7 +76,8 @@ func FuzzKeys(f *testing.F)   { fuzzCodec(f, parseKeys, writeKeys, sampleKeys) }
 func FuzzAsk(f *testing.F)    { fuzzCodec(f, wire.ParseAsk, writeAsk, sampleAsk) }
 func FuzzAnswer(f *testing.F) { fuzzCodec(f, wire.ParseAnswer, writeAnswer, sampleAnswer) }
 func FuzzAdvert(f *testing.F) {
-	fuzzCodec(f, wire.ParseAdvert, writeAdvert, wire.Advert{Beat: 9, Size: 300}, wire.Advert{Missing: 3}, wire.Advert{Side: wire.Side{Price: 5}})
+	fuzzCodec(f, wire.ParseAdvert, writeAdvert, wire.Advert{Beat: 9, Size: 300}, wire.Advert{Missing: 3}, wire.Advert{Side: wire.Side{Price: 5}},
+		wire.Advert{Side: wire.Side{Room: wire.Allow(900, 1)}})
 }
 func FuzzBeacon(f *testing.F) {
 	fuzzCodec(f, parseBeacon, writeBeacon, wire.Beacon{ID: 9, Rivals: 2}, wire.Beacon{Beat: wire.BeatOf(128)})
@@ -84,6 +85,11 @@ func FuzzBeacon(f *testing.F) {
 
 func FuzzHello(f *testing.F) {
 	fuzzCodec(f, wire.ParseHello, writeHello, wire.Hello{Nonce: 9}, wire.Hello{Params: wire.Params("").With(900, 1)})
+}
+
+func FuzzClaim(f *testing.F) {
+	fuzzCodec(f, wire.ParseClaim, func(c wire.Claim) []byte { return wire.AppendClaim(nil, wire.FlowClaim, c) },
+		wire.Claim{Bytes: 500, Count: 3, Weight: 9, Trip: time.Second, Way: []byte{1, 2}})
 }
 
 func FuzzPulse(f *testing.F) {

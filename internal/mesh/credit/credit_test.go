@@ -1,0 +1,112 @@
+package credit
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+)
+
+// parts is those of a random tree, which is anything from a chain to a bush.
+func parts(r *rand.Rand, w Word) []float64 {
+	sizes, children := make([]uint32, w.Phones), make([][]uint32, w.Phones)
+	reach, all := 1<<r.IntN(12), []float64{}
+	for i := len(sizes) - 1; i >= 0; i-- {
+		sizes[i]++
+		if part := w.Part(sizes[i], children[i], i == 0); part != 0 {
+			all = append(all, part)
+		}
+		if i > 0 {
+			parent := i - 1 - r.IntN(min(i, reach))
+			sizes[parent], children[parent] = sizes[parent]+sizes[i], append(children[parent], sizes[i])
+		}
+	}
+	return all
+}
+
+func randomWord(r *rand.Rand) Word {
+	return Word{Room: 1000 * math.Exp2(10*r.Float64()), Lag: 6 * r.Float64(), Phones: 1 + r.Uint32N(1<<r.IntN(16))}
+}
+
+func TestThePartsOfAnyTreeAddUpToOne(t *testing.T) {
+	for seed := range uint64(200) {
+		r, sum := rand.New(rand.NewPCG(seed, 1)), 0.0
+		w := randomWord(r)
+		for _, part := range parts(r, w) {
+			sum += part
+		}
+		if math.Abs(sum-1) > 1e-9 {
+			t.Fatalf("seed %d: the parts of %+v add up to %v", seed, w, sum)
+		}
+	}
+}
+
+// drain has every purse pay all that it will, and returns the bytes.
+func drain(purses []Purse, parts []float64, now float64, w Word, bytes, weight float64) (paid float64) {
+	for i, part := range parts {
+		for purses[i].Fill(now, &w, part); purses[i].Grant(bytes, weight); {
+			paid += bytes
+		}
+	}
+	return paid
+}
+
+func TestAllOriginsAtOnceGetOnlyTheBurst(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		w, bytes := randomWord(r), 100+2000*r.Float64()
+		all := parts(r, w)
+		// A purse may be overdrawn by one status.
+		if paid := drain(make([]Purse, len(all)), all, 3600, w, bytes, 0); paid > burst*w.Room+bytes*float64(len(all)) || paid < burst*w.Room/2 {
+			t.Fatalf("seed %d: %d purses paid %.0f bytes at once under %+v", seed, len(all), paid, w)
+		}
+	}
+}
+
+func TestEndlessDemandGetsAboutTheRoom(t *testing.T) {
+	const step, seconds, bytes = 0.5, 240, 500
+	for seed := range uint64(30) {
+		r := rand.New(rand.NewPCG(seed, 3))
+		w := randomWord(r)
+		all := parts(r, w)
+		purses, paid, late := make([]Purse, len(all)), []float64{}, 0.0
+		for i := range int(seconds / step) {
+			paid = append(paid, drain(purses, all, float64(i)*step, w, bytes, 0))
+			if w.Heard *= math.Exp(-step / w.Memory()); i >= int(w.Lag/step) {
+				w.Heard += paid[i-int(w.Lag/step)] / w.Memory()
+			}
+			if float64(i)*step >= seconds/2 {
+				late += paid[i] / (seconds / 2)
+			}
+		}
+		if late > 1.1*w.Room || late < 0.8*w.Room {
+			t.Fatalf("seed %d: %.0f bytes a second were paid under %+v", seed, late, w)
+		}
+	}
+}
+
+func TestARunawayLeavesCreditForARareSender(t *testing.T) {
+	w := Word{Room: 40000, Phones: 1}
+	var purse Purse
+	var runaway Sender
+	for now := 0.0; now < 60; now += 0.1 {
+		for purse.Fill(now, &w, 1); purse.Grant(500, runaway.Weight(now)); {
+			runaway.Saved(now, 500)
+		}
+		if left := purse; !left.Grant(2000, new(Sender).Weight(now)) {
+			t.Fatalf("at %.1f s the runaway left nothing", now)
+		}
+	}
+}
+
+func TestOriginsThatAreAllDeniedGoWithoutCreditOnlyAsFastAsTheyHearEachOther(t *testing.T) {
+	const bytes = 500
+	for seed := range uint64(200) {
+		w := randomWord(rand.New(rand.NewPCG(seed, 4)))
+		gone := func(denied float64) float64 { return min(w.Chance(bytes, denied), 1) * bytes * float64(w.Phones) }
+		for denied := 0.0; denied < 30; denied += 0.1 {
+			if unheard := gone(denied); gone(denied-w.Lag) < w.Room && unheard > 2*w.Room {
+				t.Fatalf("seed %d: %.0f bytes had gone after %.1f s, before any could hear of a full mesh under %+v", seed, unheard, denied, w)
+			}
+		}
+	}
+}
