@@ -4,7 +4,6 @@ package store
 
 import (
 	"math"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -51,29 +50,4 @@ func TestKnownBugFilesOfSendersPileUpWhileNoneCanBeRead(t *testing.T) {
 	failReads(folder, "sent", 0, math.MaxInt64, always)
 	newPhone(t, openLimited(t, folder, limit)).receiveUnread(othersOf(flood(2000, 200, 200)))
 	shows(t, len(filesOn(folder, format.Sent))-limit/block, "blocks of them are over the limit")
-}
-
-// The reserve has only the ends of those files, which a start drops as fitting nothing.
-func TestKnownBugSOSInTheReserveIsLostIfItsFilesAreAwayAtAStart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p, folder := crowdedOut(t)
-		fault, inodes := folder.Fault, folder.Inodes
-		folder.Fault, folder.Inodes = nil, 0
-		folder.Resize(500e6)
-		p.savesAll(ownSOS(0, 1))
-		folder.Fault, folder.Inodes = fault, inodes
-		folder.Resize(folder.Used())
-		p.savesAll(ownSOS(1, 1))
-		folder = folder.Killed()
-		folder.Fault, folder.Inodes = nil, 0
-		folder.Resize(500e6)
-		checkHolds(t, mustOpen(t, folder.Copy()), p.saved)
-
-		undo := overlooks["away"](folder, slices.Concat(filesOn(folder, format.Log), filesOn(folder, format.Own)))
-		s := mustOpen(t, folder)
-		upkeep(s, 2*copyRounds)
-		undo()
-		upkeep(s, 2*mostRelistRounds)
-		shows(t, len(p.saved)-len(heldBy(mustOpen(t, folder.Killed()), p.saved)), "saved SOS are lost")
-	})
 }

@@ -41,6 +41,7 @@ func (s *Store) loadRefuge() {
 }
 
 func (s *Store) reviewRefuge() {
+	s.adoptStranded()
 	_, waiting := s.refuge.State()
 	if s.crowdedOut = s.crowdedOut && waiting; waiting {
 		s.drainedIn = s.round
@@ -57,7 +58,7 @@ func (s *Store) reviewRefuge() {
 
 func (s *Store) mayClearRefuge() bool {
 	bytes, _ := s.refuge.State()
-	return bytes > 0 && s.round > s.drainedIn+copyRounds && s.found.synced.Load()
+	return bytes > 0 && len(s.stranded) == 0 && s.round > s.drainedIn+copyRounds && s.found.synced.Load()
 }
 
 func (g *group) clearRefuge() {

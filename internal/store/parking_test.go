@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -283,5 +284,30 @@ func TestHeadThatGoesToTheReserveWhileTheOldOneCannotBeReadStillCounts(t *testin
 		}
 		p.savesAll(ownSOS(0, 3))
 		checkOpensWhole(t, p, folder.Copy())
+	})
+}
+
+// journal/bugs/reserve-dropped-while-files-away.md
+func TestSOSInTheReserveOutlivesAStartWithItsFilesAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, folder := crowdedOut(t)
+		fault, inodes := folder.Fault, folder.Inodes
+		folder.Fault, folder.Inodes = nil, 0
+		folder.Resize(500e6)
+		p.savesAll(ownSOS(0, 1))
+		folder.Fault, folder.Inodes = fault, inodes
+		folder.Resize(folder.Used())
+		p.savesAll(ownSOS(1, 1))
+		folder = folder.Killed()
+		folder.Fault, folder.Inodes = nil, 0
+		folder.Resize(500e6)
+		checkHolds(t, mustOpen(t, folder.Copy()), p.saved)
+
+		undo := overlooks["away"](folder, slices.Concat(filesOn(folder, format.Log), filesOn(folder, format.Own)))
+		s := mustOpen(t, folder)
+		upkeep(s, 2*copyRounds)
+		undo()
+		upkeep(s, 2*mostRelistRounds)
+		checkHolds(t, mustOpen(t, folder.Killed()), p.saved)
 	})
 }

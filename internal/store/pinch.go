@@ -26,11 +26,12 @@ type pinch struct {
 
 	firstRefusal, lastRefusal, askedIn int // in seconds
 
-	corneredTo int   // the second
-	drainedIn  int   // the last round in which a file lacked what the reserve has for it
-	crowdedOut bool  // a sync has had to leave it there
-	renewFrom  int   // the second
-	renewedFor int64 // the head's digest
+	corneredTo int              // the second
+	drainedIn  int              // the last round in which a file lacked what the reserve has for it
+	stranded   []segment.Stored // see findStranded
+	crowdedOut bool             // a sync has had to leave it there
+	renewFrom  int              // the second
+	renewedFor int64            // the head's digest
 
 	keepsCutRoom bool // so a cut of the reserve that frees nothing shows no rival
 

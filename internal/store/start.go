@@ -372,6 +372,8 @@ func (s *Store) resume(foreign []segment.File) {
 	if s.foreseeShedding(); s.restless {
 		_ = s.syncNow() // which is logged, and tried again
 	}
+	s.findStranded()
+	s.adoptStranded()
 	s.adoptAtStart()
 	s.losses, s.drops = 0, 0
 }

@@ -29,7 +29,8 @@ type Folder struct {
 	doubted  atomic.Bool
 	fenced   atomic.Bool // the head's spare, as far as it could be
 
-	unread bool // the reserve may have patches that Load could not get
+	unread bool                      // the reserve may have patches that Load could not get
+	unfit  map[string]format.Patches // all of each file for which Load found some past its end
 
 	mu      sync.Mutex
 	end     format.RowEnd
@@ -62,7 +63,7 @@ func (d *Folder) Load() error {
 		return err
 	})
 	files := ByFile(all)
-	d.unread = err != nil
+	d.unread, d.unfit = err != nil, map[string]format.Patches{}
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		patches := files[name]
 		d.named[name] = patches[0].Kind == format.Adds
@@ -70,11 +71,24 @@ func (d *Folder) Load() error {
 			patches, err = fitting(file, size, patches)
 			return err
 		}), err)
+		if d.named[name] && len(patches) < len(files[name]) {
+			d.unfit[name] = files[name]
+		}
 		if d.waiting[name] = patches; len(patches) == 0 {
 			delete(d.waiting, name)
 		}
 	}
 	return err
+}
+
+// Unfit is a view for reading of the files that were too short for their patches at Load, or were away. It has those
+// patches in their places, and zeros before them.
+func (d *Folder) Unfit() (view vfs.Folder, sizes map[string]int64) {
+	sizes = map[string]int64{}
+	for name, patches := range d.unfit {
+		sizes[name] = apply(nil, 0, patches).Size()
+	}
+	return patchesOnly{d.Folder, d.unfit}, sizes
 }
 
 // State is how many bytes of the reserve are taken, and whether some file lacks its patches. It makes no call on the disk.

@@ -149,3 +149,21 @@ func (shown) WriteAt([]byte, int64) (int, error) { return 0, fs.ErrPermission }
 func (shown) Truncate(int64) error               { return fs.ErrPermission }
 func (shown) Sync() error                        { return nil }
 func (shown) Close() error                       { return nil }
+
+// patchesOnly shows nothing of a file but its patches.
+type patchesOnly struct {
+	vfs.Folder
+	patches map[string]format.Patches
+}
+
+func (d patchesOnly) Read(name string) (vfs.File, error) {
+	return fixed{contents: apply(nil, 0, d.patches[name])}, nil
+}
+
+type fixed struct {
+	shown
+	contents *io.SectionReader
+}
+
+func (f fixed) ReadAt(b []byte, at int64) (int, error) { return f.contents.ReadAt(b, at) }
+func (f fixed) Size() (int64, error)                   { return f.contents.Size(), nil }
