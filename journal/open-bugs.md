@@ -10,7 +10,6 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| An SOS that waits in the reserve of a full disk is lost if its log and its file of own messages are both missing at a start, though they come back | `TestKnownBugSOSInTheReserveIsLostIfItsFilesAreAwayAtAStart` | [Traced, and no fix tried](bugs/reserve-dropped-while-files-away.md). |
 | Off Linux, or with no `fallocate`, a lifted quota can keep the limit low for a minute | no test off Linux | [Notes](bugs/lifted-quota.md). |
 | On APFS or ZFS, a clone of a folder that takes most of its disk makes the node give up others' messages | no test | [Only Linux is asked for clones](design/room.md#what-is-forced). macOS may tell, and ZFS may not. |
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
@@ -45,7 +44,6 @@ The testers were models, and so were the authors.
 | A node that has heard no right clock since its start can take a pause for a set clock, or the reverse, so that orders and waits are off by the jump | `TestKnownBugAPauseWithNoWitnessIsTakenForASetClock`, `TestKnownBugASetClockWhoseWitnessesWereAsSlowIsTakenForAPause` | [Notes](bugs/step-with-no-good-witness.md). The first is the price of keeping a lone slow desk's orders. The second lasts until a witness is heard that is still slow. |
 | An order from a desk with a slow clock is not in force at a node that gets it late and is cut off from that desk. The node says that it may still stand, and sounds no alert | `TestKnownBugASlowDesksOrderIsNotInForceAfterACatchUp` | [Fixed where the desk is in reach](bugs/slow-desk-order-arrives-expired.md), within 3 minutes. Only a relay could say more, and no node trusts its word. |
 | A call that comes in a catch-up from a slow clock overstates its wait, which is marked, while its node is cut off from the desk, or is no station, hears no desk that it trusts, and has restarted since or hears mostly slow clocks | `TestKnownBugLateCallFromASlowClockOverstatesItsWait` | [Fixed where the two hear each other](bugs/slow-clock-overstates-wait.md). Only a relay's unsigned word could say more. |
-| After damage to a log and several restarts, an own SOS that had passed can show as not passed for a few seconds | no test; CI's check `upgrade` fails on it now and then | [Notes](bugs/passed-forgotten-after-damage.md). |
 | `missing` can be too low during a catch-up | `TestKnownBugASearchUnderratesADifferenceBelowASharedStretch` | [Notes](bugs/missing-when-groups-meet.md). [Samples were undone](bugs/samples-fetch-oldest-first.md). Sample without fetching. |
 | [Behind a slow relay in a burst](design/tests-of-luck.md#what-the-draws-found), a phone says for a moment that it is current while it lacks thousands of SOS: on about 1 draw of 30 | `TestKnownBugPhoneBehindASlowRelayIsCurrentForAMoment` | Not traced. |
 

@@ -201,18 +201,8 @@ var violations = []violation{
 	}},
 	{"the feed begins again after a crash", "full-mesh", verdict.Feed, changeAll(is(record.Feed), func(e *event) { e.Restarted, e.Missed = true, true })},
 	{"the feed begins again silently", "storm", verdict.Feed, changeAll(is(record.Feed), func(e *event) { e.Missed = false })},
-	{"passed is forgotten in a crash", "crowd", verdict.Passed, func(r events) events {
-		end := r[len(r)-1].At
-		before := event{Op: record.Board, Code: http.StatusOK, Began: end, At: end}
-		for _, e := range r {
-			if sent(http.StatusCreated)(e) {
-				before.Calls = append(before.Calls, record.Call{ID: e.ID, Passed: true})
-			}
-		}
-		after := before
-		after.Began, after.Calls = end+1, []record.Call{{ID: before.Calls[0].ID}}
-		return slices.Insert(r, len(r)-1, before, event{Op: record.Kill, At: end}, event{Op: record.Start, At: end}, after)
-	}},
+	{"passed is forgotten in a crash", "crowd", verdict.Passed, forgetsPassedAfter(record.Kill, record.Start)},
+	{"passed is forgotten with the keys", "crowd", verdict.Passed, forgetsPassedAfter(record.Kill, record.Reindex, record.Start)},
 	{"full relays strand a boat's messages", "boat", verdict.Reach, arrivesLate},
 	{"never current behind full relays", "boat", verdict.Current, claim(of(3), awaiting(0, 0))},
 	{"awaits more than was lost", "boat", verdict.Current, claim(of(3), awaiting(1000, 1000))},
@@ -310,6 +300,25 @@ func afterLostKeys(change func(*event)) func(events) events {
 		change(&again)
 		refused := event{Op: record.Take, Node: again.Node, At: again.At, Code: http.StatusConflict, Err: "unknown_receipt"}
 		return slices.Insert(r, at+1, event{Op: record.Unkey, Node: again.Node, At: again.At}, refused, again)
+	}
+}
+
+// forgetsPassedAfter ends the record with a page on which every call has passed, some faults, and a page on which one has not.
+func forgetsPassedAfter(faults ...record.Op) func(events) events {
+	return func(r events) events {
+		end := r[len(r)-1].At
+		added := events{{Op: record.Board, Code: http.StatusOK, Began: end, At: end}}
+		for _, e := range r {
+			if sent(http.StatusCreated)(e) {
+				added[0].Calls = append(added[0].Calls, record.Call{ID: e.ID, Passed: true})
+			}
+		}
+		after := added[0]
+		after.Began, after.Calls = end+1, []record.Call{{ID: after.Calls[0].ID}}
+		for _, op := range faults {
+			added = append(added, event{Op: op, At: end})
+		}
+		return slices.Insert(r, len(r)-1, append(added, after)...)
 	}
 }
 

@@ -391,6 +391,8 @@ func (s *Store) takeOut(lost []message.Key, among format.Summary, find func(mess
 			entries, numbers = append(entries, ledger.Remove(ledger.Keys, key)), append(numbers, number)
 			if s.ledger.Has(ledger.Waiting, key) {
 				entries = append(entries, ledger.Remove(ledger.Waiting, key))
+			} else if value.Mine() && !s.ledger.Has(ledger.ListedTags, lostAfterPassing(key)) {
+				entries = append(entries, ledger.Add(ledger.ListedTags, lostAfterPassing(key), segment.Derived))
 			}
 			if _, twin := value.Twin(); twin { // a replay can no longer see that
 				entries = append(entries, ledger.Entry{Section: ledger.Lost, Key: ledger.Word(number), Value: segment.TwinLost, Present: true})

@@ -75,6 +75,10 @@ func (s *Store) unpassed(kind message.Kind, before uint64) []sent {
 	return list[:sort.Search(len(list), func(i int) bool { return list[i].number >= before })]
 }
 
+// lostAfterPassing is a key's place on the list of own messages that had passed when damage took them. That list comes
+// after all of the application's, so no merge drops it.
+func lostAfterPassing(key message.Key) message.Key { return message.Key{Stamp: 1 << 62, Tag: key.Tag} }
+
 // Passed implements inbox.Store.
 func (s *Store) Passed(key message.Key) (passed bool) {
 	if slices.Contains(s.passedSince, key) || slices.Contains(s.passedInSync, key) {
@@ -83,6 +87,7 @@ func (s *Store) Passed(key message.Key) (passed bool) {
 	return nil == s.apart(func() {
 		number, value := s.locate(key)
 		if number == 0 || number >= s.synced.next || s.ledger.Has(ledger.Waiting, key) {
+			passed = s.ledger.Has(ledger.ListedTags, lostAfterPassing(key))
 			return
 		}
 		if passed = value.Mine(); !passed { // it may have come from a neighbour under another key of the node's

@@ -8,6 +8,8 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
 func checkPassed(t *testing.T, s *Store, own []message.Key, passed map[message.Key]bool) {
@@ -76,6 +78,35 @@ func TestPassedOutlivesDeletionAndRestarts(t *testing.T) {
 	}
 }
 
+// journal/bugs/passed-forgotten-after-damage.md
+func TestPassedOutlivesTheLossOfEveryCopy(t *testing.T) {
+	folder, own := flooded(), ownSOS(0, 2)
+	p := newPhone(t, mustOpen(t, folder))
+	p.endure(own, 1)
+	p.keeper.SetPassed(keysOf(own[:1]))
+	p.endure(othersOf(flood(1000, 200, 200)), 20)
+	upkeep(p.store, 5)
+	folder = folder.Killed()
+	for _, name := range folder.Names() {
+		for _, m := range own {
+			if at := bytes.Index(folder.Bytes(name), m.Raw); at >= 0 {
+				flip(folder, name, at, at+1)
+			}
+		}
+	}
+	check := func(when string, s *Store) {
+		if passed, other := s.Passed(own[0].Key), s.Passed(own[1].Key); !passed || other {
+			t.Errorf("%s, the one that had passed says %v, and the other %v", when, passed, other)
+		}
+	}
+	if p.start(mustOpen(t, folder)); p.store.Has(own[0].Key) {
+		t.Fatal("the damage has missed a copy")
+	}
+	check("once the damage is found", p.store)
+	p.endure(othersOf(flood(8000, 200, 200)[1000:]), 20)
+	check("after merges and a start", mustOpen(t, folder.Killed()))
+}
+
 // journal/bugs/passed-never-asked.md
 func TestLossOfAPassedMessageHidesNoneThatAwaitsWord(t *testing.T) {
 	for _, waiting := range []int{1, 20} {
@@ -96,4 +127,36 @@ func TestLossOfAPassedMessageHidesNoneThatAwaitsWord(t *testing.T) {
 		}
 		checkPassed(t, s, keysOf(own[1:]), nil)
 	}
+}
+
+// journal/bugs/passed-forgotten-after-damage.md
+func TestPassedOutlivesABadByteOrTheLossOfItsKeysAndIsAskedAgainAfterBoth(t *testing.T) {
+	folder, own := flooded(), ownSOS(0, 1)
+	p := newPhone(t, mustOpen(t, folder))
+	p.endure(own, 1)
+	log := filesOn(folder, format.Log)[0]
+	from := len(folder.Bytes(log))
+	p.keeper.SetPassed(keysOf(own))
+	p.flush()
+	to := len(folder.Bytes(log))
+	p.endure(othersOf(flood(10, 200, 200)), 5)
+	folder = folder.Killed()
+	upkeep(mustOpen(t, folder), 5)
+	passed := map[message.Key]bool{own[0].Key: true}
+	withoutKeys := func(folder *memfs.Folder) *Store {
+		folder = folder.Killed()
+		for _, keys := range filesOn(folder, format.Keys) {
+			must(t, folder.Remove(keys))
+		}
+		return mustOpen(t, folder)
+	}
+	for at := from; at < to; at++ {
+		damaged := folder.Killed()
+		flip(damaged, log, at, at+1)
+		checkPassed(t, mustOpen(t, damaged.Copy()), keysOf(own), passed)
+		if s := withoutKeys(damaged); s.Passed(own[0].Key) == s.AwaitsWord(own[0].Key) {
+			t.Errorf("with a bad byte at %d, and no keys, it is not asked about again", at)
+		}
+	}
+	checkPassed(t, withoutKeys(folder), keysOf(own), passed)
 }

@@ -35,6 +35,7 @@ const (
 	Upgrade Op = "upgrade" // the stopped node's program, of an earlier release, is replaced
 	Halfway Op = "halfway" // the last kill has left the folder partly converted
 	Unkey   Op = "unkey"   // a converted folder loses files of keys, which alone say what the earlier release handed over
+	Reindex Op = "reindex" // any folder loses files of keys, which the node must make again from its logs
 	Crowd   Op = "crowd"   // stalled clients begin to hold more connections than the node allows
 	Clear   Op = "clear"   // they have gone
 	Level   Op = "level"   // the mesh has had its time to link and agree

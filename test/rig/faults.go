@@ -205,8 +205,10 @@ func (s striker) dropIndex(n *node) {
 			names = append(names, keys)
 		}
 	}
-	if n.oldData && len(names) > 0 {
-		n.note(record.Unkey)
+	if len(names) > 0 {
+		if n.note(record.Reindex); n.oldData {
+			n.note(record.Unkey)
+		}
 	}
 	for _, name := range append(names, headFile, "reserve", "cache") {
 		if err := os.RemoveAll(filepath.Join(n.dir, name)); err != nil {

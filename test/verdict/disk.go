@@ -60,7 +60,7 @@ func (j *judge) changeDisk(op record.Op, n *node) {
 		n.reset(times{})
 		n.wipedAt = j.event.At
 	default:
-		n.damaged++
+		n.damaged, n.corruptedAt = n.damaged+1, j.event.At
 	}
 	for id := range before {
 		j.orphans[id] = j.orphans[id] || !j.anyNode(func(other *node) bool { _, held := other.held[id]; return held && j.mustKeep(id, other) })

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -9,7 +10,14 @@ import (
 
 // passing is what the page has said of the node's own SOS since the folder was last tampered with.
 type passing struct {
-	passed times // since when
+	passed      times // since when
+	corruptedAt time.Duration
+}
+
+// loseSecondCopies follows the deletion of a folder's keys. The word that an SOS has passed is in one log and in those,
+// so both may be gone if a byte has been changed since that SOS was sent. The node must then earn the word again.
+func (j *judge) loseSecondCopies(n *node) {
+	maps.DeleteFunc(n.passed, func(id string, _ time.Duration) bool { return j.sends.of(id).began < n.corruptedAt })
 }
 
 func (j *judge) checkPassed(e record.Event, n *node) {

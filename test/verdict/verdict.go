@@ -152,7 +152,7 @@ func Judge(events []record.Event) Verdict {
 
 func (j *judge) node(index int) *node {
 	if j.nodes[index] == nil {
-		j.nodes[index] = &node{index: index, disk: disk{held: times{}, lastRead: times{}, readings: newReadings()}, inbox: inbox{have: set{}, dropped: set{}}, passing: passing{times{}}, follower: follower{states: map[string]string{}}}
+		j.nodes[index] = &node{index: index, disk: disk{held: times{}, lastRead: times{}, readings: newReadings()}, inbox: inbox{have: set{}, dropped: set{}}, passing: passing{passed: times{}}, follower: follower{states: map[string]string{}}}
 	}
 	return j.nodes[index]
 }
@@ -185,6 +185,8 @@ func (j *judge) step(e record.Event, n *node) {
 		j.Counts[string(e.Op)]++ // and they excuse nothing
 	case record.Unkey:
 		n.unkeyed = true
+	case record.Reindex:
+		j.loseSecondCopies(n)
 	case record.Clone:
 		j.clone(n, j.node(e.Peer))
 	case record.Crowd:

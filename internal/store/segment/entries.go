@@ -47,7 +47,8 @@ const (
 	TwinLost // a twin that has been written off
 )
 
-// Derived is the value of an entry of ledger.ListedNumbers that only repeats one of ledger.ListedTags.
+// Derived is the value of a list's entry whose loss cannot cause a second hand-over, such as one of ledger.ListedNumbers
+// that only repeats one of ledger.ListedTags.
 const Derived = 1
 
 // Listed counts the entries of a record that keep a message from being handed over twice.
