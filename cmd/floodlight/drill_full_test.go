@@ -51,6 +51,8 @@ func TestDrillWithEveryFault(t *testing.T) {
 		at(14, 4, scenario.Crash), at(14, 4, scenario.Wipe), at(14, 4, scenario.Start))
 	if verdict := u.run("drill", "line", "--out", "run", "--keep"); !strings.Contains(verdict, "with real time") {
 		t.Errorf("the verdict does not say whether the run kept up:\n%s", verdict)
+	} else if sheet, err := os.ReadFile(filepath.Join(u.home, "run", "time.md")); err != nil || !strings.Contains(verdict, string(sheet)) {
+		t.Errorf("it does not say where the time went (%v):\n%s", err, verdict)
 	}
 	times := u.expectAllDelivered(6)
 	first := u.rows("saves.csv")[0][6]

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"floodlight.example/floodlight/internal/lab/drill/fleet"
+	"floodlight.example/floodlight/internal/lab/drill/timesheet"
 	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/lab/scenario"
 )
@@ -60,7 +61,22 @@ func conclude(options Options, homes []int, journals []fleet.Journal) (*Outcome,
 	if err == nil {
 		outcome.Report, err = recorder.Finish(options.Out)
 	}
-	return outcome, err
+	if err != nil {
+		return nil, err
+	}
+	outcome.Timesheet = timesheet.Write(timesheet.Run{Result: outcome.Result, Homes: homes, Machines: forTimesheet(machines)})
+	return outcome, os.WriteFile(filepath.Join(options.Out, timesheet.FileName), []byte(outcome.Timesheet), 0o644)
+}
+
+func forTimesheet(histories []*history) (machines []timesheet.Machine) {
+	for _, h := range histories {
+		m := timesheet.Machine{Phones: len(h.phones), Failed: len(h.down)+len(h.frozen) > 0}
+		if h.figures != nil {
+			m.Samples = h.figures.Samples
+		}
+		machines = append(machines, m)
+	}
+	return machines
 }
 
 // idleness fails a run that has tested nothing, since that breaks no promise.

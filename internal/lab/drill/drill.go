@@ -55,6 +55,14 @@ type Outcome struct {
 	*record.Report
 	// Troubles are failures that no promise covers, such as a node that ended by itself.
 	Troubles []string
+	// Timesheet says where the time went.
+	Timesheet string
+}
+
+// Print writes the timesheet, and then the verdict.
+func (o *Outcome) Print(w io.Writer) error {
+	_, err := fmt.Fprintln(w, o.Timesheet)
+	return errors.Join(err, o.Report.Print(w))
 }
 
 // Err is nil if every promise was kept and no node failed.

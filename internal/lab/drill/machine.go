@@ -35,6 +35,9 @@ const (
 	aliveInterval    = 100 * time.Millisecond
 	airtimeInterval  = 500 * time.Millisecond
 	progressInterval = 5 * time.Second
+	// blockedInterval is in step with no other, since the journal's own syncs wait for the disk too.
+	blockedInterval = 193 * time.Millisecond
+	mostSamples     = 200
 )
 
 // machine is one machine's part of a run, from one start of the drill's process to its end.
@@ -220,7 +223,15 @@ func (m *machine) play(ctx context.Context) {
 	every(aliveInterval, func() { m.journal.Add(journal.Entry{Kind: journal.Alive}) })
 	every(airtimeInterval, m.noteAirtime)
 	every(progressInterval, m.showProgress)
+	every(blockedInterval, func() { m.meter.noteBlocked(blockedInterval) })
+	tasks.Go(func() {
+		interval := max(progressInterval, m.World.Duration()/mostSamples)
+		for at := joined; m.sleepUntil(ctx, at); at = m.now().Truncate(interval) + interval {
+			m.sample()
+		}
+	})
 	tasks.Wait()
+	m.sample()
 	m.meter.stop()
 }
 

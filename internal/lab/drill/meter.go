@@ -17,6 +17,7 @@ import (
 
 	"floodlight.example/floodlight/internal/lab/drill/live"
 	"floodlight.example/floodlight/internal/lab/drill/rig"
+	"floodlight.example/floodlight/internal/lab/drill/timesheet"
 )
 
 // Figures say what a run cost one machine, since its last start, and whether it kept up with real time.
@@ -40,6 +41,8 @@ type Figures struct {
 	MostNodeResidentMB   float64 `json:"most_node_resident_mb"`
 	FailedHandOvers      int     `json:"failed_hand_overs"`
 	FirstHandOverFailure string  `json:"first_hand_over_failure,omitempty"`
+
+	Samples []timesheet.Sample `json:"samples"`
 }
 
 // meter gathers a machine's Figures while it runs.
@@ -51,6 +54,7 @@ type meter struct {
 	figures Figures
 	script  live.Lateness
 	sampled MachineCPU
+	diskS   float64 // see noteBlocked
 }
 
 func (m *meter) start() {
@@ -81,7 +85,8 @@ func (m *meter) sampleBusy() (share float64) {
 }
 
 // MachineCPU is the time, since the machine started, of the cores that this process may run on.
-type MachineCPU struct{ BusyS, IdleS, StolenS float64 }
+// BusyS includes the last two.
+type MachineCPU struct{ BusyS, IdleS, StolenS, KernelS float64 }
 
 // ReadMachineCPU returns zeros where there is no /proc.
 func ReadMachineCPU() MachineCPU {
@@ -91,17 +96,43 @@ func ReadMachineCPU() MachineCPU {
 
 func sumCPU(stat string, counts func(core int) bool) MachineCPU {
 	const ticksPerSecond = 100
-	var busyTicks, idleTicks, stolenTicks float64
+	var busyTicks, idleTicks, stolenTicks, kernelTicks float64
 	for line := range strings.Lines(stat) {
 		var name string
 		var user, nice, system, idle, iowait, irq, softirq, steal float64
 		_, _ = fmt.Sscan(line, &name, &user, &nice, &system, &idle, &iowait, &irq, &softirq, &steal) // other lines are passed over
 		if core, err := strconv.Atoi(strings.TrimPrefix(name, "cpu")); err == nil && counts(core) {
 			busyTicks, idleTicks = busyTicks+user+nice+system+irq+softirq+steal, idleTicks+idle+iowait
-			stolenTicks += steal
+			stolenTicks, kernelTicks = stolenTicks+steal, kernelTicks+system+irq+softirq
 		}
 	}
-	return MachineCPU{busyTicks / ticksPerSecond, idleTicks / ticksPerSecond, stolenTicks / ticksPerSecond}
+	return MachineCPU{busyTicks / ticksPerSecond, idleTicks / ticksPerSecond, stolenTicks / ticksPerSecond, kernelTicks / ticksPerSecond}
+}
+
+// noteBlocked takes the threads that wait for a disk just now to have done so for some time.
+func (m *meter) noteBlocked(elapsed time.Duration) {
+	stat, _ := os.ReadFile("/proc/stat") // as in ReadMachineCPU
+	_, line, _ := strings.Cut(string(stat), "procs_blocked")
+	var threads float64
+	_, _ = fmt.Sscan(line, &threads)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.diskS += threads * elapsed.Seconds()
+}
+
+func (m *machine) sample() {
+	cpu, threads := ReadMachineCPU(), m.rig.Threads()
+	s := timesheet.Sample{
+		AtS: m.now().Seconds(), ProgramsS: cpu.BusyS - cpu.KernelS - cpu.StolenS, KernelS: cpu.KernelS, StolenS: cpu.StolenS, IdleS: cpu.IdleS,
+		ComputingS: threads.Computing.Seconds(), ReadyS: threads.Ready.Seconds(), HandOvers: float64(m.meter.handed.Load()),
+	}
+	for number := range m.phones {
+		s.SendingS += 8 * float64(m.rig.Air.Airtime(number)[0]) / (1e6 * m.World.MbitS(number))
+	}
+	m.meter.mu.Lock()
+	defer m.meter.mu.Unlock()
+	s.DiskS = m.meter.diskS
+	m.meter.figures.Samples = append(m.meter.figures.Samples, s)
 }
 
 func (m *meter) late(by time.Duration) {

@@ -12,10 +12,10 @@ cpu2 200 0 0 800 0 0 0 0 0 0
 cpu10 100 0 0 800 100 0 0 0 0 0
 intr 1 2 3 4 5 6 7 8 9
 `
-	if got := sumCPU(stat, func(core int) bool { return core == 1 }); got != (MachineCPU{BusyS: 9.7, IdleS: 0.3, StolenS: 0.1}) {
+	if got := sumCPU(stat, func(core int) bool { return core == 1 }); got != (MachineCPU{BusyS: 9.7, IdleS: 0.3, StolenS: 0.1, KernelS: 1.1}) {
 		t.Errorf("one busy core has %+v", got)
 	}
-	if got := sumCPU(stat, func(int) bool { return true }); got != (MachineCPU{BusyS: 13.7, IdleS: 26.3, StolenS: 0.1}) {
+	if got := sumCPU(stat, func(int) bool { return true }); got != (MachineCPU{BusyS: 13.7, IdleS: 26.3, StolenS: 0.1, KernelS: 1.1}) {
 		t.Errorf("all cores have %+v", got)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -30,15 +31,18 @@ type Rig struct {
 	Dir string
 	// Command starts a node, once --data, --api and --radio are added.
 	Command []string
+
+	started sync.Map // of *Node
 }
 
 // Node is one process, from its start until Kill.
 type Node struct {
-	air    *live.Air
-	phone  int
-	cmd    *exec.Cmd
-	killed atomic.Bool
-	paused bool
+	air     *live.Air
+	phone   int
+	cmd     *exec.Cmd
+	killed  atomic.Bool
+	paused  bool
+	threads Threads // see Rig.Threads
 
 	ready  chan struct{}
 	addr   string
@@ -80,6 +84,7 @@ func (r *Rig) Start(phone int, maxBytes int64, died func(error)) (*Node, error) 
 	}
 	_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, niceness) // without it, the run only reports more lateness
 	n := &Node{air: r.Air, phone: phone, cmd: cmd, ready: make(chan struct{}), exited: make(chan struct{})}
+	r.started.Store(n, nil)
 	go func() {
 		n.listen(bufio.NewScanner(stdout))
 		_ = cmd.Wait() // ProcessState says how it ended
