@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store"
+	"floodlight.example/floodlight/internal/support/lean"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -22,6 +23,8 @@ const (
 
 // leastSleep keeps the device awake for a timer that is due sooner, such as that of a sync.
 const leastSleep = 2 * time.Second
+
+const syncPatience = time.Second
 
 // call runs one of the application's requests on the core.
 func (n *Node) call(request func() error) error {
@@ -54,6 +57,9 @@ func (n *Node) callInCrowd(request func() error) error {
 func (n *Node) deliver(events []radio.Event) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if !n.closed && n.core.Throttled() {
+		n.giveWay()
+	}
 	if n.closed {
 		return
 	}
@@ -61,6 +67,23 @@ func (n *Node) deliver(events []radio.Event) {
 	n.core.RadioAll(now, events)
 	n.maintain(now)
 	n.flush()
+}
+
+// giveWay lets a throttled node finish a sync, and answer its application, before it reads on. Each of their many steps
+// would otherwise wait for the CPU behind another read. A disk that is slow holds up the radio only for syncPatience.
+func (n *Node) giveWay() {
+	left := n.syncedFrom + syncPatience - n.now()
+	if !n.syncing || left <= 0 {
+		return
+	}
+	ended := n.nextSyncEnd()
+	n.mu.Unlock()
+	defer n.mu.Lock()
+	select {
+	case <-ended:
+		runtime.Gosched()
+	case <-time.After(left):
+	}
 }
 
 func (n *Node) tick() {
@@ -81,6 +104,7 @@ func (n *Node) maintain(now time.Duration) {
 		n.store.Maintain()
 		n.core.SetBattery(n.radio.Limits().Battery)
 		n.logOtherVersion(now)
+		lean.SpareCPU(n.core.Throttled())
 	}
 }
 
@@ -252,7 +276,7 @@ func (n *Node) wakeWaiters() {
 type host struct{ *Node }
 
 func (h host) StartSync() {
-	h.syncing = true
+	h.syncing, h.syncedFrom = true, h.now()
 	h.syncs <- h.store.BeginSync() // never blocks: there is one sync at a time
 }
 

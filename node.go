@@ -79,6 +79,7 @@ type Node struct {
 	counters     Counters // those that the core does not keep
 	otherVersion int      // the last that was logged
 	syncing      bool
+	syncedFrom   time.Duration // when that began
 	midCall      bool          // see beside
 	yielding     int           // see callInCrowd
 	makingRoom   bool          // the store's, as of the last flush

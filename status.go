@@ -33,6 +33,7 @@ type Status struct {
 	Missing     int  // about how many messages are still to come
 	Unavailable int  // those of them that a neighbour has named, and none has given yet
 	MeshFull    bool // status is being refused with *MeshFullError
+	Throttled   bool // it gets too little CPU for the traffic, so it takes SOS first
 
 	// OtherVersion is a version of the link protocol, not the node's own, that it has heard in the last minute,
 	// or zero. Nodes of different versions cannot link.
@@ -117,6 +118,7 @@ func (n *Node) Status() Status {
 	}
 	s.Alone, s.BitsPerSecond = len(s.Links) == 0, int64(8*mesh.Rate)
 	s.CatchingUp, s.Missing, s.MeshFull = mesh.CatchingUp, mesh.Missing, mesh.MeshFull
+	s.Throttled = mesh.Throttled
 	s.OtherVersion = n.core.OtherVersion(s.Uptime)
 	s.Cluster, s.Root, s.Hops = mesh.Cluster, mesh.Root, mesh.Hops
 	s.Counters = n.counters

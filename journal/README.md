@@ -166,7 +166,7 @@ These commits are in main's history, but none of their changes is in its files. 
 - [Measuring a node](design/node-cost.md). The method holds. [cpu](design/cpu.md) has newer figures.
 - [The cost of waking](design/node-wakeups.md). Holds. [cpu](design/cpu.md) has newer figures.
 - [CPU for each delivery](design/cpu.md). Holds.
-- [Slow phones](design/slow-phones.md). Only the simulator's processor has landed.
+- [Slow phones](design/slow-phones.md). Holds.
 - [The earlier protocol's figures](design/figures-before-the-medium.md). A record.
 - [Figures for single parts](design/figures-of-parts.md). A record.
 - [The simulator](design/simulator.md). Holds.

@@ -28,6 +28,22 @@ var mechanisms = []mechanism{
 	{"advert-waits", "Adverts must not fill a very slow radio", "node TestAdvertsDoNotPileUpOnAVerySlowRadio"},
 	{"ask-for-heartbeat", "An orphan cannot wait for a slow heartbeat", "tree TestOrphanNeedNotWaitForThePeriod"},
 
+	// A node that is short of CPU.
+	{"throttled", "It would spend its CPU on asking twice, searching and dialling", "node TestThrottledPhoneKeepsUpOnHalfOfWhatItWouldUse"},
+	{"throttled-rate", "It becomes a leaf, and the mesh does not wait for it", "node TestStragglerChargesATollUnlessItsNeighboursAreThrottledToo"},
+	{"stragglers-only", "Among its like there is no way round it", "node TestStragglerChargesATollUnlessItsNeighboursAreThrottledToo"},
+	{"outrun-only", "A wave of backlog fills every relay in turn, and the tree would chase it", "node TestNodeThatIsOnlyBusyWithBacklogChargesNoToll"},
+	{"leaves-only", "Each relay that pulls adds half a second", "node TestThrottledNodeThatIsTheOnlyWayIsPushedToAsBefore"},
+	{"throttled-root", "No toll makes a leaf of the root", "node TestThrottledRootNamesASuccessorThatIsNotThrottled"},
+	{"status-by-tree-alone", "Each announcement of a message costs it a look-up", "node TestThrottledLeafPullsStatusFromTheTreeAlone"},
+	{"few-pulls", "An SOS waits for the CPU behind all that has been asked for", "node TestThrottledNodeAsksForLittleAtATime"},
+	{"hand-over-first", "Each step of a hand-over would wait behind another pull", "node TestThrottledLeafAsksForNothingDuringASyncUnlessTheDiskHangs"},
+	{"await-takes", "A sync that hands nothing over costs an SOS a whole round", "inbox TestSyncAwaitsTheNextTakeOnlyForAWhile"},
+	{"read-lag", "A frame that it has yet to read is not late", "node TestThrottledNodeDoesNotBlameALinkForFramesThatItHasYetToRead"},
+	{"throttled-tick", "Each tick wakes it, and so does the radio for each frame that it sends", "node TestThrottledNodeSendsFewFrames"},
+	{"gathered-frames", "A wake-up costs it as much as a few messages", "node TestFramesAreGatheredForAThrottledNeighbourButNotWhatItAsksFor"},
+	{"throttled-window", "A link's window would take its stops for a queue, and close", "node TestWindowStaysOpenForAThrottledNeighbourThatAnswersLate"},
+
 	// The Bluetooth between phones.
 	{"slow-pulses", "A slow radio takes 5 s to notice a break", "node TestSlowRadioPromisesFramesOnlyUnderTraffic"},
 	{"promise-again", "A neighbour ignores a promise until it makes one itself", "node TestPromiseIsMadeAgainToANeighbourThatBeginsToWatch"},

@@ -121,6 +121,9 @@ func nodeStates(s client.Status) []string {
 	if s.OtherVersion != 0 {
 		states = append(states, fmt.Sprintf("a phone in range speaks link version %d, so it cannot link until both run one release", s.OtherVersion))
 	}
+	if s.Throttled {
+		states = append(states, "short of CPU, so SOS come first")
+	}
 	if s.MeshFull {
 		states = append(states, "the mesh is full, so only SOS is accepted")
 	}

@@ -1,9 +1,5 @@
 # Slow phones
 
-**The design below is not in the product.** It is commit `79832b60`, with its tests and its changes to the manual. Only [the simulator's processor](#the-simulators-processor) has landed, and `TestKnownBugStarvedPhoneGetsSOSLate` shows the fault. "Now" and "new" mean that commit.
-
-It has passed the mesh's long tests, those of hostile nodes and baselines, and the short ones of the library, the command, the API and the sweep. Still to be run are the sweep's and the command's long tests, the outside check under load, and a drill on several machines. Its paragraph in `docs/promises.md` needs a review. On an overloaded host, real nodes in any test can become throttled, which adds up to a second.
-
 ## The problem
 
 On 40,000 real processes, three slow machines of 256 were last for 98% of the late messages. One machine shows the same. Drill 40 phones in a strip of 600 m for 125 s, with 200 messages a second from 15 to 95 s, a fifth of them SOS. Stop three of the phones with `SIGSTOP` whenever they have used their share of a core. The aims, at p99, were an SOS within 3 s at those three, anything within 1 s at the others, and at a share of 0.012 a status within 5 s.
@@ -43,7 +39,7 @@ The least is a sum of timed parts. The shares are `perf`'s, from a busy machine,
 
 ## The design
 
-That commit's `internal/mesh/flow/throttled.go` has it. A node is *throttled* if it is often held up, *outrun* if fresh messages alone do that, a *straggler* if most of its neighbours are sound too, and *thrifty* if it is also a leaf. Each step adds measures that would harm the step before.
+`internal/mesh/flow/throttled.go` has it. A node is *throttled* if it is often held up, *outrun* if fresh messages alone do that, a *straggler* if most of its neighbours are sound too, and *thrifty* if it is also a leaf. Each step adds measures that would harm the step before.
 
 Each row leaves one measure out, in the simulator, with one seed. The share of 0.011 is at the edge of what the model's phone can take, so status there moves by several seconds with chance.
 
@@ -104,7 +100,7 @@ The figures marked later are on the same draws as the chosen design's. In the fi
 ## What is next
 
 1. **Margin at 0.012, and SOS at 0.006.** Put off seals, the scrub and the answers to searches while an SOS waits, or cut them into pieces of a millisecond. The signature library makes much of the garbage. At the onset, about 200 pushed status are in the radio before any neighbour hears.
-2. **Admission.** A throttled relay that is the only way reports its delay as before, and a chain of saturated relays is not seen at all. Neither reports its room. That commit has a test of the first, which is expected to fail.
+2. **Admission.** A throttled relay that is the only way reports its delay as before, and a chain of saturated relays is not seen at all. Neither reports its room. `TestKnownBugStatusIsLateBehindAThrottledPhoneThatIsTheOnlyWay` shows the first.
 3. **A change of parent costs a thrifty leaf 3 to 8 s of status,** since its other links have told it nothing, and it has to search.
 4. **Healing,** on a dozen machines. No drill on more than one machine has run this design.
 5. **Not built:** a toll for a low battery or a slow disk, and the drill's own table of where the time goes. A battery's toll must be relative to the neighbours', since after two days most are low. A neighbour keeps no memory of a link's stalls, and goes round it only while it is silent.

@@ -113,7 +113,7 @@ func (c *CatchUp) Review() {
 		}
 	}
 	if stalest != link.None && c.Now >= max(c.recheckedAt, c.slots[stalest].searchedAt)+c.recheckSpacing() &&
-		c.admission.Risk() < time.Second {
+		c.admission.Risk() < time.Second && (!c.Throttled() || c.Puller.Missing() < ManyMessages) {
 		c.recheckedAt = c.Now
 		c.startSearch(stalest)
 	}
@@ -201,6 +201,9 @@ func (c *CatchUp) Work() {
 			l.session.Skip(wire.RangeOf(span))
 		}
 		mostKeys := 1 + int(answersTime/max(c.Queue.LinkAirtime(s, part.KeyBytes), time.Microsecond))
+		if c.Throttled() {
+			mostKeys = min(mostKeys, wire.MaxKeys)
+		}
 		if l.session.Ask(known, room, mostKeys, func(ask wire.Part) { c.ask(s, ask) }); !l.session.Idle() {
 			continue
 		}
@@ -241,6 +244,10 @@ func (c *CatchUp) answerAsks(s link.Slot) {
 		}
 		c.broadcast.TellAges(s, answer.Keys, 0)
 		c.Queue.Control(s, wire.TypeAnswer, wire.AppendAnswer(scratch.Bytes[:0], answer))
+		if c.Throttled() && len(answer.Parts) > 0 { // to split a range is dear, so the next waits for another wake-up
+			asks.Pop()
+			return
+		}
 	}
 }
 

@@ -54,7 +54,7 @@ func (f *Flow) reviewOverrun() {
 
 func (f *Flow) reviewPulling() {
 	own := f.overrun != 0 && (f.broadcast.Copies()*f.freshShare >= relievedAt || f.oldRate > f.statusRate)
-	if own || f.overrunPeers&f.broadcast.Eager() != 0 ||
+	if own || f.thrifty || f.overrunPeers&f.broadcast.Eager() != 0 ||
 		max(f.timeToPull(), f.timeToPullAll(gossip.AnnouncedOld, f.oldRate)) > pullsLeft {
 		f.pullingUntil = f.Now + pullingFor
 	}

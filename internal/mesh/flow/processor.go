@@ -78,7 +78,7 @@ func (p *processor) shortage() float64 {
 
 // SyncSpacing is how far apart syncs are to be.
 func (f *Flow) SyncSpacing() time.Duration {
-	if f.Tree.Wide() && f.starved() {
+	if f.outrun || f.Tree.Wide() && f.starved() {
 		return starvedSpacing
 	}
 	spacing := UsualSyncSpacing

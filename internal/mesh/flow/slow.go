@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/tree"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/support/mark"
@@ -26,7 +27,7 @@ type slowness struct {
 
 // slowToll makes it a leaf.
 func (f *Flow) slowToll() uint32 {
-	times := max(f.typicalRate/f.Queue.Rate()-1, 0)
+	times := max(f.typicalRate/f.takes()-1, 0)
 	if f.presence.Returning() && f.Medium.Slow() {
 		if mark.On("returning-toll") {
 			times += returningSlowness
@@ -35,8 +36,10 @@ func (f *Flow) slowToll() uint32 {
 	return uint32(min(tollPerSlowness*times, mostToll)) / tree.Hop * tree.Hop
 }
 
-// TooSlow reports whether the radio is so slow that the mesh does not wait for it.
-func (f *Flow) TooSlow() bool { return f.Queue.Rate() < tooSlowShare*f.typicalRate }
+// TooSlow reports whether the radio or the processor is so slow that the mesh does not wait for it.
+func (f *Flow) TooSlow() bool {
+	return f.Queue.Rate() < tooSlowShare*f.typicalRate || f.thrifty && f.takes() < tooSlowShare*f.typicalRate
+}
 
 // SOSOnly reports whether the node has asked to be sent no status.
 func (f *Flow) SOSOnly() bool { return f.sosOnlyUntil != 0 }
@@ -48,11 +51,12 @@ func (f *Flow) SOSOnly() bool { return f.sosOnlyUntil != 0 }
 func (f *Flow) reviewSOSOnly() {
 	const behindAt, holdFor = 3 * time.Second, 30 * time.Second
 	was := f.SOSOnly()
-	if f.TooSlow() && (!f.Medium.Crowded() || mark.Off("status-on-crowded-air")) && f.timeToFetch(f.Puller.Missing(), 0) > behindAt {
+	behind := f.Queue.Rate() < tooSlowShare*f.typicalRate && f.timeToFetch(f.Puller.Missing(), 0) > behindAt || f.hopeless()
+	if f.TooSlow() && (!f.Medium.Crowded() || mark.Off("status-on-crowded-air")) && behind {
 		if mark.On("sos-only") {
 			f.sosOnlyUntil = f.Now + holdFor
 		}
-	} else if f.Now >= f.sosOnlyUntil || f.Queue.Rate() >= soundShare*f.typicalRate { // it was measured too low
+	} else if f.Now >= f.sosOnlyUntil || f.takes() >= soundShare*f.typicalRate { // it was measured too low
 		f.sosOnlyUntil = 0
 	}
 	if was != f.SOSOnly() {
@@ -66,4 +70,9 @@ func (f *Flow) reviewSOSOnly() {
 }
 
 // MaySearchStatus reports whether a search may list more status.
-func (f *Flow) MaySearchStatus() bool { return !f.SOSOnly() || f.Puller.Missing() < wire.MaxKeys }
+func (f *Flow) MaySearchStatus() bool {
+	if f.SOSOnly() {
+		return f.Puller.Missing() < wire.MaxKeys
+	}
+	return !f.thrifty || f.Puller.Backlog(message.Status) < wire.MaxKeys
+}

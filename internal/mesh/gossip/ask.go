@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
@@ -123,7 +124,35 @@ func (p *Puller) window(s link.Slot, lane Lane) int {
 			window = min(window, p.windows.within(credit, trip))
 		}
 	}
+	if p.most != Unbounded && lane != announcedTier+Lane(message.SOS) {
+		window = min(window, p.room(lane)+from.lanes[lane].outstanding)
+	}
 	return window
+}
+
+// Unbounded is the bound that a Puller starts with.
+const Unbounded = math.MaxInt
+
+// room is how many more may be asked for in a lane. Old messages get what all others leave. Each tier of fresh ones has
+// the whole bound, since what a search finds is nearer its deadline than what is announced.
+func (p *Puller) room(lane Lane) int {
+	room := p.most
+	for s := range p.active.All() {
+		for other := range announcedTier + Lane(message.SOS) {
+			if (other.tier() == lane.tier() || !lane.Fresh()) && other.Kind() >= lane.Kind() {
+				room -= p.sources[s].lanes[other].outstanding
+			}
+		}
+	}
+	return max(room, 0)
+}
+
+// SetMost bounds the messages that are asked of all links at once, apart from fresh SOS.
+func (p *Puller) SetMost(messages int) {
+	if p.most == 0 && messages > 0 {
+		p.Wake()
+	}
+	p.most = messages
 }
 
 // ask pulls the offers in one lane that have waited long enough, and returns when the next will have.
@@ -136,7 +165,9 @@ func (p *Puller) ask(now time.Duration, s link.Slot, lane Lane) time.Duration {
 	var keys []message.Key
 	searched := 0
 	window := p.window(s, lane)
-	q.refillAt = window * 3 / 4
+	if q.refillAt = window * 3 / 4; window == 0 {
+		return now + time.Second // SetMost, or another lane's last message, ends the wait sooner
+	}
 	for q.offered.Len() > 0 && q.outstanding < window {
 		if lane.tier() == announcedTier && q.shuffled == 0 && q.offered.Len() > window {
 			if mark.On("shuffle") {

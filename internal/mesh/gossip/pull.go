@@ -136,6 +136,7 @@ type Puller struct {
 	words   [FoundFresh + 1]int // how many of them the node first heard of in each way
 	due     time.Duration
 	active  link.Set
+	most    int // see SetMost
 	sources []source
 	windows windows
 	node    Node
@@ -144,7 +145,7 @@ type Puller struct {
 // NewPuller returns a puller.
 func NewPuller(node Node, slots int, random *rand.Rand) *Puller {
 	return &Puller{
-		node: node, sources: make([]source, slots), due: link.Never,
+		node: node, sources: make([]source, slots), due: link.Never, most: Unbounded,
 		windows: windows{node.Rate, message.TypicalBytes, random},
 	}
 }

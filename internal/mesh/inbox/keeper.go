@@ -11,6 +11,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // MaxBatch is the most messages in one hand-over, and so the most that a crash can skip.
@@ -18,6 +19,8 @@ const MaxBatch = 256
 
 // ReadPause is the time between tries to read what the disk has not given.
 const ReadPause = 100 * time.Millisecond
+
+const takePatience = time.Second
 
 // Never is the time of a timer that is not set.
 const Never = link.Never
@@ -89,6 +92,8 @@ type Keeper struct {
 	inbox    inboxState
 	unhanded bool          // history may go on past the mark
 	behind   bool          // the last batch was full, so the next does not wait for spacing
+	expected bool          // the application has had a batch, and will probably ask for the next
+	patient  bool          // see AwaitTakes
 	hurried  bool          // the waiting Take is a Poll
 	readAt   time.Duration // when to try history again
 	most     int
@@ -105,8 +110,17 @@ func New(store Store, host Host, entropy io.Reader, spacing time.Duration) *Keep
 // Syncing reports whether a sync is under way, which does not cover what is written now.
 func (k *Keeper) Syncing() bool { return k.busy }
 
+// SyncDue reports whether one is under way, or the next Flush would begin one for relayed messages.
+func (k *Keeper) SyncDue(now time.Duration) bool {
+	return k.busy || k.dirty && now >= k.nextSync || k.inbox == waiting && k.behind && k.unhanded
+}
+
 // SetSpacing changes the spacing, from the next sync on.
 func (k *Keeper) SetSpacing(spacing time.Duration) { k.spacing = spacing }
+
+// AwaitTakes has a sync wait up to takePatience for an application that has just had a batch. Where the CPU is short, its
+// next Take may be late, and would then need a second sync.
+func (k *Keeper) AwaitTakes(patient bool) { k.patient = patient }
 
 // HurrySOS has a live SOS synced, and so handed over, whatever the spacing, as long as traffic is light.
 func (k *Keeper) HurrySOS() { k.prompt = true }
@@ -292,6 +306,7 @@ func (k *Keeper) hand(err error) {
 		k.unhanded = true
 		k.host.Handed(Batch{}, err)
 	} else {
+		k.expected = true
 		k.host.Handed(k.batch, nil)
 	}
 	clear(k.batch.Messages)
@@ -322,6 +337,9 @@ func (k *Keeper) flush(now time.Duration) time.Duration {
 		if now < k.nextSync && (!wanted || !k.behind) {
 			return k.nextSync
 		}
+		if until := k.nextSync + takePatience; k.patient && k.expected && k.inbox == idle && now < until && mark.On("await-takes") {
+			return until
+		}
 	}
 	// A hand-over takes the disk twice as long, so a send that breaks a rest goes without it.
 	breaksRest := len(k.unsynced) > 0 && now < k.rest.until
@@ -338,7 +356,7 @@ func (k *Keeper) flush(now time.Duration) time.Duration {
 	if k.inbox == marked {
 		k.inbox, k.behind = syncing, k.unhanded
 	}
-	k.dirty, k.busy = false, true
+	k.dirty, k.busy, k.expected = false, true, false
 	k.unsynced, k.inSync = k.inSync, k.unsynced
 	k.host.StartSync()
 	return Never

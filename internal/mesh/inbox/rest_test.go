@@ -56,3 +56,26 @@ func TestSendsBreakARestAloneAndDoNotProlongIt(t *testing.T) {
 		r.want(want)
 	}
 }
+
+func TestSyncAwaitsTheNextTakeOnlyForAWhile(t *testing.T) {
+	for _, takes := range []bool{true, false} {
+		r := newRig(t)
+		r.AwaitTakes(true)
+		r.relay(1)
+		r.must(r.take())
+		r.Flush(r.now)
+		r.endSync(nil)
+		r.relay(1)
+		due := r.Flush(r.now + 2*spacing)
+		if r.syncing || due > 2*time.Second {
+			t.Fatalf("the next sync has begun (%t), or is due at %v", r.syncing, due)
+		}
+		if takes {
+			r.must(r.take())
+			due = r.now + 2*spacing
+		}
+		if r.Flush(due); !r.syncing {
+			t.Errorf("with a take (%t), no sync begins", takes)
+		}
+	}
+}

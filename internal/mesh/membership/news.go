@@ -16,7 +16,7 @@ import (
 // news is what the node has lately got.
 type news struct {
 	count    uint32        // of new messages
-	fedAt    time.Duration // when a link last brought one
+	fedAt    time.Duration // when a link last brought one, and the time that the next may lie unread
 	born     time.Duration // of the newest
 	wasFresh bool          // that was, when it came
 	own      bool          // and is the node's own
@@ -84,7 +84,7 @@ func (v *Views) Got(now time.Duration, from link.Slot, key message.Key, born tim
 		v.slots[from].brought++
 		v.slots[from].level.count++
 		if v.slots[from].brought > 0 { // a neighbour that withholds more than it brings does not feed the node
-			n.fedAt, n.signs, n.starveAt, n.stored, n.hunts = now, 0, 0, nil, hunts{}
+			n.fedAt, n.signs, n.starveAt, n.stored, n.hunts = now+v.cfg.Tree.Load().ReadLag, 0, 0, nil, hunts{}
 		}
 	}
 }

@@ -84,6 +84,7 @@ type Status struct {
 	Narrowest   credit.Cause // the kind of that place
 	Rate        float64      // the radio's, as measured, in bytes a second
 	Cluster     uint64       // the label of the tree's root
+	Throttled   bool         // it keeps standing still under traffic, for want of CPU
 	Root        bool
 	Hops        int // roughly, from the root
 	Counters

@@ -19,7 +19,7 @@ func (n *Node) Status(now time.Duration) Status {
 	views, queue, place := n.base.Views, n.base.Queue, n.base.Tree.Place(now)
 	status := Status{
 		Lag: n.catchUp.Lag(), Missing: n.catchUp.ToCome(), Unavailable: n.catchUp.Unavailable(),
-		MeshFull: n.admission.Full(), Closed: views.Closed(), Rate: queue.Rate(), Counters: n.base.Counters,
+		MeshFull: n.admission.Full(), Throttled: n.Throttled(), Closed: views.Closed(), Rate: queue.Rate(), Counters: n.base.Counters,
 		Cluster: uint64(place.Beacon.Root), Root: place.Root, Hops: int(place.Beacon.Distance / tree.Hop),
 	}
 	status.Room, status.Narrowest = n.admission.Narrowest()
@@ -53,3 +53,6 @@ func (n *Node) Check() error {
 	}
 	return cmp.Or(n.broadcast.Check(), n.base.Views.Check())
 }
+
+// Throttled reports whether the node keeps standing still under traffic, for want of CPU.
+func (n *Node) Throttled() bool { return n.base.Throttled() }

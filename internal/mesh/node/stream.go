@@ -31,7 +31,7 @@ func (n *Node) RadioAll(now time.Duration, events []radio.Event) {
 // read acts on the records that a link's next frame completes. more says that another frame has come already.
 func (n *Node) read(s link.Slot, stream []byte, more bool) {
 	buffer := n.slots[s].unread
-	mayWait := n.broadcast.Batched() && len(stream) >= radio.MinFrameBytes // tiny frames would each cost a scan
+	mayWait := (n.broadcast.Batched() || n.base.Throttled()) && len(stream) >= radio.MinFrameBytes // tiny frames would each cost a scan
 	if n.slots[s].unread = nil; buffer != nil {
 		*buffer = append(*buffer, stream...)
 		stream = *buffer

@@ -13,6 +13,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/reason"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
 	"floodlight.example/floodlight/internal/mesh/tree"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	ShortestTick = 100 * time.Millisecond
 	// IdleTick takes its place without any.
 	IdleTick = time.Second
+	// throttledTick is the shortest that a throttled node has.
+	throttledTick = 500 * time.Millisecond
 	// upkeepBytes is about an advert and a tick's announcements.
 	upkeepBytes = 150
 	// BusyRate is the messages a second above which a silent link is worth watching for closely.
@@ -81,7 +84,23 @@ func (b *Base) Interval() time.Duration {
 }
 
 // BusyTick is the tick under traffic.
-func (b *Base) BusyTick() time.Duration { return min(max(ShortestTick, b.Interval()), IdleTick) }
+func (b *Base) BusyTick() time.Duration {
+	if b.Throttled() && mark.On("throttled-tick") {
+		return min(max(throttledTick, b.Interval()), IdleTick)
+	}
+	return min(max(ShortestTick, b.Interval()), IdleTick)
+}
+
+// Throttled reports whether the node keeps standing still under traffic, for want of CPU. Package flow decides that.
+func (b *Base) Throttled() bool { return b.Queue.Throttled() }
+
+// ReadLag is how long a frame may lie in the radio before the node gets to it.
+func (b *Base) ReadLag() time.Duration {
+	if b.Throttled() && mark.On("read-lag") {
+		return 2 * time.Second
+	}
+	return 0
+}
 
 // Stretch is the spacing of some upkeep, given what it is while the node is not Resting.
 func (b *Base) Stretch(spacing time.Duration) time.Duration {

@@ -25,6 +25,9 @@ func (t *Tree) loseLink(now time.Duration, s link.Slot, child bool) {
 	}
 }
 
+// Abdicate has a root name a successor, as if it had lost a child.
+func (t *Tree) Abdicate() { t.restless = t.root }
+
 // secede leaves the label to the successor. The new one is ranked without that subtree, or it could beat the old.
 func (t *Tree) secede(now time.Duration) {
 	t.measure(now)

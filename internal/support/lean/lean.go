@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +30,14 @@ const (
 	burstGarbageBytes = 24 << 20
 	burstTime         = time.Second
 )
+
+// A process that is short of CPU has thriftyGarbageBytes. Each collection takes a few milliseconds, however little it frees.
+const thriftyGarbageBytes = 8 << 20
+
+var thrifty atomic.Bool
+
+// SpareCPU trades memory for fewer collections, from the next on, in a process that has called Runtime.
+func SpareCPU(spare bool) { thrifty.Store(spare) }
 
 // spare is what Runtime has set aside.
 var spare struct {
@@ -72,6 +81,9 @@ func limitGarbage(struct{}) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	percent := garbagePercent(live[0].Value.Uint64())
+	if thrifty.Load() {
+		percent = max(percent, int(100*thriftyGarbageBytes/max(live[0].Value.Uint64(), garbageBytes)))
+	}
 	spare.Lock()
 	defer spare.Unlock()
 	if spare.burst != nil {

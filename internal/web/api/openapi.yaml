@@ -1413,7 +1413,7 @@ components:
       type: object
       additionalProperties: false
       required: [version, identity, fingerprint, shared_key, addr, uptime_s, links, closed, max_links, alone, catching_up, missing,
-        bits_per_s, mesh_full, cluster, root, hops, messages, end, disk_bytes, disk_limit, disk_full, disk_refusing, given_up, unavailable,
+        bits_per_s, mesh_full, throttled, cluster, root, hops, messages, end, disk_bytes, disk_limit, disk_full, disk_refusing, given_up, unavailable,
         damaged, other_version, counters, reasons]
       properties:
         version: { type: string }
@@ -1458,6 +1458,7 @@ components:
         unavailable: { type: integer, description: "Those of them that a neighbour has named, and none has given yet." }
         bits_per_s: { type: integer, description: "The radio's rate: what it says at first, and then what the node has measured." }
         mesh_full: { type: boolean, description: Status is being refused with 429. }
+        throttled: { type: boolean, description: "The node gets too little CPU for the traffic, so it takes SOS first." }
         other_version: { type: integer, description: "A version of the link protocol that a phone in range has used in the last minute, and that this node cannot link to; or 0." }
         cluster: { type: string, description: A label that the nodes of one mesh share. }
         root: { type: boolean }

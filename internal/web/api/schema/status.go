@@ -32,6 +32,7 @@ type Status struct {
 	Missing       int          `json:"missing"`
 	Unavailable   int          `json:"unavailable"`
 	MeshFull      bool         `json:"mesh_full"`
+	Throttled     bool         `json:"throttled"`
 
 	OtherVersion int `json:"other_version"`
 
@@ -93,7 +94,7 @@ func FromStatus(s floodlight.Status, version string) Status {
 	doc := Status{
 		Version: version, Identity: hex.EncodeToString(s.Identity), Fingerprint: s.Fingerprint, SharedKey: s.SharedKey,
 		Addr: hex64(uint64(s.Addr)), UptimeSeconds: s.Uptime.Seconds(),
-		MaxLinks: s.MaxLinks, Alone: s.Alone, CatchingUp: s.CatchingUp, Missing: s.Missing, MeshFull: s.MeshFull,
+		MaxLinks: s.MaxLinks, Alone: s.Alone, CatchingUp: s.CatchingUp, Missing: s.Missing, MeshFull: s.MeshFull, Throttled: s.Throttled,
 		Cluster: hex64(s.Cluster), Root: s.Root, Hops: s.Hops, BitsPerSecond: s.BitsPerSecond,
 		Messages: s.Messages, End: s.End, DiskBytes: s.DiskBytes, DiskFull: s.DiskFull, Damaged: s.Damaged,
 		Unavailable: s.Unavailable, DiskLimit: s.DiskLimit, DiskRefusing: s.DiskRefusing, GivenUp: s.GivenUp,

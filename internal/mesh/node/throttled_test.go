@@ -1,0 +1,255 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/tree"
+	"floodlight.example/floodlight/internal/mesh/wire"
+)
+
+// stumble has the node stand still for 400 ms at a time, while a neighbour pushes 50 SOS a second.
+func (r *rig) stumble(from *puppet, period time.Duration) {
+	for end := r.now + period; r.now < end; r.run(5 * step) {
+		r.now += 400 * time.Millisecond
+		for range 20 {
+			from.push(r.message(message.SOS, 20))
+		}
+		for _, p := range r.puppets {
+			p.advertise()
+		}
+	}
+}
+
+// throttledLeaf is a throttled node with a parent, and two neighbours outside the tree.
+func throttledLeaf(t *testing.T) (r *rig, parent *puppet, lazy [2]*puppet) {
+	r = newRig(t, wifi)
+	parent, lazy = r.parent(wire.CaughtUp, 2), [2]*puppet{r.link(wire.CaughtUp), r.link(wire.CaughtUp)}
+	for _, p := range lazy {
+		p.deaf = true
+		p.amend = func(a *wire.Advert) { a.Distance = 40 * tree.Hop }
+	}
+	r.run(3 * time.Second)
+	if r.stumble(parent, 3*time.Second); !r.status().Throttled {
+		t.Fatal("it does not know that it is throttled")
+	}
+	return r, parent, lazy
+}
+
+func (p *puppet) askToGather(apart time.Duration) {
+	p.say(wire.TypeFlow, wire.AppendGather(nil, apart))
+}
+
+// announce has a neighbour save some status and name it, and returns how many of all that it is asked for.
+func (p *puppet) announce(count int) (asked *int) {
+	var keys []message.Key
+	for range count {
+		m := p.rig.message(message.Status, 20)
+		must(p.rig.t, p.disk.Append(m))
+		keys = append(keys, m.Key)
+	}
+	for some := range slices.Chunk(keys, wire.MaxKeys) {
+		p.say(wire.TypeHaveFresh, wire.AppendKeys(nil, some))
+	}
+	asked = new(int)
+	p.overhear = func(kind wire.Type, payload []byte) {
+		if keys, _ := wire.ParseKeys(payload, nil); kind == wire.TypeWant {
+			*asked += len(keys)
+		}
+	}
+	return asked
+}
+
+func TestOnlyRepeatedHoldUpsUnderTrafficThrottleANode(t *testing.T) {
+	r := newRig(t, wifi)
+	for range 10 {
+		r.now += 1400 * time.Millisecond
+		r.run(step)
+	}
+	if r.status().Throttled {
+		t.Error("it is throttled with no traffic")
+	}
+	from := r.link(wire.Child)
+	for range 5 {
+		r.runLate(from, 3*time.Second, 8*time.Millisecond)
+		r.now += 1200 * time.Millisecond
+		r.run(step)
+		r.now += 500 * time.Millisecond
+		if r.run(step); r.status().Throttled {
+			t.Error("a pause and a stall have throttled it")
+		}
+	}
+	if r.stumble(from, 1500*time.Millisecond); !r.status().Throttled {
+		t.Error("it is not throttled")
+	}
+	if r.runLate(from, 10*time.Second, 8*time.Millisecond); r.status().Throttled {
+		t.Error("it stays throttled")
+	}
+}
+
+func TestStragglerChargesATollUnlessItsNeighboursAreThrottledToo(t *testing.T) {
+	r, parent, lazy := throttledLeaf(t)
+	if toll := lazy[0].heard.Toll; toll < 20*tree.Hop {
+		t.Errorf("it charges %d", toll)
+	}
+	parent.askToGather(wire.GatherStep)
+	lazy[0].askToGather(wire.GatherStep)
+	if r.stumble(parent, 6*time.Second); lazy[1].heard.Toll > 3*tree.Hop || parent.heard.Flags&wire.Pulling != 0 {
+		t.Errorf("among its like it charges %d, with the flags %b", lazy[1].heard.Toll, parent.heard.Flags)
+	}
+}
+
+func TestNodeThatIsOnlyBusyWithBacklogChargesNoToll(t *testing.T) {
+	r := newRig(t, wifi)
+	parent, lazy := r.parent(wire.CaughtUp, 2), r.link(wire.CaughtUp)
+	r.run(3 * time.Second)
+	for range 8 {
+		parent.pushAged(100, wire.MaxAge)
+		r.run(step)
+		r.stumble(parent, step)
+	}
+	if !r.status().Throttled || lazy.heard.Toll > 3*tree.Hop {
+		t.Errorf("it is throttled (%t), and charges %d", r.status().Throttled, lazy.heard.Toll)
+	}
+}
+
+func TestThrottledLeafPullsStatusFromTheTreeAlone(t *testing.T) {
+	r, parent, lazy := throttledLeaf(t)
+	if parent.heard.Flags&(wire.Pulling|wire.SOSOnly) != wire.Pulling || lazy[0].heard.Flags&wire.SOSOnly == 0 {
+		t.Errorf("its parent has the flags %b, and another neighbour %b", parent.heard.Flags, lazy[0].heard.Flags)
+	}
+	if r.run(12 * time.Second); (parent.heard.Flags|lazy[0].heard.Flags)&(wire.Pulling|wire.SOSOnly) != 0 {
+		t.Errorf("with CPU again, it gives the flags %b and %b", parent.heard.Flags, lazy[0].heard.Flags)
+	}
+}
+
+func TestThrottledNodeThatIsTheOnlyWayIsPushedToAsBefore(t *testing.T) {
+	r, parent, _ := throttledLeaf(t)
+	child, before := r.link(wire.Child|wire.CaughtUp), parent.held()
+	if r.stumble(parent, 12*time.Second); parent.heard.Flags&wire.Pulling != 0 || child.held() < parent.held()-before {
+		t.Errorf("its flags are %b, and its child has %d of %d messages", parent.heard.Flags, child.held(), parent.held()-before)
+	}
+}
+
+func TestThrottledNodeAsksForLittleAtATime(t *testing.T) {
+	r, parent, _ := throttledLeaf(t)
+	parent.withholds = true
+	asked := parent.announce(500)
+	if r.run(time.Second); *asked == 0 || *asked > 10 {
+		t.Errorf("it has asked for %d", *asked)
+	}
+}
+
+func TestThrottledLeafAsksForNothingDuringASyncUnlessTheDiskHangs(t *testing.T) {
+	r, parent, _ := throttledLeaf(t)
+	r.holdSync = true
+	r.stumble(parent, time.Second)
+	asked := parent.announce(100)
+	if r.stumble(parent, time.Second); *asked != 0 || !r.syncing {
+		t.Errorf("it has asked for %d", *asked)
+	}
+	if r.stumble(parent, 8*time.Second); *asked != 100 {
+		t.Errorf("it has asked for %d of 100, and waits for a disk that hangs", *asked)
+	}
+}
+
+func TestThrottledNodeDoesNotBlameALinkForFramesThatItHasYetToRead(t *testing.T) {
+	r, parent, lazy := throttledLeaf(t)
+	for _, p := range lazy {
+		p.say(wire.TypePulse, []byte{wire.Pulse(150 * time.Millisecond)})
+	}
+	r.run(step)
+	lazy[0].silent, lazy[1].silent = true, true
+	if r.runLate(parent, 4*time.Second, 0); lazy[0].closed {
+		t.Error("it has closed the link")
+	}
+	if r.runLate(parent, 10*time.Second, 0); !lazy[0].closed {
+		t.Error("it keeps a dead link")
+	}
+}
+
+func TestThrottledNodeSendsFewFrames(t *testing.T) {
+	r, parent, lazy := throttledLeaf(t)
+	before := lazy[0].frames
+	for range 200 {
+		parent.push(r.message(message.SOS, 20))
+		r.run(20 * time.Millisecond)
+	}
+	if frames := lazy[0].frames - before; frames > 25 {
+		t.Errorf("it sent %d frames in 4 s", frames)
+	}
+}
+
+func TestFramesAreGatheredForAThrottledNeighbourButNotWhatItAsksFor(t *testing.T) {
+	r := newRig(t, wifi)
+	from, slow, sound := r.link(wire.Child), r.link(wire.Child), r.link(wire.Child)
+	old := r.message(message.Status, 20)
+	var promised time.Duration
+	slow.overhear = func(kind wire.Type, payload []byte) {
+		if kind == wire.TypePulse {
+			promised, _ = wire.ParsePulse(payload)
+		}
+	}
+	slow.say(wire.TypeFlow, []byte{byte(wire.FlowGather), 255}) // more than is granted
+	r.runLate(from, 3*time.Second, 8*time.Millisecond)
+	r.run(2 * time.Second)
+	before := slow.frames
+	for range 250 {
+		from.push(r.message(message.SOS, 20))
+		if r.run(20 * time.Millisecond); sound.held() < from.held() || slow.held() < from.held()-55 {
+			t.Fatalf("of %d messages, a sound neighbour has %d, and the throttled one %d", from.held(), sound.held(), slow.held())
+		}
+	}
+	if frames := slow.frames - before; frames > 25 || promised <= wire.MostGathered || promised > link.MaxGap {
+		t.Errorf("it sent %d frames in 5 s, and promised one every %v", frames, promised)
+	}
+	must(t, r.disk.Append(old))
+	slow.want([]message.Key{old.Key})
+	if r.run(5 * step); !slow.disk.Has(old.Key) {
+		t.Error("a message that was asked for has to wait")
+	}
+}
+
+func TestThrottledRootNamesASuccessorThatIsNotThrottled(t *testing.T) {
+	for _, alike := range []bool{false, true} {
+		r := newRig(t, wifi)
+		child, named := r.link(wire.Child), false
+		r.link(0)
+		r.link(0)
+		child.overhear = func(kind wire.Type, payload []byte) {
+			named = named || kind == wire.TypeFlow && wire.Flow(payload[0]) == wire.FlowSucceed
+		}
+		if alike {
+			child.askToGather(wire.GatherStep)
+		}
+		r.run(3 * time.Second)
+		if r.stumble(child, 3*time.Second); named == alike {
+			t.Errorf("with a child that is throttled (%t), it has named a successor: %t", alike, named)
+		}
+	}
+}
+
+func TestWindowStaysOpenForAThrottledNeighbourThatAnswersLate(t *testing.T) {
+	r := newRig(t, wifi)
+	from, slow := r.link(wire.Child), r.link(wire.Child)
+	slow.askToGather(wire.GatherStep)
+	slow.say(wire.TypePulse, []byte{wire.Pulse(link.MaxGap)})
+	r.run(time.Second)
+	most := 0
+	for range 60 {
+		slow.silent = true
+		for range 20 {
+			from.push(r.message(message.SOS, 400))
+			r.run(30 * time.Millisecond)
+		}
+		slow.silent = false
+		r.run(step)
+		most = max(most, from.held()-slow.held())
+	}
+	if most > 40 { // what comes in two of its stops
+		t.Errorf("it fell %d SOS behind", most)
+	}
+}
