@@ -24,7 +24,10 @@ const (
 // leastSleep keeps the device awake for a timer that is due sooner, such as that of a sync.
 const leastSleep = 2 * time.Second
 
-const syncPatience = time.Second
+const (
+	syncPatience = time.Second
+	largestCrowd = 32
+)
 
 // call runs one of the application's requests on the core.
 func (n *Node) call(request func() error) error {
@@ -39,7 +42,14 @@ func (n *Node) call(request func() error) error {
 
 // callInCrowd is call, but lets the goroutines that are ready go before the flush, so that their sends share a
 // sync. On one thread, a quick disk would otherwise answer each before the next had been read.
-func (n *Node) callInCrowd(request func() error) error {
+//
+// Go runs what is ready in turn, so the radio would get one read for each round of a crowd, however large. So status beyond
+// largestCrowd stands aside. What is saved already then goes before what is only offered, and an SOS before both.
+func (n *Node) callInCrowd(kind Kind, request func() error) error {
+	if kind != message.SOS {
+		n.crowd <- struct{}{}
+		defer func() { <-n.crowd }()
+	}
 	return n.call(func() error {
 		err := request()
 		n.yielding++

@@ -53,6 +53,7 @@ type Node struct {
 	starts   store.Starts
 
 	syncs     chan func() error
+	crowd     chan struct{} // see callInCrowd
 	syncer    sync.WaitGroup
 	closeOnce sync.Once
 	closeErr  error
@@ -98,7 +99,8 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n := &Node{
 		radio: cfg.Radio, clock: cfg.Clock, now: alarm.Stopwatch(), onDozing: cfg.Dozing,
-		syncs: make(chan func() error, 1), timerAt: inbox.Never, senders: map[uint64]chan<- saved{},
+		syncs: make(chan func() error, 1), crowd: make(chan struct{}, largestCrowd),
+		timerAt: inbox.Never, senders: map[uint64]chan<- saved{},
 	}
 	if n.radio == nil {
 		n.radio = noRadio{}

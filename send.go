@@ -87,7 +87,7 @@ func (n *Node) trySend(ctx context.Context, kind Kind, body []byte, idempotencyK
 		}
 		return err
 	}
-	if err := n.callInCrowd(begin); err != nil {
+	if err := n.callInCrowd(kind, begin); err != nil {
 		return ID{}, err
 	}
 	var overdue <-chan time.Time
