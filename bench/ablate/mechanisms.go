@@ -34,6 +34,7 @@ var mechanisms = []mechanism{
 	{"stragglers-only", "Among its like there is no way round it", "node TestStragglerChargesATollUnlessItsNeighboursAreThrottledToo"},
 	{"outrun-only", "A wave of backlog fills every relay in turn, and the tree would chase it", "node TestNodeThatIsOnlyBusyWithBacklogChargesNoToll"},
 	{"leaves-only", "Each relay that pulls adds half a second", "node TestThrottledNodeThatIsTheOnlyWayIsPushedToAsBefore"},
+	{"processor-room", "Status would be saved faster than the only way can pass it", "node TestStatusIsRefusedInTimeForAThrottledPhoneThatIsTheOnlyWay"},
 	{"throttled-root", "No toll makes a leaf of the root", "node TestThrottledRootNamesASuccessorThatIsNotThrottled"},
 	{"status-by-tree-alone", "Each announcement of a message costs it a look-up", "node TestThrottledLeafPullsStatusFromTheTreeAlone"},
 	{"few-pulls", "An SOS waits for the CPU behind all that has been asked for", "node TestThrottledNodeAsksForLittleAtATime"},

@@ -100,7 +100,7 @@ The figures marked later are on the same draws as the chosen design's. In the fi
 ## What is next
 
 1. **Margin at 0.012, and SOS at 0.006.** Put off seals, the scrub and the answers to searches while an SOS waits, or cut them into pieces of a millisecond. The signature library makes much of the garbage. At the onset, about 200 pushed status are in the radio before any neighbour hears.
-2. **Admission.** A throttled relay that is the only way reports its delay as before, and a chain of saturated relays is not seen at all. Neither reports its room. `TestKnownBugStatusIsLateBehindAThrottledPhoneThatIsTheOnlyWay` shows the first.
+2. **Admission.** A throttled relay that is the only way reports its delay as before, and a chain of saturated relays is not seen at all. Neither reports its room. Both now do.
 3. **A change of parent costs a thrifty leaf 3 to 8 s of status,** since its other links have told it nothing, and it has to search.
 4. **Healing,** on a dozen machines. No drill on more than one machine has run this design.
 5. **Not built:** a toll for a low battery or a slow disk, and the drill's own table of where the time goes. A battery's toll must be relative to the neighbours', since after two days most are low. A neighbour keeps no memory of a link's stalls, and goes round it only while it is silent.

@@ -47,8 +47,8 @@ type credits struct {
 	waveFrom, waveAt time.Duration
 }
 
-// credit is one link's, by wire.EncodeRate. Zero is no limit.
-type credit struct{ granted, toldCredit, theirCredit byte }
+// linkCredit is one link's, by wire.EncodeRate. Zero is no limit.
+type linkCredit struct{ granted, toldCredit, theirCredit byte }
 
 // deep reports whether the mesh reaches so far from its root that queues add up.
 func (f *Flow) deep() bool { return scale.Hops(f.Tree.Depth()).Long() && mark.On("deep") }

@@ -38,7 +38,13 @@ func (f *Flow) slowToll() uint32 {
 
 // TooSlow reports whether the radio or the processor is so slow that the mesh does not wait for it.
 func (f *Flow) TooSlow() bool {
-	return f.Queue.Rate() < tooSlowShare*f.typicalRate || f.thrifty && f.takes() < tooSlowShare*f.typicalRate
+	return f.Queue.Rate() < tooSlowShare*f.typicalRate || f.thrifty && f.takes() < f.leastWaitedFor()
+}
+
+// leastWaitedFor is the rate of the slowest processor that the mesh waits for. Beside a quicker radio than Wi-Fi, all are slow.
+func (f *Flow) leastWaitedFor() float64 {
+	const wifi = 20e6 / 8
+	return tooSlowShare * min(f.typicalRate, wifi)
 }
 
 // SOSOnly reports whether the node has asked to be sent no status.

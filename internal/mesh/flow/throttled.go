@@ -106,7 +106,8 @@ func (f *Flow) reviewStraggling() {
 		f.leafAt = f.Now
 	}
 	straggler := f.outrun && (2*f.throttledPeers().Len() < f.Up().Len() || mark.Off("stragglers-only"))
-	thrifty := straggler && (f.Now < f.leafAt+leavingTime || mark.Off("leaves-only"))
+	leaving := f.Now < f.leafAt+leavingTime && (f.Tree.Bridges()&f.Tree.Branches()).Len() < 2
+	thrifty := straggler && (leaving || mark.Off("leaves-only"))
 	if straggler != f.straggler || thrifty != f.thrifty {
 		f.straggler, f.thrifty, f.Changed = straggler, thrifty, true
 		f.Tree.Owe(f.Up())

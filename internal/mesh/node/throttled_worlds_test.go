@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -8,7 +9,10 @@ import (
 	"floodlight.example/floodlight/internal/lab/record"
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/lab/sim"
+	"floodlight.example/floodlight/internal/mesh/credit"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/wire"
+	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/internal/support/knownbug"
 )
 
@@ -90,8 +94,37 @@ func TestThrottledPhoneThatIsTheOnlyWayStillRelays(t *testing.T) {
 	}
 }
 
-func TestKnownBugStatusIsLateBehindAThrottledPhoneThatIsTheOnlyWay(t *testing.T) {
+func TestStatusIsRefusedInTimeForAThrottledPhoneThatIsTheOnlyWay(t *testing.T) {
 	t.Parallel()
-	r := runRow(t, busyRow(0.005, 90), true)
+	draws.AtMost(t, 1, 4, func(t *testing.T, draw int64) error {
+		s := busyRow(0.005, 90)
+		s.Seed = draw
+		r := runRow(t, s, true)
+		if must(t, r.Err()); r.Refused == 0 || r.SpreadP99S > 15 || r.SOSSpreadP99S > 5 {
+			return fmt.Errorf("%d refused, and at p99 a message takes %v s and an SOS %v", r.Refused, r.SpreadP99S, r.SOSSpreadP99S)
+		}
+		return nil
+	})
+}
+
+func TestStatusIsSavedAgainOnceAThrottledPhoneHasItsCPU(t *testing.T) {
+	r, parent, _ := throttledLeaf(t)
+	r.link(wire.Child | wire.CaughtUp)
+	parent.amend = func(a *wire.Advert) { a.Pressure = 12 }
+	if r.stumble(parent, 8*time.Second); r.status().Room == 0 || r.status().Narrowest != credit.Processor {
+		t.Fatalf("it tells of room for %v bytes a second, for the cause %v", r.status().Room, r.status().Narrowest)
+	}
+	parent.amend = nil
+	if r.runLate(parent, time.Minute, 0); r.status().Room != 0 {
+		t.Errorf("it still tells of room for %v bytes a second", r.status().Room)
+	}
+}
+
+func TestKnownBugSurgeIsLateBehindAThrottledPhoneThatSOSNearlyFill(t *testing.T) {
+	t.Parallel()
+	s := busyRow(0.003, 90)
+	must(t, s.Prepare())
+	r, err := sim.Run(t.Context(), s, sim.Options{})
+	must(t, err)
 	knownbug.Shows(t, r.Err())
 }

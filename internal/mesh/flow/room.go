@@ -1,0 +1,58 @@
+package flow
+
+import (
+	"math"
+	"time"
+
+	"floodlight.example/floodlight/internal/mesh/credit"
+	"floodlight.example/floodlight/internal/mesh/part"
+	"floodlight.example/floodlight/internal/support/mark"
+)
+
+// A processor shows its rate only when it is full: what it takes while messages queue for it. Their queue is mostly at the
+// neighbours that push them, so the node goes by the mesh's. If that is another place's, the node's rate is that place's too.
+// journal/design/slow-phones.md has the figures.
+const (
+	// It counts as full from a queue of fullAt, and tries for more under one of clearAt.
+	fullAt, clearAt = 1500 * time.Millisecond, 750 * time.Millisecond
+	// Its rate is forgotten over rateMemory while it is full. It grows by e in slowGrowth while most of it is in use,
+	// and in quickGrowth once the CPU is no longer short.
+	rateMemory, slowGrowth, quickGrowth = 20 * time.Second, 40 * time.Second, 8 * time.Second
+	// It offers rateUsed of that, and stops reporting once that is spareTimes the traffic.
+	rateUsed, spareTimes = 0.9, 4
+)
+
+type capacity struct {
+	mostRate float64 // messages a second, or zero if it is not known
+	full     bool
+}
+
+// pressed reports whether the node's CPU may be what holds messages up. A tick that is a little late says so only at a high rate.
+func (f *Flow) pressed() bool {
+	return f.outrun || f.starved() && f.rate*f.meanBytes >= f.leastWaitedFor()
+}
+
+// reportRoom tells admission of a processor that messages must wait for.
+func (f *Flow) reportRoom(elapsed time.Duration) {
+	queued := max(f.Tree.MeshPressure(), f.admission.FreshDelay()) - f.Tree.Phones().UsualWorst()
+	grow := func(by time.Duration) { f.mostRate *= math.Exp(elapsed.Seconds() / by.Seconds()) }
+	switch {
+	case f.TooSlow() || mark.Off("processor-room"):
+		f.mostRate = 0
+	case !f.pressed():
+		if grow(quickGrowth); f.mostRate > spareTimes*max(f.rate, part.BusyRate) {
+			f.mostRate = 0
+		}
+	case queued >= fullAt:
+		if grow(-rateMemory); !f.full {
+			f.mostRate = 0
+		}
+		f.mostRate, f.full = max(f.mostRate, f.rate, part.BusyRate), true
+	case queued < clearAt && f.rate > f.mostRate*2/3:
+		grow(slowGrowth)
+	}
+	f.full = f.full && queued >= clearAt
+	if f.mostRate > 0 {
+		f.admission.Report(credit.Room{Cause: credit.Processor, Messages: rateUsed * f.mostRate, Queued: max(queued, 0)})
+	}
+}
