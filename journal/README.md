@@ -150,6 +150,7 @@ These commits are in main's history, but none of their changes is in its files. 
 
 ### Interfaces and radios
 
+- [A help point](design/help-point.md). Holds.
 - [What the API may cost](design/http-api.md). Holds.
 - [The inbox and history](design/library-inbox.md). Holds.
 - [The `inbox` command](design/inbox-command.md). Holds.

@@ -67,7 +67,7 @@ func (f *httpsFlags) serve(ctx context.Context, listener net.Listener, handler h
 			}
 		}()
 	}
-	return gate.ServeTLS(ctx, listener, s.WithRoles(handler), s.Certificate)
+	return gate.ServeTLS(ctx, listener, handler, s.Certificate)
 }
 
 func announceShelter(out io.Writer, s *shelter.Shelter, link func(path string) string) {

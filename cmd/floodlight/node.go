@@ -43,6 +43,7 @@ type nodeFlags struct {
 	mapFile     string
 	lan         lanFlags
 	https       httpsFlags
+	helpPoint   helpPointFlags
 }
 
 func newNodeCommand() *cobra.Command {
@@ -58,7 +59,8 @@ prints is "listening on ADDRESS", once it is ready.`,
 		Example: `  floodlight node
   floodlight node --peer 192.168.1.20              where the network blocks discovery
   floodlight node --data two --api 127.0.0.1:7912  a second node on this machine
-  floodlight node --https :8443                    serve a shelter's residents and crews`,
+  floodlight node --https :8443                    serve a shelter's residents and crews
+  sudo floodlight node --help-point                an open Wi-Fi, for people with no app`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runNode(cmd, &f) },
 	}
@@ -70,6 +72,7 @@ prints is "listening on ADDRESS", once it is ready.`,
 	flags.StringVar(&f.callsMemory, "calls-memory", humanize.IBytes(index.DefaultMaxBytes), "about the most memory for the index of calls, as a `size`; it changes only the speed")
 	flags.StringVar(&f.mapFile, "map", "", "the map that the pages draw, as a PMTiles `file` (default a bare grid)")
 	f.https.addFlags(cmd)
+	f.helpPoint.addFlags(cmd)
 	f.lan.addFlags(cmd)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("radio", cobra.FixedCompletions(publicRadios, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
@@ -125,6 +128,9 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 		return fmt.Errorf("cannot serve on --api %s: %w", f.addr, err)
 	}
 	defer listener.Close()
+	if err := f.helpPoint.listen(cmd, &f.https); err != nil {
+		return err
+	}
 	public, shelterConfig, err := f.https.listen()
 	if err != nil {
 		return err
@@ -139,6 +145,7 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	if err := fit(&setup); err != nil {
 		return err
 	}
+	first := !store.IsIn(f.dir)
 	s, err := station.OpenAttended(cfg, int(min(callsBytes, math.MaxInt)))
 	if errors.Is(err, floodlight.ErrFolderInUse) {
 		return fmt.Errorf("%w\nA second node needs its own --data", err)
@@ -167,8 +174,9 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return gate.Serve(ctx, listener, f.guarded(handler, cfg.Logger)) })
 	if place != nil {
+		secure := f.helpPoint.serve(ctx, servers, out, place, handler, first)
 		announceShelter(out, place, func(path string) string { return f.link(listener, path) })
-		servers.Go(func() error { return f.https.serve(ctx, public, handler, place) })
+		servers.Go(func() error { return f.https.serve(ctx, public, secure, place) })
 	}
 	err = servers.Wait()
 	if closeErr := s.Close(); closeErr != nil { // no answer rests on what a stop writes

@@ -147,7 +147,11 @@ func (tab *Tab) Until(expression string) {
 // See waits until an element that matches the selector is on show, and holds the text.
 func (tab *Tab) See(selector, text string) {
 	tab.t.Helper()
-	tab.Until(fmt.Sprintf("[...document.querySelectorAll(%q)].some((e) => e.checkVisibility({visibilityProperty: true}) && e.innerText.includes(%q))", selector, text))
+	tab.Until(shows(selector, text))
+}
+
+func shows(selector, text string) string {
+	return fmt.Sprintf("[...document.querySelectorAll(%q)].some((e) => e.checkVisibility({visibilityProperty: true}) && e.innerText.includes(%q))", selector, text)
 }
 
 // Press puts the mouse button down on an element, once it is on show and takes taps, and returns what lifts it again.

@@ -21,6 +21,12 @@ func (tab *Tab) OpenPastWarning(address string) {
 	tab.awaitDocument(`location.protocol === "https:"`)
 }
 
+// SeeLoaded is See for a page that a link, a form or a refresh may have yet to load.
+func (tab *Tab) SeeLoaded(selector, text string) {
+	tab.t.Helper()
+	tab.awaitDocument(shows(selector, text))
+}
+
 // awaitDocument waits for a loaded document in which an expression is true. Unlike Until, it outlasts the one before.
 func (tab *Tab) awaitDocument(expression string) {
 	tab.t.Helper()

@@ -25,6 +25,19 @@ const (
 	handshakePatience = 2 * time.Second
 )
 
+// ServePlain is Serve for a crowd over plain HTTP.
+func ServePlain(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	most := max(OwnCapacity().roleConnections/8, SpareConnections)
+	return servePlain(ctx, listener, handler, doorLimits{most: most, share: connectionsPerAddress, patience: handshakePatience})
+}
+
+// servePlain keeps no connection, since every phone's system asks there now and then.
+func servePlain(ctx context.Context, listener net.Listener, handler http.Handler, limits doorLimits) error {
+	server := newServer(handler)
+	server.SetKeepAlivesEnabled(false)
+	return run(ctx, server, attend(server, listener, limits))
+}
+
 // ServeTLS is Serve over HTTPS, for residents, crews and the desk. It has its own cap on connections,
 // so they cannot keep the node's own screen waiting.
 func ServeTLS(ctx context.Context, listener net.Listener, handler http.Handler, certificate func(*tls.ClientHelloInfo) (*tls.Certificate, error)) error {

@@ -22,11 +22,9 @@ func secured(r *http.Request, host string) string {
 
 // ServeRedirects sends every request on to the usual port of HTTPS, until ctx ends.
 func ServeRedirects(ctx context.Context, listener net.Listener) error {
-	server := newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return servePlain(ctx, listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		http.Redirect(w, r, secured(r, strings.TrimSuffix(r.Host, ":80")), http.StatusFound)
-	}))
-	server.SetKeepAlivesEnabled(false)
-	return run(ctx, server, attend(server, listener, doorLimits{most: SpareConnections, share: connectionsPerAddress}))
+	}), doorLimits{most: SpareConnections, share: connectionsPerAddress})
 }
 
 // redirecting goes under a TLS listener, and answers a plain GET with a redirect.

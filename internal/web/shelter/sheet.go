@@ -27,6 +27,7 @@ type sheet struct {
 	Spares      []entrance // for when its name fails
 	Own         bool       // the certificate is the node's, so browsers will warn of it
 	Fingerprint string
+	Point       *HelpPoint
 }
 
 type entrance struct {
@@ -61,7 +62,7 @@ func (s *Shelter) sheetFor(role api.Role) http.HandlerFunc {
 }
 
 func (s *Shelter) sheet(door Door, role api.Role) sheet {
-	got, certificate := sheet{Door: door, entrance: s.entrance(door, role)}, s.county.Load()
+	got, certificate := sheet{Door: door, entrance: s.entrance(door, role), Point: s.helpPointAt(door)}, s.county.Load()
 	if got.Own = certificate == nil; got.Own {
 		certificate = s.ownCertificate(door.host)
 	}

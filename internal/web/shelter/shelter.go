@@ -47,6 +47,8 @@ type Config struct {
 // Shelter is the secrets of one node. Its methods may be called from any goroutine.
 type Shelter struct {
 	Config
+	// HelpPoint gives the one that the node runs, if it is not nil. It is set before any sheet is served.
+	HelpPoint func() HelpPoint
 
 	tokens  atomic.Pointer[tokenSet]
 	misses  map[api.Role]int      // of its file, since that was last read

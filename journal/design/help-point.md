@@ -1,0 +1,28 @@
+# A help point
+
+## The problem
+
+Most people have no app. They needed a router that the county had set up, a typed password, a scanned code and a way past a certificate's warning. With wildcard DNS, a phone's probe was sent to HTTPS under the probe's own host, which no certificate of ours can match.
+
+## The choices
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| Where the form's rules live | It is an in-process client of the residents' API, with the phone's address and none of its headers | Calling the writer directly would repeat the rations, the rooms and the guest's lock. |
+| How it knows a caller | A pass of ten letters, in each link and form. On the machine's own Wi-Fi it follows from her adapter's address | A sign-in browser drops its cookies. Her IP address is reused, and a router may stand for many phones, whose calls each would then see. |
+| What an overheard pass can do | Read, add words, and raise the danger. The API's `device` is a keyed hash of it, which never leaves the node | A button to cancel would let anyone in range end her call. The price is that the desk must close it. |
+| The address | 198.18.0.1/20, from the range for benchmarks | Android's `NetworkMonitor` has a switch that takes a private address for no internet, and shows no portal. Satellite providers use 100.64/10. |
+| Probes | Each gets a 302 to the form, always | Answering "Success" once she has called would close the sheet. But the phone would then take the network for the internet, and the form would not open when she comes back. |
+| RFC 8908 and 8910 | DHCP's option 114 is sent only with a certificate that phones trust | Both the API and the page that it names must be on TLS. Without the option a phone probes. |
+| NetworkManager | It is told to let go of the adapter, and gets it back | A hotspot of its own would be a second way to do everything, with another dnsmasq to configure. |
+| Putting the network back | A shell that undoes each step when its input ends | A `defer` does not run after a kill, and Linux drops the signal for a parent's death when dnsmasq changes its user. |
+| A cable that has an address | Names only | A second DHCP server would break the county's network. |
+
+## What was found
+
+A `hostapd` that is killed leaves the adapter an access point, and the next one then restores that. The janitor now sets its type.
+
+## Not tried
+
+No real phone, adapter or NetworkManager: the test has a script in place of `nmcli`. The probes are the systems' published addresses, sent by Go's client. Android's rule is from its source. Apple's and Microsoft's are from others' descriptions, and not from their own pages.
+The Debian service cannot run one, since it has no right to change the network. A crew's phone does not offer the form on its hotspot.
