@@ -66,12 +66,12 @@ type Page struct {
 // than that). It shows only what is synced, never waits for news, and leaves the inbox as it is.
 // It fails with ErrUnreadable rather than leave out what the disk has not given.
 func (n *Node) History(from Cursor, most int) (Page, error) {
-	return n.page(from, most, false, n.store.After)
+	return n.page(from, most, false, n.forwards())
 }
 
 // Newest is like History, but returns the messages before a cursor, the last to arrive first. Begin with End.
 func (n *Node) Newest(before Cursor, most int) (Page, error) {
-	return n.page(before, most, false, n.before)
+	return n.page(before, most, false, n.backwards())
 }
 
 // WithTwins is a node whose History and Newest also give twins. A send that is retried from a restored
@@ -81,31 +81,49 @@ type WithTwins struct{ *Node }
 
 // History is that of the node, with twins.
 func (n WithTwins) History(from Cursor, most int) (Page, error) {
-	return n.page(from, most, true, n.store.After)
+	return n.page(from, most, true, n.forwards())
 }
 
 // Newest is that of the node, with twins.
 func (n WithTwins) Newest(before Cursor, most int) (Page, error) {
-	return n.page(before, most, true, n.before)
+	return n.page(before, most, true, n.backwards())
 }
 
-func (n *Node) before(at Cursor, most int, twins bool) (page store.Page) {
-	page.Entries, page.Next = n.store.Before(at, most, twins)
-	return page
+// direction is the two ways to read history in one. The first needs no lock, and may give nothing.
+type direction struct {
+	plainly func(at Cursor, most int, twins bool) []store.Entry
+	surely  func(at Cursor, most int, twins bool) store.Page
+	past    func(store.Entry) Cursor
 }
 
-func (n *Node) page(at Cursor, most int, twins bool, read func(Cursor, int, bool) store.Page) (Page, error) {
+func (n *Node) forwards() direction {
+	return direction{n.store.Plain().After, n.store.After, func(e store.Entry) Cursor { return e.Next }}
+}
+
+func (n *Node) backwards() direction {
+	return direction{n.store.Plain().Before, func(at Cursor, most int, twins bool) (page store.Page) {
+		page.Entries, page.Next = n.store.Before(at, most, twins)
+		return page
+	}, func(e store.Entry) Cursor { return e.At }}
+}
+
+func (n *Node) page(at Cursor, most int, twins bool, read direction) (Page, error) {
 	if most <= 0 || most > MaxPage {
 		most = MaxPage
 	}
 	page := Page{Next: at}
 	for len(page.Entries) < most {
 		want := min(most-len(page.Entries), readStep)
-		var step store.Page
-		if err := n.read(func() { step = read(page.Next, want, twins) }); err != nil {
+		step := store.Page{Entries: read.plainly(page.Next, most-len(page.Entries), twins)}
+		if len(step.Entries) > 0 {
+			want, step.Next = len(step.Entries), read.past(step.Entries[len(step.Entries)-1])
+		} else if err := n.read(func() {
+			step = read.surely(page.Next, want, twins)
+			n.store.RenewPlain()
+		}); err != nil {
 			return Page{}, err
 		}
-		if len(step.Entries) == want {
+		if len(step.Entries) >= readStep {
 			page.Entries = slices.Grow(page.Entries, most-len(page.Entries))
 		}
 		for _, e := range step.Entries {

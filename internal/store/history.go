@@ -30,10 +30,14 @@ type Page struct {
 }
 
 func (s *Store) entry(m segment.Stored) Entry {
-	e := Entry{Message: m.Message, Late: m.Flags&format.CameLate != 0, Twin: m.Flags&format.Twin != 0}
 	if m.Number >= s.head.Base { // as all are once the head has been lost
 		m.Flags &^= format.Placed
 	}
+	return entryOf(m)
+}
+
+func entryOf(m segment.Stored) Entry {
+	e := Entry{Message: m.Message, Late: m.Flags&format.CameLate != 0, Twin: m.Flags&format.Twin != 0}
 	if e.At, e.Next = m.Cursors(); m.Arrived != 0 && m.Flags&format.Returned == 0 {
 		e.Arrived = time.Unix(int64(m.Arrived), 0)
 	}

@@ -34,6 +34,7 @@ type reader struct {
 	lateAt   int           // the last round in which one was begun, or under way
 	wasted   time.Duration // on reads that failed or were slow in this round, since many add up
 	probe    *task[[]byte] // see diskAnswers
+	plain    Plain
 	trying   bool
 	cutShort error // why the present reader has stopped
 }

@@ -85,6 +85,7 @@ type shape struct {
 
 // reshaped follows any change to those.
 func (s *Store) reshaped() {
+	s.plain.logs.Store(nil)
 	s.shape, s.packed, s.mayBegin = shape{}, s.packs.State(), true
 	for _, g := range s.segments[:len(s.segments)-1] {
 		for _, p := range g.parts {

@@ -168,6 +168,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) release() error {
+	s.plain.logs.Store(nil)
 	s.closeAppending()
 	for _, a := range s.spoilt {
 		if a.ahead {

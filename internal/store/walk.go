@@ -178,19 +178,22 @@ func (s *Store) crosses(g *stock, p *part, offset int64) bool {
 	return false
 }
 
-// seek returns the end of a record a little before the first with a number, or zero. Numbers are spread about
-// evenly, so it guesses by proportion.
 func (s *Store) seek(g *stock, p *part, number uint64) int64 {
-	const probeBytes, mostProbes = 5 << 10, 40
-	lo, hi := hint{from: g.From}, hint{from: g.To, offset: p.Bytes}
-	if p.hint.from > number {
-		hi = p.hint
-	} else if p.hint.offset > 0 {
-		lo = p.hint
-	}
-	read := func(b []byte, offset int64) int {
+	return seek(p.File, func(b []byte, offset int64) int {
 		n, _ := s.read(p, b, offset) // if that matters, the caller's own read fails too
 		return n
+	}, g.From, g.To, p.hint, number)
+}
+
+// seek returns the end of a record a little before the first with a number, or zero. The file's numbers are spread about
+// evenly from one up to another, so it guesses by proportion.
+func seek(p segment.File, read func([]byte, int64) int, from, to uint64, near hint, number uint64) int64 {
+	const probeBytes, mostProbes = 5 << 10, 40
+	lo, hi := hint{from: from}, hint{from: to, offset: p.Bytes}
+	if near.from > number {
+		hi = near
+	} else if near.offset > 0 {
+		lo = near
 	}
 	blind := int64(0) // up to which the probes have found nothing after lo
 	for probes := 0; max(lo.from, lo.next) < number && hi.offset-max(lo.offset, blind) > probeBytes && probes < mostProbes; probes++ {
