@@ -19,6 +19,13 @@ func (n *Node) Stretches() []Stretch {
 	return n.store.Stretches()
 }
 
+// Orders returns where history has the messages that a full node would keep as standing orders, the most pressing first.
+// It reads nothing, so they can be shown before a long history has been read. See Meanings.
+func (n *Node) Orders() (places []Cursor) {
+	_ = n.call(func() error { places = n.store.OrderPlaces(); return nil }) // a closed node has none
+	return places
+}
+
 // ClaimRoom counts so many bytes of the caller's own files in the data folder against its limit, in the place
 // of the last claim. It reports false, and changes nothing, if that is over three fifths of the limit,
 // or a message would have to make way for it. What has been granted stays, but keeps no SOS out.

@@ -266,3 +266,13 @@ func (g *stock) version() uint64 {
 	}
 	return 2 + uint64(g.held())
 }
+
+// OrderPlaces returns the cursors of the best orders that are synced, but for those of an earlier format.
+func (s *Store) OrderPlaces() (places []inbox.Cursor) {
+	for _, h := range s.keptOrders() {
+		if number := uint64(h.At); number >= s.head.Base && number < s.synced.next {
+			places = append(places, inbox.Cursor(number))
+		}
+	}
+	return places
+}

@@ -15,7 +15,11 @@ import (
 
 // Find returns the id of the call with a code, or whose id begins so. The node may have given up all of it but a reply, which can be retried.
 func (w *Writer) Find(ctx context.Context, name string) (id floodlight.ID, err error) {
-	readErr := w.index.ReadAll(ctx, func(v *index.View) {
+	read := w.index.ReadAll
+	if whole, err := floodlight.ParseID(name); err == nil {
+		read = func(ctx context.Context, f func(*index.View)) error { return w.index.ReadCall(ctx, whole, f) }
+	}
+	readErr := read(ctx, func(v *index.View) {
 		if id, err = v.Find(name); errors.Is(err, call.ErrNotFound) {
 			if answered, none := v.FindAnswered(name); none == nil {
 				id, err = answered, nil

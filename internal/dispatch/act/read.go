@@ -2,7 +2,6 @@ package act
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -16,8 +15,6 @@ const (
 	// After indexPatience a call is also searched for in history, and after pleaPatience a plea goes with what was found.
 	indexPatience, pleaPatience = time.Second, 3 * time.Second
 	mostSearches                = 2
-	// mostSearched is the largest group whose calls are searched for one by one.
-	mostSearched = 8
 )
 
 // record is what a node has about a call.
@@ -25,7 +22,6 @@ type record struct {
 	reader  call.Reader
 	posts   []call.Post
 	next    []floodlight.ID // the node's own calls that continue it
-	joined  []floodlight.ID // the calls that some word joins to it, if it was searched for
 	partial bool            // it may have earlier messages too
 }
 
@@ -42,9 +38,9 @@ func (w *Writer) read(ctx context.Context, id floodlight.ID, until time.Time) (r
 	}
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
-	indexed, end := make(chan answer, 1), w.node.Status().End
+	indexed := make(chan answer, 1)
 	go func() {
-		r, err := w.fromIndex(asking, id, end)
+		r, err := w.fromIndex(asking, id)
 		indexed <- answer{r, err}
 		stop()
 	}()
@@ -71,41 +67,24 @@ func (w *Writer) read(ctx context.Context, id floodlight.ID, until time.Time) (r
 	}
 }
 
-// fromIndex has the index take in no more history than it must.
-func (w *Writer) fromIndex(ctx context.Context, id floodlight.ID, end floodlight.Cursor) (r record, err error) {
-	for enough := false; !enough && err == nil; {
-		err = cmp.Or(ctx.Err(), w.index.Read(func(v *index.View) {
-			r = record{reader: v.Reader(), posts: v.Posts(id), next: v.Continuing(id)}
-			enough = !v.Reading() || v.End() >= end && r.hasAll(id)
-		}))
-	}
+func (w *Writer) fromIndex(ctx context.Context, id floodlight.ID) (r record, err error) {
+	err = w.index.ReadCall(ctx, id, func(v *index.View) { r = record{reader: v.Reader(), posts: v.Posts(id), next: v.Continuing(id)} })
 	return r, err
 }
 
-// readGroup has the index take in the calls that are joined to one. It reports false if it has waited for all of history instead.
-func (w *Writer) readGroup(ctx context.Context, id floodlight.ID, act call.Act) (grouped bool, err error) {
-	group, end := []floodlight.ID{id}, w.node.Status().End
-	for i := 0; i < len(group) && err == nil; i++ {
-		r := record{partial: true}
-		if !act.Directs() && len(group) <= mostSearched {
-			r = w.search(ctx, group[i])
-		}
-		if r.partial {
-			return false, w.index.ReadAll(ctx, func(*index.View) {})
-		}
-		for _, other := range r.joined {
-			if !slices.Contains(group, other) {
-				group = append(group, other)
-			}
-		}
-		if len(group) > 1 {
-			_, err = w.fromIndex(ctx, group[i], end)
-		}
+// readGroup has the index take in the calls that are joined to one, and whatever else an act on it names.
+func (w *Writer) readGroup(ctx context.Context, id floodlight.ID, in call.Intent) error {
+	ids := []floodlight.ID{id}
+	if into, err := floodlight.ParseID(in.Into); err == nil {
+		ids = append(ids, into)
 	}
-	return true, err
+	if in.Act == call.Assign {
+		ids = append(ids, index.Crews)
+	}
+	return w.index.ReadGroups(ctx, ids, func(*index.View) {})
 }
 
-// search goes back through history until ctx ends. It files nothing, so it is many times faster than the index.
+// search goes back through history until ctx ends. It needs no turn at the index, which a disk may hold up.
 func (w *Writer) search(ctx context.Context, id floodlight.ID) record {
 	r, name := record{reader: w.index.Reader(w.node.Status()), partial: true}, []byte(id.String())
 	select {
@@ -123,9 +102,6 @@ func (w *Writer) search(ctx context.Context, id floodlight.ID) record {
 				continue
 			}
 			p := r.reader.Post(e)
-			if p.Act == call.Join && p.Verified != "" {
-				r.joined = append(r.joined, p.Call, p.Into)
-			}
 			if about, ok := call.About(p.Message, p.Body); ok && about == id {
 				r.posts = append(r.posts, p)
 			} else if ok && p.Act == "" && p.Continues == id && (p.Own || e.Origin.Equal(r.reader.Identity)) {

@@ -35,7 +35,7 @@ func (w *Writer) SignOn(ctx context.Context, who call.Speaker, name string, at *
 	}
 	defer w.turnOf(uint64(call.CrewOf(nil, body.Device)))()
 	var last index.Crew
-	if err := w.index.ReadAll(ctx, func(v *index.View) {
+	if err := w.index.ReadCrews(ctx, func(v *index.View) {
 		last, _ = v.Crew(v.OwnCrew(body.Device), 0)
 		if body.After = (floodlight.ID{}); last.ID != call.CrewOf(v.Reader().Identity, body.Device) {
 			body.After = last.Message.ID

@@ -144,11 +144,9 @@ func (w *Writer) Act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 		return w.act(ctx, id, who, in, until, grouped)
 	}
 	// It waits for the index out of turn, or it would hold up the caller's plea.
-	for waits := in.Act.Directs(); ; waits = true {
-		var grouped bool
-		var err error
-		if waits {
-			if grouped, err = w.readGroup(ctx, id, in.Act); err != nil {
+	for grouped := in.Act.Directs(); ; grouped = true {
+		if grouped {
+			if err := w.readGroup(ctx, id, in); err != nil {
 				return Saved{}, err
 			}
 		}

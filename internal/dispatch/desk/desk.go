@@ -40,6 +40,7 @@ func screen(v *index.View, notices *notice.List, own roll.Setting, q index.Triag
 	t, status := v.Triage(q), v.Status()
 	doc = schema.Desk{
 		Now: v.Now(), Office: v.Trusted(), Links: len(status.Links), CatchingUp: status.CatchingUp, Reading: v.Reading() || notices == nil, Cut: v.Cut(),
+		Messages: status.Messages, Unread: v.Unread(), Missing: status.Missing,
 		Counts: t.Counts, Total: t.Total, Calls: cases(v, t), Newest: t.Newest, NewestCall: schema.ID(t.NewestCall),
 	}
 	if own != (roll.Setting{}) {

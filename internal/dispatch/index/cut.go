@@ -99,7 +99,7 @@ func (f *follower) mend(to filer) error {
 
 // needed leaves out the messages that the tables can do without.
 func (p *progress) needed(tx *tables.Tx, entries []floodlight.Entry, to filer) []floodlight.Entry {
-	return slices.DeleteFunc(slices.Clone(entries), func(e floodlight.Entry) bool { return e.At < p.From && !to.needs(tx, e) })
+	return slices.DeleteFunc(slices.Clone(entries), func(e floodlight.Entry) bool { return (e.At < p.From || e.At >= p.To) && !to.needs(tx, e) })
 }
 
 func (c *callTables) needs(tx *tables.Tx, e floodlight.Entry) bool {

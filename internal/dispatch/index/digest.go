@@ -81,7 +81,7 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	clock.endClaims(posts)
 	c, ok := call.Fold(id, posts, f.reader)
 	if err != nil || !ok {
-		d.links = dealingsWithout(posts)
+		d.links = append(dealingsWithout(posts), looseJoinsOf(posts)...)
 		return d, err
 	}
 	first := &c.First
@@ -125,22 +125,25 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	return d, nil
 }
 
-// inParallel calls f for each number below n. It leaves a thread to the node.
-func inParallel(n int, f func(i int)) {
-	const batch, mostWorkers = 16, 8
-	if n >= foldBatch {
+// inParallel calls f for each number below n, where each call takes some microseconds.
+func inParallel(n int, f func(i int)) { sideBySide(n, 16, 4, f) }
+
+// sideBySide gives out the numbers in batches, and has a thread for every so many of those. It leaves one to the node.
+func sideBySide(n, batch, perThread int, f func(i int)) {
+	const mostWorkers = 8
+	if n >= 4*batch*perThread {
 		lean.Burst()
 	}
-	var next atomic.Int32
+	var next atomic.Int64
 	work := func() {
-		for from := int(next.Add(batch)) - batch; from < n; from = int(next.Add(batch)) - batch {
+		for from := int(next.Add(int64(batch))) - batch; from < n; from = int(next.Add(int64(batch))) - batch {
 			for i := from; i < min(from+batch, n); i++ {
 				f(i)
 			}
 		}
 	}
 	var others sync.WaitGroup
-	for range min(n/batch/4, runtime.GOMAXPROCS(0)-1, mostWorkers) - 1 {
+	for range min(n/batch/perThread, runtime.GOMAXPROCS(0)-1, mostWorkers) - 1 {
 		others.Go(work)
 	}
 	work()

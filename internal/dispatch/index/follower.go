@@ -14,7 +14,7 @@ import (
 
 const (
 	// layout must change with the tables' form, and with any rule of package call that a row depends on.
-	layout = 14
+	layout = 16
 	// pagesPerRead bounds the history that one read takes in, so that the first answer comes quickly.
 	pagesPerRead = 20
 	// filedAtOnce bounds the messages that are held parsed.
@@ -25,35 +25,38 @@ const (
 
 // The tables. A call is filed under the place in history where it last changed.
 const (
-	progressTable tables.Table = iota // one entry
-	rowTable                          // place: row
-	wordTable                         // place: sender and words
-	idTable                           // tag of the call's id, place
-	lapseTable                        // when a claim lapses, place
-	phoneTable                        // one of the node's phones, place: involvement
-	statusTable                       // one of the node's phones, place from the end: its status
-	noticeTable                       // place: the sender's key
-	joinTable                         // tag of the call that it is joined into, place
-	crewTable                         // a helper's phone, place: dealing
-	stationTable                      // sender, turn: marks of orders
-	receiptTable                      // mark of a plea, place: sender
-	signOnTable                       // crew, turn
-	checkInTable                      // tag of its id, place: name
-	strikeTable                       // tag of the message that it strikes, place
-	clockTable                        // station, place of a word that was heard live: the station's time
-	jobTable                          // a crew that has an assignment, place: its name there
-	slowTable                         // like clockTable, for a message about a call from a slow clock
-	followUpTable                     // a Reason, place
-	openRowTable                      // like rowTable; see shelf
-	openWordTable                     // like wordTable
-	signerTable                       // the key of an act, place
+	progressTable  tables.Table = iota // one entry
+	rowTable                           // place: row
+	wordTable                          // place: sender and words
+	idTable                            // tag of the call's id, place
+	lapseTable                         // when a claim lapses, place
+	phoneTable                         // one of the node's phones, place: involvement
+	statusTable                        // one of the node's phones, place from the end: its status
+	noticeTable                        // place: the sender's key
+	joinTable                          // tag of the call that it is joined into, place
+	crewTable                          // a helper's phone, place: dealing
+	stationTable                       // sender, turn: marks of orders
+	receiptTable                       // mark of a plea, place: sender
+	signOnTable                        // crew, turn
+	checkInTable                       // tag of its id, place: name
+	strikeTable                        // tag of the message that it strikes, place
+	clockTable                         // station, place of a word that was heard live: the station's time
+	jobTable                           // a crew that has an assignment, place: its name there
+	slowTable                          // like clockTable, for a message about a call from a slow clock
+	followUpTable                      // a Reason, place
+	looseJoinTable                     // like joinTable, for a call that is not shown
+	openRowTable                       // like rowTable; see shelf
+	openWordTable                      // like wordTable
+	signerTable                        // the key of an act, place
 )
 
 // progress is how much of which history some tables stand for. Its slices are never edited.
 type progress struct {
 	Basis     string // all else that they depend on
 	From, To  floodlight.Cursor
-	Bookmark  floodlight.Cursor // of To
+	Bookmark  floodlight.Cursor // of the end
+	Ahead     floodlight.Cursor // some messages from To up to here may have been filed; see skim
+	Strewn    bool              // and some before From; see gather
 	Whole     bool              // From is the start of history
 	Behind    bool              // there is more after To
 	Stretches []floodlight.Stretch
@@ -62,7 +65,9 @@ type progress struct {
 	Offices   map[sender]string // their names
 	Stale     []tables.Key      // in signerTable, from which a key's calls are yet to be folded again
 	Ended     int               // the calls that are shown, and not open
-	Sought    floodlight.Cursor // the notices' tables have yet to look before this for those keys' clocks
+	Sought    floodlight.Cursor // the notices' tables have yet to look before this for some keys' clocks
+	Seeking   []sender          // those keys
+	Unheard   []sender          // they were trusted late, and have not been sought
 	Statuses  []dated           // the latest status messages, latest first
 	// Began is where history ended when the tables were begun, and Doubted what it had lost by then.
 	Began   floodlight.Cursor
@@ -76,6 +81,8 @@ type progress struct {
 	torn      bool // a call may lack some messages from there
 	refilling bool // during one step, what is filed has come back at its old place
 	grown     int  // about the bytes of what has come since Began
+	// gathered has some calls whose messages are all filed, each up to a place. It is never edited.
+	gathered map[floodlight.ID]floodlight.Cursor
 	// unfolded has, during one step, the calls that are too long to fold again for each few messages.
 	unfolded map[floodlight.ID]*revision
 }
@@ -90,6 +97,8 @@ type filer interface {
 	forget(tx *tables.Tx, p *progress, lost func(floodlight.Cursor) bool) error
 	// needs reports whether what is filed would be wrong without a message.
 	needs(tx *tables.Tx, e floodlight.Entry) bool
+	// urgent reports whether a message is to go ahead of a long stretch of history.
+	urgent(e floodlight.Entry) bool
 	// settle ends a step.
 	settle(tx *tables.Tx, p *progress) error
 }
@@ -109,6 +118,8 @@ type follower struct {
 
 	// guard runs a part of a step that reads history, and neither saves nor clears the tables.
 	guard func(run func() error) error
+	// wanted reports whether another reader waits for its turn.
+	wanted func() bool
 
 	mu     sync.Mutex
 	doubts []span // where a reader has found a message missing
@@ -130,7 +141,7 @@ func (f *follower) fit(status floodlight.Status, basis string) (afresh bool) {
 		basis = fmt.Sprint(basis, shifts)
 	}
 	if basis = fmt.Sprint(layout, " ", f.source.Folder(), " ", basis); p.Basis == basis &&
-		p.To <= status.End && f.source.Bookmark(p.To) == p.Bookmark && f.set.Intact() {
+		p.end() <= status.End && f.source.Bookmark(p.end()) == p.Bookmark && f.set.Intact() {
 		return false
 	}
 	f.begin(status, basis)
@@ -152,23 +163,32 @@ func (f *follower) step(run func() error) error {
 	return f.guard(run)
 }
 
-// advance takes out what history has lost, reads what is new, and then goes further back.
-func (f *follower) advance(to filer) error {
+// advance takes out what history has lost, reads what is urgent and what is new, and then goes further back.
+func (f *follower) advance(status floodlight.Status, to filer) error {
 	next := f.progress
 	next.Stretches = f.source.Stretches()
 	var filed int
 	err := f.step(func() error {
-		entries, err := f.readMore(&next)
+		urgent, err := f.skim(&next, status, to)
 		if err != nil {
 			return err
 		}
+		pages := pagesPerRead
+		if next.unread(status) > farBehind {
+			pages = pagesInHaste
+		}
+		entries, err := f.readMore(&next, pages)
+		if err != nil {
+			return err
+		}
+		entries = append(entries, urgent...)
 		changed := f.changedSpans(next.Stretches)
 		if len(changed)+len(entries) == 0 {
 			return nil
 		}
 		return f.set.Update(func(tx *tables.Tx) (err error) {
 			if err = f.readAgain(tx, &next, changed, to); err == nil {
-				filed, err = f.fileOn(tx, &next, entries, to)
+				filed, err = f.fileOn(tx, &next, entries, pages, to)
 			}
 			return err
 		})
@@ -180,23 +200,24 @@ func (f *follower) advance(to filer) error {
 	if f.saveIfDue() {
 		return f.mend(to)
 	}
-	f.begin(f.source.Status(), next.Basis)
-	return f.advance(to)
+	status = f.source.Status()
+	f.begin(status, next.Basis)
+	return f.advance(status, to)
 }
 
-// fileOn files some messages. If they have long calls folded again, it reads on until it has taken in as many
-// as those calls had. So the folding costs no more than the reading, where it would grow by its square.
-func (f *follower) fileOn(tx *tables.Tx, p *progress, entries []floodlight.Entry, to filer) (filed int, err error) {
-	for err == nil {
-		for some := range slices.Chunk(entries, filedAtOnce) {
-			if err := to.file(tx, p, some); err != nil {
-				return 0, err
-			}
+// fileOn files some pages of messages, and more up to pagesPerRead while no other reader waits. If they have long calls
+// folded again, it reads on until it has taken in as many as those calls had. So the folding costs no more than the
+// reading, where it would grow by its square.
+func (f *follower) fileOn(tx *tables.Tx, p *progress, entries []floodlight.Entry, pages int, to filer) (filed int, err error) {
+	for read := pages; err == nil; read += pages {
+		if err := fileAll(tx, p, entries, to); err != nil {
+			return 0, err
 		}
-		if filed += len(entries); !p.reading() || filed >= p.toFoldAgain() || tx.Bytes() > f.stepBytes() {
+		enough := read >= pagesPerRead || f.wanted()
+		if filed += len(entries); !p.reading() || enough && filed >= p.toFoldAgain() || tx.Bytes() > f.stepBytes() {
 			return filed, to.settle(tx, p)
 		}
-		entries, err = f.readMore(p)
+		entries, err = f.readMore(p, pages)
 	}
 	return 0, err
 }
@@ -208,10 +229,10 @@ func (p *progress) toFoldAgain() (messages int) {
 	return messages
 }
 
-func (f *follower) readMore(p *progress) ([]floodlight.Entry, error) {
+func (f *follower) readMore(p *progress, most int) ([]floodlight.Entry, error) {
 	var pages [][]floodlight.Entry
 	length, room := f.pageLength(), f.stepBytes()
-	for p.Behind = true; len(pages) < pagesPerRead && room >= 0 && p.reading(); {
+	for p.Behind = true; len(pages) < most && room >= 0 && p.reading(); {
 		page, err := f.readPage(p, length)
 		if err != nil {
 			return nil, err
@@ -230,7 +251,8 @@ func (f *follower) readPage(p *progress, length int) ([]floodlight.Entry, error)
 		page, err := f.source.History(p.To, length)
 		p.Clock.readOn(page.Entries)
 		p.noteGaps(page)
-		p.To, p.Bookmark, p.Behind = page.Next, f.source.Bookmark(page.Next), len(page.Entries) == length
+		p.To, p.Behind = page.Next, len(page.Entries) == length
+		p.Bookmark = f.source.Bookmark(p.end())
 		p.grown += bytesToFile(page.Entries)
 		if page.GivenUp > 0 || slices.ContainsFunc(page.Entries, func(e floodlight.Entry) bool { return e.GivenUp > 0 }) {
 			p.Unread = unreadBefore(page.Next, f.source.Status(), f.now())

@@ -55,16 +55,18 @@ type Options struct {
 // Index is the calls, notices and status messages in a node's history. Each read first takes in what
 // is new, so one that nobody reads costs nothing. Its methods may be called from any goroutine.
 type Index struct {
-	source  Source
-	clock   *shifted // the same
-	options Options
-	trust   atomic.Pointer[func() call.Trust]
-	idle    *time.Timer
-	closed  atomic.Bool
-	used    atomic.Bool // the calls have been read
-	room    room
-	began   floodlight.Cursor
-	shown   shownReceipts
+	source    Source
+	clock     *shifted // the same
+	options   Options
+	trust     atomic.Pointer[func() call.Trust]
+	idle      *time.Timer
+	closed    atomic.Bool
+	used      atomic.Bool // the calls have been read
+	room      room
+	began     floodlight.Cursor
+	orders    func() []floodlight.Cursor // see floodlight.Node.Orders
+	shown     shownReceipts
+	searching chan struct{}
 
 	// Each of the two has its own lock and its own place in history, so a notice never waits for calls.
 	calls   turns[*callTables, *View]
@@ -79,7 +81,11 @@ func New(source Source, options Options) *Index {
 	if node, ok := source.(*floodlight.Node); ok {
 		source = floodlight.WithTwins{Node: node}
 	}
-	x := &Index{options: options, began: source.Status().End}
+	x := &Index{options: options, began: source.Status().End, searching: make(chan struct{}, mostSearches)}
+	x.orders = func() []floodlight.Cursor { return nil }
+	if node, ok := source.(interface{ Orders() []floodlight.Cursor }); ok {
+		x.orders = node.Orders
+	}
 	x.clock = newShifted(source, options.Dir, x.began)
 	x.clock.recallBoot(options.BootID, options.Booted)
 	x.source, x.clock.revised = x.clock, func() { go x.followSteps() }

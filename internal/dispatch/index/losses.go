@@ -34,7 +34,7 @@ func (f *follower) changedSpans(now []floodlight.Stretch) (merged []span) {
 	f.doubts = nil
 	f.mu.Unlock()
 	from := p.From
-	if p.sifting() {
+	if p.sifting() || p.Strewn {
 		from = floodlight.Start
 	}
 	if !slices.Equal(p.Stretches, now) {
@@ -44,7 +44,7 @@ func (f *follower) changedSpans(now []floodlight.Stretch) (merged []span) {
 		}
 		slices.Sort(edges)
 		for i, edge := range edges[:len(edges)-1] {
-			if s := (span{max(edge, from), min(edges[i+1], p.To)}); s.from < s.to && stretchAt(p.Stretches, edge) != stretchAt(now, edge) {
+			if s := (span{max(edge, from), min(edges[i+1], p.end())}); s.from < s.to && stretchAt(p.Stretches, edge) != stretchAt(now, edge) {
 				spans = append(spans, s)
 			}
 		}

@@ -3,7 +3,6 @@ package index
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -22,9 +21,11 @@ const mostForClocks = pagesPerRead * floodlight.MaxPage
 // noticeTables keeps where history has notices, whoever sent them, and feeds a board from there.
 type noticeTables struct {
 	follower
-	board    *notice.Board // nil when it must be made again
-	trust    call.Trust
-	setbacks []setback // by which its dates were set
+	board     *notice.Board // nil when it must be made again
+	trust     call.Trust
+	setbacks  []setback // by which its dates were set
+	newNotice bool      // a trusted key's has been filed since planSeeking
+	orders    func() []floodlight.Cursor
 }
 
 // Notices returns the notices of all of history. It never waits for the calls.
@@ -51,15 +52,15 @@ func (x *Index) NoticesSoFar() (board *notice.Board, reading bool, err error) {
 	return x.someNotices(context.Background(), earlierAnswer)
 }
 
-// NoticesUnlessHung is like NoticeList, but returns nil while another reader hangs on them.
+// NoticesUnlessHung is like NoticeList, but returns nil while another reader hangs on them, or much history is unread.
 func (x *Index) NoticesUnlessHung(ctx context.Context) (*notice.List, error) {
 	for {
 		if _, hung, err := x.notices.await(ctx, anyAnswer); err != nil || hung {
 			return nil, err
 		}
-		if board, reading, err := x.moreNotices(); err != nil {
+		if board, unread, err := x.moreNotices(); err != nil || unread > farBehind {
 			return nil, err
-		} else if !reading {
+		} else if unread == 0 {
 			return board.List(x.source.Status(), x.Now())
 		}
 	}
@@ -69,19 +70,21 @@ func (x *Index) someNotices(ctx context.Context, instead fallback) (*notice.Boar
 	if board, earlier, err := x.notices.await(ctx, instead); err != nil || earlier {
 		return board, true, err
 	}
-	return x.moreNotices()
+	board, unread, err := x.moreNotices()
+	return board, unread > 0, err
 }
 
-// moreNotices ends the turn that its caller has taken.
-func (x *Index) moreNotices() (*notice.Board, bool, error) {
+// moreNotices ends the turn that its caller has taken. It says about how many messages are left to read.
+func (x *Index) moreNotices() (_ *notice.Board, unread int, _ error) {
 	defer x.notices.Unlock()
 	status, err := x.begin()
 	if err != nil {
-		return nil, false, err
+		return nil, 0, err
 	}
 	if x.notices.tables == nil {
 		n := new(noticeTables)
 		n.open(x, noticesFile)
+		n.wanted, n.orders = x.notices.wanted, x.orders
 		n.guard = func(run func() error) error {
 			board, trust := n.board, n.trust
 			return x.notices.step(func() (*notice.Board, bool) { return board, board != nil && maps.Equal(trust, (*x.trust.Load())()) }, run)
@@ -92,7 +95,10 @@ func (x *Index) moreNotices() (*notice.Board, bool, error) {
 	if err = n.update(status, trust); errors.Is(err, tables.ErrDamaged) {
 		err = n.update(status, trust)
 	}
-	return n.board, n.progress.reading() || n.progress.seeking(), err
+	if p := &n.progress; p.reading() || p.seeking() {
+		unread = max(p.unread(status), min(int(p.Sought-min(p.From, p.Sought)), status.Messages), 1)
+	}
+	return n.board, unread, err
 }
 
 func (n *noticeTables) update(status floodlight.Status, trust call.Trust) error {
@@ -102,10 +108,14 @@ func (n *noticeTables) update(status floodlight.Status, trust call.Trust) error 
 	if n.fit(status, "") || !maps.Equal(trust, n.trust) {
 		n.board, n.trust = nil, trust
 	}
-	if err := n.findClocks(); err != nil {
+	n.noteTrust()
+	if err := n.fileOrders(status); err != nil {
 		return err
 	}
-	if err := n.advance(n); err != nil || n.board != nil && slices.Equal(n.setbacks, n.progress.Clock.Setbacks) {
+	if err := n.advance(status, n); err != nil {
+		return err
+	}
+	if err := n.findClocks(); err != nil || n.board != nil && slices.Equal(n.setbacks, n.progress.Clock.Setbacks) {
 		return err
 	}
 	board, tx := notice.NewBoard(n.source.Source, trust), n.set.Begin()
@@ -134,13 +144,69 @@ func fileClock(tx *tables.Tx, e floodlight.Entry) (latest bool) {
 	return latest
 }
 
+// fileOrders has tables that are begun on a long history take first the notices that the node keeps as orders.
+func (n *noticeTables) fileOrders(status floodlight.Status) error {
+	next := n.progress
+	if next.Strewn || next.From != next.Began || next.unread(status) <= farBehind || n.cramped {
+		return nil
+	}
+	next.Strewn = true
+	err := n.step(func() error {
+		var entries []floodlight.Entry
+		for _, at := range n.orders() {
+			if e, found, _ := n.entry(at); found && at < next.From { // what cannot be read now has its turn later
+				entries = append(entries, e)
+			}
+		}
+		return n.set.Update(func(tx *tables.Tx) error { return n.file(tx, &next, entries) })
+	})
+	if err == nil {
+		n.progress = next
+	}
+	return err
+}
+
+func (*noticeTables) urgent(e floodlight.Entry) bool { return notice.MayBe(e.Body) }
+
+// noteTrust lists the keys whose live messages may have been passed over before they were trusted.
+func (n *noticeTables) noteTrust() {
+	p, offices := &n.progress, officesOf(n.trust)
+	for by := range offices {
+		if p.Offices[by] == "" && p.From < p.end() && !n.cramped { // cramped tables have begun again
+			p.Unheard = append(slices.Clip(p.Unheard), by)
+		}
+	}
+	untrusted := func(by sender) bool { return offices[by] == "" }
+	p.Offices, p.Unheard, p.Seeking = offices, slices.DeleteFunc(slices.Clone(p.Unheard), untrusted), slices.DeleteFunc(slices.Clone(p.Seeking), untrusted)
+}
+
+// planSeeking begins to seek for those of the Unheard that have sent a notice, as no other key's clock matters.
+func (n *noticeTables) planSeeking() error {
+	p := &n.progress
+	if len(p.Unheard) == 0 || n.board != nil && !n.newNotice {
+		return nil
+	}
+	tx := n.set.Begin()
+	return tx.Run(func() error {
+		for _, origin := range tx.From(noticeTable, tables.Key{}) {
+			if n.trust.Name(origin) == "" {
+				continue
+			}
+			if by := senderOf(origin); slices.Contains(p.Unheard, by) {
+				p.Unheard = slices.DeleteFunc(slices.Clone(p.Unheard), func(other sender) bool { return other == by })
+				p.Seeking, p.Sought = append(slices.Clip(p.Seeking), by), p.end()
+			}
+		}
+		n.newNotice = false
+		return nil
+	})
+}
+
 // findClocks goes a bounded way further back, for the live messages that were filed before their keys were trusted.
 func (n *noticeTables) findClocks() error {
 	p := &n.progress
-	if keys := fmt.Sprintf("%x", n.trust); keys != p.Trust {
-		if p.Trust, p.Sought = keys, p.To; len(n.trust) == 0 || n.cramped { // cramped tables have begun again
-			p.Sought = floodlight.Start
-		}
+	if err := n.planSeeking(); err != nil {
+		return err
 	}
 	if !p.seeking() {
 		return nil
@@ -165,7 +231,7 @@ func (n *noticeTables) findClocks() error {
 	})
 	if err == nil {
 		if p.Sought = from; from <= p.From {
-			p.Sought = floodlight.Start
+			p.Sought, p.Seeking = floodlight.Start, nil
 		}
 		if found {
 			n.board = nil
@@ -176,10 +242,10 @@ func (n *noticeTables) findClocks() error {
 
 func (p *progress) seeking() bool { return p.Sought > p.From }
 
-// hasClocksSince reports whether every trusted key has been heard live from a place in history on.
+// hasClocksSince reports whether every key that is sought has been heard live from a place in history on.
 func (n *noticeTables) hasClocksSince(tx *tables.Tx, at floodlight.Cursor) bool {
-	for key := range n.trust {
-		if had := tx.Get(clockTable, tables.Key{A: uint64(senderOf(key[:]))}); had == nil || decodeDated(had).At < at {
+	for _, by := range n.progress.Seeking {
+		if had := tx.Get(clockTable, tables.Key{A: uint64(by)}); had == nil || decodeDated(had).At < at {
 			return false
 		}
 	}
@@ -216,6 +282,7 @@ func (n *noticeTables) file(tx *tables.Tx, p *progress, entries []floodlight.Ent
 		topical, timed := !e.Twin && notice.MayBe(e.Body) && (trusted || !n.cramped), trusted && notice.Live(e)
 		if topical {
 			tx.Put(noticeTable, tables.Key{A: uint64(e.At)}, e.Origin)
+			n.newNotice = n.newNotice || trusted
 		}
 		if timed {
 			fileClock(tx, e)

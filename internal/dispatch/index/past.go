@@ -72,7 +72,7 @@ func (d *departure) wasListed(moment floodlight.Cursor) bool {
 }
 
 func (c *callTables) depart(tx *tables.Tx, p *progress, r *row) {
-	d := departure{digest{row: *r, words: bytes.Clone(r.wordsIn(tx))}, p.To, 1, secondOf(c.folder.reader.Now)}
+	d := departure{digest{row: *r, words: bytes.Clone(r.wordsIn(tx))}, p.end(), 1, secondOf(c.folder.reader.Now)}
 	d.earlier = nil // those messages are gone
 	if n := len(c.departed); n > 0 && c.departed[n-1].at == d.at {
 		d.number += c.departed[n-1].number

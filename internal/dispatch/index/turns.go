@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,8 +16,9 @@ type turns[T interface {
 	clear()
 	close()
 }, A any] struct {
-	turn   chan struct{}
-	tables T
+	turn    chan struct{}
+	tables  T
+	waiting atomic.Int32
 
 	mu     sync.Mutex
 	before func() (A, bool) // during a step, answers as they were before it
@@ -37,9 +39,13 @@ const (
 func (t *turns[T, A]) Lock()   { t.turn <- struct{}{} }
 func (t *turns[T, A]) Unlock() { <-t.turn }
 
+func (t *turns[T, A]) wanted() bool { return t.waiting.Load() > 0 }
+
 // await takes the turn, unless it fails or gives an earlier answer instead. To look for one costs a reader its place in
 // the queue, so it does that only once a step hangs.
 func (t *turns[T, A]) await(ctx context.Context, takes fallback) (earlier A, instead bool, err error) {
+	t.waiting.Add(1)
+	defer t.waiting.Add(-1)
 	for !instead {
 		var look <-chan struct{}
 		if takes != noAnswer {

@@ -48,6 +48,7 @@ func (x *Index) view() (*View, error) {
 		x.used.Store(true)
 		c = &callTables{shown: &x.shown}
 		c.open(x, callsFile)
+		c.wanted = x.calls.wanted
 		c.guard = func(run func() error) error { return x.guardCalls(c, run) }
 	}
 	if c.fit(status, fmt.Sprintf("%x %x", status.Identity, status.Former)) || c != x.calls.tables {
@@ -59,7 +60,7 @@ func (x *Index) view() (*View, error) {
 		return nil, err
 	}
 	departed := c.departed
-	if err = c.advance(c); !c.progress.reading() {
+	if err = c.advance(status, c); !c.progress.reading() {
 		c.spare = nil
 	}
 	if err != nil {
@@ -106,8 +107,8 @@ func (v *View) Reading() bool { return v.progress.reading() || len(v.progress.St
 // Cut reports whether older history is left out, because neither a disk nor memory has room for its calls.
 func (v *View) Cut() bool { return v.progress.cut }
 
-// End is the cursor after the history that has been read.
-func (v *View) End() floodlight.Cursor { return v.progress.To }
+// End is the cursor after the history that has been read. While it is Reading, there may be more before that.
+func (v *View) End() floodlight.Cursor { return v.progress.end() }
 
 // Status is the node's, and Now the time, when the view was made.
 func (v *View) Status() floodlight.Status { return v.status }

@@ -76,7 +76,7 @@ type server struct {
 	waiters           *roleRooms // for the requests that wait for news
 	latests           gate.Room
 	// Readers of all calls may wait long for history to be read, and pages do not wait behind them.
-	allCalls, allNotices, pages, screens, lookups *roleRooms
+	allCalls, allNotices, pages, screens, lookups, signers *roleRooms
 	// stepping makes readers of history take turns on half of the cores, or a send would wait for the CPU behind all of them.
 	stepping gate.Room
 }
@@ -88,7 +88,7 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 		stepping: make(gate.Room, max(runtime.GOMAXPROCS(0)/2, 1)),
 		node:     node, version: cfg.Version, calls: cmp.Or(cfg.Calls, index.New(node, index.Options{})), keys: cfg.Trust,
 		inbox: make(gate.Room, 1), inboxQueue: make(gate.Room, maxInboxQueue), waiters: newRoleRooms(most.Waiters), latests: make(gate.Room, maxLatests),
-		allCalls: newRoleRooms(2), allNotices: newRoleRooms(1), pages: newRoleRooms(2), screens: newRoleRooms(2), lookups: newRoleRooms(2),
+		allCalls: newRoleRooms(2), allNotices: newRoleRooms(1), pages: newRoleRooms(2), screens: newRoleRooms(2), lookups: newRoleRooms(2), signers: newRoleRooms(1),
 		lines: make(gate.Room, maxLines), capacity: most,
 	}
 	s.pages[Crew] = make(gate.Room, 1) // such a board scans every call, and a second would only take the CPU from the others
@@ -132,7 +132,7 @@ func (s *server) mount(handler http.Handler) http.HandlerFunc {
 
 func (s *server) routes() map[string]route {
 	acts, endings, orders, settings := newRoleRooms(maxActs), make(gate.Room, 1), make(gate.Room, 1), make(gate.Room, 1)
-	signOns := make(gate.Room, maxSignOns) // which wait for all of history, and must not keep a caller's act waiting
+	signOns := make(gate.Room, maxSignOns) // which may wait for a search of history, and must not keep a caller's act waiting
 	return map[string]route{
 		"/v1/latest":             {http.MethodGet: s.latest},
 		"/v1/messages":           {http.MethodPost: s.send, http.MethodGet: s.history},

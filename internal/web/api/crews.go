@@ -32,7 +32,10 @@ func (s *server) signOn(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return err
 		}
-		return s.calls.ReadAll(r.Context(), func(v *index.View) { doc = desk.Crew(v, id) })
+		return s.calls.ReadCrews(r.Context(), func(v *index.View) {
+			doc = desk.Crew(v, id)
+			doc.Reading = v.Reading()
+		})
 	}))
 }
 

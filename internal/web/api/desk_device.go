@@ -71,7 +71,7 @@ func (s *server) asListed(r *http.Request, from schema.Act, who *call.Speaker) e
 		who.Devices[0], who.Devices[i] = who.Devices[i], who.Devices[0]
 	}
 	if from.Act == call.SignOn {
-		return s.readCalls(r.Context(), choose)
+		return s.inRoom(r.Context(), s.signers, func() error { return s.calls.ReadCrews(r.Context(), choose) })
 	}
 	return s.inRoom(r.Context(), s.lookups, func() error { return s.calls.Read(choose) }) // an answer does not wait for all of history
 }

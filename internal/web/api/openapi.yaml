@@ -1238,6 +1238,9 @@ components:
         links: { type: integer }
         catching_up: { type: boolean }
         reading: { type: boolean, description: "The calls are still growing from history. There are no stations, crews or orders until then." }
+        messages: { type: integer, description: "How many the node holds." }
+        unread: { type: integer, description: "About how many of those the list has yet to take in." }
+        missing: { type: integer, description: "About how many more the neighbours have yet to give." }
         cut: { type: boolean, description: "Older calls are left out." }
         counts: { $ref: "#/components/schemas/Counts" }
         total: { type: integer, description: "On all pages." }
@@ -1354,6 +1357,7 @@ components:
         quiet_s: { type: integer }
         jobs: { type: array, items: { $ref: "#/components/schemas/CrewJob" } }
         more_jobs: { type: integer }
+        reading: { type: boolean, description: "Only in the answer to a sign-on. The node is still reading its history, so jobs may be missing." }
     JobCall:
       type: object
       additionalProperties: false

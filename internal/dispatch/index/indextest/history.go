@@ -57,6 +57,7 @@ func (h *History) Status() floodlight.Status {
 	if status.End, status.GivenUp = h.end(), len(h.gone); status.Identity == nil {
 		status.Identity = make([]byte, ed25519.PublicKeySize)
 	}
+	status.Messages = len(h.Entries) - len(h.gone)
 	return status
 }
 

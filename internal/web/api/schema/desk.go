@@ -71,6 +71,10 @@ type Desk struct {
 	// Reading says that the calls are still growing from history. There are no stations, crews or orders until then.
 	Reading bool `json:"reading,omitzero"`
 	Cut     bool `json:"cut,omitzero"` // older calls are left out
+	// Messages is how many the node holds, Unread about how many of those the list lacks, and Missing about how many a neighbour has yet to give.
+	Messages int `json:"messages,omitzero"`
+	Unread   int `json:"unread,omitzero"`
+	Missing  int `json:"missing,omitzero"`
 
 	Counts index.Counts `json:"counts"`
 	Total  int          `json:"total"`
@@ -150,6 +154,7 @@ type Crew struct {
 	QuietS   int64          `json:"quiet_s"`
 	Jobs     []Job          `json:"jobs"`
 	MoreJobs int            `json:"more_jobs,omitzero"`
+	Reading  bool           `json:"reading,omitzero"` // only in the answer to a sign-on, whose jobs may then be missing
 }
 
 // Job is an open call that a crew was given, or is going to.

@@ -30,6 +30,7 @@ import { takeCall } from "./taking.js";
 
 const { say } = words;
 const pollMs = 1000;
+const manyMessages = 5000;
 const wide = matchMedia("(min-width: 62rem)");
 
 speakToDesk();
@@ -104,12 +105,22 @@ function showOverdue() {
 
 const openReport = () => open(`/assets/desk/report.html${location.search}`); // which has the token only if the browser cannot store it
 
+/**
+ * Says how far a long catch-up has got. A short one would only make the screen jump.
+ * @param {Desk} desk
+ */
+function progress({ messages = 0, unread = 0, missing = 0 }) {
+  const [left, all] = [unread + missing, messages + missing];
+  return left >= manyMessages && `Catching up: ${Math.floor(100 * (1 - left / all))}% of about ${say.number(all)} messages. New calls show at once, and you can act on them. Older ones may be missing, or may have ended.`;
+}
+
 /** @type {(desk: Desk, board: Board) => [tone: string, text: string | false, remedy?: HTMLElement][]} */
-const conditions = ({ office, station }, board) => [
+const conditions = ({ office, station, ...desk }, board) => [
   ["bad", board.disk_full && "This node's disk is full, so what you send may not be saved."],
   ...alarms.standing.map((text) => /** @type {[string, string]} */ (["bad", text])),
   ["warn", (board.cut || board.kept_since_s !== undefined) && `${board.cut ? "This node needs more disk. It" : "A node with too little disk, this one or another,"} has given up calls${board.kept_since_s ? ` from before about ${words.time(board.kept_since_s)}` : ""}, so some that are open may be missing here.`],
   ["warn", board.other_release === true && "A node in range runs another release of Floodlight, so its calls cannot reach you. Put both on the same release."],
+  ["warn", progress(desk)],
   ["warn", orders.unsent],
   ["warn", !office && "This node does not trust its own key, so it can only watch."],
   ["warn", Boolean(office) && station?.kind !== "desk" && "Callers are not told that they have reached you. ", button("Name this station", "link name-station", () => rosters.nameOwn("desk"))],

@@ -64,6 +64,9 @@
  * @typedef {object} Desk
  * @property {string} [office]
  * @property {boolean} [reading]
+ * @property {number} [messages]
+ * @property {number} [unread]
+ * @property {number} [missing]
  * @property {number} [total]
  * @property {Partial<Record<Stage | "open" | "life" | "people", number>>} counts
  * @property {Row[]} calls

@@ -1,0 +1,67 @@
+package index
+
+import (
+	"slices"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/index/tables"
+)
+
+// Tables that are far behind history, as at a desk that catches up, file what is urgent ahead of the rest.
+// They come to it again in its turn, and that changes nothing.
+const (
+	farBehind = pagesPerRead * floodlight.MaxPage
+	// mostSkimmed bounds the messages that one step looks through for what is urgent.
+	mostSkimmed = 50 * floodlight.MaxPage
+	// While they are far behind, a step ends after any pagesInHaste if another reader waits.
+	pagesInHaste = 3
+)
+
+// end is the place after all that may have been filed.
+func (p *progress) end() floodlight.Cursor { return max(p.To, p.Ahead) }
+
+// unread is about how many messages the tables have yet to take in. The cursors of old formats count bytes.
+func (p *progress) unread(status floodlight.Status) int {
+	count := status.End - min(p.To, status.End)
+	if !p.Whole && !p.cut {
+		count += p.From
+	}
+	return int(min(count, floodlight.Cursor(status.Messages)))
+}
+
+// skim returns the urgent ones among the latest messages, if the step would not get to them.
+func (f *follower) skim(p *progress, status floodlight.Status, to filer) (urgent []floodlight.Entry, err error) {
+	if status.End <= p.end() || status.End-p.To <= farBehind || status.Messages <= farBehind {
+		return nil, nil
+	}
+	from := p.end()
+	for before, left := status.End, mostSkimmed; before > from && left > 0 && len(urgent) < filedAtOnce/2; {
+		page, err := f.source.Newest(before, int(min(before-from, floodlight.Cursor(f.pageLength()))))
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range page.Entries {
+			if e.At >= from && to.urgent(e) {
+				urgent = append(urgent, e)
+			}
+		}
+		before, left = page.Next, left-len(page.Entries)
+	}
+	p.Ahead, p.Bookmark = status.End, f.source.Bookmark(status.End)
+	return urgent, nil
+}
+
+func (*callTables) urgent(e floodlight.Entry) bool { return !e.Late && e.Kind == floodlight.KindSOS }
+
+// fileAll holds only a few messages parsed at a time.
+func fileAll(tx *tables.Tx, p *progress, entries []floodlight.Entry, to filer) error {
+	for some := range slices.Chunk(entries, filedAtOnce) {
+		if err := to.file(tx, p, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Unread is about how many messages of history the index has yet to read.
+func (v *View) Unread() int { return v.progress.unread(v.status) }
