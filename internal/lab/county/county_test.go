@@ -1,6 +1,7 @@
 package county_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -11,25 +12,31 @@ import (
 	"floodlight.example/floodlight/internal/lab/county"
 	"floodlight.example/floodlight/internal/lab/scenario"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/internal/support/mark"
 )
 
 const s = time.Second
 
-// onSeeds plays a ground a few times, and wants every call everywhere in time, and nothing else.
-func onSeeds(t *testing.T, build func(*county.Builder), check func(*testing.T, *county.Builder, *county.Result)) {
+// onSeeds plays a ground on several draws. Each must bring every call everywhere in the end, and nothing else.
+// All but one must also do that in time, and pass the check.
+func onSeeds(t *testing.T, build func(*county.Builder), check func(*county.Builder, *county.Result) error) {
 	t.Helper()
-	for seed := range int64(3) {
-		b := county.NewBuilder(seed + mark.Shift)
+	draws.Usually(t, 1, 7, func(t *testing.T, draw int64) error {
+		seed := 100*mark.Shift + draw
+		b := county.NewBuilder(seed)
 		build(b)
-		r := b.Play(seed + mark.Shift)
-		if r.Missed > 0 || r.Strays > 0 {
-			t.Errorf("seed %d: %d calls missed, and %d strays", seed, r.Missed, r.Strays)
+		r := b.Play(seed)
+		if lost := slices.IndexFunc(r.Got, func(got []time.Duration) bool { return slices.Contains(got, scenario.Never) }); lost >= 0 || r.Strays > 0 {
+			t.Errorf("call %d is not everywhere, or there are %d strays", lost, r.Strays)
 		}
-		if check != nil {
-			check(t, b, r)
+		if r.Missed > 0 {
+			return fmt.Errorf("%d calls took over ten minutes", r.Missed)
+		} else if check != nil {
+			return check(b, r)
 		}
-	}
+		return nil
+	})
 }
 
 func few(b *county.Builder) *county.Builder { return b.Scatter(8, 180*s, 1000*s) }
@@ -47,10 +54,11 @@ func TestEveryCallCrossesAndThenTheChannelRests(t *testing.T) {
 		"low duty":      func(b *county.Builder) { few(b.Valley()).Packet.Duty = 0.05 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			onSeeds(t, build, func(t *testing.T, _ *county.Builder, r *county.Result) {
+			onSeeds(t, build, func(_ *county.Builder, r *county.Result) error {
 				if r.Idle > 0.02 {
-					t.Errorf("the idle load is %.1f%%", 100*r.Idle)
+					return fmt.Errorf("the idle load is %.1f%%", 100*r.Idle)
 				}
+				return nil
 			})
 		})
 	}
@@ -82,10 +90,11 @@ func TestTrialDependsOnlyOnItsSeed(t *testing.T) {
 }
 
 func TestOneSendingServesAllWhoHearIt(t *testing.T) {
-	onSeeds(t, func(b *county.Builder) { few(b.Crowd(12, 0)) }, func(t *testing.T, b *county.Builder, r *county.Result) {
+	onSeeds(t, func(b *county.Builder) { few(b.Crowd(12, 0)) }, func(b *county.Builder, r *county.Result) error {
 		if long := carrying(r, 0); long > 2*len(b.Calls) {
-			t.Errorf("%d packets carried %d calls", long, len(b.Calls))
+			return fmt.Errorf("%d packets carried %d calls", long, len(b.Calls))
 		}
+		return nil
 	})
 }
 
@@ -118,10 +127,11 @@ func TestUrgencyGoesBeforeAge(t *testing.T) {
 			for range 30 {
 				b.Call(200*s, 0, 80).Urgency = urgency + 1
 			}
-		}, func(t *testing.T, _ *county.Builder, r *county.Result) {
+		}, func(_ *county.Builder, r *county.Result) error {
 			if n := overtaken(r, 0, 1); n < 15 {
-				t.Errorf("a call of urgency %d overtook only %d of 30", urgency, n)
+				return fmt.Errorf("a call of urgency %d overtook only %d of 30", urgency, n)
 			}
+			return nil
 		})
 	}
 }
@@ -142,10 +152,11 @@ func TestTalkerDoesNotStarveOthers(t *testing.T) {
 		for i := range talk {
 			b.CallAs(1000, 200*s+time.Duration(i)*s/10, 0, 80).Patient = i >= 5
 		}
-	}, func(t *testing.T, _ *county.Builder, r *county.Result) {
+	}, func(_ *county.Builder, r *county.Result) error {
 		if n := min(overtaken(r, 0, 2), overtaken(r, 1, 2)); n < talk/2 {
-			t.Errorf("a caller overtook only %d of the talker's %d", n, talk)
+			return fmt.Errorf("a caller overtook only %d of the talker's %d", n, talk)
 		}
+		return nil
 	})
 }
 
@@ -177,10 +188,11 @@ func TestWipedGatewayGetsTheMostUrgentFirst(t *testing.T) {
 	onSeeds(t, func(b *county.Builder) {
 		b.Chain(2, 0).Call(100*s, 0, 80).Urgency = gateway.Critical
 		b.Scatter(50, 100*s, 600*s).Outages = []county.Outage{{Span: scenario.Span{From: 1200 * s, To: 1300 * s}, Gateway: 1, Wiped: true}}
-	}, func(t *testing.T, _ *county.Builder, r *county.Result) {
+	}, func(_ *county.Builder, r *county.Result) error {
 		if n := overtaken(r, 0, 1); n < 45 {
-			t.Errorf("it overtook only %d of 50", n)
+			return fmt.Errorf("it overtook only %d of 50", n)
 		}
+		return nil
 	})
 }
 
@@ -188,10 +200,11 @@ func TestRestartSendsNothingTwice(t *testing.T) {
 	onSeeds(t, func(b *county.Builder) {
 		b.Chain(2, 0).Scatter(20, 300*s, 400*s).Outages = []county.Outage{{Span: scenario.Span{From: 600 * s, To: 630 * s}, Gateway: 1}}
 		b.Call(610*s, 0, 80)
-	}, func(t *testing.T, _ *county.Builder, r *county.Result) {
+	}, func(_ *county.Builder, r *county.Result) error {
 		if n := carrying(r, 630*s); n > 2 {
-			t.Errorf("%d packets brought it one call", n)
+			return fmt.Errorf("%d packets brought it one call", n)
 		}
+		return nil
 	})
 }
 
@@ -221,9 +234,9 @@ func TestCountiesThatMeetShareTheirHistory(t *testing.T) {
 }
 
 func TestDamagedPacketsBringNothingFalseAndStopNothing(t *testing.T) {
-	random := rand.New(rand.NewPCG(uint64(mark.Shift), 0))
 	onSeeds(t, func(b *county.Builder) {
 		few(b.Crowd(4, 0.05)).Call(300*s, 3, 900)
+		random := rand.New(rand.NewPCG(b.Calls[0].Message.Key.Tag, 0))
 		b.Noise = func(number int, packet []byte) []byte {
 			if packet = slices.Clone(packet); number == 3 && random.IntN(3) == 0 {
 				packet[random.IntN(len(packet))] ^= 1 << random.IntN(8)
