@@ -155,7 +155,7 @@ func (g *Gateway) worth(chosen []offer) (sum float32) {
 	if len(chosen) > 1 && size > g.channel.PacketBytes {
 		return 0
 	}
-	return sum / float32((g.channel.airtime(size) + meanTries*g.channel.Slot).Seconds())
+	return sum / float32((g.channel.Airtime(size) + meanTries*g.channel.Slot).Seconds())
 }
 
 func (g *Gateway) sendData(l load) {

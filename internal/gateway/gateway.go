@@ -6,6 +6,7 @@
 package gateway
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -22,11 +23,22 @@ type Channel struct {
 	PacketBytes   int           // the largest; at least MinPacketBytes
 	Preamble      time.Duration // added to each packet
 	Slot          time.Duration // how often the modem tries the channel
-	Duty          float64       // the share of any ten minutes for which it may send
+	Duty          float64       // the share of any DutyPeriod for which it may send
+	// HoldsOne says that the modem surely loses a packet that it is handed while it has another. One that may queue is handed each only once.
+	HoldsOne bool
 }
 
-func (c *Channel) airtime(bytes int) time.Duration {
+// Airtime is how long a packet takes.
+func (c Channel) Airtime(bytes int) time.Duration {
 	return c.Preamble + time.Duration(float64(bytes)*8/c.BitsPerSecond*float64(time.Second))
+}
+
+// Check refuses a duty that has no room for one packet.
+func (c Channel) Check() error {
+	if need := float64(c.Airtime(c.PacketBytes)) / float64(DutyPeriod); c.Duty < need {
+		return fmt.Errorf("one packet takes %.2g%% of ten minutes, which is more than the duty", 100*need)
+	}
+	return nil
 }
 
 // Urgency says which messages cross first. The lowest does.
@@ -40,6 +52,13 @@ const (
 	StayHome // does not cross
 )
 
+// Rank is a message's claim on the channel.
+type Rank struct {
+	Urgency Urgency
+	// Caller names whoever sent it, so that one who sends many waits for the others. Nobody is held back under the empty name.
+	Caller string
+}
+
 // Host is the gateway's modem and its node. From these methods it may only offer the message that it is taking.
 type Host interface {
 	// Transmit hands the modem a packet. The modem may lose it.
@@ -48,8 +67,8 @@ type Host interface {
 	Take(m *message.Message, age time.Duration)
 	// Get returns a message that was offered or taken, or nil if the node has it no more.
 	Get(key message.Key) *message.Message
-	// Urgency ranks a message. Gateways that disagree on what stays at home never fall quite silent.
-	Urgency(m *message.Message) Urgency
+	// Rank ranks a message. Gateways that disagree on what stays at home never fall quite silent.
+	Rank(m *message.Message) Rank
 	// Verify checks a signature.
 	Verify(m *message.Message) bool
 }
@@ -90,7 +109,7 @@ func New(now time.Duration, cfg Config) *Gateway {
 	const typicalBytes = 205
 	g := &Gateway{
 		channel: cfg.Channel, host: cfg.Host, random: rand.New(rand.NewPCG(cfg.Seed, cfg.Name)), now: now, started: now,
-		turn:    cfg.Channel.airtime(min(cfg.Channel.PacketBytes, typicalBytes)) + meanTries*cfg.Channel.Slot,
+		turn:    cfg.Channel.Airtime(min(cfg.Channel.PacketBytes, typicalBytes)) + meanTries*cfg.Channel.Slot,
 		stock:   stock{held: map[message.Key]*held{}, pieces: map[uint64]*piece{}, callers: callers{}},
 		atlas:   atlas{peers: []peer{{id: idOf(mix(cfg.Name))}}, toldAt: now},
 		modem:   modem{sentAt: now, empty: true},
@@ -117,23 +136,33 @@ func (g *Gateway) Offer(now time.Duration, m *message.Message, age time.Duration
 	if age >= History || age > old && (now-g.started < starting || g.outnumbered()) {
 		born = longAgo
 	}
-	if urgency := g.host.Urgency(m); urgency < StayHome {
-		g.keep(m, urgency, born)
+	if rank := g.host.Rank(m); rank.Urgency < StayHome {
+		g.keep(m, rank, born)
 	}
 }
 
-// Hear takes a packet from the modem. Anyone may have sent it.
-func (g *Gateway) Hear(now time.Duration, raw []byte) {
+// Holds reports whether a message has been offered or taken, and does not stay at home.
+func (g *Gateway) Holds(key message.Key) bool { return g.held[key] != nil }
+
+// Rerank changes the urgency of a message that it Holds, as when a call has ended. It cannot send one home.
+func (g *Gateway) Rerank(key message.Key, urgency Urgency) {
+	if h := g.held[key]; h != nil {
+		h.urgency = min(urgency, Spare)
+	}
+}
+
+// Hear takes a packet from the modem. Anyone may have sent it. It returns the sender's Neighbour.ID, or 0 if it is no gateway's.
+func (g *Gateway) Hear(now time.Duration, raw []byte) uint16 {
 	g.now = now
 	p, err := parse(raw)
 	if err != nil || len(raw) > g.channel.PacketBytes {
-		return
+		return 0
 	}
 	for p.sender == g.peers[self].id { // a namesake
 		g.peers[self].id, g.linksUntold = idOf(g.random.Uint64()), retellLinks
 	}
 	g.listened()
-	from, airtime := g.meet(p), g.channel.airtime(len(raw))
+	from, airtime := g.meet(p), g.channel.Airtime(len(raw))
 	carried := g.unpack(from, p, now-airtime)
 	if p.digest != nil {
 		g.read(from, p, now-airtime, carried)
@@ -143,6 +172,7 @@ func (g *Gateway) Hear(now time.Duration, raw []byte) {
 	}
 	g.heard(from, p, airtime)
 	g.retire()
+	return uint16(p.sender)
 }
 
 // Flush sends a packet if one is due, and returns when to call it again.

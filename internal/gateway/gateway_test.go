@@ -14,20 +14,21 @@ import (
 // lone is the host of one gateway, to which a test speaks in packets.
 type lone struct {
 	*Gateway
-	t     testing.TB
-	clock time.Duration
-	taken map[message.Key]*message.Message
-	sent  [][]byte
+	t      testing.TB
+	clock  time.Duration
+	taken  map[message.Key]*message.Message
+	sent   [][]byte
+	handed int // with repeats
 }
 
 func newLone(t testing.TB, duty float64) *lone {
 	l := &lone{t: t, taken: map[message.Key]*message.Message{}}
-	l.Gateway = New(0, Config{Host: l, Channel: Channel{1200, 230, 300 * time.Millisecond, 100 * time.Millisecond, duty}})
+	l.Gateway = New(0, Config{Host: l, Channel: Channel{1200, 230, 300 * time.Millisecond, 100 * time.Millisecond, duty, true}})
 	return l
 }
 
 func (l *lone) Get(key message.Key) *message.Message { return l.taken[key] }
-func (l *lone) Urgency(*message.Message) Urgency     { return Usual }
+func (l *lone) Rank(m *message.Message) Rank         { return Rank{Usual, string(m.Origin())} }
 func (l *lone) Verify(m *message.Message) bool       { return m.Verify() }
 
 func (l *lone) Take(m *message.Message, _ time.Duration) {
@@ -41,7 +42,7 @@ func (l *lone) Transmit(raw []byte) {
 	if _, err := parse(raw); err != nil || len(raw) > l.channel.PacketBytes {
 		l.t.Fatalf("it sent %d bytes: %v", len(raw), err)
 	}
-	if len(l.sent) == 0 || !bytes.Equal(raw, l.sent[len(l.sent)-1]) {
+	if l.handed++; len(l.sent) == 0 || !bytes.Equal(raw, l.sent[len(l.sent)-1]) {
 		l.sent = append(l.sent, raw)
 	}
 }
@@ -72,9 +73,10 @@ func (l *lone) hear(pieces ...[]byte) {
 	l.Hear(l.clock, carrying(pieces...))
 }
 
+// signed has a body that is not squeezed.
 func signed(t testing.TB, number, bodyBytes int) *message.Message {
 	m, err := message.Sign(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(number)}, ed25519.SeedSize)), message.Draft{
-		Kind: message.SOS, Body: bytes.Repeat([]byte{byte(number)}, bodyBytes), UnixSeconds: int64(number),
+		Kind: message.SOS, Body: append(bytes.Repeat([]byte{byte(number)}, bodyBytes-1), 0xff), UnixSeconds: int64(number),
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -140,6 +142,31 @@ func TestForgedFragmentGivesWayToTheTrueOneAndIsNeverSent(t *testing.T) {
 	}
 }
 
+func TestLongTextCrossesInOnePacketAndComesOutTheSame(t *testing.T) {
+	m, err := message.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), message.Draft{
+		Kind: message.SOS, Body: bytes.Repeat([]byte("We are on the roof, and the water is rising. "), 9),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := newLone(t, 1)
+	if l.hear(l.cut(m)[0]); l.taken[m.Key] == nil || !bytes.Equal(l.taken[m.Key].Raw, m.Raw) {
+		t.Errorf("it took %v from the first of %d pieces", l.taken, len(l.cut(m)))
+	}
+}
+
+func TestModemThatMayQueueIsHandedEachPacketOnce(t *testing.T) {
+	l := newLone(t, 1)
+	l.channel.HoldsOne = false
+	for i := range 20 {
+		l.Offer(0, signed(t, i, 80), 0)
+	}
+	l.Hear(0, (&packet{sender: 7, next: l.peers[self].id, digest: &digest{span: oldest - 1}}).encode())
+	if l.run(time.Minute); len(l.sent) < 20 || l.handed != len(l.sent) {
+		t.Errorf("it handed over %d packets %d times", len(l.sent), l.handed)
+	}
+}
+
 func TestRubbishTakesBoundedMemory(t *testing.T) {
 	l := newLone(t, 1)
 	for i := range 3 * mostLoose {
@@ -157,13 +184,13 @@ func TestItKeepsToItsDutyWhenTheModemDoesNot(t *testing.T) {
 	for i := range 100 {
 		l.Offer(0, signed(t, i, 80), 0)
 	}
-	for l.clock < dutyPeriod-5*time.Second {
+	for l.clock < DutyPeriod-5*time.Second {
 		l.Hear(l.clock, (&packet{sender: 7, next: l.peers[self].id, digest: &digest{span: oldest - 1}}).encode())
 		l.run(5 * time.Second)
 	}
 	var used time.Duration
 	for _, raw := range l.sent {
-		used += l.channel.airtime(len(raw))
+		used += l.channel.Airtime(len(raw))
 	}
 	if used > 12*time.Second || used < 8*time.Second {
 		t.Errorf("it sent for %v of its 12 s", used)

@@ -5,7 +5,8 @@ import (
 	"time"
 )
 
-const dutyPeriod = 10 * time.Minute
+// DutyPeriod is the time over which a duty is counted.
+const DutyPeriod = 10 * time.Minute
 
 // modem is what the gateway can guess of its modem, which never says when a packet has gone, or that it had no room for one.
 type modem struct {
@@ -32,10 +33,12 @@ func (g *Gateway) endsAt() time.Duration { return g.startsAt + meanTries*g.chann
 func (g *Gateway) freeAt() time.Duration {
 	if g.empty {
 		return 0
+	} else if !g.channel.HoldsOne {
+		return g.endsAt()
 	}
 	const typicalBytes, lateSlots = 180, 8 // the repeats must last until the modem is almost surely empty
 	early := time.Duration(earlySlots * float64(g.channel.Slot))
-	return g.endsAt() + max(-early, lateSlots*g.channel.Slot-g.channel.airtime(min(g.channel.PacketBytes, typicalBytes)))
+	return g.endsAt() + max(-early, lateSlots*g.channel.Slot-g.channel.Airtime(min(g.channel.PacketBytes, typicalBytes)))
 }
 
 func (g *Gateway) newPacket() *packet {
@@ -43,17 +46,25 @@ func (g *Gateway) newPacket() *packet {
 }
 
 func (g *Gateway) hand(p *packet) {
-	raw, follows := p.encode(), !g.empty && g.now < g.endsAt()+g.turn
+	raw, follows := p.encode(), g.channel.HoldsOne && !g.empty && g.now < g.endsAt()+g.turn
 	g.serial, g.sentAt, g.startsAt = (g.serial+1)%serials, g.now, max(g.now, min(g.endsAt(), g.now+meanTries*g.channel.Slot))
 	if g.empty {
 		g.startsAt = g.now
 	}
-	if g.lasts, g.empty, g.repeat = g.channel.airtime(len(raw)), false, nil; follows {
+	if g.lasts, g.empty, g.repeat = g.channel.Airtime(len(raw)), false, nil; follows {
 		g.repeat, g.repeatTill = raw, g.now+g.lasts
 	}
-	g.spells = append(slices.DeleteFunc(g.spells, func(s spell) bool { return s.endsAt < g.now-dutyPeriod }), spell{g.endsAt(), g.lasts})
+	g.Spend(g.endsAt(), g.lasts)
 	g.host.Transmit(raw)
 }
+
+// Spend counts airtime against the duty. The host tells of what the modem has sent for others, or before a restart.
+func (g *Gateway) Spend(endsAt, lasts time.Duration) {
+	g.spells = append(slices.DeleteFunc(g.spells, func(s spell) bool { return s.endsAt < g.now-DutyPeriod }), spell{endsAt, lasts})
+}
+
+// MaySend is when the duty will have room for a packet of any size.
+func (g *Gateway) MaySend() time.Duration { return g.fits(g.channel.PacketBytes, 1) }
 
 // tend repeats a packet if that is due, and returns when the modem next needs looking at, which is past if it is free.
 func (g *Gateway) tend() time.Duration {
@@ -76,15 +87,20 @@ func (g *Gateway) deferred(airtime time.Duration) bool {
 	return !g.empty
 }
 
-// dutyAllows is when a packet will fit within a share of the duty. One that is larger than the share may have it all.
+// dutyAllows is when a packet will fit within a share of the duty, and within all of it however much is added to the packet.
 func (g *Gateway) dutyAllows(bytes int, share float64) time.Duration {
+	return max(g.fits(bytes, share), g.MaySend())
+}
+
+// fits is when so many bytes will fit within a share of the duty. If they are more than the share, they may have it all.
+func (g *Gateway) fits(bytes int, share float64) time.Duration {
 	if g.channel.Duty >= 1 {
 		return 0
 	}
-	left := time.Duration(share*g.channel.Duty*float64(dutyPeriod)) - g.channel.airtime(bytes)
+	left := time.Duration(share*g.channel.Duty*float64(DutyPeriod)) - g.channel.Airtime(bytes)
 	for _, s := range slices.Backward(g.spells) {
 		if left -= s.lasts; left < 0 {
-			return s.endsAt + dutyPeriod
+			return s.endsAt + DutyPeriod
 		}
 	}
 	return 0

@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
+	"floodlight.example/floodlight/internal/gateway/squeeze"
 	"floodlight.example/floodlight/internal/mesh/message"
 )
 
@@ -16,18 +19,46 @@ const (
 	fragmentHead = 5
 )
 
+// squeezedMark is a bit of a message's first byte that no message sets. It says that the body has been squeezed.
+const squeezedMark = 1 << 2
+
+const bodyAt = message.OverheadBytes - ed25519.SignatureSize
+
+// shrink returns a message as it goes on the air.
+func shrink(m *message.Message) []byte {
+	packed := squeeze.Pack(m.Body())
+	if packed == nil {
+		return m.Raw
+	}
+	return withBody(m.Raw, packed)
+}
+
+// expand is the reverse of shrink.
+func expand(raw []byte) []byte {
+	if len(raw) <= message.OverheadBytes || raw[0]&squeezedMark == 0 {
+		return raw
+	}
+	return withBody(raw, squeeze.Unpack(raw[bodyAt:len(raw)-ed25519.SignatureSize], message.MaxBodyBytes))
+}
+
+func withBody(raw, body []byte) []byte {
+	other := slices.Concat(raw[:bodyAt], body, raw[len(raw)-ed25519.SignatureSize:])
+	other[0] ^= squeezedMark
+	return other
+}
+
 // cut is the same at every gateway, so that any of them can send the fragment that another's neighbour lacks.
 func (g *Gateway) cut(m *message.Message) [][]byte {
-	most := g.channel.PacketBytes - headBytes - 1
-	if len(m.Raw) <= most {
-		return [][]byte{m.Raw}
+	raw, most := shrink(m), g.channel.PacketBytes-headBytes-1
+	if len(raw) <= most {
+		return [][]byte{raw}
 	}
 	// Fragments leave room for a digest, where the packets are large enough for that to pay.
 	share := most - fragmentHead - most/16
-	pieces := make([][]byte, (len(m.Raw)+share-1)/share)
+	pieces := make([][]byte, (len(raw)+share-1)/share)
 	for i := range pieces {
 		head := append(appendUint(nil, mix(m.Key.Tag^m.Key.Stamp)%fragmentMark|fragmentMark, 3), byte(i), byte(len(pieces)))
-		pieces[i] = append(head, m.Raw[i*len(m.Raw)/len(pieces):(i+1)*len(m.Raw)/len(pieces)]...)
+		pieces[i] = append(head, raw[i*len(raw)/len(pieces):(i+1)*len(raw)/len(pieces)]...)
 	}
 	return pieces
 }

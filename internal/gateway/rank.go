@@ -3,8 +3,6 @@ package gateway
 import (
 	"math"
 	"time"
-
-	"floodlight.example/floodlight/internal/mesh/message"
 )
 
 // tier is the order of service. A gateway sends nothing of one tier while it has an offer of a lower one.
@@ -54,21 +52,21 @@ func (g *Gateway) weight(p *piece) float32 {
 	return float32(1 + math.Pow(float64(waited)/float64(g.span(agedAfter)), agePower))
 }
 
-// callers has, by origin, when its last few messages came to the channel.
+// callers has, by name, when her last few messages came to the channel.
 type callers map[string][]time.Duration
 
-// talked books a message to its origin, and reports whether that has sent so many lately that it must wait for others.
-func (c callers) talked(m *message.Message, born time.Duration) bool {
+// talked books a message to its caller, and reports whether she has sent so many lately that she must wait for others.
+func (c callers) talked(caller string, born time.Duration) bool {
 	const most, within, tidyAt = 5, 300 * time.Second, 1024
 	if len(c)%tidyAt == tidyAt-1 {
-		for origin, times := range c {
+		for name, times := range c {
 			if times[len(times)-1] < born-within {
-				delete(c, origin)
+				delete(c, name)
 			}
 		}
 	}
-	times := c[string(m.Origin())]
+	times := c[caller]
 	talked := len(times) == most && times[0] > born-within
-	c[string(m.Origin())] = append(times[max(0, len(times)+1-most):], born)
+	c[caller] = append(times[max(0, len(times)+1-most):], born)
 	return talked
 }

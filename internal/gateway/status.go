@@ -60,7 +60,7 @@ func (g *Gateway) tellDue() time.Duration {
 }
 
 // beatGap is the least silence between signs of life, which keeps each chain of them under 1% of the channel.
-func (g *Gateway) beatGap() time.Duration { return max(135*g.channel.airtime(16), 30*time.Second) }
+func (g *Gateway) beatGap() time.Duration { return max(135*g.channel.Airtime(16), 30*time.Second) }
 
 // beatDue is when to break a silence. Whoever has been silent longest tends to do it, so all take turns, and the
 // load is much the same however many they are. Those that cannot hear each other cannot take turns, and wait longer.

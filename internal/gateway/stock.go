@@ -30,7 +30,7 @@ type stock struct {
 type held struct {
 	key     message.Key
 	urgency Urgency
-	talked  bool // its origin had sent too many
+	talked  bool // its caller had sent too many
 }
 
 type piece struct {
@@ -47,10 +47,10 @@ type piece struct {
 func (p *piece) term() uint32 { return uint32(p.hash & sumMask) }
 
 // keep adds a sound message.
-func (g *Gateway) keep(m *message.Message, urgency Urgency, born time.Duration) {
-	h, parts := &held{key: m.Key, urgency: urgency}, g.cut(m)
-	if g.held[m.Key] = h; born != longAgo {
-		h.talked = g.callers.talked(m, born)
+func (g *Gateway) keep(m *message.Message, rank Rank, born time.Duration) {
+	h, parts := &held{key: m.Key, urgency: rank.Urgency}, g.cut(m)
+	if g.held[m.Key] = h; born != longAgo && rank.Caller != "" {
+		h.talked = g.callers.talked(rank.Caller, born)
 	}
 	for i, bytes := range parts {
 		hash := hashOf(bytes)
@@ -192,12 +192,12 @@ func (g *Gateway) assemble(fresh *piece) {
 }
 
 func (g *Gateway) accept(raw []byte, born time.Duration) {
-	m, err := message.Parse(raw)
+	m, err := message.Parse(expand(raw))
 	if err != nil || g.held[m.Key] != nil || !g.host.Verify(m) {
 		return
 	}
-	if urgency := g.host.Urgency(m); urgency < StayHome {
-		g.keep(m, urgency, born)
+	if rank := g.host.Rank(m); rank.Urgency < StayHome {
+		g.keep(m, rank, born)
 		g.host.Take(m, min(g.now-born, History))
 	}
 }

@@ -208,7 +208,9 @@ func (s *station) Take(m *message.Message, _ time.Duration) {
 
 func (s *station) Get(key message.Key) *message.Message { return s.Calls[s.calls[key]].Message }
 
-func (s *station) Urgency(m *message.Message) gateway.Urgency { return s.Calls[s.calls[m.Key]].Urgency }
+func (s *station) Rank(m *message.Message) gateway.Rank {
+	return gateway.Rank{Urgency: s.Calls[s.calls[m.Key]].Urgency, Caller: string(m.Origin())}
+}
 
 func (s *station) Verify(m *message.Message) bool {
 	call, known := s.calls[m.Key]

@@ -179,6 +179,6 @@ func (c *Channel) Sent() []Sent { return c.sent }
 // AsTold is all that a gateway is told of the channel.
 func AsTold(p scenario.Packet) gateway.Channel {
 	return gateway.Channel{
-		BitsPerSecond: p.BitS, PacketBytes: p.PacketBytes, Preamble: p.Airtime(0), Slot: p.Slot(), Duty: p.Duty,
+		BitsPerSecond: p.BitS, PacketBytes: p.PacketBytes, Preamble: p.Airtime(0), Slot: p.Slot(), Duty: p.Duty, HoldsOne: true,
 	}
 }

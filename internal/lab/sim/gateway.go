@@ -155,9 +155,9 @@ func (s *station) Get(key message.Key) *message.Message { return s.phone.disk.Ge
 
 func (s *station) Verify(m *message.Message) bool { return m.Verify() }
 
-func (s *station) Urgency(m *message.Message) gateway.Urgency {
+func (s *station) Rank(m *message.Message) gateway.Rank {
 	if m.Kind() == message.SOS {
-		return gateway.Usual
+		return gateway.Rank{Urgency: gateway.Usual, Caller: string(m.Origin())}
 	}
-	return gateway.StayHome
+	return gateway.Rank{Urgency: gateway.StayHome}
 }

@@ -1,0 +1,54 @@
+package gateway
+
+import "time"
+
+// Report is what a gateway shows its operator.
+type Report struct {
+	Neighbours []Neighbour
+	Held       int           // messages
+	Waiting    int           // pieces that some neighbour probably lacks
+	Wait       time.Duration // about how long those will take
+	Lacking    int           // pieces that a neighbour is known to have, and this gateway does not
+	Turn       time.Duration // of a typical packet
+	Beat       time.Duration // the least time between signs of life on an idle channel
+}
+
+// Neighbour is a gateway that is heard directly.
+type Neighbour struct {
+	ID      uint16
+	Quality float64 // the share of packets that get through, both ways
+	Quiet   time.Duration
+}
+
+// Report changes nothing.
+func (g *Gateway) Report(now time.Duration) Report {
+	r := Report{Held: len(g.held), Turn: g.turn, Beat: g.beatGap()}
+	var near peerSet
+	unsent := 0 // history that a neighbour lacks is live only in part
+	for _, e := range g.around(self) {
+		if p := &g.peers[e.to]; p.sent > 0 {
+			r.Neighbours, near = append(r.Neighbours, Neighbour{uint16(p.id), float64(e.quality), now - p.heardAt}), near|1<<e.to
+			if p.digest != nil && p.patience > 0 {
+				r.Lacking = max(r.Lacking, p.surplus)
+			}
+			if p.digest != nil && now-p.heardAt < recentFor && p.digest.count < len(g.whole)-mostLive {
+				unsent = max(unsent, len(g.whole)-p.digest.count)
+			}
+		}
+	}
+	for _, p := range g.live {
+		for peer := range (p.lacking & near).all() {
+			if p.of != nil && p.lack[peer] > 0.5 {
+				r.Waiting++
+				break
+			}
+		}
+	}
+	r.Waiting = max(r.Waiting, unsent)
+	// A piece takes about five turns among the usual rivals, and little over one with none.
+	r.Wait = g.span(float64(r.Waiting) * (1.25 + 4*min(g.rivalry(), 1)))
+	if duty := g.channel.Duty; r.Waiting > 0 && duty < 1 {
+		r.Wait = max(r.Wait, g.MaySend()-now+g.span(float64(r.Waiting)/duty)-DutyPeriod, g.MaySend()-now)
+	}
+	return r
+}
