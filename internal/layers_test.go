@@ -19,8 +19,9 @@ var groups = map[string][]string{
 	"support":  {},
 	"mesh":     {"support/fifo", "support/mark", "/radio"},
 	"gateway":  {"mesh/message"},
+	"modem":    {"gateway"},
 	"store":    {"support", "mesh"},
-	"dispatch": {"support", "mesh", "store", ".", "web/api/schema"},
+	"dispatch": {"support", "mesh", "gateway", "modem", "store", ".", "web/api/schema"},
 	"web":      {"support", "mesh", "store", ".", "dispatch"},
 	"lab":      {"support", "mesh", "gateway", "store", ".", "dispatch", "web", "/radio", "/client"},
 }

@@ -44,6 +44,7 @@ type nodeFlags struct {
 	lan         lanFlags
 	https       httpsFlags
 	helpPoint   helpPointFlags
+	gateway     gatewayFlags
 }
 
 func newNodeCommand() *cobra.Command {
@@ -74,6 +75,7 @@ prints is "listening on ADDRESS", once it is ready.`,
 	f.https.addFlags(cmd)
 	f.helpPoint.addFlags(cmd)
 	f.lan.addFlags(cmd)
+	f.gateway.addFlags(cmd)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("radio", cobra.FixedCompletions(publicRadios, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
 }
@@ -103,6 +105,10 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	fit, ok := radios[kind]
 	if !ok {
 		return usageErrorf("--radio must be one of %q, not %q", publicRadios, f.radio)
+	}
+	gatewayConfig, err := f.gateway.config()
+	if err != nil {
+		return err
 	}
 	var pageOptions []page.Option
 	if f.mapFile != "" {
@@ -168,6 +174,9 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 	}
 	if f.https.cert != "" {
 		served.CertificateEnd = place.CountyEnd
+	}
+	if gatewayConfig != nil {
+		served.Gateway = s.StartGateway(*gatewayConfig, cfg.Logger)
 	}
 	handler := api.New(s.Node, served)
 	announce(out, f, listener, setup.lan, s.Node.Status())

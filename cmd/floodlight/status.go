@@ -75,6 +75,7 @@ func printStatus(out io.Writer, s client.Status) error {
 	for _, link := range s.Closed {
 		fmt.Fprintf(table, "\t%s\tclosed\t%v ago\t%s\n", link.Peer, roundSeconds(link.AgoSeconds, time.Second), link.Cause)
 	}
+	printGateway(table, s.Gateway)
 	for _, act := range slices.Sorted(maps.Keys(s.Reasons)) {
 		if causes := describeCauses(s.Reasons[act]); causes != "" {
 			fmt.Fprintf(table, "%ss\t%s\n", act, causes)

@@ -44,6 +44,9 @@ type Node interface {
 
 // Herald speaks for a node that is a station. Its methods may be called from any goroutine.
 type Herald struct {
+	// HasGateway says that its words may be heard even with no link.
+	HasGateway atomic.Bool
+
 	node    Node
 	index   *index.Index
 	dir     string
@@ -206,7 +209,7 @@ func (h *Herald) speak(ctx context.Context) error {
 	switch {
 	case first, w.Got != "" && (h.receipts.AllowN(now, 1) || w.full && h.fulls.AllowN(now, 1)):
 		kind = floodlight.KindSOS
-	case due && len(h.node.Status().Links) > 0:
+	case due && (len(h.node.Status().Links) > 0 || h.HasGateway.Load()):
 		h.news.ReserveN(now, 1)
 	case !w.news || !h.news.AllowN(now, 1) && (!w.ends || !h.receipts.AllowN(now, 1)):
 		return nil

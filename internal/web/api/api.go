@@ -18,6 +18,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/gatewayhost"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/roll"
 	"floodlight.example/floodlight/internal/web/api/schema"
@@ -49,6 +50,8 @@ type Config struct {
 	Herald *roll.Herald
 	// CertificateEnd gives that of the county's certificate, or zero if it cannot be read. It is nil where there is to be none.
 	CertificateEnd func() time.Time
+	// Gateway is nil for a node with none.
+	Gateway *gatewayhost.Host
 	// Mounts adds handlers behind the same guard, by http.ServeMux pattern.
 	Mounts map[string]http.Handler
 }
@@ -68,6 +71,7 @@ type server struct {
 
 	certificateEnd func() time.Time
 	trustFault     func() error
+	gateway        *gatewayhost.Host
 
 	// Whatever waits for the node does so in a room, so that together they leave connections for an SOS.
 	capacity          gate.Capacity
@@ -93,7 +97,7 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 	}
 	s.pages[Crew] = make(gate.Room, 1) // such a board scans every call, and a second would only take the CPU from the others
 	s.sender = rationed{node, newGuestRations(), s.checkUser, s.noteCaller}
-	s.callers.dir = cfg.Dir
+	s.callers.dir, s.gateway = cfg.Dir, cfg.Gateway
 	s.writer, s.station, s.alone = cfg.Writer, cfg.Station, cfg.Writer == nil
 	s.certificateEnd, s.trustFault, s.herald = cfg.CertificateEnd, cfg.TrustFault, cfg.Herald
 	if s.alone {
@@ -225,7 +229,7 @@ func drain(r *http.Request) {
 func (s *server) status(w http.ResponseWriter, _ *http.Request) error {
 	doc := schema.FromStatus(s.node.Status(), s.version)
 	doc.Folder, doc.End = s.node.Folder(), s.node.Bookmark(doc.End)
-	if s.trustFault != nil {
+	if doc.Gateway = s.gatewayStatus(); s.trustFault != nil {
 		if err := s.trustFault(); err != nil {
 			doc.TrustFault = strings.ToValidUTF8(err.Error(), "?")
 		}

@@ -68,6 +68,7 @@ func (s *server) desk(w http.ResponseWriter, r *http.Request) error {
 	var doc schema.Desk
 	return answerIf(w, &doc, s.readSoFar(r.Context(), func(v *index.View) {
 		doc = desk.Screen(v, notices, s.herald.Setting(), query)
+		doc.Gateway = s.gatewayStatus()
 	}))
 }
 

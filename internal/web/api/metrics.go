@@ -117,7 +117,7 @@ func (s *server) metrics(w http.ResponseWriter, r *http.Request) error {
 		{"failed_syncs_total", "Syncs of the disk that failed.", status.FailedSyncs},
 		{"memory_bytes", "Memory that the Go runtime holds.", memory[0].Value.Uint64() - memory[1].Value.Uint64()},
 		{"goroutines", "Goroutines that exist.", runtime.NumGoroutine()},
-	}, s.callMetrics(r.Context()), s.certificateMetrics()) {
+	}, s.callMetrics(r.Context()), s.certificateMetrics(), s.gatewayMetrics()) {
 		kind := "gauge"
 		if strings.HasSuffix(m.name, "_total") {
 			kind = "counter"

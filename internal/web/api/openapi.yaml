@@ -1227,6 +1227,38 @@ components:
         taken: { type: integer }
         overdue: { type: integer }
         ended: { type: integer }
+    Gateway:
+      description: "The node's gateway to other meshes, if it has one."
+      type: object
+      additionalProperties: false
+      properties:
+        modem: { type: string }
+        fault: { type: string, description: "Why it carries nothing for now." }
+        amateur: { type: boolean }
+        heard:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              name: { type: string, description: "A call sign or a device's name, which nobody has checked." }
+              quality: { type: number, description: "The share of packets that get through." }
+              quiet_s: { type: integer }
+        load: { type: number, description: "The share of the last ten minutes for which the channel was in use." }
+        sending: { type: number, description: "The share for which this modem was sending." }
+        duty: { type: number, description: "The most that sending may be." }
+        held: { type: integer, description: "Messages that it carries." }
+        ended: { type: integer, description: "Calls that have ended, whose messages go last." }
+        waiting: { type: integer, description: "Packets' worth of them that some neighbour lacks." }
+        wait_s: { type: integer, description: "About how long those will take." }
+        lacking: { type: integer, description: "Packets' worth that a neighbour has and it lacks." }
+        spare_waiting: { type: integer, description: "Receipts and signs of life that wait for room, and 1 for any check-ins." }
+        packets_sent: { type: integer }
+        packets_heard: { type: integer }
+        taken: { type: integer, description: "Messages taken off the channel." }
+        handheld_texts: { type: integer, description: "Texts that made or updated a call." }
+        modem_faults: { type: integer }
+
     Desk:
       type: object
       additionalProperties: false
@@ -1235,6 +1267,7 @@ components:
         now: { type: string, format: date-time }
         office: { type: string, description: "The name under which the node trusts its own key." }
         station: { $ref: "#/components/schemas/Setting" }
+        gateway: { $ref: "#/components/schemas/Gateway" }
         links: { type: integer }
         catching_up: { type: boolean }
         reading: { type: boolean, description: "The calls are still growing from history. There are no stations, crews or orders until then." }
@@ -1477,6 +1510,7 @@ components:
         kept_since: { type: string, format: date-time, description: "About how far back it has every message. One that is dated far ahead counts by its arrival. Absent while it has all that it knows of." }
         sos_kept_since: { type: string, format: date-time, description: The same for SOS. }
         trust_fault: { type: string, description: "What is wrong with the list of trusted keys. Only its sound lines count." }
+        gateway: { $ref: "#/components/schemas/Gateway" }
         damaged: { type: integer, description: Corrupt records found. Their messages are fetched again. }
         reasons:
           description: "Why the node has acted since it started: counts by act (dial, close, pull, refusal), then by cause."

@@ -5,6 +5,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/gatewayhost"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/roll"
 )
@@ -82,6 +83,8 @@ type Desk struct {
 	// Newest is the place in history of the latest plea on an open call, and NewestCall that call.
 	Newest     floodlight.Cursor `json:"newest,string"`
 	NewestCall ID                `json:"newest_call,omitzero"`
+
+	Gateway *gatewayhost.Status `json:"gateway,omitzero"` // the node's own
 
 	Stations []roll.Station `json:"stations"`
 	Crews    []Crew         `json:"crews"`

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/gatewayhost"
 )
 
 // Status is a snapshot of a node. Its fields are those of floodlight.Status.
@@ -51,6 +52,8 @@ type Status struct {
 	SOSKeptSince time.Time         `json:"sos_kept_since,omitzero"`
 	Damaged      int               `json:"damaged"`
 	TrustFault   string            `json:"trust_fault,omitzero"`
+
+	Gateway *gatewayhost.Status `json:"gateway,omitzero"`
 
 	Counters Counters                     `json:"counters"`
 	Reasons  map[string]map[string]uint64 `json:"reasons"`

@@ -3,6 +3,7 @@
 import { isolated } from "../dom.js";
 import { Stored } from "../storage.js";
 import * as words from "../words.js";
+import { gatewayAlarms } from "./gateway.js";
 import { jobStates, trouble } from "./phrases.js";
 
 /**
@@ -20,8 +21,9 @@ const titles = [["stations", "A station is out of touch"], ["jobs", "A job needs
 const mostCounted = 1000;
 
 /** @type {(desk: Desk, board: Board) => Alarm[]} */
-const ofStations = ({ stations }, { links }) => [
-  ...(links === 0 ? [{ keys: ["alone"], text: "This desk is cut off. What you send waits here." }] : []),
+const ofStations = ({ stations, gateway }, { links }) => [
+  ...gatewayAlarms(gateway),
+  ...(links === 0 && !gateway?.heard?.length ? [{ keys: ["alone"], text: "This desk is cut off. What you send waits here." }] : []),
   ...stations.filter(({ alarm }) => alarm).map((station) => ({
     text: `${isolated(station.name)}: ${trouble(station)}`,
     keys: [...(station.silent ? ["silent"] : []), ...(station.lacks ?? []).map(({ topic, text, withdrawn }) => [topic, text, withdrawn])].map((wrong) => `${station.id} ${wrong}`),

@@ -7,6 +7,7 @@ import { PlaceField } from "../place.js";
 import { Field } from "../storage.js";
 import * as words from "../words.js";
 import { picking, placeHint } from "./dialogs.js";
+import { gatewayEntries } from "./gateway.js";
 import { crewStates, jobStates, trouble, whyUnsaved } from "./phrases.js";
 
 /**
@@ -39,7 +40,7 @@ export class Rosters {
   show(desk) {
     const { crews, stations, station } = (this.#desk = desk);
     patch(find("#crews ol", HTMLElement), crews.length > 0 ? crews.map((crew) => this.#crew(crew)) : [make("li", "empty", "No crew has signed on.")]);
-    patch(find("#stations ol", HTMLElement), stations.length > 0 ? stations.map((other) => this.#station(other)) : [make("li", "empty", "No station has been heard.")]);
+    patch(find("#stations ol", HTMLElement), [...gatewayEntries(desk.gateway), ...(stations.length > 0 ? stations.map((other) => this.#station(other)) : [make("li", "empty", "No station has been heard.")])]);
     setText(find("#own-station", HTMLElement), station ? "This station's name and place…" : "Name this station…");
   }
 

@@ -73,6 +73,7 @@
  * @property {Station[]} stations
  * @property {Crew[]} crews
  * @property {Order[]} orders
+ * @property {import("./gateway.js").Gateway} [gateway] this node's own
  * @property {Pick<Station, "name" | "kind" | "place" | "at">} [station] this node's own
  */
 

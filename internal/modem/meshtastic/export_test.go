@@ -1,0 +1,3 @@
+package meshtastic
+
+var ChannelOf = channelOf
