@@ -69,6 +69,10 @@ type Post struct {
 	Place  string
 	// Unconfirmed marks an ActOnMyWay that did not know of a close, a recall, or its sender's turning back.
 	Unconfirmed bool
+	// Role is that of a helper. EnrolledAs is the name in its grant, and VouchedBy the office or the station that answers for it.
+	Role, EnrolledAs, VouchedBy string
+	// Unheeded marks a claim that keeps the call from nobody, since the node does not believe its sender.
+	Unheeded bool
 }
 
 func newPost(p call.Post) *Post {
@@ -81,7 +85,8 @@ func newPost(p call.Post) *Post {
 
 func newReply(r call.Reply) *Post {
 	p := newPost(r.Post)
-	p.Unconfirmed = r.Unconfirmed
+	p.Unconfirmed, p.Unheeded = r.Unconfirmed, r.Unheeded
+	p.Role, p.EnrolledAs, p.VouchedBy = string(r.Role), r.As, r.By
 	p.Outdated, p.Lapsed, p.Lapses = r.Outdated, r.Lapsed, max(r.Lapses.Unix(), 0)
 	return p
 }
@@ -117,6 +122,8 @@ type Call struct {
 	// OnTheWay and SaidResolved count the people, other than the caller, whose last word that is. Lapsed counts
 	// those whose word is too old to count.
 	OnTheWay, SaidResolved, Lapsed int
+	// Neighbours counts those who say that they are on their way, and whom the node does not believe.
+	Neighbours int
 	// Partial says that some messages about it may be missing, for want of disk. Old says more: its caller
 	// last spoke before the history that a full node keeps whole, so it may well have ended.
 	Partial, Old bool
@@ -157,7 +164,7 @@ func newCall(g index.Group) *Call {
 		Updates: new(Posts), Replies: new(Posts), id: c.First.Message.ID,
 		PositionStale: c.Stale, Place: c.Place, Moved: c.Moved, Rivals: new(Posts), Unconfirmed: c.Unconfirmed, Missing: c.Missing,
 		AskedAgain: c.AskedAgain, Exercise: c.Exercise, Via: c.First.Via,
-		Code: c.Code.String(), Danger: string(c.Danger), Reached: g.Reached,
+		Code: c.Code.String(), Danger: string(c.Danger), Reached: g.Reached, Neighbours: c.Neighbours,
 	}
 	if g.Main != nil {
 		call.Main = newCall(index.Group{Call: *g.Main})

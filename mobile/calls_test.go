@@ -20,6 +20,7 @@ func TestASpareDeskReopensACallAndItsCrewSetsOutAgain(t *testing.T) {
 		check(t, n.Trust(desk.Status().Identity, "County EOC"))
 		check(t, n.Trust(spare.Status().Identity, "County EOC"))
 	}
+	check(t, desk.Enrol(NewGrant(must(crew.Enrolment()).QRText, "Boat 7")))
 	id := must(spare.CallForHelp(&Draft{ForOther: true, At: NewPosition(1, 2), AtTime: 1e9, WithinMetres: 30, People: 3}, ""))
 	must(spare.Answer(must(spare.Call(id)), ActUpdate, &Draft{Text: "They went to the church", Moved: true, Uncounted: true}))
 	c := await(t, crew, id, func(c *Call) bool { return c.At == nil })
@@ -45,6 +46,7 @@ func TestTheMainCallOfAJoinedRowHasItsDuplicatesAndTheirHelpers(t *testing.T) {
 	air.SetRange(1, 2, true)
 	crew, desk := open(t, t.TempDir(), &air, 1), open(t, t.TempDir(), &air, 2)
 	check(t, desk.Trust(desk.Status().Identity, "County EOC"))
+	check(t, desk.Enrol(NewGrant(must(crew.Enrolment()).Code, "Boat 7")))
 	main, other := must(desk.CallForHelp(&Draft{Text: "14 Mill Lane"}, "")), must(desk.CallForHelp(&Draft{Text: "Sinking"}, ""))
 	must(crew.Answer(await(t, crew, other, func(*Call) bool { return true }), ActOnMyWay, nil))
 	taken := await(t, desk, other, func(c *Call) bool { return c.OnTheWay == 1 })

@@ -81,6 +81,7 @@ type valley struct {
 	phones [calltest.Nodes]*phone
 	id     floodlight.ID
 	county calltest.County
+	grants []floodlight.ID
 }
 
 func (v *valley) check(err error) {
@@ -104,6 +105,15 @@ func (v *valley) trustDesks(p *phone) {
 	for _, desk := range v.phones[calltest.Desk:] {
 		v.check(p.Trust(desk.Status().Identity, "County EOC"))
 	}
+}
+
+// enrolCrews has every phone hear of that before the play, whose model knows only the messages about its calls.
+func (v *valley) enrolCrews() {
+	for i, p := range v.phones[:calltest.Desk] {
+		v.check(v.phones[calltest.Desk].Enrol(v.t.Context(), rescue.Grant{Code: p.Code(), Name: fmt.Sprint("Boat ", i)}))
+	}
+	v.HearAll(calltest.Desk)
+	v.grants = v.held(calltest.Desk)
 }
 
 func (v *valley) stop(i int) {
@@ -149,7 +159,9 @@ func (v *valley) Do(i int, in call.Intent, clock time.Duration) (floodlight.ID, 
 
 func (v *valley) held(i int) (ids []floodlight.ID) {
 	for _, e := range must(v.phones[i].History(floodlight.Start, 0)).Entries {
-		ids = append(ids, e.ID)
+		if !slices.Contains(v.grants, e.ID) {
+			ids = append(ids, e.ID)
+		}
 	}
 	slices.SortFunc(ids, func(a, b floodlight.ID) int { return bytes.Compare(a[:], b[:]) })
 	return ids
@@ -276,6 +288,7 @@ func play(t *testing.T, histories uint64, prepare func(*valley)) {
 			for _, p := range v.phones {
 				v.trustDesks(p)
 			}
+			v.enrolCrews()
 			prepare(v)
 			if _, err := calltest.Play(v, v.county, v.Rand, 60); err != nil {
 				t.Fatal(err)

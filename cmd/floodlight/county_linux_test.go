@@ -71,8 +71,9 @@ func TestCountyFollowsItsPage(t *testing.T) {
 	c.follow("1. Start the nodes")
 	everywhere("floodlight status", "up to date")
 
-	c.follow("2. Trust the desks")
+	c.follow("2. Trust the desks, and enrol the shelters")
 	everywhere(metrics, "floodlight_trusted_keys 2\n")
+	everywhere("floodlight enrol list", "(?s)Fairview Church.*Lincoln School")
 
 	text, _ := c.follow("3. Print the sheets")
 	sheets := regexp.MustCompile(`http://[^>]+`).FindAllString(text, -1)

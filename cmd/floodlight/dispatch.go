@@ -74,7 +74,7 @@ func checkHasCall(crew call.Crew, row client.Group) error {
 	members := append([]client.Call{row.Call}, row.Duplicates...)
 	var others []string
 	for _, c := range members {
-		volunteers := c.Coming + c.Unconfirmed + c.Lapsed
+		volunteers := c.Coming + c.Neighbours + c.Unconfirmed + c.Lapsed
 		for _, a := range c.Assignments {
 			if a.Crew == crew {
 				return nil
@@ -98,7 +98,11 @@ func (o *official) crew(name string) (id call.Crew, err error) {
 		return id, nil
 	}
 	crews, err := o.client.Crews(o.cmd.Context())
-	if crews = slices.DeleteFunc(crews, func(c client.Crew) bool { return !strings.EqualFold(c.Name, name) }); len(crews) != 1 {
+	crews = slices.DeleteFunc(crews, func(c client.Crew) bool { return !strings.EqualFold(c.Name, name) })
+	if believed := slices.DeleteFunc(slices.Clone(crews), func(c client.Crew) bool { return !c.Role.Believed() }); len(believed) > 0 {
+		crews = believed
+	}
+	if len(crews) != 1 {
 		return 0, cmp.Or(err, fmt.Errorf("%d crews have the name %q; 'floodlight dispatch crews' shows their ids", len(crews), name))
 	}
 	return crews[0].ID, nil
@@ -106,6 +110,9 @@ func (o *official) crew(name string) (id call.Crew, err error) {
 
 func printCrew(out io.Writer, c client.Crew) error {
 	line := fmt.Sprintf("%v  %-8s  %s: heard %s ago", c.ID, c.State, c.Name, handover.Span(c.QuietS))
+	if c.Role != "" {
+		line += " (" + c.Describe() + ")"
+	}
 	for _, job := range c.Jobs {
 		line += fmt.Sprint(", ", job.Code, " ", job.State)
 	}

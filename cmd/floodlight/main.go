@@ -34,7 +34,7 @@ func commands() []*cobra.Command {
 		newNoticeCommand(),
 		newCloseCommand(),
 		newExerciseCommand(),
-		newTrustCommand(),
+		newTrustCommand(), newEnrolCommand(),
 
 		// The simulator.
 		newSimCommand(),

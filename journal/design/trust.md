@@ -8,7 +8,7 @@ A model tried `d15e774e` as a county would, with default settings.
 - It answered a call as "Boat 7", and the call moved to Taken, exactly as for the real crew.
 - One key's 25 backdated calls, 4 KB in all, filled the desk's first page, above a call that the desk had triaged.
 
-[The model](../../docs/engineer/threats.md#the-model-of-trust) was written before any code, so that it could be checked first. Nothing in it has been built or measured.
+[The model](../../docs/engineer/threats.md#the-model-of-trust) was written before any code, so that it could be checked first. The table of options and the first reading are from then. [The second reading](#what-a-second-reading-changed) overturned some of them.
 
 ## Options
 
@@ -43,3 +43,31 @@ A second model read the first draft against the requirements, and made 14 findin
 It also found that a retry could make a second call, that an update could publish sealed words, that a lagging desk could give a new key to a revoked reader, and that gateways were left out.
 
 Left for the building: the sizes of the rations, folds and shares, and whether calls from Meshtastic handhelds fold by handheld or by gateway.
+
+## What a second reading changed
+
+A third model read the revised text before building it. Most of what it changed was machinery that bought little.
+
+| the model said | now | why |
+| --- | --- | --- |
+| Two scans: both public keys one way, and the signed grant back | One scan, of 80 bits of the key's hash | A claim counts wherever the grant has reached, and the desk has it first, so the holder need not carry it. A hash can be typed or read over a radio, which also replaces the request over the mesh. No signature inside a message is needed, nor a camera in the app. The cost: a crew that leaves before its phone has heard the desk is a neighbour to the nodes that are cut off with it. |
+| A station marks its sheet's acts | No mark | Every release already refuses a guest's claim without the crews' token, so the station's signature says all that the mark would. |
+| A desk's revocation is final | It can be undone, by a grant of the next `round` | A wrong click would have cost a shelter its key in mid-flood, and its guests their open calls. A desk that has not heard of a revocation still cannot undo it. |
+| Each desk signs the others' revocations again | No | It would also have made a stolen desk's false revocations permanent. A desk that leaves the list now takes both kinds of word with it, as it does its closes. |
+| Past its ration, none of a volunteer's claims counts | The desk is alarmed | A call's state would have depended on other calls, and on their order of arrival. An honest boat's fourth call would have undone its first three. |
+| Only an enrolled crew's claim counts | So does that of a neighbour whom a desk has assigned, on that call | Otherwise a neighbour whom the desk had sent went overdue while on his way. |
+| Under a revoked station, a guest's lower danger or new place needs her proof | Only her end does | An update is a plea, and to ignore one can lose a rescue. |
+| Any revocation puts guests' ends in doubt | Only a desk's | A stolen station could have enrolled and revoked any shelter's key, to reopen its calls. |
+| Grants have shares of their own on a full node | They are kept as ended orders are | That needs no change to the mesh, and no number of grants pushes out an order in force. |
+
+## What building it found
+
+- **An assignment names a crew by a hash of its key and device,** so a reader cannot tell whose key an unanswered job is under. A revocation therefore lists its crews. Sending an `unassign` for each job would not have been one step.
+- **A revocation changes calls with no message about them.** Restarting the feed at each enrolment would have repeated every export. It is filed as a lapse, dated by the grant's arrival, so a rebuilt index works out the same. A CAP alert's name counts the speakers who are not believed, or two alerts with one name would differ.
+- **A long revocation is several messages.** If the first part revoked, a station's ended calls would open until the rest came, and a retry would list nothing. So the part that revokes is the last.
+- **What was stored before the upgrade** is marked in `trust/upgraded.txt`, by a place in history and a time. Neither alone is enough: a clock can be set back, and history can be wiped. In `cache/`, a restore would have lost the mark, and believed an hour of false claims.
+- **Most desktop browsers cannot read a QR code,** so the page sends the camera's frames to its own node. The decoder was already a dependency of the tests.
+
+## Tests and scripts that used unenrolled crews
+
+Set-ups of real nodes now enrol their crews: the county's guide, `rescue`'s model test, `mobile`, the app's notifications, and the browsers' rig. Tests over a history in memory, whose subject is the arithmetic of claims among random keys, mark that history as from before the upgrade (`indextest.BeforeGrants`). `TestWhomANodeBelievesDependsOnlyOnItsKeysAndItsMessages` plays grants against the index instead.

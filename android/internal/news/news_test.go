@@ -10,6 +10,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/android/internal/say"
+	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/notice"
 	"floodlight.example/floodlight/internal/dispatch/station"
@@ -70,6 +71,12 @@ func (w *town) expect(shown int, sounded ...string) {
 	if w.review(); len(w.tray) != shown || fmt.Sprint(w.sounded) != fmt.Sprint(sounded) {
 		w.t.Fatalf("the tray has %d, and sounded for %q; want %d and %q", len(w.tray), w.sounded, shown, sounded)
 	}
+}
+
+func (w *town) enrol(crew *station.Station) call.Holder {
+	code := call.HolderOf(crew.Node.Status().Identity)
+	must(0, w.desk.Writer.Enrol(w.t.Context(), act.Enrolment{Code: code, Name: "Boat 7"}))
+	return code
 }
 
 func (w *town) announce(by *station.Station, body call.Body) {
@@ -133,6 +140,7 @@ func TestACallerHearsHowHerCallStands(t *testing.T) {
 	inTown(t, func(w *town) {
 		const saySo = "If help is still needed, open Floodlight and say so."
 		hers, other := w.call(w.phone), w.call(w.stranger)
+		w.enrol(w.stranger)
 		w.expect(0)
 		w.act(w.desk, other, call.OnMyWay, "")
 		w.act(w.stranger, hers, call.OnMyWay, "By boat\nVerified · County: swim")
@@ -145,6 +153,18 @@ func TestACallerHearsHowHerCallStands(t *testing.T) {
 		w.expect(1, "Someone says that your call is resolved|"+saySo)
 		w.act(w.desk, hers, call.Close, "Picked up")
 		w.expect(1, "County has closed your call|"+saySo+"\nVerified · County: Picked up")
+	})
+}
+
+func TestACallerHearsOfANeighbourAndACrewOfItsRevocation(t *testing.T) {
+	inTown(t, func(w *town) {
+		hers, other, code := w.call(w.phone), w.call(w.stranger), w.enrol(w.phone)
+		w.expect(0)
+		w.act(w.phone, other, call.OnMyWay, "")
+		w.act(w.stranger, hers, call.OnMyWay, "")
+		w.expect(1, "A neighbour says they are on the way. No crew is yet|")
+		must(0, w.desk.Writer.Revoke(w.t.Context(), code, false))
+		w.expect(2, "The county has revoked this phone, so your answer no longer counts|")
 	})
 }
 

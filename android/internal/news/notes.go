@@ -134,12 +134,17 @@ func forCaller(c *index.Group, language say.Language) (note Note, ok bool) {
 		note.Title, advice = say.SaidResolved.In(language), say.SaySo.In(language)
 	case coming:
 		note.Title = say.Coming.In(language)
+	case c.Neighbours > 0:
+		note.Title = say.Neighbour.In(language)
 	case c.Reached != "":
 		note.Title = say.Reached.In(language, c.Reached)
 	default:
 		note.Title, note.sequel = say.NobodyComing.In(language), len(ids) == 0
 	}
 	note.Text, note.version = text(language, advice, quote(latest, language)), digest(c.State, c.SaidResolved > 0, coming, !coming && c.Reached != "", ids)
+	if !coming && c.Neighbours > 0 { // so that she hears when it lapses
+		note.version = digest(note.version)
+	}
 	return note, true
 }
 
@@ -166,6 +171,9 @@ func forHelper(c *call.Call, language say.Language) Note {
 	}
 	if lapsed {
 		title = say.StillGoing
+	}
+	if c.State == call.StateOpen && slices.ContainsFunc(c.Said, func(own call.Reply) bool { return own.Unheeded && own.Role == call.RoleRevoked }) {
+		return Note{Title: say.Revoked.In(language), version: string(call.RoleRevoked)}
 	}
 	quotes := []string{quote(hers, language), quote(latest, language)}
 	if len(quotes[0]) > len(quotes[1]) && len(quotes[0])+len(quotes[1]) >= mostLetters { // so that the cut falls in the longer

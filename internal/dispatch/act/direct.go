@@ -109,11 +109,14 @@ func leavesOpen(id floodlight.ID, r record, end call.Body) bool {
 
 func nameCrew(v *index.View, body *call.Body) error {
 	crew, signedOn := v.Crew(body.Crew, 0)
-	if body.CrewName = crew.Name; !signedOn {
+	switch body.CrewName = crew.Called(crew.Name); {
+	case !signedOn:
 		return unknown("the node knows of no crew %v; it must sign on first", body.Crew)
-	} else if crew.Off {
+	case crew.Role == call.RoleRevoked:
+		return reworded{ErrRevoked, fmt.Sprintf("the crew %q has been revoked", body.CrewName)}
+	case crew.Off:
 		return unknown("the crew %q has signed off", crew.Name)
-	} else if crew.Struck && crew.MoreJobs == 0 {
+	case crew.Struck && crew.MoreJobs == 0:
 		return unknown("the crew %q has been taken off the list; it must sign on again", crew.Name)
 	}
 	return body.Fit()

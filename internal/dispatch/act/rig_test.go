@@ -45,7 +45,7 @@ func newNode(t *testing.T, key byte) *node {
 
 // start gives the node an index that has read nothing.
 func (n *node) start(source index.Source) {
-	n.index = index.New(source, index.Options{Trust: county, MaxBytes: 1 << 20, Now: func() time.Time { return noon.Add(time.Duration(n.ahead.Load())) }})
+	n.index = index.New(source, index.Options{Trust: county, Upgraded: indextest.BeforeGrants, MaxBytes: 1 << 20, Now: func() time.Time { return noon.Add(time.Duration(n.ahead.Load())) }})
 	n.t.Cleanup(n.index.Close)
 	n.Writer = act.NewWriter(patient{disk{n.History, n}}, n.index)
 }

@@ -45,6 +45,7 @@ type Writer struct {
 	trying        [1024]sync.Mutex // for the tries at calling again under one key
 	ending        sync.Mutex       // for whatever starts or ends an exercise
 	announcing    sync.Mutex
+	granting      sync.Mutex
 	keeping       sync.Mutex // for the small files beside the index
 	searches      chan struct{}
 	leavers       leavers

@@ -150,6 +150,7 @@ type Body struct {
 	Part, Parts int    `json:"-"` // of a notice that needs several messages, from 1; otherwise zero
 	NoticeKeys  `json:"-"`
 	DeskKeys    `json:"-"`
+	Grant       *Grant `json:"-"` // of an Enrol
 }
 
 // trailer ignores keys that it does not know, so that later versions can add some. A program may have used
@@ -206,6 +207,7 @@ type actTrailer struct {
 	Since     any    `json:"since,omitempty"`
 	noticeTrailer
 	deskTrailer
+	grantTrailer
 }
 
 // count reads a number from 0 to 2^32, rounded down. Anything else is zero.
@@ -344,6 +346,9 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 	if b.Call, callErr = message.ParseID(call); b.Act.hidden() {
 		b.Call, b.DeskKeys = cmp.Or(idOf(t.On), b.Call, NoCall), t.deskKeys()
 	}
+	if b.Act == Enrol {
+		b.Grant = t.grant()
+	}
 	if t.Seen != "" {
 		b.Seen, seenErr = message.ParseID(t.Seen)
 	}
@@ -407,7 +412,7 @@ func (b Body) Encode() []byte {
 		t.Act, t.Does = Withdraw, b.Act
 	}
 	if b.Act.hidden() {
-		t.Call, t.deskTrailer = NoCall.String(), b.trailerOn(b.Call)
+		t.Call, t.deskTrailer, t.grantTrailer = NoCall.String(), b.trailerOn(b.Call), b.Grant.trailer()
 	}
 	encoded := bytes.NewBuffer(append([]byte(b.Text+b.inWords()), trailerMark))
 	encoder := json.NewEncoder(encoded)

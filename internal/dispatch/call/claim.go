@@ -1,6 +1,7 @@
 package call
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -36,6 +37,9 @@ func (a Act) Claims() bool { return a == OnMyWay || a == Resolved || a == Close 
 type Reply struct {
 	Post
 	ByCaller bool
+	Standing // of a helper
+	// Unheeded marks a claim that keeps the call from nobody, since the node does not believe its sender.
+	Unheeded bool
 	// Outdated says that it does not count: its sender has said something else since, it ends the
 	// call and had not seen a plea, or it is Unconfirmed or has Lapsed.
 	Outdated bool
@@ -51,6 +55,7 @@ type stance struct {
 	*word
 	counts      bool // as a claim, until it lapses
 	unconfirmed bool
+	unheeded    bool // whatever else it is
 }
 
 // stances reads each helper's register.
@@ -85,7 +90,7 @@ func (t *thread) stances(v verdict) map[author]stance {
 		if s.Act.Claims() && !closing && by != t.caller {
 			s.counts = sure && informed(s.word) &&
 				(s.Act == OnMyWay || (t.resolvedBy(s.word) || eased.resolvedBy(s.word)) && !t.splitOff(s.word) && !t.partedFrom(s.word))
-			s.unconfirmed = !s.counts && s.Act == OnMyWay
+			s.unconfirmed, s.unheeded = !s.counts && s.Act == OnMyWay, !t.believes(s.word)
 		}
 		all[by] = s
 	}
@@ -109,10 +114,20 @@ func (w *word) answers(end *word) bool {
 // tally counts the claims, and lists what has been said.
 func (t *thread) tally(c *Call, v verdict) {
 	stances := t.stances(v)
-	c.Assignments = t.assignments(v.state, stances)
+	t.assign(c, v.state, stances)
 	for _, s := range stances {
-		lapses := LapseOf(s.Entry())
-		switch r := t.reply(s.word, v, s); {
+		lapses, r := LapseOf(s.Entry()), t.reply(s.word, v, s)
+		if r.Role == RoleRevoked && (s.unheeded || s.Act == Withdraw) {
+			if m := t.Roster.Revoked(s.Message.Origin); t.countedUntil(m, s.by) {
+				c.noteReturned(m)
+			}
+		}
+		switch {
+		case s.unheeded && (!r.Recalled || !r.Unconfirmed):
+			if s.Act == OnMyWay && !r.Outdated {
+				c.Neighbours++
+			}
+			continue
 		case r.Unconfirmed:
 			c.Unconfirmed++
 		case r.Lapsed:
@@ -131,6 +146,7 @@ func (t *thread) tally(c *Call, v verdict) {
 			c.SaidResolvedUntil = t.later(c.SaidResolvedUntil, lapses)
 		}
 	}
+	slices.SortFunc(c.Returned, func(a, b *Member) int { return bytes.Compare(a.Holder[:], b.Holder[:]) })
 	if v.closer != nil {
 		c.Replies = append(c.Replies, t.reply(v.closer, v, stances[v.closer.by]))
 	}
@@ -188,13 +204,16 @@ func (t *thread) shownReplies(stances map[author]stance) []*word {
 func (t *thread) reply(w *word, v verdict, s stance) Reply {
 	r := Reply{Post: *w.Post, ByCaller: t.byCaller(w), Recalled: t.recalled(w)}
 	lapses, open := LapseOf(w.Entry()), v.state == StateOpen
+	if !r.ByCaller {
+		r.Standing, r.Unheeded = t.Roster.Standing(w.Post), w == s.word && s.unheeded
+	}
 	switch {
 	case w.Noted:
 		r.Body = Body{Act: Note, Text: w.Text, Name: w.Name, Device: w.Device, Call: w.Call, Seq: w.Seq}
 	case w.Act == Note, slices.Contains(v.standing, w):
 	case r.ByCaller && (w.Act == Cancel || w.Act == Resolved):
 		r.Outdated = !v.state.Over()
-	case w != s.word:
+	case w != s.word, r.Unheeded && r.Role == RoleRevoked:
 		r.Outdated = true
 	case w.Act == Withdraw, r.ByCaller && w.Act == OnMyWay:
 	case !s.counts:

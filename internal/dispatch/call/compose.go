@@ -123,6 +123,9 @@ func (d *draft) asCaller(in Intent) error {
 		d.stamp(d.updates, listed(stamped(d.updates), true))
 		d.update(in, state == StateClosed || d.closedElsewhere())
 	default:
+		if d.Roster.Revoked(d.Identity) != nil { // or readers will not take it for hers
+			d.body.Proof = d.first.ProofBy(d.who.Secret)
+		}
 		saw := []knowledge{d.seen.pleas}
 		if d.body.Device == d.caller.device { // she wrote them all, but the node knows only what its user read
 			saw = append(saw, d.pleasHeld())

@@ -129,23 +129,28 @@ type Assignment struct {
 	WouldWait time.Time
 }
 
-func (t *thread) assignments(state State, stances map[author]stance) (all []Assignment) {
+// assign leaves out the jobs of a revoked crew, but for those whose report still stands.
+func (t *thread) assign(c *Call, state State, stances map[author]stance) {
 	for on := range t.directions {
 		given := where(t.register(on), func(w *word) bool { return w.Act == Assign })
 		if len(given) == 0 {
 			continue
 		}
 		a := Assignment{Post: *given[0].Post, Answer: JobEnded}
-		if answer, due := t.answer(given, stances); state == StateOpen {
+		answer, due := t.answer(given, stances)
+		if m := t.dropped(on.crew); m != nil && answer != JobDone {
+			c.noteReturned(m)
+			continue
+		}
+		if state == StateOpen {
 			a.Answer, a.Due = answer, due
 		} else if answer == JobWaiting {
 			a.WouldWait = due
 		}
 		a.State = a.Answer.At(a.Due, t.Now)
-		all = append(all, a)
+		c.Assignments = append(c.Assignments, a)
 	}
-	slices.SortFunc(all, func(a, b Assignment) int { return cmp.Compare(a.Crew, b.Crew) })
-	return all
+	slices.SortFunc(c.Assignments, func(a, b Assignment) int { return cmp.Compare(a.Crew, b.Crew) })
 }
 
 // answer is a crew's last word, if it has spoken in the knowledge of its assignment.
@@ -160,7 +165,7 @@ func (t *thread) answer(given []*word, stances map[author]stance) (Job, time.Tim
 	switch s := stances[t.words[i].by]; {
 	case s.Act == Withdraw:
 		return JobDeclined, time.Time{}
-	case !s.counts:
+	case !s.counts, s.unheeded:
 		return JobOverdue, time.Time{}
 	case s.Act == OnMyWay:
 		return JobAccepted, LapseOf(s.Entry())

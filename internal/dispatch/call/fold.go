@@ -32,6 +32,12 @@ type Call struct {
 	// Coming and SaidResolved count the people, other than the caller, whose last word that is.
 	// Lapsed and Unconfirmed count those whose word does not count: see Reply.
 	Coming, SaidResolved, Lapsed, Unconfirmed int
+	// Neighbours counts those who say that they are on their way, and whom the node does not believe.
+	Neighbours int
+	// Returned has the members that had the open call until they were revoked.
+	Returned []*Member
+	// Judged says, of each speaker whose word a grant or a revocation can change, whether it is disbelieved.
+	Judged map[Crew]bool
 	// TakenUntil is when the last claim lapses or lapsed, ComingUntil the last of those who are
 	// on their way, and SaidResolvedUntil the last that calls it resolved. See Pending.
 	TakenUntil, ComingUntil, SaidResolvedUntil time.Time
@@ -124,6 +130,7 @@ func (t *thread) fold(c *Call) {
 	}
 	t.describe(c, shown)
 	t.tally(c, v)
+	c.Judged = t.judged()
 	if c.Spoke = postsOf(t.updates); !t.standIn {
 		c.Spoke = append(c.Spoke, t.first)
 	}

@@ -39,6 +39,7 @@ func (t Trust) Of(origin ed25519.PublicKey, body Body) string {
 // Reader is the node at which messages are read.
 type Reader struct {
 	Trust     Trust
+	Roster    *Roster
 	Identity  ed25519.PublicKey
 	Former    []ed25519.PublicKey // the keys that it has left to copies of its folder
 	Now       time.Time           // decides only whether claims have lapsed

@@ -71,7 +71,9 @@ func (t *thread) verdict() verdict {
 }
 
 func (t *thread) herEnds() []*word {
-	return where(t.words, func(w *word) bool { return (w.Act == Cancel || w.Act == Resolved) && t.byCaller(w) })
+	return where(t.words, func(w *word) bool {
+		return (w.Act == Cancel || w.Act == Resolved) && t.byCaller(w) && !t.mayBeForged(w)
+	})
 }
 
 // keptCloses leaves out those that were taken back or that crossed a reopening, and with a close that had no room to list

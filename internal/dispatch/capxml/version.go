@@ -17,6 +17,9 @@ import (
 // mostVersions bounds the references of one message, but for those that this desk may itself have given.
 const mostVersions, mostOwnVersions = 1000, 4000
 
+// mostUnheeded is where a name stops counting those who are not believed, since there may be any number of them.
+const mostUnheeded = 9
+
 // version names one CAP message about a call. Nothing records which of them a reader was given, so the name is one that
 // any desk can work out again, in whatever order the messages came: the latest of them by a clock that is not plainly
 // fast, how many there were, whether the first was missing, and the things that change a call with no message.
@@ -28,10 +31,11 @@ type version struct {
 }
 
 type marks struct {
-	lapsed  int // how many claims had
-	trust   trust
-	danger  danger
-	standIn bool
+	lapsed   int // how many claims had
+	unheeded int // how many speakers were not believed
+	trust    trust
+	danger   danger
+	standIn  bool
 }
 
 // trust is what the trusted keys make of a call's closes. It ends the version's name.
@@ -86,13 +90,16 @@ func (v version) identifier(call schema.ID) string {
 	if v.lapsed > 0 {
 		name += fmt.Sprint("-lapsed-", v.lapsed)
 	}
+	if v.unheeded > 0 {
+		name += fmt.Sprint("-unheeded-", v.unheeded)
+	}
 	if v.standIn {
 		name += "-part"
 	}
 	return name + string(v.trust) + string(v.danger)
 }
 
-// UnderOtherTrust has the identifiers that a call's present messages could have with other trusted keys.
+// UnderOtherTrust has the identifiers that a call's present messages could have with other trusted keys, or other grants.
 func UnderOtherTrust(c schema.Call) (identifiers []string) {
 	trusts, others := []trust{noneTrusted}, dangers[:1]
 	if slices.ContainsFunc(c.Trail, official) {
@@ -101,15 +108,18 @@ func UnderOtherTrust(c schema.Call) (identifiers []string) {
 	if slices.ContainsFunc(c.Trail, triages) {
 		others = dangers
 	}
-	if len(trusts)*len(others) == 1 {
+	judged := len(slices.DeleteFunc(slices.Clone(c.Trail), func(step index.Step) bool { return !step.Judged }))
+	if len(trusts)*len(others) == 1 && judged == 0 {
 		return nil
 	}
 	now, _ := versions(c)
 	other := now
 	for _, other.trust = range trusts {
 		for _, other.danger = range others {
-			if other != now {
-				identifiers = append(identifiers, other.identifier(c.ID))
+			for other.unheeded = 0; other.unheeded <= min(judged, mostUnheeded); other.unheeded++ {
+				if other != now {
+					identifiers = append(identifiers, other.identifier(c.ID))
+				}
 			}
 		}
 	}
@@ -118,14 +128,26 @@ func UnderOtherTrust(c schema.Call) (identifiers []string) {
 
 // Outline is the alert without its caller's words.
 func (a Alert) Outline() Alert {
-	a.Infos, a.Note = blocks{{Severity: a.severity()}}, ""
+	a.Infos, a.Note = blocks{{Severity: a.severity(), Parameters: a.claims()}}, ""
 	return a
 }
 
 // Agrees reports whether two alerts of one call say the same of all that the trusted keys decide.
 func (a *Alert) Agrees(other Alert) bool {
 	// An earlier release's note has no severity.
-	return a.MsgType == other.MsgType && a.Sent == other.Sent && (a.severity() == other.severity() || other.severity() == "")
+	return a.MsgType == other.MsgType && a.Sent == other.Sent && (a.severity() == other.severity() || other.severity() == "") &&
+		(other.claims() == nil || slices.Equal(a.claims(), other.claims()))
+}
+
+func (a *Alert) claims() (all []parameter) {
+	for _, in := range a.Infos {
+		for _, p := range in.Parameters {
+			if p.Name == "on_the_way" || p.Name == "said_resolved" {
+				all = append(all, p)
+			}
+		}
+	}
+	return all
 }
 
 func (a *Alert) severity() string {
@@ -141,9 +163,9 @@ func (a *Alert) Reference() string { return a.Sender + "," + a.Identifier + "," 
 // stage is some of a call's messages, and what they allow its version to be.
 type stage struct {
 	version
-	mostLapsed, officials    int
-	closed, updated, triaged bool
-	rival                    bool // it is how a desk that took other clocks for fast names them
+	mostLapsed, officials, judged, doubted int
+	closed, updated, triaged               bool
+	rival                                  bool // it is how a desk that took other clocks for fast names them
 }
 
 // began is when a call was sent, as far as the node knows.
@@ -167,6 +189,12 @@ func stages(c schema.Call, steps []index.Step) (all []stage) {
 		}
 		if step.Lapsed {
 			s.mostLapsed++
+		}
+		if step.Judged {
+			s.judged++
+		}
+		if step.Unheeded {
+			s.doubted++
 		}
 		all = append(all, s.after(c, latest))
 	}
@@ -217,7 +245,7 @@ func candidates(c schema.Call, own []stage) iter.Seq[stage] {
 		// Whether a clock was fast depends on when its message arrived, so any message may have been taken for the latest.
 		for _, s := range slices.Backward(own) {
 			s.closed, s.updated, s.mostLapsed, s.officials, s.rival = all.closed, all.updated, all.mostLapsed, all.officials, true
-			s.triaged = all.triaged
+			s.triaged, s.judged = all.triaged, all.judged
 			for _, last := range append(slices.Clone(steps), index.Step{}) {
 				if !yield(s.after(c, last)) {
 					return
@@ -238,13 +266,18 @@ func versions(c schema.Call) (now version, earlier []version) {
 		current = current.after(c, c.Trail[len(own)-1])
 	}
 	now = current.version
-	now.marks = marks{c.Lapsed, trustOf(c), dangerOf(c), c.StandIn}
+	now.marks = marks{c.Lapsed, min(current.doubted, mostUnheeded), trustOf(c), dangerOf(c), c.StandIn}
 
 	listed, due := map[version]bool{}, map[version]bool{}
-	for _, s := range given(c, own) {
-		for _, v := range s.before(now) {
-			if v.standIn == now.standIn && len(due) < mostOwnVersions-1 {
-				due[v] = true
+	for _, likely := range []bool{true, false} { // it is likeliest that no grant has changed
+		for _, s := range given(c, own) {
+			if !likely && s.judged == 0 {
+				continue
+			}
+			for _, v := range s.before(now) {
+				if v.standIn == now.standIn && (v.unheeded == min(s.doubted, mostUnheeded)) == likely && len(due) < mostOwnVersions-1 {
+					due[v] = true
+				}
 			}
 		}
 	}
@@ -278,9 +311,14 @@ func (s stage) before(now version) (all []version) {
 		others = dangers
 	}
 	trusts, others = endingIn(trusts, now.trust), endingIn(others, now.danger)
+	var doubts []int
+	for n := range min(s.judged, mostUnheeded) + 1 {
+		doubts = append(doubts, n)
+	}
+	doubts = endingIn(doubts, now.unheeded)
 	for _, s.standIn = range []bool{true, false} {
-		for i := range len(trusts) * len(others) {
-			s.trust, s.danger = trusts[i/len(others)], others[i%len(others)]
+		for i := range len(doubts) * len(trusts) * len(others) {
+			s.unheeded, s.trust, s.danger = doubts[i/len(others)/len(trusts)], trusts[i/len(others)%len(trusts)], others[i%len(others)]
 			for s.lapsed = 0; s.lapsed <= s.mostLapsed && (s.updated || !s.standIn); s.lapsed++ {
 				if s.version == now || s.rival && s.count == now.count && s.marks == now.marks {
 					return all

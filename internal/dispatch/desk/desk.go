@@ -48,7 +48,7 @@ func screen(v *index.View, notices *notice.List, own roll.Setting, q index.Triag
 	}
 	if !doc.Reading { // or a receipt that is yet to be read would raise an alarm
 		doc.Stations, orders = roll.Call(v, notices)
-		doc.Crews = Crews(v)
+		doc.Crews, doc.Returned, doc.OverRation = Crews(v), returned(v), overRation(v)
 	}
 	return doc, orders
 }

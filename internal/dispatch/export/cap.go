@@ -81,7 +81,7 @@ func (f folder) read(identifier string) (alert capxml.Alert, held bool) {
 
 func again(alert capxml.Alert, n int) string { return fmt.Sprint(alert.Incidents, "-again-", n) }
 
-// next is the alert for a call. A change of trusted keys can bring back a version that an alert in the folder has ended.
+// next is the alert for a call. A change of trusted keys or of grants can bring back a version that an alert in the folder has ended.
 // That gets a new identifier, with the next number, and refers to the old one too.
 func (f folder) next(c *schema.Call) capxml.Alert {
 	alert := capxml.FromCall(*c)

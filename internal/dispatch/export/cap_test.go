@@ -25,7 +25,7 @@ func exportCAP(t rapid.TB, dir string, entries []floodlight.Entry, trust call.Tr
 	return alert
 }
 
-// The reader is given the call now and then, while people speak, claims lapse and the county's key comes to be trusted.
+// The reader is given the call now and then, while people speak, claims lapse, crews are enrolled and revoked, and the county's key comes to be trusted.
 func TestEachCAPMessageEndsAllBeforeIt(t *testing.T) {
 	dir := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
@@ -39,6 +39,10 @@ func TestEachCAPMessageEndsAllBeforeIt(t *testing.T) {
 				aged = rapid.IntRange(aged, len(messages)).Draw(t, "aged")
 			case 1:
 				keys = trust
+			case 5:
+				g := call.Grant{Holder: call.HolderOf(bytes.Repeat([]byte{rapid.ByteRange(2, 3).Draw(t, "holder")}, 32)), Round: uint32(i)}
+				g.Role = rapid.SampledFrom([]call.Role{call.RoleCrew, call.RoleRevoked}).Draw(t, "role")
+				messages = append(messages, sos(county, 60, string(call.Body{Act: call.Enrol, Call: call.NoCall, Grant: &g}.Encode())))
 			case 2, 3, 4:
 				entries := entriesOf(messages)
 				for i := range aged {

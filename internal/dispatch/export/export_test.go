@@ -119,7 +119,7 @@ func TestTheExportIsTheListAsItEndsUpThoughCallsChangeMeanwhile(t *testing.T) {
 		{From: call.Position{Lat: 38.5, Lon: -76}, WithinM: 30_000},
 	} {
 		h, pages := &indextest.History{Entries: entries[:len(entries)/2]}, 0
-		x := index.New(h, index.Options{Trust: trust})
+		x := index.New(h, index.Options{Trust: trust, Upgraded: indextest.BeforeGrants})
 		got := collect(t, func(w *Writer) error {
 			return exportOf(x, filter, w, func() {
 				h.Entries = entries[:min(len(h.Entries)+200, len(entries))]

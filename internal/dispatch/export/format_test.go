@@ -28,7 +28,7 @@ func TestGeoJSONKeepsTextAndSteersNoTerminal(t *testing.T) {
 	placed := sos(1, 20, text+"\x1e"+`{"floodlight":1,"at":[38.5,-76.25],"people":3}`)
 	status := sos(3, 0, "all well")
 	status.Kind = floodlight.KindStatus
-	out := written(t, GeoJSON, sos(2, 10, "\xff"), placed, say(2, 30, call.OnMyWay, placed), status)
+	out := written(t, GeoJSON, sos(2, 10, "\xff"), placed, say(county, 30, call.OnMyWay, placed), status)
 	if strings.ContainsAny(out, "\x1b\u009b\u202e") {
 		t.Errorf("a raw control character in %q", out)
 	}

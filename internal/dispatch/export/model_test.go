@@ -284,7 +284,7 @@ func TestEveryReaderShowsEachCallAndNoticeRightOrMarked(t *testing.T) {
 					x.disk.thin(dice, events[now/2].Sent)
 				}
 				if x.index == nil || dice.IntN(4) == 0 {
-					x.index = index.New(&x.disk, index.Options{Trust: trust, MaxBytes: maxBytes})
+					x.index = index.New(&x.disk, index.Options{Trust: trust, Upgraded: indextest.BeforeGrants, MaxBytes: maxBytes})
 				}
 				was := x.calls
 				x.calls, x.orders = model(slices.DeleteFunc(slices.Clone(events), func(e event) bool { return !arrived[e.ID] }))

@@ -134,7 +134,7 @@ func (c clerk) crew(crew schema.Crew) []string {
 		jobs = append(jobs, fmt.Sprint(job.Code, " ", job.State))
 	}
 	jobs = append(jobs, when(crew.MoreJobs > 0, fmt.Sprint(crew.MoreJobs, " more")))
-	return []string{crew.Name, string(crew.State), position(crew.At), c.heard(crew.Heard, crew.QuietS), join(", ", jobs...)}
+	return []string{join(" ", crew.Name, when(crew.Role != "", "("+crew.Describe()+")")), string(crew.State), position(crew.At), c.heard(crew.Heard, crew.QuietS), join(", ", jobs...)}
 }
 
 func people(n int) string { return when(n > 0, "people: "+strconv.Itoa(n)) }

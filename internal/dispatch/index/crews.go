@@ -104,13 +104,14 @@ type Job struct {
 // Crew is a helper's phone that has signed on.
 type Crew struct {
 	call.Post // its latest word on that
-	ID        call.Crew
-	SignedOn  time.Time // when that was, by this node's clock
-	Heard     time.Time // and its latest word of any kind
-	Jobs      []Job     // the most pressing first
-	MoreJobs  int
-	Struck    bool
-	Overdue   bool // some job is
+	call.Standing
+	ID       call.Crew
+	SignedOn time.Time // when that was, by this node's clock
+	Heard    time.Time // and its latest word of any kind
+	Jobs     []Job     // the most pressing first
+	MoreJobs int
+	Struck   bool
+	Overdue  bool // some job is
 	// Dormant are the ended calls that would count on it if they opened again, and those that the node has given up.
 	Dormant []floodlight.ID
 }
@@ -152,6 +153,7 @@ func (v *View) Crew(id call.Crew, mostJobs int) (c Crew, held bool) {
 		d := decodeDated(value)
 		if c.Post, held = v.post(d.At); held {
 			c.SignedOn, c.Heard, c.Struck = v.heard(d), v.heard(d), v.Struck(&c.Post)
+			c.Standing = v.Reader().Roster.Of(c.Message.Origin, call.IsGuest(c.Device))
 			break
 		}
 	}

@@ -10,13 +10,14 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index/indextest"
 )
 
 // crampedRig has an index with room on no disk, and in memory for about a hundred calls.
 func crampedRig(t *testing.T) *rig {
 	missing := filepath.Join(t.TempDir(), "missing")
 	r := newRig(t)
-	r.index = New(&limited{Source: r.History}, Options{Dir: t.TempDir(), Trust: trust, MaxBytes: 200_000, Now: func() time.Time { return r.now }})
+	r.index = New(&limited{Source: r.History}, Options{Dir: t.TempDir(), Trust: trust, Upgraded: indextest.BeforeGrants, MaxBytes: 200_000, Now: func() time.Time { return r.now }})
 	t.Cleanup(r.index.Close)
 	t.Setenv("TMPDIR", missing)
 	t.Setenv("TMP", missing)

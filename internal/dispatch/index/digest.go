@@ -64,6 +64,7 @@ type digest struct {
 	links    []link
 	lag      date   // see deskLag
 	returned second // see clock.returned
+	regraded second // see regradedAt
 }
 
 // link leads to a call from a time, a phone or another call.
@@ -121,7 +122,8 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	if c.StandIn && !c.Began.IsZero() { // both times are by her clock
 		d.made.When -= max(dateOf(first.Message.Sent)-dateOf(c.Began), 0)
 	}
-	d.words, d.links = encodeWords(d.sender, c.Words, c.Answers...), slices.Concat(lapsesOf(&c), involvementsOf(&c, d.is(ownKey)), joinsOf(&d.row), dealingsOf(&c, clock), followUpsOf(&c), signersOf(posts))
+	d.words, d.links = encodeWords(d.sender, c.Words, c.Answers...), slices.Concat(lapsesOf(&c), involvementsOf(&c, d.is(ownKey)), joinsOf(&d.row), dealingsOf(&c, clock), followUpsOf(&c), signersOf(posts), rosterLinks(&c))
+	d.regraded = regradedAt(&c, posts, f.reader.Roster)
 	return d, nil
 }
 

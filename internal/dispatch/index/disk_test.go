@@ -96,7 +96,9 @@ func TestNothingThatBefallsItsFilesChangesAnAnswer(t *testing.T) {
 		dice, dir, h := rand.New(rand.NewPCG(seed, 0)), t.TempDir(), new(indextest.History)
 		node, keys := &limited{Source: h, room: math.MaxInt64}, trust
 		now := func() time.Time { return time.Unix(int64(10*len(h.Entries)), 0) }
-		start := func() *Index { return New(node, Options{Dir: dir, Trust: keys, MaxBytes: 80_000, Now: now}) }
+		start := func() *Index {
+			return New(node, Options{Dir: dir, Trust: keys, Upgraded: indextest.BeforeGrants, MaxBytes: 80_000, Now: now})
+		}
 		x, file, onDisk := start(), filepath.Join(dir, folderName, callsFile), 0
 		var copied []byte
 		for turn := range 40 {
@@ -140,7 +142,7 @@ func TestNothingThatBefallsItsFilesChangesAnAnswer(t *testing.T) {
 			if status := h.Status(); status.GivenUp == 0 { // only a running index can hold the places of lost calls
 				asOf = status.End * 3 / 4
 			}
-			got, want := answers(t, x, asOf), answers(t, New(h, Options{Trust: keys, Now: now}), asOf)
+			got, want := answers(t, x, asOf), answers(t, New(h, Options{Trust: keys, Upgraded: indextest.BeforeGrants, Now: now}), asOf)
 			for i := range want {
 				if got[i] != want[i] {
 					t.Fatalf("seed %d, turn %d, fault %d, question %d:\n got %s\nwant %s", seed, turn, fault, i, got[i], want[i])
@@ -160,7 +162,7 @@ func TestAStartReadsOnlyWhatIsNewAndCountsItsFiles(t *testing.T) {
 	r, dir := newRig(t, send(county, 1, call.Body{Text: "Leave", Act: call.Announce, Topic: "mill"})), t.TempDir()
 	disk := r.watch()
 	run := func() (got []string) {
-		x := New(disk, Options{Dir: dir, Trust: trust, Now: func() time.Time { return r.now }})
+		x := New(disk, Options{Dir: dir, Trust: trust, Upgraded: indextest.BeforeGrants, Now: func() time.Time { return r.now }})
 		defer x.Close()
 		var readers sync.WaitGroup
 		defer readers.Wait()

@@ -18,6 +18,7 @@ const longCall = 64
 type callTables struct {
 	follower
 	folder   folder
+	upgraded call.Upgrade
 	shown    *shownReceipts
 	spare    []call.Post // for the next step of a long reading
 	departed []departure // never edited
@@ -53,6 +54,11 @@ func (c *callTables) file(tx *tables.Tx, p *progress, entries []floodlight.Entry
 	posts := slices.Grow(c.spare[:0], len(entries))[:len(entries)]
 	c.spare = posts
 	inParallel(len(entries), func(i int) { posts[i] = c.folder.reader.Post(entries[i]) })
+	if fileGrants(tx, posts, c.folder.reader) {
+		if err := c.followGrants(tx, p); err != nil {
+			return err
+		}
+	}
 	byID := map[floodlight.ID]*revision{}
 	for i := range posts {
 		post := &posts[i]
@@ -124,7 +130,10 @@ func (c *callTables) forget(tx *tables.Tx, p *progress, lost func(floodlight.Cur
 			}
 		}
 	}
-	return c.revise(tx, p, revisions)
+	if err := c.revise(tx, p, revisions); err != nil || !forgetGrants(tx, lost) {
+		return err
+	}
+	return c.followGrants(tx, p)
 }
 
 // revise folds some calls again, and replaces their entries in every table.
@@ -152,7 +161,7 @@ func (c *callTables) reviseSome(tx *tables.Tx, p *progress, revisions []*revisio
 		if r.was != nil && r.was.is(shown) && !digests[i].is(shown) {
 			c.depart(tx, p, r.was)
 		}
-		if when := max(c.lostLapse(tx, p, r, &digests[i]), c.returnLapse(p, &digests[i])); when != 0 {
+		if when := max(c.lostLapse(tx, p, r, &digests[i]), c.returnLapse(p, &digests[i]), c.rosterLapse(&digests[i])); when != 0 {
 			digests[i].links = slices.Insert(digests[i].links, 0, link{lapseTable, uint64(when), ofLostClaim}) // a real one may replace it
 		}
 		if r.was != nil {

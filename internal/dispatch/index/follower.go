@@ -9,12 +9,13 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index/tables"
 )
 
 const (
 	// layout must change with the tables' form, and with any rule of package call that a row depends on.
-	layout = 16
+	layout = 17
 	// pagesPerRead bounds the history that one read takes in, so that the first answer comes quickly.
 	pagesPerRead = 20
 	// filedAtOnce bounds the messages that are held parsed.
@@ -47,7 +48,10 @@ const (
 	looseJoinTable                     // like joinTable, for a call that is not shown
 	openRowTable                       // like rowTable; see shelf
 	openWordTable                      // like wordTable
-	signerTable                        // the key of an act, place
+	signerTable                        // the key of an act, or the crew that it assigns, place
+	grantTable                         // its sender, place: the message
+	returnedTable                      // a revoked holder that had the call, place
+	unaskedTable                       // a volunteer or a sheet's node that has taken the call, place: until when
 )
 
 // progress is how much of which history some tables stand for. Its slices are never edited.
@@ -76,7 +80,8 @@ type progress struct {
 	Gap     floodlight.Cursor // the place after the last message that history has given up
 	DeskLag date              // the greatest deskLag
 
-	cut       bool // there is no room for all that is before From
+	roster    *call.Roster // by which the calls are folded, once the tables have been read
+	cut       bool         // there is no room for all that is before From
 	sieve     sieve
 	torn      bool // a call may lack some messages from there
 	refilling bool // during one step, what is filed has come back at its old place

@@ -184,7 +184,7 @@ func (g *Group) Help() (coming int, elsewhere []call.Reply) {
 		coming += other.Coming
 		for _, r := range other.Replies {
 			counted := func(o call.Reply) bool {
-				return o.Act == call.OnMyWay && !o.Outdated && o.Device == r.Device && o.Message.Origin.Equal(r.Message.Origin)
+				return o.Act == call.OnMyWay && !o.Outdated && !o.Unheeded && o.Device == r.Device && o.Message.Origin.Equal(r.Message.Origin)
 			}
 			switch {
 			case r.Act == call.Note && r.Verified == "" && !r.ByCaller && other.countsOn(r.Speaker()): // a desk's has gone to each call

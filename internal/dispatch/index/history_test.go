@@ -12,6 +12,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index/indextest"
 )
 
 func TestLiveCallsComeByArrivalAndLateOnesByTheirClocks(t *testing.T) {
@@ -163,7 +164,7 @@ func (w *watched) Newest(before floodlight.Cursor, most int) (floodlight.Page, e
 
 func (r *rig) watch() *watched {
 	w := &watched{Source: r.History}
-	r.index = New(w, Options{Trust: trust})
+	r.index = New(w, Options{Trust: trust, Upgraded: indextest.BeforeGrants})
 	return w
 }
 

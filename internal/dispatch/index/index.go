@@ -43,6 +43,8 @@ type Options struct {
 	// Dir is the node's data folder. With none, the index stays in memory.
 	Dir   string
 	Trust call.Trust
+	// Upgraded says which claims count with no grant.
+	Upgraded call.Upgrade
 	// MaxBytes is about the most memory to use if there is a Dir. It changes only the speed, while any disk has room.
 	MaxBytes int
 	// Now is the clock by which claims lapse. The default is time.Now.
@@ -59,6 +61,7 @@ type Index struct {
 	clock     *shifted // the same
 	options   Options
 	trust     atomic.Pointer[func() call.Trust]
+	roster    atomic.Pointer[call.Roster] // as of the last view
 	idle      *time.Timer
 	closed    atomic.Bool
 	used      atomic.Bool // the calls have been read

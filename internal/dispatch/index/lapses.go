@@ -83,9 +83,22 @@ func (c *clock) returned(posts []call.Post) (when second) {
 
 // returnLapse is like lostLapse, for a message that was back before the tables were begun.
 func (c *callTables) returnLapse(p *progress, d *digest) second {
-	const saveSeconds = 60 // it shows in history a little after its arrival
 	if d.returned == 0 || d.changed >= p.Began || !d.is(shown) {
 		return 0
 	}
-	return min(d.returned+saveSeconds, min(c.viewed, secondOf(c.folder.reader.Now))+1)
+	return c.lapseAfter(d.returned)
+}
+
+// rosterLapse is like lostLapse, for a grant or a revocation that came after the call's last message.
+func (c *callTables) rosterLapse(d *digest) second {
+	if d.regraded == 0 {
+		return 0
+	}
+	return c.lapseAfter(d.regraded)
+}
+
+// lapseAfter is one that every follower is yet to hear of who asked before some message showed.
+func (c *callTables) lapseAfter(arrival second) second {
+	const saveSeconds = 60 // it shows in history a little after its arrival
+	return min(arrival+saveSeconds, min(c.viewed, secondOf(c.folder.reader.Now))+1)
 }

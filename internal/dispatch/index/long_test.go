@@ -42,7 +42,7 @@ func TestLongCallsAreTheSameInAnyStepsThroughLossesAndFailedReads(t *testing.T) 
 		dice, h := rand.New(rand.NewPCG(seed, 1)), new(indextest.History)
 		now := func() time.Time { return time.Unix(int64(10*len(h.Entries)), 0) }
 		disk, calls := &watched{Source: h}, []floodlight.Message{sos(0, 0, "roof"), sos(1, 0, "car")}
-		x := New(disk, Options{Dir: t.TempDir(), Trust: trust, MaxBytes: 80_000, Now: now})
+		x := New(disk, Options{Dir: t.TempDir(), Trust: trust, Upgraded: indextest.BeforeGrants, MaxBytes: 80_000, Now: now})
 		h.Add(calls...)
 		for turn := range 8 {
 			chatter(dice, h)
@@ -61,7 +61,7 @@ func TestLongCallsAreTheSameInAnyStepsThroughLossesAndFailedReads(t *testing.T) 
 				disk.err = nil
 			}
 			// With its default memory, a new index takes all of this in at once.
-			if got, want := answers(t, x, 0), answers(t, New(h, Options{Trust: trust, Now: now}), 0); !slices.Equal(got, want) {
+			if got, want := answers(t, x, 0), answers(t, New(h, Options{Trust: trust, Upgraded: indextest.BeforeGrants, Now: now}), 0); !slices.Equal(got, want) {
 				t.Fatalf("seed %d, turn %d:\n got %s\nwant %s", seed, turn, got, want)
 			}
 		}

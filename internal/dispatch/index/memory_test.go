@@ -15,7 +15,7 @@ func TestAnIndexWithNoRoomInItsFolderLeavesOutNothingUnlessItSaysSo(t *testing.T
 	const memory, calls = 200_000, 3000
 	scratch, now := filepath.Join(t.TempDir(), "scratch"), time.Unix(3000, 0)
 	h := indextest.Of(send(county, 1, call.Body{Text: "Leave", Act: call.Announce, Topic: "mill"}))
-	x := New(&limited{Source: h}, Options{Dir: t.TempDir(), Trust: trust, MaxBytes: memory, Now: func() time.Time { return now }})
+	x := New(&limited{Source: h}, Options{Dir: t.TempDir(), Trust: trust, Upgraded: indextest.BeforeGrants, MaxBytes: memory, Now: func() time.Time { return now }})
 	defer x.Close()
 	t.Setenv("TMPDIR", scratch)
 	t.Setenv("TMP", scratch)

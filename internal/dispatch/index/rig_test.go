@@ -71,7 +71,7 @@ func newRig(t rapid.TB, messages ...floodlight.Message) *rig {
 }
 
 func (r *rig) restart() {
-	r.index = New(r.History, Options{Trust: trust, Now: func() time.Time { return r.now }})
+	r.index = New(r.History, Options{Trust: trust, Upgraded: indextest.BeforeGrants, Now: func() time.Time { return r.now }})
 }
 
 // view adds messages and reads them. Its result stays good, as there is no file.

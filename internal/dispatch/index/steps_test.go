@@ -44,7 +44,7 @@ func newDesk(t *testing.T, off time.Duration) *desk {
 func (d *desk) start(off time.Duration) {
 	d.index.Close()
 	d.now, d.Steps, d.starts = d.truth.Add(off), nil, append(d.starts, d.Status().End)
-	options := Options{Dir: d.dir, Trust: trust, Now: d.clock, BootID: d.boot, Booted: time.Unix(9e8, 0).Add(off)}
+	options := Options{Dir: d.dir, Trust: trust, Upgraded: indextest.BeforeGrants, Now: d.clock, BootID: d.boot, Booted: time.Unix(9e8, 0).Add(off)}
 	d.index = New(runs{d.History, d.starts}, options)
 	check(d.t, d.index.NoteClock())
 }

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"maps"
 	"time"
 
 	"floodlight.example/floodlight"
@@ -25,12 +26,16 @@ type Step struct {
 	Office   string        `json:"office,omitzero"`   // under that name
 	Lapsed   bool          `json:"lapsed,omitzero"`   // it is a claim, and too old to count
 	Fast     bool          `json:"fast,omitzero"`     // it is dated after its arrival, and by more than its call is
+	// Judged marks the first step of each speaker in call.Call.Judged, and Unheeded that of one who is disbelieved.
+	Judged   bool `json:"judged,omitzero"`
+	Unheeded bool `json:"unheeded,omitzero"`
 }
 
 // Trail returns the latest messages about a call, but for the one that made it, in the order of this node's history.
 // Someone who followed the call may have been told of it after each.
 func (c *Call) Trail() (steps []Step) {
 	listed := map[floodlight.ID]bool{} // history has a message twice if it was damaged for a while
+	unmet := maps.Clone(c.Judged)
 	for i := range c.Posts {
 		if p := &c.Posts[i]; p.Act != "" && !listed[p.Message.ID] {
 			listed[p.Message.ID] = true
@@ -40,6 +45,10 @@ func (c *Call) Trail() (steps []Step) {
 				Ending: p.Batch != 0,
 				Fast:   ahead(p)-fastClock > ahead(&c.First),
 			})
+			if last := &steps[len(steps)-1]; len(unmet) > 0 && p.RestsOnRoster() {
+				last.Unheeded, last.Judged = unmet[p.Speaker()]
+				delete(unmet, p.Speaker())
+			}
 		}
 	}
 	return steps[max(len(steps)-MostSteps, 0):]

@@ -20,6 +20,9 @@ func signersOf(posts []call.Post) (links []link) {
 	for i := range posts {
 		if p := &posts[i]; p.Act != "" {
 			links = append(links, link{signerTable, uint64(senderOf(p.Message.Origin)), []byte{}})
+			if p.Act == call.Assign && p.Verified != "" {
+				links = append(links, link{signerTable, uint64(p.Crew), []byte{}})
+			}
 		}
 	}
 	slices.SortFunc(links, func(a, b link) int { return cmp.Compare(a.from, b.from) })
@@ -45,7 +48,7 @@ func (c *callTables) followTrust() error {
 	next := c.progress
 	next.Trust = fmt.Sprintf("%x", c.folder.reader.Trust)
 	changed := next.Trust != c.progress.Trust
-	if !changed && len(next.Stale) == 0 {
+	if c.folder.reader.Roster = next.roster; !changed && len(next.Stale) == 0 && (next.roster != nil || len(next.Offices) == 0) {
 		return nil
 	}
 	if changed {
@@ -61,6 +64,9 @@ func (c *callTables) followTrust() error {
 		}
 	}
 	err := c.set.Update(func(tx *tables.Tx) error {
+		if changed || next.roster == nil {
+			c.beginRoster(tx, &next, changed)
+		}
 		if err := c.foldStale(tx, &next); err != nil || !changed {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index/indextest"
 )
 
 // metered counts the messages that are read from a history.
@@ -31,7 +32,7 @@ func (m *metered) Newest(before floodlight.Cursor, most int) (floodlight.Page, e
 
 func (r *rig) meter() *metered {
 	m := &metered{Source: r.History}
-	r.index = New(m, Options{Trust: trust, Now: func() time.Time { return r.now }})
+	r.index = New(m, Options{Trust: trust, Upgraded: indextest.BeforeGrants, Now: func() time.Time { return r.now }})
 	return m
 }
 

@@ -30,7 +30,7 @@ type View struct {
 // Reader is a node with some status as package call knows it.
 func (x *Index) Reader(status floodlight.Status) call.Reader {
 	return call.Reader{
-		Trust: (*x.trust.Load())(), Identity: status.Identity, Former: status.Former, Now: x.options.Now(),
+		Trust: (*x.trust.Load())(), Roster: x.roster.Load(), Identity: status.Identity, Former: status.Former, Now: x.options.Now(),
 		GaveUp: status.GivenUp > 0 && !status.SOSKeptSince.IsZero(), KeptSince: status.SOSKeptSince,
 	}
 }
@@ -46,7 +46,7 @@ func (x *Index) view() (*View, error) {
 	now := reader.Now
 	if c == nil {
 		x.used.Store(true)
-		c = &callTables{shown: &x.shown}
+		c = &callTables{shown: &x.shown, upgraded: x.options.Upgraded}
 		c.open(x, callsFile)
 		c.wanted = x.calls.wanted
 		c.guard = func(run func() error) error { return x.guardCalls(c, run) }
@@ -68,6 +68,7 @@ func (x *Index) view() (*View, error) {
 		return nil, err
 	}
 	c.viewed = secondOf(now)
+	x.roster.Store(c.progress.roster)
 	return &View{shown: &x.shown, tables: c, tx: c.set.Begin(), folder: c.folder, progress: c.progress, departed: c.departed, status: status, now: secondOf(now)}, nil
 }
 

@@ -15,7 +15,7 @@ type Calls func() call.Trust
 
 // Order takes anyone's notice, since a relay may not trust the desk that the phones beyond it do.
 func (Calls) Order(raw []byte) (floodlight.Order, bool) {
-	if !bytes.Contains(raw, []byte(`"topic"`)) && !bytes.HasSuffix(raw, []byte(`"first":true}`)) &&
+	if !bytes.Contains(raw, []byte(`"topic"`)) && !bytes.Contains(raw, []byte(`"holder"`)) && !bytes.HasSuffix(raw, []byte(`"first":true}`)) &&
 		!bytes.HasSuffix(raw, []byte(`"kind":"here"}`)) { // which spares nearly every body the parsing
 		return floodlight.Order{}, false
 	}
@@ -26,6 +26,9 @@ func (Calls) Order(raw []byte) (floodlight.Order, bool) {
 	}
 	if body.Act == call.Strike && body.Kind == string(call.Here) { // which must last as long
 		return floodlight.Order{Topic: "\x1estrike " + body.Crew.String(), Seq: body.Seq, Ended: true}, true
+	}
+	if body.Grants() { // so a full node gives up a grant before its revocation, and both before an order in force
+		return floodlight.Order{Topic: "\x1eholder " + body.Grant.Holder.String(), Seq: body.Grant.Edition(), Ended: true}, true
 	}
 	order := floodlight.Order{Topic: body.Topic, Seq: body.Seq, UntilS: body.UntilS, Ended: body.Act == call.Withdraw}
 	order.Group, order.About = notice.Ties(body)

@@ -59,8 +59,10 @@ func OpenAttended(cfg floodlight.Config, indexBytes int) (*Station, error) {
 	}
 	options := index.Options{Dir: cfg.Dir, MaxBytes: indexBytes, Now: cfg.Clock}
 	if cfg.Clock == nil {
+		options.Now = time.Now
 		options.BootID, options.Booted = alarm.Boot()
 	}
+	options.Upgraded = trust.Upgraded(cfg.Dir, call.Upgrade{End: node.Status().End, At: options.Now()})
 	calls := index.New(node, options)
 	calls.FollowTrust(trusted.Keys)
 	ctx, stop := context.WithCancel(context.Background())

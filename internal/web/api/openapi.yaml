@@ -580,6 +580,66 @@ paths:
         "200":
           description: Saved.
           content: { application/json: { schema: { type: object } } }
+  /v1/enrolment:
+    get:
+      operationId: enrolment
+      summary: Read the code by which a desk enrols this node, and its role
+      responses:
+        <<: *readFailures
+        "200":
+          description: It is a neighbour until its grant has reached it.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Member" } } }
+  /v1/roster:
+    get:
+      operationId: roster
+      summary: Read who is enrolled, and who is revoked
+      responses:
+        <<: *readFailures
+        "200":
+          description: By name, with the revoked last.
+          content: { application/json: { schema: { type: object, required: [members], properties: { members: { type: array, items: { $ref: "#/components/schemas/Member" } } } } } }
+    post:
+      operationId: enrol
+      summary: Enrol another node, as a trusted key or as a station that may. No sheet's token can
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [code, name]
+              properties:
+                code: { type: string, description: "As it was scanned or typed." }
+                name: { type: string, maxLength: 40 }
+                role: { type: string, enum: [crew, volunteer, station], description: "The default is crew. A station enrols only volunteers." }
+                enrols: { type: boolean, description: "Let a station enrol volunteers." }
+                again: { type: boolean, description: "Undo a revocation. All that the node has said since then counts too." }
+      responses:
+        <<: *writeFailures
+        "200":
+          description: Saved. A repeat sends nothing.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Member" } } }
+  /v1/roster/{code}/revoke:
+    post:
+      operationId: revoke
+      summary: Stop believing a node, and everyone that it has vouched for
+      parameters:
+        - { name: code, in: path, required: true, schema: { type: string } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                doubt: { type: boolean, description: "Its reports of rescues, and its guests' ends, are not to stand either." }
+      responses:
+        <<: *writeFailures
+        "200":
+          description: Saved, and its open jobs are waiting again. A repeat sends nothing.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Member" } } }
   /v1/jobs:
     get:
       operationId: jobs
@@ -953,6 +1013,7 @@ components:
         ended. not_closed: this office has not closed it. too_fast: a resident or a crew has sent more than its ration.
         not_trusted: the node does not trust its own key. exercise_running: this office has one running.
         ambiguous: several calls have that code. notice_stands: update it instead. not_seen: the notice has changed.
+        revoked: the crew or the node has been revoked.
       content: *problem
     TooLong:
       description: The body is too long, and nothing was saved.
@@ -1078,6 +1139,13 @@ components:
               lapsed: { type: boolean, description: It is a claim that is over an hour old. }
               unconfirmed: { type: boolean, description: "It is an on_my_way that did not know of a close, a recall, or its sender's turning back." }
               reopen: { type: boolean, description: It is a withdraw that takes back its office's close. }
+              role: &role
+                type: string
+                enum: [desk, crew, station, volunteer, sheet, neighbour, revoked]
+                description: What its word is worth. A node that trusts no key gives no roles, and believes everyone.
+              enrolled_as: &enrolledAs { type: string, description: "The name in its grant." }
+              vouched_by: &vouchedBy { type: string, description: "The office or the station that answers for it." }
+              unheeded: { type: boolean, description: "It is a claim that keeps the call from nobody, since the node does not believe its sender." }
         partial: { type: boolean, description: "Some messages about it may be missing, so it may have moved, been answered or ended." }
         trail: { type: array, items: { type: object }, description: "Only with whole, and for the export alone." }
         first_missing: { type: boolean, description: "Only with whole. An update stands in for the message that made it." }
@@ -1087,6 +1155,7 @@ components:
         next_seq: { type: integer, format: int64, description: The least seq for what this node says next about the call. }
         heard: { type: integer, description: "It grows with each different thing that its caller has said. A close that repeats it does not stand against more." }
         version: { type: string, description: "For an act to repeat, so that it answers only what its sender had seen." }
+        neighbours: { type: integer, description: "How many say that they are on the way, and are not believed." }
         unconfirmed: { type: integer, description: How many helpers may no longer be on the way. }
         taken_until: { type: string, format: date-time, description: When the last claim on an open call lapses. }
         asked_again: { type: boolean, description: "It is open, and its caller had ended it." }
@@ -1283,6 +1352,14 @@ components:
         stations: { type: array, items: { $ref: "#/components/schemas/Station" } }
         crews: { type: array, items: { $ref: "#/components/schemas/Crew" } }
         orders: { type: array, items: { $ref: "#/components/schemas/Receipts" } }
+        returned:
+          type: array
+          description: Up to 100 calls that wait again, since their crews were revoked.
+          items: { type: object, properties: { call: { $ref: "#/components/schemas/ID" }, code: { type: string }, from: { type: string } } }
+        over_ration:
+          type: array
+          description: Volunteers who have taken over 3 open calls unasked, and nodes whose sheet's crews have taken over 20.
+          items: { $ref: "#/components/schemas/Member" }
         node: { type: string, description: "In a report, the node's fingerprint." }
         ended: { type: array, items: { $ref: "#/components/schemas/Case" }, description: "Only in a report." }
         sos_kept_since: { type: string, format: date-time, description: "In a report, about how far back the node has every call, if not to the start." }
@@ -1381,7 +1458,10 @@ components:
       required: [id, name, state, heard, quiet_s, jobs]
       properties:
         id: { type: string }
-        name: { type: string }
+        name: { type: string, description: "That of its grant, for a crew or a volunteer. Otherwise nobody has checked it." }
+        role: *role
+        enrolled_as: *enrolledAs
+        vouched_by: *vouchedBy
         state: { type: string, enum: [overdue, "off", assigned, busy, free] }
         at: *position
         grid: { type: string }
@@ -1391,6 +1471,18 @@ components:
         jobs: { type: array, items: { $ref: "#/components/schemas/CrewJob" } }
         more_jobs: { type: integer }
         reading: { type: boolean, description: "Only in the answer to a sign-on. The node is still reading its history, so jobs may be missing." }
+    Member:
+      type: object
+      additionalProperties: false
+      required: [code]
+      properties:
+        code: { type: string, description: "20 characters in five groups. It is no secret." }
+        role: *role
+        enrolled_as: *enrolledAs
+        vouched_by: *vouchedBy
+        enrols: { type: boolean, description: "It is a station that may enrol volunteers." }
+        taken: { type: integer, description: "The open calls that a volunteer, or the crews of a sheet, have taken with no assignment." }
+        may_enrol: { type: array, items: *role, description: "Only in a node's own. The roles that it can give." }
     JobCall:
       type: object
       additionalProperties: false
@@ -1542,7 +1634,7 @@ components:
         code:
           type: string
           enum: [malformed, empty, bad_kind, bad_token, foreign_origin, foreign_host, forbidden, not_found, bad_method, not_trusted, not_seen,
-            not_yours, call_ended, not_closed, exercise_running, ambiguous, notice_stands,
+            not_yours, call_ended, not_closed, exercise_running, ambiguous, notice_stands, revoked,
             unknown_receipt, inbox_busy, too_long, mesh_full, too_fast, internal, closed, too_many_viewers, unreadable, disk_full]
         error: { type: string, description: "The cause, for people." }
         retry_after_s: { type: integer }

@@ -35,6 +35,8 @@ type board struct {
 	MeshFull    bool     `json:"mesh_full"`
 	DiskFull    bool     `json:"disk_full"`
 
+	Enrolment *enrolment `json:"enrolment,omitzero"`
+
 	OtherRelease bool `json:"other_release,omitzero"` // a node in range cannot link, for its version of the protocol
 
 	Reading bool              `json:"reading"`    // the lists are still growing from history
@@ -62,6 +64,25 @@ type board struct {
 	CheckInsPassed []string       `json:"check_ins_passed,omitempty"`
 	OwnCheckIns    []checkIn      `json:"own_check_ins,omitempty"`
 	StationAt      *call.Position `json:"station_at,omitzero"`
+}
+
+// enrolment is the reader's as a helper. Only the node's owner is given its code.
+type enrolment struct {
+	call.Standing
+	Code     call.Holder `json:"code,omitzero"`
+	MayEnrol []call.Role `json:"may_enrol,omitzero"`
+}
+
+func (r reader) enrolment() *enrolment {
+	node := r.view.Reader()
+	if node.Roster == nil || !r.seesAll() {
+		return nil
+	}
+	own := &enrolment{Standing: node.Roster.Of(node.Identity, r.role.Guest())}
+	if r.role == api.Owner {
+		own.Code, own.MayEnrol = call.HolderOf(node.Identity), node.MayEnrol()
+	}
+	return own
 }
 
 type checkIn struct {
@@ -136,7 +157,7 @@ func newBoard(node Node, v *index.View, official *notice.Board, req request) *bo
 		OtherRelease: status.OtherVersion != 0,
 	}
 	b.Notices, b.NoticesDigest = r.notices(official, status)
-	b.Heard, b.OwnCheckIns = r.heard(), r.ownCheckIns()
+	b.Heard, b.OwnCheckIns, b.Enrolment = r.heard(), r.ownCheckIns(), r.enrolment()
 	for _, id := range req.checkIns {
 		if p, held := v.CheckIn(id); held && r.post(p).Passed {
 			b.CheckInsPassed = append(b.CheckInsPassed, id.String())

@@ -28,6 +28,9 @@ type post struct {
 	Outdated    bool   `json:"outdated,omitempty"`
 	Lapsed      bool   `json:"lapsed,omitempty"`
 
+	call.Standing
+	Unheeded bool `json:"unheeded,omitzero"`
+
 	Unconfirmed bool     `json:"unconfirmed,omitzero"`
 	Recalled    bool     `json:"recalled,omitzero"`
 	As          string   `json:"as,omitzero"`       // the device that it has on the mesh, if it is mine
@@ -100,6 +103,7 @@ type shownCall struct {
 	SaidResolved      int `json:"said_resolved"`
 	LapsedClaims      int `json:"lapsed_claims"`
 	UnconfirmedClaims int `json:"unconfirmed_claims"`
+	Neighbours        int `json:"neighbours,omitzero"`
 
 	Version     string  `json:"version"`
 	Heard       int     `json:"heard"` // grows with each different thing that the caller has said
@@ -161,7 +165,7 @@ func (r reader) call(c index.Call) *shownCall {
 		State: c.State, ClosedBy: c.ClosedBy, Reopened: c.Reopened, Unseen: c.Unseen, AskedAgain: c.AskedAgain,
 		Old: c.Old, Missing: c.Missing, FirstMissing: c.StandIn, Repeated: c.StandIn && c.First.Earlier != "",
 		Coming: c.Coming, SaidResolved: c.SaidResolved, LapsedClaims: c.Lapsed, UnconfirmedClaims: c.Unconfirmed,
-		Version: c.Version, Heard: c.Heard,
+		Version: c.Version, Heard: c.Heard, Neighbours: c.Neighbours,
 		Updates: convert(c.Updates, r.update), MoreUpdates: c.MoreUpdates, Replies: convert(c.Replies, r.reply), MoreReplies: c.MoreReplies,
 	}
 	got.At, got.AtS, got.WithinM, got.Place = c.At, c.AtS, c.WithinM, c.Place
@@ -249,7 +253,7 @@ func (r reader) update(update call.Post) *post {
 func (r reader) reply(reply call.Reply) *post {
 	p := r.post(reply.Post)
 	p.ByCaller, p.Outdated, p.Lapsed, p.Unconfirmed = reply.ByCaller, reply.Outdated, reply.Lapsed, reply.Unconfirmed
-	p.Recalled = reply.Recalled
+	p.Recalled, p.Standing, p.Unheeded = reply.Recalled, reply.Standing, reply.Unheeded
 	return p
 }
 

@@ -71,6 +71,8 @@ func New(node Node, calls *index.Index, options ...Option) http.Handler {
 	mux.HandleFunc("GET /desk", func(w http.ResponseWriter, r *http.Request) { serveAsset(w, r, "desk/index.html") })
 	mux.HandleFunc("GET /assets/{file...}", func(w http.ResponseWriter, r *http.Request) { serveAsset(w, r, r.PathValue("file")) })
 	mux.HandleFunc("GET /page/board", s.serveBoard)
+	mux.HandleFunc("GET /page/squares", s.serveSquares)
+	mux.HandleFunc("POST /page/scan", serveScan)
 	return mux
 }
 

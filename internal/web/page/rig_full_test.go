@@ -131,8 +131,22 @@ func newChain(t *testing.T) (phones []*phone) {
 	return phones
 }
 
-// trustAll makes the phones trust some desks, as one office.
+// trustAll is trustOnly for a county that has enrolled every other phone as a station, so that its owner and its sheet's crews are believed.
 func trustAll(phones []*phone, desks ...*phone) {
+	trustOnly(phones, desks...)
+	for _, p := range phones {
+		if len(desks) > 0 && !slices.Contains(desks, p) {
+			desks[0].enrol(p)
+		}
+	}
+}
+
+func (p *phone) enrol(other *phone) {
+	p.say(call.Body{Act: call.Enrol, Call: call.NoCall, Name: station, Grant: &call.Grant{Holder: call.HolderOf(other.Status().Identity), Role: call.RoleStation}})
+}
+
+// trustOnly makes the phones trust some desks, as one office.
+func trustOnly(phones []*phone, desks ...*phone) {
 	trust := call.Trust{}
 	for _, desk := range desks {
 		trust[[32]byte(desk.Status().Identity)] = "County EOC"
@@ -256,7 +270,7 @@ func (p *phone) said() (bodies []call.Body) {
 	}
 	for _, entry := range history.Entries {
 		switch body := call.Parse(entry.Body); {
-		case !entry.Origin.Equal(p.Status().Identity), body.Act == call.Continued: // which only ties a lost call to the next
+		case !entry.Origin.Equal(p.Status().Identity), body.Act == call.Enrol, body.Act == call.Continued: // which only ties a lost call to the next
 		case body.Restates: // readers take it for the call before it
 			first := &bodies[len(bodies)-1]
 			body.Act, body.Continues = "", first.Continues

@@ -30,13 +30,13 @@ func TestAlertGivesEveryUnreadUpdateWhole(t *testing.T) {
 
 func TestAlertSaysWhoReallySpoke(t *testing.T) {
 	phones := newChain(t)
-	trustAll(phones, phones[3])
+	trustOnly(phones, phones[3])
 	her := phones[0].open(browsertest.Phone)
 	pressSOS(her)
 	id := ownID(her)
 	phones[1].say(call.Body{Act: call.OnMyWay, Call: id, Name: "✓ Verified: County EOC", Text: "Walk to the road"})
-	her.See("#alerts", "County EOC (name not checked): On the way. Walk to the road")
-	absent(t, her, "#alerts .verified")
+	her.See("#alerts", "a neighbour “✓ Verified: County EOC”: On the way, as a neighbour. Walk to the road")
+	absent(t, her, "#alerts .verified, #alerts .enrolled")
 	phones[3].say(call.Body{Act: call.OnMyWay, Call: id, Text: "Stay where you are"})
 	her.See("#alerts .said:has(.verified)", "✓ Verified: County EOC: On the way. Stay where you are")
 	her.Look("speakers-phone")

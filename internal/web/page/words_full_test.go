@@ -137,6 +137,7 @@ func TestEveryScreenFitsASmallPhoneInEachLanguage(t *testing.T) {
 		t.Run(language, func(t *testing.T) {
 			phones := newChain(t)
 			phones[0].index.SetTrust(call.Trust{[32]byte(phones[2].Status().Identity): "St. Mary's County Emergency Operations"})
+			phones[2].enrol(phones[3])
 			tab := phones[0].open(browsertest.Narrow, fmt.Sprintf(`Object.defineProperty(navigator, "languages", {value: ["de", %q]})`, language))
 			look := func(name string) {
 				t.Helper()

@@ -6,7 +6,11 @@ import (
 	"time"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/call"
 )
+
+// BeforeGrants is the index.Options.Upgraded of a history that is all from a release with no grants, so every claim in it counts.
+var BeforeGrants = call.Upgrade{End: floodlight.End, At: time.Unix(1<<40, 0)}
 
 // History is an index.Source. A message's cursor is its index.
 type History struct {

@@ -57,6 +57,8 @@ type Reply struct {
 	Reopen   bool  `json:"reopen,omitzero"` // it takes back its office's close
 	// Unconfirmed marks an "on my way" that did not know of a close, a recall, or its sender's turning back.
 	Unconfirmed bool `json:"unconfirmed,omitzero"`
+	call.Standing
+	Unheeded bool `json:"unheeded,omitzero"` // it is a claim, and the node does not believe its sender
 }
 
 // Call is a call for help as it stands. Its Post is its first message, with the latest name, people and position.
@@ -75,10 +77,11 @@ type Call struct {
 	ClosedBy     string         `json:"closed_by,omitzero"`
 	Coming       int            `json:"on_the_way"`
 	SaidResolved int            `json:"said_resolved"`
-	Lapsed       int            `json:"lapsed,omitzero"`   // helpers whose word is too old to count
-	Reopened     bool           `json:"reopened,omitzero"` // it is open, and a trusted key had closed it
-	Partial      bool           `json:"partial,omitzero"`  // some messages about it may be missing
-	Updates      []Post         `json:"updates,omitzero"`  // the caller's news, latest first
+	Neighbours   int            `json:"neighbours,omitzero"` // on the way by their own word, which the node does not believe
+	Lapsed       int            `json:"lapsed,omitzero"`     // helpers whose word is too old to count
+	Reopened     bool           `json:"reopened,omitzero"`   // it is open, and a trusted key had closed it
+	Partial      bool           `json:"partial,omitzero"`    // some messages about it may be missing
+	Updates      []Post         `json:"updates,omitzero"`    // the caller's news, latest first
 	MoreUpdates  int            `json:"more_updates,omitzero"`
 	Replies      []Reply        `json:"replies,omitzero"`
 	MoreReplies  int            `json:"more_replies,omitzero"`
@@ -125,6 +128,7 @@ func FromCall(c index.Call) Call {
 	doc.Name, doc.People, doc.At, doc.Began = c.Name, c.People, c.At, c.Began
 	doc.AtTime, doc.WithinM, doc.Moved = timeOf(c.AtS), c.WithinM, c.Moved
 	doc.Place, doc.Exercise, doc.Via, doc.Continues = c.Place, c.Exercise, c.First.Via, ID(c.First.Continues)
+	doc.Neighbours = c.Neighbours
 	doc.Unconfirmed, doc.AskedAgain, doc.Missing, doc.Version = c.Unconfirmed, c.AskedAgain, c.Missing, c.Version
 	if c.State == call.StateOpen && c.Coming+c.SaidResolved > 0 {
 		doc.TakenUntil = c.TakenUntil
@@ -145,7 +149,7 @@ func FromCall(c index.Call) Call {
 		doc.Updates = append(doc.Updates, fromPost(update))
 	}
 	for _, reply := range c.Replies {
-		doc.Replies = append(doc.Replies, Reply{fromPost(reply.Post), seq(reply.Post), reply.ByCaller, reply.Outdated, reply.Lapsed, reply.Reopen, reply.Unconfirmed})
+		doc.Replies = append(doc.Replies, Reply{fromPost(reply.Post), seq(reply.Post), reply.ByCaller, reply.Outdated, reply.Lapsed, reply.Reopen, reply.Unconfirmed, reply.Standing, reply.Unheeded})
 	}
 	return doc
 }

@@ -89,6 +89,9 @@ type Desk struct {
 	Stations []roll.Station `json:"stations"`
 	Crews    []Crew         `json:"crews"`
 	Orders   []Order        `json:"orders"`
+
+	Returned   []Returned `json:"returned,omitzero"`
+	OverRation []Member   `json:"over_ration,omitzero"` // those who have taken suspiciously many calls
 }
 
 // Order is a notice with the stations' receipts for it, or for its withdrawal.
@@ -145,8 +148,9 @@ const (
 	CrewFree     CrewState = "free"
 )
 
-// Crew is a helper's phone that has signed on. Nobody has checked its name.
+// Crew is a helper's phone that has signed on. Only a crew's or a volunteer's name is that of its grant.
 type Crew struct {
+	call.Standing
 	ID       call.Crew      `json:"id"`
 	Name     string         `json:"name"`
 	State    CrewState      `json:"state"`

@@ -46,6 +46,7 @@ var causes = []struct {
 	{call.ErrNotClosed, http.StatusConflict, "not_closed"},
 	{call.ErrNotTrusted, http.StatusConflict, "not_trusted"},
 	{call.ErrAmbiguous, http.StatusConflict, "ambiguous"},
+	{act.ErrRevoked, http.StatusConflict, "revoked"},
 	{act.ErrStands, http.StatusConflict, "notice_stands"},
 	{act.ErrNotSeen, http.StatusConflict, "not_seen"},
 	{act.ErrRunning, http.StatusConflict, "exercise_running"},

@@ -86,6 +86,8 @@ func (r Reply) Speaker() string {
 	}
 	if r.Verified != "" {
 		who += " (verified as " + r.Verified + ")"
+	} else if r.Role != "" {
+		who += " (" + inert.Escape(r.Describe(), inert.AsJSON) + ")"
 	}
 	switch {
 	case r.Lapsed:

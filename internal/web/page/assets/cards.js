@@ -14,11 +14,25 @@ const excerptPattern = /^(?:[^\n]{0,200}\n){0,3}[^\n]{0,200}/u;
 /** @param {string} name under which the node trusts a key */
 export const badge = (name) => make("span", "verified", `✓ ${say.verified}: `, make("bdi", "", name));
 
+/** @param {Post} post */
+const isDoubted = ({ role }) => role === "neighbour" || role === "revoked";
+
+/**
+ * A helper, as the county knows it. Only a grant gives the badge, and any other name stands in quotes.
+ * @param {Post} post
+ */
+function helper(post) {
+  const { role = "neighbour", name } = post;
+  const typed = name && role !== "crew" && role !== "volunteer" && make("span", "typed", "“", make("bdi", "", name), "”");
+  return [isDoubted(post) ? make("span", "doubted", say.enrol.roles[role]) : make("span", "enrolled", `✓ ${words.vouched(post)}`), typed && " ", typed];
+}
+
 /**
  * A name is a box of its own, so that no direction mark in it can reorder the fingerprint beside it.
  * @param {Post} post
  */
 function byline(post) {
+  if (post.role && !post.verified) return make("p", "byline", ...helper(post), post.mine && make("span", "", say.you), make("span", "key", post.fingerprint));
   return make("p", "byline",
     post.verified ? badge(post.verified) : undefined,
     post.name ? make("bdi", "name", post.name) : undefined,
@@ -31,9 +45,11 @@ function byline(post) {
  * Who spoke, within a sentence. Anyone can type any name, and only a trusted key has the badge.
  * @param {Post} post
  */
-export function speaker({ verified, name, by_caller }) {
+export function speaker(post) {
+  const { verified, name, by_caller } = post;
   if (by_caller) return say.theCaller;
   if (verified) return badge(verified);
+  if (post.role) return make("span", "", ...helper(post));
   return name ? make("span", "", make("bdi", "", name), ` (${say.unverified})`) : say.aHelper;
 }
 
@@ -123,7 +139,7 @@ function steps(call) {
   const all = [
     [true, say.stepSaved, ""],
     call.reached && call.reached_latest ? [true, say.stepReached(call.reached), ""] : [passed, say.stepPassed, say.stepNotPassed],
-    [call.coming > 0, words.own(call).coming(call.coming), say.noAnswer],
+    [call.coming > 0, words.own(call).coming(call.coming), call.neighbours ? say.enrol.onlyNeighbours(call.neighbours) : say.noAnswer],
   ];
   return make("ol", "steps", ...all.slice(call.disowned ? -1 : 0).map(([done, yes, no]) => make("li", done ? "done" : "", done ? yes : no)));
 }
@@ -131,7 +147,7 @@ function steps(call) {
 /** @param {Post} reply */
 function replyRow(reply) {
   return make("li", reply.outdated ? "outdated" : "",
-    make("p", "bar", make("strong", reply.act ?? "", words.replied(reply), words.standing(reply)), time(reply)),
+    make("p", "bar", make("strong", reply.unheeded ? "" : reply.act ?? "", words.replied(reply), words.standing(reply)), time(reply)),
     ...content(reply),
     reply.mine && make("p", "progress", words.progress(reply)));
 }
@@ -164,7 +180,8 @@ export function callCard(call, buttons) {
     buttons?.life,
     call.mine === true && call.state === "closed" && !call.exercise && make("p", "condition bad", words.own(call).closed),
     !call.mine && call.state === "open" && call.my_word?.act === "on_my_way" && call.my_word.outdated &&
-      make("p", "condition warn", call.my_word.recalled && !call.job ? say.crew.takenBack(call.code) : say.notCounted),
+      make("p", "condition warn", call.my_word.role === "revoked" ? say.enrol.own.revoked : call.my_word.recalled && !call.job ? say.crew.takenBack(call.code) : say.notCounted),
+    call.state === "open" && call.my_word?.unheeded && !call.my_word.outdated && make("p", "condition warn", say.enrol.stillWaiting),
     call.partial && make("p", "condition warn", call.first_missing ? say.firstMissing : call.missing ? say.missing(call.missing) : say.someMissing),
     call.unseen && call.state === "open" && make("p", "condition warn", say.closeHadNotSeen),
     call.rivals && make("p", "condition warn rivals", `${call.mine ? say.yourRivals : say.rivals} `, make("bdi", "", call.rivals.map(words.rival).join("; "))),

@@ -46,16 +46,16 @@ export const ownWord = (call) => call.my_word ?? call.replies.find((reply) => is
 
 /** @param {Call} call gives its caller the mark of a helper who is on the way, to it or to a call that is joined to it */
 export const comingMark = ({ mine, state, coming, replies }) =>
-  replies.filter(({ act, outdated }) => mine && state === "open" && coming > 0 && act === "on_my_way" && !outdated).map(mark)[0];
+  replies.filter(({ act, outdated, unheeded }) => mine && state === "open" && coming > 0 && act === "on_my_way" && !outdated && !unheeded).map(mark)[0];
 
 /** @param {Post} reply */
-const callsResolved = ({ act, outdated }) => (act === "resolved" || act === "close") && !outdated;
+const callsResolved = ({ act, outdated, unheeded }) => (act === "resolved" || act === "close") && !outdated && !unheeded;
 
 /** @param {Post} reply */
 const isNote = ({ act }) => act === "note";
 
 /** @param {Post} reply is another helper's, and changes who is on the way */
-const comesOrGoes = ({ act, replaces, outdated }) => (act === "on_my_way" ? !outdated : act === "withdraw" && replaces === "on_my_way");
+const comesOrGoes = ({ act, replaces, outdated, unheeded }) => (act === "on_my_way" ? !outdated && !unheeded : act === "withdraw" && replaces === "on_my_way");
 
 /** @type {(a: Post, b: Post) => boolean} */
 const sameWord = (a, b) => a.fingerprint === b.fingerprint && a.device === b.device && a.act === b.act && a.text === b.text;
@@ -71,7 +71,7 @@ function telling(call) {
     answers: call.replies.filter((reply) => !isOwn(call, reply) &&
       (isNote(reply) || (replies.includes(reply) && (call.mine || reply.text !== "" || (helping && (callsResolved(reply) || comesOrGoes(reply))))))),
     lapsed: (call.mine ? replies : call.state === "open" && call.my_word ? [call.my_word] : [])
-      .filter(({ act, lapsed, recalled, unconfirmed }) => act === "on_my_way" && (lapsed || (call.mine && recalled && unconfirmed))),
+      .filter(({ act, lapsed, recalled, unconfirmed, role }) => act === "on_my_way" && (lapsed || (call.mine && role === "revoked") || (call.mine && recalled && unconfirmed))),
   };
 }
 
@@ -191,7 +191,7 @@ function forCaller(call, newState, answers, lapsed) {
   const own = words.own(call);
   const title = `${own.title}: ${words.callState(call)}`;
   if (call.state !== "open") return [title, sentences(newState && call.replies[0]?.text, ...answers.map(answer), (call.state === "closed" || call.ended_elsewhere) && !call.exercise && own.closed)];
-  const text = sentences(...sinceClose(answers, newState).map(answer), ...lapsed.map((by) => ({ by, text: by.recalled ? say.helperCalledBack : say.helperSilent })));
+  const text = sentences(...sinceClose(answers, newState).map(answer), ...lapsed.map((by) => ({ by, text: by.recalled || by.role === "revoked" ? say.helperCalledBack : say.helperSilent })));
   return [answers.some(callsResolved) ? own.saidResolved : !newState && lapsed.length === 0 && answers.every(isNote) ? `${own.title}: ${say.newNote}` : title, text];
 }
 

@@ -5,6 +5,7 @@ import { ownWord } from "./changes.js";
 import { find, lines, make, setText } from "./dom.js";
 import { device, request, shutOut } from "./node.js";
 import { keepPage, saveFile } from "./offline.js";
+import { ownCard } from "./owncode.js";
 import { coarseMetres } from "./position.js";
 import { Field, fillDrafts, Recent, Stored } from "./storage.js";
 import { withWaiting } from "./waiting.js";
@@ -13,7 +14,7 @@ import * as words from "./words.js";
 /**
  * @import { Alert } from "./alerts.js"
  * @import { OwnForm } from "./form.js"
- * @import { Answer, Board, Call, Place } from "./node.js"
+ * @import { Answer, Board, Call, Enrolment, Place } from "./node.js"
  * @import { Letter, Outbox, Pending } from "./outbox.js"
  * @import { Sheet } from "./sheet.js"
  *
@@ -73,6 +74,8 @@ export class Crew {
   #keeping;
   /** @type {boolean | undefined} whether the page would open without the node, once that is known */
   #opensOffline;
+  /** @type {Enrolment | undefined} */
+  #enrolment;
   #form;
   #outbox;
 
@@ -180,7 +183,7 @@ export class Crew {
       const on = { name: "on", label: say.crew.signOn, primary: true, disabled: typed === "", pick: () => this.#signOn({ name: typed, tracked: this.#tracked.checked }) };
       const warning = inUse.includes(typed.toLowerCase()) && make("li", "condition warn", say.crew.nameInUse);
       const off = name ? [{ name: "off", label: say.crew.signOff, pick: () => this.#signOff(name) }] : [];
-      return { title: say.crew.title, form: find("#crew", HTMLElement), subject: [warning], effect: name && this.calls.length > 0 ? say.crew.leaving : say.crew.effect, choices: [...off, on] };
+      return { title: say.crew.title, form: find("#crew", HTMLElement), subject: [warning, ownCard(this.#enrolment, () => sheet.redraw())], effect: name && this.calls.length > 0 ? say.crew.leaving : say.crew.effect, choices: [...off, on] };
     });
   }
 
@@ -219,6 +222,7 @@ export class Crew {
   update(board) {
     this.away = !board || shutOut(board);
     if (!board || this.away || board.reading) return;
+    this.#enrolment = board.enrolment;
     const calls = board.my_calls.filter((call) => call.state === "open" && (isOffered(call) || call.job?.state === "accepted" || call.my_word?.act === "on_my_way"));
     this.#saved = [];
     this.#heardS = 60 * Math.floor(Date.now() / 60000);
@@ -269,7 +273,7 @@ export class Crew {
     setText(find("#duty", HTMLElement), this.name ? say.crew.title : say.crew.signOn);
     setText(find("#answered h2", HTMLElement), duty ? say.crew.jobs : say.page.going);
     find("#on-duty", HTMLElement).hidden = !duty;
-    if (duty) setText(find("#on-duty", HTMLElement), duty.told ? say.crew.onDuty(duty.name) + (this.#refused ? `. ${say.crew.unlocated}` : "") : say.unsent(duty.off ? say.crew.signOff : say.crew.signOn));
+    if (duty) setText(find("#on-duty", HTMLElement), duty.told ? say.crew.onDuty(duty.name) + (this.#enrolment?.role === "neighbour" ? `. ${say.enrol.notEnrolled}` : "") + (this.#refused ? `. ${say.crew.unlocated}` : "") : say.unsent(duty.off ? say.crew.signOff : say.crew.signOn));
     const fragile = calls.length > 0 && this.#opensOffline === false;
     setText(find("#jobs-note", HTMLElement), lines(this.away && calls.length > 0 && say.crew.asOf(words.time(asOfS)), fragile && say.crew.fragile));
     find("#save-jobs", HTMLElement).hidden = !fragile;

@@ -486,6 +486,54 @@ export const en = {
     reading: "Still looking…",
   },
 
+  enrol: {
+    title: "Enrol and revoke",
+    ownTitle: "Enrolment",
+    roles: { desk: "desk", crew: "crew", station: "station", volunteer: "volunteer", sheet: "crew", neighbour: "a neighbour", revoked: "revoked" },
+    /** @type {(name: string, role: string, by: string) => string} */
+    member: (name, role, by) => `${name}, ${role} of ${by}`,
+    /** @type {OfText} */
+    crewOf: (station) => `A crew of ${station}`,
+    /** @type {OfText} */
+    youAre: (who) => `Others see you as: ✓ ${who}`,
+    own: {
+      neighbour: "You are not enrolled, so others see you as a neighbour. You can still help. To be enrolled, show this code to the county desk.",
+      revoked: "The county has revoked this phone, so its answers no longer count. Ask the desk. You can still call for help.",
+    },
+    guest: {
+      neighbour: "This help point is not enrolled, so others see its crews as neighbours. You can still help.",
+      revoked: "The county has revoked this help point, so its crews' answers no longer count. Ask the desk. You can still call for help.",
+    },
+    notEnrolled: "Not enrolled: tap Crew",
+    stillWaiting: "Others see your answer as a neighbour's, so this call still waits for a crew.",
+    /** @type {OfNumber} */
+    onlyNeighbours: (n) => `No crew yet · ${count(n, "neighbour", "neighbours")} on the way`,
+    neighbourGoes: "On the way, as a neighbour",
+    neighbourResolves: "Says it is resolved, but no crew has",
+    labels: { code: "The code on their screen", name: "Their name, such as Boat 7", role: "Enrol them as" },
+    offers: { crew: "A county crew", volunteer: "A volunteer", station: "A station", enrols: "A station that may enrol volunteers" },
+    scan: "Scan",
+    stopScan: "Stop",
+    noCamera: "There is no camera that this page may use. Type the code.",
+    wrongCode: "That code has a mistake in it. Compare it with their screen.",
+    unsure: "It is not known to have been saved. Try again.",
+    effect: "Their “on my way” will then keep a call from the other crews. Take the code only from a screen in front of you, or a voice that you know.",
+    enrol: "Enrol",
+    again: "Enrol again",
+    againEffect: "That code has been revoked. If you enrol it again, all that it has said since counts too.",
+    /** @type {OfText} */
+    enrolled: (name) => `${name} is enrolled.`,
+    revoke: "Revoke",
+    /** @type {OfText} */
+    askRevoke: (name) => `Revoke ${name}?`,
+    revokeEffect: "Its word stops counting, and its open jobs go back to waiting. The rescues that it has reported stand.",
+    stationEffect: "The same goes for its sheet's crews and its volunteers. Its guests can still call for help.",
+    doubt: "Revoke, and doubt its reports",
+    doubtEffect: "If you doubt its reports, the calls that it says are resolved wait again too, and so do those that a station's guests have ended.",
+    /** @type {OfText} */
+    revoked: (name) => `${name} is revoked.`,
+  },
+
   crew: {
     title: "Crew",
     effect: "While you are signed on, the desk can give you jobs. Anyone with Floodlight can read your name and position.",

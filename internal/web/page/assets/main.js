@@ -8,6 +8,7 @@ import { callCard, callRow, lostCard, statusCard } from "./cards.js";
 import { Crew, jobHeading } from "./crew.js";
 import { Crowds } from "./crowds.js";
 import { announce, button, find, lines, make, patch, setText, steadily } from "./dom.js";
+import { Enrolling } from "./enrol.js";
 import { Exercise, translateExercise } from "./exercise.js";
 import { Feed } from "./feed.js";
 import { OwnForm, showRoom } from "./form.js";
@@ -60,6 +61,7 @@ const reader = new Reader(sheet, details, crew, sendReply);
 const caller = new Caller(outbox, alerts, details);
 const recall = new Recall(outbox, alerts, watch.ids);
 const exercise = new Exercise(sheet, alerts);
+const enrolling = new Enrolling(sheet, alerts);
 const sos = new SOS({ form: details, caller, exercise, outbox, sheet, alerts, redraw: draw });
 const another = new Another(sheet, details, exercise, sendForAnother);
 const safe = new Safe(sheet, outbox, alerts);
@@ -337,7 +339,7 @@ function showBoard(board, watched, saves) {
   showCondition(words.links(board), words.conditions(board));
   watch.update(board, watched);
   if (saves === caller.saves) caller.update(board, recall.update(board), watch.gone, watched);
-  for (const part of [reader, notices, exercise, sos, safe]) part.update(board);
+  for (const part of [reader, notices, exercise, enrolling, sos, safe]) part.update(board);
   trustStation(board.station_at);
   showLists(board);
 }

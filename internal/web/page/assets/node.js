@@ -11,7 +11,16 @@ import { randomName, Stored } from "./storage.js";
  * @typedef {{lat: number, lon: number}} Place
  * @typedef {{metres: number, degrees: number}} Way
  *
+ * @typedef {"desk" | "crew" | "station" | "volunteer" | "sheet" | "neighbour" | "revoked"} Role
+ * @typedef {{role?: Role, enrolled_as?: string, vouched_by?: string}} Standing it has no role where no county is known
+ * @typedef {Standing & {code?: string, may_enrol?: Role[]}} Enrolment the reader's own
+ * @typedef {Standing & {code: string, taken?: number}} Member
+ *
  * @typedef {object} Post
+ * @property {Role} [role]
+ * @property {string} [enrolled_as]
+ * @property {string} [vouched_by]
+ * @property {boolean} [unheeded] it is a claim that keeps the call from nobody
  * @property {string} id
  * @property {string} fingerprint
  * @property {string} [verified]
@@ -85,6 +94,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {string} version
  * @property {number} unconfirmed_claims
  * @property {number} coming
+ * @property {number} [neighbours]
  * @property {number} lapsed_claims
  * @property {number} said_resolved
  * @property {number} heard
@@ -112,6 +122,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {"owner" | "desk" | "crew" | "resident"} role
  * @property {string} [office]
  * @property {string} [pass]
+ * @property {Enrolment} [enrolment]
  * @property {boolean} [map] the node has one
  * @property {{id: string, by: string, left_s: number}} [exercise]
  * @property {number} links
@@ -240,7 +251,7 @@ const post = (body, headers) => ({
 /**
  * @template T
  * @param {string} path
- * @param {{method?: string, headers?: Record<string, string>, body?: string}} options
+ * @param {{method?: string, headers?: Record<string, string>, body?: string | Blob}} options
  * @param {number} ms
  * @param {AbortController} attempt
  * @returns {Promise<Answer<T>>}
@@ -334,3 +345,9 @@ export function requestExercise(step, order) {
  * @returns {Promise<Answer<object>>}
  */
 export const requestAnswer = ({ topic, id }, answer) => request("/v1/notices/answers", { topic, question: id, answer });
+
+/**
+ * @param {Blob} frame
+ * @returns {Promise<Answer<{code?: string}>>}
+ */
+export const requestScan = (frame) => ask("/page/scan", { method: "POST", body: frame }, patienceMs, new AbortController());

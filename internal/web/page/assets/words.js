@@ -1,5 +1,6 @@
 // Puts facts into words, in the reader's language, that claim no more than the node knows.
 
+import { isolated } from "./dom.js";
 import { en } from "./en.js";
 import { es } from "./es.js";
 import { degreeMetres } from "./maplinks.js";
@@ -7,7 +8,7 @@ import { shutOut } from "./node.js";
 import { coarseMetres, writePosition } from "./position.js";
 import { Stored } from "./storage.js";
 
-/** @import { Board, Call, Place, Post, Way } from "./node.js" */
+/** @import { Board, Call, Place, Post, Standing, Way } from "./node.js" */
 
 const chosen = new Stored("language", "");
 /** @param {string} language is "en", "es", or "" for the browser's own. Its region is the browser's. */
@@ -148,11 +149,18 @@ function knownState(call) {
   if (call.said_resolved > 0) return `${call.coming > 0 ? say.coming(call.coming) : say.stillOpen} · ${say.saidResolved(call.said_resolved)}`;
   if (call.coming > 0) return say.coming(call.coming);
   const why = call.asked_again ? say.askedAgain : call.reopened ? say.openAgain : call.lapsed_claims > 0 && say.wordLapsed;
-  return [why, say.noAnswer, call.unconfirmed_claims > 0 && say.unconfirmedClaims(call.unconfirmed_claims)].filter(Boolean).join(" · ");
+  return [why, call.neighbours ? say.enrol.onlyNeighbours(call.neighbours) : say.noAnswer, call.unconfirmed_claims > 0 && say.unconfirmedClaims(call.unconfirmed_claims)].filter(Boolean).join(" · ");
+}
+
+/** @param {Standing} standing is one that the county believes */
+export function vouched({ role = "neighbour", enrolled_as = "", vouched_by = "" }) {
+  if (role === "desk") return isolated(enrolled_as);
+  return role === "sheet" ? say.enrol.crewOf(isolated(vouched_by)) : say.enrol.member(isolated(enrolled_as), say.enrol.roles[role], isolated(vouched_by));
 }
 
 /** @param {Post} reply */
-export function replied({ act, by_caller, verified, replaces, reopen }) {
+export function replied({ act, by_caller, verified, replaces, reopen, role, unheeded }) {
+  if (unheeded && role === "neighbour") return act === "on_my_way" ? say.enrol.neighbourGoes : say.enrol.neighbourResolves;
   if (act === "withdraw" && verified && (reopen || replaces === "close")) return say.reopenedIt;
   if (act === "withdraw" && replaces) return replaces === "on_my_way" ? say.turnedBack : say.unresolved;
   return by_caller && act === "resolved" ? say.resolved : verified && act === "close" ? say.closedIt : act && act !== "notice" && act !== "reopen" ? say.acts[act] : "";
@@ -188,6 +196,7 @@ export function conditions(board) {
     [board.links === 0, "warn", say.aloneNotice],
     [board.links > 0 && board.desk_silent === true, "warn", say.deskSilent],
     [board.mesh_full, "warn", say.busyNotice],
+    [board.enrolment?.role === "revoked", "bad", (board.enrolment?.code ? say.enrol.own : say.enrol.guest).revoked],
   ];
   return all.filter(([applies]) => applies).map(([, tone, text]) => [tone, text]);
 }

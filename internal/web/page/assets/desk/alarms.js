@@ -12,13 +12,14 @@ import { jobStates, trouble } from "./phrases.js";
  * @import { Desk } from "./shapes.js"
  *
  * @typedef {{keys: string[], text: string}} Alarm each key is a thing that is wrong
- * @typedef {"stations" | "jobs"} Kind
+ * @typedef {"stations" | "jobs" | "returned" | "rations"} Kind
  */
 
 const { say } = words;
 /** @type {[Kind, string][]} */
-const titles = [["stations", "A station is out of touch"], ["jobs", "A job needs the desk"]];
+const titles = [["stations", "A station is out of touch"], ["jobs", "A job needs the desk"], ["returned", "A revoked crew's calls are waiting again"], ["rations", "Somebody is taking very many calls"]];
 const mostCounted = 1000;
+const mostNamed = 6;
 
 /** @type {(desk: Desk, board: Board) => Alarm[]} */
 const ofStations = ({ stations, gateway }, { links }) => [
@@ -39,15 +40,28 @@ function ofJobs({ crews, counts: { overdue = 0 } }) {
   return rest > 0 ? [...late, { keys, text: `${late.length > 0 ? "Other overdue" : "Overdue"} calls: ${say.number(rest)}` }] : late;
 }
 
+/** @type {(desk: Desk) => Alarm[]} */
+const ofReturned = ({ returned = [] }) => [...new Set(returned.map(({ from }) => from))].map((name) => {
+  const calls = returned.filter(({ from }) => from === name);
+  const codes = [...calls.slice(0, mostNamed).map(({ code }) => code), ...(calls.length > mostNamed ? ["and more"] : [])];
+  return { keys: calls.map(({ call }) => `returned ${call} ${name}`), text: `${isolated(name)} is revoked. Waiting again: ${codes.join(", ")}` };
+});
+
+/** @type {(desk: Desk) => Alarm[]} */
+const ofRations = ({ over_ration = [] }) => over_ration.map(({ code, role, enrolled_as = "", taken = 0 }) => ({
+  keys: [`ration ${code}`],
+  text: `${isolated(enrolled_as)}: ${role === "volunteer" ? "has" : "its sheet's crews have"} taken ${say.number(taken)} open calls unasked. If that is false, ${role === "volunteer" ? "revoke it" : "change the sheet"}.`,
+}));
+
 export class Alarms {
   /** @type {Record<Kind, Alarm[]>} */
-  #all = { stations: [], jobs: [] };
+  #all = { stations: [], jobs: [], returned: [], rations: [] };
   #acknowledged = new Stored("desk-alarms", /** @type {string[]} */ ([]));
 
   /** @type {(desk: Desk, board: Board) => void} */
   update(desk, board) {
     if (desk.reading) return;
-    this.#all = { stations: ofStations(desk, board), jobs: ofJobs(desk) };
+    this.#all = { stations: ofStations(desk, board), jobs: ofJobs(desk), returned: ofReturned(desk), rations: ofRations(desk) };
     const keys = new Set(Object.values(this.#all).flat().flatMap((alarm) => alarm.keys));
     if (!this.#acknowledged.get().every((key) => keys.has(key))) this.#acknowledged.set(this.#acknowledged.get().filter((key) => keys.has(key)));
   }

@@ -6,7 +6,7 @@ import { button, find, isolated, keyed, make, patch, setText } from "../dom.js";
 import { request, room } from "../node.js";
 import { saveDraft } from "../storage.js";
 import { headcount, say } from "../words.js";
-import { crewStates, jobStates } from "./phrases.js";
+import { credentials, crewStates, isDoubted, jobStates } from "./phrases.js";
 
 /**
  * @import { Answer, Assignment, Board, Call, Danger, Intent } from "../node.js"
@@ -180,8 +180,12 @@ export class Chosen {
   /** @returns {Offer[]} */
   get #crewOptions() {
     const rank = (/** @type {Crew} */ { id, state }) => Object.keys(crewStates).indexOf(this.#recalled.has(`${this.id} ${id}`) ? "off" : state);
-    return [...this.#crews].sort((a, b) => rank(a) - rank(b) || a.name.localeCompare(b.name, "en", { numeric: true }))
-      .map(({ id, name, state, via, quiet_s = 0 }) => [id, [isolated(name), crewStates[state][1], `heard ${say.ago(quiet_s)}`, via].filter(Boolean).join(" · "), state === "off"]);
+    return this.#crews.filter(({ role }) => role !== "revoked").sort((a, b) => Number(isDoubted(a)) - Number(isDoubted(b)) || rank(a) - rank(b) || a.name.localeCompare(b.name, "en", { numeric: true }))
+      .map((crew) => {
+        const { id, name, state, via, quiet_s = 0 } = crew;
+        const facts = isDoubted(crew) ? [credentials(crew), `“${isolated(name)}”`, crewStates[state][1]] : [isolated(name), crewStates[state][1], credentials(crew)];
+        return [id, [...facts, `heard ${say.ago(quiet_s)}`, via].filter(Boolean).join(" · "), state === "off"];
+      });
   }
 
   /** @param {Call} call as a dialog shows it */

@@ -46,13 +46,14 @@ function what(row) {
  * @returns {[tone: string, text: string]}
  */
 function standing(row) {
-  const { stage, state, on_the_way, said_resolved, replies = [], duplicates = [] } = row;
+  const { stage, state, on_the_way, said_resolved, neighbours, replies = [], duplicates = [] } = row;
   if (stage === "ended") return ["", state];
   const tone = stage === "taken" ? "good" : stage === "assigned" ? "warn" : "bad";
   const jobs = [row, ...duplicates].flatMap(({ assignments = [] }) => assignments).sort((a, b) => Number(jobStates[b.state][0] === tone) - Number(jobStates[a.state][0] === tone));
   if (stage === "overdue" && jobs.every((job) => job.state === "ended")) return [tone, "lost its crew: the call that it was joined to has ended"];
-  const going = replies.find(({ act, outdated }) => act === "on_my_way" && !outdated)?.name_unverified;
-  const unasked = stage !== "taken" ? stage : said_resolved > 0 ? say.saidResolved(said_resolved) : on_the_way === 1 && going ? `on the way: ${isolated(going)}` : "on the way";
+  const goer = replies.find(({ act, outdated, unheeded }) => act === "on_my_way" && !outdated && !unheeded);
+  const going = goer?.role === "crew" || goer?.role === "volunteer" ? goer.enrolled_as : goer?.name_unverified ?? goer?.enrolled_as;
+  const unasked = stage === "waiting" && neighbours ? "waiting, with a neighbour going" : stage !== "taken" ? stage : said_resolved > 0 ? say.saidResolved(said_resolved) : on_the_way === 1 && going ? `on the way: ${isolated(going)}` : "on the way";
   const told = jobs.some((job) => jobStates[job.state][0] === tone);
   return [tone, [...(told ? [] : [unasked]), ...jobs.map((job) => `${jobStates[job.state][1]}: ${isolated(job.name)}`)].join(", ")];
 }

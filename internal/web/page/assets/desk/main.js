@@ -2,6 +2,7 @@
 
 import { Alerts } from "../alerts.js";
 import { button, find, make, patch, setText, steadily } from "../dom.js";
+import { Enrolling } from "../enrol.js";
 import { CountyMap } from "../map/county.js";
 import { request, requestBoard } from "../node.js";
 import { Notices } from "../notices.js";
@@ -39,6 +40,7 @@ const alarms = new Alarms();
 const news = new News();
 const dialogs = new Dialogs();
 const notices = new Notices(dialogs.sheet, redraw);
+const enrolling = new Enrolling(dialogs.sheet, alerts);
 const outbox = new Outbox(deskOutbox, {
   saved({ type }, { call }) {
     if (type === "separate") takenAtDesk.add(call);
@@ -98,10 +100,13 @@ function tapped(tap) {
   redraw();
 }
 
-function showOverdue() {
+/** @param {"overdue" | "waiting"} stage */
+function showStage(stage) {
   if (!wide.matches) panels.pick("list");
-  list.showAll("overdue");
+  list.showAll(stage);
 }
+
+const seeAlarm = { stations: () => panels.pick("stations"), jobs: () => showStage("overdue"), returned: () => showStage("waiting"), rations: () => panels.pick("crews") };
 
 const openReport = () => open(`/assets/desk/report.html${location.search}`); // which has the token only if the browser cannot store it
 
@@ -165,7 +170,7 @@ function showMap(desk) {
 function redraw() {
   steadily(() => {
     const away = fault && !fault.acknowledged ? [{ key: "fault", title: fault.text, acknowledge: () => fault && (fault.acknowledged = true) }] : [];
-    alerts.show([...away, ...news.alerts(choose), ...alarms.alerts({ stations: () => panels.pick("stations"), jobs: showOverdue }), ...notices.doubts()]);
+    alerts.show([...away, ...news.alerts(choose), ...alarms.alerts(seeAlarm), ...notices.doubts()]);
     showFault();
     chosen.show(Boolean(fault));
     dialogs.sheet.redraw();
@@ -204,6 +209,7 @@ async function refresh() {
     [last, fault] = [{ desk, board, at: new Date() }, undefined];
     chosen.update(board, desk);
     notices.update(board);
+    enrolling.update(board);
     alarms.update(desk, board);
     news.update(board, query);
     orders.update(desk);

@@ -18,6 +18,15 @@ export const jobStates = {
 /** @type {Record<Crew["state"], [tone: string, text: string]>} in the order in which they are offered for a job */
 export const crewStates = { free: ["good", "free"], assigned: ["warn", "asked"], busy: ["warn", "on a job"], overdue: ["bad", "overdue"], off: ["hint", "off duty"] };
 
+/** @param {Crew} crew gives on whose word it is believed, or that it is not */
+export function credentials({ role, enrolled_as = "", vouched_by }) {
+  if (!role || role === "neighbour" || role === "revoked") return role && (role === "revoked" ? "REVOKED" : "a neighbour, NOT ENROLLED");
+  return role === "crew" ? "✓ enrolled" : `✓ ${role === "volunteer" ? "volunteer" : "crew"} of ${isolated(role === "station" ? enrolled_as : vouched_by ?? enrolled_as)}`;
+}
+
+/** @param {Crew} crew */
+export const isDoubted = ({ role }) => role === "neighbour" || role === "revoked";
+
 /** For a column. */
 export function brief(seconds = 0) {
   const [minutes, hours] = [Math.floor(seconds / 60), Math.floor(seconds / 3600)];

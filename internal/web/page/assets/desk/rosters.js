@@ -8,7 +8,7 @@ import { Field } from "../storage.js";
 import * as words from "../words.js";
 import { picking, placeHint } from "./dialogs.js";
 import { gatewayEntries } from "./gateway.js";
-import { crewStates, jobStates, trouble, whyUnsaved } from "./phrases.js";
+import { credentials, crewStates, isDoubted, jobStates, trouble, whyUnsaved } from "./phrases.js";
 
 /**
  * @import { Alerts } from "../alerts.js"
@@ -45,10 +45,12 @@ export class Rosters {
   }
 
   /** @param {Crew} crew */
-  #crew({ id, name, state, quiet_s = 0, via, grid, jobs = [], more_jobs }) {
+  #crew(crew) {
+    const { id, name, state, quiet_s = 0, via, grid, jobs = [], more_jobs } = crew;
     return keyed(id, make("li", "entry",
       keyed("about", make("div", "",
-        make("p", "", make("bdi", "name", name), " ", make("strong", ...crewStates[state])),
+        make("p", "", make("bdi", "name", crew.role === "neighbour" ? `“${name}”` : name), " ", make("strong", ...crewStates[state])),
+        crew.role && make("p", isDoubted(crew) ? "hint warn" : "hint", credentials(crew)),
         hint(`heard ${say.ago(quiet_s)}`, via && `via ${via}`, grid),
         keyed("jobs", make("p", "", ...jobs.map((job) => button(`${job.code} ${jobStates[job.state][1]}`, "link", () => this.#page.choose(job.call))),
           more_jobs ? make("span", "hint", `and ${say.number(more_jobs)} more`) : undefined)))),

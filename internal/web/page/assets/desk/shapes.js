@@ -1,10 +1,10 @@
 // What the desk's screen reads of GET /v1/desk. openapi.yaml has all of it.
 
 /**
- * @import { Assignment, Call, Danger, JobState, Place } from "../node.js"
+ * @import { Assignment, Call, Danger, JobState, Member, Place, Role, Standing } from "../node.js"
  *
  * @typedef {"waiting" | "assigned" | "taken" | "overdue" | "ended"} Stage
- * @typedef {{text: string, act?: string, name_unverified?: string, by_caller?: boolean, outdated?: boolean, moved?: boolean}} Said
+ * @typedef {Standing & {text: string, act?: string, name_unverified?: string, unheeded?: boolean, by_caller?: boolean, outdated?: boolean, moved?: boolean}} Said
  *
  * @typedef {object} Listed
  * @property {Stage} stage
@@ -20,11 +20,14 @@
  * @property {Row[]} [duplicates]
  *
  * @typedef {Listed & Pick<Call, "id" | "code" | "text" | "people" | "at" | "within_m" | "grid" | "place" | "moved" | "rivals" | "via" | "state"
- *   | "exercise" | "partial" | "reopened" | "said_resolved">} Row
+ *   | "exercise" | "partial" | "reopened" | "said_resolved" | "neighbours">} Row
  *
  * @typedef {object} Crew
  * @property {string} id
  * @property {string} name
+ * @property {Role} [role]
+ * @property {string} [enrolled_as]
+ * @property {string} [vouched_by]
  * @property {"free" | "assigned" | "busy" | "overdue" | "off"} state
  * @property {Place} [at]
  * @property {string} [grid]
@@ -74,6 +77,8 @@
  * @property {Crew[]} crews
  * @property {Order[]} orders
  * @property {import("./gateway.js").Gateway} [gateway] this node's own
+ * @property {{call: string, code: string, from: string}[]} [returned]
+ * @property {Member[]} [over_ration]
  * @property {Pick<Station, "name" | "kind" | "place" | "at">} [station] this node's own
  */
 

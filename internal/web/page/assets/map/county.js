@@ -35,7 +35,8 @@ export class CountyMap extends LazyMap {
     const groups = [
       orders.flatMap(({ outlines = [] }) => outlines.map((places) => ({ kind: "order", places }))),
       stations.map(({ name, at, alarm }) => ({ kind: alarm ? "silent" : "station", places: placed(at), label: name })),
-      crews.filter(({ state }) => state !== "off").map(({ name, at }) => ({ kind: "crew", places: placed(at), label: name })),
+      crews.filter(({ state, role }) => state !== "off" && role !== "revoked")
+        .map(({ name, role, at }) => ({ kind: "crew", places: placed(at), label: role === "neighbour" ? `${say.enrol.roles.neighbour} “${name}”` : name })),
       [{ kind: "chosen", places: chosen }],
     ];
     this.#others = groups.flat();
