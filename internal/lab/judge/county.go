@@ -15,9 +15,11 @@ const (
 	joinedFor   = 300 * time.Second // after an SOS, for a phone to count in its county spread
 	crossWithin = 600 * time.Second // for an SOS to get round a county
 	missedEvery = 10 * time.Second
-	talkerLimit = 5   // SOS from one phone within joinedFor, after which its next are not timed
-	usableLoss  = 0.5 // a worse packet link joins nothing
+	talkerLimit = 5 // SOS from one phone within joinedFor, after which its next are not timed
 )
+
+// UsableLoss is the most for a packet link that joins islands.
+const UsableLoss = 0.5
 
 // County is the figures of a run with packet radio. A county is two or more steady components that packet links join.
 type County struct {
@@ -115,7 +117,7 @@ func (c *court) counties(g *graph, from, to time.Duration) (counties [][]int32) 
 	w := c.steadyOver(g, from, to)
 	usable := map[[2]int][]scenario.Span{}
 	for _, l := range c.World.PacketLinks {
-		if pair := [2]int{min(l.A, l.B), max(l.A, l.B)}; l.Loss <= usableLoss {
+		if pair := [2]int{min(l.A, l.B), max(l.A, l.B)}; l.Loss <= UsableLoss {
 			usable[pair] = append(usable[pair], l.Span)
 		}
 	}

@@ -51,6 +51,7 @@ func (r *Report) Print(w io.Writer) error {
 	slips := r.Run.World.Notes
 	paragraph(slips...)
 	paragraph(append(calls, report.AboutCalls(r.Result, r.Main)...)...)
+	paragraph(r.islandLines()...)
 	paragraph(r.cutOffLines()...)
 	paragraph(r.promiseLines()...)
 	paragraph(report.Sends(r.Result))
@@ -83,6 +84,17 @@ func andMore(lines []string, rows int) []string {
 		return append(lines, fmt.Sprintf("  and %d more", rows-mostRows))
 	}
 	return lines
+}
+
+func (r *Report) islandLines() []string {
+	if r.Islands == nil {
+		return nil
+	}
+	lines, served := []string{r.Islands.Summary()}, r.Islands.Served
+	for _, i := range served[:min(mostRows, len(served))] {
+		lines = append(lines, fmt.Sprintf("  %s. %s", i.Who(), i.Story()))
+	}
+	return andMore(lines, len(served))
 }
 
 func (r *Report) cutOffLines() []string {

@@ -52,6 +52,8 @@ type CutOff struct {
 	ToS   float64 `json:"to_s"`
 	Again bool    `json:"again"` // some of its phones come from an earlier stretch
 	End   Ending  `json:"end"`
+	// Gateway says that packet radio joined it to the main cluster.
+	Gateway bool `json:"gateway,omitzero"`
 	View
 	Partly []int `json:"partly"`            // those of Phones that were in the main cluster for some of the time
 	SOS    int   `json:"sos"`               // that Phones had while they were cut off, and the main cluster had not
@@ -75,6 +77,7 @@ func (s *survey) cutOffs(result *judge.Result, calls []arrival) *CutOffs {
 		}
 		all.Worst = append(all.Worst, s.row(worst[i], typical(views), result, calls))
 	}
+	s.markJoined(all.Worst)
 	return all
 }
 
@@ -199,6 +202,7 @@ func (c *CutOff) Story() string {
 			sentences = append(sentences, sentence)
 		}
 	}
+	say(c.Gateway, "A gateway joined it to the main cluster, for SOS.")
 	say(c.Again, "Some or all were cut off before that too, in another cluster.")
 	say(len(c.Partly) > 0, fmt.Sprintf("Cut off for only part of that time: %s.", who(c.Partly)))
 	say(c.SOS > 0 && c.Never == 0, count(c.SOS)+" SOS waited there, and reached the main cluster later.")

@@ -274,8 +274,17 @@ func (m *movie) place(c *chart, times []time.Duration) [][]point {
 	return places
 }
 
-func drawnLongLinks(world *scenario.Scenario) []scenario.LongLink {
-	return world.LongLinks[:min(len(world.LongLinks), mostLongLinks)]
+// drawnLongLinks has those of packet radio too.
+func drawnLongLinks(world *scenario.Scenario) (links []scenario.Contact) {
+	for _, l := range world.LongLinks {
+		links = append(links, l.Contact)
+	}
+	for _, l := range world.PacketLinks {
+		if l.Loss <= judge.UsableLoss {
+			links = append(links, l.Contact)
+		}
+	}
+	return links[:min(len(links), mostLongLinks)]
 }
 
 func (m *movie) link(mesh *mesh, times []time.Duration) {

@@ -37,6 +37,7 @@ type Run struct {
 type Findings struct {
 	Main    *Arrivals `json:"main_cluster,omitempty"`
 	CutOffs *CutOffs  `json:"cut_off,omitempty"`
+	Islands *Islands  `json:"islands,omitempty"`
 }
 
 // AnyStranded reports whether some SOS never reached the main cluster, which a report then says first.
@@ -51,6 +52,7 @@ func Write(dir string, run Run) (found Findings, err error) {
 	mesh, events := newSurvey(newMesh(run.Run)), Events(run.Run.World)
 	found.Main = mesh.arrivals(run.Result)
 	found.CutOffs = mesh.cutOffs(run.Result, found.Main.each)
+	found.Islands = mesh.islands(found.Main.each)
 	m := newMovie(run.Result, mesh, found)
 	out := bufio.NewWriter(file)
 	err = render(out, "replay", struct {
