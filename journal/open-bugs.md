@@ -15,7 +15,7 @@ The testers were models, and so were the authors.
 | Where a file cannot have holes, as off Linux or on FAT, [a log of format 1 that fills its disk](design/upgrade.md#a-long-log-that-can-only-be-cut) loses about three times as much status after its upgrade, and not the oldest first. Every SOS and the newest messages stayed | `TestKnownBugLongLogThatCanOnlyBeCutGivesUpStatusOutOfTurn` | Strict order lost SOS and refused sends. |
 | Reads of one file that fail for over 5 s during a start, or of any for over a minute, count as damage, and a follower later gets those messages again | `TestKnownBugReadsThatFailDuringAStartAreDamage` | [Notes](bugs/long-read-error.md). A minute for a start's log kept an SOS out. A start that saves SOS before it has read its log would mend this, and the dead sector below. |
 | On APFS or ZFS, or just after a snapshot on XFS or btrfs, a program that keeps filling the disk can keep an SOS out | `TestKnownBugRivalKeepsSOSOutWhereEveryWriteNeedsRoom` | [Notes](bugs/busy-filler-on-xfs.md#what-is-left). No write goes in place there. macOS has a call that sets room aside. |
-| An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections. A dead sector in a full node's older `keys.*` can hold one start for a minute | `TestKnownBugSaveWaitsForTwoSlowSyncs`, `TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart`, `TestKnownBugAnSOSWaitsBehindTheHandshakesOfACrowdPastTheCap` | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
+| An SOS can take over 5 s to save on a starved CPU, or at a shelter with over 8,192 connections that are not waiting for news. A dead sector in a full node's older `keys.*` can hold one start for a minute | `TestKnownBugSaveWaitsForTwoSlowSyncs`, `TestKnownBugDeadSectorInAFullFoldersKeysHoldsItsStart`, `TestKnownBugAnSOSWaitsBehindTheHandshakesOfACrowdPastTheCap` | A save syncs two files: it was late in 3 drills of 3 at ten times more work than cores, and `b099ad5` was not. [Connections](bugs/open-pages-hold-up-sos.md), [the start](bugs/dead-sector-holds-start.md). |
 | `given_up` can count damaged SOS too, if a full node has also lost its `keys.*` | `TestKnownBugDamageCountsAsGivenUpOnceItsLogAndItsKeysAreGone` | [Notes, and one failed attempt](bugs/given-up-without-doubt.md). Keep each segment's counts in a second file. |
 | If a node with no reserve left stops just after an SOS has taken the last room on a full disk, its inbox can be shut until a resume | `TestKnownBugStopWhileALogIsInMemoryShutsTheInbox` | [Notes](bugs/stop-while-log-in-memory.md). With any reserve to speak of, the keys are now written first. |
 | While a disk has no inodes, `cp` of a running node can miss its own messages, if it takes over a minute or the node needs new files meanwhile | `TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded`; the store's model excuses it | [Notes](bugs/copy-misses-packed-files.md). One file of own messages for many segments would need no new inode. |

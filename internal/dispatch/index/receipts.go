@@ -110,3 +110,27 @@ func (v *View) StirredAfter(word Station) time.Time {
 	p, _ := v.post(first)
 	return p.Entry().Arrived
 }
+
+// StirredPleas returns the marks of the calls whose groups have had a message from a place in history on, and of the
+// pleas that an office has since said it has. Each is given the place after the latest such message.
+func (v *View) StirredPleas(from floodlight.Cursor) map[call.Mark]floodlight.Cursor {
+	stirred := map[call.Mark]floodlight.Cursor{}
+	for r := range rowsFrom(v.tx, from) {
+		for _, id := range v.kin([]floodlight.ID{r.id}) {
+			stirred[call.MarkOf(id)] = r.changed + 1
+		}
+	}
+	for office := range v.offices() {
+		for _, value := range v.tx.Under(stationTable, uint64(office)) {
+			at := decodeDated(value).At
+			if at < from {
+				break
+			}
+			word, _ := v.post(at)
+			for plea := range word.Got.All() {
+				stirred[plea] = max(stirred[plea], at+1)
+			}
+		}
+	}
+	return stirred
+}

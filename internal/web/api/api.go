@@ -126,7 +126,7 @@ func (s *server) mount(handler http.Handler) http.HandlerFunc {
 		handler.ServeHTTP(w, r)
 	})
 	return func(w http.ResponseWriter, r *http.Request) {
-		if pageFile(r) {
+		if takesNoWork(r) {
 			handler.ServeHTTP(w, r)
 		} else {
 			s.pages.of(r.Context()).Serve(reading, w, r)

@@ -127,6 +127,12 @@ func pageFile(r *http.Request) bool {
 	return r.Method == http.MethodGet && (isPage(r.URL.Path) || slices.Contains(assetFolders, path.Dir(r.URL.Path)))
 }
 
+// NewsPath is where a page waits for its board to change.
+const NewsPath = "/page/news"
+
+// takesNoWork reports whether a request may pass the queues for the CPU.
+func takesNoWork(r *http.Request) bool { return pageFile(r) || r.URL.Path == NewsPath }
+
 var assetFolders = []string{"/assets", "/assets/desk", "/assets/map", "/assets/lib"}
 
 func isPage(path string) bool { return path == "/" || path == "/desk" }

@@ -101,7 +101,7 @@ func WithRoles(tokens Tokens, next http.Handler) http.Handler {
 			refuseToken(w)
 		case !allowed:
 			refuse(w, forbidden("%s %.80q is not for the role %v", r.Method, r.URL.Path, role))
-		case role == Resident && r.Method == http.MethodGet && !pageFile(r): // the page itself takes no work, and an SOS needs it
+		case role == Resident && r.Method == http.MethodGet && !takesNoWork(r): // an SOS needs the page itself
 			reading.Serve(next, w, r)
 		default:
 			next.ServeHTTP(w, r)

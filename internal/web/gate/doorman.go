@@ -42,7 +42,10 @@ type doorman struct {
 	closed context.Context
 	close  context.CancelFunc
 
-	mu       sync.Mutex
+	queued atomic.Int32 // how many visitors are
+
+	mu sync.Mutex
+	parking
 	visitors map[*visitor]struct{}
 	held     map[string]*holding // by address
 	resting  int                 // how many are between two requests
@@ -55,6 +58,8 @@ type doorman struct {
 // doorLimits are the most connections, one address's share of them, and how many more may rest.
 type doorLimits struct {
 	most, share, kept int
+	// withParked is the most with those that are parked, or zero if none may be.
+	withParked int
 	// patience adds to the grace of a client in the middle of a request, and is how long a new connection may be
 	// used again at the cap. Over Wi-Fi a handshake takes time, and a crowd that had to repeat them would never get in.
 	patience time.Duration
@@ -96,6 +101,7 @@ type visitorKey struct{}
 func attend(server *http.Server, listener net.Listener, limits doorLimits) net.Listener {
 	d := &doorman{Listener: smallBuffers{listener}, doorLimits: limits, freed: make(chan struct{}, 1), visitors: map[*visitor]struct{}{}, held: map[string]*holding{}}
 	d.closed, d.close = context.WithCancel(context.Background())
+	d.parking = newParking(server, d)
 	server.Handler = d.admit(server.Handler)
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		d.mu.Lock()
@@ -141,6 +147,9 @@ func visitorOf(conn net.Conn) *visitor {
 
 func (d *doorman) Close() error {
 	d.close()
+	d.mu.Lock()
+	d.shedParked(func() bool { return true })
+	d.mu.Unlock()
 	return d.Listener.Close()
 }
 
@@ -357,6 +366,7 @@ func (d *doorman) forget(v *visitor) {
 		return
 	}
 	delete(d.visitors, v)
+	delete(d.parked, v)
 	d.starved = false
 	d.count(v, false)
 	if d.held[v.address].connections--; d.held[v.address].connections == 0 {
@@ -364,7 +374,9 @@ func (d *doorman) forget(v *visitor) {
 	}
 }
 
-func (d *doorman) atCap() bool { return len(d.visitors)-min(d.resting, d.kept) >= d.most }
+func (d *doorman) atCap() bool {
+	return len(d.visitors)-len(d.parked)-min(d.resting, d.kept) >= d.most || d.lacksFiles()
+}
 
 func (d *doorman) full() bool { return d.starved || d.atCap() }
 
@@ -399,6 +411,7 @@ func (d *doorman) shedHog() {
 }
 
 func (d *doorman) makeRoom() {
+	d.shedParked(func() bool { return d.starved || d.lacksFiles() })
 	if !d.full() || d.waking {
 		return
 	}

@@ -53,6 +53,7 @@ func ServeTLS(ctx context.Context, listener net.Listener, handler http.Handler, 
 		time.Sleep(wait)
 		return nil, nil
 	}}
-	limits := doorLimits{most: capacityFor(fileLimit()).roleConnections, share: connectionsPerAddress, patience: handshakePatience}
+	c := capacityFor(fileLimit())
+	limits := doorLimits{most: c.roleConnections, withParked: c.withParked(fileLimit()), share: connectionsPerAddress, patience: handshakePatience}
 	return run(ctx, server, tls.NewListener(redirecting{attend(server, listener, limits)}, config))
 }

@@ -13,6 +13,8 @@ const (
 	MaxKeptConnections = 64
 	// maxRoleConnections has room for a large shelter, where each open page keeps a connection or two.
 	maxRoleConnections = 8192
+	// maxWithParked counts those too whose requests are parked.
+	maxWithParked = 32_768
 	// usualConnections come before any that rest, and maxWaitingSends is their share for statuses.
 	usualConnections, maxWaitingSends = 256, 96
 	// SpareConnections are left by viewers and waiting statuses, for an SOS and for the small rooms.
@@ -34,6 +36,11 @@ func capacityFor(files int) Capacity {
 	c.Waiters = max(waits*4/7, waits-maxWaitingSends)
 	c.WaitingSends = waits - c.Waiters
 	return c
+}
+
+// withParked is all the files that are left for the roles.
+func (c Capacity) withParked(files int) int {
+	return min(max(files-files/4-c.connections-c.kept, c.roleConnections), maxWithParked)
 }
 
 // Room bounds how many requests do one thing at a time.
@@ -70,7 +77,11 @@ func queueing(ctx context.Context) (done func()) {
 		return func() {}
 	}
 	v.setQueued(true)
-	return func() { v.setQueued(false) }
+	v.door.queued.Add(1)
+	return func() {
+		v.door.queued.Add(-1)
+		v.setQueued(false)
+	}
 }
 
 // Leave frees a place.

@@ -43,6 +43,8 @@ type board struct {
 	Cut     bool              `json:"cut"`        // they leave out older calls
 	End     floodlight.Cursor `json:"end,string"` // the as_of of a new list
 
+	News string `json:"news,omitzero"` // what to wait for before asking again; see sight
+
 	Notices       []shownNotice `json:"notices,omitzero"` // left out if the request named their digest
 	NoticesDigest string        `json:"notices_digest"`
 	Exercise      *exercise     `json:"exercise,omitzero"`

@@ -47,6 +47,7 @@ type server struct {
 	index  *index.Index
 	ground *basemap.Map
 	crews  sharedLists
+	news   newsroom
 }
 
 // Option adds to what New serves.
@@ -58,7 +59,7 @@ func WithMap(m *basemap.Map) Option { return func(s *server) { s.ground = m } }
 // New serves the page at /, the desk's screen at /desk, their files under /assets/ and the board at /page/board.
 // It checks neither Host nor Origin, so it belongs behind the API's guards.
 func New(node Node, calls *index.Index, options ...Option) http.Handler {
-	s := &server{node: node, index: calls, crews: sharedLists{held: map[string]*sharedList{}}}
+	s := &server{node: node, index: calls, crews: sharedLists{held: map[string]*sharedList{}}, news: newsroom{crowd: usualCrowd}}
 	for _, option := range options {
 		option(s)
 	}
@@ -73,6 +74,7 @@ func New(node Node, calls *index.Index, options ...Option) http.Handler {
 	mux.HandleFunc("GET /page/board", s.serveBoard)
 	mux.HandleFunc("GET /page/squares", s.serveSquares)
 	mux.HandleFunc("POST /page/scan", serveScan)
+	mux.HandleFunc("GET "+api.NewsPath, s.serveNews)
 	return mux
 }
 
@@ -126,6 +128,7 @@ func (s *server) serveBoard(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	b.Reading, b.Map = b.Reading || reading, s.ground != nil
+	s.offerWait(b, req)
 	setHeaders(w, "application/json")
 	// Later polls are not compressed: their sizes would let someone who sends guesses work out a pass.
 	if req.noticesDigest == "" && agreeOnGzip(w, r) {

@@ -16,7 +16,7 @@ import { CrewMap } from "./map/crew.js";
 import { requestBoard, room, shutOut } from "./node.js";
 import { Notices } from "./notices.js";
 import { asksForHelp, ends, gistOf, giveBack, isUpdate, makesCall, Outbox } from "./outbox.js";
-import { Polls } from "./polls.js";
+import { pollAfter, Polls } from "./polls.js";
 import { Reader } from "./reader.js";
 import { Recall } from "./recall.js";
 import { trustStation } from "./region.js";
@@ -35,7 +35,6 @@ import * as words from "./words.js";
  */
 
 const { say } = words;
-const pollMs = 1000;
 const quietMs = 10000;
 const mostShown = 201; // as in request.go
 
@@ -77,7 +76,7 @@ const statuses = new Feed(find("#statuses", HTMLElement), "status", drawStatus, 
 /** The list goes back to Nearest when the reader has a position again. */
 let wantedOrder = order.value;
 const polls = new Polls();
-let pollTimer = 0;
+let callOffPoll = () => {};
 /** @type {Board | undefined} */
 let lastBoard;
 let quietUntil = 0;
@@ -350,9 +349,9 @@ function showBoard(board, watched, saves) {
  */
 const reconnect = () => void open("/", "_blank", "noopener");
 
-/** Asks for the board now, and again every second, whatever the answer. Only the latest request counts. */
+/** Asks for the board now, and again later, whatever the answer. Only the latest request counts. */
 async function refresh() {
-  clearTimeout(pollTimer);
+  callOffPoll();
   const ended = polls.begin();
   const [watched, { saves }] = [watch.ids, caller];
   const { value: board, status } = await requestBoard(boardQuery(watched));
@@ -360,7 +359,7 @@ async function refresh() {
   if (poll === "late") steadily(() => showCondition(["bad", say.away], [["bad", say.awayNotice]]));
   if (poll !== "latest") return;
   // A hidden page with no call or job to watch for asks for nothing, so it costs no battery and the node can drop its index.
-  if (!document.hidden || watched.length > 0 || crew.name) pollTimer = setTimeout(refresh, board?.reading ? 0 : pollMs);
+  if (!document.hidden || watched.length > 0 || crew.name) callOffPoll = pollAfter(board, refresh, draw);
   steadily(() => {
     crew.update(board);
     words.measureFrom(crew.here, crew.away);

@@ -138,6 +138,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {string} end
  * @property {Notice[]} [notices]
  * @property {string} notices_digest
+ * @property {string} [news] what to wait for before asking again, in a crowd
  * @property {number} open
  * @property {Call[]} calls
  * @property {Paging} call_page
@@ -305,6 +306,17 @@ export async function requestBoard(query) {
   if (answer.value?.pass && answer.value.pass !== pass.get()) pass.set(answer.value.pass);
   return answer;
 }
+
+/** As longestHold in news.go. */
+const longestHoldMs = 20000;
+
+/**
+ * Ends once the board is worth asking for again.
+ * @param {string} news of the last one
+ * @param {AbortController} attempt
+ * @returns {Promise<Answer<object>>}
+ */
+export const requestNews = (news, attempt) => ask(`/page/news?after=${news}`, {}, longestHoldMs + patienceMs, attempt);
 
 /**
  * @param {import("./outbox.js").Pending} letter
