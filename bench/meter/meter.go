@@ -122,6 +122,14 @@ func field(status []byte, name string) (value int64) {
 	return value
 }
 
+// Build compiles this checkout's floodlight program into a folder, and returns its path.
+func Build(dir string) (string, error) {
+	program := filepath.Join(dir, "floodlight")
+	build := exec.Command("go", "build", "-o", program, "floodlight.example/floodlight/cmd/floodlight")
+	build.Stderr = os.Stderr
+	return program, build.Run()
+}
+
 // Node is a `floodlight node` process that listens only on loopback.
 type Node struct {
 	*Process

@@ -11,13 +11,12 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"floodlight.example/floodlight/bench/meter"
 	"floodlight.example/floodlight/radio/lan"
 )
 
@@ -70,10 +69,7 @@ func main() {
 	*dir = must(os.MkdirTemp(*dir, "relay"))
 	defer os.RemoveAll(*dir)
 	if *program == "" {
-		*program = filepath.Join(*dir, "floodlight")
-		build := exec.Command("go", "build", "-o", *program, "floodlight.example/floodlight/cmd/floodlight")
-		build.Stderr = os.Stderr
-		must(0, build.Run())
+		*program = must(meter.Build(*dir))
 	}
 	for _, name := range names {
 		measurements[name]()

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -74,7 +75,7 @@ func TestAWaitNeedsTheNewsOfABoard(t *testing.T) {
 	node := indextest.Of()
 	for _, after := range []string{"", "1.2", "1.2.x"} {
 		w := httptest.NewRecorder()
-		if New(node, index.New(node, index.Options{})).ServeHTTP(w, httptest.NewRequest("GET", api.NewsPath+"?after="+after, nil)); w.Code != 400 {
+		if New(node, index.New(node, index.Options{})).ServeHTTP(w, httptest.NewRequest(http.MethodGet, api.NewsPath+"?after="+after, nil)); w.Code != http.StatusBadRequest {
 			t.Errorf("%q gets %d", after, w.Code)
 		}
 	}
