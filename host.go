@@ -134,6 +134,7 @@ func (n *Node) flush() {
 	if n.store.WantsSync() && !n.closed {
 		n.core.Inbox().Written()
 	}
+	n.rankForStore()
 	now := n.now()
 	if n.store.Pressed() {
 		n.core.Inbox().Hasten(now, upkeepPeriod)

@@ -74,6 +74,7 @@ type Node struct {
 	lastTicket   uint64
 	turns        turn.Keeper
 	dates        dates
+	ranking      ranking
 	steps        stepWatch
 	senders      map[uint64]chan<- saved
 	taker        chan<- handed
@@ -149,7 +150,7 @@ func (n *Node) start(dir string, watchClock bool) error {
 		Signer: signer, Port: n.radio, Limits: n.radio.Limits(),
 		LinkKey: ed25519.NewKeyFromSeed(whereabouts.Bind(signer.Seed(), dir)),
 		Store:   n.store, Host: host{n}, Checker: &n.checker, Expect: n.checker.Expect, Heard: n.noteHeard, Entropy: rand.Reader,
-		Clock: wallClock{n},
+		Clock: wallClock{n}, Ranker: host{n},
 	})
 	if err != nil {
 		n.closed = true
@@ -170,6 +171,7 @@ func (n *Node) Close() error {
 		n.mu.Lock()
 		n.closed = true
 		n.timer.Close()
+		n.stopRanker()
 		n.cancelTake(ErrClosed)
 		n.core.WithdrawAll(ErrClosed)
 		n.wakeWaiters()

@@ -78,7 +78,7 @@ func TestOrderThatCannotBeReadAtAStartStaysAnOrder(t *testing.T) {
 		s := start()
 		folder.Fault = nil
 		upkeep(s, 2*calmRounds)
-		if keys, _ := s.Orders(0); !slices.Contains(keys, order.Key) {
+		if keys, _, _ := s.Orders(0); !slices.Contains(keys, order.Key) {
 			t.Errorf("its orders are %v, and %+v", keys, s.Stats())
 		}
 	})

@@ -23,7 +23,7 @@ func TestNodeThatIsFullOfItsOwnKeepsATrustedOrder(t *testing.T) {
 	must(t, s.Close())
 	s, err = OpenFolder(folder, Options{MaxBytes: limit, Orders: bySize(orderBytes)})
 	must(t, err)
-	if keys, _ := s.Orders(0); !slices.Contains(keys, order.Key) || folder.Peak > limit {
+	if keys, _, _ := s.Orders(0); !slices.Contains(keys, order.Key) || folder.Peak > limit {
 		t.Errorf("it lists %d orders, and had a peak of %d bytes", len(keys), folder.Peak)
 	}
 }

@@ -42,11 +42,26 @@ func (s *Store) cutting(g *stock, p *part, room int64) bool {
 }
 
 // inPiece reports whether a piece has a message.
-func (g *stock) inPiece(number uint64) bool {
-	return g.shelves.Has(format.Piece) && slices.ContainsFunc(g.parts, func(p *part) bool {
-		_, has := p.piece.Copies[number]
-		return has
-	})
+func (g *stock) inPiece(number uint64) bool { return g.pieceWith(number) != nil }
+
+func (g *stock) pieceWith(number uint64) *part {
+	for i := 0; i < len(g.parts) && g.shelves.Has(format.Piece); i++ {
+		if _, has := g.parts[i].piece.Copies[number]; has {
+			return g.parts[i]
+		}
+	}
+	return nil
+}
+
+// pieceName is that of a new piece with some first message. It reports false if all that it could have are taken.
+func (s *Store) pieceName(g *stock, first uint64) (name format.Name, free bool) {
+	name = format.Name{Shelf: format.Piece, Start: s.named, Segment: g.Segment, Extra: first}
+	for ; slices.ContainsFunc(g.parts, func(p *part) bool { return p.Name == name }); name.Extra-- {
+		if name.Extra == g.From {
+			return name, false
+		}
+	}
+	return name, true
 }
 
 // recallPiece reads one at a start. Nothing else says what it should have, so one that is not whole is given up.

@@ -92,14 +92,18 @@ func (s *Store) reviewOrders() {
 }
 
 // Orders implements inbox.Store.
-func (s *Store) Orders(from inbox.Cursor) (keys []message.Key, next inbox.Cursor) {
+func (s *Store) Orders(from inbox.Cursor) (keys, spent []message.Key, next inbox.Cursor) {
 	if len(s.orders) == 0 || s.lastOrder < uint64(from) {
-		return nil, from
+		return nil, nil, from
 	}
 	for _, h := range s.keptOrders() {
-		if h.At >= int64(from) && s.Holds(h.Key) {
+		switch {
+		case h.At < int64(from) || !s.Holds(h.Key):
+		case h.Spent:
+			spent = append(spent, h.Key)
+		default:
 			keys = append(keys, h.Key)
 		}
 	}
-	return keys, inbox.Cursor(s.next)
+	return keys, spent, inbox.Cursor(s.next)
 }

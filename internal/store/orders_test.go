@@ -52,8 +52,9 @@ func TestOrdersOutlastFloodsOfCallsAndOfOrders(t *testing.T) {
 				must(t, p.store.Close())
 				p.start(start())
 			}
-			keys, next := p.store.Orders(0)
-			if later, _ := p.store.Orders(next); len(later) > 0 || int64(len(keys)*orderBytes) > limit/8 {
+			keys, spent, next := p.store.Orders(0)
+			keys = append(keys, spent...)
+			if later, spent, _ := p.store.Orders(next); len(later)+len(spent) > 0 || int64(len(keys)*orderBytes) > limit/8 {
 				t.Errorf("it lists %d orders, and then %d more", len(keys), len(later))
 			}
 			for _, m := range orders {

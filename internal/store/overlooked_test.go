@@ -91,7 +91,7 @@ func TestFullFoldersCallsAndOrdersThatAStartOverlookedComeBack(t *testing.T) {
 	undo()
 	for range 2 {
 		upkeep(s, 10)
-		if keys, _ := s.Orders(0); !slices.Contains(keys, order.Key) {
+		if keys, _, _ := s.Orders(0); !slices.Contains(keys, order.Key) {
 			t.Error("the order is not listed")
 		}
 		checkHolds(t, s, held)

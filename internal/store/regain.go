@@ -231,9 +231,13 @@ func (s *Store) putBack() {
 	}
 	stocks = slices.SortedFunc(maps.Keys(byStock), func(a, b *stock) int { return cmp.Compare(a.Segment, b.Segment) })
 	var names []format.Name
-	for _, g := range stocks {
-		names = append(names, format.Name{Shelf: format.Piece, Start: s.named, Segment: g.Segment, Extra: byStock[g][0].Number})
-	}
+	stocks = slices.DeleteFunc(stocks, func(g *stock) bool {
+		name, free := s.pieceName(g, byStock[g][0].Number)
+		if free {
+			names = append(names, name)
+		}
+		return !free
+	})
 	if slices.ContainsFunc(names, s.isLitter) {
 		stocks, dropped = nil, true
 	}
@@ -241,7 +245,7 @@ func (s *Store) putBack() {
 	s.returned, s.carrying = nil, s.carrying+bytes
 	s.aside(puttingBack, func() (err error) {
 		for i, g := range stocks {
-			if made[i], err = reader.WritePiece(names[i].Start, names[i].Segment, byStock[g]); err != nil {
+			if made[i], err = reader.WritePiece(names[i], byStock[g]); err != nil {
 				return err
 			}
 		}

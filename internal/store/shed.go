@@ -81,7 +81,7 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 	for _, g := range s.segments {
 		first := math.MaxInt
 		for _, p := range g.parts {
-			if p.Shelf != format.Piece || !p.staying() {
+			if p.Shelf != format.Piece || !p.staying() && !p.matters {
 				first = min(first, p.turn())
 			}
 		}
@@ -99,6 +99,7 @@ func (s *Store) describe() (files []retention.File, parts []*part) {
 				p.Shelf != format.Piece && f.Bytes <= int64(s.limit)/16 && !s.refused && s.couldFit(0, retention.OthersStatus)
 			f.Waits = p.turn() > first && tier != retention.Spares || !g.sealed || last || (p.Shelf == format.Spare || p.torn > 0 && s.hurried) && s.isStray(p) ||
 				g.guardedFrom <= s.round && s.round < g.guardedTo && g.backsOwn(p) || p.turn() == first && s.round < g.mendBy
+			f.Waits = f.Waits || p.matters
 			if p.staying() && p.Bytes <= roomForWords {
 				f.Waits, roomForWords = true, roomForWords-p.Bytes
 			}
@@ -148,8 +149,9 @@ func (s *Store) shed() {
 		return
 	}
 	for s.starved || s.usedBytes()-s.passingBytes() > min(target-s.slackBytes(), cmp.Or(s.awaited, math.MaxInt64)) {
+		s.reviewMatters()
 		files, parts := s.describe()
-		victim := s.victim(files, parts)
+		victim := s.victimAmongMatters(files, parts)
 		if victim < 0 {
 			if s.shedWaits = s.aboutToMend(); s.shedWaits {
 				return
@@ -178,7 +180,7 @@ func (s *Store) shed() {
 			return
 		}
 		var going []*part
-		if going, s.shedWaits = s.keepWords(g, p); s.shedWaits {
+		if going, s.shedWaits = s.keepCalls(g, p); s.shedWaits {
 			return
 		}
 		s.giveUp(going...)

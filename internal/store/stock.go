@@ -43,6 +43,10 @@ type part struct {
 	stays func() bool    // for the sake of its words, or nil
 	gone  bool
 
+	matters bool // it is a piece, all of which is to be kept
+	mixed   bool // or all of which stays for some, since it cannot be made again under another name
+	carried bool // what matters of it has been written as far as that can be
+
 	offered bool // to a pack
 	lifted  bool // it is only in memory
 }

@@ -87,6 +87,7 @@ type Store struct {
 	passing
 	mending
 	wording
+	mattering
 	overlooking
 	lifting
 	regaining

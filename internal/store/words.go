@@ -33,6 +33,7 @@ func (s *Store) noteWord(m segment.Stored) {
 	if s.calls == nil || s.state.Spent != format.AllSpent || m.Flags.Copies() == 0 {
 		return
 	}
+	s.listIn -= m.Bytes()
 	unsealed := s.segments[max(len(s.segments)-1-s.unsealed, 0)].From
 	for len(s.arrived) > 0 && int32(s.arrived[0].Number-uint32(unsealed)) < 0 {
 		s.arrived = s.arrived[1:]
@@ -42,7 +43,7 @@ func (s *Store) noteWord(m segment.Stored) {
 	}
 }
 
-func (p *part) staying() bool { return p.stays != nil && p.stays() }
+func (p *part) staying() bool { return p.stays != nil && !p.matters && p.stays() }
 
 // isRemnant reports whether a file has only words that were carried over.
 func (p *part) isRemnant() bool {
@@ -69,12 +70,8 @@ func (s *Store) keepWords(g *stock, p *part) (going []*part, waits bool) {
 	if s.calls == nil || !p.hasCalls() || g.lostSome() || s.starved {
 		return alone, false
 	}
-	if s.busy[wordKeeping] > 0 { // a disk that hangs must not keep the folder full
-		rounds := cutRounds
-		if s.awaited != 0 {
-			rounds = hurriedRounds
-		}
-		return alone, s.round < s.wordsAt+rounds
+	if s.busy[wordKeeping] > 0 {
+		return alone, s.awaitsWords()
 	}
 	if s.readWords(alone) {
 		return nil, true
@@ -108,6 +105,14 @@ func (s *Store) keepWords(g *stock, p *part) (going []*part, waits bool) {
 	return going, false
 }
 
+// awaitsWords reports whether deletions still wait for the latest chore. A disk that hangs must not keep the folder full.
+func (s *Store) awaitsWords() bool {
+	if s.awaited != 0 {
+		return s.round < s.wordsAt+hurriedRounds
+	}
+	return s.round < s.wordsAt+cutRounds
+}
+
 // carry writes the words that must outlast a file, which then goes.
 func (s *Store) carry(g *stock, p *part, near []*part, room int64) (going []*part, waits bool) {
 	words := s.needsOf(p, near).words
@@ -127,22 +132,37 @@ func (s *Store) carry(g *stock, p *part, near []*part, room int64) (going []*par
 	case s.takenBytes()+bytes > ceiling:
 		return []*part{p}, false
 	}
-	reader, from, start := s.readerOf(g, false), p.File, s.named
-	var made segment.File
-	var contents segment.Contents
-	s.carrying, s.wordsAt = s.carrying+bytes, s.round
-	s.aside(wordKeeping, func() error { made, contents = reader.Carry(from, start, words); return nil }, func(error) {
-		if s.carrying -= bytes; made.Bytes > 0 && (p.gone || g.lostSome()) {
-			s.litter = append(s.litter, litter{name: made.String(), bytes: made.Bytes})
-		} else if made.Bytes > 0 {
-			g.add(made).piece = contents
-		}
+	name, free := s.pieceName(g, g.numberOf(words[0]))
+	if !free {
+		return []*part{p}, false
+	}
+	s.writeWords(g, p, name, words, func(*part) {
 		if !p.gone {
 			s.giveUp(p)
 		}
 	})
 	return nil, true
 }
+
+// writeWords makes a piece of some of a file's words, and passes that on, or else nil.
+func (s *Store) writeWords(g *stock, p *part, name format.Name, words []segment.Word, then func(made *part)) {
+	reader, from, bytes := s.readerOf(g, false), p.File, bytesOf(words)
+	var piece *part
+	var made segment.File
+	var contents segment.Contents
+	s.carrying, s.wordsAt = s.carrying+bytes, s.round
+	s.aside(wordKeeping, func() error { made, contents = reader.Carry(from, name, words); return nil }, func(error) {
+		if s.carrying -= bytes; made.Bytes > 0 && (p.gone || g.lostSome()) {
+			s.litter = append(s.litter, litter{name: made.String(), bytes: made.Bytes})
+		} else if made.Bytes > 0 {
+			piece = g.add(made)
+			piece.piece = contents
+		}
+		then(piece)
+	})
+}
+
+func (g *stock) numberOf(w segment.Word) uint64 { return g.From + uint64(w.Number-uint32(g.From)) }
 
 func bytesOf(words []segment.Word) (bytes int64) {
 	for _, w := range words {
@@ -183,7 +203,7 @@ func (s *Store) decisive(words []segment.Word, near []*part) []segment.Word {
 // goingWith lists the words that only one file of a segment has, but for first messages, which need nothing.
 func (g *stock) goingWith(p *part) (words []segment.Word) {
 	for _, w := range p.words {
-		number := g.From + uint64(w.Number-uint32(g.From))
+		number := g.numberOf(w)
 		if w.Role != segment.First && !(g.shelves &^ (1 << p.Shelf)).Hold(format.Shelves(w.Copies)) && (p.Shelf == format.Piece || !g.inPiece(number) && g.order(number) == nil) {
 			words = append(words, w)
 		}
@@ -219,7 +239,7 @@ func (s *Store) needsOf(p *part, near []*part) (n needs) {
 	for _, other := range near {
 		switch {
 		case other == p || !needsSome(other.words, other.Shelf == format.Own):
-		case other.isRemnant():
+		case other.isRemnant() && !other.matters:
 			n.remnants = append(n.remnants, other)
 		default:
 			n.lasts = func() bool { return !other.gone }
@@ -261,9 +281,12 @@ func (s *Store) filesNear(p *part) []*part {
 	}
 	var all []dated
 	near, date := []*part{p}, int64(s.stockOf(p).dateOf(p))
+	unlisted := s.stockOf(p).To > s.listedTo // so it may have ended any of the matters
 	for _, g := range s.segments {
 		for _, other := range g.parts {
-			if gap := int64(g.dateOf(other)) - date; other.hasCalls() && other != p {
+			if other.matters && other != p && (unlisted || other.mixed) {
+				near = append(near, other)
+			} else if gap := int64(g.dateOf(other)) - date; other.hasCalls() && other != p {
 				all = append(all, dated{other, max(gap, -gap)})
 			} else if other.Shelf == format.Own && g.sealed { // which outlasts any word
 				near = append(near, other)

@@ -12,6 +12,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
+	"floodlight.example/floodlight/internal/dispatch/matters"
 	"floodlight.example/floodlight/internal/dispatch/meanings"
 	"floodlight.example/floodlight/internal/dispatch/notice"
 	"floodlight.example/floodlight/internal/dispatch/roll"
@@ -65,6 +66,7 @@ func OpenAttended(cfg floodlight.Config, indexBytes int) (*Station, error) {
 	options.Upgraded = trust.Upgraded(cfg.Dir, call.Upgrade{End: node.Status().End, At: options.Now()})
 	calls := index.New(node, options)
 	calls.FollowTrust(trusted.Keys)
+	node.RankBy(matters.New(node, calls).Rank)
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Station{Node: node, Index: calls, Writer: act.NewWriter(node, calls), Herald: roll.NewHerald(node, calls, cfg.Dir), dir: cfg.Dir, stop: stop}
 	s.Trusted, s.release = trusted, trusted.Hold()

@@ -227,7 +227,9 @@ func (d *Disk) Outlook() retention.Outlook {
 }
 
 // Orders implements inbox.Store. A simulated phone's bodies have no meaning.
-func (d *Disk) Orders(from inbox.Cursor) ([]message.Key, inbox.Cursor) { return nil, from }
+func (d *Disk) Orders(from inbox.Cursor) (keys, spent []message.Key, next inbox.Cursor) {
+	return nil, nil, from
+}
 
 // Miss implements inbox.Store. It drops keys that no disk of the run has had, which only a liar would name.
 func (d *Disk) Miss(keys []message.Key) {

@@ -52,7 +52,7 @@ type (
 		Lacking(in keyset.Span) int
 		Miss(keys []message.Key)
 		MissedBelow(key message.Key, most int, to []message.Key) []message.Key
-		Orders(from inbox.Cursor) ([]message.Key, inbox.Cursor)
+		Orders(from inbox.Cursor) (keys, spent []message.Key, next inbox.Cursor)
 		Outlook() retention.Outlook
 		Serves(key message.Key) bool
 		SignsAs(origin []byte) bool
@@ -78,6 +78,7 @@ type CatchUp struct {
 	custody   Custody
 
 	missing
+	heeding
 	recalls
 	standings
 	looseEnds
@@ -86,7 +87,7 @@ type CatchUp struct {
 
 // New returns that of a node which has just started, and so is not current.
 func New(
-	base *part.Base, slots int, store Store,
+	base *part.Base, slots int, store Store, ranker Ranker,
 	links *liveness.Table, presence *presence.Presence, holdings *holdings.Holdings,
 	broadcast Broadcast, flow Flow, admission Admission, custody Custody, pipes *pipe.Pipes,
 ) CatchUp {
@@ -95,8 +96,8 @@ func New(
 		f = new(ferry)
 	}
 	return CatchUp{
-		ferry: f,
-		Base:  base, slots: make([]slot, slots), store: store,
+		ferry: f, heeding: heeding{ranker: ranker},
+		Base: base, slots: make([]slot, slots), store: store,
 		links: links, presence: presence, holdings: holdings,
 		broadcast: broadcast, flow: flow, admission: admission, custody: custody, pipes: pipes,
 	}

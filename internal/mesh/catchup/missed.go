@@ -71,6 +71,8 @@ func (c *CatchUp) noteFetched(m *message.Message, late bool) {
 func (c *CatchUp) Wants(s link.Slot, key message.Key, word gossip.Word) bool {
 	if word == gossip.AnnouncedFresh {
 		return true
+	} else if word.Searched() {
+		c.noteLacked(s, key)
 	}
 	switch outlook := c.holdings.Outlook(); {
 	case outlook.Forgotten.Has(key):
@@ -80,11 +82,13 @@ func (c *CatchUp) Wants(s link.Slot, key message.Key, word gossip.Word) bool {
 		return false
 	case outlook.TooOld(key) && !c.owed.Has(key) && keyset.Has(c.store, key):
 		return false
-	case !c.affords(key.Kind(), outlook.Keeps):
+	case !c.affords(key.Kind(), outlook.Keeps), word.Searched() && c.pastGap(s, key):
 		c.declined = append(c.declined, key)
+		c.noteGap(s, key, word)
 		return false
 	case c.holdings.Spilling() && word.Searched() && !c.holdings.SpillHasRoom():
 		c.deferred = append(c.deferred, key)
+		c.noteGap(s, key, word)
 		return false
 	}
 	return true
@@ -125,6 +129,9 @@ func (c *CatchUp) Owe(from link.Slot, keys []message.Key) {
 	if len(keys) == 0 {
 		return
 	}
+	for _, key := range keys {
+		c.noteLacked(from, key)
+	}
 	c.store.Miss(keys)
 	if c.affords(keys[0].Kind(), outlook.Keeps) {
 		c.await(keys)
@@ -148,7 +155,7 @@ func (c *CatchUp) await(keys []message.Key) {
 func (c *CatchUp) reviewMissing() {
 	if c.unfinished|c.suspect|c.Behind() == 0 && c.pipes.ToCome() == 0 &&
 		!c.holdings.Spilling() && c.Now > c.staleAt+time.Second {
-		c.fetched = [2]int64{}
+		c.fetched, c.heeded = [2]int64{}, 0
 	}
 	if c.Now >= c.owedUntil {
 		if len(c.owed.Keys()) > 0 { // a recall may have gone on past them

@@ -9,11 +9,20 @@ import (
 )
 
 // tellOrders names the node's standing orders, which nobody can tell by their keys. A neighbour that
-// is behind fetches them first, and one that is short of room fetches them all the same.
+// is behind fetches them first, and one that is short of room fetches them all the same. Those that are spent are
+// named only to the latter. Any other's search brings them, and they would hold up its open calls.
 func (c *CatchUp) tellOrders(s link.Slot) {
-	if l := &c.slots[s]; !c.theyCaughtUp.Has(s) || l.toldStanding.Queued > 0 || l.standing.Flags&wire.Short != 0 {
-		var keys []message.Key
-		keys, l.ordersTo = c.store.Orders(l.ordersTo)
+	l := &c.slots[s]
+	if short := l.standing.Flags&wire.Short != 0; !c.theyCaughtUp.Has(s) || l.toldStanding.Queued > 0 || short {
+		if short && l.spentUntold {
+			l.ordersTo, l.spentUntold = 0, false
+		}
+		var keys, spent []message.Key
+		if keys, spent, l.ordersTo = c.store.Orders(l.ordersTo); short {
+			keys = append(keys, spent...)
+		} else if len(spent) > 0 {
+			l.spentUntold = true
+		}
 		slices.Reverse(keys) // the neighbour asks first for the one that was named last
 		for some := range slices.Chunk(keys, wire.MaxKeys) {
 			c.Queue.Control(s, wire.TypeFlow, wire.AppendKeys([]byte{byte(wire.FlowOrders)}, some))

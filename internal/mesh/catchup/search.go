@@ -40,6 +40,8 @@ type slot struct {
 	recall
 	sought
 	linkStanding
+	naming naming
+	heed   heed
 }
 
 // progress is how far the searches have got. State sums it up for each link.
@@ -68,6 +70,7 @@ func (c *CatchUp) Linked(s link.Slot) {
 		c.slots[s].untoldGivenUp = c.store.Outlook().Senders.Latest
 	}
 	c.oweDeep(s, c.store.Outlook().Forgotten != retention.Forgotten{})
+	c.beginHeeding(s)
 	c.tellStanding(s)
 	c.startSearch(s)
 	c.pipes.Linked(s)
@@ -77,7 +80,7 @@ func (c *CatchUp) startSearch(s link.Slot) {
 	l := &c.slots[s]
 	l.session.Start()
 	l.searchedAt, l.listed, l.heardFrom, l.missedMore = c.Now, 0, c.links.BytesFrom(s), false
-	l.recallDue = true
+	l.recallDue, l.heed.gap = true, message.Key{}
 	c.seeking.Put(s, true)
 	c.suspect.Put(s, false)
 	c.unfinished.Put(s, true)
@@ -100,7 +103,8 @@ func (c *CatchUp) Review() {
 	for s := range up.All() {
 		l := &c.slots[s]
 		c.tellOrders(s)
-		c.working.Put(s, c.working.Has(s) || l.recallDue || l.recalling || !l.seek.Idle())
+		c.reviewNaming(s)
+		c.working.Put(s, c.working.Has(s) || l.recallDue || l.recalling || !l.seek.Idle() || c.heeds(s))
 		switch {
 		case c.Now > l.askedAt+AnswerTimeout && c.owesAnswer(s),
 			c.Now > l.recalledAt+AnswerTimeout && l.recalling && l.recallOut != nil:
@@ -194,6 +198,8 @@ func (c *CatchUp) Work() {
 		}
 		c.answerAsks(s)
 		c.working.Put(s, l.asks.Len() > 0 || l.theirRecall != nil)
+		c.nameMatters(s)
+		c.heedMatters(s)
 		if l.seek.Waiting() { // answers carry no number, so the searches take turns
 			continue
 		}

@@ -32,6 +32,7 @@ type standings struct {
 type linkStanding struct {
 	standing, toldStanding wire.Standing
 	ordersTo               inbox.Cursor
+	spentUntold            bool // some orders before that were left out
 	missedMore             bool // it has said so, and no search of it has begun since
 }
 

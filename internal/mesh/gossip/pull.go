@@ -210,11 +210,7 @@ func (p *Puller) Outstanding(s link.Slot) (count int) {
 // Offer notes that a neighbour has a message which this node lacks. Offers are taken up in order of
 // their times, so one for a message that has been held up may be dated back.
 func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, word Word) {
-	a, known := p.absent[key]
-	if !known {
-		a.askedOn, a.word = link.None, word
-	}
-	if a.holders.Has(s) && (word != AnnouncedFresh || a.word == AnnouncedFresh) {
+	if a := p.absent[key]; a.holders.Has(s) && (word != AnnouncedFresh || a.word == AnnouncedFresh) {
 		return
 	}
 	lane := laneOf(key.Kind(), word)
@@ -223,15 +219,8 @@ func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, word Wor
 		p.node.Dropped(s)
 		return
 	}
-	if p.absent == nil {
-		p.absent = map[message.Key]absent{}
-	}
-	if !known {
-		p.words[word]++
-	}
-	a.holders.Put(s, true)
+	p.noteHolder(s, key, word)
 	q.filling = word.Searched()
-	p.absent[key] = a
 	if word == FoundFresh && mark.On("fresh-finds-oldest-first") {
 		q.offered.PushFront(offer{key, now})
 		p.due = min(p.due, now+p.wait(now, s, lane))
@@ -245,6 +234,19 @@ func (p *Puller) Offer(now time.Duration, s link.Slot, key message.Key, word Wor
 	if *q.offered.At(i) = (offer{key: key, at: now}); q.offered.Len() == 1 {
 		p.due = min(p.due, now+min(p.wait(now, s, lane), recheck))
 	}
+}
+
+func (p *Puller) noteHolder(s link.Slot, key message.Key, word Word) {
+	a, known := p.absent[key]
+	if !known {
+		a.askedOn, a.word = link.None, word
+		p.words[word]++
+	}
+	if p.absent == nil {
+		p.absent = map[message.Key]absent{}
+	}
+	a.holders.Put(s, true)
+	p.absent[key] = a
 }
 
 // Hasten ends the wait for the messages that a link has announced, and that no push is going to bring.

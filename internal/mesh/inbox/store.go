@@ -102,8 +102,8 @@ type Store interface {
 	Lacking(in keyset.Span) int
 
 	// Orders lists the standing orders that the store keeps, of those that have arrived from a cursor on, the best
-	// first, and returns the cursor for the next call. The list is the caller's.
-	Orders(from Cursor) ([]message.Key, Cursor)
+	// first, and returns the cursor for the next call. Those that have lost their force come apart. The lists are the caller's.
+	Orders(from Cursor) (keys, spent []message.Key, next Cursor)
 	// Back is a cursor about so many bytes before the end of history.
 	Back(bytes int64) Cursor
 	// Arrivals visits history from any cursor on, synced or not, until visit returns false, there is no more, or the next cannot be read.

@@ -33,6 +33,8 @@ type Config struct {
 	Expect func(each func(visit func(raw []byte)), held func(message.Key) bool)
 	// Heard, if set, is shown each sound message that the node lacks, with its age, before that is stored.
 	Heard func(m *message.Message, age time.Duration)
+	// Ranker, if set, has the node tell neighbours that are far behind what matters most, and ask the same of them.
+	Ranker catchup.Ranker
 	// Clock, if set, is read for neighbours that ask.
 	Clock Clock
 	// Entropy gives nonces, and the seed of receipts and of all jitter. It must differ at every start.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/lab/simdisk"
+	"floodlight.example/floodlight/internal/mesh/catchup"
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -41,6 +42,7 @@ type faultyDisk struct {
 	spare  int // messages that it takes although it is full
 	losses uint64
 	orders []message.Key // that stand
+	spent  []message.Key
 	reading
 
 	lastLate message.Key
@@ -50,8 +52,11 @@ func (d *faultyDisk) Losses() uint64 { return d.losses + d.Disk.Losses() }
 
 func (d *faultyDisk) Drops() uint64 { return d.losses }
 
-func (d *faultyDisk) Orders(from inbox.Cursor) ([]message.Key, inbox.Cursor) {
-	return d.orders[from:], inbox.Cursor(len(d.orders))
+func (d *faultyDisk) Orders(from inbox.Cursor) (keys, spent []message.Key, next inbox.Cursor) {
+	if from == 0 {
+		spent = slices.Clone(d.spent)
+	}
+	return d.orders[from:], spent, inbox.Cursor(len(d.orders))
 }
 
 func (d *faultyDisk) Append(m *message.Message) error {
@@ -76,7 +81,8 @@ func (trusting) Verify(*message.Message) bool { return true }
 type rig struct {
 	t       *testing.T
 	node    *node.Node
-	port    radio.Port // in the place of the rig itself, from the next start
+	port    radio.Port     // in the place of the rig itself, from the next start
+	ranker  catchup.Ranker // likewise
 	library *simdisk.Library
 	disk    faultyDisk
 	now     time.Duration
@@ -125,7 +131,7 @@ func (r *rig) start(bitsPerSecond int) {
 	r.disk.Serve(r.origin, 0)
 	var err error
 	r.node, err = node.New(r.now, node.Config{
-		Signer: signer, Port: cmp.Or[radio.Port](r.port, r), Store: &r.disk, Host: r,
+		Signer: signer, Port: cmp.Or[radio.Port](r.port, r), Store: &r.disk, Host: r, Ranker: r.ranker,
 		Limits:  radio.Limits{Addr: 100, MaxLinks: 7, FrameBytes: 4096, BeaconBytes: 32, BitsPerSecond: bitsPerSecond},
 		Checker: trusting{}, Expect: r.expect, Entropy: rand.NewChaCha8([32]byte{byte(len(r.puppets)), byte(mark.Shift >> 32)}),
 	})

@@ -35,7 +35,7 @@ func (n *Node) assemble(cfg Config, run uint32) {
 	n.admission = admission.New(base, cfg.Host, &n.links, &n.presence, &n.flow, &n.custody)
 	n.custody = custody.New(base, slots, cfg.Store, n.keeper,
 		&n.holdings, &n.broadcast, &n.admission, &n.catchUp)
-	n.catchUp = catchup.New(base, slots, cfg.Store,
+	n.catchUp = catchup.New(base, slots, cfg.Store, cfg.Ranker,
 		&n.links, &n.presence, &n.holdings, &n.broadcast, &n.flow, &n.admission, &n.custody, &n.pipes)
 	n.pipes = pipe.New(base, slots, run, &n.holdings, &n.catchUp)
 }

@@ -43,6 +43,17 @@ func (h *hiddenShare) compare(set Set, r wire.Range, theirs []message.Key, all b
 	h.note(compared, min(listed-shared, compared))
 }
 
+// Earliest is the time under which the search will find no more keys of one kind.
+func (s *Session) Earliest(kind message.Kind) uint32 {
+	earliest := uint32(math.MaxUint32)
+	for _, d := range slices.Concat(s.pending, s.asked) {
+		if d.Lo.Kind() == kind {
+			earliest = min(earliest, d.Lo.UnixSeconds())
+		}
+	}
+	return earliest
+}
+
 // Likely is about how many keys the search has yet to find. It is never under Expected.
 func (s *Session) Likely() int {
 	keys, shares := 0.0, s.hidden

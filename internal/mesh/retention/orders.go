@@ -32,6 +32,8 @@ type HeldOrder struct {
 	Origin [ed25519.PublicKeySize]byte
 	At     int64 // in the log
 	Bytes  int64 // that keeping it takes, which is none for one of the phone's own
+	// Spent is set by BestOrders if it neither stands nor ends another: it is replaced, or is a sole edition that has expired.
+	Spent bool
 }
 
 // edition orders the messages of one topic. A withdrawal wins a tie.
@@ -74,14 +76,15 @@ func BestOrders(all []HeldOrder, trusted Offices, unixSeconds, bytes int64) []He
 	ranks, latest, turns := make([]ranked, len(all)), map[scoped]int64{}, map[string]int{}
 	for i, h := range all {
 		r := ranked{HeldOrder: h, office: trusted[h.Origin]}
-		if r.office == "" {
+		if r.Spent = false; r.office == "" {
 			r.office, r.class = string(h.Origin[:]), untrusted
 		}
 		ranks[i], latest[r.topic()] = r, max(latest[r.topic()], r.edition())
 	}
 	undying := map[scoped]bool{} // an earlier edition is the phone's own, and so would stand again
+	editions := map[scoped]int{}
 	for _, r := range ranks {
-		if r.Bytes == 0 && r.edition() < latest[r.topic()] {
+		if editions[r.topic()]++; r.Bytes == 0 && r.edition() < latest[r.topic()] {
 			undying[r.topic()] = true
 		}
 	}
@@ -92,6 +95,7 @@ func BestOrders(all []HeldOrder, trusted Offices, unixSeconds, bytes int64) []He
 			ranks[i].class += cancellation
 		case !last:
 			ranks[i].class += replaced
+			ranks[i].Spent = !r.lastWords(latest)
 		case undying[r.topic()]:
 			ranks[i].class--
 		case !r.over(unixSeconds):
@@ -99,6 +103,7 @@ func BestOrders(all []HeldOrder, trusted Offices, unixSeconds, bytes int64) []He
 			ranks[i].class += beside
 		default:
 			ranks[i].class += ended
+			ranks[i].Spent = !r.Ended && r.About == "" && editions[r.topic()] == 1
 		}
 	}
 	better := func(a, b ranked) int { return cmp.Or(a.class-b.class, a.turn-b.turn, b.Key.Compare(a.Key)) }

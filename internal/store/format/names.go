@@ -21,7 +21,7 @@ const (
 	Spare              // a copy of Own
 	Log                // all that arrived, and all else that the store was told
 	Order              // a copy of one standing order
-	Piece              // part of a file that was too large for a lowered limit, or whose words a call still needs
+	Piece              // part of a file that was too large for a lowered limit, or that a call still needs
 	Sent               // the latest time of each sender, until the file of senders has it
 	Keys               // a run of the ledger
 )
@@ -49,7 +49,7 @@ type Name struct {
 	Shelf   Shelf
 	Start   uint64 // the ID of the start that wrote it
 	Segment uint64 // for Keys, the first that it covers
-	// Extra is the number of an Order's message or a Piece's first, and for Keys the segment after its last.
+	// Extra is the number of an Order's message or no more than a Piece's first, and for Keys the segment after its last.
 	Extra uint64
 	// Edition tells apart Keys of the same segments by the same start. The highest counts.
 	Edition uint64

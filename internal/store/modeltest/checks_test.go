@@ -218,7 +218,8 @@ func (l *life) noteFirstCopies(held map[inbox.Cursor]store.Entry) {
 func (l *life) checkHistory(held map[inbox.Cursor]store.Entry, givenUp int) {
 	var gap, all bounds
 	var at inbox.Cursor
-	orders, _ := l.store.Orders(0)
+	orders, spent, _ := l.store.Orders(0)
+	orders = append(orders, spent...)
 	forgotten := l.store.Outlook().Forgotten
 	for _, e := range l.history[:l.after(l.durable)] {
 		gap.most, all.most, at = gap.most+l.vacant(at, e.at), all.most+l.vacant(at, e.at), e.next

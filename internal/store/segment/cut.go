@@ -65,7 +65,8 @@ func (r *Reader) Cut(c Cutting) (made map[File]Contents, err error) {
 			break
 		}
 		var file File
-		if file, err = r.WritePiece(c.Start, c.Summary.Segment, p.messages); err == nil {
+		name := format.Name{Shelf: format.Piece, Start: c.Start, Segment: c.Summary.Segment, Extra: p.messages[0].Number}
+		if file, err = r.WritePiece(name, p.messages); err == nil {
 			made[file] = p.contents
 		}
 	}
@@ -73,8 +74,8 @@ func (r *Reader) Cut(c Cutting) (made map[File]Contents, err error) {
 }
 
 // WritePiece makes a piece of some messages, which are in order. The caller must sync the folder.
-func (r *Reader) WritePiece(start, segment uint64, messages []Stored) (File, error) {
-	w := NewWriter(r.Folder, format.Name{Shelf: format.Piece, Start: start, Segment: segment, Extra: messages[0].Number})
+func (r *Reader) WritePiece(name format.Name, messages []Stored) (File, error) {
+	w := NewWriter(r.Folder, name)
 	for _, m := range messages {
 		w.Add(m.Record)
 	}

@@ -71,7 +71,7 @@ func (r *Reader) Words(f File, to uint64, calls Calls) []Word {
 }
 
 // Carry writes some of a file's words as a piece, which has no bytes if none could be kept.
-func (r *Reader) Carry(from File, start uint64, words []Word) (File, Contents) {
+func (r *Reader) Carry(from File, name format.Name, words []Word) (File, Contents) {
 	wanted := map[uint32]bool{}
 	for _, w := range words {
 		wanted[w.Number] = true
@@ -87,7 +87,7 @@ func (r *Reader) Carry(from File, start uint64, words []Word) (File, Contents) {
 	if len(kept) == 0 {
 		return File{}, Contents{}
 	}
-	file, err := r.WritePiece(start, from.Segment, kept)
+	file, err := r.WritePiece(name, kept)
 	if err != nil {
 		return File{}, Contents{}
 	}

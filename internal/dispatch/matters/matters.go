@@ -1,0 +1,79 @@
+// Package matters tells a node which calls to name first to a neighbour that is behind, and to keep on a full disk.
+package matters
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"time"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/index"
+)
+
+const (
+	// mostCalls bounds the memory of a list. The search brings the others, the newest first.
+	mostCalls = 1 << 16
+	// indexPatience is how long the index may take over what it has not read, before a survey stands in for it.
+	indexPatience = time.Second / 2
+	// The index dates an end by this node's clock, and a neighbour's lack is by the senders'.
+	clockSlack = 10 * time.Minute
+)
+
+var errCut = errors.New("the index has no room for all of the calls")
+
+// Calls ranks those of one node.
+type Calls struct {
+	node    *floodlight.Node
+	index   *index.Index
+	verdict verdicts
+}
+
+// New returns the ranker of a node. It uses the index only if others do, since that takes far more memory than a relay has need of.
+func New(node *floodlight.Node, x *index.Index) *Calls { return &Calls{node: node, index: x} }
+
+// Rank is a floodlight.Ranker. A guess will do for a neighbour, and for the node's own disk until there is better.
+func (c *Calls) Rank(ctx context.Context, lack floodlight.Lack) (floodlight.Ranking, error) {
+	reader := c.index.Reader(c.node.Status())
+	s := survey{Survey: floodlight.Survey{Node: c.node}, reader: reader, seed: maphash.MakeSeed()}
+	if c.index.InUse() {
+		if briefs, err := c.indexed(ctx, lack, s); err == nil {
+			return floodlight.Ranking{Matters: mattersOf(briefs, lack)}, nil
+		}
+	}
+	if lack.Own && lack.Again {
+		s.verdicts = &c.verdict
+		c.verdict.begin(reader.Trust)
+	}
+	briefs := s.briefs(ctx, lack)
+	return floodlight.Ranking{Matters: mattersOf(briefs, lack), Partial: lack.Own && !lack.Again}, ctx.Err()
+}
+
+func (c *Calls) indexed(ctx context.Context, lack floodlight.Lack, s survey) (briefs []index.Brief, err error) {
+	ctx, cancel := context.WithTimeout(ctx, indexPatience)
+	defer cancel()
+	cut := false
+	err = c.index.ReadAll(ctx, func(v *index.View) {
+		briefs, cut = nil, v.Cut()
+		for b := range v.InForce(lack.Until, lack.Since.Add(-clockSlack)) {
+			if len(b.Places) > floodlight.MaxMatter {
+				b.Places = placesOf(s.glancesOf(v.Posts(b.ID)))
+			}
+			if len(b.Places) > 1 || !b.Sent.Before(lack.Since) {
+				briefs = append(briefs, b)
+			}
+		}
+	})
+	if err == nil && cut {
+		err = errCut
+	}
+	return briefs, err
+}
+
+func mattersOf(all []index.Brief, lack floodlight.Lack) []floodlight.Matter {
+	matters := make([]floodlight.Matter, min(len(all), mostCalls))
+	for i, at := range inOrder(all, lack.Until)[:len(matters)] {
+		matters[i] = floodlight.Matter{Places: all[at].Places, Over: !all[at].Ended.IsZero()}
+	}
+	return matters
+}

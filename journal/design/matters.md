@@ -1,0 +1,52 @@
+# What matters comes first, and stays longest
+
+## The problem
+
+Catch-up and a full disk saw only kinds and clocks. After hours, nearly every SOS is an act or an ended call. On a link of 100 kbit/s, 240 open calls among 36,000 messages took 309 s.
+A newcomer of 200 MB had 959 of 10,000 open calls with a life in danger, and 61,569 closed ones.
+
+## The design
+
+The host gives the node a ranked list of *matters*: groups of places in history. The mesh names their keys to a neighbour that is far behind, and the store keeps them. Neither learns what a call is.
+A node with no ranker sends no new byte, so every simulation is as it was. The figures are in [performance](../../docs/engineer/performance.md#catch-up).
+
+### Who knows what is open
+
+| option | result |
+| --- | --- |
+| The index of calls, read when a neighbour asks | Built first. A relay has none, and took 30 s to make one of 720,000 messages on a busy machine, so 5,143 open calls took 31 s. A full relay of 20 MB peaked at 88 to 99 MB, for 45. |
+| The index, always kept up to date | On paper. Every relay would pay that memory, and up to three fifths of its folder. |
+| A list in memory that follows arrivals | On paper. A catch-up brings ends before calls, so it must remember every ended call, and read history at each start. |
+| A list signed by a desk | On paper. The desk may be cut off, and its list is stale by the time that it is needed. |
+| **A survey of the files of SOS, and the index only where that is in use** | Chosen. The same calls took 2.4 s, and the full relay peaked at 43 to 45 MB. |
+
+A survey reads only files that are as new as what the asker lacks, so it costs a fraction of serving those. For a neighbour it guesses by the clocks, since a call that is wrongly named comes with its end.
+For the node's own disk a guess could lose an open call. So each call that may have ended is folded by the real rules, once, and 8 bytes remember that. The guess stands in for the first seconds after a start.
+
+### Naming
+
+- The asker pulls pages, and says from when it lacks SOS. A holder that pushed its list would spend 48 s of a slow link on 65,536 keys, for a phone that had missed a minute.
+- Named keys go to the front of the lane for old SOS. The lane of orders has a fresh message's patience, and its last key goes first.
+- A plea is asked for only once its replies have come, since another link may be quicker.
+- Expired notices used to be named with the others, and 2,000 of them would take about 40 s of that link ahead of the open calls. They are now named only to a node that is short of room, which no search would bring them.
+
+### Keeping
+
+Before a file of calls goes, those of its messages that are listed are written as a piece, so the folder's version is the same. A piece with an ended call is made again without it.
+It needs a new name, which can only be a lower number, so a segment's first two messages get a piece of their own.
+Pieces of different segments cannot be merged. So one open call in each segment costs a block each, and 4,096 files is the most.
+
+Three things went wrong on the way, all in `bench/behind small`:
+
+| fault | what it did | cure |
+| --- | --- | --- |
+| Only unlisted files waited for a list | The newest calls went in their place. | All files of calls wait, or none. |
+| Files waited only while a list was being made | Named calls came between two lists, were the oldest, and went at once: 41 of 685 lives were left. | An unlisted victim asks for a list. |
+| A search went on past keys that a busy disk had put off | The room ran out before those were fetched. Up to 1,472 calls lacked their ends, and were then kept as open. Before, as many came, and were soon deleted. | A catch-up that cannot keep everything fetches no SOS past a gap. None was left, in 3 seeds. |
+
+## What is left
+
+- A call whose end never comes is kept as open, and `partial`, until others push it out. That takes a node that was away until every neighbour had given the end up, or a disk far slower than its link.
+- The search can still bring a call a moment before a claim of the same second, or one from a slower clock.
+- A phone that returns shows its old calls as it left them until their ends come, which is first of all.
+- A start under a much lower limit gives up files before any list exists.
