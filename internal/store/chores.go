@@ -27,6 +27,7 @@ const (
 	blanking
 	relisting
 	puttingBack
+	filtering
 	lanes
 )
 
@@ -108,6 +109,7 @@ func (s *Store) begin() {
 	s.beginAudits()
 	s.beginSurvey()
 	s.beginRelisting()
+	s.beginFilter()
 	if !s.headDue {
 		s.beginMerge()
 		s.beginAdoption()

@@ -25,6 +25,7 @@ type run struct {
 	triedIn  int                 // the round from which it may be tried again
 	cleanFor retention.Forgotten // it has no keys to forget there
 
+	filtered     bool // that has been tried
 	lacksSummary bool // of a segment that has been taken back
 }
 

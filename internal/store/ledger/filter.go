@@ -8,9 +8,11 @@ import "floodlight.example/floodlight/internal/store/format"
 const (
 	// tagsPerWord gives about one false answer in a hundred.
 	tagsPerWord = 5
-	// mostFiltered is the most messages of a run that gets a filter. Runs grow threefold, so all of a ledger's
-	// filters take under a megabyte.
+	// mostFiltered is the most messages of a run that gets a filter as it is written. Runs grow threefold, so all of
+	// those take under a megabyte.
 	mostFiltered = 200_000
+	// A larger run's filter takes a byte for each message, and gives three false answers in a hundred.
+	leanTagsPerWord = 8
 )
 
 // filter is a Bloom filter of the tags in the sections IDs and Keys. The nil filter may have any.
@@ -47,11 +49,27 @@ func (f filter) lacks(s Section, tag uint64) bool {
 
 // Filter reads a run that is small, so that it need not be read for each new message. It must come before a Ledger has the run.
 func (r *Run) Filter() {
-	if messages := max(r.total(IDs).Count, r.total(Keys).Count); messages > 0 && messages <= mostFiltered {
+	if messages := r.Messages(); messages > 0 && messages <= mostFiltered {
 		if f := newFilter(messages); f.addAll(r) == nil {
 			r.filter = f
 		}
 	}
+}
+
+// Messages is about how many a run has the keys of.
+func (r *Run) Messages() int { return max(r.total(IDs).Count, r.total(Keys).Count) }
+
+// FilterBytes is the memory that its filter takes, if it has one.
+func (r *Run) FilterBytes() int { return 8 * len(r.filter) }
+
+// FilterLater is Filter for a run of any size that a Ledger has. It may run beside that, and returns what
+// is to take its turn with the Ledger's calls.
+func (r *Run) FilterLater() (apply func(), err error) {
+	f := make(filter, r.Messages()/leanTagsPerWord+1)
+	if err := f.addAll(r); err != nil {
+		return nil, err
+	}
+	return func() { r.filter = f }, nil
 }
 
 // Unfilter has every question read the file again. It takes its turn with the Ledger's calls.
