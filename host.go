@@ -79,6 +79,17 @@ func (n *Node) deliver(events []radio.Event) {
 	n.flush()
 }
 
+// helpers is how many more threads may check a stretch of signatures. Live traffic has a few such stretches
+// a second, and is cheaper on one thread. To a throttled node, more threads would only spend its share sooner.
+func (n *Node) helpers() int {
+	const most, manyStretches = 3, 32
+	if n.stretches++; n.stretches < manyStretches || n.core.Throttled() {
+		return 0
+	}
+	lean.Burst()
+	return min(runtime.GOMAXPROCS(0)-1, most)
+}
+
 // giveWay lets a throttled node finish a sync, and answer its application, before it reads on. Each of their many steps
 // would otherwise wait for the CPU behind another read. A disk that is slow holds up the radio only for syncPatience.
 func (n *Node) giveWay() {
@@ -109,7 +120,7 @@ func (n *Node) tick() {
 
 func (n *Node) maintain(now time.Duration) {
 	if now >= n.upkeepAt {
-		n.upkeepAt = now + upkeepPeriod
+		n.upkeepAt, n.stretches = now+upkeepPeriod, n.stretches/4
 		n.lookAtClock()
 		n.store.Maintain()
 		n.core.SetBattery(n.radio.Limits().Battery)

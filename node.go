@@ -66,6 +66,7 @@ type Node struct {
 	core         *node.Node
 	store        *store.Store
 	checker      message.Batch
+	stretches    int // that it has lately offered to helpers
 	closed       bool
 	timer        alarm.Alarm
 	timerAt      time.Duration
@@ -144,6 +145,7 @@ func (n *Node) start(dir string, watchClock bool) error {
 		return fmt.Errorf("start the radio: %w", err)
 	}
 	signer := n.store.Identity()
+	n.checker.Helpers = n.helpers
 	n.identity = publicKey(signer)
 	var err error
 	n.core, err = node.New(n.now(), node.Config{

@@ -16,6 +16,9 @@ const MinTogether, maxTogether = 3, 32
 //
 // It never refuses a message for another's fault: once an equation has failed, it checks one at a time until the next Expect.
 type Batch struct {
+	// Helpers, if set, is asked when many messages are expected, and says how many other threads may check them.
+	Helpers func() int
+
 	expected []expectation // in order of arrival
 	next     int           // the first that has not been parsed
 	spoiled  bool
@@ -27,6 +30,7 @@ type expectation struct {
 	m            *Message
 	sum          digest
 	wanted, good bool
+	group        *group // nil unless it is checked ahead
 }
 
 // Expect takes each encoded message that will be parsed next, in order, in place of any others.
@@ -39,6 +43,7 @@ func (b *Batch) Expect(each func(visit func(raw []byte)), held func(Key) bool) {
 			b.expected = append(b.expected, expectation{m: m, sum: sum, wanted: !held(m.Key)})
 		}
 	})
+	b.checkAhead()
 }
 
 // Parse is like the package's Parse. It passes over expected messages that never came, as when their link was closed.
@@ -56,7 +61,9 @@ func (b *Batch) Parse(raw []byte) (*Message, error) {
 func (b *Batch) Verify(m *Message) bool {
 	if b.next > 0 && b.expected[b.next-1].m == m {
 		rest := b.expected[b.next-1:]
-		if !rest[0].good && !b.spoiled {
+		if g := rest[0].group; g != nil {
+			rest[0].good = g.check()
+		} else if !rest[0].good && !b.spoiled {
 			b.verifyTogether(rest)
 		}
 		if rest[0].good {
@@ -69,17 +76,17 @@ func (b *Batch) Verify(m *Message) bool {
 
 // verifyTogether marks the first few wanted messages as good, if there are several and all of them are.
 func (b *Batch) verifyTogether(from []expectation) {
-	group := make([]*expectation, 0, maxTogether)
-	for i := 0; i < len(from) && len(group) < maxTogether; i++ {
-		if e := &from[i]; e.wanted && !e.good {
-			group = append(group, e)
+	some := make([]*expectation, 0, maxTogether)
+	for i := 0; i < len(from) && len(some) < maxTogether; i++ {
+		if e := &from[i]; e.wanted && !e.good && e.group == nil {
+			some = append(some, e)
 		}
 	}
-	if len(group) < MinTogether {
+	if len(some) < MinTogether {
 		return
 	}
 	b.verifier.Reset()
-	for _, e := range group {
+	for _, e := range some {
 		key := b.origins.find(e.m.Origin())
 		if b.spoiled = key == nil; b.spoiled {
 			return
@@ -87,7 +94,7 @@ func (b *Batch) verifyTogether(from []expectation) {
 		b.verifier.AddExpanded(key, e.sum.signed(e.m.Raw), e.m.signature())
 	}
 	b.spoiled = !b.verifier.VerifyBatchOnly(rand.Reader)
-	for _, e := range group {
+	for _, e := range some {
 		e.good = !b.spoiled
 	}
 }

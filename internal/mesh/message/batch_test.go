@@ -67,9 +67,19 @@ func TestCrookedSignaturesGoByTheFormat(t *testing.T) {
 }
 
 func TestABatchAcceptsJustWhatVerifyDoes(t *testing.T) {
-	var batch message.Batch
+	acceptsWhatVerifyDoes(t, new(message.Batch), 0)
+}
+
+func TestABatchWithHelpersAcceptsJustWhatVerifyDoes(t *testing.T) {
+	asked := 0
+	if acceptsWhatVerifyDoes(t, &message.Batch{Helpers: func() int { asked++; return 3 }}, 68); asked == 0 {
+		t.Error("no helper was asked for")
+	}
+}
+
+func acceptsWhatVerifyDoes(t *testing.T, batch *message.Batch, least int) {
 	rapid.Check(t, func(t *rapid.T) {
-		raws := make([][]byte, rapid.IntRange(0, 70).Draw(t, "count"))
+		raws := make([][]byte, rapid.IntRange(least, 70).Draw(t, "count"))
 		for i := range raws {
 			raws[i] = numbered(t, i%50)
 		}
