@@ -3,6 +3,11 @@
 // Command days puts a real store through days of peak traffic, as fast as it will go, and says what it holds.
 //
 //	go run ./bench/days -dir DIR [-max-bytes N] [-hours N] [-cold DIR]
+//
+// With -village it runs twelve whole nodes through those days instead, and fails if a newcomer then lacks an open call,
+// or if the last day has cost more than the one before.
+//
+//	go run ./bench/days -dir DIR -village [-phone-bytes N] [-hours N] [-seed N]
 package main
 
 import (
@@ -12,7 +17,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -33,6 +37,10 @@ var (
 	maxBytes = flag.Int64("max-bytes", 2e9, "the folder's limit, or 0 for none but the disk")
 	hours    = flag.Int("hours", 72, "of traffic, at 200 messages a second")
 	cold     = flag.String("cold", "", "folder on a real disk, in which a copy of the data relays for one more minute with nothing cached")
+
+	inVillage  = flag.Bool("village", false, "run a village, with a daily curve of load and boats that come and go")
+	phoneBytes = flag.Int64("phone-bytes", 8e6, "the limit of each of its phones but the desk")
+	seed       = flag.Uint64("seed", 1, "of its traffic")
 )
 
 func must[T any](value T, err error) T {
@@ -56,6 +64,9 @@ func main() {
 	flag.Parse()
 	folder := must(os.MkdirTemp(*dir, "days"))
 	defer os.RemoveAll(folder)
+	if *inVillage {
+		liveInVillage(folder)
+	}
 	p := &phone{woken: make(chan struct{}, 1), random: rand.New(rand.NewPCG(1, 1))}
 	p.Store = must(store.Open(folder, store.Options{MaxBytes: *maxBytes, Wake: p.wake}))
 	fmt.Println("hours  MB  held  remembered  status h  SOS h  older status  older SOS  forgotten h  µs each  heap MB  longest step ms")
@@ -136,12 +147,9 @@ func (p *phone) report(folder string, micros float64) {
 		}
 	}
 	forgotten := max(int64(p.Outlook().Forgotten[message.Status].To-keyset.OfKind(message.Status, 0).From)-start, 0)
-	var memory runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&memory)
 	fmt.Printf("%d  %d  %d  %d  %.2f  %.2f  %.2f%%  %.1f%%  %.1f  %.1f  %.1f  %.1f\n", (now-start)/3600, bytes/1e6, stats.Messages, stats.GivenUp,
 		back[0], back[1], 100*held[0]/max(older[0], 1), 100*held[1]/max(older[1], 1), float64(forgotten)/3600, micros,
-		float64(memory.HeapAlloc)/1e6, p.longest.Seconds()*1000)
+		heapMB(), p.longest.Seconds()*1000)
 }
 
 func cpu() time.Duration {
