@@ -133,7 +133,7 @@ func (c *court) savedBy(t time.Duration) []saved {
 // figures looks at the phones whose number is a multiple of every.
 func (c *court) figures(result *Result, every int, arrival func(Spread) Arrival) Figures {
 	var f Figures
-	var spreads, sos, floors, heals []time.Duration
+	var spreads, sos, floors, heals, sosHeals []time.Duration
 	for _, s := range result.Spreads {
 		a := arrival(s)
 		if spreads = append(spreads, a.Took); c.World.Sends[s.Send].Kind == message.SOS {
@@ -145,12 +145,13 @@ func (c *court) figures(result *Result, every int, arrival func(Spread) Arrival)
 	}
 	for _, h := range result.Heals {
 		if h.Phone%every == 0 {
-			heals = append(heals, h.Took)
+			heals, sosHeals = append(heals, h.Took), append(sosHeals, h.SOSTook)
 		}
 	}
 	f.SpreadMessages, f.SOSMessages, f.HealReturns = len(spreads), len(sos), len(heals)
 	f.SpreadP50S, f.SpreadP99S, f.SpreadMaxS = percentile(spreads, 0.5), percentile(spreads, 0.99), percentile(spreads, 1)
 	f.SOSSpreadP99S, f.FloorP99S, f.HealP99S = percentile(sos, 0.99), percentile(floors, 0.99), percentile(heals, 0.99)
+	f.SOSHealP99S = percentile(sosHeals, 0.99)
 
 	var honest, looked, pairs, delivered, sent, useful int64
 	for i := range c.phones {

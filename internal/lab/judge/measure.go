@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"floodlight.example/floodlight/internal/mesh/message"
 )
 
 // floorsPerSecond is the size of the floor's sample. Each one is a search of the whole graph.
@@ -72,6 +74,9 @@ func (c *court) measureHeals(w *window) []Heal {
 			}
 			if h.Missed++; took > h.Took {
 				h.Took, h.LastSend = took, m.row
+			}
+			if c.World.Sends[m.row].Kind == message.SOS {
+				h.SOSTook = max(h.SOSTook, took)
 			}
 		}
 	})

@@ -68,6 +68,7 @@ type Figures struct {
 	FloorP99S      float64 `json:"floor_p99_s"`
 	HealReturns    int     `json:"heal_returns"`
 	HealP99S       float64 `json:"heal_p99_s"`
+	SOSHealP99S    float64 `json:"sos_heal_p99_s"`
 	Coverage       float64 `json:"coverage"`
 	CoveragePairs  int64   `json:"coverage_pairs"`
 	AirtimeRatio   float64 `json:"airtime_ratio"`
@@ -127,7 +128,8 @@ type Heal struct {
 	Away     scenario.Span
 	Missed   int // messages that it lacked on its return
 	Took     time.Duration
-	LastSend int // the last of them to come, as a row of the scenario's Sends
+	SOSTook  time.Duration // for those that are SOS
+	LastSend int           // the last of them to come, as a row of the scenario's Sends
 }
 
 // HandedAt is when a phone was first handed a row of the scenario's Sends, or scenario.Never.

@@ -276,7 +276,7 @@ func TestFigures(t *testing.T) {
 	// Phone 4 is away, so the spread ends at phone 2, three hops cover the rest, and only 0 and 3 are watched.
 	all := judge.Figures{
 		SpreadMessages: 1, SOSMessages: 1, SpreadP50S: 7, SpreadP99S: 7, SpreadMaxS: 7, SOSSpreadP99S: 7, FloorP99S: 0.036,
-		HealReturns: 1, HealP99S: 2.5, Coverage: 1, CoveragePairs: 5, AirtimeRatio: 2500,
+		HealReturns: 1, HealP99S: 2.5, SOSHealP99S: 2.5, Coverage: 1, CoveragePairs: 5, AirtimeRatio: 2500,
 	}
 	watched := judge.Figures{
 		SpreadMessages: 1, SOSMessages: 1, SpreadP50S: 4, SpreadP99S: 4, SpreadMaxS: 4, SOSSpreadP99S: 4, FloorP99S: 0.036,
@@ -296,5 +296,15 @@ func TestFigures(t *testing.T) {
 	delete(s.handedS, 4)
 	if report := s.judge(t); report.SpreadP99S != 150 || report.Coverage != 0.8 {
 		t.Errorf("a message that never arrives: spread %v s and coverage %v, want the whole run and 0.8", report.SpreadP99S, report.Coverage)
+	}
+}
+
+func TestStatusIsNoPartOfHealingForSOS(t *testing.T) {
+	s := newStage()
+	s.world.Sends[0].Kind, s.handedS[4] = message.Status, 82.5
+	s.faults(4, 30, scenario.RadioOff)
+	s.faults(4, 80, scenario.RadioOn)
+	if f := s.judge(t).Figures; f.HealP99S != 2.5 || f.SOSHealP99S != 0 {
+		t.Errorf("it healed in %v s, and for SOS in %v s", f.HealP99S, f.SOSHealP99S)
 	}
 }

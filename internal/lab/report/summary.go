@@ -176,6 +176,8 @@ func Figures(r *judge.Result, places int) []Figure {
 			func(f *judge.Figures) string { return inGroup(f.FloorP99S, f.SpreadMessages) }),
 		figure("heal p99", "Heal time, p99", fmt.Sprintf("for a phone to catch up, over %s to that group", many(r.HealReturns, "return")),
 			func(f *judge.Figures) string { return seconds(f.HealP99S, returns(f)) }),
+		figure("SOS heal p99", "SOS heal time, p99", "for the same phones to catch up on SOS alone",
+			func(f *judge.Figures) string { return seconds(f.SOSHealP99S, returns(f)) }),
 		figure("airtime ratio", "Airtime ratio", "bytes sent for each byte of body that reached another phone", func(f *judge.Figures) string {
 			return measured(f.AirtimeRatio > 0, "%.2f", f.AirtimeRatio)
 		}),
