@@ -40,7 +40,7 @@ func (g *stock) surveys(shelf format.Shelf, unixSeconds uint32) bool {
 	case shelf == format.SOS || shelf == format.Late:
 		return max(g.Dates[shelf].Newest[message.SOS], g.Dates[shelf].Newest[message.Status]) >= unixSeconds
 	}
-	return shelf == format.Own || shelf == format.Piece || shelf == format.Lot && !g.shelves.Has(format.Log)
+	return shelf == format.Own || shelf == format.Piece || (shelf == format.Lot || shelf == format.Order) && !g.shelves.Has(format.Log)
 }
 
 // EntryOf returns the message of history that has an id, if it is held.

@@ -43,7 +43,6 @@ func (c *Calls) Rank(ctx context.Context, lack floodlight.Lack) (floodlight.Rank
 	}
 	if lack.Own && lack.Again {
 		s.verdicts = &c.verdict
-		c.verdict.begin(reader.Trust)
 	}
 	briefs := s.briefs(ctx, lack)
 	return floodlight.Ranking{Matters: mattersOf(briefs, lack), Partial: lack.Own && !lack.Again}, ctx.Err()

@@ -145,6 +145,21 @@ func TestNodeKeepsACallWhoseCloseHadNotSeenAnUpdate(t *testing.T) {
 	h.ranks(t, floodlight.Lack{Own: true, Again: true}, wantOrder([]floodlight.ID{id, update, end}))
 }
 
+func TestNodeKeepsACallThatOnlyARevokedStationHasCancelled(t *testing.T) {
+	const shelter, stolen, guest = 1, 2, call.GuestMark + "rosa"
+	h := newHistory(t)
+	cancelled := func(station int) []floodlight.ID {
+		id := h.say(station, call.Body{Text: "help", Device: guest})
+		return []floodlight.ID{id, h.say(station, call.Body{Act: call.Cancel, Call: id, Device: guest})}
+	}
+	cancelled(shelter)
+	doubted := cancelled(stolen)
+	revocation := call.Body{Act: call.Enrol, Call: call.NoCall, Seq: 1}
+	revocation.Grant = &call.Grant{Holder: call.HolderOf(keyOf(stolen).Public().(ed25519.PublicKey)), Role: call.RoleRevoked}
+	h.say(desk, revocation)
+	h.ranks(t, floodlight.Lack{Own: true, Again: true}, wantOrder(doubted))
+}
+
 func TestSenderOfManyCallsPushesOutOnlyHerOwn(t *testing.T) {
 	h := newHistory(t)
 	first, second, third, honest := h.call(stranger, call.Life), h.call(stranger, call.Life), h.call(stranger, call.Life), h.call(1, call.Life)

@@ -29,19 +29,20 @@ const (
 	first
 	update
 	herEnd    // if it is the caller's
+	grants    // by a trusted key, and about no call
 	closes    // by a trusted key
 	takesBack // likewise
 )
 
 // glance is a message in few bytes, since there may be millions.
 type glance struct {
-	call            uint64 // the tag of its id
-	at              floodlight.Cursor
-	sent            uint32
-	sender, device  uint32 // hashes
-	role            role
-	danger          int8 // its rank, or -1 if the message says none
-	official, guest bool
+	call           uint64 // the tag of its id
+	at             floodlight.Cursor
+	sent           uint32
+	sender, device uint32 // hashes
+	role           role
+	danger         int8 // its rank, or -1 if the message says none
+	official       bool
 }
 
 type survey struct {
@@ -56,10 +57,12 @@ func (s survey) glance(e floodlight.Entry) (g glance, id floodlight.ID, ok bool)
 	id, ok = call.About(e.Message, body)
 	g = glance{call: id.Tag(), at: e.At, sent: uint32(e.Sent.Unix()), danger: -1, official: s.reader.Trust.Of(e.Origin, body) != ""}
 	g.sender, g.device = uint32(maphash.Bytes(s.seed, e.Origin)), uint32(maphash.String(s.seed, body.Device))
-	if g.guest = call.IsGuest(body.Device); body.Danger != "" {
+	if body.Danger != "" {
 		g.danger = int8(body.Danger.Rank())
 	}
 	switch {
+	case body.Grants() && g.official:
+		g.role, g.call, ok = grants, 0, true
 	case body.Act == "":
 		g.role = first
 	case body.Act == call.Update:
@@ -124,7 +127,11 @@ func (s survey) read(ctx context.Context, lack floodlight.Lack) []glance {
 
 // briefs is like index.View.InForce. It gives no IDs.
 func (s survey) briefs(ctx context.Context, lack floodlight.Lack) (briefs []index.Brief) {
-	for rest := s.read(ctx, lack); len(rest) > 0 && ctx.Err() == nil; {
+	rest := s.read(ctx, lack)
+	if s.verdicts != nil {
+		s.reader.Roster = s.verdicts.begin(s, rest)
+	}
+	for len(rest) > 0 && ctx.Err() == nil {
 		count := 1
 		for count < len(rest) && rest[count].call == rest[0].call {
 			count++
@@ -150,8 +157,8 @@ func (s survey) briefs(ctx context.Context, lack floodlight.Lack) (briefs []inde
 
 // firstOf looks up the call that a word is about, which is from before the survey's time.
 func (s survey) firstOf(word glance) []glance {
-	if page, err := s.History(word.at, 1); err == nil && len(page.Entries) == 1 {
-		_, id, _ := s.glance(page.Entries[0])
+	if p, held := s.post(word); held {
+		id, _ := call.About(p.Message, p.Body)
 		if e, held := s.Entry(id); held {
 			if g, _, ok := s.glance(e); ok && g.call == word.call {
 				return []glance{g}

@@ -14,14 +14,35 @@ import (
 // verdicts remembers the calls that have ended, from one survey to the next.
 type verdicts struct {
 	trust      call.Trust
+	grants     int
 	was, ended []uint64 // a hash of each one's tag and places
 }
 
-func (v *verdicts) begin(trust call.Trust) {
-	if v.was, v.ended = v.ended, nil; !maps.Equal(trust, v.trust) {
-		v.was, v.trust = nil, trust
+// begin returns the roster, as far as it bears on ends: a desk's revocation of a station can undo those of its guests.
+func (v *verdicts) begin(s survey, all []glance) *call.Roster {
+	byDesk, count := map[call.Holder][]call.Post{}, 0
+	for _, g := range all {
+		if g.role != grants {
+			continue
+		}
+		if p, held := s.post(g); held {
+			desk := call.HolderOf(p.Message.Origin)
+			byDesk[desk], count = append(byDesk[desk], p), count+1
+		}
+	}
+	if v.was, v.ended = v.ended, nil; !maps.Equal(s.reader.Trust, v.trust) || count != v.grants {
+		v.was, v.trust, v.grants = nil, s.reader.Trust, count
 	}
 	slices.Sort(v.was)
+	return call.NewRoster(v.trust, call.Upgrade{}, func(desk call.Holder) []call.Post { return byDesk[desk] })
+}
+
+func (s survey) post(g glance) (_ call.Post, held bool) {
+	page, err := s.History(g.at, 1)
+	if err != nil || len(page.Entries) == 0 || page.Entries[0].At != g.at {
+		return call.Post{}, false
+	}
+	return s.reader.Post(page.Entries[0]), true
 }
 
 // open reports whether a call is, and corrects the guess at it. One that cannot be read counts as open.
@@ -37,11 +58,10 @@ func (v *verdicts) open(s survey, words []glance, guess *index.Brief) bool {
 	if _, known := slices.BinarySearch(v.was, name); !known {
 		posts := make([]call.Post, len(words))
 		for i, g := range words {
-			page, err := s.History(g.at, 1)
-			if err != nil || len(page.Entries) == 0 || page.Entries[0].At != g.at {
+			var held bool
+			if posts[i], held = s.post(g); !held {
 				return true
 			}
-			posts[i] = s.reader.Post(page.Entries[0])
 		}
 		id, _ := call.About(posts[0].Message, posts[0].Body)
 		if c, ok := call.Fold(id, posts, s.reader); !ok {
@@ -50,8 +70,6 @@ func (v *verdicts) open(s survey, words []glance, guess *index.Brief) bool {
 			return true
 		}
 	}
-	if !slices.ContainsFunc(words, func(g glance) bool { return g.role == herEnd && g.guest }) { // whose station may yet be revoked
-		v.ended = append(v.ended, name)
-	}
+	v.ended = append(v.ended, name)
 	return false
 }
