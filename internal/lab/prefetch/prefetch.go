@@ -24,7 +24,7 @@ func Slice[T any](s []T) {
 // Tail prefetches the last element of s, and the place where the next would be appended.
 func Tail[T any](s []T) { Slice(s[max(len(s)-1, 0):min(len(s)+1, cap(s))]) }
 
-// mostPieceBytes leaves out tables, of which one visit touches little. A node itself must fit, or nothing of it is found.
+// mostPieceBytes leaves out tables, of which one visit touches little. The object itself may be twice as large.
 const mostPieceBytes = 4096
 
 // Footprint is where the small parts of an object lie. The zero Footprint is empty.
@@ -39,7 +39,10 @@ func FootprintOf(object any) Footprint {
 	var f Footprint
 	found := 0
 	for queue := []reflect.Value{reflect.ValueOf(object)}; len(queue) > 0 && found < len(f.starts); queue = queue[1:] {
-		var size uintptr
+		size, most := uintptr(0), uintptr(mostPieceBytes)
+		if found == 0 {
+			most *= 2
+		}
 		switch v := queue[0]; {
 		case v.Kind() == reflect.Struct:
 			for i := range v.NumField() {
@@ -48,11 +51,11 @@ func FootprintOf(object any) Footprint {
 		case v.Kind() == reflect.Slice:
 			size = uintptr(v.Cap()) * v.Type().Elem().Size()
 		case v.Kind() == reflect.Pointer && !v.IsNil() && !slices.Contains(f.starts[:], v.Pointer()):
-			if size = v.Type().Elem().Size(); size > 0 && size <= mostPieceBytes {
+			if size = v.Type().Elem().Size(); size > 0 && size <= most {
 				queue = append(queue, v.Elem())
 			}
 		}
-		if size > 0 && size <= mostPieceBytes {
+		if size > 0 && size <= most {
 			f.starts[found], f.sizes[found] = queue[0].Pointer(), uint16(size)
 			found++
 		}
