@@ -176,7 +176,7 @@ func runNode(cmd *cobra.Command, f *nodeFlags) error {
 		served.CertificateEnd = place.CountyEnd
 	}
 	if gatewayConfig != nil {
-		served.Gateway = s.StartGateway(*gatewayConfig, cfg.Logger)
+		served.Gateway = s.StartGateway(*gatewayConfig, cfg.Logger).Status
 	}
 	handler := api.New(s.Node, served)
 	announce(out, f, listener, setup.lan, s.Node.Status())

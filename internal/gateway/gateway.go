@@ -49,6 +49,7 @@ const (
 	Critical Urgency = iota // such as danger to life, and orders
 	Usual
 	Spare    // takes the room that is left
+	Fleeting // like Spare, but only while it is news: it is then forgotten, and nobody catches up on it
 	StayHome // does not cross
 )
 
@@ -144,9 +145,9 @@ func (g *Gateway) Offer(now time.Duration, m *message.Message, age time.Duration
 // Holds reports whether a message has been offered or taken, and does not stay at home.
 func (g *Gateway) Holds(key message.Key) bool { return g.held[key] != nil }
 
-// Rerank changes the urgency of a message that it Holds, as when a call has ended. It cannot send one home.
+// Rerank changes the urgency of a message that it Holds, as when a call has ended. It is at most Spare.
 func (g *Gateway) Rerank(key message.Key, urgency Urgency) {
-	if h := g.held[key]; h != nil {
+	if h := g.held[key]; h != nil && h.urgency != Fleeting {
 		h.urgency = min(urgency, Spare)
 	}
 }

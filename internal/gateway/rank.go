@@ -31,7 +31,7 @@ func (t tier) dutyShare() float64 {
 
 func (g *Gateway) tier(p *piece) tier {
 	switch {
-	case p.of.urgency == Spare:
+	case p.of.urgency >= Spare:
 		return spareTier
 	case p.of.talked:
 		return talkerTier

@@ -52,11 +52,29 @@ func (g *Gateway) doubt() (sum float64) {
 }
 
 func (g *Gateway) tellDue() time.Duration {
+	if len(g.around(self)) == 0 {
+		return g.hailDue()
+	}
 	doubt := g.doubt()
 	if doubt == 0 {
 		return never
 	}
 	return g.heldUntil + g.span(tellAfter*math.Pow(g.rivalry(), tellByRivalry)/math.Sqrt(doubt)*(0.3+g.draw))
+}
+
+// hailDue is when to show its news to whoever may hear, for a gateway that has heard nobody. One that starts
+// on an idle channel would otherwise hold a call until the next sign of life. It hails ever less often.
+func (g *Gateway) hailDue() time.Duration {
+	newest := longAgo
+	for _, p := range g.live {
+		if p.counts() {
+			newest = max(newest, p.born)
+		}
+	}
+	if g.now-newest > recentFor {
+		return never
+	}
+	return max(newest, 2*g.sentAt-newest+g.span(3), g.sentAt+g.span(3)) + g.span(g.draw)
 }
 
 // beatGap is the least silence between signs of life, which keeps each chain of them under 1% of the channel.

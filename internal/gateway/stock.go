@@ -46,8 +46,14 @@ type piece struct {
 // term is what a piece adds to a digest's sum.
 func (p *piece) term() uint32 { return uint32(p.hash & sumMask) }
 
+// counts reports whether a piece is among those that every gateway should have for good.
+func (p *piece) counts() bool { return p.of != nil && p.of.urgency != Fleeting }
+
 // keep adds a sound message.
 func (g *Gateway) keep(m *message.Message, rank Rank, born time.Duration) {
+	if rank.Urgency == Fleeting && born == longAgo {
+		return
+	}
 	h, parts := &held{key: m.Key, urgency: rank.Urgency}, g.cut(m)
 	if g.held[m.Key] = h; born != longAgo && rank.Caller != "" {
 		h.talked = g.callers.talked(rank.Caller, born)
@@ -65,8 +71,10 @@ func (g *Gateway) keep(m *message.Message, rank Rank, born time.Duration) {
 		}
 		g.loose = slices.DeleteFunc(g.loose, func(l *piece) bool { return l == p })
 		p.of, p.index, p.place = h, i, uint64(m.Key.UnixSeconds())<<16|hash>>24&0xffff
-		g.whole, g.sum = slices.Insert(g.whole, g.rank(p.place), p), g.sum^p.term()
-		g.gained(p)
+		if p.counts() {
+			g.whole, g.sum = slices.Insert(g.whole, g.rank(p.place), p), g.sum^p.term()
+			g.gained(p)
+		}
 	}
 }
 
@@ -97,7 +105,7 @@ func (g *Gateway) revive(p *piece) bool {
 // retire stops following pieces that nobody has sent or asked for lately, and if there are still too many, the least urgent.
 // A survey brings them back.
 func (g *Gateway) retire() {
-	g.bury(func(p *piece) bool { return g.now-p.movedAt >= recentFor })
+	g.bury(func(p *piece) bool { return g.now-p.movedAt >= recentFor || !p.counts() && g.isHistory(p) })
 	for t := spareTier; len(g.live)-len(g.loose) > mostLive; t-- {
 		excess := len(g.live) - len(g.loose) - mostLive
 		g.bury(func(p *piece) bool {
@@ -113,11 +121,14 @@ func (g *Gateway) retire() {
 	g.mixes = slices.DeleteFunc(g.mixes, func(m *mixture) bool { return g.now-m.began > recentFor })
 }
 
-// bury makes history of some of the whole pieces that are live.
+// bury makes history of some of the whole pieces that are live, or forgets them if they are fleeting.
 func (s *stock) bury(chosen func(*piece) bool) {
 	s.live = slices.DeleteFunc(s.live, func(p *piece) bool {
 		if p.of != nil && chosen(p) {
-			p.belief = nil
+			if p.belief = nil; !p.counts() {
+				delete(s.pieces, p.hash)
+				delete(s.held, p.of.key)
+			}
 		}
 		return p.belief == nil
 	})

@@ -88,7 +88,7 @@ func (s *session) offer(r reading, age time.Duration) {
 }
 
 func (s *session) noteCarried(r reading) {
-	if !r.found() && s.gateway.Holds(r.key) {
+	if !r.found() && r.class != carry.Sign && s.gateway.Holds(r.key) {
 		s.memory.carry(r.key)
 	}
 }

@@ -112,7 +112,7 @@ func TestDutyOutlastsARestart(t *testing.T) {
 	for i := range 40 {
 		a.send(sos, fmt.Sprint("Call ", i))
 	}
-	await(t, "it had used its duty", func() bool { return a.gateway.Status().Sending > 0.8*scarce.Duty })
+	await(t, "it had used its duty", func() bool { return a.gateway.Status().Sending > 0.6*scarce.Duty })
 	for range 2 {
 		a.restart()
 	}

@@ -226,6 +226,8 @@ func urgencyOf(class carry.Class) gateway.Urgency {
 		return gateway.Critical
 	case class == carry.Call:
 		return gateway.Usual
+	case class == carry.Sign:
+		return gateway.Fleeting
 	}
 	return gateway.Spare
 }

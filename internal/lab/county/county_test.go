@@ -144,6 +144,24 @@ func TestWhatStaysHomeIsNeverSent(t *testing.T) {
 	}
 }
 
+func TestFleetingMessageCrossesAndNobodyCatchesUpOnIt(t *testing.T) {
+	draws.Usually(t, 1, 7, func(t *testing.T, draw int64) error {
+		seed := 100*mark.Shift + draw
+		b := county.NewBuilder(seed).Chain(3, 0.1)
+		b.Call(200*s, 0, 80).Urgency = gateway.Fleeting
+		b.Call(200*s, 0, 400).Urgency = gateway.Fleeting
+		b.Outages = []county.Outage{{Span: scenario.Span{From: 800 * s, To: 900 * s}, Gateway: 2, Wiped: true}}
+		r := b.Play(seed)
+		if carrying(r, 800*s) > 0 || r.Got[0][2] != scenario.Never {
+			t.Error("it was sent again")
+		}
+		if r.Got[0][1] > 300*s || r.Got[1][1] > 400*s || r.Idle > 0.02 {
+			return fmt.Errorf("they came at %v, and the idle load is %.3f", r.Got, r.Idle)
+		}
+		return nil
+	})
+}
+
 func TestTalkerDoesNotStarveOthers(t *testing.T) {
 	const talk = 120
 	onSeeds(t, func(b *county.Builder) {
@@ -203,6 +221,18 @@ func TestRestartSendsNothingTwice(t *testing.T) {
 	}, func(_ *county.Builder, r *county.Result) error {
 		if n := carrying(r, 630*s); n > 2 {
 			return fmt.Errorf("%d packets brought it one call", n)
+		}
+		return nil
+	})
+}
+
+func TestGatewayThatHasHeardNobodyYetHoldsNoCallBack(t *testing.T) {
+	onSeeds(t, func(b *county.Builder) {
+		b.Chain(2, 0).Outages = []county.Outage{{Span: scenario.Span{From: 1, To: 600 * s}}}
+		b.Call(660*s, 0, 80)
+	}, func(_ *county.Builder, r *county.Result) error {
+		if took := last(r, 0) - 660*s; took > 20*s {
+			return fmt.Errorf("it took %v", took)
 		}
 		return nil
 	})

@@ -51,7 +51,7 @@ type Config struct {
 	// CertificateEnd gives that of the county's certificate, or zero if it cannot be read. It is nil where there is to be none.
 	CertificateEnd func() time.Time
 	// Gateway is nil for a node with none.
-	Gateway *gatewayhost.Host
+	Gateway func() gatewayhost.Status
 	// Mounts adds handlers behind the same guard, by http.ServeMux pattern.
 	Mounts map[string]http.Handler
 }
@@ -71,7 +71,7 @@ type server struct {
 
 	certificateEnd func() time.Time
 	trustFault     func() error
-	gateway        *gatewayhost.Host
+	gateway        func() gatewayhost.Status
 
 	// Whatever waits for the node does so in a room, so that together they leave connections for an SOS.
 	capacity          gate.Capacity

@@ -9,7 +9,7 @@ func (s *server) gatewayStatus() *gatewayhost.Status {
 	if s.gateway == nil {
 		return nil
 	}
-	return new(s.gateway.Status())
+	return new(s.gateway())
 }
 
 func (s *server) gatewayMetrics() []metric {
