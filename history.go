@@ -89,6 +89,20 @@ func (n WithTwins) Newest(before Cursor, most int) (Page, error) {
 	return n.page(before, most, true, n.backwards())
 }
 
+// Sift is like Newest, but leaves out most of the messages whose bodies are not wanted, which is several times faster.
+// Entries are in no order, and there is more until Next is Start. wanted must not keep a body.
+func (n WithTwins) Sift(before Cursor, most int, wanted func(body []byte) bool) (Page, error) {
+	entries, from := n.store.Plain().Sift(before, max(most, 1), wanted)
+	if from == before {
+		return n.Newest(before, most)
+	}
+	page := Page{Next: from}
+	for _, e := range entries {
+		page.Entries = append(page.Entries, exportEntry(e))
+	}
+	return page, nil
+}
+
 // direction is the two ways to read history in one. The first needs no lock, and may give nothing.
 type direction struct {
 	plainly func(at Cursor, most int, twins bool) []store.Entry

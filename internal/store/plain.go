@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
+	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -84,7 +85,7 @@ func (p *Plain) After(from inbox.Cursor, most int, twins bool) []Entry {
 	if log == nil {
 		return nil
 	}
-	entries, _ := p.between(log, uint64(from), min(uint64(from)+uint64(most), log.to), twins)
+	entries, _ := p.between(log, uint64(from), min(uint64(from)+uint64(most), log.to), twins, nil)
 	return entries
 }
 
@@ -94,7 +95,7 @@ func (p *Plain) Before(before inbox.Cursor, most int, twins bool) []Entry {
 	if log == nil {
 		return nil
 	}
-	entries, whole := p.between(log, uint64(before)-min(uint64(most), uint64(before)-log.from), uint64(before), twins)
+	entries, whole := p.between(log, uint64(before)-min(uint64(most), uint64(before)-log.from), uint64(before), twins, nil)
 	if !whole {
 		return nil
 	}
@@ -102,7 +103,22 @@ func (p *Plain) Before(before inbox.Cursor, most int, twins bool) []Entry {
 	return entries
 }
 
-func (p *Plain) between(log *plainLog, from, to uint64, twins bool) (entries []Entry, whole bool) {
+// Sift looks through up to most messages before a cursor, and returns those whose bodies are wanted, with twins.
+// It says where it began, which is that cursor if it could not read them all.
+func (p *Plain) Sift(before inbox.Cursor, most int, wanted func(body []byte) bool) (entries []Entry, from inbox.Cursor) {
+	log := p.with(uint64(before) - 1)
+	if log == nil {
+		return nil, before
+	}
+	first := uint64(before) - min(uint64(most), uint64(before)-log.from)
+	entries, whole := p.between(log, first, uint64(before), true, wanted)
+	if !whole {
+		return nil, before
+	}
+	return entries, inbox.Cursor(first)
+}
+
+func (p *Plain) between(log *plainLog, from, to uint64, twins bool, wanted func(body []byte) bool) (entries []Entry, whole bool) {
 	failed := false
 	read := func(b []byte, offset int64) int {
 		if failed = failed || !p.read(log.file, b, offset); failed {
@@ -114,7 +130,9 @@ func (p *Plain) between(log *plainLog, from, to uint64, twins bool) (entries []E
 	if last := log.hint.Load(); last != nil {
 		near = *last
 	}
-	entries = make([]Entry, 0, to-from)
+	if wanted == nil {
+		entries = make([]Entry, 0, to-from)
+	}
 	at := seek(log.File, read, log.from, log.to, near, from)
 	for r := range log.Scan(read, at, log.Bytes) {
 		if r.Offset != at || r.Number > from {
@@ -123,10 +141,11 @@ func (p *Plain) between(log *plainLog, from, to uint64, twins bool) (entries []E
 		if at = r.End; r.Kind != format.Message || r.Number < from {
 			continue
 		}
-		m, sound := segment.Parse(r)
-		if !sound {
+		glanced, err := message.Glance(r.Payload)
+		if err != nil {
 			break
-		} else if m.InHistory() || twins {
+		} else if (r.InHistory() || twins) && (wanted == nil || wanted(glanced.Body())) {
+			m, _ := segment.Parse(r) // which asks no more than Glance
 			m.Flags &^= format.Placed
 			entries = append(entries, entryOf(m))
 		}

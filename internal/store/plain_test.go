@@ -37,6 +37,12 @@ func TestPlainGivesTheStartOfWhatTheStoreWould(t *testing.T) {
 				}
 			}
 		}
+		s.RenewPlain()
+		long := func(body []byte) bool { return len(body) > 40 }
+		got, from := plain.Sift(s.End(), 50, long)
+		if want := slices.DeleteFunc(s.After(from, int(s.End()-from), true).Entries, func(e Entry) bool { return !long(e.Message.Body()) }); !slices.Equal(ids(got), ids(want)) {
+			t.Errorf("%s: it sifts out %v, and not %v", c.name, ids(got), ids(want))
+		}
 		if given < 100 {
 			t.Errorf("%s: it gave only %d messages", c.name, given)
 		}

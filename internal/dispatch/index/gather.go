@@ -19,7 +19,7 @@ const (
 	// mostGathered bounds the calls for which the tables remember that.
 	mostGathered = 1000
 	// A search takes searchers stretches of searchedAtOnce messages side by side.
-	searchers, searchedAtOnce = 16, 4 * floodlight.MaxPage
+	searchers, searchedAtOnce = 16, 8 * floodlight.MaxPage
 	// mostSearches of the old history run at once, since anyone can set one off.
 	mostSearches = 2
 	// mostNamed is how many ids are quicker to look for as text than by parsing.
@@ -139,21 +139,29 @@ func (v *View) lacks(ids []floodlight.ID, end floodlight.Cursor) hunt {
 
 func (x *Index) find(ctx context.Context, h *hunt) ([]floodlight.Entry, error) {
 	var names [][]byte
-	unborn := map[floodlight.ID]bool{}
+	firsts, unborn := map[string]bool{}, map[floodlight.ID]bool{}
+	node, finds := x.clock.Source.(floodlight.WithTwins)
 	for id, earlier := range h.ids {
 		if names = append(names, []byte(id.String())); earlier {
 			unborn[id] = true
 		}
+		if finds && id != Crews {
+			first, _, held := node.Find(id)
+			firsts[string(first.Body)], finds = true, held
+		}
 	}
 	sought := func(id floodlight.ID) bool { _, is := h.ids[id]; return is }
-	picks := func(e *floodlight.Entry) bool {
-		if sought(e.ID) {
-			return true
-		} else if len(names) <= mostNamed && !slices.ContainsFunc(names, func(name []byte) bool { return bytes.Contains(e.Body, name) }) {
+	about := func(raw []byte) bool {
+		if len(names) <= mostNamed && !slices.ContainsFunc(names, func(name []byte) bool { return bytes.Contains(raw, name) }) {
 			return false
 		}
-		body := call.Parse(e.Body)
+		body := call.Parse(raw)
 		return sought(body.Call) && body.Act != call.Here || sought(body.Into) || sought(body.Continues)
+	}
+	picks := picker{
+		// A first message does not name its call. Unless the node has given its body, only its id tells.
+		body:  func(raw []byte) bool { return !finds || firsts[string(raw)] || about(raw) },
+		entry: func(e *floodlight.Entry) bool { return sought(e.ID) || about(e.Body) },
 	}
 	var found []floodlight.Entry
 	take := func(entries []floodlight.Entry) (more bool) {
@@ -177,8 +185,14 @@ func (x *Index) find(ctx context.Context, h *hunt) ([]floodlight.Entry, error) {
 	return found, err
 }
 
+// picker has a quick test that any wanted message passes, and the full one.
+type picker struct {
+	body  func([]byte) bool
+	entry func(*floodlight.Entry) bool
+}
+
 // searchBack gives take what it picks in each stretch of a span, the last stretch first, for as long as that wants more.
-func (x *Index) searchBack(ctx context.Context, in span, picks func(*floodlight.Entry) bool, take func([]floodlight.Entry) bool) error {
+func (x *Index) searchBack(ctx context.Context, in span, picks picker, take func([]floodlight.Entry) bool) error {
 	for more := true; more && in.from < in.to; {
 		var stretches []span
 		for ; len(stretches) < searchers && in.from < in.to; in.to = stretches[len(stretches)-1].from {
@@ -188,11 +202,9 @@ func (x *Index) searchBack(ctx context.Context, in span, picks func(*floodlight.
 		sideBySide(len(stretches), 1, 1, func(i int) {
 			for s := stretches[i]; s.from < s.to && errs[i] == nil; {
 				var page floodlight.Page
-				if page, errs[i] = x.source.Newest(s.to, floodlight.MaxPage); len(page.Entries) == 0 {
-					break
-				}
+				page, errs[i] = x.clock.sift(s.to, int(s.to-s.from), picks.body)
 				for j := range page.Entries {
-					if e := &page.Entries[j]; e.At >= s.from && picks(e) {
+					if e := &page.Entries[j]; e.At >= s.from && picks.entry(e) {
 						picked[i] = append(picked[i], *e)
 					}
 				}

@@ -39,6 +39,9 @@ func (c *callTables) fileStatuses(tx *tables.Tx, p *progress, posts []call.Post)
 			tx.Put(statusTable, tables.Key{A: phoneOf(post.Device), B: ^uint64(d.At)}, d.encode())
 		}
 	}
+	if len(p.Statuses) == MostStatuses && len(p.Clock.Setbacks) == 0 { // which spares a catch-up nearly all sorting
+		added = slices.DeleteFunc(added, func(d dated) bool { return p.Clock.latestFirst(d, p.Statuses[MostStatuses-1]) > 0 })
+	}
 	if len(added) > 0 {
 		slices.SortFunc(added, p.Clock.latestFirst) // so that the whole is usually in order already
 		all := slices.Concat(added, p.Statuses)

@@ -107,6 +107,17 @@ func (s *shifted) Newest(before floodlight.Cursor, most int) (floodlight.Page, e
 	return page, err
 }
 
+// sift is floodlight.WithTwins.Sift, for any Source.
+func (s *shifted) sift(before floodlight.Cursor, most int, wanted func(body []byte) bool) (floodlight.Page, error) {
+	node, quick := s.Source.(floodlight.WithTwins)
+	if !quick {
+		return s.Newest(before, floodlight.MaxPage)
+	}
+	page, err := node.Sift(before, most, wanted)
+	move(page.Entries, s.all())
+	return page, err
+}
+
 func move(entries []floodlight.Entry, shifts []shift) {
 	for _, sh := range shifts {
 		for i := range entries {
