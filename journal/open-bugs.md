@@ -116,7 +116,6 @@ The testers were models, and so were the authors.
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
 | A crew's page does not survive a reload out of reach, under the node's own certificate | `TestKnownBugJobsDoNotOutlastAReloadUnderTheNodesOwnCertificate` | [Chromium allows no service worker there, and caches nothing](bugs/crew-reload-under-own-certificate.md). |
-| With a call chosen at the desk, a sentence that begins with C or N and is typed into no field opens that dialog, and Enter then closes the call or sends the note | `TestKnownBugASentenceThatBeginsWithCClosesTheChosenCall` | A quick clerk's C and her reason are the same keys. A close could ask for Ctrl+Enter. |
 | An address that she has left for a new pin stays unmarked among her words: in the desk's row, and in a call that continues hers | `TestKnownBugAnAddressThatSheHasLeftStaysAmongHerWords`, for the row | A message's text ends with its place. Only the card takes that off, and says "Was at". The row lacks the first place, and `wordsOf` in `call/repeat.go` repeats it as words. |
 | Only the browser that sent or withdrew an order is alerted when another desk's withdrawal or update crosses it | `TestKnownBugOnlyTheScreenThatSentAnOrderIsToldOfItsWithdrawal` | What it sent is in the browser's storage. The node could tell, as it does of calls. |
 | A new alert shifts the desk's map, so a click on a pin can choose another call or none | `TestKnownBugANewAlertShiftsTheDesksMap` | Give the alerts a fixed height, or ignore a click on a map that has just moved. |

@@ -21,17 +21,6 @@ func symptomIf(shows bool, what string) error {
 	return nil
 }
 
-func TestKnownBugASentenceThatBeginsWithCClosesTheChosenCall(t *testing.T) {
-	_, p := newDesk(t)
-	code := call.CodeOf(p.say(call.Body{Text: "On the roof", Device: guest("hers")})).String()
-	desk := p.openDesk(laptop)
-	desk.See("#rows", code)
-	choose(desk, code)
-	desk.Keys("Can you hear me?\r")
-	desk.Until(`document.querySelector("#chosen").innerText.includes("you hear me?") || !document.querySelector("#typing").hidden`)
-	knownbug.Shows(t, symptomIf(strings.Contains(textOf(desk, "#chosen"), "Closed by"), "her question closed the call"))
-}
-
 func TestKnownBugANewAlertShiftsTheDesksMap(t *testing.T) {
 	_, p := newDesk(t)
 	desk := p.openDesk(laptop)

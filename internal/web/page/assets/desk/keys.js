@@ -44,9 +44,31 @@ function guardAgainstTyping() {
   return stray;
 }
 
+/**
+ * "Can you hear me?", typed into no field, is C, a reason and Enter. So where the key and the words could be one
+ * sentence, Enter sends nothing. A small letter and then a capital could not.
+ * @returns {(key: string) => void} says that a key has opened a dialog
+ */
+function guardAgainstSentences() {
+  const [note, warning] = [find("#note", HTMLInputElement), find("#run-on", HTMLElement)];
+  let opener = "";
+  const forget = () => ([opener, warning.hidden] = ["", true]);
+  addEventListener("pointerdown", () => (opener = ""), true);
+  note.addEventListener("focus", () => (warning.hidden = true));
+  addEventListener("keydown", (event) => {
+    if (/^(Escape|Tab)$/.test(event.key)) forget();
+    const runsOn = opener !== "" && note.value !== "" && (/\p{Lu}/u.test(opener) || /^[\p{Ll}\s']/u.test(note.value));
+    if (event.key !== "Enter" || event.ctrlKey || event.target !== note || !runsOn) return;
+    warning.hidden = false;
+    event.preventDefault();
+    event.stopImmediatePropagation();
+  }, true);
+  return (key) => void (opener = key);
+}
+
 /** @type {(list: List, chosen: Chosen, missed: () => void) => void} */
 export function listenToKeys(list, chosen, missed) {
-  const stray = guardAgainstTyping();
+  const [stray, opened] = [guardAgainstTyping(), guardAgainstSentences()];
   addEventListener("keydown", (event) => {
     const { key, target, ctrlKey, metaKey, altKey } = event;
     const inDialog = document.body.matches(".sheet-open");
@@ -55,6 +77,7 @@ export function listenToKeys(list, chosen, missed) {
     const pressed = selector ? document.querySelector(selector) : null;
     const forTheCall = pressed ? pressed.matches("#acts *") : !inDialog && acts.test(key);
     if (chosen.awaited && /^\p{L}$/u.test(key)) return; // it is meant for the dialog that is to open
+    if (forTheCall) opened(key);
     if (forTheCall && chosen.reading) chosen.pressOnceRead(selector);
     else if (pressed?.matches("#alerts [data-settling]")) { // it was meant for the alert that was there before
       if (pressed.matches(".see") && !event.repeat) missed();
