@@ -103,7 +103,7 @@ const (
 	// Without it a pair can hold a second link for a round trip, until the proofs show it up.
 	// Unreached is set by a radio that may work one way only, as through a firewall.
 	Asked
-	// Up (Link, Medium) says that a dial, made or accepted, has become a link.
+	// Up (Link, Medium, Thin) says that a dial, made or accepted, has become a link.
 	Up
 	// Down (Link) says that a dial has failed or a link has ended, and that its slot is free.
 	// Unreached may be set for a dial that got no connection at all, and so was not refused by the peer.
@@ -120,6 +120,7 @@ type Event struct {
 	Kind      EventKind
 	Medium    MediumID
 	Unreached bool    // the peer has seen nothing of the node's own dial to it
+	Thin      bool    // the operator wants the link to carry SOS alone
 	SignalDBm float32 // zero if there is no reading
 	Link      Link
 	Peer      Addr
@@ -152,6 +153,11 @@ type Rester interface {
 	// Rest says whether both nodes have agreed that a link may stay silent for any time. While they
 	// have, the link must outlive a sleeping processor, and only the system may find it dead.
 	Rest(link Link, resting bool)
+}
+
+// Keyed is a Radio that proves a key on each link, so that another can admit it by name.
+type Keyed interface {
+	Key() string // empty if it has none that lasts
 }
 
 // Radio is what a driver implements.

@@ -87,6 +87,12 @@ var mechanisms = []mechanism{
 	{"narrow-rests", "A few losses on a narrow path would pass for silence", "node TestLinkOnANarrowLineOutlastsAStall"},
 	{"path-cost", "A narrow line may be the way of fewest hops", "tree TestTreeGoesRoundANarrowPathAndTellsItsPeriod"},
 	{"far-links", "A line between two switches would carry each message many times", "node TestFewLinksJoinTwoNetworksThatHearEachOther"},
+	{"early-survey", "A line that is measured only once it is full has let in too much by then", "node TestNarrowLineIsHalfFilledWithStatusThatArrivesInTime"},
+	{"line-room", "Status would be saved that a narrow line cannot carry", "node TestOneEndAloneIsHeldToWhatANarrowLineCarries"},
+	{"slow-relay-room", "A slow phone may be the only way between two groups", "node TestTwoGroupsThatOneSlowPhoneJoinsKeepEveryPromise"},
+	{"slow-root", "No toll makes a leaf of a root", "node TestTwoGroupsThatOneSlowPhoneJoinsKeepEveryPromise"},
+	{"thin-paths", "To fit status to a very slow line would stop everybody's", "node TestThinLineCarriesSOSAloneAndHoldsBackNoStatus"},
+	{"idle-lines", "A line may be paid for by the byte", "node TestIdleLineCarriesLittle"},
 	{"named-peers", "No count of hops shows that a named peer is another way out", "membership TestNamedPeerGetsASlotAndKeepsIt"},
 
 	// Deadlines.

@@ -81,7 +81,7 @@ func (a *Admission) reviewRoom(elapsed time.Duration) {
 		keptFor = wire.FreshFor
 	}
 	if least := max(a.told, a.Tree.LeastRoom()); least.Narrow() != 0 {
-		a.least, a.leastAt, a.leastPhones = least, a.Now, a.word.Phones
+		a.least, a.leastAt, a.leastPhones = least, a.Now, uint32(a.usualPhones) // a subtree that moves counts twice for a moment
 	} else if a.Now >= a.leastAt+mark.Or("room-kept", keptFor, 0) {
 		a.least = 0
 	}

@@ -34,6 +34,7 @@ type (
 		Fetching() time.Duration
 		MaySearchStatus() bool
 		MeanBytes() float64
+		Rests(s link.Slot) bool
 		SOSOnly() bool
 	}
 	// Admission is what it needs of package admission.

@@ -210,7 +210,7 @@ func (c *CatchUp) OnArrivals(s link.Slot, payload []byte) error {
 		kind, forgotten := key.Kind(), outlook.Forgotten.Has(key)
 		switch {
 		case forgotten && outlook.Senders.Covers(retention.Sent{Sender: a.Senders[i], UnixSeconds: key.UnixSeconds()}):
-		case c.holdings.Had(key):
+		case c.holdings.Had(key), !c.Queue.Carries(s, kind):
 		case !q.Deep && !c.holdings.Carries(key), c.store.SignsAs(binary.BigEndian.AppendUint32(nil, a.Senders[i])):
 			wanted = append(wanted, key)
 		case q.Deep && forgotten:

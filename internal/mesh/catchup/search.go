@@ -17,6 +17,8 @@ import (
 const (
 	// recheckEvery spaces the searches that nothing has called for. They take the links in turn.
 	recheckEvery = 20 * time.Second
+	// A line that rests has one in each restingRecheck at most.
+	restingRecheck = 5 * time.Minute
 	// searchSpacing is the least time between two searches of one link.
 	searchSpacing = time.Second
 	// A search during a fetch lists again all that is still to come. That gets one part in relistShare of the link.
@@ -112,6 +114,7 @@ func (c *CatchUp) Review() {
 		case !l.session.Idle():
 		case c.searchDue(s):
 			c.startSearch(s)
+		case c.flow.Rests(s) && c.Now < l.searchedAt+restingRecheck:
 		case stalest == link.None || l.searchedAt < c.slots[stalest].searchedAt:
 			stalest = s
 		}
@@ -242,6 +245,9 @@ func (c *CatchUp) answerAsks(s link.Slot) {
 		ask, set := *asks.At(0), c.holdings.Shown(!c.theyCaughtUp.Has(s))
 		if ask.Had {
 			set = c.holdings.Stock()
+		}
+		if !c.Queue.Carries(s, ask.Lo.Kind()) {
+			ask = reconcile.Barren
 		}
 		answer, gone, ok := c.answer(set, ask)
 		if !ok {

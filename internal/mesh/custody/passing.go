@@ -103,7 +103,7 @@ func (c *Custody) Review() {
 // askOverdue stands in for the rounds while they pause, which may be for hours. It asks only about messages that have
 // waited a whole rest, and so have had time to leave. Each kind has its own pace, so that status holds up no SOS.
 func (c *Custody) askOverdue(s link.Slot, o *overdue, kind message.Kind, rest time.Duration) {
-	if c.Now < o.at {
+	if c.Now < o.at || !c.Queue.Carries(s, kind) {
 		return
 	}
 	keys := slices.DeleteFunc(o.keys, func(key message.Key) bool { return !c.store.AwaitsWord(key) })
@@ -176,7 +176,7 @@ func (c *Custody) askRound(s link.Slot) {
 		from := l.askFrom
 		if keys, l.askFrom = c.store.Unpassed(l.askKind, from, wire.MaxKeys); l.askFrom == 0 {
 			c.unswept.Put(s, c.unswept.Has(s) && (from != 0 || l.askKind != message.SOS))
-			l.inRound, l.askKind = l.askKind == message.SOS, message.Status
+			l.inRound, l.askKind = l.askKind == message.SOS && c.Queue.Carries(s, message.Status), message.Status
 		}
 	}
 	if l.askAt = c.Now + c.vainTime(s, len(keys)); !l.inRound {
@@ -220,7 +220,7 @@ func (c *Custody) askUnheard(s link.Slot) {
 		return
 	}
 	for _, kind := range [...]message.Kind{message.SOS, message.Status} {
-		if keys := c.latestUnpassed(kind, wire.MaxKeys); len(keys) > 0 {
+		if keys := c.latestUnpassed(kind, wire.MaxKeys); len(keys) > 0 && c.Queue.Carries(s, kind) {
 			c.tellKeys(s, wire.FlowKeep, keys)
 		}
 	}

@@ -39,7 +39,7 @@ func (f *Flow) reviewOverrun() {
 	if f.broadcast.Copies()*f.freshShare < relievedAt {
 		overrun = 0
 	}
-	for s := range (f.Up() &^ f.links.Silent()).All() {
+	for s := range (f.Up() &^ f.links.Silent() &^ f.Queue.Thin()).All() {
 		overrun.Put(s, overrun.Has(s) || f.Queue.Delays(s).Fresh > overrunAt && mark.On("overrun") ||
 			f.Queue.Delays(s).Backlog > oldOverrunAt && mark.On("overrun-by-backlog") && !f.deep())
 	}

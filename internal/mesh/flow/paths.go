@@ -22,6 +22,15 @@ const (
 	failsAtStartUntil = 20 * time.Second
 )
 
+const (
+	// No round trip within one network takes beyondSwitch.
+	beyondSwitch = 5 * time.Millisecond
+	// A path leads to another site if a named peer is distantTrip away, or any neighbour satelliteTrip.
+	distantTrip, satelliteTrip = 15 * time.Millisecond, 400 * time.Millisecond
+	// restPeriod spaces the heartbeats of a line that rests.
+	restPeriod = 8 * time.Second
+)
+
 type paths struct {
 	narrowPaths link.Set
 	failedPaths []failedPath // the latest links that fell silent at their start, the oldest first
@@ -42,7 +51,8 @@ type failedPath struct {
 // path is one link's part in that.
 type path struct {
 	countedFrom  time.Duration
-	broughtBytes int // since then
+	broughtBytes int           // since then
+	spareAt      time.Duration // when it was last off the tree
 }
 
 // reviewPaths runs the links' surveys, and passes on what they have found.
@@ -60,7 +70,16 @@ func (f *Flow) reviewPaths() {
 		}
 		f.Queue.ReviewPath(f.Now, s, leastTrip)
 		path := f.Queue.Path(s)
-		if f.Tree.SetPath(s, path.Cost(f.Queue.Rate()), path.Period(advertBytes)); !path.Surveyed() {
+		if !path.Surveyed() && (far.Has(s) || leastTrip >= beyondSwitch && f.Views.Named(s)) && mark.On("early-survey") {
+			f.Queue.Doubt(f.Now, s) // a line must tell its room before it is full
+		}
+		f.reviewThinness(s)
+		path.Distant = leastTrip >= distantTrip && (f.Views.Named(s) || path.Surveyed() && leastTrip >= satelliteTrip)
+		period := path.Period(advertBytes)
+		if f.Rests(s) {
+			period = restPeriod
+		}
+		if f.Tree.SetPath(s, path.Cost(f.Queue.Rate()), period); !path.Surveyed() {
 			continue
 		}
 		peer, _ := f.Views.Peer(s)
@@ -68,6 +87,13 @@ func (f *Flow) reviewPaths() {
 			f.lastPaths = append(f.lastPaths[max(len(f.lastPaths)+1-link.MaxSlots, 0):], lastPath{peer, f.Now, path.Rate()})
 		}
 	}
+	f.tellCutOff()
+}
+
+// Rests reports whether a link is a line with nothing to carry. It then has few heartbeats, and no pulses.
+func (f *Flow) Rests(s link.Slot) bool {
+	_, since := f.Views.Peer(s)
+	return f.Queue.Path(s).Line() && f.Now >= max(f.busyAt, since)+wire.FreshFor && mark.On("idle-lines")
 }
 
 // PathFailed takes a link that is about to be closed for its silence.

@@ -23,6 +23,7 @@ const (
 type slowness struct {
 	sosOnlyUntil time.Duration
 	sosOnlyPeers link.Set
+	slowRelay    bool // the tree has no way round its radio, so the mesh waits for that
 }
 
 // slowToll makes it a leaf.
@@ -38,7 +39,7 @@ func (f *Flow) slowToll() uint32 {
 
 // TooSlow reports whether the radio or the processor is so slow that the mesh does not wait for it.
 func (f *Flow) TooSlow() bool {
-	return f.Queue.Rate() < tooSlowShare*f.typicalRate || f.thrifty && f.takes() < f.leastWaitedFor()
+	return f.slowRadio() || f.thrifty && f.takes() < f.leastWaitedFor()
 }
 
 // leastWaitedFor is the rate of the slowest processor that the mesh waits for. Beside a quicker radio than Wi-Fi, all are slow.
@@ -46,6 +47,8 @@ func (f *Flow) leastWaitedFor() float64 {
 	const wifi = 20e6 / 8
 	return tooSlowShare * min(f.typicalRate, wifi)
 }
+
+func (f *Flow) slowRadio() bool { return f.Queue.Rate() < tooSlowShare*f.typicalRate }
 
 // SOSOnly reports whether the node has asked to be sent no status.
 func (f *Flow) SOSOnly() bool { return f.sosOnlyUntil != 0 }
@@ -57,12 +60,12 @@ func (f *Flow) SOSOnly() bool { return f.sosOnlyUntil != 0 }
 func (f *Flow) reviewSOSOnly() {
 	const behindAt, holdFor = 3 * time.Second, 30 * time.Second
 	was := f.SOSOnly()
-	behind := f.Queue.Rate() < tooSlowShare*f.typicalRate && f.timeToFetch(f.Puller.Missing(), 0) > behindAt || f.hopeless()
-	if f.TooSlow() && (!f.Medium.Crowded() || mark.Off("status-on-crowded-air")) && behind {
+	behind := f.slowRadio() && f.timeToFetch(f.Puller.Missing(), 0) > behindAt || f.hopeless()
+	if f.TooSlow() && !f.slowRelay && (!f.Medium.Crowded() || mark.Off("status-on-crowded-air")) && behind {
 		if mark.On("sos-only") {
 			f.sosOnlyUntil = f.Now + holdFor
 		}
-	} else if f.Now >= f.sosOnlyUntil || f.takes() >= soundShare*f.typicalRate { // it was measured too low
+	} else if f.Now >= f.sosOnlyUntil || f.slowRelay || f.takes() >= soundShare*f.typicalRate { // it was measured too low
 		f.sosOnlyUntil = 0
 	}
 	if was != f.SOSOnly() {

@@ -1,6 +1,8 @@
 package flow
 
 import (
+	"time"
+
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/part"
 )
@@ -12,8 +14,9 @@ type traffic struct {
 	rate, statusRate, oldRate float64 // messages a second
 	meanBytes                 float64
 	freshShare                float64
-	steadyShare               float64 // of fresh traffic, over a longer time
-	peakShare                 float64 // of that, fading slowly
+	steadyShare               float64       // of fresh traffic, over a longer time
+	peakShare                 float64       // of that, fading slowly
+	busyAt                    time.Duration // when a message a second last came
 }
 
 type tally struct{ arrivals, freshStatus, old, freshBytes int }
@@ -44,5 +47,7 @@ func (f *Flow) measureTraffic(elapsed float64) {
 	part.Smooth(&f.steadyShare, f.freshShare, elapsed, 1)
 	part.Smooth(&f.peakShare, f.steadyShare, elapsed, 10)
 	f.peakShare = max(f.peakShare, f.steadyShare)
-	f.tally = tally{}
+	if f.tally = (tally{}); f.rate >= 1 {
+		f.busyAt = f.Now
+	}
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"floodlight.example/floodlight/radio"
@@ -23,8 +24,9 @@ const (
 	// A neighbour can make its path seem as slow as it likes. So no time that follows from its word is over
 	// mostClaimed, and none that follows from its timings is over mostMeasured.
 	mostClaimed, mostMeasured = time.Second, 8 * time.Second
-	// The tree goes round a path by a hop for each costStep times that it is slower than the radio, up to mostCost.
-	costStep, mostCost = 4, 32
+	// The tree goes round a path by a hop for each costStep times that it is slower than the radio, up to steepCost.
+	// After that each halving adds halvingCost.
+	costStep, steepCost, halvingCost = 4, 32, 4
 )
 
 // Path is what one link can carry towards the neighbour. Rates are in bytes a second, and zero is unknown.
@@ -35,6 +37,12 @@ type Path struct {
 	Claimed float64 // by the neighbour, for its own end
 	Assumed float64 // since earlier links to it have failed
 
+	Marked        bool // as thin, by the operator
+	TheirThinness Thinness
+	Distant       bool // it leads to another site, and may be paid for by the byte
+
+	tooThin  bool
+	found    float64
 	measured float64 // zero unless that is far under the others
 	survey
 	delivery
@@ -42,13 +50,17 @@ type Path struct {
 
 // Rate is the least that is known of the path.
 func (p *Path) Rate() float64 {
-	return min(p.told(), cmp.Or(p.Assumed, p.Ceiling), cmp.Or(p.measured, p.Ceiling))
+	rate := min(p.told(), cmp.Or(p.Assumed, p.Ceiling))
+	if p.Narrow() {
+		return min(rate, p.measured)
+	}
+	return rate
 }
 
 func (p *Path) told() float64 { return min(p.Ceiling, cmp.Or(p.Claimed, p.Ceiling)) }
 
 // Narrow reports whether the path has been measured, and is far slower than the radios at its ends.
-func (p *Path) Narrow() bool { return p.measured > 0 }
+func (p *Path) Narrow() bool { return p.measured > 0 && p.measured < narrowShare*p.told() }
 
 // NarrowRate is the rate of such a path, and zero for any other.
 func (p *Path) NarrowRate() float64 {
@@ -96,12 +108,19 @@ func (p *Path) Timeout(usualWindow int) time.Duration {
 }
 
 // Cost is the hops by which it is worth going round the path, on a radio of some rate.
-func (p *Path) Cost(radioRate float64) float64 {
-	if !p.Narrow() {
-		return 0
+func (p *Path) Cost(radioRate float64) (hops float64) {
+	if p.Narrow() {
+		hops = radioRate / p.Rate() / costStep
+		hops = min(hops, steepCost) + halvingCost*math.Log2(max(hops/steepCost, 1))
 	}
-	return min(radioRate/p.Rate()/costStep, mostCost)
+	if p.Thin() {
+		hops = max(hops, steepCost) + thinCost
+	}
+	return hops
 }
+
+// Line reports whether the path's bytes are too few, or too dear, for upkeep that nothing calls for.
+func (p *Path) Line() bool { return p.Narrow() || p.Distant || p.Thin() }
 
 // Period is how often the path can afford a frame of upkeep with so many bytes, or zero if its medium alone decides that.
 func (p *Path) Period(bytes int) time.Duration {
@@ -112,19 +131,24 @@ func (p *Path) Period(bytes int) time.Duration {
 }
 
 // Recall starts from the rate of an earlier link to the same neighbour, until a survey has ended.
-func (p *Path) Recall(rate float64) { p.setMeasured(rate) }
+func (p *Path) Recall(rate float64) {
+	p.tooThin = rate < thinRate
+	p.setMeasured(rate)
+}
 
 // setMeasured takes what a survey or the traffic has shown.
 func (p *Path) setMeasured(rate float64) {
 	if p.measured = rate; rate >= narrowShare*p.told() {
 		p.measured = 0
 	}
+	p.tooThin = p.tooThin && p.measured > 0 && p.measured < wideRate
 }
 
 // delivery sums what the neighbour has acknowledged. Acknowledgements bunch, so it takes several windows' time.
 type delivery struct {
 	since time.Duration
 	bytes int
+	last  float64 // bytes a second, in the last period
 }
 
 // Delivered takes an acknowledgement. A path that carries more than it was measured at is faster than that.
@@ -139,6 +163,6 @@ func (p *Path) Delivered(now time.Duration, bytes int) {
 		p.setMeasured(rate)
 	}
 	if now >= p.since+period {
-		p.delivery = delivery{since: now}
+		p.delivery = delivery{since: now, last: rate}
 	}
 }

@@ -29,15 +29,17 @@ type survey struct {
 	train       int // the padding ahead of the next probe
 	base        Timing
 	quickest    float64
+	carried     float64       // just before it began
 	waited      time.Duration // for the last answer, or so far for the next
 	until, rest time.Duration // of the survey, or of the rest after it
 }
 
 // Timing is what a probe has met.
 type Timing struct {
-	Trip  time.Duration
-	Ahead int    // bytes that had not been acknowledged when it went
-	Delay uint16 // the neighbour's milliseconds when it came, less the node's when it went
+	Trip      time.Duration
+	LeastTrip time.Duration // of the link
+	Ahead     int           // bytes that had not been acknowledged when it went
+	Delay     uint16        // the neighbour's milliseconds when it came, less the node's when it went
 }
 
 // Surveying reports whether a survey is under way.
@@ -46,12 +48,18 @@ func (p *Path) Surveying() bool { return p.surveying }
 // Surveyed reports whether any has begun.
 func (p *Path) Surveyed() bool { return p.rest != 0 }
 
-// Stale reports whether the last survey was so long ago that even an idle path is worth another.
-func (p *Path) Stale(now time.Duration) bool { return now >= p.until-p.rest+idleRest }
+// Stale reports whether a narrow path is worth another survey, although nothing waits for it. If its rate is too low, status
+// is being held back or left behind in vain. An idle one's last was long ago.
+func (p *Path) Stale(now time.Duration) bool {
+	return p.measured < wideRate || p.last > p.measured/6 || now >= p.until-p.rest+idleRest
+}
+
+// Found is the rate that the last survey has timed, narrow or not. It is zero if that was too quick to time.
+func (p *Path) Found() float64 { return p.found }
 
 // Agrees reports whether the last survey found about some rate, narrow or not.
 func (p *Path) Agrees(rate float64) bool {
-	return !p.surveying && p.quickest > rate/2 && p.quickest < 2*rate
+	return !p.surveying && p.found > rate/2 && p.found < 2*rate
 }
 
 // Doubt begins a survey, and reports whether it has. The caller then sends a timed probe.
@@ -59,7 +67,7 @@ func (p *Path) Doubt(now time.Duration) bool {
 	if p.surveying || now < p.until {
 		return false
 	}
-	p.survey = survey{surveying: true, until: now + longestSurvey, rest: min(max(2*p.rest, leastRest), mostRest)}
+	p.survey = survey{surveying: true, carried: p.last, until: now + longestSurvey, rest: min(max(2*p.rest, leastRest), mostRest)}
 	return true
 }
 
@@ -89,6 +97,8 @@ func (p *Path) Timed(now time.Duration, t Timing) (padding int) {
 	case added >= sureDelay || added >= leastDelay && p.train == mostTrain:
 		p.quickest = max(p.quickest, float64(max(t.Ahead-p.base.Ahead, p.train))/added.Seconds())
 		if p.sure++; p.sure == sureTrains {
+			p.quickest = max(p.quickest, p.carried) // other traffic can only have slowed the trains
+			p.reviewThinness(p.quickest, t.LeastTrip)
 			p.conclude(now, p.quickest)
 		}
 	case p.train == mostTrain:
@@ -101,6 +111,7 @@ func (p *Path) Timed(now time.Duration, t Timing) (padding int) {
 
 func (p *Path) conclude(now time.Duration, rate float64) {
 	p.setMeasured(rate)
+	p.found = p.quickest
 	p.delivery = delivery{since: now}
 	p.EndSurvey(now)
 }

@@ -49,6 +49,7 @@ type Node interface {
 
 // Config is what the views are made of.
 type Config struct {
+	Media       [radio.MaxMedia - 1]radio.Medium // beside the first
 	Port        radio.Port
 	Addr        radio.Addr // its own
 	Slots       int

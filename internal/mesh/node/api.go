@@ -14,6 +14,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/catchup"
 	"floodlight.example/floodlight/internal/mesh/credit"
 	"floodlight.example/floodlight/internal/mesh/inbox"
+	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/membership"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/part"
@@ -67,7 +68,9 @@ type LinkStatus struct {
 	RoundTrip time.Duration
 	Age       time.Duration
 	PathRate  float64 // bytes a second towards the neighbour, if its path is narrow
-	Queued    int     // messages waiting to go out
+	Thinness  link.Thinness
+	Beyond    int // about how many phones the tree reaches by it
+	Queued    int // messages waiting to go out
 }
 
 // Counters only ever grow, from the node's start.
@@ -82,6 +85,7 @@ type Status struct {
 	Missing     int         // about how many messages it has yet to get
 	Unavailable int         // those of them whose keys alone it has been given
 	MeshFull    bool
+	CutOff      int          // about how many phones only thin links lead to
 	Room        float64      // for status, in bytes a second, at the narrowest place that reports any; or zero
 	Narrowest   credit.Cause // the kind of that place
 	Rate        float64      // the radio's, as measured, in bytes a second

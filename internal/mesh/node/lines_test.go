@@ -206,20 +206,44 @@ func TestLineTakesNothingFromASlowRadio(t *testing.T) {
 	})
 }
 
+// Frames count as they cost in TCP. 10 MB a day is 116 bytes a second, and the driver needs about 40 of those.
 func TestIdleLineCarriesLittle(t *testing.T) {
-	t.Parallel()
-	s := twoLANs(1, 400, 0, 115)
-	s.Phones = []scenario.Phone{s.Phones[0], s.Phones[lanNodes]}
-	s.LongLinks[0].B, s.LongLinks[0].LatencyMS = 1, 500
-	var before, after uint64
-	simulate(t, s, sim.Options{Observe: func(view sim.View) {
-		n, now := view.Node(0)
-		status := n.Status(now)
-		if after = status.BytesSent + status.BytesReceived; view.Now <= time.Minute {
-			before = after
+	for _, kbit := range []float64{20, 400, 20_000} {
+		for _, each := range []int{1, lanNodes} {
+			t.Run(fmt.Sprintf("%v kbit, %d a side", kbit, each), func(t *testing.T) {
+				t.Parallel()
+				s := twoLANs(1, kbit, 0, 1500)
+				s.Phones = slices.Concat(s.Phones[:each], s.Phones[lanNodes:][:each])
+				s.LongLinks[0].B, s.LongLinks[0].LatencyMS = each, 500
+				ends := map[int]*metered{}
+				simulate(t, s, sim.Options{Factory: func(phone int, now time.Duration, cfg node.Config) (sim.Node, error) {
+					n, err := untoldNodes(true)(phone, now, cfg)
+					ends[phone] = &metered{Node: n, from: now + 5*time.Minute}
+					return ends[phone], err
+				}, Cores: 1})
+				rate := float64(ends[0].bytes+ends[each].bytes) / (s.DurationS - 300)
+				if t.Logf("%.0f bytes a second", rate); rate == 0 || rate > 60 {
+					t.Error("that is too much")
+				}
+			})
 		}
-	}})
-	if rate := float64(after-before) / (s.DurationS - 60); rate > 500 {
-		t.Errorf("it carries %.0f bytes a second", rate)
 	}
+}
+
+// metered is a node that counts what its line brings.
+type metered struct {
+	sim.Node
+	line  radio.Link
+	from  time.Duration
+	bytes int
+}
+
+func (m *metered) Radio(now time.Duration, event *radio.Event) {
+	if event.Kind == radio.Up && event.Medium != 0 {
+		m.line = event.Link
+	}
+	if event.Kind == radio.Received && event.Link == m.line && now >= m.from {
+		m.bytes += len(event.Frame) + 125
+	}
+	m.Node.Radio(now, event)
 }

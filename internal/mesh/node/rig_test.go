@@ -33,6 +33,9 @@ const (
 	puppetSeconds = 1_800_000_000
 )
 
+// otherMedia gives each rig's radio a phone's Bluetooth too, which no puppet uses unless it is told to.
+var otherMedia = [radio.MaxMedia - 1]radio.Medium{{BitsPerSecond: 100_000}}
+
 var errSync = errors.New("the sync failed")
 
 // faultyDisk can be full, and can lose what a sync was to cover.
@@ -97,6 +100,7 @@ type rig struct {
 	mute   bool
 	peer   radio.Addr
 	params wire.Params
+	medium radio.MediumID
 	// One phone may be dialled, if the test answers.
 	callable radio.Addr
 	called   bool
@@ -132,7 +136,7 @@ func (r *rig) start(bitsPerSecond int) {
 	var err error
 	r.node, err = node.New(r.now, node.Config{
 		Signer: signer, Port: cmp.Or[radio.Port](r.port, r), Store: &r.disk, Host: r, Ranker: r.ranker,
-		Limits:  radio.Limits{Addr: 100, MaxLinks: 7, FrameBytes: 4096, BeaconBytes: 32, BitsPerSecond: bitsPerSecond},
+		Limits:  radio.Limits{Addr: 100, MaxLinks: 7, FrameBytes: 4096, BeaconBytes: 32, BitsPerSecond: bitsPerSecond, Others: otherMedia},
 		Checker: trusting{}, Expect: r.expect, Entropy: rand.NewChaCha8([32]byte{byte(len(r.puppets)), byte(mark.Shift >> 32)}),
 	})
 	must(r.t, err)
@@ -285,7 +289,7 @@ func (r *rig) link(flags wire.AdvertFlags, holds ...*message.Message) *puppet {
 	if !r.called {
 		r.node.Radio(r.now, &radio.Event{Kind: radio.Asked, Link: p.id, Peer: cmp.Or(r.peer, radio.Addr(p.id))})
 	}
-	r.node.Radio(r.now, &radio.Event{Kind: radio.Up, Link: p.id})
+	r.node.Radio(r.now, &radio.Event{Kind: radio.Up, Link: p.id, Medium: r.medium})
 	p.say(wire.TypeHello, wire.AppendHello(nil, wire.Hello{Params: r.params}))
 	if p.mute = r.mute; !p.mute {
 		p.tellKeys(wire.FlowKept, nil)

@@ -23,14 +23,14 @@ func (n *Node) Status(now time.Duration) Status {
 		Cluster: uint64(place.Beacon.Root), Root: place.Root, Hops: int(place.Beacon.Distance / tree.Hop),
 	}
 	status.Room, status.Narrowest = n.admission.Narrowest()
-	status.CatchingUp = status.Lag != catchup.Current
+	status.CatchingUp, status.CutOff = status.Lag != catchup.Current, int(n.flow.CutOff())
 	status.Dials, status.BytesSent, status.BytesReceived = views.Dials(), queue.BytesSent(), queue.BytesReceived()
 	for s := range views.Up().All() {
 		peer, since := views.Peer(s)
 		status.Links = append(status.Links, LinkStatus{
 			Peer: peer, Eager: n.broadcast.Eager().Has(s), Parent: n.base.Tree.Parent() == s,
 			CatchUp: n.catchUp.State(s), RoundTrip: n.links.RoundTrip(s), PathRate: queue.Path(s).NarrowRate(),
-			Age: now - since, Queued: queue.Queued(s),
+			Age: now - since, Queued: queue.Queued(s), Thinness: queue.Path(s).Thinness(), Beyond: int(n.base.Tree.Beyond(s)),
 		})
 	}
 	return status

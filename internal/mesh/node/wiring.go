@@ -52,12 +52,14 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link) {
 	base := &w.base
 	w.links.Linked(s, id)
 	base.Queue.Linked(now, s, id)
-	base.Queue.SetMedium(s, w.slots[s].medium)
+	base.Queue.SetMedium(now, s, w.slots[s].medium)
 	base.Queue.Control(s, wire.TypeHello, wire.AppendHello(nil, base.Views.Hello(s, params)))
 	if !w.watchful() {
 		w.links.Pulse(s, (*Node)(w).thriftyGap(), 0)
 	}
-	w.flow.Linked(s)
+	if w.flow.Linked(s); w.slots[s].thin {
+		w.flow.MarkThin(s)
+	}
 	w.custody.Linked(s)
 	w.presence.Linked(s)
 	base.Queue.Time(now, s)

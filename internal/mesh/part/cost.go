@@ -17,10 +17,17 @@ const (
 	LeastAnswerCost = 100 * time.Millisecond
 )
 
+const framingBytes = 30
+
 // AirBytes is what one copy of a message takes from a radio, with its framing and retries.
 func (b *Base) AirBytes(m *message.Message) int {
-	const framingBytes = 30
 	return (b.Queue.Size(m) + framingBytes) * 11 / 10
+}
+
+// LinkBytes is what a message of so many AirBytes adds to a link's stream.
+func LinkBytes(airBytes float64) float64 {
+	const recordBytes = 6
+	return max(airBytes*10/11-framingBytes, 0) + recordBytes
 }
 
 // Smooth moves an average toward a new reading, with a memory given in seconds.

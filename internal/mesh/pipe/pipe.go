@@ -16,6 +16,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/part"
+	"floodlight.example/floodlight/internal/mesh/reconcile"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/support/fifo"
@@ -205,6 +206,8 @@ func (p *Pipes) onQuestion(s link.Slot, q wire.Piped) error {
 			return err
 		}
 		q.Body = wire.AppendKeys(nil, rest)
+	} else if ask, err := wire.ParseAsk(q.Body); err == nil && !p.Queue.Carries(s, ask.Lo.Kind()) {
+		q.Body = wire.AppendAsk(nil, reconcile.Barren)
 	}
 	switch q.Behind = reply.Ahead; {
 	case len(q.Ahead) > 0:

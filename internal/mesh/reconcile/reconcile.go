@@ -36,6 +36,9 @@ type Set = keyset.Set
 // sosFrom divides the keys of status from those of SOS.
 var sosFrom = message.NewKey(message.SOS, 0, 0)
 
+// Barren takes the place of an ask that is to find nothing. Answers carry no number, so none may be left out.
+var Barren = wire.Part{Range: wire.Range{Hi: message.Key{}.Next()}}
+
 // steadily repeats work until the set has stood still for it. A store drops damaged messages in the middle
 // of any call, and figures from before and after that can add up to a record for which the neighbour bans.
 func steadily[T any](set Set, work func() T) T {

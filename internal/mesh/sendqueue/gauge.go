@@ -78,7 +78,7 @@ func (g *gauge) Airtime(bytes int) time.Duration {
 
 func (g *gauge) bytesIn(d time.Duration) int { return int(min(g.rate*d.Seconds(), mostWindow)) }
 
-func (q *Queue) nominal() float64 { return max(float64(q.limits.BitsPerSecond)/8, 1) }
+func (q *Queue) nominal() float64 { return max(float64(q.limits.Medium(q.main).BitsPerSecond)/8, 1) }
 
 func (q *Queue) setRate(rate float64) {
 	if rate != q.rate {
@@ -94,6 +94,7 @@ func (q *Queue) setRate(rate float64) {
 
 // Gauge goes on measuring the rate. It may send a train on one of the sound links, for choice one that is idle.
 func (q *Queue) Gauge(now time.Duration, sound, idle link.Set) {
+	q.reviewMedia(now)
 	if elapsed := now - q.readAt; elapsed >= max(carriedOver, q.Airtime(radio.QueueBytes)) {
 		total, buffered := q.RadioBytes(), 0
 		for i := range q.outlets { // what has only gone into a buffer does not count
@@ -119,8 +120,8 @@ func (q *Queue) Gauge(now time.Duration, sound, idle link.Set) {
 		q.setRate(max(q.rate, q.nominal()))
 	}
 	stuck := q.delays.Fresh > time.Second && q.carried < busyShare*q.rate
-	if stuck && now >= q.measuredAt+busyFor || q.rate < q.nominal() && now >= q.measuredAt+slowFor {
-		q.best, q.quickest, q.trains, q.confirmed, q.measuredAt, q.putOffAt = 0, 0, 0, false, now, 0
+	if stuck && now >= q.measuredAt+busyFor || q.rate < q.nominal() && now >= q.measuredAt+slowFor && !q.idleLines() {
+		q.measureAfresh(now)
 	}
 	if now < q.trainAt || !q.wantsTrain() || mark.Off("trains") {
 		return
@@ -144,10 +145,19 @@ func (q *Queue) Gauge(now time.Duration, sound, idle link.Set) {
 	q.sendTrain(now, q.trainSlot)
 }
 
-// fitForTrains is those of some links that can show the radio's rate. A narrow path can only if the node has no other.
+func (g *gauge) measureAfresh(now time.Duration) {
+	g.best, g.quickest, g.trains, g.confirmed, g.measuredAt, g.putOffAt = 0, 0, 0, false, now, 0
+}
+
+// idleLines reports whether all the node's links are lines, and carry too little for its rate to matter.
+func (q *Queue) idleLines() bool {
+	return q.carried < busyShare/8*q.rate && q.linked != 0 && q.linked.Where(func(s link.Slot) bool { return !q.Path(s).Line() }) == 0
+}
+
+// fitForTrains is those of some links that can show the radio's rate. A line can only if the node has no other.
 func (q *Queue) fitForTrains(links link.Set) link.Set {
 	links &^= q.elsewhere
-	wide := links.Where(func(s link.Slot) bool { return !q.Path(s).Narrow() })
+	wide := links.Where(func(s link.Slot) bool { return !q.Path(s).Line() })
 	return cmp.Or(wide, links).Where(func(s link.Slot) bool { return !q.Path(s).Surveying() })
 }
 
@@ -225,6 +235,20 @@ func (q *Queue) timeTrain(now, took time.Duration) {
 	}
 }
 
+// SurveyRadio takes the radio's rate from surveys of some links, whose other ends are all far faster. Those ends' own
+// trains fill such a radio just as it times itself, and it may then take a queue for the round trip.
+func (q *Queue) SurveyRadio(now time.Duration, links link.Set) {
+	var found float64
+	for slot := range (links &^ q.elsewhere).All() {
+		q.Doubt(now, slot)
+		found = max(found, q.Path(slot).Found())
+	}
+	if found > 0 {
+		q.best, q.trains, q.measuredAt = max(found, q.carried), mostTrains, now
+		q.setRate(q.best)
+	}
+}
+
 // SetStarved says that the node is short of CPU, so that a train would time the wait for that; journal/design/drill.md.
 func (q *Queue) SetStarved(starved bool) { q.starved = starved }
 
@@ -242,7 +266,7 @@ func (q *Queue) countFrame(slot link.Slot, bytes int) {
 	}
 }
 
-// RadioBytes is all that the radio's first medium has sent and brought.
+// RadioBytes is all that the main medium has sent and brought.
 func (q *Queue) RadioBytes() uint64 { return q.bytesSent + q.bytesReceived - q.bytesElsewhere }
 
 // BytesReceived is the sum of the frames that the radio has brought.

@@ -1,9 +1,11 @@
 package sendqueue
 
 import (
+	"maps"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/support/mark"
 	"floodlight.example/floodlight/radio"
@@ -21,10 +23,8 @@ const (
 	jammedFor = 500 * time.Millisecond
 	// In a crowd a path is doubted only for outlierTimes the quickest round trip, and under someCrowding.
 	outlierTimes, someCrowding = 16, 0.1
-	// A narrow path is surveyed again when waitingForSurvey messages could gain by that, and seldom otherwise.
+	// A narrow path is surveyed again when waitingForSurvey messages could gain by that, or its figure is stale.
 	waitingForSurvey = 4
-	// untoldRate stands in for that of a medium whose driver does not know it.
-	untoldRate = 2 << 20
 	// On a narrow path a search's answers go behind SOS, but for one round in each answerEvery, lest the neighbour give the link up.
 	answerEvery = 10 * time.Second
 )
@@ -49,20 +49,7 @@ func (q *Queue) LinkAirtime(slot link.Slot, bytes int) time.Duration {
 	return q.Path(slot).Airtime(bytes)
 }
 
-// SetMedium names a new link's medium, if that is not the radio's first.
-func (q *Queue) SetMedium(slot link.Slot, id radio.MediumID) {
-	if id == 0 || id >= radio.MaxMedia {
-		return
-	}
-	o := &q.outlets[slot]
-	if o.path.Medium, o.path.Ceiling = id, float64(q.limits.Medium(id).BitsPerSecond)/8; o.path.Ceiling <= 0 {
-		o.path.Ceiling = untoldRate
-	}
-	o.window.size = min(q.guessWindow(slot), doubtedWindow)
-	q.elsewhere.Put(slot, true)
-}
-
-// PeerRate is what a neighbour on the radio's first medium says of its own radio, or zero.
+// PeerRate is what a neighbour on the main medium says of its own radio, or zero.
 func (q *Queue) PeerRate(slot link.Slot) float64 { return q.Path(slot).Claimed }
 
 // SetPeerRate takes that word. A window that was guessed for a faster radio is guessed again.
@@ -167,7 +154,7 @@ func (q *Queue) watchPath(now time.Duration, slot link.Slot, p probe, ack wire.A
 	case !ack.Timed:
 		o.path.EndSurvey(now)
 	default:
-		padding := o.path.Timed(now, link.Timing{Trip: trip, Ahead: int(p.ahead), Delay: ack.Clock - uint16(p.at.Milliseconds())})
+		padding := o.path.Timed(now, link.Timing{Trip: trip, LeastTrip: o.window.leastTrip, Ahead: int(p.ahead), Delay: ack.Clock - uint16(p.at.Milliseconds())})
 		switch {
 		case o.path.Surveying():
 			q.sendTimed(now, slot, padding)
@@ -185,4 +172,29 @@ func (q *Queue) watchPath(now time.Duration, slot link.Slot, p probe, ack wire.A
 func (o *outlet) mayAnswer() bool {
 	sosWaits := o.backlog != nil && !o.backlog.queues[freshSOS].empty()
 	return o.answerDue || !sosWaits && !o.holding && o.window.open(freshStatus)
+}
+
+// Thin is the links that carry SOS alone.
+func (q *Queue) Thin() link.Set { return q.thin }
+
+// SetThin changes that for one link. The status that waits for a thin one is left to a later search.
+func (q *Queue) SetThin(slot link.Slot, thin bool) {
+	if q.thin.Put(slot, thin); thin && q.waiting.Has(slot) {
+		maps.DeleteFunc(q.outlets[slot].backlog.queued, func(key message.Key, _ bool) bool { return key.Kind() == message.Status })
+		q.ready.Put(slot, true)
+	}
+}
+
+// Carries reports whether a link takes messages of some kind.
+func (q *Queue) Carries(slot link.Slot, kind message.Kind) bool {
+	return kind == message.SOS || !q.thin.Has(slot)
+}
+
+// Waiting is the bytes of fresh messages that wait to be pushed on a link, and whether any old ones wait too.
+func (q *Queue) Waiting(slot link.Slot) (fresh int, old bool) {
+	b := q.outlets[slot].backlog
+	if b == nil {
+		return 0, false
+	}
+	return b.fresh(), !b.queues[oldSOS].empty() || !b.queues[wantedBacklog].empty() || !b.queues[pushedBacklog].empty()
 }

@@ -42,6 +42,9 @@ func (t *Tree) SetJam(s link.Slot, jam time.Duration) {
 // if it can. That is no part of its distance, or the one that crosses would be no better a parent than its own far one.
 func (t *Tree) SetFar(links link.Set) { t.far = links }
 
+// SetThin names the links that carry no status. So no trouble beyond one holds any back.
+func (t *Tree) SetThin(links link.Set) { t.thin = links }
+
 // inertia is what the duplicates of a change of parent cost, where the medium is scarce and in use.
 // As with a fare, the phones below share it.
 func (t *Tree) inertia() uint32 {

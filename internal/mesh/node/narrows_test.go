@@ -1,0 +1,116 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"floodlight.example/floodlight/internal/lab/record"
+	"floodlight.example/floodlight/internal/lab/scenario"
+	"floodlight.example/floodlight/internal/mesh/credit"
+	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/wire"
+)
+
+func saysKept(t *testing.T, report *record.Report, leastSaved int) {
+	t.Helper()
+	if !report.Kept || report.Saved < leastSaved {
+		t.Errorf("%d were saved, where %d fit; broken %v", report.Saved, leastSaved, report.Broken)
+	}
+}
+
+func TestNarrowLineIsHalfFilledWithStatusThatArrivesInTime(t *testing.T) {
+	const loadS, messageBytes = 60, 220
+	for _, c := range []struct{ kbit, perSecond float64 }{{10, 20}, {20, 40}, {100, 200}} {
+		t.Run(fmt.Sprint(c.kbit, " kbit"), func(t *testing.T) {
+			onSeeds(t, func(t *testing.T, seed int64) {
+				report, _ := overLines(t, twoLANs(seed, c.kbit, c.perSecond, loadS))
+				saysKept(t, report, int(2*c.kbit*125*loadS/messageBytes*0.45))
+			})
+		})
+	}
+}
+
+func TestNothingIsRefusedWhileANarrowLineHasRoom(t *testing.T) {
+	onSeeds(t, func(t *testing.T, seed int64) {
+		s := twoLANs(seed, 40, 14, 60)
+		report, _ := overLines(t, s)
+		saysKept(t, report, len(s.Sends))
+	})
+}
+
+func TestStatusIsInTimeAfterAFullNarrowLineHasBroken(t *testing.T) {
+	onSeeds(t, func(t *testing.T, seed int64) {
+		s := twoLANs(seed, 10, 20, 90)
+		s.LongLinks[0].To = 50 * time.Second
+		addLine(s, 0, 10, 52*time.Second)
+		report, _ := overLines(t, s)
+		saysKept(t, report, 300)
+	})
+}
+
+func TestOneEndAloneIsHeldToWhatANarrowLineCarries(t *testing.T) {
+	onSeeds(t, func(t *testing.T, seed int64) {
+		s := twoLANs(seed, 50, 0, 60)
+		pour(s, message.Status, 100, 60, 30, 60, 1, 2, 3)
+		pour(s, message.Status, 2000, 60, 60, 90, 1, 2, 3)
+		report, _ := overLines(t, s)
+		saysKept(t, report, 450)
+	})
+}
+
+// twoGroups has ten phones on Wi-Fi at each side of one on Bluetooth, which hears so many of each.
+func twoGroups(seed int64, heard int, perSecond float64) *scenario.Scenario {
+	const each, bridge = 10, 20
+	s := crowd(2*each+1, 165)
+	s.Seed, s.Phones[bridge].MbitS = seed, 0.1
+	meet := func(a, b int) {
+		s.Contacts = append(s.Contacts, scenario.Contact{Span: scenario.Span{To: time.Hour}, A: a, B: b})
+	}
+	for a := range 2 * each {
+		for b := a + 1; b < (a/each+1)*each; b++ {
+			meet(a, b)
+		}
+		if a%each < heard {
+			meet(a, bridge)
+		}
+	}
+	pour(s, message.Status, 200, perSecond, 40, 130, all(s)...)
+	pour(s, message.SOS, 100, 0.5, 40, 130, all(s)...)
+	return s
+}
+
+func TestTwoGroupsThatOneSlowPhoneJoinsKeepEveryPromise(t *testing.T) {
+	for _, heard := range []int{1, 10} {
+		for _, perSecond := range []float64{2, 20, 100} {
+			t.Run(fmt.Sprintf("%d heard, %v a second", heard, perSecond), func(t *testing.T) {
+				onSeeds(t, func(t *testing.T, seed int64) {
+					s := twoGroups(seed, heard, perSecond)
+					report, _ := finally(t, s, s.DurationS)
+					saysKept(t, report, min(len(s.Sends), 450))
+				})
+			})
+		}
+	}
+}
+
+func TestRadioIsAsFastAsTheBestMediumThatHasALink(t *testing.T) {
+	r := newRig(t, wifi)
+	r.medium = 1
+	for range 2 {
+		r.link(wire.Child).bytesPerSecond = 12_500
+	}
+	if r.run(10 * time.Second); r.status().Rate > 20_000 || r.status().Links[0].PathRate != 0 {
+		t.Errorf("with only Bluetooth, its status is %+v", r.status())
+	}
+	r.medium = 0
+	fast := r.link(wire.Child)
+	r.run(20 * time.Second)
+	if s := r.status(); s.Rate < wifi/8 || s.Links[0].PathRate == 0 || s.Room == 0 || s.Room > 12_500/2 || s.Narrowest != credit.Air {
+		t.Errorf("with Wi-Fi too, it is %+v", s)
+	}
+	fast.leave()
+	if r.run(40 * time.Second); r.status().Rate > wifi/8/4 || r.status().Links[0].PathRate != 0 || r.status().Room != 0 {
+		t.Errorf("without it again, it is %+v", r.status())
+	}
+}
