@@ -5,6 +5,9 @@ import (
 	"crypto/ed25519"
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/credit"
+	"floodlight.example/floodlight/internal/mesh/link"
+	"floodlight.example/floodlight/internal/mesh/node"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/radio"
 )
@@ -19,6 +22,7 @@ type Status struct {
 	First     ed25519.PublicKey   // the folder's first identity, if it is known to have had another
 	SharedKey bool                // a copy of the data folder has been heard sending with the same identity
 	Addr      radio.Addr          // zero with no radio
+	RadioKey  string              // by which a meeting node admits this one; empty unless the radio names one
 	Uptime    time.Duration
 
 	Links    []Link
@@ -34,6 +38,10 @@ type Status struct {
 	Unavailable int  // those of them that a neighbour has named, and none has given yet
 	MeshFull    bool // status is being refused with *MeshFullError
 	Throttled   bool // it gets too little CPU for the traffic, so it takes SOS first
+	// Rationed says that a slow line, which all messages must pass, sets how much status is saved.
+	Rationed bool
+	// BeyondThinLines is about how many nodes of the mesh only thin lines lead to. SOS pass those, and status does not.
+	BeyondThinLines int
 
 	// OtherVersion is a version of the link protocol, not the node's own, that it has heard in the last minute,
 	// or zero. Nodes of different versions cannot link.
@@ -69,6 +77,33 @@ type Link struct {
 	RoundTrip time.Duration
 	Age       time.Duration
 	Queued    int // messages waiting to go out
+	Path      Path
+	// BitsPerSecond is what a path that is slower than the radio has been measured at, towards the neighbour. Otherwise it is zero.
+	BitsPerSecond int64
+	Beyond        int // about how many nodes the tree reaches by it
+}
+
+// Path says what a link carries.
+type Path string
+
+// The kinds of path.
+const (
+	PathFull   Path = "full"   // every message, as fast as the radio can
+	PathSlow   Path = "slow"   // every message; if it is the only way, status is refused that it has no room for
+	PathThin   Path = "thin"   // SOS alone, since it has under about 5 kbit/s
+	PathMarked Path = "marked" // SOS alone, since the operator of one end has said so
+)
+
+func pathOf(l node.LinkStatus) Path {
+	switch {
+	case l.Thinness == link.ThinByMark:
+		return PathMarked
+	case l.Thinness == link.ThinByRate:
+		return PathThin
+	case l.PathRate > 0:
+		return PathSlow
+	}
+	return PathFull
 }
 
 // ClosedLink describes a link that has ended.
@@ -108,10 +143,16 @@ func (n *Node) Status() Status {
 		limits := n.radio.Limits()
 		s.Addr, s.MaxLinks = limits.Addr, limits.MaxLinks
 	}
+	if keyed, ok := n.radio.(radio.Keyed); ok {
+		s.RadioKey = keyed.Key()
+	}
 	s.Uptime = n.now()
 	mesh := n.core.Status(s.Uptime)
 	for _, l := range mesh.Links {
-		s.Links = append(s.Links, Link{Peer: l.Peer, Eager: l.Eager, Parent: l.Parent, RoundTrip: l.RoundTrip, Age: l.Age, Queued: l.Queued})
+		s.Links = append(s.Links, Link{
+			Peer: l.Peer, Eager: l.Eager, Parent: l.Parent, RoundTrip: l.RoundTrip, Age: l.Age, Queued: l.Queued,
+			Path: pathOf(l), BitsPerSecond: int64(8 * l.PathRate), Beyond: l.Beyond,
+		})
 	}
 	for _, c := range mesh.Closed {
 		s.Closed = append(s.Closed, ClosedLink{Peer: c.Peer, Cause: c.Why.Cause(), Ago: s.Uptime - c.At})
@@ -119,6 +160,7 @@ func (n *Node) Status() Status {
 	s.Alone, s.BitsPerSecond = len(s.Links) == 0, int64(8*mesh.Rate)
 	s.CatchingUp, s.Missing, s.MeshFull = mesh.CatchingUp, mesh.Missing, mesh.MeshFull
 	s.Throttled = mesh.Throttled
+	s.Rationed, s.BeyondThinLines = mesh.Room > 0 && mesh.Narrowest == credit.Line, mesh.CutOff
 	s.OtherVersion = n.core.OtherVersion(s.Uptime)
 	s.Cluster, s.Root, s.Hops = mesh.Cluster, mesh.Root, mesh.Hops
 	s.Counters = n.counters

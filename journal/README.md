@@ -49,7 +49,8 @@ These commits are in main's history, but none of their changes is in its files. 
 
 ### Links
 
-- [A path for each link](design/paths.md). Holds, and is partly built.
+- [A path for each link](design/paths.md). Holds.
+- [Room on a slow line, thin lines, and idle ones](design/thin-lines.md). Holds.
 - [Version 3 of the link](design/link-version-3.md). Holds.
 - [Which phones to link to](design/link-choice.md). Revised by [link-planner](design/link-planner.md) and [shape](design/shape.md).
 - [Merging clusters, and taking turns](design/merging.md). Exact bridges and turns hold. The rest was replaced by [link-planner](design/link-planner.md).

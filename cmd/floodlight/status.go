@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/client"
+	"floodlight.example/floodlight/internal/web/api/schema"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -53,6 +56,9 @@ func printStatus(out io.Writer, s client.Status) error {
 	if s.MaxLinks > 0 {
 		fmt.Fprintf(table, "radio\t%s, as its neighbours list it among their links\n", s.Addr)
 	}
+	if s.RadioKey != "" {
+		fmt.Fprintf(table, "radio key\t%s, by which a meeting node admits it\n", s.RadioKey)
+	}
 	switch {
 	case s.MaxLinks == 0:
 		fmt.Fprintln(table, "links\tnone: the node has no radio")
@@ -66,8 +72,8 @@ func printStatus(out io.Writer, s client.Status) error {
 		if link.Eager {
 			role = "tree"
 		}
-		fmt.Fprintf(table, "\t%s\t%s\tup %v\tround trip %v\t%d queued\n", link.Peer, role,
-			roundSeconds(link.AgeSeconds, time.Second), roundSeconds(link.RoundTripSeconds, 100*time.Microsecond), link.Queued)
+		fmt.Fprintf(table, "\t%s\t%s\tup %v\tround trip %v\t%d queued%s\n", link.Peer, role,
+			roundSeconds(link.AgeSeconds, time.Second), roundSeconds(link.RoundTripSeconds, 100*time.Microsecond), link.Queued, describePath(link))
 	}
 	if len(s.Links) > 0 {
 		fmt.Fprintln(table, "\tA tree link carries every message. A spare one hears of them, and takes over if that fails.")
@@ -82,6 +88,25 @@ func printStatus(out io.Writer, s client.Status) error {
 		}
 	}
 	return table.Flush()
+}
+
+// describePath is empty for an ordinary link.
+func describePath(l schema.Link) (text string) {
+	rate := humanize.SIWithDigits(float64(l.BitsPerSecond), 0, "bit/s")
+	switch l.Path {
+	case floodlight.PathSlow:
+		text = "\tslow line of " + rate
+	case floodlight.PathThin:
+		text = "\tthin line, so SOS only"
+	case floodlight.PathMarked:
+		text = "\tmarked as thin, so SOS only"
+	default:
+		return ""
+	}
+	if l.Beyond > 0 {
+		text += ", to " + english.Plural(l.Beyond, "node", "")
+	}
+	return text
 }
 
 // describeHistory says how far back the node has everything.
@@ -124,6 +149,12 @@ func nodeStates(s client.Status) []string {
 	}
 	if s.Throttled {
 		states = append(states, "short of CPU, so SOS come first")
+	}
+	if s.BeyondThinLines > 0 {
+		states = append(states, "thin lines carry only SOS to and from about "+english.Plural(s.BeyondThinLines, "node", ""))
+	}
+	if s.Rationed {
+		states = append(states, "a slow line sets how much status is accepted")
 	}
 	if s.MeshFull {
 		states = append(states, "the mesh is full, so only SOS is accepted")

@@ -12,3 +12,4 @@
 | No new link once a switch stopped passing multicast | Beacons went directly only to named peers | A radio that hears no group asks where its last links were. | `TestLaptopFindsItsNeighbourAgainAfterMulticastHasStopped` |
 | No setting took both IPv4 and public IPv6 | A host opened one version, and no host shut public addresses out | `[::]` opens both, and a named peer is always let in. | `TestPublicIPv6IsAdmittedOnlyIfAskedFor` |
 | An idle path of 400 kbit/s carried 2,800 bytes a second | Up to 40 trains of padding, every 10 minutes | Trains end once they agree with [the path's survey](../design/paths.md). It carried 281 and 344, and 1,156 in a first run on a starved machine. | `TestIdleLineCarriesLittle` |
+| No link at 2 kbit/s | Beacons and both ends' repeated SYNs filled the line | [A pair of beacons](../design/thin-lines.md#dials-at-2-kbits) shows the path before any dial. | `TestPairOfBeaconsShowsAThinPath` |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A node knew one rate for all its links. A gateway between two LANs believed 50 Mbit/s of its line too. At 10 kbit/s its windows, pulses and searches overflowed the line, the link kept closing, and nine SOS in ten never crossed. [The interface](path-and-room.md) was agreed first. This is the part of it that is built.
+A node knew one rate for all its links. A gateway between two LANs believed 50 Mbit/s of its line too. At 10 kbit/s its windows, pulses and searches overflowed the line, the link kept closing, and nine SOS in ten never crossed. [The interface](path-and-room.md) was agreed first. This is how paths are measured. [Room, thin lines and idle ones](thin-lines.md) came after the figures here.
 
 ## How a path is measured
 
@@ -65,14 +65,9 @@ Switching off `named-peers` or `surveys` changed nothing that 16 seeds can show.
 
 ## What a liar can do
 
-By delaying its answers, a neighbour can make its link seem narrow. Only the radio then closes it, it is not blamed for pulls that it leaves unserved, and it can hold a pull of status for 8 s more. Its subtree gets a heartbeat every 8 s. A fresh SOS waits no longer for it, and nothing is refused for its sake. This is by reading: no hostile node of the simulator does it yet.
+By delaying its answers, a neighbour can make its link seem narrow. Only the radio then closes it, it is not blamed for pulls that it leaves unserved, and it can hold a pull of status for 8 s more. Its subtree gets a heartbeat every 8 s. A fresh SOS waits no longer for it, but [status can be refused](thin-lines.md#what-a-liar-can-do). This is by reading: no hostile node of the simulator does it yet.
 
 ## What is next
 
-1. **Room.** Status is still saved that a narrow bridge cannot carry. It delivers about 0.45 of its rate as messages at 10 kbit/s, and 0.75 at 100.
-2. **Thin paths,** which carry only what a gateway does, with the operator's mark, and the path in the status. `node.LinkStatus` has the rate, and nothing shows it yet.
-3. **One estimator.** `link.Health` and the window still keep round trips of their own, and `flow/paths.go` its rule for links that fail at their start. Rates over about 600 kbit/s are not measured.
-4. **`radio/multi` names no medium yet.** A node with only Bluetooth links would stop measuring its rate on them, and admit a LAN's worth of status. That needs room first.
-5. **Dials at 2 kbit/s.** The first probe and its repeats fill the line for over 12 s, and both ends' repeated SYNs seem to keep it full. Start with a small probe where connecting was slow.
-6. **An idle line** carries 24 to 30 MB a day at 400 kbit/s, in its second and third minutes. That is 281 and 344 bytes a second, against 2,800; a first run on a starved machine had 1,156. Beacons to a linked peer, and heartbeats, are probably most of it.
-7. **A gateway on crowded Wi-Fi** surveys no line, unless its radio names the medium.
+1. **One estimator.** `link.Health` and the window still keep round trips of their own, and `flow/paths.go` its rule for links that fail at their start. Rates over about 600 kbit/s are not measured, so such a line reports no room.
+2. **A gateway on crowded Wi-Fi** surveys a line only if its far end is named, or on a medium of its own.

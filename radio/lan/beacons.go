@@ -24,7 +24,9 @@ func (r *Radio) ownDatagram(wantsAnswer bool) datagram {
 
 func (r *Radio) announce() {
 	r.followAdapter(r.ports[0])
-	r.ticks++
+	if r.ticks++; r.guests != nil && r.ticks%guestTicks == 0 && r.guests.reload() {
+		r.core.Expel()
+	}
 	if r.slowTicksLeft.Load() > 0 {
 		r.slowTicksLeft.Add(-1)
 	}
@@ -34,36 +36,47 @@ func (r *Radio) announce() {
 		r.announceToStrays()
 		if ask && r.ticks%formerTicks == 0 {
 			for _, to := range r.former.silent() {
-				r.ask(to)
+				r.ask(to, single)
 			}
 		}
-		if r.lonelyTicks.Add(1) == warnTicks {
+		if r.lonelyTicks.Add(1) == warnTicks && r.core.Alone() && r.guests == nil {
 			r.cfg.Logger.Warn("no other node is heard on this network; if there is one, a firewall or the access point "+
 				"is blocking discovery, so name it with --peer", "interfaces", r.discovery.searched())
 		}
 	}
 	for _, peer := range r.named {
 		for _, to := range peer.addresses() {
-			if r.ticks%thinTicks == 0 || r.paths.to(to.Addr()) != thin {
-				r.ask(to)
+			switch scarce := r.paths.scarce(to.Addr()); {
+			case !scarce && !to.Addr().IsLoopback() && !r.answersUDP(peer):
+				r.ask(to, firstOfPair)
+				r.ask(to, secondOfPair)
+			case !scarce || r.ticks%thinTicks == 0:
+				r.ask(to, single)
 			}
 		}
 	}
 }
 
 // ask sends a beacon to one place, and wants an answer.
-func (r *Radio) ask(to netip.AddrPort) {
+func (r *Radio) ask(to netip.AddrPort, which pairing) {
+	if r.resting.at(to) {
+		return
+	}
 	for _, p := range r.ports {
 		if p.local.Addr().Is4() == to.Addr().Is4() {
-			r.sendBeacon(p.Load().udp, to, true)
+			r.sendPaired(p.Load().udp, to, true, which)
 		}
 	}
 }
 
-// sendBeacon treats a failure as a lost beacon: another follows in a second.
 func (r *Radio) sendBeacon(conn *net.UDPConn, to netip.AddrPort, wantsAnswer bool) {
+	r.sendPaired(conn, to, wantsAnswer, single)
+}
+
+// sendPaired treats a failure as a lost beacon: another follows in a second.
+func (r *Radio) sendPaired(conn *net.UDPConn, to netip.AddrPort, wantsAnswer bool, which pairing) {
 	own := r.ownDatagram(wantsAnswer)
-	if own.beacon == nil {
+	if own.pairing = which; own.beacon == nil {
 		return
 	}
 	if err := socket.WriteDatagram(conn, own.encode(), to); err != nil {
@@ -73,7 +86,14 @@ func (r *Radio) sendBeacon(conn *net.UDPConn, to netip.AddrPort, wantsAnswer boo
 
 func (r *Radio) heard(d datagram, from endpoint) { r.heardBy(d, from, true) }
 
-func (r *Radio) heardBy(d datagram, from endpoint, udp bool) {
+// heardBy reports whether the beacon's sender is admitted.
+func (r *Radio) heardBy(d datagram, from endpoint, udp bool) bool {
+	if d.from != r.Limits().Addr && !r.guests.heeds(d.from, from.AddrPort) {
+		return false
+	}
+	if r.paths.timePair(from.Addr(), d.pairing, time.Now()); d.pairing == firstOfPair { // a dial must wait for the second
+		return true
+	}
 	named := false
 	for _, peer := range r.named {
 		named = peer.heard(from.AddrPort, udp) || named
@@ -82,6 +102,7 @@ func (r *Radio) heardBy(d datagram, from endpoint, udp bool) {
 		r.lonelyTicks.Store(0)
 		r.core.Heard(radio.Sighting{Peer: d.from, SignalDBm: signalDBm, Named: named, Beacon: d.beacon}, from)
 	}
+	return true
 }
 
 // ear is a socket that beacons come to.
@@ -123,15 +144,14 @@ func (r *Radio) hear(e *ear, raw []byte, from netip.AddrPort) {
 	if err != nil || !e.wanted(from.Addr()) {
 		return
 	}
-	r.heard(d, endpoint{AddrPort: from})
-	if d.from == r.Limits().Addr {
+	if !r.heardBy(d, endpoint{AddrPort: from}, true) || d.from == r.Limits().Addr {
 		return
 	}
 	if r.deafness.heard(e.group); e.group || d.wantsAnswer {
 		r.former.heard(from)
 	}
 	if d.wantsAnswer {
-		r.sendBeacon(e.reply.Load().udp, from, false)
+		r.sendPaired(e.reply.Load().udp, from, false, d.pairing)
 	}
 }
 

@@ -39,6 +39,13 @@ type Config struct {
 	// Peers are radios to send beacons to directly, as "host" or "host:port", for networks that block
 	// multicast or all UDP. They answer, so it is enough to name a peer on one side.
 	Peers []string
+	// ThinPeers are Peers too. Links to their hosts carry SOS alone, and hold back nobody's status.
+	ThinPeers []string
+	// Meet are Peers too, which admit only listed keys. The radio then has a Key that outlasts a boot.
+	Meet []string
+	// Admit names a file that lists the only radios that may link, with a Radio.Key at the start of each line.
+	// Changes take effect within seconds. The radio then also listens to public IPv6 addresses.
+	Admit string
 	// NoDiscovery turns multicast off, which leaves only Peers and radios that name this one.
 	NoDiscovery bool
 	// Interfaces confines discovery to these names, which need not exist yet.
@@ -83,6 +90,8 @@ type Radio struct {
 
 	paths   paths
 	former  former
+	resting resting
+	guests  *guests // nil without Config.Admit
 	storing sync.Mutex
 	ticks   int
 
@@ -90,7 +99,10 @@ type Radio struct {
 	slowTicksLeft atomic.Int32 // see call
 }
 
-var _ radio.Radio = (*Radio)(nil)
+var (
+	_ radio.Radio = (*Radio)(nil)
+	_ radio.Keyed = (*Radio)(nil)
+)
 
 // New checks cfg and loads the key, or makes one. It opens no socket: Start does.
 func New(cfg Config) (*Radio, error) {
@@ -101,18 +113,24 @@ func New(cfg Config) (*Radio, error) {
 	if !hosted {
 		cfg.Networks = SystemNetworks
 	}
-	named, err := parsePeers(cfg.Peers)
+	named, err := namedPeers(cfg)
 	if err != nil {
 		return nil, err
 	}
 	r := &Radio{cfg: cfg, named: named, hosted: hosted}
+	if cfg.Admit != "" {
+		if r.guests, err = newGuests(cfg.Admit, cfg.Logger); err != nil {
+			return nil, err
+		}
+	}
 	r.stranded.suspects = map[radio.Addr]*suspect{}
 	r.core, err = streams.New(streams.Config[endpoint]{
 		Dir: cfg.Dir, Logger: cfg.Logger, Battery: cfg.Battery,
-		Connect: r.connect, Listen: r.collect, Tick: r.announce, DialTicks: dialTicks,
+		Connect: r.connect, Listen: r.collect, Tick: r.announce, DialTicks: dialTicks, Admits: r.guests.admits, Lasting: len(cfg.Meet) > 0,
 		Limits: radio.Limits{
 			MaxLinks: cmp.Or(cfg.MaxLinks, DefaultMaxLinks), BeaconBytes: streams.BeaconBytes,
 			BitsPerSecond: cmp.Or(cfg.BitsPerSecond, DefaultBitsPerSecond),
+			Others:        [radio.MaxMedia - 1]radio.Medium{thinMedium - 1: {BitsPerSecond: thinBitsPerSecond, Apart: true}},
 		},
 	})
 	if err != nil {
@@ -200,12 +218,10 @@ func (r *Radio) listen(address string) error {
 
 // admits keeps the internet out unless it was asked for, since IPv6 has no address translation to do so.
 func (r *Radio) admits(source netip.Addr) bool {
-	return r.public || source.Is4() || source.IsPrivate() || !source.IsGlobalUnicast() || r.names(source)
+	return r.public || r.guests != nil || source.Is4() || source.IsPrivate() || !source.IsGlobalUnicast() || r.names(source)
 }
 
 // names reports whether a host is a named peer's.
 func (r *Radio) names(host netip.Addr) bool {
-	return slices.ContainsFunc(r.named, func(p *namedPeer) bool {
-		return slices.ContainsFunc(p.addresses(), func(at netip.AddrPort) bool { return at.Addr() == host })
-	})
+	return slices.ContainsFunc(r.named, func(p *namedPeer) bool { return p.hasHost(host) })
 }

@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
 	"floodlight.example/floodlight/internal/support/socket"
+	"floodlight.example/floodlight/radio"
 )
 
 // TCP joins small writes into large packets, unless only one is ever under way. So where its segments are too large for the path
@@ -24,10 +26,23 @@ type carrier struct {
 	paced    atomic.Pointer[net.Conn] // takes its place, if set
 	fittedAt time.Time                // the reader's
 	sparse   bool                     // its path is thin
+
+	// Set once it is to be a link.
+	far     netip.AddrPort // where the other radio listens
+	marked  bool           // that is on a thin peer's host
+	resting *resting
 }
 
 // Sparse implements streams.Sparse.
 func (c *carrier) Sparse() bool { return c.sparse }
+
+// Describe implements streams.Described.
+func (c *carrier) Describe() (medium radio.MediumID, marked bool) {
+	if c.sparse {
+		medium = thinMedium
+	}
+	return medium, c.marked
+}
 
 // fitRetries leaves a thin path the time that a full segment may add to its round trip.
 func (c *carrier) fitRetries() {
@@ -66,6 +81,9 @@ func (c *carrier) TryWrite(data []byte) int {
 }
 
 func (c *carrier) Close() error {
+	if c.resting != nil {
+		c.resting.put(c, false)
+	}
 	if paced := c.paced.Load(); paced != nil {
 		(*paced).Close()
 	}

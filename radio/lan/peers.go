@@ -28,6 +28,7 @@ type namedPeer struct {
 	host    string
 	port    uint16
 	literal bool
+	thin    bool // it is one of Config.ThinPeers
 
 	mu         sync.Mutex
 	endpoints  []netip.AddrPort // replaced, never changed
@@ -35,6 +36,17 @@ type namedPeer struct {
 	answered   netip.Addr       // where it last did, in any way
 
 	stored netip.Addr // see storeAddresses
+}
+
+// namedPeers has each once, however many of the lists name it.
+func namedPeers(cfg Config) (peers []*namedPeer, _ error) {
+	all, err := parsePeers(slices.Concat(cfg.ThinPeers, cfg.Meet, cfg.Peers))
+	for i, peer := range all {
+		if peer.thin = i < len(cfg.ThinPeers); !slices.ContainsFunc(peers, func(p *namedPeer) bool { return p.host == peer.host && p.port == peer.port }) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers, err
 }
 
 func parsePeers(texts []string) (peers []*namedPeer, _ error) {
@@ -80,10 +92,19 @@ func (p *namedPeer) addresses() []netip.AddrPort {
 	return p.endpoints
 }
 
+func sameEndpoint(a, b netip.AddrPort) bool {
+	return a.Addr().WithZone("") == b.Addr().WithZone("") && byIndex(a) == byIndex(b)
+}
+
+// hasHost reports whether any of the peer's endpoints is on a host.
+func (p *namedPeer) hasHost(host netip.Addr) bool {
+	return slices.ContainsFunc(p.addresses(), func(at netip.AddrPort) bool { return at.Addr().WithZone("") == host.WithZone("") })
+}
+
 // find returns the endpoint that a packet has come from, if it is one of the peer's.
 func (p *namedPeer) find(from netip.AddrPort) (at netip.AddrPort, found bool) {
 	for _, at := range p.addresses() {
-		if at.Addr().WithZone("") == from.Addr().WithZone("") && byIndex(at) == byIndex(from) {
+		if sameEndpoint(at, from) {
 			return at, true
 		}
 	}
@@ -113,7 +134,7 @@ func (r *Radio) answersUDP(p *namedPeer) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	patience := udpPatience + streams.DozePeriod // a peer that dozes answers at its next scan
-	if r.paths.to(p.answered) == thin {
+	if r.paths.scarce(p.answered) {
 		patience *= thinTicks
 	}
 	return time.Since(p.answeredAt) < patience
@@ -154,9 +175,10 @@ func (r *Radio) callLoop(ctx context.Context, peer *namedPeer) {
 	}
 }
 
-// callForBeacons trades a beacon each tick on one connection, until that fails or UDP works.
+// callForBeacons trades a beacon each tick on one connection, until that fails or is no longer needed.
 func (r *Radio) callForBeacons(ctx context.Context, peer *namedPeer, at netip.AddrPort) (answered bool, _ error) {
-	if r.answersUDP(peer) {
+	needless := func() bool { return r.answersUDP(peer) || r.resting.at(at) }
+	if needless() {
 		return false, nil
 	}
 	ctx, hangUp := context.WithCancel(ctx)
@@ -166,7 +188,7 @@ func (r *Radio) callForBeacons(ctx context.Context, peer *namedPeer, at netip.Ad
 		return false, err
 	}
 	request := hello{purpose: forBeacons, port: r.LocalAddr().Port()}.encode()
-	for ; !r.answersUDP(peer); request, answered = nil, true {
+	for ; !needless(); request, answered = nil, true {
 		if err := r.tradeBeacons(conn, append(request, r.ownDatagram(true).encode()...), at); err != nil {
 			return answered, err
 		}
@@ -191,8 +213,8 @@ func (r *Radio) tradeBeacons(conn streams.Conn, own []byte, other netip.AddrPort
 		return err
 	}
 	d, err := parseDatagram(raw)
-	if err == nil {
-		r.heardBy(d, endpoint{AddrPort: other}, false)
+	if err == nil && !r.heardBy(d, endpoint{AddrPort: other}, false) {
+		return errNotAdmitted
 	}
 	return err
 }

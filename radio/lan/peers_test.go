@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 )
 
 var (
@@ -47,5 +48,20 @@ func TestPublicIPv6IsAdmittedOnlyIfAskedFor(t *testing.T) {
 			t.Errorf("on %s it listens at %v, and admits its peer: %v, and a stranger: %v", listen, r.LocalAddr(), r.admits(named), r.admits(stranger))
 		}
 		must(0, r.Stop())
+	}
+}
+
+func TestPairOfBeaconsShowsAThinPath(t *testing.T) {
+	host, began := netip.MustParseAddr("10.9.0.2"), time.Now()
+	for apart, want := range map[time.Duration]path{5 * time.Millisecond: plain, 350 * time.Millisecond: thin, time.Minute: plain} {
+		var whole, firstLost paths
+		for i, which := range []pairing{firstOfPair, secondOfPair} {
+			d := must(parseDatagram(datagram{from: 1, pairing: which}.encode()))
+			whole.timePair(host, d.pairing, began.Add(time.Duration(i)*apart))
+			firstLost.timePair(host, secondOfPair, began.Add(time.Duration(i)*apart))
+		}
+		if whole.to(host) != want || firstLost.to(host) != plain {
+			t.Errorf("%v apart, the path is %d, and without the first %d", apart, whole.to(host), firstLost.to(host))
+		}
 	}
 }

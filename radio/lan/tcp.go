@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/support/socket"
@@ -46,7 +47,7 @@ var attemptsAtOneSize = []attempt{{fullSegment, forLink}, {fullSegment, forLink}
 // thinAttempt has no probe. Its segments fit the least that IPv4 promises to carry.
 var thinAttempt = attempt{536, forThinLink}
 
-var errNotAdmitted = errors.New("a public IPv6 address")
+var errNotAdmitted = errors.New("a public IPv6 address, or a radio that is not listed")
 
 func accept(listener *net.TCPListener) (streams.Conn, error) {
 	conn, err := listener.AcceptTCP()
@@ -105,6 +106,9 @@ const restTimeout, restProbes = 12 * time.Second, 6
 
 // Supervise implements streams.Supervised.
 func (c *carrier) Supervise(on bool) {
+	if c.resting != nil {
+		c.resting.put(c, on)
+	}
 	conn := c.stream.Conn.(*net.TCPConn)
 	// If a system refuses, the node still drops a link that leaves a search unanswered.
 	timeout := restTimeout
@@ -133,10 +137,14 @@ func exchange(conn streams.Conn, request, answer []byte, timeout time.Duration) 
 }
 
 func (r *Radio) connect(ctx context.Context, at endpoint, renew func()) (streams.Conn, error) {
+	defer r.paths.dialling(at.Addr())()
 	for _, try := range attempts {
 		known := r.paths.to(at.Addr())
 		if known == thin {
 			try = thinAttempt
+			if r.awaitTurn(ctx, at.Addr(), renew); ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
 		}
 		if r.slowTicksLeft.Load() > 0 { // or a dead endpoint would leave the next too little time
 			renew()
@@ -149,7 +157,7 @@ func (r *Radio) connect(ctx context.Context, at endpoint, renew func()) (streams
 		renew()
 		took := time.Since(began)
 		conn, timeout := &carrier{stream: stream, sparse: known == thin}, min(probeTimeout+2*took, longestProbe)
-		if known == hidden {
+		if conn.fitRetries(); known == hidden {
 			timeout = longestProbe
 		}
 		midway := time.AfterFunc(longestProbe/2, renew) // or on a busy machine the dial could end before the probe
@@ -157,7 +165,7 @@ func (r *Radio) connect(ctx context.Context, at endpoint, renew func()) (streams
 		midway.Stop()
 		if keep(); err == nil {
 			conn.fitRetries()
-			r.former.linked(at.AddrPort)
+			r.adopt(conn, at.AddrPort)
 			return conn, nil
 		}
 		_ = stream.Conn.(*net.TCPConn).SetLinger(0) // or the system would go on repeating the probe into a full path
@@ -173,6 +181,15 @@ func (r *Radio) connect(ctx context.Context, at endpoint, renew func()) (streams
 		r.paths.note(at.Addr(), hidden)
 	}
 	return nil, errors.New("it connects and then is silent: the network may be dropping even small packets")
+}
+
+// adopt notes where a connection that is to be a link leads.
+func (r *Radio) adopt(conn *carrier, far netip.AddrPort) {
+	if r.guests == nil { // or strangers, who have proved nothing yet, could have beacons sent to them
+		r.former.linked(far)
+	}
+	conn.far, conn.resting = far, &r.resting
+	conn.marked = slices.ContainsFunc(r.named, func(p *namedPeer) bool { return p.thin && p.hasHost(far.Addr()) })
 }
 
 func sendProbe(conn *carrier, h hello, timeout time.Duration) error {
@@ -210,7 +227,7 @@ func (r *Radio) readHello(conn streams.Conn) error {
 	if h.purpose == forBeacons {
 		return r.answerBeacons(conn, netip.AddrPortFrom(caller, h.port))
 	}
-	r.former.linked(netip.AddrPortFrom(caller, h.port))
+	r.adopt(conn.(*carrier), netip.AddrPortFrom(caller, h.port))
 	defer conn.(*carrier).fitRetries()
 	switch h.purpose {
 	case forThinLink:

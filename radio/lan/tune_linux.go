@@ -12,6 +12,7 @@ import (
 
 // mostRetryMillis stops TCP from doubling its wait after each loss. On a weak, full path three losses in a row
 // would outlast a link's patience, and each new link adds to the load. It is the least that the kernel allows.
+// It holds only once a connection is made, or the repeats of a few handshakes would fill a thin path.
 const mostRetryMillis = 1000
 
 // attempts are what a dial tries, in order. The second fits the least that IPv4 promises to carry.
@@ -27,9 +28,8 @@ func tune(ip netip.Addr, segment, via int) func(_, _ string, raw syscall.RawConn
 		return nil
 	}
 	return func(_, _ string, raw syscall.RawConn) error {
-		err := raw.Control(func(fd uintptr) { // most paths work without either, and the second needs Linux 6.15
+		err := raw.Control(func(fd uintptr) { // most paths work without it
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segment)
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, mostRetryMillis)
 		})
 		if err == nil && via != 0 {
 			err = bypassRoutes(raw, via)
@@ -45,7 +45,7 @@ func fitRetries(conn net.Conn, least time.Duration) {
 	if err != nil {
 		return
 	}
-	_ = raw.Control(func(fd uintptr) { // as in tune, it is only a help
+	_ = raw.Control(func(fd uintptr) { // as in tune, it is only a help, and it needs Linux 6.15
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			micros := (info.Rtt + info.Rttvar) * 5 / 4
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, max(int(micros/1000), int(least.Milliseconds()), mostRetryMillis))

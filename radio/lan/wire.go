@@ -20,7 +20,7 @@ var errMalformed = errors.New("not the lan radio's protocol, or another version 
 //
 //	magic 4 | flags 1 | address 8 | padded beacon 33
 //
-// The lowest flag wants an answer. The others are for later releases, and are ignored.
+// The lowest flag wants an answer, and the next two are a pairing, which an answer repeats. The others are for later releases, and are ignored.
 const (
 	datagramHeadBytes = len(datagramMagic) + 1 + 8
 	datagramBytes     = datagramHeadBytes + streams.PaddedBeaconBytes
@@ -29,18 +29,25 @@ const (
 type datagram struct {
 	from        radio.Addr
 	wantsAnswer bool
-	beacon      []byte
+	pairing
+	beacon []byte
 }
 
-func appendBool(to []byte, b bool) []byte {
-	if b {
-		return append(to, 1)
-	}
-	return append(to, 0)
-}
+// pairing marks two datagrams that are sent together, so that the time between them shows the path's rate.
+type pairing byte
+
+const (
+	single pairing = iota << 1
+	firstOfPair
+	secondOfPair
+)
 
 func (d datagram) encode() []byte {
-	raw := appendBool(append(make([]byte, 0, datagramBytes), datagramMagic...), d.wantsAnswer)
+	flags := byte(d.pairing)
+	if d.wantsAnswer {
+		flags |= 1
+	}
+	raw := append(append(make([]byte, 0, datagramBytes), datagramMagic...), flags)
 	return streams.AppendBeacon(binary.BigEndian.AppendUint64(raw, uint64(d.from)), d.beacon)
 }
 
@@ -53,7 +60,7 @@ func parseDatagram(raw []byte) (datagram, error) {
 	if from == 0 || !ok {
 		return datagram{}, errMalformed
 	}
-	return datagram{radio.Addr(from), flag&1 != 0, beacon}, nil
+	return datagram{radio.Addr(from), flag&1 != 0, pairing(flag) & (firstOfPair | secondOfPair), beacon}, nil
 }
 
 // A hello begins each connection:

@@ -7,6 +7,7 @@ package multi
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 
 	"floodlight.example/floodlight/radio"
@@ -15,6 +16,7 @@ import (
 // Radio implements radio.Radio.
 type Radio struct {
 	parts []radio.Radio
+	media []medium // by the number that the node knows
 
 	mu         sync.Mutex
 	neighbours neighbours
@@ -25,17 +27,49 @@ var _ radio.Radio = (*Radio)(nil)
 // New joins radios that have not been started, the fastest first. The first one's scans set the pace for
 // all. Each must give the caller's beacon with Asked, as those of packages lan and ble do.
 func New(fastest radio.Radio, others ...radio.Radio) *Radio {
-	return &Radio{parts: append([]radio.Radio{fastest}, others...), neighbours: newNeighbours()}
+	r := &Radio{parts: append([]radio.Radio{fastest}, others...), neighbours: newNeighbours()}
+	for id := range radio.MediumID(radio.MaxMedia) { // each part's first medium comes before any other
+		for part, driver := range r.parts {
+			if listed := driver.Limits().Medium(id) != (radio.Medium{}); (id == 0 || listed) && len(r.media) < radio.MaxMedia {
+				r.media = append(r.media, medium{part, id})
+			}
+		}
+	}
+	return r
 }
 
-// Limits implements radio.Radio. They are what every part can do, at the rate of the fastest.
+// medium is one of a part's.
+type medium struct {
+	part int
+	id   radio.MediumID
+}
+
+// number is the node's for a part's medium. One that has none counts as that part's first, or else as the slowest.
+func (r *Radio) number(part int, id radio.MediumID) radio.MediumID {
+	if at := slices.Index(r.media, medium{part, id}); at >= 0 {
+		return radio.MediumID(at)
+	}
+	return radio.MediumID(min(part, len(r.media)-1))
+}
+
+// Key implements radio.Keyed, for the first part. It is empty if that has none.
+func (r *Radio) Key() string {
+	if keyed, ok := r.parts[0].(radio.Keyed); ok {
+		return keyed.Key()
+	}
+	return ""
+}
+
+// Limits implements radio.Radio. They are what every part can do, with the media of them all.
 func (r *Radio) Limits() radio.Limits {
 	all := r.parts[0].Limits()
 	for _, part := range r.parts[1:] {
 		l := part.Limits()
 		all.MaxLinks, all.FrameBytes = min(all.MaxLinks, l.MaxLinks), min(all.FrameBytes, l.FrameBytes)
-		all.BeaconBytes, all.BitsPerSecond = min(all.BeaconBytes, l.BeaconBytes), max(all.BitsPerSecond, l.BitsPerSecond)
-		all.Battery = all.Battery || l.Battery
+		all.BeaconBytes, all.Battery = min(all.BeaconBytes, l.BeaconBytes), all.Battery || l.Battery
+	}
+	for i, m := range r.media[1:] {
+		all.Others[i] = r.parts[m.part].Limits().Medium(m.id)
 	}
 	return all
 }
@@ -78,13 +112,13 @@ func (r *Radio) translate(part int, events []radio.Event) []radio.Event {
 	out := make([]radio.Event, 0, len(events))
 	for _, e := range events {
 		if e.Kind != radio.Scanned {
-			e.Link = r.outer(part, e.Link)
+			e.Link, e.Medium = r.outer(part, e.Link), r.number(part, e.Medium)
 			r.neighbours.observe(e)
 			out = append(out, e)
 			continue
 		}
 		for _, s := range e.Sightings {
-			s.Beacon = bytes.Clone(s.Beacon)
+			s.Beacon, s.Medium = bytes.Clone(s.Beacon), r.number(part, s.Medium)
 			r.neighbours.heard(part, s)
 		}
 		if part == 0 {

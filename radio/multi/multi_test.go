@@ -50,7 +50,7 @@ func TestFailedStartStopsTheOthersUnderTheNodesLock(t *testing.T) {
 	var node sync.Mutex
 	node.Lock()
 	defer node.Unlock()
-	err := New(onLoopback(t, t.TempDir()), slowToFail{}).Start(func([]radio.Event) {
+	err := New(onLoopback(t, t.TempDir()), slowToFail{onLoopback(t, t.TempDir())}).Start(func([]radio.Event) {
 		node.Lock()
 		defer node.Unlock()
 		t.Error("an event came from a radio that did not start")
@@ -113,5 +113,22 @@ func TestAddressesAreBounded(t *testing.T) {
 	}
 	if held != maxAddresses || len(n.addresses) != 0 {
 		t.Errorf("%d addresses were held, and %d are after a long silence", held, len(n.addresses))
+	}
+}
+
+func TestEachPartIsAMediumAndSoAreItsOthers(t *testing.T) {
+	slow, err := lan.New(lan.Config{Dir: t.TempDir(), BitsPerSecond: 100_000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	fast := onLoopback(t, t.TempDir())
+	r := New(fast, slow)
+	for part, driver := range []radio.Radio{fast, slow} {
+		for id := range radio.MediumID(2) {
+			named := r.translate(part, []radio.Event{{Kind: radio.Up, Link: 1, Medium: id}})[0].Medium
+			if got, want := r.Limits().Medium(named), driver.Limits().Medium(id); got != want || (named == 0) != (part == 0 && id == 0) {
+				t.Errorf("medium %d of part %d is number %d, with %+v", id, part, named, got)
+			}
+		}
 	}
 }

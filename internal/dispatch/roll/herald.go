@@ -214,7 +214,10 @@ func (h *Herald) speak(ctx context.Context) error {
 	case !w.news || !h.news.AllowN(now, 1) && (!w.ends || !h.receipts.AllowN(now, 1)):
 		return nil
 	}
-	// A full mesh or disk must not pass for a cut.
+	// A thin line, or a full mesh or disk, must not pass for a cut.
+	if h.node.Status().BeyondThinLines > 0 {
+		kind = floodlight.KindSOS
+	}
 	_, err = h.node.Send(ctx, kind, w.Encode(), "")
 	if _, refused := errors.AsType[*floodlight.MeshFullError](err); refused || kind != floodlight.KindSOS && errors.Is(err, floodlight.ErrDiskFull) {
 		_, err = h.node.Send(ctx, floodlight.KindSOS, w.Encode(), "")

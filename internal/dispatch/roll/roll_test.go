@@ -138,3 +138,14 @@ func TestALateWordFromAFastClockIsNotSilence(t *testing.T) {
 		t.Errorf("it has been quiet for %d s", s.QuietS)
 	}
 }
+
+func TestAStationsWordCrossesAThinLine(t *testing.T) {
+	w := newTown(t)
+	for beyond, want := range []floodlight.Kind{floodlight.KindStatus, floodlight.KindSOS} {
+		w.shelter.Node.BeyondThinLines, w.shelter.Node.Links = beyond, make([]floodlight.Link, 1)
+		before := len(w.desk.Entries)
+		if w.talk(2 * Period); len(w.desk.Entries) != before+1 || w.desk.Entries[before].Kind != want {
+			t.Errorf("with %d nodes beyond a thin line, the desk has heard %v", beyond, w.desk.Entries[before:])
+		}
+	}
+}

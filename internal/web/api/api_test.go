@@ -50,7 +50,7 @@ func TestStatus(t *testing.T) {
 
 	linked := serve(t, route{http.MethodGet: func(w http.ResponseWriter, _ *http.Request) error {
 		status := r.node.Status()
-		status.Links = []floodlight.Link{{Peer: 0xab}}
+		status.Links = []floodlight.Link{{Peer: 0xab, Path: floodlight.PathFull}}
 		return answer(w, http.StatusOK, schema.FromStatus(status, ""))
 	}})
 	if got := decoded[schema.Status](linked.do("GET /v1/status", "")); got.Links[0].Peer != "00000000000000ab" {

@@ -1543,7 +1543,7 @@ components:
       additionalProperties: false
       required: [version, identity, fingerprint, shared_key, addr, uptime_s, links, closed, max_links, alone, catching_up, missing,
         bits_per_s, mesh_full, throttled, cluster, root, hops, messages, end, disk_bytes, disk_limit, disk_full, disk_refusing, given_up, unavailable,
-        damaged, other_version, counters, reasons]
+        damaged, other_version, rationed, beyond_thin_lines, counters, reasons]
       properties:
         version: { type: string }
         folder: { type: string, description: "Names the data folder and its copies. Unlike the identity, it outlives a new key." }
@@ -1555,13 +1555,14 @@ components:
         fingerprint: { type: string, description: "A short form of the identity, for people to compare." }
         shared_key: { type: boolean, description: A copy of the data folder has been heard sending with the same identity. }
         addr: { type: string, description: "The radio's address, or zeros with no radio." }
+        radio_key: { type: string, description: What a meeting node lists to admit this one. Absent without --meet. }
         uptime_s: { type: number }
         links:
           type: array
           items:
             type: object
             additionalProperties: false
-            required: [peer, eager, parent, round_trip_s, age_s, queued]
+            required: [peer, eager, parent, round_trip_s, age_s, queued, path, beyond]
             properties:
               peer: { type: string, description: The address of the neighbour's radio. }
               eager: { type: boolean, description: The link is part of the broadcast tree. }
@@ -1569,6 +1570,12 @@ components:
               round_trip_s: { type: number }
               age_s: { type: number }
               queued: { type: integer, description: Messages waiting to go out. }
+              path:
+                type: string
+                enum: [full, slow, thin, marked]
+                description: A slow path carries every message, at its own rate. A thin one, and one that an operator has marked so, carry only SOS.
+              bits_per_s: { type: integer, description: "The path's rate towards the neighbour, if it is far slower than the radio." }
+              beyond: { type: integer, description: About how many nodes the tree reaches by this link. }
         closed:
           description: The last five links to end, oldest first.
           type: array
@@ -1589,6 +1596,8 @@ components:
         mesh_full: { type: boolean, description: Status is being refused with 429. }
         throttled: { type: boolean, description: "The node gets too little CPU for the traffic, so it takes SOS first." }
         other_version: { type: integer, description: "A version of the link protocol that a phone in range has used in the last minute, and that this node cannot link to; or 0." }
+        rationed: { type: boolean, description: A slow line that all messages must pass sets how much status is saved. }
+        beyond_thin_lines: { type: integer, description: "About how many nodes only thin lines lead to. SOS pass those, and status does not." }
         cluster: { type: string, description: A label that the nodes of one mesh share. }
         root: { type: boolean }
         hops: { type: integer, description: Rough distance from the root. }

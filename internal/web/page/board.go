@@ -37,7 +37,9 @@ type board struct {
 
 	Enrolment *enrolment `json:"enrolment,omitzero"`
 
-	OtherRelease bool `json:"other_release,omitzero"` // a node in range cannot link, for its version of the protocol
+	OtherRelease    bool `json:"other_release,omitzero"` // a node in range cannot link, for its version of the protocol
+	Rationed        bool `json:"rationed,omitzero"`
+	BeyondThinLines int  `json:"beyond_thin_lines,omitzero"`
 
 	Reading bool              `json:"reading"`    // the lists are still growing from history
 	Cut     bool              `json:"cut"`        // they leave out older calls
@@ -156,7 +158,7 @@ func newBoard(node Node, v *index.View, official *notice.Board, req request) *bo
 		Statuses:    convert(slices.DeleteFunc(statuses.Posts, r.takenBack), r.status),
 		StatusPage:  paging{statuses.AsOf, 0, pageSize, statuses.Total, statuses.Newer},
 
-		OtherRelease: status.OtherVersion != 0,
+		OtherRelease: status.OtherVersion != 0, Rationed: status.Rationed && status.MeshFull, BeyondThinLines: status.BeyondThinLines,
 	}
 	b.Notices, b.NoticesDigest = r.notices(official, status)
 	b.Heard, b.OwnCheckIns, b.Enrolment = r.heard(), r.ownCheckIns(), r.enrolment()

@@ -149,12 +149,12 @@ func TestADeskThatIsToldOfAReopeningIsToldOfTheCloseAfterIt(t *testing.T) {
 	desk.See("#alerts", "Closed the call. Found next door")
 }
 
-// besideAnotherRelease is a node that has heard one with which it cannot link.
+// besideAnotherRelease is a node that has heard one with which it cannot link. Its lines are poor too.
 type besideAnotherRelease struct{ *floodlight.Node }
 
 func (n besideAnotherRelease) Status() floodlight.Status {
 	status := n.Node.Status()
-	status.OtherVersion = 2
+	status.OtherVersion, status.BeyondThinLines, status.Rationed, status.MeshFull = 2, 12, true, true
 	return status
 }
 
@@ -169,4 +169,6 @@ func TestADeskSaysThatANodeInRangeRunsAnotherRelease(t *testing.T) {
 		node.ServeHTTP(w, r)
 	}))
 	desk.See("#conditions", "runs another release")
+	desk.See("#conditions", "A thin line leads to about 12 of the nodes")
+	desk.See("#conditions", "A slow line is full")
 }

@@ -49,6 +49,11 @@ type Sparse interface {
 	Sparse() bool
 }
 
+// Described is a Conn that knows more of its path than that it is on the radio's first medium.
+type Described interface {
+	Describe() (medium radio.MediumID, thin bool)
+}
+
 // Config describes a medium, in which an E says where to connect.
 type Config[E comparable] struct {
 	Dir    string       // keeps the key
@@ -62,6 +67,10 @@ type Config[E comparable] struct {
 	Listen, Tick func()
 	// DialTicks is how long a dial may take with no answer.
 	DialTicks int
+	// Admits, if set, says which keys may link, whichever end dials. It may be called under the core's lock.
+	Admits func(Key) bool
+	// Lasting keeps the key, and so the address, from one boot to the next. Copies of a whole machine may then share it.
+	Lasting bool
 	// Private says that beacons come under passing addresses, so whoever answers at one may hold any key.
 	Private bool
 }
@@ -108,7 +117,11 @@ func New[E comparable](cfg Config[E]) (*Core[E], error) {
 	case cfg.Limits.MaxLinks < 0 || cfg.Limits.BitsPerSecond < 0:
 		return nil, errors.New("a radio's link cap and rate cannot be negative")
 	}
-	key, err := loadKey(cfg.Dir)
+	load := loadKey
+	if cfg.Lasting {
+		load = loadLastingKey
+	}
+	key, err := load(cfg.Dir)
 	if err != nil { // the file may be sound, so it is left alone
 		cfg.Logger.Warn("the radio's key is out of reach, so it has another address until the node restarts", "error", err)
 		if key, err = noise.DH25519.GenerateKeypair(rand.Reader); err != nil {

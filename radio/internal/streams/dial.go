@@ -77,6 +77,9 @@ func (c *Core[E]) greet(conn Conn, d *dial) (s session, err error) {
 	if err = conn.SetDeadline(time.Now().Add(handshakeTimeout)); err == nil {
 		s, err = handshake(conn, c.key, d)
 	}
+	if err == nil && c.cfg.Admits != nil && !c.cfg.Admits(s.key) {
+		err = errUnlisted
+	}
 	if err == nil {
 		err = conn.SetDeadline(time.Time{})
 	}
@@ -136,11 +139,11 @@ func (c *Core[E]) answer(conn Conn, preface func(Conn) error) {
 			conn.Close()
 			return
 		}
-		c.neighbours.reached(s.peer)
+		c.neighbours.reached(s.key.Addr())
 		l = c.add(asked)
 		l.attach(conn, s)
-		unreached := slices.ContainsFunc(c.links, func(own *link) bool { return own.seeking == s.peer })
-		c.events = append(c.events, radio.Event{Kind: radio.Asked, Link: l.id, Peer: s.peer, Beacon: s.beacon, Unreached: unreached})
+		unreached := slices.ContainsFunc(c.links, func(own *link) bool { return own.seeking == s.key.Addr() })
+		c.events = append(c.events, radio.Event{Kind: radio.Asked, Link: l.id, Peer: s.key.Addr(), Beacon: s.beacon, Unreached: unreached})
 	})
 	if l != nil {
 		c.read(l)

@@ -106,7 +106,7 @@ func (l *link) appendNews(events []radio.Event) []radio.Event {
 	event := radio.Event{Link: l.id}
 	switch l.state {
 	case accepted:
-		event.Kind, l.state, l.owesRecord = radio.Up, up, true
+		event, l.state, l.owesRecord = l.upEvent(), up, true
 	case failed:
 		event.Kind, event.Unreached, l.state = radio.Down, l.seeking != 0, gone
 	default:
@@ -114,6 +114,14 @@ func (l *link) appendNews(events []radio.Event) []radio.Event {
 		l.reported, l.reportAll = l.written, false
 	}
 	return append(events, event)
+}
+
+func (l *link) upEvent() radio.Event {
+	event := radio.Event{Kind: radio.Up, Link: l.id}
+	if conn, ok := l.conn.(Described); ok {
+		event.Medium, event.Thin = conn.Describe()
+	}
+	return event
 }
 
 func (l *link) tick() {
@@ -258,7 +266,7 @@ func (c *Core[E]) read(l *link) {
 func (c *Core[E]) receive(l *link, frames [][]byte) {
 	if l.state == dialling {
 		l.state = up
-		c.events = append(c.events, radio.Event{Kind: radio.Up, Link: l.id})
+		c.events = append(c.events, l.upEvent())
 	}
 	if l.state != up { // a dialler may not speak before it is accepted
 		l.fail()

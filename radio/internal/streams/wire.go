@@ -17,6 +17,7 @@ const prologue = "floodlight link 2"
 var (
 	errMalformed = errors.New("the other end sent something malformed")
 	errImpostor  = errors.New("the other end does not hold the key of the address dialled")
+	errUnlisted  = errors.New("the other end's key is not among those admitted")
 	errSelf      = errors.New("the other end has this radio's own key")
 )
 
@@ -25,7 +26,7 @@ var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.
 // session is a connection whose other end has proved its address. Its ciphers tie every later byte to
 // that proof, so nobody can pass a handshake on and then take the connection over.
 type session struct {
-	peer       radio.Addr
+	key        Key
 	beacon     []byte // the dialler's, at the end that listened
 	seal, open *noise.CipherState
 }
@@ -91,13 +92,13 @@ func handshake(conn io.ReadWriter, key noise.DHKey, d *dial) (session, error) {
 		}
 	}
 	if dialler {
-		return session{addrOf(state.PeerStatic()), nil, fromDialler, toDialler}, nil
+		return session{keyOf(state.PeerStatic()), nil, fromDialler, toDialler}, nil
 	}
 	beacon, ok := ParseBeacon(payload)
 	if !ok {
 		return session{}, errMalformed
 	}
-	return session{addrOf(state.PeerStatic()), beacon, toDialler, fromDialler}, nil
+	return session{keyOf(state.PeerStatic()), beacon, toDialler, fromDialler}, nil
 }
 
 // After the handshake, each direction is a stream of records:

@@ -20,6 +20,7 @@ type Status struct {
 	Earlier       []string `json:"earlier_identities,omitzero"`
 	SharedKey     bool     `json:"shared_key"`
 	Addr          string   `json:"addr"`
+	RadioKey      string   `json:"radio_key,omitzero"`
 	UptimeSeconds float64  `json:"uptime_s"`
 	// Now is the node's clock, to the second. A client takes it from the answer's Date, if there is one.
 	Now time.Time `json:"-"`
@@ -35,7 +36,9 @@ type Status struct {
 	MeshFull      bool         `json:"mesh_full"`
 	Throttled     bool         `json:"throttled"`
 
-	OtherVersion int `json:"other_version"`
+	OtherVersion    int  `json:"other_version"`
+	Rationed        bool `json:"rationed"`
+	BeyondThinLines int  `json:"beyond_thin_lines"`
 
 	Cluster string `json:"cluster"`
 	Root    bool   `json:"root"`
@@ -61,12 +64,15 @@ type Status struct {
 
 // Link describes a link that is up.
 type Link struct {
-	Peer             string  `json:"peer"`
-	Eager            bool    `json:"eager"`
-	Parent           bool    `json:"parent"`
-	RoundTripSeconds float64 `json:"round_trip_s"`
-	AgeSeconds       float64 `json:"age_s"`
-	Queued           int     `json:"queued"`
+	Peer             string          `json:"peer"`
+	Eager            bool            `json:"eager"`
+	Parent           bool            `json:"parent"`
+	RoundTripSeconds float64         `json:"round_trip_s"`
+	AgeSeconds       float64         `json:"age_s"`
+	Queued           int             `json:"queued"`
+	Path             floodlight.Path `json:"path"`
+	BitsPerSecond    int64           `json:"bits_per_s,omitzero"`
+	Beyond           int             `json:"beyond"`
 }
 
 // ClosedLink describes a link that has ended.
@@ -97,6 +103,7 @@ func FromStatus(s floodlight.Status, version string) Status {
 	doc := Status{
 		Version: version, Identity: hex.EncodeToString(s.Identity), Fingerprint: s.Fingerprint, SharedKey: s.SharedKey,
 		Addr: hex64(uint64(s.Addr)), UptimeSeconds: s.Uptime.Seconds(),
+		RadioKey: s.RadioKey, Rationed: s.Rationed, BeyondThinLines: s.BeyondThinLines,
 		MaxLinks: s.MaxLinks, Alone: s.Alone, CatchingUp: s.CatchingUp, Missing: s.Missing, MeshFull: s.MeshFull, Throttled: s.Throttled,
 		Cluster: hex64(s.Cluster), Root: s.Root, Hops: s.Hops, BitsPerSecond: s.BitsPerSecond,
 		Messages: s.Messages, End: s.End, DiskBytes: s.DiskBytes, DiskFull: s.DiskFull, Damaged: s.Damaged,
@@ -117,6 +124,7 @@ func FromStatus(s floodlight.Status, version string) Status {
 		doc.Links = append(doc.Links, Link{
 			Peer: hex64(uint64(l.Peer)), Eager: l.Eager, Parent: l.Parent,
 			RoundTripSeconds: l.RoundTrip.Seconds(), AgeSeconds: l.Age.Seconds(), Queued: l.Queued,
+			Path: l.Path, BitsPerSecond: l.BitsPerSecond, Beyond: l.Beyond,
 		})
 	}
 	for _, c := range s.Closed {

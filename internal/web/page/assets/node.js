@@ -133,6 +133,8 @@ import { randomName, Stored } from "./storage.js";
  * @property {boolean} mesh_full
  * @property {boolean} disk_full
  * @property {boolean} [other_release]
+ * @property {boolean} [rationed]
+ * @property {number} [beyond_thin_lines]
  * @property {boolean} reading
  * @property {boolean} cut
  * @property {string} end

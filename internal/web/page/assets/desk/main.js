@@ -126,6 +126,8 @@ const conditions = ({ office, station, ...desk }, board) => [
   ["warn", (board.cut || board.kept_since_s !== undefined) && `${board.cut ? "This node needs more disk. It" : "A node with too little disk, this one or another,"} has given up calls${board.kept_since_s ? ` from before about ${words.time(board.kept_since_s)}` : ""}, so some that are open may be missing here.`],
   ["warn", board.other_release === true && "A node in range runs another release of Floodlight, so its calls cannot reach you. Put both on the same release."],
   ["warn", progress(desk)],
+  ["", Boolean(board.beyond_thin_lines) && `A thin line leads to about ${board.beyond_thin_lines} of the nodes. Calls and notices cross it, but check-ins and other status do not.`],
+  ["", board.rationed === true && "A slow line is full, so some check-ins and other status are being refused. Calls and notices still cross it first."],
   ["warn", orders.unsent],
   ["warn", !office && "This node does not trust its own key, so it can only watch."],
   ["warn", Boolean(office) && station?.kind !== "desk" && "Callers are not told that they have reached you. ", button("Name this station", "link name-station", () => rosters.nameOwn("desk"))],
