@@ -52,6 +52,21 @@ func (g *Gateway) missedWhileAway(born time.Duration) bool {
 	return born < g.backAt && (g.now-g.backAt < 2*recentFor || g.outnumbered() && g.catchingUp())
 }
 
+// returned reports whether a neighbour has started anew, well after this gateway. It may have old calls that are news to the county.
+func (g *Gateway) returned(neighbour int) bool {
+	const together = 30 // turns
+	return g.peers[neighbour].backAt > g.backAt+g.span(together)
+}
+
+// renewed is the age at which to take a piece that came alone. A little history that is new to a settled gateway is new
+// to those beyond it too, and would otherwise wait for a survey at every hop.
+func (g *Gateway) renewed(from int, p *packet) age {
+	if p.labels[0].age >= oldest && p.tier < backlogTier && (g.returned(from) || !g.missedWhileAway(longAgo)) {
+		return ageOf(time.Minute)
+	}
+	return p.labels[0].age
+}
+
 // source is the best neighbour to ask, or none, and whether any that is ahead has more to send anyway.
 func (g *Gateway) source() (best int, atWork bool) {
 	best = none
@@ -98,7 +113,7 @@ func (g *Gateway) askDue() time.Duration {
 	if g.vain > 0 {
 		wait += askAgainAfter * math.Pow(growth, min(g.vain-1, mostGrowths))
 	}
-	due := g.waitFrom + g.span(wait*math.Pow(g.rivalry(), askByRivalry))
+	due := g.waitFrom + g.span(wait*g.calmly(calmAsk)*math.Pow(g.rivalry(), askByRivalry))
 	if g.vain <= hopeful {
 		due = min(due, g.surveyAt)
 	}
@@ -109,7 +124,7 @@ func (g *Gateway) askDue() time.Duration {
 func (g *Gateway) mustSurvey() bool { return g.behind && g.now >= g.surveyAt && g.vain <= hopeful }
 
 func (g *Gateway) addAsking(p *packet, source int) {
-	old := g.vain >= 1.3 || g.outnumbered() || g.catchingUp() || g.now >= g.surveyAt
+	old := g.vain >= 1.3 || g.outnumbered() || g.catchingUp() || g.now >= g.surveyAt || g.returned(source) && g.now-g.peers[source].backAt < recentFor
 	// A survey that cannot hold all history takes turns with the plain digest.
 	if g.surveyed = old && (!g.surveyed || g.surveysAll() || g.found); g.surveyed {
 		g.addSurvey(p)

@@ -61,6 +61,7 @@ type peer struct {
 	id           id
 	namedAt      time.Duration // when it was last heard, or heard of
 	heardAt      time.Duration
+	backAt       time.Duration // when it last said that it had just started
 	unansweredAt time.Duration // when it last let a turn go by
 	got, sent    float64       // its packets, with a fading memory; both 0 if it is no neighbour
 	serial       byte
@@ -113,6 +114,9 @@ func (g *Gateway) meet(p *packet) int {
 	}
 	if sender.sent == 0 && g.said[from][self] == 0 || p.newcomer {
 		g.linksUntold = retellLinks
+	}
+	if p.newcomer {
+		sender.backAt = g.now
 	}
 	sender.got, sender.sent = sender.got*memory+1, sender.sent*memory+1+missed
 	sender.serial, sender.heardAt, sender.more, sender.slighted = p.serial, g.now, p.more, 0

@@ -34,6 +34,24 @@ func (b *belief) setLack(peer int, lack float32) {
 	}
 }
 
+// probablyLacking is the peers that more likely lack the piece than not.
+func (b *belief) probablyLacking() (set peerSet) {
+	for peer := range b.lacking.all() {
+		if b.lack[peer] > 0.5 {
+			set |= 1 << peer
+		}
+	}
+	return set
+}
+
+// meanLack is the share of some peers that lack the piece.
+func (b *belief) meanLack(among peerSet) (share float64) {
+	for peer := range (b.lacking & among).all() {
+		share += float64(b.lack[peer]) / float64(among.count())
+	}
+	return share
+}
+
 // weigh applies Bayes' rule, for a sign that is so many times as likely if the peer lacks the piece.
 func (b *belief) weigh(peer int, times float32) {
 	lack := b.lack[peer]
@@ -42,7 +60,7 @@ func (b *belief) weigh(peer int, times float32) {
 
 // admitted notes that a peer's filter admits the piece. It may have come from a gateway that is not heard here, so no lack was certain.
 func (b *belief) admitted(peer int, falseRate float32) {
-	b.setLack(peer, min(b.lack[peer], 0.7))
+	b.setLack(peer, min(b.lack[peer], surestAdmitted))
 	b.weigh(peer, falseRate)
 }
 

@@ -26,7 +26,7 @@ type load struct {
 }
 
 // need counts a doubt for less than its odds, since a digest settles it more cheaply than a packet.
-func need(lack float32) float32 { return lack * (1 + lack) / 2 }
+func need(lack float32) float32 { return lack * (0.43 + 0.57*lack) }
 
 // reach is how many gateways would gain a piece if a peer sent it on a clear channel.
 func (g *Gateway) reach(peer int, p *piece) (sum float32) {
@@ -44,13 +44,13 @@ func (g *Gateway) unspoilt(receiver int, silent peerSet, each float64) float32 {
 
 func (g *Gateway) choose() (l load) {
 	const least, contested = 0.03, 0.25
-	silent := g.neighbours(self)
-	if g.hasTurn() {
-		silent |= g.neighbours(g.inviter)
+	silent, risk, enough := g.neighbours(self), exposedRisk, leastGain*math.Pow(leastGainBusy, g.busyness())
+	if g.hasTurn() && g.inviter != self {
+		silent, risk, enough = silent|g.neighbours(g.inviter), invitedRisk, enough*leastGainInvited
 	}
 	var odds []float32
 	for _, e := range g.around(self) {
-		odds = append(odds, e.quality*g.unspoilt(e.to, silent, exposedRisk))
+		odds = append(odds, e.quality*g.unspoilt(e.to, silent, risk))
 	}
 	for _, p := range g.live {
 		if p.of == nil || p.lacking&g.neighbours(self) == 0 {
@@ -63,7 +63,7 @@ func (g *Gateway) choose() (l load) {
 		if l.pending = l.pending || reach >= contested; g.now < p.leftTill && reach < 1.5 {
 			continue
 		}
-		if o := g.offer(p, odds, g.deference(p, reach)); o.gain >= float32(leastGain) || o.sole >= float32(leastSole) {
+		if o := g.offer(p, odds, g.deference(p, reach)); o.gain >= float32(enough) && o.sole >= leastNeed || o.sole >= float32(leastSole) {
 			l.offers, l.pending = append(l.offers, o), true
 		} else {
 			l.extras = append(l.extras, o)
@@ -161,7 +161,9 @@ func (g *Gateway) worth(chosen []offer) (sum float32) {
 func (g *Gateway) sendData(l load) {
 	p := g.newPacket()
 	var pieces []*piece
+	var fed peerSet
 	for _, o := range g.mixed(l) {
+		fed |= o.probablyLacking()
 		pieces, p.labels = append(pieces, o.piece), append(p.labels, label{ageOf(g.now - o.born), nameOf(o.hash)})
 	}
 	p.payload, p.tier = sumOf(pieces), min(l.offers[0].tier, lastSentTier)
@@ -176,7 +178,7 @@ func (g *Gateway) sendData(l load) {
 	}
 	heir := g.poll(p.tier)
 	if heir == none {
-		heir = g.chooseHeir(rest)
+		heir = g.chooseHeir(rest, fed)
 	}
 	g.send(p, heir)
 }

@@ -12,7 +12,7 @@ type filter struct {
 	salt uint64
 }
 
-const probes = 3
+const probes = 2
 
 // mix is the finaliser of SplitMix64.
 func mix(x uint64) uint64 {

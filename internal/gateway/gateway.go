@@ -164,8 +164,9 @@ func (g *Gateway) Hear(now time.Duration, raw []byte) uint16 {
 	}
 	g.listened()
 	from, airtime := g.meet(p), g.channel.Airtime(len(raw))
+	had := len(g.pieces)
 	carried := g.unpack(from, p, now-airtime)
-	if p.digest != nil {
+	if g.heardNews = len(g.pieces) > had; p.digest != nil {
 		g.read(from, p, now-airtime, carried)
 	}
 	if !p.more {

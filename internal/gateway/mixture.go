@@ -33,7 +33,7 @@ func (g *Gateway) unpack(from int, p *packet, began time.Duration) (carried []*p
 	case 0:
 		return nil
 	case 1:
-		if got := g.receive(p.payload, p.labels[0].age, began); got != nil {
+		if got := g.receive(p.payload, g.renewed(from, p), began); got != nil {
 			carried = []*piece{got}
 		}
 	default:

@@ -19,6 +19,8 @@ const (
 	fragmentHead = 5
 )
 
+func isFragment(piece []byte) bool { return piece[0]&(fragmentMark>>16) != 0 }
+
 // squeezedMark is a bit of a message's first byte that no message sets. It says that the body has been squeezed.
 const squeezedMark = 1 << 2
 

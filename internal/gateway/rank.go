@@ -43,13 +43,16 @@ func (g *Gateway) tier(p *piece) tier {
 
 func (g *Gateway) isHistory(p *piece) bool { return g.now-p.born > recentFor }
 
-// weight favours, within a tier, what has waited long, and in a backlog what is urgent.
+// weight favours, within a tier, what has waited long or has far to go, and in a backlog what is urgent.
 func (g *Gateway) weight(p *piece) float32 {
 	if p.backlog || p.of.talked {
 		return 1 / (1 + float32(p.of.urgency))
 	}
 	waited := min(g.now-p.born, recentFor)
-	return float32(1 + math.Pow(float64(waited)/float64(g.span(agedAfter)), agePower))
+	near := g.neighbours(self)
+	far := (1<<len(g.peers) - 1) &^ near &^ (1 << self)
+	ahead := math.Pow(nearWeight, p.meanLack(near)) * math.Pow(farWeight, p.meanLack(far))
+	return float32((1 + math.Pow(float64(waited)/float64(g.span(agedAfter)), agePower)) * ahead * when(isFragment(p.bytes), fragmentWeight))
 }
 
 // callers has, by name, when her last few messages came to the channel.

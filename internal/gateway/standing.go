@@ -29,7 +29,7 @@ func (s *standing) level() bool { return s.surplus == 0 && s.residue == 0 }
 // covers reports whether a piece would be in the filter, if the neighbour had it.
 func (s *standing) covers(p *piece) bool {
 	if d := s.digest; d.survey {
-		return p.of == nil || p.counts() && d.from <= p.place && p.place <= d.to
+		return p.of == nil || d.from <= p.place && p.place <= d.to
 	}
 	return p.born != longAgo && p.born-ageUnit > s.digest.span.before(s.madeAt)
 }
@@ -46,7 +46,7 @@ func (g *Gateway) compare(s *standing) (denied []*piece) {
 		suspects = g.whole[g.rank(d.from):max(g.rank(d.from), g.rank(d.to+1))]
 	}
 	for _, p := range suspects {
-		if p.counts() && s.denies(p) {
+		if p.of != nil && s.denies(p) {
 			denied, s.surplus, s.residue = append(denied, p), s.surplus+1, s.residue^p.term()
 		}
 	}
@@ -77,7 +77,7 @@ func (g *Gateway) read(from int, by *packet, began time.Duration, carried []*pie
 		switch {
 		case slices.Contains(carried, p):
 			continue
-		case len(denied) > 0 && isDenied[p] || !p.counts() && s.denies(p):
+		case len(denied) > 0 && isDenied[p] || p.of == nil && s.denies(p):
 			if old := d.survey && g.now-p.born > g.span(oldDenied); old && by.next == g.peers[self].id {
 				p.owed, p.leftTill = true, 0
 			} else if old && leave && p.lack[from] < 0.5 {
@@ -85,7 +85,7 @@ func (g *Gateway) read(from int, by *packet, began time.Duration, carried []*pie
 			}
 			g.lacks(from, p, began)
 			continue
-		case s.level() && p.counts():
+		case s.level() && p.of != nil:
 			p.setLack(from, 0)
 		case p.lack[from] > 0 && s.covers(p):
 			p.admitted(from, falseRate)
@@ -130,7 +130,7 @@ func (g *Gateway) suspect(from int) {
 	s, expected := &g.peers[from].standing, float32(0.01)
 	var uncovered []*piece
 	for _, p := range g.live {
-		if p.counts() && p.lack[from] > 0 && !s.covers(p) {
+		if p.of != nil && p.lack[from] > 0 && !s.covers(p) {
 			uncovered, expected = append(uncovered, p), expected+p.lack[from]
 		}
 	}
@@ -139,10 +139,10 @@ func (g *Gateway) suspect(from int) {
 	}
 }
 
-// counted notes that a peer's count has shown its neighbours that they lack something.
+// counted notes that a peer's count has shown its neighbours that they lack something. This gateway's own can show no more, even if it has since shrunk.
 func (g *Gateway) counted(from, count int) {
 	for _, e := range g.around(from) {
-		if s := &g.peers[e.to].standing; s.digest != nil && s.digest.count < count {
+		if s := &g.peers[e.to].standing; from == self || s.digest != nil && s.digest.count < count {
 			s.untold *= 1 - e.quality
 		}
 	}

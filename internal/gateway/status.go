@@ -59,7 +59,7 @@ func (g *Gateway) tellDue() time.Duration {
 	if doubt == 0 {
 		return never
 	}
-	return g.heldUntil + g.span(tellAfter*math.Pow(g.rivalry(), tellByRivalry)/math.Sqrt(doubt)*(0.3+g.draw))
+	return g.heldUntil + g.span(tellAfter*g.calmly(calmTell)*math.Pow(g.rivalry(), tellByRivalry)/math.Sqrt(doubt)*(0.3+g.draw))
 }
 
 // hailDue is when to show its news to whoever may hear, for a gateway that has heard nobody. One that starts
@@ -67,7 +67,7 @@ func (g *Gateway) tellDue() time.Duration {
 func (g *Gateway) hailDue() time.Duration {
 	newest := longAgo
 	for _, p := range g.live {
-		if p.counts() {
+		if p.of != nil {
 			newest = max(newest, p.born)
 		}
 	}

@@ -46,9 +46,6 @@ type piece struct {
 // term is what a piece adds to a digest's sum.
 func (p *piece) term() uint32 { return uint32(p.hash & sumMask) }
 
-// counts reports whether a piece is among those that every gateway should have for good.
-func (p *piece) counts() bool { return p.of != nil && p.of.urgency != Fleeting }
-
 // keep adds a sound message.
 func (g *Gateway) keep(m *message.Message, rank Rank, born time.Duration) {
 	if rank.Urgency == Fleeting && born == longAgo {
@@ -71,10 +68,8 @@ func (g *Gateway) keep(m *message.Message, rank Rank, born time.Duration) {
 		}
 		g.loose = slices.DeleteFunc(g.loose, func(l *piece) bool { return l == p })
 		p.of, p.index, p.place = h, i, uint64(m.Key.UnixSeconds())<<16|hash>>24&0xffff
-		if p.counts() {
-			g.whole, g.sum = slices.Insert(g.whole, g.rank(p.place), p), g.sum^p.term()
-			g.gained(p)
-		}
+		g.whole, g.sum = slices.Insert(g.whole, g.rank(p.place), p), g.sum^p.term()
+		g.gained(p)
 	}
 }
 
@@ -105,7 +100,7 @@ func (g *Gateway) revive(p *piece) bool {
 // retire stops following pieces that nobody has sent or asked for lately, and if there are still too many, the least urgent.
 // A survey brings them back.
 func (g *Gateway) retire() {
-	g.bury(func(p *piece) bool { return g.now-p.movedAt >= recentFor || !p.counts() && g.isHistory(p) })
+	g.bury(func(p *piece) bool { return g.now-p.movedAt >= recentFor || p.of.urgency == Fleeting && g.isHistory(p) })
 	for t := spareTier; len(g.live)-len(g.loose) > mostLive; t-- {
 		excess := len(g.live) - len(g.loose) - mostLive
 		g.bury(func(p *piece) bool {
@@ -122,10 +117,12 @@ func (g *Gateway) retire() {
 }
 
 // bury makes history of some of the whole pieces that are live, or forgets them if they are fleeting.
+// Gateways agree on a piece's age to within seconds, so their digests differ only for that long.
 func (s *stock) bury(chosen func(*piece) bool) {
 	s.live = slices.DeleteFunc(s.live, func(p *piece) bool {
 		if p.of != nil && chosen(p) {
-			if p.belief = nil; !p.counts() {
+			if p.belief = nil; p.of.urgency == Fleeting {
+				s.whole, s.sum = slices.DeleteFunc(s.whole, func(other *piece) bool { return other == p }), s.sum^p.term()
 				delete(s.pieces, p.hash)
 				delete(s.held, p.of.key)
 			}
@@ -153,7 +150,7 @@ func (g *Gateway) receive(bytes []byte, a age, began time.Duration) *piece {
 		}
 		return p
 	}
-	fragment := bytes[0]&0x80 != 0
+	fragment := isFragment(bytes)
 	if fragment && (len(bytes) <= fragmentHead || bytes[3] >= bytes[4]) {
 		return nil
 	}

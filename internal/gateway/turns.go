@@ -16,6 +16,7 @@ type turns struct {
 	quietFrom time.Duration // the end of the last packet, heard or sent
 	heldUntil time.Duration
 	heardTier tier          // of that packet
+	heardNews bool          // the last that was heard brought a piece
 	draw      float64       // this gateway's luck in the present contest, from 0 to 1
 	readyAt   time.Duration // since when it has had something to send
 
@@ -32,7 +33,7 @@ type turns struct {
 }
 
 func (g *Gateway) heard(from int, p *packet, airtime time.Duration) {
-	const memory = 0.8
+	const memory = 0.85
 	g.busy, g.busyAt = g.busyness()*memory+(1-memory)*float64(flag(p.next != nobody, 1)), g.now
 	g.heir, g.retook = self, false
 	if hold := g.heldUntil - g.quietFrom; g.deferred(airtime) {
@@ -47,7 +48,7 @@ func (g *Gateway) heard(from int, p *packet, airtime time.Duration) {
 	case slices.ContainsFunc(g.around(self), func(e edge) bool { return g.peers[e.to].id == p.next }):
 		g.heldUntil += g.span(holdNear)
 	default:
-		g.heldUntil += g.span(holdFar)
+		g.heldUntil += g.span(holdFar * math.Pow(holdFarBusy, g.busy))
 	}
 }
 
@@ -104,17 +105,31 @@ func (g *Gateway) dataDue(offers []offer) time.Duration {
 	if g.heldUntil > g.now && g.draw < bargeChance && (best.tier < g.heardTier || g.now-g.readyAt > g.span(bargeAfter)) {
 		return max(allowed, g.quietFrom+g.turn/2)
 	}
+	return max(allowed, g.heldUntil-g.span(g.meanWait(best, len(offers))*math.Log(1-0.95*g.draw)))
+}
+
+// meanWait is how many turns to contend for, with the best of so many offers.
+func (g *Gateway) meanWait(best *offer, offers int) float64 {
+	const restTurns = 10
 	mean := window * g.rivalry() * math.Pow(float64(len(g.around(self)))/usualNeighbours, windowByNeighbours)
 	mean /= math.Pow(float64(best.gain), windowByGain) * math.Pow(float64(best.weight), windowByWeight)
 	mean = min(mean, longestWindow) + busyWindow*g.busyness()
-	if best.airedAt == longAgo {
-		mean *= freshWindow
-	}
-	if best.tier > usualTier {
-		mean *= 2
-	}
-	return max(allowed, g.heldUntil-g.span(mean*math.Log(1-0.95*g.draw)))
+	mean *= math.Pow(float64(offers), windowByOffers) * math.Pow(soleWindow, float64(best.sole))
+	mean /= math.Pow(1+max(0, float64(g.quietFrom-g.sentAt))/float64(g.span(restTurns)), windowByRest)
+	return mean * when(best.airedAt == longAgo, freshWindow) * when(best.sent, repeatWindow) * when(best.tier > usualTier, 2) *
+		when(g.heldUntil == g.quietFrom, openWindow) * when(g.heardNews, newsWindow)
 }
+
+// when is a factor that applies only sometimes.
+func when(applies bool, factor float64) float64 {
+	if applies {
+		return factor
+	}
+	return 1
+}
+
+// calmly shortens a wait as the channel calms, down to a share of it.
+func (g *Gateway) calmly(share float64) float64 { return share + (1-share)*g.busyness() }
 
 // poll breaks a long run of packets, by giving the turn to the neighbour that has gone longest without.
 // Such a run drowns out those who are hidden from its sender, and only one between them can let them speak.
@@ -140,7 +155,8 @@ func (g *Gateway) poll(sending tier) int {
 }
 
 // chooseHeir picks the neighbour that seems to have most to send, or this gateway if it has a best offer, or none.
-func (g *Gateway) chooseHeir(own []offer) int {
+// fed is those whom the packet probably brings news.
+func (g *Gateway) chooseHeir(own []offer, fed peerSet) int {
 	best, most := none, 0.0
 	if len(own) > 0 {
 		best, most = self, ownPromise*own[0].tier.worth()*float64(own[0].weight*own[0].gain)
@@ -151,12 +167,9 @@ func (g *Gateway) chooseHeir(own []offer) int {
 		if p.patience > 0 { // it has pieces that are unknown here
 			score += unknownPromise * float64(min(max(p.surplus, 0), manyPieces)) * min(1, float64(g.now-p.heardAt)/float64(g.span(unknownAfter)))
 		}
-		if g.hasMore(e.to) {
-			score *= moreBonus
-		}
-		if p.unansweredAt > p.heardAt {
-			score *= unansweredShare
-		}
+		score *= when(p.unansweredAt > p.heardAt, unansweredShare) * when(fed&(1<<e.to) != 0, fedHeir)
+		score *= math.Pow(silentHeir, min(float64(g.now-p.heardAt)/float64(g.span(silentFor)), 1))
+		score *= math.Pow(hiddenHeir, float64((g.neighbours(e.to) &^ g.neighbours(self)).count()))
 		// Those at the edge have few to give them a turn.
 		score *= math.Pow(float64(e.quality), heirByQuality) * math.Pow(float64(len(g.around(self)))/float64(len(g.around(e.to))), heirByEdge)
 		if score > most {

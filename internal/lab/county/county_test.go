@@ -238,6 +238,19 @@ func TestGatewayThatHasHeardNobodyYetHoldsNoCallBack(t *testing.T) {
 	})
 }
 
+func TestCallMadeWhileItsGatewayWasDownIsNewsAtEveryHop(t *testing.T) {
+	onSeeds(t, func(b *county.Builder) {
+		b.Chain(6, 0.1).Outages = []county.Outage{{Span: scenario.Span{From: 100 * s, To: 700 * s}, Gateway: 5}}
+		b.Call(200*s, 5, 80)
+		b.Scatter(30, 600*s, 1000*s)
+	}, func(_ *county.Builder, r *county.Result) error {
+		if took := last(r, 0) - r.Got[0][4]; took > 240*s {
+			return fmt.Errorf("the last four hops took %v", took)
+		}
+		return nil
+	})
+}
+
 func TestOldGapInALongHistoryIsFound(t *testing.T) {
 	onSeeds(t, func(b *county.Builder) {
 		// Each has the same 600 calls from its island. One more, the oldest, came only to the first, while it was down.
