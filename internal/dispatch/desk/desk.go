@@ -66,7 +66,7 @@ func cases(v *index.View, t index.Triage) (all []schema.Case) {
 		if g.State != call.StateOpen { // its first reply ended it
 			c.Wait = max(call.LapseOf(g.Replies[0].Entry()).Sub(call.LapseOf(g.First.Entry())), 0)
 		}
-		doc := schema.Case{Group: schema.FromGroup(g), Stage: c.Stage, WaitS: int64(c.Wait.Seconds()), WaitUnsure: c.WaitUnsure}
+		doc := schema.Case{Group: schema.FromGroup(g), Stage: c.Stage, WaitS: int64(c.Wait.Seconds()), WaitUnsure: c.WaitUnsure, Flood: c.Flood}
 		if doc.Danger != c.Danger {
 			doc.Danger, doc.DangerBy = c.Danger, ""
 		}

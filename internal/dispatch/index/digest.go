@@ -86,7 +86,7 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 		return d, err
 	}
 	first := &c.First
-	d.made, d.sent = newDated(first.Entry()), secondOf(first.Message.Sent)
+	d.made, d.sent, d.arrived = newDated(first.Entry()), secondOf(first.Message.Sent), secondOf(first.Arrived)
 	if !c.StandIn {
 		d.lag = deskLag(d.made, posts)
 	}
@@ -97,6 +97,7 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 		d.ended = secondOf(call.LapseOf(c.Replies[0].Entry()).Add(-call.ClaimTime))
 	}
 	d.mark(shown, true)
+	d.mark(triaged, c.DangerBy != "")
 	d.mark(reopened, c.Reopened)
 	d.mark(practice, c.Exercise != "")
 	d.mark(standIn, c.StandIn)

@@ -24,7 +24,11 @@ type Brief struct {
 func (v *View) InForce(sentBy, endedSince time.Time) iter.Seq[Brief] {
 	by, since := secondOf(sentBy), secondOf(endedSince)
 	return func(yield func(Brief) bool) {
-		for r := range rowsFrom(v.tx, floodlight.Start) {
+		rows := rowsFrom(v.tx, floodlight.Start)
+		if sentBy.IsZero() {
+			rows = openRows(v.tx)
+		}
+		for r := range rows {
 			if !r.open() && (!r.is(shown) || sentBy.IsZero() || r.sent > by || r.ended < since) {
 				continue
 			}

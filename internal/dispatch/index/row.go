@@ -52,6 +52,7 @@ const (
 	ownKey                     // it is under the node's key, whose messages are never given up
 	moved                      // she has left its position
 	coarse                     // that may be further off than coarseMetres
+	triaged                    // its danger is a desk's word
 )
 
 const coarseMetres = 100
@@ -67,6 +68,7 @@ type row struct {
 	sender      sender
 	phone       uint32 // enough of it to tell one sender's phones apart
 	sent        second // by the caller's clock
+	arrived     second // of the message that made it, or zero if that is not known
 	lat, lon    float32
 	// taken is when the last claim lapses, coming the last of going, and saidResolved the last that calls it resolved.
 	taken, coming, saidResolved second
@@ -153,7 +155,7 @@ func (r *row) encode() []byte {
 	for _, at := range [...]floodlight.Cursor{r.began, r.made.At, r.spoke.At} {
 		b = binary.AppendUvarint(b, uint64(r.changed-at))
 	}
-	for _, n := range [...]uint64{uint64(r.due), uint64(r.lastDue), le.Uint64(r.into[:]), le.Uint64(r.into[8:]), uint64(r.plea), uint64(r.people), uint64(r.coming), uint64(r.ended)} {
+	for _, n := range [...]uint64{uint64(r.due), uint64(r.lastDue), le.Uint64(r.into[:]), le.Uint64(r.into[8:]), uint64(r.plea), uint64(r.people), uint64(r.coming), uint64(r.ended), uint64(r.arrived)} {
 		b = binary.AppendUvarint(b, n)
 	}
 	return append(b, r.earlier...)
@@ -174,7 +176,7 @@ func (r *row) decode(key tables.Key, encoded []byte) {
 	le.PutUint64(r.into[:], cutNumber(&rest))
 	le.PutUint64(r.into[8:], cutNumber(&rest))
 	r.plea, r.people = call.Mark(cutNumber(&rest)), uint16(cutNumber(&rest))
-	r.coming, r.ended = second(cutNumber(&rest)), second(cutNumber(&rest))
+	r.coming, r.ended, r.arrived = second(cutNumber(&rest)), second(cutNumber(&rest)), second(cutNumber(&rest))
 	r.earlier = rest
 }
 

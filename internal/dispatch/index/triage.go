@@ -39,6 +39,10 @@ type TriageQuery struct {
 	Stage      Stage // or any but Ended
 	Box        *Box
 	Skip, Most int
+	// Closed has each flood's first call stand for the others, unless there is a Search. Flood lists only one's calls instead.
+	Closed bool
+	Flood  FloodID
+	Aside  []Aside
 }
 
 // Counts take a call and its duplicates as one.
@@ -65,10 +69,12 @@ type Case struct {
 	At         *call.Position // good to a metre or two
 	Moved      bool           // she has left there
 	Practice   bool
+	Flood      *Flood
 }
 
-// Triage is a page of the desk's list: real calls before practice, the gravest first, and then the longest
-// wait. Ended calls go by when they ended, the latest first.
+// Triage is a page of the desk's list: real calls before practice, and the gravest first. Of one danger, those that a
+// desk has triaged are first, and a flood's are last, but for its first. Then it goes by the longest wait.
+// Ended calls go by when they ended, the latest first.
 type Triage struct {
 	Cases  []Case
 	Total  int
@@ -105,6 +111,7 @@ func (v *View) merged(main row, duplicates []*row) *row {
 		if !r.open() {
 			continue
 		}
+		main.marks |= r.marks & triaged
 		main.danger, main.people = min(main.danger, r.danger), max(main.people, r.people)
 		if cmp.Or(cmp.Compare(v.began(r), v.began(&main)), cmp.Compare(r.made.At, main.made.At)) < 0 {
 			main.made, main.sender, main.marks = r.made, r.sender, main.marks&^(late|standIn)|r.marks&(late|standIn)
@@ -158,20 +165,67 @@ func mostUrgent(a, b urgency) int {
 	return cmp.Or(a.class-b.class, cmp.Compare(a.made, b.made), cmp.Compare(a.tag, b.tag))
 }
 
+// What adds to a call's class.
+const (
+	untriaged   = 1
+	behindFirst = 1 // of its flood
+	perDanger   = 3
+	setAside    = perDanger * len(call.Dangers)
+	forPractice = 2 * setAside
+)
+
 func (v *View) urgencyOf(r *row) urgency {
-	u := urgency{int(r.danger), v.began(r), uint64(r.made.At), r.changed}
 	if !r.open() {
-		u = urgency{made: -date(r.ended), tag: ^uint64(r.changed), changed: r.changed}
-	} else if r.is(practice) {
-		u.class += len(call.Dangers)
+		return urgency{made: -date(r.ended), tag: ^uint64(r.changed), changed: r.changed}
+	}
+	u := urgency{perDanger * int(r.danger), v.began(r), uint64(r.made.At), r.changed}
+	if !r.is(triaged) {
+		u.class += untriaged
+	}
+	if r.is(practice) {
+		u.class += forPractice
 	}
 	return u
 }
 
-// Triage takes one pass over the open calls, and one over the others if it is to list those. It reads history only for calls that it cannot date.
+// lineUp finds the first few of the calls that a TriageQuery picks.
+type lineUp struct {
+	*floods
+	only   FloodID
+	closed bool
+	first  *best[urgency]
+	total  int
+}
+
+func (l *lineUp) offer(r *row, alone bool) {
+	u := l.urgencyOf(r)
+	id, flooded := l.of(r)
+	flooded = flooded && alone
+	switch {
+	case l.only != FloodID{} && (!flooded || id != l.only):
+	case !flooded:
+		l.take(u)
+	default:
+		if id.aside {
+			u.class += setAside
+		}
+		if behind, some := l.add(id, r, u); some && !l.closed {
+			l.take(behind)
+		}
+	}
+}
+
+func (l *lineUp) take(u urgency) {
+	l.total++
+	l.first.offer(u)
+}
+
+// Triage takes two passes over the open calls, and one over the others if it is to list those. It reads history only for calls that it cannot date.
 func (v *View) Triage(q TriageQuery) (t Triage) {
 	duplicates, hidden := v.groups()
-	first, terms := newBest(q.Skip+min(q.Most, math.MaxInt-q.Skip), mostUrgent), parseSearch(q.Search).withAnswers()
+	terms := parseSearch(q.Search).withAnswers()
+	line := lineUp{floods: v.findFloods(q.Aside), only: q.Flood, first: newBest(q.Skip+min(q.Most, math.MaxInt-q.Skip), mostUrgent)}
+	line.closed = q.Closed && len(terms) == 0 && q.Flood == FloodID{}
 	listed, shelves := openShelf, []shelf{openShelf}
 	if q.Stage == Ended {
 		listed, shelves = restShelf, append(shelves, restShelf)
@@ -204,15 +258,28 @@ func (v *View) Triage(q TriageQuery) (t Triage) {
 			}
 			stage := whole.stage(v.now)
 			if t.Counts.add(whole, stage); (stage == q.Stage || q.Stage == "" && r.open()) && (picks(r) || slices.ContainsFunc(others, picks)) {
-				t.Total++
-				first.offer(v.urgencyOf(whole))
+				line.offer(whole, others == nil)
 			}
 		}
 	}
-	for _, u := range tail(first.sorted(), q.Skip) {
-		t.Cases = append(t.Cases, v.caseOf(v.merged(*rowAt(v.tx, u.changed), duplicates[u.changed])))
-	}
+	t.Cases = line.cases(q.Skip, duplicates)
+	t.Total = line.total
 	return t
+}
+
+func (l *lineUp) cases(skip int, duplicates map[floodlight.Cursor][]*row) (all []Case) {
+	for _, flood := range l.all {
+		l.take(flood.first)
+	}
+	for _, u := range tail(l.first.sorted(), skip) {
+		r := rowAt(l.tx, u.changed)
+		c := l.caseOf(l.merged(*r, duplicates[u.changed]))
+		if id, flooded := l.of(r); flooded && duplicates[u.changed] == nil {
+			c.Flood = l.all[id]
+		}
+		all = append(all, c)
+	}
+	return all
 }
 
 func (v *View) caseOf(r *row) Case {

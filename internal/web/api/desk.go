@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -18,6 +19,7 @@ import (
 )
 
 const (
+	mostAside           = 50
 	mostRows            = 200
 	usualPins, mostPins = 500, 5000
 	mostReportCalls     = 10_000
@@ -43,7 +45,7 @@ func (s *server) withNotices(ctx context.Context, read func(context.Context, fun
 }
 
 func (s *server) desk(w http.ResponseWriter, r *http.Request) error {
-	q := parseQuery(r, "show", "search", "near", "within_m", "skip", "limit")
+	q := parseQuery(r, "show", "search", "near", "within_m", "skip", "limit", "flood", "aside")
 	query := index.TriageQuery{Most: q.limit(desk.Rows, mostRows)}
 	if show := q.values.Get("show"); show != "" && show != string(call.StateOpen) {
 		if query.Stage = index.Stage(show); !slices.Contains(index.Stages[:], query.Stage) {
@@ -57,7 +59,7 @@ func (s *server) desk(w http.ResponseWriter, r *http.Request) error {
 	if query.Filter, err = schema.ParseFilter(q.values); err != nil {
 		q.fail("%v", err)
 	}
-	if q.err != nil {
+	if parseFloods(q, &query); q.err != nil {
 		return q.err
 	}
 	s.updateTrust()
@@ -70,6 +72,24 @@ func (s *server) desk(w http.ResponseWriter, r *http.Request) error {
 		doc = desk.Screen(v, notices, s.herald.Setting(), query)
 		doc.Gateway = s.gatewayStatus()
 	}))
+}
+
+func parseFloods(q *query, into *index.TriageQuery) {
+	flood := q.values.Get("flood")
+	if into.Closed = flood == "closed"; flood != "" && !into.Closed {
+		if err := into.Flood.UnmarshalText([]byte(flood)); err != nil {
+			q.fail("flood is closed, or an id: %v", err)
+		}
+	}
+	for text := range strings.FieldsFuncSeq(q.values.Get("aside"), func(r rune) bool { return r == ',' }) {
+		var aside index.Aside
+		if err := aside.UnmarshalText([]byte(text)); err != nil {
+			q.fail("%v", err)
+		}
+		if into.Aside = append(into.Aside, aside); len(into.Aside) > mostAside {
+			q.fail("aside names at most %d floods", mostAside)
+		}
+	}
 }
 
 func (s *server) pins(w http.ResponseWriter, r *http.Request) error {

@@ -450,6 +450,8 @@ paths:
         - { name: within_m, in: query, schema: { type: number } }
         - { name: skip, in: query, schema: { type: integer, minimum: 0 } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 200, default: 25 } }
+        - { name: flood, in: query, description: "With `closed` and no search, each flood's first call stands for the others. A flood's id lists only its calls.", schema: { type: string } }
+        - { name: aside, in: query, description: "The `set_aside` of up to 50 floods, with commas between. Their calls come after all other real ones.", schema: { type: string } }
       responses:
         <<: &readFailures
           "400": { $ref: "#/components/responses/Malformed" }
@@ -457,7 +459,7 @@ paths:
           "403": { $ref: "#/components/responses/Foreign" }
           "503": { $ref: "#/components/responses/Unavailable" }
         "200":
-          description: Real calls come before practice, then the gravest, then the longest wait. Ended ones come latest first.
+          description: Real calls come before practice, then the gravest. Of one danger, triaged calls are first, and all but the first of a flood last. Then comes the longest wait. Ended ones come latest first.
           content: { application/json: { schema: { $ref: "#/components/schemas/Desk" } } }
   /v1/pins:
     get:
@@ -1267,6 +1269,18 @@ components:
         stage: { $ref: "#/components/schemas/Stage" }
         wait_s: { type: integer, description: "Until now, or until it ended." }
         wait_unsure: { type: boolean, description: "The call came in a catch-up, so its sender's clock dates it." }
+        flood:
+          description: It is one of many waiting calls from senders that nobody has enrolled. The counts are of those that the query picks.
+          type: object
+          additionalProperties: false
+          required: [id, kind, calls, people]
+          properties:
+            id: { type: string }
+            kind: { type: string, enum: [sender, burst, catch_up] }
+            calls: { type: integer }
+            life: { type: integer }
+            people: { type: integer }
+            set_aside: { type: string, description: "For the parameter `aside`. Absent if these calls have been set aside." }
         directions:
           description: Only in a report. What desks did to the call and its duplicates, the earliest first, whether or not it still stands.
           type: array

@@ -47,7 +47,8 @@ type Case struct {
 	Stage index.Stage `json:"stage"`
 	WaitS int64       `json:"wait_s"` // until now, or until it ended
 	// WaitUnsure says that the call came in a catch-up, so its sender's clock dates it.
-	WaitUnsure bool `json:"wait_unsure,omitzero"`
+	WaitUnsure bool         `json:"wait_unsure,omitzero"`
+	Flood      *index.Flood `json:"flood,omitzero"` // that it is in
 	// Directions are only in a Report, the earliest first.
 	Directions []Direction `json:"directions,omitzero"`
 }

@@ -2,6 +2,7 @@
 
 import { find, isolated, keyed, make, patch, setText, settle } from "../dom.js";
 import * as words from "../words.js";
+import { Floods, floodTag } from "./floods.js";
 import { brief, jobStates, tally } from "./phrases.js";
 import { Tabs } from "./tabs.js";
 
@@ -27,6 +28,7 @@ const where = (row) => members(row).map((call) => words.whereabouts({ ...call, m
 
 /** @param {Row} row */
 function headcount(row) {
+  if (row.flood) return say.number(row.flood.people);
   const most = Math.max(...members(row).map(({ people = 0 }) => people));
   return most > 0 ? `${say.number(most)}${members(row).some(({ rivals }) => rivals?.some(({ people }) => people)) ? "?" : ""}` : "";
 }
@@ -37,7 +39,7 @@ function what(row) {
   const text = members(row).flatMap((call) => call.text || []).join(" · ");
   const news = members(row).flatMap(({ updates = [], replies = [] }) => [updates.find(({ text, act }) => text && act !== "note"), replies.find(({ act, by_caller }) => by_caller && act === "note")])
     .flatMap((said) => said?.text ?? []);
-  const tags = [exercise && say.practice, partial && say.incomplete, reopened && say.openAgain, duplicates && `${duplicates.length + 1} calls`];
+  const tags = [row.flood && floodTag(row.flood), exercise && say.practice, partial && say.incomplete, reopened && say.openAgain, duplicates && `${duplicates.length + 1} calls`];
   return [...tags.map((tag) => tag && make("span", "tag", tag)), ...news.flatMap((latest) => [make("bdi", "news", latest), " · "]), make("bdi", "", text)];
 }
 
@@ -89,6 +91,7 @@ export class List {
   /** The query that the rows are for. */
   #answered = "";
   #stages;
+  #floods;
   #choose;
 
   /**
@@ -103,10 +106,17 @@ export class List {
       [this.#skip, this.#place] = [Math.max(0, skip), 0];
       refresh();
     };
+    this.#floods = new Floods(() => turnTo(0));
     this.#stages = new Tabs(find("#stages", HTMLElement),
-      [["open", "Open", "1"], ["waiting", "Waiting", "2"], ["assigned", "Asked", "3"], ["taken", "Taken", "4"], ["overdue", "Overdue", "5"], ["ended", "Ended", "6"]], () => turnTo(0));
+      [["open", "Open", "1"], ["waiting", "Waiting", "2"], ["assigned", "Asked", "3"], ["taken", "Taken", "4"], ["overdue", "Overdue", "5"], ["ended", "Ended", "6"]], () => {
+        this.#floods.listed = "";
+        turnTo(0);
+      });
     this.#stages.mark("open");
-    this.#search.addEventListener("input", () => turnTo(0));
+    this.#search.addEventListener("input", () => {
+      this.#floods.listed = "";
+      turnTo(0);
+    });
     this.#search.addEventListener("keydown", ({ key }) => {
       if (key !== "Enter" && key !== "Escape") return;
       this.#search.blur();
@@ -135,7 +145,7 @@ export class List {
   }
 
   get query() {
-    return new URLSearchParams({ show: this.#stages.current, search: this.#search.value.trim(), skip: `${this.#skip}`, limit: `${pageSize}` });
+    return this.#floods.addTo(new URLSearchParams({ show: this.#stages.current, search: this.#search.value.trim(), skip: `${this.#skip}`, limit: `${pageSize}` }));
   }
 
   /** @param {Desk} desk is the answer to the present query */
@@ -178,7 +188,10 @@ export class List {
     [this.#ids, this.#chosen] = [calls.map(({ id }) => id), chosen];
     if (this.#ids.includes(chosen)) this.#place = this.#ids.indexOf(chosen);
     const none = unknown ? "This list cannot be read until the node answers." : reading || total > 0 ? "Reading…" : this.#search.value.trim() ? `No call under this heading matches.${this.#stages.current === "ended" ? "" : " A closed call is under Ended."}` : "No call here.";
-    patch(this.#element, calls.length > 0 ? calls.map((row) => drawn(row, chosen, !fresh.includes(row))) : [make("tr", "none", make("td", "empty", none))]);
+    const searching = this.#search.value.trim() !== "";
+    const standsForFlood = (/** @type {Row} */ { flood }) => flood && !this.#floods.listed && !searching && (flood.calls > 1 || !flood.set_aside);
+    this.#floods.show(fresh.find((row) => (this.#floods.listed ? row.flood?.id === this.#floods.listed : row.id === chosen && standsForFlood(row)))?.flood);
+    patch(this.#element, calls.length > 0 ? calls.map((row) => drawn(standsForFlood(row) ? row : { ...row, flood: undefined }, chosen, !fresh.includes(row))) : [make("tr", "none", make("td", "empty", none))]);
     for (const [i, { id }] of before.entries()) if (calls[i] && calls[i].id !== id) settle(/** @type {Element} */ (this.#element.children[i]));
     this.#stages.show((name) => tally(counts[/** @type {Stage} */ (name)] ?? 0, name === "overdue"));
     setText(find("#range", HTMLElement), calls.length > 0 ? say.range(this.#skip + 1, this.#skip + calls.length, total) : "");

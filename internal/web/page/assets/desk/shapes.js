@@ -6,7 +6,10 @@
  * @typedef {"waiting" | "assigned" | "taken" | "overdue" | "ended"} Stage
  * @typedef {Standing & {text: string, act?: string, name_unverified?: string, unheeded?: boolean, by_caller?: boolean, outdated?: boolean, moved?: boolean}} Said
  *
+ * @typedef {{id: string, kind: "sender" | "burst" | "catch_up", calls: number, life?: number, people: number, set_aside?: string}} Flood
+ *
  * @typedef {object} Listed
+ * @property {Flood} [flood]
  * @property {Stage} stage
  * @property {number} [wait_s]
  * @property {boolean} [wait_unsure]
