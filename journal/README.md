@@ -135,6 +135,9 @@ These commits are in main's history, but none of their changes is in its files. 
 - [A message says what its writer had seen](design/calls.md). Holds.
 - [Words of two desks that cross](design/crossed-words.md). Holds.
 - [The index on disk](design/index-of-calls.md). Holds, with SQLite in place of bbolt.
+- [A desk with a long history](design/long-history.md). Holds.
+- [A crowd at a shelter](design/waiting-pages.md). Holds.
+- [Floods of calls at the desk](design/floods-of-calls.md). Holds.
 - [The first list of calls](design/first-calls.md). Largely replaced by [calls](design/calls.md) and [index-of-calls](design/index-of-calls.md).
 - [Sorting, claims and reopening](design/first-dispatch.md). Revised by [calls](design/calls.md) and [dispatch](design/dispatch.md).
 - [The export, the feed and trusted keys](design/desk.md). Trust holds. See [index-of-calls](design/index-of-calls.md) and [notices](design/notices.md).

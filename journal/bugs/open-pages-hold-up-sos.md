@@ -8,6 +8,6 @@
 
 **Test.** `TestConnectionsLeaveFilesForTheStore` has the cap. The hog in `TestOneResidentCannotCrowdOutOthers` grew from 3,000 connections to 9,000, so that it still passes it.
 
-**Why it stays.** The system hands over connections in order, and what one carries is encrypted until its handshake is done. So an SOS on a new connection waits for all that came before it, whatever the node does. To drop those unread would drop the SOS as often. A higher cap only moves the limit (`TestKnownBugAnSOSWaitsBehindTheHandshakesOfACrowdPastTheCap`, with a cap of 8). Left to try, and not tried: pages that hang up and poll less often when their node is crowded.
+**Why it stays.** The system hands over connections in order, and what one carries is encrypted until its handshake is done. So an SOS on a new connection waits for all that came before it, whatever the node does. To drop those unread would drop the SOS as often. A higher cap only moves the limit (`TestKnownBugAnSOSWaitsBehindTheHandshakesOfACrowdPastTheCap`, with a cap of 8). Residents' pages now [wait for news](../design/waiting-pages.md) in a crowd, outside the cap, so it is reached only by other clients, or by thousands of pages that open at once.
 
 **Cost.** Connections can take four times the memory.

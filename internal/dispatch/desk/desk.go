@@ -46,9 +46,9 @@ func screen(v *index.View, notices *notice.List, own roll.Setting, q index.Triag
 	if own != (roll.Setting{}) {
 		doc.Station = &own
 	}
-	if !doc.Reading { // or a receipt that is yet to be read would raise an alarm
+	if doc.Crews = Crews(v); !doc.Reading { // or a receipt that is yet to be read would raise an alarm
 		doc.Stations, orders = roll.Call(v, notices)
-		doc.Crews, doc.Returned, doc.OverRation = Crews(v), returned(v), overRation(v)
+		doc.Returned, doc.OverRation = returned(v), overRation(v)
 	}
 	return doc, orders
 }

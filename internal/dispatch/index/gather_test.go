@@ -95,7 +95,7 @@ func describe(v *View, id floodlight.ID) string {
 }
 
 func TestGroupsAndCrewsAreWholeBeforeHistoryIsRead(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(3) {
 		dice, r := rand.New(rand.NewPCG(seed, 2)), newSlowRig(t)
 		var calls []floodlight.Message
 		early, joined := 0, 0

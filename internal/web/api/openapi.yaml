@@ -1353,7 +1353,7 @@ components:
         gateway: { $ref: "#/components/schemas/Gateway" }
         links: { type: integer }
         catching_up: { type: boolean }
-        reading: { type: boolean, description: "The calls are still growing from history. There are no stations, crews or orders until then." }
+        reading: { type: boolean, description: "The calls are still growing from history. Until then there are no stations or orders, and a crew may lack jobs." }
         messages: { type: integer, description: "How many the node holds." }
         unread: { type: integer, description: "About how many of those the list has yet to take in." }
         missing: { type: integer, description: "About how many more the neighbours have yet to give." }

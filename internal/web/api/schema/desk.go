@@ -70,7 +70,7 @@ type Desk struct {
 	Station    *roll.Setting `json:"station,omitzero"` // the node's own
 	Links      int           `json:"links"`
 	CatchingUp bool          `json:"catching_up,omitzero"`
-	// Reading says that the calls are still growing from history. There are no stations, crews or orders until then.
+	// Reading says that the calls are still growing from history. Until then there are no stations or orders, and a crew may lack jobs.
 	Reading bool `json:"reading,omitzero"`
 	Cut     bool `json:"cut,omitzero"` // older calls are left out
 	// Messages is how many the node holds, Unread about how many of those the list lacks, and Missing about how many a neighbour has yet to give.

@@ -1,0 +1,32 @@
+# Floods of calls at the desk
+
+## The problem
+
+The desk's list went by danger and wait, and a sender chooses both. Twenty-five backdated calls, 4 KB in all, put every honest call with a life in danger on rows 26 to 28, with one that the desk had triaged. After 1,000 calls from one key, a later honest one was row 1,003.
+
+But a shelter signs all its guests' calls, and nearly every honest caller has a new key. Nothing in the calls tells a hoax from a broken levee. So the list may group them, and must not rank them lower.
+
+## What was chosen
+
+A flood is the waiting calls of one danger from senders that nobody has enrolled: over 10 of one key, or those of a minute that has over 10 keys. It is worked out for each list, in one more pass over the open calls. Nothing is stored but each call's time of arrival.
+
+| Choice | The other way, and why not |
+| --- | --- |
+| The minute is that of arrival | A sender can spread its dates. |
+| Late and live calls are counted apart | An honest call, heard a second after 25 false ones had been fetched, would join their row. |
+| A minute counts keys, not calls | One key's 1,000 calls would take in every honest call of that minute. |
+| Each danger is counted by itself | Two grave calls among 300 plain ones would lose their own rows. |
+| The row is the flood's first call, in its own place | A row at the end demotes a shelter. A row that is no call needs its own keys, card and acts. |
+| The API lists every call unless it is asked for `flood=closed`, with the rest of a flood last of their danger | Programs that page through the list would lose calls. At the very end, a grave call would come after plain ones. |
+| A triaged call is first of its danger, not of all | A call that a desk has marked low would outrank a life in danger. |
+| The screen keeps what is set aside, as the flood and a place in history | On the mesh, one clerk's mistake would hide calls from every desk, and a list of ids has no bound. |
+| A node with no county has no floods | Nobody can be enrolled there. |
+
+With real nodes, one run each, the honest calls with a life in danger were then on rows 1 to 4: under 25 calls of one key, under 25 keys, and under 1,000 calls of one key.
+
+## What it costs
+
+- A new desk gets its backlog in a few minutes of catch-up, so most of that is a few rows, which the clerk must open. To spare calls that another desk has receipted would spare a hoax too, since desks receipt everything.
+- At 20 calls a second from unknown phones, each minute's plain calls are one row.
+- Ten false calls a minute, under ten keys, make no flood. Backdated, they are ahead of untriaged calls.
+- The crews' lists and the phones' are as they were.
