@@ -165,7 +165,8 @@ These commits are in main's history, but none of their changes is in its files. 
 - [A page off the screen](design/android-courier.md). Holds.
 - [Wi-Fi and Ethernet](design/lan-radio.md). Holds.
 - [Bluetooth on Linux](design/bluetooth-radio.md). Holds.
-- [Gateways on one slow, shared channel](design/gateway.md). Holds. Only the simulator runs them.
+- [Gateways on one slow, shared channel](design/gateway.md). Holds.
+- [A gateway on a real modem](design/gateway-host.md). Holds.
 
 ### Measuring and testing
 

@@ -84,6 +84,39 @@ Considered and not built: slots by hash with a learned clock (by my count no mor
 - That priorities at each sender are enough. A talker's gateway sent without a break, and drowned out a caller who was hidden from it. Long runs now give every fourth turn to the longest silent neighbour.
 - That a restarted gateway's digest was honest. It denied all that it had from before the restart, which was then sent again.
 
+## A second attempt on the tail
+
+The ground was again taken from the sparse county's files: 56 seeds to fit on, and 24 to report. Figures are geometric means of p99, over 96 to 192 runs, and good to about 6 s. Those on *the valley* are of 40 to 80 runs on the built-in one, and good to about 10 s.
+
+**In the burst, 173 packets of data in 250 s** brought 537 pieces to gateways that lacked them. Another 357 were spoilt by collisions, 67 lost, and 31 kept shut in mixtures. A fifth of the packets reached nobody who needed them. The two ends run a chain of turns each, and the middle is deaf while both do.
+
+| Tried by itself | Before, s | After, s | |
+| --- | --- | --- | --- |
+| Mixtures over GF(256), solved by elimination, with "seen" pieces in digests | 317, the valley | 313 to 334 | Of 26 useless receptions for a call, only 3 were by a gateway that lacked anything of the sender's. Coding has little left to gain. |
+| Granted a clock and positions: the two halves in turn | 317, the valley | 549 to 617 | Each half still jams itself, in half of the time. |
+| The same, with a window of 13 km that travels along the river | 317, the valley | 304 | Collisions halved, and the senders that were allowed had less to give. Too little to pay for learning a clock and a map. |
+| Granted knowledge of which calls are done: only the oldest 15, or 10, may be sent | 333 | 366, 448 | The last straggler of each holds its place for minutes. |
+| Calls that come after the burst wait for it | 335 | 325 to 332 | They come back as its tail ends. Without those calls at all it is 278. |
+| Granted digests with no false hits, that always fit | 337 | 326 | So a better filter would gain under 3%. |
+| Packets say how good the sender's next is; no checksum while behind | 331 | 335 | |
+| About 60 more features of the wait, the heir and the weight, fitted with the old numbers on 38,000 trials | 346 | 331 to 335 | **Kept: the 18 that moved most, at 337 to 342.** |
+
+The fit moved every number at once, up in one trial and down in its twin, and stepped against the difference. What it learned reads well: speak soon after a packet that names no heir, let another repeat what you have sent, and give the turn to the silent. It gains 2% in the burst, which is within the noise. It gains more on a calm channel, for about a tenth more packets (40 to 48 runs each):
+
+| Steady traffic on | p50 and p99 before, s | After |
+| --- | --- | --- |
+| the valley | 26, 104 | 21, 70 |
+| a chain of 7 | 55, 169 | 36, 112 |
+| a chain of 4 at 50% loss | 86, 290 | 57, 260 |
+
+It also made a crowd with no losses send each call 2.0 times, as many slight doubts added up to a packet. `leastNeed` brings that to 1.3.
+
+**Most misses on a chain had one cause.** A call that was made while its gateway was down came back as history, and waited for a survey at every hop. It is now news to a settled gateway that gets it: 38 misses in 96 runs became 6. Surveying a neighbour at once when it has returned made that 4. A horizon of 17 minutes for news halved them too, and cost 0.3 packets a call.
+
+Under a low duty, slower asking, higher thresholds, and waits that grow with the duty used all changed nothing. A gateway that is the only bridge spends its 35 packets, and then all wait. For small packets, finishing a message's fragments first, and fuller fragments, changed nothing either.
+
+My wrong guess was that one lever would do it. Each gain moves the queue elsewhere.
+
 ## What stands in the way of the target
 
 Two cheats, on an earlier version that gave 116 and 422:
@@ -96,17 +129,20 @@ Two cheats, on an earlier version that gave 116 and 422:
 
 Neither alone reaches 60 and 240. That version lost 25 to 40% of receptions to collisions, and a gateway cannot tell that one two hops away is sending. The rest is repair that comes late, because asking costs as much as it mends.
 
+On the later version, with nothing refitted, sensing two hops away gives 272 s against 333. Heirs that are chosen by what they really have to send give 305, and 7.5% more bits a second 306. So every 4 bytes of a packet are worth 2%. By my count even a perfect schedule, with these losses and heads, would give about 170.
+
 ## Open
 
-- **Misses.** About one run in a hundred on the valley has a call that takes over 600 s, and two or three in ten on a chain or a plain. It is mostly what a crashed gateway held or missed, when it returns just before a burst.
+- **Misses.** About one run in a hundred on the valley has a call that takes over 600 s, one in twenty on a chain or a plain, and more on a star, whose leaves are all hidden from each other.
 - **Small packets and a low duty cannot carry the burst.** With 100 bytes a call is three packets, each with its preamble and wait, and relays wait for all three. The queue then takes over half an hour. Packing the ends of messages together, and relaying fragments before they are checked, are untried. At a duty of 1% a gateway has three packets in ten minutes, and nobody knows whose are spent.
-- **Idle load** passes 2% at the start on a slow channel, where three greetings each take over a minute, and now and then in a crowd of 20. With other draws (`SHIFT`), the tests of `internal/lab/county` fail about one time in fifteen: on that, on a call that is late across a link of 50%, or on a needless repeat.
+- **Idle load** passes 2% at the start on a slow channel, where three greetings each take over a minute, and now and then in a crowd of 20.
 - **A difference that cannot be mended** is asked for about every eight minutes, for good. That happens when a node has given up a body, when hosts rank differently, or when an origin signs one message twice.
 - **Memory** grows with all that was ever carried. History needs a horizon that gateways agree on.
-- **The report** of a run does not know of gateways, but for the county's four figures. It still calls the islands cut off.
 
 ## Next
 
-1. A real node's side: a host around `Node.Adopt`, a rank from what bodies mean, compact bodies, and a KISS driver. The driver must hold one packet and drop repeats, as the simulated modem does, or a TNC with a queue would send each many times. A real modem may say when it has finished, which would replace `modem.go`'s guesses.
-2. An adopted message gets its time on the channel as its age, which the mesh cuts off at 90 s. Check what that does to a real node's dates.
-3. For speed: a clock learned from packets, with times at which only one side of a hub may start a chain of turns. It aims at the first cheat above.
+1. Fewer bytes. A signature can lose its last 4 to a search at each receiver, at about 2% for all four. Labels and digests have about 5 more.
+2. Better heirs, which are worth up to 8%. What a neighbour could send depends on those beyond it, of whom little is heard.
+3. A policy for the wait that is learned from each decision, and not from whole runs. Sensing two hops away bounds its gain at about 20%.
+
+[A real node's side](gateway-host.md) has its own entry.
