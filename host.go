@@ -122,10 +122,14 @@ func (n *Node) maintain(now time.Duration) {
 	if now >= n.upkeepAt {
 		n.upkeepAt, n.stretches = now+upkeepPeriod, n.stretches/4
 		n.lookAtClock()
+		n.store.SpareCPU(n.core.Throttled())
 		n.store.Maintain()
 		n.core.SetBattery(n.radio.Limits().Battery)
 		n.logOtherVersion(now)
-		lean.SpareCPU(n.core.Throttled())
+	}
+	if short := n.core.ShortOfCPU(); short != n.shortOfCPU {
+		n.shortOfCPU = short
+		lean.SpareCPU(short)
 	}
 }
 

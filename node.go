@@ -72,6 +72,7 @@ type Node struct {
 	timerAt      time.Duration
 	upkeepAt     time.Duration
 	dozing       bool
+	shortOfCPU   bool
 	lastTicket   uint64
 	turns        turn.Keeper
 	dates        dates

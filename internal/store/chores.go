@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync/atomic"
 	"time"
 
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -50,6 +51,25 @@ type chores struct {
 	roundAt  time.Time
 	hurried  bool // a start is waiting for them
 	closing  bool
+	sparing  bool        // see SpareCPU
+	paced    atomic.Bool // so the seals that are under way pause
+}
+
+// A node that spares its CPU scrubs in one of sparingRounds, and rests for sealPause after each piece of a seal.
+const sparingRounds, sealPause = 8, 150 * time.Millisecond
+
+// SpareCPU has chores that nobody waits for leave the CPU to messages. One seal can take a starved node's share of several seconds.
+func (s *Store) SpareCPU(spare bool) { s.sparing = spare }
+
+func (s *Store) reviewPace() {
+	s.paced.Store(s.sparing && !s.refused && s.busy[sealing] < mostAtOnce && s.hasAmpleRoom())
+}
+
+// pace is for a chore.
+func (s *Store) pace() {
+	if s.paced.Load() {
+		time.Sleep(sealPause)
+	}
 }
 
 func (s *Store) idle(l lane) bool { return s.busy[l] == 0 && !s.resting[l] }
@@ -131,6 +151,7 @@ func (s *Store) Tidy() {
 	if !s.roomComing() {
 		s.awaited = 0
 	}
+	s.reviewPace()
 }
 
 // settle is Tidy until no chore is left.

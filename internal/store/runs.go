@@ -166,6 +166,7 @@ func (s *Store) seal(runs []*run) {
 		each.busy = true
 		if in := s.between(each.Segment, each.Extra); len(in) > 0 {
 			g, reader := in[0], s.readerOf(in[0], r.failures >= deadRounds)
+			reader.Pause = s.pace
 			reader.Folder, bare, numbers = folder, bare || g.bare, numbers+int64(g.To-g.From)
 			stocks, readers = append(stocks, g), append(readers, reader)
 			jobs = append(jobs, segment.Sealing{Start: s.named, Summary: g.Summary, Files: g.files(), Orders: s.ordersToFile(g), Bare: bare})
@@ -181,6 +182,7 @@ func (s *Store) seal(runs []*run) {
 			}
 			summaries = append(summaries, jobs[i].Summary)
 		}
+		s.pace()
 		made, err = write(nil, summaries)
 		return err
 	}, func(err error) {

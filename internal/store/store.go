@@ -205,7 +205,9 @@ func (s *Store) Maintain() {
 	s.retryRenewing()
 	s.reviewRuns()
 	s.reviewPath()
-	s.scrub()
+	if !s.sparing || s.round%sparingRounds == 0 {
+		s.scrub()
+	}
 	s.reviewLimit()
 	s.dropOutsizeList()
 	s.Tidy()

@@ -32,5 +32,5 @@ func (b *Broadcast) Expect(s link.Slot, stream []byte) {
 				visit(raw)
 			}
 		})
-	}, b.holdings.Holds)
+	}, func(key message.Key) bool { return b.flow.Defers(s, key) || b.holdings.Holds(key) })
 }

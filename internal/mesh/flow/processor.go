@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/part"
 	"floodlight.example/floodlight/internal/support/mark"
 )
 
@@ -27,6 +28,8 @@ const (
 	starvedFor = 10 * time.Second
 	// Meanwhile it grants old messages starvedCredit of its radio, and then twice as much for each recovery.
 	starvedCredit, recovery = 0.007, 1500 * time.Millisecond
+	// That is for a tick that waits fullWait, on a machine that is full. The credit grows as the wait falls.
+	fullWait = 16 * time.Millisecond
 	// In a large cluster, where the waits of many hops add up, it also leaves starvedSpacing between syncs.
 	starvedSpacing = 500 * time.Millisecond
 	// A tick that is over longestWait late was held by a pause, and not by other work.
@@ -54,13 +57,17 @@ func (p *processor) NoteLate(now, late time.Duration) {
 
 func (f *Flow) starved() bool { return f.Now < f.starvedUntil }
 
+// ShortOfCPU reports whether the node is starved or throttled.
+func (f *Flow) ShortOfCPU() bool { return f.starved() && f.rate >= part.BusyRate || f.Throttled() }
+
 // affordable is the share of the radio that the CPU allows each copy of the old messages. All the nodes that a
 // burst has starved recover together, so they do that by degrees.
 func (f *Flow) affordable() float64 {
 	if f.starvedUntil == 0 {
 		return math.Inf(1)
 	}
-	return starvedCredit * math.Exp2(float64(max(f.Now-f.starvedUntil, 0))/float64(recovery))
+	spare := mark.Or("credit-by-wait", max(float64(fullWait)/float64(max(f.wait, shortestAt)), 1), 1.0)
+	return starvedCredit * spare * math.Exp2(float64(max(f.Now-f.starvedUntil, 0))/float64(recovery))
 }
 
 // frameWait is how long a frame waits for a starved CPU. It comes when the CPU is busiest, and so waits longer than a tick.

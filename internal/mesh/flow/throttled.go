@@ -175,7 +175,17 @@ func (f *Flow) Abdicates() bool {
 // hopeless reports whether the status that a leaf is told of now will come too late. Until then, to be told costs it less than a search.
 func (f *Flow) hopeless() bool {
 	const fewest = 1024
+	if f.SOSOnly() { // to be told again would begin with a search of every link
+		return f.thrifty && f.Puller.Missing() > wire.MaxKeys
+	}
 	return f.thrifty && f.Puller.Owed(f.Now, gossip.AnnouncedFresh) > max(int(f.rate*wire.FreshFor.Seconds()), fewest)
+}
+
+// Defers reports whether a message that a link has pushed is to be taken only as word of it. A leaf that has just found
+// itself throttled has seconds of such status in its radio, and each SOS would wait for the checks of all before it.
+func (f *Flow) Defers(s link.Slot, key message.Key) bool {
+	return f.thrifty && key.Kind() == message.Status && f.broadcast.Eager().Has(s) && !f.Tree.Bridges().Has(s) &&
+		f.Puller.Asked(key) == 0 && mark.On("deferred-status")
 }
 
 // takes is the bytes a second that the node can take, by its radio or by its processor.

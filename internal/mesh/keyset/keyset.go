@@ -55,12 +55,19 @@ func (s Span) Join(other Span) Span {
 	return Span{min(s.From, other.From), max(s.To, other.To)}
 }
 
-// KeyAt finds, by bisection, the key that has rank keys under it. It returns message.EndKey if there is none.
+// KeyAt finds the key that has rank keys under it. It returns message.EndKey if there is none.
+// Most that are wanted are among the newest of their kind, so it goes down in growing steps before it bisects.
 func KeyAt(set Ordered, rank int) message.Key {
-	const few = 16
+	const few, growth = 16, 4
 	lo, hi := message.Key{}, message.EndKey
+	step, gap := uint64(1), true // gap says that no key is known to be near hi
 	for above := set.Below(hi).Count - rank; above > 0; {
-		mid := message.Key{Stamp: lo.Stamp + (hi.Stamp-lo.Stamp)/2}
+		if gap && above > few && hi.Stamp > lo.Stamp+1 {
+			if top := set.KeysBelow(hi, 1, nil); len(top) > 0 && top[0].Stamp >= lo.Stamp && top[0].Stamp < hi.Stamp {
+				hi = message.Key{Stamp: top[0].Stamp + 1}
+			}
+		}
+		mid := message.Key{Stamp: max(lo.Stamp+(hi.Stamp-lo.Stamp)/2, hi.Stamp-min(step, hi.Stamp))}
 		if mid.Stamp == lo.Stamp {
 			top := hi.Tag
 			if hi.Stamp > lo.Stamp {
@@ -74,8 +81,9 @@ func KeyAt(set Ordered, rank int) message.Key {
 			}
 			break
 		}
-		if under := set.Below(mid).Count; under > rank {
-			hi, above = mid, under-rank
+		under := set.Below(mid).Count
+		if gap = under == rank+above; under > rank {
+			hi, above, step = mid, under-rank, min(step, math.MaxUint64/growth)*growth
 		} else {
 			lo = mid
 		}

@@ -54,5 +54,8 @@ func (n *Node) Check() error {
 	return cmp.Or(n.broadcast.Check(), n.base.Views.Check())
 }
 
+// ShortOfCPU reports whether the node is throttled, or its timers have lately had to wait for a core.
+func (n *Node) ShortOfCPU() bool { return n.flow.ShortOfCPU() }
+
 // Throttled reports whether the node keeps standing still under traffic, for want of CPU.
 func (n *Node) Throttled() bool { return n.base.Throttled() }

@@ -100,7 +100,10 @@ func split(set Set, r wire.Range, floor, top message.Summary, c cuts) (parts []w
 	for hi := r.Hi; ; c.size *= c.growth {
 		lo, below := r.Lo, floor
 		if cut := top.Count - c.size; cut > floor.Count && len(parts) < c.most-1 {
-			lo = between(set.KeyAt(cut-1), set.KeyAt(cut))
+			lo = set.KeyAt(cut)
+			if under := set.KeysBelow(lo, 1, make([]message.Key, 0, 1)); len(under) > 0 {
+				lo = between(under[0], lo)
+			}
 			below = set.Below(lo)
 		}
 		parts = append(parts, wire.Part{Range: wire.Range{Lo: lo, Hi: hi}, Summary: top.Minus(below)})

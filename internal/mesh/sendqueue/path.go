@@ -128,6 +128,9 @@ func (q *Queue) SetQuickestTrip(trip time.Duration) { q.quickestTrip = trip }
 
 // Doubt surveys a link's path, unless that has lately been done.
 func (q *Queue) Doubt(now time.Duration, slot link.Slot) {
+	if q.leeway(slot) > 0 && !q.Path(slot).Narrow() { // the stops of a throttled end would pass for a narrow path
+		return
+	}
 	if mark.On("surveys") && q.Path(slot).Doubt(now) {
 		q.sendTimed(now, slot, 0)
 	}
@@ -151,7 +154,7 @@ func (q *Queue) watchPath(now time.Duration, slot link.Slot, p probe, ack wire.A
 		if jammed {
 			q.Doubt(now, slot)
 		}
-	case !ack.Timed:
+	case !ack.Timed, q.leeway(slot) > 0 && !o.path.Narrow():
 		o.path.EndSurvey(now)
 	default:
 		padding := o.path.Timed(now, link.Timing{Trip: trip, LeastTrip: o.window.leastTrip, Ahead: int(p.ahead), Delay: ack.Clock - uint16(p.at.Milliseconds())})

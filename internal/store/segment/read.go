@@ -78,6 +78,8 @@ type Reader struct {
 	Folder vfs.Folder
 	// Tries is how often a sector must fail to count as dead. With zero, a failure ends the reading.
 	Tries int
+	// Pause, if set, is called between the pieces of a Seal.
+	Pause func()
 
 	Err   error // why some file was not read to its end
 	Holes []Hole

@@ -9,6 +9,9 @@ import (
 	"floodlight.example/floodlight/internal/store/format"
 )
 
+// pieceRecords take a server's core about a third of a millisecond to seal.
+const pieceRecords = 256
+
 // Sealing writes all that must outlive a closed segment's log, but for its keys.
 type Sealing struct {
 	Start   uint64 // that names the new files
@@ -27,13 +30,21 @@ func (r *Reader) Seal(s Sealing) (made []File, dates [format.Log + 1]format.Date
 	name := func(shelf format.Shelf, extra uint64) format.Name {
 		return format.Name{Shelf: shelf, Start: s.Start, Segment: s.Summary.Segment, Extra: extra}
 	}
+	pause, count := func() {}, 0
+	if r.Pause != nil {
+		pause = r.Pause
+	}
 	finish := func(w *Writer) {
+		pause()
 		var f File
 		if f, err = w.Finish(errors.Join(err, r.Err)); err == nil {
 			made = append(made, f)
 		}
 	}
 	for record, in := range r.merged(s.Files, s.Summary.To) {
+		if count++; count%pieceRecords == 0 {
+			pause()
+		}
 		m, malformed := message.Glance(record.Payload)
 		if malformed != nil {
 			continue

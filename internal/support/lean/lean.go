@@ -34,10 +34,14 @@ const (
 // A process that is short of CPU has thriftyGarbageBytes. Each collection takes a few milliseconds, however little it frees.
 const thriftyGarbageBytes = 8 << 20
 
-var thrifty atomic.Bool
+var thrifty, limited atomic.Bool
 
-// SpareCPU trades memory for fewer collections, from the next on, in a process that has called Runtime.
-func SpareCPU(spare bool) { thrifty.Store(spare) }
+// SpareCPU trades memory for fewer collections, in a process that has called Runtime.
+func SpareCPU(on bool) {
+	if thrifty.Store(on); on && limited.Load() {
+		setGarbage()
+	}
+}
 
 // spare is what Runtime has set aside.
 var spare struct {
@@ -72,12 +76,18 @@ func Runtime() {
 		spare.threads = min(runtime.GOMAXPROCS(1), mostThreads)
 	}
 	if os.Getenv("GOGC") == "" {
+		limited.Store(true)
 		limitGarbage(struct{}{})
 	}
 }
 
 // limitGarbage runs again after each collection.
 func limitGarbage(struct{}) {
+	setGarbage()
+	runtime.AddCleanup(new(*byte), limitGarbage, struct{}{})
+}
+
+func setGarbage() {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	percent := garbagePercent(live[0].Value.Uint64())
@@ -90,7 +100,6 @@ func limitGarbage(struct{}) {
 		percent = max(percent, int(100*burstGarbageBytes/max(live[0].Value.Uint64(), 2*garbageBytes)))
 	}
 	debug.SetGCPercent(percent)
-	runtime.AddCleanup(new(*byte), limitGarbage, struct{}{})
 }
 
 func garbagePercent(liveBytes uint64) int {
