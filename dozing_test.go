@@ -42,3 +42,19 @@ func TestAppIsToldWhenItsDeviceMaySleep(t *testing.T) {
 		}
 	})
 }
+
+func TestBatteryIsAskedAboutOnlyWhileThereIsOne(t *testing.T) {
+	inMesh(t, func(t *testing.T, mesh *meshtest.Mesh) {
+		var asked [2]atomic.Int32
+		for i, name := range []string{"desk", "phone"} {
+			must(mesh.Add(name, func(cfg *floodlight.Config) {
+				if cfg.BatteryLow = func() bool { return asked[i].Add(1) > 0 }; name == "phone" {
+					cfg.Radio = onBattery{cfg.Radio}
+				}
+			}))
+		}
+		if time.Sleep(100 * time.Second); asked[0].Load() != 0 || asked[1].Load() < 3 || asked[1].Load() > 4 {
+			t.Errorf("in 100 s the desk has asked %d times, and the phone %d", asked[0].Load(), asked[1].Load())
+		}
+	})
+}

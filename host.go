@@ -67,7 +67,7 @@ func (n *Node) callInCrowd(kind Kind, request func() error) error {
 func (n *Node) deliver(events []radio.Event) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !n.closed && n.core.Throttled() {
+	if !n.closed && n.core.Throttled() && n.core.Leaf() {
 		n.giveWay()
 	}
 	if n.closed {
@@ -90,7 +90,7 @@ func (n *Node) helpers() int {
 	return min(runtime.GOMAXPROCS(0)-1, most)
 }
 
-// giveWay lets a throttled node finish a sync, and answer its application, before it reads on. Each of their many steps
+// giveWay lets a throttled leaf finish a sync, and answer its application, before it reads on. Each of their many steps
 // would otherwise wait for the CPU behind another read. A disk that is slow holds up the radio only for syncPatience.
 func (n *Node) giveWay() {
 	left := n.syncedFrom + syncPatience - n.now()
@@ -124,12 +124,28 @@ func (n *Node) maintain(now time.Duration) {
 		n.lookAtClock()
 		n.store.SpareCPU(n.core.Throttled())
 		n.store.Maintain()
-		n.core.SetBattery(n.radio.Limits().Battery)
+		n.lookAtBattery(now)
 		n.logOtherVersion(now)
 	}
 	if short := n.core.ShortOfCPU(); short != n.shortOfCPU {
 		n.shortOfCPU = short
 		lean.SpareCPU(short)
+	}
+}
+
+func (n *Node) lookAtBattery(now time.Duration) {
+	const period = 30 * time.Second
+	battery := n.radio.Limits().Battery
+	if n.core.SetBattery(battery); !battery {
+		n.core.SetLowBattery(false)
+	} else if now >= n.batteryAt {
+		n.batteryAt = now + period
+		go func() { // the system may be slow to say
+			low := n.batteryLow()
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.core.SetLowBattery(low)
+		}()
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"floodlight.example/floodlight/internal/store"
 	"floodlight.example/floodlight/internal/store/whereabouts"
 	"floodlight.example/floodlight/internal/support/alarm"
+	"floodlight.example/floodlight/internal/support/power"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -39,18 +40,22 @@ type Config struct {
 	// Dozing is told true when the device may be suspended, and false when it must stay awake again. Meanwhile, wake it
 	// for each of the radio's events, and at least every 30 s. It must be quick, and must not call the node.
 	Dozing func(bool)
+	// BatteryLow says whether the device is under 15% of its battery, and not charging. The node then relays only where there
+	// is no other way. It is asked every 30 s while the radio says that it has a battery. By default a laptop's system says.
+	BatteryLow func() bool
 }
 
 // Node is one phone in the mesh. Its methods may be called from any goroutine.
 type Node struct {
-	radio    radio.Radio
-	clock    func() time.Time
-	now      func() time.Duration
-	onDozing func(bool)
-	logger   *slog.Logger
-	meanings Meanings
-	folder   [16]byte
-	starts   store.Starts
+	radio      radio.Radio
+	clock      func() time.Time
+	now        func() time.Duration
+	onDozing   func(bool)
+	batteryLow func() bool
+	logger     *slog.Logger
+	meanings   Meanings
+	folder     [16]byte
+	starts     store.Starts
 
 	syncs     chan func() error
 	crowd     chan struct{} // see callInCrowd
@@ -71,6 +76,7 @@ type Node struct {
 	timer        alarm.Alarm
 	timerAt      time.Duration
 	upkeepAt     time.Duration
+	batteryAt    time.Duration
 	dozing       bool
 	shortOfCPU   bool
 	lastTicket   uint64
@@ -110,6 +116,9 @@ func Open(cfg Config) (*Node, error) {
 	}
 	if n.clock == nil {
 		n.clock = n.machineClock
+	}
+	if n.batteryLow = cfg.BatteryLow; n.batteryLow == nil {
+		n.batteryLow = power.Low
 	}
 	if n.meanings = cfg.Meanings; n.meanings == nil {
 		n.meanings = noMeanings{}

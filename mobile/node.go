@@ -13,12 +13,14 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/station"
 	"floodlight.example/floodlight/internal/support/logqueue"
+	"floodlight.example/floodlight/internal/support/power"
 	"floodlight.example/floodlight/internal/web/api/schema"
 )
 
@@ -66,9 +68,10 @@ func NewConfig(dir string) *Config { return &Config{Dir: dir} }
 
 // Node is one phone in the mesh. Its methods may be called from any thread.
 type Node struct {
-	node    *floodlight.Node
-	station *station.Station
-	log     *logqueue.Writer
+	node       *floodlight.Node
+	station    *station.Station
+	log        *logqueue.Writer
+	batteryLow *atomic.Bool
 }
 
 // Open starts a node and its radio.
@@ -89,11 +92,19 @@ func Open(config *Config) (_ *Node, err error) {
 	if cfg.Radio, err = config.radio(cfg.Logger); err != nil {
 		return nil, err
 	}
+	batteryLow := new(atomic.Bool)
+	cfg.BatteryLow = func() bool { return batteryLow.Load() || power.Low() }
 	s, err := station.Open(cfg, callsBytes)
 	if err != nil {
 		return nil, coded(err)
 	}
-	return &Node{node: s.Node, station: s, log: log}, nil
+	return &Node{node: s.Node, station: s, log: log, batteryLow: batteryLow}, nil
+}
+
+// SetBattery takes each change of the device's charge. Under 15%, and not charging, the node relays only where there is
+// no other way. That takes up to half a minute. A negative percent means that it is not known.
+func (n *Node) SetBattery(percent int, charging bool) {
+	n.batteryLow.Store(power.LowAt(percent, charging))
 }
 
 // Close leaves the mesh, stops the radio and frees the folder. Calls that are waiting fail with "closed".

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"floodlight.example/floodlight/android/internal/say"
+	"floodlight.example/floodlight/internal/support/power"
 	"floodlight.example/floodlight/radio/lan"
 )
 
@@ -23,13 +24,14 @@ var (
 
 // facts are what Java has read from Android. One that it could not read is left out, and is not held against the phone.
 type facts struct {
-	sdk      int
-	language say.Language
-	model    string
-	webView  string   // its version
-	death    string   // how the node before this one ended
-	awakeS   string   // for how long the service has held its wake lock
-	refused  []string // permissions
+	sdk        int
+	language   say.Language
+	model      string
+	webView    string   // its version
+	death      string   // how the node before this one ended
+	awakeS     string   // for how long the service has held its wake lock
+	refused    []string // permissions
+	batteryLow bool
 	// lacks has those of "bluetoothLE", "bluetooth", "location", "notifications", "background" and "opened" that are false.
 	lacks    map[string]bool
 	networks []network // that other phones may be on
@@ -56,6 +58,10 @@ func parseFacts(words []string) *facts {
 			f.death = value
 		case "awakeS":
 			f.awakeS = value
+		case "battery": // its percent, and whether it is charging
+			level, charging, _ := strings.Cut(value, " ")
+			percent, err := strconv.Atoi(level)
+			f.batteryLow = err == nil && power.LowAt(percent, charging == "true")
 		case "refused":
 			f.refused = append(f.refused, strings.TrimPrefix(value, permission))
 		case "interface":

@@ -60,7 +60,8 @@ func (a *app) openNode() (_ *node, err error) {
 	}
 	both := wakeful{multi.New(wifi, n.bluetooth), a.java.awake}
 	a.java.setDozing(false)
-	if n.Station, err = station.Open(floodlight.Config{Dir: dir, Radio: both, Logger: a.log, Dozing: a.java.setDozing}, callsBytes); err != nil {
+	cfg := floodlight.Config{Dir: dir, Radio: both, Logger: a.log, Dozing: a.java.setDozing, BatteryLow: func() bool { return a.facts.Load().batteryLow }}
+	if n.Station, err = station.Open(cfg, callsBytes); err != nil {
 		a.java.setDozing(true)
 		return nil, err
 	}

@@ -77,8 +77,11 @@ func (f *Flow) timeToPullAll(word gossip.Word, perSecond float64) time.Duration 
 	return f.timeToFetch(f.Puller.Owed(f.Now, word), perSecond)
 }
 
-// Pullers is the neighbours that get no pushes of status. Over a bridge there is no other link to pull from.
-func (f *Flow) Pullers() link.Set { return f.pullingPeers &^ f.Tree.Bridges() }
+// Pullers is the neighbours that get no pushes of status. Over a bridge there is no other link to pull from,
+// so only a throttled leaf does that.
+func (f *Flow) Pullers() link.Set {
+	return f.pullingPeers &^ (f.pullingPeers & f.Tree.Bridges()).Where(func(s link.Slot) bool { return f.FramesApart(s) < leafApart })
+}
 
 // hearFlags takes a neighbour's flags.
 func (f *Flow) hearFlags(s link.Slot, flags wire.AdvertFlags) {

@@ -28,6 +28,9 @@ type slowness struct {
 
 // slowToll makes it a leaf.
 func (f *Flow) slowToll() uint32 {
+	if f.spared() {
+		return mostToll
+	}
 	times := max(f.typicalRate/f.takes()-1, 0)
 	if f.presence.Returning() && f.Medium.Slow() {
 		if mark.On("returning-toll") {

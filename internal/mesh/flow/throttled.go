@@ -102,7 +102,7 @@ func (f *Flow) reviewThrottle() {
 }
 
 func (f *Flow) reviewStraggling() {
-	if f.leaf() {
+	if f.Leaf() {
 		f.leafAt = f.Now
 	}
 	straggler := f.outrun && (2*f.throttledPeers().Len() < f.Up().Len() || mark.Off("stragglers-only"))
@@ -115,7 +115,8 @@ func (f *Flow) reviewStraggling() {
 	}
 }
 
-func (f *Flow) leaf() bool { return f.Tree.Branches().Len() <= 1 }
+// Leaf reports whether the node relays for no other.
+func (f *Flow) Leaf() bool { return f.Tree.Branches().Len() <= 1 }
 
 func (f *Flow) throttledPeers() link.Set {
 	return f.Up().Where(func(s link.Slot) bool { return f.FramesApart(s) > 0 })
@@ -145,7 +146,7 @@ func (f *Flow) AskForGathering() {
 		case !f.Throttled():
 		case f.thrifty && !f.broadcast.Eager().Has(s):
 			apart = lazyApart
-		case f.thrifty && f.leaf():
+		case f.thrifty && f.Leaf():
 			apart = leafApart
 		default:
 			apart = relayApart
@@ -166,12 +167,6 @@ func (f *Flow) unwanted(s link.Slot) bool {
 // FramesApart is the time that a throttled neighbour wants between a link's frames, or zero.
 func (f *Flow) FramesApart(s link.Slot) time.Duration { return f.slots[s].theirApart }
 
-// Abdicates reports whether the node would hand over the role of root, which no toll can make a leaf of.
-// Among throttled neighbours the role would never come to rest.
-func (f *Flow) Abdicates() bool {
-	return f.straggler && f.throttledPeers() == 0 && mark.On("throttled-root")
-}
-
 // hopeless reports whether the status that a leaf is told of now will come too late. Until then, to be told costs it less than a search.
 func (f *Flow) hopeless() bool {
 	const fewest = 1024
@@ -184,7 +179,7 @@ func (f *Flow) hopeless() bool {
 // Defers reports whether a message that a link has pushed is to be taken only as word of it. A leaf that has just found
 // itself throttled has seconds of such status in its radio, and each SOS would wait for the checks of all before it.
 func (f *Flow) Defers(s link.Slot, key message.Key) bool {
-	return f.thrifty && key.Kind() == message.Status && f.broadcast.Eager().Has(s) && !f.Tree.Bridges().Has(s) &&
+	return f.thrifty && key.Kind() == message.Status && f.broadcast.Eager().Has(s) &&
 		f.Puller.Asked(key) == 0 && mark.On("deferred-status")
 }
 

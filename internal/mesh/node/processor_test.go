@@ -110,3 +110,23 @@ func TestAStarvedNodeGrantsBacklogTheLeastCredit(t *testing.T) {
 		t.Errorf("backlog got %.0f bytes a second, %.0f while the node was starved, and then %.0f", before, starved, after)
 	}
 }
+
+func TestStarvedNodeGrantsMoreTheLessItWaits(t *testing.T) {
+	granted := func(apart time.Duration) float64 {
+		r := newRig(t, wifi)
+		from, to := r.link(wire.Child|wire.CaughtUp), r.link(wire.Child|wire.CaughtUp)
+		for ; r.now < 10*time.Second; r.run(step) {
+			r.now += apart - step
+			for range apart / (2 * step) {
+				from.push(r.message(message.Status, 1000))
+			}
+			from.advertise()
+			to.advertise()
+		}
+		return wire.DecodeRate(to.heard.Credit)
+	}
+	// The tick of 100 ms is then 4 and 28 ms late.
+	if little, much := granted(26*time.Millisecond), granted(32*time.Millisecond); little < 2*much {
+		t.Errorf("backlog gets %.0f bytes a second after a short wait, and %.0f after a long one", little, much)
+	}
+}

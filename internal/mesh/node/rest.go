@@ -26,6 +26,9 @@ type rest struct {
 // SetBattery takes a change of radio.Limits.Battery.
 func (r *rest) SetBattery(battery bool) { r.battery = battery }
 
+// SetLowBattery says whether that is nearly flat.
+func (n *Node) SetLowBattery(low bool) { n.flow.SetLowBattery(low) }
+
 // Dozing reports whether the node is letting its device sleep, so that the host's own timers should too.
 func (n *Node) Dozing() bool { return n.dozing && n.base.Now >= n.broadcast.LiveUntil() }
 

@@ -60,6 +60,7 @@ func (n *Node) Decide(now time.Duration, ticket uint64) {
 // Synced reports the end of the sync that Host.StartSync began.
 func (n *Node) Synced(now time.Duration, err error) {
 	n.at(now)
+	n.flow.NoteSynced()
 	n.holdings.Synced(err)
 	n.custody.Synced(err)
 	n.keeper.Synced(err, n.custody.Saved)

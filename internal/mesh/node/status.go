@@ -54,6 +54,9 @@ func (n *Node) Check() error {
 	return cmp.Or(n.broadcast.Check(), n.base.Views.Check())
 }
 
+// Leaf reports whether the node relays for no other.
+func (n *Node) Leaf() bool { return n.flow.Leaf() }
+
 // ShortOfCPU reports whether the node is throttled, or its timers have lately had to wait for a core.
 func (n *Node) ShortOfCPU() bool { return n.flow.ShortOfCPU() }
 

@@ -253,3 +253,18 @@ func TestWindowStaysOpenForAThrottledNeighbourThatAnswersLate(t *testing.T) {
 		t.Errorf("it fell %d SOS behind", most)
 	}
 }
+
+func TestThrottledLeafTakesPushedStatusOnlyAsWordOfIt(t *testing.T) {
+	r, parent, _ := throttledLeaf(t)
+	parent.withholds = true
+	status, sos := r.message(message.Status, 20), r.message(message.SOS, 20)
+	parent.push(status)
+	parent.push(sos)
+	if r.run(step); r.disk.Has(status.Key) || !r.disk.Has(sos.Key) {
+		t.Errorf("it has the status (%t), and the SOS (%t)", r.disk.Has(status.Key), r.disk.Has(sos.Key))
+	}
+	parent.withholds = false
+	if r.run(20 * time.Second); !r.disk.Has(status.Key) {
+		t.Error("it never fetches the status")
+	}
+}

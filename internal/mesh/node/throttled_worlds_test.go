@@ -128,3 +128,12 @@ func TestKnownBugSurgeIsLateBehindAThrottledPhoneThatSOSNearlyFill(t *testing.T)
 	must(t, err)
 	knownbug.Shows(t, r.Err())
 }
+
+func TestThrottledPhoneWithOneLinkHasEachSOSInTime(t *testing.T) {
+	t.Parallel()
+	s := busyRow(0.005, 25)
+	s.Phones[slowPhone].X, s.Phones[slowPhone].Cap, s.DurationS = -110, 1, 130
+	if r := runRow(t, s, false); r.Refused != 0 || r.SOSSpreadP99S > 4 || r.Coverage != 1 {
+		t.Errorf("%d refused; at p99 an SOS takes %v s; the coverage is %v", r.Refused, r.SOSSpreadP99S, r.Coverage)
+	}
+}

@@ -25,8 +25,11 @@ func (t *Tree) loseLink(now time.Duration, s link.Slot, child bool) {
 	}
 }
 
-// Abdicate has a root name a successor, as if it had lost a child.
-func (t *Tree) Abdicate() { t.restless = t.root }
+// Abdicate is NameSuccessor among some links, for a root that has lost no child.
+func (t *Tree) Abdicate(among link.Set) link.Slot {
+	t.restless = t.root
+	return t.nameSuccessor(among)
+}
 
 // secede leaves the label to the successor. The new one is ranked without that subtree, or it could beat the old.
 func (t *Tree) secede(now time.Duration) {
@@ -49,12 +52,14 @@ func (t *Tree) giveWay(now time.Duration, s link.Slot) {
 }
 
 // NameSuccessor returns the link, if any, that is to be told now to take over as the root.
-func (t *Tree) NameSuccessor() link.Slot {
+func (t *Tree) NameSuccessor() link.Slot { return t.nameSuccessor(t.up) }
+
+func (t *Tree) nameSuccessor(among link.Set) link.Slot {
 	successor := link.None
 	if !t.root || !t.restless || t.successor != 0 {
 		return successor
 	}
-	for s := range t.liveChildren().All() {
+	for s := range (t.liveChildren() & among).All() {
 		if successor == link.None || t.neighbours[s].Size > t.neighbours[successor].Size {
 			successor = s
 		}

@@ -31,7 +31,8 @@ const (
 	burstTime         = time.Second
 )
 
-// A process that is short of CPU has thriftyGarbageBytes. Each collection takes a few milliseconds, however little it frees.
+// A process that is short of CPU has as much as is live, from thriftyGarbageBytes to a burst's.
+// Each collection takes a few milliseconds, however little it frees.
 const thriftyGarbageBytes = 8 << 20
 
 var thrifty, limited atomic.Bool
@@ -92,7 +93,8 @@ func setGarbage() {
 	metrics.Read(live)
 	percent := garbagePercent(live[0].Value.Uint64())
 	if thrifty.Load() {
-		percent = max(percent, int(100*thriftyGarbageBytes/max(live[0].Value.Uint64(), garbageBytes)))
+		bytes := max(live[0].Value.Uint64(), garbageBytes)
+		percent = max(percent, int(100*min(max(bytes, thriftyGarbageBytes), burstGarbageBytes)/bytes))
 	}
 	spare.Lock()
 	defer spare.Unlock()

@@ -2,4 +2,4 @@
 
 package power
 
-func offMains() bool { return false }
+func askSystem() supply { return supply{} }

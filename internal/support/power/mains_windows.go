@@ -8,11 +8,14 @@ import (
 
 var powerStatus = windows.NewLazySystemDLL("kernel32.dll").NewProc("GetSystemPowerStatus")
 
-func offMains() bool {
+func askSystem() supply {
 	var status struct {
-		mains byte // 0 for off, 1 for on, and 255 for unknown
-		_     [2]uint32
+		mains   byte // 0 for off, 1 for on, and 255 for unknown
+		_       byte
+		percent byte // 255 for unknown
+		_       [2]uint32
 	}
 	ok, _, _ := powerStatus.Call(uintptr(unsafe.Pointer(&status)))
-	return ok != 0 && status.mains == 0
+	battery := ok != 0 && status.mains == 0
+	return supply{battery, LowAt(int(status.percent), !battery)}
 }

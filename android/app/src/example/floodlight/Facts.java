@@ -10,6 +10,7 @@ import android.net.ConnectivityManager;
 import android.net.LinkProperties;
 import android.net.Network;
 import android.net.NetworkCapabilities;
+import android.os.BatteryManager;
 import android.os.Build;
 import android.os.PowerManager;
 import android.util.Log;
@@ -60,6 +61,10 @@ final class Facts {
         }
         facts.add("notifications=" + Tray.allowed(context));
         facts.add("background=" + context.getSystemService(PowerManager.class).isIgnoringBatteryOptimizations(name));
+        BatteryManager battery = context.getSystemService(BatteryManager.class);
+        if (battery != null) {
+            facts.add("battery=" + battery.getIntProperty(BatteryManager.BATTERY_PROPERTY_CAPACITY) + " " + battery.isCharging());
+        }
         BluetoothAdapter adapter = adapter(context);
         facts.add("bluetoothLE=" + packages.hasSystemFeature(PackageManager.FEATURE_BLUETOOTH_LE));
         facts.add("bluetooth=" + (adapter != null && adapter.isEnabled()));
