@@ -10,7 +10,8 @@ import (
 )
 
 // A processor shows its rate only when it is full: what it takes while messages queue for it. Their queue is mostly at the
-// neighbours that push them, so the node goes by the mesh's. If that is another place's, the node's rate is that place's too.
+// neighbours that push them, so the node goes by how late they come. If that is for another place's sake, the node's rate is
+// that place's too. It does not go by word of the mesh's delay, or one late phone would have every starved one report.
 // journal/design/slow-phones.md has the figures.
 const (
 	// It counts as full from a queue of fullAt, and tries for more under one of clearAt.
@@ -34,7 +35,7 @@ func (f *Flow) pressed() bool {
 
 // reportRoom tells admission of a processor that messages must wait for.
 func (f *Flow) reportRoom(elapsed time.Duration) {
-	queued := max(f.Tree.MeshPressure(), f.admission.FreshDelay()) - f.Tree.Phones().UsualWorst()
+	queued := f.admission.FreshDelay() - f.Tree.Phones().UsualWorst()
 	grow := func(by time.Duration) { f.mostRate *= math.Exp(elapsed.Seconds() / by.Seconds()) }
 	switch {
 	case f.TooSlow() || mark.Off("processor-room"):

@@ -110,11 +110,13 @@ func TestStatusIsRefusedInTimeForAThrottledPhoneThatIsTheOnlyWay(t *testing.T) {
 func TestStatusIsSavedAgainOnceAThrottledPhoneHasItsCPU(t *testing.T) {
 	r, parent, _ := throttledLeaf(t)
 	r.link(wire.Child | wire.CaughtUp)
-	parent.amend = func(a *wire.Advert) { a.Pressure = 12 }
-	if r.stumble(parent, 8*time.Second); r.status().Room == 0 || r.status().Narrowest != credit.Processor {
+	for range 25 {
+		parent.pushAged(20, 4*time.Second)
+		r.stumble(parent, step)
+	}
+	if r.status().Room == 0 || r.status().Narrowest != credit.Processor {
 		t.Fatalf("it tells of room for %v bytes a second, for the cause %v", r.status().Room, r.status().Narrowest)
 	}
-	parent.amend = nil
 	if r.runLate(parent, time.Minute, 0); r.status().Room != 0 {
 		t.Errorf("it still tells of room for %v bytes a second", r.status().Room)
 	}
