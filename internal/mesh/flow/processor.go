@@ -29,7 +29,7 @@ const (
 	// Meanwhile it grants old messages starvedCredit of its radio, and then twice as much for each recovery.
 	starvedCredit, recovery = 0.007, 1500 * time.Millisecond
 	// That is for a tick that waits fullWait, on a machine that is full. The credit grows as the wait falls.
-	fullWait = 16 * time.Millisecond
+	fullWait = 32 * time.Millisecond
 	// In a large cluster, where the waits of many hops add up, it also leaves starvedSpacing between syncs.
 	starvedSpacing = 500 * time.Millisecond
 	// A tick that is over longestWait late was held by a pause, and not by other work.
