@@ -40,29 +40,29 @@ const (
 
 // chores is the work that is done beside the store's calls. It reads only what never changes.
 type chores struct {
-	wake     func()
-	done     chan func() // the ends of chores, which change the store
-	busy     [lanes]int
-	resting  [lanes]bool // after a failure, until the next round of upkeep
-	failing  [lanes]bool // and that has been logged
-	mayBegin bool        // something has changed since begin last looked
-	round    int
-	seconds  int // that the rounds have taken, which are far apart on a resting node
-	roundAt  time.Time
-	hurried  bool // a start is waiting for them
-	closing  bool
-	sparing  bool        // see SpareCPU
-	paced    atomic.Bool // so the seals that are under way pause
+	wake       func()
+	done       chan func() // the ends of chores, which change the store
+	busy       [lanes]int
+	resting    [lanes]bool // after a failure, until the next round of upkeep
+	failing    [lanes]bool // and that has been logged
+	mayBegin   bool        // something has changed since begin last looked
+	round      int
+	seconds    int // that the rounds have taken, which are far apart on a resting node
+	roundAt    time.Time
+	hurried    bool // a start is waiting for them
+	closing    bool
+	shortOfCPU bool        // see SpareCPU
+	paced      atomic.Bool // so the seals that are under way pause
 }
 
 // A node that spares its CPU scrubs in one of sparingRounds, and rests for sealPause after each piece of a seal.
 const sparingRounds, sealPause = 8, 150 * time.Millisecond
 
 // SpareCPU has chores that nobody waits for leave the CPU to messages. One seal can take a starved node's share of several seconds.
-func (s *Store) SpareCPU(spare bool) { s.sparing = spare }
+func (s *Store) SpareCPU(spare bool) { s.shortOfCPU = spare }
 
 func (s *Store) reviewPace() {
-	s.paced.Store(s.sparing && !s.refused && s.busy[sealing] < mostAtOnce && s.hasAmpleRoom())
+	s.paced.Store(s.shortOfCPU && !s.refused && s.busy[sealing] < mostAtOnce && s.hasAmpleRoom())
 }
 
 // pace is for a chore.

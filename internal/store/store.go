@@ -205,7 +205,7 @@ func (s *Store) Maintain() {
 	s.retryRenewing()
 	s.reviewRuns()
 	s.reviewPath()
-	if !s.sparing || s.round%sparingRounds == 0 {
+	if !s.shortOfCPU || s.round%sparingRounds == 0 {
 		s.scrub()
 	}
 	s.reviewLimit()
