@@ -172,7 +172,7 @@ func (o *official) undoExercise(args []string) error {
 }
 
 func (o *official) noteIfAlone(sent int) {
-	if o.status.Alone && sent > 0 {
+	if o.status.Alone && !hearsGateways(o.status) && sent > 0 {
 		o.cmd.PrintErrln(savedAlone)
 	}
 }

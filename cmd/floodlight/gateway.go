@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"floodlight.example/floodlight/client"
 	"floodlight.example/floodlight/internal/dispatch/gatewayhost"
 	"floodlight.example/floodlight/internal/gateway"
 	"floodlight.example/floodlight/internal/modem"
@@ -118,6 +119,8 @@ func (f *gatewayFlags) through(address, usualPort string, usualBaud int, drive f
 		return drive(ctx, wire)
 	}
 }
+
+func hearsGateways(s client.Status) bool { return s.Gateway != nil && len(s.Gateway.Heard) > 0 }
 
 // printGateway adds its rows to the table of a node's status.
 func printGateway(table io.Writer, g *gatewayhost.Status) {

@@ -102,7 +102,7 @@ func (f *sendFlags) run(cmd *cobra.Command, c *client.Client, args []string) err
 	if _, err := fmt.Fprintln(cmd.OutOrStdout(), id); err != nil {
 		return err
 	}
-	if status, err := c.Status(ctx); err == nil && status.Alone {
+	if status, err := c.Status(ctx); err == nil && status.Alone && !hearsGateways(status) {
 		cmd.PrintErrln(savedAlone)
 	}
 	return nil

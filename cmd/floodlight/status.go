@@ -135,6 +135,8 @@ func describeCauses(counts map[string]uint64) string {
 func nodeStates(s client.Status) []string {
 	states := []string{"up to date with its neighbours"}
 	switch {
+	case s.Alone && hearsGateways(s):
+		states[0] = "linked to no node, so only what its gateway carries leaves it"
 	case s.Alone:
 		states[0] = "alone, so messages wait here until it finds a neighbour"
 	case s.CatchingUp && s.Missing > 0 && s.Missing == s.Unavailable:

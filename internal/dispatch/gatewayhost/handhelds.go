@@ -77,12 +77,8 @@ func (h *handhelds) run(ctx context.Context) {
 func (h *handhelds) save(ctx context.Context, text modem.Text) error {
 	who, in := call.Speaker{Devices: []string{fmt.Sprintf("%s%08x", handheldMark, text.Node)}, Via: "Meshtastic"}, intentOf(text)
 	key := fmt.Sprint("handheld ", text.Node, text.Number)
-	var open []floodlight.ID
-	patient, cancel := context.WithTimeout(ctx, indexPatience)
-	defer cancel()
-	_ = h.Index.ReadAll(patient, func(v *index.View) { open, _ = v.Involving(who.Devices[0], 1) }) // or it is a new call
 	var id floodlight.ID
-	if len(open) > 0 {
+	if open := h.openCalls(ctx, who.Devices[0], text.Node); len(open) > 0 {
 		update := in
 		update.Act = call.Update
 		saved, err := h.Writer.Act(ctx, open[0], who, update, key)
@@ -102,6 +98,24 @@ func (h *handhelds) save(ctx context.Context, text modem.Text) error {
 	h.change(func(s *Status) { s.HandheldTexts++ })
 	h.listen(id, text.Handheld)
 	return nil
+}
+
+// openCalls has a handheld's latest. If the index is slow, that is the last that it made, since its words must not wait.
+func (h *handhelds) openCalls(ctx context.Context, device string, node uint32) (open []floodlight.ID) {
+	ctx, cancel := context.WithTimeout(ctx, indexPatience)
+	defer cancel()
+	if h.Index.ReadAll(ctx, func(v *index.View) { open, _ = v.Involving(device, 1) }) == nil {
+		return open
+	}
+	var last time.Time
+	h.memory.view(func(s *state) {
+		for name, t := range s.Calls {
+			if id, err := floodlight.ParseID(name); err == nil && t.Node == node && t.Wrote.After(last) {
+				open, last = []floodlight.ID{id}, t.Wrote
+			}
+		}
+	})
+	return open
 }
 
 // intentOf says in the text that it is unsigned, so that every release and every export shows that.

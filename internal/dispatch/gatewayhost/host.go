@@ -95,6 +95,7 @@ type Host struct {
 	signed    floodlight.Signed
 	memory    *memory
 	handhelds *handhelds
+	stopped   chan struct{}
 
 	mu       sync.Mutex
 	status   Status
@@ -105,7 +106,7 @@ type Host struct {
 // New makes one, which does nothing until Run.
 func New(at Station, cfg Config) *Host {
 	at.Logger = cmp.Or(at.Logger, slog.New(slog.DiscardHandler)).With("modem", cfg.Modem)
-	h := &Host{Config: cfg, Station: at, signed: floodlight.Signed{Node: at.Node}, memory: recall(at.Dir, at.Logger)}
+	h := &Host{Config: cfg, Station: at, signed: floodlight.Signed{Node: at.Node}, memory: recall(at.Dir, at.Logger), stopped: make(chan struct{})}
 	h.handhelds = newHandhelds(h)
 	return h
 }
@@ -129,6 +130,7 @@ func (h *Host) change(change func(*Status)) {
 
 // Run keeps the gateway going until ctx ends.
 func (h *Host) Run(ctx context.Context) {
+	defer close(h.stopped)
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { h.handhelds.run(ctx) })

@@ -116,7 +116,7 @@ type island struct {
 func newIsland(t *testing.T, cfg gatewayhost.Config) *island {
 	i := &island{t: t, dir: t.TempDir(), cfg: cfg}
 	i.start()
-	t.Cleanup(func() { i.Close() })
+	t.Cleanup(i.stop)
 	return i
 }
 
@@ -125,8 +125,14 @@ func (i *island) start() {
 	i.gateway = i.StartGateway(i.cfg, slog.New(slog.NewTextHandler(i.t.Output(), nil)))
 }
 
-func (i *island) restart() {
+// stop waits for the gateway even if the disk stalls for longer than a station does.
+func (i *island) stop() {
 	i.Close()
+	<-i.gateway.Stopped()
+}
+
+func (i *island) restart() {
+	i.stop()
 	i.start()
 	await(i.t, "it made its first report", func() bool { return i.gateway.Status().Duty > 0 })
 }

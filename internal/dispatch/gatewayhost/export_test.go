@@ -1,0 +1,3 @@
+package gatewayhost
+
+func (h *Host) Stopped() <-chan struct{} { return h.stopped }
