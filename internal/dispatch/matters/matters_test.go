@@ -166,6 +166,25 @@ func TestSenderOfManyCallsPushesOutOnlyHerOwn(t *testing.T) {
 	h.ranks(t, floodlight.Lack{}, wantOrder([]floodlight.ID{first}, []floodlight.ID{honest}, []floodlight.ID{second}, []floodlight.ID{third}))
 }
 
+func TestFloodUnderManyKeysAndASlowClockLeavesRoomForCallsFromBeforeAndAfter(t *testing.T) {
+	h := newHistory(t)
+	before := h.call(1, call.Life)
+	h.now -= 86400
+	for i := range 2000 {
+		h.call(2000+i, call.Life)
+	}
+	h.now += 86400
+	for range 256 {
+		h.act(stranger, call.OnMyWay, floodlight.ID{1})
+	}
+	after := h.call(2, call.Life)
+	h.ranks(t, floodlight.Lack{}, func(t *testing.T, ids [][]floodlight.ID, _ []bool) {
+		if head := slices.Concat(ids[:100]...); !slices.Contains(head, before) || !slices.Contains(head, after) {
+			t.Errorf("of the first 100, one is from before: %v; and one from after: %v", slices.Contains(head, before), slices.Contains(head, after))
+		}
+	})
+}
+
 func TestPhoneThatReturnsIsToldFirstWhichOfItsCallsHaveEnded(t *testing.T) {
 	h := newHistory(t)
 	h.call(1, "")

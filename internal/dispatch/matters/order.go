@@ -34,9 +34,14 @@ func classOf(b index.Brief, left time.Time) class {
 	return ended
 }
 
+// So many places of history count as arriving together, and have so many calls in a turn.
+const stretchLength, stretchCalls = 256, 8
+
 // inOrder returns the indices of some calls. It puts the longest wait first where a life is in danger, as a desk does.
-// Elsewhere the latest is the likeliest to be still true. Within a class senders take turns, so that one who makes
-// thousands of calls pushes out only her own.
+// Elsewhere the latest is the likeliest to be still true.
+//
+// Keys and clocks are the sender's to choose, and the order of arrival is not. So within a class, stretches of history
+// take turns as well as senders, and a flood of calls under any keys pushes out little but itself.
 func inOrder(all []index.Brief, left time.Time) []int {
 	type place struct {
 		class    class
@@ -54,15 +59,23 @@ func inOrder(all []index.Brief, left time.Time) []int {
 	sooner := func(a, b place) int {
 		return cmp.Or(cmp.Compare(a.class, b.class), a.turn-b.turn, cmp.Compare(a.date, b.date), a.at-b.at)
 	}
-	slices.SortFunc(places, sooner)
-	turns := map[uint64]int{}
-	for i, p := range places {
-		if i > 0 && p.class != places[i-1].class {
-			clear(turns)
+	takeTurns := func(each int, groupOf func(index.Brief) uint64) {
+		turns := map[uint64]int{}
+		for i, p := range places {
+			if i > 0 && p.class != places[i-1].class {
+				clear(turns)
+			}
+			group := groupOf(all[p.at])
+			places[i].turn = max(p.turn, turns[group]/each)
+			turns[group]++
 		}
-		turns[all[p.at].Sender]++
-		places[i].turn = turns[all[p.at].Sender]
 	}
+	slices.SortFunc(places, sooner)
+	takeTurns(1, func(b index.Brief) uint64 { return b.Sender })
+	slices.SortFunc(places, func(a, b place) int {
+		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(all[a.at].Places[0], all[b.at].Places[0]))
+	})
+	takeTurns(stretchCalls, func(b index.Brief) uint64 { return uint64(b.Places[0]) / stretchLength })
 	slices.SortFunc(places, sooner)
 	sorted := make([]int, len(all))
 	for i, p := range places {
