@@ -2,7 +2,6 @@ package floodlight
 
 import (
 	"context"
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -170,21 +169,37 @@ func (n *Node) isReply(body []byte) bool {
 // Survey is a node, as a Ranker reads it that keeps no index of its own.
 type Survey struct{ *Node }
 
+// Part visits some messages, in no order. It fails if it may have left out one that the node still has.
+type Part func(visit func(Entry)) error
+
 // Parts have between them all the SOS, and all bodies that are About another, that were sent since some time. They have
-// some other messages too, and silently leave out what cannot be read. They may be read side by side, and do not hold up
-// the node. An Entry has only its Message and its cursors.
-func (s Survey) Parts(since time.Time) (parts []iter.Seq[Entry]) {
-	var readers []iter.Seq[store.Entry]
+// some other messages too. They may be read side by side, and do not hold up the node.
+func (s Survey) Parts(since time.Time) (parts []Part) {
 	_ = s.call(func() error { // a closed node has none
-		readers = s.store.Survey(uint32(min(max(since.Unix(), 0), math.MaxUint32)))
+		for _, v := range s.store.Surveys(uint32(min(max(since.Unix(), 0), math.MaxUint32))) {
+			parts = append(parts, func(visit func(Entry)) error { return s.readPart(v, visit) })
+		}
 		return nil
 	})
-	for _, read := range readers {
-		parts = append(parts, func(yield func(Entry) bool) {
-			read(func(e store.Entry) bool { return yield(exportEntry(e)) })
-		})
-	}
 	return parts
+}
+
+// readPart goes over a segment again whenever a file of it has been replaced meanwhile.
+func (s Survey) readPart(v store.Survey, visit func(Entry)) (err error) {
+	var seen []Cursor
+	for changed := true; changed; {
+		before := slices.Sorted(slices.Values(seen))
+		err = v.Read(func(e store.Entry) {
+			if _, again := slices.BinarySearch(before, e.At); !again {
+				seen = append(seen, e.At)
+				visit(exportEntry(e))
+			}
+		})
+		if closed := s.call(func() error { v, changed = s.store.Resurvey(v); return nil }); closed != nil {
+			return closed
+		}
+	}
+	return err
 }
 
 // Entry returns the message of history that has an id, if the node holds it and can read it at once.

@@ -18,7 +18,7 @@ const (
 	// The list is asked for again each time that calls have taken one part in relistShare of the limit. Making
 	// one may mean reading all that are held, which is four times as much.
 	relistShare = 8
-	// listRounds is the longest that files wait for a list that covers them.
+	// listRounds is the longest that files wait for a list that covers them, or for their piece.
 	listRounds = 60
 )
 
@@ -162,7 +162,7 @@ func (s *Store) keepMatters(g *stock, p *part) (waits bool) {
 	case len(numbers) == 0 || !p.hasCalls() || p.carried || p.matters || g.lostSome() || s.starved || s.headDue || s.blanks.short():
 		return false
 	case s.busy[wordKeeping] > 0:
-		return s.awaitsWords()
+		return s.awaitsWords() || s.awaited == 0 && s.round < s.wordsAt+listRounds
 	case s.readWords([]*part{p}):
 		return true
 	}

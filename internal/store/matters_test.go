@@ -169,3 +169,23 @@ func TestOwnSOSTakeTheRoomOfMatters(t *testing.T) {
 		t.Errorf("it saves %d of its own, and %d with no list", with, without)
 	}
 }
+
+func TestSurveyFollowsACallFromAFileThatHasGone(t *testing.T) {
+	t.Parallel()
+	l := newLister(t, 1<<20)
+	call := l.call()
+	l.open = [][]*message.Message{{call}}
+	survey := l.store.Surveys(0)[0]
+	finds := func() (found bool) {
+		must(t, survey.Read(func(e Entry) { found = found || e.Message.ID == call.ID }))
+		return found
+	}
+	if _, changed := l.store.Resurvey(survey); changed || !finds() {
+		t.Fatal("it has changed already, or lacks the call")
+	}
+	l.turnOver()
+	var changed bool
+	if survey, changed = l.store.Resurvey(survey); !changed || !finds() {
+		t.Errorf("it has changed: %v", changed)
+	}
+}

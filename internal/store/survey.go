@@ -1,7 +1,6 @@
 package store
 
 import (
-	"iter"
 	"slices"
 
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -10,27 +9,52 @@ import (
 	"floodlight.example/floodlight/internal/store/segment"
 )
 
-// Survey returns readers of the SOS and of the words on calls, which between them have all that were sent from some time
-// on. They may run on any goroutine, beside the store, and silently leave out what they cannot read.
-func (s *Store) Survey(unixSeconds uint32) (readers []iter.Seq[Entry]) {
+// Survey is the files of one segment that have its SOS and words on calls, as they were at some moment.
+type Survey struct {
+	segment, to, base uint64
+	since             uint32
+	files             []segment.File
+	reader            *segment.Reader
+}
+
+// Surveys have between them all of those that were sent from some time on.
+func (s *Store) Surveys(unixSeconds uint32) (all []Survey) {
 	for _, g := range s.segments {
-		files := slices.DeleteFunc(g.files(), func(f segment.File) bool { return !g.surveys(f.Shelf, unixSeconds) })
-		if len(files) == 0 {
-			continue
+		if v := s.surveyOf(g, unixSeconds); len(v.files) > 0 {
+			all = append(all, v)
 		}
-		reader, to, base := s.readerOf(g, false), min(g.To, s.synced.next), s.head.Base
-		readers = append(readers, func(yield func(Entry) bool) {
-			for m := range reader.Messages(files, to) {
-				if m.Number >= base {
-					m.Flags &^= format.Placed
-				}
-				if at, next := m.Cursors(); m.InHistory() && !yield(Entry{Message: m.Message, At: at, Next: next}) {
-					return
-				}
-			}
-		})
 	}
-	return readers
+	return all
+}
+
+func (s *Store) surveyOf(g *stock, since uint32) Survey {
+	files := slices.DeleteFunc(g.files(), func(f segment.File) bool { return !g.surveys(f.Shelf, since) })
+	return Survey{g.Segment, min(g.To, s.synced.next), s.head.Base, since, files, s.readerOf(g, false)}
+}
+
+// Resurvey reports whether a file of a survey has gone since, and if so returns the survey that takes its place.
+// What the file had may be in others by now.
+func (s *Store) Resurvey(old Survey) (v Survey, changed bool) {
+	in := s.between(old.segment, old.segment+1)
+	if len(in) == 0 {
+		return v, false
+	}
+	return s.surveyOf(in[0], old.since), slices.ContainsFunc(old.files, func(f segment.File) bool {
+		return !slices.ContainsFunc(in[0].parts, func(p *part) bool { return p.Name == f.Name })
+	})
+}
+
+// Read may run on any goroutine, beside the store. It passes over what is damaged or has gone, and fails if the disk does.
+func (v Survey) Read(visit func(Entry)) error {
+	for m := range v.reader.Messages(v.files, v.to) {
+		if m.Number >= v.base {
+			m.Flags &^= format.Placed
+		}
+		if m.InHistory() {
+			visit(entryOf(m))
+		}
+	}
+	return v.reader.Err
 }
 
 func (g *stock) surveys(shelf format.Shelf, unixSeconds uint32) bool {

@@ -29,6 +29,7 @@ For the node's own disk a guess could lose an open call. So each call that may h
 - Named keys go to the front of the lane for old SOS. The lane of orders has a fresh message's patience, and its last key goes first.
 - A plea is asked for only once its replies have come, since another link may be quicker.
 - Expired notices used to be named with the others, and 2,000 of them would take about 40 s of that link ahead of the open calls. They are now named only to a node that is short of room, which no search would bring them.
+- Turns by sender alone put 2,000 false calls, with fresh keys and a slow clock, ahead of every honest one. Now each 256 places of history take turns too, eight calls at a time. Times of arrival would not do, since a late call is dated by its sender.
 
 ### Keeping
 
@@ -36,13 +37,15 @@ Before a file of calls goes, those of its messages that are listed are written a
 It needs a new name, which can only be a lower number, so a segment's first two messages get a piece of their own.
 Pieces of different segments cannot be merged. So one open call in each segment costs a block each, and 4,096 files is the most.
 
-Three things went wrong on the way, all in `bench/behind small`:
+Five things went wrong on the way. `bench/behind small` showed three, and a test of real nodes on a starved machine the others:
 
 | fault | what it did | cure |
 | --- | --- | --- |
 | Only unlisted files waited for a list | The newest calls went in their place. | All files of calls wait, or none. |
 | Files waited only while a list was being made | Named calls came between two lists, were the oldest, and went at once: 41 of 685 lives were left. | An unlisted victim asks for a list. |
 | A search went on past keys that a busy disk had put off | The room ran out before those were fetched. Up to 1,472 calls lacked their ends, and were then kept as open. Before, as many came, and were soon deleted. | A catch-up that cannot keep everything fetches no SOS past a gap. None was left, in 3 seeds. |
+| Named calls were pushed out of memory while the disk was busy | They came again only with another list, after 40 s, or never: 6 runs of 150. | They count as orders there, which are fetched again. |
+| A survey read a log that had just been deleted | It passed over that log's calls, which were then given up. One run of 90 lost a call, and this is the cause that the code showed. | It reads the segment again from the files that are left. A read that fails leaves the last list standing. |
 
 ## What is left
 

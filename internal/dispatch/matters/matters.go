@@ -44,8 +44,8 @@ func (c *Calls) Rank(ctx context.Context, lack floodlight.Lack) (floodlight.Rank
 	if lack.Own && lack.Again {
 		s.verdicts = &c.verdict
 	}
-	briefs := s.briefs(ctx, lack)
-	return floodlight.Ranking{Matters: mattersOf(briefs, lack), Partial: lack.Own && !lack.Again}, ctx.Err()
+	briefs, err := s.briefs(ctx, lack)
+	return floodlight.Ranking{Matters: mattersOf(briefs, lack), Partial: lack.Own && !lack.Again}, err
 }
 
 func (c *Calls) indexed(ctx context.Context, lack floodlight.Lack, s survey) (briefs []index.Brief, err error) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"floodlight.example/floodlight"
@@ -23,8 +24,6 @@ import (
 )
 
 const desk, stranger = 1000, 1001
-
-var began = time.Now().Add(-24 * time.Hour).Unix()
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -50,7 +49,7 @@ type history struct {
 }
 
 func newHistory(t *testing.T) *history {
-	h := &history{dir: t.TempDir(), now: began, keys: map[int]ed25519.PrivateKey{}}
+	h := &history{dir: t.TempDir(), now: time.Now().Add(-24 * time.Hour).Unix(), keys: map[int]ed25519.PrivateKey{}}
 	h.Store = must(store.Open(h.dir, store.Options{Orders: meanings.Calls(trusted), Clock: func() time.Time { return time.Unix(h.now, 0) }}))
 	return h
 }
@@ -216,7 +215,9 @@ func TestStrangersWordsCrowdOutNeitherTheCallersNorTheDesks(t *testing.T) {
 }
 
 // The holder's calls would fill the newcomer's folder three times over, and the open ones are the oldest.
-func TestSmallNewcomerGetsAndKeepsEveryOpenCall(t *testing.T) {
+func TestSmallNewcomerGetsAndKeepsEveryOpenCall(t *testing.T) { synctest.Test(t, smallNewcomer) }
+
+func smallNewcomer(t *testing.T) {
 	h := newHistory(t)
 	var open []floodlight.ID
 	for i := range 40 {

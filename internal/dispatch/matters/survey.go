@@ -94,12 +94,12 @@ func earlier(a, b glance) int {
 }
 
 // read returns the messages about calls, by call and then by time.
-func (s survey) read(ctx context.Context, lack floodlight.Lack) []glance {
+func (s survey) read(ctx context.Context, lack floodlight.Lack) ([]glance, error) {
 	parts, threads := s.Parts(lack.Since), surveyThreads
 	if lack.Own { // nobody waits for it
 		threads = 1
 	}
-	found := make([][]glance, len(parts))
+	found, failures := make([][]glance, len(parts)), make([]error, len(parts))
 	var next atomic.Int32
 	var readers sync.WaitGroup
 	for range threads {
@@ -109,11 +109,11 @@ func (s survey) read(ctx context.Context, lack floodlight.Lack) []glance {
 				if i >= surveyThreads && !lack.Own {
 					lean.Burst()
 				}
-				for e := range parts[i] {
+				failures[i] = parts[i](func(e floodlight.Entry) {
 					if g, _, ok := s.glance(e); ok {
 						some = append(some, g)
 					}
-				}
+				})
 				found[i], some = slices.Clone(some), some[:0]
 			}
 		})
@@ -122,13 +122,16 @@ func (s survey) read(ctx context.Context, lack floodlight.Lack) []glance {
 	all := slices.Concat(found...)
 	clear(found)
 	slices.SortFunc(all, earlier)
-	return all
+	return all, cmp.Or(failures...)
 }
 
 // briefs is like index.View.InForce. It gives no IDs.
-func (s survey) briefs(ctx context.Context, lack floodlight.Lack) (briefs []index.Brief) {
-	rest := s.read(ctx, lack)
+func (s survey) briefs(ctx context.Context, lack floodlight.Lack) (briefs []index.Brief, err error) {
+	rest, err := s.read(ctx, lack)
 	if s.verdicts != nil {
+		if err != nil { // a call that was left out would be given up
+			return nil, err
+		}
 		s.reader.Roster = s.verdicts.begin(s, rest)
 	}
 	for len(rest) > 0 && ctx.Err() == nil {
@@ -152,7 +155,7 @@ func (s survey) briefs(ctx context.Context, lack floodlight.Lack) (briefs []inde
 			briefs = append(briefs, b)
 		}
 	}
-	return briefs
+	return briefs, ctx.Err()
 }
 
 // firstOf looks up the call that a word is about, which is from before the survey's time.

@@ -30,6 +30,7 @@ func (c *CatchUp) Keep(from link.Slot, m *message.Message, age time.Duration) (n
 		news = !mayRepeat && (searched || !late || c.HasUseFor(m.Key) && c.MayFetch(m.Kind())) && !c.holdings.Had(m.Key)
 	}
 	owed, order := c.owed.Remove(m.Key), c.orders.Remove(m.Key) // even if it is only carried
+	order = c.wasNamed(m.Key) || order
 	if !news || mayRepeat {
 		c.holdings.Carry(m)
 	} else {

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -31,6 +32,8 @@ type heeding struct {
 	ranker  Ranker // nil if the node neither names matters nor asks for them
 	tickets uint64
 	heeded  int // messages that the present catch-up has fetched for that reason
+	// named is those that are on their way. Like orders, they are fetched again if a busy disk has let them go.
+	named map[message.Key]bool
 	// No list has been had whole since the node lacked SOS from unheededFrom on. A full node notes their keys as missed,
 	// so its next search would not show that.
 	unheeded     bool
@@ -43,7 +46,6 @@ type heed struct {
 	lacked    int // SOS that the link has listed, since the last list ended
 	listing   bool
 	listed    bool // one has been asked of the link
-	spoilt    bool // what came meanwhile may not have reached the disk
 	pagesOwed int
 	askAt     time.Duration
 	gap       message.Key             // see noteGap
@@ -95,7 +97,7 @@ func (c *CatchUp) heeds(s link.Slot) bool {
 func (c *CatchUp) heedMatters(s link.Slot) {
 	h := &c.slots[s].heed
 	c.advanceWaiting(s)
-	if h.spoilt = h.spoilt || h.listing && c.holdings.Spilling(); !c.heeds(s) || mark.Off("matters-first") {
+	if !c.heeds(s) || mark.Off("matters-first") {
 		return
 	}
 	ask := wire.MattersAsk{Afresh: !h.listing}
@@ -124,7 +126,7 @@ func (c *CatchUp) beginList(s link.Slot) {
 	if !c.unheeded || since < c.unheededFrom {
 		c.unheeded, c.unheededFrom = true, since
 	}
-	h.lack.Since, h.lacked, h.listing, h.listed, h.spoilt = since, 0, true, true, false
+	h.lack.Since, h.lacked, h.listing, h.listed = since, 0, true, true
 }
 
 // OnMatters takes a page of a neighbour's list.
@@ -162,7 +164,7 @@ func (c *CatchUp) OnMatters(s link.Slot, payload []byte) error {
 func (c *CatchUp) endList(s link.Slot) {
 	h := &c.slots[s].heed
 	h.listing, h.pagesOwed, h.askAt = false, 0, c.Now+2*listSpacing
-	if h.listed = !h.spoilt; h.listed && h.lack.Since <= c.unheededFrom {
+	if h.lack.Since <= c.unheededFrom {
 		c.unheeded = false
 	}
 }
@@ -174,7 +176,12 @@ func (c *CatchUp) hasRoomForMatters() bool {
 
 func (c *CatchUp) lackedOf(keys []message.Key) []message.Key {
 	forgotten := c.holdings.Outlook().Forgotten
-	return slices.DeleteFunc(keys, func(key message.Key) bool { return forgotten.Has(key) || c.holdings.Had(key) })
+	return slices.DeleteFunc(keys, func(key message.Key) bool {
+		if c.holdings.Spilled(key) {
+			c.holdings.MarkOrder(key)
+		}
+		return forgotten.Has(key) || c.holdings.Had(key)
+	})
 }
 
 // advanceWaiting has the pleas fetched whose replies have come. Any other link may be quicker than the one that was asked
@@ -190,9 +197,29 @@ func (c *CatchUp) advanceWaiting(s link.Slot) {
 }
 
 func (c *CatchUp) advance(s link.Slot, keys []message.Key, foremost bool) {
-	if len(keys) > 0 {
-		c.Puller.Advance(s, keys, foremost)
-		c.lacking.Put(s, true)
-		c.unfinished.Put(s, true)
+	if len(keys) == 0 {
+		return
+	} else if c.named == nil {
+		c.named = map[message.Key]bool{}
+	}
+	for _, key := range keys {
+		c.named[key] = true
+	}
+	c.Puller.Advance(s, keys, foremost)
+	c.lacking.Put(s, true)
+	c.unfinished.Put(s, true)
+}
+
+// wasNamed takes a key whose message has come.
+func (c *CatchUp) wasNamed(key message.Key) (named bool) {
+	named = c.named[key]
+	delete(c.named, key)
+	return named
+}
+
+// reviewNamed forgets those that are not coming.
+func (c *CatchUp) reviewNamed() {
+	if maps.DeleteFunc(c.named, func(key message.Key, _ bool) bool { return !c.Puller.Awaits(key) }); len(c.named) == 0 {
+		c.named = nil
 	}
 }

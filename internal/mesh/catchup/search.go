@@ -98,6 +98,7 @@ func (c *CatchUp) Review() {
 	c.holdings.ReviewDisk()
 	c.tellStandings()
 	c.reviewMissing()
+	c.reviewNamed()
 	c.holdings.ReviewCarried()
 	c.pipes.Review()
 	c.Changed = c.Changed || !c.current && up != 0

@@ -38,7 +38,7 @@ type Arrival struct {
 	Fresh bool // in time for its deadline
 	Late  bool // it is old, or a search found it
 	Owed  bool // it is wanted however old it is
-	Order bool // a neighbour has named it as a standing order
+	Order bool // a neighbour has named it as a standing order, or among its matters
 }
 
 // Put stores a relayed message: on the disk if it can, and otherwise in the spill.

@@ -272,3 +272,26 @@ func TestCatchUpThatRunsOutOfRoomLeavesNoGapAmongItsSOS(t *testing.T) {
 		t.Errorf("it has had the SOS from number %d on, but for %d", oldest, len(lacked))
 	}
 }
+
+// The list comes late, and what it names is pushed out of memory while the disk is busy. No search would bring that again.
+func TestMatterThatANewcomersDiskNeverSawIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	r, _ := newRankingRig(t, wifi)
+	r.limit(1e6)
+	from := r.link(wire.Child)
+	keys := from.calls(20_000)
+	r.run(5 * time.Second)
+	r.disk.full = true
+	from.say(wire.TypeFlow, wire.AppendMatters(nil, wire.Matters{List: []wire.Matter{{Pleas: keys[:1]}}, Last: true}))
+	r.run(time.Second)
+	for range 3000 {
+		from.out = wire.AppendMessage(from.out, wire.MaxAge, r.message(message.SOS, 8).Raw)
+	}
+	if r.run(time.Second); r.disk.Has(keys[0]) {
+		t.Fatal("it had the call anyway")
+	}
+	r.disk.full, r.disk.losses = false, r.disk.losses+1
+	if r.run(10 * time.Second); !r.disk.Has(keys[0]) {
+		t.Errorf("it lacks the call, and its status is %+v", r.status())
+	}
+}
