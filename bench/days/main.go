@@ -4,7 +4,7 @@
 //
 //	go run ./bench/days -dir DIR [-max-bytes N] [-hours N] [-cold DIR]
 //
-// With -village it runs twelve whole nodes through those days instead, and fails if a newcomer then lacks an open call,
+// With -village it runs seven whole nodes through those days instead, and fails if a newcomer then lacks an open call,
 // or if the last day has cost more than the one before.
 //
 //	go run ./bench/days -dir DIR -village [-phone-bytes N] [-hours N] [-seed N]
@@ -39,7 +39,7 @@ var (
 	cold     = flag.String("cold", "", "folder on a real disk, in which a copy of the data relays for one more minute with nothing cached")
 
 	inVillage  = flag.Bool("village", false, "run a village, with a daily curve of load and boats that come and go")
-	phoneBytes = flag.Int64("phone-bytes", 8e6, "the limit of each of its phones but the desk")
+	phoneBytes = flag.Int64("phone-bytes", 8e6, "the limit of each of its phones")
 	seed       = flag.Uint64("seed", 1, "of its traffic")
 )
 

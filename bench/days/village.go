@@ -26,7 +26,7 @@ import (
 
 // The village is whole stations with real folders, on a made-up radio and in virtual time. Phone 0 is the desk.
 const (
-	homes, boats = 9, 3
+	homes, boats = 5, 2
 	// Messages a second, at three in the morning and at three in the afternoon.
 	nightRate, dayRate = 0.1, 1.0
 	// mostGrowth is what the last day may cost beyond the one before. The first has room on its disks.
@@ -68,7 +68,7 @@ func liveInVillage(dir string) {
 func (v *village) add() *station.Station {
 	number := len(v.phones)
 	s := must(station.Open(floodlight.Config{
-		Dir: filepath.Join(v.dir, fmt.Sprint(number)), MaxBytes: *phoneBytes * int64(min(number, 1)),
+		Dir: filepath.Join(v.dir, fmt.Sprint(number)), MaxBytes: *phoneBytes,
 		Radio: v.air.NewRadio(inproc.DefaultLimits(radio.Addr(1 + number))),
 	}, 0))
 	if v.phones = append(v.phones, s); number == 0 {
