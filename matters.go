@@ -41,7 +41,7 @@ type Ranking struct {
 }
 
 // Ranker says which matters are the most pressing for a Lack. It is called on a goroutine of the node's,
-// one call at a time, and may call the node. It should return within seconds.
+// one call at a time, and may call the node. It should return within seconds. The first call may come before Open has returned.
 type Ranker func(context.Context, Lack) (Ranking, error)
 
 // ranking is the node's questions to its Ranker.
@@ -54,16 +54,6 @@ type ranking struct {
 type rankAsk struct {
 	Lack
 	ticket uint64 // the core's, for a neighbour
-}
-
-// RankBy has the node name matters to each neighbour that is far behind, which then fetches those first. A full
-// node keeps them, in up to a quarter of its room, if its Meanings are a Pleader.
-func (n *Node) RankBy(ranker Ranker) {
-	_ = n.call(func() error { // a closed node asks nothing
-		n.ranking.ranker = ranker
-		n.store.ExpectMatters()
-		return nil
-	})
 }
 
 // rankForStore follows each run of calls on the core.

@@ -37,6 +37,9 @@ type Config struct {
 	Clock func() time.Time
 	// Meanings tells the node which messages are standing orders, and the like. With none, bodies are only bytes.
 	Meanings Meanings
+	// Ranker says what the node names first to a neighbour that is far behind. A full node keeps the same, in up to
+	// a quarter of its room, if its Meanings are a Pleader.
+	Ranker Ranker
 	// Dozing is told true when the device may be suspended, and false when it must stay awake again. Meanwhile, wake it
 	// for each of the radio's events, and at least every 30 s. It must be quick, and must not call the node.
 	Dozing func(bool)
@@ -111,7 +114,7 @@ func Open(cfg Config) (*Node, error) {
 		syncs: make(chan func() error, 1), crowd: make(chan struct{}, largestCrowd),
 		timerAt: inbox.Never, senders: map[uint64]chan<- saved{},
 	}
-	if n.radio == nil {
+	if n.ranking.ranker = cfg.Ranker; n.radio == nil {
 		n.radio = noRadio{}
 	}
 	if n.clock == nil {
@@ -128,6 +131,7 @@ func Open(cfg Config) (*Node, error) {
 	defer close(opened)
 	wake := func() { <-opened; n.tidy() }
 	options := store.Options{MaxBytes: cfg.MaxBytes, Logger: cfg.Logger, Clock: n.clock, Wake: wake, Orders: n.meanings, KeepsKey: n.keepsKey(cfg.Dir)}
+	options.Lists = cfg.Ranker != nil
 	if n.store, err = openStore(cfg.Dir, options); err != nil {
 		return nil, err
 	}

@@ -54,9 +54,10 @@ func (g *stock) pieceWith(number uint64) *part {
 }
 
 // pieceName is that of a new piece with some first message. It reports false if all that it could have are taken.
+// A start keeps one file for each number, whichever start wrote it.
 func (s *Store) pieceName(g *stock, first uint64) (name format.Name, free bool) {
 	name = format.Name{Shelf: format.Piece, Start: s.named, Segment: g.Segment, Extra: first}
-	for ; slices.ContainsFunc(g.parts, func(p *part) bool { return p.Name == name }); name.Extra-- {
+	for ; slices.ContainsFunc(g.parts, func(p *part) bool { return p.Shelf == format.Piece && p.Extra == name.Extra }); name.Extra-- {
 		if name.Extra == g.From {
 			return name, false
 		}

@@ -34,9 +34,6 @@ type mattering struct {
 	listAskedTo uint64
 }
 
-// ExpectMatters has the store ask for lists from now on.
-func (s *Store) ExpectMatters() { s.lists = s.calls != nil }
-
 // AsksMatters reports, once, that the owner is to call KeepMatters. first says that it has yet to give a whole list.
 func (s *Store) AsksMatters() (asks, first bool) {
 	if !s.lists || s.listDueBy != 0 || s.listIn > 0 || s.usedBytes()+s.slackBytes() < s.target()/2 {
@@ -140,10 +137,13 @@ func (s *Store) victimAmongMatters(files []retention.File, parts []*part) int {
 	case s.round >= s.listDueBy || s.stockOf(parts[victim]).To <= s.listedTo:
 		return victim
 	}
-	for i, p := range parts {
-		files[i].Waits = files[i].Waits || p.hasCalls()
+	for i, p := range parts { // a start that is over the limit cannot wait, but leaves the pieces until last
+		files[i].Waits = files[i].Waits || p.hasCalls() && (!s.hurried || !s.lowered || p.Shelf == format.Piece)
 	}
-	return s.victim(files, parts)
+	if other := s.victim(files, parts); other >= 0 || !s.hurried || !s.lowered {
+		return other
+	}
+	return victim
 }
 
 // keepCalls is told of the file that is next to go. It returns those that may, or that the deletion must wait.

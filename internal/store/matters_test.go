@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -25,15 +27,19 @@ type lister struct {
 
 func newLister(t *testing.T, limit int64) *lister {
 	l := &lister{folder: flooded(), limit: limit}
-	l.phone = newPhone(t, openWithCalls(t, l.folder, limit))
-	l.store.ExpectMatters()
+	l.phone = newPhone(t, l.reopen(t))
 	return l
+}
+
+func (l *lister) reopen(t *testing.T) *Store {
+	s, err := OpenFolder(l.folder, Options{MaxBytes: l.limit, Orders: byRole{}, Lists: true, Clock: func() time.Time { return time.Unix(floodStart, 0) }})
+	must(t, err)
+	return s
 }
 
 func (l *lister) restart(t *testing.T) {
 	must(t, l.store.Close())
-	l.start(openWithCalls(t, l.folder, l.limit))
-	l.store.ExpectMatters()
+	l.start(l.reopen(t))
 	l.answer()
 }
 
@@ -116,6 +122,46 @@ func TestFullFolderKeepsWhatIsListedAndLetsGoOfWhatHasEnded(t *testing.T) {
 			}
 			if entries, _ := l.store.History(0, 1<<20); len(entries) != l.store.Stats().Messages {
 				t.Errorf("it has %d messages, and counts %d", len(entries), l.store.Stats().Messages)
+			}
+		})
+	}
+}
+
+// The power goes at any step of the chores that follow a message, while open calls move to pieces and those are made again.
+func TestOpenCallsOutlastPowerCuts(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, l := rand.New(rand.NewPCG(seed, 1)), newLister(t, 1<<20)
+			cuts := 0
+			for range 9000 {
+				switch dice := random.IntN(100); {
+				case dice < 4 && len(l.open) < 120:
+					l.open = append(l.open, nil)
+					l.open[len(l.open)-1] = []*message.Message{l.call()}
+				case dice < 6 && len(l.open) > 60:
+					i := random.IntN(len(l.open))
+					l.say(l.open[i][0].ID, segment.Reply)
+					l.open = slices.Delete(l.open, i, i+1)
+				default:
+					l.folder.Fault = func(op memfs.Op, name string, _, _ int64) error {
+						if strings.HasPrefix(name, "piece") && op != memfs.Read && l.folder.CutAt == 0 && random.IntN(30) == 0 {
+							l.folder.CutAt = l.folder.Steps + random.IntN(6)
+						}
+						return nil
+					}
+					l.call()
+				}
+				if l.folder.Fault = nil; l.folder.CutAt != 0 {
+					l.folder, cuts = l.folder.AfterCut(random, 0.5), cuts+1
+					l.start(l.reopen(t))
+					l.answer()
+				}
+			}
+			open := slices.Concat(l.open...)
+			if held := heldBy(l.store, open); len(held) < len(open) || cuts < 5 {
+				t.Errorf("after %d cuts it holds %d of the %d open calls", cuts, len(held), len(open))
 			}
 		})
 	}

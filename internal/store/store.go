@@ -46,6 +46,8 @@ type Options struct {
 	Wake func()
 	// Orders says which messages a full folder keeps for being standing orders.
 	Orders Orders
+	// Lists says that the owner answers AsksMatters. Orders must then be a segment.Calls.
+	Lists bool
 	// KeepsKey says whether a key whose first file is missing was lost, and not deleted. It may use only Home.
 	KeepsKey func(*Store, ed25519.PublicKey) bool
 }
@@ -144,6 +146,7 @@ func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
 	if s.calls, _ = s.judge.(segment.Calls); s.judge == nil {
 		s.judge = noOrders{}
 	}
+	s.lists = opts.Lists && s.calls != nil
 	s.ledger, s.done = ledger.New(s.ledgerFailed), make(chan func(), mostChores)
 	s.loadRefuge()
 	if err := s.load(opts.KeepsKey); err != nil {

@@ -52,4 +52,4 @@ Five things went wrong on the way. `bench/behind small` showed three, and a test
 - A call whose end never comes is kept as open, and `partial`, until others push it out. That takes a node that was away until every neighbour had given the end up, or a disk far slower than its link.
 - The search can still bring a call a moment before a claim of the same second, or one from a slower clock.
 - A phone that returns shows its old calls as it left them until their ends come, which is first of all.
-- A start under a much lower limit gives up files before any list exists.
+- A start under a lower limit gives up files before any list exists. It spares the pieces, but not open calls in other files.

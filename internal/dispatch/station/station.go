@@ -54,6 +54,13 @@ func Open(cfg floodlight.Config, indexBytes int) (*Station, error) {
 func OpenAttended(cfg floodlight.Config, indexBytes int) (*Station, error) {
 	trusted := trust.NewWatch(cfg.Dir, cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)))
 	cfg.Meanings = meanings.Calls(trusted.Promptly)
+	var ranker *matters.Calls
+	assembled := make(chan struct{})
+	defer close(assembled)
+	cfg.Ranker = func(ctx context.Context, lack floodlight.Lack) (floodlight.Ranking, error) {
+		<-assembled
+		return ranker.Rank(ctx, lack)
+	}
 	node, err := floodlight.Open(cfg)
 	if err != nil {
 		return nil, err
@@ -66,7 +73,7 @@ func OpenAttended(cfg floodlight.Config, indexBytes int) (*Station, error) {
 	options.Upgraded = trust.Upgraded(cfg.Dir, call.Upgrade{End: node.Status().End, At: options.Now()})
 	calls := index.New(node, options)
 	calls.FollowTrust(trusted.Keys)
-	node.RankBy(matters.New(node, calls).Rank)
+	ranker = matters.New(node, calls)
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Station{Node: node, Index: calls, Writer: act.NewWriter(node, calls), Herald: roll.NewHerald(node, calls, cfg.Dir), dir: cfg.Dir, stop: stop}
 	s.Trusted, s.release = trusted, trusted.Hold()
