@@ -47,6 +47,13 @@ Five things went wrong on the way. `bench/behind small` showed three, and a test
 | Named calls were pushed out of memory while the disk was busy | They came again only with another list, after 40 s, or never: 6 runs of 150. | They count as orders there, which are fetched again. |
 | A survey read a log that had just been deleted | It passed over that log's calls, which were then given up. One run of 90 lost a call, and this is the cause that the code showed. | It reads the segment again from the files that are left. A read that fails leaves the last list standing. |
 
+## The ledger's reads, and more cores
+
+Only files of keys with up to 200,000 messages had a filter, and none after a start. With a million messages and its files dropped from memory ten times a second, a relay made 15.6 reads and fetched 35 KB for each message.
+It now makes 1.0 and fetches 7 KB. Filters are not stored, which keeps the folder's version, and are made only once messages come, so a start and an idle node cost what they did.
+
+Signatures of a catch-up are checked by three more threads, in groups of 20, while the node takes in the ones before. That begins only at 32 long reads in a second, since batched live traffic has a few, and a second thread costs a wake-up for each event.
+
 ## What is left
 
 - A call whose end never comes is kept as open, and `partial`, until others push it out. That takes a node that was away until every neighbour had given the end up, or a disk far slower than its link.
