@@ -35,6 +35,9 @@ const (
 	ActNote = string(call.Note)
 )
 
+// SealedWords is the line that stands in a text for words that are sealed.
+const SealedWords = call.SealedWords
+
 // Position is a place in WGS 84 degrees.
 type Position struct{ Lat, Lon float64 }
 
@@ -146,6 +149,9 @@ type Call struct {
 	Exercise, Via, Continues string
 	// Code names it over a voice radio. Danger is "life", "low" or empty. Reached is the office whose desk has said that it has the call.
 	Code, Danger, Reached string
+	// Sealed is "read", "closed" if the node lacks the key, "missing" if a sealed part has not come, or empty if there is none.
+	// Each text has the line SealedWords in the place of what cannot be read.
+	Sealed string
 	// Main is the call that a desk has joined this one to, if any. Its helpers are this caller's too.
 	Main *Call
 	// Duplicates are the other calls that are joined to the same one, or to this. A main call's OnTheWay counts their helpers too.
@@ -164,7 +170,7 @@ func newCall(g index.Group) *Call {
 		Updates: new(Posts), Replies: new(Posts), id: c.First.Message.ID,
 		PositionStale: c.Stale, Place: c.Place, Moved: c.Moved, Rivals: new(Posts), Unconfirmed: c.Unconfirmed, Missing: c.Missing,
 		AskedAgain: c.AskedAgain, Exercise: c.Exercise, Via: c.First.Via,
-		Code: c.Code.String(), Danger: string(c.Danger), Reached: g.Reached, Neighbours: c.Neighbours,
+		Code: c.Code.String(), Danger: string(c.Danger), Reached: g.Reached, Neighbours: c.Neighbours, Sealed: string(c.Sealing),
 	}
 	if g.Main != nil {
 		call.Main = newCall(index.Group{Call: *g.Main})

@@ -28,6 +28,11 @@ type Draft struct {
 	Exercise string
 	// Danger is "life" if a life is in danger. In an ActUpdate, "normal" takes that back.
 	Danger string
+	// A caller's Name, Phone and Private details are sealed if SealedFor names an office, and otherwise public. So is her
+	// Text, unless a life is in danger or she has given no place; Words is "open" or "sealed" to choose.
+	Phone, Private, Words string
+	// Exact is "hidden" to leave open only a square of about a kilometre, "shown", or empty for the same as before.
+	Exact string
 	// Key makes a retry of an Answer or a CallAgain with the same draft the same message.
 	Key string
 }
@@ -37,11 +42,19 @@ func NewDraft(text string) *Draft { return &Draft{Text: text} }
 
 func (d *Draft) intent() call.Intent {
 	d = cmp.Or(d, new(Draft))
+	var hide *bool
+	if d.Exact != "" {
+		hide = new(d.Exact != "shown")
+	}
 	return call.Intent{
+		Phone: d.Phone, Private: d.Private, Words: call.Audience(d.Words), HidePlace: hide,
 		Text: d.Text, Name: d.Name, People: d.People, At: (*call.Position)(d.At), AtS: d.AtTime, WithinM: d.WithinMetres,
 		Place: d.Place, Moved: d.Moved, Uncounted: d.Uncounted, ForOther: d.ForOther, Exercise: d.Exercise, Danger: call.Danger(d.Danger),
 	}
 }
+
+// SealedFor names the offices to which a call would be sealed now, with commas between. Show it in the form: if it is empty, all is public.
+func (n *Node) SealedFor() string { return strings.Join(n.station.Index.County().Offices(), ", ") }
 
 // CallForHelp sends an SOS, and returns the id of the call. The key is as for Send.
 func (n *Node) CallForHelp(draft *Draft, idempotencyKey string) (Result, error) {

@@ -49,3 +49,6 @@ func (n *Node) Enrol(ctx context.Context, g Grant) error { return n.station.Writ
 func (n *Node) Revoke(ctx context.Context, code NodeCode, doubt bool) error {
 	return n.station.Writer.Revoke(ctx, code, doubt)
 }
+
+// SealedFor names the offices to which a call would be sealed now. With none, all of it is public.
+func (n *Node) SealedFor() []string { return n.station.Index.County().Offices() }

@@ -37,6 +37,7 @@ type member struct {
 }
 
 func inParish(t *testing.T, story func(*parish)) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		p := &parish{t: t}
 		p.desk, p.spare = p.stranger(), p.stranger()
@@ -90,8 +91,8 @@ func (m *member) trustDesks() {
 	}))
 }
 
-// settle is the time in which a revocation must have counted.
-func (p *parish) settle() { time.Sleep(30 * time.Second) }
+// settle is well within the 30 s in which a revocation must have counted.
+func (p *parish) settle() { time.Sleep(8 * time.Second) }
 
 func (m *member) code() call.Holder { return call.HolderOf(m.Node.Status().Identity) }
 

@@ -70,7 +70,7 @@ func ofNotice(n notice.Notice, language say.Language) Note {
 
 // quote keeps a stranger's words on one line, where they cannot pass for a verified sender's.
 func quote(p call.Post, language say.Language) string {
-	switch words := strings.Join(strings.Fields(p.Text), " "); {
+	switch words := strings.Join(strings.Fields(strings.ReplaceAll(p.Text, call.SealedWords, say.Sealed.In(language))), " "); {
 	case words == "":
 		return ""
 	case p.Verified != "":

@@ -51,9 +51,14 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 		if !held || !slices.Contains(who.All(), c.First.Device) && (i > 0 || who.All()[0] != "") {
 			continue
 		}
-		if try, again := who.Tried(c.Spoke, r.reader); again {
+		if try, again := who.Tried(c.AsSent().Spoke, r.reader); again {
+			if err := w.sealRest(ctx, asSent(try, r.posts), in, &old, r.posts); err != nil {
+				return Saved{}, err
+			} else if try.Sealed != "" {
+				in, _ = w.opened(in, &old, key)
+			}
 			// The tie goes last, so that try was whole. To restate the call now would undo the answers to it.
-			if try.Act != "" || r.partial || c.Over() || len(r.posts) > 1 && tied(onOld, try) {
+			if try.Act != "" || r.partial || c.Over() || answered(r) && tied(onOld, try) {
 				return savedOf(try), nil
 			}
 			if slices.ContainsFunc(c.Spoke, func(p call.Post) bool { return p.Restates }) {
@@ -72,24 +77,45 @@ func (w *Writer) CallAgainFrom(ctx context.Context, old call.Call, who call.Spea
 		in.Act = call.Update
 		return w.act(ctx, next, who, in, until, false)
 	}
-	if key == "" {
-		first, err := w.call(ctx, &old, who, in, key)
-		if err == nil && mayBeOpen {
-			_ = w.tie(ctx, first) // the call is whole without it
-		}
-		return savedOf(first), err
+	open, taken := w.toSend(in, &old, key), old.AsSent()
+	if key != "" { // its id must not depend on what the node has of the old call, so that follows it
+		taken = new(lost(id))
 	}
-	// Its id must not depend on what the node has of the old call, so that follows it.
-	first, err := w.call(ctx, new(lost(id)), who, in, key)
-	if err != nil {
+	first, retry, err := w.call(ctx, taken, who, key, open)
+	if err == nil {
+		err = w.sealCall(ctx, first, in, &old, retry)
+	}
+	switch {
+	case err != nil:
 		return Saved{}, err
+	case key != "":
+		return w.complete(ctx, first, &old, mayBeOpen, who, open)
+	case mayBeOpen:
+		_ = w.tie(ctx, first) // the call is whole without it
 	}
-	return w.complete(ctx, first, &old, mayBeOpen, who, in)
+	return savedOf(first), nil
+}
+
+// answered reports whether a call has more than its first message.
+func answered(r record) bool {
+	return len(slices.DeleteFunc(slices.Clone(r.posts), func(p call.Post) bool { return p.Act == call.Sealed })) > 1
+}
+
+// asSent is one of a call's messages without what has been read of its sealed part. One that Restates has that of the first message.
+func asSent(p call.Post, posts []call.Post) call.Post {
+	id := p.Message.ID
+	if p.Restates {
+		id = p.Call
+	}
+	if i := slices.IndexFunc(posts, func(sent call.Post) bool { return sent.Message.ID == id }); i >= 0 {
+		return posts[i]
+	}
+	return call.Post{}
 }
 
 // asAt is the old call by which to complete a first try. Once that has been answered, words that came after it do not show that it ended half way.
 func asAt(try call.Post, r record, old call.Call, ofOld []call.Post, given call.Call) call.Call {
-	if len(r.posts) == 1 || ofOld == nil {
+	if !answered(r) || ofOld == nil {
 		return old
 	}
 	before := slices.DeleteFunc(slices.Clone(ofOld), func(p call.Post) bool { return p.Cursor > try.Cursor })
@@ -103,7 +129,7 @@ func asAt(try call.Post, r record, old call.Call, ofOld []call.Post, given call.
 func (w *Writer) complete(ctx context.Context, first call.Post, old *call.Call, mayBeOpen bool, who call.Speaker, in call.Intent) (Saved, error) {
 	var err error
 	if old != nil {
-		if body, adds := call.Restate(first, old, who, in); adds {
+		if body, adds := call.Restate(first, old.AsSent(), who, in); adds {
 			_, err = w.send(ctx, body, body.Once)
 		}
 	}
@@ -131,6 +157,7 @@ func tied(old []call.Post, first call.Post) bool {
 // withHerEnd writes a caller's end of a call to each earlier one that was taken over while it was lost or open, the oldest first.
 func (w *Writer) withHerEnd(ctx context.Context, id floodlight.ID, r record, who call.Speaker, in call.Intent) (bodies []call.Body, err error) {
 	c, _ := call.Fold(id, r.posts, r.reader)
+	in = in.WithoutWords()
 	in.Version, in.Side, who.Resumes = "", call.AsCaller, nil
 	for c.First.Continues != (floodlight.ID{}) && (slices.Contains(who.All(), c.First.Device) || who.All()[0] == "") {
 		oldID := c.First.Continues

@@ -41,8 +41,10 @@ func (w *Writer) WatchFollowUps(followTrust func()) {
 }
 
 // rest is a sleep that ends with the node.
-func (w *Writer) rest(pause time.Duration) {
-	ctx, stop := context.WithTimeout(context.Background(), pause)
+func (w *Writer) rest(pause time.Duration) { w.restIn(context.Background(), pause) }
+
+func (w *Writer) restIn(ctx context.Context, pause time.Duration) {
+	ctx, stop := context.WithTimeout(ctx, pause)
 	defer stop()
 	for ctx.Err() == nil && !errors.Is(w.node.Wait(ctx, floodlight.End), floodlight.ErrClosed) {
 		continue
@@ -82,7 +84,7 @@ func (w *Writer) FollowUp(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	return w.giveJobKeys(ctx)
 }
 
 func (w *Writer) followUps(v *index.View, why index.Reason) (bodies []call.Body) {

@@ -46,6 +46,7 @@ type Writer struct {
 	ending        sync.Mutex       // for whatever starts or ends an exercise
 	announcing    sync.Mutex
 	granting      sync.Mutex
+	giving        sync.Mutex // for the keys of jobs
 	keeping       sync.Mutex // for the small files beside the index
 	searches      chan struct{}
 	leavers       leavers
@@ -83,45 +84,76 @@ func (w *Writer) SendThrough(send Send) { w.save.Store(&send) }
 
 // Saved is a message that is on the node's disk.
 type Saved struct {
-	ID   floodlight.ID
-	Call floodlight.ID // the call that it makes or is about
-	As   string        // its device
+	ID     floodlight.ID
+	Call   floodlight.ID // the call that it makes or is about
+	As     string        // its device
+	Sealed bool          // some of it is
 }
 
 func savedOf(p call.Post) Saved {
-	return Saved{ID: p.Message.ID, Call: cmp.Or(p.Call, p.Message.ID), As: p.Device}
+	return Saved{ID: p.Message.ID, Call: cmp.Or(p.Call, p.Message.ID), As: p.Device, Sealed: p.Sealed != ""}
 }
 
 // Call makes a call, and reads nothing first. A retry with the same key and intent is the same
 // call; an empty key makes a new one each time.
 func (w *Writer) Call(ctx context.Context, who call.Speaker, in call.Intent, key string) (Saved, error) {
-	first, err := w.call(ctx, nil, who, in, key)
-	return savedOf(first), err
+	ways := []call.Intent{in}
+	if in.MaySeal() {
+		ways = w.waysToCall(in, key)
+	}
+	first, retry, err := w.call(ctx, nil, who, key, ways...)
+	if err == nil {
+		err = w.sealCall(ctx, first, in, nil, retry)
+	}
+	if err != nil {
+		return Saved{}, err
+	}
+	return savedOf(first), nil
 }
 
-func (w *Writer) call(ctx context.Context, old *call.Call, who call.Speaker, in call.Intent, key string) (call.Post, error) {
-	body, err := w.AsFirstTried(floodlight.KindSOS, who.Salted(key, in), key, func(who call.Speaker) (call.Body, error) { return call.ComposeCall(old, who, in) })
+// call goes the first of some ways, unless it is the retry of a call that went another.
+func (w *Writer) call(ctx context.Context, old *call.Call, who call.Speaker, key string, ways ...call.Intent) (first call.Post, retry bool, err error) {
+	in := ways[0]
+	who = who.Salted(key, in)
+	var body call.Body
+	for _, way := range ways {
+		tried, again, refusal := w.firstTried(floodlight.KindSOS, who, key, func(who call.Speaker) (call.Body, error) { return call.ComposeCall(old, who, way) })
+		again = again || refusal == nil && key != "" && (len(ways) > 1 || tried.Sealed != "") && w.node.Repeats(floodlight.KindSOS, tried.Encode(), key)
+		if way == in || again {
+			body, retry, err = tried, again, refusal
+		}
+		if again {
+			break
+		}
+	}
 	if err != nil {
-		return call.Post{}, err
+		return call.Post{}, false, err
 	}
 	saved, err := w.send(ctx, body, key)
-	if err == nil && call.IsGuest(body.Device) && body.Name != "" && body.Exercise == "" && !body.ForOther && len(w.node.Status().Former) > 0 {
-		go w.strikeFormerCheckIns(context.Background(), who, body)
+	if named := (call.Body{Name: cmp.Or(body.Name, in.Whole().Name), Device: body.Device}); err == nil && call.IsGuest(body.Device) && named.Name != "" &&
+		body.Exercise == "" && !body.ForOther && len(w.node.Status().Former) > 0 {
+		go w.strikeFormerCheckIns(context.Background(), who, named)
 	}
-	return call.Post{Body: body, Message: floodlight.Message{ID: saved.ID}}, err
+	return call.Post{Body: body, Message: floodlight.Message{ID: saved.ID}}, retry, err
 }
 
 // AsFirstTried composes a body that is to be sent with a key. Its id covers the speaker's device and the
 // node's name, so a retry is given those of its first try.
 func (w *Writer) AsFirstTried(kind floodlight.Kind, who call.Speaker, key string, compose func(call.Speaker) (call.Body, error)) (call.Body, error) {
+	body, _, err := w.firstTried(kind, who, key, compose)
+	return body, err
+}
+
+func (w *Writer) firstTried(kind floodlight.Kind, who call.Speaker, key string, compose func(call.Speaker) (call.Body, error)) (body call.Body, formerly bool, err error) {
 	if key != "" {
 		for _, then := range who.Formerly() {
 			if body, err := compose(then); err == nil && w.node.Repeats(kind, body.Encode(), key) {
-				return body, nil
+				return body, true, nil
 			}
 		}
 	}
-	return compose(who)
+	body, err = compose(who)
+	return body, false, err
 }
 
 // Act says something about a call. A retry with the same key and intent gets the same answer,
@@ -168,7 +200,7 @@ func (w *Writer) turnOf(tag uint64) (done func()) {
 func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in call.Intent, until time.Time, grouped bool) (Saved, error) {
 	r, err := w.read(ctx, id, until)
 	if try, again := w.tried(who, r); err != nil || again {
-		return savedOf(try), err
+		return savedOf(try), cmp.Or(err, w.sealRest(ctx, try, in, nil, r.posts))
 	}
 	who.Run, who.Resumes, who.Partial = call.NewRun(), func(s call.Stamp) bool { return w.resume(id, s) }, r.partial
 	if len(r.reader.Former) > 0 && (in.Act.Claims() || in.Act == call.Withdraw) && in.Side != call.AsCaller {
@@ -176,7 +208,11 @@ func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 			return Saved{}, err
 		}
 	}
-	body, others, err := w.compose(ctx, id, r, who, in, grouped)
+	open, err := w.openAct(id, r, who, in)
+	if err != nil {
+		return Saved{}, err
+	}
+	body, others, err := w.compose(ctx, id, r, who, open, grouped)
 	if err != nil {
 		return Saved{}, err
 	}
@@ -197,7 +233,7 @@ func (w *Writer) act(ctx context.Context, id floodlight.ID, who call.Speaker, in
 		w.noteUnproved(saved, who.Secret)
 		w.ProveEnds(context.Background()) // the call may have come meanwhile
 	}
-	return saved, nil
+	return saved, w.sealRest(ctx, call.Post{Body: body, Message: floodlight.Message{ID: saved.ID}}, in, nil, nil)
 }
 
 // sendOutOfTurn lends a call's turn to its caller's updates, since a large row takes a sync for each of its calls.

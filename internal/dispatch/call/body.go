@@ -103,6 +103,8 @@ type Body struct {
 	Lock, Proof string `json:"-"`
 	// Once is the same in each try at one message, so that readers count them once.
 	Once string `json:"-"`
+	// Sealed says that a Sealed part has the rest of the message. It differs whenever that does.
+	Sealed string `json:"-"`
 
 	Act Act `json:"act,omitempty"` // empty for a call or a status
 	// Stamp names a message about a call, and Saw lists the stamps that its writer had seen.
@@ -150,7 +152,8 @@ type Body struct {
 	Part, Parts int    `json:"-"` // of a notice that needs several messages, from 1; otherwise zero
 	NoticeKeys  `json:"-"`
 	DeskKeys    `json:"-"`
-	Grant       *Grant `json:"-"` // of an Enrol
+	Grant       *Grant  `json:"-"` // of an Enrol
+	Cipher      *Cipher `json:"-"` // of a Key or a Sealed part
 }
 
 // trailer ignores keys that it does not know, so that later versions can add some. A program may have used
@@ -172,6 +175,7 @@ type trailer struct {
 	Continues any        `json:"continues,omitempty"`
 	Lock      any        `json:"lock,omitempty"`
 	Once      any        `json:"once,omitempty"`
+	Sealed    any        `json:"sealed,omitempty"`
 	Danger    any        `json:"danger,omitempty"`
 	Safe      any        `json:"safe,omitempty"`
 	Act       Act        `json:"act,omitempty"`
@@ -208,6 +212,7 @@ type actTrailer struct {
 	noticeTrailer
 	deskTrailer
 	grantTrailer
+	cipherTrailer
 }
 
 // count reads a number from 0 to 2^32, rounded down. Anything else is zero.
@@ -278,6 +283,9 @@ func parseTrailer(raw []byte) (body Body, ok bool) {
 	if once, _ := t.Once.(string); len(once) == onceLetters {
 		body.Once = once
 	}
+	if tag, _ := t.Sealed.(string); len(tag) == sealedLetters {
+		body.Sealed = tag
+	}
 	if lock, _ := t.Lock.(string); len(lock) == lockLetters && t.Act == "" {
 		body.Lock = lock
 	}
@@ -346,8 +354,11 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 	if b.Call, callErr = message.ParseID(call); b.Act.hidden() {
 		b.Call, b.DeskKeys = cmp.Or(idOf(t.On), b.Call, NoCall), t.deskKeys()
 	}
-	if b.Act == Enrol {
+	switch b.Act {
+	case Enrol:
 		b.Grant = t.grant()
+	case Key, Sealed:
+		b.Cipher = t.cipher()
 	}
 	if t.Seen != "" {
 		b.Seen, seenErr = message.ParseID(t.Seen)
@@ -390,7 +401,7 @@ func (b Body) Encode() []byte {
 	}{
 		trailer{
 			Version: trailerVersion, Name: b.Name, People: b.People, Device: given(b.Device), ForOther: given(b.ForOther),
-			Place: given(b.Place), Exercise: given(b.Exercise), Via: given(b.Via), Lock: given(b.Lock), Once: given(b.Once),
+			Place: given(b.Place), Exercise: given(b.Exercise), Via: given(b.Via), Lock: given(b.Lock), Once: given(b.Once), Sealed: given(b.Sealed),
 			Continues: given(idText(b.Continues)), Danger: given(b.Danger), Safe: given(b.Safe), Act: b.Act, Call: idText(b.Call),
 		},
 		actTrailer{
@@ -412,7 +423,7 @@ func (b Body) Encode() []byte {
 		t.Act, t.Does = Withdraw, b.Act
 	}
 	if b.Act.hidden() {
-		t.Call, t.deskTrailer, t.grantTrailer = NoCall.String(), b.trailerOn(b.Call), b.Grant.trailer()
+		t.Call, t.deskTrailer, t.grantTrailer, t.cipherTrailer = NoCall.String(), b.trailerOn(b.Call), b.Grant.trailer(), b.Cipher.trailer()
 	}
 	encoded := bytes.NewBuffer(append([]byte(b.Text+b.inWords()), trailerMark))
 	encoder := json.NewEncoder(encoded)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/seal"
 )
 
 // MostUpdates is how many of a caller's latest updates a Call lists, and how many of her latest
@@ -70,6 +71,11 @@ type Call struct {
 	Words    []string // each different text and name in those, to search
 	Answers  []string // the latest texts of desks and helpers, likewise
 
+	Sealing Sealing
+	Hidden  Hidden
+	Keys    []seal.Key // that have opened its sealed parts
+	sent    *Call      // see AsSent
+
 	// Version stands for what a reader of the call has seen. See Intent.Version.
 	Version string
 	// NextSeq, Seen and Heard are for a script that writes the node's next body by hand.
@@ -87,6 +93,7 @@ func Fold(id floodlight.ID, posts []Post, r Reader) (c Call, ok bool) {
 	t, ok := newThread(id, posts, r)
 	if ok {
 		t.fold(&c)
+		t.unseal(&c, posts)
 	}
 	return c, ok
 }
@@ -97,6 +104,7 @@ func FoldLog(id floodlight.ID, posts []Post, r Reader, most int) (c Call) {
 	if t, ok := newThread(id, posts, r); ok {
 		t.logged = most
 		t.fold(&c)
+		t.unseal(&c, posts)
 		c.Trim(most)
 	}
 	return c

@@ -48,6 +48,13 @@ type Intent struct {
 	Uncounted bool      `json:"uncounted,omitzero"`
 	Danger    Danger    `json:"danger,omitzero"` // also in a Triage
 
+	// These are a caller's. Her Name, Phone and Private details are sealed if the node knows a county's key, and otherwise
+	// public. HidePlace leaves open only a square of about a kilometre. If it is nil, her place is as hidden as it was.
+	Phone     string   `json:"phone,omitzero"`
+	Private   string   `json:"private,omitzero"`
+	Words     Audience `json:"words,omitzero"`
+	HidePlace *bool    `json:"hide_place,omitzero"`
+
 	Crew Crew   `json:"crew,omitzero"` // for Assign and Unassign
 	Into string `json:"into,omitzero"` // for Join: the other call's id, or for a node its code
 
@@ -62,6 +69,10 @@ type Intent struct {
 	// later. With none, she has seen all that the node has.
 	Version string `json:"version,omitzero"`
 	Side    Side   `json:"side,omitzero"`
+
+	// An intent that has been left Open has its Body.Sealed, and the whole that it was made from.
+	sealed string
+	whole  *Intent
 }
 
 // rule is what Compose must know of an act.
@@ -162,6 +173,7 @@ func OnceOf(key string, about floodlight.ID, in Intent) string {
 	if key == "" {
 		return ""
 	}
+	in = in.Whole()            // a try is the same whether or not it is sealed
 	in.Version = ""            // an app may have read the call again before it retries
 	doc, _ := json.Marshal(in) // what cannot be encoded is refused anyway
 	return digest(string(about[:]) + string(doc) + key)[:onceLetters]
@@ -182,11 +194,11 @@ func (s Speaker) Tried(posts []Post, r Reader) (try Post, found bool) {
 // body has what the user gave. A place is also a line of the text, for readers that know no such key.
 func (in Intent) body(who Speaker) (Body, error) {
 	b := Body{
-		Text: in.Text, Name: in.Name, People: in.People, At: in.At, AtS: in.AtS, WithinM: in.WithinM,
+		Text: lines(in.Text, in.private()), Sealed: in.sealed, Name: in.Name, People: in.People, At: in.At, AtS: in.AtS, WithinM: in.WithinM,
 		Place: strings.Join(strings.Fields(in.Place), " "), Exercise: in.Exercise, Danger: in.Danger, Device: who.devices()[0],
 	}
-	if err := b.CheckDetails(); err != nil {
-		return b, fmt.Errorf("%w: %w", ErrMalformed, err)
+	if err := in.check(b); err != nil {
+		return b, err
 	}
 	if in.Act == Note && (in.People != 0 || in.At != nil || b.Place != "" || in.Moved || in.Uncounted) {
 		return b, fmt.Errorf("%w: a note changes nothing; a position or a number of people goes in an update", ErrMalformed)
@@ -195,12 +207,27 @@ func (in Intent) body(who Speaker) (Body, error) {
 		return b, fmt.Errorf("%w: the danger is %s or %s in a call or an update, and in a triage also %s", ErrMalformed, Life, Usual, Minor)
 	}
 	if in.Act != "" && in.Act != Update {
-		b = Body{Text: b.Text, Name: b.Name, Danger: b.Danger}
+		b = Body{Text: b.Text, Sealed: b.Sealed, Name: b.Name, Danger: b.Danger}
 	}
 	if b.Place != "" && !strings.HasSuffix(b.Text, b.Place) {
 		b.Text = lines(b.Text, b.Place)
 	}
 	return in.direction(b)
+}
+
+// check refuses the same whether or not the intent has been left Open.
+func (in Intent) check(b Body) error {
+	if in.whole != nil {
+		if _, err := in.whole.body(Speaker{}); err != nil {
+			return err
+		} else if err := (Body{Text: in.whole.Text}).Fit(); err != nil {
+			return err
+		}
+	}
+	if err := b.CheckDetails(); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return in.checkPrivate()
 }
 
 // Fit refuses a body that is too long to send.

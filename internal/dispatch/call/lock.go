@@ -16,6 +16,7 @@ func lockOf(salt, proof string) string { return (salt + digest("lock "+salt+proo
 
 // Salted is the speaker of a new call, whose Lock is the same in each try under one key.
 func (s Speaker) Salted(key string, in Intent) Speaker {
+	in = in.Whole()
 	in.Side = "" // which depends on her role
 	s.salt = OnceOf(cmp.Or(key, NewRun()), NoCall, in)[:saltLetters]
 	return s

@@ -40,6 +40,7 @@ func (t Trust) Of(origin ed25519.PublicKey, body Body) string {
 type Reader struct {
 	Trust     Trust
 	Roster    *Roster
+	Keyring   *Keyring
 	Identity  ed25519.PublicKey
 	Former    []ed25519.PublicKey // the keys that it has left to copies of its folder
 	Now       time.Time           // decides only whether claims have lapsed

@@ -49,6 +49,9 @@ type Member struct {
 	Enrols bool
 	// Station is the one that has enrolled it. It is zero if a desk has spoken of it.
 	Station Holder
+	// Issuer sent the word that decides, and Grant is its id.
+	Issuer Holder
+	Grant  floodlight.ID
 	// Seq is the highest of the words that it rests on. At and Since are the place and the arrival of the one that decides.
 	Seq   int64
 	At    floodlight.Cursor
@@ -148,6 +151,7 @@ func membersOf(words []Post, issuer func(*Post) string) map[Holder]*Member {
 			m.At, m.Since = p.Cursor, p.Arrived
 		}
 		m.Standing, m.Round = Standing{g.Role, cmp.Or(p.Name, m.As), issuer(p)}, g.Round
+		m.Issuer, m.Grant = HolderOf(p.Message.Origin), p.Message.ID
 	}
 	maps.DeleteFunc(all, func(_ Holder, m *Member) bool {
 		slices.Sort(m.stands)
@@ -234,6 +238,15 @@ func (r *Roster) Dropped(crew Crew) *Member {
 		return nil
 	}
 	return r.dropped[crew]
+}
+
+// KeysRation is how many calls' keys a desk gives a node in an hour, for claims with no assignment. A sheet's crews share theirs.
+func (r *Roster) KeysRation(h Holder) int {
+	const volunteers, sheets = 6, 30
+	if m := r.Member(h); m != nil && m.Role == RoleVolunteer {
+		return volunteers
+	}
+	return sheets
 }
 
 func (m *Member) lists(id floodlight.ID) bool {

@@ -53,5 +53,5 @@ func Of(m floodlight.Message, trust call.Trust) (Class, call.Body) {
 // Obscured reports whether a body hides its meaning from some who hear it, which amateur bands forbid.
 // One that is not text may be a program's own cipher.
 func Obscured(raw []byte, b call.Body) bool {
-	return b.Binary || bytes.Contains(raw, []byte(`"does":"sealed"`)) || bytes.Contains(raw, []byte(`"does":"key"`))
+	return b.Binary || b.Cipher != nil && b.Cipher.Box != nil
 }

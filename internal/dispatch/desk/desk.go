@@ -75,11 +75,16 @@ func cases(v *index.View, t index.Triage) (all []schema.Case) {
 	return all
 }
 
-// Pins folds no call, so it can give thousands.
+// Pins folds only the calls whose exact place may be sealed, so it can give thousands.
 func Pins(v *index.View, box index.Box, most int) schema.Pins {
 	t := v.Triage(index.TriageQuery{Box: &box, Most: most})
 	doc := schema.Pins{Total: t.Total}
 	for _, c := range t.Cases {
+		if c.Coarse {
+			if whole, _ := v.Call(c.ID, 0); whole.At != nil && c.At != nil && whole.Hidden.Place && *whole.AsSent().At == *c.At {
+				c.At = whole.At
+			}
+		}
 		if c.At != nil { // or only a duplicate that has ended had a position
 			doc.Pins = append(doc.Pins, schema.Pin{
 				ID: schema.ID(c.ID), Code: c.Code.String(), At: *c.At, Moved: c.Moved, Danger: c.Danger, Stage: c.Stage, Practice: c.Practice,

@@ -35,7 +35,7 @@ func Roster(v *index.View) (doc schema.Roster) {
 // Member is one row of that.
 func Member(v *index.View, holder call.Holder) schema.Member {
 	m := cmp.Or(v.Reader().Roster.Member(holder), &call.Member{})
-	return schema.Member{Code: holder, Standing: m.Standing, Enrols: m.Enrols && m.Role == call.RoleStation, Taken: v.TakenUnasked(holder)}
+	return schema.Member{Code: holder, Standing: m.Standing, Enrols: m.Enrols && m.Role == call.RoleStation, Taken: v.TakenUnasked(holder), Keyed: v.KeyedUnasked(holder)}
 }
 
 // overRation has the volunteers and the sheets that keep suspiciously many calls from the other crews.
@@ -44,14 +44,14 @@ func overRation(v *index.View) (over []schema.Member) {
 	var all []schema.Member
 	for key, office := range r.Trust {
 		desk := call.HolderOf(key[:])
-		all = append(all, schema.Member{Code: desk, Standing: call.Standing{Role: call.RoleDesk, As: office}, Taken: v.TakenUnasked(desk)})
+		all = append(all, schema.Member{Code: desk, Standing: call.Standing{Role: call.RoleDesk, As: office}, Taken: v.TakenUnasked(desk), Keyed: v.KeyedUnasked(desk)})
 	}
 	slices.SortFunc(all, func(a, b schema.Member) int { return cmp.Compare(a.Code.Tag(), b.Code.Tag()) })
 	for _, m := range r.Roster.Members() {
 		all = append(all, Member(v, m.Holder))
 	}
 	for _, m := range all {
-		if m.Taken > sheetsRation || m.Taken > volunteersRation && m.Role == call.RoleVolunteer {
+		if m.Taken > sheetsRation || m.Taken > volunteersRation && m.Role == call.RoleVolunteer || m.Role != call.RoleRevoked && m.Keyed >= r.Roster.KeysRation(m.Code) {
 			over = append(over, m)
 		}
 	}

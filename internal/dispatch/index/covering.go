@@ -43,6 +43,6 @@ func (v *View) Covered(version string, c *Call) (string, bool) {
 	if err != nil || !v.Fits(at) {
 		return "", false
 	}
-	then, held := call.Fold(id, slices.DeleteFunc(slices.Clone(c.Posts), func(p call.Post) bool { return p.Cursor >= at.From }), v.Reader())
+	then, held := call.Fold(id, slices.DeleteFunc(slices.Clone(c.Posts), func(p call.Post) bool { return p.Cursor >= at.From }), v.readerOf(id, c.Posts))
 	return then.Version, held && then.JoinedTo == c.JoinedTo
 }

@@ -107,7 +107,7 @@ func (c *callTables) needs(tx *tables.Tx, e floodlight.Entry) bool {
 	if id, about := call.About(e.Message, body); about {
 		return rowOf(tx, id) != nil
 	}
-	return body.Grants() && c.folder.reader.Issues(e.Origin) || body.Act == call.Strike && c.folder.reader.Trust.Of(e.Origin, body) != ""
+	return body.Act == call.Key && (body.IsKey(call.KeyOfNode) || c.folder.reader.Trust.Name(e.Origin) != "") || body.Grants() && c.folder.reader.Issues(e.Origin) || body.Act == call.Strike && c.folder.reader.Trust.Of(e.Origin, body) != ""
 }
 
 func (n *noticeTables) needs(_ *tables.Tx, e floodlight.Entry) bool {

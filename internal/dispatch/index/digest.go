@@ -80,7 +80,8 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	posts, err := f.posts(places, fresh)
 	d.returned = clock.returned(posts)
 	clock.endClaims(posts)
-	c, ok := call.Fold(id, posts, f.reader)
+	read, ok := call.Fold(id, posts, f.reader)
+	c := *read.AsSent() // so that no list or map tells a guest what is sealed
 	if err != nil || !ok {
 		d.links = append(dealingsWithout(posts), looseJoinsOf(posts)...)
 		return d, err
@@ -123,8 +124,8 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	if c.StandIn && !c.Began.IsZero() { // both times are by her clock
 		d.made.When -= max(dateOf(first.Message.Sent)-dateOf(c.Began), 0)
 	}
-	d.words, d.links = encodeWords(d.sender, c.Words, c.Answers...), slices.Concat(lapsesOf(&c), involvementsOf(&c, d.is(ownKey)), joinsOf(&d.row), dealingsOf(&c, clock), followUpsOf(&c), signersOf(posts), rosterLinks(&c))
-	d.regraded = regradedAt(&c, posts, f.reader.Roster)
+	d.words, d.links = encodeWords(d.sender, c.Words, sealedWords(&read), c.Answers...), slices.Concat(lapsesOf(&c), involvementsOf(&c, d.is(ownKey)), joinsOf(&d.row), dealingsOf(&c, clock), followUpsOf(&c), signersOf(posts), rosterLinks(&c), keyLinks(&c, posts))
+	d.regraded = max(regradedAt(&c, posts, f.reader.Roster), keyedAt(posts, f.reader.Keyring))
 	return d, nil
 }
 

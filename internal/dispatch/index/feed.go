@@ -68,7 +68,7 @@ type feeding struct {
 // Feed gives a follower the calls on which a claim has lapsed, and then those that have had a message, in the
 // order of their last. The View must come from ReadAll.
 func (v *View) Feed(follower Follower) Feed {
-	f := feeding{View: v, Follower: follower, terms: parseSearch(follower.Filter.Search)}
+	f := feeding{View: v, Follower: follower, terms: v.parseSearch(follower.Filter.Search)}
 	batch := batches.Get().(*[foldBatch]change)
 	defer batches.Put(batch)
 	f.batch = batch[:0]

@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"iter"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index/tables"
+	"floodlight.example/floodlight/internal/dispatch/seal"
 )
 
 // longCall is how many messages a call needs to be folded only once in a step.
@@ -19,6 +21,7 @@ type callTables struct {
 	follower
 	folder   folder
 	upgraded call.Upgrade
+	secret   func(ed25519.PublicKey) (seal.Secret, bool)
 	shown    *shownReceipts
 	spare    []call.Post // for the next step of a long reading
 	departed []departure // never edited
@@ -54,7 +57,7 @@ func (c *callTables) file(tx *tables.Tx, p *progress, entries []floodlight.Entry
 	posts := slices.Grow(c.spare[:0], len(entries))[:len(entries)]
 	c.spare = posts
 	inParallel(len(entries), func(i int) { posts[i] = c.folder.reader.Post(entries[i]) })
-	if fileGrants(tx, posts, c.folder.reader) {
+	if c.fileKeys(tx, p, posts); fileGrants(tx, posts, c.folder.reader) {
 		if err := c.followGrants(tx, p); err != nil {
 			return err
 		}
@@ -130,7 +133,9 @@ func (c *callTables) forget(tx *tables.Tx, p *progress, lost func(floodlight.Cur
 			}
 		}
 	}
-	if err := c.revise(tx, p, revisions); err != nil || !forgetGrants(tx, lost) {
+	forgetWhole(tx, keyTable, lost)
+	forgetWhole(tx, givenTable, lost)
+	if err := c.revise(tx, p, revisions); err != nil || !forgetWhole(tx, grantTable, lost) {
 		return err
 	}
 	return c.followGrants(tx, p)

@@ -15,7 +15,7 @@ import (
 
 const (
 	// layout must change with the tables' form, and with any rule of package call that a row depends on.
-	layout = 18
+	layout = 19
 	// pagesPerRead bounds the history that one read takes in, so that the first answer comes quickly.
 	pagesPerRead = 20
 	// filedAtOnce bounds the messages that are held parsed.
@@ -52,6 +52,9 @@ const (
 	grantTable                         // its sender, place: the message
 	returnedTable                      // a revoked holder that had the call, place
 	unaskedTable                       // a volunteer or a sheet's node that has taken the call, place: until when
+	keyTable                           // like grantTable, for the words that pass keys round
+	givenTable                         // likewise, for those that give the county's; see between
+	keyedTable                         // like unaskedTable, for a node that has been given the call's key
 )
 
 // progress is how much of which history some tables stand for. Its slices are never edited.
@@ -80,8 +83,9 @@ type progress struct {
 	Gap     floodlight.Cursor // the place after the last message that history has given up
 	DeskLag date              // the greatest deskLag
 
-	roster    *call.Roster // by which the calls are folded, once the tables have been read
-	cut       bool         // there is no room for all that is before From
+	roster    *call.Roster  // by which the calls are folded, once the tables have been read
+	keyring   *call.Keyring // likewise
+	cut       bool          // there is no room for all that is before From
 	sieve     sieve
 	torn      bool // a call may lack some messages from there
 	refilling bool // during one step, what is filed has come back at its old place

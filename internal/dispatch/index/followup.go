@@ -16,6 +16,7 @@ const (
 	Crossed   Reason = iota // its duplicates may have been closed with it
 	Proved                  // earlier releases show it as open
 	Continued               // its caller has made another in its place
+	unkeyed                 // a crew may lack its key; see JobKeys
 )
 
 // FollowUp is an act that a desk owes a call.

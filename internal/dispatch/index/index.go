@@ -61,7 +61,9 @@ type Index struct {
 	clock     *shifted // the same
 	options   Options
 	trust     atomic.Pointer[func() call.Trust]
-	roster    atomic.Pointer[call.Roster] // as of the last view
+	roster    atomic.Pointer[call.Roster]  // as of the last view
+	keyring   atomic.Pointer[call.Keyring] // likewise
+	county    countyWatch
 	idle      *time.Timer
 	closed    atomic.Bool
 	used      atomic.Bool // the calls have been read
@@ -135,6 +137,7 @@ func (x *Index) CacheDir() string { return x.room.dir }
 func (x *Index) Close() {
 	x.closed.Store(true)
 	x.idle.Stop()
+	x.county.wait(keyPatience)
 	x.release()
 	x.shown.close()
 	if x.clock.follow(x.options.Now) == nil {

@@ -89,7 +89,7 @@ func (c *callTables) returnLapse(p *progress, d *digest) second {
 	return c.lapseAfter(d.returned)
 }
 
-// rosterLapse is like lostLapse, for a grant or a revocation that came after the call's last message.
+// rosterLapse is like lostLapse, for a grant, a revocation or a key that came after the call's last message.
 func (c *callTables) rosterLapse(d *digest) second {
 	if d.regraded == 0 {
 		return 0

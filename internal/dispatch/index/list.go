@@ -101,7 +101,7 @@ type listing struct {
 func (v *View) List(q Query) List {
 	q.Order = cmp.Or(q.Order, ByLatest)
 	q.AsOf = v.momentOr(q.AsOf)
-	l := listing{View: v, query: q, end: q.AsOf.Place(), at: cmp.Or(second(q.AsOfS), v.now), terms: parseSearch(q.Search)}
+	l := listing{View: v, query: q, end: q.AsOf.Place(), at: cmp.Or(second(q.AsOfS), v.now), terms: v.parseSearch(q.Search)}
 	for _, fingerprint := range q.Hide {
 		if n, err := strconv.ParseUint(strings.ReplaceAll(fingerprint, "-", ""), 16, 64); err == nil {
 			l.hidden = append(l.hidden, sender(n))

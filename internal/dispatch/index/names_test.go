@@ -50,7 +50,7 @@ func TestManyLikeWordsDoNotHoldUpASearchForAName(t *testing.T) {
 func TestATelephoneNumberFindsACallInAnyOfItsForms(t *testing.T) {
 	forms := []string{"7575550142", "757-555-0142", "(757) 555-0142", "757.555.0142", "+1 757 555 0142", "1-757-555-0142"}
 	for _, written := range forms {
-		words := encodeWords(0, []string{"Ann, on the roof. Ring " + written + " 3 of us"})
+		words := encodeWords(0, []string{"Ann, on the roof. Ring " + written + " 3 of us"}, nil)
 		for _, sought := range append(forms, "555-0142", "roof 757 555 0142") {
 			if !parseSearch(sought).finds(words) {
 				t.Errorf("%q misses %q", sought, written)

@@ -14,29 +14,38 @@ import (
 func fileGrants(tx *tables.Tx, posts []call.Post, r call.Reader) (counts bool) {
 	for i := range posts {
 		if p := &posts[i]; p.Grants() {
-			value := slices.Concat(le.AppendUint64(nil, uint64(p.Arrived.Unix())), p.Message.ID[:], p.Message.Origin, p.Message.Body)
-			tx.Put(grantTable, tables.Key{A: uint64(senderOf(p.Message.Origin)), B: uint64(p.Cursor)}, value)
+			putWhole(tx, grantTable, uint64(senderOf(p.Message.Origin)), p)
 			counts = counts || r.Issues(p.Message.Origin)
 		}
 	}
 	return counts
 }
 
-func forgetGrants(tx *tables.Tx, lost func(floodlight.Cursor) bool) (some bool) {
-	return tx.DeleteFunc(grantTable, func(key tables.Key, _ []byte) bool { return lost(floodlight.Cursor(key.B)) }) > 0
+func putWhole(tx *tables.Tx, table tables.Table, under uint64, p *call.Post) {
+	value := slices.Concat(le.AppendUint64(nil, uint64(p.Arrived.Unix())), p.Message.ID[:], p.Message.Origin, p.Message.Body)
+	tx.Put(table, tables.Key{A: under, B: uint64(p.Cursor)}, value)
+}
+
+func wholeUnder(tx *tables.Tx, table tables.Table, under uint64) (posts []call.Post) {
+	const idAt, originAt, bodyAt = 8, 8 + len(floodlight.ID{}), 8 + len(floodlight.ID{}) + 32
+	for key, value := range tx.Under(table, under) {
+		m := floodlight.Message{ID: floodlight.ID(value[idAt:]), Origin: slices.Clone(value[originAt:bodyAt])}
+		posts = append(posts, call.Post{Body: call.Parse(value[bodyAt:]), Message: m, Cursor: floodlight.Cursor(key.B), Arrived: time.Unix(int64(le.Uint64(value)), 0)})
+	}
+	return posts
+}
+
+// wholeFrom is for a table that is filed by senders.
+func wholeFrom(tx *tables.Tx, table tables.Table, h call.Holder) []call.Post {
+	return slices.DeleteFunc(wholeUnder(tx, table, h.Tag()), func(p call.Post) bool { return call.HolderOf(p.Message.Origin) != h })
+}
+
+func forgetWhole(tx *tables.Tx, table tables.Table, lost func(floodlight.Cursor) bool) (some bool) {
+	return tx.DeleteFunc(table, func(key tables.Key, _ []byte) bool { return lost(floodlight.Cursor(key.B)) }) > 0
 }
 
 func (c *callTables) readRoster(tx *tables.Tx) *call.Roster {
-	const idAt, originAt, bodyAt = 8, 8 + len(floodlight.ID{}), 8 + len(floodlight.ID{}) + 32
-	return call.NewRoster(c.folder.reader.Trust, c.upgraded, func(issuer call.Holder) (posts []call.Post) {
-		for key, value := range tx.Under(grantTable, issuer.Tag()) {
-			m := floodlight.Message{ID: floodlight.ID(value[idAt:]), Origin: slices.Clone(value[originAt:bodyAt])}
-			if call.HolderOf(m.Origin) == issuer {
-				posts = append(posts, call.Post{Body: call.Parse(value[bodyAt:]), Message: m, Cursor: floodlight.Cursor(key.B), Arrived: time.Unix(int64(le.Uint64(value)), 0)})
-			}
-		}
-		return posts
-	})
+	return call.NewRoster(c.folder.reader.Trust, c.upgraded, func(issuer call.Holder) []call.Post { return wholeFrom(tx, grantTable, issuer) })
 }
 
 // beginRoster reads the roster of tables that have just been opened, or whose trusted keys have changed.
@@ -63,10 +72,14 @@ func (c *callTables) noteGrants(tx *tables.Tx, p *progress) {
 		p.torn = true // the grants of another station may count now
 	}
 	for _, tag := range changed {
-		for range tx.Under(signerTable, tag) {
-			p.refold(sender(tag))
-			break
-		}
+		p.refoldAny(tx, tag)
+	}
+}
+
+func (p *progress) refoldAny(tx *tables.Tx, tag uint64) {
+	for range tx.Under(signerTable, tag) {
+		p.refold(sender(tag))
+		break
 	}
 }
 
@@ -126,8 +139,10 @@ func rosterLinks(c *call.Call) (links []link) {
 }
 
 // TakenUnasked counts the open calls that a volunteer, or the crews of a node's sheet, are going to with no assignment.
-func (v *View) TakenUnasked(h call.Holder) (count int) {
-	for _, value := range v.tx.Under(unaskedTable, h.Tag()) {
+func (v *View) TakenUnasked(h call.Holder) int { return v.pendingUnder(unaskedTable, h) }
+
+func (v *View) pendingUnder(table tables.Table, h call.Holder) (count int) {
+	for _, value := range v.tx.Under(table, h.Tag()) {
 		if pending(second(le.Uint32(value)), v.now) {
 			count++
 		}

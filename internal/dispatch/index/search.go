@@ -15,14 +15,24 @@ import (
 // plainWords leaves out apostrophes, as people often do.
 func plainWords(text string) string { return strings.ReplaceAll(plainly(text), "'", "") }
 
-// answersMark is in no text. It parts a caller's words from others'.
-const answersMark = 0xff
+// These are in no text. They part a caller's open words from her sealed ones, and those from others'.
+const sealedMark, answersMark = 0xfe, 0xff
+
+func sealedWords(c *call.Call) []string {
+	if c.AsSent() == c {
+		return nil
+	}
+	return c.Words
+}
 
 // encodeWords is what a call is found by.
-func encodeWords(from sender, texts []string, answers ...string) []byte {
+func encodeWords(from sender, texts, sealed []string, answers ...string) []byte {
 	words := le.AppendUint64(make([]byte, 0, 512), uint64(from))
 	for _, text := range texts {
-		words = append(append(words, ' '), plainWords(text)...)
+		words = append(append(words, ' '), plainWords(strings.ReplaceAll(text, call.SealedWords, ""))...)
+	}
+	for _, text := range sealed {
+		words = append(append(words, sealedMark), plainWords(text)...)
 	}
 	for _, text := range answers {
 		words = append(append(words, answersMark), plainWords(text)...)
@@ -38,6 +48,7 @@ type term struct {
 	text         []byte
 	sender, mask uint64     // the bits of a fingerprint that it gives, if it may be one
 	inAnswers    bool       // it may be in what desks and helpers wrote
+	inSealed     bool       // or in what she has sealed
 	code         *call.Code // in the first, if they make one together
 	number       []byte     // the digits of the telephone number that it is a part of
 }
@@ -85,6 +96,15 @@ func parseSearch(text string) (terms search) {
 	return terms
 }
 
+// parseSearch finds what is sealed too, unless the reader is a guest.
+func (v *View) parseSearch(text string) search {
+	s := parseSearch(text)
+	for i := range s {
+		s[i].inSealed = v.guest == nil
+	}
+	return s
+}
+
 // withAnswers is for the desk's list. Other searches pick calls to follow or to close, which no stranger's words may decide.
 func (s search) withAnswers() search {
 	for i := range s {
@@ -106,6 +126,9 @@ func (s search) finds(words []byte) bool {
 		text := words[8:]
 		if !t.inAnswers {
 			text, _, _ = bytes.Cut(text, []byte{answersMark})
+		}
+		if !t.inSealed {
+			text, _, _ = bytes.Cut(text, []byte{sealedMark})
 		}
 		if !t.in(text) && !t.numberIn(text) && (t.mask == 0 || le.Uint64(words)&t.mask != t.sender) {
 			return false

@@ -3,7 +3,7 @@ package index
 import "testing"
 
 func TestSearch(t *testing.T) {
-	words := encodeWords(0x1992_3fa9_77be_d410, []string{"192 Oak Street, St. Mary’s: needs insulin", "José, I-95 屋根 \ufdfa"})
+	words := encodeWords(0x1992_3fa9_77be_d410, []string{"192 Oak Street, St. Mary’s: needs insulin", "José, I-95 屋根 \ufdfa"}, nil)
 	for text, want := range map[string]bool{
 		"192 oak street": true, "92 Oak Street": false, "19 Oak": false, "1992": false, "95": true, "i-95": true, "i-9": false,
 		"insulin,": true, "insulin,oak": true, `"insulin."`: true, "¿insul?": true, "???": false, "": true,
@@ -20,19 +20,19 @@ func TestSearch(t *testing.T) {
 }
 
 func TestASearchOfCallsSpellsNamesAsOneOfPeopleDoes(t *testing.T) {
-	words := encodeWords(0, []string{"Đặng, Søren, Kaʻena, O'Brien, مُحَمَّد, שָׂרָה and ΝΙΚΟΣ"})
+	words := encodeWords(0, []string{"Đặng, Søren, Kaʻena, O'Brien, مُحَمَّد, שָׂרָה and ΝΙΚΟΣ"}, nil)
 	for _, text := range []string{"dang", "Soren", "kaena", "Ka'ena", "obrien", "محمد", "שרה", "Νίκος"} {
 		if !parseSearch(text).finds(words) {
 			t.Errorf("%q does not find it", text)
 		}
 	}
-	if parseSearch("'").finds(encodeWords(0, []string{"help"})) {
+	if parseSearch("'").finds(encodeWords(0, []string{"help"}, nil)) {
 		t.Error("an apostrophe finds every call")
 	}
 }
 
 func TestASearchLeavesOutAnyPunctuationAroundItsWords(t *testing.T) {
-	words := encodeWords(0x1992_3fa9_77be_d410, []string{"Mill Road, apt 4"})
+	words := encodeWords(0x1992_3fa9_77be_d410, []string{"Mill Road, apt 4"}, nil)
 	for text, want := range map[string]bool{
 		"apt #4": true, "[apt]": true, "*apt*": true, "<mill> - road": true, "「apt」": true, "1992-": true, "apt #14": false, "#": false, "🔥": false,
 	} {
@@ -43,7 +43,7 @@ func TestASearchLeavesOutAnyPunctuationAroundItsWords(t *testing.T) {
 }
 
 func TestOnlyTheDesksListIsSearchedByOthersWords(t *testing.T) {
-	words := encodeWords(0xff, []string{"On the roof"}, "This is no drill")
+	words := encodeWords(0xff, []string{"On the roof"}, nil, "This is no drill")
 	if parseSearch("drill").finds(words) || !parseSearch("roof").finds(words) || !parseSearch("roof drill").withAnswers().finds(words) {
 		t.Errorf("%q is found wrongly", words)
 	}

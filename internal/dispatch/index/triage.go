@@ -68,6 +68,7 @@ type Case struct {
 	WaitUnsure bool           // the call came in a catch-up, lacks its first message, or is from before the node's clock went back
 	At         *call.Position // good to a metre or two
 	Moved      bool           // she has left there
+	Coarse     bool           // or she has hidden where exactly
 	Practice   bool
 	Flood      *Flood
 }
@@ -223,7 +224,7 @@ func (l *lineUp) take(u urgency) {
 // Triage takes two passes over the open calls, and one over the others if it is to list those. It reads history only for calls that it cannot date.
 func (v *View) Triage(q TriageQuery) (t Triage) {
 	duplicates, hidden := v.groups()
-	terms := parseSearch(q.Search).withAnswers()
+	terms := v.parseSearch(q.Search).withAnswers()
 	line := lineUp{floods: v.findFloods(q.Aside), only: q.Flood, first: newBest(q.Skip+min(q.Most, math.MaxInt-q.Skip), mostUrgent)}
 	line.closed = q.Closed && len(terms) == 0 && q.Flood == FloodID{}
 	listed, shelves := openShelf, []shelf{openShelf}
@@ -285,7 +286,7 @@ func (l *lineUp) cases(skip int, duplicates map[floodlight.Cursor][]*row) (all [
 func (v *View) caseOf(r *row) Case {
 	c := Case{
 		ID: r.id, Code: v.codeOf(r), Danger: call.Dangers[r.danger], Stage: r.stage(v.now), Wait: v.wait(r), WaitUnsure: r.is(late|standIn) || v.clockWentBack(r.made),
-		Moved: r.is(moved), Practice: r.is(practice),
+		Moved: r.is(moved), Coarse: r.is(coarse), Practice: r.is(practice),
 	}
 	if r.is(placed) {
 		c.At = new(call.Position{Lat: float64(r.lat), Lon: float64(r.lon)}.Rounded())

@@ -64,6 +64,10 @@ func (c *callTables) followTrust() error {
 		}
 	}
 	err := c.set.Update(func(tx *tables.Tx) error {
+		if changed {
+			next.keyring = nil
+			c.useKeyring(tx, &next, c.readKeyring(tx))
+		}
 		if changed || next.roster == nil {
 			c.beginRoster(tx, &next, changed)
 		}

@@ -22,6 +22,7 @@ type View struct {
 	departed []departure
 	status   floodlight.Status
 	now      second
+	guest    *guest                // nil for the node's owner
 	basis    uint32                // stands for the folder and the trusted keys, once a cursor has needed it
 	clocks   map[sender]reading    // the last of each station, once it is needed
 	unread   atomic.Pointer[error] // a read of history failed, so an answer may lack a message
@@ -30,7 +31,7 @@ type View struct {
 // Reader is a node with some status as package call knows it.
 func (x *Index) Reader(status floodlight.Status) call.Reader {
 	return call.Reader{
-		Trust: (*x.trust.Load())(), Roster: x.roster.Load(), Identity: status.Identity, Former: status.Former, Now: x.options.Now(),
+		Trust: (*x.trust.Load())(), Roster: x.roster.Load(), Keyring: x.keyring.Load(), Identity: status.Identity, Former: status.Former, Now: x.options.Now(),
 		GaveUp: status.GivenUp > 0 && !status.SOSKeptSince.IsZero(), KeptSince: status.SOSKeptSince,
 	}
 }
@@ -46,7 +47,7 @@ func (x *Index) view() (*View, error) {
 	now := reader.Now
 	if c == nil {
 		x.used.Store(true)
-		c = &callTables{shown: &x.shown, upgraded: x.options.Upgraded}
+		c = &callTables{shown: &x.shown, upgraded: x.options.Upgraded, secret: x.Secret}
 		c.open(x, callsFile)
 		c.wanted = x.calls.wanted
 		c.guard = func(run func() error) error { return x.guardCalls(c, run) }
@@ -56,6 +57,9 @@ func (x *Index) view() (*View, error) {
 		c.folder.forget()
 	}
 	c.folder.reader = reader
+	if err := c.beginKeyring(); err != nil {
+		return nil, err
+	}
 	if err := c.followTrust(); err != nil {
 		return nil, err
 	}
@@ -69,6 +73,7 @@ func (x *Index) view() (*View, error) {
 	}
 	c.viewed = secondOf(now)
 	x.roster.Store(c.progress.roster)
+	x.keyring.Store(c.progress.keyring)
 	return &View{shown: &x.shown, tables: c, tx: c.set.Begin(), folder: c.folder, progress: c.progress, departed: c.departed, status: status, now: secondOf(now)}, nil
 }
 
@@ -161,7 +166,7 @@ func (v *View) fold(r *row, places []floodlight.Cursor, near []floodlight.Entry,
 	posts, err := v.folder.posts(places, fresh)
 	v.fail(err)
 	v.progress.Clock.endClaims(posts)
-	if c.Call, ok = call.Fold(r.id, posts, v.folder.reader); !ok {
+	if c.Call, ok = call.Fold(r.id, posts, v.readerOf(r.id, posts)); !ok {
 		return c, false
 	}
 	c.Trim(mostReplies)

@@ -4,6 +4,7 @@ package meanings
 import (
 	"bytes"
 	"crypto/ed25519"
+	"fmt"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -15,7 +16,7 @@ type Calls func() call.Trust
 
 // Order takes anyone's notice, since a relay may not trust the desk that the phones beyond it do.
 func (Calls) Order(raw []byte) (floodlight.Order, bool) {
-	if !bytes.Contains(raw, []byte(`"topic"`)) && !bytes.Contains(raw, []byte(`"holder"`)) && !bytes.HasSuffix(raw, []byte(`"first":true}`)) &&
+	if !bytes.Contains(raw, []byte(`"topic"`)) && !bytes.Contains(raw, []byte(`"holder"`)) && !bytes.Contains(raw, []byte(`"does":"key"`)) && !bytes.HasSuffix(raw, []byte(`"first":true}`)) &&
 		!bytes.HasSuffix(raw, []byte(`"kind":"here"}`)) { // which spares nearly every body the parsing
 		return floodlight.Order{}, false
 	}
@@ -30,6 +31,14 @@ func (Calls) Order(raw []byte) (floodlight.Order, bool) {
 	if body.Grants() { // so a full node gives up a grant before its revocation, and both before an order in force
 		return floodlight.Order{Topic: "\x1eholder " + body.Grant.Holder.String(), Seq: body.Grant.Edition(), Ended: true}, true
 	}
+	if body.Act == call.Key && body.Call == call.NoCall { // every caller needs the county's, and only its reader any other
+		c := body.Cipher
+		topic := fmt.Sprintf("\x1ekey %s %x %x", body.Kind, c.Holder[:], c.Tags[:min(len(c.Tags), 1)])
+		if body.Kind == call.KeyOfCounty {
+			topic = "\x1ecounty"
+		}
+		return floodlight.Order{Topic: topic, Seq: body.Seq, Ended: body.Kind != call.KeyOfCounty}, true
+	}
 	order := floodlight.Order{Topic: body.Topic, Seq: body.Seq, UntilS: body.UntilS, Ended: body.Act == call.Withdraw}
 	order.Group, order.About = notice.Ties(body)
 	return order, body.Topic != ""
@@ -43,6 +52,8 @@ func (c Calls) Trusted() map[[ed25519.PublicKeySize]byte]string { return c() }
 func (Calls) Amends(raw, first []byte, sentHere bool) bool {
 	body, caller := call.Parse(raw), call.Parse(first).Device
 	switch {
+	case body.Act == call.Sealed:
+		return true
 	case body.After != floodlight.ID{}:
 		return body.GoesOn(call.Parse(first), sentHere)
 	case body.Act != call.Update && body.Act != call.Cancel && body.Act != call.Resolved && body.Act != call.Note && body.Act != call.Strike:
@@ -69,7 +80,13 @@ func (Calls) About(raw []byte) floodlight.ID {
 }
 
 // After is the message that Amends is asked about, where that is not the one that the body is About.
-func (Calls) After(raw []byte) floodlight.ID { return call.ParseIfAct(raw).After }
+func (Calls) After(raw []byte) floodlight.ID {
+	body := call.ParseIfAct(raw)
+	if body.Act == call.Sealed {
+		return body.Seen
+	}
+	return body.After
+}
 
 // Pleads takes an update, which stands in for a call whose first message has gone.
 func (Calls) Pleads(raw []byte) bool { return call.ParseIfAct(raw).Act == call.Update }

@@ -78,7 +78,7 @@ func OpenAttended(cfg floodlight.Config, indexBytes int) (*Station, error) {
 	s := &Station{Node: node, Index: calls, Writer: act.NewWriter(node, calls), Herald: roll.NewHerald(node, calls, cfg.Dir), dir: cfg.Dir, stop: stop}
 	s.Trusted, s.release = trusted, trusted.Hold()
 	go s.Writer.WatchFollowUps(func() {})
-	for _, work := range []func(context.Context){s.Herald.Run, s.sendEnds, s.keepCallsReady} {
+	for _, work := range []func(context.Context){s.Herald.Run, s.sendEnds, s.keepCallsReady, s.keepKeys} {
 		s.running.Go(func() { work(ctx) })
 	}
 	return s, nil
@@ -104,6 +104,10 @@ func (s *Station) keepCallsReady(ctx context.Context) {
 		case <-time.After(index.IdleTime / 3):
 		}
 	}
+}
+
+func (s *Station) keepKeys(ctx context.Context) {
+	s.Writer.KeepKeys(ctx, func() bool { return s.Herald.Setting() != roll.Setting{} })
 }
 
 // Close frees the folder.

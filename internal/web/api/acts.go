@@ -91,7 +91,7 @@ func (s *server) write(w http.ResponseWriter, r *http.Request, example string, s
 		if err != nil {
 			return err
 		}
-		return answer(w, http.StatusCreated, schema.Acted{ID: schema.ID(saved.ID), Call: schema.ID(saved.Call), As: saved.As})
+		return answer(w, http.StatusCreated, schema.Acted{ID: schema.ID(saved.ID), Call: schema.ID(saved.Call), As: saved.As, Sealed: saved.Sealed})
 	})
 }
 

@@ -49,7 +49,17 @@ func (s *server) followTrust() {
 }
 
 func (s *server) readCalls(ctx context.Context, read func(*index.View)) error {
-	return s.inRoom(ctx, s.allCalls, func() error { return s.calls.ReadAll(ctx, read) })
+	return s.inRoom(ctx, s.allCalls, func() error { return s.calls.ReadAll(ctx, inRole(ctx, read)) })
+}
+
+// inRole keeps all that is sealed from a guest, unless the reader goes on to say who she is.
+func inRole(ctx context.Context, read func(*index.View)) func(*index.View) {
+	return func(v *index.View) {
+		if visitOf(ctx).role.Guest() {
+			v.ReadAsGuest(nil, 0)
+		}
+		read(v)
+	}
 }
 
 func (s *server) changes(w http.ResponseWriter, r *http.Request) error {

@@ -46,7 +46,11 @@ func (s *server) jobs(w http.ResponseWriter, r *http.Request) error {
 	}
 	var doc schema.Jobs
 	return answerIf(w, &doc, s.readCalls(r.Context(), func(v *index.View) {
-		doc = desk.Jobs(v, v.OwnCrew(RoleOf(r).CrewDevice(v, q.values.Get("device"))))
+		crew := v.OwnCrew(RoleOf(r).CrewDevice(v, q.values.Get("device")))
+		if RoleOf(r).Guest() {
+			v.ReadAsGuest(nil, crew)
+		}
+		doc = desk.Jobs(v, crew)
 	}))
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"floodlight.example/floodlight"
@@ -12,6 +13,8 @@ import (
 )
 
 // With no token, every user of the machine reaches the API. Only the node's own user and root speak for its office there, and take its inbox.
+
+var ownersActs = []call.Act{call.Enrol, call.Key, call.Sealed}
 
 type unprovenKey struct{}
 
@@ -48,13 +51,13 @@ func (s *server) isOffice() bool {
 // checkUser leaves another user a caller's words. At a node that does not trust its own key, she may say all
 // but what only an office can, since others may trust it.
 func (s *server) checkUser(ctx context.Context, kind floodlight.Kind, raw []byte) error {
-	if role := visitOf(ctx).role; role != Owner && call.ParseIfAct(raw).Act == call.Enrol { // a grant would outlast a sheet's token
-		return forbidden("only the node's own machine enrols and revokes, and not the role %v", role)
+	if role := visitOf(ctx).role; role != Owner && slices.Contains(ownersActs, call.ParseIfAct(raw).Act) { // a grant would outlast a sheet's token
+		return forbidden("only the node's own machine enrols, revokes and passes keys round, and not the role %v", role)
 	} else if !unproven(ctx) {
 		return nil
 	}
 	body := call.Parse(raw)
-	official := body.Act == call.Enrol || body.Topic != "" || body.Act == call.Close || body.Act == call.Reopen || body.Reopen || body.Act.Directs()
+	official := slices.Contains(ownersActs, body.Act) || body.Topic != "" || body.Act == call.Close || body.Act == call.Reopen || body.Reopen || body.Act.Directs()
 	asGuest := strings.HasPrefix(body.Device, call.GuestMark) // which anyone can copy from a message
 	switch {
 	case kind == floodlight.KindSOS && body.Act == "" && !official, gate.KnownAsOwnUser(ctx):

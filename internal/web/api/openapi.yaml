@@ -347,6 +347,10 @@ paths:
                   moved: { type: boolean, description: Her earlier position no longer holds. }
                   uncounted: { type: boolean, description: Nor does the earlier number of people. }
                   danger: { type: string, enum: [life, normal, low], description: "Only a triage may say low. One with none takes the override back." }
+                  phone: { type: string, description: "Up to 80 bytes. Like her name, it is sealed if the node knows a county's key, and otherwise public. Readers get it as a line of the text." }
+                  private: { type: string, description: "Likewise, up to 1,000 bytes." }
+                  words: { type: string, enum: [open, sealed], description: "Who reads her text. By default it is sealed, unless a life is in danger or she has given no place." }
+                  hide_place: { type: boolean, description: "Leave open only a square of about a kilometre. By default her place is as hidden as it was." }
                   device: { type: string, maxLength: 64, description: "Tells apart the phones of one node. Without it the node itself speaks." }
                 for_other: { type: boolean, description: It is for someone other than its sender. }
                 exercise: { type: string, description: "The id of an exercise, which makes the call practice." }
@@ -370,6 +374,7 @@ paths:
                   id: { $ref: "#/components/schemas/ID" }
                   call: { $ref: "#/components/schemas/ID" }
                   as: { type: string, description: The device that the message shows to the mesh. }
+                  sealed: { type: boolean, description: "Some of it is sealed. Otherwise all of it is public." }
         "400": { $ref: "#/components/responses/Malformed" }
         "401": { $ref: "#/components/responses/BadToken" }
         "403": { $ref: "#/components/responses/Foreign" }
@@ -1157,6 +1162,10 @@ components:
         next_seq: { type: integer, format: int64, description: The least seq for what this node says next about the call. }
         heard: { type: integer, description: "It grows with each different thing that its caller has said. A close that repeats it does not stand against more." }
         version: { type: string, description: "For an act to repeat, so that it answers only what its sender had seen." }
+        sealed:
+          type: string
+          enum: [read, closed, missing]
+          description: What the reader has of its sealed parts. A text has the line [sealed] in the place of words that cannot be read.
         neighbours: { type: integer, description: "How many say that they are on the way, and are not believed." }
         unconfirmed: { type: integer, description: How many helpers may no longer be on the way. }
         taken_until: { type: string, format: date-time, description: When the last claim on an open call lapses. }
@@ -1496,6 +1505,8 @@ components:
         vouched_by: *vouchedBy
         enrols: { type: boolean, description: "It is a station that may enrol volunteers." }
         taken: { type: integer, description: "The open calls that a volunteer, or the crews of a sheet, have taken with no assignment." }
+        keyed: { type: integer, description: "The calls whose keys they have been given for that, in the last hour." }
+        sealed_for: { type: array, items: { type: string }, description: "Only in a node's own. The offices to which its calls are sealed. With none, all is public." }
         may_enrol: { type: array, items: *role, description: "Only in a node's own. The roles that it can give." }
     JobCall:
       type: object

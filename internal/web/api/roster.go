@@ -15,7 +15,9 @@ func (s *server) enrolment(w http.ResponseWriter, r *http.Request) error {
 		return q.err
 	}
 	var doc schema.Enrolment
-	return answerIf(w, &doc, s.readCalls(r.Context(), func(v *index.View) { doc = desk.Enrolment(v) }))
+	err := s.readCalls(r.Context(), func(v *index.View) { doc = desk.Enrolment(v) })
+	doc.SealedFor = s.calls.County().Offices()
+	return answerIf(w, &doc, err)
 }
 
 func (s *server) roster(w http.ResponseWriter, r *http.Request) error {

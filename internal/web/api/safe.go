@@ -60,5 +60,5 @@ func (s *server) people(w http.ResponseWriter, r *http.Request) error {
 		return q.err
 	}
 	var doc schema.People
-	return answerIf(w, &doc, s.calls.Read(func(v *index.View) { doc = desk.People(v, name) }))
+	return answerIf(w, &doc, s.calls.Read(inRole(r.Context(), func(v *index.View) { doc = desk.People(v, name) })))
 }

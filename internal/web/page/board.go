@@ -35,7 +35,9 @@ type board struct {
 	MeshFull    bool     `json:"mesh_full"`
 	DiskFull    bool     `json:"disk_full"`
 
-	Enrolment *enrolment `json:"enrolment,omitzero"`
+	SealedFor    []string   `json:"sealed_for,omitempty"`   // the offices to which a call from here would be sealed
+	KeylessDesks int        `json:"keyless_desks,omitzero"` // for an office: its desks that have not been given the key in use
+	Enrolment    *enrolment `json:"enrolment,omitzero"`
 
 	OtherRelease    bool `json:"other_release,omitzero"` // a node in range cannot link, for its version of the protocol
 	Rationed        bool `json:"rationed,omitzero"`
@@ -122,6 +124,9 @@ type reader struct {
 func newBoard(node Node, v *index.View, official *notice.Board, req request) *board {
 	status := node.Status()
 	r := reader{req, node, v, official, v.OwnCrew(req.role.CrewDevice(v, req.device))}
+	if req.role.Guest() {
+		v.ReadAsGuest(req.callers, r.crew)
+	}
 	var list index.List
 	var statuses index.Statuses
 	if r.seesAll() && !req.noLists {
@@ -162,6 +167,14 @@ func newBoard(node Node, v *index.View, official *notice.Board, req request) *bo
 	}
 	b.Notices, b.NoticesDigest = r.notices(official, status)
 	b.Heard, b.OwnCheckIns, b.Enrolment = r.heard(), r.ownCheckIns(), r.enrolment()
+	b.SealedFor = req.county.Offices()
+	if key, seals := req.county.Keys[office]; seals && !v.Reading() {
+		for desk, name := range v.Reader().Trust {
+			if name == office && !v.HasBeenGiven(call.HolderOf(desk[:]), key.Public) {
+				b.KeylessDesks++
+			}
+		}
+	}
 	for _, id := range req.checkIns {
 		if p, held := v.CheckIn(id); held && r.post(p).Passed {
 			b.CheckInsPassed = append(b.CheckInsPassed, id.String())

@@ -88,6 +88,9 @@ type shownCall struct {
 
 	CanEnd bool `json:"can_end,omitzero"` // the reader made it, under a key that the node no longer has
 
+	Sealed      call.Sealing `json:"sealed,omitzero"`
+	PlaceHidden bool         `json:"place_hidden,omitzero"`
+
 	State        call.State `json:"state"`
 	ClosedBy     string     `json:"closed_by,omitzero"`
 	Reopened     bool       `json:"reopened,omitzero"`
@@ -165,7 +168,7 @@ func (r reader) call(c index.Call) *shownCall {
 		State: c.State, ClosedBy: c.ClosedBy, Reopened: c.Reopened, Unseen: c.Unseen, AskedAgain: c.AskedAgain,
 		Old: c.Old, Missing: c.Missing, FirstMissing: c.StandIn, Repeated: c.StandIn && c.First.Earlier != "",
 		Coming: c.Coming, SaidResolved: c.SaidResolved, LapsedClaims: c.Lapsed, UnconfirmedClaims: c.Unconfirmed,
-		Version: c.Version, Heard: c.Heard, Neighbours: c.Neighbours,
+		Version: c.Version, Heard: c.Heard, Neighbours: c.Neighbours, Sealed: c.Sealing, PlaceHidden: c.Hidden.Place,
 		Updates: convert(c.Updates, r.update), MoreUpdates: c.MoreUpdates, Replies: convert(c.Replies, r.reply), MoreReplies: c.MoreReplies,
 	}
 	got.At, got.AtS, got.WithinM, got.Place = c.At, c.AtS, c.WithinM, c.Place

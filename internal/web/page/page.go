@@ -119,6 +119,7 @@ func (s *server) serveBoard(w http.ResponseWriter, r *http.Request) {
 		req.shared = &s.crews
 	}
 	var b *board
+	req.county = s.index.County()
 	official, reading, err := s.index.NoticesSoFar()
 	if err == nil {
 		err = s.index.Read(func(v *index.View) { b = newBoard(s.node, v, official, req) })

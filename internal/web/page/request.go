@@ -28,6 +28,7 @@ const (
 // request is who is looking, and at what.
 type request struct {
 	shared *sharedLists // or nil for a list of its own
+	county index.County
 	role   api.Role
 	device string // as the browser knows it. A guest's is a secret, which goes back to her alone.
 	// devices are the values of call.Body.Device that the reader sends under.

@@ -15,7 +15,8 @@ type Act struct {
 
 // Acted is the message that an Act was saved as.
 type Acted struct {
-	ID   ID     `json:"id"`
-	Call ID     `json:"call"` // the call that it makes or is about
-	As   string `json:"as"`   // the device that the mesh sees
+	ID     ID     `json:"id"`
+	Call   ID     `json:"call"`            // the call that it makes or is about
+	As     string `json:"as"`              // the device that the mesh sees
+	Sealed bool   `json:"sealed,omitzero"` // some of it is, and otherwise all is public
 }

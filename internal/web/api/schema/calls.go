@@ -93,6 +93,7 @@ type Call struct {
 	Exercise     string         `json:"exercise,omitzero"`  // the id of the exercise, if it is practice
 	Via          string         `json:"via,omitzero"`       // what the caller's node calls itself
 	Continues    ID             `json:"continues,omitzero"` // her earlier call
+	Sealed       call.Sealing   `json:"sealed,omitzero"`    // what the reader has of its sealed parts
 	// Version is for an act to repeat, so that it answers only what its sender had seen.
 	Version string `json:"version,omitzero"`
 	// Heard is for a close or a claim of resolved to repeat, so that it does not stand against words that come later.
@@ -128,7 +129,7 @@ func FromCall(c index.Call) Call {
 	doc.Name, doc.People, doc.At, doc.Began = c.Name, c.People, c.At, c.Began
 	doc.AtTime, doc.WithinM, doc.Moved = timeOf(c.AtS), c.WithinM, c.Moved
 	doc.Place, doc.Exercise, doc.Via, doc.Continues = c.Place, c.Exercise, c.First.Via, ID(c.First.Continues)
-	doc.Neighbours = c.Neighbours
+	doc.Neighbours, doc.Sealed = c.Neighbours, c.Sealing
 	doc.Unconfirmed, doc.AskedAgain, doc.Missing, doc.Version = c.Unconfirmed, c.AskedAgain, c.Missing, c.Version
 	if c.State == call.StateOpen && c.Coming+c.SaidResolved > 0 {
 		doc.TakenUntil = c.TakenUntil

@@ -6,7 +6,8 @@ import "floodlight.example/floodlight/internal/dispatch/call"
 type Enrolment struct {
 	Code call.Holder `json:"code"`
 	call.Standing
-	MayEnrol []call.Role `json:"may_enrol,omitzero"` // the roles that it can give
+	MayEnrol  []call.Role `json:"may_enrol,omitzero"`   // the roles that it can give
+	SealedFor []string    `json:"sealed_for,omitempty"` // the offices to which its calls are sealed
 }
 
 // Member is a node that has been enrolled or revoked.
@@ -16,6 +17,8 @@ type Member struct {
 	Enrols bool `json:"enrols,omitzero"` // it is a station that may enrol volunteers
 	// Taken counts the open calls that a volunteer, or the crews of a sheet, have taken with no assignment.
 	Taken int `json:"taken,omitzero"`
+	// Keyed counts the calls that they have been given the keys of for that, in the last hour.
+	Keyed int `json:"keyed,omitzero"`
 }
 
 // Roster is whom a node believes, beside its desks.

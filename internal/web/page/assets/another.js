@@ -21,7 +21,7 @@ import { say } from "./words.js";
 
 const mostAdded = 100;
 
-/** @type {(call: Call | undefined, parts: Part[], rest: Pick<Letter, "exercise" | "from" | "also">) => Letter} news of a call, or else a new one */
+/** @type {(call: Call | undefined, parts: Part[], rest: Pick<Letter, "exercise" | "from" | "also" | "privacy">) => Letter} news of a call, or else a new one */
 function letterOf(call, parts, rest) {
   const [, typed] = rest.from;
   const { text, intent } = asCall(typed, parts);
@@ -83,6 +83,7 @@ export class Another {
       if (fresh.includes(fields.text)) theirs.fields.text.add(fields.text.typed);
       if (fresh.includes(fields.people)) theirs.fields.people.put(fields.people.typed);
       if (fresh.includes(fields.position)) theirs.place.copy(own.place);
+      own.privacy.boxes.forEach((box, i) => fresh.includes(box) && theirs.privacy.boxes[i]?.add(box.typed));
       if (own.freshDanger) theirs.danger.put("life");
       own.disclaim();
     };
@@ -99,11 +100,12 @@ export class Another {
    */
   open(call, note) {
     const form = this.#form;
-    for (const field of [...Object.values(form.fields), form.danger]) field.subject = call?.id;
+    for (const field of [...Object.values(form.fields), form.danger, ...form.privacy.fields]) field.subject = call?.id;
     for (const { drafts } of this.#added.get().filter((added) => added.call === call?.id && hasLost(call, added.id))) fillDrafts(drafts);
+    if (call?.place_hidden) form.privacy.hidePlace();
     if (note) form.fields.text.add(note);
     this.#sheet.open(() => {
-      form.show(call ? say.onlyIfChanged : say.theirPositionUse);
+      form.show(call ? say.onlyIfChanged : say.theirPositionUse, false, call);
       find("#with-me", HTMLElement).hidden = this.#own.place.typed === "";
       form.danger.element.hidden = call?.said_danger === true && !call.exercise && !form.danger.typed; // its card can lower that
       const { blank } = form;
@@ -127,7 +129,7 @@ export class Another {
     const { fields: { text: { name, typed } }, drafts: also } = this.#form;
     // In news, an empty field leaves its detail as it was.
     const parts = this.#form.parts(false).filter((part) => part.value && !(call && part.name === "name"));
-    this.#send(letterOf(call, parts, { exercise, from: [name, typed], also }));
+    this.#send(letterOf(call, parts, { exercise, from: [name, typed], also, privacy: this.#form.privacyOf(!call) }));
     this.#added.set(this.#added.get().filter((added) => added.call !== call?.id || !hasLost(call, added.id)));
     this.#form.clear();
   }

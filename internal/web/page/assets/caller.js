@@ -170,16 +170,17 @@ export class Caller {
     const { typed, name } = this.#form.fields.text;
     const waiting = this.#waiting(exercise);
     // Pressing again while the node is away must not pile up copies.
-    if (waiting && (waiting.anew || makesCall(waiting)) && typed === "" && this.unsent(exercise).length === 0) return;
+    if (waiting && (waiting.anew || makesCall(waiting)) && typed === "" && this.#form.privacy.typed === "" && this.unsent(exercise).length === 0) return;
     if (calling && typed && !this.unsent(exercise).some((part) => part.name === "position")) this.#form.mayHaveMoved();
     // Only one letter says that the danger has passed, so that to stop it is enough.
     const regraded = !calling || this.unsent(exercise).some(isDanger);
     const meant = (/** @type {Part} */ part) => regraded || !isAllClear(part);
     const parts = this.#form.parts(false).filter(meant);
+    const boxes = { privacy: this.#form.privacyOf(), also: Object.fromEntries(this.#form.privacy.boxes.map((box) => [box.name, box.typed])) };
     /** @type {Letter} */
-    const anew = { type: "call", ...asCall(typed, parts), parts, exercise, from: [name, typed] };
+    const anew = { type: "call", ...asCall(typed, parts), ...boxes, parts, exercise, from: [name, typed] };
     this.#outbox.send(calling
-      ? { type: "news", text: typed, intent: {}, parts: this.#form.parts(true).filter(meant), exercise, anew, from: anew.from, lowers: this.#form.lowered }
+      ? { type: "news", text: typed, intent: {}, ...boxes, parts: this.#form.parts(true).filter(meant), exercise, anew, from: anew.from, lowers: this.#form.lowered }
       : continuing(anew, this.continued(exercise)), calling ? undefined : key);
     this.#form.sent(calling, Boolean(exercise));
   }

@@ -183,6 +183,7 @@ export function callCard(call, buttons) {
       make("p", "condition warn", call.my_word.role === "revoked" ? say.enrol.own.revoked : call.my_word.recalled && !call.job ? say.crew.takenBack(call.code) : say.notCounted),
     call.state === "open" && call.my_word?.unheeded && !call.my_word.outdated && make("p", "condition warn", say.enrol.stillWaiting),
     call.partial && make("p", "condition warn", call.first_missing ? say.firstMissing : call.missing ? say.missing(call.missing) : say.someMissing),
+    call.sealed && make("p", call.sealed === "missing" ? "condition warn sealing" : "hint sealing", say.seal.states[call.sealed]),
     call.unseen && call.state === "open" && make("p", "condition warn", say.closeHadNotSeen),
     call.rivals && make("p", "condition warn rivals", `${call.mine ? say.yourRivals : say.rivals} `, make("bdi", "", call.rivals.map(words.rival).join("; "))),
     make("ol", "story", ...story, !call.abridged && call.more_updates ? make("li", "hint", say.earlierUpdates(call.more_updates)) : undefined),

@@ -486,6 +486,30 @@ export const en = {
     reading: "Still looking…",
   },
 
+  seal: {
+    optional: "All optional.",
+    allOpen: "Anyone with Floodlight can read all of this.",
+    wordsOpen: "Anyone can read these words, so that a neighbour can help.",
+    /** @type {OfText} */
+    wordsSealed: (county) => `Only ${county} and its crews can read these words.`,
+    sealWords: "Only the county",
+    openWords: "Let neighbours read them",
+    hidePlace: "Hide the exact place",
+    placeOpen: "Anyone can see the place, the danger and the number of people.",
+    placeHidden: "Neighbours see the place only to within a kilometre. The county's crews see all of it.",
+    phone: "Telephone (private)",
+    private: "Private details, such as medicines or a key",
+    /** @type {OfText} */
+    boxes: (county) => `Only ${county} and its crews can read the name, the telephone and the private details.`,
+    details: "private details",
+    words: "(words for the county)",
+    states: {
+      read: "Some of this is sealed, so that neighbours cannot read it. Answers are public.",
+      closed: "Some details are sealed. The county's desks and crews can read them, and a desk opens them for whoever has the job.",
+      missing: "Some sealed details of this call have not come yet.",
+    },
+  },
+
   enrol: {
     title: "Enrol and revoke",
     ownTitle: "Enrolment",
@@ -511,7 +535,7 @@ export const en = {
     neighbourGoes: "On the way, as a neighbour",
     neighbourResolves: "Says it is resolved, but no crew has",
     labels: { code: "The code on their screen", name: "Their name, such as Boat 7", role: "Enrol them as" },
-    offers: { crew: "A county crew", volunteer: "A volunteer", station: "A station", enrols: "A station that may enrol volunteers" },
+    offers: { crew: "A county crew, which reads every call", volunteer: "A volunteer, who reads only its own jobs", station: "A station", enrols: "A station that may enrol volunteers" },
     scan: "Scan",
     stopScan: "Stop",
     noCamera: "There is no camera that this page may use. Type the code.",

@@ -411,6 +411,28 @@ export const es = {
     reading: "Buscando…",
   },
 
+  seal: {
+    optional: "Todo es opcional.",
+    allOpen: "Cualquiera con Floodlight puede leer todo esto.",
+    wordsOpen: "Cualquiera puede leer estas palabras, para que un vecino pueda ayudar.",
+    wordsSealed: (county) => `Solo ${county} y sus equipos pueden leer estas palabras.`,
+    sealWords: "Solo el condado",
+    openWords: "Que las lean los vecinos",
+    hidePlace: "Ocultar el lugar exacto",
+    placeOpen: "Cualquiera puede ver el lugar, el peligro y el número de personas.",
+    placeHidden: "Los vecinos ven el lugar solo con un margen de un kilómetro. Los equipos del condado lo ven exacto.",
+    phone: "Teléfono (privado)",
+    private: "Datos privados, como medicinas o una llave",
+    boxes: (county) => `Solo ${county} y sus equipos pueden leer el nombre, el teléfono y los datos privados.`,
+    details: "datos privados",
+    words: "(palabras para el condado)",
+    states: {
+      read: "Parte de esto va cifrado, para que los vecinos no puedan leerlo. Las respuestas son públicas.",
+      closed: "Algunos datos van cifrados. La central y los equipos del condado pueden leerlos, y la central los abre para quien tenga la tarea.",
+      missing: "Aún no han llegado algunos datos cifrados de esta llamada.",
+    },
+  },
+
   enrol: {
     title: "Acreditar y revocar",
     ownTitle: "Acreditación",
@@ -432,7 +454,7 @@ export const es = {
     neighbourGoes: "En camino, como vecino",
     neighbourResolves: "La da por resuelta, pero ningún equipo lo ha hecho",
     labels: { code: "El código de su pantalla", name: "Su nombre, como Lancha 7", role: "Acreditar como" },
-    offers: { crew: "Equipo del condado", volunteer: "Voluntario", station: "Puesto", enrols: "Puesto que puede acreditar voluntarios" },
+    offers: { crew: "Equipo del condado, que lee todas las llamadas", volunteer: "Voluntario, que lee solo sus tareas", station: "Puesto", enrols: "Puesto que puede acreditar voluntarios" },
     scan: "Escanear",
     stopScan: "Parar",
     noCamera: "Esta página no puede usar ninguna cámara. Escriba el código.",

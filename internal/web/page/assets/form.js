@@ -1,14 +1,16 @@
 // The forms of a call. Her own name and position also serve answers, status messages and distances.
 
 import { asCall, dangerPart, part } from "./details.js";
-import { find, setText } from "./dom.js";
+import { find, lines, setText } from "./dom.js";
 import { room } from "./node.js";
 import { PlaceField } from "./place.js";
+import { isSealing, Privacy } from "./privacy.js";
 import { draft, Field, saveDraft, saveDrafts, Stored } from "./storage.js";
 import { say } from "./words.js";
 
 /**
  * @import { Part } from "./details.js"
+ * @import { Call } from "./node.js"
  * @import { Drafts } from "./storage.js"
  */
 
@@ -36,6 +38,17 @@ export class Form {
     this.place = new PlaceField(this.fields.position);
     this.danger = new Field(danger);
     this.danger.element.addEventListener("click", () => this.danger.put(this.danger.typed ? "" : "life"));
+    this.privacy = new Privacy(this.fields.text.element, document.getElementById(`${position}-picker`) ?? find(`#${position}-choices`, HTMLElement));
+  }
+
+  /** Whatever of her name is too long for its field. It is sealed as that is. */
+  get #longName() {
+    return this.name !== undefined && this.name !== this.#name() && say.nameInWords(this.#name());
+  }
+
+  /** @param {boolean} [named] the letter has her name */
+  privacyOf(named = true) {
+    return this.privacy.toSend(named && isSealing() && this.#longName);
   }
 
   get people() {
@@ -57,15 +70,21 @@ export class Form {
     const { people, name, fields: { people: { typed } } } = this;
     return [
       part("people", { people }, !people && typed && say.peopleInWords(typed)),
-      ...this.place.parts(calling),
-      ...(name ? [part("name", { name }, name !== this.#name() && say.nameInWords(this.#name()))] : []),
+      ...this.placeParts(calling),
+      ...(name ? [part("name", { name }, !isSealing() && this.#longName)] : []),
       dangerPart(this.danger.typed !== ""),
     ];
   }
 
+  /** @param {boolean} calling */
+  placeParts(calling) {
+    const hide_place = this.privacy.hidesPlace;
+    return this.place.parts(calling).map((p) => (p.value ? { ...p, value: p.value + (hide_place ? " hidden" : ""), details: { ...p.details, hide_place } } : p));
+  }
+
   get #room() {
     const { text, intent } = asCall(this.fields.text.typed, this.parts(false));
-    return room(text, { ...intent, ...asCall("", this.parts(true)).intent });
+    return room(lines(text, this.privacy.typed), { ...intent, ...asCall("", this.parts(true)).intent });
   }
 
   get fits() {
@@ -74,19 +93,24 @@ export class Form {
 
   /** @returns {Drafts} all that is kept of the people, the danger and the position */
   get drafts() {
-    return { [this.fields.people.name]: this.fields.people.typed, [this.danger.name]: this.danger.typed, ...this.place.drafts };
+    return { [this.fields.people.name]: this.fields.people.typed, [this.danger.name]: this.danger.typed, ...this.place.drafts, ...this.privacy.drafts };
   }
 
   get blank() {
-    return this.fields.text.typed === "" && this.place.typed === "";
+    return this.fields.text.typed === "" && this.place.typed === "" && this.privacy.typed === "";
   }
 
   clear() {
     saveDrafts(Object.fromEntries([this.fields.text.name, ...Object.keys(this.drafts)].map((name) => [name, ""])));
   }
 
-  /** @param {string} positionHint */
-  show(positionHint, calling = false) {
+  /**
+   * @param {string} positionHint
+   * @param {Call} [call] that the form adds to, and does not hold the details of
+   */
+  show(positionHint, calling = false, call = undefined) {
+    const placed = this.place.parts(calling).some(({ details }) => details.at || details.place) || Boolean(call?.at || call?.place);
+    this.privacy.show(this.danger.typed !== "" || call?.said_danger === true || !placed);
     const { text, people } = this.fields;
     for (const field of Object.values(this.fields)) field.show();
     this.place.show(positionHint, calling);
@@ -131,7 +155,7 @@ export class OwnForm extends Form {
 
   /** The fields that she has filled since then, and which may be about someone else. */
   get fresh() {
-    return Object.values(this.fields).filter((field) => field.typed !== "" && this.#isNew(field) && !(field === this.fields.position && this.place.isFix));
+    return [...Object.values(this.fields), ...this.privacy.boxes].filter((field) => field.typed !== "" && this.#isNew(field) && !(field === this.fields.position && this.place.isFix));
   }
 
   /** Whether she has said since then that a life is in danger. */
@@ -200,6 +224,7 @@ export class OwnForm extends Form {
     this.place.sent(calling);
     if (practice && !this.place.isFix) this.place.mayBeLeft();
     for (const { name, typed } of this.#madeUp) saveDraft(`practice ${name}`, practice ? typed : "");
+    this.privacy.sent();
     this.fields.text.put("");
     this.#hers.set(this.#held);
     this.#setAnew.set([]);
@@ -227,6 +252,7 @@ export class OwnForm extends Form {
     const moved = calling && unsent.some(({ name }) => name === "position");
     this.show(moved ? say.movedUnsent : say.positionUse, calling);
     this.#nameField.show();
+    setText(find("#details > .hint", HTMLElement), isSealing() ? say.seal.optional : say.page.optional);
     const { at, oldTime } = this.place;
     const position = this.place.inDoubt(calling) ? say.earlierPosition : oldTime ? say.oldPosition(oldTime) : at ? say.position : say.placeInWords;
     const names = {
@@ -234,7 +260,7 @@ export class OwnForm extends Form {
       name: say.name, danger: this.danger.typed ? say.lifeInDanger : say.lessDanger,
     };
     const parts = calling ? unsent : this.parts(false).filter(({ value }) => value);
-    const list = [this.fields.text.typed && say.yourText, ...parts.map(({ name }) => names[name])].filter(Boolean).join(", ");
+    const list = [this.fields.text.typed && say.yourText, this.privacy.typed && say.seal.details, ...parts.map(({ name }) => names[name])].filter(Boolean).join(", ");
     const summary = find("#sos-summary", HTMLElement);
     setText(summary, calling ? (list ? say.unsent(list) : say.nothingNew) : list ? say.withDetails(list) : say.noDetails);
     summary.classList.toggle("warn", calling && list !== "");

@@ -17,6 +17,7 @@ import { requestBoard, room, shutOut } from "./node.js";
 import { Notices } from "./notices.js";
 import { asksForHelp, ends, gistOf, giveBack, isUpdate, makesCall, Outbox } from "./outbox.js";
 import { pollAfter, Polls } from "./polls.js";
+import { noteSealing, translateSealed } from "./privacy.js";
 import { Reader } from "./reader.js";
 import { Recall } from "./recall.js";
 import { trustStation } from "./region.js";
@@ -360,6 +361,7 @@ async function refresh() {
   if (poll !== "latest") return;
   // A hidden page with no call or job to watch for asks for nothing, so it costs no battery and the node can drop its index.
   if (!document.hidden || watched.length > 0 || crew.name) callOffPoll = pollAfter(board, refresh, draw);
+  if (board) for (const read of [noteSealing, translateSealed]) read(board);
   steadily(() => {
     crew.update(board);
     words.measureFrom(crew.here, crew.away);

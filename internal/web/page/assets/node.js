@@ -14,7 +14,7 @@ import { randomName, Stored } from "./storage.js";
  * @typedef {"desk" | "crew" | "station" | "volunteer" | "sheet" | "neighbour" | "revoked"} Role
  * @typedef {{role?: Role, enrolled_as?: string, vouched_by?: string}} Standing it has no role where no county is known
  * @typedef {Standing & {code?: string, may_enrol?: Role[]}} Enrolment the reader's own
- * @typedef {Standing & {code: string, taken?: number}} Member
+ * @typedef {Standing & {code: string, taken?: number, keyed?: number}} Member
  *
  * @typedef {object} Post
  * @property {Role} [role]
@@ -95,6 +95,8 @@ import { randomName, Stored } from "./storage.js";
  * @property {number} unconfirmed_claims
  * @property {number} coming
  * @property {number} [neighbours]
+ * @property {boolean} [place_hidden]
+ * @property {"read" | "closed" | "missing"} [sealed]
  * @property {number} lapsed_claims
  * @property {number} said_resolved
  * @property {number} heard
@@ -123,6 +125,8 @@ import { randomName, Stored } from "./storage.js";
  * @property {string} [office]
  * @property {string} [pass]
  * @property {Enrolment} [enrolment]
+ * @property {string[]} [sealed_for]
+ * @property {number} [keyless_desks]
  * @property {boolean} [map] the node has one
  * @property {{id: string, by: string, left_s: number}} [exercise]
  * @property {number} links
@@ -164,7 +168,8 @@ import { randomName, Stored } from "./storage.js";
  * @property {number} undoable
  * @property {{id: string, by: string}} [exercise]
  *
- * @typedef {Pick<Post, "name" | "people" | "at" | "at_s" | "within_m" | "place" | "danger">} Details
+ * @typedef {Pick<Post, "name" | "people" | "at" | "at_s" | "within_m" | "place" | "danger"> & {hide_place?: boolean}} Details
+ * @typedef {{phone?: string, private?: string, words?: "open" | "sealed"}} Privacy
  *
  * @typedef {object} Deed
  * @property {Act | DeskAct} [act]
@@ -325,12 +330,12 @@ export const requestNews = (news, attempt) => ask(`/page/news?after=${news}`, {}
  * @param {AbortController} attempt takes back a status that is waiting
  * @returns {Promise<Answer<Saved>>}
  */
-export async function requestSave({ type, text, call, intent, exercise, key, raw }, attempt) {
+export async function requestSave({ type, text, call, intent, privacy, exercise, key, raw }, attempt) {
   const headers = { "Idempotency-Key": key };
   if (type === "off") return ask("/v1/crews", post({ ...intent, device }), patienceMs, attempt);
   if (type === "safe") return ask(call ? `/v1/safe/${call}/withdraw` : "/v1/safe", post({ text: text || undefined, ...intent, device }, headers), statusPatienceMs, attempt);
   if (type !== "status" && !raw) {
-    const body = { text, ...intent, device, exercise: call ? undefined : exercise };
+    const body = { text, ...intent, ...privacy, device, exercise: call ? undefined : exercise };
     return ask(call ? `/v1/calls/${call}/acts` : "/v1/calls", post(body, headers), patienceMs, attempt);
   }
   const body = { kind: type === "status" ? "status" : "sos", ...(raw ? { text: raw } : { text, name: intent.name, device }) };

@@ -26,6 +26,7 @@ import { say } from "./words.js";
  * @property {string} [call] that it is about
  * @property {string} [exercise] that it is practice for
  * @property {[draft: string, typed: string]} from where the text goes back to, if it is not sent
+ * @property {import("./node.js").Privacy} [privacy]
  * @property {Drafts} [also] goes back with it
  * @property {Part[]} [parts] the details that it gives her own call
  * @property {Letter} [anew] the call to make instead, if this is news that no call takes
@@ -218,7 +219,8 @@ export class Outbox {
       this.drop(key);
       announce(say.saved(labelOf(message)));
     } else if (status === 400 && error && isPlea(message) && !message.plain && !message.raw) {
-      this.#replace(message, [{ ...message, ...inWords(message), plain: true }]);
+      const { privacy, intent: { name, hide_place } } = message; // which would now be among her words
+      this.#replace(message, [{ ...message, ...inWords(message), privacy: privacy && (name || hide_place) ? { ...privacy, words: "sealed" } : privacy, plain: true }]);
     } else if (error && this.#isFinal(message, status ?? 0)) {
       this.#replace(message, this.#hooks.refused(message, code, error));
     } else if (status === 404 && error && (message.intent.crew || message.intent.into) && (await request(`/v1/calls/${message.call}`)).value) {

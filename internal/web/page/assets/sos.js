@@ -2,7 +2,7 @@
 
 import { offScreen } from "./app.js";
 import { isHelped, isHers } from "./caller.js";
-import { content } from "./cards.js";
+import { content, quote } from "./cards.js";
 import { asCall, asNews } from "./details.js";
 import { find, make, setText } from "./dom.js";
 import { onHold } from "./hold.js";
@@ -153,7 +153,7 @@ export class SOS {
     const { form, outbox } = this.#page;
     if (outcome !== "taken" || this.#helped.some(({ id }) => id === call)) return this.#tellUnplaced(outcome);
     const ended = outbox.pending.some((m) => ends(m) && m.call === call);
-    if (!ended) outbox.send({ type: "reply", call, ...asNews("", form.place.parts(true)), from: [call, ""] });
+    if (!ended) outbox.send({ type: "reply", call, ...asNews("", form.placeParts(true)), from: [call, ""] });
   }
 
   /** @type {(message: Pending, saved: Saved) => void} */
@@ -249,7 +249,8 @@ export class SOS {
     const { form } = this.#page;
     const { text, intent } = asCall(form.fields.text.typed, parts);
     const fingerprint = find("#fingerprint", HTMLElement).textContent ?? "";
-    return make("li", "card", ...content({ ...intent, act: undefined, id: "", sent_s: 0, fingerprint, mine: true, text, stale: form.place.oldTime ? "age" : undefined }));
+    return make("li", "card", ...content({ ...intent, act: undefined, id: "", sent_s: 0, fingerprint, mine: true, text, stale: form.place.oldTime ? "age" : undefined }),
+      quote("text", form.privacy.typed), form.privacy.summary && make("p", "hint who-reads", form.privacy.summary));
   }
 
   /** @param {string | undefined} exercise */
@@ -287,7 +288,7 @@ export class SOS {
     const { form, outbox, sheet, redraw } = this.#page;
     const send = () => {
       const { typed } = form.fields.text;
-      outbox.send({ type: "separate", ...asCall(typed, form.othersParts), exercise, from: ["another", typed], owed: form.place.locating });
+      outbox.send({ type: "separate", ...asCall(typed, form.othersParts), privacy: form.privacyOf(), exercise, from: ["another", typed], owed: form.place.locating });
       if (form.place.locating) this.#owed.set(true);
       form.disclaim(true);
       this.#filledMs.set(0);

@@ -48,9 +48,9 @@ const ofReturned = ({ returned = [] }) => [...new Set(returned.map(({ from }) =>
 });
 
 /** @type {(desk: Desk) => Alarm[]} */
-const ofRations = ({ over_ration = [] }) => over_ration.map(({ code, role, enrolled_as = "", taken = 0 }) => ({
+const ofRations = ({ over_ration = [] }) => over_ration.map(({ code, role, enrolled_as = "", taken = 0, keyed = 0 }) => ({
   keys: [`ration ${code}`],
-  text: `${isolated(enrolled_as)}: ${role === "volunteer" ? "has" : "its sheet's crews have"} taken ${say.number(taken)} open calls unasked. If that is false, ${role === "volunteer" ? "revoke it" : "change the sheet"}.`,
+  text: `${isolated(enrolled_as)}: ${role === "volunteer" ? "has" : "its sheet's crews have"} taken ${say.number(taken)} open calls unasked${keyed > 0 ? `, and read the sealed details of ${say.number(keyed)} in an hour` : ""}. If that is false, ${role === "volunteer" ? "revoke it" : "change the sheet"}.`,
 }));
 
 export class Alarms {

@@ -217,7 +217,7 @@ export class Chosen {
       this.#page.dialogs.sheet.redraw();
     };
     const subject = () => [...missed.map((text) => warning("Not sent. Since you opened this: ", text)), callCard(call)];
-    this.#oneOf(() => ({ options: this.#crewOptions, title: `Assign ${call.code} to`, subject: subject(), effect: effect(), note: noteOn(call, "assign", "Words for the crew (optional)") }), "Assign", pick);
+    this.#oneOf(() => ({ options: this.#crewOptions, title: `Assign ${call.code} to`, subject: subject(), effect: effect(), note: noteOn(call, "assign", call.sealed ? "Words for the crew (optional, and public)" : "Words for the crew (optional)") }), "Assign", pick);
   }
 
   /** @param {Call} call */
@@ -250,7 +250,7 @@ export class Chosen {
 
   /** @param {Call} call */
   #note(call) {
-    this.#withNote(call, "note", "Send a note", "The note on", `${leads(call) ? "The joined calls' callers and their" : "The caller and her"} crews are alerted. It promises nothing.`);
+    this.#withNote(call, "note", "Send a note", "The note on", `${leads(call) ? "The joined calls' callers and their" : "The caller and her"} crews are alerted. It promises nothing.${call.sealed ? " Your words are public." : ""}`);
   }
 
   /** @param {Call} call */

@@ -8,6 +8,7 @@ import { request, requestBoard } from "../node.js";
 import { Notices } from "../notices.js";
 import { giveBack, Outbox } from "../outbox.js";
 import { Polls } from "../polls.js";
+import { noteSealing } from "../privacy.js";
 import { deskOutbox, takenAtDesk } from "../recall.js";
 import { draft, saveDraft } from "../storage.js";
 import * as words from "../words.js";
@@ -128,6 +129,7 @@ const conditions = ({ office, station, ...desk }, board) => [
   ["warn", progress(desk)],
   ["", Boolean(board.beyond_thin_lines) && `A thin line leads to about ${board.beyond_thin_lines} of the nodes. Calls and notices cross it, but check-ins and other status do not.`],
   ["", board.rationed === true && "A slow line is full, so some check-ins and other status are being refused. Calls and notices still cross it first."],
+  ["warn", Boolean(board.keyless_desks) && `Desks of this office that cannot read sealed details yet: ${board.keyless_desks}. Each gets the key once it has been linked with another.`],
   ["warn", orders.unsent],
   ["warn", !office && "This node does not trust its own key, so it can only watch."],
   ["warn", Boolean(office) && station?.kind !== "desk" && "Callers are not told that they have reached you. ", button("Name this station", "link name-station", () => rosters.nameOwn("desk"))],
@@ -209,6 +211,7 @@ async function refresh() {
   const [{ value: desk }, { value: board }] = answers;
   if (desk && board) {
     [last, fault] = [{ desk, board, at: new Date() }, undefined];
+    noteSealing(board);
     chosen.update(board, desk);
     notices.update(board);
     enrolling.update(board);

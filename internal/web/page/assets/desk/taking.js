@@ -23,7 +23,7 @@ export function takeCall(dialogs, outbox, running) {
   const send = (exercise) => {
     const { fields: { text: { name, typed } }, drafts: also } = form;
     const { text, intent } = asCall(typed, form.parts(false).filter((part) => part.value && part.name !== "name"));
-    outbox.send({ type: "separate", label: "The call that you took", text, intent: { ...intent, for_other: true }, exercise, from: [name, typed], also });
+    outbox.send({ type: "separate", label: "The call that you took", text, intent: { ...intent, for_other: true }, privacy: form.privacyOf(false), exercise, from: [name, typed], also });
     form.clear();
   };
   dialogs.open("#taken", () => {

@@ -1,0 +1,103 @@
+package act
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/seal"
+)
+
+// opened is a caller's intent without what is to be sealed. It reports false if that is nothing.
+func (w *Writer) opened(in call.Intent, was *call.Call, key string) (call.Intent, bool) {
+	if secret, has := w.index.Secret(w.node.Status().Identity); has {
+		return in.Open(was, secret, key)
+	}
+	return in, false
+}
+
+// toSend is opened if the node knows a county's key, and otherwise all of the intent.
+func (w *Writer) toSend(in call.Intent, was *call.Call, key string) call.Intent {
+	if len(w.index.County().Keys) > 0 {
+		in, _ = w.opened(in, was, key)
+	}
+	return in
+}
+
+// waysToCall has toSend first. The node may have learnt or lost the county's key since an earlier try, which then went the other way.
+func (w *Writer) waysToCall(in call.Intent, key string) []call.Intent {
+	county := w.index.County()
+	if !county.Trusted {
+		return []call.Intent{in}
+	}
+	switch open, seals := w.opened(in, nil, key); {
+	case !seals:
+		return []call.Intent{in}
+	case len(county.Keys) == 0:
+		return []call.Intent{in, open}
+	default:
+		return []call.Intent{open, in}
+	}
+}
+
+// sealCall sends the sealed part of a first message. A retry sends none if the call has it.
+func (w *Writer) sealCall(ctx context.Context, first call.Post, in call.Intent, old *call.Call, retry bool) error {
+	var r record
+	if retry && first.Sealed != "" {
+		r, _ = w.read(ctx, first.Message.ID, time.Now().Add(pleaPatience)) // a second part does no harm
+	}
+	return w.sealRest(ctx, first, in, old, r.posts)
+}
+
+// sealRest sends what a saved message lacks of an intent, unless that is among some posts. No ration holds it back.
+func (w *Writer) sealRest(ctx context.Context, saved call.Post, in call.Intent, old *call.Call, posts []call.Post) error {
+	if saved.Sealed == "" {
+		return nil
+	}
+	pieces, err := w.piecesOf(saved, in, old, posts)
+	for i := 0; i < len(pieces) && err == nil; i++ {
+		_, err = w.node.Send(context.WithoutCancel(ctx), floodlight.KindSOS, pieces[i].Encode(), "")
+	}
+	if err != nil {
+		return partlySaved(fmt.Errorf("the call has gone out without its sealed details: %w", err))
+	}
+	return nil
+}
+
+func (w *Writer) piecesOf(saved call.Post, in call.Intent, old *call.Call, posts []call.Post) ([]call.Body, error) {
+	of, _, held := w.node.Find(saved.Message.ID)
+	if held && call.HasSealedPart(of, posts) {
+		return nil, nil
+	}
+	var secret seal.Secret
+	if held {
+		secret, held = w.index.Secret(of.Origin)
+	}
+	offices := w.index.County().Publics()
+	if !held || offices == nil {
+		return nil, errors.New("the node cannot find its key, or the county's")
+	}
+	return call.ComposeSealed(savedOf(saved).Call, of, in.Beside(saved.Body, old), secret, offices)
+}
+
+// openAct is toSend for an act, of which only a caller's is sealed.
+func (w *Writer) openAct(id floodlight.ID, r record, who call.Speaker, in call.Intent) (call.Intent, error) {
+	if !in.MaySeal() && !in.AsksForPrivacy() {
+		return in, nil
+	}
+	who.Resumes = nil
+	body, err := call.Compose(id, r.posts, r.reader, who, in.WithoutPrivate())
+	switch {
+	case err != nil:
+		return in, err
+	case call.IsHers(id, r.posts, r.reader, body) && !call.IsDesksNote(r.reader, body, in.Side) || body.Act == call.Cancel:
+		was, _ := call.Fold(id, r.posts, r.reader)
+		return w.toSend(in, &was, who.Once), nil
+	case in.AsksForPrivacy():
+		return in, fmt.Errorf("%w: only a caller's own words can be sealed", call.ErrMalformed)
+	}
+	return in, nil
+}
