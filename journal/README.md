@@ -151,7 +151,7 @@ These commits are in main's history, but none of their changes is in its files. 
 - [An offline map](design/map.md). Holds.
 - [Residents on a shelter's laptop](design/roles.md). Holds. Its limits were revised by [shared-address](design/shared-address.md).
 - [A shelter behind one router](design/shared-address.md). Holds.
-- [Strangers relay, and are not believed](design/trust.md). Enrolment and revocation are built.
+- [Strangers relay, and are not believed](design/trust.md). Enrolment and revocation are built, and so are [sealed details](design/sealed.md).
 
 ### Interfaces and radios
 

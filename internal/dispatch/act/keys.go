@@ -17,9 +17,9 @@ import (
 const (
 	// keyPause lets many messages share one look.
 	keyPause = time.Second / 2
-	// keyGrace is how long a desk leaves it to another to make a new key, or to give it the one in use. It also spaces
-	// out the new keys of desks that disagree on whom to trust.
-	keyGrace = 15 * time.Second
+	// keyGrace is how long a desk leaves it to another to make a new key, or to give it the one in use. It doubles with
+	// each that the desk then makes, up to mostGraces, so that desks with a slow path between them come to agree.
+	keyGrace, mostGraces = 15 * time.Second, 64
 )
 
 // KeepKeys passes round the keys by which calls are sealed, until ctx or the node ends. A desk begins that once it is
@@ -62,6 +62,7 @@ type keeper struct {
 	last  cause
 	again bool      // something is still to be done
 	due   time.Time // since when a new key has been, or zero
+	grace time.Duration
 }
 
 func (w *Writer) sendNodeKey(ctx context.Context) error {
@@ -87,8 +88,10 @@ func (w *Writer) keepCountyKey(ctx context.Context, k *keeper, isStation bool) e
 		if k.due = cmp.Or(k.due, time.Now()); !due {
 			k.due = time.Time{}
 		}
-		if due && (urgent || time.Since(k.due) >= keyGrace) {
-			bodies, k.due = o.newKey(), time.Time{}
+		if due && (urgent || time.Since(k.due) >= max(k.grace, keyGrace)) {
+			if bodies, k.due = o.newKey(), (time.Time{}); !urgent {
+				k.grace = min(2*max(k.grace, keyGrace), mostGraces*keyGrace)
+			}
 		} else {
 			bodies, k.again = o.shareKeys(), due
 		}

@@ -62,6 +62,9 @@ func HasSealedPart(of floodlight.Message, posts []Post) bool {
 	return piecesOf(of, sealedParts(posts)[of.ID]) != nil
 }
 
+// mostOpenings bounds the work on one call, whose sender may give it any number of parts.
+const mostOpenings = 400
+
 // opener finds the keys of one call as it needs them.
 type opener struct {
 	ring  *Keyring
@@ -69,18 +72,26 @@ type opener struct {
 	posts []Post
 	keys  []seal.Key // that have opened something
 	jobs  []seal.Key // nil until they have been looked for
+	tries int
+}
+
+func (o *opener) try(key seal.Key, purpose string, box []byte) ([]byte, bool) {
+	if o.tries++; o.tries > mostOpenings {
+		return nil, false
+	}
+	return key.Open(purpose, box)
 }
 
 func (o *opener) open(piece *Post) ([]byte, bool) {
 	c, sender := piece.Cipher, HolderOf(piece.Message.Origin)
 	purpose := partPurpose("words", sender, piece.Seen, c)
 	for _, key := range o.keys {
-		if plain, ok := key.Open(purpose, c.Box); ok {
+		if plain, ok := o.try(key, purpose, c.Box); ok {
 			return plain, true
 		}
 	}
 	for _, key := range o.candidates(piece, sender) {
-		if plain, ok := key.Open(purpose, c.Box); ok {
+		if plain, ok := o.try(key, purpose, c.Box); ok {
 			o.keys = append(o.keys, key)
 			return plain, true
 		}
@@ -89,13 +100,13 @@ func (o *opener) open(piece *Post) ([]byte, bool) {
 }
 
 func (o *opener) candidates(piece *Post, sender Holder) []seal.Key {
-	if secret, own := o.ring.secrets[sender]; own {
+	if secret, own := o.ring.secrets[sender]; own && o.tries < mostOpenings {
 		return []seal.Key{callKey(secret, o.id)}
 	}
 	c := piece.Cipher
 	for i, tag := range c.Tags {
 		if county, held := o.ring.county[tag]; held && len(c.Wraps) == len(c.Tags)*wrapBytes {
-			if secret, ok := county.Open(partPurpose("call key", sender, piece.Seen, c), c.Wraps[i*wrapBytes:][:wrapBytes]); ok {
+			if secret, ok := o.try(county.Key, partPurpose("call key", sender, piece.Seen, c), c.Wraps[i*wrapBytes:][:wrapBytes]); ok {
 				return []seal.Key{seal.Secret(secret).Key()}
 			}
 		}
@@ -161,14 +172,14 @@ func (p *Post) reveal(hidden Body) {
 func (t *thread) unseal(c *Call, posts []Post) {
 	hers := where(t.words, func(w *word) bool { return w.Sealed != "" && t.byCaller(w) })
 	if t.first.Sealed != "" && !t.standIn {
-		hers = append(hers, newWord(&t.first))
+		hers = slices.Insert(hers, 0, newWord(&t.first))
 	}
 	if hers == nil {
 		return
 	}
 	o, parts := opener{ring: t.Keyring, id: t.id, posts: posts}, sealedParts(posts)
 	read := map[floodlight.ID]Body{}
-	for _, w := range slices.Backward(hers) {
+	for _, w := range hers { // her first, and then her latest
 		state, tries := SealMissing, w.ids
 		if w.Restates {
 			tries = []floodlight.ID{t.id}

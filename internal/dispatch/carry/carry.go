@@ -17,7 +17,7 @@ const (
 	Official Class = iota // a trusted key's orders, assignments, enrolments and changes of key
 	Life                  // a caller's word that a life is in danger
 	Call                  // any other SOS, and any act
-	Practice              // a call of an exercise
+	Practice              // a call of an exercise, and what no open call may wait for: a sealed part, or a crew's copy of a key
 	Receipt               // a desk's word on which calls it has
 	Sign                  // a station's or a crew's word that it is there, of which only the latest matters
 	CheckIn
@@ -36,6 +36,8 @@ func Of(m floodlight.Message, trust call.Trust) (Class, call.Body) {
 		return Receipt, b
 	case b.Act == call.Here, b.Act == call.SignOn && m.Kind != floodlight.KindSOS:
 		return Sign, b
+	case b.Act == call.Sealed, b.IsKey(call.KeysOfReader) && b.Seen != floodlight.ID{}:
+		return Practice, b
 	case official && trust.Of(m.Origin, b) != "":
 		return Official, b
 	case b.Act == "" && m.Kind != floodlight.KindSOS && b.Safe && b.Name != "":
@@ -52,6 +54,6 @@ func Of(m floodlight.Message, trust call.Trust) (Class, call.Body) {
 
 // Obscured reports whether a body hides its meaning from some who hear it, which amateur bands forbid.
 // One that is not text may be a program's own cipher.
-func Obscured(raw []byte, b call.Body) bool {
-	return b.Binary || b.Cipher != nil && b.Cipher.Box != nil
+func Obscured(b call.Body) bool {
+	return b.Binary || b.Act == call.Sealed || b.Act == call.Key
 }

@@ -24,6 +24,7 @@ func TestClasses(t *testing.T) {
 		{sos, `"act":"notice","topic":"dam"`, Official, Call},
 		{sos, `"act":"notice","topic":"dam","device":"~guest"`, Call, Call},
 		{sos, on + `"does":"assign"`, Official, Call},
+		{sos, on + `"does":"sealed"`, Practice, Practice},
 		{sos, none + `"does":"enrol"`, Official, Call},
 		{status, `"act":"on_my_way","call":"` + strings.Repeat("1", 32) + `"`, Call, Call},
 		{sos, none + `"does":"crew"`, Call, Call},

@@ -208,7 +208,7 @@ func (s *session) Verify(m *message.Message) bool { return m.Verify() }
 // Rank passes on whatever another gateway has seen fit to send, which may be of a later release.
 func (s *session) Rank(m *message.Message) gateway.Rank {
 	r := s.read(m)
-	if s.Amateur && carry.Obscured(m.Body(), r.body) {
+	if s.Amateur && carry.Obscured(r.body) {
 		return gateway.Rank{Urgency: gateway.StayHome}
 	}
 	rank := gateway.Rank{Urgency: urgencyOf(r.class), Caller: string(m.Origin())}
