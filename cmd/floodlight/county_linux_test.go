@@ -85,7 +85,8 @@ func TestCountyFollowsItsPage(t *testing.T) {
 	bob.See("#notices", "County EOC")
 	callForHelp(ann, "Practice at the school")
 	callForHelp(bob, "Practice at the church")
-	answerCall(crew, "at the church")
+	answerCall(crew, browsertest.Eval[string](bob, `document.querySelector("#own strong.code").textContent`))
+	crew.See("body", "Practice at the church") // sealed, until a desk has heard who took it
 	bob.See("#own", "on the way")
 	everywhere(metrics, "(?s)floodlight_open_calls 2\n.*floodlight_untaken_calls 1\n")
 	c.follow("5. Run the desk")

@@ -71,3 +71,14 @@ A third model read the revised text before building it. Most of what it changed 
 ## Tests and scripts that used unenrolled crews
 
 Set-ups of real nodes now enrol their crews: the county's guide, `rescue`'s model test, `mobile`, the app's notifications, and the browsers' rig. Tests over a history in memory, whose subject is the arithmetic of claims among random keys, mark that history as from before the upgrade (`indextest.BeforeGrants`). `TestWhomANodeBelievesDependsOnlyOnItsKeysAndItsMessages` plays grants against the index instead.
+
+The 20 fault scripts that mention a claim pass unchanged, and so do the 8 that name a station, with sealing on. The load recorder needed an adapted copy:
+
+| it assumed | the copy |
+| --- | --- |
+| Any node's claim counts | A desk enrols each other node, and a wiped one again. A claim must count wherever the reader holds that grant. |
+| A crew is listed by the name that it signed on with | Or by the desk's name for it, where the reader holds its grant |
+| Each request can be found by a tag in its text | Callers ask for open words. A third add private details, so sealed parts travel through the faults, though nothing checks that they can be read. |
+| Every body that the node wrote is a word of a call | Grants, keys and sealed parts are not |
+
+Its author also wrote the change, so it needs a second reader. One run of 50 s, with 5 nodes under wipes and restores, kept every promise in 68,029 checks.
