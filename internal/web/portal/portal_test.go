@@ -15,6 +15,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/client"
+	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/web/api"
@@ -35,6 +36,8 @@ type point struct {
 	url       string
 	residents string // their API
 	desk      *client.Client
+	node      *floodlight.Node
+	index     *index.Index
 }
 
 func newPoint(t *testing.T) *point {
@@ -57,7 +60,7 @@ func newPoint(t *testing.T) *point {
 	})
 	desk := must(client.New(serve(handler), ""))
 	t.Cleanup(desk.Close)
-	return &point{t, serve(form.Plain()), serve(residents), desk}
+	return &point{t, serve(form.Plain()), serve(residents), desk, node, calls}
 }
 
 // shown is a page, in a browser that keeps nothing.
@@ -123,6 +126,30 @@ func TestSecondTapSendsNoSecondCallAndNewsJoinsTheFirst(t *testing.T) {
 	calls := p.calls()
 	if len(calls) != 1 || calls[0].People != 2 || calls[0].Danger != call.Life || len(calls[0].Updates) != 1 {
 		t.Errorf("the desk has %+v", calls)
+	}
+}
+
+// The form takes no position, so her words stay open.
+func TestHerNameIsSealedAndSheReadsHerCallAndItsAnswer(t *testing.T) {
+	p := newPoint(t)
+	p.calls() // the index learns whom to trust
+	go act.NewWriter(p.node, p.index).KeepKeys(t.Context(), func() bool { return true })
+	for len(p.index.County().Keys) == 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	home := p.open("/").submit("text", "I need insulin", "name", "Ann Lee")
+	home.has("I need insulin")
+	p.say(home.code(), client.Intent{Act: call.Note, Text: "A boat is coming"})
+	home = home.follow("Add news").submit("text", "It is in the fridge")
+	home.has("It is in the fridge")
+	home.has("A boat is coming")
+	if c := p.calls()[0]; c.Text != "I need insulin" || c.Name != "Ann Lee" {
+		t.Errorf("the desk has %+v", c)
+	}
+	for _, e := range must(p.node.History(floodlight.Start, floodlight.MaxPage)).Entries {
+		if strings.Contains(string(e.Body), "Ann Lee") {
+			t.Errorf("anyone can read %s", e.Body)
+		}
 	}
 }
 
