@@ -80,10 +80,8 @@ func Pins(v *index.View, box index.Box, most int) schema.Pins {
 	t := v.Triage(index.TriageQuery{Box: &box, Most: most})
 	doc := schema.Pins{Total: t.Total}
 	for _, c := range t.Cases {
-		if c.Coarse {
-			if whole, _ := v.Call(c.ID, 0); whole.At != nil && c.At != nil && whole.Hidden.Place && *whole.AsSent().At == *c.At {
-				c.At = whole.At
-			}
+		if c.Coarse && c.At != nil {
+			c.At = unhidden(v, c)
 		}
 		if c.At != nil { // or only a duplicate that has ended had a position
 			doc.Pins = append(doc.Pins, schema.Pin{
@@ -92,6 +90,17 @@ func Pins(v *index.View, box index.Box, most int) schema.Pins {
 		}
 	}
 	return doc
+}
+
+// unhidden is a call's sealed position, unless its row shows that of a call joined to it.
+func unhidden(v *index.View, c index.Case) *call.Position {
+	const rowGoodToM = 5
+	if whole, _ := v.Call(c.ID, 0); whole.At != nil && whole.Hidden.Place && whole.AsSent().At != nil {
+		if metres, _ := whole.AsSent().At.Toward(*c.At); metres < rowGoodToM {
+			return whole.At
+		}
+	}
+	return c.At
 }
 
 // People finds those who have checked in under a name.
