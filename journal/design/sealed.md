@@ -46,3 +46,10 @@ An intent is split before it is composed, and the parts are merged after the cal
 | To read it once | 0.02 to 0.04 ms | 0.44 to 0.58 ms |
 
 So a sealed call costs 609 B more in all, and what packet radio must carry first is 109 B less. Of the part, about 200 B are ids and field names, and 130 B the two HPKE boxes' keys and tags before base64. A reader opens a call afresh at each fold. A cache of call keys would halve that, and has not been tried. A revocation sends one message to each remaining reader.
+
+## Failures that are not explained
+
+Both came on a machine with a load of 400 to 700, where the commit before was not run beside them.
+
+- `./test` broke `prompt`, `passed`, `copies` and `reach` in six acts. Only `county` among them has trusted keys, without which nothing is sealed. At a load near 200, `copies`, `forgetful` and `county` were each played once on both commits side by side, and all six runs kept every promise.
+- `TestOutOfReachAJobsDistanceFollowsTheCrew` never showed "may have changed". Its node was cut off while the page still said that nobody was on the way. It passed the one other time that it was run.
