@@ -26,7 +26,8 @@ const (
 // a station, or has enrolled somebody.
 func (w *Writer) KeepKeys(ctx context.Context, isStation func() bool) {
 	var k keeper
-	for pause := idlePause; ctx.Err() == nil; w.restIn(ctx, pause) {
+	var pause time.Duration
+	for ; ctx.Err() == nil; w.restIn(ctx, pause) {
 		status, county := w.node.Status(), w.index.County()
 		desk := w.index.Reader(status).Trust.Name(status.Identity) != ""
 		if pause = idlePause; desk {
