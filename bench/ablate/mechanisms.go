@@ -48,7 +48,7 @@ var mechanisms = []mechanism{
 	{"await-takes", "A sync that hands nothing over costs an SOS a whole round", "inbox TestSyncAwaitsTheNextTakeOnlyForAWhile"},
 	{"read-lag", "A frame that it has yet to read is not late", "node TestThrottledNodeDoesNotBlameALinkForFramesThatItHasYetToRead"},
 	{"throttled-tick", "Each tick wakes it, and so does the radio for each frame that it sends", "node TestThrottledNodeSendsFewFrames"},
-	{"gathered-frames", "A wake-up costs it as much as a few messages", "node TestFramesAreGatheredForAThrottledNeighbourButNotWhatItAsksFor"},
+	{"spare-pulls", "A long round trip or a slow disk would shrink its pulls to a few a second", "node TestThrottledNodeThatIsNoLongerHeldUpAsksForMore"},
 	{"throttled-window", "A link's window would take its stops for a queue, and close", "node TestWindowStaysOpenForAThrottledNeighbourThatAnswersLate"},
 
 	// The Bluetooth between phones.

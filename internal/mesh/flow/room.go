@@ -16,7 +16,7 @@ import (
 const (
 	// It counts as full from a queue of fullAt, and tries for more under one of clearAt.
 	fullAt, clearAt = 1500 * time.Millisecond, 750 * time.Millisecond
-	// Its rate is forgotten over rateMemory while it is full. It grows by e in slowGrowth while most of it is in use,
+	// A peak is forgotten over rateMemory. The rate grows by e in slowGrowth while most of it is in use,
 	// and in quickGrowth once the CPU is no longer short.
 	rateMemory, slowGrowth, quickGrowth = 20 * time.Second, 40 * time.Second, 8 * time.Second
 	// It offers rateUsed of that, and stops reporting once that is spareTimes the traffic.
@@ -25,7 +25,7 @@ const (
 
 type capacity struct {
 	mostRate float64 // messages a second, or zero if it is not known
-	full     bool
+	peakRate float64 // that it has lately taken. The present rate may be low only because status is being refused
 }
 
 // pressed reports whether the node's CPU may be what holds messages up. A tick that is a little late says so only at a high rate.
@@ -36,6 +36,7 @@ func (f *Flow) pressed() bool {
 // reportRoom tells admission of a processor that messages must wait for.
 func (f *Flow) reportRoom(elapsed time.Duration) {
 	queued := f.admission.FreshDelay() - f.Tree.Phones().UsualWorst()
+	f.peakRate = max(f.peakRate*math.Exp(-elapsed.Seconds()/rateMemory.Seconds()), f.rate)
 	grow := func(by time.Duration) { f.mostRate *= math.Exp(elapsed.Seconds() / by.Seconds()) }
 	switch {
 	case f.TooSlow() || mark.Off("processor-room"):
@@ -45,14 +46,10 @@ func (f *Flow) reportRoom(elapsed time.Duration) {
 			f.mostRate = 0
 		}
 	case queued >= fullAt:
-		if grow(-rateMemory); !f.full {
-			f.mostRate = 0
-		}
-		f.mostRate, f.full = max(f.mostRate, f.rate, part.BusyRate), true
+		f.mostRate = max(f.peakRate, part.BusyRate)
 	case queued < clearAt && f.rate > f.mostRate*2/3:
 		grow(slowGrowth)
 	}
-	f.full = f.full && queued >= clearAt
 	if f.mostRate > 0 {
 		f.admission.Report(credit.Room{Cause: credit.Processor, Messages: rateUsed * f.mostRate, Queued: max(queued, 0)})
 	}

@@ -21,7 +21,7 @@ import (
 //
 //   - It pulls all status, and is told of that by its links on the tree alone. An SOS is still pushed, and so never
 //     waits behind more than one pull.
-//   - Its neighbours gather their frames.
+//   - Its neighbours send few pulses.
 //
 // journal/design/slow-phones.md has the figures.
 const (
@@ -37,7 +37,9 @@ const (
 	// It asks for the messages of pulledTime at once, and at least leastPulled. So a round of asking, checking and handing
 	// over comes to take that long, whatever the CPU. A sync of over longestSync is no part of the round.
 	pulledTime, leastPulled, longestSync = 700 * time.Millisecond, 4, 3 * time.Second
-	// Frames come relayApart to a relay, leafApart to a leaf, and lazyApart on a leaf's links outside the tree.
+	// Without a hold-up in heldUpFor, or with only backlog to blame, something else makes the round long. It then asks for sparePulled.
+	heldUpFor, sparePulled = 2 * time.Second, 128
+	// Pulses come at least relayApart to a relay, leafApart to a leaf, and lazyApart on a leaf's links outside the tree.
 	relayApart, leafApart, lazyApart = wire.GatherStep, 300 * time.Millisecond, wire.MostGathered
 )
 
@@ -53,7 +55,7 @@ type throttle struct {
 	idleDiskAt       time.Duration
 }
 
-// gatherings is how far apart one link's frames are to be, by the wish of each end. Zero is a node that is not throttled.
+// gatherings is how far apart one link's pulses are to be, by the wish of each end. Zero is a node that is not throttled.
 type gatherings struct{ ownApart, theirApart time.Duration }
 
 // NoteCall takes each call of the host's, and when the node had asked to be woken. It is held up for as long as it
@@ -96,9 +98,7 @@ func (f *Flow) reviewThrottle() {
 		f.outrun, f.Changed = false, true
 	}
 	f.reviewStraggling()
-	for s := range f.Up().All() {
-		f.Queue.Gather(s, f.FramesApart(s))
-	}
+	f.Queue.SetThrottledPeers(f.throttledPeers())
 }
 
 func (f *Flow) reviewStraggling() {
@@ -134,11 +134,15 @@ func (f *Flow) LimitPulls(syncing bool) {
 	case f.thrifty && syncing && f.Now < f.idleDiskAt+longestSync && mark.On("hand-over-first"):
 		f.Puller.SetMost(0)
 	default:
-		f.Puller.SetMost(max(int((f.statusRate+f.oldRate)*pulledTime.Seconds()), leastPulled))
+		least := mark.Or("spare-pulls", sparePulled, leastPulled)
+		if f.outrun && f.Now < f.heldUpAt+heldUpFor {
+			least = leastPulled
+		}
+		f.Puller.SetMost(max(int((f.statusRate+f.oldRate)*pulledTime.Seconds()), least))
 	}
 }
 
-// AskForGathering follows any change to the tree, and tells each neighbour how far apart its frames are to be.
+// AskForGathering follows any change to the tree, and tells each neighbour how far apart its pulses are to be.
 func (f *Flow) AskForGathering() {
 	for s := range f.Up().All() {
 		var apart time.Duration
@@ -164,7 +168,7 @@ func (f *Flow) unwanted(s link.Slot) bool {
 	return f.slots[s].ownApart == lazyApart && mark.On("status-by-tree-alone")
 }
 
-// FramesApart is the time that a throttled neighbour wants between a link's frames, or zero.
+// FramesApart is the time that a throttled neighbour wants between a link's pulses, or zero.
 func (f *Flow) FramesApart(s link.Slot) time.Duration { return f.slots[s].theirApart }
 
 // hopeless reports whether the status that a leaf is told of now will come too late. Until then, to be told costs it less than a search.

@@ -183,10 +183,9 @@ func TestThrottledNodeSendsFewFrames(t *testing.T) {
 	}
 }
 
-func TestFramesAreGatheredForAThrottledNeighbourButNotWhatItAsksFor(t *testing.T) {
+func TestThrottledNeighbourIsPromisedFewFramesAndGetsEachSOSAtOnce(t *testing.T) {
 	r := newRig(t, wifi)
-	from, slow, sound := r.link(wire.Child), r.link(wire.Child), r.link(wire.Child)
-	old := r.message(message.Status, 20)
+	from, slow := r.link(wire.Child), r.link(wire.Child)
 	var promised time.Duration
 	slow.overhear = func(kind wire.Type, payload []byte) {
 		if kind == wire.TypePulse {
@@ -196,20 +195,24 @@ func TestFramesAreGatheredForAThrottledNeighbourButNotWhatItAsksFor(t *testing.T
 	slow.say(wire.TypeFlow, []byte{byte(wire.FlowGather), 255}) // more than is granted
 	r.runLate(from, 3*time.Second, 8*time.Millisecond)
 	r.run(2 * time.Second)
-	before := slow.frames
 	for range 250 {
 		from.push(r.message(message.SOS, 20))
-		if r.run(20 * time.Millisecond); sound.held() < from.held() || slow.held() < from.held()-55 {
-			t.Fatalf("of %d messages, a sound neighbour has %d, and the throttled one %d", from.held(), sound.held(), slow.held())
+		if r.run(20 * time.Millisecond); slow.held() < from.held() {
+			t.Fatalf("it has %d of %d messages", slow.held(), from.held())
 		}
 	}
-	if frames := slow.frames - before; frames > 25 || promised <= wire.MostGathered || promised > link.MaxGap {
-		t.Errorf("it sent %d frames in 5 s, and promised one every %v", frames, promised)
+	if promised <= wire.MostGathered || promised > link.MaxGap {
+		t.Errorf("it is promised a frame every %v", promised)
 	}
-	must(t, r.disk.Append(old))
-	slow.want([]message.Key{old.Key})
-	if r.run(5 * step); !slow.disk.Has(old.Key) {
-		t.Error("a message that was asked for has to wait")
+}
+
+func TestThrottledNodeThatIsNoLongerHeldUpAsksForMore(t *testing.T) {
+	r, parent, _ := throttledLeaf(t)
+	r.run(3 * time.Second)
+	parent.withholds = true
+	asked := parent.announce(500)
+	if r.run(time.Second); *asked < 30 || !r.status().Throttled {
+		t.Errorf("it has asked for %d, and is throttled: %t", *asked, r.status().Throttled)
 	}
 }
 

@@ -19,7 +19,7 @@ type holding struct {
 func (q *Queue) MayBatch() bool { return !q.slow() }
 
 // SetBatched names the links that get the messages of one Flush as one run of full frames, which takes longer on each hop.
-func (q *Queue) SetBatched(links link.Set) { q.batched = links | q.gathered }
+func (q *Queue) SetBatched(links link.Set) { q.batched = links | q.throttledPeers }
 
 // Hold runs write, and lets the records that it adds on some links wait, at most until a time.
 func (q *Queue) Hold(links link.Set, until time.Duration, write func()) {

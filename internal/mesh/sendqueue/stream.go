@@ -26,7 +26,6 @@ type stream struct {
 
 	held      bool // see Hold
 	heldUntil time.Duration
-	apart     time.Duration // see Gather
 }
 
 func (st *stream) buffer() *[]byte {
