@@ -6,6 +6,6 @@
 
 **Fix.** It has a record of its own, and ends once 64 KB have come in 2 s.
 
-**Test.** `TestPhoneWhoseLinksFallSilentAtTheirStartIsLinkedToGently`.
+**Since then,** the rule and its record are gone. Only [a survey](../design/paths.md) makes a path narrow, and lost links do not.
 
 **Cost.** A node of 7fbccfa ignores the record, so its side of such a link does not start gently.

@@ -69,5 +69,6 @@ By delaying its answers, a neighbour can make its link seem narrow. Only the rad
 
 ## What is next
 
-1. **One estimator.** `link.Health` and the window still keep round trips of their own, and `flow/paths.go` its rule for links that fail at their start. Rates over about 600 kbit/s are not measured, so such a line reports no room.
-2. **A gateway on crowded Wi-Fi** surveys a line only if its far end is named, or on a medium of its own.
+1. **One least round trip.** `link.Trips` has all of a link's, but keeps the heartbeats' least apart from the acknowledgements'. The tree's costs were fitted to the first, and to join them was not tried.
+2. **Fast lines.** Rates over about 600 kbit/s are not measured, so such a line reports no room.
+3. **A gateway on crowded Wi-Fi** surveys a line only if its far end is named, or on a medium of its own.

@@ -10,49 +10,25 @@ import (
 	"floodlight.example/floodlight/radio"
 )
 
-// A path may be far slower than the radios at its ends, which have measured themselves on other links. The first
-// burst of a link then overflows it, and the link seems dead before it has shown its rate. So a phone whose links
-// keep falling silent before their first search has ended is linked to as over a narrow path, and is told so.
-// That ends when either end gets far more than such a path could bring.
-const (
-	narrowPathRate    = 8000 // bytes a second
-	narrowAfter       = 2    // such links
-	pathMemory        = 10 * time.Minute
-	mostFailedPaths   = 16
-	failsAtStartUntil = 20 * time.Second
-)
-
 const (
 	// No round trip within one network takes beyondSwitch.
 	beyondSwitch = 5 * time.Millisecond
 	// A path leads to another site if a named peer is distantTrip away, or any neighbour satelliteTrip.
 	distantTrip, satelliteTrip = 15 * time.Millisecond, 400 * time.Millisecond
+	// A new link starts from the rate that one to the same neighbour had within pathMemory.
+	pathMemory = 10 * time.Minute
 	// restPeriod spaces the heartbeats of a line that rests.
 	restPeriod = 8 * time.Second
 )
 
 type paths struct {
-	narrowPaths link.Set
-	failedPaths []failedPath // the latest links that fell silent at their start, the oldest first
-	lastPaths   []lastPath   // the narrow ones that have lately been in use, the oldest first
+	lastPaths []lastPath // the narrow ones that have lately been in use, the oldest first
 }
 
 type lastPath struct {
 	peer radio.Addr
 	at   time.Duration
 	rate float64
-}
-
-type failedPath struct {
-	peer radio.Addr
-	at   time.Duration
-}
-
-// path is one link's part in that.
-type path struct {
-	countedFrom  time.Duration
-	broughtBytes int           // since then
-	spareAt      time.Duration // when it was last off the tree
 }
 
 // reviewPaths runs the links' surveys, and passes on what they have found.
@@ -96,60 +72,11 @@ func (f *Flow) Rests(s link.Slot) bool {
 	return f.Queue.Path(s).Line() && f.Now >= max(f.busyAt, since)+wire.FreshFor && mark.On("idle-lines")
 }
 
-// PathFailed takes a link that is about to be closed for its silence.
-func (f *Flow) PathFailed(s link.Slot) {
-	if peer, since := f.Views.Peer(s); !f.catchUp.CaughtUp().Has(s) && f.Now < since+failsAtStartUntil {
-		f.failedPaths = append(f.failedPaths[max(len(f.failedPaths)+1-mostFailedPaths, 0):], failedPath{peer, f.Now})
-	}
-}
-
 func (f *Flow) recallPath(s link.Slot) {
-	f.failedPaths = slices.DeleteFunc(f.failedPaths, func(p failedPath) bool { return f.Now > p.at+pathMemory })
 	peer, _ := f.Views.Peer(s)
 	for _, last := range f.lastPaths {
 		if last.peer == peer && f.Now < last.at+pathMemory {
 			f.Queue.RecallPath(s, last.rate)
 		}
-	}
-	failures := 0
-	for _, p := range f.failedPaths {
-		if p.peer == peer {
-			failures++
-		}
-	}
-	if failures >= narrowAfter {
-		f.setNarrow(s, true)
-		f.Queue.Control(s, wire.TypeFlow, []byte{byte(wire.FlowNarrow), 1})
-	}
-}
-
-func (f *Flow) setNarrow(s link.Slot, narrow bool) {
-	if f.narrowPaths.Put(s, narrow); narrow {
-		f.Queue.LimitPath(s, narrowPathRate)
-		return
-	}
-	f.Queue.LimitPath(s, 0)
-	peer, _ := f.Views.Peer(s)
-	f.failedPaths = slices.DeleteFunc(f.failedPaths, func(p failedPath) bool { return p.peer == peer })
-}
-
-// widenPath counts a frame that a narrow path has brought.
-func (f *Flow) widenPath(s link.Slot, bytes int) {
-	const period, wideBytes = 2 * time.Second, 8 * narrowPathRate
-	l := &f.slots[s]
-	if f.Now >= l.countedFrom+period {
-		l.countedFrom, l.broughtBytes = f.Now, 0
-	}
-	if l.broughtBytes += bytes; l.broughtBytes >= wideBytes {
-		f.setNarrow(s, false)
-		f.Queue.Control(s, wire.TypeFlow, []byte{byte(wire.FlowNarrow), 0})
-	}
-}
-
-// Heard counts a frame that a link has brought.
-func (f *Flow) Heard(s link.Slot, bytes int) {
-	f.Queue.Received(s, bytes)
-	if f.narrowPaths.Has(s) {
-		f.widenPath(s, bytes)
 	}
 }

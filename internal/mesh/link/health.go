@@ -2,12 +2,6 @@ package link
 
 import "time"
 
-// Before anything is measured, a link is assumed to be slow, so that a slow radio is not mistaken for a dead one.
-const firstRoundTrip = 400 * time.Millisecond
-
-// MaxRoundTrip is the longest that is believed.
-const MaxRoundTrip = 3 * time.Second
-
 // MaxGap is the longest silence that a peer may promise.
 const MaxGap = 2500 * time.Millisecond
 
@@ -17,12 +11,9 @@ const Unwatched = Never / 2
 // Health notices a broken link long before the radio does. Each end promises the longest gap that it
 // will leave between frames, and the two time the round trip on their heartbeats.
 type Health struct {
-	HeardAt   time.Duration
-	Gap       time.Duration // the peer's promise
-	RoundTrip time.Duration
-	LeastTrip time.Duration // the quickest seen, when the radios had no queue
+	HeardAt time.Duration
+	Gap     time.Duration // the peer's promise
 
-	measured    bool
 	stamped     bool
 	peerStamp   uint16
 	peerStampAt time.Duration
@@ -30,15 +21,7 @@ type Health struct {
 
 // NewHealth is the health of a link that has just come up.
 func NewHealth(now time.Duration) Health {
-	return Health{HeardAt: now, Gap: MaxGap, RoundTrip: firstRoundTrip, LeastTrip: firstRoundTrip}
-}
-
-// Quickest is LeastTrip once that has been measured, and otherwise Never.
-func (h *Health) Quickest() time.Duration {
-	if !h.measured {
-		return Never
-	}
-	return h.LeastTrip
+	return Health{HeardAt: now, Gap: MaxGap}
 }
 
 // Overdue is how long ago the peer's next frame should have come. It is negative until then.
@@ -62,23 +45,14 @@ func (h *Health) Clock(now time.Duration) Clock {
 	return c
 }
 
-// Observe takes the peer's clock. Links keep order, so the peer has had every frame sent before the
+// Observe takes the peer's clock, and times the link by it. Links keep order, so the peer has had every frame sent before the
 // time returned, which is negative if the clock proves nothing.
-func (h *Health) Observe(now time.Duration, c Clock) (receivedUntil time.Duration) {
+func (h *Health) Observe(now time.Duration, c Clock, trips *Trips) (receivedUntil time.Duration) {
 	h.stamped, h.peerStamp, h.peerStampAt = true, c.Stamp, now
 	if c.HeldMs == 0 {
 		return -1
 	}
 	since := time.Duration(stamp(now)-c.Echo) * time.Millisecond
-	sample := min(max(since-time.Duration(c.HeldMs-1)*time.Millisecond, time.Millisecond), MaxRoundTrip)
-	switch {
-	case !h.measured:
-		h.RoundTrip, h.LeastTrip, h.measured = sample, sample, true
-	case sample > h.RoundTrip: // quick to grow, because a low guess closes good links
-		h.RoundTrip += (sample - h.RoundTrip) / 2
-	default:
-		h.RoundTrip += (sample - h.RoundTrip) / 4
-	}
-	h.LeastTrip = min(h.LeastTrip, sample)
+	trips.Beat(min(max(since-time.Duration(c.HeldMs-1)*time.Millisecond, time.Millisecond), MaxRoundTrip))
 	return now - since - time.Millisecond
 }

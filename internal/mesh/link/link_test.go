@@ -38,14 +38,15 @@ func TestSilenceIsMeasuredAgainstThePromise(t *testing.T) {
 func TestRoundTripAndProofOfReceipt(t *testing.T) {
 	const oneWay, held, offset = 15300 * time.Microsecond, 700 * ms, 12345678 * time.Microsecond
 	here, there := link.NewHealth(0), link.NewHealth(offset)
-	if until := here.Observe(0, there.Clock(offset)); until >= 0 {
+	var trips, theirs link.Trips
+	if until := here.Observe(0, there.Clock(offset), &trips); until >= 0 {
 		t.Errorf("a peer that has heard nothing proves receipt until %v", until)
 	}
 	for sentAt := time.Second; sentAt < 5*time.Minute; sentAt += 1000137 * time.Microsecond {
-		there.Observe(offset+sentAt+oneWay, here.Clock(sentAt))
-		until := here.Observe(sentAt+2*oneWay+held, there.Clock(offset+sentAt+oneWay+held))
-		if until > sentAt || until < sentAt-2*ms || (here.RoundTrip-2*oneWay).Abs() > 2*ms {
-			t.Fatalf("a stamp of %v proves receipt until %v, and the round trip is %v", sentAt, until, here.RoundTrip)
+		there.Observe(offset+sentAt+oneWay, here.Clock(sentAt), &theirs)
+		until := here.Observe(sentAt+2*oneWay+held, there.Clock(offset+sentAt+oneWay+held), &trips)
+		if until > sentAt || until < sentAt-2*ms || (trips.Mean()-2*oneWay).Abs() > 2*ms {
+			t.Fatalf("a stamp of %v proves receipt until %v, and the round trip is %v", sentAt, until, trips.Mean())
 		}
 	}
 	if c := there.Clock(offset + 7*time.Minute); c.HeldMs != 0 {
@@ -55,9 +56,9 @@ func TestRoundTripAndProofOfReceipt(t *testing.T) {
 
 func TestLiesAboutTheClockAreBounded(t *testing.T) {
 	for _, c := range []link.Clock{{Echo: 1001, HeldMs: 1}, {Echo: 1000, HeldMs: 1<<16 - 1}} {
-		h := link.NewHealth(0)
-		if until := h.Observe(time.Second, c); until > time.Second || h.RoundTrip <= 0 || h.RoundTrip > 3*time.Second {
-			t.Errorf("%+v gave a round trip of %v, and receipt until %v", c, h.RoundTrip, until)
+		h, trips := link.NewHealth(0), new(link.Trips)
+		if until := h.Observe(time.Second, c, trips); until > time.Second || trips.Mean() <= 0 || trips.Mean() > 3*time.Second {
+			t.Errorf("%+v gave a round trip of %v, and receipt until %v", c, trips.Mean(), until)
 		}
 	}
 }

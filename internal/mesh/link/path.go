@@ -35,7 +35,7 @@ type Path struct {
 	Medium  radio.MediumID
 	Ceiling float64 // the medium's rate
 	Claimed float64 // by the neighbour, for its own end
-	Assumed float64 // since earlier links to it have failed
+	Trips   Trips
 
 	Marked        bool // as thin, by the operator
 	TheirThinness Thinness
@@ -50,11 +50,10 @@ type Path struct {
 
 // Rate is the least that is known of the path.
 func (p *Path) Rate() float64 {
-	rate := min(p.told(), cmp.Or(p.Assumed, p.Ceiling))
 	if p.Narrow() {
-		return min(rate, p.measured)
+		return p.measured
 	}
-	return rate
+	return p.told()
 }
 
 func (p *Path) told() float64 { return min(p.Ceiling, cmp.Or(p.Claimed, p.Ceiling)) }

@@ -36,10 +36,9 @@ type survey struct {
 
 // Timing is what a probe has met.
 type Timing struct {
-	Trip      time.Duration
-	LeastTrip time.Duration // of the link
-	Ahead     int           // bytes that had not been acknowledged when it went
-	Delay     uint16        // the neighbour's milliseconds when it came, less the node's when it went
+	Trip  time.Duration
+	Ahead int    // bytes that had not been acknowledged when it went
+	Delay uint16 // the neighbour's milliseconds when it came, less the node's when it went
 }
 
 // Surveying reports whether a survey is under way.
@@ -98,7 +97,7 @@ func (p *Path) Timed(now time.Duration, t Timing) (padding int) {
 		p.quickest = max(p.quickest, float64(max(t.Ahead-p.base.Ahead, p.train))/added.Seconds())
 		if p.sure++; p.sure == sureTrains {
 			p.quickest = max(p.quickest, p.carried) // other traffic can only have slowed the trains
-			p.reviewThinness(p.quickest, t.LeastTrip)
+			p.reviewThinness(p.quickest)
 			p.conclude(now, p.quickest)
 		}
 	case p.train == mostTrain:

@@ -42,6 +42,6 @@ func (p *Path) Thinness() Thinness { return max(p.OwnThinness(), p.TheirThinness
 func (p *Path) Thin() bool { return p.Thinness() != NotThin }
 
 // reviewThinness takes a survey's result. A busy radio can make one of those seem thin, but not two, nor the least round trip.
-func (p *Path) reviewThinness(rate float64, leastTrip time.Duration) {
-	p.tooThin = p.tooThin || rate < thinRate && (leastTrip >= thinTrip || p.found > 0 && p.found < wideRate)
+func (p *Path) reviewThinness(rate float64) {
+	p.tooThin = p.tooThin || rate < thinRate && (p.Trips.Floor() >= thinTrip || p.found > 0 && p.found < wideRate)
 }

@@ -8,44 +8,6 @@ import (
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
-func TestPhoneWhoseLinksFallSilentAtTheirStartIsLinkedToGently(t *testing.T) {
-	r := newRig(t, wifi)
-	// meet returns what a new link is told of its path.
-	meet := func(silent bool, pushes int) (told string) {
-		p := r.link(0)
-		p.overhear = func(kind wire.Type, payload []byte) {
-			switch flow, value, _ := wire.ParseFlow(payload); {
-			case kind != wire.TypeFlow:
-			case flow == wire.FlowNarrow:
-				told += []string{"wide ", "narrow "}[value]
-			case flow == wire.FlowRate && wire.DecodeRate(value) < wifi/10:
-				t.Error("the path was passed off as a slow radio, which admission would go by")
-			}
-		}
-		p.silent = silent
-		r.run(time.Second)
-		for range pushes {
-			p.push(r.message(message.Status, 1000))
-		}
-		if r.run(14 * time.Second); p.closed != silent {
-			t.Fatalf("a link that is silent (%v) was closed: %v", silent, p.closed)
-		}
-		p.leave()
-		return told
-	}
-	r.peer = 7
-	meet(true, 0)
-	once := meet(false, 0)
-	meet(true, 0)
-	twice := meet(false, 10)
-	r.peer = 8
-	other := meet(false, 0)
-	r.peer = 7
-	if busy, later := meet(false, 100), meet(false, 0); once+other+later != "" || twice != "narrow " || busy != "narrow wide " {
-		t.Errorf("after one failure %q, after two %q, another phone %q, under load %q, and then %q", once, twice, other, busy, later)
-	}
-}
-
 func TestAnnouncementsOfBacklogDoNotHoldUpAnSOS(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, wifi)

@@ -367,7 +367,7 @@ func (p *puppet) hear(t wire.Type, payload []byte) (err error) {
 	switch t {
 	case wire.TypeAdvert:
 		p.heard, err = wire.ParseAdvert(payload)
-		p.health.Observe(p.rig.now, p.heard.Clock)
+		p.health.Observe(p.rig.now, p.heard.Clock, new(link.Trips))
 	case wire.TypeMessage:
 		age, raw, _ := p.unpacker.Parse(payload, nil)
 		m, err := message.Parse(raw)

@@ -25,7 +25,7 @@ import (
 func (n *Node) assemble(cfg Config, run uint32) {
 	base, slots := &n.base, len(n.slots)
 	n.clock = cfg.Clock
-	n.links = liveness.New(base, slots, cfg.Port, &n.broadcast, &n.flow)
+	n.links = liveness.New(base, slots, cfg.Port, &n.broadcast)
 	n.presence = presence.New(base)
 	n.holdings = holdings.New(base, run, cfg.Store, n.keeper, &n.custody, &n.catchUp)
 	n.broadcast = broadcast.New(base, slots,

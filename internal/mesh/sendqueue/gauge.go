@@ -178,11 +178,11 @@ var padding = [wire.MaxRecordBytes]byte{byte(wire.FlowPadding)}
 func (q *Queue) sendTrain(now time.Duration, slot link.Slot) {
 	o := &q.outlets[slot]
 	rate := cmp.Or(q.trainRate, q.rate)
-	rate = min(rate, headroom*cmp.Or(o.path.Claimed, rate), headroom*cmp.Or(o.path.Assumed, rate))
+	rate = min(rate, headroom*cmp.Or(o.path.Claimed, rate))
 	if o.path.Narrow() {
 		rate = min(rate, headroom*o.path.Rate())
 	}
-	q.trainLeft, q.trainAt = now, now+max(o.window.leastTrip, o.window.grownTrip)+trainTimeout
+	q.trainLeft, q.trainAt = now, now+o.path.Trips.Unloaded()+trainTimeout
 	q.trainBytes = int(min(max(rate*trainTime.Seconds(), leastTrainBytes), mostTrainBytes))
 	if q.probe(now, slot, false); o.unsent() > 0 { // there is none for a neighbour that has stopped answering
 		q.emit(now, slot)

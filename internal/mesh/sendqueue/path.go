@@ -64,14 +64,6 @@ func (q *Queue) SetPeerRate(slot link.Slot, rate float64) {
 	}
 }
 
-// LimitPath takes a link to be no faster than some bytes a second, whatever the two radios are. Zero ends that.
-func (q *Queue) LimitPath(slot link.Slot, rate float64) {
-	o := &q.outlets[slot]
-	if o.path.Assumed = rate; rate > 0 {
-		o.window.size = q.guessWindow(slot)
-	}
-}
-
 // RecallPath starts a new link at the rate of a narrow path that led to the same neighbour.
 func (q *Queue) RecallPath(slot link.Slot, rate float64) {
 	o := &q.outlets[slot]
@@ -86,7 +78,7 @@ func (q *Queue) ReviewPath(now time.Duration, slot link.Slot, leastTrip time.Dur
 	if o.window.probes.Len() > 0 {
 		waited = now - o.window.probes.At(0).at
 	}
-	if o.window.leastTrip == 0 && q.unexplained(slot, waited, longStart) {
+	if o.path.Trips.Floor() == 0 && q.unexplained(slot, waited, longStart) {
 		q.doubtStart(now, slot)
 	}
 	if o.path.Review(now, waited); o.holding && !o.path.Surveying() {
@@ -157,13 +149,13 @@ func (q *Queue) watchPath(now time.Duration, slot link.Slot, p probe, ack wire.A
 	case !ack.Timed, q.leeway(slot) > 0 && !o.path.Narrow():
 		o.path.EndSurvey(now)
 	default:
-		padding := o.path.Timed(now, link.Timing{Trip: trip, LeastTrip: o.window.leastTrip, Ahead: int(p.ahead), Delay: ack.Clock - uint16(p.at.Milliseconds())})
+		padding := o.path.Timed(now, link.Timing{Trip: trip, Ahead: int(p.ahead), Delay: ack.Clock - uint16(p.at.Milliseconds())})
 		switch {
 		case o.path.Surveying():
 			q.sendTimed(now, slot, padding)
 		case o.path.Narrow():
 			o.window.size = min(o.window.size, q.guessWindow(slot))
-			o.window.foreignTrip, o.window.grownTrip = 0, 0
+			o.path.Trips.Explain()
 		case !o.holding:
 			o.window.size = max(o.window.size, q.guessWindow(slot))
 		}

@@ -146,7 +146,7 @@ func (r *rig) carry(s link.Slot) {
 		}
 		if t == wire.TypeFlow {
 			if e.partial = e.partial[size:]; wire.Flow(payload[0]) == wire.FlowProbe {
-				r.Acked(r.now, s, wire.Ack{}, link.Never)
+				r.Acked(r.now, s, wire.Ack{})
 			}
 			continue
 		}

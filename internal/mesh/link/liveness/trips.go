@@ -7,12 +7,14 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 )
 
+func (t *Table) trips(s link.Slot) *link.Trips { return &t.Queue.Path(s).Trips }
+
 // measureTrips finds the least and the median round trip. Waits go by them, because a neighbour can fake its own.
 func (t *Table) measureTrips() {
 	var buffer [8]time.Duration
 	trips := buffer[:0]
 	for s := range t.Up().All() {
-		trips = append(trips, t.slots[s].RoundTrip)
+		trips = append(trips, t.RoundTrip(s))
 	}
 	slices.Sort(trips)
 	t.quickestTrip, t.typicalTrip = trips[0], trips[(len(trips)-1)/2]
@@ -20,13 +22,13 @@ func (t *Table) measureTrips() {
 
 // Trip is a link's round trip, as far as it is believable.
 func (t *Table) Trip(s link.Slot) time.Duration {
-	return min(t.slots[s].RoundTrip, 3*max(t.typicalTrip, t.BridgeTrip(s)))
+	return min(t.RoundTrip(s), 3*max(t.typicalTrip, t.BridgeTrip(s)))
 }
 
 // BridgeTrip is the least round trip of a hub's bridge, or else zero. A hub must believe it, or it closes the link before
 // anything has crossed. Other nodes need not, and would give a liar seconds with each message.
 func (t *Table) BridgeTrip(s link.Slot) time.Duration {
-	if least := t.slots[s].Quickest(); least != link.Never && t.Tree.Bridges().Has(s) && t.Views.Hub(t.Now) {
+	if least := t.MeasuredTrip(s); least != link.Never && t.Tree.Bridges().Has(s) && t.Views.Hub(t.Now) {
 		return least
 	}
 	return 0
