@@ -16,7 +16,14 @@ A narrow path reports to [admission](credit.md) if the tree stays on it: at once
 | Count messages that were asked for in the queue, and leave 30% to catch-up | 6 to 31 s |
 | Leave half | 5 to 10 s |
 
-A survey at 10 kbit/s finds 0.7 to 1.5 of the true rate. The queue corrects one that is too high. One that is too low leaves no queue, so a busy path is surveyed again, and no result is taken for less than the path has just carried.
+**Real TCP at 10 kbit/s** then lost its link in 6 runs of 11, whenever the driver had not taken the path for thin. Status was late after each. Packet traces showed four causes.
+
+- TCP takes the first burst's queue for a loss, and its limit of 1 s on a repeat kept that going. The limit is now 8 s on a full line.
+- Its timeout of 12 s ran through a whole recovery, while the other end was heard. A longer one only on a long queue left 1 run of 8 failing, since the queue drains behind a lost packet. It now also holds during recovery.
+- Once the window was full, each record went in a frame of its own, and so did a search's.
+- Surveys counted bytes that had already arrived, and found up to 18 kbit/s.
+
+A survey at 10 kbit/s now finds 0.7 to 1.5 of the true rate. The queue corrects one that is too high. One that is too low leaves no queue, so a busy path is surveyed again, and no result is taken for less than the path has just carried.
 
 **One Bluetooth phone between two Wi-Fi groups** has no narrow path: its radio is slow, and the mesh did not wait for such a radio. It now reports half of its rate over its tree links. That first broke reach in 4 runs of 12 under load, since its gauge read 32 to 700 KB/s for 12.5. Its neighbours' trains fill it just as it times itself. With the rate from surveys all 18 runs keep reach, and save 6 to 10 messages a second. A slow *root* passed for such a relay in 4 draws of 24, and had everybody's status refused. It now hands the role over.
 

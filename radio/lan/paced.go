@@ -24,6 +24,7 @@ const pieceBytes = 480
 type carrier struct {
 	stream   socket.Stream
 	paced    atomic.Pointer[net.Conn] // takes its place, if set
+	patience atomic.Int64             // see Supervise
 	fittedAt time.Time                // the reader's
 	sparse   bool                     // its path is thin
 
@@ -50,7 +51,7 @@ func (c *carrier) fitRetries() {
 	if c.sparse {
 		least = 2 * thinTicks * time.Second
 	}
-	fitRetries(c.stream.Conn, least)
+	fitRetries(c.stream.Conn, least, time.Duration(c.patience.Load()))
 }
 
 func (c *carrier) conn() net.Conn {

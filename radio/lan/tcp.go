@@ -121,7 +121,8 @@ func (c *carrier) Supervise(on bool) {
 	if !on {
 		timeout = 0
 	}
-	limitRetries(conn, timeout)
+	c.patience.Store(int64(timeout))
+	c.fitRetries()
 }
 
 // exchange writes a request, and then reads as many bytes as answer holds.

@@ -40,26 +40,27 @@ func tune(ip netip.Addr, segment, via int) func(_, _ string, raw syscall.RawConn
 
 // fitRetries has a connection on a long path wait out its round trip before it repeats a packet.
 // The kernel's mean lags far behind a round trip that has just grown, and its deviation makes up for that.
-func fitRetries(conn net.Conn, least time.Duration) {
+//
+// A timeout, or none, applies to bytes that are sent too, since TCP makes no probes behind those. On a full, slow line TCP
+// takes its own queue for losses, and the timeout runs through all of that recovery, although the other end is heard.
+// So there, and while it recovers, that is far longer. On a full line repeats may also back off.
+// The node itself finds such a link dead, since it has traffic.
+func fitRetries(conn net.Conn, least, timeout time.Duration) {
+	const fullQueue, fullRetry, fullTimeout = 400 * time.Millisecond, 8 * time.Second, 2 * time.Minute
 	raw, err := conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return
 	}
-	_ = raw.Control(func(fd uintptr) { // as in tune, it is only a help, and it needs Linux 6.15
+	_ = raw.Control(func(fd uintptr) { // as in tune, it is only a help, and the limit on a wait needs Linux 6.15
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			if timeout > 0 && int64(info.Rtt)-int64(info.Min_rtt) >= fullQueue.Microseconds() {
+				least, timeout = fullRetry, fullTimeout
+			} else if recovering := info.Sacked+info.Lost+info.Retrans > 0; timeout > 0 && recovering {
+				timeout = fullTimeout
+			}
 			micros := (info.Rtt + info.Rttvar) * 5 / 4
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, max(int(micros/1000), int(least.Milliseconds()), mostRetryMillis))
 		}
-	})
-}
-
-// limitRetries applies a timeout, or none, to bytes that are sent too, since TCP makes no probes behind those.
-func limitRetries(conn *net.TCPConn, timeout time.Duration) {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return
-	}
-	_ = raw.Control(func(fd uintptr) { // as in Supervise
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
 }

@@ -153,12 +153,9 @@ type delivery struct {
 // Delivered takes an acknowledgement. A path that carries more than it was measured at is faster than that.
 func (p *Path) Delivered(now time.Duration, bytes int) {
 	const period, bunching = 8 * time.Second, 1.25
-	if !p.Narrow() {
-		return
-	}
 	p.bytes += bytes
 	rate := float64(p.bytes) / max(now-p.since, period).Seconds()
-	if rate > bunching*p.measured {
+	if p.Narrow() && rate > bunching*p.measured {
 		p.setMeasured(rate)
 	}
 	if now >= p.since+period {

@@ -77,3 +77,19 @@ func TestNeighboursTimingsBuyItOnlySoMuchTime(t *testing.T) {
 		t.Error("its word has raised its rate, or it can have survey after survey")
 	}
 }
+
+func TestSurveyFindsNoLessThanThePathHasJustCarried(t *testing.T) {
+	p, now := &link.Path{Ceiling: lanRate}, time.Hour
+	for range 20 {
+		now += time.Second
+		p.Delivered(now, 1600)
+	}
+	for p.Doubt(now); p.Surveying(); now += time.Second { // behind a queue, a train seems to take a second
+		for padding := 0; p.Surveying(); {
+			padding = p.Timed(now, link.Timing{Ahead: padding, Delay: uint16(2 * padding)})
+		}
+	}
+	if p.Thin() || p.Rate() < 1500 {
+		t.Errorf("it is measured at %.0f bytes a second", p.Rate())
+	}
+}

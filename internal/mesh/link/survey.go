@@ -1,6 +1,9 @@
 package link
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A long round trip may be a long path, another program's queue, or a thin line. Only on the last does it grow with the
 // bytes that are sent. So a survey times a bare probe, and then probes behind more and more padding. The neighbour says
@@ -24,14 +27,15 @@ const (
 )
 
 type survey struct {
-	surveying   bool
-	bare, sure  uint8
-	train       int // the padding ahead of the next probe
-	base        Timing
-	quickest    float64
-	carried     float64       // just before it began
-	waited      time.Duration // for the last answer, or so far for the next
-	until, rest time.Duration // of the survey, or of the rest after it
+	surveying  bool
+	bare, sure uint8
+	train      int // the padding ahead of the next probe
+	base       Timing
+	// The rate if only the padding was ahead of a probe, and if all that had not been acknowledged was.
+	surest, quickest float64
+	carried          float64       // just before it began
+	waited           time.Duration // for the last answer, or so far for the next
+	until, rest      time.Duration // of the survey, or of the rest after it
 }
 
 // Timing is what a probe has met.
@@ -94,18 +98,27 @@ func (p *Path) Timed(now time.Duration, t Timing) (padding int) {
 	}
 	switch {
 	case added >= sureDelay || added >= leastDelay && p.train == mostTrain:
+		p.surest = max(p.surest, float64(p.train)/added.Seconds())
 		p.quickest = max(p.quickest, float64(max(t.Ahead-p.base.Ahead, p.train))/added.Seconds())
 		if p.sure++; p.sure == sureTrains {
-			p.quickest = max(p.quickest, p.carried) // other traffic can only have slowed the trains
+			p.quickest = max(p.estimate(), p.carried) // other traffic can only have slowed the trains
 			p.reviewThinness(p.quickest)
 			p.conclude(now, p.quickest)
 		}
 	case p.train == mostTrain:
 		p.conclude(now, p.Ceiling)
 	default:
-		p.train, p.sure, p.quickest = min(p.train*trainGrowth, mostTrain), 0, 0
+		p.train, p.sure, p.surest, p.quickest = min(p.train*trainGrowth, mostTrain), 0, 0, 0
 	}
 	return p.train
+}
+
+// estimate lies between the survey's two rates, which are far apart under load. So the last one stands if it can.
+func (p *Path) estimate() float64 {
+	if p.found == 0 {
+		return math.Sqrt(p.surest * p.quickest)
+	}
+	return min(max(p.found, p.surest), p.quickest)
 }
 
 func (p *Path) conclude(now time.Duration, rate float64) {

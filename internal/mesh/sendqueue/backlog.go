@@ -134,7 +134,7 @@ func (q *Queue) pick(now time.Duration, slot link.Slot) (class, bool) {
 		case now < earliest:
 			q.earlyAt, q.due = min(q.earlyAt, earliest), min(q.due, due)
 		case next == classes && !q.hasRoom(now, slot, c, bytes):
-			o.sending = true
+			o.sending = !o.path.Narrow() // there the wait is long, and each record would meanwhile go in a frame of its own
 			return 0, false
 		case next == classes || max(b.starts[c], b.clock) < max(b.starts[next], b.clock):
 			next = c
