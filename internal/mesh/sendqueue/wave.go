@@ -119,7 +119,7 @@ func (q *Queue) nextTurn(o *outlet) time.Duration {
 		return 0
 	case o.role == Below:
 		return o.sentAt + Below.Silence()
-	case o.role == Exit && b != nil && b.due(o) >= waveBytes && o.inRadio == 0 && mark.On("full-turns"):
+	case o.role == Exit && b != nil && b.due(o) >= waveBytes && mark.On("full-turns"):
 		return 0
 	case o.role == Exit:
 		return o.sentAt + medium.WavePeriod

@@ -125,6 +125,43 @@ func TestLinkWaitsOutItsGapOnlyToFillABurst(t *testing.T) {
 	}
 }
 
+func TestWaveWaitsForTheRadioToTakeItWhole(t *testing.T) {
+	const messages = 20
+	r := onFullAir(t, 25*time.Millisecond, sendqueue.Below)
+	for range 2 {
+		r.push(messages, message.Status, fresh, 1, 1)
+		r.PassWave()
+		if r.Flush(r.now); r.Queued(0)%messages != 0 {
+			t.Fatalf("%d of a wave have been left behind", r.Queued(0))
+		}
+	}
+	if sent := r.sentIn(time.Millisecond); sent != 2*messages {
+		t.Errorf("it sent %d once the radio had room", sent)
+	}
+}
+
+// The air has no price, as when one channel of many is full.
+func TestBacklogYieldsWhileFreshMessagesWaitForAnotherLink(t *testing.T) {
+	const messages = 300
+	for _, waiting := range []int{0, 2000} {
+		r := newRig(t, wifi)
+		r.SetTraffic(50_000)
+		r.SetRole(0, sendqueue.Other)
+		r.ends[1].stuck = true
+		for range waiting {
+			r.Push(r.now, link.Only(1), r.message(message.Status, 1, 400), sendqueue.Stamp{Born: r.now}, 2)
+		}
+		r.Measure(r.now, time.Second, link.Only(0)|link.Only(1))
+		r.SetCredit(0, 0)
+		for range messages {
+			r.Serve(r.now, 0, r.message(message.Status, 1, 400).Key, sendqueue.Stamp{Born: r.now - wire.MaxAge})
+		}
+		if sent := r.sentIn(2 * time.Second); sent == 0 || waiting == 0 && sent < messages || waiting > 0 && sent > messages/10 {
+			t.Errorf("beside a queue of %d, it sent %d", waiting, sent)
+		}
+	}
+}
+
 func TestLinkWithNoWaveToPassKeepsItsPromise(t *testing.T) {
 	r, silence := onFullAir(t, 25*time.Millisecond, sendqueue.Below), sendqueue.Below.Silence()
 	r.SetPromise(0, silence)

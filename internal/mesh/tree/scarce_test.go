@@ -131,6 +131,32 @@ func TestDeepTreeOnScarceAirGoesRoundAJammedRelay(t *testing.T) {
 	}
 }
 
+// Phone c hangs on the root, and could go by b.
+func TestChildLeavesALinkThatCannotKeepUpAndIsSlowToComeBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		scarcity float64
+		wait     time.Duration
+		parent   int
+	}{"free air": {0, 2 * time.Second, 0}, "a wave's wait": {1, 400 * time.Millisecond, 0}, "a growing queue": {1, 2 * time.Second, 1}} {
+		m := meshLedByFirst(t, 3)
+		m.perform([]string{"link", "a-b-c-a"})
+		for _, e := range []*end{m.end(1, 0), m.end(2, 0), m.end(2, 1)} {
+			e.at.SetSignal(e.slot, link.Signal{DBm: -50, Readings: 10})
+		}
+		m.setLoad(tree.Load{Scarcity: c.scarcity})
+		m.run(5 * time.Second)
+		root, slot := m.phones[0], m.end(0, 2).slot
+		root.SetQueue(slot, c.wait, time.Second)
+		for range 10 {
+			m.run(time.Second)
+			root.SetQueue(slot, 0, time.Second)
+		}
+		if m.parent(m.phones[2]) != m.phones[c.parent] {
+			t.Errorf("%s: the parent of c is %v", name, m.parent(m.phones[2]))
+		}
+	}
+}
+
 func TestWordOfFullAirCountsOnlyIfMuchOfALargeClusterBearsItOut(t *testing.T) {
 	for name, c := range map[string]struct {
 		phones, thrifty uint32

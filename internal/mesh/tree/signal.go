@@ -2,10 +2,12 @@ package tree
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/scale"
+	"floodlight.example/floodlight/internal/support/mark"
 )
 
 // Long links make short paths, but take the most air and lose the most frames. A link's air is
@@ -24,7 +26,7 @@ func (t *Tree) Length(s link.Slot) float64 { return t.neighbours[s].length }
 
 // fare is what a link of some length would add to the node's distance.
 func (t *Tree) fare(length float64) uint32 {
-	shared := fullFare / float64(t.size)
+	shared := fullFare/float64(t.size) + branchFare*t.load.Density/math.Sqrt(float64(t.size))
 	return uint32(t.load.Scarcity * length * (shared + length*(trunkFare*t.load.Density+edgeFare*length*length)))
 }
 
@@ -36,6 +38,17 @@ func (t *Tree) SetJam(s link.Slot, jam time.Duration) {
 		jam = 0
 	}
 	t.neighbours[s].jam = uint32(t.load.Scarcity * Hop * float64(jam) / float64(hopTime))
+}
+
+// SetQueue gives the time that fresh messages wait for a link, some time after the last call. Only the sender sees that
+// a link cannot keep up. So it charges a toll, for which the neighbour takes another parent, or dials one.
+func (t *Tree) SetQueue(s link.Slot, wait, elapsed time.Duration) {
+	n := &t.neighbours[s]
+	toll := mark.Or("queue-toll", t.load.Scarcity, 0) * queueToll * min(max(wait-usualQueue, 0), worstQueue).Seconds()
+	if toll > 2*n.queueToll+Hop {
+		t.Owe(link.Only(s))
+	}
+	n.queueToll = max(toll, n.queueToll*(1-min(float64(elapsed)/float64(queueMemory), 1)))
 }
 
 // SetFar names the links that leave the node's own network. They may all share one line, so a node takes a near parent

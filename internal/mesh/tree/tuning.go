@@ -37,14 +37,18 @@ const (
 	// However many share it, it costs trunkFare in a town, where it holds up everybody's frames.
 	// On a road a trunk only keeps off the very edge of range, where the rate halves, by edgeFare; backbone.md.
 	fullFare, trunkFare, edgeFare = 300 * Hop, 5 * Hop, 0.8 * Hop
+	// In a town its phones also share branchFare, by their square root. A branch saves few hops there, and there are many.
+	branchFare = 45 * Hop
 	// backboneSize is the phones below a link of the backbone; backbone.md.
 	backboneSize = 100
 	// Shared air is spent on a copy whoever sends it, so only a trunk keeps tolls: trunkTolls of them, from trunkSize phones.
 	trunkTolls, trunkSize = 0.2, 200
 	// A jam of hopTime counts as a hop; jams.md.
 	hopTime = 12 * time.Millisecond
+	// A link's queue costs queueToll for each second beyond usualQueue, up to worstQueue. That fades over queueMemory; backbone.md.
+	queueToll, usualQueue, worstQueue, queueMemory = 40 * Hop, time.Second / 2, 3 * time.Second, 20 * time.Second
 	// A change of parent costs duplicates, so a link must be moveLength shorter to be worth one.
-	moveLength = 0.06
+	moveLength = 0.024
 	// A full medium adds moveToll for each second of Load.Interval, and half of that above moveSize phones.
 	moveToll, moveSize = 3 * Hop, 20
 	// It also gives a new label labelWaits of those to come by the tree.
