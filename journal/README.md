@@ -26,7 +26,6 @@ These commits are in main's history, but none of their changes is in its files. 
 | Work | Base | Commit | What it waits for |
 | --- | --- | --- | --- |
 | [Throttled nodes](design/slow-phones.md) | `e29e7d24` | `79832b60` | The sweeps, the tests of real nodes, and a reading of its change to the promises |
-| [A backbone with waves](design/backbone.md) | `fc470adf` | `fa466935` | Credit, its deletions, and two broken runs on Bluetooth |
 | [Pooled credit](design/credit.md) | `5a3bf6d3` | `83c7be1a` | Real reports of room, and no refusals where there is room. Its first commit is an earlier backbone |
 
 ## Every design note
@@ -61,7 +60,7 @@ These commits are in main's history, but none of their changes is in its files. 
 - [The tree on scarce air](design/shape.md). Holds.
 - [Jams on shared air](design/jams.md). Holds.
 - [Backlog on a long way through crowds](design/long-valley.md). Holds.
-- [A backbone with waves, for shared air](design/backbone.md). Measured, and not yet on main.
+- [A backbone with waves, for shared air](design/backbone.md). Holds.
 - [The slowest hand-overs on shared air](design/stragglers.md). Holds.
 - [Room that nobody takes](design/unused-room.md). A record.
 - [An idle mesh on batteries](design/upkeep.md). Holds.

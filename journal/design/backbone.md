@@ -1,6 +1,5 @@
 # A backbone with waves, for shared air
 
-**Not on main yet.** The code is commit `fa466935`, which waits for admission by credit and for the deletions below.
 A model ran these trials in `sim`, on air that is good to about a factor of two. A cell is one run: the spread p99 of any message and of SOS, in seconds, over all phones.
 One run's figure moves by a second or more with any change. *No gate* means that `gateWait` returns zero, so every status is saved at once. It stands in for credit.
 
@@ -18,13 +17,17 @@ A construction that knows every position, and where nothing breaks, takes 1.4 s 
 
 1. **Waves** (`sendqueue/wave.go`, `broadcast/waves.go`, `tree/backbone.go`). Links with 100 phones below them pass an SOS on at once. Elsewhere a message waits once, at its exit from that backbone, for 250 ms or 9 KB.
    The batch ends with an ordinary pulse, which has each child pass it on. So there is no new record, and a missing wave shows a dead parent in about 0.7 s. A new parent must show that it lives in the same time.
-2. **Backlog by the clock** (`broadcast/clock.go`, `sendqueue/pace.go`). Under traffic an old message is let in at a time within 32 s that follows from its key. From then its pace on every link doubles each 2 s, and after 18 s it goes as status does.
+   A wave waits until the radio can take all of it, up to 16 KB.
+2. **Backlog by the clock** (`sendqueue/pace.go`). Under traffic an old message is let in at a time within 32 s that follows from its key. From then its pace on every link doubles each 2 s, and after 18 s it goes as status does.
    That floor is a time, the same on every link, so the waits of many hops cannot add up. A boat's clock starts when it came back, however late it links.
+   What a returning phone missed goes about as fast as fresh traffic, or half of that if it lacks a thousand. All backlog slows while fresh messages wait for any of the node's links.
 3. **Short links at once** (`medium`, `membership/census.go`, `tree/signal.go`). Once the air is known to be shared, leaves pay their whole fare everywhere. A count of the phones in range sets only the trunk's.
    A boat learns that the air is shared from beacons, before its first dial. A cluster of over 250 takes it from a quarter of its phones.
+4. **A toll for a queue** (`tree/signal.go`). A link whose fresh messages wait costs its child 40 hops for each second beyond a half. The child then takes another parent, or dials one.
 
-## What it gives
+## What the first build gave
 
+That is `fa466935`, without whole waves, the toll, or a pace for returning phones. [The second round](#the-second-round) has those.
 The referee judged each record at its watched phones, and agreed. *Before* is main without this change, on the same seeds. Seeds from 101 were not tuned on. Figures are medians, with the range in brackets.
 
 | | before | waves, with today's gate | waves, with no gate |
@@ -41,9 +44,10 @@ The referee judged each record at its watched phones, and agreed. *Before* is ma
 
 Every one of those runs kept every promise. Only the valley's had second parents on shared air, as the commit has. With them `town-air` 101 to 103 took 5.7, 5.6 and 6.3, for 4.4, 7.4 and 4.7.
 
-**Phones' Bluetooth may be worse.** On 17 seeds each of `phone-sos` and `phone-surge`, seed 105 of both broke promises, 80 and 70 times. Before, none did. The other runs look alike, and those two were not traced.
-Their air is not shared, and some seeds give the same figures as before. So on the others some phones probably take it for shared, which now changes more.
-`phone-return` kept every promise on 18 seeds, before and after, and on the ten new ones healed in a median of 45 s for 43.5. Two seeds of `phone-town` took 13.5 and 23.4, for 11.8 and 16.8.
+**Free air is as it was.** Two runs of an earlier build, seed 105 of `phone-sos` and `phone-surge`, broke promises. The guess was that a slow radio's queue had passed for shared air, and it was wrong:
+on eight seeds of each no phone took the air for shared, and in the two that were traced none ever had a price. Each new census had woken the tree, which dealt every run another draw.
+Without that, those scenarios, `phone-village` and `village` give the figures of the mesh without waves, to the last digit (nine runs).
+The two breaches did not come again, with this code or on 20 draws of `phone-sos` 105 without waves. Their build is lost, so **they may be a rare fault of Bluetooth's own.**
 
 ### Each part off by itself
 
@@ -118,20 +122,73 @@ These seeds served for tuning. All runs have no gate, and kept every promise.
 - **That a late wave is best gone round at once.** On full air each needless move brings long links and duplicates, which make more waves late.
 - **That the clock would mend `phone-return`.** With a window of 22 s there, ten seeds healed in a median of 46 s for 45, and none had broken reach without it. [Its late phones](return.md#pockets) are short of bytes, which no delay can give them.
 
+## The second round
+
+These small worlds have the density of the valley. *Quarter* is `quarter-air` at 60 a second, which is the edge of what it carries. *Twelve* is its ground with twelve channels and 200 a second.
+*Road* is 6 km with one town of 460, 600 boats and the same load. All have no gate. Cells are means over seeds: the p99 of any message, that of SOS, and the mean spread of status sent after the boats return.
+
+### What the traces showed
+
+- **Waves were in pieces.** At 200 a second a link sent 26 times a second, 4.9 KB at a time. A turn stopped at 12 KB, or at 5 for backlog, and each part had its own pulse. Parts never joined again.
+- **The late phones were few, and stayed late.** For 10 to 20 s they got 100 to 150 messages a second of 330, often over a link of 20 m. Their relay's frames took 200 ms on every link, since it waits for the air before each burst.
+  Its price was only 0.1 to 0.2 s, which is a median over neighbours. Nor did the child move: a jam counted for 17 hops, and a leaf's inertia was 18.
+- **Fresh traffic nearly fills the town.** In `town-air` from 80 to 90 s, the busiest air is 91% full: fresh messages 41, backlog 15, access 23, and beacons, headers and the rest 12. Its three channels are at 82, 91 and 100%.
+  Of a phone's 11 bursts a second, 5.5 were waves and 3.7 were on spare links and the way up.
+
+### Each change
+
+| *Twelve*, seeds 1 to 4, with jams counted as in a deep tree | any; SOS; mean | busiest air |
+| --- | --- | --- |
+| before | 5.5; 2.3; 3.3 | 82% |
+| whole waves | 5.5; 2.4; 3.5 | 78% |
+| backlog yields to a relay's queue, and takes 5 KB a turn on spare links | 4.4; 2.2; 2.7 | 79% |
+| the toll | 4.1; 2.4; 2.6 | 81% |
+| those three | 5.3; 2.6; 2.8 | 80% |
+| those, four tenths of the inertia, and dearer branches (**kept**) | **3.0; 2.2; 1.9** | 78% |
+| those three, and status pulled after 1.25 times the wait of an SOS, not 2 | 5.0; 2.7; 3.0 | 78% |
+
+| *Quarter*, seeds 13 to 22 | any; SOS; mean |
+| --- | --- |
+| before | 4.8; 3.7; 2.3 |
+| A: whole waves, and gaps of 40 ms on the backbone and 60 on the way up (the gaps were not kept) | 4.4; 3.6; 2.3 |
+| A, and four tenths of the inertia (**kept**) | 3.6; 3.3; 2.0 |
+| A, and dearer branches (**kept**) | 4.0; 3.6; 2.3 |
+| A, and half the pace for returning phones (**kept** for those that lack much) | 3.8; 3.4; 2.1 |
+| A, the toll and the relay's yielding | 4.2; 3.7; 2.3 |
+| A, and backlog let in over 38 s, which then yields for 12 | 5.6; 3.9; 3.0 |
+| A, and ten times the room for backlog | 5.5; 4.2; 3.0 |
+| A, and signals remembered for 25 s, not 8 | 6.4; 4.5; 3.0 |
+
+One bad seed moves such a mean by 0.5 to 1 s, so only the larger differences count. Dearer branches were tried as a fare over the 0.8th power of the size. The kept form is about the same in a town, and nothing on a road.
+
+On seeds 11 to 22, from 4.6; 3.9; 2.3, these were tried by themselves:
+
+- **Routine searches a quarter as often** gave 4.3; 3.4; 2.2, and were **kept**. They had been half a burst a second at each phone.
+- **Backlog held in the links' queues,** and not in a store of its own, changed nothing (4.6; 3.6; 2.4 with the store), and deleted 95 lines.
+- **2.5 times the inertia** gave 7.3; 4.7; 3.2. Twice the pace for returning phones gave 5.9, and a tenth of the room for backlog 6.3.
+- **No credits on crowded links** changed nothing at all, and no pace for status next to nothing. Neither was tried in a deep tree or under overload, so both stay.
+- **Within the noise:** waves of 330 ms or 11 KB, control gathered for 250 ms, twice the fares, a backbone from 250 phones, and shorter waits to pull.
+
+On the *Road*, seeds 1 and 2, whole waves took 9.5; 5.3; 7.0 to 7.8; 5.0; 5.5. Without second parents that was 12.0; 6.5; 9.0, and without the census 8.4; 5.0; 6.2.
+SOS in bursts of their own, a gap of 5 ms on the trunk, and a toll on a trunk's branches gained nothing. A third of `edgeFare`, and 2.5 times it, both seemed to gain, which shows the noise.
+
+**`shelter` healed in up to 32 s** since one returning phone yielded as 300 boats do. With the pace of fresh traffic, seeds 1 and 2 took 10.0 and 6.5 s, for 20.0 and 15.5. Without waves they took 4.8 and 3.8.
+
+### Wrong guesses
+
+- **That a tree which churns needs more inertia.** Sizes on the backbone swing by hundreds each second, yet every brake made it worse. Links must follow the signals, and leave full channels.
+- **That the late status needed quicker pulls.** The link that they were late on was the fault.
+
 ## Not built
 
 **A backbone with a distance of its own.** The guess was that leaves' fares hide short cuts from the trunk. But once a trunk pays little on roads, its links there are 84 to 87 m, and the rate halves at 91.
 So the best choice could save about a seventh of 423 hops, or 1.5 s. It needs a second distance in adverts and beacons. A node must also wait for the heartbeat of a neighbour that Babel's rule bars.
-**One branch for each relay** was not built either. It could save at most the 3.1 s on roads.
+
+**Free air's batches as roles of waves.** Throttled nodes now gather their frames by `sendqueue/hold.go` too, and any change there deals the valleys on free air a new draw. So that file and `broadcast/batching.go` stay.
 
 ## What is next
 
-1. **Trace seed 105 of `phone-sos` and `phone-surge`.** A slow radio's own queue should never pass for shared air. A link's path may settle that.
-2. **Join it to admission by credit.** `town-air` needs 50 a second granted from the start, with a step of 30 at 60 s. Backlog raises the price by design, and one phone's price says little.
-3. **Delete.** It adds 741 lines to `internal/mesh` and takes 174 away. With the old gate go `LongAndCrowded`, `Freshness`, `priceWeight` and the price in adverts.
-   `sendqueue/hold.go` and most of `broadcast/batching.go` are waves with a period of 40 ms, and can become roles. Crowded links may need neither credits nor hurry.
-4. **Heal sooner in `shelter`.** One returning phone yields for 18 s as 300 boats do, since today's gate keeps the price high.
-5. **The valley's last status wait 7.5 s to be pulled,** at a thousandth of its phones. In the town such cases were a long link on a full channel, whose one burst of 4 ms a turn is too little.
-   Its sender knows that its queue grows, and could charge that child a toll. Backlog has only 6 s to spare there, on the one seed.
-6. **Run what was not run:** new seeds of the valley, `tidewater` and its kin on free air, a steady 75 a second, strangers, the random worlds, and `bench/shaped`.
-   Strangers have two new lies: the beacon's flag, which needs a quarter of a scan, and an age that puts an old message past its yielding.
+1. **Delete.** Waves have added 703 lines to `internal/mesh`, and taken 186 away. Try the pace for status under overload, and credits and hurry in the valley: each may go.
+2. **Even out the channels.** One is full while its neighbours are at 82%. A link that is dialled again draws a new one.
+3. **Watch a parent from the first announcement.** A link that died while the mesh was idle has promised no waves, and its phones are 3.5 s late with the first messages. That is the p99 of a quiet quarter.
+4. **Strangers have two new lies,** which no test tells: the beacon's flag, which needs a quarter of a scan, and an age that puts an old message past its yielding.
