@@ -27,6 +27,7 @@ const leastSleep = 2 * time.Second
 const (
 	syncPatience = time.Second
 	largestCrowd = 32
+	crowdedFor   = 2 * time.Second
 )
 
 // call runs one of the application's requests on the core.
@@ -52,6 +53,9 @@ func (n *Node) callInCrowd(kind Kind, request func() error) error {
 	}
 	return n.call(func() error {
 		err := request()
+		if len(n.senders)+len(n.crowd) >= largestCrowd {
+			n.crowdedUntil = n.now() + crowdedFor
+		}
 		n.yielding++
 		n.mu.Unlock()
 		runtime.Gosched()
@@ -81,9 +85,10 @@ func (n *Node) deliver(events []radio.Event) {
 
 // helpers is how many more threads may check a stretch of signatures. Live traffic has a few such stretches
 // a second, and is cheaper on one thread. To a throttled node, more threads would only spend its share sooner.
+// A crowd of senders would have them too, and so no longer wait for the radio.
 func (n *Node) helpers() int {
 	const most, manyStretches = 3, 32
-	if n.stretches++; n.stretches < manyStretches || n.core.Throttled() {
+	if n.stretches++; n.stretches < manyStretches || n.core.Throttled() || n.now() < n.crowdedUntil {
 		return 0
 	}
 	lean.Burst()

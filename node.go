@@ -79,6 +79,7 @@ type Node struct {
 	timer        alarm.Alarm
 	timerAt      time.Duration
 	upkeepAt     time.Duration
+	crowdedUntil time.Duration // see helpers
 	batteryAt    time.Duration
 	dozing       bool
 	shortOfCPU   bool
