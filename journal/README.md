@@ -26,6 +26,7 @@ These commits are in main's history, but none of their changes is in its files. 
 | Work | Base | Commit | What it waits for |
 | --- | --- | --- | --- |
 | [Throttled nodes](design/slow-phones.md) | `e29e7d24` | `79832b60` | The sweeps, the tests of real nodes, and a reading of its change to the promises |
+| [A backbone with waves](design/backbone.md) | `fc470adf` | `fa466935` | Credit, its deletions, and two broken runs on Bluetooth |
 | [Pooled credit](design/credit.md) | `5a3bf6d3` | `83c7be1a` | Real reports of room, and no refusals where there is room. Its first commit is an earlier backbone |
 
 ## Every design note
@@ -173,6 +174,7 @@ These commits are in main's history, but none of their changes is in its files. 
 - [The cost of waking](design/node-wakeups.md). Holds. [cpu](design/cpu.md) has newer figures.
 - [CPU for each delivery](design/cpu.md). Holds.
 - [Slow phones](design/slow-phones.md). Holds.
+- [Slow phones on a dozen machines](design/dozen-machines.md). Holds.
 - [The earlier protocol's figures](design/figures-before-the-medium.md). A record.
 - [Figures for single parts](design/figures-of-parts.md). A record.
 - [The simulator](design/simulator.md). Holds.

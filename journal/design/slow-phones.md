@@ -4,20 +4,19 @@
 
 On 40,000 real processes, three slow machines of 256 were last for 98% of the late messages. One machine shows the same. Drill 40 phones in a strip of 600 m for 125 s, with 200 messages a second from 15 to 95 s, a fifth of them SOS. Stop three of the phones with `SIGSTOP` whenever they have used their share of a core. The aims, at p99, were an SOS within 3 s at those three, anything within 1 s at the others, and at a share of 0.012 a status within 5 s.
 
-**The aim at 0.012 is met only on a quick machine, and the one at 0.006 is missed.**
+**The aim at 0.012 is met. That at 0.006 is missed by a little in most runs.**
 
 | share | | their SOS | their status | the others | promises |
 | --- | --- | --- | --- | --- | --- |
-| 0.012 | `d15e774e`, on a quiet host | 8.6, 12.2 s | 34, 38 s | 19, 19 s | one kept, one broken |
-| | now, on a host that took back 3 to 5% | 2.3, 2.3, 3.3, 4.7 s | 7.9, 8.0, 9.6, 11.0 s | 0.4 to 0.5 s | kept |
-| 0.01 | `d15e774e` | 51 s | 93 s | 4.4 s | broken |
-| | now | 2.9, 5.0 s | 16, 21 s | 0.4, 0.5 s | kept |
-| 0.006 | `d15e774e` | 79, 93 s | 103 s, never | 25, 25 s | broken, with refusals |
-| | now | 6.2, 6.4, 6.6, 9.6 s | never | 0.4 to 0.5 s | broken at those three, as the rule for a slow radio allows |
+| 0.012 | `d15e774e` | 3.3, 23, 30 s | 7, 38, 71 s | 3, 32, 33 s | one kept, two broken |
+| | the design alone | 1.3, 1.4, 2.6 s | 1.9, 2.3, 8.4 s | 0.4, 0.4, 4.0 s | kept; one run refused 33 |
+| | with less to do | 1.2, 1.4, 1.5 s | 2.3, 2.4, 2.6 s | 0.4 s | kept |
+| 0.006 | `d15e774e` | 84, 88, 91 s | over 100 s | 26 to 37 s | broken, with refusals |
+| | the design alone | 3.7, 4.5, 31 s | 90 s or never | 0.4 to 0.7 s | broken at those three, as the rule for a slow radio allows; the worst run refused 819 |
+| | with less to do | 2.8, 3.1, 3.5 s | 85 s | 0.4 s | broken only at those three |
+| | and no gathered frames, as now | 2.9, 3.1 s | 85 s | 0.4 s | the same |
 
-Old and new ran in turn, three times, with five drills at once on a 32-core AMD EPYC VM. In the rounds that are left out above, its host took back 15 to 30% of the time, and a message cost the unthrottled phones 160 to 280 µs, not 120. There the old had SOS in 30 to 104 s. The new had them in 11 to 15 s at 0.012 and 0.01, and 52 to 59 s at 0.006, and there too the others waited up to 26 s and status was refused. Two small changes came after those runs: one hold-up renews the state, and a pause does not count. The final commit then ran on three cores of another, busy machine. At 0.012 one run met the aims, with 1.4, 2.2 and 0.4 s, and one missed them, with 2.4, 5.2 and 1.9 s. At 0.006 it gave 3.3, 80 and 0.4 s.
-
-A saturated chain of five, offered 20,000 a second for 30 s, is as late as it was: status p99 of 83 to 91 s, for 95 to 110.
+These ran on a 32-core AMD EPYC VM, beside five to eight other drills. Three runs with less to do are left out. In two the shared disk stalled for 3 to 10 s, so every phone was that late: SOS took 2.8 and 4.7 s at 0.012, and 3.2 and 4.9 s at 0.006. In the third the host took back a fifth of the time, and a message cost 170 µs, not 120: SOS took 12 s at 0.012 and 21 s at 0.006, and Reach broke at both. The disk also stalled in the two worse runs of `d15e774e`. On a quiet host its SOS took 9 to 12 s at 0.012. A share is of a core's time, so a slow or shared core makes the case harder. A profiler at 20 kHz does too: it took SOS at 0.006 from 5 to 22 s.
 
 ## What a starved node was doing
 
@@ -56,13 +55,73 @@ Each row leaves one measure out, in the simulator, with one seed. The share of 0
 | patience with links | 1.4, 2.5 | 3.2 | 0.4 |
 | a longer tick | 1.4, 3.4 | 3.1 | 0.4 |
 
-Only the first three measures stand clear of chance here. An earlier commit had SOS at 0.006 in 2.0 s, 4.3 s without few pulls, and 3.4 s with pulls during a sync. Patience was added because real nodes at 0.006 kept losing their links. Gathered frames and the longer tick have shown no gain by themselves, and should be timed on real processes or removed.
+Only the first three measures stand clear of chance here. An earlier commit had SOS at 0.006 in 2.0 s, 4.3 s without few pulls, and 3.4 s with pulls during a sync. Patience was added because real nodes at 0.006 kept losing their links. Three were then timed on real processes at 0.006, two runs each, against SOS in 3.1 and 3.5 s with all of them.
+
+| left out | SOS | verdict |
+| --- | --- | --- |
+| gathered frames | 2.9, 3.1 s | Removed. A node that stands still gets its frames in batches anyway, and each SOS paid up to 0.3 s. Its neighbours still send it few pulses. That was not timed again at 0.012, where the simulator shows no change. |
+| a longer tick | 3.4, 3.6 s | Kept, though within noise. On the slowed host, the run without it was the only one to refuse status, 2,109 times. |
+| pushed status counts only as word of it | 3.2, 4.3 s | Kept. It helps only the first seconds. |
 
 The simulator cannot show three more. They were added together, and took real runs of 30 to 36 s at 0.012 from 2.7 and 4.0 s to 1.4 and 2.0 s, and SOS at 0.006 from 5.9 to 3.3 s. They were not timed apart.
 
 - **A sync waits for the application's next request.** In a trace, one sync in four had handed nothing over.
 - **The radio gives way to a sync.** On one thread, each of its system calls had waited behind another read.
 - **The collector has 8 MB of room,** for about 2. It had run about once a second, for 2 to 3 ms.
+
+## Less to do
+
+In a small valley on full cores, a node's time went a quarter on signatures, an eighth on garbage, and 6% on answering searches. So:
+
+| change | gain |
+| --- | --- |
+| Finding the key of some rank goes down from the newest in growing steps, and a cut needs one such key, not two | It was 4.7% of a machine, and began with 33 steps through years that had no keys |
+| Any node that is short of CPU has 8 MB of garbage, or as much as is live | The collector was 5% of a machine, and 14% of a node with 900 senders |
+| A throttled node rests for 150 ms after each 256 records of a seal, and scrubs an eighth as often | One seal had stopped it for over 2 s. The scrub was 2% |
+| A leaf that has given up on fresh status stays so until it has fetched nearly all | Each return began with a search of every link |
+| Only a throttled leaf waits for its sync before it reads on | A relay would add each sync to the way of all beyond it |
+
+They were timed only together, and the shares are `perf`'s. With the credit of [the dozen machines](dozen-machines.md), 100 phones at 200 messages a second gave these figures. The build had side lanes from 90 phones and kept 24 origins, so that it behaved as a large mesh does, and its disks were in memory. The boats brought 2,800 messages. Each cell has two seeds.
+
+| cores | µs a hand-over, before; after | healing | SOS p99 |
+| --- | --- | --- | --- |
+| 4 | 137, 139; 114, 113 | 37, 36; 21, 20 s | 1.5, 1.7; 2.5, 1.4 s |
+| 3 | 121, 121; 108, 112 | 37, 37; 32, 33 s | 3.0, 2.8; 2.2, 2.2 s |
+| 2, which fresh messages alone nearly fill | 116, 117; 112, 105 | 42, 46; 46, 41 s | 10, 9; 15, 8 s |
+
+On two cores each run refused status, and one of the later ones broke a promise.
+
+**A drill with CPU to spare costs what it did, so the aim of 0.7 is missed.** A valley of 120 took 104, 105 and 114 µs, for 108 to 112 at `d15e774e`. In the drill of 40, a fifth is signatures, a fifth is syncs, and a sixth is Go's scheduler and monitor. [Each was tried](cpu.md), and what is left can be bought only with delay or memory. A machine that is really full is near the roofline: the slowed one of the dozen took 68 µs.
+
+## A full processor
+
+A chain of five that was offered 20,000 a second refused nothing, and status took 77 s. I took that for a missing report of room. A trace showed that each node saved 2,700 of its own a second, and read only 2,000 of its neighbours'. Go runs ready goroutines in turn, so the radio had one read for each round of 900 senders.
+
+| | saved a second | status p99 |
+| --- | --- | --- |
+| a report of room alone, on a busy machine | 3,300: the senders that it refused came back, and kept the radio out | 62 s |
+| at most 32 status at once, on one thread, beside seven drills | 8,500, 9,400, 9,600, with none refused | 1 s |
+| the same on four threads, which a catch-up's checks had called up | 8,100 to 11,700, by turns open and shut | 9 to 13 s |
+
+With more threads, senders no longer wait for the radio. So a node with a crowd of senders keeps to one.
+
+The report is still needed where the slow node is not the origin. A processor shows its rate only when it is full, so `flow/room.go` reports the recent peak once messages come 1.5 s late. In the simulator, a relay that is the only way is offered 200 a second. Each cell has two or three seeds.
+
+| its share | no report | with it |
+| --- | --- | --- |
+| 0.009 | status in 28 to 32 s, and refusals after 26 s | 6 to 8 s. Refusals come after a second, and 6 s at the onset |
+| 0.006 | never | 7 to 9 s |
+| 0.004, of which SOS take two thirds | never | 31 to 95 s, for what was saved in the first seconds |
+
+- **A rate that grew while it was unused** reached three times the truth, and broke Reach. It now grows only while most of it is in use.
+- **The present rate, in place of the peak,** fell with each refusal that it caused.
+- **Word of the mesh's delay** made the report no sooner, and would have let one late phone among 40,000 start it at every starved one.
+
+## A weak node
+
+`flow/weak.go` has one toll for a low battery, a slow disk and a node that keeps being frozen. In a row of nine, the busiest relay was a leaf within 6 s of its battery going low, in six draws of six. No battery's life was measured. Relaying never waits for a sync, so a slow disk's toll can gain only for what is served from that disk, and I measured no gain.
+
+Neighbours keep no memory of a link's stalls. With 7 of 40 phones frozen for 3 s in every 4, the others' p99 was 0.8 and 1.6 s, for 0.4, and shorter or longer freezes cost 0.2 s at most. A frozen node cannot be chosen as a parent, and one that can be chosen can also say that it is weak. So its own word is enough, and it needs no record for each neighbour.
 
 ## The simulator's processor
 
@@ -95,12 +154,12 @@ The figures marked later are on the same draws as the chosen design's. In the fi
 - **A fixed number of missing messages as the sign of a hopeless node** broke Reach for one that was 13 s behind and steady. It is now what the node takes in 30 s.
 - **A pause and a stall together** throttled a sound phone, and took a valley's p99 from 1.5 to 4.4 s. A pause of over a second no longer counts.
 - **That the cure was a cheaper signature.** It was a sixth of the time. Merged checks were not needed to end the collapse, and would gain little in groups of 32.
-- **Healing without the starved node's fixed credit.** In the long valley it took 39, 40 and 46 s for 46, and p99 rose to 9 to 11 s. The credit stays. The model has no wait for a shared core, so it cannot show why real machines stood a quarter idle, and that needs a drill on many.
+- **Healing without the starved node's fixed credit.** In the long valley it took 39, 40 and 46 s for 46, and p99 rose to 9 to 11 s. The model has no wait for a shared core, so that took [a dozen machines](dozen-machines.md).
+- **Few pulls for every throttled node.** The bound follows the rate, so any round of over 0.7 s shrinks it, down to four messages. A slow disk or a ferry does that with CPU to spare. The least is now 128, unless fresh messages are holding the node up. That was found by reading, and no failure was traced to it.
 
 ## What is next
 
-1. **Margin at 0.012, and SOS at 0.006.** Put off seals, the scrub and the answers to searches while an SOS waits, or cut them into pieces of a millisecond. The signature library makes much of the garbage. At the onset, about 200 pushed status are in the radio before any neighbour hears.
-2. **Admission.** A throttled relay that is the only way reports its delay as before, and a chain of saturated relays is not seen at all. Neither reports its room. Both now do.
+1. **SOS at 0.006.** Most of the time the slowest take under 2 s, since each stop is a third of a second. The tail is the first 8 s, and a few later moments that I did not trace. A third of that CPU is signatures, and a tenth is being stopped. The station's watchers of history take 2%.
+2. **A relay that SOS nearly fill** learns its rate too late for a surge's first status. It could remember the rate, or work it out from its own CPU time.
 3. **A change of parent costs a thrifty leaf 3 to 8 s of status,** since its other links have told it nothing, and it has to search.
-4. **Healing,** on a dozen machines. No drill on more than one machine has run this design.
-5. **Not built:** a toll for a low battery or a slow disk, and the drill's own table of where the time goes. A battery's toll must be relative to the neighbours', since after two days most are low. A neighbour keeps no memory of a link's stalls, and goes round it only while it is silent.
+4. **Healing behind a full machine** takes 45 s, since all backlog must cross it at the least credit.
