@@ -195,7 +195,6 @@ var mechanisms = []mechanism{
 	{"squeeze", "Status clears only in the room that SOS leave", "admission TestDelayCountsForMoreWhereSOSTakeMostOfTheMesh"},
 	{"price", "Full air shows in its price long before messages come late", "admission TestOriginsGrowOnlyWhileTheDearestAirIsCheap"},
 	{"prompt-price", "A price that goes with heartbeats is half a minute old", "tree TestEachStepOfTheDearestPriceCrossesTheTreeAtOnce"},
-	{"priced-crowding", "Origins at a crowd's edge would feel no delay until it is swamped", "node TestWordOfDearAirCountsForACrowdOnlyWhereTheNodeHasSomeSignOfOne"},
 	{"far-crowd", "Origins on free air would save minutes of a far crowd's air before word of its queue came", "node TestStatusGrowsSlowlyOnWordOfAFarCrowd"},
 	{"wave-price", "Backlog fills any air, and yields it to status", "node TestPriceHoldsNoStatusWhileBacklogIsItsCause"},
 	{"sos-part", "After a pause, status on crowded air would grow from nothing", "admission TestStatusOnCrowdedAirOutlastsAHiccup"},
@@ -231,6 +230,11 @@ var mechanisms = []mechanism{
 	{"credit-floor", "A relay could deny every claim of its subtree", "node TestRelayThatDeniesAllStopsNoStatusInAMeshWithRoom"},
 	{"spare-room-waits", "A mesh with room refuses nothing", "node TestRelayThatDeniesAllStopsNoStatusInAMeshWithRoom"},
 	{"moving-line", "A burst that is getting credit will end well", "node TestBurstWaitsInAFullMeshWhileItsLineMoves"},
+	{"bold", "A heavy sender's pool is too small for it, and grows too slowly", "node TestBurstFromOneOfACrowdIsSavedInAnIdleMesh"},
+	{"piece-room", "Each piece of a broken mesh would take the room of the whole", "node TestPhoneThatIsCutOffFromACrowdDoesNotTakeAllItsRoom"},
+	{"air-price", "The air's room must stop growing before messages come late", "credit TestRoomGrowsOnlyWhileTheDearestAirIsCheap"},
+	{"air-sos-part", "After a pause, the air's room would grow from nothing", "credit TestStatusOnSharedAirOutlastsAHiccup"},
+	{"guess-learns", "Air that carries less than the guess would be swamped again and again", "credit TestGuessThatHasProvedTooHighIsNotSoonTriedAgain"},
 	{"growing-line", "Waiting cannot cure a lasting overload", "node TestLineThatKeepsGrowingIsRefusedWithoutAWait"},
 
 	// The forecast.

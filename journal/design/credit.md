@@ -1,14 +1,11 @@
 # Credit for status, pooled along the tree
 
-A prototype, which is not in the product. Commit `83c7be1a` has it, on top of the unfinished backbone at `561392cf`. `FL=credit` turns it on in place of today's gate.
-A model ran all the trials. Times are seconds. It is the sharing half of [one admission](path-and-room.md): no place reports its own room yet.
-
-**In short:** of four designs, only credit that is pooled along the tree neither overshoots nor refuses an even load that fits. In the mesh it answers within a second, and takes `quarter-air`'s p99 from 10–13 s to 3–4.
-It is not ready. It refuses 1 to 8% in slow or crowded meshes that have room, saves less under overload, and broke promises in one run of 23.
+Status goes by credit on shared air, and where a line or a processor reports its room. Unshared radios keep [the fair rate](admission.md).
+A model ran all the trials, in `sim` unless it says otherwise. Times are seconds. [The manual](../../docs/engineer/protocol.md#credit) has the rules as they are.
 
 ## The problem
 
-Today's gate makes status wait up to 26 s unsaved, and that wait is the headline on shared air. A status should be saved or refused within a second.
+The gate made status wait up to 26 s unsaved, and that wait was the headline on shared air. A status should be saved or refused within a second.
 But shared air carries about 75 messages a second. Among 40,000 origins a fair share is one message in nine minutes, and word takes 6 s or more to cross the valley.
 
 **An origin cannot decide alone.** For those seconds it hears the same whether it is the only sender or one of 40,000. Any rule that saves the first case saves the second, which is nine minutes of air.
@@ -16,22 +13,20 @@ So it must ask somebody who speaks for many, and who is within a second's round 
 
 ## The design
 
-Package `credit` is pure, and has 140 lines.
+Package `credit` is pure. `admission/room.go` finds the room, `claim.go` asks for credit, and `line.go` decides how long a status waits.
 
 - **Pools.** The subtree sizes that adverts already carry cut the tree into pools of K phones. A node keeps the purse of as many whole pools as it has below it, less those that its children have. So pools never overlap, and cost no record.
-  K is a power of two, large enough for a purse to hold about five messages, and at most a sixteenth of the mesh. Where room is plentiful K is 1, and nobody asks. The root has 15% extra, since its neighbours have nobody else to ask.
-- **Purses.** Together they fill at the room, and hold 3 s of it where the room is a guess, or 10 s where it is sure. Up to three quarters goes to the purses that have lately paid, and the rest by phones. That moves credit to a busy corner.
-  Use counts only once the others have had time to hear of it, and earns at most three times itself.
-- **Claims.** A status sends five bytes up the tree, until a purse pays or the round trip would pass 0.8 s. The claim collects its own way back, a byte a hop, so relays keep nothing. It does not wait for a wave.
-  A relay that has passed a denial down denies claims that are no lighter for half a second.
-- **Heavy senders first.** A claim says how much its origin has saved in the last 20 s. The heaviest must leave 60% of a purse to lighter ones.
-- **No answer within a second** counts as a grant while the mesh is calm and under 90% full, since links break in a mesh with room too. This is outside the bound.
-- **The gauge** finds the room of a place that cannot read it off. It starts from a guess, tries 30% more in each memory (4 s and twice the lag) while that is used, and learns downwards from what is carried when there is a queue.
-  In the prototype every node runs it on the tree's dearest price and longest delay, which it still takes from today's estimator. The guess for crowded air is 36 KB/s, SOS included.
+  K is a power of two, large enough for a purse to hold about five messages, and at most a sixteenth of the mesh. Where K is over 1 the root has 15% extra, since its neighbours have nobody else to ask.
+- **Purses.** Up to three quarters of the room goes to those that have lately paid, which moves credit to a busy corner. Use counts only once the others have had time to hear of it, and earns at most three times itself.
+- **Claims.** A node has one out at a time, for its whole line, so a processor is not asked 10,000 times a second. It collects its own way back, and relays keep nothing. None goes up a narrow line, where it would cost a third of a message.
+- **One room for the mesh.** A line's end reports what it can send, plus what it is getting the other way, since that does not pass it. A purse at each place would be exact, but a claim would have to visit every place: sites round a hub would each fill their own line, and swamp each other's.
+- **No age on the wire.** Word of a room goes with its branch, and the tree has no loops. A node keeps it for 5 s, or 30 s if it has lost phones too.
+- **Waiting is decided by what the node hears.** A denial says little, since a claim may die on a moving tree. So a status is refused after 1 s only if others use 80% of the room, and may wait 26 s if they use half.
+- **The air's gauge** runs at every node, on the tree's dearest price. A gauge at the place would make the room the least of thousands of noisy reports.
 
 ## Four designs in a model
 
-`go run ./bench/credit -seed 21` takes a few seconds. One queue carries 75 messages a second, and up to a third less when it is long. It has no SOS, backlog or breaks, and the tree stands still. All designs use the same gauge.
+At `83c7be1a`, `go run ./bench/credit -seed 21` takes a few seconds. One queue carries 75 messages a second, and up to a third less when it is long. It has no SOS, backlog or breaks, and the tree stands still. All designs use the same gauge.
 The valley has 40,000 phones, 100 hops each side of the root, and a lag of 6 s. The town has 4,000, 10 and 1.5 s. A hop takes 25 ms. Seeds 1 and 11 to 13 served for tuning.
 
 | design | rule |
@@ -68,60 +63,88 @@ On seeds 22 and 23 the purses' queues were within 2.5 s of these, and their shar
 
 Only purses both save all of an even load that fits and stay short under any load. They fail in two ways. A far corner of the valley is refused a third of a load that fits, while its share grows. And **no sharing can make up for a room that is guessed too high.**
 
-### Liars
-
-| lie | harm |
-| --- | --- |
-| Claims at ten times the room, as a rare sender, and sends nothing | It drains only the purses on its way up. In the model, at a load of 0.7, honest status was refused 3 to 8% with the liar at the far end, and up to 3% with it beside the root (three seeds, both grounds). |
-| A false price or delay | The room falls to the floor that it has today, 0.9 KB/s on crowded air, less SOS. A property test holds that. It was not run in the mesh. |
-| A relay denies every claim | Its whole subtree saves no status. **That is new, and has no floor yet.** Not run. |
-| A false size | It dilutes every other pool, until use moves the credit back. Not run. |
-
-A node that saves without asking is a flooder, as it is today.
-
 ## In the mesh
 
-By the simulator's verdict, with one program and the switch off or on. Seeds 1, 2 and 501 served for tuning, and these did not. The *full quarter* is `quarter-air-long` at 200 a second, with sends cut at 90 s and the run at 125.
-Cells are the p99 of any message, that of SOS, and the percentage of status refused.
+Cells are the p99 of any message, that of SOS, and the status refused. Seeds from 201 were not tuned on. These runs came **before the last three changes** of the table of steps below.
 
-| world | seed | today's gate | credit |
+| world | the gate | credit |
+| --- | --- | --- |
+| `town-air` 201 to 203 | 19 to 24; 4 to 5; 0 to 1%, on other seeds | 4.1, 4.3, 8.4; 3.2, 3.8, 5.3; 0.1 to 0.3% |
+| `tidewater-air` 1 | 36.2; 17.0; 9%, before the backbone | 25.8; 11.9; 8.1% |
+| `town-air-full` 201 to 203 | SOS 7.3 to 9.7; 76 to 81%, on other seeds | 8.2, 12.4, 10.1; 5.7, 6.9, 6.2; 82, 78, 85% |
+| the same at a steady 75, 201 and 202 | | 8.7, 14.7; 5.7, 5.2; **24, 19%** |
+| `shelter` 201 to 203 | 27; 3.3 to 4.8; 73 to 78% | 9.6 to 10.9; **4.7 to 7.1**; **84 to 86%** |
+| `far-crowd` 201 to 203 | 30 to 36; 3.2 to 3.8; 87 to 90% | 9.0 to 12.6; 3.5 to 4.4; 87 to 88% |
+| the quarter on 12 channels at 800 a second | **promises broken** | **promises broken** |
+
+Every other run kept every promise, as did five more seeds each of `shelter` and `far-crowd`. The gate's refusals leave out the status that still waited at the end.
+On Bluetooth the gate still rules, and two seeds each of `phone-village` and `phone-surge` gave the same figures as before.
+
+**The valley's status waits for credit after the boats' step,** up to 14 s. Its load goes from 45 to 105 KB/s at once, while the air costs under 1.2 s. The room was twice the load, but the purses paid only 60% of it:
+three quarters went by use to the pools that had been sending, and the boats were in others. The room then grew by a tenth each 3 s, since a mean over a valley's lag is slow.
+
+### What the air's price shows
+
+With a fixed room, on seed 1. The price is that of the dearest air, as the tree tells it.
+
+| world | room, KB/s with SOS | price | result |
 | --- | --- | --- | --- |
-| *with room* | | | |
-| `village` | 601 | 0.4; 0.3; 0 | 0.4; 0.3; 0 |
-| `quarter-air` | 601 | 12.8; 2.0; 0 | 2.6; 2.3; 0.9 |
-|  | 602 | 12.2; 2.6; 0 | 3.6; 2.0; 1.6 |
-|  | 603 | 10.2; 2.6; 0 | 2.9; 2.4; 1.2 |
-| `town-air` | 601 | not run | 3.9; 3.3; 7.9 |
-| `phone-village` | 601 | 5.0; 4.4; 0 | 5.3; 4.2; 3.0 |
-|  | 602 | 4.8; 4.9; 0 | 6.8; 7.1; 0.8 |
-|  | 603 | 13.5; 11.9; 0 | 14.2; 14.0; 1.4 |
-| `phone-return` | 601 | 23.0; 10.5; 0 | 10.2; 10.2; 5.1 |
-| *overloaded* | | | |
-| `shelter` | 601 | 27.1; 4.0; 72.6 | 9.5; 5.0; 78.6 |
-|  | 602 | 27.6; 2.8; 75.3 | 9.5; 4.2; 77.6 |
-|  | 603 | 27.6; 3.2; 77.3 | 10.5; 4.4; 81.4 |
-| `far-crowd` | 601 | 29.5; 3.7; 87.2 | 6.4; 2.7; 90.1 |
-|  | 602 | 31.1; 2.4; 87.8 | 2.9; 1.9; 91.1 |
-|  | 603 | 32.3; 3.5; 82.8 | 8.2; 1.7; 90.5 |
-| the full quarter | 601 | 32.4; 6.7; 76.8 | 16.7; 7.2; 81.3 |
-|  | 602 | 32.8; 4.8; 74.1 | 16.9; 7.9; 81.8 |
-|  | 603 | 32.2; 5.1; 72.6 | 17.0; 8.2; 79.2 |
-| `town-air-full` | 601 | not run | 14.0; 9.4; 89.7 |
-| `phone-surge` | 601 | 31.2; 7.1; 44.2 | **18.4; 11.2; 39.1** |
-|  | 602 | 30.8; 9.3; 45.4 | 15.4; 11.4; 41.2 |
-|  | 603 | 35.8; 12.5; 56.1 | 23.0; 15.7; 46.6 |
-| `surge` | 601 | 38.7; 1.5; 41.7 | 13.9; 1.5; 57.6 |
+| `quarter-air` | no limit; it takes 15, then 31 | 0 to 0.75 | p99 2.8 |
+| the same on 12 channels, at 200 a second | no limit; 60, then 127 | 0 to 0.25 | p99 6.4 |
+| the quarter at 200 a second | 45 | 3 within 9 s, and then 8.5 | reach broken 7 times |
+| the same | 70 | | reach and never-lost broken |
+| `shelter` | 20 | 8.5, and then about 1.2 | p99 8.2 |
+| the same | 36 | 8.5 | reach and never-lost broken |
 
-Every run kept every promise, but for the bold one. With credit, a save took at most 1.0 s at p99. With the gate it took 26 s in every overload, and 8 to 11 s in `quarter-air`.
+So no fixed room suits all, and the price rises 3 to 9 s before anything is a second late. Under a price of zero it says nothing: a tenth and a half of the air look alike.
 
-- **`phone-surge` 601 broke reach 79 times, and never-lost 730 times.** The breaches that the report lists are old messages which a drifting phone lacked from others of its own cut-off group. The cause was not traced.
-  It also broke with a burst of 3 s, with no trust in silence, and with half the full delay. A piece that stays apart gets the whole room after 20 to 40 s, and owes all of that when it rejoins. That is a suspect.
-- **A mesh with room refuses status,** up to 8%, where the gate refuses none on the small worlds. `town-air` is allowed 3%.
-- **Overloaded air saves less,** by a tenth to nearly a half, and SOS are 0.5 to 3 s slower in `shelter` and the full quarter. `town-air-full` saves 10%, and must save 15%. In traces of seed 1, the first seconds overshoot, and the room is then shut for about 10 s.
-  `far-crowd` has no overshoot, but its farms take 50 s to get the room that there is.
-- With no trust in silence, `phone-surge`'s SOS took 6.4 and 8.3 s on 601 and 602, for 11.2 and 11.4. So that rule seems to leak on slow radios.
+### Each step, in the order tried
 
-## What failed
+One run a cell, on seeds that served for tuning.
+
+| change | world | before | after |
+| --- | --- | --- | --- |
+| The reserve for light senders is part of a purse's share by phones, and not of all that it holds. Heavy senders go without credit in an idle mesh | `surge`, p99; refused | 10.8; 63% | 7.3; 58% |
+| A piece is believed only once over half the mesh is lost, and the price that stops growth is 2 and not 1.5 | `town-air`, p99; refused | 5.8; 6.6% | 4.5; 0 |
+| | the town at a steady 75, refused | 38% | 18% |
+| A high price slows growth for 20 s | `far-crowd`, p99 | 18.4 | 11.6 |
+| The guess is 32 KB/s and not 36, learns from full air, and gives way to SOS as they rise | `shelter`, p99 | 9.7 | 8.6 |
+| The guess is 26 | the quarter at 200, p99 on two seeds | 16.4, 7.5 | 10.0, 9.6 |
+| Purses hold 2 s and not 3 (not kept) | the same, refused | 79, 83% | 82, 86% |
+| Purses share by phones all the room that is not in use, and use earns at most twice itself | not measured by itself | | |
+| Status waits, and is not refused, while the air has shown no sign of filling | not measured by itself | | |
+| A cluster with side lanes keeps the gate, and the gate keeps its rules for crowds | `far-crowd` among 1,576 phones, seeds that broke reach | 2 of 3, where the gate had none | as the gate |
+
+Deleting the gate's rules for crowds had left the farms of that large `far-crowd` with no rule at all, until they felt a delay. And in `mixed-town`, which has no shared air, one slow phone's word had put others on credit, and 1.2% of status was refused.
+
+### Liars
+
+| lie | harm | shown by |
+| --- | --- | --- |
+| A line or a processor with no room | Status falls to 200 bytes a second in the whole mesh, which is about one message in two seconds. **The floor was a fiftieth of a radio.** A true line of 5 kbit/s cannot be told from it. | `TestFalseWordOfNoRoomLeavesTheFloor` |
+| A false price or delay | On shared air the room falls to 0.9 KB/s, less SOS. Elsewhere it is as before. | `TestNoWordOfStrainTakesTheLeastRoom` |
+| A relay denies every claim | In a mesh under half full, a status below it waits: under 6 s among 40,000 with no lag, and by the sum up to 9 rounds of the lag. In a fuller mesh the phones that have no purse below that relay are refused. | `TestRelayThatDeniesAllStopsNoStatusInAMeshWithRoom` |
+| Claims at ten times the room, as a rare sender | It drains the purses on its way up. At a load of 0.7, honest status was denied 3 to 8% with the liar at the far end, and up to 3% with it beside the root. | the model, three seeds |
+| A relay grants every claim | Its subtree saves all that it is offered, as if it were one flooder. | not run |
+| A false size | It dilutes every other pool, until use moves the credit back. | not run |
+
+## Credit on every medium
+
+Commit `f1ba4e8f`, on `20066086`, has no fair rate at all, and takes 196 lines from `internal/mesh`. The gauge then runs on the delay too. It was not taken.
+
+| seed 1: p99; refused | the fair rate | purses alone | and a shared lot |
+| --- | --- | --- | --- |
+| `phone-town` | 13.6; 0 | 29.3; 28% (with a small lot) | 12.1; 1.5% |
+| `phone-village` 2 and 3 | 13.5, 4.0; 0 | 10.7, 12.7; 5.4%, 0 | 11.8, 10.0; 1.5%, 0 |
+| `phone-surge` | 39.1; 51% | 12.3; 59% | 13.8; 56% |
+| `hub`, `rooftops`, `leipzig`: refused | none | none | `hub` none |
+
+- **Purses are out of reach on Bluetooth.** A pool in `phone-town` has 128 phones, and a claim gets four hops. A third of the senders found none while half the room was unused.
+- **The lot** lets any status go without credit, by a chance that starts at 1 and falls once too much has been heard. It gives up the bound on everybody starting at once, which the fair rate never had.
+- **Fifteen of the node's tests failed,** most of them on the gate's own figures. Two were refusals with room: `TestLongFatPathIsFilled`, where a line that grew while the room doubled was taken for an overload, and `TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind`, which was not traced. The first has a cure in the product, `Word.Full`, that was not tried there.
+- `phone-surge` 2 and 3 had SOS of 29.5 and 18.3, for 13.8 and 6.2. The random worlds were not run.
+
+## What failed in the model
 
 Figures are the model's valley on seed 1, as the worst queue at a load of 4, and with every phone at once.
 
@@ -145,15 +168,16 @@ Figures are the model's valley on seed 1, as the worst queue at a load of 4, and
 - That credit must be "a chance or a turn". A chance cannot be both open and safe.
 - That a hierarchy would be safe because parents are charged for their children. They are charged too late.
 - That the sharing was the whole of the hard part. Once that holds, the first guess of the room decides the overshoot.
-- That a price would warn before delay does. In `shelter` the delay was 3 s while the price was still 1 s, and 13 s two seconds later.
+- That delay warns before the price does. The delay that was read then was twice the node's own price.
+- That the tree knows how many phones there are. In the town its count swings from 0.4 to 1.7 of the truth within seconds, as branches move.
+- That silence could count as a grant in a calm mesh. The prototype did so, and broke promises on `phone-surge` 601.
 
 ## What is next
 
-1. **Trace `phone-surge` 601,** and bound what is saved on no answer, or in a piece that is cut off.
-2. **Measure the air's room before it is full.** A guess that is too high seems to be what slows SOS in `shelter` and the full quarter, and it would break reach in the valley. Try the wait for air at light load, by the census: idle `shelter` already has a price of 0.25 to 0.5 s, and the idle quarter has none.
-3. **Refuse nothing where there is room.** Count denials by cause, in `town-air` first. On the small worlds' seed 1 they were claims that ran out of time, small pieces that had broken off, and the half second of denial after either. Try a second claim within the second, and let a full purse spill to its parent.
-4. **Carry `Room` in `wire.Side`,** and run the gauge at the place. Then add the other two reporters. A narrow bridge has about 0.55 of its path's rate. A processor that is outrun has the rate that it is getting through. Neither has been tried with purses.
-   Air should report a median over neighbours, since single phones see prices of 2 to 3 s in a mesh with room.
-5. **A floor under a relay that denies all:** ask over a second link, or take a denial for silence while the node itself hears a mesh with room.
-6. **Run what was not:** the valleys, hubs and links that take turns, a far corner with a load that fits, bursts from one gateway, unequal senders in the mesh, hostile phones, the random worlds, and the mesh's own tests with the switch on. `ParseClaim` needs a fuzz test.
-7. **Then delete** `share.go`, `origins.go`, `gate.go`, most of `signal.go` and the long wait in `intake.go`. `Full`, `Risk`, `Decide`, `MostWaiting` and `RetryAfter` still go by the old gate, and a burst that waits 26 s today will be refused.
+1. **The valley's step.** Its room must double in a few seconds, and only air that tells its load under a price of zero can make that safe. A phone's wait for air, before `usualDelay` is taken off, may do.
+2. **A steady 75 a second in the town** is 45 KB/s, and the dearest air then costs 1 to 4 s. Letting the room grow to a price of 3 refused 16% and not 24%, but took the full town's SOS from 5.7 to 9.6. The air has to carry more first.
+   One hot spot of a few phones sets that price. A price that a tenth of a town shares would be steadier.
+3. **Sudden overload on air that has never been full** breaks promises, with the gate and with credit: 800 a second on 12 channels. Until the air is found shared the gate is open, and SOS alone are 100 KB/s there. It was not traced.
+4. **`shelter` saves a third less than the gate did,** and its SOS are 1 to 2 s slower. It carries 20 KB/s, so the first guess overshoots.
+5. **Credit on every medium,** above, and then delete the gate. Until then `internal/mesh` has both.
+6. **Run the two lies that were not,** as strangers in the simulator.

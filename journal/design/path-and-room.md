@@ -47,10 +47,11 @@ Each link has one record, from one estimator. Nothing else keeps a link's rate o
 | A bucket that each phone fills from what it hears | It broke reach, since nobody hears more than fits. |
 | Leave a slow node out, as `Flow.TooSlow` does | It may be the only bridge. Then everybody behind it is late, and nothing is refused. |
 
-## What the trials of credit changed
+## What building credit changed
 
-The hard part is 40,000 origins that each send rarely, since a fair share for each is far less than one message. [Credit](credit.md) has the trials. They change the interface in three ways.
+The hard part is 40,000 origins that each send rarely, since a fair share for each is far less than one message. [Credit](credit.md) has the trials.
 
-- Credit is held for pools of phones, and not by origins. A status claims it from a node a few hops up the tree, so a link must be able to send a small record without waiting for its turn.
-- A `Room` must also say whether it is measured or a guess. Credit in hand is 10 s of a sure room, and 3 s of a guess. A place should guess low: one that guesses 2.5 times too high makes a queue of 42 s in a model of the valley.
-- A relay can now deny the claims of its subtree. That needs a floor, as a false claim of little room has.
+- Credit is held for pools of phones, and not by origins. A status claims it from a node a few hops up the tree.
+- A place reports all the fresh traffic that it can pass, and admission takes the SOS off. The tree carries a rate and a cause, and no age.
+- Air cannot measure its room, so every node gauges that from the tree's word of the price.
+- Unshared radios keep the fair rate. Claims do not reach far enough on Bluetooth.

@@ -51,6 +51,8 @@ func (a *Admission) paid(send part.Send) bool {
 	case a.granted >= bytes:
 		a.granted -= bytes
 	case a.purse.Grant(bytes, weight):
+	case a.sender.Bold(a.Now.Seconds(), &a.word, bytes, float64(a.waitingBytes)) && mark.On("bold"):
+		a.purse.Count(bytes)
 	case luck(send) < a.word.Chance(bytes, (a.Now-max(a.wantedAt, send.At)).Seconds()) && mark.On("credit-floor"):
 	default:
 		c := wire.Claim{Bytes: uint16(math.Ceil(bytes)), Weight: uint8(math.MaxUint8 * weight)}

@@ -54,7 +54,7 @@ func (a *Admission) offerForCredit(send part.Send) (waits bool, err error) {
 	takes := a.creditTakes(a.waitingBytes)
 	if a.Now < a.begunAt+burstLasts {
 		a.longest = max(a.longest, a.waitingBytes)
-	} else if takes > quickWait && (a.waitingBytes > a.longest*5/4 || takes > longestWait) && mark.On("growing-line") {
+	} else if takes > quickWait && (a.waitingBytes > a.longest*5/4 && a.word.Full() || takes > longestWait) && mark.On("growing-line") {
 		a.overloadedUntil = a.Now + calmAfter
 	}
 	switch {
@@ -73,7 +73,7 @@ func (a *Admission) givesUpAt() time.Duration {
 	if a.overloaded() && a.creditTakes(a.waitingBytes-len(a.oldest().Raw)) > quickWait {
 		return since + quickWait
 	}
-	stalled := quickWait + times(longestWait, mark.Or("spare-room-waits", a.word.Spare(), 0))
+	stalled := quickWait + times(longestWait, mark.Or("spare-room-waits", a.word.Spare()*a.word.Spare(), 0))
 	if a.overloaded() {
 		return since + min(stalled, longestWait)
 	}
@@ -90,7 +90,7 @@ func (a *Admission) admitByCredit() time.Duration {
 		case a.Now < due:
 			return min(a.Now+creditPoll, due)
 		default:
-			a.decideOldest(a.Now >= a.oldest().At+longestWait && a.movedAt > a.oldest().At && a.spare())
+			a.decideOldest(a.Now >= a.oldest().At+longestWait && a.spare())
 		}
 	}
 	return link.Never

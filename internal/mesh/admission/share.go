@@ -29,10 +29,6 @@ const (
 	fewWaiting   = 8.0
 	// waryMemory is how long a delay makes the origins slow to grow.
 	waryMemory = 20.0
-	// Origins on free air hear each other at once, and a far crowd's queue only seconds later. So beyond what any crowd
-	// carries they send at most twice the load of triedMemory, and stop growing when the dearest air costs afarPrice.
-	triedMemory = 12.0
-	afarPrice   = 0.5
 )
 
 // Mesh is what a node knows of the mesh, beside the messages that it hears.
@@ -43,7 +39,6 @@ type Mesh struct {
 	Heard, Unheard float64       // phones on the tree, and those that may be sending out of its hearing
 	Crowd          float64       // phones that may begin together on crowded air
 	ByPrice        float64       // from 0 to 1: how surely an overload will show in Price
-	Afar           bool          // there is crowded air, and not here
 	Price          time.Duration // of the dearest air
 	Delay          time.Duration // that queues add to a status
 	Lag            time.Duration // until a node hears what the others have saved
@@ -58,7 +53,6 @@ type share struct {
 	status, sos float64 // the present load
 	shown       float64 // the status that the mesh has delivered
 	own, last   float64 // the node's part of that: its last message, which shows no rate yet, is kept apart
-	tried       float64 // the load, over triedMemory
 	wary        float64 // the worst delay of late, beyond calmDelay
 
 	allowed, rate float64 // for all origins, and for this one
@@ -95,10 +89,6 @@ func (s *share) update(elapsed float64, mesh Mesh) {
 		math.Exp2(-max(delay-calmDelay, 0)/halvedBy)*mesh.Sure-s.sos,
 		open*open*mesh.Sure/4, // something to grow from, where SOS take all that is sure
 		mark.Or("least-share", mesh.Least-s.sos, 0), 1)
-	if s.tried += (s.status + s.sos - s.tried) * (1 - math.Exp(-elapsed/triedMemory)); mesh.Afar && mark.On("far-crowd") {
-		ceiling := max(2*s.tried/(1+mesh.Price.Seconds()/afarPrice), crowdRadio, mesh.Least)
-		s.allowed = min(s.allowed, max(ceiling-s.sos, 1))
-	}
 
 	over := max(mark.Or("excess", s.status/s.allowed, 1), 1) // the count is low while origins are starting
 	count := s.count(elapsed, min(max(over-1, delay-calmDelay), 1), slow)

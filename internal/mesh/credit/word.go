@@ -3,8 +3,6 @@ package credit
 import "math"
 
 const (
-	// burst is the seconds of the room that all purses together may hold.
-	burst = 4.0
 	// A pool is large enough to hold poolBytes, or as large as it can be among fewestPools.
 	poolBytes, fewestPools = 3000.0, 16
 	// Where phones share purses the root has rootPart of the room beside its pool, since its neighbours have no other to ask.
@@ -18,6 +16,8 @@ const (
 // Word is what a node knows of the mesh.
 type Word struct {
 	Room   float64 // for fresh status, at the narrowest place
+	Whole  float64 // the same for the whole mesh, of which the node may hear only a piece
+	Burst  float64 // the seconds of the room that all purses together may hold
 	Heard  float64 // fresh status from everywhere, over Memory
 	Own    float64 // the node's part of that
 	Owed   float64 // the bytes that would be waiting at that place, if it passed just the room
@@ -39,25 +39,28 @@ func (w *Word) Hear(bytes float64, own bool) {
 func (w *Word) Age(elapsed float64) (kept float64) {
 	kept = math.Exp(-elapsed / w.Memory())
 	w.Heard, w.Own = kept*w.Heard, kept*w.Own
-	w.Owed = max(min(w.Owed, 2*mostOwed*w.Room)-elapsed*w.Room, 0)
+	w.Owed = max(min(w.Owed, 2*mostOwed*w.Whole)-elapsed*w.Room, 0)
 	return kept
 }
 
 // Spare is 1 while other origins leave much of the room, and 0 once they leave next to none.
 func (w *Word) Spare() float64 {
-	return min(max((fullAt-(w.Heard-w.Own)/w.Room)/(fullAt-spareAt), 0), 1)
+	return min(max((fullAt-(w.Heard-w.Own)/w.Whole)/(fullAt-spareAt), 0), 1)
 }
 
+// Full reports whether most of the room is in use, the node's own status included.
+func (w *Word) Full() bool { return w.Heard > (spareAt+fullAt)/2*w.Whole }
+
 // Idle reports whether the mesh has plain room for one more status.
-func (w *Word) Idle() bool { return w.Spare() == 1 && w.Owed < w.Room }
+func (w *Word) Idle() bool { return w.Heard-w.Own < spareAt*w.Room && w.Owed < w.Room }
 
 // Pace is about the rate that the node can expect.
 func (w *Word) Pace() float64 {
-	return max(w.Room-w.Heard+w.Own, w.Room*w.Own/(w.Heard+1), w.Room/min(float64(w.Phones), fewestPools))
+	return max(w.Whole-w.Heard+w.Own, w.Room*w.Own/(w.Heard+1), w.Room/min(float64(w.Phones), fewestPools))
 }
 
 // Lends reports whether one more status of a burst would still be in time, without credit.
-func (w *Word) Lends() bool { return w.Owed < mostOwed*w.Room }
+func (w *Word) Lends() bool { return w.Owed < mostOwed*math.Sqrt(w.Room*w.Whole) }
 
 // Chance is that with which a status goes without credit, once it has been denied for so long in a mesh that is Idle.
 // At first all phones together would take a second of the room. It doubles only as fast as they would hear each other.
@@ -75,7 +78,7 @@ func (w *Word) Chance(bytes, denied float64) float64 {
 func (w *Word) Part(size uint32, children []uint32, root bool) float64 {
 	phones := float64(max(w.Phones, size))
 	// A power of two, so that nodes whose word differs a little agree on it.
-	pool := uint32(math.Exp2(math.Floor(math.Log2(max(phones*min(poolBytes/(burst*w.Room+1), 1.0/fewestPools), 1)))))
+	pool := uint32(math.Exp2(math.Floor(math.Log2(max(phones*min(poolBytes/(w.Burst*w.Room+1), 1.0/fewestPools), 1)))))
 	kept, extra := size-size%pool, 0.0
 	if root {
 		kept, extra = size, float64(size)

@@ -182,6 +182,48 @@ func TestBurstOverTheLimitOfWaitersIsSavedWhileItCanBeInTime(t *testing.T) {
 	}
 }
 
+// inACrowd is a node among 4,000 that share their air, whose parent denies every claim.
+func inACrowd(t *testing.T) (*rig, *puppet) {
+	r := newRig(t, wifi)
+	p := r.parent(0, 20)
+	p.amend = func(a *wire.Advert) { a.Total, a.Crowding = 4000, math.MaxUint8 }
+	p.answerClaims(0)
+	r.run(settled)
+	return r, p
+}
+
+func TestOneOfACrowdSavesNothingUnaskedWhenAllMayBeStarting(t *testing.T) {
+	r, _ := inACrowd(t)
+	must(t, r.send(message.Status))
+	if r.run(300 * time.Millisecond); len(r.saved) > 0 {
+		t.Error("it was saved")
+	}
+	if r.run(10 * time.Second); len(r.saved) != 1 {
+		t.Error("it was not saved once the mesh had proved idle")
+	}
+}
+
+func TestBurstFromOneOfACrowdIsSavedInAnIdleMesh(t *testing.T) {
+	r, _ := inACrowd(t)
+	const count = 400
+	for range count {
+		must(t, r.node.Send(r.now, node.SendRequest{Kind: message.Status, Body: make([]byte, 300)}))
+	}
+	if r.run(20 * time.Second); len(r.saved) != count {
+		t.Errorf("%d were saved, and %d refused", len(r.saved), r.failed)
+	}
+}
+
+func TestPhoneThatIsCutOffFromACrowdDoesNotTakeAllItsRoom(t *testing.T) {
+	r, p := inACrowd(t)
+	r.link(wire.Child)
+	p.leave()
+	r.run(30 * time.Second)
+	if saved := r.swamp(10 * time.Second); saved*largeCost > 50_000 {
+		t.Errorf("%d were saved", saved)
+	}
+}
+
 // narrowPlace is a node whose processor has some room.
 type narrowPlace struct {
 	*node.Node

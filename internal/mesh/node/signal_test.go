@@ -147,7 +147,8 @@ func TestWordOfDearAirCountsForACrowdOnlyWhereTheNodeHasSomeSignOfOne(t *testing
 		r.run(settled)
 		return r.swamp(5 * time.Second)
 	}
-	if lie, cheap, dear := saved(10, math.MaxUint8), saved(4000, 0), saved(4000, 1); 3*dear > cheap || lie < cheap {
+	lie, cheap, dear := saved(10, math.MaxUint8), saved(4000, 0), saved(4000, 8)
+	if 3*dear > cheap || lie < cheap {
 		t.Errorf("%d were saved on one phone's word, and in a crowd %d on cheap air and %d on dear", lie, cheap, dear)
 	}
 }
@@ -160,7 +161,7 @@ func TestPriceHoldsNoStatusWhileBacklogIsItsCause(t *testing.T) {
 		for r.run(settled); r.now < settled+5*time.Second; r.run(100 * time.Millisecond) {
 			p.pushAged(old, wire.FreshFor+time.Second)
 		}
-		price = 6
+		price = 8 // at which the room stops growing
 		r.run(500 * time.Millisecond)
 		return r.swamp(2 * time.Second)
 	}
@@ -197,7 +198,7 @@ func TestStatusGrowsSlowlyOnWordOfAFarCrowd(t *testing.T) {
 	}
 	free, _ := saved(0, false)
 	for _, breaks := range []bool{false, true} {
-		if first, later := saved(math.MaxUint8, breaks); 3*first > 2*free || later < 5*first {
+		if first, later := saved(math.MaxUint8, breaks); 3*first > 2*free || later < 5*first != breaks { // a piece owes all that it saves
 			t.Errorf("%d were saved in 5 s and %d in the next 20, against %d in 5 s with no crowd. It has broken off: %t", first, later, free, breaks)
 		}
 	}

@@ -44,10 +44,6 @@ func (p Phones) Delay(worst time.Duration, borneOut float64) time.Duration {
 // Small reports whether the origins of a flood can be counted quickly.
 func (p Phones) Small() bool { return p <= small }
 
-// HidesCrowd reports whether one phone's word of full air is likely to be of a crowd that others cannot hear.
-// Among more, some phone has such word for a moment, and the count of thrifty ones decides.
-func (p Phones) HidesCrowd() bool { return p > small && p < wide }
-
 // MayHang reports whether a subtree may well hang on one link, and so reports each change of its
 // exits at once. A larger one changes too often for that.
 func (p Phones) MayHang() bool { return p <= prompt }
