@@ -60,3 +60,26 @@ At 400 kbit/s and a round trip of 1 s, in IP bytes a second both ways: 2,800 bef
 ## The meeting node
 
 It checks the key of the LAN radio's handshake, so a stranger gets no link and the mesh needs no change. The mesh's own proof comes too late, after the first search. A radio's address has only 64 bits, which a patient attacker can match, so the list has 128. That key changed at each boot, to tell clones of a machine apart. `--meet` therefore uses a stored one, with the folder's place beside it. A certificate from a lasting key to the boot's key would need no flag, but a new exchange, and beacons could not be filtered.
+
+## Where it stands
+
+At `8e28cae4` or just before, on the overloaded machine. Real loads lasted 90 s, and that at 100 kbit/s 240 s. No saved message was late or missing.
+
+| real line, messages a second | runs | slowest status |
+| --- | --- | --- |
+| 100 kbit/s, 200 | 1 | 6 s, with half refused |
+| 20 kbit/s, 20 | 2 | 9 s |
+| 10 kbit/s, 20 | 9 | 6 to 12 s, with about two thirds refused |
+| 100 kbit/s and a late fast line, 200 | 5 | 1 s |
+| 500 kbit/s between two switches, 200 | 5 | 1 to 13 s |
+
+A drill of two groups of ten, joined by a phone of 0.1 Mbit/s and offered 20 messages a second, kept every promise. It saved 475 of 1,800, with a spread p99 of 8.1 s.
+
+`sparse-lines` kept every promise, and refused nothing, on six seeds. Its targets are a spread p50 of 6 s and an SOS p99 of 20 s. **New seeds miss the first,** as the 32 of [paths](paths.md#figures) did. Why was not traced: `bench/gap` is the place to start.
+
+| seeds | spread p50 | SOS p99 |
+| --- | --- | --- |
+| 1, 2, 3 | 6.2, 5.4, 5.6 s | 16.6, 14.2, 16.5 s |
+| 6451, 6452, 6453 | 8.9, 6.4, 7.4 s | 26.5, 19.0, 18.7 s |
+
+The towns and valleys were not compared before and after this work, and no hostile node of the simulator makes its link seem narrow or thin.
