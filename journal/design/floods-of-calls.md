@@ -29,4 +29,5 @@ With real nodes, one run each, the honest calls with a life in danger were then 
 - A new desk gets its backlog in a few minutes of catch-up, so most of that is a few rows, which the clerk must open. To spare calls that another desk has receipted would spare a hoax too, since desks receipt everything.
 - At 20 calls a second from unknown phones, each minute's plain calls are one row.
 - Ten false calls a minute, under ten keys, make no flood. Backdated, they are ahead of untriaged calls.
+- With 200,000 open calls from 20,000 unknown keys, a list takes 92 ms of CPU, where it took 36. Maps that were keyed by a flood's id took 132.
 - The crews' lists and the phones' are as they were.

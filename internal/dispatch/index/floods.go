@@ -91,35 +91,43 @@ type Flood struct {
 	first urgency
 }
 
-// crowding counts one danger's calls of a sender, or its senders in a minute.
-type crowding struct {
-	FloodID
-	danger byte
-}
+// crowding is what makes a flood, for each danger: a sender's calls, or a minute's senders.
+type crowding[T any] [len(call.Dangers)]T
 
 // floods knows which flood each call is in.
 type floods struct {
 	*View
 	enrolled map[sender]bool // nil at a node that has no county, and so no floods
-	crowded  map[crowding]bool
+	calls    map[sender]*crowding[int32]
+	senders  map[uint64]*crowding[[]sender] // by row.minute, up to one more than mostSingly
 	aside    map[FloodID][]Aside
 	all      map[FloodID]*Flood
 }
 
-func (r *row) bySender() crowding {
-	return crowding{FloodID{kind: OneSender, of: uint64(r.sender)}, r.danger}
+// minute tells the calls that came late from those that were heard live.
+func (r *row) minute() uint64 {
+	if r.is(late) {
+		return uint64(r.arrived/60)<<1 | 1
+	}
+	return uint64(r.arrived/60) << 1
 }
 
-func (r *row) byMinute() crowding {
-	if r.is(late) {
-		return crowding{FloodID{kind: CaughtBurst, of: uint64(r.arrived / 60)}, r.danger}
+func (r *row) floodsByMinuteAndSender() [2]FloodID {
+	return [...]FloodID{{kind: [...]FloodKind{LiveBurst, CaughtBurst}[r.minute()&1], of: r.minute() >> 1}, {kind: OneSender, of: uint64(r.sender)}}
+}
+
+func entryOf[K comparable, V any](m map[K]*V, key K) *V {
+	v := m[key]
+	if v == nil {
+		v = new(V)
+		m[key] = v
 	}
-	return crowding{FloodID{kind: LiveBurst, of: uint64(r.arrived / 60)}, r.danger}
+	return v
 }
 
 // findFloods takes a pass over the open calls.
 func (v *View) findFloods(aside []Aside) *floods {
-	f := &floods{View: v, crowded: map[crowding]bool{}, aside: map[FloodID][]Aside{}, all: map[FloodID]*Flood{}}
+	f := &floods{View: v, calls: map[sender]*crowding[int32]{}, senders: map[uint64]*crowding[[]sender]{}, aside: map[FloodID][]Aside{}, all: map[FloodID]*Flood{}}
 	if len(v.offices()) == 0 {
 		return f
 	}
@@ -135,19 +143,13 @@ func (v *View) findFloods(aside []Aside) *floods {
 			f.aside[a.flood] = append(f.aside[a.flood], a)
 		}
 	}
-	calls, senders := map[sender]*[len(call.Dangers)]int32{}, map[crowding][]sender{}
 	for r := range openRows(v.tx) {
 		if !f.mayTake(r) {
 			continue
 		}
-		if calls[r.sender] == nil {
-			calls[r.sender] = new([len(call.Dangers)]int32)
-		}
-		if calls[r.sender][r.danger]++; calls[r.sender][r.danger] == mostSingly+1 {
-			f.crowded[r.bySender()] = true
-		}
-		if minute, had := r.byMinute(), senders[r.byMinute()]; len(had) <= mostSingly && r.arrived != 0 && !slices.Contains(had, r.sender) {
-			senders[minute], f.crowded[minute] = append(had, r.sender), len(had) == mostSingly
+		entryOf(f.calls, r.sender)[r.danger]++
+		if had := &entryOf(f.senders, r.minute())[r.danger]; len(*had) <= mostSingly && r.arrived != 0 && !slices.Contains(*had, r.sender) {
+			*had = append(*had, r.sender)
 		}
 	}
 	return f
@@ -162,21 +164,19 @@ func (f *floods) of(r *row) (id FloodID, in bool) {
 	if !f.mayTake(r) {
 		return id, false
 	}
-	ways := [...]crowding{r.byMinute(), r.bySender()}
+	ways := r.floodsByMinuteAndSender()
 	for _, way := range ways {
-		for _, a := range f.aside[way.FloodID] {
+		for _, a := range f.aside[way] {
 			if a.dangers>>r.danger&1 != 0 && max(r.made.At, r.spoke.At) < a.before.Place() {
 				way.aside = true
-				return way.FloodID, true
+				return way, true
 			}
 		}
 	}
-	for _, way := range ways {
-		if f.crowded[way] {
-			return way.FloodID, true
-		}
+	if len(entryOf(f.senders, r.minute())[r.danger]) > mostSingly {
+		return ways[0], true
 	}
-	return id, false
+	return ways[1], entryOf(f.calls, r.sender)[r.danger] > mostSingly
 }
 
 // add counts a call, and returns the one of the flood's that has turned out not to be its first, if there is one.
