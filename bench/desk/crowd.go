@@ -52,16 +52,29 @@ func crowd() {
 		running.Go(func() { h.page(open, i) })
 	}
 	time.AfterFunc(time.Until(h.orderAt()), func() { must(desk.SendNotice(ctx, client.Order{Topic: "river", Text: "Leave now"})) })
+	const mostSending = 500 // or they would take the files that the pages need
+	var sending, refused atomic.Int64
 	dice := rand.New(rand.NewPCG(*seed, 0))
 	for i, tick := 0, time.Tick(time.Second/perSecond); open.Err() == nil; i++ {
 		kind, text := floodlight.KindStatus, someWords(dice)
 		if <-tick; i%10 == 0 {
 			kind = floodlight.KindSOS
 		}
-		running.Go(func() { must(desk.Send(ctx, kind, []byte(text), "")) })
+		if kind == floodlight.KindStatus && sending.Load() > mostSending {
+			refused.Add(1)
+			continue
+		}
+		sending.Add(1)
+		running.Go(func() {
+			defer sending.Add(-1)
+			if _, err := desk.Send(ctx, kind, []byte(text), ""); err != nil {
+				refused.Add(1)
+			}
+		})
 	}
 	running.Wait()
-	fmt.Printf("%d pages: SOS saved %v; order shown %v\n  boards %v; %d failures; %s\n", *pages, &h.saves, &h.order, &h.boards, h.failures.Load(), shelter.cost())
+	fmt.Printf("%d pages: SOS saved %v; order shown %v\n  boards %v; %d failures; the desk refused %d messages; %s\n",
+		*pages, &h.saves, &h.order, &h.boards, h.failures.Load(), refused.Load(), shelter.cost())
 	await(func() bool { return must(desk.Status(ctx)).Messages == must(shelter.Status(ctx)).Messages })
 	if calls := desk.screen().Counts.Open; calls < len(h.saves.all) {
 		log.Panicf("the desk has only %d calls", calls)

@@ -41,13 +41,19 @@ func (n node) hasOrders() bool {
 	return len(n.board("").Notices) == orders
 }
 
-// checkCounts allows for some calls beside those of history.
+// checkCounts allows for some calls beside those of history, and for the last messages to reach the disk.
 func (n node) checkCounts(more int) {
 	ended, _ := expected()
 	await(func() bool { return !n.screen().Reading })
-	if counts := n.screen().Counts; counts.Ended != ended || counts.Open != (*count+9)/10+more-ended {
-		log.Panicf("%d calls have ended, and the desk counts %+v", ended, counts)
-	}
+	began := time.Now()
+	await(func() bool {
+		counts := n.screen().Counts
+		right := counts.Ended == ended && counts.Open == (*count+9)/10+more-ended
+		if !right && time.Since(began) > 15*time.Second {
+			log.Panicf("%d calls have ended, and the desk counts %+v", ended, counts)
+		}
+		return right
+	})
 }
 
 // catchUp has a new desk take in all of history, while a clerk works on the calls that are made meanwhile.
