@@ -174,10 +174,40 @@ SOS in bursts of their own, a gap of 5 ms on the trunk, and a toll on a trunk's 
 
 **`shelter` healed in up to 32 s** since one returning phone yielded as 300 boats do. With the pace of fresh traffic, seeds 1 and 2 took 10.0 and 6.5 s, for 20.0 and 15.5. Without waves they took 4.8 and 3.8.
 
+### What the kept build gives
+
+All have no gate, unless they say credit. Cells are the p99 of any message and of SOS. *Before* is the first build, with the rarer searches and the pace for returning phones.
+
+| | before | kept |
+| --- | --- | --- |
+| `town-air` 101 to 105, medians and the worst. All kept every promise | 5.8; 5.3. Worst 9.6 | **4.5; 3.9.** Worst 6.4 |
+| `quarter-air` 101 to 103, against the first build | 3.3, 3.1, 3.0 | 3.3, 2.8, 2.6 |
+| The town's ground at a steady 75 a second, seed 101 | 43; 16, **broken** | 125; 20, **broken** |
+| seeds 102 and 103 | 14.1; 7.9 and 24.7; 11.0 | 8.6; 6.3 and 10.3; 7.2 |
+| *Twelve* 1 and 2 | not run | 5.1; 2.2 and 5.5; 2.2 |
+| `tidewater-air` 1, with an early build of credit. It kept every promise, refused 8%, and healed in 48 s | | 25.8; **11.9** |
+
+*Twelve* is a shallow tree, so the product counts no jams there. Its 3.0 s above had them counted, which is the likely difference. **At 75 a second the busiest air is 95 to 99% full,** so that load needs less air, and no other admission.
+
+**The valley's last status gained nothing.** Seed 1 was run with no gate and a trace. Its p99 and its verdict were cut from the output, and there was no time for another run. These are the slowest 3% of the traced status, in seconds.
+
+| | at `d15e774e` | first build | kept |
+| --- | --- | --- | --- |
+| **last phone** | 33.6 | 20.5 | **20.2** |
+| admission and sync | 19.9 | 0.1 | 0.1 |
+| latency, airtime, retries | 4.9 | 6.1 | 6.6 |
+| waiting for air | 3.4 | 4.0 | 4.7, of which 2.8 in 326 hops on roads |
+| gaps and paces | 3.4 | 2.7 | 2.4 |
+| waiting to be pulled | 2.0 | 7.5 | 6.4 |
+
+The busiest air is 26% full before the boats return, and 83 to 85% from 70 to 100 s. Messages take 58 to 64% of it, and access 13 to 14.
+The three latest phones had 320 to 340 in range, at prices of 0.3 to 1 s. One was last for 255 messages, by up to 24 s. For seven seconds at least it kept a parent 62 to 71 m away, which brought 100 to 200 messages a second.
+That parent's own queue was short, so it charged no toll. One other message took 40 s, and was not traced.
+
 ### Wrong guesses
 
 - **That a tree which churns needs more inertia.** Sizes on the backbone swing by hundreds each second, yet every brake made it worse. Links must follow the signals, and leave full channels.
-- **That the late status needed quicker pulls.** The link that they were late on was the fault.
+- **That the small worlds' late phones were the valley's.** The toll gained in those, and left the valley's wait to be pulled at 6.4 s.
 
 ## Not built
 
@@ -188,7 +218,8 @@ So the best choice could save about a seventh of 423 hops, or 1.5 s. It needs a 
 
 ## What is next
 
-1. **Delete.** Waves have added 703 lines to `internal/mesh`, and taken 186 away. Try the pace for status under overload, and credits and hurry in the valley: each may go.
-2. **Even out the channels.** One is full while its neighbours are at 82%. A link that is dialled again draws a new one.
-3. **Watch a parent from the first announcement.** A link that died while the mesh was idle has promised no waves, and its phones are 3.5 s late with the first messages. That is the p99 of a quiet quarter.
-4. **Strangers have two new lies,** which no test tells: the beacon's flag, which needs a quarter of a scan, and an age that puts an old message past its yielding.
+1. **Trace the valley's late phones in the middle of its two largest towns,** with a strip of one. At a price of 1 s a status waits 6 to 7 s to be pulled, so try that wait again there.
+2. **Even out the channels.** One is full while its neighbours are at 82%. A link that is dialled again draws a new one. Try counting jams in shallow trees too.
+3. **Delete.** Waves have added 703 lines to `internal/mesh`, and taken 186 away. Try the pace for status under overload, and credits and hurry in the valley: each may go.
+4. **Watch a parent from the first announcement.** A link that died while the mesh was idle has promised no waves, and its phones are 3.5 s late with the first messages. That is the p99 of a quiet quarter.
+5. **Strangers have two new lies,** which no test tells: the beacon's flag, which needs a quarter of a scan, and an age that puts an old message past its yielding.
