@@ -1,7 +1,6 @@
 package gatewayhost
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +18,7 @@ import (
 const (
 	// handheldMark begins a handheld's device. It is a guest's, so it never speaks for an office whose key the node has.
 	handheldMark = call.GuestMark + "!"
+	unsigned     = " (Unsigned: a Meshtastic text from "
 	toAll        = " to all"
 	mostUnsaved  = 256
 	// indexPatience is how long a text waits to learn whether its sender has an open call.
@@ -119,15 +119,13 @@ func (h *handhelds) openCalls(ctx context.Context, device string, node uint32) (
 }
 
 // intentOf says in the text that it is unsigned, so that every release and every export shows that.
+// It has been on the air, so nothing of it is sealed, and its name goes in the text too.
 func intentOf(text modem.Text) call.Intent {
-	from := fmt.Sprintf("!%08x", text.Node)
-	name := []rune(cmp.Or(strings.TrimSpace(text.Name), from))
+	from := strings.TrimSpace(fmt.Sprintf("%.*s !%08x", call.MaxNameRunes, text.Name, text.Node))
 	if text.Public {
 		from += toAll
 	}
-	in := call.Intent{
-		Text: fmt.Sprintf("%s (Unsigned: a Meshtastic text from %s)", strings.TrimSpace(text.Words), from), Name: string(name[:min(len(name), call.MaxNameRunes)]),
-	}
+	in := call.Intent{Text: strings.TrimSpace(text.Words) + unsigned + from + ")", Words: call.ForAll}
 	if at := text.At; at != nil && (call.Position{Lat: at.Lat, Lon: at.Lon}).Valid() {
 		in.At, in.WithinM, in.AtS = &call.Position{Lat: at.Lat, Lon: at.Lon}, min(at.WithinM, call.MaxWithinM), max(at.Taken.Unix(), 0)
 	}

@@ -2,10 +2,13 @@ package gatewayhost_test
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
+	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/roll"
 	"floodlight.example/floodlight/internal/modem/meshtastic"
 	"floodlight.example/floodlight/internal/modem/modemtest"
 )
@@ -29,14 +32,20 @@ func TestHandheldsSOSBecomesACallAndTheAnswerGoesBack(t *testing.T) {
 	near, desk := newIsland(t, through(t, mesh.Add(1, "School"))), newIsland(t, through(t, mesh.Add(2, "Courthouse")))
 	near.trust(desk)
 	near.trust(near)
-	near.hears(1)
+	desk.trust(desk)
+	if err := desk.Herald.Set(t.Context(), roll.Setting{Name: "Courthouse", Kind: roll.Desk}); err != nil { // which then has a key to seal calls to
+		t.Fatal(err)
+	}
+	await(t, "it would seal a call", func() bool {
+		return slices.ContainsFunc(must(near.Node.History(floodlight.Start, 0)).Entries, func(e floodlight.Entry) bool { return call.Parse(e.Body).Act == call.Key })
+	})
 	ann.Move(38.3141, -76.4217, 16)
 	ann.Type(1, "Sosa here, all well")
 	ann.Type(1, "sos! Two on the roof")
-	reads(t, ann, "Your SOS is saved")
+	reads(t, ann, " SOS") // that it is saved, or that the desk has it
 	await(t, "the desk had the call", func() bool { return len(desk.calls()) > 0 })
 	c := near.calls()[0]
-	if c.First.Text != "sos! Two on the roof (Unsigned: a Meshtastic text from !00000a11)" || c.Name != "Ann's radio" || c.First.Verified != "" ||
+	if c.First.Text != "sos! Two on the roof (Unsigned: a Meshtastic text from Ann's radio !00000a11)" || c.First.Sealed != "" || c.First.Verified != "" ||
 		c.At == nil || math.Abs(c.At.Lat-38.3141) > 1e-6 || c.First.WithinM != 364 {
 		t.Fatalf("the call is %+v", c.First)
 	}

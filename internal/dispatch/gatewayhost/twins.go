@@ -30,7 +30,7 @@ func twinName(r reading) string {
 	if !strings.HasPrefix(r.body.Device, handheldMark) || !strings.HasSuffix(r.body.Text, toAll+")") {
 		return ""
 	}
-	return r.body.Device + r.body.Text
+	return r.body.Device + r.body.Text[:max(strings.LastIndex(r.body.Text, unsigned), 0)] // not all know its name
 }
 
 // note reports whether a message is this node's own twin.
