@@ -18,7 +18,7 @@ A node with no ranker sends no new byte, so every simulation is as it was. The f
 | The index, always kept up to date | On paper. Every relay would pay that memory, and up to three fifths of its folder. |
 | A list in memory that follows arrivals | On paper. A catch-up brings ends before calls, so it must remember every ended call, and read history at each start. |
 | A list signed by a desk | On paper. The desk may be cut off, and its list is stale by the time that it is needed. |
-| **A survey of the files of SOS, and the index only where that is in use** | Chosen. The same calls took 2.4 s, and the full relay peaked at 43 to 45 MB. |
+| **A survey of the files of SOS, and the index only where that is in use** | Chosen. The same calls took 2.4 s, and the full relay peaked at 43 to 45 MB, before signatures took more threads. |
 
 A survey reads only files that are as new as what the asker lacks, so it costs a fraction of serving those. For a neighbour it guesses by the clocks, since a call that is wrongly named comes with its end.
 For the node's own disk a guess could lose an open call. So each call that may have ended is folded by the real rules, once, and 8 bytes remember that. The guess stands in for the first seconds after a start.
@@ -53,10 +53,11 @@ Only files of keys with up to 200,000 messages had a filter, and none after a st
 It now makes 1.0 and fetches 7 KB. Filters are not stored, which keeps the folder's version, and are made only once messages come, so a start and an idle node cost what they did.
 
 Signatures of a catch-up are checked by three more threads, in groups of 20, while the node takes in the ones before. That begins only at 32 long reads in a second, since batched live traffic has a few, and a second thread costs a wake-up for each event.
+On a machine with no core to spare, `bench/relay -bytes 30 -mbit 10000 fill` gave 20,500 to 24,900 messages a second, for 19,700 to 22,900 before, and peaked at 68 MB, for 40. That shows no gain beyond noise.
 
 ## What is left
 
 - A call whose end never comes is kept as open, and `partial`, until others push it out. That takes a node that was away until every neighbour had given the end up, or a disk far slower than its link.
-- The search can still bring a call a moment before a claim of the same second, or one from a slower clock.
+- The search can still bring a call a moment before a claim of the same second, or one from a slower clock. At 20 Mbit/s that was 11 to 17 calls in a run, and at 100 kbit/s at most one.
 - A phone that returns shows its old calls as it left them until their ends come, which is first of all.
 - A start under a lower limit gives up files before any list exists. It spares the pieces, but not open calls in other files.
