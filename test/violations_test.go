@@ -203,6 +203,11 @@ var violations = []violation{
 	{"the feed begins again silently", "storm", verdict.Feed, changeAll(is(record.Feed), func(e *event) { e.Missed = false })},
 	{"passed is forgotten in a crash", "crowd", verdict.Passed, forgetsPassedAfter(record.Kill, record.Start)},
 	{"passed is forgotten with the keys", "crowd", verdict.Passed, forgetsPassedAfter(record.Kill, record.Reindex, record.Start)},
+	{"one bad byte excuses two losses of keys", "crowd", verdict.Passed, func(r events) events {
+		end := r[len(r)-1].At
+		r = slices.Insert(r, len(r)-1, event{Op: record.Corrupt, At: end}, event{Op: record.Reindex, At: end})
+		return forgetsPassedAfter(record.Kill, record.Reindex, record.Start)(r)
+	}},
 	{"full relays strand a boat's messages", "boat", verdict.Reach, arrivesLate},
 	{"never current behind full relays", "boat", verdict.Current, claim(of(3), awaiting(0, 0))},
 	{"awaits more than was lost", "boat", verdict.Current, claim(of(3), awaiting(1000, 1000))},

@@ -6,7 +6,7 @@
 That sequence gives the same symptom on demand, for each of the record's 34 bytes. In 1,500 random lives of a store with one damage, kills and scrubs, but no deleted keys, the word never lapsed once it had been seen after the damage. The failed run's record is gone, so that its third start followed such a deletion is inferred.
 
 **The judge was wrong.** It wanted the word after both copies had been destroyed. The node does the safe thing: it says "not passed", and asks its neighbours again. The record now notes each deletion of keys.
-The judge then forgets only the calls that were sent before a byte of that folder was changed, and still wants them to pass again in time. Deleted keys alone excuse nothing, which a new violation checks.
+The judge then forgets only the calls that were sent before a byte of that folder was changed, and still wants them to pass again in time. Deleted keys alone excuse nothing, and one bad byte excuses only one deletion, which two new violations check. An independent reader asked for the second.
 
 **A third copy was not added.** It would be an entry in the ledger for every own message, kept for good, to save asking again after two faults.
 

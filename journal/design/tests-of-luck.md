@@ -28,8 +28,8 @@ The misses are of `d15e774e`'s mesh, and in brackets of other draws, with a stre
 | `TestHopelesslySlowPhoneGetsSOSAndSaysThatItIsBehind` | On 3 draws: SOS within 20 s, 500 messages, says that it is behind, none refused | It says that it is behind | SOS or the 500 miss on at most 8. Some are refused: at most 8 of 24 | 19 and 16 of 120 (16 and 25 of 208) | 88%, 92% |
 | `TestOverloadedWorldsOfTurnsSaveOnlyWhatArrivesInTime` | One draw of four worlds: promises are kept, and some are refused | Some are refused, nothing is worse than late, and all arrive | 20068 is late on at most 16 of 24. Each other world: at most 2 of 8 | 7 of 24, and 1 of 24 (9 of 24, and 1 of 72) | 50%, 86% |
 | `TestSlowGatewaysKeepUp` | One draw of three worlds: promises are kept | Nothing is worse than late, and all arrive | Each world is late: at most 1 of 4 | 0 of 3 (1 of about 100) | 50%, 69% |
-| Those of `lab/county` that use `onSeeds` | 3 draws: no strays, no call over 600 s, and the test's own check | No strays, and every call is everywhere at the end, which is new | A call over 600 s, or a miss of the check: at most 1 of 7 | 3 of 1,932 | 88%, 94% |
-| `TestGatewaysJoinIslandsThroughEveryFault` | One draw: promises are kept, all arrive, none over 600 s, and the channel rests | Promises are kept, and all arrive | Either of the others: at most 1 of 4 | 0 of 4 | 50%, 69% |
+| Those of `lab/county` that use `onSeeds` | 3 draws: no strays, no call over 600 s, and the test's own check | No strays, and every call is everywhere at the end, which is new | A call over 600 s, or a miss of the check: none of 7. One was allowed at first, which an independent reader found weaker | 3 of 1,932 | |
+| `TestGatewaysJoinIslandsThroughEveryFault` | One draw: promises are kept, all arrive, none over 600 s, and the channel rests | Promises are kept, and all arrive | Either of the others: none of 4 | 0 of 4 | |
 | `TestFerryWithSevenDependantsAddsLittleToTheWaitOfLiveSOS` | One draw: 45 s | 60 s | Over 45 s: at most 2 of 8 | 0 of 8 (0 of 16, at 30 to 42 s) | 50%, 86% |
 | `TestSOSThatFillPhoneBluetoothAreOnTime` | 40 draws: none late | Nothing is worse than late, and all arrive | The mean p99 is at most 11.5 s, which is new. Late: at most 2 of 40 | 0 of 40 (1 of 40, and later 1 of 188, with a mean of 9.4 s) | 100%, 100% |
 | `TestBusyForgetfulHubWithFewLinksJoinsABoatAndADesk` | 8 draws: all come in two minutes | All come in 32 | Not in two: at most 2 of 16 | 0 of 16 (4 of 96, and none of about 70 since `42615806`) | 100%, 100% |

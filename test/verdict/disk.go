@@ -51,14 +51,14 @@ func (j *judge) changeDisk(op record.Op, n *node) {
 	before := n.held
 	switch op {
 	case record.Backup:
-		n.backup = maps.Clone(n.held)
+		n.backup, n.backupCorruptedAt = maps.Clone(n.held), n.corruptedAt
 		return
 	case record.Restore:
 		n.reset(n.backup)
-		n.wipedAt = 0
+		n.wipedAt, n.corruptedAt = 0, n.backupCorruptedAt
 	case record.Wipe:
 		n.reset(times{})
-		n.wipedAt = j.event.At
+		n.wipedAt, n.corruptedAt = j.event.At, 0
 	default:
 		n.damaged, n.corruptedAt = n.damaged+1, j.event.At
 	}

@@ -10,14 +10,16 @@ import (
 
 // passing is what the page has said of the node's own SOS since the folder was last tampered with.
 type passing struct {
-	passed      times // since when
-	corruptedAt time.Duration
+	passed times // since when
+	// When a byte of the folder was last changed, and of its backup. That counts until the keys are next made again.
+	corruptedAt, backupCorruptedAt time.Duration
 }
 
 // loseSecondCopies follows the deletion of a folder's keys. The word that an SOS has passed is in one log and in those,
 // so both may be gone if a byte has been changed since that SOS was sent. The node must then earn the word again.
 func (j *judge) loseSecondCopies(n *node) {
 	maps.DeleteFunc(n.passed, func(id string, _ time.Duration) bool { return j.sends.of(id).began < n.corruptedAt })
+	n.corruptedAt = 0
 }
 
 func (j *judge) checkPassed(e record.Event, n *node) {

@@ -18,11 +18,10 @@ import (
 
 const s = time.Second
 
-// onSeeds plays a ground on several draws. Each must bring every call everywhere in the end, and nothing else.
-// All but one must also do that in time, and pass the check.
+// onSeeds plays a ground on several draws. Each must bring every call everywhere in time, and nothing else, and pass the check.
 func onSeeds(t *testing.T, build func(*county.Builder), check func(*county.Builder, *county.Result) error) {
 	t.Helper()
-	draws.Usually(t, 1, 7, func(t *testing.T, draw int64) error {
+	draws.AtMost(t, 0, 7, func(t *testing.T, draw int64) error {
 		seed := 100*mark.Shift + draw
 		b := county.NewBuilder(seed)
 		build(b)
@@ -145,7 +144,7 @@ func TestWhatStaysHomeIsNeverSent(t *testing.T) {
 }
 
 func TestFleetingMessageCrossesAndNobodyCatchesUpOnIt(t *testing.T) {
-	draws.Usually(t, 1, 7, func(t *testing.T, draw int64) error {
+	draws.AtMost(t, 0, 7, func(t *testing.T, draw int64) error {
 		seed := 100*mark.Shift + draw
 		b := county.NewBuilder(seed).Chain(3, 0.1)
 		b.Call(200*s, 0, 80).Urgency = gateway.Fleeting

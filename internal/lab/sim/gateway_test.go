@@ -29,7 +29,7 @@ func islands(durationS float64) *scenario.Scenario {
 }
 
 func TestGatewaysJoinIslandsThroughEveryFault(t *testing.T) {
-	draws.Usually(t, 1, 4, joinIslands)
+	draws.AtMost(t, 0, 4, joinIslands)
 }
 
 // joinIslands wants every promise kept, and every call everywhere. It returns a miss if one was late, or the channel did not rest.

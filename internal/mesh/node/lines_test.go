@@ -163,33 +163,36 @@ func TestLinkOnANarrowLineOutlastsAStall(t *testing.T) {
 	}
 }
 
-// Every node hears every other, as where a line joins two switches.
-func TestFewLinksJoinTwoNetworksThatHearEachOther(t *testing.T) {
-	onSeeds(t, func(t *testing.T, seed int64) {
-		s := twoLANs(seed, 500, 20, 30)
-		line := s.LongLinks[0]
-		s.LongLinks, line.LatencyMS = nil, 10
-		for line.A = range lanNodes {
-			for line.B = lanNodes; line.B < 2*lanNodes; line.B++ {
-				s.LongLinks = append(s.LongLinks, line)
-			}
+// joinSwitches runs two networks in which every node hears every other, as where a line joins two switches.
+// It counts the links that cross at the end, and those of them that carry every message.
+func joinSwitches(t *testing.T, seed int64, named bool) (report *record.Report, across, eager int) {
+	s := twoLANs(seed, 500, 20, 30)
+	line := s.LongLinks[0]
+	s.LongLinks, line.LatencyMS = nil, 10
+	for line.A = range lanNodes {
+		for line.B = lanNodes; line.B < 2*lanNodes; line.B++ {
+			s.LongLinks = append(s.LongLinks, line)
 		}
-		var across, eager int
-		report := simulate(t, s, sim.Options{Factory: untoldNodes(false), Observe: func(view sim.View) {
-			across, eager = 0, 0
-			for phone := range lanNodes {
-				n, now := view.Node(phone)
-				for _, l := range n.Status(now).Links {
-					if l.RoundTrip >= 20*time.Millisecond {
-						if across++; l.Eager {
-							eager++
-						}
+	}
+	report = simulate(t, s, sim.Options{Factory: untoldNodes(named), Observe: func(view sim.View) {
+		across, eager = 0, 0
+		for phone := range lanNodes {
+			n, now := view.Node(phone)
+			for _, l := range n.Status(now).Links {
+				if l.RoundTrip >= 20*time.Millisecond {
+					if across++; l.Eager {
+						eager++
 					}
 				}
 			}
-		}})
-		t.Logf("%d links cross, and %d carry every message", across, eager)
-		if !report.Kept || across > 4 || eager == 0 || eager > 2 {
+		}
+	}})
+	return report, across, eager
+}
+
+func TestFewLinksJoinTwoNetworksThatHearEachOther(t *testing.T) {
+	onSeeds(t, func(t *testing.T, seed int64) {
+		if report, across, eager := joinSwitches(t, seed, false); !report.Kept || across > 4 || eager == 0 || eager > 2 {
 			t.Errorf("%d links cross, of which %d carry every message; broken %v", across, eager, report.Broken)
 		}
 	})
