@@ -25,6 +25,7 @@ These commits are in main's history, but none of their changes is in its files. 
 
 | Work | Base | Commit | What it waits for |
 | --- | --- | --- | --- |
+| [Room and pulls among throttled relays](design/slow-phones.md#what-is-next) | `1f49ab98` | `6b3c2d43` | A drill with one machine whose wake-ups are dear |
 | [Credit on every medium](design/credit.md#credit-on-every-medium) | `20066086` | `f1ba4e8f` | No refusals on unshared radios that have room, and the random worlds |
 
 ## Every design note

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -138,4 +139,24 @@ func TestThrottledPhoneWithOneLinkHasEachSOSInTime(t *testing.T) {
 	if r := runRow(t, s, false); r.Refused != 0 || r.SOSSpreadP99S > 4 || r.Coverage != 1 {
 		t.Errorf("%d refused; at p99 an SOS takes %v s; the coverage is %v", r.Refused, r.SOSSpreadP99S, r.Coverage)
 	}
+}
+
+func TestKnownBugPhoneThatCannotKeepUpLacksStatusForAMinute(t *testing.T) {
+	t.Parallel()
+	s := busyRow(0.005, 25)
+	s.DurationS = 130
+	knownbug.Shows(t, runRow(t, s, false).Err())
+}
+
+func TestKnownBugNeighbourhoodOfThrottledRelaysMakesStatusLateAndRefused(t *testing.T) {
+	t.Parallel()
+	s := busyRow(0.003, 40)
+	for _, phone := range []int{slowPhone - 1, slowPhone + 1, slowPhone + 2} {
+		s.Phones[phone].CPU = 0.003
+	}
+	s.Sends = slices.DeleteFunc(s.Sends, func(send scenario.Send) bool { return s.Phones[send.Phone].CPU > 0 })
+	must(t, s.Prepare())
+	r, err := sim.Run(t.Context(), s, sim.Options{})
+	must(t, err)
+	knownbug.Shows(t, r.Err())
 }
