@@ -150,13 +150,18 @@ func TestKnownBugPhoneThatCannotKeepUpLacksStatusForAMinute(t *testing.T) {
 
 func TestKnownBugNeighbourhoodOfThrottledRelaysMakesStatusLateAndRefused(t *testing.T) {
 	t.Parallel()
-	s := busyRow(0.003, 40)
-	for _, phone := range []int{slowPhone - 1, slowPhone + 1, slowPhone + 2} {
-		s.Phones[phone].CPU = 0.003
-	}
-	s.Sends = slices.DeleteFunc(s.Sends, func(send scenario.Send) bool { return s.Phones[send.Phone].CPU > 0 })
-	must(t, s.Prepare())
-	r, err := sim.Run(t.Context(), s, sim.Options{})
-	must(t, err)
-	knownbug.Shows(t, r.Err())
+	knownbug.Shows(t, draws.FirstMiss(t, 24, func(t *testing.T, draw int64) error {
+		s := busyRow(0.003, 40)
+		s.Seed = draw
+		for _, phone := range []int{slowPhone - 1, slowPhone + 1, slowPhone + 2} {
+			s.Phones[phone].CPU = 0.003
+		}
+		s.Sends = slices.DeleteFunc(s.Sends, func(send scenario.Send) bool { return s.Phones[send.Phone].CPU > 0 })
+		must(t, s.Prepare())
+		r, err := sim.Run(t.Context(), s, sim.Options{})
+		if must(t, err); r.Refused == 0 {
+			return nil
+		}
+		return r.Err()
+	}))
 }
