@@ -56,6 +56,8 @@ type shownCall struct {
 	ForOther     bool       `json:"for_other"`
 	Exercise     string     `json:"exercise"`
 	Reached      string     `json:"reached"`
+	People       int        `json:"people"`
+	SaidDanger   bool       `json:"said_danger"`
 	Coming       int        `json:"coming"`
 	SaidResolved int        `json:"said_resolved"`
 	Updates      []post     `json:"updates"`
@@ -90,8 +92,19 @@ func (v *visit) readBoard() {
 }
 
 // Waits reports whether she has a real call of her own open. Until then the form for one comes first.
-func (b board) Waits() bool {
-	return slices.ContainsFunc(b.Calls, func(c shownCall) bool { return !c.ForOther && c.Exercise == "" })
+func (b board) Waits() bool { return b.own() != nil }
+
+func (b board) own() *shownCall {
+	if i := slices.IndexFunc(b.Calls, func(c shownCall) bool { return !c.ForOther && c.Exercise == "" }); i >= 0 {
+		return &b.Calls[i]
+	}
+	return nil
+}
+
+// saysOnly reports whether a call has just those words and details, and nothing has been said since.
+func (c shownCall) saysOnly(said call.Intent) bool {
+	return len(c.Replies)+len(c.Updates) == 0 && (c.Text == said.Text || said.Text == "") && c.Name == said.Name && c.People == said.People &&
+		c.SaidDanger == (said.Danger == call.Life)
 }
 
 // All has the open calls first.

@@ -34,6 +34,12 @@ func (v *visit) readForm() {
 
 func (v *visit) home() {
 	v.readBoard()
+	if len(v.Board.All()) > 0 || v.Board.Status != nil {
+		v.keepPass()
+	} else if v.r.Form.Has("find") && !v.Board.Unread {
+		v.Trouble, v.pass = cmp.Or(v.Trouble, v.Say.NotFound), v.ownPass()
+		v.readBoard()
+	}
 	v.Form.Key = rand.Text()
 	v.show(http.StatusOK, "home")
 }
@@ -61,11 +67,22 @@ func (v *visit) sendSOS() {
 	if v.Form.Life != "" {
 		doc.Danger = call.Life
 	}
+	newsText := doc.Text
+	// A form from before her call, sent again or from another tab, is no second call.
+	if v.Form.Call == "" && v.Form.Other == "" && v.field("exercise") == "" {
+		v.readBoard()
+		if open := v.Board.own(); open != nil && open.saysOnly(doc.Intent) {
+			v.finish(nil, "sos")
+			return
+		} else if open != nil {
+			v.Form.Call, newsText = open.ID, v.inWords(doc.Intent)
+		}
+	}
 	var saved schema.Acted
 	var refusal *schema.Problem
 	old, notNews := floodlight.ParseID(v.Form.Call)
 	if notNews == nil {
-		news := schema.Act{Device: doc.Device, Intent: call.Intent{Act: call.Update, Text: doc.Text, Danger: doc.Danger}}
+		news := schema.Act{Device: doc.Device, Intent: call.Intent{Act: call.Update, Text: newsText, Danger: doc.Danger}}
 		refusal = v.ask(v.r.Context(), http.MethodPost, "/v1/calls/"+old.String()+"/acts", v.Form.Key, news, &saved)
 		doc.Continues = new(schema.ID(old))
 	}
@@ -80,6 +97,17 @@ func (v *visit) sendSOS() {
 		v.readBoard()
 	}
 	v.finish(refusal, "sos")
+}
+
+func (v *visit) inWords(said call.Intent) string {
+	lines := []string{said.Text}
+	if said.Name != "" {
+		lines = append(lines, v.Say.NameIs+": "+said.Name)
+	}
+	if said.People != 0 {
+		lines = append(lines, v.Say.People+": "+strconv.Itoa(said.People))
+	}
+	return strings.TrimSpace(strings.Join(lines, "\n"))
 }
 
 func (v *visit) sendSafe() {

@@ -4,6 +4,7 @@ import (
 	"html"
 	"io"
 	"net/http"
+	"net/http/cookiejar"
 	"net/http/httptest"
 	"net/netip"
 	"net/url"
@@ -245,4 +246,25 @@ func TestBothLanguagesHaveEveryWord(t *testing.T) {
 			t.Errorf("%s is %q and %q", en.Type().Field(i).Name, a, b)
 		}
 	}
+}
+
+func TestFormFromBeforeHerCallAddsToIt(t *testing.T) {
+	p := newPoint(t)
+	form := p.open(Path)
+	form.follow("I am safe").submit("name", "Ann Lee")
+	form.submit("text", "Trapped", "name", "An")
+	home := form.submit("text", "Trapped upstairs", "name", "Ann", "people", "3")
+	home.has("Trapped upstairs\nName: Ann\nPeople: 3")
+	if calls := p.calls(); len(calls) != 1 || strings.Contains(home.html, "listed as safe") {
+		t.Errorf("the desk has %+v, and her page is %s", calls, home.html)
+	}
+}
+
+func TestMistypedPassIsNotFoundAndReplacesNothing(t *testing.T) {
+	p := newPoint(t)
+	pass := p.open(Path).submit("text", "Trapped").find(`id="pass">([^<]+)`)
+	browser := http.Client{Jar: must(cookiejar.New(nil))}
+	p.read(browser.Get(p.url + Path + "?find=yes&pass=" + pass)).has("Trapped")
+	p.read(browser.Get(p.url + Path + "?find=yes&pass=AAAAA-AAAAA")).has(english.NotFound)
+	p.read(browser.Get(p.url + Path)).has("Trapped")
 }

@@ -50,7 +50,6 @@ func (p *Portal) visited(serve func(*visit)) http.HandlerFunc {
 		unread := r.ParseForm()
 		_, chosen := language.MatchStrings(languages, r.Form.Get("lang"), r.Header.Get("Accept-Language"))
 		v.Say, v.pass = []*words{&english, &spanish}[chosen], v.recognise()
-		http.SetCookie(w, &http.Cookie{Name: cookieName, Value: v.pass, Path: Path, MaxAge: cookieAge, HttpOnly: true, SameSite: http.SameSiteLaxMode})
 		if unread != nil && r.Method == http.MethodPost {
 			v.Trouble = v.Say.TooLong
 			v.show(http.StatusRequestEntityTooLarge, "sos")
@@ -69,15 +68,26 @@ func (v *visit) recognise() string {
 		v.Trouble = v.Say.BadPass
 	}
 	if v.r.Method == http.MethodGet {
-		if kept, err := v.r.Cookie(cookieName); err == nil && wellFormedPass.MatchString(kept.Value) {
-			return kept.Value
-		}
-		from, _ := netip.ParseAddrPort(v.r.RemoteAddr)
-		if hardware := v.Hardware(from.Addr().Unmap()); hardware != "" {
-			return v.derive("pass", hardware)[:passLetters]
-		}
+		return v.ownPass()
 	}
 	return rand.Text()[:passLetters]
+}
+
+// ownPass is the phone's, if anything tells it from others.
+func (v *visit) ownPass() string {
+	if kept, err := v.r.Cookie(cookieName); err == nil && wellFormedPass.MatchString(kept.Value) {
+		return kept.Value
+	}
+	from, _ := netip.ParseAddrPort(v.r.RemoteAddr)
+	if hardware := v.Hardware(from.Addr().Unmap()); hardware != "" {
+		return v.derive("pass", hardware)[:passLetters]
+	}
+	return rand.Text()[:passLetters]
+}
+
+// keepPass is only for one that has something to show, so that a mistyped one replaces nothing.
+func (v *visit) keepPass() {
+	http.SetCookie(v.w, &http.Cookie{Name: cookieName, Value: v.pass, Path: Path, MaxAge: cookieAge, HttpOnly: true, SameSite: http.SameSiteLaxMode})
 }
 
 func (v *visit) derive(use, from string) string {

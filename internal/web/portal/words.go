@@ -14,7 +14,7 @@ type words struct {
 
 	Notices, Withdrawn, MayStand, MayBeReplaced, PartMissing, AlsoSaid string
 
-	Alone, DeskSilent, Unread, TooLong, Busy, Failed, BadPass string
+	Alone, DeskSilent, Unread, TooLong, Busy, Failed, BadPass, NotFound, NameIs string
 
 	More, ComeBack, ComeBackHow, YourPass, Elsewhere, PassLabel, Find, FullTitle, FullHow string
 }
@@ -52,6 +52,7 @@ var english = words{
 	Busy:       "Not sent: the network is busy. Wait a moment, and send again.",
 	Failed:     "Not sent. Try again, and tell the staff if it fails.",
 	BadPass:    "That is no pass. A pass has ten letters and digits.",
+	NotFound:   "This help point has no call under that pass. Check it, or send an SOS.", NameIs: "Name",
 
 	More: "Come back later, or open the full page", ComeBack: "To read your answer later",
 	ComeBackHow: "Join this Wi-Fi again. If this page does not open by itself, type this in a browser:",
@@ -94,6 +95,7 @@ var spanish = words{
 	Busy:       "No se envió: la red está ocupada. Espere un poco y envíelo de nuevo.",
 	Failed:     "No se envió. Inténtelo de nuevo, y avise al personal si falla.",
 	BadPass:    "Eso no es una clave. Una clave tiene diez letras y cifras.",
+	NotFound:   "Este punto de ayuda no tiene ninguna llamada con esa clave. Revísela, o envíe un SOS.", NameIs: "Nombre",
 
 	More: "Volver más tarde, o abrir la página completa", ComeBack: "Para leer su respuesta más tarde",
 	ComeBackHow: "Conéctese de nuevo a este Wi-Fi. Si esta página no se abre sola, escriba esto en un navegador:",
