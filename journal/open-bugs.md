@@ -105,6 +105,7 @@ The testers were models, and so were the authors.
 | A flood under many keys buries real calls, and pushes them off full phones. False notices push out orders where the desk is not trusted | `TestKnownBugAFloodUnderManyKeysBuriesACall`, and two more in the notes | [A proof, and an attempt that cost every full phone](bugs/flood-under-many-keys.md). |
 | Nothing checks a CAP alert's signature, or the APK that one phone gives another | `TestKnownBugAnAlertWithAFalseSignatureIsRead`; no test of the APK | [Neither has anything to be checked against](bugs/unchecked-signatures.md). |
 | `/v1/latest` ranks as newest an SOS that a paused relay had held | `TestKnownBugLatestRanksAnSOSThatARelayHeldByItsArrival` | [It looks like one from a slow clock](bugs/latest-ranks-held-sos.md). |
+| A node that cannot read a call's sealed name lists a check-in under that name from another phone with no warning. Desks and enrolled crews show it | `TestKnownBugShelterListsACallerWithASealedNameAsSafe` | It follows from sealing: a public hash of the name would give the name away. A desk could send the warning. Not tried. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestKnownBugNeighbourCanMakeAMessageSeemPassed`, `TestKnownBugNeighbourCanSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
 | [Keys that a neighbour only names](bugs/named-keys.md) push older real ones out of a full node's memory | `TestKnownBugKeysThatANeighbourOnlyNamesPushOutRealOnes` | A bound on them had a full node fetch more than it can keep. Forget missed keys in a span of their own. |
 | [A surrounded phone](bugs/surrounded-among-few.md) waits for the next message, if the honest ones that it meets late have restarted, or got the last message late themselves | `TestKnownBugSurroundedPhoneDoesNotCallOneThatGotAMessageLate` | Their marks are often of messages that the node has and cannot find by a mark. |

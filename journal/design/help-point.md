@@ -22,6 +22,9 @@ Most people have no app. They needed a router that the county had set up, a type
 
 A `hostapd` that is killed leaves the adapter an access point, and the next one then restores that. The janitor now sets its type.
 
+A model that followed the manual found four faults in the form, which are mended. A mistyped pass replaced her own. A form from before her call made a second one. A check-in still showed above her open SOS. And a stranger who typed "Boat 7" looked like the enrolled crew.
+It also found that sealing had hidden a caller's name from the warning beside her check-in, even at the desk.
+
 ## Not tried
 
 No real phone, adapter or NetworkManager: the test has a script in place of `nmcli`. The probes are the systems' published addresses, sent by Go's client. Android's rule is from its source. Apple's and Microsoft's are from others' descriptions, and not from their own pages.

@@ -213,7 +213,7 @@ func (v *View) callers() *callers {
 func (c *callers) naming(name string) []floodlight.ID {
 	ids, known := c.byName[name]
 	if !known {
-		terms := parseSearch(name)
+		terms := c.parseSearch(name)
 		found := slices.Concat(c.mentioning(openShelf, terms), c.mentioning(restShelf, terms))
 		slices.Sort(found)
 		for _, at := range slices.Backward(found) {

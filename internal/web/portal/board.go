@@ -43,6 +43,13 @@ type post struct {
 	Passed   bool     `json:"passed"`
 	Safe     bool     `json:"safe"`
 	Partial  bool     `json:"partial"`
+
+	call.Standing
+}
+
+// Enrolled reports whether the county vouches for its sender.
+func (p post) Enrolled() bool {
+	return p.Role != "" && p.Role != call.RoleNeighbour && p.Role != call.RoleRevoked
 }
 
 // Minutes is how long ago it was sent.
@@ -58,6 +65,7 @@ type shownCall struct {
 	Reached      string     `json:"reached"`
 	People       int        `json:"people"`
 	SaidDanger   bool       `json:"said_danger"`
+	Neighbours   int        `json:"neighbours"`
 	Coming       int        `json:"coming"`
 	SaidResolved int        `json:"said_resolved"`
 	Updates      []post     `json:"updates"`

@@ -39,6 +39,7 @@ type point struct {
 	desk      *client.Client
 	node      *floodlight.Node
 	index     *index.Index
+	mesh      *meshtest.Mesh
 }
 
 func newPoint(t *testing.T) *point {
@@ -61,7 +62,15 @@ func newPoint(t *testing.T) *point {
 	})
 	desk := must(client.New(serve(handler), ""))
 	t.Cleanup(desk.Close)
-	return &point{t, serve(form.Plain()), serve(residents), desk, node, calls}
+	return &point{t, serve(form.Plain()), serve(residents), desk, node, calls, mesh}
+}
+
+func (p *point) makeCountyKey() {
+	p.calls() // the index learns whom to trust
+	go act.NewWriter(p.node, p.index).KeepKeys(p.t.Context(), func() bool { return true })
+	for len(p.index.County().Keys) == 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // shown is a page, in a browser that keeps nothing.
@@ -133,12 +142,12 @@ func TestSecondTapSendsNoSecondCallAndNewsJoinsTheFirst(t *testing.T) {
 // The form takes no position, so her words stay open.
 func TestHerNameIsSealedAndSheReadsHerCallAndItsAnswer(t *testing.T) {
 	p := newPoint(t)
-	p.calls() // the index learns whom to trust
-	go act.NewWriter(p.node, p.index).KeepKeys(t.Context(), func() bool { return true })
-	for len(p.index.County().Keys) == 0 {
-		time.Sleep(10 * time.Millisecond)
-	}
+	p.makeCountyKey()
+	p.open(Path+"/safe").submit("name", "Ann Lee")
 	home := p.open("/").submit("text", "I need insulin", "name", "Ann Lee")
+	if found := must(p.desk.People(t.Context(), "Ann Lee")).People; len(found) != 1 || !found[0].CalledSince {
+		t.Errorf("her check-in from another phone has no warning: %+v", found)
+	}
 	home.has("I need insulin")
 	p.say(home.code(), client.Intent{Act: call.Note, Text: "A boat is coming"})
 	home = home.follow("Add news").submit("text", "It is in the fridge")
@@ -148,7 +157,7 @@ func TestHerNameIsSealedAndSheReadsHerCallAndItsAnswer(t *testing.T) {
 		t.Errorf("the desk has %+v", c)
 	}
 	for _, e := range must(p.node.History(floodlight.Start, floodlight.MaxPage)).Entries {
-		if strings.Contains(string(e.Body), "Ann Lee") {
+		if strings.Contains(string(e.Body), "Ann Lee") && !call.Parse(e.Body).Safe {
 			t.Errorf("anyone can read %s", e.Body)
 		}
 	}
@@ -267,4 +276,21 @@ func TestMistypedPassIsNotFoundAndReplacesNothing(t *testing.T) {
 	p.read(browser.Get(p.url + Path + "?find=yes&pass=" + pass)).has("Trapped")
 	p.read(browser.Get(p.url + Path + "?find=yes&pass=AAAAA-AAAAA")).has(english.NotFound)
 	p.read(browser.Get(p.url + Path)).has("Trapped")
+}
+
+func TestOnlyAnEnrolledCrewHasATick(t *testing.T) {
+	t.Parallel()
+	for role, want := range map[call.Role]string{
+		call.RoleCrew:      `✔ County EOC:</b> <bdi>Boat 3`,
+		call.RoleNeighbour: `A neighbour “<bdi>Boat 7`,
+		call.RoleRevoked:   english.Revoked,
+	} {
+		answer := post{Act: call.OnMyWay, Name: "Boat 7", Standing: call.Standing{Role: role, As: "Boat 3", By: "County EOC"}}
+		v := &visit{Say: &english, pass: "AAAAAAAAAA", Board: board{Calls: []shownCall{{State: call.StateOpen, Replies: []post{answer}}}}}
+		var page strings.Builder
+		must(0, pages.ExecuteTemplate(&page, "calls", v))
+		if got := page.String(); !strings.Contains(got, want) || strings.Contains(got, "County EOC") != (role == call.RoleCrew) {
+			t.Errorf("the answer of a %s is shown as %s", role, got)
+		}
+	}
 }

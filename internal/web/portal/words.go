@@ -12,6 +12,8 @@ type words struct {
 	Yours, Theirs, Practice, Saved, Passed, Reached, Coming, Nobody, SaidResolved, ClosedBy, Ended, You, Ago string
 	Helper, Unchecked, OnTheWay, TurnedBack, Resolved, Renews, Refresh                                       string
 
+	Neighbour, OnlyNeighbours, Revoked string
+
 	Notices, Withdrawn, MayStand, MayBeReplaced, PartMissing, AlsoSaid string
 
 	Alone, DeskSilent, Unread, TooLong, Busy, Failed, BadPass, NotFound, NameIs string
@@ -40,6 +42,8 @@ var english = words{
 	ClosedBy:     "Closed by %s. If help is still needed, send SOS again.", Ended: "This call has ended.", You: "You", Ago: "%d min ago",
 	Helper: "A helper", Unchecked: "name not checked", OnTheWay: "On the way", TurnedBack: "Took back their answer", Resolved: "Says it is resolved",
 	Renews: "This page looks for answers by itself. It cannot alert you once it is closed.", Refresh: "Look for answers",
+
+	Neighbour: "A neighbour", OnlyNeighbours: "No crew yet. Neighbours on the way: %d", Revoked: "Revoked by the county: do not count on it",
 
 	Notices: "Official notices", Withdrawn: "Withdrawn", MayStand: "This may have expired.",
 	MayBeReplaced: "This notice is old, and may have been changed or withdrawn since.",
@@ -83,6 +87,8 @@ var spanish = words{
 	ClosedBy:     "Cerrada por %s. Si aún hace falta ayuda, envíe otro SOS.", Ended: "Esta llamada terminó.", You: "Usted", Ago: "hace %d min",
 	Helper: "Alguien que ayuda", Unchecked: "nombre sin comprobar", OnTheWay: "Va en camino", TurnedBack: "Retiró su respuesta", Resolved: "La da por resuelta",
 	Renews: "Esta página busca respuestas por sí sola. Una vez cerrada, no puede avisarle.", Refresh: "Buscar respuestas",
+
+	Neighbour: "Un vecino", OnlyNeighbours: "Aún sin equipo. Vecinos en camino: %d", Revoked: "Revocado por el condado: no cuente con ello",
 
 	Notices: "Avisos oficiales", Withdrawn: "Retirado", MayStand: "Puede que haya vencido.",
 	MayBeReplaced: "Este aviso es antiguo, y puede que se haya cambiado o retirado.",
