@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/roll"
@@ -119,5 +120,32 @@ func TestHerDetailsAreSealedAsHerFormSays(t *testing.T) {
 				t.Errorf("the mesh carries %s", all)
 			}
 		})
+	}
+}
+
+func TestDraftStaysSealedWhenSheSaysThatALifeIsInDanger(t *testing.T) {
+	v, desk := newDesk(t)
+	school := v.laptop("school", roll.Setting{Name: "School", Kind: roll.Shelter})
+	trustAll([]*phone{school}, desk)
+	desk.keepKeys()
+	v.Connect("desk", "school")
+	her := school.openAs("", browsertest.Phone)
+	her.Fill("#position", "38.31415, -76.42123")
+	her.See("#details .who-reads", "Only County EOC")
+	her.Click("#sos")
+	her.Click("#choices [name=sos]")
+	her.See("#own .life", "Say that a life is in danger")
+	her.Fill("#sos-text", "Her diagnosis")
+	her.See("#details .who-reads", "Only County EOC")
+	her.Click("#own button.life")
+	her.See("#own", "Her diagnosis")
+	page, err := school.History(floodlight.Start, floodlight.MaxPage)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, e := range page.Entries {
+		if strings.Contains(string(e.Body), "diagnosis") {
+			t.Errorf("anyone can read %s", e.Body)
+		}
 	}
 }

@@ -191,6 +191,7 @@ function ownCard(call) {
     if (!isHers(call)) return another.sayDanger(call, !grave);
     if (grave) return sos.dangerPassed(call.exercise);
     caller.insist(call.id);
+    if (details.fields.text.typed) details.privacy.keepSealed();
     details.danger.put("life");
     stillNeed();
   };

@@ -97,6 +97,11 @@ export class Privacy {
     return { phone: phone.typed || undefined, private: lines(box.typed, more) || undefined, words: this.#wordsOpen ? "open" : "sealed" };
   }
 
+  /** Words that were typed as sealed stay so, when one tap both changes the danger and sends them. */
+  keepSealed() {
+    if (!this.#wordsOpen) this.#fields.words.put("sealed");
+  }
+
   hidePlace() {
     this.#fields.hide.put("yes");
   }
