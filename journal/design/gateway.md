@@ -4,9 +4,9 @@ With one resident in ten running the app, the valley is hundreds of islands, and
 
 The yardstick is *the sparse county*: 3,500 phones along 30 km, 20 gateways with a range of 9 km and 5 to 35% loss, about 70 timed SOS in 22 minutes, of which a third come in one minute, and two gateways that crash. County spread had to be at most 110 s at p50 and 340 s at p99, which is the worst call. The target was 60 and 240.
 
-**The result is at the line, and on the wrong side of it for the first three seeds.** At `61b983e9`, in the whole simulation, seeds 1 to 3 have medians of 90 s and 362 s, and three unseen seeds 88 s and 335 s. No call was missed. The target is out of this design's reach.
+**The result is at the line.** At `bc6fbe6e`, in the whole simulation, seeds 1 to 3 have medians of 84 s and 325 s, and three unseen seeds 84 s and 288 s. No call was missed. At `61b983e9` they were 90 and 362, and 88 and 335. Most of that gain in p99 may be luck: on many runs of gateways alone it is 2%, and the median is about 335 s. So another three seeds would be within 340 s only a little over half of the time. The target is out of this design's reach.
 
-Seed 23 broke the reach promise once, within an island: a status took 32.7 s to one phone. That phone's link ended at 999 s, four dials in a row failed, and the status came half a second after the fifth succeeded. So it looks like the mesh's luck with dials. I did not run that seed without gateways. Seed 1's idle load of 6.9% is calls that boats brought to a gateway in the last six minutes.
+Seed 1's idle load is calls that boats brought to a gateway in the last six minutes.
 
 ## The roofline
 
