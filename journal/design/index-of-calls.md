@@ -128,7 +128,7 @@ Through FUSE, an SOS waited all 15 s. Now one is saved and one is relayed meanwh
 | Read each page by a call just before it is touched | On paper. The system may drop it in between, and bbolt does not say which page is next. |
 | Lock the mapping in memory | On paper. That is 600 MB, and needs a privilege. |
 | The index in a process of its own | On paper. Every fold reads history, and a library cannot start one. |
-| Pebble, or SQLite with a row for each entry | See [the engine](#the-engine): 15 MB or 5 MB more, and look-ups seven to ten times as slow. Not built. |
+| Pebble, or SQLite with a row for each entry | See [the engine](#the-engine): 15 MB or 5 MB more, and look-ups seven to ten times as slow. Not built. Rows were [timed later](long-history.md#rows-in-place-of-blocks). |
 | **SQLite with a row for each block of entries** | Chosen. See [below](#sqlite-in-blocks). |
 | A B+ tree of our own that reads by calls | Built at `8fcd4423`, in about 670 lines. It cures the hang, and was not taken. |
 

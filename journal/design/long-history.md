@@ -1,0 +1,74 @@
+# A desk with a long history
+
+## The problem
+
+History is 10 million messages after 14 hours at 200 a second, with a million calls. At `d15e774e`:
+
+- A new desk's screen timed out for 540 s of a catch-up of 555. A live SOS took 311 s to show, and a triage 600 s.
+- With no index, a triage or a sign-on waited 124 s, and the orders 22 s.
+- One more trusted key stopped every page for 66 s, though it had signed nothing.
+
+## The causes, and what was done
+
+| Cause | Change | By itself |
+| --- | --- | --- |
+| The index got 64 messages, or one old message of a call, for each hold of the lock that a catch-up keeps busy. It had 12% of the CPU, with any number of threads. | `store.Plain` reads whole logs with no lock. It gives only an unbroken row of records that pass their checks, and leaves all else to the old path. So no rule about damage is written twice. | Not timed alone. With it the index keeps up with the catch-up, so the next two rows seldom act there. |
+| Messages were filed in order of arrival. | Past 20,000 behind, each step first looks through the latest for live SOS, or for notices. Filing was already free of order, and safe to repeat. | A live call shows at the first read (`TestALiveCallIsFiledAheadOfALongCatchUp`). |
+| Each reader took a step of 20,000 messages, and waited for the others'. | A step ends after any 3,000 while another reader waits. | Not timed alone. |
+| An act waited for all of history, in case of a join. | `index.ReadGroups` searches the unread part for one call and those joined to it, and files them out of turn. Nothing is older than a call that was heard live, so for those it searches next to nothing. A sign-on searches for all sign-ons, once. | With a million messages: a triage in 0.8 s, and the oldest call's in 1.7 s, where the whole took 11.5 s. |
+| That search parsed and hashed each message. | `Sift` looks at the bodies in place. | The oldest call's, from 1.7 s to 0.5 s. |
+| Orders were found by reading all of history. | The store's own list of them is filed first. | They show at the first read. |
+| A change of trust folded every closed call again, in one step. | Each call is linked under the keys that acted on it. Only those are folded, 2,000 a step. | A key that has signed nothing has no message read. |
+| It also searched all history for the new key's clock. | That is done only once the key has a notice. | The same. |
+| Each list passed over every call. | Open calls have their own tables, and ended ones a count. | See the figures. |
+
+The figures in that table are one run each, on a machine with two to four times its work.
+
+## Before and after
+
+A million messages, by `bench/desk` on seed 1. One run each, on a machine with three to five times its work. The mesh's own changes of that day are in the second column too.
+
+| | `36fe42f6` | `eeb7f85f` |
+| --- | --- | --- |
+| A catch-up's slowest screen | 22 s | 1.3 s |
+| Its slowest live SOS, and triage | 26 s, 19 s | 1.9 s, 1.7 s |
+| Its slowest triage of an old call | 51 s | 0.6 s |
+| Messages a second | 7,500 | 14,300 |
+
+| | `36fe42f6` | `5c793151` |
+| --- | --- | --- |
+| With no index: the screen, and the orders | 16 s, 11 s | 0.14 s, 0.12 s |
+| A triage or a sign-on then | 33 s | 0.6 to 0.8 s |
+| The screen after one more key | 16 s | 0.07 s |
+
+The current figures are in [what a node costs](../../docs/engineer/node-cost.md#a-desk-and-a-shelter).
+
+## Not chosen
+
+- **To pace the catch-up by the index.** The index is the faster of the two once it can read.
+- **To skip to the end, and read the gap backwards.** Live calls lie scattered through a catch-up, which brings the most useful first.
+- **To sign on at once, and mend it afterwards.** A sign-on must outrank the crew's last, whose number may be from before the clock was set back. That takes a second pass and a record that outlasts a crash. The search is exact.
+- **To keep every key's clock,** in place of the search for one. That is a table of 40,000 entries on every phone, for an event that is rare at a desk.
+- **To answer one call's `GET` early.** Its code and its receipts rest on other calls and words. The desk's screen reads the board, which says that it is reading.
+
+## What still grows with history
+
+- A rebuild reads all of it, and the report, the export, the feed, a sign-off and a call's code wait for that.
+- An act on an old call and the first sign-on search it, during a rebuild only.
+- The list of ended calls passes over those, and so does a search for a check-in that finds one.
+- A newly trusted key that has sent a notice, and was never heard live, has all of history searched for its clock. The pages go on meanwhile.
+
+## Rows in place of blocks
+
+`bench/rows` gives both the same million calls, of which nine in ten end, on one thread. The rows have an index by id, and two for open calls, with 64 MB of SQLite's cache. The blocks have none.
+
+| One run, on a machine with nine times its work | Blocks | Rows |
+| --- | --- | --- |
+| To fill | 45 s | 43 s |
+| A call by its id | 31 µs | 15 µs |
+| To count the grave calls, for which the rows have an index | 15 ms | under 1 ms |
+| A pass that reads each open call's row | 33 ms | 744 ms |
+| A search of the open calls | 23 ms | 221 ms |
+| The file | 214 MB | 322 MB |
+
+**The blocks stay.** The earlier guess, that rows would make look-ups seven times slower, was wrong: they are faster. But every list is a pass. A call's stage depends on the time, its wait on clocks, and its place on joins and floods, so no index gives the order. Rows would also keep the overlay of changes in memory, which lets a full or hung disk change no answer, and would lose the checksums. They would spare only the splitting of blocks, about 200 lines. A table of open calls that covers every column was not tried, nor was the whole index built on rows.
