@@ -26,6 +26,9 @@ These commits are in main's history, but none of their changes is in its files. 
 | Work | Base | Commit | What it waits for |
 | --- | --- | --- | --- |
 | [Room and pulls among throttled relays](design/slow-phones.md#what-is-next) | `1f49ab98` | `6b3c2d43` | A drill with one machine whose wake-ups are dear |
+| [Throttled nodes](design/slow-phones.md) | `e29e7d24` | `79832b60` | The sweeps, the tests of real nodes, and a reading of its change to the promises |
+| [Pooled credit](design/credit.md) | `5a3bf6d3` | `83c7be1a` | Real reports of room, and no refusals where there is room. Its first commit is an earlier backbone |
+| [A backbone with waves](design/backbone.md) | `fc470adf` | `fa466935` | Credit, its deletions, and two broken runs on Bluetooth |
 | [Credit on every medium](design/credit.md#credit-on-every-medium) | `20066086` | `f1ba4e8f` | No refusals on unshared radios that have room, and the random worlds |
 
 ## Every design note
