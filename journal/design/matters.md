@@ -61,3 +61,11 @@ On a machine with no core to spare, `bench/relay -bytes 30 -mbit 10000 fill` gav
 - The search can still bring a call a moment before a claim of the same second, or one from a slower clock. At 20 Mbit/s that was 11 to 17 calls in a run, and at 100 kbit/s at most one.
 - A phone that returns shows its old calls as it left them until their ends come, which is first of all.
 - A start under a lower limit gives up files before any list exists. It spares the pieces, but not open calls in other files.
+
+## Not yet measured
+
+- **`bench/days -village` has never run to its end,** so its newcomer has never been checked. It needs over 20 minutes of CPU, and two runs on a starved machine were stopped.
+  With twelve nodes and a desk of no limit, the first two days cost 821 and 1,092 µs for each message and phone, idle ticks included, and the heap was 19 and 30 MB.
+  With today's seven nodes the first day cost 964 µs and 13.5 MB, and the second was dearer too. Disks have room for part of the first day, so only the third can show whether cost goes on growing.
+- **Histories of 10 million:** a newcomer of 200 MB (`bench/behind full`), the time of a whole catch-up, and a cold relay.
+- **What the threads for signatures gain** on a machine with idle cores. If that is little, they are not worth their memory.
