@@ -26,9 +26,6 @@ These commits are in main's history, but none of their changes is in its files. 
 | Work | Base | Commit | What it waits for |
 | --- | --- | --- | --- |
 | [Room and pulls among throttled relays](design/slow-phones.md#what-is-next) | `1f49ab98` | `6b3c2d43` | A drill with one machine whose wake-ups are dear |
-| [Throttled nodes](design/slow-phones.md) | `e29e7d24` | `79832b60` | The sweeps, the tests of real nodes, and a reading of its change to the promises |
-| [Pooled credit](design/credit.md) | `5a3bf6d3` | `83c7be1a` | Real reports of room, and no refusals where there is room. Its first commit is an earlier backbone |
-| [A backbone with waves](design/backbone.md) | `fc470adf` | `fa466935` | Credit, its deletions, and two broken runs on Bluetooth |
 | [Credit on every medium](design/credit.md#credit-on-every-medium) | `20066086` | `f1ba4e8f` | No refusals on unshared radios that have room, and the random worlds |
 
 ## Every design note
@@ -39,7 +36,7 @@ These commits are in main's history, but none of their changes is in its files. 
 
 - [Where the time goes](design/where-the-time-goes.md). As of `d15e774e`.
 - [40,000 real processes, with throttled nodes](design/full-size-throttled.md). As of `ab5a61ca`.
-- [A path for each link, and one admission](design/path-and-room.md). Agreed, and being built.
+- [A path for each link, and one admission](design/path-and-room.md). Holds. Radios that share no air still have the older gate.
 - [The first choices](design/first-version.md). Holds, but for the store and admission.
 - [What the fixes after `8177236a` cost](design/cost-of-correctness.md). As of `ffaca6a9`.
 - [Splitting the node into parts](design/node-parts.md). Holds.
@@ -135,6 +132,7 @@ These commits are in main's history, but none of their changes is in its files. 
 
 ### Calls, notices and screens
 
+- [What a desk says by itself](design/follow-ups.md). Holds.
 - [A message says what its writer had seen](design/calls.md). Holds.
 - [Words of two desks that cross](design/crossed-words.md). Holds.
 - [The index on disk](design/index-of-calls.md). Holds, with SQLite in place of bbolt.
