@@ -64,14 +64,15 @@ The testers were models, and so were the authors.
 
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
-| In a mesh of 1,500 nodes or more, or of up to 250, status that is saved where the air is quiet can choke a crowd further on, and come minutes late | `TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands` | [Fixed between those sizes](bugs/far-crowd.md). Among 1,576 that fix left 1 seed of 10 late, against 3 of 6, and took `tidewater-mixed`'s p99 from 19 to 25 s. Among 245 the bug did not show. |
+| In a mesh of 1,500 nodes or more, or of up to 250, status that is saved where the air is quiet can choke a crowd further on, and come minutes late | `TestKnownBugWordOfAFarCrowdHoldsNoStatusAmongThousands` | [Fixed between those sizes](bugs/far-crowd.md). Among 1,576 that fix left 1 seed of 10 late, against 3 of 6, and took `tidewater-mixed`'s p99 from 19 to 25 s. Among 245 the bug did not show. **[Credit may have made it worse](design/credit.md#in-the-mesh):** among 1,576 phones, 2 seeds of 3 broke reach with it, and 1 of the same 3 just before. |
 | [A full hub with one link](bugs/full-hub-with-one-link.md) passes a long history on slowly: 6,000 messages took 80 s to reach six desks | `TestKnownBugFerryPassesALongHistoryOnLate` | Each load of 1,536 waits for a round of turns. Larger loads would make [live SOS late again](bugs/ferry-makes-live-sos-late.md). |
 | [Hubs in series](bugs/hubs-in-series.md) are late on 9 seeds of 100 | `TestKnownBugHubsInSeriesAreLate` | A link between hubs that is worth less cured that, and made `rooftops` and `aachen` worse. |
 | [`aachen`](bugs/hubs-in-series.md) breaks reach | `TestKnownBugAachensWorstHubsAreLate` | Turns in order cannot keep it there. |
 | [A hub with more dependants than slots](bugs/hub-on-long-path.md) is late at round trips of 2 s and more | `TestKnownBugHubOnALongPathIsLate` | Other lengths of turn did not help. A shorter dial needs a new handshake. |
 | [Twelve desks at a forgetful hub](bugs/desk-behind-forgetful-hub.md) can take over a minute to get several boats' older SOS. They say `catching_up` meanwhile | `TestKnownBugManyDesksBehindAForgetfulHubAreLate` | At a busy hub with three links, [one desk waited 13 minutes](design/tests-of-luck.md#what-the-draws-found), on 1 draw of about 100. No test sets that off. |
 | [`tidewater-air`](design/long-valley.md#what-is-left) refuses 10.2 to 18% of status, where the aim is 10%, and broke `reach` 34 times in one run of three | `TestKnownBugHeavySendersLeaveALongValleyIdle`, for the refusals, in a model of the gates | [A fair rate that follows sooner](design/unused-room.md) gained little there, slowed SOS, and saved more than fits. [Four causes of late status](design/stragglers.md) are mended, and the valley has not been run since. One run takes 90 core-minutes. |
-| [`town-air-full`](design/stragglers.md) misses a bound in 2 runs of 3. A link's patience has no bound, ages run 4 to 6 s short, and about 20 phones of 4,000 measure their radio far too low | no test | New seeds 401 and 402 broke no promise. |
+| [`town-air-full`](design/stragglers.md) missed a bound in 2 runs of 3 before credit. A link's patience has no bound, ages run 4 to 6 s short, and about 20 phones of 4,000 measure their radio far too low | no test | With credit, seeds 301 to 303 broke no promise. |
+| On shared air the valley refuses status that it has room for after a step in its load, and [a sudden overload of air that has never been full](design/credit.md#what-is-next) breaks reach | no test | 800 a second on 12 channels broke promises under the gate too. |
 | [After ten minutes away on phones' Bluetooth](design/return.md#pockets), phones whose only way in is a boat get history late. One valley in seven has such phones, and four of five of those break reach | `TestKnownBugReturnOnPhoneBluetoothIsLate` | Pacing the boat gained them 5 s and cost it 8 s. Link them in a chain, and give the boat fewer links. New seeds 501 to 503 broke no promise. |
 | [Full Bluetooth between phones](design/shared-air.md) sometimes breaks reach | `TestKnownBugFullPhoneBluetoothBreaksReach` | SOS alone nearly fill it, and are late in about 1 draw of 100. |
 | With a sixth more messages, `bluetooth-boats` [heals late](bugs/late-worlds.md) | `TestKnownBugBluetoothBoatsHealLate` | |
