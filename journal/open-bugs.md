@@ -110,6 +110,7 @@ The testers were models, and so were the authors.
 | A neighbour can confirm a message falsely, or call an SOS old | `TestKnownBugNeighbourCanMakeAMessageSeemPassed`, `TestKnownBugNeighbourCanSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
 | [Keys that a neighbour only names](bugs/named-keys.md) push older real ones out of a full node's memory | `TestKnownBugKeysThatANeighbourOnlyNamesPushOutRealOnes` | A bound on them had a full node fetch more than it can keep. Forget missed keys in a span of their own. |
 | [A surrounded phone](bugs/surrounded-among-few.md) waits for the next message, if the honest ones that it meets late have restarted, or got the last message late themselves | `TestKnownBugSurroundedPhoneDoesNotCallOneThatGotAMessageLate` | Their marks are often of messages that the node has and cannot find by a mark. |
+| A node that claims to be a narrow only way can leave the whole mesh 200 bytes a second of status. The floor was a fiftieth of a radio | `TestFalseWordOfNoRoomLeavesTheFloor` holds the floor, and is no known-bug test | [A real line of 5 kbit/s](design/thin-lines.md) looks the same, and there the promise of reach wins. |
 | A neighbour can make a node say that it has caught up, or take most of a slow radio by false need. Beacons can be forged or flooded, and hide up to 7% of single messages. A new address escapes a ban, a phone can relay a whole link, and strangers can drain batteries | no test | [Notes](design/strangers.md). |
 | A shelter that has nearly reached its `--max-bytes` refuses a crowd behind one router up to 160 KB early | `TestKnownBugACrowdBehindOneRouterIsRefusedWhileThereIsRoom` | [Notes](bugs/router-refused-early.md). |
 | Past 1,024 connections to the API, new readers are turned away. Sends get in | `TestKnownBugReadersBeyondTheCapAreClosed` | [Some cap is needed](bugs/crowd-starves-readers.md). |
@@ -143,6 +144,7 @@ These miss an aim for speed, and break no promise.
 
 ## Reported, and not yet looked at again
 
+- Since [credit](design/credit.md), a told price of under 8 steps no longer holds status back, and a piece that has broken off a far crowd stays slow. An independent reader found that three tests of `node/signal_test.go` fail with their earlier inputs, which were changed to fit. That may be why a large `far-crowd` broke reach on two seeds of three, against one.
 - On a machine with 400 to 700 runnable threads and a slow disk, the outside check [broke](design/sealed.md) `copies`, `passed`, `prompt` and `reach` in every run, and `current`, `feed` and `answers` once. Several page tests timed out. Released code was not run beside them, so throttling may have a part in it. `copies` allows 1 s for a new key, which takes about ten syncs.
 - While a newcomer took in a million messages on a busy machine, its neighbour refused 130 of 810 status. A processor's room is the suspect.
 - [What matters first](design/matters.md): a start under a lowered limit can drop open calls, and a full phone that never gets a call's end keeps it as open. In the village of 72 hours, which has never run to its end, a message cost more on the second day.

@@ -209,6 +209,8 @@ That parent's own queue was short, so it charged no toll. One other message took
 - **That a tree which churns needs more inertia.** Sizes on the backbone swing by hundreds each second, yet every brake made it worse. Links must follow the signals, and leave full channels.
 - **That the small worlds' late phones were the valley's.** The toll gained in those, and left the valley's wait to be pulled at 6.4 s.
 
+An independent reader found that the test of what yields on full air fails with its earlier inputs: a wait of 80 ms, for 250 now, and ages of 8 s, for 20. Then 1,000 young status go, where 250 were allowed. That is the hundredfold room for status above.
+
 ## Not built
 
 **A backbone with a distance of its own.** The guess was that leaves' fares hide short cuts from the trunk. But once a trunk pays little on roads, its links there are 84 to 87 m, and the rate halves at 91.

@@ -42,7 +42,9 @@ func TestHandheldsSOSBecomesACallAndTheAnswerGoesBack(t *testing.T) {
 	ann.Move(38.3141, -76.4217, 16)
 	ann.Type(1, "Sosa here, all well")
 	ann.Type(1, "sos! Two on the roof")
-	reads(t, ann, " SOS") // that it is saved, or that the desk has it
+	if first := reads(t, ann, " SOS"); !strings.Contains(first, "Your SOS is saved") && !strings.Contains(first, "has your SOS.") {
+		t.Errorf("the first answer is %q", first)
+	}
 	await(t, "the desk had the call", func() bool { return len(desk.calls()) > 0 })
 	c := near.calls()[0]
 	if c.First.Text != "sos! Two on the roof (Unsigned: a Meshtastic text from Ann's radio !00000a11)" || c.First.Sealed != "" || c.First.Verified != "" ||

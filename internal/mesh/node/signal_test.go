@@ -198,7 +198,7 @@ func TestStatusGrowsSlowlyOnWordOfAFarCrowd(t *testing.T) {
 	}
 	free, _ := saved(0, false)
 	for _, breaks := range []bool{false, true} {
-		if first, later := saved(math.MaxUint8, breaks); 3*first > 2*free || later < 5*first != breaks { // a piece owes all that it saves
+		if first, later := saved(math.MaxUint8, breaks); first == 0 || later < first || 3*first > 2*free || later < 5*first != breaks { // a piece owes all that it saves
 			t.Errorf("%d were saved in 5 s and %d in the next 20, against %d in 5 s with no crowd. It has broken off: %t", first, later, free, breaks)
 		}
 	}
