@@ -26,20 +26,19 @@ The figures in that table are one run each, on a machine with two to four times 
 
 ## Before and after
 
-A million messages, by `bench/desk` on seed 1. One run each, on a machine with three to five times its work. The mesh's own changes of that day are in the second column too.
+Two million messages, by `bench/desk` on seed 42. One run each, on 32 cores and one disk that about ten such runs shared. The mesh's own changes are in the second column too. The rate is owed to those, which check signatures on several cores.
 
-| | `36fe42f6` | `eeb7f85f` |
+| | `36fe42f6` | `fa5fb1c0` |
 | --- | --- | --- |
-| A catch-up's slowest screen | 22 s | 1.3 s |
-| Its slowest live SOS, and triage | 26 s, 19 s | 1.9 s, 1.7 s |
-| Its slowest triage of an old call | 51 s | 0.6 s |
-| Messages a second | 7,500 | 14,300 |
+| A catch-up's slowest screen | 71 s | 1.7 s |
+| Its slowest triage of a live call, and of an old one | 148 s, 93 s | 2.4 s, 1.0 s |
+| Messages a second | 13,300 | 27,800 |
+| With no index: the screen, and the orders | 9 s, 8 s | 0.4 s, 0.8 s |
+| A triage or a sign-on then | 35 s | 0.4 to 0.7 s |
+| The whole rebuild | 35 s | 20 s |
+| The screen after one more key | 20 s | 0.05 s |
 
-| | `36fe42f6` | `5c793151` |
-| --- | --- | --- |
-| With no index: the screen, and the orders | 16 s, 11 s | 0.14 s, 0.12 s |
-| A triage or a sign-on then | 33 s | 0.6 to 0.8 s |
-| The screen after one more key | 16 s | 0.07 s |
+**Two aims are missed in a catch-up of 10 million.** The slowest live SOS took 2.4 to 2.9 s to show, for an aim of 2. The slowest triage took 4.7 to 6.5 s, for an aim of 1, though the median was 0.15 to 0.6. The cause was not traced. One suspect is that a step which has filled its memory waits for the index's save while it holds the turn. Another is the shared disk's syncs. Both runs of a new desk were stopped at their time limits, with 89% and 96% fetched. A desk that had been away an hour finished, in 29 s, with the right ids and counts.
 
 The current figures are in [what a node costs](../../docs/engineer/node-cost.md#a-desk-and-a-shelter).
 

@@ -34,4 +34,4 @@ The first two rows have pages in Python, in four processes. Those are themselves
 | Server-sent events, or WebSocket | The same goroutines, and a second way to give a board. |
 | A higher cap on connections | It raises the worst case of memory for every client. Parked ones are counted apart instead. |
 
-The current figures are in [what a node costs](../../docs/engineer/node-cost.md#a-desk-and-a-shelter).
+At `36fe42f6`, `bench/desk crowd` had its slowest SOS saved in 37 s, 24,215 requests failed, and the order reached 3,890 pages. The current figures are in [what a node costs](../../docs/engineer/node-cost.md#a-desk-and-a-shelter).
