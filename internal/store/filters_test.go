@@ -2,10 +2,16 @@ package store
 
 import (
 	"testing"
+	"testing/synctest"
 )
 
+// In real time, a busy machine would pass for a disk that hangs, and the store would refuse messages.
 func TestRestartedRelayStopsReadingItsLedgerForEachNewMessage(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, restartRelay)
+}
+
+func restartRelay(t *testing.T) {
 	const held, counted = 20_000, 500
 	folder, all := flooded(), flood(held+filterAfter+1+counted, 200, 50)
 	p := newPhone(t, openLimited(t, folder, 16<<20))
