@@ -83,7 +83,7 @@ On Bluetooth the gate still rules, and two seeds each of `phone-village` and `ph
 **The valley's status waits for credit after the boats' step,** up to 14 s. Its load goes from 45 to 105 KB/s at once, while the air costs under 1.2 s. The room was twice the load, but the purses paid only 60% of it:
 three quarters went by use to the pools that had been sending, and the boats were in others. The room then grew by a tenth each 3 s, since a mean over a valley's lag is slow.
 
-[The manual](../../docs/engineer/performance.md#on-shared-air) has the figures after those changes. `town-air` 301 took 25.1 s with the gate, and 5.3 with credit. `mixed-town` 201 and 202 gave the same figures as the gate. The quarter on 12 channels at 200 a second, seed 1, went from 1.0% refused to none. **The valley has no figure after them:** its one run was cut off by a time limit.
+[The manual](../../docs/engineer/performance.md#on-shared-air) has the figures after those changes. `town-air` 301 took 25.1 s with the gate, and 5.3 with credit. `mixed-town` 201 and 202 gave the same figures as the gate. The quarter on 12 channels at 200 a second, seed 1, went from 1.0% refused to none. In the valley, on seed 301, a status still waits 12 s for credit at p99. That is what keeps it from 20 s.
 
 **The large `far-crowd` may be worse.** Among 1,576 phones, seeds 201 to 203 broke reach on none with the gate at `20066086`, on one with the gate just before credit, and on two with credit. That bug was open, at 3 seeds of 6, so three seeds cannot tell luck from harm.
 In a trace of 201, most phones had side lanes and went by the gate throughout. Why its run differs from the gate's at all was not traced: pieces that lose their side lanes go by credit, and no longer have the gate's rule for a far crowd.
@@ -179,7 +179,7 @@ Figures are the model's valley on seed 1, as the worst queue at a load of 4, and
 
 ## What is next
 
-1. **Run the valley, and the large `far-crowd` on 20 seeds** with and without `93e8823d`. Its farms know of the crowd, so credit could mend it, once one slow phone's word can be told from a crowd's. The gate's rule `priced` has lost its test, since that mesh now goes by credit.
+1. **Run two more valleys, and the large `far-crowd` on 20 seeds** with and without `93e8823d`. Its farms know of the crowd, so credit could mend it, once one slow phone's word can be told from a crowd's. The gate's rule `priced` has lost its test, since that mesh now goes by credit.
 2. **The valley's step.** Its room must double in a few seconds, and only air that tells its load under a price of zero can make that safe. A phone's wait for air, before `usualDelay` is taken off, may do.
 3. **A steady 75 a second in the town** is 45 KB/s, and the dearest air then costs 1 to 4 s. Letting the room grow to a price of 3 refused 16% and not 24%, but took the full town's SOS from 5.7 to 9.6. The air has to carry more first.
    One hot spot of a few phones sets that price. A price that a tenth of a town shares would be steadier.
