@@ -151,6 +151,7 @@ These miss an aim for speed, and break no promise.
 - Leads on sealing, model-labelled: the desk's **Take a call** says that a name is private, but has no field for one. The help point's form does not say that a name is sealed. A new desk waits a minute for earlier keys. `export --near` misses a hidden place.
 - [An emptied file of SOS in an upgraded folder](design/scripts-across-link-versions.md#a-wrong-guess-and-a-lead), which no neighbour can replace, is not counted in `damaged` or `given_up` within 45 s.
 - Since [the node measures its medium](design/medium.md), and not traced: `surge` heals later.
+- With paths, throttled nodes and waves, seed 1 of `tidewater-mixed` went from 13.7 to 15.5 s, and `tidewater-heavy` from 10.1 to 9.3 s. One run each cannot tell a draw from a slower mesh.
 - `tidewater-mixed` [went from 14.7 to 19.3 s](design/heavy-valley.md#the-whole-valleys), in one run each. Its tail is probably [that of its unluckiest slow phone](design/plentiful-air.md#tidewater-mixed). `town` 11003 took 2.6 s, where other seeds take 1.
 - Real processes at 22 to a core, and new seeds of the three `tidewater` valleys. `long-absence` 903, and `town` 2701 at 1,300 a second, kept every promise at `589ba4c`, and `tidewater-heavy` 7310 did at `e3c66b8`.
 - A node of `04a729d` does not say why it cannot link. Off Linux, [a drill's backup](bugs/drill-backup-of-running-node.md) does not wait for its node to stop.
