@@ -32,6 +32,10 @@ func (b *Broadcast) TellAges(s link.Slot, keys []message.Key, worthTelling time.
 
 // dateOffer gives the time and the word for the ith key that a neighbour has named, by the age that it told.
 func (b *Broadcast) dateOffer(s link.Slot, i int, key message.Key, word gossip.Word) (time.Duration, gossip.Word) {
+	if word == gossip.AnnouncedOld && b.Medium.Crowded() { // it is probably of the same backlog as the last
+		letIn := b.flow.OldDue() - wire.BacklogFor + sendqueue.LetInAfter(key)
+		return min(max(letIn, b.Now-sendqueue.YieldFor), b.Now), word
+	}
 	ages := b.slots[s].ages
 	if i >= len(ages) {
 		return b.Now, word
@@ -70,6 +74,9 @@ func (b *Broadcast) lackedSince(s link.Slot) time.Duration {
 		return b.Now
 	}
 	_, since := b.Views.Peer(s)
+	if b.Medium.Crowded() {
+		return min(since, b.Queue.BackAt(b.Now, s))
+	}
 	return since
 }
 

@@ -126,6 +126,9 @@ func (c *CatchUp) Review() {
 // A node that is short of room cannot wait, since each search also seeks what it has had to pass over.
 func (c *CatchUp) recheckSpacing() time.Duration {
 	spacing := c.Stretch(recheckEvery)
+	if c.Medium.Crowded() && !c.Resting { // each takes a dozen bursts of everybody's air
+		spacing *= 4
+	}
 	if c.HasRoom() && (c.lacking != 0 || c.Now < c.broadcast.BacklogAt()+recheckEvery/2) {
 		const relisted = 4 * wire.MaxKeys
 		spacing = max(spacing, min(c.Queue.Airtime(part.VainShare*relisted*part.KeyBytes), wire.MaxAge))

@@ -66,3 +66,6 @@ func (f *Flow) reviewHurry(queued sendqueue.Delays) {
 
 // NoteOld takes the birth of an old message that a link has brought.
 func (f *Flow) NoteOld(born time.Duration) { f.lastDue = born + wire.MaxAge }
+
+// OldDue is the deadline of the last of those.
+func (f *Flow) OldDue() time.Duration { return f.lastDue }

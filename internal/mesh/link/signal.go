@@ -7,6 +7,8 @@ import "math"
 const (
 	// At edgeDBm a radio is down to its slowest rate. Each foldDB more divides the excess air by e.
 	edgeDBm, foldDB = -89, 4.2
+	// A link may work for beyondDB less, with many retries.
+	beyondDB = 3
 	// Most phones in range are far, so one strong reading is probably luck, by about luckDB.
 	luckDB = 10
 )
@@ -22,9 +24,9 @@ func (g Signal) With(other Signal) Signal {
 	return g
 }
 
-// Length is the air that a byte can be expected to take beyond the least: 0 nearby, and 1 at the
-// edge of range or with no readings.
+// Length is the air that a byte can be expected to take beyond the least: 0 nearby, 1 at the slowest
+// rate, and a third more at the edge of range or with no readings.
 func (g Signal) Length() float64 {
-	margin := max(g.DBm-luckDB/g.Readings-edgeDBm, 0)
+	margin := max(g.DBm-luckDB/g.Readings-edgeDBm, -beyondDB)
 	return 2 / (1 + math.Exp(float64(margin)/foldDB))
 }

@@ -120,3 +120,12 @@ func TestWordOfFullAirDoesNotKeepItselfAlive(t *testing.T) {
 		t.Errorf("an hour later, crowding is %.2f", m.Crowding())
 	}
 }
+
+func TestDensityFollowsTheCensusInSteps(t *testing.T) {
+	m := medium.New(1, 20_000_000)
+	for _, c := range []struct{ phones, density float64 }{{0, 1}, {40, 0}, {66, 0}, {97.5, 0.5}, {102, 0.5}, {300, 1}} {
+		if m.SetCensus(c.phones); m.Density() != c.density {
+			t.Errorf("among %v phones the density is %v", c.phones, m.Density())
+		}
+	}
+}

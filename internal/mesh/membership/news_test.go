@@ -23,7 +23,7 @@ func TestStarvedPhoneReplacesAllButOneOfItsFalseChildren(t *testing.T) {
 func TestPhoneOnFullAirWaitsLongerBeforeItIsStarved(t *testing.T) {
 	eachRig(t, 4, func(r *rig) {
 		r.neighbours(asParent, asSpare, asSpare, asSpare)
-		r.tree.SetLoad(r.now, tree.Load{Crowding: 1, Interval: 2 * time.Second})
+		r.tree.SetLoad(r.now, tree.Load{Scarcity: 1, Interval: 2 * time.Second})
 		crowd := naming(7, several(20, wire.SpareLink, r.kin)...)
 		r.scans(8, crowd...)
 		r.want(r.reasons[reason.DialStarved] == 0, "it has taken delay for failure")

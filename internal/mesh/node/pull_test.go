@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/sendqueue"
 	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
@@ -71,7 +72,7 @@ func TestParentMayStallLongerOnCrowdedAirBeforeOthersAreAsked(t *testing.T) {
 	other.amend = func(a *wire.Advert) { a.Distance = 1000 }
 	r.run(settled)
 	r.stream(parent, 10*time.Second)
-	if took := r.timeToGet(other.offer(wire.TypeHaveFresh, 1), func() { r.run(step) }); took < time.Second || took > 2*time.Second {
+	if took := r.timeToGet(other.offer(wire.TypeHaveFresh, 1), func() { r.run(step) }); took < sendqueue.Below.Silence() || took > time.Second {
 		t.Errorf("it was pulled after %v", took)
 	}
 }

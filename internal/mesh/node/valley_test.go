@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/radio"
 )
@@ -64,30 +63,4 @@ func (r *rig) hearCrowd(phones int) {
 		scan.Sightings = append(scan.Sightings, radio.Sighting{Peer: radio.Addr(1000 + i), Beacon: beacon.Fit(32)})
 	}
 	r.node.Radio(r.now, &scan)
-}
-
-func TestOnSharedAirOnlyALongBusyTrunkHasPulses(t *testing.T) {
-	for name, c := range map[string]struct {
-		depth, height uint32
-		messages      int
-		watched       bool
-	}{
-		"a valley's trunk": {200, 100, 2, true},
-		"an idle one":      {200, 100, 0, false},
-		"a branch of it":   {200, 10, 2, false},
-		"a town's trunk":   {40, 30, 2, false},
-	} {
-		r := newRig(t, wifi)
-		parent, child := r.crowdedParent(c.depth, new(uint8)), r.link(wire.Child)
-		child.amend = func(a *wire.Advert) { a.Height, a.Period = c.height, 2 }
-		up, down := parent.promises(), child.promises()
-		for r.run(settled); r.now < settled+5*time.Second; r.run(100 * time.Millisecond) {
-			parent.pushAged(c.messages, 0)
-		}
-		for _, gap := range []time.Duration{*up, *down} {
-			if gap == 0 || c.watched && gap > time.Second || !c.watched && gap != link.Unwatched {
-				t.Errorf("%s is promised a frame every %v", name, gap)
-			}
-		}
-	}
 }

@@ -105,7 +105,7 @@ func (q *Queue) drain(now time.Duration, slot link.Slot) {
 		if m := q.node.Get(e.key); m != nil {
 			b.clock = max(b.clock, b.starts[c])
 			b.starts[c] = b.clock + int64(q.sizeOn(o, m))*weights[freshSOS]/mark.Or("class-weights", o.weight(c), weights[freshSOS])
-			q.write(now, slot, c, m, e.Stamp)
+			q.write(now, slot, c, m, &e)
 			if e.from == link.None || e.from == slot {
 				q.node.Sent(now, slot, e.key)
 			}
@@ -125,9 +125,12 @@ func (q *Queue) pick(now time.Duration, slot link.Slot) (class, bool) {
 		if b.queues[c].empty() {
 			continue
 		}
+		if o.role != Free && !c.fresh() {
+			b.queues[c].favourEarliest()
+		}
 		// A message that was asked for has not been read yet, and is probably like the last.
 		bytes := cmp.Or(int(b.queues[c].peek().bytes), o.lastBytes, message.TypicalBytes)
-		switch due, earliest := q.paceAt(o, c, bytes); {
+		switch due, earliest := q.paceAt(now, o, c, b.queues[c].peek(), bytes); {
 		case now < earliest:
 			q.earlyAt, q.due = min(q.earlyAt, earliest), min(q.due, due)
 		case next == classes && !q.hasRoom(now, slot, c, bytes):

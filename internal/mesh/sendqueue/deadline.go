@@ -60,6 +60,14 @@ func (o *outlet) backlogDue() time.Duration {
 	return due
 }
 
+// BackAt is when a neighbour came back from an absence, or link.Never if what it missed or brought is past its deadline.
+func (q *Queue) BackAt(now time.Duration, slot link.Slot) time.Duration {
+	if a := q.outlets[slot].Absence; a.Due(now) != link.Never {
+		return a.End
+	}
+	return link.Never
+}
+
 // LatePushes is the links whose old pushes are short of time, as of the last Measure.
 func (q *Queue) LatePushes() (links link.Set) {
 	for _, slot := range q.order {

@@ -14,10 +14,11 @@ import (
 type entry struct {
 	key message.Key
 	Stamp
-	turn   uint64 // its place in its lane: round<<32 | arrival; zero until its origin's next is known
-	origin uint32
-	bytes  uint16 // zero for a message that was asked for
-	from   link.Slot
+	turn    uint64 // its place in its lane: round<<32 | arrival; zero until its origin's next is known
+	origin  uint32
+	bytes   uint16 // zero for a message that was asked for
+	from    link.Slot
+	undated bool // its age gives no deadline: the node has forgotten that, or only this neighbour has missed it
 }
 
 // turnAt places messages in the order of some time of theirs.
@@ -70,6 +71,17 @@ func (q *fairQueue) favourAsked() {
 	if q.lanes[oldest].heap[0].asked() {
 		q.cursor = oldest - 1
 	}
+}
+
+// favourEarliest gives the next turn to the lane whose first message has the earliest.
+func (q *fairQueue) favourEarliest() {
+	earliest := 0
+	for i := range q.lanes {
+		if q.lanes[i].heap[0].turn < q.lanes[earliest].heap[0].turn {
+			earliest = i
+		}
+	}
+	q.cursor = earliest - 1
 }
 
 func (q *fairQueue) pop() entry {

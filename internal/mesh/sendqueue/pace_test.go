@@ -7,7 +7,6 @@ import (
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/sendqueue"
-	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
 func TestPacedBacklogSharesWakeUpsAndLosesNoCredit(t *testing.T) {
@@ -48,80 +47,6 @@ func TestSpacedBacklogWaitsForAGapUnlessItIsInAHurry(t *testing.T) {
 		r.push(1, message.Status, old, 1, 1)
 		if r.finish(); len(r.ends[0].got) != 1 || r.now-start != time.Duration(c.gap)*r.Airtime(len(m.Raw)) {
 			t.Errorf("%+v: %d went, after %v", c, len(r.ends[0].got), r.now-start)
-		}
-	}
-}
-
-func TestOnFullAirOnlySOSNeverYieldsAndTheRestGainWithAge(t *testing.T) {
-	const messages, wait = 1000, 80 * time.Millisecond
-	sent := func(kind message.Kind, age time.Duration) int {
-		r := onFullAir(t, wait)
-		r.push(messages, kind, age, 1, 1)
-		for end := r.now + 4*time.Second; r.now < end; {
-			if r.SetCredit(0, 0); !r.step() { // as each tick does
-				break
-			}
-		}
-		return len(r.ends[0].got)
-	}
-	sos, young, held := sent(message.SOS, fresh), sent(message.Status, fresh), sent(message.Status, 8*time.Second)
-	backlog, due := sent(message.Status, wire.FreshFor), sent(message.Status, old-10*time.Second)
-	if sos < messages || young > messages/4 || held < 4*young || backlog == 0 || backlog > young || due < 2*backlog {
-		t.Errorf("it sent %d SOS; %d young status and %d held up; %d old ones and %d nearly due", sos, young, held, backlog, due)
-	}
-}
-
-func TestBacklogCrossesFullAirOnATrunk(t *testing.T) {
-	sent := func(beyond uint32) int {
-		r := onFullAir(t, 40*time.Millisecond)
-		r.SetBeyond(0, beyond)
-		r.push(1000, message.Status, wire.FreshFor, 1, 1)
-		for end := r.now + 4*time.Second; r.now < end && r.step(); {
-			r.SetCredit(0, 0)
-		}
-		return len(r.ends[0].got)
-	}
-	if leaf, branch, trunk := sent(0), sent(12), sent(100); leaf == 0 || branch > 3*leaf || branch > 250 || trunk < 1000 {
-		t.Errorf("it sent %d to a leaf, %d on a branch and %d on a trunk", leaf, branch, trunk)
-	}
-}
-
-// onFullAir is a rig in a crowd whose frames wait so long.
-func onFullAir(t *testing.T, wait time.Duration) *rig {
-	r := newRig(t, wifi)
-	for frame := range time.Duration(50) {
-		timing := wire.AppendTiming(nil, wire.Timing{Wait: wait, LinkWait: wait})
-		if err := r.air.OnTiming(r.now+min(frame, 1)*wait, 0, timing[1:]); err != nil {
-			t.Fatal(err)
-		}
-	}
-	r.air.Review(time.Second, r.Rate(), 60)
-	r.SetCredit(0, 0)
-	return r
-}
-
-func TestLinkWaitsOutItsGapOnlyToFillABurst(t *testing.T) {
-	for name, c := range map[string]struct {
-		wait     time.Duration
-		beyond   uint32
-		messages int
-		goes     bool
-	}{
-		"a few for a leaf":    {25 * time.Millisecond, 0, 3, false},
-		"a few for a trunk":   {25 * time.Millisecond, 60, 3, true},
-		"a burst for a leaf":  {25 * time.Millisecond, 0, 30, true},
-		"a burst that yields": {80 * time.Millisecond, 0, 30, false},
-	} {
-		r := onFullAir(t, c.wait)
-		r.SetBeyond(0, c.beyond)
-		r.now += time.Second
-		r.push(3, message.Status, fresh, 1, 1)
-		r.Flush(r.now)
-		r.now += 10 * time.Millisecond
-		r.push(c.messages, message.Status, fresh, 1, 1)
-		r.push(1, message.SOS, fresh, 1, 1)
-		if r.Flush(r.now); (r.SentAt(0) == r.now) != c.goes {
-			t.Errorf("%s: the last frame went %v ago", name, r.now-r.SentAt(0))
 		}
 	}
 }

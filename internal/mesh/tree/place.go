@@ -53,6 +53,9 @@ func (t *Tree) Place(now time.Duration) Place {
 	if t.wide || scale.Hops(t.Depth()).Long() && t.Period() < RestPeriod {
 		p.Beacon.Beat = wire.BeatOf(t.beat)
 	}
+	if t.load.Crowding > 0.5 {
+		p.Beacon.Flags |= wire.Shared
+	}
 	if t.settled(now) {
 		p.Beacon.Flags |= wire.Settled
 	}

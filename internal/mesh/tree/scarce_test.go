@@ -80,7 +80,7 @@ func TestLeavesTakeShortLinksAndTheTrunkLongOnes(t *testing.T) {
 			e.at.SetSignal(e.slot, link.Signal{DBm: -50, Readings: 10})
 		}
 		m.phones[2].SetSignal(m.end(2, 0).slot, link.Signal{DBm: -79, Readings: 10})
-		m.setLoad(tree.Load{Crowding: 1})
+		m.setLoad(tree.Load{Scarcity: 1, Density: 1})
 		if m.run(5 * time.Second); m.parent(m.phones[2]) != m.phones[parent] {
 			t.Errorf("with %d phones below it, the parent of c is %v", below, m.parent(m.phones[2]))
 		}
@@ -110,7 +110,7 @@ func TestDeepTreeOnScarceAirGoesRoundAJammedRelay(t *testing.T) {
 		parent   link.Slot
 	}{"free air": {200, 0, 0}, "shallow": {30, 1, 0}, "deep and scarce": {200, 1, 1}} {
 		node := newMesh(t, 1, 1).phones[0]
-		node.SetLoad(0, tree.Load{Crowding: c.crowding})
+		node.SetLoad(0, tree.Load{Scarcity: c.crowding})
 		for s := range link.Slot(2) {
 			node.Linked(0, s)
 			node.SetSignal(s, link.Signal{DBm: -40, Readings: 10})
@@ -133,14 +133,17 @@ func TestDeepTreeOnScarceAirGoesRoundAJammedRelay(t *testing.T) {
 
 func TestWordOfFullAirCountsOnlyIfMuchOfALargeClusterBearsItOut(t *testing.T) {
 	for name, c := range map[string]struct {
-		phones uint32
-		flags  wire.AdvertFlags
-		want   float64
-	}{"small": {1000, 0, 0}, "with side lanes": {4000, wire.Wide, 0}, "too thrifty for them": {4000, 0, 1}} {
+		phones, thrifty uint32
+		flags           wire.AdvertFlags
+		want            float64
+	}{
+		"small": {200, 200, 0, 0}, "a few of a middling one": {1000, 100, 0, 0}, "much of that": {1000, 300, 0, 1},
+		"with side lanes": {4000, 0, wire.Wide, 0}, "too thrifty for them": {4000, 0, 0, 1},
+	} {
 		node := newMesh(t, 1, 1).phones[0]
 		node.Linked(0, 0)
 		node.Heard(time.Second, 0, &wire.Advert{
-			Label: wire.Label{Rank: 9, Root: 1}, Beat: 1, Total: c.phones, Flags: c.flags, Side: wire.Side{Crowding: 255},
+			Label: wire.Label{Rank: 9, Root: 1}, Beat: 1, Total: c.phones, Thrifty: c.thrifty, Flags: c.flags, Side: wire.Side{Crowding: 255},
 		}, step)
 		if node.MeshCrowding() != 1 || node.CommonCrowding() != c.want {
 			t.Errorf("%s: it hears %v, and believes %v", name, node.MeshCrowding(), node.CommonCrowding())

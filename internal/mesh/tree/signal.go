@@ -24,7 +24,8 @@ func (t *Tree) Length(s link.Slot) float64 { return t.neighbours[s].length }
 
 // fare is what a link of some length would add to the node's distance.
 func (t *Tree) fare(length float64) uint32 {
-	return uint32(t.load.Crowding * length * (fullFare/float64(t.size) + length*trunkFare))
+	shared := fullFare / float64(t.size)
+	return uint32(t.load.Scarcity * length * (shared + length*(trunkFare*t.load.Density+edgeFare*length*length)))
 }
 
 // SetJam gives the time that a neighbour's frames wait for its own radio. Where air is scarce that counts
@@ -34,7 +35,7 @@ func (t *Tree) SetJam(s link.Slot, jam time.Duration) {
 	if !scale.Hops(t.Depth()).Long() {
 		jam = 0
 	}
-	t.neighbours[s].jam = uint32(t.load.Crowding * Hop * float64(jam) / float64(hopTime))
+	t.neighbours[s].jam = uint32(t.load.Scarcity * Hop * float64(jam) / float64(hopTime))
 }
 
 // SetFar names the links that leave the node's own network. They may all share one line, so a node takes a near parent

@@ -68,14 +68,3 @@ func (t *Tree) WithSlack() (all, children link.Set) {
 	}
 	return all, all & t.children
 }
-
-// Below is the height of the subtree that hangs on a link, or zero for one outside the tree.
-func (t *Tree) Below(s link.Slot) uint32 {
-	switch {
-	case s == t.parent:
-		return t.height
-	case t.children.Has(s):
-		return t.neighbours[s].Height
-	}
-	return 0
-}

@@ -34,8 +34,11 @@ const farAversion = 16 * Hop
 // Scarce air; shape.md.
 const (
 	// fullFare is what the air of the longest link is worth to one phone.
-	// However many share it, it costs trunkFare, since its frames are slow and hold up their sender's others.
-	fullFare, trunkFare = 300 * Hop, 5 * Hop
+	// However many share it, it costs trunkFare in a town, where it holds up everybody's frames.
+	// On a road a trunk only keeps off the very edge of range, where the rate halves, by edgeFare; backbone.md.
+	fullFare, trunkFare, edgeFare = 300 * Hop, 5 * Hop, 0.8 * Hop
+	// backboneSize is the phones below a link of the backbone; backbone.md.
+	backboneSize = 100
 	// Shared air is spent on a copy whoever sends it, so only a trunk keeps tolls: trunkTolls of them, from trunkSize phones.
 	trunkTolls, trunkSize = 0.2, 200
 	// A jam of hopTime counts as a hop; jams.md.

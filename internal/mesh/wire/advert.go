@@ -117,7 +117,7 @@ type Advert struct {
 	Reach    uint32 // hops from the sender to the farthest phone that is not beyond the receiver
 	Span     uint32 // hops of the longest path: with Child in the sender's subtree, and otherwise in the whole tree
 	Exits    uint32 // only with Child: the exclusive or of the tags of the other links that leave the subtree
-	Thrifty  uint32 // only with Child: the phones of the subtree that cannot afford side lanes
+	Thrifty  uint32 // the phones that cannot afford side lanes: with Child in the subtree, and otherwise, beside Crowding, in the cluster
 	Flags    AdvertFlags
 	Adrift   uint8 // above zero near an ancestor that has lost its parent
 	Side
@@ -191,7 +191,7 @@ func ParseAdvert(payload []byte) (a Advert, err error) {
 	a.Narrow, a.Missing = Narrow(last[0]), last[1]
 	a.Period, a.Asks = min(last[2]>>1, MaxPeriod), last[2]&1 != 0
 	a.Signal = link.Signal{DBm: -float32(last[3]), Readings: float32(last[4]) / 4}
-	a.Crowding, a.Thrifty, a.Price = last[5], min(binary.LittleEndian.Uint32(last[6:]), a.Size), last[10]
+	a.Crowding, a.Thrifty, a.Price = last[5], min(binary.LittleEndian.Uint32(last[6:]), max(a.Size, a.Total)), last[10]
 	a.Room = Allowance(binary.BigEndian.Uint16(last[11:]))
 	return a, r.err
 }

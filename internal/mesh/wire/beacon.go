@@ -25,6 +25,7 @@ const (
 	Unrooted                         // it has no path to its root just now
 	Fresh                            // its Mark is of a message that is still within its deadline
 	WasFresh                         // its Mark is of a message that was so when it came, however long ago
+	Shared                           // it has found the air shared, or its tree has
 )
 
 // Room is what a phone has for a caller.
