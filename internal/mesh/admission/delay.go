@@ -64,3 +64,5 @@ func (m *Meter) Read(elapsed, queue time.Duration) time.Duration {
 	m.delay, m.queue, m.arrived = min(max(mark.Or("queue-sign", queue, 0), m.late), m.delay+times(elapsed, riseSpeed)), queue, false
 	return m.delay
 }
+
+func seconds(s float64) time.Duration { return times(time.Second, min(s, time.Hour.Seconds())) }

@@ -9,7 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/support/mark"
 )
 
-// Where status goes by credit, one that gets none is refused within a second. It waits longer only while that is
+// A status that gets no credit is refused within a second. It waits longer only while that is
 // likely to end well: in a mesh that has room to spare, or in a burst whose line keeps moving.
 
 const (
@@ -61,7 +61,7 @@ func (a *Admission) offerForCredit(send part.Send) (waits bool, err error) {
 	case takes <= a.patience():
 		return true, nil
 	case a.overloaded():
-		return false, a.refuse(reason.RefuseOverRate, a.gateWait(send))
+		return false, a.refuse(reason.RefuseOverRate, a.fairTurn(send))
 	default:
 		return false, a.refuse(reason.RefuseLineFull, takes)
 	}
@@ -73,15 +73,15 @@ func (a *Admission) givesUpAt() time.Duration {
 	if a.overloaded() && a.creditTakes(a.waitingBytes-len(a.oldest().Raw)) > quickWait {
 		return since + quickWait
 	}
-	stalled := quickWait + times(longestWait, mark.Or("spare-room-waits", a.word.Spare(), 0))
+	stalled := quickWait + times(longestWait, mark.Or("spare-room-waits", a.word.Spare()*a.word.Spare(), 0))
 	if a.overloaded() {
 		return since + min(stalled, longestWait)
 	}
 	return min(max(since, mark.Or("moving-line", a.movedAt, 0))+stalled, since+longestWait)
 }
 
-// admitByCredit is Admit.
-func (a *Admission) admitByCredit() time.Duration {
+// Admit saves or refuses the waiting messages whose time has come, and returns when the next one's may.
+func (a *Admission) Admit() time.Duration {
 	for a.waiting.Len() > 0 {
 		switch due := a.givesUpAt(); {
 		case a.paid(a.oldest()):
@@ -90,7 +90,7 @@ func (a *Admission) admitByCredit() time.Duration {
 		case a.Now < due:
 			return min(a.Now+creditPoll, due)
 		default:
-			a.decideOldest(a.Now >= a.oldest().At+longestWait && a.movedAt > a.oldest().At && a.spare())
+			a.decideOldest(a.Now >= a.oldest().At+longestWait && a.spare())
 		}
 	}
 	return link.Never

@@ -24,7 +24,7 @@ func parts(r *rand.Rand, w Word) []float64 {
 }
 
 func randomWord(r *rand.Rand) Word {
-	return Word{Room: 1000 * math.Exp2(10*r.Float64()), Lag: 6 * r.Float64(), Phones: 1 + r.Uint32N(1<<r.IntN(16))}
+	return Word{Burst: 3, Room: 1000 * math.Exp2(10*r.Float64()), Lag: 6 * r.Float64(), Phones: 1 + r.Uint32N(1<<r.IntN(16))}
 }
 
 func TestThePartsOfAnyTreeAddUpToOne(t *testing.T) {
@@ -56,7 +56,7 @@ func TestAllOriginsAtOnceGetOnlyTheBurst(t *testing.T) {
 		w, bytes := randomWord(r), 100+2000*r.Float64()
 		all := parts(r, w)
 		// A purse may be overdrawn by one status.
-		if paid := drain(make([]Purse, len(all)), all, 3600, w, bytes, 0); paid > burst*w.Room+bytes*float64(len(all)) || paid < burst*w.Room/2 {
+		if paid := drain(make([]Purse, len(all)), all, 3600, w, bytes, 0); paid > w.Burst*w.Room+bytes*float64(len(all)) || paid < w.Burst*w.Room/2 {
 			t.Fatalf("seed %d: %d purses paid %.0f bytes at once under %+v", seed, len(all), paid, w)
 		}
 	}
@@ -85,7 +85,7 @@ func TestEndlessDemandGetsAboutTheRoom(t *testing.T) {
 }
 
 func TestARunawayLeavesCreditForARareSender(t *testing.T) {
-	w := Word{Room: 40000, Phones: 1}
+	w := Word{Burst: 3, Room: 40000, Phones: 1}
 	var purse Purse
 	var runaway Sender
 	for now := 0.0; now < 60; now += 0.1 {
