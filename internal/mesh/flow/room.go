@@ -28,9 +28,11 @@ type capacity struct {
 	peakRate float64 // that it has lately taken. The present rate may be low only because status is being refused
 }
 
-// pressed reports whether the node's CPU may be what holds messages up. A tick that is a little late says so only at a high rate.
+// pressed reports whether the node's CPU may be what holds messages up, and the mesh is to wait for it. Under the least rate
+// for that, it must be the only way. In a large mesh, children that stay with a straggler may only have no better neighbour.
 func (f *Flow) pressed() bool {
-	return f.outrun || f.starved() && f.rate*f.meanBytes >= f.leastWaitedFor()
+	onlyWay := !f.Leaf() && f.Tree.Bridges()&f.Tree.Branches() != 0 || f.straggler && !f.Tree.Wide()
+	return f.outrun && onlyWay || (f.outrun || f.starved()) && (f.rate-f.oldRate)*f.meanBytes >= f.leastWaitedFor()
 }
 
 // reportRoom tells admission of a processor that messages must wait for.

@@ -37,7 +37,8 @@ const (
 	// It asks for the messages of pulledTime at once, and at least leastPulled. So a round of asking, checking and handing
 	// over comes to take that long, whatever the CPU. A sync of over longestSync is no part of the round.
 	pulledTime, leastPulled, longestSync = 700 * time.Millisecond, 4, 3 * time.Second
-	// Without a hold-up in heldUpFor, or with only backlog to blame, something else makes the round long. It then asks for sparePulled.
+	// Without a hold-up in heldUpFor, with only backlog to blame, or among its like, something else makes the round long.
+	// It then asks for sparePulled.
 	heldUpFor, sparePulled = 2 * time.Second, 128
 	// Pulses come at least relayApart to a relay, leafApart to a leaf, and lazyApart on a leaf's links outside the tree.
 	relayApart, leafApart, lazyApart = wire.GatherStep, 300 * time.Millisecond, wire.MostGathered
@@ -135,7 +136,7 @@ func (f *Flow) LimitPulls(syncing bool) {
 		f.Puller.SetMost(0)
 	default:
 		least := mark.Or("spare-pulls", sparePulled, leastPulled)
-		if f.outrun && f.Now < f.heldUpAt+heldUpFor {
+		if f.straggler && f.Now < f.heldUpAt+heldUpFor {
 			least = leastPulled
 		}
 		f.Puller.SetMost(max(int((f.statusRate+f.oldRate)*pulledTime.Seconds()), least))
