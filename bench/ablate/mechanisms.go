@@ -96,7 +96,7 @@ var mechanisms = []mechanism{
 	{"early-survey", "A line that is measured only once it is full has let in too much by then", "node TestNarrowLineIsHalfFilledWithStatusThatArrivesInTime"},
 	{"line-room", "Status would be saved that a narrow line cannot carry", "node TestOneEndAloneIsHeldToWhatANarrowLineCarries"},
 	{"slow-relay-room", "A slow phone may be the only way between two groups", "node TestTwoGroupsThatOneSlowPhoneJoinsKeepEveryPromise"},
-	{"slow-root", "No toll makes a leaf of a root", "node TestTwoGroupsThatOneSlowPhoneJoinsKeepEveryPromise"},
+	{"slow-root", "No toll makes a leaf of a root", "node TestSlowPhoneAmongFastOnesDoesNotStayTheRoot"},
 	{"thin-paths", "To fit status to a very slow line would stop everybody's", "node TestThinLineCarriesSOSAloneAndHoldsBackNoStatus"},
 	{"idle-lines", "A line may be paid for by the byte", "node TestIdleLineCarriesLittle"},
 	{"named-peers", "No count of hops shows that a named peer is another way out", "membership TestNamedPeerGetsASlotAndKeepsIt"},

@@ -114,3 +114,14 @@ func TestRadioIsAsFastAsTheBestMediumThatHasALink(t *testing.T) {
 		t.Errorf("without it again, it is %+v", r.status())
 	}
 }
+
+// Without its rule the slow phone is the root on some of these draws, and would relay for all.
+func TestSlowPhoneAmongFastOnesDoesNotStayTheRoot(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(40) {
+		s := twoGroups(seed, 10, 2)
+		if _, statuses := finally(t, s, s.DurationS); statuses[20].Root {
+			t.Errorf("on seed %d it is the root", seed)
+		}
+	}
+}
