@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"floodlight.example/floodlight/internal/dispatch/turn"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/node"
 	"floodlight.example/floodlight/internal/mesh/wire"
@@ -108,21 +107,21 @@ func (n *Node) noteHome() {
 // signerFor returns the key for a send. A folder that was taken for a copy may be the original on another disk,
 // so it can still retry and amend what it sent under a key that it gave up. All else under that key is the other's.
 // It fails only if the key depends on an earlier message that cannot be read.
-func (n *Node) signerFor(request node.SendRequest) (signer ed25519.PrivateKey, err error) {
+func (n *Node) signerFor(request node.SendRequest, word Word) (signer ed25519.PrivateKey, err error) {
 	n.copies.signedUntil = max(n.copies.signedUntil, request.UnixSeconds)
-	if routine, tells := n.meanings.(interface{ Routine(body []byte) bool }); !tells || !routine.Routine(request.Body) {
+	if !word.Routine {
 		n.makeHome()
 	}
-	err = n.store.Try(func() { signer = n.chooseSigner(request) })
+	err = n.store.Try(func() { signer = n.chooseSigner(request, word) })
 	if len(n.store.FormerIdentities()) == 0 && !n.copies.home.Elsewhere {
 		return signer, nil
 	}
 	return signer, err
 }
 
-func (n *Node) chooseSigner(request node.SendRequest) ed25519.PrivateKey {
+func (n *Node) chooseSigner(request node.SendRequest, word Word) ed25519.PrivateKey {
 	for _, former := range n.store.FormerIdentities() {
-		if _, sentHere := n.findRetried(former, request); sentHere || n.amends(former, request.Body) {
+		if _, sentHere := n.findRetried(former, request); sentHere || n.amends(former, request.Body, word) {
 			return former
 		}
 	}
@@ -145,12 +144,8 @@ func (n *Node) findRetried(signer ed25519.PrivateKey, request node.SendRequest) 
 	return m != nil, sentHere
 }
 
-func (n *Node) amends(signer ed25519.PrivateKey, body []byte) bool {
-	about := n.meanings.About(body)
-	if sequel, tells := n.meanings.(interface{ After(body []byte) ID }); tells {
-		about = cmp.Or(sequel.After(body), about)
-	}
-	first, sentHere := n.store.FindSent(about)
+func (n *Node) amends(signer ed25519.PrivateKey, body []byte, word Word) bool {
+	first, sentHere := n.store.FindSent(cmp.Or(word.After, n.meanings.About(body)))
 	return first != nil && first.Origin().Equal(signer.Public()) && n.meanings.Amends(body, first.Body(), sentHere)
 }
 
@@ -194,7 +189,7 @@ func (n *Node) noteHeard(m *message.Message, age time.Duration) {
 // must say so, since the clock of a folder that was restored on another machine may be slow.
 func (n *Node) fromCopy(m *message.Message, age time.Duration) bool {
 	w, sent, slack := &n.copies, int64(m.Key.UnixSeconds()), copyClockSlack
-	signed := min(sent-int64(turn.Of(m.Body()).Lead().Seconds()), n.clock().Add(-age).Unix()) // at the earliest
+	signed := min(sent-int64(n.wordOf(m.Body()).lead().Seconds()), n.clock().Add(-age).Unix()) // at the earliest
 	if age >= wire.MaxAge {
 		slack = 0 // its age is not known
 	}
@@ -220,7 +215,6 @@ func (n *Node) partFromCopy() {
 			return
 		}
 		n.identity = publicKey(n.store.Identity())
-		n.core.SetSigner(n.store.Identity())
 		n.copies.shared, n.copies.atHome, n.copies.home.Elsewhere = false, false, false
 		n.makeHome()
 		n.logger.Warn("this data folder is a copy of one that is still in use, so the node has taken a new identity", "fingerprint", Fingerprint(n.identity))

@@ -1,9 +1,5 @@
 package floodlight
 
-import (
-	"floodlight.example/floodlight/internal/dispatch/turn"
-)
-
 // A node that has forgotten its keys takes a message for a repeat, unless that is dated after all that it has had from
 // the sender. So a clock that has been set back must not take a node's dates back with it. But a fast clock that has
 // been put right should, and only other nodes' clocks and dates tell the two apart.
@@ -24,9 +20,9 @@ type dates struct {
 }
 
 // dateOf gives the date of a message that is sent now.
-func (n *Node) dateOf(word turn.Word) int64 {
+func (n *Node) dateOf(word Word) int64 {
 	now, d := n.clock(), &n.dates
-	date := n.turns.Date(word, now)
+	date := n.turns.date(word, now)
 	since := func(then int64) int64 { return max(now.Unix()-then, then-now.Unix()) }
 	switch back := d.latest - date; {
 	case back < 0 || back > mostSetBack:
@@ -37,9 +33,9 @@ func (n *Node) dateOf(word turn.Word) int64 {
 		}
 		n.askNeighbours(date + back/2)
 	}
-	if (d.setBack || d.outrun) && !word.ShowsClock() {
+	if (d.setBack || d.outrun) && !word.ShowsClock {
 		// Dates creep on, slowly enough for the clock to catch up. A word whose date gives its order needs one of its own.
-		if word.Lead() > 0 || since(d.steppedAt) > 1 {
+		if word.lead() > 0 || since(d.steppedAt) > 1 {
 			d.latest, d.steppedAt = d.latest+1, now.Unix()
 		}
 		return d.latest

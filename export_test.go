@@ -2,6 +2,7 @@ package floodlight
 
 import (
 	"testing"
+	"time"
 
 	"floodlight.example/floodlight/internal/store"
 	"floodlight.example/floodlight/internal/store/vfs"
@@ -17,3 +18,8 @@ func PutOnDisk(t *testing.T, dir string, disk vfs.Folder) {
 		return store.Open(asked, opts)
 	}
 }
+
+// Turns dates words as a node does.
+type Turns struct{ turns }
+
+func (t *Turns) Date(w Word, now time.Time) int64 { return t.date(w, now) }

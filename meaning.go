@@ -36,6 +36,27 @@ type Pleader interface {
 	Pleads(body []byte) bool
 }
 
+// Speaker is a Meanings that has a say in how the node dates and signs its own messages.
+type Speaker interface {
+	Meanings
+	// Word reads a body of the node's own. It may be called from any goroutine.
+	Word(body []byte) Word
+}
+
+// Word is what a body asks of the node that sends it. The zero one asks nothing.
+type Word struct {
+	// Readers order one sender's words on a Subject by Seq, in Unix milliseconds, or else by their dates, which are
+	// whole seconds. So a word with a Subject and no Seq is dated after the node's last on it, and need not wait.
+	Subject string
+	Seq     int64
+	// ShowsClock says that readers take its date for the sender's clock, even if that has been set back.
+	ShowsClock bool
+	// Routine says that a copy of the folder sends it too, before that can have heard the original.
+	Routine bool
+	// After is the message that Amends is asked about, where that is not the one that the body is About.
+	After ID
+}
+
 // Order places a message among those of its sender. Topic names the order, and on one topic a higher Seq
 // replaces a lower. UntilS is when it expires, in Unix seconds, or zero. Ended marks a withdrawal.
 type Order = retention.Order

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"floodlight.example/floodlight/internal/dispatch/turn"
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/node"
@@ -57,6 +56,7 @@ type Node struct {
 	batteryLow func() bool
 	logger     *slog.Logger
 	meanings   Meanings
+	wordOf     func(body []byte) Word
 	folder     [16]byte
 	starts     store.Starts
 
@@ -84,7 +84,7 @@ type Node struct {
 	dozing       bool
 	shortOfCPU   bool
 	lastTicket   uint64
-	turns        turn.Keeper
+	turns        turns
 	dates        dates
 	ranking      ranking
 	steps        stepWatch
@@ -126,6 +126,10 @@ func Open(cfg Config) (*Node, error) {
 	}
 	if n.meanings = cfg.Meanings; n.meanings == nil {
 		n.meanings = noMeanings{}
+	}
+	n.wordOf = func([]byte) Word { return Word{} }
+	if speaker, ok := n.meanings.(Speaker); ok {
+		n.wordOf = speaker.Word
 	}
 	var err error
 	opened := make(chan struct{})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"floodlight.example/floodlight/internal/dispatch/turn"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/node"
 )
@@ -70,19 +69,15 @@ func (n *Node) trySend(ctx context.Context, kind Kind, body []byte, idempotencyK
 	request := node.SendRequest{
 		Kind: kind, Body: body, IdempotencyKey: idempotencyKey, MostWaiting: limits.Most,
 	}
-	answer, word := make(chan saved, 1), turn.Of(body)
-	begin := func() error {
+	answer, word := make(chan saved, 1), n.wordOf(body)
+	begin := func() (err error) {
 		n.lastTicket++
 		request.Ticket, request.UnixSeconds = n.lastTicket, n.dateOf(word)
-		signer, err := n.signerFor(request)
-		if err != nil {
+		if request.Signer, err = n.signerFor(request, word); err != nil {
 			return err
 		}
 		n.senders[request.Ticket] = answer
-		n.core.SetSigner(signer)
-		err = n.core.Send(n.now(), request)
-		n.core.SetSigner(n.store.Identity())
-		if err != nil {
+		if err = n.core.Send(n.now(), request); err != nil {
 			delete(n.senders, request.Ticket)
 		}
 		return err

@@ -47,12 +47,7 @@ func (p *place) sameHistory(ctx context.Context, c *client.Client) (bool, error)
 		return false, err
 	}
 	if p.bookmark != p.at() {
-		status, err := statusOf(ctx, c)
-		if err != nil || status.End != status.End.Place() {
-			return true, err
-		}
-		p.bookmark = p.at() // an earlier release takes a bookmark for the end
-		return p.sameHistory(ctx, c)
+		return true, nil
 	}
 	from := floodlight.Start
 	if len(page.Entries) == 0 && p.before == (floodlight.ID{}) || len(page.Entries) > 0 && page.Entries[0].ID == p.before {

@@ -96,7 +96,7 @@ func (d disk) Send(_ context.Context, kind floodlight.Kind, body []byte, key str
 	if _, _, held := d.Find(id); !held {
 		signer := d.Node.Identity
 		means := meanings.Calls(nil)
-		if earlier, sentHere, held := d.Find(cmp.Or(means.After(body), means.About(body))); held && means.Amends(body, earlier.Body, sentHere) &&
+		if earlier, sentHere, held := d.Find(cmp.Or(means.Word(body).After, means.About(body))); held && means.Amends(body, earlier.Body, sentHere) &&
 			slices.ContainsFunc(d.Node.Former, func(key ed25519.PublicKey) bool { return key.Equal(earlier.Origin) }) {
 			signer = earlier.Origin
 		}

@@ -22,7 +22,6 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 	json "github.com/go-json-experiment/json/v1"
 
-	"floodlight.example/floodlight/internal/dispatch/turn"
 	"floodlight.example/floodlight/internal/mesh/message"
 )
 
@@ -37,10 +36,10 @@ const (
 	MaxSeq        = 1<<53 - 1 // the most that JavaScript counts to
 )
 
-const (
-	trailerMark    = turn.Mark
-	trailerVersion = 1
-)
+// TrailerMark is the byte between a body's text and its trailer.
+const TrailerMark = 0x1e
+
+const trailerVersion = 1
 
 // Act is what a message does, if it is more than a call or a status.
 type Act string
@@ -259,7 +258,7 @@ func Parse(raw []byte) Body {
 	if !utf8.Valid(raw) {
 		return Body{Text: strings.ToValidUTF8(string(raw), "\uFFFD"), Binary: true}
 	}
-	if mark := bytes.LastIndexByte(raw, trailerMark); mark >= 0 {
+	if mark := bytes.LastIndexByte(raw, TrailerMark); mark >= 0 {
 		if body, ok := parseTrailer(raw[mark+1:]); ok {
 			body.Text = strings.TrimSuffix(string(raw[:mark]), body.inWords())
 			return body
@@ -392,7 +391,7 @@ func (b Body) CheckDetails() error {
 
 // Encode is the reverse of Parse, for a body within the limits.
 func (b Body) Encode() []byte {
-	if b == (Body{Text: b.Text}) && !strings.ContainsRune(b.Text, trailerMark) {
+	if b == (Body{Text: b.Text}) && !strings.ContainsRune(b.Text, TrailerMark) {
 		return []byte(b.Text)
 	}
 	t := struct {
@@ -425,7 +424,7 @@ func (b Body) Encode() []byte {
 	if b.Act.hidden() {
 		t.Call, t.deskTrailer, t.grantTrailer, t.cipherTrailer = NoCall.String(), b.trailerOn(b.Call), b.Grant.trailer(), b.Cipher.trailer()
 	}
-	encoded := bytes.NewBuffer(append([]byte(b.Text+b.inWords()), trailerMark))
+	encoded := bytes.NewBuffer(append([]byte(b.Text+b.inWords()), TrailerMark))
 	encoder := json.NewEncoder(encoded)
 	encoder.SetEscapeHTML(false) // or a body that fits as the page writes it could grow past the limit
 	_ = encoder.Encode(t)        // only a position that is not a number fails, and then the body is all text
@@ -441,7 +440,7 @@ func idText(id message.ID) string {
 
 // ParseIfAct is Parse, but may give the zero Body for one that has no act. That spares most calls the cost of JSON.
 func ParseIfAct(raw []byte) Body {
-	mark := bytes.LastIndexByte(raw, trailerMark)
+	mark := bytes.LastIndexByte(raw, TrailerMark)
 	if mark < 0 || bytes.IndexByte(raw[mark:], '\\') < 0 && !bytes.Contains(raw[mark:], []byte(`"act"`)) || !utf8.Valid(raw) {
 		return Body{}
 	}

@@ -107,7 +107,7 @@ func FuzzParse(f *testing.F) {
 		if again := Parse(body.Encode()); !body.Binary && body.Call != (floodlight.ID{}) && !reflect.DeepEqual(again, body) {
 			t.Fatalf("%+v was encoded as %+v", body, again)
 		}
-		if !bytes.Contains(raw, []byte{trailerMark}) && body != (Body{Text: body.Text, Binary: body.Binary}) {
+		if !bytes.Contains(raw, []byte{TrailerMark}) && body != (Body{Text: body.Text, Binary: body.Binary}) {
 			t.Fatalf("plain text was read as %+v", body)
 		}
 	})

@@ -6,7 +6,6 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
-	"floodlight.example/floodlight/internal/dispatch/turn"
 )
 
 // Class is a message's claim on a slow path. The lowest goes first. Which messages cross does not depend on who is trusted.
@@ -26,7 +25,7 @@ const (
 
 // Of classes a message, and returns what it says.
 func Of(m floodlight.Message, trust call.Trust) (Class, call.Body) {
-	if m.Kind != floodlight.KindSOS && bytes.IndexByte(m.Body, turn.Mark) < 0 {
+	if m.Kind != floodlight.KindSOS && bytes.IndexByte(m.Body, call.TrailerMark) < 0 {
 		return Home, call.Body{}
 	}
 	b := call.Parse(m.Body)

@@ -79,19 +79,7 @@ func (Calls) About(raw []byte) floodlight.ID {
 	return body.Call
 }
 
-// After is the message that Amends is asked about, where that is not the one that the body is About.
-func (Calls) After(raw []byte) floodlight.ID {
-	body := call.ParseIfAct(raw)
-	if body.Act == call.Sealed {
-		return body.Seen
-	}
-	return body.After
-}
-
 // Pleads takes an update, which stands in for a call whose first message has gone.
 func (Calls) Pleads(raw []byte) bool { return call.ParseIfAct(raw).Act == call.Update }
-
-// Routine takes a station's word, which a copy of its folder says too, before it can have heard the original.
-func (Calls) Routine(raw []byte) bool { return call.ParseIfAct(raw).Act == call.Here }
 
 var _ floodlight.Pleader = Calls(nil)

@@ -48,7 +48,8 @@ type Config struct {
 
 // SendRequest is one message from the application.
 type SendRequest struct {
-	Ticket         uint64 // comes back in Host.Saved
+	Ticket         uint64             // comes back in Host.Saved
+	Signer         ed25519.PrivateKey // nil for the Config's
 	Kind           message.Kind
 	Body           []byte
 	IdempotencyKey string // empty for none

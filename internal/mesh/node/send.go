@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/ed25519"
 	"io"
 	"time"
 
@@ -14,13 +13,16 @@ import (
 // Host.Saved answers the ticket. Otherwise nothing was saved.
 func (n *Node) Send(now time.Duration, req SendRequest) error {
 	n.at(now)
+	if req.Signer == nil {
+		req.Signer = n.signer
+	}
 	draft := message.Draft{Kind: req.Kind, Body: req.Body, UnixSeconds: req.UnixSeconds, Keyed: req.IdempotencyKey != ""}
 	if draft.Keyed {
-		draft.Nonce = message.KeyedNonce(n.signer, req.IdempotencyKey)
+		draft.Nonce = message.KeyedNonce(req.Signer, req.IdempotencyKey)
 	} else if _, err := io.ReadFull(n.entropy, draft.Nonce[:]); err != nil {
 		return err
 	}
-	m, err := message.Sign(n.signer, draft)
+	m, err := message.Sign(req.Signer, draft)
 	if err != nil {
 		return err
 	}
@@ -41,9 +43,6 @@ func (n *Node) Adopt(now time.Duration, m *message.Message, age time.Duration) {
 	n.at(now)
 	n.broadcast.Adopt(m, age)
 }
-
-// SetSigner changes the key that later sends are signed with.
-func (n *Node) SetSigner(signer ed25519.PrivateKey) { n.signer = signer }
 
 // Withdraw answers a status with an error if it still waits to be saved.
 func (n *Node) Withdraw(ticket uint64, err error) { n.admission.Withdraw(ticket, err) }
