@@ -51,6 +51,8 @@ func TestAPairKeepsOneLinkAsAddressesChangeAndSaysWhyItEnded(t *testing.T) {
 		}
 		if s := nodes[0].Status(); len(s.Links) != 1 || s.Links[0].Age < 95*time.Second || s.Dials > 1 {
 			t.Errorf("after %d dials it has %+v", s.Dials, s.Links)
+		} else if theirs := nodes[1].Status().LinkID; s.Links[0].ID != theirs || theirs == s.LinkID {
+			t.Errorf("%x knows %x as %x", s.LinkID, theirs, s.Links[0].ID)
 		}
 		air.SetRange(1, 2, false)
 		time.Sleep(time.Second)

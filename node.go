@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
+	"floodlight.example/floodlight/internal/mesh/membership"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/node"
 	"floodlight.example/floodlight/internal/store"
@@ -58,6 +59,7 @@ type Node struct {
 	meanings   Meanings
 	wordOf     func(body []byte) Word
 	folder     [16]byte
+	linkID     uint32
 	starts     store.Starts
 
 	syncs     chan func() error
@@ -166,11 +168,12 @@ func (n *Node) start(dir string, watchClock bool) error {
 	signer := n.store.Identity()
 	n.checker.Helpers = n.helpers
 	n.identity = publicKey(signer)
+	linkKey := ed25519.NewKeyFromSeed(whereabouts.Bind(signer.Seed(), dir))
+	n.linkID = uint32(membership.IDOf(linkKey))
 	var err error
 	n.core, err = node.New(n.now(), node.Config{
-		Signer: signer, Port: n.radio, Limits: n.radio.Limits(),
-		LinkKey: ed25519.NewKeyFromSeed(whereabouts.Bind(signer.Seed(), dir)),
-		Store:   n.store, Host: host{n}, Checker: &n.checker, Expect: n.checker.Expect, Heard: n.noteHeard, Entropy: rand.Reader,
+		Signer: signer, Port: n.radio, Limits: n.radio.Limits(), LinkKey: linkKey,
+		Store: n.store, Host: host{n}, Checker: &n.checker, Expect: n.checker.Expect, Heard: n.noteHeard, Entropy: rand.Reader,
 		Clock: wallClock{n}, Ranker: host{n},
 	})
 	if err != nil {

@@ -22,6 +22,7 @@ type Status struct {
 	First     ed25519.PublicKey   // the folder's first identity, if it is known to have had another
 	SharedKey bool                // a copy of the data folder has been heard sending with the same identity
 	Addr      radio.Addr          // zero with no radio
+	LinkID    uint32              // by which neighbours know the node, whatever its address
 	RadioKey  string              // by which a meeting node admits this one; empty unless the radio names one
 	Uptime    time.Duration
 
@@ -71,6 +72,7 @@ type Status struct {
 
 // Link describes a link that is up.
 type Link struct {
+	ID        uint32 // the neighbour's LinkID, or zero until it has proven that
 	Peer      radio.Addr
 	Eager     bool // whole messages go along it at once; other links carry announcements
 	Parent    bool // it leads toward the tree's root
@@ -146,11 +148,11 @@ func (n *Node) Status() Status {
 	if keyed, ok := n.radio.(radio.Keyed); ok {
 		s.RadioKey = keyed.Key()
 	}
-	s.Uptime = n.now()
+	s.Uptime, s.LinkID = n.now(), n.linkID
 	mesh := n.core.Status(s.Uptime)
 	for _, l := range mesh.Links {
 		s.Links = append(s.Links, Link{
-			Peer: l.Peer, Eager: l.Eager, Parent: l.Parent, RoundTrip: l.RoundTrip, Age: l.Age, Queued: l.Queued,
+			ID: uint32(l.ID), Peer: l.Peer, Eager: l.Eager, Parent: l.Parent, RoundTrip: l.RoundTrip, Age: l.Age, Queued: l.Queued,
 			Path: pathOf(l), BitsPerSecond: int64(8 * l.PathRate), Beyond: l.Beyond,
 		})
 	}

@@ -26,6 +26,14 @@ type identity struct {
 // IDOf is the id of the node that has a key.
 func IDOf(key ed25519.PrivateKey) link.ID { return hello(key, 0).ID() }
 
+// ProvenID is that of the neighbour in a slot, or zero until it has proven it.
+func (v *Views) ProvenID(s link.Slot) link.ID {
+	if !v.slots[s].proven {
+		return 0
+	}
+	return v.slots[s].id
+}
+
 func hello(key ed25519.PrivateKey, nonce uint64) wire.Hello {
 	return wire.Hello{Key: [ed25519.PublicKeySize]byte(key[ed25519.SeedSize:]), Nonce: nonce}
 }

@@ -62,6 +62,7 @@ type MeshFullError = admission.MeshFullError
 
 // LinkStatus describes one link that is up.
 type LinkStatus struct {
+	ID        link.ID // zero until it is proven
 	Peer      radio.Addr
 	Eager     bool // part of the tree
 	Parent    bool

@@ -28,7 +28,7 @@ func (n *Node) Status(now time.Duration) Status {
 	for s := range views.Up().All() {
 		peer, since := views.Peer(s)
 		status.Links = append(status.Links, LinkStatus{
-			Peer: peer, Eager: n.broadcast.Eager().Has(s), Parent: n.base.Tree.Parent() == s,
+			ID: views.ProvenID(s), Peer: peer, Eager: n.broadcast.Eager().Has(s), Parent: n.base.Tree.Parent() == s,
 			CatchUp: n.catchUp.State(s), RoundTrip: n.links.RoundTrip(s), PathRate: queue.Path(s).NarrowRate(),
 			Age: now - since, Queued: queue.Queued(s), Thinness: queue.Path(s).Thinness(), Beyond: int(n.base.Tree.Beyond(s)),
 		})
