@@ -147,7 +147,7 @@ These miss an aim for speed, and break no promise.
 - Since [credit](design/credit.md), a told price of under 8 steps no longer holds status back, and a piece that has broken off a far crowd stays slow. An independent reader found that three tests of `node/signal_test.go` fail with their earlier inputs, which were changed to fit. That may be why a large `far-crowd` broke reach on two seeds of three, against one.
 - On a machine with 400 to 700 runnable threads and a slow disk, the outside check [broke](design/sealed.md) `copies`, `passed`, `prompt` and `reach` in every run, and `current`, `feed` and `answers` once. Several page tests timed out. Released code was not run beside them, so throttling may have a part in it. `copies` allows 1 s for a new key, which takes about ten syncs.
 - While a newcomer took in a million messages on a busy machine, its neighbour refused 130 of 810 status. A processor's room is the suspect.
-- [What matters first](design/matters.md): a start under a lowered limit can drop open calls, and a full phone that never gets a call's end keeps it as open. In the village of 72 hours, which has never run to its end, a message cost more on the second day.
+- [What matters first](design/matters.md): a full phone that never gets a call's end keeps it as open. In the village of 72 hours, which has never run to its end, a message cost more on the second day.
 - Leads on sealing, model-labelled: the desk's **Take a call** says that a name is private, but has no field for one. The help point's form does not say that a name is sealed. A new desk waits a minute for earlier keys. `export --near` misses a hidden place.
 - [An emptied file of SOS in an upgraded folder](design/scripts-across-link-versions.md#a-wrong-guess-and-a-lead), which no neighbour can replace, is not counted in `damaged` or `given_up` within 45 s.
 - Since [the node measures its medium](design/medium.md), and not traced: `surge` heals later.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"floodlight.example/floodlight/client"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store"
 	"floodlight.example/floodlight/internal/store/storetest"
@@ -31,6 +32,15 @@ func TestEveryReaderIsToldOfAnEndOfHistoryThatIsGivenUp(t *testing.T) {
 
 	u, note := newUser(t), fmt.Sprintf("given up %d older", others)
 	node, address := u.startNode("--data", dir, "--max-bytes", "290KB", "--api", "127.0.0.1:0")
+	api, err := client.New(address, "")
+	check(t, err)
+	for shrunk := node.awaited(); ; time.Sleep(10 * time.Millisecond) { // which it does once it has listed its open calls
+		status, err := api.Status(t.Context())
+		if check(t, err); status.GivenUp == others {
+			shrunk()
+			break
+		}
+	}
 	if _, notes := u.exits(0, "history", "--api", address); strings.Count(notes, "given up") != 1 || !strings.Contains(notes, note) {
 		t.Errorf("history says %q", notes)
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"floodlight.example/floodlight/internal/mesh/message"
-	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/segment"
@@ -234,7 +233,7 @@ func (s *Store) renew(g *stock, old segment.File) bool {
 	from := slices.DeleteFunc(g.files(), func(f segment.File) bool {
 		return f.Shelf > format.Log || f.Shelf != format.Log && g.shelves.Has(format.Log) && old.Shelf != format.Order
 	})
-	fits := s.takenBytes()+old.Bytes <= s.working().Ceiling(retention.Marks)+s.pinnedBytes
+	fits := s.takenBytes()+old.Bytes <= s.choresCeiling()
 	if old.Shelf == format.Own || old.Shelf == format.Spare || len(from) == 0 {
 		return false
 	}

@@ -32,6 +32,7 @@ type mattering struct {
 	listIn      int64      // bytes of calls
 	listDueBy   int        // the round, or zero if no list has been asked for
 	listAskedTo uint64
+	answered    bool // since the start, with a whole list or with none
 }
 
 // AsksMatters reports, once, that the owner is to call KeepMatters. first says that it has yet to give a whole list.
@@ -68,7 +69,7 @@ func (s *Store) KeepMatters(matters [][]inbox.Cursor, whole bool) {
 
 // NoMatters ends the wait for a list. The last one stands.
 func (s *Store) NoMatters() {
-	s.listDueBy = 0
+	s.listDueBy, s.answered = 0, true
 	s.Tidy()
 }
 
@@ -137,13 +138,10 @@ func (s *Store) victimAmongMatters(files []retention.File, parts []*part) int {
 	case s.round >= s.listDueBy || s.stockOf(parts[victim]).To <= s.listedTo:
 		return victim
 	}
-	for i, p := range parts { // a start that is over the limit cannot wait, but leaves the pieces until last
-		files[i].Waits = files[i].Waits || p.hasCalls() && (!s.hurried || !s.lowered || p.Shelf == format.Piece)
+	for i, p := range parts {
+		files[i].Waits = files[i].Waits || p.hasCalls()
 	}
-	if other := s.victim(files, parts); other >= 0 || !s.hurried || !s.lowered {
-		return other
-	}
-	return victim
+	return s.victim(files, parts)
 }
 
 // keepCalls is told of the file that is next to go. It returns those that may, or that the deletion must wait.
@@ -178,7 +176,7 @@ func (s *Store) keepMatters(g *stock, p *part) (waits bool) {
 		return false
 	}
 	name, free := s.pieceName(g, g.numberOf(words[0]))
-	switch bytes, ceiling := bytesOf(words), s.working().Ceiling(retention.Marks)+s.pinnedBytes; {
+	switch bytes, ceiling := bytesOf(words), s.choresCeiling(); {
 	case !free && p.Shelf == format.Piece:
 		p.matters, p.mixed = true, true
 		return true

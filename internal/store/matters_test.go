@@ -235,3 +235,36 @@ func TestSurveyFollowsACallFromAFileThatHasGone(t *testing.T) {
 		t.Errorf("it has changed: %v", changed)
 	}
 }
+
+// The open calls are all over a history of eight times the new limit. The owner sends before any list has come.
+func TestStartUnderALowerLimitKeepsOpenCalls(t *testing.T) {
+	t.Parallel()
+	for _, group := range []int{100, 3000} {
+		l := newLister(t, 1<<30)
+		var all []*message.Message
+		for i := range 30_000 {
+			if all = append(all, wordOn(message.ID{}, segment.First, i, uint32(floodStart-100_000+i), 200)); i%500 == 7 {
+				l.open = append(l.open, all[i:i+1])
+			}
+		}
+		l.endure(all, group)
+		must(t, l.store.Close())
+		before := l.folder.Used()
+		l.limit, l.folder.Peak = before/8, 0
+		l.start(l.reopen(t))
+		own := ownSOS(0, 5)
+		l.savesAll(own)
+		upkeep(l.store, 2*listRounds)
+		l.answer()
+		upkeep(l.store, 3)
+		want := slices.Concat(slices.Concat(l.open...), own, all[len(all)-100:])
+		if held := heldBy(l.store, want); len(held) < len(want) || l.folder.Used() > l.limit || l.folder.Peak > before+l.limit {
+			t.Errorf("it holds %d of %d messages in %d bytes, for a limit of %d. It had %d, and at most %d",
+				len(held), len(want), l.folder.Used(), l.limit, before, l.folder.Peak)
+		}
+		l.made, l.folder.Peak = len(all), 0
+		if l.turnOver(); l.folder.Peak > l.limit {
+			t.Errorf("it has since taken %d bytes", l.folder.Peak)
+		}
+	}
+}

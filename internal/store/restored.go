@@ -53,7 +53,7 @@ func handedIn(reader *segment.Reader, log segment.File, from int64) map[uint64]b
 // victim is the next file to delete, or -1. At a start, those that had been given up before go first, the oldest
 // first. By their shares alone they would push out later ones.
 func (s *Store) victim(files []retention.File, parts []*part) int {
-	for i := 0; s.hurried && i < len(parts); i++ {
+	for i := 0; (s.hurried || s.excess > 0) && i < len(parts); i++ {
 		if !files[i].Waits && s.wasGivenUp(s.stockOf(parts[i]), parts[i]) {
 			return i
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/retention"
@@ -43,6 +44,7 @@ type room struct {
 	limit    retention.Limit // the lower of that and what the disk allows just now
 	steady   retention.Limit // the same for shares, which a moment on a full disk must not take to nothing
 	lowered  bool            // the start found the folder over maxBytes, and the chores that follow from that go on
+	excess   int64           // what is left of the bytes by which it was over its target; see beginLowering
 	said     freeRoom
 	asking   *task[freeRoom]
 
@@ -227,7 +229,15 @@ func (s *Store) ceiling(class retention.Class) int64 {
 	if class >= retention.OwnSOS {
 		limit, pinned = cmp.Or(retention.Limit(s.maxBytes), retention.Unlimited), 0
 	}
-	return limit.Ceiling(class) + limit.Leeway(class, s.ownBytes) + pinned
+	return limit.Ceiling(class) + limit.Leeway(class, s.ownBytes) + pinned + s.excess
+}
+
+// choresCeiling is the size to which a chore may take the folder, with a file that lets another go.
+func (s *Store) choresCeiling() int64 {
+	if s.excess > 0 {
+		return math.MaxInt64
+	}
+	return s.working().Ceiling(retention.Marks) + s.pinnedBytes
 }
 
 // couldFit reports whether a write would fit once all had gone that can.
@@ -235,7 +245,7 @@ func (s *Store) couldFit(bytes int64, class retention.Class) bool {
 	if class < retention.OwnStatus && s.ownBytes+s.reserve+s.working().SegmentBytes()*4 > s.target() {
 		return false // it would be given up at once, and never fetched again
 	}
-	return s.ownBytes+s.fixedBytes()-s.outgrownBytes()+bytes <= s.ceiling(class)
+	return s.ownBytes+s.fixedBytes()-s.outgrownBytes()+bytes <= s.ceiling(class)-s.excess
 }
 
 // backedUp reports whether others' messages must wait for the disk to take what it has been given.

@@ -145,6 +145,7 @@ func (s *Store) shed() {
 	} else if !s.refused && (s.closing || s.justStarted()) {
 		target += restartBytes
 	}
+	target += s.reviewExcess()
 	if s.shedWaits = false; s.marginOutOfReach(target) {
 		return
 	}

@@ -107,6 +107,7 @@ func (s *Store) load(keepsKey func(*Store, ed25519.PublicKey) bool) error {
 	s.pruneLine(files, 1)
 	s.lowered = s.maxBytes > 0 && s.fileBytes() > s.maxBytes
 	s.replayAll()
+	s.beginLowering()
 	s.resume(foreign)
 	s.noteRestoreSeen()
 	s.spentNoted = s.spentNoted && sizes[format.SpentName] == 0 // or the next sweep empties it

@@ -214,7 +214,7 @@ func (s *Store) Maintain() {
 	s.reviewLimit()
 	s.dropOutsizeList()
 	s.Tidy()
-	s.lowered = s.lowered && s.busy[merging]+s.busy[sweeping]+s.busy[folding]+s.busy[checking] > 0
+	s.lowered = s.lowered && (s.excess > 0 || s.busy[merging]+s.busy[sweeping]+s.busy[folding]+s.busy[checking] > 0)
 	s.regainRoom()
 }
 

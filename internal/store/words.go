@@ -120,7 +120,7 @@ func (s *Store) carry(g *stock, p *part, near []*part, room int64) (going []*par
 		words = s.decisive(words, near)
 	}
 	bytes := bytesOf(words)
-	ceiling := s.working().Ceiling(retention.Marks) + s.pinnedBytes
+	ceiling := s.choresCeiling()
 	switch this := s.sheds; {
 	case bytes == 0 || bytes > room || s.headDue:
 		return []*part{p}, false

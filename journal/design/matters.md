@@ -60,7 +60,6 @@ On a machine with no core to spare, `bench/relay -bytes 30 -mbit 10000 fill` gav
 - A call whose end never comes is kept as open, and `partial`, until others push it out. That takes a node that was away until every neighbour had given the end up, or a disk far slower than its link.
 - The search can still bring a call a moment before a claim of the same second, or one from a slower clock. At 20 Mbit/s that was 11 to 17 calls in a run, and at 100 kbit/s at most one.
 - A phone that returns shows its old calls as it left them until their ends come, which is first of all.
-- A start under a lower limit gives up files before any list exists. It spares the pieces, but not open calls in other files.
 
 ## Not yet measured
 

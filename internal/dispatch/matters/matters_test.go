@@ -16,6 +16,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/matters"
 	"floodlight.example/floodlight/internal/dispatch/meanings"
 	"floodlight.example/floodlight/internal/dispatch/station"
+	"floodlight.example/floodlight/internal/dispatch/trust"
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store"
@@ -258,5 +259,29 @@ func smallNewcomer(t *testing.T) {
 	}
 	if !held(open...) {
 		t.Error("it has given up an open call")
+	}
+}
+
+func TestStationThatStartsUnderALowerLimitKeepsEveryOpenCall(t *testing.T) {
+	const limit = 1 << 20
+	h := newHistory(t)
+	var open []floodlight.ID
+	for i := range 6000 {
+		if h.act(desk, call.Close, h.call(stranger, "")); i%150 == 0 {
+			open = append(open, h.call(i, ""))
+		}
+	}
+	h.close()
+	must(0, trust.Edit(h.dir, func(keys call.Trust) error { keys[deskKey] = "County"; return nil }))
+	s := must(station.Open(floodlight.Config{Dir: h.dir, MaxBytes: limit}, 0))
+	defer s.Close()
+	open = append(open, must(s.Node.Send(t.Context(), floodlight.KindSOS, []byte("help"), "")))
+	for began := time.Now(); s.Node.Status().DiskBytes > limit; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 5*time.Minute {
+			t.Fatalf("it has not met its limit: %+v", s.Node.Status())
+		}
+	}
+	if lost := slices.DeleteFunc(open, func(id floodlight.ID) bool { _, _, held := s.Node.Find(id); return held }); len(lost) > 0 {
+		t.Errorf("it has given up %d open calls", len(lost))
 	}
 }
