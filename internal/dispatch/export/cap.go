@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/dispatch/capxml"
+	"floodlight.example/floodlight/internal/store/vfs"
+	"floodlight.example/floodlight/internal/support/draft"
 	"floodlight.example/floodlight/internal/web/api/schema"
 )
 
@@ -56,11 +58,8 @@ func (f folder) writer(out io.Writer) *Writer {
 }
 
 func (f folder) write(alert capxml.Alert) (line []byte, _ error) {
-	path, draft := filepath.Join(f.dir, alert.Identifier+".xml"), filepath.Join(f.dir, "."+alert.Identifier+".part")
-	if err := os.WriteFile(draft, alert.Encode(), 0o666); err != nil {
-		return nil, err
-	}
-	return []byte(path + "\n"), os.Rename(draft, path)
+	path := filepath.Join(f.dir, alert.Identifier+".xml")
+	return []byte(path + "\n"), draft.Write(path, 0o666, vfs.Bytes(alert.Encode()))
 }
 
 // note keeps no caller's words. If it fails, there are still the files that the reader has left.

@@ -1,9 +1,8 @@
 package index
 
 import (
-	"time"
-
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/skew"
 )
 
 // Ahead returns the trusted keys whose clocks are ahead of the node's, by the latest page of live messages from a place on.
@@ -17,10 +16,10 @@ func (x *Index) Ahead(from floodlight.Cursor, crowd bool) (keys []string, err er
 	page, err := x.source.Newest(floodlight.End, floodlight.MaxPage)
 	for _, e := range page.Entries {
 		key := string(e.Origin)
-		if e.At < from || e.Late || e.Arrived.IsZero() || seen[key] || e.Origin.Equal(own) {
+		if e.At < from || !skew.Live(e) || seen[key] || e.Origin.Equal(own) {
 			continue
 		}
-		if seen[key] = true; e.Sent.Sub(e.Arrived) > leastLag*time.Second {
+		if seen[key] = true; skew.Of(e).Ahead() {
 			if ahead++; trust.Name(e.Origin) != "" {
 				keys = append(keys, key)
 			}

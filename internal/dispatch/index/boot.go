@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/skew"
 )
 
 // A node that is stopped sees no step of its clock. But the time at which the machine seems to have booted moves with each.
@@ -41,7 +42,7 @@ func (s *shifted) recallBoot(id string, booted time.Time) {
 	if s.noted = was; was.ID != id || was.Last != lastOf(*s.saved) || was.Floor.Place() > began || s.Bookmark(was.Floor.Place()) != was.Floor {
 		return
 	}
-	if by := time.Duration(s.boot.BeganS-was.BeganS) * time.Second; by.Abs() >= leastLag*time.Second {
+	if by := time.Duration(s.boot.BeganS-was.BeganS) * time.Second; by.Abs() >= skew.Slack {
 		s.stopped = []floodlight.ClockStep{{At: began, By: by}}
 		s.floor, s.lastBy = was.Floor.Place(), time.Duration(was.StepS)*time.Second
 	}

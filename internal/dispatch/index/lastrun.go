@@ -5,15 +5,16 @@ import (
 	"time"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/skew"
 )
 
 // LastRunWatch finds out whether a slow clock was set while the node was stopped. That shows when a sender whose dates
 // were ahead of it, as most were, is heard again and no longer is. One goroutine may use it.
 type LastRunWatch struct {
 	index     *Index
-	end, next floodlight.Cursor        // of that run, and what is to be read
-	last      time.Time                // the latest arrival in that run
-	leads     map[sender]time.Duration // nil until it has been read
+	end, next floodlight.Cursor    // of that run, and what is to be read
+	last      time.Time            // the latest arrival in that run
+	leads     map[sender]skew.Lead // nil until it has been read
 	left      int
 }
 
@@ -35,8 +36,8 @@ func (w *LastRunWatch) Look() (done bool) {
 		}
 		for _, e := range page.Entries {
 			was, witness := w.leads[senderOf(e.Origin)]
-			if lead := e.Sent.Sub(e.Arrived); witness && !e.Late && lead.Abs() <= leastLag*time.Second {
-				return w.shift(was-lead) == nil
+			if lead := skew.Of(e); witness && skew.Live(e) && lead.Is(0) {
+				return w.shift(time.Duration(was-lead)) == nil
 			}
 		}
 		w.next, w.left = page.Next, w.left-len(page.Entries)
@@ -52,8 +53,8 @@ func (w *LastRunWatch) readRun() error {
 		return err
 	}
 	own := source.Status().Identity
-	live := func(e floodlight.Entry) bool { return !e.Late && !e.Arrived.IsZero() && !e.Origin.Equal(own) }
-	all := map[sender]time.Duration{}
+	live := func(e floodlight.Entry) bool { return skew.Live(e) && !e.Origin.Equal(own) }
+	all := map[sender]skew.Lead{}
 	if i := slices.IndexFunc(page.Entries, live); i >= 0 {
 		run := source.Bookmark(page.Entries[i].Next)
 		for _, e := range slices.Backward(page.Entries) {
@@ -61,19 +62,19 @@ func (w *LastRunWatch) readRun() error {
 				continue
 			}
 			if w.end, w.last = e.Next, e.Arrived; live(e) {
-				all[senderOf(e.Origin)] = e.Sent.Sub(e.Arrived)
+				all[senderOf(e.Origin)] = skew.Of(e)
 			}
 		}
 	}
-	w.leads = map[sender]time.Duration{}
+	w.leads = map[sender]skew.Lead{}
 	for from, lead := range all {
 		alike := 0
 		for _, other := range all {
-			if (other - lead).Abs() <= leastLag*time.Second {
+			if other.Is(time.Duration(lead)) {
 				alike++
 			}
 		}
-		if lead > 2*leastLag*time.Second && 2*alike > len(all) {
+		if time.Duration(lead) > 2*skew.Slack && 2*alike > len(all) {
 			w.leads[from] = lead
 		}
 	}
@@ -84,7 +85,7 @@ func (w *LastRunWatch) readRun() error {
 func (w *LastRunWatch) shift(by time.Duration) error {
 	x := w.index
 	page, err := x.source.History(w.end, 1)
-	if err != nil || len(page.Entries) == 0 || w.last.Add(by).Sub(page.Entries[0].Arrived) > leastLag*time.Second {
+	if err != nil || len(page.Entries) == 0 || w.last.Add(by).Sub(page.Entries[0].Arrived) > skew.Slack {
 		return err
 	}
 	if err = x.clock.shiftEarlier(floodlight.ClockStep{At: w.end, By: by}, x.Now()); err == nil {

@@ -10,6 +10,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index/tables"
 	"floodlight.example/floodlight/internal/dispatch/notice"
+	"floodlight.example/floodlight/internal/dispatch/skew"
 )
 
 // mostUnverified bounds the messages of keys that are not trusted which a new board is given.
@@ -217,7 +218,7 @@ func (n *noticeTables) findClocks() error {
 			for left := mostForClocks; from > p.From && left > 0; left -= n.pageLength() {
 				page, unread := n.source.Newest(from, n.pageLength())
 				for _, e := range page.Entries {
-					if !e.Twin && notice.Live(e) && n.trust.Name(e.Origin) != "" {
+					if !e.Twin && skew.Live(e) && n.trust.Name(e.Origin) != "" {
 						found = fileClock(tx, e) || found
 					}
 				}
@@ -279,7 +280,7 @@ func (n *noticeTables) file(tx *tables.Tx, p *progress, entries []floodlight.Ent
 	for _, e := range entries {
 		// Where room is short, strangers' notices must not push out an order.
 		trusted := !e.Twin && n.trust.Name(e.Origin) != ""
-		topical, timed := !e.Twin && notice.MayBe(e.Body) && (trusted || !n.cramped), trusted && notice.Live(e)
+		topical, timed := !e.Twin && notice.MayBe(e.Body) && (trusted || !n.cramped), trusted && skew.Live(e)
 		if topical {
 			tx.Put(noticeTable, tables.Key{A: uint64(e.At)}, e.Origin)
 			n.newNotice = n.newNotice || trusted

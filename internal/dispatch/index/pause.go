@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/skew"
 )
 
 // pause is a step forward that was taken for one, since others had agreed with the old clock. They may have been as slow,
@@ -19,7 +20,7 @@ type pause struct {
 // doubtPause reads what is new, and reports whether that has shown the last pause to be a clock that was set.
 func (s *shifted) doubtPause(now time.Time) (wasSet bool) {
 	p := s.pause
-	by, slack := time.Duration(p.otherwise.ByS)*time.Second, leastLag*time.Second
+	by := time.Duration(p.otherwise.ByS) * time.Second
 	for p.left > 0 && len(p.witnesses) > 0 {
 		page, err := s.Source.History(p.next, floodlight.MaxPage)
 		if err != nil || len(page.Entries) == 0 {
@@ -31,11 +32,11 @@ func (s *shifted) doubtPause(now time.Time) (wasSet bool) {
 			} else if e.Arrived.Before(p.since) {
 				p.since = e.Arrived
 			}
-			switch from, lead := senderOf(e.Origin), e.Sent.Sub(e.Arrived); {
+			switch from, lead := senderOf(e.Origin), skew.Of(e); {
 			case e.Late || !p.witnesses[from]:
-			case lead.Abs() <= slack:
+			case lead.Is(0):
 				delete(p.witnesses, from)
-			case (lead+by).Abs() <= slack && e.Arrived.Sub(p.since) > slack: // or it may have waited out a pause in a socket
+			case lead.Is(-by) && e.Arrived.Sub(p.since) > skew.Slack: // or it may have waited out a pause in a socket
 				p.otherwise.When, s.floor, s.pause = secondOf(now), p.otherwise.From, nil
 				s.keep(append(s.lasting(), p.otherwise))
 				return true

@@ -8,6 +8,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index/tables"
+	"floodlight.example/floodlight/internal/dispatch/skew"
 )
 
 // MostOnRoll bounds a list of stations, and one of crews.
@@ -202,7 +203,7 @@ func (v *View) lastHeard(held *call.Post, latest dated) time.Time {
 	case held.Cursor != latest.At:
 	case held.Late:
 		e, lag := held.Entry(), v.lagOf(uint64(held.Speaker()))
-		if e.Sent = e.Sent.Add(lag); lag > leastLag*time.Second && e.Sent.Sub(e.Arrived) <= leastLag*time.Second { // or its clock has been set since
+		if e.Sent = e.Sent.Add(lag); lag > skew.Slack && !skew.Of(e).Ahead() { // or its clock has been set since
 			return v.heard(newDated(e))
 		}
 	default:

@@ -2,12 +2,14 @@ package index
 
 import (
 	"encoding/binary"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/support/draft"
 )
 
 const receiptsFile, mostShown = "receipts", 4096
@@ -73,11 +75,8 @@ func (s *shownReceipts) load() []receipt {
 func (s *shownReceipts) save() {
 	path := filepath.Join(s.dir, receiptsFile)
 	for all := s.unsaved(); all != nil; all = s.unsaved() {
-		raw, _ := binary.Append(nil, le, all)
 		_ = os.Mkdir(s.dir, 0o700)
-		if os.WriteFile(path+".new", raw, 0o600) != nil || os.Rename(path+".new", path) != nil {
-			_ = os.Remove(path + ".new")
-		}
+		_ = draft.Write(path, 0o600, func(w io.Writer) error { return binary.Write(w, le, all) })
 	}
 }
 

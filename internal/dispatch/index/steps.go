@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/skew"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
 
@@ -150,7 +151,7 @@ func (s *shifted) follow(now func() time.Time) error {
 
 func (s *shifted) judge(step floodlight.ClockStep, now time.Time) error {
 	shifts, whole := s.lasting(), s.shiftFor(step, s.floor, now)
-	next, undoes := whole, s.lastBy != 0 && (step.By+s.lastBy).Abs() <= leastLag*time.Second
+	next, undoes := whole, s.lastBy != 0 && (step.By+s.lastBy).Abs() <= skew.Slack
 	var agreed map[sender]bool
 	if !undoes {
 		var err error
@@ -163,7 +164,7 @@ func (s *shifted) judge(step floodlight.ClockStep, now time.Time) error {
 	}
 	if s.floor, s.lastBy, s.pause = next.From, step.By, nil; undoes || next.From < step.At {
 		shifts = append(shifts, next)
-	} else if step.By > 2*leastLag*time.Second {
+	} else if step.By > 2*skew.Slack {
 		s.pause = &pause{otherwise: whole, witnesses: agreed, since: now, next: step.At, left: mostWitnesses}
 	}
 	s.boot.BeganS, s.boot.StepS, s.boot.Floor = s.boot.BeganS+next.ByS, next.ByS, s.Bookmark(s.floor)
@@ -239,9 +240,9 @@ func newWitnesses(by time.Duration, end floodlight.Cursor) *witnesses {
 }
 
 func (w *witnesses) hear(e floodlight.Entry) {
-	lead := e.Sent.Sub(e.Arrived)
+	lead := time.Duration(skew.Of(e))
 	switch old, set := lead.Abs(), (lead - w.by).Abs(); {
-	case min(old, set) > leastLag*time.Second:
+	case min(old, set) > skew.Slack:
 	case set < old && (!e.Late || w.by > 0): // a late one may just be old
 		w.wrong, w.earliest = true, e.At
 		for other := range w.agreed {

@@ -7,10 +7,10 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index/tables"
+	"floodlight.example/floodlight/internal/dispatch/skew"
 )
 
-// leastLag is longer, in seconds, than a live message is on its way.
-const leastLag = 120
+const leastLag = date(skew.Slack / time.Second)
 
 // reading is how slow a sender's clock was for the messages at some places in history.
 type reading struct {
@@ -22,7 +22,7 @@ type reading struct {
 
 // fileSlow notes a live message about a call, if it shows that its sender's clock is slow.
 func fileSlow(tx *tables.Tx, p *call.Post) {
-	if !p.Late && !p.Arrived.IsZero() && p.Arrived.Sub(p.Message.Sent) > leastLag*time.Second {
+	if e := p.Entry(); skew.Live(e) && skew.Of(e).Behind() {
 		key := tables.Key{A: uint64(senderOf(p.Message.Origin)), B: uint64(p.Cursor)}
 		tx.Put(slowTable, key, le.AppendUint32(newDated(p.Entry()).encode(), uint32(secondOf(p.Message.Sent))))
 	}

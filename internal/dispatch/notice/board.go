@@ -12,6 +12,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/skew"
 )
 
 // How many topics a board remembers, at the least. A desk that relays a weather feed makes two for each alert.
@@ -59,7 +60,7 @@ func (b *Board) Add(e floodlight.Entry, when float64) {
 	body := call.Parse(e.Body)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if Live(e) && b.trust.Name(e.Origin) != "" && b.clocks.hear(e, when) {
+	if skew.Live(e) && b.trust.Name(e.Origin) != "" && b.clocks.hear(e, when) {
 		for _, s := range b.official {
 			b.reckon(s)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/skew"
 )
 
 // An end that was given as a span of time is by the clock of the desk that set it. If that is behind the node's,
@@ -20,9 +21,6 @@ type clock struct {
 }
 
 type clocks map[key]clock
-
-// Live reports whether a message shows what its sender's clock said when it arrived.
-func Live(e floodlight.Entry) bool { return !e.Late && !e.Arrived.IsZero() }
 
 // hear takes live messages in any order, and reports whether a clock is not as it was thought to be.
 func (all clocks) hear(e floodlight.Entry, when float64) (changed bool) {
@@ -51,7 +49,7 @@ type term struct {
 func termOf(e floodlight.Entry, body call.Body, when float64) term {
 	t := term{
 		seq: seqOf(e.Message, body), untilS: body.UntilS, by: key(e.Origin), ageS: e.Arrived.Unix() - e.Sent.Unix(), lagS: body.LagS,
-		live: Live(e), fixed: body.Fixed || body.Source != "" || body.UntilS == 0 || e.Arrived.IsZero(),
+		live: skew.Live(e), fixed: body.Fixed || body.Source != "" || body.UntilS == 0 || e.Arrived.IsZero(),
 	}
 	if t.live {
 		t.ageS = int64(when) - e.Sent.Unix()
