@@ -17,7 +17,9 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/capxml"
+	"floodlight.example/floodlight/internal/dispatch/meanings"
 	"floodlight.example/floodlight/internal/web/api/schema"
 	"floodlight.example/floodlight/internal/web/gate"
 )
@@ -48,6 +50,7 @@ func newRig(t *testing.T) *rig { return startRig(t, floodlight.Config{Dir: t.Tem
 
 func startRig(t *testing.T, nodeConfig floodlight.Config, cfg Config) *rig {
 	t.Helper()
+	nodeConfig.Meanings = meanings.Calls(func() call.Trust { return nil })
 	node, err := floodlight.Open(nodeConfig)
 	check(t, err)
 	r := serve(t, New(node, cfg))

@@ -20,6 +20,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
+	"floodlight.example/floodlight/internal/dispatch/meanings"
 	"floodlight.example/floodlight/internal/support/browsertest"
 	"floodlight.example/floodlight/internal/web/api"
 	"floodlight.example/floodlight/internal/web/page"
@@ -66,7 +67,10 @@ type phone struct {
 
 func newPhone(t *testing.T, mesh *meshtest.Mesh, name, token string, options ...meshtest.Option) *phone {
 	clock := new(clock)
-	node, err := mesh.Add(name, append([]meshtest.Option{func(cfg *floodlight.Config) { cfg.Clock = clock.now }}, options...)...)
+	asStation := func(cfg *floodlight.Config) {
+		cfg.Clock, cfg.Meanings = clock.now, meanings.Calls(func() call.Trust { return nil })
+	}
+	node, err := mesh.Add(name, append([]meshtest.Option{asStation}, options...)...)
 	if err != nil {
 		t.Fatal(err)
 	}
