@@ -176,6 +176,7 @@ func (n *Node) flush() {
 		n.core.Inbox().Hasten(now, upkeepPeriod)
 	}
 	next, slack := n.core.Flush(now), upkeepSlack
+	n.followCheck()
 	if n.core.Dozing() {
 		slack = dozingSlack
 	}

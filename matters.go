@@ -63,6 +63,15 @@ func (n *Node) rankForStore() {
 	}
 }
 
+// followCheck comes after each Flush of the core.
+func (n *Node) followCheck() {
+	if n.core.Checking() {
+		n.checkedAt = End
+	} else if n.checkedAt == End {
+		n.checkedAt = n.store.Next()
+	}
+}
+
 func (h host) Rank(ticket uint64, lack wire.Lack) {
 	ask := rankAsk{Lack{Since: time.Unix(int64(lack.Since), 0)}, ticket}
 	if lack.Until != 0 {

@@ -89,6 +89,7 @@ type Node struct {
 	turns        turns
 	dates        dates
 	ranking      ranking
+	checkedAt    Cursor // see Status
 	steps        stepWatch
 	senders      map[uint64]chan<- saved
 	taker        chan<- handed

@@ -39,6 +39,9 @@ type Status struct {
 	Unavailable int  // those of them that a neighbour has named, and none has given yet
 	MeshFull    bool // status is being refused with *MeshFullError
 	Throttled   bool // it gets too little CPU for the traffic, so it takes SOS first
+	// CheckedAt is the place up to which history must be read for the news of what the node had before its latest absence.
+	// It is End while that is still being fetched, which takes far less than catching up. It needs a Config.Ranker.
+	CheckedAt Cursor
 	// Rationed says that a slow line, which all messages must pass, sets how much status is saved.
 	Rationed bool
 	// BeyondThinLines is about how many nodes of the mesh only thin lines lead to. SOS pass those, and status does not.
@@ -161,7 +164,7 @@ func (n *Node) Status() Status {
 	}
 	s.Alone, s.BitsPerSecond = len(s.Links) == 0, int64(8*mesh.Rate)
 	s.CatchingUp, s.Missing, s.MeshFull = mesh.CatchingUp, mesh.Missing, mesh.MeshFull
-	s.Throttled = mesh.Throttled
+	s.Throttled, s.CheckedAt = mesh.Throttled, n.checkedAt
 	s.Rationed, s.BeyondThinLines = mesh.Room > 0 && mesh.Narrowest == credit.Line, mesh.CutOff
 	s.OtherVersion = n.core.OtherVersion(s.Uptime)
 	s.Cluster, s.Root, s.Hops = mesh.Cluster, mesh.Root, mesh.Hops

@@ -130,6 +130,8 @@ type Call struct {
 	// Partial says that some messages about it may be missing, for want of disk. Old says more: its caller
 	// last spoke before the history that a full node keeps whole, so it may well have ended.
 	Partial, Old bool
+	// Checking says that it seems free, but may have been taken or ended while the node was away. It comes and goes with no message.
+	Checking bool
 	// Updates is the caller's news, and Replies has up to 50 of the rest. The latest come first.
 	Updates, Replies *Posts
 
@@ -165,7 +167,7 @@ func newCall(g index.Group) *Call {
 	c := g.Call
 	call := &Call{
 		First: newPost(c.First), State: string(c.State), ClosedBy: c.ClosedBy, Name: c.Name, People: c.People, At: (*Position)(c.At),
-		OnTheWay: c.Coming, SaidResolved: c.SaidResolved, Lapsed: c.Lapsed, Partial: c.Partial, Old: c.Old,
+		OnTheWay: c.Coming, SaidResolved: c.SaidResolved, Lapsed: c.Lapsed, Partial: c.Partial, Old: c.Old, Checking: c.Checking,
 		Reopened: c.Reopened, ForOther: c.First.ForOther, WasAt: (*Position)(c.WasAt), AtTime: c.AtS, WithinMetres: c.WithinM,
 		Updates: new(Posts), Replies: new(Posts), id: c.First.Message.ID,
 		PositionStale: c.Stale, Place: c.Place, Moved: c.Moved, Rivals: new(Posts), Unconfirmed: c.Unconfirmed, Missing: c.Missing,

@@ -31,6 +31,18 @@ For the node's own disk a guess could lose an open call. So each call that may h
 - Expired notices used to be named with the others, and 2,000 of them would take about 40 s of that link ahead of the open calls. They are now named only to a node that is short of room, which no search would bring them.
 - Turns by sender alone put 2,000 false calls, with fresh keys and a slow clock, ahead of every honest one. Now each 256 places of history take turns too, eight calls at a time. Times of arrival would not do, since a late call is dated by its sender.
 
+### While the news is on its way
+
+Ends came first, but 400 of them took 28 s of a slow link, and the phone showed those calls as free meanwhile. No order of fetching can cure that, so the phone now says that it does not know.
+
+| option | result |
+| --- | --- |
+| Hide such calls | A crew would lose sight of one that is still open, for as long as a neighbour cared to stall. |
+| Mark them while `catching_up` | That lasts for minutes of old status, and for good behind a thin line. |
+| **Mark them until the list's messages, or all SOS, have come** | Chosen (`catchup/checking.go`). It changes no byte on the air. |
+
+The node gives the index a place in history, and not a flag. A flag would fall before the last messages were synced and filed. The feed leaves the mark out, since it changes with no message.
+
 ### Keeping
 
 Before a file of calls goes, those of its messages that are listed are written as a piece, so the folder's version is the same. A piece with an ended call is made again without it.
@@ -59,7 +71,7 @@ On a machine with no core to spare, `bench/relay -bytes 30 -mbit 10000 fill` gav
 
 - A call whose end never comes is kept as open, and `partial`, until others push it out. That takes a node that was away until every neighbour had given the end up, or a disk far slower than its link.
 - The search can still bring a call a moment before a claim of the same second, or one from a slower clock. At 20 Mbit/s that was 11 to 17 calls in a run, and at 100 kbit/s at most one.
-- A phone that returns shows its old calls as it left them until their ends come, which is first of all.
+- A phone with no link shows its calls as it left them, under the notice that it is alone.
 
 ## Not yet measured
 

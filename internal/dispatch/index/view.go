@@ -133,10 +133,12 @@ type Call struct {
 	call.Call
 	Code call.Code
 	// Old says that its caller last spoke before the time since which the node has every SOS, so it may well have ended.
-	Old     bool
-	Changed floodlight.Cursor // where the last message about it is in history
-	After   Cursor            // asks a Feed for what has changed since
-	Posts   []call.Post       // all of its messages, in order of history
+	Old bool
+	// Checking says that it seems free, but may have been taken or ended while the node was away. A Feed never says so.
+	Checking bool
+	Changed  floodlight.Cursor // where the last message about it is in history
+	After    Cursor            // asks a Feed for what has changed since
+	Posts    []call.Post       // all of its messages, in order of history
 
 	now second
 }
@@ -148,7 +150,7 @@ func (v *View) Call(id floodlight.ID, mostReplies int) (Call, bool) {
 		return Call{}, false
 	}
 	c, ok := v.fold(r, r.places(), nil, mostReplies, v.moveTo(Cursor{}, r.changed+1))
-	c.Code = v.codeOf(r)
+	c.Code, c.Checking = v.codeOf(r), v.checking(r)
 	for i := range c.Assignments {
 		c.Assignments[i].State = v.jobOn(r, c.Assignments[i].State)
 	}

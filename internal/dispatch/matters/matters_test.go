@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -51,8 +53,12 @@ type history struct {
 
 func newHistory(t *testing.T) *history {
 	h := &history{dir: t.TempDir(), now: time.Now().Add(-24 * time.Hour).Unix(), keys: map[int]ed25519.PrivateKey{}}
-	h.Store = must(store.Open(h.dir, store.Options{Orders: meanings.Calls(trusted), Clock: func() time.Time { return time.Unix(h.now, 0) }}))
+	h.open()
 	return h
+}
+
+func (h *history) open() {
+	h.Store = must(store.Open(h.dir, store.Options{Orders: meanings.Calls(trusted), Clock: func() time.Time { return time.Unix(h.now, 0) }}))
 }
 
 func (h *history) say(who int, body call.Body) floodlight.ID {
@@ -284,4 +290,57 @@ func TestStationThatStartsUnderALowerLimitKeepsEveryOpenCall(t *testing.T) {
 	if lost := slices.DeleteFunc(open, func(id floodlight.ID) bool { _, _, held := s.Node.Find(id); return held }); len(lost) > 0 {
 		t.Errorf("it has given up %d open calls", len(lost))
 	}
+}
+
+// While the phone was away, every other call that it has was taken or closed, under thousands of later messages.
+func TestPhoneThatReturnsNeverShowsATakenOrEndedCallAsFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, away := newHistory(t), t.TempDir()
+		var calls []floodlight.ID
+		for i := range 300 {
+			calls = append(calls, h.call(i%20, ""))
+		}
+		h.close()
+		must(0, os.CopyFS(away, os.DirFS(h.dir)))
+		must(0, os.Remove(filepath.Join(away, "identity")))
+		h.open()
+		h.now = time.Now().Add(-50 * time.Minute).Unix()
+		for i := 0; i < len(calls); i += 2 {
+			h.act(desk, []call.Act{call.Close, call.OnMyWay}[i/2%2], calls[i])
+		}
+		for range 1200 {
+			h.act(desk, call.Close, h.call(stranger, ""))
+		}
+		h.close()
+		var air inproc.Air
+		start := func(dir string, addr radio.Addr) *station.Station {
+			limits := inproc.DefaultLimits(addr)
+			limits.BitsPerSecond = 100_000
+			s := must(station.Open(floodlight.Config{Dir: dir, Radio: air.NewRadio(limits)}, 0))
+			t.Cleanup(func() { _ = s.Close() })
+			must(0, s.EditTrust(func(keys call.Trust) { keys[deskKey] = "County" }))
+			return s
+		}
+		start(h.dir, 1)
+		phone := start(away, 2)
+		air.SetRange(1, 2, true)
+		for phone.Node.Status().Alone {
+			time.Sleep(time.Millisecond)
+		}
+		for began, free := time.Now(), 0; free < len(calls)/2; time.Sleep(20 * time.Millisecond) {
+			must(0, phone.Index.Read(func(v *index.View) {
+				free = 0
+				for i, id := range calls {
+					if c, _ := v.Call(id, 0); c.State == call.StateOpen && c.Coming == 0 && !c.Checking {
+						if free++; i%2 == 0 {
+							t.Fatalf("after %v it shows call %d as free", time.Since(began), i)
+						}
+					}
+				}
+			}))
+			if time.Since(began) > time.Minute {
+				t.Fatalf("it shows %d calls as free: %+v", free, phone.Node.Status())
+			}
+		}
+	})
 }

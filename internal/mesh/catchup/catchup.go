@@ -80,6 +80,7 @@ type CatchUp struct {
 
 	missing
 	heeding
+	checks
 	recalls
 	standings
 	looseEnds
@@ -107,6 +108,7 @@ func New(
 // Unlinked forgets a link, before the puller does. One that was Fetching leaves the node behind.
 func (c *CatchUp) Unlinked(s link.Slot) {
 	c.current = c.current && !c.fetchesFrom(s) && !c.awaitsRecall(s) && !c.pipes.Finding(link.Only(s))
+	c.dropCheck(s)
 	c.pipes.Unlinked(s)
 	if c.slots[s] = (slot{}); c.ferry != nil {
 		c.ferry.crossing = crossing{}
@@ -117,7 +119,7 @@ func (c *CatchUp) Unlinked(s link.Slot) {
 func (c *CatchUp) sets() link.Sets {
 	return link.Sets{
 		&c.level, &c.working, &c.unfinished, &c.suspect, &c.caughtUp, &c.theyCaughtUp,
-		&c.searched, &c.lacking, &c.fetchingPeers, &c.toldFetching, &c.seeking, &c.declining,
+		&c.searched, &c.lacking, &c.fetchingPeers, &c.toldFetching, &c.seeking, &c.declining, &c.unchecked, &c.mayHaveNews,
 	}
 }
 

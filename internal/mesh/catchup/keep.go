@@ -34,7 +34,9 @@ func (c *CatchUp) Keep(from link.Slot, m *message.Message, age time.Duration) (n
 	if !news || mayRepeat {
 		c.holdings.Carry(m)
 	} else {
-		c.noteFetched(m, late)
+		if c.noteFetched(m, late); age >= wire.FreshFor {
+			c.noteSecondHand(from, m)
+		}
 		late = late || age+c.presence.Unread() >= wire.FreshFor // or its arrival would date it
 		c.holdings.Put(m, holdings.Arrival{Fresh: age < wire.FreshFor, Late: late, Owed: owed, Order: order})
 	}

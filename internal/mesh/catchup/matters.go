@@ -46,6 +46,8 @@ type heed struct {
 	lacked    int // SOS that the link has listed, since the last list ended
 	listing   bool
 	listed    bool // one has been asked of the link
+	told      bool // and it has given one, with some matters, as far as the node had room
+	given     int  // matters
 	pagesOwed int
 	askAt     time.Duration
 	gap       message.Key             // see noteGap
@@ -154,7 +156,9 @@ func (c *CatchUp) OnMatters(s link.Slot, payload []byte) error {
 	}
 	c.advance(s, first, false)
 	h.askAt = max(h.askAt, c.Now) + vainNames*c.Queue.LinkAirtime(s, vain*part.KeyBytes)
+	h.given += len(page.List)
 	if h.pagesOwed--; page.Last || !c.hasRoomForMatters() {
+		h.told = h.given > 0 // a neighbour with no list says that it has none
 		c.endList(s)
 	}
 	c.working.Put(s, true)

@@ -74,6 +74,9 @@ func (c *CatchUp) Wants(s link.Slot, key message.Key, word gossip.Word) bool {
 	} else if word.Searched() {
 		c.noteLacked(s, key)
 	}
+	if word == gossip.Found {
+		c.noteNews(s, key)
+	}
 	switch outlook := c.holdings.Outlook(); {
 	case outlook.Forgotten.Has(key):
 		if word == gossip.AnnouncedOld { // only its sender would tell whether it is new

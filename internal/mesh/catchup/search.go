@@ -73,6 +73,7 @@ func (c *CatchUp) Linked(s link.Slot) {
 	}
 	c.oweDeep(s, c.store.Outlook().Forgotten != retention.Forgotten{})
 	c.beginHeeding(s)
+	c.beginCheck(s)
 	c.tellStanding(s)
 	c.startSearch(s)
 	c.pipes.Linked(s)
@@ -204,6 +205,7 @@ func (c *CatchUp) Work() {
 		c.working.Put(s, l.asks.Len() > 0 || l.theirRecall != nil)
 		c.nameMatters(s)
 		c.heedMatters(s)
+		c.reviewCheck(s)
 		if l.seek.Waiting() { // answers carry no number, so the searches take turns
 			continue
 		}
@@ -276,6 +278,7 @@ func (c *CatchUp) ask(s link.Slot, ask wire.Part) {
 }
 
 func (c *CatchUp) finishSearch(s link.Slot) {
+	c.reviewCheck(s)
 	if c.Puller.Behind(s) {
 		return
 	}

@@ -188,7 +188,12 @@ func (p *Puller) Room(s link.Slot, kind message.Kind) bool {
 
 // Behind reports whether the link has offered messages that have not come yet: old ones, or any that a search found.
 func (p *Puller) Behind(s link.Slot) bool {
-	return p.active.Has(s) && p.sources[s].backlog(message.Status)+p.sources[s].backlog(message.SOS) > 0
+	return p.BehindOn(s, message.SOS) || p.BehindOn(s, message.Status)
+}
+
+// BehindOn is Behind for one kind.
+func (p *Puller) BehindOn(s link.Slot, kind message.Kind) bool {
+	return p.active.Has(s) && p.sources[s].backlog(kind) > 0
 }
 
 // backlog counts those of one kind.

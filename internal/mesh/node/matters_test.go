@@ -295,3 +295,40 @@ func TestMatterThatANewcomersDiskNeverSawIsFetchedAgain(t *testing.T) {
 		t.Errorf("it lacks the call, and its status is %+v", r.status())
 	}
 }
+
+// The link brings 20 messages a second, so the 3,000 that the node has missed take minutes.
+func TestNodeIsCheckingUntilItHasWhatIsNamedOrEverySOS(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ calls, named, status int }{
+		"a list":                      {calls: 3000, named: 150},
+		"an empty list":               {calls: 300},
+		"too few to ask for one":      {calls: 100, status: 3000},
+		"only status has been missed": {status: 3000},
+	} {
+		r, _ := newRankingRig(t, dripRate)
+		from, run := r.dripping()
+		awaited := from.calls(c.calls)
+		var matters []wire.Matter
+		if c.named > 0 {
+			awaited = awaited[:c.named]
+			for _, key := range awaited {
+				matters = append(matters, wire.Matter{Replies: []message.Key{key}})
+			}
+		}
+		for range c.status {
+			must(t, from.disk.Append(r.message(message.Status, 100)))
+		}
+		from.names(matters...)
+		lacks := func() bool {
+			return slices.ContainsFunc(awaited, func(key message.Key) bool { return !r.disk.Has(key) })
+		}
+		for end := r.now + time.Minute; lacks(); run(50 * time.Millisecond) {
+			if !r.node.Checking() || r.now > end {
+				t.Fatalf("%s: at %v it lacks some, and is checking: %v", name, r.now, r.node.Checking())
+			}
+		}
+		if run(2 * time.Second); r.node.Checking() || r.status().CatchingUp != (c.named+c.status > 0) {
+			t.Errorf("%s: it has them all, and is checking: %v; catching up: %v", name, r.node.Checking(), r.status().CatchingUp)
+		}
+	}
+}

@@ -54,6 +54,9 @@ func (n *Node) Check() error {
 	return cmp.Or(n.broadcast.Check(), n.base.Views.Check())
 }
 
+// Checking reports whether SOS that the node has missed may be on their way.
+func (n *Node) Checking() bool { return n.catchUp.Checking() }
+
 // Leaf reports whether the node relays for no other.
 func (n *Node) Leaf() bool { return n.flow.Leaf() }
 

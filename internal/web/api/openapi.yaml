@@ -1154,6 +1154,7 @@ components:
               vouched_by: &vouchedBy { type: string, description: "The office or the station that answers for it." }
               unheeded: { type: boolean, description: "It is a claim that keeps the call from nobody, since the node does not believe its sender." }
         partial: { type: boolean, description: "Some messages about it may be missing, so it may have moved, been answered or ended." }
+        checking: { type: boolean, description: "It seems free, but may have been taken or ended while the node was away. Ask again in some seconds. The feed never says so." }
         trail: { type: array, items: { type: object }, description: "Only with whole, and for the export alone." }
         first_missing: { type: boolean, description: "Only with whole. An update stands in for the message that made it." }
         first_sent: { type: string, format: date-time, description: "When that message was sent, if an update says." }

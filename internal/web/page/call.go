@@ -97,6 +97,7 @@ type shownCall struct {
 	Unseen       bool       `json:"unseen,omitzero"`
 	Unheard      bool       `json:"unheard,omitzero"` // her node sent her latest update after it had ended the call for good
 	AskedAgain   bool       `json:"asked_again,omitzero"`
+	Checking     bool       `json:"checking,omitzero"`
 	Old          bool       `json:"old,omitzero"` // its end may have been given up
 	Missing      int        `json:"missing,omitzero"`
 	FirstMissing bool       `json:"first_missing,omitzero"` // one of Updates stands in for the message that made it
@@ -166,7 +167,7 @@ func (r reader) call(c index.Call) *shownCall {
 	got := &shownCall{
 		post: r.post(c.First), WasAt: c.WasAt, Moved: c.Moved, FirstPlace: c.First.Place, Rivals: convert(c.Rivals, rivalOf),
 		State: c.State, ClosedBy: c.ClosedBy, Reopened: c.Reopened, Unseen: c.Unseen, AskedAgain: c.AskedAgain,
-		Old: c.Old, Missing: c.Missing, FirstMissing: c.StandIn, Repeated: c.StandIn && c.First.Earlier != "",
+		Old: c.Old, Checking: c.Checking, Missing: c.Missing, FirstMissing: c.StandIn, Repeated: c.StandIn && c.First.Earlier != "",
 		Coming: c.Coming, SaidResolved: c.SaidResolved, LapsedClaims: c.Lapsed, UnconfirmedClaims: c.Unconfirmed,
 		Version: c.Version, Heard: c.Heard, Neighbours: c.Neighbours, Sealed: c.Sealing, PlaceHidden: c.Hidden.Place,
 		Updates: convert(c.Updates, r.update), MoreUpdates: c.MoreUpdates, Replies: convert(c.Replies, r.reply), MoreReplies: c.MoreReplies,

@@ -81,6 +81,7 @@ type Call struct {
 	Lapsed       int            `json:"lapsed,omitzero"`     // helpers whose word is too old to count
 	Reopened     bool           `json:"reopened,omitzero"`   // it is open, and a trusted key had closed it
 	Partial      bool           `json:"partial,omitzero"`    // some messages about it may be missing
+	Checking     bool           `json:"checking,omitzero"`   // it may have been taken or ended while the node was away
 	Updates      []Post         `json:"updates,omitzero"`    // the caller's news, latest first
 	MoreUpdates  int            `json:"more_updates,omitzero"`
 	Replies      []Reply        `json:"replies,omitzero"`
@@ -129,7 +130,7 @@ func FromCall(c index.Call) Call {
 	doc.Name, doc.People, doc.At, doc.Began = c.Name, c.People, c.At, c.Began
 	doc.AtTime, doc.WithinM, doc.Moved = timeOf(c.AtS), c.WithinM, c.Moved
 	doc.Place, doc.Exercise, doc.Via, doc.Continues = c.Place, c.Exercise, c.First.Via, ID(c.First.Continues)
-	doc.Neighbours, doc.Sealed = c.Neighbours, c.Sealing
+	doc.Neighbours, doc.Sealed, doc.Checking = c.Neighbours, c.Sealing, c.Checking
 	doc.Unconfirmed, doc.AskedAgain, doc.Missing, doc.Version = c.Unconfirmed, c.AskedAgain, c.Missing, c.Version
 	if c.State == call.StateOpen && c.Coming+c.SaidResolved > 0 {
 		doc.TakenUntil = c.TakenUntil

@@ -107,7 +107,7 @@ export const anyLife = (call) => [call, ...(call.duplicates ?? [])].some(({ dang
 
 /** @param {Call} call */
 function tone(call) {
-  return call.state !== "open" ? "closed" : call.coming > 0 ? "open answered" : (call.said_resolved > 0 || call.old) && !call.mine ? "open claimed" : "open";
+  return call.state !== "open" ? "closed" : call.coming > 0 ? "open answered" : (call.said_resolved > 0 || call.old || call.checking) && !call.mine ? "open claimed" : "open";
 }
 
 /**

@@ -284,6 +284,7 @@ export const en = {
   repeated: "Earlier words, repeated in the news",
   firstMissing: "The first message of this call is missing from this phone. This is its later news.",
   mayHaveEnded: "Old: may have ended",
+  checking: "Checking: may be taken or ended",
   noAnswer: "Nobody is on the way",
   /** @type {OfNumber} */
   coming: (n) => `${number(n)} on the way`,

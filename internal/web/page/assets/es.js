@@ -241,6 +241,7 @@ export const es = {
   repeated: "Palabras anteriores, repetidas en las novedades",
   firstMissing: "A este teléfono le falta el primer mensaje de esta llamada. Estas son sus novedades posteriores.",
   mayHaveEnded: "Antigua: quizá ya terminó",
+  checking: "Comprobando: quizá ya se atendió o terminó",
   noAnswer: "Nadie va en camino",
   coming: (n) => `${number(n)} en camino`,
   saidResolved: (n) => `${count(n, "la da", "la dan")} por resuelta`,

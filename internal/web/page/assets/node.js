@@ -77,6 +77,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {"open" | "cancelled" | "resolved" | "closed"} state
  * @property {string} [closed_by]
  * @property {boolean} [reopened]
+ * @property {boolean} [checking]
  * @property {boolean} [old]
  * @property {boolean} [first_missing]
  * @property {boolean} [all_updates]

@@ -148,6 +148,7 @@ function knownState(call) {
   if (call.state !== "open") return call.state === "closed" ? say.closedBy(call.closed_by ?? "") : say[call.state];
   if (call.said_resolved > 0) return `${call.coming > 0 ? say.coming(call.coming) : say.stillOpen} · ${say.saidResolved(call.said_resolved)}`;
   if (call.coming > 0) return say.coming(call.coming);
+  if (call.checking && !call.mine) return say.checking;
   const why = call.asked_again ? say.askedAgain : call.reopened ? say.openAgain : call.lapsed_claims > 0 && say.wordLapsed;
   return [why, call.neighbours ? say.enrol.onlyNeighbours(call.neighbours) : say.noAnswer, call.unconfirmed_claims > 0 && say.unconfirmedClaims(call.unconfirmed_claims)].filter(Boolean).join(" · ");
 }

@@ -35,11 +35,11 @@ function headcount(row) {
 
 /** @param {Row} row gives its callers' latest words first */
 function what(row) {
-  const { exercise, partial, reopened, duplicates } = row;
+  const { exercise, partial, checking, reopened, duplicates } = row;
   const text = members(row).flatMap((call) => call.text || []).join(" · ");
   const news = members(row).flatMap(({ updates = [], replies = [] }) => [updates.find(({ text, act }) => text && act !== "note"), replies.find(({ act, by_caller }) => by_caller && act === "note")])
     .flatMap((said) => said?.text ?? []);
-  const tags = [row.flood && floodTag(row.flood), exercise && say.practice, partial && say.incomplete, reopened && say.openAgain, duplicates && `${duplicates.length + 1} calls`];
+  const tags = [row.flood && floodTag(row.flood), exercise && say.practice, checking && say.checking, partial && say.incomplete, reopened && say.openAgain, duplicates && `${duplicates.length + 1} calls`];
   return [...tags.map((tag) => tag && make("span", "tag", tag)), ...news.flatMap((latest) => [make("bdi", "news", latest), " · "]), make("bdi", "", text)];
 }
 

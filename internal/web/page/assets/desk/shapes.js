@@ -23,7 +23,7 @@
  * @property {Row[]} [duplicates]
  *
  * @typedef {Listed & Pick<Call, "id" | "code" | "text" | "people" | "at" | "within_m" | "grid" | "place" | "moved" | "rivals" | "via" | "state"
- *   | "exercise" | "partial" | "reopened" | "said_resolved" | "neighbours">} Row
+ *   | "exercise" | "partial" | "checking" | "reopened" | "said_resolved" | "neighbours">} Row
  *
  * @typedef {object} Crew
  * @property {string} id
