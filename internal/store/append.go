@@ -11,53 +11,48 @@ import (
 	"floodlight.example/floodlight/internal/store/segment"
 )
 
-// Append implements inbox.Store.
-func (s *Store) Append(m *message.Message) error { return s.append(m, false) }
+// writer gathers the records that the next sync makes durable together. They get their places in files only when
+// that begins.
+type writer struct {
+	room
+	pending  []format.Record
+	failures int // of syncs, in a row
+	ages     retention.Ages
 
-// AppendLate implements inbox.Store.
-func (s *Store) AppendLate(m *message.Message) error { return s.append(m, true) }
+	judge     Orders
+	orders    []heldOrder
+	lastOrder uint64 // its number
 
-func (s *Store) append(m *message.Message, late bool) error {
-	var flags format.Flags
-	switch { // a former key is a copy's now, so what comes over a link under it is another phone's
-	case late && s.IsIdentity(m.Origin()):
-		flags = format.CameLate | format.Mine
-	case late:
-		flags = format.CameLate
-	case s.SignsAs(m.Origin()):
-		flags = format.Mine | format.Waits
-	}
-	own, bytes := flags&format.Mine != 0, retention.MessageBytes(m)
-	if own {
-		bytes *= 3 // in the log, and in two copies
-	}
-	var err error
-	if class := retention.ClassOf(m.Kind(), own); own || s.couldFit(bytes, class) || !s.insistsOn(m) {
-		err = s.admit(bytes, class)
-	} else { // its log must go soon, since the next needs that room
-		s.closeFrom = s.next + 1
-	}
-	if err == nil {
-		err = s.write(m, flags)
-	}
-	s.refused = s.refused || err != nil && flags&format.Waits == 0
-	return err
+	calls   segment.Calls  // or nil
+	arrived []segment.Word // the pleas that have no copies yet, once the folder is filling
+	listIn  int64          // bytes of calls, before the next list of matters is asked for
+
+	passing
+	returning
+}
+
+// returning is the messages that have been fetched again, and wait for the regainer.
+type returning struct {
+	returned      []segment.Stored
+	returnedBytes int64 // with those that are being written
+	returnedIn    int   // the round in which the first of them came
+	askedTo       int   // the second
 }
 
 // insistsOn reports whether a message is a trusted order, and has the room of a mark. A folder that is full of its own
 // messages still takes those.
-func (s *Store) insistsOn(m *message.Message) bool {
+func (s *writer) insistsOn(m *message.Message) bool {
 	_, is := s.judge.Order(m.Body())
 	return is && s.isTrusted(m) && !s.syncsFull && s.fit(3*retention.MessageBytes(m), retention.Marks) == nil
 }
 
-func (s *Store) isTrusted(m *message.Message) bool {
+func (s *writer) isTrusted(m *message.Message) bool {
 	return s.judge.Trusted()[[ed25519.PublicKeySize]byte(m.Origin())] != ""
 }
 
 // write adds a message whatever the room. It fails if the ledger cannot tell whether it is new, but no
 // send is held up for that.
-func (s *Store) write(m *message.Message, flags format.Flags) error {
+func (s *writer) write(m *message.Message, flags format.Flags) error {
 	if s.wanted.Has(m.Key) {
 		return s.regain(m)
 	}
@@ -100,7 +95,7 @@ func (s *Store) write(m *message.Message, flags format.Flags) error {
 }
 
 // copiesFor chooses the shelves on which a message is to outlive its log.
-func (s *Store) copiesFor(m *message.Message, flags format.Flags) format.Shelves {
+func (s *writer) copiesFor(m *message.Message, flags format.Flags) format.Shelves {
 	if flags&format.Mine != 0 {
 		return 1 << format.Own
 	}
@@ -116,7 +111,7 @@ func (s *Store) copiesFor(m *message.Message, flags format.Flags) format.Shelves
 
 // keepsReply reports whether a message stays for good, like the node's own that it is about. Strangers can
 // take only a part of the room for those.
-func (s *Store) keepsReply(m *message.Message, about uint64) bool {
+func (s *writer) keepsReply(m *message.Message, about uint64) bool {
 	if !s.ownTags.mayHave(about) {
 		return false
 	}
@@ -124,7 +119,7 @@ func (s *Store) keepsReply(m *message.Message, about uint64) bool {
 	return segment.IDValue(id).Mine() && s.hasRoomForReply(m)
 }
 
-func (s *Store) hasRoomForReply(m *message.Message) bool {
+func (s *writer) hasRoomForReply(m *message.Message) bool {
 	room := int64(s.steady) / 16
 	if !s.isTrusted(m) {
 		room /= 2
@@ -133,7 +128,7 @@ func (s *Store) hasRoomForReply(m *message.Message) bool {
 }
 
 // change logs and makes some changes to the ledger, whatever the room.
-func (s *Store) change(entries ...ledger.Entry) {
+func (s *writer) change(entries ...ledger.Entry) {
 	for some := range slices.Chunk(entries, format.MaxPayloadBytes/ledger.MostEntryBytes) {
 		var payload []byte
 		for _, e := range some {
@@ -142,4 +137,108 @@ func (s *Store) change(entries ...ledger.Entry) {
 		s.log(format.Record{Kind: format.Changes, Number: s.next, Payload: payload})
 	}
 	s.ledger.PutAll(entries)
+}
+
+// Miss implements inbox.Store. The keys reach the disk when the segment is sealed. In the log they would take
+// twice that room, and a crash only has them listed again.
+func (s *Store) Miss(keys []message.Key) {
+	use := s.use()
+	if s.steady.MemoryUse(use) > 1.125 || s.syncsFull || s.unsealed > mostUnsealed || s.open().owed > 2*mostUnsyncedBytes {
+		return
+	}
+	mayMiss := s.steady.MayMiss(use, s.clock().Unix(), s.reach(), s.Lacking)
+	var entries []ledger.Entry
+	unsure := s.apart(func() {
+		s.needWholeLedger()
+		for _, key := range slices.Compact(slices.SortedFunc(slices.Values(keys), message.Key.Compare)) {
+			if mayMiss(key) && !s.forgotten.Has(key) && !s.ledger.Has(ledger.Keys, key) && !s.ledger.Has(ledger.Missed, key) {
+				entries = append(entries, ledger.Add(ledger.Missed, key, 0))
+			}
+		}
+	})
+	if unsure == nil && len(entries) > 0 {
+		s.ledger.PutAll(entries)
+		s.open().owed += entryBytes * int64(len(entries))
+		s.log(format.Record{Kind: format.Changes, Number: s.next}) // so that the segment has a log to close
+		s.restless = true
+	}
+}
+
+// regain takes a message that is wanted.
+func (s *writer) regain(m *message.Message) error {
+	if s.returnedBytes > s.mostWaiting(0) {
+		return errBackedUp
+	}
+	var id, value uint64
+	if unsure := s.apart(func() {
+		id, _ = s.ledger.Find(ledger.IDs, ledger.Word(m.Key.Tag))
+		value, _ = s.ledger.Find(ledger.Keys, m.Key)
+	}); unsure != nil {
+		return unsure
+	}
+	if s.wanted.Remove(m.Key); len(s.returned) == 0 {
+		s.returnedIn = s.round
+	}
+	s.askedTo = s.seconds + askSeconds
+	stored := segment.Stored{Message: m}
+	stored.Record = format.Record{
+		Kind: format.Message, Number: segment.IDValue(id).Number(), Payload: m.Raw,
+		Flags: format.Flags(segment.KeyValue(value).Copies()) | format.CameLate, Arrived: s.unixSeconds(),
+	}
+	s.returned, s.returnedBytes, s.mayBegin = append(s.returned, stored), s.returnedBytes+stored.Bytes(), true
+	return nil
+}
+
+// owedFor is what a record adds to the files that seal its segment.
+func owedFor(r format.Record) (bytes int64) {
+	switch r.Kind {
+	case format.Changes:
+		return r.Bytes()
+	case format.Message:
+		for shelf := range format.Spare {
+			if r.Flags.Copies().Has(shelf) {
+				bytes += r.Bytes()
+			}
+		}
+		if r.Flags&format.Standing != 0 {
+			bytes += r.Bytes()
+		}
+		return bytes + sealedKeyBytes
+	}
+	return 0
+}
+
+func roomFor(r format.Record) int64 {
+	if r.Flags.Copies().Has(format.Own) {
+		return 2*r.Bytes() + owedFor(r)
+	}
+	return r.Bytes() + owedFor(r)
+}
+
+func (s *writer) log(r format.Record) {
+	s.pending, s.unsyncedBytes = append(s.pending, r), s.unsyncedBytes+roomFor(r)
+	s.state.Written += r.Bytes()
+	s.state.Listed += segment.Listed(r)
+}
+
+// WantsSync reports whether a sync is due that no write has asked for: the store has written something
+// itself, or a sync failed before this round of upkeep, and only another can tell whether the disk has recovered.
+func (s *Store) WantsSync() bool { return s.restless }
+
+// Pressed reports whether messages are being refused that the next sync will help to make room for.
+func (s *Store) Pressed() bool { return s.refused && s.failures == 0 && s.next > s.synced.next }
+
+// noteWord takes each message that is written.
+func (s *writer) noteWord(m segment.Stored) {
+	if s.calls == nil || s.state.Spent != format.AllSpent || m.Flags.Copies() == 0 {
+		return
+	}
+	s.listIn -= m.Bytes()
+	unsealed := s.segments[max(len(s.segments)-1-s.unsealed, 0)].From
+	for len(s.arrived) > 0 && int32(s.arrived[0].Number-uint32(unsealed)) < 0 {
+		s.arrived = s.arrived[1:]
+	}
+	if w, is := segment.WordOf(m, s.calls); is && w.Role != segment.Reply {
+		s.arrived = append(s.arrived, w)
+	}
 }

@@ -102,7 +102,7 @@ func (b *blanks) refill() error {
 	return nil
 }
 
-func (s *Store) beginBlanks() {
+func (s *packer) beginBlanks() {
 	if s.block > 1 && s.idle(blanking) && s.blanks.lacksAny() {
 		var failed error
 		freed := s.blanks.freed
@@ -115,15 +115,10 @@ func (s *Store) beginBlanks() {
 	}
 }
 
-func (s *Store) freedInodes() { s.resting[blanking], s.blanks.freed = false, true }
-
-// freeingInodes reports whether the disk has none, and a chore is under way that may free some.
-func (s *Store) freeingInodes() bool {
-	return s.blanks.short() && s.busy[sweeping]+s.busy[folding]+s.busy[merging]+s.busy[gathering] > 0
-}
+func (s *packer) freedInodes() { s.resting[blanking], s.blanks.freed = false, true }
 
 // retryFreeing wakes those chores that have failed, and reports false instead if that has not been helping.
-func (s *Store) retryFreeing() bool {
+func (s *packer) retryFreeing() bool {
 	if s.blanks.tries++; s.blanks.tries > mostInodeTries {
 		s.blanks.tries = 0
 		return false

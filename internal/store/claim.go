@@ -1,6 +1,8 @@
 package store
 
-import "floodlight.example/floodlight/internal/mesh/retention"
+import (
+	"floodlight.example/floodlight/internal/mesh/retention"
+)
 
 // claimFifths of the limit is the most that ClaimRoom takes.
 const claimFifths = 3
@@ -19,7 +21,7 @@ type claiming struct {
 func (s *Store) OnRoomWanted(giveBack func()) { s.reclaim = giveBack }
 
 // reviewClaim asks for the room back, well before a message would be refused for it.
-func (s *Store) reviewClaim() {
+func (s *room) reviewClaim() {
 	if s.mayReclaim() && !s.reclaiming() && (s.starved || !s.couldFit(int64(s.limit)/16, retention.OthersStatus)) {
 		s.reclaimBy = s.round + briefRounds
 		go s.reclaim()
@@ -27,30 +29,8 @@ func (s *Store) reviewClaim() {
 }
 
 // mayReclaim is false for a while after the holder has failed to answer.
-func (s *Store) mayReclaim() bool {
+func (s *room) mayReclaim() bool {
 	return s.claim > 0 && s.reclaim != nil && (s.reclaimBy == 0 || s.reclaiming() || s.round >= s.reclaimBy+deadRounds)
 }
 
-func (s *Store) reclaiming() bool { return s.round < s.reclaimBy }
-
-// ClaimRoom counts so many bytes of others' files in the folder against its limit, in the place of the last
-// claim. It reports false, and changes nothing, if a message would have to make way for them.
-func (s *Store) ClaimRoom(bytes int64) bool {
-	more := bytes - s.claimed
-	spare := s.working().Target() + s.pinnedBytes - s.usedBytes()
-	if s.justStarted() {
-		spare += restartBytes
-	}
-	if bytes > s.claim && (more > spare || bytes > int64(s.limit)/5*claimFifths || s.syncsFull ||
-		!s.couldFit(more+int64(s.limit)/8, retention.OthersStatus)) {
-		return false
-	}
-	if bytes > s.claim || more < 0 {
-		s.claimed = bytes
-	}
-	if s.claim = bytes; bytes == 0 && s.reclaimBy != 0 {
-		s.reclaimBy, s.starved = 0, false
-	}
-	s.Tidy()
-	return true
-}
+func (s *room) reclaiming() bool { return s.round < s.reclaimBy }

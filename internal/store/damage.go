@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"maps"
 	"math"
 	"slices"
 
@@ -12,16 +11,6 @@ import (
 	"floodlight.example/floodlight/internal/store/segment"
 )
 
-// These count rounds of upkeep.
-const (
-	briefRounds = 5  // about as long as a disk takes to reset
-	slowRounds  = 25 // take their place for a read that has not failed, but is late
-	deadRounds  = 60 // through which a read must fail before its bytes count as lost
-	// For calmRounds after that, any other is written off at once. So a disk with many dead sectors holds a
-	// reader up only once. They are tried again as often.
-	calmRounds = 10
-)
-
 const (
 	// deadTries is how often an audit reads a sector before it writes that off, so that a flaky one is spared.
 	deadTries = 24
@@ -29,67 +18,21 @@ const (
 	scrubBytes = 64 << 10
 )
 
-// mending is the store's watch on its files.
-type mending struct {
+// mender finds damage, and makes copies again from each other.
+type mender struct {
+	*worker
+	handover *handover
+	replayer *replayer
+
 	scrubbed                   format.Name // the file that the scrub has got to
 	scrubbedTo                 uint64
 	scrubbedRun, scrubbedPages int
-	writesOffTo                int // the round
-	rollBacks                  int
+	writesOffTo                int    // the round
 	ownSound                   *stock // whose file of own messages has just been read
-
-	ledgerFailures int
-	lostRuns       int
-	uncounted      bool     // countLost could not read the ledger
-	writtenOff     []uint64 // numbers whose keys a later entry takes out of the ledger, ascending. It is never changed
-	vanished       uint64   // as in the State, but of what the ledger says
-	uncorrected    bool     // see ledger.Corrections
-	correcting     bool
-	correctedAt    int64 // the State's Written, once those were logged
-}
-
-// trouble is what is wrong with one segment's files.
-type trouble struct {
-	// A read that fails is no damage: readers stop short of it, and come back.
-	unread       map[uint64]bool // numbers that were asked for
-	unreadIn     *part
-	unreadFrom   uint64
-	unreadRounds int
-
-	suspected, auditing bool
-	auditedIn           int          // the round
-	checkedBy           int          // the round from which its next file may go, though its copies have not been read
-	mendBy              int          // until this round other files go before its log, to make room for a copy that it must mend
-	unrenewed           segment.File // such a copy, if it cannot be read
-	// In these rounds its own messages keep a second copy, since the first is in doubt.
-	guardedFrom, guardedTo int
-	// Its file of senders has failed so many reads, and rests until that round.
-	foldFailures, foldFrom int
-}
-
-func (t *trouble) noteUnread(p *part, number uint64) {
-	if t.unreadIn == nil {
-		t.unread, t.unreadIn, t.unreadFrom = map[uint64]bool{}, p, number
-	}
-	t.unread[number] = true
-}
-
-func (t *trouble) endSpell() { t.unread, t.unreadIn, t.unreadRounds = nil, nil, 0 }
-
-// JustUnreadable reports whether reads have been failing so briefly that it is worth waiting for them.
-func (s *Store) JustUnreadable() bool {
-	rounds := 0
-	for _, g := range s.segments {
-		rounds = max(rounds, g.unreadRounds)
-	}
-	for _, r := range s.runs {
-		rounds = max(rounds, r.failures)
-	}
-	return rounds < briefRounds || rounds < slowRounds && len(s.late) > 0
 }
 
 // reviewReads counts a round of each spell of failed reads, or ends it.
-func (s *Store) reviewReads() {
+func (s *mender) reviewReads() {
 	s.restLateReads()
 	for _, g := range s.segments {
 		dead := slices.ContainsFunc(g.parts, func(p *part) bool { return len(p.dead) > 0 })
@@ -113,24 +56,8 @@ func (s *Store) reviewReads() {
 	}
 }
 
-func (s *Store) hangs(p *part) bool {
-	return slices.ContainsFunc(s.late, func(r *lateRead) bool { return r.in == p && !r.endsWithin(0) })
-}
-
-// diskAnswers reports whether the head can be read. If not, a failure shows no dead sector, however long it
-// lasts, and a message that was fetched again could not be read either.
-func (s *Store) diskAnswers() bool {
-	_, err := briefly(s, &s.probe, func() (head []byte, err error) {
-		if head, _, err = format.ReadSmall(s.folder, format.HeadName, format.HeadMagic); err != nil {
-			head, _, err = format.ReadSmall(s.folder, format.SpareHeadName, format.HeadMagic)
-		}
-		return head, err
-	})
-	return err == nil
-}
-
 // scrub checks the next stretch of the files, so that damage is found while neighbours still have copies.
-func (s *Store) scrub() {
+func (s *mender) scrub() {
 	s.scrubRuns()
 	left := int64(scrubBytes)
 	for _, g := range s.between(s.scrubbed.Segment, s.open().Segment+1) {
@@ -159,7 +86,7 @@ func (s *Store) scrub() {
 }
 
 // scrubRuns does the same for the ledger.
-func (s *Store) scrubRuns() {
+func (s *mender) scrubRuns() {
 	const pages = scrubBytes / segment.SectorBytes
 	if s.scrubbedRun >= len(s.runs) {
 		s.scrubbedRun = 0
@@ -176,36 +103,9 @@ func (s *Store) scrubRuns() {
 	}
 }
 
-// suspect has a segment audited, and stops the present reader until then.
-func (s *Store) suspect(g *stock) {
-	s.stop(errAuditing)
-	if g != nil && !g.suspected && !g.auditing {
-		s.mayBegin = true
-		if g.suspected, s.closeDue = true, s.closeDue || g == s.open(); s.wake != nil {
-			go s.wake()
-		}
-	}
-}
-
-// readerOf returns a reader for a chore, which passes over the sectors that are known to be dead.
-func (s *Store) readerOf(g *stock, writesOff bool) *segment.Reader {
-	reader := &segment.Reader{Folder: s.folder, Dead: map[format.Name]segment.Sectors{}}
-	if writesOff {
-		reader.Tries = deadTries
-	}
-	if g != nil {
-		for _, p := range g.parts {
-			if len(p.dead) > 0 {
-				reader.Dead[p.Name] = maps.Clone(p.dead)
-			}
-		}
-	}
-	return reader
-}
-
 // copiesChecked reports whether a segment can do without a file, which can mend the copies while it is there.
 // If not, it has them read. It waits only briefly for a disk that does not give them.
-func (s *Store) copiesChecked(g *stock, going *part) bool {
+func (s *mender) copiesChecked(g *stock, going *part) bool {
 	if going.Shelf != format.Log && !g.shelves.Has(format.Order) {
 		return true
 	}
@@ -229,7 +129,7 @@ func (s *Store) copiesChecked(g *stock, going *part) bool {
 
 // renew has a copy of others' messages that cannot be read written again, and reports whether it has begun. The log
 // cannot stay for the minute that tells a dead sector from a passing failure.
-func (s *Store) renew(g *stock, old segment.File) bool {
+func (s *mender) renew(g *stock, old segment.File) bool {
 	from := slices.DeleteFunc(g.files(), func(f segment.File) bool {
 		return f.Shelf > format.Log || f.Shelf != format.Log && g.shelves.Has(format.Log) && old.Shelf != format.Order
 	})
@@ -267,21 +167,21 @@ func (s *Store) renew(g *stock, old segment.File) bool {
 }
 
 // awaitRoomToRenew has other files go first for a while, but only once.
-func (s *Store) awaitRoomToRenew(g *stock, old segment.File) {
+func (s *mender) awaitRoomToRenew(g *stock, old segment.File) {
 	if g.unrenewed != old {
 		g.unrenewed, g.mendBy = old, s.round+briefRounds
 	}
 }
 
 // retryMending follows the deletion of some files.
-func (s *Store) retryMending() {
+func (s *mender) retryMending() {
 	for _, g := range s.unmended() {
 		g.suspected = g.suspected || g.unrenewed.Bytes == 0
 	}
 	s.retryRenewing()
 }
 
-func (s *Store) retryRenewing() {
+func (s *mender) retryRenewing() {
 	for _, g := range s.unmended() {
 		if g.unrenewed.Bytes > 0 {
 			s.renew(g, g.unrenewed)
@@ -290,7 +190,7 @@ func (s *Store) retryRenewing() {
 }
 
 // replaceCopy takes a file that has been made again.
-func (s *Store) replaceCopy(g *stock, made segment.File) {
+func (s *mender) replaceCopy(g *stock, made segment.File) {
 	old := g.part(made.Shelf)
 	if made.Shelf == format.Order {
 		old = g.order(made.Extra)
@@ -311,7 +211,7 @@ func (g *stock) backsOwn(p *part) bool {
 }
 
 // ownChecked reports whether a segment's file of own messages can do without a second copy. If not, it has that read.
-func (s *Store) ownChecked(g *stock) bool {
+func (s *mender) ownChecked(g *stock) bool {
 	if s.ownSound == g || g.guardedTo == math.MaxInt || s.busy[checking] >= mostAtOnce {
 		return s.ownSound == g
 	}
@@ -335,7 +235,7 @@ func (s *Store) ownChecked(g *stock) bool {
 	return false
 }
 
-func (s *Store) beginAudits() {
+func (s *mender) beginAudits() {
 	for _, r := range s.runs {
 		for _, g := range s.between(r.Segment, r.Extra) {
 			if g.suspected && !g.auditing && r.layer != nil && (!r.busy || r.file == nil) && s.free(auditing) {
@@ -346,7 +246,7 @@ func (s *Store) beginAudits() {
 }
 
 // audit compares a segment's files with the ledger.
-func (s *Store) audit(g *stock, r *run) {
+func (s *mender) audit(g *stock, r *run) {
 	reader := s.readerOf(g, g.unreadRounds >= deadRounds)
 	job, layer := segment.Sealing{Start: s.namer(), Summary: g.Summary, Files: g.files()}, r.layer
 	var found segment.Findings
@@ -368,19 +268,19 @@ func (s *Store) audit(g *stock, r *run) {
 
 // writeOff takes lost messages out of the set, so that they are fetched again, and excludes those that the
 // application has. It reports false if the ledger cannot be read.
-func (s *Store) writeOff(g *stock, lost []message.Key) bool {
+func (s *mender) writeOff(g *stock, lost []message.Key) bool {
 	return s.takeOut(lost, g.Summary, s.locate)
 }
 
 // takeOut is writeOff for those of some messages that find places among some numbers.
-func (s *Store) takeOut(lost []message.Key, among format.Summary, find func(message.Key) (uint64, segment.KeyValue)) bool {
+func (s *mender) takeOut(lost []message.Key, among format.Summary, find func(message.Key) (uint64, segment.KeyValue)) bool {
 	var entries []ledger.Entry
 	var numbers []uint64
 	if s.apart(func() {
-		unhanded, known := s.firstUnhanded()
+		unhanded, known := s.handover.firstUnhanded()
 		if !known {
 			unhanded, s.cutShort = 0, nil
-			s.shutInbox()
+			s.handover.shutInbox()
 		}
 		for _, key := range lost {
 			number, value := find(key)
@@ -414,14 +314,14 @@ func (s *Store) takeOut(lost []message.Key, among format.Summary, find func(mess
 		s.change(entries...)
 		s.orders = slices.DeleteFunc(s.orders, func(h heldOrder) bool { return slices.Contains(numbers, uint64(h.At)) })
 		s.forgetTail(among.To)
-		s.ledgerChanged()
-		s.guardGaps(slices.Min(numbers), slices.Max(numbers)+1)
+		s.replayer.ledgerChanged()
+		s.handover.guardGaps(slices.Min(numbers), slices.Max(numbers)+1)
 		s.restless = true
 	}
 	return true
 }
 
-func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Findings) {
+func (s *mender) endAudit(g *stock, reader *segment.Reader, found segment.Findings) {
 	if g.unreadRounds >= deadRounds {
 		s.writesOffTo = s.round + calmRounds
 	}
@@ -434,7 +334,7 @@ func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Finding
 	g.endSpell()
 	for _, p := range g.parts {
 		p.holes, p.dead, p.hint = map[int64]bool{}, reader.Dead[p.Name], hint{}
-		letGo(s, &p.file) // a missing file may have been put back
+		letGo(&s.disk, &p.file) // a missing file may have been put back
 		for _, hole := range reader.Holes {
 			if hole.In != p.Name {
 				continue
@@ -480,20 +380,8 @@ func (s *Store) endAudit(g *stock, reader *segment.Reader, found segment.Finding
 	}
 }
 
-// unmended returns the segments whose logs wait for room in which to mend a copy.
-func (s *Store) unmended() (waiting []*stock) {
-	for _, g := range s.segments {
-		if s.round < g.mendBy {
-			waiting = append(waiting, g)
-		}
-	}
-	return waiting
-}
-
-func (g *stock) lostSome() bool { return g.lost != [len(g.lost)]int32{} }
-
 // forgetAudits follows a failed sync, which may have taken their results.
-func (s *Store) forgetAudits() {
+func (s *mender) forgetAudits() {
 	for _, g := range s.segments {
 		for _, p := range g.parts {
 			p.holes, p.hint = nil, hint{}

@@ -17,7 +17,7 @@ const (
 )
 
 // beginFilter makes that of the smallest run which has none, since each spares the same reads.
-func (s *Store) beginFilter() {
+func (s *merger) beginFilter() {
 	if s.wake == nil || s.hurried || !s.idle(filtering) || s.next < uint64(s.head.Line[len(s.head.Line)-1].From)+filterAfter {
 		return
 	}

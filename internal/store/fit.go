@@ -1,6 +1,8 @@
 package store
 
-import "floodlight.example/floodlight/internal/mesh/retention"
+import (
+	"floodlight.example/floodlight/internal/mesh/retention"
+)
 
 // CouldFitSOS reports whether so many of the owner's SOS, with bodies of some size, would fit once all had gone that can.
 func (s *Store) CouldFitSOS(count, bodyBytes int) bool {

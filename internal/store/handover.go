@@ -5,7 +5,6 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
-	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/segment"
@@ -13,6 +12,14 @@ import (
 
 // passedStep is how many messages Unhanded goes through in one Try.
 const passedStep = 8 << 10
+
+// handover finds what the application has yet to get.
+type handover struct {
+	*worker
+	offer offer
+	gap   inbox.Gap // that the latest batch reported, and its application may be reading
+	owing
+}
 
 // offer is the latest result of Unhanded, from which the next goes on, so that no long run of excluded
 // messages is read again. The zero offer is none.
@@ -38,13 +45,10 @@ type offered struct {
 func (o offer) excused(credit int64) int { return min(o.passed, int(credit)) }
 
 // Mark implements inbox.Store.
-func (s *Store) Mark() inbox.Mark { return s.state.Mark }
-
-// onList is the key for a tag or a number that the application has listed.
-func (s *Store) onList(word uint64) message.Key { return message.Key{Stamp: s.state.List, Tag: word} }
+func (s *handover) Mark() inbox.Mark { return s.state.Mark }
 
 // firstUnhanded is the number at the mark.
-func (s *Store) firstUnhanded() (number uint64, known bool) {
+func (s *handover) firstUnhanded() (number uint64, known bool) {
 	if s.state.Unhanded != 0 {
 		return min(s.state.Unhanded, s.next), true
 	}
@@ -52,7 +56,7 @@ func (s *Store) firstUnhanded() (number uint64, known bool) {
 }
 
 // Unhanded implements inbox.Store.
-func (s *Store) Unhanded(most int, to []*message.Message) ([]*message.Message, inbox.Cursor) {
+func (s *handover) Unhanded(most int, to []*message.Message) ([]*message.Message, inbox.Cursor) {
 	var back []offered
 	failures := s.ledgerFailures
 	if err := s.apart(func() { back = s.owedMessages(most) }); err != nil {
@@ -81,7 +85,7 @@ func (s *Store) Unhanded(most int, to []*message.Message) ([]*message.Message, i
 	return to, o.to
 }
 
-func (s *Store) extend(o *offer, most, left int) {
+func (s *handover) extend(o *offer, most, left int) {
 	if o.next == 0 {
 		o.next, _ = s.firstUnhanded()
 	}
@@ -124,7 +128,7 @@ func (s *Store) extend(o *offer, most, left int) {
 }
 
 // Missed implements inbox.Store.
-func (s *Store) Missed(to inbox.Cursor) int {
+func (s *handover) Missed(to inbox.Cursor) int {
 	if o := s.offer; o.next != 0 && o.to == to {
 		return o.givenUp - o.excused(s.state.Credit) + o.withheld
 	}
@@ -132,56 +136,21 @@ func (s *Store) Missed(to inbox.Cursor) int {
 }
 
 // Excused implements inbox.Store.
-func (s *Store) Excused(to inbox.Cursor) int {
+func (s *handover) Excused(to inbox.Cursor) int {
 	if o := s.offer; o.next != 0 && o.to == to {
 		return o.excused(s.state.Credit)
 	}
 	return 0
 }
 
-// SetMark implements inbox.Store.
-func (s *Store) SetMark(mark inbox.Mark) error {
-	const pairBytes = 20
-	o := s.offer
-	if o.next == 0 || o.to != mark.Cursor {
-		o = offer{}
-	}
-	if err := s.admit(2*sealBytes+pairBytes*int64(len(o.messages)), retention.Marks); err != nil {
-		return err
-	}
-	if s.noteShown(mark.Shown); mark.Receipt != s.state.Mark.Receipt {
-		if s.gap = (inbox.Gap{}); mark.Shown != (inbox.Receipt{}) {
-			s.gap = inbox.Gap{From: mark.ShownCursor, To: s.state.Mark.Cursor}
-		}
-	}
-	// Only a segment that is replayed needs this, since the ledger has the tags of any other.
-	unsealed := slices.DeleteFunc(o.messages, func(m offered) bool { return m.number < s.open().From })
-	for some := range slices.Chunk(unsealed, format.MaxPayloadBytes/pairBytes) {
-		words := make(format.Words, 0, 2*len(some))
-		for _, m := range some {
-			words = append(words, m.number, m.Key.Tag)
-		}
-		s.log(format.Record{Kind: format.Handed, Number: s.next, Payload: format.Encode(words)})
-	}
-	if s.state.Credit -= int64(o.excused(s.state.Credit)); o.next == s.next {
-		s.state.Credit = 0
-	}
-	if o.next != 0 || mark.Cursor != s.state.Mark.Cursor {
-		s.state.Unhanded = o.next
-	}
-	s.state.Mark, s.offer = mark, offer{}
-	s.noteHanded(o, mark.Receipt)
-	return nil
-}
-
 // shutInbox forgets the receipts, so that the application is asked what it has.
-func (s *Store) shutInbox() {
+func (s *handover) shutInbox() {
 	s.state.Mark, s.offer, s.restless = inbox.Mark{Cursor: max(s.state.Mark.Cursor, 1)}, offer{}, true
 }
 
 // guardGaps follows the loss of some messages, from one number up to another. An application that has lost a
 // batch would not find them in its gap, so its receipt must lead to a resume.
-func (s *Store) guardGaps(from, to uint64) {
+func (s *handover) guardGaps(from, to uint64) {
 	hits := func(gap inbox.Gap) bool {
 		lo, _ := s.numberAt(gap.From)
 		hi, known := s.numberAt(gap.To)

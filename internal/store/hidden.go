@@ -147,7 +147,7 @@ func (h *hiding) passesOntoAnotherDisk() bool {
 }
 
 // watchPath follows the opening of a real folder.
-func (s *Store) watchPath(dir string) {
+func (s *syncer) watchPath(dir string) {
 	dir, _ = filepath.Abs(dir) // or else Stat fails
 	if opened, err := os.Stat(dir); err == nil {
 		s.hiding = &hiding{dir: dir, opened: opened, folder: s.folder, logger: s.logger}
@@ -156,11 +156,11 @@ func (s *Store) watchPath(dir string) {
 }
 
 // reviewPath has a sync follow the hiding of the folder, for the messages that were saved before.
-func (s *Store) reviewPath() {
+func (s *syncer) reviewPath() {
 	if s.hiding == nil || s.foundHidden {
 		return
 	}
-	s.foundHidden, _ = briefly(s, &s.lookingAtPath, func() (bool, error) { return s.hiding.hidden(), nil })
+	s.foundHidden, _ = briefly(&s.disk, &s.lookingAtPath, func() (bool, error) { return s.hiding.hidden(), nil })
 	s.restless = s.restless || s.foundHidden
 	s.copyDue = s.foundHidden
 }

@@ -29,7 +29,7 @@ type Page struct {
 	GivenUp int // between the last entry, or the cursor if there is none, and Next
 }
 
-func (s *Store) entry(m segment.Stored) Entry {
+func (s *reader) entry(m segment.Stored) Entry {
 	if m.Number >= s.head.Base { // as all are once the head has been lost
 		m.Flags &^= format.Placed
 	}
@@ -46,7 +46,7 @@ func entryOf(m segment.Stored) Entry {
 
 // numberAt is the number of the first message after a cursor, held or not. It reports false if the cursor is
 // of an earlier format, and the messages around it cannot be read.
-func (s *Store) numberAt(c inbox.Cursor) (number uint64, known bool) {
+func (s *reader) numberAt(c inbox.Cursor) (number uint64, known bool) {
 	if uint64(c) >= s.head.Base {
 		return min(uint64(c), s.next), true
 	}
@@ -85,35 +85,6 @@ func (s *Store) numberAt(c inbox.Cursor) (number uint64, known bool) {
 	}
 	return lo, true
 }
-
-// count is how many messages history has had with numbers from one up to another.
-func (s *Store) count(from, to uint64) int {
-	if from = max(from, s.head.First); from >= to {
-		return 0
-	}
-	unused := max(min(to, s.head.Base), from, s.head.Last) - max(from, s.head.Last)
-	set := s.ledger.Counts(ledger.Lost)
-	lost := set.Between(ledger.Word(from), ledger.Word(to))
-	if s.uncorrected || s.correcting { // the sums may have a number twice
-		lost = len(slices.DeleteFunc(set.KeysBelow(ledger.Word(to), lost, nil), func(key message.Key) bool { return key.Tag < from }))
-	}
-	return max(int(to-from-unused)-lost, 0)
-}
-
-// passedOver is count for a stretch in which a reader has found nothing. A folder that has always had room has given
-// none of it up, though it may have lost whole segments, and so the ledger's word of them.
-func (s *Store) passedOver(from, to uint64) int {
-	if s.state.Spent == 0 && s.state.Since == [2]uint32{} {
-		return 0
-	}
-	return s.count(from, to)
-}
-
-// End is the cursor after all synced history.
-func (s *Store) End() inbox.Cursor { return inbox.Cursor(s.synced.next) }
-
-// Next is where End will be once all that has been written is synced.
-func (s *Store) Next() inbox.Cursor { return inbox.Cursor(s.next) }
 
 // History returns up to most synced messages from a cursor on, in order of arrival, and the cursor
 // after them. Any number is a valid cursor: one past the end stands for the end. Like the other readers
@@ -185,7 +156,7 @@ func (s *Store) HistoryBelow(key message.Key, keys int) (entries []Entry, next m
 }
 
 // GivenUp implements inbox.Store. It reads the whole stretch.
-func (s *Store) GivenUp(from, to inbox.Cursor) (count int) {
+func (s *reader) GivenUp(from, to inbox.Cursor) (count int) {
 	first, _ := s.numberAt(from)
 	end, _ := s.numberAt(to)
 	if count = s.passedOver(first, end); count > 0 {
@@ -267,12 +238,14 @@ func (g *stock) version() uint64 {
 	return 2 + uint64(g.held())
 }
 
-// OrderPlaces returns the cursors of the best orders that are synced, but for those of an earlier format.
-func (s *Store) OrderPlaces() (places []inbox.Cursor) {
-	for _, h := range s.keptOrders() {
-		if number := uint64(h.At); number >= s.head.Base && number < s.synced.next {
-			places = append(places, inbox.Cursor(number))
-		}
+// JustUnreadable reports whether reads have been failing so briefly that it is worth waiting for them.
+func (s *Store) JustUnreadable() bool {
+	rounds := 0
+	for _, g := range s.segments {
+		rounds = max(rounds, g.unreadRounds)
 	}
-	return places
+	for _, r := range s.runs {
+		rounds = max(rounds, r.failures)
+	}
+	return rounds < briefRounds || rounds < slowRounds && len(s.late) > 0
 }

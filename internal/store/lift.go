@@ -12,16 +12,18 @@ import (
 // A log may go only once its segment is sealed, and that takes room. When the owner's SOS has no other, the log is
 // moved into memory and sealed from there. Meanwhile mixedName tells a start that hand-overs may have been lost with it.
 
-// lifting is the store's care for such logs.
-type lifting struct {
-	lifter  *vfs.Lifter
-	lifts   bool  // some are being moved, or have yet to be sealed
+// lifter moves such logs.
+type lifter struct {
+	*worker
+	adopter *adopter
+
+	memory  *vfs.Lifter
 	liftFor int64 // the bytes of the SOS that the last sync had no room for, or zero
 }
 
 // liftable returns the oldest unsealed segments whose logs, between them, have others' messages and would make room, or nil.
 // They adjoin, so that one file of keys can stand for logs which are each too small to pay for their own.
-func (s *Store) liftable() (stocks []*stock) {
+func (s *lifter) liftable() (stocks []*stock) {
 	if s.liftFor == 0 || s.lostRuns > 0 || slices.ContainsFunc(s.litter, func(l litter) bool { return l.name == mixedName }) {
 		return nil
 	}
@@ -45,7 +47,7 @@ func (s *Store) liftable() (stocks []*stock) {
 func (g *stock) hasOthers() bool { return g.MeantFor(format.Log) > g.MeantFor(format.Own) }
 
 // worthLifting reports whether some logs would free about enough for the SOS and for their own seal.
-func (s *Store) worthLifting(stocks []*stock) bool {
+func (s *lifter) worthLifting(stocks []*stock) bool {
 	const notesBytes, summaryBytes = 384, 128
 	left, keys := -2*s.inBlocks(s.liftFor/2)-s.block, int64(notesBytes)
 	for _, g := range stocks {
@@ -60,7 +62,7 @@ func (s *Store) worthLifting(stocks []*stock) bool {
 }
 
 // liftLogs reports whether it has begun, or must wait for a seal or a sync.
-func (s *Store) liftLogs() bool {
+func (s *lifter) liftLogs() bool {
 	stocks := s.liftable()
 	if stocks == nil {
 		return false
@@ -81,7 +83,7 @@ func (s *Store) liftLogs() bool {
 		r := s.runs[slices.IndexFunc(s.runs, func(r *run) bool { return g.Segment < r.Extra })]
 		checks, logs, runs, r.busy = append(checks, s.needsLog(g)), append(logs, g.part(format.Log)), append(runs, r), true
 	}
-	folder, lifter, moved, failed := s.folder, s.lifter, 0, -1
+	folder, lifter, moved, failed := s.folder, s.memory, 0, -1
 	s.lifts = true
 	s.noteCost()
 	notePinch := s.pinchNoter()
@@ -111,7 +113,7 @@ func (s *Store) liftLogs() bool {
 			return
 		}
 		for i, log := range logs[:moved] {
-			letGo(s, &log.file) // which would keep its room
+			letGo(&s.disk, &log.file) // which would keep its room
 			log.lifted, stocks[i].bare = true, true
 		}
 		s.starved = false
@@ -123,7 +125,7 @@ func (s *Store) liftLogs() bool {
 
 // borrowFor seals a log with room that the reserve keeps for marks, so that it can go without being lifted. It tries
 // that once, and reports whether there is anything to wait for.
-func (s *Store) borrowFor(stocks []*stock) bool {
+func (s *lifter) borrowFor(stocks []*stock) bool {
 	const smallFiles = 5 // the head twice, the senders, the notes, and part of a block
 	g := stocks[0]
 	bytes := s.inBlocks(sealedKeyBytes*int64(g.To-g.From)) + 2*s.inBlocks(s.liftFor/2) + smallFiles*segment.SectorBytes
@@ -148,7 +150,7 @@ func (s *Store) borrowFor(stocks []*stock) bool {
 }
 
 // needsLog returns the work that tells whether a segment's log would free no room, or has the only sound copy of an own message.
-func (s *Store) needsLog(g *stock) func() bool {
+func (s *lifter) needsLog(g *stock) func() bool {
 	name, reader, own := g.part(format.Log).Name, s.readerOf(g, false), segment.Sealing{Summary: g.Summary}
 	if p := g.part(format.Own); p != nil {
 		own.Files = append(own.Files, p.File)
@@ -160,7 +162,7 @@ func (s *Store) needsLog(g *stock) func() bool {
 }
 
 // sealedWith returns the runs that get one file with the run at some index: itself, and those that were lifted with it.
-func (s *Store) sealedWith(at int) []*run {
+func (s *lifter) sealedWith(at int) []*run {
 	end := at
 	for end < len(s.runs) && slices.ContainsFunc(s.between(s.runs[end].Segment, s.runs[end].Extra), (*stock).isLifted) {
 		end++
@@ -174,7 +176,7 @@ func (g *stock) isLifted() bool {
 }
 
 // dropLifted follows the seal of some segments.
-func (s *Store) dropLifted(stocks []*stock) {
+func (s *lifter) dropLifted(stocks []*stock) {
 	if slices.ContainsFunc(stocks, (*stock).isLifted) {
 		for _, g := range stocks {
 			s.giveUp(g.part(format.Log))
@@ -184,10 +186,10 @@ func (s *Store) dropLifted(stocks []*stock) {
 }
 
 // endLift has the sign removed, unless other logs or foreign files need it too.
-func (s *Store) endLift() {
+func (s *lifter) endLift() {
 	if slices.ContainsFunc(s.segments, (*stock).isLifted) {
 		return
 	}
-	s.lifts, s.mixed = false, true
-	s.releaseStrays()
+	s.lifts, s.adopter.mixed = false, true
+	s.adopter.releaseStrays()
 }

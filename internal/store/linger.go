@@ -22,18 +22,18 @@ type retiredFile struct {
 	until int // the round
 }
 
-func (s *Store) hasAmpleRoom() bool {
+func (s *room) hasAmpleRoom() bool {
 	return s.next != 0 && !s.closing && s.awaited == 0 && !s.syncsFull && !s.blanks.short() && s.takenBytes()+s.slackBytes() < s.target()/8*7
 }
 
 // retire has a file deleted, though not at once.
-func (s *Store) retire(name string, bytes int64) {
+func (s *room) retire(name string, bytes int64) {
 	s.retired = append(s.retired, retiredFile{litter{name: name, bytes: bytes}, s.round + lingerRounds})
 	s.retiredBytes += bytes
 	s.dropRetired()
 }
 
-func (s *Store) dropRetired() {
+func (s *room) dropRetired() {
 	for len(s.retired) > 0 && (s.retired[0].until <= s.round || !s.hasAmpleRoom()) {
 		s.litter, s.retiredBytes = append(s.litter, s.retired[0].litter), s.retiredBytes-s.retired[0].bytes
 		s.retired = s.retired[1:]
@@ -52,7 +52,7 @@ func (k draftKeeper) Rename(from, to string) error {
 }
 
 // drafts is the folder in which a chore is to write files.
-func (s *Store) drafts() vfs.Folder {
+func (s *room) drafts() vfs.Folder {
 	if s.hasAmpleRoom() {
 		return draftKeeper{s.folder}
 	}
@@ -60,7 +60,7 @@ func (s *Store) drafts() vfs.Folder {
 }
 
 // retireDrafts takes the files that it has written there.
-func (s *Store) retireDrafts(in vfs.Folder, made ...segment.File) {
+func (s *room) retireDrafts(in vfs.Folder, made ...segment.File) {
 	if _, kept := in.(draftKeeper); kept {
 		for _, f := range made {
 			s.retire(f.String()+vfs.DraftSuffix, 0)

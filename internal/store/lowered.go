@@ -11,15 +11,15 @@ import (
 
 // beginLowering has a folder that is over its limit shrink only once its owner has listed what matters, which it cannot
 // do before the start has ended. Meanwhile the folder may keep its size, so no write has to push a call out.
-func (s *Store) beginLowering() {
-	if s.lowered && s.lists {
+func (s *shedder) beginLowering() {
+	if s.lowered && s.callKeeper.lists {
 		s.excess = max(s.usedBytes()-s.target(), 0)
 	}
 }
 
 // reviewExcess returns how much of that may stay for now.
-func (s *Store) reviewExcess() int64 {
-	if !s.answered {
+func (s *shedder) reviewExcess() int64 {
+	if !s.callKeeper.answered {
 		return s.excess
 	} else if s.excess > 0 {
 		s.excess = min(s.excess, max(s.takenBytes()-s.carrying-s.target(), 0))
@@ -32,7 +32,7 @@ const cutRounds = 5
 
 // cutting reports whether a file must stay a little longer, while as much of it as has room is written in pieces.
 // Those take room beside it, so only a folder that has yet to meet its limit does that.
-func (s *Store) cutting(g *stock, p *part, room int64) bool {
+func (s *shedder) cutting(g *stock, p *part, room int64) bool {
 	if s.awaited != 0 || s.starved {
 		return false
 	}
@@ -60,47 +60,4 @@ func (s *Store) cutting(g *stock, p *part, room int64) bool {
 		})
 	}
 	return s.round < p.cutBy
-}
-
-// inPiece reports whether a piece has a message.
-func (g *stock) inPiece(number uint64) bool { return g.pieceWith(number) != nil }
-
-func (g *stock) pieceWith(number uint64) *part {
-	for i := 0; i < len(g.parts) && g.shelves.Has(format.Piece); i++ {
-		if _, has := g.parts[i].piece.Copies[number]; has {
-			return g.parts[i]
-		}
-	}
-	return nil
-}
-
-// pieceName is that of a new piece with some first message. It reports false if all that it could have are taken.
-// A start keeps one file for each number, whichever start wrote it.
-func (s *Store) pieceName(g *stock, first uint64) (name format.Name, free bool) {
-	name = format.Name{Shelf: format.Piece, Start: s.named, Segment: g.Segment, Extra: first}
-	for ; slices.ContainsFunc(g.parts, func(p *part) bool { return p.Shelf == format.Piece && p.Extra == name.Extra }); name.Extra-- {
-		if name.Extra == g.From {
-			return name, false
-		}
-	}
-	return name, true
-}
-
-// recallPiece reads one at a start. Nothing else says what it should have, so one that is not whole is given up.
-func (s *Store) recallPiece(g *stock, p *part, retries *patience) {
-	found, whole := s.readPatiently(p.File, retries)
-	if p.piece = segment.ContentsOf(found); !whole || !g.Has(p.Extra) || !g.Has(p.piece.To-1) {
-		if s.discard(g, p); whole && s.restored { // its segment was described without it
-			s.litter = slices.DeleteFunc(s.litter, func(l litter) bool { return l.name == p.String() })
-			s.strays = append(s.strays, &stray{File: p.File, foreign: true})
-		}
-	}
-}
-
-// outgrownBytes is the part of the ledger that is about to be forgotten, and so pushes no message out.
-func (s *Store) outgrownBytes() int64 {
-	if !s.lowered {
-		return 0
-	}
-	return max(s.ledgerBytes-max(s.steady.Target()-s.ownBytes, 0)/2, 0)
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"slices"
 
-	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/segment"
@@ -22,21 +21,20 @@ const (
 	listRounds = 60
 )
 
-// mattering is the store's care for those.
+// mattering is what the callKeeper knows of those.
 type mattering struct {
 	lists       bool       // the owner does
 	matters     [][]uint64 // the numbers of each, the most pressing first
 	kept        []uint64   // those that have room, in order
 	keptBytes   int64      // that their pieces take
 	listedTo    uint64     // the list allows for all messages under this number
-	listIn      int64      // bytes of calls
 	listDueBy   int        // the round, or zero if no list has been asked for
 	listAskedTo uint64
 	answered    bool // since the start, with a whole list or with none
 }
 
 // AsksMatters reports, once, that the owner is to call KeepMatters. first says that it has yet to give a whole list.
-func (s *Store) AsksMatters() (asks, first bool) {
+func (s *callKeeper) AsksMatters() (asks, first bool) {
 	if !s.lists || s.listDueBy != 0 || s.listIn > 0 || s.usedBytes()+s.slackBytes() < s.target()/2 {
 		return false, false
 	}
@@ -44,41 +42,12 @@ func (s *Store) AsksMatters() (asks, first bool) {
 	return true, s.listedTo == 0
 }
 
-// KeepMatters takes the places of the messages of each matter, the most pressing first. Unless that is the whole list,
-// the owner is to call it again.
-func (s *Store) KeepMatters(matters [][]inbox.Cursor, whole bool) {
-	s.matters = nil
-	count := 0
-	for _, places := range matters {
-		if count += len(places); count > mostMattering {
-			break
-		}
-		numbers := make([]uint64, len(places))
-		_ = s.apart(func() { // one that cannot be found is not kept
-			for i, at := range places {
-				numbers[i], _ = s.numberAt(at)
-			}
-		})
-		s.matters = append(s.matters, numbers)
-	}
-	if s.fitMatters(); whole {
-		s.listedTo = s.listAskedTo
-		s.NoMatters()
-	}
-}
-
-// NoMatters ends the wait for a list. The last one stands.
-func (s *Store) NoMatters() {
-	s.listDueBy, s.answered = 0, true
-	s.Tidy()
-}
-
-func (s *Store) roomForMatters() int64 {
+func (s *callKeeper) roomForMatters() int64 {
 	return max(s.target()-s.pinnedBytes-s.ownBytes-s.fixedBytes(), 0) / 4
 }
 
 // fitMatters ends the list where its pieces fill their room. Messages in other files take none of that yet.
-func (s *Store) fitMatters() {
+func (s *callKeeper) fitMatters() {
 	room, counted := s.roomForMatters(), map[*part]int{}
 	s.kept, s.keptBytes = s.kept[:0], 0
 	for _, numbers := range s.matters {
@@ -105,15 +74,8 @@ func (s *Store) fitMatters() {
 	}
 }
 
-func (s *Store) pieceWith(number uint64) *part {
-	if g := s.segmentOf(number); g != nil {
-		return g.pieceWith(number)
-	}
-	return nil
-}
-
 // keptOf lists the messages of a file that are to outlast it. Of a file that has not been read, it lists all that may be.
-func (s *Store) keptOf(g *stock, p *part) (numbers []uint64) {
+func (s *callKeeper) keptOf(g *stock, p *part) (numbers []uint64) {
 	from, _ := slices.BinarySearch(s.kept, g.From)
 	to, _ := slices.BinarySearch(s.kept, g.To)
 	for _, number := range s.kept[from:to] {
@@ -126,7 +88,7 @@ func (s *Store) keptOf(g *stock, p *part) (numbers []uint64) {
 
 // victimAmongMatters is victim, with two exceptions. If the next file of calls has some that the owner is about to
 // judge, all of those files wait, or they would go out of order. And the owner's own writes take the room of matters.
-func (s *Store) victimAmongMatters(files []retention.File, parts []*part) int {
+func (s *callKeeper) victimAmongMatters(files []retention.File, parts []*part) int {
 	victim, urgent := s.victim(files, parts), s.starved || s.awaited != 0
 	switch {
 	case victim < 0 && urgent:
@@ -145,7 +107,7 @@ func (s *Store) victimAmongMatters(files []retention.File, parts []*part) int {
 }
 
 // keepCalls is told of the file that is next to go. It returns those that may, or that the deletion must wait.
-func (s *Store) keepCalls(g *stock, p *part) (going []*part, waits bool) {
+func (s *callKeeper) keepCalls(g *stock, p *part) (going []*part, waits bool) {
 	if p.Shelf != format.Piece && s.keepMatters(g, p) { // which leaves it fewer words to carry
 		return nil, true
 	}
@@ -154,7 +116,7 @@ func (s *Store) keepCalls(g *stock, p *part) (going []*part, waits bool) {
 }
 
 // keepMatters reports whether a file must wait while its matters are written.
-func (s *Store) keepMatters(g *stock, p *part) (waits bool) {
+func (s *callKeeper) keepMatters(g *stock, p *part) (waits bool) {
 	numbers := s.keptOf(g, p)
 	switch {
 	case len(numbers) == 0 || !p.hasCalls() || p.carried || p.matters || g.lostSome() || s.starved || s.headDue || s.blanks.short():
@@ -197,8 +159,19 @@ func (s *Store) keepMatters(g *stock, p *part) (waits bool) {
 }
 
 // reviewMatters follows new pieces, and a limit that has fallen.
-func (s *Store) reviewMatters() {
+func (s *callKeeper) reviewMatters() {
 	if s.keptBytes > s.roomForMatters() {
 		s.fitMatters()
 	}
+}
+
+// victim is the next file to delete, or -1. At a start, those that had been given up before go first, the oldest
+// first. By their shares alone they would push out later ones.
+func (s *callKeeper) victim(files []retention.File, parts []*part) int {
+	for i := 0; (s.hurried || s.excess > 0) && i < len(parts); i++ {
+		if !files[i].Waits && s.wasGivenUp(s.stockOf(parts[i]), parts[i]) {
+			return i
+		}
+	}
+	return s.limit.Victim(files, s.unixSeconds())
 }

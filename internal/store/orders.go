@@ -2,7 +2,6 @@ package store
 
 import (
 	"crypto/ed25519"
-	"slices"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
@@ -29,7 +28,7 @@ func (noOrders) About([]byte) message.ID              { return message.ID{} }
 type heldOrder = retention.HeldOrder
 
 // noteOrder reports whether a message is about a standing order.
-func (s *Store) noteOrder(m segment.Stored) bool {
+func (s *writer) noteOrder(m segment.Stored) bool {
 	order, is := s.judge.Order(m.Message.Body())
 	if !is || !m.InHistory() {
 		return false
@@ -42,7 +41,7 @@ func (s *Store) noteOrder(m segment.Stored) bool {
 	return true
 }
 
-func (s *Store) bestOrders(bytes int64) []heldOrder {
+func (s *writer) bestOrders(bytes int64) []heldOrder {
 	if len(s.orders) == 0 {
 		return nil
 	}
@@ -50,12 +49,12 @@ func (s *Store) bestOrders(bytes int64) []heldOrder {
 }
 
 // keptOrders lists the orders that the folder has room for.
-func (s *Store) keptOrders() []heldOrder {
+func (s *writer) keptOrders() []heldOrder {
 	return s.bestOrders(s.steady.OrderBytes(s.ownBytes))
 }
 
 // ordersToFile lists those of a segment that are to outlive its log.
-func (s *Store) ordersToFile(g *stock) (numbers []uint64) {
+func (s *writer) ordersToFile(g *stock) (numbers []uint64) {
 	if s.lastOrder < g.From {
 		return nil
 	}
@@ -65,30 +64,6 @@ func (s *Store) ordersToFile(g *stock) (numbers []uint64) {
 		}
 	}
 	return numbers
-}
-
-// reviewOrders deletes the files of those that better ones have pushed out, and forgets those that are gone.
-func (s *Store) reviewOrders() {
-	kept, seen := map[int64]bool{}, map[int64]bool{}
-	s.orders = slices.DeleteFunc(s.orders, func(h heldOrder) bool {
-		g, again := s.segmentOf(uint64(h.At)), seen[h.At]
-		seen[h.At] = true
-		held := uint64(h.At) >= s.synced.next || g != nil && (h.Bytes == 0 || g.shelves.Has(format.Log) || g.order(uint64(h.At)) != nil)
-		return again || !held
-	})
-	for _, h := range s.keptOrders() {
-		kept[h.At] = true
-	}
-	for _, h := range s.orders {
-		if g := s.segmentOf(uint64(h.At)); g != nil && g.sealed && !kept[h.At] {
-			if p := g.order(uint64(h.At)); p != nil {
-				s.discard(g, p)
-			}
-		}
-	}
-	if s.ordersChanged = false; len(s.orders) > retention.MostOrders {
-		s.orders = s.bestOrders(int64(retention.Unlimited))
-	}
 }
 
 // Orders implements inbox.Store.
@@ -106,4 +81,25 @@ func (s *Store) Orders(from inbox.Cursor) (keys, spent []message.Key, next inbox
 		}
 	}
 	return keys, spent, inbox.Cursor(s.next)
+}
+
+// OrderPlaces returns the cursors of the best orders that are synced, but for those of an earlier format.
+func (s *Store) OrderPlaces() (places []inbox.Cursor) {
+	for _, h := range s.keptOrders() {
+		if number := uint64(h.At); number >= s.head.Base && number < s.synced.next {
+			places = append(places, inbox.Cursor(number))
+		}
+	}
+	return places
+}
+
+// copiesOfOrder is the other shelves of the message in an order's file.
+func (s *writer) copiesOfOrder(f segment.File) format.Shelves {
+	for _, h := range s.orders {
+		if f.Shelf == format.Order && uint64(h.At) == f.Extra {
+			_, value := s.locate(h.Key)
+			return value.Copies()
+		}
+	}
+	return 0
 }

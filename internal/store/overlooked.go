@@ -16,12 +16,13 @@ import (
 // again: soon at first, and then after every so many rounds of upkeep.
 const mostRelistRounds = 64
 
-// overlooking is the store's search for such files.
-type overlooking struct {
+// finder searches for such files.
+type finder struct {
+	*worker
+	handover *handover
+
 	measured map[format.Name]int64 // the sizes of earlier starts' files
 	starts   map[uint64]bool       // of this run
-	fileless map[uint64]*stock     // segments of earlier starts, and those that a full disk has cost
-	firstOwn uint64                // the first segment of this run
 	relistIn int                   // the round
 }
 
@@ -30,8 +31,8 @@ type overlookedFile struct {
 	order segment.Stored // if it is an order's
 }
 
-func (s *Store) noteMeasured(files []segment.File) {
-	s.overlooking = overlooking{measured: map[format.Name]int64{}, starts: map[uint64]bool{}, fileless: map[uint64]*stock{}, relistIn: 2}
+func (s *finder) noteMeasured(files []segment.File) {
+	s.measured, s.starts, s.fileless, s.relistIn = map[format.Name]int64{}, map[uint64]bool{}, map[uint64]*stock{}, 2
 	for _, f := range files {
 		if f.Shelf <= format.Piece && f.Bytes != vfs.GuessedBytes {
 			s.measured[f.Name] = f.Bytes
@@ -39,16 +40,7 @@ func (s *Store) noteMeasured(files []segment.File) {
 	}
 }
 
-func (s *Store) noteFileless(g *stock) {
-	if g.Segment < s.firstOwn || s.state.Pinched != 0 {
-		s.fileless[g.Segment] = g
-	}
-	if g.Segment >= s.firstOwn {
-		maps.DeleteFunc(s.fileless, func(number uint64, _ *stock) bool { return number >= s.firstOwn && number+regainedSegments < g.Segment })
-	}
-}
-
-func (s *Store) beginRelisting() {
+func (s *finder) beginRelisting() {
 	if s.round < s.relistIn || !s.idle(relisting) {
 		return
 	}
@@ -101,7 +93,7 @@ func examine(folder vfs.Folder, name format.Name) (f overlookedFile, err error) 
 
 // isOrphan reports whether an order of this history is in a file that the head no longer leads to. A start that had
 // only sealed an earlier one's log leaves the head once none of its files is found.
-func (s *Store) isOrphan(f overlookedFile) bool {
+func (s *finder) isOrphan(f overlookedFile) bool {
 	g := s.closedStock(f.Segment)
 	if f.order.Message == nil || g == nil || !g.sealed || g.order(f.Extra) != nil || s.head.Rank(f.Name) >= 0 {
 		return false
@@ -112,7 +104,7 @@ func (s *Store) isOrphan(f overlookedFile) bool {
 }
 
 // refile writes such an order again under this start's name. After any failure, the next listing finds it again.
-func (s *Store) refile(old overlookedFile) {
+func (s *finder) refile(old overlookedFile) {
 	made, folder := old, s.folder
 	if made.Start = s.named; s.headDue || s.isLitter(made.Name) || s.busy[relisting] >= mostAtOnce {
 		s.relistIn = s.round + 1
@@ -134,7 +126,7 @@ func (s *Store) refile(old overlookedFile) {
 }
 
 // closedStock is nil for the open segment, and one that the store knows no more of.
-func (s *Store) closedStock(number uint64) *stock {
+func (s *finder) closedStock(number uint64) *stock {
 	for _, g := range s.between(number, number+1) {
 		if g != s.open() {
 			return g
@@ -144,7 +136,7 @@ func (s *Store) closedStock(number uint64) *stock {
 }
 
 // takeIn gives such a file its place, if it has one, and has the messages that history lacks added again.
-func (s *Store) takeIn(f overlookedFile) {
+func (s *finder) takeIn(f overlookedFile) {
 	if s.forgetWanted(); s.busy[sealing]+s.busy[merging]+s.busy[auditing]+s.lostRuns > 0 || s.apart(func() { s.place(f) }) != nil {
 		s.relistIn = s.round + 1 // those chores go by the files that they were given
 		return
@@ -162,7 +154,7 @@ func (s *Store) takeIn(f overlookedFile) {
 	}
 }
 
-func (s *Store) place(f overlookedFile) {
+func (s *finder) place(f overlookedFile) {
 	g := s.closedStock(f.Segment)
 	if g == nil {
 		return
@@ -190,19 +182,7 @@ func (s *Store) place(f overlookedFile) {
 	} else {
 		p.Bytes = f.Bytes
 	}
-	letGo(s, &p.file)
+	letGo(&s.disk, &p.file)
 	p.hint, p.tally, p.holes, g.suspected = hint{}, tally{}, nil, true
-	s.offer, s.losses = offer{}, s.losses+1
-}
-
-// addPart also takes back a segment that had no file left.
-func (s *Store) addPart(g *stock, f segment.File) *part {
-	if len(s.between(g.Segment, g.Segment+1)) == 0 {
-		s.segments = slices.Insert(s.segments, len(s.between(0, g.Segment)), g)
-		for _, r := range s.runs {
-			r.lacksSummary = r.lacksSummary || r.Segment <= g.Segment && g.Segment < r.Extra
-		}
-		defer s.countLost()
-	}
-	return g.add(f)
+	s.handover.offer, s.losses = offer{}, s.losses+1
 }

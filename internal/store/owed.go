@@ -32,7 +32,7 @@ func (o *offer) skip(from, to uint64) {
 }
 
 // noteBack follows the writing of some messages to their old places.
-func (s *Store) noteBack(back []segment.Stored) {
+func (s *handover) noteBack(back []segment.Stored) {
 	var numbers []uint64
 	for _, m := range back {
 		if _, skipped := slices.BinarySearch(s.skipped, m.Number); skipped {
@@ -43,7 +43,7 @@ func (s *Store) noteBack(back []segment.Stored) {
 }
 
 // owedMessages returns up to most. Any that has gone again is awaited again.
-func (s *Store) owedMessages(most int) (found []offered) {
+func (s *handover) owedMessages(most int) (found []offered) {
 	var gone, listed []uint64
 	for _, number := range s.owed {
 		if len(found) == most || number >= s.heardTo || !s.needWholeLedger() {
@@ -66,7 +66,7 @@ func (s *Store) owedMessages(most int) (found []offered) {
 
 // noteShown comes before a mark. An application that has lost a batch reads its stretch from history, and may
 // find there what has come back.
-func (s *Store) noteShown(shown inbox.Receipt) {
+func (s *handover) noteShown(shown inbox.Receipt) {
 	switch shown {
 	case inbox.Receipt{}:
 		s.heardTo = 0
@@ -77,7 +77,7 @@ func (s *Store) noteShown(shown inbox.Receipt) {
 }
 
 // noteHanded follows the mark for an offer, which is zero if the mark is a resume's.
-func (s *Store) noteHanded(o offer, receipt inbox.Receipt) {
+func (s *handover) noteHanded(o offer, receipt inbox.Receipt) {
 	s.repaid, s.repaidBy = nil, receipt
 	for _, m := range o.back {
 		s.repaid = append(s.repaid, m.number)
@@ -87,7 +87,7 @@ func (s *Store) noteHanded(o offer, receipt inbox.Receipt) {
 }
 
 // settleOwed follows a sync, good or not.
-func (s *Store) settleOwed(failed bool) {
+func (s *handover) settleOwed(failed bool) {
 	if s.synced.state.Mark.Receipt == s.repaidBy {
 		s.repaid = nil
 	} else if failed {
@@ -97,7 +97,7 @@ func (s *Store) settleOwed(failed bool) {
 }
 
 // dropFrom forgets the numbers that the application will find in another way, as after a mark that has gone back.
-func (s *Store) dropFrom(number uint64) {
+func (s *handover) dropFrom(number uint64) {
 	before := func(numbers []uint64) []uint64 {
 		end, _ := slices.BinarySearch(numbers, number)
 		return numbers[:end]

@@ -8,7 +8,6 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/message"
-	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/segment"
@@ -16,9 +15,7 @@ import (
 
 // passing is what the store keeps in memory of the node's own messages.
 type passing struct {
-	ownBytes   int64 // that they take, with the replies that are kept for good
-	replyBytes int64
-	ownTags    tagFilter
+	replyBytes int64 // of the replies that are kept for good
 
 	// waiting is ledger.Waiting by kind, in order of number. It is read again when that has changed.
 	waiting      [2][]sent
@@ -41,13 +38,13 @@ func (f *tagFilter) mayHave(tag uint64) bool { return f[tag>>52]&tagBits(tag) ==
 func tagBits(tag uint64) uint64 { return 1<<(tag%64) | 1<<(tag>>6%64) | 1<<(tag>>12%64) }
 
 // noteOwn takes each message that is written.
-func (s *Store) noteOwn(m segment.Stored) {
+func (s *writer) noteOwn(m segment.Stored) {
 	if s.countOwn(m); m.Flags&format.Waits != 0 {
 		s.waiting[m.Message.Kind()] = append(s.waiting[m.Message.Kind()], sent{m.Number, m.Message.Key})
 	}
 }
 
-func (s *Store) countOwn(m segment.Stored) {
+func (s *writer) countOwn(m segment.Stored) {
 	if !m.Flags.Copies().Has(format.Own) {
 		return
 	}
@@ -59,7 +56,7 @@ func (s *Store) countOwn(m segment.Stored) {
 }
 
 // unpassed returns the messages of a kind that await word, and whose numbers are under one.
-func (s *Store) unpassed(kind message.Kind, before uint64) []sent {
+func (s *writer) unpassed(kind message.Kind, before uint64) []sent {
 	if !s.waitingKnown {
 		s.waiting = [2][]sent{}
 		s.waitingKnown = nil == s.apart(func() { // not by the ledger's count, which after a replay may be short until it is corrected
@@ -117,28 +114,6 @@ func (s *Store) Unpassed(kind message.Kind, before inbox.Cursor, most int) (keys
 		next = inbox.Cursor(list[first-1].number + 1)
 	}
 	return keys, next
-}
-
-// SetPassed implements inbox.Store.
-func (s *Store) SetPassed(keys []message.Key) (written bool) {
-	passed := map[message.Key]bool{}
-	var entries []ledger.Entry
-	for _, key := range keys {
-		if !passed[key] && s.AwaitsWord(key) {
-			passed[key], entries = true, append(entries, ledger.Remove(ledger.Waiting, key))
-		}
-	}
-	if len(entries) == 0 || s.syncsFull || s.admit(int64(len(entries))*ledger.MostEntryBytes, retention.Marks) != nil {
-		return false
-	}
-	for _, e := range entries {
-		s.passedSince = append(s.passedSince, e.Key)
-	}
-	s.change(entries...)
-	for kind, list := range s.waiting {
-		s.waiting[kind] = slices.DeleteFunc(list, func(m sent) bool { return passed[m.key] })
-	}
-	return true
 }
 
 // LatestOwn visits the node's own messages, or the latest few megabytes of them, in any order.

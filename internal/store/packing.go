@@ -1,16 +1,10 @@
 package store
 
 import (
-	"errors"
-	"maps"
 	"slices"
-	"strings"
-	"time"
 
 	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
-	"floodlight.example/floodlight/internal/store/pack"
-	"floodlight.example/floodlight/internal/store/vfs"
 )
 
 // Each file takes whole blocks, and an inode. Those that can be deleted make way by their blocks. Those of the node's own
@@ -22,89 +16,16 @@ const freeSlackBytes = 128 << 10
 // copyRounds is how long packed files stay for a copy that is under way, on a disk that is short of their inodes.
 const copyRounds = 60
 
-// packing is the store's care for those.
-type packing struct {
-	block     int64 // in bytes
-	packs     *pack.Folder
-	packed    pack.State
+// packer makes the packs, and keeps up the blanks.
+type packer struct {
+	*worker
 	packsSaid bool // by the head on the disk
 	purgeFrom int  // the round
 	lingerTo  int  // likewise, for the files of the latest pack
-
-	unloaded map[string]error // the packs that the start could not read, and why
-}
-
-// lostPacks counts those that still show no member. As with any file, a read must fail for a while to be damage.
-func (s *Store) lostPacks() (lost int) {
-	for name, cause := range s.unloaded {
-		if !s.packs.Knows(name) && (errors.Is(cause, ErrDamaged) || s.round >= deadRounds) {
-			lost++
-		}
-	}
-	return lost
-}
-
-// lacksAPack reports whether one is there, and has yet to be loaded.
-func (s *Store) lacksAPack() bool {
-	for name := range s.unloaded {
-		if !s.packs.Knows(name) {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *Store) inBlocks(bytes int64) int64 { return (bytes + s.block - 1) / s.block * s.block }
-
-// slackBytes is the room that the files take beyond their sizes. A limit that the disk sets allows for it already,
-// and a start pushes no message out.
-func (s *Store) slackBytes() int64 {
-	if s.short || s.hurried || s.next == 0 || s.justStarted() {
-		return 0
-	}
-	return max(s.slack-freeSlackBytes, 0)
-}
-
-// list returns the files of the folder, with those in its packs.
-func (s *Store) list() (sizes map[string]int64, packed bool, err error) {
-	if sizes, err = s.folder.List(); err != nil {
-		return nil, false, err
-	}
-	retries := patience(startPatience)
-	s.unloaded = map[string]error{}
-	for _, name := range slices.Sorted(maps.Keys(sizes)) {
-		if whole, draft := strings.CutSuffix(name, vfs.DraftSuffix); draft && pack.IsName(whole) {
-			s.litter = append(s.litter, litter{name: name, bytes: sizes[name]})
-		}
-		for again := pack.IsName(name); again; packed = true {
-			began := time.Now()
-			err := s.packs.Load(name, sizes)
-			if again = err != nil && !errors.Is(err, ErrDamaged) && retries.allows(began); err != nil && !again {
-				s.unloaded[name] = err
-				s.logger.Error("a file of the node's own messages cannot be read, and will be tried at the next start", "file", name, "cause", err)
-			}
-		}
-	}
-	if packed {
-		sizes, err = s.folder.List()
-	}
-	return sizes, packed, err
-}
-
-func (s *Store) packable(p *part) bool {
-	return p.Shelf == format.Own && p.Bytes < min(2*s.block, pack.MostMemberBytes, s.packBytes()/4)
-}
-
-// packBytes is the most that one pack is given. On a disk with no inodes, the fewest files matter most.
-func (s *Store) packBytes() int64 {
-	if s.blanks.short() {
-		return max(s.steady.RewriteBytes(), 8*pack.MostMemberBytes)
-	}
-	return s.steady.RewriteBytes()
 }
 
 // unpacked lists the files that are worth packing.
-func (s *Store) unpacked() (small []*part) {
+func (s *packer) unpacked() (small []*part) {
 	for _, g := range s.segments {
 		p := g.part(format.Own)
 		if p == nil || p.offered || !g.sealed || p.Bytes == 0 || !s.packable(p) {
@@ -118,7 +39,7 @@ func (s *Store) unpacked() (small []*part) {
 }
 
 // leftoversInTheWay reports whether a crowded folder needs their room. For a while, only a write that lacks it counts.
-func (s *Store) leftoversInTheWay() bool {
+func (s *packer) leftoversInTheWay() bool {
 	fits := s.couldFit(format.MaxRecordBytes, retention.OthersStatus)
 	keepOut := s.refused && !fits && s.couldFit(format.MaxRecordBytes-s.packed.Bytes, retention.OthersStatus)
 	crowded := s.packed.Bytes > int64(s.steady)/16 || !fits
@@ -126,7 +47,7 @@ func (s *Store) leftoversInTheWay() bool {
 }
 
 // beginPacking lets a leftover go only when many more files have come, which takes far longer than a copy.
-func (s *Store) beginPacking() {
+func (s *packer) beginPacking() {
 	if !s.idle(gathering) {
 		return
 	}
@@ -155,7 +76,7 @@ func (s *Store) beginPacking() {
 }
 
 // replayedBytes is about what the seals of replayed segments will take, which nothing else counts.
-func (s *Store) replayedBytes() (bytes int64) {
+func (s *packer) replayedBytes() (bytes int64) {
 	for _, g := range s.segments {
 		if g.replayed && !g.sealed {
 			bytes += 2 * g.LogBytes
@@ -164,7 +85,7 @@ func (s *Store) replayedBytes() (bytes int64) {
 	return bytes
 }
 
-func (s *Store) pack(small []*part) {
+func (s *packer) pack(small []*part) {
 	const tableBytes = 64 // for each member, at most
 	var names []format.Name
 	var bytes int64

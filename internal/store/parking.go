@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/refuge"
@@ -13,6 +12,16 @@ import (
 
 // Some file systems need more room for a new file, or for a longer one, than can be won from a program that goes on
 // filling the disk. The owner's writes are then parked inside the reserve, and reach their files once those have room.
+
+// parker looks after the reserve while it has such writes.
+type parker struct {
+	*worker
+	adopter *adopter
+
+	drainedIn  int   // the last round in which a file lacked what the reserve has for it
+	renewFrom  int   // the second
+	renewedFor int64 // the head's digest
+}
 
 // parking is a group's part in that.
 type parking struct {
@@ -28,20 +37,8 @@ type parking struct {
 	reserveGone           bool
 }
 
-func (s *Store) loadRefuge() {
-	for retries := patience(startPatience); ; {
-		began := time.Now()
-		if err := s.refuge.Load(); err == nil {
-			return
-		} else if !retries.allows(began) {
-			s.logger.Warn("the reserve cannot be read, so anything that was saved in it waits for the next start", "cause", err)
-			return
-		}
-	}
-}
-
-func (s *Store) reviewRefuge() {
-	s.adoptStranded()
+func (s *parker) reviewRefuge() {
+	s.adopter.adoptStranded()
 	_, waiting := s.refuge.State()
 	if s.crowdedOut = s.crowdedOut && waiting; waiting {
 		s.drainedIn = s.round
@@ -56,9 +53,9 @@ func (s *Store) reviewRefuge() {
 	s.beginRenewal()
 }
 
-func (s *Store) mayClearRefuge() bool {
+func (s *parker) mayClearRefuge() bool {
 	bytes, _ := s.refuge.State()
-	return bytes > 0 && len(s.stranded) == 0 && s.round > s.drainedIn+copyRounds && s.found.synced.Load()
+	return bytes > 0 && len(s.adopter.stranded) == 0 && s.round > s.drainedIn+copyRounds && s.found.synced.Load()
 }
 
 func (g *group) clearRefuge() {
@@ -67,7 +64,7 @@ func (g *group) clearRefuge() {
 	}
 }
 
-func (s *Store) endParking(g *group) {
+func (s *parker) endParking(g *group) {
 	if g.reserveGone {
 		s.reserve, s.mayBegin = 0, true
 	}
@@ -82,7 +79,7 @@ func (s *Store) endParking(g *group) {
 
 // beginRenewal makes the reserve again, while there is room, if no write could reuse its blocks: a snapshot has
 // them too, or an earlier release has made it on btrfs.
-func (s *Store) beginRenewal() {
+func (s *parker) beginRenewal() {
 	const ampleBytes = 16 << 20
 	if s.seconds < s.renewFrom || s.said.bytes < ampleBytes || s.reserve == 0 || s.failures > 0 || !s.idle(reserving) {
 		return

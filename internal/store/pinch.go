@@ -26,14 +26,8 @@ type pinch struct {
 
 	firstRefusal, lastRefusal, askedIn int // in seconds
 
-	corneredTo int              // the second
-	drainedIn  int              // the last round in which a file lacked what the reserve has for it
-	stranded   []segment.Stored // see findStranded
-	crowdedOut bool             // a sync has had to leave it there
-	renewFrom  int              // the second
-	renewedFor int64            // the head's digest
-
-	keepsCutRoom bool // so a cut of the reserve that frees nothing shows no rival
+	corneredTo int  // the second
+	crowdedOut bool // a sync has had to leave its writes in the reserve
 
 	pinched   bool // the limit is waiting to fall
 	pinchedIn int  // the second
@@ -43,7 +37,7 @@ type pinch struct {
 }
 
 // noteQuota follows a write that the disk had no room for.
-func (s *Store) noteQuota() {
+func (s *room) noteQuota() {
 	if s.group != nil && s.group.asks > 0 { // which may have taken the room itself
 		return
 	}
@@ -57,7 +51,7 @@ func (s *Store) noteQuota() {
 }
 
 // limitByQuota takes what the disk says is free.
-func (s *Store) limitByQuota(free int64, known bool) retention.Limit {
+func (s *room) limitByQuota(free int64, known bool) retention.Limit {
 	reach, more := s.diskBytes()+free, s.quota/4
 	s.reached = min(s.reached, reach)
 	if known && reach > s.reached+more || s.diskBytes() > s.quota+more || s.seconds-s.lastRefusal >= quotaRounds {
@@ -70,12 +64,12 @@ func (s *Store) limitByQuota(free int64, known bool) retention.Limit {
 }
 
 // justRefused reports whether the disk has had no room for so short a time that nothing need go yet.
-func (s *Store) justRefused() bool {
+func (s *room) justRefused() bool {
 	return s.quota != 0 && s.lastRefusal-s.firstRefusal < fullRounds && s.canWait()
 }
 
 // roomToAskFor is how much the next sync is to ask the disk for, to learn that a quota has been lifted. It is zero for most.
-func (s *Store) roomToAskFor() int64 {
+func (s *room) roomToAskFor() int64 {
 	bytes := max(s.quota-s.diskBytes(), 0) + s.quota/4
 	if s.quota == 0 || s.askedIn == s.seconds || s.said.known && s.said.bytes < bytes {
 		return 0
@@ -85,10 +79,10 @@ func (s *Store) roomToAskFor() int64 {
 }
 
 // canWait reports whether the reserve has room for the owner's SOS meanwhile.
-func (s *Store) canWait() bool { return s.reserve >= s.wantedReserve()/2 }
+func (s *room) canWait() bool { return s.reserve >= s.wantedReserve()/2 }
 
 // softened is the limit for now, of a folder that the disk allows so much.
-func (s *Store) softened(allowed retention.Limit, free int64) retention.Limit {
+func (s *room) softened(allowed retention.Limit, free int64) retention.Limit {
 	const fewBytes = 4 * segment.SectorBytes
 	bytes := s.diskBytes()
 	if !s.pinched {

@@ -52,7 +52,7 @@ func (s *Store) RenewPlain() {
 	s.plain.logs.Store(&logs)
 }
 
-func (s *Store) plainLog(g *stock) *plainLog {
+func (s *reader) plainLog(g *stock) *plainLog {
 	p := g.part(format.Log)
 	if p == nil || len(p.dead) > 0 || g.suspected || g.lostSome() || s.uncounted || g.From < s.head.Base || g.Segment < s.state.Settled>>serialBits {
 		return nil

@@ -3,10 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
+	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/segment"
 )
 
@@ -27,18 +29,6 @@ const (
 
 var errStalled = errors.New("the disk is not answering")
 
-// reader reads files for the store's calls, none of which a bad disk may hold up for long.
-type reader struct {
-	late     []*lateRead
-	buffer   []byte        // for the next read, unless a late one has taken it
-	lateAt   int           // the last round in which one was begun, or under way
-	wasted   time.Duration // on reads that failed or were slow in this round, since many add up
-	probe    *task[[]byte] // see diskAnswers
-	plain    Plain
-	trying   bool
-	cutShort error // why the present reader has stopped
-}
-
 // lateRead is a read that its caller did not wait for.
 type lateRead struct {
 	in     *part
@@ -47,21 +37,8 @@ type lateRead struct {
 	*task[int]
 }
 
-// Try implements inbox.Store.
-func (s *Store) Try(reads func()) error {
-	if s.trying {
-		reads()
-		return s.cutShort
-	}
-	err := s.apart(reads)
-	if s.wake == nil && errors.Is(err, errAuditing) {
-		s.Tidy()
-	}
-	return err
-}
-
 // apart is Try for reads whose failure is no concern of a Try around it.
-func (s *Store) apart(reads func()) error {
+func (s *disk) apart(reads func()) error {
 	trying, cutShort := s.trying, s.cutShort
 	defer func() { s.trying, s.cutShort = trying, cutShort }()
 	s.trying, s.cutShort = true, nil
@@ -69,10 +46,10 @@ func (s *Store) apart(reads func()) error {
 	return s.cutShort
 }
 
-func (s *Store) stop(cause error) { s.cutShort = fmt.Errorf("%w: %w", inbox.ErrUnreadable, cause) }
+func (s *disk) stop(cause error) { s.cutShort = fmt.Errorf("%w: %w", inbox.ErrUnreadable, cause) }
 
 // read is segment.Read, but gives up on a disk that does not answer.
-func (s *Store) read(p *part, b []byte, offset int64) (n int, err error) {
+func (s *disk) read(p *part, b []byte, offset int64) (n int, err error) {
 	if p.file == nil {
 		p.file = s.folder.File(p.String())
 	}
@@ -92,7 +69,7 @@ func (s *Store) read(p *part, b []byte, offset int64) (n int, err error) {
 	return n, nil
 }
 
-func (s *Store) readBriefly(p *part, b []byte, offset int64) (int, error) {
+func (s *disk) readBriefly(p *part, b []byte, offset int64) (int, error) {
 	if len(p.dead) == 0 && p.file.ReadCached(b, offset) {
 		return len(b), nil
 	}
@@ -107,7 +84,7 @@ func (s *Store) readBriefly(p *part, b []byte, offset int64) (int, error) {
 }
 
 // readAside returns a read that covers a stretch and has ended, or nil if the disk is too slow.
-func (s *Store) readAside(p *part, length int, offset int64) *lateRead {
+func (s *disk) readAside(p *part, length int, offset int64) *lateRead {
 	hung, wait, end := 0, stallWait, offset+int64(length)
 	joinsHung := false
 	for _, r := range s.late {
@@ -144,11 +121,43 @@ func (s *Store) readAside(p *part, length int, offset int64) *lateRead {
 }
 
 // restLateReads is called in each round of upkeep.
-func (s *Store) restLateReads() {
+func (s *disk) restLateReads() {
 	if s.wasted = 0; s.round-s.lateAt > lateRounds {
 		s.late = slices.DeleteFunc(s.late, func(r *lateRead) bool { return r.endsWithin(0) })
 	}
 	if last := len(s.late) - 1; last >= 0 && !s.late[last].endsWithin(0) {
 		s.lateAt = s.round
 	}
+}
+
+func (s *disk) hangs(p *part) bool {
+	return slices.ContainsFunc(s.late, func(r *lateRead) bool { return r.in == p && !r.endsWithin(0) })
+}
+
+// diskAnswers reports whether the head can be read. If not, a failure shows no dead sector, however long it
+// lasts, and a message that was fetched again could not be read either.
+func (s *disk) diskAnswers() bool {
+	_, err := briefly(s, &s.probe, func() (head []byte, err error) {
+		if head, _, err = format.ReadSmall(s.folder, format.HeadName, format.HeadMagic); err != nil {
+			head, _, err = format.ReadSmall(s.folder, format.SpareHeadName, format.HeadMagic)
+		}
+		return head, err
+	})
+	return err == nil
+}
+
+// readerOf returns a reader for a chore, which passes over the sectors that are known to be dead.
+func (s *disk) readerOf(g *stock, writesOff bool) *segment.Reader {
+	reader := &segment.Reader{Folder: s.folder, Dead: map[format.Name]segment.Sectors{}}
+	if writesOff {
+		reader.Tries = deadTries
+	}
+	if g != nil {
+		for _, p := range g.parts {
+			if len(p.dead) > 0 {
+				reader.Dead[p.Name] = maps.Clone(p.dead)
+			}
+		}
+	}
+	return reader
 }

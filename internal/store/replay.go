@@ -3,10 +3,8 @@ package store
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 
-	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/segment"
@@ -15,42 +13,18 @@ import (
 // A part of the ledger that has no sound file is made again from its segments' files. That is all that a start
 // does after a crash, and all that is done about a run that is damaged, dead or missing.
 
-var errReplaying = errors.New("part of the ledger is being made again")
+// replayer makes lost parts of the ledger again.
+type replayer struct {
+	*worker
+	handover *handover
 
-// ledgerFailed takes a failure of a read that the present call has made.
-func (s *Store) ledgerFailed(err error) {
-	s.ledgerFailures++
-	s.stop(err)
-	s.noteBadRun(err)
-}
-
-func (s *Store) noteBadRun(err error) {
-	bad, is := errors.AsType[ledger.ReadError](err)
-	for _, r := range s.runs {
-		if is && r.layer == bad.Run {
-			if r.bad == nil && s.wake != nil {
-				go s.wake()
-			}
-			bad.Run.Unfilter() // or history would have gaps wherever the filter is unsure
-			r.bad, r.failures, s.mayBegin = &bad, max(r.failures, 1), true
-		}
-	}
-}
-
-// needWholeLedger stops the present reader if part of the ledger is lost, and reports whether none is.
-func (s *Store) needWholeLedger() bool {
-	if s.lostRuns > 0 {
-		s.stop(errReplaying)
-	}
-	return s.lostRuns == 0
-}
-
-func (s *Store) ledgerSound() bool {
-	return s.lostRuns == 0 && !slices.ContainsFunc(s.runs, func(r *run) bool { return r.bad != nil })
+	correctedAt int64 // the State's Written, once the latest corrections were logged
+	// shutFor is the Serial of the doubt that foreign files have raised, or zero.
+	shutFor uint64
 }
 
 // reviewRuns counts a round of each spell of failed reads, or ends it.
-func (s *Store) reviewRuns() {
+func (s *replayer) reviewRuns() {
 	for _, r := range s.runs {
 		if r.bad == nil {
 			continue
@@ -69,7 +43,7 @@ func (s *Store) reviewRuns() {
 }
 
 // hopeless reports whether a run is to be made again. That costs nothing while all its logs are there.
-func (s *Store) hopeless(r *run) bool {
+func (s *replayer) hopeless(r *run) bool {
 	if r.bad == nil || r.busy || r.users > 0 {
 		return false
 	}
@@ -80,7 +54,7 @@ func (s *Store) hopeless(r *run) bool {
 	return errors.Is(r.bad, ledger.ErrDamaged) || r.failures > deadRounds || whole && r.failures > briefRounds && s.diskAnswers()
 }
 
-func (s *Store) beginReplay() {
+func (s *replayer) beginReplay() {
 	for i, r := range s.runs {
 		if s.hopeless(r) {
 			s.logger.Error("a file of keys is being made again from the messages", "file", r.String(), "cause", r.bad)
@@ -98,7 +72,7 @@ func (s *Store) beginReplay() {
 }
 
 // replay makes the layer for a lost run's segments, up to the first that has any files.
-func (s *Store) replay(lost *run) {
+func (s *replayer) replay(lost *run) {
 	made := &run{notes: lost.notes}
 	made.Segment, made.Extra = lost.Segment, lost.Extra
 	g := new(stock)
@@ -145,7 +119,7 @@ func (s *Store) replay(lost *run) {
 
 // knownOf is what a replay is told of a segment. No log has all of one that an upgrade made. But it goes first,
 // so while it is there, the segment has given nothing up.
-func (s *Store) knownOf(g *stock) (known format.Summary, whole bool) {
+func (s *replayer) knownOf(g *stock) (known format.Summary, whole bool) {
 	known = g.Summary
 	for _, made := range s.head.Whole {
 		if made.Segment == g.Segment && g.shelves.Has(format.Log) {
@@ -157,7 +131,7 @@ func (s *Store) knownOf(g *stock) (known format.Summary, whole bool) {
 
 // recallUpgrade adds what the head knows to a replay. It counts the segments with no file that this accounts for,
 // which is the upgrade's first, since that had only the list.
-func (s *Store) recallUpgrade(made *run, got *segment.Replayed) (accounted uint64) {
+func (s *replayer) recallUpgrade(made *run, got *segment.Replayed) (accounted uint64) {
 	upgraded, found := s.head.Upgraded, got.Summary
 	if !upgraded.Known() {
 		return 0
@@ -175,7 +149,7 @@ func (s *Store) recallUpgrade(made *run, got *segment.Replayed) (accounted uint6
 }
 
 // dropUnmissed keeps a replayed layer from taking away missed keys that a crash has dropped.
-func (s *Store) dropUnmissed(replayed *ledger.Table) {
+func (s *replayer) dropUnmissed(replayed *ledger.Table) {
 	var undone []ledger.Entry
 	unsure := s.apart(func() {
 		_ = ledger.Scan([]ledger.Layer{replayed}, ledger.Missed, func(e ledger.Entry) bool { // memory cannot fail
@@ -191,7 +165,7 @@ func (s *Store) dropUnmissed(replayed *ledger.Table) {
 	}
 }
 
-func (s *Store) endReplay(g *stock, got segment.Replayed, reader *segment.Reader) {
+func (s *replayer) endReplay(g *stock, got segment.Replayed, reader *segment.Reader) {
 	g.Summary, g.replayed = got.Summary, true
 	for _, p := range g.parts {
 		if p.dead = reader.Dead[p.Name]; p.Shelf == format.Log {
@@ -216,8 +190,8 @@ func (s *Store) endReplay(g *stock, got segment.Replayed, reader *segment.Reader
 }
 
 // ledgerChanged follows a change to the ledger by which it may have dropped messages.
-func (s *Store) ledgerChanged() {
-	s.losses, s.drops, s.offer, s.waitingKnown = s.losses+1, s.drops+1, offer{}, false
+func (s *replayer) ledgerChanged() {
+	s.losses, s.drops, s.handover.offer, s.waitingKnown = s.losses+1, s.drops+1, offer{}, false
 	if s.forgetWanted(); s.group == nil && len(s.pending) == 0 {
 		s.passedInSync, s.passedSince = nil, nil
 	}
@@ -230,40 +204,12 @@ func (s *Store) ledgerChanged() {
 	s.settleDoubts()
 }
 
-// countLost gives each segment the ledger's count of what it has lost.
-func (s *Store) countLost() {
-	var lost []ledger.Entry
-	if s.uncounted = nil != s.apart(func() {
-		s.ledger.Set(ledger.Lost).Down(message.EndKey, math.MaxInt, func(e ledger.Entry) {
-			if e.Value != segment.Twinned {
-				lost = append(lost, e)
-			}
-		})
-	}); s.uncounted {
-		return
-	}
-	for _, g := range s.segments {
-		clear(g.lost[:])
-	}
-	s.vanished, s.writtenOff = 0, nil
-	for _, e := range slices.Backward(lost) {
-		s.writtenOff = append(s.writtenOff, e.Key.Tag)
-		if g := s.segmentOf(e.Key.Tag); g != nil && e.Value != segment.TwinLost {
-			g.lost[min(e.Value, segment.Uncounted)]++
-		}
-		if e.Value == segment.Vanished {
-			s.vanished += format.Mix(e.Key.Tag)
-		}
-	}
-	s.reshaped()
-}
-
 // settleDoubts has the mark allow for what replays could not find, unless it does already.
-func (s *Store) settleDoubts() {
+func (s *replayer) settleDoubts() {
 	var doubt format.Doubt
 	if s.shutFor > s.state.Settled { // the other history may have handed over anything
 		doubt.Serial = s.shutFor
-		s.shutInbox()
+		s.handover.shutInbox()
 		if s.count(0, s.next) > s.held() { // and have been the only one to know that the file of senders is stale
 			s.distrustSenders()
 			s.senders.Covered++
@@ -283,28 +229,28 @@ func (s *Store) settleDoubts() {
 	if doubt.Serial != 0 {
 		settled := doubt.Unknown != 0 && !s.uncounted && s.vanished == s.state.Vanished
 		if s.state.Settled, s.state.Vanished, s.restless = doubt.Serial, s.vanished, true; !settled {
-			s.guardGaps(0, doubt.LostTo)
-			unhanded, known := s.firstUnhanded()
+			s.handover.guardGaps(0, doubt.LostTo)
+			unhanded, known := s.handover.firstUnhanded()
 			lostTrack = lostTrack || !known || max(doubt.Unknown, s.head.First) < unhanded ||
 				doubt.Unknown == 0 && s.state.Mark.Receipt != [16]byte{} || s.lostListed()
 		}
 	}
 	if lostTrack {
 		s.logger.Warn("the store has lost track of what was handed over, so the application will be asked what it has")
-		s.shutInbox()
+		s.handover.shutInbox()
 	}
 }
 
 // lostListed reports whether a replay has lost a message that the application's list has only by its number.
 // Nothing would know it when it came again.
-func (s *Store) lostListed() (some bool) {
+func (s *replayer) lostListed() (some bool) {
 	return s.apart(func() {
 		some = slices.ContainsFunc(s.writtenOff, func(number uint64) bool { return s.ledger.Has(ledger.ListedNumbers, s.onList(number)) })
 	}) != nil || some
 }
 
 // beginCorrections mends the ledger's sums after a replay, and reports whether merges must wait for that.
-func (s *Store) beginCorrections() bool {
+func (s *replayer) beginCorrections() bool {
 	if !s.uncorrected || s.lostRuns > 0 {
 		return s.synced.state.Written < s.correctedAt // a merge would drop the doubt, by which a start knows
 	}
@@ -334,7 +280,7 @@ func (s *Store) beginCorrections() bool {
 	return true
 }
 
-func (s *Store) correct(wrong []ledger.Entry) {
+func (s *replayer) correct(wrong []ledger.Entry) {
 	for i, e := range wrong {
 		value, in := s.ledger.Find(e.Section, e.Key)
 		if e.Section == ledger.Lost && e.Weight < 0 { // a replay has lost it too, and so has not counted it

@@ -18,7 +18,7 @@ import (
 
 // noteTails makes strays of what files have beyond their segment's end. One start may have closed a segment that
 // went on in another copy of the folder. Own messages are left to their own file, since a refused send lies there too.
-func (s *Store) noteTails() {
+func (s *starter) noteTails() {
 	for _, g := range s.segments {
 		for _, p := range g.parts {
 			if p.Shelf == format.Log && p.torn > int64(format.HeadBytes+message.OverheadBytes) { // and so more than its last seal
@@ -50,33 +50,9 @@ func handedIn(reader *segment.Reader, log segment.File, from int64) map[uint64]b
 	return tags
 }
 
-// victim is the next file to delete, or -1. At a start, those that had been given up before go first, the oldest
-// first. By their shares alone they would push out later ones.
-func (s *Store) victim(files []retention.File, parts []*part) int {
-	for i := 0; (s.hurried || s.excess > 0) && i < len(parts); i++ {
-		if !files[i].Waits && s.wasGivenUp(s.stockOf(parts[i]), parts[i]) {
-			return i
-		}
-	}
-	return s.limit.Victim(files, s.unixSeconds())
-}
-
-// wasGivenUp reports whether all of a file is from before the time since which the start found everything kept.
-func (s *Store) wasGivenUp(g *stock, p *part) bool {
-	if p.Shelf != format.Log && p.Shelf != format.SOS && p.Shelf != format.Late {
-		return false
-	}
-	return isBefore(g.Dates[p.Shelf], s.sinceAtStart)
-}
-
-func isBefore(dates format.Dates, since [2]uint32) bool {
-	newest := dates.Newest
-	return since != [2]uint32{} && (newest[0] == 0 || newest[0] < since[0]) && (newest[1] == 0 || newest[1] < since[1])
-}
-
 // takeBack gives their old places to segments that were given up whole, as far as there is room for their files.
 // It returns the files that still have none.
-func (s *Store) takeBack(files []segment.File) []segment.File {
+func (s *starter) takeBack(files []segment.File) []segment.File {
 	isLog := func(f segment.File) int { return int(f.Shelf / format.Log) }
 	slices.SortStableFunc(files, func(a, b segment.File) int { return cmp.Or(isLog(a)-isLog(b), cmp.Compare(b.Segment, a.Segment)) })
 	room, stocks := s.target()-s.usedBytes(), map[uint64]*stock{}
@@ -124,8 +100,8 @@ func (s *Store) takeBack(files []segment.File) []segment.File {
 }
 
 // recallForgotten has the ledger know again the messages of files that are back in a segment which still had others.
-func (s *Store) recallForgotten() {
-	if !s.restored && s.forgotten == (retention.Forgotten{}) {
+func (s *starter) recallForgotten() {
+	if !s.adopter.restored && s.forgotten == (retention.Forgotten{}) {
 		return
 	}
 	excess, reader := s.usedBytes()-s.target(), s.readerOf(nil, false)
@@ -134,11 +110,11 @@ func (s *Store) recallForgotten() {
 		var back []segment.File
 		for _, p := range g.parts {
 			if g.sealed && s.wasGivenUp(g, p) {
-				if excess -= p.size(); excess < -p.size() && (s.restored || s.beginsForgotten(p)) { // or else it is about to go again
+				if excess -= p.size(); excess < -p.size() && (s.adopter.restored || s.beginsForgotten(p)) { // or else it is about to go again
 					back = append(back, p.File)
 					s.noteReturned(s.brought) // by its dates alone, it may always have been here
 				}
-			} else if s.restored && g.sealed && (p.Shelf == format.Lot || p.Shelf == format.Order || p.Shelf == format.Piece) && !g.shelves.Has(format.Log) { // which no date tells of
+			} else if s.adopter.restored && g.sealed && (p.Shelf == format.Lot || p.Shelf == format.Order || p.Shelf == format.Piece) && !g.shelves.Has(format.Log) { // which no date tells of
 				back = append(back, p.File)
 			}
 		}
@@ -156,14 +132,14 @@ func (s *Store) recallForgotten() {
 			s.restless = true
 			s.countLost()
 		}
-		if moves && s.restored {
+		if moves && s.adopter.restored {
 			s.revisit(g)
 		}
 	}
 }
 
 // beginsForgotten spares an ordinary start the reading of a whole file. One that has always been there has its keys.
-func (s *Store) beginsForgotten(p *part) (forgotten bool) {
+func (s *starter) beginsForgotten(p *part) (forgotten bool) {
 	return s.apart(func() {
 		for m := range s.readerOf(nil, false).Messages([]segment.File{p.File}, unknownCursor) {
 			if m.Flags.Copies()&^(1<<p.Shelf) == 0 { // no other file has kept its key
@@ -176,7 +152,7 @@ func (s *Store) beginsForgotten(p *part) (forgotten bool) {
 
 // summarize describes a segment by its files. It reports whether they are sound, and the ledger agrees with each of
 // their messages once it has some entries.
-func (s *Store) summarize(g *stock) (lacking []ledger.Entry, sound bool) {
+func (s *starter) summarize(g *stock) (lacking []ledger.Entry, sound bool) {
 	var sample segment.Sample
 	reader, known := s.readerOf(nil, false), true
 	unsure := s.apart(func() {
@@ -200,7 +176,7 @@ func (s *Store) summarize(g *stock) (lacking []ledger.Entry, sound bool) {
 
 // agreeWith appends what the ledger lacks for a message to be back at its place. It reports false if history
 // will not show it, there or elsewhere.
-func (s *Store) agreeWith(to []ledger.Entry, m segment.Stored) (_ []ledger.Entry, may bool) {
+func (s *starter) agreeWith(to []ledger.Entry, m segment.Stored) (_ []ledger.Entry, may bool) {
 	key := m.Message.Key
 	id, in := s.ledger.Find(ledger.IDs, ledger.Word(key.Tag))
 	switch {
@@ -221,84 +197,23 @@ func (s *Store) agreeWith(to []ledger.Entry, m segment.Stored) (_ []ledger.Entry
 	return segment.Entries(to, m.Record, key), true
 }
 
-func (s *Store) holdsID(id uint64) bool {
+func (s *starter) holdsID(id uint64) bool {
 	m, _ := s.fetch(segment.IDValue(id).Number())
 	return m.Message != nil
 }
 
-// roomForAllStrays reports whether all that a restore or another history has left fits with room to spare. Only then may
-// a file bring back what this history has given up, which would otherwise push out later messages.
-func (s *Store) roomForAllStrays(from *stray) bool {
-	bytes := s.usedBytes() + max(from.Bytes-from.read, 0)
-	for _, f := range s.strays {
-		if f.foreign && f != from {
-			bytes += max(f.Bytes-f.read, 0)
-		}
-	}
-	return (s.restored || from.foreign && s.shutFor != 0) && bytes <= s.target()-s.target()/8
-}
-
-// makeWay frees the keys of those of some messages that are to come again: the folder's own and their replies, if
-// another history has only heard them, and with ample room all that it has given up. It reports false if the
-// ledger cannot tell which, or a sync must come first.
-func (s *Store) makeWay(found []segment.Stored, from *stray, ample bool) bool {
-	var keys []message.Key
-	var among format.Summary
-	unsynced := false
-	if s.apart(func() {
-		for _, m := range found {
-			own := from.foreign && m.Flags.Copies().Has(format.Own)
-			if !own && !ample {
-				continue
-			}
-			number, value := s.numberOf(m.Message.Key)
-			// Followers start over only once, so what they may have had since comes again only to save an own message.
-			earlier := number < uint64(s.head.Line[len(s.head.Line)-1].From)
-			disowned := own && m.Flags&format.Mine != 0 && !value.Mine()
-			unsynced = unsynced || disowned && number >= s.synced.next
-			if number != 0 && (disowned || earlier && (own && s.hasOnlyHeard(m, value) || ample && m.Flags&format.Waits == 0 && !s.Holds(m.Message.Key))) {
-				keys, among.From, among.To = append(keys, m.Message.Key), 1, max(among.To, number+1)
-			}
-		}
-	}) != nil || unsynced {
-		return false
-	}
-	if len(keys) == 0 {
-		return true
-	}
-	s.restartFollowers()
-	slices.SortFunc(keys, message.Key.Compare)
-	return s.takeOut(slices.Compact(keys), among, s.numberOf)
-}
-
-// hasOnlyHeard reports whether history has as fetched a message that was saved here, or a reply to one as any other.
-// A reply that is held, and would again be kept as any other, gains nothing by coming again.
-func (s *Store) hasOnlyHeard(m segment.Stored, value segment.KeyValue) bool {
-	if m.Flags&format.Mine == 0 {
-		return s.shutFor != 0 && !value.Copies().Has(format.Own) && (s.hasRoomForReply(m.Message) || !s.Holds(m.Message.Key))
-	}
-	return m.Flags&format.CameLate == 0 && s.get(m.Message.Key).Flags&format.CameLate != 0
-}
-
 // noteReturned follows a file's return to a place that followers have passed. Without a restore it may only be
 // one whose deletion a power cut has undone, and which they have had.
-func (s *Store) noteReturned(likely bool) {
-	if s.restored && !s.restoreSeen && likely {
+func (s *starter) noteReturned(likely bool) {
+	if s.adopter.restored && !s.restoreSeen && likely {
 		s.restartFollowers()
 	}
 }
 
 // noteRestoreSeen ends a start. The sign of a restore outlasts a short run, and the next start must not take the
 // same files for news.
-func (s *Store) noteRestoreSeen() {
-	if s.restored && !s.restoreSeen && !s.headDue && !s.cutsUnsaid && s.foreignBytes() == 0 {
+func (s *starter) noteRestoreSeen() {
+	if s.adopter.restored && !s.restoreSeen && !s.headDue && !s.cutsUnsaid && s.foreignBytes() == 0 {
 		_ = vfs.Replace(s.folder, format.RestoredName, vfs.Bytes([]byte(format.RestoredSeen))) // or else followers start over once more
-	}
-}
-
-// restartFollowers makes all of history another one, since a follower may have had a message that is to come again.
-func (s *Store) restartFollowers() {
-	if cut := (format.Cut{Bytes: s.start()}); !slices.Contains(s.head.Cuts, cut) {
-		s.head.Cuts, s.cutsUnsaid, s.restless = append(s.head.Cuts, cut), true, true
 	}
 }

@@ -69,6 +69,6 @@ func (g *group) grab() bool {
 
 // cornered reports whether the open segment's files have room for the owner, on a disk that still has no other.
 // Meanwhile the store takes nothing else, and gives nothing up.
-func (s *Store) cornered() bool {
+func (s *room) cornered() bool {
 	return s.seconds < s.corneredTo && s.said.bytes < s.wantedReserve()
 }

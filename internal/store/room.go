@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/pack"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
@@ -36,8 +37,9 @@ func (Shortage) Error() string {
 }
 func (Shortage) Unwrap() error { return inbox.ErrDiskFull }
 
-// room is what the store knows of its limit.
+// room counts what the folder takes, and sets its limit.
 type room struct {
+	reader
 	maxBytes int64
 	diskSize int64           // or zero
 	half     int64           // of the disk, which is the limit of a folder that is given none
@@ -48,45 +50,28 @@ type room struct {
 	said     freeRoom
 	asking   *task[freeRoom]
 
-	shape
 	pinch
 	claiming
-	packing
 	sharing
 	lingering
-	reserve     int64 // bytes in its file
-	loan        int64 // of those, that a seal needs before any file can go
-	drafting    int64 // for a merge, beyond the room that is always kept for one
-	litter      []litter
-	awaited     int64 // the size that the folder must shrink to for all the writes that wait, or zero
-	shedWaits   bool  // for a check of the copies of the log that is next to go
-	spentNoted  bool  // by its file
-	restored    bool  // likewise
-	brought     bool  // and its sign says that messages of others may have come back
-	restoreSeen bool  // by an earlier start
-	markOwed    bool  // to a list that has been written
+	packed        pack.State
+	group         *group // the sync under way
+	unsyncedBytes int64  // that it and the records for the next take, with all their copies
+	ownBytes      int64  // that the node's own messages take, with the replies that are kept for good
+	reserve       int64  // bytes in its file
+	drafting      int64  // for a merge, beyond the room that is always kept for one
+	carrying      int64  // bytes that are being written before a file goes
+	awaited       int64  // the size that the folder must shrink to for all the writes that wait, or zero
 
-	refused   bool // something that nobody offers again unless room is announced
-	refusing  bool // and that was no passing shortage
-	syncsFull bool // the last sync failed for lack of room
-	starved   bool // though it had only what the owner waits for
-
-	lastOrder     uint64 // its number
-	ordersChanged bool
-}
-
-// shape is what follows from the files of the closed segments.
-type shape struct {
-	closedBytes, sharedBytes, pinnedBytes, ledgerBytes, owedBytes, spareBytes int64
-
-	slack                int64 // in the last blocks of those that no pack will take
-	closedHeld, unsealed int
-	recent               uint32    // see retention.Recent; zero until it is needed
-	stretches            []Stretch // likewise
+	refused       bool // something that nobody offers again unless room is announced
+	refusing      bool // and that was no passing shortage
+	syncsFull     bool // the last sync failed for lack of room
+	starved       bool // though it had only what the owner waits for
+	ordersChanged bool // or their room has
 }
 
 // reshaped follows any change to those.
-func (s *Store) reshaped() {
+func (s *room) reshaped() {
 	s.plain.logs.Store(nil)
 	s.shape, s.packed, s.mayBegin = shape{}, s.packs.State(), true
 	for _, g := range s.segments[:len(s.segments)-1] {
@@ -121,14 +106,14 @@ func diskError(err error) error {
 }
 
 // fixedBytes is what the folder takes beside its messages.
-func (s *Store) fixedBytes() int64 {
+func (s *room) fixedBytes() int64 {
 	const smallFiles, startBytes = 512, 2 * 20
 	return s.ledgerBytes + s.senders.Senders.Bytes() + min(s.reserve, 2*s.wantedReserve()) + s.claimed + s.packed.Bytes +
 		smallFiles + startBytes*int64(len(s.head.Line))
 }
 
 // fileBytes is the size of the files that count.
-func (s *Store) fileBytes() int64 {
+func (s *room) fileBytes() int64 {
 	bytes := s.closedBytes + s.fixedBytes()
 	for _, p := range s.open().parts {
 		bytes += p.Bytes
@@ -137,15 +122,15 @@ func (s *Store) fileBytes() int64 {
 }
 
 // usedBytes is that size once all that is written has been synced and sealed.
-func (s *Store) usedBytes() int64 {
+func (s *room) usedBytes() int64 {
 	return s.fileBytes() + s.owedBytes + s.open().owed + s.unsyncedBytes + s.drafting + s.carrying - s.outgrownBytes()
 }
 
 // takenBytes adds the files that are still to be deleted.
-func (s *Store) takenBytes() int64 { return s.usedBytes() + s.litterBytes() + s.retiredBytes }
+func (s *room) takenBytes() int64 { return s.usedBytes() + s.litterBytes() + s.retiredBytes }
 
 // diskBytes is the size of all files just now.
-func (s *Store) diskBytes() int64 { return s.fileBytes() + s.litterBytes() + s.retiredBytes }
+func (s *room) diskBytes() int64 { return s.fileBytes() + s.litterBytes() + s.retiredBytes }
 
 // freeRoom is what the disk said when the folder had some size.
 type freeRoom struct {
@@ -154,9 +139,9 @@ type freeRoom struct {
 }
 
 // freeBytes goes by the disk's last answer for as long as the next is late.
-func (s *Store) freeBytes() (bytes int64, known bool) {
+func (s *room) freeBytes() (bytes int64, known bool) {
 	size := s.diskBytes()
-	if said, err := briefly(s, &s.asking, func() (freeRoom, error) {
+	if said, err := briefly(&s.disk, &s.asking, func() (freeRoom, error) {
 		free, known := s.folder.Free()
 		return freeRoom{free, size, known}, nil
 	}); err == nil {
@@ -166,7 +151,7 @@ func (s *Store) freeBytes() (bytes int64, known bool) {
 }
 
 // reviewLimit follows the room on the disk, which other programs use too.
-func (s *Store) reviewLimit() {
+func (s *room) reviewLimit() {
 	free, known := s.freeBytes()
 	if known { // a claim does not shrink with the disk, so past its share it is like another program's files
 		rest := retention.LimitOnDisk(s.diskBytes()-s.claimed, free)
@@ -193,21 +178,19 @@ func (s *Store) reviewLimit() {
 }
 
 // working is the limit less what a snapshot has too. The margins under the limit are shares of that.
-func (s *Store) working() retention.Limit { return s.limit - retention.Limit(s.pinnedBytes) }
+func (s *room) working() retention.Limit { return s.limit - retention.Limit(s.pinnedBytes) }
 
 // target is the size that the folder is kept under. One that has just been upgraded needs no margin until
 // a message comes, and so still has all that it had.
-func (s *Store) target() int64 {
+func (s *room) target() int64 {
 	if s.justUpgraded() && !s.refused && len(s.strays) == 0 {
 		return int64(s.limit)
 	}
 	return s.working().Target() + s.pinnedBytes
 }
 
-func (s *Store) justUpgraded() bool { return s.next == s.head.Base && s.head.Last > s.head.First }
-
 // ranOut follows a write that the disk had no room for, whatever it says is free.
-func (s *Store) ranOut(err error) {
+func (s *room) ranOut(err error) {
 	if s.corneredTo != 0 && !s.starved {
 		if s.reviewLimit(); s.cornered() {
 			return
@@ -224,7 +207,7 @@ func (s *Store) ranOut(err error) {
 
 // ceiling is the size to which a class of write may take the folder. For the owner's SOS and for marks only a
 // limit that was given counts, since the reserve has room for them whatever the disk says.
-func (s *Store) ceiling(class retention.Class) int64 {
+func (s *room) ceiling(class retention.Class) int64 {
 	limit, pinned := s.working(), s.pinnedBytes
 	if class >= retention.OwnSOS {
 		limit, pinned = cmp.Or(retention.Limit(s.maxBytes), retention.Unlimited), 0
@@ -233,7 +216,7 @@ func (s *Store) ceiling(class retention.Class) int64 {
 }
 
 // choresCeiling is the size to which a chore may take the folder, with a file that lets another go.
-func (s *Store) choresCeiling() int64 {
+func (s *room) choresCeiling() int64 {
 	if s.excess > 0 {
 		return math.MaxInt64
 	}
@@ -241,7 +224,7 @@ func (s *Store) choresCeiling() int64 {
 }
 
 // couldFit reports whether a write would fit once all had gone that can.
-func (s *Store) couldFit(bytes int64, class retention.Class) bool {
+func (s *room) couldFit(bytes int64, class retention.Class) bool {
 	if class < retention.OwnStatus && s.ownBytes+s.reserve+s.working().SegmentBytes()*4 > s.target() {
 		return false // it would be given up at once, and never fetched again
 	}
@@ -249,12 +232,12 @@ func (s *Store) couldFit(bytes int64, class retention.Class) bool {
 }
 
 // backedUp reports whether others' messages must wait for the disk to take what it has been given.
-func (s *Store) backedUp() bool {
+func (s *room) backedUp() bool {
 	return s.unsyncedBytes > s.mostWaiting(retention.OthersStatus) || s.unsealed > mostUnsealed && s.busy[sealing] > 0
 }
 
 // mostWaiting is how much may wait for a sync ahead of another's message. Status leaves some of that for SOS.
-func (s *Store) mostWaiting(class retention.Class) int64 {
+func (s *room) mostWaiting(class retention.Class) int64 {
 	bytes := min(int64(s.steady)/8, mostUnsyncedBytes/2)
 	if class > retention.OthersStatus {
 		bytes += bytes / 8
@@ -263,7 +246,7 @@ func (s *Store) mostWaiting(class retention.Class) int64 {
 }
 
 // fit says why a write has no room.
-func (s *Store) fit(bytes int64, class retention.Class) error {
+func (s *room) fit(bytes int64, class retention.Class) error {
 	others := class < retention.OwnStatus
 	switch {
 	case class == retention.OwnStatus && !s.steady.OwnStatusFits(s.ownBytes):
@@ -282,60 +265,6 @@ func (s *Store) fit(bytes int64, class retention.Class) error {
 	return nil
 }
 
-// admit is fit for a write whose refusal must be made good later.
-func (s *Store) admit(bytes int64, class retention.Class) error {
-	err, owed := s.fit(bytes, class), class == retention.Marks && s.markOwed
-	if s.markOwed = false; err == nil || owed {
-		return nil
-	}
-	if shortage, short := errors.AsType[Shortage](err); short {
-		if class == retention.OwnSOS && s.couldFit(bytes, class) {
-			s.stopSparing()
-		}
-		switch waits := class >= retention.OwnStatus && s.couldFit(bytes, class) && s.await(shortage.fitsAt); {
-		case waits:
-			return err
-		case class == retention.Marks: // whose log goes as soon as it is closed
-			return nil
-		case class == retention.OwnSOS && s.couldFit(bytes, class) && (s.failing != [lanes]bool{} || s.headDue): // only that is in the way
-			return nil
-		case class == retention.OwnSOS && s.takenBytes()-s.claimed <= shortage.fitsAt: // whose holder is slow to give it back
-			return nil
-		case class == retention.OwnSOS && s.claimed > 0 && s.couldFit(bytes-s.claimed, class) && s.await(shortage.fitsAt+s.claimed):
-			return Shortage{shortage.fitsAt + s.claimed}
-		}
-		err = fmt.Errorf("%w: the limit is %d bytes", inbox.ErrDiskFull, s.limit)
-	}
-	// In a burst, others' messages may have to wait for a sync or a deletion. The node keeps them meanwhile.
-	s.refused = true
-	passing := class < retention.OwnStatus && s.couldFit(bytes, class) && !s.syncsFull && s.failing == [lanes]bool{}
-	if !passing && !s.refusing && (class != retention.OwnStatus || s.steady.OwnStatusFits(s.ownBytes)) {
-		s.logger.Warn("the store is refusing messages", "cause", err)
-		s.refusing = true
-	}
-	return err
-}
-
-// await has the folder shrunk to a size, and reports whether there is anything to wait for.
-func (s *Store) await(bytes int64) bool {
-	if s.takenBytes() <= bytes {
-		return false
-	}
-	s.awaited = max(min(bytes, cmp.Or(s.awaited, bytes)), 1)
-	s.shed()
-	if s.begin(); !s.roomComing() {
-		s.awaited = 0
-	}
-	return s.MakingRoom()
-}
-
-// roomComing reports whether anything that is under way may yet free some of the room that is awaited.
-func (s *Store) roomComing() bool {
-	return s.busy[sweeping]+s.busy[sealing] > 0 || s.shedWaits || s.freeingInodes() || s.blanks.short() && s.busy[blanking] > 0 ||
-		s.busy[gathering] > 0 && s.packed.Leftovers > 0 ||
-		s.takenBytes() > s.awaited && (s.group != nil || len(s.pending) > 0)
-}
-
 // MakingRoom reports whether Tidy is still at work on any Shortage.
 func (s *Store) MakingRoom() bool { return s.awaited > 0 }
 
@@ -345,7 +274,7 @@ func (s *Store) MakingRoomFor(write Shortage) bool {
 }
 
 // regainRoom counts a loss once there is room for what was refused, so that the node fetches it.
-func (s *Store) regainRoom() {
+func (s *room) regainRoom() {
 	if s.refused && s.ledgerSound() && s.fit(format.MaxRecordBytes+retention.RecordBytes, retention.OthersStatus) == nil {
 		if s.refusing {
 			s.logger.Info("the store has room again")
@@ -353,4 +282,50 @@ func (s *Store) regainRoom() {
 		s.refused, s.refusing = false, false
 		s.losses++
 	}
+}
+
+// freeingInodes reports whether the disk has none, and a chore is under way that may free some.
+func (s *room) freeingInodes() bool {
+	return s.blanks.short() && s.busy[sweeping]+s.busy[folding]+s.busy[merging]+s.busy[gathering] > 0
+}
+
+// outgrownBytes is the part of the ledger that is about to be forgotten, and so pushes no message out.
+func (s *room) outgrownBytes() int64 {
+	if !s.lowered {
+		return 0
+	}
+	return max(s.ledgerBytes-max(s.steady.Target()-s.ownBytes, 0)/2, 0)
+}
+
+// slackBytes is the room that the files take beyond their sizes. A limit that the disk sets allows for it already,
+// and a start pushes no message out.
+func (s *room) slackBytes() int64 {
+	if s.short || s.hurried || s.next == 0 || s.justStarted() {
+		return 0
+	}
+	return max(s.slack-freeSlackBytes, 0)
+}
+
+func (s *room) packable(p *part) bool {
+	return p.Shelf == format.Own && p.Bytes < min(2*s.block, pack.MostMemberBytes, s.packBytes()/4)
+}
+
+// packBytes is the most that one pack is given. On a disk with no inodes, the fewest files matter most.
+func (s *room) packBytes() int64 {
+	if s.blanks.short() {
+		return max(s.steady.RewriteBytes(), 8*pack.MostMemberBytes)
+	}
+	return s.steady.RewriteBytes()
+}
+
+// cramped reports whether the files have taken the room that is kept for seals and merges, as SOS may while those fail.
+func (s *room) cramped() bool {
+	return s.maxBytes > 0 && !s.lowered && s.diskBytes() > retention.Limit(s.maxBytes).Ceiling(retention.OwnSOS)
+}
+
+func (s *room) wantedReserve() int64 {
+	if s.maxBytes == 0 || s.half != 0 && s.maxBytes > s.half { // the disk is what limits it
+		return min(int64(s.steady)/16, mostReserve)
+	}
+	return min(s.maxBytes/64, mostReserve)
 }

@@ -1,20 +1,37 @@
 package store
 
 import (
+	"time"
+
 	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/message"
+	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/segment"
 )
 
+// entryBytes is about what a key or an id takes in the ledger.
+const entryBytes = 9
+
+// keySet answers for the keys that the store holds, has given up or has missed. It reads no message.
+type keySet struct {
+	catalog
+	senders format.Senders
+
+	wanted     keyset.List // see regainer
+	sought     bool        // since the last change that may have made more
+	wantedIn   int         // edition of that list
+	regainFrom int         // the round
+}
+
 // Has implements message.Set.
-func (s *Store) Has(key message.Key) bool {
+func (s *keySet) Has(key message.Key) bool {
 	return s.ledger.Has(ledger.Keys, key) && !s.wanted.Has(key)
 }
 
 // numberOf returns the number of a message that the store has had, or zero.
-func (s *Store) numberOf(key message.Key) (number uint64, value segment.KeyValue) {
+func (s *keySet) numberOf(key message.Key) (number uint64, value segment.KeyValue) {
 	found, layer := s.ledger.Find(ledger.Keys, key)
 	if value = segment.KeyValue(found); layer == nil {
 		return 0, 0
@@ -28,7 +45,7 @@ func (s *Store) numberOf(key message.Key) (number uint64, value segment.KeyValue
 }
 
 // locate is numberOf for a message whose body is held.
-func (s *Store) locate(key message.Key) (number uint64, value segment.KeyValue) {
+func (s *keySet) locate(key message.Key) (number uint64, value segment.KeyValue) {
 	if number, value = s.numberOf(key); number == 0 || number >= s.synced.next {
 		return number, value
 	}
@@ -39,7 +56,7 @@ func (s *Store) locate(key message.Key) (number uint64, value segment.KeyValue) 
 }
 
 // Holds implements inbox.Store.
-func (s *Store) Holds(key message.Key) bool {
+func (s *keySet) Holds(key message.Key) bool {
 	number, _ := s.locate(key)
 	return number != 0
 }
@@ -51,71 +68,8 @@ func (s *Store) Serves(key message.Key) bool {
 	return number != 0 && (g == nil || g.unreadRounds < briefRounds || !g.unread[number])
 }
 
-// Get implements message.Set.
-func (s *Store) Get(key message.Key) *message.Message { return s.get(key).Message }
-
-func (s *Store) get(key message.Key) (m segment.Stored) {
-	number, _ := s.locate(key)
-	if number == 0 {
-		return m
-	}
-	if m, sure := s.fetch(number); !sure || m.Message != nil && m.Message.Key == key {
-		return m
-	}
-	s.suspect(s.segmentOf(number))
-	return m
-}
-
-// fetch reads a message from any file that gives it. If none does, it reports whether none has it.
-func (s *Store) fetch(number uint64) (m segment.Stored, sure bool) {
-	if tail := s.tailFrom(number); len(tail) > 0 && tail[0].Number == number {
-		return tail[0], true
-	}
-	g := s.segmentOf(number)
-	if g == nil {
-		return m, true
-	}
-	before := s.cutShort
-	sure = true
-	for _, p := range g.parts {
-		if p.Shelf < format.Order || p.Extra <= number && number < p.end() {
-			sure = s.stream(g, p, number, number+1, func(r format.Record) bool { m, _ = segment.Parse(r); return true }) && sure
-		}
-		if m.Message != nil {
-			s.cutShort = before
-			delete(g.unread, number)
-			return m, true
-		}
-	}
-	return m, sure
-}
-
-// Find implements inbox.Store.
-func (s *Store) Find(id message.ID) *message.Message {
-	m, _ := s.FindSent(id)
-	return m
-}
-
-// FindSent is Find, and also reports whether this very folder saved the message, under whatever key.
-func (s *Store) FindSent(id message.ID) (_ *message.Message, sentHere bool) {
-	var value uint64
-	unsure := s.apart(func() {
-		if value, _ = s.ledger.Find(ledger.IDs, ledger.Word(id.Tag())); value == 0 {
-			s.needWholeLedger()
-		}
-	})
-	if unsure != nil && value == 0 && s.ownTags.mayHave(id.Tag()) { // only a retry waits for the ledger
-		s.cutShort = unsure
-	}
-	m, _ := s.fetch(segment.IDValue(value).Number())
-	if m.Message == nil || m.Message.ID != id {
-		return nil, false
-	}
-	return m.Message, m.Flags&(format.Mine|format.CameLate) == format.Mine
-}
-
 // keys is every key that the store knows of.
-func (s *Store) keys() keyset.Ordered {
+func (s *keySet) keys() keyset.Ordered {
 	if s.missesNothing() {
 		return s.ledger.Set(ledger.Keys)
 	}
@@ -133,4 +87,81 @@ func (s *Store) KeyAt(rank int) message.Key {
 // KeysBelow implements message.Set.
 func (s *Store) KeysBelow(key message.Key, most int, to []message.Key) []message.Key {
 	return s.keys().KeysBelow(key, most, to)
+}
+
+// remembered leaves the forgotten spans out of the missed keys. The runs drop those one at a time, so one may still
+// take a key away that another no longer adds, and a neighbour would take such counts for lies.
+func (s *keySet) remembered(missed keyset.Ordered) keyset.Ordered {
+	for _, span := range s.forgotten {
+		if span.From < span.To {
+			missed = keyset.Without{Set: missed, Span: span}
+		}
+	}
+	return missed
+}
+
+func (s *keySet) missesNothing() bool {
+	return s.ledger.Count(ledger.Missed) == 0 && s.forgotten == (retention.Forgotten{})
+}
+
+// MissedBelow implements inbox.Store.
+func (s *Store) MissedBelow(key message.Key, most int, to []message.Key) []message.Key {
+	if s.missesNothing() {
+		return s.wanted.KeysBelow(key, most, to)
+	}
+	return keyset.Union{s.remembered(s.ledger.Set(ledger.Missed)), &s.wanted}.KeysBelow(key, most, to)
+}
+
+// Lacking implements inbox.Store.
+func (s *Store) Lacking(in keyset.Span) int { return s.neverHad(in) + in.Count(&s.wanted) }
+
+func (s *keySet) neverHad(in keyset.Span) int {
+	if s.missesNothing() {
+		return 0
+	}
+	return max(in.Count(s.remembered(s.ledger.Counts(ledger.Missed))), 0)
+}
+
+// withholds reports whether a message that a neighbour has brought goes into history without being handed over.
+func (s *keySet) withholds(m *message.Message) bool {
+	return s.forgotten.Has(m.Key) && (int64(m.Key.UnixSeconds()) < s.senders.Unlisted || s.senders.Doubts(retention.SentOf(m)))
+}
+
+// distrustSenders takes it that any message up to the latest that the store has had may have been given up.
+func (s *keySet) distrustSenders() {
+	for kind, forgotten := range s.forgotten {
+		all := keyset.OfKind(message.Kind(kind), 0)
+		end := max(forgotten.To, all.From)
+		for _, key := range s.ledger.Set(ledger.Keys).KeysBelow(all.Hi(), 1, nil) {
+			end = max(end, key.Stamp+1)
+		}
+		s.senders.Unlisted = max(s.senders.Unlisted, int64(end-all.From))
+	}
+}
+
+// forgetWanted follows any change to the ledger or the files that the list may not allow for.
+func (s *keySet) forgetWanted() {
+	s.wanted, s.sought, s.wantedIn, s.regainFrom = keyset.List{}, false, s.wantedIn+1, s.round+briefRounds
+}
+
+// WantsBack reports whether a message was given up for a full disk, and now has room.
+func (s *Store) WantsBack(key message.Key) bool { return s.wanted.Has(key) }
+
+// absent counts the ledger's entries for messages that the store does without.
+func (s *keySet) absent() int { return 2*s.givenUp() + s.ledger.Count(ledger.Missed) }
+
+func (s *keySet) since(kind message.Kind) time.Time {
+	all, seconds := keyset.OfKind(kind, 0), s.state.Since[kind]
+	if seconds != 0 && s.state.Pinched != 0 && s.count(0, s.next) <= s.held() { // all has come back
+		seconds = 0
+	}
+	// Past the newest of what it never had, but for a few from wrong clocks.
+	if lacking := s.neverHad(all); lacking > 0 {
+		missed := s.remembered(s.ledger.Counts(ledger.Missed))
+		seconds = max(seconds, keyset.KeyAt(missed, missed.Below(all.Lo()).Count+lacking-1-lacking/1024).UnixSeconds(), 1)
+	}
+	if seconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(int64(seconds), 0)
 }

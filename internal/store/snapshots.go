@@ -10,20 +10,16 @@ import (
 // each such deletion, until history was gone. So it falls at most once for each snapshot. Old files go on making way
 // for new ones, which frees their room when the snapshot is removed, until the new ones have all that the disk allows.
 
-// surveyRounds of upkeep pass between looks at files that are shared, to notice that the snapshot has gone.
-const surveyRounds = 10
-
 // sharing is what the store knows of snapshots.
 type sharing struct {
-	short      bool            // the disk sets the limit. Otherwise none of this matters
-	beside     retention.Limit // the most that it has allowed since the latest snapshot was found
-	sparing    bool            // only files that free room are deleted
-	surveyDue  bool
-	surveyedIn int // the round
+	short     bool            // the disk sets the limit. Otherwise none of this matters
+	beside    retention.Limit // the most that it has allowed since the latest snapshot was found
+	sparing   bool            // only files that free room are deleted
+	surveyDue bool
 }
 
 // limitOnDisk is what the disk allows a folder that has some limit of its own.
-func (s *Store) limitOnDisk(files, free int64, own retention.Limit) retention.Limit {
+func (s *room) limitOnDisk(files, free int64, own retention.Limit) retention.Limit {
 	disk, sparing := retention.LimitOnDisk(files, free), false
 	if s.short = disk < own; s.short && s.next == 0 { // a start finds no snapshot new
 		s.noteShared(survey(s.folder, s.sealedFiles()))
@@ -47,17 +43,17 @@ func (s *Store) limitOnDisk(files, free int64, own retention.Limit) retention.Li
 }
 
 // spares reports whether a file stays because deleting it would free nothing.
-func (s *Store) spares(p *part) bool { return s.sparing && p.shared }
+func (s *room) spares(p *part) bool { return s.sparing && p.shared }
 
 // stopSparing is for an SOS that the given limit keeps out. Any deletion helps with that, whatever it frees on the disk.
-func (s *Store) stopSparing() {
+func (s *room) stopSparing() {
 	if s.sparing {
 		s.sparing = false
 		s.reshaped()
 	}
 }
 
-func (s *Store) sealedFiles() (names []format.Name) {
+func (s *room) sealedFiles() (names []format.Name) {
 	for _, g := range s.segments {
 		for _, p := range g.parts {
 			if g.sealed && p.Shelf != format.Order && p.Shelf != format.Sent {
@@ -68,7 +64,7 @@ func (s *Store) sealedFiles() (names []format.Name) {
 	return names
 }
 
-func (s *Store) pinnedFiles() (names []format.Name) {
+func (s *room) pinnedFiles() (names []format.Name) {
 	for _, g := range s.segments {
 		for _, p := range g.parts {
 			if s.spares(p) {
@@ -80,7 +76,7 @@ func (s *Store) pinnedFiles() (names []format.Name) {
 }
 
 // unpin takes a survey of those, and reports whether any has been let go.
-func (s *Store) unpin(shared map[format.Name]bool) (some bool) {
+func (s *room) unpin(shared map[format.Name]bool) (some bool) {
 	for _, g := range s.segments {
 		for _, p := range g.parts {
 			if still, asked := shared[p.Name]; asked && !still {
@@ -105,7 +101,7 @@ func survey(folder vfs.Folder, names []format.Name) map[format.Name]bool {
 	return shared
 }
 
-func (s *Store) noteShared(shared map[format.Name]bool) {
+func (s *room) noteShared(shared map[format.Name]bool) {
 	for _, g := range s.segments {
 		for _, p := range g.parts {
 			if shared[p.Name] && !p.shared {
@@ -115,20 +111,4 @@ func (s *Store) noteShared(shared map[format.Name]bool) {
 		}
 	}
 	s.reshaped()
-}
-
-// beginSurvey looks for a snapshot after a deletion, and for its end.
-func (s *Store) beginSurvey() {
-	rounds := s.round - s.surveyedIn
-	due := s.surveyDue || s.sharedBytes > 0 && (rounds >= surveyRounds || s.refused)
-	if !s.short || !due || rounds == 0 || !s.idle(surveying) {
-		return
-	}
-	s.surveyDue, s.surveyedIn = false, s.round
-	folder, names := s.folder, s.sealedFiles()
-	var shared map[format.Name]bool
-	s.aside(surveying, func() error { shared = survey(folder, names); return nil }, func(error) {
-		s.noteShared(shared)
-		s.reviewLimit()
-	})
 }

@@ -17,51 +17,26 @@ import (
 	"floodlight.example/floodlight/internal/store/vfs"
 )
 
-// A start tells a disk that is resetting from one that has lost data by trying again.
-const (
-	retryPause    = 100 * time.Millisecond
-	startPatience = briefRounds * time.Second
-	// adoptedAtStart bounds the others' messages that a start waits for. The rest come back while the node runs.
-	adoptedAtStart = 32 << 20
-	// mergedAtStart bounds each merge that a start waits for, since a large one can take seconds. A node that is
-	// stopped again at once makes no others, and each start adds a run.
-	mergedAtStart = 1 << 20
-)
+// starter works out history from the files that it finds.
+type starter struct {
+	*worker
+	handover *handover
+	replayer *replayer
+	adopter  *adopter
+	finder   *finder
+	sealer   *sealer
+	packer   *packer
+	shedder  *shedder
+	sweeper  *sweeper
+	merger   *merger
+	tidier   *tidier
+	syncer   *syncer
 
-// patience is the time that a start may still spend on reads that fail, each of which can take seconds.
-type patience time.Duration
-
-// allows takes the beginning of a try that has failed. It pauses and reports true if there is time for another.
-func (p *patience) allows(began time.Time) bool {
-	if *p -= patience(time.Since(began) + retryPause); *p < 0 {
-		return false
-	}
-	time.Sleep(retryPause)
-	return true
+	brought     bool // the sign of a restore says that messages of others may have come back
+	restoreSeen bool // by an earlier start
 }
 
-// awaitDisk follows a failed read at a start, and reports whether it has waited. While the head cannot be read either,
-// the failure shows no dead sector. A start waits so for a minute in all.
-func (s *Store) awaitDisk() (waited bool) {
-	for ; ; waited = true {
-		began := time.Now()
-		for _, name := range []string{format.HeadName, format.SpareHeadName} {
-			if _, _, err := format.ReadSmall(s.folder, name, format.HeadMagic); err == nil || errors.Is(err, ErrDamaged) {
-				return waited
-			}
-		}
-		if !s.outage.allows(began) {
-			return waited
-		}
-	}
-}
-
-// mayRetry is allows, but for a disk that does not answer at all.
-func (s *Store) mayRetry(retries *patience, began time.Time) bool {
-	return s.awaitDisk() || retries.allows(began)
-}
-
-func (s *Store) load(keepsKey func(*Store, ed25519.PublicKey) bool) error {
+func (s *starter) load(keepsKey func(ed25519.PublicKey) bool) error {
 	sizes, packed, err := s.list()
 	if err != nil {
 		return err
@@ -82,24 +57,24 @@ func (s *Store) load(keepsKey func(*Store, ed25519.PublicKey) bool) error {
 		s.outage = patience(deadRounds * time.Second)
 	}
 	s.blanks.find(sizes)
-	if err := identity.Recover(s.folder, s.logger, func(key ed25519.PublicKey) bool { return keepsKey != nil && keepsKey(s, key) }); err != nil {
+	if err := identity.Recover(s.folder, s.logger, keepsKey); err != nil {
 		return err
 	}
 	var newKey bool
-	if s.Keys, newKey, err = identity.Load(s.folder, s.logger); err != nil {
+	if s.identities, newKey, err = identity.Load(s.folder, s.logger); err != nil {
 		return err
 	} else if newKey && len(files) > 0 {
 		s.logger.Warn("the data folder had no key, so this node has a new identity")
 	}
 	s.half, s.reserve = s.head.Limit, sizes[reserveName]
-	_, s.spentNoted = sizes[format.SpentName]
-	_, s.mixed = sizes[mixedName]
-	_, s.restored = sizes[format.RestoredName]
+	_, s.sweeper.spentNoted = sizes[format.SpentName]
+	_, s.adopter.mixed = sizes[mixedName]
+	_, s.adopter.restored = sizes[format.RestoredName]
 	s.brought, s.restoreSeen = sizes[format.RestoredName] > 0, sizes[format.RestoredName] == int64(len(format.RestoredSeen))
-	s.noteMeasured(files)
+	s.finder.noteMeasured(files)
 	foreign := s.placeFiles(files)
 	s.head.Line, s.headDue = append(s.head.Line, format.Start{ID: format.NewID(), Segment: s.open().Segment, From: unknownCursor}), true
-	s.named, s.starts[s.start()], s.firstOwn = s.start(), true, s.open().Segment
+	s.named, s.finder.starts[s.start()], s.firstOwn = s.start(), true, s.open().Segment
 	s.reshaped()
 	s.strays = straysOf(foreign) // which the limit must not take for another program's files
 	s.reviewLimit()
@@ -107,15 +82,15 @@ func (s *Store) load(keepsKey func(*Store, ed25519.PublicKey) bool) error {
 	s.pruneLine(files, 1)
 	s.lowered = s.maxBytes > 0 && s.fileBytes() > s.maxBytes
 	s.replayAll()
-	s.beginLowering()
+	s.shedder.beginLowering()
 	s.resume(foreign)
 	s.noteRestoreSeen()
-	s.spentNoted = s.spentNoted && sizes[format.SpentName] == 0 // or the next sweep empties it
+	s.sweeper.spentNoted = s.sweeper.spentNoted && sizes[format.SpentName] == 0 // or the next sweep empties it
 	return nil
 }
 
 // placeFiles sorts the files into segments and runs, and returns those with messages that have no place.
-func (s *Store) placeFiles(files []segment.File) (foreign []segment.File) {
+func (s *starter) placeFiles(files []segment.File) (foreign []segment.File) {
 	ranks := map[format.Name]int{}
 	for _, f := range files {
 		ranks[f.Name] = s.head.Rank(f.Name)
@@ -147,7 +122,7 @@ func (s *Store) placeFiles(files []segment.File) (foreign []segment.File) {
 		place := f.Name
 		switch place.Start = 0; {
 		case ranks[f.Name] >= 0 && f.Shelf == format.Keys:
-			if end = max(end, f.Extra); s.head.Last > s.head.First || s.spentNoted && !hasAllLogs(f, ranks) {
+			if end = max(end, f.Extra); s.head.Last > s.head.First || s.sweeper.spentNoted && !hasAllLogs(f, ranks) {
 				s.placeRun(f, &long) // what only it has is lost with it
 			} else {
 				s.placeRun(f, &brief)
@@ -195,13 +170,13 @@ func hasAllLogs(keys segment.File, ranks map[format.Name]int) bool {
 	return uint64(len(logs)) == keys.Extra-keys.Segment
 }
 
-func (s *Store) placeRun(f segment.File, retries *patience) {
+func (s *starter) placeRun(f segment.File, retries *patience) {
 	replaced := slices.ContainsFunc(s.runs, func(r *run) bool { return max(r.Segment, f.Segment) < min(r.Extra, f.Extra) })
 	for !replaced {
 		began := time.Now()
 		r, err := openRun(s.folder, f)
 		if err == nil && s.goesPastItsEnd(r) {
-			letGo(s, &r.file)
+			letGo(&s.disk, &r.file)
 			break
 		} else if err == nil {
 			r.cleanFor, s.runs = r.notes.Forgotten, append(s.runs, r)
@@ -216,14 +191,14 @@ func (s *Store) placeRun(f segment.File, retries *patience) {
 }
 
 // goesPastItsEnd reports whether a run is from a copy of the folder in which its last segment went on for longer.
-func (s *Store) goesPastItsEnd(r *run) bool {
+func (s *starter) goesPastItsEnd(r *run) bool {
 	return slices.ContainsFunc(s.head.Line, func(start format.Start) bool {
 		return start.Segment >= r.Extra && uint64(start.From) >= s.head.Base && uint64(start.From) < r.notes.Next
 	})
 }
 
 // coverGaps puts a lost run wherever the segments up to end have none.
-func (s *Store) coverGaps(end uint64) {
+func (s *starter) coverGaps(end uint64) {
 	var runs []*run
 	var covered uint64
 	reach := func(to uint64) {
@@ -242,7 +217,7 @@ func (s *Store) coverGaps(end uint64) {
 
 // findBounds gives the segments that are to be replayed what their neighbours know of their numbers, so that
 // damage at either end of a log shows.
-func (s *Store) findBounds() {
+func (s *starter) findBounds() {
 	if g := s.segments[0]; !g.sealed && g.Segment == 0 {
 		g.From = s.head.First
 	}
@@ -273,7 +248,7 @@ func (s *Store) findBounds() {
 }
 
 // beginByLog takes an unsealed segment's first number from its log, unless an upgrade has put only some there.
-func (s *Store) beginByLog(g *stock) {
+func (s *starter) beginByLog(g *stock) {
 	if log := g.part(format.Log); log != nil && !g.sealed {
 		for r := range s.readerOf(nil, false).Records(log.File, 0) {
 			if r.Offset == 0 && r.Flags&format.Placed == 0 {
@@ -285,7 +260,7 @@ func (s *Store) beginByLog(g *stock) {
 }
 
 // endBefore takes word of the number with which a segment began, whether or not that has any file left.
-func (s *Store) endBefore(segment, number uint64) {
+func (s *starter) endBefore(segment, number uint64) {
 	for _, g := range s.between(max(segment, 1)-1, segment) {
 		if !g.sealed && number > s.head.Base && number != unknownCursor {
 			g.To = number
@@ -294,7 +269,7 @@ func (s *Store) endBefore(segment, number uint64) {
 }
 
 // replayAll makes the parts of the ledger that have no file.
-func (s *Store) replayAll() {
+func (s *starter) replayAll() {
 	s.findBounds()
 	// Many segments would not fit in memory, so they are sealed as they come. That needs the head.
 	if s.unsealed > mostUnsealed {
@@ -311,13 +286,13 @@ func (s *Store) replayAll() {
 			time.Sleep(retryPause)
 		}
 		s.resting[replaying] = false
-		s.replay(lost)
+		s.replayer.replay(lost)
 		for len(s.done) > 0 {
 			if (<-s.done)(); !s.headDue {
-				s.beginSweep()
-				s.beginSeals()
+				s.sweeper.beginSweep()
+				s.sealer.beginSeals()
 				if s.lostRuns > 0 {
-					s.beginMerge()
+					s.merger.beginMerge()
 				}
 			}
 		}
@@ -325,7 +300,7 @@ func (s *Store) replayAll() {
 }
 
 // resume takes up the latest state, and notes this start.
-func (s *Store) resume(foreign []segment.File) {
+func (s *starter) resume(foreign []segment.File) {
 	s.next = s.head.Base
 	for _, g := range s.segments {
 		s.next = max(s.next, g.To)
@@ -335,20 +310,20 @@ func (s *Store) resume(foreign []segment.File) {
 		s.next = max(s.next, r.notes.Next)
 		s.serials = max(s.serials, r.notes.Doubt.Serial, s.state.List, s.state.Settled)
 	}
-	if s.recallPinch(); s.spentNoted {
+	if s.recallPinch(); s.sweeper.spentNoted {
 		s.state.Spent = format.AllSpent
 	}
 	s.uncorrected = s.uncorrected || slices.ContainsFunc(s.runs, func(r *run) bool { return r.notes.Doubt.Serial != 0 })
 	s.open().From, s.open().To = s.next, s.next
 	s.synced = moment{state: s.state, next: s.next}
 	s.expectFiles()
-	s.ledgerChanged()
+	s.replayer.ledgerChanged()
 	if !s.uncorrected { // or else all of the ledger is gone through
 		// See Miss. A replay also finds again each hole that a later segment has noted.
 		for _, section := range []ledger.Section{ledger.Missed, ledger.Holes} {
 			wrong, err := ledger.Corrections(layersOf(s.runs), section, section)
 			s.noteBadRun(err)
-			s.correct(wrong)
+			s.replayer.correct(wrong)
 		}
 	}
 	s.sinceAtStart = s.state.Since
@@ -357,7 +332,7 @@ func (s *Store) resume(foreign []segment.File) {
 	s.recall()
 	s.noteTails()
 	s.loadSenders()
-	s.state.Unhanded, _ = s.firstUnhanded()
+	s.state.Unhanded, _ = s.handover.firstUnhanded()
 	s.synced.state.Unhanded, s.synced.state.Since = s.state.Unhanded, s.state.Since
 	s.synced.ownBytes, s.synced.replyBytes = s.ownBytes, s.replyBytes
 	s.noteForeign(foreign)
@@ -368,20 +343,20 @@ func (s *Store) resume(foreign []segment.File) {
 		s.logger.Warn("the disk takes no writes, so the node stores nothing until it does", "cause", err)
 		s.headDue, s.failures, s.syncsFull = true, 1, vfs.IsFull(err)
 	} else {
-		s.headDue, s.cutsUnsaid, s.packsSaid = false, false, s.head.Packed
+		s.headDue, s.cutsUnsaid, s.packer.packsSaid = false, false, s.head.Packed
 	}
 	if s.foreseeShedding(); s.restless {
-		_ = s.syncNow() // which is logged, and tried again
+		_ = s.syncer.syncNow() // which is logged, and tried again
 	}
 	s.findStranded()
-	s.adoptStranded()
+	s.adopter.adoptStranded()
 	s.adoptAtStart()
 	s.losses, s.drops = 0, 0
 }
 
 // expectFiles compares the segments with their summaries. A file that is short, or is missing and cannot have
 // been given up, reads as damage.
-func (s *Store) expectFiles() {
+func (s *starter) expectFiles() {
 	spent := s.state.Spent
 	for _, g := range s.segments[:len(s.segments)-1] {
 		name := format.Name{Segment: g.Segment}
@@ -399,7 +374,7 @@ func (s *Store) expectFiles() {
 		if log := g.part(format.Log); log != nil {
 			had := log.Bytes
 			g.suspected = had < g.LogBytes
-			if log.endAt(g.LogBytes); g.suspected && s.restored && g.To <= spent { // the other side may have given it up just before a power cut
+			if log.endAt(g.LogBytes); g.suspected && s.adopter.restored && g.To <= spent { // the other side may have given it up just before a power cut
 				s.state.Since = segment.KeptSince(s.state.Since, &g.Dates, g.shelves&^(1<<format.Log))
 				if !isBefore(g.Dates[format.Log], s.state.Since) { // so no date can say that
 					s.noteCut(g, had)
@@ -425,19 +400,14 @@ func (s *Store) expectFiles() {
 	})
 }
 
-func (s *Store) noteCut(g *stock, bytes int64) {
+func (s *starter) noteCut(g *stock, bytes int64) {
 	if !s.wasCut(g, bytes) {
 		s.head.Cuts = append(s.head.Cuts, format.Cut{From: g.From, Bytes: uint64(bytes)})
 	}
 }
 
-// wasCut reports whether a start has found a segment's log to end at some size.
-func (s *Store) wasCut(g *stock, bytes int64) bool {
-	return slices.Contains(s.head.Cuts, format.Cut{From: g.From, Bytes: uint64(bytes)})
-}
-
 // recall reads the own messages and the orders.
-func (s *Store) recall() {
+func (s *starter) recall() {
 	retries := patience(startPatience)
 	for _, g := range slices.Clone(s.segments) {
 		g.suspected = g.suspected || g.lostSome() // a file may have been put back
@@ -456,7 +426,7 @@ func (s *Store) recall() {
 	s.reshaped()
 }
 
-func (s *Store) recallFile(g *stock, p *part, retries *patience) {
+func (s *starter) recallFile(g *stock, p *part, retries *patience) {
 	found, whole := s.readPatiently(p.File, retries)
 	count, strays := int32(0), false
 	for _, m := range found {
@@ -483,23 +453,8 @@ func (s *Store) recallFile(g *stock, p *part, retries *patience) {
 	}
 }
 
-// readPatiently returns a file's messages, and reports whether all of it could be read.
-func (s *Store) readPatiently(f segment.File, retries *patience) (found []segment.Stored, whole bool) {
-	for {
-		began := time.Now()
-		reader := segment.Reader{Folder: s.folder, Tries: 2}
-		found = nil
-		for m := range reader.Messages([]segment.File{f}, unknownCursor) {
-			found = append(found, m)
-		}
-		if whole = reader.Err == nil && len(reader.Dead) == 0; whole || !s.mayRetry(retries, began) {
-			return found, whole
-		}
-	}
-}
-
 // loadSenders distrusts a file that is missing, damaged, or older than the segments.
-func (s *Store) loadSenders() {
+func (s *starter) loadSenders() {
 	senders, err := format.ReadSenders(s.folder, format.SendersName)
 	sound := err == nil && senders.Secret == s.head.Secret
 	if s.senders.Secret = s.head.Secret; sound {
@@ -525,23 +480,23 @@ func straysOf(files []segment.File) (strays []*stray) {
 }
 
 // noteForeign makes strays of files from another history, as after a backup was unpacked over the folder.
-func (s *Store) noteForeign(files []segment.File) {
+func (s *starter) noteForeign(files []segment.File) {
 	s.strays = append(s.strays, straysOf(files)...)
-	if s.mixed || slices.ContainsFunc(files, func(f segment.File) bool { return s.head.Rank(f.Name) < 0 && !s.neverSynced(f) }) {
+	if s.adopter.mixed || slices.ContainsFunc(files, func(f segment.File) bool { return s.head.Rank(f.Name) < 0 && !s.neverSynced(f) }) {
 		s.logger.Warn("the folder has files of another history; their messages come back, and the application will be asked what it has", "files", len(files))
-		s.shutFor, s.uncorrected = s.serial(), true // files of keys from two futures may each have added a key
-		s.settleDoubts()
+		s.replayer.shutFor, s.uncorrected = s.serial(), true // files of keys from two futures may each have added a key
+		s.replayer.settleDoubts()
 	}
 }
 
 // neverSynced reports whether a file of own messages has an empty log, as a failed sync that was half undone leaves it.
-func (s *Store) neverSynced(f segment.File) bool {
+func (s *starter) neverSynced(f segment.File) bool {
 	log := format.Name{Shelf: format.Log, Start: f.Start, Segment: f.Segment}
 	return f.Shelf == format.Own && slices.Contains(s.litter, litter{name: log.String()})
 }
 
 // adoptAtStart does the chores that are due, and takes back the node's own messages.
-func (s *Store) adoptAtStart() {
+func (s *starter) adoptAtStart() {
 	var later []*stray
 	bytes := int64(0)
 	s.strays = slices.DeleteFunc(s.strays, func(f *stray) bool {
@@ -553,12 +508,45 @@ func (s *Store) adoptAtStart() {
 		}
 		return bytes > adoptedAtStart
 	})
-	if len(later) > 0 && s.roomForAllStrays(later[0]) && s.count(0, s.next) > s.held() {
+	if len(later) > 0 && s.adopter.roomForAllStrays(later[0]) && s.count(0, s.next) > s.held() {
 		s.restartFollowers() // before any of them is served
 	}
 	s.hurried = true
-	for s.Tidy(); s.restless && s.syncNow() == nil; {
-		s.Tidy()
+	for s.tidier.Tidy(); s.restless && s.syncer.syncNow() == nil; {
+		s.tidier.Tidy()
 	}
 	s.strays, s.hurried, s.mayBegin = append(s.strays, later...), false, true
+}
+
+// recallPiece reads one at a start. Nothing else says what it should have, so one that is not whole is given up.
+func (s *starter) recallPiece(g *stock, p *part, retries *patience) {
+	found, whole := s.readPatiently(p.File, retries)
+	if p.piece = segment.ContentsOf(found); !whole || !g.Has(p.Extra) || !g.Has(p.piece.To-1) {
+		if s.discard(g, p); whole && s.adopter.restored { // its segment was described without it
+			s.litter = slices.DeleteFunc(s.litter, func(l litter) bool { return l.name == p.String() })
+			s.strays = append(s.strays, &stray{File: p.File, foreign: true})
+		}
+	}
+}
+
+// recallPinch follows a start's finding of its state.
+func (s *starter) recallPinch() {
+	if noted, _ := s.folder.Exists(pinchedName); noted {
+		s.pinchNoted.Store(true)
+		s.state.Pinched = 1
+	}
+}
+
+func (s *starter) findStranded() {
+	view, sizes := s.refuge.Unfit()
+	for _, text := range slices.Sorted(maps.Keys(sizes)) {
+		if name, ok := format.ParseName(text); ok && name.Shelf == format.Own {
+			reader := segment.Reader{Folder: view}
+			for r := range reader.Records(segment.File{Name: name, Bytes: sizes[text]}, 0) {
+				if m, ok := segment.Parse(r); ok && m.Flags&format.Mine != 0 {
+					s.adopter.stranded = append(s.adopter.stranded, m)
+				}
+			}
+		}
+	}
 }

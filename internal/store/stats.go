@@ -4,35 +4,19 @@ import (
 	"math"
 	"time"
 
-	"floodlight.example/floodlight/internal/mesh/keyset"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/retention"
+	"floodlight.example/floodlight/internal/store/format"
 	"floodlight.example/floodlight/internal/store/ledger"
+	"floodlight.example/floodlight/internal/store/segment"
 )
 
-// held counts the messages of history whose bodies the store has.
-func (s *Store) held() int {
-	count := s.closedHeld + int(s.next-s.open().From)
-	if s.ledger.Count(ledger.Lost) > 0 { // some may be twins
-		count = s.closedHeld + s.count(s.open().From, s.next)
-	}
-	return count
-}
-
-func (s *Store) givenUp() int { return max(s.ledger.Count(ledger.IDs)-s.held(), 0) }
-
-// entryBytes is about what a key or an id takes in the ledger.
-const entryBytes = 9
-
-// absent counts the ledger's entries for messages that the store does without.
-func (s *Store) absent() int { return 2*s.givenUp() + s.ledger.Count(ledger.Missed) }
-
-func (s *Store) use() retention.Use {
+func (s *room) use() retention.Use {
 	memory := entryBytes * int64(s.absent())
 	return retention.Use{Bytes: s.usedBytes(), Memory: memory, Own: s.ownBytes, Index: max(s.fixedBytes()-memory, 0)}
 }
 
-func (s *Store) reach() retention.Reach {
+func (s *room) reach() retention.Reach {
 	if s.recent == 0 {
 		files, _ := s.describe()
 		s.recent = retention.Recent(files)
@@ -41,7 +25,7 @@ func (s *Store) reach() retention.Reach {
 }
 
 // Outlook implements inbox.Store.
-func (s *Store) Outlook() retention.Outlook {
+func (s *room) Outlook() retention.Outlook {
 	return s.limit.Outlook(s.use(), s.forgotten, s.senders.Senders, s.reach)
 }
 
@@ -72,20 +56,47 @@ func (s *Store) Stats() Stats {
 	return stats
 }
 
-func (s *Store) since(kind message.Kind) time.Time {
-	all, seconds := keyset.OfKind(kind, 0), s.state.Since[kind]
-	if seconds != 0 && s.state.Pinched != 0 && s.count(0, s.next) <= s.held() { // all has come back
-		seconds = 0
+// describe lists the files that could be deleted.
+func (s *room) describe() (files []retention.File, parts []*part) {
+	roomForWords := s.roomForWords()
+	for _, g := range s.segments {
+		first := math.MaxInt
+		for _, p := range g.parts {
+			if p.Shelf != format.Piece || !p.staying() && !p.matters {
+				first = min(first, p.turn())
+			}
+		}
+		for _, p := range g.parts {
+			tier, may := segment.Tiers[p.Shelf]
+			if !may || s.spares(p) {
+				continue
+			}
+			f := retention.File{Tier: tier, Bytes: p.size(), Date: g.dateOf(p), Since: s.state.Written - g.Written}
+			if p.piece.Calls {
+				f.Tier = retention.Calls
+			}
+			// A reader of single messages hears of those given up from the next, so the last stay unless they are in the way.
+			last := g.From < g.To && g.To == s.synced.next && f.Date != 0 && s.awaited == 0 && !s.starved &&
+				p.Shelf != format.Piece && f.Bytes <= int64(s.limit)/16 && !s.refused && s.couldFit(0, retention.OthersStatus)
+			f.Waits = p.turn() > first && tier != retention.Spares || !g.sealed || last || (p.Shelf == format.Spare || p.torn > 0 && s.hurried) && s.isStray(p) ||
+				g.guardedFrom <= s.round && s.round < g.guardedTo && g.backsOwn(p) || p.turn() == first && s.round < g.mendBy
+			f.Waits = f.Waits || p.matters
+			if p.staying() && p.Bytes <= roomForWords {
+				f.Waits, roomForWords = true, roomForWords-p.Bytes
+			}
+			if s.slackBytes() > 0 {
+				f.Bytes = s.inBlocks(f.Bytes)
+			}
+			files, parts = append(files, f), append(parts, p)
+		}
 	}
-	// Past the newest of what it never had, but for a few from wrong clocks.
-	if lacking := s.neverHad(all); lacking > 0 {
-		missed := s.remembered(s.ledger.Counts(ledger.Missed))
-		seconds = max(seconds, keyset.KeyAt(missed, missed.Below(all.Lo()).Count+lacking-1-lacking/1024).UnixSeconds(), 1)
-	}
-	if seconds == 0 {
-		return time.Time{}
-	}
-	return time.Unix(int64(seconds), 0)
+	return files, parts
 }
 
-func (s *Store) unixSeconds() uint32 { return uint32(min(max(s.clock().Unix(), 1), math.MaxUint32)) }
+// roomForWords bounds the files that stay for their words, of which a stranger can send any number.
+func (s *room) roomForWords() int64 {
+	if s.starved {
+		return 0
+	}
+	return (s.target() - s.pinnedBytes - s.ownBytes - s.fixedBytes()) / 3
+}

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"sort"
 
+	"floodlight.example/floodlight/internal/mesh/retention"
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs"
 )
@@ -75,15 +78,6 @@ func (g *stock) add(f segment.File) *part {
 	return g.parts[at]
 }
 
-func (s *Store) remove(g *stock, p *part) {
-	letGo(s, &p.file)
-	p.words, p.stays, p.gone = nil, nil, true
-	g.parts = slices.DeleteFunc(slices.Clone(g.parts), func(o *part) bool { return o == p })
-	if g.part(p.Shelf) == nil {
-		g.shelves &^= 1 << p.Shelf
-	}
-}
-
 // part returns the first file on a shelf, or nil.
 func (g *stock) part(shelf format.Shelf) *part {
 	if at := slices.IndexFunc(g.parts, func(p *part) bool { return p.Shelf == shelf }); at >= 0 {
@@ -129,25 +123,103 @@ func (g *stock) held() (count int) {
 	return count
 }
 
-func (s *Store) open() *stock { return s.segments[len(s.segments)-1] }
+// trouble is what is wrong with one segment's files.
+type trouble struct {
+	// A read that fails is no damage: readers stop short of it, and come back.
+	unread       map[uint64]bool // numbers that were asked for
+	unreadIn     *part
+	unreadFrom   uint64
+	unreadRounds int
 
-// from returns the segments that have numbers from one on.
-func (s *Store) from(number uint64) []*stock {
-	return s.segments[sort.Search(len(s.segments), func(i int) bool { return s.segments[i].To > number }):]
+	suspected, auditing bool
+	auditedIn           int          // the round
+	checkedBy           int          // the round from which its next file may go, though its copies have not been read
+	mendBy              int          // until this round other files go before its log, to make room for a copy that it must mend
+	unrenewed           segment.File // such a copy, if it cannot be read
+	// In these rounds its own messages keep a second copy, since the first is in doubt.
+	guardedFrom, guardedTo int
+	// Its file of senders has failed so many reads, and rests until that round.
+	foldFailures, foldFrom int
 }
 
-// segmentOf returns the segment that has a synced message's number, or nil.
-func (s *Store) segmentOf(number uint64) *stock {
-	if rest := s.from(number); len(rest) > 0 && rest[0].Has(number) {
-		return rest[0]
+func (t *trouble) noteUnread(p *part, number uint64) {
+	if t.unreadIn == nil {
+		t.unread, t.unreadIn, t.unreadFrom = map[uint64]bool{}, p, number
+	}
+	t.unread[number] = true
+}
+
+func (t *trouble) endSpell() { t.unread, t.unreadIn, t.unreadRounds = nil, nil, 0 }
+
+func (g *stock) lostSome() bool { return g.lost != [len(g.lost)]int32{} }
+
+// inPiece reports whether a piece has a message.
+func (g *stock) inPiece(number uint64) bool { return g.pieceWith(number) != nil }
+
+func (g *stock) pieceWith(number uint64) *part {
+	for i := 0; i < len(g.parts) && g.shelves.Has(format.Piece); i++ {
+		if _, has := g.parts[i].piece.Copies[number]; has {
+			return g.parts[i]
+		}
 	}
 	return nil
 }
 
-// between returns the segments from first up to end that have any files.
-func (s *Store) between(first, end uint64) []*stock {
-	at := func(n uint64) int {
-		return sort.Search(len(s.segments), func(i int) bool { return s.segments[i].Segment >= n })
+// run is the ledger's layer for the segments from Segment up to Extra.
+type run struct {
+	segment.File              // only the segments, until it has a file
+	layer        ledger.Layer // nil if it is lost, and has yet to be replayed
+	file         *vfs.Pooled  // nil while the layer is in memory
+	notes        format.Notes // without their Segments
+
+	busy     bool                // a chore is about to replace it
+	users    int                 // other chores that read it
+	failures int                 // rounds, or tries to seal it
+	bad      *ledger.ReadError   // the latest read that failed, until it works
+	triedIn  int                 // the round from which it may be tried again
+	cleanFor retention.Forgotten // it has no keys to forget there
+
+	filtered     bool // that has been tried
+	lacksSummary bool // of a segment that has been taken back
+}
+
+func openRun(folder *vfs.Pool, f segment.File) (*run, error) {
+	file := folder.File(f.String())
+	layer, notes, err := ledger.Open(file, f.Bytes)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
-	return s.segments[at(first):at(end)]
+	return &run{File: f, layer: layer, file: file, notes: format.Decode[format.Notes](notes)}, nil
+}
+
+func layersOf(runs []*run) (layers []ledger.Layer) {
+	for _, r := range runs {
+		if r.layer != nil {
+			layers = append(layers, r.layer)
+		}
+	}
+	return layers
+}
+
+// turn orders a segment's files, so that a copy outlives what it is a copy of, and SOS outlive status.
+func (p *part) turn() int {
+	switch {
+	case p.Shelf == format.Log:
+		return 0
+	case p.Shelf == format.Piece && !p.piece.Calls:
+		return 1
+	case p.Shelf == format.SOS || p.Shelf == format.Late:
+		return 2
+	case p.Shelf == format.Piece:
+		return 3
+	}
+	return 4
+}
+
+// dateOf is zero for a file that no date deletes.
+func (g *stock) dateOf(p *part) uint32 {
+	if p.Shelf > format.Log {
+		return p.piece.Date
+	}
+	return g.Dates[p.Shelf].Date
 }

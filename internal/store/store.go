@@ -12,12 +12,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
 	"floodlight.example/floodlight/internal/store/format"
-	"floodlight.example/floodlight/internal/store/identity"
 	"floodlight.example/floodlight/internal/store/ledger"
 	"floodlight.example/floodlight/internal/store/pack"
 	"floodlight.example/floodlight/internal/store/refuge"
@@ -53,59 +51,69 @@ type Options struct {
 }
 
 // Store implements inbox.Store. Calls must come one at a time, except for the function that BeginSync returns.
+//
+// Its worker is a stack of layers, each of which sees only those below. The other fields are jobs, which share the
+// worker. A job sees only the jobs that it names, and those come before it here.
+//
+// Exported methods belong on the Store. The linker keeps a wrapper of any that a layer has for each type above that.
 type Store struct {
-	*identity.Keys
-	clock  func() time.Time
-	logger *slog.Logger
-	judge  Orders
-	folder *vfs.Pool
-	blanks *blanks
-	refuge *refuge.Folder
+	worker
 
-	hiding               *hiding // nil unless the folder is a real one
-	lookingAtPath        *task[bool]
-	foundHidden, copyDue bool
+	handover
+	replayer
+	mender
+	adopter
+	finder
+	regainer
+	lifter
+	sealer
+	packer
+	callKeeper
+	shedder
+	sweeper
+	merger
+	parker
+	tidier
+	syncer
+	starter
 
-	head       format.Head
-	line       atomic.Pointer[[]format.Start] // the head's, for Starts
-	headDue    bool                           // the start could not write it, and nothing else may be written before it
-	cutsUnsaid bool                           // by the head on the disk
-	named      uint64                         // the latest start that the head on the disk is sure to have, which names the files of chores
-	found      foundFiles
-	serials    uint64
-	outage     patience // see awaitDisk
+	roundAt time.Time
+}
 
-	state    format.State
-	next     uint64   // the number of the next message
-	segments []*stock // in order. The last is open
-	runs     []*run   // of the ledger, which cover all segments but that
-	ledger   *ledger.Ledger
-
-	writer
-	reader
-	room
-	chores
-	remembering
-	passing
-	mending
-	wording
-	mattering
-	overlooking
-	lifting
-	regaining
-	owing
-	orders []heldOrder
-	offer  offer
-	gap    inbox.Gap // that the latest batch reported, and its application may be reading
-	strays []*stray
-	// sinceAtStart is the State's Since, before this start gave anything up.
-	sinceAtStart [2]uint32
-	// shutFor is the Serial of the doubt that foreign files have raised, or zero.
-	shutFor     uint64
-	mixed       bool          // the folder has mixedName
-	homeWritten chan struct{} // closed when the latest SetHome has ended
-
-	losses, drops uint64
+// newStore gives each job the others that it uses.
+func newStore() *Store {
+	s := new(Store)
+	s.handover = handover{worker: &s.worker}
+	s.replayer = replayer{worker: &s.worker, handover: &s.handover}
+	s.mender = mender{worker: &s.worker, handover: &s.handover, replayer: &s.replayer}
+	s.adopter = adopter{worker: &s.worker, handover: &s.handover, replayer: &s.replayer, mender: &s.mender}
+	s.finder = finder{worker: &s.worker, handover: &s.handover}
+	s.regainer = regainer{worker: &s.worker, handover: &s.handover}
+	s.lifter = lifter{worker: &s.worker, adopter: &s.adopter}
+	s.sealer = sealer{worker: &s.worker, lifter: &s.lifter}
+	s.packer = packer{worker: &s.worker}
+	s.callKeeper = callKeeper{worker: &s.worker}
+	s.shedder = shedder{
+		worker: &s.worker, mender: &s.mender, adopter: &s.adopter, lifter: &s.lifter, sealer: &s.sealer, callKeeper: &s.callKeeper,
+	}
+	s.sweeper = sweeper{worker: &s.worker, mender: &s.mender, sealer: &s.sealer, packer: &s.packer}
+	s.merger = merger{
+		worker: &s.worker, replayer: &s.replayer, regainer: &s.regainer, sealer: &s.sealer, shedder: &s.shedder, sweeper: &s.sweeper,
+	}
+	s.parker = parker{worker: &s.worker, adopter: &s.adopter}
+	s.tidier = tidier{
+		worker: &s.worker, replayer: &s.replayer, mender: &s.mender, adopter: &s.adopter, finder: &s.finder, regainer: &s.regainer,
+		sealer: &s.sealer, packer: &s.packer, shedder: &s.shedder, sweeper: &s.sweeper, merger: &s.merger,
+	}
+	s.syncer = syncer{
+		worker: &s.worker, handover: &s.handover, replayer: &s.replayer, mender: &s.mender, adopter: &s.adopter, finder: &s.finder,
+		lifter: &s.lifter, packer: &s.packer, shedder: &s.shedder, parker: &s.parker,
+	}
+	s.starter = starter{
+		worker: &s.worker, handover: &s.handover, replayer: &s.replayer, adopter: &s.adopter, finder: &s.finder, sealer: &s.sealer,
+		packer: &s.packer, shedder: &s.shedder, sweeper: &s.sweeper, merger: &s.merger, tidier: &s.tidier, syncer: &s.syncer,
+	}
+	return s
 }
 
 var _ inbox.Store = (*Store)(nil)
@@ -132,11 +140,12 @@ func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
-	s := &Store{blanks: &blanks{Folder: folder}, clock: opts.Clock, judge: opts.Orders}
+	s := newStore()
+	s.blanks, s.clock, s.judge = &blanks{Folder: folder}, opts.Clock, opts.Orders
 	s.diskSize, s.keepsCutRoom = diskBytes, keepsCutRoom
 	s.refuge = refuge.Over(s.blanks)
-	s.lifter = &vfs.Lifter{Folder: s.refuge}
-	s.block, s.packs = block, pack.Over(s.lifter)
+	s.memory = &vfs.Lifter{Folder: s.refuge}
+	s.block, s.packs = block, pack.Over(s.memory)
 	s.folder = vfs.NewPool(s.packs, mostOpenFiles)
 	s.found.folder, s.roundAt = s.folder, time.Now()
 	s.logger, s.maxBytes = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)), opts.MaxBytes
@@ -149,7 +158,7 @@ func OpenFolder(folder vfs.Folder, opts Options) (*Store, error) {
 	s.lists = opts.Lists && s.calls != nil
 	s.ledger, s.done = ledger.New(s.ledgerFailed), make(chan func(), mostChores)
 	s.loadRefuge()
-	if err := s.load(opts.KeepsKey); err != nil {
+	if err := s.load(func(key ed25519.PublicKey) bool { return opts.KeepsKey != nil && opts.KeepsKey(s, key) }); err != nil {
 		return nil, errors.Join(diskError(err), s.release())
 	}
 	s.wake, s.regainFrom = opts.Wake, 0 // or older messages take the room first
@@ -178,24 +187,18 @@ func (s *Store) release() error {
 		if a.ahead {
 			_ = a.cutBack() // or else that room stays taken
 		}
-		letGo(s, &a.file)
+		letGo(&s.disk, &a.file)
 	}
 	for _, g := range s.segments {
 		for _, p := range g.parts {
-			letGo(s, &p.file)
+			letGo(&s.disk, &p.file)
 		}
 	}
 	for _, r := range s.runs {
-		letGo(s, &r.file)
+		letGo(&s.disk, &r.file)
 	}
 	return s.folder.Close()
 }
-
-// Losses implements inbox.Store.
-func (s *Store) Losses() uint64 { return s.losses }
-
-// Drops implements inbox.Store.
-func (s *Store) Drops() uint64 { return s.drops }
 
 // Maintain does a little upkeep, and should be called about once a second. It checks the next stretch
 // of history for damage, and follows the room on the disk. Losses may change.
@@ -216,15 +219,4 @@ func (s *Store) Maintain() {
 	s.Tidy()
 	s.lowered = s.lowered && (s.excess > 0 || s.busy[merging]+s.busy[sweeping]+s.busy[folding]+s.busy[checking] > 0)
 	s.regainRoom()
-}
-
-func (s *Store) start() uint64 { return s.head.Line[len(s.head.Line)-1].ID }
-
-// serialBits of a serial are under the segment in which it was made.
-const serialBits = 24
-
-// serial is higher than any that this history has durably used, since each start has a new segment.
-func (s *Store) serial() uint64 {
-	s.serials = max(s.serials, s.open().Segment<<serialBits) + 1
-	return s.serials
 }

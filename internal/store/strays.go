@@ -17,6 +17,18 @@ import (
 // adoptBytes of a file, at most, are read at one go.
 const adoptBytes = 256 << 10
 
+// adopter takes in the messages of strays.
+type adopter struct {
+	*worker
+	handover *handover
+	replayer *replayer
+	mender   *mender
+
+	mixed    bool             // the folder has mixedName
+	restored bool             // likewise, the sign of a restore
+	stranded []segment.Stored // see findStranded
+}
+
 // stray is a file that may have messages which history lacks. They are appended again: the node's own whatever
 // the room, and others' as far as they push out nothing newer.
 type stray struct {
@@ -36,33 +48,10 @@ type stray struct {
 
 func (f *stray) finished() bool { return f.read >= f.Bytes }
 
-func (s *Store) foreignBytes() (bytes int64) {
-	for _, f := range s.strays {
-		if f.foreign {
-			bytes += f.Bytes
-		}
-	}
-	return bytes
-}
-
-// isStray reports whether a file of history may be the only one with some message.
-func (s *Store) isStray(p *part) bool {
-	return slices.ContainsFunc(s.strays, func(f *stray) bool { return f.Name == p.Name })
-}
-
-// revisit makes strays of a segment's files.
-func (s *Store) revisit(g *stock) {
-	for _, p := range g.parts {
-		if p.Shelf <= format.Piece {
-			s.strays = append(s.strays, &stray{File: p.File})
-		}
-	}
-}
-
 // mayBeLonger reports whether the size of a file may be only the start's guess.
 func mayBeLonger(f segment.File) bool { return f.Bytes == vfs.GuessedBytes }
 
-func (s *Store) beginAdoption() {
+func (s *adopter) beginAdoption() {
 	if slices.ContainsFunc(s.strays, func(f *stray) bool { return f.Shelf == format.Own && f.keptTo != 0 }) {
 		s.releaseStrays()
 	}
@@ -116,7 +105,7 @@ func (s *Store) beginAdoption() {
 }
 
 // adopt reports false if the ledger cannot tell which of some messages are new.
-func (s *Store) adopt(found []segment.Stored, from *stray) bool {
+func (s *adopter) adopt(found []segment.Stored, from *stray) bool {
 	before, ample := s.next, s.roomForAllStrays(from)
 	if !s.makeWay(found, from, ample) {
 		return false
@@ -133,7 +122,7 @@ func (s *Store) adopt(found []segment.Stored, from *stray) bool {
 			case m.Flags&format.Mine != 0:
 				flags = m.Flags&(format.Mine|format.Waits|format.CameLate) | format.Returned
 				s.get(key) // if history's copy is damaged, this one must stay until the ledger knows
-			case s.IsIdentity(m.Message.Origin()): // it came while the folder had another key
+			case s.identities.IsIdentity(m.Message.Origin()): // it came while the folder had another key
 				flags |= format.Mine
 			}
 			if guessed && from.foreign {
@@ -160,10 +149,10 @@ func (s *Store) adopt(found []segment.Stored, from *stray) bool {
 }
 
 // writeAgain takes a message that a stray has, and whether that says it was handed over.
-func (s *Store) writeAgain(m *message.Message, flags format.Flags, handed bool) error {
+func (s *adopter) writeAgain(m *message.Message, flags format.Flags, handed bool) error {
 	if handed && !s.ledger.Has(ledger.ListedTags, s.onList(m.Key.Tag)) {
 		s.change(ledger.Add(ledger.ListedTags, s.onList(m.Key.Tag), 0))
-		s.shutInbox() // that batch may have been lost on its way, and this mark has no gap for it
+		s.handover.shutInbox() // that batch may have been lost on its way, and this mark has no gap for it
 		s.state.Mark.ForgetShown()
 	}
 	if flags&format.Mine == 0 && s.forgotten.Has(m.Key) && s.Outlook().MayRepeat(m) {
@@ -187,16 +176,9 @@ func timeAfter(some, among []segment.Stored) (after [2]uint32) {
 	return after
 }
 
-// keepSince moves the times since which all is kept, and reports whether they were earlier.
-func (s *Store) keepSince(times [2]uint32) bool {
-	was := s.state.Since
-	s.state.Since = [2]uint32{max(was[0], times[0]), max(was[1], times[1])}
-	return s.state.Since != was
-}
-
 // worthRoom reports whether another's message fits, or may push out older ones. Each sort is judged by how far back
 // the folder keeps that sort.
-func (s *Store) worthRoom(m segment.Stored, from *stray) bool {
+func (s *adopter) worthRoom(m segment.Stored, from *stray) bool {
 	bytes, since := 2*retention.MessageBytes(m.Message), s.state.Since[message.Status]
 	switch copies := m.Flags.Copies(); {
 	case m.Flags&format.Standing != 0 || copies.Has(format.Own):
@@ -209,8 +191,8 @@ func (s *Store) worthRoom(m segment.Stored, from *stray) bool {
 }
 
 // releaseStrays lets go of those whose messages are safe, once the disk says that the inbox is shut for them.
-func (s *Store) releaseStrays() {
-	if s.shutFor != 0 && s.synced.state.Settled < s.shutFor {
+func (s *adopter) releaseStrays() {
+	if s.replayer.shutFor != 0 && s.synced.state.Settled < s.replayer.shutFor {
 		return
 	}
 	if s.mixed {
@@ -236,7 +218,7 @@ func (s *Store) releaseStrays() {
 
 // spareStray is the next foreign file to give up for a write of the owner's, or nil. To take its messages in needs
 // room, which on a full disk only such files can give.
-func (s *Store) spareStray() *stray {
+func (s *adopter) spareStray() *stray {
 	for _, f := range s.strays {
 		if f.foreign && f.Shelf != format.Own && f.Shelf != format.Order && f.keptTo <= s.round {
 			return f
@@ -246,7 +228,7 @@ func (s *Store) spareStray() *stray {
 }
 
 // shedStray has that one deleted, unless an own message would go with it. It reports whether there is any.
-func (s *Store) shedStray() bool {
+func (s *adopter) shedStray() bool {
 	f := s.spareStray()
 	if f == nil || f.checking || s.busy[checking] >= mostAtOnce {
 		return f != nil
@@ -258,7 +240,7 @@ func (s *Store) shedStray() bool {
 		}
 	}
 	reader, file, only := s.readerOf(nil, false), f.File, map[message.Key]bool{}
-	notes := s.synced.state.Settled < s.shutFor
+	notes := s.synced.state.Settled < s.replayer.shutFor
 	var others []segment.Stored
 	f.checking = true
 	s.aside(checking, func() error {
@@ -298,8 +280,76 @@ func (s *Store) shedStray() bool {
 }
 
 // rewindStrays follows a failed sync.
-func (s *Store) rewindStrays() {
+func (s *adopter) rewindStrays() {
 	for _, f := range s.strays {
 		f.read = f.from
+	}
+}
+
+// roomForAllStrays reports whether all that a restore or another history has left fits with room to spare. Only then may
+// a file bring back what this history has given up, which would otherwise push out later messages.
+func (s *adopter) roomForAllStrays(from *stray) bool {
+	bytes := s.usedBytes() + max(from.Bytes-from.read, 0)
+	for _, f := range s.strays {
+		if f.foreign && f != from {
+			bytes += max(f.Bytes-f.read, 0)
+		}
+	}
+	return (s.restored || from.foreign && s.replayer.shutFor != 0) && bytes <= s.target()-s.target()/8
+}
+
+// makeWay frees the keys of those of some messages that are to come again: the folder's own and their replies, if
+// another history has only heard them, and with ample room all that it has given up. It reports false if the
+// ledger cannot tell which, or a sync must come first.
+func (s *adopter) makeWay(found []segment.Stored, from *stray, ample bool) bool {
+	var keys []message.Key
+	var among format.Summary
+	unsynced := false
+	if s.apart(func() {
+		for _, m := range found {
+			own := from.foreign && m.Flags.Copies().Has(format.Own)
+			if !own && !ample {
+				continue
+			}
+			number, value := s.numberOf(m.Message.Key)
+			// Followers start over only once, so what they may have had since comes again only to save an own message.
+			earlier := number < uint64(s.head.Line[len(s.head.Line)-1].From)
+			disowned := own && m.Flags&format.Mine != 0 && !value.Mine()
+			unsynced = unsynced || disowned && number >= s.synced.next
+			if number != 0 && (disowned || earlier && (own && s.hasOnlyHeard(m, value) || ample && m.Flags&format.Waits == 0 && !s.Holds(m.Message.Key))) {
+				keys, among.From, among.To = append(keys, m.Message.Key), 1, max(among.To, number+1)
+			}
+		}
+	}) != nil || unsynced {
+		return false
+	}
+	if len(keys) == 0 {
+		return true
+	}
+	s.restartFollowers()
+	slices.SortFunc(keys, message.Key.Compare)
+	return s.mender.takeOut(slices.Compact(keys), among, s.numberOf)
+}
+
+// hasOnlyHeard reports whether history has as fetched a message that was saved here, or a reply to one as any other.
+// A reply that is held, and would again be kept as any other, gains nothing by coming again.
+func (s *adopter) hasOnlyHeard(m segment.Stored, value segment.KeyValue) bool {
+	if m.Flags&format.Mine == 0 {
+		return s.replayer.shutFor != 0 && !value.Copies().Has(format.Own) && (s.hasRoomForReply(m.Message) || !s.Holds(m.Message.Key))
+	}
+	return m.Flags&format.CameLate == 0 && s.get(m.Message.Key).Flags&format.CameLate != 0
+}
+
+// noteVoid says so for good of a message in a file that is never given up, since its id may yet be forgotten.
+func (s *adopter) noteVoid(file format.Name, m segment.Stored) {
+	g := s.segmentOf(m.Number)
+	if g == nil || !m.InHistory() || m.Flags&format.Mine != 0 || !g.shelves.Has(format.Own) || g.part(format.Own).Name != file {
+		return
+	}
+	id, _ := s.ledger.Find(ledger.IDs, ledger.Word(m.Message.Key.Tag))
+	if segment.IDValue(id).Number() > m.Number && !s.ledger.Has(ledger.Lost, ledger.Word(m.Number)) && s.cutShort == nil {
+		s.change(ledger.Add(ledger.Lost, ledger.Word(m.Number), segment.Uncounted))
+		s.countLost()
+		s.restless = true
 	}
 }

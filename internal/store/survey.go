@@ -27,7 +27,7 @@ func (s *Store) Surveys(unixSeconds uint32) (all []Survey) {
 	return all
 }
 
-func (s *Store) surveyOf(g *stock, since uint32) Survey {
+func (s *reader) surveyOf(g *stock, since uint32) Survey {
 	files := slices.DeleteFunc(g.files(), func(f segment.File) bool { return !g.surveys(f.Shelf, since) })
 	return Survey{g.Segment, min(g.To, s.synced.next), s.head.Base, since, files, s.readerOf(g, false)}
 }

@@ -39,7 +39,7 @@ func (t *task[T]) endsWithin(wait time.Duration) bool {
 
 // briefly fails with errStalled if some work takes long. It leaves that in a slot, where later calls look for
 // its result, so that no more piles up behind it.
-func briefly[T any](s *Store, slot **task[T], work func() (T, error)) (value T, _ error) {
+func briefly[T any](s *disk, slot **task[T], work func() (T, error)) (value T, _ error) {
 	if s.wake == nil {
 		return work()
 	}
@@ -66,7 +66,7 @@ func briefly[T any](s *Store, slot **task[T], work func() (T, error)) (value T, 
 func letGo[F interface {
 	comparable
 	io.Closer
-}](s *Store, file *F) {
+}](s *disk, file *F) {
 	var none F
 	if f := *file; f != none {
 		*file = none

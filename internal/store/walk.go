@@ -35,12 +35,12 @@ func (t *tally) add(g *stock, r format.Record) {
 
 // walk visits the messages of history with numbers from one up to another, until visit returns false.
 // It reports whether it got to the end. It stops short of what cannot be read, which Try reports.
-func (s *Store) walk(from, to uint64, visit func(segment.Stored) bool) (whole bool) {
+func (s *reader) walk(from, to uint64, visit func(segment.Stored) bool) (whole bool) {
 	return s.walkWith(false, from, to, visit)
 }
 
 // walkWith is walk, and may visit twins too. Those of an earlier format have no cursor.
-func (s *Store) walkWith(twins bool, from, to uint64, visit func(segment.Stored) bool) (whole bool) {
+func (s *reader) walkWith(twins bool, from, to uint64, visit func(segment.Stored) bool) (whole bool) {
 	wanted := func(m segment.Stored) bool {
 		return m.InHistory() || twins && m.Flags&format.Twin != 0 && m.Number >= s.head.Base
 	}
@@ -73,7 +73,7 @@ func (s *Store) walkWith(twins bool, from, to uint64, visit func(segment.Stored)
 
 // isVoid reports whether history has a message under a later number too, or will once that is fetched, since its file
 // was away when its keys were made again. Only a part of the ledger that was lost could have said so.
-func (s *Store) isVoid(g *stock, m segment.Stored) bool {
+func (s *reader) isVoid(g *stock, m segment.Stored) bool {
 	if g.Segment >= s.state.Settled>>serialBits {
 		return false
 	}
@@ -84,22 +84,8 @@ func (s *Store) isVoid(g *stock, m segment.Stored) bool {
 	return m.Flags&format.Mine == 0 && !s.forgotten.Has(key) && !s.Has(key) && s.lostRuns == 0 && s.ledgerFailures == failures
 }
 
-// noteVoid says so for good of a message in a file that is never given up, since its id may yet be forgotten.
-func (s *Store) noteVoid(file format.Name, m segment.Stored) {
-	g := s.segmentOf(m.Number)
-	if g == nil || !m.InHistory() || m.Flags&format.Mine != 0 || !g.shelves.Has(format.Own) || g.part(format.Own).Name != file {
-		return
-	}
-	id, _ := s.ledger.Find(ledger.IDs, ledger.Word(m.Message.Key.Tag))
-	if segment.IDValue(id).Number() > m.Number && !s.ledger.Has(ledger.Lost, ledger.Word(m.Number)) && s.cutShort == nil {
-		s.change(ledger.Add(ledger.Lost, ledger.Word(m.Number), segment.Uncounted))
-		s.countLost()
-		s.restless = true
-	}
-}
-
 // walkParts reads the first of some files, and turns to the others for each stretch that it lacks.
-func (s *Store) walkParts(g *stock, parts []*part, from, to uint64, visit func(format.Record) bool) bool {
+func (s *reader) walkParts(g *stock, parts []*part, from, to uint64, visit func(format.Record) bool) bool {
 	for len(parts) > 0 && parts[0].Extra != 0 && (parts[0].end() <= from || parts[0].Extra >= to) {
 		shelf, past, skip := parts[0].Shelf, parts[0].Extra >= to, 1
 		if past || shelf == format.Order { // pieces may overlap, so their ends are in no order
@@ -118,7 +104,7 @@ func (s *Store) walkParts(g *stock, parts []*part, from, to uint64, visit func(f
 }
 
 // stream visits the records of one file's messages, and reports whether it got to the end.
-func (s *Store) stream(g *stock, p *part, from, to uint64, visit func(format.Record) bool) bool {
+func (s *reader) stream(g *stock, p *part, from, to uint64, visit func(format.Record) bool) bool {
 	if p.hint.from <= from && to <= p.hint.next {
 		return true
 	}
@@ -170,7 +156,7 @@ func (s *Store) stream(g *stock, p *part, from, to uint64, visit func(format.Rec
 }
 
 // crosses reports whether a reader may pass a hole. It must wait until the messages there have left the set.
-func (s *Store) crosses(g *stock, p *part, offset int64) bool {
+func (s *reader) crosses(g *stock, p *part, offset int64) bool {
 	if p.holes[offset] || s.ledger.Has(ledger.Holes, segment.Hole{In: p.Name, Offset: offset}.Key()) {
 		return true
 	}
@@ -178,7 +164,7 @@ func (s *Store) crosses(g *stock, p *part, offset int64) bool {
 	return false
 }
 
-func (s *Store) seek(g *stock, p *part, number uint64) int64 {
+func (s *reader) seek(g *stock, p *part, number uint64) int64 {
 	return seek(p.File, func(b []byte, offset int64) int {
 		n, _ := s.read(p, b, offset) // if that matters, the caller's own read fails too
 		return n

@@ -19,28 +19,12 @@ const (
 	hurriedRounds = 2
 )
 
-// wording is the store's care for the words on calls.
-type wording struct {
-	calls    segment.Calls  // or nil
-	arrived  []segment.Word // the pleas that have no copies yet, once the folder is filling
-	carrying int64          // bytes that are being written before a file goes
-	wordsAt  int            // the round in which the latest chore began
-	sheds    int
-}
-
-// noteWord takes each message that is written.
-func (s *Store) noteWord(m segment.Stored) {
-	if s.calls == nil || s.state.Spent != format.AllSpent || m.Flags.Copies() == 0 {
-		return
-	}
-	s.listIn -= m.Bytes()
-	unsealed := s.segments[max(len(s.segments)-1-s.unsealed, 0)].From
-	for len(s.arrived) > 0 && int32(s.arrived[0].Number-uint32(unsealed)) < 0 {
-		s.arrived = s.arrived[1:]
-	}
-	if w, is := segment.WordOf(m, s.calls); is && w.Role != segment.Reply {
-		s.arrived = append(s.arrived, w)
-	}
+// callKeeper saves those words, and the matters, from a file that is about to go.
+type callKeeper struct {
+	*worker
+	wordsAt int // the round in which the latest chore began
+	sheds   int
+	mattering
 }
 
 func (p *part) staying() bool { return p.stays != nil && !p.matters && p.stays() }
@@ -55,17 +39,9 @@ func (p *part) hasCalls() bool {
 	return p.Shelf == format.Piece || segment.Tiers[p.Shelf] == retention.Calls || p.Shelf == format.Lot
 }
 
-// roomForWords bounds the files that stay for their words, of which a stranger can send any number.
-func (s *Store) roomForWords() int64 {
-	if s.starved {
-		return 0
-	}
-	return (s.target() - s.pinnedBytes - s.ownBytes - s.fixedBytes()) / 3
-}
-
 // keepWords is told of the file that is next to go. It returns those that may, or that the deletion must wait.
 // With neither, the file is staying.
-func (s *Store) keepWords(g *stock, p *part) (going []*part, waits bool) {
+func (s *callKeeper) keepWords(g *stock, p *part) (going []*part, waits bool) {
 	alone := []*part{p}
 	if s.calls == nil || !p.hasCalls() || g.lostSome() || s.starved {
 		return alone, false
@@ -106,7 +82,7 @@ func (s *Store) keepWords(g *stock, p *part) (going []*part, waits bool) {
 }
 
 // awaitsWords reports whether deletions still wait for the latest chore. A disk that hangs must not keep the folder full.
-func (s *Store) awaitsWords() bool {
+func (s *callKeeper) awaitsWords() bool {
 	if s.awaited != 0 {
 		return s.round < s.wordsAt+hurriedRounds
 	}
@@ -114,7 +90,7 @@ func (s *Store) awaitsWords() bool {
 }
 
 // carry writes the words that must outlast a file, which then goes.
-func (s *Store) carry(g *stock, p *part, near []*part, room int64) (going []*part, waits bool) {
+func (s *callKeeper) carry(g *stock, p *part, near []*part, room int64) (going []*part, waits bool) {
 	words := s.needsOf(p, near).words
 	if bytesOf(words) > room-s.roomForWords()/3 { // the last of it is kept for those that can end a call
 		words = s.decisive(words, near)
@@ -145,7 +121,7 @@ func (s *Store) carry(g *stock, p *part, near []*part, room int64) (going []*par
 }
 
 // writeWords makes a piece of some of a file's words, and passes that on, or else nil.
-func (s *Store) writeWords(g *stock, p *part, name format.Name, words []segment.Word, then func(made *part)) {
+func (s *callKeeper) writeWords(g *stock, p *part, name format.Name, words []segment.Word, then func(made *part)) {
 	reader, from, bytes := s.readerOf(g, false), p.File, bytesOf(words)
 	var piece *part
 	var made segment.File
@@ -171,7 +147,7 @@ func bytesOf(words []segment.Word) (bytes int64) {
 	return bytes
 }
 
-func (s *Store) trustedVoices() map[uint32]bool {
+func (s *callKeeper) trustedVoices() map[uint32]bool {
 	trusted := map[uint32]bool{}
 	for key := range s.judge.Trusted() {
 		trusted[segment.Voice(key[:])] = true
@@ -180,7 +156,7 @@ func (s *Store) trustedVoices() map[uint32]bool {
 }
 
 // decisive leaves the words of each call's caller, and those of trusted keys.
-func (s *Store) decisive(words []segment.Word, near []*part) []segment.Word {
+func (s *callKeeper) decisive(words []segment.Word, near []*part) []segment.Word {
 	type voice struct{ call, by uint32 }
 	trusted, decides := s.trustedVoices(), map[voice]bool{}
 	for _, w := range words {
@@ -218,7 +194,7 @@ type needs struct {
 	lasts    func() bool // while one of any other file is known to be held. It is nil if there is none
 }
 
-func (s *Store) needsOf(p *part, near []*part) (n needs) {
+func (s *callKeeper) needsOf(p *part, near []*part) (n needs) {
 	words, byCall := s.stockOf(p).goingWith(p), map[uint32][]int{}
 	for i, w := range words {
 		byCall[w.Call] = append(byCall[w.Call], i)
@@ -274,7 +250,7 @@ func earliestPleas(words []segment.Word, calls map[uint32][]int) map[uint32]segm
 }
 
 // filesNear lists those in which the pleas for a file's words are looked for, and forgets the words of all others.
-func (s *Store) filesNear(p *part) []*part {
+func (s *callKeeper) filesNear(p *part) []*part {
 	type dated struct {
 		*part
 		gap int64
@@ -306,7 +282,7 @@ func (s *Store) filesNear(p *part) []*part {
 }
 
 // readWords reports whether some files' words have yet to be read, and has that done.
-func (s *Store) readWords(files []*part) bool {
+func (s *callKeeper) readWords(files []*part) bool {
 	var unread []*part
 	var reads []func() []segment.Word
 	for _, p := range files {
