@@ -94,6 +94,16 @@ func TestAClockThatWentWrongAfterAnOrderDoesNotPutOffItsEnd(t *testing.T) {
 	shelter.wantLeft(time.Hour)
 }
 
+func TestALateOrderGoesByItsDesksClockAsItWasLastHeard(t *testing.T) {
+	desk, shelter := newClocked(t, 1, 0), newClocked(t, 9, 0)
+	shelter.Arrive(desk.send(act.Order{Topic: "bridge", Text: "Closed", Until: noon.Add(time.Second)}), noon, false)
+	desk.ahead, shelter.ahead = time.Minute-5*time.Hour, time.Minute
+	order := desk.send(act.Order{Topic: "mill", Text: "Leave", ForS: 4 * 3600})
+	shelter.Arrive(desk.word(), shelter.now(), false)
+	shelter.Arrive(order, shelter.now(), true)
+	shelter.wantLeft(4 * time.Hour)
+}
+
 func TestATimeOfDayIsKeptWhateverTheDesksClockSays(t *testing.T) {
 	desk, shelter := newClocked(t, 1, -5*time.Hour), newClocked(t, 9, 0)
 	shelter.Arrive(desk.send(act.Order{Topic: "mill", Text: "Leave", Until: noon.Add(time.Hour)}), noon, false)

@@ -49,3 +49,16 @@ func TestAWaitOutlastsAWrongClockAtTheDesk(t *testing.T) {
 		}
 	}
 }
+
+func TestALateCallsWaitGoesByItsSendersClockAsItWasNextHeard(t *testing.T) {
+	r := newRig(t)
+	r.now = time.Unix(1e9, 0)
+	first := sos(1, r.now.Add(-20*time.Minute-5*time.Hour).Unix(), "On the roof")
+	r.Arrive(first, r.now, true)
+	for _, slow := range []time.Duration{5 * time.Hour, time.Hour} {
+		r.Arrive(say(1, r.now.Add(-slow).Unix(), call.Update, first), r.now, false)
+	}
+	if c := r.view().Triage(TriageQuery{Most: 1}).Cases[0]; c.Wait != 20*time.Minute {
+		t.Errorf("it has waited %v", c.Wait)
+	}
+}
