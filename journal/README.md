@@ -40,6 +40,7 @@ These commits are in main's history, but none of their changes is in its files. 
 - [The first choices](design/first-version.md). Holds, but for the store and admission.
 - [What the fixes after `8177236a` cost](design/cost-of-correctness.md). As of `ffaca6a9`.
 - [Splitting the node into parts](design/node-parts.md). Holds.
+- [One reading of clocks, and no one estimate](design/one-reading-of-clocks.md). Holds.
 - [The protocol's rules, with their numbers](design/protocol-rules.md). As of `7c5e9c0`.
 - [What each mechanism gains](design/mechanisms.md). The method holds. The figures predate [medium](design/medium.md).
 - [Tests that judge the design, and not one seed's luck](design/tests-of-luck.md). Holds.
