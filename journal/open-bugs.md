@@ -103,10 +103,9 @@ The testers were models, and so were the authors.
 | bug | test | notes, and what is left to try |
 | --- | --- | --- |
 | [Telling the users of a node's machine apart](bugs/local-user-speaks-as-county.md) has not been run on macOS or Windows | `TestTheSystemTellsTheNodesOwnUserFromNobodyKnown`, which only those systems run | |
-| A flood under many keys buries real calls, and pushes them off full phones. False notices push out orders where the desk is not trusted | `TestKnownBugAFloodUnderManyKeysBuriesACall`, and two more in the notes | [A proof, and an attempt that cost every full phone](bugs/flood-under-many-keys.md). |
+| A flood under many keys buries real calls in a crew's list of the latest. If it claims that lives are in danger, it pushes ordinary calls off full phones. False notices push out orders where the desk is not trusted | `TestKnownBugAFloodUnderManyKeysBuriesACall`, and two more in the notes | [A proof, and an attempt that cost every full phone](bugs/flood-under-many-keys.md). |
 | Nothing checks a CAP alert's signature, or the APK that one phone gives another | `TestKnownBugAnAlertWithAFalseSignatureIsRead`; no test of the APK | [Neither has anything to be checked against](bugs/unchecked-signatures.md). |
 | `/v1/latest` ranks as newest an SOS that a paused relay had held | `TestKnownBugLatestRanksAnSOSThatARelayHeldByItsArrival` | [It looks like one from a slow clock](bugs/latest-ranks-held-sos.md). |
-| A node that cannot read a call's sealed name lists a check-in under that name from another phone with no warning. Desks and enrolled crews show it | `TestKnownBugShelterListsACallerWithASealedNameAsSafe` | It follows from sealing: a public hash of the name would give the name away. A desk could send the warning. Not tried. |
 | A neighbour can confirm a message falsely, or call an SOS old | `TestKnownBugNeighbourCanMakeAMessageSeemPassed`, `TestKnownBugNeighbourCanSlowAnSOSByCallingItOld` | Proof of storage would be a feature, and no signature covers an age. |
 | [Keys that a neighbour only names](bugs/named-keys.md) push older real ones out of a full node's memory | `TestKnownBugKeysThatANeighbourOnlyNamesPushOutRealOnes` | A bound on them had a full node fetch more than it can keep. Forget missed keys in a span of their own. |
 | [A surrounded phone](bugs/surrounded-among-few.md) waits for the next message, if the honest ones that it meets late have restarted, or got the last message late themselves | `TestKnownBugSurroundedPhoneDoesNotCallOneThatGotAMessageLate` | Their marks are often of messages that the node has and cannot find by a mark. |
@@ -148,7 +147,7 @@ These miss an aim for speed, and break no promise.
 - On a machine with 400 to 700 runnable threads and a slow disk, the outside check [broke](design/sealed.md) `copies`, `passed`, `prompt` and `reach` in every run, and `current`, `feed` and `answers` once. Several page tests timed out. Released code was not run beside them, so throttling may have a part in it. `copies` allows 1 s for a new key, which takes about ten syncs.
 - While a newcomer took in a million messages on a busy machine, its neighbour refused 130 of 810 status. A processor's room is the suspect.
 - [What matters first](design/matters.md): a full phone that never gets a call's end keeps it as open. In the village of 72 hours, which has never run to its end, a message cost more on the second day.
-- Leads on sealing, model-labelled: the desk's **Take a call** says that a name is private, but has no field for one. The help point's form does not say that a name is sealed. A new desk waits a minute for earlier keys. `export --near` misses a hidden place.
+- Leads on sealing, model-labelled: the help point's form does not say that a name is sealed. `export --near` misses a hidden place.
 - [An emptied file of SOS in an upgraded folder](design/scripts-across-link-versions.md#a-wrong-guess-and-a-lead), which no neighbour can replace, is not counted in `damaged` or `given_up` within 45 s.
 - Since [the node measures its medium](design/medium.md), and not traced: `surge` heals later.
 - With paths, throttled nodes and waves, seed 1 of `tidewater-mixed` went from 13.7 to 15.5 s, and `tidewater-heavy` from 10.1 to 9.3 s. One run each cannot tell a draw from a slower mesh.
@@ -189,6 +188,7 @@ These miss an aim for speed, and break no promise.
 | A call that has lost its first message has no date in CAP, if a program's updates give no `call_s`. The alert says so. | [No message that is left has the date](bugs/cap-export-times.md). | `TestAStandInWhoseUpdatesDoNotDateItsCallSaysSo` |
 | A second person on a shared phone who gives no other name adds to the first one's call. | Nothing tells them apart. | |
 | A check-in has no warning after her SOS from another shelter, under another name or none. | [The call shares nothing with it](bugs/safe-beside-her-sos.md), and is the same as a stranger's. | `TestARelativeIsToldThatANamelessSOSFromElsewhereWouldNotShow` |
+| A node that cannot read a call's sealed name lists a check-in under that name from another phone with no warning. | [Anyone can check in under any name, so the warning would tell him who has called](design/sealed.md#a-check-in-beside-a-sealed-name). | `TestKnownBugShelterListsACallerWithASealedNameAsSafe` |
 | `sos_kept_since` counts a message from a clock that is far ahead by its arrival. | [One phone could make all say that they keep nothing](bugs/kept-since-too-early.md). | `TestAMessageFromAClockFarAheadCountsByItsArrival` |
 | A wiped station that is named again is listed twice. | [Its old key is gone, and two shelters can have one name](bugs/station-listed-twice.md). | |
 | While every read of a message hangs, the feed and the API's full lists wait. | [That message may change any call](bugs/hung-reader-holds-up-others.md). | `TestAReadThatHangsDuringIntakeHoldsUpOnlyThoseWhoNeedIt` |

@@ -154,6 +154,8 @@ type Call struct {
 	// Sealed is "read", "closed" if the node lacks the key, "missing" if a sealed part has not come, or empty if there is none.
 	// Each text has the line SealedWords in the place of what cannot be read.
 	Sealed string
+	// SealsAnswers says that a helper's Text will be sealed to the call's readers, unless its Words are "open". Otherwise show that it is public.
+	SealsAnswers bool
 	// Main is the call that a desk has joined this one to, if any. Its helpers are this caller's too.
 	Main *Call
 	// Duplicates are the other calls that are joined to the same one, or to this. A main call's OnTheWay counts their helpers too.
@@ -172,7 +174,7 @@ func newCall(g index.Group) *Call {
 		Updates: new(Posts), Replies: new(Posts), id: c.First.Message.ID,
 		PositionStale: c.Stale, Place: c.Place, Moved: c.Moved, Rivals: new(Posts), Unconfirmed: c.Unconfirmed, Missing: c.Missing,
 		AskedAgain: c.AskedAgain, Exercise: c.Exercise, Via: c.First.Via,
-		Code: c.Code.String(), Danger: string(c.Danger), Reached: g.Reached, Neighbours: c.Neighbours, Sealed: string(c.Sealing),
+		Code: c.Code.String(), Danger: string(c.Danger), Reached: g.Reached, Neighbours: c.Neighbours, Sealed: string(c.Sealing), SealsAnswers: g.SealsAnswers(),
 	}
 	if g.Main != nil {
 		call.Main = newCall(index.Group{Call: *g.Main})

@@ -29,7 +29,7 @@ type Draft struct {
 	// Danger is "life" if a life is in danger. In an ActUpdate, "normal" takes that back.
 	Danger string
 	// A caller's Name, Phone and Private details are sealed if SealedFor names an office, and otherwise public. So is her
-	// Text, unless a life is in danger or she has given no place; Words is "open" or "sealed" to choose.
+	// Text, unless a life is in danger or she has given no place; Words is "open" or "sealed" to choose. For a helper's, see Call.SealsAnswers.
 	Phone, Private, Words string
 	// Exact is "hidden" to leave open only a square of about a kilometre, "shown", or empty for the same as before.
 	Exact string

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,6 +35,22 @@ type member struct {
 	p    *parish
 	addr radio.Addr
 	dir  string
+
+	mu      sync.Mutex
+	streams []map[radio.Link][]byte // all that it has sent, in each run
+}
+
+type tapped struct {
+	radio.Radio
+	m    *member
+	sent map[radio.Link][]byte
+}
+
+func (r tapped) Send(link radio.Link, frame []byte) {
+	r.m.mu.Lock()
+	r.sent[link] = append(r.sent[link], frame...)
+	r.m.mu.Unlock()
+	r.Radio.Send(link, frame)
 }
 
 func inParish(t *testing.T, story func(*parish)) {
@@ -70,7 +87,9 @@ func (p *parish) add() *member {
 }
 
 func (m *member) start() {
-	m.Station = must(station.Open(floodlight.Config{Dir: m.dir, Radio: m.p.air.NewRadio(inproc.DefaultLimits(m.addr))}, 0))
+	r := tapped{m.p.air.NewRadio(inproc.DefaultLimits(m.addr)), m, map[radio.Link][]byte{}}
+	m.streams = append(m.streams, r.sent)
+	m.Station = must(station.Open(floodlight.Config{Dir: m.dir, Radio: r}, 0))
 }
 
 func (m *member) restart(meanwhile func() error) {

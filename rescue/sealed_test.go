@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,8 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/roll"
+	"floodlight.example/floodlight/internal/mesh/compact"
+	"floodlight.example/floodlight/internal/mesh/wire"
 )
 
 const marker = "under the heron"
@@ -69,6 +72,38 @@ func (m *member) hasOnDisk(text string) (found bool) {
 	return found
 }
 
+// overheard is all that the node has sent, and each compact body in that again in full.
+func (m *member) overheard() (all []byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, run := range m.streams {
+		for _, stream := range run {
+			all = append(all, stream...)
+			wire.Scan(stream, func(t wire.Type, payload []byte) {
+				if short := wire.CompactBody(payload); t == wire.TypeMessage && short != nil {
+					all = append(all, must(compact.Expand(nil, short))...)
+				}
+			})
+		}
+	}
+	return all
+}
+
+// wantHidden looks on every disk and in every frame. Both must show what is open, or the search proves nothing.
+func (p *parish) wantHidden(open string, secrets ...string) {
+	p.t.Helper()
+	var frames []byte
+	for _, m := range p.nodes {
+		frames = append(frames, m.overheard()...)
+		if slices.ContainsFunc(secrets, m.hasOnDisk) || !m.hasOnDisk(open) {
+			p.t.Errorf("the disk of node %d has one of %q, or lacks %q", m.addr, secrets, open)
+		}
+	}
+	if sent := func(text string) bool { return bytes.Contains(frames, []byte(text)) }; slices.ContainsFunc(secrets, sent) || !sent(open) {
+		p.t.Errorf("the frames have one of %q, or lack %q", secrets, open)
+	}
+}
+
 func (m *member) backUp() (restore func() error) {
 	to := m.p.t.TempDir()
 	m.restart(func() error { return os.CopyFS(to, os.DirFS(m.dir)) })
@@ -102,11 +137,7 @@ func TestOnlyTheCountyReadsHerPrivateBox(t *testing.T) {
 		p.settle()
 		p.wantReaders("under the old key", first, readers, nil)
 		p.wantReaders("under the new one", second, readers, map[string]*member{"the revoked crew": lost})
-		for _, m := range p.nodes {
-			if m.hasOnDisk(marker) || m.hasOnDisk("Ann Lee") || !m.hasOnDisk("38.314") {
-				t.Errorf("the disk of node %d has her details, or lacks her call", m.addr)
-			}
-		}
+		p.wantHidden("38.314", marker, "Ann Lee")
 		for m, want := range map[*member]int{p.desk: 2, lost: 1, stranger: 0} {
 			m.read(func(v *index.View) {
 				if got := v.List(index.Query{Filter: index.Filter{Search: "heron lee"}, Most: 9}).Total; got != want {
@@ -257,5 +288,42 @@ func TestADeskThatIsTakenOffTheListReadsNoLaterCall(t *testing.T) {
 		desk := map[string]*member{"the desk": p.desk}
 		p.wantReaders("from before", before, desk, nil)
 		p.wantReaders("from after", caller.calls("after", private, ""), desk, map[string]*member{"the stolen spare": p.spare})
+	})
+}
+
+func TestANewDeskReadsEarlierCallsWithinSeconds(t *testing.T) {
+	inSealingParish(t, func(p *parish) {
+		caller, third := p.add(), p.add()
+		p.check(third.Herald.Set(p.t.Context(), roll.Setting{Name: "Fire house", Kind: roll.Desk}))
+		p.settle()
+		id := caller.calls("", private, "")
+		for _, m := range []*member{third, p.desk} {
+			p.check(m.EditTrust(func(keys call.Trust) { keys[[32]byte(third.Node.Status().Identity)] = "County" }))
+			time.Sleep(5 * time.Second)
+		}
+		p.wantReaders("5 s after the first desk lists it", id, map[string]*member{"the new desk": third}, nil)
+	})
+}
+
+// slowHistory takes longer over a page than anyone waits for the county's key.
+type slowHistory struct{ *floodlight.Node }
+
+func (n slowHistory) History(after floodlight.Cursor, most int) (floodlight.Page, error) {
+	time.Sleep(time.Second)
+	return n.Node.History(after, most)
+}
+
+func TestACrewWithASlowDiskAsksForTheKeyWithinSeconds(t *testing.T) {
+	inSealingParish(t, func(p *parish) {
+		boat := p.desk.enrol(p.stranger(), act.Enrolment{Name: "Boat 7"}) // it trusts nobody, so its own station keeps no keys
+		slow := index.New(slowHistory{boat.Node}, index.Options{Trust: p.desk.Trusted.Keys()})
+		defer slow.Close()
+		go act.NewWriter(boat.Node, slow).KeepKeys(p.t.Context(), func() bool { return false })
+		p.settle()
+		p.desk.read(func(v *index.View) {
+			if _, told := v.Recipient(boat.code()); !told {
+				p.t.Error("the desk does not know what to seal the key to")
+			}
+		})
 	})
 }

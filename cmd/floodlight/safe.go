@@ -48,7 +48,7 @@ func findPeople(cmd *cobra.Command, c *client.Client, args []string) (err error)
 			err = errors.Join(err, printLines(cmd.OutOrStdout(), "  ", "An SOS has come since then, under this name or from the same phone or screen. It may be somebody else's."))
 		}
 	}
-	cmd.PrintErrln("Each is only as new as its time. A later SOS from another place, under another name or none, is not shown here.")
+	cmd.PrintErrln("Each is only as new as its time. A later SOS from another place, under another name, a private one or none, is not shown here.")
 	if found.More {
 		cmd.PrintErrln("There are more. Give more of the name.")
 	}

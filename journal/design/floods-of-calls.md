@@ -22,12 +22,27 @@ A flood is the waiting calls of one danger from senders that nobody has enrolled
 | The screen keeps what is set aside, as the flood and a place in history | On the mesh, one clerk's mistake would hide calls from every desk, and a list of ids has no bound. |
 | A node with no county has no floods | Nobody can be enrolled there. |
 
-With real nodes, one run each, the honest calls with a life in danger were then on rows 1 to 4: under 25 calls of one key, under 25 keys, and under 1,000 calls of one key.
+## With real nodes
+
+One run each, at a load of 100 to 200. Every false call claims that a life is in danger. Three honest calls do too: one from before, one that the desk has triaged, and one from after. A fourth is ordinary.
+
+| false calls | the honest three, at the desk | on a phone of | it still has |
+| --- | --- | --- | --- |
+| 25 of one key, backdated | rows 1 to 4 | 20 MB | all |
+| 25 keys, backdated | rows 1 to 4 | 20 MB | all |
+| 1,000 of one key | rows 1 to 4 | 20 MB | all |
+| 2,000 keys with 4 of 1,500 bytes each, backdated | rows 1 to 5 | 20 MB | all, and gave up nothing |
+| 200 keys with 20 of 1,500 bytes each | rows 1 to 4 | 1 MB | the three, and not the ordinary one |
+
+The last row is left so. A broken levee sends the same bytes, and a phone that kept ordinary calls in the place of those would put the defence above the rescue.
+
+300 new keys and 300 guests of a shelter that nobody had enrolled made two rows, with an enrolled shelter's later call as the third. All 601 were found by code and assigned through the API in 10 s, and the crew had every job.
 
 ## What it costs
 
 - A new desk gets its backlog in a few minutes of catch-up, so most of that is a few rows, which the clerk must open. To spare calls that another desk has receipted would spare a hoax too, since desks receipt everything.
 - At 20 calls a second from unknown phones, each minute's plain calls are one row.
+- A flood has a row for each minute, so one that lasts 25 minutes fills the first page for its danger, until the clerk sets those aside. A triaged call stays first.
 - Ten false calls a minute, under ten keys, make no flood. Backdated, they are ahead of untriaged calls.
 - With 200,000 open calls from 20,000 unknown keys, a list takes 92 ms of CPU, where it took 36. Maps that were keyed by a flood's id took 132.
 - The crews' lists and the phones' are as they were.

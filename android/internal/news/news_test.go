@@ -261,3 +261,16 @@ func TestACallerHearsOfAHelperOnTheCallThatHersIsJoinedTo(t *testing.T) {
 		w.expect(1, "News of your call: nobody is on the way|")
 	})
 }
+
+func TestACallerHearsTheSealedWordsOfAnAnswer(t *testing.T) {
+	inTown(t, func(w *town) {
+		w.enrol(w.stranger)
+		w.expect(0)
+		hers := must(w.phone.Writer.Call(w.t.Context(), call.Speaker{Devices: []string{"page"}}, call.Intent{Name: "Ann Ortiz"}, "")).ID
+		w.review()
+		if !must(w.desk.Writer.Act(w.t.Context(), hers, call.Speaker{}, call.Intent{Act: call.OnMyWay, Text: "Coming, Mrs Ortiz"}, "")).Sealed {
+			t.Error("the answer is public")
+		}
+		w.expect(1, "A helper says they are on the way|Verified · County: Coming, Mrs Ortiz")
+	})
+}

@@ -84,6 +84,9 @@ func quote(p call.Post, language say.Language) string {
 func answers(c *call.Call) (ids []any, latest call.Post) {
 	for _, reply := range slices.Backward(c.Replies) {
 		if !reply.Own {
+			if reply.Boxes != "" { // its words may come later
+				ids = append(ids, reply.Text)
+			}
 			if ids = append(ids, reply.Message.ID); !reply.Outdated {
 				latest = reply.Post
 			}

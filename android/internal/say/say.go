@@ -94,7 +94,7 @@ var (
 	Verified     = Phrase{"Verified · %s: %s", "Verificado · %s: %s"}
 	Unverified   = Phrase{"Someone writes: %s", "Alguien escribe: %s"}
 	Coming       = Phrase{"A helper says they are on the way", "Alguien dice que va en camino"}
-	Sealed       = Phrase{"(words for the county)", "(palabras para el condado)"}
+	Sealed       = Phrase{"(private words)", "(palabras privadas)"}
 	Neighbour    = Phrase{"A neighbour says they are on the way. No crew is yet", "Un vecino dice que va en camino. Aún no va ningún equipo"}
 	Revoked      = Phrase{"The county has revoked this phone, so your answer no longer counts", "El condado revocó este teléfono, así que su respuesta ya no cuenta"}
 	NobodyComing = Phrase{"News of your call: nobody is on the way", "Novedades de su llamada: nadie va en camino"}

@@ -57,12 +57,15 @@ func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who ca
 		}
 		in.Into = into.String()
 	}
-	if body, err = call.Compose(id, r.posts, r.reader, who, in); err != nil {
+	if body, err = composeSealed(id, r.posts, r.reader, who, in); err != nil {
 		return body, nil, err
 	}
 	if !call.IsDesksNote(r.reader, body, in.Side) && (in.Act == call.Note || call.IsHers(id, r.posts, r.reader, body)) {
 		if in.Act == call.Cancel || in.Act == call.Resolved {
 			others, err = w.withHerEnd(ctx, id, r, who, in)
+		} else if body.Boxes != "" {
+			readErr := w.index.Read(func(v *index.View) { others, err = toOtherCallers(v, who, in, body, nil) })
+			err = cmp.Or(readErr, err)
 		}
 		return body, others, err
 	}
@@ -87,7 +90,9 @@ func (w *Writer) compose(ctx context.Context, id floodlight.ID, r record, who ca
 		default:
 			g, _ := v.Group(id, math.MaxInt)
 			body.Singly = in.Act == call.Close && g.Main != nil
-			others, err = alongWith(v, &g, who, in, body)
+			if others, err = alongWith(v, &g, who, in, body); err == nil && in.Act == call.OnMyWay && body.Boxes != "" {
+				others, err = toOtherCallers(v, who, in, body, others)
+			}
 		}
 	})
 	return body, others, cmp.Or(readErr, err)
@@ -180,6 +185,25 @@ func alongWith(v *index.View, g *index.Group, who call.Speaker, in call.Intent, 
 		bodies = append(bodies, more...)
 	}
 	return bodies, nil
+}
+
+// toOtherCallers adds a crew's sealed words, as a note, to each open call of the row that does not get them otherwise.
+// Its caller is shown what the crew says on the others, and lacks their keys.
+func toOtherCallers(v *index.View, who call.Speaker, in call.Intent, body call.Body, bodies []call.Body) ([]call.Body, error) {
+	g, _ := v.Group(body.Call, math.MaxInt)
+	if in.Act == call.Note && !g.CountsOn(crewOn(v, &g.Call, body.Device)) {
+		return bodies, nil
+	}
+	var targets []target
+	for _, c := range g.Others() {
+		id := c.First.Message.ID
+		if _, tried := who.Tried(c.Posts, v.Reader()); !tried && c.State == call.StateOpen && !slices.ContainsFunc(bodies, func(b call.Body) bool { return b.Call == id }) {
+			targets = append(targets, target{id, ""})
+		}
+	}
+	note := call.Intent{Act: call.Note, Text: in.Text, Name: in.Name, Words: in.Words, Side: call.AsHelper}
+	notes, err := composeAll(v, targets, call.Speaker{Devices: who.Devices, Once: who.Once, Along: true}, note)
+	return append(bodies, notes...), err
 }
 
 // along is what an act on one call of a group means for another.

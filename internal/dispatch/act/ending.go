@@ -166,7 +166,7 @@ func (w *Writer) EndExercise(ctx context.Context, e Ending, seen, note string) (
 			return 0, err
 		}
 	}
-	return w.sayAll(ctx, targets, call.Intent{Act: call.Close, Text: note}, crc32.ChecksumIEEE([]byte(seen))|1)
+	return w.sayAll(ctx, targets, call.Intent{Act: call.Close, Text: note, Words: call.ForAll}, crc32.ChecksumIEEE([]byte(seen))|1)
 }
 
 // previewed reports whether an open call was open, with all of its caller's words, when history ended at a cursor.
@@ -224,7 +224,7 @@ func composeAll(v *index.View, targets []target, who call.Speaker, in call.Inten
 	who.SignOns = v.SignOns(who.All()[0])
 	for _, t := range targets {
 		in.Version, who.Run = t.version, call.NewRun()
-		body, err := call.Compose(t.id, v.Posts(t.id), v.Reader(), who, in)
+		body, err := composeSealed(t.id, v.Posts(t.id), v.Reader(), who, in)
 		if err == nil {
 			bodies = append(bodies, body)
 		} else if !errors.Is(err, call.ErrEnded) && !errors.Is(err, call.ErrNotClosed) && !errors.Is(err, call.ErrNotFound) {

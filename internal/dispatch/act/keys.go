@@ -29,7 +29,11 @@ func (w *Writer) KeepKeys(ctx context.Context, isStation func() bool) {
 	var pause time.Duration
 	for ; ctx.Err() == nil; w.restIn(ctx, pause) {
 		status, county := w.node.Status(), w.index.County()
-		desk := w.index.Reader(status).Trust.Name(status.Identity) != ""
+		trust, seen := w.index.Reader(status).Trust, status.End
+		if len(trust) > 0 { // the look may not have ended, or may have begun before the last message
+			seen = min(seen, county.ReadTo)
+		}
+		desk := trust.Name(status.Identity) != ""
 		if pause = idlePause; desk {
 			pause = keyPause
 		}
@@ -42,9 +46,13 @@ func (w *Writer) KeepKeys(ctx context.Context, isStation func() bool) {
 				w.restIn(ctx, idlePause)
 			}
 		}
-		// The list of trusted keys may change with no message.
-		waiting, stop := context.WithTimeout(ctx, time.Minute)
-		if k.again = k.again && desk; !k.again && w.node.Wait(waiting, status.End) != nil && waiting.Err() == nil {
+		// The list of trusted keys may change with no message. A phone must not keep waking for that.
+		patience := time.Minute
+		if desk || isStation() {
+			patience = idlePause
+		}
+		waiting, stop := context.WithTimeout(ctx, patience)
+		if k.again = k.again && desk; !k.again && w.node.Wait(waiting, seen) != nil && waiting.Err() == nil {
 			stop()
 			return
 		}

@@ -83,9 +83,23 @@ func (w *Writer) piecesOf(saved call.Post, in call.Intent, old *call.Call, posts
 	return call.ComposeSealed(savedOf(saved).Call, of, in.Beside(saved.Body, old), secret, offices)
 }
 
-// openAct is toSend for an act, of which only a caller's is sealed.
+// isAnswer reports whether a body from Compose is a helper's or a desk's, and not the caller's own.
+func isAnswer(id floodlight.ID, posts []call.Post, r call.Reader, in call.Intent, body call.Body) bool {
+	return body.Act != call.Cancel && (!call.IsHers(id, posts, r, body) || call.IsDesksNote(r, body, in.Side))
+}
+
+// composeSealed is call.Compose, with the words of an answer sealed.
+func composeSealed(id floodlight.ID, posts []call.Post, r call.Reader, who call.Speaker, in call.Intent) (call.Body, error) {
+	body, err := call.Compose(id, posts, r, who, in)
+	if err != nil || body.Text == "" || !isAnswer(id, posts, r, in, body) {
+		return body, err
+	}
+	return call.SealAnswer(id, posts, r, who, in, body)
+}
+
+// openAct is toSend for a caller's act.
 func (w *Writer) openAct(id floodlight.ID, r record, who call.Speaker, in call.Intent) (call.Intent, error) {
-	if !in.MaySeal() && !in.AsksForPrivacy() {
+	if !in.MaySeal() && !in.HasPrivate() {
 		return in, nil
 	}
 	who.Resumes = nil
@@ -93,11 +107,11 @@ func (w *Writer) openAct(id floodlight.ID, r record, who call.Speaker, in call.I
 	switch {
 	case err != nil:
 		return in, err
-	case call.IsHers(id, r.posts, r.reader, body) && !call.IsDesksNote(r.reader, body, in.Side) || body.Act == call.Cancel:
+	case !isAnswer(id, r.posts, r.reader, in, body):
 		was, _ := call.Fold(id, r.posts, r.reader)
 		return w.toSend(in, &was, who.Once), nil
-	case in.AsksForPrivacy():
-		return in, fmt.Errorf("%w: only a caller's own words can be sealed", call.ErrMalformed)
+	case in.HasPrivate():
+		return in, fmt.Errorf("%w: only a caller gives a telephone number or private details", call.ErrMalformed)
 	}
 	return in, nil
 }

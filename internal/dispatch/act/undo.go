@@ -24,7 +24,7 @@ func (w *Writer) UndoEnding(ctx context.Context, note string) (int, error) {
 	if err := w.index.ReadAll(ctx, func(v *index.View) { targets = latestEnding(v, o) }); err != nil {
 		return 0, err
 	}
-	return w.sayAll(ctx, targets, call.Intent{Act: call.Reopen, Text: note}, 0)
+	return w.sayAll(ctx, targets, call.Intent{Act: call.Reopen, Text: note, Words: call.ForAll}, 0)
 }
 
 // batch is the closes that one ending sent.

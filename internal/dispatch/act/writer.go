@@ -66,7 +66,7 @@ type run struct {
 // NewWriter makes the writer of a node, which finishes any long notice that its last run had begun.
 func NewWriter(node Node, index *index.Index) *Writer {
 	w := &Writer{node: node, index: index, searches: make(chan struct{}, mostSearches), last: map[run]uint32{}}
-	w.SendThrough(node.Send)
+	w.SendThrough(Directly(node))
 	if index.Dir() != "" {
 		go w.resumeLeavers()
 	}
@@ -76,8 +76,28 @@ func NewWriter(node Node, index *index.Index) *Writer {
 	return w
 }
 
-// Send is the type of Node.Send.
-type Send = func(ctx context.Context, kind floodlight.Kind, body []byte, idempotencyKey string) (floodlight.ID, error)
+// Send is like Node.Send, and saves the sealed words of an answer first. They say nothing without it, so it is saved whole or not at all.
+type Send = func(ctx context.Context, kind floodlight.Kind, body []byte, idempotencyKey string, words ...[]byte) (floodlight.ID, error)
+
+// Directly is the Send that refuses nothing of its own accord.
+func Directly(node Node) Send {
+	return func(ctx context.Context, kind floodlight.Kind, body []byte, key string, words ...[]byte) (floodlight.ID, error) {
+		if err := SendWords(ctx, node, words); err != nil {
+			return floodlight.ID{}, err
+		}
+		return node.Send(ctx, kind, body, key)
+	}
+}
+
+// SendWords is the first half of a Send.
+func SendWords(ctx context.Context, node Node, words [][]byte) error {
+	for _, part := range words {
+		if _, err := node.Send(ctx, floodlight.KindSOS, part, ""); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // SendThrough has each further message go by way of send, which may refuse it. It is given the context of the act.
 func (w *Writer) SendThrough(send Send) { w.save.Store(&send) }
@@ -91,7 +111,7 @@ type Saved struct {
 }
 
 func savedOf(p call.Post) Saved {
-	return Saved{ID: p.Message.ID, Call: cmp.Or(p.Call, p.Message.ID), As: p.Device, Sealed: p.Sealed != ""}
+	return Saved{ID: p.Message.ID, Call: cmp.Or(p.Call, p.Message.ID), As: p.Device, Sealed: p.Sealed != "" || p.Boxes != ""}
 }
 
 // Call makes a call, and reads nothing first. A retry with the same key and intent is the same
@@ -295,7 +315,7 @@ func (w *Writer) remember(id floodlight.ID, s call.Stamp) {
 
 // send waits for the outcome even if ctx ends, so that a retry finds the message.
 func (w *Writer) send(ctx context.Context, body call.Body, key string) (Saved, error) {
-	id, err := (*w.save.Load())(context.WithoutCancel(ctx), floodlight.KindSOS, body.Encode(), key)
+	id, err := (*w.save.Load())(context.WithoutCancel(ctx), floodlight.KindSOS, body.Encode(), key, body.SealedParts()...)
 	if err != nil {
 		return Saved{}, err
 	}

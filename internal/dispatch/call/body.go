@@ -104,6 +104,9 @@ type Body struct {
 	Once string `json:"-"`
 	// Sealed says that a Sealed part has the rest of the message. It differs whenever that does.
 	Sealed string `json:"-"`
+	// Boxes names the Sealed parts that have the words of a helper's act. Until those are sent, they are in parts.
+	Boxes string `json:"-"`
+	parts *[][]byte
 
 	Act Act `json:"act,omitempty"` // empty for a call or a status
 	// Stamp names a message about a call, and Saw lists the stamps that its writer had seen.
@@ -208,6 +211,7 @@ type actTrailer struct {
 	Stamp     any    `json:"stamp,omitempty"`
 	Saw       any    `json:"saw,omitempty"`
 	Since     any    `json:"since,omitempty"`
+	Boxes     any    `json:"boxes,omitempty"`
 	noticeTrailer
 	deskTrailer
 	grantTrailer
@@ -335,6 +339,9 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 	b.Hers, b.AfterEnd = t.Hers == true && b.Act == Resolved, t.AfterEnd == true && (b.Act == Withdraw || b.Act == Update)
 	b.Singly, b.Aside = t.Singly == true && b.Act == Close, t.Aside == true && b.Act == Note
 	b.After = idOf(t.After)
+	if boxes := short(t.Boxes, mostBoxes*boxLetters); len(boxes)%boxLetters == 0 {
+		b.Boxes = boxes
+	}
 	stamp, _ := t.Stamp.(string)
 	if b.Stamp = parseStamp(stamp); len(b.Stamp.Run) != runLetters {
 		b.Stamp = Stamp{}
@@ -407,7 +414,7 @@ func (b Body) Encode() []byte {
 			Seq: b.Seq, Seen: idText(b.Seen), Topic: b.Topic, UntilS: b.UntilS, Part: b.Part, Parts: b.Parts, noticeTrailer: b.trailer(),
 			Moved: given(b.Moved), Uncounted: given(b.Uncounted), Reopen: given(b.Reopen), Batch: given(b.Batch), Heard: given(b.Heard),
 			CallS: given(b.CallS), Earlier: given(b.Earlier), Restates: given(b.Restates), Noted: given(b.Noted), Hers: given(b.Hers), AfterEnd: given(b.AfterEnd),
-			After: given(idText(b.After)), Aside: given(b.Aside), Proof: given(b.Proof), Singly: given(b.Singly), Stamp: given(b.Stamp.String()), Saw: given(b.Saw), Since: given(sinceText(b.Since, b.Stamp.Run)),
+			Boxes: given(b.Boxes), After: given(idText(b.After)), Aside: given(b.Aside), Proof: given(b.Proof), Singly: given(b.Singly), Stamp: given(b.Stamp.String()), Saw: given(b.Saw), Since: given(sinceText(b.Since, b.Stamp.Run)),
 		},
 	}
 	if b.At != nil {

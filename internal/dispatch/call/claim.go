@@ -194,7 +194,7 @@ func (t *thread) shownReplies(stances map[author]stance) []*word {
 		if show {
 			shown[k] = append(seen, w.Seen)
 		}
-		if k.text = w.Text; k.text != "" && w.Act != Close && !w.Reopen && !t.byCaller(w) {
+		if k.text = w.Text + w.Boxes; k.text != "" && w.Act != Close && !w.Reopen && !t.byCaller(w) {
 			show, shown[k] = shown[k] == nil, w.ids
 		}
 		return show || t.logged > 0 || w == stances[w.by].word

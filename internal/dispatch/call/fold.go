@@ -74,7 +74,10 @@ type Call struct {
 	Sealing Sealing
 	Hidden  Hidden
 	Keys    []seal.Key // that have opened its sealed parts
-	sent    *Call      // see AsSent
+	// SealsAnswers says that this reader's will be sealed too, unless it asks otherwise.
+	SealsAnswers bool
+	sent         *Call                    // see AsSent
+	answered     map[floodlight.ID]string // see TextOf
 
 	// Version stands for what a reader of the call has seen. See Intent.Version.
 	Version string

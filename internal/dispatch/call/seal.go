@@ -15,6 +15,7 @@ import (
 // A caller's message is composed from an Intent that has been left Open. What that leaves out follows in a Sealed part.
 
 // Sealed is the act of a message that carries the rest of the one that it has Seen. It counts only under the same key.
+// One that has Seen none carries the words of an answer.
 const Sealed Act = "sealed"
 
 // SealedWords is the line that stands in an open text for the words that are sealed.
@@ -23,7 +24,8 @@ const SealedWords = "[sealed]"
 // earlierMark parts, in a hidden text, the words of an earlier call from the present ones.
 const earlierMark = "\n\x1d"
 
-// Audience says who may read a caller's words. With neither, they are open if a life is in danger or she has given no place.
+// Audience says who may read somebody's words. With neither, a caller's are open if a life is in danger or she has
+// given no place, and a helper's are as SealAnswer says.
 type Audience string
 
 // The audiences.
@@ -66,8 +68,8 @@ func (in Intent) private() string {
 	return lines(phone, strings.TrimSpace(in.Private))
 }
 
-// AsksForPrivacy reports whether it has something that only a caller can have sealed.
-func (in Intent) AsksForPrivacy() bool { return in.private() != "" || in.Words == ForCounty }
+// HasPrivate reports whether it has something that only a caller can give.
+func (in Intent) HasPrivate() bool { return in.private() != "" }
 
 // Whole is the intent that one was left Open from, or else itself.
 func (in Intent) Whole() Intent { return *cmp.Or(in.whole, &in) }
@@ -179,6 +181,9 @@ func ComposeSealed(id floodlight.ID, of floodlight.Message, hidden Body, node se
 	key, plain := callKey(node, id), slices.Collect(slices.Chunk(encodeHidden(hidden), pieceBytes))
 	for i, piece := range plain {
 		c := Cipher{Piece: i, Pieces: len(plain)}
+		if i == 0 { // for the answers
+			c.Public = key.Public
+		}
 		if c.Box, err = key.Public.Seal(partPurpose("words", HolderOf(of.Origin), of.ID, &c), piece); err != nil {
 			return nil, err
 		}

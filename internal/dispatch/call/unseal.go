@@ -174,7 +174,7 @@ func (t *thread) unseal(c *Call, posts []Post) {
 	if t.first.Sealed != "" && !t.standIn {
 		hers = slices.Insert(hers, 0, newWord(&t.first))
 	}
-	if hers == nil {
+	if hers == nil && !slices.ContainsFunc(t.words, func(w *word) bool { return w.Boxes != "" }) {
 		return
 	}
 	o, parts := opener{ring: t.Keyring, id: t.id, posts: posts}, sealedParts(posts)
@@ -200,6 +200,7 @@ func (t *thread) unseal(c *Call, posts []Post) {
 	if c.Keys = o.keys; len(read) > 0 {
 		t.show(c, posts, read)
 	}
+	t.unsealAnswers(c, &o)
 }
 
 // show folds the call again with what has been read, and takes her words and details from that.

@@ -48,11 +48,12 @@ func logAll(v *index.View, c *schema.Call) {
 
 func directions(v *index.View, g schema.Group) (all []schema.Direction) {
 	for _, c := range append([]schema.Call{g.Call}, g.Duplicates...) {
-		for _, p := range v.Posts(floodlight.ID(c.ID)) {
+		whole, _ := v.Call(floodlight.ID(c.ID), 0)
+		for _, p := range whole.Posts {
 			if !p.Act.Directs() || p.Act == call.Parted || p.Verified == "" {
 				continue
 			}
-			d := schema.Direction{Sent: p.Message.Sent.UTC(), By: p.Verified, Code: c.Code, Act: p.Act, To: string(p.Danger), Text: p.Text}
+			d := schema.Direction{Sent: p.Message.Sent.UTC(), By: p.Verified, Code: c.Code, Act: p.Act, To: string(p.Danger), Text: whole.TextOf(&p)}
 			if p.Crew != 0 {
 				crew, _ := v.Crew(p.Crew, 0)
 				d.To = cmp.Or(crew.Name, p.Crew.String())

@@ -47,6 +47,8 @@ type County struct {
 	Trusted bool // the node trusts some key
 	// News counts the grants and keys that have been seen, and the changes of the trusted keys.
 	News int
+	// ReadTo is how far into history all this goes.
+	ReadTo floodlight.Cursor
 }
 
 // Offices are in order.
@@ -105,7 +107,7 @@ func (x *Index) lookForCounty() {
 		defer w.mu.Unlock()
 		w.county.Trusted = len(trust) > 0
 		if w.county.News += news; w.note != nil {
-			w.county.Keys, w.county.Helps = trust.InUse(w.note.Keys), w.note.Helps
+			w.county.Keys, w.county.Helps, w.county.ReadTo = trust.InUse(w.note.Keys), w.note.Helps, w.note.Next.Place()
 		}
 	}
 	for news, more := 0, len(trust) > 0; ; news, more = x.readCounty(trust) {

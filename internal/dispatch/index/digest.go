@@ -124,7 +124,7 @@ func (f *folder) digest(id floodlight.ID, places []floodlight.Cursor, fresh []ca
 	if c.StandIn && !c.Began.IsZero() { // both times are by her clock
 		d.made.When -= max(dateOf(first.Message.Sent)-dateOf(c.Began), 0)
 	}
-	d.words, d.links = encodeWords(d.sender, c.Words, sealedWords(&read), c.Answers...), slices.Concat(lapsesOf(&c), involvementsOf(&c, d.is(ownKey)), joinsOf(&d.row), dealingsOf(&c, clock), followUpsOf(&c), signersOf(posts), rosterLinks(&c), keyLinks(&c, posts))
+	d.words, d.links = encodeWords(d.sender, c.Words, sealedWords(&read), read.Answers...), slices.Concat(lapsesOf(&c), involvementsOf(&c, d.is(ownKey)), joinsOf(&d.row), dealingsOf(&c, clock), followUpsOf(&c), signersOf(posts), rosterLinks(&c), keyLinks(&c, posts))
 	d.regraded = max(regradedAt(&c, posts, f.reader.Roster), keyedAt(posts, f.reader.Keyring))
 	return d, nil
 }

@@ -91,3 +91,51 @@ func TestFewGraveCallsAndAnEnrolledSendersAreInNoFlood(t *testing.T) {
 		t.Errorf("with no county, the list has %d rows", got)
 	}
 }
+
+func TestAnEnrolledSheltersLaterCallIsOnTheFirstPage(t *testing.T) {
+	const shelter, page = 5, 25
+	r := newRig(t)
+	enrol := call.Body{Act: call.Enrol, Call: call.NoCall, Seq: 1, Name: "School", Grant: &call.Grant{Holder: call.HolderOf(sos(shelter, 0, "").Origin), Role: call.RoleStation}}
+	r.Arrive(send(county, 2000, enrol), time.Unix(2000, 0), false)
+	for key := range 2000 {
+		for i := range 4 { // over ten minutes, the last of which is that of the shelter's calls
+			r.Arrive(stranger(1+key, grave(fmt.Sprint("false ", key, i))), r.now.Add(time.Duration(key/200-9)*time.Minute), key%2 == 0)
+		}
+	}
+	var later []floodlight.ID
+	for _, late := range []bool{false, true} {
+		m := sos(shelter, 3000, grave(fmt.Sprint("roof ", late)))
+		r.Arrive(m, r.now, late)
+		later = append(later, m.ID)
+	}
+	for _, closed := range []bool{true, false} {
+		got := r.view().Triage(TriageQuery{Closed: closed, Most: page})
+		for _, id := range later {
+			if i := slices.Index(idsIn(got), id); i < 0 || got.Cases[i].Flood != nil || got.Counts.Waiting != 8002 {
+				t.Errorf("with floods closed %v, it is row %d, and %d wait", closed, i+1, got.Counts.Waiting)
+			}
+		}
+	}
+}
+
+func TestEachCallOfALiveBurstCanBeAssigned(t *testing.T) {
+	const many = 300
+	r := newRig(t)
+	for i := range many {
+		r.Arrive(stranger(1+i, grave(fmt.Sprintf("house h%03d", i))), r.now, false)
+	}
+	if got := r.view().Triage(TriageQuery{Closed: true, Most: many}); got.Total != 1 || got.Cases[0].Flood.Kind != LiveBurst {
+		t.Fatalf("the list is %+v", got)
+	}
+	for i := range many {
+		found := r.view().Triage(TriageQuery{Closed: true, Most: many, Filter: Filter{Search: fmt.Sprintf("h%03d", i)}})
+		if found.Total != 1 || found.Counts.Waiting != many-i {
+			t.Fatalf("call %d: a search finds %+v", i, found)
+		}
+		assign := call.Body{Act: call.Assign, Call: found.Cases[0].ID, Stamp: call.Stamp{Run: "desk0", N: 1}, DeskKeys: call.DeskKeys{Crew: 7}}
+		r.Arrive(send(county, 3000, assign), r.now, false)
+	}
+	if got := r.view().Triage(TriageQuery{Closed: true, Stage: Assigned, Most: many}); len(got.Cases) != many || got.Counts.Waiting != 0 {
+		t.Errorf("%d are assigned, and %d wait", len(got.Cases), got.Counts.Waiting)
+	}
+}

@@ -55,7 +55,7 @@ func (v *View) FollowUps(why Reason) iter.Seq[FollowUp] {
 				due = v.reopenings(r)
 			case Proved:
 				c, _ := v.Call(r.id, 0)
-				due = []FollowUp{{r.id, call.Intent{Act: call.Close, Text: "Its caller has ended it.", Version: c.Version}}}
+				due = []FollowUp{{r.id, call.Intent{Act: call.Close, Text: "Its caller has ended it.", Words: call.ForAll, Version: c.Version}}}
 			case Continued:
 				due = v.joining(r, floodlight.ID(value))
 			}
@@ -81,7 +81,7 @@ func (v *View) reopenings(main *row) (due []FollowUp) {
 	for _, id := range closed {
 		c, _ := v.Call(id, 0)
 		if at, ok := call.ClosedWithRow(id, c.Posts, v.Reader()); ok && head.CrossedSince(at, head.Posts, v.Reader()) && v.wasUnder(&c, main.id, at) {
-			due = append(due, FollowUp{id, call.Intent{Act: call.Reopen, Text: "Another caller there still needs help.", Version: c.Version}})
+			due = append(due, FollowUp{id, call.Intent{Act: call.Reopen, Text: "Another caller there still needs help.", Words: call.ForAll, Version: c.Version}})
 		}
 	}
 	return due

@@ -186,8 +186,11 @@ func (g *Group) Help() (coming int, elsewhere []call.Reply) {
 			counted := func(o call.Reply) bool {
 				return o.Act == call.OnMyWay && !o.Outdated && !o.Unheeded && o.Device == r.Device && o.Message.Origin.Equal(r.Message.Origin)
 			}
+			if r.Boxes != "" { // sealed words have gone to each call, under its own key
+				r.Text = ""
+			}
 			switch {
-			case r.Act == call.Note && r.Verified == "" && !r.ByCaller && other.countsOn(r.Speaker()): // a desk's has gone to each call
+			case r.Act == call.Note && r.Verified == "" && r.Boxes == "" && !r.ByCaller && other.CountsOn(r.Speaker()): // a desk's has gone to each call
 				elsewhere = append(elsewhere, r)
 			case r.ByCaller || r.Reopen || r.Act != call.OnMyWay && r.Act != call.Withdraw:
 			case !slices.ContainsFunc(g.Replies, counted) && !slices.ContainsFunc(elsewhere, counted):
@@ -200,8 +203,13 @@ func (g *Group) Help() (coming int, elsewhere []call.Reply) {
 	return coming, elsewhere
 }
 
-// countsOn reports whether a crew has been given the call, or has said that it is going there.
-func (c *Call) countsOn(crew call.Crew) bool {
+// SealsAnswers reports whether the reader's words will be sealed on each call that they may go to.
+func (g *Group) SealsAnswers() bool {
+	return g.Call.SealsAnswers && !slices.ContainsFunc(g.Others(), func(c Call) bool { return !c.SealsAnswers })
+}
+
+// CountsOn reports whether a crew has been given the call, or has said that it is going there.
+func (c *Call) CountsOn(crew call.Crew) bool {
 	return slices.ContainsFunc(c.Assignments, func(a call.Assignment) bool { return a.Crew == crew }) ||
 		slices.ContainsFunc(c.Replies, func(r call.Reply) bool { return r.Act == call.OnMyWay && r.Speaker() == crew })
 }

@@ -53,7 +53,7 @@ func (Calls) Amends(raw, first []byte, sentHere bool) bool {
 	body, caller := call.Parse(raw), call.Parse(first).Device
 	switch {
 	case body.Act == call.Sealed:
-		return true
+		return body.Seen != floodlight.ID{}
 	case body.After != floodlight.ID{}:
 		return body.GoesOn(call.Parse(first), sentHere)
 	case body.Act != call.Update && body.Act != call.Cancel && body.Act != call.Resolved && body.Act != call.Note && body.Act != call.Strike:

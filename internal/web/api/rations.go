@@ -5,10 +5,12 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/web/gate"
 )
@@ -22,11 +24,12 @@ type rationed struct {
 	saved   func(context.Context, floodlight.ID, floodlight.Kind, []byte)
 }
 
-func (n rationed) Send(ctx context.Context, kind floodlight.Kind, body []byte, key string) (floodlight.ID, error) {
-	return n.SendLimited(ctx, kind, body, key, floodlight.WaitLimits{})
+func (n rationed) Send(ctx context.Context, kind floodlight.Kind, body []byte, key string, words ...[]byte) (floodlight.ID, error) {
+	return n.SendLimited(ctx, kind, body, key, floodlight.WaitLimits{}, words...)
 }
 
-func (n rationed) SendLimited(ctx context.Context, kind floodlight.Kind, body []byte, key string, limits floodlight.WaitLimits) (id floodlight.ID, err error) {
+// SendLimited counts an answer and its sealed words as one message.
+func (n rationed) SendLimited(ctx context.Context, kind floodlight.Kind, body []byte, key string, limits floodlight.WaitLimits, words ...[]byte) (id floodlight.ID, err error) {
 	if visitOf(ctx).role.Guest() && call.Parse(body).Device == "" {
 		return id, malformed("readers would take that for the node's own words; a reply needs the id of a call")
 	}
@@ -39,7 +42,7 @@ func (n rationed) SendLimited(ctx context.Context, kind floodlight.Kind, body []
 			return id, refusal
 		}
 		defer func() { settle(err == nil) }()
-		giveBack, refusal := n.rations.shares.take(from.address, body, n.RoomForSOS)
+		giveBack, refusal := n.rations.shares.take(from.address, slices.Concat(append(words, body)...), n.RoomForSOS)
 		if refusal != nil && !n.Repeats(kind, body, key) {
 			return id, refusal
 		}
@@ -48,6 +51,9 @@ func (n rationed) SendLimited(ctx context.Context, kind floodlight.Kind, body []
 				giveBack()
 			}
 		}()
+	}
+	if err := act.SendWords(ctx, n.Node, words); err != nil {
+		return id, err
 	}
 	if id, err = n.Node.SendLimited(ctx, kind, body, key, limits); err == nil {
 		n.saved(ctx, id, kind, body)

@@ -88,8 +88,9 @@ type shownCall struct {
 
 	CanEnd bool `json:"can_end,omitzero"` // the reader made it, under a key that the node no longer has
 
-	Sealed      call.Sealing `json:"sealed,omitzero"`
-	PlaceHidden bool         `json:"place_hidden,omitzero"`
+	Sealed       call.Sealing `json:"sealed,omitzero"`
+	PlaceHidden  bool         `json:"place_hidden,omitzero"`
+	SealsAnswers bool         `json:"seals_answers,omitzero"`
 
 	State        call.State `json:"state"`
 	ClosedBy     string     `json:"closed_by,omitzero"`

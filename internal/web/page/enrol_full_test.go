@@ -104,7 +104,7 @@ func TestAStationEnrolsAVolunteerInSpanishAndVouchesForItsSheet(t *testing.T) {
 	owner.Click("#choices [name=enrol]")
 	owner.See("#enrol-trouble", "Ese código tiene un error")
 	owner.Look("enrol-spanish")
-	owner.Fill("#enrol-code", code)
+	owner.Fill("#enrol-code", call.HolderScheme+code) // as a phone's camera app copies it
 	owner.Click("#choices [name=enrol]")
 	volunteer.See(".own-code", "Lancha de José, voluntario de Escuela")
 	owner.See(row(id), "1 en camino")

@@ -37,10 +37,27 @@ func (p *phone) fetch(path, token string) string {
 	return string(text)
 }
 
+// wantSealed reads a call in every way, and wants none of her details.
+func (p *phone) wantSealed(id floodlight.ID, token string, more ...string) {
+	for _, path := range append(more,
+		"/v1/calls", "/v1/calls?whole=true", "/v1/calls/"+id.String(), "/v1/calls/"+id.String()+"?format=cap", "/v1/pins", "/page/board?device=x&shown="+id.String(),
+	) {
+		if got := p.fetch(path, token); !strings.Contains(got, id.String()) || strings.Contains(got, "heron") || strings.Contains(got, " Lee") || strings.Contains(got, "38.314") {
+			p.t.Errorf("with the token %q, %s gives %s", token, path, got)
+		}
+	}
+}
+
 func TestHerDetailsAreSealedAsHerFormSays(t *testing.T) {
-	for language, words := range map[string]struct{ public, open, sealed, closed, unread string }{
-		"en": {"Anyone with Floodlight", "Anyone can read these words", "Only County EOC and its crews", "Some details are sealed", "words for the county"},
-		"es": {"Cualquiera con Floodlight", "Cualquiera puede leer estas palabras", "Solo County EOC y sus equipos", "Algunos datos van cifrados", "palabras para el condado"},
+	for language, words := range map[string]struct{ public, open, sealed, closed, unread, answer, aloud, hidden string }{
+		"en": {
+			"Anyone with Floodlight", "Anyone can read these words", "Only County EOC and its crews", "Some details are sealed", "words for the county",
+			"Only the caller, the county", "Anyone can read your words", "(private words)",
+		},
+		"es": {
+			"Cualquiera con Floodlight", "Cualquiera puede leer estas palabras", "Solo County EOC y sus equipos", "Algunos datos van cifrados", "palabras para el condado",
+			"Solo quien llama, el condado", "Cualquiera puede leer sus palabras", "(palabras privadas)",
+		},
 	} {
 		t.Run(language, func(t *testing.T) {
 			v, desk := newDesk(t)
@@ -88,13 +105,7 @@ func TestHerDetailsAreSealedAsHerFormSays(t *testing.T) {
 
 			// Both nodes can open it, and neither does for a sheet.
 			for _, p := range []*phone{school, desk} {
-				for _, path := range []string{
-					"/v1/calls", "/v1/calls?whole=true", "/v1/calls/" + id.String(), "/v1/calls/" + id.String() + "?format=cap", "/v1/pins", "/page/board?device=x&shown=" + id.String(),
-				} {
-					if got := p.fetch(path, "crew"); !strings.Contains(got, id.String()) || strings.Contains(got, "heron") || strings.Contains(got, "Ann Lee") || strings.Contains(got, "38.314") {
-						t.Errorf("with a crews' sheet, %s gives %s", path, got)
-					}
-				}
+				p.wantSealed(id, "crew")
 				for _, path := range []string{"/v1/calls?search=heron", "/page/board?search=heron"} {
 					if strings.Contains(p.fetch(path, "crew"), id.String()) || !strings.Contains(p.fetch(path, "desk"), id.String()) {
 						t.Errorf("%s finds it for a crews' sheet, or not for the desk's", path)
@@ -107,16 +118,47 @@ func TestHerDetailsAreSealedAsHerFormSays(t *testing.T) {
 			crew.Click(row(id) + ".row")
 			crew.See("#sheet", words.closed)
 			crew.Look("sealed-closed-" + language)
-			crew.Fill("#note", "Ten minutes")
+			crew.See("#note-row", words.aloud)
 			crew.Click("#choices [name=on_my_way]")
 			crew.See("#going", "under the heron")
-			her.See("#own .replies", "Ten minutes")
+
+			note := func(text string, open bool) {
+				crew.Click(row(id) + ".row")
+				crew.See("#note-row", words.answer)
+				if open {
+					crew.Click("#note-words")
+					crew.See("#note-row", words.aloud)
+				}
+				crew.Fill("#note", text)
+				crew.Look("sealed-answer-" + language)
+				crew.Click("#choices [name=note]")
+				her.See("#own .replies", text)
+			}
+			note("Ten minutes", true)
+			note("We have the heron key, Mrs Lee", false)
+			clerk.See("#chosen", "Mrs Lee")
+			clerk.Click("#acts [name=note]")
+			clerk.See("#note-row", "Only the caller, the county")
+			clerk.Fill("#note", "Stay by the heron")
+			clerk.Look("sealed-desk-note-" + language)
+			clerk.Click("#choices [name=do]")
+			her.See("#own .replies", "Stay by the heron")
+			crew.See("#alerts", "Stay by the heron")
+
+			stranger := v.laptop("stranger", roll.Setting{})
+			v.Connect("school", "stranger")
+			nosy := stranger.open(browsertest.Phone, speaks)
+			view(nosy, "calls")
+			nosy.Click(row(id) + ".row")
+			nosy.See("#sheet", words.hidden)
+			nosy.See("#sheet", "Ten minutes")
+			stranger.wantSealed(id, "", "/v1/messages")
 
 			her.Fill("#sos-text-private", "She needs insulin")
 			her.Click("#send-update")
 			clerk.See("#chosen", "She needs insulin")
 			crew.See("#going", "She needs insulin")
-			if all := desk.fetch("/v1/messages", "desk"); !strings.Contains(all, "Ten minutes") || strings.Contains(all, "insulin") || strings.Contains(all, "attic") || strings.Contains(all, "38.314") {
+			if all := desk.fetch("/v1/messages", "desk"); !strings.Contains(all, "Ten minutes") || strings.Contains(all, "insulin") || strings.Contains(all, "heron") || strings.Contains(all, "attic") || strings.Contains(all, "38.314") {
 				t.Errorf("the mesh carries %s", all)
 			}
 		})
@@ -147,5 +189,56 @@ func TestDraftStaysSealedWhenSheSaysThatALifeIsInDanger(t *testing.T) {
 		if strings.Contains(string(e.Body), "diagnosis") {
 			t.Errorf("anyone can read %s", e.Body)
 		}
+	}
+}
+
+func TestADeskAndACutOffCrewReadHerBoxAndAVolunteerOnlyItsJob(t *testing.T) {
+	for language, unread := range map[string]string{"en": "words for the county", "es": "palabras para el condado"} {
+		t.Run(language, func(t *testing.T) {
+			v, desk := newDesk(t)
+			boat, skiff := v.laptop("boat", roll.Setting{}), v.laptop("skiff", roll.Setting{})
+			trustOnly([]*phone{boat, skiff}, desk)
+			for name, member := range map[string]struct {
+				*phone
+				role call.Role
+			}{"Boat 7": {boat, call.RoleCrew}, "Joe": {skiff, call.RoleVolunteer}} {
+				desk.say(call.Body{Act: call.Enrol, Call: call.NoCall, Name: name, Grant: &call.Grant{Holder: call.HolderOf(member.Status().Identity), Role: member.role}})
+			}
+			for _, p := range []*phone{desk, boat, skiff} {
+				p.keepKeys()
+			}
+			v.Connect("desk", "boat", "skiff")
+			speaks := `Object.defineProperty(navigator, "languages", {value: ["` + language + `"]})`
+
+			clerk := desk.openDesk(laptop)
+			clerk.Click("#new-call")
+			clerk.See("#taking", "Only County EOC and its crews can read the name")
+			clerk.Fill("#taken", "In a tree")
+			clerk.Fill("#taken-name", "Ann Lee")
+			clerk.Fill("#taken-private", "The key is under the heron")
+			clerk.Look("sealed-take-" + language)
+			clerk.Click("#choices [name=do]")
+			clerk.See("#chosen", "Ann Lee")
+			clerk.See("#chosen", "under the heron")
+
+			crew, joe := boat.open(browsertest.Phone, speaks), skiff.open(browsertest.Phone, speaks)
+			view(crew, "calls")
+			view(joe, "calls")
+			crew.See("main", "under the heron")
+			joe.See("main", unread)
+			if got := skiff.fetch("/v1/calls?whole=true", ""); strings.Contains(got, "heron") || strings.Contains(got, "Ann Lee") {
+				t.Errorf("before the job is his, the volunteer has %s", got)
+			}
+			answer(joe, "main [data-key] ", call.OnMyWay)
+			joe.See("#going", "under the heron")
+
+			// The desk is out of reach, and the volunteer's phone makes a call.
+			v.Cut("desk", "boat")
+			v.Cut("desk", "skiff")
+			view(joe, "help")
+			joe.Fill("#sos-text-private", "My insulin is in the stork")
+			pressSOS(joe)
+			crew.See("main", "in the stork")
+		})
 	}
 }

@@ -5,7 +5,7 @@ import { Field, saveDrafts, Stored } from "./storage.js";
 import { say } from "./words.js";
 
 /**
- * @import { Board, Privacy as Sent } from "./node.js"
+ * @import { Board, Call, Privacy as Sent } from "./node.js"
  * @import { Drafts } from "./storage.js"
  */
 
@@ -23,6 +23,7 @@ export function noteSealing({ sealed_for = [] }) {
 /** @param {Board} board gets the reader's words for what cannot be read */
 export function translateSealed({ calls, my_calls, shown }) {
   for (const call of [...calls, ...my_calls, ...shown].flatMap((main) => [main, ...(main.duplicates ?? [])])) {
+    for (const answer of [...call.replies.filter(({ by_caller }) => !by_caller), call.job, call.my_word]) if (answer?.text) answer.text = answer.text.replace(sealedLine, say.seal.answer);
     for (const post of [call, ...call.updates, ...call.replies, ...(call.note ? [call.note] : [])]) post.text = post.text.replace(sealedLine, say.seal.words);
   }
 }
@@ -33,6 +34,43 @@ export function translateSealed({ calls, my_calls, shown }) {
  * @param {E} element
  */
 const named = (id, element) => Object.assign(element, { id });
+
+/** Says who will read a helper's words on a call that has sealed details. One tap makes them public. */
+export class AnswerPrivacy {
+  #whoReads = make("span", "");
+  #toggle;
+  #line;
+  #open = false;
+
+  /**
+   * @param {HTMLElement} row has the box for the words
+   * @param {() => void} redraw
+   */
+  constructor(row, redraw) {
+    this.#toggle = named("note-words", button("", "link", () => {
+      this.#open = !this.#open;
+      redraw();
+    }));
+    row.append((this.#line = make("p", "hint who-reads", this.#whoReads, this.#toggle)));
+  }
+
+  reset() {
+    this.#open = false;
+  }
+
+  /** @returns {Sent | undefined} */
+  get toSend() {
+    return this.#open ? { words: "open" } : undefined;
+  }
+
+  /** @param {Call} [call] that the words answer */
+  show(call) {
+    this.#line.hidden = ![call, ...(call?.duplicates ?? [])].some((one) => one?.sealed);
+    this.#toggle.hidden = !call?.seals_answers;
+    setText(this.#whoReads, call?.seals_answers && !this.#open ? say.seal.answerSealed : say.seal.answerOpen);
+    setText(this.#toggle, this.#open ? say.seal.sealAnswer : say.seal.openWords);
+  }
+}
 
 export class Privacy {
   #whoReads = make("span", "");

@@ -10,9 +10,9 @@ import { own, say } from "./words.js";
 /**
  * @import { Crew } from "./crew.js"
  * @import { OwnForm } from "./form.js"
- * @import { Act, Board, Call, Intent } from "./node.js"
+ * @import { Act, Board, Call, Intent, Privacy } from "./node.js"
  * @import { Letter } from "./outbox.js"
- * @import { Page, Sheet } from "./sheet.js"
+ * @import { Choice, Page, Sheet } from "./sheet.js"
  */
 
 /** @param {Call} call */
@@ -90,7 +90,7 @@ export class Reader {
     if (differs || (this.#shown?.abridged && call.duplicates)) settle(find("#choices", HTMLElement));
     [this.#shown, this.#changed] = [call, this.#changed || differs];
     const choices = offers(call, call.abridged ? undefined : board?.office).map(([act, label], i, all) => ({
-      name: act, label, primary: i === all.length - 1, needsNote: act === "note", pick: (/** @type {string} */ note) => this.reply(call, act, note, act === "note" ? say.acts.note : label),
+      name: act, label, primary: i === all.length - 1, needsNote: act === "note", pick: /** @type {Choice["pick"]} */ ((note, privacy) => this.reply(call, act, note, act === "note" ? say.acts.note : label, privacy)),
     }));
     const asks = choices.length > 0;
     const onward = (call.state === "open" || call.mine ? [] : call.duplicates ?? []).filter(({ state }) => state === "open").slice(0, 1)
@@ -98,8 +98,8 @@ export class Reader {
     return {
       title: call.mine ? own(call).title : say.callTitle,
       subject: [this.#changed && make("li", "condition warn", say.changedWhileOpen), !asks && draft(id) !== "" && make("li", "condition warn", say.notSent(draft(id))), callCard(call)],
-      effect: asks ? (call.mine ? own(call).endEffect : say.replyEffect) : "",
-      note: asks ? { label: call.mine ? say.note : say.noteOrQuestion, draft: id, room: (note) => room(note, { name: this.#name }) } : undefined,
+      effect: asks ? (call.mine ? own(call).endEffect : call.sealed ? say.noteEffect : say.replyEffect) : "",
+      note: asks ? { label: call.mine ? say.note : say.noteOrQuestion, draft: id, room: (note) => room(note, { name: this.#name }), answers: call.mine ? undefined : call } : undefined,
       choices: [...choices, ...onward],
     };
   }
@@ -109,12 +109,13 @@ export class Reader {
    * @param {Act} act
    * @param {string} note
    * @param {string} shown
+   * @param {Privacy} [privacy]
    */
-  reply(call, act, note, shown) {
+  reply(call, act, note, shown, privacy) {
     /** @type {Intent} */
     const speaker = call.mine && !["reopen", "on_my_way", "withdraw"].includes(act) ? { side: "caller", as: call.as } : { side: "helper", name: this.#name };
     // A row's version goes on to its duplicates, whose words it does not show. Only a turning back should reach those.
     const version = call.abridged && act === "resolved" ? call.version.split(", ")[0] : call.version;
-    this.#send(call, { type: "reply", call: call.id, code: call.code, shown, text: note, intent: { act, version, ...speaker }, from: [call.id, note] });
+    this.#send(call, { type: "reply", call: call.id, code: call.code, shown, text: note, intent: { act, version, ...speaker }, privacy, from: [call.id, note] });
   }
 }

@@ -3,30 +3,34 @@
 
 import { button, find, patch, setText, settle } from "./dom.js";
 import { showRoom } from "./form.js";
+import { AnswerPrivacy } from "./privacy.js";
 import { draft, saveDraft } from "./storage.js";
 import { addStep } from "./views.js";
 
 /**
+ * @import { Call, Privacy } from "./node.js"
+ *
  * @typedef {object} Choice
  * @property {string} name
  * @property {string} label
  * @property {boolean} [primary]
  * @property {boolean} [disabled]
  * @property {boolean} [needsNote]
- * @property {(note: string) => void} pick
+ * @property {(note: string, privacy?: Privacy) => void} pick
  *
  * @typedef {object} Page
  * @property {string} title
  * @property {(HTMLElement | false | undefined)[]} subject
  * @property {HTMLElement} [form] one of those that the sheet holds, to show above the subject
  * @property {string} [effect]
- * @property {{label: string, draft: string, room: (note: string) => number}} [note] offers one
+ * @property {{label: string, draft: string, room: (note: string) => number, answers?: Call}} [note] offers one
  * @property {Choice[]} [choices]
  */
 
 export class Sheet {
   #element = find("#sheet", HTMLElement);
   #note = find("#note", HTMLInputElement);
+  #privacy = new AnswerPrivacy(find("#note-row", HTMLElement), () => this.redraw());
   #back = find("#back", HTMLButtonElement);
   /** @type {(() => Page) | undefined} */
   #build;
@@ -67,6 +71,7 @@ export class Sheet {
     this.close();
     addStep(true);
     this.#build = build;
+    this.#privacy.reset();
     this.#opener = document.activeElement;
     this.#element.hidden = false;
     document.body.classList.add("sheet-open");
@@ -98,6 +103,7 @@ export class Sheet {
     for (const name of ["placeholder", "aria-label"]) this.#note.setAttribute(name, page.note?.label ?? "");
     const note = page.note ? draft(page.note.draft) : "";
     if (this.#note.value !== note) this.#note.value = note;
+    this.#privacy.show(page.note?.answers);
     const fits = !page.note || showRoom(find("#note-room", HTMLElement), page.note.room(note.trim()));
     patch(find("#choices", HTMLElement), (page.choices ?? []).map(({ name, label, primary, disabled, needsNote }) =>
       Object.assign(button(label, primary ? "primary" : "", () => this.#pick(name)), { name, disabled: disabled || !fits || (needsNote === true && note.trim() === "") })));
@@ -109,6 +115,6 @@ export class Sheet {
     const note = this.#note.value.trim();
     this.close();
     if (page?.note) saveDraft(page.note.draft, "");
-    page?.choices?.find((choice) => choice.name === name)?.pick(note);
+    page?.choices?.find((choice) => choice.name === name)?.pick(note, this.#privacy.toSend);
   }
 }

@@ -9,7 +9,7 @@ import { headcount, say } from "../words.js";
 import { credentials, crewStates, isDoubted, jobStates } from "./phrases.js";
 
 /**
- * @import { Answer, Assignment, Board, Call, Danger, Intent } from "../node.js"
+ * @import { Answer, Assignment, Board, Call, Danger, Intent, Privacy } from "../node.js"
  * @import { Outbox } from "../outbox.js"
  * @import { Page } from "../sheet.js"
  * @import { Dialogs } from "./dialogs.js"
@@ -22,7 +22,7 @@ import { credentials, crewStates, isDoubted, jobStates } from "./phrases.js";
 const draftOf = (id, act) => (act === "note" ? id : `${act} ${id}`);
 
 /** @type {(call: Call, act: Intent["act"], label: string) => Page["note"]} */
-const noteOn = ({ id }, act, label) => ({ label, draft: draftOf(id, act), room: (text) => room(text) });
+const noteOn = (call, act, label) => ({ label, draft: draftOf(call.id, act), room: (text) => room(text), answers: call });
 
 /** @type {(call: Call) => Call} A call that the desk took by telephone is one to answer, like any other. */
 const asHelper = (call) => ({ ...call, mine: false, duplicates: call.duplicates?.map(asHelper) });
@@ -143,16 +143,16 @@ export class Chosen {
     if (call) this.#send(call, label, intent);
   }
 
-  /** @type {(call: Call, label: string, intent: Intent, text?: string) => void} */
-  #send({ id, code, version }, label, intent, text = "") {
+  /** @type {(call: Call, label: string, intent: Intent, text?: string, privacy?: Privacy) => void} */
+  #send({ id, code, version }, label, intent, text = "", privacy = undefined) {
     this.#done.add(`${id} ${intent.crew ?? intent.danger}`);
-    this.#page.outbox.send({ type: "reply", label: `${label} ${code}`, call: id, text, intent: { ...intent, version, side: "helper" }, from: [draftOf(id, intent.act), text] });
+    this.#page.outbox.send({ type: "reply", label: `${label} ${code}`, call: id, text, intent: { ...intent, version, side: "helper" }, privacy, from: [draftOf(id, intent.act), text] });
   }
 
   /**
    * @param {() => Omit<Page, "choices"> & {options: Offer[]}} build is asked again at each redraw
    * @param {string} label
-   * @param {(value: string, note: string) => void} pick
+   * @param {(value: string, note: string, privacy?: Privacy) => void} pick
    */
   #oneOf(build, label, pick) {
     this.#options.replaceChildren();
@@ -160,7 +160,7 @@ export class Chosen {
       const { options, ...page } = build();
       this.#offer(options);
       const disabled = this.#options.selectedOptions[0]?.disabled ?? true;
-      return { ...page, form: find("#one-of", HTMLElement), choices: [{ name: "do", label, primary: true, disabled, pick: (note) => pick(this.#options.value, note) }] };
+      return { ...page, form: find("#one-of", HTMLElement), choices: [{ name: "do", label, primary: true, disabled, pick: (note, privacy) => pick(this.#options.value, note, privacy) }] };
     });
   }
 
@@ -206,18 +206,18 @@ export class Chosen {
   #assign(call, missed = []) {
     const effect = () => (this.#crews.some(({ state }) => state !== "off") ? "The crew is alerted. If it does not accept, the job goes overdue."
       : `No crew is on duty. A crew opens its sheet's page, and taps “${say.crew.signOn}”.`);
-    /** @type {(crew: string, note: string) => void} */
-    const pick = (crew, note) => {
+    /** @type {(crew: string, note: string, privacy?: Privacy) => void} */
+    const pick = (crew, note, privacy) => {
       const now = this.#now(call);
       const since = [...this.#othersWork(call), ...(now.coming > call.coming && jobsOf(now).length === 0 ? [say.coming(now.coming)] : [])];
-      if (since.length === 0) return this.#send(call, "The assignment of", { act: "assign", crew }, note);
+      if (since.length === 0) return this.#send(call, "The assignment of", { act: "assign", crew }, note, privacy);
       saveDraft(draftOf(call.id, "assign"), note);
       this.#assign(now, since);
       this.#options.value = crew;
       this.#page.dialogs.sheet.redraw();
     };
     const subject = () => [...missed.map((text) => warning("Not sent. Since you opened this: ", text)), callCard(call)];
-    this.#oneOf(() => ({ options: this.#crewOptions, title: `Assign ${call.code} to`, subject: subject(), effect: effect(), note: noteOn(call, "assign", call.sealed ? "Words for the crew (optional, and public)" : "Words for the crew (optional)") }), "Assign", pick);
+    this.#oneOf(() => ({ options: this.#crewOptions, title: `Assign ${call.code} to`, subject: subject(), effect: effect(), note: noteOn(call, "assign", "Words for the crew (optional)") }), "Assign", pick);
   }
 
   /** @param {Call} call */
@@ -231,14 +231,14 @@ export class Chosen {
 
   /** @type {(call: Call, act: "note" | "close" | "reopen", verb: string, label: string, effect: string, unread?: [lead: string, text: string][]) => void} */
   #withNote(call, act, verb, label, effect, unread = []) {
-    /** @param {string} text */
-    const pick = (text) => {
+    /** @type {(text: string, privacy?: Privacy) => void} */
+    const pick = (text, privacy) => {
       const now = this.#now(call);
       const notes = notesOf(now).filter(({ id }) => !notesOf(call).some((seen) => seen.id === id));
       /** @type {(lead: string) => (words: string) => [string, string]} */
       const after = (lead) => (words) => [`Not closed. ${lead}`, words];
       const since = act !== "close" ? [] : [...notes.map((note) => note.text).map(after("The caller has just written: ")), ...this.#othersWork(call).map(after("Since you opened this: "))];
-      if (since.length === 0) return this.#send(call, label, { act }, text);
+      if (since.length === 0) return this.#send(call, label, { act }, text, privacy);
       saveDraft(draftOf(call.id, act), text);
       this.#withNote(now, act, verb, label, effect, since);
     };
@@ -250,7 +250,7 @@ export class Chosen {
 
   /** @param {Call} call */
   #note(call) {
-    this.#withNote(call, "note", "Send a note", "The note on", `${leads(call) ? "The joined calls' callers and their" : "The caller and her"} crews are alerted. It promises nothing.${call.sealed ? " Your words are public." : ""}`);
+    this.#withNote(call, "note", "Send a note", "The note on", `${leads(call) ? "The joined calls' callers and their" : "The caller and her"} crews are alerted. It promises nothing.`);
   }
 
   /** @param {Call} call */

@@ -1,0 +1,152 @@
+package rescue_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"floodlight.example/floodlight"
+	"floodlight.example/floodlight/internal/dispatch/act"
+	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/index"
+)
+
+func (m *member) hears(id floodlight.ID, words string) int {
+	c := m.row(id)
+	return strings.Count(fmt.Sprint(c.Replies, c.Assignments), words)
+}
+
+func TestAnswersHaveTheReadersOfHerSealedDetails(t *testing.T) {
+	inSealingParish(t, func(p *parish) {
+		caller, stranger, neighbour := p.add(), p.stranger(), p.add()
+		boat, joe := p.desk.enrol(p.add(), act.Enrolment{Name: "Boat 7"}), p.desk.enrol(p.add(), act.Enrolment{Name: "Joe", Role: call.RoleVolunteer})
+		restore, id := caller.backUp(), caller.calls("~ann", private, "")
+		long := "Mrs Ortiz, " + strings.Repeat("ñ", 800)
+		boat.say("", id, call.Intent{Act: call.OnMyWay, Text: "Mrs Ortiz, we come"})
+		boat.say("", id, call.Intent{Act: call.OnMyWay, Text: "Mrs Ortiz, the bridge is out"})
+		p.spare.say("", id, call.Intent{Act: call.Note, Text: long})
+		p.desk.say("", id, call.Intent{Act: call.Note, Text: "Neighbours, keep off the wires", Words: call.ForAll})
+		neighbour.say("", id, call.Intent{Act: call.Note, Text: "I have a ladder"})
+		neighbour.say("", id, call.Intent{Act: call.Note, Text: "I know Mrs Ortiz", Words: call.ForCounty})
+		if joe.hears(id, "Ortiz") != 0 {
+			t.Error("a volunteer reads the answers before the job is his")
+		}
+		p.desk.say("", id, call.Intent{Act: call.Assign, Crew: joe.signOn("", "Joe"), Text: "Ask for Mrs Ortiz"})
+		joe.say("", id, call.Intent{Act: call.OnMyWay, Text: "Coming, Mrs Ortiz"})
+		caller.restart(restore)
+		p.settle()
+		for m, want := range map[*member]int{caller: 6, p.desk: 6, p.spare: 6, boat: 6, joe: 6, neighbour: 0, stranger: 0} {
+			if got := m.hears(id, "Ortiz"); got != want || m.hears(id, long) != min(want, 1) || m.hears(id, "wires")+m.hears(id, "ladder") != 2 || m.row(id).Coming != 2 {
+				t.Errorf("node %d reads %d of %d: %+v", m.addr, got, want, m.row(id))
+			}
+			m.read(func(v *index.View) {
+				if got := v.Triage(index.TriageQuery{Filter: index.Filter{Search: "bridge"}, Most: 9}).Total; got != min(want, 1) && m != joe {
+					t.Errorf("a search at node %d finds %d", m.addr, got)
+				}
+			})
+		}
+		for device, want := range map[string]bool{"~ann": true, "~bob": false} {
+			caller.read(func(v *index.View) {
+				v.ReadAsGuest([]string{device}, 0)
+				if c, _ := v.Call(id, 99); strings.Contains(fmt.Sprint(c.Replies), "Ortiz") != want {
+					t.Errorf("at her shelter, %s reads %+v", device, c.Replies)
+				}
+			})
+		}
+		p.desk.say("", id, call.Intent{Act: call.Close, Text: "Mrs Ortiz is at the school"})
+		if p.expect("after a sealed close", id, index.Ended); caller.hears(id, "at the school") != 1 {
+			t.Errorf("she reads %v", caller.row(id).Replies)
+		}
+		p.wantHidden("ladder", "Ortiz")
+	})
+}
+
+func TestEachCallerOfARowReadsItsAnswers(t *testing.T) {
+	inSealingParish(t, func(p *parish) {
+		ann, bob, boat := p.add(), p.add(), p.desk.enrol(p.add(), act.Enrolment{Name: "Boat 7"})
+		main, duplicate, open := ann.calls("", private, ""), bob.calls("", private, ""), bob.sos("open")
+		seals := func() (does bool) {
+			boat.read(func(v *index.View) {
+				g, _ := v.Group(main, 0)
+				does = g.SealsAnswers()
+			})
+			return does
+		}
+		p.desk.say("", duplicate, call.Intent{Act: call.Join, Into: main.String()})
+		boat.say("", main, call.Intent{Act: call.OnMyWay, Text: "Ortiz one"})
+		boat.say("", main, call.Intent{Act: call.Note, Text: "Ortiz two"})
+		p.desk.say("", main, call.Intent{Act: call.Note, Text: "Ortiz three"})
+		for m, id := range map[*member]floodlight.ID{ann: main, bob: duplicate} {
+			m.read(func(v *index.View) {
+				g, _ := v.Group(id, 99)
+				coming, elsewhere := g.Help()
+				if all := fmt.Sprint(g.Replies, elsewhere); coming != 1 || strings.Count(all, "Ortiz") != 3 || strings.Contains(all, call.SealedWords) {
+					t.Errorf("node %d has %d coming, and reads %s", m.addr, coming, all)
+				}
+			})
+		}
+		p.wantHidden("38.314", "Ortiz")
+
+		// A call with nothing sealed has no key, and its caller must still be reached.
+		sealed := seals()
+		p.desk.say("", open, call.Intent{Act: call.Join, Into: main.String()})
+		if _, err := p.desk.Writer.Act(p.t.Context(), main, speaker(""), call.Intent{Act: call.Note, Text: "hush", Words: call.ForCounty}, ""); !errors.Is(err, call.ErrMalformed) {
+			t.Errorf("words that cannot all be sealed give %v", err)
+		}
+		p.desk.say("", main, call.Intent{Act: call.Note, Text: "Go to the roof"})
+		bob.read(func(v *index.View) {
+			if c, _ := v.Call(open, 99); !sealed || len(c.Replies) != 1 || c.Replies[0].Text != "Go to the roof" {
+				t.Errorf("the open call has %+v", c.Replies)
+			}
+		})
+		if seals() {
+			t.Error("the crew is told that its words will be sealed")
+		}
+	})
+}
+
+// failing has room for only so many more messages.
+type failing struct {
+	*floodlight.Node
+	left int
+	last call.Body
+}
+
+func (n *failing) Send(ctx context.Context, kind floodlight.Kind, body []byte, key string) (floodlight.ID, error) {
+	if n.left--; n.left < 0 {
+		return floodlight.ID{}, floodlight.ErrDiskFull
+	}
+	n.last = call.Parse(body)
+	return n.Node.Send(ctx, kind, body, key)
+}
+
+func TestASealedAnswerIsWholeOnceAndItsSendersOwn(t *testing.T) {
+	inSealingParish(t, func(p *parish) {
+		caller, thief, boat := p.add(), p.stranger(), p.desk.enrol(p.add(), act.Enrolment{Name: "Boat 7"})
+		id, in := caller.calls("", private, ""), call.Intent{Act: call.OnMyWay, Text: "Mrs Ortiz, we come"}
+		disk := &failing{Node: boat.Node}
+		boat.Writer.SendThrough(act.Directly(disk))
+		for refused := range 4 { // its words, and then the act
+			disk.left = refused
+			saved, err := boat.Writer.Act(p.t.Context(), id, speaker(""), in, "key")
+			p.settle()
+			if c, want := caller.row(id), refused/2; (err == nil) != (want == 1) || saved.Sealed != (want == 1) || len(c.Replies) != want || caller.hears(id, "Ortiz") != want || c.Sealed != call.SealRead {
+				t.Fatalf("try %d gives %v, and she has %+v", refused, err, c)
+			}
+		}
+		sent := disk.last
+		must(thief.Node.Send(p.t.Context(), floodlight.KindSOS, sent.Encode(), ""))
+		sent.Boxes = strings.Repeat("x", len(sent.Boxes))
+		sent.Act, sent.Once = call.Note, ""
+		must(thief.Node.Send(p.t.Context(), floodlight.KindSOS, sent.Encode(), ""))
+		if p.settle(); caller.hears(id, "Ortiz") != 1 || caller.hears(id, call.SealedWords) != 2 || caller.row(id).Sealed != call.SealRead {
+			t.Errorf("after a stranger's copies she has %+v", caller.row(id))
+		}
+		must(boat.Node.Send(p.t.Context(), floodlight.KindSOS, sent.Encode(), ""))
+		if p.settle(); caller.row(id).Sealed != call.SealMissing {
+			t.Errorf("without a crew's words, her call is %s", caller.row(id).Sealed)
+		}
+	})
+}
