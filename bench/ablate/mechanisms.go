@@ -56,6 +56,9 @@ var mechanisms = []mechanism{
 	{"promise-again", "A neighbour ignores a promise until it makes one itself", "node TestPromiseIsMadeAgainToANeighbourThatBeginsToWatch"},
 	{"lenient", "A full slow radio can hold a frame for seconds", "node TestOnlyTheRadioClosesASlowLinkThatIsSilent"},
 	{"silent-label", "A wait that nothing can end must not keep the timer due", "tree TestSilentLinksNewLabelLeavesNoTimerInThePast"},
+	{"calm-bridge", "A broken bridge cannot be dialled again until it is closed", "node TestSilentBridgeBetweenIdleSlowRadiosIsClosedBeforeTheRadioWould"},
+	{"no-rest-after-a-break", "The phones beyond it wait, and have had no turn", "membership TestBridgeThatHasBrokenIsDialledAgainAtOnce"},
+	{"first-dial-wins", "The quicker of two dials takes a quarter less, and fails only if both do", "membership TestSlowRadioGivesWayToACrossingDialOnce"},
 	{"dials-together", "One dial in five fails, and each takes seconds", "membership TestSlowRadioMakesItsFirstThreeLinksTogether"},
 	{"last-scan-first", "A phone that moves has left the others behind", "membership TestSlowRadioDialsAPhoneOfTheLastScanFirst"},
 	{"vain-dials", "A dial takes as long to fail as to succeed", "membership TestDialToAPhoneThatHasGoneMakesWay"},
@@ -99,6 +102,7 @@ var mechanisms = []mechanism{
 	{"slow-root", "No toll makes a leaf of a root", "node TestSlowPhoneAmongFastOnesDoesNotStayTheRoot"},
 	{"thin-paths", "To fit status to a very slow line would stop everybody's", "node TestThinLineCarriesSOSAloneAndHoldsBackNoStatus"},
 	{"idle-lines", "A line may be paid for by the byte", "node TestIdleLineCarriesLittle"},
+	{"many-named", "Each name of a network behind one line would keep a link across it", "node TestFewLinksCrossALineThoughEveryNodeNamesTheFarOnes"},
 	{"named-peers", "No count of hops shows that a named peer is another way out", "membership TestNamedPeerGetsASlotAndKeepsIt"},
 
 	// Deadlines.

@@ -104,9 +104,10 @@ func (v *Views) parted(now time.Duration, s link.Slot, p *peer, why reason.Reaso
 		v.yieldUntil, p.hungUp = now+yieldFor, v.scannedAt <= v.slots[s].since
 	}
 	p.apartSince = link.Never
+	broke := v.place.Silent.Has(s) && mark.On("no-rest-after-a-break")
 	switch {
 	case why != reason.CloseUseless && !t.Loops(now).Has(s) && (t.Bridges().Has(s) || v.Hub(now) || p.hub()):
-		if v.enlist(now, p, 0); why != reason.CloseSilent { // its next turn is about as far off as the last was
+		if v.enlist(now, p, 0); why != reason.CloseSilent && !broke { // its next turn is about as far off as the last was
 			p.retryAt = max(p.retryAt, now+retryGap+time.Duration(restShare*float64(min(p.waited, slowRetry/2))))
 		}
 		if why != reason.CloseViolation && v.cfg.Node.Awaited(s) {

@@ -32,6 +32,14 @@ func (v *Views) vain(s link.Slot) bool {
 	return p != nil && v.gone(p)
 }
 
+// givesWay reports whether the node gives up its own dial for one that has crossed it, whatever their ids. A dial takes
+// seconds, and its own has not got as far, and may never do. Both ends may give way in one instant, so each does so once.
+func (v *Views) givesWay(caller *peer) bool {
+	gives := !caller.gaveWay && v.cfg.Node.Slow() && mark.On("first-dial-wins")
+	caller.gaveWay = caller.gaveWay || gives
+	return gives
+}
+
 // doubt is the points by which a phone ranks lower, for the scans that have not shown it. A node that stands still adds
 // some by lot. Phones that come back together see the same beacons, and would all fetch from the same few.
 func (v *Views) doubt(p *peer) float64 {

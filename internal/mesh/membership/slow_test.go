@@ -124,3 +124,28 @@ func TestPhoneThatIsBackLeavesItsFellowsOnceItHasAnotherLink(t *testing.T) {
 		r.want(spare.closed && !leaf.closed, "it has not closed only the spare link")
 	})
 }
+
+func TestSlowRadioGivesWayToACrossingDialOnce(t *testing.T) {
+	eachSlowRig(t, 4, func(r *rig) {
+		high := r.foreigner(wire.SeveralSlots)
+		high.ID = 1<<32 - 1
+		r.scans(1, high)
+		own := r.dialling()[0]
+		caller := r.call(high)
+		if !own.closed || caller.closed {
+			r.t.Fatal("the dial that has got further has been refused, or both are kept")
+		}
+		r.end(caller) // it gave way too
+		r.scans(1, high)
+		r.want(r.isDialling(high) && r.call(high).closed, "the two could give way to each other for ever")
+	})
+}
+
+func TestBridgeThatHasBrokenIsDialledAgainAtOnce(t *testing.T) {
+	eachSlowRig(t, 4, func(r *rig) {
+		p := r.foreigner(wire.SeveralSlots)
+		r.scans(6, p)
+		r.lose(r.connect(r.dialling()[0], asParent))
+		r.want(r.isDialling(p), "it waits as if the phone had had its turn")
+	})
+}

@@ -214,7 +214,7 @@ func (v *Views) soleLink(now time.Duration, caller *peer, unreached bool) bool {
 	// And a link that is younger than a dial is no ghost: the caller began before it was up, and has since taken it.
 	replace := v.slots[s].addr == caller.addr && now >= v.slots[s].since+v.slots[s].took
 	if v.dialling().Has(s) {
-		replace = unreached || v.slots[s].id < v.self
+		replace = unreached || v.slots[s].id < v.self || v.givesWay(caller)
 	}
 	if replace {
 		v.Close(now, s, reason.CloseDuplicate)
@@ -242,6 +242,7 @@ func (v *Views) Established(now time.Duration, s link.Slot) {
 			p.noteDial(now, false)
 		}
 		sl.level, p.dueUntil = level{p.Mark, v.news.count}, 0
+		p.gaveWay, p.tryAt = false, now+tryEvery
 		v.met(now, p)
 	}
 	v.cfg.Node.Linked(now, s, sl.link)

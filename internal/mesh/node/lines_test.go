@@ -14,6 +14,7 @@ import (
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/node"
 	"floodlight.example/floodlight/internal/mesh/reason"
+	"floodlight.example/floodlight/internal/support/draws"
 	"floodlight.example/floodlight/radio"
 )
 
@@ -195,6 +196,19 @@ func TestFewLinksJoinTwoNetworksThatHearEachOther(t *testing.T) {
 		if report, across, eager := joinSwitches(t, seed, false); !report.Kept || across > 4 || eager == 0 || eager > 2 {
 			t.Errorf("%d links cross, of which %d carry every message; broken %v", across, eager, report.Broken)
 		}
+	})
+}
+
+func TestFewLinksCrossALineThoughEveryNodeNamesTheFarOnes(t *testing.T) {
+	draws.AtMost(t, 1, 4, func(t *testing.T, draw int64) error {
+		report, across, eager := joinSwitches(t, draw, true)
+		if !report.Kept || eager == 0 {
+			t.Errorf("%d links carry every message across; broken %v", eager, report.Broken)
+		}
+		if across > 4 {
+			return fmt.Errorf("%d links cross, and %d carry every message", across, eager)
+		}
+		return nil
 	})
 }
 

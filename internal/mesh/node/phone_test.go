@@ -94,6 +94,26 @@ func TestOnlyTheRadioClosesASlowLinkThatIsSilent(t *testing.T) {
 	}
 }
 
+func TestSilentBridgeBetweenIdleSlowRadiosIsClosedBeforeTheRadioWould(t *testing.T) {
+	outlasts := func(pressure uint8, silence time.Duration) bool {
+		r := newRig(t, phoneBluetooth)
+		p := r.slowLink(wire.Child | wire.CaughtUp)
+		p.amend = func(a *wire.Advert) { a.Period, a.Exits, a.Pressure = 4, 0, pressure }
+		r.chatter(5 * time.Second)
+		p.promise(time.Second)
+		r.chatter(time.Second)
+		p.silent = true
+		r.chatter(silence)
+		return !p.closed
+	}
+	if !outlasts(0, 750*time.Millisecond) || outlasts(0, 4*time.Second) {
+		t.Error("it has closed it at once, or not at all")
+	}
+	if !outlasts(12, 3*time.Second) {
+		t.Error("it has closed one to a neighbour that has a queue")
+	}
+}
+
 func TestSlowRadioChargesMoreForAThirdChildAndWhileItCatchesUp(t *testing.T) {
 	tolls := func(bitsPerSecond int) (returning, third uint32) {
 		r := newRig(t, bitsPerSecond)
