@@ -25,7 +25,9 @@ type trick struct {
 	beacon    func(b *wire.Beacon)
 	scan      func(sightings []radio.Sighting)
 	asked     func() (accept bool)
-	tick      func()
+	// hold takes each frame as it comes, and passes it to Node.receive in its own time.
+	hold func(l *line, frame []byte)
+	tick func()
 	// fill is called for as long as the link has room and it writes something.
 	fill func(l *line)
 }
@@ -95,7 +97,13 @@ func (n *Node) Radio(now time.Duration, event *radio.Event) {
 		l.inRadio -= event.Bytes
 		return
 	case event.Kind == radio.Received:
-		n.receive(l, event.Frame)
+		take := n.receive
+		for _, t := range n.tricks {
+			if t.hold != nil {
+				take = t.hold
+			}
+		}
+		take(l, event.Frame)
 		return
 	}
 	n.Node.Radio(now, event)

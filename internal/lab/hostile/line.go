@@ -26,6 +26,7 @@ type line struct {
 	heard, said     []byte // the unfinished record in each direction
 	hearing, saying wire.Unpacker
 	out             []byte // for the radio
+	unread          []byte // from it
 	inRadio         int
 	owed            int // bytes from the honest node that it has not been told have left
 

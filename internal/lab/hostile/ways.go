@@ -54,6 +54,8 @@ var ways = []way{
 	{name: "barge", slots: manySlots, tricks: of(barge, bait, alias, hangUp)},
 	{name: "barge-stay", slots: manySlots, tricks: of(barge, bait, dangle, swallow)},
 	{name: "full", tricks: of(grab, cryFull)},
+	{name: "narrow", tricks: of(sip(1000))},
+	{name: "thin", tricks: of(sip(400))},
 
 	{name: "pose", tricks: of(grab, pose, swallow)},
 	{name: "squat", slots: manySlots, tricks: of(grab, beckon, mute)},

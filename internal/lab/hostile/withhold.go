@@ -71,6 +71,23 @@ func dawdle(*Node) trick {
 	return trick{advert: func(_ *line, a *wire.Advert) { a.Clock.Echo -= lateMs }}
 }
 
+// sip reads each link at so many bytes a second, so that a neighbour that times it finds a slow line.
+func sip(bytesPerSecond int) func(*Node) trick {
+	return func(n *Node) trick {
+		return trick{
+			hold: func(l *line, frame []byte) { l.unread = append(l.unread, frame...) },
+			tick: func() {
+				for _, l := range n.lines {
+					if size := min(len(l.unread), bytesPerSecond/int(time.Second/tickEvery)); size > 0 {
+						n.receive(l, l.unread[:size])
+						l.unread = l.unread[size:]
+					}
+				}
+			},
+		}
+	}
+}
+
 // drip serves the latest thing that was asked of it once a second, which looks like progress, and nothing else.
 func drip(n *Node) trick {
 	var next time.Duration
