@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 )
 
@@ -18,6 +19,17 @@ func (s Signed) Adopt(m *message.Message, age time.Duration) error {
 		n.core.Adopt(n.now(), m, age)
 		return nil
 	})
+}
+
+// OfferSpare offers a few status messages on the thin link with some Link.ID, if that has nothing else to do.
+// When it reports true, the neighbour has had what it wanted of the last offer on that link.
+func (s Signed) OfferSpare(to uint32, keys []message.Key) (offered bool) {
+	n := s.Node
+	_ = n.call(func() error { // a closed node has no links
+		offered = n.core.OfferSpare(n.now(), link.ID(to), keys)
+		return nil
+	})
+	return offered
 }
 
 // Get returns nil for a message that the node lacks, or cannot read now.

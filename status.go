@@ -44,7 +44,7 @@ type Status struct {
 	CheckedAt Cursor
 	// Rationed says that a slow line, which all messages must pass, sets how much status is saved.
 	Rationed bool
-	// BeyondThinLines is about how many nodes of the mesh only thin lines lead to. SOS pass those, and status does not.
+	// BeyondThinLines is about how many nodes of the mesh only thin lines lead to. SOS pass those, and other messages need not.
 	BeyondThinLines int
 
 	// OtherVersion is a version of the link protocol, not the node's own, that it has heard in the last minute,

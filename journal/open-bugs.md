@@ -82,7 +82,6 @@ The testers were models, and so were the authors.
 | [Worlds `overload` 7280, and `unequal` 7245 and 20001](design/plentiful-air.md), are late on half of their draws or more, and [`overload` 20068](design/tests-of-luck.md#what-the-draws-found) on over a third. A phone with under four links can miss the 30 s, as in [five plain worlds](bugs/late-worlds.md#five-worlds-of-two-links) | `TestKnownBugSomeHardWorldsAreLateOnMostDraws`, `TestKnownBugPhonesWithUnderFourLinksAreLate` | |
 | [Gateways](design/gateway.md) can take over ten minutes with a call: often with small packets or a low duty, and sometimes among many hidden senders | `TestKnownBugSmallPacketsLeaveCallsOfAFloodBehind` | Hidden senders collide. |
 | A very slow phone lags while status is saved. [On one draw in eight](design/tests-of-luck.md#what-the-draws-found) everybody's status is refused instead | `TestKnownBugHopelesslySlowPhoneLacksStatusThatIsSaved`, `TestKnownBugHopelesslySlowPhoneCanHaveOthersStatusRefused` | To hold status for it would let one phone stop a county. |
-| If every node names the nodes beyond a line between two switches, about 50 links cross it, and a dozen carry each message. It was 35 links before a named peer kept a slot | `TestKnownBugManyLinksCrossALineIfEveryNodeNamesTheFarOnes` | [Far links](design/paths.md#what-failed-on-the-way) are closed only if they are not named. No fix was tried. |
 | [A link behind somebody's upload](bugs/grown-round-trip-starves-link.md) can stay starved if a radio is taken for slow: status was late in 1 run of 5 | `TestKnownBugRadioThatIsTakenForSlowStaysStarvedBehindAQueue` | One cause is fixed. Time the radio apart from the queue. Not built. |
 | [A round trip that jumps to 2.5 s](bugs/new-link-on-long-path-drops.md) drops the link, and a burst of status behind the new dial was a second late in 2 runs of 8 | `TestKnownBugPathThatSuddenlyGrowsLongLosesItsLink` | The new link now stays, and SOS are on time. To wait out such a jump would slow the mending of every real break. |
 | On a shared channel of 400 kbit/s, [an SOS beside a catch-up](bugs/slow-air-taken-for-jitter.md) takes just over 30 s in a third of runs, and in a quarter at `8177236a` | `TestKnownBugWavesOfAnIdleMeshOnVerySlowAirPassForJitter`, for a likely cause | One attempt gained nothing. |

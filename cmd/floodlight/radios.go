@@ -46,7 +46,7 @@ func (f *lanFlags) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.IntVar(&f.MaxLinks, "max-links", lan.DefaultMaxLinks, "the most links to hold at once")
 	flags.StringSliceVar(&f.Peers, "peer", nil, "another node's `host` or host:port, for networks that block discovery (repeatable)")
-	flags.StringSliceVar(&f.ThinPeers, "thin-peer", nil, "as --peer, for a `host` whose line is to carry only SOS, and to hold back no status (repeatable)")
+	flags.StringSliceVar(&f.ThinPeers, "thin-peer", nil, "as --peer, for a `host` whose line is to carry only SOS and check-ins, and to hold back no status (repeatable)")
 	flags.StringSliceVar(&f.Meet, "meet", nil, "as --peer, for a meeting node's `host`; the status then has the radio key that it must list (repeatable)")
 	flags.StringVar(&f.Admit, "admit", "", "be a meeting node: link only with the radio keys that this `file` lists, and with up to 64 of them")
 	flags.StringVar(&f.Listen, "listen", "", fmt.Sprintf("the lan radio's `host:port` (default every interface, on port %d if that is free)", lan.DefaultPort))

@@ -97,9 +97,9 @@ func describePath(l schema.Link) (text string) {
 	case floodlight.PathSlow:
 		text = "\tslow line of " + rate
 	case floodlight.PathThin:
-		text = "\tthin line, so SOS only"
+		text = "\tthin line, so SOS and check-ins only"
 	case floodlight.PathMarked:
-		text = "\tmarked as thin, so SOS only"
+		text = "\tmarked as thin, so SOS and check-ins only"
 	default:
 		return ""
 	}
@@ -153,7 +153,7 @@ func nodeStates(s client.Status) []string {
 		states = append(states, "short of CPU, so SOS come first")
 	}
 	if s.BeyondThinLines > 0 {
-		states = append(states, "thin lines carry only SOS to and from about "+english.Plural(s.BeyondThinLines, "node", ""))
+		states = append(states, "thin lines carry only SOS and check-ins to and from about "+english.Plural(s.BeyondThinLines, "node", ""))
 	}
 	if s.Rationed {
 		states = append(states, "a slow line sets how much status is accepted")

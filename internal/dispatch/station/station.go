@@ -11,6 +11,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/checkins"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/matters"
 	"floodlight.example/floodlight/internal/dispatch/meanings"
@@ -78,7 +79,7 @@ func OpenAttended(cfg floodlight.Config, indexBytes int) (*Station, error) {
 	s := &Station{Node: node, Index: calls, Writer: act.NewWriter(node, calls), Herald: roll.NewHerald(node, calls, cfg.Dir), dir: cfg.Dir, stop: stop}
 	s.Trusted, s.release = trusted, trusted.Hold()
 	go s.Writer.WatchFollowUps(func() {})
-	for _, work := range []func(context.Context){s.Herald.Run, s.sendEnds, s.keepCallsReady, s.keepKeys} {
+	for _, work := range []func(context.Context){s.Herald.Run, s.sendEnds, s.keepCallsReady, s.keepKeys, s.passCheckIns} {
 		s.running.Go(func() { work(ctx) })
 	}
 	return s, nil
@@ -109,6 +110,8 @@ func (s *Station) keepCallsReady(ctx context.Context) {
 func (s *Station) keepKeys(ctx context.Context) {
 	s.Writer.KeepKeys(ctx, func() bool { return s.Herald.Setting() != roll.Setting{} })
 }
+
+func (s *Station) passCheckIns(ctx context.Context) { checkins.Pass(ctx, s.Node, s.dir) }
 
 // Close frees the folder.
 func (s *Station) Close() error {

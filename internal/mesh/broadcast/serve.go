@@ -39,10 +39,10 @@ func (b *Broadcast) Serve(s link.Slot, keys []message.Key) error {
 func (b *Broadcast) Send(s link.Slot, key message.Key) {
 	stamp := b.births.find(b.Now, key)
 	stamp.Aside = b.aside
-	b.Queue.Serve(b.Now, s, key, stamp)
+	b.serve(s, key, stamp)
 }
 
 // SendBorn is Send for a message whose birth the caller knows.
 func (b *Broadcast) SendBorn(s link.Slot, key message.Key, born time.Duration) {
-	b.Queue.Serve(b.Now, s, key, sendqueue.Stamp{Born: born, Aside: b.aside})
+	b.serve(s, key, sendqueue.Stamp{Born: born, Aside: b.aside})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"floodlight.example/floodlight/internal/mesh/inbox"
+	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/mesh/part"
 )
@@ -42,6 +43,18 @@ func (n *Node) Send(now time.Duration, req SendRequest) error {
 func (n *Node) Adopt(now time.Duration, m *message.Message, age time.Duration) {
 	n.at(now)
 	n.broadcast.Adopt(m, age)
+}
+
+// OfferSpare offers a few status messages on the thin link to a neighbour, if that has nothing else to do.
+// When it reports true, the neighbour has had what it wanted of the last offer on that link.
+func (n *Node) OfferSpare(now time.Duration, to link.ID, keys []message.Key) bool {
+	n.at(now)
+	for s := range n.base.Up().All() {
+		if n.base.Views.ProvenID(s) == to {
+			return n.broadcast.OfferSpare(s, keys)
+		}
+	}
+	return false
 }
 
 // Withdraw answers a status with an error if it still waits to be saved.

@@ -95,7 +95,7 @@ func (s *server) metrics(w http.ResponseWriter, r *http.Request) error {
 		{"mesh_full", "1 while status is refused because the mesh is full.", count(status.MeshFull)},
 		{"other_version", "A version of the link protocol that is in range and cannot be linked to, or 0.", status.OtherVersion},
 		{"rationed", "1 while a slow line sets how much status is saved.", count(status.Rationed)},
-		{"beyond_thin_lines", "About how many nodes only thin lines lead to, which carry no status.", status.BeyondThinLines},
+		{"beyond_thin_lines", "About how many nodes only thin lines lead to, which carry no status but check-ins.", status.BeyondThinLines},
 		{"root", "1 if this node is the root of the tree.", count(status.Root)},
 		{"hops", "Rough distance from the root of the tree.", status.Hops},
 		{"messages", "Messages that the node holds.", status.Messages},

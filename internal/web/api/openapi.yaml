@@ -1599,7 +1599,7 @@ components:
               path:
                 type: string
                 enum: [full, slow, thin, marked]
-                description: A slow path carries every message, at its own rate. A thin one, and one that an operator has marked so, carry only SOS.
+                description: A slow path carries every message, at its own rate. A thin one, and one that an operator has marked so, carry only SOS, and check-ins when there is room.
               bits_per_s: { type: integer, description: "The path's rate towards the neighbour, if it is far slower than the radio." }
               beyond: { type: integer, description: About how many nodes the tree reaches by this link. }
         closed:
@@ -1623,7 +1623,7 @@ components:
         throttled: { type: boolean, description: "The node gets too little CPU for the traffic, so it takes SOS first." }
         other_version: { type: integer, description: "A version of the link protocol that a phone in range has used in the last minute, and that this node cannot link to; or 0." }
         rationed: { type: boolean, description: A slow line that all messages must pass sets how much status is saved. }
-        beyond_thin_lines: { type: integer, description: "About how many nodes only thin lines lead to. SOS pass those, and status does not." }
+        beyond_thin_lines: { type: integer, description: "About how many nodes only thin lines lead to. SOS pass those, and so do check-ins when there is room." }
         cluster: { type: string, description: A label that the nodes of one mesh share. }
         root: { type: boolean }
         hops: { type: integer, description: Rough distance from the root. }

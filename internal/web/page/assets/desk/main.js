@@ -127,7 +127,7 @@ const conditions = ({ office, station, ...desk }, board) => [
   ["warn", (board.cut || board.kept_since_s !== undefined) && `${board.cut ? "This node needs more disk. It" : "A node with too little disk, this one or another,"} has given up calls${board.kept_since_s ? ` from before about ${words.time(board.kept_since_s)}` : ""}, so some that are open may be missing here.`],
   ["warn", board.other_release === true && "A node in range runs another release of Floodlight, so its calls cannot reach you. Put both on the same release."],
   ["warn", progress(desk)],
-  ["", Boolean(board.beyond_thin_lines) && `A thin line leads to about ${board.beyond_thin_lines} of the nodes. Calls and notices cross it, but check-ins and other status do not.`],
+  ["", Boolean(board.beyond_thin_lines) && `A thin line leads to about ${board.beyond_thin_lines} of the nodes. Calls and notices cross it first, and check-ins when there is room. Other status does not.`],
   ["", board.rationed === true && "A slow line is full, so some check-ins and other status are being refused. Calls and notices still cross it first."],
   ["warn", Boolean(board.keyless_desks) && `Desks of this office that cannot read sealed details yet: ${board.keyless_desks}. Each gets the key once it has been linked with another.`],
   ["warn", orders.unsent],
