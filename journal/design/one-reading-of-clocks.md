@@ -28,4 +28,4 @@ The other rules are about the node's own clock, and no sender's. `steps.go`, `pa
 | --- | --- |
 | One helper for "write, then rename" | `support/draft`, for exports, CAP files and receipts. A backup keeps its own, since it locks its draft, syncs it and compares it with the file that it replaces. |
 | `x/time/rate` for `gate.Buckets` | Not taken, by reading. A limiter cannot give back a token whose time has come, which a failed send needs, and the map of names and its sweep would stay. Those are all but six of its lines. |
-| Real rows in SQLite | See [the index of calls](index-of-calls.md). |
+| Real rows in SQLite | See [a long history](long-history.md). |
