@@ -43,7 +43,9 @@ func TestKnownBugHonestSOSCanBeLateUnderALongFloodOfSpam(t *testing.T) {
 
 // The flood comes no faster, and under no more keys, than so many phones could honestly send it.
 func TestKnownBugSpamBuriesHonestSOSInALargeMeshOnASlowRadio(t *testing.T) {
-	t.Parallel()
+	if t.Parallel(); testing.Short() {
+		t.Skip("one draw checks so many signatures that it outlasts all else under the race detector")
+	}
 	knownbug.Shows(t, draws.FirstMiss(t, 30, func(t *testing.T, draw int64) error {
 		world := spammedRow(draw, "spam")
 		for i := range 260 {
