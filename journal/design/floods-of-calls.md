@@ -24,14 +24,14 @@ A flood is the waiting calls of one danger from senders that nobody has enrolled
 
 ## With real nodes
 
-One run each, at a load of 100 to 200. Every false call claims that a life is in danger. Three honest calls do too: one from before, one that the desk has triaged, and one from after. A fourth is ordinary.
+At a load of 100 to 230, the worse of two runs, and one run of the last. Every false call claims that a life is in danger. Three honest calls do too: one from before, one that the desk has triaged, and one from after. A fourth is ordinary.
 
 | false calls | the honest three, at the desk | on a phone of | it still has |
 | --- | --- | --- | --- |
 | 25 of one key, backdated | rows 1 to 4 | 20 MB | all |
 | 25 keys, backdated | rows 1 to 4 | 20 MB | all |
 | 1,000 of one key | rows 1 to 4 | 20 MB | all |
-| 2,000 keys with 4 of 1,500 bytes each, backdated | rows 1 to 5 | 20 MB | all, and gave up nothing |
+| 2,000 keys with 4 of 1,500 bytes each, backdated | rows 1 to 6 | 20 MB | all, and gave up nothing |
 | 200 keys with 20 of 1,500 bytes each | rows 1 to 4 | 1 MB | the three, and not the ordinary one |
 
 The last row is left so. A broken levee sends the same bytes, and a phone that kept ordinary calls in the place of those would put the defence above the rescue.
