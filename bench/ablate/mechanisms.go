@@ -102,6 +102,8 @@ var mechanisms = []mechanism{
 	{"slow-root", "No toll makes a leaf of a root", "node TestSlowPhoneAmongFastOnesDoesNotStayTheRoot"},
 	{"thin-paths", "To fit status to a very slow line would stop everybody's", "node TestThinLineCarriesSOSAloneAndHoldsBackNoStatus"},
 	{"idle-lines", "A line may be paid for by the byte", "node TestIdleLineCarriesLittle"},
+	{"unmeasured-far", "Each new link across a line would seem to be a way round it", "node TestTreeStaysOnOneLinkAcrossALineWhileOthersAreTried"},
+	{"late-at-slow-relay", "Its rate may be measured too high, and its queue is then at its neighbours", "node TestSlowRelayHasLessRoomWhileMessagesComeLate"},
 	{"many-named", "Each name of a network behind one line would keep a link across it", "node TestFewLinksCrossALineThoughEveryNodeNamesTheFarOnes"},
 	{"named-peers", "No count of hops shows that a named peer is another way out", "membership TestNamedPeerGetsASlotAndKeepsIt"},
 

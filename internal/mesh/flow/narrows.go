@@ -48,7 +48,9 @@ func (f *Flow) reportNarrows() {
 	}
 	if f.slowRelay = passed.Len() > 1 && f.slowRadio() && !f.Medium.Crowded() && mark.On("slow-relay-room"); f.slowRelay {
 		f.Queue.SurveyRadio(f.Now, passed)
-		f.report(credit.Room{Cause: credit.Air}, passed, radioUse*f.Queue.Rate())
+		// What it has yet to be sent waits at its neighbours, and shows only in how late it comes.
+		late := mark.Or("late-at-slow-relay", f.admission.FreshDelay()-f.Tree.Phones().UsualWorst(), 0)
+		f.report(credit.Room{Cause: credit.Air, Queued: late}, passed, radioUse*f.Queue.Rate())
 	}
 }
 
@@ -66,7 +68,7 @@ func (f *Flow) report(room credit.Room, links link.Set, rate float64) {
 		rate *= 1 - oldPart
 	}
 	room.Messages = rate / float64(links.Len()) / part.LinkBytes(f.meanBytes)
-	room.Queued = time.Duration(min(float64(waiting)/rate, time.Hour.Seconds()) * float64(time.Second))
+	room.Queued = max(room.Queued, time.Duration(min(float64(waiting)/rate, time.Hour.Seconds())*float64(time.Second)))
 	f.admission.Report(room)
 }
 

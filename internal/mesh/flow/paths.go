@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"floodlight.example/floodlight/internal/mesh/credit"
 	"floodlight.example/floodlight/internal/mesh/link"
 	"floodlight.example/floodlight/internal/mesh/wire"
 	"floodlight.example/floodlight/internal/support/mark"
@@ -55,7 +56,7 @@ func (f *Flow) reviewPaths() {
 		if f.Rests(s) {
 			period = restPeriod
 		}
-		if f.Tree.SetPath(s, path.Cost(f.Queue.Rate()), period); !path.Surveyed() {
+		if f.Tree.SetPath(s, f.cost(s), period); !path.Surveyed() {
 			continue
 		}
 		peer, _ := f.Views.Peer(s)
@@ -64,6 +65,21 @@ func (f *Flow) reviewPaths() {
 		}
 	}
 	f.tellCutOff()
+}
+
+// PriceNew gives the tree a new link's cost, before its first advert can come.
+func (f *Flow) PriceNew(s link.Slot) { f.Tree.SetPath(s, f.cost(s), 0) }
+
+// cost is the hops by which the tree goes round a link. Where a slow line joins two switches, each new link across it would
+// seem to be a way round it. So one that may lie on that line costs as much as any, unless it has been measured or named.
+func (f *Flow) cost(s link.Slot) float64 {
+	const dearest = 64
+	path, room := f.Queue.Path(s), f.Tree.LeastRoom()
+	measured := path.Surveyed() && !path.Surveying() || path.Narrow()
+	if room != 0 && credit.Cause(room.Cause()) == credit.Line && !measured && !f.Views.Named(s) && f.links.MayBeFar(s) && mark.On("unmeasured-far") {
+		return dearest
+	}
+	return path.Cost(f.Queue.Rate())
 }
 
 // Rests reports whether a link is a line with nothing to carry. It then has few heartbeats, and no pulses.

@@ -199,6 +199,17 @@ func TestFewLinksJoinTwoNetworksThatHearEachOther(t *testing.T) {
 	})
 }
 
+// Each node tries the far ones, one after another. A link that has yet to be measured would seem to be a way round the line.
+func TestTreeStaysOnOneLinkAcrossALineWhileOthersAreTried(t *testing.T) {
+	draws.AtMost(t, 2, 16, func(t *testing.T, draw int64) error {
+		report, _, _ := joinSwitches(t, draw, false)
+		if all, _ := report.Diagnostics.(sim.Diagnostics); all.Counters.Duplicates > 0 {
+			return fmt.Errorf("%d duplicates", all.Counters.Duplicates)
+		}
+		return nil
+	})
+}
+
 func TestFewLinksCrossALineThoughEveryNodeNamesTheFarOnes(t *testing.T) {
 	draws.AtMost(t, 1, 4, func(t *testing.T, draw int64) error {
 		report, across, eager := joinSwitches(t, draw, true)

@@ -125,3 +125,24 @@ func TestSlowPhoneAmongFastOnesDoesNotStayTheRoot(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowRelayHasLessRoomWhileMessagesComeLate(t *testing.T) {
+	room := func(late time.Duration) float64 {
+		r := newRig(t, phoneBluetooth)
+		var sides [2]*puppet
+		for i := range sides {
+			sides[i] = r.slowLink(wire.Child | wire.CaughtUp)
+			sides[i].amend = func(a *wire.Advert) { a.Period, a.Exits = 4, 0 }
+			sides[i].say(wire.TypeFlow, []byte{byte(wire.FlowRate), wire.EncodeRate(wifi / 8)})
+		}
+		r.crawl(40 * time.Second)
+		for range 120 {
+			sides[0].out = wire.AppendMessage(sides[0].out, late, r.message(message.Status, 100).Raw)
+			r.crawl(250 * time.Millisecond)
+		}
+		return r.status().Room
+	}
+	if prompt, late := room(0), room(12*time.Second); prompt < 1000 || late == 0 || late > prompt/2 {
+		t.Errorf("it has room for %.0f bytes a second, and %.0f while they come 12 s late", prompt, late)
+	}
+}

@@ -64,6 +64,7 @@ func (w *wiring) Linked(now time.Duration, s link.Slot, id radio.Link) {
 	w.presence.Linked(s)
 	base.Queue.Time(now, s)
 	base.Tree.Linked(now, s)
+	w.flow.PriceNew(s)
 	w.catchUp.Linked(s)
 	base.TickSoon()
 	w.broadcast.Linked(s, id)

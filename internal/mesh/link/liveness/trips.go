@@ -46,19 +46,20 @@ func (t *Table) Settled() (settled link.Set) {
 
 // Far is the links that leave the node's own network, as over a line between two switches: their least round trip is
 // several times the nearest link's. A busy machine needs a few heartbeats to show that.
-func (t *Table) Far() (far link.Set) {
-	const timedAfter, farTimes, farBy = 3 * time.Second, 4, 5 * time.Millisecond
-	nearest := link.Never
-	for s := range t.Up().All() {
-		nearest = min(nearest, t.MeasuredTrip(s))
-	}
-	if nearest > farBy { // on a radio, such a difference is only a queue
-		return 0
-	}
-	for s := range t.Up().All() {
+func (t *Table) Far() link.Set {
+	const timedAfter = 3 * time.Second
+	return t.Up().Where(func(s link.Slot) bool {
 		_, since := t.Views.Peer(s)
-		least := t.MeasuredTrip(s)
-		far.Put(s, t.Now >= since+timedAfter && least != link.Never && least >= farTimes*nearest+farBy)
+		return t.Now >= since+timedAfter && t.MeasuredTrip(s) != link.Never && t.MayBeFar(s)
+	})
+}
+
+// MayBeFar reports whether a link has yet to show that it is not.
+func (t *Table) MayBeFar(s link.Slot) bool {
+	const farTimes, farBy = 4, 5 * time.Millisecond
+	nearest := link.Never
+	for other := range t.Up().All() {
+		nearest = min(nearest, t.MeasuredTrip(other))
 	}
-	return far
+	return nearest <= farBy && t.MeasuredTrip(s) >= farTimes*nearest+farBy // on a radio, such a difference is only a queue
 }
