@@ -6,6 +6,6 @@
 
 **Cause.** Earlier releases read no proof. To an upgraded desk the call had ended, so it was off the list.
 
-**Fix.** A desk may close a call that only a proof has ended, and [does so by itself](../design/follow-ups.md). Upgraded nodes still show her own end.
+**Fix.** A desk closed such a call [by itself](../design/follow-ups.md), at the cost of one message from each desk. That rule was deleted with [version 3 of the link](../design/link-version-3.md), since no node of those releases can be in the mesh.
 
-**Test.** `TestADeskClosesACallThatOnlyAProofHasEnded`. **Cost.** One message from each desk that has not heard another's close.
+**Test.** `TestACallThatOnlyAProofHasEndedNeedsNoClose`.

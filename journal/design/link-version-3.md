@@ -31,3 +31,12 @@ Still there, since they also guard against a neighbour that never answers: the e
 The act `upgrade` took eight nodes through a mixed mesh. It now records a wire between two releases as cut, while the wire still passes their beacons. The verdict's rules are unchanged. So every promise is owed within each release's islands, no link may join the two, and all is owed everywhere after the last upgrade. Both releases must also name the other's version in their status. The one thing lost is the comparison of all desks halfway, which `-mixed` restores for two releases of one version.
 
 Its first run broke reach. A node that remembers a neighbour's last beacon dials it after its change of release. Each then banned the other's address for a minute, which outlasted the second one's upgrade. A hello of another version now closes the link with no ban: `TestNeighbourOfAnotherVersionIsNotRefusedOnceItIsUpgraded`.
+
+## What was written only for old readers
+
+| code | outcome |
+| --- | --- |
+| A desk's close of a call that only a proof has ended | Deleted. |
+| A follower's way round a node that knows no bookmarks | Deleted. |
+| Newer acts written as a `withdraw`, and `was_at` repeated in words | Kept. A message's id is the hash of its body, so another form would make a second message of each act that is retried across an upgrade. The readers must stay for stored messages in any case. |
+| The older marks of a follower's cursor | Kept. Programs have stored those cursors, and would start over. |

@@ -71,7 +71,7 @@ func (w *Writer) promptedSince(seen floodlight.Cursor) bool {
 
 // FollowUp sends what a desk owes its calls without being asked.
 func (w *Writer) FollowUp(ctx context.Context) error {
-	for _, why := range []index.Reason{index.Crossed, index.Proved, index.Continued} {
+	for _, why := range []index.Reason{index.Crossed, index.Continued} {
 		var bodies []call.Body
 		if err := w.index.ReadAll(ctx, func(v *index.View) { bodies = w.followUps(v, why) }); err != nil {
 			return err

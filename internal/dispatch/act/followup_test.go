@@ -2,7 +2,6 @@ package act_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"floodlight.example/floodlight"
@@ -66,31 +65,18 @@ func TestNewsAfterACloseReopensOnlyHerOwnCall(t *testing.T) {
 	spare.wantStates(call.StateOpen, main)
 }
 
-func TestADeskClosesACallThatOnlyAProofHasEnded(t *testing.T) {
-	for _, byHand := range []bool{false, true} {
-		before, wiped, desk := newNode(t, 8), newNode(t, 9), newNode(t, 1)
-		made, err := before.Call(t.Context(), resident, call.Intent{}, "")
-		check(t, err)
-		before.say("~ann", made.Call, call.Update)
-		_, err = wiped.hear(before).Act(t.Context(), made.Call, resident, call.Intent{Act: call.Cancel}, "")
-		if check(t, err); len(wiped.followUp().Entries) != 3 {
-			t.Error("a node that is no desk has spoken")
-		}
-		if desk.hear(wiped); byHand {
-			desk.say("clerk", made.Call, call.Close)
-		}
-		desk.followUp().wantStates(call.StateCancelled, made.Call)
-		if len(newNode(t, 2).hear(desk).followUp().Entries) != 4 {
-			t.Error("there is not just one close")
-		}
-		earlier := newNode(t, 7) // which reads no proof
-		for _, e := range slices.DeleteFunc(slices.Clone(desk.Entries), func(e floodlight.Entry) bool { return call.Parse(e.Body).Proof != "" }) {
-			earlier.Arrive(e.Message, noon, true)
-		}
-		earlier.wantStates(call.StateClosed, made.Call)
-		if _, err = desk.Act(t.Context(), made.Call, phone("clerk"), call.Intent{Act: call.Close}, ""); !errors.Is(err, call.ErrEnded) {
-			t.Errorf("another close gets %v", err)
-		}
+func TestACallThatOnlyAProofHasEndedNeedsNoClose(t *testing.T) {
+	before, wiped, desk := newNode(t, 8), newNode(t, 9), newNode(t, 1)
+	made, err := before.Call(t.Context(), resident, call.Intent{}, "")
+	check(t, err)
+	before.say("~ann", made.Call, call.Update)
+	_, err = wiped.hear(before).Act(t.Context(), made.Call, resident, call.Intent{Act: call.Cancel}, "")
+	check(t, err)
+	if desk.hear(wiped.followUp()).followUp().wantStates(call.StateCancelled, made.Call); len(desk.Entries) != 3 {
+		t.Error("a node has spoken unasked")
+	}
+	if _, err = desk.Act(t.Context(), made.Call, phone("clerk"), call.Intent{Act: call.Close}, ""); !errors.Is(err, call.ErrEnded) {
+		t.Errorf("a close gets %v", err)
 	}
 }
 

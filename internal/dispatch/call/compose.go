@@ -158,7 +158,7 @@ func IsDesksNote(r Reader, body Body, side Side) bool {
 
 func (d *draft) asHelper() error {
 	v := d.verdict()
-	if slices.Contains(rules[d.body.Act].refused, v.state) && (d.body.Act != Close || !d.endedOnlyByProof(v)) {
+	if slices.Contains(rules[d.body.Act].refused, v.state) {
 		return fmt.Errorf("%w: it is %s", ErrEnded, v.state)
 	}
 	if d.body.Act.Directs() {

@@ -6,21 +6,17 @@ import (
 	"floodlight.example/floodlight"
 )
 
-// Each call is read from its own messages, and alike by every release. What follows from another call, or from a word
-// that earlier releases cannot read, therefore needs a desk's word. This file says when a call is due one.
+// Each call is read from its own messages. What follows from another call therefore needs a desk's word.
+// This file says when a call is due one.
 
 // FollowUps are the facts about a call on which a desk acts by itself.
 type FollowUps struct {
 	// Crossed has the place of each close of this node's that news was on its way to, while the call is open.
 	Crossed []floodlight.Cursor
-	// Proved says that only a Proof has ended it, and that this node has not closed it since her last news.
-	Proved bool
 }
 
 func (t *thread) followUps(v verdict) (f FollowUps) {
-	if v.state.Over() {
-		f.Proved = t.endedOnlyByProof(v) && !t.closedHereLast(v)
-	} else if v.state == StateOpen {
+	if v.state == StateOpen {
 		for _, end := range v.kept {
 			if t.sentHere(end.Post) && end.stamped() && end.Batch == 0 && t.crosses(end) {
 				f.Crossed = append(f.Crossed, end.Cursor)
@@ -48,19 +44,6 @@ func (t *thread) crosses(end *word) bool {
 func (t *thread) closedElsewhere() bool {
 	i := slices.IndexFunc(t.words, func(w *word) bool { return w.Act == Close || w.Reopen })
 	return i >= 0 && t.words[i].Act == Close && t.words[i].Verified == "" && t.endedBy(t.words[i:i+1])
-}
-
-// endedOnlyByProof reports whether a call that she has ended is still open where no Proof is read.
-func (t *thread) endedOnlyByProof(v verdict) bool {
-	plain := where(v.hers, func(w *word) bool { return w.Proof == "" })
-	return len(plain) < len(v.hers) && !t.endedBy(slices.Concat(plain, v.kept))
-}
-
-// closedHereLast keeps a close that has not counted from being sent again and again.
-func (t *thread) closedHereLast(v verdict) bool {
-	return slices.ContainsFunc(v.kept, func(end *word) bool {
-		return t.sentHere(end.Post) && !slices.ContainsFunc(t.updates, func(w *word) bool { return w.Cursor > end.Cursor })
-	})
 }
 
 // ClosedWithRow returns the place of the close of this node's that ends a duplicate. It reports false unless every

@@ -14,7 +14,6 @@ type Reason uint64
 // The reasons. See call.FollowUps.
 const (
 	Crossed   Reason = iota // its duplicates may have been closed with it
-	Proved                  // earlier releases show it as open
 	Continued               // its caller has made another in its place
 	unkeyed                 // a crew may lack its key; see JobKeys
 )
@@ -26,11 +25,8 @@ type FollowUp struct {
 }
 
 func followUpsOf(c *call.Call) (links []link) {
-	switch {
-	case c.Crossed != nil:
+	if c.Crossed != nil {
 		links = append(links, link{followUpTable, uint64(Crossed), []byte{}})
-	case c.Proved:
-		links = append(links, link{followUpTable, uint64(Proved), []byte{}})
 	}
 	if c.State == call.StateOpen && c.ContinuedIn != (floodlight.ID{}) {
 		links = append(links, link{followUpTable, uint64(Continued), slices.Clone(c.ContinuedIn[:])})
@@ -53,9 +49,6 @@ func (v *View) FollowUps(why Reason) iter.Seq[FollowUp] {
 			switch r := rowAt(v.tx, floodlight.Cursor(key.B)); why {
 			case Crossed:
 				due = v.reopenings(r)
-			case Proved:
-				c, _ := v.Call(r.id, 0)
-				due = []FollowUp{{r.id, call.Intent{Act: call.Close, Text: "Its caller has ended it.", Words: call.ForAll, Version: c.Version}}}
 			case Continued:
 				due = v.joining(r, floodlight.ID(value))
 			}
