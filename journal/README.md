@@ -144,7 +144,7 @@ These commits are in main's history, but none of their changes is in its files. 
 - [Sorting, claims and reopening](design/first-dispatch.md). Revised by [calls](design/calls.md) and [dispatch](design/dispatch.md).
 - [The export, the feed and trusted keys](design/desk.md). Trust holds. See [index-of-calls](design/index-of-calls.md) and [notices](design/notices.md).
 - [Triage and assignments](design/dispatch.md). Holds.
-- [Who hears the desk](design/stations.md). Holds.
+- [Who hears the desk](design/stations.md), [the map of links](design/links.md), and [threads with stations and crews](design/threads.md). They hold.
 - [Sequences of CAP alerts](design/cap-sequences.md). Replaced by [notices](design/notices.md).
 - [When an order ends](design/notices.md). Holds.
 - [What the page sends](design/page-answers.md). Largely replaced by [page-acts](design/page-acts.md).

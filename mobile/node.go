@@ -105,6 +105,7 @@ func Open(config *Config) (_ *Node, err error) {
 // no other way. That takes up to half a minute. A negative percent means that it is not known.
 func (n *Node) SetBattery(percent int, charging bool) {
 	n.batteryLow.Store(power.LowAt(percent, charging))
+	n.station.Herald.SetPower(power.Of(percent, charging))
 }
 
 // Close leaves the mesh, stops the radio and frees the folder. Calls that are waiting fail with "closed".

@@ -13,7 +13,7 @@ import (
 	"floodlight.example/floodlight/rescue"
 )
 
-func TestFiftyStationsTakeUnderAFiftiethOfASlowRadio(t *testing.T) {
+func TestFiftyStationsTakeUnderAHundredthOfASlowRadio(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs 50 nodes")
 	}
@@ -24,6 +24,9 @@ func TestFiftyStationsTakeUnderAFiftiethOfASlowRadio(t *testing.T) {
 			names = append(names, fmt.Sprint("Leonardtown High School ", i))
 		}
 		c := newCounty(t, 2, names...)
+		for _, n := range c.nodes {
+			c.check(n.SetOccupancy(t.Context(), new(212)))
+		}
 		for i := range 10 {
 			must(c.nodes[0].SendNotice(t.Context(), rescue.Order{Text: fmt.Sprint("Order ", i)}))
 		}
@@ -49,8 +52,10 @@ func TestFiftyStationsTakeUnderAFiftiethOfASlowRadio(t *testing.T) {
 			c.check(n.SetStation(t.Context(), rescue.Setting{}))
 		}
 		time.Sleep(time.Minute)
+		upkeep := share(false)
 		busy -= share(true)
-		if t.Logf("they take %.2f%% with the upkeep, and %.2f%% without it if there is an order and a call each minute", 100*quiet, 100*busy); max(quiet, busy) >= 0.02 {
+		t.Logf("they take %.2f%% beside the mesh's own %.2f%%, and %.2f%% if there is an order and a call each minute", 100*(quiet-upkeep), 100*upkeep, 100*busy)
+		if quiet-upkeep >= 0.01 || max(quiet, busy) >= 0.02 {
 			t.Fail()
 		}
 	})

@@ -98,6 +98,8 @@ func TestCountyFollowsItsPage(t *testing.T) {
 	screen.See("#panels [name=stations]", "4")
 	screen.See("#map .credit", "A made-up valley")
 
+	talkAsTheGuideSays(t, school, desk)
+
 	c.follow("6. Hand over")
 	if list, err := os.ReadFile(filepath.Join(n.stick, "calls.csv")); err != nil || len(regexp.MustCompile(".*Practice at.*").FindAll(list, -1)) != 2 {
 		t.Errorf("the desk's list is %s (%v)", list, err)
@@ -119,4 +121,22 @@ func TestCountyFollowsItsPage(t *testing.T) {
 	if len(c.steps) > 0 {
 		t.Errorf("nobody has followed %.40q", c.steps)
 	}
+}
+
+// talkAsTheGuideSays types the commands of docs/county/stations.md.
+func talkAsTheGuideSays(t *testing.T, school, desk *laptop) {
+	page, err := os.ReadFile("../../docs/county/stations.md")
+	check(t, err)
+	at := school
+	for line := range strings.Lines(regexp.MustCompile("(?s)```sh\n(.*?)```").FindStringSubmatch(string(page))[1]) {
+		if strings.Contains(line, "# at a desk") {
+			at = desk
+			desk.awaits("floodlight thread list", "(?s)Lincoln School.*1 unread.*40 cots")
+		}
+		at.types(line)
+	}
+	desk.types("grep -q 'Spring flood' ics309.html && grep -q 'Cots leave' ics309.html")
+	school.awaits("floodlight thread read", `(?s)Lincoln School \(read .*40 cots.*County EOC \(Courthouse\).*Cots leave`)
+	desk.awaits("floodlight thread log", "Cots leave at 16:00\n +Receipt: read")
+	desk.awaits("floodlight station links", "Courthouse hears: .*(Annex|Lincoln School|Fairview Church)")
 }

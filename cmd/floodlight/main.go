@@ -25,7 +25,7 @@ func commands() []*cobra.Command {
 		newRestoreCommand(),
 
 		// The county's desk.
-		newStationCommand(),
+		newStationCommand(), newThreadCommand(),
 		newDispatchCommand(),
 		newSafeCommand(),
 		newReportCommand(),

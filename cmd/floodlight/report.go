@@ -22,7 +22,8 @@ func newReportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "report",
 		Short: "Print a log for the next shift, or for the review",
-		Long:  `It has the stations, the orders with their receipts, the crews, the open calls by danger and wait, and the ended ones.`,
+		Long: `It has the stations, the orders with their receipts, the crews, their threads, the open calls by danger
+and wait, and the ended ones.`,
 		Example: `  floodlight report
   floodlight report --output shift.html`,
 		Args: cobra.NoArgs,

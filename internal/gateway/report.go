@@ -4,6 +4,7 @@ import "time"
 
 // Report is what a gateway shows its operator.
 type Report struct {
+	Self       uint16 // its ID among its neighbours'
 	Neighbours []Neighbour
 	Held       int           // messages
 	Waiting    int           // pieces that some neighbour probably lacks
@@ -22,7 +23,7 @@ type Neighbour struct {
 
 // Report changes nothing.
 func (g *Gateway) Report(now time.Duration) Report {
-	r := Report{Held: len(g.held), Turn: g.turn, Beat: g.beatGap()}
+	r := Report{Self: uint16(g.peers[self].id), Held: len(g.held), Turn: g.turn, Beat: g.beatGap()}
 	var near peerSet
 	unsent := 0 // history that a neighbour lacks is live only in part
 	for _, e := range g.around(self) {

@@ -40,8 +40,7 @@ The tests of real nodes found [a gateway that held its first call back](../bugs/
 ## Open
 
 - A desk calls a station silent after two missed reports, also when a busy channel has held those back.
-- A desk sees only its own node's gateway. Others' neighbours and queues could ride on their stations' reports.
+- A desk sees only its own node's gateway. Stations report which others they hear by theirs, but not their queues.
 - A KISS modem does not say when it has sent. One that queues behind others' traffic may send several packets together, later than the duty has counted them.
 - A handheld's text that arrives just before a crash is lost, though its device has acknowledged it. It gets no "saved" then.
 - A resident's page at a node with a gateway and no links still says that her call waits there.
-- Stations have no threads yet, so none cross. Any SOS would.

@@ -32,6 +32,7 @@ type facts struct {
 	awakeS     string   // for how long the service has held its wake lock
 	refused    []string // permissions
 	batteryLow bool
+	supply     power.Supply
 	// lacks has those of "bluetoothLE", "bluetooth", "location", "notifications", "background" and "opened" that are false.
 	lacks    map[string]bool
 	networks []network // that other phones may be on
@@ -43,7 +44,7 @@ type network struct {
 }
 
 func parseFacts(words []string) *facts {
-	f := &facts{lacks: map[string]bool{}}
+	f := &facts{supply: power.Of(-1, false), lacks: map[string]bool{}}
 	for _, word := range words {
 		switch name, value, _ := strings.Cut(word, "="); name {
 		case "sdk":
@@ -62,6 +63,9 @@ func parseFacts(words []string) *facts {
 			level, charging, _ := strings.Cut(value, " ")
 			percent, err := strconv.Atoi(level)
 			f.batteryLow = err == nil && power.LowAt(percent, charging == "true")
+			if err == nil {
+				f.supply = power.Of(percent, charging == "true")
+			}
 		case "refused":
 			f.refused = append(f.refused, strings.TrimPrefix(value, permission))
 		case "interface":

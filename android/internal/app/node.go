@@ -158,6 +158,7 @@ func (a *app) notify(ctx context.Context, n *node) {
 			return
 		case <-n.stirred:
 		}
+		n.Herald.SetPower(a.facts.Load().supply)
 		err := watch.Review(ctx, a.facts.Load().language)
 		if err != nil && !failed && ctx.Err() == nil {
 			a.log.Warn("notifications may be late, or come twice", "error", err)

@@ -1,5 +1,5 @@
 // Package news decides what a phone's owner is notified of: official notices, answers to her calls, changes in the
-// calls that she has answered, and a crew's jobs. The page alerts her too, but only while the screen is on.
+// calls that she has answered, and a crew's jobs and thread. The page alerts her too, but only while the screen is on.
 package news
 
 import (
@@ -17,6 +17,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/station"
+	"floodlight.example/floodlight/internal/dispatch/talk"
 )
 
 const (
@@ -86,11 +87,11 @@ func (w *Watch) notices(ctx context.Context, language say.Language) (notes []Not
 }
 
 func (w *Watch) calls(ctx context.Context, language say.Language) (notes []Note, _ error) {
-	if err := w.findOwnCalls(ctx); err != nil || len(w.Calls) == 0 && w.Crew == 0 { // most phones are spared the index
+	if err := w.findOwnCalls(ctx); err != nil || len(w.Calls) == 0 && w.Crew == 0 && !w.hasThread() { // most phones are spared the index
 		return nil, err
 	}
 	err := w.station.Index.ReadAll(ctx, func(v *index.View) {
-		notes = w.jobs(v, language)
+		notes = append(w.jobs(v, language), ofThreads(talk.NewReader(v, "").Threads(), language)...)
 		for _, id := range slices.Backward(w.Calls) {
 			if c, held := v.Group(id, mostReplies); held {
 				if note, ok := ofCall(&c, language); ok {
@@ -105,6 +106,10 @@ func (w *Watch) calls(ctx context.Context, language say.Language) (notes []Note,
 		}
 	})
 	return notes, err
+}
+
+func (w *Watch) hasThread() bool {
+	return w.station.Herald.Setting().Name != "" || w.station.Index.County().Helps
 }
 
 func (w *Watch) jobs(v *index.View, language say.Language) (notes []Note) {

@@ -10,6 +10,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/notice"
+	"floodlight.example/floodlight/internal/dispatch/talk"
 	"floodlight.example/floodlight/internal/support/inert"
 )
 
@@ -183,4 +184,16 @@ func forHelper(c *call.Call, language say.Language) Note {
 		slices.Reverse(quotes)
 	}
 	return Note{Title: title.In(language), Text: text(language, quotes...), version: digest(c.State, lapsed, ids), sequel: true}
+}
+
+// ofThreads gives each unread line a note of its own, which goes once that has been read.
+func ofThreads(threads []talk.Thread, language say.Language) (notes []Note) {
+	for _, t := range threads {
+		for _, l := range t.Lines {
+			if l.FromDesk || !l.Doubted {
+				notes = append(notes, Note{Tag: digest(t.ID, l.ID), Title: say.Writes.In(language, l.From), Text: text(language, l.Text), version: "unread"})
+			}
+		}
+	}
+	return notes
 }

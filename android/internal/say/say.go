@@ -157,3 +157,6 @@ var (
 	TurnOff    = Phrase{"Turn Floodlight off", "Apagar Floodlight"}
 	TurnOffHow = Phrase{"Until you open it again, this phone will send, get and pass on nothing.", "Hasta que lo abra de nuevo, este teléfono no enviará, recibirá ni pasará nada."}
 )
+
+// Writes heads a line of a thread.
+var Writes = Phrase{"Message from %s", "Mensaje de %s"}

@@ -37,7 +37,7 @@ func (w *Writer) KeepKeys(ctx context.Context, isStation func() bool) {
 		if pause = idlePause; desk {
 			pause = keyPause
 		}
-		if len(county.Keys) > 0 && (desk || county.Helps) && !k.told.Equal(status.Identity) && w.sendNodeKey(ctx) == nil {
+		if len(county.Keys) > 0 && (desk || county.Helps || isStation()) && !k.told.Equal(status.Identity) && w.sendNodeKey(ctx) == nil {
 			k.told = status.Identity
 		}
 		if now := (cause{county.News, isStation()}); desk && (now != k.last && (now.station || now.news > 1 || len(county.Keys) > 0) || k.again) {

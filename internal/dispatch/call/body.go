@@ -155,7 +155,7 @@ type Body struct {
 	NoticeKeys  `json:"-"`
 	DeskKeys    `json:"-"`
 	Grant       *Grant  `json:"-"` // of an Enrol
-	Cipher      *Cipher `json:"-"` // of a Key or a Sealed part
+	Cipher      *Cipher `json:"-"` // of a Key, a Sealed part or a Say
 }
 
 // trailer ignores keys that it does not know, so that later versions can add some. A program may have used
@@ -363,7 +363,7 @@ func (b *Body) parseAct(raw []byte, call string) bool {
 	switch b.Act {
 	case Enrol:
 		b.Grant = t.grant()
-	case Key, Sealed:
+	case Key, Sealed, Say:
 		b.Cipher = t.cipher()
 	}
 	if t.Seen != "" {

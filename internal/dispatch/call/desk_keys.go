@@ -86,6 +86,7 @@ type DeskKeys struct {
 	Holds  Marks  // of orders
 	Afresh bool   // the Holds of the station's earlier words no longer count
 	Got    Marks  // of pleas
+	Vitals string // of a station: bytes that package roll reads
 	Off    bool   // the station or the crew has stood down
 	First  bool   // the station has just started, or been set
 }
@@ -101,6 +102,7 @@ type deskTrailer struct {
 	Holds    any `json:"holds,omitempty"`
 	Afresh   any `json:"afresh,omitempty"`
 	Got      any `json:"got,omitempty"`
+	Vitals   any `json:"vitals,omitempty"`
 	Off      any `json:"off,omitempty"`
 	First    any `json:"first,omitempty"`
 }
@@ -111,7 +113,7 @@ func (k DeskKeys) trailerOn(call message.ID) deskTrailer {
 	}
 	return deskTrailer{
 		given(idText(call)), given(k.Crew), given(k.CrewName), given(idText(k.Into)),
-		given(k.Kind), given(k.EveryS), given(k.Holds.text()), given(k.Afresh), given(k.Got.text()), given(k.Off), given(k.First),
+		given(k.Kind), given(k.EveryS), given(k.Holds.text()), given(k.Afresh), given(k.Got.text()), bytesText([]byte(k.Vitals)), given(k.Off), given(k.First),
 	}
 }
 
@@ -119,6 +121,7 @@ func (t deskTrailer) deskKeys() DeskKeys {
 	k := DeskKeys{
 		CrewName: short(t.CrewName, MaxPlaceBytes), Into: idOf(t.Into), Kind: short(t.Kind, MaxNameRunes), Off: t.Off == true, Afresh: t.Afresh == true,
 		EveryS: int(min(count(t.EveryS), 1<<30)), Holds: parseMarks(t.Holds), Got: parseMarks(t.Got), First: t.First == true,
+		Vitals: string(parseBytes(t.Vitals)),
 	}
 	if crew, ok := t.Crew.(string); ok {
 		_ = k.Crew.UnmarshalText([]byte(crew)) // or it stays zero

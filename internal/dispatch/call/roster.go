@@ -189,13 +189,17 @@ func (r *Roster) Of(key ed25519.PublicKey, guest bool) Standing {
 	} else if m := r.members[HolderOf(key)]; m != nil {
 		own = m.Standing
 	}
+	return own.forGuest(guest)
+}
+
+func (s Standing) forGuest(guest bool) Standing {
 	switch {
 	case !guest:
-		return own
-	case own.Role == RoleDesk || own.Role == RoleStation:
-		return Standing{Role: RoleSheet, By: own.As}
-	case own.Role == RoleRevoked:
-		return Standing{Role: RoleRevoked, By: own.As}
+		return s
+	case s.Role == RoleDesk || s.Role == RoleStation:
+		return Standing{Role: RoleSheet, By: s.As}
+	case s.Role == RoleRevoked:
+		return Standing{Role: RoleRevoked, By: s.As}
 	}
 	return Standing{Role: RoleNeighbour}
 }

@@ -16,7 +16,7 @@ const (
 	Official Class = iota // a trusted key's orders, assignments, enrolments and changes of key
 	Life                  // a caller's word that a life is in danger
 	Call                  // any other SOS, and any act
-	Practice              // a call of an exercise, and what no open call may wait for: a sealed part, or a crew's copy of a key
+	Practice              // a call of an exercise, and what no open call may wait for: a sealed part, a crew's copy of a key, or a thread's receipt
 	Receipt               // a desk's word on which calls it has
 	Sign                  // a station's or a crew's word that it is there, of which only the latest matters
 	CheckIn
@@ -35,7 +35,9 @@ func Of(m floodlight.Message, trust call.Trust) (Class, call.Body) {
 		return Receipt, b
 	case b.Act == call.Here, b.Act == call.SignOn && m.Kind != floodlight.KindSOS:
 		return Sign, b
-	case b.Act == call.Sealed, b.IsKey(call.KeysOfReader) && b.Seen != floodlight.ID{}:
+	case b.Act == call.Say && b.Kind == call.SayText:
+		return Call, b
+	case b.Act == call.Say, b.Act == call.Sealed, b.IsKey(call.KeysOfReader) && b.Seen != floodlight.ID{}:
 		return Practice, b
 	case official && trust.Of(m.Origin, b) != "":
 		return Official, b
@@ -54,5 +56,5 @@ func Of(m floodlight.Message, trust call.Trust) (Class, call.Body) {
 // Obscured reports whether a body hides its meaning from some who hear it, which amateur bands forbid.
 // One that is not text may be a program's own cipher.
 func Obscured(b call.Body) bool {
-	return b.Binary || b.Act == call.Sealed || b.Act == call.Key
+	return b.Binary || b.Act == call.Sealed || b.Act == call.Key || b.Act == call.Say && (b.Cipher.Box != nil || b.Cipher.Wraps != nil)
 }

@@ -30,7 +30,7 @@ func Crew(v *index.View, id call.Crew) schema.Crew {
 
 func crewOf(v *index.View, c index.Crew) schema.Crew {
 	doc := schema.Crew{
-		ID: c.ID, Name: c.Called(c.Name), Standing: c.Standing, State: schema.CrewFree, At: c.At, Grid: c.At.Grid(), Via: c.Via,
+		ID: c.ID, Thread: threadOf(c), Name: c.Called(c.Name), Standing: c.Standing, State: schema.CrewFree, At: c.At, Grid: c.At.Grid(), Via: c.Via,
 		Heard: c.Heard, QuietS: max(v.Now().Unix()-c.Heard.Unix(), 0), MoreJobs: c.MoreJobs,
 	}
 	has := map[call.Job]bool{}

@@ -9,6 +9,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/notice"
 	"floodlight.example/floodlight/internal/dispatch/roll"
+	"floodlight.example/floodlight/internal/dispatch/talk"
 	"floodlight.example/floodlight/internal/web/api/schema"
 )
 
@@ -49,7 +50,9 @@ func screen(v *index.View, notices *notice.List, own roll.Setting, q index.Triag
 	if doc.Crews = Crews(v); !doc.Reading { // or a receipt that is yet to be read would raise an alarm
 		doc.Stations, orders = roll.Call(v, notices)
 		doc.Returned, doc.OverRation = returned(v), overRation(v)
+		doc.Network, doc.Ground = network(v, doc.Stations), ground(v)
 	}
+	doc.Threads = talk.NewReader(v, "").Threads()
 	return doc, orders
 }
 

@@ -3,6 +3,7 @@ package desk
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
@@ -19,7 +20,7 @@ const mostLogged = 1000
 func Report(v *index.View, notices *notice.List, own roll.Setting, most int) schema.Report {
 	screen, orders := screen(v, notices, own, index.TriageQuery{Most: most})
 	doc := schema.Report{Desk: screen, Node: v.Status().Fingerprint, Ended: cases(v, v.Triage(index.TriageQuery{Stage: index.Ended, Most: most}))}
-	doc.SOSKeptSince = v.Status().SOSKeptSince
+	doc.SOSKeptSince, doc.Log = v.Status().SOSKeptSince, Log(v, time.Time{}, time.Time{})
 	for _, rows := range [][]schema.Case{doc.Calls, doc.Ended} {
 		for i := range rows {
 			rows[i].Directions = directions(v, rows[i].Group)

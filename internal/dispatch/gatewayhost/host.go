@@ -52,6 +52,7 @@ type Station struct {
 
 // Status is a gateway's, for its operator.
 type Status struct {
+	ID      uint16 `json:"-"` // on the channel, or zero
 	Modem   string `json:"modem"`
 	Fault   string `json:"fault,omitzero"`
 	Amateur bool   `json:"amateur,omitzero"`
@@ -86,6 +87,7 @@ type Neighbour struct {
 	Name    string  `json:"name"` // which nobody has checked
 	Quality float64 `json:"quality"`
 	QuietS  int64   `json:"quiet_s"`
+	ID      uint16  `json:"-"`
 }
 
 // Host is a running gateway.
@@ -165,7 +167,7 @@ func (h *Host) failed(err error) {
 		h.warnedAt = time.Now()
 	}
 	h.status.ModemFaults++
-	h.fault, h.status = err, Status{Counters: h.status.Counters, Held: h.status.Held}
+	h.fault, h.status = err, Status{ID: h.status.ID, Counters: h.status.Counters, Held: h.status.Held}
 }
 
 // mended ends a fault, though one of a modem that opens well ends only once something is heard.

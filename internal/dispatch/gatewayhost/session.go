@@ -177,11 +177,11 @@ func (s *session) look() {
 	}
 	s.change(func(status *Status) {
 		*status = Status{
-			Load: load, Sending: sending, Duty: s.channel.Duty, Counters: status.Counters,
+			ID: report.Self, Load: load, Sending: sending, Duty: s.channel.Duty, Counters: status.Counters,
 			Held: report.Held, Ended: len(s.ended), Waiting: report.Waiting, WaitS: int64(report.Wait.Seconds()), Lacking: report.Lacking, SpareWaiting: s.spare.count(),
 		}
 		for _, n := range report.Neighbours {
-			status.Heard = append(status.Heard, Neighbour{cmp.Or(s.names[n.ID], fmt.Sprintf("gateway %03x", n.ID)), n.Quality, int64(n.Quiet.Seconds())})
+			status.Heard = append(status.Heard, Neighbour{cmp.Or(s.names[n.ID], fmt.Sprintf("gateway %03x", n.ID)), n.Quality, int64(n.Quiet.Seconds()), n.ID})
 		}
 	})
 }

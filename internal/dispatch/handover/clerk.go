@@ -28,12 +28,16 @@ func (c clerk) sheet() sheet {
 			fmt.Sprintf("Waiting: %d. Assigned: %d. Taken: %d. Overdue: %d. Ended: %d.", n.Waiting, n.Assigned, n.Taken, n.Overdue, n.Ended),
 		},
 		Tables: []table{
-			tableOf("Stations", len(c.Stations), c.Stations, c.station, "Station", "State", "Place", "Last heard", "Lacks"),
+			tableOf("Stations", len(c.Stations), c.Stations, c.station, "Station", "State", "Place", "Last heard", "Lacks", "Power and people", "Hears"),
 			tableOf("Orders", len(c.Orders), c.Orders, c.order, "Topic", "State", "Sent", "Words", "Receipts"),
 			tableOf("Crews", len(c.Crews), c.Crews, c.crew, "Crew", "State", "Place", "Last heard", "Jobs"),
+			tableOf("Threads with stations and crews, the earliest first", len(c.Log.Lines), c.Log.Lines, c.line, lineColumns...),
 			tableOf("Open calls, by danger and wait", n.Open, c.Calls, c.call, callColumns...),
 			tableOf("Ended calls, the latest first", n.Ended, c.Ended, c.call, callColumns...),
 		},
+	}
+	if s.Warnings = c.net().Cuts(); c.Log.Earlier > 0 {
+		s.Warnings = append(s.Warnings, leftOut(c.Log.Earlier, "lines of threads"))
 	}
 	if c.Links == 0 || c.CatchingUp {
 		s.Warnings = append(s.Warnings, "This node has no link or is catching up, so the mesh may have calls and answers that are not here.")
@@ -107,9 +111,11 @@ func Lacks(s roll.Station) (lines []string) {
 func (c clerk) station(s roll.Station) []string {
 	return []string{
 		fmt.Sprintf("%s (%s, %s)", s.Name, s.Kind, s.ID), cmp.Or(when(s.Silent, "SILENT"), when(s.Own, "this node"), "heard"),
-		join("\n", s.Place, position(s.At)), c.heard(s.Heard, s.QuietS), join("\n", Lacks(s)...),
+		join("\n", s.Place, position(s.At)), c.heard(s.Heard, s.QuietS), join("\n", Lacks(s)...), Vitals(s), c.net().Hears(s),
 	}
 }
+
+func (c clerk) net() Net { return Net{c.Stations, c.Network} }
 
 func (c clerk) order(o schema.Order) []string {
 	state, receipts := "in force"+when(!o.Until.IsZero(), " until "+c.time(o.Until)), fmt.Sprintf("%d of %d stations", o.Held, len(c.Stations))

@@ -20,6 +20,7 @@ type sheet struct {
 	Summary  []string
 	Warnings []string
 	Tables   []table
+	Closing  []string
 }
 
 type table struct {
@@ -40,7 +41,11 @@ func HTML(out io.Writer, r schema.Report, zone *time.Location) error {
 
 // Text is like HTML. Further lines of people's words are indented, so that none passes for the report's own.
 func Text(out io.Writer, r schema.Report, zone *time.Location) error {
-	s, w := clerk{r, zone}.sheet(), bufio.NewWriter(out)
+	return clerk{r, zone}.sheet().text(out)
+}
+
+func (s sheet) text(out io.Writer) error {
+	w := bufio.NewWriter(out)
 	line := func(text string) { fmt.Fprintln(w, strings.ReplaceAll(inert.Lines(text), "\n", "\n      ")) }
 	line(s.Title)
 	for _, text := range append(s.Summary, s.Warnings...) {
@@ -56,6 +61,10 @@ func Text(out io.Writer, r schema.Report, zone *time.Location) error {
 				}
 			}
 		}
+	}
+	for _, text := range s.Closing {
+		fmt.Fprintln(w)
+		line(text)
 	}
 	return w.Flush()
 }

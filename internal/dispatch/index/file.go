@@ -65,6 +65,7 @@ func (c *callTables) file(tx *tables.Tx, p *progress, entries []floodlight.Entry
 	byID := map[floodlight.ID]*revision{}
 	for i := range posts {
 		post := &posts[i]
+		fileGround(tx, post)
 		if id, ok := call.About(post.Message, post.Body); !ok {
 			fileRoll(tx, post)
 		} else if fileSlow(tx, post); byID[id] != nil {

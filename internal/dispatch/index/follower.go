@@ -26,35 +26,41 @@ const (
 
 // The tables. A call is filed under the place in history where it last changed.
 const (
-	progressTable  tables.Table = iota // one entry
-	rowTable                           // place: row
-	wordTable                          // place: sender and words
-	idTable                            // tag of the call's id, place
-	lapseTable                         // when a claim lapses, place
-	phoneTable                         // one of the node's phones, place: involvement
-	statusTable                        // one of the node's phones, place from the end: its status
-	noticeTable                        // place: the sender's key
-	joinTable                          // tag of the call that it is joined into, place
-	crewTable                          // a helper's phone, place: dealing
-	stationTable                       // sender, turn: marks of orders
-	receiptTable                       // mark of a plea, place: sender
-	signOnTable                        // crew, turn
-	checkInTable                       // tag of its id, place: name
-	strikeTable                        // tag of the message that it strikes, place
-	clockTable                         // station, place of a word that was heard live: the station's time
-	jobTable                           // a crew that has an assignment, place: its name there
-	slowTable                          // like clockTable, for a message about a call from a slow clock
-	followUpTable                      // a Reason, place
-	looseJoinTable                     // like joinTable, for a call that is not shown
-	openRowTable                       // like rowTable; see shelf
-	openWordTable                      // like wordTable
-	signerTable                        // the key of an act, or the crew that it assigns, place
-	grantTable                         // its sender, place: the message
-	returnedTable                      // a revoked holder that had the call, place
-	unaskedTable                       // a volunteer or a sheet's node that has taken the call, place: until when
-	keyTable                           // like grantTable, for the words that pass keys round
-	givenTable                         // likewise, for those that give the county's; see between
-	keyedTable                         // like unaskedTable, for a node that has been given the call's key
+	progressTable   tables.Table = iota // one entry
+	rowTable                            // place: row
+	wordTable                           // place: sender and words
+	idTable                             // tag of the call's id, place
+	lapseTable                          // when a claim lapses, place
+	phoneTable                          // one of the node's phones, place: involvement
+	statusTable                         // one of the node's phones, place from the end: its status
+	noticeTable                         // place: the sender's key
+	joinTable                           // tag of the call that it is joined into, place
+	crewTable                           // a helper's phone, place: dealing
+	stationTable                        // sender, turn: marks of orders
+	receiptTable                        // mark of a plea, place: sender
+	signOnTable                         // crew, turn
+	checkInTable                        // tag of its id, place: name
+	strikeTable                         // tag of the message that it strikes, place
+	clockTable                          // station, place of a word that was heard live: the station's time
+	jobTable                            // a crew that has an assignment, place: its name there
+	slowTable                           // like clockTable, for a message about a call from a slow clock
+	followUpTable                       // a Reason, place
+	looseJoinTable                      // like joinTable, for a call that is not shown
+	openRowTable                        // like rowTable; see shelf
+	openWordTable                       // like wordTable
+	signerTable                         // the key of an act, or the crew that it assigns, place
+	grantTable                          // its sender, place: the message
+	returnedTable                       // a revoked holder that had the call, place
+	unaskedTable                        // a volunteer or a sheet's node that has taken the call, place: until when
+	keyTable                            // like grantTable, for the words that pass keys round
+	givenTable                          // likewise, for those that give the county's; see between
+	keyedTable                          // like unaskedTable, for a node that has been given the call's key
+	threadTable                         // one sender's part of a thread, turn: mark and key
+	threadFactTable                     // that part, a mark and what is said of it
+	threadKeyTable                      // that part, a key and whom it is given to
+	partyTable                          // one sender's parts of a node's threads, crew and place: the party
+	lateTextTable                       // place from the end: the party
+	groundTable                         // a square of the map, whether its message came late
 )
 
 // progress is how much of which history some tables stand for. Its slices are never edited.

@@ -15,7 +15,10 @@ import (
 const MostOnRoll = 2000
 
 // rollTables hold what is about no call, beside the stations' words. Each value begins with its message's dated.
-var rollTables = [...]tables.Table{receiptTable, signOnTable, checkInTable, strikeTable, clockTable, slowTable}
+var rollTables = [...]tables.Table{
+	receiptTable, signOnTable, checkInTable, strikeTable, clockTable, slowTable,
+	threadTable, threadFactTable, threadKeyTable, partyTable, lateTextTable, groundTable,
+}
 
 const datedBytes = 16
 
@@ -43,6 +46,8 @@ func fileRoll(tx *tables.Tx, p *call.Post) {
 		}
 	case p.Act == call.SignOn:
 		inTurn(signOnTable, d)
+	case p.Act == call.Say:
+		fileSay(tx, p, d)
 	case p.Act == call.Strike:
 		tx.Put(strikeTable, tables.Key{A: p.Seen.Tag(), B: at}, d)
 		if p.Crew != 0 {

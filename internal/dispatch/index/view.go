@@ -25,6 +25,7 @@ type View struct {
 	guest    *guest                // nil for the node's owner
 	basis    uint32                // stands for the folder and the trusted keys, once a cursor has needed it
 	clocks   map[sender]reading    // the last of each station, once it is needed
+	desks    []voice               // likewise
 	unread   atomic.Pointer[error] // a read of history failed, so an answer may lack a message
 }
 

@@ -17,6 +17,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
+	"floodlight.example/floodlight/internal/support/power"
 )
 
 const (
@@ -26,7 +27,9 @@ const (
 	// receipts, and more again for as many as fill a word.
 	fewWords                            = 3
 	newsTime, receiptTime, fullWordTime = 2 * time.Minute, 10 * time.Second, 2 * time.Second
-	// mostMarks fit into a message beside the longest Setting.
+	// The loss of a link has a few more, and then one in lossTime.
+	lossTime = 20 * time.Minute
+	// mostMarks fit into a message beside the longest Setting, and with no vitals.
 	mostMarks = 150
 	// A herald looks at what has come after batchTime, and at the clock after idleTime.
 	batchTime, idleTime = time.Second, 5 * time.Second
@@ -44,13 +47,13 @@ type Node interface {
 
 // Herald speaks for a node that is a station. Its methods may be called from any goroutine.
 type Herald struct {
-	// HasGateway says that its words may be heard even with no link.
-	HasGateway atomic.Bool
-
 	node    Node
 	index   *index.Index
 	dir     string
 	setting atomic.Pointer[Setting]
+	count   atomic.Pointer[Occupancy]
+	supply  atomic.Pointer[power.Supply]
+	gateway atomic.Pointer[Radio]
 	changed chan struct{}
 	clock   shownClock // for tellClock alone
 
@@ -59,7 +62,10 @@ type Herald struct {
 
 	mu                    sync.Mutex
 	news, receipts, fulls *rate.Limiter
+	losses                *rate.Limiter
+	ears                  ears
 	told                  *Setting // by the last word of this run
+	toldVitals            vitals
 	spoke, stirred        time.Time
 	every                 time.Duration
 	looked                floodlight.Cursor
@@ -77,13 +83,14 @@ func NewHerald(node Node, x *index.Index, dir string) *Herald {
 	h := &Herald{
 		node: node, index: x, dir: dir, changed: make(chan struct{}, 1),
 		news: rate.NewLimiter(rate.Every(newsTime), fewWords), receipts: rate.NewLimiter(rate.Every(receiptTime), fewWords),
-		fulls: rate.NewLimiter(rate.Every(fullWordTime), 1),
+		fulls: rate.NewLimiter(rate.Every(fullWordTime), 1), losses: rate.NewLimiter(rate.Every(lossTime), fewWords),
 	}
 	s, err := load(dir)
 	if err != nil {
 		slog.Warn("the node is no station until it is set again", "cause", err)
 	}
 	h.setting.Store(&s)
+	h.count.Store(loadOccupancy(dir))
 	return h
 }
 
@@ -182,8 +189,9 @@ type word struct {
 	call.Body
 	ledger ledger      // after it
 	former []call.Post // see index.View.FormerStations
-	news   bool        // readers would learn something from it, beside its receipts for calls
-	ends   bool        // such as that an order has ended
+	vitals vitals
+	news   bool // readers would learn something from it, beside its receipts for calls
+	ends   bool // such as that an order has ended
 	full   bool
 	listed bool // the latest word under the node's key is a station's
 }
@@ -203,15 +211,16 @@ func (h *Herald) speak(ctx context.Context) error {
 	h.strike(ctx, w.former)
 	every, kind := time.Duration(w.EveryS)*time.Second, floodlight.KindStatus
 	w.First = first
-	w.news = w.news || first || every < h.every || !slices.Equal(h.told.body().Encode(), s.body().Encode())
+	changed, loss := w.vitals.newsBeside(h.toldVitals)
+	w.news = w.news || changed || first || every < h.every || !slices.Equal(h.told.body().Encode(), s.body().Encode())
 	// Stations speak at the same moments of the clock, so that a resting mesh wakes once for them all.
 	due := now.Before(h.spoke) || now.Truncate(h.every).After(h.spoke.Add(h.every/2))
 	switch {
 	case first, w.Got != "" && (h.receipts.AllowN(now, 1) || w.full && h.fulls.AllowN(now, 1)):
 		kind = floodlight.KindSOS
-	case due && (len(h.node.Status().Links) > 0 || h.HasGateway.Load()):
+	case due && (len(h.node.Status().Links) > 0 || h.gateway.Load() != nil):
 		h.news.ReserveN(now, 1)
-	case !w.news || !h.news.AllowN(now, 1) && (!w.ends || !h.receipts.AllowN(now, 1)):
+	case !w.news || !h.news.AllowN(now, 1) && (!w.ends || !h.receipts.AllowN(now, 1)) && (!loss || !h.losses.AllowN(now, 1)):
 		return nil
 	}
 	// A thin line, or a full mesh or disk, must not pass for a cut.
@@ -223,7 +232,7 @@ func (h *Herald) speak(ctx context.Context) error {
 		_, err = h.node.Send(ctx, floodlight.KindSOS, w.Encode(), "")
 	}
 	if err == nil {
-		h.told, h.spoke, h.every, h.ledger = s, now, every, w.ledger
+		h.told, h.spoke, h.every, h.ledger, h.toldVitals = s, now, every, w.ledger, w.vitals
 	}
 	return err
 }
@@ -249,7 +258,8 @@ func (h *Herald) compose(ctx context.Context, s Setting, now time.Time) (w word,
 		if w.Seq = min(max(now.UnixMilli(), said.Seq+1), call.MaxSeq); w.Off {
 			return
 		}
-		w.former = v.FormerStations()
+		w.former, w.vitals = v.FormerStations(), h.vitals(v, said, now)
+		w.Vitals = w.vitals.encode()
 		if v.Stirred(h.looked) || len(list.First(0)) > 0 {
 			h.stirred = now
 		}
@@ -300,12 +310,14 @@ func (w *word) addHolds(orders []Order, said index.Station, now time.Time) {
 	w.Afresh = len(all)-len(ends) <= room || len(lost) > 0 || len(said.Holding) == 0
 }
 
+func (w *word) roomForMarks() int { return mostMarks - len(w.Vitals)/call.MarkBytes - 1 }
+
 func (w *word) addReceipts(v *index.View, l ledger) {
 	if trust := v.Reader().Trust; !maps.Equal(l.trust, trust) {
 		l = ledger{trust: trust, began: v.End(), live: v.End()}
 	}
 	var live, old []call.Mark
-	room := mostMarks - len(w.Holds)/call.MarkBytes
+	room := w.roomForMarks() - len(w.Holds)/call.MarkBytes
 	live, l.live = v.Unreceipted(l.live, v.End(), room)
 	old, l.old = v.Unreceipted(l.old, l.began, room-len(live))
 	w.Got, w.ledger, w.full = call.MarksOf(append(live, old...)), l, l.live < v.End() || l.old < l.began

@@ -41,6 +41,48 @@ type Station struct {
 	MoreLacks int       `json:"more_lacks,omitzero"`
 	Alarm     bool      `json:"alarm,omitzero"` // it is Silent, or Lagging
 	Lagging   bool      `json:"-"`              // it has lacked something for a Period
+
+	call.Standing
+	Thread call.Crew `json:"thread,omitzero"` // which a desk has not
+
+	// The rest is from its latest word, if that says.
+	Power    Power `json:"power,omitzero"`
+	Battery  *int  `json:"battery,omitzero"` // in percent
+	Low      bool  `json:"battery_low,omitzero"`
+	Inside   *int  `json:"inside,omitzero"`
+	CountedS int64 `json:"counted_s,omitzero"` // how long ago those were
+	Others   int   `json:"others,omitzero"`    // the nodes that it is linked to, and that are no stations
+
+	short  short
+	vitals vitals
+}
+
+// Power is what a station runs on. A machine that knows of no battery says Mains.
+type Power string
+
+// The kinds of power.
+const (
+	Mains   Power = "mains"
+	Battery Power = "battery"
+)
+
+func (s *Station) readVitals(v *index.View, said index.Station) {
+	key := said.Message.Origin
+	if s.short, s.Standing = shortOf(key), v.Reader().Roster.Of(key, false); s.Role != call.RoleDesk {
+		s.Thread = call.CrewOf(key, "")
+	}
+	own, ok := parseVitals(said.Vitals)
+	if !ok || said.Last != said.Cursor { // or the node has given up a later word
+		return
+	}
+	if s.vitals, s.Power, s.Inside, s.Others, s.Low = own, Mains, own.inside, own.others, own.power.Low(); own.inside != nil {
+		s.CountedS = s.QuietS + int64(own.countedAgo.Seconds())
+	}
+	if own.power.Battery {
+		if s.Power = Battery; own.power.Percent >= 0 {
+			s.Battery = &own.power.Percent
+		}
+	}
 }
 
 // Lack is an order in force that a station has not said that it holds, or the end of one that it may still show.
@@ -137,6 +179,7 @@ func Call(v *index.View, list *notice.List) (stations []Station, orders []Order)
 		if kind := Kind(said.Kind); slices.Contains(Kinds, kind) {
 			s.Kind = kind
 		}
+		s.readVitals(v, said)
 		s.check(orders, receiptsIn(said.Holding, said.Heard, editions), said.Unsure && !s.Silent, now)
 		stations = append(stations, s)
 	}

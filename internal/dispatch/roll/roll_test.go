@@ -2,6 +2,8 @@ package roll
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
+	"floodlight.example/floodlight/internal/support/power"
 )
 
 func TestAStationLacksTheOrdersThatItHasLost(t *testing.T) {
@@ -121,7 +124,9 @@ func TestALateWordFromASlowClockIsNotSilence(t *testing.T) {
 
 func TestTheLongestWordFits(t *testing.T) {
 	s := Setting{strings.Repeat("𠀀", call.MaxNameRunes), Shelter, strings.Repeat(`"`, call.MaxPlaceBytes), &call.Position{Lat: -38.123456, Lon: -176.123456}}
-	b, marks := s.body(), make([]call.Mark, mostMarks)
+	b := word{Body: s.body()}
+	b.Vitals = vitals{power.Supply{Battery: true}, new(call.MaxPeople), math.MaxInt64, 64, 1, math.MaxUint16, slices.Repeat([]peer{{1, Gateway, true, math.MaxInt64}}, 2*mostPeers)}.encode()
+	marks := make([]call.Mark, b.roomForMarks())
 	b.Seq, b.EveryS, b.First, b.Afresh, b.Holds, b.Got = call.MaxSeq, 1800, true, true, call.MarksOf(marks[:1]), call.MarksOf(marks[1:])
 	if err := s.Check(); err != nil || len(b.Encode()) > floodlight.MaxBodyBytes {
 		t.Errorf("it has %d bytes: %v", len(b.Encode()), err)

@@ -17,6 +17,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/meanings"
 	"floodlight.example/floodlight/internal/dispatch/notice"
 	"floodlight.example/floodlight/internal/dispatch/roll"
+	"floodlight.example/floodlight/internal/dispatch/talk"
 	"floodlight.example/floodlight/internal/dispatch/trust"
 	"floodlight.example/floodlight/internal/support/alarm"
 )
@@ -33,6 +34,7 @@ type Station struct {
 	Index   *index.Index
 	Writer  *act.Writer
 	Herald  *roll.Herald
+	Talk    *talk.Writer
 	Trusted *trust.Watch
 
 	dir     string
@@ -77,9 +79,9 @@ func OpenAttended(cfg floodlight.Config, indexBytes int) (*Station, error) {
 	ranker = matters.New(node, calls)
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Station{Node: node, Index: calls, Writer: act.NewWriter(node, calls), Herald: roll.NewHerald(node, calls, cfg.Dir), dir: cfg.Dir, stop: stop}
-	s.Trusted, s.release = trusted, trusted.Hold()
+	s.Talk, s.Trusted, s.release = talk.NewWriter(calls, act.Directly(node)), trusted, trusted.Hold()
 	go s.Writer.WatchFollowUps(func() {})
-	for _, work := range []func(context.Context){s.Herald.Run, s.sendEnds, s.keepCallsReady, s.keepKeys, s.passCheckIns} {
+	for _, work := range []func(context.Context){s.Herald.Run, s.sendEnds, s.keepCallsReady, s.keepKeys, s.keepThreads, s.passCheckIns} {
 		s.running.Go(func() { work(ctx) })
 	}
 	return s, nil
@@ -107,9 +109,11 @@ func (s *Station) keepCallsReady(ctx context.Context) {
 	}
 }
 
-func (s *Station) keepKeys(ctx context.Context) {
-	s.Writer.KeepKeys(ctx, func() bool { return s.Herald.Setting() != roll.Setting{} })
-}
+func (s *Station) isStation() bool { return s.Herald.Setting() != roll.Setting{} }
+
+func (s *Station) keepKeys(ctx context.Context) { s.Writer.KeepKeys(ctx, s.isStation) }
+
+func (s *Station) keepThreads(ctx context.Context) { talk.Keep(ctx, s.Node, s.Index, s.isStation) }
 
 func (s *Station) passCheckIns(ctx context.Context) { checkins.Pass(ctx, s.Node, s.dir) }
 

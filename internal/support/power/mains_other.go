@@ -2,4 +2,4 @@
 
 package power
 
-func askSystem() supply { return supply{} }
+func askSystem() Supply { return Supply{} }

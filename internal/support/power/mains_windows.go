@@ -8,7 +8,7 @@ import (
 
 var powerStatus = windows.NewLazySystemDLL("kernel32.dll").NewProc("GetSystemPowerStatus")
 
-func askSystem() supply {
+func askSystem() Supply {
 	var status struct {
 		mains   byte // 0 for off, 1 for on, and 255 for unknown
 		_       byte
@@ -16,6 +16,5 @@ func askSystem() supply {
 		_       [2]uint32
 	}
 	ok, _, _ := powerStatus.Call(uintptr(unsafe.Pointer(&status)))
-	battery := ok != 0 && status.mains == 0
-	return supply{battery, LowAt(int(status.percent), !battery)}
+	return Of(int(status.percent), ok == 0 || status.mains != 0)
 }

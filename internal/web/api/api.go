@@ -21,6 +21,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/gatewayhost"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/roll"
+	"floodlight.example/floodlight/internal/dispatch/talk"
 	"floodlight.example/floodlight/internal/web/api/schema"
 	"floodlight.example/floodlight/internal/web/gate"
 )
@@ -63,6 +64,7 @@ type server struct {
 	calls   *index.Index
 	keys    func() call.Trust
 	writer  *act.Writer
+	talk    *talk.Writer
 	station string
 	herald  *roll.Herald
 	callers callers
@@ -80,7 +82,7 @@ type server struct {
 	waiters           *roleRooms // for the requests that wait for news
 	latests           gate.Room
 	// Readers of all calls may wait long for history to be read, and pages do not wait behind them.
-	allCalls, allNotices, pages, screens, lookups, signers *roleRooms
+	allCalls, allNotices, pages, screens, lookups, signers, talkers *roleRooms
 	// stepping makes readers of history take turns on half of the cores, or a send would wait for the CPU behind all of them.
 	stepping gate.Room
 }
@@ -93,7 +95,7 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 		node:     node, version: cfg.Version, calls: cmp.Or(cfg.Calls, index.New(node, index.Options{})), keys: cfg.Trust,
 		inbox: make(gate.Room, 1), inboxQueue: make(gate.Room, maxInboxQueue), waiters: newRoleRooms(most.Waiters), latests: make(gate.Room, maxLatests),
 		allCalls: newRoleRooms(2), allNotices: newRoleRooms(1), pages: newRoleRooms(2), screens: newRoleRooms(2), lookups: newRoleRooms(2), signers: newRoleRooms(1),
-		lines: make(gate.Room, maxLines), capacity: most,
+		talkers: newRoleRooms(2), lines: make(gate.Room, maxLines), capacity: most,
 	}
 	s.pages[Crew] = make(gate.Room, 1) // such a board scans every call, and a second would only take the CPU from the others
 	s.sender = rationed{node, newGuestRations(), s.checkUser, s.noteCaller}
@@ -105,6 +107,7 @@ func New(node *floodlight.Node, cfg Config) http.Handler {
 		go s.writer.WatchFollowUps(s.followTrust)
 	}
 	s.writer.SendThrough(s.sender.Send)
+	s.talk = talk.NewWriter(s.calls, s.sender.Send)
 	mux := http.NewServeMux()
 	run := rand.Text()
 	for path, route := range s.routes() {
@@ -136,7 +139,7 @@ func (s *server) mount(handler http.Handler) http.HandlerFunc {
 
 func (s *server) routes() map[string]route {
 	acts, endings, orders, settings := newRoleRooms(maxActs), make(gate.Room, 1), make(gate.Room, 1), make(gate.Room, 1)
-	grants := make(gate.Room, 1)
+	grants, sayings := make(gate.Room, 1), newRoleRooms(2)
 	signOns := make(gate.Room, maxSignOns) // which may wait for a search of history, and must not keep a caller's act waiting
 	return map[string]route{
 		"/v1/latest":               {http.MethodGet: s.latest},
@@ -160,6 +163,11 @@ func (s *server) routes() map[string]route {
 		"/v1/report":               {http.MethodGet: s.report},
 		"/v1/position":             {http.MethodGet: s.position},
 		"/v1/station":              {http.MethodGet: s.ownStation, http.MethodPut: s.within(settings, s.forOffice(s.setStation)), http.MethodDelete: s.within(settings, s.forOffice(s.setStation))},
+		"/v1/station/occupancy":    {http.MethodGet: s.occupancy, http.MethodPut: s.within(settings, s.forOffice(s.occupancy))},
+		"/v1/threads":              {http.MethodGet: s.threads},
+		"/v1/threads/{id}":         {http.MethodGet: s.thread, http.MethodPost: s.withinOwn(sayings, s.say)},
+		"/v1/threads/{id}/read":    {http.MethodPost: s.withinOwn(sayings, s.markRead)},
+		"/v1/log":                  {http.MethodGet: s.log},
 		"/v1/stations":             {http.MethodGet: s.stations},
 		"/v1/stations/{id}":        {http.MethodDelete: s.withinOwn(acts, s.forgetStation)},
 		"/v1/crews":                {http.MethodGet: s.crews, http.MethodPost: s.within(signOns, s.signOn)},

@@ -546,7 +546,106 @@ paths:
         <<: *readFailures
         "200":
           description: Those with an alarm come first.
-          content: { application/json: { schema: { type: object, required: [stations], properties: { stations: { type: array, items: { $ref: "#/components/schemas/Station" } } } } } }
+          content: { application/json: { schema: { type: object, required: [stations, network], properties: { stations: { type: array, items: { $ref: "#/components/schemas/Station" } }, network: { $ref: "#/components/schemas/Network" } } } } }
+  /v1/station/occupancy:
+    get:
+      operationId: occupancy
+      summary: Read how many people this station has inside
+      responses:
+        <<: *readFailures
+        "404": { $ref: "#/components/responses/Refused" }
+        "200": &headcount
+          description: The count that the station reports.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Headcount" } } }
+    put:
+      operationId: setOccupancy
+      summary: Say how many people this station has inside
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Headcount" } } } }
+      responses:
+        <<: *writeFailures
+        "200": *headcount
+  /v1/threads:
+    get:
+      operationId: threads
+      summary: List the threads between the desks and their stations and crews
+      parameters:
+        - &talker { name: device, in: query, description: "That of a sheet's crew. Every other role speaks for the node.", schema: { type: string, maxLength: 64 } }
+      responses:
+        <<: *readFailures
+        "200":
+          description: All of them at a desk, first the believed ones with something unread. Elsewhere, the reader's own. Each has only its latest 3 unread lines.
+          content: { application/json: { schema: { type: object, required: [threads], properties: { threads: { type: array, items: { $ref: "#/components/schemas/Thread" } } } } } }
+  /v1/threads/{id}:
+    parameters:
+      - &threadID { name: id, in: path, required: true, description: "The thread of a station or a crew, or own.", schema: { type: string } }
+    get:
+      operationId: thread
+      summary: Read a thread. That gives no receipt.
+      parameters:
+        - *talker
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 50 } }
+      responses:
+        <<: *readFailures
+        "404": { $ref: "#/components/responses/Refused" }
+        "200":
+          description: Its lines are the latest first.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Thread" } } }
+    post:
+      operationId: say
+      summary: Add a line to a thread
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [text]
+              properties:
+                text: { type: string, description: "At most 600 bytes." }
+                open: { type: boolean, description: "Do not seal it. Only such a line crosses an amateur band." }
+                device: { type: string, maxLength: 64 }
+      responses:
+        <<: *writeFailures
+        "201":
+          description: Saved.
+          content: { application/json: { schema: { type: object, required: [id, thread], properties: { id: { type: string }, thread: { type: string } } } } }
+  /v1/threads/{id}/read:
+    post:
+      operationId: markRead
+      summary: Tell the other side that a person has seen some lines
+      parameters:
+        - *threadID
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, additionalProperties: false, required: [lines], properties: { lines: { type: array, items: { type: string } }, device: { type: string, maxLength: 64 } } }
+      responses:
+        <<: *writeFailures
+        "200":
+          description: Saved. A repeat sends nothing.
+          content: { application/json: { schema: { type: object } } }
+  /v1/log:
+    get:
+      operationId: log
+      summary: Print the node's threads as an ICS 309 communications log
+      parameters:
+        - { name: format, in: query, schema: { type: string, enum: [html, text, json], default: html } }
+        - { name: since, in: query, schema: { type: string, format: date-time } }
+        - { name: until, in: query, schema: { type: string, format: date-time } }
+        - { name: incident, in: query, description: "For the form's first box.", schema: { type: string } }
+        - { name: operator, in: query, description: "For its fourth and sixth.", schema: { type: string } }
+      responses:
+        <<: *readFailures
+        "200":
+          description: The latest 10,000 lines of the period, the earliest first.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Log" } }
+            text/html: { schema: { type: string } }
+            text/plain: { schema: { type: string } }
   /v1/stations/{id}:
     delete:
       operationId: forgetStation
@@ -1020,7 +1119,7 @@ components:
         ended. not_closed: this office has not closed it. too_fast: a resident or a crew has sent more than its ration.
         not_trusted: the node does not trust its own key. exercise_running: this office has one running.
         ambiguous: several calls have that code. notice_stands: update it instead. not_seen: the notice has changed.
-        revoked: the crew or the node has been revoked.
+        revoked: the crew or the node has been revoked. cannot_seal: the other side's key has not come, so a line can only go open.
       content: *problem
     TooLong:
       description: The body is too long, and nothing was saved.
@@ -1376,6 +1475,13 @@ components:
         stations: { type: array, items: { $ref: "#/components/schemas/Station" } }
         crews: { type: array, items: { $ref: "#/components/schemas/Crew" } }
         orders: { type: array, items: { $ref: "#/components/schemas/Receipts" } }
+        network: { $ref: "#/components/schemas/Network" }
+        ground:
+          type: array
+          description: Up to 1,000 squares, a hundredth of a degree wide, from which a station, a crew or a caller's own phone has been heard in the last 3 days.
+          items: { type: object, additionalProperties: false, required: [at, quiet_s], properties: { at: *position, quiet_s: { type: integer } } }
+        threads: { type: array, items: { $ref: "#/components/schemas/Thread" } }
+        log: { $ref: "#/components/schemas/Log" }
         returned:
           type: array
           description: Up to 100 calls that wait again, since their crews were revoked.
@@ -1459,6 +1565,104 @@ components:
         lacks: { type: array, items: { $ref: "#/components/schemas/Lack" }, description: "Up to 10 orders that it has not said it holds." }
         more_lacks: { type: integer }
         alarm: { type: boolean, description: "It is silent, or has lacked an order for 3 minutes." }
+        role: *role
+        enrolled_as: *enrolledAs
+        vouched_by: *vouchedBy
+        thread: { type: string, description: "A desk has none." }
+        power: { type: string, enum: [mains, battery], description: "A machine that knows of no battery says mains." }
+        battery: { type: integer, description: "In percent." }
+        battery_low: { type: boolean, description: "It is under 15%." }
+        inside: { type: integer, description: "People." }
+        counted_s: { type: integer, description: "How long ago those were counted." }
+        others: { type: integer, description: "The nodes that it is linked to, and that are no stations." }
+    Headcount:
+      type: object
+      additionalProperties: false
+      properties:
+        people: { type: integer, nullable: true, minimum: 0, maximum: 9999, description: "Null if nobody knows." }
+        counted: { type: string, format: date-time, readOnly: true }
+    Network:
+      description: Who hears whom, by the stations' latest words. It names stations by their ids.
+      type: object
+      additionalProperties: false
+      required: [links, cuts]
+      properties:
+        links: &links
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [from, to, way, state]
+            properties:
+              from: { type: string, description: "The nearer to this node, where that is known." }
+              to: { type: string }
+              way: { type: string, enum: [direct, thin, gateway] }
+              state: { type: string, enum: [up, down, unknown] }
+              sole_for: { type: array, items: { type: string }, description: "Up to 100 stations to which no other way is known." }
+        cuts:
+          type: array
+          description: The parts that have not been heard since their last links went down, a minute or more ago.
+          items:
+            type: object
+            additionalProperties: false
+            required: [links, beyond, for_s]
+            properties:
+              links: *links
+              beyond: { type: array, items: { type: string }, description: "The nearest first." }
+              for_s: { type: integer }
+              people: { type: integer, description: "Inside those stations." }
+              others: { type: integer, description: "The other nodes that they heard." }
+              crews: { type: array, items: { type: string }, description: "The names of those that have signed on at them." }
+    ThreadLine:
+      type: object
+      additionalProperties: false
+      required: [id, thread, from, to, text, sent, ago_s]
+      properties:
+        id: { type: string }
+        thread: { type: string }
+        from: { type: string }
+        to: { type: string }
+        from_desk: { type: boolean }
+        doubted: { type: boolean, description: "The thread is that of a neighbour, or of one who has been revoked." }
+        text: { type: string }
+        open: { type: boolean, description: "Anyone can read it." }
+        locked: { type: boolean, description: "This node cannot." }
+        sent: { type: string, format: date-time }
+        ago_s: { type: integer }
+        received: { type: string, format: date-time, description: "When the other side's node had it." }
+        read: { type: string, format: date-time, description: "When a person there did." }
+    Thread:
+      type: object
+      additionalProperties: false
+      required: [id, name, desk, lines]
+      properties:
+        id: { type: string }
+        name: { type: string, description: "Nobody has checked it, unless it is that of its grant." }
+        role: *role
+        enrolled_as: *enrolledAs
+        vouched_by: *vouchedBy
+        desk: { type: string, description: "The offices at its other end." }
+        unread: { type: integer, description: "The other side's lines that nobody on this side has read, of each sender's latest 200." }
+        locked: { type: integer, description: "Further such lines, to which this node lacks the key." }
+        unreceived: { type: integer, description: "This side's lines that have no receipt." }
+        unseen: { type: integer, description: "Those that only a node has had." }
+        last: { type: string, format: date-time }
+        lines: { type: array, items: { $ref: "#/components/schemas/ThreadLine" } }
+        more: { type: boolean, description: "There are earlier lines." }
+        seals: { type: boolean, description: "A new line can be sealed. A list does not say." }
+    Log:
+      type: object
+      additionalProperties: false
+      required: [now, station, node, lines]
+      properties:
+        now: { type: string, format: date-time }
+        station: { type: string }
+        node: { type: string }
+        since: { type: string, format: date-time }
+        until: { type: string, format: date-time }
+        lines: { type: array, items: { $ref: "#/components/schemas/ThreadLine" } }
+        earlier: { type: integer, description: "Lines of the period that are left out." }
+        partial: { type: boolean, description: "The node is catching up, or has given up messages of the period." }
     SignOn:
       type: object
       additionalProperties: false
@@ -1482,6 +1686,7 @@ components:
       required: [id, name, state, heard, quiet_s, jobs]
       properties:
         id: { type: string }
+        thread: { type: string }
         name: { type: string, description: "That of its grant, for a crew or a volunteer. Otherwise nobody has checked it." }
         role: *role
         enrolled_as: *enrolledAs
@@ -1669,7 +1874,7 @@ components:
         code:
           type: string
           enum: [malformed, empty, bad_kind, bad_token, foreign_origin, foreign_host, forbidden, not_found, bad_method, not_trusted, not_seen,
-            not_yours, call_ended, not_closed, exercise_running, ambiguous, notice_stands, revoked,
+            not_yours, call_ended, not_closed, exercise_running, ambiguous, notice_stands, revoked, cannot_seal,
             unknown_receipt, inbox_busy, too_long, mesh_full, too_fast, internal, closed, too_many_viewers, unreadable, disk_full]
         error: { type: string, description: "The cause, for people." }
         retry_after_s: { type: integer }

@@ -119,7 +119,7 @@ func weakestFor(r *http.Request) Role {
 		return Resident
 	case strings.HasPrefix(path, "/v1/safe"), get && (path == "/v1/position" || path == "/v1/station"):
 		return Resident
-	case path == "/v1/crews", path == "/v1/jobs", path == "/v1/pins", path == "/v1/stations":
+	case path == "/v1/crews", path == "/v1/jobs", path == "/v1/pins", path == "/v1/stations", strings.HasPrefix(path, "/v1/threads"):
 		return Crew
 	case get && (path == "/v1/calls" || strings.HasPrefix(path, "/v1/calls/")):
 		return Crew

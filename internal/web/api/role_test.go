@@ -52,7 +52,8 @@ func TestEachRoleReachesOnlyItsOwnPaths(t *testing.T) {
 	r, _ := rolesRig(t)
 	resident := []string{post, "POST /v1/calls", "POST /v1/calls/01234567/acts", "GET /page/board", "GET /v1/notices", "GET /openapi.yaml",
 		"GET /v1/position", "GET /v1/station", "GET /v1/safe", "POST /v1/safe", "POST /v1/safe/01234567/withdraw"}
-	crew := append([]string{"GET /v1/crews", "POST /v1/crews", "GET /v1/jobs", "GET /v1/pins", "GET /v1/stations", "GET /v1/calls", "GET /v1/calls/01234567"}, resident...)
+	crew := append([]string{"GET /v1/crews", "POST /v1/crews", "GET /v1/jobs", "GET /v1/pins", "GET /v1/stations", "GET /v1/calls", "GET /v1/calls/01234567",
+		"GET /v1/threads", "GET /v1/threads/01234567", "POST /v1/threads/01234567", "POST /v1/threads/01234567/read"}, resident...)
 	ownerOnly := []string{"POST /v1/inbox", "POST /v1/inbox/resume", "POST /", "POST /assets/main.js", "GET /assets/inner/file", "GET /sheet/desk"}
 	for _, line := range append(slices.Clone(everyCall), "GET /sheet/desk") {
 		for role, may := range map[Role]bool{Resident: slices.Contains(resident, line), Crew: slices.Contains(crew, line), Desk: !slices.Contains(ownerOnly, line)} {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 
+	"floodlight.example/floodlight/internal/dispatch/desk"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/notice"
 	"floodlight.example/floodlight/internal/dispatch/roll"
@@ -18,7 +19,7 @@ func (s *server) stations(w http.ResponseWriter, r *http.Request) error {
 	}
 	var doc schema.Stations
 	return answerIf(w, &doc, s.withNotices(r.Context(), s.readCalls, func(v *index.View, notices *notice.List) {
-		doc.Stations, _ = roll.Call(v, notices)
+		doc = desk.Stations(v, notices)
 	}))
 }
 
@@ -46,4 +47,21 @@ func (s *server) setStation(w http.ResponseWriter, r *http.Request) error {
 
 func (s *server) forgetStation(w http.ResponseWriter, r *http.Request) error {
 	return answerIf(w, &struct{}{}, s.writer.ForgetStation(r.Context(), r.PathValue("id")))
+}
+
+func (s *server) occupancy(w http.ResponseWriter, r *http.Request) error {
+	var doc schema.Headcount
+	err := parseQuery(r).err
+	if s.herald.Setting() == (roll.Setting{}) {
+		return errNoStation
+	} else if r.Method == http.MethodPut {
+		if err = readJSON(w, r, &doc, `{"people": 212}`); err == nil {
+			err = s.herald.Count(r.Context(), doc.People)
+		}
+	}
+	doc = schema.Headcount{}
+	if count := s.herald.Occupancy(); count != nil {
+		doc = schema.Headcount{People: &count.People, Counted: count.Counted}
+	}
+	return answerIf(w, &doc, err)
 }

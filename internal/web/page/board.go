@@ -38,6 +38,7 @@ type board struct {
 	SealedFor    []string   `json:"sealed_for,omitempty"`   // the offices to which a call from here would be sealed
 	KeylessDesks int        `json:"keyless_desks,omitzero"` // for an office: its desks that have not been given the key in use
 	Enrolment    *enrolment `json:"enrolment,omitzero"`
+	Thread       *thread    `json:"thread,omitzero"`
 
 	OtherRelease    bool `json:"other_release,omitzero"` // a node in range cannot link, for its version of the protocol
 	Rationed        bool `json:"rationed,omitzero"`
@@ -167,7 +168,7 @@ func newBoard(node Node, v *index.View, official *notice.Board, req request) *bo
 	}
 	b.Notices, b.NoticesDigest = r.notices(official, status)
 	b.Heard, b.OwnCheckIns, b.Enrolment = r.heard(), r.ownCheckIns(), r.enrolment()
-	b.SealedFor = req.county.Offices()
+	b.SealedFor, b.Thread = req.county.Offices(), r.thread()
 	if key, seals := req.county.Keys[office]; seals && !v.Reading() {
 		for desk, name := range v.Reader().Trust {
 			if name == office && !v.HasBeenGiven(call.HolderOf(desk[:]), key.Public) {

@@ -46,6 +46,7 @@ func (v *valley) laptop(name string, setting roll.Setting) *phone {
 	t.Cleanup(ground.Close)
 	p := serve(t, node, &v.clock, "")
 	herald, stopped := roll.NewHerald(node, p.index, v.Dir(name)), make(chan struct{})
+	p.herald = herald
 	p.mount(api.Config{Herald: herald}, page.WithMap(ground))
 	if err := herald.Set(t.Context(), setting); err != nil {
 		t.Fatal(err)

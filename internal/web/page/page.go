@@ -89,7 +89,7 @@ func serveAsset(w http.ResponseWriter, r *http.Request, name string) {
 	switch name {
 	case "worker.js":
 		w.Header().Set("Service-Worker-Allowed", "/")
-	case "desk/report.html": // a report brings its own style
+	case "desk/report.html", "desk/log.html": // a report brings its own style
 		w.Header().Set("Content-Security-Policy", strings.Replace(policy, "style-src 'self'", "style-src 'unsafe-inline'", 1))
 	}
 	if agreeOnGzip(w, r) {

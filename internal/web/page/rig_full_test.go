@@ -21,6 +21,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/call"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/meanings"
+	"floodlight.example/floodlight/internal/dispatch/roll"
 	"floodlight.example/floodlight/internal/support/browsertest"
 	"floodlight.example/floodlight/internal/web/api"
 	"floodlight.example/floodlight/internal/web/page"
@@ -56,10 +57,11 @@ const station = "Lincoln School shelter"
 // phone is a real node, served as the node command serves it.
 type phone struct {
 	*floodlight.Node
-	t     testing.TB
-	url   string
-	index *index.Index
-	clock *clock
+	t      testing.TB
+	url    string
+	index  *index.Index
+	clock  *clock
+	herald *roll.Herald // of a laptop
 	// meddle, if set, takes each request in the node's stead.
 	meddle  atomic.Pointer[meddler]
 	handler atomic.Pointer[http.Handler]

@@ -8,6 +8,7 @@ import (
 	"floodlight.example/floodlight/internal/dispatch/gatewayhost"
 	"floodlight.example/floodlight/internal/dispatch/index"
 	"floodlight.example/floodlight/internal/dispatch/roll"
+	"floodlight.example/floodlight/internal/dispatch/talk"
 )
 
 // Assignment gives a call to a crew.
@@ -91,6 +92,10 @@ type Desk struct {
 	Crews    []Crew         `json:"crews"`
 	Orders   []Order        `json:"orders"`
 
+	Network roll.Network  `json:"network"`
+	Ground  []Part        `json:"ground"` // the latest first
+	Threads []talk.Thread `json:"threads"`
+
 	Returned   []Returned `json:"returned,omitzero"`
 	OverRation []Member   `json:"over_ration,omitzero"` // those who have taken suspiciously many calls
 }
@@ -111,6 +116,7 @@ type Report struct {
 	Desk
 	Node  string `json:"node"`  // its fingerprint
 	Ended []Case `json:"ended"` // the latest first
+	Log   Log    `json:"log"`
 	// SOSKeptSince is about how far back the node has every call, if not to the start.
 	SOSKeptSince time.Time `json:"sos_kept_since,omitzero"`
 }
@@ -118,6 +124,7 @@ type Report struct {
 // Stations lists first those with an alarm.
 type Stations struct {
 	Stations []roll.Station `json:"stations"`
+	Network  roll.Network   `json:"network"`
 }
 
 // Pin is an open call on a map.
@@ -153,6 +160,7 @@ const (
 type Crew struct {
 	call.Standing
 	ID       call.Crew      `json:"id"`
+	Thread   call.Crew      `json:"thread,omitzero"`
 	Name     string         `json:"name"`
 	State    CrewState      `json:"state"`
 	At       *call.Position `json:"at,omitzero"`

@@ -10,6 +10,7 @@ import (
 	"floodlight.example/floodlight"
 	"floodlight.example/floodlight/internal/dispatch/act"
 	"floodlight.example/floodlight/internal/dispatch/call"
+	"floodlight.example/floodlight/internal/dispatch/talk"
 )
 
 // Problem is the body of every answer that is not a success.
@@ -47,6 +48,7 @@ var causes = []struct {
 	{call.ErrNotTrusted, http.StatusConflict, "not_trusted"},
 	{call.ErrAmbiguous, http.StatusConflict, "ambiguous"},
 	{act.ErrRevoked, http.StatusConflict, "revoked"},
+	{talk.ErrCannotSeal, http.StatusConflict, "cannot_seal"},
 	{act.ErrStands, http.StatusConflict, "notice_stands"},
 	{act.ErrNotSeen, http.StatusConflict, "not_seen"},
 	{act.ErrRunning, http.StatusConflict, "exercise_running"},

@@ -516,6 +516,41 @@ export const en = {
     },
   },
 
+  thread: {
+    title: "Messages with the desk",
+    write: "Write a message",
+    send: "Send",
+    unsealed: "Let anyone read it (for amateur radio)",
+    unsealable: "A message cannot be sealed yet, since the other side's key has not come. To send it now, tick “Let anyone read it”.",
+    /** @type {OfText} */
+    from: (name) => `Message from ${name}`,
+    /** @type {OfText} */
+    fromStranger: (name) => `Message from “${name}”, NOT ENROLLED`,
+    /** @type {OfNumber} */
+    earlier: (n) => `(${count(n, "earlier message is", "earlier messages are")} unread too.)`,
+    unsent: "Not sent yet",
+    stale: "This message waited for 15 minutes, and may not have been sent. If it is still true, send it again.",
+    noReceipt: "not known to have arrived",
+    /** @type {OfText} */
+    received: (time) => `arrived ${time}, not read yet`,
+    /** @type {OfText} */
+    atStation: (time) => `at its station ${time}, not read yet`,
+    /** @type {OfText} */
+    read: (time) => `read ${time}`,
+    open: "not sealed",
+    locked: "Sealed, and the key has not come here. If that lasts, ask for it to be sent again.",
+    notEnrolled: "Not enrolled. The desk does not know who is writing, and gets no sound for these messages.",
+    revoked: "Revoked. The desk no longer trusts these messages, and cannot answer.",
+    none: "No messages yet. Nobody else can read them.",
+    more: "Show earlier messages",
+    inside: "People inside",
+    count: "Tell the desk",
+    /** @type {(n: number, time: string) => string} */
+    counted: (n, time) => `${number(n)}, as of ${time}`,
+    uncounted: "Not saved. Try again.",
+    log: "Print the log",
+  },
+
   enrol: {
     title: "Enrol and revoke",
     ownTitle: "Enrolment",
@@ -600,6 +635,7 @@ export const en = {
     zoomIn: "Zoom in",
     zoomOut: "Zoom out",
     showAll: "Show everything",
+    cut: "CUT:",
     key: "▲ life in danger · ● call · ○ help on the way · ◆ crew · ■ station · grey: moved, or practice",
     noFile: "No map file here: only a grid.",
     incomplete: "Part of the map did not load.",

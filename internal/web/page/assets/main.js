@@ -25,6 +25,7 @@ import { Safe } from "./safe.js";
 import { Sheet } from "./sheet.js";
 import { SOS } from "./sos.js";
 import { draft, Field, kept, saveDraft } from "./storage.js";
+import { ToDesk } from "./todesk.js";
 import { currentView, replaceView, showView, startViews } from "./views.js";
 import { pinned, Watch } from "./watch.js";
 import * as words from "./words.js";
@@ -62,6 +63,7 @@ const caller = new Caller(outbox, alerts, details);
 const recall = new Recall(outbox, alerts, watch.ids);
 const exercise = new Exercise(sheet, alerts);
 const enrolling = new Enrolling(sheet, alerts);
+const toDesk = new ToDesk(sheet, alerts, draw);
 const sos = new SOS({ form: details, caller, exercise, outbox, sheet, alerts, redraw: draw });
 const another = new Another(sheet, details, exercise, sendForAnother);
 const safe = new Safe(sheet, outbox, alerts);
@@ -240,9 +242,10 @@ function showOwn() {
     .sort((a, b) => Number(speaksFor(b)) - Number(speaksFor(a)));
   const going = (lastBoard ? watched : crew.calls).map((call) => crew.expected(call))
     .filter((call) => !lastBoard || (!call.mine && pinned(call)) || ((call.mine || call.waiting?.length) && crew.calls.some(({ id }) => id === call.id)));
-  alerts.show([...notices.alerts(), ...crew.alerts(openCall), ...watch.alerts(openCall)]);
+  alerts.show([...notices.alerts(), ...crew.alerts(openCall), ...toDesk.alerts(), ...watch.alerts(openCall)]);
   notices.show();
   crew.show();
+  toDesk.show();
   safe.show(caller.calling());
   find("#life", HTMLElement).hidden = sos.calling && !sos.practising && own.some(speaksFor);
   patch(find("#own", HTMLElement), [...own.map(ownCard), ...watch.lost.map(ownLostCard)]);
@@ -360,11 +363,12 @@ async function refresh() {
   const poll = ended(Boolean(board));
   if (poll === "late") steadily(() => showCondition(["bad", say.away], [["bad", say.awayNotice]]));
   if (poll !== "latest") return;
-  // A hidden page with no call or job to watch for asks for nothing, so it costs no battery and the node can drop its index.
-  if (!document.hidden || watched.length > 0 || crew.name) callOffPoll = pollAfter(board, refresh, draw);
+  // A hidden page with no call, job or thread to watch for asks for nothing, so it costs no battery and the node can drop its index.
+  if (!document.hidden || watched.length > 0 || crew.name || toDesk.listening) callOffPoll = pollAfter(board, refresh, draw);
   if (board) for (const read of [noteSealing, translateSealed]) read(board);
   steadily(() => {
     crew.update(board);
+    toDesk.update(board);
     words.measureFrom(crew.here, crew.away);
     if (!board) for (const feed of [calls, statuses]) feed.unanswered();
     if (board) showBoard(board, watched, saves);

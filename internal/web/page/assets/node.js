@@ -127,6 +127,7 @@ import { randomName, Stored } from "./storage.js";
  * @property {string} [office]
  * @property {string} [pass]
  * @property {Enrolment} [enrolment]
+ * @property {import("./thread.js").Thread} [thread] the reader's with the desk
  * @property {string[]} [sealed_for]
  * @property {number} [keyless_desks]
  * @property {boolean} [map] the node has one
@@ -287,9 +288,10 @@ async function ask(path, options, ms, attempt) {
  * @template T
  * @param {string} path
  * @param {object} [body]
+ * @param {Record<string, string>} [headers]
  * @returns {Promise<Answer<T>>}
  */
-export const request = (path, body, method = body ? "POST" : "GET") => ask(path, { ...(body && post(body)), method }, patienceMs, new AbortController());
+export const request = (path, body, method = body ? "POST" : "GET", headers = undefined) => ask(path, { ...(body && post(body, headers)), method }, patienceMs, new AbortController());
 
 /**
  * The earlier of this phone's time and the node's, in ms, since either clock may be fast.

@@ -4,29 +4,37 @@ import { isolated } from "../dom.js";
 import { Stored } from "../storage.js";
 import * as words from "../words.js";
 import { gatewayAlarms } from "./gateway.js";
-import { jobStates, trouble } from "./phrases.js";
+import { describeCut, power } from "./network.js";
+import { isDoubted, jobStates, trouble } from "./phrases.js";
 
 /**
  * @import { Alert } from "../alerts.js"
  * @import { Board } from "../node.js"
  * @import { Desk } from "./shapes.js"
  *
- * @typedef {{keys: string[], text: string}} Alarm each key is a thing that is wrong
- * @typedef {"stations" | "jobs" | "returned" | "rations"} Kind
+ * @typedef {{keys: string[], text: string, title?: string, implied?: boolean}} Alarm each key is a thing that is wrong, and one that is implied says no more than another
+ * @typedef {"stations" | "power" | "jobs" | "returned" | "rations"} Kind
  */
 
 const { say } = words;
 /** @type {[Kind, string][]} */
-const titles = [["stations", "A station is out of touch"], ["jobs", "A job needs the desk"], ["returned", "A revoked crew's calls are waiting again"], ["rations", "Somebody is taking very many calls"]];
+const titles = [["stations", "A station is out of touch"], ["power", "A station's battery is low"], ["jobs", "A job needs the desk"], ["returned", "A revoked crew's calls are waiting again"], ["rations", "Somebody is taking very many calls"]];
 const mostCounted = 1000;
 const mostNamed = 6;
 
+/** @type {(desk: Desk) => Alarm[]} Those beyond a cut will soon be silent, which is no news. */
+const ofCuts = (desk) => desk.network.cuts.map((cut) => ({ title: "A link is cut", text: describeCut(desk, cut), keys: cut.beyond.flatMap((id) => [`${id} cut`, `${id} silent`]) }));
+
+/** @type {(desk: Desk) => Alarm[]} */
+const ofPower = ({ stations }) => stations.filter((station) => station.battery_low && !station.silent && !isDoubted(station))
+  .map((station) => ({ text: `${isolated(station.name)}: ${power(station)}`, keys: [`${station.id} battery`] }));
+
 /** @type {(desk: Desk, board: Board) => Alarm[]} */
-const ofStations = ({ stations, gateway }, { links }) => [
+const ofStations = ({ stations, gateway, network }, { links }) => [
   ...gatewayAlarms(gateway),
   ...(links === 0 && !gateway?.heard?.length ? [{ keys: ["alone"], text: "This desk is cut off. What you send waits here." }] : []),
   ...stations.filter(({ alarm }) => alarm).map((station) => ({
-    text: `${isolated(station.name)}: ${trouble(station)}`,
+    text: `${isolated(station.name)}: ${trouble(station)}`, implied: !station.lacks?.length && network.cuts.some(({ beyond }) => beyond.includes(station.id)),
     keys: [...(station.silent ? ["silent"] : []), ...(station.lacks ?? []).map(({ topic, text, withdrawn }) => [topic, text, withdrawn])].map((wrong) => `${station.id} ${wrong}`),
   })),
 ];
@@ -55,13 +63,13 @@ const ofRations = ({ over_ration = [] }) => over_ration.map(({ code, role, enrol
 
 export class Alarms {
   /** @type {Record<Kind, Alarm[]>} */
-  #all = { stations: [], jobs: [], returned: [], rations: [] };
+  #all = { stations: [], power: [], jobs: [], returned: [], rations: [] };
   #acknowledged = new Stored("desk-alarms", /** @type {string[]} */ ([]));
 
   /** @type {(desk: Desk, board: Board) => void} */
   update(desk, board) {
     if (desk.reading) return;
-    this.#all = { stations: ofStations(desk, board), jobs: ofJobs(desk), returned: ofReturned(desk), rations: ofRations(desk) };
+    this.#all = { stations: [...ofCuts(desk), ...ofStations(desk, board)], power: ofPower(desk), jobs: ofJobs(desk), returned: ofReturned(desk), rations: ofRations(desk) };
     const keys = new Set(Object.values(this.#all).flat().flatMap((alarm) => alarm.keys));
     if (!this.#acknowledged.get().every((key) => keys.has(key))) this.#acknowledged.set(this.#acknowledged.get().filter((key) => keys.has(key)));
   }
@@ -73,7 +81,7 @@ export class Alarms {
   }
 
   get standing() {
-    return titles.flatMap(([kind]) => this.#those(kind, true)).map(({ text }) => text);
+    return titles.flatMap(([kind]) => this.#those(kind, true)).filter(({ implied }) => !implied).map(({ text }) => text);
   }
 
   /**
@@ -84,7 +92,7 @@ export class Alarms {
     return titles.flatMap(([kind, title]) => {
       const lines = this.#those(kind, false);
       const keys = lines.flatMap((alarm) => alarm.keys);
-      return lines.length === 0 ? [] : { key: keys.join(), title, lines, see: see[kind], acknowledge: () => this.#acknowledged.edit((all) => all.push(...keys)) };
+      return lines.length === 0 ? [] : { key: keys.join(), title: lines[0]?.title ?? title, lines, see: see[kind], acknowledge: () => this.#acknowledged.edit((all) => all.push(...keys)) };
     });
   }
 }

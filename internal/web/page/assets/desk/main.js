@@ -11,18 +11,21 @@ import { Polls } from "../polls.js";
 import { noteSealing } from "../privacy.js";
 import { deskOutbox, takenAtDesk } from "../recall.js";
 import { draft, saveDraft } from "../storage.js";
+import { Threads } from "../thread.js";
 import * as words from "../words.js";
 import { Alarms } from "./alarms.js";
 import { Chosen } from "./call.js";
 import { Dialogs } from "./dialogs.js";
 import { listenToKeys } from "./keys.js";
 import { List } from "./list.js";
+import { cutOff } from "./network.js";
 import { News } from "./news.js";
 import { Orders } from "./orders.js";
 import { speakToDesk, tally } from "./phrases.js";
 import { Rosters } from "./rosters.js";
 import { Tabs } from "./tabs.js";
 import { takeCall } from "./taking.js";
+import { ThreadBoard } from "./threads.js";
 
 /**
  * @import { Tap } from "../map/chart.js"
@@ -58,11 +61,13 @@ const outbox = new Outbox(deskOutbox, {
     if (letter.unanswered > 0) alerts.tell(say.stoppedUnsure, true);
   },
 });
-const parts = { alerts, dialogs, notices, outbox, choose, redraw, refresh };
+const threads = new Threads({ sheet: dialogs.sheet, alerts, redraw, atDesk: true });
+const parts = { alerts, dialogs, notices, outbox, threads, choose, redraw, refresh };
+const messages = new ThreadBoard(parts);
 const [list, chosen, rosters, orders] = [new List(choose, refresh, missed), new Chosen(parts), new Rosters(parts), new Orders(parts)];
 const map = new CountyMap(find("#map", HTMLElement), tapped);
 const panels = new Tabs(find("#panels", HTMLElement),
-  [["list", "Calls"], ["call", "This call", "7"], ["map", "Map"], ["crews", "Crews", "8"], ["stations", "Stations", "9"], ["orders", "Orders", "0"]], (name) => {
+  [["list", "Calls"], ["call", "This call", "7"], ["map", "Map"], ["crews", "Crews", "8"], ["stations", "Stations", "9"], ["orders", "Orders", "0"], ["threads", "Messages", "-"]], (name) => {
     document.body.dataset.panel = name;
     redraw();
   });
@@ -107,7 +112,8 @@ function showStage(stage) {
   list.showAll(stage);
 }
 
-const seeAlarm = { stations: () => panels.pick("stations"), jobs: () => showStage("overdue"), returned: () => showStage("waiting"), rations: () => panels.pick("crews") };
+const showStations = () => panels.pick("stations");
+const seeAlarm = { stations: showStations, power: showStations, jobs: () => showStage("overdue"), returned: () => showStage("waiting"), rations: () => panels.pick("crews") };
 
 const openReport = () => open(`/assets/desk/report.html${location.search}`); // which has the token only if the browser cannot store it
 
@@ -139,20 +145,22 @@ const conditions = ({ office, station, ...desk }, board) => [
 /** @type {(desk: Desk, board: Board) => void} */
 function showFrame(desk, board) {
   const { office, counts: { open = 0, life = 0, people = 0 }, crews, stations } = desk;
+  const beyond = cutOff(desk);
+  const silent = stations.filter(({ id, alarm }) => alarm || beyond.has(id)).length;
   find("#new-order", HTMLButtonElement).disabled = !office;
   const [tone, linked] = words.links(board);
   setText(find("#office", HTMLElement), office || "Floodlight");
-  setText(Object.assign(find("#links", HTMLElement), { className: `pill ${stations.some(({ alarm }) => alarm) ? "warn" : tone}` }), linked.replace("phone", "node"));
+  setText(Object.assign(find("#links", HTMLElement), { className: `pill ${silent > 0 ? "warn" : tone}` }), linked.replace("phone", "node"));
   patch(find("#totals", HTMLElement), [
     life > 0 && make("span", "life", `${say.number(life)} with a life in danger`),
     make("strong", "", say.openCalls(open, desk.reading === true)), people > 0 && make("span", "", ` for at least ${say.people(people)}`),
   ]);
   patch(find("#conditions", HTMLElement), conditions(desk, board).map(([kind, text, remedy]) => text !== false && make("p", `condition ${kind}`, text, remedy)));
-  const [late, silent] = [crews.filter(({ state }) => state === "overdue").length, stations.filter(({ alarm }) => alarm).length];
+  const late = crews.filter(({ state }) => state === "overdue").length;
   const asked = notices.inForce.filter(({ question }) => question).length;
   panels.show((name) => ({
     list: tally(open), crews: tally(late || crews.filter(({ state }) => state !== "off").length, late > 0),
-    stations: tally(silent || stations.length, silent > 0), orders: tally(asked || notices.inForce.length, asked > 0),
+    stations: tally(silent || stations.length, silent > 0), orders: tally(asked || notices.inForce.length, asked > 0), threads: messages.tally,
   })[name]);
 }
 
@@ -174,7 +182,7 @@ function showMap(desk) {
 function redraw() {
   steadily(() => {
     const away = fault && !fault.acknowledged ? [{ key: "fault", title: fault.text, acknowledge: () => fault && (fault.acknowledged = true) }] : [];
-    alerts.show([...away, ...news.alerts(choose), ...alarms.alerts(seeAlarm), ...notices.doubts()]);
+    alerts.show([...away, ...news.alerts(choose), ...alarms.alerts(seeAlarm), ...messages.alerts(), ...notices.doubts()]);
     showFault();
     chosen.show(Boolean(fault));
     dialogs.sheet.redraw();
@@ -183,6 +191,7 @@ function redraw() {
     list.show(last.desk, chosen.id, Boolean(fault));
     rosters.show(last.desk);
     if (panels.current === "orders") orders.show(last.desk);
+    if (panels.current === "threads") messages.show();
     showMap(last.desk);
   });
 }
@@ -209,6 +218,7 @@ async function refresh() {
   if (poll !== "latest") return;
   pollTimer = setTimeout(refresh, pollMs);
   const [{ value: desk }, { value: board }] = answers;
+  messages.update(desk?.office ? desk.threads : desk && []);
   if (desk && board) {
     [last, fault] = [{ desk, board, at: new Date() }, undefined];
     noteSealing(board);
@@ -233,7 +243,7 @@ find("#new-order", HTMLElement).addEventListener("click", () => {
 });
 find("#report", HTMLElement).addEventListener("click", openReport);
 find("#enlarge", HTMLElement).addEventListener("click", () => setText(find("#enlarge", HTMLElement), document.body.classList.toggle("large-map") ? "Back to the list" : "Large map"));
-setText(find("#map-key", HTMLElement), say.map.key);
+setText(find("#map-key", HTMLElement), `${say.map.key} · links: blue, amber if the only known way, red if cut, grey if not heard since · a square is green if heard from in the last 10 minutes, and otherwise says when it was`);
 listenToKeys(list, chosen, missed);
 // A button that has just moved takes no pointer, so a press in its column was meant for it or for the one that it replaced.
 for (const type of /** @type {const} */ (["pointerdown", "pointerup"])) {

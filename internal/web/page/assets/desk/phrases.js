@@ -4,6 +4,8 @@ import { isolated, make } from "../dom.js";
 import { en } from "../en.js";
 import { say } from "../words.js";
 
+export { isDoubted } from "../thread.js";
+
 /**
  * @import { Answer, JobState } from "../node.js"
  * @import { Crew, Station } from "./shapes.js"
@@ -23,9 +25,6 @@ export function credentials({ role, enrolled_as = "", vouched_by }) {
   if (!role || role === "neighbour" || role === "revoked") return role && (role === "revoked" ? "REVOKED" : "a neighbour, NOT ENROLLED");
   return role === "crew" ? "✓ enrolled" : `✓ ${role === "volunteer" ? "volunteer" : "crew"} of ${isolated(role === "station" ? enrolled_as : vouched_by ?? enrolled_as)}`;
 }
-
-/** @param {Crew} crew */
-export const isDoubted = ({ role }) => role === "neighbour" || role === "revoked";
 
 /** For a column. */
 export function brief(seconds = 0) {

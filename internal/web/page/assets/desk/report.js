@@ -1,10 +1,13 @@
-// Shows the node's report. A browser prints a page's address, so that cannot hold the token which a reload needs.
+// Shows the node's report, or its log. A browser prints a page's address, so that cannot hold the token which a reload needs.
 
 import { credentials } from "../node.js";
+import { draft } from "../storage.js";
+
+const [isLog, since] = [location.pathname.endsWith("/log.html"), draft("log-since")];
 
 // The pages' policy lets no string become markup, so the browser parses the answer as it comes.
 const request = Object.assign(new XMLHttpRequest(), { responseType: "document" });
-request.open("GET", "/v1/report");
+request.open("GET", isLog ? `/v1/log?${new URLSearchParams(since ? { since } : {})}` : "/v1/report");
 for (const [name, value] of Object.entries(credentials())) request.setRequestHeader(name, value);
 request.addEventListener("loadend", () => {
   const { status, responseXML: report } = request;

@@ -1,17 +1,19 @@
 // The boards of crews and stations, and this desk's own name among them.
 
 import { badge } from "../cards.js";
-import { button, find, keyed, make, patch, setText } from "../dom.js";
+import { button, find, isolated, keyed, make, patch, setText } from "../dom.js";
 import { request } from "../node.js";
 import { PlaceField } from "../place.js";
 import { Field } from "../storage.js";
 import * as words from "../words.js";
 import { picking, placeHint } from "./dialogs.js";
 import { gatewayEntries } from "./gateway.js";
+import { cutOff, describeCut, linksOf, power } from "./network.js";
 import { credentials, crewStates, isDoubted, jobStates, trouble, whyUnsaved } from "./phrases.js";
 
 /**
  * @import { Alerts } from "../alerts.js"
+ * @import { Threads } from "../thread.js"
  * @import { Dialogs } from "./dialogs.js"
  * @import { Crew, Desk, Station } from "./shapes.js"
  */
@@ -29,7 +31,7 @@ export class Rosters {
   #desk = {};
   #page;
 
-  /** @param {{dialogs: Dialogs, alerts: Alerts, choose: (id: string) => void, refresh: () => void}} page */
+  /** @param {{dialogs: Dialogs, alerts: Alerts, threads: Threads, choose: (id: string) => void, refresh: () => void}} page */
   constructor(page) {
     this.#page = page;
     this.#name.addEventListener("input", () => page.dialogs.sheet.redraw());
@@ -40,7 +42,10 @@ export class Rosters {
   show(desk) {
     const { crews, stations, station } = (this.#desk = desk);
     patch(find("#crews ol", HTMLElement), crews.length > 0 ? crews.map((crew) => this.#crew(crew)) : [make("li", "empty", "No crew has signed on.")]);
-    patch(find("#stations ol", HTMLElement), [...gatewayEntries(desk.gateway), ...(stations.length > 0 ? stations.map((other) => this.#station(other)) : [make("li", "empty", "No station has been heard.")])]);
+    patch(find("#stations ol", HTMLElement), [
+      ...desk.network.cuts.map((cut) => make("li", "entry cut", `CUT: ${describeCut(desk, cut)}`)), ...gatewayEntries(desk.gateway),
+      ...(stations.length > 0 ? stations.map((other) => this.#station(desk, other)) : [make("li", "empty", "No station has been heard.")]),
+    ]);
     setText(find("#own-station", HTMLElement), station ? "This station's name and place…" : "Name this station…");
   }
 
@@ -54,19 +59,28 @@ export class Rosters {
         hint(`heard ${say.ago(quiet_s)}`, via && `via ${via}`, grid),
         keyed("jobs", make("p", "", ...jobs.map((job) => button(`${job.code} ${jobStates[job.state][1]}`, "link", () => this.#page.choose(job.call))),
           more_jobs ? make("span", "hint", `and ${say.number(more_jobs)} more`) : undefined)))),
-      jobs.length === 0 && this.#remover("crews", id, name)));
+      this.#writer(crew), jobs.length === 0 && this.#remover("crews", id, name)));
   }
 
-  /** @param {Station} station */
-  #station(station) {
-    const { id, name, kind, place, grid, verified, own, quiet_s = 0, silent, alarm } = station;
-    const wrong = trouble(station);
+  /** @param {Crew | Station} other */
+  #writer({ thread, name, role }) {
+    return thread !== undefined && Boolean(this.#desk.office) && role !== "revoked" && button("Write", "write", () => void this.#page.threads.open(thread, name));
+  }
+
+  /** @type {(desk: Desk, station: Station) => HTMLElement} */
+  #station(desk, station) {
+    const { id, name, kind, place, grid, verified, own, quiet_s = 0, silent, inside, counted_s = 0, battery_low, role, enrolled_as } = station;
+    const [beyond, { hears, sole }] = [cutOff(desk).has(id), linksOf(desk, station)];
+    const [wrong, alarm] = [[beyond && "cut off", trouble(station)].filter(Boolean).join(", "), beyond || station.alarm];
+    const vitals = hint(inside !== undefined && `${say.number(inside)} inside, counted ${say.ago(counted_s)}`, power(station), hears);
+    vitals.classList.toggle("warn", battery_low === true);
     return keyed(id, make("li", "entry",
       make("div", "",
         make("p", "", make("bdi", "name", name), ": ", make("strong", alarm ? "bad" : wrong ? "warn" : "good", wrong || "has every order")),
-        hint(kind, own ? "this desk" : `heard ${say.ago(quiet_s)}`, place, grid, !verified && id),
+        hint(kind, own ? "this desk" : `heard ${say.ago(quiet_s)}`, place, grid, !verified && (!role || isDoubted(station)) && id, !verified && enrolled_as && enrolled_as !== name && `enrolled as ${isolated(enrolled_as)}`, isDoubted(station) && (role === "revoked" ? "REVOKED" : "not enrolled")),
+        vitals, ...sole.map((text) => make("p", "hint warn", text)),
         verified && !own ? badge(verified) : undefined),
-      silent && this.#remover("stations", id, name)));
+      this.#writer(station), silent && this.#remover("stations", id, name)));
   }
 
   /** @type {(roster: "crews" | "stations", id: string, name: string) => HTMLElement} */

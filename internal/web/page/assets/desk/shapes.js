@@ -27,6 +27,7 @@
  *
  * @typedef {object} Crew
  * @property {string} id
+ * @property {string} [thread]
  * @property {string} name
  * @property {Role} [role]
  * @property {string} [enrolled_as]
@@ -53,6 +54,18 @@
  * @property {{topic: string, text: string, withdrawn?: boolean}[]} [lacks]
  * @property {number} [more_lacks]
  * @property {boolean} [alarm]
+ * @property {Role} [role]
+ * @property {string} [thread]
+ * @property {string} [enrolled_as]
+ * @property {"mains" | "battery"} [power]
+ * @property {number} [battery]
+ * @property {boolean} [battery_low]
+ * @property {number} [inside]
+ * @property {number} [counted_s]
+ * @property {number} [others]
+ *
+ * @typedef {{from: string, to: string, way: "direct" | "thin" | "gateway", state: "up" | "down" | "unknown", sole_for?: string[]}} Link
+ * @typedef {{links: Link[], beyond: string[], for_s: number, people?: number, others?: number, crews?: string[]}} Cut
  *
  * @typedef {object} Order
  * @property {string} topic
@@ -79,6 +92,9 @@
  * @property {Station[]} stations
  * @property {Crew[]} crews
  * @property {Order[]} orders
+ * @property {{links: Link[], cuts: Cut[]}} network
+ * @property {{at: Place, quiet_s: number}[]} ground
+ * @property {import("../thread.js").Thread[]} threads
  * @property {import("./gateway.js").Gateway} [gateway] this node's own
  * @property {{call: string, code: string, from: string}[]} [returned]
  * @property {Member[]} [over_ration]

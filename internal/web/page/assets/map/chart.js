@@ -84,8 +84,8 @@ export class Chart {
 
   /** @param {boolean} closely or it moves only for a mark that is out of view. One slip of a digit must not shrink the county to a dot. */
   #follow(closely) {
-    const within = this.#bounds ? this.#marks.getFeaturesInExtent(this.#bounds) : [];
-    const extents = (within.length > 0 ? within : this.#marks.getFeatures()).map((feature) => feature.getGeometry()?.getExtent() ?? []);
+    const [within = [], anywhere = []] = [this.#bounds ? this.#marks.getFeaturesInExtent(this.#bounds) : [], this.#marks.getFeatures()].map((some) => some.filter((feature) => !feature.get("aside")));
+    const extents = (within.length > 0 ? within : anywhere).map((feature) => feature.getGeometry()?.getExtent() ?? []);
     const all = extents.length > 0 ? extents.reduce(extend, createEmpty()) : this.#bounds;
     if (all && !this.#placed && this.#map.getSize()?.[1] && (closely || !containsExtent(this.#view.calculateExtent(), all))) this.#view.fit(all, fitting);
   }
@@ -102,7 +102,7 @@ export class Chart {
     const drawing = JSON.stringify(marks);
     if (drawing === this.#drawn) return;
     this.#drawn = drawing;
-    const first = this.#marks.isEmpty();
+    const first = this.#marks.getFeatures().every((feature) => feature.get("aside"));
     this.#marks.clear(true);
     this.#marks.addFeatures(marks.filter(({ places }) => places.length > 0).map(drawn));
     this.#follow(first);

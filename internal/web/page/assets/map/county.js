@@ -4,14 +4,15 @@ import { find, setText } from "../dom.js";
 import { request } from "../node.js";
 import { say } from "../words.js";
 import { LazyMap } from "./lazy.js";
+import { groundMarks, networkMarks } from "./network.js";
 
 /**
  * @import { Answer, Place } from "../node.js"
- * @import { Crew, Order, Stage, Station } from "../desk/shapes.js"
+ * @import { Crew, Desk, Order, Stage, Station } from "../desk/shapes.js"
  * @import { Mark } from "./marks.js"
  *
  * @typedef {{total: number, pins: {id: string, code: string, at: Place, danger?: string, moved?: boolean, practice?: boolean, stage: Stage}[]}} Pins
- * @typedef {{crews: Crew[], stations: Station[], orders: Pick<Order, "outlines">[]}} Forces
+ * @typedef {{crews: Crew[], stations: Station[], orders: Pick<Order, "outlines">[]} & Partial<Pick<Desk, "network" | "ground">>} Forces
  */
 
 /** @param {Place} [at] */
@@ -30,11 +31,13 @@ export class CountyMap extends LazyMap {
    * @param {Forces} forces
    * @param {Place[]} [chosen] a place to ring, or the corners of an area
    */
-  show({ crews, stations, orders }, chosen = []) {
+  show({ crews, stations, orders, network = { links: [], cuts: [] }, ground = [] }, chosen = []) {
+    const beyond = network.cuts.flatMap((cut) => cut.beyond);
     /** @type {Mark[][]} */
     const groups = [
       orders.flatMap(({ outlines = [] }) => outlines.map((places) => ({ kind: "order", places }))),
-      stations.map(({ name, at, alarm }) => ({ kind: alarm ? "silent" : "station", places: placed(at), label: name })),
+      groundMarks(ground), networkMarks(stations, network),
+      stations.map(({ id, name, at, alarm }) => ({ kind: alarm || beyond.includes(id) ? "silent" : "station", places: placed(at), label: name })),
       crews.filter(({ state, role }) => state !== "off" && role !== "revoked")
         .map(({ name, role, at }) => ({ kind: "crew", places: placed(at), label: role === "neighbour" ? `${say.enrol.roles.neighbour} “${name}”` : name })),
       [{ kind: "chosen", places: chosen }],
