@@ -21,6 +21,18 @@ A model that tried `d15e774e` as a county sent "212 inside, need 40 cots and ins
 
 The index files each sender's part of a thread by itself, so no stranger can push a line out of the 200 that are looked at, and nothing is filed again when a grant or a trusted key changes. A list opens only unread lines.
 
+## Cost
+
+`go test ./rescue -run - -bench Threads -benchtime 5x`, once, on a 32-core VM at load 115. The desk has 150 threads of 100 sealed lines each, and a tenth have something unread.
+
+| | |
+| --- | --- |
+| The list, which the desk's screen asks for each second | 109 ms |
+| A thread's latest 50 lines | 10 ms |
+| A log of 10,000 lines | 1.4 s, mostly to open them |
+
+The list looks up the receipts of each sender's latest 200 lines, so it stops growing there. Keeping each thread's counts until its next word would spare nearly all of it, and has not been tried.
+
 ## Wrong guesses
 
 | guess | what happened |
