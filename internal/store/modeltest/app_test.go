@@ -59,6 +59,7 @@ func (l *life) take(most int) {
 		if l.counts["receipt refused"]++; !l.disturbed {
 			l.fail("the receipt is refused, with no damage and no restore")
 		}
+		l.excuse(receiptRefused)
 		l.resume()
 		return
 	}
@@ -209,7 +210,8 @@ func (l *life) checkBatch(batch inbox.Batch, to inbox.Cursor) {
 		switch {
 		case len(left) > 0 && left[0].Key == e.m.Key && (!e.replaced || l.latest(e.m.ID).at >= to):
 			// Nothing can tell a twin whose first key is forgotten from a new message.
-			if has && (first.key == e.m.Key || !forgotten.Has(first.key)) && !l.listedUnderAForgottenKey(e, first) {
+			if has && !l.excuseIf(first.key != e.m.Key && forgotten.Has(first.key), twinOfAForgottenKey) &&
+				!l.excuseIf(l.listedUnderAForgottenKey(e, first), twinOfAListedKey) {
 				l.fail("%s is handed over twice, now at %d", name(e.m), e.at)
 			} else if !bytes.Equal(left[0].Raw, e.m.Raw) {
 				l.fail("%s is handed over altered", name(e.m))
@@ -234,6 +236,7 @@ func (l *life) checkBatch(batch inbox.Batch, to inbox.Cursor) {
 		l.fail("%s is handed over out of its place", name(left[0]))
 	}
 	excused := min(max(givenUp.least-batch.GivenUp, 0), a.vague)
+	l.excuseIf(excused > 0, tooFewGivenUp)
 	if a.vague -= excused; !givenUp.allow(batch.GivenUp + excused) {
 		l.fail("the batch has given_up %d, want %v", batch.GivenUp, givenUp)
 	} else if givenUp.least == givenUp.most && batch.GivenUp > 0 {

@@ -55,7 +55,7 @@ func (l *life) checkReturn(m *message.Message) {
 		l.fail("%s is in history, and was never written", name(m))
 	}
 	l.counts["message taken back"]++
-	l.noteRestart()
+	l.noteMixed()
 }
 
 func (l *life) arrive(e entry) {
@@ -64,9 +64,15 @@ func (l *life) arrive(e entry) {
 	}
 	if l.arrived[e.m.ID] {
 		if first := l.latest(e.m.ID); first != nil {
-			first.exposed = first.exposed || first.restarted // checkHistory sees that it had been given up
-			if first.replaced, e.again = true, l.store.Outlook().Forgotten.Has(first.m.Key); !first.exposed && !e.again {
+			switch first.replaced, e.again = true, l.store.Outlook().Forgotten.Has(first.m.Key); {
+			case first.exposed || e.again:
+			case !first.mixed:
 				l.fail("%s is in history at %d and at %d", name(e.m), first.at, e.at)
+			case l.accepts(*first):
+				l.fail("%s comes again at %d, and a follower that had it at %d may go on", name(e.m), e.at, first.at)
+			default:
+				l.excuse(cameAgain)
+				first.exposed = true // checkHistory sees that it had been given up
 			}
 		}
 	}
@@ -85,7 +91,7 @@ func (l *life) arrive(e entry) {
 
 // checkStart compares the end of history with what was synced, and learns what else has survived.
 func (l *life) checkStart() {
-	l.noteRestart()
+	l.noteMixed()
 	from, end := l.durable, l.store.End()
 	if at := l.after(from - min(from, 1)); l.shaken || l.unseenTo > 0 || at < len(l.history) && l.history[at].exposed {
 		from = 0
@@ -108,6 +114,7 @@ func (l *life) checkStart() {
 		if !e.exposed || e.spared && !l.keysHarmed {
 			l.fail("history was synced up to %d, and has lost the entry at %d", l.end(), e.at)
 		}
+		l.excuse(endLost)
 	}
 	l.cutBack(l.durable)
 	unseen := func(count int, to inbox.Cursor) {
@@ -157,7 +164,7 @@ func (l *life) agreed(found []store.Entry, end inbox.Cursor) inbox.Cursor {
 
 // giveCursors notes the cursors that readers may have from now on.
 func (l *life) giveCursors() {
-	l.noteRestart()
+	l.noteMixed()
 	for i := l.after(l.durable) - 1; i >= 0 && l.history[i].check == 0; i-- {
 		e := &l.history[i]
 		if e.check, _ = l.store.Starts().Before(e.next); e.m != nil {
@@ -270,10 +277,10 @@ func (l *life) checkAbsent(e entry) {
 		l.fail("%s at %d is gone, though the disk has had room since before it came", name(e.m), e.at)
 	case e.spared && !l.keysHarmed && !l.had(e.m.Key) && !l.store.Outlook().Forgotten.Has(e.m.Key):
 		l.fail("%s at %d is lost, though the damage had missed it", name(e.m), e.at)
-	case l.mayBeLost(e):
+	case l.excuseIf(l.mayBeLost(e), othersLost):
 	case l.isOwn(e.m):
 		l.fail("the own message %s at %d is given up", name(e.m), e.at)
-	case sortOf(e.m.Body()) == order && !l.crowded && !e.uncopied:
+	case sortOf(e.m.Body()) == order && !l.crowded && !l.excuseIf(e.uncopied, orderUncopied):
 		l.fail("the order %s at %d is given up", name(e.m), e.at)
 	}
 }
@@ -285,18 +292,25 @@ func (l *life) isBackAsTwin(e entry) bool {
 	})
 }
 
+// accepts reports whether a follower may go on from the cursor that it was given after an entry.
+func (l *life) accepts(e entry) bool {
+	check, _ := l.store.Starts().Before(e.next)
+	return check == e.check
+}
+
 func (l *life) checkCursors(held map[inbox.Cursor]store.Entry) {
-	accepts := func(e entry) bool {
-		check, _ := l.store.Starts().Before(e.next)
-		return check == e.check
-	}
+	earlierStands := false // followers start over all at once
 	for _, e := range l.history[:l.after(l.durable)] {
-		if !e.exposed && !e.restarted && !accepts(e) {
+		switch {
+		case l.accepts(e):
+			earlierStands = earlierStands || !e.exposed
+		case l.excuseIf(e.exposed, cursorAfterDamage):
+		case !l.excuseIf(e.mixed && !earlierStands, cursorOfAMixture):
 			l.fail("the good cursor %d is refused", e.next)
 		}
 	}
 	for _, e := range l.cursors {
-		if got, is := held[e.next]; !accepts(e) {
+		if got, is := held[e.next]; !l.accepts(e) {
 			l.counts["cursor refused"]++
 		} else if e.next > l.durable || is && got.Message.Key != e.m.Key {
 			l.fail("the cursor %d of another history is accepted", e.next)
@@ -397,12 +411,15 @@ func (l *life) checkLimit() {
 		peak = l.size()
 	}
 	if l.wasLarger { // to forget, it must rewrite files of keys that were made for a higher limit
-		peak -= l.disk.bytesOf("keys.")
+		keys := l.disk.bytesOf("keys.")
+		l.excuseIf(peak > l.limit && peak-keys <= l.limit, keysOverTheLimit)
+		peak -= keys
 	}
 	// A disk that fails keeps the store from giving files up, and an SOS or a mark comes before the limit.
 	if l.withinLimit = peak <= l.limit; !l.withinLimit && (time.Since(l.disk.failedAt) > lately || time.Since(l.insistedAt) > lately) {
 		l.fail("the folder takes %d, over its limit of %d, with %d of its own", peak, l.limit, l.ownBytes())
 	}
+	l.excuseIf(!l.withinLimit, overTheLimit)
 }
 
 // checkRefusal takes an own SOS that a disk which works has not saved.
@@ -417,7 +434,8 @@ func (l *life) checkRefusal(err error) {
 	full := (l.disk.Greedy || stays+slack > l.disk.Capacity) && l.disk.bytesOf("reserve") <= marksReserve
 	// A folder that a restore has left with no blank file, or that has turned them all into files which must stay, can make none.
 	noInodes := l.disk.Inodes != 0 && (l.pinned || l.disk.Inodes < l.disk.stayingFiles()+4)
-	forced := full || noInodes || l.limit > 0 && kept+slack > l.limit/8*7
+	forced := l.excuseIf(l.limit > 0 && kept+slack > l.limit/8*7, refusedAtTheLimit) ||
+		l.excuseIf(full, refusedOnAFullDisk) || l.excuseIf(noInodes, refusedWithNoInodes)
 	if l.counts["SOS refused"]++; !forced || !errors.Is(err, inbox.ErrDiskFull) {
 		l.fail("an SOS is refused, though only %d of %d bytes must stay, on a disk of %d: %v", stays, l.disk.Used(), l.disk.Capacity, err)
 	}
@@ -443,7 +461,7 @@ func (l *life) checkRecovered() {
 		}
 		l.disk.set(func() { l.withinLimit, l.disk.Peak = true, 0 })
 	}
-	if l.noteCrowding(); !l.crowded {
+	if l.noteCrowding(); !l.excuseIf(l.crowded, tooCrowdedToCheck) {
 		if err := l.send(l.compose(l.own, message.SOS, l.clock(), leastBody, plain)); err != nil {
 			l.fail("a node that has recovered refuses an SOS: %v", err)
 		}
@@ -465,7 +483,7 @@ func (l *life) checkCatchUp() {
 			l.await("a catch-up", func() bool { l.noteCrowding(); return l.crowded || !l.offer(m, true) })
 		}
 	}
-	if l.noteCrowding(); l.crowded {
+	if l.noteCrowding(); l.excuseIf(l.crowded, tooCrowdedToCheck) {
 		return
 	}
 	l.awaitBatch()
@@ -473,6 +491,7 @@ func (l *life) checkCatchUp() {
 		if l.drain(); errors.Is(l.app.err, inbox.ErrNothingNew) {
 			break
 		} else if l.limit > 0 && int64(len(l.app.ids)) > l.limit/limitPerID && errors.Is(l.app.err, inbox.ErrDiskFull) {
+			l.excuse(resumeTooLong)
 			return
 		} else if time.Since(began) > patience {
 			l.fail("the inbox stays shut: %v", l.app.err)
@@ -489,4 +508,5 @@ func (l *life) checkCatchUp() {
 	if l.counts["catch-up"]++; len(silent) > l.mostUnseen() {
 		l.fail("%d messages, such as %s, were neither handed over nor reported", len(silent), name(silent[0]))
 	}
+	l.excuseIf(len(silent) > 0, neverReported)
 }

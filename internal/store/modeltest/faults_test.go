@@ -202,7 +202,7 @@ func (l *life) damage(dead bool) {
 	// What a torn write has left in another file of own messages is no second copy.
 	left := l.disk.readable(func(other string) bool { return other == file || !hasOwn(other) })
 	l.saved = slices.DeleteFunc(l.saved, func(m *message.Message) bool {
-		return hasOwn(file) && bytes.Contains(sound, m.Raw) && !bytes.Contains(left, m.Raw)
+		return l.excuseIf(hasOwn(file) && bytes.Contains(sound, m.Raw) && !bytes.Contains(left, m.Raw), savedDestroyed)
 	})
 }
 
@@ -241,6 +241,13 @@ func (l *life) spare(file string, sound []byte, at int) {
 
 // harm follows the destruction of some bytes. A saved message is still owed if any file has it.
 func (l *life) harm() {
+	had := len(l.saved)
+	l.hide()
+	l.excuseIf(len(l.saved) < had, savedDestroyed)
+}
+
+// hide is harm for bytes that will be back, when their messages are owed again.
+func (l *life) hide() {
 	left := l.disk.readable(func(string) bool { return true })
 	l.saved = slices.DeleteFunc(l.saved, func(m *message.Message) bool { return !bytes.Contains(left, m.Raw) })
 	l.harmed, l.shaken, l.disturbed = true, true, true
@@ -298,18 +305,20 @@ func (l *life) copySome(count int) {
 	}
 	if len(b.left) == 0 {
 		if b.admit(l.model); b.lacksOwn {
-			b.dropUncopied()
+			l.excuseIf(b.dropUncopied(), savedUncopied)
 		}
 		l.backups, l.copying = append(l.backups, b), nil
 	}
 }
 
-func (b *backup) dropUncopied() {
+func (b *backup) dropUncopied() (some bool) {
+	had := len(b.saved)
 	var all []byte
 	for _, name := range b.files.Names() {
 		all = append(all, b.files.Bytes(name)...)
 	}
 	b.saved = slices.DeleteFunc(b.saved, func(m *message.Message) bool { return !bytes.Contains(all, m.Raw) })
+	return len(b.saved) < had
 }
 
 func (l *life) finishCopy() {

@@ -102,3 +102,6 @@ func TestStaleSendersOfAnUnpackedBackupLetNothingBeHandedOverTwice(t *testing.T)
 func TestSOSWaitsForTheSealsThatHaveTakenItsRoom(t *testing.T) {
 	runUpgradedLife(t, 5900968, false)
 }
+
+// A pack still has files of another history at a second start, whose higher limit has room for their replies.
+func TestFollowersMayStartOverForAnotherHistorysFilesInAPack(t *testing.T) { runLocalLife(t, 81002004) }

@@ -32,12 +32,13 @@ var (
 
 // life is one seed's world.
 type life struct {
-	t      *testing.T
-	seed   uint64
-	random *rand.Rand
-	began  time.Time
-	story  story
-	counts counts
+	t       *testing.T
+	seed    uint64
+	random  *rand.Rand
+	began   time.Time
+	story   story
+	counts  counts
+	excused map[excuse]bool
 
 	knownFault string // part of a failure's words. That failure ends the life, and becomes its symptom
 	symptom    error
@@ -77,6 +78,7 @@ type life struct {
 	crowded              bool // own messages have taken half of a limit
 	withinLimit          bool // the folder has met its limit, and must keep to it
 	wasLarger            bool // its limit
+	inheritedGaps        bool // an earlier release had given messages up
 	everShort            bool // it has had a limit, or a full disk
 	quiet                bool // the node has recovered, and nothing is going wrong
 }
@@ -162,6 +164,7 @@ func runLifeFrom(t *testing.T, seed uint64, earlier *samples.Sample, local bool,
 
 func newLife(seed uint64, local bool) *life {
 	l := &life{seed: seed, local: local, random: rand.New(rand.NewPCG(seed, 0)), counts: counts{}, arrived: map[message.ID]bool{}}
+	l.excused = map[excuse]bool{}
 	l.known, l.strays, l.regained = map[message.Key]bool{}, map[message.Key]bool{}, map[message.Key]bool{}
 	l.byKey, l.missed, l.passed = map[message.Key]*message.Message{}, map[message.Key]bool{}, map[message.Key]bool{}
 	l.app.has, l.app.told, l.places = map[message.ID]got{}, map[message.ID]bool{}, map[message.ID][]inbox.Cursor{}
@@ -209,10 +212,7 @@ func seedCount() uint64 {
 }
 
 func TestLivesKeepEveryPromise(t *testing.T) {
-	all := counts{}
-	for seed := range seedCount() {
-		all.add(runLife(t, *firstSeed+seed).counts)
-	}
+	all := runLives(t, plainWorld, seedCount(), func(seed uint64) *life { return runLife(t, seed) })
 	for _, what := range slices.Sorted(maps.Keys(all)) {
 		t.Logf("%9d %s", all[what], what)
 	}
@@ -228,10 +228,7 @@ func TestLivesKeepEveryPromise(t *testing.T) {
 }
 
 func TestLivesOnADiskOfBlocksKeepEveryPromise(t *testing.T) {
-	all := counts{}
-	for seed := range seedCount() {
-		all.add(runLocalLife(t, *firstSeed+seed).counts)
-	}
+	all := runLives(t, blocksWorld, seedCount(), func(seed uint64) *life { return runLocalLife(t, seed) })
 	for _, what := range []string{"missing file", "failed stat", "sync of an unwritable file", "no inodes", "claim granted", "pack"} {
 		if all[what] == 0 && seedCount() >= enoughSeeds {
 			t.Errorf("no life had any %q", what)

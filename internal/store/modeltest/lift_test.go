@@ -36,7 +36,7 @@ func (l *life) allowForLifts(owed *model) bool {
 	if l.disk.set(func() { lifted = l.disk.lifted }); lifted == nil {
 		return false
 	}
-	l.counts["log left in memory"]++
+	l.excuse(logInMemory)
 	before := slices.Clone(owed.history)
 	owed.expose()
 	for i, e := range before {

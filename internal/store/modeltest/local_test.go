@@ -45,14 +45,14 @@ func (l *life) overlookFiles() {
 		}
 	}
 	l.note("away are %v", slices.Sorted(maps.Keys(away)))
-	l.harm()
+	l.hide()
 	l.start()
 	l.run(l.upTo(pick(l, time.Second, time.Minute)))
 	l.disk.set(func() { l.disk.Capacity, l.disk.Inodes = max(l.disk.Capacity, roomyDisk), 0 })
 	for text, data := range away {
 		l.disk.Put(text, data)
 	}
-	l.harm()
+	l.hide()
 	l.saved, l.withinLimit = saved, false
 	l.makeRoom()
 	l.run(140 * time.Second)

@@ -17,13 +17,13 @@ type entry struct {
 	// be lost, as long as the store denies having it.
 	exposed bool
 	// spared says that this was one fault, which missed it or left it another copy. So it may only be given up.
-	spared    bool
-	roomy     int  // the shortages that were over when it came, or zero
-	gone      bool // an earlier release had given it up, so it has no message
-	again     bool // its id had come before, and was forgotten
-	replaced  bool // its id has come again since
-	restarted bool // its cursor is refused, since a restore has brought back what had been given up
-	uncopied  bool // a running copy has missed the file that was only for it
+	spared   bool
+	roomy    int  // the shortages that were over when it came, or zero
+	gone     bool // an earlier release had given it up, so it has no message
+	again    bool // its id had come before, and was forgotten
+	replaced bool // its id has come again since
+	mixed    bool // its cursor was given before the files of a restore had gone; see noteMixed
+	uncopied bool // a running copy has missed the file that was only for it
 }
 
 // model is what a folder owes. It knows nothing of files.

@@ -118,7 +118,7 @@ func (l *life) react() bool {
 		l.keeper.Written()
 	}
 	l.keeper.Flush(time.Since(l.began))
-	l.noteRestart()
+	l.noteMixed()
 	l.checkLimit()
 	return !l.disk.off()
 }

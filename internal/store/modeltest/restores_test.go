@@ -13,6 +13,7 @@ import (
 	"floodlight.example/floodlight/internal/store"
 	archive "floodlight.example/floodlight/internal/store/backup"
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/pack"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
@@ -25,10 +26,7 @@ var restoreSteps = []step{
 }
 
 func TestLivesWithRealRestoresKeepEveryPromise(t *testing.T) {
-	all := counts{}
-	for seed := range (seedCount() + 1) / 2 {
-		all.add(runLifeFrom(t, *firstSeed+seed, nil, false, restoreSteps...).counts)
-	}
+	all := runLives(t, restoresWorld, (seedCount()+1)/2, func(seed uint64) *life { return runLifeFrom(t, seed, nil, false, restoreSteps...) })
 	for _, what := range []string{"message kept by a restore", "forgotten message kept by a restore", "message forced out of a restore"} {
 		if t.Logf("%9d %s", all[what], what); all[what] == 0 && seedCount() >= enoughSeeds {
 			t.Errorf("no life had any %q", what)
@@ -165,7 +163,8 @@ func (l *life) checkRestored(ours, theirs side) {
 			l.counts["message kept by a restore"]++
 		case l.isOwn(m):
 			l.fail("a restore has lost the %s's own message %s", whose, name(m))
-		case whose == "backup" && !ours.since[message.SOS].IsZero() && (l.wrongClocks || !timeOf(m).After(ours.since[m.Kind()])): // its end may have gone
+		case whose == "backup" && !ours.since[message.SOS].IsZero() && (l.wrongClocks || !timeOf(m).After(ours.since[m.Kind()])):
+			l.excuse(olderNotRestored) // its end may have gone
 		case roomy:
 			l.fail("a restore has lost the %s's message %s at %d, with room for all (forgotten: %v, known: %v)", whose, name(m), e.At, forgotten.Has(m.Key), l.store.Has(m.Key))
 		case ours.latest(m.ID) == nil && theirs.latest(m.ID) == nil: // it was never synced, and comes back only if there is room
@@ -179,7 +178,7 @@ func (l *life) checkRestored(ours, theirs side) {
 
 func timeOf(m *message.Message) time.Time { return time.Unix(int64(m.Key.UnixSeconds()), 0) }
 
-// noteMixture lists the sign of a restore, and the files of another history, before a start.
+// noteMixture lists the sign of a restore, and the files and packs of another history, before a start.
 func (l *life) noteMixture() {
 	var heads []format.Head
 	for _, file := range []string{format.HeadName, format.SpareHeadName} {
@@ -188,28 +187,28 @@ func (l *life) noteMixture() {
 		}
 	}
 	for _, file := range l.disk.Names() {
-		name, is := format.ParseName(file)
-		if file == format.RestoredName || is && len(heads) > 0 && heads[0].Rank(name) < 0 {
+		var members []pack.Member
+		if name, is := format.ParseName(file); is {
+			members = []pack.Member{{Name: name}}
+		} else if data := l.disk.Bytes(file); pack.IsName(file) {
+			members, _ = pack.Members(bytes.NewReader(data), int64(len(data)))
+		}
+		foreign := len(heads) > 0 && slices.ContainsFunc(members, func(m pack.Member) bool { return heads[0].Rank(m.Name) < 0 })
+		if file == format.RestoredName || foreign {
 			l.mixture = append(l.mixture, file)
 		}
 	}
 }
 
-// noteRestart allows the store to refuse all earlier cursors until those files have gone, since it may bring back what
-// history had given up. That excuses no loss.
-func (l *life) noteRestart() {
+// noteMixed marks the cursors that are given before those files have gone. They may be refused if the files can bring a
+// message again: history may have given some up, or one is the node's own. That excuses no loss.
+func (l *life) noteMixed() {
 	if len(l.mixture) == 0 {
 		return
 	}
-	given := l.history[:l.after(l.durable)]
-	for _, e := range slices.Backward(given) {
-		if !e.exposed && !e.restarted && e.check != 0 {
-			if check, _ := l.store.Starts().Before(e.next); check != e.check {
-				for i := range given {
-					given[i].restarted = true
-				}
-			}
-			break
+	if l.everShort || l.inheritedGaps || slices.ContainsFunc(l.mixture, hasOwn) {
+		for i := range l.after(l.durable) {
+			l.history[i].mixed = true
 		}
 	}
 	names := l.disk.Names()

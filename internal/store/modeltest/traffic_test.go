@@ -236,6 +236,8 @@ func (l *life) send(m *message.Message) error {
 	}
 	if l.unsaved = append(l.unsaved, m); sound && m.Kind() == message.SOS {
 		l.checkRefusal(err)
+	} else if m.Kind() == message.SOS && !l.disk.off() {
+		l.excuse(refusedOnAFailingDisk)
 	}
 	return err
 }

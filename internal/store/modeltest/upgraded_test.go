@@ -13,21 +13,21 @@ import (
 	"floodlight.example/floodlight/internal/store/released/samples"
 )
 
-func TestLivesOfUpgradedFoldersKeepEveryPromise(t *testing.T) { runUpgradedLives(t, false, 2) }
+func TestLivesOfUpgradedFoldersKeepEveryPromise(t *testing.T) { runUpgradedLives(t, upgradedWorld, 2) }
 
-func TestLivesOfUpgradedFullFoldersKeepEveryPromise(t *testing.T) { runUpgradedLives(t, true, 4) }
-
-// runUpgradedLives takes one in so many of the usual seeds. Of what a full folder had given up, the model knows only the count.
-func runUpgradedLives(t *testing.T, full bool, oneIn uint64) {
-	for i := range (seedCount() + oneIn - 1) / oneIn {
-		runUpgradedLife(t, *firstSeed+i, full)
-	}
+func TestLivesOfUpgradedFullFoldersKeepEveryPromise(t *testing.T) {
+	runUpgradedLives(t, upgradedFullWorld, 4)
 }
 
-func runUpgradedLife(t *testing.T, seed uint64, full bool) {
+// runUpgradedLives takes one in so many of the usual seeds. Of what a full folder had given up, the model knows only the count.
+func runUpgradedLives(t *testing.T, in world, oneIn uint64) {
+	runLives(t, in, (seedCount()+oneIn-1)/oneIn, func(seed uint64) *life { return runUpgradedLife(t, seed, in == upgradedFullWorld) })
+}
+
+func runUpgradedLife(t *testing.T, seed uint64, full bool) *life {
 	all := samples.All()
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(name string) bool { return all[name].GivenUp > 0 != full })
-	runLifeFrom(t, seed, all[names[seed%uint64(len(names))]], false)
+	return runLifeFrom(t, seed, all[names[seed%uint64(len(names))]], false)
 }
 
 // inherit puts an earlier release's files in the folder, for the first start to upgrade. That then owes what the
@@ -60,6 +60,7 @@ func (l *life) inherit(sample *samples.Sample) {
 		}
 	}
 	l.durable, l.app.receipt, l.app.at = l.end(), copied.Mark().Receipt, copied.Mark().Cursor
+	l.inheritedGaps = sample.GivenUp > 0
 	l.withinLimit, l.wasLarger, l.crashes = false, true, l.oneIn(2)
 	time.Sleep(time.Until(time.Unix(int64(entries[0].Message.Key.UnixSeconds()), 0)))
 }
