@@ -111,10 +111,8 @@ func (s *finder) refile(old overlookedFile) {
 		return
 	}
 	s.aside(relisting, func() (err error) {
-		w := segment.NewWriter(folder, made.Name)
-		w.Add(made.order.Record)
-		made.File, err = w.Finish(nil)
-		return errors.Join(err, folder.Sync())
+		made.File, err = made.write(folder)
+		return err
 	}, func(err error) {
 		if err == nil {
 			s.takeIn(made)
@@ -123,6 +121,33 @@ func (s *finder) refile(old overlookedFile) {
 			}
 		}
 	})
+}
+
+// write durably makes the file of an order.
+func (f overlookedFile) write(folder vfs.Folder) (segment.File, error) {
+	w := segment.NewWriter(folder, f.Name)
+	w.Add(f.order.Record)
+	made, err := w.Finish(nil)
+	return made, errors.Join(err, folder.Sync())
+}
+
+// refileAtStart does that for the orphans among foreign files, whose messages would otherwise pass for repeats.
+// With ample room, one that history does not hold is left to come again, so that followers get it.
+func (s *finder) refileAtStart(foreign []segment.File, ample bool) {
+	for _, old := range foreign {
+		if g := s.closedStock(old.Segment); old.Shelf != format.Order || g == nil || !g.sealed || !g.Has(old.Extra) || g.order(old.Extra) != nil {
+			continue
+		}
+		f, err := examine(s.folder, old.Name)
+		if err != nil || !s.isOrphan(f) || ample && !s.Holds(f.order.Message.Key) {
+			continue
+		}
+		f.Start = s.named
+		if f.File, err = f.write(s.folder); err == nil {
+			s.place(f)
+			s.reshaped()
+		}
+	}
 }
 
 // closedStock is nil for the open segment, and one that the store knows no more of.

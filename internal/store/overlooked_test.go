@@ -8,6 +8,7 @@ import (
 
 	"floodlight.example/floodlight/internal/mesh/message"
 	"floodlight.example/floodlight/internal/store/format"
+	"floodlight.example/floodlight/internal/store/segment"
 	"floodlight.example/floodlight/internal/store/vfs/memfs"
 )
 
@@ -226,4 +227,37 @@ func TestOverlookedOrderOfAnIdleStartComesBack(t *testing.T) {
 	checkHolds(t, s, []*message.Message{order})
 	must(t, s.Close())
 	checkHolds(t, open(), []*message.Message{order})
+}
+
+// The backup's head lacks the start that had mended the order's file.
+func TestOrderStaysThoughAnUnpackedHeadDoesNotLeadToItsFile(t *testing.T) {
+	t.Parallel()
+	for _, others := range []int{0, 6000} { // which push out its other copies, and leave no room for it to come again
+		order, folder := deskOrder(1), flooded()
+		open := func() *Store {
+			s, err := OpenFolder(folder, Options{MaxBytes: 300 << 10, Orders: bySize(orderBytes)})
+			must(t, err)
+			return s
+		}
+		p := newPhone(t, open())
+		p.endure(append([]*message.Message{order}, othersOf(flood(others, 200, 200))...), 7)
+		must(t, p.store.Close())
+		old := p.store.segments[0].part(format.Order).File
+		w := segment.NewWriter(folder, format.Name{Shelf: format.Order, Start: format.NewID(), Segment: old.Segment, Extra: old.Extra})
+		for r := range (&segment.Reader{Folder: folder}).Records(old, 0) {
+			w.Add(r)
+		}
+		_, err := w.Finish(nil)
+		must(t, err)
+		folder.Delete(old.String())
+		for start := range 3 {
+			p.start(open())
+			p.endure(othersOf(course(start+1, 600)), 7)
+			if keys, _, _ := p.store.Orders(0); !slices.Contains(keys, order.Key) || len(filesOn(folder, format.Order)) != 1 {
+				t.Fatalf("among %d, the order is not listed, or not once among %q", others, filesOn(folder, format.Order))
+			}
+			checkHolds(t, p.store, []*message.Message{order})
+			must(t, p.store.Close())
+		}
+	}
 }

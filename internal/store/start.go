@@ -344,6 +344,7 @@ func (s *starter) resume(foreign []segment.File) {
 		s.headDue, s.failures, s.syncsFull = true, 1, vfs.IsFull(err)
 	} else {
 		s.headDue, s.cutsUnsaid, s.packer.packsSaid = false, false, s.head.Packed
+		s.finder.refileAtStart(foreign, s.adopter.roomForAllStrays(&stray{foreign: true}))
 	}
 	if s.foreseeShedding(); s.restless {
 		_ = s.syncer.syncNow() // which is logged, and tried again
