@@ -11,10 +11,10 @@ import (
 // A change to the store's calls on the disk gives a seed another life. If one of these stops showing its fault after
 // such a change, the fault may still be there: run fresh lives, and pin one that shows it.
 
-func showsInLife(t *testing.T, l *life, fault string) {
+func showsInLife(t *testing.T, l *life, fault string, more ...step) {
 	t.Helper()
 	l.knownFault = fault
-	knownbug.Shows(t, l.play(t, nil, nil).symptom)
+	knownbug.Shows(t, l.play(t, nil, more).symptom)
 }
 
 func TestKnownBugTinyFolderPassesItsLimitAtAStartAfterFailedSeals(t *testing.T) {
@@ -47,4 +47,23 @@ func TestKnownBugBatchCountsOneTooManyAsGivenUpAfterRestoresAndDamage(t *testing
 // A dead sector takes the last copy. The model takes what a cleared reserve has left behind for a second one.
 func TestKnownBugModelTakesAClearedReserveForASecondCopy(t *testing.T) {
 	showsInLife(t, newLife(72100831, true), "is lost")
+}
+
+// The only logs left are the second copies of a file with a dead sector, on a disk that a quota has filled.
+func TestKnownBugSOSWaitsForALogThatADeadSectorKeeps(t *testing.T) {
+	showsInLife(t, newLife(82001249, false), "told for ever to wait", restoreSteps...)
+}
+
+// A start had written the message off after reads that failed. One with room takes it back, and a small folder does not.
+func TestKnownBugRestoreOntoASmallFolderLeavesOutAMessageThatWasWrittenOff(t *testing.T) {
+	showsInLife(t, newLife(82002129, false), "says that it has all since", restoreSteps...)
+}
+
+// After restores, a message is fetched again to a place that the model takes to have had no arrival.
+func TestKnownBugModelAndStoreDisagreeOnThePlaceOfAMessageThatIsBack(t *testing.T) {
+	showsInLife(t, newLife(82003331, false), "never arrived there", restoreSteps...)
+}
+
+func TestKnownBugTinyFolderTakesOneBlockTooMany(t *testing.T) {
+	showsInLife(t, newLife(81002841, true), "blocks, with a limit")
 }
