@@ -237,3 +237,17 @@ func TestSOSIsTriedAgainIfItFailsWithASyncThatBeganWithoutIt(t *testing.T) {
 		t.Errorf("the SOS fails with %v, though there are files to give up", err)
 	}
 }
+
+// A file that went on across segments would be put back to what the copy had.
+func TestRunningCopyThatIsUnpackedOverAFullFolderCostsNoLaterSegmentsOwnMessage(t *testing.T) {
+	t.Parallel()
+	own, folder := ownSOS(0, 120), inBlocks(flooded())
+	p := newPhone(t, openLimited(t, folder, packedLimit))
+	p.scatter(own[:10])
+	copied := folder.Copy()
+	p.scatter(own[10:])
+	must(t, p.store.Close())
+	s := openLimited(t, folder.Unpack(copied), packedLimit)
+	upkeep(s, 10)
+	checkHolds(t, s, own)
+}
