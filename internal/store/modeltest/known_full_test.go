@@ -67,3 +67,8 @@ func TestKnownBugModelAndStoreDisagreeOnThePlaceOfAMessageThatIsBack(t *testing.
 func TestKnownBugTinyFolderTakesOneBlockTooMany(t *testing.T) {
 	showsInLife(t, newLife(81002841, true), "blocks, with a limit")
 }
+
+// A failed sync loses a write that the next start reads from the cache. A later power cut shows the log to be short.
+func TestKnownBugCursorIsRefusedAfterAFailedSyncAKillAndAPowerCut(t *testing.T) {
+	showsInLife(t, newLife(90001671, false), "good cursor")
+}
