@@ -122,6 +122,8 @@ These commits are in main's history, but none of their changes is in its files. 
 - [Snapshots and lower limits](design/room.md). Holds.
 - [A disk that hangs](design/store-hung-disk.md). Holds.
 - [Copies and damage](design/store-mending.md). Holds.
+- [One log of own messages](design/own-log.md). Tried, and not kept.
+- [The split by job](design/store-jobs.md). Holds.
 - [A model to test against](design/store-model.md). Holds.
 - [What became of each loss and wrong answer](design/losses-and-wrong-answers.md). Holds.
 - [A full node's memory, and a lone sender's syncs](design/store-costs.md). Holds.

@@ -21,12 +21,14 @@ The testers were models, and so were the authors.
 | While a disk has no inodes, `cp` of a running node can miss its own messages, if it takes over a minute or the node needs new files meanwhile | `TestKnownBugCopyMissesOwnMessagesWhoseInodesAreNeeded`; the store's model excuses it | [Notes](bugs/copy-misses-packed-files.md). One file of own messages for many segments would need no new inode. |
 | `cp` of a running node whose own messages crowd its limit can miss some of them, if it takes over a minute or the node needs room meanwhile | `TestKnownBugCopyMissesOwnMessagesWhosePackedFilesAreInTheWay` | [Notes](bugs/copy-of-a-crowded-folder.md). The same file of own messages for many segments would mend it. |
 | A restore onto a running copy that was never started can leave out an own message that was sent during that copy | `TestKnownBugOwnMessageThatOnlyARunningCopysLongerLogHasIsLeftOut` | [Traced, and no fix tried](bugs/last-lives.md). |
-| A disk with no inodes refuses an SOS while only logs with no keys could go. Several faults at once on a full disk can refuse one too, or hold it up | `TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes`; no test for the rest | [Traced in part, and no fix tried](bugs/last-lives.md). |
+| A disk with no inodes refuses an SOS while only logs with no keys could go. Several faults at once on a full disk can refuse one too, or hold it up | `TestKnownBugLogWithNoKeysKeepsAnSOSOutOfADiskWithNoInodes`, `TestKnownBugSOSWaitsForALogThatADeadSectorKeeps`; no test for the rest | [Traced in part, and no fix tried](bugs/last-lives.md). [The second](design/store-model.md#fresh-lives) is a pinned life. |
 | While no `sent` file can be read, they take a tiny folder past its limit in blocks, for five seconds | `TestKnownBugFilesOfSendersPileUpWhileNoneCanBeRead` | [Fixed for one dead file](bugs/dead-file-of-senders.md). |
-| A folder of 100 KB can pass its limit for a moment, by up to 7 KB: at a start after its seals have failed, or in a burst of own sends | `TestKnownBugTinyFolderPassesItsLimitAtAStartAfterFailedSeals`, `TestKnownBugTinyFolderPassesItsLimitInABurstOfOwnSends` | [Pinned lives of the model](design/store-model.md#lives-after-the-release), which direct trials did not match. Not traced. |
+| A folder of 100 KB can pass its limit for a moment, by up to 7 KB: at a start after its seals have failed, or in a burst of own sends | `TestKnownBugTinyFolderPassesItsLimitAtAStartAfterFailedSeals`, `TestKnownBugTinyFolderPassesItsLimitInABurstOfOwnSends`, and in blocks `TestKnownBugTinyFolderTakesOneBlockTooMany` | [Pinned lives of the model](design/store-model.md#lives-after-the-release), which direct trials did not match. Not traced. |
 | A small folder can stay far over its limit for minutes while it takes in a large history that was unpacked over it | `TestKnownBugSmallFolderStaysOverItsLimitWhileItTakesInALargeHistory` | [A pinned life](design/store-model.md#lives-after-the-release). It may be only the model's pace. |
 | After restores onto a full folder, `given_up` can be off by one or two | `TestKnownBugBatchCountsOneTooManyAsGivenUpAfterRestoresAndDamage`, `TestKnownBugModelAndStoreDisagreeOnAMessageGivenUpTwice` | [Pinned lives](design/store-model.md#lives-after-the-release). In the second the model is thought to be wrong. |
-| After several starts on a disk whose syncs fail, the inbox can refuse a good receipt | `TestKnownBugReceiptIsRefusedAfterStartsWhoseSyncsFail` | [A pinned life](design/store-model.md#lives-after-the-release). |
+| After damage, a restore onto a small folder can leave out a message of another node that had been written off, while `status` says that it has all | `TestKnownBugRestoreOntoASmallFolderLeavesOutAMessageThatWasWrittenOff` | [A pinned life](design/store-model.md#fresh-lives). |
+| After several restores, a message that a full disk had cost comes back at a place that the store's model takes for empty | `TestKnownBugModelAndStoreDisagreeOnThePlaceOfAMessageThatIsBack` | [A pinned life](design/store-model.md#fresh-lives). The model is thought to be wrong, and no harm is known. |
+| After several starts on a disk whose syncs fail, the inbox can refuse a good receipt, and history a good cursor | `TestKnownBugReceiptIsRefusedAfterStartsWhoseSyncsFail`, `TestKnownBugCursorIsRefusedAfterAFailedSyncAKillAndAPowerCut` | [Pinned lives](design/store-model.md#lives-after-the-release). |
 | A dead sector loses an own message once a full node has given up its other copies. The store's model wrongly takes a cleared reserve for one | `TestKnownBugModelTakesAClearedReserveForASecondCopy` | [A pinned life](design/store-model.md#lives-after-the-release). Have the model read the reserve as a start does. |
 | What a full disk has cost is fetched again, but a follower of history that was told `given_up` does not get it. Nor does the inbox after a restart | `TestKnownBugFollowerOfHistoryMissesWhatIsFetchedAgain` | [Fixed for the inbox within one run](bugs/history-follower-misses-what-comes-back.md). A cursor would have to say what its reader was told. |
 | A full node keeps less status than `b099ad5` did | `TestKnownBugFullFolderKeepsLessStatusThanAnEarlierRelease` | [It gives that room to SOS](design/eased-tests.md#left-to-try). |
@@ -158,7 +160,7 @@ These miss an aim for speed, and break no promise.
 - A read that finds a new reply [folds its call whole](design/index-of-calls.md#a-flood-of-replies), so a live flood on one call makes each read dearer.
 - On a trial build, `quarter-air-long` 7102 took 22.8 slots, where 20 are allowed. `shelter` 206 misses its 5 s for SOS. Two builds near [the price of the dearest air](design/dearest-air.md) broke reach on `town-air` 202, and the cause is not proved.
 - Leads in the mesh: a bridge that serves the oldest of a backlog first on a very slow link; a fast path with a round trip of 600 ms that is measured at 650 kbit/s, and a hub with 16 dependants on it that was 2.6 s late once; a newcomer that had 428 of 12,368 messages 45 s after its neighbour's reads worked again, in 1 run of 4 and not in 12 since; idle nodes that send 1.3 KB/s at a round trip of 2.7 s; a restarted forgetful phone that took 9 to 48 s for a later boat's old messages, where `a28b1ab` took 17 to 29; 15,000 messages of backlog that took 60 to 90 s at a round trip of 1.5 s; a few live SOS that waited 30 to 100 s behind a catch-up on a slow link; a hub at a round trip of 2.8 s whose dependants lacked messages after 60 s in 1 run of 10; a restored phone, mostly full of its own messages, that lacked 69 of them after 80 s; relinking that grows slower with each new lease behind a dead router.
-- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md#lives-after-the-release) still fails about one fresh life in 2,000, and more of those on a disk of blocks. Those that are not mended have rows above. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
+- The store is new. [The old one's leads](design/store-leads.md) have not been tried on it. [Its model](design/store-model.md#fresh-lives) still fails about one fresh life in 3,000. About one seed in 100 [has two lives](design/store-model.md#seeds-with-two-lives). Those that are not mended have rows above. How a restore is told on Windows and [on a phone](bugs/copy-unnoticed-on-arm.md) has not been run, and on FAT a new mount may pass for one.
 - [A full relay once said `catching_up` for minutes](bugs/relay-awaits-one-key.md). [The pipe](design/pipe.md) has since replaced that code.
 - A restored, full relay once said `catching_up` [for 80 s](bugs/passed-never-asked.md), which is not explained.
 - Leads on calls, each seen once: after 14 joins and splits of one call, a `low` triage of its row did not lower it; a helper who undoes `resolved` on a row tells the duplicate's caller "Is not coming"; a CAP Update's `note` is dropped.

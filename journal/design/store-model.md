@@ -250,6 +250,60 @@ Another model than their author read them against the documents. The verdicts ar
 | An SOS may be refused with no inodes, under a snapshot or with fewer than four beyond the files that must stay | This one was not declared. With no inode to free a refusal is forced, but the four are a guess, and no user's document names it. |
 | A twin may be handed over again, if a resume listed it and its first key is forgotten | Declared only in its commit. It is the listed bug of [a forgotten twin](../bugs/forgotten-twin.md). |
 
+## Excuses are counted and capped
+
+Most excuses came with a new fault, and nothing said how often each was used. So a store could have refused every SOS after a failed call, or made followers start over at every restore, and passed.
+
+`excuses_test.go` now names 23. Each is counted only where it decides a check, by the lives that need it. The file has their rates in each kind of life, from 13,000 lives whose first seeds are 80000000 to 84000000.
+A run fails if it needs one more often than that rate does in one run of 10,000. A fixed count for the usual seeds was not chosen, since any change to the store deals each seed a new life.
+
+| excuse | lives in 1,000, plain | on blocks |
+| --- | --- | --- |
+| An SOS is refused within a second of a failed call | 194 | 333 |
+| An SOS is refused on a full disk with no reserve | 39 | 188 |
+| An SOS is refused with no inodes | 0 | 1 |
+| A running copy lacks a saved message that was packed for its inode | 0 | 2 |
+| A crash or a copy lacks a log that was only in memory | 4 | 16 |
+| A twin is handed over, since only a resume had listed it | 0 | 0 |
+| A cursor is refused after a restore | 2 | 3 |
+
+**The model no longer asks the store whether followers start over.** It used to look whether the latest cursor had changed, and excuse all if so.
+Now a cursor may be refused only if it was given before a restore's files had gone, and those can bring a message again: the folder has been short of room, or one of them is the node's own. Every earlier cursor must then be refused too. And a message may come again only if its cursor is refused.
+The same 13,000 lives failed no more often for that. The model does still take from the store which spans it has forgotten, and whether it denies having a message, since it tells its users both.
+
+| a store that was made to | the former model | this one |
+| --- | --- | --- |
+| make followers start over for any file of another history | passed 200 lives | fails: 36 need an excuse that 11 may |
+| never make them start over | failed 1 life of 200 | the same |
+| keep no reserve | passed 200 plain lives | passes them too. Deleting files saves most of their SOS. |
+
+The caps find only a large rise at 200 seeds, and hardly any at 24.
+
+### Fresh lives
+
+| version | first seeds | plain | on blocks | real restores | upgraded | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a5c5da7a` | 80000000 to 84000000 | 1 of 4,000 | 2 of 4,000 | 4 of 2,000 | 0 of 3,000 | 7 of 13,000 |
+| with the split, and the first two below mended | 90000000 to 94000000 | 1 of 4,000 | 0 of 4,000 | 0 of 2,000 | 0 of 3,000 | 1 of 13,000 |
+
+Most of that difference is chance: five of the first seven still fail.
+
+| seed | what went wrong |
+| --- | --- |
+| 82000908 | [An order was given up after an unpacking](../bugs/unpacked-head-drops-an-order.md). |
+| 81002004 | The model was wrong. It did not look in packs for another history's files, so it took a fair restart of followers for a fault. |
+| 82001249 | **Open,** and pinned. An SOS was told to wait 1,000 times in 22 s. A quota had filled the disk, and the only log left was the second copy of a file with a dead sector. The store counts that as room to come. |
+| 82002129 | **Open,** and pinned. A start had written another node's message off, after reads that failed. A folder with room takes it back. Restored under a limit of 100 KB it did not, and `status` gave no time for that. |
+| 82003331 | **Open,** and pinned. After restores, a message was fetched again to a place at which the model had no arrival. History had it once. The model is thought to be wrong. |
+| 81002841 | **Open,** and pinned. A folder of 150 KB took one block more than the model allows. The files of keys that stay for a copy count by their bytes. |
+| 80003721 | A folder of 100 KB passed its limit by 331 bytes, as in the two lives that are pinned for that. |
+| 90001671 | **Open,** and pinned. A good cursor was refused, and nothing was lost. By its story, a failed sync lost a write that the next start read from the cache, and a later power cut left that log short. All cursors after a short log are refused, and the model excuses only those from before the damage. |
+
+### Seeds with two lives
+
+Four seeds of 300 take one of two courses from run to run: 69 of the plain ones, 54 and 59 on blocks, and 22 upgraded. In two of them, two goroutines' calls on the disk fall on the same nanosecond. The other two were not traced.
+A finer clock would deal every pinned seed a new life, so it was left. `TestSeedRepeatsExactly` will fail now and then if a change to the store moves such a seed among its twelve. Those, and the pinned lives, repeated in 12 runs of 12.
+
 ## The checks that were eased
 
 - The test of a full folder once wanted 3% of older status, and some of the very oldest. Those were the earlier store's rates, and no promise: today's lot draws one status in 128 at that size. The test now also checks exactly that each message which the lot drew is held. It already checked that all is held from the time that `status` gives, which is the promise behind "the latest 1,000".
